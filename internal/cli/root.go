@@ -1,0 +1,15 @@
+// Package cli implements the decoysplice command, one file per subcommand.
+package cli
+
+import "github.com/spf13/cobra"
+
+// NewRootCommand returns the decoysplice command with all its subcommands.
+func NewRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "decoysplice",
+		Short:         "Honeynet front door that moves live sessions from cheap decoys to full machines",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	return root
+}

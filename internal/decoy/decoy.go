@@ -1,0 +1,41 @@
+// Package decoy defines what the bundled emulators and the sandbox machine
+// offer to the process that hosts them.
+package decoy
+
+import (
+	"context"
+
+	"decoysplice/internal/protocol"
+)
+
+// Tier distinguishes emulators from full machines.
+type Tier string
+
+// The tiers.
+const (
+	Cheap Tier = "cheap"
+	Full  Tier = "full"
+)
+
+// Emulator is a cheap decoy of one protocol. It is safe for concurrent use.
+type Emulator interface {
+	// Open starts a session with private state, which ends when the result is
+	// closed.
+	Open(binding protocol.Binding) (protocol.Conn, error)
+}
+
+// Machine is a full machine. It is safe for concurrent use.
+type Machine interface {
+	// Acquire returns an unused slot for binding.Protocol that has taken the
+	// identity in binding.
+	Acquire(ctx context.Context, binding protocol.Binding) (Slot, error)
+}
+
+// Slot is one attacker's private state on a full machine.
+type Slot interface {
+	// Open starts a session. A returning attacker opens further sessions, which
+	// may overlap.
+	Open(ctx context.Context, binding protocol.Binding) (protocol.Conn, error)
+	// Close ends the slot's sessions and destroys its state.
+	Close() error
+}

@@ -1,0 +1,83 @@
+package decoy
+
+import (
+	"io"
+	"net"
+	"sync"
+
+	"decoysplice/internal/protocol"
+)
+
+// Responder is an emulated session that computes its output synchronously.
+type Responder interface {
+	// Respond returns the output for input. If done is true, the connection
+	// closes after that output.
+	Respond(input protocol.Message) (output []protocol.Message, done bool)
+}
+
+// responderConn runs a Responder in the goroutine that calls Write.
+type responderConn struct {
+	responder Responder
+	replies   chan []protocol.Message // closed by Write when the responder is done
+	unread    []protocol.Message      // owned by Read
+	done      bool                    // owned by Write
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+// NewConn returns a connection that sends greeting and then passes each input
+// to responder. It closes at a KindCloseWrite input.
+func NewConn(responder Responder, greeting ...protocol.Message) protocol.Conn {
+	const queuedReplyLimit = 16
+	return &responderConn{
+		responder: responder,
+		replies:   make(chan []protocol.Message, queuedReplyLimit),
+		unread:    greeting,
+		closed:    make(chan struct{}),
+	}
+}
+
+func (c *responderConn) Read() (protocol.Message, error) {
+	for len(c.unread) == 0 {
+		select {
+		case reply, ok := <-c.replies:
+			if !ok {
+				return protocol.Message{}, io.EOF
+			}
+			c.unread = reply
+		case <-c.closed:
+			return protocol.Message{}, net.ErrClosed
+		}
+	}
+	message := c.unread[0]
+	c.unread = c.unread[1:]
+	return message, nil
+}
+
+func (c *responderConn) Write(inputs ...protocol.Message) error {
+	for _, input := range inputs {
+		if c.done {
+			return nil
+		}
+		var reply []protocol.Message
+		if c.done = input.Kind == protocol.KindCloseWrite; !c.done {
+			reply, c.done = c.responder.Respond(input)
+		}
+		if len(reply) > 0 {
+			select {
+			case c.replies <- reply:
+			case <-c.closed:
+				return net.ErrClosed
+			}
+		}
+		if c.done {
+			close(c.replies)
+		}
+	}
+	return nil
+}
+
+func (c *responderConn) Close() error {
+	c.closeOnce.Do(func() { close(c.closed) })
+	return nil
+}

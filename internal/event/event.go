@@ -1,0 +1,135 @@
+// Package event defines the structured events of the capture log. An event is
+// stored as its name and its JSON encoding, so names and keys never change.
+// Strings may hold attackers' text. JSON replaces invalid UTF-8 in them; the
+// exact bytes are in the session's wire and message records.
+package event
+
+import "net/netip"
+
+// Event is a structured record of the capture log.
+type Event interface {
+	// EventName returns the stored name of the event's type.
+	EventName() string
+}
+
+// Connect is the first record of a session.
+type Connect struct {
+	Protocol string         `json:"protocol"`
+	Persona  string         `json:"persona"`
+	Proxy    string         `json:"proxy"`
+	Source   netip.AddrPort `json:"source"`
+	Target   netip.AddrPort `json:"target"`
+}
+
+// Close is the last record of a session whose proxy survived.
+type Close struct {
+	Reason string `json:"reason"`
+}
+
+// Client describes the attacker's software: version line, HASSH, parameters.
+type Client struct {
+	Properties map[string]string `json:"properties"`
+}
+
+// Secret holds key material that decrypts the session's wire records.
+type Secret struct {
+	// Format is "tls-keylog" or "ssh-keys".
+	Format string `json:"format"`
+	Data   []byte `json:"data"`
+}
+
+// Login is one authentication attempt.
+type Login struct {
+	Method string `json:"method"`
+	User   string `json:"user"`
+	// Credential is a password, a public key or a challenge with its response.
+	Credential string `json:"credential,omitempty"`
+	Success    bool   `json:"success"`
+}
+
+// Refusal is a request that the proxy refused: forwarding, or input past a limit.
+type Refusal struct {
+	Request string `json:"request"`
+	Detail  string `json:"detail,omitempty"`
+}
+
+// Attach names the first primary of a session, whose epoch is 0.
+type Attach struct {
+	Decoy string `json:"decoy"`
+	Tier  string `json:"tier"`
+}
+
+// HandoffBegin records an escalation.
+type HandoffBegin struct {
+	Rule    string `json:"rule"`
+	Command string `json:"command,omitempty"`
+}
+
+// HandoffAbort records that an escalated session stays on its decoy. A later
+// Commit supersedes an abort whose follower was only slow.
+type HandoffAbort struct {
+	Cause   string `json:"cause"`
+	Decoy   string `json:"decoy,omitempty"`
+	Command string `json:"command,omitempty"`
+	Diff    string `json:"diff,omitempty"`
+}
+
+// Commit is a promotion: Decoy produced all output after this record.
+type Commit struct {
+	Epoch uint32 `json:"epoch"`
+	Decoy string `json:"decoy"`
+	Tier  string `json:"tier"`
+	// Cause is CauseHandoff, CauseVote or CauseFailover.
+	Cause string `json:"cause"`
+	// VerifiedCount is the number of exchanges that Decoy was verified against.
+	VerifiedCount int `json:"verified_count"`
+}
+
+// Causes of a Commit.
+const (
+	CauseHandoff  = "handoff"
+	CauseVote     = "vote"
+	CauseFailover = "failover"
+)
+
+// Divergence records a follower that was dropped because its reply differed.
+type Divergence struct {
+	Decoy   string `json:"decoy"`
+	Command string `json:"command,omitempty"`
+	Diff    string `json:"diff"`
+}
+
+// Vote records the outcome of a multicast exchange.
+type Vote struct {
+	Command string `json:"command"`
+	Winner  string `json:"winner"`
+	// Fallback is true if no clean reply arrived by the deadline.
+	Fallback bool     `json:"fallback"`
+	Ballots  []Ballot `json:"ballots"`
+}
+
+// Ballot is the state of one decoy's reply when a vote was decided.
+type Ballot struct {
+	Decoy string `json:"decoy"`
+	// Verdict is "clean", "giveaway" or "late".
+	Verdict string `json:"verdict"`
+	// Rule names the giveaway rule that matched.
+	Rule string `json:"rule,omitempty"`
+	// Reply is the text of a losing reply.
+	Reply string `json:"reply,omitempty"`
+}
+
+// Egress is a decoy's attempt to reach another host.
+type Egress struct {
+	// SessionID is empty if the attempt could not be attributed to a session.
+	SessionID string `json:"session_id,omitempty"`
+	Decoy     string `json:"decoy"`
+	// Action is "blocked" or "sinkholed".
+	Action      string `json:"action"`
+	Protocol    string `json:"protocol"`
+	Destination string `json:"destination"`
+	// Detail is a URL, a DNS name or a mail envelope.
+	Detail string `json:"detail,omitempty"`
+	// SuppressedCount is the number of earlier attempts that the rate limit omitted.
+	SuppressedCount int `json:"suppressed_count,omitempty"`
+}

@@ -1,0 +1,122 @@
+package protocol
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"time"
+
+	"decoysplice/internal/event"
+	"decoysplice/internal/persona"
+)
+
+// Conn is a message connection. On the attacker's side Read returns input and
+// Write takes output; on a decoy's side it is the reverse. One goroutine may
+// call Read while another calls Write. Close unblocks both.
+type Conn interface {
+	// Read returns io.EOF after the peer has closed or half-closed.
+	Read() (Message, error)
+	// Write sends messages in order and flushes them. It blocks for
+	// backpressure and does not retain the messages slice itself.
+	Write(messages ...Message) error
+	Close() error
+}
+
+// FlowController is implemented by an attacker-facing Conn whose protocol has
+// receive windows. The proxy keeps calling Read on it under backpressure, so
+// that window updates are processed.
+type FlowController interface {
+	// Consume reports that the primary has taken input, whose window may now
+	// be granted again. It is called once per input, concurrently with Read and
+	// Write, and must not block.
+	Consume(input Message)
+}
+
+// Adapter implements one protocol. It is safe for concurrent use.
+type Adapter interface {
+	Codec
+	// Accept terminates the attacker's handshake, encryption and login on
+	// conn, and returns when the session needs a decoy. It returns an error if
+	// the attacker leaves or is refused before that. The caller closes conn.
+	Accept(ctx context.Context, conn net.Conn, host Host) (Conn, Login, error)
+	// Connect speaks the client side of the protocol on conn, which reaches a
+	// real server or a third-party decoy, and logs in with credentials. The
+	// result owns conn.
+	Connect(ctx context.Context, conn net.Conn, server Server) (Conn, error)
+}
+
+// Server describes the peer of Adapter.Connect.
+type Server struct {
+	Binding  Binding
+	User     string
+	Password string
+	// PrivateKey is a PEM-encoded SSH key. It is optional.
+	PrivateKey []byte
+	// Dial opens another connection to the same server, for a query cancel.
+	Dial func(ctx context.Context) (net.Conn, error)
+}
+
+// Codec exposes the values inside messages to verification, translation and
+// giveaway rules. It is stateless: Message.Kind must determine the layout.
+type Codec interface {
+	// Rewrite calls replace on each value of message, in order, and returns a
+	// message that holds the results, with its length fields repaired. It does
+	// not modify message. A binary integer is presented as decimal text, and a
+	// replacement that is not a number encodes as zero. A malformed message
+	// has no values.
+	Rewrite(direction Direction, message Message, replace func(Value) []byte) Message
+}
+
+// Value is one part of a message that can be volatile or hold an identifier.
+type Value struct {
+	// Name is ValueText or a protocol-specific name, such as "statement_id".
+	Name string
+	Data []byte
+}
+
+// ValueText names the values that a user reads or types: command lines, shell
+// output, reply lines and result columns.
+const ValueText = "text"
+
+// Host is the proxy as an attacker-facing adapter sees it, for one connection.
+// The net.Conn given to Accept logs what is read, and its Write waits until
+// that and all recorded events are durable.
+type Host interface {
+	Persona() *persona.Persona
+	// Identity is the identity of the public address that was contacted.
+	Identity() *persona.Identity
+	// Record appends details to the session's capture log.
+	Record(details event.Event)
+	// Pace blocks until the full machine would have completed phase, had it
+	// begun at start.
+	Pace(phase persona.Phase, start time.Time)
+	// Inject submits an OutOfBand input from any goroutine.
+	Inject(input Message)
+}
+
+// Login is the outcome of the attacker's handshake.
+type Login struct {
+	User     string `json:"user,omitempty"`
+	Database string `json:"database,omitempty"`
+	// Parameters holds what a decoy needs to reproduce the handshake, such as
+	// PostgreSQL start-up parameters or MySQL capability flags.
+	Parameters map[string]string `json:"parameters,omitempty"`
+}
+
+// Binding is everything that a decoy learns about a session. All decoys of a
+// session get the same binding, so that they produce equal values at the source.
+type Binding struct {
+	SessionID string `json:"session_id"`
+	// Protocol is the name of an adapter, such as "ssh".
+	Protocol string         `json:"protocol"`
+	Persona  string         `json:"persona"`
+	Source   netip.AddrPort `json:"source"`
+	Target   netip.AddrPort `json:"target"`
+	Hostname string         `json:"hostname"`
+	BootTime time.Time      `json:"boot_time"`
+	// StartTime is when the attacker connected.
+	StartTime time.Time `json:"start_time"`
+	Login     Login     `json:"login"`
+	// Seed is random for each session.
+	Seed uint64 `json:"seed"`
+}

@@ -1,0 +1,122 @@
+// Package protocol defines the protocol-neutral message model that joins the
+// adapters, the session state machine and the decoys.
+//
+// A connection carries channels (only SSH uses more than channel 0), and a
+// channel carries exchanges in FIFO order. An exchange is one or more input
+// messages and the output messages up to one that has the End flag. Every
+// connection starts with the greeting: an exchange on channel 0 with no input.
+// A decoy whose protocol has no greeting sends EndMarker once it is ready.
+//
+// Output that arrives while its channel has no open exchange opens one, and
+// the next input on that channel joins it.
+package protocol
+
+// Kind identifies the type of a message. Each protocol defines its own values,
+// starting at FirstKind. Kinds are stored in the capture log: never renumber one.
+type Kind uint8
+
+const (
+	// KindNone carries only flags. Adapters write nothing for it, and
+	// verification ignores it.
+	KindNone Kind = iota
+	// KindRaw carries bytes that the adapter could not parse. They are relayed
+	// unchanged, and the session is pinned to its primary.
+	KindRaw
+	// KindCloseWrite is the input that reports the attacker's TCP half-close.
+	// The decoy answers the earlier inputs and then closes the connection.
+	KindCloseWrite
+	// FirstKind is the lowest protocol-specific kind.
+	FirstKind Kind = 8
+)
+
+// Flags describe the role of a message in its exchange. An input with none of
+// Continue, Interactive and OutOfBand opens a new exchange, which the decoy
+// must end with exactly one End, even if the protocol has no reply to it.
+// Flags are stored in the capture log: never renumber one.
+type Flags uint16
+
+const (
+	// End marks the last output of an exchange.
+	End Flags = 1 << iota
+	// Continue marks an input that belongs to the newest exchange of its
+	// channel, such as stdin, COPY rows or a mail body. It never opens an
+	// exchange and is not answered by an End of its own.
+	Continue
+	// Interactive marks terminal input. It joins the open exchange of its
+	// channel, or opens one. After a Submit it waits for the End (the prompt),
+	// up to the type-ahead timeout.
+	Interactive
+	// Submit marks the input that makes the decoy run Message.Command. Rules,
+	// pacing and votes apply to it.
+	Submit
+	// OutOfBand marks an input that bypasses queued inputs, goes only to the
+	// primary, has no reply of its own and is never replayed: a query cancel.
+	OutOfBand
+	// Stream marks a piece of a byte stream whose boundaries have no meaning.
+	// Within an exchange, Stream messages of one kind are compared as their
+	// concatenation, independently of their order relative to other kinds.
+	Stream
+	// Opaque marks file contents and terminal echo: data that is compared
+	// exactly, never translated and never searched for giveaways.
+	Opaque
+	// Unsupported marks the first output of an emulator's best-effort reply
+	// to an input that it cannot answer as the full machine would.
+	Unsupported
+	// Persistent marks an emulator's output for an input that changed state
+	// which a later connection would see on a real host, such as a file.
+	Persistent
+	// Translated marks a Submit input whose Command was changed by identifier
+	// translation. A terminal must then retype the line.
+	Translated
+)
+
+// Message is one unit of input or output. Its slices are immutable once the
+// message has been returned by Conn.Read or passed to Conn.Write, so receivers
+// may retain them.
+type Message struct {
+	// Channel numbers are assigned by the attacker-facing adapter and are not
+	// reused within a connection.
+	Channel uint32
+	Kind    Kind
+	Flags   Flags
+	// Data has at most MaxDataSize bytes; adapters split longer frames.
+	Data []byte
+	// Command is the text that rules match. It is set on Submit inputs.
+	Command string
+	// Fields lists the volatile ranges of Data that an emulator reports.
+	Fields []Field
+}
+
+// MaxDataSize is the limit on the lengths of Message.Data and Message.Command.
+const MaxDataSize = 1 << 20
+
+// Has reports whether the message has any of flags.
+func (m Message) Has(flags Flags) bool { return m.Flags&flags != 0 }
+
+// Size estimates the memory that the message occupies, for queue limits.
+func (m Message) Size() int {
+	const headerSize = 80
+	return headerSize + len(m.Data) + len(m.Command)
+}
+
+// EndMarker returns an empty output that ends the oldest exchange of channel.
+func EndMarker(channel uint32) Message { return Message{Channel: channel, Flags: End} }
+
+// Field is a range of Message.Data whose value differs between runs. It covers
+// the value alone, without the spaces that pad it to a column.
+type Field struct {
+	Offset int
+	Length int
+	// Type names a field type of package verify, such as "pid" or "epoch".
+	Type string
+}
+
+// Direction distinguishes input from output.
+type Direction uint8
+
+const (
+	// Input flows from the attacker to a decoy.
+	Input Direction = iota
+	// Output flows from a decoy to the attacker.
+	Output
+)

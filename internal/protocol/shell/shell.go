@@ -1,0 +1,76 @@
+// Package shell defines the messages of an SSH session channel, which the SSH
+// adapter, the shell emulator and the sandbox all speak.
+//
+// The adapter itself confirms channel opens and pty, env, exec, shell and
+// subsystem requests, and refuses all forwarding. A channel reaches a decoy as
+// a KindSetup input (Continue flag) followed by one of:
+//
+//   - KindExec (Submit), or KindShell without a terminal. The whole channel is
+//     one exchange. Stdin is Continue input; for a program that is a shell it is
+//     split into lines, each with Submit, and otherwise it is Opaque.
+//   - KindShell with a terminal. Its exchange ends at the first prompt. Keys are
+//     Interactive input, and each prompt ends an exchange. The Enter key is a
+//     message of its own, with Submit and the edited line as Command.
+//   - KindSubsystem "sftp". Its exchange is ended at once by an EndMarker. Each
+//     KindSFTP request is then an exchange with one KindSFTP reply.
+//
+// KindEOF, KindResize, KindSignal and KindClose inputs have the Continue flag.
+// A decoy ends a channel with KindEOF, then KindExitStatus or KindExitSignal,
+// then KindClose with End, also if no exchange is open. It answers a KindClose
+// input on a live channel with KindClose and End, and ignores input for a
+// channel that it has ended. The adapter does not report the attacker's close
+// of a channel whose KindClose it has already written.
+package shell
+
+import "decoysplice/internal/protocol"
+
+// Message kinds, with the contents of Data.
+const (
+	// KindSetup carries a JSON Setup.
+	KindSetup = protocol.FirstKind + iota
+	// KindExec carries the command line.
+	KindExec
+	// KindShell is empty.
+	KindShell
+	// KindSubsystem carries the subsystem name.
+	KindSubsystem
+	// KindData carries stdin or stdout. It has the Stream flag.
+	KindData
+	// KindStderr carries stderr. It has the Stream flag.
+	KindStderr
+	// KindSFTP carries one SFTP packet, with its length prefix.
+	KindSFTP
+	// KindEOF is empty.
+	KindEOF
+	// KindResize carries a JSON Size.
+	KindResize
+	// KindSignal carries a signal name without the SIG prefix.
+	KindSignal
+	// KindExitStatus carries the exit status in decimal.
+	KindExitStatus
+	// KindExitSignal carries a signal name without the SIG prefix.
+	KindExitSignal
+	// KindClose is empty.
+	KindClose
+)
+
+// Setup holds the requests that preceded the start of a channel's program.
+type Setup struct {
+	// Environment holds the accepted NAME=value pairs.
+	Environment []string  `json:"environment,omitempty"`
+	Terminal    *Terminal `json:"terminal,omitempty"`
+}
+
+// Terminal is a pty request.
+type Terminal struct {
+	Term string `json:"term"`
+	Size Size   `json:"size"`
+	// Modes is the encoding of RFC 4254, section 8.
+	Modes []byte `json:"modes,omitempty"`
+}
+
+// Size is the size of a terminal in characters.
+type Size struct {
+	Columns uint32 `json:"columns"`
+	Rows    uint32 `json:"rows"`
+}

@@ -1,0 +1,47 @@
+// Package testenv states what a test needs from the machine. An unmet
+// requirement skips the test, except in CI, where it fails.
+package testenv
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+)
+
+// Require skips or fails the test with reason unless satisfied is true.
+func Require(t testing.TB, satisfied bool, reason string) {
+	t.Helper()
+	switch {
+	case satisfied:
+	case os.Getenv("CI") == "true":
+		t.Fatal(reason)
+	default:
+		t.Skip(reason)
+	}
+}
+
+// RequireRoot requires an effective user id of 0.
+func RequireRoot(t testing.TB) {
+	t.Helper()
+	Require(t, os.Geteuid() == 0, "the test needs root")
+}
+
+// RequireProgram requires the executable name and returns its path.
+func RequireProgram(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	Require(t, err == nil, "the test needs the program "+name)
+	return path
+}
+
+// WaitUntil polls condition and fails the test if it stays false for a minute.
+func WaitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	const timeout, interval = time.Minute, 10 * time.Millisecond
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(interval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %s waiting until %s", timeout, description)
+		}
+	}
+}
