@@ -1,0 +1,16 @@
+// Package adapters is the table of protocol adapters.
+package adapters
+
+import (
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/generic"
+)
+
+// New returns the built-in adapters and one generic adapter for each of
+// framings, by protocol name. Each framing must have passed Validate.
+func New(framings map[string]generic.Framing) map[string]protocol.Adapter {
+	adapters := map[string]protocol.Adapter{
+		// One line per protocol, sorted by name.
+	}
+	return adapters
+}
