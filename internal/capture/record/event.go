@@ -1,0 +1,68 @@
+package record
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"decoysplice/internal/event"
+)
+
+// ErrUnknownEvent reports an event name that this version does not define.
+var ErrUnknownEvent = errors.New("unknown event")
+
+var eventDecoders = map[string]func([]byte) (event.Event, error){
+	event.Connect{}.EventName():      decodeEventAs[event.Connect],
+	event.Close{}.EventName():        decodeEventAs[event.Close],
+	event.Client{}.EventName():       decodeEventAs[event.Client],
+	event.Secret{}.EventName():       decodeEventAs[event.Secret],
+	event.Login{}.EventName():        decodeEventAs[event.Login],
+	event.Refusal{}.EventName():      decodeEventAs[event.Refusal],
+	event.Attach{}.EventName():       decodeEventAs[event.Attach],
+	event.HandoffBegin{}.EventName(): decodeEventAs[event.HandoffBegin],
+	event.HandoffAbort{}.EventName(): decodeEventAs[event.HandoffAbort],
+	event.Commit{}.EventName():       decodeEventAs[event.Commit],
+	event.Divergence{}.EventName():   decodeEventAs[event.Divergence],
+	event.Vote{}.EventName():         decodeEventAs[event.Vote],
+	event.Egress{}.EventName():       decodeEventAs[event.Egress],
+}
+
+func decodeEventAs[T event.Event](encoded []byte) (event.Event, error) {
+	var details T
+	if err := json.Unmarshal(encoded, &details); err != nil {
+		return nil, fmt.Errorf("%w: event %q: %w", ErrMalformed, details.EventName(), err)
+	}
+	return details, nil
+}
+
+// EncodeEvent returns the payload of an Event record: the name of details, a
+// space and its JSON encoding.
+func EncodeEvent(details event.Event) ([]byte, error) {
+	payload := bytes.NewBufferString(details.EventName() + " ")
+	encoder := json.NewEncoder(payload)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(details); err != nil {
+		return nil, fmt.Errorf("encode event %q: %w", details.EventName(), err)
+	}
+	if payload.Len() > MaxPayloadSize {
+		return nil, fmt.Errorf("event %q has %d bytes, which exceeds %d", details.EventName(), payload.Len(), MaxPayloadSize)
+	}
+	return payload.Bytes(), nil
+}
+
+// SplitEvent returns the name and the JSON encoding in an Event record.
+func (r Record) SplitEvent() (name string, encoded []byte) {
+	prefix, encoded, _ := bytes.Cut(r.Payload, []byte(" "))
+	return string(prefix), bytes.TrimSpace(encoded)
+}
+
+// DecodeEvent decodes an Event record to a value such as event.Connect.
+func (r Record) DecodeEvent() (event.Event, error) {
+	name, encoded := r.SplitEvent()
+	decode, ok := eventDecoders[name]
+	if !ok {
+		return nil, fmt.Errorf("%w %q", ErrUnknownEvent, name)
+	}
+	return decode(encoded)
+}
