@@ -1,0 +1,148 @@
+// Package link carries decoy sessions from a proxy to an agent, and from an
+// agent to a decoy host.
+//
+// A client keeps one control connection to a server, with heartbeats in both
+// directions. The lifetime of that connection is an incarnation. Each decoy
+// session (a leg) has a TCP connection to itself, so TCP provides its flow
+// control, and finished connections are reused. When an incarnation ends, both
+// sides close all of its connections, and the server refuses new ones.
+//
+// Every connection is a sequence of frames:
+//
+//	payload length u32, little-endian | type u8 | payload
+//
+// A control connection starts with hello and welcome. A leg connection starts
+// with hello and then repeats: open; refuse, or accept followed by messages
+// and one end in each direction. A connection that closes without end reports
+// a failure.
+package link
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/netip"
+
+	"decoysplice/internal/protocol"
+)
+
+// Version is the version of the link protocol and of the message encoding.
+const Version = 1
+
+// FrameType identifies the payload of a frame. Never renumber one.
+type FrameType uint8
+
+const (
+	frameHello     FrameType = iota + 1 // JSON hello
+	frameWelcome                        // JSON hello
+	frameHeartbeat                      // empty
+	frameOpen                           // JSON OpenRequest
+	frameAccept                         // empty
+	frameRefuse                         // the reason, as text
+	frameMessage                        // protocol.AppendMessage
+	frameClaim                          // empty
+	frameRetain                         // empty
+	frameEnd                            // empty
+
+	// FrameStatus carries a JSON Status from an agent to a proxy.
+	FrameStatus
+	// FrameRelease carries the JSON id of a slot that a decoy host must destroy.
+	FrameRelease
+	// FrameEgress carries a JSON event.Egress from a decoy host to its agent.
+	FrameEgress
+)
+
+// Frame is one unit of the link protocol.
+type Frame struct {
+	Type    FrameType
+	Payload []byte
+}
+
+// Decode stores the JSON payload in value, if the frame has the expected type.
+func (f Frame) Decode(expected FrameType, value any) error {
+	if f.Type != expected {
+		return newTypeError(f.Type)
+	}
+	if err := json.Unmarshal(f.Payload, value); err != nil {
+		return fmt.Errorf("link frame of type %d: %w", f.Type, err)
+	}
+	return nil
+}
+
+func newTypeError(frameType FrameType) error {
+	return fmt.Errorf("unexpected link frame type %d", frameType)
+}
+
+type hello struct {
+	Version int `json:"version"`
+	// Incarnation is a secret that the server chooses. It is empty in the
+	// hello of a control connection.
+	Incarnation string `json:"incarnation,omitempty"`
+}
+
+func encodeHello(incarnation string) []byte {
+	payload, _ := json.Marshal(hello{Version: Version, Incarnation: incarnation}) // cannot fail for this type
+	return payload
+}
+
+func readHello(connection *stream, expected FrameType) (hello, error) {
+	var greeting hello
+	frame, err := connection.readFrame()
+	if err != nil {
+		return greeting, err
+	}
+	if err := frame.Decode(expected, &greeting); err != nil {
+		return greeting, err
+	}
+	if greeting.Version != Version {
+		return greeting, fmt.Errorf("peer has link version %d, expected %d", greeting.Version, Version)
+	}
+	return greeting, nil
+}
+
+// OpenRequest asks for a session on a decoy.
+type OpenRequest struct {
+	Decoy   string           `json:"decoy"`
+	Binding protocol.Binding `json:"binding"`
+	// Speculative permits eviction until the leg is claimed.
+	Speculative bool `json:"speculative,omitempty"`
+	// Returning asks for an existing slot instead of a new one.
+	Returning bool `json:"returning,omitempty"`
+	// SlotID is assigned by the agent for its request to the decoy host.
+	SlotID uint64 `json:"slot_id,omitempty"`
+}
+
+// Status is an agent's report to a proxy.
+type Status struct {
+	// Loads has an entry for each decoy that accepts sessions.
+	Loads map[string]Load `json:"loads"`
+	// Retained and Released are the changes to the set of retained slots since
+	// the previous report of the incarnation.
+	Retained []Retention `json:"retained,omitempty"`
+	Released []ReturnKey `json:"released,omitempty"`
+}
+
+// Load is the occupancy of a decoy.
+type Load struct {
+	// UsedCount counts sessions and idle retained slots.
+	UsedCount int `json:"used,omitempty"`
+	// ClaimedCount counts the sessions that cannot be evicted.
+	ClaimedCount int `json:"claimed,omitempty"`
+}
+
+// Retention names the decoy that keeps a slot for a returning attacker.
+type Retention struct {
+	Key   ReturnKey `json:"key"`
+	Decoy string    `json:"decoy"`
+}
+
+// ReturnKey identifies the sessions that share a retained slot.
+type ReturnKey struct {
+	Source   netip.Addr `json:"source"`
+	Target   netip.Addr `json:"target"`
+	Protocol string     `json:"protocol"`
+}
+
+// NewReturnKey returns the key of the session that binding describes.
+func NewReturnKey(binding protocol.Binding) ReturnKey {
+	return ReturnKey{Source: binding.Source.Addr(), Target: binding.Target.Addr(), Protocol: binding.Protocol}
+}

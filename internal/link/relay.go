@@ -1,0 +1,153 @@
+package link
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"decoysplice/internal/protocol"
+)
+
+// BufferedConn is implemented by a session that knows where a batch of output
+// ends.
+type BufferedConn interface {
+	// HasBufferedMessage reports whether Read would return a message without
+	// blocking. Only the goroutine that calls Read may call it.
+	HasBufferedMessage() bool
+}
+
+// Claimer is implemented by a session that handles Leg.Claim.
+type Claimer interface{ Claim() }
+
+// Retainer is implemented by a session that handles Leg.Retain.
+type Retainer interface{ Retain() }
+
+// relay joins the server side of a leg to its session.
+type relay struct {
+	connection *stream
+	session    protocol.Conn
+	closeOnce  sync.Once
+	// clientEnded is set when the client's end frame has arrived.
+	clientEnded atomic.Bool
+	// writing is set during session.Write, and probeTimer runs while it is set.
+	writing    atomic.Bool
+	probeTimer *time.Timer
+}
+
+// relaySession accepts the leg, relays it and closes session. If it returns
+// nil, end frames have passed in both directions.
+func relaySession(connection *stream, session protocol.Conn) error {
+	r := &relay{connection: connection, session: session}
+	r.probeTimer = time.AfterFunc(time.Hour, r.probeClient)
+	defer r.probeTimer.Stop()
+	// A greeting that is ready at once shares a write with the accept frame.
+	connection.postFrame(frameAccept)
+	outputResult := make(chan error, 1)
+	go func() { outputResult <- r.abortOnError(r.copyOutput()) }()
+	inputError := r.abortOnError(r.copyInput())
+	return errors.Join(inputError, r.abortOnError(r.closeSession()), <-outputResult)
+}
+
+func (r *relay) abortOnError(err error) error {
+	if err == nil {
+		return nil
+	}
+	r.connection.Close()
+	return errors.Join(err, r.closeSession())
+}
+
+// closeSession returns an error only after a panic.
+func (r *relay) closeSession() (err error) {
+	defer recoverPanic(&err)
+	r.closeOnce.Do(func() { r.session.Close() })
+	return nil
+}
+
+// probeClient detects a closed connection while nothing reads from it, because
+// the session is applying backpressure. Otherwise the slot would leak.
+func (r *relay) probeClient() {
+	if r.writing.Load() && r.abortOnError(r.connection.writeFrame(frameHeartbeat, nil)) == nil {
+		r.probeTimer.Reset(HeartbeatInterval)
+	}
+}
+
+func (r *relay) copyInput() (err error) {
+	defer recoverPanic(&err)
+	var batch []protocol.Message
+	for {
+		frame, err := r.connection.readFrame()
+		if err != nil {
+			return err
+		}
+		switch frame.Type {
+		case frameMessage:
+			message, err := protocol.DecodeMessage(frame.Payload)
+			if err != nil {
+				return err
+			}
+			if batch = append(batch, message); !r.connection.hasBufferedMessage() {
+				r.writeInput(batch)
+				clear(batch)
+				batch = batch[:0]
+			}
+		case frameClaim:
+			if claimer, ok := r.session.(Claimer); ok {
+				claimer.Claim()
+			}
+		case frameRetain:
+			if retainer, ok := r.session.(Retainer); ok {
+				retainer.Retain()
+			}
+		case frameEnd:
+			r.clientEnded.Store(true)
+			return nil
+		default:
+			return newTypeError(frame.Type)
+		}
+	}
+}
+
+// writeInput ignores a write error: a decoy that has closed may still have
+// unread output, and Read reports how the session ended.
+func (r *relay) writeInput(batch []protocol.Message) {
+	r.writing.Store(true)
+	r.probeTimer.Reset(HeartbeatInterval)
+	_ = r.session.Write(batch...)
+	r.writing.Store(false)
+	r.probeTimer.Stop()
+}
+
+func (r *relay) copyOutput() (err error) {
+	defer recoverPanic(&err)
+	for {
+		message, err := r.session.Read()
+		if errors.Is(err, io.EOF) || r.clientEnded.Load() {
+			return r.connection.writeFrame(frameEnd, nil)
+		}
+		if err != nil {
+			return err
+		}
+		if err := r.writeOutput(message); err != nil {
+			return err
+		}
+	}
+}
+
+// writeOutput queues message and flushes at the end of a batch. If the session
+// cannot report that, a background flush collects the messages that are read
+// before it runs.
+func (r *relay) writeOutput(message protocol.Message) error {
+	if r.connection.queueMessage(message) < batchSizeLimit {
+		buffered, reportsBatches := r.session.(BufferedConn)
+		if reportsBatches && buffered.HasBufferedMessage() {
+			return nil
+		}
+		if !reportsBatches && !message.Has(protocol.End) {
+			r.connection.scheduleFlush()
+			return nil
+		}
+	}
+	return r.connection.flush()
+}

@@ -1,0 +1,187 @@
+package link
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"decoysplice/internal/protocol"
+)
+
+const (
+	headerSize = 5
+	// readBufferSize holds a usual batch. Longer payloads bypass the buffer.
+	readBufferSize = 2 << 10
+	// batchSizeLimit is the number of queued bytes at which a writer flushes.
+	batchSizeLimit = 256 << 10
+)
+
+// writeBuffers lets an idle stream hold no write buffer.
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// stream frames a connection. One goroutine reads; any number may queue and
+// flush. Frames are sent in the order in which they were queued.
+type stream struct {
+	conn   net.Conn
+	reader *bufio.Reader
+
+	writeMutex sync.Mutex // held during conn.Write; taken before queueMutex
+	writeError error
+
+	queueMutex     sync.Mutex // never held during I/O
+	queued         *[]byte
+	flushScheduled bool
+}
+
+// NewConn returns a message connection over conn, whose peer must do the same.
+// It uses the link's framing without its handshake.
+func NewConn(conn net.Conn) protocol.Conn { return newStream(conn) }
+
+func newStream(conn net.Conn) *stream {
+	return &stream{conn: conn, reader: bufio.NewReaderSize(conn, readBufferSize)}
+}
+
+func (s *stream) Read() (protocol.Message, error) {
+	frame, err := s.readFrame()
+	if err != nil {
+		return protocol.Message{}, err
+	}
+	if frame.Type != frameMessage {
+		return protocol.Message{}, newTypeError(frame.Type)
+	}
+	return protocol.DecodeMessage(frame.Payload)
+}
+
+func (s *stream) Write(messages ...protocol.Message) error {
+	for _, message := range messages {
+		if s.queueMessage(message) >= batchSizeLimit {
+			if err := s.flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return s.flush()
+}
+
+// Close skips the TLS close_notify alert, which would block on a paused peer.
+// The end frame already distinguishes an orderly close from truncation.
+func (s *stream) Close() error {
+	if wrapper, ok := s.conn.(interface{ NetConn() net.Conn }); ok {
+		return wrapper.NetConn().Close()
+	}
+	return s.conn.Close()
+}
+
+// readFrame returns io.EOF only at a frame boundary.
+func (s *stream) readFrame() (Frame, error) {
+	header, err := s.reader.Peek(headerSize)
+	if err != nil {
+		if len(header) > 0 {
+			err = rejectEOF(err)
+		}
+		return Frame{}, err
+	}
+	length := binary.LittleEndian.Uint32(header)
+	if length > protocol.MaxEncodedSize {
+		return Frame{}, fmt.Errorf("link frame length %d exceeds %d", length, protocol.MaxEncodedSize)
+	}
+	frame := Frame{Type: FrameType(header[4]), Payload: make([]byte, length)}
+	_, _ = s.reader.Discard(headerSize) // cannot fail after Peek
+	if _, err := io.ReadFull(s.reader, frame.Payload); err != nil {
+		return Frame{}, rejectEOF(err)
+	}
+	return frame, nil
+}
+
+func rejectEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+// hasBufferedMessage reports whether the next frame is a message that can be
+// read without blocking.
+func (s *stream) hasBufferedMessage() bool {
+	payloadSize := s.reader.Buffered() - headerSize
+	if payloadSize < 0 {
+		return false
+	}
+	header, _ := s.reader.Peek(headerSize)
+	return FrameType(header[4]) == frameMessage && binary.LittleEndian.Uint32(header) <= uint32(payloadSize)
+}
+
+// queueEncoded queues the frame whose payload appendPayload produces, and
+// returns the number of queued bytes.
+func (s *stream) queueEncoded(frameType FrameType, appendPayload func([]byte) []byte) int {
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	if s.queued == nil {
+		s.queued = writeBuffers.Get().(*[]byte)
+	}
+	start := len(*s.queued)
+	buffer := appendPayload(append(*s.queued, 0, 0, 0, 0, byte(frameType)))
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-headerSize))
+	*s.queued = buffer
+	return len(buffer)
+}
+
+func (s *stream) queueMessage(message protocol.Message) int {
+	return s.queueEncoded(frameMessage, func(buffer []byte) []byte { return protocol.AppendMessage(buffer, message) })
+}
+
+func (s *stream) queueFrame(frameType FrameType, payload []byte) {
+	s.queueEncoded(frameType, func(buffer []byte) []byte { return append(buffer, payload...) })
+}
+
+func (s *stream) writeFrame(frameType FrameType, payload []byte) error {
+	s.queueFrame(frameType, payload)
+	return s.flush()
+}
+
+func (s *stream) writeJSON(frameType FrameType, value any) error {
+	payload, err := json.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode link frame of type %d: %w", frameType, err)
+	}
+	return s.writeFrame(frameType, payload)
+}
+
+// flush sends all queued frames in one write. Its first error is permanent.
+func (s *stream) flush() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.queueMutex.Lock()
+	buffer := s.queued
+	s.queued, s.flushScheduled = nil, false
+	s.queueMutex.Unlock()
+	if buffer != nil {
+		if s.writeError == nil {
+			_, s.writeError = s.conn.Write(*buffer)
+		}
+		*buffer = (*buffer)[:0]
+		writeBuffers.Put(buffer)
+	}
+	return s.writeError
+}
+
+// scheduleFlush flushes in the background. The next flush reports any error.
+func (s *stream) scheduleFlush() {
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	if !s.flushScheduled {
+		s.flushScheduled = true
+		go func() { _ = s.flush() }()
+	}
+}
+
+// postFrame sends an empty frame without blocking.
+func (s *stream) postFrame(frameType FrameType) {
+	s.queueFrame(frameType, nil)
+	s.scheduleFlush()
+}
