@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/pki"
+)
+
+// deploymentFlags selects the deployment on which a person's command acts.
+type deploymentFlags struct {
+	directory  string
+	configPath string
+}
+
+func addDeploymentFlags(command *cobra.Command) *deploymentFlags {
+	flags := &deploymentFlags{}
+	command.Flags().StringVar(&flags.directory, "dir", "", "`directory` of a lab")
+	command.Flags().StringVar(&flags.configPath, "config", "", "deployment `file` (default \""+config.FileName+"\")")
+	command.MarkFlagsMutuallyExclusive("dir", "config")
+	return flags
+}
+
+func (f *deploymentFlags) getConfigPath() string {
+	return cmp.Or(f.configPath, filepath.Join(f.directory, config.FileName))
+}
+
+func (f *deploymentFlags) loadDeployment() (*config.Deployment, error) {
+	return config.Load(f.getConfigPath())
+}
+
+// loadUserCredentials returns the operator's credentials if their key is
+// present, and otherwise the analyst's.
+func loadUserCredentials(deployment *config.Deployment) (*pki.Credentials, error) {
+	credentials, err := pki.Load(deployment.PKIDirectory, config.OperatorName)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return pki.Load(deployment.PKIDirectory, config.AnalystName)
+	}
+	return credentials, err
+}
+
+// roleProcess is what the process of every role starts from.
+type roleProcess struct {
+	deployment  *config.Deployment
+	node        config.Node
+	credentials *pki.Credentials
+}
+
+// newRoleCommand returns `decoysplice ROLE --config F --name N`. When run is
+// called, the node's directory exists and the default logger names the node.
+func newRoleCommand(role pki.Role, summary string, run func(*cobra.Command, roleProcess) error) *cobra.Command {
+	var configPath, name string
+	command := &cobra.Command{
+		Use:   string(role) + " --config FILE --name NAME",
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			process, err := loadRoleProcess(configPath, name, role)
+			if err != nil {
+				return err
+			}
+			slog.SetDefault(slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)).With("node", name))
+			return run(command, process)
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", config.FileName, "deployment `file`")
+	command.Flags().StringVar(&name, "name", "", "this node's `name` in the deployment file")
+	cobra.CheckErr(command.MarkFlagRequired("name"))
+	return command
+}
+
+func loadRoleProcess(configPath, name string, role pki.Role) (roleProcess, error) {
+	deployment, err := config.Load(configPath)
+	if err != nil {
+		return roleProcess{}, err
+	}
+	node, _ := deployment.FindNode(name)
+	if node.Role != role {
+		return roleProcess{}, fmt.Errorf("%s has no %s with the name %q", configPath, role, name)
+	}
+	credentials, err := pki.Load(deployment.PKIDirectory, name)
+	if err != nil {
+		return roleProcess{}, err
+	}
+	if credentials.Role != role {
+		return roleProcess{}, fmt.Errorf("the certificate of %q has role %q, expected %q", name, credentials.Role, role)
+	}
+	return roleProcess{deployment: deployment, node: node, credentials: credentials}, os.MkdirAll(node.Directory, 0o700)
+}

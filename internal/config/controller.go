@@ -1,0 +1,26 @@
+package config
+
+import (
+	"cmp"
+	"net/netip"
+)
+
+// Controller is a member of the control plane.
+type Controller struct {
+	Node `yaml:",inline"`
+	// PeerPort carries replication between controllers. It defaults to the port
+	// of Address plus one.
+	PeerPort uint16 `yaml:"peer_port,omitempty"`
+}
+
+// PeerAddress returns where the other controllers reach this one's etcd.
+func (c Controller) PeerAddress() netip.AddrPort {
+	return netip.AddrPortFrom(c.Address.Addr(), c.PeerPort)
+}
+
+func (c *Controller) validate(v validator) {
+	c.PeerPort = cmp.Or(c.PeerPort, c.Address.Port()+1)
+	if c.PeerPort == 0 {
+		v.at("address").reportf("controller %q listens on port 65535 and needs a peer_port", c.Name)
+	}
+}

@@ -1,0 +1,112 @@
+// Package config reads the YAML file that describes a deployment.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"decoysplice/internal/protocol/generic"
+	"decoysplice/internal/yamlfile"
+)
+
+// Version is the version of the file format.
+const Version = 1
+
+// FileName is the default name of the deployment file.
+const FileName = "decoysplice.yaml"
+
+// Deployment is the inventory of one honeynet. It is immutable once parsed,
+// and all its paths are absolute.
+type Deployment struct {
+	Version           int    `yaml:"version"`
+	PKIDirectory      string `yaml:"pki_directory,omitempty"`
+	IdentityDirectory string `yaml:"identity_directory,omitempty"`
+	// Rules is the path of the rules file, or empty for the shipped rules.
+	Rules string `yaml:"rules,omitempty"`
+	// Fields holds the paths of additional volatile field declarations.
+	Fields []string `yaml:"fields,omitempty"`
+	// ReturnTTL is how long a handed-off slot is kept for its attacker.
+	ReturnTTL time.Duration `yaml:"return_ttl"`
+	// Personas maps each persona's name to its file.
+	Personas map[string]string `yaml:"personas"`
+	// Protocols defines the operator's own protocols by name.
+	Protocols map[string]generic.Framing `yaml:"protocols,omitempty"`
+	Services  []Service                  `yaml:"services"`
+	Steering  Steering                   `yaml:"steering,omitempty"`
+
+	Controllers []Controller `yaml:"controllers"`
+	Switches    []Switch     `yaml:"switches"`
+	Proxies     []Proxy      `yaml:"proxies"`
+	Captures    []Capture    `yaml:"captures"`
+	Agents      []Agent      `yaml:"agents"`
+
+	// Path is the file from whose directory relative paths were resolved.
+	Path string `yaml:"-"`
+	// Source is the text that was parsed. Controllers distribute it.
+	Source []byte `yaml:"-"`
+}
+
+// Load reads and validates the deployment file at path.
+func Load(path string) (*Deployment, error) {
+	source, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the deployment file: %w", err)
+	}
+	return Parse(path, source)
+}
+
+// Parse validates source as if it were the content of the file at path. It
+// reports all mistakes at once and opens none of the files that source names.
+func Parse(path string, source []byte) (*Deployment, error) {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	deployment := &Deployment{
+		PKIDirectory:      "pki",
+		IdentityDirectory: "identities",
+		ReturnTTL:         10 * time.Minute,
+		Steering:          defaultSteering,
+	}
+	if err := yamlfile.Decode(path, source, deployment); err != nil {
+		return nil, err
+	}
+	deployment.Path, deployment.Source = absolutePath, source
+	var mistakes []error
+	deployment.validate(validator{
+		position:      yamlfile.Locate(path, source),
+		baseDirectory: filepath.Dir(absolutePath),
+		deployment:    deployment,
+		mistakes:      &mistakes,
+	})
+	if err := errors.Join(mistakes...); err != nil {
+		return nil, err
+	}
+	return deployment, nil
+}
+
+func (d *Deployment) validate(v validator) {
+	if d.Version != Version {
+		v.at("version").reportf("version is %d, expected %d", d.Version, Version)
+		return
+	}
+	v.resolvePaths(&d.PKIDirectory, &d.IdentityDirectory, &d.Rules)
+	for index := range d.Fields {
+		v.resolvePaths(&d.Fields[index])
+	}
+	for _, name := range sortKeys(d.Personas) {
+		path := d.Personas[name]
+		if path == "" {
+			v.at("personas", name).reportf("persona %q has no file", name)
+		}
+		v.resolvePaths(&path)
+		d.Personas[name] = path
+	}
+	d.validateProtocols(v.at("protocols"))
+	d.validateServices(v.at("services"))
+	d.Steering.validate(v.at("steering"))
+	d.validateNodes(v)
+}

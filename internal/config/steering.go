@@ -1,0 +1,69 @@
+package config
+
+import (
+	"net/netip"
+	"time"
+)
+
+// maxInterfaceNameLength is the kernel's IFNAMSIZ without the terminator.
+const maxInterfaceNameLength = 15
+
+// Switch is a node that steers attackers' flows to proxies.
+type Switch struct {
+	Node `yaml:",inline"`
+	// Uplink is the interface on which attackers' packets arrive and leave.
+	Uplink string `yaml:"uplink"`
+}
+
+func (s *Switch) validate(v validator) {
+	if s.Uplink == "" || len(s.Uplink) > maxInterfaceNameLength {
+		v.at("uplink").reportf("uplink is %q, expected an interface name of 1 to %d bytes", s.Uplink, maxInterfaceNameLength)
+	}
+}
+
+// Steering holds what switches and proxies must agree on.
+type Steering struct {
+	// TunnelPort is the UDP port of the VXLAN tunnels.
+	TunnelPort uint16 `yaml:"tunnel_port,omitempty"`
+	// EvictionTimeout is how long a proxy may be silent before its established
+	// flows are reset. A proxy whose process has exited is evicted at once.
+	EvictionTimeout time.Duration `yaml:"eviction_timeout,omitempty"`
+}
+
+var defaultSteering = Steering{TunnelPort: 4789, EvictionTimeout: 30 * time.Second}
+
+func (s Steering) validate(v validator) {
+	if s.TunnelPort == 0 {
+		v.at("tunnel_port").reportf("tunnel_port is 0, expected 1 to 65535")
+	}
+	if s.EvictionTimeout < time.Second {
+		v.at("eviction_timeout").reportf("eviction_timeout is %s, expected at least 1s", s.EvictionTimeout)
+	}
+}
+
+// validateTunnelEndpoints checks that each switch and proxy can own a tunnel
+// device, which takes all tunnel packets of its IP address.
+func (d *Deployment) validateTunnelEndpoints(v validator) {
+	owners := map[netip.Addr]string{}
+	var first netip.Addr
+	validateEndpoints := func(key string, nodes []Node) {
+		for index, node := range nodes {
+			ip, position := node.Address.Addr(), v.at(key, index, "address")
+			if !ip.IsValid() {
+				continue
+			}
+			if owner, ok := owners[ip]; ok {
+				position.reportf("IP address %s is also that of %q: each switch and proxy needs its own machine or network namespace", ip, owner)
+			}
+			owners[ip] = node.Name
+			if !first.IsValid() {
+				first = ip
+			}
+			if ip.Is4() != first.Is4() {
+				position.reportf("IP addresses %s and %s differ in family: all switches and proxies need the same one", ip, first)
+			}
+		}
+	}
+	validateEndpoints("switches", listNodes(d.Switches))
+	validateEndpoints("proxies", listNodes(d.Proxies))
+}

@@ -1,0 +1,126 @@
+// Package pki issues and checks the certificates with which nodes authenticate
+// each other. A certificate names one node and one role, and every server
+// lists the roles that may call it.
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// Role is the function that a certificate authorizes.
+type Role string
+
+// The roles. An analyst reads the capture log and the cluster's status; an
+// operator may also change the cluster.
+const (
+	RoleController Role = "controller"
+	RoleSwitch     Role = "switch"
+	RoleProxy      Role = "proxy"
+	RoleCapture    Role = "capture"
+	RoleAgent      Role = "agent"
+	RoleOperator   Role = "operator"
+	RoleAnalyst    Role = "analyst"
+)
+
+// ServerName returns the DNS name that all certificates of the role hold, and
+// no others.
+func (r Role) ServerName() string { return string(r) + ".decoysplice.internal" }
+
+// Files holds the paths of one node's PEM files.
+type Files struct {
+	Authority   string
+	Certificate string
+	Key         string
+}
+
+// GetFiles returns the paths of the files of name in a PKI directory.
+func GetFiles(directory, name string) Files {
+	return Files{
+		Authority:   filepath.Join(directory, AuthorityName+".crt"),
+		Certificate: filepath.Join(directory, name+".crt"),
+		Key:         filepath.Join(directory, name+".key"),
+	}
+}
+
+// Credentials is one node's key and certificate, and the authority it trusts.
+type Credentials struct {
+	Name string
+	Role Role
+
+	certificate tls.Certificate
+	roots       *x509.CertPool
+}
+
+// Load reads the credentials of name from a PKI directory.
+func Load(directory, name string) (*Credentials, error) {
+	files := GetFiles(directory, name)
+	certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate of %q: %w", name, err)
+	}
+	authority, err := os.ReadFile(files.Authority)
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate authority: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authority) {
+		return nil, fmt.Errorf("%s contains no PEM certificate", files.Authority)
+	}
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+		return nil, fmt.Errorf("verify %s against %s: %w", files.Certificate, files.Authority, err)
+	}
+	subject, role := parseSubject(certificate.Leaf)
+	if subject != name {
+		return nil, fmt.Errorf("%s was issued to %q, expected %q", files.Certificate, subject, name)
+	}
+	return &Credentials{Name: name, Role: role, certificate: certificate, roots: roots}, nil
+}
+
+// ServerConfig returns a configuration that accepts only clients whose role is
+// in allowed.
+func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{c.certificate},
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		ClientCAs:    c.roots,
+		// Unlike VerifyPeerCertificate, this also runs on resumed sessions.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if name, role := GetPeer(state); !slices.Contains(allowed, role) {
+				return fmt.Errorf("client %q has role %q, expected one of %q", name, role, allowed)
+			}
+			return nil
+		},
+	}
+}
+
+// ClientConfig returns a configuration that accepts only servers of one role.
+func (c *Credentials) ClientConfig(server Role) *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{c.certificate},
+		RootCAs:      c.roots,
+		ServerName:   server.ServerName(),
+	}
+}
+
+// GetPeer returns the identity of the other side of a connection. Both results
+// are empty if it sent no certificate.
+func GetPeer(state tls.ConnectionState) (name string, role Role) {
+	if len(state.PeerCertificates) == 0 {
+		return "", ""
+	}
+	return parseSubject(state.PeerCertificates[0])
+}
+
+func parseSubject(certificate *x509.Certificate) (name string, role Role) {
+	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
+		role = Role(units[0])
+	}
+	return certificate.Subject.CommonName, role
+}

@@ -1,0 +1,104 @@
+// Package yamlfile decodes YAML files strictly and reports every mistake as
+// "file:line: cause".
+package yamlfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+
+	"go.yaml.in/yaml/v4"
+)
+
+// Decode decodes the single document in data into out. Unknown and duplicate
+// keys are errors, and fields that data omits keep their values. A byte order
+// mark and CRLF line ends are ignored. name appears in error messages.
+func Decode(name string, data []byte, out any) error {
+	err := yaml.Load(normalizeText(data), out, yaml.WithKnownFields())
+	if err == nil {
+		return nil
+	}
+	if list, ok := errors.AsType[*yaml.LoadErrors](err); ok {
+		var formatted []error
+		for _, item := range list.Errors {
+			formatted = append(formatted, formatLoadError(name, item))
+		}
+		return errors.Join(formatted...)
+	}
+	if single, ok := errors.AsType[*yaml.LoadError](err); ok {
+		return formatLoadError(name, single)
+	}
+	return fmt.Errorf("%s:1: %w", name, err)
+}
+
+func normalizeText(data []byte) []byte {
+	return bytes.ReplaceAll(bytes.TrimPrefix(data, []byte("\ufeff")), []byte("\r\n"), []byte("\n"))
+}
+
+// unknownField matches the library's message, which names a Go type.
+var unknownField = regexp.MustCompile(`(?s)^field (.*?) not found in type .*$`)
+
+func formatLoadError(name string, err *yaml.LoadError) error {
+	cause := err.Message
+	if match := unknownField.FindStringSubmatch(cause); match != nil {
+		cause = fmt.Sprintf("unknown key %q", match[1])
+	}
+	return fmt.Errorf("%s:%d: %s", name, max(err.Mark.Line, 1), cause)
+}
+
+// Position refers to a value in a file, for errors found after decoding.
+type Position struct {
+	name string
+	line int
+	node *yaml.Node // nil if the file omits the value
+}
+
+// Locate returns the position of the document in data.
+func Locate(name string, data []byte) Position {
+	root := Position{name: name, line: 1}
+	var document yaml.Node
+	if yaml.Load(normalizeText(data), &document) == nil && len(document.Content) > 0 {
+		root.node = document.Content[0]
+	}
+	return root
+}
+
+// At descends along path, whose elements are mapping keys and sequence
+// indexes. An omitted value has the line of its nearest ancestor.
+func (p Position) At(path ...any) Position {
+	for _, element := range path {
+		p = p.findChild(element)
+	}
+	return p
+}
+
+func (p Position) findChild(element any) Position {
+	parent := p.node
+	p.node = nil
+	if parent == nil {
+		return p
+	}
+	if parent.Kind == yaml.AliasNode {
+		parent = parent.Alias
+	}
+	switch parent.Kind {
+	case yaml.SequenceNode:
+		if index, ok := element.(int); ok && index >= 0 && index < len(parent.Content) {
+			p.node, p.line = parent.Content[index], parent.Content[index].Line
+		}
+	case yaml.MappingNode:
+		key := fmt.Sprint(element)
+		for index := 0; index+1 < len(parent.Content); index += 2 {
+			if parent.Content[index].Value == key {
+				p.node, p.line = parent.Content[index+1], parent.Content[index].Line
+			}
+		}
+	}
+	return p
+}
+
+// Errorf returns an error that starts with the file name and line of p.
+func (p Position) Errorf(format string, arguments ...any) error {
+	return fmt.Errorf("%s:%d: %w", p.name, p.line, fmt.Errorf(format, arguments...))
+}
