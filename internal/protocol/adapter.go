@@ -45,6 +45,13 @@ type Adapter interface {
 	Connect(ctx context.Context, conn net.Conn, server Server) (Conn, error)
 }
 
+// Refuser is implemented by an adapter whose real server says something when
+// it has too many connections.
+type Refuser interface {
+	// Refuse answers conn as that server does. The caller closes conn.
+	Refuse(conn net.Conn, host Host) error
+}
+
 // Server describes the peer of Adapter.Connect.
 type Server struct {
 	Binding  Binding
