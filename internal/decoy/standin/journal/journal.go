@@ -1,0 +1,106 @@
+// Package journal is the file format in which stand-in decoys record what they
+// received and answered. A journal has one JSON Entry per line, the first of
+// which is a Header. Times are Unix nanoseconds on the decoy's host.
+package journal
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"time"
+)
+
+const (
+	// Version is the version of the format.
+	Version = 1
+	// FilePattern matches the names of journal files.
+	FilePattern = "journal-*.jsonl"
+	// MaxReplySize is the length at which Exchange.Reply is truncated.
+	MaxReplySize = 1 << 20
+)
+
+// Entry is one line of a journal. Exactly one of Header, Open, Exchange and
+// CloseTime is set.
+type Entry struct {
+	Header *Header `json:"header,omitempty"`
+	// Leg identifies a decoy connection within the file.
+	Leg       uint64    `json:"leg,omitempty"`
+	Open      *Open     `json:"open,omitempty"`
+	Exchange  *Exchange `json:"exchange,omitempty"`
+	CloseTime int64     `json:"close_time,omitempty"`
+}
+
+// Header identifies the format and the writing process.
+type Header struct {
+	Version int `json:"version"`
+	PID     int `json:"pid"`
+}
+
+// Open is the first entry of a leg.
+type Open struct {
+	Time     int64          `json:"time"`
+	Decoy    string         `json:"decoy"`
+	Tier     string         `json:"tier"`
+	Protocol string         `json:"protocol"`
+	Source   netip.AddrPort `json:"source"`
+	Target   netip.AddrPort `json:"target"`
+	// ConnectTime is when the attacker connected, on the proxy's clock.
+	ConnectTime int64 `json:"connect_time"`
+}
+
+// Exchange is one input with its reply.
+type Exchange struct {
+	// IsCommand is false for file transfer packets and the start of a terminal.
+	IsCommand bool   `json:"is_command,omitempty"`
+	Command   string `json:"command,omitempty"`
+	// InputSize is the number of input bytes in the exchange.
+	InputSize int `json:"input_size,omitempty"`
+	// InputTime is when the last input arrived.
+	InputTime int64 `json:"input_time"`
+	// ServiceTime runs from InputTime to the end of the reply and includes
+	// InjectedDelay. It is zero if the leg closed before the reply ended.
+	ServiceTime   time.Duration `json:"service_time,omitempty"`
+	InjectedDelay time.Duration `json:"injected_delay,omitempty"`
+	// Reply holds the reply's text values, after injection and without terminal
+	// echo. The pieces of a byte stream are one value.
+	Reply []Text `json:"reply,omitempty"`
+}
+
+// Text is one text value of a reply.
+type Text struct {
+	// Kind is the protocol's number for the message that held the value.
+	Kind uint8  `json:"kind"`
+	Data []byte `json:"data"`
+}
+
+// ReadFile calls visit for each entry of the journal at path. It ignores an
+// unterminated last line, which a killed or running writer can leave.
+func ReadFile(path string, visit func(Entry)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	reader := bufio.NewReader(file)
+	for lineNumber := 1; ; lineNumber++ {
+		line, err := reader.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		var entry Entry
+		if err == nil {
+			err = json.Unmarshal(line, &entry)
+		}
+		if err != nil {
+			return fmt.Errorf("%s:%d: %w", path, lineNumber, err)
+		}
+		if lineNumber == 1 && (entry.Header == nil || entry.Header.Version != Version) {
+			return fmt.Errorf("%s:1: expected a journal header with version %d", path, Version)
+		}
+		visit(entry)
+	}
+}

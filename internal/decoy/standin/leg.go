@@ -1,0 +1,200 @@
+package standin
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"decoysplice/internal/decoy/standin/journal"
+	"decoysplice/internal/protocol"
+)
+
+// leg is a wrapped decoy connection.
+type leg struct {
+	conn       protocol.Conn
+	codec      protocol.Codec
+	journal    *journal.Writer
+	number     uint64
+	injections []*compiledInjection
+	closed     chan struct{}
+	closeOnce  sync.Once
+
+	mutex  sync.Mutex
+	random *rand.Rand
+	// channels holds the open exchanges, oldest first. The backpressure of conn
+	// bounds their number.
+	channels map[uint32][]*exchange
+}
+
+type exchange struct {
+	journal.Exchange
+	isGreeting bool
+	replySize  int
+	// replacements holds the drawn injections whose Find has not matched yet.
+	replacements []*compiledInjection
+}
+
+// Write delays a reply by holding its command back, so that the delay adds to
+// the decoy's own service time instead of overlapping it.
+func (l *leg) Write(inputs ...protocol.Message) error {
+	writtenCount := 0
+	for index, input := range inputs {
+		delay := l.recordInput(input)
+		if delay == 0 {
+			continue
+		}
+		if index > writtenCount {
+			if err := l.conn.Write(inputs[writtenCount:index]...); err != nil {
+				return err
+			}
+			writtenCount = index
+		}
+		select {
+		case <-time.After(delay):
+		case <-l.closed:
+			return net.ErrClosed
+		}
+	}
+	return l.conn.Write(inputs[writtenCount:]...)
+}
+
+// recordInput adds input to its exchange and returns the delay drawn for it.
+func (l *leg) recordInput(input protocol.Message) time.Duration {
+	if input.Has(protocol.OutOfBand) || input.Kind == protocol.KindCloseWrite {
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	open := l.channels[input.Channel]
+	canJoin := len(open) > 0 && !open[len(open)-1].isGreeting
+	if input.Has(protocol.Continue) && !canJoin {
+		return 0
+	}
+	if !canJoin || !input.Has(protocol.Continue|protocol.Interactive) {
+		open = append(open, &exchange{})
+		l.channels[input.Channel] = open
+	}
+	current := open[len(open)-1]
+	current.InputSize += len(input.Data)
+	// Input that trails a command, such as the end of stdin, queues behind the
+	// injected delay and must not restart the service time.
+	if !current.IsCommand {
+		current.InputTime = time.Now().UnixNano()
+	}
+	if !input.Has(protocol.Submit) {
+		return 0
+	}
+	current.IsCommand, current.Command = true, input.Command
+	return l.drawInjections(current)
+}
+
+func (l *leg) drawInjections(command *exchange) (delay time.Duration) {
+	command.replacements = nil
+	for _, injection := range l.injections {
+		if (injection.Share != nil && l.random.Float64() >= *injection.Share) || !injection.match.MatchString(command.Command) {
+			continue
+		}
+		delay += time.Duration(injection.DelayMS.Draw(l.random) * float64(time.Millisecond))
+		if injection.find != nil {
+			command.replacements = append(command.replacements, injection)
+		}
+	}
+	command.InjectedDelay += delay
+	return delay
+}
+
+func (l *leg) Read() (protocol.Message, error) {
+	output, err := l.conn.Read()
+	if err != nil {
+		return output, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	open := l.channels[output.Channel]
+	if len(open) == 0 {
+		return output, nil
+	}
+	oldest := open[0]
+	if output.Kind != protocol.KindNone && !output.Has(protocol.Opaque) {
+		output = oldest.recordOutput(l.codec, output)
+	}
+	if !output.Has(protocol.End) {
+		return output, nil
+	}
+	if l.channels[output.Channel] = open[1:]; len(open) == 1 {
+		delete(l.channels, output.Channel)
+	}
+	oldest.ServiceTime = max(time.Since(time.Unix(0, oldest.InputTime)), time.Nanosecond)
+	l.appendExchange(oldest)
+	return output, nil
+}
+
+// recordOutput applies the pending replacements to output and records its text.
+func (e *exchange) recordOutput(codec protocol.Codec, output protocol.Message) protocol.Message {
+	pendingCount := len(e.replacements)
+	rewritten := codec.Rewrite(protocol.Output, output, func(value protocol.Value) []byte {
+		if value.Name != protocol.ValueText {
+			return value.Data
+		}
+		e.replacements = slices.DeleteFunc(e.replacements, func(injection *compiledInjection) (found bool) {
+			value.Data, found = injection.replaceFirst(value.Data)
+			return found
+		})
+		e.appendText(output, value.Data)
+		return value.Data
+	})
+	if len(e.replacements) < pendingCount {
+		output.Fields = relocateFields(output, rewritten.Data)
+		output.Data = rewritten.Data
+	}
+	return output
+}
+
+func (e *exchange) appendText(output protocol.Message, text []byte) {
+	if e.replySize >= journal.MaxReplySize {
+		return
+	}
+	text = text[:min(len(text), journal.MaxReplySize-e.replySize)]
+	e.replySize += max(len(text), 1)
+	kind := uint8(output.Kind)
+	if output.Has(protocol.Stream) {
+		if index := slices.IndexFunc(e.Reply, func(value journal.Text) bool { return value.Kind == kind }); index >= 0 {
+			e.Reply[index].Data = append(e.Reply[index].Data, text...)
+			return
+		}
+	}
+	e.Reply = append(e.Reply, journal.Text{Kind: kind, Data: bytes.Clone(text)})
+}
+
+func (l *leg) Close() error {
+	l.closeOnce.Do(func() {
+		close(l.closed)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		for _, open := range l.channels {
+			for _, unanswered := range open {
+				l.appendExchange(unanswered)
+			}
+		}
+		clear(l.channels)
+		l.appendEntry(journal.Entry{CloseTime: time.Now().UnixNano()})
+	})
+	return l.conn.Close()
+}
+
+// appendExchange journals finished, which must not be modified afterwards.
+func (l *leg) appendExchange(finished *exchange) {
+	if !finished.isGreeting {
+		l.appendEntry(journal.Entry{Exchange: &finished.Exchange})
+	}
+}
+
+func (l *leg) appendEntry(entry journal.Entry) {
+	if l.journal != nil {
+		entry.Leg = l.number
+		l.journal.Append(entry)
+	}
+}
