@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// pressureStep is the difference in disk pressure that outranks load.
+const pressureStep = 32
+
+// node is the state of one connection to a capture node.
+type node struct {
+	name, machine string
+	// outstanding holds the unacknowledged copies, oldest first.
+	outstanding      []*transfer
+	outstandingBytes int
+	syncedCount      uint64
+	pressure         uint8
+	stalled          bool
+	// penaltyEnd is zero unless the node is being avoided as slow.
+	penaltyEnd time.Time
+	lastSend   uint64
+}
+
+func (n *node) penalize(end time.Time) {
+	if end.After(n.penaltyEnd) {
+		n.penaltyEnd = end
+	}
+}
+
+// isPreferredTo ranks nodes by health, free space and load. Equal nodes take turns.
+func (n *node) isPreferredTo(other *node) bool {
+	if n.stalled != other.stalled {
+		return other.stalled
+	}
+	return cmp.Or(
+		n.penaltyEnd.Compare(other.penaltyEnd),
+		cmp.Compare(n.pressure/pressureStep, other.pressure/pressureStep),
+		cmp.Compare(n.outstandingBytes, other.outstandingBytes),
+		cmp.Compare(n.lastSend, other.lastSend),
+	) < 0
+}
+
+// selectNode returns the best node that has none of copies and is not on the
+// machine of holder, which may be nil. It returns nil if there is none.
+func selectNode(nodes []*node, holder *node, copies []*transfer) *node {
+	var best *node
+	for _, candidate := range nodes {
+		if (holder != nil && candidate.machine == holder.machine) ||
+			slices.ContainsFunc(copies, func(sent *transfer) bool { return sent.node == candidate }) {
+			continue
+		}
+		if best == nil || candidate.isPreferredTo(best) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+// findTwoMachines reports whether the copies that satisfy counts are on two
+// machines, and returns the node of the first such copy.
+func findTwoMachines(copies []*transfer, counts func(*transfer) bool) (holder *node, found bool) {
+	for _, sent := range copies {
+		switch {
+		case !counts(sent):
+		case holder == nil:
+			holder = sent.node
+		case holder.machine != sent.node.machine:
+			return holder, true
+		}
+	}
+	return holder, false
+}

@@ -1,0 +1,185 @@
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"decoysplice/internal/capture/record"
+)
+
+const (
+	readSize  = 1 << 20
+	blockSize = 4096
+	// maxUndatedSize bounds the batches that are held until their sync frame
+	// is read. It exceeds the size of any group commit.
+	maxUndatedSize = 2 * record.MaxBatchSize
+)
+
+type frame struct {
+	kind       frameKind
+	time       time.Time
+	body       []byte
+	start, end int64
+}
+
+// decoder reads the valid frames of one segment.
+type decoder struct {
+	id   ID
+	file interface {
+		io.ReaderAt
+		io.Closer
+	}
+	size int64
+	// offset and limit delimit the unread bytes, of which window is a prefix.
+	// A window is never overwritten, so frames stay valid.
+	offset, limit int64
+	window        []byte
+}
+
+func openDecoder(directory fs.FS, id ID) (*decoder, error) {
+	file, err := directory.Open(id.FileName())
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	seekable, ok := file.(interface {
+		io.ReaderAt
+		io.Closer
+	})
+	if !ok {
+		return nil, errors.Join(fmt.Errorf("file %s does not implement io.ReaderAt", id.FileName()), file.Close())
+	}
+	return &decoder{id: id, file: seekable, size: info.Size()}, nil
+}
+
+// readEntries calls visit for each intact batch between the offsets start and end.
+func (d *decoder) readEntries(start, end int64, visit func(entry Entry, start, end int64) error) error {
+	d.offset, d.limit, d.window = start, min(end, d.size), nil
+	var undated []frame
+	visitUndated := func(sync *frame) error {
+		for _, current := range undated {
+			entry := Entry{Batch: current.body, SyncTime: current.time, Estimated: sync == nil}
+			if sync != nil {
+				entry.SyncTime, current.end = sync.time, sync.end
+			}
+			if err := visit(entry, current.start, current.end); err != nil {
+				return err
+			}
+		}
+		undated = undated[:0]
+		return nil
+	}
+	for {
+		current, err := d.readFrame()
+		if errors.Is(err, io.EOF) {
+			return visitUndated(nil)
+		}
+		if err != nil {
+			return fmt.Errorf("segment %s, offset %d: %w", d.id.FileName(), d.offset, err)
+		}
+		// Skipped bytes may have held the sync frame of the batches before them.
+		if len(undated) > 0 && (current.start != undated[len(undated)-1].end || current.end-undated[0].start > maxUndatedSize) {
+			if err := visitUndated(nil); err != nil {
+				return err
+			}
+		}
+		switch current.kind {
+		case kindBatch:
+			undated = append(undated, current)
+		case kindSync:
+			if err := visitUndated(&current); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// readFrame returns the next intact frame, or io.EOF.
+func (d *decoder) readFrame() (frame, error) {
+	for {
+		if err := d.fillWindow(FrameHeaderSize); err != nil {
+			return frame{}, err
+		}
+		header := d.window[:FrameHeaderSize]
+		if binary.LittleEndian.Uint64(header) != d.id.Marker ||
+			binary.LittleEndian.Uint32(header[22:]) != record.ComputeChecksum(header[:22]) {
+			d.skipToMarker()
+			continue
+		}
+		if header[8] != Version {
+			return frame{}, fmt.Errorf("format version is %d, expected %d", header[8], Version)
+		}
+		size := FrameHeaderSize + int(binary.LittleEndian.Uint32(header[18:]))
+		if size > FrameHeaderSize+record.MaxBatchSize || d.offset+int64(size) > d.limit {
+			d.skipToMarker()
+			continue
+		}
+		if err := d.fillWindow(size); err != nil {
+			return frame{}, err
+		}
+		current := frame{frameKind(header[9]), decodeTime(header[10:]), d.window[FrameHeaderSize:size:size], d.offset, d.offset + int64(size)}
+		if current.kind == kindBatch {
+			if _, err := record.ParseBatch(current.body); err != nil {
+				d.skipToMarker()
+				continue
+			}
+		}
+		d.skipBytes(size)
+		return current, nil
+	}
+}
+
+func (d *decoder) skipBytes(count int) {
+	d.window = d.window[count:]
+	d.offset += int64(count)
+}
+
+// skipToMarker advances to the next offset at which a marker can begin.
+func (d *decoder) skipToMarker() {
+	index := bytes.Index(d.window[1:], binary.LittleEndian.AppendUint64(nil, d.id.Marker))
+	if index < 0 {
+		index = len(d.window) - markerSize
+	}
+	d.skipBytes(1 + index)
+}
+
+// fillWindow extends the window to at least size bytes, or returns io.EOF.
+func (d *decoder) fillWindow(size int) error {
+	if len(d.window) >= size {
+		return nil
+	}
+	if d.offset+int64(size) > d.limit {
+		return io.EOF
+	}
+	window := make([]byte, min(int64(max(size, readSize)), d.limit-d.offset))
+	retained := copy(window, d.window)
+	d.window = window
+	return d.readBlocks(window[retained:], d.offset+int64(retained))
+}
+
+// readBlocks fills buffer from offset. A block that the disk cannot read
+// yields zeros, and so counts as any other damage.
+func (d *decoder) readBlocks(buffer []byte, offset int64) error {
+	for len(buffer) > 0 {
+		count, err := d.file.ReadAt(buffer, offset)
+		if count == len(buffer) {
+			break
+		}
+		if !errors.Is(err, syscall.EIO) {
+			return err
+		}
+		blockEnd := min(count+blockSize-int((offset+int64(count))%blockSize), len(buffer))
+		clear(buffer[count:blockEnd])
+		buffer, offset = buffer[blockEnd:], offset+int64(blockEnd)
+	}
+	return nil
+}

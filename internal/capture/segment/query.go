@@ -1,0 +1,88 @@
+package segment
+
+import (
+	"context"
+	"io/fs"
+	"slices"
+
+	"decoysplice/internal/capture/record"
+)
+
+// Query selects stored records. Its zero value selects all of them.
+type Query struct {
+	record.Filter
+	// Exclude lists batches to skip.
+	Exclude record.BatchSet `json:"exclude,omitzero"`
+}
+
+// Visitor receives the results of a scan. An error ends the scan.
+type Visitor struct {
+	// VisitEntry receives a batch that holds only selected records, at least
+	// one. The batch is valid only during the call.
+	VisitEntry func(Entry) error
+	// VisitProgress, if not nil, receives the batches of each finished
+	// segment, including those that the query did not select.
+	VisitProgress func(covered record.BatchSet) error
+}
+
+// ReportProgress calls VisitProgress if it is set.
+func (v Visitor) ReportProgress(covered record.BatchSet) error {
+	if v.VisitProgress == nil {
+		return nil
+	}
+	return v.VisitProgress(covered)
+}
+
+// Scan runs query on segment id. It reads the whole file if index is nil.
+// intact is false if a batch that index lists turned out to be damaged.
+func Scan(ctx context.Context, directory fs.FS, id ID, index *Index, query Query, visitor Visitor) (intact bool, err error) {
+	decoder, err := openDecoder(directory, id)
+	if err != nil {
+		return false, err
+	}
+	defer decoder.file.Close()
+	var covered record.BatchSet
+	visit := func(entry Entry, _, _ int64) error {
+		covered.Add(entry.Batch.ID())
+		if query.Exclude.Contains(entry.Batch.ID()) || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if entry.Batch = query.Select(entry.Batch); len(entry.Batch) == record.BatchHeaderSize {
+			return nil
+		}
+		return visitor.VisitEntry(entry)
+	}
+	if index == nil {
+		if err := decoder.readEntries(0, decoder.size, visit); err != nil {
+			return false, err
+		}
+		return true, visitor.ReportProgress(covered)
+	}
+	for _, extent := range index.Extents {
+		if !query.matchesExtent(extent) {
+			covered.AddSet(extent.Batches)
+		} else if err := decoder.readEntries(extent.Start, extent.End, visit); err != nil {
+			return false, err
+		}
+	}
+	return index.CollectBatches().Subtract(covered).IsEmpty(), visitor.ReportProgress(covered)
+}
+
+func (q Query) matchesExtent(extent Extent) bool {
+	if extent.Batches.Subtract(q.Exclude).IsEmpty() {
+		return false
+	}
+	var typeMask uint32
+	for _, session := range q.Sessions {
+		typeMask |= extent.Sessions[session]
+	}
+	if len(q.Sessions) == 0 {
+		for _, sessionMask := range extent.Sessions {
+			typeMask |= sessionMask
+		}
+	}
+	if len(q.Types) == 0 {
+		return typeMask != 0
+	}
+	return slices.ContainsFunc(q.Types, func(recordType record.Type) bool { return typeMask&(1<<recordType) != 0 })
+}

@@ -1,0 +1,200 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"net"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/segment"
+	"decoysplice/internal/config"
+)
+
+const (
+	// Version is the version of the protocol.
+	Version = 1
+	// HeartbeatInterval is how often an idle node repeats its last Ack.
+	HeartbeatInterval = 500 * time.Millisecond
+	// ackTimeout is the silence after which an append connection is abandoned.
+	// Writes move to other nodes long before it expires.
+	ackTimeout     = 3 * time.Second
+	connectTimeout = 3 * time.Second
+	replyTimeout   = 30 * time.Second
+	ackSize        = 9
+)
+
+// Operation is what a Request asks for.
+type Operation string
+
+const (
+	// OperationAppend is answered by an Ack. The client then sends KindBatch
+	// frames, and the node an Ack after each sync.
+	OperationAppend Operation = "append"
+	// OperationScan is answered by KindEntry and KindJSON frames up to a KindEnd.
+	OperationScan Operation = "scan"
+	// OperationStatus is answered by a Status.
+	OperationStatus Operation = "status"
+	// OperationRetire starts the node's retirement and is answered by a Status.
+	OperationRetire Operation = "retire"
+)
+
+// Request is the first frame of a connection.
+type Request struct {
+	Version int `json:"version"`
+	// Node and Machine must be the receiver's, so that a stale address cannot
+	// put both copies on one machine.
+	Node      string    `json:"node"`
+	Machine   string    `json:"machine"`
+	Operation Operation `json:"operation"`
+	// Lane applies to OperationAppend.
+	Lane record.Lane `json:"lane,omitempty"`
+	// Query applies to OperationScan.
+	Query segment.Query `json:"query,omitzero"`
+	// Batches applies to OperationStatus: the batches to look up.
+	Batches record.BatchSet `json:"batches,omitzero"`
+}
+
+// Status describes a capture node.
+type Status struct {
+	// Incarnation is random for each start of the process.
+	Incarnation uint64 `json:"incarnation"`
+	// CaughtUp is true once, since this start, every other node has confirmed
+	// that its batches have two copies. Before that, the disk may be old or empty.
+	CaughtUp bool `json:"caught_up"`
+	Retiring bool `json:"retiring"`
+	// Drained is true if the node is retiring and two other machines hold
+	// each of its batches.
+	Drained bool `json:"drained"`
+	// StartedPass numbers the latest repair pass, and CleanPass the latest one
+	// that found all copies present.
+	StartedPass uint64 `json:"started_pass"`
+	CleanPass   uint64 `json:"clean_pass"`
+	BatchCount  uint64 `json:"batch_count"`
+	// UnderReplicatedCount is the number of batches that lacked a copy in the last pass.
+	UnderReplicatedCount uint64 `json:"under_replicated_count"`
+	// CorruptCount is the number of local copies that scrubbing has found corrupt.
+	CorruptCount uint64 `json:"corrupt_count"`
+	StoredBytes  int64  `json:"stored_bytes"`
+	FreeBytes    int64  `json:"free_bytes"`
+	// Pressure is as in Ack.
+	Pressure uint8 `json:"pressure"`
+	// Held is the subset of Request.Batches that the node has synced.
+	Held record.BatchSet `json:"held,omitzero"`
+}
+
+// Ack is a cumulative acknowledgement, encoded as count u64 | pressure u8.
+type Ack struct {
+	// SyncedCount is the number of this connection's batches that are synced.
+	SyncedCount uint64
+	// Pressure rises from 0, with ample free space, to 255 when the disk is full.
+	Pressure uint8
+}
+
+// SendAck writes ack and flushes.
+func (c *Conn) SendAck(ack Ack) error {
+	body := binary.LittleEndian.AppendUint64(make([]byte, 0, ackSize), ack.SyncedCount)
+	return c.SendFrame(KindAck, append(body, ack.Pressure))
+}
+
+// ReadAck returns the next Ack, or an error if the node stays silent.
+func (c *Conn) ReadAck() (Ack, error) {
+	c.SetReadTimeout(ackTimeout)
+	body, err := c.ReadBody(KindAck)
+	if err != nil {
+		return Ack{}, err
+	}
+	if len(body) != ackSize {
+		return Ack{}, fmt.Errorf("acknowledgement has %d bytes, expected %d", len(body), ackSize)
+	}
+	return Ack{SyncedCount: binary.LittleEndian.Uint64(body), Pressure: body[8]}, nil
+}
+
+// Dial connects to node and sends request. The connection is closed when ctx ends.
+func Dial(ctx context.Context, tlsConfig *tls.Config, node config.Node, request Request) (*Conn, error) {
+	dialer := net.Dialer{Timeout: connectTimeout}
+	socket, err := dialer.DialContext(ctx, "tcp", node.Address.String())
+	if err != nil {
+		return nil, err
+	}
+	conn, err := completeHandshake(ctx, socket, tlsConfig, tls.Client)
+	if err != nil {
+		return nil, err
+	}
+	request.Version, request.Node, request.Machine = Version, node.Name, node.Machine
+	if err := conn.SendJSON(request); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// OpenAppend returns a connection on which node accepts batches for lane, and
+// the node's first Ack.
+func OpenAppend(ctx context.Context, tlsConfig *tls.Config, node config.Node, lane record.Lane) (*Conn, Ack, error) {
+	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationAppend, Lane: lane})
+	if err != nil {
+		return nil, Ack{}, err
+	}
+	ack, err := conn.ReadAck()
+	if err != nil {
+		conn.Close()
+		return nil, Ack{}, err
+	}
+	return conn, ack, nil
+}
+
+// RequestStatus sends a request that is answered by a Status.
+func RequestStatus(ctx context.Context, tlsConfig *tls.Config, node config.Node, request Request) (Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
+	defer cancel()
+	conn, err := Dial(ctx, tlsConfig, node, request)
+	if err != nil {
+		return Status{}, err
+	}
+	defer conn.Close()
+	var status Status
+	err = conn.ReadJSON(&status)
+	return status, err
+}
+
+// Scan runs query on node and passes the results to visitor.
+func Scan(ctx context.Context, tlsConfig *tls.Config, node config.Node, query segment.Query, visitor segment.Visitor) error {
+	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationScan, Query: query})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	for {
+		conn.SetReadTimeout(replyTimeout)
+		kind, body, err := conn.ReadFrame()
+		if err != nil || kind == KindEnd {
+			return err
+		}
+		if err := visitFrame(kind, body, visitor); err != nil {
+			return err
+		}
+	}
+}
+
+func visitFrame(kind Kind, body []byte, visitor segment.Visitor) error {
+	switch kind {
+	case KindEntry:
+		entry, err := segment.DecodeEntry(body)
+		if err != nil {
+			return err
+		}
+		return visitor.VisitEntry(entry)
+	case KindJSON:
+		var covered record.BatchSet
+		if err := json.Unmarshal(body, &covered); err != nil {
+			return err
+		}
+		return visitor.ReportProgress(covered)
+	default:
+		return fmt.Errorf("frame kind %d is not valid in a scan", kind)
+	}
+}

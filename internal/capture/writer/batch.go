@@ -1,0 +1,52 @@
+package writer
+
+import (
+	"sync/atomic"
+	"time"
+
+	"decoysplice/internal/capture/record"
+)
+
+const (
+	// targetBatchSize is what a 130 MB/s disk writes in about 1 ms. A batch
+	// exceeds it by less than one record.
+	targetBatchSize = 128 << 10
+	// maxPooledCapacity keeps rare large buffers out of the pool.
+	maxPooledCapacity = 4 * targetBatchSize
+)
+
+// batch is a pooled buffer of records. Its lane's mutex guards it while it is
+// queued. After sealing it is immutable, and all links send the same bytes.
+type batch struct {
+	lane         *lane
+	data         record.Batch
+	streams      []*Stream
+	creationTime time.Time
+	// due is true once the batch is awaited or has been submitted.
+	due atomic.Bool
+	// referenceCount counts the lane, until the batch is durable, and each
+	// link that has yet to write it.
+	referenceCount atomic.Int32
+}
+
+func (l *lane) allocateBatch() *batch {
+	allocated, ok := l.batchPool.Get().(*batch)
+	if !ok {
+		allocated = &batch{lane: l}
+	}
+	allocated.data = record.NewBatch(allocated.data)
+	allocated.creationTime = time.Now()
+	allocated.due.Store(false)
+	allocated.referenceCount.Store(1)
+	return allocated
+}
+
+func (b *batch) isFull() bool { return len(b.data) >= targetBatchSize }
+
+func (b *batch) release() {
+	if b.referenceCount.Add(-1) == 0 && cap(b.data) <= maxPooledCapacity {
+		clear(b.streams)
+		b.streams = b.streams[:0]
+		b.lane.batchPool.Put(b)
+	}
+}

@@ -1,0 +1,235 @@
+package writer
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/replica"
+	"decoysplice/internal/config"
+)
+
+const (
+	// lazyFlushDelay is how long a batch that nobody awaits stays open.
+	lazyFlushDelay = 50 * time.Millisecond
+	// pipelineDepth is the number of batches in flight at which a batch that is
+	// not full stays open and collects more records.
+	pipelineDepth = 4
+	// maxInFlightBytes limits the batches in flight, and so the socket queues.
+	maxInFlightBytes = 4 << 20
+	linkEventLimit   = 64
+)
+
+// lane batches and replicates one class of traffic over its own connections.
+type lane struct {
+	writer    *Writer
+	id        record.Lane
+	wakeup    chan struct{}
+	events    chan linkEvent
+	nextRing  atomic.Pointer[replica.Ring]
+	available atomic.Bool
+	batchPool sync.Pool
+
+	mutex sync.Mutex
+	// queue holds the batches that are not yet submitted. All but the last are full.
+	queue []*batch
+
+	// The goroutine of run owns the rest.
+	tracker *replica.Tracker[*batch]
+	ring    replica.Ring
+	links   map[string]*link
+	nextIDs map[[replica.CopyCount]string]record.BatchID
+}
+
+func newLane(writer *Writer, id record.Lane) *lane {
+	l := &lane{
+		writer:  writer,
+		id:      id,
+		wakeup:  make(chan struct{}, 1),
+		events:  make(chan linkEvent, linkEventLimit),
+		links:   make(map[string]*link),
+		nextIDs: make(map[[replica.CopyCount]string]record.BatchID),
+	}
+	l.tracker = replica.NewTracker(l)
+	return l
+}
+
+// appendRecord copies a record into the open batch and returns that batch.
+// The caller holds the mutex of stream.
+func (l *lane) appendRecord(stream *Stream, entry record.Record, suffix []byte) *batch {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	wasEmpty := len(l.queue) == 0
+	if wasEmpty || l.queue[len(l.queue)-1].isFull() {
+		l.queue = append(l.queue, l.allocateBatch())
+	}
+	open := l.queue[len(l.queue)-1]
+	open.data = record.Append(open.data, entry, suffix...)
+	if stream.findPendingLocked(open) < 0 {
+		open.streams = append(open.streams, stream)
+	}
+	if wasEmpty || open.isFull() {
+		signal(l.wakeup)
+	}
+	return open
+}
+
+func (l *lane) run(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			l.available.Store(false)
+			return
+		case received := <-l.events:
+			l.handleEvent(ctx, received)
+		case <-l.wakeup:
+		case <-timer.C:
+		}
+		// Queued acknowledgements come first, or their nodes would seem stalled.
+		for range len(l.events) {
+			l.handleEvent(ctx, <-l.events)
+		}
+		if ring := l.nextRing.Swap(nil); ring != nil {
+			l.ring = *ring
+			l.updateLinks(ctx)
+		}
+		now := time.Now()
+		deadline := l.submitBatches(now)
+		if resend := l.tracker.Advance(now); !resend.IsZero() && (deadline.IsZero() || resend.Before(deadline)) {
+			deadline = resend
+		}
+		if deadline.IsZero() {
+			timer.Stop()
+		} else {
+			timer.Reset(deadline.Sub(now))
+		}
+	}
+}
+
+// submitBatches submits the queued batches that are ready. It returns when the
+// open batch must be flushed, or zero if only an event can make one ready.
+func (l *lane) submitBatches(now time.Time) time.Time {
+	for l.tracker.Available() {
+		ready, deadline := l.takeReadyBatch(now)
+		if ready == nil {
+			return deadline
+		}
+		l.tracker.Submit(ready, len(ready.data), now)
+	}
+	return time.Time{}
+}
+
+func (l *lane) takeReadyBatch(now time.Time) (ready *batch, deadline time.Time) {
+	batchCount, byteCount := l.tracker.CountInFlight()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.queue) == 0 || byteCount >= maxInFlightBytes {
+		return nil, time.Time{}
+	}
+	oldest := l.queue[0]
+	if !oldest.isFull() {
+		if batchCount >= pipelineDepth {
+			return nil, time.Time{}
+		}
+		if flushTime := oldest.creationTime.Add(lazyFlushDelay); !oldest.due.Load() && now.Before(flushTime) {
+			return nil, flushTime
+		}
+	}
+	oldest.due.Store(true)
+	l.queue = slices.Delete(l.queue, 0, 1)
+	return oldest, time.Time{}
+}
+
+// Seal implements replica.Effects.
+func (l *lane) Seal(sealed *batch, nodes [replica.CopyCount]string) {
+	id, ok := l.nextIDs[nodes]
+	if !ok {
+		id.Series = rand.Uint64()
+	}
+	sealed.data.Seal(id)
+	id.Number++
+	l.nextIDs[nodes] = id
+}
+
+// Send implements replica.Effects.
+func (l *lane) Send(sent *batch, node string) {
+	l.writer.sentBytes.Add(int64(len(sent.data)))
+	l.links[node].connection.enqueue(sent)
+}
+
+// Complete implements replica.Effects.
+func (l *lane) Complete(durable *batch) {
+	l.writer.reportDurable(len(durable.data))
+	for _, stream := range durable.streams {
+		stream.completeBatch(durable)
+	}
+	durable.release()
+}
+
+func (l *lane) handleEvent(ctx context.Context, received linkEvent) {
+	source, name := received.link, received.link.node.Name
+	if l.links[name] != source {
+		return
+	}
+	if received.err != nil {
+		if !source.failed {
+			slog.Warn("capture node is unavailable", "node", name, "lane", l.id.String(), "error", received.err)
+		}
+		source.connection, source.failed = nil, true
+		l.tracker.Disconnect(name)
+		l.updateLinks(ctx)
+		return
+	}
+	connected := source.connection != received.connection
+	if connected {
+		source.connection, source.failed = received.connection, false
+		l.tracker.Connect(name, source.node.Machine)
+	}
+	if err := l.tracker.Acknowledge(name, received.ack.SyncedCount, received.ack.Pressure, time.Now()); err != nil {
+		l.tracker.Disconnect(name)
+		source.connection.abort(err)
+	}
+	if connected {
+		l.updateLinks(ctx)
+	}
+	if source.pressure != received.ack.Pressure {
+		source.pressure = received.ack.Pressure
+		l.publishState()
+	}
+}
+
+// updateLinks opens and closes links to match the writer's subset of the ring.
+func (l *lane) updateLinks(ctx context.Context) {
+	subset := l.ring.SelectSubset(l.writer.name, func(node config.Node) bool {
+		return l.links[node.Name] != nil && l.links[node.Name].failed
+	})
+	for name, existing := range l.links {
+		if !slices.Contains(subset, existing.node) {
+			existing.cancel()
+			l.tracker.Disconnect(name)
+			delete(l.links, name)
+		}
+	}
+	for _, node := range subset {
+		if l.links[node.Name] == nil {
+			l.links[node.Name] = l.startLink(ctx, node)
+		}
+	}
+	l.publishState()
+}
+
+func (l *lane) publishState() {
+	available := l.tracker.Available()
+	l.available.Store(available)
+	// The interactive lane reports pressure, since full nodes refuse bulk first.
+	if available && l.id == record.Interactive {
+		l.writer.throttle.pressure.Store(uint32(l.tracker.ComputePressure()))
+	}
+}

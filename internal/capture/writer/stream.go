@@ -1,0 +1,253 @@
+package writer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/event"
+	"decoysplice/internal/protocol"
+)
+
+// A record takes the interactive lane if it is small and its stream has credit.
+// All records spend credit, so an upload in small pieces is bulk too.
+const (
+	maxInteractiveRecordSize   = 16 << 10
+	maxInteractiveCredit       = 64 << 10
+	interactiveCreditPerSecond = 128 << 10
+)
+
+// Stream is the log of one session. It is safe for concurrent use. The Append
+// methods copy their argument, never block, and return the record's sequence
+// number. A record is sent at once only if a caller awaits it or a later one.
+type Stream struct {
+	writer *Writer
+	id     record.SessionID
+
+	// mutex guards the rest. It is taken before a lane's mutex.
+	mutex        sync.Mutex
+	lastSequence uint64
+	// pending has one element for each batch that holds records of the stream
+	// and is not durable, in the order of firstSequence.
+	pending      []pendingBatch
+	pendingBytes int
+	// waiters is ordered by sequence, and then by arrival.
+	waiters []waiter
+	// dispatching is true while some goroutine runs callbacks.
+	dispatching bool
+	credit      float64
+	creditTime  time.Time
+	// source is nil before a Connect event and after Close.
+	source *source
+}
+
+type pendingBatch struct {
+	batch         *batch
+	firstSequence uint64
+	byteCount     int
+}
+
+type waiter struct {
+	sequence uint64
+	callback func()
+}
+
+// OpenStream starts the log of the session id. Each id is opened only once.
+func (w *Writer) OpenStream(id record.SessionID) *Stream {
+	return &Stream{writer: w, id: id}
+}
+
+// AppendWire appends bytes as they were received from the attacker.
+func (s *Stream) AppendWire(data []byte) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for chunk := range slices.Chunk(data, targetBatchSize) {
+		s.appendLocked(record.Wire, chunk, nil)
+	}
+	return s.lastSequence
+}
+
+// AppendMessage appends an input or a delivered output.
+func (s *Stream) AppendMessage(direction protocol.Direction, message protocol.Message) uint64 {
+	recordType := record.Input
+	if direction == protocol.Output {
+		recordType = record.Output
+	}
+	// Data ends the encoding, so it can be copied straight into the batch.
+	data := message.Data
+	message.Data = nil
+	var scratch [256]byte
+	prefix := protocol.AppendMessage(scratch[:0], message)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.appendLocked(recordType, prefix, data)
+	return s.lastSequence
+}
+
+// AppendEvent appends details. An event that exceeds record.MaxPayloadSize is
+// replaced by an event.Refusal that says so.
+func (s *Stream) AppendEvent(details event.Event) uint64 {
+	payload, err := record.EncodeEvent(details)
+	if err != nil {
+		return s.AppendEvent(event.Refusal{Request: "capture event", Detail: err.Error()})
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if connect, ok := details.(event.Connect); ok && s.source == nil {
+		s.source = s.writer.throttle.acquireSource(connect.Source.Addr())
+	}
+	s.appendLocked(record.Event, payload, nil)
+	return s.lastSequence
+}
+
+func (s *Stream) appendLocked(recordType record.Type, payload, suffix []byte) {
+	now := time.Now()
+	size := record.HeaderSize + len(payload) + len(suffix)
+	s.lastSequence++
+	s.pendingBytes += size
+	s.writer.backlogBytes.Add(int64(size))
+	s.writer.throttle.charge(s.source, size, now)
+	entry := record.Record{Session: s.id, Sequence: s.lastSequence, Time: now, Type: recordType, Payload: payload}
+	target := s.writer.lanes[s.selectLaneLocked(recordType, size, now)].appendRecord(s, entry, suffix)
+	if index := s.findPendingLocked(target); index >= 0 {
+		s.pending[index].byteCount += size
+		return
+	}
+	s.pending = append(s.pending, pendingBatch{batch: target, firstSequence: s.lastSequence, byteCount: size})
+}
+
+func (s *Stream) selectLaneLocked(recordType record.Type, size int, now time.Time) record.Lane {
+	credit := min(s.credit+now.Sub(s.creditTime).Seconds()*interactiveCreditPerSecond, maxInteractiveCredit)
+	s.credit, s.creditTime = max(credit-float64(size), 0), now
+	// Events stay out of bulk segments, so that listing sessions can skip those.
+	if size <= maxInteractiveRecordSize && (float64(size) <= credit || recordType == record.Event) {
+		return record.Interactive
+	}
+	return record.Bulk
+}
+
+func (s *Stream) findPendingLocked(target *batch) int {
+	return slices.IndexFunc(s.pending, func(pending pendingBatch) bool { return pending.batch == target })
+}
+
+func (s *Stream) isDurableLocked(sequence uint64) bool {
+	if len(s.pending) == 0 {
+		return sequence <= s.lastSequence
+	}
+	return sequence < s.pending[0].firstSequence
+}
+
+// WaitDurable waits until the record sequence and all earlier records of the
+// stream are synced on two machines.
+func (s *Stream) WaitDurable(ctx context.Context, sequence uint64) error {
+	s.mutex.Lock()
+	durable := s.isDurableLocked(sequence)
+	s.mutex.Unlock()
+	if durable {
+		return nil
+	}
+	done := make(chan struct{})
+	s.NotifyDurable(sequence, func() { close(done) })
+	return s.writer.waitClosed(ctx, done)
+}
+
+// NotifyDurable calls callback when WaitDurable would return nil. A stream's
+// callbacks run one at a time, ordered by sequence and then by registration.
+// They must not block, and may run inside a call of NotifyDurable.
+func (s *Stream) NotifyDurable(sequence uint64, callback func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := len(s.waiters)
+	for index > 0 && s.waiters[index-1].sequence > sequence {
+		index--
+	}
+	s.waiters = slices.Insert(s.waiters, index, waiter{sequence, callback})
+	s.startFlushLocked(sequence)
+	s.dispatchLocked()
+}
+
+// StartFlush sends the appended records without waiting for them, so that
+// their sync overlaps with the decoy's work.
+func (s *Stream) StartFlush() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startFlushLocked(s.lastSequence)
+}
+
+func (s *Stream) startFlushLocked(sequence uint64) {
+	for _, pending := range s.pending {
+		if pending.firstSequence <= sequence && !pending.batch.due.Swap(true) {
+			signal(pending.batch.lane.wakeup)
+		}
+	}
+}
+
+// dispatchLocked runs the callbacks that are due. It unlocks around each one.
+func (s *Stream) dispatchLocked() {
+	if s.dispatching {
+		return
+	}
+	s.dispatching = true
+	for len(s.waiters) > 0 && s.isDurableLocked(s.waiters[0].sequence) {
+		callback := s.waiters[0].callback
+		s.waiters[0] = waiter{}
+		if len(s.waiters) == 1 {
+			s.waiters = s.waiters[:0] // The usual case keeps its capacity.
+		} else {
+			s.waiters = s.waiters[1:]
+		}
+		s.mutex.Unlock()
+		callback()
+		s.mutex.Lock()
+	}
+	s.dispatching = false
+}
+
+func (s *Stream) completeBatch(durable *batch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := s.findPendingLocked(durable)
+	s.pendingBytes -= s.pending[index].byteCount
+	s.pending = slices.Delete(s.pending, index, index+1)
+	s.dispatchLocked()
+}
+
+// WaitCapacity waits until the stream may append more. Callers use it before
+// each read from the attacker or the decoy, which is what bounds the writer's
+// memory. When disks are nearly full, it also slows the heaviest sources.
+func (s *Stream) WaitCapacity(ctx context.Context) error {
+	for {
+		limit := streamBacklogLimit
+		if s.writer.backlogBytes.Load() >= softBacklogLimit {
+			limit = reducedStreamBacklogLimit
+		}
+		s.mutex.Lock()
+		source, awaited := s.source, uint64(0)
+		if s.pendingBytes >= limit {
+			awaited = s.pending[0].firstSequence
+		}
+		s.mutex.Unlock()
+		if awaited == 0 {
+			if err := s.writer.waitForSource(ctx, source); err != nil {
+				return err
+			}
+			return s.writer.waitBacklogBelow(ctx, hardBacklogLimit)
+		}
+		if err := s.WaitDurable(ctx, awaited); err != nil {
+			return err
+		}
+	}
+}
+
+// Close releases the stream. Its records still become durable, and its
+// callbacks are still called.
+func (s *Stream) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.source != nil {
+		s.writer.throttle.releaseSource(s.source)
+		s.source = nil
+	}
+}

@@ -1,0 +1,101 @@
+package writer
+
+import (
+	"context"
+	"math"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The limit on a source's rate, in bytes per second, falls geometrically
+	// from maxSourceRate to minSourceRate as disk pressure rises.
+	maxSourceRate = 8 << 20
+	minSourceRate = 8 << 10
+	// sourceBurst is how far a source may run ahead of its rate.
+	sourceBurst = 2 * time.Second
+	// ipv6SourceBits is the prefix length that counts as one IPv6 source.
+	ipv6SourceBits = 64
+)
+
+// throttle gives all source addresses the same rate limit while the capture
+// nodes are short of space, so the heaviest sources are slowed first.
+type throttle struct {
+	// pressure is as in transport.Ack. At 0 there is no limit.
+	pressure atomic.Uint32
+	mutex    sync.Mutex
+	sources  map[netip.Addr]*source
+}
+
+// source is shared by the open streams of one address. throttle.mutex guards it.
+type source struct {
+	address     netip.Addr
+	streamCount int
+	// paidTime is when the rate limit will have covered all charged bytes.
+	paidTime time.Time
+}
+
+func (t *throttle) acquireSource(address netip.Addr) *source {
+	if address = address.Unmap(); address.Is6() {
+		address = netip.PrefixFrom(address, ipv6SourceBits).Masked().Addr()
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.sources == nil {
+		t.sources = make(map[netip.Addr]*source)
+	}
+	if t.sources[address] == nil {
+		t.sources[address] = &source{address: address}
+	}
+	t.sources[address].streamCount++
+	return t.sources[address]
+}
+
+func (t *throttle) releaseSource(released *source) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if released.streamCount--; released.streamCount == 0 {
+		delete(t.sources, released.address)
+	}
+}
+
+func (t *throttle) charge(charged *source, byteCount int, now time.Time) {
+	pressure := t.pressure.Load()
+	if pressure == 0 || charged == nil {
+		return
+	}
+	rate := maxSourceRate * math.Pow(float64(minSourceRate)/maxSourceRate, float64(pressure)/math.MaxUint8)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if charged.paidTime.Before(now) {
+		charged.paidTime = now
+	}
+	charged.paidTime = charged.paidTime.Add(time.Duration(float64(byteCount) / rate * float64(time.Second)))
+}
+
+// computeDelay returns how long limited must wait, if the result is positive.
+func (t *throttle) computeDelay(limited *source) time.Duration {
+	if t.pressure.Load() == 0 || limited == nil {
+		return 0
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Until(limited.paidTime) - sourceBurst
+}
+
+func (w *Writer) waitForSource(ctx context.Context, limited *source) error {
+	// Short waits let a source resume soon after the pressure ends.
+	const maxWait = 250 * time.Millisecond
+	for delay := w.throttle.computeDelay(limited); delay > 0; delay = w.throttle.computeDelay(limited) {
+		select {
+		case <-time.After(min(delay, maxWait)):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-w.done:
+			return ErrClosed
+		}
+	}
+	return nil
+}
