@@ -1,0 +1,225 @@
+# A line pattern under "fields" must identify its line by itself, because a
+# command line can hold several commands. A pattern for a bare number is safe
+# only under a "command" pattern that describes the whole command line.
+version: 1
+protocol: ssh
+
+types:
+  # Running, sleeping or waiting for I/O. Stopped and zombie are lasting states.
+  process_state: {check: shape, pattern: '[RSD]'}
+  byte_size: {check: shape, pattern: '\d+\.\d [KMGT]?i?B'}
+  inode: {check: identifier, pattern: '\d+', range: [1, 9223372036854775807]}
+  # The minor number that the kernel assigns to an overlayfs or tmpfs mount.
+  anonymous_device: {check: identifier, pattern: '\d+', range: [1, 1048575]}
+  sftp_handle: {check: identifier, pattern: '(?:[0-9a-f]{2})+'}
+
+definitions:
+  # Leading commands that print nothing.
+  start: '^\s*(?:(?:cd|mkdir|touch|sleep|unset|export +\w+=|\w+=)[^;|&\n]*(?:;|&&?)\s*)*'
+  # Arguments, and filters that only select whole lines.
+  arguments: '(?: [^;|&`$\n]*)?'
+  end: '(?: *\| *(?:head|tail|grep)(?: +(?:-[invE]|-?\d+|-n\d+|["''^]*\w+["'':]*))*)*\s*;?\s*$'
+  # Literal text with no digit.
+  label: '[^\d;|&`$\\<>*?\n]*'
+  awk_gauges: '[ ,]+\$[3-7]'
+  mode: '[-dlcbps][-rwxsStT]{9}[.+]?'
+  terminal: '\?|pts/\d+|tty\w+'
+
+rules:
+  # SFTP.
+  - {value: sftp_handle, type: sftp_handle}
+  - {value: sftp_time, type: file_epoch}
+  - {value: sftp_long_name, fields: ['^{mode} .*? \d+ {file_time} ']}
+
+  # The login message has no command. The working directory shows in the prompt.
+  - fields: ['^Last login: {date} from ']
+    references: ['^(?:\S+@\S+: ?)?/proc/{pid}\b']
+
+  # Clocks.
+  - keywords: [date]
+    except: '\bdate\b[^;|&]* (?:-[a-zA-Z]*[drf]|--date|--reference|--file)'
+    fields: ['(?:^|[\s=:]){date}(?: [+-]\d{4})?$', '^{timestamp}(?:[+-]\d\d:\d\d|Z)?$', '^{epoch}$', '^{time_of_day}$']
+  - keywords: [$EPOCHSECONDS, $EPOCHREALTIME]
+    fields: ['^{epoch}$']
+  - keywords: [uptime, w, top]
+    fields: ['^(?:top -)? {time_of_day} up +{uptime}, +\d+ users?, +load average: {gauge...}$', '^up {uptime}$']
+  - keywords: [/proc/uptime]
+    fields: ['^{seconds} {duration}$']
+  - keywords: [time]
+    fields: ['^(?:real|user|sys)[\t ]{duration}$']
+
+  # Logins.
+  - keywords: [w]
+    fields: ['^\S+ +{terminal} +\S+ +(?:{time_of_day}|\w+) +{duration} +{duration} +{duration} ']
+  - keywords: [who]
+    fields: ['^\S+ +[-+]? *{terminal} +{file_time}']
+  - keywords: [last]
+    fields:
+      - '^\S+ +{terminal} +\S+ +[A-Z][a-z]{2} {file_time}(?: - {time_of_day})? '
+      - '^wtmp begins {date}$'
+  - keywords: [env, printenv, set, export]
+    fields: ['^(?:declare -x )?SSH_(?:CLIENT|CONNECTION)=\S+ {client_port} ']
+  - keywords: [SSH_CLIENT, SSH_CONNECTION]
+    fields: ['^\d+(?:\.\d+){3} {client_port} (?:\S+ )?\d+$']
+
+  # Memory, load and disk. Totals are fixed.
+  - keywords: [free]
+    fields: ['^(?:Mem|Swap|Total): +\S+ +{gauge...}$']
+  - keywords: [free]
+    command: '{start}free(?: +-\w+)*(?: *\| *grep +\S+)? *\| *awk +''(?:/\S+/|NR *== *\d)? *\{ *print +\$2{awk_gauges}+ *\}''{end}'
+    fields: ['^\d\S* {gauge...}$']
+  - keywords: [free]
+    command: '{start}free(?: +-\w+)*(?: *\| *grep +\S+)? *\| *awk +''(?:/\S+/|NR *== *\d)? *\{ *print{awk_gauges}+ *\}''{end}'
+    fields: ['^{gauge...}$']
+  - keywords: [/proc/meminfo]
+    fields:
+      - '^(?:Mem(?:Free|Available)|Buffers|(?:Swap)?Cached|(?:Active|Inactive)(?:\(\w+\))?|Unevictable|Mlocked|SwapFree|Zswap(?:ped)?): +{gauge} kB$'
+      - '^(?:Dirty|Writeback(?:Tmp)?|Anon(?:Huge)?Pages|Mapped|Shmem\w*|[KS]Reclaimable|Slab|SUnreclaim|KernelStack|(?:Sec)?PageTables): +{gauge} kB$'
+      - '^(?:Committed_AS|VmallocUsed|Percpu|File(?:HugePages|PmdMapped)|CmaFree|DirectMap\w+): +{gauge} kB$'
+  - keywords: [/proc/loadavg]
+    fields: ['^{gauge} {gauge} {gauge} {gauge}/{gauge} {gauge}$']
+  - keywords: [/proc/cpuinfo, lscpu]
+    fields: ['^(?:cpu MHz\s*|CPU MHz| *CPU\(s\) scaling MHz): +{gauge}$']
+  - keywords: [/proc/stat]
+    fields: ['^(?:cpu\d*|intr|ctxt|processes|procs_running|procs_blocked|softirq) +{gauge...}$']
+  - keywords: [vmstat]
+    command: '{start}vmstat(?: +\d+)*{end}'
+    fields: ['^ *{gauge...}$']
+  - keywords: [df]
+    fields: ['^\S+ +(?:[a-z]\S* +)?\d\S* +{gauge} +{gauge} +{gauge} /']
+    auto_width: true
+
+  # Processes. PID columns are right-aligned.
+  - keywords: [ps]
+    fields:
+      - '^\S+ +{pid} +{gauge} +{gauge} +{gauge} +{gauge} {terminal} +(?:{process_state}|[A-Zt])\S* +(?:{time_of_day}|\w+) +{duration} '
+      - '^\S+ +{pid} +{pid} +{gauge} (?:{time_of_day}|\w+) {terminal} +{duration} '
+      - '^ *{pid} {terminal} +(?:(?:{process_state}|[A-Zt])\S* +)?{duration} '
+    right_aligned: true
+  - keywords: [ps]
+    command: '{start}ps(?: +-[eA]| +-?ax?| +-p *[\w$!,]+)* +-?[eAax]*o *p?pid=?(?:,[\w%=,]+)?(?: +-p *[\w$!,]+)?{end}'
+    fields: ['^ *{pid}(?: |$)']
+    right_aligned: true
+  - keywords: [ps]
+    command: '{start}ps(?: +-[eA]| +-?ax?| +-p *[\w$!,]+)* +-?[eAax]*o *p?pid=?,p?pid=?(?:,[\w%=,]+)?(?: +-p *[\w$!,]+)?{end}'
+    fields: ['^ *\d+ +{pid}(?: |$)']
+    right_aligned: true
+  - keywords: [top]
+    fields:
+      - '^Tasks: +\d+ total, +{gauge} running, +{gauge} sleeping,'
+      - '^%Cpu\S* *: *{gauge} us, *{gauge} sy, *{gauge} ni, *{gauge} id, *{gauge} wa, *{gauge} hi, *{gauge} si, *{gauge} st'
+      - '^[KMG]iB Mem : *\S+.total, *{gauge} free, *{gauge} used, *{gauge} buff/cache'
+      - '^[KMG]iB Swap: *\S+.total, *{gauge} free, *{gauge} used\. *{gauge} avail Mem'
+      - '^ *{pid} \S+ +\S+ +-?\d+ +{gauge} +{gauge} +{gauge} (?:{process_state}|[A-Zt]) +{gauge} +{gauge} +{duration} '
+    unordered_rows: '^ *\d+ \S+ +\S+ +-?\d+(?: +\S+){3} [A-Zt](?: +[\d.]+){2} +\d+:\d\d'
+    right_aligned: true
+  - keywords: [$$, $!, $PPID, $BASHPID]
+    command: '{start}echo {label}(?:\$(?:[$!]|PPID\b|BASHPID\b){label})+{end}'
+    fields: ['^\D*{pid}(?:\D+{pid})?(?:\D*[^\d ])?$']
+  - keywords: [pgrep, pidof]
+    command: '{start}(?:pgrep(?: +-[aflnox]+)*|pidof(?: +-[sx])*)(?: +[\w"''./][\w"''./-]*)+{end}'
+    fields: ['^{pid...}$', '^{pid} \D']
+  - keywords: ['&']
+    fields: ['^\[\d+\] {pid}$']
+  - keywords: [jobs]
+    fields: ['^\[\d+\][-+ ] +{pid} [A-Z]']
+  - keywords: [/proc/]
+    fields:
+      - '^(?:Tgid|Pid|PPid|NS(?:tgid|pid|pgid|sid)):\t{pid}$'
+      - '^(?:Vm(?:Peak|Size|HWM|RSS|Data|PTE)|Rss\w+):\t *{gauge} kB$'
+      - '^(?:non)?voluntary_ctxt_switches:\t{gauge}$'
+      - '^{mode} .*(?: -> /proc/| /proc/self -> ){pid}(?:/fd)?$'
+      - '^{mode} .* -> ''?(?:pipe|socket):\[{inode}\]''?$'
+    input: ['/proc/{pid}\b']
+  - keywords: [$, pgrep, pidof, pstree, jobs, lsof, fuser]
+    command: '\b(?:echo|printf)\b[^;|&]*\$[^(?#]|\b(?:pgrep|pidof|pstree|jobs|lsof|fuser)\b'
+    references: ['\b{pid}\b']
+  - keywords: [$$, $!]
+    references: ['/[\w./-]*?{pid}\b']
+  - keywords: [env, printenv, set, export]
+    references: ['^(?:declare -x )?\w+="?{pid}"?$', '^(?:declare -x )?\w+="?{random}"?$']
+  - keywords: [kill, wait, disown, renice]
+    input:
+      - '\bkill(?: +-[sn] +\w+| +-[\w-]+)* +["'']?{pid...}\b'
+      - '\bkill(?: +-[\w-]+)+ +-{pid}\b'
+      - '\b(?:wait|disown)(?: +-[a-z])* +{pid...}\b'
+      - '\brenice +(?:-n +)?[-+]?\d+ +(?:-p +)?{pid...}\b'
+    references: ['kill: \(-?{pid}\)', 'wait: pid {pid} ', '^{pid} \(process ID\)', ': line \d+: +{pid} [A-Z]']
+  - keywords: [ps]
+    input: ['\bps(?: +-?[a-tv-zA-FH-T]+)* +{pid...}\b', '\bps\b[^;&]*\| *e?grep(?: +-[iwvE]+)* +["'']?{pid}\b']
+  - keywords: [ps]
+    command: '\bps\b[^;|&]*(?:\b(?:p?pid|pgid|sid)\b| -?[aefx]*[lj]\b)'
+    references: ['(?:^| ){pid...}(?: |$)']
+  - keywords: [ps, top, lsof, strace, ltrace, gdb, pgrep, pkill, pstree, ionice, taskset, prlimit, tail]
+    input: [' (?:-[a-zA-Z]*[pPq]|--p?pid)[ =]*{pid...}\b']
+  - keywords: [pstree, pmap, pwdx]
+    input: ['\b(?:pstree|pmap|pwdx)(?: +-\w+)* +{pid...}\b']
+  - keywords: [kill, wait, ps, /proc/, pid]
+    input: ['(?:^|[\s;])\w+=["'']?{pid}["'']? *(?:;|&&|$)']
+
+  # Files.
+  - keywords: [ls, ll, dir, find]
+    fields:
+      - '(?:^| ){mode} +\d+ .*?\d[KMGT]? {file_time} '
+      # The link count of /proc follows the number of processes.
+      - '^dr-xr-xr-x +{gauge} \S+ +\S+ +0 .* /?proc/?$'
+    auto_width: true
+  - keywords: [ls]
+    command: '\bls\b[^;|&]* -[a-zA-Z]*i'
+    fields: ['^ *{inode} {mode} ']
+    references: ['^ *{inode} \S']
+  - keywords: [stat]
+    fields:
+      - '^(?:Access|Modify|Change| Birth): {file_time} [+-]\d{4}$'
+      - '^Device: (?:0,{anonymous_device}|\S+)\tInode: {inode} +Links:'
+  - keywords: ['%i']
+    references: ['\b{inode}\b']
+  - keywords: [-inum]
+    input: ['-inum +{inode}\b']
+
+  # Random values.
+  - keywords: [mktemp]
+    fields: ['/tmp\.{temp_name}\b']
+  - keywords: [mktemp]
+    command: '{start}mktemp{arguments}[ ./_-]X{6,}{end}'
+    fields: ['^(?:\S*[./_-])?{temp_name}$']
+  - keywords: [random/uuid, uuidgen]
+    except: 'boot_id|machine-id|product_uuid|blkid|lsblk|findmnt|by-uuid|fstab|random/\*'
+    fields: ['^(?:\w+[=:] ?)?{uuid}$']
+  - keywords: [$RANDOM]
+    command: '^\s*echo {label}(?:\$RANDOM\b{label})+{end}'
+    fields: ['^\D*{random...}(?:\D*[^\d ])?$']
+    transient: true
+  - keywords: [$]
+    command: '\b(?:echo|printf)\b[^;|&]*\$[^(?#$!]'
+    references: ['{random}']
+  # A file name that was built from $RANDOM.
+  - keywords: [/tmp/, /dev/shm/]
+    input: ['/(?:tmp|shm)/[A-Za-z._/-]*{random}\b']
+  - keywords: [ls, find, pwd, cd]
+    references: ['/(?:tmp|shm)/[A-Za-z._/-]*{random}\b', '(?:^| )[A-Za-z._-]+{random}(?:\.\w+)?(?:  |$)']
+
+  # Network. The order of sockets follows a kernel hash table.
+  - keywords: [netstat]
+    fields:
+      - '^tcp6? +{gauge} +{gauge} \S+:(?:{client_port}|\w+) +\S+:(?:{client_port}|\w+) +[A-Z_12]+(?: +{pid}/)?'
+      - '^(?:tcp|udp)6? .* {pid}/'
+      - '^unix +\d+ +\[.*\] +[A-Z]+ +(?:[A-Z]+ +)?{inode}(?: +{pid}/)?'
+    unordered_rows: '^(?:tcp6?|udp6?|unix) '
+  - keywords: [ss]
+    fields:
+      - '^(?:tcp +)?(?:ESTAB|TIME-WAIT|CLOSE-WAIT|FIN-WAIT-\d) +{gauge} +{gauge} +\S+:(?:{client_port}|\w+) +\S+:(?:{client_port}|\w+)'
+      - '^u_\w+ +[A-Z]+ +\d+ +\d+ +\S+ {inode} +\S+ {inode}'
+      - '",pid={pid},fd='
+    unordered_rows: '^(?:\w+ +)?(?:LISTEN|UNCONN|ESTAB|[A-Z]+-WAIT\S*) '
+    auto_width: true
+  - keywords: [ifconfig]
+    fields: ['^ +[RT]X packets {gauge}  bytes {gauge} \({byte_size}\)$']
+  - keywords: [/proc/net/dev]
+    command: '{start}cat /proc/net/dev{end}'
+    fields: ['^ *[\w.-]+: *{gauge...}$']
+  - keywords: [ip]
+    fields: ['^ +valid_lft {gauge}sec preferred_lft {gauge}sec$']
+  - keywords: [ip]
+    command: '{start}ip -s{arguments}{end}'
+    fields: ['^ +{gauge...} *$']

@@ -1,0 +1,136 @@
+package verify
+
+import (
+	"iter"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// rule is a compiled ruleDeclaration.
+type rule struct {
+	keywords        []string
+	command, except *regexp.Regexp
+	valueName       string
+	// valueType is set if the whole value is one field.
+	valueType     *fieldType
+	patterns      []*pattern
+	unorderedRows *regexp.Regexp
+	autoWidth     bool
+	rightAligned  bool
+	transient     bool
+	// hasIdentifier is true if a field of the rule is an identifier.
+	hasIdentifier bool
+}
+
+func (r *rule) isUnconditional() bool {
+	return len(r.keywords) == 0 && r.command == nil && r.except == nil
+}
+
+func (r *rule) matchesCommand(command, lowercaseCommand string) bool {
+	hasKeyword := len(r.keywords) == 0 || slices.ContainsFunc(r.keywords, func(keyword string) bool {
+		return containsKeyword(lowercaseCommand, keyword)
+	})
+	return hasKeyword && (r.command == nil || r.command.MatchString(command)) && (r.except == nil || !r.except.MatchString(command))
+}
+
+// containsKeyword reports whether keyword occurs in text other than as part of
+// a longer word.
+func containsKeyword(text, keyword string) bool {
+	splitsWord := func(index int) bool {
+		return index > 0 && index < len(text) && isAlphanumeric(text[index-1]) && isAlphanumeric(text[index])
+	}
+	for offset := 0; ; offset++ {
+		index := strings.Index(text[offset:], keyword)
+		if index < 0 {
+			return false
+		}
+		if offset += index; !splitsWord(offset) && !splitsWord(offset+len(keyword)) {
+			return true
+		}
+	}
+}
+
+// protocolRules holds the rules of one protocol.
+type protocolRules struct {
+	unconditional, conditional ruleSet
+}
+
+// ruleSet holds the rules that apply to a command.
+type ruleSet []*rule
+
+// selectRules returns the rules for the first maxLineSize bytes of command.
+func (v *Verifier) selectRules(command string) ruleSet {
+	selected := slices.Clip(v.rules.unconditional)
+	if command == "" || len(v.rules.conditional)+len(v.carriers) == 0 {
+		return selected
+	}
+	if len(command) > maxLineSize {
+		// The suffix keeps a pattern that is anchored at the end from matching.
+		command = command[:maxLineSize] + "\n;\n"
+	}
+	lowercaseCommand := strings.ToLower(command)
+	for _, candidates := range [...]ruleSet{v.rules.conditional, v.carriers} {
+		for _, candidate := range candidates {
+			if candidate.matchesCommand(command, lowercaseCommand) {
+				selected = append(selected, candidate)
+			}
+		}
+	}
+	return selected
+}
+
+func (s ruleSet) declaresIdentifier(valueName string) bool {
+	return slices.ContainsFunc(s, func(r *rule) bool { return r.hasIdentifier && r.valueName == valueName })
+}
+
+func (s ruleSet) hasAutoWidth() bool {
+	return slices.ContainsFunc(s, func(r *rule) bool { return r.autoWidth })
+}
+
+func (s ruleSet) isTransient() bool {
+	return slices.ContainsFunc(s, func(r *rule) bool { return r.transient })
+}
+
+func (s ruleSet) findValueType(valueName string) *fieldType {
+	for _, candidate := range s {
+		if candidate.valueType != nil && candidate.valueName == valueName {
+			return candidate.valueType
+		}
+	}
+	return nil
+}
+
+func (s ruleSet) isUnorderedRow(valueName string, line []byte) bool {
+	return len(line) <= maxLineSize && slices.ContainsFunc(s, func(r *rule) bool {
+		if r.unorderedRows == nil || r.valueName != valueName {
+			return false
+		}
+		start, end := locateContent(line)
+		return r.unorderedRows.Match(line[start:end])
+	})
+}
+
+// findSpans yields the values that patterns with any of roles find in line, in
+// the order of their declaration. They can overlap.
+func (s ruleSet) findSpans(roles patternRole, valueName string, line []byte) iter.Seq[span] {
+	return func(yield func(span) bool) {
+		if len(line) > maxLineSize {
+			return
+		}
+		start, end := locateContent(line)
+		for _, candidate := range s {
+			for _, linePattern := range candidate.patterns {
+				if linePattern.role&roles == 0 || candidate.valueName != valueName {
+					continue
+				}
+				for _, found := range linePattern.findSpans(line, start, end) {
+					found.rightAligned = candidate.rightAligned && !found.reference
+					if !yield(found) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
