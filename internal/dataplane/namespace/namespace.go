@@ -1,0 +1,79 @@
+// Package namespace creates network namespaces and runs code inside them.
+package namespace
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+const currentPath = "/proc/thread-self/ns/net"
+
+// Create returns a new network namespace. It has no name, and ends with the
+// last file, socket or process that refers to it.
+func Create() (file *os.File, err error) {
+	err = runOnThread(
+		func() error { return os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWNET)) },
+		func() (err error) {
+			file, err = os.Open(currentPath)
+			return err
+		})
+	return file, err
+}
+
+// Run calls action inside the network namespace that file refers to. Sockets
+// and processes that action creates stay there; goroutines that it starts run
+// in the process's own namespace.
+func Run(file *os.File, action func() error) error {
+	return runOnThread(func() error {
+		return os.NewSyscallError("setns", unix.Setns(int(file.Fd()), unix.CLONE_NEWNET))
+	}, action)
+}
+
+func runOnThread(enter, action func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- runLocked(enter, action) }()
+	return <-result
+}
+
+// runLocked leaves the thread locked unless it is back in its original
+// namespace, so that the runtime ends it instead of reusing it.
+func runLocked(enter, action func() error) error {
+	runtime.LockOSThread()
+	original, err := os.Open(currentPath)
+	if err == nil {
+		defer original.Close()
+		err = enter()
+	}
+	if err != nil {
+		runtime.UnlockOSThread()
+		return fmt.Errorf("enter a network namespace: %w", err)
+	}
+	err = action()
+	if unix.Setns(int(original.Fd()), unix.CLONE_NEWNET) == nil {
+		runtime.UnlockOSThread()
+	}
+	return err
+}
+
+// SupportsIPv6 reports whether the kernel has an IPv6 stack.
+func SupportsIPv6() bool {
+	_, err := os.Stat("/proc/sys/net/ipv6")
+	return err == nil
+}
+
+// WriteSysctls sets parameters of the calling thread's network namespace, in
+// the order of their keys. A key is a path below /proc/sys/net.
+func WriteSysctls(values map[string]string) error {
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if err := os.WriteFile(filepath.Join("/proc/sys/net", key), []byte(values[key]), 0); err != nil {
+			return fmt.Errorf("set net/%s to %q: %w", key, values[key], err)
+		}
+	}
+	return nil
+}
