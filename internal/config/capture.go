@@ -3,6 +3,13 @@ package config
 // Capture is a node that stores the capture log.
 type Capture struct {
 	Node `yaml:",inline"`
+	// RepairMiBPerSecond limits the node's repair traffic, and ScrubMiBPerSecond
+	// its background reads. Zero selects the default.
+	RepairMiBPerSecond uint32 `yaml:"repair_mib_per_second,omitempty"`
+	ScrubMiBPerSecond  uint32 `yaml:"scrub_mib_per_second,omitempty"`
+	// SlowdownFreeMiB is the free space below which the heaviest sources are
+	// slowed. Zero selects the default.
+	SlowdownFreeMiB uint32 `yaml:"slowdown_free_mib,omitempty"`
 }
 
 func (c *Capture) validate(validator) {}

@@ -11,6 +11,8 @@ import (
 // Query selects stored records. Its zero value selects all of them.
 type Query struct {
 	record.Filter
+	// Include, unless empty, lists the batches to read.
+	Include record.BatchSet `json:"include,omitzero"`
 	// Exclude lists batches to skip.
 	Exclude record.BatchSet `json:"exclude,omitzero"`
 }
@@ -44,7 +46,7 @@ func Scan(ctx context.Context, directory fs.FS, id ID, index *Index, query Query
 	var covered record.BatchSet
 	visit := func(entry Entry, _, _ int64) error {
 		covered.Add(entry.Batch.ID())
-		if query.Exclude.Contains(entry.Batch.ID()) || ctx.Err() != nil {
+		if !query.selectsBatch(entry.Batch.ID()) || ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if entry.Batch = query.Select(entry.Batch); len(entry.Batch) == record.BatchHeaderSize {
@@ -68,8 +70,20 @@ func Scan(ctx context.Context, directory fs.FS, id ID, index *Index, query Query
 	return index.CollectBatches().Subtract(covered).IsEmpty(), visitor.ReportProgress(covered)
 }
 
+func (q Query) selectsBatch(id record.BatchID) bool {
+	return (q.Include.IsEmpty() || q.Include.Contains(id)) && !q.Exclude.Contains(id)
+}
+
+// SelectsAny reports whether Include and Exclude admit a member of batches.
+func (q Query) SelectsAny(batches record.BatchSet) bool {
+	if !q.Include.IsEmpty() {
+		batches = batches.Intersect(q.Include)
+	}
+	return !batches.Subtract(q.Exclude).IsEmpty()
+}
+
 func (q Query) matchesExtent(extent Extent) bool {
-	if extent.Batches.Subtract(q.Exclude).IsEmpty() {
+	if !q.SelectsAny(extent.Batches) {
 		return false
 	}
 	var typeMask uint32

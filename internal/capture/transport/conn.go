@@ -40,6 +40,8 @@ const (
 	KindEntry
 	// KindEnd is empty, and ends a complete scan.
 	KindEnd
+	// KindPartialEnd is empty, and ends the scan of a node that has not caught up.
+	KindPartialEnd
 )
 
 // Conn is a framed connection. One goroutine may read while another writes.
@@ -110,6 +112,10 @@ func (c *Conn) ReadFrame() (Kind, []byte, error) {
 	return kind, c.readBuffer, nil
 }
 
+// SetReadBuffer makes the next read use buffer, so that the caller may keep
+// the body of the last frame.
+func (c *Conn) SetReadBuffer(buffer []byte) { c.readBuffer = buffer }
+
 // ReadBody is ReadFrame for a frame that must have the expected kind.
 func (c *Conn) ReadBody(expected Kind) ([]byte, error) {
 	kind, body, err := c.ReadFrame()
@@ -162,6 +168,12 @@ func (c *Conn) SendJSON(value any) error {
 		return err
 	}
 	return c.SendFrame(KindJSON, body)
+}
+
+// SendError tells the peer about err, if it is still connected, and closes.
+func (c *Conn) SendError(err error) {
+	_ = c.SendFrame(KindError, []byte(err.Error()))
+	c.Close()
 }
 
 // Flush sends the buffered frames.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -23,9 +24,13 @@ const (
 	// Writes move to other nodes long before it expires.
 	ackTimeout     = 3 * time.Second
 	connectTimeout = 3 * time.Second
-	replyTimeout   = 30 * time.Second
+	scanTimeout    = 30 * time.Second
 	ackSize        = 9
 )
+
+// ErrCatchingUp ends a scan that returned all that its node has, but whose
+// node may have lost data that other nodes still expect it to hold.
+var ErrCatchingUp = errors.New("the node has not caught up")
 
 // Operation is what a Request asks for.
 type Operation string
@@ -34,7 +39,8 @@ const (
 	// OperationAppend is answered by an Ack. The client then sends KindBatch
 	// frames, and the node an Ack after each sync.
 	OperationAppend Operation = "append"
-	// OperationScan is answered by KindEntry and KindJSON frames up to a KindEnd.
+	// OperationScan is answered by KindEntry and KindJSON frames up to a
+	// KindEnd or KindPartialEnd.
 	OperationScan Operation = "scan"
 	// OperationStatus is answered by a Status.
 	OperationStatus Operation = "status"
@@ -56,34 +62,6 @@ type Request struct {
 	Query segment.Query `json:"query,omitzero"`
 	// Batches applies to OperationStatus: the batches to look up.
 	Batches record.BatchSet `json:"batches,omitzero"`
-}
-
-// Status describes a capture node.
-type Status struct {
-	// Incarnation is random for each start of the process.
-	Incarnation uint64 `json:"incarnation"`
-	// CaughtUp is true once, since this start, every other node has confirmed
-	// that its batches have two copies. Before that, the disk may be old or empty.
-	CaughtUp bool `json:"caught_up"`
-	Retiring bool `json:"retiring"`
-	// Drained is true if the node is retiring and two other machines hold
-	// each of its batches.
-	Drained bool `json:"drained"`
-	// StartedPass numbers the latest repair pass, and CleanPass the latest one
-	// that found all copies present.
-	StartedPass uint64 `json:"started_pass"`
-	CleanPass   uint64 `json:"clean_pass"`
-	BatchCount  uint64 `json:"batch_count"`
-	// UnderReplicatedCount is the number of batches that lacked a copy in the last pass.
-	UnderReplicatedCount uint64 `json:"under_replicated_count"`
-	// CorruptCount is the number of local copies that scrubbing has found corrupt.
-	CorruptCount uint64 `json:"corrupt_count"`
-	StoredBytes  int64  `json:"stored_bytes"`
-	FreeBytes    int64  `json:"free_bytes"`
-	// Pressure is as in Ack.
-	Pressure uint8 `json:"pressure"`
-	// Held is the subset of Request.Batches that the node has synced.
-	Held record.BatchSet `json:"held,omitzero"`
 }
 
 // Ack is a cumulative acknowledgement, encoded as count u64 | pressure u8.
@@ -147,20 +125,6 @@ func OpenAppend(ctx context.Context, tlsConfig *tls.Config, node config.Node, la
 	return conn, ack, nil
 }
 
-// RequestStatus sends a request that is answered by a Status.
-func RequestStatus(ctx context.Context, tlsConfig *tls.Config, node config.Node, request Request) (Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
-	defer cancel()
-	conn, err := Dial(ctx, tlsConfig, node, request)
-	if err != nil {
-		return Status{}, err
-	}
-	defer conn.Close()
-	var status Status
-	err = conn.ReadJSON(&status)
-	return status, err
-}
-
 // Scan runs query on node and passes the results to visitor.
 func Scan(ctx context.Context, tlsConfig *tls.Config, node config.Node, query segment.Query, visitor segment.Visitor) error {
 	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationScan, Query: query})
@@ -169,10 +133,13 @@ func Scan(ctx context.Context, tlsConfig *tls.Config, node config.Node, query se
 	}
 	defer conn.Close()
 	for {
-		conn.SetReadTimeout(replyTimeout)
+		conn.SetReadTimeout(scanTimeout)
 		kind, body, err := conn.ReadFrame()
 		if err != nil || kind == KindEnd {
 			return err
+		}
+		if kind == KindPartialEnd {
+			return ErrCatchingUp
 		}
 		if err := visitFrame(kind, body, visitor); err != nil {
 			return err

@@ -1,0 +1,153 @@
+// Package node is the capture role. It serves a store to writers and readers,
+// and keeps each stored batch on two machines, with no coordinator.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"decoysplice/internal/capture/replica"
+	"decoysplice/internal/capture/store"
+	"decoysplice/internal/capture/transport"
+	"decoysplice/internal/config"
+	"decoysplice/internal/pki"
+)
+
+const (
+	defaultRepairMiBPerSecond = 16
+	defaultScrubMiBPerSecond  = 8
+	defaultRepairInterval     = time.Second
+	defaultScrubInterval      = time.Hour
+	throttleBurst             = 256 << 10
+)
+
+// Options configures a Node.
+type Options struct {
+	Self config.Capture
+	// Nodes lists all capture nodes.
+	Nodes       []config.Capture
+	Credentials *pki.Credentials
+	Volume      store.Volume
+	// RepairInterval and ScrubInterval separate passes. Zero selects the default.
+	RepairInterval, ScrubInterval time.Duration
+}
+
+// Node is a running capture node.
+type Node struct {
+	options              Options
+	store                *store.Store
+	serverTLS, clientTLS *tls.Config
+	incarnation          uint64
+	ring                 atomic.Pointer[replica.Ring]
+
+	// caughtUpCorruptCount is the store's CorruptCount when the last completed
+	// catch-up began. It is nil before the first.
+	caughtUpCorruptCount atomic.Pointer[uint64]
+	// These are as in transport.Status.
+	drained                                      atomic.Bool
+	startedPass, cleanPass, underReplicatedCount atomic.Uint64
+}
+
+// Open recovers the node's store. The caller must call Serve, which closes it.
+func Open(options Options) (*Node, error) {
+	options.RepairInterval = cmp.Or(options.RepairInterval, defaultRepairInterval)
+	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
+	opened, err := store.Open(store.Options{
+		Volume:            options.Volume,
+		Node:              options.Self.Name,
+		Machine:           options.Self.Machine,
+		SlowdownFreeBytes: int64(options.Self.SlowdownFreeMiB) << 20,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		options:     options,
+		store:       opened,
+		serverTLS:   options.Credentials.ServerConfig(listClientRoles()...),
+		clientTLS:   options.Credentials.ClientConfig(pki.RoleCapture),
+		incarnation: rand.Uint64(),
+	}
+	n.SetNodes(options.Nodes)
+	return n, nil
+}
+
+// SetNodes replaces the list of all capture nodes.
+func (n *Node) SetNodes(nodes []config.Capture) {
+	ring := replica.NewRing(nodes)
+	n.ring.Store(&ring)
+}
+
+// Serve runs the node on listener until ctx ends, and then closes both.
+func (n *Node) Serve(ctx context.Context, listener net.Listener) {
+	defer n.store.Close()
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	goroutines.Go(func() { newRepairer(n).run(ctx) })
+	goroutines.Go(func() { n.trackCatchUp(ctx) })
+	goroutines.Go(func() { n.scrubPeriodically(ctx) })
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	n.acceptConnections(ctx, listener)
+}
+
+func (n *Node) getStatus() transport.Status {
+	stored, caughtUpCorruptCount := n.store.GetStatus(), n.caughtUpCorruptCount.Load()
+	return transport.Status{
+		Incarnation:          n.incarnation,
+		CaughtUp:             caughtUpCorruptCount != nil && *caughtUpCorruptCount == stored.CorruptCount,
+		Retiring:             stored.Retiring,
+		Drained:              n.drained.Load(),
+		StartedPass:          n.startedPass.Load(),
+		CleanPass:            n.cleanPass.Load(),
+		BatchCount:           stored.BatchCount,
+		UnderReplicatedCount: n.underReplicatedCount.Load(),
+		CorruptCount:         stored.CorruptCount,
+		StoredBytes:          stored.StoredBytes,
+		FreeBytes:            stored.FreeBytes,
+		Pressure:             n.store.GetPressure(),
+	}
+}
+
+func (n *Node) listPeers() []config.Node { return n.ring.Load().ListPeers(n.options.Self.Name) }
+
+func (n *Node) scrubPeriodically(ctx context.Context) {
+	throttle := newThrottle(ctx, cmp.Or(n.options.Self.ScrubMiBPerSecond, defaultScrubMiBPerSecond))
+	for running := true; running; running = waitInterval(ctx, n.options.ScrubInterval) {
+		if err := n.store.Scrub(throttle); err != nil && ctx.Err() == nil {
+			slog.Error("scrub failed", "error", err)
+		}
+	}
+}
+
+// newThrottle returns a function that blocks to keep the bytes that it is
+// told about within mibPerSecond.
+func newThrottle(ctx context.Context, mibPerSecond uint32) func(byteCount int) error {
+	limiter := rate.NewLimiter(rate.Limit(int64(mibPerSecond)<<20), throttleBurst)
+	return func(byteCount int) error {
+		for ; byteCount > 0; byteCount -= throttleBurst {
+			if err := limiter.WaitN(ctx, min(byteCount, throttleBurst)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// waitInterval sleeps for interval, and returns false if ctx ends first.
+func waitInterval(ctx context.Context, interval time.Duration) bool {
+	select {
+	case <-time.After(interval):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,222 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/replica"
+	"decoysplice/internal/capture/segment"
+	"decoysplice/internal/capture/transport"
+	"decoysplice/internal/config"
+)
+
+const (
+	// outageIntervalCount is how many repair intervals a witness may be
+	// unreachable before its copies are replaced. It lets a restart pass.
+	outageIntervalCount = 5
+	// maxCopyDuration ends a pass, so that the next sees nodes that have returned.
+	maxCopyDuration = 10 * time.Second
+	// copyWindowSize is the most repair data that awaits acknowledgement.
+	copyWindowSize = 256 << 10
+)
+
+var errCopyTimeout = errors.New("the repair pass has used its time")
+
+// repairer keeps each of a node's batches on another machine. It compares
+// holdings and ignores how a copy went missing, so one mechanism covers dead
+// nodes, old disks, corruption and writers that died between their two sends.
+//
+// Each stored batch is in recent, in unconfirmed or with a witness.
+type repairer struct {
+	node *Node
+	// recent waits for one pass, while its writer may still be sending the other copy.
+	recent      record.BatchSet
+	unconfirmed record.BatchSet
+	witnesses   map[config.Node]*witness
+}
+
+// witness is a node on another machine that has confirmed copies. They stay
+// confirmed while its incarnation and its count of corrupt batches are unchanged.
+type witness struct {
+	incarnation, corruptCount uint64
+	batches                   record.BatchSet
+	contactTime               time.Time
+}
+
+func newRepairer(node *Node) *repairer {
+	return &repairer{node: node, witnesses: make(map[config.Node]*witness)}
+}
+
+func (r *repairer) run(ctx context.Context) {
+	throttle := newThrottle(ctx, cmp.Or(r.node.options.Self.RepairMiBPerSecond, defaultRepairMiBPerSecond))
+	for running := true; running; running = waitInterval(ctx, r.node.options.RepairInterval) {
+		r.runPass(ctx, throttle)
+	}
+}
+
+func (r *repairer) runPass(ctx context.Context, throttle func(int) error) {
+	n := r.node
+	pass := n.startedPass.Add(1)
+	peers := n.listPeers()
+	r.unconfirmed.AddSet(r.recent)
+	r.recent = n.store.TakeAddedBatches()
+
+	var result census
+	var clean bool
+	if n.store.GetStatus().Retiring {
+		result = n.takeCensus(ctx, peers, n.store.GetInventory(), true)
+		clean = result.missing.IsEmpty()
+		n.drained.Store(clean)
+	} else {
+		peers = slices.DeleteFunc(peers, func(peer config.Node) bool { return peer.Machine == n.options.Self.Machine })
+		reachable := r.checkWitnesses(ctx, peers)
+		result = n.takeCensus(ctx, peers, n.store.SelectHeld(r.unconfirmed), false)
+		r.recordWitnesses(result)
+		clean = reachable && result.missing.IsEmpty()
+	}
+	n.underReplicatedCount.Store(result.missing.Len())
+	if clean {
+		if !r.recent.IsEmpty() {
+			pass--
+		}
+		n.cleanPass.Store(pass)
+	}
+	n.restoreCopies(ctx, result, throttle)
+}
+
+// checkWitnesses moves the batches of each witness that may have lost data
+// back to unconfirmed. It reports whether all remaining witnesses replied.
+func (r *repairer) checkWitnesses(ctx context.Context, peers []config.Node) bool {
+	reachable := true
+	for _, reply := range transport.CollectStatuses(ctx, r.node.clientTLS, slices.Collect(maps.Keys(r.witnesses)), record.BatchSet{}) {
+		known, listed := r.witnesses[reply.Node], slices.Contains(peers, reply.Node)
+		switch {
+		case listed && reply.Err == nil && reply.Incarnation == known.incarnation && reply.CorruptCount == known.corruptCount:
+			known.contactTime = time.Now()
+		case listed && reply.Err != nil && time.Since(known.contactTime) < outageIntervalCount*r.node.options.RepairInterval:
+			reachable = false
+		default:
+			r.unconfirmed.AddSet(known.batches)
+			delete(r.witnesses, reply.Node)
+		}
+	}
+	return reachable
+}
+
+func (r *repairer) recordWitnesses(result census) {
+	r.unconfirmed = result.missing.Clone()
+	for _, reply := range result.replies {
+		if reply.Held.IsEmpty() {
+			continue
+		}
+		if r.witnesses[reply.Node] == nil {
+			r.witnesses[reply.Node] = &witness{incarnation: reply.Incarnation, corruptCount: reply.CorruptCount, contactTime: time.Now()}
+		}
+		r.witnesses[reply.Node].batches.AddSet(reply.Held)
+	}
+}
+
+// census is what the peers hold of a set of batches.
+type census struct {
+	// replies is in the order of the ring, nearest first.
+	replies       []transport.StatusReply
+	heldByMachine map[string]record.BatchSet
+	// missing holds the batches that are on fewer than two machines.
+	missing record.BatchSet
+}
+
+// takeCensus asks peers, a few at a time, until all batches are accounted for.
+// If retiring is true, copies on retiring nodes, the local ones too, do not count.
+func (n *Node) takeCensus(ctx context.Context, peers []config.Node, batches record.BatchSet, retiring bool) census {
+	result := census{heldByMachine: make(map[string]record.BatchSet), missing: batches}
+	if !retiring {
+		result.heldByMachine[n.options.Self.Machine] = batches
+	}
+	for wave := range slices.Chunk(peers, 2*replica.SubsetSize) {
+		if result.missing.IsEmpty() {
+			break
+		}
+		for _, reply := range transport.CollectStatuses(ctx, n.clientTLS, wave, result.missing) {
+			if reply.Err == nil && (!retiring || !reply.Retiring) {
+				result.addReply(reply)
+			}
+		}
+	}
+	return result
+}
+
+func (c *census) addReply(reply transport.StatusReply) {
+	c.replies = append(c.replies, reply)
+	for machine, held := range c.heldByMachine {
+		if machine != reply.Node.Machine {
+			c.missing = c.missing.Subtract(reply.Held.Intersect(held))
+		}
+	}
+	held := c.heldByMachine[reply.Node.Machine]
+	held.AddSet(reply.Held)
+	c.heldByMachine[reply.Node.Machine] = held
+}
+
+// restoreCopies sends missing batches to the nearest peer that has the least
+// disk pressure and accepts them. The next pass confirms the copies.
+func (n *Node) restoreCopies(ctx context.Context, result census, throttle func(int) error) {
+	slices.SortStableFunc(result.replies, func(a, b transport.StatusReply) int { return cmp.Compare(a.Pressure, b.Pressure) })
+	for _, target := range result.replies {
+		batches := result.missing.Subtract(result.heldByMachine[target.Node.Machine])
+		if batches.IsEmpty() || target.Retiring || target.Pressure == math.MaxUint8 {
+			continue
+		}
+		slog.Info("restoring copies", "target", target.Node.Name, "batch_count", batches.Len())
+		err := n.copyBatches(ctx, target.Node, batches, throttle)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		slog.Warn("repair failed", "target", target.Node.Name, "error", err)
+	}
+}
+
+func (n *Node) copyBatches(ctx context.Context, target config.Node, batches record.BatchSet, throttle func(int) error) error {
+	deadline := time.Now().Add(maxCopyDuration)
+	// The timeout ends a write to a target that has stopped reading.
+	ctx, cancel := context.WithTimeout(ctx, 3*maxCopyDuration)
+	defer cancel()
+	conn, ack, err := transport.OpenAppend(ctx, n.clientTLS, target, record.Bulk)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	var sentCount uint64
+	unacknowledgedBytes := 0
+	awaitAcks := func() error {
+		err := conn.Flush()
+		for err == nil && ack.SyncedCount < sentCount {
+			ack, err = conn.ReadAck()
+		}
+		unacknowledgedBytes = 0
+		return err
+	}
+	err = n.store.Scan(ctx, segment.Query{Include: batches}, segment.Visitor{VisitEntry: func(entry segment.Entry) error {
+		if sentCount > 0 && time.Now().After(deadline) {
+			return errCopyTimeout
+		}
+		if err := errors.Join(throttle(len(entry.Batch)), conn.WriteFrame(transport.KindBatch, entry.Batch)); err != nil {
+			return err
+		}
+		sentCount++
+		if unacknowledgedBytes += len(entry.Batch); unacknowledgedBytes < copyWindowSize {
+			return nil
+		}
+		return awaitAcks()
+	}})
+	if err != nil && !errors.Is(err, errCopyTimeout) {
+		return err
+	}
+	return awaitAcks()
+}

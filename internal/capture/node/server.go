@@ -1,0 +1,125 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/segment"
+	"decoysplice/internal/capture/transport"
+	"decoysplice/internal/pki"
+)
+
+const (
+	connectionLimit  = 4096
+	acceptRetryDelay = 100 * time.Millisecond
+	requestTimeout   = 30 * time.Second
+)
+
+var allowedRoles = map[transport.Operation][]pki.Role{
+	transport.OperationAppend: {pki.RoleProxy, pki.RoleAgent, pki.RoleCapture},
+	transport.OperationScan:   {pki.RoleOperator, pki.RoleAnalyst},
+	transport.OperationStatus: {pki.RoleOperator, pki.RoleAnalyst, pki.RoleCapture},
+	transport.OperationRetire: {pki.RoleOperator},
+}
+
+func listClientRoles() []pki.Role { return slices.Concat(slices.Collect(maps.Values(allowedRoles))...) }
+
+func (n *Node) acceptConnections(ctx context.Context, listener net.Listener) {
+	var connections errgroup.Group
+	connections.SetLimit(connectionLimit)
+	for ctx.Err() == nil {
+		socket, err := listener.Accept()
+		if err != nil {
+			if waitInterval(ctx, acceptRetryDelay) {
+				slog.Error("accept failed", "error", err)
+			}
+			continue
+		}
+		connections.Go(func() error {
+			if err := n.serveConnection(ctx, socket); err != nil {
+				slog.Debug("connection ended", "peer", socket.RemoteAddr(), "error", err)
+			}
+			return nil
+		})
+	}
+	_ = connections.Wait() // No goroutine returns an error.
+}
+
+func (n *Node) serveConnection(ctx context.Context, socket net.Conn) error {
+	conn, err := transport.Accept(ctx, socket, n.serverTLS)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	var request transport.Request
+	conn.SetReadTimeout(requestTimeout)
+	if err = conn.ReadJSON(&request); err == nil {
+		conn.SetReadTimeout(0)
+		err = n.serveRequest(ctx, conn, request)
+	}
+	if err != nil {
+		conn.SendError(err)
+	}
+	return err
+}
+
+func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request transport.Request) error {
+	_, role := pki.GetPeer(conn.ConnectionState())
+	if err := n.checkRequest(request, role); err != nil {
+		return err
+	}
+	switch request.Operation {
+	case transport.OperationAppend:
+		return n.serveAppend(ctx, conn, request.Lane)
+	case transport.OperationScan:
+		return n.serveScan(ctx, conn, request.Query)
+	case transport.OperationRetire:
+		if err := n.store.Retire(); err != nil {
+			return err
+		}
+	}
+	// CorruptCount is read before Held, so a loss in between shows in the next status.
+	status := n.getStatus()
+	status.Held = n.store.SelectHeld(request.Batches)
+	return conn.SendJSON(status)
+}
+
+func (n *Node) checkRequest(request transport.Request, role pki.Role) error {
+	self := n.options.Self
+	switch {
+	case request.Version != transport.Version:
+		return fmt.Errorf("protocol version is %d, expected %d", request.Version, transport.Version)
+	case request.Node != self.Name || request.Machine != self.Machine:
+		return fmt.Errorf("request for node %q on machine %q reached node %q on machine %q", request.Node, request.Machine, self.Name, self.Machine)
+	case !slices.Contains(allowedRoles[request.Operation], role):
+		return fmt.Errorf("role %q may not call operation %q", role, request.Operation)
+	case request.Lane >= record.LaneCount:
+		return fmt.Errorf("lane is %d, expected less than %d", request.Lane, record.LaneCount)
+	}
+	return nil
+}
+
+func (n *Node) serveScan(ctx context.Context, conn *transport.Conn, query segment.Query) error {
+	before := n.getStatus()
+	err := n.store.Scan(ctx, query, segment.Visitor{
+		VisitEntry: func(entry segment.Entry) error {
+			return conn.WriteFrame(transport.KindEntry, entry.EncodeHeader(), entry.Batch)
+		},
+		VisitProgress: func(covered record.BatchSet) error { return conn.SendJSON(covered) },
+	})
+	if err != nil {
+		return err
+	}
+	if !before.CaughtUp || n.store.GetStatus().CorruptCount != before.CorruptCount {
+		return conn.SendFrame(transport.KindPartialEnd, nil)
+	}
+	return conn.SendFrame(transport.KindEnd, nil)
+}

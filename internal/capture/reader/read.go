@@ -1,0 +1,66 @@
+package reader
+
+import (
+	"context"
+	"errors"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/segment"
+)
+
+// Entry is a record with all of its copies.
+type Entry struct {
+	record.Record
+	// Copies holds the earliest copy on each node that has the record.
+	Copies []Copy
+	// MissingCount is the number of the session's records that are missing
+	// directly before this one. It is 0 if the filter lists types.
+	MissingCount uint64
+}
+
+// Read calls visit once for each selected record, ordered by session and then
+// by sequence. visit may keep the entry. A large result is sorted in a
+// temporary file, so memory is bounded.
+func (r *Reader) Read(ctx context.Context, filter record.Filter, visit func(Entry) error) error {
+	sorted := &sorter{bufferSize: r.sortBufferSize}
+	defer sorted.close()
+	scanErr := r.scanNodes(ctx, segment.Query{Filter: filter}, sorted.addEntry, nil)
+	if scanErr != nil && !errors.Is(scanErr, ErrIncomplete) {
+		return scanErr
+	}
+	var current Entry
+	for next, err := range sorted.mergeRuns() {
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		if current.Copies == nil || next.Session != current.Session || next.Sequence != current.Sequence {
+			if current.Copies != nil {
+				if err := visit(current); err != nil {
+					return err
+				}
+			}
+			previous := current.Record
+			current = Entry{Record: next.Record}
+			if len(filter.Types) == 0 {
+				current.MissingCount = countMissing(previous, next.Record)
+			}
+		}
+		node := r.nodes[next.nodeIndex]
+		if len(current.Copies) == 0 || current.Copies[len(current.Copies)-1].Node != node.Name {
+			current.Copies = append(current.Copies, Copy{Node: node.Name, Machine: node.Machine, SyncTime: next.syncTime, Estimated: next.estimated})
+		}
+	}
+	if current.Copies != nil {
+		if err := visit(current); err != nil {
+			return err
+		}
+	}
+	return scanErr
+}
+
+func countMissing(previous, next record.Record) uint64 {
+	if previous.Session != next.Session {
+		previous.Sequence = 0
+	}
+	return next.Sequence - min(previous.Sequence+1, next.Sequence)
+}

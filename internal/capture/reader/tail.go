@@ -1,0 +1,64 @@
+package reader
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/segment"
+)
+
+const cursorVersion = 1
+
+// Cursor is the set of batches that a consumer has processed. It names no node
+// or offset, so it stays valid through repair and the replacement of disks.
+// Its zero value is the start of the log. Use each cursor with one filter.
+type Cursor struct {
+	processed record.BatchSet
+}
+
+type encodedCursor struct {
+	Version   int             `json:"version"`
+	Processed record.BatchSet `json:"processed"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (c Cursor) MarshalJSON() ([]byte, error) {
+	return json.Marshal(encodedCursor{Version: cursorVersion, Processed: c.processed})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (c *Cursor) UnmarshalJSON(encoded []byte) error {
+	var decoded encodedCursor
+	if err := json.Unmarshal(encoded, &decoded); err != nil {
+		return fmt.Errorf("decode cursor: %w", err)
+	}
+	if decoded.Version != cursorVersion {
+		return fmt.Errorf("cursor version is %d, expected %d", decoded.Version, cursorVersion)
+	}
+	c.processed = decoded.Processed
+	return nil
+}
+
+// ReadTail calls visit with the selected records of each batch that is not in
+// cursor, and returns at the current end of the log. Batches come in any order,
+// and payloads are valid only during the call.
+//
+// When ReadTail returns, with or without an error, cursor covers exactly the
+// records for which visit returned nil. A consumer that saves the cursor in
+// one transaction with its results therefore sees each record once.
+func (r *Reader) ReadTail(ctx context.Context, cursor *Cursor, filter record.Filter, visit func([]record.Record) error) error {
+	visitEntry := func(_ int, entry segment.Entry) error {
+		if cursor.processed.Contains(entry.Batch.ID()) {
+			return nil
+		}
+		if err := visit(slices.Collect(entry.Batch.Records())); err != nil {
+			return err
+		}
+		cursor.processed.Add(entry.Batch.ID())
+		return nil
+	}
+	return r.scanNodes(ctx, segment.Query{Filter: filter, Exclude: cursor.processed.Clone()}, visitEntry, cursor.processed.AddSet)
+}

@@ -1,0 +1,234 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/segment"
+)
+
+const (
+	// A segment is sealed when it reaches either limit.
+	maxSegmentSize = 128 << 20
+	maxSegmentAge  = 10 * time.Minute
+	queueLimit     = 128
+	// A group commit stops growing at a limit between these sizes.
+	minGroupLimit = 128 << 10
+	maxGroupLimit = 4 << 20
+	// targetGroupDuration is how long a large group may occupy the disk, and so
+	// how long a keystroke can wait behind an upload.
+	targetGroupDuration = 2 * time.Millisecond
+	// paddingSize is the run of zeros by which an interactive segment grows.
+	// Commits that overwrite the zeros change no file system metadata.
+	paddingSize = 64 << 10
+	// failureBackoff is how long a lane refuses writes after an I/O error.
+	failureBackoff = 2 * time.Second
+)
+
+// appender commits the batches of one lane to that lane's own segments.
+type appender struct {
+	store   *Store
+	lane    record.Lane
+	queue   chan request
+	failure atomic.Pointer[writeFailure]
+
+	// The goroutine of run owns the rest.
+	active     *activeSegment
+	buffer     []byte
+	groupLimit int
+	// syncOverhead is the recent minimum of the duration of a small commit.
+	syncOverhead time.Duration
+}
+
+type request struct {
+	batch record.Batch
+	done  func(error)
+}
+
+type writeFailure struct {
+	err       error
+	retryTime time.Time
+}
+
+type activeSegment struct {
+	*storedSegment
+	file             File
+	offset, fileSize int64
+	expiry           <-chan time.Time
+}
+
+func newAppender(store *Store, lane record.Lane) *appender {
+	return &appender{store: store, lane: lane, queue: make(chan request, queueLimit), groupLimit: minGroupLimit, syncOverhead: time.Second}
+}
+
+// Append queues batch, and blocks while the queue is full. Unless it returns an
+// error, done is called when the batch is synced or has failed, and batch must
+// not change before that. A lane's callbacks run in order and must not block.
+func (s *Store) Append(ctx context.Context, lane record.Lane, batch record.Batch, done func(error)) error {
+	select {
+	case s.appenders[lane].queue <- request{batch, done}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (a *appender) run(ctx context.Context) {
+	defer a.sealSegment()
+	var group []request
+	for {
+		var expiry <-chan time.Time
+		if a.active != nil {
+			expiry = a.active.expiry
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-expiry:
+			a.sealSegment()
+		case first := <-a.queue:
+			group = append(group[:0], first)
+			for size := len(first.batch); size < a.groupLimit && len(a.queue) > 0; {
+				group = append(group, <-a.queue)
+				size += len(group[len(group)-1].batch)
+			}
+			err := a.commitGroup(group)
+			for _, committed := range group {
+				committed.done(err)
+			}
+			clear(group)
+		}
+	}
+}
+
+func (a *appender) commitGroup(group []request) error {
+	if err := a.store.CheckWritable(a.lane); err != nil {
+		return err
+	}
+	start, err := a.writeGroup(group)
+	if err != nil {
+		// After a failed sync the file's dirty pages are undefined, so it is never written again.
+		slog.Error("capture write failed", "lane", a.lane.String(), "error", err)
+		a.failure.Store(&writeFailure{err: err, retryTime: time.Now().Add(failureBackoff)})
+		a.sealSegment()
+		return err
+	}
+	err = a.publishGroup(group, start)
+	if a.active.offset >= maxSegmentSize {
+		a.sealSegment()
+	}
+	return err
+}
+
+// writeGroup writes and syncs group, and returns the offset of its first frame.
+func (a *appender) writeGroup(group []request) (int64, error) {
+	a.buffer = a.buffer[:0]
+	if a.active == nil {
+		if err := a.createSegment(); err != nil {
+			return 0, err
+		}
+		description := segment.Description{Node: a.store.options.Node, Machine: a.store.options.Machine, Lane: a.lane.String()}
+		a.buffer = a.active.id.AppendDescription(a.buffer, description, time.Now())
+	}
+	active, start, startTime := a.active, a.active.offset, time.Now()
+	for _, queued := range group {
+		a.buffer = active.id.AppendBatch(a.buffer, queued.batch, startTime)
+	}
+	size := len(a.buffer)
+	syncOffset := start + int64(size)
+	active.offset = syncOffset + segment.FrameHeaderSize
+	if a.lane == record.Interactive && active.offset > active.fileSize {
+		a.buffer = append(a.buffer, make([]byte, paddingSize)...)
+		active.fileSize = start + int64(len(a.buffer))
+	}
+	if _, err := active.file.WriteAt(a.buffer, start); err != nil {
+		return 0, err
+	}
+	if err := active.file.Sync(); err != nil {
+		return 0, err
+	}
+	syncTime := time.Now()
+	a.adjustGroupLimit(size, syncTime.Sub(startTime))
+	// The sync frame precedes the acknowledgement, so it survives a kill. It
+	// reaches the disk with the next group.
+	_, err := active.file.WriteAt(active.id.AppendSync(a.buffer[:0], syncTime), syncOffset)
+	return start, err
+}
+
+// adjustGroupLimit sizes full groups to take targetGroupDuration, or longer on
+// a disk whose fixed cost per sync would otherwise consume its throughput.
+func (a *appender) adjustGroupLimit(size int, duration time.Duration) {
+	if size < 2*minGroupLimit {
+		a.syncOverhead += a.syncOverhead / 16
+	}
+	a.syncOverhead = min(a.syncOverhead, duration)
+	switch {
+	case size < a.groupLimit:
+	case duration < max(targetGroupDuration, 2*a.syncOverhead):
+		a.groupLimit = min(a.groupLimit+a.groupLimit/4, maxGroupLimit)
+	default:
+		a.groupLimit = max(a.groupLimit-a.groupLimit/4, minGroupLimit)
+	}
+}
+
+// publishGroup makes a synced group visible to queries and to repair.
+func (a *appender) publishGroup(group []request, start int64) error {
+	s := a.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.retiring.Load() {
+		return ErrRetiring
+	}
+	for _, synced := range group {
+		a.active.index.Add(synced.batch, start, a.active.offset)
+		s.inventory.Add(synced.batch.ID())
+		s.added.Add(synced.batch.ID())
+	}
+	s.storedBytes += a.active.offset - start
+	return nil
+}
+
+func (a *appender) createSegment() error {
+	s := a.store
+	s.mutex.Lock()
+	stored := &storedSegment{id: segment.ID{Number: s.nextNumber, Marker: rand.Uint64()}, index: &segment.Index{}}
+	s.nextNumber++
+	s.mutex.Unlock()
+	file, err := s.options.Volume.Create(stored.id.FileName())
+	if err != nil {
+		return err
+	}
+	if err := s.options.Volume.Sync("."); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	a.active = &activeSegment{storedSegment: stored, file: file, expiry: time.After(maxSegmentAge)}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.segments = append(s.segments, stored)
+	return nil
+}
+
+// sealSegment ends the active segment. Its index is saved in the background.
+func (a *appender) sealSegment() {
+	active, s := a.active, a.store
+	if active == nil {
+		return
+	}
+	a.active = nil
+	s.goroutines.Go(func() {
+		// Everything but the last sync frame is already durable.
+		if err := errors.Join(active.file.Close(), s.options.Volume.Sync(active.id.FileName())); err != nil {
+			slog.Warn("segment was not closed cleanly", "segment", active.id.FileName(), "error", err)
+		}
+		s.mutex.Lock()
+		index := active.index
+		active.sealed, active.batches = true, index.CollectBatches()
+		s.mutex.Unlock()
+		s.saveIndex(active.storedSegment, index)
+	})
+}

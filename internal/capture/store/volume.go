@@ -1,0 +1,89 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// Volume is the flat directory of a store. Tests substitute one that can lose
+// unsynced data.
+type Volume interface {
+	fs.FS
+	// Create creates or truncates a file. Its name is durable after Sync(".").
+	Create(name string) (File, error)
+	// Sync makes a file, or the directory ".", durable and evicts it from the
+	// page cache, so that the next read comes from the disk.
+	Sync(name string) error
+	// GetSpace returns the free and total bytes of the file system.
+	GetSpace() (free, total int64, err error)
+}
+
+// File is a file that is open for writing.
+type File interface {
+	io.WriterAt
+	io.Closer
+	// Sync makes the data and the size durable.
+	Sync() error
+}
+
+type directoryVolume struct {
+	fs.FS
+	path string
+}
+
+// OpenVolume returns the Volume of the existing directory at path.
+func OpenVolume(path string) Volume {
+	// The directory and its ancestors may just have been created. One that
+	// cannot be opened or synced was not, so errors are ignored.
+	for child := path; child != filepath.Dir(child); child = filepath.Dir(child) {
+		_ = directoryVolume{path: filepath.Dir(child)}.Sync(".")
+	}
+	return directoryVolume{FS: os.DirFS(path), path: path}
+}
+
+func (v directoryVolume) Create(name string) (File, error) {
+	file, err := os.OpenFile(filepath.Join(v.path, name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	return dataFile{file}, err
+}
+
+func (v directoryVolume) Sync(name string) error {
+	file, err := os.Open(filepath.Join(v.path, name))
+	if err != nil {
+		return err
+	}
+	err = file.Sync()
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // Eviction is advisory.
+	return errors.Join(err, file.Close())
+}
+
+func (v directoryVolume) GetSpace() (free, total int64, err error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(v.path, &status); err != nil {
+		return 0, 0, &fs.PathError{Op: "statfs", Path: v.path, Err: err}
+	}
+	return int64(status.Bavail) * status.Frsize, int64(status.Blocks) * status.Frsize, nil
+}
+
+type dataFile struct{ *os.File }
+
+// Sync uses fdatasync, which needs no journal commit after an overwrite.
+func (f dataFile) Sync() error {
+	if err := unix.Fdatasync(int(f.Fd())); err != nil {
+		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
+func writeFile(volume Volume, name string, data []byte) error {
+	file, err := volume.Create(name)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0)
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,83 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/config"
+)
+
+const (
+	statusTimeout     = 10 * time.Second
+	statusConcurrency = 32
+)
+
+// Status describes a capture node.
+type Status struct {
+	// Incarnation is random for each start of the process.
+	Incarnation uint64 `json:"incarnation"`
+	// CaughtUp is true if every other node has confirmed that its batches have
+	// two copies since this node started or last found damage.
+	CaughtUp bool `json:"caught_up"`
+	Retiring bool `json:"retiring"`
+	// Drained is true if the node is retiring and two other machines hold
+	// each of its batches.
+	Drained bool `json:"drained"`
+	// StartedPass numbers the latest repair pass. Since the start of pass
+	// CleanPass, all batches stored before it were seen to have their copies.
+	StartedPass uint64 `json:"started_pass"`
+	CleanPass   uint64 `json:"clean_pass"`
+	BatchCount  uint64 `json:"batch_count"`
+	// UnderReplicatedCount is the number of batches that lacked a copy in the last pass.
+	UnderReplicatedCount uint64 `json:"under_replicated_count"`
+	// CorruptCount is the number of local copies that scrubbing has found corrupt.
+	CorruptCount uint64 `json:"corrupt_count"`
+	StoredBytes  int64  `json:"stored_bytes"`
+	FreeBytes    int64  `json:"free_bytes"`
+	// Pressure is as in Ack.
+	Pressure uint8 `json:"pressure"`
+	// Held is the subset of Request.Batches that the node has synced.
+	Held record.BatchSet `json:"held,omitzero"`
+}
+
+// StatusReply is a node's Status, or the error that prevented it.
+type StatusReply struct {
+	Status
+	Node config.Node
+	Err  error
+}
+
+// RequestStatus sends a request that is answered by a Status.
+func RequestStatus(ctx context.Context, tlsConfig *tls.Config, node config.Node, request Request) (Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	conn, err := Dial(ctx, tlsConfig, node, request)
+	if err != nil {
+		return Status{}, err
+	}
+	defer conn.Close()
+	var status Status
+	err = conn.ReadJSON(&status)
+	return status, err
+}
+
+// CollectStatuses looks up batches on nodes concurrently, and returns one
+// reply for each node, in order.
+func CollectStatuses(ctx context.Context, tlsConfig *tls.Config, nodes []config.Node, batches record.BatchSet) []StatusReply {
+	replies := make([]StatusReply, len(nodes))
+	var requests errgroup.Group
+	requests.SetLimit(statusConcurrency)
+	for index, node := range nodes {
+		requests.Go(func() error {
+			status, err := RequestStatus(ctx, tlsConfig, node, Request{Operation: OperationStatus, Batches: batches})
+			replies[index] = StatusReply{Status: status, Node: node, Err: err}
+			return nil
+		})
+	}
+	_ = requests.Wait() // Errors are in the replies.
+	return replies
+}
