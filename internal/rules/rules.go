@@ -1,0 +1,64 @@
+// Package rules decides which commands escalate a session, which are voted on,
+// and which replies give a decoy away.
+package rules
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Set is a compiled rules file. It is immutable.
+type Set struct{ file file }
+
+// Trigger is a reason to hand a session off.
+type Trigger struct {
+	Rule string
+	// HoldTimeout bounds the wait for the full machine.
+	HoldTimeout time.Duration
+}
+
+func (s *Set) newTrigger(r rule) *Trigger {
+	return &Trigger{Rule: r.Name, HoldTimeout: time.Duration(cmp.Or(r.HoldTimeout, s.file.HoldTimeout))}
+}
+
+func findRule(candidates []rule, command string) int {
+	return slices.IndexFunc(candidates, func(r rule) bool { return r.expression.MatchString(command) })
+}
+
+// FindTrigger returns the first escalation rule that command matches, or nil.
+func (s *Set) FindTrigger(protocolName, command string) *Trigger {
+	candidates := s.file.Escalate[protocolName]
+	if index := findRule(candidates, command); index >= 0 {
+		return s.newTrigger(candidates[index])
+	}
+	return nil
+}
+
+// GetUnsupportedTrigger returns the trigger for an input that the cheap decoy
+// cannot answer as the full machine would, or nil if that does not escalate.
+func (s *Set) GetUnsupportedTrigger() *Trigger {
+	if !s.file.EscalateUnsupported {
+		return nil
+	}
+	return s.newTrigger(rule{Name: "unsupported input"})
+}
+
+// IsRisky reports whether command is voted on.
+func (s *Set) IsRisky(protocolName, command string) bool {
+	return findRule(s.file.Risky[protocolName], command) >= 0
+}
+
+// HasRiskyRules reports whether any command of protocolName can be voted on.
+func (s *Set) HasRiskyRules(protocolName string) bool { return len(s.file.Risky[protocolName]) > 0 }
+
+// GetVoteTimeout returns the least time that a vote waits for a clean reply.
+func (s *Set) GetVoteTimeout() time.Duration { return time.Duration(s.file.VoteDeadline) }
+
+// ListProtocols returns the sorted protocol names that the rules mention.
+func (s *Set) ListProtocols() []string {
+	names := slices.AppendSeq(slices.Collect(maps.Keys(s.file.Escalate)), maps.Keys(s.file.Risky))
+	slices.Sort(names)
+	return slices.Compact(names)
+}
