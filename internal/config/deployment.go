@@ -36,6 +36,7 @@ type Deployment struct {
 	Protocols map[string]generic.Framing `yaml:"protocols,omitempty"`
 	Services  []Service                  `yaml:"services"`
 	Steering  Steering                   `yaml:"steering,omitempty"`
+	Sessions  Sessions                   `yaml:"sessions,omitempty"`
 
 	Controllers []Controller `yaml:"controllers"`
 	Switches    []Switch     `yaml:"switches"`
@@ -108,5 +109,6 @@ func (d *Deployment) validate(v validator) {
 	d.validateProtocols(v.at("protocols"))
 	d.validateServices(v.at("services"))
 	d.Steering.validate(v.at("steering"))
+	d.Sessions.validate(v.at("sessions"))
 	d.validateNodes(v)
 }

@@ -1,0 +1,37 @@
+package config
+
+import (
+	"cmp"
+	"time"
+)
+
+// Sessions holds the settings that all proxies apply to a session. Zero values
+// select the defaults.
+type Sessions struct {
+	// DisablePacing releases a cheap decoy's replies at once. It saves the few
+	// milliseconds that a full machine would take, and so lets an attacker tell
+	// the tiers apart. Set it only to measure the proxy's own delay; see
+	// journal/pacing.md.
+	DisablePacing bool `yaml:"disable_pacing,omitempty"`
+	// FollowerDebt is the estimated replay time at which a session gets a
+	// speculative follower on a full machine.
+	FollowerDebt time.Duration `yaml:"follower_debt,omitempty"`
+	// ConnectionLimit and SourceConnectionLimit apply to each proxy.
+	ConnectionLimit       int `yaml:"connection_limit,omitempty"`
+	SourceConnectionLimit int `yaml:"source_connection_limit,omitempty"`
+	// TranscriptLimitMiB is the size above which a session stays on its decoy.
+	TranscriptLimitMiB int `yaml:"transcript_limit_mib,omitempty"`
+}
+
+func (s *Sessions) validate(v validator) {
+	applyPositiveDefault(v, "follower_debt", &s.FollowerDebt, 8*time.Millisecond)
+	applyPositiveDefault(v, "connection_limit", &s.ConnectionLimit, 8000)
+	applyPositiveDefault(v, "source_connection_limit", &s.SourceConnectionLimit, 4000)
+	applyPositiveDefault(v, "transcript_limit_mib", &s.TranscriptLimitMiB, 1024)
+}
+
+func applyPositiveDefault[T int | time.Duration](v validator, key string, value *T, defaultValue T) {
+	if *value = cmp.Or(*value, defaultValue); *value < 0 {
+		v.at(key).reportf("%s is %v, expected a positive value", key, *value)
+	}
+}

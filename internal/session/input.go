@@ -1,0 +1,116 @@
+package session
+
+import (
+	"time"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/protocol"
+)
+
+const (
+	// pipelineLimit bounds the open exchanges of a session.
+	pipelineLimit = 512
+	// typeAheadTimeout is how long terminal input waits for the prompt. After
+	// it, the running command is assumed to be reading the terminal.
+	typeAheadTimeout = 500 * time.Millisecond
+)
+
+// inputQueue holds the inputs that the primary has not been sent.
+type inputQueue struct {
+	messages []protocol.Message
+	size     int
+	head     headState
+	// activityTime is the time of the last dispatched input or delivered output.
+	activityTime time.Duration
+	halfClosed   bool
+	hasRaw       bool
+}
+
+// headState is the classification of the first queued input.
+type headState struct{ classified, risky bool }
+
+func isKeystroke(input protocol.Message) bool {
+	return input.Has(protocol.Interactive) && !input.Has(protocol.Submit)
+}
+
+// HandleInput reports input from the attacker, which the caller has appended to
+// the capture log.
+func (m *Machine) HandleInput(input protocol.Message) {
+	switch {
+	case m.closeReason != "":
+	case !input.Has(protocol.OutOfBand):
+		m.inputs.messages = append(m.inputs.messages, input)
+		m.inputs.size += input.Size()
+	case m.primary != nil && m.primary.isOpen():
+		m.send(m.primary, input)
+	}
+}
+
+// GetQueuedInputSize returns the total Size of the inputs that wait for the
+// primary. The caller bounds it by not reading.
+func (m *Machine) GetQueuedInputSize() int { return m.inputs.size }
+
+// dispatchInputs sends queued inputs to the primary, in order.
+func (m *Machine) dispatchInputs() {
+	queue := &m.inputs
+	for len(queue.messages) > 0 && m.canDispatch(queue.messages[0]) {
+		input := queue.messages[0]
+		m.changed = true
+		if input.Has(protocol.Submit) && m.tier == decoy.Cheap && !queue.head.classified {
+			trigger, risky := m.policy.ClassifyCommand(input.Command)
+			queue.head = headState{classified: true, risky: risky}
+			if trigger != nil {
+				m.escalate(trigger, input.Command)
+				return
+			}
+		}
+		m.dispatch(input, queue.head.risky)
+		queue.messages[0] = protocol.Message{}
+		queue.messages, queue.head = queue.messages[1:], headState{}
+		queue.size -= input.Size()
+		m.effects.Consume(input)
+	}
+}
+
+func (m *Machine) canDispatch(input protocol.Message) bool {
+	if m.primary == nil || !m.primary.isOpen() || m.primary.unsentSize >= sendWindow || m.handoff.holding ||
+		len(m.exchanges) >= pipelineLimit && !input.Has(protocol.Continue) {
+		return false
+	}
+	if m.tier == decoy.Full {
+		return true
+	}
+	// Type-ahead is echoed inside the running command's output, at a position
+	// that no replay reproduces.
+	if x := m.findNewestExchange(input.Channel); x != nil && x.submitted && !x.readsTerminal && input.Has(protocol.Interactive) {
+		if x.readsTerminal = m.isDue(x.releaseTime + typeAheadTimeout); !x.readsTerminal {
+			return false
+		}
+	}
+	return !m.isThrottled(input)
+}
+
+func (m *Machine) dispatch(input protocol.Message, risky bool) {
+	m.inputs.activityTime = m.now
+	m.inputs.hasRaw = m.inputs.hasRaw || input.Kind == protocol.KindRaw
+	m.send(m.primary, input)
+	if input.Kind == protocol.KindCloseWrite {
+		m.inputs.halfClosed = true
+		return
+	}
+	x := m.joinExchange(input)
+	m.appendEntry(protocol.Input, input)
+	if m.tier == decoy.Full {
+		return
+	}
+	var latency time.Duration
+	if x != nil && (!input.Has(protocol.Continue) || input.Has(protocol.Submit)) {
+		latency = m.policy.DrawLatency(input)
+		m.scheduleRelease(x, input, latency)
+	}
+	m.addReplayDebt(input, latency)
+	m.voters.bulkSize += len(input.Data)
+	if risky && x != nil {
+		m.beginVote(x)
+	}
+}

@@ -1,0 +1,98 @@
+package session
+
+import (
+	"time"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/event"
+)
+
+const (
+	// failoverTimeout bounds the replay that replaces a failed primary.
+	failoverTimeout = time.Minute
+	// peerDivergenceLimit is the number of followers in the primary's tier that
+	// may diverge before the transcript counts as irreproducible.
+	peerDivergenceLimit = 4
+)
+
+// failoverState tracks the followers in the primary's tier, voters included.
+type failoverState struct {
+	deadline        time.Duration
+	cause           string
+	retry           backoff
+	divergenceCount int
+}
+
+// promote makes follower, which must be synchronized, the primary. The old
+// primary becomes a follower if keepOld is set, and is otherwise closed once
+// the commit is durable.
+func (m *Machine) promote(follower *leg, cause string, keepOld bool) {
+	if old := m.primary; old != nil {
+		old.retired = !keepOld
+		old.replay = replayState{offset: m.options.Transcript.Size(), progressTime: m.now, verifiedCount: old.replay.verifiedCount}
+		if keepOld && old.verifier == nil {
+			old.verifier = m.policy.NewVerifier()
+		}
+	}
+	m.primary, m.tier, m.changed = follower, follower.tier, true
+	m.epoch++
+	m.effects.Commit(event.Commit{
+		Epoch:         m.epoch,
+		Decoy:         follower.decoy,
+		Tier:          string(follower.tier),
+		Cause:         cause,
+		VerifiedCount: follower.replay.verifiedCount,
+	})
+	if cause != event.CauseVote {
+		m.failover = failoverState{}
+	}
+}
+
+// HandleCommitDurable reports that the commit of epoch is on two machines.
+func (m *Machine) HandleCommitDurable(epoch uint32) {
+	m.durableEpoch = max(m.durableEpoch, epoch)
+	if m.durableEpoch == m.epoch {
+		m.closeLegs(func(l *leg) bool { return l.retired })
+	}
+}
+
+func (m *Machine) beginFailover(err error) {
+	wasOpen := m.primary.isOpen()
+	m.primary = nil
+	m.failover.cause, m.failover.deadline = "decoy failed: "+err.Error(), m.now+failoverTimeout
+	switch {
+	case wasOpen:
+	case m.tier == decoy.Full: // the retained slot has expired
+		m.tier, m.pinCause = decoy.Cheap, ""
+		m.primary = m.openLeg(m.tier, false)
+	default:
+		m.beginClose("no decoy: " + err.Error())
+	}
+}
+
+// advanceFailover replaces a failed primary within its tier.
+func (m *Machine) advanceFailover() {
+	if m.primary != nil {
+		return
+	}
+	for _, l := range m.legs {
+		if l.tier == m.tier && m.isFollower(l) && m.synchronize(l) {
+			m.promote(l, event.CauseFailover, false)
+			return
+		}
+	}
+	switch {
+	case m.isDue(m.failover.deadline):
+		m.beginClose(m.failover.cause)
+	case m.findFollower(m.tier) != nil:
+	case !m.isReproducible():
+		m.beginClose(m.failover.cause)
+	case m.isDue(m.failover.retry.nextTime):
+		m.openFollower(m.tier, false)
+	}
+}
+
+// isReproducible reports whether a new follower in the primary's tier may match.
+func (m *Machine) isReproducible() bool {
+	return m.pinCause == "" && m.failover.divergenceCount < peerDivergenceLimit
+}

@@ -1,0 +1,211 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/event"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/transcript"
+	"decoysplice/internal/verify"
+)
+
+// typedComparisonLimit is the reply size above which a follower must match
+// byte for byte, so that the reply need not be buffered whole.
+const typedComparisonLimit = 1 << 20
+
+var errFollowerEnded = errors.New("the decoy closed the connection during replay")
+
+// replayState is a follower's position in the transcript.
+type replayState struct {
+	offset int64
+	// awaited is the channel whose expected output must be verified before the
+	// next entry is read. This keeps the replay in lockstep.
+	awaited *channel
+	// debt is the part of the session's replay debt that lies before offset.
+	debt          time.Duration
+	progressTime  time.Duration
+	verifiedCount int
+	probe         latencyProbe
+}
+
+// latencyProbe times one input on a full follower.
+type latencyProbe struct {
+	active   bool
+	input    protocol.Message
+	sendTime time.Duration
+}
+
+func (m *Machine) replayFollowers() {
+	for _, l := range m.legs {
+		if m.isFollower(l) && l.isOpen() {
+			m.replay(l)
+		}
+	}
+}
+
+// replay moves follower l through the transcript until it has to wait.
+func (m *Machine) replay(l *leg) {
+	for l.unsentSize < sendWindow {
+		if l.replay.awaited != nil {
+			verified, divergence := m.verifyAwaited(l)
+			if divergence != nil {
+				m.dropDivergedFollower(l, divergence)
+				return
+			}
+			if !verified {
+				break
+			}
+			l.replay.awaited = nil
+		}
+		if l.replay.offset == m.options.Transcript.Size() {
+			break
+		}
+		entry, nextOffset, err := m.options.Transcript.Read(l.replay.offset)
+		if err != nil {
+			m.failLeg(l, err)
+			return
+		}
+		if !m.replayEntry(l, entry) {
+			break
+		}
+		l.replay.offset, l.replay.debt, l.replay.progressTime = nextOffset, entry.Debt, m.now
+	}
+	if l.ended && (l.getQueuedSize() == 0 || l.replay.awaited != nil) {
+		m.failLeg(l, errFollowerEnded)
+	}
+}
+
+// replayEntry applies entry to follower l, unless it is too early for it.
+func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
+	message := entry.Message
+	if entry.Direction == protocol.Output {
+		c := l.getChannel(message.Channel)
+		c.expected.push(message)
+		c.expectedTime = entry.Time
+		if message.Has(protocol.End) || c.expected.size > typedComparisonLimit {
+			l.replay.awaited = c
+		}
+		return true
+	}
+	// A shell without a terminal has no reply boundaries. Its output so far is
+	// verified before each line, which may use an identifier from that output.
+	continued := message.Has(protocol.Continue)
+	if continued && message.Has(protocol.Submit) && !m.verifyPartialReply(l, l.getChannel(message.Channel)) {
+		return false
+	}
+	if l.tier == decoy.Full && !continued {
+		l.replay.probe = latencyProbe{active: entry.Isolated, input: message, sendTime: m.now}
+	}
+	m.send(l, message)
+	return true
+}
+
+// verifyAwaited compares the awaited channel once it has enough output.
+func (m *Machine) verifyAwaited(l *leg) (bool, *verify.Divergence) {
+	c := l.replay.awaited
+	switch {
+	case c.expected.endCount > 0 && c.actual.endCount > 0:
+		divergence := m.compareReply(l, c)
+		if divergence == nil {
+			l.replay.verifiedCount++
+		}
+		return divergence == nil, divergence
+	case c.expected.endCount == 0 && c.trimExpected():
+		return true, nil
+	case c.actual.endCount > 0 || c.actual.size >= followerQueueLimit:
+		return false, &verify.Divergence{Diff: fmt.Sprintf("replies longer than %d bytes differ", typedComparisonLimit)}
+	default:
+		return false, nil
+	}
+}
+
+// trimExpected discards the expected output if the actual output starts with it.
+func (c *channel) trimExpected() bool {
+	if !c.actual.trimPrefix(&c.expected) {
+		return false
+	}
+	c.expected.drop(len(c.expected.messages))
+	return true
+}
+
+// getCommand returns the commands that the expected output answers, one per line.
+func (c *channel) getCommand() string {
+	var commands []string
+	for _, message := range c.expected.messages {
+		if message.Command != "" {
+			commands = append(commands, message.Command)
+		}
+	}
+	return strings.Join(slices.Compact(commands), "\n")
+}
+
+// compareReply verifies the oldest reply on c, and discards it if it matches.
+func (m *Machine) compareReply(l *leg, c *channel) *verify.Divergence {
+	actual := c.actual.getFirstReply()
+	divergence := l.verifier.Compare(verify.Exchange{
+		Command:  c.getCommand(),
+		Expected: c.expected.messages,
+		Actual:   actual,
+		Lag:      m.now - c.expectedTime,
+	})
+	if divergence == nil {
+		c.actual.drop(len(actual))
+		c.expected.drop(len(c.expected.messages))
+	}
+	return divergence
+}
+
+// verifyPartialReply verifies the delivered part of an open exchange. A
+// mismatch is not yet a divergence, because either side may be incomplete.
+func (m *Machine) verifyPartialReply(l *leg, c *channel) bool {
+	return c.expected.isEmpty() || c.trimExpected() ||
+		!c.actual.isEmpty() && c.actual.endCount == 0 && m.compareReply(l, c) == nil
+}
+
+// isCaughtUp reports whether follower l has been sent every input.
+func (m *Machine) isCaughtUp(l *leg) bool {
+	return l.isOpen() && l.replay.awaited == nil && l.replay.offset == m.options.Transcript.Size()
+}
+
+// synchronize reports whether follower l satisfies the invariant. If so, its
+// queued output is exactly what the attacker has not been sent.
+func (m *Machine) synchronize(l *leg) bool {
+	if !m.isCaughtUp(l) {
+		return false
+	}
+	for _, c := range l.channels {
+		if !m.verifyPartialReply(l, c) {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *Machine) dropDivergedFollower(l *leg, divergence *verify.Divergence) {
+	c := l.replay.awaited
+	details := event.Divergence{Decoy: l.decoy, Command: c.getCommand(), Diff: divergence.Diff}
+	m.effects.Record(details)
+	m.closeLeg(l)
+	if l.tier != m.tier {
+		m.handoff.divergedDecoys = append(m.handoff.divergedDecoys, l.decoy)
+		m.handoff.lastDivergence = details
+	} else if _, rule := m.policy.JudgeReply(c.actual.getFirstReply()); rule == "" {
+		// A giveaway is a fault of one decoy. Any other difference is likely
+		// to recur on the next one.
+		m.failover.divergenceCount++
+	}
+}
+
+// finishProbe reports the probed latency at the first echo or the end of the reply.
+func (m *Machine) finishProbe(now time.Duration, l *leg, output protocol.Message) {
+	probe := &l.replay.probe
+	if probe.active && output.Channel == probe.input.Channel && (output.Has(protocol.End) || isKeystroke(probe.input)) {
+		m.effects.ObserveLatency(probe.input, now-probe.sendTime)
+		*probe = latencyProbe{}
+	}
+}

@@ -1,0 +1,128 @@
+package session
+
+import (
+	"bytes"
+	"time"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/event"
+)
+
+const (
+	// ballotSizeLimit is the length of the prefix on which a long reply is judged.
+	ballotSizeLimit = sendWindow
+	// streamTimeout is how long a vote waits for the end of a reply that has
+	// begun, before it judges the prefix.
+	streamTimeout = 10 * time.Millisecond
+	// loggedReplyLimit bounds the text of a losing reply in a vote event.
+	loggedReplyLimit = 16 << 10
+)
+
+// Verdicts of a ballot.
+const (
+	verdictClean    = "clean"
+	verdictGiveaway = "giveaway"
+	verdictLate     = "late"
+)
+
+// vote is an undecided vote. Voters receive the risky input as the next entry
+// of the transcript.
+type vote struct {
+	deadline time.Duration
+	// streamDeadlines has an entry for each leg whose reply has begun.
+	streamDeadlines map[LegID]time.Duration
+}
+
+// ballot is the state of one leg's reply.
+type ballot struct {
+	leg     *leg
+	verdict string
+	rule    string
+	text    []byte
+}
+
+func (m *Machine) beginVote(x *exchange) {
+	x.vote = &vote{deadline: m.now + m.policy.DrawVoteTimeout(), streamDeadlines: map[LegID]time.Duration{}}
+	m.voters.activate()
+}
+
+func (m *Machine) decideVotes() {
+	for _, x := range m.exchanges {
+		if x.vote != nil && m.primary != nil && x == m.findOldestExchange(x.channel) && m.isDue(x.releaseTime) {
+			m.decideVote(x)
+		}
+	}
+}
+
+// decideVote takes the first clean reply, preferring the primary's. It falls
+// back to the primary at the deadline, or once every reply has a giveaway.
+func (m *Machine) decideVote(x *exchange) {
+	ballots := []ballot{m.castBallot(x, m.primary)}
+	for _, l := range m.legs {
+		if m.isVoter(l) {
+			ballots = append(ballots, m.castBallot(x, l))
+		}
+	}
+	var winner *leg
+	lateCount := 0
+	for _, b := range ballots {
+		if b.verdict == verdictClean && winner == nil {
+			winner = b.leg
+		} else if b.verdict == verdictLate {
+			lateCount++
+		}
+	}
+	fallback := winner == nil
+	if fallback {
+		if lateCount > 0 && !m.isDue(x.vote.deadline) {
+			return
+		}
+		winner = m.primary
+	}
+	m.effects.Record(describeVote(x.command, winner, fallback, ballots))
+	x.vote, m.changed = nil, true
+	if winner != m.primary {
+		m.promote(winner, event.CauseVote, ballots[0].verdict == verdictLate)
+	}
+}
+
+func (m *Machine) castBallot(x *exchange, l *leg) ballot {
+	late := ballot{leg: l, verdict: verdictLate}
+	if l != m.primary && !m.synchronize(l) {
+		return late
+	}
+	queue := &l.getChannel(x.channel).actual
+	if queue.isEmpty() {
+		return late
+	}
+	text, rule := m.policy.JudgeReply(queue.getFirstReply())
+	if rule != "" {
+		return ballot{leg: l, verdict: verdictGiveaway, rule: rule, text: text}
+	}
+	if queue.endCount == 0 && queue.size < ballotSizeLimit {
+		if len(bytes.TrimSpace(text)) == 0 {
+			return late
+		}
+		if _, begun := x.vote.streamDeadlines[l.id]; !begun {
+			x.vote.streamDeadlines[l.id] = m.now + streamTimeout
+		}
+		if !m.isDue(x.vote.streamDeadlines[l.id]) {
+			return late
+		}
+	}
+	return ballot{leg: l, verdict: verdictClean, text: text}
+}
+
+func describeVote(command string, winner *leg, fallback bool, ballots []ballot) event.Vote {
+	details := event.Vote{Command: command, Winner: winner.decoy, Fallback: fallback}
+	for _, b := range ballots {
+		entry := event.Ballot{Decoy: b.leg.decoy, Verdict: b.verdict, Rule: b.rule}
+		if b.leg != winner {
+			entry.Reply = string(b.text[:min(len(b.text), loggedReplyLimit)])
+		}
+		details.Ballots = append(details.Ballots, entry)
+	}
+	return details
+}
+
+func (m *Machine) isVoter(l *leg) bool { return l.tier == decoy.Cheap && m.isFollower(l) }

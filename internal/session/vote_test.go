@@ -1,0 +1,72 @@
+package session
+
+import "testing"
+
+// beginTestVote returns a session in which legs 0, 1 and 2 have a risky input.
+func beginTestVote(t *testing.T, options Options) *harness {
+	t.Helper()
+	h := newHarness(t, options)
+	h.submit("risky")
+	h.expect("send 0 risky", "open 1 cheap", "open 2 cheap")
+	h.open(1)
+	h.open(2)
+	h.expect("send 1 risky", "send 2 risky")
+	return h
+}
+
+func TestVotePrefersPrimaryAtReleaseTime(t *testing.T) {
+	h := beginTestVote(t, Options{Pacing: true})
+	h.reply(1, "other")
+	h.reply(0, "clean")
+	h.expect()
+	h.wait(testLatency)
+	h.expect("deliver clean", "close 1", "open 3 cheap")
+}
+
+func TestCleanVoterReplacesPrimaryWithGiveaway(t *testing.T) {
+	h := beginTestVote(t, Options{})
+	h.reply(0, "giveaway")
+	h.expect()
+	h.reply(2, "clean")
+	h.expect("commit decoy2 vote", "open 3 cheap")
+	h.machine.HandleCommitDurable(1)
+	h.expect("close 0", "deliver clean")
+}
+
+func TestLatePrimaryDoesNotDelayNextExchange(t *testing.T) {
+	h := beginTestVote(t, Options{})
+	h.reply(1, "clean")
+	h.reply(2, "clean")
+	h.expect("commit decoy1 vote")
+	h.machine.HandleCommitDurable(1)
+	h.expect("deliver clean")
+	h.submit("next")
+	h.expect("send 1 next", "send 2 next")
+	h.reply(0, "clean")
+	h.expect("send 0 next")
+}
+
+func TestVoteFallsBackWhenEveryReplyHasGiveaway(t *testing.T) {
+	h := beginTestVote(t, Options{})
+	for id := range LegID(3) {
+		h.reply(id, "giveaway")
+	}
+	h.expect("deliver giveaway")
+}
+
+func TestVoteFallsBackAtDeadline(t *testing.T) {
+	h := beginTestVote(t, Options{})
+	h.reply(0, "giveaway")
+	h.wait(testVoteTimeout - 1)
+	h.expect()
+	h.wait(1)
+	h.expect("deliver giveaway")
+}
+
+func TestStreamingReplyIsJudgedOnPrefix(t *testing.T) {
+	h := beginTestVote(t, Options{})
+	h.output(0, "tick", 0)
+	h.expect()
+	h.wait(streamTimeout)
+	h.expect("deliver tick")
+}

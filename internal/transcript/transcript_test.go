@@ -1,0 +1,54 @@
+package transcript
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"decoysplice/internal/protocol"
+)
+
+func TestEntriesReadBackAcrossSpills(t *testing.T) {
+	directory := t.TempDir()
+	transcript := New(directory, 1<<30)
+	defer transcript.Close()
+	var entries []Entry
+	for index := range 200 {
+		entries = append(entries, Entry{
+			Direction: protocol.Direction(index % 2),
+			Isolated:  index%3 == 0,
+			Time:      time.Duration(index),
+			Debt:      time.Duration(2 * index),
+			Message:   protocol.Message{Command: "command", Data: bytes.Repeat([]byte{byte(index)}, 1+index*37)},
+		})
+		if err := transcript.Append(entries[index]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(transcript.tail) >= tailLimit || transcript.spilledSize == 0 {
+		t.Errorf("tail has %d bytes with %d spilled", len(transcript.tail), transcript.spilledSize)
+	}
+	if files, _ := os.ReadDir(directory); len(files) != 0 {
+		t.Errorf("spill file %s would survive a crash", files[0].Name())
+	}
+	var offset int64
+	for index, expected := range entries {
+		actual, nextOffset, err := transcript.Read(offset)
+		if err != nil || !cmp.Equal(expected, actual) {
+			t.Fatalf("entry %d: error %v, diff %s", index, err, cmp.Diff(expected, actual))
+		}
+		offset = nextOffset
+	}
+	if offset != transcript.Size() {
+		t.Errorf("last offset is %d, expected %d", offset, transcript.Size())
+	}
+}
+
+func TestAppendRefusesEntryPastLimit(t *testing.T) {
+	if New(t.TempDir(), 1000).Append(Entry{Message: protocol.Message{Data: make([]byte, 1001)}}) == nil {
+		t.Error("1001 bytes fit in a transcript of 1000")
+	}
+}
