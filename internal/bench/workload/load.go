@@ -15,6 +15,7 @@ type Volume struct {
 	ExchangeCount   int64 `json:"exchange_count"`
 	CommandCount    int64 `json:"command_count"`
 	EscalationCount int64 `json:"escalation_count"`
+	TransferCount   int64 `json:"transfer_count"`
 	PayloadBytes    int64 `json:"payload_bytes"`
 }
 
@@ -24,6 +25,7 @@ func (v *Volume) Add(other Volume) {
 	v.ExchangeCount += other.ExchangeCount
 	v.CommandCount += other.CommandCount
 	v.EscalationCount += other.EscalationCount
+	v.TransferCount += other.TransferCount
 	v.PayloadBytes += other.PayloadBytes
 }
 
@@ -110,9 +112,11 @@ func (s *nominalSession) runAction(action Action) {
 		s.runExchange(Volume{CommandCount: 1, EscalationCount: 1})
 	case step.GetCommand() != "":
 		s.runExchange(Volume{CommandCount: 1})
+	case step.Login != "":
+		s.runExchange(Volume{})
 	default:
 		s.sendPayload(action.PayloadSize)
-		s.runExchange(Volume{})
+		s.runExchange(Volume{TransferCount: 1})
 	}
 }
 

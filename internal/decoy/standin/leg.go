@@ -74,7 +74,7 @@ func (l *leg) recordInput(input protocol.Message) time.Duration {
 		return 0
 	}
 	if !canJoin || !input.Has(protocol.Continue|protocol.Interactive) {
-		open = append(open, &exchange{})
+		open = append(open, &exchange{Exchange: journal.Exchange{Channel: input.Channel}})
 		l.channels[input.Channel] = open
 	}
 	current := open[len(open)-1]

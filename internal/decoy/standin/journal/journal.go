@@ -54,6 +54,7 @@ type Open struct {
 
 // Exchange is one input with its reply.
 type Exchange struct {
+	Channel uint32 `json:"channel,omitempty"`
 	// IsCommand is false for file transfer packets and the start of a terminal.
 	IsCommand bool   `json:"is_command,omitempty"`
 	Command   string `json:"command,omitempty"`

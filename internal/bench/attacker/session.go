@@ -1,0 +1,321 @@
+package attacker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/bench/history"
+	"decoysplice/internal/bench/workload"
+)
+
+const (
+	// maxReplySize is the limit on the length of one reply.
+	maxReplySize = 1 << 20
+	// failureBackoff delays the replacement of a failed session, so that an
+	// outage does not turn the background stream into a busy loop.
+	failureBackoff = 200 * time.Millisecond
+)
+
+// errRunEnded stops a session without a failure.
+var errRunEnded = errors.New("the run has ended")
+
+// flagError is an error whose history.Failure cause is known.
+type flagError struct {
+	cause string
+	error
+}
+
+func newFlagError(cause, format string, arguments ...any) error {
+	return flagError{cause: cause, error: fmt.Errorf(format, arguments...)}
+}
+
+// client speaks one protocol on one connection. It performs every exchange
+// inside session.runExchange.
+type client interface {
+	// readGreeting returns the banner, or "" if the client speaks first.
+	readGreeting() (string, error)
+	// runAction performs a step and returns its reply text. command is the
+	// step's command or upload path, with variables inserted.
+	runAction(ctx context.Context, action workload.Action, command string) (string, error)
+	// close ends the session as an ordinary client would.
+	close()
+}
+
+// session is one attacker. One goroutine runs it.
+type session struct {
+	generator *Generator
+	plan      *workload.Plan
+	service   history.Service
+	record    *history.Session
+	variables map[string]string
+	payload   *rand.ChaCha8
+	step      *workload.Step
+
+	// The current connection.
+	connection *history.Connection
+	wire       *wire
+	client     client
+	// isCloseExpected is true once the protocol allows the server to close.
+	isCloseExpected bool
+}
+
+func runSession(ctx context.Context, generator *Generator, plan *workload.Plan) *history.Session {
+	services := generator.Services[plan.Script.Protocol]
+	s := &session{
+		generator: generator,
+		plan:      plan,
+		service:   services[plan.TargetRank%len(services)],
+		record:    &history.Session{ID: plan.ID, Script: plan.ScriptName, Stream: plan.Stream, StartLag: generator.getOffset() - plan.StartTime},
+		variables: map[string]string{workload.VariableSessionID: plan.ID},
+		payload:   rand.NewChaCha8(plan.PayloadSeed),
+		step:      &workload.Step{},
+	}
+	remaining, actionTime := plan.Actions, generator.getOffset()
+	err := s.openConnection()
+	for err == nil && len(remaining) > 0 {
+		actionTime = generator.getOffset()
+		if err = s.runAction(ctx, remaining[0]); err == nil {
+			remaining = remaining[1:]
+		}
+	}
+	if !s.record.Escalates {
+		s.record.EscalateTime, s.record.Escalates = generator.Workload.EstimateEscalateTime(plan, remaining, actionTime)
+		if errors.Is(err, errRunEnded) {
+			s.record.EscalateTime = max(s.record.EscalateTime, generator.Workload.GetWindow().End)
+		}
+	}
+	if err == nil || errors.Is(err, errRunEnded) {
+		err = s.checkEstablished()
+	}
+	if err != nil {
+		s.record.Failure = &history.Failure{Cause: s.classifyError(err), Detail: err.Error()}
+	}
+	s.closeConnection()
+	if err != nil {
+		_ = sleepFor(ctx, failureBackoff) // The session is over in either case.
+	}
+	return s.record
+}
+
+func (s *session) classifyError(err error) string {
+	if flag, ok := errors.AsType[flagError](err); ok {
+		return flag.cause
+	}
+	switch failure := s.wire.getFailure(); {
+	case errors.Is(failure, os.ErrDeadlineExceeded):
+		return history.CauseTimeout
+	case failure != nil:
+		return history.CauseReset
+	default:
+		return history.CauseProtocol
+	}
+}
+
+func (s *session) openConnection() error {
+	s.connection = &history.Connection{Flow: history.Flow{Target: s.service.Address}, OpenTime: s.generator.getOffset()}
+	s.record.Connections = append(s.record.Connections, s.connection)
+	var err error
+	s.wire, err = dialWire(s.generator.getSourceAddress(s.plan.SourceRank), s.service.Address, s.plan.Timeout)
+	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.EADDRNOTAVAIL) {
+		return flagError{cause: history.CauseGenerator, error: err}
+	} else if err != nil {
+		return flagError{cause: history.CauseRefused, error: err}
+	}
+	info := s.wire.getInfo()
+	s.connection.Flow.Source = s.wire.LocalAddr().(*net.TCPAddr).AddrPort()
+	s.connection.RoundTrip = time.Duration(max(info.Rtt, 1)) * time.Microsecond
+	s.connection.TCPTraits = describeTraits(info)
+	s.isCloseExpected = false
+	switch s.plan.Script.Protocol {
+	case workload.SSH:
+		s.client = &sshClient{session: s}
+	case workload.SMTP:
+		s.client = newSMTPClient(s)
+	case workload.Postgres:
+		s.client = &sqlClient{session: s, sqlDriver: &postgresDriver{wire: s.wire}}
+	case workload.MySQL:
+		s.client = &sqlClient{session: s, sqlDriver: &mysqlDriver{wire: s.wire}}
+	case workload.Modbus:
+		s.client = &modbusClient{session: s}
+	}
+	_, err = s.runExchange(history.KindConnect, "", func() (_ string, err error) {
+		s.connection.Banner, err = s.client.readGreeting()
+		return "", err
+	})
+	return err
+}
+
+// checkEstablished detects a close or reset that arrived while the session was idle.
+func (s *session) checkEstablished() error {
+	if state := s.wire.getInfo().State; !s.isCloseExpected && (state != unix.BPF_TCP_ESTABLISHED || s.wire.checkOpen() != nil) {
+		return newFlagError(history.CauseReset, "the server closed an idle connection (TCP state %d)", state)
+	}
+	return nil
+}
+
+func (s *session) closeConnection() {
+	s.connection.CloseTime = s.generator.getOffset()
+	if s.wire == nil {
+		return
+	}
+	s.extendDeadline()
+	s.client.close()
+	s.wire.Close()
+	const synSize = 1
+	s.connection.AcknowledgedSize = int64(s.wire.getInfo().Bytes_acked) - synSize
+}
+
+func (s *session) runAction(ctx context.Context, action workload.Action) error {
+	step := action.Step
+	delay := action.Delay
+	if step.Escalate && step.KeyMS == nil {
+		delay = max(delay, s.getHoldDelay())
+	}
+	if err := sleepFor(ctx, delay); err != nil || step.WaitMS != nil {
+		return err
+	}
+	s.step = step
+	if s.isCloseExpected {
+		s.closeConnection()
+		if err := s.openConnection(); err != nil {
+			return err
+		}
+	}
+	s.variables[workload.VariableIndex] = strconv.Itoa(action.LoopIndex)
+	template := step.GetCommand()
+	if step.Upload != nil {
+		template = step.Upload.Path
+	}
+	command := workload.ExpandVariables(template, func(name string) string { return s.variables[name] })
+	reply, err := s.client.runAction(ctx, action, command)
+	if err != nil || step.Expect == "" {
+		return err
+	}
+	return s.matchExpect(command, strings.TrimSuffix(strings.ReplaceAll(reply, "\r\n", "\n"), "\n"))
+}
+
+// getHoldDelay returns the time until a burst releases the escalate step.
+func (s *session) getHoldDelay() time.Duration { return s.plan.HoldTime - s.generator.getOffset() }
+
+// matchExpect checks reply against the step's pattern and stores its captures.
+func (s *session) matchExpect(command, reply string) error {
+	pattern, err := s.compileExpect()
+	if err != nil {
+		return flagError{cause: history.CauseGenerator, error: err}
+	}
+	names := pattern.SubexpNames()
+	if groups := pattern.FindStringSubmatch(reply); groups != nil {
+		for index, name := range names {
+			if name != "" {
+				s.variables[name] = groups[index]
+			}
+		}
+		return nil
+	}
+	s.connection.Exchanges[len(s.connection.Exchanges)-1].IsUnexpected = true
+	// The reply to a risky step may be an exempt fallback. Only the checker can
+	// tell, so the session continues unless a later step needs a capture.
+	if s.step.Risky && slices.Max(names) == "" {
+		return nil
+	}
+	return newFlagError(history.CauseExpect, "reply %.200q to %.100q does not match %q", reply, command, pattern)
+}
+
+func (s *session) compileExpect() (*regexp.Regexp, error) {
+	if pattern, ok := s.generator.expectPatterns.Load(s.step); ok {
+		return pattern.(*regexp.Regexp), nil
+	}
+	source := workload.ExpandVariables(s.step.Expect, func(name string) string { return regexp.QuoteMeta(s.variables[name]) })
+	pattern, err := workload.CompilePattern(source)
+	if err == nil && source == s.step.Expect {
+		s.generator.expectPatterns.Store(s.step, pattern)
+	}
+	return pattern, err
+}
+
+// extendDeadline gives the server one timeout from now.
+func (s *session) extendDeadline() {
+	_ = s.wire.SetDeadline(time.Now().Add(s.plan.Timeout)) // On a closed socket the next I/O fails.
+}
+
+// runExchange calls perform, which sends an input and returns its output, under
+// the script's timeout and records the exchange.
+func (s *session) runExchange(kind history.ExchangeKind, command string, perform func() (string, error)) (string, error) {
+	isTrigger := kind == history.KindCommand && s.step.Escalate
+	if isTrigger {
+		s.record.Escalates, s.record.EscalateTime = true, s.generator.getOffset()
+		s.generator.ReportEscalation(s.connection.Flow, true)
+		defer s.generator.ReportEscalation(s.connection.Flow, false)
+	}
+	s.extendDeadline()
+	s.wire.beginExchange()
+	output, err := perform()
+	inputEnd, firstByteTime := s.wire.getObservations()
+	endTime := time.Now()
+	_ = s.wire.SetDeadline(time.Time{}) // On a closed socket the next I/O fails.
+
+	exchange := history.Exchange{
+		Kind:         kind,
+		StepIndex:    s.step.Index,
+		Command:      command,
+		Output:       output,
+		SendTime:     inputEnd.time.Sub(s.generator.StartTime),
+		WireSize:     inputEnd.size,
+		WireChecksum: inputEnd.checksum,
+	}
+	if err == nil {
+		exchange.Latency = max(endTime.Sub(inputEnd.time), time.Nanosecond)
+		exchange.FirstByteLatency = cmp.Or(firstByteTime, endTime).Sub(inputEnd.time)
+	} else {
+		err = fmt.Errorf("%s %.100q: %w", kind, command, err)
+	}
+	s.connection.Exchanges = append(s.connection.Exchanges, exchange)
+	if kind != history.KindSetup && s.generator.Workload.GetWindow().Contains(exchange.SendTime) {
+		s.countExchange(kind, isTrigger)
+	}
+	return output, err
+}
+
+func (s *session) countExchange(kind history.ExchangeKind, isTrigger bool) {
+	volume := &s.record.Volume
+	volume.ExchangeCount++
+	switch kind {
+	case history.KindConnect:
+		volume.ConnectionCount++
+	case history.KindCommand:
+		volume.CommandCount++
+	case history.KindTransfer:
+		volume.TransferCount++
+	}
+	if isTrigger {
+		volume.EscalationCount++
+	}
+}
+
+// choosePassword returns the password of the current login step.
+func (s *session) choosePassword() string {
+	if s.step.Login == workload.LoginValid {
+		return s.service.Password
+	}
+	return "invalid-" + s.plan.ID
+}
+
+// checkLogin compares the outcome of a login with the current step.
+func (s *session) checkLogin(isAccepted bool) error {
+	if isAccepted != (s.step.Login == workload.LoginValid) {
+		return newFlagError(history.CauseLogin, "%s login of user %s: accepted is %t", s.step.Login, s.service.User, isAccepted)
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package checker
+
+import "time"
+
+const (
+	// clockWindow is the period over which a clock offset counts as constant.
+	clockWindow = 5 * time.Second
+	// clockDrift is the allowance for drift within one clockWindow: 100 ppm.
+	clockDrift = 500 * time.Microsecond
+)
+
+// clockModel converts times on other hosts to a generator's clock, without
+// trusting any clock. A server event cannot precede the input that caused it, so
+// the smallest observed (event time - send time) is an upper bound of the offset.
+// Subtracting it gives the earliest time at which an event can have happened.
+// That never invents a late sync. It hides one that was late by less than the
+// fastest path from the client to that host.
+type clockModel struct {
+	offsets map[clockKey]time.Duration
+	// tolerance is a further allowance, for clocks that were stepped.
+	tolerance time.Duration
+}
+
+type clockKey struct {
+	generator, server *HostEvidence
+	window            time.Duration
+}
+
+func newClockKey(t *trace, server *HostEvidence, sendTime time.Duration) clockKey {
+	return clockKey{generator: t.session.host, server: server, window: sendTime.Truncate(clockWindow)}
+}
+
+func newClockModel(sessions []*session, tolerance time.Duration) *clockModel {
+	model := &clockModel{offsets: map[clockKey]time.Duration{}, tolerance: tolerance}
+	for _, s := range sessions {
+		for _, t := range s.traces {
+			model.observeTrace(t)
+		}
+	}
+	return model
+}
+
+func (m *clockModel) observeTrace(t *trace) {
+	observe := func(server *HostEvidence, sendTime, eventTime time.Duration) {
+		key := newClockKey(t, server, sendTime)
+		if offset, ok := m.offsets[key]; !ok || eventTime-sendTime < offset {
+			m.offsets[key] = eventTime - sendTime
+		}
+	}
+	for _, l := range t.legs {
+		for index := range min(len(l.Commands), len(t.commands)) {
+			observe(l.host, t.commands[index].SendTime, l.Commands[index].InputTime)
+		}
+	}
+	for _, exchange := range t.Exchanges {
+		if index, found := t.log.findWireRecord(&exchange); found && exchange.IsAnswered() {
+			for _, stored := range t.log.wire[index].copies {
+				observe(stored.host, exchange.SendTime, stored.syncTime)
+			}
+		}
+	}
+}
+
+// convertTime returns the earliest time on the clock of t's generator at which
+// server's clock can have shown eventTime, for an event near sendTime.
+func (m *clockModel) convertTime(t *trace, server *HostEvidence, sendTime, eventTime time.Duration) time.Duration {
+	if server == t.session.host {
+		return eventTime
+	}
+	offset, ok := m.offsets[newClockKey(t, server, sendTime)]
+	if !ok {
+		return sendTime
+	}
+	return eventTime - offset - clockDrift - m.tolerance
+}

@@ -1,0 +1,97 @@
+package checker
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"decoysplice/internal/bench/history"
+)
+
+const (
+	requiredCopyCount = 2
+	neverDurable      = time.Duration(math.MaxInt64)
+)
+
+// checkDurability checks the capture promise: before the client saw the first
+// byte of a reply, every byte that it had sent up to the end of that input was
+// synced on two machines, and is still stored.
+func (c *checker) checkDurability(t *trace) {
+	checkedCount := 0
+	for _, exchange := range t.Exchanges {
+		if !exchange.IsAnswered() || exchange.WireSize == 0 {
+			continue
+		}
+		c.report.Checked.LoggedExchangeCount++
+		index, found := t.log.findWireRecord(&exchange)
+		if !found {
+			c.addViolation(t, PromiseCapture, "answered input is not in the log", "%s %.80q ends at byte %d", exchange.Kind, exchange.Command, exchange.WireSize)
+			return
+		}
+		// If the record also holds later bytes, a later exchange checks its contents.
+		if prefix := t.log.prefixes[index]; prefix.size == exchange.WireSize && prefix.checksum != exchange.WireChecksum {
+			c.addViolation(t, PromiseCapture, "logged bytes differ from the sent bytes", "in the first %d bytes", exchange.WireSize)
+			return
+		}
+		for ; checkedCount <= index; checkedCount++ {
+			if !c.checkCopies(t, &exchange, t.log.wire[checkedCount]) {
+				return
+			}
+		}
+	}
+	var loggedSize int64
+	for _, piece := range t.log.wire {
+		if c.findDurableTime(t, t.CloseTime, piece.copies) != neverDurable {
+			loggedSize += piece.record.Size
+		}
+	}
+	c.report.Capture.UnloggedAcknowledgedBytes += max(t.AcknowledgedSize-loggedSize, 0)
+}
+
+// checkCopies reports whether piece, which precedes the reply to exchange, kept the promise.
+func (c *checker) checkCopies(t *trace, exchange *history.Exchange, piece replicated[history.WireRecord]) bool {
+	survivors := map[string]bool{}
+	for _, stored := range piece.copies {
+		if !stored.stream.IsErased {
+			survivors[stored.stream.Machine] = true
+		}
+	}
+	if len(survivors) < requiredCopyCount {
+		c.report.Capture.UnderReplicatedRecordCount++
+	}
+	replyTime := exchange.SendTime + exchange.FirstByteLatency
+	switch durableTime := c.findDurableTime(t, exchange.SendTime, piece.copies); {
+	case len(survivors) == 0:
+		c.addViolation(t, PromiseCapture, "every copy of answered input was erased", "record %d", piece.sequence)
+	case durableTime == neverDurable:
+		c.addViolation(t, PromiseCapture, "answered input never reached two machines", "record %d", piece.sequence)
+	case durableTime > replyTime:
+		c.addViolation(t, PromiseCapture, "a reply preceded the second sync of its input", "%s %.80q was answered %s before record %d was durable",
+			exchange.Kind, exchange.Command, durableTime-replyTime, piece.sequence)
+	default:
+		return true
+	}
+	return false
+}
+
+// findDurableTime returns when a record written near sendTime was synced on two
+// machines, by the client's clock. A machine that was destroyed later left no
+// evidence and is assumed to have held a copy.
+func (c *checker) findDurableTime(t *trace, sendTime time.Duration, copies []storedCopy) time.Duration {
+	syncTimes := map[string]time.Duration{}
+	for _, stored := range copies {
+		syncTime := c.clocks.convertTime(t, stored.host, sendTime, stored.syncTime)
+		if earlier, ok := syncTimes[stored.stream.Machine]; !ok || syncTime < earlier {
+			syncTimes[stored.stream.Machine] = syncTime
+		}
+	}
+	copyCount := requiredCopyCount
+	if c.isLogDestroyedAfter(sendTime) {
+		copyCount--
+	}
+	if len(syncTimes) < copyCount {
+		return neverDurable
+	}
+	return slices.Sorted(maps.Values(syncTimes))[copyCount-1]
+}

@@ -1,0 +1,99 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"decoysplice/internal/bench/history"
+)
+
+// mergedLog is the union of the capture nodes' records of one connection. Its
+// slices are in sequence order.
+type mergedLog struct {
+	// sessionID and proxy are empty if no node holds the connect record.
+	sessionID string
+	proxy     string
+	wire      []replicated[history.WireRecord]
+	owners    []replicated[history.OwnerRecord]
+	replyEnds []uint64
+	// prefixes has one element for each of wire. getPrefixes computes it.
+	prefixes []wirePrefix
+}
+
+// replicated is a record with all its stored copies.
+type replicated[T any] struct {
+	sequence uint64
+	record   T
+	copies   []storedCopy
+}
+
+type storedCopy struct {
+	host     *HostEvidence
+	stream   *history.LogStream
+	syncTime time.Duration
+}
+
+// wirePrefix describes the logged byte stream up to the end of one record.
+type wirePrefix struct {
+	size     int64
+	checksum uint32
+}
+
+func (m *mergedLog) addStream(host *HostEvidence, stream *history.LogStream) {
+	for _, record := range stream.Wire {
+		m.wire = addCopy(m.wire, record.Sequence, record, storedCopy{host: host, stream: stream, syncTime: record.SyncTime})
+	}
+	for _, record := range stream.Owners {
+		m.owners = addCopy(m.owners, record.Sequence, record, storedCopy{host: host, stream: stream, syncTime: record.SyncTime})
+	}
+	m.replyEnds = append(m.replyEnds, stream.ReplyEnds...)
+	slices.Sort(m.replyEnds)
+	m.replyEnds = slices.Compact(m.replyEnds)
+}
+
+func addCopy[T any](records []replicated[T], sequence uint64, record T, stored storedCopy) []replicated[T] {
+	index, found := slices.BinarySearchFunc(records, sequence, func(r replicated[T], sequence uint64) int { return cmp.Compare(r.sequence, sequence) })
+	if !found {
+		records = slices.Insert(records, index, replicated[T]{sequence: sequence, record: record})
+	}
+	records[index].copies = append(records[index].copies, stored)
+	return records
+}
+
+func (m *mergedLog) getPrefixes() []wirePrefix {
+	if m.prefixes == nil {
+		var prefix wirePrefix
+		for _, piece := range m.wire {
+			prefix.size += piece.record.Size
+			prefix.checksum = combineChecksums(prefix.checksum, piece.record.Checksum, piece.record.Size)
+			m.prefixes = append(m.prefixes, prefix)
+		}
+	}
+	return m.prefixes
+}
+
+// findWireRecord returns the index in wire of the record that holds the last
+// input byte of exchange.
+func (m *mergedLog) findWireRecord(exchange *history.Exchange) (index int, found bool) {
+	prefixes := m.getPrefixes()
+	index = sort.Search(len(prefixes), func(index int) bool { return prefixes[index].size >= exchange.WireSize })
+	return index, exchange.WireSize > 0 && index < len(prefixes)
+}
+
+// countOwnersAt returns the number of owner records that precede the end of the
+// reply to exchange. The last of them names the decoy that answered.
+func (m *mergedLog) countOwnersAt(exchange *history.Exchange) int {
+	wireIndex, found := m.findWireRecord(exchange)
+	if !found {
+		return len(m.owners)
+	}
+	// A script has one exchange open at a time, so its reply is the next to end.
+	// The exception is the first end, the greeting's, which an input can overtake.
+	endIndex, _ := slices.BinarySearch(m.replyEnds, m.wire[wireIndex].sequence)
+	if endIndex = max(endIndex, 1); endIndex >= len(m.replyEnds) {
+		return len(m.owners)
+	}
+	return sort.Search(len(m.owners), func(index int) bool { return m.owners[index].sequence > m.replyEnds[endIndex] })
+}

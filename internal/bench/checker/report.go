@@ -1,0 +1,218 @@
+package checker
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"decoysplice/internal/bench/history"
+	"decoysplice/internal/bench/timing"
+	"decoysplice/internal/bench/workload"
+)
+
+// Report is the result of a run. docs/benchmarking.md describes its keys.
+type Report struct {
+	Version     int                `json:"version"`
+	Workload    string             `json:"workload"`
+	Overrides   workload.Overrides `json:"overrides"`
+	HostCount   int                `json:"host_count"`
+	SampleShare float64            `json:"sample_share"`
+
+	Valid bool `json:"valid"`
+	HandoffScore
+	FalseHandoffCount     int     `json:"false_handoff_count"`
+	PromiseViolationCount int     `json:"promise_violation_count"`
+	SessionCount          int     `json:"session_count"`
+	FlaggedSessionRate    float64 `json:"flagged_session_rate"`
+	AddedDelayP99MS       float64 `json:"added_delay_p99_ms"`
+	VoteP95MS             float64 `json:"vote_p95_ms"`
+	FullMachineCost       float64 `json:"full_machine_cost"`
+	ProxyCPUSeconds       float64 `json:"proxy_cpu_s"`
+	CaptureCPUSeconds     float64 `json:"capture_cpu_s"`
+
+	Scripts        map[string]*ScriptScore `json:"scripts"`
+	SkippedScripts []string                `json:"skipped_scripts,omitempty"`
+	Promises       map[string]int          `json:"promise_violation_counts"`
+	Checked        CheckedCounts           `json:"checked"`
+	Capture        CaptureReport           `json:"capture"`
+	AddedDelay     map[string]Quantiles    `json:"added_delay"`
+	Votes          VoteReport              `json:"votes"`
+	Load           LoadReport              `json:"load"`
+	CPUSeconds     map[string]float64      `json:"cpu_s"`
+	Faults         []FaultReport           `json:"faults,omitempty"`
+	// FailureCounts covers the whole run, faulted and unsampled sessions included.
+	FailureCounts map[string]int  `json:"failure_counts"`
+	Timing        []timing.Result `json:"timing,omitempty"`
+
+	InvalidReasons Findings `json:"invalid_reasons,omitempty"`
+	Violations     Findings `json:"violations,omitempty"`
+	Misses         Findings `json:"misses,omitempty"`
+	Flags          Findings `json:"flags,omitempty"`
+	Fingerprints   Findings `json:"fingerprints,omitempty"`
+}
+
+// HandoffScore describes the escalate steps due in the measured window.
+type HandoffScore struct {
+	UnnoticedRate      float64 `json:"unnoticed_handoff_rate"`
+	UnnoticedRate150ms float64 `json:"unnoticed_handoff_rate_150ms"`
+	UnnoticedRate1s    float64 `json:"unnoticed_handoff_rate_1s"`
+	// EscalationCount is the denominator of the rates. It excludes FaultedCount.
+	EscalationCount int `json:"escalation_count"`
+	FaultedCount    int `json:"faulted_escalation_count"`
+
+	unnoticedCounts [len(handoffDelayLimits)]int
+}
+
+// ScriptScore is the HandoffScore of one script.
+type ScriptScore struct {
+	Handoff string `json:"handoff"`
+	HandoffScore
+}
+
+// CheckedCounts says how much each check covered.
+type CheckedCounts struct {
+	LoggedExchangeCount int `json:"logged_exchange_count"`
+	ReplyCount          int `json:"reply_count"`
+	HandoffCount        int `json:"handoff_count"`
+	VoteCount           int `json:"vote_count"`
+	SegmentCount        int `json:"segment_count"`
+}
+
+// CaptureReport describes the log at the end of the run.
+type CaptureReport struct {
+	// UnloggedAcknowledgedBytes counts bytes that TCP acknowledged and that never
+	// reached two machines, whether or not a reply followed.
+	UnloggedAcknowledgedBytes int64 `json:"unlogged_acknowledged_bytes"`
+	// UnderReplicatedRecordCount counts answered records that repair had not yet
+	// restored to two machines.
+	UnderReplicatedRecordCount int `json:"under_replicated_record_count"`
+}
+
+// VoteReport describes the risky commands.
+type VoteReport struct {
+	Latency Quantiles `json:"latency"`
+	// WaitForAllLatency is when the slowest of the three decoys had answered.
+	WaitForAllLatency Quantiles `json:"wait_for_all_latency"`
+	// ThreeDecoyShare is the share that reached three decoys before the reply.
+	ThreeDecoyShare float64 `json:"three_decoy_share"`
+	// CheapDecoyLoad is the number of commands run on cheap decoys per command
+	// that one answered. Sending every input to all three would make it 3.
+	CheapDecoyLoad      float64 `json:"cheap_decoy_load"`
+	ExemptFallbackCount int     `json:"exempt_fallback_count"`
+}
+
+// LoadReport compares the traffic of the measured window with the workload's.
+type LoadReport struct {
+	Stated             workload.Volume `json:"stated"`
+	Measured           workload.Volume `json:"measured"`
+	DecoyCommandCounts map[string]int  `json:"decoy_command_counts"`
+	// StartLag is how late the generators started sessions.
+	StartLag Quantiles `json:"start_lag"`
+}
+
+// FaultReport is a fault with the sessions that were live on its nodes.
+type FaultReport struct {
+	history.Fault
+	SessionCount        int `json:"session_count"`
+	FailedSessionCount  int `json:"failed_session_count"`
+	PendingHandoffCount int `json:"pending_handoff_count"`
+}
+
+// Quantiles summarizes delays by the nearest-rank method.
+type Quantiles struct {
+	Count int     `json:"count"`
+	P50MS float64 `json:"p50_ms"`
+	P95MS float64 `json:"p95_ms"`
+	P99MS float64 `json:"p99_ms"`
+	MaxMS float64 `json:"max_ms"`
+}
+
+// Findings groups observations by cause.
+type Findings []*FindingGroup
+
+// FindingGroup counts the observations with one cause.
+type FindingGroup struct {
+	Cause    string    `json:"cause"`
+	Count    int       `json:"count"`
+	Examples []Example `json:"examples,omitempty"`
+}
+
+// Example is one observation.
+type Example struct {
+	// Session is the script's session_id, and CaptureID the capture log's id.
+	Session     string  `json:"session,omitempty"`
+	CaptureID   string  `json:"capture_id,omitempty"`
+	OpenSeconds float64 `json:"open_s,omitempty"`
+	Detail      string  `json:"detail"`
+}
+
+const exampleLimit = 3
+
+func newReport(evidence *Evidence) *Report {
+	manifest := evidence.Hosts[0].Manifest
+	report := &Report{
+		Version:        history.Version,
+		Workload:       evidence.Workload.Name,
+		Overrides:      manifest.Overrides,
+		HostCount:      len(evidence.Hosts),
+		SampleShare:    manifest.SampleShare,
+		Scripts:        map[string]*ScriptScore{},
+		SkippedScripts: evidence.Workload.SkippedScripts,
+		Promises:       map[string]int{PromiseCapture: 0, PromiseStream: 0, PromiseHandoff: 0, PromiseVote: 0, PromiseContainment: 0},
+		AddedDelay:     map[string]Quantiles{},
+		Load:           LoadReport{DecoyCommandCounts: map[string]int{}},
+		CPUSeconds:     map[string]float64{},
+		FailureCounts:  map[string]int{},
+	}
+	for _, fault := range evidence.ExternalFaults {
+		report.Faults = append(report.Faults, FaultReport{Fault: fault})
+	}
+	return report
+}
+
+// summarizeDelays sorts delays and returns their quantiles.
+func summarizeDelays(delays []time.Duration) Quantiles {
+	if len(delays) == 0 {
+		return Quantiles{}
+	}
+	slices.Sort(delays)
+	getQuantile := func(share float64) float64 {
+		return convertToMilliseconds(delays[int(math.Ceil(share*float64(len(delays))))-1])
+	}
+	return Quantiles{Count: len(delays), P50MS: getQuantile(0.5), P95MS: getQuantile(0.95), P99MS: getQuantile(0.99), MaxMS: getQuantile(1)}
+}
+
+func convertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}
+
+func (f *Findings) getGroup(cause string) *FindingGroup {
+	index := slices.IndexFunc(*f, func(group *FindingGroup) bool { return group.Cause == cause })
+	if index < 0 {
+		index, *f = len(*f), append(*f, &FindingGroup{Cause: cause})
+	}
+	return (*f)[index]
+}
+
+func (g *FindingGroup) addExample(example Example) {
+	if len(g.Examples) < exampleLimit {
+		g.Examples = append(g.Examples, example)
+	}
+}
+
+func (f *Findings) addFinding(t *trace, cause, detail string) {
+	group := f.getGroup(cause)
+	group.Count++
+	group.addExample(Example{Session: t.session.ID, CaptureID: t.log.sessionID, OpenSeconds: t.OpenTime.Seconds(), Detail: detail})
+}
+
+func (f *Findings) addPackets(cause string, packets history.PacketFindings) {
+	if packets.Count == 0 {
+		return
+	}
+	group := f.getGroup(cause)
+	group.Count += packets.Count
+	for _, detail := range packets.Examples {
+		group.addExample(Example{Detail: detail})
+	}
+}

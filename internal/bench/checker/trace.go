@@ -1,0 +1,130 @@
+package checker
+
+import (
+	"cmp"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"decoysplice/internal/bench/history"
+	"decoysplice/internal/bench/workload"
+)
+
+// session is a client history with the checker's conclusions about it.
+type session struct {
+	*history.Session
+	script *workload.Script
+	host   *HostEvidence
+	traces []*trace
+	// flag is the first thing that the attacker could notice, or nil.
+	flag *history.Failure
+	// isFaulted reports that the session's own proxy or decoy had a fault.
+	isFaulted bool
+}
+
+// getMainTrace returns the last connection. Earlier ones end at a rejected login.
+func (s *session) getMainTrace() *trace { return s.traces[len(s.traces)-1] }
+
+// trace joins the client's, the decoys' and the log's records of one connection.
+type trace struct {
+	*history.Connection
+	session *session
+	// commands holds the exchanges that decoys journal. Index i of commands
+	// corresponds to index i of each leg's Commands.
+	commands []*command
+	legs     []*leg // in the order in which they opened
+	log      mergedLog
+}
+
+// command is a client's command with the decoy that answered it.
+type command struct {
+	*history.Exchange
+	index int
+	step  *workload.Step
+	// owner is the leg whose reply the client received, or nil if none is proven.
+	owner *leg
+	// primary is the leg that owned the session before a vote on this command.
+	primary *leg
+}
+
+// leg is a decoy's journal of one connection.
+type leg struct {
+	*history.Leg
+	host       *HostEvidence
+	comparison comparison
+}
+
+// hasAnswered reports whether the leg completed its reply to command index.
+func (l *leg) hasAnswered(index int) bool {
+	return index < len(l.Commands) && l.Commands[index].ServiceTime > 0
+}
+
+// joinEvidence returns all sessions, in start order, with their server records.
+func joinEvidence(evidence *Evidence) []*session {
+	var sessions []*session
+	index := traceIndex{}
+	for _, host := range evidence.Hosts {
+		for _, record := range host.Sessions {
+			s := &session{Session: record, script: evidence.Workload.Scripts[record.Script], host: host}
+			for _, connection := range record.Connections {
+				t := newTrace(s, connection)
+				s.traces = append(s.traces, t)
+				index[t.Flow] = append(index[t.Flow], t)
+			}
+			sessions = append(sessions, s)
+		}
+	}
+	tracesByID := map[[16]byte]*trace{}
+	for _, host := range evidence.Hosts {
+		for _, record := range host.Legs {
+			if t := index.findTrace(record.Flow, record.ConnectTime); t != nil {
+				t.legs = append(t.legs, &leg{Leg: record, host: host})
+			}
+		}
+		for _, stream := range host.Streams {
+			if stream.Connect == nil {
+				continue
+			}
+			if t := index.findTrace(stream.Connect.Flow, stream.Connect.Time); t != nil {
+				tracesByID[stream.SessionID] = t
+				t.log.sessionID, t.log.proxy = hex.EncodeToString(stream.SessionID[:]), stream.Connect.Proxy
+			}
+		}
+	}
+	for _, host := range evidence.Hosts {
+		for _, stream := range host.Streams {
+			if t := tracesByID[stream.SessionID]; t != nil {
+				t.log.addStream(host, stream)
+			}
+		}
+	}
+	for _, s := range sessions {
+		slices.SortFunc(s.getMainTrace().legs, func(a, b *leg) int { return cmp.Compare(a.OpenTime, b.OpenTime) })
+	}
+	slices.SortFunc(sessions, func(a, b *session) int { return cmp.Compare(a.traces[0].OpenTime, b.traces[0].OpenTime) })
+	return sessions
+}
+
+func newTrace(s *session, connection *history.Connection) *trace {
+	t := &trace{Connection: connection, session: s}
+	for index := range connection.Exchanges {
+		if exchange := &connection.Exchanges[index]; exchange.Command != "" {
+			t.commands = append(t.commands, &command{Exchange: exchange, index: len(t.commands), step: s.script.FlatSteps[exchange.StepIndex]})
+		}
+	}
+	return t
+}
+
+// traceIndex holds the connections that used each address pair.
+type traceIndex map[history.Flow][]*trace
+
+// findTrace returns the connection of flow that opened nearest to connectTime.
+// The kernel reuses a source port far more slowly than clocks differ.
+func (x traceIndex) findTrace(flow history.Flow, connectTime time.Duration) *trace {
+	if len(x[flow]) == 0 {
+		return nil
+	}
+	return slices.MinFunc(x[flow], func(a, b *trace) int {
+		return cmp.Compare((a.OpenTime - connectTime).Abs(), (b.OpenTime - connectTime).Abs())
+	})
+}

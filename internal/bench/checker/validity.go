@@ -1,0 +1,80 @@
+package checker
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"decoysplice/internal/bench/history"
+	"decoysplice/internal/bench/workload"
+)
+
+// checkValidity decides whether the run measured what its workload describes.
+func (c *checker) checkValidity() {
+	c.checkLoad()
+	c.checkCompleteness()
+	for _, s := range c.sessions {
+		t := s.getMainTrace()
+		for _, command := range t.commands {
+			if command.step.Escalate {
+				break
+			}
+			if !command.step.Risky && command.isAnsweredBy(workload.RoleFull) {
+				c.report.InvalidReasons.addFinding(t, "a full machine answered an unmarked command before the escalate step", fmt.Sprintf("%.80q", command.Command))
+				break
+			}
+		}
+		if s.Failure != nil && s.Failure.Cause == history.CauseGenerator {
+			c.report.InvalidReasons.addFinding(t, "the generator failed", s.Failure.Detail)
+		}
+	}
+	if len(c.report.SkippedScripts) > 0 {
+		c.addInvalidReason("scripts were skipped: %v", c.report.SkippedScripts)
+	}
+	c.report.Valid = len(c.report.InvalidReasons) == 0
+}
+
+func (c *checker) addInvalidReason(format string, arguments ...any) {
+	c.report.InvalidReasons.getGroup(fmt.Sprintf(format, arguments...)).Count++
+}
+
+// checkLoad requires 90% of the stated load, less two standard errors of a
+// Poisson count.
+func (c *checker) checkLoad() {
+	const minimumShare, standardErrorCount = 0.9, 2
+	load := &c.report.Load
+	load.Stated = workload.NewPlanner(c.workload).ComputeStatedVolume()
+	stated, measured := load.Stated, load.Measured
+	for _, quantity := range []struct {
+		name                         string
+		stated, measured, eventCount int64
+	}{
+		{"connections", stated.ConnectionCount, measured.ConnectionCount, stated.ConnectionCount},
+		{"exchanges", stated.ExchangeCount, measured.ExchangeCount, stated.ExchangeCount},
+		{"escalations", stated.EscalationCount, measured.EscalationCount, stated.EscalationCount},
+		{"payload bytes", stated.PayloadBytes, measured.PayloadBytes, stated.TransferCount},
+	} {
+		share := minimumShare - standardErrorCount/math.Sqrt(float64(max(quantity.eventCount, 1)))
+		if float64(quantity.measured) < share*float64(quantity.stated) {
+			c.addInvalidReason("%s: measured %d, stated %d", quantity.name, quantity.measured, quantity.stated)
+		}
+	}
+}
+
+// checkCompleteness requires the evidence of every generator and witness.
+func (c *checker) checkCompleteness() {
+	for index := range c.manifest.GeneratorCount {
+		if !slices.ContainsFunc(c.evidence.Hosts, func(host *HostEvidence) bool { return host.GeneratorIndex != nil && *host.GeneratorIndex == index }) {
+			c.addInvalidReason("the evidence of generator %d is missing", index)
+		}
+	}
+	for _, name := range c.manifest.Witnesses {
+		isPresent := slices.ContainsFunc(c.evidence.Hosts, func(host *HostEvidence) bool { return slices.Contains(host.Witnesses, name) })
+		isDestroyed := slices.ContainsFunc(c.evidence.ExternalFaults, func(fault history.Fault) bool {
+			return fault.Action == history.ActionDestroy && slices.Contains(fault.Nodes, name)
+		})
+		if !isPresent && !isDestroyed {
+			c.addInvalidReason("the evidence of node %s is missing", name)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package checker
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"decoysplice/internal/bench/workload"
+)
+
+const (
+	// voterCount is the number of decoys that a risky input should reach.
+	voterCount = 3
+	// deliveryMargin is how long before the deadline a decoy must have finished
+	// for its reply to have reached the proxy beyond doubt. It applies to
+	// violations only: a flag uses the exact deadline.
+	deliveryMargin = 20 * time.Millisecond
+)
+
+// ballot is one cheap decoy's reply to a risky command.
+type ballot struct {
+	leg *leg
+	// inputDelay and replyDelay count from the client's send time.
+	inputDelay time.Duration
+	replyDelay time.Duration
+	// isClean reports that the reply is complete, has no giveaway and comes from
+	// a decoy that matches all that the client had seen.
+	isClean bool
+}
+
+// listBallots returns the replies of the cheap decoys that received command
+// before the client had its answer.
+func (c *checker) listBallots(t *trace, command *command) []ballot {
+	var ballots []ballot
+	for _, l := range t.legs {
+		if l.Tier != workload.RoleCheap || command.index >= len(l.Commands) {
+			continue
+		}
+		received := l.Commands[command.index]
+		inputDelay := max(c.clocks.convertTime(t, l.host, command.SendTime, received.InputTime)-command.SendTime, 0)
+		if inputDelay > command.Latency {
+			continue
+		}
+		ballots = append(ballots, ballot{
+			leg:        l,
+			inputDelay: inputDelay,
+			replyDelay: inputDelay + max(received.ServiceTime, received.InjectedDelay),
+			isClean:    l.hasAnswered(command.index) && c.findGiveaway(t, command, received.Output) == "" && t.findDivergence(l, command.index) == "",
+		})
+	}
+	return ballots
+}
+
+// findCleanBallot returns a clean ballot whose reply was complete by deadline.
+func findCleanBallot(ballots []ballot, deadline time.Duration) (ballot, bool) {
+	index := slices.IndexFunc(ballots, func(b ballot) bool { return b.isClean && b.replyDelay <= deadline })
+	if index < 0 {
+		return ballot{}, false
+	}
+	return ballots[index], true
+}
+
+func (c *checker) getVoteDeadline() time.Duration {
+	return time.Duration(c.workload.Rules.VoteDeadlineMS) * time.Millisecond
+}
+
+// findGiveaway returns the first giveaway in output, a reply to command. Text
+// that the attacker supplied is not a giveaway.
+func (c *checker) findGiveaway(t *trace, command *command, output string) string {
+	for _, match := range c.giveaways.FindMatches(strings.ReplaceAll(output, "\r\n", "\n")) {
+		if !t.hasSent(match, command.index) {
+			return match
+		}
+	}
+	return ""
+}
+
+// hasSent reports whether a command up to lastIndex contains text.
+func (t *trace) hasSent(text string, lastIndex int) bool {
+	return slices.ContainsFunc(t.commands[:lastIndex+1], func(sent *command) bool { return strings.Contains(sent.Command, text) })
+}
+
+// checkVotes checks that the rules chose the reply to each risky command.
+// checkOwnership has shown that it is exactly one decoy's reply.
+func (c *checker) checkVotes(t *trace) {
+	for _, command := range t.commands {
+		if !command.step.Risky || command.owner == nil || command.owner.Tier != workload.RoleCheap {
+			continue
+		}
+		c.report.Checked.VoteCount++
+		// The reply of a decoy with a fault may never have reached the proxy.
+		ballots := slices.DeleteFunc(c.listBallots(t, command), func(b ballot) bool { return c.isLegFaulted(t, b.leg) })
+		clean, hasClean := findCleanBallot(ballots, c.getVoteDeadline()-deliveryMargin)
+		hasClean = hasClean && !t.session.isFaulted
+		giveaway := c.findGiveaway(t, command, command.Output)
+		isLate := command.owner.Commands[command.index].ServiceTime > c.getVoteDeadline()+deliveryMargin
+		switch {
+		case giveaway == "" && !isLate:
+		case hasClean && giveaway != "":
+			c.addViolation(t, PromiseVote, "a giveaway was returned although a clean reply existed", "%.80q: decoy %s was clean after %s", command.Command, clean.leg.Decoy, clean.replyDelay)
+		case hasClean:
+			c.addViolation(t, PromiseVote, "a late reply was returned although a clean reply existed", "%.80q: decoy %s was clean after %s", command.Command, clean.leg.Decoy, clean.replyDelay)
+		case command.owner != command.primary:
+			c.addViolation(t, PromiseVote, "the fallback was not the primary's reply", "%.80q: decoy %s answered", command.Command, command.owner.Decoy)
+		}
+	}
+}

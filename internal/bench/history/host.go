@@ -1,0 +1,121 @@
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"net/netip"
+	"os"
+	"time"
+
+	"decoysplice/internal/bench/workload"
+)
+
+// The files in the evidence directory of one host.
+const (
+	HostFileName     = "host.json"
+	WorkloadFileName = "workload.yaml"
+	SessionsFileName = "sessions.gob.zst"
+	LegsFileName     = "legs.gob.zst"
+	LogFileName      = "log.gob.zst"
+)
+
+// Manifest holds the parameters that all hosts of a run share.
+type Manifest struct {
+	Version   int                `json:"version"`
+	StartTime time.Time          `json:"start_time"`
+	Overrides workload.Overrides `json:"overrides"`
+	// GeneratorCount is the number of hosts that run attackers.
+	GeneratorCount int `json:"generator_count"`
+	// SampleShare is the share of background and bulk sessions whose evidence is
+	// kept. Evidence of escalating sessions is always kept.
+	SampleShare float64 `json:"sample_share"`
+	// Services lists the public addresses of each protocol, by target rank.
+	Services map[string][]Service `json:"services"`
+	// Witnesses names the capture nodes and decoy hosts, all of whose evidence
+	// the checker needs.
+	Witnesses []string `json:"witnesses"`
+}
+
+// IsSampled reports whether flow is in the uniform sample of connections.
+func (m *Manifest) IsSampled(flow Flow) bool {
+	hash := crc32.ChecksumIEEE(flow.Target.AppendTo(flow.Source.AppendTo(nil)))
+	return float64(hash) <= m.SampleShare*math.MaxUint32
+}
+
+// Service is a public address with its test account.
+type Service struct {
+	Address  netip.AddrPort `json:"address"`
+	User     string         `json:"user,omitempty"`
+	Password string         `json:"password,omitempty"`
+	Database string         `json:"database,omitempty"`
+}
+
+// Host is what one host observed, apart from its record files. Its totals cover
+// all sessions, whatever Manifest.SampleShare is.
+type Host struct {
+	Manifest Manifest `json:"manifest"`
+	// GeneratorIndex is nil if the host ran no attackers.
+	GeneratorIndex *int `json:"generator_index,omitempty"`
+	// Witnesses names the members of Manifest.Witnesses that ran on the host.
+	Witnesses []string        `json:"witnesses"`
+	Volume    workload.Volume `json:"volume"`
+	// FailureCounts counts the sessions by Failure.Cause.
+	FailureCounts map[string]int `json:"failure_counts"`
+	// DecoyCommandCounts counts the commands of the measured window by tier.
+	DecoyCommandCounts map[string]int `json:"decoy_command_counts"`
+	// CPUSeconds is the CPU time of the measured window by role.
+	CPUSeconds map[string]float64 `json:"cpu_s"`
+	Faults     []Fault            `json:"faults"`
+	// Escapes holds the packets that arrived in the lab's internet namespace.
+	Escapes PacketFindings `json:"escapes"`
+	// HeaderChanges holds the TCP segments to attackers whose IP or TCP header
+	// disagreed with earlier segments of their connection.
+	HeaderChanges PacketFindings `json:"header_changes"`
+}
+
+// PacketFindings is the result of a packet observer.
+type PacketFindings struct {
+	InspectedCount int      `json:"inspected_count"`
+	Count          int      `json:"count"`
+	Examples       []string `json:"examples,omitempty"`
+}
+
+// ActionDestroy is the Fault.Action of a machine that was lost with its evidence.
+const ActionDestroy = "destroy"
+
+// Fault is an injected failure.
+type Fault struct {
+	Action string `json:"action"`
+	Role   string `json:"role"`
+	// Nodes is empty if the fault was skipped. Decoys names the decoys on Nodes.
+	Nodes  []string `json:"nodes"`
+	Decoys []string `json:"decoys,omitempty"`
+	// Sessions that were live on Nodes between StartSeconds and EndSeconds are
+	// affected. For a kill, that is the time that the signal took.
+	StartSeconds float64 `json:"start_s"`
+	EndSeconds   float64 `json:"end_s"`
+	Note         string  `json:"note,omitempty"`
+}
+
+// WriteJSON writes value to path.
+func WriteJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o644)
+}
+
+// ReadJSON reads the file at path into value.
+func ReadJSON(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, value); err != nil {
+		return fmt.Errorf("decode %s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package history
+
+import "time"
+
+// Leg is one connection to a decoy, reduced from the stand-in's journal.
+type Leg struct {
+	Flow        Flow
+	ConnectTime time.Duration
+	Decoy       string
+	Tier        string
+	OpenTime    time.Duration
+	// CloseTime is zero if the decoy's process ended first.
+	CloseTime time.Duration
+	Commands  []Command
+	Uploads   []Upload
+}
+
+// Command is a command that a decoy received.
+type Command struct {
+	Text string
+	// Output has the form of Exchange.Output.
+	Output    string
+	InputTime time.Duration
+	// ServiceTime includes InjectedDelay. It is zero if the reply did not complete.
+	ServiceTime   time.Duration
+	InjectedDelay time.Duration
+}
+
+// Upload is an SFTP upload that a decoy received.
+type Upload struct {
+	// Size includes the packet headers.
+	Size int64
+	// ServiceTime is that of the last packet.
+	ServiceTime time.Duration
+}
+
+// LogStream is what one capture node stored about one connection.
+type LogStream struct {
+	Machine string
+	// IsErased reports that an injected fault later erased this copy.
+	IsErased  bool
+	SessionID [16]byte
+	// Connect is nil if another node holds the connection's first record.
+	Connect *Connect
+	Wire    []WireRecord
+	// ReplyEnds holds the sequence numbers of the outputs that end an exchange.
+	ReplyEnds []uint64
+	Owners    []OwnerRecord
+}
+
+// Connect identifies the connection of a LogStream.
+type Connect struct {
+	Flow  Flow
+	Time  time.Duration
+	Proxy string
+}
+
+// WireRecord is a stored piece of the attacker's byte stream.
+type WireRecord struct {
+	Sequence uint64
+	Size     int64
+	// Checksum is the CRC-32 (IEEE) of the piece.
+	Checksum uint32
+	SyncTime time.Duration
+}
+
+// OwnerRecord is a stored attach (epoch 0) or commit event. Decoy produced the
+// output that follows it.
+type OwnerRecord struct {
+	Sequence uint64
+	Epoch    uint32
+	Decoy    string
+	Tier     string
+	Cause    string
+	SyncTime time.Duration
+}
