@@ -153,9 +153,9 @@ func (h *harness) JudgeReply(reply []protocol.Message) ([]byte, string) {
 	return text, ""
 }
 
-func (h *harness) DrawLatency(protocol.Message) time.Duration { return testLatency }
-func (h *harness) DrawVoteTimeout() time.Duration             { return testVoteTimeout }
-func (h *harness) NewVerifier() Verifier                      { return exactVerifier{} }
+func (h *harness) DrawLatency(protocol.Message) time.Duration      { return testLatency }
+func (h *harness) DrawVoteTimeout() (time.Duration, time.Duration) { return testVoteTimeout, 0 }
+func (h *harness) NewVerifier() Verifier                           { return exactVerifier{} }
 
 type exactVerifier struct{}
 

@@ -68,8 +68,9 @@ type Policy interface {
 	JudgeReply(reply []protocol.Message) (text []byte, rule string)
 	// DrawLatency draws a full machine's latency for input.
 	DrawLatency(input protocol.Message) time.Duration
-	// DrawVoteTimeout draws the time after which a vote falls back to the primary.
-	DrawVoteTimeout() time.Duration
+	// DrawVoteTimeout returns the time after which a vote falls back to the
+	// primary, and draws a further delay for the release of that reply.
+	DrawVoteTimeout() (timeout, fallbackDelay time.Duration)
 	NewVerifier() Verifier
 }
 

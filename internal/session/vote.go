@@ -28,7 +28,7 @@ const (
 // vote is an undecided vote. Voters receive the risky input as the next entry
 // of the transcript.
 type vote struct {
-	deadline time.Duration
+	deadline, fallbackDelay time.Duration
 	// streamDeadlines has an entry for each leg whose reply has begun.
 	streamDeadlines map[LegID]time.Duration
 }
@@ -42,7 +42,8 @@ type ballot struct {
 }
 
 func (m *Machine) beginVote(x *exchange) {
-	x.vote = &vote{deadline: m.now + m.policy.DrawVoteTimeout(), streamDeadlines: map[LegID]time.Duration{}}
+	timeout, fallbackDelay := m.policy.DrawVoteTimeout()
+	x.vote = &vote{deadline: m.now + timeout, fallbackDelay: fallbackDelay, streamDeadlines: map[LegID]time.Duration{}}
 	m.voters.activate()
 }
 
@@ -74,8 +75,11 @@ func (m *Machine) decideVote(x *exchange) {
 	}
 	fallback := winner == nil
 	if fallback {
-		if lateCount > 0 && !m.isDue(x.vote.deadline) {
-			return
+		if lateCount > 0 {
+			if !m.isDue(x.vote.deadline) {
+				return
+			}
+			x.releaseTime = m.now + x.vote.fallbackDelay
 		}
 		winner = m.primary
 	}
