@@ -1,0 +1,149 @@
+package machine
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"embed"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"golang.org/x/crypto/ssh"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/sandbox"
+	"decoysplice/internal/sandbox/control"
+)
+
+// daemon describes a server of the host's that runs inside a sandbox. Its
+// scripts run there too, with the variables PROGRAM, PORT and AUTHORIZED_KEY.
+type daemon struct {
+	debianPackage  string
+	programPattern string
+	user           string
+	port           uint16
+	// templateScript is optional. It writes a tar archive of initial state.
+	templateScript string
+	// startScript returns once the server accepts connections.
+	startScript string
+	// loginScript is optional. It creates the login LOGIN_USER, and is not run
+	// for defaultLogin.
+	loginScript  string
+	defaultLogin string
+}
+
+//go:embed scripts
+var scripts embed.FS
+
+var (
+	postgresDaemon = daemon{
+		debianPackage: "postgresql", programPattern: "/usr/lib/postgresql/*/bin/postgres", user: "postgres", port: 5432,
+		templateScript: "postgres-template.sh", startScript: "postgres-start.sh",
+		loginScript: "postgres-login.sh", defaultLogin: "postgres",
+	}
+	mariaDBDaemon = daemon{
+		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
+		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh",
+		loginScript: "mariadb-login.sh", defaultLogin: "root",
+	}
+	openSSHDaemon = daemon{
+		debianPackage: "openssh-server", programPattern: "/usr/sbin/sshd", user: "root", port: 22,
+		startScript: "sshd-start.sh", loginScript: "sshd-login.sh", defaultLogin: "root",
+	}
+	// The sinkhole listens on port 25 of every sandbox.
+	postfixDaemon = daemon{
+		debianPackage: "postfix", programPattern: "/usr/lib/postfix/sbin/master", user: "root", port: 10025,
+		startScript: "postfix-start.sh",
+	}
+)
+
+// installedDaemon is a daemon whose program this host has.
+type installedDaemon struct {
+	*daemon
+	adapter     protocol.Adapter
+	program     string
+	environment []string
+	privateKey  []byte
+}
+
+func (d *daemon) locate(adapter protocol.Adapter) (*installedDaemon, error) {
+	programs, _ := filepath.Glob(d.programPattern) // the pattern is well-formed
+	if len(programs) == 0 {
+		return nil, fmt.Errorf("%w: %s is missing; install the package %s", ErrUnavailable, d.programPattern, d.debianPackage)
+	}
+	authorizedKey, privateKey, err := generateLoginKey()
+	if err != nil {
+		return nil, fmt.Errorf("generate login key: %w", err)
+	}
+	program := slices.Max(programs)
+	return &installedDaemon{
+		daemon:      d,
+		adapter:     adapter,
+		program:     program,
+		environment: []string{"PROGRAM=" + program, "PORT=" + strconv.Itoa(int(d.port)), "AUTHORIZED_KEY=" + string(authorizedKey)},
+		privateKey:  privateKey,
+	}, nil
+}
+
+func generateLoginKey() (authorizedKey, privateKey []byte, err error) {
+	public, private, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	sshPublic, err := ssh.NewPublicKey(public)
+	if err != nil {
+		return nil, nil, err
+	}
+	block, err := ssh.MarshalPrivateKey(private, "")
+	if err != nil {
+		return nil, nil, err
+	}
+	return ssh.MarshalAuthorizedKey(sshPublic), pem.EncodeToMemory(block), nil
+}
+
+// buildCommand returns the command that runs the embedded script scriptName.
+func (d *installedDaemon) buildCommand(scriptName string, variables ...string) control.Command {
+	script, err := scripts.ReadFile("scripts/" + scriptName)
+	if err != nil {
+		panic(err) // script names are constants
+	}
+	return control.Command{Script: string(script), Environment: slices.Concat(d.environment, variables), User: d.user}
+}
+
+func (d *installedDaemon) start(ctx context.Context, box *sandbox.Sandbox) error {
+	if err := box.Run(ctx, d.buildCommand(d.startScript), nil); err != nil {
+		return fmt.Errorf("start %s: %w", d.program, err)
+	}
+	return nil
+}
+
+// dial connects to the server, which sees the attacker's address as its peer.
+func (d *installedDaemon) dial(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding) (net.Conn, error) {
+	return box.Dial(ctx, control.Flow{Source: binding.Source, Target: netip.AddrPortFrom(binding.Target.Addr(), d.port)})
+}
+
+// openSession needs no password: the proxy has authenticated the attacker, and
+// nothing outside the sandbox can reach the server.
+func (d *installedDaemon) openSession(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding) (protocol.Conn, error) {
+	server := protocol.Server{
+		Binding:    binding,
+		User:       cmp.Or(binding.Login.User, d.defaultLogin),
+		PrivateKey: d.privateKey,
+		Dial:       func(ctx context.Context) (net.Conn, error) { return d.dial(ctx, box, binding) },
+	}
+	if d.loginScript != "" && server.User != d.defaultLogin {
+		if err := box.Run(ctx, d.buildCommand(d.loginScript, "LOGIN_USER="+server.User), nil); err != nil {
+			return nil, fmt.Errorf("create login %q: %w", server.User, err)
+		}
+	}
+	conn, err := server.Dial(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", d.program, err)
+	}
+	return connectAdapter(ctx, d.adapter, conn, server)
+}

@@ -1,0 +1,28 @@
+# Writes MariaDB's configuration and data directory. Every slot gets a copy in
+# memory, so it has a small redo log and small buffers.
+cat >/etc/mysql/my.cnf <<END
+[mariadbd]
+port = $PORT
+pid-file = /run/mysqld/mysqld.pid
+character-set-server = utf8mb4
+collation-server = utf8mb4_general_ci
+skip-name-resolve
+aria-pagecache-buffer-size = 1M
+key-buffer-size = 1M
+innodb-buffer-pool-size = 16M
+innodb-buffer-pool-load-at-startup = off
+innodb-data-file-path = ibdata1:5M:autoextend
+innodb-temp-data-file-path = ibtmp1:3M:autoextend
+innodb-autoextend-increment = 1
+innodb-log-buffer-size = 2M
+innodb-log-file-size = 4M
+innodb-use-native-aio = off
+END
+mariadb-install-db --auth-root-authentication-method=normal --skip-test-db --skip-name-resolve >&2
+"$PROGRAM" --bootstrap >&2 <<'END'
+FLUSH PRIVILEGES;
+CREATE DATABASE scratch;
+CREATE USER root@'%';
+GRANT ALL ON *.* TO root@'%' WITH GRANT OPTION;
+END
+tar --create --directory=/ etc/mysql var/lib/mysql

@@ -1,0 +1,21 @@
+# Writes a PostgreSQL data directory at Debian's path. Every slot gets a copy in
+# memory, so it has small WAL segments and small buffers.
+bin=${PROGRAM%/*}
+version=${bin%/bin}
+data=/var/lib/postgresql/${version##*/}/main
+{
+	"$bin/initdb" --pgdata="$data" --auth=trust --locale=C.UTF-8 --wal-segsize=1 --no-sync
+	cat >>"$data/postgresql.conf" <<-END
+		cluster_name = '${version##*/}/main'
+		listen_addresses = '*'
+		shared_buffers = 16MB
+		max_wal_size = 32MB
+		min_wal_size = 2MB
+	END
+	echo 'host all all all trust' >>"$data/pg_hba.conf"
+	"$PROGRAM" --single -D "$data" -c exit_on_error=on postgres <<<'CREATE DATABASE scratch STRATEGY file_copy'
+	# The first connection to a database writes its catalog cache file.
+	"$PROGRAM" --single -D "$data" scratch </dev/null
+	"$bin/pg_resetwal" "$data"
+} >/dev/null
+tar --create --directory=/ var/lib/postgresql

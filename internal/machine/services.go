@@ -1,0 +1,49 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/sandbox"
+)
+
+// builtinServers lists the servers that run no code of the attacker's, and so
+// need no sandbox.
+var builtinServers = map[string]func(protocol.Binding) builtinServer{
+	// One line per protocol, sorted by name.
+}
+
+var (
+	databaseDaemons = map[string]*daemon{"mysql": &mariaDBDaemon, "postgres": &postgresDaemon}
+	// realDaemons takes precedence if Options.Real is set.
+	realDaemons = map[string]*daemon{"smtp": &postfixDaemon, "ssh": &openSSHDaemon}
+)
+
+func listProtocols() []string {
+	return slices.AppendSeq(slices.AppendSeq([]string{"ssh"}, maps.Keys(builtinServers)), maps.Keys(databaseDaemons))
+}
+
+func startService(name string, options Options) (service, error) {
+	server := databaseDaemons[name]
+	if options.Real && realDaemons[name] != nil {
+		if !sandbox.HasIDRanges() {
+			return nil, errors.New("OpenSSH and Postfix need several user ids: run as root")
+		}
+		server = realDaemons[name]
+	}
+	switch adapter := options.Adapters[name]; {
+	case name == "ssh" && server == nil:
+		return startSandboxService(options, nil, nil)
+	case adapter == nil:
+		return nil, fmt.Errorf("%w: no adapter is named %q", ErrUnavailable, name)
+	case server != nil:
+		return startSandboxService(options, server, adapter)
+	case builtinServers[name] != nil:
+		return builtinService{adapter: adapter, newServer: builtinServers[name]}, nil
+	default:
+		return nil, fmt.Errorf("%w: the stand-in full machine has no server for %q", ErrUnavailable, name)
+	}
+}

@@ -1,0 +1,165 @@
+package machine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/sandbox"
+	"decoysplice/internal/sandbox/control"
+	"decoysplice/internal/sandbox/image"
+)
+
+// startTimeout bounds the start of a slot and the creation of a template.
+const startTimeout = 2 * time.Minute
+
+// sandboxService supplies slots that are sandboxes.
+type sandboxService struct {
+	options sandbox.Options
+	network Network
+	// daemon is nil if the guest serves the shell itself.
+	daemon *installedDaemon
+	pool   *warmPool[*sandboxSlot]
+}
+
+func startSandboxService(options Options, server *daemon, adapter protocol.Adapter) (_ service, err error) {
+	base, err := image.BuildBase(image.Options{RunsSSHD: server == &openSSHDaemon})
+	if err != nil {
+		return nil, err
+	}
+	s := &sandboxService{
+		options: sandbox.Options{Images: []*os.File{base}, Limits: options.Limits, User: "root"},
+		network: options.Network,
+	}
+	defer func() {
+		if err != nil {
+			control.CloseFiles(s.options.Images)
+		}
+	}()
+	poolSize := options.WarmSlotCount
+	if server != nil {
+		if s.daemon, err = server.locate(adapter); err != nil {
+			return nil, err
+		}
+		s.options.User = server.user
+		if server.templateScript != "" {
+			template, err := openTemplate(options.CacheDirectory, s.daemon, s.options)
+			if err != nil {
+				return nil, err
+			}
+			s.options.Images = append(s.options.Images, template)
+		}
+		if server != &openSSHDaemon {
+			poolSize = (poolSize + 3) / 4
+		}
+	}
+	if s.pool, err = newWarmPool(max(poolSize, 1), func(ctx context.Context) (*sandboxSlot, error) {
+		return s.startSlot(ctx, s.options)
+	}); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *sandboxService) startSlot(ctx context.Context, options sandbox.Options) (*sandboxSlot, error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	box, err := sandbox.Start(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	slot := &sandboxSlot{sandbox: box, daemon: s.daemon}
+	if s.daemon != nil {
+		err = s.daemon.start(ctx, box)
+	}
+	if err == nil && s.network != nil {
+		err = slot.attachNetwork(s.network)
+	}
+	if err != nil {
+		slot.Close()
+		return nil, err
+	}
+	return slot, nil
+}
+
+func (s *sandboxService) Acquire(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
+	slot, err := s.takeSlot(ctx, binding.Login.User)
+	if err != nil {
+		return nil, err
+	}
+	err = slot.sandbox.Bind(ctx, binding)
+	if err == nil && slot.attachment != nil {
+		err = slot.attachment.Bind(binding)
+	}
+	if err != nil {
+		slot.Close()
+		return nil, fmt.Errorf("bind slot: %w", err)
+	}
+	return slot, nil
+}
+
+func (s *sandboxService) takeSlot(ctx context.Context, user string) (*sandboxSlot, error) {
+	if s.daemon != nil || sandbox.HasIDRanges() || user == s.options.User {
+		return s.pool.take(ctx)
+	}
+	// The only user id of a sandbox is fixed when it starts.
+	options := s.options
+	options.User = user
+	return s.startSlot(ctx, options)
+}
+
+func (s *sandboxService) close() {
+	s.pool.close()
+	control.CloseFiles(s.options.Images)
+}
+
+type sandboxSlot struct {
+	sandbox *sandbox.Sandbox
+	daemon  *installedDaemon
+	// namespace and attachment are nil without Options.Network.
+	namespace  *os.File
+	attachment Attachment
+	closeOnce  sync.Once
+}
+
+func (s *sandboxSlot) attachNetwork(network Network) (err error) {
+	if s.namespace, err = s.sandbox.OpenNetworkNamespace(); err != nil {
+		return err
+	}
+	attachment, err := network.Attach(s.namespace)
+	if err != nil {
+		return fmt.Errorf("attach slot network: %w", err)
+	}
+	s.attachment = attachment
+	return nil
+}
+
+func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
+	if s.daemon != nil {
+		return s.daemon.openSession(ctx, s.sandbox, binding)
+	}
+	conn, err := s.sandbox.OpenShell(ctx, binding)
+	if err != nil {
+		return nil, err
+	}
+	return shell.DelimitTerminals(conn), nil
+}
+
+func (s *sandboxSlot) Close() (err error) {
+	s.closeOnce.Do(func() {
+		err = s.sandbox.Close()
+		if s.attachment != nil {
+			err = errors.Join(err, s.attachment.Close())
+		}
+		if s.namespace != nil {
+			s.namespace.Close()
+		}
+	})
+	return err
+}

@@ -1,0 +1,76 @@
+package machine
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/sandbox"
+	"decoysplice/internal/sandbox/control"
+	"decoysplice/internal/sandbox/image"
+)
+
+// openTemplate returns the archive of a server's initial state, and creates it
+// if directory has none for this build of the server and this script.
+func openTemplate(directory string, server *installedDaemon, options sandbox.Options) (*os.File, error) {
+	if directory == "" {
+		userDirectory, err := os.UserCacheDir()
+		if err != nil {
+			return nil, fmt.Errorf("choose a template cache directory: %w", err)
+		}
+		directory = filepath.Join(userDirectory, "decoysplice")
+	}
+	program, err := os.Stat(server.program)
+	if err != nil {
+		return nil, err
+	}
+	command := server.buildCommand(server.templateScript)
+	version := sha256.Sum256(fmt.Appendln(nil, server.program, program.Size(), program.ModTime().Unix(),
+		command.Script, image.ResolveAccount(command.User)))
+	path := filepath.Join(directory, fmt.Sprintf("%s-%x.tar", program.Name(), version[:8]))
+
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.Create(path + ".lock")
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", lock.Name(), err)
+	}
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if err := createTemplate(path, command, options); err != nil {
+			return nil, fmt.Errorf("create template %s: %w", path, err)
+		}
+	}
+	return os.Open(path)
+}
+
+// createTemplate runs command in a sandbox of its own, so that the template has
+// the paths and accounts of a slot and nothing of the host's.
+func createTemplate(path string, command control.Command, options sandbox.Options) error {
+	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
+	defer cancel()
+	box, err := sandbox.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer box.Close()
+	archive, err := os.Create(path + ".partial")
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	if err := errors.Join(box.Run(ctx, command, archive), archive.Sync()); err != nil {
+		return err
+	}
+	return os.Rename(archive.Name(), path)
+}

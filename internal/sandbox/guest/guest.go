@@ -1,0 +1,152 @@
+// Package guest is process 1 of a sandbox. It builds the file system, starts
+// programs with reduced privileges and serves shell channels as sshd does.
+//
+// The guest runs from this package's init function when the executable is
+// started as ProgramName. Any binary that can start a sandbox is thereby also
+// its guest, and a slot does not pay for initializing the rest of the binary.
+//
+// The attacker controls the sandbox's files and can signal the guest. It cannot
+// trace the guest, which is not dumpable and has more capabilities.
+package guest
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/sandbox/control"
+	"decoysplice/internal/sandbox/image"
+)
+
+// ProgramName is the argv[0] of a guest.
+const ProgramName = "/sbin/init"
+
+// ListEnvironment returns the environment of a guest, which minimizes the
+// threads and memory of the Go runtime. Programs do not inherit it.
+func ListEnvironment() []string {
+	return []string{"GOMAXPROCS=1", "GODEBUG=containermaxprocs=0,updatemaxprocs=0,disablethp=1"}
+}
+
+func init() {
+	if os.Getpid() != 1 || len(os.Args) != 1 || os.Args[0] != ProgramName {
+		return
+	}
+	runtime.LockOSThread()
+	g := &guest{supervisor: newSupervisor()}
+	go func() {
+		conn, err := control.NewConn(os.Stdin)
+		if err == nil {
+			err = conn.Serve(g.handleRequest)
+		}
+		if !errors.Is(err, io.EOF) {
+			fmt.Fprintln(os.Stderr, "sandbox guest:", err)
+		}
+		os.Exit(1) // the kernel kills the rest of the PID namespace
+	}()
+	g.supervisor.run()
+}
+
+type guest struct {
+	supervisor *supervisor
+}
+
+func (g *guest) handleRequest(request control.Request, files []*os.File) ([]*os.File, error) {
+	switch {
+	case request.Boot != nil:
+		return nil, g.supervisor.callOnMainThread(func() error { return g.boot(*request.Boot, files) })
+	case request.Bind != nil:
+		return nil, g.bindIdentity(*request.Bind)
+	case request.OpenShell != nil:
+		return nil, g.openShell(*request.OpenShell, files[0])
+	case request.Run != nil:
+		return nil, g.runCommand(*request.Run, files)
+	case request.Dial != nil:
+		return dialFlow(*request.Dial)
+	default:
+		return nil, errors.New("empty request")
+	}
+}
+
+// boot runs on the main thread, whose restrictions all programs inherit.
+func (g *guest) boot(boot control.Boot, files []*os.File) error {
+	startSpareThreads()
+	// The machine may itself have inherited descriptors that lack this flag.
+	if err := unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
+		return os.NewSyscallError("close_range", err)
+	}
+	mounts := map[string]*os.File{}
+	for index, mountPoint := range boot.MountPoints {
+		mounts[mountPoint] = files[boot.ImageCount+index]
+	}
+	if err := buildRoot(boot, files[:boot.ImageCount], mounts); err != nil {
+		return err
+	}
+	kernel, err := mountProc(boot.Limits)
+	if err != nil {
+		return err
+	}
+	g.supervisor.boot, g.supervisor.kernel = boot, kernel
+	return errors.Join(enterRoot(), clearHostNames(), raiseLoopback(),
+		applyLimits(boot.Limits), dropCapabilities(), installSeccompFilter())
+}
+
+// startSpareThreads makes the runtime create its threads now. A thread created
+// later would take a PID from the session's plan, or fail during a fork bomb.
+func startSpareThreads() {
+	const spareThreadCount = 4
+	var locked sync.WaitGroup
+	locked.Add(spareThreadCount)
+	for range spareThreadCount {
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			locked.Done()
+			locked.Wait()
+		}()
+	}
+	locked.Wait()
+}
+
+func (g *guest) openShell(binding protocol.Binding, socket *os.File) error {
+	account, err := ensureAccount(binding.Login.User, g.supervisor.boot.SingleID)
+	if err != nil {
+		return err
+	}
+	conn, err := net.FileConn(socket)
+	if err != nil {
+		return err
+	}
+	go newSession(g.supervisor, link.NewConn(conn), binding, account).serve()
+	return nil
+}
+
+func (g *guest) runCommand(command control.Command, outputs []*os.File) error {
+	null, err := os.Open(os.DevNull)
+	if err != nil {
+		return err
+	}
+	defer null.Close()
+	account := image.ResolveAccount(command.User)
+	child, err := g.supervisor.startProcess(program{
+		arguments:   []string{"bash", "-ec", command.Script},
+		environment: append([]string{"PATH=" + rootSearchPath, "HOME=" + account.Home, "USER=" + account.Name}, command.Environment...),
+		account:     account,
+		stdio:       [3]*os.File{null, outputs[0], outputs[1]},
+	})
+	if err != nil {
+		return err
+	}
+	if <-child.exited; child.status != 0 {
+		return fmt.Errorf("command failed with wait status %#x", uint32(child.status))
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package guest
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/sandbox/control"
+	"decoysplice/internal/sandbox/image"
+)
+
+const (
+	dataMountFlags   = unix.MS_NOSUID | unix.MS_NODEV
+	kernelMountFlags = dataMountFlags | unix.MS_NOEXEC
+)
+
+type fileSystem struct {
+	source  string
+	target  string
+	kind    string
+	flags   uintptr
+	options string
+}
+
+func (f fileSystem) mount() error {
+	if err := os.MkdirAll(f.target, 0o755); err != nil {
+		return err
+	}
+	if err := unix.Mount(f.source, f.target, f.kind, f.flags, f.options); err != nil {
+		return fmt.Errorf("mount %s on %s: %w", f.source, f.target, err)
+	}
+	return nil
+}
+
+// formatTmpfsOptions also limits inodes, which take kernel memory.
+func formatTmpfsOptions(mode string, sizeBytes uint64) string {
+	const bytesPerInode = 16 << 10
+	return fmt.Sprintf("mode=%s,size=%d,nr_inodes=%d", mode, sizeBytes, sizeBytes/bytesPerInode)
+}
+
+// buildRoot assembles the new root, except for /proc, and makes it the working
+// directory. mounts holds those that the machine has prepared.
+func buildRoot(boot control.Boot, images []*os.File, mounts map[string]*os.File) error {
+	const stagingDirectory = "/tmp"
+	defer unix.Umask(0o022)
+	unix.Umask(0)
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		return fmt.Errorf("make mounts private: %w", err)
+	}
+	root := fileSystem{"/dev/vda1", stagingDirectory, "tmpfs", dataMountFlags, formatTmpfsOptions("755", boot.Limits.DiskBytes)}
+	if err := root.mount(); err != nil {
+		return err
+	}
+	if err := os.Chdir(stagingDirectory); err != nil {
+		return err
+	}
+	if err := mountDevices(mounts["dev"]); err != nil {
+		return err
+	}
+	terminalOptions := "newinstance,mode=620,ptmxmode=666,max=32"
+	if !boot.SingleID {
+		terminalOptions += ",gid=5"
+	}
+	for _, system := range []fileSystem{
+		{"sysfs", "sys", "sysfs", kernelMountFlags | unix.MS_RDONLY, ""},
+		{"devpts", "dev/pts", "devpts", unix.MS_NOSUID | unix.MS_NOEXEC, terminalOptions},
+		{"tmpfs", "run", "tmpfs", dataMountFlags, formatTmpfsOptions("755", 50<<20)},
+		{"tmpfs", "dev/shm", "tmpfs", dataMountFlags, formatTmpfsOptions("1777", 64<<20)},
+	} {
+		if err := system.mount(); err != nil {
+			return err
+		}
+	}
+	for _, archive := range images {
+		if err := image.Extract(archive, !boot.SingleID); err != nil {
+			return err
+		}
+	}
+	// The mount table is in order of creation, so a prepared /usr is cloned too.
+	if mounts["usr"] != nil {
+		if err := attachTree(int(mounts["usr"].Fd()), "/usr"); err != nil {
+			return err
+		}
+	}
+	return mountBelowEntries("usr", func([]string) error { return bindReadOnly("/usr", "usr") })
+}
+
+// mountDevices binds the host's device nodes if prepared is nil.
+func mountDevices(prepared *os.File) error {
+	if prepared != nil {
+		return errors.Join(os.Mkdir("dev", 0o755), attachTree(int(prepared.Fd()), "dev"))
+	}
+	if err := (fileSystem{"udev", "dev", "tmpfs", unix.MS_NOSUID, formatTmpfsOptions("755", 10<<20)}).mount(); err != nil {
+		return err
+	}
+	for _, device := range image.Devices {
+		target := "dev/" + device.Name
+		if err := errors.Join(unix.Mknod(target, unix.S_IFREG, 0), unix.Mount("/"+target, target, "", unix.MS_BIND, "")); err != nil {
+			return fmt.Errorf("mount %s: %w", target, err)
+		}
+	}
+	return nil
+}
+
+// mountBelowEntries calls mount, which covers directory, and then puts the
+// directory's former entries back on top of the entries of the same names.
+func mountBelowEntries(directory string, mount func(names []string) error) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	names, trees := make([]string, len(entries)), make([]int, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+		if trees[index], err = cloneTree(path.Join(directory, entry.Name())); err != nil {
+			return err
+		}
+		defer unix.Close(trees[index])
+	}
+	if err := mount(names); err != nil {
+		return err
+	}
+	for index, tree := range trees {
+		if err := attachTree(tree, path.Join(directory, names[index])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func cloneTree(source string) (int, error) {
+	tree, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
+	if err != nil {
+		return -1, fmt.Errorf("clone mount of %s: %w", source, err)
+	}
+	return tree, nil
+}
+
+// attachTree covers target itself, even if that is a symbolic link.
+func attachTree(tree int, target string) error {
+	if err := unix.MoveMount(tree, "", unix.AT_FDCWD, target, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
+		return fmt.Errorf("attach mount on %s: %w", target, err)
+	}
+	return nil
+}
+
+func attachReadOnly(tree int, target string) error {
+	attributes := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV}
+	if err := unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &attributes); err != nil {
+		return fmt.Errorf("make %s read-only: %w", target, err)
+	}
+	return attachTree(tree, target)
+}
+
+func bindReadOnly(source, target string) error {
+	tree, err := cloneTree(source)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(tree)
+	return attachReadOnly(tree, target)
+}
+
+// enterRoot makes the working directory the root and detaches the host's mounts.
+func enterRoot() error {
+	if err := unix.PivotRoot(".", "."); err != nil {
+		return os.NewSyscallError("pivot_root", err)
+	}
+	if err := unix.Unmount(".", unix.MNT_DETACH); err != nil {
+		return fmt.Errorf("detach the host's root: %w", err)
+	}
+	return os.Chdir("/")
+}

@@ -1,0 +1,132 @@
+package guest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/sandbox/control"
+)
+
+// kernelControls holds files of /proc that are hidden or read-only after boot.
+type kernelControls struct {
+	lastPID     int
+	timeOffsets int
+}
+
+// mountProc mounts the new root's /proc with the image's entries on top.
+func mountProc(limits control.Limits) (kernel kernelControls, err error) {
+	err = mountBelowEntries("proc", func(names []string) error {
+		if err := (fileSystem{"proc", "proc", "proc", kernelMountFlags, ""}).mount(); err != nil {
+			return err
+		}
+		if kernel.lastPID, err = unix.Open("proc/sys/kernel/ns_last_pid", unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
+			return fmt.Errorf("open ns_last_pid: %w", err)
+		}
+		if kernel.timeOffsets, err = unix.Open("proc/self/timens_offsets", unix.O_WRONLY|unix.O_CLOEXEC, 0); err != nil {
+			return fmt.Errorf("open timens_offsets: %w", err)
+		}
+		for _, name := range names {
+			if pid, _ := strconv.Atoi(name); pid > 1 {
+				kernel.setLastPID(pid - 1)
+				if errno := forkZombie(); errno != 0 {
+					return fmt.Errorf("create process %d: %w", pid, errno)
+				}
+			}
+		}
+		return errors.Join(renameThreads(), limitIPC(limits), bindReadOnly("proc/sys", "proc/sys"))
+	})
+	return kernel, err
+}
+
+// forkZombie creates a child that exits at once. It has no exit signal, so wait4
+// ignores it and it keeps its directory in /proc.
+//
+//go:nosplit
+//go:norace
+func forkZombie() syscall.Errno {
+	pid, _, errno := syscall.RawSyscall6(unix.SYS_CLONE, unix.CLONE_FILES|unix.CLONE_FS, 0, 0, 0, 0, 0)
+	if pid == 0 && errno == 0 {
+		_, _, _ = syscall.RawSyscall(unix.SYS_EXIT, 0, 0, 0)
+	}
+	return errno
+}
+
+// renameThreads hides the executable's name. Threads are not listed in /proc,
+// but /proc/2 can be opened.
+func renameThreads() error {
+	threads, err := os.ReadDir("proc/self/task")
+	for _, thread := range threads {
+		err = errors.Join(err, os.WriteFile("proc/self/task/"+thread.Name()+"/comm", []byte("systemd"), 0))
+	}
+	return err
+}
+
+// limitIPC bounds System V objects, whose memory belongs to no process. Only the
+// namespace's root may do that, so a single-id sandbox of another user cannot.
+func limitIPC(limits control.Limits) error {
+	for name, value := range map[string]string{
+		"shmall": strconv.FormatUint(limits.MemoryBytes/4/uint64(os.Getpagesize()), 10),
+		"msgmni": "16",
+		"sem":    "250 32000 32 128",
+	} {
+		if err := os.WriteFile("proc/sys/kernel/"+name, []byte(value), 0); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+	}
+	return nil
+}
+
+// setLastPID has no effect if pid exceeds pid_max. The proxy then translates PIDs.
+func (k kernelControls) setLastPID(pid int) {
+	_, _ = unix.Pwrite(k.lastPID, strconv.AppendInt(nil, int64(pid), 10), 0)
+}
+
+func (k kernelControls) raiseLastPID(pid int) {
+	var text [16]byte
+	size, err := unix.Pread(k.lastPID, text[:], 0)
+	if err != nil {
+		return
+	}
+	if current, err := strconv.Atoi(string(bytes.TrimSpace(text[:size]))); err == nil && current < pid {
+		k.setLastPID(pid)
+	}
+}
+
+// setBootTime gives the main thread's future children a time namespace. Before
+// Linux 6.2 such a thread cannot vfork, so there they keep the host's boot time.
+func (k kernelControls) setBootTime(bootTime time.Time) error {
+	var major, minor int
+	if _, err := fmt.Sscanf(unix.ByteSliceToString(getSystemName().Release[:]), "%d.%d", &major, &minor); err != nil {
+		return fmt.Errorf("parse kernel release: %w", err)
+	}
+	if bootTime.IsZero() || major < 6 || major == 6 && minor < 2 {
+		return nil
+	}
+	if err := unix.Unshare(unix.CLONE_NEWTIME); err != nil {
+		return fmt.Errorf("create time namespace: %w", err)
+	}
+	// The clocks are read in this order so that btime never rounds to the second
+	// before bootTime.
+	uptime := max(time.Since(bootTime), 0)
+	var offsets []byte
+	for _, clock := range []int32{unix.CLOCK_MONOTONIC, unix.CLOCK_BOOTTIME} {
+		var now unix.Timespec
+		if err := unix.ClockGettime(clock, &now); err != nil {
+			return os.NewSyscallError("clock_gettime", err)
+		}
+		offset := unix.NsecToTimespec(uptime.Nanoseconds() - now.Nano())
+		offsets = fmt.Appendf(offsets, "%d %d %d\n", clock, offset.Sec, offset.Nsec)
+	}
+	if _, err := unix.Write(k.timeOffsets, offsets); err != nil {
+		return fmt.Errorf("set boot time %s: %w", bootTime, err)
+	}
+	return nil
+}

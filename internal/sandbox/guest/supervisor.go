@@ -1,0 +1,117 @@
+package guest
+
+import (
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/sandbox/control"
+	"decoysplice/internal/sandbox/image"
+)
+
+// supervisor starts and reaps all processes. It runs on the main thread, because
+// the seccomp filter, capability bounding set and time namespace are per thread.
+type supervisor struct {
+	boot   control.Boot   // immutable after boot
+	kernel kernelControls // immutable after boot
+
+	calls           chan func()
+	children        map[int]*process // owned by the main thread
+	memoryLimitOnce sync.Once
+}
+
+// program describes an invocation of image.Shell in a new session.
+type program struct {
+	arguments   []string
+	environment []string
+	account     image.Account
+	stdio       [3]*os.File
+	// hasTerminal makes stdin the controlling terminal.
+	hasTerminal bool
+}
+
+type process struct {
+	pid    int
+	exited chan struct{}
+	status unix.WaitStatus // valid once exited is closed
+}
+
+func newSupervisor() *supervisor {
+	return &supervisor{calls: make(chan func()), children: map[int]*process{}}
+}
+
+// run never returns.
+func (s *supervisor) run() {
+	// Handling every signal keeps kill(1) from ending the guest. Ignoring them
+	// would be inherited by programs.
+	signal.Notify(make(chan os.Signal, 1))
+	childSignals := make(chan os.Signal, 1)
+	signal.Notify(childSignals, unix.SIGCHLD)
+	for {
+		select {
+		case call := <-s.calls:
+			call()
+		case <-childSignals:
+			s.reapChildren()
+		}
+	}
+}
+
+func (s *supervisor) callOnMainThread(call func() error) error {
+	result := make(chan error, 1)
+	s.calls <- func() { result <- call() }
+	return <-result
+}
+
+func (s *supervisor) reapChildren() {
+	for {
+		var status unix.WaitStatus
+		pid, _ := unix.Wait4(-1, &status, unix.WNOHANG, nil)
+		if pid <= 0 {
+			return
+		}
+		if child, ok := s.children[pid]; ok && !status.Stopped() {
+			delete(s.children, pid)
+			child.status = status
+			close(child.exited)
+		}
+	}
+}
+
+func (s *supervisor) startProcess(p program) (*process, error) {
+	s.memoryLimitOnce.Do(func() { go enforceMemoryLimit(s.boot.Limits.MemoryBytes) })
+	attributes := &syscall.ProcAttr{
+		Dir:   p.account.Home,
+		Env:   p.environment,
+		Files: []uintptr{p.stdio[0].Fd(), p.stdio[1].Fd(), p.stdio[2].Fd()},
+		Sys:   &syscall.SysProcAttr{Setsid: true, Setctty: p.hasTerminal},
+	}
+	if home, err := os.Stat(attributes.Dir); err != nil || !home.IsDir() {
+		attributes.Dir = "/"
+	}
+	if !s.boot.SingleID {
+		gid := uint32(p.account.GID)
+		attributes.Sys.Credential = &syscall.Credential{Uid: uint32(p.account.UID), Gid: gid, Groups: []uint32{gid}}
+	}
+	child := &process{exited: make(chan struct{})}
+	err := s.callOnMainThread(func() (err error) {
+		if child.pid, err = syscall.ForkExec(image.Shell, p.arguments, attributes); err == nil {
+			s.children[child.pid] = child
+		}
+		return os.NewSyscallError("fork", err)
+	})
+	return child, err
+}
+
+// signalGroup signals the process group of child, unless child has been reaped.
+func (s *supervisor) signalGroup(child *process, number unix.Signal) {
+	_ = s.callOnMainThread(func() error { // the group may have no members left
+		if s.children[child.pid] != child {
+			return nil
+		}
+		return unix.Kill(-child.pid, number)
+	})
+}

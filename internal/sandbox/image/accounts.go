@@ -1,0 +1,48 @@
+package image
+
+import (
+	"strconv"
+	"strings"
+)
+
+// FirstUserID is the user and group id of the first login that has no account
+// in the image.
+const FirstUserID = 1000
+
+// Account is an entry of /etc/passwd.
+type Account struct {
+	Name string
+	UID  int
+	GID  int
+	Home string
+}
+
+// FindAccount looks up name in the untrusted contents of a passwd file. If it
+// is absent, the result is the account that useradd would create.
+func FindAccount(passwd, name string) (account Account, exists bool) {
+	const lastUserID = 60000
+	unusedID := FirstUserID
+	for line := range strings.Lines(passwd) {
+		fields := strings.SplitN(line, ":", 7)
+		if len(fields) < 7 {
+			continue
+		}
+		uid, uidErr := strconv.ParseUint(fields[2], 10, 16)
+		gid, gidErr := strconv.ParseUint(fields[3], 10, 16)
+		switch {
+		case uidErr != nil || gidErr != nil:
+		case fields[0] == name:
+			return Account{Name: name, UID: int(uid), GID: int(gid), Home: fields[5]}, true
+		case uid < lastUserID:
+			unusedID = max(unusedID, int(uid)+1)
+		}
+	}
+	return Account{Name: name, UID: unusedID, GID: unusedID, Home: "/home/" + name}, false
+}
+
+// ResolveAccount returns the account that name has after logging in to a new
+// sandbox.
+func ResolveAccount(name string) Account {
+	account, _ := FindAccount(basePasswd, name)
+	return account
+}

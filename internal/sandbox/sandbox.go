@@ -1,0 +1,175 @@
+// Package sandbox starts and controls sandboxes: sets of Linux namespaces that
+// look like a Debian server from inside. Process 1 of a sandbox is this
+// executable, running package guest.
+package sandbox
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/sandbox/control"
+	"decoysplice/internal/sandbox/guest"
+	"decoysplice/internal/sandbox/image"
+)
+
+// Options configures a sandbox.
+type Options struct {
+	// Images holds the tar archives that fill the root file system, in order.
+	// Sandboxes can share them: their file offsets are not used.
+	Images []*os.File
+	Limits control.Limits
+	// User names the only account that has a user id if HasIDRanges is false.
+	User string
+}
+
+// Sandbox is a running sandbox. It is safe for concurrent use.
+type Sandbox struct {
+	process   *os.Process
+	control   *control.Conn
+	closeOnce sync.Once
+}
+
+// Start returns a booted sandbox whose only network interface is loopback.
+func Start(ctx context.Context, options Options) (*Sandbox, error) {
+	attributes, err := buildProcessAttributes(image.ResolveAccount(options.User))
+	if err != nil {
+		return nil, err
+	}
+	local, remote, err := control.NewSocketPair(unix.SOCK_SEQPACKET)
+	if err != nil {
+		return nil, err
+	}
+	defer remote.Close()
+	conn, err := control.NewConn(local)
+	if err != nil {
+		return nil, err
+	}
+	process, err := os.StartProcess("/proc/self/exe", []string{guest.ProgramName}, &os.ProcAttr{
+		Dir:   "/",
+		Env:   guest.ListEnvironment(),
+		Files: []*os.File{remote, nil, os.Stderr},
+		Sys:   attributes,
+	})
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("start sandbox, which needs user namespaces and an executable that all users may run: %w", err)
+	}
+	remote.Close() // so that an early exit of the guest ends the call below
+	sandbox := &Sandbox{process: process, control: conn}
+	if err := sandbox.boot(ctx, options, attributes.UidMappings[0].HostID); err != nil {
+		sandbox.Close()
+		return nil, fmt.Errorf("boot sandbox: %w", err)
+	}
+	return sandbox, nil
+}
+
+func (s *Sandbox) boot(ctx context.Context, options Options, hostID int) error {
+	// A host that runs out of memory must kill sandbox processes first.
+	if err := os.WriteFile(s.getProcPath("oom_score_adj"), []byte("1000"), 0); err != nil {
+		return err
+	}
+	files := append([]*os.File(nil), options.Images...)
+	boot := &control.Boot{ImageCount: len(options.Images), Limits: options.Limits, SingleID: !HasIDRanges()}
+	if HasIDRanges() {
+		for mountPoint, mount := range createPrivilegedMounts(s.getProcPath("ns/user"), hostID) {
+			defer mount.Close()
+			boot.MountPoints, files = append(boot.MountPoints, mountPoint), append(files, mount)
+		}
+	}
+	return s.call(ctx, control.Request{Boot: boot}, files...)
+}
+
+func (s *Sandbox) getProcPath(name string) string {
+	return "/proc/" + strconv.Itoa(s.process.Pid) + "/" + name
+}
+
+// call sends a request whose reply carries no files.
+func (s *Sandbox) call(ctx context.Context, request control.Request, files ...*os.File) error {
+	unexpected, err := s.control.Call(ctx, request, files...)
+	control.CloseFiles(unexpected)
+	return err
+}
+
+// OpenNetworkNamespace returns the sandbox's network namespace.
+func (s *Sandbox) OpenNetworkNamespace() (*os.File, error) {
+	return os.Open(s.getProcPath("ns/net"))
+}
+
+// Bind gives the sandbox the host name and boot time of binding. Processes that
+// are already running keep the host's boot time.
+func (s *Sandbox) Bind(ctx context.Context, binding protocol.Binding) error {
+	return s.call(ctx, control.Request{Bind: &binding})
+}
+
+// OpenShell logs in as binding.Login.User and returns a connection that speaks
+// the messages of package shell. Prompts are not delimited.
+func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
+	local, remote, err := control.NewSocketPair(unix.SOCK_STREAM)
+	if err != nil {
+		return nil, err
+	}
+	defer remote.Close()
+	conn, err := control.ConvertToConn(local)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.call(ctx, control.Request{OpenShell: &binding}, remote); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return link.NewConn(conn), nil
+}
+
+// Run runs command to completion. Its stdout goes to the file stdout, if that
+// is not nil. The error for a failed command quotes its other output.
+func (s *Sandbox) Run(ctx context.Context, command control.Command, stdout *os.File) error {
+	stderr, err := image.CreateMemoryFile("stderr")
+	if err != nil {
+		return err
+	}
+	defer stderr.Close()
+	if stdout == nil {
+		stdout = stderr
+	}
+	if err := s.call(ctx, control.Request{Run: &command}, stdout, stderr); err != nil {
+		const maxQuotedSize = 2048
+		output, _ := io.ReadAll(io.NewSectionReader(stderr, 0, maxQuotedSize))
+		return fmt.Errorf("%w, with output %q", err, output)
+	}
+	return nil
+}
+
+// Dial connects to a server inside the sandbox. Both addresses of flow become
+// local there, so no packet leaves its loopback interface.
+func (s *Sandbox) Dial(ctx context.Context, flow control.Flow) (net.Conn, error) {
+	files, err := s.control.Call(ctx, control.Request{Dial: &flow})
+	if err != nil {
+		return nil, err
+	}
+	if len(files) != 1 {
+		control.CloseFiles(files)
+		return nil, fmt.Errorf("guest returned %d sockets, expected 1", len(files))
+	}
+	return control.ConvertToConn(files[0])
+}
+
+// Close kills all processes of the sandbox and waits until they have exited.
+// The kernel then frees its file systems and namespaces.
+func (s *Sandbox) Close() error {
+	var err error
+	s.closeOnce.Do(func() {
+		_ = s.process.Kill() // fails only if the guest has already exited
+		s.control.Close()
+		_, err = s.process.Wait()
+	})
+	return err
+}
