@@ -12,10 +12,10 @@ var builtinProtocols = []string{"ssh", "smtp", "postgres", "mysql", "modbus", "s
 
 // Service gives a range of public addresses a persona and open TCP ports.
 type Service struct {
-	Addresses AddressRange `yaml:"addresses"`
-	Persona   string       `yaml:"persona"`
+	Addresses AddressRange `yaml:"addresses" json:"addresses"`
+	Persona   string       `yaml:"persona" json:"persona"`
 	// Ports maps each port to the name of its protocol.
-	Ports map[uint16]string `yaml:"ports"`
+	Ports map[uint16]string `yaml:"ports" json:"ports"`
 }
 
 // FindService returns the persona and protocol that answer on target.

@@ -41,10 +41,21 @@ func (s Steering) validate(v validator) {
 	}
 }
 
+// GetTunnelID reduces the address of a switch or proxy to 24 bits. The ids of a
+// valid deployment are distinct.
+func GetTunnelID(address netip.Addr) uint32 {
+	const largestPrime = 1<<24 - 3
+	var id uint32
+	for _, octet := range address.AsSlice() {
+		id = (id<<8 | uint32(octet)) % largestPrime
+	}
+	return id
+}
+
 // validateTunnelEndpoints checks that each switch and proxy can own a tunnel
 // device, which takes all tunnel packets of its IP address.
 func (d *Deployment) validateTunnelEndpoints(v validator) {
-	owners := map[netip.Addr]string{}
+	owners := map[uint32]Node{}
 	var first netip.Addr
 	validateEndpoints := func(key string, nodes []Node) {
 		for index, node := range nodes {
@@ -52,10 +63,12 @@ func (d *Deployment) validateTunnelEndpoints(v validator) {
 			if !ip.IsValid() {
 				continue
 			}
-			if owner, ok := owners[ip]; ok {
-				position.reportf("IP address %s is also that of %q: each switch and proxy needs its own machine or network namespace", ip, owner)
+			if owner, ok := owners[GetTunnelID(ip)]; ok && owner.Address.Addr() == ip {
+				position.reportf("IP address %s is also that of %q: each switch and proxy needs its own machine or network namespace", ip, owner.Name)
+			} else if ok {
+				position.reportf("IP address %s has the same tunnel id as %s of %q: change either address", ip, owner.Address.Addr(), owner.Name)
 			}
-			owners[ip] = node.Name
+			owners[GetTunnelID(ip)] = node
 			if !first.IsValid() {
 				first = ip
 			}

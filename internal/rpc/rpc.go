@@ -92,17 +92,17 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *Client, add
 	}
 	httpResponse, err := client.transport.RoundTrip(httpRequest)
 	if err != nil {
-		return response, unavailableError(err.Error())
+		return response, unavailableError{err}
 	}
 	defer httpResponse.Body.Close()
 	if body, err = io.ReadAll(io.LimitReader(httpResponse.Body, maxBodySize)); err != nil {
-		return response, unavailableError(err.Error())
+		return response, unavailableError{err}
 	}
 	switch httpResponse.StatusCode {
 	case http.StatusOK:
 		err = json.Unmarshal(body, &response)
 	case http.StatusServiceUnavailable:
-		err = unavailableError(strings.TrimSpace(string(body)))
+		err = unavailableError{errors.New(strings.TrimSpace(string(body)))}
 	default:
 		err = errors.New(strings.TrimSpace(string(body)))
 	}
@@ -110,10 +110,9 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *Client, add
 }
 
 // unavailableError is an ErrUnavailable whose text is only its cause.
-type unavailableError string
+type unavailableError struct{ error }
 
-func (e unavailableError) Error() string      { return string(e) }
-func (unavailableError) Is(target error) bool { return target == ErrUnavailable }
+func (e unavailableError) Unwrap() []error { return []error{e.error, ErrUnavailable} }
 
 // Client keeps connections open between calls.
 type Client struct {

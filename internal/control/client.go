@@ -1,0 +1,57 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/pki"
+	"decoysplice/internal/rpc"
+)
+
+const (
+	// PollInterval is the longest time for which a controller holds a Poll.
+	PollInterval = 2 * time.Second
+	callTimeout  = 2 * PollInterval
+)
+
+// Client calls whichever controller is available. It is not safe for concurrent
+// use.
+type Client struct {
+	transport   *rpc.Client
+	controllers []config.Controller
+	// preferredIndex starts at random, which spreads nodes over controllers.
+	preferredIndex int
+}
+
+// NewClient returns a client for the controllers of deployment.
+func NewClient(deployment *config.Deployment, credentials *pki.Credentials) *Client {
+	return &Client{
+		transport:      rpc.NewClient(credentials.ClientConfig(pki.RoleController)),
+		controllers:    deployment.Controllers,
+		preferredIndex: rand.IntN(len(deployment.Controllers)),
+	}
+}
+
+// Close closes the client's connections.
+func (c *Client) Close() { c.transport.Close() }
+
+// Call tries each controller once, starting with the last one that answered.
+func Call[Request, Response any](ctx context.Context, client *Client, method rpc.Method[Request, Response], request Request) (response Response, err error) {
+	var failures []error
+	for range client.controllers {
+		controller := client.controllers[client.preferredIndex%len(client.controllers)]
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		response, err = method.Call(callContext, client.transport, controller.Address.String(), request)
+		cancel()
+		if !errors.Is(err, rpc.ErrUnavailable) {
+			return response, err
+		}
+		failures = append(failures, fmt.Errorf("  %s: %w", controller.Name, err))
+		client.preferredIndex++
+	}
+	return response, fmt.Errorf("no controller is available:\n%w", errors.Join(failures...))
+}

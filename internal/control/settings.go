@@ -1,0 +1,57 @@
+package control
+
+import (
+	"fmt"
+	"os"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/rules"
+)
+
+// Settings is everything that operators decide.
+type Settings struct {
+	// Version is 0 for a node's own files and 1 for the files with which the
+	// controllers first started. A change gets at least the current Unix time
+	// in seconds, so it is newer than what nodes hold even if all controllers
+	// have lost their disks.
+	Version int64 `json:"version"`
+	// Inventory is the text of the deployment file.
+	Inventory []byte `json:"inventory"`
+	// Rules is the text of the rules file.
+	Rules []byte `json:"rules"`
+	// Drained holds the sorted names of the drained proxies and decoys.
+	Drained []string `json:"drained,omitempty"`
+}
+
+// ReadSettings returns the settings in the local files, validated.
+func ReadSettings(deployment *config.Deployment) (Settings, error) {
+	settings := Settings{Inventory: deployment.Source, Rules: rules.DefaultFile}
+	if deployment.Rules == "" {
+		return settings, nil
+	}
+	var err error
+	settings.Rules, err = ReadRules(deployment.Rules)
+	return settings, err
+}
+
+// ReadRules returns the content of a rules file, validated.
+func ReadRules(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the rules file: %w", err)
+	}
+	if _, err := rules.Parse(path, content); err != nil {
+		return nil, err
+	}
+	return content, nil
+}
+
+// ParseInventory returns the deployment with its drained decoys marked. Paths
+// are resolved as if the inventory were the file at localPath.
+func (s Settings) ParseInventory(localPath string) (*config.Deployment, error) {
+	deployment, err := config.Parse(localPath, s.Inventory)
+	if err != nil {
+		return nil, fmt.Errorf("inventory of settings version %d: %w", s.Version, err)
+	}
+	return deployment, nil
+}
