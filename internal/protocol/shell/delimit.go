@@ -114,7 +114,7 @@ func (d *delimiter) mergeAvailable(message protocol.Message) protocol.Message {
 		case max(len(message.Data), len(next.Data)) < maxMergeSize:
 			message.Data = slices.Concat(message.Data, next.Data)
 		default:
-			size := FindTokenBoundary(message.Data)
+			size := findTokenBoundary(message.Data)
 			if size < len(message.Data) && len(next.Data) <= protocol.MaxDataSize-maxTokenSize {
 				message.Data, next.Data = message.Data[:size], slices.Concat(message.Data[size:], next.Data)
 			}
@@ -124,9 +124,9 @@ func (d *delimiter) mergeAvailable(message protocol.Message) protocol.Message {
 	return message
 }
 
-// FindTokenBoundary returns the length of the longest prefix of data that ends
+// findTokenBoundary returns the length of the longest prefix of data that ends
 // with white space, or len(data) if there is none within 256 bytes of the end.
-func FindTokenBoundary(data []byte) int {
+func findTokenBoundary(data []byte) int {
 	start := max(len(data)-maxTokenSize, 0)
 	if index := bytes.LastIndexAny(data[start:], " \t\r\n"); index >= 0 {
 		return start + index + 1

@@ -42,51 +42,45 @@ var sequenceKeys = map[string]byte{
 // LineEditor reconstructs the line that readline builds from terminal input:
 // cursor motion, deletion, kill and yank, history and bracketed paste. It cannot
 // know the result of a completion, so a Tab stays in the line as a character.
-// The zero value is ready for use.
+// The zero value is ready for use. The fields are exported for serialization.
 type LineEditor struct {
-	line   []byte
-	cursor int
-	killed []byte
+	Line   []byte
+	Cursor int
+	Killed []byte
 
-	sequence   []byte // the escape sequence so far, without ESC
-	inSequence bool
-	inPaste    bool
-	isQuoted   bool
+	Sequence   []byte // the escape sequence so far, without ESC
+	InSequence bool
+	InPaste    bool
+	IsQuoted   bool
 
-	history      []string
-	historySize  int
-	historyDepth int    // how many lines back the current line was recalled from
-	draft        string // the line at depth 0, while another is recalled
+	History      []string
+	HistorySize  int
+	HistoryDepth int    // how many lines back the current line was recalled from
+	Draft        string // the line at depth 0, while another is recalled
 }
-
-// Line returns the line so far.
-func (e *LineEditor) Line() string { return string(e.line) }
-
-// Cursor returns the byte offset of the cursor in Line.
-func (e *LineEditor) Cursor() int { return e.cursor }
 
 // Feed processes one input byte. For the Enter key it returns the finished
 // line and starts a new one.
 func (e *LineEditor) Feed(key byte) (line string, submitted bool) {
 	switch {
-	case e.isQuoted:
-		e.isQuoted = false
+	case e.IsQuoted:
+		e.IsQuoted = false
 		e.insertText(key)
-	case e.inSequence && key >= ' ':
+	case e.InSequence && key >= ' ':
 		e.extendSequence(key)
 	case key == keyEscape:
-		e.inSequence, e.sequence = true, e.sequence[:0]
-	case e.inPaste && key == '\r':
+		e.InSequence, e.Sequence = true, e.Sequence[:0]
+	case e.InPaste && key == '\r':
 		e.insertText('\n')
-	case e.inPaste && key != keyInterrupt:
+	case e.InPaste && key != keyInterrupt:
 		e.insertText(key)
 	case key == '\r' || key == '\n':
-		line = e.Line()
+		line = string(e.Line)
 		e.appendHistory(line)
 		e.resetLine()
 		return line, true
 	default:
-		e.inSequence = false
+		e.InSequence = false
 		e.applyKey(key)
 	}
 	return "", false
@@ -95,33 +89,33 @@ func (e *LineEditor) Feed(key byte) (line string, submitted bool) {
 func (e *LineEditor) applyKey(key byte) {
 	switch key {
 	case keyLineStart:
-		e.cursor = 0
+		e.Cursor = 0
 	case keyLineEnd:
-		e.cursor = len(e.line)
+		e.Cursor = len(e.Line)
 	case keyLeft:
-		e.cursor = e.findCharacter(-1)
+		e.Cursor = e.findCharacter(-1)
 	case keyRight:
-		e.cursor = e.findCharacter(+1)
+		e.Cursor = e.findCharacter(+1)
 	case keyBackspace, '\b':
-		e.deleteRange(e.findCharacter(-1), e.cursor)
+		e.deleteRange(e.findCharacter(-1), e.Cursor)
 	case keyDelete:
-		e.deleteRange(e.cursor, e.findCharacter(+1))
+		e.deleteRange(e.Cursor, e.findCharacter(+1))
 	case keyKillLeft:
-		e.killRange(0, e.cursor)
+		e.killRange(0, e.Cursor)
 	case keyKillRight:
-		e.killRange(e.cursor, len(e.line))
+		e.killRange(e.Cursor, len(e.Line))
 	case keyKillWord:
-		e.killRange(e.findWordStart(isNonBlank), e.cursor)
+		e.killRange(e.findWordStart(isNonBlank), e.Cursor)
 	case keyYank:
-		e.insertText(e.killed...)
+		e.insertText(e.Killed...)
 	case keyPrevious:
-		e.recallLine(e.historyDepth + 1)
+		e.recallLine(e.HistoryDepth + 1)
 	case keyNext:
-		e.recallLine(e.historyDepth - 1)
+		e.recallLine(e.HistoryDepth - 1)
 	case keyInterrupt:
 		e.resetLine()
 	case keyQuote:
-		e.isQuoted = true
+		e.IsQuoted = true
 	default:
 		if key >= ' ' || key == '\t' {
 			e.insertText(key)
@@ -130,81 +124,81 @@ func (e *LineEditor) applyKey(key byte) {
 }
 
 func (e *LineEditor) extendSequence(key byte) {
-	e.sequence = append(e.sequence, key)
-	isIntroducer := len(e.sequence) == 1 && (key == '[' || key == 'O')
-	isParameter := len(e.sequence) > 1 && key < '@'
-	if (isIntroducer || isParameter) && len(e.sequence) < maxSequenceSize {
+	e.Sequence = append(e.Sequence, key)
+	isIntroducer := len(e.Sequence) == 1 && (key == '[' || key == 'O')
+	isParameter := len(e.Sequence) > 1 && key < '@'
+	if (isIntroducer || isParameter) && len(e.Sequence) < maxSequenceSize {
 		return
 	}
-	e.inSequence = false
-	switch string(e.sequence) {
+	e.InSequence = false
+	switch string(e.Sequence) {
 	case "[200~":
-		e.inPaste = true
+		e.InPaste = true
 	case "[201~":
-		e.inPaste = false
+		e.InPaste = false
 	case "b", "[1;5D", "[1;3D":
-		e.cursor = e.findWordStart(isAlphanumeric)
+		e.Cursor = e.findWordStart(isAlphanumeric)
 	case "f", "[1;5C", "[1;3C":
-		e.cursor = e.findWordEnd()
+		e.Cursor = e.findWordEnd()
 	case "d":
-		e.killRange(e.cursor, e.findWordEnd())
+		e.killRange(e.Cursor, e.findWordEnd())
 	case "\x7f":
-		e.killRange(e.findWordStart(isAlphanumeric), e.cursor)
+		e.killRange(e.findWordStart(isAlphanumeric), e.Cursor)
 	default:
-		e.applyKey(sequenceKeys[string(e.sequence)])
+		e.applyKey(sequenceKeys[string(e.Sequence)])
 	}
 }
 
 func (e *LineEditor) insertText(text ...byte) {
-	if len(e.line)+len(text) <= MaxLineSize {
-		e.line = slices.Insert(e.line, e.cursor, text...)
-		e.cursor += len(text)
+	if len(e.Line)+len(text) <= MaxLineSize {
+		e.Line = slices.Insert(e.Line, e.Cursor, text...)
+		e.Cursor += len(text)
 	}
 }
 
 func (e *LineEditor) deleteRange(start, end int) {
-	e.line, e.cursor = slices.Delete(e.line, start, end), start
+	e.Line, e.Cursor = slices.Delete(e.Line, start, end), start
 }
 
 func (e *LineEditor) killRange(start, end int) {
 	if start < end {
-		e.killed = append(e.killed[:0], e.line[start:end]...)
+		e.Killed = append(e.Killed[:0], e.Line[start:end]...)
 		e.deleteRange(start, end)
 	}
 }
 
 func (e *LineEditor) resetLine() {
-	e.line, e.cursor, e.historyDepth, e.draft = nil, 0, 0, ""
-	e.inSequence, e.inPaste = false, false
+	e.Line, e.Cursor, e.HistoryDepth, e.Draft = nil, 0, 0, ""
+	e.InSequence, e.InPaste = false, false
 }
 
 // findCharacter returns the offset of the UTF-8 character before (step -1) or
 // after (step +1) the cursor.
 func (e *LineEditor) findCharacter(step int) int {
-	offset := e.cursor + step
-	for offset > 0 && offset < len(e.line) && !utf8.RuneStart(e.line[offset]) {
+	offset := e.Cursor + step
+	for offset > 0 && offset < len(e.Line) && !utf8.RuneStart(e.Line[offset]) {
 		offset += step
 	}
-	return min(max(offset, 0), len(e.line))
+	return min(max(offset, 0), len(e.Line))
 }
 
 func (e *LineEditor) findWordStart(isWordByte func(byte) bool) int {
-	offset := e.cursor
-	for offset > 0 && !isWordByte(e.line[offset-1]) {
+	offset := e.Cursor
+	for offset > 0 && !isWordByte(e.Line[offset-1]) {
 		offset--
 	}
-	for offset > 0 && isWordByte(e.line[offset-1]) {
+	for offset > 0 && isWordByte(e.Line[offset-1]) {
 		offset--
 	}
 	return offset
 }
 
 func (e *LineEditor) findWordEnd() int {
-	offset := e.cursor
-	for offset < len(e.line) && !isAlphanumeric(e.line[offset]) {
+	offset := e.Cursor
+	for offset < len(e.Line) && !isAlphanumeric(e.Line[offset]) {
 		offset++
 	}
-	for offset < len(e.line) && isAlphanumeric(e.line[offset]) {
+	for offset < len(e.Line) && isAlphanumeric(e.Line[offset]) {
 		offset++
 	}
 	return offset
@@ -212,28 +206,28 @@ func (e *LineEditor) findWordEnd() int {
 
 // appendHistory follows Debian's HISTCONTROL=ignoreboth.
 func (e *LineEditor) appendHistory(line string) {
-	if line == "" || line[0] == ' ' || len(e.history) > 0 && e.history[len(e.history)-1] == line {
+	if line == "" || line[0] == ' ' || len(e.History) > 0 && e.History[len(e.History)-1] == line {
 		return
 	}
-	e.history = append(e.history, line)
-	for e.historySize += len(line); e.historySize > maxHistorySize; e.history = e.history[1:] {
-		e.historySize -= len(e.history[0])
-		e.history[0] = ""
+	e.History = append(e.History, line)
+	for e.HistorySize += len(line); e.HistorySize > maxHistorySize; e.History = e.History[1:] {
+		e.HistorySize -= len(e.History[0])
+		e.History[0] = ""
 	}
 }
 
 func (e *LineEditor) recallLine(depth int) {
-	if depth < 0 || depth > len(e.history) {
+	if depth < 0 || depth > len(e.History) {
 		return
 	}
-	if e.historyDepth == 0 {
-		e.draft = e.Line()
+	if e.HistoryDepth == 0 {
+		e.Draft = string(e.Line)
 	}
-	line := e.draft
+	line := e.Draft
 	if depth > 0 {
-		line = e.history[len(e.history)-depth]
+		line = e.History[len(e.History)-depth]
 	}
-	e.line, e.cursor, e.historyDepth = append(e.line[:0], line...), len(line), depth
+	e.Line, e.Cursor, e.HistoryDepth = append(e.Line[:0], line...), len(line), depth
 }
 
 func isNonBlank(character byte) bool { return character != ' ' && character != '\t' }

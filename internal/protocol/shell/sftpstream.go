@@ -18,29 +18,30 @@ const (
 
 // SFTPFramer reassembles the packets of one direction of an SFTP channel. The
 // zero value is ready for use.
+// The fields are exported for serialization.
 type SFTPFramer struct {
-	header     [4]byte
-	headerSize int
-	packet     []byte
+	Header     [4]byte
+	HeaderSize int
+	Packet     []byte
 }
 
 // CutPacket consumes data up to the end of the next packet, which it returns in
 // a new slice with its length prefix. If data ends first, packet is nil.
 func (f *SFTPFramer) CutPacket(data []byte) (packet, rest []byte, err error) {
-	if f.packet == nil {
-		size := copy(f.header[f.headerSize:], data)
-		if f.headerSize, data = f.headerSize+size, data[size:]; f.headerSize < len(f.header) {
+	if f.Packet == nil {
+		size := copy(f.Header[f.HeaderSize:], data)
+		if f.HeaderSize, data = f.HeaderSize+size, data[size:]; f.HeaderSize < len(f.Header) {
 			return nil, nil, nil
 		}
-		length := binary.BigEndian.Uint32(f.header[:])
+		length := binary.BigEndian.Uint32(f.Header[:])
 		if length == 0 || length > MaxSFTPPacketSize {
 			return nil, nil, fmt.Errorf("SFTP packet length %d is not between 1 and %d", length, MaxSFTPPacketSize)
 		}
-		f.packet = append(make([]byte, 0, len(f.header)+int(length)), f.header[:]...)
+		f.Packet = append(make([]byte, 0, len(f.Header)+int(length)), f.Header[:]...)
 	}
-	size := min(len(data), cap(f.packet)-len(f.packet))
-	if f.packet = append(f.packet, data[:size]...); len(f.packet) == cap(f.packet) {
-		packet, f.packet, f.headerSize = f.packet, nil, 0
+	size := min(len(data), cap(f.Packet)-len(f.Packet))
+	if f.Packet = append(f.Packet, data[:size]...); len(f.Packet) == cap(f.Packet) {
+		packet, f.Packet, f.HeaderSize = f.Packet, nil, 0
 	}
 	return packet, data[size:], nil
 }
@@ -69,9 +70,10 @@ var (
 // SFTPTracker describes the requests of one SFTP channel as commands, such as
 // "sftp put PATH" and "sftp chmod 755 PATH". It follows the replies in order to
 // know the path of a handle. The zero value is ready for use.
+// The fields are exported for serialization.
 type SFTPTracker struct {
-	pathsByRequest map[uint32]string // open requests without a reply
-	pathsByHandle  map[string]string
+	PathsByRequest map[uint32]string // open requests without a reply
+	PathsByHandle  map[string]string
 }
 
 // NewRequest returns the input message for a packet from CutPacket.
@@ -92,17 +94,17 @@ func (t *SFTPTracker) NewRequest(channel uint32, data []byte) protocol.Message {
 	case sftpOpen:
 		t.trackOpen(binary.BigEndian.Uint32(data[5:]), packet.getString(0))
 	case sftpClose:
-		delete(t.pathsByHandle, packet.getString(0))
+		delete(t.PathsByHandle, packet.getString(0))
 	}
 	return request
 }
 
 func (t *SFTPTracker) trackOpen(requestID uint32, path string) {
-	if t.pathsByRequest == nil {
-		t.pathsByRequest, t.pathsByHandle = make(map[uint32]string), make(map[string]string)
+	if t.PathsByRequest == nil {
+		t.PathsByRequest, t.PathsByHandle = make(map[uint32]string), make(map[string]string)
 	}
-	if len(t.pathsByRequest)+len(t.pathsByHandle) < maxTrackedFileCount && len(path) <= maxTrackedPathSize {
-		t.pathsByRequest[requestID] = path
+	if len(t.PathsByRequest)+len(t.PathsByHandle) < maxTrackedFileCount && len(path) <= maxTrackedPathSize {
+		t.PathsByRequest[requestID] = path
 	}
 }
 
@@ -112,13 +114,13 @@ func (t *SFTPTracker) ObserveReply(data []byte) {
 		return
 	}
 	requestID := binary.BigEndian.Uint32(data[5:])
-	path, isTracked := t.pathsByRequest[requestID]
+	path, isTracked := t.PathsByRequest[requestID]
 	if !isTracked {
 		return
 	}
-	delete(t.pathsByRequest, requestID)
+	delete(t.PathsByRequest, requestID)
 	if packet, ok := parseSFTP(data); ok && data[4] == sftpHandle {
-		t.pathsByHandle[packet.getString(0)] = path
+		t.PathsByHandle[packet.getString(0)] = path
 	}
 }
 
@@ -139,7 +141,7 @@ func (t *SFTPTracker) formatCommand(packet *sftpPacket) string {
 		case protocol.ValueText:
 			words = append(words, packet.getString(index))
 		case ValueHandle:
-			words = append(words, t.pathsByHandle[packet.getString(index)])
+			words = append(words, t.PathsByHandle[packet.getString(index)])
 		}
 	}
 	return strings.Join(words, " ")

@@ -1,0 +1,200 @@
+package ssh
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/protocol/ssh/wire"
+)
+
+const (
+	// maxChannelPacketSize is the limit on the data of one packet.
+	maxChannelPacketSize = 32 << 10
+	// maxClosingCount limits the channels whose close the client has not answered.
+	maxClosingCount = 256
+)
+
+// Reasons of a CHANNEL_OPEN_FAILURE.
+const (
+	openProhibited    = 1
+	openConnectFailed = 2
+)
+
+// channel is a session channel. Its exported fields are serialized.
+type channel struct {
+	// Number is the protocol.Message.Channel. Unlike LocalID, it is never reused.
+	Number            uint32
+	LocalID, RemoteID uint32
+	Setup             shell.Setup
+	Mode              stdinMode
+
+	HasInputEOF bool
+	// IsEnded is set when the last output is queued, and IsCloseSent when it is sent.
+	IsEnded, IsCloseSent bool
+	// OpenExchangeCount is positive while the client may be waiting for output.
+	OpenExchangeCount int
+
+	InputWindow int
+	// ConsumedSize is the part of the used input window that may be granted again.
+	ConsumedSize int
+
+	OutputWindow, OutputPacketSize int
+	// Backlog is the output that waits for the window or for a key exchange.
+	Backlog     []protocol.Message
+	BacklogSize int
+	// progressTime is when Backlog last became non-empty or shrank.
+	progressTime time.Time
+
+	PartialLine []byte
+	Editor      shell.LineEditor
+	Framer      shell.SFTPFramer
+	Tracker     shell.SFTPTracker
+}
+
+func (c *serverConn) findChannelByID(localID uint32) *channel {
+	for _, channel := range c.Channels {
+		if channel.LocalID == localID {
+			return channel
+		}
+	}
+	return nil
+}
+
+// findLiveChannel returns nil if the channel has been ended or closed.
+func (c *serverConn) findLiveChannel(number uint32) *channel {
+	for _, channel := range c.Channels {
+		if channel.Number == number && !channel.IsEnded {
+			return channel
+		}
+	}
+	return nil
+}
+
+// readChannelID reads the recipient of a message that sshd calls messageName.
+func (c *serverConn) readChannelID(fields *wire.Reader, messageName string) (uint32, error) {
+	switch localID := fields.ReadUint32(); {
+	case fields.Err() != nil:
+		return 0, c.sendDisconnect("Invalid %s message", messageName)
+	case localID > math.MaxInt32:
+		return 0, c.sendDisconnect("Invalid %s channel id", messageName)
+	default:
+		return localID, nil
+	}
+}
+
+func (c *serverConn) readChannel(fields *wire.Reader, messageName string) (*channel, error) {
+	localID, err := c.readChannelID(fields, messageName)
+	if err != nil {
+		return nil, err
+	}
+	if channel := c.findChannelByID(localID); channel != nil {
+		return channel, nil
+	}
+	return nil, c.sendDisconnect("%s packet referred to nonexistent channel %d", messageName, localID)
+}
+
+func (c *serverConn) startChannelPacket(messageType byte, channel *channel) wire.Buffer {
+	return c.startPacket(messageType).AppendUint32(channel.RemoteID)
+}
+
+func (c *serverConn) handleOpen(fields *wire.Reader) error {
+	channelType := fields.ReadText()
+	opened := &channel{RemoteID: fields.ReadUint32(), OutputWindow: int(fields.ReadUint32()), OutputPacketSize: int(fields.ReadUint32())}
+	if err := fields.Err(); err != nil {
+		return err
+	}
+	reason, text, detail := uint32(openConnectFailed), "open failed", ""
+	switch channelType {
+	case "session":
+		switch {
+		case fields.Len() > 0:
+			return wire.ErrMalformed
+		case c.HasNoMoreSessions:
+			return c.sendDisconnect("Possible attack: attempt to open a session after additional sessions disabled")
+		case c.canOpenSession():
+			c.openSession(opened)
+			return nil
+		}
+		detail = "max_sessions"
+	case "direct-tcpip":
+		// This is the answer of a host whose firewall rejects outgoing connections.
+		host, port, _, originPort := fields.ReadText(), fields.ReadUint32(), fields.ReadText(), fields.ReadUint32()
+		if detail = fmt.Sprintf("%s:%d", host, port); max(port, originPort) > math.MaxUint16 {
+			reason = openProhibited
+		} else {
+			text = "Connection refused"
+		}
+		if err := fields.CheckEnd(); err != nil {
+			return err
+		}
+	case "direct-streamlocal@openssh.com":
+		detail = fields.ReadText()
+	case "tun@openssh.com":
+		c.sendDebug("Server has rejected tunnel device forwarding")
+	}
+	c.recordRefusal(channelType, detail)
+	c.sendPacket(c.startChannelPacket(messageChannelOpenFailure, opened).AppendUint32(reason).AppendText(text).AppendText(""))
+	return nil
+}
+
+func (c *serverConn) canOpenSession() bool {
+	closingCount := 0
+	for _, channel := range c.Channels {
+		if channel.IsEnded {
+			closingCount++
+		}
+	}
+	return len(c.Channels)-closingCount < c.MaxSessions && closingCount < maxClosingCount
+}
+
+// openSession gives the channel the lowest free id. As in sshd, its window stays
+// closed until a program starts.
+func (c *serverConn) openSession(opened *channel) {
+	index := 0
+	for index < len(c.Channels) && c.Channels[index].LocalID == uint32(index) {
+		index++
+	}
+	c.LastChannelNumber++
+	opened.Number, opened.LocalID = c.LastChannelNumber, uint32(index)
+	c.Channels = slices.Insert(c.Channels, index, opened)
+	c.sendPacket(c.startChannelPacket(messageChannelOpenConfirmation, opened).
+		AppendUint32(opened.LocalID).AppendUint32(0).AppendUint32(maxChannelPacketSize))
+}
+
+// rejectOpenReply answers a reply to an open, which the server never sends.
+func (c *serverConn) rejectOpenReply(fields *wire.Reader, messageName string) error {
+	channel, err := c.readChannel(fields, messageName)
+	if err != nil {
+		return err
+	}
+	return c.sendDisconnect("Received %s for non-opening channel %d.", messageName, channel.LocalID)
+}
+
+func (c *serverConn) handleClose(fields *wire.Reader) error {
+	closed, err := c.readChannel(fields, "oclose")
+	if err != nil {
+		return err
+	}
+	if fields.Len() > 0 {
+		return c.sendDisconnect("Invalid oclose message")
+	}
+	c.queueControl(closed, shell.KindClose, nil)
+	if !closed.IsCloseSent {
+		c.sendPacket(c.startChannelPacket(messageChannelClose, closed))
+	}
+	c.Channels = slices.DeleteFunc(c.Channels, func(other *channel) bool { return other == closed })
+	c.changed.Broadcast()
+	return nil
+}
+
+// abortChannel ends a channel without the decoy, whose further output is dropped.
+func (c *serverConn) abortChannel(channel *channel, exitKind protocol.Kind, exitValue string) {
+	c.queueControl(channel, shell.KindClose, nil)
+	c.sendOutput(channel, protocol.Message{Kind: shell.KindEOF})
+	c.sendOutput(channel, protocol.Message{Kind: exitKind, Data: []byte(exitValue)})
+	c.sendOutput(channel, protocol.Message{Kind: shell.KindClose})
+}

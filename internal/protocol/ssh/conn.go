@@ -1,0 +1,173 @@
+package ssh
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/ssh/packet"
+	"decoysplice/internal/protocol/ssh/wire"
+)
+
+// maxUnconsumedSize stops Read. It is above the sum of ten windows, so that only
+// input that no window limits, such as requests or tiny packets, can reach it.
+const maxUnconsumedSize = 32 << 20
+
+// connectionState is the serializable state of the connection protocol.
+type connectionState struct {
+	MaxSessions       int
+	HasNoMoreSessions bool
+	// Channels is ordered by LocalID.
+	Channels          []*channel
+	LastChannelNumber uint32
+
+	// Inputs holds the messages that Read returns next, from NextInput on.
+	Inputs    []protocol.Message
+	NextInput int
+	// UnconsumedSize is the total Size of the inputs that await Consume.
+	UnconsumedSize int
+}
+
+// serverConn is the server side of RFC 4254. It has no goroutine: Read processes
+// all packets, Write sends output, and whichever has replies flushes them. Its
+// unexported methods require the mutex.
+type serverConn struct {
+	transport
+	connectionState
+	// stdin is the unprocessed part of a data packet for stdinChannel. It is
+	// split one message at a time, since a few keys can recall a long line.
+	stdin        []byte
+	stdinChannel *channel
+	stallTimeout time.Duration
+}
+
+func newServerConn(conn net.Conn, host protocol.Host, state connectionState) *serverConn {
+	c := &serverConn{connectionState: state, stallTimeout: defaultStallTimeout}
+	c.conn, c.host, c.changed.L = conn, host, &c.mutex
+	c.input, c.output = packet.NewCleartextStream(), packet.NewCleartextStream()
+	return c
+}
+
+func (c *serverConn) Read() (protocol.Message, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.Inputs) == 0 {
+		switch err := c.processInput(); {
+		case err == nil:
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return protocol.Message{}, err
+		case errors.Is(err, errDisconnected):
+			return protocol.Message{}, c.failConnection(io.EOF)
+		default:
+			return protocol.Message{}, c.failConnection(err)
+		}
+	}
+	input := c.Inputs[c.NextInput]
+	if c.NextInput++; c.NextInput == len(c.Inputs) {
+		clear(c.Inputs)
+		c.Inputs, c.NextInput = c.Inputs[:0], 0
+	}
+	return input, nil
+}
+
+func (c *serverConn) Close() error {
+	err := c.conn.Close()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.setError(net.ErrClosed)
+	return err
+}
+
+func (c *serverConn) processInput() error {
+	for c.UnconsumedSize > maxUnconsumedSize && c.err == nil {
+		c.scheduleFlush()
+		c.changed.Wait()
+	}
+	if c.err != nil {
+		return c.err
+	}
+	if len(c.stdin) > 0 {
+		if c.stdin = c.splitStdin(c.stdinChannel, c.stdin); len(c.stdin) == 0 {
+			c.stdin, c.stdinChannel = nil, nil
+		}
+		return nil
+	}
+	messageType, fields, err := c.receiveMessage()
+	if err != nil {
+		return err
+	}
+	if err := c.handleMessage(messageType, &fields); err != nil {
+		return fmt.Errorf("SSH message type %d: %w", messageType, err)
+	}
+	c.rekeyIfDue()
+	return nil
+}
+
+func (c *serverConn) handleMessage(messageType byte, fields *wire.Reader) error {
+	switch messageType {
+	case messageChannelData:
+		return c.handleData(fields)
+	case messageChannelWindowAdjust:
+		return c.handleWindowAdjust(fields)
+	case messageChannelOpen:
+		return c.handleOpen(fields)
+	case messageChannelRequest:
+		return c.handleChannelRequest(fields)
+	case messageChannelEOF:
+		return c.handleEOF(fields)
+	case messageChannelClose:
+		return c.handleClose(fields)
+	case messageChannelExtendedData:
+		return c.handleExtendedData(fields)
+	case messageChannelOpenConfirmation:
+		return c.rejectOpenReply(fields, "open confirmation")
+	case messageChannelOpenFailure:
+		return c.rejectOpenReply(fields, "open failure")
+	case messageGlobalRequest:
+		return c.handleGlobalRequest(fields)
+	case messageRequestSuccess, messageRequestFailure, messageChannelSuccess, messageChannelFailure:
+		return nil // sshd takes these for answers to a keepalive.
+	default:
+		err := c.handleTransportMessage(messageType, fields)
+		if err == nil {
+			c.sendBacklogs()
+		}
+		return err
+	}
+}
+
+func (c *serverConn) handleGlobalRequest(fields *wire.Reader) error {
+	name, needsReply := fields.ReadText(), fields.ReadBool()
+	var target string
+	switch name {
+	case "tcpip-forward", "cancel-tcpip-forward":
+		target = fmt.Sprintf("%s:%d", fields.ReadText(), fields.ReadUint32())
+	case "streamlocal-forward@openssh.com", "cancel-streamlocal-forward@openssh.com":
+		target = fields.ReadText()
+	}
+	if err := fields.Err(); err != nil {
+		return err
+	}
+	reply := []byte{messageRequestFailure}
+	switch name {
+	case keepaliveRequest:
+	case "no-more-sessions@openssh.com":
+		c.HasNoMoreSessions, reply[0] = true, messageRequestSuccess
+	case proveHostKeysRequest:
+		if proofs, err := c.proveHostKeys(fields); err != nil {
+			c.recordRefusal(name, err.Error())
+		} else {
+			reply = append([]byte{messageRequestSuccess}, proofs...)
+		}
+	default:
+		c.recordRefusal(name, target)
+	}
+	if needsReply {
+		c.sendPayload(reply)
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package ssh
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"regexp"
+	"slices"
+	"strings"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/protocol/ssh/wire"
+)
+
+const (
+	keepaliveRequest = "keepalive@openssh.com"
+	// maxEnvironmentCount is sshd's limit.
+	maxEnvironmentCount = 129
+	// maxSetupValueSize limits a variable, a terminal name and terminal modes, so
+	// that a KindSetup message fits in protocol.MaxDataSize.
+	maxSetupValueSize = 1024
+)
+
+// acceptedSignals are those that sshd delivers.
+var acceptedSignals = []string{"HUP", "INT", "KILL", "QUIT", "TERM", "USR1", "USR2"}
+
+// shellCommand matches a command that reads shell commands from stdin.
+var shellCommand = regexp.MustCompile(
+	`^\s*((exec|sudo|(/\w+)*/?(env|busybox))\s+)*((/\w+)*/)?(ba|da|a|z|k)?sh(\s+(-[eilux]+|--login|--noprofile|--norc))*(\s+-[eilux]*s(\s.*)?)?\s*$`)
+
+func (c *serverConn) handleChannelRequest(fields *wire.Reader) error {
+	localID, name, needsReply := fields.ReadUint32(), fields.ReadText(), fields.ReadBool()
+	if err := fields.Err(); err != nil {
+		return err
+	}
+	channel := c.findChannelByID(localID)
+	if channel == nil {
+		return c.sendDisconnect("server_input_channel_req: unknown channel %d", int32(localID))
+	}
+	if channel.IsCloseSent {
+		return nil
+	}
+	isAccepted, err := c.applyRequest(channel, name, fields)
+	switch {
+	case err != nil || !needsReply:
+	case isAccepted:
+		c.sendPacket(c.startChannelPacket(messageChannelSuccess, channel))
+	default:
+		c.sendPacket(c.startChannelPacket(messageChannelFailure, channel))
+	}
+	return err
+}
+
+func (c *serverConn) applyRequest(channel *channel, name string, fields *wire.Reader) (isAccepted bool, err error) {
+	switch name {
+	case "window-change":
+		return true, c.resizeTerminal(channel, fields)
+	case "signal":
+		return c.deliverSignal(channel, fields), nil
+	case "break": // A pty ignores it.
+		fields.ReadUint32()
+		return channel.Mode != modeUnstarted && channel.Setup.Terminal != nil, fields.CheckEnd()
+	case "eow@openssh.com":
+		return false, fields.CheckEnd()
+	case keepaliveRequest:
+		return false, nil
+	}
+	if channel.Mode == modeUnstarted {
+		switch name {
+		case "pty-req":
+			return true, c.allocateTerminal(channel, fields)
+		case "env":
+			return c.setVariable(channel, fields)
+		case "shell", "exec", "subsystem":
+			return c.startProgram(channel, name, fields)
+		case "x11-req":
+			c.sendDebug("No xauth program; cannot forward X11.")
+		}
+	}
+	c.recordRefusal(name, "")
+	return false, nil
+}
+
+func readTerminalSize(fields *wire.Reader) shell.Size {
+	size := shell.Size{Columns: fields.ReadUint32(), Rows: fields.ReadUint32()}
+	fields.ReadFixed(8) // the size in pixels
+	return size
+}
+
+func (c *serverConn) allocateTerminal(channel *channel, fields *wire.Reader) error {
+	if channel.Setup.Terminal != nil {
+		return c.sendDisconnect("Protocol error: you already have a pty.")
+	}
+	term, size, modes := fields.ReadText(), readTerminalSize(fields), fields.ReadBytes()
+	channel.Setup.Terminal = &shell.Terminal{
+		Term:  term[:min(len(term), maxSetupValueSize)],
+		Size:  size,
+		Modes: bytes.Clone(modes[:min(len(modes), maxSetupValueSize)]),
+	}
+	return fields.CheckEnd()
+}
+
+func (c *serverConn) resizeTerminal(channel *channel, fields *wire.Reader) error {
+	size := readTerminalSize(fields)
+	data, err := json.Marshal(size)
+	if err := cmp.Or(fields.CheckEnd(), err); err != nil {
+		return err
+	}
+	if terminal := channel.Setup.Terminal; terminal != nil {
+		terminal.Size = size
+		c.queueControl(channel, shell.KindResize, data)
+	}
+	return nil
+}
+
+func (c *serverConn) deliverSignal(channel *channel, fields *wire.Reader) bool {
+	name := fields.ReadText()
+	isAccepted := fields.CheckEnd() == nil && slices.Contains(acceptedSignals, name) && channel.Mode != modeUnstarted && channel.Mode != modeSFTP
+	if isAccepted {
+		c.queueControl(channel, shell.KindSignal, []byte(name))
+	}
+	return isAccepted
+}
+
+// setVariable applies Debian's "AcceptEnv LANG LC_*".
+func (c *serverConn) setVariable(channel *channel, fields *wire.Reader) (isAccepted bool, err error) {
+	name := fields.ReadText()
+	variable := name + "=" + fields.ReadText()
+	isAccepted = (name == "LANG" || strings.HasPrefix(name, "LC_")) &&
+		len(channel.Setup.Environment) < maxEnvironmentCount && len(variable) <= maxSetupValueSize
+	if isAccepted {
+		channel.Setup.Environment = append(channel.Setup.Environment, variable)
+	} else {
+		c.recordRefusal("env", variable)
+	}
+	return isAccepted, fields.CheckEnd()
+}
+
+func (c *serverConn) startProgram(channel *channel, requestName string, fields *wire.Reader) (isAccepted bool, err error) {
+	var argument string
+	if requestName != "shell" {
+		argument = fields.ReadText()
+	}
+	setup, err := json.Marshal(&channel.Setup)
+	if err := cmp.Or(fields.CheckEnd(), err); err != nil {
+		return false, err
+	}
+	var start protocol.Message
+	switch {
+	case requestName == "shell":
+		start = protocol.Message{Kind: shell.KindShell}
+	case requestName == "exec":
+		start = protocol.Message{Kind: shell.KindExec, Flags: protocol.Submit, Data: []byte(argument), Command: argument}
+	case argument == "sftp":
+		start = protocol.Message{Kind: shell.KindSubsystem, Data: []byte(argument)}
+	default:
+		c.recordRefusal(requestName, argument)
+		return false, nil
+	}
+	channel.Mode = selectStdinMode(start, channel.Setup.Terminal != nil)
+	c.queueControl(channel, shell.KindSetup, setup)
+	c.queueInput(channel, start)
+	c.grantWindow(channel, inputWindowSize)
+	return true, nil
+}
+
+func selectStdinMode(start protocol.Message, hasTerminal bool) stdinMode {
+	switch {
+	case start.Kind == shell.KindSubsystem:
+		return modeSFTP
+	case start.Kind == shell.KindExec && !shellCommand.MatchString(start.Command):
+		return modeOpaque
+	case !hasTerminal:
+		return modeLines
+	case start.Kind == shell.KindExec:
+		return modeKeys
+	default:
+		return modeInteractive
+	}
+}

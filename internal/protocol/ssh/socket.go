@@ -1,0 +1,156 @@
+package ssh
+
+import (
+	"net"
+	"sync"
+)
+
+const (
+	// idleReadSize is the only buffer that an idle connection holds.
+	idleReadSize = 512
+	bulkReadSize = 128 << 10
+	// maxInlineWriteSize is the most that the reading goroutine writes itself.
+	// A larger write could block on a peer that waits for us to read.
+	maxInlineWriteSize = 4 << 10
+	// maxUnwrittenSize stops the reading of a peer that does not read its replies.
+	maxUnwrittenSize = 4 << 20
+	// maxPooledWriteSize is the capacity of the largest write buffer that is reused.
+	maxPooledWriteSize = 2 << 20
+)
+
+var (
+	readBuffers  = sync.Pool{New: func() any { return new([bulkReadSize]byte) }}
+	writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// socket buffers a connection with memory that it borrows only while data is in
+// transit. Its methods require the mutex, and release it during I/O.
+type socket struct {
+	conn net.Conn
+
+	mutex sync.Mutex
+	// changed is signalled when a write ends, a window opens, input is consumed
+	// or err is set.
+	changed sync.Cond
+	err     error
+
+	unread     []byte // in one of the next two, unless the packet is larger
+	bulkBuffer *[bulkReadSize]byte
+	idleBuffer [idleReadSize]byte
+
+	unwritten        []byte
+	writeBuffer      *[]byte // the pool entry of unwritten
+	isWriting        bool
+	isFlushScheduled bool
+}
+
+func (s *socket) setError(err error) {
+	if s.err == nil {
+		s.err = err
+	}
+	s.changed.Broadcast()
+}
+
+// fillInput reads until unread has size bytes. It first sends pending replies,
+// for which the peer may be waiting.
+func (s *socket) fillInput(size int) error {
+	if pendingSize := len(s.unwritten); pendingSize > maxUnwrittenSize || pendingSize <= maxInlineWriteSize && !s.isWriting {
+		if err := s.flushOutput(); err != nil {
+			return err
+		}
+	} else {
+		s.scheduleFlush()
+	}
+	s.reserveInput(size)
+	unread := s.unread
+	s.mutex.Unlock()
+	var err error
+	for len(unread) < size && err == nil {
+		var count int
+		count, err = s.conn.Read(unread[len(unread):cap(unread)])
+		unread = unread[:len(unread)+count]
+	}
+	s.mutex.Lock()
+	if s.unread = unread; len(unread) < size {
+		return err
+	}
+	return nil
+}
+
+// reserveInput gives unread a capacity of at least size.
+func (s *socket) reserveInput(size int) {
+	// Without leftover bytes the peer may be idle, so a bulk buffer is returned.
+	if len(s.unread) > 0 && size <= cap(s.unread) {
+		return
+	}
+	var buffer []byte
+	released := s.bulkBuffer
+	s.bulkBuffer = nil
+	switch {
+	case size <= idleReadSize:
+		buffer = s.idleBuffer[:0]
+	case size > bulkReadSize:
+		buffer = make([]byte, 0, size)
+	case released != nil:
+		s.bulkBuffer, released = released, nil
+		buffer = s.bulkBuffer[:0]
+	default:
+		s.bulkBuffer = readBuffers.Get().(*[bulkReadSize]byte)
+		buffer = s.bulkBuffer[:0]
+	}
+	s.unread = buffer[:copy(buffer[:size], s.unread)]
+	if released != nil {
+		readBuffers.Put(released)
+	}
+}
+
+// getWriteBuffer returns unwritten, for the caller to extend and store.
+func (s *socket) getWriteBuffer() []byte {
+	if s.writeBuffer == nil {
+		s.writeBuffer = writeBuffers.Get().(*[]byte)
+		s.unwritten = *s.writeBuffer
+	}
+	return s.unwritten
+}
+
+// flushOutput writes unwritten in one call, after the write in progress.
+func (s *socket) flushOutput() error {
+	s.waitForWrite()
+	if s.err != nil || len(s.unwritten) == 0 {
+		return s.err
+	}
+	data, entry := s.unwritten, s.writeBuffer
+	s.unwritten, s.writeBuffer, s.isWriting = nil, nil, true
+	s.mutex.Unlock()
+	_, err := s.conn.Write(data)
+	if cap(data) <= maxPooledWriteSize {
+		*entry = data[:0]
+		writeBuffers.Put(entry)
+	}
+	s.mutex.Lock()
+	s.isWriting = false
+	s.setError(err)
+	return s.err
+}
+
+func (s *socket) waitForWrite() {
+	for s.isWriting && s.err == nil {
+		s.changed.Wait()
+	}
+}
+
+// scheduleFlush flushes in a temporary goroutine, for a caller that must not block.
+func (s *socket) scheduleFlush() {
+	if len(s.unwritten) > 0 && !s.isFlushScheduled {
+		s.isFlushScheduled = true
+		go s.runScheduledFlush()
+	}
+}
+
+func (s *socket) runScheduledFlush() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.waitForWrite()
+	s.isFlushScheduled = false
+	_ = s.flushOutput() // Read and Write report s.err.
+}
