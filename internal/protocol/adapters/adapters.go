@@ -4,6 +4,7 @@ package adapters
 import (
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/generic"
+	"decoysplice/internal/protocol/ssh"
 )
 
 // New returns the built-in adapters and one generic adapter for each of
@@ -11,6 +12,7 @@ import (
 func New(framings map[string]generic.Framing) map[string]protocol.Adapter {
 	adapters := map[string]protocol.Adapter{
 		// One line per protocol, sorted by name.
+		"ssh": ssh.New(),
 	}
 	return adapters
 }

@@ -26,6 +26,9 @@ const (
 	tooManyFailuresText = "Too many authentication failures"
 )
 
+// phaseLoginQuery is a request that sshd answers without checking a password.
+const phaseLoginQuery persona.Phase = "login_query"
+
 // authenticator is the server side of RFC 4252 and RFC 4256.
 type authenticator struct {
 	*transport
@@ -127,7 +130,7 @@ func (a *authenticator) handleAuthRequest(fields *wire.Reader) error {
 		return a.handleInteractive(fields)
 	default:
 		a.recordRejected(user, method, fields)
-		return a.sendFailure(method, persona.PhaseLoginQuery)
+		return a.sendFailure(method, phaseLoginQuery)
 	}
 }
 
@@ -152,7 +155,7 @@ func (a *authenticator) handlePassword(fields *wire.Reader) error {
 		return err
 	case isChange:
 		a.host.Record(event.Login{Method: methodPassword, User: a.user, Credential: password})
-		return a.sendFailure(methodPassword, persona.PhaseLoginQuery)
+		return a.sendFailure(methodPassword, phaseLoginQuery)
 	case a.checkPassword(methodPassword, password):
 		return a.sendSuccess()
 	default:

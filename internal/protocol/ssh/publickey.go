@@ -10,7 +10,6 @@ import (
 	xssh "golang.org/x/crypto/ssh"
 
 	"decoysplice/internal/event"
-	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol/ssh/wire"
 )
 
@@ -38,7 +37,7 @@ func (a *authenticator) handlePublicKey(method string, request []byte, fields *w
 	}
 	isAuthorized := isUsable && a.authorizeKey(blob)
 	if isAuthorized && !isSigned {
-		a.host.Pace(persona.PhaseLoginQuery, a.requestTime)
+		a.host.Pace(phaseLoginQuery, a.requestTime)
 		a.sendPacket(a.startPacket(messageUserAuthKeyOK).AppendText(algorithm).AppendBytes(blob))
 		return nil
 	}
@@ -48,7 +47,7 @@ func (a *authenticator) handlePublicKey(method string, request []byte, fields *w
 	if isValid {
 		return a.sendSuccess()
 	}
-	return a.sendFailure(method, persona.PhaseLoginQuery)
+	return a.sendFailure(method, phaseLoginQuery)
 }
 
 func (a *authenticator) checkBoundHostKey(blob []byte) error {
