@@ -71,16 +71,16 @@ func (a *authenticator) authenticateUser() error {
 
 func (a *authenticator) handleMessage(messageType byte, fields *wire.Reader) error {
 	switch {
-	case messageType == messageServiceRequest:
+	case messageType == wire.ServiceRequest:
 		return a.handleServiceRequest(fields)
-	case messageType == messageUserAuthRequest && a.hasService:
+	case messageType == wire.UserAuthRequest && a.hasService:
 		a.handleResponse = nil
 		return a.handleAuthRequest(fields)
-	case messageType == messageUserAuthInfoResponse && a.handleResponse != nil:
+	case messageType == wire.UserAuthInfoResponse && a.handleResponse != nil:
 		handle := a.handleResponse
 		a.handleResponse = nil
 		return handle(fields)
-	case a.attemptCount > 0 && (messageType == messageUserAuthInfoResponse || messageType == messageUserAuthGSSComplete):
+	case a.attemptCount > 0 && (messageType == wire.UserAuthInfoResponse || messageType == wire.UserAuthGSSComplete):
 		return fmt.Errorf("no challenge is outstanding for user %q", a.user)
 	default:
 		a.sendUnimplemented()
@@ -96,7 +96,7 @@ func (a *authenticator) handleServiceRequest(fields *wire.Reader) error {
 	if a.hasService = service == authService; !a.hasService {
 		return a.sendDisconnect("bad service request %s", service)
 	}
-	a.sendPacket(a.startPacket(messageServiceAccept).AppendText(service))
+	a.sendPacket(a.startPacket(wire.ServiceAccept).AppendText(service))
 	return nil
 }
 
@@ -182,7 +182,7 @@ func (a *authenticator) handleInteractive(fields *wire.Reader) error {
 }
 
 func (a *authenticator) sendPrompts(handleResponse func(*wire.Reader) error, prompts ...string) {
-	request := a.startPacket(messageUserAuthInfoRequest).AppendText("").AppendText("").AppendText("").AppendUint32(uint32(len(prompts)))
+	request := a.startPacket(wire.UserAuthInfoRequest).AppendText("").AppendText("").AppendText("").AppendUint32(uint32(len(prompts)))
 	for _, prompt := range prompts {
 		request = request.AppendText(prompt).AppendBool(false)
 	}
@@ -217,7 +217,7 @@ func (a *authenticator) sendFailure(method string, phase persona.Phase) error {
 	if a.failureCount >= a.settings.maxAuthTries {
 		return a.sendDisconnect(tooManyFailuresText)
 	}
-	a.sendPacket(a.startPacket(messageUserAuthFailure).AppendText(strings.Join(a.settings.authMethods, ",")).AppendBool(false))
+	a.sendPacket(a.startPacket(wire.UserAuthFailure).AppendText(strings.Join(a.settings.authMethods, ",")).AppendBool(false))
 	return nil
 }
 
@@ -226,7 +226,7 @@ func (a *authenticator) sendSuccess() error {
 		return err
 	}
 	a.host.Pace(persona.PhaseLogin, a.requestTime)
-	a.sendPacket(a.startPacket(messageUserAuthSuccess))
+	a.sendPacket(a.startPacket(wire.UserAuthSuccess))
 	a.input.IsAuthenticated, a.output.IsAuthenticated = true, true
 	return nil
 }

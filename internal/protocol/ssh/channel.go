@@ -137,7 +137,7 @@ func (c *serverConn) handleOpen(fields *wire.Reader) error {
 		c.sendDebug("Server has rejected tunnel device forwarding")
 	}
 	c.recordRefusal(channelType, detail)
-	c.sendPacket(c.startChannelPacket(messageChannelOpenFailure, opened).AppendUint32(reason).AppendText(text).AppendText(""))
+	c.sendPacket(c.startChannelPacket(wire.ChannelOpenFailure, opened).AppendUint32(reason).AppendText(text).AppendText(""))
 	return nil
 }
 
@@ -161,7 +161,7 @@ func (c *serverConn) openSession(opened *channel) {
 	c.LastChannelNumber++
 	opened.Number, opened.LocalID = c.LastChannelNumber, uint32(index)
 	c.Channels = slices.Insert(c.Channels, index, opened)
-	c.sendPacket(c.startChannelPacket(messageChannelOpenConfirmation, opened).
+	c.sendPacket(c.startChannelPacket(wire.ChannelOpenConfirmation, opened).
 		AppendUint32(opened.LocalID).AppendUint32(0).AppendUint32(maxChannelPacketSize))
 }
 
@@ -184,7 +184,7 @@ func (c *serverConn) handleClose(fields *wire.Reader) error {
 	}
 	c.queueControl(closed, shell.KindClose, nil)
 	if !closed.IsCloseSent {
-		c.sendPacket(c.startChannelPacket(messageChannelClose, closed))
+		c.sendPacket(c.startChannelPacket(wire.ChannelClose, closed))
 	}
 	c.Channels = slices.DeleteFunc(c.Channels, func(other *channel) bool { return other == closed })
 	c.changed.Broadcast()

@@ -109,27 +109,27 @@ func (c *serverConn) processInput() error {
 
 func (c *serverConn) handleMessage(messageType byte, fields *wire.Reader) error {
 	switch messageType {
-	case messageChannelData:
+	case wire.ChannelData:
 		return c.handleData(fields)
-	case messageChannelWindowAdjust:
+	case wire.ChannelWindowAdjust:
 		return c.handleWindowAdjust(fields)
-	case messageChannelOpen:
+	case wire.ChannelOpen:
 		return c.handleOpen(fields)
-	case messageChannelRequest:
+	case wire.ChannelRequest:
 		return c.handleChannelRequest(fields)
-	case messageChannelEOF:
+	case wire.ChannelEOF:
 		return c.handleEOF(fields)
-	case messageChannelClose:
+	case wire.ChannelClose:
 		return c.handleClose(fields)
-	case messageChannelExtendedData:
+	case wire.ChannelExtendedData:
 		return c.handleExtendedData(fields)
-	case messageChannelOpenConfirmation:
+	case wire.ChannelOpenConfirmation:
 		return c.rejectOpenReply(fields, "open confirmation")
-	case messageChannelOpenFailure:
+	case wire.ChannelOpenFailure:
 		return c.rejectOpenReply(fields, "open failure")
-	case messageGlobalRequest:
+	case wire.GlobalRequest:
 		return c.handleGlobalRequest(fields)
-	case messageRequestSuccess, messageRequestFailure, messageChannelSuccess, messageChannelFailure:
+	case wire.RequestSuccess, wire.RequestFailure, wire.ChannelSuccess, wire.ChannelFailure:
 		return nil // sshd takes these for answers to a keepalive.
 	default:
 		err := c.handleTransportMessage(messageType, fields)
@@ -152,16 +152,16 @@ func (c *serverConn) handleGlobalRequest(fields *wire.Reader) error {
 	if err := fields.Err(); err != nil {
 		return err
 	}
-	reply := []byte{messageRequestFailure}
+	reply := []byte{wire.RequestFailure}
 	switch name {
 	case keepaliveRequest:
 	case "no-more-sessions@openssh.com":
-		c.HasNoMoreSessions, reply[0] = true, messageRequestSuccess
+		c.HasNoMoreSessions, reply[0] = true, wire.RequestSuccess
 	case proveHostKeysRequest:
 		if proofs, err := c.proveHostKeys(fields); err != nil {
 			c.recordRefusal(name, err.Error())
 		} else {
-			reply = append([]byte{messageRequestSuccess}, proofs...)
+			reply = append([]byte{wire.RequestSuccess}, proofs...)
 		}
 	default:
 		c.recordRefusal(name, target)

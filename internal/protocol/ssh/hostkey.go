@@ -65,7 +65,7 @@ func (t *transport) announceHostKeys() error {
 	if t.Quirks&quirkNoHostKeys != 0 {
 		return nil
 	}
-	request := t.startPacket(messageGlobalRequest).AppendText("hostkeys-00@openssh.com").AppendBool(false)
+	request := t.startPacket(wire.GlobalRequest).AppendText("hostkeys-00@openssh.com").AppendBool(false)
 	for _, key := range t.host.Identity().HostKeys {
 		public, err := xssh.NewPublicKey(key.Public())
 		if err != nil {

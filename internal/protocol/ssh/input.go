@@ -56,7 +56,7 @@ func (c *serverConn) queueControl(channel *channel, kind protocol.Kind, data []b
 // handleData ignores data that sshd ignores, such as data beyond the window.
 func (c *serverConn) handleData(fields *wire.Reader) error {
 	channel, err := c.readChannel(fields, "data")
-	if err != nil || channel.Mode == modeUnstarted {
+	if err != nil || channel.Mode == modeUnstarted || channel.IsCloseSent {
 		return err
 	}
 	data := fields.ReadBytes()
@@ -189,5 +189,5 @@ func (c *serverConn) releaseWindow(channel *channel, size int) (hasGranted bool)
 
 func (c *serverConn) grantWindow(channel *channel, size int) {
 	channel.InputWindow += size
-	c.sendPacket(c.startChannelPacket(messageChannelWindowAdjust, channel).AppendUint32(uint32(size)))
+	c.sendPacket(c.startChannelPacket(wire.ChannelWindowAdjust, channel).AppendUint32(uint32(size)))
 }

@@ -38,11 +38,11 @@ func (t *transport) isInStrictExchange() bool {
 
 // isOutputSuspended reports whether only transport messages may be sent.
 func (t *transport) isOutputSuspended() bool {
-	return t.exchange != nil && t.exchange.expectedType != messageNewKeys
+	return t.exchange != nil && t.exchange.expectedType != wire.NewKeys
 }
 
 func (t *transport) startExchange() {
-	t.exchange = &keyExchange{isInitial: t.SessionID == nil, expectedType: messageKexInit, serverKexInit: t.buildProposal().encodeKexInit()}
+	t.exchange = &keyExchange{isInitial: t.SessionID == nil, expectedType: wire.KexInit, serverKexInit: t.buildProposal().encodeKexInit()}
 	t.sendPayload(t.exchange.serverKexInit)
 }
 
@@ -57,7 +57,7 @@ func (t *transport) runInitialExchange() error {
 		messageType, fields, err := t.receiveMessage()
 		switch {
 		case err != nil:
-		case messageType > lastTransportMessage:
+		case messageType > wire.LastTransportMessage:
 			err = fmt.Errorf("unexpected message type %d", messageType)
 		default:
 			err = t.handleTransportMessage(messageType, &fields)
@@ -73,7 +73,7 @@ func (t *transport) runInitialExchange() error {
 }
 
 func (t *transport) handleTransportMessage(messageType byte, fields *wire.Reader) error {
-	if t.exchange == nil && messageType == messageKexInit {
+	if t.exchange == nil && messageType == wire.KexInit {
 		t.startExchange()
 	}
 	switch exchange := t.exchange; {
@@ -82,7 +82,7 @@ func (t *transport) handleTransportMessage(messageType byte, fields *wire.Reader
 	case exchange != nil && messageType == exchange.expectedType:
 		return t.advanceExchange(fields)
 	case t.isInStrictExchange():
-		return t.sendDisconnect("strict KEX violation: unexpected packet type %d (seqnr %d)", messageType, t.input.Sequence-1)
+		return t.sendDisconnect("strict KEX violation: unexpected packet type %d (seqnr %d)", messageType, t.lastSequence)
 	default:
 		t.sendUnimplemented()
 	}
@@ -91,11 +91,11 @@ func (t *transport) handleTransportMessage(messageType byte, fields *wire.Reader
 
 func (t *transport) advanceExchange(fields *wire.Reader) error {
 	switch t.exchange.expectedType {
-	case messageKexInit:
-		return t.handleKexInit(append([]byte{messageKexInit}, fields.ReadFixed(fields.Len())...))
-	case messageKexGexRequest:
+	case wire.KexInit:
+		return t.handleKexInit(append([]byte{wire.KexInit}, fields.ReadFixed(fields.Len())...))
+	case wire.KexGexRequest:
 		return t.handleGroupRequest(fields)
-	case messageNewKeys:
+	case wire.NewKeys:
 		keys := t.exchange.inputKeys
 		t.exchange = nil
 		return cmp.Or(fields.CheckEnd(), t.input.ChangeKeys(keys, t.IsStrict))
@@ -115,7 +115,7 @@ func (t *transport) handleKexInit(payload []byte) error {
 		t.host.Record(event.Client{Properties: map[string]string{"version": t.ClientVersion, "hassh": hassh, "hassh_algorithms": algorithms}})
 		exchange.acceptsExtInfo = client.findMatch(kexList, "ext-info-c") != ""
 		t.RSAAlgorithm = selectRSAAlgorithm(client)
-		if t.IsStrict = client.findMatch(kexList, strictClientName) != ""; t.IsStrict && t.input.Sequence != 1 {
+		if t.IsStrict = client.findMatch(kexList, strictClientName) != ""; t.IsStrict && t.lastSequence != 0 {
 			return t.sendDisconnect("strict KEX violation: KEXINIT was not the first packet")
 		}
 	}
@@ -123,8 +123,8 @@ func (t *transport) handleKexInit(payload []byte) error {
 		t.recordRefusal("algorithms", err.Error())
 		return err
 	}
-	if exchange.expectedType = messageKexDHInit; exchange.method.Name == kex.GroupExchange {
-		exchange.expectedType = messageKexGexRequest
+	if exchange.expectedType = wire.KexDHInit; exchange.method.Name == kex.GroupExchange {
+		exchange.expectedType = wire.KexGexRequest
 	}
 	return nil
 }
@@ -144,11 +144,11 @@ func (t *transport) handleGroupRequest(fields *wire.Reader) error {
 	if err := cmp.Or(fields.CheckEnd(), err); err != nil {
 		return fmt.Errorf("group exchange request: %w", err)
 	}
-	payload := wire.Buffer{messageKexGexGroup}.AppendMPInt(group.Prime.Bytes()).AppendMPInt(group.Generator.Bytes())
+	payload := wire.Buffer{wire.KexGexGroup}.AppendMPInt(group.Prime.Bytes()).AppendMPInt(group.Generator.Bytes())
 	t.sendPayload(payload)
 	t.exchange.groupFields = append(wire.Buffer{}.AppendUint32(minBits).AppendUint32(preferredBits).AppendUint32(maxBits), payload[1:]...)
 	t.exchange.method.ComputeSecret = group.ComputeSecret
-	t.exchange.expectedType = messageKexGexInit
+	t.exchange.expectedType = wire.KexGexInit
 	return nil
 }
 
@@ -166,9 +166,9 @@ func (t *transport) handleClientValue(fields *wire.Reader) error {
 	if err != nil {
 		return err
 	}
-	replyType, values := byte(messageKexDHReply), wire.Buffer{}.AppendBytes(clientValue)
+	replyType, values := byte(wire.KexDHReply), wire.Buffer{}.AppendBytes(clientValue)
 	if exchange.groupFields != nil {
-		replyType, values = messageKexGexReply, exchange.groupFields.AppendMPInt(clientValue)
+		replyType, values = wire.KexGexReply, exchange.groupFields.AppendMPInt(clientValue)
 	}
 	publicKey := hostKey.PublicKey().Marshal()
 	exchangeHash := t.computeExchangeHash(publicKey, values.AppendBytes(serverValue), secret)
@@ -211,12 +211,12 @@ func (t *transport) sendNewKeys(secret, exchangeHash []byte) error {
 	if err := t.recordSecret(loggedSecret{Input: &exchange.inputKeys, Output: &outputKeys, IsStrict: t.IsStrict}); err != nil {
 		return err
 	}
-	t.sendPacket(t.startPacket(messageNewKeys))
+	t.sendPacket(t.startPacket(wire.NewKeys))
 	if err := t.output.ChangeKeys(outputKeys, t.IsStrict); err != nil {
 		return err
 	}
-	if exchange.expectedType = messageNewKeys; exchange.acceptsExtInfo {
-		t.sendPacket(t.startPacket(messageExtInfo).AppendUint32(2).
+	if exchange.expectedType = wire.NewKeys; exchange.acceptsExtInfo {
+		t.sendPacket(t.startPacket(wire.ExtInfo).AppendUint32(2).
 			AppendText("server-sig-algs").AppendText(serverSignatureAlgorithms).
 			AppendText("publickey-hostbound@openssh.com").AppendText("0"))
 	}

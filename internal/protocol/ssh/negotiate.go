@@ -58,7 +58,7 @@ func (t *transport) buildProposal() *serverProposal {
 func (p *serverProposal) encodeKexInit() []byte {
 	const usualSize = 1200
 	payload := make(wire.Buffer, 1+cookieSize, usualSize)
-	payload[0] = messageKexInit
+	payload[0] = wire.KexInit
 	rand.Read(payload[1:])
 	for _, names := range p {
 		payload = payload.AppendText(strings.Join(names, ","))

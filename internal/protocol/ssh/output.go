@@ -133,7 +133,7 @@ func (c *serverConn) encodeOutput(channel *channel, message *protocol.Message) (
 		message.Data = c.sendData(channel, message.Data, message.Kind == shell.KindStderr)
 		return len(message.Data) == 0
 	case shell.KindEOF:
-		c.sendPacket(c.startChannelPacket(messageChannelEOF, channel))
+		c.sendPacket(c.startChannelPacket(wire.ChannelEOF, channel))
 	case shell.KindExitStatus:
 		status, err := strconv.ParseUint(string(message.Data), 10, 8)
 		if err != nil {
@@ -144,14 +144,14 @@ func (c *serverConn) encodeOutput(channel *channel, message *protocol.Message) (
 		c.sendPacket(c.startNotification(channel, "exit-signal").AppendText(formatSignalName(string(message.Data))).
 			AppendBool(false).AppendText("").AppendText(""))
 	case shell.KindClose:
-		c.sendPacket(c.startChannelPacket(messageChannelClose, channel))
+		c.sendPacket(c.startChannelPacket(wire.ChannelClose, channel))
 		channel.IsCloseSent = true
 	}
 	return true
 }
 
 func (c *serverConn) startNotification(channel *channel, name string) wire.Buffer {
-	return c.startChannelPacket(messageChannelRequest, channel).AppendText(name).AppendBool(false)
+	return c.startChannelPacket(wire.ChannelRequest, channel).AppendText(name).AppendBool(false)
 }
 
 // formatSignalName replaces a name that RFC 4254 does not list, as sshd does.
@@ -172,9 +172,9 @@ func (c *serverConn) sendData(channel *channel, data []byte, isStderr bool) (res
 		case size == 0:
 			return data
 		case isStderr:
-			c.sendPacket(c.startChannelPacket(messageChannelExtendedData, channel).AppendUint32(stderrDataType).AppendBytes(data[:size]))
+			c.sendPacket(c.startChannelPacket(wire.ChannelExtendedData, channel).AppendUint32(stderrDataType).AppendBytes(data[:size]))
 		default:
-			c.sendPacket(c.startChannelPacket(messageChannelData, channel).AppendBytes(data[:size]))
+			c.sendPacket(c.startChannelPacket(wire.ChannelData, channel).AppendBytes(data[:size]))
 		}
 		channel.OutputWindow, data = channel.OutputWindow-size, data[size:]
 	}

@@ -38,10 +38,10 @@ func (a *authenticator) handlePublicKey(method string, request []byte, fields *w
 	isAuthorized := isUsable && a.authorizeKey(blob)
 	if isAuthorized && !isSigned {
 		a.host.Pace(phaseLoginQuery, a.requestTime)
-		a.sendPacket(a.startPacket(messageUserAuthKeyOK).AppendText(algorithm).AppendBytes(blob))
+		a.sendPacket(a.startPacket(wire.UserAuthKeyOK).AppendText(algorithm).AppendBytes(blob))
 		return nil
 	}
-	signedData := slices.Concat(wire.Buffer{}.AppendBytes(a.SessionID), wire.Buffer{messageUserAuthRequest}, signedFields)
+	signedData := slices.Concat(wire.Buffer{}.AppendBytes(a.SessionID), wire.Buffer{wire.UserAuthRequest}, signedFields)
 	isValid := isAuthorized && verifySignature(key, algorithm, signedData, signature)
 	a.host.Record(event.Login{Method: methodPublicKey, User: a.user, Credential: formatPublicKey(blob), Success: isValid})
 	if isValid {

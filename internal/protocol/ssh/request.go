@@ -45,9 +45,9 @@ func (c *serverConn) handleChannelRequest(fields *wire.Reader) error {
 	switch {
 	case err != nil || !needsReply:
 	case isAccepted:
-		c.sendPacket(c.startChannelPacket(messageChannelSuccess, channel))
+		c.sendPacket(c.startChannelPacket(wire.ChannelSuccess, channel))
 	default:
-		c.sendPacket(c.startChannelPacket(messageChannelFailure, channel))
+		c.sendPacket(c.startChannelPacket(wire.ChannelFailure, channel))
 	}
 	return err
 }
@@ -161,6 +161,9 @@ func (c *serverConn) startProgram(channel *channel, requestName string, fields *
 	channel.Mode = selectStdinMode(start, channel.Setup.Terminal != nil)
 	c.queueControl(channel, shell.KindSetup, setup)
 	c.queueInput(channel, start)
+	if channel.HasInputEOF {
+		c.queueControl(channel, shell.KindEOF, nil)
+	}
 	c.grantWindow(channel, inputWindowSize)
 	return true, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"decoysplice/internal/event"
 	"decoysplice/internal/protocol/ssh/packet"
+	"decoysplice/internal/protocol/ssh/wire"
 )
 
 const (
@@ -44,6 +45,7 @@ func DecryptInput(wireBytes []byte, secrets []event.Secret) (payloads [][]byte, 
 	if err != nil {
 		return nil, err
 	}
+	isStrict := len(exchanges) > 0 && exchanges[0].IsStrict
 	_, rest, _ := bytes.Cut(bytes.Clone(wireBytes), []byte("\n"))
 	for stream := packet.NewCleartextStream(); ; {
 		if stream.Keys.Cipher != "" && stream.PacketCount == loginPacketCount {
@@ -57,11 +59,14 @@ func DecryptInput(wireBytes []byte, secrets []event.Secret) (payloads [][]byte, 
 			return payloads, nil
 		}
 		payloads, rest = append(payloads, payload), rest[size:]
-		if payload[0] != messageNewKeys || len(exchanges) == 0 {
+		if payload[0] == wire.NewKeys && isStrict {
+			stream.Sequence = 0
+		}
+		if payload[0] != wire.NewKeys || len(exchanges) == 0 {
 			continue
 		}
 		next := *stream
-		if err := next.ChangeKeys(*exchanges[0].Input, exchanges[0].IsStrict); err != nil {
+		if err := next.ChangeKeys(*exchanges[0].Input, isStrict); err != nil {
 			return payloads, err
 		}
 		// The server ignores a NEWKEYS that comes at the wrong time. The keys

@@ -39,6 +39,7 @@ type transport struct {
 	transportState
 	host          protocol.Host
 	input, output *packet.Stream // input is owned by the reading goroutine
+	lastSequence  uint32         // of the packet that was received last
 	exchange      *keyExchange   // nil unless a key exchange is in progress
 	deferred      wire.Buffer    // payloads, as strings, that wait for our NEWKEYS
 }
@@ -53,7 +54,7 @@ func (t *transport) startPacket(messageType byte) wire.Buffer {
 // sendPacket adds a packet to the next write.
 func (t *transport) sendPacket(buffer wire.Buffer) {
 	start := len(t.unwritten)
-	if payload := buffer[start+packet.HeaderSize:]; t.isOutputSuspended() && payload[0] > lastTransportMessage {
+	if payload := buffer[start+packet.HeaderSize:]; t.isOutputSuspended() && payload[0] > wire.LastTransportMessage {
 		t.deferred = t.deferred.AppendBytes(payload)
 		return
 	}
@@ -66,13 +67,13 @@ func (t *transport) sendPayload(payload []byte) {
 
 func (t *transport) sendDebug(text string) {
 	if t.Quirks&quirkNoDebug == 0 {
-		t.sendPacket(t.startPacket(messageDebug).AppendBool(false).AppendText(text).AppendText(""))
+		t.sendPacket(t.startPacket(wire.Debug).AppendBool(false).AppendText(text).AppendText(""))
 	}
 }
 
 // sendUnimplemented rejects the packet that was received last.
 func (t *transport) sendUnimplemented() {
-	t.sendPacket(t.startPacket(messageUnimplemented).AppendUint32(t.input.Sequence - 1))
+	t.sendPacket(t.startPacket(wire.Unimplemented).AppendUint32(t.lastSequence))
 }
 
 // sendDisconnect reports a protocol error in sshd's words and returns it.
@@ -81,7 +82,7 @@ func (t *transport) sendDisconnect(format string, arguments ...any) error {
 	text := fmt.Sprintf(format, arguments...)
 	text = text[:min(len(text), maxDiagnosticSize)]
 	t.recordRefusal("packet", text)
-	t.sendPacket(t.startPacket(messageDisconnect).AppendUint32(protocolErrorReason).AppendText(text).AppendText(""))
+	t.sendPacket(t.startPacket(wire.Disconnect).AppendUint32(protocolErrorReason).AppendText(text).AppendText(""))
 	return fmt.Errorf("protocol error %q", text)
 }
 
@@ -114,16 +115,16 @@ func (t *transport) receiveMessage() (messageType byte, fields wire.Reader, err 
 		}
 		messageType, fields = payload[0], wire.NewReader(payload[1:])
 		switch {
-		case messageType == 0 || messageType >= firstLocalMessage:
+		case messageType == 0 || messageType >= wire.FirstLocalMessage:
 			return 0, fields, t.sendDisconnect("Invalid ssh2 packet type: %d", messageType)
-		case messageType == messageDisconnect:
+		case messageType == wire.Disconnect:
 			return 0, fields, fmt.Errorf("%w with reason %d: %.400q", errDisconnected, fields.ReadUint32(), fields.ReadBytes())
 		case t.isInStrictExchange():
 			return messageType, fields, nil
-		case messageType == messageIgnore:
-		case messageType == messageDebug:
+		case messageType == wire.Ignore:
+		case messageType == wire.Debug:
 			_, _, _ = fields.ReadBool(), fields.ReadBytes(), fields.ReadBytes()
-		case messageType == messageUnimplemented:
+		case messageType == wire.Unimplemented:
 			fields.ReadUint32()
 		default:
 			return messageType, fields, nil
@@ -138,7 +139,7 @@ func (t *transport) receivePayload() ([]byte, error) {
 	if len(t.deferred) > maxDeferredSize {
 		return nil, fmt.Errorf("replies during a key exchange exceed %d bytes", maxDeferredSize)
 	}
-	for {
+	for t.lastSequence = t.input.Sequence; ; {
 		payload, size, err := t.input.OpenPacket(t.unread)
 		if err != nil {
 			if paddingSize, ok := errors.AsType[packet.PaddingError](err); ok {
@@ -148,7 +149,9 @@ func (t *transport) receivePayload() ([]byte, error) {
 			return nil, err
 		}
 		if size <= len(t.unread) {
-			t.unread = t.unread[size:]
+			if t.unread = t.unread[size:]; t.IsStrict && payload[0] == wire.NewKeys {
+				t.input.Sequence = 0 // sshd does so even if it then rejects the message.
+			}
 			return payload, nil
 		}
 		if err := t.fillInput(size); err != nil {
