@@ -38,6 +38,7 @@ type authenticator struct {
 	attemptCount  int
 	failureCount  int
 	hasService    bool
+	hasTriedNone  bool // sshd parses only the first request of that method
 	requestTime   time.Time
 	// handleResponse is set while an INFO_RESPONSE is expected.
 	handleResponse func(*wire.Reader) error
@@ -120,7 +121,7 @@ func (a *authenticator) handleAuthRequest(fields *wire.Reader) error {
 	}
 	isEnabled := func(name string) bool { return slices.Contains(a.settings.authMethods, name) }
 	switch {
-	case method == methodNone && a.attemptCount == 1 && fields.Len() > 0:
+	case method == methodNone && !a.hasTriedNone && fields.Len() > 0:
 		return wire.ErrMalformed
 	case method == methodPassword && isEnabled(method):
 		return a.handlePassword(fields)
@@ -129,6 +130,7 @@ func (a *authenticator) handleAuthRequest(fields *wire.Reader) error {
 	case method == methodInteractive && isEnabled(method):
 		return a.handleInteractive(fields)
 	default:
+		a.hasTriedNone = a.hasTriedNone || method == methodNone
 		a.recordRejected(user, method, fields)
 		return a.sendFailure(method, phaseLoginQuery)
 	}

@@ -32,7 +32,7 @@ type channel struct {
 	Setup             shell.Setup
 	Mode              stdinMode
 
-	HasInputEOF bool
+	HasInputEOF, IsCloseReceived bool
 	// IsEnded is set when the last output is queued, and IsCloseSent when it is sent.
 	IsEnded, IsCloseSent bool
 	// OpenExchangeCount is positive while the client may be waiting for output.
@@ -174,6 +174,8 @@ func (c *serverConn) rejectOpenReply(fields *wire.Reader, messageName string) er
 	return c.sendDisconnect("Received %s for non-opening channel %d.", messageName, channel.LocalID)
 }
 
+// handleClose leaves the answer to the decoy, if it knows the channel: sshd
+// answers once the program has exited.
 func (c *serverConn) handleClose(fields *wire.Reader) error {
 	closed, err := c.readChannel(fields, "oclose")
 	if err != nil {
@@ -183,12 +185,15 @@ func (c *serverConn) handleClose(fields *wire.Reader) error {
 		return c.sendDisconnect("Invalid oclose message")
 	}
 	c.queueControl(closed, shell.KindClose, nil)
-	if !closed.IsCloseSent {
-		c.sendPacket(c.startChannelPacket(wire.ChannelClose, closed))
+	if closed.IsCloseReceived = true; closed.Mode == modeUnstarted {
+		c.sendOutput(closed, protocol.Message{Kind: shell.KindClose})
 	}
-	c.Channels = slices.DeleteFunc(c.Channels, func(other *channel) bool { return other == closed })
-	c.changed.Broadcast()
+	c.sendBacklogs()
 	return nil
+}
+
+func (c *serverConn) removeClosedChannels() {
+	c.Channels = slices.DeleteFunc(c.Channels, func(channel *channel) bool { return channel.IsCloseReceived && channel.IsCloseSent })
 }
 
 // abortChannel ends a channel without the decoy, whose further output is dropped.

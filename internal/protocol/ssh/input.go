@@ -37,7 +37,7 @@ const (
 
 // queueInput passes input to Read, unless the decoy has no such channel.
 func (c *serverConn) queueInput(channel *channel, input protocol.Message) {
-	if channel.Mode == modeUnstarted || channel.IsEnded {
+	if channel.Mode == modeUnstarted || channel.IsEnded || channel.IsCloseReceived {
 		return
 	}
 	input.Channel = channel.Number

@@ -73,10 +73,9 @@ func (t *transport) runInitialExchange() error {
 }
 
 func (t *transport) handleTransportMessage(messageType byte, fields *wire.Reader) error {
-	if t.exchange == nil && messageType == wire.KexInit {
-		t.startExchange()
-	}
 	switch exchange := t.exchange; {
+	case exchange == nil && messageType == wire.KexInit:
+		return t.handleKexInit(fields)
 	case exchange != nil && exchange.hasWrongGuess:
 		exchange.hasWrongGuess = false
 	case exchange != nil && messageType == exchange.expectedType:
@@ -92,7 +91,7 @@ func (t *transport) handleTransportMessage(messageType byte, fields *wire.Reader
 func (t *transport) advanceExchange(fields *wire.Reader) error {
 	switch t.exchange.expectedType {
 	case wire.KexInit:
-		return t.handleKexInit(append([]byte{wire.KexInit}, fields.ReadFixed(fields.Len())...))
+		return t.handleKexInit(fields)
 	case wire.KexGexRequest:
 		return t.handleGroupRequest(fields)
 	case wire.NewKeys:
@@ -104,10 +103,14 @@ func (t *transport) advanceExchange(fields *wire.Reader) error {
 	}
 }
 
-func (t *transport) handleKexInit(payload []byte) error {
+func (t *transport) handleKexInit(fields *wire.Reader) error {
+	payload := append([]byte{wire.KexInit}, fields.ReadFixed(fields.Len())...)
 	client, err := parseClientProposal(payload)
 	if err != nil {
 		return fmt.Errorf("KEXINIT: %w", err)
+	}
+	if t.exchange == nil {
+		t.startExchange()
 	}
 	exchange := t.exchange
 	if exchange.clientKexInit = payload; exchange.isInitial {

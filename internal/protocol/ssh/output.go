@@ -40,6 +40,7 @@ func (c *serverConn) Write(messages ...protocol.Message) error {
 		}
 		c.sendOutput(channel, message)
 	}
+	c.removeClosedChannels()
 	c.rekeyIfDue()
 	if err := c.flushOutput(); err != nil {
 		return err
@@ -121,6 +122,7 @@ func (c *serverConn) sendBacklogs() {
 			c.changed.Broadcast()
 		}
 	}
+	c.removeClosedChannels()
 }
 
 // encodeOutput sends as much of message as it can, and removes that from its Data.
@@ -130,10 +132,14 @@ func (c *serverConn) encodeOutput(channel *channel, message *protocol.Message) (
 	}
 	switch message.Kind {
 	case shell.KindData, shell.KindStderr, shell.KindSFTP:
-		message.Data = c.sendData(channel, message.Data, message.Kind == shell.KindStderr)
-		return len(message.Data) == 0
+		if !channel.IsCloseReceived {
+			message.Data = c.sendData(channel, message.Data, message.Kind == shell.KindStderr)
+			return len(message.Data) == 0
+		}
 	case shell.KindEOF:
-		c.sendPacket(c.startChannelPacket(wire.ChannelEOF, channel))
+		if !channel.IsCloseReceived {
+			c.sendPacket(c.startChannelPacket(wire.ChannelEOF, channel))
+		}
 	case shell.KindExitStatus:
 		status, err := strconv.ParseUint(string(message.Data), 10, 8)
 		if err != nil {

@@ -62,6 +62,14 @@ HostKey /run/key0
 HostKey /run/key1
 HostKey /run/key2
 `
+	// pamStack is Debian's authentication stack without the delay after a failure.
+	pamStack = `
+auth [success=1 default=ignore] pam_unix.so nullok nodelay
+auth requisite pam_deny.so
+auth required pam_permit.so
+account required pam_permit.so
+session required pam_permit.so
+`
 	// userKeyPath is authorized for root. It is the Ed25519 host key.
 	userKeyPath = "/run/key2"
 	// passwordHash is sshtest.Password in a format that is fast to check.
@@ -139,7 +147,7 @@ func createPrivateFiles() error {
 	files := map[string]string{
 		"/run/passwd":                "root:x:0:0::/root:/bin/bash\nsshd:x:100:65534::/run/sshd:/usr/sbin/nologin\n",
 		"/run/shadow":                "root:" + passwordHash + ":20000::::::\n",
-		"/etc/pam.d/sshd":            "auth required pam_unix.so nodelay\naccount required pam_permit.so\nsession required pam_permit.so\n",
+		"/etc/pam.d/sshd":            pamStack,
 		"/root/.hushlogin":           "",
 		"/root/.ssh/authorized_keys": string(xssh.MarshalAuthorizedKey(getUserKey().PublicKey())),
 	}
