@@ -39,8 +39,9 @@ func (f *SFTPFramer) CutPacket(data []byte) (packet, rest []byte, err error) {
 		}
 		f.Packet = append(make([]byte, 0, len(f.Header)+int(length)), f.Header[:]...)
 	}
-	size := min(len(data), cap(f.Packet)-len(f.Packet))
-	if f.Packet = append(f.Packet, data[:size]...); len(f.Packet) == cap(f.Packet) {
+	packetSize := len(f.Header) + int(binary.BigEndian.Uint32(f.Header[:]))
+	size := min(len(data), packetSize-len(f.Packet))
+	if f.Packet = append(f.Packet, data[:size]...); len(f.Packet) == packetSize {
 		packet, f.Packet, f.HeaderSize = f.Packet, nil, 0
 	}
 	return packet, data[size:], nil
