@@ -102,8 +102,8 @@ func TestDecryptOpenSSHSession(t *testing.T) {
 	s := &testSession{t: t, server: conn.(*serverConn)}
 	s.server.output.BlockCount = 1 << 40 // ChaCha20 does not depend on it.
 	for s.readInput().Kind != shell.KindEOF {
-		if s.server.output.NeedsRekey() {
-			t.Fatal("the server did not replace exhausted keys")
+		if s.server.output.NeedsRekey() && s.server.exchange == nil {
+			t.Fatal("the server did not start to replace exhausted keys")
 		}
 	}
 	requireSuccess(t, conn.Write(newMessage(shell.KindExitStatus, 0, "0", ""), newMessage(shell.KindClose, 0, "", "")))
@@ -135,7 +135,9 @@ func TestDecryptIgnoresRejectedNewKeys(t *testing.T) {
 	result := runAsync(s.consumeInputs)
 	s.receiveReply(wire.NewKeys, sshtest.EncodeKexInit(sshtest.PlainMethods, "aes128-ctr", false), last)
 	s.server.Close()
-	<-result
+	if err := <-result; !errors.Is(err, net.ErrClosed) {
+		t.Fatalf("Read returned %v, expected %v", err, net.ErrClosed)
+	}
 	payloads, err := DecryptInput(s.server.conn.(*recordingConn).received.Bytes(), sshtest.ListEvents[event.Secret](s.host))
 	if err != nil || !bytes.Equal(payloads[len(payloads)-1], last) {
 		t.Errorf("payloads %q and error %v, expected %q last", payloads, err, last)

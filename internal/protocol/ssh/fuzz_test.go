@@ -2,6 +2,7 @@ package ssh
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -93,7 +94,7 @@ func FuzzHandshake(f *testing.F) {
 			sshtest.EncodeKexInit("diffie-hellman-group-exchange-sha256", "aes128-ctr", false),
 			encode(wire.KexGexRequest, 2048, 2048, 2048), encode(wire.KexGexInit, "key"))),
 	}, func(conn *scriptedConn, host protocol.Host) string {
-		_, _, err := New().Accept(f.Context(), conn, host)
+		_, _, err := New().Accept(context.Background(), conn, host)
 		return err.Error()
 	})
 }
