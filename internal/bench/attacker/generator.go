@@ -5,8 +5,6 @@ package attacker
 
 import (
 	"context"
-	"encoding/binary"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,19 +17,14 @@ import (
 type Generator struct {
 	Workload *workload.Workload
 	Shard    workload.Shard
-	// StartTime is the start of the run.
-	StartTime time.Time
-	// Services lists the targets of each protocol by rank. Every script's
-	// protocol has at least one.
-	Services map[string][]history.Service
-	// FirstSource is the address of source rank 0. The other ranks follow it.
-	FirstSource netip.Addr
+	Manifest *history.Manifest
 	// RecordSession receives each finished session, from many goroutines.
 	RecordSession func(*history.Session)
 	// ReportEscalation is called before an escalate step is sent, with isPending
 	// true, and again when it has been answered or has failed.
 	ReportEscalation func(flow history.Flow, isPending bool)
 
+	startTime time.Time
 	// expectPatterns caches the expect patterns that have no variables.
 	expectPatterns sync.Map
 }
@@ -41,15 +34,15 @@ type Generator struct {
 func (g *Generator) Run(ctx context.Context) {
 	// With a monotonic reading, a step of the wall clock cannot change a latency.
 	now := time.Now()
-	g.StartTime = now.Add(g.StartTime.Sub(now))
-	ctx, cancel := context.WithDeadline(ctx, g.StartTime.Add(g.Workload.GetWindow().End))
+	g.startTime = now.Add(g.Manifest.StartTime.Sub(now))
+	ctx, cancel := context.WithDeadline(ctx, g.startTime.Add(g.Workload.GetWindow().End))
 	defer cancel()
 
 	schedule := workload.NewPlanner(g.Workload).NewSchedule(g.Shard)
 	var sessions sync.WaitGroup
 	var liveCount atomic.Int64
 	sessionEnded := make(chan struct{}, 1)
-	timer := time.NewTimer(time.Until(g.StartTime))
+	timer := time.NewTimer(time.Until(g.startTime))
 	for {
 		select {
 		case <-timer.C:
@@ -75,13 +68,7 @@ func (g *Generator) Run(ctx context.Context) {
 }
 
 // getOffset returns the time since the start of the run.
-func (g *Generator) getOffset() time.Duration { return time.Since(g.StartTime) }
-
-func (g *Generator) getSourceAddress(rank int) netip.Addr {
-	address := g.FirstSource.As4()
-	binary.BigEndian.PutUint32(address[:], binary.BigEndian.Uint32(address[:])+uint32(rank))
-	return netip.AddrFrom4(address)
-}
+func (g *Generator) getOffset() time.Duration { return time.Since(g.startTime) }
 
 // sleepFor waits for delay. It returns errRunEnded if ctx is done first.
 func sleepFor(ctx context.Context, delay time.Duration) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"regexp"
 	"slices"
@@ -57,6 +58,7 @@ type client interface {
 type session struct {
 	generator *Generator
 	plan      *workload.Plan
+	source    netip.Addr
 	service   history.Service
 	record    *history.Session
 	variables map[string]string
@@ -72,11 +74,12 @@ type session struct {
 }
 
 func runSession(ctx context.Context, generator *Generator, plan *workload.Plan) *history.Session {
-	services := generator.Services[plan.Script.Protocol]
+	source, service := generator.Manifest.ResolveAddresses(plan)
 	s := &session{
 		generator: generator,
 		plan:      plan,
-		service:   services[plan.TargetRank%len(services)],
+		source:    source,
+		service:   service,
 		record:    &history.Session{ID: plan.ID, Script: plan.ScriptName, Stream: plan.Stream, StartLag: generator.getOffset() - plan.StartTime},
 		variables: map[string]string{workload.VariableSessionID: plan.ID},
 		payload:   rand.NewChaCha8(plan.PayloadSeed),
@@ -124,10 +127,12 @@ func (s *session) classifyError(err error) string {
 }
 
 func (s *session) openConnection() error {
-	s.connection = &history.Connection{Flow: history.Flow{Target: s.service.Address}, OpenTime: s.generator.getOffset()}
+	// A connection that fails keeps this random port, so that sampling by flow stays uniform.
+	flow := history.Flow{Source: netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(rand.Uint32())), Target: s.service.Address}
+	s.connection = &history.Connection{Flow: flow, OpenTime: s.generator.getOffset()}
 	s.record.Connections = append(s.record.Connections, s.connection)
 	var err error
-	s.wire, err = dialWire(s.generator.getSourceAddress(s.plan.SourceRank), s.service.Address, s.plan.Timeout)
+	s.wire, err = dialWire(s.source, s.service.Address, s.plan.Timeout)
 	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.EADDRNOTAVAIL) {
 		return flagError{cause: history.CauseGenerator, error: err}
 	} else if err != nil {
@@ -271,7 +276,7 @@ func (s *session) runExchange(kind history.ExchangeKind, command string, perform
 		StepIndex:    s.step.Index,
 		Command:      command,
 		Output:       output,
-		SendTime:     inputEnd.time.Sub(s.generator.StartTime),
+		SendTime:     inputEnd.time.Sub(s.generator.startTime),
 		WireSize:     inputEnd.size,
 		WireChecksum: inputEnd.checksum,
 	}

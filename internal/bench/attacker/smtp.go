@@ -62,7 +62,7 @@ func (c *smtpClient) runAction(ctx context.Context, action workload.Action, comm
 		c.isCloseExpected = strings.HasPrefix(reply, "221")
 		return reply, err
 	}
-	if reply, err := c.sendLine(history.KindSetup, "DATA"); !strings.HasPrefix(reply, "354") {
+	if reply, err := c.sendLine(history.KindSetup, history.StartOfMail); !strings.HasPrefix(reply, "354") {
 		return reply, err
 	}
 	return c.runExchange(history.KindTransfer, history.EndOfMail, func() (string, error) {

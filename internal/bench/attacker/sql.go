@@ -42,7 +42,11 @@ func (r sqlResult) formatText() string {
 
 // formatOutput returns the value of history.Exchange.Output.
 func (r sqlResult) formatOutput() string {
-	return strings.Join(append(slices.Concat(r.rows...), r.errorMessage), "\n")
+	values := slices.Concat(r.rows...)
+	if r.errorCode != "" {
+		values = append(values, r.errorMessage)
+	}
+	return strings.Join(values, "\n")
 }
 
 type sqlClient struct {

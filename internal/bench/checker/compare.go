@@ -40,26 +40,17 @@ var volatileSources = []volatileSource{
 }
 
 var (
-	// A command that matches storesOutput can pass its volatile values to a later
-	// one that matches readsState.
-	storesOutput = regexp.MustCompile(`\w=|\$\(|(?:^|[^2])>`)
-	readsState   = regexp.MustCompile(`\$\w|` + programStart + `(?:cat|head|tail|grep|cut|awk|ls|pwd)\b`)
-	spaceRun     = regexp.MustCompile(` +`)
+	// storageName captures the variables and the base names of the files that a
+	// command writes. They pass its volatile values to later commands.
+	storageName = regexp.MustCompile(programStart + `(?:export )?(\w+)=|(?:>|\b(?:cp|mv) \S+ )\s*(?:\S*/)?([\w.-]+)`)
+	namePattern = regexp.MustCompile(`\$\w+|[\w.-]+`)
+	spaceRun    = regexp.MustCompile(` +`)
 	// valuePatterns caches getValuePattern.
 	valuePatterns sync.Map
 )
 
 // sourceSet has bit i set for volatileSources[i].
 type sourceSet uint
-
-func findSources(command string) (set sourceSet) {
-	for index, source := range volatileSources {
-		if source.command.MatchString(command) {
-			set |= 1 << index
-		}
-	}
-	return set
-}
 
 func (s sourceSet) listSources() (sources []volatileSource) {
 	for index, source := range volatileSources {
@@ -88,15 +79,45 @@ func (s sourceSet) getValuePattern() *regexp.Regexp {
 type comparison struct {
 	// matchedCount is the number of leading commands that are known to match.
 	matchedCount int
-	// stored holds the sources that the first scannedCount commands saved in
-	// variables or files.
-	stored       sourceSet
+	// stored holds the sources that the first scannedCount commands saved, by
+	// file name or "$" and variable name.
+	stored       map[string]sourceSet
 	scannedCount int
 	aliases      []alias
 }
 
 // alias is an identifier that the client knows by another value than the decoy.
 type alias struct{ client, decoy string }
+
+// findSources returns the sources that command reads, directly or from storage.
+func (c *comparison) findSources(command string) (set sourceSet) {
+	for index, source := range volatileSources {
+		if source.command.MatchString(command) {
+			set |= 1 << index
+		}
+	}
+	for _, name := range namePattern.FindAllString(command, -1) {
+		set |= c.stored[name]
+	}
+	return set
+}
+
+func (c *comparison) trackStorage(command string) {
+	set := c.findSources(command)
+	if set == 0 {
+		return
+	}
+	if c.stored == nil {
+		c.stored = map[string]sourceSet{}
+	}
+	for _, groups := range storageName.FindAllStringSubmatch(command, -1) {
+		if variable, file := groups[1], groups[2]; variable != "" {
+			c.stored["$"+variable] |= set
+		} else if file != "null" {
+			c.stored[file] |= set
+		}
+	}
+}
 
 // matchReplay reports whether replayed is a correct machine's reply to the last
 // of commands, given that the client saw another correct machine's. It learns
@@ -107,14 +128,9 @@ func (c *comparison) matchReplay(commands []*command, replayed string) bool {
 		return true
 	}
 	for ; c.scannedCount < len(commands)-1; c.scannedCount++ {
-		if text := commands[c.scannedCount].Command; storesOutput.MatchString(text) {
-			c.stored |= findSources(text)
-		}
+		c.trackStorage(commands[c.scannedCount].Command)
 	}
-	set := findSources(last.Command)
-	if readsState.MatchString(last.Command) {
-		set |= c.stored
-	}
+	set := c.findSources(last.Command)
 	if set == 0 {
 		return false
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -33,9 +34,19 @@ type Manifest struct {
 	SampleShare float64 `json:"sample_share"`
 	// Services lists the public addresses of each protocol, by target rank.
 	Services map[string][]Service `json:"services"`
+	// FirstSource is the IPv4 address of source rank 0. The other ranks follow it.
+	FirstSource netip.Addr `json:"first_source"`
 	// Witnesses names the capture nodes and decoy hosts, all of whose evidence
 	// the checker needs.
 	Witnesses []string `json:"witnesses"`
+}
+
+// ResolveAddresses returns the source and the target of plan.
+func (m *Manifest) ResolveAddresses(plan *workload.Plan) (netip.Addr, Service) {
+	source := m.FirstSource.As4()
+	binary.BigEndian.PutUint32(source[:], binary.BigEndian.Uint32(source[:])+uint32(plan.SourceRank))
+	services := m.Services[plan.Script.Protocol]
+	return netip.AddrFrom4(source), services[plan.TargetRank%len(services)]
 }
 
 // IsSampled reports whether flow is in the uniform sample of connections.

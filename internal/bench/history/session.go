@@ -85,8 +85,11 @@ const (
 	KindSetup ExchangeKind = "setup"
 )
 
-// EndOfMail is the Command of the exchange that ends an SMTP data step.
-const EndOfMail = "."
+// The commands of the two exchanges of an SMTP data step.
+const (
+	StartOfMail = "DATA"
+	EndOfMail   = "."
+)
 
 // Exchange is one input with its reply.
 type Exchange struct {

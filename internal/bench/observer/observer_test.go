@@ -1,0 +1,90 @@
+package observer
+
+import (
+	"context"
+	"encoding/binary"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
+	"github.com/vishvananda/netlink"
+
+	"decoysplice/internal/dataplane/namespace"
+	"decoysplice/internal/testenv"
+)
+
+func TestEscapeInspectorCountsAnArrivingPacketOnce(t *testing.T) {
+	testenv.RequireRoot(t)
+	isolated, err := namespace.Create()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer isolated.Close()
+	var observer *Observer
+	if err := namespace.Run(isolated, func() error {
+		if err := netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}); err != nil {
+			return err
+		}
+		if observer, err = Open(NewEscapeInspector()); err != nil {
+			return err
+		}
+		conn, err := net.ListenPacket("udp4", "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		if _, err := conn.WriteTo([]byte("probe"), conn.LocalAddr()); err != nil {
+			return err
+		}
+		_, _, err = conn.ReadFrom(make([]byte, 8))
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	inspect := observer.inspector.inspect
+	observer.inspector.inspect = func(packet gopacket.Packet) string {
+		cancel()
+		return inspect(packet)
+	}
+	findings, err := observer.Run(ctx)
+	if err != nil || findings.Count != 1 || findings.Examples[0] != "UDP from 127.0.0.1 to 127.0.0.1" {
+		t.Errorf("findings %+v, error %v", findings, err)
+	}
+}
+
+func buildSegment(t *testing.T, isSYN bool, ttl uint8, timestamp uint32) gopacket.Packet {
+	t.Helper()
+	option := layers.TCPOption{OptionType: layers.TCPOptionKindTimestamps, OptionData: binary.BigEndian.AppendUint64(nil, uint64(timestamp)<<32)}
+	buffer := gopacket.NewSerializeBuffer()
+	if err := gopacket.SerializeLayers(buffer, gopacket.SerializeOptions{FixLengths: true},
+		&layers.IPv4{Version: 4, TTL: ttl, Protocol: layers.IPProtocolTCP, SrcIP: net.IP{127, 0, 0, 2}, DstIP: net.IP{127, 0, 0, 1}},
+		&layers.TCP{SrcPort: 22, DstPort: 40000, SYN: isSYN, ACK: true, Options: []layers.TCPOption{option}},
+	); err != nil {
+		t.Fatal(err)
+	}
+	return gopacket.NewPacket(buffer.Bytes(), layers.LayerTypeIPv4, gopacket.Default)
+}
+
+func TestHeaderTrackerReportsAnotherHostsSegment(t *testing.T) {
+	const synTimestamp = 1<<32 - 1000
+	for _, test := range []struct {
+		ttl       uint8
+		timestamp uint32
+		expected  string
+	}{
+		{ttl: 64, timestamp: 599_000},
+		{ttl: 63, timestamp: 599_000, expected: "TTL"},
+		{ttl: 64, timestamp: 9_000_000, expected: "timestamp clock"},
+	} {
+		tracker, start := headerTracker{}, time.Now()
+		tracker.inspectSegment(buildSegment(t, true, 64, synTimestamp), start)
+		finding := tracker.inspectSegment(buildSegment(t, false, test.ttl, test.timestamp), start.Add(10*time.Minute))
+		if (finding == "") != (test.expected == "") || !strings.Contains(finding, test.expected) {
+			t.Errorf("%+v: finding is %q", test, finding)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package reduce
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"time"
+
+	"decoysplice/internal/bench/history"
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/event"
+	"decoysplice/internal/protocol"
+)
+
+// CaptureDisk is the data directory of a capture node.
+type CaptureDisk struct {
+	Machine   string `json:"machine"`
+	Directory string `json:"directory"`
+	// IsErased marks a snapshot that was taken before a fault erased the disk.
+	IsErased bool `json:"is_erased,omitempty"`
+}
+
+// ReduceCapture writes the selected streams of disk to output. A stream whose
+// connect record is on other nodes has no known address, so isNeeded decides.
+func (r *Reducer) ReduceCapture(ctx context.Context, disk CaptureDisk, isNeeded func(sessionID [16]byte) bool, output func(*history.LogStream)) error {
+	streams := map[record.SessionID]*history.LogStream{}
+	err := reader.ScanDirectory(ctx, disk.Directory, record.Filter{}, func(stored record.Record, syncTime time.Time) error {
+		if streams[stored.Session] == nil {
+			streams[stored.Session] = &history.LogStream{Machine: disk.Machine, IsErased: disk.IsErased, SessionID: stored.Session}
+		}
+		return r.addRecord(streams[stored.Session], stored, r.getOffset(syncTime))
+	})
+	if err != nil {
+		return fmt.Errorf("scan capture directory %s: %w", disk.Directory, err)
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(streams), record.SessionID.Compare) {
+		stream := streams[id]
+		if (stream.Connect == nil && isNeeded(id)) || (stream.Connect != nil && r.isSelected(stream.Connect.Flow, stream.Connect.Time)) {
+			output(stream)
+		}
+	}
+	return nil
+}
+
+func (r *Reducer) addRecord(stream *history.LogStream, stored record.Record, syncTime time.Duration) error {
+	switch stored.Type {
+	case record.Wire:
+		stream.Wire = append(stream.Wire, history.WireRecord{
+			Sequence: stored.Sequence,
+			Size:     int64(len(stored.Payload)),
+			Checksum: crc32.ChecksumIEEE(stored.Payload),
+			SyncTime: syncTime,
+		})
+	case record.Output:
+		message, err := stored.DecodeMessage()
+		if message.Has(protocol.End) {
+			stream.ReplyEnds = append(stream.ReplyEnds, stored.Sequence)
+		}
+		return err
+	case record.Event:
+		details, err := stored.DecodeEvent()
+		switch details := details.(type) {
+		case event.Connect:
+			stream.Connect = &history.Connect{Flow: history.Flow{Source: details.Source, Target: details.Target}, Time: r.getOffset(stored.Time), Proxy: details.Proxy}
+		case event.Attach:
+			stream.Owners = append(stream.Owners, history.OwnerRecord{Sequence: stored.Sequence, Decoy: details.Decoy, Tier: details.Tier, SyncTime: syncTime})
+		case event.Commit:
+			stream.Owners = append(stream.Owners, history.OwnerRecord{
+				Sequence: stored.Sequence, Epoch: details.Epoch, Decoy: details.Decoy, Tier: details.Tier, Cause: details.Cause, SyncTime: syncTime,
+			})
+		}
+		return err
+	}
+	return nil
+}
