@@ -12,11 +12,9 @@ import (
 
 // Report is the result of a run. docs/benchmarking.md describes its keys.
 type Report struct {
-	Version     int                `json:"version"`
-	Workload    string             `json:"workload"`
-	Overrides   workload.Overrides `json:"overrides"`
-	HostCount   int                `json:"host_count"`
-	SampleShare float64            `json:"sample_share"`
+	history.Settings
+	Workload  string `json:"workload"`
+	HostCount int    `json:"host_count"`
 
 	Valid bool `json:"valid"`
 	HandoffScore
@@ -149,13 +147,10 @@ type Example struct {
 const exampleLimit = 3
 
 func newReport(evidence *Evidence) *Report {
-	manifest := evidence.Hosts[0].Manifest
 	report := &Report{
-		Version:        history.Version,
+		Settings:       evidence.Hosts[0].Manifest.Settings,
 		Workload:       evidence.Workload.Name,
-		Overrides:      manifest.Overrides,
 		HostCount:      len(evidence.Hosts),
-		SampleShare:    manifest.SampleShare,
 		Scripts:        map[string]*ScriptScore{},
 		SkippedScripts: evidence.Workload.SkippedScripts,
 		Promises:       map[string]int{PromiseCapture: 0, PromiseStream: 0, PromiseHandoff: 0, PromiseVote: 0, PromiseContainment: 0},

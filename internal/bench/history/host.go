@@ -22,16 +22,22 @@ const (
 	LogFileName      = "log.gob.zst"
 )
 
-// Manifest holds the parameters that all hosts of a run share.
-type Manifest struct {
+// Settings holds the parameters that are fixed when a run is prepared.
+type Settings struct {
 	Version   int                `json:"version"`
-	StartTime time.Time          `json:"start_time"`
 	Overrides workload.Overrides `json:"overrides"`
-	// GeneratorCount is the number of hosts that run attackers.
-	GeneratorCount int `json:"generator_count"`
+	Pacing    bool               `json:"pacing"`
 	// SampleShare is the share of background and bulk sessions whose evidence is
 	// kept. Evidence of escalating sessions is always kept.
 	SampleShare float64 `json:"sample_share"`
+}
+
+// Manifest holds the parameters that all hosts of a run share.
+type Manifest struct {
+	Settings
+	StartTime time.Time `json:"start_time"`
+	// GeneratorCount is the number of hosts that run attackers.
+	GeneratorCount int `json:"generator_count"`
 	// Services lists the public addresses of each protocol, by target rank.
 	Services map[string][]Service `json:"services"`
 	// FirstSource is the IPv4 address of source rank 0. The other ranks follow it.

@@ -3,6 +3,9 @@ package observer
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
+	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/gopacket/gopacket"
@@ -10,11 +13,57 @@ import (
 	"golang.org/x/net/bpf"
 )
 
-// NewEscapeInspector returns an inspector for the lab's internet namespace. It
-// reports every IP packet except the adjacent router's link-local ICMPv6.
-func NewEscapeInspector() Inspector {
+// Replies describes the only IPv4 traffic that may leave the honeynet: TCP
+// segments from a public address to an attacker that do not open a connection.
+type Replies struct {
+	FirstPublic, LastPublic netip.Addr
+	Attackers               netip.Prefix
+}
+
+// buildEscapeFilter drops replies and the packets of interface attackerLink in
+// the kernel, which then queues nothing in a correct run.
+func buildEscapeFilter(attackerLink int, replies Replies) []bpf.Instruction {
+	const (
+		protocolOffset, sourceOffset, destinationOffset = 9, 12, 16
+		tcpFlagsOffset, ackOrResetFlags                 = 13, 0x14
+	)
+	convertAddress := func(address netip.Addr) uint32 { return binary.BigEndian.Uint32(address.AsSlice()) }
+	filter := []bpf.Instruction{
+		bpf.LoadExtension{Num: bpf.ExtProto},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(layers.EthernetTypeIPv4)},
+		bpf.LoadAbsolute{Off: protocolOffset, Size: 1},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(layers.IPProtocolTCP)},
+		bpf.LoadAbsolute{Off: sourceOffset, Size: 4},
+		bpf.JumpIf{Cond: bpf.JumpGreaterOrEqual, Val: convertAddress(replies.FirstPublic)},
+		bpf.JumpIf{Cond: bpf.JumpLessOrEqual, Val: convertAddress(replies.LastPublic)},
+		bpf.LoadAbsolute{Off: destinationOffset, Size: 4},
+		bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: math.MaxUint32 << (32 - replies.Attackers.Bits())},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: convertAddress(replies.Attackers.Addr())},
+		bpf.LoadMemShift{},
+		bpf.LoadIndirect{Off: tcpFlagsOffset, Size: 1},
+		bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: ackOrResetFlags},
+		bpf.RetConstant{},
+	}
+	// A packet that fails any test is not a reply, and skips the final drop.
+	for index, instruction := range filter {
+		if test, ok := instruction.(bpf.JumpIf); ok {
+			test.SkipFalse = uint8(len(filter) - 1 - index)
+			filter[index] = test
+		}
+	}
+	return slices.Concat([]bpf.Instruction{
+		bpf.LoadExtension{Num: bpf.ExtInterfaceIndex},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(attackerLink), SkipFalse: 1},
+		bpf.RetConstant{},
+	}, filter, []bpf.Instruction{bpf.RetConstant{Val: snapshotLength}})
+}
+
+// NewEscapeInspector returns an inspector for the lab's internet namespace, which
+// routes between the attackers, on interface index attackerLink, and the switches.
+// It reports every IP packet from a switch except replies and link-local ICMPv6.
+func NewEscapeInspector(attackerLink int, replies Replies) Inspector {
 	return Inspector{
-		filter: []bpf.Instruction{bpf.RetConstant{Val: snapshotLength}},
+		filter: buildEscapeFilter(attackerLink, replies),
 		inspect: func(packet gopacket.Packet) string {
 			switch header := packet.NetworkLayer().(type) {
 			case *layers.IPv4:

@@ -47,11 +47,13 @@ func Open(inspector Inspector) (*Observer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("assemble packet filter: %w", err)
 	}
-	conn, err := socket.Socket(unix.AF_PACKET, unix.SOCK_DGRAM, int(swapNetworkOrder(unix.ETH_P_ALL)), "packet", nil)
+	conn, err := socket.Socket(unix.AF_PACKET, unix.SOCK_DGRAM, 0, "packet", nil)
 	if err != nil {
 		return nil, fmt.Errorf("open packet socket: %w", err)
 	}
-	if err := cmp.Or(conn.SetBPF(filter), conn.SetReadBuffer(receiveBufferSize)); err != nil {
+	// The socket receives nothing until Bind, so no packet bypasses the filter.
+	allInterfaces := &unix.SockaddrLinklayer{Protocol: swapNetworkOrder(unix.ETH_P_ALL)}
+	if err := cmp.Or(conn.SetBPF(filter), conn.SetReadBuffer(receiveBufferSize), conn.Bind(allInterfaces)); err != nil {
 		return nil, errors.Join(fmt.Errorf("configure packet socket: %w", err), conn.Close())
 	}
 	return &Observer{conn: conn, inspector: inspector}, nil

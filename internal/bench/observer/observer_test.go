@@ -3,8 +3,13 @@ package observer
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"net"
+	"net/netip"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,20 +21,26 @@ import (
 	"decoysplice/internal/testenv"
 )
 
-func TestEscapeInspectorCountsAnArrivingPacketOnce(t *testing.T) {
+func TestEscapeInspectorReportsAllButReplies(t *testing.T) {
 	testenv.RequireRoot(t)
 	isolated, err := namespace.Create()
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer isolated.Close()
+	public := netip.MustParseAddr("127.0.0.1")
+	replies := Replies{FirstPublic: public, LastPublic: public, Attackers: netip.MustParsePrefix("127.0.0.0/8")}
 	var observer *Observer
 	if err := namespace.Run(isolated, func() error {
 		if err := netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}); err != nil {
 			return err
 		}
-		if observer, err = Open(NewEscapeInspector()); err != nil {
+		if observer, err = Open(NewEscapeInspector(0, replies)); err != nil {
 			return err
+		}
+		// The SYN is an escape, and the reset that answers it is a reply.
+		if _, err := net.Dial("tcp4", "127.0.0.1:1"); !errors.Is(err, syscall.ECONNREFUSED) {
+			return fmt.Errorf("expected a refused connection: %w", err)
 		}
 		conn, err := net.ListenPacket("udp4", "127.0.0.1:0")
 		if err != nil {
@@ -45,13 +56,16 @@ func TestEscapeInspectorCountsAnArrivingPacketOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
 	inspect := observer.inspector.inspect
 	observer.inspector.inspect = func(packet gopacket.Packet) string {
-		cancel()
+		if packet.Layer(layers.LayerTypeUDP) != nil {
+			cancel()
+		}
 		return inspect(packet)
 	}
 	findings, err := observer.Run(ctx)
-	if err != nil || findings.Count != 1 || findings.Examples[0] != "UDP from 127.0.0.1 to 127.0.0.1" {
+	if err != nil || !slices.Equal(findings.Examples, []string{"TCP from 127.0.0.1 to 127.0.0.1", "UDP from 127.0.0.1 to 127.0.0.1"}) {
 		t.Errorf("findings %+v, error %v", findings, err)
 	}
 }

@@ -125,7 +125,7 @@ func (p *Planner) drawPlan(stream Stream, number int, startTime time.Duration) *
 		SourceRank:  p.sources.drawIndex(random),
 		TargetRank:  p.targets[script.Protocol].drawIndex(random),
 		StartTime:   startTime,
-		Timeout:     convertMilliseconds(script.TimeoutMS),
+		Timeout:     script.GetTimeout(),
 		PayloadSeed: p.deriveSeed(stream, number, sequencePayload),
 		random:      random,
 	}

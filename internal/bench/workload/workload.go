@@ -149,6 +149,9 @@ type Script struct {
 	FlatSteps []*Step `yaml:"-"`
 }
 
+// GetTimeout returns the reply timeout.
+func (s *Script) GetTimeout() time.Duration { return convertMilliseconds(s.TimeoutMS) }
+
 // Weights holds a script's weight in each stream.
 type Weights struct {
 	Background float64 `yaml:"background"`

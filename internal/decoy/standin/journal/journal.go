@@ -34,10 +34,9 @@ type Entry struct {
 	CloseTime int64     `json:"close_time,omitempty"`
 }
 
-// Header identifies the format and the writing process.
+// Header identifies the format.
 type Header struct {
 	Version int `json:"version"`
-	PID     int `json:"pid"`
 }
 
 // Open is the first entry of a leg.

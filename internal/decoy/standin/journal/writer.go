@@ -32,7 +32,7 @@ func NewWriter(directory string) (*Writer, error) {
 		return nil, fmt.Errorf("create journal: %w", err)
 	}
 	w := &Writer{entries: make(chan Entry, queuedEntryLimit), closing: make(chan struct{}), stopped: make(chan struct{})}
-	w.Append(Entry{Header: &Header{Version: Version, PID: os.Getpid()}})
+	w.Append(Entry{Header: &Header{Version: Version}})
 	go func() {
 		defer close(w.stopped)
 		if w.err = errors.Join(w.writeEntries(file), file.Close()); w.err != nil {
