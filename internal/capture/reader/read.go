@@ -14,7 +14,7 @@ type Entry struct {
 	// Copies holds the earliest copy on each node that has the record.
 	Copies []Copy
 	// MissingCount is the number of the session's records that are missing
-	// directly before this one. It is 0 if the filter lists types.
+	// directly before this one. It is 0 unless the filter selects whole sessions.
 	MissingCount uint64
 }
 
@@ -41,7 +41,7 @@ func (r *Reader) Read(ctx context.Context, filter record.Filter, visit func(Entr
 			}
 			previous := current.Record
 			current = Entry{Record: next.Record}
-			if len(filter.Types) == 0 {
+			if len(filter.Types) == 0 && !filter.BySubject {
 				current.MissingCount = countMissing(previous, next.Record)
 			}
 		}

@@ -107,6 +107,8 @@ func (b Batch) Records() iter.Seq[Record] {
 type Filter struct {
 	// Sessions, unless empty, lists the selected sessions.
 	Sessions []SessionID `json:"sessions,omitempty"`
+	// BySubject makes Sessions match Record.FindSubject, and not Record.Session.
+	BySubject bool `json:"by_subject,omitempty"`
 	// Types, unless empty, lists the selected types.
 	Types []Type `json:"types,omitempty"`
 }
@@ -118,11 +120,19 @@ func (f Filter) Select(batch Batch) Batch {
 	}
 	selected := NewBatch(nil)
 	for entry := range batch.Records() {
-		if (len(f.Sessions) == 0 || slices.Contains(f.Sessions, entry.Session)) &&
-			(len(f.Types) == 0 || slices.Contains(f.Types, entry.Type)) {
+		if f.matchesRecord(entry) {
 			selected = Append(selected, entry)
 		}
 	}
 	selected.Seal(batch.ID())
 	return selected
+}
+
+func (f Filter) matchesRecord(entry Record) bool {
+	session := entry.Session
+	if f.BySubject {
+		session, _ = entry.FindSubject()
+	}
+	return (len(f.Sessions) == 0 || slices.Contains(f.Sessions, session)) &&
+		(len(f.Types) == 0 || slices.Contains(f.Types, entry.Type))
 }

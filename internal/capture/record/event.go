@@ -66,3 +66,15 @@ func (r Record) DecodeEvent() (event.Event, error) {
 	}
 	return decode(encoded)
 }
+
+// FindSubject returns the session that an event.Egress is about. Agents log
+// those in streams of their own, because a stream has only one writer.
+func (r Record) FindSubject() (SessionID, bool) {
+	if r.Type != Event || !bytes.HasPrefix(r.Payload, []byte(event.Egress{}.EventName())) {
+		return SessionID{}, false
+	}
+	details, _ := r.DecodeEvent() // A malformed event has no subject.
+	egress, _ := details.(event.Egress)
+	id, err := Parse(egress.SessionID)
+	return id, err == nil
+}

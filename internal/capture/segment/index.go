@@ -43,6 +43,9 @@ func (x *Index) Add(batch record.Batch, start, end int64) {
 	extent.Batches.Add(batch.ID())
 	for entry := range batch.Records() {
 		extent.Sessions[entry.Session] |= 1 << entry.Type
+		if subject, ok := entry.FindSubject(); ok {
+			extent.Sessions[subject] |= 1 << entry.Type
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,6 +43,23 @@ type Status struct {
 	Pressure uint8 `json:"pressure"`
 	// Held is the subset of Request.Batches that the node has synced.
 	Held record.BatchSet `json:"held,omitzero"`
+}
+
+// DescribeState summarizes the status in a word or two.
+func (s Status) DescribeState() string {
+	switch {
+	case s.Drained:
+		return "drained"
+	case s.Retiring:
+		return "retiring"
+	case s.Pressure == math.MaxUint8:
+		return "full"
+	case !s.CaughtUp:
+		return "catching up"
+	case s.Pressure > 0:
+		return "low space"
+	}
+	return "ready"
 }
 
 // StatusReply is a node's Status, or the error that prevented it.

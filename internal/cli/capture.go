@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"decoysplice/internal/capture/node"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/replica"
+	"decoysplice/internal/capture/store"
+	"decoysplice/internal/capture/transport"
+	"decoysplice/internal/config"
+	"decoysplice/internal/pki"
+)
+
+func newCaptureCommand() *cobra.Command {
+	command := newRoleCommand(pki.RoleCapture, "Run, inspect or retire a capture node", runCapture)
+	command.AddCommand(newCaptureStatusCommand(), newCaptureRetireCommand())
+	return command
+}
+
+func runCapture(command *cobra.Command, process roleProcess) error {
+	self, err := config.Find(process.deployment.Captures, process.node.Name)
+	if err != nil {
+		return err
+	}
+	// Listening first stops a second process of the same node before it opens the store.
+	listener, err := net.Listen("tcp", self.Address.String())
+	if err != nil {
+		return err
+	}
+	server, err := node.Open(node.Options{
+		Self:        self,
+		Nodes:       process.deployment.Captures,
+		Credentials: process.credentials,
+		Volume:      store.OpenVolume(self.Directory),
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("open capture directory %s: %w", self.Directory, err), listener.Close())
+	}
+	server.Serve(command.Context(), listener)
+	return nil
+}
+
+func newCaptureStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Print each capture node's space and replication state", Args: cobra.NoArgs}
+	flags := addDeploymentFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		deployment, err := flags.loadDeployment()
+		if err != nil {
+			return err
+		}
+		credentials, err := loadUserCredentials(deployment)
+		if err != nil {
+			return err
+		}
+		var nodes []config.Node
+		for _, capture := range deployment.Captures {
+			nodes = append(nodes, capture.Node)
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NAME\tMACHINE\tSTATE\tSTORED\tFREE\tBATCHES\tUNDER-REPLICATED\tCORRUPT")
+		for _, reply := range transport.CollectStatuses(command.Context(), credentials.ClientConfig(pki.RoleCapture), nodes, record.BatchSet{}) {
+			if reply.Err != nil {
+				fmt.Fprintf(table, "%s\t%s\tunreachable\t-\t-\t-\t-\t-\n", reply.Node.Name, reply.Node.Machine)
+				err = errors.Join(err, fmt.Errorf("capture node %q: %w", reply.Node.Name, reply.Err))
+				continue
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\n", reply.Node.Name, reply.Node.Machine, reply.DescribeState(),
+				humanize.IBytes(uint64(reply.StoredBytes)), humanize.IBytes(uint64(reply.FreeBytes)), reply.BatchCount, reply.UnderReplicatedCount, reply.CorruptCount)
+		}
+		return errors.Join(table.Flush(), err)
+	}
+	return command
+}
+
+func newCaptureRetireCommand() *cobra.Command {
+	command := &cobra.Command{Use: "retire NAME", Short: "Stop writes to a capture node and wait until two other machines hold its data", Args: cobra.ExactArgs(1)}
+	flags := addDeploymentFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		deployment, err := flags.loadDeployment()
+		if err != nil {
+			return err
+		}
+		retiring, err := config.Find(deployment.Captures, arguments[0])
+		if err != nil {
+			return err
+		}
+		machines := make(map[string]bool)
+		for _, other := range deployment.Captures {
+			if other.Name != retiring.Name {
+				machines[other.Machine] = true
+			}
+		}
+		if len(machines) < replica.CopyCount {
+			return fmt.Errorf("retiring %q would leave capture nodes on %d machine, expected at least %d", retiring.Name, len(machines), replica.CopyCount)
+		}
+		credentials, err := loadUserCredentials(deployment)
+		if err != nil {
+			return err
+		}
+		return retireCaptureNode(command, credentials, retiring.Node)
+	}
+	return command
+}
+
+func retireCaptureNode(command *cobra.Command, credentials *pki.Credentials, retiring config.Node) error {
+	ctx, request := command.Context(), transport.Request{Operation: transport.OperationRetire}
+	for reportedCount := uint64(0); ; {
+		status, err := transport.RequestStatus(ctx, credentials.ClientConfig(pki.RoleCapture), retiring, request)
+		switch {
+		case err != nil:
+			return fmt.Errorf("capture node %q: %w", retiring.Name, err)
+		case status.Drained:
+			_, err := fmt.Fprintf(command.OutOrStdout(), "%s is drained: remove it from the deployment and stop it\n", retiring.Name)
+			return err
+		case status.UnderReplicatedCount != reportedCount:
+			reportedCount = status.UnderReplicatedCount
+			fmt.Fprintf(command.OutOrStdout(), "%d batches remain\n", reportedCount)
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
