@@ -12,5 +12,6 @@ func NewRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRulesCommand())
+	root.AddCommand(newCaptureCommand(), newSessionsCommand())
 	return root
 }
