@@ -17,6 +17,7 @@ import (
 	"decoysplice/internal/capture/store"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/config"
+	"decoysplice/internal/control"
 	"decoysplice/internal/pki"
 )
 
@@ -36,6 +37,10 @@ func runCapture(command *cobra.Command, process roleProcess) error {
 	if err != nil {
 		return err
 	}
+	member, err := control.Join(command.Context(), process.deployment, process.credentials, process.node)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	server, err := node.Open(node.Options{
 		Self:        self,
 		Nodes:       process.deployment.Captures,
@@ -45,6 +50,7 @@ func runCapture(command *cobra.Command, process roleProcess) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("open capture directory %s: %w", self.Directory, err), listener.Close())
 	}
+	member.Watch(func(state control.State) { server.SetNodes(state.Deployment.Captures) })
 	server.Serve(command.Context(), listener)
 	return nil
 }
