@@ -31,6 +31,8 @@ type daemon struct {
 	templateScript string
 	// startScript returns once the server accepts connections.
 	startScript string
+	// bindScript is optional. It runs once the sandbox has its host name.
+	bindScript string
 	// loginScript is optional. It creates the login LOGIN_USER, and is not run
 	// for defaultLogin.
 	loginScript  string
@@ -58,7 +60,7 @@ var (
 	// The sinkhole listens on port 25 of every sandbox.
 	postfixDaemon = daemon{
 		debianPackage: "postfix", programPattern: "/usr/lib/postfix/sbin/master", user: "root", port: 10025,
-		startScript: "postfix-start.sh",
+		startScript: "postfix-start.sh", bindScript: "postfix-bind.sh",
 	}
 )
 
@@ -71,16 +73,24 @@ type installedDaemon struct {
 	privateKey  []byte
 }
 
-func (d *daemon) locate(adapter protocol.Adapter) (*installedDaemon, error) {
+// findProgram returns the path of the newest installed version.
+func (d *daemon) findProgram() (string, error) {
 	programs, _ := filepath.Glob(d.programPattern) // the pattern is well-formed
 	if len(programs) == 0 {
-		return nil, fmt.Errorf("%w: %s is missing; install the package %s", ErrUnavailable, d.programPattern, d.debianPackage)
+		return "", fmt.Errorf("%w: %s is missing; install the package %s", ErrUnavailable, d.programPattern, d.debianPackage)
+	}
+	return slices.Max(programs), nil
+}
+
+func (d *daemon) locate(adapter protocol.Adapter) (*installedDaemon, error) {
+	program, err := d.findProgram()
+	if err != nil {
+		return nil, err
 	}
 	authorizedKey, privateKey, err := generateLoginKey()
 	if err != nil {
 		return nil, fmt.Errorf("generate login key: %w", err)
 	}
-	program := slices.Max(programs)
 	return &installedDaemon{
 		daemon:      d,
 		adapter:     adapter,
@@ -120,6 +130,13 @@ func (d *installedDaemon) start(ctx context.Context, box *sandbox.Sandbox) error
 		return fmt.Errorf("start %s: %w", d.program, err)
 	}
 	return nil
+}
+
+func (d *installedDaemon) bind(ctx context.Context, box *sandbox.Sandbox) error {
+	if d.bindScript == "" {
+		return nil
+	}
+	return box.Run(ctx, d.buildCommand(d.bindScript), nil)
 }
 
 // dial connects to the server, which sees the attacker's address as its peer.

@@ -94,6 +94,9 @@ func (s *sandboxService) Acquire(ctx context.Context, binding protocol.Binding) 
 		return nil, err
 	}
 	err = slot.sandbox.Bind(ctx, binding)
+	if err == nil && s.daemon != nil {
+		err = s.daemon.bind(ctx, slot.sandbox)
+	}
 	if err == nil && slot.attachment != nil {
 		err = slot.attachment.Bind(binding)
 	}

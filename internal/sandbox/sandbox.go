@@ -126,7 +126,7 @@ func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (prot
 		conn.Close()
 		return nil, err
 	}
-	return link.NewConn(conn), nil
+	return &shellConn{Conn: link.NewConn(conn)}, nil
 }
 
 // Run runs command to completion. Its stdout goes to the file stdout, if that

@@ -18,7 +18,7 @@ innodb-log-buffer-size = 2M
 innodb-log-file-size = 4M
 innodb-use-native-aio = off
 END
-mariadb-install-db --auth-root-authentication-method=normal --skip-test-db --skip-name-resolve >&2
+mariadb-install-db --force --auth-root-authentication-method=normal --skip-test-db --skip-name-resolve >&2
 "$PROGRAM" --bootstrap >&2 <<'END'
 FLUSH PRIVILEGES;
 CREATE DATABASE scratch;

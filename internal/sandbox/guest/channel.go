@@ -55,6 +55,9 @@ func (c *channel) start(request protocol.Message) {
 			c.newMessage(shell.KindExitStatus, "1"))
 		return
 	}
+	if request.Kind == shell.KindSubsystem {
+		c.send(protocol.EndMarker(c.number))
+	}
 	c.input = newInputQueue(c.stdin)
 	c.session.running.Go(func() { c.relayOutput(request.Kind == shell.KindSubsystem) })
 }

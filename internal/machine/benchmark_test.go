@@ -1,0 +1,85 @@
+package machine
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"decoysplice/internal/testenv"
+)
+
+// measureCPUTime includes the sandboxes that have been closed.
+func measureCPUTime() (total time.Duration) {
+	for _, who := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(who, &usage)
+		total += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	return total
+}
+
+func runForEachService(b *testing.B, run func(*testing.B, *sandboxService, string, string)) {
+	for _, login := range [][2]string{{"ssh", "root"}, {"postgres", "postgres"}, {"mysql", "root"}} {
+		name, user := login[0], login[1]
+		b.Run(name, func(b *testing.B) {
+			var options Options
+			if name != "ssh" {
+				options = newDatabaseOptions(b, name)
+			}
+			run(b, startMachine(b, options).services[name].(*sandboxService), name, user)
+		})
+	}
+}
+
+func BenchmarkStartAndClose(b *testing.B) {
+	runForEachService(b, func(b *testing.B, service *sandboxService, _, _ string) {
+		before := measureCPUTime()
+		for b.Loop() {
+			slot, err := service.startSlot(b.Context(), service.options)
+			requireNoError(b, err)
+			slot.Close()
+		}
+		b.ReportMetric(float64(measureCPUTime()-before)/float64(b.N), "cpu-ns/op")
+	})
+}
+
+func BenchmarkAcquireAndOpen(b *testing.B) {
+	runForEachService(b, func(b *testing.B, service *sandboxService, name, user string) {
+		binding := newBinding(name, user)
+		for b.Loop() {
+			slot, err := service.Acquire(b.Context(), binding)
+			requireNoError(b, err)
+			conn, err := slot.Open(b.Context(), binding)
+			requireNoError(b, err)
+			b.StopTimer()
+			conn.Close()
+			slot.Close()
+			testenv.WaitUntil(b, "a slot is ready", func() bool { return len(service.pool.ready) > 0 })
+			b.StartTimer()
+		}
+	})
+}
+
+func BenchmarkExec(b *testing.B) {
+	client := logIn(b, startMachine(b, Options{}), "root")
+	for b.Loop() {
+		client.runCommand("echo a")
+	}
+}
+
+func BenchmarkTerminalLine(b *testing.B) {
+	client := logIn(b, startMachine(b, Options{}), "root")
+	client.startTerminal()
+	for b.Loop() {
+		client.typeLine("echo line >> /tmp/lines")
+	}
+}
+
+func BenchmarkUpload(b *testing.B) {
+	client, content := logIn(b, startMachine(b, Options{}), "root"), strings.Repeat("x", 50_000_000)
+	b.SetBytes(int64(len(content)))
+	for b.Loop() {
+		client.uploadFile("/tmp/upload", content)
+	}
+}
