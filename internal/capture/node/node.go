@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -122,9 +121,7 @@ func (n *Node) listPeers() []config.Node { return n.ring.Load().ListPeers(n.opti
 func (n *Node) scrubPeriodically(ctx context.Context) {
 	throttle := newThrottle(ctx, cmp.Or(n.options.Self.ScrubMiBPerSecond, defaultScrubMiBPerSecond))
 	for running := true; running; running = waitInterval(ctx, n.options.ScrubInterval) {
-		if err := n.store.Scrub(throttle); err != nil && ctx.Err() == nil {
-			slog.Error("scrub failed", "error", err)
-		}
+		n.store.Scrub(ctx, throttle)
 	}
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"iter"
 	"log/slog"
@@ -34,8 +35,10 @@ func (s *Store) snapshotSegments() iter.Seq2[*storedSegment, storedSegment] {
 }
 
 // Scan runs query on all batches that were synced before the call. Damage that
-// it meets in a sealed segment is handled as in Scrub.
+// it meets in a sealed segment is handled as in Scrub. Damage in an open one is
+// reported as an error after the scan.
 func (s *Store) Scan(ctx context.Context, query segment.Query, visitor segment.Visitor) error {
+	var damage error
 	for stored, snapshot := range s.snapshotSegments() {
 		intact, err := s.scanSegment(ctx, snapshot, query, visitor)
 		if err == nil && !intact && snapshot.sealed {
@@ -44,8 +47,11 @@ func (s *Store) Scan(ctx context.Context, query segment.Query, visitor segment.V
 		if err != nil {
 			return err
 		}
+		if !intact && !snapshot.sealed {
+			damage = fmt.Errorf("open segment %s is damaged", stored.id.FileName())
+		}
 	}
-	return nil
+	return damage
 }
 
 func (s *Store) scanSegment(ctx context.Context, snapshot storedSegment, query segment.Query, visitor segment.Visitor) (intact bool, err error) {
@@ -57,22 +63,28 @@ func (s *Store) scanSegment(ctx context.Context, snapshot storedSegment, query s
 		index, _ = segment.LoadIndex(s.options.Volume, snapshot.id) // Without it the whole file is read.
 	}
 	intact, err = segment.Scan(ctx, s.options.Volume, snapshot.id, index, query, visitor)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
 	return intact && index != nil, err
 }
 
 // Scrub verifies each sealed segment on the disk, calling throttle with the
 // length of each batch. Damaged batches leave the inventory, so that the nodes
 // with their other copies replicate them again.
-func (s *Store) Scrub(throttle func(byteCount int) error) error {
+func (s *Store) Scrub(ctx context.Context, throttle func(byteCount int) error) {
 	for stored, snapshot := range s.snapshotSegments() {
 		if !snapshot.sealed || snapshot.batches.IsEmpty() {
 			continue
 		}
-		if err := s.scrubSegment(stored, throttle); err != nil {
-			return err
+		err := s.scrubSegment(stored, throttle)
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			slog.Error("segment cannot be scrubbed", "segment", stored.id.FileName(), "error", err)
 		}
 	}
-	return nil
 }
 
 func (s *Store) scrubSegment(stored *storedSegment, throttle func(byteCount int) error) error {

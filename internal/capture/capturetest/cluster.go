@@ -1,0 +1,169 @@
+// Package capturetest runs capture nodes inside a test, on loopback sockets and
+// on volumes that can lose unsynced data.
+package capturetest
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"decoysplice/internal/capture/node"
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/capture/store"
+	"decoysplice/internal/capture/transport"
+	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/config"
+	"decoysplice/internal/pki"
+	"decoysplice/internal/pki/pkitest"
+	"decoysplice/internal/testenv"
+)
+
+// Options configures a Cluster.
+type Options struct {
+	// Machines has one element for each node.
+	Machines []string
+	// MaintenanceInterval separates repair and scrub passes. Zero selects the
+	// product's defaults.
+	MaintenanceInterval time.Duration
+	// OnDisk stores each node's data in a temporary directory instead of its Volume.
+	OnDisk bool
+}
+
+// Cluster is a set of capture nodes that stops when its test ends. Only the
+// test's goroutine may use it.
+type Cluster struct {
+	Authority *pkitest.Authority
+	Nodes     []*Node
+	t         testing.TB
+	options   Options
+}
+
+// Node is one member of a Cluster.
+type Node struct {
+	config.Capture
+	// Volume may be replaced while the node is stopped.
+	Volume *Volume
+	// NetworkGate, while closed, holds all traffic of the node's listener, as
+	// a paused process or a partition does.
+	NetworkGate Gate
+
+	cluster *Cluster
+	server  *node.Node
+	cancel  context.CancelFunc
+	serving sync.WaitGroup
+}
+
+// StartCluster starts one node for each of options.Machines.
+func StartCluster(t testing.TB, options Options) *Cluster {
+	cluster := &Cluster{Authority: pkitest.New(t), t: t, options: options}
+	for _, machine := range options.Machines {
+		cluster.AddNode(machine)
+	}
+	return cluster
+}
+
+// AddNode starts another node on machine and announces it to the others.
+func (c *Cluster) AddNode(machine string) *Node {
+	added := &Node{Volume: NewVolume(), cluster: c}
+	added.Name, added.Machine = fmt.Sprintf("capture-%d", len(c.Nodes)), machine
+	// On a loopback address of its own, the node finds its port free after a restart.
+	address := netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](254), rand.N[byte](255), 1 + rand.N[byte](254)})
+	added.Address = netip.AddrPortFrom(address, 0)
+	if c.options.OnDisk {
+		added.Directory = c.t.TempDir()
+	}
+	c.Nodes = append(c.Nodes, added)
+	added.Start()
+	c.t.Cleanup(added.Stop)
+	c.AnnounceNodes()
+	return added
+}
+
+// AnnounceNodes gives the current value of Nodes to each node.
+func (c *Cluster) AnnounceNodes() {
+	for _, member := range c.Nodes {
+		member.server.SetNodes(c.ListCaptures())
+	}
+}
+
+// ListCaptures returns the configuration of each node.
+func (c *Cluster) ListCaptures() []config.Capture {
+	var captures []config.Capture
+	for _, member := range c.Nodes {
+		captures = append(captures, member.Capture)
+	}
+	return captures
+}
+
+// NewWriter returns an available writer with a proxy's credentials.
+func (c *Cluster) NewWriter(name string) *writer.Writer {
+	credentials := c.Authority.Issue(name, pki.RoleProxy)
+	created := writer.New(writer.Options{Name: name, TLS: credentials.ClientConfig(pki.RoleCapture), Nodes: c.ListCaptures()})
+	c.t.Cleanup(created.Close)
+	testenv.WaitUntil(c.t, "the writer is available", created.Available)
+	return created
+}
+
+// NewReader returns a live reader with an analyst's credentials.
+func (c *Cluster) NewReader() *reader.Reader {
+	return reader.NewLive(c.Authority.Issue(config.AnalystName, pki.RoleAnalyst).ClientConfig(pki.RoleCapture), c.ListCaptures())
+}
+
+// Start starts a node that is not running.
+func (n *Node) Start() {
+	c := n.cluster
+	listener, err := net.Listen("tcp", n.Address.String())
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	n.Address = netip.MustParseAddrPort(listener.Addr().String())
+	var volume store.Volume = n.Volume
+	if c.options.OnDisk {
+		volume = store.OpenVolume(n.Directory)
+	}
+	n.server, err = node.Open(node.Options{
+		Self:           n.Capture,
+		Nodes:          c.ListCaptures(),
+		Credentials:    c.Authority.Issue(n.Name, pki.RoleCapture),
+		Volume:         volume,
+		RepairInterval: c.options.MaintenanceInterval,
+		ScrubInterval:  c.options.MaintenanceInterval,
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	n.cancel = cancel
+	n.serving.Go(func() { n.server.Serve(ctx, gatedListener{listener, &n.NetworkGate}) })
+}
+
+// Stop stops the node, if it is running, and opens its gates.
+func (n *Node) Stop() {
+	n.cancel()
+	n.NetworkGate.Open()
+	n.Volume.SyncGate.Open()
+	n.serving.Wait()
+}
+
+// CutPower stops the node and discards part of its unsynced data.
+func (n *Node) CutPower(random *rand.Rand) {
+	survivor := n.Volume.SimulatePowerLoss(random)
+	n.Stop()
+	n.Volume = survivor
+}
+
+// RequestStatus calls operation on the node with an operator's credentials.
+func (n *Node) RequestStatus(operation transport.Operation) transport.Status {
+	c := n.cluster
+	tlsConfig := c.Authority.Issue(config.OperatorName, pki.RoleOperator).ClientConfig(pki.RoleCapture)
+	status, err := transport.RequestStatus(c.t.Context(), tlsConfig, n.Node, transport.Request{Operation: operation})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return status
+}

@@ -1,0 +1,77 @@
+package reader
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/segment"
+	"decoysplice/internal/config"
+)
+
+// writeNode stores records in random order, each in a batch of its own.
+func writeNode(t *testing.T, name string, random *rand.Rand, records []record.Record) config.Capture {
+	t.Helper()
+	id := segment.ID{Marker: random.Uint64()}
+	var data []byte
+	for _, index := range random.Perm(len(records)) {
+		batch := record.Batch(record.Append(record.NewBatch(nil), records[index]))
+		batch.Seal(record.BatchID{Series: random.Uint64()})
+		data = id.AppendSync(id.AppendBatch(data, batch, time.Unix(1, 0)), time.Unix(2, 0))
+	}
+	node := config.Node{Name: name, Machine: name, Directory: t.TempDir()}
+	if err := os.WriteFile(filepath.Join(node.Directory, id.FileName()), data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return config.Capture{Node: node}
+}
+
+func TestReadSortsDeduplicatesAndReportsGaps(t *testing.T) {
+	var records []record.Record
+	var expected []string
+	missingCounts := map[uint64]int{2: 1, 7: 3}
+	for session := range byte(100) {
+		for _, sequence := range []uint64{2, 3, 7, 8} {
+			payload := fmt.Appendf(nil, "%d/%d", session, sequence)
+			records = append(records, record.Record{Session: record.SessionID{session}, Sequence: sequence, Type: record.Wire, Payload: payload})
+			expected = append(expected, fmt.Sprintf("%s missing %d a@2 b@2", payload, missingCounts[sequence]))
+		}
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	log := NewOffline([]config.Capture{writeNode(t, "a", random, records), writeNode(t, "b", random, slices.Concat(records, records))})
+	for _, log.sortBufferSize = range []int{1, 5000, defaultSortBufferSize} {
+		var actual []string
+		err := log.Read(t.Context(), record.Filter{}, func(entry Entry) error {
+			line := fmt.Sprintf("%s missing %d", entry.Payload, entry.MissingCount)
+			for _, stored := range entry.Copies {
+				line += fmt.Sprintf(" %s@%d", stored.Node, stored.SyncTime.Unix())
+			}
+			actual = append(actual, line)
+			return nil
+		})
+		if err != nil || !slices.Equal(actual, expected) {
+			t.Fatalf("buffer size %d: entries are %q, error %v", log.sortBufferSize, actual, err)
+		}
+	}
+}
+
+func TestReadIsIncompleteWithoutTwoMachines(t *testing.T) {
+	present := writeNode(t, "a", rand.New(rand.NewPCG(1, 1)), []record.Record{{Sequence: 1, Type: record.Wire}})
+	buildAbsentNode := func(machine string) config.Capture {
+		return config.Capture{Node: config.Node{Machine: machine, Directory: filepath.Join(t.TempDir(), "absent")}}
+	}
+	for machine, expected := range map[string]error{"b": nil, "c": ErrIncomplete} {
+		entryCount := 0
+		log := NewOffline([]config.Capture{present, buildAbsentNode("b"), buildAbsentNode(machine)})
+		err := log.Read(t.Context(), record.Filter{}, func(Entry) error { entryCount++; return nil })
+		if !errors.Is(err, expected) || entryCount != 1 {
+			t.Errorf("machines b and %s absent: %d entries, error %v, expected %v", machine, entryCount, err, expected)
+		}
+	}
+}
