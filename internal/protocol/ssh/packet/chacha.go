@@ -40,10 +40,17 @@ func (c *chaCha) decodeLength(state *State, prefix []byte) uint32 {
 	return binary.BigEndian.Uint32(prefix) ^ binary.BigEndian.Uint32(mask[:])
 }
 
+// xorBody applies the key stream from block 1 on. It may overwrite the tag.
+func (c *chaCha) xorBody(state *State, body []byte) {
+	if !xorWithAVX512(state.Keys.Key[:chacha20.KeySize], c.nonce[:], body) {
+		c.aead.Seal(body[:0], c.nonce[:], body, nil)
+	}
+}
+
 func (c *chaCha) sealPacket(state *State, packet, tag []byte) {
 	binary.BigEndian.PutUint32(packet, c.decodeLength(state, packet))
 	macKey, body := c.computeFirstBlock(state, state.Keys.Key[:chacha20.KeySize]), packet[lengthSize:]
-	c.aead.Seal(body[:0], c.nonce[:], body, nil)
+	c.xorBody(state, body)
 	poly1305.Sum((*[aeadTagSize]byte)(tag), packet, &macKey)
 }
 
@@ -52,6 +59,6 @@ func (c *chaCha) openPacket(state *State, packet, tag []byte) bool {
 	if !poly1305.Verify((*[aeadTagSize]byte)(tag), packet, &macKey) {
 		return false
 	}
-	c.aead.Seal(body[:0], c.nonce[:], body, nil)
+	c.xorBody(state, body)
 	return true
 }

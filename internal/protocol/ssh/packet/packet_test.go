@@ -2,8 +2,11 @@ package packet
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
 	"testing"
+
+	"golang.org/x/crypto/chacha20"
 )
 
 // listTestKeys returns keys for each combination of a cipher and a MAC. The IV
@@ -64,6 +67,25 @@ func TestEveryBitIsAuthenticated(t *testing.T) {
 			if payload, _, _ := restoreStream(t, State{Keys: keys}).OpenPacket(corrupt); payload != nil {
 				t.Fatalf("%s %s accepted a change of bit %d", keys.Cipher, keys.MAC, bit)
 			}
+		}
+	}
+}
+
+func TestChaChaKeyStream(t *testing.T) {
+	keys := listTestKeys()[0]
+	rand.Read(keys.Key)
+	stream := restoreStream(t, State{Keys: keys})
+	protection := stream.protection.(*chaCha)
+	rand.Read(protection.nonce[:])
+	for size := range 5000 {
+		actual := make([]byte, size, size+aeadTagSize)
+		rand.Read(actual)
+		expected := bytes.Clone(actual)
+		reference, _ := chacha20.NewUnauthenticatedCipher(keys.Key[:chacha20.KeySize], protection.nonce[:])
+		reference.SetCounter(1)
+		reference.XORKeyStream(expected, expected)
+		if protection.xorBody(&stream.State, actual); !bytes.Equal(actual, expected) {
+			t.Fatalf("the key stream for %d bytes differs from that of package chacha20", size)
 		}
 	}
 }
