@@ -31,6 +31,7 @@ type channel struct {
 	LocalID, RemoteID uint32
 	Setup             shell.Setup
 	Mode              stdinMode
+	Stdin             stdinState
 
 	HasInputEOF, IsCloseReceived bool
 	// IsEnded is set when the last output is queued, and IsCloseSent when it is sent.
@@ -48,11 +49,6 @@ type channel struct {
 	BacklogSize int
 	// progressTime is when Backlog last became non-empty or shrank.
 	progressTime time.Time
-
-	PartialLine []byte
-	Editor      shell.LineEditor
-	Framer      shell.SFTPFramer
-	Tracker     shell.SFTPTracker
 }
 
 func (c *serverConn) findChannelByID(localID uint32) *channel {

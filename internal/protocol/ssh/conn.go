@@ -47,7 +47,7 @@ type serverConn struct {
 
 func newServerConn(conn net.Conn, host protocol.Host, state connectionState) *serverConn {
 	c := &serverConn{connectionState: state, stallTimeout: defaultStallTimeout}
-	c.conn, c.host, c.changed.L = conn, host, &c.mutex
+	c.conn, c.host, c.changed.L, c.refillOutput = conn, host, &c.mutex, c.sendBacklogs
 	c.input, c.output = packet.NewCleartextStream(), packet.NewCleartextStream()
 	return c
 }

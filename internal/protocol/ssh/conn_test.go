@@ -145,6 +145,27 @@ func TestStalledChannelDoesNotBlockOthers(t *testing.T) {
 	}
 }
 
+func TestTinyPacketsAreWrittenInBoundedBatches(t *testing.T) {
+	const outputSize = 200_000
+	s := startSession(t)
+	s.sendPackets(encode(wire.ChannelOpen, "session", 0, outputSize, 1), encodeRequest(0, "shell"))
+	s.readInput()
+	socket := s.server.conn.(*recordingConn)
+	socket.writeCount.Store(0)
+	result := runAsync(func() error {
+		return s.server.Write(newMessage(shell.KindData, 0, strings.Repeat("y", outputSize), ""))
+	})
+	wireSize := 0
+	for range outputSize {
+		s.receiveReply(wire.ChannelData)
+		wireSize += len(s.client.LastPacket)
+	}
+	requireSuccess(t, <-result)
+	if count := int(socket.writeCount.Load()); count < wireSize/maxBatchSize {
+		t.Errorf("%d bytes in %d writes, expected at most %d in each", wireSize, count, maxBatchSize)
+	}
+}
+
 func TestCloseUnblocksWrite(t *testing.T) {
 	s := startSession(t)
 	s.startProgram(0, 0, "exec", "yes")

@@ -35,6 +35,14 @@ const (
 	modeSFTP
 )
 
+// stdinState is what each stdinMode retains between packets.
+type stdinState struct {
+	PartialLine []byte
+	Editor      shell.LineEditor
+	Framer      shell.SFTPFramer
+	Tracker     shell.SFTPTracker
+}
+
 // queueInput passes input to Read, unless the decoy has no such channel.
 func (c *serverConn) queueInput(channel *channel, input protocol.Message) {
 	if channel.Mode == modeUnstarted || channel.IsEnded || channel.IsCloseReceived {
@@ -73,6 +81,9 @@ func (c *serverConn) handleData(fields *wire.Reader) error {
 
 // splitStdin queues at most one message from the start of data.
 func (c *serverConn) splitStdin(channel *channel, data []byte) (rest []byte) {
+	if channel.IsEnded {
+		return nil
+	}
 	switch channel.Mode {
 	case modeLines:
 		return c.splitLine(channel, data)
@@ -93,21 +104,21 @@ func (c *serverConn) queueData(channel *channel, flags protocol.Flags, data []by
 }
 
 func (c *serverConn) splitLine(channel *channel, data []byte) (rest []byte) {
-	size := min(len(data), shell.MaxLineSize-len(channel.PartialLine))
+	size := min(len(data), shell.MaxLineSize-len(channel.Stdin.PartialLine))
 	index := bytes.IndexByte(data[:size], '\n')
 	if index >= 0 {
 		size = index + 1
 	}
-	if channel.PartialLine = append(channel.PartialLine, data[:size]...); index >= 0 || len(channel.PartialLine) == shell.MaxLineSize {
+	if channel.Stdin.PartialLine = append(channel.Stdin.PartialLine, data[:size]...); index >= 0 || len(channel.Stdin.PartialLine) == shell.MaxLineSize {
 		c.submitLine(channel)
 	}
 	return data[size:]
 }
 
 func (c *serverConn) submitLine(channel *channel) {
-	if line := channel.PartialLine; len(line) > 0 {
+	if line := channel.Stdin.PartialLine; len(line) > 0 {
 		c.queueData(channel, protocol.Continue|protocol.Submit, line, string(bytes.TrimSuffix(line, []byte("\n"))))
-		channel.PartialLine = nil
+		channel.Stdin.PartialLine = nil
 	}
 }
 
@@ -117,7 +128,7 @@ func (c *serverConn) splitKeys(channel *channel, data []byte, flags protocol.Fla
 			data, rest = data[:index], data[index:]
 			break
 		}
-		if line, isSubmitted := channel.Editor.Feed(key); isSubmitted {
+		if line, isSubmitted := channel.Stdin.Editor.Feed(key); isSubmitted {
 			c.queueData(channel, flags|protocol.Submit, []byte{key}, line)
 			return data[1:]
 		}
@@ -127,12 +138,12 @@ func (c *serverConn) splitKeys(channel *channel, data []byte, flags protocol.Fla
 }
 
 func (c *serverConn) splitSFTP(channel *channel, data []byte) (rest []byte) {
-	packet, rest, err := channel.Framer.CutPacket(data)
+	packet, rest, err := channel.Stdin.Framer.CutPacket(data)
 	if err != nil {
 		c.recordRefusal("sftp", err.Error())
 		c.abortChannel(channel, shell.KindExitStatus, badSFTPMessageStatus)
 	} else if packet != nil {
-		c.queueInput(channel, channel.Tracker.NewRequest(channel.Number, packet))
+		c.queueInput(channel, channel.Stdin.Tracker.NewRequest(channel.Number, packet))
 	}
 	return rest
 }

@@ -36,7 +36,7 @@ func (c *serverConn) Write(messages ...protocol.Message) error {
 			channel.OpenExchangeCount = max(channel.OpenExchangeCount-1, 0)
 		}
 		if message.Kind == shell.KindSFTP {
-			channel.Tracker.ObserveReply(message.Data)
+			channel.Stdin.Tracker.ObserveReply(message.Data)
 		}
 		c.sendOutput(channel, message)
 	}
@@ -93,7 +93,10 @@ func (c *serverConn) abortStalledChannels() (hasAborted bool) {
 
 // sendOutput sends message, or appends to the backlog what cannot be sent yet.
 func (c *serverConn) sendOutput(channel *channel, message protocol.Message) {
-	channel.IsEnded = channel.IsEnded || message.Kind == shell.KindClose
+	if message.Kind == shell.KindClose {
+		// The client may never answer the close, so the large buffers are released now.
+		channel.IsEnded, channel.Stdin, channel.Setup.Environment = true, stdinState{}, nil
+	}
 	if len(channel.Backlog) == 0 {
 		if c.encodeOutput(channel, &message) {
 			return
@@ -175,7 +178,7 @@ func (c *serverConn) sendData(channel *channel, data []byte, isStderr bool) (res
 	for {
 		size := min(len(data), channel.OutputWindow, channel.OutputPacketSize, maxChannelPacketSize)
 		switch {
-		case size == 0:
+		case size == 0 || len(c.unwritten) >= maxBatchSize:
 			return data
 		case isStderr:
 			c.sendPacket(c.startChannelPacket(wire.ChannelExtendedData, channel).AppendUint32(stderrDataType).AppendBytes(data[:size]))

@@ -14,8 +14,9 @@ const (
 	maxInlineWriteSize = 4 << 10
 	// maxUnwrittenSize stops the reading of a peer that does not read its replies.
 	maxUnwrittenSize = 4 << 20
-	// maxPooledWriteSize is the capacity of the largest write buffer that is reused.
-	maxPooledWriteSize = 2 << 20
+	// maxBatchSize is the size from which no channel data is added to a write. A
+	// client can ask for one-byte packets, which are far larger than their data.
+	maxBatchSize = 2 << 20
 )
 
 var (
@@ -42,6 +43,8 @@ type socket struct {
 	writeBuffer      *[]byte // the pool entry of unwritten
 	isWriting        bool
 	isFlushScheduled bool
+	// refillOutput adds the data that maxBatchSize held back.
+	refillOutput func()
 }
 
 func (s *socket) setError(err error) {
@@ -123,13 +126,16 @@ func (s *socket) flushOutput() error {
 	s.unwritten, s.writeBuffer, s.isWriting = nil, nil, true
 	s.mutex.Unlock()
 	_, err := s.conn.Write(data)
-	if cap(data) <= maxPooledWriteSize {
+	if cap(data) <= maxBatchSize {
 		*entry = data[:0]
 		writeBuffers.Put(entry)
 	}
 	s.mutex.Lock()
 	s.isWriting = false
-	s.setError(err)
+	if s.setError(err); s.err == nil && len(data) >= maxBatchSize {
+		s.refillOutput()
+		s.scheduleFlush()
+	}
 	return s.err
 }
 

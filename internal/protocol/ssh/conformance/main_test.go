@@ -37,7 +37,7 @@ type serverPair struct {
 
 var (
 	stockServers       = serverPair{"127.0.0.1", "127.0.0.2", "MaxStartups 1000", map[string]string{"max_startups": "1000"}}
-	startupServers     = serverPair{"127.0.1.1", "127.0.1.2", "", nil}
+	startupServers     = serverPair{"127.0.1.1", "127.0.1.2", "", map[string]string{}}
 	graceTimeServers   = serverPair{"127.0.2.1", "127.0.2.2", "LoginGraceTime 2", map[string]string{"login_grace_time": "2"}}
 	interactiveServers = serverPair{
 		"127.0.3.1", "127.0.3.2", "KbdInteractiveAuthentication yes",
@@ -121,7 +121,10 @@ var startServers = sync.OnceValue(func() error {
 		return err
 	}
 	stockServers.settings["authorized_keys.root"] = string(xssh.MarshalAuthorizedKey(getUserKey().PublicKey()))
+	versions, err := exec.Command("ssh", "-V").CombinedOutput()
+	software, _, _ := bytes.Cut(versions, []byte(","))
 	for _, pair := range serverPairs {
+		pair.settings["version"] = "SSH-2.0-" + string(software) // Debian's revision changes with each update.
 		err = errors.Join(err, pair.startPair())
 	}
 	return err
