@@ -1,0 +1,105 @@
+// Package wire holds the socket plumbing of adapters whose messages carry their
+// wire bytes in Data.
+package wire
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"slices"
+
+	"decoysplice/internal/protocol"
+)
+
+// ErrUnparsable is returned by a Parser, before it consumes any byte of a
+// frame, if the next bytes are not a frame of its protocol.
+var ErrUnparsable = errors.New("the bytes are not a frame of the protocol")
+
+// Parser reads one message.
+type Parser func(reader *bufio.Reader) (protocol.Message, error)
+
+// conn is a message connection with one Parser.
+type conn struct {
+	socket    net.Conn
+	reader    *bufio.Reader
+	direction protocol.Direction
+	// parse is nil once the stream has proved unparsable.
+	parse Parser
+}
+
+// NewConn returns a connection that reads messages of direction from socket,
+// through a buffer of bufferSize bytes. From the first unparsable or truncated
+// frame on, or if parse is nil, it reads KindRaw messages.
+func NewConn(socket net.Conn, direction protocol.Direction, bufferSize int, parse Parser) protocol.Conn {
+	return &conn{socket: socket, reader: bufio.NewReaderSize(socket, bufferSize), direction: direction, parse: parse}
+}
+
+func (c *conn) Read() (protocol.Message, error) {
+	if c.parse != nil {
+		message, err := c.parse(c.reader)
+		if !errors.Is(err, ErrUnparsable) && !errors.Is(err, io.EOF) {
+			return message, err
+		}
+		c.parse = nil
+	}
+	available, err := PeekAvailable(c.reader)
+	if err != nil {
+		return protocol.Message{}, err
+	}
+	message := protocol.Message{Kind: protocol.KindRaw, Flags: protocol.Stream, Data: TakeBuffered(c.reader, len(available))}
+	if c.direction == protocol.Input {
+		// Raw bytes have no boundaries, so they all join one exchange.
+		message.Flags |= protocol.Interactive
+	}
+	return message, nil
+}
+
+func (c *conn) Write(messages ...protocol.Message) error { return WriteMessages(c.socket, messages) }
+
+func (c *conn) Close() error { return c.socket.Close() }
+
+// PeekAvailable waits for one byte and returns all that reader has buffered.
+func PeekAvailable(reader *bufio.Reader) ([]byte, error) {
+	if _, err := reader.Peek(1); err != nil {
+		return nil, err
+	}
+	return reader.Peek(reader.Buffered())
+}
+
+// TakeBuffered consumes size bytes that reader has buffered and returns a copy.
+func TakeBuffered(reader *bufio.Reader, size int) []byte {
+	data := make([]byte, size)
+	count, _ := reader.Read(data) // A read of buffered bytes cannot fail.
+	return data[:count]
+}
+
+// WriteMessages sends the Data of messages in one write. A KindCloseWrite
+// half-closes socket, or closes a socket that cannot be half-closed.
+func WriteMessages(socket net.Conn, messages []protocol.Message) error {
+	var data []byte
+	closeWrite := false
+	for _, message := range messages {
+		switch {
+		case message.Kind == protocol.KindCloseWrite:
+			closeWrite = true
+		case message.Kind == protocol.KindNone:
+		case data == nil:
+			data = slices.Clip(message.Data)
+		default:
+			data = append(data, message.Data...)
+		}
+	}
+	if len(data) > 0 {
+		if _, err := socket.Write(data); err != nil {
+			return err
+		}
+	}
+	if !closeWrite {
+		return nil
+	}
+	if halfCloser, ok := socket.(interface{ CloseWrite() error }); ok {
+		return halfCloser.CloseWrite()
+	}
+	return socket.Close()
+}
