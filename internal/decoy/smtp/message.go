@@ -1,0 +1,195 @@
+package smtp
+
+import (
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/smtp"
+)
+
+// recipientLimit is Postfix's smtpd_recipient_limit.
+const recipientLimit = 1000
+
+var (
+	mailParameter = regexp.MustCompile(`^(?i:BODY=(?:7BIT|8BITMIME)|SMTPUTF8|RET=(?:FULL|HDRS)|ENVID=[\w.@-]+|SIZE=(\d{1,18}))$`)
+	rcptParameter = regexp.MustCompile(`^(?i:NOTIFY=(?:NEVER|(?:(?:SUCCESS|FAILURE|DELAY)(?:,|$))+)|ORCPT=rfc822;[\w.@-]+)$`)
+	// knownParameter matches the names whose invalid values have replies of their own.
+	knownParameter = regexp.MustCompile(`^(?i:SIZE|RET|ENVID|AUTH|NOTIFY|ORCPT)=`)
+	advertisedSize = regexp.MustCompile(`(?m)^250[- ]SIZE ([1-9]\d*)$`)
+)
+
+// message is the state of a mail transaction.
+type message struct {
+	hasSender      bool
+	recipientCount int
+	size           int64
+	usesChunks     bool
+	chunkFailed    bool
+	// chunkAnswer is sent when the current BDAT chunk ends.
+	chunkAnswer answer
+}
+
+func (s *session) getSizeLimit() int64 {
+	if match := advertisedSize.FindStringSubmatch(s.templates["ehlo"]); match != nil {
+		if limit, err := strconv.ParseInt(match[1], 10, 64); err == nil {
+			return limit
+		}
+	}
+	return math.MaxInt64
+}
+
+// cutPath returns the address and the parameters that follow keyword.
+func cutPath(arguments []string, keyword string) (path string, parameters []string, ok bool) {
+	if len(arguments) == 0 || len(arguments[0]) < len(keyword) || !strings.EqualFold(arguments[0][:len(keyword)], keyword) {
+		return "", nil, false
+	}
+	if path = arguments[0][len(keyword):]; path != "" {
+		return path, arguments[1:], true
+	}
+	if len(arguments) == 1 {
+		return "", nil, false
+	}
+	return arguments[1], arguments[2:], true
+}
+
+func refuseParameter(parameter string, addressUnsupported bool) answer {
+	return answer{class: "unknown_parameter", argument: parameter, unsupported: addressUnsupported || knownParameter.MatchString(parameter)}
+}
+
+func (s *session) classifyMail(arguments []string) answer {
+	path, parameters, ok := cutPath(arguments, "FROM:")
+	switch {
+	case !s.greeted && !s.isPositive("mail_before_hello"):
+		return answer{class: "mail_before_hello"}
+	case s.message.hasSender:
+		return answer{class: "mail_nested"}
+	case !ok:
+		return answer{class: "mail_syntax"}
+	}
+	address := trimBrackets(path)
+	result := answer{class: "mail", address: address, unsupported: address != "" && !plainAddress.MatchString(address)}
+	for _, parameter := range parameters {
+		match := mailParameter.FindStringSubmatch(parameter)
+		if match == nil {
+			return refuseParameter(parameter, result.unsupported)
+		}
+		if size, err := strconv.ParseInt(match[1], 10, 64); err == nil && size > s.getSizeLimit() {
+			result.class = "mail_too_large"
+		}
+	}
+	s.message.hasSender = s.isPositive(result.class)
+	return result
+}
+
+func (s *session) classifyRcpt(arguments []string) answer {
+	path, parameters, ok := cutPath(arguments, "TO:")
+	switch {
+	case !s.message.hasSender:
+		return answer{class: "rcpt_before_mail"}
+	case s.message.usesChunks:
+		return answer{class: "rcpt_after_bdat"}
+	case !ok:
+		return answer{class: "rcpt_syntax"}
+	case path == "<>":
+		return answer{class: "rcpt_empty"}
+	}
+	result := s.classifyRecipient("rcpt", path)
+	for _, parameter := range parameters {
+		if !rcptParameter.MatchString(parameter) {
+			return refuseParameter(parameter, result.unsupported)
+		}
+	}
+	result.unsupported = result.unsupported || s.message.recipientCount >= recipientLimit
+	if s.isPositive(result.class) {
+		s.message.recipientCount++
+	}
+	return result
+}
+
+func (s *session) classifyVrfy(arguments []string) answer {
+	if len(arguments) == 0 {
+		return answer{class: "vrfy_syntax"}
+	}
+	return s.classifyRecipient("vrfy", strings.Join(arguments, " "))
+}
+
+// findEnvelopeError returns the class that refuses a body, or "".
+func (m message) findEnvelopeError() string {
+	switch {
+	case !m.hasSender:
+		return "data_before_mail"
+	case m.recipientCount == 0:
+		return "data_before_rcpt"
+	}
+	return ""
+}
+
+func (s *session) classifyData(arguments []string) answer {
+	switch envelopeError := s.message.findEnvelopeError(); {
+	case s.message.usesChunks:
+		return answer{class: "data_after_bdat"}
+	case envelopeError != "":
+		return answer{class: envelopeError}
+	case len(arguments) > 0:
+		return answer{class: "data_syntax"}
+	}
+	return answer{class: "data"}
+}
+
+func (s *session) classifyBody(input protocol.Message) answer {
+	if s.message.chunkAnswer.class == "" {
+		s.message.size += int64(len(input.Data))
+	}
+	switch result := s.message.chunkAnswer; {
+	case !input.Has(protocol.Submit):
+		return answer{}
+	case result.class != "":
+		s.message.chunkAnswer = answer{}
+		return result
+	case s.message.size > s.getSizeLimit():
+		return s.endMessage(answer{class: "data_too_large"})
+	}
+	return s.endMessage(answer{class: "data_end"})
+}
+
+func (s *session) endMessage(result answer) answer {
+	s.message = message{}
+	if s.isPositive(result.class) {
+		s.errorCount, s.junkCommandCount = 0, 0
+	}
+	return result
+}
+
+func (s *session) classifyBdat(arguments []string) answer {
+	size, isLast, ok := smtp.ParseChunkArguments(arguments)
+	if !ok {
+		return answer{class: "bdat_syntax"}
+	}
+	result := answer{class: s.message.findEnvelopeError(), argument: strconv.FormatInt(size, 10)}
+	switch {
+	case size == 0 && !isLast:
+		result.class = "bdat_empty"
+	case s.message.chunkFailed:
+		result.class = "bdat_after_error"
+	case result.class != "":
+	case size > s.getSizeLimit()-s.message.size:
+		result.class = "bdat_too_large"
+	case isLast:
+		result = answer{class: "bdat_last", argument: strconv.FormatInt(s.message.size+size, 10)}
+	default:
+		result.class = "bdat"
+		s.message.size += size
+	}
+	s.message.usesChunks, s.message.chunkFailed = true, !s.isPositive(result.class)
+	if isLast {
+		s.endMessage(result)
+	}
+	if size == 0 {
+		return result
+	}
+	s.message.chunkAnswer = result
+	return answer{}
+}
