@@ -25,11 +25,17 @@ var (
 type message struct {
 	hasSender      bool
 	recipientCount int
-	size           int64
-	usesChunks     bool
-	chunkFailed    bool
+	// declaredSize outlives a refused MAIL command, as in Postfix.
+	declaredSize int64
+	size         int64
+	usesChunks   bool
+	chunkFailed  bool
 	// chunkAnswer is sent when the current BDAT chunk ends.
 	chunkAnswer answer
+	// hasBareLineFeed and lastByte describe the chunks so far.
+	hasBareLineFeed bool
+	lastByte        byte
+	isLastChunk     bool
 }
 
 func (s *session) getSizeLimit() int64 {
@@ -66,6 +72,8 @@ func (s *session) classifyMail(arguments []string) answer {
 		return answer{class: "mail_before_hello"}
 	case s.message.hasSender:
 		return answer{class: "mail_nested"}
+	case s.message.usesChunks:
+		return answer{class: "mail_after_bdat"}
 	case !ok:
 		return answer{class: "mail_syntax"}
 	}
@@ -76,9 +84,12 @@ func (s *session) classifyMail(arguments []string) answer {
 		if match == nil {
 			return refuseParameter(parameter, result.unsupported)
 		}
-		if size, err := strconv.ParseInt(match[1], 10, 64); err == nil && size > s.getSizeLimit() {
-			result.class = "mail_too_large"
+		if size, err := strconv.ParseInt(match[1], 10, 64); err == nil {
+			s.message.declaredSize = size
 		}
+	}
+	if s.message.declaredSize > s.getSizeLimit() {
+		result.class = "mail_too_large"
 	}
 	s.message.hasSender = s.isPositive(result.class)
 	return result
@@ -140,15 +151,13 @@ func (s *session) classifyData(arguments []string) answer {
 }
 
 func (s *session) classifyBody(input protocol.Message) answer {
-	if s.message.chunkAnswer.class == "" {
-		s.message.size += int64(len(input.Data))
+	if s.message.usesChunks {
+		return s.classifyChunk(input)
 	}
-	switch result := s.message.chunkAnswer; {
+	s.message.size += int64(len(input.Data))
+	switch {
 	case !input.Has(protocol.Submit):
 		return answer{}
-	case result.class != "":
-		s.message.chunkAnswer = answer{}
-		return result
 	case s.message.size > s.getSizeLimit():
 		return s.endMessage(answer{class: "data_too_large"})
 	}
@@ -184,12 +193,30 @@ func (s *session) classifyBdat(arguments []string) answer {
 		s.message.size += size
 	}
 	s.message.usesChunks, s.message.chunkFailed = true, !s.isPositive(result.class)
-	if isLast {
-		s.endMessage(result)
-	}
+	s.message.chunkAnswer, s.message.isLastChunk = result, isLast
 	if size == 0 {
+		return s.endChunk()
+	}
+	return answer{}
+}
+
+func (s *session) classifyChunk(input protocol.Message) answer {
+	for _, character := range input.Data {
+		s.message.hasBareLineFeed = s.message.hasBareLineFeed || character == '\n' && s.message.lastByte != '\r'
+		s.message.lastByte = character
+	}
+	if !input.Has(protocol.Submit) {
+		return answer{}
+	}
+	return s.endChunk()
+}
+
+func (s *session) endChunk() answer {
+	result := s.message.chunkAnswer
+	if !s.message.isLastChunk {
 		return result
 	}
-	s.message.chunkAnswer = result
-	return answer{}
+	// Postfix reports the total size after it has repaired line endings.
+	result.unsupported = result.class == "bdat_last" && (s.message.hasBareLineFeed || s.message.lastByte != '\n')
+	return s.endMessage(result)
 }

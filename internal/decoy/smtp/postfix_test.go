@@ -147,6 +147,7 @@ func TestRepliesEqualPostfix(t *testing.T) {
 		dialog{}.addCommands(slices.Repeat([]string{"X"}, 25)...),
 		dialog{}.addCommands(slices.Repeat([]string{"NOOP"}, 125)...),
 		dialog{}.addCommands("VRFY "+strings.Repeat(" ", 3000)+"root", "NOOP"),
+		rcpt.addBody("BDAT 4", "a\nb\r").addBody("BDAT 2 LAST", "\nc"),
 		rcpt.addBody("DATA", oversized).addCommands("DATA"),
 		rcpt.addBody("BDAT 10241000", oversized).addCommands("BDAT 0", "BDAT 0 LAST"),
 		rcpt.addCommands(slices.Repeat([]string{"RCPT TO:<b@example.test>"}, 1030)...),

@@ -73,7 +73,7 @@ func (d dialog) addBody(command, text string) dialog {
 func listProbes() map[string]dialog {
 	var start dialog
 	hello, mail, rcpt := listEnvelopeSteps()
-	bdat, chunk := "BDAT "+strconv.Itoa(probeChunkSize), strings.Repeat("x", probeChunkSize)
+	bdat, chunk := "BDAT "+strconv.Itoa(probeChunkSize), strings.Repeat("x", probeChunkSize-2)+"\r\n"
 	return map[string]dialog{
 		"greeting":    start,
 		"ehlo":        hello,
@@ -119,6 +119,7 @@ func listProbes() map[string]dialog {
 		"mail":              mail,
 		"mail_before_hello": start.addCommands("MAIL FROM:<" + probeSender + ">"),
 		"mail_nested":       mail.addCommands("MAIL FROM:<>"),
+		"mail_after_bdat":   hello.addCommands("BDAT 0", "MAIL FROM:<>"),
 		"mail_syntax":       hello.addCommands("MAIL"),
 		"mail_too_large":    hello.addCommands("MAIL FROM:<> SIZE=999999999999"),
 		"unknown_parameter": hello.addCommands("MAIL FROM:<> " + probeParameter),

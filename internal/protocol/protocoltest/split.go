@@ -68,6 +68,9 @@ func (p StreamParser) ReadMessages(t testing.TB, stream []byte, seed uint64) []p
 	} else {
 		conn, err = p.Adapter.Connect(t.Context(), NewSocket(stream, seed), protocol.Server{})
 	}
+	if err == nil && p.Direction == protocol.Input {
+		err = conn.Write(protocol.EndMarker(0)) // The greeting.
+	}
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"regexp"
 	"strconv"
@@ -25,7 +26,26 @@ type transaction struct {
 	excessRecipientCount int
 	usesChunks           bool
 	chunkFailed          bool
-	size                 int64
+	// declaredSize outlives a refused MAIL command, as in Postfix.
+	declaredSize int64
+	chunks       lineCounter
+}
+
+// lineCounter measures text as if each of its line feeds were CRLF.
+type lineCounter struct {
+	size     int64
+	lastByte byte
+}
+
+func (c *lineCounter) Write(data []byte) (int, error) {
+	for _, character := range data {
+		if character == '\n' && c.lastByte != '\r' {
+			c.size++
+		}
+		c.lastByte = character
+	}
+	c.size += int64(len(data))
+	return len(data), nil
 }
 
 // parameterSyntax describes one ESMTP parameter.
@@ -72,25 +92,27 @@ func (s *session) runMail(arguments []string) string {
 	if s.transaction.hasSender {
 		return "503 5.5.1 Error: nested MAIL command"
 	}
+	if s.transaction.usesChunks {
+		return "503 5.5.1 Error: MAIL after BDAT"
+	}
 	if len(arguments) < 2 || !strings.EqualFold(arguments[0], "FROM:") {
 		return "501 5.5.4 Syntax: MAIL FROM:<address>"
 	}
 	if _, ok := parseMailbox(arguments[1]); !ok {
 		return "501 5.1.7 Bad sender address syntax"
 	}
-	var size int64
 	for _, word := range arguments[2:] {
 		if refusal := checkParameter(word, mailParameters); refusal != "" {
 			return refusal
 		}
 		if digits, found := strings.CutPrefix(strings.ToUpper(word), "SIZE="); found {
 			var err error
-			if size, err = strconv.ParseInt(digits, 10, 64); err != nil {
+			if s.transaction.declaredSize, err = strconv.ParseInt(digits, 10, 64); err != nil {
 				return "552 5.3.4 Message size exceeds file system imposed limit"
 			}
 		}
 	}
-	if size > messageSizeLimit {
+	if s.transaction.declaredSize > messageSizeLimit {
 		return "552 5.3.4 Message size exceeds fixed limit"
 	}
 	s.transaction.hasSender = true
@@ -200,14 +222,15 @@ func (s *session) runBdat(arguments []string) string {
 	if err != nil {
 		return syntaxReply
 	}
-	_, s.err = s.reader.Discard(int(size))
+	earlierSize := s.transaction.chunks.size
+	_, s.err = io.CopyN(&s.transaction.chunks, s.reader, int64(size))
 	refusal := s.transaction.checkEnvelope()
 	switch {
 	case size == 0 && !isLast:
 		refusal = "551 5.7.1 Null BDAT request"
 	case s.transaction.chunkFailed:
 		refusal = fmt.Sprintf("551 5.0.0 Discarded %d bytes after earlier error", size)
-	case refusal == "" && int64(size) > messageSizeLimit-s.transaction.size:
+	case refusal == "" && int64(size) > messageSizeLimit-earlierSize:
 		refusal = "552 5.3.4 Chunk exceeds message size limit"
 	}
 	s.transaction.usesChunks, s.transaction.chunkFailed = true, refusal != ""
@@ -217,11 +240,13 @@ func (s *session) runBdat(arguments []string) string {
 		}
 		return refusal
 	}
-	s.transaction.size += int64(size)
 	if !isLast {
 		return fmt.Sprintf("250 2.0.0 Ok: %d bytes", size)
 	}
-	totalSize := s.transaction.size
+	totalSize := s.transaction.chunks.size
+	if totalSize > 0 && s.transaction.chunks.lastByte != '\n' {
+		totalSize += int64(len("\r\n"))
+	}
 	return fmt.Sprintf("250 2.0.0 Ok: %d bytes queued as %s", totalSize, s.queueMessage())
 }
 
