@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"regexp/syntax"
 	"slices"
 )
 
@@ -72,6 +73,10 @@ func (f Framing) Validate() error {
 	return nil
 }
 
+func hasEndAnchor(pattern *syntax.Regexp) bool {
+	return pattern.Op == syntax.OpEndText || pattern.Op == syntax.OpEndLine || slices.ContainsFunc(pattern.Sub, hasEndAnchor)
+}
+
 func (f Frame) validate() error {
 	const maxLengthOffset = 1024
 	switch f.Type {
@@ -86,6 +91,9 @@ func (f Frame) validate() error {
 	case FramePrompt:
 		if f.Prompt == "" {
 			return errors.New("type prompt needs a prompt pattern")
+		}
+		if parsed, err := syntax.Parse(f.Prompt, syntax.Perl); err == nil && hasEndAnchor(parsed) {
+			return fmt.Errorf("prompt %q has an end anchor, whose match would depend on read sizes", f.Prompt)
 		}
 	default:
 		return fmt.Errorf("type %q is not line, length_prefix or prompt", f.Type)

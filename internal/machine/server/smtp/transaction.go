@@ -157,6 +157,10 @@ func (s *session) runVrfy(arguments []string) string {
 	}
 	text := strings.Join(arguments, " ")
 	recipient, ok := parseMailbox(text)
+	if !ok && text[0] == '<' {
+		// VRFY takes an unclosed bracket for a part of the user name.
+		recipient, ok = parseMailbox(`\` + text)
+	}
 	if !ok || recipient.text == "" {
 		return replyBadRecipient
 	}

@@ -1,0 +1,67 @@
+package s7comm
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+const orderNumber = "6ES7 414-3EM06-0AB0 "
+
+// runUserData answers reads of the system status list (SZL).
+func (s *Server) runUserData(parameters, data []byte) (replyParameters, replyData []byte) {
+	const requestSize, responseFlag, errorUnknownList = 8, 0x80, 0xd401
+	if len(parameters) < requestSize || !bytes.HasPrefix(parameters, []byte{0x00, 0x01, 0x12}) {
+		return nil, nil
+	}
+	replyParameters = []byte{0x00, 0x01, 0x12, 0x08, 0x12, responseFlag | parameters[5]&0x0f, parameters[6], 1, 0, 0}
+	missing := []byte{itemMissing, 0, 0, 0}
+	if isListRead := getWord(parameters, 5) == 0x4401 && len(data) == requestSize; !isListRead {
+		return append(replyParameters, encodeWords(errorNotImplemented)...), missing
+	}
+	records := s.listStatusRecords(getWord(data, 4))
+	if records == nil {
+		return append(replyParameters, encodeWords(errorUnknownList)...), missing
+	}
+	list := slices.Concat(data[4:], encodeWords(len(records[0]), len(records)), slices.Concat(records...))
+	return append(replyParameters, 0, 0), slices.Concat([]byte{itemOK, transportOctets}, encodeWords(len(list)), list)
+}
+
+// encodeRecord returns index and text, padded with zeros to size bytes.
+func encodeRecord(size, index int, text string) []byte {
+	record := make([]byte, size)
+	copy(record, append(encodeWords(index), text...))
+	return record
+}
+
+func (s *Server) listStatusRecords(listID int) [][]byte {
+	const directory, module, components, communication, mode = 0x0000, 0x0011, 0x001c, 0x0131, 0x0424
+	switch listID {
+	case directory:
+		return slices.Collect(slices.Chunk(encodeWords(directory, module, components, communication, mode), 2))
+	case module:
+		return [][]byte{
+			encodeRecord(28, 1, orderNumber+"\x00\x82\x00\x01\x00\x01"),
+			encodeRecord(28, 6, orderNumber+"\x00\x82\x00\x01\x00\x01"),
+			encodeRecord(28, 7, fmt.Sprintf("%20s\x00\x82V\x06\x00\x03", "")),
+		}
+	case components:
+		const maxNameSize, serialRange = 24, 100_000_000
+		stationName := s.binding.Hostname[:min(len(s.binding.Hostname), maxNameSize)]
+		serialNumber := fmt.Sprintf("SVP%08d", uint64(s.binding.BootTime.Unix())%serialRange)
+		var records [][]byte
+		for index, text := range []string{stationName, "CPU 414-3 PN/DP", "", "Original Siemens Equipment", serialNumber} {
+			records = append(records, encodeRecord(34, index+1, text))
+		}
+		return append(records, encodeRecord(34, 7, "CPU 414-3 PN/DP"))
+	case communication:
+		return [][]byte{encodeRecord(40, 1, string(encodeWords(480, 64)))}
+	case mode:
+		const transitionEvent = 0x5144
+		if s.stopped {
+			return [][]byte{encodeRecord(20, transitionEvent, "\xff\x04")}
+		}
+		return [][]byte{encodeRecord(20, transitionEvent, "\xff\x08")}
+	}
+	return nil
+}

@@ -1,0 +1,31 @@
+package generic
+
+import (
+	"context"
+	"net"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/wire"
+)
+
+// RawName is the name of the Raw adapter in configuration.
+const RawName = "raw"
+
+// Raw is the adapter of an unknown protocol. Both directions are KindRaw
+// messages, so a session is captured and relayed but stays on its first decoy.
+type Raw struct{}
+
+// Accept implements protocol.Adapter.
+func (Raw) Accept(_ context.Context, socket net.Conn, _ protocol.Host) (protocol.Conn, protocol.Login, error) {
+	return wire.NewConn(socket, protocol.Input, bufferSize, nil), protocol.Login{}, nil
+}
+
+// Connect implements protocol.Adapter.
+func (Raw) Connect(_ context.Context, socket net.Conn, _ protocol.Server) (protocol.Conn, error) {
+	return wire.AddEmptyGreeting(wire.NewConn(socket, protocol.Output, bufferSize, nil)), nil
+}
+
+// Rewrite implements protocol.Codec. Raw bytes have no values.
+func (Raw) Rewrite(_ protocol.Direction, message protocol.Message, _ func(protocol.Value) []byte) protocol.Message {
+	return message
+}
