@@ -33,7 +33,8 @@ func (h *Host) Persona() *persona.Persona { return &h.Profile }
 
 // Identity implements protocol.Host.
 func (h *Host) Identity() *persona.Identity {
-	return &persona.Identity{Hostname: Binding.Hostname, GetCertificate: generateCertificate}
+	certificate, _ := generateCertificate(nil)
+	return &persona.Identity{Hostname: Binding.Hostname, Certificate: *certificate}
 }
 
 // Record implements protocol.Host.
