@@ -6,6 +6,9 @@ import (
 	"maps"
 	"slices"
 
+	"decoysplice/internal/machine/server/modbus"
+	"decoysplice/internal/machine/server/s7comm"
+	"decoysplice/internal/machine/server/smtp"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/sandbox"
 )
@@ -13,7 +16,9 @@ import (
 // builtinServers lists the servers that run no code of the attacker's, and so
 // need no sandbox.
 var builtinServers = map[string]func(protocol.Binding) builtinServer{
-	// One line per protocol, sorted by name.
+	"modbus": func(binding protocol.Binding) builtinServer { return modbus.New(binding) },
+	"s7comm": func(binding protocol.Binding) builtinServer { return s7comm.New(binding) },
+	"smtp":   func(binding protocol.Binding) builtinServer { return smtp.New(binding) },
 }
 
 var (
