@@ -18,9 +18,23 @@ type node struct {
 	syncedCount      uint64
 	pressure         uint8
 	stalled          bool
+	// progressTime is when syncedCount last rose.
+	progressTime time.Time
 	// penaltyEnd is zero unless the node is being avoided as slow.
 	penaltyEnd time.Time
 	lastSend   uint64
+}
+
+// computeTimeToStall returns the time until the node has made no progress for
+// timeout, or lags by maxLagFactor timeouts. Resending for a node that is
+// merely busy would add load when there is least room for it.
+func (n *node) computeTimeToStall(timeout time.Duration, now time.Time) time.Duration {
+	const maxLagFactor = 3
+	if len(n.outstanding) == 0 {
+		return timeout
+	}
+	lag := now.Sub(n.outstanding[0].sendTime)
+	return min(timeout-min(lag, now.Sub(n.progressTime)), maxLagFactor*timeout-lag)
 }
 
 func (n *node) penalize(end time.Time) {

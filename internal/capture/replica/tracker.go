@@ -19,6 +19,8 @@ const (
 	// latency by slowMargin, or by stallMargin.
 	slowMargin  = 2 * time.Millisecond
 	stallMargin = 8 * time.Millisecond
+	// diskTimePerByte is the write speed of a healthy small disk: 100 MB/s.
+	diskTimePerByte = 10 * time.Nanosecond
 	// A slow node is avoided for penaltyFactor times its latency.
 	penaltyFactor = 20
 	maxPenalty    = 10 * time.Second
@@ -64,9 +66,11 @@ type flight[Batch any] struct {
 
 // transfer is one copy of a batch on one connection.
 type transfer struct {
-	node         *node
-	size         int
-	sendTime     time.Time
+	node     *node
+	size     int
+	sendTime time.Time
+	// queueTime is the latency that the connection's own backlog explains.
+	queueTime    time.Duration
 	acknowledged bool
 }
 
@@ -145,7 +149,7 @@ func (t *Tracker[Batch]) Acknowledge(name string, syncedCount uint64, pressure u
 	for _, sent := range source.outstanding[:newCount] {
 		sent.acknowledged = true
 		source.outstandingBytes -= sent.size
-		if latency := now.Sub(sent.sendTime); latency > 2*t.typicalLatency+slowMargin {
+		if latency := now.Sub(sent.sendTime); latency > 2*t.typicalLatency+slowMargin+sent.queueTime {
 			source.penalize(now.Add(min(penaltyFactor*latency, maxPenalty)))
 		}
 		if !sent.sendTime.Before(t.sampleTime) {
@@ -153,6 +157,9 @@ func (t *Tracker[Batch]) Acknowledge(name string, syncedCount uint64, pressure u
 			t.typicalLatency += (min(now.Sub(sent.sendTime), t.computeStallTimeout()) - t.typicalLatency) / 8
 			t.sampleTime = now
 		}
+	}
+	if newCount > 0 {
+		source.progressTime = now
 	}
 	source.outstanding = slices.Delete(source.outstanding, 0, newCount)
 	source.syncedCount, source.pressure = syncedCount, pressure
@@ -180,13 +187,13 @@ func (t *Tracker[Batch]) Advance(now time.Time) (deadline time.Time) {
 		t.replaceLostCopies(pending, now)
 		t.replaceStalledCopies(pending, now)
 	}
-	oldest := now
+	remaining := t.computeStallTimeout()
 	for _, candidate := range t.nodes {
-		if !candidate.stalled && len(candidate.outstanding) > 0 && candidate.outstanding[0].sendTime.Before(oldest) {
-			oldest = candidate.outstanding[0].sendTime
+		if !candidate.stalled {
+			remaining = min(remaining, candidate.computeTimeToStall(t.computeStallTimeout(), now))
 		}
 	}
-	return oldest.Add(t.computeStallTimeout())
+	return now.Add(remaining)
 }
 
 func (t *Tracker[Batch]) replaceLostCopies(pending *flight[Batch], now time.Time) {
@@ -223,6 +230,7 @@ func (t *Tracker[Batch]) sendCopy(pending *flight[Batch], target *node, now time
 	pending.copies = append(pending.copies, sent)
 	target.outstanding = append(target.outstanding, sent)
 	target.outstandingBytes += sent.size
+	sent.queueTime = time.Duration(target.outstandingBytes) * diskTimePerByte
 	t.sendCount++
 	target.lastSend = t.sendCount
 	t.effects.Send(pending.batch, target.name)
@@ -232,7 +240,7 @@ func (t *Tracker[Batch]) computeStallTimeout() time.Duration { return 2*t.typica
 
 func (t *Tracker[Batch]) markStalledNodes(now time.Time) {
 	for _, candidate := range t.nodes {
-		candidate.stalled = len(candidate.outstanding) > 0 && now.Sub(candidate.outstanding[0].sendTime) >= t.computeStallTimeout()
+		candidate.stalled = candidate.computeTimeToStall(t.computeStallTimeout(), now) <= 0
 		if now.After(candidate.penaltyEnd) {
 			candidate.penaltyEnd = time.Time{}
 		}

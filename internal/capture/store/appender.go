@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,9 +21,13 @@ const (
 	// A group commit stops growing at a limit between these sizes.
 	minGroupLimit = 128 << 10
 	maxGroupLimit = 4 << 20
+	// With backlogBatchCount batches queued the disk is falling behind, and
+	// groups of backlogGroupLimit trade some latency for throughput.
+	backlogBatchCount = 8
+	backlogGroupLimit = 3 * minGroupLimit
 	// targetGroupDuration is how long a large group may occupy the disk, and so
 	// how long a keystroke can wait behind an upload.
-	targetGroupDuration = 2 * time.Millisecond
+	targetGroupDuration = time.Millisecond
 	// paddingSize is the run of zeros by which an interactive segment grows.
 	// Commits that overwrite the zeros change no file system metadata.
 	paddingSize = 64 << 10
@@ -39,6 +44,7 @@ type appender struct {
 
 	// The goroutine of run owns the rest.
 	active     *activeSegment
+	group      []request
 	buffer     []byte
 	groupLimit int
 	// syncOverhead is the recent minimum of the duration of a small commit.
@@ -80,7 +86,6 @@ func (s *Store) Append(ctx context.Context, lane record.Lane, batch record.Batch
 
 func (a *appender) run(ctx context.Context) {
 	defer a.sealSegment()
-	var group []request
 	for {
 		var expiry <-chan time.Time
 		if a.active != nil {
@@ -92,18 +97,39 @@ func (a *appender) run(ctx context.Context) {
 		case <-expiry:
 			a.sealSegment()
 		case first := <-a.queue:
-			group = append(group[:0], first)
-			for size := len(first.batch); size < a.groupLimit && len(a.queue) > 0; {
-				group = append(group, <-a.queue)
-				size += len(group[len(group)-1].batch)
-			}
-			err := a.commitGroup(group)
-			for _, committed := range group {
-				committed.done(err)
-			}
-			clear(group)
+			a.drainQueue(ctx, first)
 		}
 	}
+}
+
+// drainQueue commits first and the requests behind it, in groups that are
+// within the limit or hold one batch.
+func (a *appender) drainQueue(ctx context.Context, first request) {
+	a.group = append(a.group, first)
+	for size := len(first.batch); len(a.queue) > 0 && ctx.Err() == nil; {
+		next := <-a.queue
+		if size += len(next.batch); size > a.computeGroupLimit() {
+			a.completeGroup()
+			size = len(next.batch)
+		}
+		a.group = append(a.group, next)
+	}
+	a.completeGroup()
+}
+
+func (a *appender) computeGroupLimit() int {
+	if len(a.queue) >= backlogBatchCount {
+		return max(a.groupLimit, backlogGroupLimit)
+	}
+	return a.groupLimit
+}
+
+func (a *appender) completeGroup() {
+	err := a.commitGroup(a.group)
+	for _, committed := range a.group {
+		committed.done(err)
+	}
+	a.group = slices.Delete(a.group, 0, len(a.group))
 }
 
 func (a *appender) commitGroup(group []request) error {
@@ -160,7 +186,7 @@ func (a *appender) writeGroup(group []request) (int64, error) {
 	return start, err
 }
 
-// adjustGroupLimit sizes full groups to take targetGroupDuration, or longer on
+// adjustGroupLimit sizes large groups to take targetGroupDuration, or longer on
 // a disk whose fixed cost per sync would otherwise consume its throughput.
 func (a *appender) adjustGroupLimit(size int, duration time.Duration) {
 	if size < 2*minGroupLimit {
@@ -168,8 +194,8 @@ func (a *appender) adjustGroupLimit(size int, duration time.Duration) {
 	}
 	a.syncOverhead = min(a.syncOverhead, duration)
 	switch {
-	case size < a.groupLimit:
-	case duration < max(targetGroupDuration, 2*a.syncOverhead):
+	case size <= a.groupLimit/2:
+	case duration < max(targetGroupDuration, 3*(a.syncOverhead-targetGroupDuration)):
 		a.groupLimit = min(a.groupLimit+a.groupLimit/4, maxGroupLimit)
 	default:
 		a.groupLimit = max(a.groupLimit-a.groupLimit/4, minGroupLimit)

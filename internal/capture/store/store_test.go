@@ -113,7 +113,9 @@ func TestQueuedBatchesShareOneSync(t *testing.T) {
 func TestFailedSyncIsNeverCounted(t *testing.T) {
 	volume := capturetest.NewVolume()
 	target := openStore(t, volume)
-	<-startAppend(t, target, record.Bulk, 0, 100)
+	if err := <-startAppend(t, target, record.Bulk, 0, 100); err != nil {
+		t.Fatal(err)
+	}
 	volume.SetSyncError(syscall.EIO)
 	if err := <-startAppend(t, target, record.Bulk, 1, 100); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("error is %v, expected EIO", err)
@@ -129,7 +131,9 @@ func TestFailedSyncIsNeverCounted(t *testing.T) {
 func TestDamagedIndexIsRebuilt(t *testing.T) {
 	volume := capturetest.NewVolume()
 	first := openStore(t, volume)
-	<-startAppend(t, first, record.Bulk, 0, 100)
+	if err := <-startAppend(t, first, record.Bulk, 0, 100); err != nil {
+		t.Fatal(err)
+	}
 	first.Close()
 	if !volume.CorruptData([]byte(`"extents"`)) {
 		t.Fatal("there is no index")

@@ -20,6 +20,9 @@ const (
 	// pipelineDepth is the number of batches in flight at which a batch that is
 	// not full stays open and collects more records.
 	pipelineDepth = 4
+	// While batches are in flight, those that are not full are also spaced by
+	// flushSpacing on average, with bursts of pipelineDepth.
+	flushSpacing = 500 * time.Microsecond
 	// maxInFlightBytes limits the batches in flight, and so the socket queues.
 	maxInFlightBytes = 4 << 20
 	linkEventLimit   = 64
@@ -41,9 +44,11 @@ type lane struct {
 
 	// The goroutine of run owns the rest.
 	tracker *replica.Tracker[*batch]
-	ring    replica.Ring
-	links   map[string]*link
-	nextIDs map[[replica.CopyCount]string]record.BatchID
+	// nextFlushTime is the earliest time that flushSpacing allows.
+	nextFlushTime time.Time
+	ring          replica.Ring
+	links         map[string]*link
+	nextIDs       map[[replica.CopyCount]string]record.BatchID
 }
 
 func newLane(writer *Writer, id record.Lane) *lane {
@@ -141,6 +146,11 @@ func (l *lane) takeReadyBatch(now time.Time) (ready *batch, deadline time.Time) 
 		if flushTime := oldest.creationTime.Add(lazyFlushDelay); !oldest.due.Load() && now.Before(flushTime) {
 			return nil, flushTime
 		}
+		wait := l.nextFlushTime.Sub(now)
+		if batchCount > 0 && wait > 0 {
+			return nil, l.nextFlushTime
+		}
+		l.nextFlushTime = now.Add(min(max(wait, -pipelineDepth*flushSpacing), 0) + flushSpacing)
 	}
 	oldest.due.Store(true)
 	l.queue = slices.Delete(l.queue, 0, 1)
