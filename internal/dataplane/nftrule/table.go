@@ -15,7 +15,7 @@ import (
 // socketBufferSize holds a whole transaction and its acknowledgements.
 const socketBufferSize = 16 << 20
 
-// Table is a table of the inet family. Its rules outlive the process. It is not
+// Table is one nftables table. Its rules outlive the process. It is not
 // safe for concurrent use.
 type Table struct {
 	conn  *nftables.Conn
@@ -26,14 +26,19 @@ type Table struct {
 // OpenTable connects to the network namespace of the calling thread. The socket
 // stays open, because closing it after a transaction waits for an RCU grace
 // period.
-func OpenTable(name string) (*Table, error) {
+func OpenTable(name string) (*Table, error) { return openTable(name, nftables.TableFamilyINet) }
+
+// OpenBridgeTable is OpenTable for frames that cross a bridge.
+func OpenBridgeTable(name string) (*Table, error) { return openTable(name, nftables.TableFamilyBridge) }
+
+func openTable(name string, family nftables.TableFamily) (*Table, error) {
 	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *netlink.Conn) error {
 		return errors.Join(socket.SetReadBuffer(socketBufferSize), socket.SetWriteBuffer(socketBufferSize))
 	}))
 	if err != nil {
 		return nil, fmt.Errorf("connect to nftables: %w", err)
 	}
-	return &Table{conn: conn, table: &nftables.Table{Name: name, Family: nftables.TableFamilyINet}}, nil
+	return &Table{conn: conn, table: &nftables.Table{Name: name, Family: family}}, nil
 }
 
 // Close closes the socket and leaves the rules installed.

@@ -46,7 +46,7 @@ func SetUpProxy(deployment *config.Deployment, node config.Node) (*Endpoint, err
 	if namespace.SupportsIPv6() {
 		sysctls["ipv6/fwmark_reflect"] = "1"
 	}
-	if err := errors.Join(namespace.WriteSysctls(sysctls), endpoint.Apply(deployment)); err != nil {
+	if err := errors.Join(namespace.WriteSysctls(sysctls), tunnel.deliverLocally(), endpoint.Apply(deployment)); err != nil {
 		return nil, errors.Join(err, endpoint.Close())
 	}
 	return endpoint, nil
@@ -86,6 +86,7 @@ func (e *Endpoint) Apply(deployment *config.Deployment) error {
 	err := e.tunnel.table.ReplaceRules(func() {
 		prerouting := e.tunnel.table.AddFilterChain("prerouting", nftables.ChainHookPrerouting, nftables.ChainPolicyAccept)
 		input := e.tunnel.table.AddFilterChain("input", nftables.ChainHookInput, nftables.ChainPolicyAccept)
+		e.tunnel.bypassConntrack()
 		e.tunnel.restrictPeers(input, switches)
 		if len(switches) > 1 {
 			e.addReturnPathRules(prerouting, switches)

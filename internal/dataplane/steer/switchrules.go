@@ -43,7 +43,7 @@ func (r switchRules) installRules(tunnel *tunnel) error {
 		input.AddRule(matchTunnelInput, countPacket, nftrule.Drop)
 		input.AddRule(nftrule.MatchInput(r.uplink), tunnel.matchPort(), r.compareSourceRoute(expr.CmpOpNeq), countPacket, nftrule.Drop)
 		tunnel.restrictPeers(input, r.proxies)
-
+		tunnel.bypassConntrack()
 		r.addForwardingRules(table)
 	})
 	if err != nil {

@@ -42,6 +42,7 @@ const (
 	// localTable is the routing table that delivers every packet locally.
 	localTable = 0x5c000002
 
+	outerRulePriority = 99
 	localRulePriority = 100
 	markRulePriority  = 101
 )
@@ -143,6 +144,15 @@ func (t *tunnel) restrictPeers(input nftrule.Chain, peers []peer) {
 	input.AddRule(t.matchPort(), countPacket, nftrule.Drop)
 }
 
+// bypassConntrack keeps tunnel packets out of the conntrack table. Their source
+// port varies with the inner flow, so each flow would take three entries.
+func (t *tunnel) bypassConntrack() {
+	for name, hook := range map[string]*nftables.ChainHook{"raw_prerouting": nftables.ChainHookPrerouting, "raw_output": nftables.ChainHookOutput} {
+		chain := t.table.AddChain(nftables.Chain{Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: nftables.ChainPriorityRaw})
+		chain.AddRule(t.matchPort(), nftrule.Clause{&expr.Notrack{}})
+	}
+}
+
 func (t *tunnel) matchPort() nftrule.Clause {
 	return append(nftrule.MatchTransport(unix.IPPROTO_UDP), nftrule.MatchDestinationPort(t.port)...)
 }
@@ -192,6 +202,14 @@ func (t *tunnel) installRoutes(routes map[uint32]peer) error {
 		return fmt.Errorf("enable %s: %w", TunnelName, err)
 	}
 	for _, family := range t.families {
+		// An encapsulated packet keeps its mark, which would route it into the
+		// tunnel again.
+		outer := netlink.NewRule()
+		outer.Family, outer.Priority, outer.Table = family, outerRulePriority, unix.RT_TABLE_MAIN
+		outer.IPProto, outer.Dport = unix.IPPROTO_UDP, netlink.NewRulePortRange(t.port, t.port)
+		if err := t.addRule(outer); err != nil {
+			return fmt.Errorf("add the routing rule for tunnel packets: %w", err)
+		}
 		for mark, destination := range routes {
 			if err := t.addRoute(family, mark, destination); err != nil {
 				return fmt.Errorf("add the tunnel route to %s: %w", destination.address, err)

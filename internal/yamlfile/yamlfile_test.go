@@ -1,0 +1,50 @@
+package yamlfile
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+type document struct {
+	Text    string             `yaml:"text"`
+	Timeout time.Duration      `yaml:"timeout"`
+	Items   []struct{ ID int } `yaml:"items"`
+}
+
+func TestDecodeReportsFileLineAndCause(t *testing.T) {
+	for source, expected := range map[string]string{
+		"text: a\ntxet: b\n":             `f.yaml:2: unknown key "txet"`,
+		"text: a\ntext: b\n":             `f.yaml:2: mapping key "text" already defined`,
+		"text: a\ntimeout: soon\n":       "f.yaml:2: cannot",
+		"items:\n  - id: 1\n  - id: x\n": "f.yaml:3: cannot",
+		"text: a\n\ttimeout: 1s\n":       "f.yaml:2: found",
+		"":                               "f.yaml:1: ",
+		"text: a\n---\ntext: b\n":        "f.yaml:",
+	} {
+		if err := Decode("f.yaml", []byte(source), &document{}); err == nil || !strings.HasPrefix(err.Error(), expected) {
+			t.Errorf("Decode(%q) = %v, expected the prefix %q", source, err, expected)
+		}
+	}
+}
+
+func TestDecodeIgnoresByteOrderMarkAndCRLF(t *testing.T) {
+	var decoded document
+	if err := Decode("f.yaml", []byte("\ufefftext: |\r\n  a\r\n  b\r\n"), &decoded); err != nil || decoded.Text != "a\nb\n" {
+		t.Errorf("text = %q, error = %v", decoded.Text, err)
+	}
+}
+
+func TestPositionFallsBackToNearestAncestor(t *testing.T) {
+	root := Locate("f.yaml", []byte("text: a\nitems:\n  - id: 1\n  - name: b\n    id: 2\n"))
+	for expected, path := range map[string][]any{
+		"f.yaml:5: cause": {"items", 1, "id"},
+		"f.yaml:3: cause": {"items", 0, "name"},
+		"f.yaml:2: cause": {"items", 7, "id"},
+		"f.yaml:1: cause": {"timeout"},
+	} {
+		if actual := root.At(path...).Errorf("cause").Error(); actual != expected {
+			t.Errorf("At(%v) gives %q, expected %q", path, actual, expected)
+		}
+	}
+}
