@@ -19,7 +19,8 @@ import (
 
 // scriptPrologue defines the options of OpenSSH's clients. Earlier options win.
 const scriptPrologue = `set -e -o pipefail
-options="-F /dev/null -i ` + userKeyPath + ` -o BatchMode=yes -o LogLevel=ERROR -o StrictHostKeyChecking=no -o UserKnownHostsFile=/dev/null"
+options="-F /dev/null -i ` + userKeyPath + ` -o BatchMode=yes -o LogLevel=ERROR -o StrictHostKeyChecking=no -o UserKnownHostsFile=/dev/null
+	-o KexAlgorithms=curve25519-sha256"
 `
 
 // compareClients runs a bash script with $host set to each server. Both outputs
@@ -65,7 +66,7 @@ func TestEveryAlgorithm(t *testing.T) {
 	for _, selection := range selections {
 		t.Run(selection, func(t *testing.T) {
 			compareClients(t, `(seq 60000; head -c 200000 /dev/urandom) >data
-				ssh -o `+selection+` -o KexAlgorithms=curve25519-sha256 $options $host cat <data | cmp - data; echo equal`, "^equal\n$")
+				ssh -o `+selection+` $options $host cat <data | cmp - data; echo equal`, "^equal\n$")
 		})
 	}
 }
@@ -92,7 +93,7 @@ func TestOpenSSHClients(t *testing.T) {
 		"host key update": {`echo "$host $(ssh-keygen -y -f ` + userKeyPath + `)" >known
 			ssh -o UpdateHostKeys=yes -o UserKnownHostsFile=known $options $host 'sleep 1'; cut -d ' ' -f 2 known`, "^ssh-ed25519\nssh-rsa\necdsa-sha2-nistp256\n$"},
 		"obsolete method": {`ssh -o LogLevel=INFO -o KexAlgorithms=diffie-hellman-group1-sha1 $options $host true || true`, "no matching key exchange"},
-		"verbose login": {`ssh -o LogLevel=DEBUG $options $host true 2>&1 </dev/null | grep -Ev 'Transferred|Bytes per second|pledge' | sort`,
+		"verbose login": {`ssh -o LogLevel=DEBUG -o KexAlgorithms=+curve25519-sha256 $options $host true 2>&1 </dev/null | grep -Ev 'Transferred|Bytes per second|pledge' | sort`,
 			"Authenticated to HOST"},
 	}
 	for name, testCase := range cases {
@@ -105,10 +106,13 @@ func TestScanners(t *testing.T) {
 	t.Run("ssh-audit", func(t *testing.T) {
 		compareClients(t, testenv.RequireProgram(t, "ssh-audit")+" -n $host || true", "OpenSSH 9")
 	})
-	t.Run("nmap", func(t *testing.T) {
-		compareClients(t, testenv.RequireProgram(t, "nmap")+` -n -Pn -sT -sV -p 22 --script ssh2-enum-algos,ssh-hostkey,ssh-auth-methods $host |
-			grep -E '^(22/|\||Service Info)'`, "(?s)OpenSSH 9.*umac-128")
-	})
+	// One script per run, since nmap prints several in the order of their completion.
+	for script, expectedPattern := range map[string]string{"ssh2-enum-algos": "umac-128", "ssh-hostkey": "ED25519", "ssh-auth-methods": "password"} {
+		t.Run(script, func(t *testing.T) {
+			compareClients(t, testenv.RequireProgram(t, "nmap")+" -n -Pn -sT -sV -p 22 --script "+script+` $host |
+				grep -E '^(22/|\||Service Info)'`, "(?s)OpenSSH 9.*"+expectedPattern)
+		})
+	}
 }
 
 const paramikoScript = `
