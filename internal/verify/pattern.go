@@ -1,8 +1,10 @@
 package verify
 
 import (
+	"bytes"
 	"fmt"
 	"regexp"
+	"regexp/syntax"
 	"strings"
 )
 
@@ -31,8 +33,10 @@ const listSuffix = "__list"
 // pattern is a regular expression whose named groups are typed values.
 type pattern struct {
 	expression *regexp.Regexp
-	role       patternRole
-	groups     []patternGroup
+	// literal occurs in every match. Searching for it rejects most lines cheaply.
+	literal []byte
+	role    patternRole
+	groups  []patternGroup
 }
 
 type patternGroup struct {
@@ -65,6 +69,7 @@ func compilePattern(source string, role patternRole, types map[string]*fieldType
 	if compiled.expression, err = regexp.Compile(expanded); err != nil {
 		return nil, err
 	}
+	compiled.literal = findRequiredLiteral(expanded)
 	for index, groupName := range compiled.expression.SubexpNames() {
 		if name, isList := strings.CutSuffix(groupName, listSuffix); types[name] != nil && types[name].search != nil {
 			compiled.groups = append(compiled.groups, patternGroup{index: index, valueType: types[name], isList: isList})
@@ -76,8 +81,23 @@ func compilePattern(source string, role patternRole, types map[string]*fieldType
 	return compiled, nil
 }
 
+// findRequiredLiteral returns the longest literal at the top level of source.
+func findRequiredLiteral(source string) (literal []byte) {
+	if parsed, err := syntax.Parse(source, syntax.Perl); err == nil && parsed.Op == syntax.OpConcat {
+		for _, element := range parsed.Sub {
+			if element.Op == syntax.OpLiteral && element.Flags&syntax.FoldCase == 0 && len(element.Rune) > len(literal) {
+				literal = []byte(string(element.Rune))
+			}
+		}
+	}
+	return literal
+}
+
 // findSpans returns the valid values that the pattern finds in line[start:end].
 func (p *pattern) findSpans(line []byte, start, end int) []span {
+	if !bytes.Contains(line, p.literal) {
+		return nil
+	}
 	var spans []span
 	addValue := func(valueType *fieldType, start, end int) {
 		if valueType.acceptsValue(line[start:end]) {

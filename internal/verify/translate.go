@@ -2,50 +2,34 @@ package verify
 
 import (
 	"bytes"
-	"maps"
+	"math"
 	"slices"
 	"strings"
 
 	"decoysplice/internal/protocol"
 )
 
-const (
-	// maxIdleChannelCount is the number of channel contexts above which those
-	// with no open command are dropped.
-	maxIdleChannelCount = 64
-	maxCarrierCount     = 64
-)
-
-// channelContext holds the rules of the commands that a channel is answering.
-type channelContext struct {
-	selected  ruleSet
-	openCount int
-}
-
 // TranslateInput replaces the identifiers that the attacker knows by the
 // decoy's. It must see every input of the leg once, in order, because a command
 // determines where its output holds identifiers.
 func (v *Verifier) TranslateInput(input protocol.Message) protocol.Message {
-	if !input.Has(protocol.Submit) && !v.canTranslate(input) {
-		return input
-	}
-	selected := v.selectRules(input.Command)
 	if input.Has(protocol.Submit) {
-		v.trackCommand(input, selected)
+		v.trackCommand(input)
 	}
 	if !v.canTranslate(input) {
 		return input
 	}
+	current := translation{identifiers: &v.identifiers, direction: protocol.Input, selected: v.selectRules(input.Command)}
 	translated := input
 	// Keys stay as typed, so that their echo does. The terminal retypes the
 	// line when it gets the Translated flag.
 	if !input.Has(protocol.Interactive) {
-		translated.Data = v.translateData(protocol.Input, selected, input)
+		translated.Data = v.translateData(&current, input)
 	}
 	if input.Has(protocol.Opaque) && !input.Has(protocol.Interactive) {
 		return translated
 	}
-	command := v.translateValue(protocol.Input, selected, protocol.ValueText, annotatedText{data: []byte(input.Command)})
+	command := current.translateValue(protocol.ValueText, annotatedText{data: []byte(input.Command)})
 	if string(command) != input.Command {
 		translated.Command = string(command)
 		translated.Flags |= protocol.Translated
@@ -63,33 +47,10 @@ func (v *Verifier) TranslateOutput(output protocol.Message) protocol.Message {
 	if !v.canTranslate(output) {
 		return output
 	}
-	selected := v.channels[output.Channel].selected
-	if selected == nil {
-		selected = v.selectRules("")
-	}
-	data := v.translateData(protocol.Output, selected, output)
-	if len(data) != len(output.Data) {
-		output.Fields = relocateFields(output.Fields, output.Data, data)
-	}
-	output.Data = data
+	current := translation{identifiers: &v.identifiers, direction: protocol.Output, selected: v.getChannelRules(output.Channel)}
+	data := v.translateData(&current, output)
+	output.Data, output.Fields = data, current.relocateFields(output.Fields, len(data)-len(output.Data))
 	return output
-}
-
-// relocateFields returns the fields that lie before the first or after the last
-// difference between original and translated, with offsets into translated.
-func relocateFields(fields []protocol.Field, original, translated []byte) []protocol.Field {
-	var relocated []protocol.Field
-	prefixLength := measureCommonPrefix(original, translated)
-	for _, field := range fields {
-		switch {
-		case field.Offset+field.Length < prefixLength:
-			relocated = append(relocated, field)
-		case field.Offset > 0 && bytes.HasSuffix(translated, original[field.Offset-1:]):
-			field.Offset += len(translated) - len(original)
-			relocated = append(relocated, field)
-		}
-	}
-	return relocated
 }
 
 // canTranslate is true for an Opaque frame, which can have a named value, such
@@ -103,23 +64,57 @@ func isOpaqueText(message protocol.Message, value protocol.Value) bool {
 	return message.Has(protocol.Opaque) && value.Name == protocol.ValueText
 }
 
-func (v *Verifier) translateData(direction protocol.Direction, selected ruleSet, message protocol.Message) []byte {
+func (v *Verifier) translateData(current *translation, message protocol.Message) []byte {
 	text := part{message}.annotate(v.types)
-	return v.codec.Rewrite(direction, message, func(value protocol.Value) []byte {
+	return v.codec.Rewrite(current.direction, message, func(value protocol.Value) []byte {
 		if isOpaqueText(message, value) {
 			return value.Data
 		}
-		return v.translateValue(direction, selected, value.Name, text.selectRange(value.Data))
+		return current.translateValue(value.Name, text.selectRange(value.Data))
 	}).Data
 }
 
-func (v *Verifier) translateValue(direction protocol.Direction, selected ruleSet, name string, text annotatedText) []byte {
-	if valueType := selected.findValueType(name); valueType != nil {
-		return v.replaceSpans(direction, text.data, []span{{end: len(text.data), valueType: valueType}})
+// translation is the state of translating one message.
+type translation struct {
+	identifiers *identifierMap
+	direction   protocol.Direction
+	selected    ruleSet
+	shifts      []shift
+}
+
+// shift moves the bytes of a message from offset on.
+type shift struct{ offset, distance int }
+
+// relocateFields returns fields with offsets into the translated message, which
+// grew by growth bytes. If the codec resized a length field too, the offsets are
+// unknown and there is no result.
+func (t *translation) relocateFields(fields []protocol.Field, growth int) []protocol.Field {
+	getDistance := func(offset int) (distance int) {
+		for _, current := range t.shifts {
+			if current.offset <= offset {
+				distance += current.distance
+			}
+		}
+		return distance
 	}
-	spans := v.identifiers.tokens[direction].findTokens(text.data)
-	if !v.identifiers.hasPositionalTranslation {
-		return v.replaceSpans(direction, text.data, spans)
+	if getDistance(math.MaxInt) != growth {
+		return nil
+	}
+	fields = slices.Clone(fields)
+	for index, field := range fields {
+		fields[index].Offset += getDistance(field.Offset)
+		fields[index].Length += getDistance(field.Offset+field.Length) - getDistance(field.Offset)
+	}
+	return fields
+}
+
+func (t *translation) translateValue(name string, text annotatedText) []byte {
+	if valueType := t.selected.findValueType(name); valueType != nil {
+		return t.replaceSpans(text, []span{{end: len(text.data), valueType: valueType}})
+	}
+	spans := t.identifiers.tokens[t.direction].findTokens(text.data)
+	if !t.identifiers.hasPositionalTranslation {
+		return t.replaceSpans(text, spans)
 	}
 	addSpan := func(candidate span, offset int) {
 		candidate.start += offset
@@ -129,20 +124,20 @@ func (v *Verifier) translateValue(direction protocol.Direction, selected ruleSet
 		}
 		// A field also claims a position that it leaves unchanged, so that a
 		// gauge which equals an identifier is not taken for a reference.
-		if _, changed := v.identifiers.translate(direction, candidate.valueType, text.data[candidate.start:candidate.end]); changed || !candidate.reference {
+		if _, changed := t.identifiers.translate(t.direction, candidate.valueType, text.data[candidate.start:candidate.end]); changed || !candidate.reference {
 			spans = insertSpan(spans, candidate)
 		}
 	}
 	addDeclared := func(roles patternRole) {
 		offset := 0
 		for line := range bytes.Lines(text.data) {
-			for declared := range selected.findSpans(roles, name, line) {
+			for declared := range t.selected.findSpans(roles, name, line) {
 				addSpan(declared, offset)
 			}
 			offset += len(line)
 		}
 	}
-	if direction == protocol.Input {
+	if t.direction == protocol.Input {
 		addDeclared(roleInput)
 	} else {
 		addDeclared(roleField)
@@ -151,22 +146,26 @@ func (v *Verifier) translateValue(direction protocol.Direction, selected ruleSet
 		}
 		addDeclared(roleReference | roleInput)
 	}
-	return v.replaceSpans(direction, text.data, spans)
+	return t.replaceSpans(text, spans)
 }
 
-// replaceSpans returns text with the identifiers at spans translated, or text
-// itself if none changes.
-func (v *Verifier) replaceSpans(direction protocol.Direction, text []byte, spans []span) []byte {
+// replaceSpans returns the data of value with the identifiers at spans
+// translated. It copies the data only if one changes.
+func (t *translation) replaceSpans(value annotatedText, spans []span) []byte {
+	text := value.data
 	var result []byte
 	position := 0
 	for _, field := range spans {
-		replacement, changed := v.identifiers.translate(direction, field.valueType, text[field.start:field.end])
+		replacement, changed := t.identifiers.translate(t.direction, field.valueType, text[field.start:field.end])
 		if !changed {
 			continue
 		}
 		result = append(result, text[position:field.start]...)
-		if field.rightAligned {
-			result = adjustPadding(result, field.end-field.start-len(replacement))
+		if growth, unpaddedSize := len(replacement)-(field.end-field.start), len(result); growth != 0 {
+			if field.rightAligned {
+				result = adjustPadding(result, -growth)
+			}
+			t.shifts = append(t.shifts, shift{value.offset + field.start, len(result) - unpaddedSize}, shift{value.offset + field.end, growth})
 		}
 		result, position = append(result, replacement...), field.end
 	}
@@ -187,55 +186,4 @@ func adjustPadding(text []byte, count int) []byte {
 		minimumLength++
 	}
 	return text[:min(len(text), max(len(text)+count, minimumLength))]
-}
-
-// trackCommand records the rules for the output of input. Pipelined commands
-// share the union of their rules until all have been answered.
-func (v *Verifier) trackCommand(input protocol.Message, selected ruleSet) {
-	if v.channels == nil {
-		v.channels = map[uint32]channelContext{}
-	}
-	if len(v.channels) > maxIdleChannelCount {
-		maps.DeleteFunc(v.channels, func(_ uint32, context channelContext) bool { return context.openCount == 0 })
-	}
-	context := v.channels[input.Channel]
-	if context.openCount > 0 {
-		for _, earlier := range context.selected {
-			if !slices.Contains(selected, earlier) {
-				selected = append(selected, earlier)
-			}
-		}
-	}
-	if context.openCount == 0 || !input.Has(protocol.Continue|protocol.Interactive) {
-		context.openCount++
-	}
-	v.channels[input.Channel] = channelContext{selected: selected, openCount: context.openCount}
-}
-
-func (v *Verifier) trackOutput(output protocol.Message) {
-	if !output.Has(protocol.End) {
-		return
-	}
-	if context := v.channels[output.Channel]; context.openCount > 0 {
-		context.openCount--
-		v.channels[output.Channel] = context
-	}
-}
-
-// addCarriers records the names in command, such as files, that may hold the
-// identifier of pair. The output of a later command that uses one of them is
-// searched for identifiers of that type.
-func (v *Verifier) addCarriers(pair identifierPair, command string) {
-	if pair.valueType.carrier == nil || len(command) > maxLineSize {
-		return
-	}
-	for _, match := range pair.valueType.carrier.FindAllStringSubmatch(command, -1) {
-		keyword, anywhere := strings.ToLower(match[1]), pair.valueType.anywhere
-		known := slices.ContainsFunc(v.carriers, func(carrier *rule) bool {
-			return carrier.keywords[0] == keyword && carrier.patterns[0] == anywhere
-		})
-		if !known && keyword != "" && len(v.carriers) < maxCarrierCount {
-			v.carriers = append(v.carriers, &rule{keywords: []string{keyword}, valueName: protocol.ValueText, patterns: []*pattern{anywhere}})
-		}
-	}
 }

@@ -131,9 +131,18 @@ rules:
       - '^{mode} .*(?: -> /proc/| /proc/self -> ){pid}(?:/fd)?$'
       - '^{mode} .* -> ''?(?:pipe|socket):\[{inode}\]''?$'
     input: ['/proc/{pid}\b']
+    references: ['^{pid} \(.*\) [A-Zt] {pid} {pid} {pid} ']
+  - keywords: [/proc]
+    command: '\bls(?: +-\w+)* +/proc/?(?:$|[ ;|&])'
+    references: ['^\s*{pid...}(?:\s+[a-z]|$)', '^dr-xr-xr-x .* {pid}$']
   - keywords: [$, pgrep, pidof, pstree, jobs, lsof, fuser]
-    command: '\b(?:echo|printf)\b[^;|&]*\$[^(?#]|\b(?:pgrep|pidof|pstree|jobs|lsof|fuser)\b'
+    command: '\b(?:echo|printf)\b[^;|&]*\$\{?(?:[$!]|PPID|BASHPID)|\b(?:pgrep|pidof|pstree|jobs|lsof|fuser)\b'
     references: ['\b{pid}\b']
+  # A variable can hold a PID or a random number, unless the line also counts.
+  - keywords: [$]
+    command: '\b(?:echo|printf)\b[^;|&]*\$\{?[A-Za-z_]'
+    except: '\b(?:seq|shuf)\b|\{\d+\.\.\d+\}|\bfor *\(\('
+    references: ['\b{pid}\b', '{random}\b']
   - keywords: [$$, $!]
     references: ['/[\w./-]*?{pid}\b']
   - keywords: [env, printenv, set, export]
@@ -151,11 +160,11 @@ rules:
     command: '\bps\b[^;|&]*(?:\b(?:p?pid|pgid|sid)\b| -?[aefx]*[lj]\b)'
     references: ['(?:^| ){pid...}(?: |$)']
   - keywords: [ps, top, lsof, strace, ltrace, gdb, pgrep, pkill, pstree, ionice, taskset, prlimit, tail]
-    input: [' (?:-[a-zA-Z]*[pPq]|--p?pid)[ =]*{pid...}\b']
+    input: ['\b(?:ps|top|lsof|[sl]trace|gdb|pgrep|pkill|pstree|ionice|taskset|prlimit|tail)\b[^;|&]* (?:-[a-zA-Z]*[pPq]|--p?pid)[ =]*{pid...}\b']
   - keywords: [pstree, pmap, pwdx]
     input: ['\b(?:pstree|pmap|pwdx)(?: +-\w+)* +{pid...}\b']
   - keywords: [kill, wait, ps, /proc/, pid]
-    input: ['(?:^|[\s;])\w+=["'']?{pid}["'']? *(?:;|&&|$)']
+    input: ['(?:^|[;&]|\bexport) *\w+=["'']?{pid}["'']? *(?:;|&&|$)']
 
   # Files.
   - keywords: [ls, ll, dir, find]
@@ -190,9 +199,6 @@ rules:
     command: '^\s*echo {label}(?:\$RANDOM\b{label})+{end}'
     fields: ['^\D*{random...}(?:\D*[^\d ])?$']
     transient: true
-  - keywords: [$]
-    command: '\b(?:echo|printf)\b[^;|&]*\$[^(?#$!]'
-    references: ['{random}']
   # A file name that was built from $RANDOM.
   - keywords: [/tmp/, /dev/shm/]
     input: ['/(?:tmp|shm)/[A-Za-z._/-]*{random}\b']
