@@ -58,7 +58,7 @@ func (s *session) classifyResponse(encoded string) answer {
 
 func (s *session) classifyLoginUser(user string) answer {
 	return s.sendChallenge("auth_login_password", func(string) answer {
-		return answer{class: "auth_login_failed", unsupported: strings.TrimSpace(user) == ""}
+		return answer{class: "auth_login_failed", unsupported: strings.TrimSpace(user) == "" || strings.ContainsRune(user, 0)}
 	})
 }
 

@@ -32,7 +32,7 @@ func CompareDecoys(t testing.TB, adapter protocol.Adapter, openEmulator Opener, 
 	inputs := append(StreamParser{Adapter: adapter}.ReadMessages(t, stream, 0), protocol.Message{Kind: protocol.KindCloseWrite})
 	// Write fails only after the deferred Close.
 	go func() { _ = conn.Write(inputs...) }()
-	for ; ; replyCount++ {
+	for {
 		reply, err := conn.Read()
 		if reply.Has(protocol.Unsupported) || err != nil && socket.written.Len() == 0 {
 			return replyCount
@@ -40,6 +40,8 @@ func CompareDecoys(t testing.TB, adapter protocol.Adapter, openEmulator Opener, 
 		if err != nil || !bytes.HasPrefix(socket.written.Bytes(), reply.Data) {
 			t.Fatalf("reply %d to %x:\nemulator %x (error %v)\nserver   %.300x", replyCount, stream, reply.Data, err, socket.written.Bytes())
 		}
-		socket.written.Next(len(reply.Data))
+		if len(socket.written.Next(len(reply.Data))) > 0 {
+			replyCount++
+		}
 	}
 }

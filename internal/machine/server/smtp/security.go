@@ -74,7 +74,7 @@ func (s *session) runAuth(arguments []string) string {
 		}
 	}
 	switch user, password := responses[0], responses[1]; {
-	case user == "":
+	case user == "" || user[0] == 0:
 		return "454 4.7.0 Temporary authentication failure: generic failure"
 	// The proxy applies the persona's accounts, and then logs in with the session id.
 	case password == "" || password != s.binding.SessionID:
