@@ -14,7 +14,9 @@ type Identity struct {
 	// Seed is a stable secret of the address, for values such as SCRAM salts.
 	Seed [32]byte
 	// HostKeys holds the RSA, ECDSA and Ed25519 SSH host keys, in that order.
+	// The RSA key is computed at its first use, unless Identities.Warm did that.
 	HostKeys []crypto.Signer
-	// Certificate is the self-signed TLS certificate.
-	Certificate tls.Certificate
+	// GetCertificate returns the self-signed TLS certificate, which is computed
+	// like the RSA host key. It fits tls.Config and ignores its argument.
+	GetCertificate func(*tls.ClientHelloInfo) (*tls.Certificate, error)
 }

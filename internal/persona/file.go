@@ -1,0 +1,69 @@
+package persona
+
+import (
+	"fmt"
+	"os"
+
+	"go.yaml.in/yaml/v4"
+
+	"decoysplice/internal/atomicfile"
+	"decoysplice/internal/yamlfile"
+)
+
+// Version is the version of the persona file format.
+const Version = 1
+
+// Load reads the persona file at path.
+func Load(path string) (*Persona, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read persona: %w", err)
+	}
+	return Parse(path, data)
+}
+
+// Parse decodes a persona file. Errors refer to it as name.
+func Parse(name string, data []byte) (*Persona, error) {
+	var p Persona
+	if err := yamlfile.Decode(name, data, &p); err != nil {
+		return nil, err
+	}
+	if err := p.validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return &p, nil
+}
+
+func (p *Persona) validate() error {
+	if p.Version != Version {
+		return fmt.Errorf("persona version is %d, expected %d", p.Version, Version)
+	}
+	for index, account := range p.Accounts {
+		if account.Protocol == "" || account.User == "" {
+			return fmt.Errorf("accounts[%d] needs a protocol and a user", index)
+		}
+	}
+	for protocolName, classes := range p.Latencies {
+		for class, samples := range classes {
+			for _, microseconds := range samples {
+				if microseconds < 0 {
+					return fmt.Errorf("latencies_us.%s.%s has the negative value %d", protocolName, class, microseconds)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// Save replaces the file at path atomically. The file is world-readable, since
+// decoys run unprivileged and attackers are meant to guess its passwords.
+func (p *Persona) Save(path string) error {
+	if err := p.validate(); err != nil {
+		return err
+	}
+	data, err := yaml.Dump(p, yaml.WithIndent(2), yaml.WithLineWidth(-1))
+	if err != nil {
+		return fmt.Errorf("encode persona %q: %w", p.Name, err)
+	}
+	return atomicfile.Write(path, data, 0o644)
+}

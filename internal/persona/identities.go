@@ -1,0 +1,157 @@
+package persona
+
+import (
+	"context"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+// identityCacheLimit is the number of identities that stay in memory.
+const identityCacheLimit = 1 << 16
+
+// Identities derives the Identity of each address from a shared secret. It is
+// safe for concurrent use.
+type Identities struct {
+	secret         secret
+	primeDirectory string
+
+	mutex sync.Mutex
+	cache map[identityKey]*Identity
+}
+
+// identityKey holds everything besides the secret that an Identity depends on.
+type identityKey struct {
+	address  netip.Addr
+	hostname string
+	bootTime time.Time
+}
+
+// OpenIdentities reads the secret in directory, after creating it if it is missing.
+func OpenIdentities(directory string) (*Identities, error) {
+	loaded, err := loadSecret(directory)
+	if err != nil {
+		return nil, err
+	}
+	return &Identities{secret: loaded, primeDirectory: filepath.Join(directory, "primes"), cache: map[identityKey]*Identity{}}, nil
+}
+
+// Get returns the identity of address. It does not compute RSA keys.
+func (i *Identities) Get(p *Persona, address netip.Addr) (*Identity, error) {
+	key := identityKey{address.Unmap(), p.Hostname, p.BootTime.UTC()}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if identity, ok := i.cache[key]; ok {
+		return identity, nil
+	}
+	identity, err := i.deriveIdentity(key)
+	if err != nil {
+		return nil, fmt.Errorf("derive the identity of %s: %w", address, err)
+	}
+	if len(i.cache) >= identityCacheLimit {
+		for evicted := range i.cache {
+			delete(i.cache, evicted)
+			break
+		}
+	}
+	i.cache[key] = identity
+	return identity, nil
+}
+
+// Service is a public address and a protocol that it serves.
+type Service struct {
+	Persona  *Persona
+	Address  netip.Addr
+	Protocol string
+}
+
+// Warm computes the RSA keys that services need, on one core, so that no session
+// waits for one. The order is random, so concurrent calls and proxies that share
+// a directory divide the work.
+func (i *Identities) Warm(ctx context.Context, services []Service) error {
+	for _, index := range rand.Perm(len(services)) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		service := services[index]
+		identity, err := i.Get(service.Persona, service.Address)
+		if err != nil {
+			return err
+		}
+		if service.Protocol == "ssh" {
+			identity.HostKeys[0].Public()
+		} else if _, err := identity.GetCertificate(nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *Identities) deriveIdentity(key identityKey) (*Identity, error) {
+	// The sizes are the defaults of ssh-keygen and of Debian's ssl-cert package.
+	const hostKeyBits, certificateKeyBits = 3072, 2048
+	const day = 24 * time.Hour
+	label := key.address.String()
+	identity := &Identity{Hostname: key.hostname, BootTime: key.bootTime}
+	if identity.Hostname == "" {
+		identity.Hostname = i.deriveHostname(key.address)
+	}
+	if identity.BootTime.IsZero() {
+		identity.BootTime = i.secret.CreationTime.Add(-i.deriveDuration(label+" uptime", 3*day, 120*day))
+	}
+	i.secret.derive(identity.Seed[:], label+" seed")
+
+	var scalar, seed [32]byte
+	i.secret.derive(scalar[:], label+" ecdsa")
+	scalar[0] &= 0x7f // keeps the scalar below the order of P-256
+	ecdsaKey, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar[:])
+	if err != nil {
+		return nil, err
+	}
+	i.secret.derive(seed[:], label+" ed25519")
+	identity.HostKeys = []crypto.Signer{i.newRSAKey(label+" rsa", hostKeyBits), ecdsaKey, ed25519.NewKeyFromSeed(seed[:])}
+
+	getCertificate := sync.OnceValues(func() (*tls.Certificate, error) {
+		var serialNumber [20]byte
+		i.secret.derive(serialNumber[:], label+" serial number")
+		installTime := identity.BootTime.Add(-i.deriveDuration(label+" install time", day, 500*day))
+		return createCertificate(identity.Hostname, serialNumber, installTime, i.newRSAKey(label+" tls", certificateKeyBits))
+	})
+	identity.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate() }
+	return identity, nil
+}
+
+// deriveDuration returns whole seconds in [minimum, maximum).
+func (i *Identities) deriveDuration(label string, minimum, maximum time.Duration) time.Duration {
+	var value [8]byte
+	i.secret.derive(value[:], label)
+	return (minimum + time.Duration(binary.BigEndian.Uint64(value[:])%uint64(maximum-minimum))).Truncate(time.Second)
+}
+
+var (
+	hostnameRoles = [16]string{"app", "api", "web", "db", "mail", "cache", "build", "batch", "files", "backup", "worker", "edge", "node", "core", "data", "ops"}
+	hostnameSites = [16]string{"fra", "ams", "lon", "par", "nyc", "iad", "sfo", "dal", "sgp", "tor", "prod", "stage", "int", "dmz", "east", "west"}
+)
+
+// deriveHostname spells a keyed permutation (a Feistel network) of the last 16
+// bits of address, so addresses that differ only in those never share a name.
+func (i *Identities) deriveHostname(address netip.Addr) string {
+	const roundCount = 6
+	octets := address.As16()
+	left, right := octets[14], octets[15]
+	for round := range roundCount {
+		var mask [1]byte
+		i.secret.derive(mask[:], fmt.Sprintf("%x hostname %d %d", octets[:14], round, right))
+		left, right = right, left^mask[0]
+	}
+	return fmt.Sprintf("%s-%s-%02d", hostnameRoles[left>>4], hostnameSites[left&0xf], int(right)+1)
+}
