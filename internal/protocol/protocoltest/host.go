@@ -33,8 +33,7 @@ func (h *Host) Persona() *persona.Persona { return &h.Profile }
 
 // Identity implements protocol.Host.
 func (h *Host) Identity() *persona.Identity {
-	certificate, _ := generateCertificate(nil)
-	return &persona.Identity{Hostname: Binding.Hostname, Certificate: *certificate}
+	return &persona.Identity{Hostname: Binding.Hostname, GetCertificate: generateCertificate}
 }
 
 // Record implements protocol.Host.

@@ -14,8 +14,8 @@ import (
 // the captured wire bytes can be decrypted.
 func NewTLSServer(socket net.Conn, host protocol.Host, minimumVersion uint16) *tls.Conn {
 	return tls.Server(socket, &tls.Config{
-		Certificates: []tls.Certificate{host.Identity().Certificate},
-		MinVersion:   minimumVersion,
+		GetCertificate: host.Identity().GetCertificate,
+		MinVersion:     minimumVersion,
 		// OpenSSL 3.0 has no post-quantum group.
 		CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP521, tls.CurveP384},
 		KeyLogWriter:     keyRecorder{host},
