@@ -1,0 +1,55 @@
+package learn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/machine"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/adapters"
+)
+
+// LearnLocal learns from a sandbox machine that it runs in this process. The
+// default for options.Protocols is every protocol that the machine serves.
+func LearnLocal(ctx context.Context, options Options) (*persona.Persona, error) { //nolint:revive // a variant of Learn
+	sandboxes, err := machine.New(machine.Options{
+		Adapters:       adapters.New(nil),
+		Protocols:      options.Protocols,
+		Real:           options.Real,
+		CacheDirectory: options.CacheDirectory,
+		WarmSlotCount:  1,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start the sandbox machine: %w", err)
+	}
+	defer sandboxes.Close()
+	options.Protocols = sandboxes.Protocols()
+	return Learn(ctx, NewMachineOpener(ctx, sandboxes), options)
+}
+
+// NewMachineOpener returns an Opener that gives each session a slot of its own.
+func NewMachineOpener(ctx context.Context, full decoy.Machine) Opener {
+	return func(binding protocol.Binding) (protocol.Conn, error) {
+		slot, err := full.Acquire(ctx, binding)
+		if err != nil {
+			return nil, err
+		}
+		conn, err := slot.Open(ctx, binding)
+		if err != nil {
+			return nil, errors.Join(err, slot.Close())
+		}
+		return slotConn{conn, sync.OnceValue(slot.Close)}, nil
+	}
+}
+
+// slotConn is a session that owns its slot.
+type slotConn struct {
+	protocol.Conn
+	closeSlot func() error
+}
+
+func (c slotConn) Close() error { return errors.Join(c.Conn.Close(), c.closeSlot()) }
