@@ -5,6 +5,7 @@ import (
 	"os/signal"
 	"sync"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -45,17 +46,29 @@ func newSupervisor() *supervisor {
 
 // run never returns.
 func (s *supervisor) run() {
-	// Handling every signal keeps kill(1) from ending the guest. Ignoring them
-	// would be inherited by programs.
-	signal.Notify(make(chan os.Signal, 1))
+	resetSignalHandlers()
 	childSignals := make(chan os.Signal, 1)
-	signal.Notify(childSignals, unix.SIGCHLD)
+	signal.Notify(childSignals, unix.SIGCHLD, unix.SIGSEGV) // a SIGSEGV from kill(2) is otherwise fatal
 	for {
 		select {
 		case call := <-s.calls:
 			call()
 		case <-childSignals:
 			s.reapChildren()
+		}
+	}
+}
+
+// resetSignalHandlers removes the handlers that the runtime can do without. The
+// kernel drops signals from inside the sandbox that process 1 does not handle.
+// signal.Notify would cost two thread switches for each signal.
+func resetSignalHandlers() {
+	const lastSignal, signalSetSize = 64, 8
+	var defaultAction [4]uint64 // struct sigaction
+	for number := unix.Signal(1); number <= lastSignal; number++ {
+		if number != unix.SIGCHLD && number != unix.SIGSEGV && number != unix.SIGURG {
+			// This fails only for SIGKILL and SIGSTOP.
+			_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(number), uintptr(unsafe.Pointer(&defaultAction)), 0, signalSetSize, 0, 0)
 		}
 	}
 }
