@@ -45,16 +45,23 @@ var isHostRoot = sync.OnceValue(func() bool {
 	return unix.Stat("/proc/sys", &status) != nil || status.Uid != overflowID && int(status.Uid) == os.Geteuid()
 })
 
+// allocateHostID returns the first host user id of a new sandbox.
+func allocateHostID() int {
+	if !HasIDRanges() {
+		return os.Geteuid()
+	}
+	return firstHostID + int((firstRangeIndex+usedRangeCount.Add(1))%idRangeCount)*idRangeSize
+}
+
 // buildProcessAttributes returns the namespaces and id maps of a new guest.
-func buildProcessAttributes(account image.Account) (*syscall.SysProcAttr, error) {
+func buildProcessAttributes(account image.Account, hostID int) (*syscall.SysProcAttr, error) {
 	attributes := &syscall.SysProcAttr{
 		Setsid: true,
 		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWUTS |
 			unix.CLONE_NEWIPC | unix.CLONE_NEWNET | unix.CLONE_NEWCGROUP,
 	}
 	if HasIDRanges() {
-		rangeIndex := int((firstRangeIndex + usedRangeCount.Add(1)) % idRangeCount)
-		idMap := []syscall.SysProcIDMap{{HostID: firstHostID + rangeIndex*idRangeSize, Size: idRangeSize}}
+		idMap := []syscall.SysProcIDMap{{HostID: hostID, Size: idRangeSize}}
 		attributes.UidMappings, attributes.GidMappings = idMap, idMap
 		attributes.GidMappingsEnableSetgroups = true
 		attributes.Credential = &syscall.Credential{}
@@ -63,7 +70,7 @@ func buildProcessAttributes(account image.Account) (*syscall.SysProcAttr, error)
 	if isHostRoot() {
 		return nil, errors.New("this user namespace maps the host's root, which a sandbox must never be: run as root outside it, or as another user")
 	}
-	attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: account.UID, HostID: os.Geteuid(), Size: 1}}
+	attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: account.UID, HostID: hostID, Size: 1}}
 	attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: account.GID, HostID: os.Getegid(), Size: 1}}
 	if account.UID != 0 {
 		// Only root keeps its capabilities across execve.

@@ -17,7 +17,6 @@ import (
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/sandbox/control"
-	"decoysplice/internal/sandbox/guest"
 	"decoysplice/internal/sandbox/image"
 )
 
@@ -40,32 +39,19 @@ type Sandbox struct {
 
 // Start returns a booted sandbox whose only network interface is loopback.
 func Start(ctx context.Context, options Options) (*Sandbox, error) {
-	attributes, err := buildProcessAttributes(image.ResolveAccount(options.User))
+	conn, remote, err := control.NewPair()
 	if err != nil {
 		return nil, err
 	}
-	local, remote, err := control.NewSocketPair(unix.SOCK_SEQPACKET)
-	if err != nil {
-		return nil, err
-	}
-	defer remote.Close()
-	conn, err := control.NewConn(local)
-	if err != nil {
-		return nil, err
-	}
-	process, err := os.StartProcess("/proc/self/exe", []string{guest.ProgramName}, &os.ProcAttr{
-		Dir:   "/",
-		Env:   guest.ListEnvironment(),
-		Files: []*os.File{remote, nil, os.Stderr},
-		Sys:   attributes,
-	})
+	hostID := allocateHostID()
+	process, err := launchGuest(ctx, control.Launch{User: options.User, HostID: hostID}, remote)
+	remote.Close()
 	if err != nil {
 		conn.Close()
-		return nil, fmt.Errorf("start sandbox, which needs user namespaces and an executable that all users may run: %w", err)
+		return nil, fmt.Errorf("start sandbox: %w", err)
 	}
-	remote.Close() // so that an early exit of the guest ends the call below
 	sandbox := &Sandbox{process: process, control: conn}
-	if err := sandbox.boot(ctx, options, attributes.UidMappings[0].HostID); err != nil {
+	if err := sandbox.boot(ctx, options, hostID); err != nil {
 		sandbox.Close()
 		return nil, fmt.Errorf("boot sandbox: %w", err)
 	}
@@ -94,8 +80,8 @@ func (s *Sandbox) getProcPath(name string) string {
 
 // call sends a request whose reply carries no files.
 func (s *Sandbox) call(ctx context.Context, request control.Request, files ...*os.File) error {
-	unexpected, err := s.control.Call(ctx, request, files...)
-	control.CloseFiles(unexpected)
+	reply, err := s.control.Call(ctx, request, files...)
+	control.CloseFiles(reply.Files)
 	return err
 }
 
@@ -151,15 +137,15 @@ func (s *Sandbox) Run(ctx context.Context, command control.Command, stdout *os.F
 // Dial connects to a server inside the sandbox. Both addresses of flow become
 // local there, so no packet leaves its loopback interface.
 func (s *Sandbox) Dial(ctx context.Context, flow control.Flow) (net.Conn, error) {
-	files, err := s.control.Call(ctx, control.Request{Dial: &flow})
+	reply, err := s.control.Call(ctx, control.Request{Dial: &flow})
 	if err != nil {
 		return nil, err
 	}
-	if len(files) != 1 {
-		control.CloseFiles(files)
-		return nil, fmt.Errorf("guest returned %d sockets, expected 1", len(files))
+	if len(reply.Files) != 1 {
+		control.CloseFiles(reply.Files)
+		return nil, fmt.Errorf("guest returned %d sockets, expected 1", len(reply.Files))
 	}
-	return control.ConvertToConn(files[0])
+	return control.ConvertToConn(reply.Files[0])
 }
 
 // Close kills all processes of the sandbox and waits until they have exited.

@@ -1,6 +1,6 @@
-// Package control is the request and reply protocol between a machine and the
-// guest in one of its sandboxes. Both ends are the same executable, so their
-// versions cannot differ.
+// Package control is the request and reply protocol between a machine and its
+// guests and launcher. Both ends are the same executable, so their versions
+// cannot differ.
 package control
 
 import (
@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -22,6 +23,9 @@ import (
 // Request has exactly one field set. Each comment names the descriptors that
 // accompany the request.
 type Request struct {
+	// Launch is the only request to a launcher. It carries the control socket of
+	// the new guest.
+	Launch *Launch `json:",omitempty"`
 	// Boot is the first request. It carries the image archives, and then a
 	// detached mount for each of its MountPoints.
 	Boot *Boot `json:",omitempty"`
@@ -33,6 +37,12 @@ type Request struct {
 	Run *Command `json:",omitempty"`
 	// Dial is answered with a connected socket.
 	Dial *Flow `json:",omitempty"`
+}
+
+// Launch selects the id mapping of a new sandbox.
+type Launch struct {
+	User   string
+	HostID int
 }
 
 // Boot configures a new sandbox.
@@ -67,7 +77,15 @@ type Flow struct {
 	Target netip.AddrPort
 }
 
-type reply struct {
+// Reply answers a request.
+type Reply struct {
+	// PID answers Launch.
+	PID   int        `json:",omitempty"`
+	Files []*os.File `json:"-"`
+}
+
+type replyPacket struct {
+	Reply
 	Error string `json:",omitempty"`
 }
 
@@ -83,8 +101,22 @@ type Conn struct {
 	buffer [maxPacketSize]byte
 }
 
-// NewConn takes ownership of file.
-func NewConn(file *os.File) (*Conn, error) {
+// NewPair returns a connection and the socket to pass to its peer.
+func NewPair() (*Conn, *os.File, error) {
+	local, remote, err := NewSocketPair(unix.SOCK_SEQPACKET)
+	if err != nil {
+		return nil, nil, err
+	}
+	conn, err := newConn(local)
+	if err != nil {
+		remote.Close()
+		return nil, nil, err
+	}
+	return conn, remote, nil
+}
+
+// newConn takes ownership of file.
+func newConn(file *os.File) (*Conn, error) {
 	conn, err := ConvertToConn(file)
 	if err != nil {
 		return nil, err
@@ -97,17 +129,17 @@ func NewConn(file *os.File) (*Conn, error) {
 	return &Conn{socket: socket}, nil
 }
 
-// Close closes the socket, which makes the guest exit.
+// Close closes the socket, which makes the peer exit.
 func (c *Conn) Close() error { return c.socket.Close() }
 
-// Call sends request with copies of files and returns the files of the reply.
-// If ctx ends during the call, the connection is closed, because a late reply
-// would be taken for that of the next call.
-func (c *Conn) Call(ctx context.Context, request Request, files ...*os.File) ([]*os.File, error) {
+// Call sends request with copies of files. If ctx ends and no reply follows
+// shortly, the connection is closed, because a late reply would be taken for that
+// of the next call.
+func (c *Conn) Call(ctx context.Context, request Request, files ...*os.File) (Reply, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := ctx.Err(); err != nil {
-		return nil, err
+		return Reply{}, err
 	}
 	done := make(chan struct{})
 	defer close(done)
@@ -121,37 +153,51 @@ func (c *Conn) Call(ctx context.Context, request Request, files ...*os.File) ([]
 		}
 	})()
 	if err := c.send(request, files); err != nil {
-		return nil, fmt.Errorf("send request to guest: %w", err)
+		return Reply{}, fmt.Errorf("send control request: %w", err)
 	}
-	var result reply
+	var result replyPacket
 	files, err := c.receive(&result)
 	if err != nil {
-		return nil, fmt.Errorf("receive reply from guest: %w", errors.Join(ctx.Err(), err))
+		return Reply{}, fmt.Errorf("receive control reply: %w", errors.Join(ctx.Err(), err))
 	}
 	if result.Error != "" {
 		CloseFiles(files)
-		return nil, fmt.Errorf("guest: %q", result.Error)
+		return Reply{}, fmt.Errorf("control request failed: %q", result.Error)
 	}
-	return files, nil
+	result.Files = files
+	return result.Reply, nil
 }
 
-// Serve answers requests until the peer closes. It closes the files that it
-// passes to handle and those that handle returns.
-func (c *Conn) Serve(handle func(Request, []*os.File) ([]*os.File, error)) error {
+// Handler answers a request. The caller closes files and those of the reply.
+type Handler func(request Request, files []*os.File) (Reply, error)
+
+// ServeStdin answers the requests on stdin, and exits when the peer closes.
+func ServeStdin(handle Handler) {
+	conn, err := newConn(os.Stdin)
+	if err == nil {
+		err = conn.serve(handle)
+	}
+	if errors.Is(err, io.EOF) {
+		unix.Exit(0)
+	}
+	fmt.Fprintln(os.Stderr, "serve sandbox control socket:", err)
+	unix.Exit(1)
+}
+
+func (c *Conn) serve(handle Handler) error {
 	for {
 		var request Request
 		requestFiles, err := c.receive(&request)
 		if err != nil {
 			return err
 		}
-		var result reply
-		replyFiles, err := handle(request, requestFiles)
-		if err != nil {
+		var result replyPacket
+		if result.Reply, err = handle(request, requestFiles); err != nil {
 			result.Error = err.Error()
 		}
 		CloseFiles(requestFiles)
-		err = c.send(result, replyFiles)
-		CloseFiles(replyFiles)
+		err = c.send(result, result.Files)
+		CloseFiles(result.Files)
 		if err != nil {
 			return err
 		}

@@ -12,7 +12,6 @@ package guest
 import (
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"net"
 	"os"
@@ -30,28 +29,13 @@ import (
 // ProgramName is the argv[0] of a guest.
 const ProgramName = "/sbin/init"
 
-// ListEnvironment returns the environment of a guest, which minimizes the
-// threads and memory of the Go runtime. Programs do not inherit it.
-func ListEnvironment() []string {
-	return []string{"GOMAXPROCS=1", "GODEBUG=containermaxprocs=0,updatemaxprocs=0,disablethp=1"}
-}
-
 func init() {
 	if os.Getpid() != 1 || len(os.Args) != 1 || os.Args[0] != ProgramName {
 		return
 	}
 	runtime.LockOSThread()
 	g := &guest{supervisor: newSupervisor()}
-	go func() {
-		conn, err := control.NewConn(os.Stdin)
-		if err == nil {
-			err = conn.Serve(g.handleRequest)
-		}
-		if !errors.Is(err, io.EOF) {
-			fmt.Fprintln(os.Stderr, "sandbox guest:", err)
-		}
-		os.Exit(1) // the kernel kills the rest of the PID namespace
-	}()
+	go control.ServeStdin(g.handleRequest) // its exit makes the kernel kill the whole sandbox
 	g.supervisor.run()
 }
 
@@ -59,20 +43,21 @@ type guest struct {
 	supervisor *supervisor
 }
 
-func (g *guest) handleRequest(request control.Request, files []*os.File) ([]*os.File, error) {
+func (g *guest) handleRequest(request control.Request, files []*os.File) (control.Reply, error) {
 	switch {
 	case request.Boot != nil:
-		return nil, g.supervisor.callOnMainThread(func() error { return g.boot(*request.Boot, files) })
+		return control.Reply{}, g.supervisor.callOnMainThread(func() error { return g.boot(*request.Boot, files) })
 	case request.Bind != nil:
-		return nil, g.bindIdentity(*request.Bind)
+		return control.Reply{}, g.bindIdentity(*request.Bind)
 	case request.OpenShell != nil:
-		return nil, g.openShell(*request.OpenShell, files[0])
+		return control.Reply{}, g.openShell(*request.OpenShell, files[0])
 	case request.Run != nil:
-		return nil, g.runCommand(*request.Run, files)
+		return control.Reply{}, g.runCommand(*request.Run, files)
 	case request.Dial != nil:
-		return dialFlow(*request.Dial)
+		sockets, err := dialFlow(*request.Dial)
+		return control.Reply{Files: sockets}, err
 	default:
-		return nil, errors.New("empty request")
+		return control.Reply{}, errors.New("empty request")
 	}
 }
 
