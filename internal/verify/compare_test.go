@@ -58,6 +58,7 @@ func TestOtherDifferencesDiverge(t *testing.T) {
 		{"x", "<pid:50> <pid:51>\n", "60 60\n"},
 		{"echo $$; nproc", "50\n6\n", "50\n8\n"},
 		{"nproc; echo $RANDOM", "6\n50\n", "8\n50\n"},
+		{"LANG=C nproc; echo $$", "6\n50\n", "8\n50\n"},
 		{"echo $$ $(nproc)", "50 6\n", "50 8\n"},
 		{"echo $$ | wc -c", "3\n", "5\n"},
 		{"echo $((RANDOM * 2))", "50\n", "52\n"},

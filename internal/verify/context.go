@@ -21,6 +21,7 @@ type channelContext struct {
 	// selected is nil until a translation needs the rules of command.
 	selected  ruleSet
 	openCount int
+	split     splitToken
 }
 
 func (v *Verifier) getChannelRules(channel uint32) ruleSet {

@@ -41,7 +41,7 @@ func (v *Verifier) TranslateInput(input protocol.Message) protocol.Message {
 }
 
 // TranslateOutput replaces the decoy's identifiers by those that the attacker
-// knows. An identifier that is split between two messages is not recognized.
+// knows. It must see every output of the leg once, in order.
 func (v *Verifier) TranslateOutput(output protocol.Message) protocol.Message {
 	v.trackOutput(output)
 	if !v.canTranslate(output) {
@@ -49,6 +49,9 @@ func (v *Verifier) TranslateOutput(output protocol.Message) protocol.Message {
 	}
 	current := translation{identifiers: &v.identifiers, direction: protocol.Output, selected: v.getChannelRules(output.Channel)}
 	data := v.translateData(&current, output)
+	if output.Has(protocol.Stream) {
+		data = v.translateSplitTokens(output, data)
+	}
 	output.Data, output.Fields = data, current.relocateFields(output.Fields, len(data)-len(output.Data))
 	return output
 }

@@ -138,3 +138,16 @@ func TestEmptyMapDoesNotAllocate(t *testing.T) {
 		t.Errorf("an exchange allocates %.0f times", count)
 	}
 }
+
+func TestRepeatedTokenIsTranslatedAcrossMessages(t *testing.T) {
+	const line = "/tmp/tmp.BBBBBBBBBB/B\n"
+	reply := strings.Repeat(line, 3)
+	for boundary := len(line); boundary < len(reply); boundary++ {
+		current := newTranslatingLeg(t)
+		current.translateCommand("find /tmp")
+		actual := string(current.TranslateOutput(newStream(reply[:boundary])).Data) + string(current.TranslateOutput(newStream(reply[boundary:])).Data)
+		if actual != strings.Repeat("/tmp/tmp.AAAAAAAAAA/B\n", 3) {
+			t.Errorf("boundary %d: the attacker sees %q", boundary, actual)
+		}
+	}
+}

@@ -7,6 +7,7 @@ protocol: ssh
 types:
   # Running, sleeping or waiting for I/O. Stopped and zombie are lasting states.
   process_state: {check: shape, pattern: '[RSD]'}
+  nanoseconds: {check: shape, pattern: '\d{9}', same_length: true}
   byte_size: {check: shape, pattern: '\d+\.\d [KMGT]?i?B'}
   inode: {check: identifier, pattern: '\d+', range: [1, 9223372036854775807]}
   # The minor number that the kernel assigns to an overlayfs or tmpfs mount.
@@ -15,7 +16,7 @@ types:
 
 definitions:
   # Leading commands that print nothing.
-  start: '^\s*(?:(?:cd|mkdir|touch|sleep|unset|export +\w+=|\w+=)[^;|&\n]*(?:;|&&?)\s*)*'
+  start: '^\s*(?:(?:(?:cd|mkdir|touch|sleep|unset) [^;|&\n]*|(?:export +)?\w+=(?:\$\([^()]*\)|[^\s;|&]*) *)(?:;|&&?)\s*)*'
   # Arguments, and filters that only select whole lines.
   arguments: '(?: [^;|&`$\n]*)?'
   end: '(?: *\| *(?:head|tail|grep)(?: +(?:-[invE]|-?\d+|-n\d+|["''^]*\w+["'':]*))*)*\s*;?\s*$'
@@ -38,7 +39,7 @@ rules:
   # Clocks.
   - keywords: [date]
     except: '\bdate\b[^;|&]* (?:-[a-zA-Z]*[drf]|--date|--reference|--file)'
-    fields: ['(?:^|[\s=:]){date}(?: [+-]\d{4})?$', '^{timestamp}(?:[+-]\d\d:\d\d|Z)?$', '^{epoch}$', '^{time_of_day}$']
+    fields: ['(?:^|[\s=:]){date}(?: [+-]\d{4})?$', '^{timestamp}(?:[+-]\d\d:\d\d|Z)?$', '^{epoch}$', '^{epoch}{nanoseconds}$', '^{time_of_day}$']
   - keywords: [$EPOCHSECONDS, $EPOCHREALTIME]
     fields: ['^{epoch}$']
   - keywords: [uptime, w, top]
@@ -76,6 +77,9 @@ rules:
       - '^(?:Mem(?:Free|Available)|Buffers|(?:Swap)?Cached|(?:Active|Inactive)(?:\(\w+\))?|Unevictable|Mlocked|SwapFree|Zswap(?:ped)?): +{gauge} kB$'
       - '^(?:Dirty|Writeback(?:Tmp)?|Anon(?:Huge)?Pages|Mapped|Shmem\w*|[KS]Reclaimable|Slab|SUnreclaim|KernelStack|(?:Sec)?PageTables): +{gauge} kB$'
       - '^(?:Committed_AS|VmallocUsed|Percpu|File(?:HugePages|PmdMapped)|CmaFree|DirectMap\w+): +{gauge} kB$'
+  - keywords: [/proc/meminfo]
+    command: '{start}(?:grep Mem(?:Free|Available) /proc/meminfo|cat /proc/meminfo *\| *grep Mem(?:Free|Available)) *\| *awk +''\{ *print +\$2 *\}''{end}'
+    fields: ['^{gauge}$']
   - keywords: [/proc/loadavg]
     fields: ['^{gauge} {gauge} {gauge} {gauge}/{gauge} {gauge}$']
   - keywords: [/proc/cpuinfo, lscpu]
@@ -119,6 +123,9 @@ rules:
   - keywords: [pgrep, pidof]
     command: '{start}(?:pgrep(?: +-[aflnox]+)*|pidof(?: +-[sx])*)(?: +[\w"''./][\w"''./-]*)+{end}'
     fields: ['^{pid...}$', '^{pid} \D']
+  - keywords: [readlink]
+    command: '{start}readlink /proc/self{end}'
+    fields: ['^{pid}$']
   - keywords: ['&']
     fields: ['^\[\d+\] {pid}$']
   - keywords: [jobs]
@@ -127,6 +134,7 @@ rules:
     fields:
       - '^(?:Tgid|Pid|PPid|NS(?:tgid|pid|pgid|sid)):\t{pid}$'
       - '^(?:Vm(?:Peak|Size|HWM|RSS|Data|PTE)|Rss\w+):\t *{gauge} kB$'
+      - '^SigQ:\t{gauge}/'
       - '^(?:non)?voluntary_ctxt_switches:\t{gauge}$'
       - '^{mode} .*(?: -> /proc/| /proc/self -> ){pid}(?:/fd)?$'
       - '^{mode} .* -> ''?(?:pipe|socket):\[{inode}\]''?$'
@@ -181,6 +189,9 @@ rules:
     fields:
       - '^(?:Access|Modify|Change| Birth): {file_time} [+-]\d{4}$'
       - '^Device: (?:0,{anonymous_device}|\S+)\tInode: {inode} +Links:'
+  - keywords: [stat]
+    command: '{start}stat +(?:-c *|--format=)["'']?%[WXYZ]["'']?{arguments}{end}'
+    fields: ['^{file_epoch}$']
   - keywords: ['%i']
     references: ['\b{inode}\b']
   - keywords: [-inum]
