@@ -29,9 +29,10 @@ type daemon struct {
 	port           uint16
 	// templateScript is optional. It writes a tar archive of initial state.
 	templateScript string
-	// startScript returns once the server accepts connections.
+	// startScript runs before the slot enters the pool.
 	startScript string
-	// bindScript is optional. It runs once the sandbox has its host name.
+	// bindScript is optional. It runs once the sandbox has its host name and
+	// boot time. After both scripts the server accepts connections.
 	bindScript string
 	// loginScript is optional. It creates the login LOGIN_USER, and is not run
 	// for defaultLogin.
@@ -55,7 +56,7 @@ var (
 	}
 	openSSHDaemon = daemon{
 		debianPackage: "openssh-server", programPattern: "/usr/sbin/sshd", user: "root", port: 22,
-		startScript: "sshd-start.sh", loginScript: "sshd-login.sh", defaultLogin: "root",
+		startScript: "sshd-start.sh", bindScript: "sshd-bind.sh", loginScript: "sshd-login.sh", defaultLogin: "root",
 	}
 	// The sinkhole listens on port 25 of every sandbox.
 	postfixDaemon = daemon{

@@ -71,9 +71,10 @@ func TestSlotHasNoRouteToTheHost(t *testing.T) {
 }
 
 func TestGuestIgnoresReplacedLoginFiles(t *testing.T) {
-	client := logIn(t, startMachine(t, Options{}), "root")
-	client.expectOutput("ln -sf /proc/2/maps /etc/motd; rm /run/utmp /var/log/wtmp; mkfifo /run/utmp /var/log/wtmp", "")
-	expectMatch(t, client.startTerminal(), `^Linux web-07 .*\r\nroot@web-07:~# $`)
+	binding := newBinding("ssh", "root")
+	slot := acquireSlot(t, startMachine(t, Options{}), binding)
+	openShell(t, slot, binding).expectOutput("ln -sf /proc/2/maps /etc/motd; rm /run/utmp /var/log/wtmp; mkfifo /run/utmp /var/log/wtmp", "")
+	expectMatch(t, openShell(t, slot, binding).startTerminal(), `^Linux web-07 .*\r\nroot@web-07:~# $`)
 }
 
 // Each command asks for a bounded amount, so a missing limit cannot harm the host.

@@ -10,8 +10,3 @@ session optional pam_motd.so motd=/run/motd.dynamic
 session optional pam_motd.so noupdate
 session required pam_unix.so
 END
-env --ignore-environment "$PROGRAM" -D &
-until [[ -s /run/sshd.pid ]]; do
-	kill -0 $!
-	sleep 0.005
-done

@@ -83,7 +83,9 @@ func (c *channel) startProcess(request protocol.Message) error {
 	if err := openStdio(&p); err != nil {
 		return err
 	}
-	if request.Kind == shell.KindShell {
+	isFirstProgram := !s.hasRunProgram
+	s.hasRunProgram = true
+	if request.Kind == shell.KindShell && isFirstProgram {
 		message := buildLoginMessage()
 		if c.terminal != nil {
 			message = strings.ReplaceAll(message, "\n", "\r\n")

@@ -25,6 +25,8 @@ type session struct {
 	plan     *shell.PIDPlan
 	channels map[uint32]*channel
 	running  sync.WaitGroup
+	// hasRunProgram discards the login message, as the first program does in sshd.
+	hasRunProgram bool
 }
 
 func newSession(supervisor *supervisor, conn protocol.Conn, binding protocol.Binding, account image.Account) *session {

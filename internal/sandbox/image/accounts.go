@@ -5,9 +5,9 @@ import (
 	"strings"
 )
 
-// FirstUserID is the user and group id of the first login that has no account
+// firstUserID is the user and group id of the first login that has no account
 // in the image.
-const FirstUserID = 1000
+const firstUserID = 1000
 
 // Account is an entry of /etc/passwd.
 type Account struct {
@@ -21,7 +21,7 @@ type Account struct {
 // is absent, the result is the account that useradd would create.
 func FindAccount(passwd, name string) (account Account, exists bool) {
 	const lastUserID = 60000
-	unusedID := FirstUserID
+	unusedID := firstUserID
 	for line := range strings.Lines(passwd) {
 		fields := strings.SplitN(line, ":", 7)
 		if len(fields) < 7 {

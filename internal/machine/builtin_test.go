@@ -1,0 +1,22 @@
+package machine
+
+import (
+	"testing"
+
+	"decoysplice/internal/protocol/adapters"
+)
+
+func TestBuiltinSlotServesUntilItIsClosed(t *testing.T) {
+	binding := newBinding("smtp", "")
+	slot := acquireSlot(t, startMachine(t, Options{Protocols: []string{"smtp"}, Adapters: adapters.New(nil)}), binding)
+	conn, err := slot.Open(t.Context(), binding)
+	requireNoError(t, err)
+	defer conn.Close()
+	greeting, err := conn.Read()
+	requireNoError(t, err)
+	expectMatch(t, string(greeting.Data), "^220 web-07 ")
+	requireNoError(t, slot.Close())
+	if message, err := conn.Read(); err == nil {
+		t.Errorf("a closed slot sent %q", message.Data)
+	}
+}
