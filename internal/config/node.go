@@ -111,6 +111,7 @@ func (d *Deployment) validateNodes(v validator) {
 	}
 	d.validateTunnelEndpoints(v)
 	d.validateCaptureMachines(v.at("captures"))
+	d.validateDecoyNames(v.at("agents"))
 }
 
 func validateSection[T any, P section[T]](v validator, registry nodeRegistry, key string, role pki.Role, entries []T) {

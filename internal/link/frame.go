@@ -123,10 +123,11 @@ type Status struct {
 
 // Load is the occupancy of a decoy.
 type Load struct {
-	// UsedCount counts sessions and idle retained slots.
-	UsedCount int `json:"used,omitempty"`
+	SessionCount int `json:"sessions,omitempty"`
 	// ClaimedCount counts the sessions that cannot be evicted.
 	ClaimedCount int `json:"claimed,omitempty"`
+	// IdleCount counts the retained slots that have no session.
+	IdleCount int `json:"idle,omitempty"`
 }
 
 // Retention names the decoy that keeps a slot for a returning attacker.

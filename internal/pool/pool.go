@@ -1,0 +1,145 @@
+// Package pool chooses decoys for a proxy and leases sessions on them.
+//
+// Agents are the authority on their slots. The pool's view of their load is a
+// hint, so it tries another decoy after a refusal, and also while an agent is
+// slow to answer.
+package pool
+
+import (
+	"crypto/tls"
+	"errors"
+	"sync"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+)
+
+// ErrUnavailable reports that no decoy accepted a Request.
+var ErrUnavailable = errors.New("no decoy is available")
+
+// Options configures a Pool.
+type Options struct {
+	// Name is the proxy's name. It determines the proxy's subset of agents.
+	Name string
+	// TLS authenticates the proxy and the agents.
+	TLS *tls.Config
+}
+
+// Request describes the decoy that a session needs.
+type Request struct {
+	Tier    decoy.Tier
+	Binding protocol.Binding
+	// Speculative lets the agent evict the lease until Claim is called.
+	Speculative bool
+	// Returning asks for the slot that was retained for Binding.
+	Returning bool
+	// Exclude names decoys that must not be chosen. Their hosts are avoided
+	// where possible.
+	Exclude []string
+}
+
+// Lease is a session on a decoy. It implements protocol.Conn.
+type Lease struct {
+	*link.Leg
+	decoyName string
+}
+
+// Decoy returns the name of the leased decoy.
+func (l *Lease) Decoy() string { return l.decoyName }
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	options Options
+	links   sync.WaitGroup
+
+	// mutex also guards the mutable fields of agents, hosts and members.
+	mutex    sync.Mutex
+	agents   map[config.Node]*agentLink
+	members  map[string]*member
+	classes  map[class][]*member
+	retained map[link.ReturnKey]retention
+}
+
+// retention locates a retained slot.
+type retention struct {
+	agent     *agentLink
+	decoyName string
+}
+
+// New returns a pool with no agents.
+func New(options Options) *Pool {
+	return &Pool{options: options, retained: map[link.ReturnKey]retention{}}
+}
+
+// SetAgents replaces the inventory. Leases on a removed agent fail.
+func (p *Pool) SetAgents(inventory []config.Agent) {
+	subset := selectSubset(p.options.Name, inventory)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	removed := p.agents
+	p.agents, p.members, p.classes = map[config.Node]*agentLink{}, map[string]*member{}, map[class][]*member{}
+	for _, settings := range inventory {
+		// An agent that only left the subset keeps its link, and so its leases.
+		agent, connected := removed[settings.Node]
+		delete(removed, settings.Node)
+		if !connected {
+			if !subset[settings.Name] {
+				continue
+			}
+			agent = p.startLink(settings.Node)
+		}
+		p.agents[settings.Node] = agent
+		p.addMembersLocked(agent, settings.Hosts)
+	}
+	for _, agent := range removed {
+		agent.stop()
+	}
+}
+
+func (p *Pool) addMembersLocked(agent *agentLink, hosts []config.DecoyHost) {
+	agent.members = nil
+	for _, settings := range hosts {
+		parent := &host{DecoyHost: settings, agent: agent}
+		for _, settings := range settings.Decoys {
+			added := &member{Decoy: settings, host: parent}
+			p.members[settings.Name] = added
+			agent.members = append(agent.members, added)
+		}
+	}
+	agent.applyLoadsLocked()
+}
+
+// HasRetained reports whether an agent keeps a slot for the source, target and
+// protocol of binding. It does no I/O.
+func (p *Pool) HasRetained(binding protocol.Binding) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.listCandidatesLocked(Request{Binding: binding, Returning: true})) > 0
+}
+
+// Ready reports whether every decoy that is not drained has an available decoy
+// of the same tier, persona and protocols.
+func (p *Pool) Ready() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	available := map[class]bool{}
+	for _, candidate := range p.members {
+		for _, key := range listClasses(candidate.host.DecoyHost, candidate.Decoy) {
+			available[key] = available[key] || candidate.available
+		}
+	}
+	for _, isAvailable := range available {
+		if !isAvailable {
+			return false
+		}
+	}
+	return len(available) > 0
+}
+
+// Close ends all leases and links.
+func (p *Pool) Close() {
+	p.SetAgents(nil)
+	p.links.Wait()
+}

@@ -1,0 +1,125 @@
+package pool
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/link"
+)
+
+// host is a decoy host: the unit that fails or pauses as a whole.
+type host struct {
+	config.DecoyHost
+	agent *agentLink
+	// overdueCount counts the opens that have been unanswered for hedgeDelay.
+	overdueCount int
+}
+
+// member is one decoy of the pool.
+type member struct {
+	config.Decoy
+	host      *host
+	available bool
+	// load is the agent's latest report, and openCount counts this proxy's
+	// opens since then.
+	load      link.Load
+	openCount int
+}
+
+// Penalties in ascending order. Each outweighs any load and all lower ones.
+const (
+	loadScale = 1 << (20 + iota)
+	penaltySharedAgent
+	penaltySharedHost
+	penaltyEviction
+	penaltyOverdueAgent
+	penaltyOverdueHost
+	penaltyExhausted
+)
+
+func (p *Pool) listCandidatesLocked(request Request) []*member {
+	binding := request.Binding
+	if request.Returning {
+		if holder := p.members[p.retained[link.NewReturnKey(binding)].decoyName]; holder != nil && !holder.Drained {
+			return []*member{holder}
+		}
+		return nil
+	}
+	key := class{tier: request.Tier, persona: binding.Persona, protocol: binding.Protocol}
+	candidates, cached := p.classes[key]
+	if !cached {
+		for _, candidate := range p.members {
+			if !candidate.Drained && candidate.Tier == key.tier && candidate.Persona == key.persona &&
+				candidate.host.ServesProtocol(candidate.Decoy, key.protocol) {
+				candidates = append(candidates, candidate)
+			}
+		}
+		p.classes[key] = candidates
+	}
+	return candidates
+}
+
+// selectMember returns the available decoy with the lowest cost, or nil. Ties
+// are broken at random, so that proxies with equal reports choose differently.
+func (p *Pool) selectMember(request Request) (*member, *link.Client) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var excluded []*member
+	for _, name := range request.Exclude {
+		if found := p.members[name]; found != nil {
+			excluded = append(excluded, found)
+		}
+	}
+	var best *member
+	var bestCost, tieCount int
+	for _, candidate := range p.listCandidatesLocked(request) {
+		if !candidate.available || slices.Contains(excluded, candidate) {
+			continue
+		}
+		cost := candidate.computeCost(request.Speculative, excluded)
+		if best == nil || cost < bestCost {
+			best, bestCost, tieCount = candidate, cost, 1
+		} else if cost == bestCost {
+			if tieCount++; rand.IntN(tieCount) == 0 {
+				best = candidate
+			}
+		}
+	}
+	if best == nil {
+		return nil, nil
+	}
+	best.openCount++
+	return best, best.host.agent.client
+}
+
+// computeCost never rules a decoy out: one that was reported as exhausted may
+// have had a session end since.
+func (m *member) computeCost(speculative bool, excluded []*member) int {
+	// An idle retained slot costs less than a session, since it uses no CPU.
+	const sessionWeight = 4
+	limit := m.GetSessionLimit()
+	sessionCount := m.load.SessionCount + m.openCount
+	cost := min(loadScale, loadScale*(sessionWeight*sessionCount+m.load.IdleCount)/(sessionWeight*limit))
+	if sessionCount >= limit {
+		cost |= penaltyEviction
+	}
+	if m.load.ClaimedCount >= limit || speculative && m.load.SessionCount >= limit {
+		cost |= penaltyExhausted
+	}
+	if m.host.agent.overdueCount > 0 {
+		cost |= penaltyOverdueAgent
+	}
+	if m.host.overdueCount > 0 {
+		cost |= penaltyOverdueHost
+	}
+	for _, other := range excluded {
+		if other.host.agent == m.host.agent {
+			cost |= penaltySharedAgent
+		}
+		if other.host == m.host {
+			cost |= penaltySharedHost
+		}
+	}
+	return cost
+}
