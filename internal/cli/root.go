@@ -13,5 +13,6 @@ func NewRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newRulesCommand())
 	root.AddCommand(newCaptureCommand(), newSessionsCommand())
+	root.AddCommand(newProxyCommand())
 	return root
 }

@@ -1,0 +1,59 @@
+package proxy
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+
+	"decoysplice/internal/capture/writer"
+)
+
+// capturedConn is the attacker's socket under the output commit rule: nothing
+// is written until everything that was read is durable on two machines. Every
+// adapter does its I/O through it, so the rule also covers handshakes, echo and
+// errors.
+type capturedConn struct {
+	net.Conn
+	ctx    context.Context
+	cancel context.CancelFunc
+	log    *writer.Stream
+	// barrier is the sequence number that must be durable before a write.
+	barrier atomic.Uint64
+}
+
+func (c *capturedConn) raiseBarrier(sequence uint64) {
+	for {
+		current := c.barrier.Load()
+		if sequence <= current || c.barrier.CompareAndSwap(current, sequence) {
+			return
+		}
+	}
+}
+
+func (c *capturedConn) Read(buffer []byte) (int, error) {
+	if err := c.log.WaitCapacity(c.ctx); err != nil {
+		return 0, err
+	}
+	length, err := c.Conn.Read(buffer)
+	if length > 0 {
+		c.raiseBarrier(c.log.AppendWire(buffer[:length]))
+	}
+	return length, err
+}
+
+func (c *capturedConn) Write(data []byte) (int, error) {
+	if err := c.log.WaitDurable(c.ctx, c.barrier.Load()); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *capturedConn) Close() error {
+	c.cancel()
+	return c.Conn.Close()
+}
+
+// SetLinger lets an adapter close with a reset, as its real server would.
+func (c *capturedConn) SetLinger(seconds int) error {
+	return c.Conn.(*net.TCPConn).SetLinger(seconds)
+}

@@ -1,0 +1,144 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/event"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
+)
+
+// refusalTimeout bounds the conversation with a connection that is past a limit.
+const refusalTimeout = 2 * time.Second
+
+// connection is one attacker connection. It is the adapter's protocol.Host.
+type connection struct {
+	server   *server
+	settings *settings
+	profile  profile
+	identity *persona.Identity
+	adapter  protocol.Adapter
+	binding  protocol.Binding
+	socket   capturedConn
+	// relay is set once the handshake is over.
+	relay atomic.Pointer[relay]
+}
+
+func getAddrPort(address net.Addr) netip.AddrPort {
+	addrPort := address.(*net.TCPAddr).AddrPort()
+	return netip.AddrPortFrom(addrPort.Addr().Unmap(), addrPort.Port())
+}
+
+func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
+	defer socket.Close()
+	current := s.settings.Load()
+	source, target := getAddrPort(socket.RemoteAddr()), getAddrPort(socket.LocalAddr())
+	personaName, protocolName, found := current.deployment.FindService(target)
+	if !found || !s.capture.Available() {
+		return
+	}
+	c := &connection{server: s, settings: current, profile: current.profiles[personaName], adapter: current.adapters[protocolName]}
+	sessionID := record.NewSessionID()
+	c.binding = protocol.Binding{
+		SessionID: sessionID.String(), Protocol: protocolName, Persona: personaName,
+		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(),
+	}
+	c.socket.Conn, c.socket.log = socket, s.capture.OpenStream(sessionID)
+	defer c.socket.log.Close()
+	c.socket.ctx, c.socket.cancel = context.WithCancel(ctx)
+	defer c.socket.cancel()
+	defer context.AfterFunc(ctx, c.shutDown)()
+
+	c.Record(event.Connect{Protocol: protocolName, Persona: personaName, Proxy: s.node.Name, Source: source, Target: target})
+	c.Record(event.Close{Reason: c.converse()})
+}
+
+// converse runs the session and returns why it ended.
+func (c *connection) converse() (reason string) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			reason = c.reportPanic(cause)
+		}
+	}()
+	var err error
+	if c.identity, err = c.server.identities.Get(c.profile.persona, c.binding.Target.Addr()); err != nil {
+		slog.Error("no identity", "target", c.binding.Target, "error", err)
+		return err.Error()
+	}
+	c.binding.Hostname, c.binding.BootTime = c.identity.Hostname, c.identity.BootTime
+
+	source := c.binding.Source.Addr()
+	if err := c.server.admission.admit(source, c.settings.deployment.Sessions); err != nil {
+		c.refuse(err)
+		return "refused"
+	}
+	defer c.server.admission.release(source)
+
+	attacker, login, err := c.adapter.Accept(c.socket.ctx, &c.socket, c)
+	if err != nil {
+		return "handshake: " + err.Error()
+	}
+	c.binding.Login = login
+	r := newRelay(c, attacker)
+	c.relay.Store(r)
+	return r.run()
+}
+
+func (c *connection) refuse(cause error) {
+	c.Record(event.Refusal{Request: "connection", Detail: cause.Error()})
+	if refuser, ok := c.adapter.(protocol.Refuser); ok {
+		defer time.AfterFunc(refusalTimeout, func() { c.socket.Close() }).Stop()
+		_ = refuser.Refuse(&c.socket, c) // the connection closes in either case
+	}
+}
+
+func (c *connection) shutDown() {
+	if r := c.relay.Load(); r != nil {
+		r.abort("proxy stopped")
+	}
+	c.socket.Close()
+}
+
+// reportPanic logs a recovered panic, which ends only its own session, and
+// returns the reason for the session's Close event.
+func (c *connection) reportPanic(cause any) string {
+	slog.Error("session panicked", "session", c.binding.SessionID, "cause", cause, "stack", string(debug.Stack()))
+	return fmt.Sprint("panic: ", cause)
+}
+
+func (c *connection) Persona() *persona.Persona   { return c.profile.persona }
+func (c *connection) Identity() *persona.Identity { return c.identity }
+
+func (c *connection) Record(details event.Event) {
+	c.socket.raiseBarrier(c.socket.log.AppendEvent(details))
+}
+
+func (c *connection) Pace(phase persona.Phase, start time.Time) {
+	if c.settings.deployment.Sessions.DisablePacing {
+		return
+	}
+	c.socket.log.StartFlush()
+	due := make(chan struct{})
+	timer := c.server.scheduler.NewTimer(func() { close(due) })
+	timer.Expedite(start.Add(c.profile.latency.DrawPhase(c.binding.Protocol, phase)))
+	select {
+	case <-due:
+	case <-c.socket.ctx.Done():
+		timer.Stop()
+	}
+}
+
+func (c *connection) Inject(input protocol.Message) {
+	if r := c.relay.Load(); r != nil {
+		r.submitInput(input)
+	}
+}

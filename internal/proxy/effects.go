@@ -1,0 +1,77 @@
+package proxy
+
+import (
+	"context"
+	"time"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/event"
+	"decoysplice/internal/pool"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/session"
+)
+
+// effects implements session.Effects. The relay's mutex is held in every call.
+type effects relay
+
+func (e *effects) OpenLeg(id session.LegID, tier decoy.Tier, speculative bool, exclude []string) {
+	ctx, cancel := context.WithCancel(context.Background())
+	e.legs[id] = &leg{id: id, cancelOpen: cancel}
+	go (*relay)(e).runLeg(ctx, e.legs[id], pool.Request{
+		Tier:        tier,
+		Binding:     e.binding,
+		Speculative: speculative,
+		Returning:   id == 0 && tier == decoy.Full,
+		Exclude:     exclude,
+	})
+}
+
+func (e *effects) ClaimLeg(id session.LegID)  { e.legs[id].lease.Claim() }
+func (e *effects) RetainLeg(id session.LegID) { e.legs[id].lease.Retain() }
+
+func (e *effects) CloseLeg(id session.LegID) {
+	l := e.legs[id]
+	delete(e.legs, id)
+	l.cancelOpen()
+	if l.lease != nil {
+		l.lease.Close()
+	}
+}
+
+func (e *effects) Send(id session.LegID, input protocol.Message) {
+	(*relay)(e).enqueueLocked(&e.legs[id].outbox, input)
+}
+
+func (e *effects) Deliver(output protocol.Message) {
+	e.socket.log.AppendMessage(protocol.Output, output)
+	(*relay)(e).enqueueLocked(&e.outbox, output)
+}
+
+func (e *effects) Consume(input protocol.Message) {
+	if controller, ok := e.attacker.(protocol.FlowController); ok {
+		controller.Consume(input)
+	}
+}
+
+func (e *effects) Record(details event.Event) { e.socket.log.AppendEvent(details) }
+
+func (e *effects) Commit(commit event.Commit) {
+	r := (*relay)(e)
+	e.socket.log.NotifyDurable(e.socket.log.AppendEvent(commit), func() {
+		go func() {
+			defer r.recoverPanic()
+			r.step(func(time.Duration) { r.machine.HandleCommitDurable(commit.Epoch) })
+		}()
+	})
+}
+
+func (e *effects) ObserveLatency(input protocol.Message, latency time.Duration) {
+	e.profile.latency.Observe(e.binding.Protocol, input, latency)
+}
+
+func (e *effects) Finish(reason string) {
+	r := (*relay)(e)
+	r.closeReason = reason
+	r.drainTimer = time.AfterFunc(drainTimeout, func() { r.abort(reason) })
+	r.closeIfDrainedLocked()
+}

@@ -1,0 +1,55 @@
+package proxy
+
+import "decoysplice/internal/protocol"
+
+// outbox queues messages for a connection whose Write may block. The machine
+// bounds its size. It is guarded by the relay's mutex.
+type outbox struct {
+	conn protocol.Conn
+	// handleWritten is called, with the mutex held, after each batch.
+	handleWritten func(size int, err error)
+	queue, spare  []protocol.Message
+	// unwrittenCount includes the batch that is being written.
+	unwrittenCount int
+	hasWriter      bool
+}
+
+func (o *outbox) isEmpty() bool { return o.unwrittenCount == 0 }
+
+func (r *relay) enqueueLocked(o *outbox, message protocol.Message) {
+	o.queue = append(o.queue, message)
+	o.unwrittenCount++
+	if !o.hasWriter {
+		o.hasWriter = true
+		go r.writeOutbox(o)
+	}
+}
+
+func (r *relay) writeOutbox(o *outbox) {
+	defer r.recoverPanic()
+	for batch := r.exchangeBatch(o, nil, nil); len(batch) > 0; {
+		batch = r.exchangeBatch(o, batch, o.conn.Write(batch...))
+	}
+}
+
+// exchangeBatch reports the batch written, if any, and takes the next one.
+func (r *relay) exchangeBatch(o *outbox, written []protocol.Message, err error) []protocol.Message {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(written) > 0 {
+		size := 0
+		for _, message := range written {
+			size += message.Size()
+		}
+		o.unwrittenCount -= len(written)
+		clear(written)
+		o.spare = written[:0]
+		o.handleWritten(size, err)
+	}
+	if o.hasWriter = len(o.queue) > 0; !o.hasWriter {
+		return nil
+	}
+	batch := o.queue
+	o.queue, o.spare = o.spare, nil
+	return batch
+}

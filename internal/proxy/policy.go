@@ -1,0 +1,58 @@
+package proxy
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/rules"
+	"decoysplice/internal/session"
+	"decoysplice/internal/verify"
+)
+
+// policy implements session.Policy with the rules that are current at each call.
+type policy struct {
+	*connection
+	giveaways rules.Filter
+}
+
+func (p *policy) getRules() *rules.Set { return p.server.settings.Load().rules }
+
+func (p *policy) ClassifyCommand(command string) (*rules.Trigger, bool) {
+	set := p.getRules()
+	p.giveaways.ObserveCommand(set, command)
+	return set.FindTrigger(p.binding.Protocol, command), set.IsRisky(p.binding.Protocol, command)
+}
+
+func (p *policy) InspectOutput(output protocol.Message) *rules.Trigger {
+	set := p.getRules()
+	switch {
+	case output.Has(protocol.Unsupported):
+		return set.GetUnsupportedTrigger()
+	case output.Has(protocol.Opaque) || len(output.Data) == 0:
+		return nil
+	default:
+		return p.giveaways.FindTrigger(set, func() []byte { return verify.ExtractText(p.adapter, []protocol.Message{output}) })
+	}
+}
+
+func (p *policy) JudgeReply(reply []protocol.Message) ([]byte, string) {
+	text := verify.ExtractText(p.adapter, reply)
+	return text, p.giveaways.FindGiveaway(p.getRules(), text)
+}
+
+func (p *policy) DrawLatency(input protocol.Message) time.Duration {
+	return p.profile.latency.Draw(p.binding.Protocol, input)
+}
+
+// DrawVoteTimeout spreads fallbacks over an exponential tail, because replies at
+// one fixed delay would show as a spike in a latency histogram.
+func (p *policy) DrawVoteTimeout() (timeout, fallbackDelay time.Duration) {
+	const meanDelayShare = 0.25
+	timeout = p.getRules().GetVoteTimeout()
+	return timeout, time.Duration(float64(timeout) * meanDelayShare * rand.ExpFloat64())
+}
+
+func (p *policy) NewVerifier() session.Verifier {
+	return p.settings.catalog.NewVerifier(p.binding.Protocol, p.adapter)
+}

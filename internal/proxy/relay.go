@@ -1,0 +1,191 @@
+package proxy
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"decoysplice/internal/hrtimer"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/session"
+	"decoysplice/internal/transcript"
+)
+
+const (
+	// inputQueueLimit is the queued input at which the proxy stops reading.
+	inputQueueLimit = 512 << 10
+	// windowedInputQueueLimit replaces it for a protocol.FlowController. It
+	// exceeds the sum of the receive windows, so only a flood reaches it.
+	windowedInputQueueLimit = 32 << 20
+	// inputStallTimeout ends a session whose queue stays full. The proxy cannot
+	// notice that an attacker has left while it is not reading.
+	inputStallTimeout = 30 * time.Minute
+	// drainTimeout bounds the writing of the last output.
+	drainTimeout = time.Minute
+)
+
+// relay runs the state machine of one session. One goroutine reads from the
+// attacker and one from each leg; writers exist only while they have work.
+type relay struct {
+	*connection
+	attacker protocol.Conn
+	timer    *hrtimer.Timer
+	// closeAttacker runs once, when the last output has been written or
+	// abandoned, and closes done.
+	closeAttacker func()
+	done          chan struct{}
+
+	mutex      sync.Mutex
+	progress   sync.Cond // broadcast after each step of the machine
+	machine    *session.Machine
+	transcript *transcript.Transcript
+	outbox     outbox
+	legs       map[session.LegID]*leg
+	// closeReason is set once the machine has finished or has been abandoned.
+	closeReason string
+	drainTimer  *time.Timer
+}
+
+func newRelay(c *connection, attacker protocol.Conn) *relay {
+	deployment := c.settings.deployment
+	r := &relay{connection: c, attacker: attacker, done: make(chan struct{}), legs: map[session.LegID]*leg{}}
+	r.progress.L = &r.mutex
+	r.closeAttacker = sync.OnceFunc(func() {
+		attacker.Close()
+		close(r.done)
+	})
+	r.timer = c.server.scheduler.NewTimer(func() {
+		defer r.recoverPanic()
+		r.step(func(time.Duration) {})
+	})
+	r.transcript = transcript.New(c.server.node.Directory, int64(deployment.Sessions.TranscriptLimitMiB)<<20)
+	r.outbox = outbox{conn: attacker, handleWritten: r.handleDelivered}
+	options := session.Options{
+		Effects:      (*effects)(r),
+		Policy:       &policy{connection: c},
+		Transcript:   r.transcript,
+		Returning:    c.server.decoys.HasRetained(c.binding),
+		Retention:    deployment.ReturnTTL > 0,
+		Pacing:       !deployment.Sessions.DisablePacing,
+		FollowerDebt: deployment.Sessions.FollowerDebt,
+	}
+	if c.settings.rules.HasRiskyRules(c.binding.Protocol) {
+		options.VoterDebt = c.settings.rules.GetVoteTimeout() / 2
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.machine = session.New(options)
+	return r
+}
+
+// run relays until the session is over, and returns why it ended.
+func (r *relay) run() string {
+	r.readAttacker()
+	<-r.done
+	r.timer.Stop()
+	if r.drainTimer != nil {
+		r.drainTimer.Stop()
+	}
+	r.transcript.Close()
+	return r.closeReason
+}
+
+// step reports one event to the machine and advances it.
+func (r *relay) step(report func(now time.Duration)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stepLocked(report)
+}
+
+func (r *relay) stepLocked(report func(now time.Duration)) {
+	if r.closeReason != "" {
+		return
+	}
+	now := time.Since(r.binding.StartTime)
+	report(now)
+	if deadline := r.machine.Advance(now); deadline != session.Never {
+		r.timer.Expedite(r.binding.StartTime.Add(deadline))
+	}
+	r.progress.Broadcast()
+}
+
+func (r *relay) readAttacker() {
+	defer r.recoverPanic()
+	for {
+		input, err := r.attacker.Read()
+		if errors.Is(err, io.EOF) {
+			r.submitInput(protocol.Message{Kind: protocol.KindCloseWrite, Flags: protocol.Continue})
+			return
+		}
+		if err != nil {
+			r.step(func(now time.Duration) { r.machine.HandleDisconnect(now, "attacker: "+err.Error()) })
+			return
+		}
+		r.submitInput(input)
+		r.waitForInputCapacity()
+	}
+}
+
+// submitInput sends input to the log and to the machine in parallel.
+func (r *relay) submitInput(input protocol.Message) {
+	r.socket.raiseBarrier(r.socket.log.AppendMessage(protocol.Input, input))
+	if !input.Has(protocol.Continue) {
+		r.socket.log.StartFlush()
+	}
+	r.step(func(time.Duration) { r.machine.HandleInput(input) })
+}
+
+func (r *relay) waitForInputCapacity() {
+	limit := inputQueueLimit
+	if _, ok := r.attacker.(protocol.FlowController); ok {
+		limit = windowedInputQueueLimit
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.machine.GetQueuedInputSize() < limit {
+		return
+	}
+	defer time.AfterFunc(inputStallTimeout, func() { r.abort("input stalled") }).Stop()
+	for r.closeReason == "" && r.machine.GetQueuedInputSize() >= limit {
+		r.progress.Wait()
+	}
+}
+
+func (r *relay) handleDelivered(size int, err error) {
+	r.stepLocked(func(now time.Duration) {
+		r.machine.HandleDelivered(size)
+		if err != nil {
+			r.machine.HandleDisconnect(now, "attacker: "+err.Error())
+		}
+	})
+	r.closeIfDrainedLocked()
+}
+
+func (r *relay) closeIfDrainedLocked() {
+	if r.closeReason != "" && r.outbox.isEmpty() {
+		go r.closeAttacker()
+	}
+}
+
+// abort ends the session at once, without consulting its machine.
+func (r *relay) abort(reason string) {
+	r.mutex.Lock()
+	if r.closeReason == "" {
+		r.closeReason = reason
+	}
+	for id := range r.legs {
+		(*effects)(r).CloseLeg(id)
+	}
+	r.progress.Broadcast()
+	r.mutex.Unlock()
+	r.socket.Close()
+	r.closeAttacker()
+}
+
+// recoverPanic is deferred by every goroutine of the session.
+func (r *relay) recoverPanic() {
+	if cause := recover(); cause != nil {
+		r.abort(r.reportPanic(cause))
+	}
+}

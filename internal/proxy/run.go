@@ -1,0 +1,84 @@
+package proxy
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/config"
+	"decoysplice/internal/control"
+	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/hrtimer"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/pki"
+	"decoysplice/internal/pool"
+)
+
+// Run runs the proxy node until ctx ends.
+func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, member *control.Member) error {
+	state := member.GetState()
+	initial, err := loadSettings(state, nil)
+	if err != nil {
+		return err
+	}
+	s := &server{node: node, startTime: time.Now()}
+	s.settings.Store(initial)
+	if s.identities, err = persona.OpenIdentities(state.Deployment.IdentityDirectory); err != nil {
+		return err
+	}
+	if s.scheduler, err = hrtimer.NewScheduler(); err != nil {
+		return err
+	}
+	defer s.scheduler.Close()
+	endpoint, err := steer.SetUpProxy(state.Deployment, node)
+	if err != nil {
+		return err
+	}
+	s.capture = writer.New(writer.Options{Name: node.Name, TLS: credentials.ClientConfig(pki.RoleCapture)})
+	defer s.closeCapture()
+	s.decoys = pool.New(pool.Options{Name: node.Name, TLS: credentials.ClientConfig(pki.RoleAgent)})
+	defer s.decoys.Close()
+
+	group, ctx := errgroup.WithContext(ctx)
+	member.Watch(func(state control.State) {
+		if err := s.applyState(ctx, state, endpoint); err != nil {
+			slog.Error("keeping the previous settings", "version", state.Version, "error", err)
+		}
+	})
+	group.Go(func() error { return steer.ServeProbes(ctx, node.Address, credentials, s.isReady) })
+	s.serve(ctx, endpoint)
+	return group.Wait()
+}
+
+func (s *server) applyState(ctx context.Context, state control.State, endpoint *steer.Endpoint) error {
+	loaded, err := loadSettings(state, s.settings.Load())
+	if err != nil {
+		return err
+	}
+	if err := endpoint.Apply(state.Deployment); err != nil {
+		return err
+	}
+	s.settings.Store(loaded)
+	s.capture.SetNodes(state.Deployment.Captures)
+	s.decoys.SetAgents(state.Deployment.Agents)
+	go func() {
+		if err := s.identities.Warm(ctx, loaded.listServices()); err != nil && ctx.Err() == nil {
+			slog.Error("host keys were not prepared", "error", err)
+		}
+	}()
+	return nil
+}
+
+// closeCapture saves the records that no reply has waited for.
+func (s *server) closeCapture() {
+	const flushTimeout = 3 * time.Second
+	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
+	defer cancel()
+	if err := s.capture.Flush(ctx); err != nil {
+		slog.Error("the last records are not durable", "error", err)
+	}
+	s.capture.Close()
+}

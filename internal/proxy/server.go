@@ -1,0 +1,62 @@
+// Package proxy terminates attackers' connections and performs the effects of
+// each session's state machine. It holds no durable state.
+package proxy
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/config"
+	"decoysplice/internal/hrtimer"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/pool"
+)
+
+// server holds what the sessions of one proxy incarnation share.
+type server struct {
+	node       config.Node
+	capture    *writer.Writer
+	decoys     *pool.Pool
+	identities *persona.Identities
+	scheduler  *hrtimer.Scheduler
+	admission  admission
+	startTime  time.Time
+	started    atomic.Bool
+	settings   atomic.Pointer[settings]
+}
+
+// isReady reports whether the proxy accepts new sessions. It waits for decoys
+// only at start-up, so that an outage of one pool does not stop the others.
+func (s *server) isReady() bool {
+	const decoyTimeout = time.Minute
+	if !s.started.Load() && (s.decoys.Ready() || time.Since(s.startTime) > decoyTimeout) {
+		s.started.Store(true)
+	}
+	return s.started.Load() && s.capture.Available()
+}
+
+// serve accepts connections until ctx ends, and then ends their sessions.
+func (s *server) serve(ctx context.Context, listener net.Listener) {
+	const acceptRetryDelay = 50 * time.Millisecond
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			slog.Error("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		default:
+			connections.Go(func() { s.serveConnection(ctx, socket) })
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package proxy
+
+import (
+	"reflect"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/control"
+	"decoysplice/internal/pace"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/adapters"
+	"decoysplice/internal/rules"
+	"decoysplice/internal/verify"
+)
+
+// settings is one immutable version of the cluster's configuration. A session
+// keeps the version that it started with, except for the rules.
+type settings struct {
+	deployment *config.Deployment
+	rules      *rules.Set
+	catalog    *verify.Catalog
+	adapters   map[string]protocol.Adapter
+	profiles   map[string]profile
+}
+
+// profile is a persona with the latencies that have been observed for it.
+type profile struct {
+	persona *persona.Persona
+	latency *pace.Model
+}
+
+// loadSettings compiles state. Unchanged personas keep their profiles from
+// previous, which may be nil.
+func loadSettings(state control.State, previous *settings) (*settings, error) {
+	deployment := state.Deployment
+	loaded := &settings{deployment: deployment, adapters: adapters.New(deployment.Protocols), profiles: map[string]profile{}}
+	var err error
+	if loaded.rules, err = rules.Parse("rules", state.Rules); err != nil {
+		return nil, err
+	}
+	if loaded.catalog, err = verify.LoadCatalog(deployment.Fields...); err != nil {
+		return nil, err
+	}
+	for name, path := range deployment.Personas {
+		description, err := persona.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		if previous != nil && reflect.DeepEqual(previous.profiles[name].persona, description) {
+			loaded.profiles[name] = previous.profiles[name]
+		} else {
+			loaded.profiles[name] = profile{persona: description, latency: pace.New(description)}
+		}
+	}
+	return loaded, nil
+}
+
+// listServices returns the services whose host keys are prepared in advance.
+func (s *settings) listServices() []persona.Service {
+	const addressLimit = 4096 // per range, since an IPv6 range cannot be enumerated
+	var services []persona.Service
+	for _, service := range s.deployment.Services {
+		address := service.Addresses.First
+		for count := 0; count < addressLimit && service.Addresses.Contains(address); count++ {
+			for _, protocolName := range service.Ports {
+				services = append(services, persona.Service{Persona: s.profiles[service.Persona].persona, Address: address, Protocol: protocolName})
+			}
+			address = address.Next()
+		}
+	}
+	return services
+}
