@@ -21,10 +21,6 @@ const (
 	// A group commit stops growing at a limit between these sizes.
 	minGroupLimit = 128 << 10
 	maxGroupLimit = 4 << 20
-	// With backlogBatchCount batches queued the disk is falling behind, and
-	// groups of backlogGroupLimit trade some latency for throughput.
-	backlogBatchCount = 8
-	backlogGroupLimit = 3 * minGroupLimit
 	// targetGroupDuration is how long a large group may occupy the disk, and so
 	// how long a keystroke can wait behind an upload.
 	targetGroupDuration = time.Millisecond
@@ -108,20 +104,13 @@ func (a *appender) drainQueue(ctx context.Context, first request) {
 	a.group = append(a.group, first)
 	for size := len(first.batch); len(a.queue) > 0 && ctx.Err() == nil; {
 		next := <-a.queue
-		if size += len(next.batch); size > a.computeGroupLimit() {
+		if size += len(next.batch); size > a.groupLimit {
 			a.completeGroup()
 			size = len(next.batch)
 		}
 		a.group = append(a.group, next)
 	}
 	a.completeGroup()
-}
-
-func (a *appender) computeGroupLimit() int {
-	if len(a.queue) >= backlogBatchCount {
-		return max(a.groupLimit, backlogGroupLimit)
-	}
-	return a.groupLimit
 }
 
 func (a *appender) completeGroup() {
