@@ -58,11 +58,15 @@ type Node struct {
 	serving sync.WaitGroup
 }
 
-// StartCluster starts one node for each of options.Machines.
+// StartCluster starts one node for each of options.Machines, and returns when
+// all have caught up.
 func StartCluster(t testing.TB, options Options) *Cluster {
 	cluster := &Cluster{Authority: pkitest.New(t), t: t, options: options}
 	for _, machine := range options.Machines {
 		cluster.AddNode(machine)
+	}
+	for _, member := range cluster.Nodes {
+		member.WaitForCatchUp()
 	}
 	return cluster
 }
@@ -166,4 +170,9 @@ func (n *Node) RequestStatus(operation transport.Operation) transport.Status {
 		c.t.Fatal(err)
 	}
 	return status
+}
+
+// WaitForCatchUp waits until the node answers for its data.
+func (n *Node) WaitForCatchUp() {
+	testenv.WaitUntil(n.cluster.t, n.Name+" has caught up", func() bool { return n.RequestStatus(transport.OperationStatus).CaughtUp })
 }

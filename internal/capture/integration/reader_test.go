@@ -68,7 +68,7 @@ func TestTailDeliversEachRecordOnceAcrossRestartsAndRepair(t *testing.T) {
 	cluster.Nodes[0].Volume = capturetest.NewVolume()
 	cluster.Nodes[0].Start()
 	attacker.writeExchanges(t, 20)
-	waitForCatchUp(t, cluster.Nodes[0])
+	cluster.Nodes[0].WaitForCatchUp()
 	consumeRecords(1000, nil)
 	for sequence := uint64(1); sequence <= attacker.lastSequence; sequence++ {
 		if deliveryCounts[sequence] != 1 {

@@ -17,11 +17,6 @@ import (
 	"decoysplice/internal/testenv"
 )
 
-func waitForCatchUp(t *testing.T, node *capturetest.Node) {
-	t.Helper()
-	testenv.WaitUntil(t, node.Name+" has caught up", func() bool { return node.RequestStatus(transport.OperationStatus).CaughtUp })
-}
-
 func TestRepairReplacesTheCopiesOfADeadNode(t *testing.T) {
 	cluster := startCluster(t, fastRepair, "a", "b", "b", "c")
 	attacker := openSession(cluster.NewWriter("proxy"))
@@ -54,12 +49,12 @@ func TestScrubRepairsCorruption(t *testing.T) {
 	attacker.writeExchanges(t, 10)
 	damaged.Stop() // A restart seals the segments.
 	damaged.Start()
-	waitForCatchUp(t, damaged)
+	damaged.WaitForCatchUp()
 	if !damaged.Volume.CorruptData(buildPayload(attacker.id, 6, keystrokeSize)) {
 		t.Fatal("the node does not hold record 6")
 	}
 	testenv.WaitUntil(t, "the scrub finds the damage", func() bool { return damaged.RequestStatus(transport.OperationStatus).CorruptCount == 1 })
-	waitForCatchUp(t, damaged)
+	damaged.WaitForCatchUp()
 	attacker.requireTwoCopies(t, cluster.NewReader())
 }
 
@@ -90,7 +85,7 @@ func TestStaleDiskDoesNotAnswerUntilCaughtUp(t *testing.T) {
 				t.Fatalf("the stale node answers while the only other copy is offline; read error is %v", err)
 			}
 			other.Start()
-			waitForCatchUp(t, stale)
+			stale.WaitForCatchUp()
 			attacker.requireTwoCopies(t, cluster.NewReader())
 		})
 	}

@@ -118,7 +118,12 @@ func (d *decoder) readFrame() (frame, error) {
 		if header[8] != Version {
 			return frame{}, fmt.Errorf("format version is %d, expected %d", header[8], Version)
 		}
-		size := FrameHeaderSize + int(binary.LittleEndian.Uint32(header[18:]))
+		// Only a batch has a checksum of its body. Any other body is searched
+		// for a marker, so that a truncated one cannot hide a frame.
+		size := FrameHeaderSize
+		if frameKind(header[9]) == kindBatch {
+			size += int(binary.LittleEndian.Uint32(header[18:]))
+		}
 		if size > FrameHeaderSize+record.MaxBatchSize || d.offset+int64(size) > d.limit {
 			d.skipToMarker()
 			continue

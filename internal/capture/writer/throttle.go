@@ -82,7 +82,7 @@ func (t *throttle) computeDelay(limited *source) time.Duration {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return time.Until(limited.paidTime) - sourceBurst
+	return time.Until(limited.paidTime.Add(-sourceBurst))
 }
 
 func (w *Writer) waitForSource(ctx context.Context, limited *source) error {

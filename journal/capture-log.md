@@ -1,0 +1,73 @@
+# Capture log
+
+## Problem
+
+Every reply waits until its input is synced on two machines, and the whole proxy may add 5 ms at p99. At peak the same log takes 375 MB/s of uploads, twice, onto small disks that write about 130 MB/s: one 1 MiB sync occupies such a disk for 8 ms. A paused node may add at most 50 ms, which is less than a safe failure detector needs. The write path must also work with every controller down.
+
+## Research and options
+
+| Option | Evidence | Decision |
+|---|---|---|
+| NATS JetStream | A prototype study before this design measured 4 to 6 times the CPU of a purpose-built log and over 10 times its median latency. | Rejected. |
+| Raft | Not built. A stream has one writer, so there is no order to agree on, and an election would stall replies. | Rejected. |
+| [BookKeeper's protocol](https://bookkeeper.apache.org/docs/development/protocol/) | Single writer; each entry goes to a write quorum within a larger ensemble. Ensemble changes are recorded in a metadata store. | We kept the single writer and the striping. We record no placement, so that failover needs no controller. |
+| Pebble's WAL failover (`wal/reader.go`) | Writes in flight on a stalled disk are repeated elsewhere, and the reader drops duplicates by sequence number. An invalid record ends its file. | We kept resending and deduplication. We continue after damage, because later records belong to other sessions. |
+| Always write three copies, wait for two | Not built. It needs no timeout, and costs 50% more disk and network. | Rejected. |
+
+The cost of recording no placement is that a reader asks every node. That is off the session path.
+
+## Decisions
+
+**The batch is the unit of replication.** Its writer checksums it once and numbers it within a series that belongs to one pair of nodes. A node's holdings are then a few ranges, even though consecutive batches go to different pairs. With one counter per writer, each batch would be a range of its own. The same sets serve as the inventory, the repair query and the tail cursor.
+
+**Repair compares holdings.** Each node checks that another machine has each of its batches, and remembers which incarnation confirmed it. Dead nodes, old disks, corruption, retirement and a writer that died between two sends all reduce to a missing copy. Writers use consecutive nodes of a ring, so a node normally asks only its 16 nearest neighbours.
+
+**A node cannot know that its disk is old.** A restored snapshot is self-consistent. So every restart counts as a possible loss until all peers have had a clean repair pass.
+
+**Recovery never truncates.** Telling a torn tail from corruption is a guess, and a wrong guess destroys data. A restart opens new segments, and readers search for the segment's marker after damage. The marker is random because a fixed one would let an attacker upload forged frames that surface after a torn write.
+
+## Measurements
+
+All runs use the benchmarks in `internal/capture/integration`: one writer and three nodes in one process on a shared 32-core AMD EPYC guest, load average 8 to 13, open loop, three runs each. Variants were temporary edits. The **modelled disk** replaces the file with one FIFO queue per node that takes 130 MB/s, plus 0.3 ms per sync. It is a model, and no real small disk was measured.
+
+Latency to durability at 1,000 exchanges/s on the modelled disk, p99 in ms:
+
+| Variant | 75 MB/s per disk (peak) | Unthrottled upload | Copies per byte, unthrottled |
+|---|---|---|---|
+| First version, but one lane | 12.5, 43.5, 48.0 | 42.4, 43.2, 45.8 | 2.14 |
+| First version, but groups of up to 4 MiB | 11.2, 20.5, 26.3 | 28.8, 28.9, 29.3 | 2.15 |
+| First version: two lanes, groups sized for 2 ms | 5.3, 7.2, 7.5 | 8.1, 8.1, 8.2 | 2.14 |
+| Final | 1.9, 2.0, 3.0 | 2.3, 2.4, 3.1 | 2.02 to 2.05 |
+
+The first version missed the target, for three reasons that were fixed together, so their separate gains are unknown:
+
+- It resent when a node's oldest batch was late. A node that was only busy then caused more load. Now a node must make no progress, or lag by three timeouts.
+- It avoided a node for latency that the writer's own queue explained.
+- A group could exceed its limit by one batch, and the estimate of a sync's fixed cost included transfer time. Groups now fit their limit and aim at 1 ms.
+
+This costs throughput: an unthrottled upload fell from 146 to 121 MB/s (one run each), which is 81 MB/s per disk. Ten such disks carry peak with only 8% of slack. Commit `797cd2d` used larger groups under a backlog and reached 133 MB/s, but p50 under saturation rose from 1.3 to 3.8 ms (on a busier machine), so it was removed.
+
+At 10,000 exchanges/s on the real disk:
+
+| Variant | p50 ms | p99 ms | CPU per exchange, writer and nodes, µs |
+|---|---|---|---|
+| 4 batches in flight, segment grown by appends | 1.17 to 1.23 | 2.0, 2.1, 16.2 | 229 to 258 |
+| 4 in flight, segment grown by 64 KiB of zeros | 0.73 to 0.76 | 1.4, 1.5, 1.7 | 304 to 312 |
+| The same, 2 in flight | 0.72 to 0.84 | 1.6, 1.7, 7.2 | 206 to 233 |
+| The same, 1 in flight | 0.72 to 0.79 | 1.5, 1.5, 1.8 | 152 to 162 |
+| Final: 4 in flight, spaced by 0.5 ms on average | 0.68 to 0.82 | 1.2, 2.4, 2.8 | 165 to 172 |
+
+We expected pipelining to lower latency. On loopback it only doubled the CPU. We kept it with a rate limit, because with one batch in flight an input can wait two round trips, and real machines are 1.5 ms apart. That benefit is reasoned, not measured.
+
+| Mechanism | Without | With |
+|---|---|---|
+| Resend on a stall: worst latency when a node pauses | 3,002 ms (one run) | 10.1 to 10.2 ms; 12 to 30 ms at a load average of 40 |
+| Resend budget: copies per batch when six nodes are erratic and overloaded (simulated) | 3.78 | 2.14 |
+
+With four real processes, one stopped for a second by `SIGSTOP` and another then killed, the worst of 4,000 exchanges took 11.5 ms, and all 4,000 were read back (one run).
+
+## Bugs that tests found
+
+- On two cores, the low-space test blocked a source that had sent nothing. `time.Until` of the zero time saturates, and subtracting the burst wrapped it to a long positive delay.
+- Fuzzing showed that a description frame with a truncated body hid the next batch. The reader now trusts only the length of a body that has a checksum.
+- The first power-loss test did not finish under the race detector: its load ran during recovery, and recovery time grew with the load's data. It now writes a fixed amount per round. It fails when the file sync or the directory sync is removed.
