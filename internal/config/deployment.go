@@ -2,8 +2,10 @@
 package config
 
 import (
+	_ "embed"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
 	"time"
@@ -17,6 +19,11 @@ const Version = 1
 
 // FileName is the default name of the deployment file.
 const FileName = "decoysplice.yaml"
+
+// ExampleFile is a valid deployment file from which an operator starts.
+//
+//go:embed example.yaml
+var ExampleFile []byte
 
 // Deployment is the inventory of one honeynet. It is immutable once parsed,
 // and all its paths are absolute.
@@ -94,6 +101,9 @@ func (d *Deployment) validate(v validator) {
 		v.at("version").reportf("version is %d, expected %d", d.Version, Version)
 		return
 	}
+	if d.ReturnTTL < 0 {
+		v.at("return_ttl").reportf("return_ttl is %s, expected at least 0s", d.ReturnTTL)
+	}
 	v.resolvePaths(&d.PKIDirectory, &d.IdentityDirectory, &d.Rules)
 	for index := range d.Fields {
 		v.resolvePaths(&d.Fields[index])
@@ -111,4 +121,19 @@ func (d *Deployment) validate(v validator) {
 	d.Steering.validate(v.at("steering"))
 	d.Sessions.validate(v.at("sessions"))
 	d.validateNodes(v)
+}
+
+// AllDecoys iterates over the decoys of all agents.
+func (d *Deployment) AllDecoys() iter.Seq[*Decoy] {
+	return func(yield func(*Decoy) bool) {
+		for _, agent := range d.Agents {
+			for _, host := range agent.Hosts {
+				for index := range host.Decoys {
+					if !yield(&host.Decoys[index]) {
+						return
+					}
+				}
+			}
+		}
+	}
 }

@@ -28,6 +28,11 @@ func (d *Deployment) FindService(target netip.AddrPort) (persona, protocol strin
 	return "", "", false
 }
 
+// ListProtocols returns the names of the built-in and the operator's protocols.
+func (d *Deployment) ListProtocols() []string {
+	return slices.Concat(builtinProtocols, sortKeys(d.Protocols))
+}
+
 func (d *Deployment) validateProtocols(v validator) {
 	for _, name := range sortKeys(d.Protocols) {
 		if slices.Contains(builtinProtocols, name) {

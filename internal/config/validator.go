@@ -45,7 +45,7 @@ func (v validator) requirePersona(name string) {
 }
 
 func (v validator) requireProtocol(name string) {
-	known := slices.Concat(builtinProtocols, sortKeys(v.deployment.Protocols))
+	known := v.deployment.ListProtocols()
 	if !slices.Contains(known, name) {
 		v.reportf("unknown protocol %q, expected one of %q", name, known)
 	}

@@ -33,14 +33,6 @@ type Update struct {
 	Table    *flowtable.Table `json:"table,omitempty"`
 }
 
-// Change modifies the settings. Empty fields change nothing.
-type Change struct {
-	Inventory []byte `json:"inventory,omitempty"`
-	Rules     []byte `json:"rules,omitempty"`
-	// Drain maps names of proxies and decoys to their new drained state.
-	Drain map[string]bool `json:"drain,omitempty"`
-}
-
 // Status is the state of the control plane.
 type Status struct {
 	Settings     Settings          `json:"settings"`

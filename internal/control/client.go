@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"decoysplice/internal/config"
@@ -27,12 +29,12 @@ type Client struct {
 	preferredIndex int
 }
 
-// NewClient returns a client for the controllers of deployment.
-func NewClient(deployment *config.Deployment, credentials *pki.Credentials) *Client {
+// NewClient returns a client for one or more controllers.
+func NewClient(controllers []config.Controller, credentials *pki.Credentials) *Client {
 	return &Client{
 		transport:      rpc.NewClient(credentials.ClientConfig(pki.RoleController)),
-		controllers:    deployment.Controllers,
-		preferredIndex: rand.IntN(len(deployment.Controllers)),
+		controllers:    controllers,
+		preferredIndex: rand.IntN(len(controllers)),
 	}
 }
 
@@ -54,4 +56,21 @@ func Call[Request, Response any](ctx context.Context, client *Client, method rpc
 		client.preferredIndex++
 	}
 	return response, fmt.Errorf("no controller is available:\n%w", errors.Join(failures...))
+}
+
+// ListAvailableControllers returns the names of those that are in the majority.
+func ListAvailableControllers(ctx context.Context, controllers []config.Controller, credentials *pki.Credentials) []string {
+	names := make([]string, len(controllers))
+	var group sync.WaitGroup
+	for index, node := range controllers {
+		group.Go(func() {
+			client := NewClient([]config.Controller{node}, credentials)
+			defer client.Close()
+			if _, err := Call(ctx, client, GetStatus, struct{}{}); err == nil {
+				names[index] = node.Name
+			}
+		})
+	}
+	group.Wait()
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }

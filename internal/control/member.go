@@ -51,7 +51,7 @@ func Join(ctx context.Context, deployment *config.Deployment, credentials *pki.C
 		slog.Warn("ignoring the cached cluster state", "path", member.cachePath, "error", err)
 	}
 	member.state.Store(&state)
-	go member.followControllers(ctx, NewClient(deployment, credentials))
+	go member.followControllers(ctx, NewClient(deployment.Controllers, credentials))
 	return member, nil
 }
 

@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"os"
+	"slices"
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/rules"
@@ -30,20 +31,23 @@ func ReadSettings(deployment *config.Deployment) (Settings, error) {
 		return settings, nil
 	}
 	var err error
-	settings.Rules, err = ReadRules(deployment.Rules)
-	return settings, err
+	if settings.Rules, err = os.ReadFile(deployment.Rules); err != nil {
+		return Settings{}, fmt.Errorf("read the rules file: %w", err)
+	}
+	return settings, validateRules(deployment.Rules, settings.Rules, deployment)
 }
 
-// ReadRules returns the content of a rules file, validated.
-func ReadRules(path string) ([]byte, error) {
-	content, err := os.ReadFile(path)
+func validateRules(name string, content []byte, deployment *config.Deployment) error {
+	set, err := rules.Parse(name, content)
 	if err != nil {
-		return nil, fmt.Errorf("read the rules file: %w", err)
+		return err
 	}
-	if _, err := rules.Parse(path, content); err != nil {
-		return nil, err
+	for _, protocol := range set.ListProtocols() {
+		if known := deployment.ListProtocols(); !slices.Contains(known, protocol) {
+			return fmt.Errorf("%s: unknown protocol %q, expected one of %q", name, protocol, known)
+		}
 	}
-	return content, nil
+	return nil
 }
 
 // ParseInventory returns the deployment with its drained decoys marked. Paths
@@ -52,6 +56,9 @@ func (s Settings) ParseInventory(localPath string) (*config.Deployment, error) {
 	deployment, err := config.Parse(localPath, s.Inventory)
 	if err != nil {
 		return nil, fmt.Errorf("inventory of settings version %d: %w", s.Version, err)
+	}
+	for decoy := range deployment.AllDecoys() {
+		decoy.Drained = decoy.Drained || slices.Contains(s.Drained, decoy.Name)
 	}
 	return deployment, nil
 }

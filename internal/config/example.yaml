@@ -1,0 +1,50 @@
+# One honeynet. Relative paths start at this file's directory.
+version: 1
+rules: rules.yaml
+
+# Record each persona from a full machine with `decoysplice persona learn`.
+personas:
+  debian: debian.yaml
+
+# The addresses that your router sends to the switches.
+services:
+  - addresses: 203.0.113.0/28
+    persona: debian
+    ports: {22: ssh, 25: smtp}
+
+controllers:
+  - {name: controller-1, address: "10.10.0.11:7400"}
+  - {name: controller-2, address: "10.10.0.12:7400"}
+  - {name: controller-3, address: "10.10.0.13:7400"}
+
+captures:
+  - {name: capture-1, address: "10.10.0.11:7410"}
+  - {name: capture-2, address: "10.10.0.12:7410"}
+  - {name: capture-3, address: "10.10.0.13:7410"}
+
+switches:
+  - {name: switch-1, address: "10.10.0.21:7420", uplink: eth1}
+
+proxies:
+  - {name: proxy-1, address: "10.10.0.31:7430", weight: 1}
+  - {name: proxy-2, address: "10.10.0.32:7430", weight: 1}
+
+agents:
+  - name: agent-1
+    address: "10.10.0.41:7440"
+    # Each host is a virtual machine whose only link is the agent's interface.
+    hosts:
+      - name: cheap-host-1
+        interface: decoy0
+        address: 10.11.0.2
+        port: 7500
+        decoys:
+          - {name: cheap-1, tier: cheap, persona: debian}
+          - {name: cheap-2, tier: cheap, persona: debian}
+          - {name: cheap-3, tier: cheap, persona: debian}
+      - name: full-host-1
+        interface: decoy1
+        address: 10.11.0.6
+        port: 7500
+        decoys:
+          - {name: full-1, tier: full, persona: debian, session_limit: 100}

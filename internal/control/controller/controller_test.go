@@ -1,0 +1,225 @@
+package controller
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/control"
+	"decoysplice/internal/pki"
+	"decoysplice/internal/rpc"
+	"decoysplice/internal/testenv"
+)
+
+// testCluster runs the example deployment's controllers on loopback addresses.
+type testCluster struct {
+	t          testing.TB
+	deployment *config.Deployment
+	stop       [3]func()
+}
+
+func startCluster(t testing.TB, extraProxyCount int) *testCluster {
+	t.Helper()
+	network := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(256))
+	proxies := "\nproxies:\n"
+	for index := range extraProxyCount {
+		proxies += fmt.Sprintf("  - {name: extra-%d, address: \"127.255.%d.%d:1\"}\n", index, index/256, index%256)
+	}
+	source := strings.NewReplacer("10.10.0.", network, "rules: rules.yaml", "", "\nproxies:\n", proxies).Replace(string(config.ExampleFile))
+	deployment, err := config.Parse(filepath.Join(t.TempDir(), config.FileName), []byte(source))
+	c := &testCluster{t: t, deployment: deployment}
+	c.requireNoError(err)
+	_, err = pki.IssueMissing(deployment.PKIDirectory, deployment.ListCertificateRoles())
+	c.requireNoError(err)
+	c.startControllers(0, 1, 2)
+	return c
+}
+
+func (c *testCluster) requireNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *testCluster) loadCredentials(name string) *pki.Credentials {
+	credentials, err := pki.Load(c.deployment.PKIDirectory, name)
+	c.requireNoError(err)
+	return credentials
+}
+
+func callController[Request, Response any](c *testCluster, index int, caller string, method rpc.Method[Request, Response], request Request) (Response, error) {
+	client := control.NewClient(c.deployment.Controllers[index:index+1], c.loadCredentials(caller))
+	defer client.Close()
+	return control.Call(c.t.Context(), client, method, request)
+}
+
+func (c *testCluster) startControllers(indexes ...int) {
+	for _, index := range indexes {
+		node := c.deployment.Controllers[index]
+		ctx, cancel := context.WithCancel(c.t.Context())
+		credentials, result := c.loadCredentials(node.Name), make(chan error, 1)
+		go func() { result <- Run(ctx, c.deployment, node, credentials) }()
+		c.stop[index] = sync.OnceFunc(func() {
+			cancel()
+			c.requireNoError(<-result)
+		})
+		c.t.Cleanup(c.stop[index])
+	}
+	for _, index := range indexes {
+		c.waitForStatus(index)
+	}
+}
+
+func (c *testCluster) stopControllers() {
+	for _, stop := range c.stop {
+		stop()
+	}
+}
+
+func (c *testCluster) waitForStatus(index int) (status control.Status) {
+	testenv.WaitUntil(c.t, "the controller answers", func() bool {
+		var err error
+		status, err = callController(c, index, config.AnalystName, control.GetStatus, struct{}{})
+		return err == nil
+	})
+	return status
+}
+
+func (c *testCluster) applyRules(index int, pattern string) []byte {
+	content := fmt.Appendf(nil, "version: 1\nescalate: {ssh: [%s]}\n", pattern)
+	testenv.WaitUntil(c.t, "the change is stored", func() bool {
+		_, err := callController(c, index, config.OperatorName, control.ApplyChange, control.Change{Rules: content})
+		return err == nil
+	})
+	return content
+}
+
+func (c *testCluster) joinNode(name string) *control.Member {
+	node, _ := c.deployment.FindNode(name)
+	c.requireNoError(os.MkdirAll(node.Directory, 0o700))
+	member, err := control.Join(c.t.Context(), c.deployment, c.loadCredentials(name), node)
+	c.requireNoError(err)
+	return member
+}
+
+func (c *testCluster) waitForRules(member *control.Member, expected []byte) {
+	testenv.WaitUntil(c.t, "the member has the rules", func() bool { return bytes.Equal(member.GetState().Rules, expected) })
+}
+
+func TestTableFollowsMembershipAndDrain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 0)
+	switchMember := c.joinNode("switch-1")
+	c.joinNode("proxy-1")
+	version, err := callController(c, 1, config.OperatorName, control.ApplyChange, control.Change{Drain: map[string]bool{"proxy-2": true}})
+	c.requireNoError(err)
+	testenv.WaitUntil(t, "the table shows the registration and the drain", func() bool {
+		table := switchMember.GetState().Table
+		first, second := table.Proxies[0], table.Proxies[1]
+		return table.Version.Settings == version && first.Registered && !first.Drained && !second.Registered && second.Drained
+	})
+}
+
+func TestCertificatesAllowOnlyTheirRolesCalls(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 0)
+	for name, role := range c.deployment.ListCertificateRoles() {
+		if _, err := callController(c, 0, name, control.ApplyChange, control.Change{}); (err == nil) != (role == pki.RoleOperator) {
+			t.Errorf("a change by %s gives error %v", name, err)
+		}
+		transport := &http.Transport{TLSClientConfig: c.loadCredentials(name).ClientConfig(pki.RoleController), DisableKeepAlives: true}
+		response, err := (&http.Client{Transport: transport}).Get(getPeerURL(c.deployment.Controllers[0]).JoinPath("members").String())
+		if err == nil {
+			response.Body.Close()
+		}
+		if (err == nil) != (role == pki.RoleController) {
+			t.Errorf("an etcd peer request by %s gives error %v", name, err)
+		}
+	}
+	if _, err := callController(c, 0, "agent-1", requestAdmission, struct{}{}); err == nil {
+		t.Error("an agent was admitted to etcd")
+	}
+}
+
+// The controller that missed a change and the one that lost it would form a
+// majority if the latter voted before it had caught up.
+func TestControllerWithEmptyOrOldDiskCatchesUp(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"empty", "old"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 0)
+			directory, backup := c.deployment.Controllers[0].Directory, t.TempDir()
+			if disk == "old" {
+				c.stop[0]()
+				c.requireNoError(os.CopyFS(backup, os.DirFS(directory)))
+				c.waitForStatus(1)
+				c.startControllers(0)
+			}
+			c.stop[2]()
+			expected := c.applyRules(0, "confirmed")
+			c.stop[0]()
+			c.requireNoError(os.RemoveAll(directory))
+			c.requireNoError(os.CopyFS(directory, os.DirFS(backup)))
+			c.startControllers(0, 2)
+			c.stop[1]()
+			if actual := c.waitForStatus(0).Settings.Rules; !bytes.Equal(actual, expected) {
+				t.Errorf("rules = %q, expected %q", actual, expected)
+			}
+		})
+	}
+}
+
+func TestNodesOutliveAllControllersAndTheirDisks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 0)
+	expected := c.applyRules(0, "first")
+	c.waitForRules(c.joinNode("switch-1"), expected)
+	c.stopControllers()
+	restarted := c.joinNode("switch-1")
+	c.waitForRules(restarted, expected)
+
+	c.startControllers(0, 1, 2)
+	if actual := c.waitForStatus(2).Settings.Rules; !bytes.Equal(actual, expected) {
+		t.Fatalf("rules after a restart of all controllers = %q, expected %q", actual, expected)
+	}
+
+	c.stopControllers()
+	for _, node := range c.deployment.Controllers {
+		c.requireNoError(os.RemoveAll(node.Directory))
+	}
+	c.startControllers(0, 1, 2)
+	testenv.WaitUntil(t, "the switch has registered", func() bool { return len(c.waitForStatus(0).Members) == 1 })
+	if actual := restarted.GetState().Rules; !bytes.Equal(actual, expected) {
+		t.Fatalf("new controllers rolled the rules back to %q", actual)
+	}
+	c.waitForRules(restarted, c.applyRules(0, "second"))
+}
+
+// BenchmarkRollout times one change of rules until 1,000 members have it.
+func BenchmarkRollout(b *testing.B) {
+	c := startCluster(b, 998)
+	var members []*control.Member
+	for _, proxy := range c.deployment.Proxies {
+		members = append(members, c.joinNode(proxy.Name))
+	}
+	testenv.WaitUntil(b, "all members have the first version", func() bool {
+		return !slices.ContainsFunc(members, func(member *control.Member) bool { return member.GetState().Version == 0 })
+	})
+	for index := 0; b.Loop(); index++ {
+		expected := c.applyRules(0, fmt.Sprint("pattern", index))
+		for _, member := range members {
+			c.waitForRules(member, expected)
+		}
+	}
+}
