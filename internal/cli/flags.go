@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/config"
+	"decoysplice/internal/lab"
 	"decoysplice/internal/pki"
 )
 
@@ -21,12 +22,30 @@ type deploymentFlags struct {
 	configPath string
 }
 
+// addDeploymentFlags adds --dir and --config. If they select a running lab, the
+// command runs in the lab's operator namespace, where it reaches the nodes.
 func addDeploymentFlags(command *cobra.Command) *deploymentFlags {
 	flags := &deploymentFlags{}
 	command.Flags().StringVar(&flags.directory, "dir", "", "`directory` of a lab")
 	command.Flags().StringVar(&flags.configPath, "config", "", "deployment `file` (default \""+config.FileName+"\")")
 	command.MarkFlagsMutuallyExclusive("dir", "config")
+	command.PreRunE = func(*cobra.Command, []string) error { return flags.enterLab() }
 	return flags
+}
+
+func (f *deploymentFlags) enterLab() error {
+	running, err := lab.Open(filepath.Dir(f.getConfigPath()))
+	if errors.Is(err, lab.ErrNotRunning) {
+		return nil
+	}
+	if err != nil || running.IsInside(lab.OperatorNamespace) {
+		return err
+	}
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return running.Exec(lab.OperatorNamespace, append([]string{binary}, os.Args[1:]...))
 }
 
 func (f *deploymentFlags) getConfigPath() string {
@@ -86,12 +105,17 @@ func loadRoleProcess(configPath, name string, role pki.Role) (roleProcess, error
 	if node.Role != role {
 		return roleProcess{}, fmt.Errorf("%s has no %s with the name %q", configPath, role, name)
 	}
-	credentials, err := pki.Load(deployment.PKIDirectory, name)
+	credentials, err := loadRoleCredentials(deployment, name, role)
 	if err != nil {
 		return roleProcess{}, err
 	}
-	if credentials.Role != role {
-		return roleProcess{}, fmt.Errorf("the certificate of %q has role %q, expected %q", name, credentials.Role, role)
-	}
 	return roleProcess{deployment: deployment, node: node, credentials: credentials}, os.MkdirAll(node.Directory, 0o700)
+}
+
+func loadRoleCredentials(deployment *config.Deployment, name string, role pki.Role) (*pki.Credentials, error) {
+	credentials, err := pki.Load(deployment.PKIDirectory, name)
+	if err == nil && credentials.Role != role {
+		return nil, fmt.Errorf("the certificate of %q has role %q, expected %q", name, credentials.Role, role)
+	}
+	return credentials, err
 }

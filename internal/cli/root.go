@@ -11,6 +11,8 @@ func NewRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.AddCommand(newInitCommand(), newConfigCommand(), newStatusCommand(), newFlowsCommand(), newDrainCommand())
+	root.AddCommand(newControllerCommand(), newSwitchCommand(), newLabCommand())
 	root.AddCommand(newRulesCommand())
 	root.AddCommand(newCaptureCommand(), newSessionsCommand())
 	root.AddCommand(newProxyCommand())

@@ -14,7 +14,7 @@ import (
 
 func newRulesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "rules", Short: "Work with rules and field declarations"}
-	command.AddCommand(newRulesTestCommand())
+	command.AddCommand(newRulesTestCommand(), newRulesApplyCommand())
 	return command
 }
 

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/control"
+	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/pki"
+	"decoysplice/internal/rpc"
+)
+
+const (
+	rolloutTimeout      = 15 * time.Second
+	clusterPollInterval = 100 * time.Millisecond
+	switchCallTimeout   = 5 * time.Second
+)
+
+// clusterClient calls the controllers and switches for a person.
+type clusterClient struct {
+	deployment  *config.Deployment
+	credentials *pki.Credentials
+	controllers *control.Client
+	switches    *rpc.Client
+}
+
+func (f *deploymentFlags) connectToCluster() (*clusterClient, error) {
+	// Outside its namespaces, a stopped lab's addresses may be somebody else's.
+	if directory := filepath.Dir(f.getConfigPath()); lab.IsGenerated(directory) {
+		if _, err := lab.Open(directory); err != nil {
+			return nil, err
+		}
+	}
+	deployment, err := f.loadDeployment()
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := loadUserCredentials(deployment)
+	if err != nil {
+		return nil, err
+	}
+	return &clusterClient{
+		deployment: deployment, credentials: credentials,
+		controllers: control.NewClient(deployment.Controllers, credentials),
+		switches:    rpc.NewClient(credentials.ClientConfig(pki.RoleSwitch)),
+	}, nil
+}
+
+// applyChange returns when every registered node has applied change.
+func (c *clusterClient) applyChange(command *cobra.Command, change control.Change) error {
+	version, err := control.Call(command.Context(), c.controllers, control.ApplyChange, change)
+	if err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(rolloutTimeout); ; time.Sleep(clusterPollInterval) {
+		status, err := control.Call(command.Context(), c.controllers, control.GetStatus, struct{}{})
+		if err != nil {
+			return fmt.Errorf("version %d is stored, but its rollout is unknown: %w", version, err)
+		}
+		var pending []string
+		for name, report := range status.Members {
+			if report.SettingsVersion < version {
+				pending = append(pending, name)
+			}
+		}
+		if len(pending) == 0 {
+			_, err := fmt.Fprintf(command.OutOrStdout(), "Version %d is active on all %d registered nodes.\n", version, len(status.Members))
+			return err
+		}
+		if time.Now().After(deadline) {
+			slices.Sort(pending)
+			return fmt.Errorf("version %d is stored, but after %s it is not active on %s", version, rolloutTimeout, strings.Join(pending, ", "))
+		}
+	}
+}
+
+// collectFlows returns the reports of the switches that answer, and an error for
+// the others.
+func (c *clusterClient) collectFlows(ctx context.Context, request steer.FlowsRequest) ([]steer.FlowsReport, error) {
+	var reports []steer.FlowsReport
+	var failures []error
+	for _, node := range c.deployment.Switches {
+		callContext, cancel := context.WithTimeout(ctx, switchCallTimeout)
+		report, err := steer.GetFlows.Call(callContext, c.switches, node.Address.String(), request)
+		cancel()
+		if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", node.Name, err))
+			continue
+		}
+		reports = append(reports, report)
+	}
+	return reports, errors.Join(failures...)
+}

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/control"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/verify"
+	"decoysplice/internal/yamlfile"
+)
+
+func newConfigCommand() *cobra.Command {
+	command := &cobra.Command{Use: "config", Short: "Check the deployment file or apply it to the cluster"}
+	command.AddCommand(newConfigCheckCommand(), newConfigApplyCommand())
+	return command
+}
+
+func newConfigCheckCommand() *cobra.Command {
+	command := &cobra.Command{Use: "check", Short: "Validate the deployment file and the files that it names", Args: cobra.NoArgs}
+	flags := addDeploymentFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		deployment, err := flags.loadDeployment()
+		if err != nil {
+			return err
+		}
+		missing, certificateErr := checkCertificates(deployment)
+		if err := errors.Join(checkReferencedFiles(deployment), certificateErr); err != nil {
+			return err
+		}
+		if len(missing) > 0 {
+			command.PrintErrf("This machine has no certificate for %s. `decoysplice init` issues missing ones.\n", strings.Join(missing, ", "))
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s is valid: %d nodes, %d decoys.\n",
+			flags.getConfigPath(), len(deployment.ListNodes()), len(slices.Collect(deployment.AllDecoys())))
+		return err
+	}
+	return command
+}
+
+func checkReferencedFiles(deployment *config.Deployment) error {
+	_, rulesErr := control.ReadSettings(deployment)
+	_, fieldsErr := verify.LoadCatalog(deployment.Fields...)
+	failures := []error{rulesErr, fieldsErr}
+	for _, name := range slices.Sorted(maps.Keys(deployment.Personas)) {
+		_, err := persona.Load(deployment.Personas[name])
+		if errors.Is(err, fs.ErrNotExist) {
+			err = yamlfile.Locate(deployment.Path, deployment.Source).At("personas", name).
+				Errorf("%s does not exist: record it with `decoysplice persona learn`", deployment.Personas[name])
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+// checkCertificates also returns the names that have no certificate here, which
+// is normal on a node: it holds only its own.
+func checkCertificates(deployment *config.Deployment) (missing []string, err error) {
+	roles := deployment.ListCertificateRoles()
+	for _, name := range slices.Sorted(maps.Keys(roles)) {
+		_, loadErr := loadRoleCredentials(deployment, name, roles[name])
+		if errors.Is(loadErr, fs.ErrNotExist) {
+			missing = append(missing, name)
+		} else {
+			err = errors.Join(err, loadErr)
+		}
+	}
+	return missing, err
+}
+
+func newConfigApplyCommand() *cobra.Command {
+	command := &cobra.Command{Use: "apply", Short: "Make the deployment file the running cluster's inventory", Args: cobra.NoArgs}
+	flags := addDeploymentFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		cluster, err := flags.connectToCluster()
+		if err != nil {
+			return err
+		}
+		if err := checkReferencedFiles(cluster.deployment); err != nil {
+			return err
+		}
+		return cluster.applyChange(command, control.Change{Inventory: cluster.deployment.Source})
+	}
+	return command
+}

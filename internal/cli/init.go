@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/pki"
+	"decoysplice/internal/rules"
+)
+
+func newInitCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "init [DIRECTORY]",
+		Short: "Create a deployment file, rules, certificates and the identity secret",
+		Long: "Create a deployment file, rules, certificates and the identity secret. No file is overwritten,\n" +
+			"so run it again after adding nodes, to issue their certificates.",
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return initializeDeployment(command, filepath.Join(append(arguments, config.FileName)...))
+		},
+	}
+}
+
+func initializeDeployment(command *cobra.Command, path string) error {
+	if err := createMissingFile(command, path, config.ExampleFile); err != nil {
+		return err
+	}
+	deployment, err := config.Load(path)
+	if err != nil {
+		return err
+	}
+	if deployment.Rules != "" {
+		if err := createMissingFile(command, deployment.Rules, rules.DefaultFile); err != nil {
+			return err
+		}
+	}
+	if _, err := persona.OpenIdentities(deployment.IdentityDirectory); err != nil {
+		return err
+	}
+	issuedCount, err := pki.IssueMissing(deployment.PKIDirectory, deployment.ListCertificateRoles())
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Certificates issued in %s: %d\nNext: edit %[3]s, then run `decoysplice config check --config %[3]s`.\n",
+		deployment.PKIDirectory, issuedCount, path)
+	return err
+}
+
+func createMissingFile(command *cobra.Command, path string, content []byte) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	fmt.Fprintln(command.OutOrStdout(), "Creating", path)
+	return os.WriteFile(path, content, 0o644)
+}

@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"decoysplice/internal/lab"
+	"decoysplice/internal/rules"
+)
+
+// labFlags holds the flags that describe a lab.
+type labFlags struct {
+	options   lab.Options
+	rulesPath string
+	pacing    bool
+}
+
+func addLabFlags(command *cobra.Command) *labFlags {
+	f, flags := &labFlags{}, command.Flags()
+	flags.IntVar(&f.options.SwitchCount, "switches", 0, "number of switches (default 1)")
+	flags.IntVar(&f.options.ProxyCount, "proxies", 0, "number of proxies (default 2, or one per host)")
+	flags.IntVar(&f.options.CaptureCount, "captures", 0, "number of capture nodes (default 3, or one per host)")
+	flags.IntVar(&f.options.AgentCount, "agents", 0, "number of agents (default 2, or one per host)")
+	flags.StringToIntVar(&f.options.CheapCounts, "cheap", nil, "cheap decoys as `protocol=count,...`; without it, 3 of each available protocol")
+	flags.IntVar(&f.options.FullCount, "full", 0, "number of full machines (default 2, or one per agent)")
+	flags.IntVar(&f.options.FullSessionLimit, "full-session-limit", 0, "sessions per full machine (default 100)")
+	flags.BoolVar(&f.options.Real, "real", false, "run OpenSSH and Postfix on the full machines; needs root")
+	flags.StringVar(&f.rulesPath, "rules", "", "rules `file` that replaces the shipped rules")
+	flags.BoolVar(&f.pacing, "pacing", true, "delay cheap decoys' replies as a full machine would")
+	flags.DurationVar(&f.options.Sessions.FollowerDebt, "follower-debt", 0, "replay debt at which a session gets a follower")
+	flags.DurationVar(&f.options.ReturnTTL, "return-ttl", 10*time.Minute, "how long a handed-off slot is kept for its attacker")
+	return f
+}
+
+func (f *labFlags) buildOptions(directory string) (options lab.Options, err error) {
+	options = f.options
+	options.Directory, options.Sessions.DisablePacing = directory, !f.pacing
+	if f.rulesPath == "" {
+		return options, nil
+	}
+	if options.Rules, err = os.ReadFile(f.rulesPath); err == nil {
+		_, err = rules.Parse(f.rulesPath, options.Rules)
+	}
+	return options, err
+}
+
+const detachUsage = "return when the lab serves and leave it running"
+
+func newLabUpCommand(directory *string) *cobra.Command {
+	command := &cobra.Command{Use: "up", Short: "Generate a lab on this machine and start it", Args: cobra.NoArgs}
+	flags := addLabFlags(command)
+	command.Flags().BoolVar(&flags.options.Detach, "detach", false, detachUsage)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		options, err := flags.buildOptions(*directory)
+		if err != nil {
+			return err
+		}
+		return runLab(command, lab.Up, options)
+	}
+	return command
+}
+
+func newLabGenerateCommand(directory *string) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "generate",
+		Short:   "Write a lab's files, to edit them or to copy them to several hosts",
+		Example: "  decoysplice lab generate --dir lab --host a=switch,controller --host b --host c",
+		Args:    cobra.NoArgs,
+	}
+	flags := addLabFlags(command)
+	hosts := command.Flags().StringArray("host", nil, "a host as `address[=role,...]`; repeat it for each host")
+	command.Flags().Uint16Var(&flags.options.HostTunnelPort, "host-tunnel-port", lab.DefaultHostTunnelPort, "UDP `port` of the tunnel between hosts")
+	command.RunE = func(*cobra.Command, []string) error {
+		options, err := flags.buildOptions(*directory)
+		if err != nil {
+			return err
+		}
+		for _, text := range *hosts {
+			options.Hosts = append(options.Hosts, lab.ParseHost(text))
+		}
+		return lab.Generate(options)
+	}
+	return command
+}
+
+func newLabStartCommand(directory *string) *cobra.Command {
+	command := &cobra.Command{Use: "start", Short: "Start this host's part of a generated lab", Args: cobra.NoArgs}
+	var options lab.Options
+	command.Flags().BoolVar(&options.Detach, "detach", false, detachUsage)
+	command.Flags().IntVar(&options.HostIndex, "host-index", 0, "this machine's `index` among the hosts, from 0")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		options.Directory = *directory
+		return runLab(command, lab.Start, options)
+	}
+	return command
+}
+
+func runLab(command *cobra.Command, start func(context.Context, lab.Options) (*lab.Lab, error), options lab.Options) error {
+	ctx := command.Context()
+	command.PrintErrln("Starting the lab and learning its persona...")
+	running, err := start(ctx, options)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	if err := printLabSummary(command.OutOrStdout(), running, options.Directory); err != nil || options.Detach {
+		return err
+	}
+	command.PrintErrln("Press Ctrl-C to stop the lab.")
+	if running.Wait(ctx) == nil {
+		command.PrintErrln("The lab has stopped.")
+	}
+	return running.Down()
+}
+
+func printLabSummary(output io.Writer, running *lab.Lab, directory string) error {
+	status, err := running.Status()
+	if err != nil {
+		return err
+	}
+	if err := printTables(output, tabulateServices(status.Services)); err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "\nLogs: %s\n", filepath.Join(directory, lab.LogDirectoryName))
+	for _, service := range status.Services {
+		if service.Protocol == "ssh" {
+			fmt.Fprintf(output, "Try:  %s lab exec --dir %s attacker -- ssh -o UserKnownHostsFile=%s %s@%s\n",
+				os.Args[0], directory, filepath.Join(directory, "known_hosts"), service.User, service.Address)
+			break
+		}
+	}
+	return nil
+}

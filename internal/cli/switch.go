@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/control"
+	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/pki"
+)
+
+func newSwitchCommand() *cobra.Command {
+	return newRoleCommand(pki.RoleSwitch, "Run a switch: steer attackers' flows to proxies", func(command *cobra.Command, process roleProcess) error {
+		node, err := config.Find(process.deployment.Switches, process.node.Name)
+		if err != nil {
+			return err
+		}
+		member, err := control.Join(command.Context(), process.deployment, process.credentials, process.node)
+		if err != nil {
+			return err
+		}
+		return steer.RunSwitch(command.Context(), node, process.credentials, member.GetState)
+	})
+}

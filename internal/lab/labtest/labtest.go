@@ -1,0 +1,105 @@
+// Package labtest builds decoysplice and runs labs for tests.
+package labtest
+
+import (
+	"bytes"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"decoysplice/internal/dataplane/namespace"
+	"decoysplice/internal/lab"
+)
+
+// Lab is a running lab that ends with its test.
+type Lab struct {
+	*lab.Lab
+	// Binary is the executable that the nodes run.
+	Binary string
+}
+
+// Start starts a lab. Directory defaults to a temporary one and Binary to
+// Build(t). If the test fails, the end of each node's log is printed.
+func Start(t testing.TB, options lab.Options) *Lab {
+	t.Helper()
+	if options.Directory == "" {
+		options.Directory = t.TempDir()
+	}
+	if options.Binary == "" {
+		options.Binary = Build(t)
+	}
+	running, err := lab.Up(t.Context(), options)
+	if err != nil {
+		printLogs(t, options.Directory)
+		t.Fatal(err)
+	}
+	return Adopt(t, running, options.Binary)
+}
+
+// Adopt makes a lab that the test started itself end with the test.
+func Adopt(t testing.TB, running *lab.Lab, binary string) *Lab {
+	t.Cleanup(func() {
+		if t.Failed() {
+			printLogs(t, running.Directory)
+		}
+		if err := running.Down(); err != nil {
+			t.Error(err)
+		}
+	})
+	return &Lab{Lab: running, Binary: binary}
+}
+
+func printLogs(t testing.TB, directory string) {
+	logDirectory := filepath.Join(directory, lab.LogDirectoryName)
+	entries, _ := os.ReadDir(logDirectory)
+	for _, entry := range entries {
+		if tail := lab.ReadLogTail(filepath.Join(logDirectory, entry.Name())); len(tail) > 0 {
+			t.Logf("%s ends:\n%s", entry.Name(), tail)
+		}
+	}
+}
+
+// FindService returns the first service of protocol.
+func (l *Lab) FindService(t testing.TB, protocol string) lab.Service {
+	t.Helper()
+	status, err := l.Status()
+	for _, service := range status.Services {
+		if service.Protocol == protocol {
+			return service
+		}
+	}
+	t.Fatalf("the lab has no %s service (error: %v)", protocol, err)
+	return lab.Service{}
+}
+
+// RunCLI runs `decoysplice ARGUMENTS --dir DIRECTORY`, requires success and
+// returns the standard output.
+func (l *Lab) RunCLI(t testing.TB, arguments ...string) []byte {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), l.Binary, append(arguments, "--dir", l.Directory)...)
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("decoysplice %q: %v\n%s%s", arguments, err, output, &stderr)
+	}
+	return output
+}
+
+// Dial opens a TCP connection from the attacker's namespace. It needs root.
+func (l *Lab) Dial(target netip.AddrPort) (conn net.Conn, err error) {
+	attacker, err := l.OpenNamespace(lab.AttackerNamespace)
+	if err != nil {
+		return nil, err
+	}
+	defer attacker.Close()
+	err = namespace.Run(attacker, func() (err error) {
+		conn, err = net.DialTimeout("tcp", target.String(), time.Minute)
+		return err
+	})
+	return conn, err
+}

@@ -1,0 +1,165 @@
+package lab
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/pki"
+)
+
+// Limits that follow from the lab's address plan.
+const (
+	maxRoleCount  = 1000
+	maxDecoyCount = 10000
+)
+
+// Options describes a lab. Zero values select the defaults.
+type Options struct {
+	// Directory holds the lab's configuration, logs and data.
+	Directory string
+	// Binary is the decoysplice executable. It defaults to the running one.
+	Binary string
+	// Detach lets the lab outlive the process that starts it.
+	Detach bool
+
+	SwitchCount  int
+	ProxyCount   int
+	CaptureCount int
+	AgentCount   int
+	// CheapCounts holds the number of cheap decoys by protocol. The default is 3
+	// for each protocol that this machine can serve.
+	CheapCounts      map[string]int
+	FullCount        int
+	FullSessionLimit int
+	// Real makes full machines run OpenSSH and Postfix.
+	Real bool
+
+	// Rules is the content of a rules file. The default is the shipped rules.
+	Rules    []byte
+	Sessions config.Sessions
+	// ReturnTTL is used as given: 0 keeps no slot.
+	ReturnTTL time.Duration
+	StandIn   StandIn
+
+	// Hosts spreads the lab over several machines.
+	Hosts []Host
+	// HostTunnelPort is the UDP port of the tunnel between Hosts.
+	HostTunnelPort uint16
+	// HostIndex is the index of this machine in Hosts.
+	HostIndex int
+}
+
+// StandIn configures the decoys of a benchmark.
+type StandIn struct {
+	InjectFile       string
+	JournalDirectory string
+}
+
+// Host is a machine that runs a part of the lab.
+type Host struct {
+	// Address is the IPv4 address or name at which the other hosts reach it.
+	Address string `json:"address"`
+	// Roles limits the nodes that it runs. Decoys run where their agent does.
+	Roles []pki.Role `json:"roles,omitempty"`
+}
+
+// ParseHost parses ADDRESS or ADDRESS=ROLE,... Generate validates the result.
+func ParseHost(text string) Host {
+	address, roles, hasRoles := strings.Cut(text, "=")
+	host := Host{Address: address}
+	if hasRoles {
+		for role := range strings.SplitSeq(roles, ",") {
+			host.Roles = append(host.Roles, pki.Role(role))
+		}
+	}
+	return host
+}
+
+var nodeRoles = []pki.Role{pki.RoleSwitch, pki.RoleProxy, pki.RoleCapture, pki.RoleAgent, pki.RoleController}
+
+func (h Host) allowsRole(role pki.Role) bool {
+	return len(h.Roles) == 0 || slices.Contains(h.Roles, role)
+}
+
+func (o Options) countHosts(role pki.Role) int {
+	count := 0
+	for _, host := range o.Hosts {
+		if host.allowsRole(role) {
+			count++
+		}
+	}
+	return count
+}
+
+func (o Options) applyDefaults() Options {
+	if len(o.Hosts) == 0 {
+		o.Hosts = []Host{{}}
+	}
+	o.SwitchCount = cmp.Or(o.SwitchCount, 1)
+	o.ProxyCount = cmp.Or(o.ProxyCount, max(2, o.countHosts(pki.RoleProxy)))
+	o.CaptureCount = cmp.Or(o.CaptureCount, max(3, o.countHosts(pki.RoleCapture)))
+	o.AgentCount = cmp.Or(o.AgentCount, max(2, o.countHosts(pki.RoleAgent)))
+	o.FullCount = cmp.Or(o.FullCount, max(2, o.AgentCount))
+	o.HostTunnelPort = cmp.Or(o.HostTunnelPort, DefaultHostTunnelPort)
+	if len(o.CheapCounts) == 0 {
+		o.CheapCounts = map[string]int{}
+		for _, protocol := range ListAvailableProtocols() {
+			o.CheapCounts[protocol] = 3
+		}
+	}
+	return o
+}
+
+func (o Options) validate() error {
+	type limitedCount struct {
+		name         string
+		count, limit int
+	}
+	counts := []limitedCount{
+		{"switches", o.SwitchCount, maxRoleCount}, {"proxies", o.ProxyCount, maxRoleCount},
+		{"capture nodes", o.CaptureCount, maxRoleCount}, {"agents", o.AgentCount, maxRoleCount},
+		{"hosts", len(o.Hosts), maxRoleCount}, {"full machines", o.FullCount, maxDecoyCount},
+	}
+	for _, protocol := range o.listProtocols() {
+		counts = append(counts, limitedCount{"cheap " + protocol + " decoys", o.CheapCounts[protocol], maxDecoyCount})
+	}
+	for _, entry := range counts {
+		if entry.count < 1 || entry.count > entry.limit {
+			return fmt.Errorf("the number of %s is %d, expected 1 to %d", entry.name, entry.count, entry.limit)
+		}
+	}
+	for protocol := range o.CheapCounts {
+		if _, ok := serviceTemplates[protocol]; !ok {
+			return fmt.Errorf("unknown protocol %q, expected one of %q", protocol, slices.Sorted(maps.Keys(serviceTemplates)))
+		}
+	}
+	return o.validateHosts()
+}
+
+func (o Options) validateHosts() error {
+	addresses := map[string]bool{}
+	for _, host := range o.Hosts {
+		if addresses[host.Address] {
+			return fmt.Errorf("host %q is listed twice", host.Address)
+		}
+		addresses[host.Address] = true
+		for _, role := range host.Roles {
+			if !slices.Contains(nodeRoles, role) {
+				return fmt.Errorf("host %q has the unknown role %q, expected one of %q", host.Address, role, nodeRoles)
+			}
+		}
+	}
+	for _, role := range nodeRoles {
+		if o.countHosts(role) == 0 {
+			return fmt.Errorf("no host has the role %q", role)
+		}
+	}
+	return nil
+}
+
+func (o Options) listProtocols() []string { return slices.Sorted(maps.Keys(o.CheapCounts)) }

@@ -1,0 +1,164 @@
+package lab
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/dataplane/namespace"
+)
+
+// processTable starts and reaps the supervisor's children. As process 1, the
+// supervisor also inherits orphans, so it alone calls wait4.
+type processTable struct {
+	binary       string
+	logDirectory string
+	// outerProc is the /proc of the PID namespace from which the lab was started.
+	outerProc *os.Root
+
+	mutex   sync.Mutex
+	running map[int]*process // by PID inside the lab
+}
+
+type process struct {
+	name     string
+	logPath  string
+	pid      int
+	outerPID int
+	exited   chan struct{}
+	status   unix.WaitStatus // valid after exited is closed
+}
+
+// newProcessTable mounts a /proc that matches the lab's PID namespace.
+func newProcessTable(directory string) (*processTable, error) {
+	binary, binaryErr := os.Executable()
+	outerProc, procErr := os.OpenRoot("/proc")
+	t := &processTable{binary: binary, logDirectory: filepath.Join(directory, LogDirectoryName), outerProc: outerProc, running: map[int]*process{}}
+	if err := errors.Join(binaryErr, procErr); err != nil {
+		return nil, err
+	}
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+		return nil, fmt.Errorf("stop mount propagation to the host: %w", err)
+	}
+	if err := unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
+		return nil, fmt.Errorf("mount /proc: %w", err)
+	}
+	childSignals := make(chan os.Signal, 1)
+	signal.Notify(childSignals, unix.SIGCHLD)
+	go func() {
+		for range childSignals {
+			t.reapChildren()
+		}
+	}()
+	return t, nil
+}
+
+func (t *processTable) reapChildren() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for {
+		var status unix.WaitStatus
+		pid, _ := unix.Wait4(-1, &status, unix.WNOHANG, nil)
+		if pid <= 0 {
+			return
+		}
+		if child, ok := t.running[pid]; ok {
+			delete(t.running, pid)
+			child.status = status
+			close(child.exited)
+		}
+	}
+}
+
+// startProcess runs the binary in its own process group, appending to NAME.log.
+func (t *processTable) startProcess(name string, network *networkNamespace, arguments ...string) (*process, error) {
+	child := &process{name: name, logPath: filepath.Join(t.logDirectory, name+".log"), exited: make(chan struct{})}
+	log, logErr := openLog(child.logPath)
+	defer log.Close()
+	input, inputErr := os.Open(os.DevNull)
+	defer input.Close()
+	if err := errors.Join(logErr, inputErr); err != nil {
+		return nil, err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	pidfd := -1
+	attributes := &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{input.Fd(), log.Fd(), log.Fd()}, Sys: &syscall.SysProcAttr{Setpgid: true, PidFD: &pidfd}}
+	err := namespace.Run(network.file, func() (err error) {
+		child.pid, err = syscall.ForkExec(t.binary, append([]string{t.binary}, arguments...), attributes)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start %s: %w", name, err)
+	}
+	defer unix.Close(pidfd)
+	t.running[child.pid] = child
+	child.outerPID, err = t.readOuterPID(pidfd)
+	return child, err
+}
+
+func openLog(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+}
+
+// readOuterPID relies on each /proc showing PIDs as its own namespace sees them.
+func (t *processTable) readOuterPID(pidfd int) (pid int, err error) {
+	info, err := t.outerProc.ReadFile(fmt.Sprint("self/fdinfo/", pidfd))
+	if err != nil {
+		return 0, err
+	}
+	_, value, _ := bytes.Cut(info, []byte("\nPid:"))
+	_, err = fmt.Sscan(string(value), &pid)
+	return pid, err
+}
+
+// isRunning and sendSignal accept a nil process, which was never started.
+func (p *process) isRunning() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+func (p *process) sendSignal(number unix.Signal) error {
+	if !p.isRunning() {
+		return errors.New("the process is not running")
+	}
+	return unix.Kill(-p.pid, number)
+}
+
+// killProcess returns when the process has exited.
+func (p *process) killProcess() {
+	if p.sendSignal(unix.SIGKILL) == nil {
+		<-p.exited
+	}
+}
+
+// describeExit returns an error with the end of the exited process's log.
+func (p *process) describeExit() error {
+	cause := fmt.Sprint("status ", p.status.ExitStatus())
+	if p.status.Signaled() {
+		cause = unix.SignalName(p.status.Signal())
+	}
+	return fmt.Errorf("%s exited with %s; %s ends:\n%s", p.name, cause, p.logPath, ReadLogTail(p.logPath))
+}
+
+// ReadLogTail returns the last lines of a log, or nothing if it is unreadable.
+func ReadLogTail(path string) []byte {
+	const maxLineCount = 15
+	content, _ := os.ReadFile(path)
+	lines := bytes.SplitAfter(bytes.TrimSpace(content), []byte("\n"))
+	return bytes.Join(lines[max(0, len(lines)-maxLineCount):], nil)
+}

@@ -1,0 +1,107 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"decoysplice/internal/control"
+	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/flowtable"
+	"decoysplice/internal/pki"
+	"decoysplice/internal/rpc"
+)
+
+const (
+	startTimeout      = 3 * time.Minute
+	startPollInterval = 50 * time.Millisecond
+)
+
+// startNodes starts the nodes that need no persona, obtains the persona, starts
+// the others, and returns when the whole lab serves.
+func (s *supervisor) startNodes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	needsPersona := func(node Node) bool { return node.Role == string(pki.RoleProxy) || node.Tier == decoy.Cheap }
+	if err := s.startLocalNodes(func(node Node) bool { return !needsPersona(node) }); err != nil {
+		return err
+	}
+	if err := s.obtainPersona(ctx); err != nil {
+		return err
+	}
+	if err := s.startLocalNodes(needsPersona); err != nil {
+		return err
+	}
+	controllers := control.NewClient(s.deployment.Controllers, s.credentials)
+	defer controllers.Close()
+	switches := rpc.NewClient(s.credentials.ClientConfig(pki.RoleSwitch))
+	defer switches.Close()
+	if err := s.waitUntil(ctx, func() error { return s.checkSteering(ctx, switches) }); err != nil {
+		return err
+	}
+	return s.waitUntil(ctx, func() error { return s.checkMembership(ctx, controllers) })
+}
+
+func (s *supervisor) startLocalNodes(isSelected func(Node) bool) error {
+	for _, node := range s.plan.Nodes {
+		if node.HostIndex == s.hostIndex && isSelected(node) {
+			if err := s.startNode(node); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// waitUntil repeats check until it succeeds, a node exits or ctx ends.
+func (s *supervisor) waitUntil(ctx context.Context, check func() error) error {
+	// All hosts poll the same few nodes.
+	interval := startPollInterval + time.Duration(len(s.plan.Hosts))*5*time.Millisecond
+	for {
+		err := check()
+		for _, node := range s.plan.Nodes {
+			if child := s.getProcess(node.Name); child != nil && !child.isRunning() {
+				return child.describeExit()
+			}
+		}
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the lab did not start (%w; logs are in %s): %w", ctx.Err(), s.table.logDirectory, err)
+		case <-time.After(interval):
+		}
+	}
+}
+
+func (s *supervisor) checkSteering(ctx context.Context, client *rpc.Client) error {
+	for _, node := range s.deployment.Switches {
+		report, err := steer.GetFlows.Call(ctx, client, node.Address.String(), steer.FlowsRequest{})
+		if err != nil {
+			return fmt.Errorf("%s: %w", node.Name, err)
+		}
+		for _, proxy := range report.Proxies {
+			if proxy.Health != flowtable.Ready {
+				return fmt.Errorf("%s finds %s %s", node.Name, proxy.Name, proxy.Health)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *supervisor) checkMembership(ctx context.Context, client *control.Client) error {
+	status, err := control.Call(ctx, client, control.GetStatus, struct{}{})
+	if err != nil {
+		return err
+	}
+	controllers := control.ListAvailableControllers(ctx, s.deployment.Controllers, s.credentials)
+	for _, node := range s.deployment.ListNodes() {
+		if status.Members[node.Name].SettingsVersion < status.Settings.Version && !slices.Contains(controllers, node.Name) {
+			return fmt.Errorf("%s has not joined the cluster", node.Name)
+		}
+	}
+	return nil
+}

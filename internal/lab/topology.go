@@ -1,0 +1,194 @@
+package lab
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/pki"
+)
+
+const (
+	topologyVersion = 1
+	controllerCount = 3
+	// A vote needs three cheap decoys, which should not share a process.
+	minCheapHostCount = 3
+	minFullHostCount  = 8
+	uplinkName        = "uplink"
+	// RoleDecoy is the Role of a Node that hosts decoys.
+	RoleDecoy = "decoy"
+)
+
+// Node is one process of the lab, in a network namespace of the same name.
+type Node struct {
+	Name string `json:"name"`
+	// Role is the subcommand that the process runs.
+	Role string `json:"role"`
+	// PID is 0 if the process is not running or runs on another host.
+	PID       int        `json:"pid"`
+	Machine   string     `json:"machine"`
+	HostIndex int        `json:"host_index"`
+	Address   netip.Addr `json:"address"`
+
+	// The remaining fields describe a decoy host.
+	Tier   decoy.Tier `json:"tier,omitempty"`
+	Decoys []string   `json:"decoys,omitempty"`
+	Agent  string     `json:"agent,omitempty"`
+	// Interface is the agent's end of the link.
+	Interface string `json:"interface,omitempty"`
+}
+
+// Service is the public address of one cheap decoy, with its account.
+type Service struct {
+	Protocol string     `json:"protocol"`
+	Address  netip.Addr `json:"address"`
+	Address6 netip.Addr `json:"address6"`
+	Port     uint16     `json:"port"`
+	User     string     `json:"user"`
+	Password string     `json:"password"`
+	Database string     `json:"database"`
+}
+
+// Status lists the services and nodes of all hosts.
+type Status struct {
+	Services []Service `json:"services"`
+	Nodes    []Node    `json:"nodes"`
+}
+
+// topology is what a supervisor needs besides the deployment file.
+type topology struct {
+	Version int `json:"version"`
+	Status
+	Protocols      []string `json:"protocols"`
+	Real           bool     `json:"real"`
+	Hosts          []Host   `json:"hosts"`
+	HostTunnelPort uint16   `json:"host_tunnel_port"`
+	// HostTunnelVNI is random, which separates labs that share hosts and a port.
+	HostTunnelVNI int `json:"host_tunnel_vni"`
+}
+
+// planner derives a topology and its deployment from options.
+type planner struct {
+	options    Options
+	topology   topology
+	deployment config.Deployment
+	// nextHostIndex continues one round-robin order across the roles.
+	nextHostIndex  int
+	agents         []Node
+	decoyHostCount int
+}
+
+func planLab(options Options) (topology, config.Deployment) {
+	p := planner{
+		options: options,
+		topology: topology{
+			Version: topologyVersion, Protocols: options.listProtocols(), Real: options.Real,
+			Hosts: options.Hosts, HostTunnelPort: options.HostTunnelPort, HostTunnelVNI: 1 + rand.IntN(1<<24-1),
+		},
+		deployment: config.Deployment{
+			Version: config.Version, ReturnTTL: options.ReturnTTL, Sessions: options.Sessions,
+			Personas: map[string]string{personaName: personaFileName}, Rules: rulesFileName,
+		},
+	}
+	p.addTrustedNodes()
+	p.addDecoyHosts(p.addCheapDecoys(), minCheapHostCount)
+	var machines []config.Decoy
+	for index := range options.FullCount {
+		machines = append(machines, config.Decoy{
+			Name: formatName("full", index), Tier: decoy.Full, Persona: personaName,
+			Protocols: p.topology.Protocols, SessionLimit: options.FullSessionLimit,
+		})
+	}
+	p.addDecoyHosts(machines, minFullHostCount)
+	return p.topology, p.deployment
+}
+
+func formatName(kind string, index int) string { return fmt.Sprintf("%s-%d", kind, index+1) }
+
+func (p *planner) addTrustedNodes() {
+	d := &p.deployment
+	for index := range p.options.SwitchCount {
+		d.Switches = append(d.Switches, config.Switch{Node: p.placeNode(pki.RoleSwitch, index), Uplink: uplinkName})
+	}
+	for index := range p.options.ProxyCount {
+		d.Proxies = append(d.Proxies, config.Proxy{Node: p.placeNode(pki.RoleProxy, index)})
+	}
+	for index := range p.options.CaptureCount {
+		d.Captures = append(d.Captures, config.Capture{Node: p.placeNode(pki.RoleCapture, index)})
+	}
+	for index := range controllerCount {
+		d.Controllers = append(d.Controllers, config.Controller{Node: p.placeNode(pki.RoleController, index)})
+	}
+	for index := range p.options.AgentCount {
+		d.Agents = append(d.Agents, config.Agent{Node: p.placeNode(pki.RoleAgent, index)})
+	}
+	p.agents = p.topology.Nodes[len(p.topology.Nodes)-p.options.AgentCount:]
+}
+
+func (p *planner) placeNode(role pki.Role, index int) config.Node {
+	hosts := p.options.Hosts
+	for !hosts[p.nextHostIndex%len(hosts)].allowsRole(role) {
+		p.nextHostIndex++
+	}
+	node := Node{
+		Name: formatName(string(role), index), Role: string(role), HostIndex: p.nextHostIndex % len(hosts),
+		Address: offsetAddress(managementPrefix.Addr(), len(p.topology.Nodes)+1),
+	}
+	p.nextHostIndex++
+	node.Machine = node.Name
+	if len(hosts) > 1 {
+		node.Machine = hosts[node.HostIndex].Address
+	}
+	p.topology.Nodes = append(p.topology.Nodes, node)
+	return config.Node{Name: node.Name, Machine: node.Machine, Address: netip.AddrPortFrom(node.Address, nodePort)}
+}
+
+// addCheapDecoys gives each cheap decoy one public address of each family.
+func (p *planner) addCheapDecoys() []config.Decoy {
+	var decoys []config.Decoy
+	for _, protocol := range p.topology.Protocols {
+		count, firstOffset := p.options.CheapCounts[protocol], len(decoys)+1
+		service := serviceTemplates[protocol]
+		for index := range count {
+			decoys = append(decoys, config.Decoy{Name: formatName(protocol, index), Tier: decoy.Cheap, Persona: personaName, Protocols: []string{protocol}})
+			service.Address = offsetAddress(publicPrefix.Addr(), firstOffset+index)
+			service.Address6 = offsetAddress(publicPrefix6.Addr(), firstOffset+index)
+			p.topology.Services = append(p.topology.Services, service)
+		}
+		for _, prefix := range []netip.Prefix{publicPrefix, publicPrefix6} {
+			p.deployment.Services = append(p.deployment.Services, config.Service{
+				Addresses: config.AddressRange{First: offsetAddress(prefix.Addr(), firstOffset), Last: offsetAddress(prefix.Addr(), len(decoys))},
+				Persona:   personaName,
+				Ports:     map[uint16]string{service.Port: protocol},
+			})
+		}
+	}
+	return decoys
+}
+
+// addDecoyHosts spreads the decoys of one tier over hosts, and those over agents.
+func (p *planner) addDecoyHosts(decoys []config.Decoy, minHostCount int) {
+	tier, hostCount := decoys[0].Tier, min(len(decoys), max(minHostCount, len(p.agents)))
+	for index := range hostCount {
+		agentIndex := p.decoyHostCount % len(p.agents)
+		agent := p.agents[agentIndex]
+		_, address := getLinkAddresses(decoyLinkBase, p.decoyHostCount)
+		node := Node{
+			Name: formatName(string(tier)+"-host", index), Role: RoleDecoy, Machine: agent.Machine, HostIndex: agent.HostIndex,
+			Address: address, Tier: tier, Agent: agent.Name, Interface: fmt.Sprint(config.DecoyInterfacePrefix, p.decoyHostCount),
+		}
+		host := config.DecoyHost{
+			Name: node.Name, Interface: node.Interface, Address: address, Port: decoyPort, Real: p.options.Real && tier == decoy.Full,
+			InjectFile: p.options.StandIn.InjectFile, JournalDirectory: p.options.StandIn.JournalDirectory,
+		}
+		for decoyIndex := index; decoyIndex < len(decoys); decoyIndex += hostCount {
+			host.Decoys = append(host.Decoys, decoys[decoyIndex])
+			node.Decoys = append(node.Decoys, decoys[decoyIndex].Name)
+		}
+		p.decoyHostCount++
+		p.topology.Nodes = append(p.topology.Nodes, node)
+		p.deployment.Agents[agentIndex].Hosts = append(p.deployment.Agents[agentIndex].Hosts, host)
+	}
+}
