@@ -1,0 +1,109 @@
+package cluster_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/dataplane/namespace"
+	"decoysplice/internal/flowtable"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
+	"decoysplice/internal/testenv"
+)
+
+func runScript(target *os.File, format string, arguments ...any) (output []byte, err error) {
+	script := fmt.Sprintf(format, arguments...)
+	err = namespace.Run(target, func() (err error) {
+		if output, err = exec.Command("sh", "-ec", script).CombinedOutput(); err != nil {
+			return fmt.Errorf("%s: %w: %s", script, err, output)
+		}
+		return nil
+	})
+	return output, err
+}
+
+func requireScript(t *testing.T, target *os.File, format string, arguments ...any) string {
+	t.Helper()
+	output, err := runScript(target, format, arguments...)
+	requireNoError(t, err)
+	return string(output)
+}
+
+// buildHosts returns namespaces that stand for hosts at 10.9.0.1 and up, and one
+// for the Ethernet between them, which counts all but ARP and the tunnel.
+func buildHosts(t *testing.T, hostCount, tunnelPort int) (ethernet *os.File, hosts []*os.File) {
+	var files []*os.File
+	for range hostCount + 1 {
+		file, err := namespace.Create()
+		requireNoError(t, err)
+		t.Cleanup(func() { file.Close() })
+		requireScript(t, file, "echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6")
+		files = append(files, file)
+	}
+	ethernet, hosts = files[0], files[1:]
+	requireScript(t, ethernet, `ip link add ethernet up type bridge; nft 'table bridge test { chain forward {
+		type filter hook forward priority 0; ether type arp accept; udp dport %d accept; counter; }; }'`, tunnelPort)
+	for index, host := range hosts {
+		requireScript(t, ethernet, "ip link add port%d up master ethernet type veth peer name eth0 netns /proc/%d/fd/%d", index, os.Getpid(), host.Fd())
+		requireScript(t, host, "ip address add 10.9.0.%d/24 dev eth0; ip link set eth0 up", index+1)
+	}
+	return ethernet, hosts
+}
+
+func TestLabSpansSeveralHosts(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	testenv.RequireProgram(t, "ip")
+	testenv.RequireProgram(t, "nft")
+	const tunnelPort = 9123
+	binary, generated := labtest.Build(t), t.TempDir()
+	ethernet, hosts := buildHosts(t, 3, tunnelPort)
+	requireScript(t, hosts[0], "%s lab generate --dir %s --cheap smtp=3 --host-tunnel-port %d --host 10.9.0.1=switch,controller --host 10.9.0.2 --host 10.9.0.3", binary, generated, tunnelPort)
+	parts := make([]*labtest.Lab, len(hosts))
+	var group errgroup.Group
+	for index, host := range hosts {
+		directory := filepath.Join(t.TempDir(), "copy")
+		group.Go(func() error {
+			if _, err := runScript(host, "cp -a %s %s; %s lab start --detach --dir %[2]s --host-index %[4]d", generated, directory, binary, index); err != nil {
+				return err
+			}
+			running, err := lab.Open(directory)
+			if err == nil {
+				parts[index] = labtest.Adopt(t, running, binary)
+			}
+			return err
+		})
+	}
+	requireNoError(t, group.Wait())
+	first := parts[0]
+
+	requireNoError(t, first.Kill("proxy-1"))
+	waitForHealth(t, first, "proxy-1", flowtable.Dead)
+	requireNoError(t, first.Restart("proxy-1"))
+	waitForHealth(t, first, "proxy-1", flowtable.Ready)
+	t.Run("sessions", func(t *testing.T) { startLoad(t, first).replaceSessions() })
+
+	// Full-size segments exceed the MTU inside both tunnels.
+	upload := first.Command(lab.AttackerNamespace, "bash", "-c", fmt.Sprintf("exec 3<>/dev/tcp/%s/25; head -n 1 <&3; cat >&3; cat <&3", first.FindService(t, "smtp").Address))
+	upload.Stdin = strings.NewReader("EHLO a\r\nMAIL FROM:<a@example.test>\r\nRCPT TO:<postmaster@example.test>\r\nDATA\r\n" + strings.Repeat("0123456789abcd\r\n", 1<<16) + ".\r\nQUIT\r\n")
+	if output, err := upload.CombinedOutput(); !strings.Contains(string(output), "queued as") {
+		t.Errorf("a 1 MiB message gives %q, %v", output, err)
+	}
+
+	if rules := requireScript(t, ethernet, "nft list ruleset"); !strings.Contains(rules, "counter packets 0 ") {
+		t.Errorf("hosts exchanged packets outside the tunnel:\n%s", rules)
+	}
+	if links := requireScript(t, hosts[1], "ip -oneline link; nft list ruleset"); strings.Count(links, "\n") != 2 {
+		t.Errorf("the lab changed its host's network:\n%s", links)
+	}
+
+	// The second host still receives, but now sends from an unlisted address.
+	requireScript(t, hosts[1], "ip address add 10.9.0.66/24 dev eth0; ip route replace 10.9.0.0/24 dev eth0 src 10.9.0.66")
+	waitForHealth(t, first, "proxy-1", flowtable.Silent)
+}

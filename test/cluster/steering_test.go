@@ -1,0 +1,135 @@
+package cluster_test
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"decoysplice/internal/flowtable"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/testenv"
+)
+
+func TestAddingDrainingAndRemovingProxyResetsNoSession(t *testing.T) {
+	t.Parallel()
+	running := startLab(t, lab.Options{ProxyCount: 3})
+	deployment, err := running.LoadDeployment()
+	requireNoError(t, err)
+	applyInventory := func(source []byte, expected flowtable.Health) {
+		requireNoError(t, os.WriteFile(deployment.Path, source, 0o600))
+		running.RunCLI(t, "config", "apply")
+		waitForHealth(t, running, "proxy-3", expected)
+	}
+	withoutProxy := regexp.MustCompile(` *- name: proxy-3\n.*\n.*\n`).ReplaceAll(deployment.Source, nil)
+	applyInventory(withoutProxy, "")
+	requireNoError(t, running.EraseDisk("proxy-3"))
+	sessions := startLoad(t, running)
+
+	requireNoError(t, os.WriteFile(deployment.Path, deployment.Source, 0o600))
+	requireNoError(t, running.Restart("proxy-3"))
+	applyInventory(deployment.Source, flowtable.Ready)
+	testenv.WaitUntil(t, "the added proxy has sessions", func() bool {
+		sessions.replaceSessions()
+		return getProxyReports(t, running)["proxy-3"].FlowCount > 0
+	})
+
+	running.RunCLI(t, "drain", "proxy-3")
+	testenv.WaitUntil(t, "the switch has the drain", func() bool { return getProxyReports(t, running)["proxy-3"].Drained })
+	if report := getProxyReports(t, running)["proxy-3"]; report.FlowCount == 0 || report.BucketCount != 0 {
+		t.Errorf("the drained proxy has %d flows and %d buckets, expected some flows and no bucket", report.FlowCount, report.BucketCount)
+	}
+	sessions.replaceSessions()
+	running.RunCLI(t, "drain", "proxy-3", "--wait")
+
+	applyInventory(withoutProxy, "")
+	requireNoError(t, running.Kill("proxy-3"))
+	sessions.replaceSessions()
+}
+
+func TestPausedProxyKeepsItsSessions(t *testing.T) {
+	t.Parallel()
+	running := startLab(t, lab.Options{})
+	sessions := startLoad(t, running)
+	requireNoError(t, running.Pause("proxy-1"))
+	waitForHealth(t, running, "proxy-1", flowtable.Silent)
+	requireNoError(t, running.Resume("proxy-1"))
+	sessions.replaceSessions()
+}
+
+func TestSessionsSurviveLossOfEitherSwitch(t *testing.T) {
+	t.Parallel()
+	testenv.RequireProgram(t, "ip")
+	// With one proxy, both switches hash alike even if probes are late.
+	running := startLab(t, lab.Options{SwitchCount: 2, ProxyCount: 1})
+	sessions := startLoad(t, running)
+	for lost, survivorGateways := range map[string][2]string{"switch-1": {"10.202.0.10", "2001:db8:202::a"}, "switch-2": {"10.202.0.6", "2001:db8:202::6"}} {
+		requireNoError(t, running.Partition(lost))
+		for index, prefix := range []string{"100.64.0.0/16", "2001:db8:64::/64"} {
+			requireNoError(t, running.Command(lab.InternetNamespace, "ip", "route", "replace", prefix, "via", survivorGateways[index]).Run())
+		}
+		sessions.replaceSessions()
+		requireNoError(t, running.Heal(lost))
+	}
+}
+
+func TestClusterRestartsAndServesWithoutControllers(t *testing.T) {
+	t.Parallel()
+	running := startLab(t, lab.Options{})
+	running.RunCLI(t, "drain", "proxy-2")
+	testenv.WaitUntil(t, "the switch has the drain", func() bool { return getProxyReports(t, running)["proxy-2"].Drained })
+	status, err := running.Status()
+	requireNoError(t, err)
+	for _, node := range status.Nodes {
+		requireNoError(t, running.Kill(node.Name))
+	}
+	for _, node := range status.Nodes {
+		if node.Role != "controller" {
+			requireNoError(t, running.Restart(node.Name))
+		}
+	}
+	testenv.WaitUntil(t, "the switch answers", func() bool { return exec.Command(running.Binary, "flows", "--dir", running.Directory).Run() == nil })
+	waitForHealth(t, running, "proxy-1", flowtable.Ready)
+	if !getProxyReports(t, running)["proxy-2"].Drained {
+		t.Error("the restarted switch has lost the drain")
+	}
+	sessions := startLoad(t, running)
+	requireNoError(t, running.Kill("switch-1"))
+	sessions.replaceSessions()
+}
+
+func TestRulesApplyKeepsSessionsAndTakesEffect(t *testing.T) {
+	t.Parallel()
+	running := startLab(t, lab.Options{})
+	sessions := startLoad(t, running)
+	path := filepath.Join(t.TempDir(), "rules.yaml")
+	requireNoError(t, os.WriteFile(path, []byte("version: 1\nescalate:\n  smtp: ['(']\n"), 0o600))
+	if output, err := exec.Command(running.Binary, "rules", "apply", path, "--dir", running.Directory).CombinedOutput(); err == nil || !bytes.Contains(output, []byte("rules.yaml:3: ")) {
+		t.Errorf("an invalid pattern gives %q, %v, expected its line", output, err)
+	}
+	requireNoError(t, os.WriteFile(path, []byte("version: 1\nescalate:\n  smtp: [^NOOP]\n"), 0o600))
+	running.RunCLI(t, "rules", "apply", path)
+	sessions.replaceSessions()
+	testenv.WaitUntil(t, "the new rule has caused a handoff", func() bool {
+		return bytes.Contains(running.RunCLI(t, "sessions", "list", "--json"), []byte(`"handoff":"committed"`))
+	})
+}
+
+// BenchmarkFailureDetection times a fault until the switch has changed its rules.
+func BenchmarkFailureDetection(b *testing.B) {
+	running := startLab(b, lab.Options{})
+	for expected, actions := range map[flowtable.Health][2]lab.Action{flowtable.Dead: {"kill", "restart"}, flowtable.Silent: {"pause", "resume"}} {
+		b.Run(string(actions[0]), func(b *testing.B) {
+			for b.Loop() {
+				requireNoError(b, running.InjectFault(actions[0], "proxy-1"))
+				waitForHealth(b, running, "proxy-1", expected)
+				b.StopTimer()
+				requireNoError(b, running.InjectFault(actions[1], "proxy-1"))
+				waitForHealth(b, running, "proxy-1", flowtable.Ready)
+				b.StartTimer()
+			}
+		})
+	}
+}
