@@ -18,11 +18,11 @@ type BufferedConn interface {
 	HasBufferedMessage() bool
 }
 
-// Claimer is implemented by a session that handles Leg.Claim.
-type Claimer interface{ Claim() }
-
-// Retainer is implemented by a session that handles Leg.Retain.
-type Retainer interface{ Retain() }
+// LeasedConn is implemented by a session that handles Leg.Claim and Leg.Retain.
+type LeasedConn interface {
+	Claim()
+	Retain()
+}
 
 // relay joins the server side of a leg to its session.
 type relay struct {
@@ -93,12 +93,12 @@ func (r *relay) copyInput() (err error) {
 				batch = batch[:0]
 			}
 		case frameClaim:
-			if claimer, ok := r.session.(Claimer); ok {
-				claimer.Claim()
+			if leased, ok := r.session.(LeasedConn); ok {
+				leased.Claim()
 			}
 		case frameRetain:
-			if retainer, ok := r.session.(Retainer); ok {
-				retainer.Retain()
+			if leased, ok := r.session.(LeasedConn); ok {
+				leased.Retain()
 			}
 		case frameEnd:
 			r.clientEnded.Store(true)

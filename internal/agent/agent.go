@@ -1,0 +1,148 @@
+// Package agent is the trusted node in front of a group of decoy hosts. It
+// contains them, leases their slots to proxies and relays every session.
+//
+// A lease is a relayed leg of a live proxy incarnation. A proxy has no other
+// path to a slot, so ending the relay fences it, whatever any clock says.
+package agent
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/event"
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+)
+
+// Options configures an Agent.
+type Options struct {
+	Hosts []config.DecoyHost
+	// ReturnTTL is how long a retained slot outlives its last session.
+	ReturnTTL time.Duration
+	// Adapters reaches external hosts.
+	Adapters map[string]protocol.Adapter
+	Firewall Firewall
+	// RecordEgress receives rate-limited events concurrently. It must not block.
+	RecordEgress func(event.Egress)
+}
+
+// Agent serves the decoy hosts of one config.Agent.
+type Agent struct {
+	firewall Firewall
+	ledger   *ledger
+	backends map[*hostState]backend
+	egress   map[*hostState]*egressReporter
+}
+
+// backend reaches one decoy host.
+type backend interface {
+	// monitorHost keeps the host's readiness in the ledger until ctx ends.
+	monitorHost(ctx context.Context)
+	// openSession starts a session in the lease's slot. The backend destroys
+	// the slot's state when the slot's context ends.
+	openSession(held *lease, request link.OpenRequest) (protocol.Conn, error)
+}
+
+// New returns an agent whose hosts are not yet available.
+func New(options Options) (*Agent, error) {
+	a := &Agent{
+		firewall: options.Firewall,
+		ledger:   newLedger(options.Hosts, options.ReturnTTL),
+		backends: map[*hostState]backend{},
+		egress:   map[*hostState]*egressReporter{},
+	}
+	for _, host := range a.ledger.hosts {
+		a.egress[host] = newEgressReporter(a.ledger, host, options.RecordEgress)
+		if host.External == nil {
+			a.backends[host] = &bundledBackend{ledger: a.ledger, host: host, egress: a.egress[host]}
+			continue
+		}
+		external, err := newExternalBackend(a.ledger, host, options.Adapters)
+		if err != nil {
+			return nil, fmt.Errorf("decoy host %s: %w", host.Name, err)
+		}
+		a.backends[host] = external
+	}
+	return a, nil
+}
+
+// Serve answers the proxies that listener has authenticated, until ctx ends.
+func (a *Agent) Serve(ctx context.Context, listener net.Listener) {
+	var monitors sync.WaitGroup
+	defer monitors.Wait()
+	monitors.Go(func() { a.monitorContainment(ctx) })
+	for _, host := range a.backends {
+		monitors.Go(func() { host.monitorHost(ctx) })
+	}
+	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
+		go a.ledger.sendStatus(ctx, control)
+		return proxyHandler{agent: a}
+	})
+}
+
+// proxyHandler implements link.Handler.
+type proxyHandler struct{ agent *Agent }
+
+func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (session protocol.Conn, err error) {
+	ledger := h.agent.ledger
+	held, err := ledger.grantLease(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if session == nil { // after an error or an adapter's panic
+			ledger.releaseLease(held)
+		}
+	}()
+	conn, err := h.agent.backends[held.slot.decoy.host].openSession(held, request)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(held.ctx, func() { conn.Close() })
+	return &leasedConn{conn: conn, ledger: ledger, lease: held}, nil
+}
+
+func (proxyHandler) HandleFrame(frame link.Frame) error {
+	return fmt.Errorf("unexpected control frame type %d from a proxy", frame.Type)
+}
+
+// leasedConn passes no message in either direction after its lease has ended.
+// It implements link.LeasedConn and link.BufferedConn.
+type leasedConn struct {
+	conn   protocol.Conn
+	ledger *ledger
+	lease  *lease
+}
+
+func (c *leasedConn) Read() (protocol.Message, error) {
+	message, err := c.conn.Read()
+	if c.lease.ctx.Err() != nil {
+		return protocol.Message{}, context.Cause(c.lease.ctx)
+	}
+	return message, err
+}
+
+func (c *leasedConn) Write(messages ...protocol.Message) error {
+	if c.lease.ctx.Err() != nil {
+		return context.Cause(c.lease.ctx)
+	}
+	return c.conn.Write(messages...)
+}
+
+func (c *leasedConn) HasBufferedMessage() bool {
+	buffered, ok := c.conn.(link.BufferedConn)
+	return ok && buffered.HasBufferedMessage()
+}
+
+func (c *leasedConn) Claim() { c.ledger.claimLease(c.lease) }
+
+func (c *leasedConn) Retain() { c.ledger.retainSlot(c.lease) }
+
+func (c *leasedConn) Close() error {
+	c.ledger.releaseLease(c.lease)
+	return nil
+}

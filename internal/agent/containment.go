@@ -1,0 +1,45 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"time"
+)
+
+// confirmInterval is the period of containment checks.
+const confirmInterval = 500 * time.Millisecond
+
+// Firewall confirms containment. contain.Firewall implements it.
+type Firewall interface {
+	// ConfirmRules returns nil if the kernel holds the containment rules.
+	ConfirmRules() error
+	// EnableInterface brings an interface up, unless the rules do not cover it.
+	EnableInterface(name string) error
+	// DisableInterface brings an interface down.
+	DisableInterface(name string) error
+}
+
+// monitorContainment keeps the link of a host up, and the host available, only
+// while its containment is confirmed.
+func (a *Agent) monitorContainment(ctx context.Context) {
+	confirmed := map[*hostState]bool{}
+	for ; ctx.Err() == nil; waitFor(ctx, time.After(confirmInterval)) {
+		rulesError := a.firewall.ConfirmRules()
+		for _, host := range a.ledger.hosts {
+			err := rulesError
+			if err == nil {
+				err = a.firewall.EnableInterface(host.Interface)
+			}
+			if previous, known := confirmed[host]; known && previous == (err == nil) {
+				continue
+			}
+			confirmed[host] = err == nil
+			a.ledger.setContained(host, err == nil)
+			if err != nil {
+				a.ledger.revokeSlots(host)
+				disableError := a.firewall.DisableInterface(host.Interface)
+				slog.Error("containment is not confirmed", "host", host.Name, "error", err, "link_disabled", disableError == nil)
+			}
+		}
+	}
+}

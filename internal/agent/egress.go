@@ -1,0 +1,73 @@
+package agent
+
+import (
+	"fmt"
+	"net/netip"
+
+	"decoysplice/internal/egress"
+	"decoysplice/internal/event"
+)
+
+// Rate limits of one host's events, per second and in a burst. The two origins
+// have separate limits, so that a flood from one does not hide the other.
+const (
+	hostEventRate, hostEventBurst = 5, 100
+	slotEventRate, slotEventBurst = 100, 500
+)
+
+// egressReporter attributes and rate-limits the attempts of one host.
+type egressReporter struct {
+	ledger *ledger
+	host   *hostState
+	// hostEvents are observed by the agent; slotEvents are reported by the host.
+	hostEvents, slotEvents *egress.Limiter
+}
+
+func newEgressReporter(ledger *ledger, host *hostState, record func(event.Egress)) *egressReporter {
+	return &egressReporter{
+		ledger:     ledger,
+		host:       host,
+		hostEvents: egress.NewLimiter(hostEventRate, hostEventBurst, record),
+		slotEvents: egress.NewLimiter(slotEventRate, slotEventBurst, record),
+	}
+}
+
+// ReportBlocked records an attempt that arrived on the named interface.
+func (a *Agent) ReportBlocked(interfaceName string, attempt event.Egress) {
+	for host, reporter := range a.egress {
+		if host.Interface == interfaceName {
+			reporter.reportHostAttempt(attempt)
+		}
+	}
+}
+
+// ReportSinkholed records a request of source to the agent's sinkhole.
+func (a *Agent) ReportSinkholed(source netip.Addr, attempt event.Egress) {
+	for host, reporter := range a.egress {
+		if host.Address == source {
+			reporter.reportHostAttempt(attempt)
+		}
+	}
+}
+
+// reportHostAttempt names a session only if the host is a single slot. On other
+// hosts, the packet did not come from a slot, which has no link to the agent.
+func (r *egressReporter) reportHostAttempt(attempt event.Egress) {
+	attempt.Decoy = r.host.Name
+	if r.host.isSingleSlot() {
+		r.ledger.mutex.Lock()
+		attempt.Decoy, attempt.SessionID = r.host.Decoys[0].Name, r.host.lastSessionID
+		r.ledger.mutex.Unlock()
+	}
+	r.hostEvents.Report(attempt)
+}
+
+// reportSlotAttempt takes an untrusted event, which may name only a decoy of
+// its own host.
+func (r *egressReporter) reportSlotAttempt(attempt event.Egress) error {
+	if member := r.ledger.decoys[attempt.Decoy]; member == nil || member.host != r.host {
+		return fmt.Errorf("host %s reported an event of decoy %.64q", r.host.Name, attempt.Decoy)
+	}
+	r.slotEvents.Report(attempt)
+	return nil
+}

@@ -1,0 +1,63 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	"decoysplice/internal/link"
+)
+
+// sendStatus reports loads to one proxy periodically, and availability and
+// retention at once, until ctx ends.
+func (l *ledger) sendStatus(ctx context.Context, control *link.Control) {
+	ticker := time.NewTicker(link.HeartbeatInterval)
+	defer ticker.Stop()
+	reported := map[link.ReturnKey]*slot{}
+	for {
+		status, changed := l.buildStatus(reported)
+		control.Send(link.FrameStatus, status)
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-ticker.C:
+		}
+	}
+}
+
+// buildStatus returns the next report for a proxy that knows the retained slots
+// in reported, and updates reported. The channel is closed at the next change.
+func (l *ledger) buildStatus(reported map[link.ReturnKey]*slot) (link.Status, <-chan struct{}) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	status := link.Status{Loads: make(map[string]link.Load, len(l.decoys))}
+	for name, member := range l.decoys {
+		if member.host.contained && member.host.ready {
+			status.Loads[name] = member.getLoadLocked()
+		}
+	}
+	for key, known := range reported {
+		if l.retained[key] != known {
+			delete(reported, key)
+			status.Released = append(status.Released, key)
+		}
+	}
+	for key, target := range l.retained {
+		if reported[key] == nil {
+			reported[key] = target
+			status.Retained = append(status.Retained, link.Retention{Key: key, Decoy: target.decoy.Name})
+		}
+	}
+	return status, l.changed
+}
+
+func (d *decoyState) getLoadLocked() link.Load {
+	load := link.Load{SessionCount: len(d.leases), ClaimedCount: len(d.leases) - len(d.speculative), IdleCount: len(d.idle)}
+	if d.host.isSingleSlot() {
+		// One occupant leaves no capacity for another attacker.
+		for _, count := range []*int{&load.SessionCount, &load.ClaimedCount, &load.IdleCount} {
+			*count = min(*count, 1) * d.GetSessionLimit()
+		}
+	}
+	return load
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"decoysplice/internal/agent"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/config"
+	"decoysplice/internal/control"
+	"decoysplice/internal/dataplane/contain"
+	"decoysplice/internal/event"
+	"decoysplice/internal/pki"
+	"decoysplice/internal/protocol/adapters"
+	"decoysplice/internal/sinkhole"
+)
+
+const (
+	// egressBacklogLimit is the size of the events that an agent keeps while
+	// the capture nodes are unreachable. Later events are dropped.
+	egressBacklogLimit = 16 << 20
+	egressFlushTimeout = time.Second
+	// sinkholeConnectionLimit is shared by all decoy hosts of an agent.
+	sinkholeConnectionLimit = 512
+)
+
+func newAgentCommand() *cobra.Command {
+	return newRoleCommand(pki.RoleAgent, "Run an agent, which contains decoy hosts and leases their slots", runAgent)
+}
+
+func runAgent(command *cobra.Command, process roleProcess) error {
+	self, err := config.Find(process.deployment.Agents, process.node.Name)
+	if err != nil {
+		return err
+	}
+	listener, err := tls.Listen("tcp", self.Address.String(), process.credentials.ServerConfig(pki.RoleProxy, pki.RoleOperator))
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	firewall, err := contain.InstallFirewall()
+	if err != nil {
+		return err
+	}
+	defer firewall.Close()
+	log, err := openEgressLog(command.Context(), process)
+	if err != nil {
+		return err
+	}
+	defer log.close()
+	server, err := agent.New(agent.Options{
+		Hosts:        self.Hosts,
+		ReturnTTL:    process.deployment.ReturnTTL,
+		Adapters:     adapters.New(process.deployment.Protocols),
+		Firewall:     firewall,
+		RecordEgress: log.appendEvent,
+	})
+	if err != nil {
+		return err
+	}
+	watcher, err := contain.WatchBlocked(server.ReportBlocked)
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+	sink, err := sinkhole.Listen(sinkhole.Options{
+		PortOffset:      contain.SinkholePortOffset,
+		ConnectionLimit: sinkholeConnectionLimit,
+		Report:          server.ReportSinkholed,
+	})
+	if err != nil {
+		return err
+	}
+	defer sink.Close()
+	server.Serve(command.Context(), listener)
+	return nil
+}
+
+// egressLog is an agent's own stream in the capture log.
+type egressLog struct {
+	writer *writer.Writer
+	stream *writer.Stream
+}
+
+func openEgressLog(ctx context.Context, process roleProcess) (egressLog, error) {
+	member, err := control.Join(ctx, process.deployment, process.credentials, process.node)
+	if err != nil {
+		return egressLog{}, err
+	}
+	output := writer.New(writer.Options{Name: process.node.Name, TLS: process.credentials.ClientConfig(pki.RoleCapture)})
+	member.Watch(func(state control.State) { output.SetNodes(state.Deployment.Captures) })
+	return egressLog{writer: output, stream: output.OpenStream(record.NewSessionID())}, nil
+}
+
+func (l egressLog) appendEvent(attempt event.Egress) {
+	if l.writer.GetStatistics().BacklogBytes < egressBacklogLimit {
+		l.stream.AppendEvent(attempt)
+	}
+}
+
+func (l egressLog) close() {
+	l.stream.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), egressFlushTimeout)
+	defer cancel()
+	if err := l.writer.Flush(ctx); err != nil {
+		slog.Warn("egress events were not written to the capture log", "error", err)
+	}
+	l.writer.Close()
+}

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+
+	"github.com/spf13/cobra"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/decoy/host"
+)
+
+func newDecoyCommand() *cobra.Command {
+	var configPath, name string
+	command := &cobra.Command{
+		Use:   "decoy --config FILE --name NAME",
+		Short: "Run the emulators or sandbox machines of a decoy host",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return runDecoyHost(command, configPath, name) },
+	}
+	command.Flags().StringVar(&configPath, "config", config.FileName, "deployment `file`")
+	command.Flags().StringVar(&name, "name", "", "this decoy host's `name` in the deployment file")
+	cobra.CheckErr(command.MarkFlagRequired("name"))
+	return command
+}
+
+func runDecoyHost(command *cobra.Command, configPath, name string) error {
+	slog.SetDefault(slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)).With("node", name))
+	deployment, err := config.Load(configPath)
+	if err != nil {
+		return err
+	}
+	settings, err := deployment.FindDecoyHost(name)
+	if err != nil {
+		return err
+	}
+	if settings.External != nil {
+		return fmt.Errorf("decoy host %q is external and runs no decoysplice process", name)
+	}
+	server, err := host.New(deployment, settings)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", netip.AddrPortFrom(settings.Address, settings.Port).String())
+	if err == nil {
+		server.Serve(command.Context(), listener)
+	}
+	return errors.Join(err, server.Close())
+}

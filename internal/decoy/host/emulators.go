@@ -1,0 +1,70 @@
+package host
+
+import (
+	"fmt"
+	"sync"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/modbus"
+	"decoysplice/internal/decoy/s7comm"
+	"decoysplice/internal/decoy/smtp"
+	"decoysplice/internal/persona"
+)
+
+// emulatorConstructors is the table of bundled emulators, by protocol.
+var emulatorConstructors = map[string]func(*persona.Persona) (decoy.Emulator, error){
+	"modbus": modbus.New,
+	"s7comm": s7comm.New,
+	"smtp":   smtp.New,
+}
+
+// emulatorCache shares one emulator among the decoys of a persona and protocol.
+// It is safe for concurrent use.
+type emulatorCache struct {
+	paths map[string]string // by persona name
+
+	mutex     sync.Mutex
+	personas  map[string]*persona.Persona
+	emulators map[emulatorKey]decoy.Emulator
+}
+
+type emulatorKey struct{ persona, protocol string }
+
+func newEmulatorCache(personaPaths map[string]string) *emulatorCache {
+	return &emulatorCache{paths: personaPaths, personas: map[string]*persona.Persona{}, emulators: map[emulatorKey]decoy.Emulator{}}
+}
+
+// getEmulators returns the emulators of a cheap decoy, by protocol. The default
+// is each protocol that the persona has recorded and that has an emulator.
+func (c *emulatorCache) getEmulators(settings config.Decoy) (emulators map[string]decoy.Emulator, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.personas[settings.Persona] == nil {
+		if c.personas[settings.Persona], err = persona.Load(c.paths[settings.Persona]); err != nil {
+			return nil, err
+		}
+	}
+	profile, protocols := c.personas[settings.Persona], settings.Protocols
+	if len(protocols) == 0 {
+		for name := range profile.Services {
+			if emulatorConstructors[name] != nil {
+				protocols = append(protocols, name)
+			}
+		}
+	}
+	emulators = map[string]decoy.Emulator{}
+	for _, name := range protocols {
+		key, construct := emulatorKey{persona: settings.Persona, protocol: name}, emulatorConstructors[name]
+		if construct == nil {
+			return nil, fmt.Errorf("protocol %q has no bundled emulator and needs an external host", name)
+		}
+		if c.emulators[key] == nil {
+			if c.emulators[key], err = construct(profile); err != nil {
+				return nil, fmt.Errorf("start the %s emulator: %w", name, err)
+			}
+		}
+		emulators[name] = c.emulators[key]
+	}
+	return emulators, nil
+}

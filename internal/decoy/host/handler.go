@@ -1,0 +1,99 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+)
+
+// openTimeout limits the start of a slot and of its session.
+const openTimeout = 30 * time.Second
+
+// agentHandler serves one incarnation of the agent. Its slots end with it,
+// because the next incarnation does not know them. It implements link.Handler.
+type agentHandler struct {
+	host    *Host
+	workers *sync.WaitGroup
+	slots   sync.Map // slot id to *leasedSlot
+}
+
+type leasedSlot struct {
+	decoy.Slot
+	firstSessionID string
+	release        context.CancelFunc
+}
+
+func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn protocol.Conn, err error) {
+	target, binding := a.host.members[request.Decoy], request.Binding
+	switch {
+	case target == nil:
+		err = fmt.Errorf("unknown decoy %q", request.Decoy)
+	case target.machine != nil:
+		conn, err = a.openOnMachine(ctx, target.machine, request)
+	case target.emulators[binding.Protocol] != nil:
+		conn, err = target.emulators[binding.Protocol].Open(binding)
+	default:
+		err = fmt.Errorf("protocol %q has no emulator", binding.Protocol)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return a.host.standIn.Wrap(conn, target.Decoy, binding, a.host.adapters[binding.Protocol]), nil
+}
+
+func (a *agentHandler) openOnMachine(incarnation context.Context, machine decoy.Machine, request link.OpenRequest) (protocol.Conn, error) {
+	ctx, cancel := context.WithTimeout(incarnation, openTimeout)
+	defer cancel()
+	if request.Returning {
+		slot := a.findSlot(request.SlotID)
+		if slot == nil {
+			return nil, fmt.Errorf("slot %d does not exist", request.SlotID)
+		}
+		a.host.latestSessions.Store(slot.firstSessionID, request.Binding.SessionID)
+		return slot.Open(ctx, request.Binding)
+	}
+	slot, err := machine.Acquire(ctx, request.Binding)
+	if err != nil {
+		return nil, err
+	}
+	a.registerSlot(incarnation, slot, request)
+	return slot.Open(ctx, request.Binding)
+}
+
+// registerSlot keeps slot until its release or the end of the incarnation.
+func (a *agentHandler) registerSlot(incarnation context.Context, slot decoy.Slot, request link.OpenRequest) {
+	lifetime, release := context.WithCancel(incarnation)
+	a.slots.Store(request.SlotID, &leasedSlot{Slot: slot, firstSessionID: request.Binding.SessionID, release: release})
+	a.workers.Add(1)
+	context.AfterFunc(lifetime, func() {
+		defer a.workers.Done()
+		a.slots.Delete(request.SlotID)
+		if err := slot.Close(); err != nil {
+			slog.Warn("slot was not destroyed cleanly", "decoy", request.Decoy, "error", err)
+		}
+		a.host.latestSessions.Delete(request.Binding.SessionID)
+	})
+}
+
+func (a *agentHandler) findSlot(id uint64) *leasedSlot {
+	value, _ := a.slots.Load(id)
+	slot, _ := value.(*leasedSlot)
+	return slot
+}
+
+func (a *agentHandler) HandleFrame(frame link.Frame) error {
+	var id uint64
+	if err := frame.Decode(link.FrameRelease, &id); err != nil {
+		return err
+	}
+	if slot := a.findSlot(id); slot != nil {
+		slot.release()
+	}
+	return nil
+}

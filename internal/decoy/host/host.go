@@ -1,0 +1,125 @@
+// Package host serves the bundled decoys of one decoy host to its agent. The
+// process is untrusted: it holds no cluster key and enforces no limit that the
+// honeynet relies on.
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/standin"
+	"decoysplice/internal/event"
+	"decoysplice/internal/link"
+	"decoysplice/internal/machine"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/adapters"
+)
+
+// eventQueueLimit bounds the egress events that wait for the agent.
+const eventQueueLimit = 1024
+
+// Host runs many emulated decoys or full machines.
+type Host struct {
+	adapters map[string]protocol.Adapter
+	standIn  *standin.StandIn
+	members  map[string]*member
+	events   chan event.Egress
+	// latestSessions maps the id of the session that acquired a slot to the id
+	// of the latest session that returned to it.
+	latestSessions sync.Map
+}
+
+// member is one decoy. It has either emulators or a machine.
+type member struct {
+	standin.Decoy
+	emulators map[string]decoy.Emulator // by protocol
+	machine   *machine.Machine
+}
+
+// New starts the decoys in settings.
+func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error) {
+	standIn, err := standin.Open(standin.Options{InjectFile: settings.InjectFile, JournalDirectory: settings.JournalDirectory})
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{
+		adapters: adapters.New(deployment.Protocols),
+		standIn:  standIn,
+		members:  map[string]*member{},
+		events:   make(chan event.Egress, eventQueueLimit),
+	}
+	positions, emulators := numberDecoys(deployment), newEmulatorCache(deployment.Personas)
+	var starts errgroup.Group
+	for _, entry := range settings.Decoys {
+		added := &member{Decoy: positions[entry.Name]}
+		h.members[entry.Name] = added
+		starts.Go(func() (err error) {
+			if entry.Tier == decoy.Cheap {
+				added.emulators, err = emulators.getEmulators(entry)
+			} else {
+				added.machine, err = machine.New(machine.Options{
+					Adapters:       h.adapters,
+					Protocols:      entry.Protocols,
+					Real:           settings.Real,
+					CacheDirectory: settings.Directory,
+					Network:        slotNetwork{host: h, decoyName: entry.Name},
+				})
+			}
+			if err != nil {
+				return fmt.Errorf("decoy %s: %w", entry.Name, err)
+			}
+			return nil
+		})
+	}
+	if err := starts.Wait(); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	return h, nil
+}
+
+// numberDecoys returns each decoy's position in its tier, by name.
+func numberDecoys(deployment *config.Deployment) map[string]standin.Decoy {
+	tiers := map[decoy.Tier][]string{}
+	for _, settings := range deployment.ListDecoyHosts() {
+		for _, entry := range settings.Decoys {
+			tiers[entry.Tier] = append(tiers[entry.Tier], entry.Name)
+		}
+	}
+	positions := map[string]standin.Decoy{}
+	for tier, names := range tiers {
+		for index, name := range names {
+			positions[name] = standin.Decoy{Name: name, Tier: tier, Index: index, Count: len(names)}
+		}
+	}
+	return positions
+}
+
+// Serve answers the agent until ctx ends, and returns when all slots have been
+// destroyed.
+func (h *Host) Serve(ctx context.Context, listener net.Listener) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
+		workers.Go(func() { h.sendEvents(ctx, control) })
+		return &agentHandler{host: h, workers: &workers}
+	})
+}
+
+// Close stops the machines and completes the stand-ins' journal.
+func (h *Host) Close() error {
+	var closes errgroup.Group
+	closes.Go(h.standIn.Close)
+	for _, target := range h.members {
+		if target.machine != nil {
+			closes.Go(target.machine.Close)
+		}
+	}
+	return closes.Wait()
+}
