@@ -87,7 +87,7 @@ func TestStreamAndHandoffPromises(t *testing.T) {
 		breakHandoff("one digit differs", "without a matching replay", func(f *fixture) { f.legs["full"].Commands[voteIndex].Output = "Linux 6.2\n" }),
 		breakHandoff("skipped command", "without a matching replay", func(f *fixture) { f.legs["full"].Commands = f.legs["full"].Commands[1:] }),
 		breakHandoff("skipped upload", "without a matching replay", func(f *fixture) {
-			f.session.Connections[0].Exchanges = append(f.exchanges, history.Exchange{Kind: history.KindTransfer, PayloadSize: 9, SendTime: 2500 * time.Millisecond})
+			f.session.Connections[0].Exchanges = slices.Insert(f.exchanges, triggerIndex, history.Exchange{Kind: history.KindTransfer, PayloadSize: 9, SendTime: 2500 * time.Millisecond})
 		}),
 		breakHandoff("forbidden", "cannot match", func(f *fixture) { f.Workload.Scripts["probe"].Handoff = workload.HandoffForbidden }),
 		breakHandoff("repeated epoch", "not consecutive", func(f *fixture) { f.editStreams(func(s *history.LogStream) { s.Owners[2].Epoch = 1 }) }),

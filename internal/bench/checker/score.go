@@ -251,7 +251,7 @@ func (c *checker) scoreVotes() {
 func (c *checker) countFullReplies() (count int) {
 	for _, s := range c.sessions {
 		for _, command := range s.getMainTrace().commands {
-			if command.Kind == history.KindCommand && command.isAnsweredBy(workload.RoleFull) && c.workload.GetWindow().Contains(command.SendTime) {
+			if command.Kind == history.KindCommand && command.isAnsweredByFull() && c.workload.GetWindow().Contains(command.SendTime) {
 				count++
 			}
 		}
@@ -259,7 +259,7 @@ func (c *checker) countFullReplies() (count int) {
 	return count
 }
 
-func (c *command) isAnsweredBy(tier string) bool { return c.owner != nil && c.owner.Tier == tier }
+func (c *command) isAnsweredByFull() bool { return c.owner != nil && c.owner.Tier == workload.RoleFull }
 
 // divideCounts returns 0 if denominator is not positive.
 func divideCounts(numerator, denominator int) float64 {

@@ -7,7 +7,6 @@ import (
 
 	"decoysplice/internal/bench/history"
 	"decoysplice/internal/bench/timing"
-	"decoysplice/internal/bench/workload"
 )
 
 // removeComment returns command without a trailing shell comment. A workload
@@ -56,7 +55,7 @@ func (c *checker) collectCommandLatencies(byClass map[string]*timing.CommandLate
 			byClass[class] = &timing.CommandLatencies{}
 		}
 		group := &byClass[class].Unvoted
-		if command.isAnsweredBy(workload.RoleFull) {
+		if command.isAnsweredByFull() {
 			group = &byClass[class].Full
 		} else if command.step.Risky {
 			group = &byClass[class].Voted
@@ -70,7 +69,7 @@ func (c *checker) collectCommandLatencies(byClass map[string]*timing.CommandLate
 func collectSessionLatencies(byCommands map[string]*timing.SessionLatencies, s *session) {
 	t := s.getMainTrace()
 	trigger := t.findTrigger()
-	if trigger == nil || !trigger.isAnsweredBy(workload.RoleFull) {
+	if trigger == nil || !trigger.isAnsweredByFull() {
 		return
 	}
 	var classes []string

@@ -19,7 +19,7 @@ func (c *checker) checkValidity() {
 			if command.step.Escalate {
 				break
 			}
-			if !command.step.Risky && command.isAnsweredBy(workload.RoleFull) {
+			if !command.step.Risky && command.isAnsweredByFull() {
 				c.report.InvalidReasons.addFinding(t, "a full machine answered an unmarked command before the escalate step", fmt.Sprintf("%.80q", command.Command))
 				break
 			}
