@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"decoysplice/internal/config"
 	"decoysplice/internal/control"
 	"decoysplice/internal/dataplane/steer"
-	"decoysplice/internal/lab"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/rpc"
 )
@@ -34,12 +32,6 @@ type clusterClient struct {
 }
 
 func (f *deploymentFlags) connectToCluster() (*clusterClient, error) {
-	// Outside its namespaces, a stopped lab's addresses may be somebody else's.
-	if directory := filepath.Dir(f.getConfigPath()); lab.IsGenerated(directory) {
-		if _, err := lab.Open(directory); err != nil {
-			return nil, err
-		}
-	}
 	deployment, err := f.loadDeployment()
 	if err != nil {
 		return nil, err
@@ -70,7 +62,12 @@ func (c *clusterClient) applyChange(command *cobra.Command, change control.Chang
 		for name, report := range status.Members {
 			if report.SettingsVersion < version {
 				pending = append(pending, name)
+			} else if report.Failure != "" {
+				return fmt.Errorf("version %d is stored, but %s cannot use it: %q", version, name, report.Failure)
 			}
+		}
+		if len(pending) == 0 {
+			pending = c.listOutdatedSwitches(command.Context(), version)
 		}
 		if len(pending) == 0 {
 			_, err := fmt.Fprintf(command.OutOrStdout(), "Version %d is active on all %d registered nodes.\n", version, len(status.Members))
@@ -81,6 +78,17 @@ func (c *clusterClient) applyChange(command *cobra.Command, change control.Chang
 			return fmt.Errorf("version %d is stored, but after %s it is not active on %s", version, rolloutTimeout, strings.Join(pending, ", "))
 		}
 	}
+}
+
+// listOutdatedSwitches names the reachable switches whose kernel has an older table.
+func (c *clusterClient) listOutdatedSwitches(ctx context.Context, version int64) (names []string) {
+	reports, _ := c.collectFlows(ctx, steer.FlowsRequest{})
+	for _, report := range reports {
+		if report.Version.Settings < version {
+			names = append(names, report.Switch)
+		}
+	}
+	return names
 }
 
 // collectFlows returns the reports of the switches that answer, and an error for

@@ -59,6 +59,10 @@ func (f *deploymentFlags) loadDeployment() (*config.Deployment, error) {
 // loadUserCredentials returns the operator's credentials if their key is
 // present, and otherwise the analyst's.
 func loadUserCredentials(deployment *config.Deployment) (*pki.Credentials, error) {
+	// Outside its namespaces, a lab's addresses may belong to other machines.
+	if directory := filepath.Dir(deployment.Path); lab.IsStopped(directory) {
+		return nil, fmt.Errorf("%w in %s", lab.ErrNotRunning, directory)
+	}
 	credentials, err := pki.Load(deployment.PKIDirectory, config.OperatorName)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return pki.Load(deployment.PKIDirectory, config.AnalystName)

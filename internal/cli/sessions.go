@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"text/tabwriter"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"decoysplice/internal/capture/view"
 	"decoysplice/internal/config"
 	"decoysplice/internal/inert"
+	"decoysplice/internal/lab"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/protocol/adapters"
 )
@@ -40,7 +42,7 @@ func (f *logFlags) openLog() (*reader.Reader, *config.Deployment, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if f.offline {
+	if f.offline || lab.IsStopped(filepath.Dir(deployment.Path)) {
 		return reader.NewOffline(deployment.Captures), deployment, nil
 	}
 	credentials, err := loadUserCredentials(deployment)

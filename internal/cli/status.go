@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,8 +27,9 @@ type nodeStatus struct {
 	Name    string   `json:"name"`
 	Role    pki.Role `json:"role"`
 	Address string   `json:"address"`
-	// State is "up", "down", or "outdated" if the node has another version.
-	State string `json:"state"`
+	// State is "up", "down", or "outdated" if the node uses another version.
+	State   string `json:"state"`
+	Failure string `json:"failure,omitempty"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -68,8 +70,8 @@ func (c *clusterClient) collectStatus(ctx context.Context) (clusterStatus, error
 	available := control.ListAvailableControllers(ctx, inventory.Controllers, c.credentials)
 	for _, node := range inventory.ListNodes() {
 		entry := nodeStatus{Name: node.Name, Role: node.Role, Address: node.Address.String(), State: "down"}
-		if report, ok := agreed.Members[node.Name]; ok && report.SettingsVersion != status.Version {
-			entry.State = "outdated"
+		if report, ok := agreed.Members[node.Name]; ok && (report.SettingsVersion != status.Version || report.Failure != "") {
+			entry.State, entry.Failure = "outdated", report.Failure
 		} else if ok || slices.Contains(available, node.Name) {
 			entry.State = "up"
 		}
@@ -88,6 +90,9 @@ func (s clusterStatus) buildTables() [][][]any {
 	}
 	nodes := [][]any{{"NODE", "ROLE", "ADDRESS", "STATE"}}
 	for _, node := range s.Nodes {
+		if node.Failure != "" {
+			node.State += ": " + strconv.Quote(node.Failure)
+		}
 		nodes = append(nodes, []any{node.Name, node.Role, node.Address, node.State})
 	}
 	return [][][]any{summary, nodes}

@@ -129,6 +129,9 @@ func (d *Deployment) FindDecoyHost(name string) (DecoyHost, error) {
 // validateDecoyNames checks that hosts, and decoys, are unique across agents.
 func (d *Deployment) validateDecoyNames(v validator) {
 	hostNames, decoyNames := map[string]bool{}, map[string]bool{}
+	for _, node := range d.ListNodes() {
+		hostNames[node.Name], decoyNames[node.Name] = true, true
+	}
 	reserveName := func(v validator, names map[string]bool, name string) {
 		if !nodeNamePattern.MatchString(name) {
 			v.reportf("name %q does not match %s", name, nodeNamePattern)

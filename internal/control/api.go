@@ -24,7 +24,12 @@ var (
 type Report struct {
 	SettingsVersion int64             `json:"settings_version"`
 	TableVersion    flowtable.Version `json:"table_version"`
+	// Failure says why the node cannot use those settings.
+	Failure string `json:"failure,omitempty"`
 }
+
+// MaxFailureLength is the number of bytes of Report.Failure that is stored.
+const MaxFailureLength = 500
 
 // Update holds what a node lacks. Only switches get tables, so a change of
 // membership costs one message per switch.

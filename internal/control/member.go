@@ -32,6 +32,7 @@ type State struct {
 type Member struct {
 	cachePath string
 	state     atomic.Pointer[State]
+	rejection atomic.Pointer[Report]
 
 	mutex    sync.Mutex // serializes the calls of watchers
 	watchers []func(State)
@@ -68,6 +69,12 @@ func (m *Member) Watch(watcher func(State)) {
 	watcher(m.GetState())
 }
 
+// RejectState tells the operator that a watcher could not apply state.
+func (m *Member) RejectState(state State, cause error) {
+	slog.Error("keeping the previous settings", "version", state.Version, "error", cause)
+	m.rejection.Store(&Report{SettingsVersion: state.Version, Failure: cause.Error()})
+}
+
 func (m *Member) followControllers(ctx context.Context, client *Client) {
 	defer client.Close()
 	var retryInterval time.Duration
@@ -95,7 +102,11 @@ func (m *Member) followControllers(ctx context.Context, client *Client) {
 
 func (m *Member) pollOnce(ctx context.Context, client *Client) error {
 	current := m.GetState()
-	update, err := Call(ctx, client, Poll, current.getReport())
+	report := current.getReport()
+	if rejection := m.rejection.Load(); rejection != nil && rejection.SettingsVersion == current.Version {
+		report.Failure = rejection.Failure
+	}
+	update, err := Call(ctx, client, Poll, report)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"os/exec"
@@ -15,25 +16,43 @@ import (
 	"decoysplice/internal/rpc"
 )
 
-// findNamespace returns the supervisor's descriptor for a network namespace.
-var findNamespace = rpc.Method[string, uintptr]{Path: "/v1/namespace"}
+var findNamespace = rpc.Method[string, namespaceReference]{Path: "/v1/namespace"}
 
-func (s *supervisor) findNamespace(_ context.Context, _, name string) (uintptr, error) {
+type namespaceReference struct {
+	// FD is the supervisor's descriptor for the network namespace.
+	FD    uintptr `json:"fd"`
+	Inode uint64  `json:"inode"`
+}
+
+func (s *supervisor) findNamespace(_ context.Context, _, name string) (namespaceReference, error) {
 	found, ok := s.network.namespaces[name]
 	if !ok {
-		return 0, fmt.Errorf("unknown namespace %q, expected one of %q", name, slices.Sorted(maps.Keys(s.network.namespaces)))
+		return namespaceReference{}, fmt.Errorf("unknown namespace %q, expected one of %q", name, slices.Sorted(maps.Keys(s.network.namespaces)))
 	}
-	return found.file.Fd(), nil
+	var info unix.Stat_t
+	err := unix.Fstat(int(found.file.Fd()), &info)
+	return namespaceReference{FD: found.file.Fd(), Inode: info.Ino}, err
+}
+
+// IsInside reports whether the calling thread is in a namespace of the lab.
+func (l *Lab) IsInside(name string) bool {
+	reference, err := callSupervisor(l, findNamespace, name)
+	var info unix.Stat_t
+	return err == nil && unix.Stat("/proc/thread-self/ns/net", &info) == nil && info.Ino == reference.Inode
 }
 
 // OpenNamespace opens a network namespace of this host. Entering it needs root;
 // Command does not.
 func (l *Lab) OpenNamespace(name string) (*os.File, error) {
-	fd, err := callSupervisor(l, findNamespace, name)
+	reference, err := callSupervisor(l, findNamespace, name)
 	if err != nil {
 		return nil, err
 	}
-	return os.Open(fmt.Sprintf("/proc/%d/fd/%d", l.supervisorPID, fd))
+	file, err := os.Open(fmt.Sprintf("/proc/%d/fd/%d", l.supervisorPID, reference.FD))
+	if errors.Is(err, fs.ErrPermission) {
+		return nil, fmt.Errorf("%w; without root, run this command outside `lab exec %s`", err, AttackerNamespace)
+	}
+	return file, err
 }
 
 // Command returns a command that runs argv in a network namespace of the lab.
@@ -52,11 +71,16 @@ func (l *Lab) Exec(namespaceName string, argv []string) error {
 	}
 	defer target.Close()
 	runtime.LockOSThread()
-	if err := unix.Setns(int(target.Fd()), unix.CLONE_NEWNET); errors.Is(err, unix.EPERM) && !l.IsInside(namespaceName) {
-		// The user namespace must be joined first, which the kernel allows only to
-		// a process with one thread. A Go process never is one.
+	switch err := unix.Setns(int(target.Fd()), unix.CLONE_NEWNET); {
+	case errors.Is(err, unix.EPERM):
+		if namespaceName == AttackerNamespace {
+			// The user is root inside a rootless lab, and ssh would look in /root.
+			argv = append([]string{"unshare", fmt.Sprint("--map-user=", os.Geteuid()), fmt.Sprint("--map-group=", os.Getegid()), "--"}, argv...)
+		}
+		// The lab's user namespace must be joined first, which the kernel allows
+		// only to a process with one thread. A Go process never is one.
 		argv = append([]string{"nsenter", "--preserve-credentials", fmt.Sprintf("--user=/proc/%d/ns/user", l.supervisorPID), "--net=" + target.Name(), "--"}, argv...)
-	} else if err != nil && !errors.Is(err, unix.EPERM) {
+	case err != nil:
 		return fmt.Errorf("enter namespace %s: %w", namespaceName, err)
 	}
 	path, err := exec.LookPath(argv[0])
@@ -64,16 +88,4 @@ func (l *Lab) Exec(namespaceName string, argv []string) error {
 		return err
 	}
 	return fmt.Errorf("execute %s: %w", path, unix.Exec(path, argv, os.Environ()))
-}
-
-// IsInside reports whether the calling thread is in a namespace of the lab.
-func (l *Lab) IsInside(namespaceName string) bool {
-	target, err := l.OpenNamespace(namespaceName)
-	if err != nil {
-		return false
-	}
-	defer target.Close()
-	expected, expectedErr := target.Stat()
-	actual, actualErr := os.Stat("/proc/thread-self/ns/net")
-	return expectedErr == nil && actualErr == nil && os.SameFile(expected, actual)
 }

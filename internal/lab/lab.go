@@ -63,6 +63,12 @@ func Open(directory string) (*Lab, error) {
 	return &Lab{Directory: directory, supervisorPID: pid, client: rpc.NewLocalClient(func() (net.Conn, error) { return dialSocket(directory) })}, nil
 }
 
+// IsStopped reports whether directory holds a lab that is not running.
+func IsStopped(directory string) bool {
+	_, err := Open(directory)
+	return isGenerated(directory) && errors.Is(err, ErrNotRunning)
+}
+
 func callSupervisor[Request, Response any](l *Lab, method rpc.Method[Request, Response], request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()

@@ -37,7 +37,6 @@ func TestAddingDrainingAndRemovingProxyResetsNoSession(t *testing.T) {
 	})
 
 	running.RunCLI(t, "drain", "proxy-3")
-	testenv.WaitUntil(t, "the switch has the drain", func() bool { return getProxyReports(t, running)["proxy-3"].Drained })
 	if report := getProxyReports(t, running)["proxy-3"]; report.FlowCount == 0 || report.BucketCount != 0 {
 		t.Errorf("the drained proxy has %d flows and %d buckets, expected some flows and no bucket", report.FlowCount, report.BucketCount)
 	}
@@ -79,7 +78,6 @@ func TestClusterRestartsAndServesWithoutControllers(t *testing.T) {
 	t.Parallel()
 	running := startLab(t, lab.Options{})
 	running.RunCLI(t, "drain", "proxy-2")
-	testenv.WaitUntil(t, "the switch has the drain", func() bool { return getProxyReports(t, running)["proxy-2"].Drained })
 	status, err := running.Status()
 	requireNoError(t, err)
 	for _, node := range status.Nodes {

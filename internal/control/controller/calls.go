@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -23,6 +24,7 @@ func (s *store) answerPoll(ctx context.Context, caller string, report control.Re
 	if !ok {
 		return control.Update{}, fmt.Errorf("node %q is not in the cluster's inventory: add it with `decoysplice config apply`", caller)
 	}
+	report.Failure = strings.ToValidUTF8(report.Failure[:min(len(report.Failure), control.MaxFailureLength)], "")
 	if err := s.registerMember(ctx, caller, report); err != nil {
 		return control.Update{}, markUnavailable("register the node", err)
 	}

@@ -120,7 +120,9 @@ func TestTableFollowsMembershipAndDrain(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 0)
 	switchMember := c.joinNode("switch-1")
-	c.joinNode("proxy-1")
+	proxyMember := c.joinNode("proxy-1")
+	proxyMember.Watch(func(state control.State) { proxyMember.RejectState(state, os.ErrNotExist) })
+	testenv.WaitUntil(t, "the status shows the rejection", func() bool { return c.waitForStatus(2).Members["proxy-1"].Failure == os.ErrNotExist.Error() })
 	version, err := callController(c, 1, config.OperatorName, control.ApplyChange, control.Change{Drain: map[string]bool{"proxy-2": true}})
 	c.requireNoError(err)
 	testenv.WaitUntil(t, "the table shows the registration and the drain", func() bool {
