@@ -91,8 +91,10 @@ type VoteReport struct {
 	Latency Quantiles `json:"latency"`
 	// WaitForAllLatency is when the slowest of the three decoys had answered.
 	WaitForAllLatency Quantiles `json:"wait_for_all_latency"`
-	// ThreeDecoyShare is the share that reached three decoys before the reply.
-	ThreeDecoyShare float64 `json:"three_decoy_share"`
+	// ThreeDecoyShare is the share that reached three distinct decoys by the vote's
+	// deadline. A vote can end earlier, which ThreeDecoyShareBeforeReply shows.
+	ThreeDecoyShare            float64 `json:"three_decoy_share"`
+	ThreeDecoyShareBeforeReply float64 `json:"three_decoy_share_before_reply"`
 	// CheapDecoyLoad is the number of commands run on cheap decoys per command
 	// that one answered. Sending every input to all three would make it 3.
 	CheapDecoyLoad      float64 `json:"cheap_decoy_load"`

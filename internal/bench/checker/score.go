@@ -226,6 +226,7 @@ func (t *trace) findUploadServiceTime(index int) (shortest time.Duration) {
 
 func (c *checker) scoreVotes() {
 	var latencies, slowestReplies []time.Duration
+	beforeReplyCount := 0
 	for _, s := range c.listSample() {
 		t := s.getMainTrace()
 		for _, command := range t.commands {
@@ -233,16 +234,21 @@ func (c *checker) scoreVotes() {
 				continue
 			}
 			latencies = append(latencies, command.Latency)
-			if ballots := c.listBallots(t, command); len(ballots) >= voterCount {
-				slices.SortFunc(ballots, func(a, b ballot) int { return cmp.Compare(a.inputDelay, b.inputDelay) })
-				slowest := slices.MaxFunc(ballots[:voterCount], func(a, b ballot) int { return cmp.Compare(a.replyDelay, b.replyDelay) })
-				slowestReplies = append(slowestReplies, slowest.replyDelay)
+			voters := selectVoters(c.listBallots(t, command))
+			if len(voters) < voterCount {
+				continue
+			}
+			slowest := slices.MaxFunc(voters, func(a, b ballot) int { return cmp.Compare(a.replyDelay, b.replyDelay) })
+			slowestReplies = append(slowestReplies, slowest.replyDelay)
+			if voters[voterCount-1].inputDelay <= command.Latency {
+				beforeReplyCount++
 			}
 		}
 	}
 	votes, load := &c.report.Votes, c.report.Load
 	votes.Latency, votes.WaitForAllLatency = summarizeDelays(latencies), summarizeDelays(slowestReplies)
 	votes.ThreeDecoyShare = divideCounts(len(slowestReplies), len(latencies))
+	votes.ThreeDecoyShareBeforeReply = divideCounts(beforeReplyCount, len(latencies))
 	votes.CheapDecoyLoad = divideCounts(load.DecoyCommandCounts[workload.RoleCheap], int(load.Measured.CommandCount)-c.countFullReplies())
 	c.report.VoteP95MS = votes.Latency.P95MS
 }

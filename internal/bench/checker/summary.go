@@ -76,7 +76,8 @@ func (r *Report) writeTotals(table io.Writer) {
 		r.PromiseViolationCount, r.Checked.LoggedExchangeCount, r.Checked.ReplyCount, r.Checked.VoteCount)
 	fmt.Fprintf(table, "  capture log\t%d acknowledged bytes not logged, %d records with one copy\n", r.Capture.UnloggedAcknowledgedBytes, r.Capture.UnderReplicatedRecordCount)
 	fmt.Fprintf(table, "  flagged sessions\t%.2f%% of %d\n", 100*r.FlaggedSessionRate, r.SessionCount)
-	fmt.Fprintf(table, "  votes\t%.2f%% reached three decoys, cheap decoy load %.2f\n", 100*r.Votes.ThreeDecoyShare, r.Votes.CheapDecoyLoad)
+	fmt.Fprintf(table, "  votes\t%.2f%% reached three decoys (%.2f%% before the reply), cheap decoy load %.2f\n",
+		100*r.Votes.ThreeDecoyShare, 100*r.Votes.ThreeDecoyShareBeforeReply, r.Votes.CheapDecoyLoad)
 	fmt.Fprintf(table, "  full-machine cost\t%.2f\n", r.FullMachineCost)
 	var roles []string
 	for _, role := range slices.Sorted(maps.Keys(r.CPUSeconds)) {

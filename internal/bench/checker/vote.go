@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -28,8 +29,8 @@ type ballot struct {
 	isClean bool
 }
 
-// listBallots returns the replies of the cheap decoys that received command
-// before the client had its answer.
+// listBallots returns the replies of the cheap decoys that received command by
+// the vote's deadline, in the order in which they received it.
 func (c *checker) listBallots(t *trace, command *command) []ballot {
 	var ballots []ballot
 	for _, l := range t.legs {
@@ -38,7 +39,7 @@ func (c *checker) listBallots(t *trace, command *command) []ballot {
 		}
 		received := l.Commands[command.index]
 		inputDelay := max(c.clocks.convertTime(t, l.host, command.SendTime, received.InputTime)-command.SendTime, 0)
-		if inputDelay > command.Latency {
+		if inputDelay > c.getVoteDeadline() {
 			continue
 		}
 		ballots = append(ballots, ballot{
@@ -48,7 +49,18 @@ func (c *checker) listBallots(t *trace, command *command) []ballot {
 			isClean:    l.hasAnswered(command.index) && c.findGiveaway(t, command, received.Output) == "" && t.findDivergence(l, command.index) == "",
 		})
 	}
+	slices.SortStableFunc(ballots, func(a, b ballot) int { return cmp.Compare(a.inputDelay, b.inputDelay) })
 	return ballots
+}
+
+// selectVoters returns the first ballots of up to voterCount distinct decoys.
+func selectVoters(ballots []ballot) (voters []ballot) {
+	for _, candidate := range ballots {
+		if len(voters) < voterCount && !slices.ContainsFunc(voters, func(b ballot) bool { return b.leg.Decoy == candidate.leg.Decoy }) {
+			voters = append(voters, candidate)
+		}
+	}
+	return voters
 }
 
 // findCleanBallot returns a clean ballot whose reply was complete by deadline.
