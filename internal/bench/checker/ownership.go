@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -91,18 +92,23 @@ func (c *checker) checkPromotion(t *trace, ownerIndex, position int) *leg {
 }
 
 // findLeg returns the leg of decoy that was promoted at command index position.
-// A decoy can have earlier legs that were released and later ones that replay.
-func (t *trace) findLeg(decoy string, position int) (found *leg) {
-	for _, l := range t.legs {
-		if l.Decoy != decoy {
-			continue
-		}
-		if l.hasAnswered(position) {
-			return l
-		}
-		found = l
+// A decoy can have several legs, which the log does not tell apart, so this is the
+// first one that explains the most replies from there on.
+func (t *trace) findLeg(decoy string, position int) *leg {
+	candidates := slices.DeleteFunc(slices.Clone(t.legs), func(l *leg) bool { return l.Decoy != decoy })
+	if len(candidates) == 0 {
+		return nil
 	}
-	return found
+	rateLeg := func(l *leg) int {
+		rating := min(len(l.Commands), position+1)
+		for index := position; index < len(t.commands) && l.hasAnswered(index); index++ {
+			if l.Commands[index].Output == t.commands[index].Output {
+				rating++
+			}
+		}
+		return rating
+	}
+	return slices.MaxFunc(candidates, func(a, b *leg) int { return cmp.Compare(rateLeg(a), rateLeg(b)) })
 }
 
 // findDivergence describes the first difference between the client's first

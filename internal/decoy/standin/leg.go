@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"decoysplice/internal/decoy/standin/journal"
+	"decoysplice/internal/hrtimer"
 	"decoysplice/internal/protocol"
 )
 
@@ -17,6 +18,7 @@ type leg struct {
 	conn       protocol.Conn
 	codec      protocol.Codec
 	journal    *journal.Writer
+	scheduler  *hrtimer.Scheduler
 	number     uint64
 	injections []*compiledInjection
 	closed     chan struct{}
@@ -52,13 +54,24 @@ func (l *leg) Write(inputs ...protocol.Message) error {
 			}
 			writtenCount = index
 		}
-		select {
-		case <-time.After(delay):
-		case <-l.closed:
-			return net.ErrClosed
+		if err := l.sleepFor(delay); err != nil {
+			return err
 		}
 	}
 	return l.conn.Write(inputs[writtenCount:]...)
+}
+
+func (l *leg) sleepFor(delay time.Duration) error {
+	expired := make(chan struct{})
+	timer := l.scheduler.NewTimer(func() { close(expired) })
+	timer.Expedite(time.Now().Add(delay))
+	select {
+	case <-expired:
+		return nil
+	case <-l.closed:
+		timer.Stop()
+		return net.ErrClosed
+	}
 }
 
 // recordInput adds input to its exchange and returns the delay drawn for it.

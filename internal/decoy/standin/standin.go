@@ -4,6 +4,7 @@
 package standin
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/standin/journal"
+	"decoysplice/internal/hrtimer"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/yamlfile"
 )
@@ -37,7 +39,8 @@ type Decoy struct {
 // StandIn wraps the connections of one process. It is safe for concurrent use.
 type StandIn struct {
 	injections []*compiledInjection
-	journal    *journal.Writer // nil without Options.JournalDirectory
+	journal    *journal.Writer    // nil without Options.JournalDirectory
+	scheduler  *hrtimer.Scheduler // nil without injections
 	legCount   atomic.Uint64
 }
 
@@ -53,6 +56,11 @@ func Open(options Options) (*StandIn, error) {
 	if options.JournalDirectory != "" {
 		if standIn.journal, err = journal.NewWriter(options.JournalDirectory); err != nil {
 			return nil, err
+		}
+	}
+	if len(standIn.injections) > 0 {
+		if standIn.scheduler, err = hrtimer.NewScheduler(); err != nil {
+			return nil, errors.Join(err, standIn.Close())
 		}
 	}
 	return standIn, nil
@@ -86,13 +94,14 @@ func (s *StandIn) Wrap(conn protocol.Conn, target Decoy, binding protocol.Bindin
 		return conn
 	}
 	wrapped := &leg{
-		conn:     conn,
-		codec:    codec,
-		journal:  s.journal,
-		number:   s.legCount.Add(1),
-		random:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		channels: map[uint32][]*exchange{0: {{isGreeting: true}}},
-		closed:   make(chan struct{}),
+		conn:      conn,
+		codec:     codec,
+		journal:   s.journal,
+		scheduler: s.scheduler,
+		number:    s.legCount.Add(1),
+		random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		channels:  map[uint32][]*exchange{0: {{isGreeting: true}}},
+		closed:    make(chan struct{}),
 	}
 	for _, injection := range s.injections {
 		if injection.appliesTo(target) {
@@ -111,10 +120,13 @@ func (s *StandIn) Wrap(conn protocol.Conn, target Decoy, binding protocol.Bindin
 	return wrapped
 }
 
-// Close completes the journal.
-func (s *StandIn) Close() error {
-	if s.journal == nil {
-		return nil
+// Close completes the journal. The caller closes the wrapped connections.
+func (s *StandIn) Close() (err error) {
+	if s.scheduler != nil {
+		err = s.scheduler.Close()
 	}
-	return s.journal.Close()
+	if s.journal != nil {
+		err = errors.Join(err, s.journal.Close())
+	}
+	return err
 }
