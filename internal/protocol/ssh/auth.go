@@ -26,9 +26,6 @@ const (
 	tooManyFailuresText = "Too many authentication failures"
 )
 
-// phaseLoginQuery is a request that sshd answers without checking a password.
-const phaseLoginQuery persona.Phase = "login_query"
-
 // authenticator is the server side of RFC 4252 and RFC 4256.
 type authenticator struct {
 	*transport
@@ -132,7 +129,7 @@ func (a *authenticator) handleAuthRequest(fields *wire.Reader) error {
 	default:
 		a.hasTriedNone = a.hasTriedNone || method == methodNone
 		a.recordRejected(user, method, fields)
-		return a.sendFailure(method, phaseLoginQuery)
+		return a.sendFailure(method, persona.PhaseLoginQuery)
 	}
 }
 
@@ -157,7 +154,7 @@ func (a *authenticator) handlePassword(fields *wire.Reader) error {
 		return err
 	case isChange:
 		a.host.Record(event.Login{Method: methodPassword, User: a.user, Credential: password})
-		return a.sendFailure(methodPassword, phaseLoginQuery)
+		return a.sendFailure(methodPassword, persona.PhaseLoginQuery)
 	case a.checkPassword(methodPassword, password):
 		return a.sendSuccess()
 	default:

@@ -10,6 +10,7 @@ import (
 	xssh "golang.org/x/crypto/ssh"
 
 	"decoysplice/internal/event"
+	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol/ssh/wire"
 )
 
@@ -37,7 +38,7 @@ func (a *authenticator) handlePublicKey(method string, request []byte, fields *w
 	}
 	isAuthorized := isUsable && a.authorizeKey(blob)
 	if isAuthorized && !isSigned {
-		a.host.Pace(phaseLoginQuery, a.requestTime)
+		a.host.Pace(persona.PhaseLoginQuery, a.requestTime)
 		a.sendPacket(a.startPacket(wire.UserAuthKeyOK).AppendText(algorithm).AppendBytes(blob))
 		return nil
 	}
@@ -47,7 +48,7 @@ func (a *authenticator) handlePublicKey(method string, request []byte, fields *w
 	if isValid {
 		return a.sendSuccess()
 	}
-	return a.sendFailure(method, phaseLoginQuery)
+	return a.sendFailure(method, persona.PhaseLoginQuery)
 }
 
 func (a *authenticator) checkBoundHostKey(blob []byte) error {
