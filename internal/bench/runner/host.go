@@ -102,8 +102,10 @@ func (r *hostRun) getPath(name string) string { return filepath.Join(r.Directory
 func (r *hostRun) runWorkload(ctx context.Context) error {
 	if r.StartTime.IsZero() {
 		r.StartTime = time.Now().Add(startDelay)
-	} else if time.Until(r.StartTime) < 0 {
-		return fmt.Errorf("the lab became ready %s after the start time", time.Since(r.StartTime))
+	} else if lateness := time.Since(r.StartTime); lateness > r.workload.GetWindow().End {
+		return fmt.Errorf("the run that starts at %s is over", r.StartTime)
+	} else if lateness > 0 {
+		slog.Warn("the lab became ready after the start time; overdue sessions start now", "lateness", lateness)
 	}
 	if err := r.writeManifest(); err != nil {
 		return err
