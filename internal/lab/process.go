@@ -80,18 +80,21 @@ func (t *processTable) reapChildren() {
 // startProcess runs the binary in its own process group, appending to NAME.log.
 func (t *processTable) startProcess(name string, network *networkNamespace, arguments ...string) (*process, error) {
 	child := &process{name: name, logPath: filepath.Join(t.logDirectory, name+".log"), exited: make(chan struct{})}
-	log, logErr := openLog(child.logPath)
-	defer log.Close()
-	input, inputErr := os.Open(os.DevNull)
-	defer input.Close()
-	if err := errors.Join(logErr, inputErr); err != nil {
+	log, err := openLog(child.logPath)
+	if err != nil {
 		return nil, err
 	}
+	defer log.Close()
+	input, err := os.Open(os.DevNull)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	pidfd := -1
 	attributes := &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{input.Fd(), log.Fd(), log.Fd()}, Sys: &syscall.SysProcAttr{Setpgid: true, PidFD: &pidfd}}
-	err := namespace.Run(network.file, func() (err error) {
+	err = namespace.Run(network.file, func() (err error) {
 		child.pid, err = syscall.ForkExec(t.binary, append([]string{t.binary}, arguments...), attributes)
 		return err
 	})

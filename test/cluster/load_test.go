@@ -82,11 +82,16 @@ func (l *load) runSession(running *labtest.Lab, target netip.AddrPort, answered 
 		_, _, readErr := client.ReadResponse(expectedCode)
 		return errors.Join(writeErr, deadlineErr, readErr)
 	}
-	for err = exchange("", 220); err == nil; err = exchange("NOOP\r\n", 250) {
+	// Postfix disconnects a client that sends over 100 commands without a message.
+	sendMessage := func() error {
+		return errors.Join(exchange("MAIL FROM:<a@example.test>\r\n", 250), exchange("RCPT TO:<postmaster@example.test>\r\n", 250),
+			exchange("DATA\r\n", 354), exchange("text\r\n.\r\n", 250))
+	}
+	for err = exchange("", 220); err == nil; err = sendMessage() {
 		if answered.Store(generation); l.generation.Load() != generation || l.stopped.Load() {
 			return exchange("QUIT\r\n", 221)
 		}
-		time.Sleep(20 * time.Millisecond)
+		time.Sleep(100 * time.Millisecond)
 	}
 	return fmt.Errorf("session from %s: %w", conn.LocalAddr(), err)
 }

@@ -107,7 +107,7 @@ func TestRulesApplyKeepsSessionsAndTakesEffect(t *testing.T) {
 	if output, err := exec.Command(running.Binary, "rules", "apply", path, "--dir", running.Directory).CombinedOutput(); err == nil || !bytes.Contains(output, []byte("rules.yaml:3: ")) {
 		t.Errorf("an invalid pattern gives %q, %v, expected its line", output, err)
 	}
-	requireNoError(t, os.WriteFile(path, []byte("version: 1\nescalate:\n  smtp: [^NOOP]\n"), 0o600))
+	requireNoError(t, os.WriteFile(path, []byte("version: 1\nescalate:\n  smtp: [^MAIL]\n"), 0o600))
 	running.RunCLI(t, "rules", "apply", path)
 	sessions.replaceSessions()
 	testenv.WaitUntil(t, "the new rule has caused a handoff", func() bool {

@@ -95,10 +95,10 @@ func (c *testCluster) waitForStatus(index int) (status control.Status) {
 	return status
 }
 
-func (c *testCluster) applyRules(index int, pattern string) []byte {
+func (c *testCluster) applyRules(pattern string) []byte {
 	content := fmt.Appendf(nil, "version: 1\nescalate: {ssh: [%s]}\n", pattern)
 	testenv.WaitUntil(c.t, "the change is stored", func() bool {
-		_, err := callController(c, index, config.OperatorName, control.ApplyChange, control.Change{Rules: content})
+		_, err := callController(c, 0, config.OperatorName, control.ApplyChange, control.Change{Rules: content})
 		return err == nil
 	})
 	return content
@@ -169,7 +169,7 @@ func TestControllerWithEmptyOrOldDiskCatchesUp(t *testing.T) {
 				c.startControllers(0)
 			}
 			c.stop[2]()
-			expected := c.applyRules(0, "confirmed")
+			expected := c.applyRules("confirmed")
 			c.stop[0]()
 			c.requireNoError(os.RemoveAll(directory))
 			c.requireNoError(os.CopyFS(directory, os.DirFS(backup)))
@@ -185,7 +185,7 @@ func TestControllerWithEmptyOrOldDiskCatchesUp(t *testing.T) {
 func TestNodesOutliveAllControllersAndTheirDisks(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 0)
-	expected := c.applyRules(0, "first")
+	expected := c.applyRules("first")
 	c.waitForRules(c.joinNode("switch-1"), expected)
 	c.stopControllers()
 	restarted := c.joinNode("switch-1")
@@ -205,7 +205,7 @@ func TestNodesOutliveAllControllersAndTheirDisks(t *testing.T) {
 	if actual := restarted.GetState().Rules; !bytes.Equal(actual, expected) {
 		t.Fatalf("new controllers rolled the rules back to %q", actual)
 	}
-	c.waitForRules(restarted, c.applyRules(0, "second"))
+	c.waitForRules(restarted, c.applyRules("second"))
 }
 
 // BenchmarkRollout times one change of rules until 1,000 members have it.
@@ -219,7 +219,7 @@ func BenchmarkRollout(b *testing.B) {
 		return !slices.ContainsFunc(members, func(member *control.Member) bool { return member.GetState().Version == 0 })
 	})
 	for index := 0; b.Loop(); index++ {
-		expected := c.applyRules(0, fmt.Sprint("pattern", index))
+		expected := c.applyRules(fmt.Sprint("pattern", index))
 		for _, member := range members {
 			c.waitForRules(member, expected)
 		}
