@@ -10,14 +10,13 @@ import (
 	"decoysplice/internal/machine"
 )
 
-// slotNetwork implements machine.Network for one full machine.
-type slotNetwork struct {
-	host      *Host
-	decoyName string
-}
+// SlotNetwork is the machine.Network that passes each slot's attempts to the
+// function.
+type SlotNetwork func(event.Egress)
 
-func (n slotNetwork) Attach(namespace *os.File) (machine.Attachment, error) {
-	slot, err := contain.AttachSlot(namespace, n.queueEvent)
+// Attach implements machine.Network.
+func (record SlotNetwork) Attach(namespace *os.File) (machine.Attachment, error) {
+	slot, err := contain.AttachSlot(namespace, record)
 	if err != nil {
 		return nil, err
 	}
@@ -25,13 +24,13 @@ func (n slotNetwork) Attach(namespace *os.File) (machine.Attachment, error) {
 }
 
 // queueEvent drops the event if the agent has stopped reading.
-func (n slotNetwork) queueEvent(attempt event.Egress) {
-	attempt.Decoy = n.decoyName
-	if latest, ok := n.host.latestSessions.Load(attempt.SessionID); ok {
+func (h *Host) queueEvent(decoyName string, attempt event.Egress) {
+	attempt.Decoy = decoyName
+	if latest, ok := h.latestSessions.Load(attempt.SessionID); ok {
 		attempt.SessionID = latest.(string)
 	}
 	select {
-	case n.host.events <- attempt:
+	case h.events <- attempt:
 	default:
 	}
 }

@@ -69,7 +69,7 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 					Protocols:      entry.Protocols,
 					Real:           settings.Real,
 					CacheDirectory: settings.Directory,
-					Network:        slotNetwork{host: h, decoyName: entry.Name},
+					Network:        SlotNetwork(func(attempt event.Egress) { h.queueEvent(entry.Name, attempt) }),
 				})
 			}
 			if err != nil {

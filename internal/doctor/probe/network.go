@@ -1,0 +1,100 @@
+package probe
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/dataplane/namespace"
+)
+
+// DecoyInterface is the gateway's interface towards the decoy in a Network.
+const DecoyInterface = config.DecoyInterfacePrefix + "0"
+
+// Network is three new network namespaces in a row, with no other link. The
+// gateway forwards everything until rules are installed in it.
+type Network struct {
+	Decoy, Gateway, Target *os.File
+	Addresses              Addresses
+}
+
+// CreateNetwork returns a new Network.
+func CreateNetwork() (*Network, error) {
+	n := &Network{Addresses: Addresses{
+		Decoy:   netip.MustParseAddr("198.51.100.2"),
+		Gateway: netip.MustParseAddr("198.51.100.1"),
+		Target:  netip.MustParseAddr("203.0.113.2"),
+		Spoofed: netip.MustParseAddr("198.18.0.1"),
+	}}
+	if err := n.createNamespaces(); err != nil {
+		n.Close()
+		return nil, fmt.Errorf("create the probe network: %w", err)
+	}
+	return n, nil
+}
+
+func (n *Network) createNamespaces() (err error) {
+	for _, file := range []**os.File{&n.Decoy, &n.Gateway, &n.Target} {
+		if *file, err = namespace.Create(); err != nil {
+			return err
+		}
+	}
+	sysctls := map[string]string{
+		"ipv4/ip_forward": "1", "ipv4/icmp_ratelimit": "0", "ipv4/conf/all/rp_filter": "0", "ipv4/conf/default/rp_filter": "0",
+	}
+	if namespace.SupportsIPv6() {
+		n.Addresses.Decoy6, n.Addresses.Target6 = netip.MustParseAddr("2001:db8:1::2"), netip.MustParseAddr("2001:db8:2::2")
+		sysctls["ipv6/conf/all/forwarding"], sysctls["ipv6/conf/default/accept_dad"] = "1", "0"
+	}
+	return namespace.Run(n.Gateway, func() error {
+		return errors.Join(
+			namespace.WriteSysctls(sysctls),
+			connectNeighbor(DecoyInterface, n.Decoy, n.Addresses.Decoy, n.Addresses.Decoy6),
+			connectNeighbor("uplink", n.Target, n.Addresses.Target, n.Addresses.Target6))
+	})
+}
+
+// connectNeighbor links the calling thread's namespace to neighbor, as its
+// default router. The router's addresses precede those of neighbor.
+func connectNeighbor(interfaceName string, neighbor *os.File, addresses ...netip.Addr) error {
+	const peerName = "eth0"
+	pair := netlink.NewVeth(netlink.NewLinkAttrs())
+	pair.Name, pair.PeerName, pair.PeerNamespace = interfaceName, peerName, netlink.NsFd(neighbor.Fd())
+	if err := netlink.LinkAdd(pair); err != nil {
+		return fmt.Errorf("add veth %s: %w", interfaceName, err)
+	}
+	var failures []error
+	for _, address := range addresses {
+		if address.IsValid() {
+			router := address.Prev()
+			failures = append(failures, AddAddress(interfaceName, router), namespace.Run(neighbor, func() error {
+				return errors.Join(AddAddress(peerName, address), netlink.RouteAdd(&netlink.Route{Gw: router.AsSlice()}))
+			}))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// AddAddress gives an interface of the calling thread's namespace an address in
+// a subnet of four, and brings it up.
+func AddAddress(interfaceName string, address netip.Addr) error {
+	device, err := netlink.LinkByName(interfaceName)
+	if err != nil {
+		return fmt.Errorf("interface %s: %w", interfaceName, err)
+	}
+	subnet := &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(address.BitLen()-2, address.BitLen())}
+	return errors.Join(netlink.AddrAdd(device, &netlink.Addr{IPNet: subnet, Flags: unix.IFA_F_NODAD}), netlink.LinkSetUp(device))
+}
+
+// Close removes the namespaces.
+func (n *Network) Close() {
+	for _, file := range []*os.File{n.Decoy, n.Gateway, n.Target} {
+		file.Close()
+	}
+}
