@@ -1,10 +1,8 @@
 package config
 
 import (
-	"cmp"
 	"fmt"
 	"net/netip"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -41,8 +39,8 @@ type DecoyHost struct {
 	// Port is where "decoysplice decoy" listens. The fields after it also
 	// apply only to that process.
 	Port uint16 `yaml:"port,omitempty"`
-	// Directory caches the database templates of full machines. It defaults to
-	// data/NAME.
+	// Directory caches the database templates of full machines. The default is
+	// in the user's cache directory.
 	Directory string `yaml:"directory,omitempty"`
 	// Real makes full machines run OpenSSH and Postfix.
 	Real bool `yaml:"real,omitempty"`
@@ -171,7 +169,6 @@ func (h *DecoyHost) validate(v validator) {
 	if !h.Address.Is4() {
 		v.at("address").reportf("decoy host %q needs an IPv4 address", h.Name)
 	}
-	h.Directory = cmp.Or(h.Directory, filepath.Join("data", h.Name))
 	v.resolvePaths(&h.Directory, &h.InjectFile, &h.JournalDirectory)
 	for index, member := range h.Decoys {
 		member.validate(v.at("decoys", index))

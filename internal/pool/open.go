@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"decoysplice/internal/link"
@@ -20,7 +21,7 @@ const (
 // attempt is one request to one decoy.
 type attempt struct {
 	target *member
-	leg    *link.Leg
+	lease  *Lease
 	err    error
 
 	overdue, finished bool // guarded by Pool.mutex
@@ -53,7 +54,7 @@ func (p *Pool) Open(ctx context.Context, request Request) (*Lease, error) {
 		select {
 		case result := <-results:
 			if result.err == nil {
-				return &Lease{Leg: result.leg, decoyName: result.target.Name}, nil
+				return result.lease, nil
 			}
 			pendingCount--
 			failure = fmt.Errorf("%w: decoy %s: %w", ErrUnavailable, result.target.Name, result.err)
@@ -73,20 +74,24 @@ func (p *Pool) startAttempt(request Request, results chan<- *attempt, returned <
 	if target == nil {
 		return nil
 	}
-	started := &attempt{target: target}
+	forget := sync.OnceFunc(func() { p.removePlacement(request.Binding.SessionID, target.Name) })
+	started := &attempt{target: target, lease: &Lease{decoyName: target.Name, forget: forget}}
 	go func() {
-		started.leg, started.err = client.Open(context.Background(), link.OpenRequest{
+		started.lease.Leg, started.err = client.Open(context.Background(), link.OpenRequest{
 			Decoy:       target.Name,
 			Binding:     request.Binding,
 			Speculative: request.Speculative,
 			Returning:   request.Returning,
 		})
 		p.markFinished(started)
+		if started.err != nil {
+			forget()
+		}
 		select {
 		case results <- started:
 		case <-returned:
 			if started.err == nil {
-				started.leg.Close()
+				started.lease.Close()
 			}
 		}
 	}()

@@ -36,7 +36,8 @@ type Request struct {
 	// Returning asks for the slot that was retained for Binding.
 	Returning bool
 	// Exclude names decoys that must not be chosen. Their hosts are avoided
-	// where possible.
+	// where possible. A request for a cheap decoy also excludes those that the
+	// same session has open or is opening.
 	Exclude []string
 }
 
@@ -44,6 +45,14 @@ type Request struct {
 type Lease struct {
 	*link.Leg
 	decoyName string
+	// forget removes the lease from Pool.placements, once.
+	forget func()
+}
+
+// Close ends the session without blocking.
+func (l *Lease) Close() error {
+	l.forget()
+	return l.Leg.Close()
 }
 
 // Decoy returns the name of the leased decoy.
@@ -60,6 +69,8 @@ type Pool struct {
 	members  map[string]*member
 	classes  map[class][]*member
 	retained map[link.ReturnKey]retention
+	// placements names the decoys that each session has open or is opening.
+	placements map[string][]string
 }
 
 // retention locates a retained slot.
@@ -70,7 +81,7 @@ type retention struct {
 
 // New returns a pool with no agents.
 func New(options Options) *Pool {
-	return &Pool{options: options, retained: map[link.ReturnKey]retention{}}
+	return &Pool{options: options, retained: map[link.ReturnKey]retention{}, placements: map[string][]string{}}
 }
 
 // SetAgents replaces the inventory. Leases on a removed agent fail.

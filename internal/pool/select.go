@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"decoysplice/internal/config"
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/link"
 )
 
@@ -65,8 +66,12 @@ func (p *Pool) listCandidatesLocked(request Request) []*member {
 func (p *Pool) selectMember(request Request) (*member, *link.Client) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	sessionID, names := request.Binding.SessionID, request.Exclude
+	if request.Tier == decoy.Cheap {
+		names = slices.Concat(names, p.placements[sessionID])
+	}
 	var excluded []*member
-	for _, name := range request.Exclude {
+	for _, name := range names {
 		if found := p.members[name]; found != nil {
 			excluded = append(excluded, found)
 		}
@@ -90,7 +95,20 @@ func (p *Pool) selectMember(request Request) (*member, *link.Client) {
 		return nil, nil
 	}
 	best.openCount++
+	p.placements[sessionID] = append(p.placements[sessionID], best.Name)
 	return best, best.host.agent.client
+}
+
+// removePlacement undoes one selectMember.
+func (p *Pool) removePlacement(sessionID, decoyName string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if names := p.placements[sessionID]; len(names) == 1 {
+		delete(p.placements, sessionID)
+	} else {
+		index := slices.Index(names, decoyName)
+		p.placements[sessionID] = slices.Delete(names, index, index+1)
+	}
 }
 
 // computeCost never rules a decoy out: one that was reported as exhausted may

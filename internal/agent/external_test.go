@@ -1,0 +1,139 @@
+package agent
+
+import (
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/event"
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/adapters"
+	"decoysplice/internal/protocol/protocoltest"
+	"decoysplice/internal/testenv"
+)
+
+func startEchoServer(t *testing.T) netip.AddrPort {
+	return netip.MustParseAddrPort(protocoltest.Listen(t, func(conn net.Conn) error {
+		_, err := io.Copy(conn, conn)
+		return err
+	}))
+}
+
+// startExternal returns the handler of an agent with one external host.
+func startExternal(t *testing.T, tier decoy.Tier, port uint16, resetCommand ...string) proxyHandler {
+	settings := config.DecoyHost{
+		Address:  netip.MustParseAddr("127.0.0.1"),
+		Decoys:   []config.Decoy{{Name: "decoy", Tier: tier}},
+		External: &config.External{Services: map[string]config.ExternalService{"raw": {Port: port}}, ResetCommand: resetCommand},
+	}
+	a, err := New(Options{Hosts: []config.DecoyHost{settings}, ReturnTTL: returnTTL, Adapters: adapters.New(nil)})
+	requireNoError(t, err)
+	host := a.ledger.hosts[0]
+	a.ledger.setContained(host, true)
+	var monitor sync.WaitGroup
+	monitor.Go(func() { a.backends[host].monitorHost(t.Context()) })
+	t.Cleanup(monitor.Wait)
+	return proxyHandler{agent: a}
+}
+
+// openEcho waits for a session and checks that it reaches the echo server.
+func openEcho(t *testing.T, handler proxyHandler, request link.OpenRequest) *leasedConn {
+	t.Helper()
+	var conn protocol.Conn
+	testenv.WaitUntil(t, "the host accepts a session", func() bool {
+		conn, _ = handler.Open(t.Context(), request)
+		return conn != nil
+	})
+	requireNoError(t, conn.Write(protocol.Message{Kind: protocol.KindRaw, Data: []byte("x")}))
+	for reply := (protocol.Message{}); string(reply.Data) != "x"; {
+		var err error
+		reply, err = conn.Read()
+		requireNoError(t, err)
+	}
+	return conn.(*leasedConn)
+}
+
+func TestVirtualMachineIsResetBetweenAttackers(t *testing.T) {
+	counter := filepath.Join(t.TempDir(), "resets")
+	expectResetCount := func(expected int) {
+		t.Helper()
+		if content, err := os.ReadFile(counter); len(content) != expected {
+			t.Fatalf("%d resets (error %v), expected %d", len(content), err, expected)
+		}
+	}
+	handler := startExternal(t, decoy.Full, startEchoServer(t).Port(), "sh", "-c", `echo >>"$0"`, counter)
+	request := newRequest(1)
+	first := openEcho(t, handler, request)
+	if _, err := handler.Open(t.Context(), newRequest(2)); err == nil {
+		t.Fatal("two attackers share the machine")
+	}
+	first.Retain()
+	request.Returning = true
+	openEcho(t, handler, request).Close()
+	first.Close()
+	expectResetCount(1)
+
+	second := openEcho(t, handler, newRequest(2))
+	expectResetCount(2)
+	second.Close()
+	openEcho(t, handler, newRequest(3))
+	expectResetCount(3)
+}
+
+func TestFailedResetKeepsTheMachineOutOfService(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "repaired")
+	handler := startExternal(t, decoy.Full, startEchoServer(t).Port(), "sh", "-c", `test -e "$0" || ! touch "$0.failed"`, path)
+	testenv.WaitUntil(t, "a reset fails", func() bool {
+		_, err := os.Stat(path + ".failed")
+		return err == nil
+	})
+	if _, err := handler.Open(t.Context(), newRequest(1)); err == nil {
+		t.Fatal("the machine got a session without a reset")
+	}
+	requireNoError(t, os.WriteFile(path, nil, 0o600))
+	openEcho(t, handler, newRequest(1))
+}
+
+func TestThirdPartyEmulatorServesManySessionsOnTheContactedPort(t *testing.T) {
+	handler, target := startExternal(t, decoy.Cheap, 0), startEchoServer(t)
+	for index := range 3 {
+		request := newRequest(index)
+		request.Binding.Target = netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), target.Port())
+		openEcho(t, handler, request)
+	}
+}
+
+func TestEgressEventsAreAttributed(t *testing.T) {
+	var events []event.Egress
+	external := &config.External{Services: map[string]config.ExternalService{"raw": {}}}
+	a, err := New(Options{
+		Hosts: []config.DecoyHost{
+			{Name: "vm", Interface: "decoy0", Decoys: []config.Decoy{{Name: "decoy", Tier: decoy.Full}}, External: external},
+			{Name: "shared", Interface: "decoy1", Decoys: []config.Decoy{{Name: "sandbox", Tier: decoy.Full}}},
+		},
+		Adapters:     adapters.New(nil),
+		RecordEgress: func(attempt event.Egress) { events = append(events, attempt) },
+	})
+	requireNoError(t, err)
+	a.ledger.setContained(a.ledger.hosts[0], true)
+	a.ledger.setReady(a.ledger.hosts[0], true)
+	request := newRequest(1)
+	grantLease(t, a.ledger, request)
+
+	a.ReportBlocked("decoy0", event.Egress{})
+	a.ReportBlocked("decoy1", event.Egress{})
+	if a.egress[a.ledger.hosts[1]].reportSlotAttempt(event.Egress{Decoy: "decoy"}) == nil {
+		t.Error("a host reported an event of another host's decoy")
+	}
+	if expected := []event.Egress{{Decoy: "decoy", SessionID: request.Binding.SessionID}, {Decoy: "shared"}}; !slices.Equal(events, expected) {
+		t.Errorf("events are %+v, expected %+v", events, expected)
+	}
+}

@@ -1,0 +1,151 @@
+package agent
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+)
+
+const returnTTL = 10 * time.Minute
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newReadyLedger(sessionLimit int, external *config.External) *ledger {
+	decoys := []config.Decoy{{Name: "decoy", Tier: decoy.Full, SessionLimit: sessionLimit}}
+	l := newLedger([]config.DecoyHost{{Decoys: decoys, External: external}}, returnTTL)
+	l.setContained(l.hosts[0], true)
+	l.setReady(l.hosts[0], true)
+	return l
+}
+
+func newRequest(sourceIndex int) link.OpenRequest {
+	source := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(sourceIndex)}), 40000)
+	return link.OpenRequest{Decoy: "decoy", Binding: protocol.Binding{SessionID: source.String(), Protocol: "raw", Source: source}}
+}
+
+func grantLease(t *testing.T, l *ledger, request link.OpenRequest) *lease {
+	t.Helper()
+	held, err := l.grantLease(t.Context(), request)
+	requireNoError(t, err)
+	return held
+}
+
+func TestReturnTTLCountsFromTheLastSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, request := newReadyLedger(1, nil), newRequest(1)
+		held := grantLease(t, l, request)
+		l.retainSlot(held)
+		request.Returning = true
+		for range 2 {
+			time.Sleep(2 * returnTTL)
+			l.releaseLease(held)
+			time.Sleep(returnTTL - time.Second)
+			held = grantLease(t, l, request)
+		}
+		l.releaseLease(held)
+		time.Sleep(returnTTL + time.Second)
+		if _, err := l.grantLease(t.Context(), request); err == nil || held.slot.ctx.Err() == nil {
+			t.Error("the slot outlived return_ttl")
+		}
+	})
+}
+
+func TestZeroReturnTTLRetainsNothing(t *testing.T) {
+	l := newReadyLedger(1, nil)
+	l.returnTTL = 0
+	if l.retainSlot(grantLease(t, l, newRequest(1))); len(l.retained) != 0 {
+		t.Error("the slot was retained")
+	}
+}
+
+func TestEvictionTakesIdleSlotsThenTheNewestSpeculativeLease(t *testing.T) {
+	l := newReadyLedger(4, nil)
+	var leases []*lease
+	for index := range 4 {
+		request := newRequest(index)
+		request.Speculative = true
+		leases = append(leases, grantLease(t, l, request))
+	}
+	for _, held := range leases[1:3] {
+		l.retainSlot(held)
+		l.releaseLease(held)
+	}
+	for _, index := range []int{1, 2, 3, 0} {
+		requireNoError(t, leases[index].slot.ctx.Err())
+		if grantLease(t, l, newRequest(9)); leases[index].slot.ctx.Err() == nil {
+			t.Fatalf("slot %d was not the next to be evicted", index)
+		}
+	}
+}
+
+func TestRandomOperationsKeepTheInvariants(t *testing.T) {
+	const sessionLimit = 3
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		l, slotLimit := newReadyLedger(sessionLimit, nil), sessionLimit
+		if seed%2 == 0 {
+			l, slotLimit = newReadyLedger(sessionLimit, &config.External{Services: map[string]config.ExternalService{"raw": {}}}), 1
+		}
+		leases := []*lease{grantLease(t, l, newRequest(0))}
+		claimed := map[*lease]bool{}
+		for range 100 {
+			switch held := leases[max(0, len(leases)-1-random.IntN(4))]; random.IntN(5) {
+			case 0:
+				l.claimLease(held)
+				claimed[held] = held.ctx.Err() == nil
+			case 1:
+				l.retainSlot(held)
+			case 2:
+				l.releaseLease(held)
+				delete(claimed, held)
+			default:
+				request := newRequest(random.IntN(3))
+				request.Speculative, request.Returning = random.IntN(2) == 0, random.IntN(3) == 0
+				if granted, err := l.grantLease(t.Context(), request); err == nil {
+					reused := slices.ContainsFunc(leases, func(earlier *lease) bool { return earlier.slot == granted.slot })
+					if reused != request.Returning || granted.slot.key != link.NewReturnKey(request.Binding) {
+						t.Fatalf("seed %d: request %+v got another attacker's slot", seed, request)
+					}
+					leases, claimed[granted] = append(leases, granted), !request.Speculative
+				}
+			}
+			checkLeases(t, seed, leases, claimed, sessionLimit, slotLimit)
+		}
+		l.revokeSlots(l.hosts[0])
+		checkLeases(t, seed, leases, nil, 0, 0)
+	}
+}
+
+func checkLeases(t *testing.T, seed uint64, leases []*lease, claimed map[*lease]bool, sessionLimit, slotLimit int) {
+	t.Helper()
+	liveCount, liveSlots := 0, map[*slot]bool{}
+	for _, held := range leases {
+		if held.slot.ctx.Err() == nil {
+			liveSlots[held.slot] = true
+		}
+		switch live := held.ctx.Err() == nil; {
+		case live && !liveSlots[held.slot]:
+			t.Fatalf("seed %d: a live lease has a destroyed slot", seed)
+		case live:
+			liveCount++
+		case claimed[held]:
+			t.Fatalf("seed %d: a claimed lease was evicted", seed)
+		}
+	}
+	if liveCount > sessionLimit || len(liveSlots) > slotLimit {
+		t.Fatalf("seed %d: %d leases and %d slots exceed %d and %d", seed, liveCount, len(liveSlots), sessionLimit, slotLimit)
+	}
+}

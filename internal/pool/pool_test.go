@@ -1,0 +1,207 @@
+package pool
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/testenv"
+)
+
+func TestCostOrdersDecoys(t *testing.T) {
+	peer := &member{host: &host{agent: &agentLink{}}}
+	other := &host{agent: &agentLink{}}
+	ascending := []*member{
+		{host: other},
+		{host: other, load: link.Load{IdleCount: 1}},
+		{host: other, openCount: 1},
+		{host: other, load: link.Load{SessionCount: 9}},
+		{host: &host{agent: peer.host.agent}},
+		{host: peer.host},
+		{host: other, load: link.Load{SessionCount: 10, ClaimedCount: 9}},
+		{host: &host{agent: &agentLink{overdueCount: 1}}},
+		{host: &host{agent: &agentLink{overdueCount: 1}, overdueCount: 1}},
+		{host: other, load: link.Load{SessionCount: 10, ClaimedCount: 10}},
+	}
+	previous := -1
+	for index, candidate := range ascending {
+		candidate.SessionLimit = 10
+		cost := candidate.computeCost(false, []*member{peer})
+		if cost <= previous {
+			t.Errorf("decoy %d costs %d, expected more than %d", index, cost, previous)
+		}
+		previous = cost
+	}
+}
+
+func TestSubsetIsBoundedEvenAndCoversEachClass(t *testing.T) {
+	const agentCount, proxyCount = 1000, 100
+	inventory := make([]config.Agent, agentCount)
+	for index := range inventory {
+		inventory[index].Name = fmt.Sprint("agent-", index)
+		inventory[index].Hosts = []config.DecoyHost{{Decoys: []config.Decoy{{Tier: decoy.Full, Persona: "web"}}}}
+	}
+	inventory[0].Hosts[0].Decoys[0].Persona = "rare"
+	proxyCounts := map[string]int{}
+	for index := range proxyCount {
+		subset := selectSubset(fmt.Sprint("proxy-", index), inventory)
+		if len(subset) != subsetSize+1 || !subset["agent-0"] {
+			t.Fatalf("proxy %d uses %d agents, with the rare persona: %t", index, len(subset), subset["agent-0"])
+		}
+		for name := range subset {
+			proxyCounts[name]++
+		}
+	}
+	delete(proxyCounts, "agent-0")
+	if busiest := slices.Max(slices.Collect(maps.Values(proxyCounts))); busiest > 20 || len(proxyCounts) < 990 {
+		t.Errorf("%d agents are used, and the busiest has %d proxies", len(proxyCounts), busiest)
+	}
+}
+
+func TestSessionNeverGetsOneCheapDecoyTwice(t *testing.T) {
+	p := startCluster(t, 1).startPool(t)
+	request := newRequest(decoy.Cheap)
+	request.Exclude = []string{"cheap-0b"}
+	first := openLease(t, p, request)
+	request.Exclude = nil
+	second := openLease(t, p, request)
+	if first.Decoy() == second.Decoy() {
+		t.Errorf("both leases are on %s", first.Decoy())
+	}
+	expectUnavailable(t, p, request)
+	first.Close()
+	second.Close()
+	if len(p.placements) != 0 {
+		t.Errorf("placements %v remain", p.placements)
+	}
+}
+
+func TestDrainedDecoyKeepsSessionsAndGetsNoMore(t *testing.T) {
+	c := startCluster(t, 1)
+	p := c.startPool(t)
+	lease := openLease(t, p, newRequest(decoy.Full))
+	drained := c.inventory[0].Hosts[0]
+	drained.Decoys = slices.Clone(drained.Decoys)
+	drained.Decoys[2].Drained = true
+	p.SetAgents([]config.Agent{{Node: c.inventory[0].Node, Hosts: []config.DecoyHost{drained}}})
+	expectUnavailable(t, p, newRequest(decoy.Full))
+	readSlotID(t, lease)
+	if !p.Ready() {
+		t.Error("a drained decoy made the pool unready")
+	}
+}
+
+func TestOpenAvoidsAFaultyDecoyWhoseLegsFail(t *testing.T) {
+	faults := map[string]func(c *testCluster) *pausableListener{
+		"paused agent": func(c *testCluster) *pausableListener { return c.agents[0] },
+		"paused host":  func(c *testCluster) *pausableListener { return c.hosts[0].listener },
+	}
+	for name, selectListener := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 1)
+			p := c.startPool(t)
+			request := newRequest(decoy.Full)
+			request.Exclude = []string{"full-1"}
+			affected := openLease(t, p, request)
+
+			selectListener(c).paused.Store(true)
+			for range 10 {
+				if lease := openLease(t, p, newRequest(decoy.Cheap)); !strings.HasPrefix(readSlotID(t, lease), "cheap-1") {
+					t.Errorf("leased %s", lease.Decoy())
+				}
+			}
+			expectFailure(t, affected)
+			waitUntilAvailable(t, p, 3)
+			selectListener(c).paused.Store(false)
+			waitUntilAvailable(t, p, 6)
+			readSlotID(t, openLease(t, p, request))
+		})
+	}
+}
+
+func TestOpenRetriesAfterARefusal(t *testing.T) {
+	c := startCluster(t, 2)
+	p := c.startPool(t)
+	c.hosts[0].refusing.Store(true)
+	for range 10 {
+		readSlotID(t, openLease(t, p, newRequest(decoy.Cheap)))
+	}
+}
+
+func TestEscalationEvictsOnlyAnUnclaimedLease(t *testing.T) {
+	c := startCluster(t, 1)
+	p, request := c.startPool(t), newRequest(decoy.Full)
+	request.Speculative = true
+	speculative, claimed := openLease(t, p, request), openLease(t, p, request)
+	claimed.Claim()
+	readSlotID(t, claimed)
+	expectUnavailable(t, p, request)
+
+	other := c.startPool(t)
+	openLease(t, other, newRequest(decoy.Full))
+	expectFailure(t, speculative)
+	expectUnavailable(t, other, newRequest(decoy.Full))
+	readSlotID(t, claimed)
+}
+
+func TestRetainedSlotOutlivesItsProxyAndOthersDoNot(t *testing.T) {
+	c := startCluster(t, 1)
+	first, second, request := c.startPool(t), c.startPool(t), newRequest(decoy.Full)
+	openLease(t, first, newRequest(decoy.Full))
+	lease := openLease(t, first, request)
+	lease.Retain()
+	expected := readSlotID(t, lease)
+	first.Close()
+	testenv.WaitUntil(t, "only the retained slot is left", func() bool {
+		return c.hosts[0].slotCount.Load() == 1 && second.HasRetained(request.Binding)
+	})
+
+	request.Returning = true
+	if actual := readSlotID(t, openLease(t, second, request)); actual != expected {
+		t.Errorf("returned to slot %s, expected %s", actual, expected)
+	}
+	request.Binding = newRequest(decoy.Full).Binding
+	expectUnavailable(t, second, request)
+}
+
+func TestUnconfirmedContainmentEndsAndRefusesSessions(t *testing.T) {
+	c := startCluster(t, 1)
+	p := c.startPool(t)
+	lease := openLease(t, p, newRequest(decoy.Full))
+	c.firewall.failing.Store(true)
+	expectFailure(t, lease)
+	expectUnavailable(t, p, newRequest(decoy.Cheap))
+	testenv.WaitUntil(t, "the link is down", func() bool { return !c.firewall.linksUp.Load() && !p.Ready() })
+	c.firewall.failing.Store(false)
+	testenv.WaitUntil(t, "the pool is ready", p.Ready)
+}
+
+func BenchmarkOpen(b *testing.B) {
+	p := startCluster(b, 1).startPool(b)
+	for b.Loop() {
+		openLease(b, p, newRequest(decoy.Cheap)).Close()
+	}
+}
+
+func BenchmarkExchange(b *testing.B) {
+	lease := openLease(b, startCluster(b, 1).startPool(b), newRequest(decoy.Cheap))
+	for b.Loop() {
+		readSlotID(b, lease)
+	}
+}
+
+func BenchmarkUpload(b *testing.B) {
+	lease := openLease(b, startCluster(b, 1).startPool(b), newRequest(decoy.Cheap))
+	piece := protocol.Message{Data: make([]byte, 32<<10)}
+	b.SetBytes(int64(len(piece.Data)))
+	for b.Loop() {
+		requireNoError(b, lease.Write(piece))
+	}
+}
