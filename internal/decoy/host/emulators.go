@@ -8,6 +8,7 @@ import (
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/modbus"
 	"decoysplice/internal/decoy/s7comm"
+	"decoysplice/internal/decoy/shell"
 	"decoysplice/internal/decoy/smtp"
 	"decoysplice/internal/persona"
 )
@@ -17,6 +18,7 @@ var emulatorConstructors = map[string]func(*persona.Persona) (decoy.Emulator, er
 	"modbus": modbus.New,
 	"s7comm": s7comm.New,
 	"smtp":   smtp.New,
+	"ssh":    shell.New,
 }
 
 // emulatorCache shares one emulator among the decoys of a persona and protocol.

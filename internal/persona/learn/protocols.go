@@ -5,6 +5,7 @@ import (
 
 	"decoysplice/internal/decoy/modbus"
 	"decoysplice/internal/decoy/s7comm"
+	"decoysplice/internal/decoy/shell"
 	"decoysplice/internal/decoy/smtp"
 )
 
@@ -13,4 +14,5 @@ var serviceLearners = map[string]func(context.Context, Opener) (map[string]strin
 	"modbus": modbus.Learn,
 	"s7comm": s7comm.Learn,
 	"smtp":   smtp.Learn,
+	"ssh":    shell.Learn,
 }

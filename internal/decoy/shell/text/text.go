@@ -1,0 +1,170 @@
+// Package text provides strings that carry their volatile ranges. Every value in
+// the shell emulator is one, so a range follows it through variables, pipes,
+// file names and file contents.
+package text
+
+import (
+	"regexp"
+	"sort"
+	"strings"
+	"unsafe"
+
+	"decoysplice/internal/protocol"
+)
+
+// Field types of package verify.
+const (
+	Date         = "date"
+	Duration     = "duration"
+	Epoch        = "epoch"
+	FileTime     = "file_time"
+	Gauge        = "gauge"
+	PID          = "pid"
+	ProcessState = "process_state"
+	Random       = "random"
+	Seconds      = "seconds"
+	TempName     = "temp_name"
+	TimeOfDay    = "time_of_day"
+	Timestamp    = "timestamp"
+	Uptime       = "uptime"
+	UUID         = "uuid"
+)
+
+// Text is an immutable string. Its Fields are sorted and do not overlap.
+type Text struct {
+	Data   string
+	Fields []protocol.Field
+}
+
+// New returns data with no volatile range.
+func New(data string) Text { return Text{Data: data} }
+
+// Borrow returns data without copying it. data must never change afterwards,
+// which holds for the data of a message.
+func Borrow(data []byte) Text { return New(unsafe.String(unsafe.SliceData(data), len(data))) }
+
+// GetBytes returns the data without copying it. The result must not be changed.
+func (t Text) GetBytes() []byte { return unsafe.Slice(unsafe.StringData(t.Data), t.Len()) }
+
+// NewField returns data as one volatile value of fieldType.
+func NewField(fieldType, data string) Text {
+	return Text{data, []protocol.Field{{Length: len(data), Type: fieldType}}}
+}
+
+// Len returns the length in bytes.
+func (t Text) Len() int { return len(t.Data) }
+
+// EstimateMemory returns the bytes that t occupies, for limits.
+func (t Text) EstimateMemory() int {
+	const headerSize, fieldSize = 48, 32
+	return headerSize + len(t.Data) + fieldSize*len(t.Fields)
+}
+
+// Clone returns a copy that does not keep a longer string alive.
+func (t Text) Clone() Text { return Text{strings.Clone(t.Data), t.Fields} }
+
+// Slice returns the bytes in [start, end).
+func (t Text) Slice(start, end int) Text {
+	result := Text{Data: t.Data[start:end]}
+	first := sort.Search(len(t.Fields), func(index int) bool { return t.Fields[index].Offset+t.Fields[index].Length > start })
+	for _, field := range t.Fields[first:] {
+		if field.Offset >= end {
+			break
+		}
+		if field.Offset < start || field.Offset+field.Length > end {
+			field = t.narrowField(field)
+		}
+		if field.Offset >= start && field.Offset+field.Length <= end {
+			field.Offset -= start
+			result.Fields = append(result.Fields, field)
+		}
+	}
+	return result
+}
+
+// SliceFrom returns the bytes from start on.
+func (t Text) SliceFrom(start int) Text { return t.Slice(start, t.Len()) }
+
+var timeOfDayPattern = regexp.MustCompile(`\d\d:\d\d(:\d\d)?`)
+
+// narrowField returns the part of field that is a typed value by itself. Any
+// other part of a field is derived data, which must be compared exactly.
+func (t Text) narrowField(field protocol.Field) protocol.Field {
+	value := t.Data[field.Offset:][:field.Length]
+	switch field.Type {
+	case Date, FileTime:
+		if match := timeOfDayPattern.FindStringIndex(value); match != nil {
+			return protocol.Field{Offset: field.Offset + match[0], Length: match[1] - match[0], Type: TimeOfDay}
+		}
+	case Seconds, Gauge:
+		if length := strings.IndexAny(value, ".%"); length > 0 {
+			field.Length = length
+		}
+	}
+	return field
+}
+
+// TrimRight removes trailing bytes that are in cutset.
+func (t Text) TrimRight(cutset string) Text {
+	return t.Slice(0, len(strings.TrimRight(t.Data, cutset)))
+}
+
+// Split returns the parts between occurrences of separator, which is not empty.
+func (t Text) Split(separator string) []Text {
+	var parts []Text
+	start := 0
+	for part := range strings.SplitSeq(t.Data, separator) {
+		parts = append(parts, t.Slice(start, start+len(part)))
+		start += len(part) + len(separator)
+	}
+	return parts
+}
+
+// SplitWords returns the parts between runs of spaces, tabs and newlines.
+func (t Text) SplitWords() []Text {
+	var words []Text
+	start := 0
+	for index := range t.Len() + 1 {
+		if index == t.Len() || IsBlank(t.Data[index]) {
+			if index > start {
+				words = append(words, t.Slice(start, index))
+			}
+			start = index + 1
+		}
+	}
+	return words
+}
+
+// IsBlank reports whether character separates words.
+func IsBlank(character byte) bool { return character == ' ' || character == '\t' || character == '\n' }
+
+// IsPrintable reports whether value has only printable ASCII characters.
+func IsPrintable(value string) bool {
+	return !strings.ContainsFunc(value, func(character rune) bool { return character < ' ' || character > '~' })
+}
+
+// ReplaceAll replaces each occurrence of old, which is not empty.
+func (t Text) ReplaceAll(old, replacement string) Text {
+	if len(t.Fields) == 0 {
+		return New(strings.ReplaceAll(t.Data, old, replacement))
+	}
+	return Join(t.Split(old), replacement)
+}
+
+// Join concatenates parts with separator between them.
+func Join(parts []Text, separator string) Text {
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	var joined Builder
+	for index, part := range parts {
+		if index > 0 {
+			joined.AppendString(separator)
+		}
+		joined.Append(part)
+	}
+	return joined.Build()
+}
+
+// Concat concatenates parts.
+func Concat(parts ...Text) Text { return Join(parts, "") }
