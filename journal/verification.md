@@ -50,3 +50,7 @@ The stand-in server and the emulator were first written from single probes. Rand
 - VRFY, unlike RCPT, takes an unclosed `<` for a part of the user name.
 
 Comparing learned templates also showed that the total in the last BDAT reply counts repaired line endings. One behaviour is not imitated: after a refused last chunk, Postfix closed the connection at the next DATA without a reply. The test sends RSET there.
+
+## Fuzzing
+
+The 12 targets of the verifier and of the SMTP, Modbus, S7comm and generic packages ran for ten minutes each on one core, with no failure. Two of them compare an emulator with its independent server. The split-token code and the last field rules were added after those runs began.
