@@ -21,6 +21,8 @@ escalate:
     - {name: load code, pattern: '(?i)\bCREATE\s+(FUNCTION|PROCEDURE)\b|\bINSTALL\s+(PLUGIN|SONAME)\b|^\s*PREPARE\s'}
   modbus:
     - {name: write multiple, pattern: '^(0f|10|16|17)'}
+  s7comm:
+    - {name: write or control, pattern: '^(05|1a|28|29)'}
 
 risky:
   ssh:
