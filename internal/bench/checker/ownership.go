@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -92,23 +91,19 @@ func (c *checker) checkPromotion(t *trace, ownerIndex, position int) *leg {
 }
 
 // findLeg returns the leg of decoy that was promoted at command index position.
-// A decoy can have several legs, which the log does not tell apart, so this is the
-// first one that explains the most replies from there on.
-func (t *trace) findLeg(decoy string, position int) *leg {
-	candidates := slices.DeleteFunc(slices.Clone(t.legs), func(l *leg) bool { return l.Decoy != decoy })
-	if len(candidates) == 0 {
-		return nil
-	}
-	rateLeg := func(l *leg) int {
-		rating := min(len(l.Commands), position+1)
-		for index := position; index < len(t.commands) && l.hasAnswered(index); index++ {
-			if l.Commands[index].Output == t.commands[index].Output {
-				rating++
-			}
+// The log does not tell a decoy's legs apart. Those that were released earlier did
+// not answer that command, and those that opened later only replayed it.
+func (t *trace) findLeg(decoy string, position int) (found *leg) {
+	for _, l := range t.legs {
+		if l.Decoy != decoy {
+			continue
 		}
-		return rating
+		if l.hasAnswered(position) {
+			return l
+		}
+		found = l
 	}
-	return slices.MaxFunc(candidates, func(a, b *leg) int { return cmp.Compare(rateLeg(a), rateLeg(b)) })
+	return found
 }
 
 // findDivergence describes the first difference between the client's first

@@ -121,7 +121,7 @@ func (t *trace) explainCheapReply(trigger *command) *history.Failure {
 			return &history.Failure{Cause: "a cheap decoy answered: the replay diverged", Detail: difference}
 		}
 		detail := fmt.Sprintf("answered after %s; %s ran %d of %d commands", trigger.Latency, l.Decoy, len(l.Commands), trigger.index+1)
-		if count := len(l.Commands); count > 0 && count <= trigger.index {
+		if count := len(l.Commands); count > 0 && count <= trigger.index && l.hasAnswered(count-1) && l.Commands[count-1].Output != t.commands[count-1].Output {
 			detail += "; " + describeDifference(t.commands[count-1], l.Commands[count-1].Output)
 		}
 		return &history.Failure{Cause: "a cheap decoy answered: the replay was slow or abandoned", Detail: detail}
