@@ -1,0 +1,58 @@
+package host
+
+import (
+	"context"
+	"encoding/hex"
+	"strings"
+	"sync"
+	"testing"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/event"
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/protocoltest"
+	"decoysplice/internal/testenv"
+)
+
+func TestSlotLivesUntilItsReleaseOrTheEndOfTheIncarnation(t *testing.T) {
+	const writeRegister, readRegister = "000100000006010600091234", "000100000006010300090001"
+	settings := config.DecoyHost{Decoys: []config.Decoy{{Name: "full", Tier: decoy.Full, Protocols: []string{"modbus"}}}}
+	h, err := New(&config.Deployment{}, settings)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer h.Close()
+	incarnation, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	handler := &agentHandler{host: h, workers: new(sync.WaitGroup)}
+	expectRegister := func(slotID uint64, sessionID, frame, expected string) {
+		t.Helper()
+		address := protocoltest.StartRelay(t, h.adapters["modbus"], &protocoltest.Host{}, func(protocol.Binding) (protocol.Conn, error) {
+			binding := protocol.Binding{SessionID: sessionID, Protocol: "modbus"}
+			return handler.Open(incarnation, link.OpenRequest{Decoy: "full", Binding: binding, SlotID: slotID, Returning: sessionID == "returning"})
+		})
+		request, _ := hex.DecodeString(frame)
+		if reply := hex.EncodeToString(protocoltest.SendAll(t, address, request)); !strings.HasSuffix(reply, expected) {
+			t.Errorf("slot %d replied %s, expected the value %s", slotID, reply, expected)
+		}
+	}
+	expectRegister(1, "first", writeRegister, "1234")
+	expectRegister(2, "other", readRegister, "0000")
+	expectRegister(1, "returning", readRegister, "1234")
+	h.queueEvent("full", event.Egress{SessionID: "first"})
+	if attempt := <-h.events; attempt.SessionID != "returning" {
+		t.Errorf("an event of slot 1 names session %q, expected its latest session", attempt.SessionID)
+	}
+
+	if err := handler.HandleFrame(link.Frame{Type: link.FrameRelease, Payload: []byte("1")}); err != nil {
+		t.Fatal(err)
+	}
+	testenv.WaitUntil(t, "only slot 2 exists", func() bool { return handler.findSlot(1) == nil && handler.findSlot(2) != nil })
+	cancel()
+	handler.workers.Wait()
+	if _, err := handler.Open(t.Context(), link.OpenRequest{Decoy: "full", SlotID: 2, Returning: true}); err == nil {
+		t.Error("slot 2 outlived the incarnation")
+	}
+}
