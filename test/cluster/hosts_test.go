@@ -35,27 +35,6 @@ func requireScript(t *testing.T, target *os.File, format string, arguments ...an
 	return string(output)
 }
 
-// buildHosts returns namespaces that stand for hosts at 10.9.0.1 and up, and one
-// for the Ethernet between them, which counts all but ARP and the tunnel.
-func buildHosts(t *testing.T, hostCount, tunnelPort int) (ethernet *os.File, hosts []*os.File) {
-	var files []*os.File
-	for range hostCount + 1 {
-		file, err := namespace.Create()
-		requireNoError(t, err)
-		t.Cleanup(func() { file.Close() })
-		requireScript(t, file, "echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6")
-		files = append(files, file)
-	}
-	ethernet, hosts = files[0], files[1:]
-	requireScript(t, ethernet, `ip link add ethernet up type bridge; nft 'table bridge test { chain forward {
-		type filter hook forward priority 0; ether type arp accept; udp dport %d accept; counter; }; }'`, tunnelPort)
-	for index, host := range hosts {
-		requireScript(t, ethernet, "ip link add port%d up master ethernet type veth peer name eth0 netns /proc/%d/fd/%d", index, os.Getpid(), host.Fd())
-		requireScript(t, host, "ip address add 10.9.0.%d/24 dev eth0; ip link set eth0 up", index+1)
-	}
-	return ethernet, hosts
-}
-
 func TestLabSpansSeveralHosts(t *testing.T) {
 	t.Parallel()
 	testenv.RequireRoot(t)
@@ -63,7 +42,11 @@ func TestLabSpansSeveralHosts(t *testing.T) {
 	testenv.RequireProgram(t, "nft")
 	const tunnelPort = 9123
 	binary, generated := labtest.Build(t), t.TempDir()
-	ethernet, hosts := buildHosts(t, 3, tunnelPort)
+	ethernet, hosts := labtest.CreateHosts(t, 3)
+	// Until its part has started, a host's kernel answers tunnel packets with an
+	// ICMP error, which quotes their port at bit 240.
+	requireScript(t, ethernet, `nft 'table bridge test { chain forward { type filter hook forward priority 0;
+		ether type arp accept; udp dport %d accept; icmp type destination-unreachable @th,240,16 %[1]d accept; counter; }; }'`, tunnelPort)
 	requireScript(t, hosts[0], "%s lab generate --dir %s --cheap smtp=3 --host-tunnel-port %d --host 10.9.0.1=switch,controller --host 10.9.0.2 --host 10.9.0.3", binary, generated, tunnelPort)
 	parts := make([]*labtest.Lab, len(hosts))
 	var group errgroup.Group

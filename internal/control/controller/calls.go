@@ -76,7 +76,10 @@ func (s *store) getStatus(ctx context.Context, _ string, _ struct{}) (control.St
 	}
 	status := control.Status{Settings: current.settings, TableVersion: current.table.Version, Members: map[string]control.Report{}}
 	for name, member := range current.members {
-		status.Members[name] = member.report
+		// A node that has left the inventory keeps its lease until that expires.
+		if _, isListed := current.roles[name]; isListed {
+			status.Members[name] = member.report
+		}
 	}
 	return status, nil
 }

@@ -175,3 +175,11 @@ func BenchmarkInstallTable(b *testing.B) {
 		n.installHealth(flowtable.Ready, flowtable.Ready)
 	}
 }
+
+// BenchmarkRoundTrip times 4,000 bytes to a proxy and back.
+func BenchmarkRoundTrip(b *testing.B) {
+	conn, _ := buildTestNetwork(b).connectToProxy(sshTargets[0])
+	for b.Loop() {
+		requireNoError(b, exchangeBytes(conn))
+	}
+}
