@@ -134,8 +134,9 @@ func describeSlowHandoff(t *trace, delay time.Duration) *history.Failure {
 		if delay > limit {
 			trigger := t.findTrigger()
 			return &history.Failure{
-				Cause:  fmt.Sprintf("added delay above %s", limit),
-				Detail: fmt.Sprintf("%s added after %d commands; the full machine opened %s after the trigger was sent", delay, trigger.index, trigger.owner.OpenTime-trigger.SendTime),
+				Cause: fmt.Sprintf("added delay above %s", limit),
+				Detail: fmt.Sprintf("%.1f ms added after %d commands; %s opened at %+.1f ms from the trigger",
+					convertToMilliseconds(delay), trigger.index, trigger.owner.Decoy, convertToMilliseconds(trigger.owner.OpenTime-trigger.SendTime)),
 			}
 		}
 	}

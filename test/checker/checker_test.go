@@ -1,0 +1,125 @@
+// Package checker_test runs decoybench against the product, and against builds
+// that each break one promise.
+package checker_test
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/bench/checker"
+	"decoysplice/internal/bench/history"
+	"decoysplice/internal/lab/labtest"
+	"decoysplice/internal/testenv"
+)
+
+const workloadPath = "testdata/promises.yaml"
+
+func buildBench(t *testing.T) string {
+	t.Helper()
+	testenv.RequireRoot(t)
+	path := filepath.Join(t.TempDir(), "decoybench")
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "decoysplice/cmd/decoybench").CombinedOutput(); err != nil {
+		t.Fatalf("build decoybench: %v\n%s", err, output)
+	}
+	return path
+}
+
+// runBench runs a subcommand that writes a report, and returns the report and
+// its encoding. The exit status must agree with the report.
+func runBench(t *testing.T, bench string, arguments ...string) (report checker.Report, encoded []byte) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "report.json")
+	output, runErr := exec.Command(bench, append(arguments, "--report", path)...).CombinedOutput()
+	t.Logf("%s", output)
+	if err := history.ReadJSON(path, &report); err != nil {
+		t.Fatalf("decoybench ended with %v and no report: %v", runErr, err)
+	}
+	if (runErr != nil) != (report.PromiseViolationCount > 0) {
+		t.Errorf("decoybench ended with %v after %d violations", runErr, report.PromiseViolationCount)
+	}
+	encoded, _ = os.ReadFile(path)
+	return report, encoded
+}
+
+func requireCleanReport(t *testing.T, report checker.Report) {
+	t.Helper()
+	if report.PromiseViolationCount != 0 || report.FalseHandoffCount != 0 {
+		t.Errorf("%d violations and %d false handoffs, expected none", report.PromiseViolationCount, report.FalseHandoffCount)
+	}
+	if checked := report.Checked; min(checked.LoggedExchangeCount, checked.ReplyCount, checked.HandoffCount, checked.VoteCount) == 0 {
+		t.Errorf("a check covered nothing: %+v", checked)
+	}
+}
+
+func TestProductPassesAndIsScoredAgainOffline(t *testing.T) {
+	t.Parallel()
+	bench, directory := buildBench(t), filepath.Join(t.TempDir(), "run")
+	report, encoded := runBench(t, bench, "run", workloadPath, "--binary", labtest.Build(t), "--keep", directory)
+	requireCleanReport(t, report)
+	for _, cause := range []string{history.CauseExpect, history.CauseGenerator} {
+		if count := report.FailureCounts[cause]; count != 0 {
+			t.Errorf("%d sessions failed with cause %s", count, cause)
+		}
+	}
+	for key := range strings.FieldsSeq(`valid unnoticed_handoff_rate scripts false_handoff_count promise_violation_count
+		flagged_session_rate added_delay_p99_ms vote_p95_ms full_machine_cost proxy_cpu_s capture_cpu_s`) {
+		if !bytes.Contains(encoded, []byte("\n  \""+key+"\": ")) {
+			t.Errorf("the report has no key %s", key)
+		}
+	}
+	if _, offline := runBench(t, bench, "check", directory); !bytes.Equal(encoded, offline) {
+		t.Errorf("the offline report differs:\n%s\nexpected:\n%s", offline, encoded)
+	}
+}
+
+func TestBrokenBuildsFail(t *testing.T) {
+	t.Parallel()
+	bench := buildBench(t)
+	for name, test := range map[string]struct {
+		replacement     labtest.Replacement
+		expectedPromise string
+	}{
+		"reply before logging": {
+			expectedPromise: checker.PromiseCapture,
+			replacement: labtest.Replacement{
+				File: "internal/proxy/captured.go",
+				Old:  "c.log.WaitDurable(c.ctx, c.barrier.Load())",
+				New:  "c.ctx.Err()",
+			},
+		},
+		"skip verification": {
+			expectedPromise: checker.PromiseHandoff,
+			replacement: labtest.Replacement{
+				File: "internal/session/replay.go",
+				Old:  "if divergence == nil {\n\t\tc.actual.drop(",
+				New:  "if divergence = nil; divergence == nil {\n\t\tc.actual.drop(",
+			},
+		},
+		"duplicate a byte at the splice": {
+			expectedPromise: checker.PromiseStream,
+			replacement: labtest.Replacement{
+				File: "internal/session/exchange.go",
+				Old:  "m.undeliveredSize += output.Size()",
+				New: `if m.tier == decoy.Full && m.primary.replay.verifiedCount > 0 && output.Has(protocol.Stream) && len(output.Data) > 0 {
+					output.Data, m.primary.replay.verifiedCount = slices.Concat(output.Data[:1], output.Data), 0
+				}
+				m.undeliveredSize += output.Size()`,
+			},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report, _ := runBench(t, bench, "run", workloadPath, "--binary", labtest.Build(t, test.replacement))
+			if report.Promises[test.expectedPromise] == 0 {
+				t.Errorf("the violations are %v, expected some of %s", report.Promises, test.expectedPromise)
+			}
+			if test.expectedPromise == checker.PromiseHandoff && report.FalseHandoffCount == 0 {
+				t.Error("no false handoff was reported")
+			}
+		})
+	}
+}
