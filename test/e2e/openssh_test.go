@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"bufio"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"decoysplice/internal/lab"
+	"decoysplice/internal/testenv"
+)
+
+// newSSHCommand returns a command that runs program (ssh, scp or sftp), for
+// which the host name "target" logs in with the lab's password.
+func (g *target) newSSHCommand(program string, arguments ...string) *exec.Cmd {
+	testenv.RequireProgram(g.t, "sshpass")
+	return g.Command(lab.AttackerNamespace, slices.Concat([]string{
+		"env", "TERM=xterm", "sshpass", "-p", g.Password, program, "-F", "/dev/null",
+		"-o", "HostName=" + g.Address.String(), "-o", "User=" + g.User, "-o", "LogLevel=ERROR",
+		"-o", "StrictHostKeyChecking=no", "-o", "UserKnownHostsFile=/dev/null", "-o", "PubkeyAuthentication=no",
+	}, arguments)...)
+}
+
+// runCommand runs one command line in a session and returns its trimmed output.
+type runCommand func(line string) string
+
+// openMaster logs in and returns the option that shares the connection.
+func (g *target) openMaster() string {
+	directory, err := os.MkdirTemp("", "ssh") // short enough for a socket path
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	g.t.Cleanup(func() { os.RemoveAll(directory) })
+	socket := filepath.Join(directory, "master")
+	g.start(g.newSSHCommand("ssh", "-MN", "-S", socket, "target"))
+	testenv.WaitUntil(g.t, "ssh has logged in", func() bool {
+		_, err := os.Stat(socket)
+		return err == nil
+	})
+	return "-oControlPath=" + socket
+}
+
+func (g *target) shareMaster(masterOption string) runCommand {
+	return func(line string) string {
+		g.t.Helper()
+		return g.run(g.newSSHCommand("ssh", masterOption, "target", line), nil)
+	}
+}
+
+// openExecSession runs each command in a new channel of one connection.
+func (g *target) openExecSession() runCommand { return g.shareMaster(g.openMaster()) }
+
+var (
+	promptPattern = regexp.MustCompile(`\x1b\[\?2004h.*[#$] $`)
+	escapePattern = regexp.MustCompile(`\x1b\[[?0-9;]*[a-zA-Z]|\r`)
+)
+
+// openTerminalSession types each command into one pty.
+func (g *target) openTerminalSession() runCommand {
+	command := g.newSSHCommand("ssh", "-tt", "target")
+	stdin, err := command.StdinPipe()
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	stdout, err := command.StdoutPipe()
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	g.start(command)
+	reader := bufio.NewReader(stdout)
+	readUntilPrompt := func() string {
+		g.t.Helper()
+		text := ""
+		for !promptPattern.MatchString(text) {
+			word, err := reader.ReadString(' ')
+			if text += word; err != nil {
+				g.t.Fatalf("no prompt after %q: %v", text, err)
+			}
+		}
+		return escapePattern.ReplaceAllString(promptPattern.ReplaceAllString(text, ""), "")
+	}
+	readUntilPrompt()
+	return func(line string) string {
+		g.t.Helper()
+		if _, err := io.WriteString(stdin, line+"\r"); err != nil {
+			g.t.Fatal(err)
+		}
+		_, output, _ := strings.Cut(readUntilPrompt(), "\n")
+		return strings.TrimSpace(output)
+	}
+}
