@@ -45,7 +45,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	group, ctx := errgroup.WithContext(ctx)
 	member.Watch(func(state control.State) {
 		if err := s.applyState(ctx, state, endpoint); err != nil {
-			slog.Error("keeping the previous settings", "version", state.Version, "error", err)
+			member.RejectState(state, err)
 		}
 	})
 	group.Go(func() error { return steer.ServeProbes(ctx, node.Address, credentials, s.isReady) })

@@ -33,6 +33,11 @@ func isKeystroke(input protocol.Message) bool {
 	return input.Has(protocol.Interactive) && !input.Has(protocol.Submit)
 }
 
+// isTimed reports whether the latency of a reply counts from input.
+func isTimed(input protocol.Message) bool {
+	return !input.Has(protocol.Continue) || input.Has(protocol.Submit)
+}
+
 // HandleInput reports input from the attacker, which the caller has appended to
 // the capture log.
 func (m *Machine) HandleInput(input protocol.Message) {
@@ -104,7 +109,7 @@ func (m *Machine) dispatch(input protocol.Message, risky bool) {
 		return
 	}
 	var latency time.Duration
-	if x != nil && (!input.Has(protocol.Continue) || input.Has(protocol.Submit)) {
+	if x != nil && isTimed(input) {
 		latency = m.policy.DrawLatency(input)
 		m.scheduleRelease(x, input, latency)
 	}

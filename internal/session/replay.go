@@ -94,11 +94,10 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	}
 	// A shell without a terminal has no reply boundaries. Its output so far is
 	// verified before each line, which may use an identifier from that output.
-	continued := message.Has(protocol.Continue)
-	if continued && message.Has(protocol.Submit) && !m.verifyPartialReply(l, l.getChannel(message.Channel)) {
+	if message.Has(protocol.Continue) && message.Has(protocol.Submit) && !m.verifyPartialReply(l, l.getChannel(message.Channel)) {
 		return false
 	}
-	if l.tier == decoy.Full && !continued {
+	if l.tier == decoy.Full && isTimed(message) {
 		l.replay.probe = latencyProbe{active: entry.Isolated, input: message, sendTime: m.now}
 	}
 	m.send(l, message)
