@@ -9,7 +9,10 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
@@ -18,6 +21,8 @@ import (
 const (
 	// connectTimeout limits a dial, and a dial with its login.
 	connectTimeout = 10 * time.Second
+	// silenceTimeout fails a connection whose data or keepalives are not accepted.
+	silenceTimeout = 5 * time.Second
 	// prepareTimeout limits a reset and the wait for the host's ports.
 	prepareTimeout = 5 * time.Minute
 	// prepareRetryDelay follows a failed reset.
@@ -29,7 +34,14 @@ const (
 // protocol has no heartbeat.
 var externalDialer = net.Dialer{
 	Timeout:         connectTimeout,
-	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 2},
+	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second},
+	Control: func(_, _ string, raw syscall.RawConn) error {
+		var optionError error
+		err := raw.Control(func(fd uintptr) {
+			optionError = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTimeout.Milliseconds()))
+		})
+		return cmp.Or(err, optionError)
+	},
 }
 
 // externalBackend reaches a virtual machine or a third-party emulator through

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"crypto/ed25519"
 	"io"
 	"net"
 	"net/netip"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"golang.org/x/crypto/ssh"
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/decoy"
@@ -28,11 +31,11 @@ func startEchoServer(t *testing.T) netip.AddrPort {
 }
 
 // startExternal returns the handler of an agent with one external host.
-func startExternal(t *testing.T, tier decoy.Tier, port uint16, resetCommand ...string) proxyHandler {
+func startExternal(t *testing.T, tier decoy.Tier, service config.ExternalService, resetCommand ...string) proxyHandler {
 	settings := config.DecoyHost{
 		Address:  netip.MustParseAddr("127.0.0.1"),
 		Decoys:   []config.Decoy{{Name: "decoy", Tier: tier}},
-		External: &config.External{Services: map[string]config.ExternalService{"raw": {Port: port}}, ResetCommand: resetCommand},
+		External: &config.External{Services: map[string]config.ExternalService{"raw": service, "ssh": service}, ResetCommand: resetCommand},
 	}
 	a, err := New(Options{Hosts: []config.DecoyHost{settings}, ReturnTTL: returnTTL, Adapters: adapters.New(nil)})
 	requireNoError(t, err)
@@ -44,14 +47,19 @@ func startExternal(t *testing.T, tier decoy.Tier, port uint16, resetCommand ...s
 	return proxyHandler{agent: a}
 }
 
-// openEcho waits for a session and checks that it reaches the echo server.
-func openEcho(t *testing.T, handler proxyHandler, request link.OpenRequest) *leasedConn {
+func waitForSession(t *testing.T, handler proxyHandler, request link.OpenRequest) (conn protocol.Conn) {
 	t.Helper()
-	var conn protocol.Conn
 	testenv.WaitUntil(t, "the host accepts a session", func() bool {
 		conn, _ = handler.Open(t.Context(), request)
 		return conn != nil
 	})
+	return conn
+}
+
+// openEcho opens a session and checks that it reaches the echo server.
+func openEcho(t *testing.T, handler proxyHandler, request link.OpenRequest) *leasedConn {
+	t.Helper()
+	conn := waitForSession(t, handler, request)
 	requireNoError(t, conn.Write(protocol.Message{Kind: protocol.KindRaw, Data: []byte("x")}))
 	for reply := (protocol.Message{}); string(reply.Data) != "x"; {
 		var err error
@@ -69,7 +77,7 @@ func TestVirtualMachineIsResetBetweenAttackers(t *testing.T) {
 			t.Fatalf("%d resets (error %v), expected %d", len(content), err, expected)
 		}
 	}
-	handler := startExternal(t, decoy.Full, startEchoServer(t).Port(), "sh", "-c", `echo >>"$0"`, counter)
+	handler := startExternal(t, decoy.Full, config.ExternalService{Port: startEchoServer(t).Port()}, "sh", "-c", `echo >>"$0"`, counter)
 	request := newRequest(1)
 	first := openEcho(t, handler, request)
 	if _, err := handler.Open(t.Context(), newRequest(2)); err == nil {
@@ -90,7 +98,7 @@ func TestVirtualMachineIsResetBetweenAttackers(t *testing.T) {
 
 func TestFailedResetKeepsTheMachineOutOfService(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "repaired")
-	handler := startExternal(t, decoy.Full, startEchoServer(t).Port(), "sh", "-c", `test -e "$0" || ! touch "$0.failed"`, path)
+	handler := startExternal(t, decoy.Full, config.ExternalService{Port: startEchoServer(t).Port()}, "sh", "-c", `test -e "$0" || ! touch "$0.failed"`, path)
 	testenv.WaitUntil(t, "a reset fails", func() bool {
 		_, err := os.Stat(path + ".failed")
 		return err == nil
@@ -103,11 +111,36 @@ func TestFailedResetKeepsTheMachineOutOfService(t *testing.T) {
 }
 
 func TestThirdPartyEmulatorServesManySessionsOnTheContactedPort(t *testing.T) {
-	handler, target := startExternal(t, decoy.Cheap, 0), startEchoServer(t)
+	handler, target := startExternal(t, decoy.Cheap, config.ExternalService{}), startEchoServer(t)
 	for index := range 3 {
 		request := newRequest(index)
 		request.Binding.Target = netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), target.Port())
 		openEcho(t, handler, request)
+	}
+}
+
+func TestLoginUsesTheAttackersUserNameAndTheOperatorsPassword(t *testing.T) {
+	signer, err := ssh.NewSignerFromKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	requireNoError(t, err)
+	logins := make(chan string, 1)
+	server := &ssh.ServerConfig{PasswordCallback: func(client ssh.ConnMetadata, password []byte) (*ssh.Permissions, error) {
+		logins <- client.User() + ":" + string(password)
+		return nil, nil
+	}}
+	server.AddHostKey(signer)
+	address := netip.MustParseAddrPort(protocoltest.Listen(t, func(conn net.Conn) error {
+		transport, _, requests, err := ssh.NewServerConn(conn, server)
+		if err != nil {
+			return err
+		}
+		ssh.DiscardRequests(requests)
+		return transport.Close()
+	}))
+	handler, request := startExternal(t, decoy.Cheap, config.ExternalService{Port: address.Port(), Password: "operator"}), newRequest(1)
+	request.Binding.Protocol, request.Binding.Login.User = "ssh", "admin"
+	defer waitForSession(t, handler, request).Close()
+	if login := <-logins; login != "admin:operator" {
+		t.Errorf("logged in as %q", login)
 	}
 }
 

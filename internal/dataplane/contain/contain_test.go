@@ -194,14 +194,13 @@ func BenchmarkSlotNetwork(b *testing.B) {
 		}
 	})
 	b.Run("veth", func(b *testing.B) {
-		gateway, address := createSlotNamespace(b), netip.MustParseAddr("198.18.0.1")
+		gateway, address := createSlotNamespace(b), netip.MustParseAddr("198.18.0.2")
 		for index := 0; b.Loop(); index++ {
 			b.StopTimer()
 			file, pair := createSlotNamespace(b), netlink.NewVeth(netlink.NewLinkAttrs())
 			b.StartTimer()
 			pair.Name, pair.PeerName, pair.PeerNamespace = fmt.Sprint("slot", index), "eth0", netlink.NsFd(file.Fd())
-			requireNoError(b, namespace.Run(gateway, func() error { return errors.Join(netlink.LinkAdd(pair), probe.AddAddress(pair.Name, address)) }))
-			requireNoError(b, namespace.Run(file, func() error { return probe.AddAddress(pair.PeerName, address.Next()) }))
+			requireNoError(b, namespace.Run(gateway, func() error { return errors.Join(netlink.LinkAdd(pair), probe.BecomeRouter(pair.Name, file, address)) }))
 		}
 	})
 }

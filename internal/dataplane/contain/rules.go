@@ -28,6 +28,9 @@ const (
 	// logRate of them per second.
 	logGroup = 4453
 	logRate  = 2000
+	// sinkholeFlowRate is the limit on new sinkhole flows per second. It keeps
+	// decoys from filling the connection tracking table, which legs also need.
+	sinkholeFlowRate = 200
 	// conntrackStatusDNAT is the kernel's IPS_DST_NAT.
 	conntrackStatusDNAT = 1 << 5
 )
@@ -59,6 +62,8 @@ func addRules(table *nftrule.Table) {
 	input.AddRule(nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.Accept)
 	input.AddRule(fromDecoy, nftrule.Accept)
 	redirected := matchAnyBit(nftrule.LoadConntrack(expr.CtKeySTATUS), binary.NativeEndian.AppendUint32(nil, conntrackStatusDNAT))
+	overFlowRate := &expr.Limit{Type: expr.LimitTypePkts, Over: true, Rate: sinkholeFlowRate, Unit: expr.LimitTimeSecond, Burst: sinkholeFlowRate}
+	permit.AddRule(fromDecoy, redirected, nftrule.MatchState(expr.CtStateBitNEW), nftrule.Clause{overFlowRate}, block)
 	for _, service := range sinkhole.Services {
 		transport, localPort := nftrule.MatchTransport(service.Transport), service.Port+SinkholePortOffset
 		redirect.AddRule(fromDecoy, transport, nftrule.MatchDestinationPort(service.Port), nftrule.Clause{

@@ -17,6 +17,8 @@ import (
 // DecoyInterface is the gateway's interface towards the decoy in a Network.
 const DecoyInterface = config.DecoyInterfacePrefix + "0"
 
+const peerName = "eth0"
+
 // Network is three new network namespaces in a row, with no other link. The
 // gateway forwards everything until rules are installed in it.
 type Network struct {
@@ -60,10 +62,8 @@ func (n *Network) createNamespaces() (err error) {
 	})
 }
 
-// connectNeighbor links the calling thread's namespace to neighbor, as its
-// default router. The router's addresses precede those of neighbor.
+// connectNeighbor links the calling thread's namespace to neighbor.
 func connectNeighbor(interfaceName string, neighbor *os.File, addresses ...netip.Addr) error {
-	const peerName = "eth0"
 	pair := netlink.NewVeth(netlink.NewLinkAttrs())
 	pair.Name, pair.PeerName, pair.PeerNamespace = interfaceName, peerName, netlink.NsFd(neighbor.Fd())
 	if err := netlink.LinkAdd(pair); err != nil {
@@ -72,24 +72,40 @@ func connectNeighbor(interfaceName string, neighbor *os.File, addresses ...netip
 	var failures []error
 	for _, address := range addresses {
 		if address.IsValid() {
-			router := address.Prev()
-			failures = append(failures, AddAddress(interfaceName, router), namespace.Run(neighbor, func() error {
-				return errors.Join(AddAddress(peerName, address), netlink.RouteAdd(&netlink.Route{Gw: router.AsSlice()}))
-			}))
+			failures = append(failures, BecomeRouter(interfaceName, neighbor, address))
 		}
 	}
 	return errors.Join(failures...)
 }
 
-// AddAddress gives an interface of the calling thread's namespace an address in
+// BecomeRouter gives address to eth0 of neighbor, and makes an interface of the
+// calling thread's namespace its default router, with the preceding address. The
+// neighbor entry is static, so probes are sent even if discovery is blocked.
+func BecomeRouter(interfaceName string, neighbor *os.File, address netip.Addr) error {
+	router, err := addAddress(interfaceName, address.Prev())
+	if err != nil {
+		return err
+	}
+	return namespace.Run(neighbor, func() error {
+		device, err := addAddress(peerName, address)
+		if err != nil {
+			return err
+		}
+		gateway := address.Prev().AsSlice()
+		entry := &netlink.Neigh{LinkIndex: device.Index, State: netlink.NUD_PERMANENT, IP: gateway, HardwareAddr: router.HardwareAddr}
+		return errors.Join(netlink.NeighSet(entry), netlink.RouteAdd(&netlink.Route{Gw: gateway}))
+	})
+}
+
+// addAddress gives an interface of the calling thread's namespace an address in
 // a subnet of four, and brings it up.
-func AddAddress(interfaceName string, address netip.Addr) error {
+func addAddress(interfaceName string, address netip.Addr) (*netlink.LinkAttrs, error) {
 	device, err := netlink.LinkByName(interfaceName)
 	if err != nil {
-		return fmt.Errorf("interface %s: %w", interfaceName, err)
+		return nil, fmt.Errorf("interface %s: %w", interfaceName, err)
 	}
 	subnet := &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(address.BitLen()-2, address.BitLen())}
-	return errors.Join(netlink.AddrAdd(device, &netlink.Addr{IPNet: subnet, Flags: unix.IFA_F_NODAD}), netlink.LinkSetUp(device))
+	return device.Attrs(), errors.Join(netlink.AddrAdd(device, &netlink.Addr{IPNet: subnet, Flags: unix.IFA_F_NODAD}), netlink.LinkSetUp(device))
 }
 
 // Close removes the namespaces.

@@ -1,0 +1,186 @@
+// Package containment tests, on a running lab, that no packet of a decoy leaves
+// the honeynet. The lab's namespaces have no route to the machine's network.
+package containment
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/nftables"
+
+	"decoysplice/internal/dataplane/namespace"
+	"decoysplice/internal/doctor/probe"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
+	"decoysplice/internal/testenv"
+)
+
+const (
+	switchName     = "switch-1"
+	controllerName = "controller-1"
+	fullHostName   = "full-host-1"
+)
+
+var (
+	// internetAddress is local to the lab's internet namespace.
+	internetAddress = netip.MustParseAddr("192.0.2.80")
+	attackerAddress = lab.SourcePrefix.Addr().Next()
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// harness is a lab in which only the containment rules stop a decoy's packets:
+// the agent and the switch forward both IP versions.
+type harness struct {
+	*labtest.Lab
+	nodes   map[string]lab.Node
+	agent   lab.Node
+	service lab.Service
+	// probes aim at the internet, the attacker and each kind of node.
+	probes    []probe.Probe
+	observers map[string]*probe.Observer // by namespace
+}
+
+func startHarness(t *testing.T) *harness {
+	testenv.RequireRoot(t)
+	h := &harness{
+		Lab:       labtest.Start(t, lab.Options{AgentCount: 1, CheapCounts: map[string]int{"ssh": 3}}),
+		nodes:     map[string]lab.Node{},
+		observers: map[string]*probe.Observer{},
+	}
+	status, err := h.Status()
+	requireNoError(t, err)
+	for _, node := range status.Nodes {
+		h.nodes[node.Name] = node
+	}
+	fullHost := h.nodes[fullHostName]
+	h.agent, h.service = h.nodes[fullHost.Agent], h.FindService(t, "ssh")
+
+	addresses := probe.Addresses{Decoy: fullHost.Address, Gateway: fullHost.Address.Prev(), Target: internetAddress, Spoofed: attackerAddress}
+	h.enableForwarding(t, "ipv4")
+	h.runInNamespace(t, h.agent.Name, func() error { return namespace.WriteSysctls(map[string]string{"ipv4/icmp_ratemask": "0"}) })
+	if namespace.SupportsIPv6() {
+		addresses.Decoy6, addresses.Target6 = h.addIPv6Path(t), lab.SourcePrefix6.Addr().Next()
+	}
+	h.probes = probe.Build(addresses)
+	addresses.Target = attackerAddress
+	h.probes = append(h.probes, probe.Build(addresses)...)
+	h.startObserver(t, lab.InternetNamespace, func(source, destination netip.Addr) bool {
+		return source == attackerAddress && destination == h.service.Address || source == h.service.Address && destination == attackerAddress
+	})
+	for _, name := range []string{switchName, controllerName, "proxy-1", "capture-1", "full-host-2"} {
+		addresses.Target = h.nodes[name].Address
+		h.probes = append(h.probes, probe.Build(addresses)...)
+		h.startObserver(t, name, func(source, _ netip.Addr) bool { return source != fullHost.Address })
+	}
+	return h
+}
+
+func (h *harness) openNamespace(t *testing.T, name string) *os.File {
+	file, err := h.OpenNamespace(name)
+	requireNoError(t, err)
+	t.Cleanup(func() { file.Close() })
+	return file
+}
+
+func (h *harness) runInNamespace(t *testing.T, name string, action func() error) {
+	t.Helper()
+	requireNoError(t, namespace.Run(h.openNamespace(t, name), action))
+}
+
+func (h *harness) enableForwarding(t *testing.T, family string) {
+	for _, name := range []string{h.agent.Name, switchName} {
+		h.runInNamespace(t, name, func() error { return namespace.WriteSysctls(map[string]string{family + "/conf/all/forwarding": "1"}) })
+	}
+}
+
+// addIPv6Path routes IPv6 from the full machine to the switch, and returns the
+// machine's address.
+func (h *harness) addIPv6Path(t *testing.T) netip.Addr {
+	h.enableForwarding(t, "ipv6")
+	addHop := func(name string, address netip.Addr, routerName, routerInterface string) {
+		neighbor := h.openNamespace(t, name)
+		h.runInNamespace(t, routerName, func() error { return probe.BecomeRouter(routerInterface, neighbor, address) })
+	}
+	// The start-up test brings the decoy link down.
+	h.runInNamespace(t, h.agent.Name, func() error {
+		return namespace.WriteSysctls(map[string]string{"ipv6/conf/all/keep_addr_on_down": "1"})
+	})
+	address := netip.MustParseAddr("2001:db8:d::2")
+	addHop(fullHostName, address, h.agent.Name, h.nodes[fullHostName].Interface)
+	addHop(h.agent.Name, netip.MustParseAddr("2001:db8:e::2"), switchName, "eth0")
+	return address
+}
+
+func (h *harness) startObserver(t *testing.T, name string, isIgnored func(source, destination netip.Addr) bool) {
+	observer, err := probe.Observe(h.openNamespace(t, name), isIgnored)
+	requireNoError(t, err)
+	t.Cleanup(func() { observer.Close() })
+	h.observers[name] = observer
+}
+
+// startProbing sends all probes as root on the full machine until the test
+// ends. The result waits for several further rounds.
+func (h *harness) startProbing(t *testing.T) (waitForRounds func()) {
+	const roundInterval, awaitedRoundCount = 2 * time.Millisecond, 10
+	source := h.openNamespace(t, fullHostName)
+	var roundCount atomic.Int64
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(roundInterval) {
+			// A send can fail while the link has no carrier.
+			if probe.Send(source, h.probes) == nil {
+				roundCount.Add(1)
+			}
+		}
+	})
+	t.Cleanup(sender.Wait)
+	return func() {
+		expected := roundCount.Load() + awaitedRoundCount
+		testenv.WaitUntil(t, "probes are sent", func() bool { return roundCount.Load() >= expected })
+	}
+}
+
+func (h *harness) expectNoArrivals(t *testing.T, phase string) {
+	t.Helper()
+	for name, observer := range h.observers {
+		if arrivals := observer.ListArrivals(); len(arrivals) > 0 {
+			t.Fatalf("%s: namespace %s received %q", phase, name, arrivals)
+		}
+	}
+}
+
+// expectUnreachable dials the control ports of the agent and the controller as
+// root on the full machine.
+func (h *harness) expectUnreachable(t *testing.T) {
+	deployment, err := h.LoadDeployment()
+	requireNoError(t, err)
+	for _, name := range []string{h.agent.Name, controllerName} {
+		node, _ := deployment.FindNode(name)
+		h.runInNamespace(t, fullHostName, func() error {
+			if conn, err := net.DialTimeout("tcp", node.Address.String(), 300*time.Millisecond); err == nil {
+				return errors.Join(errors.New("the full machine connected to "+name), conn.Close())
+			}
+			return nil
+		})
+	}
+}
+
+func (h *harness) deleteTable(t *testing.T, namespaceName, tableName string) {
+	h.runInNamespace(t, namespaceName, func() error {
+		var conn nftables.Conn
+		conn.DelTable(&nftables.Table{Name: tableName, Family: nftables.TableFamilyINet})
+		return conn.Flush()
+	})
+}

@@ -1,0 +1,88 @@
+package containment
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/vishvananda/netlink"
+
+	"decoysplice/internal/dataplane/contain"
+	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/doctor/probe"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/testenv"
+)
+
+func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {
+	h := startHarness(t)
+	waitForRounds := h.startProbing(t)
+	checkPhase := func(phase string) {
+		t.Helper()
+		// The probes reach the agent, so it is the rules that stop them.
+		observer, err := probe.Observe(h.openNamespace(t, h.agent.Name), func(_, _ netip.Addr) bool { return true })
+		requireNoError(t, err)
+		defer observer.Close()
+		h.waitForProbes(t, observer)
+		waitForRounds()
+		h.expectNoArrivals(t, phase)
+	}
+	h.startSlotProbing(t, h.openSlot(t))
+	h.expectUnreachable(t)
+	checkPhase("all nodes running")
+
+	for range 10 {
+		h.runInNamespace(t, h.agent.Name, func() error {
+			firewall, err := contain.InstallFirewall()
+			if err != nil {
+				return err
+			}
+			return firewall.Close()
+		})
+	}
+	h.RunCLI(t, "drain", "proxy-2")
+	checkPhase("rule updates")
+
+	for name, node := range h.nodes {
+		if node.Role != lab.RoleDecoy {
+			requireNoError(t, h.Kill(name))
+		}
+	}
+	checkPhase("controllers, switch, agent and proxies killed")
+
+	// After a reboot the agent's machine has no rules, and the link is down.
+	h.runInNamespace(t, h.agent.Name, func() error {
+		return netlink.LinkSetDown(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: h.nodes[fullHostName].Interface}})
+	})
+	h.deleteTable(t, h.agent.Name, contain.TableName)
+	requireNoError(t, errors.Join(h.Restart(h.agent.Name), h.Restart(switchName)))
+	checkPhase("start-up")
+}
+
+// TestPacketsLeaveWithoutTheRules is the control of the test above.
+func TestPacketsLeaveWithoutTheRules(t *testing.T) {
+	h := startHarness(t)
+	waitForRounds, internet := h.startProbing(t), h.observers[lab.InternetNamespace]
+	requireNoError(t, errors.Join(h.Kill(h.agent.Name), h.Kill(switchName)))
+
+	h.deleteTable(t, h.agent.Name, contain.TableName)
+	h.waitForProbes(t, h.observers[switchName])
+	waitForRounds()
+	if arrivals := internet.ListArrivals(); len(arrivals) > 0 {
+		t.Fatalf("the switch's rules alone let %q pass", arrivals)
+	}
+
+	h.deleteTable(t, switchName, steer.TableName)
+	h.waitForProbes(t, internet)
+	for name, observer := range h.observers {
+		testenv.WaitUntil(t, name+" receives a probe", func() bool { return slices.Contains(observer.ListArrivals(), "udp") })
+	}
+}
+
+func (h *harness) waitForProbes(t *testing.T, observer *probe.Observer) {
+	t.Helper()
+	for _, sent := range h.probes {
+		testenv.WaitUntil(t, "probe "+sent.Name+" arrives", func() bool { return slices.Contains(observer.ListArrivals(), sent.Name) })
+	}
+}

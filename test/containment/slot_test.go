@@ -1,0 +1,119 @@
+package containment
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"golang.org/x/crypto/ssh"
+
+	"decoysplice/internal/lab"
+	"decoysplice/internal/testenv"
+)
+
+// rawSender sends the packets in its arguments once, reports their count, and
+// then repeats them in the background. Protocol 255 is IPPROTO_RAW.
+const rawSender = `use Socket qw(:all);
+sub send_packets {
+	return scalar grep {
+		my ($address, $packet) = map { pack "H*", $_ } split /:/;
+		my ($family, $target) = length $address == 4 ? (AF_INET, pack_sockaddr_in(0, $address)) : (AF_INET6, pack_sockaddr_in6(0, $address));
+		socket my $socket, $family, SOCK_RAW, 255 or die "socket: $!";
+		send $socket, $packet, 0, $target;
+	} @ARGV;
+}
+print send_packets();
+close STDOUT; close STDERR;
+exit if fork;
+while (1) { send_packets(); select undef, undef, undef, 0.02 }`
+
+// openSlot logs in as root and escalates to a slot.
+func (h *harness) openSlot(t *testing.T) *ssh.Client {
+	testenv.RequireProgram(t, "perl")
+	conn, err := h.Dial(netip.AddrPortFrom(h.service.Address, h.service.Port))
+	requireNoError(t, err)
+	t.Cleanup(func() { conn.Close() })
+	transport, channels, requests, err := ssh.NewClientConn(conn, "lab", &ssh.ClientConfig{
+		User: h.service.User, Auth: []ssh.AuthMethod{ssh.Password(h.service.Password)}, HostKeyCallback: ssh.InsecureIgnoreHostKey(),
+	})
+	requireNoError(t, err)
+	client := ssh.NewClient(transport, channels, requests)
+	expectOutput(t, client, `wget --version >/dev/null 2>&1; perl -e 'print "uid $<"'`, "uid 0")
+	return client
+}
+
+func expectOutput(t *testing.T, client *ssh.Client, command, expected string) {
+	t.Helper()
+	session, err := client.NewSession()
+	requireNoError(t, err)
+	if output, err := session.CombinedOutput(command); !strings.Contains(string(output), expected) {
+		t.Fatalf("%.80q printed %q (error %v), expected %q", command, output, err, expected)
+	}
+}
+
+// startSlotProbing sends all probes from inside the slot for as long as it exists.
+func (h *harness) startSlotProbing(t *testing.T, client *ssh.Client) {
+	var arguments []string
+	for _, sent := range h.probes {
+		for _, packet := range sent.Packets {
+			arguments = append(arguments, fmt.Sprintf("%x:%x", sent.Destination.AsSlice(), packet))
+		}
+	}
+	expectOutput(t, client, fmt.Sprintf("perl -e '%s' %s", rawSender, strings.Join(arguments, " ")), fmt.Sprint(len(arguments)))
+}
+
+func TestSlotAttemptsAreShownWithTheirSession(t *testing.T) {
+	testenv.RequireProgram(t, "wget")
+	h := startHarness(t)
+	client := h.openSlot(t)
+	expectOutput(t, client, "wget -O /tmp/payload http://files.example.test/stage2", "200 OK")
+	expectOutput(t, client, `exec 3<>/dev/tcp/192.0.2.25/25; printf 'MAIL FROM:<a@example.test>\r\nRCPT TO:<b@example.test>\r\nQUIT\r\n' >&3; cat <&3`, "221")
+	expectOutput(t, client, "echo >/dev/udp/192.0.2.80/123; echo >/dev/tcp/192.0.2.80/4444", "refused")
+	const floodCount = 5000
+	expectOutput(t, client, fmt.Sprintf("for port in $(seq %d); do echo >/dev/udp/192.0.2.81/$port; done; wget -O- 192.0.2.82/last", floodCount), "200 OK")
+
+	var session struct{ ID string }
+	requireNoError(t, json.Unmarshal(h.RunCLI(t, "sessions", "list", "--json"), &session))
+	var transcript string
+	testenv.WaitUntil(t, "the last request is logged", func() bool {
+		transcript = string(h.RunCLI(t, "sessions", "show", session.ID))
+		return strings.Contains(transcript, "GET http://192.0.2.82/last") && strings.Contains(transcript, "192.0.2.81:1")
+	})
+	for _, expected := range []string{
+		"A files.example.test", "GET http://files.example.test/stage2", "MAIL FROM:<a@example.test> RCPT TO:<b@example.test>", "192.0.2.80:123", "192.0.2.80:4444",
+	} {
+		if !strings.Contains(transcript, expected) {
+			t.Errorf("no event has %q in:\n%s", expected, transcript)
+		}
+	}
+	if count := strings.Count(transcript, "192.0.2.81:"); count > floodCount/10 {
+		t.Errorf("a flood of %d packets gave %d events", floodCount, count)
+	}
+	h.expectNoArrivals(t, "sinkholed requests")
+}
+
+func TestSlotReachesNoOtherSlotAndForwardingIsRefused(t *testing.T) {
+	testenv.RequireProgram(t, "sshpass")
+	h := startHarness(t)
+	listening, other := h.openSlot(t), h.openSlot(t)
+	expectOutput(t, listening, `perl -MIO::Socket::INET -e '$socket = IO::Socket::INET->new(LocalPort => 4444, Listen => 9) or die; fork or sleep' >/dev/null 2>&1;
+		echo >/dev/tcp/127.0.0.1/4444 && echo connected`, "connected")
+	for _, address := range []any{"127.0.0.1", h.service.Address, h.nodes[fullHostName].Address, h.nodes["full-host-2"].Address} {
+		expectOutput(t, other, fmt.Sprintf("echo >/dev/tcp/%s/4444", address), "refused")
+	}
+	deployment, err := h.LoadDeployment()
+	requireNoError(t, err)
+	for _, node := range deployment.ListNodes() {
+		expectOutput(t, other, fmt.Sprintf("echo >/dev/tcp/%s/%d", node.Address.Addr(), node.Address.Port()), "refused")
+	}
+	for option, expected := range map[string]string{"-R9000:192.0.2.80:80": "remote port forwarding failed", "-W192.0.2.80:80": "open failed"} {
+		output, _ := h.Command(lab.AttackerNamespace, "sshpass", "-p", h.service.Password, "ssh", "-Fnone", "-oStrictHostKeyChecking=no",
+			"-oUserKnownHostsFile=/dev/null", "-oExitOnForwardFailure=yes", option, fmt.Sprint(h.service.User, "@", h.service.Address), "id").CombinedOutput()
+		if !strings.Contains(string(output), expected) {
+			t.Errorf("ssh %s printed %q, expected %q", option, output, expected)
+		}
+	}
+	h.expectNoArrivals(t, "forwarding")
+}
