@@ -120,7 +120,7 @@ func (t *trace) explainCheapReply(trigger *command) *history.Failure {
 		if difference != "" && l.hasAnswered(l.comparison.matchedCount) {
 			return &history.Failure{Cause: "a cheap decoy answered: the replay diverged", Detail: difference}
 		}
-		detail := fmt.Sprintf("answered after %s; %s ran %d of %d commands", trigger.Latency, l.Decoy, len(l.Commands), trigger.index+1)
+		detail := fmt.Sprintf("answered after %s; %s ran %d of %d commands", trigger.Latency, l.Decoy, min(len(l.Commands), trigger.index+1), trigger.index+1)
 		if count := len(l.Commands); count > 0 && count <= trigger.index && l.hasAnswered(count-1) && l.Commands[count-1].Output != t.commands[count-1].Output {
 			detail += "; " + describeDifference(t.commands[count-1], l.Commands[count-1].Output)
 		}

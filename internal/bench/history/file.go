@@ -44,7 +44,7 @@ func NewWriter[T any](path string) (*Writer[T], error) {
 	if err != nil {
 		return nil, err
 	}
-	compressor, err := zstd.NewWriter(file)
+	compressor, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedBetterCompression))
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}

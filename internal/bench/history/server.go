@@ -11,7 +11,7 @@ type Leg struct {
 	OpenTime    time.Duration
 	// CloseTime is zero if the decoy's process ended first.
 	CloseTime time.Duration
-	Commands  []Command
+	Commands  Commands
 	Uploads   []Upload
 }
 
@@ -21,9 +21,10 @@ type Command struct {
 	// Output has the form of Exchange.Output.
 	Output    string
 	InputTime time.Duration
-	// ServiceTime includes InjectedDelay. It is zero if the reply did not complete.
-	ServiceTime   time.Duration
-	InjectedDelay time.Duration
+	// ServiceTime is at least TimeResolution, or zero if the reply did not complete.
+	ServiceTime time.Duration
+	// PendingDelay is the injected delay of a reply that did not complete.
+	PendingDelay time.Duration
 }
 
 // Upload is an SFTP upload that a decoy received.
@@ -42,7 +43,7 @@ type LogStream struct {
 	SessionID [16]byte
 	// Connect is nil if another node holds the connection's first record.
 	Connect *Connect
-	Wire    []WireRecord
+	Wire    WireRecords
 	// ReplyEnds holds the sequence numbers of the outputs that end an exchange.
 	ReplyEnds []uint64
 	Owners    []OwnerRecord
