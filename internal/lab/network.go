@@ -83,7 +83,7 @@ func (n *network) addOperator(address netip.Addr) error {
 	}
 	bridge := &netlink.Bridge{LinkAttrs: netlink.NewLinkAttrs()}
 	bridge.Name, bridge.MTU, bridge.HardwareAddr = managementBridge, n.mtu, getHardwareAddress(address)
-	if err := operator.handle.LinkAdd(bridge); err != nil {
+	if err := errors.Join(operator.handle.LinkAdd(bridge), namespace.DisableBridgeFiltering()); err != nil {
 		return err
 	}
 	n.bridgeIndex = bridge.Index

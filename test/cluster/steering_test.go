@@ -98,7 +98,7 @@ func TestClusterRestartsAndServesWithoutControllers(t *testing.T) {
 	sessions.replaceSessions()
 }
 
-func TestRulesApplyKeepsSessionsAndTakesEffect(t *testing.T) {
+func TestRulesApplyAndDecoyDrainKeepSessions(t *testing.T) {
 	t.Parallel()
 	running := startLab(t, lab.Options{})
 	sessions := startLoad(t, running)
@@ -108,11 +108,16 @@ func TestRulesApplyKeepsSessionsAndTakesEffect(t *testing.T) {
 		t.Errorf("an invalid pattern gives %q, %v, expected its line", output, err)
 	}
 	requireNoError(t, os.WriteFile(path, []byte("version: 1\nescalate:\n  smtp: [^MAIL]\n"), 0o600))
+	running.RunCLI(t, "drain", "smtp-1")
+	running.RunCLI(t, "drain", "full-1")
 	running.RunCLI(t, "rules", "apply", path)
 	sessions.replaceSessions()
 	testenv.WaitUntil(t, "the new rule has caused a handoff", func() bool {
-		return bytes.Contains(running.RunCLI(t, "sessions", "list", "--json"), []byte(`"handoff":"committed"`))
+		return bytes.Contains(running.RunCLI(t, "sessions", "list", "--json"), []byte(`"full-2"`))
 	})
+	if bytes.Contains(running.RunCLI(t, "sessions", "list", "--json"), []byte(`"full-1"`)) {
+		t.Error("a session was handed off to the drained machine")
+	}
 }
 
 // BenchmarkFailureDetection times a fault until the switch has changed its rules.

@@ -2,6 +2,7 @@
 package namespace
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -74,6 +75,15 @@ func WriteSysctls(values map[string]string) error {
 		if err := os.WriteFile(filepath.Join("/proc/sys/net", key), []byte(values[key]), 0); err != nil {
 			return fmt.Errorf("set net/%s to %q: %w", key, values[key], err)
 		}
+	}
+	return nil
+}
+
+// DisableBridgeFiltering keeps bridged IPv4 packets out of the IP hooks of the
+// calling thread's namespace, if the kernel would pass them there.
+func DisableBridgeFiltering() error {
+	if err := WriteSysctls(map[string]string{"bridge/bridge-nf-call-iptables": "0"}); !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
 	return nil
 }

@@ -52,6 +52,7 @@ func buildTestNetwork(t testing.TB) *testNetwork {
 		n.deployment.Services = append(n.deployment.Services, config.Service{Addresses: addresses, Ports: map[uint16]string{22: "ssh", 5432: "postgres"}})
 	}
 	n.flowSwitch = n.addNamespace("link add inside up mtu 9000 type bridge", "address add 10.0.0.1/24 dev inside")
+	n.runInside(n.flowSwitch, namespace.DisableBridgeFiltering)
 	n.attacker = n.addNamespace(n.formatVeth("uplink", 1500), "address add 198.18.0.2/24 dev eth0", "address add 2001:db8:a::2/64 dev eth0",
 		"route add default via 198.18.0.1", "route add default via 2001:db8:a::1")
 	n.runIP(n.flowSwitch, "link set uplink up", "address add 198.18.0.1/24 dev uplink", "address add 2001:db8:a::1/64 dev uplink")

@@ -1,0 +1,41 @@
+# Control plane
+
+## Problem
+
+Up to 1,000 nodes need the same inventory and rules. A certificate must allow only its role's calls, a controller that
+returns with an old or empty disk must not vote away a confirmed change, and no node may ever go back to older settings.
+
+## Nodes do not speak etcd
+
+Direct etcd clients would need its role-based access control kept in step with the inventory, and would expose its whole API
+to agents, which sit next to attackers. Instead etcd has no client port. Each node holds one long poll to one controller,
+which also renews its lease. Only switches receive flow tables, so a change of membership costs one message per switch.
+
+`BenchmarkRollout` runs three controllers and 1,000 members in one process. A change of rules reached all of them in 3.3 s
+(mean of three changes; 32-core AMD EPYC VM, load average 45). That includes 1,000 parses of the inventory and 1,000 synced
+cache files on one disk, which separate machines would do in parallel.
+
+## Old and empty disks
+
+A controller cannot tell that its disk is old. So whenever the others have a majority it discards its data and rejoins as a
+learner, which has no vote until it has caught up. The state is at most a megabyte, and the recovery path is thereby the
+path of every restart. The first start uses it too: one controller creates the cluster once all others confirm that they are
+empty, and they join.
+
+The price: for a moment the cluster has two voters, and losing one of them then needs that one back. Without a majority, a
+controller has to trust its disk. A copy from before its last admission has an obsolete member id and is refused. A later
+one is not, and together with a controller that missed a change it can outvote the one that has the change. Nodes that
+received the change keep it, and `status` shows the difference.
+
+## Versions
+
+etcd's revision restarts when all disks are lost, and nodes would then refuse every change as stale. Taking the highest
+version that a node reports would let one compromised agent exhaust the range. A change therefore gets the larger of the
+previous version plus one and the Unix time. The controllers' initial files are always version 1, so fresh controllers
+override nothing until an operator acts.
+
+## What went wrong
+
+- Two controllers that join at once invalidate each other's member list. The loser starts over, 0.5 s later in the run observed.
+- `config apply` took 8 s whenever it removed a node, because it waited for that node's lease to expire.
+- A node reported a version as applied even if it could not use it. Reports now carry the failure.
