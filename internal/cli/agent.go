@@ -3,7 +3,10 @@ package cli
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -48,10 +51,16 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 		return err
 	}
 	defer firewall.Close()
-	log, err := openEgressLog(command.Context(), process)
+	member, err := control.Join(command.Context(), process.deployment, process.credentials, process.node)
 	if err != nil {
 		return err
 	}
+	member.Watch(func(state control.State) {
+		if current, err := config.Find(state.Deployment.Agents, self.Name); err == nil && !haveEqualHosts(current, self) {
+			member.RejectState(state, errors.New("the agent's hosts changed: update its deployment file and restart it"))
+		}
+	})
+	log := openEgressLog(member, process)
 	defer log.close()
 	server, err := agent.New(agent.Options{
 		Hosts:        self.Hosts,
@@ -81,20 +90,28 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 	return nil
 }
 
+// haveEqualHosts ignores Decoy.Drained, which proxies apply.
+func haveEqualHosts(first, second config.Agent) bool {
+	return slices.EqualFunc(first.Hosts, second.Hosts, func(a, b config.DecoyHost) bool {
+		equalDecoys := slices.EqualFunc(a.Decoys, b.Decoys, func(a, b config.Decoy) bool {
+			a.Drained = b.Drained
+			return reflect.DeepEqual(a, b)
+		})
+		a.Decoys = b.Decoys
+		return equalDecoys && reflect.DeepEqual(a, b)
+	})
+}
+
 // egressLog is an agent's own stream in the capture log.
 type egressLog struct {
 	writer *writer.Writer
 	stream *writer.Stream
 }
 
-func openEgressLog(ctx context.Context, process roleProcess) (egressLog, error) {
-	member, err := control.Join(ctx, process.deployment, process.credentials, process.node)
-	if err != nil {
-		return egressLog{}, err
-	}
+func openEgressLog(member *control.Member, process roleProcess) egressLog {
 	output := writer.New(writer.Options{Name: process.node.Name, TLS: process.credentials.ClientConfig(pki.RoleCapture)})
 	member.Watch(func(state control.State) { output.SetNodes(state.Deployment.Captures) })
-	return egressLog{writer: output, stream: output.OpenStream(record.NewSessionID())}, nil
+	return egressLog{writer: output, stream: output.OpenStream(record.NewSessionID())}
 }
 
 func (l egressLog) appendEvent(attempt event.Egress) {

@@ -1,0 +1,41 @@
+# Containment and the sinkhole
+
+## Problem
+
+The attacker has root on the decoy, so the rules must be outside it and must outlive our processes. Attempts should look plausible and be tied to a session, while slots are created at up to 200 a second.
+
+## The agent forwards nothing
+
+Because the agent relays sessions, no decoy packet ever has to cross it. The rules therefore hold no address and no per-session state, and match the interface prefix `decoy`. A change of inventory needs no rule update, and an interface that is added or forgotten is contained as well.
+
+A drop in the forward chain is not enough. With a spoofed source, the decoy can make the agent's own kernel carry its bytes out. `decoysplice doctor` has four such probes:
+
+| Probe | Carrier | Stopped by |
+|---|---|---|
+| Echo request | Echo reply | Deciding in prerouting |
+| TTL 1 | Time exceeded, sent before the forward hook | Deciding in prerouting |
+| DNS query | The sinkhole's reply | Reverse path check |
+| Unknown IPv6 hop-by-hop option | Parameter problem, sent before prerouting | An output rule |
+
+All four arrive without rules. In a build without the header and output rules, the last two still arrive, though every direct probe is dropped. That build is now a test of `doctor`.
+
+## The network of a slot
+
+`go test ./internal/dataplane/contain -bench Slot -benchtime 50x`, three runs on a shared and heavily loaded AMD EPYC guest; creating the namespace is excluded:
+
+| Option | Set-up, ms |
+|---|---|
+| A veth pair with addresses and a route | 2.27, 2.34, 4.06 |
+| No link: a local default route, and sockets opened inside the namespace (chosen) | 0.47, 0.49, 0.57 |
+
+The veth would also need an address per slot, forwarding on the decoy host, rules between slots, and a defense against one slot spoofing another to misattribute events. Without a link, the socket that saw the packet identifies the session, and the slot is contained even on a host with no rules. The cost is realism: the slot has no `eth0`, and every address is 0 hops away. A TUN device with a user-space stack would fix that. It was not tried, because `/dev/net/tun` is not available to every unprivileged user.
+
+## Wrong guesses in the tests
+
+- The first end-to-end test would have passed for IPv6 without testing it. The rules also drop neighbor discovery, so the probes never left the decoy. This showed because each phase first requires every probe to reach the agent's interface. The sender now has a static neighbor entry, as root could.
+- The control waited 8 s for the TTL probe under the kernel's ICMP rate limit. That limit could also hide a leak, so the test turns it off.
+- The lab's agents do not forward, so removing the rules alone would prove little. The test enables forwarding for both IP versions first.
+
+## Events
+
+Blocked and sinkholed attempts have separate token buckets. With one, a port scan would use up the tokens and hide the URL of the download that follows it, which is what an analyst most needs. The agent writes events to its own stream rather than through the proxy, because a retained slot keeps running after its session has closed.
