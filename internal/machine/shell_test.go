@@ -211,3 +211,20 @@ func TestSCPUpload(t *testing.T) {
 	expectMatch(t, client.readExchange()[shell.KindExitStatus], "^0$")
 	client.expectOutput("cat /tmp/file", "a\x00b")
 }
+
+// Identifier translation would alter file contents that are not Opaque.
+func TestSCPDownloadIsOpaque(t *testing.T) {
+	testenv.RequireProgram(t, "scp")
+	client := logIn(t, startMachine(t, Options{}), "root")
+	client.startChannel(shell.Setup{}, shell.KindExec, "scp -f /etc/hostname")
+	client.send(shell.KindData, protocol.Continue, "\x00\x00\x00")
+	var opaque []byte
+	for ended := false; !ended; {
+		message, err := client.conn.Read()
+		requireNoError(t, err)
+		if ended = message.Has(protocol.End); message.Has(protocol.Opaque) {
+			opaque = append(opaque, message.Data...)
+		}
+	}
+	expectMatch(t, string(opaque), "^C0644 7 hostname\nweb-07\n\x00$")
+}

@@ -38,6 +38,7 @@ type channel struct {
 	terminal              *terminal
 	stdin, stdout, stderr *os.File
 	input                 *inputQueue
+	isDownload            bool
 }
 
 func newChannel(s *session, number uint32, setup shell.Setup) *channel {
@@ -50,6 +51,7 @@ func (c *channel) start(request protocol.Message) {
 	if c.process != nil {
 		return
 	}
+	c.isDownload = shell.IsDownloadCommand(request.Data)
 	if err := c.startProcess(request); err != nil {
 		c.end(c.newStreamMessage(shell.KindStderr, []byte(err.Error()+"\n")), c.newMessage(shell.KindEOF, ""),
 			c.newMessage(shell.KindExitStatus, "1"))
@@ -231,7 +233,11 @@ func (c *channel) newMessage(kind protocol.Kind, text string) protocol.Message {
 }
 
 func (c *channel) newStreamMessage(kind protocol.Kind, data []byte) protocol.Message {
-	return protocol.Message{Channel: c.number, Kind: kind, Flags: protocol.Stream, Data: data}
+	flags := protocol.Stream
+	if c.isDownload && kind == shell.KindData {
+		flags |= protocol.Opaque
+	}
+	return protocol.Message{Channel: c.number, Kind: kind, Flags: flags, Data: data}
 }
 
 func (c *channel) newExitMessage() protocol.Message {

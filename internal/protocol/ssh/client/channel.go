@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
-	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,9 +19,6 @@ const (
 	initialReadSize = 4 << 10
 	maxReadSize     = 64 << 10
 )
-
-// downloadCommand matches the server side of an scp download.
-var downloadCommand = regexp.MustCompile(`^scp( -\w+)* -\w*f `)
 
 // channel is one session channel. Errors of its writes are ignored: they mean
 // that the channel or the connection has ended, which receiveOutput reports.
@@ -100,7 +96,7 @@ func (c *channel) receiveOutput(requests <-chan *ssh.Request) {
 	switch {
 	case c.start.Kind == shell.KindSubsystem:
 		c.relaySFTP()
-	case downloadCommand.Match(c.start.Data):
+	case shell.IsDownloadCommand(c.start.Data):
 		c.relayStream(c.stream, shell.KindData, protocol.Opaque)
 	default:
 		c.relayStream(c.stream, shell.KindData, 0)
