@@ -7,10 +7,11 @@ build:
 
 demo: build
 	@scripts/install-packages lab
-	@bin/decoybench demo
+	@scripts/demo
 
 test:
 	scripts/install-packages test
+	-npm ci --prefix test/e2e/testdata --silent
 	go test -timeout 40m ./...
 
 lint:

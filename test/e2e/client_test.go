@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
+	"maps"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -13,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/capture/record"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
 	"decoysplice/internal/rules"
@@ -30,7 +33,9 @@ type cluster struct {
 // no outcome depends on the speed of the machine.
 func startCluster(t *testing.T, options lab.Options) *cluster {
 	t.Helper()
-	options.Rules = regexp.MustCompile(`hold_timeout_ms: \d+`).ReplaceAll(rules.DefaultFile, []byte("hold_timeout_ms: 60000"))
+	if options.Rules == nil {
+		options.Rules = regexp.MustCompile(`hold_timeout_ms: \d+`).ReplaceAll(rules.DefaultFile, []byte("hold_timeout_ms: 60000"))
+	}
 	running := labtest.Start(t, options)
 	status, err := running.Status()
 	if err != nil {
@@ -106,6 +111,33 @@ func (g *target) expectSession(tier, handoff string) (found loggedSession) {
 		return false
 	})
 	return found
+}
+
+// readLoggedInput returns the data of a session's input records.
+func (g *target) readLoggedInput(sessionID string) string {
+	deployment, err := g.LoadDeployment()
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	inputs := map[uint64]string{}
+	for _, node := range deployment.Captures {
+		err := reader.ScanDirectory(g.t.Context(), node.Directory, record.Filter{}, func(r record.Record, _ time.Time) error {
+			if r.Session.String() != sessionID || r.Type != record.Input {
+				return nil
+			}
+			message, err := r.DecodeMessage()
+			inputs[r.Sequence] = string(message.Data)
+			return err
+		})
+		if err != nil {
+			g.t.Fatal(err)
+		}
+	}
+	var text strings.Builder
+	for _, sequence := range slices.Sorted(maps.Keys(inputs)) {
+		text.WriteString(inputs[sequence])
+	}
+	return text.String()
 }
 
 func expectEqual(t *testing.T, actual, expected string) {

@@ -23,14 +23,11 @@ func TestSSHHandoff(t *testing.T) {
 		"derived random data blocks it":  checkDerivedRandomData,
 		"a returning attacker":           checkReturningAttacker,
 	}
-	for name, isReal := range map[string]bool{"sandbox": false, "OpenSSH": true} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, lab.Options{CheapCounts: map[string]int{"ssh": len(tests)}, Real: isReal, ReturnTTL: time.Hour})
-			for name, check := range tests {
-				t.Run(name, func(t *testing.T) { check(c.takeTarget(t, "ssh")) })
-			}
-		})
-	}
+	runWithEachServer(t, lab.Options{CheapCounts: map[string]int{"ssh": len(tests)}, ReturnTTL: time.Hour}, func(t *testing.T, c *cluster) {
+		for name, check := range tests {
+			t.Run(name, func(t *testing.T) { check(c.takeTarget(t, "ssh")) })
+		}
+	})
 }
 
 func checkStateSurvives(g *target, run runCommand) {

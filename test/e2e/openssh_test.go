@@ -18,25 +18,27 @@ import (
 // which the host name "target" logs in with the lab's password.
 func (g *target) newSSHCommand(program string, arguments ...string) *exec.Cmd {
 	testenv.RequireProgram(g.t, "sshpass")
-	return g.Command(lab.AttackerNamespace, slices.Concat([]string{
-		"env", "TERM=xterm", "sshpass", "-p", g.Password, program, "-F", "/dev/null",
-		"-o", "HostName=" + g.Address.String(), "-o", "User=" + g.User, "-o", "LogLevel=ERROR",
-		"-o", "StrictHostKeyChecking=no", "-o", "UserKnownHostsFile=/dev/null", "-o", "PubkeyAuthentication=no",
-	}, arguments)...)
+	configPath := filepath.Join(g.t.TempDir(), "config")
+	const config = "HostName %s\nUser %s\nLogLevel ERROR\nStrictHostKeyChecking accept-new\nUserKnownHostsFile /dev/null\nPubkeyAuthentication no\n"
+	if err := os.WriteFile(configPath, fmt.Appendf(nil, config, g.Address, g.User), 0o600); err != nil {
+		g.t.Fatal(err)
+	}
+	prefix := []string{"env", "TERM=xterm", "sshpass", "-p", g.Password, program, "-F", configPath}
+	return g.Command(lab.AttackerNamespace, slices.Concat(prefix, arguments)...)
 }
 
 // runCommand runs one command line in a session and returns its trimmed output.
 type runCommand func(line string) string
 
 // openMaster logs in and returns the option that shares the connection.
-func (g *target) openMaster() string {
+func (g *target) openMaster(options ...string) string {
 	directory, err := os.MkdirTemp("", "ssh") // short enough for a socket path
 	if err != nil {
 		g.t.Fatal(err)
 	}
 	g.t.Cleanup(func() { os.RemoveAll(directory) })
 	socket := filepath.Join(directory, "master")
-	g.start(g.newSSHCommand("ssh", "-MN", "-S", socket, "target"))
+	g.start(g.newSSHCommand("ssh", append(options, "-MN", "-S", socket, "target")...))
 	testenv.WaitUntil(g.t, "ssh has logged in", func() bool {
 		_, err := os.Stat(socket)
 		return err == nil
