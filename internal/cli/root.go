@@ -16,6 +16,6 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(newRulesCommand())
 	root.AddCommand(newCaptureCommand(), newSessionsCommand())
 	root.AddCommand(newProxyCommand())
-	root.AddCommand(newAgentCommand(), newDecoyCommand(), newDoctorCommand())
+	root.AddCommand(newAgentCommand(), newDecoyCommand(), newDoctorCommand(), newEgressCommand())
 	return root
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/vishvananda/netlink"
@@ -31,6 +32,9 @@ func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {
 	h.startSlotProbing(t, h.openSlot(t))
 	h.expectUnreachable(t)
 	checkPhase("all nodes running")
+	testenv.WaitUntil(t, "the machine's attempts are logged", func() bool {
+		return strings.Contains(string(h.RunCLI(t, "egress")), `"decoy":"`+fullHostName+`","action":"blocked"`)
+	})
 
 	for range 10 {
 		h.runInNamespace(t, h.agent.Name, func() error {
