@@ -21,6 +21,8 @@ type Sessions struct {
 	SourceConnectionLimit int `yaml:"source_connection_limit,omitempty"`
 	// TranscriptLimitMiB is the size above which a session stays on its decoy.
 	TranscriptLimitMiB int `yaml:"transcript_limit_mib,omitempty"`
+	// AckGate takes effect when a proxy starts.
+	AckGate GateMode `yaml:"ack_gate,omitempty"`
 }
 
 func (s *Sessions) validate(v validator) {
@@ -28,6 +30,7 @@ func (s *Sessions) validate(v validator) {
 	applyPositiveDefault(v, "connection_limit", &s.ConnectionLimit, 8000)
 	applyPositiveDefault(v, "source_connection_limit", &s.SourceConnectionLimit, 4000)
 	applyPositiveDefault(v, "transcript_limit_mib", &s.TranscriptLimitMiB, 1024)
+	s.AckGate.validate(v.at("ack_gate"))
 }
 
 func applyPositiveDefault[T int | time.Duration](v validator, key string, value *T, defaultValue T) {

@@ -2,10 +2,10 @@ package proxy
 
 import (
 	"context"
-	"net"
 	"sync/atomic"
 
 	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/dataplane/gate"
 )
 
 // capturedConn is the attacker's socket under the output commit rule: nothing
@@ -13,12 +13,14 @@ import (
 // adapter does its I/O through it, so the rule also covers handshakes, echo and
 // errors.
 type capturedConn struct {
-	net.Conn
+	*gate.Conn
 	ctx    context.Context
 	cancel context.CancelFunc
 	log    *writer.Stream
 	// barrier is the sequence number that must be durable before a write.
 	barrier atomic.Uint64
+	// wireSequence is that of the latest wire record. gate.Conn serializes its use.
+	wireSequence uint64
 }
 
 func (c *capturedConn) raiseBarrier(sequence uint64) {
@@ -34,11 +36,7 @@ func (c *capturedConn) Read(buffer []byte) (int, error) {
 	if err := c.log.WaitCapacity(c.ctx); err != nil {
 		return 0, err
 	}
-	length, err := c.Conn.Read(buffer)
-	if length > 0 {
-		c.raiseBarrier(c.log.AppendWire(buffer[:length]))
-	}
-	return length, err
+	return c.Conn.Read(buffer)
 }
 
 func (c *capturedConn) Write(data []byte) (int, error) {
@@ -53,7 +51,14 @@ func (c *capturedConn) Close() error {
 	return c.Conn.Close()
 }
 
-// SetLinger lets an adapter close with a reset, as its real server would.
-func (c *capturedConn) SetLinger(seconds int) error {
-	return c.Conn.(*net.TCPConn).SetLinger(seconds)
+// AppendWire implements gate.Log.
+func (c *capturedConn) AppendWire(data []byte, handleDurable func()) {
+	if len(data) > 0 {
+		c.wireSequence = c.log.AppendWire(data)
+		c.raiseBarrier(c.wireSequence)
+	}
+	c.log.NotifyDurable(c.wireSequence, handleDurable)
 }
+
+// WaitMemory implements gate.Log.
+func (c *capturedConn) WaitMemory() error { return c.log.WaitMemory(c.ctx) }

@@ -6,12 +6,12 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/netip"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/event"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
@@ -33,17 +33,14 @@ type connection struct {
 	relay atomic.Pointer[relay]
 }
 
-func getAddrPort(address net.Addr) netip.AddrPort {
-	addrPort := address.(*net.TCPAddr).AddrPort()
-	return netip.AddrPortFrom(addrPort.Addr().Unmap(), addrPort.Port())
-}
-
-func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
+func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	defer socket.Close()
 	current := s.settings.Load()
-	source, target := getAddrPort(socket.RemoteAddr()), getAddrPort(socket.LocalAddr())
+	tuple := rawtcp.GetTuple(socket).Reverse()
+	source, target := tuple.Source, tuple.Destination
 	personaName, protocolName, found := current.deployment.FindService(target)
 	if !found || !s.capture.Available() {
+		s.gate.Reject(socket)
 		return
 	}
 	c := &connection{server: s, settings: current, profile: current.profiles[personaName], adapter: current.adapters[protocolName]}
@@ -52,24 +49,28 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 		SessionID: sessionID.String(), Protocol: protocolName, Persona: personaName,
 		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(),
 	}
-	c.socket.Conn, c.socket.log = socket, s.capture.OpenStream(sessionID)
+	c.socket.log = s.capture.OpenStream(sessionID)
 	defer c.socket.log.Close()
 	c.socket.ctx, c.socket.cancel = context.WithCancel(ctx)
 	defer c.socket.cancel()
-	defer context.AfterFunc(ctx, c.shutDown)()
 
 	c.Record(event.Connect{Protocol: protocolName, Persona: personaName, Proxy: s.node.Name, Source: source, Target: target})
-	c.Record(event.Close{Reason: c.converse()})
+	c.Record(event.Close{Reason: c.converse(ctx, socket)})
 }
 
 // converse runs the session and returns why it ended.
-func (c *connection) converse() (reason string) {
+func (c *connection) converse(ctx context.Context, socket *net.TCPConn) (reason string) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			reason = c.reportPanic(cause)
 		}
 	}()
 	var err error
+	if c.socket.Conn, err = c.server.gate.Attach(socket, &c.socket); err != nil {
+		return err.Error()
+	}
+	defer c.socket.Close()
+	defer context.AfterFunc(ctx, c.shutDown)()
 	if c.identity, err = c.server.identities.Get(c.profile.persona, c.binding.Target.Addr()); err != nil {
 		slog.Error("no identity", "target", c.binding.Target, "error", err)
 		return err.Error()

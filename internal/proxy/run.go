@@ -10,6 +10,8 @@ import (
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/config"
 	"decoysplice/internal/control"
+	"decoysplice/internal/dataplane/gate"
+	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/hrtimer"
 	"decoysplice/internal/persona"
@@ -33,10 +35,19 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 		return err
 	}
 	defer s.scheduler.Close()
+	if err := gate.BlockDevice(steer.TunnelName); err != nil {
+		return err
+	}
 	endpoint, err := steer.SetUpProxy(state.Deployment, node)
 	if err != nil {
 		return err
 	}
+	replyRoute := rawtcp.Route{Device: steer.TunnelName, Mark: steer.ReplyMark}
+	if s.gate, err = gate.Open(state.Deployment.Sessions.AckGate, replyRoute); err != nil {
+		return err
+	}
+	defer s.gate.Close()
+	slog.Info("the ACK gate is installed", "filter", s.gate.GetMode())
 	s.capture = writer.New(writer.Options{Name: node.Name, TLS: credentials.ClientConfig(pki.RoleCapture)})
 	defer s.closeCapture()
 	s.decoys = pool.New(pool.Options{Name: node.Name, TLS: credentials.ClientConfig(pki.RoleAgent)})

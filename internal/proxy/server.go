@@ -13,6 +13,7 @@ import (
 
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/config"
+	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/hrtimer"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/pool"
@@ -22,6 +23,7 @@ import (
 type server struct {
 	node       config.Node
 	capture    *writer.Writer
+	gate       *gate.Gate
 	decoys     *pool.Pool
 	identities *persona.Identities
 	scheduler  *hrtimer.Scheduler
@@ -56,7 +58,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 			slog.Error("accept failed", "error", err)
 			time.Sleep(acceptRetryDelay)
 		default:
-			connections.Go(func() { s.serveConnection(ctx, socket) })
+			connections.Go(func() { s.serveConnection(ctx, socket.(*net.TCPConn)) })
 		}
 	}
 }

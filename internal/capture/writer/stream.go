@@ -233,12 +233,18 @@ func (s *Stream) WaitCapacity(ctx context.Context) error {
 			if err := s.writer.waitForSource(ctx, source); err != nil {
 				return err
 			}
-			return s.writer.waitBacklogBelow(ctx, hardBacklogLimit)
+			return s.WaitMemory(ctx)
 		}
 		if err := s.WaitDurable(ctx, awaited); err != nil {
 			return err
 		}
 	}
+}
+
+// WaitMemory waits until the writer's total backlog is below its limit. It
+// replaces WaitCapacity for bytes that a receive window already bounds.
+func (s *Stream) WaitMemory(ctx context.Context) error {
+	return s.writer.waitBacklogBelow(ctx, hardBacklogLimit)
 }
 
 // Close releases the stream. Its records still become durable, and its

@@ -1,0 +1,174 @@
+package gate
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/dataplane/rawtcp"
+)
+
+// Log stores the bytes that one connection receives.
+type Log interface {
+	// AppendWire appends a copy of data, which may be empty, without blocking.
+	// It calls handleDurable when data and all earlier bytes are durable. Those
+	// calls run one at a time, in order.
+	AppendWire(data []byte, handleDurable func())
+	// WaitMemory blocks while the log cannot buffer more bytes.
+	WaitMemory() error
+}
+
+// Conn is a gated connection. It appends each received byte to its Log exactly
+// once, whether or not Read is being called.
+type Conn struct {
+	net.Conn
+	raw  syscall.RawConn
+	gate *Gate
+	flow *flow
+	log  Log
+	// heldAck is the latest ACK that had to wait.
+	heldAck         atomic.Uint32
+	isPeekScheduled atomic.Bool
+	resetsOnClose   atomic.Bool
+
+	// mutex makes taking bytes from the socket and logging them one step.
+	mutex sync.Mutex
+	// loggedCount exceeds readCount by the logged bytes that are still in the socket.
+	readCount, loggedCount uint64
+	// isComplete is set when the log has all bytes that can ever be acknowledged.
+	isComplete           bool
+	isDetached, isClosed bool
+}
+
+// Attach gates socket, which must not have been read or written. Until then,
+// the peer gets no ACK for its data. The result must be closed.
+func (g *Gate) Attach(socket *net.TCPConn, log Log) (*Conn, error) {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{Conn: socket, raw: raw, gate: g, log: log}
+	c.flow = &flow{tuple: rawtcp.GetTuple(socket), notifyHeld: c.schedulePeek}
+	if err := g.registerSocket(raw, c.flow); err != nil {
+		return nil, fmt.Errorf("gate the connection from %s: %w", socket.RemoteAddr(), err)
+	}
+	return c, nil
+}
+
+// Reject closes a socket that was not attached, and acknowledges none of its bytes.
+func (g *Gate) Reject(socket *net.TCPConn) {
+	defer socket.Close()
+	f := &flow{tuple: rawtcp.GetTuple(socket)}
+	if raw, err := socket.SyscallConn(); err == nil && g.registerSocket(raw, f) == nil {
+		g.retireFlow(f)
+	}
+}
+
+func (g *Gate) registerSocket(raw syscall.RawConn, f *flow) error {
+	return rawtcp.Control(raw, func(fd int) error {
+		parameters, err := rawtcp.GetParameters(fd)
+		// Otherwise an urgent byte would take a sequence number and never be read.
+		if err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1)); err != nil {
+			return err
+		}
+		if f.firstSendSequence, f.firstReceiveSequence, err = rawtcp.GetFirstSequences(fd); err != nil {
+			return err
+		}
+		f.watermark.Store(f.firstReceiveSequence)
+		f.dataWatermark.Store(f.firstReceiveSequence)
+		return g.addFlow(f, parameters)
+	})
+}
+
+// Read returns only bytes that it has appended to the log.
+func (c *Conn) Read(buffer []byte) (length int, err error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	waitErr := c.raw.Read(func(fd uintptr) bool {
+		length, err = c.readAvailable(int(fd), buffer)
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	switch {
+	case waitErr != nil:
+		return 0, waitErr
+	case err != nil:
+		return 0, os.NewSyscallError("read", err)
+	case length == 0:
+		return 0, io.EOF
+	default:
+		return length, nil
+	}
+}
+
+func (c *Conn) readAvailable(fd int, buffer []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isDetached || c.isClosed {
+		return 0, unix.EAGAIN // Closing the socket ends the wait.
+	}
+	length, err := unix.Read(fd, buffer)
+	if err != nil {
+		return 0, err
+	}
+	if c.readCount += uint64(length); c.readCount > c.loggedCount {
+		c.appendLocked(buffer[length-int(c.readCount-c.loggedCount):length], false)
+	} else if length == 0 {
+		c.appendLocked(nil, true)
+	}
+	return length, nil
+}
+
+// appendLocked logs data, and advances the watermark once it is durable.
+func (c *Conn) appendLocked(data []byte, isLast bool) {
+	if c.isComplete {
+		return
+	}
+	c.loggedCount, c.isComplete = c.loggedCount+uint64(len(data)), isLast
+	byteCount := c.loggedCount
+	c.log.AppendWire(data, func() { c.flow.advanceWatermark(byteCount, isLast) })
+}
+
+// SetLinger is that of net.TCPConn.
+func (c *Conn) SetLinger(seconds int) error {
+	c.resetsOnClose.Store(seconds == 0)
+	return c.Conn.(*net.TCPConn).SetLinger(seconds)
+}
+
+// Close logs the unread bytes and closes the socket.
+func (c *Conn) Close() error {
+	c.mutex.Lock()
+	if !c.isClosed {
+		c.isClosed = true
+		if !c.isDetached {
+			_ = rawtcp.Control(c.raw, c.completeLogLocked) // A failed socket acknowledges nothing more.
+		}
+		c.log.AppendWire(nil, func() { c.gate.retireFlow(c.flow) })
+	}
+	c.mutex.Unlock()
+	return c.Conn.Close()
+}
+
+// completeLogLocked lets the kernel acknowledge a FIN that arrives after the
+// close. A socket that is shut down answers data with a reset, so from then on
+// only a FIN can take the next sequence number.
+func (c *Conn) completeLogLocked(fd int) error {
+	if c.isComplete {
+		return nil
+	}
+	if err := c.logUnreadLocked(fd); err != nil || c.loggedCount > c.readCount || c.resetsOnClose.Load() {
+		return err // The close sends a reset.
+	}
+	if err := errors.Join(unix.Shutdown(fd, unix.SHUT_RDWR), c.logUnreadLocked(fd)); err != nil {
+		return err
+	}
+	c.appendLocked(nil, true)
+	return nil
+}

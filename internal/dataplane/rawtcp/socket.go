@@ -1,0 +1,84 @@
+package rawtcp
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+	"golang.org/x/sys/unix"
+)
+
+// Control calls action with the descriptor of socket.
+func Control(socket syscall.RawConn, action func(fd int) error) error {
+	var actionErr error
+	if err := socket.Control(func(fd uintptr) { actionErr = action(int(fd)) }); err != nil {
+		return err
+	}
+	return actionErr
+}
+
+// GetTuple returns the tuple of the segments that the TCP connection conn sends.
+func GetTuple(conn net.Conn) Tuple {
+	convert := func(address net.Addr) netip.AddrPort {
+		addrPort := address.(*net.TCPAddr).AddrPort()
+		return netip.AddrPortFrom(addrPort.Addr().Unmap().WithZone(""), addrPort.Port())
+	}
+	return Tuple{Source: convert(conn.LocalAddr()), Destination: convert(conn.RemoteAddr())}
+}
+
+// Parameters holds what a connection has negotiated.
+type Parameters struct {
+	// LocalScale and PeerScale are the shifts of the windows that each side sends.
+	LocalScale, PeerScale  uint8
+	HasTimestamps, HasSACK bool
+	// MaxPayloadSize is the limit for a segment to the peer that has no SACK option.
+	MaxPayloadSize int
+}
+
+// GetParameters returns the parameters of the TCP socket fd.
+func GetParameters(fd int) (Parameters, error) {
+	const timestampsBit, sackBit, scalesOffset = 1, 2, 6
+	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+	if err != nil {
+		return Parameters{}, fmt.Errorf("read TCP_INFO: %w", err)
+	}
+	// The scales are two bit fields, which unix.TCPInfo treats as padding.
+	scales := (*[unix.SizeofTCPInfo]byte)(unsafe.Pointer(info))[scalesOffset]
+	if cpu.IsBigEndian {
+		scales = scales<<4 | scales>>4
+	}
+	return Parameters{
+		LocalScale: scales >> 4, PeerScale: scales & 0xf, MaxPayloadSize: int(info.Snd_mss),
+		HasTimestamps: info.Options&timestampsBit != 0, HasSACK: info.Options&sackBit != 0,
+	}, nil
+}
+
+// GetFirstSequences returns the sequence numbers of the first payload bytes of
+// an accepted socket that has not been written to. It needs CAP_NET_ADMIN.
+func GetFirstSequences(fd int) (send, receive uint32, err error) {
+	const receiveQueue, sendQueue = 1, 2
+	if err := unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON); err != nil {
+		return 0, 0, fmt.Errorf("enable TCP_REPAIR: %w", err)
+	}
+	getSequence := func(queue int) uint32 {
+		selectErr := unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_REPAIR_QUEUE, queue)
+		sequence, readErr := unix.GetsockoptInt(fd, unix.SOL_TCP, unix.TCP_QUEUE_SEQ)
+		err = errors.Join(err, selectErr, readErr)
+		return uint32(sequence)
+	}
+	send = getSequence(sendQueue)
+	// The sequence number belongs to a count that is equal before and after it.
+	// The receive window bounds the number of attempts.
+	for receivedCount, isStable := uint64(0), false; !isStable && err == nil; {
+		receive = getSequence(receiveQueue) - uint32(receivedCount)
+		info, infoErr := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+		if err = errors.Join(err, infoErr); err == nil {
+			receivedCount, isStable = info.Bytes_received, info.Bytes_received == receivedCount
+		}
+	}
+	return send, receive, errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP))
+}

@@ -1,0 +1,169 @@
+package packet_test
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/dataplane/namespace"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
+	"decoysplice/internal/testenv"
+)
+
+// gateOff removes the NFQUEUE filter.
+var gateOff = labtest.Replacement{File: "internal/dataplane/gate/rules.go", Old: "rawtcp.Enqueue(queueNumber)", New: "rawtcp.Enqueue(queueNumber)[:0]"}
+
+var trafficPatterns = map[string]func(*client, testing.TB){
+	"echo": (*client).runEcho, "upload": (*client).runUpload, "duplex": (*client).runDuplex,
+}
+
+func TestGate(t *testing.T) {
+	t.Parallel()
+	for _, mode := range gateModes {
+		t.Run(string(mode), func(t *testing.T) {
+			t.Parallel()
+			running := startLab(t, config.Sessions{AckGate: mode})
+			for name, runTraffic := range trafficPatterns {
+				t.Run(name+"/IPv4", func(t *testing.T) { checkGatedSession(t, running, false, runTraffic) })
+				t.Run(name+"/IPv6", func(t *testing.T) { checkGatedSession(t, running, true, runTraffic) })
+				t.Run(name+"/lossy", func(t *testing.T) {
+					injectLoss(t, running)
+					checkGatedSession(t, running, false, runTraffic)
+				})
+			}
+			t.Run("paused capture node", func(t *testing.T) { checkPausedCaptureNode(t, running) })
+			t.Run("reused tuple", func(t *testing.T) { checkReusedTuple(t, running) })
+			t.Run("backpressure", func(t *testing.T) { checkBackpressure(t, running) })
+			t.Run("killed proxy", func(t *testing.T) { checkKilledProxy(t, running) })
+		})
+	}
+}
+
+func TestEarlyAcksAreDetectedWithoutGate(t *testing.T) {
+	t.Parallel()
+	running := startLab(t, config.Sessions{AckGate: config.GateNFQueue}, gateOff)
+	for name, runTraffic := range trafficPatterns {
+		packets, c, log := runTracedSession(t, running, false, runTraffic)
+		earlyCount, totalCount := countEarlyAcks(t, packets, c, log)
+		t.Logf("%s: %d of %d ACKs are early", name, earlyCount, totalCount)
+		if earlyCount == 0 {
+			t.Fail()
+		}
+	}
+}
+
+func runTracedSession(t *testing.T, running *labtest.Lab, useIPv6 bool, runTraffic func(*client, testing.TB)) (trace, *client, *sessionLog) {
+	packets := startTrace(t, running)
+	c := dialService(t, running, "smtp", useIPv6)
+	runTraffic(c, t)
+	c.endSession(t)
+	packets.flushFile(t)
+	return packets, c, waitForEvent(t, running, c, "close")
+}
+
+func checkGatedSession(t *testing.T, running *labtest.Lab, useIPv6 bool, runTraffic func(*client, testing.TB)) {
+	packets, c, log := runTracedSession(t, running, useIPv6, runTraffic)
+	requireNoEarlyAck(t, packets, c, log)
+	requireCompleteLog(t, c, log)
+}
+
+func checkPausedCaptureNode(t *testing.T, running *labtest.Lab) {
+	c := dialService(t, running, "smtp", false)
+	acknowledgedCount := c.getTCPInfo(t).Bytes_acked
+	requireNoError(t, running.Pause("capture-1"))
+	requireNoError(t, c.sendText("RSET\r\n"))
+	testenv.WaitUntil(t, "the client retransmits or gets an ACK", func() bool {
+		info := c.getTCPInfo(t)
+		return info.Total_retrans >= 2 || info.Unacked == 0
+	})
+	if count := c.getTCPInfo(t).Bytes_acked; count != acknowledgedCount {
+		t.Errorf("%d bytes were acknowledged with one capture node", count-acknowledgedCount)
+	}
+	requireNoError(t, running.Resume("capture-1"))
+	c.readReply(t, 250)
+}
+
+// checkReusedTuple also sends data before the proxy has accepted the connection.
+func checkReusedTuple(t *testing.T, running *labtest.Lab) {
+	attacker, err := running.OpenNamespace(lab.AttackerNamespace)
+	requireNoError(t, err)
+	defer attacker.Close()
+	service := running.FindService(t, "smtp")
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{Port: 2000}, Timeout: testTimeout}
+	for range 20 {
+		var conn net.Conn
+		requireNoError(t, namespace.Run(attacker, func() (err error) {
+			conn, err = dialer.Dial("tcp", netip.AddrPortFrom(service.Address, service.Port).String())
+			return err
+		}))
+		c := &client{conn: conn.(*net.TCPConn)}
+		requireNoError(t, c.sendText("NOOP"))
+		testenv.WaitUntil(t, "the incomplete line is acknowledged", func() bool { return c.getTCPInfo(t).Bytes_acked > uint64(c.sent.Len()) })
+		requireNoError(t, c.conn.SetLinger(0))
+		conn.Close()
+	}
+}
+
+// checkBackpressure pipelines a body behind DATA. The adapter does not read
+// until the paused decoy has replied.
+func checkBackpressure(t *testing.T, running *labtest.Lab) {
+	checkGatedSession(t, running, false, func(c *client, t testing.TB) {
+		c.runCommand(t, "MAIL FROM:<sender@client.example>", 250)
+		c.runCommand(t, "RCPT TO:<root@localhost>", 250)
+		requireNoError(t, running.Pause(smtpHostName))
+		result := c.startSending("DATA\r\n" + buildBody(8<<20) + ".\r\n")
+		testenv.WaitUntil(t, "the window is closed and all sent bytes are acknowledged", func() bool {
+			info := c.getTCPInfo(t)
+			return info.Notsent_bytes > 0 && info.Snd_wnd < info.Snd_mss && info.Unacked == 0
+		})
+		t.Logf("the window closed after %d bytes and %d retransmissions", c.getTCPInfo(t).Bytes_acked, c.getTCPInfo(t).Total_retrans)
+		requireNoError(t, running.Resume(smtpHostName))
+		requireNoError(t, <-result)
+		c.readReply(t, 354)
+		c.readReply(t, 250)
+	})
+}
+
+func checkKilledProxy(t *testing.T, running *labtest.Lab) {
+	packets := startTrace(t, running)
+	c := dialService(t, running, "smtp", false)
+	c.beginMail(t)
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		for body := buildBody(1 << 20); err == nil; {
+			err = c.sendText(body)
+		}
+		result <- err
+	}()
+	testenv.WaitUntil(t, "the upload is under way", func() bool { return c.getTCPInfo(t).Bytes_acked > 2<<20 })
+	requireNoError(t, running.Kill(proxyName))
+	requireNoError(t, running.Restart(proxyName))
+	sendErr := <-result
+	if state := c.getTCPInfo(t).State; state != unix.BPF_TCP_CLOSE {
+		t.Fatalf("the connection has state %d after %v, expected a reset", state, sendErr)
+	}
+	packets.flushFile(t)
+
+	log := readSessionLog(t, running, c.getSource())
+	requireNoEarlyAck(t, packets, c, log)
+	acknowledged := c.sent.Bytes()[:c.getTCPInfo(t).Bytes_acked-1] // without the SYN
+	if !bytes.HasPrefix(log.wire.Bytes(), acknowledged) {
+		t.Errorf("%d bytes are acknowledged, and %d are in the log twice", len(acknowledged), log.wire.Len())
+	}
+	service := running.FindService(t, "smtp")
+	testenv.WaitUntil(t, "the restarted proxy serves", func() bool {
+		conn, err := running.Dial(netip.AddrPortFrom(service.Address, service.Port))
+		requireNoError(t, err)
+		defer conn.Close()
+		greeting, _ := io.ReadAll(io.LimitReader(conn, 3))
+		return slices.Equal(greeting, []byte("220"))
+	})
+}
