@@ -54,11 +54,11 @@ func (r *Report) writeDelays(table io.Writer) {
 
 func (r *Report) writeTiming(table io.Writer) {
 	if len(r.Timing) > 0 {
-		fmt.Fprintln(table, "\nTiming test\tsubject\tsamples\tstatistic\t95% bounds\tverdict")
+		fmt.Fprintln(table, "\nTiming test\tsubject\tsamples\tstatistic\t95% bounds\tverdict\tp10, p50, p90 in ms")
 	}
 	for _, result := range r.Timing {
-		fmt.Fprintf(table, "  %s\t%.40s\t%d, %d\t%s %.3f\t%.3f to %.3f\t%s\n", result.Name, removeControls(result.Subject),
-			result.SampleCounts[0], result.SampleCounts[1], result.Statistic, result.Value, result.LowerBound, result.UpperBound, result.Verdict)
+		fmt.Fprintf(table, "  %s\t%.40s\t%d, %d\t%s %.3f\t%.3f to %.3f\t%s\t%.1f\n", result.Name, removeControls(result.Subject),
+			result.SampleCounts[0], result.SampleCounts[1], result.Statistic, result.Value, result.LowerBound, result.UpperBound, result.Verdict, result.QuantilesMS)
 	}
 }
 

@@ -35,6 +35,8 @@ func compareDistributions(first, second []Sample) Result {
 	observed := subtractDistributions(pooled, weights)
 	result := Result{Statistic: "KS", SampleCounts: [2]int{len(first), len(second)}, Value: max(slices.Max(observed), -slices.Min(observed))}
 
+	result.QuantilesMS = [][3]float64{computeQuantiles(first), computeQuantiles(second)}
+
 	random := newRandom()
 	deviations := make([]float64, bootstrapRoundCount)
 	for round := range deviations {
@@ -49,6 +51,14 @@ func compareDistributions(first, second []Sample) Result {
 	slices.Sort(deviations)
 	result.setBounds(deviations[bootstrapRoundCount*95/100], distanceLimit)
 	return result
+}
+
+func computeQuantiles(samples []Sample) (quantiles [3]float64) {
+	sorted := slices.SortedFunc(slices.Values(samples), func(a, b Sample) int { return cmp.Compare(a.Milliseconds, b.Milliseconds) })
+	for index, percent := range []int{10, 50, 90} {
+		quantiles[index] = sorted[len(sorted)*percent/100].Milliseconds
+	}
+	return quantiles
 }
 
 // subtractDistributions returns the difference of the groups' distribution

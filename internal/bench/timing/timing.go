@@ -40,6 +40,8 @@ type Result struct {
 	LowerBound float64 `json:"lower_bound"`
 	UpperBound float64 `json:"upper_bound"`
 	Verdict    string  `json:"verdict"`
+	// QuantilesMS holds the 10th, 50th and 90th percentile of each side of a KS test.
+	QuantilesMS [][3]float64 `json:"p10_p50_p90_ms,omitempty"`
 }
 
 // setBounds sets the bounds to Value +- margin and the verdict for limit.
