@@ -45,7 +45,9 @@ func (c *channel) queueStream(kind protocol.Kind, flags protocol.Flags, data tex
 	for data.Data != "" {
 		piece := data.Slice(0, measureMessage(data))
 		data = data.SliceFrom(piece.Len())
-		if last := c.findLastOutput(); last == nil || last.Kind != kind || last.Flags&(protocol.Opaque|protocol.End) != flags ||
+		if last := c.findLastOutput(); last != nil && last.Kind == protocol.KindNone && !last.Has(protocol.End) {
+			last.Kind, last.Flags = kind, last.Flags|flags|protocol.Stream // it came from addReplyFlags
+		} else if last == nil || last.Kind != kind || last.Flags&(protocol.Opaque|protocol.End) != flags ||
 			len(last.Data)+piece.Len() > messageSizeLimit || len(last.Fields)+len(piece.Fields) > protocol.MaxFieldCount {
 			s.queueOutput(protocol.Message{Channel: c.number, Kind: kind, Flags: flags | protocol.Stream})
 		}

@@ -133,7 +133,7 @@ func (s *interpreter) runNestedShell(arguments []text.Text) int {
 	nested.depth = s.depth
 	switch {
 	case len(arguments) == 0:
-		s.RequireSupport(s.Terminal == nil)
+		s.RequireSupport(!s.IsTerminal(kernel.Stdin))
 		return nested.runScript(s.Files[kernel.Stdin])
 	case len(arguments) == 2 && arguments[0].Data == "-c":
 		nested.runSource(arguments[1].Data, true)

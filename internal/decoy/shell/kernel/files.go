@@ -151,9 +151,14 @@ func (t *Terminal) GetName() string {
 	return "pts/" + strconv.Itoa(t.Index)
 }
 
+// IsTerminal is isatty(3).
+func (p *Process) IsTerminal(descriptor int) bool {
+	return p.Terminal != nil && p.Files[descriptor] == p.Terminal.File
+}
+
 // GetOutputWidth returns the number of columns, or 0 if stdout is not a terminal.
 func (p *Process) GetOutputWidth() int {
-	if p.Terminal == nil || p.Files[Stdout] != p.Terminal.File {
+	if !p.IsTerminal(Stdout) {
 		return 0
 	}
 	return p.Terminal.ColumnCount

@@ -40,6 +40,12 @@ type System struct {
 func NewSystem(recorded *profile.Profile, binding protocol.Binding, wake func()) *System {
 	s := &System{Profile: recorded, Binding: binding, Report: func(protocol.Flags) {}, wake: wake}
 	s.FileSystem = vfs.New(recorded.Root, s)
+	for _, path := range recorded.HostnameFiles {
+		if node, err := s.FileSystem.Stat(s.FileSystem.Root, path); err == nil && node.Size > 0 {
+			content, _ := s.Render(profile.PrefixFile + path)
+			node.Size = int64(content.Len())
+		}
+	}
 	name := cmp.Or(recorded.GetString(profile.KeyUser), binding.Login.User)
 	if index := slices.IndexFunc(recorded.Accounts, func(account profile.Account) bool { return account.Name == name }); index >= 0 {
 		s.Account = recorded.Accounts[index]

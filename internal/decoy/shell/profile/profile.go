@@ -65,6 +65,8 @@ type Profile struct {
 	Groups   []Group
 	Daemons  []Daemon
 	Mounts   []Mount
+	// HostnameFiles lists the paths of the files that contain the host name.
+	HostnameFiles []string
 	// MemoryKiB is MemTotal of /proc/meminfo.
 	MemoryKiB int64
 
@@ -78,6 +80,9 @@ func Parse(values map[string]string) (*Profile, error) {
 	for key, value := range values {
 		if key != KeyTree {
 			p.values[key] = parseTemplate(value)
+		}
+		if path, isFile := strings.CutPrefix(key, PrefixFile); isFile && strings.Contains(value, HostnamePlaceholder) {
+			p.HostnameFiles = append(p.HostnameFiles, path)
 		}
 	}
 	for _, input := range p.ListLines(KeyUnsupported) {

@@ -137,12 +137,12 @@ func runRm(c *invocation) {
 		case c.hasOption("f") && (errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR)):
 		case err != nil:
 			c.failWithError(1, err, "cannot remove %s", c.quoteName(path))
+		case strings.Contains(path.Data, ".") && (name.Data == "." || name.Data == ".."):
+			c.fail(1, "refusing to remove '.' or '..' directory: skipping %s", c.quoteName(path))
 		case node == c.FileSystem.Root:
 			c.RequireSupport(path.Data == "/")
 			c.fail(1, "it is dangerous to operate recursively on '/'")
 			c.fail(1, "use --no-preserve-root to override this failsafe")
-		case name.Data == "." || name.Data == "..":
-			c.fail(1, "refusing to remove '.' or '..' directory: skipping %s", c.quoteName(path))
 		default:
 			c.removeTree(path, node)
 		}
@@ -162,7 +162,7 @@ func (c *invocation) removeTree(path text.Text, node *vfs.Node) {
 
 // rejectConfirmation marks the reply if rm or mv would ask before unlinking node.
 func (c *invocation) rejectConfirmation(node *vfs.Node) {
-	c.RequireSupport(c.Terminal == nil || c.hasOption("f") || !errors.Is(c.FileSystem.CheckAccess(node, vfs.Write), syscall.EACCES))
+	c.RequireSupport(!c.IsTerminal(kernel.Stdin) || c.hasOption("f") || c.Account.UID == 0 || c.FileSystem.CheckAccess(node, vfs.Write) == nil)
 }
 
 var (

@@ -14,6 +14,7 @@ const (
 	enablePaste  = "\x1b[?2004h"
 	disablePaste = "\x1b[?2004l\r"
 	pasteStart   = "\x1b[200~"
+	deleteKey    = "\x1b[3~"
 	pasteEnd     = "\x1b[201~"
 )
 
@@ -75,7 +76,7 @@ func (e *Editor) Resize(columnCount int) Result {
 	e.ColumnCount = columnCount
 	erase := "\r\x1b[K\r"
 	if e.IsDumb {
-		erase = "\r" + strings.Repeat(" ", columnCount-1) + "\r\r"
+		erase = "\r\r"
 	}
 	prompt := strings.TrimPrefix(e.Start(text.New(old.rawPrompt)).Data, enablePaste)
 	e.display.redraw(string(e.line.Line), e.line.Cursor)
@@ -100,7 +101,8 @@ func (e *Editor) Feed(keys string) (result Result, rest string) {
 	}
 	result = e.applyKey(keys[:size])
 	result.Echo = e.display.takeOutput() + result.Echo
-	result.IsApproximate = result.IsApproximate || e.display.isApproximate || !e.IsXterm && strings.Contains(result.Echo, "\x1b")
+	result.IsApproximate = result.IsApproximate || e.display.isApproximate ||
+		!e.IsXterm && (strings.Contains(result.Echo, "\x1b") || keys[:size] == deleteKey)
 	if e.display.isApproximate = false; e.IsDumb {
 		result.Trailer = pasteMarkRemover.Replace(result.Trailer)
 	}
