@@ -33,6 +33,7 @@ func Classify(protocolName string, input protocol.Message) string {
 	if protocolName != "ssh" {
 		return strings.TrimSpace("kind-" + strconv.Itoa(int(input.Kind)) + " " + extractVerb(command))
 	}
+	const sftpInit = 1
 	var group string
 	switch {
 	case input.Kind == shell.KindExec:
@@ -41,14 +42,16 @@ func Classify(protocolName string, input protocol.Message) string {
 		return "shell"
 	case input.Kind == shell.KindSubsystem:
 		return "subsystem"
-	case input.Kind == shell.KindSFTP && len(input.Data) > 4:
-		return "sftp-" + strconv.Itoa(int(input.Data[4]))
-	case !input.Has(protocol.Interactive):
-		group = "stdin"
+	case input.Kind == shell.KindSFTP && len(input.Data) > 4 && input.Data[4] == sftpInit:
+		return "sftp-init" // it waits for the server to start
+	case input.Kind == shell.KindSFTP:
+		return "sftp"
 	case input.Has(protocol.Submit):
-		group = "terminal"
-	default:
+		group = "line"
+	case input.Has(protocol.Interactive):
 		return "key"
+	default:
+		return "stdin"
 	}
 	return strings.Join(append([]string{group}, listShellTerms(command, group == "exec")...), " ")
 }

@@ -22,8 +22,8 @@ const (
 	classCountLimit = 4096
 	// resampleThreshold is the observation count from which a class is resampled.
 	resampleThreshold = 24
-	// latencyLimit excludes exchanges that waited for a timer or for the attacker.
-	latencyLimit = 500 * time.Millisecond
+	// LatencyLimit excludes exchanges that waited for a timer or for the attacker.
+	LatencyLimit = 500 * time.Millisecond
 )
 
 type key struct{ protocolName, name string }
@@ -87,8 +87,8 @@ func (m *Model) drawClass(protocolName, class string) time.Duration {
 func (m *Model) Observe(protocolName string, input protocol.Message, latency time.Duration) {
 	class := Classify(protocolName, input)
 	groupName, terms := splitClass(class)
-	// The emulator itself waits for a sleep in the foreground.
-	if latency <= 0 || latency > latencyLimit || slices.Contains(terms, "sleep") {
+	// The emulator itself waits for a sleep, and stdin has no End of its own.
+	if latency <= 0 || latency > LatencyLimit || groupName == "line" && input.Has(protocol.Continue) || slices.Contains(terms, "sleep") {
 		return
 	}
 	observed := observation{terms, float64(latency)}

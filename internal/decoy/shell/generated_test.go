@@ -94,7 +94,7 @@ func TestGeneratedCommandsMatchSandbox(t *testing.T) {
 	runSeeds(t, 1, func(pair *sessionPair, random *rand.Rand) {
 		pair.expectExact(runCommand(prepareFiles))
 		for range linesPerSession {
-			if isMatch, isSupported := pair.compare(runCommand("cd /tmp/w; " + generate(random, "line"))); !isMatch || !isSupported {
+			if !pair.compare(runCommand("cd /tmp/w; " + generate(random, "line"))) {
 				return
 			}
 		}
@@ -106,7 +106,7 @@ func TestGeneratedTerminalLinesMatchSandbox(t *testing.T) {
 		pair.expectExact(startTerminal(chooseOne(random, "dumb", "xterm", "xterm-256color"), chooseOne(random, 60, 80, 500)))
 		pair.expectExact(typeLine(prepareFiles))
 		for range linesPerSession {
-			if isMatch, isSupported := pair.compare(typeLine(generate(random, "line"))); !isMatch || !isSupported {
+			if !pair.compare(typeLine(generate(random, "line"))) {
 				return
 			}
 		}

@@ -112,33 +112,33 @@ func openPair(t *testing.T, user string, environment ...string) *sessionPair {
 	return pair
 }
 
-// compare fails the test if the replies diverge although the emulator claimed
-// support. After a divergence the two sessions may have different states.
-func (p *sessionPair) compare(command string, exchange func(*probe.Client) probe.Reply) (isMatch, isSupported bool) {
+// compare ends the test if the replies diverge. An input that the emulator flags
+// as unsupported is not sent to the sandbox, so the two states may then differ.
+func (p *sessionPair) compare(command string, exchange func(*probe.Client) probe.Reply) (isSupported bool) {
 	p.t.Helper()
 	start := time.Now()
-	expected, actual := exchange(p.cheap), exchange(p.full)
+	expected := exchange(p.cheap)
+	if expected.Has(protocol.Unsupported) {
+		unsupportedCount.Add(1)
+		p.t.Logf("unsupported: %q", command)
+		return false
+	}
+	actual := exchange(p.full)
 	if expected == nil || actual == nil {
 		p.t.Fatalf("%q: no reply; emulator: %v, sandbox: %v", command, p.cheap.Close(), p.full.Close())
 	}
-	divergence := p.verifier.Compare(verify.Exchange{Command: command, Expected: expected, Actual: actual, LagUncertainty: time.Since(start)})
-	switch {
-	case expected.Has(protocol.Unsupported):
-		unsupportedCount.Add(1)
-		p.t.Logf("unsupported: %q", command)
-	case divergence != nil:
-		p.t.Errorf("%q: %s\n%s", command, divergence.Reason, divergence.Diff)
-	default:
-		matchCount.Add(1)
+	if divergence := p.verifier.Compare(verify.Exchange{Command: command, Expected: expected, Actual: actual, LagUncertainty: time.Since(start)}); divergence != nil {
+		p.t.Fatalf("%q: %s\n%s", command, divergence.Reason, divergence.Diff)
 	}
-	return divergence == nil, !expected.Has(protocol.Unsupported)
+	matchCount.Add(1)
+	return true
 }
 
-// expectExact also fails the test if the emulator does not claim support.
+// expectExact also ends the test if the emulator does not claim support.
 func (p *sessionPair) expectExact(command string, exchange func(*probe.Client) probe.Reply) {
 	p.t.Helper()
-	if _, isSupported := p.compare(command, exchange); !isSupported {
-		p.t.Errorf("%q is flagged as unsupported", command)
+	if !p.compare(command, exchange) {
+		p.t.FailNow()
 	}
 }
 

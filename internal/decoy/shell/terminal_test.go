@@ -21,9 +21,6 @@ func (p *sessionPair) expectEcho(description string, send func(*probe.Client)) {
 		size = len(reply.GetText(shell.KindData))
 		return reply
 	})
-	if p.t.Failed() {
-		p.t.FailNow() // the streams are no longer aligned
-	}
 }
 
 // typeKeys sends the batches of keys that "|" separates. Enter, Ctrl-C and Ctrl-D end an exchange.

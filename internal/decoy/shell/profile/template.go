@@ -38,8 +38,8 @@ func ProposeTemplate(first, second string) (template string, ok bool) {
 	}), true
 }
 
-// CountFields returns the number of volatile values in template.
-func CountFields(template string) int { return len(fieldPattern.FindAllStringIndex(template, -1)) }
+// HasFields reports whether template has a volatile value.
+func HasFields(template string) bool { return fieldPattern.MatchString(template) }
 
 // parseTemplate leaves HostnamePlaceholder in the result.
 func parseTemplate(template string) text.Text {

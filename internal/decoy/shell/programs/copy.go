@@ -34,8 +34,11 @@ func (c *invocation) visitTransfers(visit func(sourcePath, targetPath text.Text)
 	}
 	switch {
 	case err == nil:
+		usedNames := map[string]bool{}
 		for path := range c.visitOperands {
 			_, name := vfs.SplitPath(path)
+			c.RequireSupport(!usedNames[name.Data]) // the real programs refuse or warn
+			usedNames[name.Data] = true
 			visit(path, vfs.JoinPath(destination, name))
 		}
 	case len(c.operands) > 1:

@@ -79,7 +79,7 @@ func runTail(c *invocation) {
 				retained, retainedSize = retained[1:], retainedSize-retained[0].EstimateMemory()
 			}
 		}
-		c.RequireSupport(input.Err == nil || !countsFromStart)
+		c.hasFatalError = input.Err != nil && countsFromStart
 		c.Print(text.Concat(retained...))
 	})
 }

@@ -85,6 +85,8 @@ type invocation struct {
 	usesColor bool
 	// hasPrintedColor is true once ls has reset the terminal's attributes.
 	hasPrintedColor bool
+	// hasFatalError makes readInputs skip the remaining operands.
+	hasFatalError bool
 	status          int
 }
 
@@ -115,7 +117,7 @@ func (c *invocation) readInputs(report func(name text.Text, err error), consume 
 		if name.Data != "-" {
 			input.File, input.Err = c.Open(name, os.O_RDONLY, 0)
 		}
-		if !c.SpendBudget(kernel.StepCost) {
+		if c.hasFatalError || !c.SpendBudget(kernel.StepCost) {
 			return
 		}
 		if input.Err == nil && c.acceptInput(name, input.File) {
@@ -135,7 +137,7 @@ func (c *invocation) acceptInput(name text.Text, input kernel.File) bool {
 		return true
 	case c.GetName() == "grep" && !c.hasOption("cq"):
 		c.fail(errorStatus, "%s: input file is also the output", name)
-	case source.Node.Size == 0:
+	case source.Node.Size == 0 && (len(c.operands) <= 1 || c.GetName() == "cat"):
 		return true
 	case c.GetName() == "cat":
 		c.fail(1, "%s: input file is output file", c.quoteIfNeeded(name))

@@ -129,9 +129,8 @@ func runAwk(c *invocation) {
 	location := "" // gawk names the last line of the program that it has run
 	c.readInputs(func(name text.Text, err error) { c.reportAwkError(location, name, err) }, func(_ text.Text, input *kernel.Reader) {
 		for line := range input.Lines {
-			if location = "cmd. line:1: "; c.status == 0 {
-				c.printRecord(tokens, line.TrimRight("\n"), separator)
-			}
+			location = "cmd. line:1: "
+			c.printRecord(tokens, line.TrimRight("\n"), separator)
 		}
 	})
 }
@@ -140,7 +139,6 @@ func runAwk(c *invocation) {
 func (c *invocation) reportAwkError(location string, name text.Text, err error) {
 	c.RequireSupport(name.Data != "" && !strings.Contains(name.Data, "="))
 	switch implementation, _ := c.Stat("/usr/bin/awk"); {
-	case c.status != 0:
 	case implementation == nil || implementation.Name.Data != "gawk":
 		c.RequireSupport(!errors.Is(err, syscall.EISDIR))
 		c.fail(errorStatus, "cannot open %s (%s)", name, vfs.DescribeError(err))
@@ -149,6 +147,7 @@ func (c *invocation) reportAwkError(location string, name text.Text, err error) 
 	default:
 		c.failWithError(errorStatus, err, "%sfatal: cannot open file `%s' for reading", location, name)
 	}
+	c.hasFatalError = c.status != 0
 }
 
 func (c *invocation) printRecord(tokens []string, record text.Text, separator string) {

@@ -76,7 +76,7 @@ func (e *Editor) Resize(columnCount int) Result {
 	e.ColumnCount = columnCount
 	erase := "\r\x1b[K\r"
 	if e.IsDumb {
-		erase = "\r\r"
+		erase = "\r" + strings.Repeat(" ", columnCount-1) + "\r"
 	}
 	prompt := strings.TrimPrefix(e.Start(text.New(old.rawPrompt)).Data, enablePaste)
 	e.display.redraw(string(e.line.Line), e.line.Cursor)

@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"decoysplice/internal/decoy/emulators"
+	"decoysplice/internal/inert"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/persona/learn"
+)
+
+func newPersonaCommand() *cobra.Command {
+	command := &cobra.Command{Use: "persona", Short: "Create the description of a fake host"}
+	command.AddCommand(newLearnCommand())
+	return command
+}
+
+func newLearnCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "learn --output FILE [URL...]",
+		Short: "Record a persona from a full machine and check the cheap decoys against it",
+		Long: `Record a persona from a full machine and check the cheap decoys against it.
+
+Without a URL, the machine is a sandbox on this host. Otherwise each URL names one
+service of the machine, as PROTOCOL://USER@HOST:PORT, and the environment variable
+DECOYSPLICE_<PROTOCOL>_PASSWORD holds its password.`,
+	}
+	var options learn.Options
+	flags := command.Flags()
+	outputPath := flags.String("output", "", "persona file to write; its base name is the persona's name")
+	accounts := flags.StringArray("account", nil, "login that attackers may use, as PROTOCOL:USER:PASSWORD (repeatable)")
+	keyPath := flags.String("key", "", "private key file for the ssh URL")
+	failureDelay := flags.Duration("failed-login-delay", 2*time.Second, "mean delay of a failed SSH login, unless it is measured")
+	isVerbose := flags.Bool("verbose", false, "list every checked input, with the diff of each divergence")
+	flags.StringSliceVar(&options.Protocols, "protocols", nil, "protocols to learn from the sandbox (default all)")
+	flags.BoolVar(&options.Real, "real", false, "run OpenSSH and Postfix in the sandbox")
+	flags.IntVar(&options.TimingRoundCount, "timing-rounds", 12, "how often each command and login is timed")
+	flags.DurationVar(&options.TimingInterval, "timing-interval", 10*time.Millisecond, "idle time between timed commands")
+	cobra.CheckErr(command.MarkFlagRequired("output"))
+	command.RunE = func(command *cobra.Command, urls []string) (err error) {
+		options.Name = strings.TrimSuffix(filepath.Base(*outputPath), filepath.Ext(*outputPath))
+		options.Report = func(report learn.ServiceReport) { printServiceReport(command.OutOrStdout(), report, *isVerbose) }
+		// PAM varies its delay by up to a half in either direction.
+		options.Handshake = map[string]persona.Samples{string(persona.PhaseFailedLogin): learn.SpreadSamples(*failureDelay/2, *failureDelay*3/2)}
+		if options.Accounts, err = parseAccounts(*accounts); err != nil {
+			return err
+		}
+		endpoints, err := parseEndpoints(urls, *keyPath)
+		if err != nil {
+			return err
+		}
+		var learned *persona.Persona
+		if len(endpoints) == 0 {
+			learned, err = learn.LearnLocal(command.Context(), options)
+		} else {
+			learned, err = learn.LearnRemote(command.Context(), endpoints, options)
+		}
+		if err != nil {
+			return err
+		}
+		return learned.Save(*outputPath)
+	}
+	return command
+}
+
+func parseAccounts(values []string) (accounts []persona.Account, err error) {
+	for _, value := range values {
+		parts := strings.SplitN(value, ":", 3)
+		if len(parts) != 3 {
+			return nil, fmt.Errorf("--account %q is not PROTOCOL:USER:PASSWORD", value)
+		}
+		accounts = append(accounts, persona.Account{Protocol: parts[0], User: parts[1], Password: parts[2]})
+	}
+	return accounts, nil
+}
+
+func parseEndpoints(urls []string, keyPath string) (map[string]learn.Endpoint, error) {
+	endpoints := map[string]learn.Endpoint{}
+	for _, value := range urls {
+		parsed, err := url.Parse(value)
+		if err != nil || parsed.Port() == "" {
+			return nil, fmt.Errorf("URL %q is not PROTOCOL://USER@HOST:PORT", value)
+		}
+		if _, ok := emulators.Find(parsed.Scheme); !ok {
+			return nil, fmt.Errorf("protocol %q has no bundled emulator", parsed.Scheme)
+		}
+		variable := "DECOYSPLICE_" + strings.ToUpper(parsed.Scheme) + "_PASSWORD"
+		endpoint := learn.Endpoint{Address: parsed.Host, User: parsed.User.Username(), Password: os.Getenv(variable)}
+		if parsed.Scheme == "ssh" && keyPath == "" && endpoint.Password == "" {
+			return nil, fmt.Errorf("URL %q needs --key or the variable %s", value, variable)
+		}
+		if parsed.Scheme == "ssh" && keyPath != "" {
+			if endpoint.PrivateKey, err = os.ReadFile(keyPath); err != nil {
+				return nil, err
+			}
+		}
+		endpoints[parsed.Scheme] = endpoint
+	}
+	return endpoints, nil
+}
+
+func printServiceReport(output io.Writer, report learn.ServiceReport, isVerbose bool) {
+	var details strings.Builder
+	reproducedCount := 0
+	for _, key := range report.VolatileKeys {
+		fmt.Fprintf(&details, "  volatile    %+q\n", key)
+	}
+	for _, check := range report.Checks {
+		verdict := "reproduced"
+		switch {
+		case check.IsFlagged:
+			verdict = "escalates"
+		case check.Divergence != nil:
+			verdict = "differs"
+		default:
+			reproducedCount++
+		}
+		if line := fmt.Sprintf("  %-11s %+.100q\n", verdict, check.Input); isVerbose || verdict != "reproduced" && !strings.Contains(details.String(), line) {
+			details.WriteString(line)
+		}
+		if isVerbose && check.Divergence != nil {
+			fmt.Fprintln(&details, inert.Escape(check.Divergence.Diff))
+		}
+	}
+	fmt.Fprintf(output, "%s: the cheap decoy reproduces %d of %d checked replies\n%s", report.Protocol, reproducedCount, len(report.Checks), &details)
+}

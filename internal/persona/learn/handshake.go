@@ -1,0 +1,122 @@
+package learn
+
+import (
+	"context"
+	"crypto/rand"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/crypto/ssh"
+
+	"decoysplice/internal/persona"
+)
+
+// defaultHandshake stands in for a machine whose sshd the learner does not reach.
+// journal/pacing.md gives the origin of the values.
+var defaultHandshake = map[string]persona.Samples{
+	string(persona.PhaseBanner):      SpreadSamples(5*time.Millisecond, 8*time.Millisecond),
+	string(persona.PhaseKeyExchange): SpreadSamples(2*time.Millisecond, 4*time.Millisecond),
+	string(persona.PhaseLoginQuery):  SpreadSamples(5*time.Millisecond, 9*time.Millisecond),
+	string(persona.PhaseLogin):       SpreadSamples(12*time.Millisecond, 20*time.Millisecond),
+}
+
+// SpreadSamples returns samples of the uniform distribution from minimum to maximum.
+func SpreadSamples(minimum, maximum time.Duration) persona.Samples {
+	const stepCount = 63
+	var samples persona.Samples
+	for step := range time.Duration(stepCount + 1) {
+		samples = append(samples, (minimum + (maximum-minimum)*step/stepCount).Microseconds())
+	}
+	return samples
+}
+
+// timingSocket measures how long the peer takes to respond. The SSH client reads
+// and writes from different goroutines.
+type timingSocket struct {
+	net.Conn
+	mutex     sync.Mutex
+	writeTime time.Time
+	// responseTimes holds, for each read, the time since the write before it.
+	responseTimes []time.Duration
+}
+
+func (s *timingSocket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	s.writeTime = time.Now()
+	s.mutex.Unlock()
+	return s.Conn.Write(data)
+}
+
+func (s *timingSocket) Read(buffer []byte) (int, error) {
+	size, err := s.Conn.Read(buffer)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.writeTime.IsZero() {
+		s.responseTimes, s.writeTime = append(s.responseTimes, time.Since(s.writeTime)), time.Time{}
+	}
+	return size, err
+}
+
+// recordResponse adds the first response time for the banner, and else the latest.
+func (s *timingSocket) recordResponse(latencies latencyTable, phase persona.Phase) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := len(s.responseTimes) - 1
+	if phase == persona.PhaseBanner {
+		index = 0
+	}
+	latencies.addSample(string(phase), s.responseTimes[index])
+}
+
+// measureHandshakes logs in count times and returns the server's version line.
+func measureHandshakes(ctx context.Context, endpoint Endpoint, count int, latencies latencyTable) (version string, err error) {
+	for ; count > 0 && err == nil; count-- {
+		version, err = measureHandshake(ctx, endpoint, latencies)
+	}
+	return version, err
+}
+
+// measureHandshake tries one wrong password first, if endpoint has a password.
+func measureHandshake(ctx context.Context, endpoint Endpoint, latencies latencyTable) (version string, err error) {
+	conn, err := endpoint.dial(ctx)
+	if err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	socket, attemptCount := &timingSocket{Conn: conn}, 0
+	method := ssh.RetryableAuthMethod(ssh.PasswordCallback(func() (string, error) {
+		if attemptCount++; attemptCount == 1 {
+			socket.recordResponse(latencies, persona.PhaseLoginQuery)
+			return rand.Text(), nil
+		}
+		socket.recordResponse(latencies, persona.PhaseFailedLogin)
+		return endpoint.Password, nil
+	}), 2)
+	if endpoint.Password == "" {
+		signer, err := ssh.ParsePrivateKey(endpoint.PrivateKey)
+		if err != nil {
+			return "", err
+		}
+		method = ssh.PublicKeys(signer)
+	}
+	client, _, _, err := ssh.NewClientConn(socket, endpoint.Address, &ssh.ClientConfig{
+		User: endpoint.User,
+		Auth: []ssh.AuthMethod{method},
+		// A decoy's host key is not pinned: it changes when the machine is rebuilt.
+		HostKeyCallback: func(string, net.Addr, ssh.PublicKey) error {
+			socket.recordResponse(latencies, persona.PhaseBanner)
+			socket.recordResponse(latencies, persona.PhaseKeyExchange)
+			return nil
+		},
+	})
+	if err != nil {
+		return "", err
+	}
+	if endpoint.Password != "" {
+		socket.recordResponse(latencies, persona.PhaseLogin)
+	}
+	return string(client.ServerVersion()), nil
+}

@@ -1,0 +1,81 @@
+package learn
+
+import (
+	"context"
+	"time"
+
+	"decoysplice/internal/decoy/shell/probe"
+	"decoysplice/internal/decoy/shell/profile"
+	"decoysplice/internal/decoy/shell/sftpserver"
+	"decoysplice/internal/pace"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+)
+
+// timedCommands uses each emulated program and each way to start a process. None
+// of them changes a file.
+var timedCommands = []string{
+	"echo a", "echo a > /dev/null", "echo $(pwd)", "uname -a", "hostname; whoami", "id", "nproc && date", "uptime", "w", "crontab -l",
+	"lscpu | grep -i model", "free -m | grep Mem | awk '{print $2}'", "df -h | head -n 2", "ps aux | tail -n 2", "ls -lh $(which ls)", "ls /tmp",
+	"cat /proc/version", "grep -c ^processor /proc/cpuinfo", "cat /etc/passwd | cut -d: -f1 | wc -l", "echo YQ== | base64 -d",
+	"sha256sum /etc/issue", "mkdir -p /tmp; mktemp -u", "rm -f /tmp/missing/a", "sleep 0 > /dev/null 2>&1 &",
+}
+
+// timingConn measures the time from each input that starts work to the latest output.
+type timingConn struct {
+	protocol.Conn
+	input              protocol.Message
+	sendTime, readTime time.Time
+}
+
+func (c *timingConn) Write(inputs ...protocol.Message) error {
+	if last := inputs[len(inputs)-1]; !last.Has(protocol.Continue) || last.Has(protocol.Submit) {
+		c.input, c.sendTime = last, time.Now()
+	}
+	return c.Conn.Write(inputs...)
+}
+
+func (c *timingConn) Read() (protocol.Message, error) {
+	defer func() { c.readTime = time.Now() }()
+	return c.Conn.Read()
+}
+
+// measureShell records the latencies of commands, keystrokes and channel starts.
+func (s *service) measureShell(ctx context.Context) error {
+	var timed timingConn
+	client, err := probe.Open(ctx, func(binding protocol.Binding) (_ protocol.Conn, err error) {
+		timed.Conn, err = s.open(binding)
+		return &timed, err
+	}, protocol.Binding{Login: protocol.Login{User: "root"}})
+	if err != nil {
+		return err
+	}
+	record := func(reply probe.Reply) {
+		if reply != nil {
+			s.latencies.addSample(pace.Classify(s.Protocol, timed.input), timed.readTime.Sub(timed.sendTime))
+			time.Sleep(s.options.TimingInterval)
+		}
+	}
+	hasOutput := func(reply probe.Reply) bool { return reply.GetText(shell.KindData) != "" }
+	for range max(s.options.TimingRoundCount, minimumRoundCount) {
+		for _, command := range timedCommands {
+			record(client.RunCommand(command))
+		}
+		record(client.StartTerminal("xterm", 200))
+		client.TypeLine(disableHistory)
+		for _, command := range timedCommands {
+			client.SendKeys(command)
+			record(client.ReadUntil(hasOutput))
+			client.SendEnter(command)
+			record(client.ReadExchange())
+		}
+		client.TypeLine("exit")
+		if s.values[profile.KeySFTPVersion] != "" {
+			record(client.StartSFTP())
+			record(client.RequestSFTP([]byte(sftpserver.InitRequest)))
+			record(client.RequestSFTP([]byte(sftpserver.LimitsRequest)))
+			client.Finish()
+		}
+	}
+	return client.Close()
+}
