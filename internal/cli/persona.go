@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/decoy/emulators"
-	"decoysplice/internal/inert"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/persona/learn"
 )
@@ -127,7 +126,7 @@ func printServiceReport(output io.Writer, report learn.ServiceReport, isVerbose 
 			details.WriteString(line)
 		}
 		if isVerbose && check.Divergence != nil {
-			fmt.Fprintln(&details, inert.Escape(check.Divergence.Diff))
+			fmt.Fprintln(&details, check.Divergence.Diff)
 		}
 	}
 	fmt.Fprintf(output, "%s: the cheap decoy reproduces %d of %d checked replies\n%s", report.Protocol, reproducedCount, len(report.Checks), &details)

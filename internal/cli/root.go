@@ -13,7 +13,7 @@ func NewRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newInitCommand(), newConfigCommand(), newStatusCommand(), newFlowsCommand(), newDrainCommand())
 	root.AddCommand(newControllerCommand(), newSwitchCommand(), newLabCommand())
-	root.AddCommand(newRulesCommand())
+	root.AddCommand(newRulesCommand(), newPersonaCommand())
 	root.AddCommand(newCaptureCommand(), newSessionsCommand())
 	root.AddCommand(newProxyCommand())
 	root.AddCommand(newAgentCommand(), newDecoyCommand(), newDoctorCommand(), newEgressCommand())

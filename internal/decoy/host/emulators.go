@@ -6,20 +6,9 @@ import (
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/decoy"
-	"decoysplice/internal/decoy/modbus"
-	"decoysplice/internal/decoy/s7comm"
-	"decoysplice/internal/decoy/shell"
-	"decoysplice/internal/decoy/smtp"
+	"decoysplice/internal/decoy/emulators"
 	"decoysplice/internal/persona"
 )
-
-// emulatorConstructors is the table of bundled emulators, by protocol.
-var emulatorConstructors = map[string]func(*persona.Persona) (decoy.Emulator, error){
-	"modbus": modbus.New,
-	"s7comm": s7comm.New,
-	"smtp":   smtp.New,
-	"ssh":    shell.New,
-}
 
 // emulatorCache shares one emulator among the decoys of a persona and protocol.
 // It is safe for concurrent use.
@@ -39,7 +28,7 @@ func newEmulatorCache(personaPaths map[string]string) *emulatorCache {
 
 // getEmulators returns the emulators of a cheap decoy, by protocol. The default
 // is each protocol that the persona has recorded and that has an emulator.
-func (c *emulatorCache) getEmulators(settings config.Decoy) (emulators map[string]decoy.Emulator, err error) {
+func (c *emulatorCache) getEmulators(settings config.Decoy) (selected map[string]decoy.Emulator, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.personas[settings.Persona] == nil {
@@ -50,23 +39,24 @@ func (c *emulatorCache) getEmulators(settings config.Decoy) (emulators map[strin
 	profile, protocols := c.personas[settings.Persona], settings.Protocols
 	if len(protocols) == 0 {
 		for name := range profile.Services {
-			if emulatorConstructors[name] != nil {
+			if _, ok := emulators.Find(name); ok {
 				protocols = append(protocols, name)
 			}
 		}
 	}
-	emulators = map[string]decoy.Emulator{}
+	selected = map[string]decoy.Emulator{}
 	for _, name := range protocols {
-		key, construct := emulatorKey{persona: settings.Persona, protocol: name}, emulatorConstructors[name]
-		if construct == nil {
+		key := emulatorKey{persona: settings.Persona, protocol: name}
+		entry, ok := emulators.Find(name)
+		if !ok {
 			return nil, fmt.Errorf("protocol %q has no bundled emulator and needs an external host", name)
 		}
 		if c.emulators[key] == nil {
-			if c.emulators[key], err = construct(profile); err != nil {
+			if c.emulators[key], err = entry.New(profile); err != nil {
 				return nil, fmt.Errorf("start the %s emulator: %w", name, err)
 			}
 		}
-		emulators[name] = c.emulators[key]
+		selected[name] = c.emulators[key]
 	}
-	return emulators, nil
+	return selected, nil
 }

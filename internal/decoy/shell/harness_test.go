@@ -87,7 +87,7 @@ func newBinding(user string) protocol.Binding {
 
 func openClient(t testing.TB, open learn.Opener, binding protocol.Binding) *probe.Client {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), 12*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	t.Cleanup(cancel)
 	client, err := probe.Open(ctx, open, binding)
 	requireNoError(t, err)

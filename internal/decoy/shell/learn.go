@@ -36,8 +36,8 @@ func Learn(ctx context.Context, open func(protocol.Binding) (protocol.Conn, erro
 		})
 	}
 	startSession(first, firstHostname, "root", func(r *recorder) {
-		r.recordOutputs()
 		r.recordTables()
+		r.recordOutputs()
 	})
 	startSession(second, secondHostname, "root", (*recorder).recordOutputs)
 	for _, user := range ProbeUsers {

@@ -78,8 +78,8 @@ func (r *recorder) recordOutputs() {
 func removeReturns(output string) string { return strings.ReplaceAll(output, "\r\n", "\n") }
 
 func (r *recorder) recordTables() {
-	r.recordTree()
 	r.recordCommand(profile.KeyProcesses, profile.ProcessCommand)
+	r.recordTree()
 	r.values[profile.KeyTerminalTypes] = r.readOutput(`find /etc/terminfo /lib/terminfo /usr/share/terminfo -mindepth 2 -printf '%f\n'`)
 	if user := strings.TrimSpace(r.readOutput("whoami")); user != r.user {
 		r.values[profile.KeyUser] = user

@@ -29,7 +29,7 @@ var (
 		"cat /proc/version", "cat /proc/uptime", "cat /proc/mounts", "cat /proc/1/cgroup", "cat /proc/sys/kernel/random/uuid",
 		"wc /etc/passwd", "sha256sum /etc/issue", "cat /missing", "ls /missing", "cd /missing", bash.MissingCommand,
 	}, shelldecoy.RecordedCommands...)
-	checkedTerminalLines = []string{"w", "ps aux", "lscpu", "ls /", "ls -la", "grep root /etc/passwd", bash.MissingCommand}
+	checkedTerminalLines = []string{"ps aux", "lscpu", "ls /", "ls -la", "grep root /etc/passwd", bash.MissingCommand, "w"}
 )
 
 func (s *service) learnShell(ctx context.Context) (err error) {
@@ -47,7 +47,7 @@ func (s *service) learnShell(ctx context.Context) (err error) {
 	// Sessions run one at a time, since they may share a machine and see each other.
 	for _, user := range shelldecoy.ProbeUsers {
 		for _, mode := range shelldecoy.LoginModes {
-			if err := s.checkShell(ctx, emulator, user, mode); err != nil {
+			if err := s.checkShellRepeatedly(ctx, emulator, user, mode); err != nil {
 				return err
 			}
 		}
@@ -86,16 +86,33 @@ func (s *service) detectFixedIdentity(ctx context.Context) error {
 	return nil
 }
 
+// checkShellRepeatedly records a divergence only if a second session repeats it.
+// A scheduling race on the machine must not make an input escalate forever.
+func (s *service) checkShellRepeatedly(ctx context.Context, emulator decoy.Emulator, user, mode string) error {
+	checks, err := s.checkShell(ctx, emulator, user, mode)
+	if err == nil && slices.ContainsFunc(checks, func(check Check) bool { return check.Divergence != nil }) {
+		var repeated []Check
+		repeated, err = s.checkShell(ctx, emulator, user, mode)
+		for index, check := range repeated {
+			if check.Divergence == nil {
+				checks[index] = check
+			}
+		}
+	}
+	s.Checks = append(s.Checks, checks...)
+	return err
+}
+
 // checkShell compares the start of a login shell in mode, and then commands.
-func (s *service) checkShell(ctx context.Context, emulator decoy.Emulator, user, mode string) error {
+func (s *service) checkShell(ctx context.Context, emulator decoy.Emulator, user, mode string) (checks []Check, err error) {
 	binding := s.completeBinding(protocol.Binding{Hostname: s.hostname, BootTime: s.bootTime, Login: protocol.Login{User: user}})
 	cheap, err := probe.Open(ctx, emulator.Open, binding)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	full, err := probe.Open(ctx, s.open, binding)
 	if err != nil {
-		return errors.Join(err, cheap.Close())
+		return nil, errors.Join(err, cheap.Close())
 	}
 	verifier := s.newVerifier()
 	check := func(input string, exchange func(*probe.Client, string) probe.Reply) {
@@ -117,7 +134,7 @@ func (s *service) checkShell(ctx context.Context, emulator decoy.Emulator, user,
 			check(line, (*probe.Client).TypeLine)
 		}
 	}
-	return errors.Join(cheap.Close(), full.Close())
+	return checks, errors.Join(cheap.Close(), full.Close())
 }
 
 // disableHistory keeps probes out of the machine's .bash_history.

@@ -56,7 +56,9 @@ type Process struct {
 }
 
 // RaiseLastPID makes later PIDs exceed pid.
-func (s *System) RaiseLastPID(pid int) { s.lastPID = max(s.lastPID, pid) }
+func (s *System) RaiseLastPID(pid int) {
+	s.firstPID, s.lastPID = cmp.Or(s.firstPID, pid), max(s.lastPID, pid)
+}
 
 // ResetBudget grants the work for a new input.
 func (s *System) ResetBudget() { s.budget = inputBudget }

@@ -28,9 +28,9 @@ type System struct {
 	Report func(protocol.Flags)
 
 	// wake makes the owner call Run. It is called from a timer's goroutine.
-	wake      func()
-	processes []*Process
-	lastPID   int
+	wake              func()
+	processes         []*Process
+	firstPID, lastPID int
 	// budget is the work that is left for the current input, in bytes.
 	budget int
 }

@@ -65,6 +65,8 @@ type Profile struct {
 	Groups   []Group
 	Daemons  []Daemon
 	Mounts   []Mount
+	// SessionDaemons holds the sshd processes that were started for the probing connection.
+	SessionDaemons []Daemon
 	// HostnameFiles lists the paths of the files that contain the host name.
 	HostnameFiles []string
 	// MemoryKiB is MemTotal of /proc/meminfo.

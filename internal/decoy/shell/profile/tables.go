@@ -102,6 +102,7 @@ func (p *Profile) parseAccounts() error {
 }
 
 func (p *Profile) parseDaemons() error {
+	const sessionAgeLimit = 10 * time.Second
 	lines := p.ListLines(KeyProcesses)
 	uptimeText, _, _ := strings.Cut(p.GetString(KeyProcesses), ".")
 	uptime, err := strconv.Atoi(uptimeText)
@@ -115,7 +116,11 @@ func (p *Profile) parseDaemons() error {
 			CPUSeconds: r.readInt(), Name: r.readString(),
 		}
 		daemon.CommandLine = strings.Join(r.columns, " ")
-		p.Daemons = append(p.Daemons, daemon)
+		if age := time.Duration(uptime)*time.Second - daemon.StartDelay; daemon.Name == "sshd" && age < sessionAgeLimit {
+			p.SessionDaemons = append(p.SessionDaemons, daemon)
+		} else {
+			p.Daemons = append(p.Daemons, daemon)
+		}
 	})
 }
 

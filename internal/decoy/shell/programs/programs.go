@@ -87,7 +87,7 @@ type invocation struct {
 	hasPrintedColor bool
 	// hasFatalError makes readInputs skip the remaining operands.
 	hasFatalError bool
-	status          int
+	status        int
 }
 
 // fail prints a diagnostic and sets the exit status.

@@ -167,8 +167,12 @@ func (d *display) moveCursor(visible string, target int) {
 
 // eraseLast draws a backspace at the end of the line, which leaves line.
 func (d *display) eraseLast(line string) {
-	if d.cursor%d.editor.ColumnCount > 1 && d.cursor == len(d.shown) && d.highlightSize == 0 && !d.editor.IsMultibyte {
-		d.writeControl("\b \b")
+	if d.cursor%d.editor.ColumnCount > 1 && d.cursor == len(d.shown) && d.highlightSize == 0 {
+		if d.editor.IsMultibyte && !d.editor.IsDumb {
+			d.writeControl("\b" + clearRight)
+		} else {
+			d.writeControl("\b \b")
+		}
 		d.cursor--
 		d.shown = d.shown[:d.cursor]
 	}

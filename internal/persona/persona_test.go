@@ -1,0 +1,47 @@
+package persona
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestLoadReturnsWhatSaveWrote(t *testing.T) {
+	saved := &Persona{
+		Version: Version, Name: "web", Hostname: "vm", BootTime: time.Unix(1700000000, 0).UTC(), Accounts: []Account{{"ssh", "root", "123"}},
+		Services: map[string]map[string]string{"ssh": {
+			"indented": "  a\n\tb \n\n", "control": "\x1b[0m\r\n", "binary": "\xff\x00", "empty": "", "tab": "\ta\n", "newline": "\n",
+		}},
+		Latencies: map[string]map[string]Samples{"ssh": {"exec +fork": {1, 20}}},
+	}
+	path := filepath.Join(t.TempDir(), "web.yaml")
+	requireNoError(t, saved.Save(path))
+	loaded, err := Load(path)
+	requireNoError(t, err)
+	if diff := cmp.Diff(saved, loaded); diff != "" {
+		t.Error(diff)
+	}
+}
+
+func TestParseNamesTheMistake(t *testing.T) {
+	for file, expected := range map[string]string{
+		"version: 2":                                     "version is 2, expected 1",
+		"version: 1\nlogins: []":                         "web.yaml:2",
+		"version: 1\naccounts: [{user: root}]":           "accounts[0]",
+		"version: 1\nlatencies_us: {ssh: {login: [-5]}}": "latencies_us.ssh.login",
+	} {
+		if _, err := Parse("web.yaml", []byte(file)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: error %v, expected one with %q", file, err, expected)
+		}
+	}
+}
