@@ -5,10 +5,16 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"time"
 )
 
-const weightCountLimit = 512
+const (
+	weightCountLimit = 96
+	// observationDeviation is the standard deviation of a latency, relative to it.
+	observationDeviation = 0.3
+	// Relative drift per observation, of all costs together and of each by itself.
+	loadDrift = 0.005
+	costDrift = 0.002
+)
 
 // observation is one latency, in nanoseconds, of an input with terms.
 type observation struct {
@@ -16,21 +22,33 @@ type observation struct {
 	latency float64
 }
 
-// group is an online linear regression of latency on term counts.
+// group estimates the cost of each term with a Kalman filter.
 type group struct {
-	intercept float64
-	weights   map[string]float64
+	// indexes maps a term to its index in weights. Index 0 is the intercept.
+	indexes    map[string]int
+	weights    []float64
+	covariance [][]float64
+	// scale is the median of the first observations.
+	scale float64
 	// ratios holds observed latencies divided by their predictions.
 	ratios window
 }
 
 // fitGroup fits a group to observations, which it reorders.
 func fitGroup(observations []observation) *group {
-	const epochCount = 30
-	fastest := slices.MinFunc(observations, func(a, b observation) int { return cmp.Compare(a.latency, b.latency) })
-	g := &group{intercept: fastest.latency, weights: map[string]float64{}}
+	const epochCount = 8
+	slices.SortFunc(observations, func(a, b observation) int { return cmp.Compare(a.latency, b.latency) })
+	g := &group{indexes: map[string]int{}, scale: max(observations[len(observations)/2].latency, 1)}
+	g.addTerm("+")
+	g.weights[0] = g.scale
 	random := rand.New(rand.NewPCG(0, 0))
+	// The weight of an observation depends on its prediction, so each epoch starts
+	// from the last one's estimates, with the uncertainty of the prior.
 	for range epochCount {
+		for index := range g.weights {
+			clear(g.covariance[index])
+			g.covariance[index][index] = square(g.scale)
+		}
 		random.Shuffle(len(observations), func(a, b int) { observations[a], observations[b] = observations[b], observations[a] })
 		for _, observed := range observations {
 			g.addObservation(observed)
@@ -43,35 +61,82 @@ func fitGroup(observations []observation) *group {
 	return g
 }
 
-func (g *group) predictLatency(terms []string) float64 {
-	var sum float64
-	for _, term := range terms {
-		sum += g.weights[term]
-	}
-	return max(g.intercept+max(sum, 0), float64(time.Microsecond))
-}
-
-// addObservation takes one normalized gradient step. The error is clipped, so the
-// prediction follows the median and an outlier barely moves it.
-func (g *group) addObservation(observed observation) {
-	const learningRate, errorLimit = 0.1, 0.3
-	predicted := g.predictLatency(observed.terms)
-	ratio := observed.latency / predicted
-	g.ratios.addValue(ratio)
-
-	squaredNorm := 1.0
-	for _, term := range observed.terms {
-		for _, other := range observed.terms {
-			if term == other {
-				squaredNorm++
-			}
+// estimateUnknownWeight returns the median weight of the known programs. Their
+// mean would be dominated by a few slow ones.
+func (g *group) estimateUnknownWeight(term string) float64 {
+	var weights []float64
+	for known, index := range g.indexes {
+		if known[0] != '+' {
+			weights = append(weights, g.weights[index])
 		}
 	}
-	step := learningRate * predicted * min(max(ratio-1, -errorLimit), errorLimit) / squaredNorm
-	g.intercept = max(g.intercept+step, 0)
+	if term[0] == '+' || len(weights) == 0 {
+		return 0
+	}
+	slices.Sort(weights)
+	return weights[(len(weights)-1)/2]
+}
+
+func square(value float64) float64 { return value * value }
+
+func (g *group) addTerm(term string) {
+	index := len(g.weights)
+	g.weights = append(g.weights, g.estimateUnknownWeight(term))
+	g.indexes[strings.Clone(term)] = index
+	for row := range g.covariance {
+		g.covariance[row] = append(g.covariance[row], 0)
+	}
+	g.covariance = append(g.covariance, append(make([]float64, index), square(g.scale)))
+}
+
+func (g *group) predictLatency(terms []string) float64 {
+	const minimumShare = 0.02
+	sum := g.weights[0]
+	for _, term := range terms {
+		if index, isKnown := g.indexes[term]; isKnown {
+			sum += g.weights[index]
+		} else {
+			sum += g.estimateUnknownWeight(term)
+		}
+	}
+	return max(sum, minimumShare*g.scale)
+}
+
+// addObservation clips the error, so that the prediction follows the median and
+// an outlier barely moves it.
+func (g *group) addObservation(observed observation) {
+	const errorLimit = 0.4
+	active := []int{0}
 	for _, term := range observed.terms {
-		if _, known := g.weights[term]; known || len(g.weights) < weightCountLimit {
-			g.weights[strings.Clone(term)] += step
+		if _, isKnown := g.indexes[term]; !isKnown && len(g.weights) < weightCountLimit {
+			g.addTerm(term)
+		}
+		if index, isKnown := g.indexes[term]; isKnown {
+			active = append(active, index)
+		}
+	}
+	predicted := g.predictLatency(observed.terms)
+	g.ratios.addValue(observed.latency / predicted)
+
+	// gains holds the covariance of each weight with the prediction.
+	gains, variance := make([]float64, len(g.weights)), square(observationDeviation*predicted)
+	for row, weight := range g.weights {
+		for column, other := range g.weights {
+			g.covariance[row][column] += square(loadDrift) * weight * other
+		}
+		g.covariance[row][row] += square(costDrift * g.scale)
+		for _, column := range active {
+			gains[row] += g.covariance[row][column]
+		}
+	}
+	for _, index := range active {
+		variance += gains[index]
+	}
+	clippedError := min(max(observed.latency-predicted, -errorLimit*predicted), errorLimit*predicted)
+	for row, gain := range gains {
+		g.weights[row] += gain / variance * clippedError
+		for column, other := range gains {
+			g.covariance[row][column] -= gain * other / variance
 		}
 	}
 }

@@ -19,6 +19,7 @@ var timedCommands = []string{
 	"lscpu | grep -i model", "free -m | grep Mem | awk '{print $2}'", "df -h | head -n 2", "ps aux | tail -n 2", "ls -lh $(which ls)", "ls /tmp",
 	"cat /proc/version", "grep -c ^processor /proc/cpuinfo", "cat /etc/passwd | cut -d: -f1 | wc -l", "echo YQ== | base64 -d",
 	"sha256sum /etc/issue", "mkdir -p /tmp; mktemp -u", "rm -f /tmp/missing/a", "sleep 0 > /dev/null 2>&1 &",
+	"cp /etc/issue /dev/null", "touch -c /tmp/missing/a", "chmod -f +r /tmp/missing/a; mv", "which ls", "tail -n 1 /etc/issue", "lscpu; wc /etc/issue",
 }
 
 // timingConn measures the time from each input that starts work to the latest output.
@@ -26,6 +27,13 @@ type timingConn struct {
 	protocol.Conn
 	input              protocol.Message
 	sendTime, readTime time.Time
+}
+
+func (c *timingConn) openClient(ctx context.Context, open Opener) (*probe.Client, error) {
+	return probe.Open(ctx, func(binding protocol.Binding) (_ protocol.Conn, err error) {
+		c.Conn, err = open(binding)
+		return c, err
+	}, protocol.Binding{Login: protocol.Login{User: "root"}})
 }
 
 func (c *timingConn) Write(inputs ...protocol.Message) error {
@@ -43,10 +51,7 @@ func (c *timingConn) Read() (protocol.Message, error) {
 // measureShell records the latencies of commands, keystrokes and channel starts.
 func (s *service) measureShell(ctx context.Context) error {
 	var timed timingConn
-	client, err := probe.Open(ctx, func(binding protocol.Binding) (_ protocol.Conn, err error) {
-		timed.Conn, err = s.open(binding)
-		return &timed, err
-	}, protocol.Binding{Login: protocol.Login{User: "root"}})
+	client, err := timed.openClient(ctx, s.open)
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,10 @@ import (
 
 const sftpServerPath = "/usr/lib/openssh/sftp-server"
 
+// clockTick is the resolution of process start times. w shows the shell instead of
+// itself if both start in one tick, which only a replay is fast enough to cause.
+const clockTick = 10 * time.Millisecond
+
 // channel is one SSH session channel and its program.
 type channel struct {
 	session *session
@@ -35,6 +39,7 @@ type channel struct {
 	// The remaining fields are set by start. With a terminal, stdin and stdout
 	// are its master and stderr is nil.
 	process               *process
+	startTime             time.Time
 	terminal              *terminal
 	stdin, stdout, stderr *os.File
 	input                 *inputQueue
@@ -98,7 +103,7 @@ func (c *channel) startProcess(request protocol.Message) error {
 	if err != nil {
 		return err
 	}
-	c.process = child
+	c.process, c.startTime = child, time.Now()
 	if c.terminal != nil {
 		loginRecord{c.terminal.index, child.pid, s.account.Name, s.binding.Source.Addr().Unmap().String(), s.binding.StartTime}.write()
 	}
@@ -143,6 +148,9 @@ func (c *channel) handleInput(input protocol.Message) {
 		c.end()
 	case c.process == nil:
 	case input.Kind == shell.KindData || input.Kind == shell.KindSFTP || input.Kind == protocol.KindRaw:
+		if c.terminal != nil && input.Command == "w" {
+			time.Sleep(clockTick - time.Since(c.startTime))
+		}
 		c.input.push(input.Data)
 	case input.Kind == shell.KindEOF && c.terminal == nil: // a pty has no half-close
 		c.input.closeAfterPending()

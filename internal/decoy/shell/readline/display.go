@@ -101,9 +101,10 @@ func (d *display) scrollRow(whole string, cursor int) (visible string, visibleCu
 	return visible, cursor - d.margin
 }
 
-// findDifference returns the range [start, oldEnd) of old that becomes
+// findDifference returns the range [start, oldEnd) of shown that becomes
 // [start, newEnd) of visible, with the tie-breaking of readline.
-func findDifference(old, visible string) (start, oldEnd, newEnd int) {
+func (d *display) findDifference(visible string) (start, oldEnd, newEnd int) {
+	old := d.shown
 	for start < min(len(old), len(visible)) && old[start] == visible[start] {
 		start++
 	}
@@ -111,8 +112,12 @@ func findDifference(old, visible string) (start, oldEnd, newEnd int) {
 	for oldEnd-1 > start && newEnd-1 > start && old[oldEnd-1] == visible[newEnd-1] {
 		oldEnd, newEnd = oldEnd-1, newEnd-1
 	}
+	reusesSuffix := strings.Trim(old[oldEnd:], " ") != ""
+	if d.editor.IsMultibyte {
+		reusesSuffix = strings.Contains(old[oldEnd:], " ")
+	}
 	switch {
-	case strings.Trim(old[oldEnd:], " ") == "":
+	case !reusesSuffix:
 		return start, len(old), len(visible)
 	case old[oldEnd-1] == visible[newEnd-1]:
 		return start, oldEnd - 1, newEnd - 1
@@ -125,10 +130,10 @@ func (d *display) updateRow(visible string, cursor int) {
 	if visible == d.shown {
 		return
 	}
-	start, oldEnd, newEnd := findDifference(d.shown, visible)
+	start, oldEnd, newEnd := d.findDifference(visible)
 	d.moveCursor(d.shown, start)
 	switch growth := newEnd - oldEnd; {
-	case growth > 0 && oldEnd < len(d.shown) && !d.editor.IsDumb && !d.editor.IsMultibyte:
+	case growth > 0 && oldEnd < len(d.shown) && !d.editor.IsDumb:
 		d.writeControl(fmt.Sprintf("\x1b[%d@", growth))
 		d.writeText(visible[start:newEnd])
 	case growth <= 0 && 2*(len(visible)-start) >= -growth && !d.editor.IsDumb:
