@@ -99,6 +99,11 @@ func TestVotePromise(t *testing.T) {
 	runVerdictTests(t, []verdictTest{
 		{name: "exempt fallback", edit: func(f *fixture) { delayCleanReply(f); f.endAfterVote("a") }},
 		{name: "clean reply from a diverged voter", edit: func(f *fixture) { f.legs["b"].Commands[pidIndex].Output = "none"; f.endAfterVote("a") }},
+		{name: "slow clean primary", edit: func(f *fixture) {
+			reply := &f.legs["a"].Commands[voteIndex]
+			reply.Output, reply.ServiceTime = "Linux 6.1\n", 200*time.Millisecond
+			f.endAfterVote("a")
+		}},
 		{name: "giveaway chosen", edit: func(f *fixture) { f.endAfterVote("a") }, expectedCause: "a giveaway was returned", expectedViolationCount: 1},
 		{name: "fallback to a voter", edit: func(f *fixture) { delayCleanReply(f); f.endAfterVote("c") }, expectedCause: "not the primary's", expectedViolationCount: 1},
 		{name: "late voter chosen", edit: func(f *fixture) { delayCleanReply(f); f.endAfterVote("b") }, expectedCause: "not the primary's", expectedViolationCount: 1},

@@ -103,16 +103,14 @@ func (c *checker) checkVotes(t *trace) {
 		// The reply of a decoy with a fault may never have reached the proxy.
 		ballots := slices.DeleteFunc(c.listBallots(t, command), func(b ballot) bool { return c.isLegFaulted(t, b.leg) })
 		clean, hasClean := findCleanBallot(ballots, c.getVoteDeadline()-deliveryMargin)
-		hasClean = hasClean && !t.session.isFaulted
-		giveaway := c.findGiveaway(t, command, command.Output)
+		hasGiveaway := c.findGiveaway(t, command, command.Output) != ""
+		// Pacing can hold a decision past the deadline. Any clean reply may then be
+		// chosen, provided that one existed in time.
 		isLate := command.owner.Commands[command.index].ServiceTime > c.getVoteDeadline()+deliveryMargin
 		switch {
-		case giveaway == "" && !isLate:
-		case hasClean && giveaway != "":
+		case hasGiveaway && hasClean && !t.session.isFaulted:
 			c.addViolation(t, PromiseVote, "a giveaway was returned although a clean reply existed", "%.80q: decoy %s was clean after %s", command.Command, clean.leg.Decoy, clean.replyDelay)
-		case hasClean:
-			c.addViolation(t, PromiseVote, "a late reply was returned although a clean reply existed", "%.80q: decoy %s was clean after %s", command.Command, clean.leg.Decoy, clean.replyDelay)
-		case command.owner != command.primary:
+		case command.owner != command.primary && (hasGiveaway || (isLate && c.isExemptFallback(t, command))):
 			c.addViolation(t, PromiseVote, "the fallback was not the primary's reply", "%.80q: decoy %s answered", command.Command, command.owner.Decoy)
 		}
 	}
