@@ -24,6 +24,9 @@ type encodedCursor struct {
 	Processed record.BatchSet `json:"processed"`
 }
 
+// Clone returns an independent copy.
+func (c Cursor) Clone() Cursor { return Cursor{processed: c.processed.Clone()} }
+
 // MarshalJSON implements json.Marshaler.
 func (c Cursor) MarshalJSON() ([]byte, error) {
 	return json.Marshal(encodedCursor{Version: cursorVersion, Processed: c.processed})

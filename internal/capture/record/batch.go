@@ -111,17 +111,19 @@ type Filter struct {
 	BySubject bool `json:"by_subject,omitempty"`
 	// Types, unless empty, lists the selected types.
 	Types []Type `json:"types,omitempty"`
+	// Projection, unless empty, reduces the selected records.
+	Projection Projection `json:"projection,omitempty"`
 }
 
 // Select returns a batch with the identifier of batch and its selected records.
 func (f Filter) Select(batch Batch) Batch {
-	if len(f.Sessions) == 0 && len(f.Types) == 0 {
+	if len(f.Sessions) == 0 && len(f.Types) == 0 && f.Projection == "" {
 		return batch
 	}
 	selected := NewBatch(nil)
 	for entry := range batch.Records() {
 		if f.matchesRecord(entry) {
-			selected = Append(selected, entry)
+			selected = f.Projection.appendRecord(selected, entry)
 		}
 	}
 	selected.Seal(batch.ID())

@@ -36,9 +36,14 @@ type SessionID [16]byte
 
 // NewSessionID returns a unique identifier.
 func NewSessionID() SessionID {
-	var id SessionID
-	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16)
+	id := GetFirstSessionID(time.Now())
 	_, _ = rand.Read(id[6:]) // crypto/rand.Read never fails.
+	return id
+}
+
+// GetFirstSessionID returns the lowest identifier of the millisecond of startTime.
+func GetFirstSessionID(startTime time.Time) (id SessionID) {
+	binary.BigEndian.PutUint64(id[:], uint64(max(startTime.UnixMilli(), 0))<<16)
 	return id
 }
 

@@ -1,0 +1,35 @@
+package record
+
+import "decoysplice/internal/protocol"
+
+// Projection names a reduction of records that a node applies before it sends
+// them, so that a consumer of the whole log receives only what it uses.
+type Projection string
+
+const (
+	// ProjectActivity keeps events, and the inputs that have a Command, without their Data.
+	ProjectActivity Projection = "activity"
+	// ProjectUploads keeps every sequence number, but empties the payload of
+	// Wire records and of outputs longer than maxProjectedOutputSize.
+	ProjectUploads Projection = "uploads"
+)
+
+// maxProjectedOutputSize exceeds the size of an SFTP reply with the longest handle.
+const maxProjectedOutputSize = 512
+
+func (p Projection) appendRecord(batch Batch, entry Record) Batch {
+	switch {
+	case p == ProjectActivity && entry.Type == Input:
+		message, err := entry.DecodeMessage()
+		if err != nil || message.Command == "" {
+			return batch
+		}
+		message.Data, message.Fields = nil, nil
+		entry.Payload = protocol.AppendMessage(nil, message)
+	case p == ProjectActivity && entry.Type != Event:
+		return batch
+	case p == ProjectUploads && (entry.Type == Wire || entry.Type == Output && len(entry.Payload) > maxProjectedOutputSize):
+		entry.Payload = nil
+	}
+	return Append(batch, entry)
+}

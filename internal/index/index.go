@@ -1,0 +1,175 @@
+// Package index makes the capture log searchable. The index is a SQLite file
+// that holds only derived data: it reads the log as any analyst does, stores its
+// cursor in the same transaction as its rows, and can be deleted and rebuilt.
+// Several processes may use and update one index.
+package index
+
+import (
+	"context"
+	"database/sql"
+	_ "embed"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ncruces/go-sqlite3/driver"
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/capture/reader"
+)
+
+const (
+	// databaseName carries the format version, so that a new format is rebuilt.
+	databaseName = "index-v1.sqlite"
+	// pragmas let a power loss undo the last transactions, together with their cursor.
+	pragmas = "_pragma=busy_timeout(120000)&_pragma=page_size(8192)&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_size(-32768)"
+	// maxConnectionCount bounds concurrent queries and their caches.
+	maxConnectionCount = 8
+	// PollInterval is the pause between two reads of the end of the log.
+	PollInterval = 250 * time.Millisecond
+)
+
+// Index is the index of one capture log. It is safe for concurrent use.
+type Index struct {
+	// ReportProgress, if not nil, receives the number of records in each step of
+	// an update. It is set before the first update.
+	ReportProgress func(recordCount int)
+
+	log       *reader.Reader
+	database  *sql.DB
+	directory string
+	// usageLock is shared by all users of the index, and excludes Remove.
+	usageLock *os.File
+	freshness atomic.Pointer[Freshness]
+
+	hasherMutex sync.Mutex
+	hasher      *hasher
+}
+
+// Freshness describes the latest updates by this process.
+type Freshness struct {
+	// Time is the start of the last update that read the whole log.
+	Time time.Time `json:"time,omitzero"`
+	// Failure is the error of the last update.
+	Failure string `json:"failure,omitempty"`
+}
+
+// Open opens the index of log in directory, and creates it if necessary.
+func Open(directory string, log *reader.Reader) (*Index, error) {
+	x := &Index{log: log, directory: directory}
+	x.freshness.Store(&Freshness{})
+	var err error
+	if x.usageLock, err = acquireLock(directory, "usage", unix.LOCK_SH); err != nil {
+		return nil, err
+	}
+	if x.database, err = openDatabase(directory); err != nil {
+		x.usageLock.Close()
+		return nil, fmt.Errorf("open the index in %s (`decoysplice sessions index --rebuild` replaces a damaged one): %w", directory, err)
+	}
+	return x, nil
+}
+
+func openDatabase(directory string) (*sql.DB, error) {
+	// SQLite does not wait for another process that is enabling WAL mode.
+	lock, err := acquireLock(directory, "schema", unix.LOCK_EX)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	location := url.URL{Scheme: "file", OmitHost: true, Path: filepath.Join(directory, databaseName), RawQuery: pragmas}
+	database, err := driver.Open(location.String(), registerFunctions)
+	if err != nil {
+		return nil, err
+	}
+	database.SetMaxOpenConns(maxConnectionCount)
+	database.SetMaxIdleConns(maxConnectionCount)
+	if _, err := database.Exec(schema); err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return database, nil
+}
+
+//go:embed schema.sql
+var schema string
+
+// acquireLock applies the flock operation to a lock file. Closing the result releases it.
+func acquireLock(directory, name string, operation int) (*os.File, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create the index directory: %w", err)
+	}
+	file, err := os.OpenFile(filepath.Join(directory, name+".lock"), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), operation); err != nil {
+		file.Close()
+		return nil, fmt.Errorf("lock %s: %w", file.Name(), err)
+	}
+	return file, nil
+}
+
+// Remove deletes the index in directory, unless a process has it open.
+func Remove(directory string) error {
+	lock, err := acquireLock(directory, "usage", unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return fmt.Errorf("the index in %s is in use by another process", directory)
+	}
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	for _, suffix := range []string{"-wal", "-shm", ""} {
+		if err := os.RemoveAll(filepath.Join(directory, databaseName+suffix)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close releases the index. No other call may be in progress.
+func (x *Index) Close() error {
+	x.closeHasher()
+	return errors.Join(x.database.Close(), x.usageLock.Close())
+}
+
+// GetFreshness returns the state of the updates by this process.
+func (x *Index) GetFreshness() Freshness { return *x.freshness.Load() }
+
+// Follow keeps the index current until ctx ends. Uploads are hashed
+// independently, so that they never delay sessions and commands.
+func (x *Index) Follow(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { repeatUpdate(ctx, x.Update) })
+	group.Go(func() { repeatUpdate(ctx, x.UpdateFiles) })
+	group.Wait()
+}
+
+func repeatUpdate(ctx context.Context, update func(context.Context) error) {
+	for isFailing := false; ctx.Err() == nil; WaitForPoll(ctx) {
+		err := update(ctx)
+		if err != nil && !isFailing && ctx.Err() == nil {
+			slog.Warn("the index update failed and will be retried", "error", err)
+		}
+		isFailing = err != nil
+	}
+}
+
+// WaitForPoll returns after PollInterval, or when ctx ends.
+func WaitForPoll(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(PollInterval):
+	}
+}
+
+func (x *Index) addProgress(recordCount int) {
+	if x.ReportProgress != nil {
+		x.ReportProgress(recordCount)
+	}
+}

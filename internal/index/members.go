@@ -1,0 +1,88 @@
+package index
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
+const (
+	// blockSize is the number of sessions in a block.
+	blockSize  = 8192
+	bitmapSize = blockSize / 8
+)
+
+// memberSet is a set of offsets in a block. It is stored as little-endian
+// 16-bit offsets if those take less than bitmapSize, and otherwise as a bitmap.
+type memberSet [blockSize / 64]uint64
+
+func (s *memberSet) addOffset(offset uint16) { s[offset%blockSize/64] |= 1 << (offset % 64) }
+
+func (s *memberSet) addEncoded(encoded []byte) {
+	if len(encoded) == bitmapSize {
+		for index := range s {
+			s[index] |= binary.LittleEndian.Uint64(encoded[8*index:])
+		}
+		return
+	}
+	for ; len(encoded) >= 2; encoded = encoded[2:] {
+		s.addOffset(binary.LittleEndian.Uint16(encoded))
+	}
+}
+
+// intersect keeps the members that are in other, or in its complement if isNegated.
+func (s *memberSet) intersect(other *memberSet, isNegated bool) {
+	for index, word := range other {
+		if isNegated {
+			word = ^word
+		}
+		s[index] &= word
+	}
+}
+
+func (s *memberSet) countMembers() (count int) {
+	for _, word := range s {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}
+
+func (s *memberSet) listOffsets() iter.Seq[uint16] {
+	return func(yield func(uint16) bool) {
+		for index, word := range s {
+			for ; word != 0; word &= word - 1 {
+				if !yield(uint16(64*index + bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *memberSet) encode() []byte {
+	size := min(2*s.countMembers(), bitmapSize)
+	encoded := make([]byte, 0, size)
+	if size == bitmapSize {
+		for _, word := range s {
+			encoded = binary.LittleEndian.AppendUint64(encoded, word)
+		}
+		return encoded
+	}
+	for offset := range s.listOffsets() {
+		encoded = binary.LittleEndian.AppendUint16(encoded, offset)
+	}
+	return encoded
+}
+
+// registerFunctions defines unite_members(a, b), the union of two encoded sets.
+func registerFunctions(conn *sqlite3.Conn) error {
+	return conn.CreateFunction("unite_members", 2, sqlite3.DETERMINISTIC, func(call sqlite3.Context, arguments ...sqlite3.Value) {
+		var union memberSet
+		for _, argument := range arguments {
+			union.addEncoded(argument.RawBlob())
+		}
+		call.ResultBlob(union.encode())
+	})
+}

@@ -1,0 +1,25 @@
+-- Values by key: the generation and the cursors in the capture log.
+CREATE TABLE IF NOT EXISTS state (key TEXT PRIMARY KEY, value TEXT NOT NULL);
+INSERT OR IGNORE INTO state VALUES ('generation', json_quote(hex(randomblob(8))));
+
+-- Sessions are numbered from 0 in order of arrival, and grouped in blocks by number.
+CREATE TABLE IF NOT EXISTS sessions (number INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, state TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS blocks (block INTEGER PRIMARY KEY, first_id BLOB NOT NULL, last_id BLOB NOT NULL);
+
+-- The sessions of a block that have a term. The block leads the key, so that
+-- writes touch only the newest pages, whatever the size of the index.
+CREATE TABLE IF NOT EXISTS postings (block INTEGER, term BLOB, members BLOB NOT NULL, PRIMARY KEY (block, term)) WITHOUT ROWID;
+
+-- The commands that one update added to a session: in lower case, separated by zero bytes.
+CREATE TABLE IF NOT EXISTS commands (number INTEGER, command_count INTEGER, text BLOB NOT NULL, PRIMARY KEY (number, command_count)) WITHOUT ROWID;
+
+CREATE TABLE IF NOT EXISTS counters (resolution INTEGER, time INTEGER, name TEXT, value INTEGER NOT NULL, PRIMARY KEY (resolution, time, name)) WITHOUT ROWID;
+
+-- The last abort of each session whose handoff never committed.
+CREATE TABLE IF NOT EXISTS aborts (id BLOB PRIMARY KEY, time INTEGER, persona TEXT, protocol TEXT, cause TEXT, program TEXT, command TEXT, diff TEXT);
+CREATE INDEX IF NOT EXISTS aborts_by_time ON aborts (time);
+
+CREATE TABLE IF NOT EXISTS files (position INTEGER PRIMARY KEY AUTOINCREMENT, id BLOB, file_number INTEGER, file TEXT NOT NULL, UNIQUE (id, file_number));
+
+-- Sessions with upload data before the upload cursor, whose end has not been processed.
+CREATE TABLE IF NOT EXISTS open_uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;

@@ -1,0 +1,113 @@
+package index
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"maps"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A term is a property that a session has or lacks: a termKind and a value.
+// Sessions only gain terms, so the order in which records arrive does not matter.
+type term string
+
+// termKind values are stored.
+type termKind byte
+
+const (
+	termConnected termKind = iota + 1
+	termClosed
+	termProtocol
+	termSource
+	termTarget
+	termPort
+	termUser
+	termPassword
+	termCredentials
+	termTrigram
+	termFile
+	termTier
+	termHandoff
+	termLoggedIn
+)
+
+const (
+	// MaxCommandSize is the length of the searchable prefix of a command.
+	MaxCommandSize = 16 << 10
+	// trigramHashBits bounds the number of trigram terms in a block, whatever
+	// attackers type. A match is confirmed against the command's text.
+	trigramHashBits = 13
+)
+
+func newTerm(kind termKind, value string) term {
+	if len(value) >= sha256.Size {
+		digest := sha256.Sum256([]byte(value))
+		value = string(digest[:])
+	}
+	return term(string(rune(kind)) + value)
+}
+
+func newCredentialsTerm(user, password string) term {
+	return newTerm(termCredentials, strconv.Quote(user)+password)
+}
+
+// newPrefixTerm returns the term of the addresses that share byteCount bytes with address.
+func newPrefixTerm(kind termKind, address []byte, byteCount int) term {
+	return newTerm(kind, string([]byte{byte(len(address)), byte(byteCount)})+string(address[:byteCount]))
+}
+
+// listAddressTerms returns a term for each prefix of whole bytes.
+func listAddressTerms(kind termKind, address netip.Addr) (terms []term) {
+	for index := range address.BitLen() / 8 {
+		terms = append(terms, newPrefixTerm(kind, address.AsSlice(), index+1))
+	}
+	return terms
+}
+
+func normalizeCommand(command string) string {
+	return strings.ToLower(command[:min(len(command), MaxCommandSize)])
+}
+
+// listTrigramTerms returns the distinct terms of all three-byte substrings of text.
+func listTrigramTerms(text string) (terms []term) {
+	const multiplier = 0x9e3779b1 // Fibonacci hashing
+	var isListed [1 << trigramHashBits]bool
+	for ; len(text) >= 3; text = text[1:] {
+		hash := (uint32(text[0])<<16 | uint32(text[1])<<8 | uint32(text[2])) * multiplier >> (32 - trigramHashBits)
+		if !isListed[hash] {
+			isListed[hash] = true
+			terms = append(terms, term([]byte{byte(termTrigram), byte(hash >> 8), byte(hash)}))
+		}
+	}
+	return terms
+}
+
+type postingKey struct {
+	block int64
+	term  term
+}
+
+// postingBuffer collects the terms of a transaction, to write each row once.
+type postingBuffer map[postingKey][]uint16
+
+func (b postingBuffer) addTerms(sessionNumber int64, terms ...term) {
+	for _, added := range terms {
+		key := postingKey{block: sessionNumber / blockSize, term: added}
+		b[key] = append(b[key], uint16(sessionNumber%blockSize))
+	}
+}
+
+func (b postingBuffer) save(t *transaction) {
+	compareKeys := func(a, b postingKey) int { return cmp.Or(cmp.Compare(a.block, b.block), cmp.Compare(a.term, b.term)) }
+	for _, key := range slices.SortedFunc(maps.Keys(b), compareKeys) {
+		var members memberSet
+		for _, offset := range b[key] {
+			members.addOffset(offset)
+		}
+		t.execute(`INSERT INTO postings VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET members = unite_members(members, excluded.members)`,
+			key.block, []byte(key.term), members.encode())
+	}
+}

@@ -1,0 +1,108 @@
+package index
+
+import (
+	"context"
+	"database/sql"
+	"encoding/json"
+	"fmt"
+)
+
+// Keys of the state table.
+const (
+	generationKey     = "generation"
+	activityCursorKey = "activity_cursor"
+	uploadCursorKey   = "upload_cursor"
+)
+
+// transaction caches prepared statements and keeps the first error, after
+// which its methods do nothing.
+type transaction struct {
+	tx         *sql.Tx
+	statements map[string]*sql.Stmt
+	err        error
+}
+
+func (x *Index) runRead(ctx context.Context, action func(*transaction)) error {
+	return x.runTransaction(ctx, &sql.TxOptions{ReadOnly: true}, action)
+}
+
+// runWrite excludes the writers of all processes while action runs.
+func (x *Index) runWrite(ctx context.Context, action func(*transaction)) error {
+	return x.runTransaction(ctx, &sql.TxOptions{Isolation: sql.LevelSerializable}, action)
+}
+
+func (x *Index) runTransaction(ctx context.Context, options *sql.TxOptions, action func(*transaction)) error {
+	t := &transaction{statements: make(map[string]*sql.Stmt)}
+	if t.tx, t.err = x.database.BeginTx(ctx, options); t.err == nil {
+		if action(t); t.err == nil {
+			t.err = t.tx.Commit()
+		}
+		_ = t.tx.Rollback() // It fails only if the transaction has ended.
+	}
+	if t.err != nil {
+		return fmt.Errorf("index in %s: %w", x.directory, t.err)
+	}
+	return nil
+}
+
+// checkError keeps err if it is the first, and reports whether there is none.
+func (t *transaction) checkError(err error) bool {
+	if t.err == nil {
+		t.err = err
+	}
+	return t.err == nil
+}
+
+func (t *transaction) prepareStatement(query string) (*sql.Stmt, bool) {
+	if t.err == nil && t.statements[query] == nil {
+		t.statements[query], t.err = t.tx.Prepare(query)
+	}
+	return t.statements[query], t.err == nil
+}
+
+func (t *transaction) execute(query string, arguments ...any) {
+	if statement, ok := t.prepareStatement(query); ok {
+		_, t.err = statement.Exec(arguments...)
+	}
+}
+
+// scanRows scans each row of query into columns, and then calls visit.
+func (t *transaction) scanRows(query string, arguments, columns []any, visit func()) {
+	statement, ok := t.prepareStatement(query)
+	if !ok {
+		return
+	}
+	rows, err := statement.Query(arguments...)
+	if !t.checkError(err) {
+		return
+	}
+	defer rows.Close()
+	for rows.Next() && t.checkError(rows.Scan(columns...)) {
+		visit()
+	}
+	t.checkError(rows.Err())
+}
+
+// scanRow is scanRows for a query with at most one row.
+func (t *transaction) scanRow(query string, arguments []any, columns ...any) (found bool) {
+	t.scanRows(query, arguments, columns, func() { found = true })
+	return found
+}
+
+func (t *transaction) encodeJSON(value any) string {
+	encoded, err := json.Marshal(value)
+	t.checkError(err)
+	return string(encoded)
+}
+
+// loadState leaves value unchanged if key has never been saved.
+func (t *transaction) loadState(key string, value any) {
+	var encoded []byte
+	if t.scanRow(`SELECT value FROM state WHERE key = ?`, []any{key}, &encoded) {
+		t.checkError(json.Unmarshal(encoded, value))
+	}
+}
+
+func (t *transaction) saveState(key string, value any) {
+	t.execute(`INSERT INTO state VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2 WHERE value != ?2`, key, t.encodeJSON(value))
+}

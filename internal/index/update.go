@@ -1,0 +1,87 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/event"
+)
+
+// Update indexes the events and commands that were durable before the call.
+// After reader.ErrIncomplete, the index holds all that could be read.
+func (x *Index) Update(ctx context.Context) error {
+	startTime := time.Now()
+	var current chunk
+	var err error
+	for err == nil && !current.isLast {
+		err = x.runWrite(ctx, func(t *transaction) {
+			var cursor reader.Cursor
+			var readErr error
+			t.loadState(activityCursorKey, &cursor)
+			if current, readErr = x.readChunk(ctx, &cursor); t.checkError(readErr) {
+				t.applyActivities(current.activities)
+				t.saveState(activityCursorKey, cursor)
+			}
+		})
+	}
+	if err = cmp.Or(err, current.incomplete); err != nil {
+		x.freshness.Store(&Freshness{Time: x.GetFreshness().Time, Failure: err.Error()})
+		return err
+	}
+	x.freshness.Store(&Freshness{Time: startTime})
+	return nil
+}
+
+func (t *transaction) applyActivities(activities []Activity) {
+	postings, counters := postingBuffer{}, counterBuffer{}
+	bySession := make(map[record.SessionID][]Activity)
+	for _, activity := range activities {
+		counters.countActivity(activity)
+		// The session of an egress event is a decoy's claim, so it creates no row.
+		if _, isEgress := activity.Event.(event.Egress); !isEgress {
+			bySession[activity.SessionID] = append(bySession[activity.SessionID], activity)
+		}
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(bySession), record.SessionID.Compare) {
+		t.updateSession(id, func(state *sessionState) {
+			// A late commit changes an outcome that has already been counted.
+			counters.countHandoff(state, -1)
+			postings.addTerms(state.number, t.applyToSession(state, bySession[id])...)
+			counters.countHandoff(state, 1)
+		})
+	}
+	postings.save(t)
+	counters.save(t)
+}
+
+// applyToSession returns the terms that the session gains from activities.
+func (t *transaction) applyToSession(state *sessionState, activities []Activity) (terms []term) {
+	var commands []string
+	for _, activity := range activities {
+		if activity.Event == nil {
+			state.applyCommand(activity.Sequence, activity.Command)
+			commands = append(commands, normalizeCommand(activity.Command))
+			continue
+		}
+		terms = append(terms, state.applyEvent(activity)...)
+		if abort, ok := activity.Event.(event.HandoffAbort); ok && activity.Sequence == state.AbortSequence {
+			t.saveAbort(state.ID, activity.Time, abort)
+		}
+	}
+	if state.AbortSequence > 0 {
+		t.reconcileAbort(state.Summary)
+	}
+	if len(commands) > 0 {
+		slices.Sort(commands)
+		text := strings.Join(slices.Compact(commands), "\x00")
+		t.execute(`INSERT INTO commands VALUES (?, ?, ?)`, state.number, state.CommandCount, []byte(text))
+		terms = append(terms, listTrigramTerms(text)...)
+	}
+	return terms
+}

@@ -1,0 +1,93 @@
+package upload
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"hash"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
+
+const (
+	maxNameSize = 1024
+	// maxReorderedBytes bounds Extractor.reorderedBytes. It is several SSH windows.
+	maxReorderedBytes = 8 << 20
+	// reorderOverhead approximates the memory of a waiting write without its data.
+	reorderOverhead = 64
+)
+
+// content is a file that is being received.
+type content struct {
+	extractor *Extractor
+	file      File
+	// digest and output are nil until the first byte.
+	digest hash.Hash
+	output io.Writer
+	// reordered holds, by offset, the writes beyond file.Size.
+	reordered map[uint64][]byte
+}
+
+func (e *Extractor) newContent(method, name string) *content {
+	return &content{extractor: e, file: File{Method: method, Name: strings.Clone(name[:min(len(name), maxNameSize)])}}
+}
+
+func (c *content) appendData(data []byte) {
+	if len(data) == 0 {
+		return
+	}
+	if c.digest == nil {
+		c.file.Number = c.extractor.fileCount
+		c.extractor.fileCount++
+		c.digest = sha256.New()
+		c.output = c.digest
+		if c.extractor.OpenContent != nil {
+			c.output = io.MultiWriter(c.digest, c.extractor.OpenContent(c.file.Number))
+		}
+	}
+	c.file.Size += int64(len(data))
+	_, _ = c.output.Write(data) // See Extractor.OpenContent.
+}
+
+// writeAt restores the order of concurrent writes. A write that cannot be
+// ordered is appended, so that no byte is lost, and makes the file partial.
+func (c *content) writeAt(data []byte, offset uint64) {
+	size := uint64(c.file.Size)
+	if offset > size && c.reordered[offset] == nil && c.extractor.reorderedBytes < maxReorderedBytes {
+		if c.reordered == nil {
+			c.reordered = make(map[uint64][]byte)
+		}
+		c.reordered[offset] = bytes.Clone(data)
+		c.extractor.reorderedBytes += len(data) + reorderOverhead
+		return
+	}
+	c.file.Partial = c.file.Partial || offset != size
+	c.appendData(data)
+	for c.reordered[uint64(c.file.Size)] != nil {
+		c.appendReordered(uint64(c.file.Size))
+	}
+}
+
+func (c *content) appendReordered(offset uint64) {
+	c.appendData(c.reordered[offset])
+	c.extractor.reorderedBytes -= len(c.reordered[offset]) + reorderOverhead
+	delete(c.reordered, offset)
+}
+
+// finish reports the file. It does nothing if c is nil.
+func (c *content) finish(isComplete bool) {
+	if c == nil {
+		return
+	}
+	c.file.Partial = c.file.Partial || !isComplete || len(c.reordered) > 0
+	for _, offset := range slices.Sorted(maps.Keys(c.reordered)) {
+		c.appendReordered(offset)
+	}
+	if c.digest != nil {
+		c.file.Session, c.file.Time = c.extractor.session, c.extractor.recordTime
+		c.file.SHA256 = hex.EncodeToString(c.digest.Sum(nil))
+		c.extractor.ReportFile(c.file)
+	}
+}
