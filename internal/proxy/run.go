@@ -3,9 +3,13 @@ package proxy
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/config"
@@ -17,6 +21,7 @@ import (
 	"decoysplice/internal/persona"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/pool"
+	"decoysplice/internal/privilege"
 )
 
 // Run runs the proxy node until ctx ends.
@@ -48,6 +53,9 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	}
 	defer s.gate.Close()
 	slog.Info("the ACK gate is installed", "filter", s.gate.GetMode())
+	if err := dropPrivileges(state.Deployment, node); err != nil {
+		return err
+	}
 	s.capture = writer.New(writer.Options{Name: node.Name, TLS: credentials.ClientConfig(pki.RoleCapture)})
 	defer s.closeCapture()
 	s.decoys = pool.New(pool.Options{Name: node.Name, TLS: credentials.ClientConfig(pki.RoleAgent)})
@@ -62,6 +70,19 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	group.Go(func() error { return steer.ServeProbes(ctx, node.Address, credentials, s.isReady) })
 	s.serve(ctx, endpoint)
 	return group.Wait()
+}
+
+// dropPrivileges precedes the first byte from an attacker. CAP_NET_ADMIN stays
+// for changes of the tunnel rules and for TCP_REPAIR.
+func dropPrivileges(deployment *config.Deployment, node config.Node) error {
+	if err := os.MkdirAll(node.Directory, 0o700); err != nil {
+		return err
+	}
+	return privilege.Restrict(privilege.Policy{
+		Capabilities:        []int{unix.CAP_NET_ADMIN},
+		ReadablePaths:       slices.AppendSeq(slices.Clone(deployment.Fields), maps.Values(deployment.Personas)),
+		WritableDirectories: []string{node.Directory, deployment.IdentityDirectory},
+	})
 }
 
 func (s *server) applyState(ctx context.Context, state control.State, endpoint *steer.Endpoint) error {

@@ -1,0 +1,86 @@
+// Package privilege irrevocably reduces what the running process may do.
+package privilege
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Policy lists what the process still needs.
+type Policy struct {
+	Capabilities []int
+	// ReadablePaths must stay readable. Other files are not hidden.
+	ReadablePaths []string
+	// WritableDirectories must exist. Nothing outside them can be changed.
+	WritableDirectories []string
+}
+
+// Restrict applies policy to all threads, sets no_new_privs and forbids running
+// programs. A build with cgo cannot reach all threads, and only logs a warning.
+func Restrict(policy Policy) error {
+	switch _, _, errno := syscall.AllThreadsSyscall6(unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0, 0); {
+	case errno == unix.ENOTSUP:
+		slog.Warn("keeping all privileges, because the executable was not built with CGO_ENABLED=0")
+		return nil
+	case errno != 0:
+		return fmt.Errorf("set no_new_privs: %w", errno)
+	}
+	if err := dropCapabilities(policy); err != nil {
+		return fmt.Errorf("drop capabilities: %w", err)
+	}
+	if err := restrictFiles(policy.WritableDirectories); err != nil {
+		return fmt.Errorf("restrict file access: %w", err)
+	}
+	return nil
+}
+
+// dropCapabilities leaves the bounding set, which no_new_privs makes irrelevant.
+func dropCapabilities(policy Policy) error {
+	var current [2]unix.CapUserData
+	if err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &current[0]); err != nil {
+		return err
+	}
+	permitted, kept := uint64(current[1].Permitted)<<32|uint64(current[0].Permitted), uint64(0)
+	for _, capability := range policy.Capabilities {
+		kept |= 1 << capability
+	}
+	if err := setCapabilities(kept, permitted); err != nil {
+		return err
+	}
+	// This happens to root in another user's home directory.
+	if err := checkAccess(policy); errors.Is(err, fs.ErrPermission) && permitted&(1<<unix.CAP_DAC_OVERRIDE) != 0 {
+		slog.Warn("keeping CAP_DAC_OVERRIDE", "cause", err)
+		kept |= 1 << unix.CAP_DAC_OVERRIDE
+	}
+	return setCapabilities(kept, kept)
+}
+
+func setCapabilities(effective, permitted uint64) error {
+	header := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
+	sets := &[2]unix.CapUserData{
+		{Effective: uint32(effective), Permitted: uint32(permitted)},
+		{Effective: uint32(effective >> 32), Permitted: uint32(permitted >> 32)},
+	}
+	if _, _, errno := syscall.AllThreadsSyscall(unix.SYS_CAPSET, uintptr(unsafe.Pointer(header)), uintptr(unsafe.Pointer(sets)), 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+func checkAccess(policy Policy) error {
+	var failures []error
+	for mode, paths := range map[uint32][]string{unix.R_OK: policy.ReadablePaths, unix.W_OK | unix.X_OK: policy.WritableDirectories} {
+		for _, path := range paths {
+			if err := unix.Faccessat2(unix.AT_FDCWD, path, mode, unix.AT_EACCESS); err != nil {
+				failures = append(failures, &fs.PathError{Op: "access", Path: path, Err: err})
+			}
+		}
+	}
+	return errors.Join(failures...)
+}
