@@ -53,7 +53,14 @@ func (e *effects) Consume(input protocol.Message) {
 	}
 }
 
-func (e *effects) Record(details event.Event) { e.socket.log.AppendEvent(details) }
+func (e *effects) Record(details event.Event) {
+	sequence := e.socket.log.AppendEvent(details)
+	// Like a commit, the first primary's name is durable before its first byte.
+	if _, namesOwner := details.(event.Attach); namesOwner {
+		e.socket.raiseBarrier(sequence)
+		e.socket.log.StartFlush()
+	}
+}
 
 func (e *effects) Commit(commit event.Commit) {
 	r := (*relay)(e)
