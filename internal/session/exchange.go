@@ -29,6 +29,8 @@ type exchange struct {
 	// echoTime and releaseTime are the paced times of echo and of other output.
 	echoTime, releaseTime time.Duration
 	vote                  *vote
+	// elected is set while output that has won a vote is queued on the primary.
+	elected bool
 }
 
 func (m *Machine) findOldestExchange(channelNumber uint32) *exchange {
@@ -63,6 +65,7 @@ func (m *Machine) joinExchange(input protocol.Message) *exchange {
 	}
 	x.unsolicited, x.interactive = false, input.Has(protocol.Interactive)
 	if !isKeystroke(input) {
+		m.inputs.hasTypeAhead = m.inputs.hasTypeAhead || x.interactive && x.submitted
 		x.submitted, x.submitTime, x.answered = true, m.now, false
 		x.command, x.commandStored = input.Command, false
 	}
@@ -104,6 +107,7 @@ func (m *Machine) deliverOutputs() {
 				break
 			}
 			c.actual.drop(1)
+			x.elected = x.elected && !c.actual.isEmpty()
 			m.deliver(x, output)
 		}
 	}
@@ -141,7 +145,7 @@ func (m *Machine) deliver(x *exchange, output protocol.Message) {
 		output = m.primary.verifier.TranslateOutput(output)
 	}
 	m.undeliveredSize += output.Size()
-	m.inputs.activityTime, m.changed = m.now, true
+	m.inputs.activityTime, m.failureCount, m.changed = m.now, 0, true
 	m.effects.Deliver(output)
 
 	if output.Has(protocol.Persistent) && m.options.Retention && m.tier == decoy.Cheap {

@@ -122,9 +122,9 @@ func (m *Machine) advanceFullFollower(follower *leg) {
 	if mayPromote {
 		h.holding = false
 		m.promote(follower, event.CauseHandoff, false)
-		m.closeLegs(m.isFollower)
+		m.releaseFollowers(m.isFollower)
 		for _, x := range m.exchanges {
-			x.vote = nil
+			x.vote, x.elected = nil, false
 		}
 	}
 }

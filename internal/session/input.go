@@ -24,6 +24,9 @@ type inputQueue struct {
 	activityTime time.Duration
 	halfClosed   bool
 	hasRaw       bool
+	// hasTypeAhead is set once a terminal line was sent before its prompt. The
+	// reply to such a line has no exchange.
+	hasTypeAhead bool
 }
 
 // headState is the classification of the first queued input.

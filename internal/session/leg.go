@@ -26,6 +26,8 @@ type leg struct {
 	ended bool
 	// retired legs wait for the commit that replaced them to become durable.
 	retired bool
+	// successorEpoch is the epoch of the commit that replaced a former primary.
+	successorEpoch uint32
 	// verifier is nil for a first primary, which has nothing to translate.
 	verifier   Verifier
 	channels   []*channel
@@ -42,6 +44,8 @@ type channel struct {
 	expected replyQueue
 	// expectedTime is the delivery time of the last message in expected.
 	expectedTime time.Duration
+	// hasNewText is set if expected may hold an identifier that is not learned.
+	hasNewText bool
 }
 
 func (l *leg) isOpen() bool { return l.decoy != "" }
@@ -129,6 +133,17 @@ func (m *Machine) closeLegs(match func(*leg) bool) {
 }
 
 func (m *Machine) closeLeg(l *leg) { m.closeLegs(func(other *leg) bool { return other == l }) }
+
+// releaseFollowers closes the followers that match. A former primary among them
+// is retired instead, if the commit that replaced it is not yet durable.
+func (m *Machine) releaseFollowers(match func(*leg) bool) {
+	for _, l := range m.legs {
+		if match(l) && l.successorEpoch > m.durableEpoch {
+			l.retired = true
+		}
+	}
+	m.closeLegs(match)
+}
 
 // failLeg closes a leg that was refused or lost its decoy.
 func (m *Machine) failLeg(l *leg, err error) {

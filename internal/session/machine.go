@@ -53,6 +53,8 @@ type Machine struct {
 	handoff  handoffState
 	voters   voterState
 	failover failoverState
+	// failureCount counts the primaries that failed since the last delivered output.
+	failureCount int
 
 	// closeReason is set once the conversation is over.
 	closeReason   string
@@ -196,7 +198,7 @@ func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Mes
 func (m *Machine) pin(cause string) {
 	m.pinCause = cause
 	m.effects.Record(event.Refusal{Request: "replay", Detail: cause})
-	m.closeLegs(m.isFollower)
+	m.releaseFollowers(m.isFollower)
 	m.changed = true
 }
 
@@ -214,7 +216,7 @@ func (m *Machine) advanceClose() {
 	switch {
 	case m.primary != nil && m.primary.ended && m.primary.getQueuedSize() == 0:
 		m.beginClose("decoy closed")
-	case m.inputs.halfClosed && (m.isAnswered() || m.isDue(m.inputs.activityTime+closeTimeout)):
+	case m.inputs.halfClosed && (m.isAnswered() && !m.inputs.hasTypeAhead || m.isDue(m.inputs.activityTime+closeTimeout)):
 		m.beginClose("attacker closed")
 	}
 	if m.closeReason == "" || m.hasWorkAfterClose() && !m.isDue(m.closeDeadline) {

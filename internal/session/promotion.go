@@ -13,6 +13,9 @@ const (
 	// peerDivergenceLimit is the number of followers in the primary's tier that
 	// may diverge before the transcript counts as irreproducible.
 	peerDivergenceLimit = 4
+	// failureLimit is the number of primaries that may fail in a row while an
+	// input is unanswered. That input is then likely to crash any decoy.
+	failureLimit = 5
 )
 
 // failoverState tracks the followers in the primary's tier, voters included.
@@ -28,7 +31,7 @@ type failoverState struct {
 // the commit is durable.
 func (m *Machine) promote(follower *leg, cause string, keepOld bool) {
 	if old := m.primary; old != nil {
-		old.retired = !keepOld
+		old.retired, old.successorEpoch = !keepOld, m.epoch+1
 		old.replay = replayState{offset: m.options.Transcript.Size(), progressTime: m.now, verifiedCount: old.replay.verifiedCount}
 		if keepOld && old.verifier == nil {
 			old.verifier = m.policy.NewVerifier()
@@ -62,6 +65,11 @@ func (m *Machine) beginFailover(err error) {
 	m.failover.cause, m.failover.deadline = "decoy failed: "+err.Error(), m.now+failoverTimeout
 	switch {
 	case wasOpen:
+		if m.failureCount++; m.isAnswered() {
+			m.failureCount = 0
+		} else if m.failureCount == failureLimit {
+			m.beginClose(m.failover.cause)
+		}
 	case m.tier == decoy.Full: // the retained slot has expired
 		m.tier, m.pinCause = decoy.Cheap, ""
 		m.primary = m.openLeg(m.tier, false)
@@ -77,7 +85,11 @@ func (m *Machine) advanceFailover() {
 	}
 	for _, l := range m.legs {
 		if l.tier == m.tier && m.isFollower(l) && m.synchronize(l) {
+			if l.tier == decoy.Full && m.options.Retention {
+				m.effects.RetainLeg(l.id)
+			}
 			m.promote(l, event.CauseFailover, false)
+			m.repeatUndeliveredVotes()
 			return
 		}
 	}

@@ -87,14 +87,13 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		c := l.getChannel(message.Channel)
 		c.expected.push(message)
 		c.expectedTime = entry.Time
+		c.hasNewText = c.hasNewText || len(message.Data) > 0 && !message.Has(protocol.Opaque)
 		if message.Has(protocol.End) || c.expected.size > typedComparisonLimit {
 			l.replay.awaited = c
 		}
 		return true
 	}
-	// A shell without a terminal has no reply boundaries. Its output so far is
-	// verified before each line, which may use an identifier from that output.
-	if message.Has(protocol.Continue) && message.Has(protocol.Submit) && !m.verifyPartialReply(l, l.getChannel(message.Channel)) {
+	if message.Has(protocol.Submit) && !m.learnIdentifiers(l, message) {
 		return false
 	}
 	if l.tier == decoy.Full && isTimed(message) {
@@ -128,8 +127,13 @@ func (c *channel) trimExpected() bool {
 	if !c.actual.trimPrefix(&c.expected) {
 		return false
 	}
-	c.expected.drop(len(c.expected.messages))
+	c.dropExpected()
 	return true
+}
+
+func (c *channel) dropExpected() {
+	c.expected.drop(len(c.expected.messages))
+	c.hasNewText = false
 }
 
 // getCommand returns the commands that the expected output answers, one per line.
@@ -146,24 +150,16 @@ func (c *channel) getCommand() string {
 // compareReply verifies the oldest reply on c, and discards it if it matches.
 func (m *Machine) compareReply(l *leg, c *channel) *verify.Divergence {
 	actual := c.actual.getFirstReply()
-	divergence := l.verifier.Compare(verify.Exchange{
-		Command:  c.getCommand(),
-		Expected: c.expected.messages,
-		Actual:   actual,
-		Lag:      m.now - c.expectedTime,
-	})
+	divergence := m.compareMessages(l, c, c.expected.messages, actual)
 	if divergence == nil {
 		c.actual.drop(len(actual))
-		c.expected.drop(len(c.expected.messages))
+		c.dropExpected()
 	}
 	return divergence
 }
 
-// verifyPartialReply verifies the delivered part of an open exchange. A
-// mismatch is not yet a divergence, because either side may be incomplete.
-func (m *Machine) verifyPartialReply(l *leg, c *channel) bool {
-	return c.expected.isEmpty() || c.trimExpected() ||
-		!c.actual.isEmpty() && c.actual.endCount == 0 && m.compareReply(l, c) == nil
+func (m *Machine) compareMessages(l *leg, c *channel, expected, actual []protocol.Message) *verify.Divergence {
+	return l.verifier.Compare(verify.Exchange{Command: c.getCommand(), Expected: expected, Actual: actual, Lag: m.now - c.expectedTime})
 }
 
 // isCaughtUp reports whether follower l has been sent every input.
@@ -197,6 +193,8 @@ func (m *Machine) dropDivergedFollower(l *leg, divergence *verify.Divergence) {
 		// A giveaway is a fault of one decoy. Any other difference is likely
 		// to recur on the next one.
 		m.failover.divergenceCount++
+	} else if m.primary == nil {
+		m.failover.retry.recordFailure(m.now)
 	}
 }
 

@@ -15,6 +15,14 @@ type replyQueue struct {
 	endCount int
 }
 
+func newReplyQueue(messages []protocol.Message) replyQueue {
+	q := replyQueue{messages: messages}
+	for _, message := range messages {
+		q.count(message, 1)
+	}
+	return q
+}
+
 func (q *replyQueue) isEmpty() bool { return len(q.messages) == 0 }
 
 func (q *replyQueue) push(message protocol.Message) {
@@ -65,10 +73,7 @@ func (q *replyQueue) trimPrefix(prefix *replyQueue) bool {
 			return false
 		}
 	}
-	*q = replyQueue{}
-	for _, message := range slices.Concat(reply, later) {
-		q.push(message)
-	}
+	*q = newReplyQueue(slices.Concat(reply, later))
 	return true
 }
 

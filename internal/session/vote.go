@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"decoysplice/internal/decoy"
@@ -44,12 +45,28 @@ type ballot struct {
 func (m *Machine) beginVote(x *exchange) {
 	timeout, fallbackDelay := m.policy.DrawVoteTimeout()
 	x.vote = &vote{deadline: m.now + timeout, fallbackDelay: fallbackDelay, streamDeadlines: map[LegID]time.Duration{}}
+	x.elected = false
 	m.voters.activate()
+}
+
+// repeatUndeliveredVotes follows the failure of a winner whose reply was queued.
+func (m *Machine) repeatUndeliveredVotes() {
+	for _, x := range m.exchanges {
+		if x.elected {
+			m.beginVote(x)
+		}
+	}
+}
+
+// hasElectedReply reports whether further votes must wait: a promotion would
+// replace the elected reply with one that no vote has accepted.
+func (m *Machine) hasElectedReply() bool {
+	return slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.elected })
 }
 
 func (m *Machine) decideVotes() {
 	for _, x := range m.exchanges {
-		if x.vote != nil && m.primary != nil && x == m.findOldestExchange(x.channel) && m.isDue(x.releaseTime) {
+		if x.vote != nil && m.primary != nil && x == m.findOldestExchange(x.channel) && m.isDue(x.releaseTime) && !m.hasElectedReply() {
 			m.decideVote(x)
 		}
 	}
@@ -84,7 +101,7 @@ func (m *Machine) decideVote(x *exchange) {
 		winner = m.primary
 	}
 	m.effects.Record(describeVote(x.command, winner, fallback, ballots))
-	x.vote, m.changed = nil, true
+	x.vote, x.elected, m.changed = nil, !fallback, true
 	if winner != m.primary {
 		m.promote(winner, event.CauseVote, ballots[0].verdict == verdictLate)
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"decoysplice/internal/decoy"
@@ -51,9 +52,10 @@ func (m *Machine) manageVoters() {
 	if !v.active || m.tier == decoy.Full || m.primary == nil {
 		return
 	}
-	if v.bulkSize > voterBulkLimit || m.isDue(m.inputs.activityTime+voterIdleTimeout) {
+	isVoting := slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.vote != nil })
+	if !isVoting && (v.bulkSize > voterBulkLimit || m.isDue(m.inputs.activityTime+voterIdleTimeout)) {
 		v.active = false
-		m.closeLegs(m.isVoter)
+		m.releaseFollowers(m.isVoter)
 		return
 	}
 	totalCount, responsiveCount := 0, 0

@@ -1,0 +1,134 @@
+package session
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"decoysplice/internal/protocol"
+)
+
+// partialComparisonLimit bounds the delivered part of an open exchange that is
+// compared line by line, because that comparison is repeated.
+const partialComparisonLimit = 64 << 10
+
+// verifyPartialReply verifies the delivered part of an open exchange, and
+// discards it on both sides if it matches. A mismatch is not yet a divergence,
+// because either side may be incomplete.
+func (m *Machine) verifyPartialReply(l *leg, c *channel) bool {
+	if c.expected.isEmpty() || c.trimExpected() {
+		return true
+	}
+	return !c.actual.isEmpty() && (c.actual.endCount == 0 && m.compareReply(l, c) == nil || m.verifyDeliveredLines(l, c))
+}
+
+// verifyDeliveredLines handles a follower that is ahead of the attacker. Whole
+// lines may differ in typed fields; an unfinished one must match exactly.
+func (m *Machine) verifyDeliveredLines(l *leg, c *channel) bool {
+	counts := c.countExpectedLines()
+	if len(counts) == 0 {
+		return false
+	}
+	expected, expectedRest, _ := c.expected.splitLines(counts)
+	actual, actualRest, complete := c.actual.splitLines(counts)
+	if !complete || !actualRest.trimPrefix(&expectedRest) || m.compareMessages(l, c, expected, actual) != nil {
+		return false
+	}
+	c.actual = actualRest
+	c.dropExpected()
+	return true
+}
+
+// learnIdentifiers compares the delivered parts of open exchanges, because input
+// may use an identifier from one. It reports false if l has yet to produce them.
+func (m *Machine) learnIdentifiers(l *leg, input protocol.Message) bool {
+	// A shell without a terminal has no reply boundaries, so its output is also
+	// discarded here.
+	if input.Has(protocol.Continue) && !m.verifyPartialReply(l, l.getChannel(input.Channel)) {
+		return false
+	}
+	for _, c := range l.channels {
+		if !c.hasNewText {
+			continue
+		}
+		if counts := c.countExpectedLines(); len(counts) > 0 {
+			actual, _, complete := c.actual.splitLines(counts)
+			if !complete && c.actual.endCount == 0 {
+				return false
+			}
+			// The verdict is left to the comparison of the whole reply.
+			expected, _, _ := c.expected.splitLines(counts)
+			m.compareMessages(l, c, expected, actual)
+		}
+		c.hasNewText = false
+	}
+	return true
+}
+
+// lineCounts holds a number of whole lines for each kind of message.
+type lineCounts map[protocol.Kind]int
+
+// countExpectedLines counts each message as one line if the reply has no stream.
+// It counts nothing above partialComparisonLimit.
+func (c *channel) countExpectedLines() lineCounts {
+	if c.expected.size > partialComparisonLimit {
+		return nil
+	}
+	hasStream := slices.ContainsFunc(c.expected.messages, func(m protocol.Message) bool { return m.Has(protocol.Stream) })
+	counts := lineCounts{}
+	for _, message := range c.expected.messages {
+		if count := bytes.Count(message.Data, []byte{'\n'}); message.Has(protocol.Stream) && count > 0 {
+			counts[message.Kind] += count
+		} else if !hasStream && message.Kind != protocol.KindNone {
+			counts[message.Kind]++
+		}
+	}
+	return counts
+}
+
+// splitLines returns the first counts lines of the oldest exchange, without its
+// End, and the rest of q. It does not modify q.
+func (q *replyQueue) splitLines(counts lineCounts) (lines []protocol.Message, rest replyQueue, complete bool) {
+	missing, reply := maps.Clone(counts), q.getFirstReply()
+	for index, message := range q.messages {
+		missingCount := missing[message.Kind]
+		if index >= len(reply) || missingCount == 0 {
+			rest.push(message)
+			continue
+		}
+		length, lineCount := measureLines(message, missingCount)
+		if missing[message.Kind] -= lineCount; lineCount == missingCount {
+			delete(missing, message.Kind)
+		}
+		lines = append(lines, truncateMessage(message, length))
+		if length < len(message.Data) {
+			rest.push(sliceMessage(message, length))
+		} else if message.Has(protocol.End) {
+			rest.push(protocol.EndMarker(message.Channel))
+		}
+	}
+	return lines, rest, len(missing) == 0
+}
+
+// measureLines returns the length of the first lineLimit lines of message, or of
+// all its data if it ends fewer lines.
+func measureLines(message protocol.Message, lineLimit int) (length, lineCount int) {
+	if !message.Has(protocol.Stream) {
+		return len(message.Data), 1
+	}
+	for ; lineCount < lineLimit; lineCount++ {
+		index := bytes.IndexByte(message.Data[length:], '\n')
+		if index < 0 {
+			return len(message.Data), lineCount
+		}
+		length += index + 1
+	}
+	return length, lineCount
+}
+
+// truncateMessage returns the first length data bytes of message, without End.
+func truncateMessage(message protocol.Message, length int) protocol.Message {
+	message.Data, message.Flags = message.Data[:length], message.Flags&^protocol.End
+	message.Fields = slices.DeleteFunc(slices.Clone(message.Fields), func(f protocol.Field) bool { return f.Offset+f.Length > length })
+	return message
+}

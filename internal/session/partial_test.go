@@ -1,0 +1,42 @@
+package session
+
+import (
+	"slices"
+	"testing"
+
+	"decoysplice/internal/protocol"
+)
+
+func TestSplitLinesIsIndependentOfMessageBoundaries(t *testing.T) {
+	const text = "one\ntwo\nthree"
+	for pieceSize := 1; pieceSize <= len(text); pieceSize++ {
+		var queue replyQueue
+		for range 2 {
+			for piece := range slices.Chunk([]byte(text), pieceSize) {
+				queue.push(protocol.Message{Kind: protocol.FirstKind, Flags: protocol.Stream, Data: piece})
+			}
+			queue.push(protocol.EndMarker(0))
+		}
+		lines, rest, complete := queue.splitLines(lineCounts{protocol.FirstKind: 2})
+		if !complete || string(joinData(lines)) != "one\ntwo\n" || string(joinData(rest.messages)) != "three"+text || rest.endCount != 2 {
+			t.Errorf("pieces of %d bytes give %q and %q, complete %t", pieceSize, joinData(lines), joinData(rest.messages), complete)
+		}
+		if _, _, complete := queue.splitLines(lineCounts{protocol.FirstKind: 3}); complete {
+			t.Errorf("pieces of %d bytes give a line that spans two exchanges", pieceSize)
+		}
+	}
+}
+
+func TestReplayedCommandWaitsForDeliveredLinesOfOpenExchange(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.submit("create")
+	h.output(0, "name\n", 0)
+	h.expect("send 0 create", "deliver name\n")
+	h.submit("use name")
+	h.submit("trigger")
+	h.expect("send 0 use name", "open 1 full")
+	h.open(1)
+	h.expect("send 1 create")
+	h.output(1, "name\n", 0)
+	h.expect("send 1 use name", "commit decoy1 handoff", "send 1 trigger")
+}
