@@ -1,0 +1,71 @@
+package simulator
+
+import (
+	"bytes"
+	"strings"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/rules"
+	"decoysplice/internal/session"
+	"decoysplice/internal/verify"
+)
+
+// A command is a program name, a serial number and an optional file name.
+const (
+	programOrdinary    = "id"
+	programWrite       = "touch"  // its output is Persistent
+	programCreate      = "mktemp" // prints a file name that differs between decoys
+	programInspect     = "stat"   // takes such a name
+	programRisky       = "lscpu"
+	programTrigger     = "wget"
+	programUnsupported = "gcc"
+	programUpload      = "tee"
+	programDownload    = "cat"
+	programCrash       = "crash" // fails the connection to any decoy
+	programExit        = "exit"
+)
+
+const (
+	voteTimeout  = 120 * time.Millisecond
+	giveawayText = "cowrie "
+	missingText  = "no such file\n"
+)
+
+var trigger = &rules.Trigger{Rule: "simulated", HoldTimeout: rules.DefaultHoldTimeout}
+
+// policy implements session.Policy with the real verifier.
+type policy struct{ *world }
+
+func (policy) ClassifyCommand(command string) (*rules.Trigger, bool) {
+	if strings.HasPrefix(command, programTrigger) {
+		return trigger, false
+	}
+	return nil, strings.HasPrefix(command, programRisky)
+}
+
+func (policy) InspectOutput(output protocol.Message) *rules.Trigger {
+	if output.Has(protocol.Unsupported) {
+		return trigger
+	}
+	return nil
+}
+
+func (policy) JudgeReply(reply []protocol.Message) ([]byte, string) {
+	text := verify.ExtractText(shell.Codec{}, reply)
+	if bytes.Contains(text, []byte(giveawayText)) {
+		return text, "simulated"
+	}
+	return text, ""
+}
+
+func (p policy) DrawLatency(protocol.Message) time.Duration {
+	return p.drawDuration(15 * time.Millisecond)
+}
+
+func (p policy) DrawVoteTimeout() (timeout, fallbackDelay time.Duration) {
+	return voteTimeout, p.drawDuration(voteTimeout)
+}
+
+func (p policy) NewVerifier() session.Verifier { return p.catalog.NewVerifier("ssh", shell.Codec{}) }

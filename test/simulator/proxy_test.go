@@ -1,0 +1,265 @@
+package simulator
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/event"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/session"
+	"decoysplice/internal/transcript"
+)
+
+var (
+	errRefused = errors.New("no decoy is available")
+	errRevoked = errors.New("the lease has ended")
+)
+
+// proxy stands in for package proxy: it implements session.Effects on simulated
+// links, and shows each effect to the checker.
+type proxy struct {
+	*world
+	node
+	options    session.Options
+	machine    *session.Machine
+	transcript *transcript.Transcript
+	timer      timer
+	legs       []*leg // by session.LegID
+	// barrier is the sequence number that must be durable before a write.
+	barrier           int
+	crashed, finished bool
+}
+
+// leg is the proxy's end of a decoy connection.
+type leg struct {
+	id                    session.LegID
+	tier                  decoy.Tier
+	speculative, retained bool
+	instance              *instance // nil after a refusal
+	// receiveBuffer holds the events that the proxy has not read.
+	receiveBuffer []func()
+	// opened and ended are set when the machine is told; closed when it closes.
+	opened, ended, closed bool
+	history               legHistory
+}
+
+// timer is a timer of the proxy's process, which does not fire during a pause.
+type timer struct {
+	world    *world
+	callback func()
+	armed    bool
+	deadline time.Duration
+}
+
+func (t *timer) expedite(deadline time.Duration) {
+	if t.armed && t.deadline <= deadline {
+		return
+	}
+	t.armed, t.deadline = true, deadline
+	t.world.scheduleAt(deadline, func() {
+		if !t.armed || t.deadline != deadline {
+			return
+		}
+		t.armed = false
+		if resumeTime := t.world.proxy.resumeTime; resumeTime > t.world.now {
+			t.expedite(resumeTime)
+		} else {
+			t.callback()
+		}
+	})
+}
+
+func newProxy(w *world) *proxy {
+	sizeLimit := int64(1 << 30)
+	if w.profile == arbitrary && w.drawBool(0.05) {
+		sizeLimit = w.Int64N(2000)
+	}
+	p := &proxy{world: w, transcript: transcript.New(w.spillDirectory, sizeLimit)}
+	p.timer = timer{world: w, callback: func() { p.reportEvent(func() {}) }}
+	p.options = session.Options{
+		Effects: p, Policy: policy{w}, Transcript: p.transcript,
+		Returning:    w.profile == arbitrary && w.drawBool(0.05),
+		Retention:    w.drawBool(0.3),
+		Pacing:       w.drawBool(0.7),
+		FollowerDebt: drawElement(w.scheduler, time.Millisecond, 8*time.Millisecond, time.Hour),
+		VoterDebt:    drawElement(w.scheduler, 0, time.Millisecond, voteTimeout/2),
+	}
+	return p
+}
+
+func (p *proxy) startSession() { p.machine = session.New(p.options) }
+
+func (p *proxy) isRunning() bool { return !p.crashed && !p.finished }
+
+// reportEvent steps the machine once for report, and once for each buffered
+// event of a leg that has no backpressure.
+func (p *proxy) reportEvent(report func()) {
+	for ; report != nil && p.isRunning(); report = p.takeBufferedEvent() {
+		report()
+		deadline := p.machine.Advance(p.now)
+		p.checker.checkStep(deadline)
+		if deadline != session.Never {
+			p.timer.expedite(deadline)
+		}
+	}
+}
+
+func (p *proxy) takeBufferedEvent() (report func()) {
+	for _, l := range p.legs {
+		if len(l.receiveBuffer) > 0 && !p.machine.IsOutputQueueFull(l.id) {
+			report, l.receiveBuffer = l.receiveBuffer[0], l.receiveBuffer[1:]
+			break
+		}
+	}
+	return report
+}
+
+func (p *proxy) bufferEvent(l *leg, report func()) {
+	l.receiveBuffer = append(l.receiveBuffer, report)
+	p.reportEvent(p.takeBufferedEvent())
+}
+
+func (p *proxy) receiveInput(input protocol.Message) {
+	p.reportEvent(func() {
+		p.barrier = p.log.appendRecord()
+		p.checker.observeInput(input, p.barrier)
+		p.machine.HandleInput(input)
+	})
+}
+
+func (p *proxy) receiveOutput(l *leg, output protocol.Message) {
+	p.bufferEvent(l, func() {
+		p.traceMessage("output from", l, output)
+		l.history.produced.appendMessage(output)
+		p.machine.HandleOutput(p.now, l.id, output)
+	})
+}
+
+func (p *proxy) receiveClose(l *leg, cause error) {
+	p.bufferEvent(l, func() {
+		p.tracef("leg %d ends: %v", l.id, cause)
+		l.ended = true
+		p.machine.HandleLegClosed(p.now, l.id, cause)
+	})
+}
+
+func (p *proxy) traceMessage(action string, l *leg, m protocol.Message) {
+	if p.trace != nil {
+		p.tracef("%s leg %d: channel %d kind %d flags %#x %.60q %q", action, l.id, m.Channel, m.Kind, m.Flags, m.Data, m.Command)
+	}
+}
+
+func (p *proxy) expireLeases() {
+	for _, target := range p.decoys {
+		target.failInstances()
+	}
+}
+
+func (p *proxy) evictSpeculativeLegs() {
+	for _, l := range p.legs {
+		if l.instance != nil && l.instance.evictable {
+			l.instance.closeConnection(errRevoked)
+		}
+	}
+}
+
+func (p *proxy) OpenLeg(id session.LegID, tier decoy.Tier, speculative bool, exclude []string) {
+	l := &leg{id: id, tier: tier, speculative: speculative, history: legHistory{produced: streams{}}}
+	p.checker.checkOpen(l)
+	p.legs = append(p.legs, l)
+	candidates := slices.DeleteFunc(slices.Clone(p.decoys), func(candidate *modelDecoy) bool {
+		return candidate.tier != tier || !candidate.isAvailable() || slices.Contains(exclude, candidate.name)
+	})
+	if len(candidates) == 0 || p.profile != faultFree && p.drawBool(0.05) {
+		p.newLink(&node{}).transmit(func() { p.receiveClose(l, errRefused) })
+		return
+	}
+	target := drawElement(p.scheduler, candidates...)
+	p.tracef("open leg %d on %s", id, target.name)
+	l.instance = target.startInstance(l)
+	l.instance.outputs.transmit(func() {
+		p.bufferEvent(l, func() {
+			l.opened = true
+			p.machine.HandleLegOpened(id, target.name)
+		})
+	})
+}
+
+func (p *proxy) getOpenLeg(id session.LegID) *leg {
+	l := p.legs[id]
+	if !l.opened || l.closed {
+		p.reportf(invariantLegs, "leg %d is used with opened %t and closed %t", id, l.opened, l.closed)
+	}
+	return l
+}
+
+func (p *proxy) ClaimLeg(id session.LegID) {
+	l := p.getOpenLeg(id)
+	l.speculative = false
+	l.instance.inputs.transmit(func() { l.instance.evictable = false })
+}
+
+func (p *proxy) RetainLeg(id session.LegID) { p.getOpenLeg(id).retained = true }
+
+func (p *proxy) CloseLeg(id session.LegID) {
+	p.tracef("close leg %d", id)
+	l := p.legs[id]
+	p.checker.checkClose(l)
+	l.closed = true
+	if l.instance != nil {
+		l.instance.inputs.transmit(func() { l.instance.closeConnection(errRevoked) })
+	}
+}
+
+func (p *proxy) Send(id session.LegID, input protocol.Message) {
+	l := p.getOpenLeg(id)
+	p.traceMessage("send to", l, input)
+	p.checker.checkSend(l, input)
+	l.instance.inputs.transmit(func() {
+		l.instance.handleInput(input)
+		l.history.unsentSize -= input.Size()
+		p.reportEvent(func() { p.machine.HandleSent(id, input.Size()) })
+	})
+}
+
+func (p *proxy) Deliver(output protocol.Message) {
+	p.traceMessage("DELIVER from", p.checker.owner, output)
+	checkWrite := p.checker.checkDeliver(output)
+	p.log.appendRecord()
+	p.log.notifyDurable(p.barrier, func() {
+		checkWrite()
+		p.attacker.outputs.transmit(func() {
+			p.attacker.handleOutput(output)
+			p.checker.undeliveredSize -= output.Size()
+			p.reportEvent(func() { p.machine.HandleDelivered(output.Size()) })
+		})
+	})
+}
+
+func (p *proxy) Consume(input protocol.Message) { p.checker.checkConsume(input) }
+
+func (p *proxy) Record(details event.Event) {
+	p.tracef("%T %+v", details, details)
+	sequence := p.log.appendRecord()
+	if _, namesOwner := details.(event.Attach); namesOwner {
+		p.barrier = sequence
+	}
+	p.checker.checkEvent(details, sequence)
+}
+
+func (p *proxy) Commit(commit event.Commit) {
+	p.tracef("COMMIT %+v", commit)
+	sequence := p.log.appendRecord()
+	p.checker.checkCommit(commit, sequence)
+	p.log.notifyDurable(sequence, func() { p.reportEvent(func() { p.machine.HandleCommitDurable(commit.Epoch) }) })
+}
+
+func (p *proxy) ObserveLatency(protocol.Message, time.Duration) {}
+
+func (p *proxy) Finish(reason string) {
+	p.tracef("finish: %s", reason)
+	p.checker.checkFinish(reason)
+	p.finished = true
+}
