@@ -43,7 +43,7 @@ func Build(t testing.TB, replacements ...Replacement) string {
 		// here would leak into concurrent forks and make exec fail with ETXTBSY.
 		runTool(t, "cp", fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), cached.Fd()), path)
 	} else {
-		runTool(t, "go", "build", "-buildvcs=false", "-overlay", writeOverlay(t, replacements), "-o", path, "decoysplice/cmd/decoysplice")
+		runTool(t, "go", "build", "-buildvcs=false", "-overlay", WriteOverlay(t, replacements), "-o", path, "decoysplice/cmd/decoysplice")
 		built, err := os.Open(path)
 		requireNoError(t, err)
 		builds.files[key] = built
@@ -52,7 +52,8 @@ func Build(t testing.TB, replacements ...Replacement) string {
 	return path
 }
 
-func writeOverlay(t testing.TB, replacements []Replacement) string {
+// WriteOverlay returns the path of a file for the -overlay flag of the go command.
+func WriteOverlay(t testing.TB, replacements []Replacement) string {
 	t.Helper()
 	root, directory := filepath.Dir(runTool(t, "go", "env", "GOMOD")), t.TempDir()
 	overlay := map[string]string{}

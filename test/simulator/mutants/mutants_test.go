@@ -1,0 +1,57 @@
+// Package mutants_test shows that the simulator finds deliberate bugs.
+package mutants_test
+
+import (
+	"fmt"
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"decoysplice/internal/lab/labtest"
+)
+
+var mutants = []struct {
+	name, invariant string
+	replacement     labtest.Replacement
+}{
+	{
+		name: "two copies on one machine", invariant: "input is on two machines before a reply",
+		replacement: labtest.Replacement{File: "internal/capture/replica/node.go", Old: "holder.machine != sent.node.machine", New: "holder != sent.node"},
+	},
+	{
+		name: "delivery before the commit is durable", invariant: "the log names the owner before its first byte",
+		replacement: labtest.Replacement{File: "internal/session/exchange.go", Old: " || m.durableEpoch < m.epoch"},
+	},
+	{
+		name: "unverified open exchange", invariant: "only a verified follower is promoted",
+		replacement: labtest.Replacement{File: "internal/session/replay.go", Old: "if !m.verifyPartialReply(l, c) {", New: "if m.verifyPartialReply(l, c); false {"},
+	},
+	{
+		name: "duplicated byte at the splice", invariant: "the output is that of one server",
+		replacement: labtest.Replacement{File: "internal/session/reply.go", Old: "sliceMessage(*actual, length)", New: "sliceMessage(*actual, length-1)"},
+	},
+	{
+		name: "fallback before the deadline", invariant: "the rules choose the reply of a vote",
+		replacement: labtest.Replacement{File: "internal/session/vote.go", Old: "if lateCount > 0 {", New: "if lateCount > 1 {"},
+	},
+	{
+		name: "earlier commit closes a later primary", invariant: "the old primary is closed after the commit",
+		replacement: labtest.Replacement{File: "internal/session/promotion.go", Old: "m.durableEpoch == m.epoch", New: "m.durableEpoch <= m.epoch"},
+	},
+}
+
+func TestSimulatorFindsMutants(t *testing.T) {
+	for _, mutant := range mutants {
+		t.Run(mutant.name, func(t *testing.T) {
+			t.Parallel()
+			overlay := labtest.WriteOverlay(t, []labtest.Replacement{mutant.replacement})
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off",
+				"decoysplice/test/simulator", "-run=TestSchedules", "-cpu=1", "-schedules=3000").CombinedOutput()
+			summary := regexp.MustCompile(fmt.Sprintf(`\d+ of \d+ schedules violate %q`, mutant.invariant)).Find(output)
+			if summary == nil {
+				t.Fatalf("expected a violation of %q, but the result is %v:\n%s", mutant.invariant, err, output)
+			}
+			t.Logf("%s", summary)
+		})
+	}
+}
