@@ -89,3 +89,16 @@ func TestProgramReadsTerminalInCanonicalMode(t *testing.T) {
 		}
 	}
 }
+
+func TestColorsMatchSandbox(t *testing.T) {
+	pair := openPair(t, "root")
+	pair.expectExact(startTerminal("xterm-256color", 70))
+	for _, line := range []string{
+		"export LS_COLORS='rs=0:di=01;34:ln=01;36:or=40;31;01:su=37;41:sg=30;43:tw=30;42:ow=34;42:st=37;44:ex=01;32:*.tar=01;31:'",
+		"touch a.tar 'b c' run set plain; chmod +x run; chmod u+s set; mkdir d open; chmod 777 open",
+		"ls --color=auto; ls --color=auto /; ls --color=auto -la . /bin /etc/os-release; ls --color=auto | cat",
+		"grep --color=auto -i ROOT /etc/passwd",
+	} {
+		pair.expectExact(typeLine(line))
+	}
+}

@@ -44,8 +44,7 @@ func TestLearnedPersonaReproducesTheSandbox(t *testing.T) {
 	})
 	requireNoError(t, err)
 	for _, check := range slices.Concat(reports["ssh"].Checks, reports["modbus"].Checks) {
-		// On a terminal, w shows the shell if both started in the same clock tick.
-		if check.Divergence != nil && check.Input != "w" {
+		if check.Divergence != nil {
 			t.Errorf("%q diverges: %s", check.Input, check.Divergence.Diff)
 		}
 	}

@@ -117,7 +117,7 @@ func (s *service) checkShell(ctx context.Context, emulator decoy.Emulator, user,
 	verifier := s.newVerifier()
 	check := func(input string, exchange func(*probe.Client, string) probe.Reply) {
 		start := time.Now()
-		s.Checks = append(s.Checks, compareReplies(verifier, input, exchange(cheap, input), exchange(full, input), start))
+		checks = append(checks, compareReplies(verifier, input, exchange(cheap, input), exchange(full, input), start))
 	}
 	key := profile.FormatShellKey(cmp.Or(s.values[profile.KeyUser], user) == "root", mode)
 	if mode == profile.ModeLogin {

@@ -183,5 +183,5 @@ func appendDecodedGroup(decoded []byte, group string) (result []byte, isValid bo
 	rest := strings.TrimLeft(group, alphabet)
 	// The only possible error is a single digit, which encodes no byte.
 	result, _ = base64.RawStdEncoding.AppendDecode(decoded, []byte(group[:len(group)-len(rest)]))
-	return result, len(group)%4 == 0 && strings.HasPrefix("==", rest)
+	return result, len(group)%4 == 0 && (rest == "" || rest == "=" || rest == "==")
 }

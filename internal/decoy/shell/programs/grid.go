@@ -76,6 +76,7 @@ func (c *invocation) selectColor(name cell) (color string) {
 	if !c.usesColor {
 		return ""
 	}
+	c.RequireSupport(c.Getenv("LS_COLORS").Data != "" && c.SpendBudget(c.Getenv("LS_COLORS").Len()))
 	class := c.findColorClass(name.node)
 	for definition := range strings.SplitSeq(c.Getenv("LS_COLORS").Data, ":") {
 		key, value, _ := strings.Cut(definition, "=")
@@ -120,7 +121,7 @@ func (c *invocation) printGrid(cells []cell) {
 			c.printCell(cells[index])
 			position := start + cells[index].getWidth()
 			for start += widths[index/rowCount]; index+rowCount < len(cells) && position < start; {
-				if start/tabSize > (position+1)/tabSize {
+				if !c.usesColor && start/tabSize > (position+1)/tabSize {
 					c.Print(text.New("\t"))
 					position += tabSize - position%tabSize
 				} else {

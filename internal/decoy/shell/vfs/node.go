@@ -141,11 +141,12 @@ func (n *Node) Contains(other *Node) bool {
 	return other != nil
 }
 
-// GetPath returns the absolute path without symbolic links.
+// GetPath returns the absolute path without symbolic links. One that is too long
+// to be resolved loses its first components.
 func (n *Node) GetPath() text.Text {
 	var names []text.Text
-	for ; n.parent != nil; n = n.parent {
-		names = append(names, n.Name)
+	for size := 0; n.parent != nil && size <= pathSizeLimit; n = n.parent {
+		names, size = append(names, n.Name), size+n.Name.Len()+1
 	}
 	slices.Reverse(names)
 	return text.Format("/%s", text.Join(names, "/"))
