@@ -22,6 +22,14 @@ type Conn interface {
 	Close() error
 }
 
+// InputLocator is an attacker-facing Conn whose encrypted wire bytes the capture
+// log can decode to a data stream, so that an upload is stored once.
+type InputLocator interface {
+	// LocateInput returns the offset of input.Data in that stream. input must be
+	// the result of the latest Read.
+	LocateInput(input Message) (offset uint64, ok bool)
+}
+
 // FlowController is implemented by an attacker-facing Conn whose protocol has
 // receive windows. The proxy keeps calling Read on it under backpressure, so
 // that window updates are processed.

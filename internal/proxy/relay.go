@@ -122,14 +122,28 @@ func (r *relay) readAttacker() {
 			r.step(func(now time.Duration) { r.machine.HandleDisconnect(now, "attacker: "+err.Error()) })
 			return
 		}
-		r.submitInput(input)
+		r.submitLoggedInput(input, r.logReadInput(input))
 		r.waitForInputCapacity()
 	}
 }
 
+// logReadInput logs the input that the attacker's Read has just returned.
+func (r *relay) logReadInput(input protocol.Message) (sequence uint64) {
+	if locator, ok := r.attacker.(protocol.InputLocator); ok {
+		if offset, ok := locator.LocateInput(input); ok {
+			return r.socket.log.AppendLocatedInput(input, offset)
+		}
+	}
+	return r.socket.log.AppendMessage(protocol.Input, input)
+}
+
 // submitInput sends input to the log and to the machine in parallel.
 func (r *relay) submitInput(input protocol.Message) {
-	r.socket.raiseBarrier(r.socket.log.AppendMessage(protocol.Input, input))
+	r.submitLoggedInput(input, r.socket.log.AppendMessage(protocol.Input, input))
+}
+
+func (r *relay) submitLoggedInput(input protocol.Message, sequence uint64) {
+	r.socket.raiseBarrier(sequence)
 	if !input.Has(protocol.Continue) {
 		r.socket.log.StartFlush()
 	}

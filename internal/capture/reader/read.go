@@ -3,6 +3,7 @@ package reader
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
@@ -21,7 +22,22 @@ type Entry struct {
 // Read calls visit once for each selected record, ordered by session and then
 // by sequence. visit may keep the entry. A large result is sorted in a
 // temporary file, so memory is bounded.
+//
+// An InputReference record is returned as the Input that it replaces. If its wire
+// records are missing, so that it was never durable, it counts as missing too.
 func (r *Reader) Read(ctx context.Context, filter record.Filter, visit func(Entry) error) error {
+	if len(filter.Types) > 0 && !slices.Contains(filter.Types, record.Input) {
+		return r.readSorted(ctx, filter, visit)
+	}
+	references := &resolver{types: filter.Types, visit: visit}
+	filter.Types = nil
+	if err := r.readSorted(ctx, filter, references.visitEntry); err != nil {
+		return err
+	}
+	return references.err
+}
+
+func (r *Reader) readSorted(ctx context.Context, filter record.Filter, visit func(Entry) error) error {
 	sorted := &sorter{bufferSize: r.sortBufferSize}
 	defer sorted.close()
 	scanErr := r.scanNodes(ctx, segment.Query{Filter: filter}, sorted.addEntry, nil)

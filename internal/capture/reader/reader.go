@@ -59,7 +59,8 @@ func NewOffline(nodes []config.Capture) *Reader {
 
 // ScanDirectory calls visit for each selected record in one node's directory,
 // in stored order and with duplicates. syncTime is never later than the node's
-// acknowledgement. The payload is valid only during the call.
+// acknowledgement. The payload is valid only during the call. Only Read
+// resolves InputReference records.
 func ScanDirectory(ctx context.Context, path string, filter record.Filter, visit func(stored record.Record, syncTime time.Time) error) error {
 	return scanSegments(ctx, path, segment.Query{Filter: filter}, segment.Visitor{VisitEntry: func(entry segment.Entry) error {
 		for stored := range entry.Batch.Records() {

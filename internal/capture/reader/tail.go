@@ -47,7 +47,8 @@ func (c *Cursor) UnmarshalJSON(encoded []byte) error {
 
 // ReadTail calls visit with the selected records of each batch that is not in
 // cursor, and returns at the current end of the log. Batches come in any order,
-// and payloads are valid only during the call.
+// and payloads are valid only during the call. Only Read resolves InputReference
+// records.
 //
 // When ReadTail returns, with or without an error, cursor covers exactly the
 // records for which visit returned nil. A consumer that saves the cursor in

@@ -83,6 +83,9 @@ const (
 	Output
 	// Event holds an event, encoded by EncodeEvent.
 	Event
+	// InputReference replaces an Input whose data is in the Wire records. It
+	// holds a Reference.
+	InputReference
 )
 
 // Record is one entry of a session's log.

@@ -41,6 +41,7 @@ type Stream struct {
 	creditTime  time.Time
 	// source is nil before a Connect event and after Close.
 	source *source
+	window wireWindow
 }
 
 type pendingBatch struct {
@@ -63,26 +64,33 @@ func (w *Writer) OpenStream(id record.SessionID) *Stream {
 func (s *Stream) AppendWire(data []byte) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.window.appendWire(data)
 	for chunk := range slices.Chunk(data, targetBatchSize) {
 		s.appendLocked(record.Wire, chunk, nil)
 	}
 	return s.lastSequence
 }
 
-// AppendMessage appends an input or a delivered output.
+// AppendMessage appends an input or a delivered output. A large input that
+// repeats cleartext wire bytes is stored as a reference to them.
 func (s *Stream) AppendMessage(direction protocol.Direction, message protocol.Message) uint64 {
-	recordType := record.Input
-	if direction == protocol.Output {
-		recordType = record.Output
-	}
-	// Data ends the encoding, so it can be copied straight into the batch.
-	data := message.Data
-	message.Data = nil
-	var scratch [256]byte
-	prefix := protocol.AppendMessage(scratch[:0], message)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.appendLocked(recordType, prefix, data)
+	if direction == protocol.Input {
+		offset, found := s.window.matchInput(message.Data)
+		return s.appendInputLocked(message, offset, found)
+	}
+	var scratch [256]byte
+	return s.appendMessageLocked(record.Output, scratch[:0], message)
+}
+
+func (s *Stream) appendMessageLocked(recordType record.Type, prefix []byte, message protocol.Message) uint64 {
+	// Data ends the encoding, so it can be copied straight into the batch.
+	data := message.Data
+	if message.Data = nil; recordType == record.InputReference {
+		data = nil
+	}
+	s.appendLocked(recordType, protocol.AppendMessage(prefix, message), data)
 	return s.lastSequence
 }
 
@@ -97,6 +105,9 @@ func (s *Stream) AppendEvent(details event.Event) uint64 {
 	defer s.mutex.Unlock()
 	if connect, ok := details.(event.Connect); ok && s.source == nil {
 		s.source = s.writer.throttle.acquireSource(connect.Source.Addr())
+	}
+	if _, ok := details.(event.Secret); ok {
+		s.window = wireWindow{isEncrypted: true}
 	}
 	s.appendLocked(record.Event, payload, nil)
 	return s.lastSequence

@@ -111,7 +111,7 @@ func TestDecryptOpenSSHSession(t *testing.T) {
 	requireSuccess(t, <-result)
 
 	secrets := sshtest.ListEvents[event.Secret](host)
-	payloads, err := DecryptInput(socket.received.Bytes()[:socket.received.Len()-1], secrets)
+	payloads, err := decryptInput(socket.received.Bytes()[:socket.received.Len()-1], secrets)
 	requireSuccess(t, err)
 	var decrypted []byte
 	for _, payload := range payloads {
@@ -122,7 +122,7 @@ func TestDecryptOpenSSHSession(t *testing.T) {
 	if !bytes.Equal(decrypted, upload) || len(secrets) < 5 {
 		t.Errorf("%d secrets gave %d bytes, expected at least 5 and the upload of %d", len(secrets), len(decrypted), len(upload))
 	}
-	if _, err := DecryptInput(socket.received.Bytes(), secrets[:2]); !errors.Is(err, packet.ErrCorrupt) {
+	if _, err := decryptInput(socket.received.Bytes(), secrets[:2]); !errors.Is(err, packet.ErrCorrupt) {
 		t.Errorf("error %v with missing secrets, expected %v", err, packet.ErrCorrupt)
 	}
 }
@@ -138,7 +138,7 @@ func TestDecryptIgnoresRejectedNewKeys(t *testing.T) {
 	if err := <-result; !errors.Is(err, net.ErrClosed) {
 		t.Fatalf("Read returned %v, expected %v", err, net.ErrClosed)
 	}
-	payloads, err := DecryptInput(s.server.conn.(*recordingConn).received.Bytes(), sshtest.ListEvents[event.Secret](s.host))
+	payloads, err := decryptInput(s.server.conn.(*recordingConn).received.Bytes(), sshtest.ListEvents[event.Secret](s.host))
 	if err != nil || !bytes.Equal(payloads[len(payloads)-1], last) {
 		t.Errorf("payloads %q and error %v, expected %q last", payloads, err, last)
 	}

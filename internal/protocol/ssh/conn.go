@@ -30,6 +30,7 @@ type connectionState struct {
 	NextInput int
 	// UnconsumedSize is the total Size of the inputs that await Consume.
 	UnconsumedSize int
+	DataRun        dataRun
 }
 
 // serverConn is the server side of RFC 4254. It has no goroutine: Read processes

@@ -75,6 +75,7 @@ func (c *serverConn) handleData(fields *wire.Reader) error {
 		c.releaseWindow(channel, len(data))
 	} else {
 		c.stdin, c.stdinChannel = data, channel
+		c.DataRun.addPacket(channel.Number, c.DataSize, len(data))
 	}
 	return nil
 }

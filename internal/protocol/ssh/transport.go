@@ -30,6 +30,8 @@ type transportState struct {
 	HostKeyAlgorithm string
 	// RSAAlgorithm is the strongest RSA signature that the client offered.
 	RSAAlgorithm string
+	// DataSize is the length of the data stream that ExtractChannelData defines.
+	DataSize uint64
 }
 
 // transport is the server side of RFC 4253. Like those of socket, its methods
@@ -152,6 +154,7 @@ func (t *transport) receivePayload() ([]byte, error) {
 			if t.unread = t.unread[size:]; t.IsStrict && payload[0] == wire.NewKeys {
 				t.input.Sequence = 0 // sshd does so even if it then rejects the message.
 			}
+			t.DataSize += uint64(len(ExtractChannelData(payload)))
 			return payload, nil
 		}
 		if err := t.fillInput(size); err != nil {

@@ -1,0 +1,130 @@
+package reader
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/event"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/ssh"
+)
+
+// lookbehindSize exceeds both the length of an input and the wire bytes that a
+// proxy reads ahead of it.
+const lookbehindSize = 2 * protocol.MaxDataSize
+
+// resolver replaces InputReference records by Input records. It takes whole
+// sessions in order, and passes on the records whose type is selected.
+type resolver struct {
+	types []record.Type
+	visit func(Entry) error
+	// err is the first failure that no missing record explains.
+	err error
+
+	session         record.SessionID
+	stream          dataStream
+	hasGap          bool
+	unresolvedCount uint64
+}
+
+func (r *resolver) visitEntry(entry Entry) error {
+	if entry.Session != r.session {
+		*r = resolver{types: r.types, visit: r.visit, err: r.err, session: entry.Session}
+	}
+	r.hasGap = r.hasGap || entry.MissingCount > 0
+	switch entry.Type {
+	case record.Wire:
+		r.stream.appendWire(entry.Payload)
+	case record.Event:
+		r.stream.applyEvent(entry.Record)
+	case record.InputReference:
+		var err error
+		if entry.Record, err = entry.ResolveReference(r.stream.readData); err != nil {
+			if r.unresolvedCount += 1 + entry.MissingCount; !r.hasGap && r.err == nil {
+				r.err = fmt.Errorf("%w: record %d of session %s: %w", ErrIncomplete, entry.Sequence, entry.Session, err)
+			}
+			return nil
+		}
+	}
+	entry.MissingCount, r.unresolvedCount = entry.MissingCount+r.unresolvedCount, 0
+	if len(r.types) > 0 {
+		if entry.MissingCount = 0; !slices.Contains(r.types, entry.Type) {
+			return nil
+		}
+	}
+	return r.visit(entry)
+}
+
+// dataStream holds the end of one session's data stream.
+type dataStream struct {
+	// decrypter is nil unless the protocol is SSH.
+	decrypter   *ssh.InputDecrypter
+	data        []byte
+	startOffset uint64
+	err         error
+}
+
+func (s *dataStream) applyEvent(stored record.Record) {
+	if name, _ := stored.SplitEvent(); name != (event.Connect{}).EventName() && name != (event.Secret{}).EventName() {
+		return
+	}
+	details, err := stored.DecodeEvent()
+	switch details := details.(type) {
+	case event.Connect:
+		if details.Protocol == "ssh" {
+			s.decrypter = ssh.NewInputDecrypter()
+		}
+	case event.Secret:
+		if s.decrypter != nil {
+			err = s.decrypter.AddSecret(details)
+		}
+	}
+	s.err = cmp.Or(s.err, err)
+}
+
+func (s *dataStream) appendWire(data []byte) {
+	switch {
+	case s.err != nil:
+	case s.decrypter == nil:
+		s.appendData(data)
+	default:
+		// A secret may be logged after the wire bytes to which it applies, so the
+		// latest bytes are decrypted only on demand.
+		s.decrypter.AddWire(data)
+		for hasPacket := true; hasPacket && s.decrypter.GetBufferedSize() > lookbehindSize; {
+			hasPacket = s.decryptPacket()
+		}
+	}
+}
+
+func (s *dataStream) appendData(data []byte) {
+	if excess := len(s.data) - lookbehindSize; excess > lookbehindSize {
+		s.data, s.startOffset = s.data[:copy(s.data, s.data[excess:])], s.startOffset+uint64(excess)
+	}
+	s.data = append(s.data, data...)
+}
+
+func (s *dataStream) decryptPacket() bool {
+	if s.decrypter == nil || s.err != nil {
+		return false
+	}
+	var payload []byte
+	payload, s.err = s.decrypter.ReadPayload()
+	s.appendData(ssh.ExtractChannelData(payload))
+	return payload != nil
+}
+
+func (s *dataStream) readData(reference record.Reference) ([]byte, error) {
+	end := reference.Offset + uint64(reference.Length)
+	for s.startOffset+uint64(len(s.data)) < end {
+		if !s.decryptPacket() {
+			return nil, cmp.Or(s.err, fmt.Errorf("the wire records end before data offset %d", end))
+		}
+	}
+	if reference.Offset < s.startOffset || reference.Offset > end {
+		return nil, fmt.Errorf("data offset %d is outside %d to %d", reference.Offset, s.startOffset, end)
+	}
+	return s.data[reference.Offset-s.startOffset : end-s.startOffset], nil
+}

@@ -1,0 +1,71 @@
+package writer
+
+import (
+	"bytes"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol"
+)
+
+const (
+	// minReferencedSize is the length from which an input's data is stored once.
+	minReferencedSize = 1 << 10
+	// maxWindowSize bounds the wire bytes that a stream keeps for matching.
+	maxWindowSize = protocol.MaxDataSize + 128<<10
+)
+
+// isReferable keeps commands in Input records, which consumers of an unordered
+// tail can decode.
+func isReferable(input protocol.Message) bool {
+	return len(input.Data) >= minReferencedSize && input.Command == ""
+}
+
+// AppendLocatedInput appends an input whose Data begins at offset in the
+// session's data stream, as reported by a protocol.InputLocator.
+func (s *Stream) AppendLocatedInput(input protocol.Message, offset uint64) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.appendInputLocked(input, offset, true)
+}
+
+func (s *Stream) appendInputLocked(input protocol.Message, offset uint64, isLocated bool) uint64 {
+	var scratch [256]byte
+	if isLocated && isReferable(input) {
+		return s.appendMessageLocked(record.InputReference, record.AppendReference(scratch[:0], offset, input.Data), input)
+	}
+	return s.appendMessageLocked(record.Input, scratch[:0], input)
+}
+
+// wireWindow holds the latest wire bytes that no input has matched yet. It
+// locates the inputs of any cleartext protocol by comparison, so a reference is
+// correct whatever the adapter did.
+type wireWindow struct {
+	data []byte
+	// endOffset is the number of wire bytes so far.
+	endOffset   uint64
+	isEncrypted bool
+}
+
+func (w *wireWindow) appendWire(data []byte) {
+	w.endOffset += uint64(len(data))
+	// Interactive sessions never start a window.
+	if !w.isEncrypted && (w.data != nil || len(data) >= minReferencedSize) {
+		w.data = append(w.data, data...)
+		w.data = w.data[max(len(w.data)-maxWindowSize, 0):]
+	}
+}
+
+// matchInput returns the offset of data and discards the window up to its end.
+func (w *wireWindow) matchInput(data []byte) (offset uint64, found bool) {
+	index := bytes.Index(w.data, data)
+	if index < 0 {
+		// Discarding the window keeps the total search time linear.
+		w.data = nil
+		return 0, false
+	}
+	offset = w.endOffset - uint64(len(w.data)-index)
+	if w.data = w.data[index+len(data):]; len(w.data) == 0 {
+		w.data = nil
+	}
+	return offset, true
+}
