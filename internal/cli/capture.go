@@ -50,7 +50,12 @@ func runCapture(command *cobra.Command, process roleProcess) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("open capture directory %s: %w", self.Directory, err), listener.Close())
 	}
-	member.Watch(func(state control.State) { server.SetNodes(state.Deployment.Captures) })
+	member.Watch(func(state control.State) {
+		server.SetNodes(state.Deployment.Captures)
+		if err := server.SetStorage(state.Deployment.Storage); err != nil {
+			member.RejectState(state, err)
+		}
+	})
 	server.Serve(command.Context(), listener)
 	return nil
 }

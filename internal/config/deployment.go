@@ -44,6 +44,7 @@ type Deployment struct {
 	Services  []Service                  `yaml:"services"`
 	Steering  Steering                   `yaml:"steering,omitempty"`
 	Sessions  Sessions                   `yaml:"sessions,omitempty"`
+	Storage   Storage                    `yaml:"storage,omitempty"`
 
 	Controllers []Controller `yaml:"controllers"`
 	Switches    []Switch     `yaml:"switches"`
@@ -120,6 +121,7 @@ func (d *Deployment) validate(v validator) {
 	d.validateServices(v.at("services"))
 	d.Steering.validate(v.at("steering"))
 	d.Sessions.validate(v.at("sessions"))
+	d.Storage.validate(v.at("storage"))
 	d.validateNodes(v)
 }
 

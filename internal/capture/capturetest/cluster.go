@@ -4,6 +4,7 @@ package capturetest
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -27,7 +28,7 @@ import (
 type Options struct {
 	// Machines has one element for each node.
 	Machines []string
-	// MaintenanceInterval separates repair and scrub passes. Zero selects the
+	// MaintenanceInterval separates background passes. Zero selects the
 	// product's defaults.
 	MaintenanceInterval time.Duration
 	// OnDisk stores each node's data in a temporary directory instead of its Volume.
@@ -54,6 +55,7 @@ type Node struct {
 
 	cluster *Cluster
 	server  *node.Node
+	storage *config.Storage
 	cancel  context.CancelFunc
 	serving sync.WaitGroup
 }
@@ -115,7 +117,12 @@ func (c *Cluster) NewWriter(name string) *writer.Writer {
 
 // NewReader returns a live reader with an analyst's credentials.
 func (c *Cluster) NewReader() *reader.Reader {
-	return reader.NewLive(c.Authority.Issue(config.AnalystName, pki.RoleAnalyst).ClientConfig(pki.RoleCapture), c.ListCaptures())
+	return reader.NewLive(c.NewAnalystTLS(), c.ListCaptures())
+}
+
+// NewAnalystTLS returns an analyst's client configuration.
+func (c *Cluster) NewAnalystTLS() *tls.Config {
+	return c.Authority.Issue(config.AnalystName, pki.RoleAnalyst).ClientConfig(pki.RoleCapture)
 }
 
 // Start starts a node that is not running.
@@ -131,19 +138,31 @@ func (n *Node) Start() {
 		volume = store.OpenVolume(n.Directory)
 	}
 	n.server, err = node.Open(node.Options{
-		Self:           n.Capture,
-		Nodes:          c.ListCaptures(),
-		Credentials:    c.Authority.Issue(n.Name, pki.RoleCapture),
-		Volume:         volume,
-		RepairInterval: c.options.MaintenanceInterval,
-		ScrubInterval:  c.options.MaintenanceInterval,
+		Self:            n.Capture,
+		Nodes:           c.ListCaptures(),
+		Credentials:     c.Authority.Issue(n.Name, pki.RoleCapture),
+		Volume:          volume,
+		RepairInterval:  c.options.MaintenanceInterval,
+		StorageInterval: c.options.MaintenanceInterval,
+		ScrubInterval:   c.options.MaintenanceInterval,
 	})
 	if err != nil {
 		c.t.Fatal(err)
 	}
+	if n.storage != nil {
+		n.SetStorage(*n.storage)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	n.cancel = cancel
 	n.serving.Go(func() { n.server.Serve(ctx, gatedListener{listener, &n.NetworkGate}) })
+}
+
+// SetStorage starts the maintenance of sealed segments, also after restarts.
+func (n *Node) SetStorage(storage config.Storage) {
+	n.storage = &storage
+	if err := n.server.SetStorage(storage); err != nil {
+		n.cluster.t.Fatal(err)
+	}
 }
 
 // Stop stops the node, if it is running, and opens its gates.

@@ -81,6 +81,32 @@ func (v *Volume) Sync(name string) error {
 	return v.syncErr
 }
 
+// Rename implements store.Volume. It models the worst order: a replacement is
+// durable at once, even if the new data is not.
+func (v *Volume) Rename(oldName, newName string) error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	renamed := v.files[oldName]
+	if renamed == nil {
+		return fs.ErrNotExist
+	}
+	renamed.nameSynced = v.files[newName] != nil && v.files[newName].nameSynced
+	v.files[newName] = renamed
+	delete(v.files, oldName)
+	return nil
+}
+
+// Remove implements store.Volume. It is durable at once.
+func (v *Volume) Remove(name string) error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.files[name] == nil {
+		return fs.ErrNotExist
+	}
+	delete(v.files, name)
+	return nil
+}
+
 // GetSpace implements store.Volume.
 func (v *Volume) GetSpace() (free, total int64, err error) {
 	v.mutex.Lock()

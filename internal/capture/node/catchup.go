@@ -17,7 +17,7 @@ import (
 // rely on a copy that it has lost.
 func (n *Node) trackCatchUp(ctx context.Context) {
 	for running := true; running; running = waitInterval(ctx, n.options.RepairInterval) {
-		if status := n.getStatus(); !status.CaughtUp && n.awaitCleanPasses(ctx) {
+		if status := n.getStatus(); !status.CaughtUp && n.hasAdoptedArchive() && n.awaitCleanPasses(ctx) {
 			n.caughtUpCorruptCount.Store(&status.CorruptCount)
 			slog.Info("caught up with the other capture nodes")
 		}

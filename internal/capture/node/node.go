@@ -26,6 +26,7 @@ const (
 	defaultScrubMiBPerSecond  = 8
 	defaultRepairInterval     = time.Second
 	defaultScrubInterval      = time.Hour
+	defaultStorageInterval    = 10 * time.Second
 	throttleBurst             = 256 << 10
 )
 
@@ -36,8 +37,8 @@ type Options struct {
 	Nodes       []config.Capture
 	Credentials *pki.Credentials
 	Volume      store.Volume
-	// RepairInterval and ScrubInterval separate passes. Zero selects the default.
-	RepairInterval, ScrubInterval time.Duration
+	// These intervals separate passes. Zero selects the default.
+	RepairInterval, ScrubInterval, StorageInterval time.Duration
 }
 
 // Node is a running capture node.
@@ -47,6 +48,10 @@ type Node struct {
 	serverTLS, clientTLS *tls.Config
 	incarnation          uint64
 	ring                 atomic.Pointer[replica.Ring]
+	// storage is nil before SetStorage, and adopted before the first adoption.
+	storage             atomic.Pointer[storageSettings]
+	adopted             atomic.Pointer[assignment]
+	storageFailureCount atomic.Uint64
 
 	// caughtUpCorruptCount is the store's CorruptCount when the last completed
 	// catch-up began. It is nil before the first.
@@ -60,6 +65,7 @@ type Node struct {
 func Open(options Options) (*Node, error) {
 	options.RepairInterval = cmp.Or(options.RepairInterval, defaultRepairInterval)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
+	options.StorageInterval = cmp.Or(options.StorageInterval, defaultStorageInterval)
 	opened, err := store.Open(store.Options{
 		Volume:            options.Volume,
 		Node:              options.Self.Name,
@@ -94,6 +100,9 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	goroutines.Go(func() { newRepairer(n).run(ctx) })
 	goroutines.Go(func() { n.trackCatchUp(ctx) })
 	goroutines.Go(func() { n.scrubPeriodically(ctx) })
+	goroutines.Go(func() { n.maintainPeriodically(ctx) })
+	goroutines.Go(func() { n.adoptArchivePeriodically(ctx) })
+	goroutines.Go(func() { n.warnAboutSpace(ctx) })
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	n.acceptConnections(ctx, listener)
 }
@@ -102,7 +111,7 @@ func (n *Node) getStatus() transport.Status {
 	stored, caughtUpCorruptCount := n.store.GetStatus(), n.caughtUpCorruptCount.Load()
 	return transport.Status{
 		Incarnation:          n.incarnation,
-		CaughtUp:             caughtUpCorruptCount != nil && *caughtUpCorruptCount == stored.CorruptCount,
+		CaughtUp:             caughtUpCorruptCount != nil && *caughtUpCorruptCount == stored.CorruptCount && n.hasAdoptedArchive(),
 		Retiring:             stored.Retiring,
 		Drained:              n.drained.Load(),
 		StartedPass:          n.startedPass.Load(),

@@ -71,13 +71,13 @@ func (r *repairer) runPass(ctx context.Context, throttle func(int) error) {
 	var result census
 	var clean bool
 	if n.store.GetStatus().Retiring {
-		result = n.takeCensus(ctx, peers, n.store.GetInventory(), true)
+		result = n.takeCensus(ctx, peers, n.store.SelectLocal(n.store.GetInventory()), true)
 		clean = result.missing.IsEmpty()
 		n.drained.Store(clean)
 	} else {
 		peers = slices.DeleteFunc(peers, func(peer config.Node) bool { return peer.Machine == n.options.Self.Machine })
 		reachable := r.checkWitnesses(ctx, peers)
-		result = n.takeCensus(ctx, peers, n.store.SelectHeld(r.unconfirmed), false)
+		result = n.takeCensus(ctx, peers, n.store.SelectLocal(r.unconfirmed), false)
 		r.recordWitnesses(result)
 		clean = reachable && result.missing.IsEmpty()
 	}

@@ -8,7 +8,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,13 +76,17 @@ func ScanDirectory(ctx context.Context, path string, filter record.Filter, visit
 
 func scanSegments(ctx context.Context, path string, query segment.Query, visitor segment.Visitor) error {
 	directory := os.DirFS(path)
-	ids, err := segment.List(directory)
+	ids, indexOnlyIDs, err := segment.List(directory)
 	if err != nil {
 		return fmt.Errorf("directory %s: %w", path, err)
 	}
-	for _, id := range ids {
+	for _, id := range slices.Concat(ids, indexOnlyIDs) {
 		index, _ := segment.LoadIndex(directory, id) // Without it the whole file is read.
-		if _, err := segment.Scan(ctx, directory, id, index, query, visitor); err != nil {
+		_, err := segment.Scan(ctx, segment.NewDirectorySource(directory), id, index, query, visitor)
+		if errors.Is(err, fs.ErrNotExist) && index != nil && index.ArchiveDirectory != "" {
+			err = fmt.Errorf("segment %s is in the archive, which only a running node reads", id.FileName())
+		}
+		if err != nil {
 			return fmt.Errorf("directory %s: %w", path, err)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"syscall"
 	"time"
 
@@ -31,39 +30,16 @@ type frame struct {
 // decoder reads the valid frames of one segment.
 type decoder struct {
 	id   ID
-	file interface {
-		io.ReaderAt
-		io.Closer
-	}
-	size int64
+	file *io.SectionReader
 	// offset and limit delimit the unread bytes, of which window is a prefix.
 	// A window is never overwritten, so frames stay valid.
 	offset, limit int64
 	window        []byte
 }
 
-func openDecoder(directory fs.FS, id ID) (*decoder, error) {
-	file, err := directory.Open(id.FileName())
-	if err != nil {
-		return nil, err
-	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	seekable, ok := file.(interface {
-		io.ReaderAt
-		io.Closer
-	})
-	if !ok {
-		return nil, errors.Join(fmt.Errorf("file %s does not implement io.ReaderAt", id.FileName()), file.Close())
-	}
-	return &decoder{id: id, file: seekable, size: info.Size()}, nil
-}
-
 // readEntries calls visit for each intact batch between the offsets start and end.
 func (d *decoder) readEntries(start, end int64, visit func(entry Entry, start, end int64) error) error {
-	d.offset, d.limit, d.window = start, min(end, d.size), nil
+	d.offset, d.limit, d.window = start, min(end, d.file.Size()), nil
 	var undated []frame
 	visitUndated := func(sync *frame) error {
 		for _, current := range undated {
@@ -168,14 +144,14 @@ func (d *decoder) fillWindow(size int) error {
 	window := make([]byte, min(int64(max(size, readSize)), d.limit-d.offset))
 	retained := copy(window, d.window)
 	d.window = window
-	return d.readBlocks(window[retained:], d.offset+int64(retained))
+	return readBlocks(d.file, window[retained:], d.offset+int64(retained))
 }
 
 // readBlocks fills buffer from offset. A block that the disk cannot read
 // yields zeros, and so counts as any other damage.
-func (d *decoder) readBlocks(buffer []byte, offset int64) error {
+func readBlocks(file io.ReaderAt, buffer []byte, offset int64) error {
 	for len(buffer) > 0 {
-		count, err := d.file.ReadAt(buffer, offset)
+		count, err := file.ReadAt(buffer, offset)
 		if count == len(buffer) {
 			break
 		}

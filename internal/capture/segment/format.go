@@ -55,20 +55,29 @@ func (id ID) FileName() string { return fmt.Sprintf(namePattern, id.Number, id.M
 // IndexFileName returns the name of the file that holds the segment's Index.
 func (id ID) IndexFileName() string { return id.FileName() + ".index" }
 
-// List returns the segments in directory, oldest first.
-func List(directory fs.FS) ([]ID, error) {
+// ParseID returns the ID at the start of a file's name. The caller compares name
+// with the FileName or IndexFileName of the result.
+func ParseID(name string) (id ID) {
+	_, _ = fmt.Sscanf(name, namePattern, &id.Number, &id.Marker)
+	return id
+}
+
+// List returns the segments in directory, oldest first, and those of which it has
+// only the index.
+func List(directory fs.FS) (ids, indexOnlyIDs []ID, err error) {
 	entries, err := fs.ReadDir(directory, ".")
 	if err != nil {
-		return nil, fmt.Errorf("list segments: %w", err)
+		return nil, nil, fmt.Errorf("list segments: %w", err)
 	}
-	var ids []ID
 	for _, entry := range entries {
-		var id ID
-		if _, err := fmt.Sscanf(entry.Name(), namePattern, &id.Number, &id.Marker); err == nil && id.FileName() == entry.Name() {
+		switch id := ParseID(entry.Name()); {
+		case id.FileName() == entry.Name():
 			ids = append(ids, id)
+		case id.IndexFileName() == entry.Name() && (len(ids) == 0 || ids[len(ids)-1] != id):
+			indexOnlyIDs = append(indexOnlyIDs, id)
 		}
 	}
-	return ids, nil
+	return ids, indexOnlyIDs, nil
 }
 
 // Description says where a segment was written, for whoever finds the file.

@@ -1,12 +1,11 @@
 package segment
 
 import (
-	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
+	"time"
 
 	"decoysplice/internal/capture/record"
 )
@@ -15,11 +14,15 @@ import (
 const extentSize = 2 << 20
 
 // Index summarizes a segment, so that queries and restarts need not read it.
-// It is derived data: a missing or damaged index is rebuilt. Its file holds a
-// CRC-32C (u32, little-endian) and the JSON encoding.
+// It is derived data: a missing or damaged index is rebuilt. Its file is written
+// by EncodeChecksummed.
 type Index struct {
 	Version int      `json:"version"`
 	Extents []Extent `json:"extents"`
+	// EndTime is the latest sync time of a batch.
+	EndTime time.Time `json:"end_time,omitzero"`
+	// ArchiveDirectory, unless empty, is where the archive holds the segment.
+	ArchiveDirectory string `json:"archive_directory,omitempty"`
 }
 
 // Extent summarizes the whole group commits between two offsets.
@@ -56,7 +59,7 @@ func (x *Index) Clone() *Index {
 		extents[last].Batches = extents[last].Batches.Clone()
 		extents[last].Sessions = maps.Clone(extents[last].Sessions)
 	}
-	return &Index{Extents: extents}
+	return &Index{Extents: extents, EndTime: x.EndTime}
 }
 
 // CollectBatches returns a new set of the segment's batches.
@@ -68,18 +71,32 @@ func (x *Index) CollectBatches() record.BatchSet {
 	return batches
 }
 
-// Size returns the offset at which the indexed data ends.
-func (x *Index) Size() int64 {
-	if len(x.Extents) == 0 {
-		return 0
+// SessionRange bounds the sessions of a segment. Identifiers sort by start time,
+// so it rules out most segments without their index.
+type SessionRange struct{ first, last record.SessionID }
+
+// Contains reports whether id is within the bounds.
+func (r SessionRange) Contains(id record.SessionID) bool {
+	return r.first.Compare(id) <= 0 && id.Compare(r.last) <= 0
+}
+
+// FindSessionRange returns the bounds of the segment's sessions.
+func (x *Index) FindSessionRange() SessionRange {
+	var sessions []record.SessionID
+	for _, extent := range x.Extents {
+		sessions = slices.AppendSeq(sessions, maps.Keys(extent.Sessions))
 	}
-	return x.Extents[len(x.Extents)-1].End
+	if len(sessions) == 0 {
+		return SessionRange{}
+	}
+	return SessionRange{slices.MinFunc(sessions, record.SessionID.Compare), slices.MaxFunc(sessions, record.SessionID.Compare)}
 }
 
 // Encode returns the contents of the index file.
 func (x *Index) Encode() []byte {
-	body, _ := json.Marshal(Index{Version: Version, Extents: x.Extents}) // All fields always encode.
-	return append(binary.LittleEndian.AppendUint32(nil, record.ComputeChecksum(body)), body...)
+	versioned := *x
+	versioned.Version = Version
+	return EncodeChecksummed(versioned)
 }
 
 // LoadIndex reads the index file of segment id.
@@ -88,11 +105,13 @@ func LoadIndex(directory fs.FS, id ID) (*Index, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(encoded) < 4 || binary.LittleEndian.Uint32(encoded) != record.ComputeChecksum(encoded[4:]) {
-		return nil, fmt.Errorf("index %s has an invalid checksum", id.IndexFileName())
-	}
+	return DecodeIndex(id, encoded)
+}
+
+// DecodeIndex is the inverse of Index.Encode.
+func DecodeIndex(id ID, encoded []byte) (*Index, error) {
 	var index Index
-	if err := json.Unmarshal(encoded[4:], &index); err != nil {
+	if err := DecodeChecksummed(encoded, &index); err != nil {
 		return nil, fmt.Errorf("index %s: %w", id.IndexFileName(), err)
 	}
 	if index.Version != Version {
@@ -103,16 +122,14 @@ func LoadIndex(directory fs.FS, id ID) (*Index, error) {
 
 // BuildIndex reads segment id and indexes its intact batches. It calls
 // throttle with the length of each, and stops at throttle's first error.
-func BuildIndex(directory fs.FS, id ID, throttle func(byteCount int) error) (*Index, error) {
-	decoder, err := openDecoder(directory, id)
-	if err != nil {
-		return nil, err
-	}
-	defer decoder.file.Close()
+func BuildIndex(source Source, id ID, throttle func(byteCount int) error) (*Index, error) {
 	index := &Index{}
-	err = decoder.readEntries(0, decoder.size, func(entry Entry, start, end int64) error {
-		index.Add(entry.Batch, start, end)
-		return throttle(len(entry.Batch))
+	return index, source.decodeSegment(id, func(decoder *decoder) error {
+		return decoder.readEntries(0, decoder.file.Size(), func(entry Entry, start, end int64) error {
+			if index.Add(entry.Batch, start, end); entry.SyncTime.After(index.EndTime) {
+				index.EndTime = entry.SyncTime
+			}
+			return throttle(len(entry.Batch))
+		})
 	})
-	return index, err
 }

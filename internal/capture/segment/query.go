@@ -2,7 +2,7 @@ package segment
 
 import (
 	"context"
-	"io/fs"
+	"math"
 	"slices"
 
 	"decoysplice/internal/capture/record"
@@ -35,14 +35,10 @@ func (v Visitor) ReportProgress(covered record.BatchSet) error {
 	return v.VisitProgress(covered)
 }
 
-// Scan runs query on segment id. It reads the whole file if index is nil.
+// Scan runs query on segment id. It reads the whole file if index is nil, and
+// does not open it if index rules out a match.
 // intact is false if a batch that index lists turned out to be damaged.
-func Scan(ctx context.Context, directory fs.FS, id ID, index *Index, query Query, visitor Visitor) (intact bool, err error) {
-	decoder, err := openDecoder(directory, id)
-	if err != nil {
-		return false, err
-	}
-	defer decoder.file.Close()
+func Scan(ctx context.Context, source Source, id ID, index *Index, query Query, visitor Visitor) (intact bool, err error) {
 	var covered record.BatchSet
 	visit := func(entry Entry, _, _ int64) error {
 		covered.Add(entry.Batch.ID())
@@ -54,20 +50,32 @@ func Scan(ctx context.Context, directory fs.FS, id ID, index *Index, query Query
 		}
 		return visitor.VisitEntry(entry)
 	}
-	if index == nil {
-		if err := decoder.readEntries(0, decoder.size, visit); err != nil {
-			return false, err
-		}
-		return true, visitor.ReportProgress(covered)
-	}
-	for _, extent := range index.Extents {
-		if !query.matchesExtent(extent) {
-			covered.AddSet(extent.Batches)
-		} else if err := decoder.readEntries(extent.Start, extent.End, visit); err != nil {
-			return false, err
+	selected := []Extent{{End: math.MaxInt64}}
+	if index != nil {
+		selected = nil
+		for _, extent := range index.Extents {
+			if query.matchesExtent(extent) {
+				selected = append(selected, extent)
+			} else {
+				covered.AddSet(extent.Batches)
+			}
 		}
 	}
-	return index.CollectBatches().Subtract(covered).IsEmpty(), visitor.ReportProgress(covered)
+	if len(selected) > 0 {
+		if err := source.decodeSegment(id, func(decoder *decoder) error { return decoder.readExtents(selected, visit) }); err != nil {
+			return false, err
+		}
+	}
+	return index == nil || index.CollectBatches().Subtract(covered).IsEmpty(), visitor.ReportProgress(covered)
+}
+
+func (d *decoder) readExtents(extents []Extent, visit func(entry Entry, start, end int64) error) error {
+	for _, extent := range extents {
+		if err := d.readEntries(extent.Start, extent.End, visit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (q Query) selectsBatch(id record.BatchID) bool {

@@ -35,11 +35,9 @@ func buildSegment(groupCount int64, payload []byte) (data []byte, frames [][2]in
 	return data, frames
 }
 
-func buildDirectory(data []byte) fstest.MapFS { return fstest.MapFS{testID.FileName(): {Data: data}} }
-
 func scanNumbers(t *testing.T, data []byte, index *Index, query Query) (numbers []int, intact bool) {
 	t.Helper()
-	intact, err := Scan(t.Context(), buildDirectory(data), testID, index, query, Visitor{VisitEntry: func(entry Entry) error {
+	intact, err := Scan(t.Context(), NewMemorySource(data), testID, index, query, Visitor{VisitEntry: func(entry Entry) error {
 		number := int(entry.Batch.ID().Number)
 		expected := int64(2*number + 1)
 		if entry.Estimated {
@@ -92,7 +90,6 @@ func TestMarkerIsFoundAcrossReadBoundaries(t *testing.T) {
 
 // badBlockFile fails to read its second block.
 type badBlockFile struct {
-	io.Closer
 	data []byte
 }
 
@@ -105,9 +102,9 @@ func (f badBlockFile) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func TestUnreadableBlockIsSkipped(t *testing.T) {
 	data, _ := buildSegment(5, bytes.Repeat([]byte("x"), 3000))
-	source := decoder{id: testID, file: badBlockFile{data: data}, size: int64(len(data))}
+	source := decoder{id: testID, file: io.NewSectionReader(badBlockFile{data: data}, 0, int64(len(data)))}
 	var numbers []uint64
-	err := source.readEntries(0, source.size, func(entry Entry, _, _ int64) error {
+	err := source.readEntries(0, source.file.Size(), func(entry Entry, _, _ int64) error {
 		numbers = append(numbers, entry.Batch.ID().Number)
 		return nil
 	})
@@ -118,8 +115,8 @@ func TestUnreadableBlockIsSkipped(t *testing.T) {
 
 func TestIndexLimitsAScanToMatchingExtents(t *testing.T) {
 	data, frames := buildSegment(8, make([]byte, extentSize/2))
-	directory := buildDirectory(data)
-	built, err := BuildIndex(directory, testID, func(int) error { return nil })
+	directory := fstest.MapFS{testID.FileName(): {Data: data}}
+	built, err := BuildIndex(NewDirectorySource(directory), testID, func(int) error { return nil })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -141,7 +138,7 @@ func TestUnknownVersionIsAnError(t *testing.T) {
 	data, _ := buildSegment(1, nil)
 	data[8]++
 	binary.LittleEndian.PutUint32(data[22:], record.ComputeChecksum(data[:22]))
-	if _, err := BuildIndex(buildDirectory(data), testID, func(int) error { return nil }); err == nil || !strings.Contains(err.Error(), "version is 2") {
+	if _, err := BuildIndex(NewMemorySource(data), testID, func(int) error { return nil }); err == nil || !strings.Contains(err.Error(), "version is 2") {
 		t.Fatalf("error is %v, expected one that names version 2", err)
 	}
 }
@@ -151,7 +148,7 @@ func FuzzScanAfterGarbage(f *testing.F) {
 	f.Add(data[:frames[1][1]-3])
 	f.Fuzz(func(t *testing.T, garbage []byte) {
 		last := buildBatch(1000, []byte("last"))
-		index, err := BuildIndex(buildDirectory(testID.AppendBatch(bytes.Clone(garbage), last, time.Now())), testID, func(int) error { return nil })
+		index, err := BuildIndex(NewMemorySource(testID.AppendBatch(bytes.Clone(garbage), last, time.Now())), testID, func(int) error { return nil })
 		if err != nil || !index.CollectBatches().Contains(last.ID()) {
 			t.Fatalf("the frame after %x was lost; error %v", garbage, err)
 		}

@@ -31,8 +31,8 @@ var (
 
 // space is one measurement of the volume.
 type space struct {
-	freeBytes, reserveBytes int64
-	pressure                uint8
+	freeBytes, totalBytes, reserveBytes int64
+	pressure                            uint8
 }
 
 // CheckWritable returns why lane refuses writes, or nil.
@@ -65,7 +65,7 @@ func (s *Store) measureSpace() error {
 	reserve := min(total/100, maxReserveBytes)
 	slowdown := cmp.Or(s.options.SlowdownFreeBytes, min(total/5, maxDefaultSlowdownBytes))
 	fraction := float64(slowdown-free) / float64(max(slowdown-2*reserve, 1))
-	s.space.Store(&space{freeBytes: free, reserveBytes: reserve, pressure: uint8(math.MaxUint8 * min(max(fraction, 0), 1))})
+	s.space.Store(&space{freeBytes: free, totalBytes: total, reserveBytes: reserve, pressure: uint8(math.MaxUint8 * min(max(fraction, 0), 1))})
 	return nil
 }
 

@@ -204,7 +204,8 @@ func (a *appender) publishGroup(group []request, start int64) error {
 		s.inventory.Add(synced.batch.ID())
 		s.added.Add(synced.batch.ID())
 	}
-	s.storedBytes += a.active.offset - start
+	a.active.index.EndTime = time.Now()
+	s.resizeSegmentLocked(a.active.storedSegment, a.active.offset)
 	return nil
 }
 
@@ -240,9 +241,11 @@ func (a *appender) sealSegment() {
 		if err := errors.Join(active.file.Close(), s.options.Volume.Sync(active.id.FileName())); err != nil {
 			slog.Warn("segment was not closed cleanly", "segment", active.id.FileName(), "error", err)
 		}
+		s.indexMutex.Lock()
+		defer s.indexMutex.Unlock()
 		s.mutex.Lock()
 		index := active.index
-		active.sealed, active.batches = true, index.CollectBatches()
+		active.markSealed(index)
 		s.mutex.Unlock()
 		s.saveIndex(active.storedSegment, index)
 	})

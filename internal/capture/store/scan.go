@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"iter"
 	"log/slog"
+	"slices"
 
+	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
 )
 
@@ -18,29 +20,41 @@ func (s *Store) snapshotSegments() iter.Seq2[*storedSegment, storedSegment] {
 		segments := s.segments
 		s.mutex.Unlock()
 		for _, stored := range segments {
-			s.mutex.Lock()
-			snapshot := *stored
-			if !snapshot.sealed {
-				snapshot.index = snapshot.index.Clone()
-			}
-			s.mutex.Unlock()
-			if !snapshot.sealed {
-				snapshot.batches = snapshot.index.CollectBatches()
-			}
-			if !yield(stored, snapshot) {
+			if !yield(stored, s.snapshotSegment(stored)) {
 				return
 			}
 		}
 	}
 }
 
+func (s *Store) snapshotSegment(stored *storedSegment) storedSegment {
+	s.mutex.Lock()
+	snapshot := *stored
+	if !snapshot.sealed {
+		snapshot.index = snapshot.index.Clone()
+	}
+	s.mutex.Unlock()
+	if !snapshot.sealed {
+		snapshot.batches = snapshot.index.CollectBatches()
+	}
+	return snapshot
+}
+
 // Scan runs query on all batches that were synced before the call. Damage that
-// it meets in a sealed segment is handled as in Scrub. Damage in an open one is
-// reported as an error after the scan.
+// it meets in a sealed segment is handled as in Scrub. Damage in an open one, or
+// a failure of the archive, is reported as an error after the scan.
 func (s *Store) Scan(ctx context.Context, query segment.Query, visitor segment.Visitor) error {
 	var damage error
+	isArchiveDown := false
 	for stored, snapshot := range s.snapshotSegments() {
-		intact, err := s.scanSegment(ctx, snapshot, query, visitor)
+		if isArchiveDown && snapshot.archiveDirectory != "" {
+			continue
+		}
+		intact, err := s.scanSegment(ctx, stored, snapshot, query, visitor)
+		if errors.Is(err, errArchiveRead) {
+			damage, isArchiveDown = err, !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, record.ErrMalformed)
+			continue
+		}
 		if err == nil && !intact && snapshot.sealed {
 			err = s.scrubSegment(stored, func(int) error { return ctx.Err() })
 		}
@@ -54,19 +68,27 @@ func (s *Store) Scan(ctx context.Context, query segment.Query, visitor segment.V
 	return damage
 }
 
-func (s *Store) scanSegment(ctx context.Context, snapshot storedSegment, query segment.Query, visitor segment.Visitor) (intact bool, err error) {
-	if !query.SelectsAny(snapshot.batches) {
+func (s *Store) scanSegment(ctx context.Context, stored *storedSegment, snapshot storedSegment, query segment.Query, visitor segment.Visitor) (intact bool, err error) {
+	lacksSessions := snapshot.sealed && len(query.Sessions) > 0 && !slices.ContainsFunc(query.Sessions, snapshot.sessions.Contains)
+	if lacksSessions || !query.SelectsAny(snapshot.batches) {
 		return true, nil
 	}
-	index := snapshot.index
-	if index == nil {
-		index, _ = segment.LoadIndex(s.options.Volume, snapshot.id) // Without it the whole file is read.
+	index, _ := s.loadIndex(snapshot) // Without it the whole file is read.
+	if snapshot.archiveDirectory != "" {
+		intact, err = segment.Scan(ctx, newArchiveSource(ctx, s.policy.Load().Archive, snapshot.archiveDirectory), snapshot.id, index, query, visitor)
+		if err == nil && !intact {
+			err = fmt.Errorf("%w: %s: %w", errArchiveRead, snapshot.id.FileName(), record.ErrMalformed)
+		}
+		return intact, err
 	}
-	intact, err = segment.Scan(ctx, s.options.Volume, snapshot.id, index, query, visitor)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+	intact, err = segment.Scan(ctx, s.files, snapshot.id, index, query, visitor)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return intact && index != nil, err
 	}
-	return intact && index != nil, err
+	if current := s.snapshotSegment(stored); current.archiveDirectory != "" {
+		return s.scanSegment(ctx, stored, current, query, visitor)
+	}
+	return false, nil
 }
 
 // Scrub verifies each sealed segment on the disk, calling throttle with the
@@ -74,7 +96,7 @@ func (s *Store) scanSegment(ctx context.Context, snapshot storedSegment, query s
 // with their other copies replicate them again.
 func (s *Store) Scrub(ctx context.Context, throttle func(byteCount int) error) {
 	for stored, snapshot := range s.snapshotSegments() {
-		if !snapshot.sealed || snapshot.batches.IsEmpty() {
+		if !snapshot.isSealedLocally() {
 			continue
 		}
 		err := s.scrubSegment(stored, throttle)
@@ -96,10 +118,13 @@ func (s *Store) scrubSegment(stored *storedSegment, throttle func(byteCount int)
 		return err
 	}
 	intact := index.CollectBatches()
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
 	_, indexErr := segment.LoadIndex(s.options.Volume, stored.id)
 	s.mutex.Lock()
 	lost := stored.batches.Subtract(intact)
-	if lost.IsEmpty() && indexErr == nil {
+	// Maintain may have removed the file meanwhile.
+	if !stored.isSealedLocally() || lost.IsEmpty() && indexErr == nil {
 		s.mutex.Unlock()
 		return nil
 	}

@@ -1,17 +1,19 @@
 // Package store keeps the segments of one capture node: group commit, recovery
 // and the inventory of synced batches.
 //
-// A store never truncates, rewrites or deletes a segment. After a restart or a
-// write error it starts a new one, so recovery cannot destroy data.
+// After a restart or a write error a store starts a new segment, so recovery
+// cannot destroy data. Only Maintain replaces or removes a segment's file.
 package store
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
@@ -30,18 +32,25 @@ type Options struct {
 // Store is a node's collection of segments. It is safe for concurrent use.
 type Store struct {
 	options    Options
+	files      segment.Source
+	policy     atomic.Pointer[Policy]
 	appenders  [record.LaneCount]*appender
 	space      atomic.Pointer[space]
 	retiring   atomic.Bool
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	mutex sync.Mutex
-	// segments is append-only. The mutex also guards its elements.
+	// indexMutex serializes the changes of index files. It is taken before mutex.
+	indexMutex sync.Mutex
+	mutex      sync.Mutex
+	// segments is appended to or replaced. The mutex also guards its elements.
 	segments   []*storedSegment
 	nextNumber uint64
 	// inventory holds the synced batches, and added those since TakeAddedBatches.
 	inventory, added record.BatchSet
+	// evicted holds those that are only in the archive, and expired those that
+	// retention has deleted.
+	evicted, expired record.BatchSet
 	storedBytes      int64
 	corruptCount     uint64
 }
@@ -52,23 +61,40 @@ type storedSegment struct {
 	index *segment.Index
 	// sealed is true if the segment no longer grows. Only then is batches set.
 	// That set is replaced, never modified.
-	sealed  bool
-	batches record.BatchSet
+	sealed   bool
+	batches  record.BatchSet
+	sessions segment.SessionRange
+	endTime  time.Time
+	// size is that of the local file.
+	size int64
+	// compacted is true once the file is compressed or found incompressible.
+	compacted, uploaded bool
+	// archiveDirectory is set when the local file is evicted.
+	archiveDirectory string
+}
+
+func (s *storedSegment) markSealed(index *segment.Index) {
+	s.sealed, s.batches, s.sessions, s.endTime = true, index.CollectBatches(), index.FindSessionRange(), index.EndTime
+}
+
+func (s *storedSegment) isSealedLocally() bool {
+	return s.sealed && s.archiveDirectory == "" && !s.batches.IsEmpty()
 }
 
 // Status holds a store's counters.
 type Status struct {
 	BatchCount uint64
 	// CorruptCount is the number of batches found damaged since Open.
-	CorruptCount           uint64
-	StoredBytes, FreeBytes int64
-	Retiring               bool
+	CorruptCount                       uint64
+	StoredBytes, FreeBytes, TotalBytes int64
+	Retiring                           bool
 }
 
 // Open recovers the store on options.Volume.
 func Open(options Options) (*Store, error) {
-	s := &Store{options: options}
-	if err := errors.Join(s.recoverSegments(), s.loadRetirement(), s.measureSpace()); err != nil {
+	s := &Store{options: options, files: segment.NewDirectorySource(options.Volume)}
+	s.SetPolicy(Policy{})
+	if err := errors.Join(removeTemporaryFiles(options.Volume), s.recoverSegments(), s.loadExpired(), s.loadRetirement(), s.measureSpace()); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -90,28 +116,65 @@ func (s *Store) Close() {
 }
 
 func (s *Store) recoverSegments() error {
-	ids, err := segment.List(s.options.Volume)
+	ids, indexOnlyIDs, err := segment.List(s.options.Volume)
 	if err != nil {
 		return err
 	}
-	for _, id := range ids {
-		stored := &storedSegment{id: id, sealed: true}
-		index, err := segment.LoadIndex(s.options.Volume, id)
-		if err != nil {
-			if index, err = s.buildIndex(id, func(int) error { return nil }); err != nil {
-				return fmt.Errorf("recover segment %s: %w", id.FileName(), err)
-			}
-			stored.index = index
-			s.saveIndex(stored, index)
+	for _, id := range indexOnlyIDs {
+		// AdoptArchived replaces an index that is damaged.
+		if index, err := segment.LoadIndex(s.options.Volume, id); err == nil && index.ArchiveDirectory != "" {
+			s.addSealedSegment(&storedSegment{id: id, archiveDirectory: index.ArchiveDirectory, uploaded: true}, index)
 		}
-		stored.batches = index.CollectBatches()
-		s.segments = append(s.segments, stored)
-		s.inventory.AddSet(stored.batches)
-		s.storedBytes += index.Size()
-		s.nextNumber = id.Number + 1
+	}
+	for _, id := range ids {
+		if err := s.recoverSegment(id); err != nil {
+			return fmt.Errorf("recover segment %s: %w", id.FileName(), err)
+		}
 	}
 	s.added = s.inventory.Clone()
 	return s.options.Volume.Sync(".")
+}
+
+func (s *Store) recoverSegment(id segment.ID) error {
+	info, err := fs.Stat(s.options.Volume, id.FileName())
+	if err != nil {
+		return err
+	}
+	stored := &storedSegment{id: id, size: info.Size()}
+	index, err := segment.LoadIndex(s.options.Volume, id)
+	if err != nil || index.EndTime.IsZero() {
+		if index, err = s.buildIndex(id, func(int) error { return nil }); err != nil {
+			return err
+		}
+		stored.index = index
+		s.saveIndex(stored, index)
+	}
+	s.addSealedSegment(stored, index)
+	return nil
+}
+
+func (s *Store) addSealedSegment(stored *storedSegment, index *segment.Index) {
+	stored.markSealed(index)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.segments = append(s.segments, stored)
+	if s.inventory.AddSet(stored.batches); stored.archiveDirectory != "" {
+		s.evicted.AddSet(stored.batches)
+	}
+	s.storedBytes += stored.size
+	s.nextNumber = max(s.nextNumber, stored.id.Number+1)
+}
+
+func (s *Store) resizeSegmentLocked(stored *storedSegment, size int64) {
+	s.storedBytes += size - stored.size
+	stored.size = size
+}
+
+func (s *Store) loadIndex(snapshot storedSegment) (*segment.Index, error) {
+	if snapshot.index != nil {
+		return snapshot.index, nil
+	}
+	return segment.LoadIndex(s.options.Volume, snapshot.id)
 }
 
 // buildIndex syncs first, because a killed process can leave complete frames
@@ -120,7 +183,7 @@ func (s *Store) buildIndex(id segment.ID, throttle func(byteCount int) error) (*
 	if err := s.options.Volume.Sync(id.FileName()); err != nil {
 		return nil, err
 	}
-	return segment.BuildIndex(s.options.Volume, id, throttle)
+	return segment.BuildIndex(s.files, id, throttle)
 }
 
 // saveIndex moves the index of a sealed segment from memory to its file.
@@ -141,11 +204,19 @@ func (s *Store) GetInventory() record.BatchSet {
 	return s.inventory.Clone()
 }
 
-// SelectHeld returns the members of batches that are synced here.
+// SelectHeld returns the members of batches of which the store needs no copy:
+// they are synced here, archived or expired.
 func (s *Store) SelectHeld(batches record.BatchSet) record.BatchSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return batches.Intersect(s.inventory)
+	return batches.Subtract(batches.Subtract(s.inventory).Subtract(s.expired))
+}
+
+// SelectLocal returns the members of batches that depend on the local disk.
+func (s *Store) SelectLocal(batches record.BatchSet) record.BatchSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return batches.Intersect(s.inventory).Subtract(s.evicted).Subtract(s.expired)
 }
 
 // TakeAddedBatches returns the batches recovered or synced since the last call.
@@ -166,6 +237,7 @@ func (s *Store) GetStatus() Status {
 		CorruptCount: s.corruptCount,
 		StoredBytes:  s.storedBytes,
 		FreeBytes:    s.space.Load().freeBytes,
+		TotalBytes:   s.space.Load().totalBytes,
 		Retiring:     s.retiring.Load(),
 	}
 }

@@ -122,7 +122,7 @@ func TestFailedSyncIsNeverCounted(t *testing.T) {
 	}
 	volume.SetSyncError(nil)
 	testenv.WaitUntil(t, "the store accepts writes", func() bool { return <-startAppend(t, target, record.Bulk, 2, 100) == nil })
-	ids, _ := segment.List(volume)
+	ids, _, _ := segment.List(volume)
 	if batches := scanBatches(t, target); batches.Len() != 2 || batches.Contains(record.BatchID{Number: 1}) || len(ids) != 2 {
 		t.Fatalf("the store has %d batches in %d segments, expected batches 0 and 2 in one segment each", batches.Len(), len(ids))
 	}

@@ -19,6 +19,9 @@ type Volume interface {
 	// Sync makes a file, or the directory ".", durable and evicts it from the
 	// page cache, so that the next read comes from the disk.
 	Sync(name string) error
+	// Rename and Remove are durable after Sync(".").
+	Rename(oldName, newName string) error
+	Remove(name string) error
 	// GetSpace returns the free and total bytes of the file system.
 	GetSpace() (free, total int64, err error)
 }
@@ -61,6 +64,12 @@ func (v directoryVolume) Sync(name string) error {
 	return errors.Join(err, file.Close())
 }
 
+func (v directoryVolume) Rename(oldName, newName string) error {
+	return os.Rename(filepath.Join(v.path, oldName), filepath.Join(v.path, newName))
+}
+
+func (v directoryVolume) Remove(name string) error { return os.Remove(filepath.Join(v.path, name)) }
+
 func (v directoryVolume) GetSpace() (free, total int64, err error) {
 	var status unix.Statfs_t
 	if err := unix.Statfs(v.path, &status); err != nil {
@@ -86,4 +95,27 @@ func writeFile(volume Volume, name string, data []byte) error {
 	}
 	_, err = file.WriteAt(data, 0)
 	return errors.Join(err, file.Close())
+}
+
+// temporarySuffix marks a file that replaceFile has not finished.
+const temporarySuffix = ".partial"
+
+// replaceFile durably replaces a file. A crash leaves the old or the new content.
+func replaceFile(volume Volume, name string, data []byte) error {
+	temporaryName := name + temporarySuffix
+	if err := errors.Join(writeFile(volume, temporaryName, data), volume.Sync(temporaryName)); err != nil {
+		return errors.Join(err, volume.Remove(temporaryName))
+	}
+	if err := volume.Rename(temporaryName, name); err != nil {
+		return err
+	}
+	return volume.Sync(".")
+}
+
+func removeTemporaryFiles(volume Volume) error {
+	names, err := fs.Glob(volume, "*"+temporarySuffix)
+	for _, name := range names {
+		err = errors.Join(err, volume.Remove(name))
+	}
+	return err
 }

@@ -43,6 +43,7 @@ func Build(t testing.TB, replacements ...Replacement) string {
 		// here would leak into concurrent forks and make exec fail with ETXTBSY.
 		runTool(t, "cp", fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), cached.Fd()), path)
 	} else {
+		registerSources(t)
 		runTool(t, "go", "build", "-buildvcs=false", "-overlay", WriteOverlay(t, replacements), "-o", path, "decoysplice/cmd/decoysplice")
 		built, err := os.Open(path)
 		requireNoError(t, err)
@@ -50,6 +51,15 @@ func Build(t testing.TB, replacements ...Replacement) string {
 	}
 	requireNoError(t, os.Chmod(path, 0o755))
 	return path
+}
+
+// registerSources lists the product's directories. The go command then discards
+// the test's cached result when a file in them changes, imported or not.
+func registerSources(t testing.TB) {
+	root := filepath.Dir(runTool(t, "go", "env", "GOMOD"))
+	for _, directory := range []string{"cmd", "internal"} {
+		requireNoError(t, filepath.WalkDir(filepath.Join(root, directory), func(_ string, _ os.DirEntry, err error) error { return err }))
+	}
 }
 
 // WriteOverlay returns the path of a file for the -overlay flag of the go command.

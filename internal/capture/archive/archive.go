@@ -1,0 +1,118 @@
+// Package archive stores sealed segments in an S3-compatible bucket, as
+// PREFIX/NODE/FILE with the names and formats of a node's directory. It never
+// deletes an object, so its credentials need no permission to.
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"decoysplice/internal/config"
+)
+
+const (
+	requestTimeout  = 20 * time.Second
+	transferTimeout = 10 * time.Minute
+	attemptCount    = 3
+)
+
+// Bucket implements store.Archive.
+type Bucket struct {
+	client   *minio.Client
+	settings config.Archive
+}
+
+// Open reads the credentials file, which is the only source of credentials. It
+// sends no request.
+func Open(settings config.Archive) (*Bucket, error) {
+	keys := credentials.NewFileAWSCredentials(settings.CredentialsFile, "default")
+	value, err := keys.GetWithContext(nil)
+	if err == nil && (value.AccessKeyID == "" || value.SecretAccessKey == "") {
+		err = errors.New("profile [default] needs aws_access_key_id and aws_secret_access_key")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("archive credentials %s: %w", settings.CredentialsFile, err)
+	}
+	scheme, host, _ := strings.Cut(settings.Endpoint, "://")
+	client, err := minio.New(host, &minio.Options{Creds: keys, Secure: scheme == "https", Region: settings.Region, MaxRetries: attemptCount})
+	if err != nil {
+		return nil, fmt.Errorf("archive endpoint %s: %w", settings.Endpoint, err)
+	}
+	return &Bucket{client: client, settings: settings}, nil
+}
+
+func (b *Bucket) getKey(name string) string { return path.Join(b.settings.Prefix, name) }
+
+func (b *Bucket) wrapError(operation, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
+	return &fs.PathError{Op: operation, Path: "s3://" + path.Join(b.settings.Bucket, b.getKey(name)), Err: err}
+}
+
+// WriteObject uses one request with a digest, which the service verifies.
+func (b *Bucket) WriteObject(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	_, err := b.client.PutObject(ctx, b.settings.Bucket, b.getKey(name), bytes.NewReader(data), int64(len(data)), options)
+	return b.wrapError("write", name, err)
+}
+
+// GetSize returns the length of an object.
+func (b *Bucket) GetSize(ctx context.Context, name string) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	info, err := b.client.StatObject(ctx, b.settings.Bucket, b.getKey(name), minio.StatObjectOptions{})
+	return info.Size, b.wrapError("stat", name, err)
+}
+
+// ReadRange fills buffer from offset.
+func (b *Bucket) ReadRange(ctx context.Context, name string, buffer []byte, offset int64) error {
+	if len(buffer) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
+		return b.wrapError("read", name, err)
+	}
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.settings.Bucket, b.getKey(name), options)
+	if err == nil {
+		defer body.Close()
+		_, err = io.ReadFull(body, buffer)
+	}
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF // A closed connection is not the end of the segment.
+	}
+	return b.wrapError("read", name, err)
+}
+
+// ListDirectory returns the base names of the objects and subdirectories in
+// directory, which is empty for the root.
+func (b *Bucket) ListDirectory(ctx context.Context, directory string) (names []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(b.getKey(directory)+"/", "/")}
+	for object := range b.client.ListObjectsIter(ctx, b.settings.Bucket, options) {
+		if object.Err != nil {
+			return nil, b.wrapError("list", directory, object.Err)
+		}
+		names = append(names, path.Base(object.Key))
+	}
+	return names, b.wrapError("list", directory, ctx.Err())
+}

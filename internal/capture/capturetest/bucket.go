@@ -1,0 +1,56 @@
+package capturetest
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"decoysplice/internal/config"
+)
+
+// Bucket is an S3 service in memory, on a loopback socket.
+type Bucket struct {
+	Settings config.Archive
+	// RefusesRequests answers every request with an error.
+	RefusesRequests atomic.Bool
+	// DropsWrites acknowledges uploads without storing them.
+	DropsWrites atomic.Bool
+	// FailureCount counts the refused and dropped requests.
+	FailureCount atomic.Int64
+}
+
+// StartBucket starts a bucket that stops when the test ends.
+func StartBucket(t testing.TB) *Bucket {
+	bucket := &Bucket{Settings: config.Archive{Region: "test", Bucket: "captures", Prefix: "lab", CredentialsFile: filepath.Join(t.TempDir(), "credentials")}}
+	if err := os.WriteFile(bucket.Settings.CredentialsFile, []byte("[default]\naws_access_key_id = test-id\naws_secret_access_key = test-key\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	backend := s3mem.New()
+	if err := backend.CreateBucket(bucket.Settings.Bucket); err != nil {
+		t.Fatal(err)
+	}
+	service := gofakes3.New(backend).Server()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case bucket.RefusesRequests.Load() || !strings.Contains(request.Header.Get("Authorization"), "test-id"):
+			bucket.FailureCount.Add(1)
+			writer.WriteHeader(http.StatusForbidden)
+		case bucket.DropsWrites.Load() && request.Method == http.MethodPut:
+			bucket.FailureCount.Add(1)
+			_, _ = io.Copy(io.Discard, request.Body) // The upload is lost in either case.
+		default:
+			service.ServeHTTP(writer, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	bucket.Settings.Endpoint = server.URL
+	return bucket
+}

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/time/rate"
+
+	"decoysplice/internal/capture/archive"
+	"decoysplice/internal/capture/store"
+	"decoysplice/internal/config"
+)
+
+// warningInterval separates the log entries about a lasting condition.
+const warningInterval = 5 * time.Minute
+
+// storageSettings is one immutable version of config.Storage.
+type storageSettings struct {
+	policy       store.Policy
+	archive      config.Archive
+	mibPerSecond uint32
+}
+
+// assignment determines which archive directories a node serves.
+type assignment struct {
+	archive config.Archive
+	peers   []config.Node
+}
+
+// SetStorage replaces the storage settings. On an error the previous ones remain.
+func (n *Node) SetStorage(storage config.Storage) error {
+	next := &storageSettings{
+		policy:       store.Policy{Retention: storage.Retention, WarningFreePercent: storage.WarningFreePercent},
+		mibPerSecond: storage.MiBPerSecond,
+	}
+	if storage.Archive != nil {
+		bucket, err := archive.Open(*storage.Archive)
+		if err != nil {
+			return err
+		}
+		next.archive, next.policy.Archive, next.policy.LocalRetention = *storage.Archive, bucket, storage.Archive.LocalRetention
+	}
+	n.store.SetPolicy(next.policy)
+	n.storage.Store(next)
+	return nil
+}
+
+func (n *Node) maintainPeriodically(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for waitInterval(ctx, n.options.StorageInterval) {
+		settings := n.storage.Load()
+		if settings == nil {
+			continue
+		}
+		if err := n.store.Maintain(ctx, newThrottle(ctx, settings.mibPerSecond)); err != nil && ctx.Err() == nil {
+			n.storageFailureCount.Add(1)
+			warnings.Do(func() { slog.Error("sealed segments cannot be maintained", "error", err) })
+		}
+	}
+}
+
+func (n *Node) warnAboutSpace(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for waitInterval(ctx, n.options.StorageInterval) {
+		if status := n.store.GetStatus(); n.store.IsSpaceLow() {
+			warnings.Do(func() {
+				slog.Warn("free space is below warning_free_percent", "free_bytes", status.FreeBytes, "total_bytes", status.TotalBytes)
+			})
+		}
+	}
+}
+
+// hasAdoptedArchive reports whether the node serves all archived segments that
+// are assigned to it.
+func (n *Node) hasAdoptedArchive() bool {
+	settings, adopted := n.storage.Load(), n.adopted.Load()
+	return settings == nil || settings.policy.Archive == nil ||
+		adopted != nil && adopted.archive == settings.archive && slices.Equal(adopted.peers, n.listPeers())
+}
+
+func (n *Node) adoptArchivePeriodically(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for running := true; running; running = waitInterval(ctx, n.options.StorageInterval) {
+		settings := n.storage.Load()
+		if settings == nil || settings.policy.Archive == nil || n.hasAdoptedArchive() {
+			continue
+		}
+		current := &assignment{archive: settings.archive, peers: n.listPeers()}
+		err := n.store.AdoptArchived(ctx, settings.policy, func(directory string) bool {
+			return selectOwner(directory, append(slices.Clone(current.peers), n.options.Self.Node)) == n.options.Self.Name
+		})
+		if err == nil {
+			n.adopted.Store(current)
+		} else if ctx.Err() == nil {
+			n.storageFailureCount.Add(1)
+			warnings.Do(func() { slog.Error("the archive's indexes cannot be read", "error", err) })
+		}
+	}
+}
+
+// selectOwner returns the name of the node that wrote an archive directory, or,
+// if that node has left, of one selected by rendezvous hashing.
+func selectOwner(directory string, nodes []config.Node) string {
+	if slices.ContainsFunc(nodes, func(node config.Node) bool { return node.Name == directory }) {
+		return directory
+	}
+	return slices.MaxFunc(nodes, func(a, b config.Node) int {
+		return cmp.Compare(xxhash.Sum64String(directory+"/"+a.Name), xxhash.Sum64String(directory+"/"+b.Name))
+	}).Name
+}

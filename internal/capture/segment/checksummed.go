@@ -1,0 +1,24 @@
+package segment
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+
+	"decoysplice/internal/capture/record"
+)
+
+// EncodeChecksummed returns a CRC-32C (u32, little-endian) and the JSON encoding
+// of value, whose fields must always encode.
+func EncodeChecksummed(value any) []byte {
+	body, _ := json.Marshal(value)
+	return append(binary.LittleEndian.AppendUint32(nil, record.ComputeChecksum(body)), body...)
+}
+
+// DecodeChecksummed is the inverse of EncodeChecksummed.
+func DecodeChecksummed(encoded []byte, value any) error {
+	if len(encoded) < 4 || binary.LittleEndian.Uint32(encoded) != record.ComputeChecksum(encoded[4:]) {
+		return errors.New("invalid checksum")
+	}
+	return json.Unmarshal(encoded[4:], value)
+}

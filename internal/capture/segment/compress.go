@@ -1,0 +1,138 @@
+package segment
+
+import (
+	"encoding/binary"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// A sealed segment may be replaced, under its name, by a file in the Zstandard
+// seekable format: one frame for each chunk, then a table of their lengths.
+// Offsets in an Index refer to the original, which `zstd -d` restores.
+const (
+	chunkSize = 1 << 20
+
+	frameMagic      = 0xFD2FB528
+	tableMagic      = 0x184D2A5E
+	footerMagic     = 0x8F92EAB1
+	tableHeaderSize = 8
+	tableEntrySize  = 8
+	footerSize      = 9
+
+	sampleCount = 16
+	sampleSize  = 64 << 10
+	// SampledSize is about the most that IsCompressible reads.
+	SampledSize = sampleCount * sampleSize
+	// A segment whose samples keep more than maxCompressedPercent is left as it is.
+	maxCompressedPercent = 85
+)
+
+// The constructors fail only for invalid options.
+var (
+	getCompressor = sync.OnceValue(func() *zstd.Encoder {
+		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2), zstd.WithAllLitEntropyCompression(true))
+		return compressor
+	})
+	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
+		decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(8*chunkSize))
+		return decompressor
+	})
+)
+
+// IsCompressible samples file, and reports whether Compress is worth its cost.
+// Ciphertext, which is most of an SSH upload, is not.
+func IsCompressible(file *io.SectionReader) (bool, error) {
+	var originalSize, compressedSize int
+	buffer := make([]byte, sampleSize)
+	for offset := int64(0); offset < file.Size(); offset += max(file.Size()/sampleCount, sampleSize) {
+		sample := buffer[:min(sampleSize, file.Size()-offset)]
+		if err := readBlocks(file, sample, offset); err != nil {
+			return false, err
+		}
+		if offset == 0 && len(sample) >= 4 && binary.LittleEndian.Uint32(sample) == frameMagic {
+			return false, nil
+		}
+		originalSize += len(sample)
+		compressedSize += len(getCompressor().EncodeAll(sample, nil))
+	}
+	return compressedSize*100 < originalSize*maxCompressedPercent, nil
+}
+
+// Compress returns the compressed form of a segment's content.
+func Compress(content []byte) []byte {
+	var output, table []byte
+	for chunk := range slices.Chunk(content, chunkSize) {
+		start := len(output)
+		output = getCompressor().EncodeAll(chunk, output)
+		table = binary.LittleEndian.AppendUint32(table, uint32(len(output)-start))
+		table = binary.LittleEndian.AppendUint32(table, uint32(len(chunk)))
+	}
+	output = binary.LittleEndian.AppendUint32(output, tableMagic)
+	output = binary.LittleEndian.AppendUint32(output, uint32(len(table)+footerSize))
+	output = binary.LittleEndian.AppendUint32(append(output, table...), uint32(len(table)/tableEntrySize))
+	return binary.LittleEndian.AppendUint32(append(output, 0), footerMagic)
+}
+
+// compressedFile reads the original content of a compressed segment.
+type compressedFile struct {
+	file io.ReaderAt
+	// offsets holds the start of each frame and the end of the last.
+	offsets     []int64
+	cached      []byte
+	cachedIndex int64
+}
+
+// decompressFile returns the original content of file, which is file itself
+// unless it has a valid table.
+func (id ID) decompressFile(file *io.SectionReader) (*io.SectionReader, error) {
+	if file.Size() < tableHeaderSize+footerSize {
+		return file, nil
+	}
+	// The end of an uncompressed file can be an attacker's payload, but not its start.
+	buffer := make([]byte, footerSize)
+	if err := readBlocks(file, buffer, 0); err != nil || binary.LittleEndian.Uint64(buffer) == id.Marker {
+		return file, err
+	}
+	if err := readBlocks(file, buffer, file.Size()-footerSize); err != nil {
+		return nil, err
+	}
+	tableSize := int64(binary.LittleEndian.Uint32(buffer)) * tableEntrySize
+	tableOffset := file.Size() - footerSize - tableSize
+	if binary.LittleEndian.Uint32(buffer[5:]) != footerMagic || tableOffset < tableHeaderSize {
+		return file, nil
+	}
+	table := make([]byte, tableSize)
+	if err := readBlocks(file, table, tableOffset); err != nil {
+		return nil, err
+	}
+	compressed := &compressedFile{file: file, offsets: []int64{0}}
+	var end, originalSize int64
+	for entry := range slices.Chunk(table, tableEntrySize) {
+		end = min(end+int64(binary.LittleEndian.Uint32(entry)), tableOffset)
+		originalSize += int64(min(binary.LittleEndian.Uint32(entry[4:]), chunkSize))
+		compressed.offsets = append(compressed.offsets, end)
+	}
+	return io.NewSectionReader(compressed, 0, originalSize), nil
+}
+
+// ReadAt yields zeros for a damaged chunk, so that it counts as any other damage.
+func (f *compressedFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	for count < len(buffer) {
+		position := offset + int64(count)
+		if index := position / chunkSize; f.cached == nil || index != f.cachedIndex {
+			encoded := make([]byte, f.offsets[index+1]-f.offsets[index])
+			if err := readBlocks(f.file, encoded, f.offsets[index]); err != nil {
+				return count, err
+			}
+			f.cached, f.cachedIndex = make([]byte, chunkSize), index
+			if chunk, err := getDecompressor().DecodeAll(encoded, nil); err == nil {
+				copy(f.cached, chunk)
+			}
+		}
+		count += copy(buffer[count:], f.cached[position%chunkSize:])
+	}
+	return count, nil
+}

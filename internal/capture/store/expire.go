@@ -1,0 +1,82 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/segment"
+)
+
+// The expiry file lists the batches that retention has deleted. The node still
+// reports them as held, so that a peer whose copy expires later does not restore
+// them.
+const (
+	expiryFileName    = "expired"
+	expiryFileVersion = 1
+)
+
+type expiryFile struct {
+	Version int             `json:"version"`
+	Batches record.BatchSet `json:"batches"`
+}
+
+func (s *Store) loadExpired() error {
+	encoded, err := fs.ReadFile(s.options.Volume, expiryFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var file expiryFile
+	if segment.DecodeChecksummed(encoded, &file) == nil && file.Version == expiryFileVersion {
+		s.expired = file.Batches
+	} else {
+		slog.Warn("ignoring an invalid expiry file: repair may restore expired batches", "file", expiryFileName)
+	}
+	return err
+}
+
+// expireSegments deletes the segments that are older than policy.Retention. With
+// an archive it deletes only evicted ones, whose copy the archive has confirmed.
+func (s *Store) expireSegments(policy Policy) error {
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
+	deleted := make(map[*storedSegment]bool)
+	var batches record.BatchSet
+	for stored, snapshot := range s.snapshotSegments() {
+		if snapshot.sealed && policy.hasExpired(snapshot.endTime, time.Now()) && (policy.Archive == nil || snapshot.archiveDirectory != "") {
+			deleted[stored] = true
+			batches.AddSet(snapshot.batches)
+		}
+	}
+	if len(deleted) == 0 {
+		return nil
+	}
+	s.mutex.Lock()
+	batches.AddSet(s.expired)
+	s.mutex.Unlock()
+	if err := replaceFile(s.options.Volume, expiryFileName, segment.EncodeChecksummed(expiryFile{Version: expiryFileVersion, Batches: batches})); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.expired.AddSet(batches)
+	s.inventory, s.evicted = s.inventory.Subtract(batches), s.evicted.Subtract(batches)
+	s.segments = slices.DeleteFunc(slices.Clone(s.segments), func(stored *storedSegment) bool { return deleted[stored] })
+	for stored := range deleted {
+		stored.batches = record.BatchSet{}
+		s.resizeSegmentLocked(stored, 0)
+	}
+	s.mutex.Unlock()
+	var failures []error
+	for stored := range deleted {
+		for _, name := range []string{stored.id.IndexFileName(), stored.id.FileName()} {
+			if err := s.options.Volume.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+				failures = append(failures, err)
+			}
+		}
+	}
+	slog.Info("deleted expired segments", "segment_count", len(deleted), "retention", policy.Retention)
+	return errors.Join(failures...)
+}

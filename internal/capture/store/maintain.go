@@ -1,0 +1,183 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/capture/segment"
+)
+
+const (
+	// maintenanceConcurrency is the number of segments that are in memory at once.
+	maintenanceConcurrency = 3
+	maintenanceReadSize    = 256 << 10
+)
+
+// Policy says what becomes of sealed segments. Its zero value only compresses.
+// The fields are as in config.Storage.
+type Policy struct {
+	Retention, LocalRetention time.Duration
+	WarningFreePercent        int
+	Archive                   Archive
+}
+
+func (p Policy) hasExpired(endTime, now time.Time) bool {
+	return p.Retention > 0 && !endTime.IsZero() && now.Sub(endTime) > p.Retention
+}
+
+// SetPolicy replaces the policy.
+func (s *Store) SetPolicy(policy Policy) { s.policy.Store(&policy) }
+
+// IsSpaceLow reports whether free space is below Policy.WarningFreePercent.
+func (s *Store) IsSpaceLow() bool {
+	current := s.space.Load()
+	return current.freeBytes < current.totalBytes/100*int64(s.policy.Load().WarningFreePercent)
+}
+
+// Maintain makes one pass that expires, compresses, uploads and evicts sealed
+// segments, oldest first. It calls throttle with the length of each read. Calls
+// must not overlap.
+func (s *Store) Maintain(ctx context.Context, throttle func(byteCount int) error) error {
+	policy := s.policy.Load()
+	expiryErr := s.expireSegments(*policy)
+	var workers errgroup.Group
+	workers.SetLimit(maintenanceConcurrency)
+	for stored, snapshot := range s.snapshotSegments() {
+		if ctx.Err() != nil || s.policy.Load() != policy {
+			break
+		}
+		if !snapshot.isSealedLocally() {
+			continue
+		}
+		workers.Go(func() error {
+			if err := s.maintainSegment(ctx, *policy, stored, throttle); err != nil {
+				return fmt.Errorf("segment %s: %w", stored.id.FileName(), err)
+			}
+			return nil
+		})
+	}
+	return errors.Join(expiryErr, workers.Wait())
+}
+
+func (s *Store) maintainSegment(ctx context.Context, policy Policy, stored *storedSegment, throttle func(int) error) (err error) {
+	snapshot := s.snapshotSegment(stored)
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		stored.uploaded, stored.compacted = snapshot.uploaded, snapshot.compacted
+	}()
+	// A failed compression, as on a full disk, must not prevent the eviction.
+	var compressionErr error
+	if !snapshot.compacted {
+		compressionErr = s.compressSegment(stored, throttle)
+		snapshot.compacted = compressionErr == nil
+	}
+	if policy.Archive == nil {
+		return compressionErr
+	}
+	isEvictable := time.Since(snapshot.endTime) > policy.LocalRetention || policy.hasExpired(snapshot.endTime, time.Now()) || s.IsSpaceLow()
+	if !snapshot.uploaded || isEvictable {
+		err = s.ensureUploaded(ctx, policy.Archive, stored, throttle)
+		if snapshot.uploaded = err == nil; snapshot.uploaded && isEvictable {
+			err = s.evictSegment(stored)
+		}
+	}
+	return errors.Join(compressionErr, err)
+}
+
+func (s *Store) compressSegment(stored *storedSegment, throttle func(int) error) error {
+	var isCompressible bool
+	err := s.files(stored.id, func(file *io.SectionReader) (err error) {
+		isCompressible, err = segment.IsCompressible(file)
+		return errors.Join(err, throttle(int(min(file.Size(), segment.SampledSize))))
+	})
+	if err != nil || !isCompressible {
+		return err
+	}
+	content, err := s.readSegment(stored.id, throttle)
+	if err != nil {
+		return err
+	}
+	content = segment.Compress(content)
+	if _, err := s.verifyContent(stored, content, throttle); err != nil {
+		return err
+	}
+	if current := s.space.Load(); current.freeBytes-maintenanceConcurrency*int64(len(content)) < current.reserveBytes {
+		return fmt.Errorf("%w: no space for %d compressed bytes", ErrFull, len(content))
+	}
+	if err := replaceFile(s.options.Volume, stored.id.FileName(), content); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.resizeSegmentLocked(stored, int64(len(content)))
+	return nil
+}
+
+// ensureUploaded returns nil only after archive has confirmed its copy.
+func (s *Store) ensureUploaded(ctx context.Context, archive Archive, stored *storedSegment, throttle func(int) error) error {
+	if confirmed, err := s.confirmUpload(ctx, archive, stored.id); confirmed || err != nil {
+		return err
+	}
+	content, err := s.readSegment(stored.id, throttle)
+	if err != nil {
+		return err
+	}
+	index, err := s.verifyContent(stored, content, throttle)
+	if err != nil {
+		return err
+	}
+	if err := s.uploadSegment(ctx, archive, stored.id, content, index); err != nil {
+		return err
+	}
+	if confirmed, err := s.confirmUpload(ctx, archive, stored.id); confirmed || err != nil {
+		return err
+	}
+	return fmt.Errorf("the archive accepted %d bytes but does not hold them", len(content))
+}
+
+func (s *Store) readSegment(id segment.ID, throttle func(int) error) (content []byte, err error) {
+	err = s.files(id, func(file *io.SectionReader) error {
+		content = make([]byte, file.Size())
+		for chunk := range slices.Chunk(content, maintenanceReadSize) {
+			_, err := io.ReadFull(file, chunk)
+			if err = errors.Join(err, throttle(len(chunk))); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return content, err
+}
+
+// verifyContent checks that content, which is about to replace the file of stored,
+// yields all of its batches. Damage is handled as in Scrub.
+func (s *Store) verifyContent(stored *storedSegment, content []byte, throttle func(int) error) (*segment.Index, error) {
+	index, err := segment.BuildIndex(segment.NewMemorySource(content), stored.id, func(int) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	if lost := s.snapshotSegment(stored).batches.Subtract(index.CollectBatches()); !lost.IsEmpty() {
+		return nil, errors.Join(fmt.Errorf("%d batches are damaged", lost.Len()), s.scrubSegment(stored, throttle))
+	}
+	return index, nil
+}
+
+// GetUnarchivedBytes returns the size of the sealed segments that await upload.
+func (s *Store) GetUnarchivedBytes() (size int64) {
+	if s.policy.Load().Archive == nil {
+		return 0
+	}
+	for _, snapshot := range s.snapshotSegments() {
+		if snapshot.sealed && !snapshot.uploaded && !snapshot.batches.IsEmpty() {
+			size += snapshot.size
+		}
+	}
+	return size
+}
