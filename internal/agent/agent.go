@@ -32,6 +32,7 @@ type Options struct {
 
 // Agent serves the decoy hosts of one config.Agent.
 type Agent struct {
+	adapters map[string]protocol.Adapter
 	firewall Firewall
 	ledger   *ledger
 	backends map[*hostState]backend
@@ -50,6 +51,7 @@ type backend interface {
 // New returns an agent whose hosts are not yet available.
 func New(options Options) (*Agent, error) {
 	a := &Agent{
+		adapters: options.Adapters,
 		firewall: options.Firewall,
 		ledger:   newLedger(options.Hosts, options.ReturnTTL),
 		backends: map[*hostState]backend{},
@@ -103,7 +105,7 @@ func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (sessi
 		return nil, err
 	}
 	context.AfterFunc(held.ctx, func() { conn.Close() })
-	return &leasedConn{conn: conn, ledger: ledger, lease: held}, nil
+	return &leasedConn{conn: conn, ledger: ledger, lease: held, adapter: h.agent.adapters[request.Binding.Protocol]}, nil
 }
 
 func (proxyHandler) HandleFrame(frame link.Frame) error {
@@ -111,11 +113,12 @@ func (proxyHandler) HandleFrame(frame link.Frame) error {
 }
 
 // leasedConn passes no message in either direction after its lease has ended.
-// It implements link.LeasedConn and link.BufferedConn.
+// It implements link.LeasedConn, link.BufferedConn and link.DetachableConn.
 type leasedConn struct {
-	conn   protocol.Conn
-	ledger *ledger
-	lease  *lease
+	conn    protocol.Conn
+	ledger  *ledger
+	lease   *lease
+	adapter protocol.Adapter
 }
 
 func (c *leasedConn) Read() (protocol.Message, error) {

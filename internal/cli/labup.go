@@ -36,6 +36,7 @@ func addLabFlags(command *cobra.Command) *labFlags {
 	flags.BoolVar(&f.pacing, "pacing", true, "delay cheap decoys' replies as a full machine would")
 	flags.DurationVar(&f.options.Sessions.FollowerDebt, "follower-debt", 0, "replay debt at which a session gets a follower")
 	flags.StringVar((*string)(&f.options.Sessions.AckGate), "ack-gate", "", "filter of the ACK gate: auto, ebpf or nfqueue (default auto)")
+	flags.BoolVar(&f.options.Sessions.PacketSplice, "packet-splice", false, "forward the segments of handed-off plaintext sessions")
 	flags.DurationVar(&f.options.ReturnTTL, "return-ttl", 10*time.Minute, "how long a handed-off slot is kept for its attacker")
 	return f
 }

@@ -23,6 +23,12 @@ type Sessions struct {
 	TranscriptLimitMiB int `yaml:"transcript_limit_mib,omitempty"`
 	// AckGate takes effect when a proxy starts.
 	AckGate GateMode `yaml:"ack_gate,omitempty"`
+	// PacketSplice forwards the segments of handed-off plaintext sessions instead
+	// of relaying their streams, and takes effect when a proxy starts. It gives
+	// one TCP connection from the attacker to the agent. It is off because it
+	// costs more CPU and ends failover; turn it on to study TCP behavior end to
+	// end. See journal/packet-splice.md.
+	PacketSplice bool `yaml:"packet_splice,omitempty"`
 }
 
 func (s *Sessions) validate(v validator) {

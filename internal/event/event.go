@@ -92,6 +92,9 @@ const (
 	CauseFailover = "failover"
 )
 
+// Splice records the start of a packet splice. Later messages are unparsed.
+type Splice struct{}
+
 // Divergence records a follower that was dropped because its reply differed.
 type Divergence struct {
 	Decoy   string `json:"decoy"`

@@ -38,3 +38,6 @@ func (Vote) EventName() string { return "vote" }
 
 // EventName implements Event.
 func (Egress) EventName() string { return "egress" }
+
+// EventName implements Event.
+func (Splice) EventName() string { return "splice" }

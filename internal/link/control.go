@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -28,6 +29,7 @@ type Control struct {
 	// silentTickCount counts heartbeat intervals since the last received frame.
 	// A paused process misses ticks, so it does not blame the peer for its pause.
 	silentTickCount atomic.Int64
+	detachments     sync.Map // id to *Detachment
 }
 
 func newControl(ctx context.Context, connection *stream, timeout time.Duration) *Control {
@@ -69,7 +71,11 @@ func (c *Control) receiveFrames(handle func(Frame) error) error {
 	for {
 		frame, err := c.stream.readFrame()
 		c.silentTickCount.Store(0)
-		if err == nil && frame.Type != frameHeartbeat {
+		switch {
+		case err != nil || frame.Type == frameHeartbeat:
+		case frame.Type == frameDetachmentSignal:
+			err = c.handleDetachmentSignal(frame)
+		default:
 			err = handle(frame)
 		}
 		if err != nil {

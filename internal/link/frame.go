@@ -49,6 +49,9 @@ const (
 	FrameRelease
 	// FrameEgress carries a JSON event.Egress from a decoy host to its agent.
 	FrameEgress
+
+	frameDetach           // JSON detachRequest
+	frameDetachmentSignal // JSON detachmentSignal
 )
 
 // Frame is one unit of the link protocol.

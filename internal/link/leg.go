@@ -24,6 +24,8 @@ type Leg struct {
 	// after closed is set, so that no frame can follow the end frame.
 	writers sync.RWMutex
 	closed  atomic.Bool
+	// detachReply is set while Detach waits for the server.
+	detachReply atomic.Pointer[chan error]
 
 	readMutex sync.Mutex
 	readError error // io.EOF after the server's end frame
@@ -52,10 +54,14 @@ func (l *Leg) readMessage() (protocol.Message, error) {
 			return message, l.readError
 		case frame.Type == frameEnd:
 			l.readError = io.EOF
+		case frame.Type == frameAccept && l.finishDetach(ErrDetached):
+			l.readError = ErrDetached
+		case frame.Type == frameRefuse && l.finishDetach(ErrRefused):
 		case frame.Type != frameHeartbeat:
 			l.readError = newTypeError(frame.Type)
 		}
 	}
+	l.finishDetach(l.readError)
 	return protocol.Message{}, l.readError
 }
 

@@ -34,12 +34,21 @@ type relay struct {
 	// writing is set during session.Write, and probeTimer runs while it is set.
 	writing    atomic.Bool
 	probeTimer *time.Timer
+
+	control    *Control
+	outputDone chan struct{}
+	// outputMutex is held while writing output, and guards the rest.
+	outputMutex sync.Mutex
+	outputCount int
+	hasSentEnd  bool
+	// detached replaces connection after Leg.Detach.
+	detached protocol.Conn
 }
 
 // relaySession accepts the leg, relays it and closes session. If it returns
 // nil, end frames have passed in both directions.
-func relaySession(connection *stream, session protocol.Conn) error {
-	r := &relay{connection: connection, session: session}
+func relaySession(control *Control, connection *stream, session protocol.Conn) error {
+	r := &relay{connection: connection, session: session, control: control, outputDone: make(chan struct{})}
 	r.probeTimer = time.AfterFunc(time.Hour, r.probeClient)
 	defer r.probeTimer.Stop()
 	// A greeting that is ready at once shares a write with the accept frame.
@@ -100,6 +109,10 @@ func (r *relay) copyInput() (err error) {
 			if leased, ok := r.session.(LeasedConn); ok {
 				leased.Retain()
 			}
+		case frameDetach:
+			if err := r.serveDetached(frame); err != nil {
+				return err
+			}
 		case frameEnd:
 			r.clientEnded.Store(true)
 			return nil
@@ -120,11 +133,12 @@ func (r *relay) writeInput(batch []protocol.Message) {
 }
 
 func (r *relay) copyOutput() (err error) {
+	defer close(r.outputDone)
 	defer recoverPanic(&err)
 	for {
 		message, err := r.session.Read()
 		if errors.Is(err, io.EOF) || r.clientEnded.Load() {
-			return r.connection.writeFrame(frameEnd, nil)
+			return r.endOutput()
 		}
 		if err != nil {
 			return err
@@ -135,10 +149,24 @@ func (r *relay) copyOutput() (err error) {
 	}
 }
 
+func (r *relay) endOutput() error {
+	r.outputMutex.Lock()
+	defer r.outputMutex.Unlock()
+	if r.hasSentEnd = true; r.detached != nil {
+		return r.detached.Close()
+	}
+	return r.connection.writeFrame(frameEnd, nil)
+}
+
 // writeOutput queues message and flushes at the end of a batch. If the session
 // cannot report that, a background flush collects the messages that are read
 // before it runs.
 func (r *relay) writeOutput(message protocol.Message) error {
+	r.outputMutex.Lock()
+	defer r.outputMutex.Unlock()
+	if r.outputCount++; r.detached != nil {
+		return r.detached.Write(message)
+	}
 	if r.connection.queueMessage(message) < batchSizeLimit {
 		buffered, reportsBatches := r.session.(BufferedConn)
 		if reportsBatches && buffered.HasBufferedMessage() {

@@ -37,6 +37,7 @@ type server struct {
 type incarnation struct {
 	ctx     context.Context
 	handler Handler
+	control *Control
 }
 
 // Serve answers clients until ctx is canceled. It closes listener and returns
@@ -88,7 +89,7 @@ func (s *server) serveControl(ctx context.Context, connection *stream) {
 	connection.queueFrame(frameWelcome, encodeHello(id))
 	control := newControl(ctx, connection, clientTimeout)
 	handler := s.accept(control.ctx, control)
-	s.incarnations.Store(id, &incarnation{ctx: control.ctx, handler: handler})
+	s.incarnations.Store(id, &incarnation{ctx: control.ctx, handler: handler, control: control})
 	defer s.incarnations.Delete(id)
 	connection.writeMutex.Unlock()
 	connection.scheduleFlush()
@@ -119,7 +120,7 @@ func (i *incarnation) serveLeg(connection *stream) error {
 	if err != nil {
 		return connection.writeFrame(frameRefuse, []byte(err.Error()))
 	}
-	return relaySession(connection, session)
+	return relaySession(i.control, connection, session)
 }
 
 // recoverPanic, when deferred, turns a panic into *err, so that it ends only

@@ -70,11 +70,20 @@ func (s *stream) Write(messages ...protocol.Message) error {
 
 // Close skips the TLS close_notify alert, which would block on a paused peer.
 // The end frame already distinguishes an orderly close from truncation.
-func (s *stream) Close() error {
+func (s *stream) Close() error { return s.getTransport().Close() }
+
+func (s *stream) getTransport() net.Conn {
 	if wrapper, ok := s.conn.(interface{ NetConn() net.Conn }); ok {
-		return wrapper.NetConn().Close()
+		return wrapper.NetConn()
 	}
-	return s.conn.Close()
+	return s.conn
+}
+
+// forbidWrites makes all later flushes fail with cause.
+func (s *stream) forbidWrites(cause error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.writeError = cause
 }
 
 // readFrame returns io.EOF only at a frame boundary.

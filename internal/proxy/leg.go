@@ -2,8 +2,10 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"decoysplice/internal/link"
 	"decoysplice/internal/pool"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/session"
@@ -11,10 +13,13 @@ import (
 
 // leg is one decoy connection. It is guarded by the relay's mutex.
 type leg struct {
-	id         session.LegID
-	cancelOpen context.CancelFunc
-	lease      *pool.Lease // nil until the leg is open
-	outbox     outbox
+	id          session.LegID
+	cancelOpen  context.CancelFunc
+	lease       *pool.Lease // nil until the leg is open
+	outbox      outbox
+	outputCount int
+	// lastOutput is the latest output with data. Only the packet splice needs it.
+	lastOutput protocol.Message
 }
 
 // runLeg opens l and reports its output until it closes.
@@ -28,11 +33,13 @@ func (r *relay) runLeg(ctx context.Context, l *leg, request pool.Request) {
 	for err == nil {
 		var output protocol.Message
 		if output, err = lease.Read(); err == nil {
-			r.submitOutput(l.id, output)
+			r.submitOutput(l, output)
 			err = r.socket.log.WaitCapacity(ctx)
 		}
 	}
-	r.step(func(now time.Duration) { r.machine.HandleLegClosed(now, l.id, err) })
+	if !errors.Is(err, link.ErrDetached) {
+		r.step(func(now time.Duration) { r.machine.HandleLegClosed(now, l.id, err) })
+	}
 }
 
 // attachLease reports false if l was closed while it was being opened.
@@ -52,11 +59,14 @@ func (r *relay) attachLease(l *leg, lease *pool.Lease) bool {
 }
 
 // submitOutput reports output, and blocks while the leg's queue is full.
-func (r *relay) submitOutput(id session.LegID, output protocol.Message) {
+func (r *relay) submitOutput(l *leg, output protocol.Message) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.stepLocked(func(now time.Duration) { r.machine.HandleOutput(now, id, output) })
-	for r.closeReason == "" && r.machine.IsOutputQueueFull(id) {
+	if l.outputCount++; r.server.splicer != nil && len(output.Data) > 0 {
+		l.lastOutput = output
+	}
+	r.stepLocked(func(now time.Duration) { r.machine.HandleOutput(now, l.id, output) })
+	for r.closeReason == "" && r.machine.IsOutputQueueFull(l.id) {
 		r.progress.Wait()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/hrtimer"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/session"
@@ -45,12 +46,14 @@ type relay struct {
 	// closeReason is set once the machine has finished or has been abandoned.
 	closeReason string
 	drainTimer  *time.Timer
+	splice      spliceState
 }
 
 func newRelay(c *connection, attacker protocol.Conn) *relay {
 	deployment := c.settings.deployment
 	r := &relay{connection: c, attacker: attacker, done: make(chan struct{}), legs: map[session.LegID]*leg{}}
 	r.progress.L = &r.mutex
+	r.splice.isEnabled = c.server.splicer != nil
 	r.closeAttacker = sync.OnceFunc(func() {
 		attacker.Close()
 		close(r.done)
@@ -83,6 +86,7 @@ func newRelay(c *connection, attacker protocol.Conn) *relay {
 func (r *relay) run() string {
 	r.readAttacker()
 	<-r.done
+	r.splice.forwarder.Wait()
 	r.timer.Stop()
 	if r.drainTimer != nil {
 		r.drainTimer.Stop()
@@ -107,6 +111,7 @@ func (r *relay) stepLocked(report func(now time.Duration)) {
 	if deadline := r.machine.Advance(now); deadline != session.Never {
 		r.timer.Expedite(r.binding.StartTime.Add(deadline))
 	}
+	r.scheduleSpliceLocked(minSpliceDelay)
 	r.progress.Broadcast()
 }
 
@@ -114,6 +119,9 @@ func (r *relay) readAttacker() {
 	defer r.recoverPanic()
 	for {
 		input, err := r.attacker.Read()
+		if errors.Is(err, gate.ErrDetached) {
+			return
+		}
 		if errors.Is(err, io.EOF) {
 			r.submitInput(protocol.Message{Kind: protocol.KindCloseWrite, Flags: protocol.Continue})
 			return
@@ -147,7 +155,10 @@ func (r *relay) submitLoggedInput(input protocol.Message, sequence uint64) {
 	if !input.Has(protocol.Continue) {
 		r.socket.log.StartFlush()
 	}
-	r.step(func(time.Duration) { r.machine.HandleInput(input) })
+	r.step(func(time.Duration) {
+		r.splice.inputSize += uint64(len(input.Data))
+		r.machine.HandleInput(input)
+	})
 }
 
 func (r *relay) waitForInputCapacity() {

@@ -16,6 +16,7 @@ import (
 	"decoysplice/internal/control"
 	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/dataplane/rawtcp"
+	"decoysplice/internal/dataplane/splice"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/hrtimer"
 	"decoysplice/internal/persona"
@@ -53,6 +54,12 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	}
 	defer s.gate.Close()
 	slog.Info("the ACK gate is installed", "filter", s.gate.GetMode())
+	if state.Deployment.Sessions.PacketSplice {
+		if s.splicer, err = splice.Open(replyRoute); err != nil {
+			return err
+		}
+		defer s.splicer.Close()
+	}
 	if err := dropPrivileges(state.Deployment, node); err != nil {
 		return err
 	}

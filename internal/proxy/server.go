@@ -14,6 +14,7 @@ import (
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/config"
 	"decoysplice/internal/dataplane/gate"
+	"decoysplice/internal/dataplane/splice"
 	"decoysplice/internal/hrtimer"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/pool"
@@ -24,6 +25,7 @@ type server struct {
 	node       config.Node
 	capture    *writer.Writer
 	gate       *gate.Gate
+	splicer    *splice.Splicer // nil unless the packet splice is enabled
 	decoys     *pool.Pool
 	identities *persona.Identities
 	scheduler  *hrtimer.Scheduler

@@ -56,6 +56,9 @@ func (v *Verifier) TranslateOutput(output protocol.Message) protocol.Message {
 	return output
 }
 
+// HasTranslation reports whether any identifier differs between the two sides.
+func (v *Verifier) HasTranslation() bool { return v.identifiers.hasTranslation() }
+
 // canTranslate is true for an Opaque frame, which can have a named value, such
 // as a file handle, beside its contents.
 func (v *Verifier) canTranslate(message protocol.Message) bool {

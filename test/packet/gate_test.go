@@ -38,7 +38,7 @@ func TestGate(t *testing.T) {
 					checkGatedSession(t, running, false, runTraffic)
 				})
 			}
-			t.Run("paused capture node", func(t *testing.T) { checkPausedCaptureNode(t, running) })
+			t.Run("paused capture node", func(t *testing.T) { checkPausedCaptureNode(t, running, dialService(t, running, "smtp", false)) })
 			t.Run("reused tuple", func(t *testing.T) { checkReusedTuple(t, running) })
 			t.Run("backpressure", func(t *testing.T) { checkBackpressure(t, running) })
 			t.Run("killed proxy", func(t *testing.T) { checkKilledProxy(t, running) })
@@ -74,17 +74,16 @@ func checkGatedSession(t *testing.T, running *labtest.Lab, useIPv6 bool, runTraf
 	requireCompleteLog(t, c, log)
 }
 
-func checkPausedCaptureNode(t *testing.T, running *labtest.Lab) {
-	c := dialService(t, running, "smtp", false)
-	acknowledgedCount := c.getTCPInfo(t).Bytes_acked
+func checkPausedCaptureNode(t *testing.T, running *labtest.Lab, c *client) {
+	before := c.getTCPInfo(t)
 	requireNoError(t, running.Pause("capture-1"))
 	requireNoError(t, c.sendText("RSET\r\n"))
 	testenv.WaitUntil(t, "the client retransmits or gets an ACK", func() bool {
 		info := c.getTCPInfo(t)
 		return info.Total_retrans >= 2 || info.Unacked == 0
 	})
-	if count := c.getTCPInfo(t).Bytes_acked; count != acknowledgedCount {
-		t.Errorf("%d bytes were acknowledged with one capture node", count-acknowledgedCount)
+	if after := c.getTCPInfo(t); after.Bytes_acked != before.Bytes_acked || after.Bytes_received != before.Bytes_received {
+		t.Error("the command was acknowledged or answered with one capture node")
 	}
 	requireNoError(t, running.Resume("capture-1"))
 	c.readReply(t, 250)

@@ -5,6 +5,7 @@ package packet_test
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -19,6 +20,7 @@ import (
 	"decoysplice/internal/config"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
+	"decoysplice/internal/protocol/modbus"
 	"decoysplice/internal/testenv"
 )
 
@@ -175,4 +177,26 @@ func (c *client) runDuplex(t testing.TB) {
 	}
 	requireNoError(t, <-result)
 	c.runCommand(t, "BDAT 0 LAST", 250)
+}
+
+// writeRegisters pipelines Modbus requests, which are triggers and are echoed.
+func (c *client) writeRegisters(t testing.TB, requestCount int) {
+	c.runModbus(t, requestCount, []byte{6, 0, 1, 0, 7}, 12)
+}
+
+func (c *client) readRegisters(t testing.TB, requestCount int) {
+	const registerCount = 100
+	c.runModbus(t, requestCount, []byte{3, 0, 0, 0, registerCount}, 9+2*registerCount)
+}
+
+func (c *client) runDownload(t testing.TB) { c.readRegisters(t, 10000) }
+
+func (c *client) runModbus(t testing.TB, requestCount int, pdu []byte, replySize int) {
+	var requests []byte
+	for index := range requestCount {
+		requests = append(requests, modbus.NewRequest(uint16(index), 1, pdu).Data...)
+	}
+	result := c.startSending(string(requests))
+	_, err := c.reader.Discard(requestCount * replySize)
+	requireNoError(t, errors.Join(err, <-result))
 }

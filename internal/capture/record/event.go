@@ -24,6 +24,7 @@ var eventDecoders = map[string]func([]byte) (event.Event, error){
 	event.HandoffAbort{}.EventName(): decodeEventAs[event.HandoffAbort],
 	event.Commit{}.EventName():       decodeEventAs[event.Commit],
 	event.Divergence{}.EventName():   decodeEventAs[event.Divergence],
+	event.Splice{}.EventName():       decodeEventAs[event.Splice],
 	event.Vote{}.EventName():         decodeEventAs[event.Vote],
 	event.Egress{}.EventName():       decodeEventAs[event.Egress],
 }

@@ -151,6 +151,8 @@ func (t *transcript) printEvent(entry record.Record) {
 		text, diff = "handoff aborted: "+details.Cause+formatCommand(details.Command), details.Diff
 	case event.Divergence:
 		text, diff = "follower "+details.Decoy+" diverged"+formatCommand(details.Command), details.Diff
+	case event.Splice:
+		text = "packet splice started"
 	case event.Close:
 		text = "closed: " + details.Reason
 	default:

@@ -37,14 +37,15 @@ type Conn struct {
 	heldAck         atomic.Uint32
 	isPeekScheduled atomic.Bool
 	resetsOnClose   atomic.Bool
+	isDetached      atomic.Bool
 
 	// mutex makes taking bytes from the socket and logging them one step.
 	mutex sync.Mutex
 	// loggedCount exceeds readCount by the logged bytes that are still in the socket.
 	readCount, loggedCount uint64
 	// isComplete is set when the log has all bytes that can ever be acknowledged.
-	isComplete           bool
-	isDetached, isClosed bool
+	isComplete bool
+	isClosed   bool
 }
 
 // Attach gates socket, which must not have been read or written. Until then,
@@ -81,8 +82,6 @@ func (g *Gate) registerSocket(raw syscall.RawConn, f *flow) error {
 		if f.firstSendSequence, f.firstReceiveSequence, err = rawtcp.GetFirstSequences(fd); err != nil {
 			return err
 		}
-		f.watermark.Store(f.firstReceiveSequence)
-		f.dataWatermark.Store(f.firstReceiveSequence)
 		return g.addFlow(f, parameters)
 	})
 }
@@ -97,6 +96,8 @@ func (c *Conn) Read(buffer []byte) (length int, err error) {
 		return !errors.Is(err, unix.EAGAIN)
 	})
 	switch {
+	case c.isDetached.Load():
+		return 0, ErrDetached
 	case waitErr != nil:
 		return 0, waitErr
 	case err != nil:
@@ -111,8 +112,8 @@ func (c *Conn) Read(buffer []byte) (length int, err error) {
 func (c *Conn) readAvailable(fd int, buffer []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isDetached || c.isClosed {
-		return 0, unix.EAGAIN // Closing the socket ends the wait.
+	if c.isDetached.Load() || c.isClosed {
+		return 0, net.ErrClosed
 	}
 	length, err := unix.Read(fd, buffer)
 	if err != nil {
@@ -147,7 +148,7 @@ func (c *Conn) Close() error {
 	c.mutex.Lock()
 	if !c.isClosed {
 		c.isClosed = true
-		if !c.isDetached {
+		if !c.isDetached.Load() {
 			_ = rawtcp.Control(c.raw, c.completeLogLocked) // A failed socket acknowledges nothing more.
 		}
 		c.log.AppendWire(nil, func() { c.gate.retireFlow(c.flow) })

@@ -67,10 +67,14 @@ type Gate struct {
 	unattached [2]map[rawtcp.Tuple]heldSegment
 }
 
+func newGate() *Gate {
+	return &Gate{flows: map[rawtcp.Tuple]*flow{}, unattached: [2]map[rawtcp.Tuple]heldSegment{{}, {}}}
+}
+
 // Open installs a gate on route.Device in the calling thread's network
 // namespace, and replaces that of an earlier process.
 func Open(mode config.GateMode, route rawtcp.Route) (*Gate, error) {
-	g := &Gate{flows: map[rawtcp.Tuple]*flow{}, unattached: [2]map[rawtcp.Tuple]heldSegment{{}, {}}}
+	g := newGate()
 	ready := make(chan struct{})
 	report := func(held heldSegment) {
 		<-ready
@@ -160,6 +164,8 @@ func (g *Gate) takeUnattachedLocked(tuple rawtcp.Tuple) (heldSegment, bool) {
 
 // addFlow registers f, with the ACK that the kernel sent before the accept.
 func (g *Gate) addFlow(f *flow, parameters rawtcp.Parameters) (err error) {
+	f.watermark.Store(f.firstReceiveSequence)
+	f.dataWatermark.Store(f.firstReceiveSequence)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if f.state, err = g.filter.addFlow(f, parameters); err != nil {

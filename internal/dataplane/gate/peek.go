@@ -35,7 +35,7 @@ func (c *Conn) logHeldBytes() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isPeekScheduled.Store(false)
-	if !c.isDetached && !c.isClosed && rawtcp.IsAfter(c.heldAck.Load(), c.flow.firstReceiveSequence+uint32(c.loggedCount)) {
+	if !c.isDetached.Load() && !c.isClosed && rawtcp.IsAfter(c.heldAck.Load(), c.flow.firstReceiveSequence+uint32(c.loggedCount)) {
 		_ = rawtcp.Control(c.raw, c.logUnreadLocked) // Read reports a failed socket.
 	}
 }

@@ -33,15 +33,15 @@ func GetTuple(conn net.Conn) Tuple {
 // Parameters holds what a connection has negotiated.
 type Parameters struct {
 	// LocalScale and PeerScale are the shifts of the windows that each side sends.
-	LocalScale, PeerScale  uint8
-	HasTimestamps, HasSACK bool
+	LocalScale, PeerScale          uint8
+	HasTimestamps, HasSACK, HasECN bool
 	// MaxPayloadSize is the limit for a segment to the peer that has no SACK option.
 	MaxPayloadSize int
 }
 
 // GetParameters returns the parameters of the TCP socket fd.
 func GetParameters(fd int) (Parameters, error) {
-	const timestampsBit, sackBit, scalesOffset = 1, 2, 6
+	const timestampsBit, sackBit, ecnBit, scalesOffset = 1, 2, 8, 6
 	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
 	if err != nil {
 		return Parameters{}, fmt.Errorf("read TCP_INFO: %w", err)
@@ -53,7 +53,7 @@ func GetParameters(fd int) (Parameters, error) {
 	}
 	return Parameters{
 		LocalScale: scales >> 4, PeerScale: scales & 0xf, MaxPayloadSize: int(info.Snd_mss),
-		HasTimestamps: info.Options&timestampsBit != 0, HasSACK: info.Options&sackBit != 0,
+		HasTimestamps: info.Options&timestampsBit != 0, HasSACK: info.Options&sackBit != 0, HasECN: info.Options&ecnBit != 0,
 	}, nil
 }
 

@@ -104,3 +104,7 @@ func (a *adapter) Rewrite(direction protocol.Direction, message protocol.Message
 	}
 	return message
 }
+
+// CanResumeAfter reports whether a new Accept can continue the session after
+// an exchange. Each request has a scanner of its own.
+func (*adapter) CanResumeAfter(protocol.Message) bool { return true }

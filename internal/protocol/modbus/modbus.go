@@ -114,3 +114,7 @@ func readFrame(reader *bufio.Reader) ([]byte, error) {
 	}
 	return wire.TakeBuffered(reader, size), nil
 }
+
+// CanResumeAfter reports whether a new Accept can continue the session after
+// an exchange. The adapter keeps no state between frames.
+func (Adapter) CanResumeAfter(protocol.Message) bool { return true }

@@ -80,3 +80,7 @@ func formatCommand(tpdu, payload []byte) string {
 	}
 	return hex.EncodeToString(tpdu[1:])
 }
+
+// CanResumeAfter reports whether a new Accept can continue the session after
+// an exchange. The adapter keeps no state between requests.
+func (Adapter) CanResumeAfter(protocol.Message) bool { return true }

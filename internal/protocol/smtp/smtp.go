@@ -116,3 +116,10 @@ func ParseReplyCode(reply []byte) int {
 	}
 	return int(code)
 }
+
+// CanResumeAfter reports whether a new Accept can continue the session after
+// an exchange. It cannot if lastReply has changed the framing.
+func (Adapter) CanResumeAfter(lastReply protocol.Message) bool {
+	code := ParseReplyCode(lastReply.Data)
+	return code != CodeReady && code != CodeChallenge && code != CodeStartData
+}

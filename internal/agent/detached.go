@@ -1,0 +1,62 @@
+package agent
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/event"
+	"decoysplice/internal/link"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
+)
+
+// linuxKeepAlive replaces Go's short intervals, which the attacker would see.
+var linuxKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Hour, Interval: 75 * time.Second, Count: 9}
+
+// AcceptDetached implements link.DetachableConn. After a packet splice, the
+// agent's kernel is the attacker's TCP peer, so a decoy still controls no header.
+func (c *leasedConn) AcceptDetached(conn net.Conn, setup link.DetachSetup, sendEvent func([]byte)) (protocol.Conn, error) {
+	if socket, ok := conn.(*net.TCPConn); ok {
+		if err := socket.SetKeepAliveConfig(linuxKeepAlive); err != nil {
+			return nil, err
+		}
+	}
+	attacker, _, err := c.adapter.Accept(c.lease.ctx, conn, &detachedHost{setup: setup, session: c, sendEvent: sendEvent})
+	if err != nil {
+		return nil, err
+	}
+	return attacker, attacker.Write(protocol.EndMarker(0)) // The proxy has sent the greeting.
+}
+
+// detachedHost implements protocol.Host with what the proxy has sent.
+type detachedHost struct {
+	setup     link.DetachSetup
+	session   protocol.Conn
+	sendEvent func([]byte)
+}
+
+func (h *detachedHost) Persona() *persona.Persona {
+	return &persona.Persona{Accounts: h.setup.Accounts}
+}
+
+func (h *detachedHost) Identity() *persona.Identity {
+	return &persona.Identity{Hostname: h.setup.Hostname, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		key, err := x509.ParsePKCS8PrivateKey(h.setup.PrivateKey)
+		return &tls.Certificate{Certificate: h.setup.Certificates, PrivateKey: key}, err
+	}}
+}
+
+func (h *detachedHost) Record(details event.Event) {
+	if encoded, err := record.EncodeEvent(details); err == nil {
+		h.sendEvent(encoded)
+	}
+}
+
+// Pace does not wait, since the session is on a full machine.
+func (*detachedHost) Pace(persona.Phase, time.Time) {}
+
+// Inject ignores an error, which the session's Read reports.
+func (h *detachedHost) Inject(input protocol.Message) { _ = h.session.Write(input) }

@@ -1,0 +1,120 @@
+package packet_test
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/textproto"
+	"os"
+	"testing"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/lab/labtest"
+	"decoysplice/internal/testenv"
+)
+
+func TestPacketSplice(t *testing.T) {
+	t.Parallel()
+	testenv.RequireProgram(t, "tshark")
+	for _, mode := range gateModes {
+		t.Run(string(mode), func(t *testing.T) {
+			t.Parallel()
+			running := startLab(t, config.Sessions{AckGate: mode, PacketSplice: true})
+			t.Run("IPv4", func(t *testing.T) { checkSplicedSession(t, running, false, false) })
+			t.Run("IPv6", func(t *testing.T) { checkSplicedSession(t, running, true, false) })
+			t.Run("lossy", func(t *testing.T) { checkSplicedSession(t, running, false, true) })
+			t.Run("modbus", func(t *testing.T) { checkSplicedModbus(t, running) })
+			t.Run("STARTTLS", func(t *testing.T) { checkTLS(t, running) })
+			t.Run("paused capture node", func(t *testing.T) { checkPausedCaptureNode(t, running, dialSpliced(t, running, false)) })
+			// Either fault makes the lab unusable.
+			victim := map[config.GateMode]string{config.GateEBPF: proxyName, config.GateNFQueue: "agent-1"}[mode]
+			t.Run("killed "+victim, func(t *testing.T) { checkKilledNode(t, running, victim) })
+		})
+	}
+}
+
+func dialSpliced(t testing.TB, running *labtest.Lab, useIPv6 bool) *client {
+	c := dialService(t, running, "smtp", useIPv6)
+	c.runCommand(t, trigger, 250)
+	waitForEvent(t, running, c, "splice")
+	return c
+}
+
+func checkSplicedSession(t *testing.T, running *labtest.Lab, useIPv6, isLossy bool) {
+	packets := startTrace(t, running)
+	if isLossy {
+		injectLoss(t, running)
+	}
+	c := dialSpliced(t, running, useIPv6)
+	c.runEcho(t)
+	lockstepSize := c.sent.Len()
+	c.runUpload(t)
+	c.runDuplex(t)
+	c.endSession(t)
+	packets.flushFile(t)
+	checkHeaders(t, packets, c, lockstepSize, isLossy)
+
+	log := waitForEvent(t, running, c, "close")
+	requireNoEarlyAck(t, packets, c, log)
+	requireCompleteLog(t, c, log)
+	_, transcript, _ := bytes.Cut(running.RunCLI(t, "sessions", "show", log.id.String()), []byte("packet splice started"))
+	for _, expected := range []string{"> QUIT", "< 221 ", "both sides closed"} {
+		if !bytes.Contains(transcript, []byte(expected)) {
+			t.Errorf("the transcript lacks %q after the splice, and ends with %q", expected, transcript[max(0, len(transcript)-200):])
+		}
+	}
+}
+
+// checkSplicedModbus has the server return what it received, under loss.
+func checkSplicedModbus(t *testing.T, running *labtest.Lab) {
+	c := dialService(t, running, "modbus", false)
+	c.writeRegisters(t, 1)
+	waitForEvent(t, running, c, "splice")
+	injectLoss(t, running)
+	c.writeRegisters(t, 10000)
+	if !bytes.Equal(c.sent.Bytes(), c.received.Bytes()) {
+		t.Error("the replies to write requests differ from the requests")
+	}
+	c.runDownload(t)
+	requireNoError(t, c.conn.CloseWrite())
+	_, err := io.Copy(io.Discard, c.reader)
+	requireNoError(t, err)
+	requireCompleteLog(t, c, waitForEvent(t, running, c, "close"))
+}
+
+// checkTLS requires that TLS works after a splice, and prevents a later one.
+func checkTLS(t *testing.T, running *labtest.Lab) {
+	runEncrypted := func(c *client) (certificate []byte, log *sessionLog) {
+		c.runCommand(t, "STARTTLS", 220)
+		secured := tls.Client(c.conn, &tls.Config{InsecureSkipVerify: true})
+		replies := textproto.NewReader(bufio.NewReader(secured))
+		for _, awaitedEvent := range []string{"commit", "secret"} {
+			fmt.Fprint(secured, trigger, "\r\n")
+			_, _, err := replies.ReadResponse(250)
+			requireNoError(t, err)
+			waitForEvent(t, running, c, awaitedEvent)
+		}
+		requireNoError(t, errors.Join(c.conn.SetLinger(0), c.conn.Close()))
+		return secured.ConnectionState().PeerCertificates[0].Raw, waitForEvent(t, running, c, "close")
+	}
+	expected, log := runEncrypted(dialService(t, running, "smtp", false))
+	if log.hasEvent("splice") {
+		t.Error("an encrypted session was spliced")
+	}
+	if actual, _ := runEncrypted(dialSpliced(t, running, false)); !bytes.Equal(actual, expected) {
+		t.Error("the certificate differs after a splice")
+	}
+}
+
+func checkKilledNode(t *testing.T, running *labtest.Lab, node string) {
+	c := dialSpliced(t, running, false)
+	requireNoError(t, running.Kill(node))
+	_ = c.sendText("RSET\r\n") // The connection may have been reset already.
+	requireNoError(t, running.Restart(node))
+	if output, err := io.ReadAll(c.reader); len(output) > 0 || os.IsTimeout(err) {
+		t.Errorf("the client read %q and %v, expected only the end of the connection", output, err)
+	}
+}
