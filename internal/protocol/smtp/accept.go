@@ -70,6 +70,14 @@ func (Adapter) Accept(_ context.Context, socket net.Conn, host protocol.Host) (p
 	}, protocol.Login{}, nil
 }
 
+// Refuse implements protocol.Refuser with the reply of Postfix at its
+// smtpd_client_connection_count_limit.
+func (Adapter) Refuse(socket net.Conn, host protocol.Host) error {
+	source, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+	_, err := fmt.Fprintf(socket, "421 4.7.0 %s Error: too many connections from %s\r\n", host.Identity().Hostname, source)
+	return err
+}
+
 func (c *attackerConn) Read() (protocol.Message, error) {
 	if c.awaitsReply {
 		c.awaitsReply = false
