@@ -149,6 +149,18 @@ func (p *Pool) Ready() bool {
 	return len(available) > 0
 }
 
+// IsConnected reports whether any agent has an available decoy.
+func (p *Pool) IsConnected() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, agent := range p.agents {
+		if len(agent.loads) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Close ends all leases and links.
 func (p *Pool) Close() {
 	p.SetAgents(nil)

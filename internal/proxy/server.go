@@ -35,14 +35,14 @@ type server struct {
 	settings   atomic.Pointer[settings]
 }
 
-// isReady reports whether the proxy accepts new sessions. It waits for decoys
-// only at start-up, so that an outage of one pool does not stop the others.
+// isReady reports whether the proxy accepts new sessions. It waits for all
+// pools only at start-up, so that an outage of one pool does not stop the others.
 func (s *server) isReady() bool {
 	const decoyTimeout = time.Minute
 	if !s.started.Load() && (s.decoys.Ready() || time.Since(s.startTime) > decoyTimeout) {
 		s.started.Store(true)
 	}
-	return s.started.Load() && s.capture.Available()
+	return s.started.Load() && s.decoys.IsConnected() && s.capture.Available()
 }
 
 // serve accepts connections until ctx ends, and then ends their sessions.

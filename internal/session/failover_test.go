@@ -48,3 +48,13 @@ func TestVoteIsRepeatedIfWinnerFailsBeforeDelivery(t *testing.T) {
 	h.reply(3, "clean")
 	h.expect("send 3 risky", "commit decoy3 vote", "open 5 cheap")
 }
+
+func TestRefusedFirstPrimaryIsRetriedUntilTimeout(t *testing.T) {
+	h := &harness{t: t}
+	h.machine = New(Options{Effects: h, Policy: h, FollowerDebt: Never})
+	h.machine.HandleLegClosed(h.now, 0, errDecoyCrashed)
+	h.expect("open 0 cheap", "close 0", "open 1 cheap")
+	h.wait(attachTimeout)
+	h.machine.HandleLegClosed(h.now, 1, errDecoyCrashed)
+	h.expect("close 1", "finish no decoy: crash")
+}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"decoysplice/internal/decoy"
@@ -13,9 +14,13 @@ const (
 	// peerDivergenceLimit is the number of followers in the primary's tier that
 	// may diverge before the transcript counts as irreproducible.
 	peerDivergenceLimit = 4
-	// failureLimit is the number of primaries that may fail in a row while an
-	// input is unanswered. That input is then likely to crash any decoy.
-	failureLimit = 5
+	// failureLimit is the number of primaries that may fail with no output in
+	// between. One that was idle and had lasted stableDuration resets the count.
+	failureLimit   = 5
+	stableDuration = time.Second
+	// attachTimeout bounds the attempts to open the first primary. It covers the
+	// reconnection of a proxy to its agents.
+	attachTimeout = 3 * time.Second
 )
 
 // failoverState tracks the followers in the primary's tier, voters included.
@@ -24,6 +29,9 @@ type failoverState struct {
 	cause           string
 	retry           backoff
 	divergenceCount int
+	promotionTime   time.Duration
+	// isFirst is set if the failed primary never reached a decoy.
+	isFirst bool
 }
 
 // promote makes follower, which must be synchronized, the primary. The old
@@ -47,7 +55,7 @@ func (m *Machine) promote(follower *leg, cause string, keepOld bool) {
 		VerifiedCount: follower.replay.verifiedCount,
 	})
 	if cause != event.CauseVote {
-		m.failover = failoverState{}
+		m.failover = failoverState{promotionTime: m.now}
 	}
 }
 
@@ -60,21 +68,27 @@ func (m *Machine) HandleCommitDurable(epoch uint32) {
 }
 
 func (m *Machine) beginFailover(err error) {
-	wasOpen := m.primary.isOpen()
+	m.failover.isFirst = !m.primary.isOpen()
 	m.primary = nil
-	m.failover.cause, m.failover.deadline = "decoy failed: "+err.Error(), m.now+failoverTimeout
 	switch {
-	case wasOpen:
-		if m.failureCount++; m.isAnswered() {
-			m.failureCount = 0
-		} else if m.failureCount == failureLimit {
-			m.beginClose(m.failover.cause)
-		}
+	case !m.failover.isFirst:
+		m.failover.cause, m.failover.deadline = "decoy failed: "+err.Error(), m.now+failoverTimeout
+		m.countFailure()
 	case m.tier == decoy.Full: // the retained slot has expired
 		m.tier, m.pinCause = decoy.Cheap, ""
 		m.primary = m.openLeg(m.tier, false)
 	default:
-		m.beginClose("no decoy: " + err.Error())
+		m.failover.cause, m.failover.deadline = "no decoy: "+err.Error(), cmp.Or(m.failover.deadline, m.now+attachTimeout)
+		m.failover.retry.recordFailure(m.now)
+	}
+}
+
+// countFailure ends a session whose input appears to crash every decoy.
+func (m *Machine) countFailure() {
+	if m.failureCount++; m.isAnswered() && m.now-m.failover.promotionTime > stableDuration {
+		m.failureCount = 0
+	} else if m.failureCount == failureLimit {
+		m.beginClose(m.failover.cause)
 	}
 }
 
@@ -96,6 +110,10 @@ func (m *Machine) advanceFailover() {
 	switch {
 	case m.isDue(m.failover.deadline):
 		m.beginClose(m.failover.cause)
+	case m.failover.isFirst:
+		if m.isDue(m.failover.retry.nextTime) {
+			m.primary = m.openLeg(m.tier, false)
+		}
 	case m.findFollower(m.tier) != nil:
 	case !m.isReproducible():
 		m.beginClose(m.failover.cause)

@@ -151,7 +151,8 @@ func (c *client) drawProgram() string {
 	switch {
 	case c.drawBool(0.1):
 		return drawElement(c.scheduler, programTrigger, programTrigger, programUnsupported)
-	case c.drawBool(0.001):
+	// A pipe is one exchange, and a long exchange cannot have volatile fields.
+	case c.mode != modePipe && c.drawBool(0.001):
 		return programDownload
 	case c.mode == modeExec && c.drawBool(0.02):
 		return programUpload

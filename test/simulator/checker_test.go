@@ -208,9 +208,12 @@ func (c *checker) isReproducible() bool {
 
 // mayEndEarly lists the documented limits of failover.
 func (c *checker) mayEndEarly() bool {
-	const closeTimeout = 10 * time.Second
+	const attachTimeout, closeTimeout = 3 * time.Second, 10 * time.Second
 	if c.profile != recoverable {
 		return c.profile == arbitrary
 	}
-	return c.owner == nil || c.owner.ended && !c.isReproducible() || c.attacker.closed && c.finishTime >= c.activityTime+closeTimeout
+	if c.owner == nil {
+		return c.finishTime >= attachTimeout
+	}
+	return c.owner.ended && !c.isReproducible() || c.attacker.closed && c.finishTime >= c.activityTime+closeTimeout
 }

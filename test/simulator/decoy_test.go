@@ -117,6 +117,8 @@ func (i *instance) handleInput(input protocol.Message) {
 		i.endChannel(c)
 	case input.Kind == shell.KindEOF:
 		i.runCommand(c, c.uploadCommand)
+	case input.Has(protocol.Interactive) && bytes.HasPrefix(input.Data, []byte(programCrash)):
+		i.closeConnection(errRevoked) // before any reply is due
 	case input.Has(protocol.Interactive):
 		// Echo does not wait for the output of a running command.
 		i.scheduleOutput(c, i.now, protocol.Message{Kind: shell.KindData, Flags: protocol.Stream | protocol.Opaque, Data: input.Data})

@@ -29,6 +29,8 @@ type batch struct {
 	machineMask uint
 }
 
+func (b *batch) isOnTwoMachines() bool { return bits.OnesCount(b.machineMask) >= 2 }
+
 type captureNode struct {
 	node
 	machineIndex int
@@ -87,7 +89,7 @@ func (c *captureLog) notifyDurable(sequence int, callback func()) {
 
 // isOnTwoMachines consults the disks, not the trackers.
 func (c *captureLog) isOnTwoMachines(sequence int) bool {
-	return bits.OnesCount(c.records[sequence-1].machineMask) >= 2
+	return c.records[sequence-1].isOnTwoMachines()
 }
 
 // crashNode loses the batches that target has not synced.
@@ -153,8 +155,8 @@ func (l *lane) syncBatch(connection *captureConnection, synced *batch) {
 }
 
 func (l *lane) Complete(durable *batch) {
-	if durable.completed {
-		l.reportf(invariantCapture, "a batch was completed twice")
+	if durable.completed || !durable.isOnTwoMachines() {
+		l.reportf(invariantCapture, "the batch %+v is reported as durable", *durable)
 	}
 	durable.completed = true
 }
