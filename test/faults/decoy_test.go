@@ -1,0 +1,97 @@
+package faults_test
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/crypto/ssh"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/event"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/testenv"
+)
+
+func TestFollowerDeathCostsNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{Sessions: config.Sessions{FollowerDebt: time.Nanosecond}})
+	session := c.startSession(sender, risky)
+	c.waitForFollower()
+	owners := c.findSession(session).owners
+	for name, load := range c.getLoads() {
+		if host := c.findHost(name); name != cleanDecoy && (host.Tier == decoy.Cheap || load.SessionCount > 0) {
+			requireNoError(t, c.Kill(host.Name))
+		}
+	}
+	requireNoError(t, session.runExchanges(recipient, risky, trigger, recipient))
+	if added := c.findSession(session).owners[len(owners):]; len(added) != 1 {
+		t.Errorf("the commits after the faults are %+v, expected only the handoff", added)
+	}
+	c.checkHistories(session)
+	c.waitForLeases(leaseCounts{full: 1})
+}
+
+func (c *cluster) waitForFollower() {
+	testenv.WaitUntil(c.t, "a full machine has a lease", func() bool {
+		loads := c.getLoads()
+		return loads["full-1"].SessionCount+loads["full-2"].SessionCount > 0
+	})
+}
+
+// connectShell returns an SSH connection and a function that runs a command on it.
+func (c *cluster) connectShell() (net.Conn, func(command string) string) {
+	conn, err := c.dialService(replyTimeout)
+	requireNoError(c.t, err)
+	transport, channels, requests, err := ssh.NewClientConn(conn, "", &ssh.ClientConfig{
+		User: c.service.User, Auth: []ssh.AuthMethod{ssh.Password(c.service.Password)}, HostKeyCallback: ssh.InsecureIgnoreHostKey(),
+	})
+	requireNoError(c.t, err)
+	shell := ssh.NewClient(transport, channels, requests)
+	return conn, func(command string) string {
+		c.t.Helper()
+		requireNoError(c.t, conn.SetDeadline(time.Now().Add(replyTimeout)))
+		channel, err := shell.NewSession()
+		requireNoError(c.t, err)
+		output, err := channel.CombinedOutput(command)
+		if err != nil {
+			c.t.Fatalf("%q gives %q: %v", command, output, err)
+		}
+		return strings.TrimSpace(string(output))
+	}
+}
+
+func TestFailedPrimaryIsReplacedWithoutReset(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(*cluster, lab.Node) error{
+		"host killed":      func(c *cluster, host lab.Node) error { return c.Kill(host.Name) },
+		"host paused":      func(c *cluster, host lab.Node) error { return c.Pause(host.Name) },
+		"host partitioned": func(c *cluster, host lab.Node) error { return c.Partition(host.Name) },
+		"agent killed":     func(c *cluster, host lab.Node) error { return c.Kill(host.Agent) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, "ssh", lab.Options{AgentCount: 3})
+			conn, runCommand := c.connectShell()
+			// Each replacement chooses another name, which the proxy must translate.
+			path := runCommand("mktemp")
+			var lines []string
+			for _, line := range []string{"cheap", "trigger"} {
+				runCommand("echo " + line + " >> " + path)
+				lines = append(lines, line)
+				owner, start := c.findSession(conn).getOwner(), time.Now()
+				requireNoError(t, injectFault(c, c.findHost(owner.Decoy)))
+				if content := runCommand("cat " + path); content != strings.Join(lines, "\n") {
+					t.Fatalf("%s holds %q after the failure of %s, expected the lines %q", path, content, owner.Decoy, lines)
+				}
+				t.Logf("the %s primary was replaced in %s", owner.Tier, time.Since(start).Round(time.Millisecond))
+				if next := c.findSession(conn).getOwner(); next.Decoy == owner.Decoy || next.Tier != owner.Tier {
+					t.Fatalf("%+v follows %+v, expected another decoy of the same tier", next, owner)
+				}
+			}
+			c.requireCommits(conn, event.CauseFailover, event.CauseHandoff, event.CauseFailover)
+		})
+	}
+}
