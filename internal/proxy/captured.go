@@ -36,7 +36,9 @@ func (c *capturedConn) Read(buffer []byte) (int, error) {
 	if err := c.log.WaitCapacity(c.ctx); err != nil {
 		return 0, err
 	}
-	return c.Conn.Read(buffer)
+	length, err := c.Conn.Read(buffer)
+	c.log.ReportRead(buffer[:length])
+	return length, err
 }
 
 func (c *capturedConn) Write(data []byte) (int, error) {

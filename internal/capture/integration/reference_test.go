@@ -2,6 +2,7 @@ package integration
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -22,17 +23,26 @@ func (s *session) readInputs(t *testing.T, log *reader.Reader) (inputs []protoco
 }
 
 func TestInputsReadBackForAnySplitOfTheWireBytes(t *testing.T) {
+	for _, readAhead := range []int{0, record.MaxReadAhead - 64<<10, 3 * record.MaxReadAhead} {
+		t.Run(fmt.Sprint("read-ahead ", readAhead), func(t *testing.T) { checkInputsReadBack(t, readAhead) })
+	}
+}
+
+func checkInputsReadBack(t *testing.T, readAhead int) {
 	cluster := startCluster(t, noRepair, "a", "b")
 	s, source := openSession(cluster.NewWriter("proxy")), rand.NewChaCha8([32]byte{})
-	random, wireBytes := rand.New(source), make([]byte, 12<<20)
-	_, _ = source.Read(wireBytes[:10<<20]) // The rest is zeros, which match at many offsets.
+	random, wireBytes := rand.New(source), make([]byte, 22<<20)
+	_, _ = source.Read(wireBytes[:20<<20]) // The rest is zeros, which match at many offsets.
 	var expected []protocol.Message
-	for readOffset, parseOffset := 0, 0; parseOffset < len(wireBytes); {
+	for logOffset, readOffset, parseOffset := 0, 0, 0; parseOffset < len(wireBytes); {
 		end := min(parseOffset+1+random.IntN(1<<random.IntN(21)), len(wireBytes))
 		for readOffset < end {
 			chunk := wireBytes[readOffset:min(readOffset+1+random.IntN(64<<10), len(wireBytes))]
-			s.AppendWire(chunk)
 			readOffset += len(chunk)
+			logged := wireBytes[logOffset:min(readOffset+readAhead, len(wireBytes))]
+			logOffset += len(logged)
+			s.AppendWire(logged)
+			s.ReportRead(chunk)
 		}
 		input := protocol.Message{Kind: protocol.FirstKind, Flags: protocol.Continue, Data: wireBytes[parseOffset:end]}
 		if random.IntN(20) == 0 {

@@ -13,7 +13,7 @@ import (
 
 // lookbehindSize exceeds both the length of an input and the wire bytes that a
 // proxy reads ahead of it.
-const lookbehindSize = 2 * protocol.MaxDataSize
+const lookbehindSize = record.MaxReadAhead + 2*protocol.MaxDataSize
 
 // resolver replaces InputReference records by Input records. It takes whole
 // sessions in order, and passes on the records whose type is selected.

@@ -6,7 +6,12 @@ import (
 	"slices"
 )
 
-const referenceSize = 16
+const (
+	referenceSize = 16
+	// MaxReadAhead bounds the wire bytes that were logged but not yet read, at any
+	// time before an InputReference. It therefore bounds a reader's memory.
+	MaxReadAhead = 6 << 20
+)
 
 // Reference locates the Data of an input in its session's data stream. For SSH
 // that stream is the channel data in the decrypted Wire records, and for other

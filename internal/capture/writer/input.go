@@ -20,6 +20,14 @@ func isReferable(input protocol.Message) bool {
 	return len(input.Data) >= minReferencedSize && input.Command == ""
 }
 
+// ReportRead tells the stream that the adapter has read data, the next of the
+// appended wire bytes. The ACK gate appends them ahead of the adapter.
+func (s *Stream) ReportRead(data []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.window.appendRead(data)
+}
+
 // AppendLocatedInput appends an input whose Data begins at offset in the
 // session's data stream, as reported by a protocol.InputLocator.
 func (s *Stream) AppendLocatedInput(input protocol.Message, offset uint64) uint64 {
@@ -30,23 +38,28 @@ func (s *Stream) AppendLocatedInput(input protocol.Message, offset uint64) uint6
 
 func (s *Stream) appendInputLocked(input protocol.Message, offset uint64, isLocated bool) uint64 {
 	var scratch [256]byte
-	if isLocated && isReferable(input) {
+	if isLocated && isReferable(input) && !s.window.hasExceededReadAhead {
 		return s.appendMessageLocked(record.InputReference, record.AppendReference(scratch[:0], offset, input.Data), input)
 	}
 	return s.appendMessageLocked(record.Input, scratch[:0], input)
 }
 
-// wireWindow holds the latest wire bytes that no input has matched yet. It
+// wireWindow holds the latest read bytes that no input has matched yet. It
 // locates the inputs of any cleartext protocol by comparison, so a reference is
 // correct whatever the adapter did.
 type wireWindow struct {
 	data []byte
-	// endOffset is the number of wire bytes so far.
-	endOffset   uint64
-	isEncrypted bool
+	// endOffset counts the bytes that were read, and wireSize those that were logged.
+	endOffset, wireSize               uint64
+	isEncrypted, hasExceededReadAhead bool
 }
 
-func (w *wireWindow) appendWire(data []byte) {
+func (w *wireWindow) countWire(size int) {
+	w.wireSize += uint64(size)
+	w.hasExceededReadAhead = w.hasExceededReadAhead || w.wireSize-w.endOffset > record.MaxReadAhead
+}
+
+func (w *wireWindow) appendRead(data []byte) {
 	w.endOffset += uint64(len(data))
 	// Interactive sessions never start a window.
 	if !w.isEncrypted && (w.data != nil || len(data) >= minReferencedSize) {

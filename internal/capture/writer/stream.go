@@ -64,7 +64,7 @@ func (w *Writer) OpenStream(id record.SessionID) *Stream {
 func (s *Stream) AppendWire(data []byte) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.window.appendWire(data)
+	s.window.countWire(len(data))
 	for chunk := range slices.Chunk(data, targetBatchSize) {
 		s.appendLocked(record.Wire, chunk, nil)
 	}
@@ -107,7 +107,7 @@ func (s *Stream) AppendEvent(details event.Event) uint64 {
 		s.source = s.writer.throttle.acquireSource(connect.Source.Addr())
 	}
 	if _, ok := details.(event.Secret); ok {
-		s.window = wireWindow{isEncrypted: true}
+		s.window.data, s.window.isEncrypted = nil, true
 	}
 	s.appendLocked(record.Event, payload, nil)
 	return s.lastSequence
