@@ -56,6 +56,9 @@ func TestEarlyAcksAreDetectedWithoutGate(t *testing.T) {
 		if earlyCount == 0 {
 			t.Fail()
 		}
+		if name == "echo" { // These are the kernel's own headers, the reference for a splice.
+			checkHeaders(t, packets, c, c.sent.Len(), false)
+		}
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"decoysplice/internal/testenv"
 )
 
 var (
@@ -31,7 +33,7 @@ func dissectConnection(t testing.TB, packets trace, c *client) (dissections []di
 	for _, field := range fields {
 		arguments = append(arguments, "-e", field)
 	}
-	output, err := exec.Command("tshark", arguments...).Output()
+	output, err := exec.Command(testenv.RequireProgram(t, "tshark"), arguments...).Output()
 	requireNoError(t, err)
 	for line := range strings.Lines(string(output)) {
 		packet := dissection{}

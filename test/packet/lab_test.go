@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/config"
+	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
 	"decoysplice/internal/protocol/modbus"
@@ -26,11 +27,11 @@ import (
 
 const (
 	proxyName    = "proxy-1"
-	smtpHostName = "cheap-host-2"
+	smtpHostName = "cheap-host-3"
 	testTimeout  = 2 * time.Minute
 	// trigger is the SMTP command that causes a handoff under testRules.
 	trigger   = "NOOP escalate"
-	testRules = "version: 1\nhold_timeout_ms: 30000\nescalate_unsupported: false\nescalate:\n  smtp: ['^NOOP escalate']\n  modbus: ['^06']\n"
+	testRules = "version: 1\nhold_timeout_ms: 30000\nescalate_unsupported: false\nescalate:\n  smtp: ['^NOOP escalate']\n  modbus: ['^06']\n  s7comm: ['^f0']\n"
 )
 
 var gateModes = []config.GateMode{config.GateEBPF, config.GateNFQueue}
@@ -47,7 +48,7 @@ func startLab(t testing.TB, sessions config.Sessions, replacements ...labtest.Re
 	sessions.DisablePacing = true
 	return labtest.Start(t, lab.Options{
 		Binary: labtest.Build(t, replacements...), Sessions: sessions, Rules: []byte(testRules),
-		ProxyCount: 1, AgentCount: 1, FullCount: 1, CaptureCount: 2, CheapCounts: map[string]int{"smtp": 1, "modbus": 1},
+		ProxyCount: 1, AgentCount: 1, FullCount: 1, CaptureCount: 2, CheapCounts: map[string]int{"smtp": 1, "modbus": 1, "s7comm": 1},
 	})
 }
 
@@ -123,6 +124,13 @@ func (c *client) getTCPInfo(t testing.TB) (info *unix.TCPInfo) {
 	requireNoError(t, raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.SOL_TCP, unix.TCP_INFO) }))
 	requireNoError(t, err)
 	return info
+}
+
+// sendAck sends a delayed ACK at once.
+func (c *client) sendAck(t testing.TB) {
+	raw, err := c.conn.SyscallConn()
+	requireNoError(t, err)
+	requireNoError(t, rawtcp.Control(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_QUICKACK, 1) }))
 }
 
 // endSession returns when the server has acknowledged the client's FIN.

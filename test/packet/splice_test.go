@@ -9,16 +9,17 @@ import (
 	"io"
 	"net/textproto"
 	"os"
+	"sync"
 	"testing"
+	"time"
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/protocol/s7comm"
 )
 
 func TestPacketSplice(t *testing.T) {
 	t.Parallel()
-	testenv.RequireProgram(t, "tshark")
 	for _, mode := range gateModes {
 		t.Run(string(mode), func(t *testing.T) {
 			t.Parallel()
@@ -27,7 +28,16 @@ func TestPacketSplice(t *testing.T) {
 			t.Run("IPv6", func(t *testing.T) { checkSplicedSession(t, running, true, false) })
 			t.Run("lossy", func(t *testing.T) { checkSplicedSession(t, running, false, true) })
 			t.Run("modbus", func(t *testing.T) { checkSplicedModbus(t, running) })
-			t.Run("STARTTLS", func(t *testing.T) { checkTLS(t, running) })
+			t.Run("eligibility", func(t *testing.T) {
+				for name, check := range map[string]func(*testing.T, *labtest.Lab){
+					"STARTTLS": checkTLS, "s7comm": checkSplicedS7, "translation": checkTranslatedSession, "concurrent input": checkConcurrentInput,
+				} {
+					t.Run(name, func(t *testing.T) {
+						t.Parallel()
+						check(t, running)
+					})
+				}
+			})
 			t.Run("paused capture node", func(t *testing.T) { checkPausedCaptureNode(t, running, dialSpliced(t, running, false)) })
 			// Either fault makes the lab unusable.
 			victim := map[config.GateMode]string{config.GateEBPF: proxyName, config.GateNFQueue: "agent-1"}[mode]
@@ -106,6 +116,67 @@ func checkTLS(t *testing.T, running *labtest.Lab) {
 	}
 	if actual, _ := runEncrypted(dialSpliced(t, running, false)); !bytes.Equal(actual, expected) {
 		t.Error("the certificate differs after a splice")
+	}
+}
+
+func checkSplicedS7(t *testing.T, running *labtest.Lab) {
+	connectionRequest := []byte{17, 0xe0, 0, 0, 0, 1, 0, 0xc1, 2, 1, 0, 0xc2, 2, 1, 2, 0xc0, 1, 10}
+	setupRequest := []byte{2, 0xf0, 0x80, 0x32, 1, 0, 0, 0, 1, 0, 8, 0, 0, 0xf0, 0, 0, 1, 0, 1, 1, 0xe0}
+	c := dialService(t, running, "s7comm", false)
+	runRequest := func(tpdu []byte) {
+		requireNoError(t, c.sendText(string(s7comm.NewRequest(tpdu).Data)))
+		header, err := c.reader.Peek(4)
+		requireNoError(t, err)
+		_, err = c.reader.Discard(int(header[3]))
+		requireNoError(t, err)
+	}
+	runRequest(connectionRequest)
+	runRequest(setupRequest)
+	waitForEvent(t, running, c, "splice")
+	runRequest(setupRequest)
+	c.conn.Close()
+	requireCompleteLog(t, c, waitForEvent(t, running, c, "close"))
+}
+
+// checkTranslatedSession sends a mail first, whose queue id differs in the replay.
+func checkTranslatedSession(t *testing.T, running *labtest.Lab) {
+	c := dialService(t, running, "smtp", false)
+	c.beginMail(t)
+	c.runCommand(t, ".", 250)
+	c.runCommand(t, trigger, 250)
+	dialSpliced(t, running, false) // It takes the time that a splice needs.
+	c.endSession(t)
+	if log := waitForEvent(t, running, c, "close"); !log.hasEvent("commit") || log.hasEvent("splice") {
+		t.Errorf("the events are %+v, expected a commit and no splice", log.events)
+	}
+}
+
+// checkConcurrentInput sends half commands at times that sweep over the attempts to splice.
+func checkConcurrentInput(t *testing.T, running *labtest.Lab) {
+	var clients []*client
+	var senders sync.WaitGroup
+	for index := range 24 {
+		c := dialService(t, running, "smtp", index%2 == 0)
+		c.runCommand(t, trigger, 250)
+		c.sendAck(t)
+		clients = append(clients, c)
+		senders.Go(func() {
+			for _, piece := range []string{"RS", "ET\r\n", "RSET\r\nRS", "ET\r\n"} {
+				time.Sleep(time.Duration(index) * 250 * time.Microsecond)
+				_ = c.sendText(piece) // A failure shows as a missing reply.
+			}
+		})
+	}
+	senders.Wait()
+	for _, c := range clients {
+		for range 3 {
+			c.readReply(t, 250)
+		}
+		waitForEvent(t, running, c, "splice")
+		c.endSession(t)
+	}
+	for _, c := range clients {
+		requireCompleteLog(t, c, waitForEvent(t, running, c, "close"))
 	}
 }
 
