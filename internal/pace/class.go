@@ -19,7 +19,9 @@ const (
 
 // Terms that a command line has besides the names of its programs.
 const (
-	termProgram    = "+program" // an execve
+	termProgram = "+program" // an execve
+	// termConcurrent replaces termProgram after the first program of a pipeline.
+	termConcurrent = "+concurrent"
 	termFork       = "+fork"
 	termPipe       = "+pipe"
 	termBackground = "+background"
@@ -76,7 +78,7 @@ var builtinNames = []string{":", "[", "cd", "echo", "exit", "export", "false", "
 // replacesShell, the last program runs without a fork, as under bash -c.
 func listShellTerms(line string, replacesShell bool) []string {
 	var terms []string
-	isPiped := false
+	isPiped, startTerm := false, termProgram
 	for line != "" && len(terms) < termCountLimit {
 		var command, operator string
 		command, operator, line = cutCommand(line)
@@ -86,20 +88,20 @@ func listShellTerms(line string, replacesShell bool) []string {
 		case operator == "&":
 			terms = append(terms, termFork, termBackground)
 			continue
-		case operator == "|":
-			terms = append(terms, termFork, termPipe)
-		case operator == "(":
-			terms = append(terms, termFork)
-		case isPiped, isProgram && operator != ")" && (operator != "" || !replacesShell):
+		case isPiped:
+			terms = append(terms, termPipe)
+		case operator == "|", operator == "(", isProgram && operator != ")" && (operator != "" || !replacesShell):
 			terms = append(terms, termFork)
 		}
 		if isProgram {
-			terms = append(terms, termProgram, name)
+			terms, startTerm = append(terms, startTerm, name), termConcurrent
 		}
 		if strings.Contains(command, ">") {
 			terms = append(terms, termRedirect)
 		}
-		isPiped = operator == "|"
+		if isPiped = operator == "|"; !isPiped {
+			startTerm = termProgram
+		}
 		if operator == ")" {
 			line = ": " + strings.TrimPrefix(line, `"`) // the rest continues the outer command
 		}

@@ -89,15 +89,35 @@ func (g *group) addTerm(term string) {
 	g.covariance = append(g.covariance, append(make([]float64, index), square(g.scale)))
 }
 
+func (g *group) getWeight(term string) float64 {
+	if index, isKnown := g.indexes[term]; isKnown {
+		return g.weights[index]
+	}
+	return g.estimateUnknownWeight(term)
+}
+
+// selectCriticalPath keeps only the slowest of the programs in each pipeline.
+func (g *group) selectCriticalPath(terms []string) []string {
+	var selected []string
+	slowestIndex := -1
+	for index, term := range terms {
+		switch {
+		case term[0] == '+':
+			selected = append(selected, term)
+		case slowestIndex < 0 || terms[index-1] != termConcurrent:
+			slowestIndex, selected = len(selected), append(selected, term)
+		case g.getWeight(term) > g.getWeight(selected[slowestIndex]):
+			selected[slowestIndex] = term
+		}
+	}
+	return selected
+}
+
 func (g *group) predictLatency(terms []string) float64 {
 	const minimumShare = 0.02
 	sum := g.weights[0]
-	for _, term := range terms {
-		if index, isKnown := g.indexes[term]; isKnown {
-			sum += g.weights[index]
-		} else {
-			sum += g.estimateUnknownWeight(term)
-		}
+	for _, term := range g.selectCriticalPath(terms) {
+		sum += g.getWeight(term)
 	}
 	return max(sum, minimumShare*g.scale)
 }
@@ -107,7 +127,7 @@ func (g *group) predictLatency(terms []string) float64 {
 func (g *group) addObservation(observed observation) {
 	const errorLimit = 0.4
 	active := []int{0}
-	for _, term := range observed.terms {
+	for _, term := range g.selectCriticalPath(observed.terms) {
 		if _, isKnown := g.indexes[term]; !isKnown && len(g.weights) < weightCountLimit {
 			g.addTerm(term)
 		}

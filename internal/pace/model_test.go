@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,7 +25,8 @@ func TestClassifyCountsProcesses(t *testing.T) {
 		"echo 'a|b' $((1+2)) # c; d": "exec",
 		"A=1 /bin/uname -a":          "exec +program uname",
 		"id; w 2>&1":                 "exec +fork +program id +program w +redirect",
-		"echo a | wc -l":             "exec +fork +pipe +fork +program wc",
+		"echo a | wc -l":             "exec +fork +pipe +program wc",
+		"ps | wc; id":                "exec +fork +program ps +pipe +concurrent wc +program id",
 		`echo "$(date)" done`:        "exec +fork +program date",
 		"sleep 9 & cd /tmp":          "exec +fork +background",
 	} {
@@ -34,13 +36,18 @@ func TestClassifyCountsProcesses(t *testing.T) {
 	}
 }
 
-// drawMachineLatency simulates a machine with additive costs and lognormal noise.
+// drawMachineLatency simulates a machine with concurrent pipelines and lognormal noise.
 func drawMachineLatency(random *rand.Rand, command string, slowdown float64) time.Duration {
-	costs := map[string]float64{termFork: 400, termProgram: 900, termPipe: 100, "lscpu": 9000, "ps": 3000, "awk": 1200}
-	_, terms := splitClass(Classify("ssh", newExec(command)))
+	costs := map[string]float64{"lscpu": 9000, "ps": 3000, "awk": 1200}
 	microseconds := 2000.0
-	for _, term := range terms {
-		microseconds += costs[term]
+	for pipeline := range strings.SplitSeq(command, ";") {
+		slowest := 0.0
+		for stage := range strings.SplitSeq(pipeline, "|") {
+			if name := strings.Fields(stage)[0]; name != "echo" {
+				microseconds, slowest = microseconds+400, max(slowest, 900+costs[name])
+			}
+		}
+		microseconds += slowest
 	}
 	return time.Duration(microseconds * slowdown * math.Exp(0.3*random.NormFloat64()) * float64(time.Microsecond))
 }

@@ -33,6 +33,8 @@ var (
 		{"/dev/shm /tmp /usr/bin /usr/games /usr/sbin", 1},
 		{"/usr/lib/os-release /usr/lib/openssh /proc/{1,1/cgroup,cpuinfo,loadavg,meminfo,mounts,uptime,version} /proc/sys{,/kernel{,/pid_max,/random{,/uuid}}}", 0},
 	}
+	// lastLogin matches the line of a greeting that names the learner's address.
+	lastLogin = regexp.MustCompile(`(?m)^Last login: .*\n`)
 	// sessionVariable matches a line of env that the emulator computes itself.
 	sessionVariable = regexp.MustCompile(`(?m)^(_|HOME|LOGNAME|OLDPWD|PWD|SHLVL|SSH_\w+|TERM|USER)=.*\n`)
 )
@@ -81,9 +83,6 @@ func (r *recorder) recordTables() {
 	r.recordCommand(profile.KeyProcesses, profile.ProcessCommand)
 	r.recordTree()
 	r.values[profile.KeyTerminalTypes] = r.readOutput(`find /etc/terminfo /lib/terminfo /usr/share/terminfo -mindepth 2 -printf '%f\n'`)
-	if user := strings.TrimSpace(r.readOutput("whoami")); user != r.user {
-		r.values[profile.KeyUser] = user
-	}
 	r.client.StartSFTP()
 	for _, request := range [][2]string{{profile.KeySFTPVersion, sftpserver.InitRequest}, {profile.KeySFTPLimits, sftpserver.LimitsRequest}} {
 		packet := r.client.RequestSFTP([]byte(request[1])).GetText(shell.KindSFTP)
@@ -94,7 +93,7 @@ func (r *recorder) recordTables() {
 	}
 }
 
-// recordTree stores 0 for a time that is not older than the slot, which is the
+// recordTree stores -1 for a time that is not older than the slot, which is the
 // age of its /proc, since such a time differs in the next slot.
 func (r *recorder) recordTree() {
 	const slotStartSeconds = 5
@@ -121,7 +120,7 @@ func (r *recorder) recordTree() {
 			lines.WriteString(profile.AttributeReadOnly)
 		}
 		if modTime, _ := strconv.Atoi(seconds); modTime >= slotTime-slotStartSeconds {
-			seconds = "0"
+			seconds = "-1"
 		}
 		lines.WriteString("|" + seconds + rest + "\n")
 	}
@@ -133,7 +132,7 @@ var treeLine = regexp.MustCompile(`(?m)^(\d)/(\d) (r?w?)\|(\d+)((?:\|[^|\n]*){9}
 
 // recordShell records how a login shell starts in mode, first in a connection and later.
 func (r *recorder) recordShell(mode string) {
-	const script = ` printf '\0%s\0%s\0' "$UID" "$PS1"; alias; printf '\0'; env; printf '\0'; unset HISTFILE; exit`
+	const script = ` printf '\0%s\0%s\0' "$UID $USER" "$PS1"; alias; printf '\0'; env; printf '\0'; unset HISTFILE; exit`
 	const sectionCount = 6
 	for _, suffix := range []string{"", profile.SuffixRepeated} {
 		var sections []string
@@ -149,9 +148,13 @@ func (r *recorder) recordShell(mode string) {
 		if len(sections) != sectionCount {
 			return // the emulator marks this kind of shell as unsupported
 		}
-		isRoot := sections[1] == "0"
+		uid, user, _ := strings.Cut(sections[1], " ")
+		if user != r.user {
+			r.values[profile.KeyUser] = user
+		}
+		isRoot := uid == "0"
 		key := profile.FormatShellKey(isRoot, mode)
-		r.values[profile.PrefixGreeting+key+suffix] = sections[0]
+		r.values[profile.PrefixGreeting+key+suffix] = lastLogin.ReplaceAllString(sections[0], "")
 		r.values[profile.PrefixPrompt+key] = sections[2]
 		r.values[profile.PrefixAliases+key] = sections[3]
 		r.values[profile.PrefixEnvironment+key] = sessionVariable.ReplaceAllString(sections[4], "")

@@ -13,12 +13,12 @@ import (
 )
 
 // defaultHandshake stands in for a machine whose sshd the learner does not reach.
-// journal/pacing.md gives the origin of the values.
+// The samples are from OpenSSH 9.2 with PAM on Debian 12 (journal/pacing.md).
 var defaultHandshake = map[string]persona.Samples{
-	string(persona.PhaseBanner):      SpreadSamples(5*time.Millisecond, 8*time.Millisecond),
-	string(persona.PhaseKeyExchange): SpreadSamples(2*time.Millisecond, 4*time.Millisecond),
-	string(persona.PhaseLoginQuery):  SpreadSamples(5*time.Millisecond, 9*time.Millisecond),
-	string(persona.PhaseLogin):       SpreadSamples(12*time.Millisecond, 20*time.Millisecond),
+	string(persona.PhaseBanner):      {17896, 15068, 13457, 12201, 11158, 13324, 10146, 12565},
+	string(persona.PhaseKeyExchange): {5410, 5113, 4848, 3735, 5102, 5238, 7440, 7908},
+	string(persona.PhaseLoginQuery):  {9134, 9075, 9130, 9203, 9120, 9530, 10504, 9206},
+	string(persona.PhaseLogin):       {71237, 71548, 71141, 71843, 71154, 72186},
 }
 
 // SpreadSamples returns samples of the uniform distribution from minimum to maximum.

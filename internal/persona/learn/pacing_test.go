@@ -14,9 +14,9 @@ import (
 
 // unprobedCommands have classes that timedCommands lacks.
 var unprobedCommands = []string{
-	"cat /proc/cpuinfo | grep name | wc -l", "uname -m; nproc; id", "echo $(whoami)", "ps aux | grep ssh | head -n 1", "free | tail -n 1", "lscpu",
-	"touch /tmp/a && chmod 700 /tmp/a", "cp /etc/passwd /tmp/b", "df | awk '{print $1}'", "date | sha256sum | cut -c1-8", "which sh || pwd", "head -c 9 /etc/issue",
-	"w | wc -l", "A=$(date +%s); echo $A > /tmp/c", "ls -la / | grep tmp", "awk '{print $1}' /proc/uptime", "uptime; free -m; df -h", "mkdir /tmp/d; rm -r /tmp/d",
+	"cat /proc/cpuinfo | grep name | wc -l", "uname -m; nproc; id", "echo $(whoami)", "ps aux | grep ssh | head -n 1", "free | tail -n 1", "lscpu | grep -i model",
+	"touch /tmp/a && chmod 700 /tmp/a", "cp /etc/passwd /tmp/b; mv /tmp/b /tmp/e", "df | awk '{print $1}'", "date | sha256sum | cut -c1-8", "which sh || pwd", "tail -n 1 /etc/issue",
+	"w | wc -l", "A=$(date +%s); echo $A > /tmp/c", "ls -la / | grep tmp", "ls -lh $(which ls)", "uptime; free -m; df -h", "mkdir /tmp/d; rm -r /tmp/d",
 }
 
 func computeDistance(first, second []float64) float64 {

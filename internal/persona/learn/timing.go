@@ -12,14 +12,14 @@ import (
 	"decoysplice/internal/protocol/shell"
 )
 
-// timedCommands uses each emulated program and each way to start a process. None
-// of them changes a file.
+// timedCommands has each emulated program alone, so that its cost can be told
+// apart, and then each way to combine commands. None of them changes a file.
 var timedCommands = []string{
-	"echo a", "echo a > /dev/null", "echo $(pwd)", "uname -a", "hostname; whoami", "id", "nproc && date", "uptime", "w", "crontab -l",
-	"lscpu | grep -i model", "free -m | grep Mem | awk '{print $2}'", "df -h | head -n 2", "ps aux | tail -n 2", "ls -lh $(which ls)", "ls /tmp",
-	"cat /proc/version", "grep -c ^processor /proc/cpuinfo", "cat /etc/passwd | cut -d: -f1 | wc -l", "echo YQ== | base64 -d",
-	"sha256sum /etc/issue", "mkdir -p /tmp; mktemp -u", "rm -f /tmp/missing/a", "sleep 0 > /dev/null 2>&1 &",
-	"cp /etc/issue /dev/null", "touch -c /tmp/missing/a", "chmod -f +r /tmp/missing/a; mv", "which ls", "tail -n 1 /etc/issue", "lscpu; wc /etc/issue",
+	"awk '{print $1}' /etc/issue", "base64 /etc/issue", "cat /proc/version", "chmod -f +r /missing/a", "cp /etc/issue /dev/null", "crontab -l",
+	"cut -d: -f1 /etc/passwd", "date", "df -h", "free -m", "grep root /etc/passwd", "head -n 2 /etc/passwd", "hostname", "id", "ls -l /etc/issue", "lscpu",
+	"mkdir -p /tmp", "mktemp -u", "nproc", "ps aux", "rm -f /missing/a", "sha256sum /etc/issue", "uname -a", "uptime", "w", "wc -l /etc/issue", "which ls",
+	"echo a", "echo a > /dev/null", "echo $(pwd)", "echo $(uname)", "uname; hostname", "echo a | wc -l", "uname | wc -l", "id | cat | wc -l",
+	"sleep 0 > /dev/null 2>&1 &",
 }
 
 // timingConn measures the time from each input that starts work to the latest output.

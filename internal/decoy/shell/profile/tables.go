@@ -14,7 +14,7 @@ import (
 
 const (
 	// TreeFormat is the argument of find -printf for the columns of KeyTree. A
-	// column of attribute letters precedes them. A time of 0 is not fixed.
+	// column of attribute letters precedes them. A time of -1 is not fixed.
 	TreeFormat = `|%Ts|%y|%m|%n|%U|%G|%s|%b|%p|%l\n`
 	// AttributeListed marks a directory whose entries are all recorded.
 	AttributeListed = "L"
@@ -72,7 +72,7 @@ func (p *Profile) parseTree(listing string) error {
 			Size: r.readNumber(10), BlockCount: r.readNumber(10),
 			IsListed: strings.Contains(attributes, AttributeListed), IsReadOnly: strings.Contains(attributes, AttributeReadOnly),
 		}
-		if seconds != 0 {
+		if seconds >= 0 {
 			node.AccessTime, node.ModTime = time.Unix(seconds, 0), time.Unix(seconds, 0)
 		}
 		name := r.readString()

@@ -48,6 +48,8 @@ func (d *display) redraw(line string, cursor int) {
 	cursor += len(d.prompt)
 	isAppend := strings.HasPrefix(visible, d.shown) && d.cursor == len(d.shown) && cursor == len(visible)
 	d.isApproximate = d.isApproximate || d.highlightSize > 0 && !isAppend
+	// After a prompt with escape sequences, readline sometimes clears the row first.
+	d.isApproximate = d.isApproximate || d.prompt != d.rawPrompt && d.shown == d.prompt
 	d.removeHighlight()
 	wasMultiRow := d.isMultiRow
 	switch d.isMultiRow = len(visible) >= width; {
