@@ -101,7 +101,7 @@ func (t *transaction) selectItems(filter Filter, activities []Activity) (items [
 		}
 		items = append(items, FeedItem{Activity: activity, Session: sessions[activity.SessionID]})
 	}
-	if filter.isEmpty() {
+	if filter.IsEmpty() {
 		return items
 	}
 	m, isSelected := newMatcher(t, filter), make(map[record.SessionID]bool)

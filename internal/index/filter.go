@@ -92,7 +92,8 @@ func ParseFilter(values map[string]string) (Filter, error) {
 	return filter, nil
 }
 
-func (f Filter) isEmpty() bool {
+// IsEmpty reports whether the filter has no criteria.
+func (f Filter) IsEmpty() bool {
 	return len(f.conditions) == 0 && f.command == "" && f.startID == record.SessionID{} && f.endID == record.SessionID{}
 }
 

@@ -11,22 +11,32 @@ import (
 	"unicode/utf8"
 )
 
-// Escape returns text on one line, with Go escape sequences in place of
-// backslashes, invalid UTF-8 and all characters that are not printable, such
-// as control codes and bidirectional overrides.
+// Escape returns text on one line. Invalid UTF-8 and all characters that are not
+// printable, such as control codes and bidirectional overrides, become Go escape
+// sequences in angle quotes: ‹\x1b›. The opening quote is escaped too, so the
+// result is unambiguous although backslashes stay as they are.
 func Escape(text string) string {
 	var escaped strings.Builder
 	for text != "" {
 		character, size := utf8.DecodeRuneInString(text)
-		if character != '\\' && character != utf8.RuneError && strconv.IsPrint(character) {
+		if character != '‹' && character != utf8.RuneError && strconv.IsPrint(character) {
 			escaped.WriteString(text[:size])
 		} else {
-			quoted := strconv.Quote(text[:size])
-			escaped.WriteString(quoted[1 : len(quoted)-1])
+			quoted := strconv.QuoteToASCII(text[:size])
+			escaped.WriteString("‹" + quoted[1:len(quoted)-1] + "›")
 		}
 		text = text[size:]
 	}
 	return escaped.String()
+}
+
+// EscapeLines is Escape for each line of text. It keeps tabs, and turns CRLF into LF.
+func EscapeLines(text string) string {
+	lines := strings.Split(strings.ReplaceAll(text, "\r\n", "\n"), "\n")
+	for index, line := range lines {
+		lines[index] = strings.ReplaceAll(Escape(line), `‹\t›`, "\t")
+	}
+	return strings.Join(lines, "\n")
 }
 
 // WriteJSON writes value as one line of JSON in which every character that is

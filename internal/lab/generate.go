@@ -42,7 +42,7 @@ func Generate(options Options) error {
 		return err
 	}
 	configPath := filepath.Join(directory, config.FileName)
-	if fileExists(configPath) && !isGenerated(directory) {
+	if fileExists(configPath) && !IsGenerated(directory) {
 		return fmt.Errorf("%s does not belong to a lab and would be overwritten: choose another directory", configPath)
 	}
 	for _, path := range []*string{&options.StandIn.InjectFile, &options.StandIn.JournalDirectory} {
@@ -74,8 +74,8 @@ func Generate(options Options) error {
 	return writeFiles(directory, plan, deployment, options.Rules)
 }
 
-// isGenerated reports whether directory holds the files of a lab.
-func isGenerated(directory string) bool {
+// IsGenerated reports whether directory holds the files of a lab.
+func IsGenerated(directory string) bool {
 	return fileExists(filepath.Join(directory, topologyFileName))
 }
 
@@ -98,7 +98,7 @@ func relocatePath(directory, path string) (string, error) {
 
 // removeEarlierState removes what would override the new configuration.
 func removeEarlierState(directory string) error {
-	if !isGenerated(directory) {
+	if !IsGenerated(directory) {
 		return nil
 	}
 	patterns := []string{personaFileName, "data/controller-*", "data/*/" + control.CacheFileName}

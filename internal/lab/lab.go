@@ -66,7 +66,7 @@ func Open(directory string) (*Lab, error) {
 // IsStopped reports whether directory holds a lab that is not running.
 func IsStopped(directory string) bool {
 	_, err := Open(directory)
-	return isGenerated(directory) && errors.Is(err, ErrNotRunning)
+	return IsGenerated(directory) && errors.Is(err, ErrNotRunning)
 }
 
 func callSupervisor[Request, Response any](l *Lab, method rpc.Method[Request, Response], request Request) (Response, error) {

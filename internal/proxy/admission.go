@@ -48,3 +48,9 @@ func (a *admission) release(source netip.Addr) {
 		delete(a.sourceCounts, key)
 	}
 }
+
+func (a *admission) countConnections() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.totalCount
+}

@@ -91,6 +91,8 @@ func (c *connection) converse(ctx context.Context, socket *net.TCPConn) (reason 
 	c.binding.Login = login
 	r := newRelay(c, attacker)
 	c.relay.Store(r)
+	c.server.relays.Store(c.binding.SessionID, r)
+	defer c.server.relays.Delete(c.binding.SessionID)
 	return r.run()
 }
 

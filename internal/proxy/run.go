@@ -74,7 +74,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 			member.RejectState(state, err)
 		}
 	})
-	group.Go(func() error { return steer.ServeProbes(ctx, node.Address, credentials, s.isReady) })
+	group.Go(func() error { return steer.ServeProbes(ctx, node.Address, credentials, s.isReady, s.newOperatorMux()) })
 	s.serve(ctx, endpoint)
 	return group.Wait()
 }

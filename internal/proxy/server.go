@@ -33,6 +33,8 @@ type server struct {
 	startTime  time.Time
 	started    atomic.Bool
 	settings   atomic.Pointer[settings]
+	// relays maps the ID of each session that is past its handshake to its *relay.
+	relays sync.Map
 }
 
 // isReady reports whether the proxy accepts new sessions. It waits for all

@@ -29,13 +29,12 @@ var probeProxy = rpc.Method[struct{}, bool]{Path: "/v1/probe", Roles: []pki.Role
 
 // ServeProbes tells switches whether the proxy accepts sessions, until ctx ends.
 // It must run for as long as the proxy has sessions: a switch takes a refused
-// connection for the end of the process.
-func ServeProbes(ctx context.Context, address netip.AddrPort, credentials *pki.Credentials, healthy func() bool) error {
-	listener, err := tls.Listen("tcp", address.String(), credentials.ServerConfig(probeProxy.Roles...))
+// connection for the end of the process. mux holds the proxy's calls for people.
+func ServeProbes(ctx context.Context, address netip.AddrPort, credentials *pki.Credentials, healthy func() bool, mux *http.ServeMux) error {
+	listener, err := tls.Listen("tcp", address.String(), credentials.ServerConfig(pki.RoleSwitch, pki.RoleOperator, pki.RoleAnalyst))
 	if err != nil {
 		return fmt.Errorf("listen for probes: %w", err)
 	}
-	mux := http.NewServeMux()
 	probeProxy.Handle(mux, func(context.Context, string, struct{}) (bool, error) { return healthy(), nil })
 	return rpc.Serve(ctx, listener, mux)
 }

@@ -3,6 +3,7 @@ package steer
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"net/netip"
 	"sync/atomic"
 	"testing"
@@ -39,7 +40,7 @@ func TestProberFollowsProxy(t *testing.T) {
 	credentials := authority.Issue("proxy-1", pki.RoleProxy)
 	ctx, stopProxy := context.WithCancel(t.Context())
 	var healthy atomic.Bool
-	go func() { _ = ServeProbes(ctx, address, credentials, healthy.Load) }()
+	go func() { _ = ServeProbes(ctx, address, credentials, healthy.Load, http.NewServeMux()) }()
 	p := startProber(t.Context(), rpc.NewClient(authority.Issue("switch-1", pki.RoleSwitch).ClientConfig(pki.RoleProxy)), address)
 	waitForHealth := func(expected flowtable.Health) {
 		testenv.WaitUntil(t, "the proxy is "+string(expected), func() bool { return p.advanceTick(24*time.Hour) == expected })

@@ -1,0 +1,190 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"decoysplice/internal/export"
+	"decoysplice/internal/index"
+	"decoysplice/internal/inert"
+)
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{Use: "export", Short: "Write sessions in the formats of other tools"}
+	command.AddCommand(newExportCowrieCommand(), newExportSTIXCommand(), newExportAsciicastCommand(), newExportPcapngCommand(), newExportFilesCommand())
+	return command
+}
+
+func newExportCowrieCommand() *cobra.Command {
+	command := &cobra.Command{Use: "cowrie", Short: "Write the events of matching sessions as Cowrie's JSON log", Args: cobra.NoArgs}
+	filters := addFilterFlags(command)
+	path := command.Flags().StringP("output", "o", "", "append to this `file`, resuming from FILE"+export.CheckpointSuffix+" (default: standard output)")
+	follow := command.Flags().Bool("follow", false, "keep writing new events until interrupted")
+	setIndexAction(command, func(ctx context.Context, log *indexedLog, _ []string) error {
+		filter, err := filters.parseFilter()
+		if err != nil {
+			return err
+		}
+		if *path == "" {
+			return log.readFeed(ctx, filter, index.Position{}, *follow, func(page index.FeedPage) error {
+				return log.writeItems(command.OutOrStdout(), page.Items, export.WriteCowrieEvent)
+			})
+		}
+		file, err := export.OpenEventFile(*path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return log.readFeed(ctx, filter, file.GetPosition(), *follow, func(page index.FeedPage) error {
+			if err := log.writeItems(file, page.Items, export.WriteCowrieEvent); err != nil || len(page.Items) == 0 && *follow {
+				return err
+			}
+			return file.SaveCheckpoint(page.Next)
+		})
+	})
+	return command
+}
+
+func newExportSTIXCommand() *cobra.Command {
+	command := &cobra.Command{Use: "stix", Short: "Write the addresses, URLs and file hashes of matching sessions as STIX 2.1 indicators", Args: cobra.NoArgs}
+	filters, writeOutput := addFilterFlags(command), addOutputFlag(command)
+	setIndexAction(command, func(ctx context.Context, log *indexedLog, _ []string) error {
+		filter, err := filters.parseFilter()
+		if err != nil {
+			return err
+		}
+		var bundle export.Bundle
+		err = log.readFeed(ctx, filter, index.Position{}, false, func(page index.FeedPage) error {
+			for _, item := range page.Items {
+				if err := bundle.AddItem(item); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if log.progress.clearLine(); err != nil {
+			return err
+		}
+		return writeOutput(bundle.WriteJSON)
+	})
+	return command
+}
+
+func newExportAsciicastCommand() *cobra.Command {
+	command := &cobra.Command{Use: "asciicast ID", Short: "Write a session as a terminal recording", Args: cobra.ExactArgs(1)}
+	writeOutput := addOutputFlag(command)
+	setIndexAction(command, func(ctx context.Context, log *indexedLog, arguments []string) error {
+		summary, err := log.resolveSession(ctx, arguments[0])
+		if err != nil {
+			return err
+		}
+		return writeOutput(func(output io.Writer) error { return export.WriteAsciicast(ctx, output, log.openSession(summary)) })
+	})
+	return command
+}
+
+func newExportPcapngCommand() *cobra.Command {
+	command := &cobra.Command{Use: "pcapng [ID...]", Short: "Write the named or matching sessions as synthesized packets", Args: cobra.ArbitraryArgs}
+	filters, writeOutput := addFilterFlags(command), addOutputFlag(command)
+	setIndexAction(command, func(ctx context.Context, log *indexedLog, arguments []string) error {
+		if !command.Flags().Changed("output") && isTerminal(command.OutOrStdout()) {
+			return errors.New("a pcapng file holds attackers' raw bytes; pass --output or redirect standard output")
+		}
+		visitSessions, err := log.selectSessions(ctx, filters, arguments, filters.getFileHash() != "")
+		if err != nil {
+			return err
+		}
+		return writeOutput(func(output io.Writer) error {
+			packets, err := export.NewPacketWriter(output)
+			if err != nil {
+				return err
+			}
+			err = visitSessions(func(summary index.Summary) error { return packets.WriteSession(ctx, log.openSession(summary)) })
+			return cmp.Or(err, packets.Flush())
+		})
+	})
+	return command
+}
+
+func newExportFilesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "files [ID...] --output DIRECTORY", Args: cobra.ArbitraryArgs,
+		Short: "Save the uploads of the named or matching sessions by SHA-256, and print a JSON line for each",
+	}
+	filters := addFilterFlags(command)
+	outputDirectory := command.Flags().StringP("output", "o", "", "`directory` for the files")
+	cobra.CheckErr(command.MarkFlagRequired("output"))
+	setIndexAction(command, func(ctx context.Context, log *indexedLog, arguments []string) error {
+		visitSessions, err := log.selectSessions(ctx, filters, arguments, len(arguments) == 0)
+		if err != nil {
+			return err
+		}
+		return visitSessions(func(summary index.Summary) error {
+			if hashed, err := log.ListFiles(ctx, summary.ID); err != nil || len(hashed) == 0 && len(arguments) == 0 {
+				return err
+			}
+			files, err := export.SaveFiles(ctx, *outputDirectory, log.openSession(summary), strings.ToLower(filters.getFileHash()))
+			for _, file := range files {
+				log.progress.clearLine()
+				err = cmp.Or(inert.WriteJSON(command.OutOrStdout(), file), err)
+			}
+			return err
+		})
+	})
+	return command
+}
+
+// addOutputFlag adds --output, and returns a function that runs write on that destination.
+func addOutputFlag(command *cobra.Command) func(write func(io.Writer) error) error {
+	path := command.Flags().StringP("output", "o", "", "write to this `file` (default: standard output)")
+	return func(write func(io.Writer) error) error {
+		buffered := bufio.NewWriter(command.OutOrStdout())
+		if !command.Flags().Changed("output") {
+			return cmp.Or(write(buffered), buffered.Flush())
+		}
+		file, err := os.OpenFile(*path, os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o640)
+		if err != nil {
+			return err
+		}
+		buffered.Reset(file)
+		return cmp.Or(write(buffered), buffered.Flush(), file.Close())
+	}
+}
+
+// selectSessions updates the index, and returns a function that visits the
+// sessions with the ID prefixes, or else those that filters select.
+func (l *indexedLog) selectSessions(ctx context.Context, filters filterFlags, prefixes []string, withFiles bool) (func(func(index.Summary) error) error, error) {
+	filter, err := filters.parseFilter()
+	if err == nil && len(prefixes) > 0 && !filter.IsEmpty() {
+		err = errors.New("pass either session IDs or filters")
+	}
+	if err == nil {
+		err = l.catchUp(ctx, withFiles)
+	}
+	named := make([]index.Summary, len(prefixes))
+	for prefixIndex := 0; err == nil && prefixIndex < len(prefixes); prefixIndex++ {
+		named[prefixIndex], err = l.FindSession(ctx, prefixes[prefixIndex])
+	}
+	return func(visit func(index.Summary) error) error {
+		visitWithProgress := func(summary index.Summary) error {
+			defer l.progress.addCount(1, "sessions exported")
+			return l.deferIncomplete(visit(summary))
+		}
+		if len(named) == 0 {
+			return l.ListSessions(ctx, filter, visitWithProgress)
+		}
+		for _, summary := range named {
+			if err := visitWithProgress(summary); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, err
+}

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/index"
+)
+
+// readFeed passes the pages after position to visit, up to the end of the log.
+// If follow is true it continues until ctx ends, also through outages.
+func (l *indexedLog) readFeed(ctx context.Context, filter index.Filter, position index.Position, follow bool, visit func(index.FeedPage) error) error {
+	for isWaiting := false; !follow || ctx.Err() == nil; {
+		page, err := l.ReadFeed(ctx, filter, position)
+		if follow && (ctx.Err() != nil || errors.Is(err, reader.ErrIncomplete)) {
+			if !isWaiting && ctx.Err() == nil {
+				slog.Warn("waiting for the capture nodes", "error", err)
+			}
+			isWaiting = true
+			index.WaitForPoll(ctx)
+			continue
+		}
+		if err == nil {
+			err = visit(page)
+		}
+		if err != nil || page.IsLast && !follow {
+			return err
+		}
+		if position, isWaiting = page.Next, false; page.IsLast {
+			index.WaitForPoll(ctx)
+			l.progress.clearLine()
+		}
+	}
+	return nil
+}
+
+func (l *indexedLog) writeItems(output io.Writer, items []index.FeedItem, writeItem func(io.Writer, index.FeedItem) error) error {
+	if isTerminal(output) {
+		l.progress.clearLine()
+	}
+	buffered := bufio.NewWriter(output)
+	for _, item := range items {
+		if err := writeItem(buffered, item); err != nil {
+			return err
+		}
+	}
+	return buffered.Flush()
+}

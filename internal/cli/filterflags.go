@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"decoysplice/internal/index"
+)
+
+// filterFlags selects sessions, with one flag for each of index.Criteria.
+type filterFlags struct{ set *pflag.FlagSet }
+
+func addFilterFlags(command *cobra.Command) filterFlags {
+	command.Flags().SortFlags = false
+	for _, criterion := range index.Criteria {
+		command.Flags().String(criterion.Name, "", criterion.Usage)
+	}
+	return filterFlags{set: command.Flags()}
+}
+
+func (f filterFlags) parseFilter() (index.Filter, error) {
+	values := make(map[string]string)
+	f.set.Visit(func(flag *pflag.Flag) { values[flag.Name] = flag.Value.String() })
+	filter, err := index.ParseFilter(values)
+	if err != nil {
+		return filter, fmt.Errorf("--%w", err)
+	}
+	return filter, nil
+}
+
+func (f filterFlags) getFileHash() string { return f.set.Lookup("file-hash").Value.String() }

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/capture/view"
+	"decoysplice/internal/config"
+	"decoysplice/internal/index"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/adapters"
+)
+
+// indexedLog is a capture log with its index.
+type indexedLog struct {
+	*index.Index
+	flags    *logFlags
+	log      *reader.Reader
+	adapters map[string]protocol.Adapter
+	progress *progress
+	// incomplete is reported after the command has printed what it found.
+	incomplete error
+}
+
+// indexFlags selects a capture log and its index.
+type indexFlags struct {
+	*logFlags
+	indexDirectory string
+	rebuild        bool
+}
+
+// setIndexAction adds the flags that select a log and its index to command,
+// and makes it call run with both open.
+func setIndexAction(command *cobra.Command, run func(ctx context.Context, log *indexedLog, arguments []string) error) *indexFlags {
+	flags := &indexFlags{logFlags: addLogFlags(command)}
+	command.Flags().StringVar(&flags.indexDirectory, "index", "", "`directory` of the session index (default: in the lab, or in the user's cache)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		log, err := flags.openIndexedLog()
+		if err != nil {
+			return err
+		}
+		log.progress = newProgress(command.ErrOrStderr())
+		log.ReportProgress = func(recordCount int) { log.progress.addCount(recordCount, "records read") }
+		defer log.progress.clearLine()
+		err = run(command.Context(), log, arguments)
+		if errors.Is(err, reader.ErrIncomplete) {
+			log.incomplete = nil
+		}
+		return errors.Join(err, log.incomplete, log.Close())
+	}
+	return flags
+}
+
+func (f *indexFlags) openIndexedLog() (*indexedLog, error) {
+	log, deployment, err := f.openLog()
+	if err != nil {
+		return nil, err
+	}
+	directory, err := f.getIndexDirectory(deployment)
+	if err == nil && f.rebuild {
+		err = index.Remove(directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	opened, err := index.Open(directory, log)
+	return &indexedLog{Index: opened, flags: f.logFlags, log: log, adapters: adapters.New(deployment.Protocols)}, err
+}
+
+func (f *indexFlags) getIndexDirectory(deployment *config.Deployment) (string, error) {
+	if f.indexDirectory != "" {
+		return f.indexDirectory, nil
+	}
+	if directory := filepath.Dir(deployment.Path); lab.IsGenerated(directory) {
+		return filepath.Join(directory, "data", "index"), nil
+	}
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return "", fmt.Errorf("pass --index, because there is no cache directory: %w", err)
+	}
+	return filepath.Join(cache, "decoysplice", fmt.Sprintf("index-%.8x", sha256.Sum256([]byte(deployment.Path)))), nil
+}
+
+// catchUp updates the index, and hashes new uploads if withFiles is true.
+func (l *indexedLog) catchUp(ctx context.Context, withFiles bool) error {
+	defer l.progress.clearLine()
+	err := l.deferIncomplete(l.Update(ctx))
+	if err == nil && withFiles {
+		err = l.deferIncomplete(l.UpdateFiles(ctx))
+	}
+	return err
+}
+
+func (l *indexedLog) deferIncomplete(err error) error {
+	if errors.Is(err, reader.ErrIncomplete) {
+		l.incomplete = err
+		return nil
+	}
+	return err
+}
+
+// resolveSession returns the current summary of the session whose ID starts with prefix.
+func (l *indexedLog) resolveSession(ctx context.Context, prefix string) (index.Summary, error) {
+	if err := l.catchUp(ctx, false); err != nil {
+		return index.Summary{}, err
+	}
+	return l.FindSession(ctx, prefix)
+}
+
+func (l *indexedLog) openSession(summary index.Summary) view.Session {
+	return view.Session{Log: l.log, ID: summary.ID, Protocol: summary.Protocol, Codec: l.adapters[summary.Protocol]}
+}

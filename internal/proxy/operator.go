@@ -1,0 +1,41 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/pki"
+	"decoysplice/internal/rpc"
+	"decoysplice/internal/rules"
+)
+
+// The calls that a proxy serves to people.
+var (
+	// EscalateSession starts the handoff of a live session. Its outcome appears
+	// in the capture log.
+	EscalateSession = rpc.Method[record.SessionID, struct{}]{Path: "/v1/escalate", Roles: []pki.Role{pki.RoleOperator}}
+	// CountSessions returns the number of live sessions.
+	CountSessions = rpc.Method[struct{}, int]{Path: "/v1/session-count", Roles: []pki.Role{pki.RoleOperator, pki.RoleAnalyst}}
+)
+
+func (s *server) newOperatorMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	EscalateSession.Handle(mux, s.escalateSession)
+	CountSessions.Handle(mux, func(context.Context, string, struct{}) (int, error) { return s.admission.countConnections(), nil })
+	return mux
+}
+
+func (s *server) escalateSession(_ context.Context, caller string, id record.SessionID) (struct{}, error) {
+	found, ok := s.relays.Load(id.String())
+	if !ok {
+		return struct{}{}, fmt.Errorf("session %s has ended or has not logged in", id)
+	}
+	r := found.(*relay)
+	defer r.recoverPanic()
+	trigger := &rules.Trigger{Rule: "manual:" + caller, HoldTimeout: rules.DefaultHoldTimeout}
+	r.step(func(now time.Duration) { r.machine.Escalate(now, trigger) })
+	return struct{}{}, nil
+}
