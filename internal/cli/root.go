@@ -14,7 +14,7 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(newInitCommand(), newConfigCommand(), newStatusCommand(), newFlowsCommand(), newDrainCommand())
 	root.AddCommand(newControllerCommand(), newSwitchCommand(), newLabCommand())
 	root.AddCommand(newRulesCommand(), newPersonaCommand())
-	root.AddCommand(newCaptureCommand(), newSessionsCommand(), newExportCommand())
+	root.AddCommand(newCaptureCommand(), newSessionsCommand(), newExportCommand(), newConsoleCommand())
 	root.AddCommand(newProxyCommand())
 	root.AddCommand(newAgentCommand(), newDecoyCommand(), newDoctorCommand(), newEgressCommand())
 	return root

@@ -47,14 +47,14 @@ func TestSessionsCommandsReadTheLog(t *testing.T) {
 		var output strings.Builder
 		command := newSessionsCommand()
 		command.SetOut(&output)
-		command.SetArgs(append(arguments, "--offline", "--config", configPath))
-		if err := command.ExecuteContext(t.Context()); err != nil || strings.ContainsAny(output.String(), "\x1b\u009b\t") {
+		command.SetArgs(append(arguments, "--offline", "--index", filepath.Dir(configPath), "--config", configPath))
+		if err := command.ExecuteContext(t.Context()); err != nil || strings.ContainsAny(output.String(), "\x1b\u009b") {
 			t.Fatalf("sessions %v printed %q, error %v", arguments, output.String(), err)
 		}
 		return output.String()
 	}
 
-	var listed map[string]string
+	var listed map[string]any
 	if err := json.Unmarshal([]byte(runSessions("list", "--json")), &listed); err != nil {
 		t.Fatal(err)
 	}
@@ -63,7 +63,7 @@ func TestSessionsCommandsReadTheLog(t *testing.T) {
 			t.Errorf("%s is %q, expected %q", key, listed[key], expected)
 		}
 	}
-	if table := runSessions("list"); !strings.Contains(table, `a\x1b\u009b\tb`) {
+	if table := runSessions("list"); !strings.Contains(table, `a‹\x1b›‹\u009b›‹\t›b`) {
 		t.Errorf("table %q lacks the escaped user", table)
 	}
 	if transcript := runSessions("show", id.String()); !strings.Contains(transcript, " < Linux\n") {

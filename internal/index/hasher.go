@@ -51,6 +51,7 @@ type hasher struct {
 
 // stream is the state of one session.
 type stream struct {
+	resolver  reader.TailResolver
 	extractor upload.Extractor
 	// lastSequence is the last record that extractor has processed.
 	lastSequence uint64
@@ -138,7 +139,9 @@ func (h *hasher) recoverSessions(ctx context.Context, ids []record.SessionID) er
 		h.index.addProgress(1)
 		return nil
 	})
-	if err != nil && !errors.Is(err, reader.ErrIncomplete) {
+	if errors.Is(err, reader.ErrUnresolved) {
+		err = nil // The input leaves a gap, which expires.
+	} else if err != nil && !errors.Is(err, reader.ErrIncomplete) {
 		return err
 	}
 	for _, id := range ids {
@@ -193,7 +196,11 @@ func (h *hasher) addRecord(entry record.Record) {
 // advanceStream processes entry and the records that waited for it.
 func (h *hasher) advanceStream(s *stream, entry record.Record) {
 	for found := true; found; entry, found = h.takeReordered(s, s.lastSequence+1) {
-		s.extractor.AddRecord(entry)
+		resolved, err := s.resolver.ResolveRecord(entry)
+		if s.needsRecovery = err != nil; s.needsRecovery {
+			return
+		}
+		s.extractor.AddRecord(resolved)
 		s.lastSequence, s.progressTime = entry.Sequence, entry.Time
 		if entry.Type != record.Event {
 			continue

@@ -1,14 +1,17 @@
 package inert
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 	"unicode/utf8"
 )
 
+var escapeSequence = regexp.MustCompile(`‹.*?›`)
+
 func FuzzEscape(f *testing.F) {
-	for _, seed := range []string{`plain "héllo"`, "\x1b]0;title\a\r\n", "\u009b2J\x9b", "\u202etxt.sh", `\x1b`, "\xff\ufffd"} {
+	for _, seed := range []string{`plain "héllo"`, "\x1b]0;title\a\r\n", "\u009b2J\x9b", "\u202etxt.sh", `\x1b`, `‹\x1b›`, "\xff\ufffd"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
@@ -16,9 +19,12 @@ func FuzzEscape(f *testing.F) {
 		if !utf8.ValidString(escaped) || strings.ContainsFunc(escaped, func(character rune) bool { return !strconv.IsPrint(character) }) {
 			t.Fatalf("Escape(%q) = %q, which is not printable", text, escaped)
 		}
-		restored, err := strconv.Unquote(`"` + strings.ReplaceAll(escaped, `"`, `\"`) + `"`)
-		if err != nil || restored != text {
-			t.Fatalf("Escape(%q) unquotes to %q, error %v", text, restored, err)
+		restored := escapeSequence.ReplaceAllStringFunc(escaped, func(sequence string) string {
+			character, _ := strconv.Unquote(`"` + strings.Trim(sequence, "‹›") + `"`)
+			return character
+		})
+		if restored != text {
+			t.Fatalf("Escape(%q) unquotes to %q", text, restored)
 		}
 	})
 }

@@ -67,7 +67,7 @@ type decoder interface {
 // that has a file has such a record.
 func IsCandidate(entry record.Record) bool {
 	if entry.Type != record.Input {
-		return false
+		return entry.Type == record.InputReference
 	}
 	input, _ := entry.DecodeMessage() // A malformed message is empty.
 	return input.Has(protocol.Opaque) && !input.Has(protocol.Interactive) || isTypedUpload(input.Command)

@@ -15,6 +15,9 @@ import (
 // proxy reads ahead of it.
 const lookbehindSize = record.MaxReadAhead + 2*protocol.MaxDataSize
 
+// ErrUnresolved is an ErrIncomplete that reading again will not cure.
+var ErrUnresolved = fmt.Errorf("%w: an input cannot be restored", ErrIncomplete)
+
 // resolver replaces InputReference records by Input records. It takes whole
 // sessions in order, and passes on the records whose type is selected.
 type resolver struct {
@@ -43,7 +46,7 @@ func (r *resolver) visitEntry(entry Entry) error {
 		var err error
 		if entry.Record, err = entry.ResolveReference(r.stream.readData); err != nil {
 			if r.unresolvedCount += 1 + entry.MissingCount; !r.hasGap && r.err == nil {
-				r.err = fmt.Errorf("%w: record %d of session %s: %w", ErrIncomplete, entry.Sequence, entry.Session, err)
+				r.err = fmt.Errorf("%w: record %d of session %s: %w", ErrUnresolved, entry.Sequence, entry.Session, err)
 			}
 			return nil
 		}
@@ -55,6 +58,27 @@ func (r *resolver) visitEntry(entry Entry) error {
 		}
 	}
 	return r.visit(entry)
+}
+
+// TailResolver restores the inputs of one session for a consumer of ReadTail
+// that orders the records itself. Its zero value is the start of a session.
+type TailResolver struct {
+	stream dataStream
+}
+
+// ResolveRecord takes each record in order, and returns it or the Input that it
+// replaces. It frees all data up to that input, so that idle sessions use little
+// memory. Read may therefore succeed where it fails.
+func (r *TailResolver) ResolveRecord(stored record.Record) (resolved record.Record, err error) {
+	switch s := &r.stream; stored.Type {
+	case record.Wire:
+		s.appendWire(stored.Payload)
+	case record.Event:
+		s.applyEvent(stored)
+	case record.InputReference:
+		return stored.ResolveReference(s.takeData)
+	}
+	return stored, nil
 }
 
 // dataStream holds the end of one session's data stream.
@@ -127,4 +151,15 @@ func (s *dataStream) readData(reference record.Reference) ([]byte, error) {
 		return nil, fmt.Errorf("data offset %d is outside %d to %d", reference.Offset, s.startOffset, end)
 	}
 	return s.data[reference.Offset-s.startOffset : end-s.startOffset], nil
+}
+
+func (s *dataStream) takeData(reference record.Reference) ([]byte, error) {
+	data, err := s.readData(reference)
+	if err == nil {
+		end := reference.Offset + uint64(reference.Length)
+		if s.data, s.startOffset = s.data[end-s.startOffset:], end; len(s.data) == 0 {
+			s.data = nil
+		}
+	}
+	return data, err
 }

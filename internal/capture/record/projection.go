@@ -10,7 +10,7 @@ const (
 	// ProjectActivity keeps events, and the inputs that have a Command, without their Data.
 	ProjectActivity Projection = "activity"
 	// ProjectUploads keeps every sequence number, but empties the payload of
-	// Wire records and of outputs longer than maxProjectedOutputSize.
+	// outputs longer than maxProjectedOutputSize.
 	ProjectUploads Projection = "uploads"
 )
 
@@ -28,7 +28,7 @@ func (p Projection) appendRecord(batch Batch, entry Record) Batch {
 		entry.Payload = protocol.AppendMessage(nil, message)
 	case p == ProjectActivity && entry.Type != Event:
 		return batch
-	case p == ProjectUploads && (entry.Type == Wire || entry.Type == Output && len(entry.Payload) > maxProjectedOutputSize):
+	case p == ProjectUploads && entry.Type == Output && len(entry.Payload) > maxProjectedOutputSize:
 		entry.Payload = nil
 	}
 	return Append(batch, entry)

@@ -1,0 +1,107 @@
+// The JSON of api.go, and the part of asciinema-player that the page uses.
+
+interface Summary {
+  id: string;
+  protocol: string;
+  tier: "cheap" | "full";
+  handoff: "none" | "committed" | "aborted";
+  source: string;
+  target: string;
+  persona: string;
+  proxy: string;
+  decoy?: string;
+  user?: string;
+  start_time: string;
+  end_time?: string;
+  login_count?: number;
+  command_count?: number;
+  first_command?: string;
+}
+
+interface Freshness {
+  time?: string;
+  failure?: string;
+}
+
+interface SearchResult {
+  sessions: Summary[];
+  has_more: boolean;
+  freshness: Freshness;
+}
+
+interface TimelineItem {
+  time: string;
+  kind: string;
+  text: string;
+  diff?: string;
+  file?: { sha256: string };
+}
+
+interface SessionDetails {
+  summary: Summary;
+  items: TimelineItem[];
+  warning: string;
+}
+
+interface Interval {
+  time: number;
+  values: Record<string, number>;
+}
+
+interface Statistics {
+  interval_seconds: number;
+  intervals: Interval[];
+  total: Interval;
+}
+
+interface ClusterNode {
+  name: string;
+  role: string;
+  state: "up" | "down" | "outdated" | "unknown";
+  session_count: number;
+}
+
+interface Overview {
+  statistics: Statistics;
+  health: { nodes?: ClusterNode[]; failure?: string };
+  freshness: Freshness;
+}
+
+interface AbortGroup {
+  persona: string;
+  protocol: string;
+  cause: string;
+  program: string;
+  session_count: number;
+  session: string;
+  command: string;
+  diff: string;
+}
+
+interface Chart {
+  title: string;
+  /** A rate is a count per second, drawn as a line. Counts are stacked bars. */
+  style: "gauge" | "rate" | "count";
+  series: { key: string; label: string; color: "blue" | "green" | "amber" | "red" | "violet" }[];
+}
+
+/** What a view gets from the router. `signal` aborts when the user leaves the view. */
+interface Route {
+  root: HTMLElement;
+  argument: string;
+  query: URLSearchParams;
+  signal: AbortSignal;
+}
+
+interface Player {
+  dispose(): void;
+  seek(location: { marker: number }): Promise<unknown>;
+}
+
+declare const AsciinemaPlayer: {
+  create(
+    source: { data: string },
+    container: HTMLElement,
+    options: { fit: "both"; idleTimeLimit: number; poster: string; preload: boolean; controls: boolean; terminalFontFamily: string },
+  ): Player;
+};

@@ -1,0 +1,63 @@
+// Strings become text nodes and are never parsed as HTML. No other module creates elements.
+
+/** @typedef {Node | string} Child */
+
+/**
+ * @template {Element} T
+ * @param {T} element
+ * @param {Record<string, string | number>} attributes
+ * @param {Child[]} children
+ */
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  element.append(...children);
+  return element;
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Record<string, string | number>} attributes
+ * @param {Child[]} children
+ */
+export function createElement(tag, attributes = {}, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+/**
+ * @param {keyof SVGElementTagNameMap} tag
+ * @param {Record<string, string | number>} attributes
+ * @param {Child[]} children
+ */
+export function createShape(tag, attributes, ...children) {
+  return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+/** @param {string} state */
+export function createBadge(state, label = state) {
+  return createElement("span", { class: "badge", "data-state": state }, label);
+}
+
+/** @param {unknown} problem An error or a message. Nothing is shown for an empty one. */
+export function createNotice(problem) {
+  if (!problem) return "";
+  return createElement("p", { class: "notice", role: "alert" }, problem instanceof Error ? problem.message : String(problem));
+}
+
+/** @param {Child} title @param {Child[]} controls */
+export function createHeading(title, ...controls) {
+  return createElement("div", { class: "heading" }, createElement("h1", {}, title), ...controls);
+}
+
+/** @param {string} view @param {string} selected */
+export function createPeriodLinks(view, selected) {
+  const links = Object.entries({ "5m": "5 min", "15m": "15 min", "1h": "1 hour", "24h": "24 hours", "168h": "7 days" }).map(([period, label]) =>
+    createElement("a", { href: `#/${view}?period=${period}`, "aria-current": String(period === selected) }, label));
+  return createElement("nav", { class: "periods" }, ...links);
+}
+
+/** @param {string} diff */
+export function createDiff(diff) {
+  const lines = diff.trimEnd().split("\n").map((line) => createElement("span", { "data-mark": line.charAt(0) }, line || " "));
+  return createElement("pre", { class: "diff" }, ...lines);
+}

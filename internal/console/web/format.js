@@ -1,0 +1,23 @@
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+/** @param {number | undefined} value */
+export function formatNumber(value, unit = "") {
+  return value === undefined ? "–" : compactFormat.format(value) + unit;
+}
+
+/** @param {string | number} time An ISO time or Unix milliseconds. */
+export function formatTime(time) {
+  return new Date(time).toISOString().slice(0, 19).replace("T", " ");
+}
+
+/** @param {Summary} summary */
+export function formatDuration({ start_time, end_time }) {
+  if (!end_time) return "open";
+  const seconds = (Date.parse(end_time) - Date.parse(start_time)) / 1000;
+  return seconds < 120 ? `${seconds.toFixed(1)} s` : `${Math.round(seconds / 60)} min`;
+}
+
+/** @param {string} endpoint An address and a port. */
+export function removePort(endpoint) {
+  return endpoint.replace(/^\[|\]?:\d+$/g, "");
+}

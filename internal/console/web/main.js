@@ -1,0 +1,50 @@
+// Routes #/VIEW/ARGUMENT?QUERY to a view.
+
+import { showAborts } from "./aborts.js";
+import { saveToken, UnauthorizedError } from "./api.js";
+import { createElement, createNotice } from "./dom.js";
+import { showOverview } from "./overview.js";
+import { showSearch } from "./search.js";
+import { showSession } from "./session.js";
+
+let currentView = new AbortController();
+
+/** @param {HTMLElement} root */
+function showSignIn(root) {
+  const input = createElement("input", { type: "password", name: "token", required: "", pattern: " *[!-~]+ *", autofocus: "" });
+  const form = createElement("form", { class: "card sign-in" },
+    createElement("h1", {}, "Sign in"),
+    createElement("label", {}, "Token, as printed by decoysplice console", input),
+    createElement("button", { class: "primary" }, "Continue"));
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    saveToken(input.value.trim());
+    showRoute();
+  });
+  root.replaceChildren(form);
+}
+
+async function showRoute() {
+  if (location.hash.startsWith("#token=")) {
+    saveToken(location.hash.slice("#token=".length));
+    history.replaceState(null, "", "#/overview");
+  }
+  currentView.abort();
+  currentView = new AbortController();
+  const [, view = "overview", argument = "", query = ""] = location.hash.match(/^#\/(\w+)\/?(\w*)\??(.*)/) ?? [];
+  const route = { root: createElement("main"), argument, query: new URLSearchParams(query), signal: currentView.signal };
+  document.querySelector("main")?.replaceWith(route.root);
+  for (const link of document.querySelectorAll("header nav a")) {
+    link.setAttribute("aria-current", String(link.getAttribute("href") === `#/${view}`));
+  }
+  try {
+    if (view === "sessions") await (argument ? showSession(route) : showSearch(route));
+    else await (view === "aborts" ? showAborts(route) : showOverview(route));
+  } catch (error) {
+    if (error instanceof UnauthorizedError) showSignIn(route.root);
+    else route.root.append(createNotice(error));
+  }
+}
+
+addEventListener("hashchange", showRoute);
+showRoute();
