@@ -3,7 +3,10 @@ import { formatNumber, formatTime } from "./format.js";
 
 const plot = { left: 40, right: 412, top: 8, bottom: 140 };
 
-/** Returns a round number, with a round half, that is at least value. @param {number} value */
+/**
+ * Returns a round number, with a round half, that is at least value.
+ * @param {number} value
+ */
 function findAxisLimit(value) {
   const magnitude = 10 ** Math.floor(Math.log10(Math.max(value, 1)));
   return 2 * magnitude * Math.max(Math.ceil(value / magnitude / 2), 1);

@@ -33,7 +33,12 @@ function createTimelineRow({ time, kind, text, diff, file }) {
       file ? createSearchLink("file-hash", file.sha256, "Sessions with this file →") : ""));
 }
 
-/** Returns a button that is disabled while action runs. @param {string} label @param {HTMLElement} notices @param {() => Promise<void>} action */
+/**
+ * Returns a button that is disabled while action runs.
+ * @param {string} label
+ * @param {HTMLElement} notices
+ * @param {() => Promise<void>} action
+ */
 function createActionButton(label, notices, action) {
   const button = createElement("button", {}, label);
   button.addEventListener("click", async () => {

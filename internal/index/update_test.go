@@ -1,0 +1,141 @@
+package index
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/capture/capturetest"
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/event"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/smtp"
+)
+
+// mailSession is a live SMTP session in the log of a cluster.
+type mailSession struct {
+	*writer.Stream
+	t       *testing.T
+	cluster *capturetest.Cluster
+	writer  *writer.Writer
+}
+
+func startMailSession(t *testing.T) *mailSession {
+	s := &mailSession{t: t, cluster: capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b", "c"}})}
+	s.writer = s.cluster.NewWriter("proxy-1")
+	s.Stream = s.writer.OpenStream(record.NewSessionID())
+	s.AppendEvent(event.Connect{Protocol: smtp.Name})
+	return s
+}
+
+func (s *mailSession) sendCommand(command string) {
+	s.AppendMessage(protocol.Input, smtp.NewCommand([]byte(command)))
+	requireNoError(s.t, s.writer.Flush(s.t.Context()))
+}
+
+func appendBody(stream *writer.Stream, data []byte) {
+	stream.AppendWire(data)
+	stream.AppendMessage(protocol.Input, protocol.Message{Kind: smtp.KindBody, Flags: protocol.Opaque, Data: data})
+}
+
+func TestUpdateIndexesEachRecordOnce(t *testing.T) {
+	session, directory := startMailSession(t), t.TempDir()
+	for commandCount := 1; commandCount <= 4; commandCount++ {
+		session.sendCommand("NOOP")
+		if commandCount == 3 {
+			requireNoError(t, Remove(directory))
+		}
+		first, second := openIndex(t, directory, session.cluster.NewReader()), openIndex(t, directory, session.cluster.NewReader())
+		var updates errgroup.Group
+		updates.Go(func() error { return first.Update(t.Context()) })
+		requireNoError(t, errors.Join(second.Update(t.Context()), updates.Wait()))
+		if found := searchIndex(t, first, "command=noop", Page{Limit: 9}); len(found) != 1 || found[0].CommandCount != commandCount {
+			t.Fatalf("found %+v, expected one session with %d commands", found, commandCount)
+		}
+		if Remove(directory) == nil {
+			t.Fatal("an open index was removed")
+		}
+		requireNoError(t, errors.Join(first.Close(), second.Close()))
+	}
+}
+
+func TestHashOfAnUploadSurvivesInterruptions(t *testing.T) {
+	for name, interrupt := range map[string]func(*Index){
+		"none":         func(*Index) {},
+		"restart":      (*Index).closeHasher,
+		"memory limit": func(x *Index) { x.hasher.reorderLimit = 0 },
+		"idle timeout": func(x *Index) { x.hasher.sweepStreams(trafficStart.AddDate(100, 0, 0)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			session, digest := startMailSession(t), sha256.New()
+			x := openIndex(t, t.TempDir(), session.cluster.NewReader())
+			for index := range 12 {
+				// Commands and bodies take different lanes, so they are read out of order.
+				session.sendCommand("BDAT 20000")
+				data := bytes.Repeat([]byte{byte(index)}, 20_000)
+				appendBody(session.Stream, data)
+				session.AppendEvent(event.Refusal{})
+				if digest.Write(data); index%4 == 1 {
+					requireNoError(t, x.UpdateFiles(t.Context()))
+					interrupt(x)
+				}
+			}
+			session.sendCommand("BDAT 0 LAST")
+			requireNoError(t, errors.Join(x.UpdateFiles(t.Context()), x.Update(t.Context())))
+			found := searchIndex(t, x, fmt.Sprintf("file-hash=%X", digest.Sum(nil)), Page{Limit: 9})
+			if len(found) != 1 {
+				t.Fatalf("%d sessions have the file, expected 1", len(found))
+			}
+			if files, err := x.ListFiles(t.Context(), found[0].ID); err != nil || len(files) != 1 || files[0].Partial {
+				t.Errorf("files are %+v, expected a complete one; error %v", files, err)
+			}
+			requireNoError(t, session.WaitDurable(t.Context(), session.AppendEvent(event.Close{})))
+			requireNoError(t, x.UpdateFiles(t.Context()))
+			if len(x.hasher.streams) != 0 || x.hasher.reorderedBytes != 0 {
+				t.Errorf("%d streams and %d bytes remain after the close", len(x.hasher.streams), x.hasher.reorderedBytes)
+			}
+		})
+	}
+}
+
+func TestFeedHasNoGapAfterAnOutageOrARebuild(t *testing.T) {
+	session := startMailSession(t)
+	var position Position
+	var commands []string
+	readFromNewIndex := func(query string) error {
+		filter, err := parseQuery(query)
+		requireNoError(t, err)
+		page, err := openIndex(t, t.TempDir(), session.cluster.NewReader()).ReadFeed(t.Context(), filter, position)
+		if err == nil {
+			position = page.Next
+		}
+		for _, item := range page.Items {
+			commands = append(commands, item.Session.Protocol+":"+item.Command)
+		}
+		return err
+	}
+	session.sendCommand("first")
+	requireNoError(t, readFromNewIndex(""))
+	session.sendCommand("second")
+	session.cluster.Nodes[0].Stop()
+	session.cluster.Nodes[1].Stop()
+	if err := readFromNewIndex(""); !errors.Is(err, reader.ErrIncomplete) {
+		t.Fatalf("the error during the outage is %v", err)
+	}
+	for _, node := range session.cluster.Nodes[:2] {
+		node.Start()
+	}
+	requireNoError(t, readFromNewIndex("command=first"))
+	session.sendCommand("third")
+	requireNoError(t, readFromNewIndex("protocol=ssh"))
+	if expected := []string{"smtp:", "smtp:first", "smtp:second"}; !slices.Equal(commands, expected) {
+		t.Errorf("the feed has %q, expected %q", commands, expected)
+	}
+}
