@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"net"
 	"reflect"
 	"slices"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"decoysplice/internal/control"
 	"decoysplice/internal/dataplane/contain"
 	"decoysplice/internal/event"
+	"decoysplice/internal/netio"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/protocol/adapters"
 	"decoysplice/internal/sinkhole"
@@ -41,7 +43,7 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 	if err != nil {
 		return err
 	}
-	listener, err := tls.Listen("tcp", self.Address.String(), process.credentials.ServerConfig(pki.RoleProxy, pki.RoleOperator))
+	listener, err := net.Listen("tcp", self.Address.String())
 	if err != nil {
 		return err
 	}
@@ -86,7 +88,7 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 		return err
 	}
 	defer sink.Close()
-	server.Serve(command.Context(), listener)
+	server.Serve(command.Context(), tls.NewListener(netio.WrapListener(listener), process.credentials.ServerConfig(pki.RoleProxy, pki.RoleOperator)))
 	return nil
 }
 

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net"
 	"sync"
 
+	"decoysplice/internal/netio"
 	"decoysplice/internal/protocol"
 )
 
@@ -43,6 +45,7 @@ type stream struct {
 func NewConn(conn net.Conn) protocol.Conn { return newStream(conn) }
 
 func newStream(conn net.Conn) *stream {
+	conn = netio.Wrap(conn)
 	return &stream{conn: conn, reader: bufio.NewReaderSize(conn, readBufferSize)}
 }
 
@@ -72,12 +75,7 @@ func (s *stream) Write(messages ...protocol.Message) error {
 // The end frame already distinguishes an orderly close from truncation.
 func (s *stream) Close() error { return s.getTransport().Close() }
 
-func (s *stream) getTransport() net.Conn {
-	if wrapper, ok := s.conn.(interface{ NetConn() net.Conn }); ok {
-		return wrapper.NetConn()
-	}
-	return s.conn
-}
+func (s *stream) getTransport() net.Conn { return netio.Unwrap(s.conn) }
 
 // forbidWrites makes all later flushes fail with cause.
 func (s *stream) forbidWrites(cause error) {
@@ -171,7 +169,9 @@ func (s *stream) flush() error {
 	s.queueMutex.Unlock()
 	if buffer != nil {
 		if s.writeError == nil {
-			_, s.writeError = s.conn.Write(*buffer)
+			netio.Cork(s.conn)
+			_, err := s.conn.Write(*buffer)
+			s.writeError = cmp.Or(err, netio.Uncork(s.conn))
 		}
 		*buffer = (*buffer)[:0]
 		writeBuffers.Put(buffer)

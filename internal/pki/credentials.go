@@ -85,10 +85,11 @@ func Load(directory, name string) (*Credentials, error) {
 // in allowed.
 func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.certificate},
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		ClientCAs:    c.roots,
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{c.certificate},
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		ClientCAs:                   c.roots,
+		DynamicRecordSizingDisabled: true,
 		// Unlike VerifyPeerCertificate, this also runs on resumed sessions.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if name, role := GetPeer(state); !slices.Contains(allowed, role) {
@@ -102,10 +103,11 @@ func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {
 // ClientConfig returns a configuration that accepts only servers of one role.
 func (c *Credentials) ClientConfig(server Role) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.certificate},
-		RootCAs:      c.roots,
-		ServerName:   server.ServerName(),
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{c.certificate},
+		RootCAs:                     c.roots,
+		DynamicRecordSizingDisabled: true,
+		ServerName:                  server.ServerName(),
 	}
 }
 

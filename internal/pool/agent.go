@@ -10,6 +10,7 @@ import (
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/link"
+	"decoysplice/internal/netio"
 )
 
 // agentLink is the pool's view of one agent. It implements link.Observer.
@@ -30,9 +31,17 @@ type agentLink struct {
 func (p *Pool) startLink(node config.Node) *agentLink {
 	ctx, cancel := context.WithCancel(context.Background())
 	agent := &agentLink{pool: p, name: node.Name, stop: cancel}
-	dialer := tls.Dialer{Config: p.options.TLS}
 	dial := func(ctx context.Context) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", node.Address.String())
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", node.Address.String())
+		if err != nil {
+			return nil, err
+		}
+		conn := tls.Client(netio.Wrap(socket), p.options.TLS)
+		if err := conn.HandshakeContext(ctx); err != nil {
+			socket.Close()
+			return nil, err
+		}
+		return conn, nil
 	}
 	p.links.Go(func() { link.Maintain(ctx, dial, agent) })
 	return agent

@@ -6,6 +6,7 @@ import (
 
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/dataplane/gate"
+	"decoysplice/internal/netio"
 )
 
 // capturedConn is the attacker's socket under the output commit rule: nothing
@@ -39,6 +40,14 @@ func (c *capturedConn) Read(buffer []byte) (int, error) {
 	length, err := c.Conn.Read(buffer)
 	c.log.ReportRead(buffer[:length])
 	return length, err
+}
+
+// ReadBuffer implements netio.BufferReader.
+func (c *capturedConn) ReadBuffer() (*netio.Buffer, int, error) {
+	if err := c.log.WaitCapacity(c.ctx); err != nil {
+		return nil, 0, err
+	}
+	return c.Conn.ReadBuffer()
 }
 
 func (c *capturedConn) Write(data []byte) (int, error) {

@@ -13,15 +13,14 @@ import (
 	"io"
 	"net"
 	"slices"
-	"sync"
 	"time"
+
+	"decoysplice/internal/netio"
 )
 
 const (
 	frameHeaderSize = 5
 	maxFrameSize    = 64 << 20
-	// maxCoalescedSize is the most ciphertext that is buffered for one write.
-	maxCoalescedSize = 256 << 10
 )
 
 // Kind identifies the body of a frame.
@@ -46,7 +45,7 @@ const (
 
 // Conn is a framed connection. One goroutine may read while another writes.
 type Conn struct {
-	socket     *coalescingConn
+	socket     net.Conn
 	tls        *tls.Conn
 	readBuffer []byte
 	// The headers are fields so that they are not allocated for each frame.
@@ -61,7 +60,7 @@ func Accept(ctx context.Context, socket net.Conn, config *tls.Config) (*Conn, er
 }
 
 func completeHandshake(ctx context.Context, socket net.Conn, config *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) (*Conn, error) {
-	conn := &Conn{socket: &coalescingConn{Conn: socket}}
+	conn := &Conn{socket: netio.Wrap(socket)}
 	conn.tls = wrap(conn.socket, config)
 	conn.stopWatching = context.AfterFunc(ctx, func() { _ = socket.Close() })
 	handshakeContext, cancel := context.WithTimeout(ctx, connectTimeout)
@@ -70,7 +69,6 @@ func completeHandshake(ctx context.Context, socket net.Conn, config *tls.Config,
 		conn.Close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", socket.RemoteAddr(), err)
 	}
-	conn.socket.buffering = true
 	return conn, nil
 }
 
@@ -142,6 +140,7 @@ func (c *Conn) WriteFrame(kind Kind, parts ...[]byte) error {
 	}
 	binary.LittleEndian.PutUint32(c.writeHeader[:], uint32(length))
 	c.writeHeader[4] = byte(kind)
+	netio.Cork(c.socket)
 	if _, err := c.tls.Write(c.writeHeader[:]); err != nil {
 		return err
 	}
@@ -177,35 +176,4 @@ func (c *Conn) SendError(err error) {
 }
 
 // Flush sends the buffered frames.
-func (c *Conn) Flush() error {
-	c.socket.mutex.Lock()
-	defer c.socket.mutex.Unlock()
-	return c.socket.flushLocked()
-}
-
-// coalescingConn buffers below crypto/tls, which otherwise makes one system
-// call for each record of at most 16 KiB.
-type coalescingConn struct {
-	net.Conn
-	// buffering is false during the handshake.
-	buffering bool
-	// mutex guards buffer: crypto/tls also writes alerts from its read path.
-	mutex  sync.Mutex
-	buffer []byte
-}
-
-func (c *coalescingConn) Write(data []byte) (int, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.buffer = append(c.buffer, data...)
-	if c.buffering && len(c.buffer) < maxCoalescedSize {
-		return len(data), nil
-	}
-	return len(data), c.flushLocked()
-}
-
-func (c *coalescingConn) flushLocked() error {
-	_, err := c.Conn.Write(c.buffer)
-	c.buffer = c.buffer[:0]
-	return err
-}
+func (c *Conn) Flush() error { return netio.Uncork(c.socket) }

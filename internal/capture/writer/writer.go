@@ -69,8 +69,7 @@ type Statistics struct {
 // New returns a writer that connects to its nodes in the background.
 func New(options Options) *Writer {
 	ctx, cancel := context.WithCancel(context.Background())
-	w := &Writer{name: options.Name, tls: options.TLS.Clone(), done: ctx.Done(), cancel: cancel}
-	w.tls.DynamicRecordSizingDisabled = true
+	w := &Writer{name: options.Name, tls: options.TLS, done: ctx.Done(), cancel: cancel}
 	for id := range record.LaneCount {
 		w.lanes[id] = newLane(w, id)
 	}

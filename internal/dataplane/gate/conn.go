@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/dataplane/rawtcp"
+	"decoysplice/internal/netio"
 )
 
 // Log stores the bytes that one connection receives.
@@ -29,10 +30,11 @@ type Log interface {
 // once, whether or not Read is being called.
 type Conn struct {
 	net.Conn
-	raw  syscall.RawConn
-	gate *Gate
-	flow *flow
-	log  Log
+	socket *net.TCPConn
+	raw    syscall.RawConn
+	gate   *Gate
+	flow   *flow
+	log    Log
 	// heldAck is the latest ACK that had to wait.
 	heldAck         atomic.Uint32
 	isPeekScheduled atomic.Bool
@@ -55,7 +57,7 @@ func (g *Gate) Attach(socket *net.TCPConn, log Log) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Conn: socket, raw: raw, gate: g, log: log}
+	c := &Conn{Conn: netio.Wrap(socket), socket: socket, raw: raw, gate: g, log: log}
 	c.flow = &flow{tuple: rawtcp.GetTuple(socket), notifyHeld: c.schedulePeek}
 	if err := g.registerSocket(raw, c.flow); err != nil {
 		return nil, fmt.Errorf("gate the connection from %s: %w", socket.RemoteAddr(), err)
@@ -95,17 +97,34 @@ func (c *Conn) Read(buffer []byte) (length int, err error) {
 		length, err = c.readAvailable(int(fd), buffer)
 		return !errors.Is(err, unix.EAGAIN)
 	})
+	return length, c.explainReadResult(length, err, waitErr)
+}
+
+// ReadBuffer is Read for a netio.BufferReader.
+func (c *Conn) ReadBuffer() (buffer *netio.Buffer, length int, err error) {
+	waitErr := c.raw.Read(func(fd uintptr) bool {
+		buffer = netio.GetBuffer()
+		if length, err = c.readAvailable(int(fd), buffer[:]); length == 0 {
+			buffer.Release()
+			buffer = nil
+		}
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	return buffer, length, c.explainReadResult(length, err, waitErr)
+}
+
+func (c *Conn) explainReadResult(length int, readErr, waitErr error) error {
 	switch {
+	case length > 0:
+		return nil
 	case c.isDetached.Load():
-		return 0, ErrDetached
+		return ErrDetached
 	case waitErr != nil:
-		return 0, waitErr
-	case err != nil:
-		return 0, os.NewSyscallError("read", err)
-	case length == 0:
-		return 0, io.EOF
+		return waitErr
+	case readErr != nil:
+		return os.NewSyscallError("read", readErr)
 	default:
-		return length, nil
+		return io.EOF
 	}
 }
 
@@ -115,7 +134,7 @@ func (c *Conn) readAvailable(fd int, buffer []byte) (int, error) {
 	if c.isDetached.Load() || c.isClosed {
 		return 0, net.ErrClosed
 	}
-	length, err := unix.Read(fd, buffer)
+	length, err := netio.Read(fd, buffer)
 	if err != nil {
 		return 0, err
 	}
@@ -140,7 +159,7 @@ func (c *Conn) appendLocked(data []byte, isLast bool) {
 // SetLinger is that of net.TCPConn.
 func (c *Conn) SetLinger(seconds int) error {
 	c.resetsOnClose.Store(seconds == 0)
-	return c.Conn.(*net.TCPConn).SetLinger(seconds)
+	return c.socket.SetLinger(seconds)
 }
 
 // Close logs the unread bytes and closes the socket.

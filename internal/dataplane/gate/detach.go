@@ -22,7 +22,7 @@ func (c *Conn) Detach(consumedCount uint64, takeOver func(*net.TCPConn) error) e
 	if c.isClosed || c.isComplete || c.loggedCount != consumedCount {
 		return ErrUnconsumed
 	}
-	if err := takeOver(c.Conn.(*net.TCPConn)); err != nil {
+	if err := takeOver(c.socket); err != nil {
 		return err
 	}
 	c.isDetached.Store(true)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"unsafe"
@@ -100,7 +101,12 @@ func openBPFFilter(route rawtcp.Route, report func(heldSegment)) (_ filter, err 
 	if err != nil {
 		return nil, err
 	}
-	b.resources = append(b.resources, reader)
+	ring, err := openPollableFile(reports)
+	if err != nil {
+		return nil, errors.Join(err, reader.Close())
+	}
+	// Closing ring waits for readReports, which must not outlive the mapping of reader.
+	b.resources = append(b.resources, ring, reader)
 	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: "ack_gate", Type: ebpf.SchedCLS, Instructions: buildProgram(b.indexes, states, reports)})
 	if err != nil {
 		return nil, err
@@ -109,7 +115,7 @@ func openBPFFilter(route rawtcp.Route, report func(heldSegment)) (_ filter, err 
 	if err := attachProgram(route.Device, program); err != nil {
 		return nil, fmt.Errorf("attach a tc filter to %s: %w", route.Device, err)
 	}
-	go readReports(reader, report)
+	go readReports(ring, reader, report)
 	return b, nil
 }
 
@@ -144,20 +150,36 @@ func detachProgram(device string) error {
 	return nil
 }
 
-func readReports(reader *ringbuf.Reader, report func(heldSegment)) {
-	var record ringbuf.Record
-	for {
-		if err := reader.ReadInto(&record); err != nil {
-			if !errors.Is(err, ringbuf.ErrClosed) {
-				slog.Error("the ACK gate cannot read its reports", "error", err)
-			}
-			return
-		}
-		if segment, err := rawtcp.Parse(record.RawSample[reportPrefixSize:]); err == nil {
-			segment.Payload, segment.TruncatedSize = nil, segment.TruncatedSize+len(segment.Payload)
-			report(heldSegment{Segment: segment, serial: binary.NativeEndian.Uint32(record.RawSample)})
-		}
+// openPollableFile registers a ring buffer with the runtime's poller. The wait of
+// a ringbuf.Reader would occupy a thread and cost a wakeup for each report.
+func openPollableFile(ring *ebpf.Map) (*os.File, error) {
+	fd, err := unix.FcntlInt(uintptr(ring.FD()), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
 	}
+	if err := unix.SetNonblock(fd, true); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	return os.NewFile(uintptr(fd), "ring buffer"), nil
+}
+
+// readReports returns when ring is closed.
+func readReports(ring *os.File, reader *ringbuf.Reader, report func(heldSegment)) {
+	var record ringbuf.Record
+	raw, _ := ring.SyscallConn() // It fails only for a nil file.
+	_ = raw.Read(func(uintptr) bool {
+		for reader.AvailableBytes() > 0 {
+			if err := reader.ReadInto(&record); err != nil {
+				slog.Error("the ACK gate cannot read its reports", "error", err)
+				return true
+			}
+			if segment, err := rawtcp.Parse(record.RawSample[reportPrefixSize:]); err == nil {
+				segment.Payload, segment.TruncatedSize = nil, segment.TruncatedSize+len(segment.Payload)
+				report(heldSegment{Segment: segment, serial: binary.NativeEndian.Uint32(record.RawSample)})
+			}
+		}
+		return false
+	})
 }
 
 func (b *bpfFilter) addFlow(f *flow, parameters rawtcp.Parameters) (flowFilter, error) {

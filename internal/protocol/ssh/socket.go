@@ -3,12 +3,16 @@ package ssh
 import (
 	"net"
 	"sync"
+
+	"decoysplice/internal/netio"
 )
 
 const (
 	// idleReadSize is the only buffer that an idle connection holds.
 	idleReadSize = 512
-	bulkReadSize = 128 << 10
+	// Packets up to maxAllocatedReadSize, such as those of a key exchange, do not
+	// keep a pooled buffer while their reply is paced.
+	maxAllocatedReadSize = 4 << 10
 	// maxInlineWriteSize is the most that the reading goroutine writes itself.
 	// A larger write could block on a peer that waits for us to read.
 	maxInlineWriteSize = 4 << 10
@@ -19,10 +23,7 @@ const (
 	maxBatchSize = 2 << 20
 )
 
-var (
-	readBuffers  = sync.Pool{New: func() any { return new([bulkReadSize]byte) }}
-	writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
-)
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // socket buffers a connection with memory that it borrows only while data is in
 // transit. Its methods require the mutex, and release it during I/O.
@@ -35,8 +36,8 @@ type socket struct {
 	changed sync.Cond
 	err     error
 
-	unread     []byte // in one of the next two, unless the packet is larger
-	bulkBuffer *[bulkReadSize]byte
+	unread     []byte // in one of the next two, or allocated
+	bulkBuffer *netio.Buffer
 	idleBuffer [idleReadSize]byte
 
 	unwritten        []byte
@@ -64,6 +65,11 @@ func (s *socket) fillInput(size int) error {
 	} else {
 		s.scheduleFlush()
 	}
+	if reader, ok := s.conn.(netio.BufferReader); ok && len(s.unread) == 0 {
+		if err := s.awaitInput(reader); err != nil || len(s.unread) >= size {
+			return err
+		}
+	}
 	s.reserveInput(size)
 	unread := s.unread
 	s.mutex.Unlock()
@@ -80,6 +86,23 @@ func (s *socket) fillInput(size int) error {
 	return nil
 }
 
+// awaitInput fills the empty unread with all that has arrived, in one read.
+func (s *socket) awaitInput(reader netio.BufferReader) error {
+	s.reserveInput(0)
+	s.mutex.Unlock()
+	buffer, length, err := reader.ReadBuffer()
+	s.mutex.Lock()
+	switch {
+	case err != nil:
+	case length <= maxAllocatedReadSize:
+		s.unread = append(s.unread, buffer[:length]...)
+		buffer.Release()
+	default:
+		s.unread, s.bulkBuffer = buffer[:length], buffer
+	}
+	return err
+}
+
 // reserveInput gives unread a capacity of at least size.
 func (s *socket) reserveInput(size int) {
 	// Without leftover bytes the peer may be idle, so a bulk buffer is returned.
@@ -92,18 +115,18 @@ func (s *socket) reserveInput(size int) {
 	switch {
 	case size <= idleReadSize:
 		buffer = s.idleBuffer[:0]
-	case size > bulkReadSize:
+	case size <= maxAllocatedReadSize && released == nil || size > netio.BufferSize:
 		buffer = make([]byte, 0, size)
 	case released != nil:
 		s.bulkBuffer, released = released, nil
 		buffer = s.bulkBuffer[:0]
 	default:
-		s.bulkBuffer = readBuffers.Get().(*[bulkReadSize]byte)
+		s.bulkBuffer = netio.GetBuffer()
 		buffer = s.bulkBuffer[:0]
 	}
 	s.unread = buffer[:copy(buffer[:size], s.unread)]
 	if released != nil {
-		readBuffers.Put(released)
+		released.Release()
 	}
 }
 

@@ -1,0 +1,193 @@
+// Package netio does socket I/O with few system calls and thread wakeups, and
+// with no buffer on an idle connection.
+package netio
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// Conn is a stream socket that reads ahead into a pooled Buffer and can
+// coalesce writes.
+type Conn struct {
+	net.Conn
+	raw syscall.RawConn
+
+	readMutex sync.Mutex
+	// unread lies in buffer, which is nil while unread is empty.
+	buffer    *Buffer
+	unread    []byte
+	readError error
+
+	writeMutex sync.Mutex
+	// corked is not nil between Cork and Uncork.
+	corked     *[]byte
+	unwritten  []byte
+	writeError error
+
+	// The method values are fields so that they are not allocated for each call.
+	readCallback, writeCallback func(fd uintptr) bool
+}
+
+var corkBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Wrap returns a Conn if conn is a TCP or Unix socket, and otherwise conn.
+func Wrap(conn net.Conn) net.Conn {
+	switch conn.(type) {
+	case *net.TCPConn, *net.UnixConn:
+	default:
+		return conn
+	}
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return conn
+	}
+	c := &Conn{Conn: conn, raw: raw}
+	c.readCallback, c.writeCallback = c.readAvailable, c.writeAvailable
+	return c
+}
+
+func (c *Conn) Read(destination []byte) (int, error) {
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	if len(destination) == 0 {
+		return 0, nil
+	}
+	if c.buffer == nil {
+		if err := c.raw.Read(c.readCallback); err != nil {
+			return 0, err
+		}
+		if c.readError != nil {
+			return 0, c.readError
+		}
+	}
+	length := copy(destination, c.unread)
+	if c.unread = c.unread[length:]; len(c.unread) == 0 {
+		c.buffer.Release()
+		c.buffer, c.unread = nil, nil
+	}
+	return length, nil
+}
+
+func (c *Conn) readAvailable(fd uintptr) bool {
+	buffer := GetBuffer()
+	length, err := Read(int(fd), buffer[:])
+	if c.readError = nil; length > 0 {
+		c.buffer, c.unread = buffer, buffer[:length]
+		return true
+	}
+	buffer.Release()
+	switch {
+	case WouldBlock(err):
+		return false
+	case err == nil:
+		c.readError = io.EOF
+	default:
+		c.readError = os.NewSyscallError("read", err)
+	}
+	return true
+}
+
+func (c *Conn) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.corked == nil {
+		return c.writeLocked(data)
+	}
+	if *c.corked = append(*c.corked, data...); len(*c.corked) < 2*BufferSize {
+		return len(data), nil
+	}
+	return len(data), c.flushLocked()
+}
+
+func (c *Conn) flushLocked() error {
+	_, err := c.writeLocked(*c.corked)
+	*c.corked = (*c.corked)[:0]
+	return err
+}
+
+func (c *Conn) writeLocked(data []byte) (int, error) {
+	c.unwritten, c.writeError = data, nil
+	err := c.raw.Write(c.writeCallback)
+	if err == nil {
+		err = c.writeError
+	}
+	length := len(data) - len(c.unwritten)
+	c.unwritten = nil
+	return length, err
+}
+
+func (c *Conn) writeAvailable(fd uintptr) bool {
+	for len(c.unwritten) > 0 && c.writeError == nil {
+		length, err := Write(int(fd), c.unwritten)
+		if WouldBlock(err) {
+			return false
+		}
+		c.unwritten, c.writeError = c.unwritten[length:], os.NewSyscallError("write", err)
+	}
+	return true
+}
+
+func removeTLS(conn net.Conn) net.Conn {
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return wrapper.NetConn()
+	}
+	return conn
+}
+
+func findConn(conn net.Conn) (*Conn, bool) {
+	c, ok := removeTLS(conn).(*Conn)
+	return c, ok
+}
+
+// Unwrap returns the socket below conn's TLS layer and Conn, if it has those.
+// Bytes that were read ahead stay in conn.
+func Unwrap(conn net.Conn) net.Conn {
+	if c, ok := findConn(conn); ok {
+		return c.Conn
+	}
+	return removeTLS(conn)
+}
+
+// Cork buffers the writes to conn until Uncork. It works below crypto/tls, which
+// otherwise makes one system call for each record of at most 16 KiB. It has no
+// effect unless the socket was wrapped.
+func Cork(conn net.Conn) {
+	if c, ok := findConn(conn); ok {
+		c.writeMutex.Lock()
+		defer c.writeMutex.Unlock()
+		if c.corked == nil {
+			c.corked = corkBuffers.Get().(*[]byte)
+		}
+	}
+}
+
+// Uncork sends what was written since Cork.
+func Uncork(conn net.Conn) error {
+	c, ok := findConn(conn)
+	if !ok {
+		return nil
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.corked == nil {
+		return nil
+	}
+	err := c.flushLocked()
+	corkBuffers.Put(c.corked)
+	c.corked = nil
+	return err
+}
+
+type listener struct{ net.Listener }
+
+// WrapListener applies Wrap to each accepted connection.
+func WrapListener(inner net.Listener) net.Listener { return listener{inner} }
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return Wrap(conn), err
+}
