@@ -23,7 +23,8 @@ type batch struct {
 	streams      []*Stream
 	creationTime time.Time
 	// due is true once the batch is awaited or has been submitted.
-	due atomic.Bool
+	due       atomic.Bool
+	submitted atomic.Bool
 	// referenceCount counts the lane, until the batch is durable, and each
 	// link that has yet to write it.
 	referenceCount atomic.Int32
@@ -37,6 +38,7 @@ func (l *lane) allocateBatch() *batch {
 	allocated.data = record.NewBatch(allocated.data)
 	allocated.creationTime = time.Now()
 	allocated.due.Store(false)
+	allocated.submitted.Store(false)
 	allocated.referenceCount.Store(1)
 	return allocated
 }

@@ -23,6 +23,9 @@ const (
 	// While batches are in flight, those that are not full are also spaced by
 	// flushSpacing on average, with bursts of pipelineDepth.
 	flushSpacing = 500 * time.Microsecond
+	// bulkFlushSpacing replaces it on the bulk lane, where it also applies with no
+	// batch in flight. Uploads are pipelined, so they trade this delay for fewer syncs.
+	bulkFlushSpacing = 4 * time.Millisecond
 	// maxInFlightBytes limits the batches in flight, and so the socket queues.
 	maxInFlightBytes = 4 << 20
 	linkEventLimit   = 64
@@ -146,13 +149,17 @@ func (l *lane) takeReadyBatch(now time.Time) (ready *batch, deadline time.Time) 
 		if flushTime := oldest.creationTime.Add(lazyFlushDelay); !oldest.due.Load() && now.Before(flushTime) {
 			return nil, flushTime
 		}
-		wait := l.nextFlushTime.Sub(now)
-		if batchCount > 0 && wait > 0 {
+		if (batchCount > 0 || l.id == record.Bulk) && now.Before(l.nextFlushTime) {
 			return nil, l.nextFlushTime
 		}
-		l.nextFlushTime = now.Add(min(max(wait, -pipelineDepth*flushSpacing), 0) + flushSpacing)
 	}
+	spacing := flushSpacing
+	if l.id == record.Bulk {
+		spacing = bulkFlushSpacing
+	}
+	l.nextFlushTime = now.Add(min(max(l.nextFlushTime.Sub(now), -pipelineDepth*spacing), 0) + spacing)
 	oldest.due.Store(true)
+	oldest.submitted.Store(true)
 	l.queue = slices.Delete(l.queue, 0, 1)
 	return oldest, time.Time{}
 }

@@ -51,6 +51,12 @@ func TestAnUploadInSmallPiecesTakesTheBulkLane(t *testing.T) {
 			t.Fatal("the upload filled an interactive batch")
 		}
 		size := len(queue[0].data)
+		if stream.AppendWire([]byte("x")); len(queue[0].data) != size {
+			t.Fatal("a record that waits for an open bulk batch did not join it")
+		}
+		for _, queued := range w.lanes[record.Bulk].queue {
+			queued.submitted.Store(true)
+		}
 		if stream.AppendWire([]byte("x")); len(queue[0].data) == size {
 			t.Fatal("a keystroke after the upload took the bulk lane")
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 // A record takes the interactive lane if it is small and its stream has credit.
-// All records spend credit, so an upload in small pieces is bulk too.
+// All small records spend credit, so an upload in small pieces is bulk too.
 const (
 	maxInteractiveRecordSize   = 16 << 10
 	maxInteractiveCredit       = 64 << 10
@@ -130,13 +130,24 @@ func (s *Stream) appendLocked(recordType record.Type, payload, suffix []byte) {
 }
 
 func (s *Stream) selectLaneLocked(recordType record.Type, size int, now time.Time) record.Lane {
+	if size > maxInteractiveRecordSize {
+		return record.Bulk
+	}
 	credit := min(s.credit+now.Sub(s.creditTime).Seconds()*interactiveCreditPerSecond, maxInteractiveCredit)
 	s.credit, s.creditTime = max(credit-float64(size), 0), now
 	// Events stay out of bulk segments, so that listing sessions can skip those.
-	if size <= maxInteractiveRecordSize && (float64(size) <= credit || recordType == record.Event) {
+	if recordType == record.Event || float64(size) <= credit && !s.hasOpenBulkBatchLocked() {
 		return record.Interactive
 	}
 	return record.Bulk
+}
+
+// hasOpenBulkBatchLocked reports whether a new record would have to wait for a
+// bulk batch that it can still join, which saves a sync of its own.
+func (s *Stream) hasOpenBulkBatchLocked() bool {
+	return slices.ContainsFunc(s.pending, func(pending pendingBatch) bool {
+		return pending.batch.lane.id == record.Bulk && !pending.batch.submitted.Load()
+	})
 }
 
 func (s *Stream) findPendingLocked(target *batch) int {
