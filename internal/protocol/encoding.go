@@ -42,6 +42,15 @@ func AppendMessage(buffer []byte, message Message) []byte {
 	return append(buffer, message.Data...)
 }
 
+// ComputeEncodedSize returns the number of bytes that AppendMessage appends.
+func ComputeEncodedSize(message Message) int {
+	size := encodedHeaderSize + len(message.Command) + len(message.Data)
+	for _, field := range message.Fields {
+		size += encodedFieldSize + len(field.Type)
+	}
+	return size
+}
+
 // DecodeMessage decodes untrusted output of AppendMessage. The Data of the
 // result aliases encoded, and its Fields lie within Data.
 func DecodeMessage(encoded []byte) (Message, error) {

@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"sort"
+	"sync"
 	"time"
 
 	"decoysplice/internal/protocol"
@@ -15,8 +17,11 @@ import (
 // An entry is: message length u32 | direction u8 | isolated u8 | time i64 | debt i64 | message.
 const (
 	headerSize = 22
-	tailLimit  = 64 << 10
+	// tailLimit is the total Message.Size from which the tail spills.
+	tailLimit = 128 << 10
 )
+
+var spillBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Entry is an input as the attacker sent it, or an output as it was delivered.
 type Entry struct {
@@ -38,7 +43,16 @@ type Transcript struct {
 	sizeLimit   int64
 	file        *os.File
 	spilledSize int64
-	tail        []byte
+	size        int64
+	// tail shares the immutable data of its messages, so a follower that keeps up
+	// costs no copy.
+	tail     []tailEntry
+	tailSize int
+}
+
+type tailEntry struct {
+	Entry
+	endOffset int64
 }
 
 // New returns a transcript that spills to directory and holds at most
@@ -48,30 +62,34 @@ func New(directory string, sizeLimit int64) *Transcript {
 }
 
 // Size returns the offset after the last entry.
-func (t *Transcript) Size() int64 { return t.spilledSize + int64(len(t.tail)) }
+func (t *Transcript) Size() int64 { return t.size }
 
 // Append adds entry. After an error the transcript is incomplete.
 func (t *Transcript) Append(entry Entry) error {
 	if t.Size()+int64(entry.Message.Size()) > t.sizeLimit {
 		return fmt.Errorf("transcript exceeds the limit of %d bytes", t.sizeLimit)
 	}
+	if t.tailSize >= tailLimit {
+		if err := t.spillTail(); err != nil {
+			return fmt.Errorf("spill transcript: %w", err)
+		}
+	}
+	t.size += int64(headerSize + protocol.ComputeEncodedSize(entry.Message))
+	t.tail = append(t.tail, tailEntry{Entry: entry, endOffset: t.size})
+	t.tailSize += entry.Message.Size()
+	return nil
+}
+
+func appendEntry(buffer []byte, entry Entry) []byte {
 	var header [headerSize]byte
+	binary.LittleEndian.PutUint32(header[:], uint32(protocol.ComputeEncodedSize(entry.Message)))
 	header[4] = byte(entry.Direction)
 	if entry.Isolated {
 		header[5] = 1
 	}
 	binary.LittleEndian.PutUint64(header[6:], uint64(entry.Time))
 	binary.LittleEndian.PutUint64(header[14:], uint64(entry.Debt))
-	start := len(t.tail)
-	t.tail = protocol.AppendMessage(append(t.tail, header[:]...), entry.Message)
-	binary.LittleEndian.PutUint32(t.tail[start:], uint32(len(t.tail)-start-headerSize))
-	if len(t.tail) < tailLimit {
-		return nil
-	}
-	if err := t.spillTail(); err != nil {
-		return fmt.Errorf("spill transcript: %w", err)
-	}
-	return nil
+	return protocol.AppendMessage(append(buffer, header[:]...), entry.Message)
 }
 
 func (t *Transcript) spillTail() error {
@@ -85,16 +103,26 @@ func (t *Transcript) spillTail() error {
 			return err
 		}
 	}
-	if _, err := t.file.Write(t.tail); err != nil {
+	buffer := spillBuffers.Get().(*[]byte)
+	defer spillBuffers.Put(buffer)
+	*buffer = (*buffer)[:0]
+	for _, spilled := range t.tail {
+		*buffer = appendEntry(*buffer, spilled.Entry)
+	}
+	if _, err := t.file.Write(*buffer); err != nil {
 		return err
 	}
-	t.spilledSize += int64(len(t.tail))
-	t.tail = t.tail[:0]
+	clear(t.tail)
+	t.spilledSize, t.tail, t.tailSize = t.size, t.tail[:0], 0
 	return nil
 }
 
 // Read returns the entry at offset and the offset of the next one.
 func (t *Transcript) Read(offset int64) (Entry, int64, error) {
+	if offset >= t.spilledSize {
+		found := &t.tail[sort.Search(len(t.tail), func(index int) bool { return t.tail[index].endOffset > offset })]
+		return found.Entry, found.endOffset, nil
+	}
 	var header [headerSize]byte
 	if err := t.readAt(header[:], offset); err != nil {
 		return Entry{}, 0, err
@@ -113,12 +141,7 @@ func (t *Transcript) Read(offset int64) (Entry, int64, error) {
 	}, offset + headerSize + int64(len(encoded)), err
 }
 
-// readAt relies on entries never spanning the file and the tail.
 func (t *Transcript) readAt(buffer []byte, offset int64) error {
-	if offset >= t.spilledSize {
-		copy(buffer, t.tail[offset-t.spilledSize:])
-		return nil
-	}
 	if _, err := t.file.ReadAt(buffer, offset); err != nil {
 		return fmt.Errorf("read transcript at offset %d: %w", offset, err)
 	}
