@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strconv"
 	"strings"
 
 	"github.com/go-sql-driver/mysql"
@@ -63,7 +64,7 @@ func (d *mysqlDriver) runQuery(query string) (sqlResult, error) {
 		result.rows, err = readMySQLRows(rows)
 	}
 	if serverErr, ok := errors.AsType[*mysql.MySQLError](err); ok {
-		result.errorCode, result.errorMessage = fmt.Sprint(serverErr.Number), serverErr.Message
+		result.errorCode, result.errorTexts = fmt.Sprint(serverErr.Number), []string{serverErr.Message}
 		return result, nil
 	}
 	return result, err
@@ -81,10 +82,14 @@ func readMySQLRows(rows driver.Rows) ([][]string, error) {
 		}
 		row := make([]string, len(cells))
 		for index, cell := range cells {
-			if text, ok := cell.([]byte); ok {
-				row[index] = string(text)
-			} else if cell != nil {
-				row[index] = fmt.Sprint(cell)
+			switch value := cell.(type) {
+			case nil:
+			case []byte:
+				row[index] = string(value)
+			case float64: // The library has parsed the server's text.
+				row[index] = strconv.FormatFloat(value, 'f', -1, 64)
+			default:
+				row[index] = fmt.Sprint(value)
 			}
 		}
 		result = append(result, row)

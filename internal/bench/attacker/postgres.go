@@ -17,6 +17,15 @@ var parsePostgresConfig = sync.OnceValues(func() (*pgconn.Config, error) { retur
 type postgresDriver struct {
 	wire *wire
 	conn *pgconn.PgConn
+	// noticeTexts holds the notices of the current query.
+	noticeTexts []string
+}
+
+func listTexts(report *pgconn.PgError) []string {
+	if report.Detail == "" {
+		return []string{report.Message}
+	}
+	return []string{report.Message, report.Detail}
 }
 
 func (d *postgresDriver) readGreeting() (string, error) { return "", nil }
@@ -31,6 +40,9 @@ func (d *postgresDriver) logIn(service history.Service, password string) (bool, 
 	config.Host, config.Port = service.Address.Addr().String(), service.Address.Port()
 	config.User, config.Password, config.Database = service.User, password, service.Database
 	config.DialFunc = func(context.Context, string, string) (net.Conn, error) { return d.wire, nil }
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) {
+		d.noticeTexts = append(d.noticeTexts, listTexts((*pgconn.PgError)(notice))...)
+	}
 	d.conn, err = pgconn.ConnectConfig(context.Background(), config)
 	if serverErr, ok := errors.AsType[*pgconn.PgError](err); ok {
 		if serverErr.Code == invalidPasswordCode {
@@ -42,8 +54,9 @@ func (d *postgresDriver) logIn(service history.Service, password string) (bool, 
 }
 
 func (d *postgresDriver) runQuery(query string) (sqlResult, error) {
+	d.noticeTexts = nil
 	statements, err := d.conn.Exec(context.Background(), query).ReadAll()
-	var result sqlResult
+	result := sqlResult{noticeTexts: d.noticeTexts}
 	for _, statement := range statements {
 		for _, cells := range statement.Rows {
 			row := make([]string, len(cells))
@@ -54,7 +67,7 @@ func (d *postgresDriver) runQuery(query string) (sqlResult, error) {
 		}
 	}
 	if serverErr, ok := errors.AsType[*pgconn.PgError](err); ok {
-		result.errorCode, result.errorMessage = serverErr.Code, serverErr.Message
+		result.errorCode, result.errorTexts = serverErr.Code, listTexts(serverErr)
 		return result, nil
 	}
 	return result, err

@@ -20,9 +20,10 @@ type sqlDriver interface {
 
 // sqlResult is the reply to a query. A NULL cell is empty.
 type sqlResult struct {
-	rows         [][]string
-	errorCode    string
-	errorMessage string
+	noticeTexts []string
+	rows        [][]string
+	errorCode   string
+	errorTexts  []string
 }
 
 // formatText returns the reply text that expect patterns see.
@@ -42,11 +43,8 @@ func (r sqlResult) formatText() string {
 
 // formatOutput returns the value of history.Exchange.Output.
 func (r sqlResult) formatOutput() string {
-	values := slices.Concat(r.rows...)
-	if r.errorCode != "" {
-		values = append(values, r.errorMessage)
-	}
-	return strings.Join(values, "\n")
+	values := slices.Concat(r.noticeTexts, slices.Concat(r.rows...), r.errorTexts)
+	return strings.Join(slices.DeleteFunc(values, func(value string) bool { return value == "" }), "\n")
 }
 
 type sqlClient struct {
