@@ -1,9 +1,32 @@
 export CGO_ENABLED := 0
 
-.PHONY: build demo test lint fuzz clean
+# The date of the last commit orders the versions of packages.
+VERSION ?= $(or $(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M%S --format=0.1.0+%cd.%h 2>/dev/null),0.1.0)
+PREFIX ?= /usr/local
+BIN ?= bin
+DEB ?= $(BIN)
+
+.PHONY: build install deb demo test lint fuzz clean
 
 build:
-	go build -trimpath -o bin/ ./cmd/...
+	go build -trimpath -ldflags '-X decoysplice/internal/release.version=$(VERSION)' -o $(BIN)/ ./cmd/...
+
+# Does not rebuild, so that `make && sudo make install` needs no Go for root.
+install:
+	test -x $(BIN)/decoysplice || $(MAKE) build
+	install -D -t $(DESTDIR)$(PREFIX)/bin $(BIN)/decoysplice
+	for file in $$(cd deploy/systemd && find . -type f); do \
+		install -D -m 644 deploy/systemd/$$file $(DESTDIR)$(PREFIX)/lib/systemd/system/$$file || exit; done
+	install -D -m 644 deploy/sysusers.conf $(DESTDIR)$(PREFIX)/lib/sysusers.d/decoysplice.conf
+	install -D -m 644 deploy/tmpfiles.conf $(DESTDIR)$(PREFIX)/lib/tmpfiles.d/decoysplice.conf
+	install -D -m 644 -t $(DESTDIR)$(PREFIX)/share/decoysplice deploy/monitoring/alerts.yaml deploy/monitoring/dashboard.json
+	install -D -m 644 -t $(DESTDIR)$(PREFIX)/share/doc/decoysplice docs/*.md
+
+deb: build
+	rm -rf $(BIN)/staging
+	$(MAKE) install DESTDIR=$(BIN)/staging PREFIX=/usr
+	VERSION=$(VERSION) GOARCH=$$(go env GOARCH) STAGING_DIRECTORY=$(BIN)/staging \
+		go tool -modfile tools/go.mod nfpm package --config deploy/debian/nfpm.yaml --packager deb --target $(DEB)
 
 demo: build
 	@scripts/install-packages lab

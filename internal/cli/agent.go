@@ -19,6 +19,7 @@ import (
 	"decoysplice/internal/control"
 	"decoysplice/internal/dataplane/contain"
 	"decoysplice/internal/event"
+	"decoysplice/internal/monitor"
 	"decoysplice/internal/netio"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/protocol/adapters"
@@ -53,7 +54,7 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 		return err
 	}
 	defer firewall.Close()
-	member, err := control.Join(command.Context(), process.deployment, process.credentials, process.node)
+	member, err := process.joinCluster(command.Context())
 	if err != nil {
 		return err
 	}
@@ -88,6 +89,7 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 		return err
 	}
 	defer sink.Close()
+	server.RegisterMetrics(process.monitor)
 	server.Serve(command.Context(), tls.NewListener(netio.WrapListener(listener), process.credentials.ServerConfig(pki.RoleProxy, pki.RoleOperator)))
 	return nil
 }
@@ -106,17 +108,21 @@ func haveEqualHosts(first, second config.Agent) bool {
 
 // egressLog is an agent's own stream in the capture log.
 type egressLog struct {
-	writer *writer.Writer
-	stream *writer.Stream
+	writer   *writer.Writer
+	stream   *writer.Stream
+	attempts monitor.CounterSet
 }
 
 func openEgressLog(member *control.Member, process roleProcess) egressLog {
 	output := writer.New(writer.Options{Name: process.node.Name, TLS: process.credentials.ClientConfig(pki.RoleCapture)})
 	member.Watch(func(state control.State) { output.SetNodes(state.Deployment.Captures) })
-	return egressLog{writer: output, stream: output.OpenStream(record.NewSessionID())}
+	output.RegisterMetrics(process.monitor)
+	attempts := process.monitor.NewCounterSet("egress_events_total", "Logged attempts of decoys to reach other hosts.", "action", "blocked", "sinkholed")
+	return egressLog{writer: output, attempts: attempts, stream: output.OpenStream(record.NewSessionID())}
 }
 
 func (l egressLog) appendEvent(attempt event.Egress) {
+	l.attempts.Increment(attempt.Action)
 	if l.writer.GetStatistics().BacklogBytes < egressBacklogLimit {
 		l.stream.AppendEvent(attempt)
 	}

@@ -37,7 +37,7 @@ func runCapture(command *cobra.Command, process roleProcess) error {
 	if err != nil {
 		return err
 	}
-	member, err := control.Join(command.Context(), process.deployment, process.credentials, process.node)
+	member, err := process.joinCluster(command.Context())
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
@@ -56,6 +56,7 @@ func runCapture(command *cobra.Command, process roleProcess) error {
 			member.RejectState(state, err)
 		}
 	})
+	server.RegisterMetrics(process.monitor)
 	server.Serve(command.Context(), listener)
 	return nil
 }

@@ -19,7 +19,7 @@ import (
 
 func newConfigCommand() *cobra.Command {
 	command := &cobra.Command{Use: "config", Short: "Check the deployment file or apply it to the cluster"}
-	command.AddCommand(newConfigCheckCommand(), newConfigApplyCommand())
+	command.AddCommand(newConfigCheckCommand(), newConfigApplyCommand(), newConfigPrometheusCommand())
 	return command
 }
 

@@ -14,6 +14,6 @@ func newControllerCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return controller.Run(command.Context(), process.deployment, node, process.credentials)
+		return controller.Run(command.Context(), process.deployment, node, process.credentials, process.monitor)
 	})
 }

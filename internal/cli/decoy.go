@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/netip"
 
@@ -19,7 +18,13 @@ func newDecoyCommand() *cobra.Command {
 		Use:   "decoy --config FILE --name NAME",
 		Short: "Run the emulators or sandbox machines of a decoy host",
 		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return runDecoyHost(command, configPath, name) },
+	}
+	logging := addLoggerFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := logging.installLogger(command, name); err != nil {
+			return err
+		}
+		return runDecoyHost(command, configPath, name)
 	}
 	command.Flags().StringVar(&configPath, "config", config.FileName, "deployment `file`")
 	command.Flags().StringVar(&name, "name", "", "this decoy host's `name` in the deployment file")
@@ -28,7 +33,6 @@ func newDecoyCommand() *cobra.Command {
 }
 
 func runDecoyHost(command *cobra.Command, configPath, name string) error {
-	slog.SetDefault(slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)).With("node", name))
 	deployment, err := config.Load(configPath)
 	if err != nil {
 		return err

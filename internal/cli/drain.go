@@ -9,17 +9,19 @@ import (
 	"decoysplice/internal/config"
 	"decoysplice/internal/control"
 	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/monitor"
+	"decoysplice/internal/pki"
 )
 
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain NAME",
-		Short: "Send no new sessions to a proxy or decoy, and let its sessions continue",
+		Short: "Send no new sessions to a proxy, a decoy or an agent's decoys, and let its sessions continue",
 		Args:  cobra.ExactArgs(1),
 	}
 	flags := addDeploymentFlags(command)
 	undo := command.Flags().Bool("undo", false, "send new sessions to it again")
-	wait := command.Flags().Bool("wait", false, "return when the proxy has no connection left")
+	wait := command.Flags().Bool("wait", false, "return when the proxy or agent has no session left")
 	command.MarkFlagsMutuallyExclusive("undo", "wait")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		cluster, err := flags.connectToCluster()
@@ -27,11 +29,15 @@ func newDrainCommand() *cobra.Command {
 			return err
 		}
 		name := arguments[0]
-		if _, err := config.Find(cluster.deployment.Proxies, name); err != nil && *wait {
-			return fmt.Errorf("--wait needs a proxy: %w", err)
+		node, _ := cluster.deployment.FindNode(name)
+		if *wait && node.Role != pki.RoleProxy && node.Role != pki.RoleAgent {
+			return fmt.Errorf("--wait needs a proxy or an agent, and %q is neither", name)
 		}
-		if err := cluster.applyChange(command, control.Change{Drain: map[string]bool{name: !*undo}}); err != nil || !*wait {
+		if err := cluster.applyChange(command, buildDrainChange(cluster.deployment, name, !*undo)); err != nil || !*wait {
 			return err
+		}
+		if node.Role == pki.RoleAgent {
+			return monitorClient{node: node, credentials: cluster.credentials}.waitForNoLeases(command)
 		}
 		return cluster.waitUntilDrained(command, name)
 	}
@@ -59,6 +65,36 @@ func (c *clusterClient) waitUntilDrained(command *cobra.Command, name string) er
 		}
 		if previousCount = flowCount; flowCount == 0 && bucketCount == 0 {
 			return nil
+		}
+	}
+}
+
+func buildDrainChange(deployment *config.Deployment, name string, drained bool) control.Change {
+	agent, err := config.Find(deployment.Agents, name)
+	if err != nil {
+		return control.Change{Drain: map[string]bool{name: drained}}
+	}
+	change := control.Change{Drain: map[string]bool{}}
+	for _, host := range agent.Hosts {
+		for _, decoy := range host.Decoys {
+			change.Drain[decoy.Name] = drained
+		}
+	}
+	return change
+}
+
+func (c monitorClient) waitForNoLeases(command *cobra.Command) error {
+	for previousCount := -1.0; ; time.Sleep(time.Second) {
+		metrics, err := c.fetchPath(command.Context(), "/metrics", 0)
+		if err != nil {
+			return err
+		}
+		leaseCount, err := monitor.SumGauge(metrics, "leases_active")
+		if err == nil && leaseCount != previousCount {
+			fmt.Fprintf(command.OutOrStdout(), "Leases on %s: %.0f\n", c.node.Name, leaseCount)
+		}
+		if previousCount = leaseCount; err != nil || leaseCount == 0 {
+			return err
 		}
 	}
 }

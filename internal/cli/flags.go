@@ -2,18 +2,23 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/config"
+	"decoysplice/internal/control"
 	"decoysplice/internal/lab"
+	"decoysplice/internal/monitor"
 	"decoysplice/internal/pki"
+	"decoysplice/internal/release"
 )
 
 // deploymentFlags selects the deployment on which a person's command acts.
@@ -75,12 +80,36 @@ type roleProcess struct {
 	deployment  *config.Deployment
 	node        config.Node
 	credentials *pki.Credentials
+	monitor     *monitor.Monitor
+}
+
+// joinCluster follows the controllers until ctx ends.
+func (p roleProcess) joinCluster(ctx context.Context) (*control.Member, error) {
+	member, err := control.Join(ctx, p.deployment, p.credentials, p.node)
+	if err == nil {
+		member.RegisterMetrics(p.monitor)
+	}
+	return member, err
+}
+
+func (p roleProcess) startMonitor(ctx context.Context) error {
+	listener, err := net.Listen("tcp", p.node.MetricsAddress().String())
+	if err != nil {
+		return fmt.Errorf("listen on the metrics_port: %w", err)
+	}
+	go func() {
+		if err := p.monitor.Serve(ctx, listener, p.credentials); err != nil {
+			slog.Error("metrics are no longer served", "error", err)
+		}
+	}()
+	return nil
 }
 
 // newRoleCommand returns `decoysplice ROLE --config F --name N`. When run is
 // called, the node's directory exists and the default logger names the node.
 func newRoleCommand(role pki.Role, summary string, run func(*cobra.Command, roleProcess) error) *cobra.Command {
 	var configPath, name string
+	var logging *loggerFlags
 	command := &cobra.Command{
 		Use:   string(role) + " --config FILE --name NAME",
 		Short: summary,
@@ -90,10 +119,14 @@ func newRoleCommand(role pki.Role, summary string, run func(*cobra.Command, role
 			if err != nil {
 				return err
 			}
-			slog.SetDefault(slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)).With("node", name))
+			if err := errors.Join(logging.installLogger(command, name), process.startMonitor(command.Context())); err != nil {
+				return err
+			}
+			slog.Info("starting", "role", role, "version", release.GetVersion())
 			return run(command, process)
 		},
 	}
+	logging = addLoggerFlags(command)
 	command.Flags().StringVar(&configPath, "config", config.FileName, "deployment `file`")
 	command.Flags().StringVar(&name, "name", "", "this node's `name` in the deployment file")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
@@ -113,7 +146,7 @@ func loadRoleProcess(configPath, name string, role pki.Role) (roleProcess, error
 	if err != nil {
 		return roleProcess{}, err
 	}
-	return roleProcess{deployment: deployment, node: node, credentials: credentials}, os.MkdirAll(node.Directory, 0o700)
+	return roleProcess{deployment: deployment, node: node, credentials: credentials, monitor: monitor.New()}, os.MkdirAll(node.Directory, 0o700)
 }
 
 func loadRoleCredentials(deployment *config.Deployment, name string, role pki.Role) (*pki.Credentials, error) {

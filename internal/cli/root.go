@@ -12,6 +12,7 @@ func NewRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newInitCommand(), newConfigCommand(), newStatusCommand(), newFlowsCommand(), newDrainCommand())
+	root.AddCommand(newHealthCommand(), newMetricsCommand(), newProfileCommand(), newVersionCommand())
 	root.AddCommand(newControllerCommand(), newSwitchCommand(), newLabCommand())
 	root.AddCommand(newRulesCommand(), newPersonaCommand())
 	root.AddCommand(newCaptureCommand(), newSessionsCommand(), newExportCommand(), newConsoleCommand())

@@ -4,7 +4,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/config"
-	"decoysplice/internal/control"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/pki"
 )
@@ -15,10 +14,10 @@ func newSwitchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		member, err := control.Join(command.Context(), process.deployment, process.credentials, process.node)
+		member, err := process.joinCluster(command.Context())
 		if err != nil {
 			return err
 		}
-		return steer.RunSwitch(command.Context(), node, process.credentials, member.GetState)
+		return steer.RunSwitch(command.Context(), node, process.credentials, member.GetState, process.monitor)
 	})
 }

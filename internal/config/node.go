@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/netip"
 	"path/filepath"
 	"regexp"
@@ -11,16 +12,17 @@ import (
 	"decoysplice/internal/pki"
 )
 
-// The names of the certificates that people use.
+// The names of the certificates that people and their tools use.
 const (
 	OperatorName = "operator"
 	AnalystName  = "analyst"
+	MonitorName  = "monitor"
 )
 
 var (
 	// A node's name is part of file names, so it excludes path separators.
 	nodeNamePattern   = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
-	reservedNodeNames = []string{pki.AuthorityName, OperatorName, AnalystName}
+	reservedNodeNames = []string{pki.AuthorityName, OperatorName, AnalystName, MonitorName}
 )
 
 // Node is what the processes of all roles have in common.
@@ -31,10 +33,20 @@ type Node struct {
 	Machine string `yaml:"machine,omitempty"`
 	// Address is where the node listens and where the others reach it.
 	Address netip.AddrPort `yaml:"address"`
+	// MetricsPort serves metrics, health checks and profiles. It defaults to the
+	// port of Address plus metricsPortOffset.
+	MetricsPort uint16 `yaml:"metrics_port,omitempty"`
 	// Directory holds the node's files. It defaults to data/NAME.
 	Directory string `yaml:"directory,omitempty"`
 	// Role follows from the section that lists the node.
 	Role pki.Role `yaml:"-"`
+}
+
+const metricsPortOffset = 5
+
+// MetricsAddress returns where the node serves its metrics.
+func (n *Node) MetricsAddress() netip.AddrPort {
+	return netip.AddrPortFrom(n.Address.Addr(), n.MetricsPort)
 }
 
 func (n *Node) getNode() *Node { return n }
@@ -78,7 +90,7 @@ func (d *Deployment) FindNode(name string) (Node, bool) {
 // ListCertificateRoles returns the role of each certificate that the deployment
 // needs, by name.
 func (d *Deployment) ListCertificateRoles() map[string]pki.Role {
-	roles := map[string]pki.Role{OperatorName: pki.RoleOperator, AnalystName: pki.RoleAnalyst}
+	roles := map[string]pki.Role{OperatorName: pki.RoleOperator, AnalystName: pki.RoleAnalyst, MonitorName: pki.RoleMonitor}
 	for _, node := range d.ListNodes() {
 		roles[node.Name] = node.Role
 	}
@@ -141,7 +153,14 @@ func (r nodeRegistry) validateNode(v validator, node *Node) {
 	if !ip.IsValid() || ip.IsUnspecified() || node.Address.Port() == 0 {
 		v.at("address").reportf("node %q needs an address IP:PORT that the other nodes can reach", node.Name)
 	}
+	_, isDuplicate := r.addresses[node.Address]
 	r.reserveAddress(v.at("address"), node.Address, node.Name)
+	if node.MetricsPort == 0 && node.Address.Port() > math.MaxUint16-metricsPortOffset {
+		v.at("address").reportf("node %q listens on port %d and needs a metrics_port", node.Name, node.Address.Port())
+	}
+	if node.MetricsPort = cmp.Or(node.MetricsPort, node.Address.Port()+metricsPortOffset); !isDuplicate {
+		r.reserveAddress(v.at("metrics_port"), node.MetricsAddress(), node.Name)
+	}
 	for _, service := range v.deployment.Services {
 		if service.Addresses.Contains(ip) {
 			v.at("address").reportf("address %s is among the public addresses %s", ip, service.Addresses)

@@ -75,6 +75,13 @@ func (m *Member) RejectState(state State, cause error) {
 	m.rejection.Store(&Report{SettingsVersion: state.Version, Failure: cause.Error()})
 }
 
+func (m *Member) getFailure(state State) string {
+	if rejection := m.rejection.Load(); rejection != nil && rejection.SettingsVersion == state.Version {
+		return rejection.Failure
+	}
+	return ""
+}
+
 func (m *Member) followControllers(ctx context.Context, client *Client) {
 	defer client.Close()
 	var retryInterval time.Duration
@@ -103,9 +110,7 @@ func (m *Member) followControllers(ctx context.Context, client *Client) {
 func (m *Member) pollOnce(ctx context.Context, client *Client) error {
 	current := m.GetState()
 	report := current.getReport()
-	if rejection := m.rejection.Load(); rejection != nil && rejection.SettingsVersion == current.Version {
-		report.Failure = rejection.Failure
-	}
+	report.Failure = m.getFailure(current)
 	update, err := Call(ctx, client, Poll, report)
 	if err != nil {
 		return err

@@ -10,13 +10,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 )
 
 // Role is the function that a certificate authorizes.
 type Role string
 
 // The roles. An analyst reads the capture log and the cluster's status; an
-// operator may also change the cluster.
+// operator may also change the cluster. A monitor reads only metrics and health.
 const (
 	RoleController Role = "controller"
 	RoleSwitch     Role = "switch"
@@ -25,6 +26,7 @@ const (
 	RoleAgent      Role = "agent"
 	RoleOperator   Role = "operator"
 	RoleAnalyst    Role = "analyst"
+	RoleMonitor    Role = "monitor"
 )
 
 // ServerName returns the DNS name that all certificates of the role hold, and
@@ -80,6 +82,9 @@ func Load(directory, name string) (*Credentials, error) {
 	}
 	return &Credentials{Name: name, Role: role, certificate: certificate, roots: roots}, nil
 }
+
+// GetExpiry returns when the certificate expires.
+func (c *Credentials) GetExpiry() time.Time { return c.certificate.Leaf.NotAfter }
 
 // ServerConfig returns a configuration that accepts only clients whose role is
 // in allowed.

@@ -3,6 +3,9 @@ package proxy
 import (
 	"context"
 	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/dataplane/gate"
@@ -22,6 +25,7 @@ type capturedConn struct {
 	barrier atomic.Uint64
 	// wireSequence is that of the latest wire record. gate.Conn serializes its use.
 	wireSequence uint64
+	waitSeconds  prometheus.Observer
 }
 
 func (c *capturedConn) raiseBarrier(sequence uint64) {
@@ -51,9 +55,11 @@ func (c *capturedConn) ReadBuffer() (*netio.Buffer, int, error) {
 }
 
 func (c *capturedConn) Write(data []byte) (int, error) {
+	startTime := time.Now()
 	if err := c.log.WaitDurable(c.ctx, c.barrier.Load()); err != nil {
 		return 0, err
 	}
+	c.waitSeconds.Observe(time.Since(startTime).Seconds())
 	return c.Conn.Write(data)
 }
 

@@ -40,6 +40,9 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	source, target := tuple.Source, tuple.Destination
 	personaName, protocolName, found := current.deployment.FindService(target)
 	if !found || !s.capture.Available() {
+		if found {
+			s.metrics.rejections.Increment("capture")
+		}
 		s.gate.Reject(socket)
 		return
 	}
@@ -51,6 +54,8 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	}
 	c.socket.log = s.capture.OpenStream(sessionID)
 	defer c.socket.log.Close()
+	c.socket.waitSeconds = s.metrics.captureWait
+	s.metrics.sessions.Increment(protocolName)
 	c.socket.ctx, c.socket.cancel = context.WithCancel(ctx)
 	defer c.socket.cancel()
 
@@ -97,6 +102,7 @@ func (c *connection) converse(ctx context.Context, socket *net.TCPConn) (reason 
 }
 
 func (c *connection) refuse(cause error) {
+	c.server.metrics.rejections.Increment("limit")
 	c.Record(event.Refusal{Request: "connection", Detail: cause.Error()})
 	if refuser, ok := c.adapter.(protocol.Refuser); ok {
 		defer time.AfterFunc(refusalTimeout, func() { c.socket.Close() }).Stop()
@@ -114,6 +120,7 @@ func (c *connection) shutDown() {
 // reportPanic logs a recovered panic, which ends only its own session, and
 // returns the reason for the session's Close event.
 func (c *connection) reportPanic(cause any) string {
+	c.server.metrics.rejections.Increment("panic")
 	slog.Error("session panicked", "session", c.binding.SessionID, "cause", cause, "stack", string(debug.Stack()))
 	return fmt.Sprint("panic: ", cause)
 }

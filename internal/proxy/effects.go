@@ -54,6 +54,7 @@ func (e *effects) Consume(input protocol.Message) {
 }
 
 func (e *effects) Record(details event.Event) {
+	(*relay)(e).countEvent(details)
 	sequence := e.socket.log.AppendEvent(details)
 	// Like a commit, the first primary's name is durable before its first byte.
 	if _, namesOwner := details.(event.Attach); namesOwner {
@@ -64,6 +65,7 @@ func (e *effects) Record(details event.Event) {
 
 func (e *effects) Commit(commit event.Commit) {
 	r := (*relay)(e)
+	r.countEvent(commit)
 	e.socket.log.NotifyDurable(e.socket.log.AppendEvent(commit), func() {
 		go func() {
 			defer r.recoverPanic()

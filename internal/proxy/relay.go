@@ -46,7 +46,9 @@ type relay struct {
 	// closeReason is set once the machine has finished or has been abandoned.
 	closeReason string
 	drainTimer  *time.Timer
-	splice      spliceState
+	// handoffStartTime is zero unless an escalation awaits its outcome.
+	handoffStartTime time.Time
+	splice           spliceState
 }
 
 func newRelay(c *connection, attacker protocol.Conn) *relay {

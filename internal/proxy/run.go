@@ -19,6 +19,7 @@ import (
 	"decoysplice/internal/dataplane/splice"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/hrtimer"
+	"decoysplice/internal/monitor"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/pool"
@@ -26,7 +27,7 @@ import (
 )
 
 // Run runs the proxy node until ctx ends.
-func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, member *control.Member) error {
+func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, member *control.Member, nodeMonitor *monitor.Monitor) error {
 	state := member.GetState()
 	initial, err := loadSettings(state, nil)
 	if err != nil {
@@ -67,6 +68,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	defer s.closeCapture()
 	s.decoys = pool.New(pool.Options{Name: node.Name, TLS: credentials.ClientConfig(pki.RoleAgent)})
 	defer s.decoys.Close()
+	s.registerMetrics(nodeMonitor)
 
 	group, ctx := errgroup.WithContext(ctx)
 	member.Watch(func(state control.State) {

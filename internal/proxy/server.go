@@ -30,6 +30,7 @@ type server struct {
 	identities *persona.Identities
 	scheduler  *hrtimer.Scheduler
 	admission  admission
+	metrics    metrics
 	startTime  time.Time
 	started    atomic.Bool
 	settings   atomic.Pointer[settings]

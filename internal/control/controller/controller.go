@@ -22,6 +22,7 @@ import (
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/control"
+	"decoysplice/internal/monitor"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/rpc"
 )
@@ -44,7 +45,7 @@ type controller struct {
 }
 
 // Run runs the controller node until ctx ends.
-func Run(ctx context.Context, deployment *config.Deployment, node config.Controller, credentials *pki.Credentials) error {
+func Run(ctx context.Context, deployment *config.Deployment, node config.Controller, credentials *pki.Credentials, metrics *monitor.Monitor) error {
 	settings, err := control.ReadSettings(deployment)
 	if err != nil {
 		return err
@@ -57,6 +58,11 @@ func Run(ctx context.Context, deployment *config.Deployment, node config.Control
 	}
 	c := &controller{node: node, deployment: deployment, initialSettings: settings, peerClient: rpc.NewClient(credentials.ClientConfig(pki.RoleController))}
 	defer c.peerClient.Close()
+	metrics.SetReadinessCheck(c.checkReadiness)
+	metrics.AddFlag("controller_leader", "1 if this controller leads.", func() bool {
+		current := c.store.Load()
+		return current != nil && current.server.Leader() == current.server.MemberID()
+	})
 
 	mux := http.NewServeMux()
 	requestAdmission.Handle(mux, c.admitPeer)
@@ -75,6 +81,13 @@ func Run(ctx context.Context, deployment *config.Deployment, node config.Control
 		return nil
 	})
 	return group.Wait()
+}
+
+func (c *controller) checkReadiness() error {
+	if current := c.store.Load(); current == nil || current.server.Leader() == 0 {
+		return errNotReady
+	}
+	return nil
 }
 
 func handleWhenReady[Request, Response any](c *controller, mux *http.ServeMux, method rpc.Method[Request, Response], handler func(*store, context.Context, string, Request) (Response, error)) {

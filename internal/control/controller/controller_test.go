@@ -15,6 +15,7 @@ import (
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/control"
+	"decoysplice/internal/monitor"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/rpc"
 	"decoysplice/internal/testenv"
@@ -68,7 +69,7 @@ func (c *testCluster) startControllers(indexes ...int) {
 		node := c.deployment.Controllers[index]
 		ctx, cancel := context.WithCancel(c.t.Context())
 		credentials, result := c.loadCredentials(node.Name), make(chan error, 1)
-		go func() { result <- Run(ctx, c.deployment, node, credentials) }()
+		go func() { result <- Run(ctx, c.deployment, node, credentials, monitor.New()) }()
 		c.stop[index] = sync.OnceFunc(func() {
 			cancel()
 			c.requireNoError(<-result)

@@ -18,6 +18,7 @@ import (
 	"decoysplice/internal/control"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/flowtable"
+	"decoysplice/internal/monitor"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/rpc"
 )
@@ -41,7 +42,7 @@ type installation struct {
 
 // RunSwitch runs the switch node until ctx ends. getState returns the current
 // cluster state. Traffic continues on the last rules afterwards.
-func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credentials, getState func() control.State) error {
+func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credentials, getState func() control.State, metrics *monitor.Monitor) error {
 	// Listening first keeps a second process from touching the kernel state.
 	listener, err := tls.Listen("tcp", node.Address.String(), credentials.ServerConfig(GetFlows.Roles...))
 	if err != nil {
@@ -55,6 +56,7 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 	defer tunnel.close()
 	s := &flowSwitch{node: node, tunnel: tunnel, client: rpc.NewClient(credentials.ClientConfig(pki.RoleProxy))}
 	defer s.client.Close()
+	s.registerMetrics(metrics)
 
 	mux := http.NewServeMux()
 	GetFlows.Handle(mux, s.getFlows)

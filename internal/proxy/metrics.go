@@ -1,0 +1,79 @@
+package proxy
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"decoysplice/internal/event"
+	"decoysplice/internal/monitor"
+)
+
+// metrics counts the events of all sessions of a proxy.
+type metrics struct {
+	sessions, rejections, handoffs, aborts, commits, votes monitor.CounterSet
+	handoffStall, captureWait                              prometheus.Observer
+}
+
+func (s *server) registerMetrics(m *monitor.Monitor) {
+	latencyBounds := []float64{0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 5}
+	s.metrics = metrics{
+		sessions:     m.NewCounterSet("sessions_total", "Attacker connections.", "protocol", s.settings.Load().deployment.ListProtocols()...),
+		rejections:   m.NewCounterSet("sessions_failed_total", "Connections that the proxy refused or lost by its own fault.", "cause", "limit", "capture", "panic"),
+		handoffs:     m.NewCounterSet("handoffs_total", "Escalations by their first outcome.", "outcome", "committed", "aborted"),
+		aborts:       m.NewCounterSet("handoff_aborts_total", "Aborted handoffs.", "cause", "divergence", "hold timeout", "no slot", "pinned", "attacker"),
+		commits:      m.NewCounterSet("commits_total", "Changes of a session's primary decoy.", "cause", event.CauseHandoff, event.CauseVote, event.CauseFailover),
+		votes:        m.NewCounterSet("votes_total", "Multicast exchanges.", "outcome", "clean", "fallback"),
+		handoffStall: m.NewHistogram("handoff_stall_seconds", "Time from an escalation to its first outcome.", latencyBounds...),
+		captureWait:  m.NewHistogram("capture_wait_seconds", "Time for which a write to an attacker waited for the capture log.", latencyBounds...),
+	}
+	m.AddGauge("sessions_active", "Live attacker connections.", func() float64 {
+		s.admission.mutex.Lock()
+		defer s.admission.mutex.Unlock()
+		return float64(s.admission.totalCount)
+	})
+	m.AddFlag("decoys_available", "1 if every kind of decoy has an available member.", s.decoys.Ready)
+	s.capture.RegisterMetrics(m)
+	m.SetReadinessCheck(func() error {
+		switch {
+		case !s.capture.Available():
+			return errors.New("fewer than 2 capture machines accept writes")
+		case !s.isReady():
+			return errors.New("waiting for decoys")
+		}
+		return nil
+	})
+}
+
+// countEvent takes the events of the session's machine, under the relay's mutex.
+func (r *relay) countEvent(details event.Event) {
+	counters := &r.server.metrics
+	switch details := details.(type) {
+	case event.HandoffBegin:
+		r.handoffStartTime = time.Now()
+	case event.HandoffAbort:
+		cause, _, _ := strings.Cut(details.Cause, ":")
+		counters.aborts.Increment(cause)
+		r.countHandoff("aborted")
+	case event.Commit:
+		if counters.commits.Increment(details.Cause); details.Cause == event.CauseHandoff {
+			r.countHandoff("committed")
+		}
+	case event.Vote:
+		if details.Fallback {
+			counters.votes.Increment("fallback")
+		} else {
+			counters.votes.Increment("clean")
+		}
+	}
+}
+
+func (r *relay) countHandoff(outcome string) {
+	if !r.handoffStartTime.IsZero() {
+		r.server.metrics.handoffs.Increment(outcome)
+		r.server.metrics.handoffStall.Observe(time.Since(r.handoffStartTime).Seconds())
+		r.handoffStartTime = time.Time{}
+	}
+}

@@ -1,0 +1,91 @@
+package cluster_test
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
+	"decoysplice/internal/pki"
+	"decoysplice/internal/testenv"
+)
+
+// unitUserID needs no account.
+const unitUserID = "64123"
+
+func terminateNode(t *testing.T, running *labtest.Lab, name string) {
+	status, err := running.Status()
+	requireNoError(t, err)
+	for _, node := range status.Nodes {
+		if node.Name == name && node.PID > 0 {
+			requireNoError(t, syscall.Kill(node.PID, syscall.SIGTERM))
+			testenv.WaitUntil(t, name+" has exited", func() bool { return syscall.Kill(node.PID, 0) != nil })
+		}
+	}
+}
+
+// startAsUnit runs node without root, with only the capabilities of its systemd unit.
+func startAsUnit(t *testing.T, running *labtest.Lab, binary string, node config.Node) *exec.Cmd {
+	capabilities := "-all"
+	unit := readFile(t, "../../deploy/systemd/decoysplice-"+string(node.Role)+"@.service")
+	for _, name := range regexp.MustCompile(`CAP_(\w+)`).FindAllSubmatch(regexp.MustCompile(`AmbientCapabilities=.*`).Find(unit), -1) {
+		capabilities += ",+" + strings.ToLower(string(name[1]))
+	}
+	command := running.Command(node.Name, "setpriv", "--reuid", unitUserID, "--regid", unitUserID, "--clear-groups", "--no-new-privs",
+		"--inh-caps="+capabilities, "--ambient-caps="+capabilities,
+		binary, string(node.Role), "--config", filepath.Join(running.Directory, config.FileName), "--name", node.Name, "--log-format", "json")
+	log, err := os.Create(filepath.Join(running.Directory, lab.LogDirectoryName, node.Name+".log"))
+	requireNoError(t, err)
+	defer log.Close()
+	command.Stderr = log
+	requireNoError(t, command.Start())
+	return command
+}
+
+// The steps are those of docs/operations.md.
+func TestRollingUpgradeResetsNoSession(t *testing.T) {
+	t.Parallel()
+	testenv.RequireProgram(t, "setpriv")
+	running := startLab(t, lab.Options{})
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/release/release.go", Old: "var version string", New: `var version = "next"`})
+	deployment, err := running.LoadDeployment()
+	requireNoError(t, err)
+	requireNoError(t, os.Chmod(filepath.Dir(running.Directory), 0o755))
+	var upgraded []*exec.Cmd
+	t.Cleanup(func() {
+		for _, command := range upgraded {
+			_, _ = command.Process.Kill(), command.Wait() // Wait reports the kill.
+		}
+	})
+	sessions := startLoad(t, running)
+
+	order, nodes := []pki.Role{pki.RoleController, pki.RoleCapture, pki.RoleSwitch, pki.RoleAgent, pki.RoleProxy}, deployment.ListNodes()
+	slices.SortStableFunc(nodes, func(a, b config.Node) int { return slices.Index(order, a.Role) - slices.Index(order, b.Role) })
+	for _, node := range nodes {
+		holdsSessions := node.Role == pki.RoleProxy || node.Role == pki.RoleAgent
+		if holdsSessions {
+			running.RunCLI(t, "drain", node.Name)
+			sessions.replaceSessions()
+			running.RunCLI(t, "drain", node.Name, "--wait")
+		}
+		terminateNode(t, running, node.Name)
+		_ = exec.Command("chown", "-R", unitUserID, running.Directory).Run() // Other nodes' files come and go.
+		upgraded = append(upgraded, startAsUnit(t, running, binary, node))
+		running.RunCLI(t, "health", node.Name, "--wait", "1m")
+		if holdsSessions {
+			running.RunCLI(t, "drain", node.Name, "--undo")
+		}
+		if !bytes.Contains(running.RunCLI(t, "metrics", node.Name), []byte(`build_info{version="next"}`)) {
+			t.Errorf("%s does not run the new version", node.Name)
+		}
+	}
+	sessions.replaceSessions()
+}

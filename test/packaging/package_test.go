@@ -1,0 +1,52 @@
+// Package packaging_test checks the Debian package without installing it on the host.
+package packaging_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/testenv"
+)
+
+func runProgram(t *testing.T, name string, arguments ...string) string {
+	t.Helper()
+	output, err := exec.Command(testenv.RequireProgram(t, name), arguments...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s %q: %v\n%s", name, arguments, err, output)
+	}
+	return string(output)
+}
+
+func TestPackageHasWorkingExecutableAndRestrictedUnits(t *testing.T) {
+	testenv.RequireRoot(t)
+	testenv.RequireProgram(t, "systemd-analyze")
+	root, archive := t.TempDir(), filepath.Join(t.TempDir(), "test.deb")
+	runProgram(t, "make", "-C", "../..", "deb", "VERSION=1.2.3", "BIN="+t.TempDir(), "DEB="+archive)
+	runProgram(t, "dpkg-deb", "--raw-extract", archive, root)
+	if output := runProgram(t, root+"/usr/bin/decoysplice", "version"); !strings.HasPrefix(output, "decoysplice 1.2.3 ") {
+		t.Errorf("version is %q, expected 1.2.3", output)
+	}
+
+	runProgram(t, "mkdir", root+"/etc")
+	runProgram(t, "env", "DPKG_ROOT="+root, root+"/DEBIAN/postinst")
+	if target, err := os.Readlink(root + "/etc/decoysplice/data"); target != "/var/lib/decoysplice" {
+		t.Errorf("the data directory is %q, error %v", target, err)
+	}
+
+	// Every service depends on this target.
+	if err := os.WriteFile(root+"/usr/lib/systemd/system/sysinit.target", []byte("[Unit]\n"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	for _, role := range []string{"controller", "switch", "proxy", "capture", "agent", "decoy"} {
+		unit := "decoysplice-" + role + "@node-1.service"
+		if output := runProgram(t, "systemd-analyze", "verify", "--man=no", "--root", root, unit); output != "" {
+			t.Errorf("%s: %s", unit, output)
+		}
+		if role != "decoy" {
+			runProgram(t, "systemd-analyze", "security", "--offline=yes", "--threshold=30", "--root", root, unit)
+		}
+	}
+}
