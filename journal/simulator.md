@@ -60,7 +60,7 @@ faults, 357,550 handoffs, 1.1 million votes and 210,041 failovers. The default i
 3,000 schedules. Two copies on one machine showed in only 2 of them while durability was checked at writes alone,
 so it is now also checked when a batch completes.
 
-`go test -v ./test/faults` takes under 30 s. Its proxy dies at 20 points of a handoff or vote: an overlay build
+`go test -v ./test/faults` takes 23 to 44 s. Its proxy dies at 20 points of a handoff or vote: an overlay build
 matches a pattern against each session's effects and sends itself SIGKILL. Ranges of five runs:
 
 | Measurement | Time |
