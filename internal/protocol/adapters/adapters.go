@@ -5,6 +5,7 @@ import (
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/generic"
 	"decoysplice/internal/protocol/modbus"
+	"decoysplice/internal/protocol/postgres"
 	"decoysplice/internal/protocol/s7comm"
 	"decoysplice/internal/protocol/smtp"
 	"decoysplice/internal/protocol/ssh"
@@ -14,11 +15,12 @@ import (
 // framings, by protocol name. Each framing must have passed Validate.
 func New(framings map[string]generic.Framing) map[string]protocol.Adapter {
 	adapters := map[string]protocol.Adapter{
-		"modbus": modbus.Adapter{},
-		"raw":    generic.Raw{},
-		"s7comm": s7comm.Adapter{},
-		"smtp":   smtp.Adapter{},
-		"ssh":    ssh.New(),
+		"modbus":   modbus.Adapter{},
+		"postgres": postgres.Adapter{},
+		"raw":      generic.Raw{},
+		"s7comm":   s7comm.Adapter{},
+		"smtp":     smtp.Adapter{},
+		"ssh":      ssh.New(),
 	}
 	for name, framing := range framings {
 		adapters[name] = generic.New(framing)

@@ -1,0 +1,141 @@
+package postgres
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/md5"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"decoysplice/internal/event"
+	"decoysplice/internal/persona"
+)
+
+// AuthenticationKey is the key of Persona.Services that selects the password
+// scheme: "scram-sha-256" (the default), "md5" or "password".
+const AuthenticationKey = "authentication"
+
+// Codes of authentication requests.
+const (
+	authenticationOK           = 0
+	authenticationCleartext    = 3
+	authenticationMD5          = 5
+	authenticationSASL         = 10
+	authenticationSASLContinue = 11
+	authenticationSASLFinal    = 12
+)
+
+const md5SaltSize = 4
+
+// responseFormat describes how the server reads one kind of password frame.
+type responseFormat struct {
+	name      string
+	maxLength int
+	// location is that of the error for a frame of another type.
+	location string
+}
+
+var (
+	passwordFormat = responseFormat{"password", 65535, "auth.c:726:recv_password_packet"}
+	saslFormat     = responseFormat{"SASL", 1024, "auth-sasl.c:95:CheckSASLAuth"}
+
+	errResponseLength = errors.New("the authentication response has a wrong length")
+)
+
+func encodeAuthentication(code int, data string) []byte {
+	return EncodeFrame(TypeAuthentication, EncodeInt(code, 4), []byte(data))
+}
+
+// authenticate runs the persona's password scheme for user and records the
+// attempt. It returns the frames that precede AuthenticationOk.
+func (h *handshake) authenticate(user string) (finalFrames []byte, err error) {
+	attempt := event.Login{Method: cmp.Or(h.host.Persona().Services[Name][AuthenticationKey], "scram-sha-256"), User: user}
+	passwords := h.host.Persona().ListPasswords(Name, user)
+	switch attempt.Method {
+	case "scram-sha-256":
+		finalFrames, err = h.verifySCRAM(&attempt, passwords)
+		if errors.Is(err, errResponseLength) {
+			err = nil // The server reports it as a wrong password.
+		}
+	case "md5":
+		err = h.verifyMD5(&attempt, passwords)
+	case "password":
+		attempt.Credential, err = h.requestPassword(encodeAuthentication(authenticationCleartext, ""))
+		attempt.Success = slices.Contains(passwords, attempt.Credential)
+	default:
+		err = fmt.Errorf("the persona's %s %q is not scram-sha-256, md5 or password", AuthenticationKey, attempt.Method)
+	}
+	if err != nil {
+		return nil, err
+	}
+	h.host.Record(attempt)
+	if !attempt.Success {
+		h.host.Pace(persona.PhaseFailedLogin, h.receiveTime)
+		return nil, newFatal(codeInvalidPassword, "auth.c:334:auth_failed", `password authentication failed for user "%s"`, user)
+	}
+	h.host.Pace(persona.PhaseLogin, h.receiveTime)
+	return finalFrames, nil
+}
+
+func (h *handshake) verifyMD5(attempt *event.Login, passwords []string) error {
+	salt := generateRandomBytes(md5SaltSize)
+	response, err := h.requestPassword(encodeAuthentication(authenticationMD5, string(salt)))
+	attempt.Credential = fmt.Sprintf("salt=%x,response=%s", salt, response)
+	attempt.Success = slices.ContainsFunc(passwords, func(password string) bool {
+		return response == computeMD5Response(attempt.User, password, salt)
+	})
+	return err
+}
+
+func computeMD5Response(user, password string, salt []byte) string {
+	return fmt.Sprintf("md5%x", md5.Sum(fmt.Appendf(nil, "%x%s", md5.Sum([]byte(password+user)), salt)))
+}
+
+func generateRandomBytes(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
+}
+
+func (h *handshake) requestPassword(request []byte) (string, error) {
+	payload, err := h.requestResponse(request, passwordFormat)
+	switch {
+	case err != nil:
+		return "", err
+	case len(payload) == 0 || bytes.IndexByte(payload, 0) != len(payload)-1:
+		return "", newFatal(codeProtocolViolation, "auth.c:747:recv_password_packet", "invalid password packet size")
+	case len(payload) == 1:
+		return "", newFatal(codeInvalidPassword, "auth.c:763:recv_password_packet", "empty password returned by client")
+	}
+	return string(payload[:len(payload)-1]), nil
+}
+
+// requestResponse sends request and returns the payload of the response.
+func (h *handshake) requestResponse(request []byte, format responseFormat) ([]byte, error) {
+	if err := h.send(request); err != nil {
+		return nil, err
+	}
+	header, err := h.reader.PeekHeader(1)
+	if err != nil {
+		return nil, err
+	}
+	if header[0] != TypePassword {
+		return nil, newFatal(codeProtocolViolation, format.location, "expected %s response, got message type %d", format.name, header[0])
+	}
+	if header, err = h.reader.PeekHeader(headerSize); err != nil {
+		return nil, errors.Join(errResponseLength, err)
+	}
+	length := getLength(header)
+	if length < lengthSize || length > format.maxLength {
+		return nil, errors.Join(errResponseLength, refuseLength(h.host, format.name+" response", length))
+	}
+	frame, err := h.reader.ReadFrame(KindFrame, 1+length)
+	if err != nil {
+		return nil, errors.Join(errResponseLength, err)
+	}
+	h.receiveTime = time.Now()
+	return frame.Data[headerSize:], nil
+}
