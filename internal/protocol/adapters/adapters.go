@@ -5,6 +5,7 @@ import (
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/generic"
 	"decoysplice/internal/protocol/modbus"
+	"decoysplice/internal/protocol/mysql"
 	"decoysplice/internal/protocol/postgres"
 	"decoysplice/internal/protocol/s7comm"
 	"decoysplice/internal/protocol/smtp"
@@ -16,6 +17,7 @@ import (
 func New(framings map[string]generic.Framing) map[string]protocol.Adapter {
 	adapters := map[string]protocol.Adapter{
 		"modbus":   modbus.Adapter{},
+		"mysql":    mysql.Adapter{},
 		"postgres": postgres.Adapter{},
 		"raw":      generic.Raw{},
 		"s7comm":   s7comm.Adapter{},

@@ -5,13 +5,6 @@ types:
   oid: {check: identifier, pattern: '\d+', range: [16384, 4294967295]}
   transaction_id: {check: shape, pattern: '\d+', range: [3, 9223372036854775807]}
   wal_location: {check: shape, pattern: '[0-9A-F]{1,8}/[0-9A-F]{1,8}'}
-  # A timestamp that an earlier statement may have stored in a row.
-  row_timestamp:
-    check: clock
-    pattern: '\d{4}-\d\d-\d\d \d\d:\d\d:\d\d(?:\.\d{1,6})?'
-    layouts: ['2006-01-02 15:04:05']
-    stored: true
-  sql_time: {check: clock, pattern: '\d\d:\d\d:\d\d(?:\.\d{1,6})?', layouts: ['15:04:05']}
 definitions:
   comparison: '\s*(?:=|<>|!=|\bin\s*\()\s*''?'
   pid_operand: '(?:\bpid|\bpg_backend_pid\s*\(\s*\))'

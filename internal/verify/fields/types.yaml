@@ -34,6 +34,13 @@ types:
     check: clock
     pattern: '\d{4}-\d\d-\d\d[ T]\d\d:\d\d:\d\d(?:\.\d{1,9})?'
     layouts: ['2006-01-02 15:04:05', '2006-01-02T15:04:05']
+  # A timestamp that an earlier statement may have stored in a row.
+  row_timestamp:
+    check: clock
+    pattern: '\d{4}-\d\d-\d\d \d\d:\d\d:\d\d(?:\.\d{1,6})?'
+    layouts: ['2006-01-02 15:04:05']
+    stored: true
+  sql_time: {check: clock, pattern: '\d\d:\d\d:\d\d(?:\.\d{1,6})?', layouts: ['15:04:05']}
 
   # Process 1 is equal on all hosts. The carrier is a file that holds the value.
   pid: {check: identifier, pattern: '\d+', range: [2, 4194304], carrier: '\b(?:cat|head|tail) +(?:[^\s;|&]*/)?([\w.][\w.-]*)'}

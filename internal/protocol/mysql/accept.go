@@ -1,0 +1,174 @@
+package mysql
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"decoysplice/internal/event"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/sqlwire"
+	"decoysplice/internal/protocol/wire"
+)
+
+const (
+	// connectTimeout is the server's connect_timeout.
+	connectTimeout = 10 * time.Second
+	// reservedSize is the padding in a handshake response.
+	reservedSize = 19
+	// maxNameSize is the length to which a user or database name is truncated.
+	maxNameSize       = 128
+	maxAttributeCount = 64
+)
+
+// credentials is the login in a handshake response or COM_CHANGE_USER.
+type credentials struct {
+	user, database, plugin string
+	response               []byte
+}
+
+// acceptor is the server side of an attacker's handshake.
+type acceptor struct {
+	*handshakeStream
+	host     protocol.Host
+	greeting Greeting
+	options  SessionOptions
+}
+
+// Accept implements protocol.Adapter.
+func (Adapter) Accept(_ context.Context, socket net.Conn, host protocol.Host) (protocol.Conn, protocol.Login, error) {
+	host.Pace(persona.PhaseBanner, time.Now())
+	if err := socket.SetReadDeadline(time.Now().Add(connectTimeout)); err != nil {
+		return nil, protocol.Login{}, err
+	}
+	a := &acceptor{handshakeStream: newHandshakeStream(socket), host: host, greeting: newPublicGreeting(host.Persona().Services[Name], host.Identity())}
+	offered, err := a.exchangeGreeting()
+	if err == nil {
+		err = a.authenticate(offered)
+	}
+	if err != nil {
+		return nil, protocol.Login{}, errors.Join(err, a.reportError(err))
+	}
+	login := protocol.Login{User: offered.user, Database: offered.database, Parameters: a.options.ListParameters()}
+	if err := socket.SetReadDeadline(time.Time{}); err != nil {
+		return nil, login, err
+	}
+	return newAttackerConn(a, offered.user), login, nil
+}
+
+// Refuse implements protocol.Refuser.
+func (Adapter) Refuse(socket net.Conn, _ protocol.Host) error {
+	_, err := socket.Write(EncodePacket(0, errTooManyConnections.EncodePayload()))
+	return err
+}
+
+// reportError sends the packet with which the server answers cause, if any.
+func (a *acceptor) reportError(cause error) error {
+	reply, isReported := errors.AsType[ServerError](cause)
+	switch {
+	case errors.Is(cause, errHandshakeTooLarge):
+		a.host.Record(event.Refusal{Request: "handshake", Detail: errHandshakeTooLarge.Error()})
+	case errors.Is(cause, io.EOF):
+		reply = errReadFailed
+	case errors.Is(cause, os.ErrDeadlineExceeded):
+		reply = errReadTimeout
+	case !isReported:
+		return nil
+	}
+	return a.sendPacket(reply.EncodePayload())
+}
+
+// exchangeGreeting negotiates TLS and the options, and returns the credentials.
+func (a *acceptor) exchangeGreeting() (credentials, error) {
+	if err := a.sendPacket(a.greeting.EncodePayload()); err != nil {
+		return credentials{}, err
+	}
+	payload, flags, err := a.receiveOptions()
+	if err == nil && flags.Has(capabilitySSL) {
+		if !a.greeting.Capabilities.Has(capabilitySSL) {
+			return credentials{}, errBadHandshake
+		}
+		if err = a.startTLS(func(socket net.Conn) *tls.Conn { return wire.NewTLSServer(socket, a.host, tls.VersionTLS12) }); err == nil {
+			payload, flags, err = a.receiveOptions()
+		}
+	}
+	if err != nil {
+		return credentials{}, err
+	}
+	offered := readCredentials(payload, flags)
+	if flags.Has(capabilityPluginAuth) && payload.HasMore() {
+		offered.plugin = payload.ReadString()
+	}
+	if payload.Failed {
+		return offered, errBadHandshake
+	}
+	a.recordClient(payload, offered.database)
+	return offered, nil
+}
+
+// receiveOptions reads a handshake response up to the user name. It also
+// returns the client's capabilities, which determine the layout of the rest.
+func (a *acceptor) receiveOptions() (*sqlwire.Cursor, Capabilities, error) {
+	packet, err := a.receivePacket()
+	if err != nil {
+		return nil, 0, err
+	}
+	payload := OpenPacket(packet)
+	const minResponseSize = 6
+	if len(payload.Data) < minResponseSize {
+		return nil, 0, errBadHandshake
+	}
+	flags := Capabilities(payload.ReadUint(4))
+	if !flags.Has(capabilityProtocol41) {
+		return nil, 0, errOldClient
+	}
+	payload.ReadBytes(4) // The client's packet size limit.
+	collation := int(payload.ReadUint(1))
+	payload.ReadBytes(reservedSize)
+	if extended := Capabilities(payload.ReadUint(4) << 32); !flags.Has(capabilityMySQL) {
+		flags |= extended
+	}
+	if payload.Failed {
+		return nil, 0, errBadHandshake
+	}
+	a.options = SessionOptions{ConnectionID: a.greeting.ConnectionID, Capabilities: flags & (a.greeting.Capabilities | capabilityMySQL), Collation: collation}
+	return payload, flags, nil
+}
+
+func readName(payload *sqlwire.Cursor) string {
+	name := payload.ReadString()
+	return name[:min(len(name), maxNameSize)]
+}
+
+func readCredentials(payload *sqlwire.Cursor, flags Capabilities) credentials {
+	offered := credentials{user: readName(payload), plugin: nativePlugin}
+	switch {
+	case flags.Has(capabilityLongAuthData):
+		offered.response = ReadCell(payload)
+	case flags.Has(capabilitySecureConnection):
+		offered.response = payload.ReadBytes(int(payload.ReadUint(1)))
+	default:
+		offered.response = []byte(payload.ReadString())
+	}
+	if flags.Has(capabilityDatabase) && payload.HasMore() {
+		offered.database = readName(payload)
+	}
+	return offered
+}
+
+// recordClient records the options and the connection attributes in payload.
+func (a *acceptor) recordClient(payload *sqlwire.Cursor, database string) {
+	properties := a.options.ListParameters()
+	properties["database"] = database
+	attributes := &sqlwire.Cursor{Data: ReadCell(payload), Order: byteOrder}
+	for attributes.HasMore() && len(properties) < maxAttributeCount {
+		name := ReadCell(attributes)
+		properties["attribute."+string(name)] = string(ReadCell(attributes))
+	}
+	a.host.Record(event.Client{Properties: properties})
+}
