@@ -37,6 +37,13 @@ func NewConn(responder Responder, greeting ...protocol.Message) protocol.Conn {
 	}
 }
 
+// NewClosingConn returns a connection that sends greeting and then closes.
+func NewClosingConn(greeting ...protocol.Message) protocol.Conn {
+	replies := make(chan []protocol.Message)
+	close(replies)
+	return &responderConn{replies: replies, unread: greeting, done: true, closed: make(chan struct{})}
+}
+
 func (c *responderConn) Read() (protocol.Message, error) {
 	for len(c.unread) == 0 {
 		select {

@@ -6,6 +6,8 @@ import (
 
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/modbus"
+	"decoysplice/internal/decoy/mysql"
+	"decoysplice/internal/decoy/postgres"
 	"decoysplice/internal/decoy/s7comm"
 	"decoysplice/internal/decoy/shell"
 	"decoysplice/internal/decoy/smtp"
@@ -21,10 +23,12 @@ type Entry struct {
 }
 
 var entries = map[string]Entry{
-	"modbus": {modbus.Learn, modbus.New},
-	"s7comm": {s7comm.Learn, s7comm.New},
-	"smtp":   {smtp.Learn, smtp.New},
-	"ssh":    {shell.Learn, shell.New},
+	"modbus":   {modbus.Learn, modbus.New},
+	"mysql":    {mysql.Learn, mysql.New},
+	"postgres": {postgres.Learn, postgres.New},
+	"s7comm":   {s7comm.Learn, s7comm.New},
+	"smtp":     {smtp.Learn, smtp.New},
+	"ssh":      {shell.Learn, shell.New},
 }
 
 // Find returns the emulator of protocolName.

@@ -28,6 +28,7 @@ const (
 	capabilitySSL              Capabilities = 1 << 11
 	capabilitySecureConnection Capabilities = 1 << 15
 	CapabilityMultiStatements  Capabilities = 1 << 16
+	CapabilityMultiResults     Capabilities = 1 << 17
 	capabilityPluginAuth       Capabilities = 1 << 19
 	capabilityAttributes       Capabilities = 1 << 20
 	capabilityLongAuthData     Capabilities = 1 << 21

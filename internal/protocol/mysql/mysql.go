@@ -183,6 +183,15 @@ func NewQuery(text string) protocol.Message {
 	return protocol.Message{Kind: KindCommand, Flags: protocol.Submit, Data: EncodePacket(0, []byte{CommandQuery}, []byte(text)), Command: text}
 }
 
+// ParseHeader returns the sequence id of packet, and whether its payload
+// continues in the next packet.
+func ParseHeader(packet []byte) (sequenceID byte, isContinued bool) {
+	if len(packet) < headerSize {
+		return 0, false
+	}
+	return packet[sequenceOffset], getPayloadSize(packet) == maxPayloadSize
+}
+
 func getPayloadSize(header []byte) int { return int(byteOrder.DecodeUint(header[:sequenceOffset])) }
 
 // splitClasses separates the wire bytes of message from its column classes.

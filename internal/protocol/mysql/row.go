@@ -25,6 +25,7 @@ const (
 	TypeLongBlob   = 0xfb
 	TypeBlob       = 0xfc
 	TypeVarString  = 0xfd
+	TypeString     = 0xfe
 )
 
 // columnTailSize is the size of the fixed fields that end a column definition.
@@ -97,6 +98,14 @@ func classifyColumn(column Column, idColumnName string) columnClass {
 		class |= classConnectionID
 	}
 	return class
+}
+
+// NewRow returns the output of kind for the packet of a row with columns.
+func NewRow(kind protocol.Kind, packet []byte, columns []Column) protocol.Message {
+	for _, column := range columns {
+		packet = append(packet, classifyColumn(column, ""))
+	}
+	return protocol.Message{Kind: kind, Data: packet}
 }
 
 var (

@@ -12,7 +12,6 @@ import (
 
 // OIDs of data types.
 const (
-	OIDBool        = 16
 	OIDName        = 19
 	OIDInt8        = 20
 	OIDInt4        = 23
@@ -66,8 +65,25 @@ func ParseRowDescription(frame []byte) []Column {
 	return columns
 }
 
-// EncodeCell returns value with its size field. A nil value is NULL.
-func EncodeCell(value []byte) []byte {
+// NewRow returns the DataRow output for cells, which has nil for NULL.
+func NewRow(columns []Column, cells [][]byte) protocol.Message {
+	parts := [][]byte{EncodeInt(len(cells), 2)}
+	for _, cell := range cells {
+		parts = append(parts, encodeCell(cell))
+	}
+	row := protocol.Message{Kind: KindFrame, Data: EncodeFrame(TypeDataRow, parts...)}
+	appendClasses(&row, classifyColumns(columns, ""))
+	return row
+}
+
+func appendClasses(row *protocol.Message, classes []columnClass) {
+	if classes != nil && row.Kind == KindFrame {
+		row.Kind, row.Data = KindClassifiedRow, append(row.Data, classes...)
+	}
+}
+
+// encodeCell returns value with its size field. A nil value is NULL.
+func encodeCell(value []byte) []byte {
 	if value == nil {
 		return EncodeInt(nullSize, 4)
 	}
@@ -119,7 +135,7 @@ func editCells(e *sqlwire.Editor, edit func(index int, value []byte) []byte) {
 		start := e.Offset
 		if value := ReadCell(&e.Cursor); value != nil {
 			if edited := edit(index, value); !slices.Equal(edited, value) {
-				e.Substitute(start, EncodeCell(append([]byte{}, edited...)))
+				e.Substitute(start, encodeCell(append([]byte{}, edited...)))
 			}
 		}
 	}

@@ -78,9 +78,7 @@ func (t *tracker) trackOutput(output *protocol.Message) (endCount int) {
 	isExtended := !endsBatch(current.frameType)
 	switch output.Data[0] {
 	case TypeDataRow:
-		if classes := t.classes[current.statementHash]; classes != nil && output.Kind == KindFrame {
-			output.Kind, output.Data = KindClassifiedRow, append(output.Data, classes...)
-		}
+		appendClasses(output, t.classes[current.statementHash])
 	case TypeCopyInResponse:
 		t.isCopying = true
 	case TypeError:
