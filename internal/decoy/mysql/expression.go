@@ -37,7 +37,7 @@ var (
 	nullColumn         = mysql.Column{Collation: binaryCollation, Type: mysql.TypeNull, Flags: flagBinary}
 	userColumn         = mysql.Column{Length: 384, Type: mysql.TypeVarString, Decimals: stringDecimals}
 	databaseColumn     = mysql.Column{Length: 64, Type: mysql.TypeVarString, Decimals: stringDecimals}
-	uuidColumn         = mysql.Column{Length: 36, Type: mysql.TypeString, Decimals: stringDecimals}
+	uuidColumn         = mysql.Column{Length: 36, Type: mysql.TypeString, Decimals: stringDecimals, TypeName: "uuid"}
 	variableColumn     = mysql.Column{Length: 1<<24 - 1, Type: mysql.TypeLongBlob, Decimals: stringDecimals}
 	unsetColumn        = mysql.Column{Collation: binaryCollation, Length: 1 << 24, Type: mysql.TypeLongBlob, Flags: flagBinary, Decimals: stringDecimals}
 )
@@ -87,7 +87,8 @@ func (s *session) evaluateConstant(statement *sql.Statement) (result, bool) {
 		key = showTablesPrefix + s.database
 	}
 	recorded, found := s.replies[key]
-	if name != "" && len(recorded.Columns) == 1 {
+	// The column of an expression is named as it was typed, but not that of TRUE.
+	if strings.ContainsAny(name, "(@") && len(recorded.Columns) == 1 {
 		recorded.Columns = []mysql.Column{nameColumn(recorded.Columns[0], name)}
 	}
 	return recorded, found

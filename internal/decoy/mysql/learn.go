@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	databasesQuery  = "show databases"
+	databasesQuery = "show databases"
 	// maxDatabaseCount bounds the databases whose tables are recorded.
 	maxDatabaseCount = 32
 )

@@ -71,7 +71,7 @@ func (s *session) Respond(input protocol.Message) (outputs []protocol.Message, d
 	case input.Kind == mysql.KindUpload && !isContinuation:
 		s.sequenceID = 0
 		s.sendError(mysql.ErrOutOfOrder)
-		return s.finishExchange(), true
+		return s.output.Flush(), true
 	case input.Kind == mysql.KindUpload || input.Kind == sqlwire.KindLastFragment && !s.isContinued:
 		s.sendError(sql.ErrUnsupported)
 		return s.finishExchange(), false

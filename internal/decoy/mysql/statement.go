@@ -29,6 +29,7 @@ var (
 		"utf8": {"utf8mb3", utf8mb3Collation}, "latin1": {"latin1", latin1Collation},
 	}
 	databasePattern = regexp.MustCompile(`^\w{1,64}$`)
+	killPattern     = regexp.MustCompile(`^kill (?:query |connection )?(\d{1,9})$`)
 	variablePattern = regexp.MustCompile(`^@\w{1,64}$`)
 
 	errNoDatabase = mysql.ServerError{Code: 1046, State: "3D000", Message: "No database selected"}
@@ -64,6 +65,12 @@ func (s *session) executeStatement(statement *sql.Statement) (result, error) {
 		// If the command succeeds on the real server too, a handoff that was
 		// only slow can still be verified.
 		s.output.MarkUnsupported()
+	case verb == "kill":
+		// The proxy has already answered a KILL of a live session.
+		if match := killPattern.FindStringSubmatch(statement.Key); match != nil && match[1] != fmt.Sprint(s.ConnectionID) {
+			return result{}, mysql.ServerError{Code: 1094, State: "HY000", Message: "Unknown thread id: " + match[1]}
+		}
+		return result{}, sql.ErrUnsupported
 	case verb == "prepare":
 		s.output.MarkUnsupported()
 		return result{info: "Statement prepared"}, nil
@@ -131,11 +138,12 @@ func (s *session) executeOnTable(statement *sql.Statement) (result, error) {
 		s.finishTransaction() // Only DROP TEMPORARY TABLE does not commit.
 	}
 	stored, err := s.store.Execute(statement)
+	opensTable := errors.Is(err, sql.ErrDuplicateTable) || err == nil && statement.Kind != sql.CreateTable && statement.Kind != sql.DropTable
+	if opensTable && s.status&mysql.StatusAutocommit == 0 {
+		s.status |= mysql.StatusInTransaction
+	}
 	if err != nil {
 		return result{}, s.convertError(statement, err)
-	}
-	if s.status&mysql.StatusAutocommit == 0 && statement.Kind != sql.CreateTable && statement.Kind != sql.DropTable {
-		s.status |= mysql.StatusInTransaction
 	}
 	if s.status&mysql.StatusInTransaction == 0 {
 		s.store.Commit()

@@ -34,6 +34,9 @@ const (
 	reportIdleCommit        = "idle_commit"
 	reportIdleRollback      = "idle_rollback"
 	reportFailedTransaction = "failed_transaction"
+	reportInvalidType       = "invalid_type"
+	// implicitBlockSuffix selects the variant for a query with several statements.
+	implicitBlockSuffix = "_in_implicit_block"
 )
 
 // parameter is a setting that the server reports with ParameterStatus.

@@ -62,11 +62,11 @@ func (s *session) describeStatement(statement *sql.Statement) ([]postgres.Column
 	if statement == nil {
 		return nil, true
 	}
-	if statement.UsesTable() {
+	outcome, isConstant := s.evaluateConstant(statement)
+	if statement.UsesTable() && !isConstant {
 		stored, err := s.store.Describe(statement)
 		return s.convertResult(statement, stored).Columns, err == nil
 	}
-	outcome, isConstant := s.evaluateConstant(statement)
 	return outcome.Columns, isConstant || statement.Kind != sql.Other
 }
 
@@ -196,7 +196,7 @@ func (s *session) executePortal(payload *sqlwire.Cursor) bool {
 		s.sendFrame(postgres.EncodeFrame(postgres.TypeEmptyQueryResponse))
 		return true
 	}
-	outcome, err := s.executeStatement(bound.query, bound.statement)
+	outcome, err := s.executeStatement(bound.query, bound.statement, false)
 	if err != nil || rowLimit > 0 && len(outcome.Rows) >= rowLimit {
 		return false
 	}

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	probeDatabase    = "postgres"
 	databasesQuery   = "select datname from pg_database"
 	connectableQuery = databasesQuery + " where datallowconn limit 32"
 	tablesQuery      = "select relname from pg_class where pg_table_is_visible(oid) order by 1"
@@ -33,6 +34,8 @@ var constantQueries = []string{
 var reportProbes = []struct{ name, query string }{
 	{reportIdleCommit, "commit"},
 	{reportIdleRollback, "rollback"},
+	{reportIdleCommit + implicitBlockSuffix, "select; commit"},
+	{reportIdleRollback + implicitBlockSuffix, "select; rollback"},
 	{reportUndefinedTable, selectQuery},
 	{reportUndefinedDrop, "drop table " + sql.ProbeName},
 	{reportActiveTransaction, "begin; begin"},
@@ -55,7 +58,7 @@ func Learn(ctx context.Context, open opener) (map[string]string, error) {
 	for _, probe := range reportProbes {
 		queries = append(queries, probe.query)
 	}
-	recordings, err := recordQueries(ctx, open, "postgres", queries...)
+	recordings, err := recordQueries(ctx, open, probeDatabase, queries...)
 	if err != nil {
 		return nil, err
 	}
@@ -81,8 +84,12 @@ func Learn(ctx context.Context, open opener) (map[string]string, error) {
 		}
 		values[sql.TablesPrefix+database] = sql.ListFirstCells(tables[tablesQuery].Rows)
 	}
-	if values[reportPrefix+reportUnknownDatabase], err = recordUnknownDatabase(ctx, open); err != nil {
+	if values[reportPrefix+reportUnknownDatabase], err = recordFatalError(ctx, open, sql.ProbeName); err != nil {
 		return nil, fmt.Errorf("probe an unknown database: %w", err)
+	}
+	invalid := protocol.Message{Kind: postgres.KindInvalidType, Flags: protocol.Continue, Data: []byte{0}}
+	if values[reportPrefix+reportInvalidType], err = recordFatalError(ctx, open, probeDatabase, invalid); err != nil {
+		return nil, fmt.Errorf("probe an invalid frame type: %w", err)
 	}
 	return sql.EncodeValues(values)
 }
@@ -104,15 +111,23 @@ func recordQueries(ctx context.Context, open opener, database string, queries ..
 	return recordings, nil
 }
 
-func recordUnknownDatabase(ctx context.Context, open opener) (postgres.Report, error) {
-	conn, err := open(protocol.Binding{Login: protocol.Login{Database: sql.ProbeName}})
+// recordFatalError returns the error that ends a session which is sent inputs.
+func recordFatalError(ctx context.Context, open opener, database string, inputs ...protocol.Message) (postgres.Report, error) {
+	conn, err := open(protocol.Binding{Login: protocol.Login{Database: database}})
 	if err != nil {
 		return postgres.Report{}, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	output, err := conn.Read()
-	return postgres.ParseReport(output.Data), err
+	for {
+		output, err := conn.Read()
+		if output.Has(protocol.End) {
+			err = conn.Write(append(inputs, protocol.Message{Kind: protocol.KindCloseWrite})...)
+		}
+		if frameType, _ := postgres.OpenFrame(output.Data); frameType == postgres.TypeError || err != nil {
+			return postgres.ParseReport(output.Data), err
+		}
+	}
 }
 
 func parseRecording(reply []byte) (recorded recording) {

@@ -59,7 +59,9 @@ func (s *session) Respond(input protocol.Message) (outputs []protocol.Message, d
 	case sqlwire.KindLastFragment:
 		return s.handleFrame(s.fragmentedType, &sqlwire.Cursor{Failed: true}), false
 	case postgres.KindInvalidType:
-		s.sendFrame(postgres.Report{Code: "08P01", Message: fmt.Sprint("invalid frontend message type ", frameType), Location: "postgres.c:441:SocketBackend"}.Encode())
+		report := s.reports[reportInvalidType]
+		report.Message = fmt.Sprint("invalid frontend message type ", frameType)
+		s.sendFrame(report.Encode())
 		return s.output.Flush(), true
 	case postgres.KindInvalidLength:
 		return nil, true
@@ -106,7 +108,7 @@ func (s *session) runQuery(payload *sqlwire.Cursor) error {
 	}
 	for _, statement := range statements {
 		delete(s.portals, "")
-		outcome, err := s.executeStatement(query, statement)
+		outcome, err := s.executeStatement(query, statement, len(statements) > 1)
 		if err != nil {
 			return err
 		}

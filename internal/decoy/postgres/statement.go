@@ -33,8 +33,9 @@ func newScalar(name string, typeOID int, cell *string) result {
 	return result{Columns: []postgres.Column{newColumn(name, typeOID)}, Rows: [][]*string{{cell}}, Tag: "SELECT 1"}
 }
 
-// executeStatement runs one statement of query.
-func (s *session) executeStatement(query string, statement *sql.Statement) (result, error) {
+// executeStatement runs one statement of query. A query with several statements
+// is an implicit transaction block.
+func (s *session) executeStatement(query string, statement *sql.Statement, inImplicitBlock bool) (result, error) {
 	s.statementCount++
 	if s.transactionTime.IsZero() {
 		s.transactionTime = time.Now()
@@ -48,7 +49,7 @@ func (s *session) executeStatement(query string, statement *sql.Statement) (resu
 	case s.output.IsFull():
 		return result{}, sql.ErrUnsupported
 	case statement.Kind == sql.Commit || statement.Kind == sql.Rollback:
-		return s.endBlock(statement.Kind), nil
+		return s.endBlock(statement.Kind, inImplicitBlock), nil
 	case s.status == statusFailed:
 		return result{}, s.reports[reportFailedTransaction]
 	case isConstant:
@@ -72,11 +73,14 @@ func (s *session) executeStatement(query string, statement *sql.Statement) (resu
 	}
 }
 
-func (s *session) endBlock(kind sql.Kind) result {
+func (s *session) endBlock(kind sql.Kind, inImplicitBlock bool) result {
 	tag, warning := "COMMIT", reportIdleCommit
 	if kind == sql.Rollback || s.status == statusFailed {
 		tag, warning = "ROLLBACK", reportIdleRollback
 		s.store.Rollback()
+	}
+	if inImplicitBlock {
+		warning += implicitBlockSuffix
 	}
 	if s.status == statusIdle {
 		s.sendFrame(s.reports[warning].Encode())

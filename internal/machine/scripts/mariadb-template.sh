@@ -1,5 +1,6 @@
 # Writes MariaDB's configuration and data directory. Every slot gets a copy in
 # memory, so it has a small redo log and small buffers.
+OPENSSL_CONF=/dev/null openssl req -x509 -newkey ed25519 -noenc -subj /CN=localhost -keyout /etc/mysql/server-key.pem -out /etc/mysql/server-cert.pem
 cat >/etc/mysql/my.cnf <<END
 [mariadbd]
 port = $PORT
@@ -7,6 +8,8 @@ pid-file = /run/mysqld/mysqld.pid
 character-set-server = utf8mb4
 collation-server = utf8mb4_general_ci
 skip-name-resolve
+ssl-cert = /etc/mysql/server-cert.pem
+ssl-key = /etc/mysql/server-key.pem
 aria-pagecache-buffer-size = 1M
 key-buffer-size = 1M
 innodb-buffer-pool-size = 16M

@@ -5,9 +5,11 @@ version=${bin%/bin}
 data=/var/lib/postgresql/${version##*/}/main
 {
 	"$bin/initdb" --pgdata="$data" --auth=trust --locale=C.UTF-8 --wal-segsize=1 --no-sync
+	OPENSSL_CONF=/dev/null openssl req -x509 -newkey ed25519 -noenc -subj /CN=localhost -keyout "$data/server.key" -out "$data/server.crt"
 	cat >>"$data/postgresql.conf" <<-END
 		cluster_name = '${version##*/}/main'
 		listen_addresses = '*'
+		ssl = on
 		shared_buffers = 16MB
 		max_wal_size = 32MB
 		min_wal_size = 2MB

@@ -4,10 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
+	"fmt"
 	"net"
-	"os"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"decoysplice/internal/event"
 	"decoysplice/internal/persona"
@@ -70,14 +71,10 @@ func (Adapter) Refuse(socket net.Conn, _ protocol.Host) error {
 // reportError sends the packet with which the server answers cause, if any.
 func (a *acceptor) reportError(cause error) error {
 	reply, isReported := errors.AsType[ServerError](cause)
-	switch {
-	case errors.Is(cause, errHandshakeTooLarge):
+	if errors.Is(cause, errHandshakeTooLarge) {
 		a.host.Record(event.Refusal{Request: "handshake", Detail: errHandshakeTooLarge.Error()})
-	case errors.Is(cause, io.EOF):
-		reply = errReadFailed
-	case errors.Is(cause, os.ErrDeadlineExceeded):
-		reply = errReadTimeout
-	case !isReported:
+	}
+	if !isReported {
 		return nil
 	}
 	return a.sendPacket(reply.EncodePayload())
@@ -89,10 +86,7 @@ func (a *acceptor) exchangeGreeting() (credentials, error) {
 		return credentials{}, err
 	}
 	payload, flags, err := a.receiveOptions()
-	if err == nil && flags.Has(capabilitySSL) {
-		if !a.greeting.Capabilities.Has(capabilitySSL) {
-			return credentials{}, errBadHandshake
-		}
+	if err == nil && a.options.Capabilities.Has(capabilitySSL) {
 		if err = a.startTLS(func(socket net.Conn) *tls.Conn { return wire.NewTLSServer(socket, a.host, tls.VersionTLS12) }); err == nil {
 			payload, flags, err = a.receiveOptions()
 		}
@@ -102,13 +96,66 @@ func (a *acceptor) exchangeGreeting() (credentials, error) {
 	}
 	offered := readCredentials(payload, flags)
 	if flags.Has(capabilityPluginAuth) && payload.HasMore() {
-		offered.plugin = payload.ReadString()
+		offered.plugin = payload.ReadFinalString()
 	}
 	if payload.Failed {
 		return offered, errBadHandshake
 	}
 	a.recordClient(payload, offered.database)
-	return offered, nil
+	if !flags.Has(capabilitySecureConnection | capabilityPluginAuth) {
+		return offered, ServerError{errOldClient.Code, "08004", errOldClient.Message}
+	}
+	offered.user = strings.ToValidUTF8(offered.user, "?")
+	return offered, checkDatabaseName(offered.database)
+}
+
+func checkDatabaseName(name string) error {
+	if utf8.ValidString(name) {
+		return nil
+	}
+	var escaped []byte
+	for _, character := range []byte(name) {
+		if character < ' ' || character > '~' {
+			escaped = fmt.Appendf(escaped, `\x%02X`, character)
+		} else {
+			escaped = append(escaped, character)
+		}
+	}
+	return ServerError{1300, "HY000", fmt.Sprintf("Invalid utf8mb4 character string: '%.64s'", escaped)}
+}
+
+// checkCollation refuses the character sets in which ASCII takes several bytes.
+func checkCollation(id int) error {
+	var name string
+	switch {
+	case id == 35 || id == 90 || id >= 128 && id <= 150 || id == 159:
+		name = "ucs2"
+	case id == 54 || id == 55 || id >= 101 && id <= 123:
+		name = "utf16"
+	case id == 56 || id == 62:
+		name = "utf16le"
+	case id == 60 || id == 61 || id >= 160 && id <= 182:
+		name = "utf32"
+	default:
+		return nil
+	}
+	return ServerError{1231, "42000", "Variable 'character_set_client' can't be set to the value of '" + name + "'"}
+}
+
+// refuseOldClient answers a handshake response that predates protocol 4.1.
+func (a *acceptor) refuseOldClient(payload *sqlwire.Cursor) error {
+	payload.ReadBytes(1) // The rest of the packet size limit.
+	offered := credentials{user: truncateName(payload.ReadString()), response: []byte(payload.ReadFinalString())}
+	if payload.Failed {
+		return errBadHandshake
+	}
+	a.host.Record(event.Login{Method: "mysql_old_password", User: offered.user})
+	if len(offered.response) > 0 {
+		return errOldClient
+	}
+	refusal := a.newAccessError(offered)
+	refusal.State = ""
+	return refusal
 }
 
 // receiveOptions reads a handshake response up to the user name. It also
@@ -125,7 +172,7 @@ func (a *acceptor) receiveOptions() (*sqlwire.Cursor, Capabilities, error) {
 	}
 	flags := Capabilities(payload.ReadUint(4))
 	if !flags.Has(capabilityProtocol41) {
-		return nil, 0, errOldClient
+		return nil, 0, a.refuseOldClient(payload)
 	}
 	payload.ReadBytes(4) // The client's packet size limit.
 	collation := int(payload.ReadUint(1))
@@ -137,16 +184,13 @@ func (a *acceptor) receiveOptions() (*sqlwire.Cursor, Capabilities, error) {
 		return nil, 0, errBadHandshake
 	}
 	a.options = SessionOptions{ConnectionID: a.greeting.ConnectionID, Capabilities: flags & (a.greeting.Capabilities | capabilityMySQL), Collation: collation}
-	return payload, flags, nil
+	return payload, flags, checkCollation(collation)
 }
 
-func readName(payload *sqlwire.Cursor) string {
-	name := payload.ReadString()
-	return name[:min(len(name), maxNameSize)]
-}
+func truncateName(name string) string { return strings.Clone(name[:min(len(name), maxNameSize)]) }
 
 func readCredentials(payload *sqlwire.Cursor, flags Capabilities) credentials {
-	offered := credentials{user: readName(payload), plugin: nativePlugin}
+	offered := credentials{user: truncateName(payload.ReadString()), plugin: nativePlugin}
 	switch {
 	case flags.Has(capabilityLongAuthData):
 		offered.response = ReadCell(payload)
@@ -156,7 +200,7 @@ func readCredentials(payload *sqlwire.Cursor, flags Capabilities) credentials {
 		offered.response = []byte(payload.ReadString())
 	}
 	if flags.Has(capabilityDatabase) && payload.HasMore() {
-		offered.database = readName(payload)
+		offered.database = truncateName(payload.ReadFinalString())
 	}
 	return offered
 }

@@ -14,8 +14,6 @@ type ServerError struct {
 var (
 	ErrOutOfOrder         = ServerError{1156, "08S01", "Got packets out of order"}
 	errBadHandshake       = ServerError{1043, "08S01", "Bad handshake"}
-	errReadFailed         = ServerError{1158, "08S01", "Got an error reading communication packets"}
-	errReadTimeout        = ServerError{1159, "08S01", "Got timeout reading communication packets"}
 	errTooManyConnections = ServerError{1040, "", "Too many connections"}
 	errOldClient          = ServerError{1251, "", "Client does not support authentication protocol requested by server; consider upgrading MariaDB client"}
 )

@@ -20,7 +20,10 @@ const (
 // request is a command that has a reply.
 type request struct {
 	code, statementID uint64
-	mentionsID        bool
+	// opensCursor is needed beside StatusCursorExists, which the cursor of a
+	// stored program sets too.
+	opensCursor bool
+	mentionsID  bool
 	// idColumnName names a result column that holds connection ids.
 	idColumnName string
 }
@@ -67,6 +70,7 @@ func (t *tracker) trackInput(input protocol.Message) error {
 	}
 	payload := OpenPacket(input.Data)
 	added := request{code: payload.ReadUint(1), statementID: payload.ReadUint(4), mentionsID: mentionsConnectionID(input.Command)}
+	added.opensCursor = added.code == CommandExecute && payload.ReadUint(1) != 0
 	if added.mentionsID {
 		added.idColumnName = sqlwire.FindAlias(input.Command, idFunction)
 		if strings.Contains(strings.ToLower(input.Command), "processlist") {
@@ -156,7 +160,7 @@ func (t *tracker) advanceState(payload *sqlwire.Cursor) protocol.Kind {
 		t.addColumn(payload)
 		return KindColumn
 	case t.state == stateColumnsEnd:
-		if t.state = stateRows; t.current.code == CommandPrepare || t.readStatus(payload)&StatusCursorExists != 0 {
+		if t.state = stateRows; t.current.code == CommandPrepare || t.current.opensCursor && t.readStatus(payload)&StatusCursorExists != 0 {
 			t.state = stateIdle
 		}
 	case marker == MarkerEOF && !t.isContinued:

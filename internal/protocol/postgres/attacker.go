@@ -54,11 +54,11 @@ func (c *inputClassifier) classify(input *protocol.Message) {
 	c.inBatch = !endsBatch(frameType)
 	switch frameType {
 	case TypeQuery:
-		input.Command = readQueryText(payload)
+		input.Command = payload.ReadFinalString()
 		input.Flags |= protocol.Submit
 	case TypeParse:
 		name := truncateName(payload.ReadString())
-		input.Command = readQueryText(payload)
+		input.Command = payload.ReadFinalString()
 		input.Flags |= protocol.Submit
 		c.unboundText = sqlwire.TruncateText(input.Command)
 		c.statements.Store(name, c.unboundText)
@@ -73,15 +73,6 @@ func (c *inputClassifier) classify(input *protocol.Message) {
 			input.Command = c.statements[truncateName(payload.ReadString())]
 		}
 	}
-}
-
-// readQueryText also accepts the unterminated text of a first fragment.
-func readQueryText(payload *sqlwire.Cursor) string {
-	rest := payload.PeekRest()
-	if text := payload.ReadString(); !payload.Failed {
-		return text
-	}
-	return string(rest)
 }
 
 // attackerConn is an attacker's connection after the login.

@@ -39,7 +39,7 @@ type responseFormat struct {
 }
 
 var (
-	passwordFormat = responseFormat{"password", 65535, "auth.c:726:recv_password_packet"}
+	passwordFormat = responseFormat{"password", 65535, "auth.c:718:recv_password_packet"}
 	saslFormat     = responseFormat{"SASL", 1024, "auth-sasl.c:95:CheckSASLAuth"}
 
 	errResponseLength = errors.New("the authentication response has a wrong length")
@@ -106,9 +106,9 @@ func (h *handshake) requestPassword(request []byte) (string, error) {
 	case err != nil:
 		return "", err
 	case len(payload) == 0 || bytes.IndexByte(payload, 0) != len(payload)-1:
-		return "", newFatal(codeProtocolViolation, "auth.c:747:recv_password_packet", "invalid password packet size")
+		return "", newFatal(codeProtocolViolation, "auth.c:739:recv_password_packet", "invalid password packet size")
 	case len(payload) == 1:
-		return "", newFatal(codeInvalidPassword, "auth.c:763:recv_password_packet", "empty password returned by client")
+		return "", newFatal(codeInvalidPassword, "auth.c:757:recv_password_packet", "empty password returned by client")
 	}
 	return string(payload[:len(payload)-1]), nil
 }

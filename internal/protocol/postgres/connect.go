@@ -48,6 +48,7 @@ func (Adapter) Connect(ctx context.Context, socket net.Conn, server protocol.Ser
 		socket.Close()
 		return nil, fmt.Errorf("log in to PostgreSQL as %q: %w", server.User, cmp.Or(ctx.Err(), err))
 	}
+	c.tracker.inGreeting = true
 	return c, nil
 }
 

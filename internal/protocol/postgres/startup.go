@@ -79,7 +79,7 @@ func (Adapter) Refuse(socket net.Conn, host protocol.Host) error {
 	if err != nil {
 		return h.reportError(err)
 	}
-	return h.send(newFatal(codeTooManyConnections, "proc.c:359:InitProcess", "sorry, too many clients already").Encode())
+	return h.send(newFatal(codeTooManyConnections, "proc.c:357:InitProcess", "sorry, too many clients already").Encode())
 }
 
 func (h *handshake) send(data []byte) error {
@@ -186,7 +186,7 @@ func (h *handshake) refuseVersion(major, minor uint64) error {
 func (h *handshake) parseParameters(packet *sqlwire.Cursor, isNewerVersion bool) (protocol.Login, error) {
 	parameters := map[string]string{}
 	var extensions []string
-	for packet.HasMore() && packet.PeekRest()[0] != 0 {
+	for len(packet.PeekRest()) > 1 && packet.PeekRest()[0] != 0 {
 		switch name, value := packet.ReadString(), packet.ReadString(); {
 		case strings.HasPrefix(name, "_pq_."):
 			extensions = append(extensions, name)

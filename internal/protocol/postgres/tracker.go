@@ -35,6 +35,8 @@ type tracker struct {
 	classes               sqlwire.Cache[uint64, []byte]
 	isCopying, isSkipping bool
 	ignoredSyncCount      int
+	// inGreeting is set until the ReadyForQuery that answers no frame.
+	inGreeting bool
 }
 
 func newTracker() *tracker {
@@ -72,7 +74,7 @@ func (t *tracker) trackOutput(output *protocol.Message) (endCount int) {
 		t.requests = t.requests[1:]
 	}
 	current := request{frameType: TypeSync}
-	if len(t.requests) > 0 {
+	if len(t.requests) > 0 && !t.inGreeting {
 		current = t.requests[0]
 	}
 	isExtended := !endsBatch(current.frameType)
@@ -116,8 +118,12 @@ func (t *tracker) finishCopy() {
 }
 
 // finishBatch removes the frames up to the one that ReadyForQuery answers, and
-// returns the number of their exchanges. The greeting has no frame.
+// returns the number of their exchanges.
 func (t *tracker) finishBatch() int {
+	if t.inGreeting {
+		t.inGreeting = false
+		return 1
+	}
 	endCount := t.ignoredSyncCount
 	for len(t.requests) > 0 {
 		frameType := t.requests[0].frameType

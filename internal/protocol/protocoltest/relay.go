@@ -62,12 +62,14 @@ func NewOpener(adapter protocol.Adapter, network, address string) Opener {
 func StartRelay(t testing.TB, adapter protocol.Adapter, host protocol.Host, open Opener) string {
 	t.Helper()
 	return Listen(t, func(socket net.Conn) error {
-		attackerConn, _, err := adapter.Accept(context.Background(), socket, host)
+		attackerConn, login, err := adapter.Accept(context.Background(), socket, host)
 		if err != nil {
 			return err
 		}
 		defer attackerConn.Close()
-		decoyConn, err := open(Binding)
+		binding := Binding
+		binding.Login = login
+		decoyConn, err := open(binding)
 		if err != nil {
 			return err
 		}

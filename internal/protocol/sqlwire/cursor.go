@@ -75,3 +75,11 @@ func (c *Cursor) ReadString() string {
 	c.ReadBytes(1)
 	return string(text)
 }
+
+// ReadFinalString is ReadString, but the end of the payload also terminates.
+func (c *Cursor) ReadFinalString() string {
+	if bytes.IndexByte(c.PeekRest(), 0) < 0 {
+		return string(c.ReadRest())
+	}
+	return c.ReadString()
+}

@@ -1,0 +1,96 @@
+package sql
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestPostgres(t *testing.T) {
+	t.Parallel()
+	const trigger = "CREATE FUNCTION pg_temp.f() RETURNS int AS 'SELECT 1' LANGUAGE sql"
+	runCases(t, "postgres", trigger, map[string]func(*target){
+		"state": func(g *target) {
+			c := g.startClient()
+			pid, uuid := c.runQuery("SELECT pg_backend_pid()"), c.runQuery("SELECT gen_random_uuid()")
+			c.sendText("SET application_name = '" + uuid + "';")
+			checkOpenTransaction(g, c)
+			c.expectLines("SELECT pid, application_name FROM pg_stat_activity WHERE pid = "+pid, pid+"\t"+uuid)
+			c.expectLines("COPY t FROM STDIN;\n3\tcopied\n\\.\nCOPY t TO STDOUT", "1\tkept", "3\tcopied")
+			checkLargeFrames(c)
+		},
+		"driver": checkPostgresDriver,
+		"cancel": func(g *target) {
+			checkCancel(g, "DO $$BEGIN RAISE NOTICE 'running'; PERFORM pg_sleep(600); END$$;", "ERROR:  57014")
+		},
+		"isolation": func(g *target) { checkIsolation(g, "SELECT count(*) FROM pg_database WHERE datname = 'private'") },
+	})
+}
+
+func TestMariaDB(t *testing.T) {
+	t.Parallel()
+	runCases(t, "mysql", "PREPARE s FROM 'SELECT 1'", map[string]func(*target){
+		"state": func(g *target) {
+			c := g.startClient()
+			id, uuid := c.runQuery("SELECT connection_id()"), c.runQuery("SELECT uuid()")
+			c.sendText("SET @token = '" + uuid + "';")
+			checkOpenTransaction(g, c)
+			c.expectLines("SELECT id, @token, @token = '"+uuid+"' FROM information_schema.processlist WHERE id = "+id, id+"\t"+uuid+"\t1")
+			checkLargeFrames(c)
+		},
+		"result sets": func(g *target) {
+			c := g.startClient()
+			c.sendText("DELIMITER //\nCREATE PROCEDURE p() BEGIN SELECT 1; SELECT 2; SELECT 3; SELECT 4; END //\nDELIMITER ;")
+			c.expectLines("CALL p(); SELECT 5", "1", "2", "3", "4", "5")
+		},
+		"local file": func(g *target) {
+			path := filepath.Join(g.t.TempDir(), "rows")
+			requireNoError(g.t, os.WriteFile(path, []byte("1\n2\n"), 0o600))
+			for _, option := range []string{"--skip-compress", "--compress"} {
+				g.startClient(option).expectLines("CREATE TEMPORARY TABLE t (id int); LOAD DATA LOCAL INFILE '"+path+"' INTO TABLE t; SELECT * FROM t", "1", "2")
+			}
+		},
+		"driver": checkMySQLDriver,
+		"cancel": func(g *target) {
+			checkCancel(g, "DELIMITER //\nBEGIN NOT ATOMIC SELECT 'running'; SELECT sleep(600) FROM mysql.user; END //", "ERROR 1317")
+		},
+		"isolation": func(g *target) {
+			checkIsolation(g, "SELECT count(*) FROM information_schema.schemata WHERE schema_name = 'private'")
+		},
+	})
+}
+
+// checkOpenTransaction causes a handoff inside a transaction, unless the prelude
+// has caused one.
+func checkOpenTransaction(g *target, c *client) {
+	c.sendText("CREATE TEMPORARY TABLE t (id int, body text); INSERT INTO t VALUES (1, 'kept');")
+	c.expectLines("BEGIN; INSERT INTO t VALUES (2, 'undone'); SELECT count(*) FROM t", "2")
+	g.expectPreludeTier()
+	c.expectLines("SELECT sum(id) FROM t; ROLLBACK; SELECT body FROM t", "3", "kept")
+	g.expectSession("full", "committed")
+}
+
+func checkLargeFrames(c *client) {
+	value := strings.Repeat("x", 3<<20)
+	c.expectLines("SELECT '"+value+"' AS body", value)
+}
+
+// checkCancel presses Ctrl-C once script has printed a line, because a server
+// ignores a cancel that overtakes its query.
+func checkCancel(g *target, script, expectedError string) {
+	c := g.startClient()
+	c.sendText(script)
+	line := c.readLine()
+	requireNoError(g.t, c.command.Process.Signal(os.Interrupt))
+	for !strings.HasPrefix(line, expectedError) {
+		g.t.Log(line)
+		line = c.readLine()
+	}
+}
+
+func checkIsolation(g *target, databaseCountQuery string) {
+	queries := databaseCountQuery + "; SELECT count(*) FROM information_schema.tables WHERE table_name = 'secret'"
+	g.startClient().expectLines("CREATE DATABASE private; CREATE TABLE secret (id int);"+queries, "1", "1")
+	g.startClient().expectLines(queries, "0", "0")
+}
