@@ -2,6 +2,7 @@
 package mysql
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -14,8 +15,8 @@ import (
 
 // Keys of Persona.Services, besides those of package sql and of the greeting.
 const (
-	// accountHostKey is the part of current_user after the "@".
-	accountHostKey = "account_host"
+	// accountKey is the user and the host of the learner's current_user.
+	accountKey = "account"
 	// utcOffsetKey is the offset of the server's time zone in seconds.
 	utcOffsetKey = "utc_offset"
 	// showTablesPrefix precedes the name of a database.
@@ -36,13 +37,18 @@ type result struct {
 	stateChanges  []byte
 }
 
+type account struct {
+	User string `json:"user"`
+	Host string `json:"host"`
+}
+
 type emulator struct {
-	service     map[string]string
-	dialect     sql.Dialect
-	accountHost string
-	utcOffset   int
-	replies     map[string]result
-	tables      map[string]sql.NameSet
+	service   map[string]string
+	dialect   sql.Dialect
+	account   account
+	utcOffset int
+	replies   map[string]result
+	tables    map[string]sql.NameSet
 }
 
 // New returns the emulator of a persona that has the values of Learn.
@@ -50,7 +56,7 @@ func New(profile *persona.Persona) (decoy.Emulator, error) {
 	e := &emulator{service: profile.Services[mysql.Name], dialect: sql.Dialect{HasMySQLStrings: true}}
 	err := errors.Join(
 		sql.DecodeValue(e.service, sql.ReservedWordsKey, &e.dialect.ReservedWords),
-		sql.DecodeValue(e.service, accountHostKey, &e.accountHost),
+		sql.DecodeValue(e.service, accountKey, &e.account),
 		sql.DecodeValue(e.service, utcOffsetKey, &e.utcOffset),
 		sql.DecodeGroup(e.service, sql.ReplyPrefix, &e.replies),
 		sql.DecodeGroup(e.service, sql.TablesPrefix, &e.tables),
@@ -70,6 +76,8 @@ func newUnknownDatabaseError(name string) mysql.ServerError {
 
 // Open implements decoy.Emulator.
 func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
+	// A binding without a user gets the full machine's default.
+	binding.Login.User = cmp.Or(binding.Login.User, e.account.User)
 	options := mysql.ParseSessionOptions(binding.Login)
 	greeting := mysql.NewGreeting(e.service, options.ConnectionID)
 	s := &session{

@@ -69,7 +69,7 @@ func (s *session) evaluateConstant(statement *sql.Statement) (result, bool) {
 	key, user := statement.Key, s.binding.Login.User
 	switch key {
 	case "select current_user", "select current_user ( )":
-		return newScalar(userColumn, name, new(user+"@"+s.accountHost))
+		return newScalar(userColumn, name, new(user+"@"+s.account.Host))
 	case "select user ( )":
 		return newScalar(userColumn, name, new(user+"@"+s.binding.Source.Addr().String()))
 	case "select database ( )", "select schema ( )":

@@ -72,8 +72,9 @@ func Learn(ctx context.Context, open func(protocol.Binding) (protocol.Conn, erro
 }
 
 func (p *prober) recordValues() map[string]any {
+	user, host, _ := strings.Cut(p.readScalar("select current_user"), "@")
 	values := map[string]any{
-		accountHostKey:       p.readScalar("select substring_index(current_user, '@', -1)"),
+		accountKey:           account{user, host},
 		sql.ReservedWordsKey: strings.Fields(p.readScalar(reservedQuery)),
 	}
 	// A result that is not a number gives UTC.

@@ -11,12 +11,6 @@ import (
 	"decoysplice/internal/protocol/mysql"
 )
 
-// Types of session state changes.
-const (
-	changeVariable = 0
-	changeSchema   = 1
-)
-
 type characterSet struct {
 	name      string
 	collation int
@@ -86,16 +80,18 @@ func (s *session) finishTransaction() {
 }
 
 func (s *session) selectDatabase(name string) (result, error) {
-	// A temporary table belongs to a database, and the store has only one.
-	if !databasePattern.MatchString(name) || name != s.database && (s.store.HasCreatedTable() || len(s.statements) > 0) ||
-		strings.HasSuffix(strings.ToLower(name), "_schema") {
+	if !databasePattern.MatchString(name) || strings.HasSuffix(strings.ToLower(name), "_schema") {
 		s.output.MarkUnsupported()
 	}
 	if s.tables[name] == nil {
 		return result{}, newUnknownDatabaseError(name)
 	}
+	// Temporary tables and statements belong to a database; the session has one set.
+	if name != s.database && (s.store.HasCreatedTable() || len(s.statements) > 0) {
+		s.output.MarkUnsupported()
+	}
 	s.database, s.store.PermanentTables = name, s.tables[name]
-	return result{stateChanges: encodeStateChange(changeSchema, name)}, nil
+	return result{stateChanges: encodeStateChange(mysql.ChangeSchema, name)}, nil
 }
 
 func (s *session) setNames(name string) (outcome result) {
@@ -105,8 +101,8 @@ func (s *session) setNames(name string) (outcome result) {
 		return outcome
 	}
 	s.Collation = selected.collation
-	for _, variable := range []string{"character_set_connection", "character_set_client", "character_set_results"} {
-		outcome.stateChanges = append(outcome.stateChanges, encodeStateChange(changeVariable, variable, selected.name)...)
+	for _, variable := range []string{"character_set_client", "character_set_connection", "character_set_results"} {
+		outcome.stateChanges = append(outcome.stateChanges, encodeStateChange(mysql.ChangeVariable, variable, selected.name)...)
 	}
 	return outcome
 }
@@ -115,13 +111,13 @@ func (s *session) setVariable(name string, value sql.Token) result {
 	switch {
 	case name == "autocommit" && value.Type == sql.Integer && value.Text == "0":
 		s.status &^= mysql.StatusAutocommit
-		return result{stateChanges: encodeStateChange(changeVariable, name, "OFF")}
+		return result{stateChanges: encodeStateChange(mysql.ChangeVariable, name, "OFF")}
 	case name == "autocommit" && value.Type == sql.Integer && value.Text == "1":
 		if s.status&mysql.StatusAutocommit == 0 {
 			s.finishTransaction()
 		}
 		s.status |= mysql.StatusAutocommit
-		return result{stateChanges: encodeStateChange(changeVariable, name, "ON")}
+		return result{stateChanges: encodeStateChange(mysql.ChangeVariable, name, "ON")}
 	case variablePattern.MatchString(name) && value.Type == sql.String && len(value.Text) <= sql.MaxTextSize && s.store.Reserve(len(name)+len(value.Text)):
 		s.variables[strings.Clone(name)] = value.Text
 	default:

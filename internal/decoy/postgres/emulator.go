@@ -2,6 +2,7 @@
 package postgres
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -115,7 +116,10 @@ func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 	for _, reported := range e.parameters {
 		s.settings[strings.ToLower(reported.Name)] = reported.Value
 	}
-	s.settings["session_authorization"] = login.User
+	// A binding without a user gets the full machine's default.
+	const userSetting = "session_authorization"
+	s.login.User = cmp.Or(login.User, s.settings[userSetting])
+	s.settings[userSetting] = s.login.User
 	parameters := maps.Clone(login.Parameters)
 	delete(parameters, sqlwire.TLSKey)
 	for name, value := range parameters {

@@ -236,7 +236,11 @@ func (t *tracker) finishColumns() {
 }
 
 func (t *tracker) finishResult(payload *sqlwire.Cursor) {
-	if t.state = stateIdle; t.readStatus(payload)&StatusMoreResults != 0 {
+	status := t.readStatus(payload)
+	if status&StatusStateChanged != 0 {
+		sortVariableChanges(payload)
+	}
+	if t.state = stateIdle; status&StatusMoreResults != 0 {
 		t.state = stateResult
 	}
 }
