@@ -55,7 +55,11 @@ func LearnPersona(ctx context.Context, directory string) error {
 	learned, err := learn.LearnLocal(ctx, learn.Options{
 		Name: personaName, Accounts: accounts, Protocols: plan.Protocols, Real: plan.Real,
 		// Load tests keep thousands of idle connections open before login.
-		Overrides: map[string]map[string]string{"ssh": {"max_startups": "10000", "login_grace_time": "600"}},
+		Overrides: map[string]map[string]string{
+			"ssh":      {"max_startups": "10000", "login_grace_time": "600"},
+			"mysql":    {"login_timeout": "600"},
+			"postgres": {"login_timeout": "600"},
+		},
 	})
 	if err != nil {
 		return err

@@ -44,7 +44,7 @@ type acceptor struct {
 // Accept implements protocol.Adapter.
 func (Adapter) Accept(_ context.Context, socket net.Conn, host protocol.Host) (protocol.Conn, protocol.Login, error) {
 	host.Pace(persona.PhaseBanner, time.Now())
-	if err := socket.SetReadDeadline(time.Now().Add(connectTimeout)); err != nil {
+	if err := socket.SetReadDeadline(sqlwire.GetLoginDeadline(host.Persona().Services[Name], connectTimeout)); err != nil {
 		return nil, protocol.Login{}, err
 	}
 	a := &acceptor{handshakeStream: newHandshakeStream(socket), host: host, greeting: newPublicGreeting(host.Persona().Services[Name], host.Identity())}

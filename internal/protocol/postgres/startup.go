@@ -56,7 +56,7 @@ func newHandshake(socket net.Conn, host protocol.Host) *handshake {
 
 // Accept implements protocol.Adapter.
 func (Adapter) Accept(_ context.Context, socket net.Conn, host protocol.Host) (protocol.Conn, protocol.Login, error) {
-	if err := socket.SetDeadline(time.Now().Add(authenticationTimeout)); err != nil {
+	if err := socket.SetDeadline(sqlwire.GetLoginDeadline(host.Persona().Services[Name], authenticationTimeout)); err != nil {
 		return nil, protocol.Login{}, err
 	}
 	h := newHandshake(socket, host)

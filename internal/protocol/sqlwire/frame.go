@@ -29,10 +29,6 @@ const (
 // room for column classes and for growth by translation.
 const MaxFrameSize = protocol.MaxDataSize - 64<<10
 
-// TLSKey is the key of Persona.Services whose value "off" disables TLS. In
-// Login.Parameters, the key is present if the attacker negotiated TLS.
-const TLSKey = "tls"
-
 // FrameReader reads frames of any size in bounded memory. A truncated frame
 // gives io.EOF, because both servers treat it as a disconnect.
 type FrameReader struct {
