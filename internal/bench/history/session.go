@@ -99,8 +99,8 @@ type Exchange struct {
 	// Command is set if a decoy journals the exchange as a command.
 	Command string
 	// Output is the reply as received: stdout and then stderr, terminal output
-	// after the echo including the prompt, reply lines, result cells separated by
-	// LF, or a PDU in hexadecimal.
+	// after the echo including the prompt, reply lines, the non-empty cells and
+	// messages of an SQL result separated by LF, or a PDU in hexadecimal.
 	Output string
 	// PayloadSize is the length of a completed upload.
 	PayloadSize int64

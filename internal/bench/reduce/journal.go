@@ -98,9 +98,11 @@ func joinReply(protocol string, values []journal.Text) string {
 		slices.SortStableFunc(values, func(a, b journal.Text) int { return cmp.Compare(a.Kind, b.Kind) })
 		separator = ""
 	}
-	texts := make([]string, len(values))
-	for index, value := range values {
-		texts[index] = string(value.Data)
+	var texts []string
+	for _, value := range values {
+		if len(value.Data) > 0 {
+			texts = append(texts, string(value.Data))
+		}
 	}
 	return strings.Join(texts, separator)
 }
