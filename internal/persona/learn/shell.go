@@ -54,7 +54,7 @@ func (s *service) learnShell(ctx context.Context) (err error) {
 	}
 	var unsupported []string
 	for _, check := range s.Checks {
-		if check.Divergence != nil && !slices.Contains(unsupported, check.Input) {
+		if check.Divergence != nil && !check.IsFlagged && !slices.Contains(unsupported, check.Input) {
 			unsupported = append(unsupported, check.Input)
 		}
 	}

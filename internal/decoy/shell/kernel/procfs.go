@@ -51,10 +51,8 @@ func formatHundredths(fieldType string, value float64) text.Text {
 }
 
 func (s *System) formatUptime() text.Text {
-	const idleShare = 0.97
 	uptime := time.Since(s.Binding.BootTime).Seconds()
-	coreCount, _ := strconv.Atoi(s.Profile.GetString(profile.PrefixOutput + "nproc"))
-	idle := uptime * idleShare * float64(max(coreCount, 1))
+	idle := uptime * s.Profile.IdleRatio
 	return text.Format("%s %s\n", formatHundredths(text.Seconds, uptime), formatHundredths(text.Duration, idle))
 }
 

@@ -69,6 +69,8 @@ type Profile struct {
 	SessionDaemons []Daemon
 	// HostnameFiles lists the paths of the files that contain the host name.
 	HostnameFiles []string
+	// IdleRatio is the second number of /proc/uptime divided by the first.
+	IdleRatio float64
 	// MemoryKiB is MemTotal of /proc/meminfo.
 	MemoryKiB int64
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"strconv"
 	"strings"
 	"time"
 
@@ -104,15 +103,15 @@ func (p *Profile) parseAccounts() error {
 func (p *Profile) parseDaemons() error {
 	const sessionAgeLimit = 10 * time.Second
 	lines := p.ListLines(KeyProcesses)
-	uptimeText, _, _ := strings.Cut(p.GetString(KeyProcesses), ".")
-	uptime, err := strconv.Atoi(uptimeText)
-	if err != nil {
+	var uptime, idle float64
+	if _, err := fmt.Sscan(p.GetString(KeyProcesses), &uptime, &idle); err != nil {
 		return fmt.Errorf("services.ssh[%q] does not start with the uptime: %w", KeyProcesses, err)
 	}
+	p.IdleRatio = idle / max(uptime, 1)
 	return parseRows(KeyProcesses, lines[1:], "", func(r *row) {
 		daemon := Daemon{
 			UID: r.readInt(), PID: r.readInt(), ParentPID: r.readInt(), VirtualKiB: r.readInt(), ResidentKiB: r.readInt(),
-			Terminal: r.readString(), State: r.readString(), StartDelay: time.Duration(max(uptime-r.readInt(), 0)) * time.Second,
+			Terminal: r.readString(), State: r.readString(), StartDelay: time.Duration(max(int(uptime)-r.readInt(), 0)) * time.Second,
 			CPUSeconds: r.readInt(), Name: r.readString(),
 		}
 		daemon.CommandLine = strings.Join(r.columns, " ")

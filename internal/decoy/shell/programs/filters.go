@@ -79,7 +79,6 @@ func runTail(c *invocation) {
 				retained, retainedSize = retained[1:], retainedSize-retained[0].EstimateMemory()
 			}
 		}
-		c.hasFatalError = input.Err != nil && countsFromStart
 		c.Print(text.Concat(retained...))
 	})
 }

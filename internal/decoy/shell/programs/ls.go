@@ -41,7 +41,8 @@ func runLs(c *invocation) {
 	}
 	sortEntries(files)
 	sortEntries(directories)
-	c.printEntries(files, slices.Concat(files, directories))
+	hasQuotes := slices.ContainsFunc(c.operands, func(path text.Text) bool { return needsQuotes(path.Data) })
+	c.printEntries(files, slices.Concat(files, directories), hasQuotes)
 	if len(files) > 0 && len(directories) > 0 {
 		c.Print(text.New("\n"))
 	}
@@ -89,7 +90,7 @@ func (c *invocation) printDirectory(directory *vfs.Node, children []*vfs.Node) {
 		}
 		c.PrintFormat("total %s\n", c.formatSize(blockCount*512, 1024))
 	}
-	c.printEntries(entries, entries)
+	c.printEntries(entries, entries, slices.ContainsFunc(entries, func(entry listEntry) bool { return needsQuotes(entry.name.Data) }))
 }
 
 // formatSize rounds size up to a multiple of unit or, with -h, to a power of 1024.
@@ -111,10 +112,9 @@ func (c *invocation) formatSize(size, unit int64) string {
 }
 
 // printEntries prints entries in a layout that also fits all of measured.
-func (c *invocation) printEntries(entries, measured []listEntry) {
+func (c *invocation) printEntries(entries, measured []listEntry, hasQuotes bool) {
 	isGrid := c.GetOutputWidth() > 0 && !c.hasOption("1l")
-	alignsQuotes := c.GetOutputWidth() > 0 && (isGrid || c.hasOption("l")) &&
-		slices.ContainsFunc(measured, func(entry listEntry) bool { return needsQuotes(entry.name.Data) })
+	alignsQuotes := c.GetOutputWidth() > 0 && (isGrid || c.hasOption("l")) && hasQuotes
 	cells := make([]cell, len(entries))
 	for index, entry := range entries {
 		cells[index] = cell{c.formatListedName(entry.name), entry.node, alignsQuotes && !needsQuotes(entry.name.Data)}

@@ -65,7 +65,9 @@ func (f *File) openExisting() error {
 	if !isWritable || !node.HasType(TypeRegular) {
 		return nil
 	}
-	f.fileSystem.reportChange(node)
+	if f.fileSystem.reportChange(node); node.Mode&(SetUID|SetGID) != 0 {
+		f.fileSystem.environment.MarkUnsupported() // a write clears the bits, depending on capabilities
+	}
 	if node.content == nil {
 		node.content, node.Size = &content{}, 0
 		f.appendData(f.snapshot)
