@@ -79,6 +79,7 @@ func runTail(c *invocation) {
 				retained, retainedSize = retained[1:], retainedSize-retained[0].EstimateMemory()
 			}
 		}
+		c.hasFatalError = input.Err != nil && countsFromStart && count <= 1
 		c.Print(text.Concat(retained...))
 	})
 }

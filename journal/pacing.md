@@ -1,0 +1,64 @@
+# Pacing: which latency to draw
+
+## Problem
+
+The emulator answers almost at once. In the sandbox, `echo` takes about 0.4 ms in a pty and
+3 ms as an exec channel, and `lscpu` takes 20 ms. An attacker who repeats a command across a
+handoff sees the step. The goal is a Kolmogorov-Smirnov (KS) distance under 0.1 between drawn
+and real latencies, also for command lines that were never timed.
+
+## Method
+
+`go test ./internal/persona/learn -run xx -bench Pacing -benchtime 60x` learns a persona, then
+runs the probed commands and 18 unprobed ones in random order on the sandbox, with one draw for
+each. The model observes only the probed ones. Each distance is over a whole command set, with
+1,080 to 1,260 pairs for the unprobed one. Ranges cover three runs, exec and pty, on a 32-core
+AMD EPYC VM that other jobs kept at a load average of 50 to 120.
+
+## Options
+
+| Model | Probed | Unprobed |
+|---|---|---|
+| One pool of recent latencies for all commands | 0.06-0.07 | 0.27-0.51 |
+| Sum of term costs, by gradient steps | 0.02-0.05 | 0.09-0.18 |
+| The same, by a Kalman filter | 0.02-0.06 | 0.09-0.17 |
+| Gradient steps, each program probed alone | 0.02-0.04 | 0.05-0.12 |
+| **Kalman filter, each program probed alone, slowest stage of a pipeline** | 0.02-0.04 | 0.03-0.07 |
+| The same without observations (persona only) | 0.04-0.08 | 0.05-0.18 |
+
+- The pool looks adequate on the probed set only because the mix is the same.
+- The first guess was that the estimator was too noisy. Replacing it gained nothing by itself.
+- The real fault was the probes. They were realistic pipelines, so `awk` and `cut` never ran
+  alone and their costs could not be told from their neighbours'. `date | sha256sum | cut` was
+  predicted at 2.7 ms and took 5.6 ms.
+- Stages run concurrently, so a pipeline costs its forks plus its slowest program. This step and
+  the filter were measured only together on the new probes.
+- A program that was never seen gets the median cost of the known ones. With a common prior
+  instead, the synthetic machine of the unit test gave 0.15, because of one slow program.
+
+The errors on the unprobed set guided these changes, and four of its commands were replaced when
+the new probes covered their classes. It is therefore not a clean held-out set. Single commands are
+less accurate than the set: `ls -lh $(which ls)` had a median of 5.1 ms against 7.7 ms.
+
+## Through the proxy: not met by the model alone
+
+`decoybench run workloads/timing.yaml --duration 90s`, at a load average over 200, gave 0.19 and
+0.20 between a cheap decoy and a full machine, and a classifier AUC of 0.84. Paced replies were
+about 3 ms late at the median. Two causes are suspected and were not tested: a late timer adds to
+each draw, and only replays are observed, not live exchanges on a full machine.
+
+## Handshake
+
+The sandbox has no sshd that the learner can reach, so its defaults are eight logins to OpenSSH
+9.2p1 with PAM and yescrypt, over loopback, on the same loaded machine:
+
+| Phase | Latency |
+|---|---|
+| Banner | 10-18 ms |
+| Key exchange reply | 4-8 ms |
+| Refusal of the `none` method | 9.1-10.5 ms |
+| Login | 71-72 ms; two outliers (570 and 865 ms) were dropped |
+| Failed login | 2.25 s or 4.50 s, and nothing between |
+
+A learned persona keeps those two peaks, since phases are resampled. The default for a failed
+login is uniform and does not.
