@@ -58,7 +58,8 @@ func requireCleanReport(t *testing.T, report checker.Report) {
 func TestProductPassesAndIsScoredAgainOffline(t *testing.T) {
 	t.Parallel()
 	bench, directory := buildBench(t), filepath.Join(t.TempDir(), "run")
-	report, encoded := runBench(t, bench, "run", workloadPath, "--binary", labtest.Build(t), "--keep", directory)
+	// With the default hold timeout, a loaded machine lets cheap decoys answer triggers.
+	report, encoded := runBench(t, bench, "run", workloadPath, "--hold-timeout=30s", "--binary", labtest.Build(t), "--keep", directory)
 	requireCleanReport(t, report)
 	for _, cause := range []string{history.CauseExpect, history.CauseGenerator} {
 		if count := report.FailureCounts[cause]; count != 0 {

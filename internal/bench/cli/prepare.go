@@ -32,7 +32,8 @@ func addPrepareFlags(command *cobra.Command) *prepareFlags {
 	flags.StringSliceVar(&p.protocols, "protocols", nil, "skip the scripts of other protocols, which makes the run invalid")
 	flags.IntVar(&p.lab.ProxyCount, "proxies", 0, "number of proxies (default 1 per 2,000 sessions or per host, at least 2)")
 	flags.IntVar(&p.lab.CaptureCount, "captures", 0, "number of capture nodes (default 1 per host, at least 3)")
-	flags.DurationVar(&p.lab.Sessions.FollowerDebt, "follower-debt", 0, "replace the replay debt at which proxies open a follower")
+	flags.DurationVar(&p.settings.HoldTimeout, "hold-timeout", 0, "replace the time for which a trigger waits for the full machine")
+	flags.DurationVar(&p.settings.FollowerDebt, "follower-debt", 0, "replace the replay debt at which proxies open a follower")
 	return p
 }
 

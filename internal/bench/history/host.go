@@ -27,6 +27,9 @@ type Settings struct {
 	Version   int                `json:"version"`
 	Overrides workload.Overrides `json:"overrides"`
 	Pacing    bool               `json:"pacing"`
+	// HoldTimeout and FollowerDebt replace the product's defaults unless they are 0.
+	HoldTimeout  time.Duration `json:"hold_timeout_ns,omitempty"`
+	FollowerDebt time.Duration `json:"follower_debt_ns,omitempty"`
 	// SampleShare is the share of background and bulk sessions whose evidence is
 	// kept. Evidence of escalating sessions is always kept.
 	SampleShare float64 `json:"sample_share"`

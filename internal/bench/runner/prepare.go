@@ -42,8 +42,9 @@ const sessionsPerProxy = 2000
 // rulesFile is the product's rules file. A workload's rules alone decide which
 // commands escalate.
 type rulesFile struct {
-	Version             int  `yaml:"version"`
-	EscalateUnsupported bool `yaml:"escalate_unsupported"`
+	Version             int   `yaml:"version"`
+	EscalateUnsupported bool  `yaml:"escalate_unsupported"`
+	HoldTimeoutMS       int64 `yaml:"hold_timeout_ms,omitempty"`
 	workload.Rules      `yaml:",inline"`
 }
 
@@ -67,7 +68,7 @@ func Prepare(directory, workloadPath string, settings history.Settings, options 
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return fmt.Errorf("the run directory %s is not empty", directory)
 	}
-	rules, rulesErr := yaml.Dump(rulesFile{Version: 1, Rules: w.Rules})
+	rules, rulesErr := yaml.Dump(rulesFile{Version: 1, HoldTimeoutMS: settings.HoldTimeout.Milliseconds(), Rules: w.Rules})
 	injections, injectErr := yaml.Dump(standin.InjectFile{Version: standin.InjectFileVersion, Inject: w.Inject})
 	settings.Version = history.Version
 	if err := errors.Join(rulesErr, injectErr,
@@ -85,7 +86,7 @@ func Prepare(directory, workloadPath string, settings history.Settings, options 
 		options.ProxyCount = cmp.Or(options.ProxyCount, max(int(math.Ceil(w.Sessions.GetMaximum()/sessionsPerProxy)), minimumProxyCount))
 	}
 	options.CheapCounts, options.FullCount, options.FullSessionLimit = w.Decoys.Cheap, w.Decoys.Full, w.Decoys.FullSessionLimit
-	options.Rules, options.Sessions.DisablePacing = rules, !settings.Pacing
+	options.Rules, options.Sessions.DisablePacing, options.Sessions.FollowerDebt = rules, !settings.Pacing, settings.FollowerDebt
 	options.ReturnTTL = 0 // The sessions of a workload are independent.
 	options.StandIn = lab.StandIn{InjectFile: filepath.Join(directory, injectFileName), JournalDirectory: filepath.Join(directory, journalDirectoryName)}
 	return lab.Generate(options)

@@ -9,11 +9,11 @@ sessions: [[0, 20]]
 escalations: {percent_per_min: [[0, 1500]]}
 bulk: {mbps: [[0, 2]], transfer_mbps: 8}
 sources: {count: 10, zipf: 1}
-decoys: {cheap: {ssh: 3, smtp: 3, modbus: 3}, full: 2, full_session_limit: 50}
+decoys: {cheap: {ssh: 3, smtp: 3, postgres: 3, mysql: 3, modbus: 3}, full: 2, full_session_limit: 50}
 think_ms: {uniform: [20, 100]}
 timeout_ms: 60000
 rules:
-  escalate: {ssh: ['# escalate$'], smtp: ['relay\.example'], modbus: ['^10']}
+  escalate: {ssh: ['# escalate$'], smtp: ['relay\.example'], postgres: [upper], mysql: [upper], modbus: ['^10']}
   risky: {ssh: ['/proc/version'], smtp: ['^VRFY']}
   giveaway: [emulated]
   vote_deadline_ms: 30000
@@ -58,6 +58,28 @@ scripts:
       - {send: 'RCPT TO:<b@relay.example.test>', escalate: true, expect: '^250 '}
       - {data: {bytes: 50000}, expect: '^250 '}
       - {send: 'QUIT', expect: '^221 '}
+  postgres:
+    protocol: postgres
+    weights: {background: 0.5, escalating: 2}
+    steps:
+      - login: invalid
+      - login: valid
+      - {query: 'SELECT pg_backend_pid()', expect: '^(?P<id>\d+)$'}
+      - {query: 'COMMIT', expect: '^OK$'}
+      - {query: "SELECT upper('a'), pg_backend_pid()", escalate: true, expect: '^A\t{{id}}$'}
+      - {query: 'SELECT NULL, 1.50, 2e10::float8', expect: '^\t1.50\t'}
+      - {query: 'SELECT 1 FROM missing', expect: '^ERROR 42P01$'}
+  mysql:
+    protocol: mysql
+    weights: {background: 0.5, escalating: 1}
+    steps:
+      - login: invalid
+      - login: valid
+      - {query: 'SELECT connection_id()', expect: '^(?P<id>\d+)$'}
+      - {query: 'COMMIT', expect: '^OK$'}
+      - {query: "SELECT upper('a'), connection_id()", escalate: true, expect: '^A\t{{id}}$'}
+      - {query: 'SELECT NULL, 1.50, 2e10', expect: '^\t1.50\t20000000000$'}
+      - {query: 'SELECT 1 FROM missing', expect: '^ERROR 1146$'}
   registers:
     protocol: modbus
     weights: {background: 1, escalating: 1}
