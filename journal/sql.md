@@ -26,3 +26,5 @@ Each emulator runs 5,000 generated queries beside PostgreSQL 15.18 or MariaDB 10
 ## Cost
 
 A speculative follower uses up a database server, which must then be restarted. The SQL scripts of `peak.yaml` alone, at scale 0.02 for 50 s on an overloaded host, took 177 CPU seconds on the full machines for 5 escalations, against 6 on the emulators and 19 on the proxies.
+
+In a second run of 80 s at a load average of 310 on 32 cores, 20 of 22 escalations were handed off, 7 of them within 20 ms. The other two MariaDB followers had not run a command by the hold timeout. Ordinary exchanges had 45 ms of added delay at the median, so the run says little about latency.
