@@ -102,6 +102,6 @@ declare const AsciinemaPlayer: {
   create(
     source: { data: string },
     container: HTMLElement,
-    options: { fit: "both"; idleTimeLimit: number; poster: string; preload: boolean; controls: boolean; terminalFontFamily: string },
+    options: { fit: "width"; idleTimeLimit: number; poster: string; preload: boolean; controls: boolean; terminalFontFamily: string },
   ): Player;
 };

@@ -22,7 +22,7 @@ type asciicastHeader struct {
 // WriteAsciicast writes the session as an asciicast of version 2, with a marker
 // at each handoff and vote.
 func WriteAsciicast(ctx context.Context, output io.Writer, session view.Session) error {
-	header := asciicastHeader{Version: 2, Width: 120, Height: 24, Title: "decoysplice session " + session.ID.String()}
+	header := asciicastHeader{Version: 2, Width: 100, Height: 28, Title: "decoysplice session " + session.ID.String()}
 	var startTime time.Time
 	var elapsed time.Duration
 	err := session.ReadFrames(ctx, func(frame view.Frame) error {

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -35,17 +36,17 @@ func NewPacketWriter(output io.Writer) (*PacketWriter, error) {
 // Flush writes the buffered packets.
 func (w *PacketWriter) Flush() error { return w.file.Flush() }
 
-// WriteSession appends one connection. Each event is the comment of an empty segment.
+// WriteSession appends one connection. Each event is a comment on the next packet.
 func (w *PacketWriter) WriteSession(ctx context.Context, session view.Session) error {
 	var flow *tcpFlow
-	return session.ReadEntries(ctx, func(entry reader.Entry) error {
+	err := session.ReadEntries(ctx, func(entry reader.Entry) error {
 		var details event.Event
 		if entry.Type == record.Event {
 			details, _ = entry.DecodeEvent() // A newer event is left out.
 		}
 		if connect, ok := details.(event.Connect); ok {
 			flow = &tcpFlow{file: w.file, source: connect.Source, target: connect.Target, time: entry.Time}
-			return flow.writeHandshake("synthesized from session " + session.ID.String())
+			return cmp.Or(flow.addComment("synthesized from session "+session.ID.String()), flow.writeHandshake())
 		}
 		if flow == nil {
 			return fmt.Errorf("the connect event of session %s is missing", session.ID)
@@ -53,9 +54,9 @@ func (w *PacketWriter) WriteSession(ctx context.Context, session view.Session) e
 		flow.time = entry.Time
 		switch _, isClose := details.(event.Close); {
 		case isClose:
-			return flow.writeShutdown(view.DescribeEvent(details))
+			return cmp.Or(flow.addComment(view.DescribeEvent(details)), flow.writeShutdown())
 		case details != nil:
-			return flow.writeComment(view.DescribeEvent(details))
+			return flow.addComment(view.DescribeEvent(details))
 		case entry.Type == record.Input:
 			return flow.writeData(protocol.Input, extractPayload(entry.Record, session.Protocol))
 		case entry.Type == record.Output:
@@ -63,6 +64,10 @@ func (w *PacketWriter) WriteSession(ctx context.Context, session view.Session) e
 		}
 		return nil
 	})
+	if flow == nil {
+		return err
+	}
+	return cmp.Or(err, flow.flushComments())
 }
 
 func extractPayload(entry record.Record, protocolName string) []byte {

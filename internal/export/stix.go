@@ -30,7 +30,7 @@ var (
 	stixNamespace = uuid.MustParse("6d1c0b0e-5f3a-4c57-9a41-d3c0f5911ce0")
 	// urlPattern admits no quote or backslash, so a match cannot end the string
 	// literal of a STIX pattern. It also ends at a shell's operators.
-	urlPattern = regexp.MustCompile(`\b(?:https?|ftp|tftp)://[\w\[][\w.~:/?#\[\]@!+,=%-]*`)
+	urlPattern = regexp.MustCompile(`\b(?:https?|ftp|tftp)://[\w\[](?:[\w.~:/?#\[\]@!+,=%-]|&\w+=)*`)
 )
 
 // Bundle collects STIX 2.1 indicators: attackers' addresses, the URLs in their

@@ -21,6 +21,7 @@ const (
 	hopLimit    = 64
 	// maxCommentLength, in characters, keeps a comment within a pcapng option.
 	maxCommentLength = 2000
+	maxCommentCount  = 16
 )
 
 // tcpFlow generates the packets of one lossless TCP connection.
@@ -31,34 +32,47 @@ type tcpFlow struct {
 	time time.Time
 	// nextSequences is indexed by protocol.Direction.
 	nextSequences [2]uint32
+	comments      []string
 }
 
-func (f *tcpFlow) writeHandshake(comment string) error {
+func (f *tcpFlow) writeHandshake() error {
 	return errors.Join(
-		f.writeSegment(protocol.Input, layers.TCP{SYN: true}, nil, comment),
-		f.writeSegment(protocol.Output, layers.TCP{SYN: true, ACK: true}, nil, ""),
-		f.writeSegment(protocol.Input, layers.TCP{ACK: true}, nil, ""))
+		f.writeSegment(protocol.Input, layers.TCP{SYN: true}, nil),
+		f.writeSegment(protocol.Output, layers.TCP{SYN: true, ACK: true}, nil),
+		f.writeSegment(protocol.Input, layers.TCP{ACK: true}, nil))
 }
 
-func (f *tcpFlow) writeShutdown(comment string) error {
+func (f *tcpFlow) writeShutdown() error {
 	return errors.Join(
-		f.writeSegment(protocol.Output, layers.TCP{FIN: true, ACK: true}, nil, comment),
-		f.writeSegment(protocol.Input, layers.TCP{FIN: true, ACK: true}, nil, ""),
-		f.writeSegment(protocol.Output, layers.TCP{ACK: true}, nil, ""))
+		f.writeSegment(protocol.Output, layers.TCP{FIN: true, ACK: true}, nil),
+		f.writeSegment(protocol.Input, layers.TCP{FIN: true, ACK: true}, nil),
+		f.writeSegment(protocol.Output, layers.TCP{ACK: true}, nil))
 }
 
-func (f *tcpFlow) writeComment(comment string) error {
-	if comment == "" {
+// addComment attaches comment to the next packet.
+func (f *tcpFlow) addComment(comment string) error {
+	if comment != "" {
+		f.comments = append(f.comments, fmt.Sprintf("%.*s", maxCommentLength, inert.Escape(comment)))
+	}
+	if len(f.comments) < maxCommentCount {
 		return nil
 	}
-	return f.writeSegment(protocol.Output, layers.TCP{ACK: true}, nil, comment)
+	return f.flushComments()
+}
+
+// flushComments writes a duplicate ACK if comments are waiting for a packet.
+func (f *tcpFlow) flushComments() error {
+	if len(f.comments) == 0 {
+		return nil
+	}
+	return f.writeSegment(protocol.Output, layers.TCP{ACK: true}, nil)
 }
 
 func (f *tcpFlow) writeData(direction protocol.Direction, data []byte) error {
 	for payload := range slices.Chunk(data, segmentSize) {
 		err := errors.Join(
-			f.writeSegment(direction, layers.TCP{ACK: true, PSH: true}, payload, ""),
-			f.writeSegment(1-direction, layers.TCP{ACK: true}, nil, ""))
+			f.writeSegment(direction, layers.TCP{ACK: true, PSH: true}, payload),
+			f.writeSegment(1-direction, layers.TCP{ACK: true}, nil))
 		if err != nil {
 			return err
 		}
@@ -66,7 +80,7 @@ func (f *tcpFlow) writeData(direction protocol.Direction, data []byte) error {
 	return nil
 }
 
-func (f *tcpFlow) writeSegment(direction protocol.Direction, header layers.TCP, payload []byte, comment string) error {
+func (f *tcpFlow) writeSegment(direction protocol.Direction, header layers.TCP, payload []byte) error {
 	sender, receiver := f.source, f.target
 	if direction == protocol.Output {
 		sender, receiver = receiver, sender
@@ -89,10 +103,8 @@ func (f *tcpFlow) writeSegment(direction protocol.Direction, header layers.TCP, 
 	if err != nil {
 		return err
 	}
-	var options pcapgo.NgPacketOptions
-	if comment != "" {
-		options.Comments = []string{fmt.Sprintf("%.*s", maxCommentLength, inert.Escape(comment))}
-	}
+	options := pcapgo.NgPacketOptions{Comments: f.comments}
+	f.comments = nil
 	size := len(packet.Bytes())
 	return f.file.WritePacketWithOptions(gopacket.CaptureInfo{Timestamp: f.time, CaptureLength: size, Length: size}, packet.Bytes(), options)
 }

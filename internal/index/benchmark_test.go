@@ -129,6 +129,7 @@ func (l *peakLoad) writeSession(activities []Activity, isProbed bool) {
 			continue
 		}
 		stream.AppendWire(make([]byte, 200))
+		stream.ReportRead(make([]byte, 200))
 		stream.AppendMessage(protocol.Input, protocol.Message{Kind: shell.KindExec, Flags: protocol.Submit, Command: activity.Command, Data: []byte(activity.Command)})
 		stream.AppendMessage(protocol.Output, protocol.Message{Kind: shell.KindData, Data: make([]byte, 200)})
 	}

@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// defaultReorderLimit bounds the records that wait for an earlier one.
-	defaultReorderLimit = 1 << 30
+	// defaultBufferLimit bounds the records that wait for an earlier one, and the
+	// wire bytes that wait for a reference.
+	defaultBufferLimit = 1 << 30
 	// recordOverhead approximates the memory of a record without its payload.
 	recordOverhead = 128
 	// maxStreamCount bounds the sessions without upload data that are followed.
@@ -42,7 +43,7 @@ type hasher struct {
 	cursor  reader.Cursor
 	streams map[record.SessionID]*stream
 
-	reorderedBytes, reorderLimit int
+	bufferedBytes, bufferLimit int
 
 	// The changes that the next transaction saves with the cursor.
 	files       []upload.File
@@ -69,7 +70,7 @@ func openHasher(ctx context.Context, x *Index) (*hasher, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &hasher{index: x, lock: lock, reorderLimit: defaultReorderLimit, streams: map[record.SessionID]*stream{}, openChanges: map[record.SessionID]bool{}}
+	h := &hasher{index: x, lock: lock, bufferLimit: defaultBufferLimit, streams: map[record.SessionID]*stream{}, openChanges: map[record.SessionID]bool{}}
 	err = x.runRead(ctx, func(t *transaction) {
 		t.loadState(uploadCursorKey, &h.cursor)
 		var id []byte
@@ -131,7 +132,7 @@ func (s *stream) hasExpiredGap(now time.Time) bool {
 func (h *hasher) recoverSessions(ctx context.Context, ids []record.SessionID) error {
 	startTime := time.Now()
 	for _, id := range ids {
-		h.discardReordered(h.streams[id])
+		h.discardBuffers(h.streams[id])
 		h.openStream(id).hasUpload = true
 	}
 	err := h.index.log.Read(ctx, record.Filter{Sessions: ids, Projection: record.ProjectUploads}, func(entry reader.Entry) error {
@@ -180,8 +181,8 @@ func (h *hasher) addRecord(entry record.Record) {
 	case isDuplicate || entry.Sequence <= s.lastSequence || s.needsRecovery:
 	case entry.Sequence == s.lastSequence+1:
 		h.advanceStream(s, entry)
-	case h.reorderedBytes >= h.reorderLimit:
-		h.discardReordered(s)
+	case h.bufferedBytes >= h.bufferLimit:
+		h.discardBuffers(s)
 		s.needsRecovery = true
 	default:
 		if len(s.reordered) == 0 {
@@ -189,14 +190,19 @@ func (h *hasher) addRecord(entry record.Record) {
 		}
 		entry.Payload = bytes.Clone(entry.Payload)
 		s.reordered[entry.Sequence] = entry
-		h.reorderedBytes += recordOverhead + len(entry.Payload)
+		h.bufferedBytes += recordOverhead + len(entry.Payload)
 	}
 }
 
 // advanceStream processes entry and the records that waited for it.
 func (h *hasher) advanceStream(s *stream, entry record.Record) {
 	for found := true; found; entry, found = h.takeReordered(s, s.lastSequence+1) {
+		h.bufferedBytes -= s.resolver.GetBufferedSize()
 		resolved, err := s.resolver.ResolveRecord(entry)
+		if h.bufferedBytes >= h.bufferLimit {
+			s.resolver.Discard()
+		}
+		h.bufferedBytes += s.resolver.GetBufferedSize()
 		if s.needsRecovery = err != nil; s.needsRecovery {
 			return
 		}
@@ -215,12 +221,14 @@ func (h *hasher) takeReordered(s *stream, sequence uint64) (record.Record, bool)
 	entry, found := s.reordered[sequence]
 	if found {
 		delete(s.reordered, sequence)
-		h.reorderedBytes -= recordOverhead + len(entry.Payload)
+		h.bufferedBytes -= recordOverhead + len(entry.Payload)
 	}
 	return entry, found
 }
 
-func (h *hasher) discardReordered(s *stream) {
+func (h *hasher) discardBuffers(s *stream) {
+	h.bufferedBytes -= s.resolver.GetBufferedSize()
+	s.resolver.Discard()
 	for sequence := range s.reordered {
 		h.takeReordered(s, sequence)
 	}
@@ -228,7 +236,7 @@ func (h *hasher) discardReordered(s *stream) {
 
 func (h *hasher) finishStream(id record.SessionID, s *stream) {
 	s.extractor.Finish()
-	h.discardReordered(s)
+	h.discardBuffers(s)
 	delete(h.streams, id)
 	if s.hasUpload {
 		h.openChanges[id] = false

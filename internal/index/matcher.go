@@ -50,14 +50,29 @@ func (m *matcher) listCandidates(block int64) (numbers []int64) {
 // confirmCandidates returns those of the sessions that are in the time range
 // and have the command text.
 func (m *matcher) confirmCandidates(numbers []int64) (ids []record.SessionID) {
-	if len(numbers) == 0 {
+	if numbers = m.confirmCommand(numbers); len(numbers) == 0 {
 		return nil
 	}
 	var id []byte
 	m.transaction.scanRows(`SELECT sessions.id FROM json_each(?1) AS candidate CROSS JOIN sessions ON sessions.number = candidate.value
-		WHERE sessions.id >= ?2 AND sessions.id < ?3
-		AND (?4 OR EXISTS (SELECT 1 FROM commands WHERE commands.number = candidate.value AND instr(text, ?5)))`,
-		[]any{m.transaction.encodeJSON(numbers), m.startID[:], m.endID[:], m.command == "", []byte(m.command)},
+		WHERE sessions.id >= ?2 AND sessions.id < ?3`,
+		[]any{m.transaction.encodeJSON(numbers), m.startID[:], m.endID[:]},
 		[]any{&id}, func() { ids = append(ids, record.SessionID(id)) })
 	return ids
+}
+
+// confirmCommand scans the range of numbers. That bounds the cost of a text whose
+// trigrams are all common, for which a lookup per candidate is several times slower.
+func (m *matcher) confirmCommand(numbers []int64) (confirmed []int64) {
+	if m.command == "" || len(numbers) == 0 {
+		return numbers
+	}
+	var number int64
+	m.transaction.scanRows(`SELECT DISTINCT number FROM commands WHERE number BETWEEN ? AND ? AND contains_bytes(text, ?)`,
+		[]any{numbers[0], numbers[len(numbers)-1], []byte(m.command)}, []any{&number}, func() {
+			if _, isCandidate := slices.BinarySearch(numbers, number); isCandidate {
+				confirmed = append(confirmed, number)
+			}
+		})
+	return confirmed
 }

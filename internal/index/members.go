@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
-
-	"github.com/ncruces/go-sqlite3"
 )
 
 const (
@@ -74,15 +72,4 @@ func (s *memberSet) encode() []byte {
 		encoded = binary.LittleEndian.AppendUint16(encoded, offset)
 	}
 	return encoded
-}
-
-// registerFunctions defines unite_members(a, b), the union of two encoded sets.
-func registerFunctions(conn *sqlite3.Conn) error {
-	return conn.CreateFunction("unite_members", 2, sqlite3.DETERMINISTIC, func(call sqlite3.Context, arguments ...sqlite3.Value) {
-		var union memberSet
-		for _, argument := range arguments {
-			union.addEncoded(argument.RawBlob())
-		}
-		call.ResultBlob(union.encode())
-	})
 }

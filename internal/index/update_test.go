@@ -42,6 +42,7 @@ func (s *mailSession) sendCommand(command string) {
 
 func appendBody(stream *writer.Stream, data []byte) {
 	stream.AppendWire(data)
+	stream.ReportRead(data)
 	stream.AppendMessage(protocol.Input, protocol.Message{Kind: smtp.KindBody, Flags: protocol.Opaque, Data: data})
 }
 
@@ -70,7 +71,7 @@ func TestHashOfAnUploadSurvivesInterruptions(t *testing.T) {
 	for name, interrupt := range map[string]func(*Index){
 		"none":         func(*Index) {},
 		"restart":      (*Index).closeHasher,
-		"memory limit": func(x *Index) { x.hasher.reorderLimit = 0 },
+		"memory limit": func(x *Index) { x.hasher.bufferLimit = 0 },
 		"idle timeout": func(x *Index) { x.hasher.sweepStreams(trafficStart.AddDate(100, 0, 0)) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -98,8 +99,8 @@ func TestHashOfAnUploadSurvivesInterruptions(t *testing.T) {
 			}
 			requireNoError(t, session.WaitDurable(t.Context(), session.AppendEvent(event.Close{})))
 			requireNoError(t, x.UpdateFiles(t.Context()))
-			if len(x.hasher.streams) != 0 || x.hasher.reorderedBytes != 0 {
-				t.Errorf("%d streams and %d bytes remain after the close", len(x.hasher.streams), x.hasher.reorderedBytes)
+			if len(x.hasher.streams) != 0 || x.hasher.bufferedBytes != 0 {
+				t.Errorf("%d streams and %d bytes remain after the close", len(x.hasher.streams), x.hasher.bufferedBytes)
 			}
 		})
 	}

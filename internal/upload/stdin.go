@@ -13,7 +13,7 @@ const interruptKey, endOfFileKey = "\x03", "\x04"
 
 var (
 	// destinationPath finds the file to which a command writes its standard input.
-	destinationPath = regexp.MustCompile(`(?:(?:^|[^2>])>>?\s*|\bof=|\btee (?:-a )?)["']?([^\s"';&|<>]+)`)
+	destinationPath = regexp.MustCompile(`(?:(?:^|[^2>])>>?\s*|\bof=|\btee (?:-a )?)('[^']+'|"[^"]+"|[^\s"';&|<>]+)`)
 	// catOfStdin matches a cat that has only redirections as arguments.
 	catOfStdin       = regexp.MustCompile(`(?:^|[;&]|\|\|)\s*cat(?:\s*(?:>>?|<<-?)\s*[^\s;&|<>]+)+\s*(?:$|[;&])`)
 	heredocDelimiter = regexp.MustCompile(`<<-?\s*["'\\]?([^\s"';&|<>]+)`)
@@ -47,7 +47,7 @@ func (d *stdinDecoder) addInput(input protocol.Message) {
 		d.command, d.current = "", nil
 		if isTypedUpload(input.Command) {
 			d.current, d.isTyped = d.openFile(input.Command), true
-			d.delimiter = findSubmatch(heredocDelimiter, input.Command, "")
+			d.delimiter = findWord(heredocDelimiter, input.Command, "")
 		}
 	case d.command != "" && input.Has(protocol.Opaque):
 		if d.current == nil {
@@ -69,7 +69,7 @@ func (d *stdinDecoder) addTypedInput(input protocol.Message) {
 }
 
 func (d *stdinDecoder) openFile(command string) *content {
-	return d.extractor.newContent(MethodStdin, findSubmatch(destinationPath, command, command))
+	return d.extractor.newContent(MethodStdin, findWord(destinationPath, command, command))
 }
 
 func (d *stdinDecoder) finishFile(isComplete bool) {
@@ -79,9 +79,10 @@ func (d *stdinDecoder) finishFile(isComplete bool) {
 
 func (d *stdinDecoder) interrupt() { d.finishFile(false) }
 
-func findSubmatch(pattern *regexp.Regexp, text, fallback string) string {
+// findWord returns the first group of pattern in text, without its quotes.
+func findWord(pattern *regexp.Regexp, text, fallback string) string {
 	if match := pattern.FindStringSubmatch(text); match != nil {
-		return match[1]
+		return strings.Trim(match[1], `"'`)
 	}
 	return fallback
 }

@@ -81,6 +81,17 @@ func (r *TailResolver) ResolveRecord(stored record.Record) (resolved record.Reco
 	return stored, nil
 }
 
+// GetBufferedSize returns the number of bytes that later references may need.
+func (r *TailResolver) GetBufferedSize() int {
+	if r.stream.decrypter == nil {
+		return len(r.stream.data)
+	}
+	return len(r.stream.data) + r.stream.decrypter.GetBufferedSize()
+}
+
+// Discard frees those bytes. All later references fail.
+func (r *TailResolver) Discard() { r.stream = dataStream{err: ErrUnresolved} }
+
 // dataStream holds the end of one session's data stream.
 type dataStream struct {
 	// decrypter is nil unless the protocol is SSH.

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -46,6 +47,8 @@ func DescribeEvent(details event.Event) string {
 		return fmt.Sprintf("egress %s: %s to %s%s", details.Action, details.Protocol, details.Destination, addPrefix(", ", details.Detail))
 	case event.Close:
 		return "closed: " + details.Reason
+	case event.Splice:
+		return "packet splice started"
 	case event.Secret:
 		return ""
 	default:
@@ -77,7 +80,7 @@ func describeClient(client event.Client) string {
 func describeVote(vote event.Vote) string {
 	var ballots []string
 	for _, ballot := range vote.Ballots {
-		ballots = append(ballots, ballot.Decoy+" "+ballot.Verdict+addPrefix(" by rule ", ballot.Rule))
+		ballots = append(ballots, cmp.Or(ballot.Decoy, "unopened voter")+" "+ballot.Verdict+addPrefix(" by rule ", ballot.Rule))
 	}
 	outcome := "vote won by "
 	if vote.Fallback {

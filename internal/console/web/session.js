@@ -75,9 +75,9 @@ function addPlayer(card, cast, signal) {
     card.append(createElement("p", { class: "empty" }, "The session has no commands or output."));
     return;
   }
-  const screen = card.appendChild(createElement("div", { class: "screen" }));
+  const screen = card.appendChild(createElement("div"));
   const player = AsciinemaPlayer.create({ data: cast }, screen, {
-    fit: "both", idleTimeLimit: 2, poster: `npt:${last[0] + 1}`, preload: true, controls: true, terminalFontFamily: "var(--monospace)",
+    fit: "width", idleTimeLimit: 2, poster: `npt:${last[0] + 1}`, preload: true, controls: true, terminalFontFamily: "var(--monospace)",
   });
   signal.addEventListener("abort", () => player.dispose());
   const markers = frames.filter(([, kind]) => kind === "m").map(([, , label], marker) => {
