@@ -41,12 +41,12 @@ func TestVoteIsRepeatedIfWinnerFailsBeforeDelivery(t *testing.T) {
 	h.reply(2, "clean")
 	h.expect("commit decoy2 vote", "open 3 cheap")
 	h.machine.HandleLegClosed(h.now, 2, errDecoyCrashed)
-	h.expect("close 2", "commit decoy1 failover", "open 4 cheap")
+	h.expect("close 2", "commit decoy1 failover", "open 4 cheap", "open 5 cheap")
 	h.machine.HandleCommitDurable(2)
 	h.expect("close 0")
 	h.open(3)
 	h.reply(3, "clean")
-	h.expect("send 3 risky", "commit decoy3 vote", "open 5 cheap")
+	h.expect("send 3 risky", "commit decoy3 vote", "open 6 cheap")
 }
 
 func TestRefusedFirstPrimaryIsRetriedUntilTimeout(t *testing.T) {

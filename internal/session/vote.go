@@ -30,6 +30,8 @@ const (
 // of the transcript.
 type vote struct {
 	deadline, fallbackDelay time.Duration
+	// rejected lists the legs whose reply has a giveaway.
+	rejected []LegID
 	// streamDeadlines has an entry for each leg whose reply has begun.
 	streamDeadlines map[LegID]time.Duration
 }
@@ -66,7 +68,7 @@ func (m *Machine) hasElectedReply() bool {
 
 func (m *Machine) decideVotes() {
 	for _, x := range m.exchanges {
-		if x.vote != nil && m.primary != nil && x == m.findOldestExchange(x.channel) && m.isDue(x.releaseTime) && !m.hasElectedReply() {
+		if x.vote != nil && m.primary != nil && x == m.findOldestExchange(x.channel) && m.isDue(min(x.releaseTime, x.vote.deadline)) && !m.hasElectedReply() {
 			m.decideVote(x)
 		}
 	}
@@ -82,21 +84,26 @@ func (m *Machine) decideVote(x *exchange) {
 		}
 	}
 	var winner *leg
-	lateCount := 0
+	pendingCount := 0
 	for _, b := range ballots {
+		if b.verdict == verdictGiveaway && !slices.Contains(x.vote.rejected, b.leg.id) {
+			// The vote stays open for one more step, which may add a substitute.
+			x.vote.rejected, m.changed = append(x.vote.rejected, b.leg.id), true
+			pendingCount++
+		}
 		if b.verdict == verdictClean && winner == nil {
 			winner = b.leg
 		} else if b.verdict == verdictLate {
-			lateCount++
+			pendingCount++
 		}
 	}
 	fallback := winner == nil
 	if fallback {
-		if lateCount > 0 {
+		if pendingCount > 0 {
 			if !m.isDue(x.vote.deadline) {
 				return
 			}
-			x.releaseTime = m.now + x.vote.fallbackDelay
+			x.releaseTime = max(x.releaseTime, m.now+x.vote.fallbackDelay)
 		}
 		winner = m.primary
 	}

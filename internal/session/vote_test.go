@@ -51,16 +51,21 @@ func TestVoteFallsBackWhenEveryReplyHasGiveaway(t *testing.T) {
 	for id := range LegID(3) {
 		h.reply(id, "giveaway")
 	}
-	h.expect("deliver giveaway")
+	h.expect("open 3 cheap", "open 4 cheap")
+	for _, id := range []LegID{3, 4} {
+		h.open(id)
+		h.reply(id, "giveaway")
+	}
+	h.expect("send 3 risky", "send 4 risky", "deliver giveaway", "close 1", "close 2")
 }
 
 func TestVoteFallsBackAtDeadline(t *testing.T) {
 	h := beginTestVote(t, Options{})
 	h.reply(0, "giveaway")
 	h.wait(testVoteTimeout - 1)
-	h.expect()
+	h.expect("open 3 cheap", "open 4 cheap", "open 5 cheap", "open 6 cheap")
 	h.wait(1)
-	h.expect("deliver giveaway")
+	h.expect("open 7 cheap", "deliver giveaway")
 }
 
 func TestStreamingReplyIsJudgedOnPrefix(t *testing.T) {

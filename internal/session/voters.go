@@ -8,10 +8,14 @@ import (
 )
 
 const (
-	// voterCount is the number of responsive voters that a session keeps.
+	// voterCount is the number of responsive voters that a vote needs.
 	voterCount = 2
+	// spareVoterLimit bounds the voters kept beyond voterCount. A session earns
+	// one for each voter that it has had to replace, because a replacement has
+	// to replay every earlier risky input without a giveaway or a delay.
+	spareVoterLimit = 2
 	// voterLimit bounds the voters of a session, stragglers included.
-	voterLimit = 6
+	voterLimit = 8
 	// stragglerTimeout is how long a voter may lag before a substitute is opened.
 	stragglerTimeout = 40 * time.Millisecond
 	// voterOpenLimit bounds the voters opened between two risky inputs.
@@ -23,54 +27,90 @@ const (
 	voterBulkLimit = 256 << 10
 )
 
-// voterState decides when a session has voters.
+// voterState decides how many voters a session has.
 type voterState struct {
-	active bool
+	// targetCount is 0, 1 ahead of the first risky input, and otherwise
+	// voterCount plus the spares.
+	targetCount int
 	// debt is the estimated time to replay the transcript on a cheap decoy.
 	debt time.Duration
 	// bulkSize counts the input bytes since the last risky input.
-	bulkSize   int
-	openBudget int
+	bulkSize                int
+	openBudget, openedCount int
 }
 
-func (v *voterState) activate() { v.active, v.bulkSize, v.openBudget = true, 0, voterOpenLimit }
+func (v *voterState) activate() {
+	v.targetCount = min(max(v.openedCount, voterCount), voterCount+spareVoterLimit)
+	v.bulkSize, v.openBudget = 0, voterOpenLimit
+}
 
-// addVoterDebt accounts for a reply that took the primary latency, and opens
-// voters early if their replay would otherwise miss a vote.
+// addVoterDebt accounts for a reply that took the primary latency. If a replay
+// would miss a vote, one voter follows the session as the alternative to it.
 func (m *Machine) addVoterDebt(latency time.Duration) {
 	v := &m.voters
 	v.debt += latency
-	if !v.active && m.options.VoterDebt > 0 && v.debt >= m.options.VoterDebt && v.bulkSize <= voterBulkLimit {
-		v.active, v.openBudget = true, voterOpenLimit
+	if v.targetCount == 0 && m.options.VoterDebt > 0 && v.debt >= m.options.VoterDebt && v.bulkSize <= voterBulkLimit {
+		v.targetCount, v.openBudget = 1, voterOpenLimit
 	}
 }
 
-// manageVoters keeps voterCount responsive voters. A straggler is kept beside
-// its substitute, because it may still catch up first.
+// manageVoters keeps targetCount responsive voters. A straggler is kept until
+// its substitute has caught up, because it may still be the first to do so.
 func (m *Machine) manageVoters() {
 	v := &m.voters
-	if !v.active || m.tier == decoy.Full || m.primary == nil {
+	if v.targetCount == 0 || m.tier == decoy.Full || m.primary == nil {
 		return
 	}
 	isVoting := slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.vote != nil })
 	if !isVoting && (v.bulkSize > voterBulkLimit || m.isDue(m.inputs.activityTime+voterIdleTimeout)) {
-		v.active = false
+		v.targetCount, v.openedCount = 0, 0
 		m.releaseFollowers(m.isVoter)
 		return
 	}
-	totalCount, responsiveCount := 0, 0
+	census := m.countVoters(isVoting)
+	switch {
+	case !isVoting && census.readyCount >= v.targetCount && census.totalCount > v.targetCount:
+		m.releaseFollowers(func(l *leg) bool { return l == census.slowest && !l.retired })
+	case census.responsiveCount >= v.targetCount || census.totalCount >= voterLimit:
+	case v.targetCount < voterCount && census.totalCount > 0: // no substitutes on speculation
+	case census.giveawayCount > voterCount: // every decoy is likely to repeat it
+	case v.openBudget > 0 && m.isReproducible() && m.isDue(m.failover.retry.nextTime):
+		v.openBudget--
+		v.openedCount++
+		m.openFollower(decoy.Cheap, false)
+	}
+}
+
+// voterCensus describes the voters of a session.
+type voterCensus struct {
+	totalCount int
+	// readyCount counts the voters that have been sent every input.
+	readyCount int
+	// responsiveCount counts those that are not stragglers and have no giveaway.
+	responsiveCount int
+	giveawayCount   int
+	slowest         *leg
+}
+
+func (m *Machine) countVoters(isVoting bool) (census voterCensus) {
 	for _, l := range m.legs {
 		if !m.isVoter(l) {
 			continue
 		}
-		totalCount++
-		if m.isCaughtUp(l) || !m.isDue(l.replay.progressTime+stragglerTimeout) {
-			responsiveCount++
+		census.totalCount++
+		isReady := m.isCaughtUp(l)
+		if isReady {
+			census.readyCount++
+		}
+		if census.slowest == nil || !isReady && l.replay.offset <= census.slowest.replay.offset {
+			census.slowest = l
+		}
+		switch {
+		case slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.vote != nil && slices.Contains(x.vote.rejected, l.id) }):
+			census.giveawayCount++
+		case isReady && (!isVoting || l.getQueuedSize() > 0) || !m.isDue(l.replay.progressTime+stragglerTimeout):
+			census.responsiveCount++
 		}
 	}
-	if responsiveCount < voterCount && totalCount < voterLimit && v.openBudget > 0 &&
-		m.isReproducible() && m.isDue(m.failover.retry.nextTime) {
-		v.openBudget--
-		m.openFollower(decoy.Cheap, false)
-	}
+	return census
 }
