@@ -9,11 +9,14 @@ import (
 )
 
 func newControllerCommand() *cobra.Command {
-	return newRoleCommand(pki.RoleController, "Run a controller: inventory, rules, membership and flow tables", func(command *cobra.Command, process roleProcess) error {
+	var trustsDisk bool
+	command := newRoleCommand(pki.RoleController, "Run a controller: inventory, rules, membership and flow tables", func(command *cobra.Command, process roleProcess) error {
 		node, err := config.Find(process.deployment.Controllers, process.node.Name)
 		if err != nil {
 			return err
 		}
-		return controller.Run(command.Context(), process.deployment, node, process.credentials, process.monitor)
+		return controller.Run(command.Context(), process.deployment, node, process.credentials, process.monitor, trustsDisk)
 	})
+	command.Flags().BoolVar(&trustsDisk, "trust-disk", false, "do not wait for a lost controller; can lose a change if this disk was restored from a backup")
+	return command
 }

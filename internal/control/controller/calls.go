@@ -103,6 +103,6 @@ func (s *store) applyChange(ctx context.Context, caller string, change control.C
 		}
 		slog.Info("applied a change", "caller", caller, "version", next.Version,
 			"inventory", change.Inventory != nil, "rules", change.Rules != nil, "drain", change.Drain)
-		return next.Version, nil
+		return next.Version, s.versions.confirmVersion(ctx, current.deployment.Controllers, next.Version)
 	}
 }

@@ -42,10 +42,13 @@ type controller struct {
 	initialSettings control.Settings
 	peerClient      *rpc.Client
 	store           atomic.Pointer[store] // nil while etcd is not ready
+	isVoting        atomic.Bool
+	trustsDisk      bool
 }
 
-// Run runs the controller node until ctx ends.
-func Run(ctx context.Context, deployment *config.Deployment, node config.Controller, credentials *pki.Credentials, metrics *monitor.Monitor) error {
+// Run runs the controller node until ctx ends. trustsDisk lets it vote with its own
+// data although another controller, which may have newer data, does not answer.
+func Run(ctx context.Context, deployment *config.Deployment, node config.Controller, credentials *pki.Credentials, metrics *monitor.Monitor, trustsDisk bool) error {
 	settings, err := control.ReadSettings(deployment)
 	if err != nil {
 		return err
@@ -56,7 +59,7 @@ func Run(ctx context.Context, deployment *config.Deployment, node config.Control
 	if err != nil {
 		return fmt.Errorf("listen for calls: %w", err)
 	}
-	c := &controller{node: node, deployment: deployment, initialSettings: settings, peerClient: rpc.NewClient(credentials.ClientConfig(pki.RoleController))}
+	c := &controller{node: node, trustsDisk: trustsDisk, deployment: deployment, initialSettings: settings, peerClient: rpc.NewClient(credentials.ClientConfig(pki.RoleController))}
 	defer c.peerClient.Close()
 	metrics.SetReadinessCheck(c.checkReadiness)
 	metrics.AddFlag("controller_leader", "1 if this controller leads.", func() bool {
@@ -66,6 +69,7 @@ func Run(ctx context.Context, deployment *config.Deployment, node config.Control
 
 	mux := http.NewServeMux()
 	requestAdmission.Handle(mux, c.admitPeer)
+	getDiskState.Handle(mux, c.readDiskState)
 	handleWhenReady(c, mux, control.Poll, (*store).answerPoll)
 	handleWhenReady(c, mux, control.ApplyChange, (*store).applyChange)
 	handleWhenReady(c, mux, control.GetStatus, (*store).getStatus)
@@ -104,6 +108,7 @@ func handleWhenReady[Request, Response any](c *controller, mux *http.ServeMux, m
 
 // runMember runs etcd and the tasks that depend on it until one of them fails.
 func (c *controller) runMember(ctx context.Context) error {
+	defer c.isVoting.Store(false)
 	etcd, err := c.startEtcd(ctx)
 	if err != nil {
 		return err
@@ -131,7 +136,7 @@ func (c *controller) runMember(ctx context.Context) error {
 			return nil
 		case <-etcd.Server.ReadyNotify():
 		}
-		current := newStore(client, etcd.Server, c.deployment.Path)
+		current := newStore(client, etcd.Server, c.deployment.Path, c)
 		if err := current.initialize(ctx, c.initialSettings); err != nil {
 			return fmt.Errorf("initialize the store: %w", err)
 		}

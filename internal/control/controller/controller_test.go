@@ -64,17 +64,21 @@ func callController[Request, Response any](c *testCluster, index int, caller str
 	return control.Call(c.t.Context(), client, method, request)
 }
 
+func (c *testCluster) launchController(index int, trustsDisk bool) {
+	node := c.deployment.Controllers[index]
+	ctx, cancel := context.WithCancel(c.t.Context())
+	credentials, result := c.loadCredentials(node.Name), make(chan error, 1)
+	go func() { result <- Run(ctx, c.deployment, node, credentials, monitor.New(), trustsDisk) }()
+	c.stop[index] = sync.OnceFunc(func() {
+		cancel()
+		c.requireNoError(<-result)
+	})
+	c.t.Cleanup(c.stop[index])
+}
+
 func (c *testCluster) startControllers(indexes ...int) {
 	for _, index := range indexes {
-		node := c.deployment.Controllers[index]
-		ctx, cancel := context.WithCancel(c.t.Context())
-		credentials, result := c.loadCredentials(node.Name), make(chan error, 1)
-		go func() { result <- Run(ctx, c.deployment, node, credentials, monitor.New()) }()
-		c.stop[index] = sync.OnceFunc(func() {
-			cancel()
-			c.requireNoError(<-result)
-		})
-		c.t.Cleanup(c.stop[index])
+		c.launchController(index, false)
 	}
 	for _, index := range indexes {
 		c.waitForStatus(index)

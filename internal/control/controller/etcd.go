@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -26,7 +28,7 @@ import (
 //
 //  1. The others have a majority. They replace its member with a learner, which
 //     starts empty and votes only after it has caught up.
-//  2. It has data. It starts from that, since the majority may depend on it.
+//  2. It has data. It starts from that once checkDiskAgainstPeers allows it.
 //  3. It is listed first and all others confirm that they have no data. It
 //     creates the cluster, and they join by case 1.
 //  4. It waits and asks again.
@@ -49,23 +51,31 @@ func (c *controller) hasData() bool {
 }
 
 func (c *controller) startEtcd(ctx context.Context) (*embed.Etcd, error) {
-	const attemptsPerWarning = 100
+	const warningInterval = 10 * time.Second
 	etcdConfig := c.buildEtcdConfig()
-	for attempt := 1; ; attempt++ {
+	for warningTime := time.Now(); ; {
 		members, err := c.askPeers(ctx)
+		if len(members) == 0 && c.hasData() {
+			if err = nil; !c.trustsDisk {
+				err = c.checkDiskAgainstPeers(ctx)
+			}
+		}
 		switch {
 		case len(members) > 0:
 			if err := os.RemoveAll(etcdConfig.Dir); err != nil {
 				return nil, err
 			}
 			etcdConfig.InitialCluster, etcdConfig.ClusterState = strings.Join(members, ","), embed.ClusterStateFlagExisting
+			c.isVoting.Store(true)
 			return embed.StartEtcd(etcdConfig)
-		case c.hasData(), err == nil && c.node.Name == c.deployment.Controllers[0].Name:
+		case err == nil && (c.hasData() || c.node.Name == c.deployment.Controllers[0].Name):
+			c.isVoting.Store(true)
 			return embed.StartEtcd(etcdConfig)
-		case attempt%attemptsPerWarning == 0:
+		case time.Since(warningTime) > warningInterval:
+			warningTime = time.Now()
 			slog.Warn("waiting for the other controllers", "error", err)
 		}
-		if !sleepFor(ctx, retryInterval) {
+		if !sleepFor(ctx, retryInterval/2+rand.N(retryInterval)) {
 			return nil, ctx.Err()
 		}
 	}

@@ -34,7 +34,14 @@ type store struct {
 	client     *clientv3.Client
 	server     *etcdserver.EtcdServer
 	configPath string
+	versions   versionRecorder
 	snapshot   atomic.Pointer[snapshot]
+}
+
+// versionRecorder keeps the versions that recovery.go describes.
+type versionRecorder interface {
+	saveVersion(version int64) error
+	confirmVersion(ctx context.Context, controllers []config.Controller, version int64) error
 }
 
 // snapshot is the immutable content of etcd at one revision.
@@ -56,8 +63,8 @@ type registration struct {
 	lease  clientv3.LeaseID
 }
 
-func newStore(client *clientv3.Client, server *etcdserver.EtcdServer, configPath string) *store {
-	s := &store{client: client, server: server, configPath: configPath}
+func newStore(client *clientv3.Client, server *etcdserver.EtcdServer, configPath string, versions versionRecorder) *store {
+	s := &store{client: client, server: server, configPath: configPath, versions: versions}
 	s.snapshot.Store(&snapshot{members: map[string]registration{}, superseded: make(chan struct{})})
 	return s
 }
@@ -106,6 +113,11 @@ func (s *store) publishSnapshot(revision int64, entries []*mvccpb.KeyValue) erro
 	for _, entry := range entries {
 		if err := next.decodeEntry(entry, s.configPath); err != nil {
 			return fmt.Errorf("decode etcd key %s: %w", entry.Key, err)
+		}
+	}
+	if next.settings.Version != previous.settings.Version {
+		if err := s.versions.saveVersion(next.settings.Version); err != nil {
+			return err
 		}
 	}
 	s.snapshot.Store(&next)

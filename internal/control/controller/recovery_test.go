@@ -1,0 +1,52 @@
+package controller
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"time"
+
+	"decoysplice/internal/config"
+	"decoysplice/internal/control"
+)
+
+// The snapshot has the controller's current member id, so etcd would accept its vote.
+func TestRestoredSnapshotCannotOutvoteAConfirmedChange(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 0)
+	directory, backup := c.deployment.Controllers[0].Directory, t.TempDir()
+	c.stop[2]()
+	c.applyRules("older")
+	c.requireNoError(os.CopyFS(backup, os.DirFS(directory)))
+	expected := c.applyRules("confirmed")
+	c.stopControllers()
+	c.requireNoError(os.RemoveAll(directory))
+	c.requireNoError(os.CopyFS(directory, os.DirFS(backup)))
+
+	c.launchController(0, false)
+	c.launchController(2, false)
+	const observationPeriod = 2 * quorumTimeout
+	time.Sleep(observationPeriod)
+	if status, err := callController(c, 0, config.AnalystName, control.GetStatus, struct{}{}); err == nil {
+		t.Errorf("two outdated controllers answered with rules %q", status.Settings.Rules)
+	}
+	c.launchController(1, false)
+	for index := range c.stop {
+		if actual := c.waitForStatus(index).Settings.Rules; !bytes.Equal(actual, expected) {
+			t.Errorf("rules = %q, expected %q", actual, expected)
+		}
+	}
+}
+
+func TestTrustedDisksRecoverWithoutALostController(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 0)
+	c.stop[2]()
+	expected := c.applyRules("confirmed")
+	c.stopControllers()
+	c.launchController(0, true)
+	c.launchController(1, true)
+	if actual := c.waitForStatus(0).Settings.Rules; !bytes.Equal(actual, expected) {
+		t.Errorf("rules = %q, expected %q", actual, expected)
+	}
+}
