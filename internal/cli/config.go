@@ -86,7 +86,11 @@ func newConfigApplyCommand() *cobra.Command {
 		if err := checkReferencedFiles(cluster.deployment); err != nil {
 			return err
 		}
-		return cluster.applyChange(command, control.Change{Inventory: cluster.deployment.Source})
+		files, err := control.PackFiles(cluster.deployment)
+		if err != nil {
+			return err
+		}
+		return cluster.applyChange(command, control.Change{Inventory: cluster.deployment.Source, Files: files})
 	}
 	return command
 }

@@ -16,6 +16,8 @@ const maxSettingsSize = 1 << 20
 type Change struct {
 	Inventory []byte `json:"inventory,omitempty"`
 	Rules     []byte `json:"rules,omitempty"`
+	// Files is the result of PackFiles. It applies together with Inventory.
+	Files []byte `json:"files,omitempty"`
 	// Drain maps names of proxies and decoys to their new drained state.
 	Drain map[string]bool `json:"drain,omitempty"`
 }
@@ -23,21 +25,22 @@ type Change struct {
 // BuildSettings validates the change and returns the successor of current, whose
 // parsed inventory is previous.
 func (c Change) BuildSettings(current Settings, previous *config.Deployment, now time.Time) (Settings, error) {
-	next := Settings{Version: max(current.Version+1, now.Unix()), Inventory: current.Inventory, Rules: current.Rules}
+	next := Settings{Version: max(current.Version+1, now.Unix()), Inventory: current.Inventory, Files: current.Files, Rules: current.Rules}
 	if c.Inventory != nil {
-		next.Inventory = c.Inventory
+		next.Inventory, next.Files = c.Inventory, c.Files
 	}
 	if c.Rules != nil {
 		next.Rules = c.Rules
 	}
-	if size := len(next.Inventory) + len(next.Rules); size > maxSettingsSize {
-		return Settings{}, fmt.Errorf("the inventory and rules have %d bytes, expected at most %d", size, maxSettingsSize)
+	if size := len(next.Inventory) + len(next.Files) + len(next.Rules); size > maxSettingsSize {
+		return Settings{}, fmt.Errorf("the inventory, compressed files and rules have %d bytes, expected at most %d", size, maxSettingsSize)
 	}
 	deployment, err := config.Parse(previous.Path, next.Inventory)
 	if err != nil {
 		return Settings{}, err
 	}
-	if err := errors.Join(validateRules("rules", next.Rules, deployment), validateControllerChange(previous, deployment)); err != nil {
+	_, filesErr := next.OpenFiles(deployment)
+	if err := errors.Join(filesErr, validateRules("rules", next.Rules, deployment), validateControllerChange(previous, deployment)); err != nil {
 		return Settings{}, err
 	}
 	next.Drained, err = c.listDrained(current.Drained, deployment)

@@ -20,6 +20,9 @@ type Settings struct {
 	Inventory []byte `json:"inventory"`
 	// Rules is the text of the rules file.
 	Rules []byte `json:"rules"`
+	// Files holds the inventory's persona and field files as a gzipped JSON array.
+	// If it is nil, nodes read their own copies.
+	Files []byte `json:"files,omitempty"`
 	// Drained holds the sorted names of the drained proxies and decoys.
 	Drained []string `json:"drained,omitempty"`
 }

@@ -38,11 +38,19 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 	if loaded.rules, err = rules.Parse("rules", state.Rules); err != nil {
 		return nil, err
 	}
-	if loaded.catalog, err = verify.LoadCatalog(deployment.Fields...); err != nil {
+	readFile, err := state.OpenFiles(deployment)
+	if err != nil {
+		return nil, err
+	}
+	if loaded.catalog, err = verify.ReadCatalog(readFile, deployment.Fields); err != nil {
 		return nil, err
 	}
 	for name, path := range deployment.Personas {
-		description, err := persona.Load(path)
+		content, err := readFile(path)
+		if err != nil {
+			return nil, err
+		}
+		description, err := persona.Parse(path, content)
 		if err != nil {
 			return nil, err
 		}

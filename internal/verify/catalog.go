@@ -61,7 +61,10 @@ type Catalog struct {
 
 // LoadCatalog returns the built-in declarations together with those of the
 // field files at the paths extraFiles.
-func LoadCatalog(extraFiles ...string) (*Catalog, error) {
+func LoadCatalog(extraFiles ...string) (*Catalog, error) { return ReadCatalog(os.ReadFile, extraFiles) }
+
+// ReadCatalog is LoadCatalog for files that readFile provides.
+func ReadCatalog(readFile func(path string) ([]byte, error), extraFiles []string) (*Catalog, error) {
 	embeddedNames, err := fs.Glob(embeddedFiles, "fields/*.yaml")
 	if err != nil {
 		return nil, err
@@ -70,7 +73,7 @@ func LoadCatalog(extraFiles ...string) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	extra, err := readFieldFiles(os.ReadFile, extraFiles)
+	extra, err := readFieldFiles(readFile, extraFiles)
 	if err != nil {
 		return nil, err
 	}
