@@ -2,6 +2,7 @@ package capturetest
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -16,7 +17,7 @@ import (
 	"decoysplice/internal/config"
 )
 
-// Bucket is an S3 service in memory, on a loopback socket.
+// Bucket is an S3 service in memory.
 type Bucket struct {
 	Settings config.Archive
 	// RefusesRequests answers every request with an error.
@@ -27,8 +28,9 @@ type Bucket struct {
 	FailureCount atomic.Int64
 }
 
-// StartBucket starts a bucket that stops when the test ends.
-func StartBucket(t testing.TB) *Bucket {
+// StartBucket starts a bucket that stops when the test ends. A nil listener
+// selects a loopback socket.
+func StartBucket(t testing.TB, listener net.Listener) *Bucket {
 	bucket := &Bucket{Settings: config.Archive{Region: "test", Bucket: "captures", Prefix: "lab", CredentialsFile: filepath.Join(t.TempDir(), "credentials")}}
 	if err := os.WriteFile(bucket.Settings.CredentialsFile, []byte("[default]\naws_access_key_id = test-id\naws_secret_access_key = test-key\n"), 0o600); err != nil {
 		t.Fatal(err)
@@ -38,7 +40,7 @@ func StartBucket(t testing.TB) *Bucket {
 		t.Fatal(err)
 	}
 	service := gofakes3.New(backend).Server()
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch {
 		case bucket.RefusesRequests.Load() || !strings.Contains(request.Header.Get("Authorization"), "test-id"):
 			bucket.FailureCount.Add(1)
@@ -50,6 +52,11 @@ func StartBucket(t testing.TB) *Bucket {
 			service.ServeHTTP(writer, request)
 		}
 	}))
+	if listener != nil {
+		server.Listener.Close()
+		server.Listener = listener
+	}
+	server.Start()
 	t.Cleanup(server.Close)
 	bucket.Settings.Endpoint = server.URL
 	return bucket

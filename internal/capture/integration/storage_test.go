@@ -79,7 +79,7 @@ func TestCompressedSegmentsReadBackAfterPowerLoss(t *testing.T) {
 }
 
 func TestArchivedSessionReadsBackWithoutLocalSegments(t *testing.T) {
-	bucket := capturetest.StartBucket(t)
+	bucket := capturetest.StartBucket(t, nil)
 	cluster := startCluster(t, fastRepair, "a", "b", "c")
 	attacker := writeSealedSession(t, cluster)
 	setStorage(config.Storage{Archive: &bucket.Settings}, cluster.Nodes...)
@@ -112,7 +112,7 @@ func TestArchivedSessionReadsBackWithoutLocalSegments(t *testing.T) {
 }
 
 func TestFailingArchiveLosesNothingAndIsReported(t *testing.T) {
-	bucket := capturetest.StartBucket(t)
+	bucket := capturetest.StartBucket(t, nil)
 	cluster := startCluster(t, fastRepair, "a", "b")
 	attacker := writeSealedSession(t, cluster)
 	bucket.DropsWrites.Store(true)
@@ -138,7 +138,7 @@ func TestFailingArchiveLosesNothingAndIsReported(t *testing.T) {
 }
 
 func TestLowSpaceEvictsBeforeLocalRetention(t *testing.T) {
-	bucket := capturetest.StartBucket(t)
+	bucket := capturetest.StartBucket(t, nil)
 	cluster := startCluster(t, fastRepair, "a", "b")
 	attacker := writeSealedSession(t, cluster)
 	bucket.Settings.LocalRetention = time.Hour

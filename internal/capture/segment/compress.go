@@ -49,7 +49,7 @@ func IsCompressible(file *io.SectionReader) (bool, error) {
 	buffer := make([]byte, sampleSize)
 	for offset := int64(0); offset < file.Size(); offset += max(file.Size()/sampleCount, sampleSize) {
 		sample := buffer[:min(sampleSize, file.Size()-offset)]
-		if err := readBlocks(file, sample, offset); err != nil {
+		if err := ReadBlocks(file, sample, offset); err != nil {
 			return false, err
 		}
 		if offset == 0 && len(sample) >= 4 && binary.LittleEndian.Uint32(sample) == frameMagic {
@@ -93,10 +93,10 @@ func (id ID) decompressFile(file *io.SectionReader) (*io.SectionReader, error) {
 	}
 	// The end of an uncompressed file can be an attacker's payload, but not its start.
 	buffer := make([]byte, footerSize)
-	if err := readBlocks(file, buffer, 0); err != nil || binary.LittleEndian.Uint64(buffer) == id.Marker {
+	if err := ReadBlocks(file, buffer, 0); err != nil || binary.LittleEndian.Uint64(buffer) == id.Marker {
 		return file, err
 	}
-	if err := readBlocks(file, buffer, file.Size()-footerSize); err != nil {
+	if err := ReadBlocks(file, buffer, file.Size()-footerSize); err != nil {
 		return nil, err
 	}
 	tableSize := int64(binary.LittleEndian.Uint32(buffer)) * tableEntrySize
@@ -105,7 +105,7 @@ func (id ID) decompressFile(file *io.SectionReader) (*io.SectionReader, error) {
 		return file, nil
 	}
 	table := make([]byte, tableSize)
-	if err := readBlocks(file, table, tableOffset); err != nil {
+	if err := ReadBlocks(file, table, tableOffset); err != nil {
 		return nil, err
 	}
 	compressed := &compressedFile{file: file, offsets: []int64{0}}
@@ -124,7 +124,7 @@ func (f *compressedFile) ReadAt(buffer []byte, offset int64) (count int, err err
 		position := offset + int64(count)
 		if index := position / chunkSize; f.cached == nil || index != f.cachedIndex {
 			encoded := make([]byte, f.offsets[index+1]-f.offsets[index])
-			if err := readBlocks(f.file, encoded, f.offsets[index]); err != nil {
+			if err := ReadBlocks(f.file, encoded, f.offsets[index]); err != nil {
 				return count, err
 			}
 			f.cached, f.cachedIndex = make([]byte, chunkSize), index

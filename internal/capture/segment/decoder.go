@@ -144,12 +144,12 @@ func (d *decoder) fillWindow(size int) error {
 	window := make([]byte, min(int64(max(size, readSize)), d.limit-d.offset))
 	retained := copy(window, d.window)
 	d.window = window
-	return readBlocks(d.file, window[retained:], d.offset+int64(retained))
+	return ReadBlocks(d.file, window[retained:], d.offset+int64(retained))
 }
 
-// readBlocks fills buffer from offset. A block that the disk cannot read
+// ReadBlocks fills buffer from offset. A block that the disk cannot read
 // yields zeros, and so counts as any other damage.
-func readBlocks(file io.ReaderAt, buffer []byte, offset int64) error {
+func ReadBlocks(file io.ReaderAt, buffer []byte, offset int64) error {
 	for len(buffer) > 0 {
 		count, err := file.ReadAt(buffer, offset)
 		if count == len(buffer) {

@@ -102,9 +102,6 @@ func (s *Store) evictSegment(stored *storedSegment) error {
 func (s *Store) AdoptArchived(ctx context.Context, policy Policy, isAssigned func(directory string) bool) error {
 	directories, err := policy.Archive.ListDirectory(ctx, "")
 	known := make(map[segment.ID]bool)
-	for _, snapshot := range s.snapshotSegments() {
-		known[snapshot.id] = true
-	}
 	var adoptions errgroup.Group
 	adoptions.SetLimit(adoptionConcurrency)
 	for _, directory := range directories {
@@ -113,6 +110,10 @@ func (s *Store) AdoptArchived(ctx context.Context, policy Policy, isAssigned fun
 		}
 		names, listErr := policy.Archive.ListDirectory(ctx, directory)
 		err = errors.Join(err, listErr)
+		// This follows the listing, which may include uploads that are newer than the call.
+		for _, snapshot := range s.snapshotSegments() {
+			known[snapshot.id] = true
+		}
 		for _, name := range names {
 			if id := segment.ParseID(name); id.IndexFileName() == name && !known[id] {
 				known[id] = true

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +17,9 @@ const (
 	// maintenanceConcurrency is the number of segments that are in memory at once.
 	maintenanceConcurrency = 3
 	maintenanceReadSize    = 256 << 10
+	// consecutiveFailureLimit ends a pass, so that an archive that refuses uploads
+	// does not cause the whole backlog to be read again and again.
+	consecutiveFailureLimit = 6
 )
 
 // Policy says what becomes of sealed segments. Its zero value only compresses.
@@ -46,10 +49,11 @@ func (s *Store) IsSpaceLow() bool {
 func (s *Store) Maintain(ctx context.Context, throttle func(byteCount int) error) error {
 	policy := s.policy.Load()
 	expiryErr := s.expireSegments(*policy)
+	var failureCount atomic.Int32
 	var workers errgroup.Group
 	workers.SetLimit(maintenanceConcurrency)
 	for stored, snapshot := range s.snapshotSegments() {
-		if ctx.Err() != nil || s.policy.Load() != policy {
+		if ctx.Err() != nil || s.policy.Load() != policy || failureCount.Load() >= consecutiveFailureLimit {
 			break
 		}
 		if !snapshot.isSealedLocally() {
@@ -57,8 +61,10 @@ func (s *Store) Maintain(ctx context.Context, throttle func(byteCount int) error
 		}
 		workers.Go(func() error {
 			if err := s.maintainSegment(ctx, *policy, stored, throttle); err != nil {
+				failureCount.Add(1)
 				return fmt.Errorf("segment %s: %w", stored.id.FileName(), err)
 			}
+			failureCount.Store(0)
 			return nil
 		})
 	}
@@ -145,9 +151,9 @@ func (s *Store) ensureUploaded(ctx context.Context, archive Archive, stored *sto
 func (s *Store) readSegment(id segment.ID, throttle func(int) error) (content []byte, err error) {
 	err = s.files(id, func(file *io.SectionReader) error {
 		content = make([]byte, file.Size())
-		for chunk := range slices.Chunk(content, maintenanceReadSize) {
-			_, err := io.ReadFull(file, chunk)
-			if err = errors.Join(err, throttle(len(chunk))); err != nil {
+		for offset := 0; offset < len(content); offset += maintenanceReadSize {
+			chunk := content[offset:min(offset+maintenanceReadSize, len(content))]
+			if err := errors.Join(segment.ReadBlocks(file, chunk, int64(offset)), throttle(len(chunk))); err != nil {
 				return err
 			}
 		}

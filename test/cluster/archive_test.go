@@ -1,0 +1,71 @@
+package cluster_test
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"decoysplice/internal/capture/capturetest"
+	"decoysplice/internal/config"
+	"decoysplice/internal/dataplane/namespace"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
+	"decoysplice/internal/testenv"
+)
+
+// listenInLab listens on the operator's address from which peer is reached.
+func listenInLab(t *testing.T, running *labtest.Lab, peer config.Node) (listener net.Listener) {
+	operator, err := running.OpenNamespace(lab.OperatorNamespace)
+	requireNoError(t, err)
+	defer operator.Close()
+	requireNoError(t, namespace.Run(operator, func() error {
+		route, err := net.Dial("udp", peer.Address.String())
+		if err != nil {
+			return err
+		}
+		defer route.Close()
+		listener, err = net.ListenTCP("tcp", &net.TCPAddr{IP: route.LocalAddr().(*net.UDPAddr).IP})
+		return err
+	}))
+	return listener
+}
+
+func TestSessionsShowReadsFromTheArchive(t *testing.T) {
+	t.Parallel()
+	running := startLab(t, lab.Options{ProxyCount: 1, CaptureCount: 2})
+	deployment, err := running.LoadDeployment()
+	requireNoError(t, err)
+	startLoad(t, running).stopped.Store(true)
+	sessionID := regexp.MustCompile(`[0-9a-f]{32}`).FindString(string(running.RunCLI(t, "sessions", "list", "--json")))
+	var expected []byte
+	testenv.WaitUntil(t, "the session's end is logged", func() bool {
+		expected = running.RunCLI(t, "sessions", "show", sessionID)
+		return bytes.Contains(expected, []byte("* close"))
+	})
+
+	bucket := capturetest.StartBucket(t, listenInLab(t, running, deployment.Captures[0].Node)).Settings
+	source := fmt.Sprintf("%sstorage:\n  archive: {endpoint: %q, bucket: %s, credentials_file: %q, local_retention: 1s}\n",
+		deployment.Source, bucket.Endpoint, bucket.Bucket, bucket.CredentialsFile)
+	requireNoError(t, os.WriteFile(deployment.Path, []byte(source), 0o600))
+	running.RunCLI(t, "config", "apply")
+	requireNoError(t, running.Kill("proxy-1"))
+	var segments []string
+	for _, node := range deployment.Captures {
+		paths, _ := filepath.Glob(filepath.Join(node.Directory, "*.segment"))
+		segments = append(segments, paths...)
+		requireNoError(t, running.Restart(node.Name)) // This seals them.
+	}
+	for _, path := range segments {
+		testenv.WaitUntil(t, path+" is evicted", func() bool {
+			_, err := os.Stat(path)
+			return err != nil
+		})
+	}
+	if actual := running.RunCLI(t, "sessions", "show", sessionID); len(segments) == 0 || !bytes.Equal(actual, expected) {
+		t.Errorf("after the eviction of %d segments, the session is:\n%s\nexpected:\n%s", len(segments), actual, expected)
+	}
+}
