@@ -16,7 +16,7 @@ Figures are from the benchmarks of `internal/pool`: pool, agent and a trivial ho
 
 Dialing ahead hides the handshake only while there is spare CPU. Reuse needs an end frame in each direction, which also tells an orderly close from a crash. The proxy needs that to decide between closing the attacker's connection and replacing the primary.
 
-Multiplexing all sessions on one connection was not built. It needs its own flow control, and a 50 MB replay would share a socket buffer with keystrokes. The price of a connection per session is memory: an idle one holds 33 kB of heap and 26 kB of stack, summed over all three roles. Write buffers are pooled and read buffers are 2 KiB.
+Multiplexing was not built at first ([it replaced this design later](data-path.md)). It needs its own flow control, and a 50 MB replay would share a socket buffer with keystrokes. The price of a connection per session is memory: an idle one holds 33 kB of heap and 26 kB of stack, summed over all three roles. Write buffers are pooled and read buffers are 2 KiB.
 
 An exec reply is four messages: data, EOF, exit status and close.
 

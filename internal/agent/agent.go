@@ -113,7 +113,7 @@ func (proxyHandler) HandleFrame(frame link.Frame) error {
 }
 
 // leasedConn passes no message in either direction after its lease has ended.
-// It implements link.LeasedConn, link.BufferedConn and link.DetachableConn.
+// It implements link.LeasedConn and link.DetachableConn.
 type leasedConn struct {
 	conn    protocol.Conn
 	ledger  *ledger
@@ -134,11 +134,6 @@ func (c *leasedConn) Write(messages ...protocol.Message) error {
 		return context.Cause(c.lease.ctx)
 	}
 	return c.conn.Write(messages...)
-}
-
-func (c *leasedConn) HasBufferedMessage() bool {
-	buffered, ok := c.conn.(link.BufferedConn)
-	return ok && buffered.HasBufferedMessage()
 }
 
 func (c *leasedConn) Claim() { c.ledger.claimLease(c.lease) }

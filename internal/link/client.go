@@ -5,16 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
-	// spareConnectionCount is the number of connections dialed ahead of demand.
-	spareConnectionCount = 4
-	// idleConnectionLimit is the limit on connections kept for reuse.
-	idleConnectionLimit = 64
 	// Delays before a new incarnation double from the minimum to the maximum.
 	minimumRetryDelay = 20 * time.Millisecond
 	maximumRetryDelay = 500 * time.Millisecond
@@ -60,83 +56,109 @@ type Client struct {
 	*Control
 	dial        DialFunc
 	incarnation string
-
-	mutex        sync.Mutex
-	idle         []*pooledStream
-	dialingCount int
-}
-
-// pooledStream is a leg connection that closes when its incarnation ends.
-type pooledStream struct {
-	*stream
-	unregister func() bool
-}
-
-func (s *pooledStream) discard() {
-	s.unregister()
-	s.Close()
+	multiplexer *multiplexer
 }
 
 func connectClient(ctx context.Context, dial DialFunc) (*Client, error) {
-	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	connection, err := dialStream(handshakeContext, dial, "")
+	connection, incarnation, err := dialStream(ctx, dial, hello{})
 	if err != nil {
 		return nil, err
 	}
-	defer context.AfterFunc(handshakeContext, func() { connection.Close() })()
-	welcome, err := readHello(connection, frameWelcome)
-	if err != nil {
-		connection.Close()
-		return nil, fmt.Errorf("link handshake: %w", err)
+	client := &Client{Control: newControl(ctx, connection, serverTimeout), dial: dial, incarnation: incarnation}
+	if err := client.connectLanes(); err != nil {
+		client.cancel(err)
+		return nil, err
 	}
-	client := &Client{Control: newControl(ctx, connection, serverTimeout), dial: dial, incarnation: welcome.Incarnation}
-	client.dialSpares()
 	return client, nil
 }
 
-func dialStream(ctx context.Context, dial DialFunc, incarnation string) (*stream, error) {
-	conn, err := dial(ctx)
-	if err != nil {
-		return nil, err
+func (c *Client) connectLanes() error {
+	c.multiplexer = newMultiplexer(c.Control, nil)
+	var dials errgroup.Group
+	for index := range laneCount {
+		dials.Go(func() error {
+			connection, _, err := dialStream(c.ctx, c.dial, hello{Incarnation: c.incarnation, Lane: &index})
+			if err == nil {
+				c.multiplexer.lanes[index].stream.Store(connection)
+				go c.multiplexer.runLane(index)
+			}
+			return err
+		})
 	}
-	connection := newStream(conn)
-	if err := connection.writeFrame(frameHello, encodeHello(incarnation)); err != nil {
-		connection.Close()
-		return nil, err
-	}
-	return connection, nil
+	return dials.Wait()
 }
 
-// Open starts a leg in one round trip, unless no idle connection is left. ctx
+func dialStream(ctx context.Context, dial DialFunc, greeting hello) (_ *stream, incarnation string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn, err := dial(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	connection := newStream(conn)
+	stop := context.AfterFunc(ctx, func() { connection.Close() })
+	var welcome hello
+	if err = connection.writeFrame(frameHello, encodeHello(greeting)); err == nil {
+		welcome, err = readHello(connection, frameWelcome)
+	}
+	if !stop() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		connection.Close()
+		return nil, "", fmt.Errorf("link handshake: %w", rejectEOF(err))
+	}
+	return connection, welcome.Incarnation, nil
+}
+
+// Open starts a leg in one round trip, unless request.Detachable is set. ctx
 // applies only to the call. A refusal wraps ErrRefused.
 func (c *Client) Open(ctx context.Context, request OpenRequest) (*Leg, error) {
-	connection, err := c.takeConnection(ctx)
+	leg, err := c.createLeg(ctx, request.Detachable)
 	if err != nil {
-		return nil, err
+		return nil, c.explainError(err)
 	}
-	stop := context.AfterFunc(ctx, connection.discard)
-	err = connection.writeJSON(frameOpen, request)
-	// A heartbeat of the previous leg can follow its end frame.
-	reply := Frame{Type: frameHeartbeat}
-	for err == nil && reply.Type == frameHeartbeat {
-		reply, err = connection.readFrame()
+	stop := context.AfterFunc(ctx, leg.closeConnection)
+	var reply Frame
+	if err = writeJSON(leg.connection, frameOpen, request); err == nil {
+		reply, err = leg.connection.readFrame()
 	}
 	switch {
 	case !stop():
-		return nil, context.Cause(ctx)
+		err = context.Cause(ctx)
 	case err != nil:
-		connection.discard()
-		return nil, c.explainError(err)
+		err = c.explainError(err)
 	case reply.Type == frameAccept:
-		return &Leg{client: c, connection: connection}, nil
+		return leg, nil
 	case reply.Type == frameRefuse:
-		c.storeConnection(connection)
-		return nil, fmt.Errorf("%w: %.300q", ErrRefused, reply.Payload)
+		err = fmt.Errorf("%w: %.300q", ErrRefused, reply.Payload)
 	default:
-		connection.discard()
-		return nil, newTypeError(reply.Type)
+		err = newTypeError(reply.Type)
 	}
+	leg.closeConnection()
+	return nil, err
+}
+
+func (c *Client) createLeg(ctx context.Context, isDetachable bool) (*Leg, error) {
+	if !isDetachable {
+		added, err := c.multiplexer.addChannel(c.multiplexer.lastID.Add(1))
+		if err != nil {
+			return nil, err
+		}
+		return &Leg{client: c, connection: added, closeConnection: func() { added.Close() }}, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	connection, _, err := dialStream(ctx, c.dial, hello{Incarnation: c.incarnation})
+	if err != nil {
+		return nil, err
+	}
+	unregister := context.AfterFunc(c.ctx, func() { connection.Close() })
+	return &Leg{client: c, connection: connection, closeConnection: func() {
+		unregister()
+		connection.Close()
+	}}, nil
 }
 
 // explainError returns the cause of an I/O error. The result is never io.EOF.
@@ -145,58 +167,4 @@ func (c *Client) explainError(err error) error {
 		return fmt.Errorf("link incarnation ended: %w", cause)
 	}
 	return rejectEOF(err)
-}
-
-func (c *Client) takeConnection(ctx context.Context) (*pooledStream, error) {
-	var connection *pooledStream
-	c.mutex.Lock()
-	if last := len(c.idle) - 1; last >= 0 {
-		connection = c.idle[last]
-		c.idle = slices.Delete(c.idle, last, last+1)
-	}
-	c.mutex.Unlock()
-	c.dialSpares()
-	if connection == nil {
-		return c.dialConnection(ctx)
-	}
-	return connection, nil
-}
-
-func (c *Client) storeConnection(connection *pooledStream) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.idle) >= idleConnectionLimit {
-		connection.discard()
-		return
-	}
-	c.idle = append(c.idle, connection)
-}
-
-func (c *Client) dialConnection(ctx context.Context) (*pooledStream, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	defer context.AfterFunc(c.ctx, cancel)()
-	connection, err := dialStream(ctx, c.dial, c.incarnation)
-	if err != nil {
-		return nil, c.explainError(err)
-	}
-	return &pooledStream{stream: connection, unregister: context.AfterFunc(c.ctx, func() { connection.Close() })}, nil
-}
-
-func (c *Client) dialSpares() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for ; len(c.idle)+c.dialingCount < spareConnectionCount; c.dialingCount++ {
-		go c.dialSpare()
-	}
-}
-
-// dialSpare ignores a failure: an Open that finds no connection reports its own.
-func (c *Client) dialSpare() {
-	if connection, err := c.dialConnection(c.ctx); err == nil {
-		c.storeConnection(connection)
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.dialingCount--
 }

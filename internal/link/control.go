@@ -42,7 +42,7 @@ func newControl(ctx context.Context, connection *stream, timeout time.Duration) 
 // Send writes value as a JSON frame. It blocks at most until the incarnation
 // ends, and a failure ends the incarnation.
 func (c *Control) Send(frameType FrameType, value any) {
-	if err := c.stream.writeJSON(frameType, value); err != nil {
+	if err := writeJSON(c.stream, frameType, value); err != nil {
 		c.cancel(err)
 	}
 }

@@ -57,20 +57,21 @@ func (r *relay) switchOutput(request detachRequest, detachment *Detachment) (err
 	r.outputMutex.Lock()
 	defer r.outputMutex.Unlock()
 	session, isDetachable := r.session.(DetachableConn)
+	connection, isDedicated := r.connection.(*stream)
 	if r.hasSentEnd {
-		// A refusal would follow the end frame and reach the connection's next leg.
+		// No frame may follow the end frame.
 		return newTypeError(frameDetach)
 	}
-	if !isDetachable || r.outputCount != request.OutputCount {
+	if !isDetachable || !isDedicated || r.outputCount != request.OutputCount {
 		return ErrRefused
 	}
 	if err := r.connection.writeFrame(frameAccept, nil); err != nil {
 		return err
 	}
-	r.connection.forbidWrites(ErrDetached)
+	connection.forbidWrites(ErrDetached)
 	if <-detachment.started.Done(); detachment.ended.Err() != nil {
 		return ErrDetached
 	}
-	r.detached, err = session.AcceptDetached(r.connection.getTransport(), request.Setup, detachment.sendEvent)
+	r.detached, err = session.AcceptDetached(connection.getTransport(), request.Setup, detachment.sendEvent)
 	return err
 }

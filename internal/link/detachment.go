@@ -114,8 +114,9 @@ func (d *Detachment) Close() {
 	d.control.Send(frameDetachmentSignal, detachmentSignal{ID: d.id, End: true})
 }
 
-// GetTransport returns the connection below the leg's encryption.
-func (l *Leg) GetTransport() net.Conn { return l.connection.getTransport() }
+// GetTransport returns the connection below the encryption of a leg that was
+// opened with OpenRequest.Detachable.
+func (l *Leg) GetTransport() net.Conn { return l.connection.(*stream).getTransport() }
 
 // Detach turns the leg's transport into a plain connection. The server passes
 // setup to DetachableConn.AcceptDetached. It refuses, and the leg continues, if
@@ -132,19 +133,19 @@ func (l *Leg) Detach(outputCount int, setup DetachSetup, handleEvent func([]byte
 	request := detachRequest{ID: rand.Text(), OutputCount: outputCount, Setup: setup}
 	reply := make(chan error, 1)
 	l.detachReply.Store(&reply)
-	err := l.connection.writeJSON(frameDetach, request)
+	err := writeJSON(l.connection, frameDetach, request)
 	if err == nil {
 		select {
 		case err = <-reply:
 		case <-time.After(serverTimeout):
-			l.connection.discard()
+			l.closeConnection()
 			err = fmt.Errorf("no reply to the detach frame within %s", serverTimeout)
 		}
 	}
 	if !errors.Is(err, ErrDetached) {
 		return nil, err
 	}
-	l.connection.forbidWrites(ErrDetached)
+	l.connection.(*stream).forbidWrites(ErrDetached)
 	return l.client.addDetachment(request.ID, handleEvent), nil
 }
 

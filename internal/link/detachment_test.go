@@ -25,7 +25,7 @@ func startReading(leg *Leg) <-chan error {
 }
 
 func TestDetachIsRefusedWhileOutputIsUnprocessed(t *testing.T) {
-	leg := openLeg(t, startEchoServer(t).startClient(t), "")
+	leg := openDetachableLeg(t, startEchoServer(t).startClient(t), "")
 	defer leg.Close()
 	requireNoError(t, checkEcho(leg, "first"))
 	readResult := startReading(leg)
@@ -38,7 +38,7 @@ func TestDetachIsRefusedWhileOutputIsUnprocessed(t *testing.T) {
 
 func TestDetachedLegCarriesRawBytesUntilItsEnd(t *testing.T) {
 	server := startEchoServer(t)
-	leg := openLeg(t, server.startClient(t), "")
+	leg := openDetachableLeg(t, server.startClient(t), "")
 	defer leg.Close()
 	requireNoError(t, checkEcho(leg, "first"))
 	readResult, events := startReading(leg), make(chan string, 1)
@@ -55,4 +55,11 @@ func TestDetachedLegCarriesRawBytesUntilItsEnd(t *testing.T) {
 	}
 	detachment.Close()
 	server.waitUntilIdle(t)
+}
+
+func openDetachableLeg(t *testing.T, client *Client, fault string) *Leg {
+	t.Helper()
+	leg, err := client.Open(t.Context(), OpenRequest{Decoy: fault, Detachable: true})
+	requireNoError(t, err)
+	return leg
 }

@@ -2,19 +2,24 @@
 // agent to a decoy host.
 //
 // A client keeps one control connection to a server, with heartbeats in both
-// directions. The lifetime of that connection is an incarnation. Each decoy
-// session (a leg) has a TCP connection to itself, so TCP provides its flow
-// control, and finished connections are reused. When an incarnation ends, both
-// sides close all of its connections, and the server refuses new ones.
+// directions. The lifetime of that connection is an incarnation. When it ends,
+// both sides close all of its connections, and the server refuses new ones.
 //
-// Every connection is a sequence of frames:
+// Every connection starts with hello and welcome, and is a sequence of frames in
+// little-endian order:
 //
-//	payload length u32, little-endian | type u8 | payload
+//	payload length u32 | type u8 | payload
 //
-// A control connection starts with hello and welcome. A leg connection starts
-// with hello and then repeats: open; refuse, or accept followed by messages
-// and one end in each direction. A connection that closes without end reports
-// a failure.
+// A decoy session (a leg) is: open; refuse, or accept followed by messages and
+// one end in each direction. Closing it without end reports a failure.
+//
+// Legs are channels on two shared connections, the lanes, so that a leg needs no
+// handshake and one system call serves many. There, a payload starts with:
+//
+//	channel id u64 | sequence number u32
+//
+// Each channel has a window in each direction. Only a leg that may be detached
+// has a connection to itself.
 package link
 
 import (
@@ -26,7 +31,7 @@ import (
 )
 
 // Version is the version of the link protocol and of the message encoding.
-const Version = 1
+const Version = 2
 
 // FrameType identifies the payload of a frame. Never renumber one.
 type FrameType uint8
@@ -52,6 +57,9 @@ const (
 
 	frameDetach           // JSON detachRequest
 	frameDetachmentSignal // JSON detachmentSignal
+
+	frameCredit // the cost of the frames that were read, as u32; not numbered
+	frameReset  // empty
 )
 
 // Frame is one unit of the link protocol.
@@ -80,10 +88,13 @@ type hello struct {
 	// Incarnation is a secret that the server chooses. It is empty in the
 	// hello of a control connection.
 	Incarnation string `json:"incarnation,omitempty"`
+	// Lane is the index of a shared connection.
+	Lane *int `json:"lane,omitempty"`
 }
 
-func encodeHello(incarnation string) []byte {
-	payload, _ := json.Marshal(hello{Version: Version, Incarnation: incarnation}) // cannot fail for this type
+func encodeHello(greeting hello) []byte {
+	greeting.Version = Version
+	payload, _ := json.Marshal(greeting) // cannot fail for this type
 	return payload
 }
 
@@ -110,6 +121,8 @@ type OpenRequest struct {
 	Speculative bool `json:"speculative,omitempty"`
 	// Returning asks for an existing slot instead of a new one.
 	Returning bool `json:"returning,omitempty"`
+	// Detachable permits Leg.Detach, at the cost of a dial.
+	Detachable bool `json:"-"`
 	// SlotID is assigned by the agent for its request to the decoy host.
 	SlotID uint64 `json:"slot_id,omitempty"`
 }

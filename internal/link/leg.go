@@ -1,7 +1,6 @@
 package link
 
 import (
-	"errors"
 	"io"
 	"net"
 	"sync"
@@ -11,14 +10,14 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// closeTimeout limits the exchange of end frames. After it the connection is
-// closed instead of reused.
+// closeTimeout limits the exchange of end frames. After it the leg is reset.
 const closeTimeout = 250 * time.Millisecond
 
 // Leg is the client side of one decoy session. It implements protocol.Conn.
 type Leg struct {
-	client     *Client
-	connection *pooledStream
+	client          *Client
+	connection      frameConn
+	closeConnection func()
 
 	// writers is read-locked by each call that queues frames, and locked once
 	// after closed is set, so that no frame can follow the end frame.
@@ -65,14 +64,17 @@ func (l *Leg) readMessage() (protocol.Message, error) {
 	return protocol.Message{}, l.readError
 }
 
-// HasBufferedMessage implements BufferedConn.
-func (l *Leg) HasBufferedMessage() bool {
-	l.readMutex.Lock()
-	defer l.readMutex.Unlock()
-	return l.readError == nil && l.connection.hasBufferedMessage()
+// TryWrite sends message if that needs no waiting, and reports whether it did.
+func (l *Leg) TryWrite(message protocol.Message) bool {
+	shared, ok := l.connection.(*channel)
+	if !ok || !l.beginWrite() {
+		return false
+	}
+	defer l.writers.RUnlock()
+	return shared.tryWrite(message)
 }
 
-// Write sends messages in one write for each 256 KiB.
+// Write blocks while the decoy does not read.
 func (l *Leg) Write(messages ...protocol.Message) error {
 	if !l.beginWrite() {
 		return net.ErrClosed
@@ -112,24 +114,19 @@ func (l *Leg) beginWrite() bool {
 // after one round trip, or after closeTimeout.
 func (l *Leg) Close() error {
 	if !l.closed.Swap(true) {
-		go l.recycleConnection()
+		go l.exchangeEndFrames()
 	}
 	return nil
 }
 
-// recycleConnection exchanges end frames, after which no message of this
-// session is left in the connection.
-func (l *Leg) recycleConnection() {
-	timer := time.AfterFunc(closeTimeout, l.connection.discard)
+// exchangeEndFrames gives the server time to process all earlier frames.
+func (l *Leg) exchangeEndFrames() {
+	defer l.closeConnection()
+	defer time.AfterFunc(closeTimeout, l.closeConnection).Stop()
 	l.writers.Lock()
 	err := l.connection.writeFrame(frameEnd, nil)
 	l.writers.Unlock()
 	for err == nil {
 		_, err = l.readMessage()
-	}
-	if timer.Stop() && errors.Is(err, io.EOF) {
-		l.client.storeConnection(l.connection)
-	} else {
-		l.connection.discard()
 	}
 }

@@ -130,7 +130,7 @@ func checkEcho(leg *Leg, command string) error {
 	return err
 }
 
-func TestReusedConnectionsDoNotMixSessions(t *testing.T) {
+func TestSharedConnectionsDoNotMixSessions(t *testing.T) {
 	const workerCount, legCount = 4, 300
 	server := startEchoServer(t)
 	client := server.startClient(t)
@@ -156,7 +156,7 @@ func TestReusedConnectionsDoNotMixSessions(t *testing.T) {
 	}
 	workers.Wait()
 	server.waitUntilIdle(t)
-	if count := server.dialCount.Load(); count > workerCount*legCount/2 {
+	if count := server.dialCount.Load(); count != 1+laneCount {
 		t.Errorf("%d legs took %d connections", workerCount*legCount, count)
 	}
 }
@@ -209,13 +209,13 @@ func TestCloseUnderBackpressureEndsTheSession(t *testing.T) {
 
 func TestSilentClientIsExpiredAndFenced(t *testing.T) {
 	server := startEchoServer(t)
-	// This client never sends a heartbeat and never notices its own expiry.
-	connection, err := dialStream(t.Context(), server.dialServer, "")
+	// This client never sends a heartbeat.
+	connection, incarnation, err := dialStream(t.Context(), server.dialServer, hello{})
 	requireNoError(t, err)
 	defer connection.Close()
-	welcome, err := readHello(connection, frameWelcome)
-	requireNoError(t, err)
-	paused := &Client{Control: &Control{ctx: t.Context()}, dial: server.dialServer, incarnation: welcome.Incarnation}
+	paused := &Client{Control: &Control{}, dial: server.dialServer, incarnation: incarnation}
+	paused.ctx, paused.cancel = context.WithCancelCause(t.Context())
+	requireNoError(t, paused.connectLanes())
 	leg := openLeg(t, paused, "")
 
 	server.waitUntilIdle(t)
@@ -225,11 +225,15 @@ func TestSilentClientIsExpiredAndFenced(t *testing.T) {
 	if _, err := paused.Open(t.Context(), OpenRequest{}); err == nil {
 		t.Error("an expired incarnation opened a leg")
 	}
+	unaware := &Client{Control: &Control{ctx: t.Context()}, dial: server.dialServer, incarnation: incarnation}
+	if _, err := unaware.Open(t.Context(), OpenRequest{Detachable: true}); err == nil {
+		t.Error("an expired incarnation opened a leg on a new connection")
+	}
 }
 
 func TestOtherVersionIsRefused(t *testing.T) {
 	connection := newStream(newBufferConn(nil, 0))
-	requireNoError(t, connection.writeJSON(frameHello, hello{Version: Version + 1}))
+	requireNoError(t, writeJSON(connection, frameHello, hello{Version: Version + 1}))
 	_, err := readHello(connection, frameHello)
-	requireErrorText(t, err, "link version 2, expected 1")
+	requireErrorText(t, err, "link version 3, expected 2")
 }

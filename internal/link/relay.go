@@ -10,14 +10,6 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// BufferedConn is implemented by a session that knows where a batch of output
-// ends.
-type BufferedConn interface {
-	// HasBufferedMessage reports whether Read would return a message without
-	// blocking. Only the goroutine that calls Read may call it.
-	HasBufferedMessage() bool
-}
-
 // LeasedConn is implemented by a session that handles Leg.Claim and Leg.Retain.
 type LeasedConn interface {
 	Claim()
@@ -26,7 +18,7 @@ type LeasedConn interface {
 
 // relay joins the server side of a leg to its session.
 type relay struct {
-	connection *stream
+	connection frameConn
 	session    protocol.Conn
 	closeOnce  sync.Once
 	// clientEnded is set when the client's end frame has arrived.
@@ -47,11 +39,10 @@ type relay struct {
 
 // relaySession accepts the leg, relays it and closes session. If it returns
 // nil, end frames have passed in both directions.
-func relaySession(control *Control, connection *stream, session protocol.Conn) error {
+func relaySession(control *Control, connection frameConn, session protocol.Conn) error {
 	r := &relay{connection: connection, session: session, control: control, outputDone: make(chan struct{})}
 	r.probeTimer = time.AfterFunc(time.Hour, r.probeClient)
 	defer r.probeTimer.Stop()
-	// A greeting that is ready at once shares a write with the accept frame.
 	connection.postFrame(frameAccept)
 	outputResult := make(chan error, 1)
 	go func() { outputResult <- r.abortOnError(r.copyOutput()) }()
@@ -85,6 +76,7 @@ func (r *relay) probeClient() {
 func (r *relay) copyInput() (err error) {
 	defer recoverPanic(&err)
 	var batch []protocol.Message
+	batchSize := 0
 	for {
 		frame, err := r.connection.readFrame()
 		if err != nil {
@@ -96,10 +88,11 @@ func (r *relay) copyInput() (err error) {
 			if err != nil {
 				return err
 			}
-			if batch = append(batch, message); !r.connection.hasBufferedMessage() {
+			batch = append(batch, message)
+			if batchSize += message.Size(); batchSize >= batchSizeLimit || !r.connection.hasBufferedMessage() {
 				r.writeInput(batch)
 				clear(batch)
-				batch = batch[:0]
+				batch, batchSize = batch[:0], 0
 			}
 		case frameClaim:
 			if leased, ok := r.session.(LeasedConn); ok {
@@ -158,24 +151,11 @@ func (r *relay) endOutput() error {
 	return r.connection.writeFrame(frameEnd, nil)
 }
 
-// writeOutput queues message and flushes at the end of a batch. If the session
-// cannot report that, a background flush collects the messages that are read
-// before it runs.
 func (r *relay) writeOutput(message protocol.Message) error {
 	r.outputMutex.Lock()
 	defer r.outputMutex.Unlock()
 	if r.outputCount++; r.detached != nil {
 		return r.detached.Write(message)
 	}
-	if r.connection.queueMessage(message) < batchSizeLimit {
-		buffered, reportsBatches := r.session.(BufferedConn)
-		if reportsBatches && buffered.HasBufferedMessage() {
-			return nil
-		}
-		if !reportsBatches && !message.Has(protocol.End) {
-			r.connection.scheduleFlush()
-			return nil
-		}
-	}
-	return r.connection.flush()
+	return r.connection.Write(message)
 }

@@ -30,23 +30,24 @@ type Handler interface {
 type AcceptFunc func(ctx context.Context, control *Control) Handler
 
 type server struct {
-	accept       AcceptFunc
+	accept AcceptFunc
+	// workers counts the goroutines of connections and channels.
+	workers      sync.WaitGroup
 	incarnations sync.Map // hello.Incarnation to *incarnation
 }
 
 type incarnation struct {
-	ctx     context.Context
-	handler Handler
-	control *Control
+	multiplexer *multiplexer
+	handler     Handler
+	control     *Control
 }
 
 // Serve answers clients until ctx is canceled. It closes listener and returns
 // after all sessions have been closed.
 func Serve(ctx context.Context, listener net.Listener, accept AcceptFunc) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	var connections sync.WaitGroup
-	defer connections.Wait()
 	s := &server{accept: accept}
+	defer s.workers.Wait()
 	for {
 		switch conn, err := listener.Accept(); {
 		case errors.Is(err, net.ErrClosed):
@@ -55,7 +56,7 @@ func Serve(ctx context.Context, listener net.Listener, accept AcceptFunc) {
 			slog.Warn("link accept failed", "error", err)
 			time.Sleep(maximumRetryDelay)
 		default:
-			connections.Go(func() { s.serveConnection(ctx, newStream(conn)) })
+			s.workers.Go(func() { s.serveConnection(ctx, newStream(conn)) })
 		}
 	}
 }
@@ -76,7 +77,7 @@ func (s *server) serveConnection(ctx context.Context, connection *stream) {
 	if greeting.Incarnation == "" {
 		s.serveControl(ctx, connection)
 	} else if owner, ok := s.incarnations.Load(greeting.Incarnation); ok {
-		err := owner.(*incarnation).serveLegs(connection)
+		err := owner.(*incarnation).serveConnection(connection, greeting.Lane)
 		slog.Debug("link connection closed", "peer", connection.conn.RemoteAddr(), "cause", err)
 	}
 }
@@ -86,10 +87,14 @@ func (s *server) serveControl(ctx context.Context, connection *stream) {
 	// welcome precedes the frames of the handler: writeMutex delays them all.
 	id := rand.Text()
 	connection.writeMutex.Lock()
-	connection.queueFrame(frameWelcome, encodeHello(id))
+	connection.queueFrame(frameWelcome, encodeHello(hello{Incarnation: id}))
 	control := newControl(ctx, connection, clientTimeout)
 	handler := s.accept(control.ctx, control)
-	s.incarnations.Store(id, &incarnation{ctx: control.ctx, handler: handler, control: control})
+	owner := &incarnation{control: control, handler: handler}
+	owner.multiplexer = newMultiplexer(control, func(opened *channel) {
+		s.workers.Go(func() { _ = owner.serveLeg(opened) }) // A reset tells the client of an error.
+	})
+	s.incarnations.Store(id, owner)
 	defer s.incarnations.Delete(id)
 	connection.writeMutex.Unlock()
 	connection.scheduleFlush()
@@ -97,17 +102,25 @@ func (s *server) serveControl(ctx context.Context, connection *stream) {
 	slog.Info("link incarnation ended", "peer", connection.conn.RemoteAddr(), "cause", cause)
 }
 
-// serveLegs serves one leg after another until the connection fails.
-func (i *incarnation) serveLegs(connection *stream) (err error) {
-	defer context.AfterFunc(i.ctx, func() { connection.Close() })()
-	defer recoverPanic(&err)
-	for err == nil {
-		err = i.serveLeg(connection)
+// serveConnection serves a lane, or a detachable leg if laneIndex is nil.
+func (i *incarnation) serveConnection(connection *stream, laneIndex *int) error {
+	defer context.AfterFunc(i.control.ctx, func() { connection.Close() })()
+	connection.queueFrame(frameWelcome, encodeHello(hello{}))
+	if laneIndex == nil {
+		connection.scheduleFlush()
+		return i.serveLeg(connection)
 	}
-	return err
+	if err := i.multiplexer.attachLane(*laneIndex, connection); err != nil {
+		return err
+	}
+	connection.scheduleFlush()
+	i.multiplexer.runLane(*laneIndex)
+	return context.Cause(i.control.ctx)
 }
 
-func (i *incarnation) serveLeg(connection *stream) error {
+func (i *incarnation) serveLeg(connection frameConn) (err error) {
+	defer connection.Close()
+	defer recoverPanic(&err)
 	frame, err := connection.readFrame()
 	if err != nil {
 		return err
@@ -116,7 +129,7 @@ func (i *incarnation) serveLeg(connection *stream) error {
 	if err := frame.Decode(frameOpen, &request); err != nil {
 		return err
 	}
-	session, err := i.handler.Open(i.ctx, request)
+	session, err := i.handler.Open(i.control.ctx, request)
 	if err != nil {
 		return connection.writeFrame(frameRefuse, []byte(err.Error()))
 	}

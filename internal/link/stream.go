@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	headerSize = 5
+	headerSize     = 5
+	maxPayloadSize = prefixSize + protocol.MaxEncodedSize
 	// readBufferSize holds a usual batch. Longer payloads bypass the buffer.
 	readBufferSize = 2 << 10
 	// batchSizeLimit is the number of queued bytes at which a writer flushes.
@@ -25,6 +26,19 @@ const (
 
 // writeBuffers lets an idle stream hold no write buffer.
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// frameConn carries the frames of one leg: a channel, or a stream of its own.
+type frameConn interface {
+	readFrame() (Frame, error)
+	// hasBufferedMessage reports whether the next frame is a message that can be
+	// read without blocking.
+	hasBufferedMessage() bool
+	Write(messages ...protocol.Message) error
+	writeFrame(frameType FrameType, payload []byte) error
+	// postFrame sends an empty frame without blocking.
+	postFrame(frameType FrameType)
+	Close() error
+}
 
 // stream frames a connection. One goroutine reads; any number may queue and
 // flush. Frames are sent in the order in which they were queued.
@@ -94,8 +108,8 @@ func (s *stream) readFrame() (Frame, error) {
 		return Frame{}, err
 	}
 	length := binary.LittleEndian.Uint32(header)
-	if length > protocol.MaxEncodedSize {
-		return Frame{}, fmt.Errorf("link frame length %d exceeds %d", length, protocol.MaxEncodedSize)
+	if length > maxPayloadSize {
+		return Frame{}, fmt.Errorf("link frame length %d exceeds %d", length, maxPayloadSize)
 	}
 	frame := Frame{Type: FrameType(header[4]), Payload: make([]byte, length)}
 	_, _ = s.reader.Discard(headerSize) // cannot fail after Peek
@@ -112,8 +126,6 @@ func rejectEOF(err error) error {
 	return err
 }
 
-// hasBufferedMessage reports whether the next frame is a message that can be
-// read without blocking.
 func (s *stream) hasBufferedMessage() bool {
 	payloadSize := s.reader.Buffered() - headerSize
 	if payloadSize < 0 {
@@ -151,12 +163,12 @@ func (s *stream) writeFrame(frameType FrameType, payload []byte) error {
 	return s.flush()
 }
 
-func (s *stream) writeJSON(frameType FrameType, value any) error {
+func writeJSON(connection frameConn, frameType FrameType, value any) error {
 	payload, err := json.Marshal(value)
 	if err != nil {
 		return fmt.Errorf("encode link frame of type %d: %w", frameType, err)
 	}
-	return s.writeFrame(frameType, payload)
+	return connection.writeFrame(frameType, payload)
 }
 
 // flush sends all queued frames in one write. Its first error is permanent.
@@ -189,7 +201,6 @@ func (s *stream) scheduleFlush() {
 	}
 }
 
-// postFrame sends an empty frame without blocking.
 func (s *stream) postFrame(frameType FrameType) {
 	s.queueFrame(frameType, nil)
 	s.scheduleFlush()

@@ -82,6 +82,7 @@ func (p *Pool) startAttempt(request Request, results chan<- *attempt, returned <
 			Binding:     request.Binding,
 			Speculative: request.Speculative,
 			Returning:   request.Returning,
+			Detachable:  request.Detachable,
 		})
 		p.markFinished(started)
 		if started.err != nil {

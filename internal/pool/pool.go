@@ -35,6 +35,8 @@ type Request struct {
 	Speculative bool
 	// Returning asks for the slot that was retained for Binding.
 	Returning bool
+	// Detachable permits Lease.Detach.
+	Detachable bool
 	// Exclude names decoys that must not be chosen. Their hosts are avoided
 	// where possible. A request for a cheap decoy also excludes those that the
 	// same session has open or is opening.

@@ -1,0 +1,193 @@
+package link
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+
+	"decoysplice/internal/protocol"
+)
+
+const (
+	// windowSize is the cost of unread frames from which a sender blocks.
+	windowSize = 512 << 10
+	// frameOverhead is the cost of a frame in addition to its payload.
+	frameOverhead = 64
+	// receiveLimit also admits one frame of the largest size, and the frames that
+	// are sent without credit.
+	receiveLimit = 2*windowSize + protocol.MaxEncodedSize
+)
+
+var errReset = errors.New("the peer reset the link channel")
+
+// channel is one leg on a multiplexer. It implements frameConn. Its frames are
+// numbered, because they may overtake each other on different lanes.
+type channel struct {
+	multiplexer *multiplexer
+	id          uint64
+
+	mutex              sync.Mutex
+	readable, writable sync.Cond
+	// err is reported at once to writers, and after the queued frames to the reader.
+	err                        error
+	hasSentEnd, hasReceivedEnd bool
+
+	sendSequence uint32
+	credit       int
+
+	receiveSequence uint32
+	// queue holds the frames that are next, from readIndex on.
+	queue     []Frame
+	readIndex int
+	// outOfOrder holds the frames that follow a gap, by sequence number.
+	outOfOrder map[uint32]Frame
+	// unreadCost covers queue and outOfOrder. readCost is not yet granted again.
+	unreadCost, readCost int
+}
+
+func (c *channel) receiveFrame(sequence uint32, frame Frame) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil {
+		return
+	}
+	if frame.Type == frameCredit && len(frame.Payload) == 4 {
+		c.credit = min(c.credit+int(binary.LittleEndian.Uint32(frame.Payload)), windowSize)
+		c.writable.Broadcast()
+		return
+	}
+	if c.unreadCost += frameOverhead + len(frame.Payload); c.unreadCost > receiveLimit {
+		c.closeLocked(fmt.Errorf("unread link frames exceed %d bytes", receiveLimit))
+		return
+	}
+	if sequence != c.receiveSequence {
+		if c.outOfOrder == nil {
+			c.outOfOrder = map[uint32]Frame{}
+		}
+		c.outOfOrder[sequence] = frame
+		return
+	}
+	for found := true; found; frame, found = c.outOfOrder[c.receiveSequence] {
+		delete(c.outOfOrder, c.receiveSequence)
+		if c.receiveSequence++; frame.Type == frameReset {
+			c.setErrorLocked(errReset)
+			return
+		}
+		c.hasReceivedEnd = c.hasReceivedEnd || frame.Type == frameEnd
+		c.queue = append(c.queue, frame)
+	}
+	c.readable.Signal()
+}
+
+func (c *channel) readFrame() (Frame, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.queue) == 0 {
+		if c.err != nil {
+			return Frame{}, c.err
+		}
+		c.readable.Wait()
+	}
+	frame := c.queue[c.readIndex]
+	if c.readIndex++; 2*c.readIndex >= len(c.queue) {
+		c.queue, c.readIndex = slices.Delete(c.queue, 0, c.readIndex), 0
+	}
+	cost := frameOverhead + len(frame.Payload)
+	c.unreadCost -= cost
+	if c.readCost += cost; c.readCost >= windowSize/2 && c.err == nil {
+		c.multiplexer.lanes[interactiveLane].queueFrame(frameCredit, c.id, 0, func(buffer []byte) []byte {
+			return binary.LittleEndian.AppendUint32(buffer, uint32(c.readCost))
+		})
+		c.readCost = 0
+	}
+	return frame, nil
+}
+
+func (c *channel) hasBufferedMessage() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.queue) > 0 && c.queue[c.readIndex].Type == frameMessage
+}
+
+func (c *channel) Write(messages ...protocol.Message) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, message := range messages {
+		for c.err == nil && !c.tryWriteLocked(message) {
+			c.writable.Wait()
+		}
+	}
+	return c.err
+}
+
+func (c *channel) tryWrite(message protocol.Message) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.tryWriteLocked(message)
+}
+
+func (c *channel) tryWriteLocked(message protocol.Message) bool {
+	if c.err != nil || c.credit <= 0 {
+		return false
+	}
+	c.sendLocked(frameMessage, protocol.ComputeEncodedSize(message), func(buffer []byte) []byte { return protocol.AppendMessage(buffer, message) })
+	return true
+}
+
+// writeFrame does not block. A heartbeat only checks for a reset.
+func (c *channel) writeFrame(frameType FrameType, payload []byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err == nil && frameType != frameHeartbeat {
+		c.hasSentEnd = c.hasSentEnd || frameType == frameEnd
+		c.sendPayloadLocked(frameType, payload)
+	}
+	return c.err
+}
+
+func (c *channel) postFrame(frameType FrameType) { _ = c.writeFrame(frameType, nil) }
+
+func (c *channel) sendPayloadLocked(frameType FrameType, payload []byte) {
+	c.sendLocked(frameType, len(payload), func(buffer []byte) []byte { return append(buffer, payload...) })
+}
+
+func (c *channel) sendLocked(frameType FrameType, size int, appendPayload func([]byte) []byte) {
+	index := interactiveLane
+	if frameType == frameMessage && size >= minBulkSize {
+		index = bulkLane
+	}
+	c.multiplexer.lanes[index].queueFrame(frameType, c.id, c.sendSequence, appendPayload)
+	c.sendSequence++
+	c.credit -= frameOverhead + size
+}
+
+// Close resets the channel, unless end frames have passed in both directions.
+func (c *channel) Close() error {
+	c.setClosed(net.ErrClosed)
+	return nil
+}
+
+func (c *channel) setClosed(cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closeLocked(cause)
+}
+
+func (c *channel) closeLocked(cause error) {
+	if c.err == nil && (!c.hasSentEnd || !c.hasReceivedEnd) {
+		c.sendPayloadLocked(frameReset, nil)
+	}
+	c.queue, c.readIndex = nil, 0
+	c.setErrorLocked(cause)
+}
+
+func (c *channel) setErrorLocked(cause error) {
+	c.err, c.outOfOrder = cmp.Or(c.err, cause), nil
+	c.multiplexer.removeChannel(c.id)
+	c.readable.Broadcast()
+	c.writable.Broadcast()
+}

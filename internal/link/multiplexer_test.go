@@ -1,0 +1,93 @@
+package link
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+
+	"decoysplice/internal/protocol"
+)
+
+// newUnconnectedChannel returns channel 1 of a multiplexer that sends nothing.
+func newUnconnectedChannel(t testing.TB) *channel {
+	m := newMultiplexer(&Control{ctx: context.Background()}, nil)
+	for index := range laneCount {
+		requireNoError(t, m.attachLane(index, newStream(newBufferConn(nil, 0))))
+	}
+	added, err := m.addChannel(1)
+	requireNoError(t, err)
+	return added
+}
+
+func TestMessagesKeepTheirOrderAcrossLanes(t *testing.T) {
+	client := startEchoServer(t).startClient(t)
+	for _, isDetachable := range []bool{false, true} {
+		leg, err := client.Open(t.Context(), OpenRequest{Detachable: isDetachable})
+		requireNoError(t, err)
+		random, inputs := rand.New(rand.NewPCG(1, 2)), make([]protocol.Message, 300)
+		for index := range inputs {
+			inputs[index].Data = bytes.Repeat([]byte{byte(index)}, 1<<random.IntN(21))
+		}
+		var writer sync.WaitGroup
+		writer.Go(func() { _ = leg.Write(inputs...) })
+		for index, input := range inputs {
+			if output, err := leg.Read(); err != nil || !bytes.Equal(output.Data, input.Data) {
+				t.Fatalf("output %d differs from its input, error %v", index, err)
+			}
+		}
+		writer.Wait()
+	}
+}
+
+func TestABlockedSessionDoesNotStallAnother(t *testing.T) {
+	client := startEchoServer(t).startClient(t)
+	blocked, healthy := openLeg(t, client, "block"), openLeg(t, client, "")
+	bulk := protocol.Message{Data: make([]byte, windowSize)}
+	for sentSize := 0; blocked.TryWrite(bulk); sentSize += len(bulk.Data) {
+		if sentSize > receiveLimit {
+			t.Fatalf("a blocked session accepted %d bytes", sentSize)
+		}
+		requireNoError(t, checkEcho(healthy, strings.Repeat("x", minBulkSize)))
+	}
+	requireNoError(t, checkEcho(healthy, "id"))
+	requireNoError(t, checkEcho(healthy, strings.Repeat("x", windowSize)))
+}
+
+func TestAResetFollowsEarlierFrames(t *testing.T) {
+	c := newUnconnectedChannel(t)
+	c.receiveFrame(1, Frame{Type: frameReset})
+	c.receiveFrame(0, Frame{Type: frameMessage})
+	_, err := c.readFrame()
+	requireNoError(t, err)
+	if _, err := c.readFrame(); !errors.Is(err, errReset) {
+		t.Fatalf("error is %v, expected %v", err, errReset)
+	}
+}
+
+func TestAPeerThatIgnoresTheWindowLosesItsChannel(t *testing.T) {
+	for firstSequence := range uint32(2) {
+		c := newUnconnectedChannel(t)
+		for index := range uint32(receiveLimit/frameOverhead + 1) {
+			c.receiveFrame(firstSequence+index, Frame{Type: frameMessage})
+		}
+		_, err := c.readFrame()
+		requireErrorText(t, err, "unread link frames exceed")
+	}
+}
+
+func FuzzReceiveFrames(f *testing.F) {
+	sender := newUnconnectedChannel(f)
+	requireNoError(f, errors.Join(sender.Write(sampleMessages...), sender.Close()))
+	f.Add(*sender.multiplexer.lanes[interactiveLane].stream.Load().queued, uint64(1))
+	f.Fuzz(func(t *testing.T, encoded []byte, seed uint64) {
+		c := newUnconnectedChannel(t)
+		if err := c.multiplexer.receiveFrames(newStream(newBufferConn(encoded, seed))); errors.Is(err, io.EOF) && c.credit > windowSize {
+			t.Fatalf("credit %d exceeds the window", c.credit)
+		}
+	})
+}
