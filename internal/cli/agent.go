@@ -40,6 +40,7 @@ func newAgentCommand() *cobra.Command {
 }
 
 func runAgent(command *cobra.Command, process roleProcess) error {
+	defer reserveHeapHeadroom()()
 	self, err := config.Find(process.deployment.Agents, process.node.Name)
 	if err != nil {
 		return err

@@ -44,6 +44,7 @@ func runDecoyHost(command *cobra.Command, configPath, name string) error {
 	if settings.External != nil {
 		return fmt.Errorf("decoy host %q is external and runs no decoysplice process", name)
 	}
+	defer reserveHeapHeadroom()()
 	server, err := host.New(deployment, settings)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 
 func newProxyCommand() *cobra.Command {
 	return newRoleCommand(pki.RoleProxy, "Run a proxy: terminate, record, vote on and hand off sessions", func(command *cobra.Command, process roleProcess) error {
+		defer reserveHeapHeadroom()()
 		member, err := process.joinCluster(command.Context())
 		if err != nil {
 			return err

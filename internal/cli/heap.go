@@ -1,0 +1,21 @@
+package cli
+
+import (
+	"os"
+	"runtime"
+)
+
+// heapHeadroom is how much a process on the data path may allocate between two
+// garbage collections, in addition to the size of its live heap.
+const heapHeadroom = 256 << 20
+
+// reserveHeapHeadroom makes collections rare in a process that relays many bytes
+// with a small live heap. An operator's GOGC or GOMEMLIMIT replaces it.
+func reserveHeapHeadroom() (release func()) {
+	// ballast counts as live heap but is never touched, so it takes no memory.
+	var ballast []byte
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		ballast = make([]byte, heapHeadroom)
+	}
+	return func() { runtime.KeepAlive(ballast) }
+}
