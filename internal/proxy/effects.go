@@ -41,7 +41,11 @@ func (e *effects) CloseLeg(id session.LegID) {
 }
 
 func (e *effects) Send(id session.LegID, input protocol.Message) {
-	(*relay)(e).enqueueLocked(&e.legs[id].outbox, input)
+	if l := e.legs[id]; l.outbox.isEmpty() && l.lease.TryWrite(input) {
+		e.sentInputs = append(e.sentInputs, sentInput{id, input.Size()})
+	} else {
+		(*relay)(e).enqueueLocked(&l.outbox, input)
+	}
 }
 
 func (e *effects) Deliver(output protocol.Message) {

@@ -43,12 +43,19 @@ type relay struct {
 	transcript *transcript.Transcript
 	outbox     outbox
 	legs       map[session.LegID]*leg
+	// sentInputs lists what was written during a call of the machine, which is not reentrant.
+	sentInputs []sentInput
 	// closeReason is set once the machine has finished or has been abandoned.
 	closeReason string
 	drainTimer  *time.Timer
 	// handoffStartTime is zero unless an escalation awaits its outcome.
 	handoffStartTime time.Time
 	splice           spliceState
+}
+
+type sentInput struct {
+	leg  session.LegID
+	size int
 }
 
 func newRelay(c *connection, attacker protocol.Conn) *relay {
@@ -110,11 +117,21 @@ func (r *relay) stepLocked(report func(now time.Duration)) {
 	}
 	now := time.Since(r.binding.StartTime)
 	report(now)
-	if deadline := r.machine.Advance(now); deadline != session.Never {
+	if deadline := r.advanceLocked(now); deadline != session.Never {
 		r.timer.Expedite(r.binding.StartTime.Add(deadline))
 	}
 	r.scheduleSpliceLocked(minSpliceDelay)
 	r.progress.Broadcast()
+}
+
+func (r *relay) advanceLocked(now time.Duration) (deadline time.Duration) {
+	for deadline = r.machine.Advance(now); len(r.sentInputs) > 0 && r.closeReason == ""; deadline = r.machine.Advance(now) {
+		for _, sent := range r.sentInputs {
+			r.machine.HandleSent(sent.leg, sent.size)
+		}
+		r.sentInputs = r.sentInputs[:0]
+	}
+	return deadline
 }
 
 func (r *relay) readAttacker() {
