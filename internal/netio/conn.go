@@ -26,6 +26,7 @@ type Conn struct {
 	// corked is not nil between Cork and Uncork.
 	corked     *[]byte
 	unwritten  []byte
+	mayWait    bool
 	writeError error
 
 	// The method values are fields so that they are not allocated for each call.
@@ -95,7 +96,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if c.corked == nil {
-		return c.writeLocked(data)
+		return c.writeLocked(data, true)
 	}
 	if *c.corked = append(*c.corked, data...); len(*c.corked) < 2*BufferSize {
 		return len(data), nil
@@ -103,14 +104,28 @@ func (c *Conn) Write(data []byte) (int, error) {
 	return len(data), c.flushLocked()
 }
 
+// TryWrite sends as much of data as needs no waiting, and returns that length.
+// The next Write reports any error.
+func (c *Conn) TryWrite(data []byte) int {
+	if !c.writeMutex.TryLock() {
+		return 0
+	}
+	defer c.writeMutex.Unlock()
+	if c.corked != nil {
+		return 0
+	}
+	length, _ := c.writeLocked(data, false)
+	return length
+}
+
 func (c *Conn) flushLocked() error {
-	_, err := c.writeLocked(*c.corked)
+	_, err := c.writeLocked(*c.corked, true)
 	*c.corked = (*c.corked)[:0]
 	return err
 }
 
-func (c *Conn) writeLocked(data []byte) (int, error) {
-	c.unwritten, c.writeError = data, nil
+func (c *Conn) writeLocked(data []byte, mayWait bool) (int, error) {
+	c.unwritten, c.mayWait = data, mayWait
 	err := c.raw.Write(c.writeCallback)
 	if err == nil {
 		err = c.writeError
@@ -124,7 +139,7 @@ func (c *Conn) writeAvailable(fd uintptr) bool {
 	for len(c.unwritten) > 0 && c.writeError == nil {
 		length, err := Write(int(fd), c.unwritten)
 		if WouldBlock(err) {
-			return false
+			return !c.mayWait
 		}
 		c.unwritten, c.writeError = c.unwritten[length:], os.NewSyscallError("write", err)
 	}

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,8 @@ type capturedConn struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	log    *writer.Stream
+	// writeMutex keeps concurrent writes from interleaving.
+	writeMutex sync.Mutex
 	// barrier is the sequence number that must be durable before a write.
 	barrier atomic.Uint64
 	// wireSequence is that of the latest wire record. gate.Conn serializes its use.
@@ -55,12 +58,18 @@ func (c *capturedConn) ReadBuffer() (*netio.Buffer, int, error) {
 }
 
 func (c *capturedConn) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	return c.WriteAfter(c.waitForBarrier, data)
+}
+
+func (c *capturedConn) waitForBarrier() error {
 	startTime := time.Now()
 	if err := c.log.WaitDurable(c.ctx, c.barrier.Load()); err != nil {
-		return 0, err
+		return err
 	}
 	c.waitSeconds.Observe(time.Since(startTime).Seconds())
-	return c.Conn.Write(data)
+	return nil
 }
 
 func (c *capturedConn) Close() error {

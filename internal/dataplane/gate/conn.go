@@ -29,7 +29,7 @@ type Log interface {
 // Conn is a gated connection. It appends each received byte to its Log exactly
 // once, whether or not Read is being called.
 type Conn struct {
-	net.Conn
+	*netio.Conn
 	socket *net.TCPConn
 	raw    syscall.RawConn
 	gate   *Gate
@@ -57,7 +57,7 @@ func (g *Gate) Attach(socket *net.TCPConn, log Log) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Conn: netio.Wrap(socket), socket: socket, raw: raw, gate: g, log: log}
+	c := &Conn{Conn: netio.Wrap(socket).(*netio.Conn), socket: socket, raw: raw, gate: g, log: log}
 	c.flow = &flow{tuple: rawtcp.GetTuple(socket), notifyHeld: c.schedulePeek}
 	if err := g.registerSocket(raw, c.flow); err != nil {
 		return nil, fmt.Errorf("gate the connection from %s: %w", socket.RemoteAddr(), err)
@@ -154,6 +154,23 @@ func (c *Conn) appendLocked(data []byte, isLast bool) {
 	c.loggedCount, c.isComplete = c.loggedCount+uint64(len(data)), isLast
 	byteCount := c.loggedCount
 	c.log.AppendWire(data, func() { c.flow.advanceWatermark(byteCount, isLast) })
+}
+
+// WriteAfter writes data if waitDurable succeeds. An ACK that becomes due meanwhile
+// travels with data instead of in a segment of its own.
+func (c *Conn) WriteAfter(waitDurable func() error, data []byte) (length int, err error) {
+	c.flow.pendingReplyCount.Add(1)
+	if err = waitDurable(); err == nil {
+		length = c.TryWrite(data)
+	}
+	if c.flow.pendingReplyCount.Add(-1); c.flow.hasHeld.Load() {
+		c.flow.releaseSegments()
+	}
+	if err != nil || length == len(data) {
+		return length, err
+	}
+	restLength, err := c.Write(data[length:])
+	return length + restLength, err
 }
 
 // SetLinger is that of net.TCPConn.

@@ -22,6 +22,8 @@ type flow struct {
 	dataWatermark, watermark atomic.Uint32
 	// hasHeld lets advanceWatermark skip the mutex, which is held while sending.
 	hasHeld atomic.Bool
+	// pendingReplyCount counts the callers of Conn.WriteAfter that will release segments.
+	pendingReplyCount atomic.Int32
 
 	mutex sync.Mutex
 	state flowFilter // nil after freeState
@@ -42,13 +44,15 @@ func (f *flow) advanceWatermark(byteCount uint64, isComplete bool) {
 	// The kernel comes first, since it checks the released segments again.
 	f.state.publishWatermark(watermark)
 	f.watermark.Store(watermark)
-	if f.hasHeld.Load() {
-		go func() {
-			f.mutex.Lock()
-			defer f.mutex.Unlock()
-			f.releaseLocked()
-		}()
+	if f.hasHeld.Load() && f.pendingReplyCount.Load() == 0 {
+		go f.releaseSegments()
 	}
+}
+
+func (f *flow) releaseSegments() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.releaseLocked()
 }
 
 func (f *flow) holdSegment(held heldSegment) {
