@@ -4,10 +4,12 @@
 package hrtimer
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +19,7 @@ import (
 type Scheduler struct {
 	file       *os.File
 	descriptor int
+	lateness   atomic.Int64
 
 	mutex  sync.Mutex
 	timers timerHeap
@@ -104,12 +107,23 @@ func (s *Scheduler) run() {
 		}
 		s.mutex.Lock()
 		for now := time.Now(); len(s.timers) > 0 && !s.timers[0].deadline.After(now); {
-			go heap.Pop(&s.timers).(*Timer).callback()
+			timer := heap.Pop(&s.timers).(*Timer)
+			go s.fire(timer.callback, timer.deadline)
 		}
 		s.armLocked()
 		s.mutex.Unlock()
 	}
 }
+
+// fire tracks the median lateness by fixed steps, which outliers do not affect.
+func (s *Scheduler) fire(callback func(), deadline time.Time) {
+	const step = 2 * time.Microsecond
+	s.lateness.Add(int64(step) * int64(cmp.Compare(time.Since(deadline), s.GetLateness())))
+	callback()
+}
+
+// GetLateness returns the median delay from a deadline to the start of its callback.
+func (s *Scheduler) GetLateness() time.Duration { return time.Duration(s.lateness.Load()) }
 
 // timerHeap implements heap.Interface, ordered by deadline.
 type timerHeap []*Timer

@@ -33,12 +33,16 @@ type key struct{ protocolName, name string }
 type Model struct {
 	mutex   sync.Mutex
 	groups  map[key]*group
-	classes map[key]*window
+	classes map[key]*classLatencies
 }
+
+// classLatencies holds the recent latencies of one class. Replays overlap with
+// other work of their session and start in cold slots, so live ones take precedence.
+type classLatencies struct{ replayed, live window }
 
 // New returns a model that starts from the latencies recorded in p.
 func New(p *persona.Persona) *Model {
-	m := &Model{groups: map[key]*group{}, classes: map[key]*window{}}
+	m := &Model{groups: map[key]*group{}, classes: map[key]*classLatencies{}}
 	for protocolName, classes := range p.Latencies {
 		observations := map[string][]observation{}
 		for _, class := range slices.Sorted(maps.Keys(classes)) {
@@ -74,8 +78,12 @@ func (m *Model) drawClass(protocolName, class string) time.Duration {
 	groupName, terms := splitClass(class)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if recent := m.classes[key{protocolName, class}]; recent != nil && len(recent.values) >= resampleThreshold {
-		return time.Duration(recent.drawValue())
+	if recent := m.classes[key{protocolName, class}]; recent != nil {
+		for _, w := range []*window{&recent.live, &recent.replayed} {
+			if len(w.values) >= resampleThreshold {
+				return time.Duration(w.drawValue())
+			}
+		}
 	}
 	if g := m.groups[key{protocolName, groupName}]; g != nil {
 		return time.Duration(g.predictLatency(terms) * g.ratios.drawValue())
@@ -83,7 +91,20 @@ func (m *Model) drawClass(protocolName, class string) time.Duration {
 	return 0
 }
 
-// Observe records that the full machine answered input after latency.
+// ObserveLive records the latency of input in a slot that an attacker controls.
+// It counts only within the range of verified replays of the same class, so that
+// an attacker cannot make other sessions stall.
+func (m *Model) ObserveLive(protocolName string, input protocol.Message, latency time.Duration) {
+	class := Classify(protocolName, input)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	recent, value := m.classes[key{protocolName, class}], float64(latency)
+	if recent != nil && value >= slices.Min(recent.replayed.values)/2 && value <= slices.Max(recent.replayed.values) {
+		recent.live.addValue(value)
+	}
+}
+
+// Observe records that a replay on the full machine answered input after latency.
 func (m *Model) Observe(protocolName string, input protocol.Message, latency time.Duration) {
 	class := Classify(protocolName, input)
 	groupName, terms := splitClass(class)
@@ -104,10 +125,10 @@ func (m *Model) Observe(protocolName string, input protocol.Message, latency tim
 		if len(m.classes) >= classCountLimit {
 			m.evictClass()
 		}
-		recent = &window{}
+		recent = &classLatencies{}
 		m.classes[key{protocolName, class}] = recent
 	}
-	recent.addValue(observed.latency)
+	recent.replayed.addValue(observed.latency)
 }
 
 // evictClass removes the least observed of a few random classes, so that a flood
@@ -117,8 +138,8 @@ func (m *Model) evictClass() {
 	var victim key
 	candidateCount, lowestCount := 0, windowSize+1
 	for candidate, recent := range m.classes {
-		if len(recent.values) < lowestCount {
-			victim, lowestCount = candidate, len(recent.values)
+		if len(recent.replayed.values) < lowestCount {
+			victim, lowestCount = candidate, len(recent.replayed.values)
 		}
 		if candidateCount++; candidateCount == candidateLimit {
 			break

@@ -144,3 +144,17 @@ func BenchmarkDraw(b *testing.B) {
 		model.Draw("ssh", input)
 	}
 }
+
+func TestLiveLatenciesCountOnlyWithinReplayedRange(t *testing.T) {
+	model, input := New(&persona.Persona{}), newExec("uname")
+	for range resampleThreshold {
+		model.Observe("ssh", input, 10*time.Millisecond)
+		model.ObserveLive("ssh", input, 7*time.Millisecond)
+		model.ObserveLive("ssh", input, 400*time.Millisecond)
+	}
+	for range 100 {
+		if actual := model.Draw("ssh", input); actual < 6*time.Millisecond || actual > 8*time.Millisecond {
+			t.Fatalf("drew %s, expected about 7ms", actual)
+		}
+	}
+}

@@ -64,7 +64,7 @@ func TestSubsetIsBoundedEvenAndCoversEachClass(t *testing.T) {
 	}
 }
 
-func TestSessionNeverGetsOneCheapDecoyTwice(t *testing.T) {
+func TestSessionReusesCheapDecoyOnlyIfNoOtherIsLeft(t *testing.T) {
 	p := startCluster(t, 1).startPool(t)
 	request := newRequest(decoy.Cheap)
 	request.Exclude = []string{"cheap-0b"}
@@ -74,7 +74,14 @@ func TestSessionNeverGetsOneCheapDecoyTwice(t *testing.T) {
 	if first.Decoy() == second.Decoy() {
 		t.Errorf("both leases are on %s", first.Decoy())
 	}
+	request.Exclude = []string{first.Decoy()}
+	third := openLease(t, p, request)
+	if third.Decoy() != second.Decoy() {
+		t.Errorf("the third lease is on the excluded %s", third.Decoy())
+	}
+	request.Exclude = append(request.Exclude, second.Decoy())
 	expectUnavailable(t, p, request)
+	third.Close()
 	first.Close()
 	second.Close()
 	if len(p.placements) != 0 {

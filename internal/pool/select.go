@@ -33,6 +33,10 @@ const (
 	loadScale = 1 << (20 + iota)
 	penaltySharedAgent
 	penaltySharedHost
+	// A session that has used up a small pool gets a further connection to one
+	// of its cheap decoys.
+	penaltySecondLeg
+	penaltyThirdLeg
 	penaltyEviction
 	penaltyOverdueAgent
 	penaltyOverdueHost
@@ -79,7 +83,7 @@ func (p *Pool) selectMember(request Request) (*member, *link.Client) {
 	var best *member
 	var bestCost, tieCount int
 	for _, candidate := range p.listCandidatesLocked(request) {
-		if !candidate.available || slices.Contains(excluded, candidate) {
+		if !candidate.available || slices.Contains(request.Exclude, candidate.Name) {
 			continue
 		}
 		cost := candidate.computeCost(request.Speculative, excluded)
@@ -137,6 +141,11 @@ func (m *member) computeCost(speculative bool, excluded []*member) int {
 		}
 		if other.host == m.host {
 			cost |= penaltySharedHost
+		}
+		if other == m && cost&penaltySecondLeg != 0 {
+			cost |= penaltyThirdLeg
+		} else if other == m {
+			cost |= penaltySecondLeg
 		}
 	}
 	return cost

@@ -80,8 +80,12 @@ func (e *effects) Commit(commit event.Commit) {
 	})
 }
 
-func (e *effects) ObserveLatency(input protocol.Message, latency time.Duration) {
-	e.profile.latency.Observe(e.binding.Protocol, input, latency)
+func (e *effects) ObserveLatency(input protocol.Message, latency time.Duration, isLive bool) {
+	if isLive {
+		e.profile.latency.ObserveLive(e.binding.Protocol, input, latency)
+	} else {
+		e.profile.latency.Observe(e.binding.Protocol, input, latency)
+	}
 }
 
 func (e *effects) Finish(reason string) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/link"
 	"decoysplice/internal/pool"
 	"decoysplice/internal/protocol"
@@ -25,7 +26,11 @@ type leg struct {
 // runLeg opens l and reports its output until it closes.
 func (r *relay) runLeg(ctx context.Context, l *leg, request pool.Request) {
 	defer r.recoverPanic()
+	startTime := time.Now()
 	lease, err := r.server.decoys.Open(ctx, request)
+	if err == nil && request.Tier == decoy.Cheap {
+		r.server.congestion.observeOpen(time.Since(startTime))
+	}
 	if err == nil && !r.attachLease(l, lease) {
 		lease.Close()
 		return

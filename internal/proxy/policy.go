@@ -42,7 +42,7 @@ func (p *policy) JudgeReply(reply []protocol.Message) ([]byte, string) {
 }
 
 func (p *policy) DrawLatency(input protocol.Message) time.Duration {
-	return p.profile.latency.Draw(p.binding.Protocol, input)
+	return max(p.profile.latency.Draw(p.binding.Protocol, input)-p.server.scheduler.GetLateness(), 0)
 }
 
 // DrawVoteTimeout spreads fallbacks over an exponential tail, because replies at
@@ -52,6 +52,8 @@ func (p *policy) DrawVoteTimeout() (timeout, fallbackDelay time.Duration) {
 	timeout = p.getRules().GetVoteTimeout()
 	return timeout, time.Duration(float64(timeout) * meanDelayShare * rand.ExpFloat64())
 }
+
+func (p *policy) IsOverloaded() bool { return p.server.congestion.isOverloaded() }
 
 func (p *policy) NewVerifier() session.Verifier {
 	return p.settings.catalog.NewVerifier(p.binding.Protocol, p.adapter)

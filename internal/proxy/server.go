@@ -29,6 +29,7 @@ type server struct {
 	decoys     *pool.Pool
 	identities *persona.Identities
 	scheduler  *hrtimer.Scheduler
+	congestion congestion
 	admission  admission
 	metrics    metrics
 	startTime  time.Time

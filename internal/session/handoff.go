@@ -15,6 +15,8 @@ const (
 	fullDivergenceLimit = 2
 	// replayTimePerByte estimates the replay of uploads, at 100 MB/s.
 	replayTimePerByte = 10 * time.Nanosecond
+	// minimumReplayTime applies to exchanges whose latency is not known.
+	minimumReplayTime = 500 * time.Microsecond
 	// throttleFactor bounds the slowdown of a session whose follower is behind.
 	throttleFactor = 3
 )
@@ -97,8 +99,17 @@ func (m *Machine) needsFullFollower() bool {
 	default:
 		// An idle session does not retry, or evicted followers would compete
 		// for slots for ever.
-		return (h.escalated || h.unsaved || h.debt >= m.options.FollowerDebt) && m.inputs.activityTime >= h.retry.nextTime
+		return (h.escalated || h.unsaved || h.debt >= m.getDebtLimit()) && m.inputs.activityTime >= h.retry.nextTime
 	}
+}
+
+// getDebtLimit returns the replay debt at which a speculative follower is opened.
+func (m *Machine) getDebtLimit() time.Duration {
+	const overloadFactor = 32 // spares the long transcripts, which could never catch up later
+	if m.policy.IsOverloaded() {
+		return overloadFactor * m.options.FollowerDebt
+	}
+	return m.options.FollowerDebt
 }
 
 func (m *Machine) advanceFullFollower(follower *leg) {
@@ -149,8 +160,8 @@ func (m *Machine) handleFullFollowerFailure(follower *leg, err error) {
 func (m *Machine) addReplayDebt(input protocol.Message, latency time.Duration) {
 	cost := time.Duration(len(input.Data)) * replayTimePerByte
 	// Keystrokes and file transfers are replayed without waiting for each reply.
-	if !isKeystroke(input) && !input.Has(protocol.Opaque) {
-		cost += latency
+	if isTimed(input) && !isKeystroke(input) && !input.Has(protocol.Opaque) {
+		cost += max(latency, minimumReplayTime)
 	}
 	m.handoff.debt += cost
 	m.handoff.throttleTime = max(m.handoff.throttleTime, m.now+throttleFactor*cost)

@@ -26,10 +26,11 @@ const (
 // harness drives a Machine step by step and lists its effects as text. Its
 // policy escalates on "trigger", votes on "risky" and rejects "giveaway".
 type harness struct {
-	t       *testing.T
-	machine *Machine
-	now     time.Duration
-	effects []string
+	t          *testing.T
+	machine    *Machine
+	now        time.Duration
+	effects    []string
+	overloaded bool
 }
 
 // newHarness returns a session whose primary, leg 0, has sent its greeting.
@@ -113,8 +114,8 @@ func (h *harness) Commit(commit event.Commit) {
 }
 func (h *harness) Finish(reason string) { h.addEffect("finish %s", reason) }
 
-func (h *harness) Consume(protocol.Message)                       {}
-func (h *harness) ObserveLatency(protocol.Message, time.Duration) {}
+func (h *harness) Consume(protocol.Message)                             {}
+func (h *harness) ObserveLatency(protocol.Message, time.Duration, bool) {}
 
 func (h *harness) Record(details event.Event) {
 	if abort, ok := details.(event.HandoffAbort); ok {
@@ -155,6 +156,7 @@ func (h *harness) JudgeReply(reply []protocol.Message) ([]byte, string) {
 
 func (h *harness) DrawLatency(protocol.Message) time.Duration      { return testLatency }
 func (h *harness) DrawVoteTimeout() (time.Duration, time.Duration) { return testVoteTimeout, 0 }
+func (h *harness) IsOverloaded() bool                              { return h.overloaded }
 func (h *harness) NewVerifier() Verifier                           { return exactVerifier{} }
 
 type exactVerifier struct{}

@@ -109,6 +109,7 @@ func (m *Machine) dispatch(input protocol.Message, risky bool) {
 	x := m.joinExchange(input)
 	m.appendEntry(protocol.Input, input)
 	if m.tier == decoy.Full {
+		m.startProbe(m.primary, input, len(m.exchanges) == 1)
 		return
 	}
 	var latency time.Duration

@@ -50,8 +50,9 @@ type Effects interface {
 	// Commit appends a promotion to the capture log. The caller reports its
 	// durability with HandleCommitDurable.
 	Commit(commit event.Commit)
-	// ObserveLatency reports how long a full machine took to answer input.
-	ObserveLatency(input protocol.Message, latency time.Duration)
+	// ObserveLatency reports how long a full machine took to answer input,
+	// as the primary if isLive is set and otherwise in a replay.
+	ObserveLatency(input protocol.Message, latency time.Duration, isLive bool)
 	// Finish ends the session after the queued output. It is the last effect.
 	Finish(reason string)
 }
@@ -71,6 +72,9 @@ type Policy interface {
 	// DrawVoteTimeout returns the time after which a vote falls back to the
 	// primary, and draws a further delay for the release of that reply.
 	DrawVoteTimeout() (timeout, fallbackDelay time.Duration)
+	// IsOverloaded reports whether decoys are slow for all sessions, so that
+	// optional followers would only add to the delay.
+	IsOverloaded() bool
 	NewVerifier() Verifier
 }
 

@@ -33,6 +33,7 @@ type leg struct {
 	channels   []*channel
 	unsentSize int
 	replay     replayState
+	probe      latencyProbe
 }
 
 // channel holds a leg's unprocessed output on one channel.
@@ -98,7 +99,8 @@ func (m *Machine) findFollower(tier decoy.Tier) *leg {
 func (m *Machine) openLeg(tier decoy.Tier, speculative bool) *leg {
 	exclude := slices.Clone(m.handoff.divergedDecoys)
 	for _, other := range m.legs {
-		if other.isOpen() {
+		// A new connection to a straggler's decoy is not behind the late reply.
+		if other.isOpen() && !other.retired && (!m.isVoter(other) || m.isResponsive(other)) {
 			exclude = append(exclude, other.decoy)
 		}
 	}
@@ -153,6 +155,8 @@ func (m *Machine) failLeg(l *leg, err error) {
 		m.beginFailover(err)
 	case l.tier != m.tier:
 		m.handleFullFollowerFailure(l, err)
+	case m.primary != nil && !l.isOpen() && m.voters.targetCount > voterCount:
+		m.voters.targetCount-- // the pool has no decoy for a spare
 	default:
 		m.failover.retry.recordFailure(m.now)
 	}

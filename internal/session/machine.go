@@ -83,8 +83,8 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 		m.advanceHandoff()
 		if m.closeReason == "" {
 			m.advanceFailover()
+			m.manageVoters() // before a new entry makes every voter look late
 			m.dispatchInputs()
-			m.manageVoters()
 			m.decideVotes()
 			m.deliverOutputs()
 		}

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"decoysplice/internal/decoy"
 	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/transcript"
@@ -30,14 +29,6 @@ type replayState struct {
 	debt          time.Duration
 	progressTime  time.Duration
 	verifiedCount int
-	probe         latencyProbe
-}
-
-// latencyProbe times one input on a full follower.
-type latencyProbe struct {
-	active   bool
-	input    protocol.Message
-	sendTime time.Duration
 }
 
 func (m *Machine) replayFollowers() {
@@ -96,9 +87,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	if message.Has(protocol.Submit) && !m.learnIdentifiers(l, message) {
 		return false
 	}
-	if l.tier == decoy.Full && isTimed(message) {
-		l.replay.probe = latencyProbe{active: entry.Isolated, input: message, sendTime: m.now}
-	}
+	m.startProbe(l, message, entry.Isolated)
 	m.send(l, message)
 	return true
 }
@@ -195,14 +184,5 @@ func (m *Machine) dropDivergedFollower(l *leg, divergence *verify.Divergence) {
 		m.failover.divergenceCount++
 	} else if m.primary == nil {
 		m.failover.retry.recordFailure(m.now)
-	}
-}
-
-// finishProbe reports the probed latency at the first echo or the end of the reply.
-func (m *Machine) finishProbe(now time.Duration, l *leg, output protocol.Message) {
-	probe := &l.replay.probe
-	if probe.active && output.Channel == probe.input.Channel && (output.Has(protocol.End) || isKeystroke(probe.input)) {
-		m.effects.ObserveLatency(probe.input, now-probe.sendTime)
-		*probe = latencyProbe{}
 	}
 }

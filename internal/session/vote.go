@@ -49,6 +49,7 @@ func (m *Machine) beginVote(x *exchange) {
 	x.vote = &vote{deadline: m.now + timeout, fallbackDelay: fallbackDelay, streamDeadlines: map[LegID]time.Duration{}}
 	x.elected = false
 	m.voters.activate()
+	m.failover.retry = backoff{}
 }
 
 // repeatUndeliveredVotes follows the failure of a winner whose reply was queued.

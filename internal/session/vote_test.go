@@ -75,3 +75,21 @@ func TestStreamingReplyIsJudgedOnPrefix(t *testing.T) {
 	h.wait(streamTimeout)
 	h.expect("deliver tick")
 }
+
+func TestIdleVotersAreNotStragglers(t *testing.T) {
+	h := beginTestVote(t, Options{})
+	for id := range LegID(3) {
+		h.reply(id, "clean")
+	}
+	h.wait(10 * stragglerTimeout)
+	h.submit("risky")
+	h.expect("deliver clean", "send 0 risky", "send 1 risky", "send 2 risky")
+}
+
+func TestOverloadShedsSubstitutesAndSpeculativeFollowers(t *testing.T) {
+	h := beginTestVote(t, Options{FollowerDebt: 2 * testLatency})
+	h.overloaded = true
+	h.submit("next")
+	h.wait(testVoteTimeout)
+	h.expect("send 0 next", "send 1 next", "send 2 next")
+}

@@ -61,18 +61,19 @@ func (m *Machine) manageVoters() {
 	if v.targetCount == 0 || m.tier == decoy.Full || m.primary == nil {
 		return
 	}
-	isVoting := slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.vote != nil })
+	isVoting := m.isVoting()
 	if !isVoting && (v.bulkSize > voterBulkLimit || m.isDue(m.inputs.activityTime+voterIdleTimeout)) {
 		v.targetCount, v.openedCount = 0, 0
 		m.releaseFollowers(m.isVoter)
 		return
 	}
-	census := m.countVoters(isVoting)
+	census := m.countVoters()
 	switch {
 	case !isVoting && census.readyCount >= v.targetCount && census.totalCount > v.targetCount:
-		m.releaseFollowers(func(l *leg) bool { return l == census.slowest && !l.retired })
+		m.releaseFollowers(func(l *leg) bool { return l == census.weakest && !l.retired })
 	case census.responsiveCount >= v.targetCount || census.totalCount >= voterLimit:
 	case v.targetCount < voterCount && census.totalCount > 0: // no substitutes on speculation
+	case census.totalCount >= voterCount && m.policy.IsOverloaded():
 	case census.giveawayCount > voterCount: // every decoy is likely to repeat it
 	case v.openBudget > 0 && m.isReproducible() && m.isDue(m.failover.retry.nextTime):
 		v.openBudget--
@@ -83,34 +84,52 @@ func (m *Machine) manageVoters() {
 
 // voterCensus describes the voters of a session.
 type voterCensus struct {
-	totalCount int
-	// readyCount counts the voters that have been sent every input.
-	readyCount int
-	// responsiveCount counts those that are not stragglers and have no giveaway.
+	totalCount, giveawayCount int
+	// responsiveCount counts decoys, so two legs on one decoy count once.
 	responsiveCount int
-	giveawayCount   int
-	slowest         *leg
+	// readyCount counts the responsive ones that have been sent every input.
+	readyCount int
+	// weakest is the voter to release first.
+	weakest *leg
 }
 
-func (m *Machine) countVoters(isVoting bool) (census voterCensus) {
+func (m *Machine) countVoters() (census voterCensus) {
+	countedDecoys := append(make([]string, 0, voterLimit+1), m.primary.decoy)
 	for _, l := range m.legs {
 		if !m.isVoter(l) {
 			continue
 		}
 		census.totalCount++
-		isReady := m.isCaughtUp(l)
+		if m.hasGiveaway(l) {
+			census.giveawayCount++
+		}
+		isCounted := m.isResponsive(l) && (!l.isOpen() || !slices.Contains(countedDecoys, l.decoy))
+		if isCounted {
+			census.responsiveCount++
+			countedDecoys = append(countedDecoys, l.decoy)
+		}
+		isReady := isCounted && m.isCaughtUp(l)
 		if isReady {
 			census.readyCount++
 		}
-		if census.slowest == nil || !isReady && l.replay.offset <= census.slowest.replay.offset {
-			census.slowest = l
-		}
-		switch {
-		case slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.vote != nil && slices.Contains(x.vote.rejected, l.id) }):
-			census.giveawayCount++
-		case isReady && (!isVoting || l.getQueuedSize() > 0) || !m.isDue(l.replay.progressTime+stragglerTimeout):
-			census.responsiveCount++
+		if census.weakest == nil || !isReady {
+			census.weakest = l
 		}
 	}
 	return census
+}
+
+func (m *Machine) isVoting() bool {
+	return slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.vote != nil })
+}
+
+// hasGiveaway reports whether an undecided vote has rejected the reply of l.
+func (m *Machine) hasGiveaway(l *leg) bool {
+	return slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.vote != nil && slices.Contains(x.vote.rejected, l.id) })
+}
+
+// isResponsive reports whether voter l is likely to supply a clean reply soon.
+func (m *Machine) isResponsive(l *leg) bool {
+	owesNothing := m.isCaughtUp(l) && (!m.isVoting() || l.getQueuedSize() > 0)
+	return !m.hasGiveaway(l) && (owesNothing || !m.isDue(l.replay.progressTime+stragglerTimeout))
 }

@@ -68,4 +68,7 @@ func (p policy) DrawVoteTimeout() (timeout, fallbackDelay time.Duration) {
 	return voteTimeout, p.drawDuration(voteTimeout)
 }
 
+// IsOverloaded changes its answer at any step, which the machine must tolerate.
+func (p policy) IsOverloaded() bool { return p.drawDuration(10) == 0 }
+
 func (p policy) NewVerifier() session.Verifier { return p.catalog.NewVerifier("ssh", shell.Codec{}) }

@@ -1,0 +1,42 @@
+package session
+
+import (
+	"time"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/protocol"
+)
+
+// liveObservationLimit bounds the latencies that one full primary contributes
+// to pacing, because its attacker can make any command slow.
+const liveObservationLimit = 16
+
+// latencyProbe times one input at a time on a full machine.
+type latencyProbe struct {
+	active    bool
+	input     protocol.Message
+	sendTime  time.Duration
+	liveCount int
+}
+
+// startProbe is called before input is sent to l. isIsolated reports that no
+// other exchange is open.
+func (m *Machine) startProbe(l *leg, input protocol.Message, isIsolated bool) {
+	if probe := &l.probe; l.tier == decoy.Full && isTimed(input) && probe.liveCount < liveObservationLimit {
+		probe.active, probe.input, probe.sendTime = isIsolated, input, m.now
+	}
+}
+
+// finishProbe reports the latency at the first echo or the end of the reply.
+func (m *Machine) finishProbe(now time.Duration, l *leg, output protocol.Message) {
+	probe := &l.probe
+	if !probe.active || output.Channel != probe.input.Channel || !output.Has(protocol.End) && !isKeystroke(probe.input) {
+		return
+	}
+	isLive := l == m.primary
+	if isLive {
+		probe.liveCount++
+	}
+	m.effects.ObserveLatency(probe.input, now-probe.sendTime, isLive)
+	probe.active, probe.input = false, protocol.Message{}
+}
