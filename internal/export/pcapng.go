@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/protocol/sqlwire"
 )
 
 const synthesisNotice = "SYNTHESIZED by decoysplice from its capture log. These packets were never on a network: " +
@@ -58,9 +59,9 @@ func (w *PacketWriter) WriteSession(ctx context.Context, session view.Session) e
 		case details != nil:
 			return flow.addComment(view.DescribeEvent(details))
 		case entry.Type == record.Input:
-			return flow.writeData(protocol.Input, extractPayload(entry.Record, session.Protocol))
+			return flow.writeData(protocol.Input, extractPayload(entry.Record, session))
 		case entry.Type == record.Output:
-			return flow.writeData(protocol.Output, extractPayload(entry.Record, session.Protocol))
+			return flow.writeData(protocol.Output, extractPayload(entry.Record, session))
 		}
 		return nil
 	})
@@ -70,10 +71,12 @@ func (w *PacketWriter) WriteSession(ctx context.Context, session view.Session) e
 	return cmp.Or(err, flow.flushComments())
 }
 
-func extractPayload(entry record.Record, protocolName string) []byte {
+func extractPayload(entry record.Record, session view.Session) []byte {
 	message, _ := entry.DecodeMessage() // A malformed message is empty.
-	switch {
-	case protocolName != "ssh", message.Kind == shell.KindData, message.Kind == shell.KindStderr, message.Kind == shell.KindSFTP:
+	switch database, isSQL := session.Codec.(sqlwire.Codec); {
+	case isSQL:
+		return database.GetWireData(message)
+	case session.Protocol != "ssh", message.Kind == shell.KindData, message.Kind == shell.KindStderr, message.Kind == shell.KindSFTP:
 		return message.Data
 	case message.Kind == shell.KindExec:
 		return []byte(message.Command + "\n")

@@ -90,7 +90,7 @@ func (r *recording) renderMessage(message protocol.Message, recordType record.Ty
 	case isShown && hasTerminal:
 		return FrameOutput, string(message.Data)
 	case isShown && !message.Has(protocol.Opaque):
-		if text = r.formatData(message, recordType); !message.Has(protocol.Stream) {
+		if text = r.formatData(message, recordType); text != "" && !message.Has(protocol.Stream) {
 			text = strings.TrimSuffix(text, "\n") + "\n"
 		}
 	case message.Command != "" && (!hasTerminal || message.Kind == shell.KindExec):

@@ -7,11 +7,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"unicode/utf8"
 
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/sqlwire"
 	"decoysplice/internal/verify"
 )
 
@@ -43,7 +45,12 @@ func (s Session) ReadEntries(ctx context.Context, visit func(reader.Entry) error
 func (s Session) isSSH() bool { return s.Protocol == "ssh" }
 
 // formatData returns the text of message, or the start of its data in hexadecimal.
+// A database row is one line, and a database's other frames may have no text.
 func (s Session) formatData(message protocol.Message, recordType record.Type) string {
+	if _, isSQL := s.Codec.(sqlwire.Codec); isSQL && recordType == record.Output && message.Kind != protocol.KindRaw {
+		cells := verify.ExtractText(s.Codec, []protocol.Message{message})
+		return strings.ReplaceAll(strings.TrimSuffix(string(cells), "\n"), "\n", "\t")
+	}
 	data := message.Data
 	if s.Codec != nil && !s.isSSH() && recordType == record.Output {
 		if text := verify.ExtractText(s.Codec, []protocol.Message{message}); len(text) > 0 {

@@ -14,7 +14,7 @@ const charts = [
     { key: "commands", label: "commands", color: "violet" }] },
   { title: "Nodes", style: "gauge", series: [
     { key: "nodes_up", label: "up", color: "green" },
-    { key: "nodes_down", label: "down or outdated", color: "red" }] },
+    { key: "nodes_down", label: "not up", color: "red" }] },
   { title: "Handoffs", style: "count", series: [
     { key: "handoffs_committed", label: "committed", color: "green" },
     { key: "handoffs_aborted", label: "aborted", color: "red" }] },
