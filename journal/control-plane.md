@@ -22,10 +22,17 @@ learner, which has no vote until it has caught up. The state is at most a megaby
 path of every restart. The first start uses it too: one controller creates the cluster once all others confirm that they are
 empty, and they join.
 
-The price: for a moment the cluster has two voters, and losing one of them then needs that one back. Without a majority, a
-controller has to trust its disk. A copy from before its last admission has an obsolete member id and is refused. A later
-one is not, and together with a controller that missed a change it can outvote the one that has the change. Nodes that
-received the change keep it, and `status` shows the difference.
+The price: for a moment the cluster has two voters, and losing one of them then needs that one back.
+
+Without a majority, a controller at first trusted its disk. A snapshot from after its last admission has a valid member id,
+and together with a controller that had missed a change it outvoted the one that had it.
+`TestRestoredSnapshotCannotOutvoteAConfirmedChange` reproduces that. Now each controller records its latest settings version,
+a change is confirmed when a majority has, and a controller votes with its own data only after hearing from all others, and
+only while outdated voters stay a minority. This tolerates one old disk. Its price is that a restart while another
+controller is down blocks changes until that one returns or the operator passes `--trust-disk`.
+
+Choosing among outdated controllers by a fixed order deadlocked when the first had an obsolete member id. They now announce
+themselves, check, and back off for a random time.
 
 ## Versions
 

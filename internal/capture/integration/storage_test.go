@@ -58,6 +58,7 @@ func requireNoRepair(t *testing.T, storage config.Storage, nodes ...*capturetest
 	t.Helper()
 	setStorage(storage, nodes...)
 	restartNodes(nodes...)
+	restartNodes(nodes[0]) // Its catch-up waits for a clean repair pass of the last node.
 	if count := countLocalSegments(nodes...); count > 0 {
 		t.Fatalf("repair restored %d segments", count)
 	}
