@@ -1,0 +1,58 @@
+# The ACK gate
+
+## Problem
+
+Replies waited for the capture log, but the kernel acknowledged bytes on arrival.
+With the filter removed, a capture on the attacker's side showed ACKs ahead of the
+second sync: 1 of 210 in lockstep SMTP, 36 of 46 in a 4 MiB upload, and 46 of 71 in
+full duplex. With either filter the count is 0 in all three, over IPv4, over IPv6
+and with 1% loss, and when the proxy is killed during an upload.
+
+## Choices
+
+**One policy, two filters.** The eBPF program copies the header of each early ACK
+into a ring buffer, so both filters feed the same ordered list in Go. The
+alternative, one saved header per flow in shared memory, needs a sequence lock and
+cannot tell the process that an ACK is waiting. It was not built.
+
+**No state before `accept`.** A flow created at the SYN-ACK would let a SYN flood
+fill the table. The proxy reads the first sequence numbers with `TCP_REPAIR`
+instead, and keeps the latest ACK of each unknown flow in a bounded table. A SYN-ACK
+only deletes an older flow with its tuple, whose watermark would otherwise apply.
+
+**Backpressure by `MSG_PEEK`.** Reading ahead into a buffer only moves the point at
+which the socket holds unlogged bytes. Peeking logs them and leaves the window to
+the kernel. With the decoy paused, the window closed after 123,715 bytes with
+everything acknowledged, under both filters. A trace with no filter had the same
+ACK numbers and windows. All runs, that one included, had one retransmission: a tail
+loss probe during the kernel's own 40 ms delayed ACK.
+
+**The FIN after a close** takes one sequence number. Adding 1 to the last watermark
+would also cover a data byte that arrives just before the close. So the proxy shuts
+the socket down, which turns later data into a reset, logs what is left, and only
+then adds 1.
+
+## Cost
+
+docs/packet-layer.md has one series and the hardware. Another ran at a load average
+above 200. Medians of proxy CPU time, relative to no filter:
+
+| | eBPF, load 33-78 | eBPF, load 200+ | NFQUEUE, load 33-78 | NFQUEUE, load 200+ |
+|---|---|---|---|---|
+| Exchange | 1.07 | 0.94 | 1.29 | 1.02 |
+| Connection | 1.10 | 1.07 | 1.65 | 1.47 |
+| Upload | 1.24 | 1.10 | 1.48 | 1.12 |
+
+One proxy's share of the peak (800 exchanges/s, 140 connections/s, 0.3 Gbps) adds up
+to 1.9 cores with no filter, 2.2 with eBPF and 2.8 with NFQUEUE, so eBPF is
+preferred. The baseline still registers flows and flushes wire records at once; the
+cost of those is not in the ratios.
+
+Not established: the limit of 5 ms added at p99. On the shared machine the baseline's
+own p99 ranged from 9 ms to over 1 s. No run had a WAN round trip or a non-Linux client.
+
+## Wrong guess
+
+The first backpressure test never saw the window close. I blamed receive buffer
+autotuning for counting peeks and locked the buffer around them, with no effect.
+The test had paused the wrong decoy host. The lock was removed.
