@@ -57,6 +57,8 @@ type Refusal struct {
 type Attach struct {
 	Decoy string `json:"decoy"`
 	Tier  string `json:"tier"`
+	// Leg is the protocol.Binding.Leg of the connection to Decoy.
+	Leg int `json:"leg,omitempty"`
 }
 
 // HandoffBegin records an escalation.
@@ -79,6 +81,8 @@ type Commit struct {
 	Epoch uint32 `json:"epoch"`
 	Decoy string `json:"decoy"`
 	Tier  string `json:"tier"`
+	// Leg is the protocol.Binding.Leg of the connection to Decoy.
+	Leg int `json:"leg,omitempty"`
 	// Cause is CauseHandoff, CauseVote or CauseFailover.
 	Cause string `json:"cause"`
 	// VerifiedCount is the number of exchanges that Decoy was verified against.

@@ -122,6 +122,8 @@ type Login struct {
 // session get the same binding, so that they produce equal values at the source.
 type Binding struct {
 	SessionID string `json:"session_id"`
+	// Leg numbers the session's decoy connections, from 0.
+	Leg int `json:"leg,omitempty"`
 	// Protocol is the name of an adapter, such as "ssh".
 	Protocol string         `json:"protocol"`
 	Persona  string         `json:"persona"`

@@ -15,12 +15,14 @@ import (
 type effects relay
 
 func (e *effects) OpenLeg(id session.LegID, tier decoy.Tier, speculative bool, exclude []string) {
+	binding := e.binding
+	binding.Leg = int(id)
 	ctx, cancel := context.WithCancel(context.Background())
 	e.legs[id] = &leg{id: id, cancelOpen: cancel}
 	_, isResumable := e.adapter.(resumableAdapter)
 	go (*relay)(e).runLeg(ctx, e.legs[id], pool.Request{
 		Tier:        tier,
-		Binding:     e.binding,
+		Binding:     binding,
 		Speculative: speculative,
 		Returning:   id == 0 && tier == decoy.Full,
 		Detachable:  tier == decoy.Full && e.server.splicer != nil && isResumable,

@@ -114,7 +114,7 @@ func (m *Machine) HandleLegOpened(id LegID, decoyName string) {
 	l.decoy = decoyName
 	if l == m.primary {
 		m.failover = failoverState{}
-		m.effects.Record(event.Attach{Decoy: decoyName, Tier: string(l.tier)})
+		m.effects.Record(event.Attach{Decoy: decoyName, Tier: string(l.tier), Leg: int(id)})
 	}
 }
 

@@ -51,6 +51,7 @@ func (m *Machine) promote(follower *leg, cause string, keepOld bool) {
 		Epoch:         m.epoch,
 		Decoy:         follower.decoy,
 		Tier:          string(follower.tier),
+		Leg:           int(follower.id),
 		Cause:         cause,
 		VerifiedCount: follower.replay.verifiedCount,
 	})

@@ -116,6 +116,7 @@ func (s *StandIn) Wrap(conn protocol.Conn, target Decoy, binding protocol.Bindin
 		Source:      binding.Source,
 		Target:      binding.Target,
 		ConnectTime: binding.StartTime.UnixNano(),
+		Number:      binding.Leg,
 	}})
 	return wrapped
 }

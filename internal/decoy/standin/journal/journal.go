@@ -49,6 +49,8 @@ type Open struct {
 	Target   netip.AddrPort `json:"target"`
 	// ConnectTime is when the attacker connected, on the proxy's clock.
 	ConnectTime int64 `json:"connect_time"`
+	// Number is the protocol.Binding.Leg of the connection.
+	Number int `json:"number,omitempty"`
 }
 
 // Exchange is one input with its reply.
