@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -18,8 +19,9 @@ import (
 )
 
 const (
-	hostTunnelName = "hosts"
-	vxlanOverhead  = 50
+	hostTunnelName       = "hosts"
+	vxlanOverhead        = 50
+	tunnelReleaseTimeout = 30 * time.Second
 )
 
 // hostTunnel joins the management bridges of all hosts. Its VXLAN device is in
@@ -68,9 +70,19 @@ func (t hostTunnel) createDevice(hostNamespace *os.File) (mtu int, err error) {
 			return err
 		}
 		device.MTU = link.Attrs().MTU - vxlanOverhead
-		return netlink.LinkAdd(device)
+		return addTunnelDevice(device)
 	})
 	return device.MTU, err
+}
+
+// addTunnelDevice waits for the device of a lab that has just ended, which the
+// kernel removes once the last socket of its namespace has closed.
+func addTunnelDevice(device *netlink.Vxlan) error {
+	for deadline := time.Now().Add(tunnelReleaseTimeout); ; time.Sleep(startPollInterval) {
+		if err := netlink.LinkAdd(device); !errors.Is(err, unix.EEXIST) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // listRemoteAddresses maps each management address of another host to that host.

@@ -26,6 +26,8 @@ type Options struct {
 	Binary string
 	// Detach lets the lab outlive the process that starts it.
 	Detach bool
+	// Rejoin makes Start return without waiting for the other hosts, which may be down.
+	Rejoin bool
 
 	SwitchCount  int
 	ProxyCount   int

@@ -15,8 +15,8 @@ import (
 )
 
 // Start starts this host's part of a generated lab and returns when the whole
-// lab serves. Of options it reads Directory, Binary, Detach and HostIndex. ctx
-// limits only the start.
+// lab serves. Of options it reads Directory, Binary, Detach, Rejoin and
+// HostIndex. ctx limits only the start.
 func Start(ctx context.Context, options Options) (*Lab, error) {
 	directory, err := filepath.Abs(options.Directory)
 	if err != nil {
@@ -26,6 +26,7 @@ func Start(ctx context.Context, options Options) (*Lab, error) {
 	if err != nil {
 		return nil, err
 	}
+	request.Rejoin = options.Rejoin
 	command, err := buildSupervisorCommand(options.Binary, directory)
 	if err != nil {
 		return nil, err

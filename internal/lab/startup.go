@@ -20,8 +20,8 @@ const (
 )
 
 // startNodes starts the nodes that need no persona, obtains the persona, starts
-// the others, and returns when the whole lab serves.
-func (s *supervisor) startNodes(ctx context.Context) error {
+// the others, and unless rejoin is set waits until the whole lab serves.
+func (s *supervisor) startNodes(ctx context.Context, rejoin bool) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	needsPersona := func(node Node) bool { return node.Role == string(pki.RoleProxy) || node.Tier == decoy.Cheap }
@@ -31,7 +31,7 @@ func (s *supervisor) startNodes(ctx context.Context) error {
 	if err := s.obtainPersona(ctx); err != nil {
 		return err
 	}
-	if err := s.startLocalNodes(needsPersona); err != nil {
+	if err := s.startLocalNodes(needsPersona); err != nil || rejoin {
 		return err
 	}
 	controllers := control.NewClient(s.deployment.Controllers, s.credentials)

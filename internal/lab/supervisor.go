@@ -43,6 +43,7 @@ const (
 type launchRequest struct {
 	HostIndex     int          `json:"host_index"`
 	HostAddresses []netip.Addr `json:"host_addresses"`
+	Rejoin        bool         `json:"rejoin"`
 }
 
 // supervisor owns the namespaces and processes of one host's part of a lab.
@@ -85,7 +86,7 @@ func Supervise(ctx context.Context, directory string) error {
 
 	s := &supervisor{directory: directory, hostIndex: request.HostIndex, processes: map[string]*process{}}
 	defer s.stopNodes()
-	err := s.startLab(ctx, request.HostAddresses)
+	err := s.startLab(ctx, request)
 	result, message := os.NewFile(resultFD, "result"), readyMessage
 	if err != nil {
 		message = explainPermissionError(err).Error()
@@ -105,7 +106,7 @@ func explainPermissionError(err error) error {
 	return err
 }
 
-func (s *supervisor) startLab(ctx context.Context, hostAddresses []netip.Addr) (err error) {
+func (s *supervisor) startLab(ctx context.Context, request launchRequest) (err error) {
 	if s.plan, err = loadTopology(s.directory); err != nil {
 		return err
 	}
@@ -119,13 +120,13 @@ func (s *supervisor) startLab(ctx context.Context, hostAddresses []netip.Addr) (
 	if s.table, err = newProcessTable(s.directory); err != nil {
 		return err
 	}
-	if err := s.setUpNetwork(hostAddresses); err != nil {
+	if err := s.setUpNetwork(request.HostAddresses); err != nil {
 		return err
 	}
 	if err := s.serveCalls(ctx); err != nil {
 		return err
 	}
-	return s.startNodes(ctx)
+	return s.startNodes(ctx, request.Rejoin)
 }
 
 func (s *supervisor) setUpNetwork(hostAddresses []netip.Addr) (err error) {
