@@ -50,6 +50,9 @@ func requireCleanReport(t *testing.T, report checker.Report) {
 	if report.PromiseViolationCount != 0 || report.FalseHandoffCount != 0 {
 		t.Errorf("%d violations and %d false handoffs, expected none", report.PromiseViolationCount, report.FalseHandoffCount)
 	}
+	if size := report.Capture.UnloggedAcknowledgedBytes; size != 0 {
+		t.Errorf("%d acknowledged bytes are not in the log", size)
+	}
 	if checked := report.Checked; min(checked.LoggedExchangeCount, checked.ReplyCount, checked.HandoffCount, checked.VoteCount) == 0 {
 		t.Errorf("a check covered nothing: %+v", checked)
 	}

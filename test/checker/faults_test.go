@@ -21,6 +21,13 @@ import (
 
 const faultWorkloadPath = "testdata/faults.yaml"
 
+func runProgram(name string, arguments ...string) error {
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %v: %w\n%s", name, arguments, err, output)
+	}
+	return nil
+}
+
 func requireAllFaults(t *testing.T, report checker.Report) {
 	t.Helper()
 	const expectedNodeCount = 8
@@ -43,15 +50,19 @@ func TestEveryFaultOnOneHost(t *testing.T) {
 	requireAllFaults(t, report)
 }
 
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	const faultCount = 24
+	report, _ := runBench(t, buildBench(t), "run", faultWorkloadPath, "--binary", labtest.Build(t), "--duration=24s", "--random-faults", fmt.Sprint(faultCount))
+	requireCleanReport(t, report)
+	if len(report.Faults) != faultCount {
+		t.Errorf("the report has %d faults, expected %d", len(report.Faults), faultCount)
+	}
+}
+
 func TestSampledRunOnSeveralHosts(t *testing.T) {
 	t.Parallel()
 	bench, binary, root := buildBench(t), labtest.Build(t), t.TempDir()
-	runProgram := func(name string, arguments ...string) error {
-		if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
-			return fmt.Errorf("%s %v: %w\n%s", name, arguments, err, output)
-		}
-		return nil
-	}
 	prepared := filepath.Join(root, "prepared")
 	if err := runProgram(bench, "prepare", faultWorkloadPath, prepared, "--sample-share=0.5", "--switches=2", "--host=10.9.0.1", "--host=10.9.0.2", "--host=10.9.0.3"); err != nil {
 		t.Fatal(err)

@@ -38,12 +38,16 @@ type checker struct {
 	report         *Report
 }
 
-// Check returns the report of a run. clockTolerance is the largest step that a
-// host's clock may have made during it.
+// Check returns the report of a run. clockTolerance is the largest error of a
+// host's clock during it.
 func Check(evidence *Evidence, clockTolerance time.Duration) (*Report, error) {
 	giveaways, err := workload.CompilePatterns(evidence.Workload.Rules.Giveaway)
 	if err != nil {
 		return nil, fmt.Errorf("rules.giveaway: %w", err)
+	}
+	faults, err := listFaults(evidence)
+	if err != nil {
+		return nil, err
 	}
 	sessions := joinEvidence(evidence)
 	c := &checker{
@@ -52,11 +56,11 @@ func Check(evidence *Evidence, clockTolerance time.Duration) (*Report, error) {
 		manifest:          &evidence.Hosts[0].Manifest,
 		giveaways:         giveaways,
 		sessions:          sessions,
-		clocks:            newClockModel(sessions, clockTolerance),
+		clocks:            newClockModel(sessions, faults, clockTolerance),
 		traits:            countTraits(sessions),
 		identityAddresses: map[trait]netip.Addr{},
 		idleRoundTrips:    findIdleRoundTrips(sessions),
-		report:            newReport(evidence),
+		report:            newReport(evidence, faults),
 	}
 	for _, host := range evidence.Hosts {
 		c.addHostTotals(host)
@@ -67,6 +71,7 @@ func Check(evidence *Evidence, clockTolerance time.Duration) (*Report, error) {
 	c.scoreHandoffs()
 	c.scoreFlags()
 	c.scoreDelays()
+	c.scoreImpacts()
 	c.scoreVotes()
 	c.compareTimings()
 	c.checkValidity()
@@ -85,9 +90,6 @@ func (c *checker) addHostTotals(host *HostEvidence) {
 	}
 	for cause, count := range host.FailureCounts {
 		report.FailureCounts[cause] += count
-	}
-	for _, fault := range host.Faults {
-		report.Faults = append(report.Faults, FaultReport{Fault: fault})
 	}
 	report.Promises[PromiseContainment] += host.Escapes.Count
 	report.PromiseViolationCount += host.Escapes.Count

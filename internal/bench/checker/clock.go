@@ -1,6 +1,12 @@
 package checker
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"decoysplice/internal/bench/history"
+	"decoysplice/internal/bench/workload"
+)
 
 const (
 	// clockWindow is the period over which a clock offset counts as constant.
@@ -17,8 +23,10 @@ const (
 // fastest path from the client to that host.
 type clockModel struct {
 	offsets map[clockKey]time.Duration
-	// tolerance is a further allowance, for clocks that were stepped.
+	// tolerance is the largest error of a clock.
 	tolerance time.Duration
+	// steps holds the periods in which a step of a clock may have falsified offsets.
+	steps []workload.Window
 }
 
 type clockKey struct {
@@ -30,8 +38,18 @@ func newClockKey(t *trace, server *HostEvidence, sendTime time.Duration) clockKe
 	return clockKey{generator: t.session.host, server: server, window: sendTime.Truncate(clockWindow)}
 }
 
-func newClockModel(sessions []*session, tolerance time.Duration) *clockModel {
+func newClockModel(sessions []*session, faults []FaultReport, tolerance time.Duration) *clockModel {
 	model := &clockModel{offsets: map[clockKey]time.Duration{}, tolerance: tolerance}
+	for _, fault := range faults {
+		if fault.Action == history.ActionClockStep {
+			// After a backward step, a replay or repair of an older input can
+			// appear to precede that input.
+			model.steps = append(model.steps, workload.Window{
+				Start: (workload.ConvertSeconds(fault.StartSeconds) - tolerance).Truncate(clockWindow),
+				End:   workload.ConvertSeconds(fault.EndSeconds).Truncate(clockWindow) + clockWindow,
+			})
+		}
+	}
 	for _, s := range sessions {
 		for _, t := range s.traces {
 			model.observeTrace(t)
@@ -68,8 +86,12 @@ func (m *clockModel) convertTime(t *trace, server *HostEvidence, sendTime, event
 		return eventTime
 	}
 	offset, ok := m.offsets[newClockKey(t, server, sendTime)]
-	if !ok {
+	if !ok || m.isNearStep(sendTime) {
 		return sendTime
 	}
-	return eventTime - offset - clockDrift - m.tolerance
+	return eventTime - offset - clockDrift
+}
+
+func (m *clockModel) isNearStep(offset time.Duration) bool {
+	return slices.ContainsFunc(m.steps, func(step workload.Window) bool { return step.Contains(offset) })
 }

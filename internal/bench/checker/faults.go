@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,39 +14,110 @@ import (
 // It decides only which sessions a fault affected.
 const hostClockSkew = 100 * time.Millisecond
 
+// listFaults returns all faults in start order, with their nodes, roles and decoys.
+func listFaults(evidence *Evidence) ([]FaultReport, error) {
+	faults := slices.Clone(evidence.ExternalFaults)
+	for _, host := range evidence.Hosts {
+		faults = append(faults, host.Faults...)
+	}
+	slices.SortStableFunc(faults, func(a, b history.Fault) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
+	var reports []FaultReport
+	for _, fault := range faults {
+		report := FaultReport{Fault: fault, roles: map[string]bool{}}
+		report.Nodes = nil
+		unknownNames := slices.Concat(fault.Nodes, fault.Machines)
+		for _, node := range evidence.Hosts[0].Manifest.Nodes {
+			if slices.Contains(fault.Nodes, node.Name) || slices.Contains(fault.Machines, node.Machine) {
+				report.Nodes, report.decoys, report.roles[node.Role] = append(report.Nodes, node.Name), append(report.decoys, node.Decoys...), true
+				unknownNames = slices.DeleteFunc(unknownNames, func(name string) bool { return name == node.Name || name == node.Machine })
+			}
+		}
+		if len(unknownNames) > 0 {
+			return nil, fmt.Errorf("the fault at %v s names %q, which the lab does not have", fault.StartSeconds, unknownNames)
+		}
+		reports = append(reports, report)
+	}
+	return reports, nil
+}
+
+// isOutage reports whether the nodes of f stopped serving.
+func (f *FaultReport) isOutage() bool {
+	return f.Action != history.ActionSlowDisk && f.Action != history.ActionClockStep
+}
+
+// truncatesJournals reports whether f killed a decoy host, whose last journal
+// entries were then still queued.
+func (f *FaultReport) truncatesJournals() bool {
+	actions := []string{workload.FaultKill, workload.FaultEmptyDiskRestart, history.ActionPowerLoss, history.ActionDestroy}
+	return slices.Contains(actions, f.Action) && (f.roles[workload.RoleCheap] || f.roles[workload.RoleFull])
+}
+
 // isDuring reports whether fault overlaps the interval from start to end.
-func (c *checker) isDuring(fault history.Fault, start, end time.Duration) bool {
+func (c *checker) isDuring(fault *FaultReport, start, end time.Duration) bool {
 	var skew time.Duration
 	if len(c.evidence.Hosts) > 1 {
-		skew = hostClockSkew + c.clocks.tolerance
+		skew = hostClockSkew
 	}
 	return start <= workload.ConvertSeconds(fault.EndSeconds)+skew && end >= workload.ConvertSeconds(fault.StartSeconds)-skew
 }
 
-// isProxyFaulted reports whether t was live on a proxy of fault. An established
+// findFault returns the first fault that matches, or nil.
+func (c *checker) findFault(matches func(*FaultReport) bool) *FaultReport {
+	for index := range c.report.Faults {
+		if fault := &c.report.Faults[index]; matches(fault) {
+			return fault
+		}
+	}
+	return nil
+}
+
+// isProxyInFault reports whether t was live on a proxy of fault. An established
 // connection with no log record was on a proxy that failed before writing one.
-func (c *checker) isProxyFaulted(t *trace, fault history.Fault) bool {
-	isOnProxy := slices.Contains(fault.Nodes, t.log.proxy) || (t.log.proxy == "" && t.RoundTrip > 0 && len(fault.Nodes) > 0)
-	return fault.Role == workload.RoleProxy && isOnProxy && c.isDuring(fault, t.OpenTime, t.CloseTime)
+func (c *checker) isProxyInFault(t *trace, fault *FaultReport) bool {
+	isOnProxy := slices.Contains(fault.Nodes, t.log.proxy) || (t.log.proxy == "" && t.RoundTrip > 0 && fault.roles[workload.RoleProxy])
+	return isOnProxy && fault.isOutage() && c.isDuring(fault, t.OpenTime, t.CloseTime)
 }
 
-func (c *checker) isLegInFault(t *trace, l *leg, fault history.Fault) bool {
-	return slices.Contains(fault.Decoys, l.Decoy) && c.isDuring(fault, l.OpenTime, min(cmp.Or(l.CloseTime, t.CloseTime), t.CloseTime))
+func (c *checker) isLegInFault(t *trace, l *leg, fault *FaultReport) bool {
+	openTime, closeTime := max(l.OpenTime-c.clocks.tolerance, t.OpenTime), min(cmp.Or(l.CloseTime, t.CloseTime)+c.clocks.tolerance, t.CloseTime)
+	return fault.isOutage() && c.isDuring(fault, openTime, closeTime) && slices.Contains(fault.decoys, l.Decoy)
 }
 
-func (c *checker) isLegFaulted(t *trace, l *leg) bool {
-	return slices.ContainsFunc(c.report.Faults, func(fault FaultReport) bool { return c.isLegInFault(t, l, fault.Fault) })
+// markTruncatedLegs finds the legs of t whose journal a fault cut short, and adds
+// an empty leg for each owner of which it left no entry.
+func (c *checker) markTruncatedLegs(t *trace) {
+	for _, owner := range t.log.owners {
+		l := t.findLeg(owner.record)
+		isMissing := l == nil
+		if isMissing {
+			l = &leg{Leg: &history.Leg{Number: owner.record.LegNumber, Decoy: owner.record.Decoy, Tier: owner.record.Tier}}
+		}
+		if l.CloseTime != 0 {
+			continue
+		}
+		l.truncation = c.findFault(func(fault *FaultReport) bool {
+			isDestroyed := isMissing && c.isDestroyedAfter(fault, t.OpenTime) && slices.Contains(fault.decoys, l.Decoy)
+			return isDestroyed || (c.isLegInFault(t, l, fault) && fault.truncatesJournals())
+		})
+		if isMissing && l.truncation != nil {
+			t.legs, t.session.isFaulted = append(t.legs, l), true
+		}
+	}
 }
 
 // attributeFaults marks the session of t if its own proxy or decoy had a fault.
 // A follower's fault does not count.
 func (c *checker) attributeFaults(t *trace) {
-	isOwner := func(l *leg) bool {
-		return slices.ContainsFunc(t.log.owners, func(owner replicated[history.OwnerRecord]) bool { return owner.record.Decoy == l.Decoy })
+	c.markTruncatedLegs(t)
+	var owners []*leg
+	for _, owner := range t.log.owners {
+		if l := t.findLeg(owner.record); l != nil {
+			owners = append(owners, l)
+		}
 	}
 	for index := range c.report.Faults {
 		fault := &c.report.Faults[index]
-		if !c.isProxyFaulted(t, fault.Fault) && !slices.ContainsFunc(t.legs, func(l *leg) bool { return c.isLegInFault(t, l, fault.Fault) && isOwner(l) }) {
+		if !c.isProxyInFault(t, fault) && !slices.ContainsFunc(owners, func(l *leg) bool { return c.isLegInFault(t, l, fault) }) {
 			continue
 		}
 		t.session.isFaulted = true
@@ -53,22 +125,28 @@ func (c *checker) attributeFaults(t *trace) {
 		if t.session.Failure != nil {
 			fault.FailedSessionCount++
 		}
-		if trigger := t.findTrigger(); trigger != nil {
-			endTime := t.CloseTime
-			if trigger.IsAnswered() {
-				endTime = trigger.SendTime + trigger.Latency
-			}
-			if c.isDuring(fault.Fault, trigger.SendTime, endTime) {
-				fault.PendingHandoffCount++
-			}
+		if trigger := t.findTrigger(); trigger != nil && c.isDuring(fault, trigger.SendTime, t.getEndTime(trigger.Exchange)) {
+			fault.PendingHandoffCount++
 		}
 	}
 }
 
-// isLogDestroyedAfter reports whether a capture machine was lost, with its
+// getEndTime returns when exchange was answered or abandoned.
+func (t *trace) getEndTime(exchange *history.Exchange) time.Duration {
+	if exchange.IsAnswered() {
+		return exchange.SendTime + exchange.Latency
+	}
+	return t.CloseTime
+}
+
+// isDestroyedAfter reports whether fault is the loss of a machine, with its
 // evidence, after offset.
+func (c *checker) isDestroyedAfter(fault *FaultReport, offset time.Duration) bool {
+	return fault.Action == history.ActionDestroy && c.isDuring(fault, offset, neverDurable)
+}
+
 func (c *checker) isLogDestroyedAfter(offset time.Duration) bool {
-	return slices.ContainsFunc(c.evidence.ExternalFaults, func(fault history.Fault) bool {
-		return fault.Action == history.ActionDestroy && fault.Role == workload.RoleLog && c.isDuring(fault, offset, neverDurable)
-	})
+	return c.findFault(func(fault *FaultReport) bool {
+		return c.isDestroyedAfter(fault, offset) && fault.roles[workload.RoleLog]
+	}) != nil
 }

@@ -53,6 +53,12 @@ func newFixture(t *testing.T) *fixture {
 	flow := history.Flow{Source: netip.MustParseAddrPort("127.0.0.1:40000"), Target: netip.MustParseAddrPort("127.0.0.2:22")}
 	f := &fixture{generatorHost: &HostEvidence{}, decoyHost: &HostEvidence{}, captureHost: &HostEvidence{}, legs: map[string]*history.Leg{}}
 	f.generatorHost.Manifest.SampleShare = 1
+	f.generatorHost.Manifest.Nodes = []history.Node{
+		{Name: "proxy-1", Role: workload.RoleProxy},
+		{Name: "proxy-2", Role: workload.RoleProxy},
+		{Name: "capture-2", Role: workload.RoleLog, Machine: "machine-2"},
+		{Name: "full-host-1", Role: workload.RoleFull, Machine: "machine-3", Decoys: []string{"full"}},
+	}
 	f.Evidence = &Evidence{Workload: w, Hosts: []*HostEvidence{f.generatorHost, f.decoyHost, f.captureHost}}
 
 	stream := history.LogStream{Connect: &history.Connect{Flow: flow, Proxy: "proxy-1"}, ReplyEnds: []uint64{3}}

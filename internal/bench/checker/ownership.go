@@ -36,10 +36,16 @@ func (c *checker) checkOwnership(t *trace) {
 			break
 		}
 		primary, ok := promoteUntil(t.log.countOwnersAt(command.Exchange), command.index)
-		if !ok || !c.checkReply(t, command, owner) {
+		switch {
+		case !ok:
+			return
+		case owner != nil && owner.isTruncatedAt(command.index) && c.isDuring(owner.truncation, command.SendTime, neverDurable):
+			c.report.Checked.UnjournaledReplyCount++
+		case c.checkReply(t, command, owner):
+			command.primary, command.owner = primary, owner
+		default:
 			return
 		}
-		command.primary, command.owner = primary, owner
 		answeredCount++
 	}
 	if answeredCount > 0 {
@@ -65,7 +71,7 @@ func (c *checker) checkPromotion(t *trace, ownerIndex, position int) *leg {
 		}
 		return nil
 	}
-	promoted := t.findLeg(record.Decoy, position)
+	promoted := t.findLeg(record)
 	switch {
 	case int(record.Epoch) != ownerIndex:
 		return reject("epochs are not consecutive", fmt.Sprintf("expected epoch %d", ownerIndex))
@@ -90,21 +96,18 @@ func (c *checker) checkPromotion(t *trace, ownerIndex, position int) *leg {
 	return promoted
 }
 
-// findLeg returns the leg of decoy that was promoted at command index position.
-// The log does not tell a decoy's legs apart. Those that were released earlier did
-// not answer that command, and those that opened later only replayed it.
-func (t *trace) findLeg(decoy string, position int) (found *leg) {
+// findLeg returns the leg that owner names, or nil.
+func (t *trace) findLeg(owner history.OwnerRecord) *leg {
 	for _, l := range t.legs {
-		if l.Decoy != decoy {
-			continue
-		}
-		if l.hasAnswered(position) {
+		if l.Number == owner.LegNumber && l.Decoy == owner.Decoy {
 			return l
 		}
-		found = l
 	}
-	return found
+	return nil
 }
+
+// isTruncatedAt reports whether a fault may have destroyed the entry of command index.
+func (l *leg) isTruncatedAt(index int) bool { return l.truncation != nil && index >= len(l.Commands) }
 
 // findDivergence describes the first difference between the client's first
 // commandCount commands and l's, or returns "" if there is none.
@@ -113,6 +116,8 @@ func (t *trace) findDivergence(l *leg, commandCount int) string {
 		index := state.matchedCount
 		sent := t.commands[index]
 		switch {
+		case l.isTruncatedAt(index):
+			return ""
 		case !l.hasAnswered(index):
 			return fmt.Sprintf("it never answered command %d, %.80q", index+1, sent.Command)
 		case !state.isTranslation(sent.Command, l.Commands[index].Text):
@@ -120,6 +125,9 @@ func (t *trace) findDivergence(l *leg, commandCount int) string {
 		case !state.matchReplay(t.commands[:index+1], l.Commands[index].Output):
 			return describeDifference(sent, l.Commands[index].Output)
 		}
+	}
+	if l.isTruncatedAt(commandCount) {
+		return ""
 	}
 	uploads := l.Uploads
 	for _, exchange := range t.Exchanges {

@@ -38,6 +38,7 @@ type Report struct {
 	Load           LoadReport              `json:"load"`
 	CPUSeconds     map[string]float64      `json:"cpu_s"`
 	Faults         []FaultReport           `json:"faults,omitempty"`
+	BetweenFaults  *Impact                 `json:"between_faults,omitempty"`
 	// FailureCounts covers the whole run, faulted and unsampled sessions included.
 	FailureCounts map[string]int  `json:"failure_counts"`
 	Timing        []timing.Result `json:"timing,omitempty"`
@@ -74,6 +75,8 @@ type CheckedCounts struct {
 	HandoffCount        int `json:"handoff_count"`
 	VoteCount           int `json:"vote_count"`
 	SegmentCount        int `json:"segment_count"`
+	// UnjournaledReplyCount counts the replies whose journal entry a fault destroyed.
+	UnjournaledReplyCount int `json:"unjournaled_reply_count"`
 }
 
 // CaptureReport describes the log at the end of the run.
@@ -113,9 +116,13 @@ type LoadReport struct {
 // FaultReport is a fault with the sessions that were live on its nodes.
 type FaultReport struct {
 	history.Fault
-	SessionCount        int `json:"session_count"`
-	FailedSessionCount  int `json:"failed_session_count"`
-	PendingHandoffCount int `json:"pending_handoff_count"`
+	SessionCount        int    `json:"session_count"`
+	FailedSessionCount  int    `json:"failed_session_count"`
+	PendingHandoffCount int    `json:"pending_handoff_count"`
+	OtherSessions       Impact `json:"other_sessions"`
+
+	roles  map[string]bool
+	decoys []string
 }
 
 // Quantiles summarizes delays by the nearest-rank method.
@@ -148,7 +155,7 @@ type Example struct {
 
 const exampleLimit = 3
 
-func newReport(evidence *Evidence) *Report {
+func newReport(evidence *Evidence, faults []FaultReport) *Report {
 	report := &Report{
 		Settings:       evidence.Hosts[0].Manifest.Settings,
 		Workload:       evidence.Workload.Name,
@@ -160,9 +167,10 @@ func newReport(evidence *Evidence) *Report {
 		Load:           LoadReport{DecoyCommandCounts: map[string]int{}},
 		CPUSeconds:     map[string]float64{},
 		FailureCounts:  map[string]int{},
+		Faults:         faults,
 	}
-	for _, fault := range evidence.ExternalFaults {
-		report.Faults = append(report.Faults, FaultReport{Fault: fault})
+	if len(faults) > 0 {
+		report.BetweenFaults = &Impact{}
 	}
 	return report
 }

@@ -73,6 +73,9 @@ func (c *checker) scoreHandoffs() {
 		isRequired := s.script.Handoff == workload.HandoffRequired
 		if isRequired {
 			scores = append(scores, &report.HandoffScore)
+			for _, impact := range c.listImpacts(s.EscalateTime, s.EscalateTime) {
+				scores = append(scores, &impact.HandoffScore)
+			}
 		}
 		delay, miss := c.judgeHandoff(s)
 		for _, score := range scores {
@@ -177,9 +180,16 @@ func (c *checker) scoreDelays() {
 	delays := map[string][]time.Duration{ordinary: nil}
 	var startLags []time.Duration
 	addDelay := func(t *trace, exchange *history.Exchange, serviceTime time.Duration, groups ...string) {
-		if exchange.Kind != history.KindSetup && exchange.IsAnswered() && c.workload.GetWindow().Contains(exchange.SendTime) {
-			for _, group := range groups {
-				delays[group] = append(delays[group], c.getAddedDelay(t, exchange, serviceTime))
+		if exchange.Kind == history.KindSetup || !exchange.IsAnswered() || !c.workload.GetWindow().Contains(exchange.SendTime) {
+			return
+		}
+		delay := c.getAddedDelay(t, exchange, serviceTime)
+		for _, group := range groups {
+			delays[group] = append(delays[group], delay)
+		}
+		if slices.Contains(groups, ordinary) {
+			for _, impact := range c.listImpacts(exchange.SendTime, t.getEndTime(exchange)) {
+				impact.delays = append(impact.delays, delay)
 			}
 		}
 	}

@@ -17,10 +17,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	r.writeScripts(table)
 	r.writeDelays(table)
 	r.writeTiming(table)
-	for _, fault := range r.Faults {
-		fmt.Fprintf(table, "\nFault at %.1f s: %s %s %v; %d sessions there, %d failed, %d in a handoff. %s\n",
-			fault.StartSeconds, fault.Action, fault.Role, fault.Nodes, fault.SessionCount, fault.FailedSessionCount, fault.PendingHandoffCount, fault.Note)
-	}
+	r.writeFaults(table)
 	r.Misses.writeGroups(table, "Missed handoffs")
 	r.Flags.writeGroups(table, "Flagged sessions")
 	r.Fingerprints.writeGroups(table, "Fingerprints")
@@ -60,6 +57,23 @@ func (r *Report) writeTiming(table io.Writer) {
 		fmt.Fprintf(table, "  %s\t%.40s\t%d, %d\t%s %.3f\t%.3f to %.3f\t%s\t%.1f\n", result.Name, removeControls(result.Subject),
 			result.SampleCounts[0], result.SampleCounts[1], result.Statistic, result.Value, result.LowerBound, result.UpperBound, result.Verdict, result.QuantilesMS)
 	}
+}
+
+func (r *Report) writeFaults(table io.Writer) {
+	if len(r.Faults) == 0 {
+		return
+	}
+	formatImpact := func(impact *Impact) string {
+		return fmt.Sprintf("%d\t%.1f\t%.1f\t%.1f%% of %d",
+			impact.FailedSessionCount, impact.AddedDelay.P99MS, impact.AddedDelay.MaxMS, 100*impact.UnnoticedRate, impact.EscalationCount)
+	}
+	fmt.Fprintln(table, "\nFault\tseconds\tsessions there\tfailed\tin a handoff\tothers: failed\tadded ms, p99\tmax\tunnoticed handoffs")
+	for _, fault := range r.Faults {
+		fmt.Fprintf(table, "  %s %.40s\t%.1f to %.1f\t%d\t%d\t%d\t%s\n",
+			fault.Action, cmp.Or(strings.Join(fault.Nodes, ","), fault.Role), fault.StartSeconds, max(fault.EndSeconds, fault.RestartSeconds),
+			fault.SessionCount, fault.FailedSessionCount, fault.PendingHandoffCount, strings.TrimSpace(formatImpact(&fault.OtherSessions)+" "+fault.Note))
+	}
+	fmt.Fprintf(table, "  between faults\t\t\t\t\t%s\n", formatImpact(r.BetweenFaults))
 }
 
 func (r *Report) writeTotals(table io.Writer) {

@@ -52,6 +52,8 @@ type leg struct {
 	*history.Leg
 	host       *HostEvidence
 	comparison comparison
+	// truncation is the fault that may have destroyed the last entries, or nil.
+	truncation *FaultReport
 }
 
 // hasAnswered reports whether the leg completed its reply to command index.

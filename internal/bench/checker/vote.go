@@ -101,7 +101,9 @@ func (c *checker) checkVotes(t *trace) {
 		}
 		c.report.Checked.VoteCount++
 		// The reply of a decoy with a fault may never have reached the proxy.
-		ballots := slices.DeleteFunc(c.listBallots(t, command), func(b ballot) bool { return c.isLegFaulted(t, b.leg) })
+		ballots := slices.DeleteFunc(c.listBallots(t, command), func(b ballot) bool {
+			return c.findFault(func(fault *FaultReport) bool { return c.isLegInFault(t, b.leg, fault) }) != nil
+		})
 		clean, hasClean := findCleanBallot(ballots, c.getVoteDeadline()-deliveryMargin)
 		hasGiveaway := c.findGiveaway(t, command, command.Output) != ""
 		// Pacing can hold a decision past the deadline. Any clean reply may then be

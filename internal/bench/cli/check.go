@@ -54,7 +54,7 @@ func newCheckCommand() *cobra.Command {
 	}
 	check := addCheckFlags(command)
 	command.Flags().StringVar(&check.faultsPath, "faults", "", "JSON list of the faults that were injected by other means")
-	command.Flags().DurationVar(&check.clockTolerance, "clock-tolerance", 0, "largest step of a host's clock during the run")
+	command.Flags().DurationVar(&check.clockTolerance, "clock-tolerance", 0, "largest error of a host's clock during the run")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return check.checkRun(arguments[0], command.OutOrStdout())
 	}

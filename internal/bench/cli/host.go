@@ -38,6 +38,7 @@ func newHostCommand() *cobra.Command {
 	addBinaryFlag(command, &options.Binary)
 	command.Flags().IntVar(&options.HostIndex, "index", 0, "position of this host among the --host flags of prepare, from 0")
 	command.Flags().Int64Var(&startSeconds, "start-time", 0, "Unix time at which the run starts on all hosts")
+	command.Flags().StringVar(&options.DataDirectory, "data-directory", "", "new directory for the nodes' data, on the disk that faults act on")
 	cobra.CheckErr(command.MarkFlagRequired("start-time"))
 	return command
 }

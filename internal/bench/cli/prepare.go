@@ -18,6 +18,7 @@ type prepareFlags struct {
 	settings         history.Settings
 	lab              lab.Options
 	warmup, duration time.Duration
+	randomFaultCount int
 	protocols        []string
 }
 
@@ -30,6 +31,8 @@ func addPrepareFlags(command *cobra.Command) *prepareFlags {
 	flags.DurationVar(&p.warmup, "warmup", 0, "replace the workload's warmup_s")
 	flags.DurationVar(&p.duration, "duration", 0, "replace the workload's duration_s")
 	flags.StringSliceVar(&p.protocols, "protocols", nil, "skip the scripts of other protocols, which makes the run invalid")
+	flags.IntVar(&p.randomFaultCount, "random-faults", 0, "replace the workload's faults with this number of random ones")
+	flags.Uint64Var(&p.settings.Overrides.FaultSeed, "fault-seed", 0, "seed of --random-faults")
 	flags.IntVar(&p.lab.ProxyCount, "proxies", 0, "number of proxies (default 1 per 2,000 sessions or per host, at least 2)")
 	flags.IntVar(&p.lab.CaptureCount, "captures", 0, "number of capture nodes (default 1 per host, at least 3)")
 	flags.DurationVar(&p.settings.HoldTimeout, "hold-timeout", 0, "replace the time for which a trigger waits for the full machine")
@@ -44,6 +47,9 @@ func (p *prepareFlags) prepareRun(directory, workloadPath string) error {
 	}
 	if p.command.Flags().Changed("duration") {
 		overrides.Duration = &p.duration
+	}
+	if p.command.Flags().Changed("random-faults") {
+		overrides.RandomFaultCount = &p.randomFaultCount
 	}
 	available := lab.ListAvailableProtocols()
 	for _, protocol := range p.protocols {

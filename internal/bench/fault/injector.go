@@ -64,7 +64,7 @@ func (i *Injector) InjectFault(ctx context.Context, scheduled workload.Fault) (*
 		}
 	}
 	for _, node := range nodes {
-		record.Nodes, record.Decoys = append(record.Nodes, node.Name), append(record.Decoys, node.Decoys...)
+		record.Nodes = append(record.Nodes, node.Name)
 	}
 	return record, i.applyFault(ctx, scheduled, nodes, record)
 }
@@ -99,6 +99,8 @@ func (i *Injector) applyFault(ctx context.Context, scheduled workload.Fault, nod
 	}
 	if isLasting {
 		record.EndSeconds = time.Since(i.StartTime).Seconds()
+	} else {
+		record.RestartSeconds = time.Since(i.StartTime).Seconds()
 	}
 	slog.Info("fault ended", "action", scheduled.Action, "nodes", record.Nodes)
 	return err

@@ -21,7 +21,7 @@ import (
 
 // holdsSessions reports whether sessions are assigned to instances of node's role.
 func holdsSessions(node lab.Node) bool {
-	return GetRole(node) != workload.RoleLog && GetRole(node) != workload.RoleController
+	return GetRole(node) == workload.RoleProxy || node.Role == lab.RoleDecoy
 }
 
 // measureLoad returns the number of connections of a node that holds sessions,

@@ -16,7 +16,7 @@ import (
 )
 
 // Version is the version of the manifest and of all record files.
-const Version = 1
+const Version = 2
 
 // fileHeader is the first value of a record file, which is a gob stream
 // compressed with zstd.

@@ -48,6 +48,16 @@ type Manifest struct {
 	// Witnesses names the capture nodes and decoy hosts, all of whose evidence
 	// the checker needs.
 	Witnesses []string `json:"witnesses"`
+	Nodes     []Node   `json:"nodes"`
+}
+
+// Node is one process of the lab.
+type Node struct {
+	Name    string `json:"name"`
+	Role    string `json:"role"`
+	Machine string `json:"machine"`
+	// Decoys names the decoys of a decoy host, or those behind an agent.
+	Decoys []string `json:"decoys,omitempty"`
 }
 
 // ResolveAddresses returns the source and the target of plan.
@@ -102,21 +112,31 @@ type PacketFindings struct {
 	Examples       []string `json:"examples,omitempty"`
 }
 
-// ActionDestroy is the Fault.Action of a machine that was lost with its evidence.
-const ActionDestroy = "destroy"
+// The values of Fault.Action that have a meaning besides those of the workload format.
+const (
+	// ActionDestroy is a machine that was lost with its evidence.
+	ActionDestroy   = "destroy"
+	ActionPowerLoss = "power_loss"
+	// ActionSlowDisk and ActionClockStep exempt no session.
+	ActionSlowDisk  = "slow_disk"
+	ActionClockStep = "clock_step"
+)
 
 // Fault is an injected failure.
 type Fault struct {
 	Action string `json:"action"`
-	Role   string `json:"role"`
-	// Nodes is empty if the fault was skipped. Decoys names the decoys on Nodes.
-	Nodes  []string `json:"nodes"`
-	Decoys []string `json:"decoys,omitempty"`
+	Role   string `json:"role,omitempty"`
+	// Machines stands for all nodes with these values of Node.Machine.
+	Machines []string `json:"machines,omitempty"`
+	// Nodes is empty if the fault was skipped.
+	Nodes []string `json:"nodes"`
 	// Sessions that were live on Nodes between StartSeconds and EndSeconds are
 	// affected. For a kill, that is the time that the signal took.
 	StartSeconds float64 `json:"start_s"`
 	EndSeconds   float64 `json:"end_s"`
-	Note         string  `json:"note,omitempty"`
+	// RestartSeconds is when killed nodes were started again.
+	RestartSeconds float64 `json:"restart_s,omitempty"`
+	Note           string  `json:"note,omitempty"`
 }
 
 // WriteJSON writes value to path.

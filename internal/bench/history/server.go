@@ -6,9 +6,11 @@ import "time"
 type Leg struct {
 	Flow        Flow
 	ConnectTime time.Duration
-	Decoy       string
-	Tier        string
-	OpenTime    time.Duration
+	// Number tells apart the legs of one attacker connection.
+	Number   int
+	Decoy    string
+	Tier     string
+	OpenTime time.Duration
 	// CloseTime is zero if the decoy's process ended first.
 	CloseTime time.Duration
 	Commands  Commands
@@ -68,10 +70,11 @@ type WireRecord struct {
 // OwnerRecord is a stored attach (epoch 0) or commit event. Decoy produced the
 // output that follows it.
 type OwnerRecord struct {
-	Sequence uint64
-	Epoch    uint32
-	Decoy    string
-	Tier     string
-	Cause    string
-	SyncTime time.Duration
+	Sequence  uint64
+	Epoch     uint32
+	LegNumber int
+	Decoy     string
+	Tier      string
+	Cause     string
+	SyncTime  time.Duration
 }

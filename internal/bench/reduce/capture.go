@@ -66,10 +66,13 @@ func (r *Reducer) addRecord(stream *history.LogStream, stored record.Record, syn
 		case event.Connect:
 			stream.Connect = &history.Connect{Flow: history.Flow{Source: details.Source, Target: details.Target}, Time: r.getOffset(stored.Time), Proxy: details.Proxy}
 		case event.Attach:
-			stream.Owners = append(stream.Owners, history.OwnerRecord{Sequence: stored.Sequence, Decoy: details.Decoy, Tier: details.Tier, SyncTime: syncTime})
+			stream.Owners = append(stream.Owners, history.OwnerRecord{
+				Sequence: stored.Sequence, LegNumber: details.Leg, Decoy: details.Decoy, Tier: details.Tier, SyncTime: syncTime,
+			})
 		case event.Commit:
 			stream.Owners = append(stream.Owners, history.OwnerRecord{
-				Sequence: stored.Sequence, Epoch: details.Epoch, Decoy: details.Decoy, Tier: details.Tier, Cause: details.Cause, SyncTime: syncTime,
+				Sequence: stored.Sequence, Epoch: details.Epoch, LegNumber: details.Leg,
+				Decoy: details.Decoy, Tier: details.Tier, Cause: details.Cause, SyncTime: syncTime,
 			})
 		}
 		return err

@@ -60,6 +60,7 @@ func (r *Reducer) newLeg(open *journal.Open) *openLeg {
 	return &openLeg{protocol: open.Protocol, Leg: history.Leg{
 		Flow:        history.Flow{Source: open.Source, Target: open.Target},
 		ConnectTime: r.getOffset(time.Unix(0, open.ConnectTime)),
+		Number:      open.Number,
 		Decoy:       open.Decoy,
 		Tier:        open.Tier,
 		OpenTime:    r.getOffset(time.Unix(0, open.Time)),

@@ -46,12 +46,16 @@ type HostOptions struct {
 	// StartTime is the start of the run on all hosts. If it is zero, the run starts
 	// as soon as the lab serves.
 	StartTime time.Time
+	// DataDirectory, unless empty, holds the nodes' data, so that a disk fault
+	// there leaves the evidence in Directory intact.
+	DataDirectory string
 }
 
 // observations is what RunHost leaves for ReduceHost.
 type observations struct {
 	history.Host
-	HostIndex int `json:"host_index"`
+	HostIndex  int  `json:"host_index"`
+	IsFinished bool `json:"is_finished"`
 	// Disks holds the directories of the capture nodes by node name, and snapshots
 	// of erased ones by path.
 	Disks map[string]reduce.CaptureDisk `json:"disks"`
@@ -62,6 +66,7 @@ type hostRun struct {
 	HostOptions
 	workload        *workload.Workload
 	lab             *lab.Lab
+	isRestart       bool // an earlier process began this run
 	hasPeers        bool // the lab spans other hosts
 	workers         []*child
 	observers       []*child
@@ -74,7 +79,8 @@ type hostRun struct {
 }
 
 // RunHost starts this host's nodes, runs its share of the attackers and faults,
-// and stops the nodes. The hosts that run a switch run the attackers.
+// and stops the nodes. The hosts that run a switch run the attackers. On any
+// other host, a call with the same StartTime continues a run that was killed.
 func RunHost(ctx context.Context, options HostOptions) (err error) {
 	r := &hostRun{HostOptions: options, observed: observations{HostIndex: options.HostIndex, Disks: map[string]reduce.CaptureDisk{}}}
 	if err := history.ReadJSON(r.getPath(settingsFileName), &r.observed.Manifest.Settings); err != nil {
@@ -83,18 +89,18 @@ func RunHost(ctx context.Context, options HostOptions) (err error) {
 	if r.workload, err = loadWorkload(r.Directory, r.observed.Manifest.Settings); err != nil {
 		return err
 	}
-	if err := os.Mkdir(r.getPath(historyDirectoryName), 0o755); err != nil {
-		return fmt.Errorf("a prepared directory serves one run: %w", err)
+	if err := r.claimDirectory(); err != nil {
+		return err
 	}
 	slog.Info("starting the lab", "directory", r.getPath(LabDirectoryName))
-	if r.lab, err = lab.Start(ctx, lab.Options{Directory: r.getPath(LabDirectoryName), Binary: r.Binary, HostIndex: r.HostIndex}); err != nil {
+	if r.lab, err = lab.Start(ctx, lab.Options{Directory: r.getPath(LabDirectoryName), Binary: r.Binary, HostIndex: r.HostIndex, Rejoin: r.isRestart}); err != nil {
 		return fmt.Errorf("start the lab: %w", err)
 	}
 	if err := errors.Join(r.runWorkload(ctx), stopChildren(r.workers), stopChildren(r.observers), r.lab.Down()); err != nil {
 		return err
 	}
-	r.observed.CPUSeconds = r.meter.GetSeconds()
-	return history.WriteJSON(r.getPath(observationsFileName), r.observed)
+	r.observed.CPUSeconds, r.observed.IsFinished = r.meter.GetSeconds(), true
+	return r.saveObservations()
 }
 
 func (r *hostRun) getPath(name string) string { return filepath.Join(r.Directory, name) }
@@ -102,13 +108,15 @@ func (r *hostRun) getPath(name string) string { return filepath.Join(r.Directory
 func (r *hostRun) runWorkload(ctx context.Context) error {
 	if r.StartTime.IsZero() {
 		r.StartTime = time.Now().Add(startDelay)
-	} else if lateness := time.Since(r.StartTime); lateness > r.workload.GetWindow().End {
+	} else if lateness := time.Since(r.StartTime); lateness > r.workload.GetWindow().End && !r.isRestart {
 		return fmt.Errorf("the run that starts at %s is over", r.StartTime)
-	} else if lateness > 0 {
+	} else if lateness > 0 && !r.isRestart {
 		slog.Warn("the lab became ready after the start time; overdue sessions start now", "lateness", lateness)
 	}
-	if err := r.writeManifest(); err != nil {
-		return err
+	if !r.isRestart {
+		if err := r.writeManifest(); err != nil {
+			return err
+		}
 	}
 	if r.observed.GeneratorIndex != nil {
 		if err := r.startChildren(*r.observed.GeneratorIndex); err != nil {
@@ -123,7 +131,7 @@ func (r *hostRun) runWorkload(ctx context.Context) error {
 	group.Go(func() error { return r.runAt(groupCtx, window.Start, r.sampleCPU) })
 	group.Go(func() error { return r.runAt(groupCtx, window.End, r.sampleCPU) })
 	for _, scheduled := range r.workload.Faults {
-		if offset := workload.ConvertSeconds(scheduled.AtSeconds); offset < window.End {
+		if offset := workload.ConvertSeconds(scheduled.AtSeconds); offset < window.End && (!r.isRestart || offset > time.Since(r.StartTime)) {
 			group.Go(func() error {
 				return r.runAt(groupCtx, offset, func() error { return r.injectFault(runCtx, scheduled) })
 			})
@@ -187,6 +195,7 @@ func (r *hostRun) writeManifest() error {
 	var generatorHosts []int
 	for _, node := range status.Nodes {
 		r.hasPeers = r.hasPeers || node.HostIndex != r.HostIndex
+		manifest.Nodes = append(manifest.Nodes, describeNode(node, status.Nodes))
 		switch {
 		case node.Role == string(pki.RoleSwitch) && !slices.Contains(generatorHosts, node.HostIndex):
 			generatorHosts = append(generatorHosts, node.HostIndex)
@@ -206,7 +215,17 @@ func (r *hostRun) writeManifest() error {
 	if index := slices.Index(generatorHosts, r.HostIndex); index >= 0 {
 		r.observed.GeneratorIndex = &index
 	}
-	return history.WriteJSON(r.getPath(manifestFileName), manifest)
+	return errors.Join(history.WriteJSON(r.getPath(manifestFileName), manifest), r.saveObservations())
+}
+
+func describeNode(node lab.Node, all []lab.Node) history.Node {
+	described := history.Node{Name: node.Name, Role: fault.GetRole(node), Machine: node.Machine, Decoys: node.Decoys}
+	for _, other := range all {
+		if other.Agent == node.Name {
+			described.Decoys = append(described.Decoys, other.Decoys...)
+		}
+	}
+	return described
 }
 
 func (r *hostRun) startChildren(generatorIndex int) error {
@@ -267,6 +286,7 @@ func (r *hostRun) injectFault(ctx context.Context, scheduled workload.Fault) err
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.observed.Faults = append(r.observed.Faults, *record)
+		err = errors.Join(err, r.saveObservations())
 	}
 	return err
 }
@@ -282,5 +302,5 @@ func (r *hostRun) preserveDisk(node lab.Node) error {
 	}
 	snapshot := fmt.Sprintf("%s.erased-%d", disk.Directory, len(r.observed.Disks))
 	r.observed.Disks[snapshot] = reduce.CaptureDisk{Machine: disk.Machine, Directory: snapshot, IsErased: true}
-	return os.Rename(disk.Directory, snapshot)
+	return errors.Join(os.Rename(disk.Directory, snapshot), r.saveObservations())
 }

@@ -32,6 +32,7 @@ const (
 	manifestFileName     = "manifest.json"
 	observationsFileName = "observations.json"
 	historyDirectoryName = "histories"
+	dataDirectoryName    = LabDirectoryName + "/data"
 	injectFileName       = LabDirectoryName + "/inject.yaml"
 	journalDirectoryName = LabDirectoryName + "/journals"
 )

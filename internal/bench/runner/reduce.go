@@ -25,7 +25,10 @@ const selectionFileName = "selection.gob.zst"
 func ReduceHost(ctx context.Context, directory, selectionRoot string) error {
 	var observed observations
 	if err := history.ReadJSON(filepath.Join(directory, observationsFileName), &observed); err != nil {
-		return fmt.Errorf("no run has finished in %s: %w", directory, err)
+		return fmt.Errorf("no run has started in %s: %w", directory, err)
+	}
+	if observed.GeneratorIndex != nil && !observed.IsFinished {
+		return fmt.Errorf("the attackers in %s did not finish, so their histories are incomplete", directory)
 	}
 	w, err := loadWorkload(directory, observed.Manifest.Settings)
 	if err != nil {

@@ -43,7 +43,7 @@ func (w *Workload) validate() error {
 		w.Faults[index].Count = max(fault.Count, 1)
 		problems = append(problems,
 			validateChoice("fault action", fault.Action, FaultKill, FaultPause, FaultPartition, FaultEmptyDiskRestart),
-			validateChoice("fault role", fault.Role, RoleProxy, RoleLog, RoleController, RoleCheap, RoleFull))
+			validateChoice("fault role", fault.Role, RoleProxy, RoleLog, RoleController, RoleAgent, RoleCheap, RoleFull))
 	}
 	for _, name := range w.ListScriptNames() {
 		if err := w.validateScript(w.Scripts[name]); err != nil {

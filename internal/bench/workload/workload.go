@@ -49,6 +49,7 @@ const (
 	RoleProxy      = "proxy"
 	RoleLog        = "log"
 	RoleController = "controller"
+	RoleAgent      = "agent"
 	RoleCheap      = "cheap"
 	RoleFull       = "full"
 )
@@ -167,6 +168,9 @@ type Overrides struct {
 	Duration *time.Duration `json:"duration_ns,omitempty"`
 	// Protocols, unless empty, lists the protocols whose scripts run.
 	Protocols []string `json:"protocols,omitempty"`
+	// Unless RandomFaultCount is nil, that many faults from FaultSeed replace the file's.
+	RandomFaultCount *int   `json:"random_fault_count,omitempty"`
+	FaultSeed        uint64 `json:"fault_seed,omitempty"`
 }
 
 // Load reads and validates the file at path and applies overrides.
@@ -197,6 +201,9 @@ func Parse(name string, data []byte, overrides Overrides) (*Workload, error) {
 		return nil, fmt.Errorf("scale is %v, expected a positive number", overrides.Scale)
 	}
 	w.applyScale(overrides.Scale)
+	if overrides.RandomFaultCount != nil {
+		w.Faults = w.drawFaults(*overrides.RandomFaultCount, overrides.FaultSeed)
+	}
 	if len(overrides.Protocols) > 0 {
 		w.selectProtocols(overrides.Protocols)
 	}
