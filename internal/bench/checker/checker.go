@@ -24,13 +24,14 @@ const (
 )
 
 type checker struct {
-	evidence  *Evidence
-	workload  *workload.Workload
-	manifest  *history.Manifest
-	giveaways workload.Patterns
-	sessions  []*session
-	clocks    *clockModel
-	traits    addressTraits
+	evidence   *Evidence
+	workload   *workload.Workload
+	manifest   *history.Manifest
+	giveaways  workload.Patterns
+	sessions   []*session
+	clocks     *clockModel
+	traits     addressTraits
+	congestion map[proxyPeriod]bool
 	// identityAddresses holds the first address that showed each identity.
 	identityAddresses map[trait]netip.Addr
 	// idleRoundTrips holds the fastest TCP handshake of each generator.
@@ -62,6 +63,7 @@ func Check(evidence *Evidence, clockTolerance time.Duration) (*Report, error) {
 		idleRoundTrips:    findIdleRoundTrips(sessions),
 		report:            newReport(evidence, faults),
 	}
+	c.congestion = c.findCongestion()
 	for _, host := range evidence.Hosts {
 		c.addHostTotals(host)
 	}

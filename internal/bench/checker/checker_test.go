@@ -96,13 +96,31 @@ func TestStreamAndHandoffPromises(t *testing.T) {
 
 func TestVotePromise(t *testing.T) {
 	delayCleanReply := func(f *fixture) { f.legs["b"].Commands[voteIndex].ServiceTime = 200 * time.Millisecond }
+	fallBack := func(deliveryDelay time.Duration) func(*fixture) {
+		return func(f *fixture) {
+			f.legs["c"].Commands[voteIndex].InputTime += deliveryDelay
+			f.exchanges[voteIndex].Latency = 150 * time.Millisecond
+			f.endAfterVote("a")
+		}
+	}
 	runVerdictTests(t, []verdictTest{
 		{name: "exempt fallback", edit: func(f *fixture) { delayCleanReply(f); f.endAfterVote("a") }},
 		{name: "clean reply from a diverged voter", edit: func(f *fixture) { f.legs["b"].Commands[pidIndex].Output = "none"; f.endAfterVote("a") }},
-		{name: "slow clean primary", edit: func(f *fixture) {
+		{name: "slow primary chosen over a prompt voter", expectedCause: "a late reply was returned", expectedViolationCount: 1, edit: func(f *fixture) {
 			reply := &f.legs["a"].Commands[voteIndex]
 			reply.Output, reply.ServiceTime = "Linux 6.1\n", 200*time.Millisecond
 			f.endAfterVote("a")
+		}},
+		{name: "clean reply ignored until the deadline", edit: fallBack(0), expectedCause: "a giveaway was returned", expectedViolationCount: 1},
+		{name: "fallback under congestion", edit: fallBack(30 * time.Millisecond), expectedCause: "probe: giveaway"},
+		{name: "early fallback under congestion", expectedCause: "a giveaway was returned", expectedViolationCount: 1, edit: func(f *fixture) {
+			fallBack(30 * time.Millisecond)(f)
+			f.exchanges[voteIndex].Latency, f.legs["b"].Commands[voteIndex].ServiceTime = 50*time.Millisecond, 110*time.Millisecond
+		}},
+		{name: "late voter chosen over a prompt one", expectedCause: "not the primary's", expectedViolationCount: 1, edit: func(f *fixture) {
+			f.legs["c"].Commands[voteIndex].Output = "Linux 6.1\n"
+			delayCleanReply(f)
+			f.endAfterVote("b")
 		}},
 		{name: "giveaway chosen", edit: func(f *fixture) { f.endAfterVote("a") }, expectedCause: "a giveaway was returned", expectedViolationCount: 1},
 		{name: "fallback to a voter", edit: func(f *fixture) { delayCleanReply(f); f.endAfterVote("c") }, expectedCause: "not the primary's", expectedViolationCount: 1},

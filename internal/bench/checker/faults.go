@@ -83,6 +83,10 @@ func (c *checker) isLegInFault(t *trace, l *leg, fault *FaultReport) bool {
 	return fault.isOutage() && c.isDuring(fault, openTime, closeTime) && slices.Contains(fault.decoys, l.Decoy)
 }
 
+func (c *checker) isLegFaulted(t *trace, l *leg) bool {
+	return c.findFault(func(fault *FaultReport) bool { return c.isLegInFault(t, l, fault) }) != nil
+}
+
 // markTruncatedLegs finds the legs of t whose journal a fault cut short, and adds
 // an empty leg for each owner of which it left no entry.
 func (c *checker) markTruncatedLegs(t *trace) {

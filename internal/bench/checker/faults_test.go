@@ -87,3 +87,21 @@ func TestImpactOfEachFault(t *testing.T) {
 		t.Errorf("the error for an unknown machine is %v", err)
 	}
 }
+
+func TestUploadIsRequiredFromItsLastOwnerOn(t *testing.T) {
+	// The upload ends after the promotion of b, with the reply to the vote.
+	addUpload := func(receivers ...string) func(*fixture) {
+		return func(f *fixture) {
+			upload := f.exchanges[voteIndex]
+			upload.Kind, upload.Command, upload.PayloadSize = history.KindTransfer, "", 9
+			f.session.Connections[0].Exchanges = slices.Insert(f.exchanges, voteIndex, upload)
+			for _, decoy := range receivers {
+				f.legs[decoy].Uploads = []history.Upload{{Size: 9}}
+			}
+		}
+	}
+	runVerdictTests(t, []verdictTest{
+		{name: "the replaced primary lacks it", edit: addUpload("b", "full"), expectedRate: 1},
+		{name: "the acknowledging primary lacks it", edit: addUpload("a", "full"), expectedCause: "without a matching replay", expectedViolationCount: 1},
+	})
+}

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -80,7 +81,7 @@ func (c *checker) checkPromotion(t *trace, ownerIndex, position int) *leg {
 	case isHandoff && t.session.script.Handoff == workload.HandoffForbidden:
 		return reject("a session whose replay cannot match was handed off", "the script has handoff: forbidden")
 	}
-	if difference := t.findDivergence(promoted, position); difference != "" {
+	if difference := cmp.Or(t.findDivergence(promoted, position), t.findMissingUpload(promoted, ownerIndex)); difference != "" {
 		return reject("a decoy was promoted without a matching replay", difference)
 	}
 	if ownerIndex > 0 && position < len(t.commands) && t.commands[position].IsAnswered() {
@@ -126,12 +127,18 @@ func (t *trace) findDivergence(l *leg, commandCount int) string {
 			return describeDifference(sent, l.Commands[index].Output)
 		}
 	}
-	if l.isTruncatedAt(commandCount) {
-		return ""
-	}
-	uploads := l.Uploads
+	return ""
+}
+
+// findMissingUpload describes an upload that l lacks although it ended while
+// owner record ownerIndex or an earlier one applied, or returns "".
+func (t *trace) findMissingUpload(l *leg, ownerIndex int) string {
+	uploads, commandCount := l.Uploads, 0
 	for _, exchange := range t.Exchanges {
-		if exchange.PayloadSize == 0 || commandCount >= len(t.commands) || exchange.SendTime > t.commands[commandCount].SendTime {
+		if exchange.Command != "" {
+			commandCount++
+		}
+		if exchange.PayloadSize == 0 || t.log.countOwnersAt(&exchange) > ownerIndex+1 || l.isTruncatedAt(commandCount) {
 			continue
 		}
 		index := slices.IndexFunc(uploads, func(upload history.Upload) bool { return upload.Size >= exchange.PayloadSize })

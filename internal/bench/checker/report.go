@@ -75,6 +75,9 @@ type CheckedCounts struct {
 	HandoffCount        int `json:"handoff_count"`
 	VoteCount           int `json:"vote_count"`
 	SegmentCount        int `json:"segment_count"`
+	// UndecidedVoteCount counts the votes that were correct only if a delivery was
+	// slow, at a time when other deliveries were.
+	UndecidedVoteCount int `json:"undecided_vote_count"`
 	// UnjournaledReplyCount counts the replies whose journal entry a fault destroyed.
 	UnjournaledReplyCount int `json:"unjournaled_reply_count"`
 }

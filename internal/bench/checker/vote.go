@@ -100,20 +100,34 @@ func (c *checker) checkVotes(t *trace) {
 			continue
 		}
 		c.report.Checked.VoteCount++
-		// The reply of a decoy with a fault may never have reached the proxy.
-		ballots := slices.DeleteFunc(c.listBallots(t, command), func(b ballot) bool {
-			return c.findFault(func(fault *FaultReport) bool { return c.isLegInFault(t, b.leg, fault) }) != nil
-		})
-		clean, hasClean := findCleanBallot(ballots, c.getVoteDeadline()-deliveryMargin)
-		hasGiveaway := c.findGiveaway(t, command, command.Output) != ""
-		// Pacing can hold a decision past the deadline. Any clean reply may then be
-		// chosen, provided that one existed in time.
-		isLate := command.owner.Commands[command.index].ServiceTime > c.getVoteDeadline()+deliveryMargin
-		switch {
-		case hasGiveaway && hasClean && !t.session.isFaulted:
-			c.addViolation(t, PromiseVote, "a giveaway was returned although a clean reply existed", "%.80q: decoy %s was clean after %s", command.Command, clean.leg.Decoy, clean.replyDelay)
-		case command.owner != command.primary && (hasGiveaway || (isLate && c.isExemptFallback(t, command))):
-			c.addViolation(t, PromiseVote, "the fallback was not the primary's reply", "%.80q: decoy %s answered", command.Command, command.owner.Decoy)
-		}
+		c.checkVote(t, command)
+	}
+}
+
+func (c *checker) checkVote(t *trace, command *command) {
+	// The reply of a decoy with a fault may never have reached the proxy.
+	ballots := slices.DeleteFunc(c.listBallots(t, command), func(b ballot) bool { return c.isLegFaulted(t, b.leg) })
+	deadline := c.getVoteDeadline()
+	hasGiveaway := c.findGiveaway(t, command, command.Output) != ""
+	isLate := command.owner.Commands[command.index].ServiceTime > deadline+deliveryMargin
+	// A proxy that did not wait for the deadline cannot blame a slow delivery.
+	hasWaited := command.Latency >= deadline
+	if hasWaited {
+		deadline -= deliveryMargin
+	}
+	clean, hasClean := findCleanBallot(ballots, deadline)
+	missedClean := (hasGiveaway || isLate) && hasClean && !t.session.isFaulted
+	switch isPrimary := command.owner == command.primary; {
+	case !isPrimary && hasGiveaway:
+		c.addViolation(t, PromiseVote, "the fallback was not the primary's reply", "%.80q: decoy %s answered", command.Command, command.owner.Decoy)
+	case !missedClean && (isPrimary || !isLate):
+	case hasWaited && (c.isCongested(t, command) || c.clocks.isNearStep(command.SendTime)):
+		c.report.Checked.UndecidedVoteCount++
+	case hasGiveaway:
+		c.addViolation(t, PromiseVote, "a giveaway was returned although a clean reply existed", "%.80q: decoy %s was clean after %s", command.Command, clean.leg.Decoy, clean.replyDelay)
+	case isPrimary:
+		c.addViolation(t, PromiseVote, "a late reply was returned although a clean reply existed", "%.80q: decoy %s was clean after %s", command.Command, clean.leg.Decoy, clean.replyDelay)
+	default:
+		c.addViolation(t, PromiseVote, "the reply after the deadline was not the primary's", "%.80q: decoy %s answered", command.Command, command.owner.Decoy)
 	}
 }
