@@ -50,7 +50,8 @@ func getLinkPrefix(address netip.Addr) netip.Prefix {
 	return netip.PrefixFrom(address, address.BitLen()-2)
 }
 
-func getOperatorAddress(hostIndex int) netip.Addr { return offsetAddress(operatorBase, hostIndex+1) }
+// GetOperatorAddress returns the address of a host's operator namespace.
+func GetOperatorAddress(hostIndex int) netip.Addr { return offsetAddress(operatorBase, hostIndex+1) }
 
 // getHardwareAddress derives the MAC address from a management address, so that
 // hosts need no broadcasts to find each other's nodes.

@@ -90,7 +90,7 @@ func (t hostTunnel) listRemoteAddresses() map[netip.Addr]netip.Addr {
 	remote := map[netip.Addr]netip.Addr{}
 	for index, address := range t.addresses {
 		if index != t.hostIndex {
-			remote[getOperatorAddress(index)] = address
+			remote[GetOperatorAddress(index)] = address
 		}
 	}
 	for _, node := range t.plan.Nodes {

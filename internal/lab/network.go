@@ -52,7 +52,7 @@ type networkNamespace struct {
 // buildNetwork makes the process's own namespace the operator namespace.
 func buildNetwork(nodes []Node, hostIndex, mtu int) (*network, error) {
 	n := &network{namespaces: map[string]*networkNamespace{}, mtu: mtu}
-	if err := n.addOperator(getOperatorAddress(hostIndex)); err != nil {
+	if err := n.addOperator(GetOperatorAddress(hostIndex)); err != nil {
 		return nil, fmt.Errorf("create the management bridge: %w", err)
 	}
 	var switches []*networkNamespace

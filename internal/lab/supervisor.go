@@ -178,7 +178,7 @@ func (s *supervisor) serveCalls(ctx context.Context) error {
 }
 
 func getSupervisorAddress(hostIndex int) string {
-	return netip.AddrPortFrom(getOperatorAddress(hostIndex), nodePort).String()
+	return netip.AddrPortFrom(GetOperatorAddress(hostIndex), nodePort).String()
 }
 
 var getStatus = rpc.Method[struct{}, Status]{Path: "/v1/status"}

@@ -15,7 +15,8 @@ func NewRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newPrepareCommand(), newHostCommand(), newReduceCommand(), newChildCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newPrepareCommand(), newHostCommand(), newReduceCommand(), newChildCommand(),
+		newPeersCommand(), newSizesCommand(), newPeerCommand())
 	return root
 }
 
