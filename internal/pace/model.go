@@ -34,6 +34,7 @@ type Model struct {
 	mutex   sync.Mutex
 	groups  map[key]*group
 	classes map[key]*classLatencies
+	leads   map[leadKey]window
 }
 
 // classLatencies holds the recent latencies of one class. Replays overlap with
@@ -42,7 +43,7 @@ type classLatencies struct{ replayed, live window }
 
 // New returns a model that starts from the latencies recorded in p.
 func New(p *persona.Persona) *Model {
-	m := &Model{groups: map[key]*group{}, classes: map[key]*classLatencies{}}
+	m := &Model{groups: map[key]*group{}, classes: map[key]*classLatencies{}, leads: map[leadKey]window{}}
 	for protocolName, classes := range p.Latencies {
 		observations := map[string][]observation{}
 		for _, class := range slices.Sorted(maps.Keys(classes)) {

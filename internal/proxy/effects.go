@@ -90,6 +90,10 @@ func (e *effects) ObserveLatency(input protocol.Message, latency time.Duration, 
 	}
 }
 
+func (e *effects) ObserveLead(input protocol.Message, lead time.Duration) {
+	e.profile.latency.ObserveLead(e.binding.Protocol, input, lead)
+}
+
 func (e *effects) Finish(reason string) {
 	r := (*relay)(e)
 	r.closeReason = reason

@@ -45,6 +45,10 @@ func (p *policy) DrawLatency(input protocol.Message) time.Duration {
 	return max(p.profile.latency.Draw(p.binding.Protocol, input)-p.server.scheduler.GetLateness(), 0)
 }
 
+func (p *policy) DrawLead(input protocol.Message) time.Duration {
+	return p.profile.latency.DrawLead(p.binding.Protocol, input)
+}
+
 // DrawVoteTimeout spreads fallbacks over an exponential tail, because replies at
 // one fixed delay would show as a spike in a latency histogram.
 func (p *policy) DrawVoteTimeout() (timeout, fallbackDelay time.Duration) {

@@ -26,9 +26,9 @@ type exchange struct {
 	answered bool
 	// escalated is set once the reply has triggered an escalation.
 	escalated bool
-	// echoTime and releaseTime are the paced times of echo and of other output.
-	echoTime, releaseTime time.Duration
-	vote                  *vote
+	// The paced times of echo, of the reply's text and of its end.
+	echoTime, releaseTime, endTime time.Duration
+	vote                           *vote
 	// elected is set while output that has won a vote is queued on the primary.
 	elected bool
 }
@@ -81,7 +81,8 @@ func (m *Machine) scheduleRelease(x *exchange, input protocol.Message, latency t
 		x.echoTime = m.now + latency
 	} else {
 		// The time for which a failed handoff held the input counts as latency.
-		x.releaseTime = m.now + max(latency-m.handoff.heldDuration, 0)
+		x.endTime = m.now + max(latency-m.handoff.heldDuration, 0)
+		x.releaseTime = max(x.endTime-m.policy.DrawLead(input), m.now)
 		m.handoff.heldDuration = 0
 	}
 }
@@ -136,7 +137,7 @@ func (m *Machine) admitCheapOutput(x *exchange, output protocol.Message) bool {
 	case isEcho:
 		return m.isDue(x.echoTime)
 	default:
-		return x.vote == nil && m.isDue(x.releaseTime)
+		return x.vote == nil && m.isDue(x.releaseTime) && (isLeadingText(output) || m.isDue(x.endTime))
 	}
 }
 

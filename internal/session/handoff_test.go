@@ -155,3 +155,16 @@ func TestChangesAreRetainedAfterAttackerLeaves(t *testing.T) {
 	h.reply(1, "ok")
 	h.expect("retain 1", "close 0", "close 1", "finish reset")
 }
+
+func TestPacedTextPrecedesEndOfReply(t *testing.T) {
+	h := newHarness(t, Options{Pacing: true})
+	h.lead = time.Millisecond
+	h.submit("id")
+	h.output(0, "root\n", 0)
+	h.reply(0, "$")
+	h.expect("send 0 id")
+	h.wait(testLatency - h.lead)
+	h.expect("deliver root\n")
+	h.wait(h.lead)
+	h.expect("deliver $")
+}

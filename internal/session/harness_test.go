@@ -30,6 +30,7 @@ type harness struct {
 	machine    *Machine
 	now        time.Duration
 	effects    []string
+	lead       time.Duration
 	overloaded bool
 }
 
@@ -157,6 +158,8 @@ func (h *harness) JudgeReply(reply []protocol.Message) ([]byte, string) {
 func (h *harness) DrawLatency(protocol.Message) time.Duration      { return testLatency }
 func (h *harness) DrawVoteTimeout() (time.Duration, time.Duration) { return testVoteTimeout, 0 }
 func (h *harness) IsOverloaded() bool                              { return h.overloaded }
+func (h *harness) DrawLead(protocol.Message) time.Duration         { return h.lead }
+func (h *harness) ObserveLead(protocol.Message, time.Duration)     {}
 func (h *harness) NewVerifier() Verifier                           { return exactVerifier{} }
 
 type exactVerifier struct{}

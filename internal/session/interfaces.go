@@ -53,6 +53,8 @@ type Effects interface {
 	// ObserveLatency reports how long a full machine took to answer input,
 	// as the primary if isLive is set and otherwise in a replay.
 	ObserveLatency(input protocol.Message, latency time.Duration, isLive bool)
+	// ObserveLead reports how long before the end of that reply its first text came.
+	ObserveLead(input protocol.Message, lead time.Duration)
 	// Finish ends the session after the queued output. It is the last effect.
 	Finish(reason string)
 }
@@ -69,6 +71,8 @@ type Policy interface {
 	JudgeReply(reply []protocol.Message) (text []byte, rule string)
 	// DrawLatency draws a full machine's latency for input.
 	DrawLatency(input protocol.Message) time.Duration
+	// DrawLead draws how long before the end of that reply its text is sent.
+	DrawLead(input protocol.Message) time.Duration
 	// DrawVoteTimeout returns the time after which a vote falls back to the
 	// primary, and draws a further delay for the release of that reply.
 	DrawVoteTimeout() (timeout, fallbackDelay time.Duration)

@@ -68,6 +68,8 @@ func (p policy) DrawVoteTimeout() (timeout, fallbackDelay time.Duration) {
 	return voteTimeout, p.drawDuration(voteTimeout)
 }
 
+func (p policy) DrawLead(protocol.Message) time.Duration { return p.drawDuration(time.Millisecond) }
+
 // IsOverloaded changes its answer at any step, which the machine must tolerate.
 func (p policy) IsOverloaded() bool { return p.drawDuration(10) == 0 }
 

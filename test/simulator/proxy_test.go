@@ -256,6 +256,8 @@ func (p *proxy) Commit(commit event.Commit) {
 	p.log.notifyDurable(sequence, func() { p.reportEvent(func() { p.machine.HandleCommitDurable(commit.Epoch) }) })
 }
 
+func (p *proxy) ObserveLead(protocol.Message, time.Duration) {}
+
 func (p *proxy) ObserveLatency(protocol.Message, time.Duration, bool) {}
 
 func (p *proxy) Finish(reason string) {
