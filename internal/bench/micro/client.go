@@ -44,7 +44,7 @@ func checkReply(conn io.ReadWriter, request, expected []byte) error {
 	return nil
 }
 
-// The Modbus functions that labRules distinguishes.
+// The Modbus functions that handoffRules and voteRules distinguish.
 const (
 	ordinaryFunction   = 3
 	riskyFunction      = 4

@@ -56,7 +56,7 @@ func (c comparison) runRounds(ctx context.Context, options Options, output io.Wr
 	}
 	// A follower would be a second backend, which the peers do not have.
 	sessions := config.Sessions{FollowerDebt: 24 * time.Hour}
-	return runTestbed(ctx, options, c.protocols, sessions, func(bed *testbed) error {
+	return runTestbed(ctx, options, c.protocols, handoffRules, sessions, func(bed *testbed) error {
 		var results table
 		names := []string{productName, c.peer}
 		for round := range options.RoundCount {

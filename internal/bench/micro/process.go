@@ -54,7 +54,8 @@ func (p process) pinToCPU(cpu int) error {
 	return p.setAffinity(&cpus)
 }
 
-// reserveCPU keeps this process and its future children off the last CPU.
+// reserveCPU keeps this process and its future children off the middle CPU. The
+// first and the last tend to receive the interrupts of devices.
 func reserveCPU() (cpu int, restore func(), err error) {
 	var original unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &original); err != nil {
@@ -63,7 +64,7 @@ func reserveCPU() (cpu int, restore func(), err error) {
 	if original.Count() < 2 {
 		return 0, nil, errors.New("the benchmark needs at least 2 CPUs")
 	}
-	for index, foundCount := 0, 0; foundCount < original.Count(); index++ {
+	for index, foundCount := 0, 0; foundCount <= original.Count()/2; index++ {
 		if original.IsSet(index) {
 			cpu, foundCount = index, foundCount+1
 		}

@@ -1,6 +1,7 @@
 package micro
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type scenario struct {
 	// prepareWork returns the work of one session.
 	prepareWork  func(size int) func(client) error
 	packetSplice bool
+	// rules defaults to handoffRules.
+	rules string
 	// isProof, unless nil, matches an event that each session must have logged.
 	isProof func(event.Event) bool
 }
@@ -45,7 +48,7 @@ var scenarios = []scenario{
 	{name: "MySQL queries", protocol: "mysql", connect: connectMySQL, sizes: commandCounts, prepareWork: prepareCommands},
 	{name: "S7 reads", protocol: "s7comm", connect: connectS7, sizes: commandCounts, prepareWork: prepareCommands},
 	{name: "Modbus reads", protocol: "modbus", connect: connectModbus(ordinaryFunction), sizes: commandCounts, prepareWork: prepareCommands},
-	{name: "Modbus votes", protocol: "modbus", connect: connectModbus(riskyFunction), sizes: commandCounts, prepareWork: prepareCommands, isProof: hasType[event.Vote]},
+	{name: "Modbus votes", protocol: "modbus", connect: connectModbus(riskyFunction), sizes: commandCounts, prepareWork: prepareCommands, isProof: hasType[event.Vote], rules: voteRules},
 	{name: "Modbus after a stream splice", protocol: "modbus", connect: connectHandedOff, sizes: commandCounts, prepareWork: prepareCommands, isProof: hasType[event.Commit]},
 	{name: "Modbus after a packet splice", protocol: "modbus", connect: connectHandedOff, sizes: commandCounts, prepareWork: prepareCommands, isProof: hasType[event.Splice], packetSplice: true},
 }
@@ -89,7 +92,7 @@ func MeasureSizes(ctx context.Context, options Options, sizeCount int, output io
 		}
 		slog.Info("measuring", "scenario", s.name)
 		s.sizes = s.sizes[:min(sizeCount, len(s.sizes))]
-		err := runTestbed(ctx, options, []string{s.protocol}, config.Sessions{PacketSplice: s.packetSplice}, func(bed *testbed) error {
+		err := runTestbed(ctx, options, []string{s.protocol}, cmp.Or(s.rules, handoffRules), config.Sessions{PacketSplice: s.packetSplice}, func(bed *testbed) error {
 			for range options.RoundCount {
 				if err := s.runRound(bed, &results); err != nil {
 					return err

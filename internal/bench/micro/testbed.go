@@ -24,8 +24,8 @@ import (
 const (
 	proxyNodeName  = "proxy-1"
 	sessionTimeout = 2 * time.Minute
-	// labRules lets a Modbus client choose between relaying, a vote and a handoff.
-	labRules = `{version: 1, escalate: {modbus: ['^10']}, risky: {modbus: ['^04']}, hold_timeout_ms: 10000}`
+	handoffRules   = `{version: 1, escalate: {modbus: ['^10']}, hold_timeout_ms: 10000}`
+	voteRules      = `{version: 1, risky: {modbus: ['^04']}}`
 )
 
 // Options configures a suite.
@@ -57,7 +57,7 @@ type testbed struct {
 }
 
 // runTestbed calls measure with a new lab, which it removes afterwards.
-func runTestbed(ctx context.Context, options Options, protocols []string, sessions config.Sessions, measure func(*testbed) error) (err error) {
+func runTestbed(ctx context.Context, options Options, protocols []string, rules string, sessions config.Sessions, measure func(*testbed) error) (err error) {
 	directory, err := os.MkdirTemp("", "decoybench-")
 	if err != nil {
 		return err
@@ -75,7 +75,7 @@ func runTestbed(ctx context.Context, options Options, protocols []string, sessio
 	}
 	sessions.DisablePacing = true
 	if t.Lab, err = lab.Up(ctx, lab.Options{
-		Directory: directory, Binary: options.Binary, ProxyCount: 1, CheapCounts: cheapCounts, Rules: []byte(labRules), Sessions: sessions,
+		Directory: directory, Binary: options.Binary, ProxyCount: 1, CheapCounts: cheapCounts, Rules: []byte(rules), Sessions: sessions,
 	}); err != nil {
 		return err
 	}
