@@ -38,8 +38,11 @@ type Conn struct {
 	// heldAck is the latest ACK that had to wait.
 	heldAck         atomic.Uint32
 	isPeekScheduled atomic.Bool
-	resetsOnClose   atomic.Bool
-	isDetached      atomic.Bool
+	isReading       atomic.Bool
+	// loggedOffset is loggedCount for callers that do not hold the mutex.
+	loggedOffset  atomic.Uint32
+	resetsOnClose atomic.Bool
+	isDetached    atomic.Bool
 
 	// mutex makes taking bytes from the socket and logging them one step.
 	mutex sync.Mutex
@@ -93,7 +96,7 @@ func (c *Conn) Read(buffer []byte) (length int, err error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	waitErr := c.raw.Read(func(fd uintptr) bool {
+	waitErr := c.readWhenReady(func(fd uintptr) bool {
 		length, err = c.readAvailable(int(fd), buffer)
 		return !errors.Is(err, unix.EAGAIN)
 	})
@@ -102,7 +105,7 @@ func (c *Conn) Read(buffer []byte) (length int, err error) {
 
 // ReadBuffer is Read for a netio.BufferReader.
 func (c *Conn) ReadBuffer() (buffer *netio.Buffer, length int, err error) {
-	waitErr := c.raw.Read(func(fd uintptr) bool {
+	waitErr := c.readWhenReady(func(fd uintptr) bool {
 		buffer = netio.GetBuffer()
 		if length, err = c.readAvailable(int(fd), buffer[:]); length == 0 {
 			buffer.Release()
@@ -111,6 +114,12 @@ func (c *Conn) ReadBuffer() (buffer *netio.Buffer, length int, err error) {
 		return !errors.Is(err, unix.EAGAIN)
 	})
 	return buffer, length, c.explainReadResult(length, err, waitErr)
+}
+
+func (c *Conn) readWhenReady(read func(fd uintptr) (isDone bool)) error {
+	c.isReading.Store(true)
+	defer c.isReading.Store(false)
+	return c.raw.Read(read)
 }
 
 func (c *Conn) explainReadResult(length int, readErr, waitErr error) error {
@@ -153,6 +162,7 @@ func (c *Conn) appendLocked(data []byte, isLast bool) {
 	}
 	c.loggedCount, c.isComplete = c.loggedCount+uint64(len(data)), isLast
 	byteCount := c.loggedCount
+	c.loggedOffset.Store(uint32(byteCount))
 	c.log.AppendWire(data, func() { c.flow.advanceWatermark(byteCount, isLast) })
 }
 

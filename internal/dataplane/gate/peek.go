@@ -2,40 +2,47 @@ package gate
 
 import (
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/dataplane/rawtcp"
+	"decoysplice/internal/netio"
 )
 
 const (
 	// peekDelay is the time that Read gets to log the bytes of a held ACK.
 	peekDelay      = time.Millisecond
-	peekBufferSize = 256 << 10
+	peekRetryDelay = 10 * time.Millisecond
 )
-
-var peekBuffers = sync.Pool{New: func() any { return new([peekBufferSize]byte) }}
 
 // schedulePeek makes sure that the bytes below ack are logged even if nothing
 // reads them. They stay in the socket, so the peer sees the ACK with a smaller
 // window, as from any busy server.
 func (c *Conn) schedulePeek(ack uint32) {
 	c.heldAck.Store(ack)
-	if !c.isPeekScheduled.Swap(true) {
+	if c.hasUnloggedBytes() && !c.isPeekScheduled.Swap(true) {
 		time.AfterFunc(peekDelay, c.logHeldBytes)
 	}
+}
+
+func (c *Conn) hasUnloggedBytes() bool {
+	return rawtcp.IsAfter(c.heldAck.Load(), c.flow.firstReceiveSequence+c.loggedOffset.Load())
 }
 
 func (c *Conn) logHeldBytes() {
 	if c.log.WaitMemory() != nil {
 		return
 	}
+	// A Read that only waits for a processor saves the second copy.
+	if c.isReading.Load() && c.hasUnloggedBytes() {
+		time.AfterFunc(peekRetryDelay, c.logHeldBytes)
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isPeekScheduled.Store(false)
-	if !c.isDetached.Load() && !c.isClosed && rawtcp.IsAfter(c.heldAck.Load(), c.flow.firstReceiveSequence+uint32(c.loggedCount)) {
+	if !c.isDetached.Load() && !c.isClosed && c.hasUnloggedBytes() {
 		_ = rawtcp.Control(c.raw, c.logUnreadLocked) // Read reports a failed socket.
 	}
 }
@@ -62,8 +69,8 @@ func (c *Conn) logUnreadLocked(fd int) error {
 }
 
 func (c *Conn) logNextChunkLocked(fd int) error {
-	buffer := peekBuffers.Get().(*[peekBufferSize]byte)
-	defer peekBuffers.Put(buffer)
+	buffer := netio.GetBuffer()
+	defer buffer.Release()
 	skipCount := int(c.loggedCount - c.readCount)
 	// TCP has SO_PEEK_OFF since Linux 6.9.
 	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, skipCount) == nil {
