@@ -79,11 +79,11 @@ func (m *multiplexer) runLane(index int) {
 	context.AfterFunc(m.control.ctx, func() { connection.Close() })
 	var sender sync.WaitGroup
 	defer sender.Wait()
-	sender.Go(func() { m.control.cancel(l.sendFrames(m.control.ctx)) })
+	sender.Go(func() { m.control.cancel(l.sendFrames(m.control.ctx, index == interactiveLane)) })
 	m.control.cancel(rejectEOF(m.receiveFrames(connection)))
 }
 
-func (l *lane) sendFrames(ctx context.Context) (err error) {
+func (l *lane) sendFrames(ctx context.Context, collectsFrames bool) (err error) {
 	for err == nil {
 		select {
 		case <-ctx.Done():
@@ -91,7 +91,9 @@ func (l *lane) sendFrames(ctx context.Context) (err error) {
 		case <-l.wakeup:
 		}
 		// Sessions that are runnable now add their frames to the same write.
-		runtime.Gosched()
+		if collectsFrames {
+			runtime.Gosched()
+		}
 		select {
 		case <-l.wakeup:
 		default:

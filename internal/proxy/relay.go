@@ -3,6 +3,7 @@ package proxy
 import (
 	"errors"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	// inputStallTimeout ends a session whose queue stays full. The proxy cannot
 	// notice that an attacker has left while it is not reading.
 	inputStallTimeout = 30 * time.Minute
+	// yieldSize is the input after which a session lets others run. It is also
+	// sent while it is still in the CPU's cache.
+	yieldSize = 256 << 10
 	// drainTimeout bounds the writing of the last output.
 	drainTimeout = time.Minute
 )
@@ -136,7 +140,7 @@ func (r *relay) advanceLocked(now time.Duration) (deadline time.Duration) {
 
 func (r *relay) readAttacker() {
 	defer r.recoverPanic()
-	for {
+	for runSize := 0; ; {
 		input, err := r.attacker.Read()
 		if errors.Is(err, gate.ErrDetached) {
 			return
@@ -151,6 +155,10 @@ func (r *relay) readAttacker() {
 		}
 		r.submitLoggedInput(input, r.logReadInput(input))
 		r.waitForInputCapacity()
+		if runSize += input.Size(); runSize >= yieldSize {
+			runSize = 0
+			runtime.Gosched()
+		}
 	}
 }
 
