@@ -49,7 +49,9 @@ preferred. The baseline still registers flows and flushes wire records at once; 
 cost of those is not in the ratios.
 
 Not established: the limit of 5 ms added at p99. On the shared machine the baseline's
-own p99 ranged from 9 ms to over 1 s. No run had a WAN round trip or a non-Linux client.
+own p99 ranged from 9 ms to over 1 s. Three more runs at a load average of 13 to 35
+gave a whole exchange a p99 of 4.4, 10 and 67 ms with eBPF, against 7.9, 4.6 and 28 ms
+with no filter. No run had a WAN round trip or a non-Linux client.
 
 ## Wrong guess
 
