@@ -5,11 +5,14 @@ VERSION ?= $(or $(shell TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M%S --for
 PREFIX ?= /usr/local
 BIN ?= bin
 DEB ?= $(BIN)
+# Process 1 of each sandbox, which decoysplice embeds.
+GUEST := internal/sandbox/standalone/standalone.bin
 
 .PHONY: build install deb demo test lint fuzz clean
 
 build:
-	go build -trimpath -ldflags '-X decoysplice/internal/release.version=$(VERSION)' -o $(BIN)/ ./cmd/...
+	go build -trimpath -buildvcs=false -ldflags '-s -w' -o $(GUEST) ./internal/sandbox/standalone
+	go build -trimpath -tags embedguest -ldflags '-X decoysplice/internal/release.version=$(VERSION)' -o $(BIN)/ ./cmd/...
 
 # Does not rebuild, so that `make && sudo make install` needs no Go for root.
 install:
@@ -47,4 +50,4 @@ fuzz:
 	scripts/fuzz $(FUZZ_TIME)
 
 clean:
-	rm -rf bin
+	rm -rf bin $(GUEST)

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync"
 	"syscall"
@@ -18,7 +19,10 @@ import (
 // caller for a time that grows with its heap. A small process, the launcher,
 // therefore forks the guests. It exits when the process that started it does.
 
-const launcherName = "sandbox-launcher"
+const (
+	launcherName = "sandbox-launcher"
+	selfPath     = "/proc/self/exe"
+)
 
 var launcher struct {
 	mutex sync.Mutex
@@ -31,13 +35,14 @@ func init() {
 	}
 }
 
-// startSelf runs this executable under name, with socket as its stdin.
-func startSelf(name string, socket *os.File, attributes *syscall.SysProcAttr) (*os.Process, error) {
-	return os.StartProcess("/proc/self/exe", []string{name}, &os.ProcAttr{
+// startExecutable runs path under name, with socket as its stdin and extraFile,
+// which may be nil, as descriptor 3.
+func startExecutable(path, name string, socket, extraFile *os.File, attributes *syscall.SysProcAttr) (*os.Process, error) {
+	return os.StartProcess(path, []string{name}, &os.ProcAttr{
 		Dir: "/",
 		// This minimizes the threads and memory of the Go runtime.
 		Env:   []string{"GOMAXPROCS=1", "GODEBUG=containermaxprocs=0,updatemaxprocs=0,disablethp=1"},
-		Files: []*os.File{socket, nil, os.Stderr},
+		Files: []*os.File{socket, nil, os.Stderr, extraFile},
 		Sys:   attributes,
 	})
 }
@@ -48,12 +53,42 @@ func handleLaunch(request control.Request, files []*os.File) (control.Reply, err
 		return control.Reply{}, err
 	}
 	attributes.Cloneflags |= unix.CLONE_PARENT
-	process, err := startSelf(guest.ProgramName, files[0], attributes)
+	process, err := startExecutable(selfPath, guest.ProgramName, files[0], nil, attributes)
 	if err != nil {
 		return control.Reply{}, fmt.Errorf("a sandbox needs user namespaces and an executable that all users may run: %w", err)
 	}
 	reply := control.Reply{PID: process.Pid}
 	return reply, process.Release()
+}
+
+// startStandalone runs the embedded executable from a file that is sealed,
+// because all guests share it.
+func startStandalone(socket *os.File, attributes *syscall.SysProcAttr) (*os.Process, error) {
+	file, err := image.CreateMemoryFile(launcherName)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if _, err := file.WriteString(standaloneExecutable); err != nil {
+		return nil, err
+	}
+	const seals = unix.F_SEAL_SEAL | unix.F_SEAL_SHRINK | unix.F_SEAL_GROW | unix.F_SEAL_WRITE
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, seals); err != nil {
+		return nil, fmt.Errorf("seal executable: %w", err)
+	}
+	return startExecutable("/proc/self/fd/3", launcherName, socket, file, attributes)
+}
+
+func startLauncherProcess(socket *os.File) (*os.Process, error) {
+	attributes := &syscall.SysProcAttr{Setsid: true}
+	if standaloneExecutable != "" {
+		process, err := startStandalone(socket, attributes)
+		if err == nil {
+			return process, nil
+		}
+		slog.Warn("slots start slowly, because the embedded guest cannot run from a memfd", "error", err)
+	}
+	return startExecutable(selfPath, launcherName, socket, nil, attributes)
 }
 
 func startLauncher() (*control.Conn, error) {
@@ -62,7 +97,7 @@ func startLauncher() (*control.Conn, error) {
 		return nil, err
 	}
 	defer remote.Close()
-	process, err := startSelf(launcherName, remote, &syscall.SysProcAttr{Setsid: true})
+	process, err := startLauncherProcess(remote)
 	if err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("start launcher: %w", err)

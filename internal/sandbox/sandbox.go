@@ -1,6 +1,6 @@
 // Package sandbox starts and controls sandboxes: sets of Linux namespaces that
-// look like a Debian server from inside. Process 1 of a sandbox is this
-// executable, running package guest.
+// look like a Debian server from inside. Process 1 of a sandbox runs package
+// guest, from this executable or from a smaller one that it embeds.
 package sandbox
 
 import (

@@ -1,5 +1,5 @@
 // Package control is the request and reply protocol between a machine and its
-// guests and launcher. Both ends are the same executable, so their versions
+// guests and launcher. Both ends come from the same build, so their versions
 // cannot differ.
 package control
 

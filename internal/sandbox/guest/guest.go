@@ -3,7 +3,7 @@
 //
 // The guest runs from this package's init function when the executable is
 // started as ProgramName. Any binary that can start a sandbox is thereby also
-// its guest, and a slot does not pay for initializing the rest of the binary.
+// its guest.
 //
 // The attacker controls the sandbox's files and can signal the guest. It cannot
 // trace the guest, which is not dumpable and has more capabilities.

@@ -17,7 +17,7 @@ import (
 
 // CreateMemoryFile returns an empty file that is in no file system.
 func CreateMemoryFile(name string) (*os.File, error) {
-	descriptor, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC)
+	descriptor, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
