@@ -48,15 +48,8 @@ func mountProc(limits control.Limits) (kernel kernelControls, err error) {
 
 // forkZombie creates a child that exits at once. It has no exit signal, so wait4
 // ignores it and it keeps its directory in /proc.
-//
-//go:nosplit
-//go:norace
 func forkZombie() syscall.Errno {
-	pid, _, errno := syscall.RawSyscall6(unix.SYS_CLONE, unix.CLONE_FILES|unix.CLONE_FS, 0, 0, 0, 0, 0)
-	if pid == 0 && errno == 0 {
-		_, _, _ = syscall.RawSyscall(unix.SYS_EXIT, 0, 0, 0)
-	}
-	return errno
+	return syscall.Errno(-min(cloneAndExit(unix.CLONE_VM|unix.CLONE_VFORK|unix.CLONE_FILES|unix.CLONE_FS), 0))
 }
 
 // renameThreads hides the executable's name. Threads are not listed in /proc,
