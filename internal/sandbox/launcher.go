@@ -31,6 +31,7 @@ var launcher struct {
 
 func init() {
 	if len(os.Args) == 1 && os.Args[0] == launcherName {
+		guest.SetTimerSlack(guest.RuntimeTimerSlack)
 		control.ServeStdin(handleLaunch)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,6 +29,18 @@ import (
 
 // ProgramName is the argv[0] of a guest.
 const ProgramName = "/sbin/init"
+
+// RuntimeTimerSlack is the timer slack that a guest should inherit. Without it,
+// the runtime's monitor thread wakes every 70 µs while the guest is busy.
+const RuntimeTimerSlack = 3 * time.Millisecond
+
+// defaultTimerSlack is the kernel's, which the sandbox's programs get.
+const defaultTimerSlack = 50 * time.Microsecond
+
+// SetTimerSlack applies to the calling thread and to the tasks that it creates.
+func SetTimerSlack(slack time.Duration) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // every value is valid
+}
 
 func init() {
 	if os.Getpid() != 1 || len(os.Args) != 1 || os.Args[0] != ProgramName {
@@ -64,6 +77,7 @@ func (g *guest) handleRequest(request control.Request, files []*os.File) (contro
 // boot runs on the main thread, whose restrictions all programs inherit.
 func (g *guest) boot(boot control.Boot, files []*os.File) error {
 	startSpareThreads()
+	SetTimerSlack(defaultTimerSlack)
 	// The machine may itself have inherited descriptors that lack this flag.
 	if err := unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
 		return os.NewSyscallError("close_range", err)
