@@ -12,7 +12,6 @@ import (
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/sandbox"
-	"decoysplice/internal/sandbox/control"
 	"decoysplice/internal/sandbox/image"
 )
 
@@ -34,12 +33,12 @@ func startSandboxService(options Options, server *daemon, adapter protocol.Adapt
 		return nil, err
 	}
 	s := &sandboxService{
-		options: sandbox.Options{Images: []*os.File{base}, Limits: options.Limits, User: "root"},
+		options: sandbox.Options{Images: []image.Image{base}, Limits: options.Limits, User: "root"},
 		network: options.Network,
 	}
 	defer func() {
 		if err != nil {
-			control.CloseFiles(s.options.Images)
+			s.closeImages()
 		}
 	}()
 	poolSize := options.WarmSlotCount
@@ -119,7 +118,13 @@ func (s *sandboxService) takeSlot(ctx context.Context, user string) (*sandboxSlo
 
 func (s *sandboxService) close() {
 	s.pool.close()
-	control.CloseFiles(s.options.Images)
+	s.closeImages()
+}
+
+func (s *sandboxService) closeImages() {
+	for _, layer := range s.options.Images {
+		layer.Close()
+	}
 }
 
 type sandboxSlot struct {

@@ -16,19 +16,19 @@ import (
 	"decoysplice/internal/sandbox/image"
 )
 
-// openTemplate returns the archive of a server's initial state, and creates it
+// openTemplate returns the image of a server's initial state, and creates it
 // if directory has none for this build of the server and this script.
-func openTemplate(directory string, server *installedDaemon, options sandbox.Options) (*os.File, error) {
+func openTemplate(directory string, server *installedDaemon, options sandbox.Options) (image.Image, error) {
 	if directory == "" {
 		userDirectory, err := os.UserCacheDir()
 		if err != nil {
-			return nil, fmt.Errorf("choose a template cache directory: %w", err)
+			return image.Image{}, fmt.Errorf("choose a template cache directory: %w", err)
 		}
 		directory = filepath.Join(userDirectory, "decoysplice")
 	}
 	program, err := os.Stat(server.program)
 	if err != nil {
-		return nil, err
+		return image.Image{}, err
 	}
 	command := server.buildCommand(server.templateScript)
 	version := sha256.Sum256(fmt.Appendln(nil, server.program, program.Size(), program.ModTime().Unix(),
@@ -36,22 +36,26 @@ func openTemplate(directory string, server *installedDaemon, options sandbox.Opt
 	path := filepath.Join(directory, fmt.Sprintf("%s-%x.tar", program.Name(), version[:8]))
 
 	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
+		return image.Image{}, err
 	}
 	lock, err := os.Create(path + ".lock")
 	if err != nil {
-		return nil, err
+		return image.Image{}, err
 	}
 	defer lock.Close()
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
-		return nil, fmt.Errorf("lock %s: %w", lock.Name(), err)
+		return image.Image{}, fmt.Errorf("lock %s: %w", lock.Name(), err)
 	}
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		if err := createTemplate(path, command, options); err != nil {
-			return nil, fmt.Errorf("create template %s: %w", path, err)
+			return image.Image{}, fmt.Errorf("create template %s: %w", path, err)
 		}
 	}
-	return os.Open(path)
+	archive, err := os.Open(path)
+	if err != nil {
+		return image.Image{}, err
+	}
+	return image.New(archive)
 }
 
 // createTemplate runs command in a sandbox of its own, so that the template has

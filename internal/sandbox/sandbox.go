@@ -22,9 +22,8 @@ import (
 
 // Options configures a sandbox.
 type Options struct {
-	// Images holds the tar archives that fill the root file system, in order.
-	// Sandboxes can share them: their file offsets are not used.
-	Images []*os.File
+	// Images fill the root file system, in order.
+	Images []image.Image
 	Limits control.Limits
 	// User names the only account that has a user id if HasIDRanges is false.
 	User string
@@ -63,7 +62,10 @@ func (s *Sandbox) boot(ctx context.Context, options Options, hostID int) error {
 	if err := os.WriteFile(s.getProcPath("oom_score_adj"), []byte("1000"), 0); err != nil {
 		return err
 	}
-	files := append([]*os.File(nil), options.Images...)
+	var files []*os.File
+	for _, layer := range options.Images {
+		files = append(files, layer.Archive, layer.Index)
+	}
 	boot := &control.Boot{ImageCount: len(options.Images), Limits: options.Limits, SingleID: !HasIDRanges()}
 	if HasIDRanges() {
 		for mountPoint, mount := range createPrivilegedMounts(s.getProcPath("ns/user"), hostID) {

@@ -26,8 +26,8 @@ type Request struct {
 	// Launch is the only request to a launcher. It carries the control socket of
 	// the new guest.
 	Launch *Launch `json:",omitempty"`
-	// Boot is the first request. It carries the image archives, and then a
-	// detached mount for each of its MountPoints.
+	// Boot is the first request. It carries the archive and index of each image,
+	// and then a detached mount for each of its MountPoints.
 	Boot *Boot `json:",omitempty"`
 	// Bind sets the host name, boot time and first PID.
 	Bind *protocol.Binding `json:",omitempty"`

@@ -82,11 +82,15 @@ func (g *guest) boot(boot control.Boot, files []*os.File) error {
 	if err := unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
 		return os.NewSyscallError("close_range", err)
 	}
+	images := make([]image.Image, boot.ImageCount)
+	for index := range images {
+		images[index], files = image.Image{Archive: files[0], Index: files[1]}, files[2:]
+	}
 	mounts := map[string]*os.File{}
 	for index, mountPoint := range boot.MountPoints {
-		mounts[mountPoint] = files[boot.ImageCount+index]
+		mounts[mountPoint] = files[index]
 	}
-	if err := buildRoot(boot, files[:boot.ImageCount], mounts); err != nil {
+	if err := buildRoot(boot, images, mounts); err != nil {
 		return err
 	}
 	kernel, err := mountProc(boot.Limits)

@@ -43,7 +43,7 @@ func formatTmpfsOptions(mode string, sizeBytes uint64) string {
 
 // buildRoot assembles the new root, except for /proc, and makes it the working
 // directory. mounts holds those that the machine has prepared.
-func buildRoot(boot control.Boot, images []*os.File, mounts map[string]*os.File) error {
+func buildRoot(boot control.Boot, images []image.Image, mounts map[string]*os.File) error {
 	const stagingDirectory = "/tmp"
 	defer unix.Umask(0o022)
 	unix.Umask(0)
@@ -74,8 +74,8 @@ func buildRoot(boot control.Boot, images []*os.File, mounts map[string]*os.File)
 			return err
 		}
 	}
-	for _, archive := range images {
-		if err := image.Extract(archive, !boot.SingleID); err != nil {
+	for _, layer := range images {
+		if err := layer.Extract(!boot.SingleID); err != nil {
 			return err
 		}
 	}

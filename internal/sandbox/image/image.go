@@ -77,16 +77,16 @@ type Options struct {
 	RunsSSHD bool
 }
 
-// BuildBase returns the tar archive that every sandbox starts from. It is equal
+// BuildBase returns the image that every sandbox starts from. It is equal
 // on hosts that have the same packages.
-func BuildBase(options Options) (*os.File, error) {
+func BuildBase(options Options) (Image, error) {
 	release, err := os.Stat("/usr/lib/os-release")
 	if err != nil {
-		return nil, err
+		return Image{}, err
 	}
 	file, err := CreateMemoryFile("image")
 	if err != nil {
-		return nil, err
+		return Image{}, err
 	}
 	b := &builder{writer: tar.NewWriter(file), modTime: release.ModTime(), directories: map[string]bool{}}
 	b.addSkeleton()
@@ -94,9 +94,9 @@ func BuildBase(options Options) (*os.File, error) {
 	b.addDaemons(options)
 	if err := errors.Join(b.addEmbeddedFiles(), b.writer.Close()); err != nil {
 		file.Close()
-		return nil, fmt.Errorf("build sandbox image: %w", err)
+		return Image{}, fmt.Errorf("build sandbox image: %w", err)
 	}
-	return file, nil
+	return New(file)
 }
 
 func (b *builder) addSkeleton() {
