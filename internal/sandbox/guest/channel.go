@@ -21,6 +21,9 @@ import (
 
 const sftpServerPath = "/usr/lib/openssh/sftp-server"
 
+// sftpPipeSize holds several write requests, which saves context switches.
+const sftpPipeSize = 512 << 10
+
 // clockTick is the resolution of process start times. w shows the shell instead of
 // itself if both start in one tick, which only a replay is fast enough to cause.
 const clockTick = 10 * time.Millisecond
@@ -63,6 +66,8 @@ func (c *channel) start(request protocol.Message) {
 		return
 	}
 	if request.Kind == shell.KindSubsystem {
+		// This fails, harmlessly, once the user has exceeded fs.pipe-user-pages-soft.
+		useDescriptor(c.stdin, func(descriptor int) { _, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETPIPE_SZ, sftpPipeSize) })
 		c.send(protocol.EndMarker(c.number))
 	}
 	c.input = newInputQueue(c.stdin)
@@ -112,9 +117,9 @@ func (c *channel) startProcess(request protocol.Message) error {
 
 func (c *channel) openPipes(p *program) error {
 	var errs [3]error
-	p.stdio[0], c.stdin, errs[0] = os.Pipe()
-	c.stdout, p.stdio[1], errs[1] = os.Pipe()
-	c.stderr, p.stdio[2], errs[2] = os.Pipe()
+	c.stdin, p.stdio[0], errs[0] = openPipe(writeEnd)
+	c.stdout, p.stdio[1], errs[1] = openPipe(readEnd)
+	c.stderr, p.stdio[2], errs[2] = openPipe(readEnd)
 	return errors.Join(errors.Join(errs[:]...), c.grantToUser(p.stdio[:]...))
 }
 
@@ -179,6 +184,7 @@ func (c *channel) relayOutput(isSFTP bool) {
 	}
 	if c.terminal == nil {
 		c.relayStream(c.stderr, shell.KindStderr)
+		c.session.supervisor.reapChildren() // SIGCHLD takes two thread wakeups longer
 	}
 	select {
 	case <-c.process.exited:

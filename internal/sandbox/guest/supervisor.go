@@ -13,15 +13,18 @@ import (
 	"decoysplice/internal/sandbox/image"
 )
 
-// supervisor starts and reaps all processes. It runs on the main thread, because
+// supervisor starts and reaps all processes. It forks on the main thread, because
 // the seccomp filter, capability bounding set and time namespace are per thread.
 type supervisor struct {
 	boot   control.Boot   // immutable after boot
 	kernel kernelControls // immutable after boot
 
 	calls           chan func()
-	children        map[int]*process // owned by the main thread
 	memoryLimitOnce sync.Once
+
+	// mutex also keeps a child from being reaped before it is in children.
+	mutex    sync.Mutex
+	children map[int]*process
 }
 
 // program describes an invocation of image.Shell in a new session.
@@ -49,13 +52,13 @@ func (s *supervisor) run() {
 	resetSignalHandlers()
 	childSignals := make(chan os.Signal, 1)
 	signal.Notify(childSignals, unix.SIGCHLD, unix.SIGSEGV) // a SIGSEGV from kill(2) is otherwise fatal
-	for {
-		select {
-		case call := <-s.calls:
-			call()
-		case <-childSignals:
+	go func() {
+		for range childSignals {
 			s.reapChildren()
 		}
+	}()
+	for call := range s.calls {
+		call()
 	}
 }
 
@@ -80,6 +83,8 @@ func (s *supervisor) callOnMainThread(call func() error) error {
 }
 
 func (s *supervisor) reapChildren() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for {
 		var status unix.WaitStatus
 		pid, _ := unix.Wait4(-1, &status, unix.WNOHANG, nil)
@@ -111,6 +116,8 @@ func (s *supervisor) startProcess(p program) (*process, error) {
 	}
 	child := &process{exited: make(chan struct{})}
 	err := s.callOnMainThread(func() (err error) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
 		if child.pid, err = syscall.ForkExec(image.Shell, p.arguments, attributes); err == nil {
 			s.children[child.pid] = child
 		}
@@ -121,10 +128,9 @@ func (s *supervisor) startProcess(p program) (*process, error) {
 
 // signalGroup signals the process group of child, unless child has been reaped.
 func (s *supervisor) signalGroup(child *process, number unix.Signal) {
-	_ = s.callOnMainThread(func() error { // the group may have no members left
-		if s.children[child.pid] != child {
-			return nil
-		}
-		return unix.Kill(-child.pid, number)
-	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.children[child.pid] == child {
+		_ = unix.Kill(-child.pid, number) // the group may have no members left
+	}
 }

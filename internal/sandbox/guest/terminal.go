@@ -45,15 +45,8 @@ func openTerminal(request shell.Terminal) (*terminal, *os.File, error) {
 
 func (t *terminal) getPath() string { return fmt.Sprintf("/dev/pts/%d", t.index) }
 
-// useDescriptor calls use unless the master has been closed.
-func (t *terminal) useDescriptor(use func(descriptor int)) {
-	if raw, err := t.master.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { use(int(descriptor)) })
-	}
-}
-
 func (t *terminal) resize(size shell.Size) {
-	t.useDescriptor(func(descriptor int) {
+	useDescriptor(t.master, func(descriptor int) {
 		// A pty accepts every size.
 		_ = unix.IoctlSetWinsize(descriptor, unix.TIOCSWINSZ, &unix.Winsize{Row: uint16(size.Rows), Col: uint16(size.Columns)})
 	})
@@ -63,7 +56,7 @@ func (t *terminal) resize(size shell.Size) {
 func (t *terminal) readPending() []byte {
 	const kernelBufferSize = 128 << 10 // an upper bound
 	pending := make([]byte, 0, kernelBufferSize)
-	t.useDescriptor(func(descriptor int) {
+	useDescriptor(t.master, func(descriptor int) {
 		for {
 			size, _ := unix.Read(descriptor, pending[len(pending):cap(pending)])
 			if size <= 0 {
