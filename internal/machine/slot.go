@@ -92,7 +92,7 @@ func (s *sandboxService) Acquire(ctx context.Context, binding protocol.Binding) 
 	if err != nil {
 		return nil, err
 	}
-	err = slot.sandbox.Bind(ctx, binding)
+	err = slot.sandbox.Bind(binding)
 	if err == nil && s.daemon != nil {
 		err = s.daemon.bind(ctx, slot.sandbox)
 	}

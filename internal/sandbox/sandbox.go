@@ -93,9 +93,10 @@ func (s *Sandbox) OpenNetworkNamespace() (*os.File, error) {
 }
 
 // Bind gives the sandbox the host name and boot time of binding. Processes that
-// are already running keep the host's boot time.
-func (s *Sandbox) Bind(ctx context.Context, binding protocol.Binding) error {
-	return s.call(ctx, control.Request{Bind: &binding})
+// are already running keep the host's boot time. Bind does not wait for the
+// guest: a failure there ends the sandbox and is the error of the next call.
+func (s *Sandbox) Bind(binding protocol.Binding) error {
+	return s.control.Post(control.Request{Bind: &binding})
 }
 
 // OpenShell logs in as binding.Login.User and returns a connection that speaks

@@ -99,6 +99,8 @@ type Conn struct {
 	socket *net.UnixConn
 	mutex  sync.Mutex // held for the whole of a call
 	buffer [maxPacketSize]byte
+	// postedCount is the number of replies to Post that have not been read.
+	postedCount int
 }
 
 // NewPair returns a connection and the socket to pass to its peer.
@@ -132,6 +134,18 @@ func newConn(file *os.File) (*Conn, error) {
 // Close closes the socket, which makes the peer exit.
 func (c *Conn) Close() error { return c.socket.Close() }
 
+// Post sends request without waiting. If the request fails, the next Call returns
+// its error and closes the connection.
+func (c *Conn) Post(request Request) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.send(request, nil); err != nil {
+		return fmt.Errorf("send control request: %w", err)
+	}
+	c.postedCount++
+	return nil
+}
+
 // Call sends request with copies of files. If ctx ends and no reply follows
 // shortly, the connection is closed, because a late reply would be taken for that
 // of the next call.
@@ -155,6 +169,18 @@ func (c *Conn) Call(ctx context.Context, request Request, files ...*os.File) (Re
 	if err := c.send(request, files); err != nil {
 		return Reply{}, fmt.Errorf("send control request: %w", err)
 	}
+	for ; c.postedCount > 0; c.postedCount-- {
+		reply, err := c.receiveReply(ctx)
+		if err != nil {
+			c.Close()
+			return Reply{}, err
+		}
+		CloseFiles(reply.Files)
+	}
+	return c.receiveReply(ctx)
+}
+
+func (c *Conn) receiveReply(ctx context.Context) (Reply, error) {
 	var result replyPacket
 	files, err := c.receive(&result)
 	if err != nil {

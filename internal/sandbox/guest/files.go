@@ -79,3 +79,16 @@ func openPipe(guestEnd int) (guestFile, programFile *os.File, err error) {
 	_, _ = unix.FcntlInt(uintptr(ends[guestEnd]), unix.F_SETFL, unix.O_NONBLOCK) // the arguments are valid
 	return os.NewFile(uintptr(ends[guestEnd]), "pipe"), os.NewFile(uintptr(ends[1-guestEnd]), "pipe"), nil
 }
+
+// writeFile is os.WriteFile for a trusted path, in three system calls instead of eight.
+func writeFile(path, content string) error {
+	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC|unix.O_CLOEXEC, 0o644)
+	if err == nil {
+		_, err = unix.Write(descriptor, []byte(content))
+		unix.Close(descriptor)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return nil
+}

@@ -98,7 +98,10 @@ func (g *guest) boot(boot control.Boot, files []*os.File) error {
 		return err
 	}
 	g.supervisor.boot, g.supervisor.kernel = boot, kernel
-	return errors.Join(enterRoot(), clearHostNames(), raiseLoopback(),
+	if err := enterRoot(); err != nil {
+		return err
+	}
+	return errors.Join(prepareIdentity(), clearHostNames(), raiseLoopback(),
 		applyLimits(boot.Limits), dropCapabilities(), installSeccompFilter())
 }
 

@@ -21,9 +21,7 @@ func raiseLoopback() error {
 	return netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: loopbackIndex}})
 }
 
-// dialFlow returns the client socket of flow. A second connection of the same
-// flow gets another source port.
-func dialFlow(flow control.Flow) ([]*os.File, error) {
+func addLocalRoutes(flow control.Flow) error {
 	for _, address := range []netip.Addr{flow.Source.Addr(), flow.Target.Addr()} {
 		err := netlink.RouteReplace(&netlink.Route{
 			Dst:       netlink.NewIPNet(address.Unmap().AsSlice()),
@@ -33,15 +31,27 @@ func dialFlow(flow control.Flow) ([]*os.File, error) {
 			Scope:     unix.RT_SCOPE_HOST,
 		})
 		if err != nil {
-			return nil, fmt.Errorf("add local route for %s: %w", address, err)
+			return fmt.Errorf("add local route for %s: %w", address, err)
 		}
 	}
+	return nil
+}
+
+// dialFlow returns the client socket of flow. A second connection of the same
+// flow gets another source port.
+func dialFlow(flow control.Flow) ([]*os.File, error) {
 	source := net.TCPAddrFromAddrPort(flow.Source)
 	dialer := net.Dialer{LocalAddr: source, Timeout: time.Second, KeepAlive: -1, Control: allowNonlocalBind}
 	conn, err := dialer.Dial("tcp", flow.Target.String())
 	if errors.Is(err, unix.EADDRINUSE) || errors.Is(err, unix.EACCES) {
 		source.Port = 0
 		conn, err = dialer.Dial("tcp", flow.Target.String())
+	}
+	// Adding a route takes a host-wide lock, which each namespace's teardown holds.
+	if errors.Is(err, unix.ENETUNREACH) {
+		if err = addLocalRoutes(flow); err == nil {
+			conn, err = dialer.Dial("tcp", flow.Target.String())
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -57,7 +57,7 @@ func forkZombie() syscall.Errno {
 func renameThreads() error {
 	threads, err := os.ReadDir("proc/self/task")
 	for _, thread := range threads {
-		err = errors.Join(err, os.WriteFile("proc/self/task/"+thread.Name()+"/comm", []byte("systemd"), 0))
+		err = errors.Join(err, writeFile("proc/self/task/"+thread.Name()+"/comm", "systemd"))
 	}
 	return err
 }
@@ -70,7 +70,7 @@ func limitIPC(limits control.Limits) error {
 		"msgmni": "16",
 		"sem":    "250 32000 32 128",
 	} {
-		if err := os.WriteFile("proc/sys/kernel/"+name, []byte(value), 0); err != nil && !errors.Is(err, fs.ErrPermission) {
+		if err := writeFile("proc/sys/kernel/"+name, value); err != nil && !errors.Is(err, fs.ErrPermission) {
 			return err
 		}
 	}
