@@ -16,8 +16,10 @@ data=/var/lib/postgresql/${version##*/}/main
 	END
 	echo 'host all all all trust' >>"$data/pg_hba.conf"
 	"$PROGRAM" --single -D "$data" -c exit_on_error=on postgres <<<'CREATE DATABASE scratch STRATEGY file_copy'
-	# The first connection to a database writes its catalog cache file.
-	"$PROGRAM" --single -D "$data" scratch </dev/null
+	# Otherwise autovacuum repeats this work in every slot.
+	for database in template1 postgres scratch; do
+		"$PROGRAM" --single -D "$data" -c exit_on_error=on $database <<<'VACUUM ANALYZE'
+	done
 	"$bin/pg_resetwal" "$data"
 } >/dev/null
 tar --create --directory=/ var/lib/postgresql
