@@ -61,6 +61,36 @@ func BenchmarkAcquireAndOpen(b *testing.B) {
 	})
 }
 
+// BenchmarkFollower covers the whole life of a slot that replays one session.
+func BenchmarkFollower(b *testing.B) {
+	content := strings.Repeat("x", 3_000_000)
+	for _, replay := range []struct {
+		name string
+		run  func(*shellClient)
+	}{
+		{"commands", func(client *shellClient) {
+			for range 10 {
+				client.runCommand("uname -a")
+			}
+		}},
+		{"upload", func(client *shellClient) { client.uploadFile("/tmp/upload", content) }},
+	} {
+		b.Run(replay.name, func(b *testing.B) {
+			machine, binding := startMachine(b, Options{}), newBinding("ssh", "root")
+			pool, before := machine.services["ssh"].(*sandboxService).pool, measureCPUTime()
+			for b.Loop() {
+				slot := acquireSlot(b, machine, binding)
+				replay.run(openShell(b, slot, binding))
+				b.StopTimer()
+				slot.Close()
+				testenv.WaitUntil(b, "a slot is ready", func() bool { return len(pool.ready) > 0 })
+				b.StartTimer()
+			}
+			b.ReportMetric(float64(measureCPUTime()-before)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}
+
 func BenchmarkExec(b *testing.B) {
 	client := logIn(b, startMachine(b, Options{}), "root")
 	for b.Loop() {

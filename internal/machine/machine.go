@@ -32,7 +32,7 @@ type Options struct {
 	// Machines can share it. The default is in the user's cache directory.
 	CacheDirectory string
 	// WarmSlotCount is the number of SSH slots that are kept ready. Each other
-	// sandboxed protocol keeps a quarter as many, rounded up.
+	// sandboxed protocol keeps a quarter as many, rounded up. Demand grows each pool.
 	WarmSlotCount int
 	// Limits applies to each sandbox.
 	Limits Limits

@@ -25,7 +25,7 @@ func TestPoolRefillsAfterFailuresAndNeverReuses(t *testing.T) {
 		const size = 3
 		var liveCount atomic.Int32
 		var failing atomic.Bool
-		pool, err := newWarmPool(size, func(context.Context) (*countedSlot, error) {
+		pool, err := newWarmPool(size, size, func(context.Context, bool) (*countedSlot, error) {
 			if time.Sleep(time.Millisecond); failing.Load() {
 				return nil, errors.New("injected failure")
 			}
@@ -57,5 +57,45 @@ func TestPoolRefillsAfterFailuresAndNeverReuses(t *testing.T) {
 		takeSlots(1, size)
 		pool.close()
 		takeSlots(0, 0)
+	})
+}
+
+func TestPoolGrowsWithBurstsAndShrinksAfterwards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const minSize, maxSize, burstSize = 2, 16, 12
+		var liveCount, missCount atomic.Int32
+		pool, err := newWarmPool(minSize, maxSize, func(_ context.Context, isRefill bool) (*countedSlot, error) {
+			if isRefill {
+				time.Sleep(10 * time.Millisecond)
+			} else {
+				missCount.Add(1)
+			}
+			liveCount.Add(1)
+			return &countedSlot{liveCount: &liveCount}, nil
+		})
+		requireNoError(t, err)
+		defer pool.close()
+		takeBurst := func(count int) {
+			missCount.Store(0)
+			for range count {
+				slot, err := pool.take(t.Context())
+				requireNoError(t, err)
+				slot.Close()
+			}
+			time.Sleep(time.Second)
+		}
+		takeBurst(burstSize)
+		if takeBurst(burstSize); missCount.Load() != 0 {
+			t.Errorf("%d takes of a repeated burst found no slot", missCount.Load())
+		}
+		if takeBurst(10 * maxSize); liveCount.Load() != maxSize {
+			t.Errorf("%d slots are live after a large burst, expected %d", liveCount.Load(), maxSize)
+		}
+		for range maxSize * shrinkInterval / time.Second {
+			takeBurst(1)
+		}
+		if liveCount.Load() != minSize {
+			t.Errorf("%d slots are live at low demand, expected %d", liveCount.Load(), minSize)
+		}
 	})
 }

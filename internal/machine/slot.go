@@ -18,6 +18,10 @@ import (
 // startTimeout bounds the start of a slot and the creation of a template.
 const startTimeout = 2 * time.Minute
 
+// The factors by which demand can grow a pool. An idle server's slot takes about
+// ten times the memory of a shell's.
+const shellGrowthFactor, serverGrowthFactor = 8, 4
+
 // sandboxService supplies slots that are sandboxes.
 type sandboxService struct {
 	options sandbox.Options
@@ -41,7 +45,7 @@ func startSandboxService(options Options, server *daemon, adapter protocol.Adapt
 			s.closeImages()
 		}
 	}()
-	poolSize := options.WarmSlotCount
+	poolSize, growthFactor := max(options.WarmSlotCount, 1), shellGrowthFactor
 	if server != nil {
 		if s.daemon, err = server.locate(adapter); err != nil {
 			return nil, err
@@ -55,11 +59,13 @@ func startSandboxService(options Options, server *daemon, adapter protocol.Adapt
 			s.options.Images = append(s.options.Images, template)
 		}
 		if server != &openSSHDaemon {
-			poolSize = (poolSize + 3) / 4
+			poolSize, growthFactor = (poolSize+3)/4, serverGrowthFactor
 		}
 	}
-	if s.pool, err = newWarmPool(max(poolSize, 1), func(ctx context.Context) (*sandboxSlot, error) {
-		return s.startSlot(ctx, s.options)
+	if s.pool, err = newWarmPool(poolSize, poolSize*growthFactor, func(ctx context.Context, isRefill bool) (*sandboxSlot, error) {
+		slotOptions := s.options
+		slotOptions.Background = isRefill
+		return s.startSlot(ctx, slotOptions)
 	}); err != nil {
 		return nil, err
 	}
@@ -79,6 +85,9 @@ func (s *sandboxService) startSlot(ctx context.Context, options sandbox.Options)
 	}
 	if err == nil && s.network != nil {
 		err = slot.attachNetwork(s.network)
+	}
+	if err == nil {
+		err = box.RestorePriority()
 	}
 	if err != nil {
 		slot.Close()

@@ -27,13 +27,19 @@ type Options struct {
 	Limits control.Limits
 	// User names the only account that has a user id if HasIDRanges is false.
 	User string
+	// Background lowers the sandbox's CPU priority until RestorePriority. It has
+	// no effect without the privilege to restore it.
+	Background bool
 }
 
 // Sandbox is a running sandbox. It is safe for concurrent use.
 type Sandbox struct {
-	process   *os.Process
-	control   *control.Conn
-	closeOnce sync.Once
+	process      *os.Process
+	control      *control.Conn
+	closeOnce    sync.Once
+	isBackground bool
+	// serverHostID is the host's id for Options.User, or 0 if that is root.
+	serverHostID int
 }
 
 // Start returns a booted sandbox whose only network interface is loopback.
@@ -49,7 +55,10 @@ func Start(ctx context.Context, options Options) (*Sandbox, error) {
 		conn.Close()
 		return nil, fmt.Errorf("start sandbox: %w", err)
 	}
-	sandbox := &Sandbox{process: process, control: conn}
+	sandbox := &Sandbox{process: process, control: conn, isBackground: options.Background && mayRestorePriority()}
+	if uid := image.ResolveAccount(options.User).UID; uid != 0 {
+		sandbox.serverHostID = hostID + uid
+	}
 	if err := sandbox.boot(ctx, options, hostID); err != nil {
 		sandbox.Close()
 		return nil, fmt.Errorf("boot sandbox: %w", err)
@@ -58,6 +67,11 @@ func Start(ctx context.Context, options Options) (*Sandbox, error) {
 }
 
 func (s *Sandbox) boot(ctx context.Context, options Options, hostID int) error {
+	if s.isBackground {
+		if err := s.setNice(niceIncrement); err != nil {
+			return err
+		}
+	}
 	// A host that runs out of memory must kill sandbox processes first.
 	if err := os.WriteFile(s.getProcPath("oom_score_adj"), []byte("1000"), 0); err != nil {
 		return err
@@ -156,7 +170,8 @@ func (s *Sandbox) Dial(ctx context.Context, flow control.Flow) (net.Conn, error)
 func (s *Sandbox) Close() error {
 	var err error
 	s.closeOnce.Do(func() {
-		_ = s.process.Kill() // fails only if the guest has already exited
+		_ = s.setNice(niceIncrement) // the guest's exit frees the files, at any priority
+		_ = s.process.Kill()         // fails only if the guest has already exited
 		s.control.Close()
 		_, err = s.process.Wait()
 	})

@@ -143,10 +143,11 @@ func (g *guest) runCommand(command control.Command, outputs []*os.File) error {
 	defer null.Close()
 	account := image.ResolveAccount(command.User)
 	child, err := g.supervisor.startProcess(program{
-		arguments:   []string{"bash", "-ec", command.Script},
-		environment: append([]string{"PATH=" + rootSearchPath, "HOME=" + account.Home, "USER=" + account.Name}, command.Environment...),
-		account:     account,
-		stdio:       [3]*os.File{null, outputs[0], outputs[1]},
+		arguments:     []string{"bash", "-ec", command.Script},
+		environment:   append([]string{"PATH=" + rootSearchPath, "HOME=" + account.Home, "USER=" + account.Name}, command.Environment...),
+		account:       account,
+		stdio:         [3]*os.File{null, outputs[0], outputs[1]},
+		sharesSession: true,
 	})
 	if err != nil {
 		return err

@@ -27,7 +27,7 @@ type supervisor struct {
 	children map[int]*process
 }
 
-// program describes an invocation of image.Shell in a new session.
+// program describes an invocation of image.Shell.
 type program struct {
 	arguments   []string
 	environment []string
@@ -35,6 +35,8 @@ type program struct {
 	stdio       [3]*os.File
 	// hasTerminal makes stdin the controlling terminal.
 	hasTerminal bool
+	// sharesSession keeps the program in the guest's session, and so at its priority.
+	sharesSession bool
 }
 
 type process struct {
@@ -105,7 +107,7 @@ func (s *supervisor) startProcess(p program) (*process, error) {
 		Dir:   p.account.Home,
 		Env:   p.environment,
 		Files: []uintptr{p.stdio[0].Fd(), p.stdio[1].Fd(), p.stdio[2].Fd()},
-		Sys:   &syscall.SysProcAttr{Setsid: true, Setctty: p.hasTerminal},
+		Sys:   &syscall.SysProcAttr{Setsid: !p.sharesSession, Setctty: p.hasTerminal},
 	}
 	if home, err := os.Stat(attributes.Dir); err != nil || !home.IsDir() {
 		attributes.Dir = "/"
