@@ -117,7 +117,7 @@ type Filter struct {
 
 // Select returns a batch with the identifier of batch and its selected records.
 func (f Filter) Select(batch Batch) Batch {
-	if len(f.Sessions) == 0 && len(f.Types) == 0 && f.Projection == "" {
+	if len(f.Sessions) == 0 && len(f.Types) == 0 && f.Projection.keepsBatch(batch) {
 		return batch
 	}
 	selected := NewBatch(nil)

@@ -17,6 +17,23 @@ const (
 // maxProjectedOutputSize exceeds the size of an SFTP reply with the longest handle.
 const maxProjectedOutputSize = 512
 
+func isLongOutput(entry Record) bool {
+	return entry.Type == Output && len(entry.Payload) > maxProjectedOutputSize
+}
+
+// keepsBatch reports whether batch can be sent without a copy, as most uploads can.
+func (p Projection) keepsBatch(batch Batch) bool {
+	if p != ProjectUploads {
+		return p == ""
+	}
+	for entry := range batch.Records() {
+		if isLongOutput(entry) {
+			return false
+		}
+	}
+	return true
+}
+
 func (p Projection) appendRecord(batch Batch, entry Record) Batch {
 	switch {
 	case p == ProjectActivity && entry.Type == Input:
@@ -28,7 +45,7 @@ func (p Projection) appendRecord(batch Batch, entry Record) Batch {
 		entry.Payload = protocol.AppendMessage(nil, message)
 	case p == ProjectActivity && entry.Type != Event:
 		return batch
-	case p == ProjectUploads && entry.Type == Output && len(entry.Payload) > maxProjectedOutputSize:
+	case p == ProjectUploads && isLongOutput(entry):
 		entry.Payload = nil
 	}
 	return Append(batch, entry)
