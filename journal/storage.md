@@ -64,3 +64,5 @@ repair, or one lost disk would pull its whole history back from the bucket. Each
   test builds the product in a subprocess. `labtest.Build` now makes the sources an input of the test.
 - At first, a bucket that refused uploads would have had the whole backlog read again in each pass. A pass now ends after six
   consecutive failures.
+- The archive test sealed segments by restarting nodes. On a slow machine, repair opened a new segment during a restart,
+  which then stayed local for ten minutes. The tests now seal by age.

@@ -31,6 +31,8 @@ type Options struct {
 	// MaintenanceInterval separates background passes. Zero selects the
 	// product's defaults.
 	MaintenanceInterval time.Duration
+	// SealInterval is as in store.Options.
+	SealInterval time.Duration
 	// OnDisk stores each node's data in a temporary directory instead of its Volume.
 	OnDisk bool
 }
@@ -143,6 +145,7 @@ func (n *Node) Start() {
 		Credentials:     c.Authority.Issue(n.Name, pki.RoleCapture),
 		Volume:          volume,
 		RepairInterval:  c.options.MaintenanceInterval,
+		SealInterval:    c.options.SealInterval,
 		StorageInterval: c.options.MaintenanceInterval,
 		ScrubInterval:   c.options.MaintenanceInterval,
 	})

@@ -15,13 +15,20 @@ import (
 	"decoysplice/internal/testenv"
 )
 
-// writeSealedSession writes a session and restarts all nodes, which seals their segments.
+func startSealingCluster(t *testing.T, machines ...string) *capturetest.Cluster {
+	t.Parallel()
+	return capturetest.StartCluster(t, capturetest.Options{Machines: machines, MaintenanceInterval: fastRepair, SealInterval: 5 * fastRepair})
+}
+
 func writeSealedSession(t *testing.T, cluster *capturetest.Cluster) *session {
-	output := cluster.NewWriter("proxy")
-	attacker := openSession(output)
+	attacker := openSession(cluster.NewWriter("proxy"))
 	attacker.writeExchanges(t, 40)
-	output.Close()
-	restartNodes(cluster.Nodes...)
+	for _, member := range cluster.Nodes {
+		testenv.WaitUntil(t, "each segment has an index", func() bool {
+			indexes, _ := fs.Glob(member.Volume, "*.index")
+			return len(indexes) == countLocalSegments(member)
+		})
+	}
 	return attacker
 }
 
@@ -65,7 +72,7 @@ func requireNoRepair(t *testing.T, storage config.Storage, nodes ...*capturetest
 }
 
 func TestCompressedSegmentsReadBackAfterPowerLoss(t *testing.T) {
-	cluster := startCluster(t, fastRepair, "a", "b")
+	cluster := startSealingCluster(t, "a", "b")
 	attacker, first := writeSealedSession(t, cluster), cluster.Nodes[0]
 	originalSize := first.RequestStatus(transport.OperationStatus).StoredBytes
 	setStorage(config.Storage{}, cluster.Nodes...)
@@ -81,7 +88,7 @@ func TestCompressedSegmentsReadBackAfterPowerLoss(t *testing.T) {
 
 func TestArchivedSessionReadsBackWithoutLocalSegments(t *testing.T) {
 	bucket := capturetest.StartBucket(t, nil)
-	cluster := startCluster(t, fastRepair, "a", "b", "c")
+	cluster := startSealingCluster(t, "a", "b", "c")
 	attacker := writeSealedSession(t, cluster)
 	setStorage(config.Storage{Archive: &bucket.Settings}, cluster.Nodes...)
 	waitForNoLocalSegments(t, cluster.Nodes...)
@@ -114,7 +121,7 @@ func TestArchivedSessionReadsBackWithoutLocalSegments(t *testing.T) {
 
 func TestFailingArchiveLosesNothingAndIsReported(t *testing.T) {
 	bucket := capturetest.StartBucket(t, nil)
-	cluster := startCluster(t, fastRepair, "a", "b")
+	cluster := startSealingCluster(t, "a", "b")
 	attacker := writeSealedSession(t, cluster)
 	bucket.DropsWrites.Store(true)
 	setStorage(config.Storage{Retention: time.Nanosecond, Archive: &bucket.Settings}, cluster.Nodes...)
@@ -140,7 +147,7 @@ func TestFailingArchiveLosesNothingAndIsReported(t *testing.T) {
 
 func TestLowSpaceEvictsBeforeLocalRetention(t *testing.T) {
 	bucket := capturetest.StartBucket(t, nil)
-	cluster := startCluster(t, fastRepair, "a", "b")
+	cluster := startSealingCluster(t, "a", "b")
 	attacker := writeSealedSession(t, cluster)
 	bucket.Settings.LocalRetention = time.Hour
 	setStorage(config.Storage{WarningFreePercent: 25, Archive: &bucket.Settings}, cluster.Nodes...)
@@ -153,7 +160,7 @@ func TestLowSpaceEvictsBeforeLocalRetention(t *testing.T) {
 }
 
 func TestRepairRestoresOnlyUnexpiredSegments(t *testing.T) {
-	cluster := startCluster(t, fastRepair, "a", "b")
+	cluster := startSealingCluster(t, "a", "b")
 	writeSealedSession(t, cluster)
 	first, second := cluster.Nodes[0], cluster.Nodes[1]
 	setStorage(config.Storage{Retention: time.Nanosecond}, first)

@@ -39,6 +39,8 @@ type Options struct {
 	Volume      store.Volume
 	// These intervals separate passes. Zero selects the default.
 	RepairInterval, ScrubInterval, StorageInterval time.Duration
+	// SealInterval is as in store.Options.
+	SealInterval time.Duration
 }
 
 // Node is a running capture node.
@@ -70,6 +72,7 @@ func Open(options Options) (*Node, error) {
 		Volume:            options.Volume,
 		Node:              options.Self.Name,
 		Machine:           options.Self.Machine,
+		SealInterval:      options.SealInterval,
 		SlowdownFreeBytes: int64(options.Self.SlowdownFreeMiB) << 20,
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -222,7 +223,7 @@ func (a *appender) createSegment() error {
 	if err := s.options.Volume.Sync("."); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	a.active = &activeSegment{storedSegment: stored, file: file, expiry: time.After(maxSegmentAge)}
+	a.active = &activeSegment{storedSegment: stored, file: file, expiry: time.After(cmp.Or(s.options.SealInterval, maxSegmentAge))}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.segments = append(s.segments, stored)

@@ -27,6 +27,8 @@ type Options struct {
 	// SlowdownFreeBytes is the free space below which pressure rises. If zero,
 	// it is a fifth of the volume, and at most 4 GiB.
 	SlowdownFreeBytes int64
+	// SealInterval is the age at which a segment is sealed. Zero selects the default.
+	SealInterval time.Duration
 }
 
 // Store is a node's collection of segments. It is safe for concurrent use.
