@@ -66,3 +66,5 @@ repair, or one lost disk would pull its whole history back from the bucket. Each
   consecutive failures.
 - The archive test sealed segments by restarting nodes. On a slow machine, repair opened a new segment during a restart,
   which then stayed local for ten minutes. The tests now seal by age.
+- A second read path, added for speed, did not report its reads. Sessions then seemed to exceed the read-ahead bound, and
+  stored 1.38 bytes per byte. The size limit in `TestUploadIsStoredOnce` caught it.

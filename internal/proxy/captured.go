@@ -54,7 +54,11 @@ func (c *capturedConn) ReadBuffer() (*netio.Buffer, int, error) {
 	if err := c.log.WaitCapacity(c.ctx); err != nil {
 		return nil, 0, err
 	}
-	return c.Conn.ReadBuffer()
+	buffer, length, err := c.Conn.ReadBuffer()
+	if length > 0 {
+		c.log.ReportRead(buffer[:length])
+	}
+	return buffer, length, err
 }
 
 func (c *capturedConn) Write(data []byte) (int, error) {

@@ -21,7 +21,8 @@ func isReferable(input protocol.Message) bool {
 }
 
 // ReportRead tells the stream that the adapter has read data, the next of the
-// appended wire bytes. The ACK gate appends them ahead of the adapter.
+// appended wire bytes. The ACK gate appends them ahead of the adapter. Every
+// read must be reported, because the offsets of references depend on it.
 func (s *Stream) ReportRead(data []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
