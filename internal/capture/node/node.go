@@ -106,7 +106,10 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	goroutines.Go(func() { n.maintainPeriodically(ctx) })
 	goroutines.Go(func() { n.adoptArchivePeriodically(ctx) })
 	goroutines.Go(func() { n.warnAboutSpace(ctx) })
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	goroutines.Go(func() {
+		<-ctx.Done()
+		_ = listener.Close()
+	})
 	n.acceptConnections(ctx, listener)
 }
 
