@@ -1,0 +1,47 @@
+# Session index
+
+## Problem
+
+`sessions list` read and sorted every event in the log, and had no filters. At peak a million sessions arrive in 12 minutes, beside 375 MB/s of uploads. The goals were a search under 200 ms and a new session visible within 2 s. The log's tail delivers batches in no order.
+
+Figures are from a shared 32-core AMD EPYC guest under `nice -n 19`, at load averages up to 290. They are single runs; the repeated ones are in [the manual](../docs/analysis.md#measurements).
+
+## Structure
+
+| Option | Verdict |
+|---|---|
+| A SQL index for each column, and FTS5 for commands | Not built. Two common filters with no common session (`user=root`, `protocol=mysql`) need a lookup for each row of one of them, and inserts land all over each index. |
+| One FTS5 document for each session | Not built. A live session would be rewritten at each update. |
+| **A member set for each term and block of 8,192 sessions** | Chosen. A filter is an intersection of 1 KiB bitmaps, so no planner is needed: that query takes 4 to 7 ms. Writes go to the newest blocks. |
+
+A session only gains terms, and its summary keeps the sequence number behind each field, so arrival order does not matter. `outcome=aborted` is "has aborted, lacks committed". The tests compare searches of shuffled records with a plain scan. Indexing a million sessions took 87, 124 and 149 s, five to eight times the peak rate.
+
+## Command text
+
+Trigrams select candidates, and the stored text confirms them. The first version confirmed each candidate with a lookup and SQLite's `instr`. I expected false candidates to be rare, but a near miss of a common command makes over 100,000 of them.
+
+| Search with no match | Lookup and `instr` | Range scan and `bytes.Contains` |
+|---|---|---|
+| `uname -s -m` | 470 ms | 177 ms |
+| `ls -lh $(which ls -lh` | 476 ms | 192 ms |
+| `~`, which has no trigram | 1,736 ms | 221 ms |
+
+The two changes were measured only together. The scan costs more when candidates are sparse: a search with three filters went from 15 to 43 ms. A table of each block's distinct commands would shorten the scan further.
+
+## Uploads
+
+Reading each finished upload by session would be simplest. But some 350 uploads are interleaved at peak, so each 2 MiB extent would be read dozens of times (an estimate). The hasher therefore follows the tail with a cursor of its own, and reorders each session in memory. It saves no hash state. After a restart, at its memory limit or after a long silence, it reads that session again from its start.
+
+When the log began to store an upload only as wire bytes, the hasher had to decrypt SSH as well. It frees data as soon as a reference has used it, because thousands of sessions idle after their upload.
+
+The 375 MB/s benchmark failed on four cores, because the writer and three nodes share them with the index. Of 132 CPU seconds for 5.6 GB, the nodes' scans took 34, receiving them 24 (10 of them in the hasher), and indexing sessions 4. Copying batches that the projection left unchanged took up to 8, and was removed. The next run carried 163 MB/s instead of 137, but on a quieter host, so that gain is not established. Still open: each batch is sent by both of its nodes, and both cursors read the bulk extents.
+
+## Follower
+
+A table of events would give the Cowrie export a simple position, at the price of some 10,000 more rows a second and a position that a rebuild invalidates. The follower has its own log cursor instead, and uses the index only for sessions' addresses and for files.
+
+## Found by looking
+
+- Events as empty segments filled tshark's view with duplicate ACKs. They are now comments on the next packet.
+- Database rows carry column classes after their frame, which packets must leave out. Frames without text filled transcripts with hexadecimal, and are now hidden.
+- Doubled backslashes made commands unreadable, and single ones made `\x1b` ambiguous. Escapes now stand in angle quotes.
