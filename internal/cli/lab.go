@@ -20,8 +20,8 @@ func newLabCommand() *cobra.Command {
 		&cobra.Command{Use: "supervise", Hidden: true, RunE: func(command *cobra.Command, _ []string) error {
 			return lab.Supervise(command.Context(), *directory)
 		}},
-		&cobra.Command{Use: "learn", Hidden: true, RunE: func(command *cobra.Command, _ []string) error {
-			return lab.LearnPersona(command.Context(), *directory)
+		&cobra.Command{Use: "learn HOST", Hidden: true, Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
+			return lab.LearnPersona(command.Context(), *directory, arguments[0])
 		}})
 	return command
 }

@@ -17,9 +17,10 @@ import (
 
 // labFlags holds the flags that describe a lab.
 type labFlags struct {
-	options   lab.Options
-	rulesPath string
-	pacing    bool
+	options        lab.Options
+	rulesPath      string
+	attachmentPath string
+	pacing         bool
 }
 
 func addLabFlags(command *cobra.Command) *labFlags {
@@ -32,6 +33,7 @@ func addLabFlags(command *cobra.Command) *labFlags {
 	flags.IntVar(&f.options.FullCount, "full", 0, "number of full machines (default 2, or one per agent)")
 	flags.IntVar(&f.options.FullSessionLimit, "full-session-limit", 0, "sessions per full machine (default 100)")
 	flags.BoolVar(&f.options.Real, "real", false, "run OpenSSH and Postfix on the full machines; needs root")
+	flags.StringVar(&f.attachmentPath, "attach", "", "`file` that lists your own servers, which replace bundled decoys")
 	flags.StringVar(&f.rulesPath, "rules", "", "rules `file` that replaces the shipped rules")
 	flags.BoolVar(&f.pacing, "pacing", true, "delay cheap decoys' replies as a full machine would")
 	flags.DurationVar(&f.options.Sessions.FollowerDebt, "follower-debt", 0, "replay debt at which a session gets a follower")
@@ -44,6 +46,11 @@ func addLabFlags(command *cobra.Command) *labFlags {
 func (f *labFlags) buildOptions(directory string) (options lab.Options, err error) {
 	options = f.options
 	options.Directory, options.Sessions.DisablePacing = directory, !f.pacing
+	if f.attachmentPath != "" {
+		if options.Attachment, err = lab.LoadAttachment(f.attachmentPath); err != nil {
+			return options, err
+		}
+	}
 	if f.rulesPath == "" {
 		return options, nil
 	}

@@ -25,6 +25,8 @@ const (
 	socketFileName   = "lab.sock"
 	rulesFileName    = "lab-rules.yaml"
 	personaFileName  = "lab-persona.yaml"
+	// partialPersonaFileName holds the persona until all hosts are learned.
+	partialPersonaFileName = "lab-persona.partial.yaml"
 	// LogDirectoryName holds NAME.log for each node.
 	LogDirectoryName = "logs"
 )
@@ -50,6 +52,7 @@ func Generate(options Options) error {
 			return err
 		}
 	}
+	options.Directory = directory
 	plan, draft := planLab(options)
 	source, err := yaml.Dump(draft, yaml.WithIndent(2))
 	if err != nil {

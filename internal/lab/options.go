@@ -40,6 +40,9 @@ type Options struct {
 	FullSessionLimit int
 	// Real makes full machines run OpenSSH and Postfix.
 	Real bool
+	// Attachment is a result of LoadAttachment. Each of its protocols has one
+	// public address, unless CheapCounts gives it more.
+	Attachment Attachment
 
 	// Rules is the content of a rules file. The default is the shipped rules.
 	Rules    []byte
@@ -114,6 +117,12 @@ func (o Options) applyDefaults() Options {
 			o.CheapCounts[protocol] = 3
 		}
 	}
+	o.CheapCounts = maps.Clone(o.CheapCounts)
+	for _, host := range o.Attachment.Hosts {
+		for protocol := range host.Services {
+			o.CheapCounts[protocol] = cmp.Or(o.CheapCounts[protocol], 1)
+		}
+	}
 	return o
 }
 
@@ -136,7 +145,7 @@ func (o Options) validate() error {
 		}
 	}
 	for protocol := range o.CheapCounts {
-		if _, ok := serviceTemplates[protocol]; !ok {
+		if _, ok := o.Attachment.findService(protocol); !ok {
 			return fmt.Errorf("unknown protocol %q, expected one of %q", protocol, slices.Sorted(maps.Keys(serviceTemplates)))
 		}
 	}
@@ -144,6 +153,9 @@ func (o Options) validate() error {
 }
 
 func (o Options) validateHosts() error {
+	if len(o.Hosts) > 1 && len(o.Attachment.Hosts) > 0 {
+		return fmt.Errorf("the lab has %d machines, expected 1 with attached hosts", len(o.Hosts))
+	}
 	addresses := map[string]bool{}
 	for _, host := range o.Hosts {
 		if addresses[host.Address] {

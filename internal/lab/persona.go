@@ -1,13 +1,19 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"decoysplice/internal/atomicfile"
+	"decoysplice/internal/config"
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/machine"
 	"decoysplice/internal/persona"
@@ -33,38 +39,85 @@ var serviceTemplates = map[string]Service{
 	"s7comm":   {Protocol: "s7comm", Port: 102},
 }
 
+// personaOverrides lets load tests keep thousands of idle connections open before login.
+var personaOverrides = map[string]map[string]string{
+	"ssh":      {"max_startups": "10000", "login_grace_time": "600"},
+	"mysql":    {"login_timeout": "600"},
+	"postgres": {"login_timeout": "600"},
+}
+
 // ListAvailableProtocols returns the protocols that a lab on this machine can serve.
 func ListAvailableProtocols() []string {
 	return machine.ListAvailableProtocols(adapters.New(nil))
 }
 
-// LearnPersona records the persona of the lab in directory. It starts a full
-// machine of its own, so that a benchmark's injected faults do not become part
-// of the persona, and the learner's commands stay out of its journals.
-func LearnPersona(ctx context.Context, directory string) error {
-	plan, err := loadTopology(directory)
+// LearnPersona adds the protocols of the full host hostName to the persona of the
+// lab in directory. It runs in that host's network namespace.
+func LearnPersona(ctx context.Context, directory, hostName string) error {
+	deployment, err := config.Load(filepath.Join(directory, config.FileName))
 	if err != nil {
 		return err
 	}
-	accounts := []persona.Account{{Protocol: "ssh", User: "admin", Password: password}}
-	for _, protocol := range plan.Protocols {
-		if service := serviceTemplates[protocol]; service.User != "" {
-			accounts = slices.Insert(accounts, 0, persona.Account{Protocol: protocol, User: service.User, Password: service.Password})
+	host, err := deployment.FindDecoyHost(hostName)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(directory, partialPersonaFileName)
+	merged, err := persona.Load(path)
+	if err != nil {
+		return err
+	}
+	learned, err := learnHost(ctx, host, learn.Options{Name: personaName, Accounts: merged.Accounts, Overrides: personaOverrides})
+	if err != nil {
+		return err
+	}
+	for protocol := range learned.Latencies {
+		merged.Services[protocol] = learned.Services[protocol]
+	}
+	maps.Copy(learned.Latencies, merged.Latencies)
+	merged.Latencies = learned.Latencies
+	merged.Hostname, merged.BootTime = cmp.Or(merged.Hostname, learned.Hostname), cmp.Or(merged.BootTime, learned.BootTime)
+	return merged.Save(path)
+}
+
+// learnHost starts a full machine of its own for a bundled host, so that a
+// benchmark's injected faults do not become part of the persona, and the
+// learner's commands stay out of its journals.
+func learnHost(ctx context.Context, host config.DecoyHost, options learn.Options) (*persona.Persona, error) {
+	if host.External == nil {
+		options.Protocols, options.Real = host.Decoys[0].Protocols, host.Real
+		return learn.LearnLocal(ctx, options)
+	}
+	endpoints := map[string]learn.Endpoint{}
+	for protocol, service := range host.External.Services {
+		endpoint := learn.Endpoint{
+			Address: netip.AddrPortFrom(host.Address, service.Port).String(),
+			User:    cmp.Or(service.User, serviceTemplates[protocol].User), Password: service.Password,
+		}
+		err := waitForListener(ctx, endpoint.Address)
+		if err == nil && service.PrivateKeyFile != "" {
+			endpoint.PrivateKey, err = os.ReadFile(service.PrivateKeyFile)
+		}
+		if err != nil {
+			return nil, err
+		}
+		endpoints[protocol] = endpoint
+	}
+	return learn.LearnRemote(ctx, endpoints, options)
+}
+
+func waitForListener(ctx context.Context, address string) error {
+	for {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			return conn.Close()
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(startPollInterval):
 		}
 	}
-	learned, err := learn.LearnLocal(ctx, learn.Options{
-		Name: personaName, Accounts: accounts, Protocols: plan.Protocols, Real: plan.Real,
-		// Load tests keep thousands of idle connections open before login.
-		Overrides: map[string]map[string]string{
-			"ssh":      {"max_startups": "10000", "login_grace_time": "600"},
-			"mysql":    {"login_timeout": "600"},
-			"postgres": {"login_timeout": "600"},
-		},
-	})
-	if err != nil {
-		return err
-	}
-	return learned.Save(filepath.Join(directory, personaFileName))
 }
 
 var getPersona = rpc.Method[struct{}, []byte]{Path: "/v1/persona", Roles: []pki.Role{pki.RoleOperator}}
@@ -80,23 +133,65 @@ func (s *supervisor) obtainPersona(ctx context.Context) error {
 	if fileExists(path) {
 		return nil
 	}
-	source := s.plan.Nodes[slices.IndexFunc(s.plan.Nodes, func(node Node) bool { return node.Tier == decoy.Full })]
-	if source.HostIndex != s.hostIndex {
+	sources := s.listPersonaSources()
+	if len(sources) > 0 && sources[0].HostIndex != s.hostIndex {
 		return s.waitUntil(ctx, func() error {
-			content, err := getPersona.Call(ctx, s.peerClient, getSupervisorAddress(source.HostIndex), struct{}{})
+			content, err := getPersona.Call(ctx, s.peerClient, getSupervisorAddress(sources[0].HostIndex), struct{}{})
 			if err != nil {
-				return fmt.Errorf("fetch the persona from host %s: %w", source.Machine, err)
+				return fmt.Errorf("fetch the persona from host %s: %w", sources[0].Machine, err)
 			}
 			return atomicfile.Write(path, content, 0o644)
 		})
 	}
-	learner, err := s.table.startProcess("learn", s.network.namespaces[source.Name], "lab", "learn", "--dir", s.directory)
+	partialPath := filepath.Join(s.directory, partialPersonaFileName)
+	initial := persona.Persona{Version: persona.Version, Name: personaName, Accounts: listAccounts(s.plan.Services), Services: personaOverrides}
+	if err := initial.Save(partialPath); err != nil {
+		return err
+	}
+	for _, source := range sources {
+		if err := s.runLearner(ctx, source); err != nil {
+			return err
+		}
+	}
+	return os.Rename(partialPath, path)
+}
+
+// listPersonaSources returns the first full host of each built-in protocol.
+func (s *supervisor) listPersonaSources() []Node {
+	var sources []Node
+	remaining := slices.Collect(maps.Keys(serviceTemplates))
+	for _, node := range s.plan.Nodes {
+		host, err := s.deployment.FindDecoyHost(node.Name)
+		if err != nil || node.Tier != decoy.Full {
+			continue
+		}
+		isServed := func(protocol string) bool { return host.ServesProtocol(host.Decoys[0], protocol) }
+		if slices.ContainsFunc(remaining, isServed) {
+			sources, remaining = append(sources, node), slices.DeleteFunc(remaining, isServed)
+		}
+	}
+	return sources
+}
+
+func listAccounts(services []Service) []persona.Account {
+	var accounts []persona.Account
+	for _, service := range services {
+		if service.User != "" {
+			accounts = append(accounts, persona.Account{Protocol: service.Protocol, User: service.User, Password: service.Password})
+		}
+	}
+	return append(slices.Compact(accounts), persona.Account{Protocol: "ssh", User: "admin", Password: password})
+}
+
+func (s *supervisor) runLearner(ctx context.Context, source Node) error {
+	program := s.table.buildSubcommand("lab", "learn", "--dir", s.directory, source.Name)
+	learner, err := s.table.startProcess("learn", s.network.namespaces[source.Name], program)
 	if err != nil {
 		return err
 	}
 	select {
 	case <-ctx.Done():
-		return fmt.Errorf("learn the persona: %w", ctx.Err())
+		return fmt.Errorf("learn the persona from %s: %w", source.Name, ctx.Err())
 	case <-learner.exited:
 	}
 	if learner.status != 0 {

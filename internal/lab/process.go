@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -77,8 +79,24 @@ func (t *processTable) reapChildren() {
 	}
 }
 
-// startProcess runs the binary in its own process group, appending to NAME.log.
-func (t *processTable) startProcess(name string, network *networkNamespace, arguments ...string) (*process, error) {
+func (t *processTable) buildSubcommand(arguments ...string) *Program {
+	return &Program{Arguments: append([]string{t.binary}, arguments...)}
+}
+
+// findExecutable leaves a path with a slash to be resolved from p.Directory.
+func (p *Program) findExecutable() (string, error) {
+	if strings.Contains(p.Arguments[0], "/") {
+		return p.Arguments[0], nil
+	}
+	return exec.LookPath(p.Arguments[0])
+}
+
+// startProcess runs program in its own process group, appending to NAME.log.
+func (t *processTable) startProcess(name string, network *networkNamespace, program *Program) (*process, error) {
+	executable, err := program.findExecutable()
+	if err != nil {
+		return nil, fmt.Errorf("start %s: %w", name, err)
+	}
 	child := &process{name: name, logPath: filepath.Join(t.logDirectory, name+".log"), exited: make(chan struct{})}
 	log, err := openLog(child.logPath)
 	if err != nil {
@@ -93,9 +111,9 @@ func (t *processTable) startProcess(name string, network *networkNamespace, argu
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	pidfd := -1
-	attributes := &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{input.Fd(), log.Fd(), log.Fd()}, Sys: &syscall.SysProcAttr{Setpgid: true, PidFD: &pidfd}}
+	attributes := &syscall.ProcAttr{Dir: program.Directory, Env: os.Environ(), Files: []uintptr{input.Fd(), log.Fd(), log.Fd()}, Sys: &syscall.SysProcAttr{Setpgid: true, PidFD: &pidfd}}
 	err = namespace.Run(network.file, func() (err error) {
-		child.pid, err = syscall.ForkExec(t.binary, append([]string{t.binary}, arguments...), attributes)
+		child.pid, err = syscall.ForkExec(executable, program.Arguments, attributes)
 		return err
 	})
 	if err != nil {

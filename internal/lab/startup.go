@@ -24,7 +24,11 @@ const (
 func (s *supervisor) startNodes(ctx context.Context, rejoin bool) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	needsPersona := func(node Node) bool { return node.Role == string(pki.RoleProxy) || node.Tier == decoy.Cheap }
+	needsPersona := func(node Node) bool {
+		// An agent resets its attached hosts at once, which would interrupt the learner.
+		resetsHost := slices.ContainsFunc(s.plan.Nodes, func(host Node) bool { return host.Program != nil && host.Agent == node.Name })
+		return node.Role == string(pki.RoleProxy) || node.Tier == decoy.Cheap && node.Program == nil || resetsHost
+	}
 	if err := s.startLocalNodes(func(node Node) bool { return !needsPersona(node) }); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -201,7 +202,8 @@ func (s *supervisor) startNode(node Node) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.processes[node.Name].killProcess()
-	s.processes[node.Name], err = s.table.startProcess(node.Name, s.network.namespaces[node.Name], node.Role, "--config", s.deployment.Path, "--name", node.Name)
+	program := cmp.Or(node.Program, s.table.buildSubcommand(node.Role, "--config", s.deployment.Path, "--name", node.Name))
+	s.processes[node.Name], err = s.table.startProcess(node.Name, s.network.namespaces[node.Name], program)
 	return err
 }
 

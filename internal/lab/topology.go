@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/decoy"
@@ -38,6 +39,14 @@ type Node struct {
 	Agent  string     `json:"agent,omitempty"`
 	// Interface is the agent's end of the link.
 	Interface string `json:"interface,omitempty"`
+	// Program is what an attached host runs instead of the subcommand Role.
+	Program *Program `json:"program,omitempty"`
+}
+
+// Program is a command line with its working directory.
+type Program struct {
+	Arguments []string `json:"arguments"`
+	Directory string   `json:"directory"`
 }
 
 // Service is the public address of one cheap decoy, with its account.
@@ -61,6 +70,7 @@ type Status struct {
 type topology struct {
 	Version int `json:"version"`
 	Status
+	// Protocols lists what the bundled full machines serve.
 	Protocols      []string `json:"protocols"`
 	Real           bool     `json:"real"`
 	Hosts          []Host   `json:"hosts"`
@@ -84,24 +94,19 @@ func planLab(options Options) (topology, config.Deployment) {
 	p := planner{
 		options: options,
 		topology: topology{
-			Version: topologyVersion, Protocols: options.listProtocols(), Real: options.Real,
-			Hosts: options.Hosts, HostTunnelPort: options.HostTunnelPort, HostTunnelVNI: 1 + rand.IntN(1<<24-1),
+			Version: topologyVersion, Real: options.Real,
+			Protocols: slices.DeleteFunc(options.listProtocols(), func(name string) bool { return options.Attachment.replacesDecoys(decoy.Full, name) }),
+			Hosts:     options.Hosts, HostTunnelPort: options.HostTunnelPort, HostTunnelVNI: 1 + rand.IntN(1<<24-1),
 		},
 		deployment: config.Deployment{
 			Version: config.Version, ReturnTTL: options.ReturnTTL, Sessions: options.Sessions,
-			Personas: map[string]string{personaName: personaFileName}, Rules: rulesFileName,
+			Personas: map[string]string{personaName: personaFileName}, Rules: rulesFileName, Protocols: options.Attachment.Protocols,
 		},
 	}
 	p.addTrustedNodes()
 	p.addDecoyHosts(p.addCheapDecoys(), minCheapHostCount)
-	var machines []config.Decoy
-	for index := range options.FullCount {
-		machines = append(machines, config.Decoy{
-			Name: formatName("full", index), Tier: decoy.Full, Persona: personaName,
-			Protocols: p.topology.Protocols, SessionLimit: options.FullSessionLimit,
-		})
-	}
-	p.addDecoyHosts(machines, minFullHostCount)
+	p.addDecoyHosts(p.listFullMachines(), minFullHostCount)
+	p.addAttachedHosts()
 	return p.topology, p.deployment
 }
 
@@ -148,18 +153,20 @@ func (p *planner) placeNode(role pki.Role, index int) config.Node {
 // addCheapDecoys gives each cheap decoy one public address of each family.
 func (p *planner) addCheapDecoys() []config.Decoy {
 	var decoys []config.Decoy
-	for _, protocol := range p.topology.Protocols {
-		count, firstOffset := p.options.CheapCounts[protocol], len(decoys)+1
-		service := serviceTemplates[protocol]
+	for _, protocol := range p.options.listProtocols() {
+		count, firstOffset := p.options.CheapCounts[protocol], len(p.topology.Services)+1
+		service, _ := p.options.Attachment.findService(protocol)
 		for index := range count {
-			decoys = append(decoys, config.Decoy{Name: formatName(protocol, index), Tier: decoy.Cheap, Persona: personaName, Protocols: []string{protocol}})
+			if !p.options.Attachment.replacesDecoys(decoy.Cheap, protocol) {
+				decoys = append(decoys, config.Decoy{Name: formatName(protocol, index), Tier: decoy.Cheap, Persona: personaName, Protocols: []string{protocol}})
+			}
 			service.Address = offsetAddress(publicPrefix.Addr(), firstOffset+index)
 			service.Address6 = offsetAddress(publicPrefix6.Addr(), firstOffset+index)
 			p.topology.Services = append(p.topology.Services, service)
 		}
 		for _, prefix := range []netip.Prefix{publicPrefix, publicPrefix6} {
 			p.deployment.Services = append(p.deployment.Services, config.Service{
-				Addresses: config.AddressRange{First: offsetAddress(prefix.Addr(), firstOffset), Last: offsetAddress(prefix.Addr(), len(decoys))},
+				Addresses: config.AddressRange{First: offsetAddress(prefix.Addr(), firstOffset), Last: offsetAddress(prefix.Addr(), len(p.topology.Services))},
 				Persona:   personaName,
 				Ports:     map[uint16]string{service.Port: protocol},
 			})
@@ -168,27 +175,60 @@ func (p *planner) addCheapDecoys() []config.Decoy {
 	return decoys
 }
 
-// addDecoyHosts spreads the decoys of one tier over hosts, and those over agents.
+func (p *planner) listFullMachines() []config.Decoy {
+	if len(p.topology.Protocols) == 0 {
+		return nil
+	}
+	var machines []config.Decoy
+	for index := range p.options.FullCount {
+		machines = append(machines, config.Decoy{
+			Name: formatName("full", index), Tier: decoy.Full, Persona: personaName,
+			Protocols: p.topology.Protocols, SessionLimit: p.options.FullSessionLimit,
+		})
+	}
+	return machines
+}
+
+// addDecoyHosts spreads the decoys of one tier over hosts.
 func (p *planner) addDecoyHosts(decoys []config.Decoy, minHostCount int) {
-	tier, hostCount := decoys[0].Tier, min(len(decoys), max(minHostCount, len(p.agents)))
+	hostCount := min(len(decoys), max(minHostCount, len(p.agents)))
 	for index := range hostCount {
-		agentIndex := p.decoyHostCount % len(p.agents)
-		agent := p.agents[agentIndex]
-		_, address := getLinkAddresses(decoyLinkBase, p.decoyHostCount)
-		node := Node{
-			Name: formatName(string(tier)+"-host", index), Role: RoleDecoy, Machine: agent.Machine, HostIndex: agent.HostIndex,
-			Address: address, Tier: tier, Agent: agent.Name, Interface: fmt.Sprint(config.DecoyInterfacePrefix, p.decoyHostCount),
-		}
+		tier := decoys[index].Tier
 		host := config.DecoyHost{
-			Name: node.Name, Interface: node.Interface, Address: address, Port: decoyPort, Real: p.options.Real && tier == decoy.Full,
+			Name: formatName(string(tier)+"-host", index), Port: decoyPort, Real: p.options.Real && tier == decoy.Full,
 			InjectFile: p.options.StandIn.InjectFile, JournalDirectory: p.options.StandIn.JournalDirectory,
 		}
 		for decoyIndex := index; decoyIndex < len(decoys); decoyIndex += hostCount {
 			host.Decoys = append(host.Decoys, decoys[decoyIndex])
-			node.Decoys = append(node.Decoys, decoys[decoyIndex].Name)
 		}
-		p.decoyHostCount++
-		p.topology.Nodes = append(p.topology.Nodes, node)
-		p.deployment.Agents[agentIndex].Hosts = append(p.deployment.Agents[agentIndex].Hosts, host)
+		p.addDecoyHost(host, nil)
 	}
+}
+
+func (p *planner) addAttachedHosts() {
+	attachment := p.options.Attachment
+	for _, host := range attachment.Hosts {
+		p.addDecoyHost(config.DecoyHost{
+			Name: host.Name, External: attachment.buildExternal(host, p.options.Directory),
+			Decoys: []config.Decoy{{Name: host.Name, Tier: host.Tier, Persona: personaName}},
+		}, &Program{Arguments: host.Command, Directory: attachment.directory})
+	}
+}
+
+// addDecoyHost gives host a link to the next agent.
+func (p *planner) addDecoyHost(host config.DecoyHost, program *Program) {
+	agentIndex := p.decoyHostCount % len(p.agents)
+	agent := p.agents[agentIndex]
+	_, host.Address = getLinkAddresses(decoyLinkBase, p.decoyHostCount)
+	host.Interface = fmt.Sprint(config.DecoyInterfacePrefix, p.decoyHostCount)
+	node := Node{
+		Name: host.Name, Role: RoleDecoy, Machine: agent.Machine, HostIndex: agent.HostIndex,
+		Address: host.Address, Tier: host.Decoys[0].Tier, Agent: agent.Name, Interface: host.Interface, Program: program,
+	}
+	for _, member := range host.Decoys {
+		node.Decoys = append(node.Decoys, member.Name)
+	}
+	p.decoyHostCount++
+	p.topology.Nodes = append(p.topology.Nodes, node)
+	p.deployment.Agents[agentIndex].Hosts = append(p.deployment.Agents[agentIndex].Hosts, host)
 }
