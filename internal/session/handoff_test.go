@@ -168,3 +168,24 @@ func TestPacedTextPrecedesEndOfReply(t *testing.T) {
 	h.wait(h.lead)
 	h.expect("deliver $")
 }
+
+func TestCancelFollowsHeldTriggerToFullMachine(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.submit("trigger")
+	h.input("cancel", protocol.OutOfBand)
+	h.expect("open 1 full")
+	h.open(1)
+	h.expect("commit decoy1 handoff", "send 1 trigger", "send 1 cancel")
+}
+
+func TestCancelFollowsHeldReplyToFullMachine(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.submit("sleep")
+	h.expect("send 0 sleep")
+	h.output(0, "error", protocol.Unsupported|protocol.End)
+	h.expect("open 1 full")
+	h.input("cancel", protocol.OutOfBand)
+	h.expect()
+	h.open(1)
+	h.expect("send 1 sleep", "commit decoy1 handoff", "send 1 cancel")
+}

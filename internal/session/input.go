@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"decoysplice/internal/decoy"
@@ -20,6 +21,9 @@ type inputQueue struct {
 	messages []protocol.Message
 	size     int
 	head     headState
+	// outOfBand holds at most one input of each kind. They wait while the query
+	// that they cancel is held, or is being replayed after a failure.
+	outOfBand []protocol.Message
 	// activityTime is the time of the last dispatched input or delivered output.
 	activityTime time.Duration
 	halfClosed   bool
@@ -49,8 +53,8 @@ func (m *Machine) HandleInput(input protocol.Message) {
 	case !input.Has(protocol.OutOfBand):
 		m.inputs.messages = append(m.inputs.messages, input)
 		m.inputs.size += input.Size()
-	case m.primary != nil && m.primary.isOpen():
-		m.send(m.primary, input)
+	case !slices.ContainsFunc(m.inputs.outOfBand, func(queued protocol.Message) bool { return queued.Kind == input.Kind }):
+		m.inputs.outOfBand = append(m.inputs.outOfBand, input)
 	}
 }
 
@@ -78,6 +82,16 @@ func (m *Machine) dispatchInputs() {
 		queue.size -= input.Size()
 		m.effects.Consume(input)
 	}
+}
+
+func (m *Machine) dispatchOutOfBandInputs() {
+	if m.primary == nil || !m.primary.isOpen() || m.handoff.holding {
+		return
+	}
+	for _, input := range m.inputs.outOfBand {
+		m.send(m.primary, input)
+	}
+	m.inputs.outOfBand = nil
 }
 
 func (m *Machine) canDispatch(input protocol.Message) bool {

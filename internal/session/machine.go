@@ -85,6 +85,7 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 			m.advanceFailover()
 			m.manageVoters() // before a new entry makes every voter look late
 			m.dispatchInputs()
+			m.dispatchOutOfBandInputs()
 			m.decideVotes()
 			m.deliverOutputs()
 		}
