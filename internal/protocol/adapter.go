@@ -93,6 +93,10 @@ type Value struct {
 // output, reply lines and result columns.
 const ValueText = "text"
 
+// ValueContent names a piece of a transferred file or of terminal echo. Its
+// replacement must have the same size.
+const ValueContent = "content"
+
 // Host is the proxy as an attacker-facing adapter sees it, for one connection.
 // The net.Conn given to Accept logs what is read, and its Write waits until
 // that and all recorded events are durable.
@@ -107,6 +111,12 @@ type Host interface {
 	Pace(phase persona.Phase, start time.Time)
 	// Inject submits an OutOfBand input from any goroutine.
 	Inject(input Message)
+}
+
+// Replica is a Host that shares its public addresses with other proxies.
+type Replica interface {
+	// GetProxyIndex returns the index of this proxy, and the number of proxies.
+	GetProxyIndex() (index, count int)
 }
 
 // Login is the outcome of the attacker's handshake.

@@ -206,6 +206,7 @@ func (c *comparison) findSpans(name string, line annotatedText) []span {
 		}
 	}
 	return slices.DeleteFunc(spans, func(candidate span) bool {
-		return len(selectOverlapping(line.opaque, line.offset+candidate.start, line.offset+candidate.end)) > 0
+		isKnownToken := candidate.reference && candidate.valueType.Check == checkToken
+		return !isKnownToken && len(selectOverlapping(line.opaque, line.offset+candidate.start, line.offset+candidate.end)) > 0
 	})
 }

@@ -49,7 +49,7 @@ func (v *Verifier) TranslateOutput(output protocol.Message) protocol.Message {
 	}
 	current := translation{identifiers: &v.identifiers, direction: protocol.Output, selected: v.getChannelRules(output.Channel)}
 	data := v.translateData(&current, output)
-	if output.Has(protocol.Stream) {
+	if output.Has(protocol.Stream) && !output.Has(protocol.Opaque) {
 		data = v.translateSplitTokens(output, data)
 	}
 	output.Data, output.Fields = data, current.relocateFields(output.Fields, len(data)-len(output.Data))
@@ -59,11 +59,8 @@ func (v *Verifier) TranslateOutput(output protocol.Message) protocol.Message {
 // HasTranslation reports whether any identifier differs between the two sides.
 func (v *Verifier) HasTranslation() bool { return v.identifiers.hasTranslation() }
 
-// canTranslate is true for an Opaque frame, which can have a named value, such
-// as a file handle, beside its contents.
 func (v *Verifier) canTranslate(message protocol.Message) bool {
-	isOpaqueStream := message.Has(protocol.Opaque) && message.Has(protocol.Stream)
-	return v.identifiers.hasTranslation() && message.Kind >= protocol.FirstKind && !isOpaqueStream
+	return v.identifiers.hasTranslation() && message.Kind >= protocol.FirstKind
 }
 
 func isOpaqueText(message protocol.Message, value protocol.Value) bool {
@@ -75,6 +72,9 @@ func (v *Verifier) translateData(current *translation, message protocol.Message)
 	return v.codec.Rewrite(current.direction, message, func(value protocol.Value) []byte {
 		if isOpaqueText(message, value) {
 			return value.Data
+		}
+		if value.Name == protocol.ValueContent {
+			return v.translateContent(current.direction, value.Data)
 		}
 		return current.translateValue(value.Name, text.selectRange(value.Data))
 	}).Data

@@ -17,7 +17,7 @@ func newTranslatingLeg(t testing.TB) *leg {
 	current := newLeg(t)
 	current.requireMatch("sleep 300 & echo $! >/tmp/job.pid; cat /tmp/job.pid", "<pid:4312>\n", "50000\n")
 	current.requireMatch("mktemp -d", "/tmp/tmp.AAAAAAAAAA\n", "/tmp/tmp.BBBBBBBBBB\n")
-	current.requireMatch("R=$RANDOM; echo $R", "<random:6316>\n", "29999\n")
+	current.requireMatch("R=$RANDOM; echo $R > /tmp/seed; echo $R", "<random:6316>\n", "29999\n")
 	return current
 }
 
@@ -26,7 +26,7 @@ func TestTranslateInputReplacesIdentifiers(t *testing.T) {
 	for _, command := range []string{
 		"kill 4312", "kill -9 77 4312", "kill -s TERM 4312 && echo ok", "kill -- -4312", "/bin/kill -0 '4312'", "wait 4312", "ps 4312",
 		"ps -p 4312 -o comm=", "ps -o comm= -fp 1,4312", "ps aux | grep 4312", "cat /proc/4312/cmdline", "renice 5 -p 4312", "P=4312; kill $P",
-		"cd /tmp/tmp.AAAAAAAAAA/x", "ls /tmp/d6316",
+		"cd /tmp/tmp.AAAAAAAAAA/x", "ls /tmp/d6316", "ls f6316.sh", "test $R = 6316", `[ "$P" -eq 4312 ]`,
 	} {
 		input, expected := newTranslatingLeg(t).translateCommand(command), replacer.Replace(command)
 		if input.Command != expected || string(input.Data) != expected || !input.Has(protocol.Translated) {
@@ -50,6 +50,8 @@ func TestTranslateOutput(t *testing.T) {
 	for _, current := range []replyCase{
 		{"echo $!", "4312\n", "50000\n"},
 		{"pwd; echo $P $R", "/tmp/tmp.AAAAAAAAAA\n4312 6316\n", "/tmp/tmp.BBBBBBBBBB\n50000 29999\n"},
+		{"printenv R", "6316\n", "29999\n"},
+		{"cat seed", "6316\n", "29999\n"},
 		{"cat /tmp/job.pid", "4312\n", "50000\n"},
 		{"ls", "\x1b[01;34mtmp.AAAAAAAAAA\x1b[0m\r\n", "\x1b[01;34mtmp.BBBBBBBBBB\x1b[0m\r\n"},
 		{"ls /proc/4312/x", "ls: cannot access '/proc/4312/x'\n", "ls: cannot access '/proc/50000/x'\n"},
@@ -68,8 +70,8 @@ func TestTranslateOutput(t *testing.T) {
 	}
 }
 
-func TestOpaqueDataAndKeysAreNotTranslated(t *testing.T) {
-	const text = "kill 4312 tmp.AAAAAAAAAA tmp.BBBBBBBBBB"
+func TestBinaryDataAndKeysAreNotTranslated(t *testing.T) {
+	const text = "kill 4312 tmp.AAAAAAAAAA\x00 tmp.BBBBBBBBBB"
 	current, opaque, keys := newTranslatingLeg(t), newStream(text), newStream(text)
 	opaque.Flags |= protocol.Opaque
 	keys.Flags |= protocol.Interactive
@@ -89,7 +91,7 @@ func TestHandleOfOpaqueWriteIsTranslated(t *testing.T) {
 		data := append([]byte{0, 0, 0, byte(13 + len(rest)), packetType, 0, 0, 0, 1, 0, 0, 0, 4, 0, 0, 0, handle}, rest...)
 		return protocol.Message{Kind: shell.KindSFTP, Flags: flags, Data: data}
 	}
-	const handleReply, writeRequest, contents = 102, 6, "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x0aAAAAAAAAAA"
+	const handleReply, writeRequest, contents = 102, 6, "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x0b\x00AAAAAAAAAA"
 	current := newTranslatingLeg(t)
 	exchange := verify.Exchange{Expected: []protocol.Message{newPacket(0, handleReply, 0, "")}, Actual: []protocol.Message{newPacket(0, handleReply, 7, "")}}
 	if divergence := current.Compare(exchange); divergence != nil {

@@ -37,11 +37,16 @@ type Verifier struct {
 	lags        lagRange
 	carriers    []*rule
 	channels    map[uint32]channelContext
+	// uploadDivergence is set once the decoy has a file that lacks a translation.
+	uploadDivergence *Divergence
 }
 
 // Compare returns nil if the replies of exchange match. Only then does it add
 // their identifiers to the map.
 func (v *Verifier) Compare(exchange Exchange) *Divergence {
+	if v.uploadDivergence != nil {
+		return v.uploadDivergence
+	}
 	v.lags.include(exchange.Lag-exchange.LagUncertainty, exchange.Lag+exchange.LagUncertainty)
 	if count := len(exchange.Actual); count > 0 {
 		v.trackOutput(exchange.Actual[count-1])

@@ -19,7 +19,7 @@ const (
 )
 
 // Codec implements protocol.Codec for shell messages. File contents and
-// terminal echo are never values; the handle of an Opaque SFTP request is one.
+// terminal echo are protocol.ValueContent, and keys are no value.
 // The value of a terminal's Enter key is its Command. When a Command changes,
 // the result has the Translated flag.
 type Codec struct{}
@@ -41,10 +41,14 @@ func rewriteText(message protocol.Message, replace func(protocol.Value) []byte) 
 		line := replace(protocol.Value{Name: protocol.ValueText, Data: []byte(message.Command)})
 		return replaceCommand(message, string(line))
 	}
-	if message.Has(protocol.Opaque | protocol.Interactive) {
+	if message.Has(protocol.Interactive) {
 		return message
 	}
-	text := replace(protocol.Value{Name: protocol.ValueText, Data: message.Data})
+	name := protocol.ValueText
+	if message.Has(protocol.Opaque) {
+		name = protocol.ValueContent
+	}
+	text := replace(protocol.Value{Name: name, Data: message.Data})
 	if bytes.Equal(text, message.Data) {
 		return message
 	}

@@ -109,3 +109,16 @@ func TestOnlyAmbiguousPromptsWait(t *testing.T) {
 		})
 	}
 }
+
+func TestTranslatedLineIsCorrectedWhileProgramReads(t *testing.T) {
+	var state terminal
+	state.processInput(protocol.Message{Data: []byte("cd old")})
+	enter := state.processInput(protocol.Message{Flags: protocol.Submit | protocol.Translated, Data: []byte("\r"), Command: "cd newer"})
+	if expected := "\x7f\x7f\x7fnewer\r"; string(enter.Data) != expected {
+		t.Errorf("the keys are %q, expected %q", enter.Data, expected)
+	}
+	state.processOutput([]byte("cd old\b \b\b \b\b \bnewer\r\n"))
+	if output := state.takeOutput(); len(output) != 2 || string(output[0].Data)+string(output[1].Data) != "cd old\r\n" {
+		t.Errorf("the echo is %+v, expected the typed line alone", output)
+	}
+}

@@ -41,14 +41,14 @@ const (
 const sftpHeaderSize = 9
 
 // A layout has one letter for each element that follows the request id: t is a
-// text, h a handle, l a long name, u a uint32 and a an attribute block.
-// Elements after the last value are omitted.
+// text, c file contents, h a handle, l a long name, u a uint32 and a an attribute
+// block. Elements after the last value are omitted.
 var (
 	sftpLayouts = [256]string{
-		sftpOpen: "tua", sftpClose: "h", sftpRead: "h", sftpWrite: "h", sftpLstat: "t", sftpFstat: "h",
+		sftpOpen: "tua", sftpClose: "h", sftpRead: "h", sftpWrite: "huuc", sftpLstat: "t", sftpFstat: "h",
 		sftpSetstat: "ta", sftpFsetstat: "ha", sftpOpendir: "t", sftpReaddir: "h", sftpRemove: "t",
 		sftpMkdir: "ta", sftpRmdir: "t", sftpRealpath: "t", sftpStat: "t", sftpRename: "tt",
-		sftpReadlink: "t", sftpSymlink: "tt", sftpStatus: "ut", sftpHandle: "h", sftpAttrs: "a",
+		sftpReadlink: "t", sftpSymlink: "tt", sftpStatus: "ut", sftpHandle: "h", sftpData: "c", sftpAttrs: "a",
 	}
 	sftpExtensionLayouts = map[string]string{
 		"posix-rename@openssh.com": "tt", "hardlink@openssh.com": "tt", "statvfs@openssh.com": "t",
@@ -123,6 +123,8 @@ func (p *sftpPacket) readLayout(layout string) {
 		switch number := p.readUint32(); element {
 		case 't':
 			p.readValue(protocol.ValueText, int(number))
+		case 'c':
+			p.readValue(protocol.ValueContent, int(number))
 		case 'h':
 			p.readValue(ValueHandle, int(number))
 		case 'l':

@@ -48,11 +48,7 @@ func ParseSFTPOperation(data []byte) SFTPOperation {
 		operation.Action, operation.Handle = SFTPClose, packet.getString(0)
 	case sftpWrite:
 		operation.Action, operation.Handle = SFTPWrite, packet.getString(0)
-		operation.Offset = uint64(packet.readUint32())<<32 | uint64(packet.readUint32())
-		operation.Data = packet.readBytes(int(packet.readUint32()))
-	}
-	if packet.isMalformed {
-		return SFTPOperation{}
+		operation.Offset, operation.Data = binary.BigEndian.Uint64(data[packet.values[0].end:]), packet.values[1].formatText(data)
 	}
 	return operation
 }

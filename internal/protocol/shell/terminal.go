@@ -64,6 +64,10 @@ type terminal struct {
 	typeAhead []byte    // keys sent in phaseRunning whose echo is outstanding
 	sentinel  byte      // if not 0, its echo starts phaseRetyping
 
+	// isSubmitted is set once a line was sent since the prompt.
+	isSubmitted bool
+	correction  lineCorrection
+
 	// deadline is when an ambiguous state is resolved. The caller maintains it.
 	deadline time.Time
 }
@@ -73,14 +77,17 @@ func (t *terminal) processInput(input protocol.Message) protocol.Message {
 	if len(t.partialMark) == 0 {
 		t.resolveAmbiguity()
 	}
-	if t.phase != phaseEditing {
-		// The keys go to a program, perhaps into a file, so they are not retyped.
+	typed := t.correction.trackKeys(input)
+	if t.phase != phaseEditing || t.isSubmitted {
+		if input.Has(protocol.Translated) {
+			input.Data = append(t.correction.buildKeys(typed, input.Command), input.Data...)
+		}
 		if !input.Has(protocol.Submit) && len(t.typeAhead)+len(input.Data) <= maxTypeAheadSize {
 			t.typeAhead = append(t.typeAhead, input.Data...)
 		}
 		return input
 	}
-	t.hasKeys = true
+	t.hasKeys, t.isSubmitted = true, input.Has(protocol.Submit)
 	for _, key := range input.Data {
 		t.typedKeys[key] = true
 	}
@@ -112,7 +119,7 @@ func (t *terminal) processOutput(data []byte) {
 	if len(t.partialMark) > 0 {
 		data = slices.Concat(t.partialMark, data)
 	}
-	data, t.partialMark = cutPartialMark(data)
+	data, t.partialMark = cutPartialMark(t.correction.removeEchoes(data))
 	for len(data) > 0 {
 		switch t.phase {
 		case phaseRunning:
@@ -256,7 +263,7 @@ func (t *terminal) endExchange() {
 	t.output[len(t.output)-1].Flags |= protocol.End
 	t.prompt, t.isMarked = string(t.lastLine), t.phase == phasePrompting
 	t.phase, t.lastLine, t.typeAhead = phaseEditing, t.lastLine[:0], nil
-	t.hasKeys, t.typedKeys = false, [256]bool{}
+	t.hasKeys, t.isSubmitted, t.typedKeys, t.correction.echoes = false, false, [256]bool{}, nil
 }
 
 func (t *terminal) emitData(data []byte, flags protocol.Flags) {

@@ -30,3 +30,11 @@ rules:
   - keywords: [uptime]
     command: '(?i)status\b.*''uptime'''
     fields: ['^{seconds}$']
+  - keywords: [status]
+    command: '(?i)^\s*show\s+(?:\w+\s+)?status\s+like\s+''(?:bytes|questions|queries|connections)[\w%]*''\s*;?\s*$'
+    fields: ['^{gauge}$']
+  - keywords: [now]
+    fields: ['^{compact_timestamp}$']
+  - keywords: [md5, sys_guid, uuid_short]
+    command: '(?i)^\s*select\s+(?:md5\(rand\(\)\)|sys_guid\(\)|uuid_short\(\))\s*;?\s*$'
+    fields: ['^{random_text}$']

@@ -35,8 +35,18 @@ rules:
   # These times are constant for one server, so they identify it.
   - except: '(?i)pg_postmaster_start_time|pg_conf_load_time|pg_control_|pg_stat_file|stats_reset'
     fields: ['^{row_timestamp}(?:[+-]\d\d(?::\d\d)?)?$']
-  - keywords: [current_time, localtime]
+  - keywords: [current_time, localtime, now]
     fields: ['^{sql_time}(?:[+-]\d\d(?::\d\d)?)?$']
+  - keywords: [timeofday, now]
+    fields: ['^\w{3} \w{3} \d\d {sql_time} \d{4} \w+$', '"{timestamp}[+-]\d\d:\d\d"']
+  - keywords: [explain]
+    fields: ['\(actual time={gauge}\.\.{gauge} rows=', '^(?:Planning|Execution) Time: {gauge} ms$']
+  - keywords: [md5]
+    command: '(?i)^\s*select\s+md5\(random\(\)::text\)\s*;?\s*$'
+    fields: ['^{random_text}$']
+  - keywords: [pg_stat_activity]
+    command: '(?i)^\s*select\s+\*\s+from\s+pg_stat_activity\b[^;]*;?\s*$'
+    fields: ['^{client_port}$']
   - keywords: [epoch]
     command: '(?i)\b(?:now|(?:current|clock|statement|transaction)_timestamp)\b'
     fields: ['^{epoch}$']

@@ -7,7 +7,9 @@ protocol: ssh
 types:
   # Running, sleeping or waiting for I/O. Stopped and zombie are lasting states.
   process_state: {check: shape, pattern: '[RSD]'}
-  nanoseconds: {check: shape, pattern: '\d{9}', same_length: true}
+  # Address space layout randomization moves these.
+  memory_address: {check: shape, pattern: '[0-9a-f]{12}', same_length: true}
+  transfer_rate: {check: shape, pattern: '[\d.e-]+ s, [\d.]+ [kMGT]?B/s'}
   byte_size: {check: shape, pattern: '\d+\.\d [KMGT]?i?B'}
   inode: {check: identifier, pattern: '\d+', range: [1, 9223372036854775807]}
   # The minor number that the kernel assigns to an overlayfs or tmpfs mount.
@@ -16,12 +18,16 @@ types:
 
 definitions:
   # Leading commands that print nothing.
-  start: '^\s*(?:(?:(?:cd|mkdir|touch|sleep|unset) [^;|&\n]*|(?:export +)?\w+=(?:\$\([^()]*\)|[^\s;|&]*) *)(?:;|&&?)\s*)*'
+  start: '^\s*(?:(?:(?:cd|mkdir|touch|(?:nohup )?sleep|unset) (?:[^;|&\n]|>&)*|(?:export +)?\w+=(?:\$\([^()]*\)|[^\s;|&]*) *)(?:;|&&?)\s*)*'
   # Arguments, and filters that only select whole lines.
   arguments: '(?: [^;|&`$\n]*)?'
   end: '(?: *\| *(?:head|tail|grep)(?: +(?:-[invE]|-?\d+|-n\d+|["''^]*\w+["'':]*))*)*\s*;?\s*$'
+  # Commands that never print a line of digits alone.
+  wordy: '(?:(?:whoami|id|pwd|hostname|uname(?: -\w+)?|uptime|date|wait) *(?:;|&&|$)\s*)*'
+  pid_variable: '"?\$(?:[$!]|PPID|BASHPID)"?'
   # Literal text with no digit.
   label: '[^\d;|&`$\\<>*?\n]*'
+  variable_comparison: '\$\{?[\w$!]+\}?"? +(?:[!=]?=|-eq|-ne) +["'']?'
   awk_gauges: '[ ,]+\$[3-7]'
   mode: '[-dlcbps][-rwxsStT]{9}[.+]?'
   terminal: '\?|pts/\d+|tty\w+'
@@ -38,14 +44,35 @@ rules:
 
   # Clocks.
   - keywords: [date]
-    except: '\bdate\b[^;|&]* (?:-[a-zA-Z]*[drf]|--date|--reference|--file)'
-    fields: ['(?:^|[\s=:]){date}(?: [+-]\d{4})?$', '^{timestamp}(?:[+-]\d\d:\d\d|Z)?$', '^{epoch}$', '^{epoch}{nanoseconds}$', '^{time_of_day}$']
+    except: '\bdate\b[^;|&]* (?:-[uR]*[drf]|--date|--reference|--file)'
+    fields:
+      - '\b{date}'
+      - '\b{timestamp}(?:,{second_fraction})?'
+      - '\b{compact_timestamp}\b'
+      - '\b{epoch}{second_fraction}?\b'
+      - '(?:^|[\s=\[]){time_of_day}(?:\.{second_fraction})?(?:$|[\s\]])'
+  - keywords: ['%N']
+    command: '{start}date +\+%N{end}'
+    fields: ['^{second_fraction}$']
+  - keywords: [python3, perl]
+    command: '\btime\b'
+    fields: ['^{epoch}$']
   - keywords: [$EPOCHSECONDS, $EPOCHREALTIME]
     fields: ['^{epoch}$']
   - keywords: [uptime, w, top]
-    fields: ['^(?:top -)? {time_of_day} up +{uptime}, +\d+ users?, +load average: {gauge...}$', '^up {uptime}$']
+    fields: ['^(?:top -)? ?{time_of_day} up +{uptime}, +\d+ users?, +load average: {gauge...}$', '^up {uptime}$']
   - keywords: [/proc/uptime]
     fields: ['^{seconds} {duration}$']
+  - keywords: [/proc/uptime]
+    command: '{start}(?:cat /proc/uptime *\| *)?(?:cut -d\S*(?: [''"])? -f ?1|awk ''\{ *print \$1 *\}'')(?: /proc/uptime)?{end}'
+    fields: ['^{seconds}$']
+  - keywords: [uptime]
+    command: '{start}uptime *\|[^;&]*$'
+    fields: ['^ ?{time_of_day}(?: up +{uptime})?$', '^(?: *load average:)? ?{gauge}, {gauge}, {gauge}$']
+  - keywords: [dd]
+    fields: ['^\d+ bytes .*copied, {transfer_rate}$']
+  - keywords: [times]
+    fields: ['^0m{gauge}s 0m{gauge}s$']
   - keywords: [time]
     fields: ['^(?:real|user|sys)[\t ]{duration}$']
 
@@ -87,8 +114,24 @@ rules:
   - keywords: [/proc/stat]
     fields: ['^(?:cpu\d*|intr|ctxt|processes|procs_running|procs_blocked|softirq) +{gauge...}$']
   - keywords: [vmstat]
-    command: '{start}vmstat(?: +\d+)*{end}'
+    command: '{start}vmstat(?: +(?:\d+|-[aw]))*{end}'
     fields: ['^ *{gauge...}$']
+  - keywords: [vmstat]
+    fields: ['^ *{gauge} (?:K (?:used|active|inactive|free|buffer|swap) \w+|.* cpu ticks|pages \w+ (?:in|out)|interrupts|CPU context switches|forks)$']
+  - keywords: [/proc/meminfo]
+    command: '{start}awk +''/\^?Mem(?:Free|Available):?/ *\{ *print +\$2 *\}'' /proc/meminfo{end}'
+    fields: ['^{gauge}$']
+  - keywords: [/proc/loadavg]
+    command: '{start}(?:cat /proc/loadavg *\| *(?:cut|awk) [^;|&/]*|(?:cut|awk) [^;|&/]*/proc/loadavg){end}'
+    fields: ['^{gauge...}$']
+  # Kernel counters.
+  - keywords: [/proc/vmstat, /proc/interrupts, /proc/softirqs, /proc/diskstats, /io]
+    command: '{start}(?:cat|head|tail)(?: +-?n? ?\d+)? /proc/(?:vmstat|interrupts|softirqs|diskstats|self/io){end}'
+    fields: ['^ *\d+ +\d+ [a-z][\w-]* {gauge...}$', '^[a-z]\w* {gauge}$', '^ *\w+: +{gauge...}(?:  |$)']
+  - keywords: [file-nr]
+    fields: ['^{gauge}\t0\t\d+$']
+  - keywords: [/proc/pressure/]
+    fields: ['^(?:some|full) avg10={gauge} avg60={gauge} avg300={gauge} total={gauge}$']
   - keywords: [df]
     fields: ['^\S+ +(?:[a-z]\S* +)?\d\S* +{gauge} +{gauge} +{gauge} /']
     auto_width: true
@@ -98,6 +141,10 @@ rules:
     fields:
       - '^\S+ +{pid} +{gauge} +{gauge} +{gauge} +{gauge} {terminal} +(?:{process_state}|[A-Zt])\S* +(?:{time_of_day}|\w+) +{duration} '
       - '^\S+ +{pid} +{pid} +{gauge} (?:{time_of_day}|\w+) {terminal} +{duration} '
+      # The formats -F, -l and j.
+      - '^\S+ +{pid} +{pid} +{gauge} +{gauge} +{gauge} +{gauge} (?:{time_of_day}|\w+) {terminal} +{duration} '
+      - '^\d (?:{process_state}|[A-Zt]) +\d+ +{pid} +{pid} +{gauge} +\d+ +-?\d+ - *{gauge} \S+ +{terminal} +{duration} '
+      - '^ *{pid} +{pid} +{pid} +{pid} {terminal} +(?:-1|{pid}) (?:{process_state}|[A-Zt])\S* +\d+ +{duration} '
       - '^ *{pid} {terminal} +(?:(?:{process_state}|[A-Zt])\S* +)?{duration} '
     right_aligned: true
   - keywords: [ps]
@@ -108,6 +155,21 @@ rules:
     command: '{start}ps(?: +-[eA]| +-?ax?| +-p *[\w$!,]+)* +-?[eAax]*o *p?pid=?,p?pid=?(?:,[\w%=,]+)?(?: +-p *[\w$!,]+)?{end}'
     fields: ['^ *\d+ +{pid}(?: |$)']
     right_aligned: true
+  - keywords: [ps]
+    command: '{start}ps +-?[eAax]*o *user,pid(?:,ppid)?,(?:comm|cmd|args|command){end}'
+    fields: ['^\S+ +{pid...} ']
+    right_aligned: true
+  - keywords: [ps]
+    command: '{start}ps +-?[eAax]*o *pid(?:,(?:rss|vsz|[p%]cpu|[p%]mem))+,(?:comm|cmd|args|command){end}'
+    fields: ['^ *\d+ +{gauge...} ']
+  - keywords: [ps, jobs]
+    command: '{start}(?:jobs -p|ps +(?:aux|-ef)(?: *\| *grep{arguments})* *\| *awk +''\{ *print +\$2 *\}''){end}'
+    fields: ['^{pid}$']
+  - keywords: [$$, $!, $PPID, $BASHPID]
+    command: '{start}{wordy}(?:(?:ba)?sh -c '')?(?:echo|printf [''"]%[ds]\\n[''"])(?: +{pid_variable})+''? *(?:;|&&|$)\s*{wordy}$'
+    fields: ['^{pid...}$']
+  - keywords: [ldd, /maps]
+    fields: ['^\t.* \(0x0000{memory_address}\)$', '^{memory_address}-{memory_address} [-r][-w][-x][ps] ']
   - keywords: [top]
     fields:
       - '^Tasks: +\d+ total, +{gauge} running, +{gauge} sleeping,'
@@ -136,13 +198,19 @@ rules:
       - '^(?:Vm(?:Peak|Size|HWM|RSS|Data|PTE)|Rss\w+):\t *{gauge} kB$'
       - '^SigQ:\t{gauge}/'
       - '^(?:non)?voluntary_ctxt_switches:\t{gauge}$'
-      - '^{mode} .*(?: -> /proc/| /proc/self -> ){pid}(?:/fd)?$'
+      - '^{mode} .*(?: /proc/| /proc/self -> ){pid}(?:/fd)?$'
       - '^{mode} .* -> ''?(?:pipe|socket):\[{inode}\]''?$'
     input: ['/proc/{pid}\b']
     references: ['^{pid} \(.*\) [A-Zt] {pid} {pid} {pid} ']
   - keywords: [/proc]
     command: '\bls(?: +-\w+)* +/proc/?(?:$|[ ;|&])'
     references: ['^\s*{pid...}(?:\s+[a-z]|$)', '^dr-xr-xr-x .* {pid}$']
+  - keywords: [/proc]
+    command: '{start}ls +/proc/?{end}'
+    fields: ['^{pid}$']
+  - keywords: [/statm]
+    command: '{start}cat /proc/\S+/statm{end}'
+    fields: ['^{gauge...}$']
   - keywords: [$, pgrep, pidof, pstree, jobs, lsof, fuser]
     command: '\b(?:echo|printf)\b[^;|&]*\$\{?(?:[$!]|PPID|BASHPID)|\b(?:pgrep|pidof|pstree|jobs|lsof|fuser)\b'
     references: ['\b{pid}\b']
@@ -155,6 +223,11 @@ rules:
     references: ['/[\w./-]*?{pid}\b']
   - keywords: [env, printenv, set, export]
     references: ['^(?:declare -x )?\w+="?{pid}"?$', '^(?:declare -x )?\w+="?{random}"?$']
+  - keywords: [printenv]
+    command: '{start}printenv{arguments}{end}'
+    references: ['^{pid}$', '^{random}$']
+  - keywords: [test, '[']
+    input: ['{variable_comparison}{pid}\b', '{variable_comparison}{random}\b']
   - keywords: [kill, wait, disown, renice]
     input:
       - '\bkill(?: +-[sn] +\w+| +-[\w-]+)* +["'']?{pid...}\b'
@@ -203,6 +276,16 @@ rules:
   - keywords: [mktemp]
     command: '{start}mktemp{arguments}[ ./_-]X{6,}{end}'
     fields: ['^(?:\S*[./_-])?{temp_name}$']
+  - keywords: [mktemp]
+    command: '{start}mktemp{arguments}[ ./_-]X{6,}\.\w{1,5}{end}'
+    fields: ['^(?:\S*[./_-])?{temp_name}\.\w{1,5}$']
+  - keywords: [/dev/urandom, openssl]
+    command: '^\s*(?:head -c ?\d+ /dev/urandom *\| *(?:base64|md5sum|sha\d+sum|xxd -p|od -An -tx1)|openssl rand -(?:hex|base64) \d+){end}'
+    fields: ['^ ?{random_text}(?:=*|  -)$']
+  - keywords: [$RANDOM]
+    command: '^\s*(?:echo \$RANDOM *(?:;|&&|$)\s*)+$'
+    fields: ['^{random}$']
+    transient: true
   - keywords: [random/uuid, uuidgen]
     except: 'boot_id|machine-id|product_uuid|blkid|lsblk|findmnt|by-uuid|fstab|random/\*'
     fields: ['^(?:\w+[=:] ?)?{uuid}$']
@@ -213,6 +296,8 @@ rules:
   # A file name that was built from $RANDOM.
   - keywords: [/tmp/, /dev/shm/]
     input: ['/(?:tmp|shm)/[A-Za-z._/-]*{random}\b']
+  - keywords: [ls, cd, cat, rm, cp, mv, chmod, stat, sh, bash, ./]
+    input: ['(?:^| )[./]*[A-Za-z_][A-Za-z._/-]*{random}(?:\.\w+)?(?:$|[ ;/])']
   - keywords: [ls, find, pwd, cd]
     references: ['/(?:tmp|shm)/[A-Za-z._/-]*{random}\b', '(?:^| )[A-Za-z._-]+{random}(?:\.\w+)?(?:  |$)']
 
@@ -230,6 +315,13 @@ rules:
       - '",pid={pid},fd='
     unordered_rows: '^(?:\w+ +)?(?:LISTEN|UNCONN|ESTAB|[A-Z]+-WAIT\S*) '
     auto_width: true
+  - keywords: [ss, sockstat]
+    fields:
+      - '^(?:Total:|sockets: used) {gauge}$'
+      - '^TCP: +{gauge} \(estab \d+, closed {gauge}, orphaned {gauge}, timewait {gauge}\)$'
+      - '^(?:TCP|UDP): inuse \d+ (?:orphan {gauge} tw {gauge} alloc {gauge} )?mem {gauge}$'
+  - keywords: [ping]
+    fields: [' ttl=\d+ time={gauge} ms$', ' packet loss, time {gauge}ms$', '^rtt \S+ = {gauge}/{gauge}/{gauge}/{gauge} ms$']
   - keywords: [ifconfig]
     fields: ['^ +[RT]X packets {gauge}  bytes {gauge} \({byte_size}\)$']
   - keywords: [/proc/net/dev]

@@ -19,9 +19,10 @@ types:
   time_of_day: {check: clock, pattern: '\d\d:\d\d(?::\d\d)?', layouts: ['15:04:05', '15:04']}
   date:
     check: clock
-    pattern: '[A-Z][a-z]{2}(?: [A-Z][a-z]{2} [ \d]\d \d\d:\d\d:\d\d(?: [AP]M)?(?: [A-Z]{3,5})? \d{4}|, \d\d [A-Z][a-z]{2} \d{4} \d\d:\d\d:\d\d)'
+    pattern: '[A-Z][a-z]{2}(?: [A-Z][a-z]{2} [ \d]?\d \d\d:\d\d:\d\d(?: [AP]M)?(?: [A-Z]{3,5})? \d{4}|, \d\d [A-Z][a-z]{2} \d{4} \d\d:\d\d:\d\d)'
     layouts:
       - Mon Jan _2 15:04:05 MST 2006
+      - Mon Jan 2 15:04:05 MST 2006
       - Mon Jan _2 03:04:05 PM MST 2006
       - Mon Jan _2 15:04:05 2006
       - Mon, 02 Jan 2006 15:04:05
@@ -34,6 +35,10 @@ types:
     check: clock
     pattern: '\d{4}-\d\d-\d\d[ T]\d\d:\d\d:\d\d(?:\.\d{1,9})?'
     layouts: ['2006-01-02 15:04:05', '2006-01-02T15:04:05']
+  compact_timestamp: {check: clock, pattern: '\d{8}[-_T]?\d{6}', layouts: ['20060102150405', '20060102-150405', '20060102_150405', '20060102T150405']}
+  second_fraction: {check: shape, pattern: '\d{3}(?:\d{3}){0,2}', same_length: true}
+  # Encoded random bytes that are printed and not stored.
+  random_text: {check: shape, pattern: '[0-9a-f]{2,}(?: [0-9a-f]{2,})+|[A-Za-z0-9+/]+', same_length: true}
   # A timestamp that an earlier statement may have stored in a row.
   row_timestamp:
     check: clock
@@ -43,8 +48,8 @@ types:
   sql_time: {check: clock, pattern: '\d\d:\d\d:\d\d(?:\.\d{1,6})?', layouts: ['15:04:05']}
 
   # Process 1 is equal on all hosts. The carrier is a file that holds the value.
-  pid: {check: identifier, pattern: '\d+', range: [2, 4194304], carrier: '\b(?:cat|head|tail) +(?:[^\s;|&]*/)?([\w.][\w.-]*)'}
-  random: {check: identifier, pattern: '\d+', range: [0, 32767], carrier: '\b(?:cat|head|tail) +(?:[^\s;|&]*/)?([\w.][\w.-]*)'}
+  pid: {check: identifier, pattern: '\d+', range: [2, 4194304], carrier: &file '(?:\b(?:cat|head|tail) |\$[\w$!]+"? *>>?) *(?:[^\s;|&]*/)?([\w.][\w.-]*)'}
+  random: {check: identifier, pattern: '\d+', range: [0, 32767], carrier: *file}
   # A port of Linux's default ephemeral range.
   client_port: {check: identifier, pattern: '\d+', range: [32768, 60999]}
   temp_name: {check: token, pattern: '[A-Za-z0-9]{6,}', same_length: true}
