@@ -47,7 +47,7 @@ func (Adapter) Accept(_ context.Context, socket net.Conn, host protocol.Host) (p
 	if err := socket.SetReadDeadline(sqlwire.GetLoginDeadline(host.Persona().Services[Name], connectTimeout)); err != nil {
 		return nil, protocol.Login{}, err
 	}
-	a := &acceptor{handshakeStream: newHandshakeStream(socket), host: host, greeting: newPublicGreeting(host.Persona().Services[Name], host.Identity())}
+	a := &acceptor{handshakeStream: newHandshakeStream(socket), host: host, greeting: newPublicGreeting(host)}
 	offered, err := a.exchangeGreeting()
 	if err == nil {
 		err = a.authenticate(offered)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/sqlwire"
 )
 
@@ -135,16 +136,31 @@ func ParseGreeting(packet []byte) (Greeting, error) {
 	return g, nil
 }
 
-// connectionCounts is indexed by a hash of the public address.
-var connectionCounts [1 << 16]atomic.Uint32
+// lastConnectionIDs is indexed by a hash of the public address.
+var lastConnectionIDs [1 << 16]atomic.Uint32
 
-// newPublicGreeting returns the greeting for an attacker. Its connection id
-// rises with each connection and with the uptime, as on a server in use.
-func newPublicGreeting(service map[string]string, identity *persona.Identity) Greeting {
-	const firstID = 30
-	uptimeMinutes := uint32(time.Since(identity.BootTime) / time.Minute)
-	count := connectionCounts[byteOrder.DecodeUint(identity.Seed[:2])].Add(1)
-	greeting := NewGreeting(service, uint64(firstID+uptimeMinutes+count))
+// issueConnectionID returns an id that rises with each connection and with the
+// uptime, as on a server in use. Each proxy issues its own residue class.
+func issueConnectionID(identity *persona.Identity, proxyIndex, proxyCount int) uint64 {
+	last := &lastConnectionIDs[byteOrder.DecodeUint(identity.Seed[:2])]
+	for {
+		previous := last.Load()
+		id := max(int(previous)+1, int(time.Since(identity.BootTime)/time.Second))
+		id += (proxyIndex + proxyCount - id%proxyCount) % proxyCount
+		if last.CompareAndSwap(previous, uint32(id)) {
+			return uint64(uint32(id))
+		}
+	}
+}
+
+// newPublicGreeting returns the greeting for an attacker.
+func newPublicGreeting(host protocol.Host) Greeting {
+	proxyIndex, proxyCount := 0, 1
+	if replica, ok := host.(protocol.Replica); ok {
+		proxyIndex, proxyCount = replica.GetProxyIndex()
+	}
+	service := host.Persona().Services[Name]
+	greeting := NewGreeting(service, issueConnectionID(host.Identity(), proxyIndex, proxyCount))
 	greeting.Capabilities &^= unsupportedCapabilities | capabilitySSL
 	if service[sqlwire.TLSKey] != "off" {
 		greeting.Capabilities |= capabilitySSL

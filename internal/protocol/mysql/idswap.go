@@ -16,6 +16,9 @@ const idFunction = "connection_id"
 var idPattern = regexp.MustCompile(`(?i)(?:\bkill(?:\s+(?:hard|soft))?(?:\s+(?:query|connection))?\s+|` +
 	`(?:\bconnection_id\(\)|\bprocesslist\s+where\s+id)\s*(?:=|<>|!=)\s*|^Unknown thread id: )\d+`)
 
+// wordPattern splits the result of an expression such as concat(user(), connection_id()).
+var wordPattern = regexp.MustCompile(`[\w.]+`)
+
 func mentionsConnectionID(command string) bool {
 	text := strings.ToLower(sqlwire.TruncateText(command))
 	return strings.Contains(text, idFunction) || strings.Contains(text, "processlist") || strings.Contains(text, "kill")
@@ -44,7 +47,7 @@ func (s idSwap) swapID(id []byte) []byte {
 func (s idSwap) swapIDs(direction protocol.Direction, message protocol.Message) protocol.Message {
 	swapped := Adapter{}.Rewrite(direction, message, func(value protocol.Value) []byte {
 		if value.Name == valueConnectionID {
-			return s.swapID(value.Data)
+			return wordPattern.ReplaceAllFunc(value.Data, s.swapID)
 		}
 		return idPattern.ReplaceAllFunc(value.Data, func(match []byte) []byte {
 			size := len(bytes.TrimRight(match, "0123456789"))

@@ -100,7 +100,7 @@ const (
 
 func classifyColumn(column Column, idColumnName string) columnClass {
 	class := columnClass(column.GetBinarySize())
-	if strings.EqualFold(column.Name, idFunction+"()") || idColumnName != "" && strings.EqualFold(column.Name, idColumnName) {
+	if strings.Contains(strings.ToLower(column.Name), idFunction+"()") || idColumnName != "" && strings.EqualFold(column.Name, idColumnName) {
 		class |= classConnectionID
 	}
 	return class

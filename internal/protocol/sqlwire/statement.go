@@ -35,11 +35,10 @@ func TruncateText(text string) string {
 
 var aliasPattern = regexp.MustCompile("^\\s*\\(\\s*\\)(?:::\\w+)?\\s*(?:as\\b\\s*)?[\"`']?(\\w+)")
 
-// FindAlias returns the lowercase word that follows the first call of function
+// FindAlias returns the first lowercase word that follows a call of function
 // in statement, which is the name of its result column if the call has an alias.
 func FindAlias(statement, function string) string {
-	_, rest, found := strings.Cut(strings.ToLower(statement[:min(len(statement), maxStatementTextSize)]), function)
-	if found {
+	for _, rest := range strings.Split(strings.ToLower(statement[:min(len(statement), maxStatementTextSize)]), function)[1:] {
 		if match := aliasPattern.FindStringSubmatch(rest); match != nil {
 			return strings.Clone(match[1])
 		}
