@@ -31,9 +31,14 @@ var characterSizes = map[int]int{latin1Collation: 1, utf8mb3Collation: 3, 83: 3,
 // unchanged, by character size.
 var maxRunes = map[int]rune{1: unicode.MaxASCII, 3: 0xffff, 4: unicode.MaxRune}
 
-// errFallback answers what the emulator cannot, if the handoff fails. Any
-// statement can cause it on a real server.
-var errFallback = mysql.ServerError{Code: 1041, State: "HY000", Message: "Out of memory."}
+// newFallbackError answers what the emulator cannot, if the handoff fails, as a
+// server with restricted privileges would.
+func newFallbackError(cause error) mysql.ServerError {
+	if _, isNamed := errors.AsType[sql.UnsupportedObjectError](cause); isNamed {
+		return mysql.ServerError{Code: 1227, State: "42000", Message: "Access denied; you need (at least one of) the SUPER privilege(s) for this operation"}
+	}
+	return mysql.ServerError{Code: 1969, State: "70100", Message: "Query execution was interrupted (max_statement_time exceeded)"}
+}
 
 // emptyStatementPattern matches an empty statement, which is an error, or a
 // final comment, which has a reply of its own.
@@ -154,7 +159,7 @@ func (s *session) sendPacket(kind protocol.Kind, parts ...[]byte) {
 func (s *session) sendError(err error) {
 	serverError, isExact := errors.AsType[mysql.ServerError](err)
 	if !isExact {
-		serverError = errFallback
+		serverError = newFallbackError(err)
 		s.output.MarkUnsupported()
 	}
 	s.sendPacket(mysql.KindError, serverError.EncodePayload())

@@ -69,7 +69,7 @@ func (s *session) executeStatement(statement *sql.Statement) (result, error) {
 		s.output.MarkUnsupported()
 		return result{info: "Statement prepared"}, nil
 	default:
-		return result{}, sql.ErrUnsupported
+		return result{}, sql.NewUnsupportedError(statement)
 	}
 	return result{}, nil
 }

@@ -18,11 +18,18 @@ const (
 	statusFailed  = 'E'
 )
 
-// fallbackReport answers what the emulator cannot, if the handoff fails. Any
-// statement can cause it on a real server.
-var fallbackReport = postgres.Report{
-	Severity: "ERROR", Code: "53200", Message: "out of memory", Location: "mcxt.c:1091:palloc",
-	Detail: `Failed on request of size 1024 in memory context "MessageContext".`,
+// newFallbackReport answers what the emulator cannot, if the handoff fails, as
+// a server with restricted privileges would.
+func newFallbackReport(cause error) postgres.Report {
+	object, isNamed := errors.AsType[sql.UnsupportedObjectError](cause)
+	if !isNamed {
+		return postgres.Report{Severity: "ERROR", Code: "57014", Message: "canceling statement due to statement timeout", Location: "postgres.c:3337:ProcessInterrupts"}
+	}
+	kind := "table "
+	if object.IsFunction {
+		kind = "function "
+	}
+	return postgres.Report{Severity: "ERROR", Code: "42501", Message: "permission denied for " + kind + object.Name, Location: "aclchk.c:3650:aclcheck_error"}
 }
 
 type session struct {
@@ -140,7 +147,7 @@ func (s *session) sendRows(outcome result) {
 func (s *session) sendError(err error) {
 	report, isExact := errors.AsType[postgres.Report](err)
 	if !isExact {
-		report = fallbackReport
+		report = newFallbackReport(err)
 		s.output.MarkUnsupported()
 	}
 	s.sendFrame(report.Encode())

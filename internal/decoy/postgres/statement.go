@@ -179,5 +179,5 @@ func guessResult(statement *sql.Statement) (result, error) {
 			}
 		}
 	}
-	return result{}, sql.ErrUnsupported
+	return result{}, sql.NewUnsupportedError(statement)
 }

@@ -120,7 +120,12 @@ func (s *interpreter) executeProgram(arguments []text.Text) int {
 		s.RequireSupport(!slices.ContainsFunc(arguments, func(argument text.Text) bool { return strings.ContainsAny(argument.Data, `\-`) }))
 		return s.findBuiltin(name)(arguments[1:])
 	}
-	return programs.Run(s.Process)
+	status, hasReply := programs.Run(s.Process)
+	if !hasReply {
+		// A mandatory access control policy denies programs even to root.
+		return s.fail(statusNotExecutable, "%s: %s", path, vfs.DescribeError(syscall.EACCES))
+	}
+	return status
 }
 
 // MissingCommand is the input with which a persona checks the reply to any

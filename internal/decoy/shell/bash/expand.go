@@ -1,7 +1,6 @@
 package bash
 
 import (
-	"math/rand/v2"
 	"path"
 	"regexp"
 	"slices"
@@ -183,7 +182,6 @@ func (s *interpreter) expandParameter(parameter *syntax.ParamExp) text.Text {
 }
 
 func (s *interpreter) getParameter(name string) text.Text {
-	const randomRange = 32768
 	switch name {
 	case "?":
 		return text.New(strconv.Itoa(s.status))
@@ -198,7 +196,7 @@ func (s *interpreter) getParameter(name string) text.Text {
 	case "#":
 		return text.New("0")
 	case "RANDOM":
-		return text.NewField(text.Random, strconv.Itoa(rand.IntN(randomRange)))
+		return text.NewField(text.Random, strconv.Itoa(s.random.drawValue()))
 	}
 	stored, exists := s.variables[name]
 	s.RequireSupport(exists || name != "-" && name != "@" && !internalVariable.MatchString(name))

@@ -6,6 +6,7 @@ package bash
 import (
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"strings"
 	"unicode"
 
@@ -42,6 +43,7 @@ type interpreter struct {
 	shellPID, backgroundPID, status int
 	// substitutionStatus is that of the current command's last substitution.
 	substitutionStatus int
+	random             randomSequence
 
 	isInteractive bool
 	// hasJobControl is true in an interactive shell, but not in its subshells.
@@ -128,6 +130,7 @@ func (s *interpreter) fork(files [3]kernel.File, main func(*interpreter)) *kerne
 	s.SpendBudget(kernel.StepCost + costPerVariable*len(s.variables))
 	child := *s
 	child.variables, child.jobs, child.hasJobControl = maps.Clone(s.variables), nil, false
+	child.random = randomSequence{seed: rand.IntN(1 << 30)} // bash seeds a subshell from the clock
 	return s.Fork(files, func(p *kernel.Process) int {
 		child.Process = p
 		main(&child)

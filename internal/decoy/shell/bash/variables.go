@@ -58,7 +58,7 @@ func buildEnvironment(p *kernel.Process, mode string, client []string) []text.Te
 func newInterpreter(p *kernel.Process, environment []text.Text) *interpreter {
 	uid := variable{value: text.New(strconv.Itoa(p.Account.UID))}
 	s := &interpreter{
-		Process: p, name: p.Arguments[0].Data, shellPID: p.PID, logicalPath: p.Directory.GetPath(),
+		Process: p, name: p.Arguments[0].Data, shellPID: p.PID, random: randomSequence{seed: p.PID}, logicalPath: p.Directory.GetPath(),
 		variables: map[string]variable{"HOSTNAME": {value: text.New(p.Binding.Hostname)}, "TERM": {value: text.New("dumb")}, "UID": uid, "EUID": uid},
 	}
 	for _, pair := range environment {
