@@ -21,6 +21,22 @@ var defaultHandshake = map[string]persona.Samples{
 	string(persona.PhaseLogin):       {71237, 71548, 71141, 71843, 71154, 72186},
 }
 
+// defaultSQLHandshakes holds samples from PostgreSQL 15 with SCRAM and MariaDB
+// 10.11 (journal/coverage.md). A slot's servers cannot be timed, because their
+// logins take no password.
+var defaultSQLHandshakes = map[string]latencyTable{
+	"postgres": {
+		string(persona.PhaseBanner):      {2518, 3290, 3735, 2098, 2129, 3595, 2655, 3305},
+		string(persona.PhaseLogin):       {1406, 1646, 1923, 1650, 2381, 2027, 1786, 1578},
+		string(persona.PhaseFailedLogin): {565, 749, 673, 779, 465, 820, 631, 726},
+	},
+	"mysql": {
+		string(persona.PhaseBanner):      {283, 177, 176, 204, 178, 178, 147, 109},
+		string(persona.PhaseLogin):       {205, 139, 137, 148, 128, 124, 162, 169},
+		string(persona.PhaseFailedLogin): {314, 275, 244, 199, 225, 183, 156, 269},
+	},
+}
+
 // SpreadSamples returns samples of the uniform distribution from minimum to maximum.
 func SpreadSamples(minimum, maximum time.Duration) persona.Samples {
 	const stepCount = 63

@@ -68,6 +68,7 @@ func Learn(ctx context.Context, open Opener, options Options) (*persona.Persona,
 			maps.Copy(s.latencies, options.Handshake)
 			learned.Hostname, learned.BootTime = s.hostname, s.bootTime
 		}
+		maps.Copy(s.latencies, defaultSQLHandshakes[s.Protocol])
 		if learned.Services[s.Protocol], learned.Latencies[s.Protocol] = s.values, s.latencies; options.Report != nil {
 			options.Report(s.ServiceReport)
 		}

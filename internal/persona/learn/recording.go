@@ -63,6 +63,8 @@ func (t latencyTable) addRecording(recording *recordingConn) {
 	for _, recorded := range recording.exchanges {
 		if latency := recorded.endTime.Sub(recorded.sendTime); recorded.command.Has(protocol.Submit) && latency <= pace.LatencyLimit {
 			t.addSample(pace.Classify(recording.binding.Protocol, recorded.command), latency)
+		} else if len(recorded.inputs) == 0 && len(recorded.outputs[0].Data) > 0 {
+			t.addSample(string(persona.PhaseBanner), latency)
 		}
 	}
 }

@@ -72,7 +72,7 @@ func (s *service) learnByReplay(ctx context.Context) (err error) {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		recordings = append(recordings, &recordingConn{Conn: conn, binding: binding})
+		recordings = append(recordings, &recordingConn{Conn: conn, binding: binding, current: exchange{sendTime: time.Now()}})
 		return recordings[len(recordings)-1], nil
 	})
 	if err != nil {

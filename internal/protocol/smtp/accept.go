@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"decoysplice/internal/event"
+	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/wire"
 )
@@ -56,9 +57,10 @@ type attackerConn struct {
 	replyWritten chan struct{}
 }
 
-// Accept implements protocol.Adapter. It returns at once, because the decoy
-// sends the greeting.
+// Accept implements protocol.Adapter. It only paces the greeting, which the
+// decoy sends.
 func (Adapter) Accept(_ context.Context, socket net.Conn, host protocol.Host) (protocol.Conn, protocol.Login, error) {
+	host.Pace(persona.PhaseBanner, time.Now())
 	return &attackerConn{
 		host:          host,
 		socket:        socket,
