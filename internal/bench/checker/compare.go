@@ -32,7 +32,7 @@ var volatileSources = []volatileSource{
 	{command: regexp.MustCompile(`^\.$`), value: `queued as \w+`},
 	{command: regexp.MustCompile(`/proc/cpuinfo|\blscpu\b`), value: `MHz\s*:\s+[\d.]+`},
 	{command: regexp.MustCompile(programStart + `ls\b[^;&|]* -\w*l`), value: dateWord + ` +\d+ \d\d:\d\d`},
-	{command: regexp.MustCompile(programStart + `(?:uptime|w)\b`), value: `up .*?, +\d+ user|` + gaugeValue},
+	{command: regexp.MustCompile(programStart + `(?:uptime|w)\b`), value: `up .*?, +\d+ user|\?|` + gaugeValue},
 	{command: regexp.MustCompile(programStart + `ps\b`), value: `\b[RSD][s+]*|` + gaugeValue, isIdentifier: true},
 	{command: regexp.MustCompile(programStart + `(?:free|df)\b|/proc/(?:uptime|meminfo)`), value: gaugeValue},
 	{command: regexp.MustCompile(programStart + `date\b|(?i:\bnow\(\))`), value: dateWord + `|\d+(?:\.\d+)?`},
@@ -135,6 +135,7 @@ func (c *comparison) matchReplay(commands []*command, replayed string) bool {
 		return false
 	}
 	pattern := set.getValuePattern()
+	replayed = c.restoreNames(replayed)
 	// Columns are padded to the width of their values.
 	removePadding := func(text string) string { return strings.Trim(spaceRun.ReplaceAllString(text, " "), " ") }
 	if !slices.EqualFunc(pattern.Split(last.Output, -1), pattern.Split(replayed, -1), func(seen, replayed string) bool {
@@ -151,6 +152,17 @@ func (c *comparison) matchReplay(commands []*command, replayed string) bool {
 		}
 	}
 	return true
+}
+
+// restoreNames replaces the decoy's learned temporary names and UUIDs by the
+// client's, so that a pattern for numbers splits both texts at the same digits.
+func (c *comparison) restoreNames(replayed string) string {
+	for _, known := range c.aliases {
+		if len(known.decoy) >= len("tmp.XXXXXXXXXX") {
+			replayed = strings.ReplaceAll(replayed, known.decoy, known.client)
+		}
+	}
+	return replayed
 }
 
 // isTranslation reports whether the two texts differ only in learned aliases.
