@@ -1,3 +1,4 @@
+RANDOM=$$
 [ -z "$PS1" ] && return
 
 shopt -s checkwinsize
