@@ -35,7 +35,7 @@ rules:
   giveaway: ['emulated']
   vote_deadline_ms: 5000
 inject:
-  - {name: giveaway, role: cheap, match: '^VOTE=1;', share: 0.15, find: '^', replace: 'emulated '}
+  - {name: giveaway, role: cheap, match: '^VOTE=1;', decoy_share: 0.34, find: '^', replace: 'emulated '}
   - {name: one_faulty_machine, role: full, match: 'some-differ', decoy_share: 0.34, find: '41', replace: '47'}
   - {name: all_machines_differ, role: full, match: 'all-differ', find: '41', replace: '47'}
 scripts:

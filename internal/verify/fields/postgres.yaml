@@ -24,6 +24,9 @@ rules:
       - '(?i){pid_operand}{comparison}{pid...}\b'
       - '(?i)\b{pid}{comparison}{pid_operand}'
     references: ['^PID {pid} is not ']
+  # A cell that is only a PID has already been translated as a backend_pid.
+  - keywords: [pg_backend_pid]
+    references: ['[^\w.]{pid}\b', '^{pid}[^\w.]']
   - command: '(?i){oid_function}|{oid_operand}|::reg'
     input:
       - '(?i){oid_function}{oid}\b'

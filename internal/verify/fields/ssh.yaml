@@ -62,7 +62,7 @@ rules:
   - keywords: [uptime, w, top]
     fields: ['^(?:top -)? ?{time_of_day} up +{uptime}, +\d+ users?, +load average: {gauge...}$', '^up {uptime}$']
   - keywords: [/proc/uptime]
-    fields: ['^{seconds} {duration}$']
+    fields: ['^(?:\D+ )?{seconds} {duration}$']
   - keywords: [/proc/uptime]
     command: '{start}(?:cat /proc/uptime *\| *)?(?:cut -d\S*(?: [''"])? -f ?1|awk ''\{ *print \$1 *\}'')(?: /proc/uptime)?{end}'
     fields: ['^{seconds}$']
@@ -198,7 +198,7 @@ rules:
       - '^(?:Vm(?:Peak|Size|HWM|RSS|Data|PTE)|Rss\w+):\t *{gauge} kB$'
       - '^SigQ:\t{gauge}/'
       - '^(?:non)?voluntary_ctxt_switches:\t{gauge}$'
-      - '^{mode} .*(?: /proc/| /proc/self -> ){pid}(?:/fd)?$'
+      - '^{mode} .*(?: /proc/| /proc/self -> ){pid}(?:/|$)'
       - '^{mode} .* -> ''?(?:pipe|socket):\[{inode}\]''?$'
     input: ['/proc/{pid}\b']
     references: ['^{pid} \(.*\) [A-Zt] {pid} {pid} {pid} ']

@@ -118,7 +118,7 @@ func TestTerminalBoundaries(t *testing.T) {
 			s.submitLine("echo $((6*7)); head -1", "")
 			s.readOutput("42\r\n")
 			s.submitLine("4312", "987654")
-			s.expectExchange("4312", "^\r\n4312\r\n.*# $")
+			s.expectExchange("4312", "^\r\n987654\r\n.*# $")
 		},
 		"background job": func(s terminalSession) { s.runCommand("true & wait", `(?s)Done.*# $`) },
 		"long line": func(s terminalSession) {
