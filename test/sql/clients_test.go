@@ -20,7 +20,9 @@ func TestPostgres(t *testing.T) {
 			c.expectLines("COPY t FROM STDIN;\n3\tcopied\n\\.\nCOPY t TO STDOUT", "1\tkept", "3\tcopied")
 			checkLargeFrames(c)
 		},
-		"driver": checkPostgresDriver,
+		"driver":                       checkPostgresDriver,
+		"psycopg2":                     checkPythonDriver,
+		"GSSENC refusal and OID reuse": checkOIDReuseAfterGSSRequest,
 		"cancel": func(g *target) {
 			checkCancel(g, "DO $$BEGIN RAISE NOTICE 'running'; PERFORM pg_sleep(600); END$$;", "ERROR:  57014")
 		},
@@ -51,7 +53,8 @@ func TestMariaDB(t *testing.T) {
 				g.startClient(option).expectLines("CREATE TEMPORARY TABLE t (id int); LOAD DATA LOCAL INFILE '"+path+"' INTO TABLE t; SELECT * FROM t", "1", "2")
 			}
 		},
-		"driver": checkMySQLDriver,
+		"driver":  checkMySQLDriver,
+		"PyMySQL": checkPythonDriver,
 		"cancel": func(g *target) {
 			checkCancel(g, "DELIMITER //\nBEGIN NOT ATOMIC SELECT 'running'; SELECT sleep(600) FROM mysql.user; END //", "ERROR 1317")
 		},

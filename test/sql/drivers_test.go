@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/lab"
@@ -124,4 +126,36 @@ func checkMySQLDriver(g *target) {
 	}
 	// A surplus KILL can interrupt the next query.
 	testenv.WaitUntil(t, "the prepared statement returns the same id", func() bool { return statement.QueryRow().Scan(&laterID) == nil && laterID == firstID })
+}
+
+// checkOIDReuseAfterGSSRequest starts as libpq does if it has a Kerberos ticket,
+// and then looks up the table OID of a RowDescription.
+func checkOIDReuseAfterGSSRequest(g *target) {
+	t, ctx := g.t, g.t.Context()
+	socket, err := g.newDialer(firstSource)(ctx, "", "")
+	requireNoError(t, err)
+	defer socket.Close()
+	frontend := pgproto3.NewFrontend(socket, socket)
+	frontend.Send(&pgproto3.GSSEncRequest{})
+	requireNoError(t, frontend.Flush())
+	if answer, err := io.ReadAll(io.LimitReader(socket, 1)); string(answer) != "N" {
+		t.Fatalf("the answer to GSSENCRequest is %q (error: %v), expected N", answer, err)
+	}
+	config, err := pgconn.ParseConfig(g.formatPostgresURL())
+	requireNoError(t, err)
+	config.DialFunc = func(context.Context, string, string) (net.Conn, error) { return socket, nil }
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	requireNoError(t, err)
+	runQuery := func(query string) *pgconn.Result {
+		results, err := conn.Exec(ctx, query).ReadAll()
+		requireNoError(t, err)
+		return results[len(results)-1]
+	}
+	runQuery(g.prelude)
+	oid := runQuery("CREATE TEMPORARY TABLE t (id int, body text); INSERT INTO t VALUES (1, 'a'); SELECT body FROM t").FieldDescriptions[0].TableOID
+	g.expectPreludeTier()
+	rows := runQuery(fmt.Sprint("SELECT oid, relname FROM pg_class WHERE oid = ", oid)).Rows
+	if actual, expected := fmt.Sprintf("%s", rows), fmt.Sprintf("[[%d t]]", oid); actual != expected {
+		t.Errorf("pg_class has %s, expected %s", actual, expected)
+	}
 }

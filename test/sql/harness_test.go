@@ -93,8 +93,14 @@ func (g *target) formatPostgresURL() string {
 
 // startClient logs in and sends the prelude.
 func (g *target) startClient(arguments ...string) *client {
+	c := g.startProgram(append(g.listClientArguments(), arguments...)...)
+	c.sendText(g.prelude)
+	return c
+}
+
+func (g *target) startProgram(arguments ...string) *client {
 	const timeout = 3 * time.Minute
-	command := g.Command(lab.AttackerNamespace, append(g.listClientArguments(), arguments...)...)
+	command := g.Command(lab.AttackerNamespace, arguments...)
 	reader, writer, err := os.Pipe()
 	requireNoError(g.t, err)
 	defer writer.Close()
@@ -108,9 +114,7 @@ func (g *target) startClient(arguments ...string) *client {
 		_ = command.Wait()
 		reader.Close()
 	})
-	c := &client{t: g.t, command: command, stdin: stdin, output: bufio.NewReader(reader)}
-	c.sendText(g.prelude)
-	return c
+	return &client{t: g.t, command: command, stdin: stdin, output: bufio.NewReader(reader)}
 }
 
 func (c *client) sendText(text string) {

@@ -1,0 +1,94 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/lab"
+	"decoysplice/internal/testenv"
+)
+
+// loadAttachment copies testdata/attached, adds an SSH key and loads fileName.
+func loadAttachment(t *testing.T, fileName string) lab.Attachment {
+	t.Helper()
+	directory := t.TempDir()
+	if err := os.CopyFS(directory, os.DirFS("testdata/attached")); err != nil {
+		t.Fatal(err)
+	}
+	if output, err := exec.Command("ssh-keygen", "-t", "ed25519", "-N", "", "-f", filepath.Join(directory, "key")).CombinedOutput(); err != nil {
+		t.Fatalf("ssh-keygen: %v\n%s", err, output)
+	}
+	attachment, err := lab.LoadAttachment(filepath.Join(directory, fileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return attachment
+}
+
+func startClusterWithSSHHost(t *testing.T, fileName string) *cluster {
+	t.Helper()
+	testenv.RequireRoot(t)
+	testenv.RequireProgram(t, "/usr/sbin/sshd")
+	return startCluster(t, lab.Options{CheapCounts: map[string]int{"ssh": 3}, Attachment: loadAttachment(t, fileName)})
+}
+
+func TestOperatorsHostIsSlot(t *testing.T) {
+	c := startClusterWithSSHHost(t, "full-ssh.yaml")
+	t.Run("handoff", func(t *testing.T) {
+		g := c.takeTarget(t, "ssh")
+		run := g.openExecSession()
+		expectEqual(t, run("hostname; touch /tmp/earlier"), "operator-vm")
+		checkStateSurvives(g, run)
+	})
+	t.Run("reset", func(t *testing.T) {
+		g := c.takeTarget(t, "ssh")
+		var output string
+		testenv.WaitUntil(t, "the host takes another session", func() bool {
+			output = g.run(g.newSSHCommand("ssh", "target", "factor 91; ls /tmp"), nil)
+			return strings.HasPrefix(output, "91:")
+		})
+		expectEqual(t, output, "91: 7 13")
+	})
+}
+
+func TestThirdPartyServerIsCheapDecoy(t *testing.T) {
+	g := startClusterWithSSHHost(t, "cheap-ssh.yaml").takeTarget(t, "ssh")
+	run := g.openExecSession()
+	directory, pid := run("mktemp -d"), run("sleep 300 >/dev/null 2>&1 & echo $!")
+	run("echo kept > " + directory + "/file")
+	if details := g.RunCLI(t, "sessions", "show", g.expectSession("cheap", "none").ID); !strings.Contains(string(details), "third-party-1") {
+		t.Fatalf("the session is not on third-party-1:\n%s", details)
+	}
+	expectEqual(t, run(fmt.Sprintf("chmod +x %s/file; grep -r kept %[1]s", directory)), directory+"/file:kept")
+	g.expectSession("full", "committed")
+	expectEqual(t, run("ps -p "+pid+" -o comm="), "sleep")
+}
+
+// runRedisCommands sends commands in one connection.
+func (g *target) runRedisCommands(commands ...string) string {
+	g.t.Helper()
+	client := g.Command(lab.AttackerNamespace, "redis-cli", "-h", g.Address.String(), "-p", fmt.Sprint(g.Port))
+	return g.run(client, strings.NewReader(strings.Join(commands, "\n")))
+}
+
+func TestGenericAndRawProtocols(t *testing.T) {
+	testenv.RequireProgram(t, "redis-server")
+	const script = `EVAL "return redis.call('llen', 'items') + 40" 0`
+	c := startCluster(t, lab.Options{
+		CheapCounts: map[string]int{"redis": 2}, Attachment: loadAttachment(t, "redis.yaml"),
+		Rules: []byte("{version: 1, hold_timeout_ms: 60000, escalate: {redis: ['^EVAL ']}}"),
+	})
+	g := c.takeTarget(t, "redis")
+	expectEqual(t, g.runRedisCommands(`RPUSH items a "b\r\n*1"`, "LRANGE items 0 0", "GET missing", script, "LPOP items"), "2\na\n\n42\na")
+	g.expectSession("full", "committed")
+
+	g = c.takeTarget(t, "raw")
+	expectEqual(t, g.runRedisCommands("RPUSH items captured", script), "1\n41")
+	if input := g.readLoggedInput(g.expectSession("cheap", "none").ID); !strings.Contains(input, "captured") {
+		t.Errorf("the logged input %q lacks the pushed value", input)
+	}
+}
