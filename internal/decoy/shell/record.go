@@ -21,7 +21,7 @@ var (
 		/etc/debian_version /etc/lsb-release /etc/motd /etc/shells /etc/resolv.conf /etc/timezone /etc/profile
 		/proc/cpuinfo /proc/meminfo /proc/version /proc/mounts /proc/1/cgroup /proc/loadavg /proc/sys/kernel/pid_max`)
 	// RecordedCommands have the same output for every user.
-	RecordedCommands = []string{"arch", "getconf LONG_BIT", "hostname", "locale -a", "lscpu", "nproc", "nproc --all", "date +%Z%z"}
+	RecordedCommands = []string{"arch", "getconf LONG_BIT", "hostname", "locale -a", "lscpu", "nice", "nproc", "nproc --all", "date +%Z%z"}
 	// recordedTrees lists the operands of find, each with its depth. A later line
 	// replaces an earlier one for the same path.
 	recordedTrees = []struct {

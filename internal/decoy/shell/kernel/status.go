@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"cmp"
+	"strconv"
 	"strings"
 
 	"decoysplice/internal/decoy/shell/profile"
@@ -77,6 +78,11 @@ func (p *Process) getStatus(serverPID int, isRunning bool) ProcessStatus {
 	}
 	if isRunning {
 		status.State = "R"
+	}
+	if niceness, _ := strconv.Atoi(p.Profile.GetString(profile.PrefixOutput + "nice")); niceness > 0 {
+		status.State += "N"
+	} else if niceness < 0 {
+		status.State += "<"
 	}
 	if p.Parent == nil {
 		status.State, status.ParentPID = status.State+"s", serverPID
