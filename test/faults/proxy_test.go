@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"decoysplice/internal/config"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/event"
@@ -34,7 +35,7 @@ var promotionCrashPoints = []crashPoint{
 
 func TestProxyDeathInEachHandoffState(t *testing.T) {
 	t.Parallel()
-	testCrashPoints(t, trigger, append([]crashPoint{
+	testCrashPoints(t, config.Sessions{}, trigger, append([]crashPoint{
 		{"first primary leased", "Attach"},
 		{"greeting sent", "Attach deliver send"},
 		{"trigger received", "HandoffBegin"},
@@ -44,9 +45,18 @@ func TestProxyDeathInEachHandoffState(t *testing.T) {
 	}, promotionCrashPoints...))
 }
 
+func TestProxyDeathWithSpeculativeFollower(t *testing.T) {
+	t.Parallel()
+	testCrashPoints(t, config.Sessions{FollowerDebt: time.Nanosecond}, trigger, append([]crashPoint{
+		{"follower requested", "send open.* deliver"},
+		{"follower replaying", "send open.* send.* send.* send"},
+		{"follower not yet claimed", "HandoffBegin"},
+	}, promotionCrashPoints...))
+}
+
 func TestProxyDeathInEachVoteState(t *testing.T) {
 	t.Parallel()
-	testCrashPoints(t, risky, append([]crashPoint{
+	testCrashPoints(t, config.Sessions{}, risky, append([]crashPoint{
 		{"primary has the input", "send open"},
 		{"voter leased", "open open send"},
 		{"voters replaying", "open open( send){3}"},
@@ -54,9 +64,9 @@ func TestProxyDeathInEachVoteState(t *testing.T) {
 	}, promotionCrashPoints...))
 }
 
-func testCrashPoints(t *testing.T, subject exchange, points []crashPoint) {
+func testCrashPoints(t *testing.T, sessions config.Sessions, subject exchange, points []crashPoint) {
 	const proxyName = "proxy-1"
-	c := startCluster(t, "smtp", lab.Options{Binary: buildWithCrashPoints(t), ProxyCount: 1})
+	c := startCluster(t, "smtp", lab.Options{Binary: buildWithCrashPoints(t), ProxyCount: 1, Sessions: sessions})
 	for _, point := range points {
 		c.setCrashPoint(proxyName, point.pattern)
 		// A session whose first primary is clean has no promotion by vote.
