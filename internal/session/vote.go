@@ -15,6 +15,10 @@ const (
 	// streamTimeout is how long a vote waits for the end of a reply that has
 	// begun, before it judges the prefix.
 	streamTimeout = 10 * time.Millisecond
+	// stallThreshold is the lateness of a deadline that shows that the proxy was
+	// not running. It then gets backlogTimeout to read the replies that it missed.
+	stallThreshold = 2 * time.Millisecond
+	backlogTimeout = 10 * time.Millisecond
 	// loggedReplyLimit bounds the text of a losing reply in a vote event.
 	loggedReplyLimit = 16 << 10
 )
@@ -30,6 +34,8 @@ const (
 // of the transcript.
 type vote struct {
 	deadline, fallbackDelay time.Duration
+	// extended is set once backlogTimeout has been added to deadline.
+	extended bool
 	// rejected lists the legs whose reply has a giveaway.
 	rejected []LegID
 	// streamDeadlines has an entry for each leg whose reply has begun.
@@ -101,7 +107,7 @@ func (m *Machine) decideVote(x *exchange) {
 	fallback := winner == nil
 	if fallback {
 		if pendingCount > 0 {
-			if !m.isDue(x.vote.deadline) {
+			if !m.isFallbackDue(x.vote) {
 				return
 			}
 			x.releaseTime = max(x.releaseTime, m.now+x.vote.fallbackDelay)
@@ -113,6 +119,15 @@ func (m *Machine) decideVote(x *exchange) {
 	if winner != m.primary {
 		m.promote(winner, event.CauseVote, ballots[0].verdict == verdictLate)
 	}
+}
+
+// isFallbackDue extends the deadline once after a stall, because the timer can
+// then overtake a reply that reached the proxy's socket in time.
+func (m *Machine) isFallbackDue(v *vote) bool {
+	if !v.extended && m.now > v.deadline+stallThreshold {
+		v.extended, v.deadline = true, m.now+backlogTimeout
+	}
+	return m.isDue(v.deadline)
 }
 
 func (m *Machine) castBallot(x *exchange, l *leg) ballot {

@@ -68,6 +68,24 @@ func TestVoteFallsBackAtDeadline(t *testing.T) {
 	h.expect("open 7 cheap", "deliver giveaway")
 }
 
+func TestVoteReadsItsBacklogAfterAStall(t *testing.T) {
+	stallVote := func() *harness {
+		h := beginTestVote(t, Options{})
+		h.overloaded = true
+		h.reply(0, "giveaway")
+		h.now += 2 * testVoteTimeout
+		h.expect()
+		return h
+	}
+	h := stallVote()
+	h.reply(1, "clean")
+	h.expect("commit decoy1 vote", "open 3 cheap")
+
+	h = stallVote()
+	h.now += testVoteTimeout
+	h.expect("deliver giveaway")
+}
+
 func TestStreamingReplyIsJudgedOnPrefix(t *testing.T) {
 	h := beginTestVote(t, Options{})
 	h.output(0, "tick", 0)
