@@ -38,7 +38,8 @@ unsupported line.
 | 600 sessions and the fixed cases | 55,315 | 135 | One session, below |
 
 In exec session 284 a file was empty in the sandbox and had one line in the emulator. Three reruns
-of that seed passed, so a race on the real machine is suspected; it is not confirmed.
+of that seed passed. The session has `ls ../w/a | head | tail >>a`, whose first stage races with the
+creation of `a` on a real machine; the generator does not exclude that.
 The unsupported lines that were inspected read their own output, copy one name twice, or
 make `rm` ask a question.
 
