@@ -31,6 +31,7 @@ var launcher struct {
 
 func init() {
 	if len(os.Args) == 1 && os.Args[0] == launcherName {
+		_ = os.WriteFile("/proc/self/comm", []byte(launcherName), 0) // for ps, which would show a descriptor number
 		guest.SetTimerSlack(guest.RuntimeTimerSlack)
 		control.ServeStdin(handleLaunch)
 	}

@@ -93,14 +93,9 @@ func (k kernelControls) raiseLastPID(pid int) {
 	}
 }
 
-// setBootTime gives the main thread's future children a time namespace. Before
-// Linux 6.2 such a thread cannot vfork, so there they keep the host's boot time.
+// setBootTime gives the main thread's future children a time namespace.
 func (k kernelControls) setBootTime(bootTime time.Time) error {
-	var major, minor int
-	if _, err := fmt.Sscanf(unix.ByteSliceToString(getSystemName().Release[:]), "%d.%d", &major, &minor); err != nil {
-		return fmt.Errorf("parse kernel release: %w", err)
-	}
-	if bootTime.IsZero() || major < 6 || major == 6 && minor < 2 {
+	if bootTime.IsZero() {
 		return nil
 	}
 	if err := unix.Unshare(unix.CLONE_NEWTIME); err != nil {

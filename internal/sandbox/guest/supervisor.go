@@ -120,7 +120,7 @@ func (s *supervisor) startProcess(p program) (*process, error) {
 	err := s.callOnMainThread(func() (err error) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if child.pid, err = syscall.ForkExec(image.Shell, p.arguments, attributes); err == nil {
+		if child.pid, err = forkExec(image.Shell, p.arguments, attributes); err == nil {
 			s.children[child.pid] = child
 		}
 		return os.NewSyscallError("fork", err)
