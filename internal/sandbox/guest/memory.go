@@ -2,6 +2,7 @@ package guest
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"slices"
 	"strconv"
@@ -19,14 +20,30 @@ const (
 	memoryScanInterval = 5 * time.Second
 )
 
-// enforceMemoryLimit never returns.
-func enforceMemoryLimit(limitBytes uint64) {
-	var peakFreeBytes uint64 // since lastScan
+// hasChildren ignores the daemons' zombies. Every other process of the sandbox
+// descends from a child of the guest.
+func hasChildren() bool {
+	var info unix.Siginfo
+	return !errors.Is(unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil), unix.ECHILD)
+}
+
+func getFreeBytes() uint64 {
+	var host unix.Sysinfo_t
+	_ = unix.Sysinfo(&host) // fails only for an invalid address
+	return host.Freeram * uint64(host.Unit)
+}
+
+// enforceMemoryLimit never returns. While no program runs, it waits for started.
+func enforceMemoryLimit(limitBytes uint64, started <-chan struct{}) {
+	peakFreeBytes := getFreeBytes() // since lastScan
 	lastScan := time.Now()
-	for now := range time.Tick(memoryPollInterval) {
-		var host unix.Sysinfo_t
-		_ = unix.Sysinfo(&host) // fails only for an invalid address
-		freeBytes := host.Freeram * uint64(host.Unit)
+	for {
+		if time.Sleep(memoryPollInterval); !hasChildren() {
+			<-started
+			peakFreeBytes, lastScan = getFreeBytes(), time.Now()
+			continue
+		}
+		now, freeBytes := time.Now(), getFreeBytes()
 		peakFreeBytes = max(peakFreeBytes, freeBytes)
 		if peakFreeBytes-freeBytes >= limitBytes/2 || now.Sub(lastScan) >= memoryScanInterval {
 			killLargestProcesses(limitBytes)

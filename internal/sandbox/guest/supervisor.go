@@ -21,6 +21,7 @@ type supervisor struct {
 
 	calls           chan func()
 	memoryLimitOnce sync.Once
+	started         chan struct{} // is not empty after a fork
 
 	// mutex also keeps a child from being reaped before it is in children.
 	mutex    sync.Mutex
@@ -46,7 +47,7 @@ type process struct {
 }
 
 func newSupervisor() *supervisor {
-	return &supervisor{calls: make(chan func()), children: map[int]*process{}}
+	return &supervisor{calls: make(chan func()), started: make(chan struct{}, 1), children: map[int]*process{}}
 }
 
 // run never returns.
@@ -102,7 +103,7 @@ func (s *supervisor) reapChildren() {
 }
 
 func (s *supervisor) startProcess(p program) (*process, error) {
-	s.memoryLimitOnce.Do(func() { go enforceMemoryLimit(s.boot.Limits.MemoryBytes) })
+	s.memoryLimitOnce.Do(func() { go enforceMemoryLimit(s.boot.Limits.MemoryBytes, s.started) })
 	attributes := &syscall.ProcAttr{
 		Dir:   p.account.Home,
 		Env:   p.environment,
@@ -125,6 +126,10 @@ func (s *supervisor) startProcess(p program) (*process, error) {
 		}
 		return os.NewSyscallError("fork", err)
 	})
+	select {
+	case s.started <- struct{}{}:
+	default:
+	}
 	return child, err
 }
 
