@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/netip"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -115,11 +117,17 @@ func (s *Server) startService(service Service) error {
 	return err
 }
 
-// startWorker runs work, and closes socket after it or to interrupt it.
+// startWorker runs work, and closes socket after it or to interrupt it. A
+// panic ends only that work, because one process serves many decoys.
 func (s *Server) startWorker(socket io.Closer, work func()) {
 	s.workers.Go(func() {
 		defer socket.Close()
 		defer context.AfterFunc(s.ctx, func() { socket.Close() })()
+		defer func() {
+			if value := recover(); value != nil {
+				slog.Error("panic in the sinkhole", "value", value, "stack", string(debug.Stack()))
+			}
+		}()
 		work()
 	})
 }
@@ -139,8 +147,8 @@ func (s *Server) acceptConnections(listener net.Listener, service Service) {
 			continue
 		}
 		s.startWorker(conn, func() {
+			defer func() { <-tokens }()
 			s.serveConnection(conn.(*net.TCPConn), service)
-			<-tokens
 		})
 	}
 }

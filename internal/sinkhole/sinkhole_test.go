@@ -3,6 +3,7 @@ package sinkhole
 import (
 	"encoding/binary"
 	"io"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -75,4 +76,27 @@ func FuzzServices(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestPanicEndsOnlyItsConnection(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &Server{options: Options{ConnectionLimit: 1}, ctx: t.Context()}
+	service := Service{serve: func(_ io.Reader, output io.Writer, _ func(string)) {
+		_, _ = io.WriteString(output, "greeting")
+		panic("injected")
+	}}
+	server.startWorker(listener, func() { server.acceptConnections(listener, service) })
+	for range 2 {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if output, err := io.ReadAll(conn); err != nil || string(output) != "greeting" {
+			t.Errorf("output %q and error %v, expected the greeting", output, err)
+		}
+		conn.Close()
+	}
 }
