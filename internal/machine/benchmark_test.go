@@ -73,7 +73,7 @@ func BenchmarkFollower(b *testing.B) {
 				client.runCommand("uname -a")
 			}
 		}},
-		{"upload", func(client *shellClient) { client.uploadFile("/tmp/upload", content) }},
+		{"upload", func(client *shellClient) { client.uploadFile("/tmp/replayed", content) }},
 	} {
 		b.Run(replay.name, func(b *testing.B) {
 			machine, binding := startMachine(b, Options{}), newBinding("ssh", "root")
