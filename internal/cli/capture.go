@@ -28,6 +28,7 @@ func newCaptureCommand() *cobra.Command {
 }
 
 func runCapture(command *cobra.Command, process roleProcess) error {
+	relaxTimers()
 	self, err := config.Find(process.deployment.Captures, process.node.Name)
 	if err != nil {
 		return err

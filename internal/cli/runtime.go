@@ -3,6 +3,8 @@ package cli
 import (
 	"os"
 	"runtime"
+	"syscall"
+	"time"
 )
 
 // heapHeadroom is how much a process on the data path may allocate between two
@@ -18,4 +20,12 @@ func reserveHeapHeadroom() (release func()) {
 		ballast = make([]byte, heapHeadroom)
 	}
 	return func() { runtime.KeepAlive(ballast) }
+}
+
+// relaxTimers lets the kernel delay the process's timers. While any thread is in
+// a disk sync, the runtime's monitor thread otherwise wakes every 20 µs.
+func relaxTimers() {
+	const timerSlack = 500 * time.Microsecond
+	// It fails only in a cgo build, which then uses more CPU.
+	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }
