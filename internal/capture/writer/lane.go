@@ -20,11 +20,11 @@ const (
 	// pipelineDepth is the number of batches in flight at which a batch that is
 	// not full stays open and collects more records.
 	pipelineDepth = 4
-	// While batches are in flight, those that are not full are also spaced by
-	// flushSpacing on average, with bursts of pipelineDepth.
-	flushSpacing = 500 * time.Microsecond
-	// bulkFlushSpacing replaces it on the bulk lane, where it also applies with no
-	// batch in flight. Uploads are pipelined, so they trade this delay for fewer syncs.
+	// Batches that are not full are also spaced by flushSpacing on average, with
+	// bursts of pipelineDepth.
+	flushSpacing = time.Millisecond
+	// bulkFlushSpacing replaces it on the bulk lane. Uploads are pipelined, so
+	// they trade this delay for fewer syncs.
 	bulkFlushSpacing = 4 * time.Millisecond
 	// maxInFlightBytes limits the batches in flight, and so the socket queues.
 	maxInFlightBytes = 4 << 20
@@ -149,7 +149,7 @@ func (l *lane) takeReadyBatch(now time.Time) (ready *batch, deadline time.Time) 
 		if flushTime := oldest.creationTime.Add(lazyFlushDelay); !oldest.due.Load() && now.Before(flushTime) {
 			return nil, flushTime
 		}
-		if (batchCount > 0 || l.id == record.Bulk) && now.Before(l.nextFlushTime) {
+		if now.Before(l.nextFlushTime) {
 			return nil, l.nextFlushTime
 		}
 	}
