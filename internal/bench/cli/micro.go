@@ -36,7 +36,7 @@ func newSizesCommand() *cobra.Command {
 		Short: "Time each protocol, votes and both splice modes at three sizes (needs root)",
 		Args:  cobra.NoArgs,
 	}
-	options := addMicroFlags(command, 3, "run only the scenarios of these protocols")
+	options := addMicroFlags(command, 3, "run only these scenarios, named as in the output")
 	sizeCount := command.Flags().Uint("sizes", 3, "number of sizes, from the smallest")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return micro.MeasureSizes(command.Context(), *options, int(*sizeCount), command.OutOrStdout())

@@ -40,17 +40,17 @@ type scenario struct {
 var commandCounts = []int{200, 2000, 20000}
 
 var scenarios = []scenario{
-	{name: "SSH commands", protocol: "ssh", connect: connectSSH(ssh.CipherAES128GCM), sizes: commandCounts, prepareWork: prepareCommands},
-	{name: "SFTP kB", protocol: "ssh", connect: connectSSH(ssh.CipherAES128GCM), sizes: []int{5000, 50000, 500000}, prepareWork: prepareUpload},
-	{name: "SMTP commands", protocol: "smtp", connect: connectSMTP, sizes: commandCounts, prepareWork: prepareCommands},
-	{name: "SMTP kB", protocol: "smtp", connect: connectSMTP, sizes: []int{100, 1000, 10000}, prepareWork: prepareUpload},
-	{name: "PostgreSQL queries", protocol: "postgres", connect: connectPostgres, sizes: commandCounts, prepareWork: prepareCommands},
-	{name: "MySQL queries", protocol: "mysql", connect: connectMySQL, sizes: commandCounts, prepareWork: prepareCommands},
-	{name: "S7 reads", protocol: "s7comm", connect: connectS7, sizes: commandCounts, prepareWork: prepareCommands},
-	{name: "Modbus reads", protocol: "modbus", connect: connectModbus(ordinaryFunction), sizes: commandCounts, prepareWork: prepareCommands},
-	{name: "Modbus votes", protocol: "modbus", connect: connectModbus(riskyFunction), sizes: commandCounts, prepareWork: prepareCommands, isProof: hasType[event.Vote], rules: voteRules},
-	{name: "Modbus after a stream splice", protocol: "modbus", connect: connectHandedOff, sizes: commandCounts, prepareWork: prepareCommands, isProof: hasType[event.Commit]},
-	{name: "Modbus after a packet splice", protocol: "modbus", connect: connectHandedOff, sizes: commandCounts, prepareWork: prepareCommands, isProof: hasType[event.Splice], packetSplice: true},
+	{name: "ssh", protocol: "ssh", connect: connectSSH(ssh.CipherAES128GCM), sizes: commandCounts, prepareWork: prepareCommands},
+	{name: "sftp-kb", protocol: "ssh", connect: connectSSH(ssh.CipherAES128GCM), sizes: []int{5000, 50000, 500000}, prepareWork: prepareUpload},
+	{name: "smtp", protocol: "smtp", connect: connectSMTP, sizes: commandCounts, prepareWork: prepareCommands},
+	{name: "mail-kb", protocol: "smtp", connect: connectSMTP, sizes: []int{100, 1000, 10000}, prepareWork: prepareUpload},
+	{name: "postgres", protocol: "postgres", connect: connectPostgres, sizes: commandCounts, prepareWork: prepareCommands},
+	{name: "mysql", protocol: "mysql", connect: connectMySQL, sizes: commandCounts, prepareWork: prepareCommands},
+	{name: "s7comm", protocol: "s7comm", connect: connectS7, sizes: commandCounts, prepareWork: prepareCommands},
+	{name: "modbus", protocol: "modbus", connect: connectModbus(ordinaryFunction), sizes: commandCounts, prepareWork: prepareCommands},
+	{name: "votes", protocol: "modbus", connect: connectModbus(riskyFunction), sizes: commandCounts, prepareWork: prepareCommands, isProof: hasType[event.Vote], rules: voteRules},
+	{name: "stream-splice", protocol: "modbus", connect: connectHandedOff, sizes: commandCounts, prepareWork: prepareCommands, isProof: hasType[event.Commit]},
+	{name: "packet-splice", protocol: "modbus", connect: connectHandedOff, sizes: commandCounts, prepareWork: prepareCommands, isProof: hasType[event.Splice], packetSplice: true},
 }
 
 func hasType[T event.Event](details event.Event) bool {
@@ -87,7 +87,7 @@ func MeasureSizes(ctx context.Context, options Options, sizeCount int, output io
 	var results table
 	var failures error
 	for _, s := range scenarios {
-		if ctx.Err() != nil || !options.selects(s.protocol) || !slices.Contains(lab.ListAvailableProtocols(), s.protocol) {
+		if ctx.Err() != nil || !options.selects(s.name) || !slices.Contains(lab.ListAvailableProtocols(), s.protocol) {
 			continue
 		}
 		slog.Info("measuring", "scenario", s.name)

@@ -35,7 +35,7 @@ type Options struct {
 	RoundCount int
 	// Duration is the length of each measurement that has no fixed size.
 	Duration time.Duration
-	// Only, unless empty, names the comparisons or protocols to measure.
+	// Only, unless empty, names the comparisons or scenarios to measure.
 	Only []string
 }
 
