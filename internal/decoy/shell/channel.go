@@ -101,6 +101,9 @@ func (c *channel) handleInput(input protocol.Message) {
 	case input.Kind == shell.KindSFTP && c.sftp != nil:
 		c.session.queueOutput(shell.NewSFTPReply(c.number, c.sftp.Respond(input.Data)))
 	case input.Kind == shell.KindData && c.terminal != nil:
+		if input.Has(protocol.Translated) {
+			c.terminal.replaceLine(input.Command)
+		}
 		c.terminal.receiveKeys(string(input.Data))
 	case input.Kind == shell.KindData && len(input.Data) > 0 && c.sftp == nil:
 		c.stdin.Push(text.Borrow(input.Data))

@@ -142,3 +142,15 @@ func TestSessionsDoNotShareFiles(t *testing.T) {
 		t.Errorf("the second session sees %q", actual)
 	}
 }
+
+func TestRandomValuesDependOnlyOnSessionSeed(t *testing.T) {
+	drawValues := func(seed uint64) string {
+		binding := newBinding("root")
+		binding.Seed = seed
+		client := openClient(t, getFixture(t).emulator.Open, binding)
+		return client.RunCommand("mktemp; cat /proc/sys/kernel/random/uuid; echo $(echo $RANDOM)").GetText(shell.KindData)
+	}
+	if first, repeated, other := drawValues(1), drawValues(1), drawValues(2); first != repeated || first == other {
+		t.Errorf("seed 1 gives %q and %q, and seed 2 gives %q", first, repeated, other)
+	}
+}

@@ -27,6 +27,8 @@ type terminal struct {
 	unreadKeys string
 	// partialLine is the line that canonical mode has not delivered yet.
 	partialLine []byte
+	// translatedLine, unless it is empty, is run instead of the edited line.
+	translatedLine string
 }
 
 func newTerminal(c *channel) *terminal {
@@ -85,7 +87,7 @@ func (t *terminal) readLine(prompt text.Text) (string, error) {
 	c.writeStream(p, shell.KindData, 0, t.editor.Start(prompt))
 	c.endExchange()
 	t.isEditing = true
-	defer func() { t.isEditing = false }()
+	defer func() { t.isEditing, t.translatedLine = false, "" }()
 	t.receiveKeys(string(t.partialLine))
 	t.partialLine = nil
 	for p.SpendBudget(t.editor.EstimateRedrawCost()) {
@@ -100,7 +102,7 @@ func (t *terminal) readLine(prompt text.Text) (string, error) {
 		c.writeStream(p, shell.KindData, 0, text.New(result.Trailer))
 		switch result.Outcome {
 		case readline.Accepted:
-			return result.Line, nil
+			return cmp.Or(t.translatedLine, result.Line), nil
 		case readline.Interrupted:
 			return "", bash.ErrInterrupted
 		case readline.EndOfFile:
@@ -108,6 +110,15 @@ func (t *terminal) readLine(prompt text.Text) (string, error) {
 		}
 	}
 	return "", io.EOF
+}
+
+// replaceLine changes the line that the next Enter submits, without echo.
+func (t *terminal) replaceLine(line string) {
+	if t.isEditing {
+		t.translatedLine = line
+	} else {
+		t.partialLine = []byte(line)
+	}
 }
 
 func (t *terminal) receiveKeys(keys string) {

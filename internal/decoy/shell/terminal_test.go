@@ -102,3 +102,14 @@ func TestColorsMatchSandbox(t *testing.T) {
 		pair.expectExact(typeLine(line))
 	}
 }
+
+func TestTranslatedLineMatchesSandbox(t *testing.T) {
+	pair := openPair(t, "root")
+	pair.expectExact(startTerminal("xterm", 80))
+	pair.expectExact("echo typed", func(c *probe.Client) probe.Reply {
+		const flags = protocol.Interactive | protocol.Stream | protocol.Submit | protocol.Translated
+		c.SendKeys("echo typed")
+		c.Send(protocol.Message{Kind: shell.KindData, Flags: flags, Data: []byte("\r"), Command: "echo translated"})
+		return c.ReadExchange()
+	})
+}

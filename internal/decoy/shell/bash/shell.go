@@ -130,7 +130,7 @@ func (s *interpreter) fork(files [3]kernel.File, main func(*interpreter)) *kerne
 	s.SpendBudget(kernel.StepCost + costPerVariable*len(s.variables))
 	child := *s
 	child.variables, child.jobs, child.hasJobControl = maps.Clone(s.variables), nil, false
-	child.random = randomSequence{seed: rand.IntN(1 << 30)} // bash seeds a subshell from the clock
+	child.random = randomSequence{seed: rand.New(s.Random).IntN(1 << 30)} // bash seeds a subshell from the clock
 	return s.Fork(files, func(p *kernel.Process) int {
 		child.Process = p
 		main(&child)

@@ -28,7 +28,7 @@ func (s *System) ReadRecorded(path string) (content text.Text, ok bool) {
 		rand.Read(data)
 		return text.New(string(data)), false
 	case "/proc/sys/kernel/random/uuid":
-		return text.Format("%s\n", text.NewField(text.UUID, uuid.NewString())), true
+		return text.Format("%s\n", text.NewField(text.UUID, uuid.Must(uuid.NewRandomFromReader(s.Random)).String())), true
 	case "/proc/uptime":
 		return s.formatUptime(), true
 	case "/proc/meminfo":

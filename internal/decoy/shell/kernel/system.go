@@ -5,7 +5,9 @@ package kernel
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -23,6 +25,9 @@ type System struct {
 	FileSystem *vfs.FileSystem
 	// Account is the user of every process.
 	Account profile.Account
+	// Random has the same sequence on all emulators of a session, so that votes
+	// and failovers succeed even if data was derived from a random value.
+	Random *rand.ChaCha8
 	// Report receives Unsupported and Persistent. Run sets it to the value that it
 	// had when the running process started.
 	Report func(protocol.Flags)
@@ -39,6 +44,7 @@ type System struct {
 // calls wake from another goroutine, and the caller must then call Run.
 func NewSystem(recorded *profile.Profile, binding protocol.Binding, wake func()) *System {
 	s := &System{Profile: recorded, Binding: binding, Report: func(protocol.Flags) {}, wake: wake}
+	s.Random = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, binding.Seed)))
 	s.FileSystem = vfs.New(recorded.Root, s)
 	for _, path := range recorded.HostnameFiles {
 		if node, err := s.FileSystem.Stat(s.FileSystem.Root, path); err == nil && node.Size > 0 {

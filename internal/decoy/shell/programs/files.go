@@ -110,7 +110,7 @@ func runMktemp(c *invocation) {
 		return
 	}
 	for index := range name {
-		name[index] = alphabet[rand.IntN(len(alphabet))]
+		name[index] = alphabet[rand.New(c.Random).IntN(len(alphabet))]
 	}
 	mode, kind := uint32(vfs.TypeRegular|0o600), "file"
 	if c.hasOption("d") {
