@@ -8,6 +8,9 @@ import (
 // maxInterfaceNameLength is the kernel's IFNAMSIZ without the terminator.
 const maxInterfaceNameLength = 15
 
+// minimumMTU is the least that IPv6 allows.
+const minimumMTU = 1280
+
 // Switch is a node that steers attackers' flows to proxies.
 type Switch struct {
 	Node `yaml:",inline"`
@@ -25,16 +28,21 @@ func (s *Switch) validate(v validator) {
 type Steering struct {
 	// TunnelPort is the UDP port of the VXLAN tunnels.
 	TunnelPort uint16 `yaml:"tunnel_port,omitempty"`
+	// MTU is the largest packet exchanged with an attacker, who sees it as the MSS.
+	MTU uint16 `yaml:"mtu,omitempty"`
 	// EvictionTimeout is how long a proxy may be silent before its established
 	// flows are reset. A proxy whose process has exited is evicted at once.
 	EvictionTimeout time.Duration `yaml:"eviction_timeout,omitempty"`
 }
 
-var defaultSteering = Steering{TunnelPort: 4789, EvictionTimeout: 30 * time.Second}
+var defaultSteering = Steering{TunnelPort: 4789, MTU: 1500, EvictionTimeout: 30 * time.Second}
 
 func (s Steering) validate(v validator) {
 	if s.TunnelPort == 0 {
 		v.at("tunnel_port").reportf("tunnel_port is 0, expected 1 to 65535")
+	}
+	if s.MTU < minimumMTU {
+		v.at("mtu").reportf("mtu is %d, expected at least %d", s.MTU, minimumMTU)
 	}
 	if s.EvictionTimeout < time.Second {
 		v.at("eviction_timeout").reportf("eviction_timeout is %s, expected at least 1s", s.EvictionTimeout)

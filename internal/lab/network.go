@@ -24,7 +24,6 @@ const (
 )
 
 const (
-	internetMTU       = 1500
 	singleHostMTU     = 9000
 	primaryLinkName   = "eth0"
 	managementBridge  = "management"
@@ -41,7 +40,8 @@ const (
 type network struct {
 	namespaces  map[string]*networkNamespace
 	bridgeIndex int
-	mtu         int
+	// mtu applies between nodes, and publicMTU towards attackers.
+	mtu, publicMTU int
 }
 
 type networkNamespace struct {
@@ -50,8 +50,11 @@ type networkNamespace struct {
 }
 
 // buildNetwork makes the process's own namespace the operator namespace.
-func buildNetwork(nodes []Node, hostIndex, mtu int) (*network, error) {
-	n := &network{namespaces: map[string]*networkNamespace{}, mtu: mtu}
+func buildNetwork(nodes []Node, hostIndex, mtu, publicMTU int) (*network, error) {
+	if publicMTU+vxlanOverhead > max(mtu, singleHostMTU) {
+		return nil, fmt.Errorf("the public MTU of %d does not fit the MTU of %d between nodes", publicMTU, mtu)
+	}
+	n := &network{namespaces: map[string]*networkNamespace{}, mtu: mtu, publicMTU: publicMTU}
 	if err := n.addOperator(GetOperatorAddress(hostIndex)); err != nil {
 		return nil, fmt.Errorf("create the management bridge: %w", err)
 	}
@@ -164,7 +167,7 @@ func (n *network) addInternet(switches []*networkNamespace) error {
 			router, other := getLinkAddresses(plan.linkBase, index)
 			near.addresses, far.addresses = append(near.addresses, getLinkPrefix(other)), append(far.addresses, getLinkPrefix(router))
 		}
-		if err := connectEnds(near, far, internetMTU); err != nil {
+		if err := connectEnds(near, far, n.publicMTU); err != nil {
 			return err
 		}
 	}

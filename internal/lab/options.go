@@ -47,6 +47,7 @@ type Options struct {
 	// Rules is the content of a rules file. The default is the shipped rules.
 	Rules    []byte
 	Sessions config.Sessions
+	Steering config.Steering
 	// ReturnTTL is used as given: 0 keeps no slot.
 	ReturnTTL time.Duration
 	StandIn   StandIn

@@ -130,9 +130,14 @@ func (s *supervisor) startLab(ctx context.Context, request launchRequest) (err e
 	return s.startNodes(ctx, request.Rejoin)
 }
 
-func (s *supervisor) setUpNetwork(hostAddresses []netip.Addr) (err error) {
+func (s *supervisor) setUpNetwork(hostAddresses []netip.Addr) error {
+	deployment, err := config.Load(filepath.Join(s.directory, config.FileName))
+	if err != nil {
+		return err
+	}
+	publicMTU := int(deployment.Steering.MTU)
 	if len(s.plan.Hosts) == 1 {
-		s.network, err = buildNetwork(s.plan.Nodes, s.hostIndex, singleHostMTU)
+		s.network, err = buildNetwork(s.plan.Nodes, s.hostIndex, singleHostMTU, publicMTU)
 		return err
 	}
 	hostNamespace := os.NewFile(hostNamespaceFD, "host namespace")
@@ -142,7 +147,7 @@ func (s *supervisor) setUpNetwork(hostAddresses []netip.Addr) (err error) {
 	if err != nil {
 		return fmt.Errorf("create the tunnel between hosts: %w", err)
 	}
-	if s.network, err = buildNetwork(s.plan.Nodes, s.hostIndex, mtu); err != nil {
+	if s.network, err = buildNetwork(s.plan.Nodes, s.hostIndex, mtu, publicMTU); err != nil {
 		return err
 	}
 	if err := tunnel.attachToBridge(s.network.bridgeIndex); err != nil {

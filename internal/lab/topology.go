@@ -99,7 +99,7 @@ func planLab(options Options) (topology, config.Deployment) {
 			Hosts:     options.Hosts, HostTunnelPort: options.HostTunnelPort, HostTunnelVNI: 1 + rand.IntN(1<<24-1),
 		},
 		deployment: config.Deployment{
-			Version: config.Version, ReturnTTL: options.ReturnTTL, Sessions: options.Sessions,
+			Version: config.Version, ReturnTTL: options.ReturnTTL, Sessions: options.Sessions, Steering: options.Steering,
 			Personas: map[string]string{personaName: personaFileName}, Rules: rulesFileName, Protocols: options.Attachment.Protocols,
 		},
 	}

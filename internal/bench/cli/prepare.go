@@ -36,6 +36,7 @@ func addPrepareFlags(command *cobra.Command) *prepareFlags {
 	flags.IntVar(&p.lab.ProxyCount, "proxies", 0, "number of proxies (default 1 per 2,000 sessions or per host, at least 2)")
 	flags.IntVar(&p.lab.CaptureCount, "captures", 0, "number of capture nodes (default 1 per host, at least 3)")
 	flags.DurationVar(&p.settings.HoldTimeout, "hold-timeout", 0, "replace the time for which a trigger waits for the full machine")
+	flags.Uint16Var(&p.lab.Steering.MTU, "public-mtu", 0, "MTU between attackers and proxies (default 1500)")
 	flags.DurationVar(&p.settings.FollowerDebt, "follower-debt", 0, "replace the replay debt at which proxies open a follower")
 	return p
 }

@@ -31,7 +31,7 @@ type Endpoint struct {
 // SetUpProxy installs the tunnel of the proxy node in the calling thread's
 // network namespace.
 func SetUpProxy(deployment *config.Deployment, node config.Node) (*Endpoint, error) {
-	tunnel, err := openTunnel(node.Address.Addr(), deployment.Steering.TunnelPort)
+	tunnel, err := openTunnel(node.Address.Addr(), deployment.Steering)
 	if err != nil {
 		return nil, err
 	}

@@ -49,7 +49,7 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 		return fmt.Errorf("listen for calls: %w", err)
 	}
 	defer listener.Close()
-	tunnel, err := openTunnel(node.Address.Addr(), getState().Deployment.Steering.TunnelPort)
+	tunnel, err := openTunnel(node.Address.Addr(), getState().Deployment.Steering)
 	if err != nil {
 		return err
 	}

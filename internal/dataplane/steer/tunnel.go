@@ -35,8 +35,6 @@ const (
 	ReplyMark = 0x5c000001
 
 	tunnelVNI = 0xdec0
-	// tunnelMTU gives attackers the MSS of an ordinary Ethernet host.
-	tunnelMTU = 1500
 	// peerMarkPrefix is the high byte of the mark of each tunnel peer.
 	peerMarkPrefix = 0x5d000000
 	// localTable is the routing table that delivers every packet locally.
@@ -94,6 +92,7 @@ type tunnel struct {
 	handle    *netlink.Handle
 	linkIndex int
 	port      uint16
+	mtu       int
 	families  []int
 	table     *nftrule.Table
 	// routes is what installRoutes last installed.
@@ -102,18 +101,18 @@ type tunnel struct {
 
 // openTunnel creates the device in the calling thread's namespace, or adopts
 // that of an earlier process. A new device is down until installRoutes.
-func openTunnel(local netip.Addr, port uint16) (*tunnel, error) {
+func openTunnel(local netip.Addr, steering config.Steering) (*tunnel, error) {
 	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, err
 	}
-	t := &tunnel{handle: handle, port: port, families: []int{unix.AF_INET}}
+	t := &tunnel{handle: handle, port: steering.TunnelPort, mtu: int(steering.MTU), families: []int{unix.AF_INET}}
 	if namespace.SupportsIPv6() {
 		t.families = append(t.families, unix.AF_INET6)
 	}
 	if err := t.createDevice(peer{local}); err != nil {
 		handle.Close()
-		return nil, fmt.Errorf("create VXLAN device %s on UDP port %d, which needs CAP_NET_ADMIN: %w", TunnelName, port, err)
+		return nil, fmt.Errorf("create VXLAN device %s on UDP port %d, which needs CAP_NET_ADMIN: %w", TunnelName, t.port, err)
 	}
 	if t.table, err = nftrule.OpenTable(TableName); err != nil {
 		handle.Close()
@@ -159,11 +158,11 @@ func (t *tunnel) matchPort() nftrule.Clause {
 
 func (t *tunnel) createDevice(local peer) error {
 	device := &netlink.Vxlan{LinkAttrs: netlink.NewLinkAttrs(), VxlanId: tunnelVNI, SrcAddr: local.address.AsSlice(), Port: int(t.port), UDPCSum: true}
-	device.Name, device.MTU, device.HardwareAddr = TunnelName, tunnelMTU, local.getHardwareAddress()
+	device.Name, device.MTU, device.HardwareAddr = TunnelName, t.mtu, local.getHardwareAddress()
 	if link, err := t.handle.LinkByName(TunnelName); err == nil {
 		if existing, ok := link.(*netlink.Vxlan); ok && existing.Port == device.Port && existing.SrcAddr.Equal(device.SrcAddr) {
 			t.linkIndex = existing.Index
-			return nil
+			return t.handle.LinkSetMTU(existing, t.mtu)
 		}
 		if err := t.handle.LinkDel(link); err != nil {
 			return err
