@@ -129,7 +129,7 @@ func (n *testNetwork) startProxy(file *os.File, node config.Node) {
 // restartSwitch adopts the kernel state as a new process would.
 func (n *testNetwork) restartSwitch() {
 	n.runInside(n.flowSwitch, func() (err error) {
-		n.tunnel, err = openTunnel(n.deployment.Switches[0].Address.Addr(), n.deployment.Steering.TunnelPort)
+		n.tunnel, err = openTunnel(n.deployment.Switches[0].Address.Addr(), n.deployment.Steering)
 		return err
 	})
 	opened := n.tunnel
