@@ -38,7 +38,7 @@ func startExternal(t *testing.T, tier decoy.Tier, service config.ExternalService
 		External: &config.External{Services: map[string]config.ExternalService{"raw": service, "ssh": service}, ResetCommand: resetCommand},
 	}
 	a, err := New(Options{Hosts: []config.DecoyHost{settings}, ReturnTTL: returnTTL, Adapters: adapters.New(nil)})
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	host := a.ledger.hosts[0]
 	a.ledger.setContained(host, true)
 	var monitor sync.WaitGroup
@@ -60,11 +60,11 @@ func waitForSession(t *testing.T, handler proxyHandler, request link.OpenRequest
 func openEcho(t *testing.T, handler proxyHandler, request link.OpenRequest) *leasedConn {
 	t.Helper()
 	conn := waitForSession(t, handler, request)
-	requireNoError(t, conn.Write(protocol.Message{Kind: protocol.KindRaw, Data: []byte("x")}))
+	testenv.RequireNoError(t, conn.Write(protocol.Message{Kind: protocol.KindRaw, Data: []byte("x")}))
 	for reply := (protocol.Message{}); string(reply.Data) != "x"; {
 		var err error
 		reply, err = conn.Read()
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 	}
 	return conn.(*leasedConn)
 }
@@ -106,7 +106,7 @@ func TestFailedResetKeepsTheMachineOutOfService(t *testing.T) {
 	if _, err := handler.Open(t.Context(), newRequest(1)); err == nil {
 		t.Fatal("the machine got a session without a reset")
 	}
-	requireNoError(t, os.WriteFile(path, nil, 0o600))
+	testenv.RequireNoError(t, os.WriteFile(path, nil, 0o600))
 	openEcho(t, handler, newRequest(1))
 }
 
@@ -121,7 +121,7 @@ func TestThirdPartyEmulatorServesManySessionsOnTheContactedPort(t *testing.T) {
 
 func TestLoginUsesTheAttackersUserNameAndTheOperatorsPassword(t *testing.T) {
 	signer, err := ssh.NewSignerFromKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	logins := make(chan string, 1)
 	server := &ssh.ServerConfig{PasswordCallback: func(client ssh.ConnMetadata, password []byte) (*ssh.Permissions, error) {
 		logins <- client.User() + ":" + string(password)
@@ -155,7 +155,7 @@ func TestEgressEventsAreAttributed(t *testing.T) {
 		Adapters:     adapters.New(nil),
 		RecordEgress: func(attempt event.Egress) { events = append(events, attempt) },
 	})
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	a.ledger.setContained(a.ledger.hosts[0], true)
 	a.ledger.setReady(a.ledger.hosts[0], true)
 	request := newRequest(1)

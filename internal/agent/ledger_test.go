@@ -12,16 +12,10 @@ import (
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/testenv"
 )
 
 const returnTTL = 10 * time.Minute
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newReadyLedger(sessionLimit int, external *config.External) *ledger {
 	decoys := []config.Decoy{{Name: "decoy", Tier: decoy.Full, SessionLimit: sessionLimit}}
@@ -39,7 +33,7 @@ func newRequest(sourceIndex int) link.OpenRequest {
 func grantLease(t *testing.T, l *ledger, request link.OpenRequest) *lease {
 	t.Helper()
 	held, err := l.grantLease(t.Context(), request)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return held
 }
 
@@ -84,7 +78,7 @@ func TestEvictionTakesIdleSlotsThenTheNewestSpeculativeLease(t *testing.T) {
 		l.releaseLease(held)
 	}
 	for _, index := range []int{1, 2, 3, 0} {
-		requireNoError(t, leases[index].slot.ctx.Err())
+		testenv.RequireNoError(t, leases[index].slot.ctx.Err())
 		if grantLease(t, l, newRequest(9)); leases[index].slot.ctx.Err() == nil {
 			t.Fatalf("slot %d was not the next to be evicted", index)
 		}

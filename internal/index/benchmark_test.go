@@ -21,6 +21,7 @@ import (
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/smtp"
+	"decoysplice/internal/testenv"
 )
 
 const (
@@ -44,10 +45,10 @@ func BenchmarkSearchOfAMillion(b *testing.B) {
 		if first == 0 {
 			oldestUniqueCommand = activities[slices.IndexFunc(activities, func(a Activity) bool { return strings.HasPrefix(a.Command, "wget") })].Command
 		}
-		requireNoError(b, x.runWrite(b.Context(), func(t *transaction) { t.applyActivities(activities) }))
+		testenv.RequireNoError(b, x.runWrite(b.Context(), func(t *transaction) { t.applyActivities(activities) }))
 	}
 	info, err := os.Stat(filepath.Join(x.directory, databaseName))
-	requireNoError(b, err)
+	testenv.RequireNoError(b, err)
 	b.Logf("indexed %d sessions in %s, to %d MB", sessionCount, time.Since(startTime), info.Size()/1e6)
 	for _, query := range []string{
 		"", "until=2027-01-01 00:05", "source=198.18.0.0", "source=198.18.19.130", "source=198.18.0.0/17&target=203.0.113.0/25&port=25",

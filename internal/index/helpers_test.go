@@ -12,21 +12,15 @@ import (
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/event"
+	"decoysplice/internal/testenv"
 )
 
 var trafficStart = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openIndex(t testing.TB, directory string, log *reader.Reader) *Index {
 	t.Helper()
 	x, err := Open(directory, log)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { x.Close() })
 	return x
 }
@@ -44,9 +38,9 @@ func parseQuery(query string) (Filter, error) {
 func searchIndex(t testing.TB, x *Index, query string, page Page) []Summary {
 	t.Helper()
 	filter, err := parseQuery(query)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	summaries, err := x.Search(t.Context(), filter, page)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return summaries
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/event"
+	"decoysplice/internal/testenv"
 )
 
 // reference is a session as a plain scan of its activities sees it.
@@ -78,7 +79,7 @@ var predicatesByQuery = map[string]func(reference) bool{
 func indexActivities(t *testing.T, activities []Activity) *Index {
 	x := openIndex(t, t.TempDir()+"/with ?#% characters", nil)
 	for part := range slices.Chunk(activities, len(activities)/3+1) {
-		requireNoError(t, x.runWrite(t.Context(), func(tx *transaction) { tx.applyActivities(part) }))
+		testenv.RequireNoError(t, x.runWrite(t.Context(), func(tx *transaction) { tx.applyActivities(part) }))
 	}
 	return x
 }
@@ -127,7 +128,7 @@ func TestResultsDoNotDependOnArrivalOrder(t *testing.T) {
 	abortCount := len(slices.DeleteFunc(references, func(r reference) bool { return !r.hasAbort || r.hasCommit }))
 	collectResults := func(x *Index) []any {
 		statistics, err := x.GetStatistics(t.Context(), trafficStart.Add(time.Hour), 24*time.Hour)
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		totals := statistics.Total.Values
 		if totals["sessions"] != 3000 || totals["handoffs_aborted"] != float64(abortCount) || totals["stall_p99_ms"] < 1 || totals["stall_p99_ms"] > 1.1 {
 			t.Errorf("totals are %v, expected 3000 sessions, %d aborts and a stall of 1 ms", totals, abortCount)

@@ -17,6 +17,7 @@ import (
 	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/smtp"
+	"decoysplice/internal/testenv"
 )
 
 // mailSession is a live SMTP session in the log of a cluster.
@@ -37,7 +38,7 @@ func startMailSession(t *testing.T) *mailSession {
 
 func (s *mailSession) sendCommand(command string) {
 	s.AppendMessage(protocol.Input, smtp.NewCommand([]byte(command)))
-	requireNoError(s.t, s.writer.Flush(s.t.Context()))
+	testenv.RequireNoError(s.t, s.writer.Flush(s.t.Context()))
 }
 
 func appendBody(stream *writer.Stream, data []byte) {
@@ -51,19 +52,19 @@ func TestUpdateIndexesEachRecordOnce(t *testing.T) {
 	for commandCount := 1; commandCount <= 4; commandCount++ {
 		session.sendCommand("NOOP")
 		if commandCount == 3 {
-			requireNoError(t, Remove(directory))
+			testenv.RequireNoError(t, Remove(directory))
 		}
 		first, second := openIndex(t, directory, session.cluster.NewReader()), openIndex(t, directory, session.cluster.NewReader())
 		var updates errgroup.Group
 		updates.Go(func() error { return first.Update(t.Context()) })
-		requireNoError(t, errors.Join(second.Update(t.Context()), updates.Wait()))
+		testenv.RequireNoError(t, errors.Join(second.Update(t.Context()), updates.Wait()))
 		if found := searchIndex(t, first, "command=noop", Page{Limit: 9}); len(found) != 1 || found[0].CommandCount != commandCount {
 			t.Fatalf("found %+v, expected one session with %d commands", found, commandCount)
 		}
 		if Remove(directory) == nil {
 			t.Fatal("an open index was removed")
 		}
-		requireNoError(t, errors.Join(first.Close(), second.Close()))
+		testenv.RequireNoError(t, errors.Join(first.Close(), second.Close()))
 	}
 }
 
@@ -84,12 +85,12 @@ func TestHashOfAnUploadSurvivesInterruptions(t *testing.T) {
 				appendBody(session.Stream, data)
 				session.AppendEvent(event.Refusal{})
 				if digest.Write(data); index%4 == 1 {
-					requireNoError(t, x.UpdateFiles(t.Context()))
+					testenv.RequireNoError(t, x.UpdateFiles(t.Context()))
 					interrupt(x)
 				}
 			}
 			session.sendCommand("BDAT 0 LAST")
-			requireNoError(t, errors.Join(x.UpdateFiles(t.Context()), x.Update(t.Context())))
+			testenv.RequireNoError(t, errors.Join(x.UpdateFiles(t.Context()), x.Update(t.Context())))
 			found := searchIndex(t, x, fmt.Sprintf("file-hash=%X", digest.Sum(nil)), Page{Limit: 9})
 			if len(found) != 1 {
 				t.Fatalf("%d sessions have the file, expected 1", len(found))
@@ -97,8 +98,8 @@ func TestHashOfAnUploadSurvivesInterruptions(t *testing.T) {
 			if files, err := x.ListFiles(t.Context(), found[0].ID); err != nil || len(files) != 1 || files[0].Partial {
 				t.Errorf("files are %+v, expected a complete one; error %v", files, err)
 			}
-			requireNoError(t, session.WaitDurable(t.Context(), session.AppendEvent(event.Close{})))
-			requireNoError(t, x.UpdateFiles(t.Context()))
+			testenv.RequireNoError(t, session.WaitDurable(t.Context(), session.AppendEvent(event.Close{})))
+			testenv.RequireNoError(t, x.UpdateFiles(t.Context()))
 			if len(x.hasher.streams) != 0 || x.hasher.bufferedBytes != 0 {
 				t.Errorf("%d streams and %d bytes remain after the close", len(x.hasher.streams), x.hasher.bufferedBytes)
 			}
@@ -112,7 +113,7 @@ func TestFeedHasNoGapAfterAnOutageOrARebuild(t *testing.T) {
 	var commands []string
 	readFromNewIndex := func(query string) error {
 		filter, err := parseQuery(query)
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		page, err := openIndex(t, t.TempDir(), session.cluster.NewReader()).ReadFeed(t.Context(), filter, position)
 		if err == nil {
 			position = page.Next
@@ -123,7 +124,7 @@ func TestFeedHasNoGapAfterAnOutageOrARebuild(t *testing.T) {
 		return err
 	}
 	session.sendCommand("first")
-	requireNoError(t, readFromNewIndex(""))
+	testenv.RequireNoError(t, readFromNewIndex(""))
 	session.sendCommand("second")
 	session.cluster.Nodes[0].Stop()
 	session.cluster.Nodes[1].Stop()
@@ -133,9 +134,9 @@ func TestFeedHasNoGapAfterAnOutageOrARebuild(t *testing.T) {
 	for _, node := range session.cluster.Nodes[:2] {
 		node.Start()
 	}
-	requireNoError(t, readFromNewIndex("command=first"))
+	testenv.RequireNoError(t, readFromNewIndex("command=first"))
 	session.sendCommand("third")
-	requireNoError(t, readFromNewIndex("protocol=ssh"))
+	testenv.RequireNoError(t, readFromNewIndex("protocol=ssh"))
 	if expected := []string{"smtp:", "smtp:first", "smtp:second"}; !slices.Equal(commands, expected) {
 		t.Errorf("the feed has %q, expected %q", commands, expected)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/wire"
+	"decoysplice/internal/testenv"
 )
 
 func (*echoSession) AcceptDetached(conn net.Conn, setup DetachSetup, sendEvent func([]byte)) (protocol.Conn, error) {
@@ -27,28 +28,28 @@ func startReading(leg *Leg) <-chan error {
 func TestDetachIsRefusedWhileOutputIsUnprocessed(t *testing.T) {
 	leg := openDetachableLeg(t, startEchoServer(t).startClient(t), "")
 	defer leg.Close()
-	requireNoError(t, checkEcho(leg, "first"))
+	testenv.RequireNoError(t, checkEcho(leg, "first"))
 	readResult := startReading(leg)
 	if _, err := leg.Detach(0, DetachSetup{}, nil); !errors.Is(err, ErrRefused) {
 		t.Fatalf("Detach returned %v, expected a refusal", err)
 	}
-	requireNoError(t, leg.Write(protocol.Message{Command: "second"}))
-	requireNoError(t, <-readResult)
+	testenv.RequireNoError(t, leg.Write(protocol.Message{Command: "second"}))
+	testenv.RequireNoError(t, <-readResult)
 }
 
 func TestDetachedLegCarriesRawBytesUntilItsEnd(t *testing.T) {
 	server := startEchoServer(t)
 	leg := openDetachableLeg(t, server.startClient(t), "")
 	defer leg.Close()
-	requireNoError(t, checkEcho(leg, "first"))
+	testenv.RequireNoError(t, checkEcho(leg, "first"))
 	readResult, events := startReading(leg), make(chan string, 1)
 	detachment, err := leg.Detach(1, DetachSetup{Hostname: "mail"}, func(encoded []byte) { events <- string(encoded) })
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	requireErrorText(t, <-readResult, ErrDetached.Error())
 	detachment.Start()
 
 	_, err = io.WriteString(leg.GetTransport(), "raw")
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	echo, err := io.ReadAll(io.LimitReader(leg.GetTransport(), 3))
 	if received := <-events; err != nil || string(echo) != "raw" || received != "mail" {
 		t.Errorf("the echo is %q (error: %v) and the event is %q", echo, err, received)
@@ -60,6 +61,6 @@ func TestDetachedLegCarriesRawBytesUntilItsEnd(t *testing.T) {
 func openDetachableLeg(t *testing.T, client *Client, fault string) *Leg {
 	t.Helper()
 	leg, err := client.Open(t.Context(), OpenRequest{Decoy: fault, Detachable: true})
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return leg
 }

@@ -20,13 +20,6 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireErrorText(t testing.TB, err error, expected string) {
 	t.Helper()
 	if err == nil || !strings.Contains(err.Error(), expected) {
@@ -44,7 +37,7 @@ type echoServer struct {
 func startEchoServer(t *testing.T) *echoServer {
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	server := &echoServer{address: listener.Addr().String()}
 	var serving sync.WaitGroup
 	serving.Go(func() { Serve(t.Context(), listener, func(context.Context, *Control) Handler { return server }) })
@@ -59,7 +52,7 @@ func (s *echoServer) dialServer(context.Context) (net.Conn, error) {
 
 func (s *echoServer) startClient(t *testing.T) *Client {
 	client, err := connectClient(t.Context(), s.dialServer)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	go func() { _ = client.receiveFrames(s.HandleFrame) }()
 	return client
 }
@@ -115,7 +108,7 @@ func (s *echoSession) Close() error {
 func openLeg(t *testing.T, client *Client, fault string) *Leg {
 	t.Helper()
 	leg, err := client.Open(t.Context(), OpenRequest{Decoy: fault})
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return leg
 }
 
@@ -163,7 +156,7 @@ func TestSharedConnectionsDoNotMixSessions(t *testing.T) {
 
 func TestOrderlyCloseIsEOFAfterAllOutput(t *testing.T) {
 	leg := openLeg(t, startEchoServer(t).startClient(t), "")
-	requireNoError(t, leg.Write(protocol.Message{Command: "first"}, protocol.Message{Command: "quit"}))
+	testenv.RequireNoError(t, leg.Write(protocol.Message{Command: "first"}, protocol.Message{Command: "quit"}))
 	if messages, err := readAll(leg); len(messages) != 2 || !errors.Is(err, io.EOF) {
 		t.Fatalf("read %d messages and error %v", len(messages), err)
 	}
@@ -173,7 +166,7 @@ func TestRefusalCarriesItsReason(t *testing.T) {
 	client := startEchoServer(t).startClient(t)
 	_, err := client.Open(t.Context(), OpenRequest{Decoy: "refuse"})
 	requireErrorText(t, err, `session refused: "no capacity"`)
-	requireNoError(t, checkEcho(openLeg(t, client, ""), "next"))
+	testenv.RequireNoError(t, checkEcho(openLeg(t, client, ""), "next"))
 }
 
 func TestPanicEndsOnlyItsSession(t *testing.T) {
@@ -187,7 +180,7 @@ func TestPanicEndsOnlyItsSession(t *testing.T) {
 		if err == nil || errors.Is(err, io.EOF) {
 			t.Errorf("a panic in %s gave error %v, expected a failure", operation, err)
 		}
-		requireNoError(t, checkEcho(healthy, operation))
+		testenv.RequireNoError(t, checkEcho(healthy, operation))
 	}
 }
 
@@ -195,7 +188,7 @@ func TestCloseUnderBackpressureEndsTheSession(t *testing.T) {
 	server := startEchoServer(t)
 	leg := openLeg(t, server.startClient(t), "block")
 	bulk := protocol.Message{Data: make([]byte, protocol.MaxDataSize)}
-	requireNoError(t, leg.Write(bulk))
+	testenv.RequireNoError(t, leg.Write(bulk))
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		for err := error(nil); err == nil; {
@@ -211,11 +204,11 @@ func TestSilentClientIsExpiredAndFenced(t *testing.T) {
 	server := startEchoServer(t)
 	// This client never sends a heartbeat.
 	connection, incarnation, err := dialStream(t.Context(), server.dialServer, hello{})
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer connection.Close()
 	paused := &Client{Control: &Control{}, dial: server.dialServer, incarnation: incarnation}
 	paused.ctx, paused.cancel = context.WithCancelCause(t.Context())
-	requireNoError(t, paused.connectLanes())
+	testenv.RequireNoError(t, paused.connectLanes())
 	leg := openLeg(t, paused, "")
 
 	server.waitUntilIdle(t)
@@ -233,7 +226,7 @@ func TestSilentClientIsExpiredAndFenced(t *testing.T) {
 
 func TestOtherVersionIsRefused(t *testing.T) {
 	connection := newStream(newBufferConn(nil, 0))
-	requireNoError(t, writeJSON(connection, frameHello, hello{Version: Version + 1}))
+	testenv.RequireNoError(t, writeJSON(connection, frameHello, hello{Version: Version + 1}))
 	_, err := readHello(connection, frameHello)
 	requireErrorText(t, err, "link version 3, expected 2")
 }

@@ -11,16 +11,17 @@ import (
 	"testing"
 
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/testenv"
 )
 
 // newUnconnectedChannel returns channel 1 of a multiplexer that sends nothing.
 func newUnconnectedChannel(t testing.TB) *channel {
 	m := newMultiplexer(&Control{ctx: context.Background()}, nil)
 	for index := range laneCount {
-		requireNoError(t, m.attachLane(index, newStream(newBufferConn(nil, 0))))
+		testenv.RequireNoError(t, m.attachLane(index, newStream(newBufferConn(nil, 0))))
 	}
 	added, err := m.addChannel(1)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return added
 }
 
@@ -28,7 +29,7 @@ func TestMessagesKeepTheirOrderAcrossLanes(t *testing.T) {
 	client := startEchoServer(t).startClient(t)
 	for _, isDetachable := range []bool{false, true} {
 		leg, err := client.Open(t.Context(), OpenRequest{Detachable: isDetachable})
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		random, inputs := rand.New(rand.NewPCG(1, 2)), make([]protocol.Message, 300)
 		for index := range inputs {
 			inputs[index].Data = bytes.Repeat([]byte{byte(index)}, 1<<random.IntN(21))
@@ -52,10 +53,10 @@ func TestABlockedSessionDoesNotStallAnother(t *testing.T) {
 		if sentSize > receiveLimit {
 			t.Fatalf("a blocked session accepted %d bytes", sentSize)
 		}
-		requireNoError(t, checkEcho(healthy, strings.Repeat("x", minBulkSize)))
+		testenv.RequireNoError(t, checkEcho(healthy, strings.Repeat("x", minBulkSize)))
 	}
-	requireNoError(t, checkEcho(healthy, "id"))
-	requireNoError(t, checkEcho(healthy, strings.Repeat("x", windowSize)))
+	testenv.RequireNoError(t, checkEcho(healthy, "id"))
+	testenv.RequireNoError(t, checkEcho(healthy, strings.Repeat("x", windowSize)))
 }
 
 func TestAResetFollowsEarlierFrames(t *testing.T) {
@@ -63,7 +64,7 @@ func TestAResetFollowsEarlierFrames(t *testing.T) {
 	c.receiveFrame(1, Frame{Type: frameReset})
 	c.receiveFrame(0, Frame{Type: frameMessage})
 	_, err := c.readFrame()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	if _, err := c.readFrame(); !errors.Is(err, errReset) {
 		t.Fatalf("error is %v, expected %v", err, errReset)
 	}
@@ -82,7 +83,7 @@ func TestAPeerThatIgnoresTheWindowLosesItsChannel(t *testing.T) {
 
 func FuzzReceiveFrames(f *testing.F) {
 	sender := newUnconnectedChannel(f)
-	requireNoError(f, errors.Join(sender.Write(sampleMessages...), sender.Close()))
+	testenv.RequireNoError(f, errors.Join(sender.Write(sampleMessages...), sender.Close()))
 	f.Add(*sender.multiplexer.lanes[interactiveLane].stream.Load().queued, uint64(1))
 	f.Fuzz(func(t *testing.T, encoded []byte, seed uint64) {
 		c := newUnconnectedChannel(t)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/testenv"
 )
 
 // bufferConn records writes, and returns them to Read in random pieces.
@@ -51,7 +52,7 @@ var sampleMessages = []protocol.Message{
 
 func encodeSamples(t testing.TB) []byte {
 	conn := newBufferConn(nil, 0)
-	requireNoError(t, NewConn(conn).Write(sampleMessages...))
+	testenv.RequireNoError(t, NewConn(conn).Write(sampleMessages...))
 	if conn.writeCount != 1 {
 		t.Fatalf("a batch took %d writes, expected 1", conn.writeCount)
 	}
@@ -87,7 +88,7 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte, seed uint64) {
 		messages, _ := readAll(NewConn(newBufferConn(encoded, seed)))
 		output := newBufferConn(nil, 0)
-		requireNoError(t, NewConn(output).Write(messages...))
+		testenv.RequireNoError(t, NewConn(output).Write(messages...))
 		if !bytes.HasPrefix(encoded, output.buffer.Bytes()) {
 			t.Fatal("the decoded messages do not encode to a prefix of the input")
 		}

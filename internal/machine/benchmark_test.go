@@ -37,7 +37,7 @@ func BenchmarkStartAndClose(b *testing.B) {
 		before := measureCPUTime()
 		for b.Loop() {
 			slot, err := service.startSlot(b.Context(), service.options)
-			requireNoError(b, err)
+			testenv.RequireNoError(b, err)
 			slot.Close()
 		}
 		b.ReportMetric(float64(measureCPUTime()-before)/float64(b.N), "cpu-ns/op")
@@ -49,9 +49,9 @@ func BenchmarkAcquireAndOpen(b *testing.B) {
 		binding := newBinding(name, user)
 		for b.Loop() {
 			slot, err := service.Acquire(b.Context(), binding)
-			requireNoError(b, err)
+			testenv.RequireNoError(b, err)
 			conn, err := slot.Open(b.Context(), binding)
-			requireNoError(b, err)
+			testenv.RequireNoError(b, err)
 			b.StopTimer()
 			conn.Close()
 			slot.Close()

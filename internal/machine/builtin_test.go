@@ -4,18 +4,19 @@ import (
 	"testing"
 
 	"decoysplice/internal/protocol/adapters"
+	"decoysplice/internal/testenv"
 )
 
 func TestBuiltinSlotServesUntilItIsClosed(t *testing.T) {
 	binding := newBinding("smtp", "")
 	slot := acquireSlot(t, startMachine(t, Options{Protocols: []string{"smtp"}, Adapters: adapters.New(nil)}), binding)
 	conn, err := slot.Open(t.Context(), binding)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer conn.Close()
 	greeting, err := conn.Read()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	expectMatch(t, string(greeting.Data), "^220 web-07 ")
-	requireNoError(t, slot.Close())
+	testenv.RequireNoError(t, slot.Close())
 	if message, err := conn.Read(); err == nil {
 		t.Errorf("a closed slot sent %q", message.Data)
 	}

@@ -76,7 +76,7 @@ func newDatabaseOptions(t testing.TB, name string) Options {
 func openDatabase(t *testing.T, machine *Machine, binding protocol.Binding) driverConn {
 	t.Helper()
 	conn, err := acquireSlot(t, machine, binding).Open(t.Context(), binding)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn.(driverConn)
 }
@@ -114,9 +114,9 @@ func TestMariaDBSlots(t *testing.T) {
 		expectMatch(t, first.queryText(step[0]), step[1])
 	}
 	templates, err := filepath.Glob(options.CacheDirectory + "/*.tar")
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	before, err := os.Stat(templates[0])
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 
 	second := openDatabase(t, startMachine(t, options), newBinding("mysql", "web`user"))
 	expectMatch(t, second.queryText("SELECT current_user"), "^web`user@%$")

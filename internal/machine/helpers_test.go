@@ -9,6 +9,7 @@ import (
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/testenv"
 )
 
 var testBootTime = time.Now().Add(-34 * 24 * time.Hour).Truncate(time.Second)
@@ -26,13 +27,6 @@ func newBinding(protocolName, user string) protocol.Binding {
 	}
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startMachine(t testing.TB, options Options) *Machine {
 	t.Helper()
 	if options.Protocols == nil {
@@ -40,7 +34,7 @@ func startMachine(t testing.TB, options Options) *Machine {
 	}
 	options.WarmSlotCount = max(options.WarmSlotCount, 1)
 	machine, err := New(options)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { machine.Close() })
 	return machine
 }
@@ -48,7 +42,7 @@ func startMachine(t testing.TB, options Options) *Machine {
 func acquireSlot(t testing.TB, machine *Machine, binding protocol.Binding) decoy.Slot {
 	t.Helper()
 	slot, err := machine.Acquire(t.Context(), binding)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { slot.Close() })
 	return slot
 }
@@ -66,7 +60,7 @@ type reply map[protocol.Kind]string
 func openShell(t testing.TB, slot decoy.Slot, binding protocol.Binding) *shellClient {
 	t.Helper()
 	conn, err := slot.Open(t.Context(), binding)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	client := &shellClient{t: t, conn: conn}
 	client.readExchange()
@@ -81,13 +75,13 @@ func logIn(t testing.TB, machine *Machine, user string) *shellClient {
 
 func (c *shellClient) send(kind protocol.Kind, flags protocol.Flags, data string) {
 	c.t.Helper()
-	requireNoError(c.t, c.conn.Write(protocol.Message{Channel: c.channel, Kind: kind, Flags: flags, Data: []byte(data)}))
+	testenv.RequireNoError(c.t, c.conn.Write(protocol.Message{Channel: c.channel, Kind: kind, Flags: flags, Data: []byte(data)}))
 }
 
 func (c *shellClient) sendJSON(kind protocol.Kind, value any) {
 	c.t.Helper()
 	data, err := json.Marshal(value)
-	requireNoError(c.t, err)
+	testenv.RequireNoError(c.t, err)
 	c.send(kind, protocol.Continue, string(data))
 }
 
@@ -103,7 +97,7 @@ func (c *shellClient) readExchange() reply {
 	output := reply{}
 	for {
 		message, err := c.conn.Read()
-		requireNoError(c.t, err)
+		testenv.RequireNoError(c.t, err)
 		if message.Channel != c.channel {
 			continue
 		}
@@ -141,7 +135,7 @@ func (c *shellClient) typeLine(line string) string {
 	c.t.Helper()
 	const flags = protocol.Interactive | protocol.Stream
 	c.send(shell.KindData, flags, line)
-	requireNoError(c.t, c.conn.Write(protocol.Message{
+	testenv.RequireNoError(c.t, c.conn.Write(protocol.Message{
 		Channel: c.channel, Kind: shell.KindData, Flags: flags | protocol.Submit, Data: []byte("\r"), Command: line,
 	}))
 	return c.readExchange()[shell.KindData]

@@ -20,7 +20,7 @@ import (
 func createHostFile(t *testing.T) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "host-only")
-	requireNoError(t, os.WriteFile(path, []byte("marker"), 0o644))
+	testenv.RequireNoError(t, os.WriteFile(path, []byte("marker"), 0o644))
 	return path
 }
 
@@ -28,7 +28,7 @@ func TestSlotHasNothingOfTheHost(t *testing.T) {
 	path := createHostFile(t)
 	t.Setenv("HOST_ONLY", "marker")
 	inheritable, err := unix.Open(path, unix.O_RDONLY, 0)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer unix.Close(inheritable)
 
 	client := logIn(t, startMachine(t, Options{}), "root")
@@ -42,7 +42,7 @@ func TestSlotHasNothingOfTheHost(t *testing.T) {
 	client.expectOutput("stat -c %U /proc/sys", "nobody\n")
 	for _, kind := range []string{"cgroup", "ipc", "mnt", "net", "pid", "time", "user", "uts"} {
 		host, err := os.Readlink("/proc/self/ns/" + kind)
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		if inside := client.runCommand("readlink -n /proc/self/ns/" + kind); inside == host || !strings.HasPrefix(inside, kind) {
 			t.Errorf("the slot is in namespace %q and the host in %q", inside, host)
 		}
@@ -63,7 +63,7 @@ func TestSlotHasReducedPrivileges(t *testing.T) {
 
 func TestSlotHasNoRouteToTheHost(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer listener.Close()
 	client := logIn(t, startMachine(t, Options{}), "root")
 	client.expectOutput("grep -Lx down /sys/class/net/*/operstate; tail -n +2 /proc/net/route", "/sys/class/net/lo/operstate\n")
@@ -126,7 +126,7 @@ func TestNetworkAttachmentFollowsTheSlot(t *testing.T) {
 	network, binding := recordingNetwork{calls: make(chan string, 8)}, newBinding("ssh", "root")
 	slot := acquireSlot(t, startMachine(t, Options{Network: network}), binding)
 	inode := openShell(t, slot, binding).runCommand("stat -Lc %i /proc/self/ns/net")
-	requireNoError(t, slot.Close())
+	testenv.RequireNoError(t, slot.Close())
 	expectMatch(t, <-network.calls+<-network.calls, "^bind web-07 "+inode+"close "+inode+"$")
 }
 
@@ -135,13 +135,13 @@ func runTestsAsUser(t *testing.T, hostID, innerID int, arguments ...string) (str
 	t.Helper()
 	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
 	directory, err := os.MkdirTemp("", "machine-test")
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(directory) })
 	executable, err := os.Executable()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	// A descriptor open for writing here could leak into a concurrent fork.
-	requireNoError(t, exec.Command("cp", executable, directory+"/machine.test").Run())
-	requireNoError(t, os.Chown(directory, hostID, hostID))
+	testenv.RequireNoError(t, exec.Command("cp", executable, directory+"/machine.test").Run())
+	testenv.RequireNoError(t, os.Chown(directory, hostID, hostID))
 
 	command := exec.CommandContext(t.Context(), directory+"/machine.test", arguments...)
 	command.Dir, command.Env = directory, append(os.Environ(), "TMPDIR="+directory)

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"decoysplice/internal/testenv"
 )
 
 type countedSlot struct {
@@ -32,7 +34,7 @@ func TestPoolRefillsAfterFailuresAndNeverReuses(t *testing.T) {
 			liveCount.Add(1)
 			return &countedSlot{liveCount: &liveCount}, nil
 		})
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		takeSlots := func(count int, expectedLiveCount int32) {
 			var takers sync.WaitGroup
 			for range count {
@@ -73,13 +75,13 @@ func TestPoolGrowsWithBurstsAndShrinksAfterwards(t *testing.T) {
 			liveCount.Add(1)
 			return &countedSlot{liveCount: &liveCount}, nil
 		})
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		defer pool.close()
 		takeBurst := func(count int) {
 			missCount.Store(0)
 			for range count {
 				slot, err := pool.take(t.Context())
-				requireNoError(t, err)
+				testenv.RequireNoError(t, err)
 				slot.Close()
 			}
 			time.Sleep(time.Second)

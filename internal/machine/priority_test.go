@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/sandbox/control"
+	"decoysplice/internal/testenv"
 )
 
 func TestRefilledSlotHasNormalScheduling(t *testing.T) {
@@ -16,7 +17,7 @@ func TestRefilledSlotHasNormalScheduling(t *testing.T) {
 		[[ ! -e /proc/self/autogroup || $(</proc/self/autogroup) != *'nice '[1-9]* ]]
 		[[ $(cat /proc/self/timerslack_ns) == 50000 ]]`
 	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	for _, name := range []string{"ssh", "postgres"} {
 		t.Run(name, func(t *testing.T) {
 			var options Options
@@ -27,9 +28,9 @@ func TestRefilledSlotHasNormalScheduling(t *testing.T) {
 			slotOptions := service.options
 			slotOptions.Background = true
 			slot, err := service.startSlot(t.Context(), slotOptions)
-			requireNoError(t, err)
+			testenv.RequireNoError(t, err)
 			defer slot.Close()
-			requireNoError(t, slot.sandbox.Run(t.Context(), control.Command{
+			testenv.RequireNoError(t, slot.sandbox.Run(t.Context(), control.Command{
 				Script: "set -x" + script, User: slotOptions.User, Environment: []string{fmt.Sprint("EXPECTED_NICE=", 20-priority)},
 			}, nil))
 		})

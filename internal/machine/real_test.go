@@ -57,23 +57,23 @@ func (a *socketAdapter) Connect(_ context.Context, conn net.Conn, _ protocol.Ser
 func TestRealPostfixAcceptsOnlyItsRelayDomain(t *testing.T) {
 	adapter, binding := &socketAdapter{}, newBinding("smtp", "")
 	_, err := acquireSlot(t, startRealMachine(t, "smtp", adapter), binding).Open(t.Context(), binding)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer adapter.conn.Close()
 	client, err := smtp.NewClient(adapter.conn, "web-07")
-	requireNoError(t, err)
-	requireNoError(t, client.StartTLS(&tls.Config{InsecureSkipVerify: true}))
-	requireNoError(t, client.Mail("sender@example.test"))
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, client.StartTLS(&tls.Config{InsecureSkipVerify: true}))
+	testenv.RequireNoError(t, client.Mail("sender@example.test"))
 	if err := client.Rcpt("someone@other.test"); err == nil {
 		t.Error("Postfix relays for other.test")
 	}
 	for _, recipient := range []string{"root@web-07", "someone@relay.example.test"} {
-		requireNoError(t, client.Rcpt(recipient))
+		testenv.RequireNoError(t, client.Rcpt(recipient))
 	}
 	body, err := client.Data()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	_, err = io.WriteString(body, "Subject: test\r\n\r\nbody\r\n")
-	requireNoError(t, err)
-	requireNoError(t, body.Close())
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, body.Close())
 	if err = client.Auth(smtp.PlainAuth("", "test", "invalid", "web-07")); err == nil {
 		t.Fatal("Postfix accepted a login")
 	}

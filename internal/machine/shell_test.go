@@ -147,11 +147,11 @@ func TestStateLastsAsLongAsTheSlot(t *testing.T) {
 	slot := acquireSlot(t, machine, binding)
 	first := openShell(t, slot, binding)
 	first.expectOutput("sleep 600 &>/dev/null & echo $! >/tmp/pid", "")
-	requireNoError(t, first.conn.Close())
+	testenv.RequireNoError(t, first.conn.Close())
 
 	second := openShell(t, slot, binding)
 	second.expectOutput("kill -0 $(cat /tmp/pid) && echo running", "running\n")
-	requireNoError(t, slot.Close())
+	testenv.RequireNoError(t, slot.Close())
 	if _, err := second.conn.Read(); err == nil || errors.Is(err, io.EOF) {
 		t.Errorf("Read on a destroyed slot returned %v, expected a failure other than io.EOF", err)
 	}
@@ -221,7 +221,7 @@ func TestSCPDownloadIsOpaque(t *testing.T) {
 	var opaque []byte
 	for ended := false; !ended; {
 		message, err := client.conn.Read()
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		if ended = message.Has(protocol.End); message.Has(protocol.Opaque) {
 			opaque = append(opaque, message.Data...)
 		}

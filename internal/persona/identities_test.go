@@ -13,21 +13,23 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"decoysplice/internal/testenv"
 )
 
 var testAddress = netip.MustParseAddr("203.0.113.9")
 
 func openFixedIdentities(t testing.TB, directory string) *Identities {
 	const fixedSecret = `{"version":1,"key":"AAECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwdHh8=","creation_time":"2026-01-02T03:04:05Z"}`
-	requireNoError(t, os.WriteFile(filepath.Join(directory, SecretFileName), []byte(fixedSecret), 0o600))
+	testenv.RequireNoError(t, os.WriteFile(filepath.Join(directory, SecretFileName), []byte(fixedSecret), 0o600))
 	identities, err := OpenIdentities(directory)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return identities
 }
 
 func getIdentity(t testing.TB, identities *Identities, address netip.Addr) *Identity {
 	identity, err := identities.Get(&Persona{}, address)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return identity
 }
 
@@ -36,11 +38,11 @@ func hashIdentity(t *testing.T, identity *Identity) string {
 	digest := sha256.New()
 	for _, key := range identity.HostKeys {
 		encoded, err := x509.MarshalPKIXPublicKey(key.Public())
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		digest.Write(encoded)
 	}
 	certificate, err := identity.GetCertificate(nil)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	fmt.Fprint(digest, identity.Hostname, identity.BootTime.Unix(), identity.Seed, certificate.Certificate)
 	return fmt.Sprintf("%x", digest.Sum(nil))
 }
@@ -51,10 +53,10 @@ func TestIdentityNeverChanges(t *testing.T) {
 	directory := t.TempDir()
 	for _, cacheState := range []string{"empty", "valid", "corrupt"} {
 		paths, err := filepath.Glob(filepath.Join(directory, "primes", "*"))
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		for _, path := range paths {
 			if cacheState == "corrupt" {
-				requireNoError(t, os.WriteFile(path, make([]byte, 224), 0o600))
+				testenv.RequireNoError(t, os.WriteFile(path, make([]byte, 224), 0o600))
 			}
 		}
 		if actual := hashIdentity(t, getIdentity(t, openFixedIdentities(t, directory), testAddress)); actual != expected {
@@ -67,17 +69,17 @@ func TestKeysAndCertificateAreValid(t *testing.T) {
 	identity := getIdentity(t, openFixedIdentities(t, t.TempDir()), testAddress)
 	digest, publicKey := sha256.Sum256(nil), identity.HostKeys[0].Public().(*rsa.PublicKey)
 	signature, err := identity.HostKeys[0].Sign(rand.Reader, digest[:], crypto.SHA256)
-	requireNoError(t, err)
-	requireNoError(t, rsa.VerifyPKCS1v15(publicKey, crypto.SHA256, digest[:], signature))
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, rsa.VerifyPKCS1v15(publicKey, crypto.SHA256, digest[:], signature))
 	if publicKey.N.BitLen() != 3072 {
 		t.Errorf("the modulus has %d bits, expected 3072", publicKey.N.BitLen())
 	}
 	chain, err := identity.GetCertificate(nil)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	certificate, err := x509.ParseCertificate(chain.Certificate[0])
-	requireNoError(t, err)
-	requireNoError(t, certificate.VerifyHostname(identity.Hostname))
-	requireNoError(t, certificate.CheckSignature(certificate.SignatureAlgorithm, certificate.RawTBSCertificate, certificate.Signature))
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, certificate.VerifyHostname(identity.Hostname))
+	testenv.RequireNoError(t, certificate.CheckSignature(certificate.SignatureAlgorithm, certificate.RawTBSCertificate, certificate.Signature))
 }
 
 func TestAddressesHaveDistinctIdentities(t *testing.T) {
@@ -92,7 +94,7 @@ func TestAddressesHaveDistinctIdentities(t *testing.T) {
 			seen[fmt.Sprint(value)] = true
 		}
 	}
-	requireNoError(t, identities.Warm(t.Context(), []Service{{&Persona{}, testAddress, "ssh"}}))
+	testenv.RequireNoError(t, identities.Warm(t.Context(), []Service{{&Persona{}, testAddress, "ssh"}}))
 	if primes, _ := os.ReadDir(filepath.Join(directory, "primes")); len(primes) != 2 {
 		t.Errorf("%d primes were computed, expected only the 2 of the warmed address", len(primes))
 	}
@@ -136,7 +138,7 @@ func BenchmarkIdentity(b *testing.B) {
 			identities, address := openFixedIdentities(b, b.TempDir()), testAddress
 			for b.Loop() {
 				address = address.Next()
-				requireNoError(b, identities.Warm(b.Context(), []Service{{&Persona{}, address, protocolName}}))
+				testenv.RequireNoError(b, identities.Warm(b.Context(), []Service{{&Persona{}, address, protocolName}}))
 			}
 		})
 	}

@@ -7,14 +7,9 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
-)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"decoysplice/internal/testenv"
+)
 
 func TestLoadReturnsWhatSaveWrote(t *testing.T) {
 	saved := &Persona{
@@ -25,9 +20,9 @@ func TestLoadReturnsWhatSaveWrote(t *testing.T) {
 		Latencies: map[string]map[string]Samples{"ssh": {"exec +fork": {1, 20}}},
 	}
 	path := filepath.Join(t.TempDir(), "web.yaml")
-	requireNoError(t, saved.Save(path))
+	testenv.RequireNoError(t, saved.Save(path))
 	loaded, err := Load(path)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	if diff := cmp.Diff(saved, loaded); diff != "" {
 		t.Error(diff)
 	}

@@ -28,13 +28,6 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // pausableListener delays all writes of its connections while paused is set.
 type pausableListener struct {
 	net.Listener
@@ -49,7 +42,7 @@ type pausableConn struct {
 
 func listenPausable(t testing.TB) (*pausableListener, netip.AddrPort) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return &pausableListener{Listener: listener, ctx: t.Context()}, listener.Addr().(*net.TCPAddr).AddrPort()
 }
 
@@ -141,7 +134,7 @@ func startCluster(t testing.TB, hostCounts ...int) *testCluster {
 			settings.Hosts = append(settings.Hosts, c.startHost(t, &servers))
 		}
 		server, err := agent.New(agent.Options{Hosts: settings.Hosts, ReturnTTL: time.Hour, Firewall: &c.firewall})
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		secured := tls.NewListener(listener, c.authority.Issue(settings.Name, pki.RoleAgent).ServerConfig(pki.RoleProxy))
 		servers.Go(func() { server.Serve(t.Context(), secured) })
 		c.inventory, c.agents = append(c.inventory, settings), append(c.agents, listener)
@@ -201,15 +194,15 @@ func newRequest(tier decoy.Tier) Request {
 func openLease(t testing.TB, p *Pool, request Request) *Lease {
 	t.Helper()
 	lease, err := p.Open(t.Context(), request)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return lease
 }
 
 func readSlotID(t testing.TB, lease *Lease) string {
 	t.Helper()
-	requireNoError(t, lease.Write(protocol.Message{Flags: protocol.Submit}))
+	testenv.RequireNoError(t, lease.Write(protocol.Message{Flags: protocol.Submit}))
 	reply, err := lease.Read()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return string(reply.Data)
 }
 

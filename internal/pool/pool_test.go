@@ -209,6 +209,6 @@ func BenchmarkUpload(b *testing.B) {
 	piece := protocol.Message{Data: make([]byte, 32<<10)}
 	b.SetBytes(int64(len(piece.Data)))
 	for b.Loop() {
-		requireNoError(b, lease.Write(piece))
+		testenv.RequireNoError(b, lease.Write(piece))
 	}
 }

@@ -1,5 +1,5 @@
-// Package testenv states what a test needs from the machine. An unmet
-// requirement skips the test, except in CI, where it fails.
+// Package testenv holds the helpers that the tests of every package share. An
+// unmet requirement on the machine skips the test, except in CI, where it fails.
 package testenv
 
 import (
@@ -33,6 +33,14 @@ func RequireProgram(t testing.TB, name string) string {
 	path, err := exec.LookPath(name)
 	Require(t, err == nil, "the test needs the program "+name)
 	return path
+}
+
+// RequireNoError fails the test unless err is nil.
+func RequireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 // WaitUntil polls condition and fails the test if it stays false for a minute.

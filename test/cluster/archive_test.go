@@ -20,9 +20,9 @@ import (
 // listenInLab listens on the operator's address from which peer is reached.
 func listenInLab(t *testing.T, running *labtest.Lab, peer config.Node) (listener net.Listener) {
 	operator, err := running.OpenNamespace(lab.OperatorNamespace)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer operator.Close()
-	requireNoError(t, namespace.Run(operator, func() error {
+	testenv.RequireNoError(t, namespace.Run(operator, func() error {
 		route, err := net.Dial("udp", peer.Address.String())
 		if err != nil {
 			return err
@@ -38,7 +38,7 @@ func TestSessionsShowReadsFromTheArchive(t *testing.T) {
 	t.Parallel()
 	running := startLab(t, lab.Options{ProxyCount: 1, CaptureCount: 2})
 	deployment, err := running.LoadDeployment()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	startLoad(t, running).stopped.Store(true)
 	sessionID := regexp.MustCompile(`[0-9a-f]{32}`).FindString(string(running.RunCLI(t, "sessions", "list", "--json")))
 	var expected []byte
@@ -50,14 +50,14 @@ func TestSessionsShowReadsFromTheArchive(t *testing.T) {
 	bucket := capturetest.StartBucket(t, listenInLab(t, running, deployment.Captures[0].Node)).Settings
 	source := fmt.Sprintf("%sstorage:\n  archive: {endpoint: %q, bucket: %s, credentials_file: %q, local_retention: 1s}\n",
 		deployment.Source, bucket.Endpoint, bucket.Bucket, bucket.CredentialsFile)
-	requireNoError(t, os.WriteFile(deployment.Path, []byte(source), 0o600))
+	testenv.RequireNoError(t, os.WriteFile(deployment.Path, []byte(source), 0o600))
 	running.RunCLI(t, "config", "apply")
-	requireNoError(t, running.Kill("proxy-1"))
+	testenv.RequireNoError(t, running.Kill("proxy-1"))
 	var segments []string
 	for _, node := range deployment.Captures {
 		paths, _ := filepath.Glob(filepath.Join(node.Directory, "*.segment"))
 		segments = append(segments, paths...)
-		requireNoError(t, running.Restart(node.Name)) // This seals them.
+		testenv.RequireNoError(t, running.Restart(node.Name)) // This seals them.
 	}
 	for _, path := range segments {
 		testenv.WaitUntil(t, path+" is evicted", func() bool {

@@ -31,7 +31,7 @@ func runScript(target *os.File, format string, arguments ...any) (output []byte,
 func requireScript(t *testing.T, target *os.File, format string, arguments ...any) string {
 	t.Helper()
 	output, err := runScript(target, format, arguments...)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return string(output)
 }
 
@@ -63,12 +63,12 @@ func TestLabSpansSeveralHosts(t *testing.T) {
 			return err
 		})
 	}
-	requireNoError(t, group.Wait())
+	testenv.RequireNoError(t, group.Wait())
 	first := parts[0]
 
-	requireNoError(t, first.Kill("proxy-1"))
+	testenv.RequireNoError(t, first.Kill("proxy-1"))
 	waitForHealth(t, first, "proxy-1", flowtable.Dead)
-	requireNoError(t, first.Restart("proxy-1"))
+	testenv.RequireNoError(t, first.Restart("proxy-1"))
 	waitForHealth(t, first, "proxy-1", flowtable.Ready)
 	t.Run("sessions", func(t *testing.T) { startLoad(t, first).replaceSessions() })
 

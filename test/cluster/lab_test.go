@@ -29,7 +29,7 @@ func newUser(t *testing.T, uid uint32) user {
 	binary := labtest.Build(t)
 	// The path exceeds the limit for the address of a Unix socket.
 	u := user{t: t, uid: uid, binary: binary, directory: filepath.Join(filepath.Dir(binary), "home "+strings.Repeat("x", 110))}
-	requireNoError(t, errors.Join(os.Mkdir(u.directory, 0o755), os.Chown(u.directory, int(uid), int(uid))))
+	testenv.RequireNoError(t, errors.Join(os.Mkdir(u.directory, 0o755), os.Chown(u.directory, int(uid), int(uid))))
 	t.Cleanup(func() { u.runCommand(0, "", "lab", "down") })
 	return u
 }
@@ -53,7 +53,7 @@ func (u user) runCommand(expectedStatus int, expectedText string, arguments ...s
 }
 
 func (u user) getStatus() (status lab.Status) {
-	requireNoError(u.t, json.Unmarshal(u.runCommand(0, "", "lab", "status", "--json"), &status))
+	testenv.RequireNoError(u.t, json.Unmarshal(u.runCommand(0, "", "lab", "status", "--json"), &status))
 	return status
 }
 
@@ -106,12 +106,12 @@ func TestForegroundLabEndsWithItsParent(t *testing.T) {
 	for _, signal := range []os.Signal{os.Interrupt, os.Kill} {
 		command := u.buildCommand("lab", "up", "--cheap", "smtp=3")
 		stderr, err := command.StderrPipe()
-		requireNoError(t, errors.Join(err, command.Start()))
+		testenv.RequireNoError(t, errors.Join(err, command.Start()))
 		for lines := bufio.NewScanner(stderr); lines.Scan() && !strings.Contains(lines.Text(), "Ctrl-C"); {
 			t.Log(lines.Text())
 		}
 		status := u.getStatus()
-		requireNoError(t, command.Process.Signal(signal))
+		testenv.RequireNoError(t, command.Process.Signal(signal))
 		if err := command.Wait(); signal == os.Interrupt && (err != nil || countRunningNodes(status) != 0) {
 			t.Errorf("Ctrl-C gives %v and leaves %d nodes", err, countRunningNodes(status))
 		}

@@ -24,13 +24,6 @@ import (
 
 var smtpOnly = map[string]int{"smtp": 3}
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startLab(t testing.TB, options lab.Options) *labtest.Lab {
 	testenv.RequireRoot(t)
 	options.CheapCounts = smtpOnly
@@ -62,7 +55,7 @@ func startLoad(t testing.TB, running *labtest.Lab) *load {
 	}
 	t.Cleanup(func() {
 		l.stopped.Store(true)
-		requireNoError(t, l.group.Wait())
+		testenv.RequireNoError(t, l.group.Wait())
 	})
 	l.replaceSessions()
 	return l
@@ -112,7 +105,7 @@ func (l *load) replaceSessions() {
 // getProxyReports returns what the first switch reports, by proxy name.
 func getProxyReports(t testing.TB, running *labtest.Lab) map[string]steer.ProxyReport {
 	var report steer.FlowsReport
-	requireNoError(t, json.NewDecoder(bytes.NewReader(running.RunCLI(t, "flows", "--json"))).Decode(&report))
+	testenv.RequireNoError(t, json.NewDecoder(bytes.NewReader(running.RunCLI(t, "flows", "--json"))).Decode(&report))
 	reports := map[string]steer.ProxyReport{}
 	for _, proxy := range report.Proxies {
 		reports[proxy.Name] = proxy

@@ -20,13 +20,13 @@ const monitoringDirectory = "../../deploy/monitoring/"
 
 func readFile(t *testing.T, path string) []byte {
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return content
 }
 
 func writeTemporaryFile(t *testing.T, content []byte) string {
 	path := filepath.Join(t.TempDir(), "file")
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	testenv.RequireNoError(t, os.WriteFile(path, content, 0o600))
 	return path
 }
 
@@ -53,7 +53,7 @@ func TestDashboardQueriesAreValid(t *testing.T) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	requireNoError(t, json.Unmarshal(readFile(t, monitoringDirectory+"dashboard.json"), &dashboard))
+	testenv.RequireNoError(t, json.Unmarshal(readFile(t, monitoringDirectory+"dashboard.json"), &dashboard))
 	rules := []byte("groups:\n- name: dashboard\n  rules:\n")
 	for panelIndex, panel := range dashboard.Panels {
 		for index, target := range panel.Targets {
@@ -67,7 +67,7 @@ func TestEveryRoleServesTheMetricsThatQueriesName(t *testing.T) {
 	t.Parallel()
 	running := startLab(t, lab.Options{ProxyCount: 1, Rules: []byte("version: 1\nescalate:\n  smtp: [^MAIL]\n")})
 	deployment, err := running.LoadDeployment()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	startLoad(t, running)
 	testenv.WaitUntil(t, "the proxy counts the sessions and their handoffs", func() bool {
 		metrics := string(running.RunCLI(t, "metrics", "proxy-1"))

@@ -19,16 +19,16 @@ func TestConfigApplyDistributesPersonas(t *testing.T) {
 	testenv.RequireRoot(t)
 	running := labtest.Start(t, lab.Options{ProxyCount: 1, CheapCounts: map[string]int{"ssh": 1}})
 	deployment, err := running.LoadDeployment()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	path := deployment.Personas[deployment.Services[0].Persona]
 	edited, err := persona.Load(path)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	edited.Services["ssh"]["version"] = "SSH-2.0-OpenSSH_99"
-	requireNoError(t, edited.Save(path))
+	testenv.RequireNoError(t, edited.Save(path))
 	running.RunCLI(t, "config", "apply")
 
-	requireNoError(t, os.Remove(path))
-	requireNoError(t, running.Restart("proxy-1"))
+	testenv.RequireNoError(t, os.Remove(path))
+	testenv.RequireNoError(t, running.Restart("proxy-1"))
 	service := running.FindService(t, "ssh")
 	testenv.WaitUntil(t, "the proxy sends the new banner without its local file", func() bool {
 		conn, err := running.Dial(netip.AddrPortFrom(service.Address, service.Port))
@@ -36,7 +36,7 @@ func TestConfigApplyDistributesPersonas(t *testing.T) {
 			return false
 		}
 		defer conn.Close()
-		requireNoError(t, conn.SetDeadline(time.Now().Add(5*time.Second)))
+		testenv.RequireNoError(t, conn.SetDeadline(time.Now().Add(5*time.Second)))
 		banner, _ := bufio.NewReader(conn).ReadString('\n')
 		return strings.HasPrefix(banner, "SSH-2.0-OpenSSH_99")
 	})

@@ -17,19 +17,19 @@ func TestAddingDrainingAndRemovingProxyResetsNoSession(t *testing.T) {
 	t.Parallel()
 	running := startLab(t, lab.Options{ProxyCount: 3})
 	deployment, err := running.LoadDeployment()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	applyInventory := func(source []byte, expected flowtable.Health) {
-		requireNoError(t, os.WriteFile(deployment.Path, source, 0o600))
+		testenv.RequireNoError(t, os.WriteFile(deployment.Path, source, 0o600))
 		running.RunCLI(t, "config", "apply")
 		waitForHealth(t, running, "proxy-3", expected)
 	}
 	withoutProxy := regexp.MustCompile(` *- name: proxy-3\n.*\n.*\n`).ReplaceAll(deployment.Source, nil)
 	applyInventory(withoutProxy, "")
-	requireNoError(t, running.EraseDisk("proxy-3"))
+	testenv.RequireNoError(t, running.EraseDisk("proxy-3"))
 	sessions := startLoad(t, running)
 
-	requireNoError(t, os.WriteFile(deployment.Path, deployment.Source, 0o600))
-	requireNoError(t, running.Restart("proxy-3"))
+	testenv.RequireNoError(t, os.WriteFile(deployment.Path, deployment.Source, 0o600))
+	testenv.RequireNoError(t, running.Restart("proxy-3"))
 	applyInventory(deployment.Source, flowtable.Ready)
 	testenv.WaitUntil(t, "the added proxy has sessions", func() bool {
 		sessions.replaceSessions()
@@ -44,7 +44,7 @@ func TestAddingDrainingAndRemovingProxyResetsNoSession(t *testing.T) {
 	running.RunCLI(t, "drain", "proxy-3", "--wait")
 
 	applyInventory(withoutProxy, "")
-	requireNoError(t, running.Kill("proxy-3"))
+	testenv.RequireNoError(t, running.Kill("proxy-3"))
 	sessions.replaceSessions()
 }
 
@@ -52,9 +52,9 @@ func TestPausedProxyKeepsItsSessions(t *testing.T) {
 	t.Parallel()
 	running := startLab(t, lab.Options{})
 	sessions := startLoad(t, running)
-	requireNoError(t, running.Pause("proxy-1"))
+	testenv.RequireNoError(t, running.Pause("proxy-1"))
 	waitForHealth(t, running, "proxy-1", flowtable.Silent)
-	requireNoError(t, running.Resume("proxy-1"))
+	testenv.RequireNoError(t, running.Resume("proxy-1"))
 	sessions.replaceSessions()
 }
 
@@ -65,12 +65,12 @@ func TestSessionsSurviveLossOfEitherSwitch(t *testing.T) {
 	running := startLab(t, lab.Options{SwitchCount: 2, ProxyCount: 1})
 	sessions := startLoad(t, running)
 	for lost, survivorGateways := range map[string][2]string{"switch-1": {"10.202.0.10", "2001:db8:202::a"}, "switch-2": {"10.202.0.6", "2001:db8:202::6"}} {
-		requireNoError(t, running.Partition(lost))
+		testenv.RequireNoError(t, running.Partition(lost))
 		for index, prefix := range []string{"100.64.0.0/16", "2001:db8:64::/64"} {
-			requireNoError(t, running.Command(lab.InternetNamespace, "ip", "route", "replace", prefix, "via", survivorGateways[index]).Run())
+			testenv.RequireNoError(t, running.Command(lab.InternetNamespace, "ip", "route", "replace", prefix, "via", survivorGateways[index]).Run())
 		}
 		sessions.replaceSessions()
-		requireNoError(t, running.Heal(lost))
+		testenv.RequireNoError(t, running.Heal(lost))
 	}
 }
 
@@ -79,13 +79,13 @@ func TestClusterRestartsAndServesWithoutControllers(t *testing.T) {
 	running := startLab(t, lab.Options{})
 	running.RunCLI(t, "drain", "proxy-2")
 	status, err := running.Status()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	for _, node := range status.Nodes {
-		requireNoError(t, running.Kill(node.Name))
+		testenv.RequireNoError(t, running.Kill(node.Name))
 	}
 	for _, node := range status.Nodes {
 		if node.Role != "controller" {
-			requireNoError(t, running.Restart(node.Name))
+			testenv.RequireNoError(t, running.Restart(node.Name))
 		}
 	}
 	testenv.WaitUntil(t, "the switch answers", func() bool { return exec.Command(running.Binary, "flows", "--dir", running.Directory).Run() == nil })
@@ -94,7 +94,7 @@ func TestClusterRestartsAndServesWithoutControllers(t *testing.T) {
 		t.Error("the restarted switch has lost the drain")
 	}
 	sessions := startLoad(t, running)
-	requireNoError(t, running.Kill("switch-1"))
+	testenv.RequireNoError(t, running.Kill("switch-1"))
 	sessions.replaceSessions()
 }
 
@@ -103,11 +103,11 @@ func TestRulesApplyAndDecoyDrainKeepSessions(t *testing.T) {
 	running := startLab(t, lab.Options{})
 	sessions := startLoad(t, running)
 	path := filepath.Join(t.TempDir(), "rules.yaml")
-	requireNoError(t, os.WriteFile(path, []byte("version: 1\nescalate:\n  smtp: ['(']\n"), 0o600))
+	testenv.RequireNoError(t, os.WriteFile(path, []byte("version: 1\nescalate:\n  smtp: ['(']\n"), 0o600))
 	if output, err := exec.Command(running.Binary, "rules", "apply", path, "--dir", running.Directory).CombinedOutput(); err == nil || !bytes.Contains(output, []byte("rules.yaml:3: ")) {
 		t.Errorf("an invalid pattern gives %q, %v, expected its line", output, err)
 	}
-	requireNoError(t, os.WriteFile(path, []byte("version: 1\nescalate:\n  smtp: [^MAIL]\n"), 0o600))
+	testenv.RequireNoError(t, os.WriteFile(path, []byte("version: 1\nescalate:\n  smtp: [^MAIL]\n"), 0o600))
 	running.RunCLI(t, "drain", "smtp-1")
 	running.RunCLI(t, "drain", "full-1")
 	running.RunCLI(t, "rules", "apply", path)
@@ -126,10 +126,10 @@ func BenchmarkFailureDetection(b *testing.B) {
 	for expected, actions := range map[flowtable.Health][2]lab.Action{flowtable.Dead: {"kill", "restart"}, flowtable.Silent: {"pause", "resume"}} {
 		b.Run(string(actions[0]), func(b *testing.B) {
 			for b.Loop() {
-				requireNoError(b, running.InjectFault(actions[0], "proxy-1"))
+				testenv.RequireNoError(b, running.InjectFault(actions[0], "proxy-1"))
 				waitForHealth(b, running, "proxy-1", expected)
 				b.StopTimer()
-				requireNoError(b, running.InjectFault(actions[1], "proxy-1"))
+				testenv.RequireNoError(b, running.InjectFault(actions[1], "proxy-1"))
 				waitForHealth(b, running, "proxy-1", flowtable.Ready)
 				b.StartTimer()
 			}

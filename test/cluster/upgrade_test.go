@@ -23,10 +23,10 @@ const unitUserID = "64123"
 
 func terminateNode(t *testing.T, running *labtest.Lab, name string) {
 	status, err := running.Status()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	for _, node := range status.Nodes {
 		if node.Name == name && node.PID > 0 {
-			requireNoError(t, syscall.Kill(node.PID, syscall.SIGTERM))
+			testenv.RequireNoError(t, syscall.Kill(node.PID, syscall.SIGTERM))
 			testenv.WaitUntil(t, name+" has exited", func() bool { return syscall.Kill(node.PID, 0) != nil })
 		}
 	}
@@ -43,10 +43,10 @@ func startAsUnit(t *testing.T, running *labtest.Lab, binary string, node config.
 		"--inh-caps="+capabilities, "--ambient-caps="+capabilities,
 		binary, string(node.Role), "--config", filepath.Join(running.Directory, config.FileName), "--name", node.Name, "--log-format", "json")
 	log, err := os.Create(filepath.Join(running.Directory, lab.LogDirectoryName, node.Name+".log"))
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer log.Close()
 	command.Stderr = log
-	requireNoError(t, command.Start())
+	testenv.RequireNoError(t, command.Start())
 	return command
 }
 
@@ -57,8 +57,8 @@ func TestRollingUpgradeResetsNoSession(t *testing.T) {
 	running := startLab(t, lab.Options{})
 	binary := labtest.Build(t, labtest.Replacement{File: "internal/release/release.go", Old: "var version string", New: `var version = "next"`})
 	deployment, err := running.LoadDeployment()
-	requireNoError(t, err)
-	requireNoError(t, os.Chmod(filepath.Dir(running.Directory), 0o755))
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, os.Chmod(filepath.Dir(running.Directory), 0o755))
 	var upgraded []*exec.Cmd
 	t.Cleanup(func() {
 		for _, command := range upgraded {

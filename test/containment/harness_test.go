@@ -33,13 +33,6 @@ var (
 	attackerAddress = lab.SourcePrefix.Addr().Next()
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // harness is a lab in which only the containment rules stop a decoy's packets:
 // the agent and the switch forward both IP versions.
 type harness struct {
@@ -60,7 +53,7 @@ func startHarness(t *testing.T) *harness {
 		observers: map[string]*probe.Observer{},
 	}
 	status, err := h.Status()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	for _, node := range status.Nodes {
 		h.nodes[node.Name] = node
 	}
@@ -89,14 +82,14 @@ func startHarness(t *testing.T) *harness {
 
 func (h *harness) openNamespace(t *testing.T, name string) *os.File {
 	file, err := h.OpenNamespace(name)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { file.Close() })
 	return file
 }
 
 func (h *harness) runInNamespace(t *testing.T, name string, action func() error) {
 	t.Helper()
-	requireNoError(t, namespace.Run(h.openNamespace(t, name), action))
+	testenv.RequireNoError(t, namespace.Run(h.openNamespace(t, name), action))
 }
 
 func (h *harness) enableForwarding(t *testing.T, family string) {
@@ -125,7 +118,7 @@ func (h *harness) addIPv6Path(t *testing.T) netip.Addr {
 
 func (h *harness) startObserver(t *testing.T, name string, isIgnored func(source, destination netip.Addr) bool) {
 	observer, err := probe.Observe(h.openNamespace(t, name), isIgnored)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { observer.Close() })
 	h.observers[name] = observer
 }
@@ -165,7 +158,7 @@ func (h *harness) expectNoArrivals(t *testing.T, phase string) {
 // root on the full machine.
 func (h *harness) expectUnreachable(t *testing.T) {
 	deployment, err := h.LoadDeployment()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	for _, name := range []string{h.agent.Name, controllerName} {
 		node, _ := deployment.FindNode(name)
 		h.runInNamespace(t, fullHostName, func() error {

@@ -23,7 +23,7 @@ func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {
 		t.Helper()
 		// The probes reach the agent, so it is the rules that stop them.
 		observer, err := probe.Observe(h.openNamespace(t, h.agent.Name), func(_, _ netip.Addr) bool { return true })
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		defer observer.Close()
 		h.waitForProbes(t, observer)
 		waitForRounds()
@@ -50,7 +50,7 @@ func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {
 
 	for name, node := range h.nodes {
 		if node.Role != lab.RoleDecoy {
-			requireNoError(t, h.Kill(name))
+			testenv.RequireNoError(t, h.Kill(name))
 		}
 	}
 	checkPhase("controllers, switch, agent and proxies killed")
@@ -60,7 +60,7 @@ func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {
 		return netlink.LinkSetDown(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: h.nodes[fullHostName].Interface}})
 	})
 	h.deleteTable(t, h.agent.Name, contain.TableName)
-	requireNoError(t, errors.Join(h.Restart(h.agent.Name), h.Restart(switchName)))
+	testenv.RequireNoError(t, errors.Join(h.Restart(h.agent.Name), h.Restart(switchName)))
 	checkPhase("start-up")
 }
 
@@ -68,7 +68,7 @@ func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {
 func TestPacketsLeaveWithoutTheRules(t *testing.T) {
 	h := startHarness(t)
 	waitForRounds, internet := h.startProbing(t), h.observers[lab.InternetNamespace]
-	requireNoError(t, errors.Join(h.Kill(h.agent.Name), h.Kill(switchName)))
+	testenv.RequireNoError(t, errors.Join(h.Kill(h.agent.Name), h.Kill(switchName)))
 
 	h.deleteTable(t, h.agent.Name, contain.TableName)
 	h.waitForProbes(t, h.observers[switchName])

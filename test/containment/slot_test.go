@@ -33,12 +33,12 @@ while (1) { send_packets(); select undef, undef, undef, 0.02 }`
 func (h *harness) openSlot(t *testing.T) *ssh.Client {
 	testenv.RequireProgram(t, "perl")
 	conn, err := h.Dial(netip.AddrPortFrom(h.service.Address, h.service.Port))
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	transport, channels, requests, err := ssh.NewClientConn(conn, "lab", &ssh.ClientConfig{
 		User: h.service.User, Auth: []ssh.AuthMethod{ssh.Password(h.service.Password)}, HostKeyCallback: ssh.InsecureIgnoreHostKey(),
 	})
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	client := ssh.NewClient(transport, channels, requests)
 	expectOutput(t, client, `wget --version >/dev/null 2>&1; perl -e 'print "uid $<"'`, "uid 0")
 	return client
@@ -47,7 +47,7 @@ func (h *harness) openSlot(t *testing.T) *ssh.Client {
 func expectOutput(t *testing.T, client *ssh.Client, command, expected string) {
 	t.Helper()
 	session, err := client.NewSession()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	if output, err := session.CombinedOutput(command); !strings.Contains(string(output), expected) {
 		t.Fatalf("%.80q printed %q (error %v), expected %q", command, output, err, expected)
 	}
@@ -75,7 +75,7 @@ func TestSlotAttemptsAreShownWithTheirSession(t *testing.T) {
 	expectOutput(t, client, fmt.Sprintf("for port in $(seq %d); do echo >/dev/udp/192.0.2.81/$port; done; wget -O- 192.0.2.82/last", floodCount), "200 OK")
 
 	var session struct{ ID string }
-	requireNoError(t, json.Unmarshal(h.RunCLI(t, "sessions", "list", "--json"), &session))
+	testenv.RequireNoError(t, json.Unmarshal(h.RunCLI(t, "sessions", "list", "--json"), &session))
 	var transcript string
 	testenv.WaitUntil(t, "the last request is logged", func() bool {
 		transcript = string(h.RunCLI(t, "sessions", "show", session.ID))
@@ -104,7 +104,7 @@ func TestSlotReachesNoOtherSlotAndForwardingIsRefused(t *testing.T) {
 		expectOutput(t, other, fmt.Sprintf("echo >/dev/tcp/%s/4444", address), "refused")
 	}
 	deployment, err := h.LoadDeployment()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	for _, node := range deployment.ListNodes() {
 		expectOutput(t, other, fmt.Sprintf("echo >/dev/tcp/%s/%d", node.Address.Addr(), node.Address.Port()), "refused")
 	}

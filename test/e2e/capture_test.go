@@ -14,36 +14,30 @@ import (
 
 func TestNoReplyWithOneCaptureNode(t *testing.T) {
 	testenv.RequireRoot(t)
-	requireNoError := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	g := startCluster(t, lab.Options{CheapCounts: map[string]int{"smtp": 3}}).takeTarget(t, "smtp")
 	socket, err := g.Dial(netip.AddrPortFrom(g.Address, g.Port))
-	requireNoError(err)
+	testenv.RequireNoError(t, err)
 	client := textproto.NewConn(socket)
 	defer client.Close()
 	_, _, err = client.ReadResponse(220)
-	requireNoError(err)
+	testenv.RequireNoError(t, err)
 
 	deployment, err := g.LoadDeployment()
-	requireNoError(err)
+	testenv.RequireNoError(t, err)
 	for _, node := range deployment.Captures[1:] {
-		requireNoError(g.Kill(node.Name))
+		testenv.RequireNoError(t, g.Kill(node.Name))
 	}
-	requireNoError(client.PrintfLine("NOOP"))
-	requireNoError(socket.SetReadDeadline(time.Now().Add(4 * time.Second)))
+	testenv.RequireNoError(t, client.PrintfLine("NOOP"))
+	testenv.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(4 * time.Second)))
 	if reply, err := client.ReadLine(); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("with one capture node, read %q with error %v", reply, err)
 	}
 
-	requireNoError(g.Restart(deployment.Captures[1].Name))
-	requireNoError(socket.SetReadDeadline(time.Now().Add(time.Minute)))
+	testenv.RequireNoError(t, g.Restart(deployment.Captures[1].Name))
+	testenv.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(time.Minute)))
 	_, _, err = client.ReadResponse(250)
-	requireNoError(err)
-	requireNoError(client.PrintfLine("QUIT"))
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, client.PrintfLine("QUIT"))
 	_, _, err = client.ReadResponse(221)
-	requireNoError(err)
+	testenv.RequireNoError(t, err)
 }

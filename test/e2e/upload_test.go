@@ -23,23 +23,23 @@ import (
 // session, and the size of that session's records as stored.
 func (g *target) readLoggedUpload() (upload []byte, storedSize int) {
 	deployment, err := g.LoadDeployment()
-	g.requireNoError(err)
+	testenv.RequireNoError(g.t, err)
 	log, filter := reader.NewOffline(deployment.Captures), record.Filter{}
-	g.requireNoError(log.Read(g.t.Context(), record.Filter{Types: []record.Type{record.Event}}, func(entry reader.Entry) error {
+	testenv.RequireNoError(g.t, log.Read(g.t.Context(), record.Filter{Types: []record.Type{record.Event}}, func(entry reader.Entry) error {
 		details, err := entry.DecodeEvent()
 		if connect, ok := details.(event.Connect); ok && connect.Target == netip.AddrPortFrom(g.Address, g.Port) {
 			filter.Sessions = []record.SessionID{entry.Session}
 		}
 		return err
 	}))
-	g.requireNoError(log.ReadTail(g.t.Context(), &reader.Cursor{}, filter, func(records []record.Record) error {
+	testenv.RequireNoError(g.t, log.ReadTail(g.t.Context(), &reader.Cursor{}, filter, func(records []record.Record) error {
 		for _, stored := range records {
 			storedSize += record.HeaderSize + len(stored.Payload)
 		}
 		return nil
 	}))
 	filter.Types = []record.Type{record.Input}
-	g.requireNoError(log.Read(g.t.Context(), filter, func(entry reader.Entry) error {
+	testenv.RequireNoError(g.t, log.Read(g.t.Context(), filter, func(entry reader.Entry) error {
 		input, err := entry.DecodeMessage()
 		switch {
 		case !input.Has(protocol.Opaque):
@@ -53,13 +53,6 @@ func (g *target) readLoggedUpload() (upload []byte, storedSize int) {
 		return err
 	}))
 	return upload, storedSize
-}
-
-func (g *target) requireNoError(err error) {
-	g.t.Helper()
-	if err != nil {
-		g.t.Fatal(err)
-	}
 }
 
 func (g *target) expectUploadStoredOnce(expected []byte) {
@@ -101,9 +94,9 @@ func TestUploadIsStoredOnce(t *testing.T) {
 		g := c.takeTarget(t, "ssh")
 		g.run(g.newSSHCommand("ssh", g.openMaster(), "target", "cat > /tmp/payload"), bytes.NewReader(content))
 		deployment, err := g.LoadDeployment()
-		g.requireNoError(err)
+		testenv.RequireNoError(g.t, err)
 		for _, proxy := range deployment.Proxies {
-			g.requireNoError(g.Kill(proxy.Name))
+			testenv.RequireNoError(g.t, g.Kill(proxy.Name))
 		}
 		g.expectUploadStoredOnce(content)
 	})
@@ -111,15 +104,15 @@ func TestUploadIsStoredOnce(t *testing.T) {
 
 func (g *target) sendMailBody(body string) {
 	socket, err := g.Dial(netip.AddrPortFrom(g.Address, g.Port))
-	g.requireNoError(err)
+	testenv.RequireNoError(g.t, err)
 	defer socket.Close()
 	client, err := smtp.NewClient(socket, "target")
-	g.requireNoError(err)
-	g.requireNoError(client.Mail("sender@example.org"))
-	g.requireNoError(client.Rcpt("root@localhost"))
+	testenv.RequireNoError(g.t, err)
+	testenv.RequireNoError(g.t, client.Mail("sender@example.org"))
+	testenv.RequireNoError(g.t, client.Rcpt("root@localhost"))
 	data, err := client.Data()
-	g.requireNoError(err)
+	testenv.RequireNoError(g.t, err)
 	_, err = data.Write([]byte(body))
-	g.requireNoError(err)
-	g.requireNoError(data.Close())
+	testenv.RequireNoError(g.t, err)
+	testenv.RequireNoError(g.t, data.Close())
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"decoysplice/internal/testenv"
 )
 
 const replyTimeout = time.Minute
@@ -49,8 +51,8 @@ func (c *cluster) connectClient(timeout time.Duration) (*client, error) {
 func (c *cluster) startSession(exchanges ...exchange) *client {
 	c.t.Helper()
 	started, err := c.connectClient(replyTimeout)
-	requireNoError(c.t, err)
-	requireNoError(c.t, started.runExchanges(exchanges...))
+	testenv.RequireNoError(c.t, err)
+	testenv.RequireNoError(c.t, started.runExchanges(exchanges...))
 	return started
 }
 

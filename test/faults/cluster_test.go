@@ -51,13 +51,6 @@ type cluster struct {
 	agents     []*agentMonitor
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startCluster starts a lab with three cheap decoys of protocolName. By default
 // it has no speculative followers, whose number would depend on measured latency.
 func startCluster(t *testing.T, protocolName string, options lab.Options) *cluster {
@@ -66,13 +59,13 @@ func startCluster(t *testing.T, protocolName string, options lab.Options) *clust
 	options.Sessions.FollowerDebt = cmp.Or(options.Sessions.FollowerDebt, time.Hour)
 	options.StandIn.InjectFile = filepath.Join(options.Directory, "inject.yaml")
 	options.StandIn.JournalDirectory = filepath.Join(options.Directory, journalDirectoryName)
-	requireNoError(t, os.WriteFile(options.StandIn.InjectFile, []byte(injectFile), 0o644))
+	testenv.RequireNoError(t, os.WriteFile(options.StandIn.InjectFile, []byte(injectFile), 0o644))
 	c := &cluster{Lab: labtest.Start(t, options), t: t}
 	status, err := c.Status()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	c.nodes, c.service = status.Nodes, status.Services[0]
 	c.deployment, err = c.LoadDeployment()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	c.attacker = c.openNamespace(lab.AttackerNamespace)
 	c.monitorAgents()
 	return c
@@ -80,7 +73,7 @@ func startCluster(t *testing.T, protocolName string, options lab.Options) *clust
 
 func (c *cluster) openNamespace(name string) *os.File {
 	file, err := c.OpenNamespace(name)
-	requireNoError(c.t, err)
+	testenv.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { file.Close() })
 	return file
 }

@@ -59,13 +59,13 @@ func (c *cluster) getCrashPointPath(proxyName string) string {
 }
 
 func (c *cluster) setCrashPoint(proxyName, pattern string) {
-	requireNoError(c.t, atomicfile.Write(c.getCrashPointPath(proxyName), []byte(pattern+"$"), 0o644))
+	testenv.RequireNoError(c.t, atomicfile.Write(c.getCrashPointPath(proxyName), []byte(pattern+"$"), 0o644))
 }
 
 func (c *cluster) waitForExit(nodeName string) {
 	testenv.WaitUntil(c.t, nodeName+" has exited", func() bool {
 		status, err := c.Status()
-		requireNoError(c.t, err)
+		testenv.RequireNoError(c.t, err)
 		return slices.ContainsFunc(status.Nodes, func(node lab.Node) bool { return node.Name == nodeName && node.PID == 0 })
 	})
 }

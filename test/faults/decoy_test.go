@@ -23,10 +23,10 @@ func TestFollowerDeathCostsNothing(t *testing.T) {
 	owners := c.findSession(session).owners
 	for name, load := range c.getLoads() {
 		if host := c.findHost(name); name != cleanDecoy && (host.Tier == decoy.Cheap || load.SessionCount > 0) {
-			requireNoError(t, c.Kill(host.Name))
+			testenv.RequireNoError(t, c.Kill(host.Name))
 		}
 	}
-	requireNoError(t, session.runExchanges(recipient, risky, trigger, recipient))
+	testenv.RequireNoError(t, session.runExchanges(recipient, risky, trigger, recipient))
 	if added := c.findSession(session).owners[len(owners):]; len(added) != 1 {
 		t.Errorf("the commits after the faults are %+v, expected only the handoff", added)
 	}
@@ -44,17 +44,17 @@ func (c *cluster) waitForFollower() {
 // connectShell returns an SSH connection and a function that runs a command on it.
 func (c *cluster) connectShell() (net.Conn, func(command string) string) {
 	conn, err := c.dialService(replyTimeout)
-	requireNoError(c.t, err)
+	testenv.RequireNoError(c.t, err)
 	transport, channels, requests, err := ssh.NewClientConn(conn, "", &ssh.ClientConfig{
 		User: c.service.User, Auth: []ssh.AuthMethod{ssh.Password(c.service.Password)}, HostKeyCallback: ssh.InsecureIgnoreHostKey(),
 	})
-	requireNoError(c.t, err)
+	testenv.RequireNoError(c.t, err)
 	shell := ssh.NewClient(transport, channels, requests)
 	return conn, func(command string) string {
 		c.t.Helper()
-		requireNoError(c.t, conn.SetDeadline(time.Now().Add(replyTimeout)))
+		testenv.RequireNoError(c.t, conn.SetDeadline(time.Now().Add(replyTimeout)))
 		channel, err := shell.NewSession()
-		requireNoError(c.t, err)
+		testenv.RequireNoError(c.t, err)
 		output, err := channel.CombinedOutput(command)
 		if err != nil {
 			c.t.Fatalf("%q gives %q: %v", command, output, err)
@@ -82,7 +82,7 @@ func TestFailedPrimaryIsReplacedWithoutReset(t *testing.T) {
 				runCommand("echo " + line + " >> " + path)
 				lines = append(lines, line)
 				owner, start := c.findSession(conn).getOwner(), time.Now()
-				requireNoError(t, injectFault(c, c.findHost(owner.Decoy)))
+				testenv.RequireNoError(t, injectFault(c, c.findHost(owner.Decoy)))
 				if content := runCommand("cat " + path); content != strings.Join(lines, "\n") {
 					t.Fatalf("%s holds %q after the failure of %s, expected the lines %q", path, content, owner.Decoy, lines)
 				}

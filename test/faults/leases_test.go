@@ -35,7 +35,7 @@ func (m *agentMonitor) HandleFrame(frame link.Frame) error {
 
 func (c *cluster) monitorAgents() {
 	credentials, err := pki.Load(c.deployment.PKIDirectory, c.deployment.Proxies[0].Name)
-	requireNoError(c.t, err)
+	testenv.RequireNoError(c.t, err)
 	var monitors sync.WaitGroup
 	for _, agent := range c.deployment.Agents {
 		monitor, source := &agentMonitor{}, c.openNamespace(agent.Name)
@@ -97,10 +97,10 @@ func (c *cluster) waitForEmptyDecoys() {
 	c.waitForLeases(leaseCounts{})
 	testenv.WaitUntil(c.t, "the decoy hosts have closed all their sessions", func() bool {
 		paths, err := filepath.Glob(filepath.Join(c.Directory, journalDirectoryName, journal.FilePattern))
-		requireNoError(c.t, err)
+		testenv.RequireNoError(c.t, err)
 		openCount, closeCount := 0, 0
 		for _, path := range paths {
-			requireNoError(c.t, journal.ReadFile(path, func(entry journal.Entry) {
+			testenv.RequireNoError(c.t, journal.ReadFile(path, func(entry journal.Entry) {
 				if entry.Open != nil {
 					openCount++
 				} else if entry.CloseTime != 0 {

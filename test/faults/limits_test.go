@@ -56,12 +56,12 @@ func TestSessionPastTheTranscriptLimitIsCapturedAndStays(t *testing.T) {
 	c := startCluster(t, "smtp", lab.Options{Sessions: config.Sessions{TranscriptLimitMiB: 1}})
 	session := c.startSession(sender, recipient, exchange{"DATA", "354 End data with <CR><LF>.<CR><LF>"})
 	body := exchange{command: strings.Repeat(strings.Repeat("x", 62)+"\r\n", 2<<20/64) + "."}
-	requireNoError(t, session.sendCommand(body))
+	testenv.RequireNoError(t, session.sendCommand(body))
 	if reply, err := session.readLine(replyTimeout); !strings.HasPrefix(reply, "250 ") {
 		t.Fatalf("the reply to the body is %q with the error %v, expected the code 250", reply, err)
 	}
 	session.answered = append(session.answered, body)
-	requireNoError(t, session.runExchanges(exchange{trigger.command, "250 2.0.0 Ok"}, sender))
+	testenv.RequireNoError(t, session.runExchanges(exchange{trigger.command, "250 2.0.0 Ok"}, sender))
 	c.checkHistories(session)
 	c.requireCommits(session)
 }
@@ -89,13 +89,13 @@ func TestNoConnectionIsServedWithOneCaptureNode(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "smtp", lab.Options{})
 	live := c.startSession(sender)
-	requireNoError(t, errors.Join(c.Kill("capture-1"), c.Kill("capture-2"), live.sendCommand(trigger)))
+	testenv.RequireNoError(t, errors.Join(c.Kill("capture-1"), c.Kill("capture-2"), live.sendCommand(trigger)))
 	for range 5 {
 		if refused, err := c.connectClient(time.Second); refused != nil && refused.received != "" {
 			t.Fatalf("a new connection received %q and the error %v, expected no byte", refused.received, err)
 		}
 	}
-	requireNoError(t, errors.Join(c.Restart("capture-1"), live.readReply(trigger)))
+	testenv.RequireNoError(t, errors.Join(c.Restart("capture-1"), live.readReply(trigger)))
 	testenv.WaitUntil(t, "a new connection is served", func() bool { return c.probeService(time.Second) })
 	c.checkHistories(live)
 }

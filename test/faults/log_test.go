@@ -10,6 +10,7 @@ import (
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/event"
+	"decoysplice/internal/testenv"
 )
 
 // loggedSession is what the capture log alone says about a session.
@@ -41,7 +42,7 @@ func (c *cluster) readLog() map[string]*loggedSession {
 		}
 		return current.applyRecord(entry.Record, sessions)
 	})
-	requireNoError(c.t, err)
+	testenv.RequireNoError(c.t, err)
 	return sessions
 }
 

@@ -17,13 +17,13 @@ func TestSessionsContinueWithEveryControllerDown(t *testing.T) {
 	c := startCluster(t, "smtp", lab.Options{})
 	cheap, spliced := c.startSession(sender), c.startSession(sender, trigger)
 	for _, controller := range c.deployment.Controllers {
-		requireNoError(t, c.Kill(controller.Name))
+		testenv.RequireNoError(t, c.Kill(controller.Name))
 	}
-	requireNoError(t, cheap.runExchanges(risky, trigger, recipient))
-	requireNoError(t, spliced.runExchanges(recipient, trigger))
+	testenv.RequireNoError(t, cheap.runExchanges(risky, trigger, recipient))
+	testenv.RequireNoError(t, spliced.runExchanges(recipient, trigger))
 	c.checkHistories(cheap, spliced, c.startSession(sender, risky, trigger, recipient))
 
-	requireNoError(t, c.Kill("proxy-1"))
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	c.waitForService()
 	c.checkHistories(c.startSession(sender, risky, trigger, recipient))
 }
@@ -37,7 +37,7 @@ func TestClusterRestartsAfterEveryNodeIsKilled(t *testing.T) {
 		runConcurrently(t, len(c.nodes), func(index int) error { return c.Kill(c.nodes[index].Name) })
 		start := time.Now()
 		for _, node := range c.nodes {
-			requireNoError(t, c.Restart(node.Name))
+			testenv.RequireNoError(t, c.Restart(node.Name))
 		}
 		c.waitForService()
 		clients = append(clients, c.startSession(sender, risky, trigger, recipient))
@@ -69,17 +69,17 @@ func TestOverloadShedsFollowersAndThenConnections(t *testing.T) {
 	}
 	// Sessions without a follower escalate, and evict those of the others.
 	for _, escalating := range clients[connectionLimit-slotCount:] {
-		requireNoError(t, escalating.runExchanges(trigger))
+		testenv.RequireNoError(t, escalating.runExchanges(trigger))
 	}
 	c.waitForLeases(leaseCounts{cheap: connectionLimit - slotCount, full: slotCount})
 
 	refused, err := c.connectClient(replyTimeout)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	if !strings.HasPrefix(refused.received, "421 ") {
 		t.Errorf("connection %d received %q, expected the code 421", connectionLimit+1, refused.received)
 	}
 	for _, admitted := range clients {
-		requireNoError(t, admitted.runExchanges(recipient))
+		testenv.RequireNoError(t, admitted.runExchanges(recipient))
 	}
 	c.checkHistories(clients...)
 	clients[0].Close()

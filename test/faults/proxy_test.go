@@ -88,8 +88,8 @@ func testCrashPoints(t *testing.T, sessions config.Sessions, subject exchange, p
 			t.Logf("%s: %d commands were answered", point.state, len(interrupted.answered))
 			c.checkHistories(interrupted)
 		}
-		requireNoError(t, os.Remove(c.getCrashPointPath(proxyName)))
-		requireNoError(t, c.Restart(proxyName))
+		testenv.RequireNoError(t, os.Remove(c.getCrashPointPath(proxyName)))
+		testenv.RequireNoError(t, c.Restart(proxyName))
 		testenv.WaitUntil(t, "the proxy serves", func() bool { return c.probeService(500 * time.Millisecond) })
 	}
 	c.checkHistories(c.startSession(sender, subject, recipient))
@@ -102,7 +102,7 @@ func runConcurrently(t *testing.T, count int, run func(index int) error) {
 	for index := range count {
 		group.Go(func() error { return run(index) })
 	}
-	requireNoError(t, group.Wait())
+	testenv.RequireNoError(t, group.Wait())
 }
 
 // startSessions returns new sessions that have completed exchanges, by proxy name.
@@ -135,7 +135,7 @@ func TestProxyWith2000SplicedSessionsDiesInMidHandoff(t *testing.T) {
 	// The proxy dies with one commit in flight, while other handoffs are at
 	// earlier and later steps on both proxies.
 	for _, survivor := range escalating[surviving] {
-		requireNoError(t, survivor.sendCommand(trigger))
+		testenv.RequireNoError(t, survivor.sendCommand(trigger))
 	}
 	runConcurrently(t, len(escalating[failing]), func(index int) error {
 		if index == len(escalating[failing])/2 {
@@ -148,7 +148,7 @@ func TestProxyWith2000SplicedSessionsDiesInMidHandoff(t *testing.T) {
 	})
 	c.waitForExit(failing)
 	for _, survivor := range escalating[surviving] {
-		requireNoError(t, survivor.readReply(trigger))
+		testenv.RequireNoError(t, survivor.readReply(trigger))
 	}
 
 	lost, survivors := slices.Concat(spliced[failing], escalating[failing]), slices.Concat(spliced[surviving], escalating[surviving])
@@ -177,7 +177,7 @@ func (c *cluster) measureOutage(action lab.Action, proxyName string) time.Durati
 	const interval, probeCount = 5 * time.Millisecond, 300
 	const timeout = 900 * time.Millisecond // shorter than the retransmission of a SYN
 	failureTimes, start := make([]time.Duration, probeCount), time.Now()
-	requireNoError(c.t, c.InjectFault(action, proxyName))
+	testenv.RequireNoError(c.t, c.InjectFault(action, proxyName))
 	var probes sync.WaitGroup
 	for index := range failureTimes {
 		time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
@@ -205,14 +205,14 @@ func TestProxyWithoutAgentsKeepsSessionsButIsNotReady(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "smtp", lab.Options{ProxyCount: 1, AgentCount: 1})
 	session := c.startSession(sender, trigger)
-	requireNoError(t, c.Kill("agent-1"))
+	testenv.RequireNoError(t, c.Kill("agent-1"))
 	testenv.WaitUntil(t, "the switch knows that the proxy is not ready", func() bool {
 		var report steer.FlowsReport
-		requireNoError(t, json.Unmarshal(c.RunCLI(t, "flows", "--json"), &report))
+		testenv.RequireNoError(t, json.Unmarshal(c.RunCLI(t, "flows", "--json"), &report))
 		return report.Proxies[0].Health != flowtable.Ready
 	})
-	requireNoError(t, c.Restart("agent-1"))
-	requireNoError(t, session.runExchanges(recipient, trigger))
+	testenv.RequireNoError(t, c.Restart("agent-1"))
+	testenv.RequireNoError(t, session.runExchanges(recipient, trigger))
 	c.waitForService()
 }
 
@@ -224,27 +224,27 @@ func TestReturningProxyIsFenced(t *testing.T) {
 			c := startCluster(t, "smtp", lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: 1})
 			stale := c.startSession(sender, trigger)
 			proxyName, start := c.findSession(stale).proxy, time.Now()
-			requireNoError(t, c.InjectFault(fault, proxyName))
+			testenv.RequireNoError(t, c.InjectFault(fault, proxyName))
 			c.waitForEmptyDecoys()
 			t.Logf("the lease was reported as expired after %s", time.Since(start).Round(time.Millisecond))
 			c.waitForService()
 			holder := c.startSession(sender, trigger)
 
 			// If this command reached the only slot, it would remove the holder's sender.
-			requireNoError(t, stale.sendCommand(reset))
-			requireNoError(t, c.InjectFault(recovery, proxyName))
+			testenv.RequireNoError(t, stale.sendCommand(reset))
+			testenv.RequireNoError(t, c.InjectFault(recovery, proxyName))
 			testenv.WaitUntil(t, "the returning proxy has logged the command", func() bool {
 				return strings.Contains(c.findSession(stale).wire, reset.command)
 			})
-			requireNoError(t, holder.runExchanges(recipient, trigger))
+			testenv.RequireNoError(t, holder.runExchanges(recipient, trigger))
 			c.waitForLeases(leaseCounts{full: 1})
 			c.requireCommits(holder, event.CauseHandoff)
 			c.requireCommits(stale, event.CauseHandoff)
 
 			// The stale session continues only through a new lease and a verified replay.
 			holder.Close()
-			requireNoError(t, stale.readReply(reset))
-			requireNoError(t, stale.runExchanges(sender, trigger))
+			testenv.RequireNoError(t, stale.readReply(reset))
+			testenv.RequireNoError(t, stale.runExchanges(sender, trigger))
 			c.requireCommits(stale, event.CauseHandoff, event.CauseFailover)
 			c.checkHistories(stale, holder)
 		})

@@ -13,6 +13,7 @@ import (
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/lab/labtest"
+	"decoysplice/internal/testenv"
 )
 
 // measurement is one configuration under test. All sessions are handed off.
@@ -64,11 +65,11 @@ func (m measurement) openSessions(b *testing.B, protocol string, count int) (cli
 func (m measurement) readProxyCPUSeconds(b *testing.B) float64 {
 	const userTimeIndex, ticksPerSecond = 13, 100
 	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", getProxyPID(b, m.Lab)))
-	requireNoError(b, err)
+	testenv.RequireNoError(b, err)
 	total := 0.0
 	for _, field := range strings.Fields(string(stat))[userTimeIndex:][:2] {
 		ticks, err := strconv.ParseFloat(field, 64)
-		requireNoError(b, err)
+		testenv.RequireNoError(b, err)
 		total += ticks
 	}
 	return total / ticksPerSecond

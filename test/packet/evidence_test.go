@@ -33,13 +33,13 @@ type trace struct {
 func startTrace(t testing.TB, running *labtest.Lab) trace {
 	testenv.RequireProgram(t, "tcpdump")
 	file, err := os.Create(filepath.Join(t.TempDir(), "attacker.pcap"))
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer file.Close()
 	command := running.Command(lab.AttackerNamespace, "tcpdump", "-i", "eth0", "-s", "160", "-B", "32768", "--immediate-mode", "--time-stamp-precision=nano", "-U", "-w", "-", "tcp")
 	command.Stdout = file
 	messages, err := command.StderrPipe()
-	requireNoError(t, err)
-	requireNoError(t, command.Start())
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Process.Kill()
 		_ = command.Wait()
@@ -71,7 +71,7 @@ type tracedSegment struct {
 
 func (r trace) readSegments(t testing.TB) (segments []tracedSegment) {
 	content, err := os.ReadFile(r.path)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	packets, err := pcapgo.NewReader(bytes.NewReader(content))
 	for err == nil { // The file may end within a packet.
 		var data []byte
@@ -102,13 +102,13 @@ type durablePrefix struct {
 
 func readSessionLog(t testing.TB, running *labtest.Lab, source netip.AddrPort) *sessionLog {
 	deployment, err := running.LoadDeployment()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	log, isPrefix := &sessionLog{prefixes: []durablePrefix{{}}}, true
-	requireNoError(t, reader.NewOffline(deployment.Captures).Read(t.Context(), record.Filter{}, func(entry reader.Entry) error {
+	testenv.RequireNoError(t, reader.NewOffline(deployment.Captures).Read(t.Context(), record.Filter{}, func(entry reader.Entry) error {
 		var details event.Event
 		if entry.Type == record.Event {
 			details, err = entry.DecodeEvent()
-			requireNoError(t, err)
+			testenv.RequireNoError(t, err)
 		}
 		if connect, ok := details.(event.Connect); ok && connect.Source == source {
 			log.id = entry.Session
@@ -134,7 +134,7 @@ func (l *sessionLog) addEntry(t testing.TB, entry reader.Entry, details event.Ev
 		l.prefixes = append(l.prefixes, durablePrefix{size: l.wire.Len(), time: slices.MaxFunc(times, time.Time.Compare)})
 	default:
 		message, err := entry.DecodeMessage()
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		_, _ = map[record.Type]io.Writer{record.Input: &l.input, record.Output: &l.output}[entry.Type].Write(message.Data)
 	}
 }

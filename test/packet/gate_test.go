@@ -79,8 +79,8 @@ func checkGatedSession(t *testing.T, running *labtest.Lab, useIPv6 bool, runTraf
 
 func checkPausedCaptureNode(t *testing.T, running *labtest.Lab, c *client) {
 	before := c.getTCPInfo(t)
-	requireNoError(t, running.Pause("capture-1"))
-	requireNoError(t, c.sendText("RSET\r\n"))
+	testenv.RequireNoError(t, running.Pause("capture-1"))
+	testenv.RequireNoError(t, c.sendText("RSET\r\n"))
 	testenv.WaitUntil(t, "the client retransmits or gets an ACK", func() bool {
 		info := c.getTCPInfo(t)
 		return info.Total_retrans >= 2 || info.Unacked == 0
@@ -88,27 +88,27 @@ func checkPausedCaptureNode(t *testing.T, running *labtest.Lab, c *client) {
 	if after := c.getTCPInfo(t); after.Bytes_acked != before.Bytes_acked || after.Bytes_received != before.Bytes_received {
 		t.Error("the command was acknowledged or answered with one capture node")
 	}
-	requireNoError(t, running.Resume("capture-1"))
+	testenv.RequireNoError(t, running.Resume("capture-1"))
 	c.readReply(t, 250)
 }
 
 // checkReusedTuple also sends data before the proxy has accepted the connection.
 func checkReusedTuple(t *testing.T, running *labtest.Lab) {
 	attacker, err := running.OpenNamespace(lab.AttackerNamespace)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer attacker.Close()
 	service := running.FindService(t, "smtp")
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{Port: 2000}, Timeout: testTimeout}
 	for range 20 {
 		var conn net.Conn
-		requireNoError(t, namespace.Run(attacker, func() (err error) {
+		testenv.RequireNoError(t, namespace.Run(attacker, func() (err error) {
 			conn, err = dialer.Dial("tcp", netip.AddrPortFrom(service.Address, service.Port).String())
 			return err
 		}))
 		c := &client{conn: conn.(*net.TCPConn)}
-		requireNoError(t, c.sendText("NOOP"))
+		testenv.RequireNoError(t, c.sendText("NOOP"))
 		testenv.WaitUntil(t, "the incomplete line is acknowledged", func() bool { return c.getTCPInfo(t).Bytes_acked > uint64(c.sent.Len()) })
-		requireNoError(t, c.conn.SetLinger(0))
+		testenv.RequireNoError(t, c.conn.SetLinger(0))
 		conn.Close()
 	}
 }
@@ -119,15 +119,15 @@ func checkBackpressure(t *testing.T, running *labtest.Lab) {
 	checkGatedSession(t, running, false, func(c *client, t testing.TB) {
 		c.runCommand(t, "MAIL FROM:<sender@client.example>", 250)
 		c.runCommand(t, "RCPT TO:<root@localhost>", 250)
-		requireNoError(t, running.Pause(smtpHostName))
+		testenv.RequireNoError(t, running.Pause(smtpHostName))
 		result := c.startSending("DATA\r\n" + buildBody(8<<20) + ".\r\n")
 		testenv.WaitUntil(t, "the window is closed and all sent bytes are acknowledged", func() bool {
 			info := c.getTCPInfo(t)
 			return info.Notsent_bytes > 0 && info.Snd_wnd < info.Snd_mss && info.Unacked == 0
 		})
 		t.Logf("the window closed after %d bytes and %d retransmissions", c.getTCPInfo(t).Bytes_acked, c.getTCPInfo(t).Total_retrans)
-		requireNoError(t, running.Resume(smtpHostName))
-		requireNoError(t, <-result)
+		testenv.RequireNoError(t, running.Resume(smtpHostName))
+		testenv.RequireNoError(t, <-result)
 		c.readReply(t, 354)
 		c.readReply(t, 250)
 	})
@@ -146,8 +146,8 @@ func checkKilledProxy(t *testing.T, running *labtest.Lab) {
 		result <- err
 	}()
 	testenv.WaitUntil(t, "the upload is under way", func() bool { return c.getTCPInfo(t).Bytes_acked > 2<<20 })
-	requireNoError(t, running.Kill(proxyName))
-	requireNoError(t, running.Restart(proxyName))
+	testenv.RequireNoError(t, running.Kill(proxyName))
+	testenv.RequireNoError(t, running.Restart(proxyName))
 	sendErr := <-result
 	if state := c.getTCPInfo(t).State; state != unix.BPF_TCP_CLOSE {
 		t.Fatalf("the connection has state %d after %v, expected a reset", state, sendErr)
@@ -163,7 +163,7 @@ func checkKilledProxy(t *testing.T, running *labtest.Lab) {
 	service := running.FindService(t, "smtp")
 	testenv.WaitUntil(t, "the restarted proxy serves", func() bool {
 		conn, err := running.Dial(netip.AddrPortFrom(service.Address, service.Port))
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		defer conn.Close()
 		greeting, _ := io.ReadAll(io.LimitReader(conn, 3))
 		return slices.Equal(greeting, []byte("220"))

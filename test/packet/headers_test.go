@@ -34,7 +34,7 @@ func dissectConnection(t testing.TB, packets trace, c *client) (dissections []di
 		arguments = append(arguments, "-e", field)
 	}
 	output, err := exec.Command(testenv.RequireProgram(t, "tshark"), arguments...).Output()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	for line := range strings.Lines(string(output)) {
 		packet := dissection{}
 		for index, value := range strings.Split(strings.TrimSuffix(line, "\n"), "\t") {

@@ -36,13 +36,6 @@ const (
 
 var gateModes = []config.GateMode{config.GateEBPF, config.GateNFQueue}
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startLab(t testing.TB, sessions config.Sessions, replacements ...labtest.Replacement) *labtest.Lab {
 	testenv.RequireRoot(t)
 	sessions.DisablePacing = true
@@ -77,9 +70,9 @@ func dialService(t testing.TB, running *labtest.Lab, protocol string, useIPv6 bo
 		service.Address = service.Address6
 	}
 	conn, err := running.Dial(netip.AddrPortFrom(service.Address, service.Port))
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { conn.Close() })
-	requireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+	testenv.RequireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	c := &client{conn: conn.(*net.TCPConn)}
 	c.reader = bufio.NewReader(io.TeeReader(conn, &c.received))
 	if protocol == "smtp" {
@@ -109,28 +102,28 @@ func (c *client) startSending(text string) <-chan error {
 func (c *client) readReply(t testing.TB, expectedCode int) {
 	t.Helper()
 	_, _, err := textproto.NewReader(c.reader).ReadResponse(expectedCode)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 }
 
 func (c *client) runCommand(t testing.TB, command string, expectedCode int) {
 	t.Helper()
-	requireNoError(t, c.sendText(command+"\r\n"))
+	testenv.RequireNoError(t, c.sendText(command+"\r\n"))
 	c.readReply(t, expectedCode)
 }
 
 func (c *client) getTCPInfo(t testing.TB) (info *unix.TCPInfo) {
 	raw, err := c.conn.SyscallConn()
-	requireNoError(t, err)
-	requireNoError(t, raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.SOL_TCP, unix.TCP_INFO) }))
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.SOL_TCP, unix.TCP_INFO) }))
+	testenv.RequireNoError(t, err)
 	return info
 }
 
 // sendAck sends a delayed ACK at once.
 func (c *client) sendAck(t testing.TB) {
 	raw, err := c.conn.SyscallConn()
-	requireNoError(t, err)
-	requireNoError(t, rawtcp.Control(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_QUICKACK, 1) }))
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, rawtcp.Control(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_QUICKACK, 1) }))
 }
 
 // endSession returns when the server has acknowledged the client's FIN.
@@ -138,8 +131,8 @@ func (c *client) endSession(t testing.TB) {
 	t.Helper()
 	c.runCommand(t, "QUIT", 221)
 	_, err := io.Copy(io.Discard, c.reader)
-	requireNoError(t, err)
-	requireNoError(t, c.conn.CloseWrite())
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, c.conn.CloseWrite())
 	testenv.WaitUntil(t, "the FIN is acknowledged", func() bool { return c.getTCPInfo(t).State == unix.BPF_TCP_CLOSE })
 }
 
@@ -183,7 +176,7 @@ func (c *client) runDuplex(t testing.TB) {
 	for range chunkCount {
 		c.readReply(t, 250)
 	}
-	requireNoError(t, <-result)
+	testenv.RequireNoError(t, <-result)
 	c.runCommand(t, "BDAT 0 LAST", 250)
 }
 
@@ -206,5 +199,5 @@ func (c *client) runModbus(t testing.TB, requestCount int, pdu []byte, replySize
 	}
 	result := c.startSending(string(requests))
 	_, err := c.reader.Discard(requestCount * replySize)
-	requireNoError(t, errors.Join(err, <-result))
+	testenv.RequireNoError(t, errors.Join(err, <-result))
 }

@@ -20,7 +20,7 @@ import (
 
 func getProxyPID(t testing.TB, running *labtest.Lab) int {
 	status, err := running.Status()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return status.Nodes[slices.IndexFunc(status.Nodes, func(node lab.Node) bool { return node.Name == proxyName })].PID
 }
 
@@ -45,9 +45,9 @@ func TestFaultyProxyIsConfined(t *testing.T) {
 	unaffected := dialService(t, running, "smtp", false)
 	requirePanic := func(t *testing.T, command, expectedCause string) {
 		c := dialService(t, running, "smtp", false)
-		requireNoError(t, c.sendText(command+"\r\n"))
+		testenv.RequireNoError(t, c.sendText(command+"\r\n"))
 		_, err := io.Copy(io.Discard, c.reader)
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		events := waitForEvent(t, running, c, "close").events
 		if last := events[len(events)-1]; last != (event.Close{Reason: "panic: " + expectedCause}) {
 			t.Errorf("%q ends with %v, expected a panic with %q", command, last, expectedCause)
@@ -72,7 +72,7 @@ func TestFaultyProxyIsConfined(t *testing.T) {
 		}
 		for _, path := range paths {
 			status, err := os.ReadFile(path)
-			requireNoError(t, err)
+			testenv.RequireNoError(t, err)
 			for _, expected := range []string{fmt.Sprintf("CapPrm:\t%016x", 1<<unix.CAP_NET_ADMIN), "NoNewPrivs:\t1"} {
 				if !strings.Contains(string(status), expected) {
 					t.Fatalf("%s lacks %q:\n%s", path, expected, status)

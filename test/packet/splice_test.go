@@ -16,6 +16,7 @@ import (
 	"decoysplice/internal/config"
 	"decoysplice/internal/lab/labtest"
 	"decoysplice/internal/protocol/s7comm"
+	"decoysplice/internal/testenv"
 )
 
 func TestPacketSplice(t *testing.T) {
@@ -89,9 +90,9 @@ func checkSplicedModbus(t *testing.T, running *labtest.Lab) {
 		t.Error("the replies to write requests differ from the requests")
 	}
 	c.runDownload(t)
-	requireNoError(t, c.conn.CloseWrite())
+	testenv.RequireNoError(t, c.conn.CloseWrite())
 	_, err := io.Copy(io.Discard, c.reader)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	requireCompleteLog(t, c, waitForEvent(t, running, c, "close"))
 }
 
@@ -104,10 +105,10 @@ func checkTLS(t *testing.T, running *labtest.Lab) {
 		for _, awaitedEvent := range []string{"commit", "secret"} {
 			fmt.Fprint(secured, trigger, "\r\n")
 			_, _, err := replies.ReadResponse(250)
-			requireNoError(t, err)
+			testenv.RequireNoError(t, err)
 			waitForEvent(t, running, c, awaitedEvent)
 		}
-		requireNoError(t, errors.Join(c.conn.SetLinger(0), c.conn.Close()))
+		testenv.RequireNoError(t, errors.Join(c.conn.SetLinger(0), c.conn.Close()))
 		return secured.ConnectionState().PeerCertificates[0].Raw, waitForEvent(t, running, c, "close")
 	}
 	expected, log := runEncrypted(dialService(t, running, "smtp", false))
@@ -124,11 +125,11 @@ func checkSplicedS7(t *testing.T, running *labtest.Lab) {
 	setupRequest := []byte{2, 0xf0, 0x80, 0x32, 1, 0, 0, 0, 1, 0, 8, 0, 0, 0xf0, 0, 0, 1, 0, 1, 1, 0xe0}
 	c := dialService(t, running, "s7comm", false)
 	runRequest := func(tpdu []byte) {
-		requireNoError(t, c.sendText(string(s7comm.NewRequest(tpdu).Data)))
+		testenv.RequireNoError(t, c.sendText(string(s7comm.NewRequest(tpdu).Data)))
 		header, err := c.reader.Peek(4)
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		_, err = c.reader.Discard(int(header[3]))
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 	}
 	runRequest(connectionRequest)
 	runRequest(setupRequest)
@@ -182,9 +183,9 @@ func checkConcurrentInput(t *testing.T, running *labtest.Lab) {
 
 func checkKilledNode(t *testing.T, running *labtest.Lab, node string) {
 	c := dialSpliced(t, running, false)
-	requireNoError(t, running.Kill(node))
+	testenv.RequireNoError(t, running.Kill(node))
 	_ = c.sendText("RSET\r\n") // The connection may have been reset already.
-	requireNoError(t, running.Restart(node))
+	testenv.RequireNoError(t, running.Restart(node))
 	if output, err := io.ReadAll(c.reader); len(output) > 0 || os.IsTimeout(err) {
 		t.Errorf("the client read %q and %v, expected only the end of the connection", output, err)
 	}

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"decoysplice/internal/testenv"
 )
 
 func TestPostgres(t *testing.T) {
@@ -48,7 +50,7 @@ func TestMariaDB(t *testing.T) {
 		},
 		"local file": func(g *target) {
 			path := filepath.Join(g.t.TempDir(), "rows")
-			requireNoError(g.t, os.WriteFile(path, []byte("1\n2\n"), 0o600))
+			testenv.RequireNoError(g.t, os.WriteFile(path, []byte("1\n2\n"), 0o600))
 			for _, option := range []string{"--skip-compress", "--compress"} {
 				g.startClient(option).expectLines("CREATE TEMPORARY TABLE t (id int); LOAD DATA LOCAL INFILE '"+path+"' INTO TABLE t; SELECT * FROM t", "1", "2")
 			}
@@ -85,7 +87,7 @@ func checkCancel(g *target, script, expectedError string) {
 	c := g.startClient()
 	c.sendText(script)
 	line := c.readLine()
-	requireNoError(g.t, c.command.Process.Signal(os.Interrupt))
+	testenv.RequireNoError(g.t, c.command.Process.Signal(os.Interrupt))
 	for !strings.HasPrefix(line, expectedError) {
 		g.t.Log(line)
 		line = c.readLine()

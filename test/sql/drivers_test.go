@@ -24,7 +24,7 @@ import (
 func (g *target) newDialer(source netip.Addr) func(context.Context, string, string) (net.Conn, error) {
 	testenv.RequireRoot(g.t)
 	attacker, err := g.OpenNamespace(lab.AttackerNamespace)
-	requireNoError(g.t, err)
+	testenv.RequireNoError(g.t, err)
 	g.t.Cleanup(func() { attacker.Close() })
 	return func(ctx context.Context, _, _ string) (conn net.Conn, err error) {
 		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: source.AsSlice()}}
@@ -46,7 +46,7 @@ func interruptQuery(t *testing.T, query, cancel func() error) error {
 		if len(done) > 0 {
 			return true
 		}
-		requireNoError(t, cancel())
+		testenv.RequireNoError(t, cancel())
 		return false
 	})
 	return <-done
@@ -56,13 +56,13 @@ func interruptQuery(t *testing.T, query, cancel func() error) error {
 func checkPostgresDriver(g *target) {
 	t, ctx := g.t, g.t.Context()
 	config, err := pgx.ParseConfig(g.formatPostgresURL())
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	config.DialFunc = g.newDialer(firstSource)
 	conn, err := pgx.ConnectConfig(ctx, config)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer conn.Close(ctx)
 	_, err = conn.Exec(ctx, g.prelude)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	hasOwnPID := func() bool {
 		var pid int
 		return conn.QueryRow(ctx, "SELECT pg_backend_pid()").Scan(&pid) == nil && pid == int(conn.PgConn().PID())
@@ -84,11 +84,11 @@ func (g *target) openMySQL(source netip.Addr) *sql.Conn {
 		config.TLSConfig = "skip-verify"
 	}
 	connector, err := mysql.NewConnector(config)
-	requireNoError(g.t, err)
+	testenv.RequireNoError(g.t, err)
 	database := sql.OpenDB(connector)
 	g.t.Cleanup(func() { database.Close() })
 	conn, err := database.Conn(g.t.Context())
-	requireNoError(g.t, err)
+	testenv.RequireNoError(g.t, err)
 	g.t.Cleanup(func() { conn.Close() })
 	return conn
 }
@@ -97,11 +97,11 @@ func (g *target) openMySQL(source netip.Addr) *sql.Conn {
 func checkMySQLDriver(g *target) {
 	t, ctx, conn := g.t, g.t.Context(), g.openMySQL(firstSource)
 	_, err := conn.ExecContext(ctx, g.prelude)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	statement, err := conn.PrepareContext(ctx, "SELECT connection_id()")
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	var firstID, laterID int
-	requireNoError(t, statement.QueryRow().Scan(&firstID))
+	testenv.RequireNoError(t, statement.QueryRow().Scan(&firstID))
 	g.expectPreludeTier()
 	sendKill := func(killer *sql.Conn) error {
 		_, err := killer.ExecContext(ctx, fmt.Sprint("KILL QUERY ", firstID))
@@ -111,7 +111,7 @@ func checkMySQLDriver(g *target) {
 	for source, count := firstSource.Next(), 0; count < 4; source, count = source.Next(), count+1 {
 		// A connection on another proxy can have the same id.
 		other, otherID := g.openMySQL(source), 0
-		requireNoError(t, other.QueryRowContext(ctx, "SELECT connection_id()").Scan(&otherID))
+		testenv.RequireNoError(t, other.QueryRowContext(ctx, "SELECT connection_id()").Scan(&otherID))
 		if err := sendKill(other); otherID != firstID && !errors.Is(err, &mysql.MySQLError{Number: unknownThreadCode}) {
 			t.Fatalf("KILL from %s returned %v, expected error %d", source, err, unknownThreadCode)
 		}
@@ -133,22 +133,22 @@ func checkMySQLDriver(g *target) {
 func checkOIDReuseAfterGSSRequest(g *target) {
 	t, ctx := g.t, g.t.Context()
 	socket, err := g.newDialer(firstSource)(ctx, "", "")
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer socket.Close()
 	frontend := pgproto3.NewFrontend(socket, socket)
 	frontend.Send(&pgproto3.GSSEncRequest{})
-	requireNoError(t, frontend.Flush())
+	testenv.RequireNoError(t, frontend.Flush())
 	if answer, err := io.ReadAll(io.LimitReader(socket, 1)); string(answer) != "N" {
 		t.Fatalf("the answer to GSSENCRequest is %q (error: %v), expected N", answer, err)
 	}
 	config, err := pgconn.ParseConfig(g.formatPostgresURL())
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	config.DialFunc = func(context.Context, string, string) (net.Conn, error) { return socket, nil }
 	conn, err := pgconn.ConnectConfig(ctx, config)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	runQuery := func(query string) *pgconn.Result {
 		results, err := conn.Exec(ctx, query).ReadAll()
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		return results[len(results)-1]
 	}
 	runQuery(g.prelude)

@@ -42,7 +42,7 @@ func runCases(t *testing.T, protocol, trigger string, cases map[string]func(*tar
 		Rules:       regexp.MustCompile(`hold_timeout_ms: \d+`).ReplaceAll(rules.DefaultFile, []byte("hold_timeout_ms: 60000")),
 	})
 	status, err := running.Status()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	unused := status.Services
 	for name, check := range cases {
 		for phase, prelude := range map[string]string{"before": cheapPrelude, "after": trigger + ";"} {
@@ -55,13 +55,6 @@ func runCases(t *testing.T, protocol, trigger string, cases map[string]func(*tar
 				})
 			}
 		}
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 
@@ -102,13 +95,13 @@ func (g *target) startProgram(arguments ...string) *client {
 	const timeout = 3 * time.Minute
 	command := g.Command(lab.AttackerNamespace, arguments...)
 	reader, writer, err := os.Pipe()
-	requireNoError(g.t, err)
+	testenv.RequireNoError(g.t, err)
 	defer writer.Close()
-	requireNoError(g.t, reader.SetDeadline(time.Now().Add(timeout)))
+	testenv.RequireNoError(g.t, reader.SetDeadline(time.Now().Add(timeout)))
 	command.Stdout, command.Stderr = writer, writer
 	stdin, err := command.StdinPipe()
-	requireNoError(g.t, err)
-	requireNoError(g.t, command.Start())
+	testenv.RequireNoError(g.t, err)
+	testenv.RequireNoError(g.t, command.Start())
 	g.t.Cleanup(func() {
 		_ = command.Process.Kill() // It may have exited.
 		_ = command.Wait()
@@ -120,13 +113,13 @@ func (g *target) startProgram(arguments ...string) *client {
 func (c *client) sendText(text string) {
 	c.t.Helper()
 	_, err := fmt.Fprintln(c.stdin, text)
-	requireNoError(c.t, err)
+	testenv.RequireNoError(c.t, err)
 }
 
 func (c *client) readLine() string {
 	c.t.Helper()
 	line, err := c.output.ReadString('\n')
-	requireNoError(c.t, err)
+	testenv.RequireNoError(c.t, err)
 	return strings.TrimSpace(line)
 }
 
@@ -164,7 +157,7 @@ func (g *target) expectSession(tier, handoff string) {
 	testenv.WaitUntil(g.t, "a session has tier "+tier+" and handoff "+handoff, func() bool {
 		for line := range bytes.Lines(g.RunCLI(g.t, "sessions", "list", "--json")) {
 			var session struct{ Tier, Handoff, Target string }
-			requireNoError(g.t, json.Unmarshal(line, &session))
+			testenv.RequireNoError(g.t, json.Unmarshal(line, &session))
 			if strings.HasPrefix(session.Target, g.Address.String()+":") && session.Tier == tier && session.Handoff == handoff {
 				return true
 			}

@@ -38,23 +38,16 @@ func startCluster(t testing.TB, extraProxyCount int) *testCluster {
 	source := strings.NewReplacer("10.10.0.", network, "rules: rules.yaml", "", "\nproxies:\n", proxies).Replace(string(config.ExampleFile))
 	deployment, err := config.Parse(filepath.Join(t.TempDir(), config.FileName), []byte(source))
 	c := &testCluster{t: t, deployment: deployment}
-	c.requireNoError(err)
+	testenv.RequireNoError(c.t, err)
 	_, err = pki.IssueMissing(deployment.PKIDirectory, deployment.ListCertificateRoles())
-	c.requireNoError(err)
+	testenv.RequireNoError(c.t, err)
 	c.startControllers(0, 1, 2)
 	return c
 }
 
-func (c *testCluster) requireNoError(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
-}
-
 func (c *testCluster) loadCredentials(name string) *pki.Credentials {
 	credentials, err := pki.Load(c.deployment.PKIDirectory, name)
-	c.requireNoError(err)
+	testenv.RequireNoError(c.t, err)
 	return credentials
 }
 
@@ -71,7 +64,7 @@ func (c *testCluster) launchController(index int, trustsDisk bool) {
 	go func() { result <- Run(ctx, c.deployment, node, credentials, monitor.New(), trustsDisk) }()
 	c.stop[index] = sync.OnceFunc(func() {
 		cancel()
-		c.requireNoError(<-result)
+		testenv.RequireNoError(c.t, <-result)
 	})
 	c.t.Cleanup(c.stop[index])
 }
@@ -111,9 +104,9 @@ func (c *testCluster) applyRules(pattern string) []byte {
 
 func (c *testCluster) joinNode(name string) *control.Member {
 	node, _ := c.deployment.FindNode(name)
-	c.requireNoError(os.MkdirAll(node.Directory, 0o700))
+	testenv.RequireNoError(c.t, os.MkdirAll(node.Directory, 0o700))
 	member, err := control.Join(c.t.Context(), c.deployment, c.loadCredentials(name), node)
-	c.requireNoError(err)
+	testenv.RequireNoError(c.t, err)
 	return member
 }
 
@@ -129,7 +122,7 @@ func TestTableFollowsMembershipAndDrain(t *testing.T) {
 	proxyMember.Watch(func(state control.State) { proxyMember.RejectState(state, os.ErrNotExist) })
 	testenv.WaitUntil(t, "the status shows the rejection", func() bool { return c.waitForStatus(2).Members["proxy-1"].Failure == os.ErrNotExist.Error() })
 	version, err := callController(c, 1, config.OperatorName, control.ApplyChange, control.Change{Drain: map[string]bool{"proxy-2": true}})
-	c.requireNoError(err)
+	testenv.RequireNoError(c.t, err)
 	testenv.WaitUntil(t, "the table shows the registration and the drain", func() bool {
 		table := switchMember.GetState().Table
 		first, second := table.Proxies[0], table.Proxies[1]
@@ -169,15 +162,15 @@ func TestControllerWithEmptyOrOldDiskCatchesUp(t *testing.T) {
 			directory, backup := c.deployment.Controllers[0].Directory, t.TempDir()
 			if disk == "old" {
 				c.stop[0]()
-				c.requireNoError(os.CopyFS(backup, os.DirFS(directory)))
+				testenv.RequireNoError(c.t, os.CopyFS(backup, os.DirFS(directory)))
 				c.waitForStatus(1)
 				c.startControllers(0)
 			}
 			c.stop[2]()
 			expected := c.applyRules("confirmed")
 			c.stop[0]()
-			c.requireNoError(os.RemoveAll(directory))
-			c.requireNoError(os.CopyFS(directory, os.DirFS(backup)))
+			testenv.RequireNoError(c.t, os.RemoveAll(directory))
+			testenv.RequireNoError(c.t, os.CopyFS(directory, os.DirFS(backup)))
 			c.startControllers(0, 2)
 			c.stop[1]()
 			if actual := c.waitForStatus(0).Settings.Rules; !bytes.Equal(actual, expected) {
@@ -203,7 +196,7 @@ func TestNodesOutliveAllControllersAndTheirDisks(t *testing.T) {
 
 	c.stopControllers()
 	for _, node := range c.deployment.Controllers {
-		c.requireNoError(os.RemoveAll(node.Directory))
+		testenv.RequireNoError(c.t, os.RemoveAll(node.Directory))
 	}
 	c.startControllers(0, 1, 2)
 	testenv.WaitUntil(t, "the switch has registered", func() bool { return len(c.waitForStatus(0).Members) == 1 })

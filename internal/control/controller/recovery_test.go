@@ -8,6 +8,7 @@ import (
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/control"
+	"decoysplice/internal/testenv"
 )
 
 // The snapshot has the controller's current member id, so etcd would accept its vote.
@@ -17,11 +18,11 @@ func TestRestoredSnapshotCannotOutvoteAConfirmedChange(t *testing.T) {
 	directory, backup := c.deployment.Controllers[0].Directory, t.TempDir()
 	c.stop[2]()
 	c.applyRules("older")
-	c.requireNoError(os.CopyFS(backup, os.DirFS(directory)))
+	testenv.RequireNoError(c.t, os.CopyFS(backup, os.DirFS(directory)))
 	expected := c.applyRules("confirmed")
 	c.stopControllers()
-	c.requireNoError(os.RemoveAll(directory))
-	c.requireNoError(os.CopyFS(directory, os.DirFS(backup)))
+	testenv.RequireNoError(c.t, os.RemoveAll(directory))
+	testenv.RequireNoError(c.t, os.CopyFS(directory, os.DirFS(backup)))
 
 	c.launchController(0, false)
 	c.launchController(2, false)

@@ -25,13 +25,6 @@ import (
 	"decoysplice/internal/testenv"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // eventSet holds the text of each event.
 type eventSet struct{ texts sync.Map }
 
@@ -46,7 +39,7 @@ func (s *eventSet) repeatUntilPresent(t *testing.T, action func() error, expecte
 		testenv.WaitUntil(t, "the event "+text+" is reported", func() bool {
 			_, present := s.texts.Load(text)
 			if !present {
-				requireNoError(t, action())
+				testenv.RequireNoError(t, action())
 			}
 			return present
 		})
@@ -73,9 +66,9 @@ func sendRequests(source *os.File) error {
 func installFirewall(t *testing.T) (network *probe.Network, firewall *contain.Firewall) {
 	testenv.RequireRoot(t)
 	network, err := probe.CreateNetwork()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(network.Close)
-	requireNoError(t, namespace.Run(network.Gateway, func() (err error) {
+	testenv.RequireNoError(t, namespace.Run(network.Gateway, func() (err error) {
 		firewall, err = contain.InstallFirewall()
 		return err
 	}))
@@ -88,7 +81,7 @@ func TestHostAttemptsAreReported(t *testing.T) {
 	var events eventSet
 	var watcher io.Closer
 	var sink *sinkhole.Server
-	requireNoError(t, namespace.Run(network.Gateway, func() (err error) {
+	testenv.RequireNoError(t, namespace.Run(network.Gateway, func() (err error) {
 		if watcher, err = contain.WatchBlocked(events.addEvent); err == nil {
 			report := func(source netip.Addr, attempt event.Egress) { events.addEvent(source.String(), attempt) }
 			sink, err = sinkhole.Listen(sinkhole.Options{PortOffset: contain.SinkholePortOffset, ConnectionLimit: 1, Report: report})
@@ -108,9 +101,9 @@ func TestRulesAreRestoredOnlyAfterAChange(t *testing.T) {
 	conn := nftables.Conn{NetNS: int(network.Gateway.Fd())}
 	chain := &nftables.Chain{Name: "permit", Table: &nftables.Table{Name: contain.TableName, Family: nftables.TableFamilyINet}}
 	confirmRules := func() []*nftables.Rule {
-		requireNoError(t, errors.Join(conn.Flush(), firewall.ConfirmRules()))
+		testenv.RequireNoError(t, errors.Join(conn.Flush(), firewall.ConfirmRules()))
 		rules, err := conn.GetRules(chain.Table, chain)
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		return rules
 	}
 	original := confirmRules()
@@ -127,8 +120,8 @@ func TestRulesAreRestoredOnlyAfterAChange(t *testing.T) {
 
 func TestUncoveredInterfacesAreNotEnabled(t *testing.T) {
 	network, firewall := installFirewall(t)
-	requireNoError(t, firewall.EnableInterface(probe.DecoyInterface))
-	requireNoError(t, namespace.Run(network.Gateway, func() error {
+	testenv.RequireNoError(t, firewall.EnableInterface(probe.DecoyInterface))
+	testenv.RequireNoError(t, namespace.Run(network.Gateway, func() error {
 		bridge := &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "decoybridge"}}
 		port := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: probe.DecoyInterface}}
 		return errors.Join(netlink.LinkAdd(bridge), netlink.LinkSetMaster(port, bridge))
@@ -143,9 +136,9 @@ func TestUncoveredInterfacesAreNotEnabled(t *testing.T) {
 func createSlotNamespace(t testing.TB) *os.File {
 	testenv.RequireRoot(t)
 	file, err := namespace.Create()
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { file.Close() })
-	requireNoError(t, namespace.Run(file, func() error { return netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}) }))
+	testenv.RequireNoError(t, namespace.Run(file, func() error { return netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}) }))
 	return file
 }
 
@@ -153,9 +146,9 @@ func TestSlotAttemptsAreReported(t *testing.T) {
 	var events eventSet
 	file := createSlotNamespace(t)
 	slot, err := contain.AttachSlot(file, func(attempt event.Egress) { events.addEvent(attempt.SessionID, attempt) })
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer slot.Close()
-	requireNoError(t, slot.Bind(protocol.Binding{SessionID: "session"}))
+	testenv.RequireNoError(t, slot.Bind(protocol.Binding{SessionID: "session"}))
 	events.repeatUntilPresent(t, func() error { return sendRequests(file) },
 		"session sinkholed dns example.test [A example.test]", "session sinkholed http 203.0.113.2:80 [GET http://example.test/a]")
 	destinations := []string{"203.0.113.2:443"}
@@ -189,7 +182,7 @@ func BenchmarkSlotNetwork(b *testing.B) {
 			file := createSlotNamespace(b)
 			b.StartTimer()
 			slot, err := contain.AttachSlot(file, nil)
-			requireNoError(b, err)
+			testenv.RequireNoError(b, err)
 			b.Cleanup(func() { slot.Close() })
 		}
 	})
@@ -200,7 +193,7 @@ func BenchmarkSlotNetwork(b *testing.B) {
 			file, pair := createSlotNamespace(b), netlink.NewVeth(netlink.NewLinkAttrs())
 			b.StartTimer()
 			pair.Name, pair.PeerName, pair.PeerNamespace = fmt.Sprint("slot", index), "eth0", netlink.NsFd(file.Fd())
-			requireNoError(b, namespace.Run(gateway, func() error { return errors.Join(netlink.LinkAdd(pair), probe.BecomeRouter(pair.Name, file, address)) }))
+			testenv.RequireNoError(b, namespace.Run(gateway, func() error { return errors.Join(netlink.LinkAdd(pair), probe.BecomeRouter(pair.Name, file, address)) }))
 		}
 	})
 }

@@ -27,13 +27,6 @@ type testNetwork struct {
 	tunnel                         *tunnel
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func buildNode(name string, hostNumber int) config.Node {
 	return config.Node{Name: name, Address: netip.MustParseAddrPort(fmt.Sprintf("10.0.0.%d:1", hostNumber))}
 }
@@ -48,7 +41,7 @@ func buildTestNetwork(t testing.TB) *testNetwork {
 	}}
 	for _, prefix := range []string{"100.64.0.0/24", "2001:db8:64::/64"} {
 		addresses, err := config.ParseAddressRange(prefix)
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		n.deployment.Services = append(n.deployment.Services, config.Service{Addresses: addresses, Ports: map[uint16]string{22: "ssh", 5432: "postgres"}})
 	}
 	n.flowSwitch = n.addNamespace("link add inside up mtu 9000 type bridge", "address add 10.0.0.1/24 dev inside")
@@ -68,7 +61,7 @@ func buildTestNetwork(t testing.TB) *testNetwork {
 
 func (n *testNetwork) addNamespace(commands ...string) *os.File {
 	file, err := namespace.Create()
-	requireNoError(n.t, err)
+	testenv.RequireNoError(n.t, err)
 	n.t.Cleanup(func() { file.Close() })
 	n.runInside(file, func() error { return namespace.WriteSysctls(map[string]string{"ipv6/conf/default/accept_dad": "0"}) })
 	n.runIP(file, append(commands, "link set lo up")...)
@@ -88,7 +81,7 @@ func (n *testNetwork) addInsideHost(hostNumber int) *os.File {
 
 func (n *testNetwork) runInside(file *os.File, action func() error) {
 	n.t.Helper()
-	requireNoError(n.t, namespace.Run(file, action))
+	testenv.RequireNoError(n.t, namespace.Run(file, action))
 }
 
 func (n *testNetwork) runIP(file *os.File, commands ...string) (output []byte) {
@@ -133,7 +126,7 @@ func (n *testNetwork) restartSwitch() {
 		return err
 	})
 	opened := n.tunnel
-	n.t.Cleanup(func() { requireNoError(n.t, opened.close()) })
+	n.t.Cleanup(func() { testenv.RequireNoError(n.t, opened.close()) })
 }
 
 func (n *testNetwork) installHealth(a, b flowtable.Health) {
@@ -155,9 +148,9 @@ func (n *testNetwork) dialTarget(target string) (conn net.Conn, err error) {
 func (n *testNetwork) connectToProxy(target string) (conn net.Conn, proxyName string) {
 	n.t.Helper()
 	conn, err := n.dialTarget(target)
-	requireNoError(n.t, err)
+	testenv.RequireNoError(n.t, err)
 	n.t.Cleanup(func() { conn.Close() })
-	requireNoError(n.t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	testenv.RequireNoError(n.t, conn.SetDeadline(time.Now().Add(time.Minute)))
 	var source, destination string
 	_, err = fmt.Fscanln(conn, &proxyName, &source, &destination)
 	if err != nil || source != conn.LocalAddr().String() || destination != target {

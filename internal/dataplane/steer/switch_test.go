@@ -17,6 +17,7 @@ import (
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/flowtable"
+	"decoysplice/internal/testenv"
 )
 
 var sshTargets = []string{"100.64.0.7:22", "[2001:db8:64::7]:22"}
@@ -64,7 +65,7 @@ func TestFlowsStayOnTheirProxyUntilItIsDead(t *testing.T) {
 		}
 	}
 	stopped.Store(true)
-	requireNoError(t, load.Wait())
+	testenv.RequireNoError(t, load.Wait())
 
 	n.installHealth(flowtable.Dead, flowtable.Ready)
 	for _, conn := range conns {
@@ -90,8 +91,8 @@ func TestRemovedProxyLeavesNoRoutes(t *testing.T) {
 func (n *testNetwork) sendSegment(from *os.File, mark int, source, destination string, header layers.TCP) {
 	ip := &layers.IPv4{Version: 4, TTL: 64, Protocol: layers.IPProtocolTCP, SrcIP: net.ParseIP(source), DstIP: net.ParseIP(destination)}
 	packet := gopacket.NewSerializeBuffer()
-	requireNoError(n.t, header.SetNetworkLayerForChecksum(ip))
-	requireNoError(n.t, gopacket.SerializeLayers(packet, gopacket.SerializeOptions{FixLengths: true, ComputeChecksums: true}, ip, &header))
+	testenv.RequireNoError(n.t, header.SetNetworkLayerForChecksum(ip))
+	testenv.RequireNoError(n.t, gopacket.SerializeLayers(packet, gopacket.SerializeOptions{FixLengths: true, ComputeChecksums: true}, ip, &header))
 	n.runInside(from, func() error {
 		fd, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_RAW)
 		if err != nil {
@@ -138,10 +139,10 @@ func TestOnlyRepliesOfTheFlowsProxyLeave(t *testing.T) {
 		// A reflected reset carries Ack as its sequence number.
 		n.sendSegment(attempt.from, attempt.mark, attempt.source, attempt.destination, layers.TCP{SrcPort: 22, DstPort: attempt.port, ACK: true, Seq: uint32(index), Ack: uint32(index)})
 	}
-	requireNoError(t, observer.SetDeadline(time.Now().Add(time.Minute)))
+	testenv.RequireNoError(t, observer.SetDeadline(time.Now().Add(time.Minute)))
 	for buffer := make([]byte, 1500); ; {
 		_, _, err := observer.ReadFrom(buffer)
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		if index := int(binary.BigEndian.Uint32(buffer[4:])); index == len(attempts)-1 {
 			return
 		} else if index < len(attempts) {
@@ -163,7 +164,7 @@ func TestProxyAcceptsTunnelPacketsOnlyFromSwitches(t *testing.T) {
 	proxyMark := int(peer{n.deployment.Proxies[0].Address.Addr()}.getMark())
 	n.sendSegment(n.intruder, ReplyMark, "198.18.0.66", "100.64.0.7", layers.TCP{SrcPort: 1, DstPort: 22, SYN: true})
 	n.sendSegment(n.flowSwitch, proxyMark, "198.18.0.77", "100.64.0.7", layers.TCP{SrcPort: 1, DstPort: 22, SYN: true})
-	requireNoError(t, observer.SetDeadline(time.Now().Add(time.Minute)))
+	testenv.RequireNoError(t, observer.SetDeadline(time.Now().Add(time.Minute)))
 	if _, source, err := observer.ReadFrom(make([]byte, 1500)); err != nil || source.String() != "198.18.0.77" {
 		t.Errorf("the first segment came from %v (%v), expected the one from the switch", source, err)
 	}
@@ -180,6 +181,6 @@ func BenchmarkInstallTable(b *testing.B) {
 func BenchmarkRoundTrip(b *testing.B) {
 	conn, _ := buildTestNetwork(b).connectToProxy(sshTargets[0])
 	for b.Loop() {
-		requireNoError(b, exchangeBytes(conn))
+		testenv.RequireNoError(b, exchangeBytes(conn))
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/mysql"
 	"decoysplice/internal/protocol/sqlwire/sqltest"
+	"decoysplice/internal/testenv"
 )
 
 var adapter mysql.Adapter
@@ -44,9 +45,9 @@ func newBinding(options mysql.SessionOptions) protocol.Binding {
 func TestEmulatorMatchesTheServer(t *testing.T) {
 	openServer := sqltest.NewOpener(adapter, sqltest.StartMariaDB(t))
 	service, err := Learn(t.Context(), openServer)
-	sqltest.RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	cheap, err := New(&persona.Persona{Services: map[string]map[string]string{mysql.Name: service}})
-	sqltest.RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	openPair := func(t *testing.T, binding protocol.Binding) *sqltest.Pair {
 		return sqltest.OpenPair(t, mysql.Name, adapter, cheap.Open, openServer, binding)
 	}

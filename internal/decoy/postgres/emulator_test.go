@@ -12,6 +12,7 @@ import (
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/postgres"
 	"decoysplice/internal/protocol/sqlwire/sqltest"
+	"decoysplice/internal/testenv"
 )
 
 var adapter postgres.Adapter
@@ -49,9 +50,9 @@ var supportedQueries = slices.Concat(constantQueries, sql.SampleQueries, []strin
 func TestEmulatorMatchesTheServer(t *testing.T) {
 	openServer := sqltest.NewOpener(adapter, sqltest.StartPostgres(t))
 	service, err := Learn(t.Context(), openServer)
-	sqltest.RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	cheap, err := New(&persona.Persona{Services: map[string]map[string]string{postgres.Name: service}})
-	sqltest.RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	openPair := func(t *testing.T, binding protocol.Binding) *sqltest.Pair {
 		return sqltest.OpenPair(t, postgres.Name, adapter, cheap.Open, openServer, binding)
 	}

@@ -62,18 +62,11 @@ func TestMain(m *testing.M) {
 	os.Exit(status)
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func getFixture(t testing.TB) fixture {
 	t.Helper()
 	err := createMachine()
 	testenv.Require(t, err == nil, fmt.Sprintf("the test needs a sandbox: %v", err))
-	requireNoError(t, learnPersona())
+	testenv.RequireNoError(t, learnPersona())
 	return shared
 }
 
@@ -90,8 +83,8 @@ func openClient(t testing.TB, open learn.Opener, binding protocol.Binding) *prob
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	t.Cleanup(cancel)
 	client, err := probe.Open(ctx, open, binding)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, client.Close()) })
+	testenv.RequireNoError(t, err)
+	t.Cleanup(func() { testenv.RequireNoError(t, client.Close()) })
 	return client
 }
 

@@ -11,6 +11,7 @@ import (
 	"decoysplice/internal/decoy/shell/probe"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/testenv"
 )
 
 func measureHeap() uint64 {
@@ -51,7 +52,7 @@ func TestCloseEndsAllProcesses(t *testing.T) {
 	client.TypeLine("sleep 900 &")
 	client.Start(shell.KindExec, "cat | cat")
 	client.Start(shell.KindExec, "cat f") // blocks on its unread output
-	requireNoError(t, client.Close())
+	testenv.RequireNoError(t, client.Close())
 	stacks := make([]byte, 1<<20)
 	if stacks = stacks[:runtime.Stack(stacks, true)]; strings.Contains(string(stacks), "shell/kernel.") {
 		t.Errorf("a process outlived its session:\n%s", stacks)
@@ -60,7 +61,7 @@ func TestCloseEndsAllProcesses(t *testing.T) {
 
 func TestHalfCloseEndsTheSessionAfterItsReplies(t *testing.T) {
 	client, err := probe.Open(t.Context(), getFixture(t).emulator.Open, newBinding("root"))
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	client.Start(shell.KindExec, "cat; sleep 0.01; echo done")
 	client.Send(protocol.Message{Kind: protocol.KindCloseWrite})
 	if actual := client.ReadExchange().GetText(shell.KindData); actual != "done\n" {
@@ -106,7 +107,7 @@ func fuzzSession(f *testing.F, send func(*probe.Client, string)) {
 	open := getFixture(f).emulator.Open
 	f.Fuzz(func(t *testing.T, input string) {
 		conn, err := open(newBinding("admin"))
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		client := openClient(t, func(protocol.Binding) (protocol.Conn, error) { return conn, nil }, protocol.Binding{})
 		go func() {
 			for err := error(nil); err == nil; {

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"decoysplice/internal/testenv"
 )
 
 // Replacement is one edit of a deliberately broken build.
@@ -30,9 +32,9 @@ var builds = struct {
 func Build(t testing.TB, replacements ...Replacement) string {
 	t.Helper()
 	directory, err := os.MkdirTemp("", "decoysplice-build-")
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(directory) })
-	requireNoError(t, os.Chmod(directory, 0o755))
+	testenv.RequireNoError(t, os.Chmod(directory, 0o755))
 	path := filepath.Join(directory, "decoysplice")
 
 	builds.Lock()
@@ -46,10 +48,10 @@ func Build(t testing.TB, replacements ...Replacement) string {
 		registerSources(t)
 		runTool(t, "go", "build", "-buildvcs=false", "-overlay", WriteOverlay(t, replacements), "-o", path, "decoysplice/cmd/decoysplice")
 		built, err := os.Open(path)
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		builds.files[key] = built
 	}
-	requireNoError(t, os.Chmod(path, 0o755))
+	testenv.RequireNoError(t, os.Chmod(path, 0o755))
 	return path
 }
 
@@ -58,7 +60,7 @@ func Build(t testing.TB, replacements ...Replacement) string {
 func registerSources(t testing.TB) {
 	root := filepath.Dir(runTool(t, "go", "env", "GOMOD"))
 	for _, directory := range []string{"cmd", "internal"} {
-		requireNoError(t, filepath.WalkDir(filepath.Join(root, directory), func(_ string, _ os.DirEntry, err error) error { return err }))
+		testenv.RequireNoError(t, filepath.WalkDir(filepath.Join(root, directory), func(_ string, _ os.DirEntry, err error) error { return err }))
 	}
 }
 
@@ -70,17 +72,17 @@ func WriteOverlay(t testing.TB, replacements []Replacement) string {
 	for index, replacement := range replacements {
 		original := filepath.Join(root, replacement.File)
 		content, err := os.ReadFile(cmp.Or(overlay[original], original))
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		if count := strings.Count(string(content), replacement.Old); count != 1 {
 			t.Fatalf("%s contains %q %d times, expected once", replacement.File, replacement.Old, count)
 		}
 		overlay[original] = filepath.Join(directory, fmt.Sprint(index, ".go"))
-		requireNoError(t, os.WriteFile(overlay[original], []byte(strings.Replace(string(content), replacement.Old, replacement.New, 1)), 0o600))
+		testenv.RequireNoError(t, os.WriteFile(overlay[original], []byte(strings.Replace(string(content), replacement.Old, replacement.New, 1)), 0o600))
 	}
 	encoded, err := json.Marshal(map[string]any{"Replace": overlay})
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	path := filepath.Join(directory, "overlay.json")
-	requireNoError(t, os.WriteFile(path, encoded, 0o600))
+	testenv.RequireNoError(t, os.WriteFile(path, encoded, 0o600))
 	return path
 }
 
@@ -93,11 +95,4 @@ func runTool(t testing.TB, name string, arguments ...string) string {
 		t.Fatalf("%s: %v\n%s", command, err, output)
 	}
 	return strings.TrimSpace(string(output))
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

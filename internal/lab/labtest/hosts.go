@@ -10,6 +10,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"decoysplice/internal/dataplane/namespace"
+	"decoysplice/internal/testenv"
 )
 
 // CreateHosts returns network namespaces that stand for hosts, with 10.9.0.1 and
@@ -18,22 +19,22 @@ func CreateHosts(t testing.TB, hostCount int) (ethernet *os.File, hosts []*os.Fi
 	t.Helper()
 	createNamespace := func() *os.File {
 		file, err := namespace.Create()
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		t.Cleanup(func() { file.Close() })
 		if namespace.SupportsIPv6() {
-			requireNoError(t, namespace.Run(file, func() error { return namespace.WriteSysctls(map[string]string{"ipv6/conf/default/disable_ipv6": "1"}) }))
+			testenv.RequireNoError(t, namespace.Run(file, func() error { return namespace.WriteSysctls(map[string]string{"ipv6/conf/default/disable_ipv6": "1"}) }))
 		}
 		return file
 	}
 	ethernet = createNamespace()
 	bridge := &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "ethernet", Flags: net.FlagUp}}
-	requireNoError(t, namespace.Run(ethernet, func() error { return netlink.LinkAdd(bridge) }))
+	testenv.RequireNoError(t, namespace.Run(ethernet, func() error { return netlink.LinkAdd(bridge) }))
 	for index := range hostCount {
 		host := createNamespace()
 		port := netlink.NewVeth(netlink.LinkAttrs{Name: fmt.Sprint("port", index), Flags: net.FlagUp, MasterIndex: bridge.Index})
 		port.PeerName, port.PeerNamespace = "eth0", netlink.NsFd(host.Fd())
-		requireNoError(t, namespace.Run(ethernet, func() error { return netlink.LinkAdd(port) }))
-		requireNoError(t, namespace.Run(host, func() error {
+		testenv.RequireNoError(t, namespace.Run(ethernet, func() error { return netlink.LinkAdd(port) }))
+		testenv.RequireNoError(t, namespace.Run(host, func() error {
 			link := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: port.PeerName}}
 			address := &net.IPNet{IP: net.IP{10, 9, 0, byte(index + 1)}, Mask: net.CIDRMask(24, 32)}
 			return errors.Join(netlink.AddrAdd(link, &netlink.Addr{IPNet: address}), netlink.LinkSetUp(link))

@@ -22,13 +22,6 @@ import (
 	"decoysplice/internal/testenv"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openSandbox(t testing.TB) Opener {
 	full, err := machine.New(machine.Options{Adapters: adapters.New(nil), Protocols: []string{"ssh", "modbus"}, WarmSlotCount: 2})
 	testenv.Require(t, err == nil, fmt.Sprintf("the test needs a sandbox: %v", err))
@@ -42,7 +35,7 @@ func TestLearnedPersonaReproducesTheSandbox(t *testing.T) {
 		Protocols: []string{"ssh", "modbus", "raw"}, Overrides: map[string]map[string]string{"ssh": {"max_startups": "7"}},
 		Report: func(report ServiceReport) { reports[report.Protocol] = report },
 	})
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	for _, check := range slices.Concat(reports["ssh"].Checks, reports["modbus"].Checks) {
 		if check.Divergence != nil {
 			t.Errorf("%q diverges: %s", check.Input, check.Divergence.Diff)
@@ -81,18 +74,18 @@ func TestLearnAdaptsToAnotherMachine(t *testing.T) {
 		conn, err := open(binding)
 		return variantConn{conn}, err
 	}, Options{Protocols: []string{"ssh"}})
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "persona.yaml")
-	requireNoError(t, learned.Save(path))
+	testenv.RequireNoError(t, learned.Save(path))
 	learned, err = persona.Load(path)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	if learned.Hostname != "fixed-vm" || learned.BootTime.IsZero() {
 		t.Errorf("host name %q and boot time %s, expected the machine's own", learned.Hostname, learned.BootTime)
 	}
 	emulator, err := shelldecoy.New(learned)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	client, err := probe.Open(t.Context(), emulator.Open, protocol.Binding{Login: protocol.Login{User: "root"}})
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer client.Close()
 	if !client.RunCommand("id; free  -m | head").Has(protocol.Unsupported) || client.RunCommand("free").Has(protocol.Unsupported) {
 		t.Error("expected only free -m to be unsupported")
@@ -108,7 +101,7 @@ func TestLearnAdaptsToAnotherMachine(t *testing.T) {
 func TestHandshakePhasesAreTimed(t *testing.T) {
 	const failureDelay, version = 50 * time.Millisecond, "SSH-2.0-Test_1.0"
 	hostKey, err := ssh.NewSignerFromKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	config := &ssh.ServerConfig{ServerVersion: version, PasswordCallback: func(_ ssh.ConnMetadata, password []byte) (*ssh.Permissions, error) {
 		if string(password) == "right" {
 			return nil, nil
@@ -118,7 +111,7 @@ func TestHandshakePhasesAreTimed(t *testing.T) {
 	}}
 	config.AddHostKey(hostKey)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer listener.Close()
 	go func() {
 		if conn, err := listener.Accept(); err == nil {
@@ -127,7 +120,7 @@ func TestHandshakePhasesAreTimed(t *testing.T) {
 	}()
 	latencies := latencyTable{}
 	actual, err := measureHandshakes(t.Context(), Endpoint{Address: listener.Addr().String(), User: "root", Password: "right"}, 1, latencies)
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	if actual != version || len(latencies) != 5 || latencies["failed_login"][0] < failureDelay.Microseconds() {
 		t.Errorf("version %q and latencies %v, expected five phases with a slow failure", actual, latencies)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"decoysplice/internal/decoy/shell/probe"
 	"decoysplice/internal/pace"
+	"decoysplice/internal/testenv"
 )
 
 // unprobedCommands have classes that timedCommands lacks.
@@ -30,12 +31,12 @@ func BenchmarkPacing(b *testing.B) {
 	const interval = 5 * time.Millisecond
 	open := openSandbox(b)
 	learned, err := Learn(b.Context(), open, Options{Protocols: []string{"ssh"}, TimingRoundCount: 12, TimingInterval: interval})
-	requireNoError(b, err)
+	testenv.RequireNoError(b, err)
 	for mode, run := range map[string]func(*probe.Client, string) probe.Reply{"exec": (*probe.Client).RunCommand, "terminal": (*probe.Client).TypeLine} {
 		b.Run(mode, func(b *testing.B) {
 			var timed timingConn
 			client, err := timed.openClient(b.Context(), (&service{ServiceReport: ServiceReport{Protocol: "ssh"}, openFull: open}).open)
-			requireNoError(b, err)
+			testenv.RequireNoError(b, err)
 			client.StartTerminal("dumb", 500)
 			static, adaptive, samples := pace.New(learned), pace.New(learned), map[string][]float64{}
 			commands := slices.Concat(timedCommands, unprobedCommands)
@@ -54,7 +55,7 @@ func BenchmarkPacing(b *testing.B) {
 					}
 				}
 			}
-			requireNoError(b, client.Close())
+			testenv.RequireNoError(b, client.Close())
 			for _, set := range []string{"probed", "unprobed"} {
 				for _, source := range []string{"-static", "-adaptive"} {
 					b.ReportMetric(computeDistance(samples[set], samples[set+source]), set+source)

@@ -12,6 +12,7 @@ import (
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/protocoltest"
 	"decoysplice/internal/protocol/sqlwire/sqltest"
+	"decoysplice/internal/testenv"
 )
 
 var capabilitySets = []Capabilities{
@@ -68,9 +69,9 @@ func checkLargeTransfers(t *testing.T, relay, parameters string) {
 	// The file has more than 256 packets, so the sequence id wraps.
 	driver.RegisterReaderHandler("rows", func() io.Reader { return strings.NewReader(strings.Repeat(strings.Repeat("x", 999)+"\n", 5000)) })
 	_, err := database.Exec("CREATE TEMPORARY TABLE t (body text)")
-	sqltest.RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	loaded, err := database.Exec("LOAD DATA LOCAL INFILE 'Reader::rows' INTO TABLE t")
-	sqltest.RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	if rowCount, _ := loaded.RowsAffected(); rowCount != 5000 {
 		t.Errorf("loaded %d rows, expected 5000", rowCount)
 	}

@@ -14,6 +14,7 @@ import (
 	"decoysplice/internal/protocol/protocoltest"
 	"decoysplice/internal/protocol/sqlwire"
 	"decoysplice/internal/protocol/sqlwire/sqltest"
+	"decoysplice/internal/testenv"
 )
 
 const responsePrefixSize = 32
@@ -26,7 +27,7 @@ func encodeResponse(user, response string, extra Capabilities) []byte {
 
 func openDatabase(t *testing.T, address, password, parameters string) *sql.DB {
 	database, err := sql.Open("mysql", fmt.Sprintf("%s:%s@tcp(%s)/%s?readTimeout=1m&%s", sqltest.User, password, address, sqltest.Database, parameters))
-	sqltest.RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { database.Close() })
 	return database
 }
@@ -41,7 +42,7 @@ func TestHandshakes(t *testing.T) {
 
 	conn := sqltest.OpenSession(t, open, sqltest.NewBinding(nil))
 	greeting, err := ParseGreeting(sqltest.RunExchange(t, conn)[0].Data)
-	sqltest.RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	service := greeting.ListPersonaValues()
 	service[sqlwire.TLSKey] = "off"
 	relay := protocoltest.StartRelay(t, Adapter{}, sqltest.NewHost(Name, service), open)

@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/protocol/protocoltest"
 	"decoysplice/internal/protocol/sqlwire"
 	"decoysplice/internal/protocol/sqlwire/sqltest"
+	"decoysplice/internal/testenv"
 )
 
 var usersByScheme = map[string]string{"scram-sha-256": sqltest.User, "md5": sqltest.MD5User, "password": sqltest.CleartextUser}
@@ -78,7 +79,7 @@ func checkLogins(t *testing.T, open protocoltest.Opener, scheme, user string) {
 			host := sqltest.NewHost(Name, map[string]string{AuthenticationKey: scheme})
 			conn, err := pgconn.Connect(t.Context(), formatURL(user, password, protocoltest.StartRelay(t, Adapter{}, host, open), sslMode))
 			if err == nil {
-				sqltest.RequireNoError(t, conn.Ping(t.Context()))
+				testenv.RequireNoError(t, conn.Ping(t.Context()))
 				conn.Close(t.Context())
 			}
 			attempts, isValid := host.ListLogins(), password == sqltest.Password
@@ -118,14 +119,14 @@ func generateHandshakes(user string) [][]byte {
 
 func TestGSSEncryptionIsRefused(t *testing.T) {
 	socket, err := net.Dial("tcp", protocoltest.StartRelay(t, Adapter{}, sqltest.NewHost(Name, nil), nil))
-	sqltest.RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer socket.Close()
 	answers := make([]byte, 2)
 	for index, code := range []int{gssRequestCode, sslRequestCode} {
 		_, err := socket.Write(encodeStartupPacket(code, nil))
-		sqltest.RequireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		_, err = socket.Read(answers[index:])
-		sqltest.RequireNoError(t, err)
+		testenv.RequireNoError(t, err)
 	}
 	if string(answers) != "NS" {
 		t.Errorf("the answers are %q, expected N and S", answers)

@@ -26,7 +26,7 @@ func TestLoginAttemptsAreRecorded(t *testing.T) {
 	clientSocket, serverSocket := createSocketPair(t)
 	host := sshtest.NewHost(map[string]string{"auth_methods": "publickey,password,keyboard-interactive"})
 	signer, err := xssh.NewSignerFromSigner(host.Identity().HostKeys[2])
-	requireSuccess(t, err)
+	testenv.RequireNoError(t, err)
 	answerPrompts := func(_, _ string, prompts []string, _ []bool) ([]string, error) {
 		return slices.Repeat([]string{sshtest.Password}, len(prompts)), nil
 	}
@@ -38,7 +38,7 @@ func TestLoginAttemptsAreRecorded(t *testing.T) {
 		return err
 	})
 	_, login, err := New().Accept(t.Context(), serverSocket, host)
-	requireSuccess(t, errors.Join(err, <-result))
+	testenv.RequireNoError(t, errors.Join(err, <-result))
 	expected := []event.Login{
 		{Method: "publickey", User: "root", Credential: strings.TrimSpace(string(xssh.MarshalAuthorizedKey(signer.PublicKey())))},
 		{Method: "password", User: "root", Credential: "wrong"},
@@ -80,7 +80,7 @@ func TestCancelledAcceptReleasesStartup(t *testing.T) {
 // The session has compression, and key exchanges that each side starts.
 func TestDecryptOpenSSHSession(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	testenv.RequireNoError(t, err)
 	var upload []byte
 	for index := range 200_000 {
 		upload = fmt.Appendln(upload, index)
@@ -95,10 +95,10 @@ func TestDecryptOpenSSHSession(t *testing.T) {
 	})
 	socket, host := new(recordingConn), sshtest.NewHost(nil)
 	socket.Conn, err = listener.Accept()
-	requireSuccess(t, err)
+	testenv.RequireNoError(t, err)
 	defer socket.Close()
 	conn, _, err := New().Accept(t.Context(), socket, host)
-	requireSuccess(t, err)
+	testenv.RequireNoError(t, err)
 	s := &testSession{t: t, server: conn.(*serverConn)}
 	s.server.output.BlockCount = 1 << 40 // ChaCha20 does not depend on it.
 	for s.readInput().Kind != shell.KindEOF {
@@ -106,13 +106,13 @@ func TestDecryptOpenSSHSession(t *testing.T) {
 			t.Fatal("the server did not start to replace exhausted keys")
 		}
 	}
-	requireSuccess(t, conn.Write(newMessage(shell.KindExitStatus, 0, "0", ""), newMessage(shell.KindClose, 0, "", "")))
+	testenv.RequireNoError(t, conn.Write(newMessage(shell.KindExitStatus, 0, "0", ""), newMessage(shell.KindClose, 0, "", "")))
 	_ = s.consumeInputs()
-	requireSuccess(t, <-result)
+	testenv.RequireNoError(t, <-result)
 
 	secrets := sshtest.ListEvents[event.Secret](host)
 	payloads, err := decryptInput(socket.received.Bytes()[:socket.received.Len()-1], secrets)
-	requireSuccess(t, err)
+	testenv.RequireNoError(t, err)
 	var decrypted []byte
 	for _, payload := range payloads {
 		if payload[0] == wire.ChannelData {

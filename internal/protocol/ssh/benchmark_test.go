@@ -13,6 +13,7 @@ import (
 	"decoysplice/internal/protocol/ssh/packet"
 	"decoysplice/internal/protocol/ssh/sshtest"
 	"decoysplice/internal/protocol/ssh/wire"
+	"decoysplice/internal/testenv"
 )
 
 const requestSize, replySize = 64, 256
@@ -75,7 +76,7 @@ func startBenchmarkSession(b *testing.B, serve func(net.Conn) error, cipher pack
 		return serve(serverSocket)
 	})
 	client := sshtest.NewClient(clientSocket)
-	requireSuccess(b, client.ExchangeKeys(sshtest.StrictMethods, cipher))
+	testenv.RequireNoError(b, client.ExchangeKeys(sshtest.StrictMethods, cipher))
 	s := testSession{t: b, client: client}
 	s.receiveReply(wire.ChannelOpenConfirmation,
 		encode(wire.ServiceRequest, authService), sshtest.EncodePassword(sshtest.User, sshtest.Password), encodeOpen(0, 1<<31))
@@ -110,7 +111,7 @@ func BenchmarkUpload(b *testing.B) {
 		for window := inputWindowSize; b.Loop(); window -= maxChannelPacketSize {
 			for window < maxChannelPacketSize {
 				reply, err := client.ReceivePacket()
-				requireSuccess(b, err)
+				testenv.RequireNoError(b, err)
 				fields := wire.NewReader(reply[5:])
 				window += int(fields.ReadUint32())
 			}

@@ -88,7 +88,7 @@ func TestBatchIsOneWriteAndEndsTheChannel(t *testing.T) {
 	s.startProgram(0, 100, "exec", "id")
 	socket := s.server.conn.(*recordingConn)
 	socket.writeCount.Store(0)
-	requireSuccess(t, s.server.Write(newMessage(shell.KindData, 0, "out", ""), newMessage(shell.KindEOF, 0, "", ""),
+	testenv.RequireNoError(t, s.server.Write(newMessage(shell.KindData, 0, "out", ""), newMessage(shell.KindEOF, 0, "", ""),
 		newMessage(shell.KindExitStatus, 0, "0", ""), newMessage(shell.KindClose, protocol.End, "", "")))
 	if count := socket.writeCount.Load(); count != 1 {
 		t.Errorf("%d writes, expected 1", count)
@@ -111,7 +111,7 @@ func TestInputWindowFollowsConsume(t *testing.T) {
 		input = s.readInput()
 	}
 	s.expectInputs(newMessage(shell.KindEOF, protocol.Continue, "", "")) // The packet beyond the window is dropped.
-	requireSuccess(t, <-result)
+	testenv.RequireNoError(t, <-result)
 	s.receiveReply(wire.ChannelSuccess)
 	s.server.Consume(input)
 	s.server.Consume(input)
@@ -129,9 +129,9 @@ func TestStalledChannelDoesNotBlockOthers(t *testing.T) {
 		s.startProgram(1, 100, "exec", "id")
 		runAsync(s.consumeInputs)
 		for range outputSize / chunkSize {
-			requireSuccess(t, s.server.Write(newMessage(shell.KindData, 0, strings.Repeat("y", chunkSize), "")))
+			testenv.RequireNoError(t, s.server.Write(newMessage(shell.KindData, 0, strings.Repeat("y", chunkSize), "")))
 		}
-		requireSuccess(t, s.server.Write(newMessage(shell.KindExitStatus, 0, "0", ""), protocol.Message{Channel: 2, Kind: shell.KindData, Data: []byte("uid")}))
+		testenv.RequireNoError(t, s.server.Write(newMessage(shell.KindExitStatus, 0, "0", ""), protocol.Message{Channel: 2, Kind: shell.KindData, Data: []byte("uid")}))
 		if outputSize > maxBacklogSize && !bytes.Contains(s.receiveReply(wire.ChannelRequest), []byte("KILL")) {
 			t.Error("the stalled channel did not end with a signal")
 		}
@@ -160,7 +160,7 @@ func TestTinyPacketsAreWrittenInBoundedBatches(t *testing.T) {
 		s.receiveReply(wire.ChannelData)
 		wireSize += len(s.client.LastPacket)
 	}
-	requireSuccess(t, <-result)
+	testenv.RequireNoError(t, <-result)
 	if count := int(socket.writeCount.Load()); count < wireSize/maxBatchSize {
 		t.Errorf("%d bytes in %d writes, expected at most %d in each", wireSize, count, maxBatchSize)
 	}
@@ -221,21 +221,21 @@ func TestResumeWithinPacket(t *testing.T) {
 		clientSocket, serverSocket := createSocketPair(t)
 		s := logIn(t, clientSocket, serverSocket, cipher)
 		s.startProgram(0, 2, "subsystem", "sftp")
-		requireSuccess(t, s.server.Write(newMessage(shell.KindSFTP, 0, "backlog", "")))
+		testenv.RequireNoError(t, s.server.Write(newMessage(shell.KindSFTP, 0, "backlog", "")))
 		request := string(encode(0, encode(13, 1, "/tmp/file"))[1:])
 		data := s.client.SealPackets(encode(wire.ChannelData, 0, request[:7]), encode(wire.ChannelData, 0, request[7:]))
 		_, _ = clientSocket.Write(data[:len(data)-5])
 		testenv.WaitUntil(t, "a partial packet is buffered", func() bool {
-			requireSuccess(t, serverSocket.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
+			testenv.RequireNoError(t, serverSocket.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
 			_, err := s.server.Read()
 			return errors.Is(err, os.ErrDeadlineExceeded) && len(s.server.unread) > 0
 		})
-		requireSuccess(t, serverSocket.SetReadDeadline(time.Now().Add(time.Minute)))
+		testenv.RequireNoError(t, serverSocket.SetReadDeadline(time.Now().Add(time.Minute)))
 
 		encoded, err := s.server.MarshalBinary()
-		requireSuccess(t, err)
+		testenv.RequireNoError(t, err)
 		resumed, err := Resume(serverSocket, s.host, encoded)
-		requireSuccess(t, err)
+		testenv.RequireNoError(t, err)
 		s.server = resumed.(*serverConn)
 		_, _ = clientSocket.Write(data[len(data)-5:])
 		s.expectInputs(newMessage(shell.KindSFTP, protocol.Submit, request, "sftp rm /tmp/file"))

@@ -10,6 +10,7 @@ import (
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/testenv"
 )
 
 // runMockDecoy starts a program through Connect, and lets answer play the server.
@@ -28,10 +29,10 @@ func runMockDecoy(t *testing.T, answer func(xssh.Conn, xssh.Channel, *xssh.Reque
 		return answer(conn, channel, <-requests)
 	})
 	decoy, err := New().Connect(t.Context(), clientSocket, protocol.Server{User: "root"})
-	requireSuccess(t, err)
+	testenv.RequireNoError(t, err)
 	defer decoy.Close()
-	requireSuccess(t, decoy.Write(newMessage(shell.KindSetup, protocol.Continue, "{}", ""), newMessage(shell.KindExec, protocol.Submit, "id", "id")))
-	requireSuccess(t, <-result)
+	testenv.RequireNoError(t, decoy.Write(newMessage(shell.KindSetup, protocol.Continue, "{}", ""), newMessage(shell.KindExec, protocol.Submit, "id", "id")))
+	testenv.RequireNoError(t, <-result)
 	for {
 		output, err := decoy.Read()
 		if output.Kind != protocol.KindNone {

@@ -15,27 +15,21 @@ import (
 	"decoysplice/internal/protocol/ssh/packet"
 	"decoysplice/internal/protocol/ssh/sshtest"
 	"decoysplice/internal/protocol/ssh/wire"
+	"decoysplice/internal/testenv"
 )
 
 var encode = sshtest.Encode
 
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func createSocketPair(t testing.TB) (client, server net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	testenv.RequireNoError(t, err)
 	defer listener.Close()
 	client, err = net.Dial("tcp", listener.Addr().String())
-	requireSuccess(t, err)
+	testenv.RequireNoError(t, err)
 	server, err = listener.Accept()
-	requireSuccess(t, err)
+	testenv.RequireNoError(t, err)
 	for _, conn := range []net.Conn{client, server} {
-		requireSuccess(t, conn.SetDeadline(time.Now().Add(2*time.Minute)))
+		testenv.RequireNoError(t, conn.SetDeadline(time.Now().Add(2*time.Minute)))
 		t.Cleanup(func() { conn.Close() })
 	}
 	return client, server
@@ -76,9 +70,9 @@ func logIn(t testing.TB, clientSocket, serverSocket net.Conn, cipher packet.Ciph
 	s := &testSession{t: t, client: sshtest.NewClient(clientSocket), host: sshtest.NewHost(nil)}
 	result := runAsync(func() error { return s.client.LogIn(cipher) })
 	conn, _, err := New().Accept(t.Context(), serverSocket, s.host)
-	requireSuccess(t, err)
-	requireSuccess(t, conn.Write()) // flushes the host keys
-	requireSuccess(t, <-result)
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, conn.Write()) // flushes the host keys
+	testenv.RequireNoError(t, <-result)
 	s.server = conn.(*serverConn)
 	return s
 }
@@ -96,7 +90,7 @@ func encodeRequest(id int, name string, fields ...any) []byte {
 }
 
 func (s *testSession) sendPackets(payloads ...[]byte) {
-	requireSuccess(s.t, s.client.SendPackets(payloads...))
+	testenv.RequireNoError(s.t, s.client.SendPackets(payloads...))
 }
 
 // startProgram opens the channel id and reads its KindSetup and its first input.
@@ -109,7 +103,7 @@ func (s *testSession) startProgram(id, window int, name string, fields ...any) {
 func (s *testSession) readInput() protocol.Message {
 	s.t.Helper()
 	input, err := s.server.Read()
-	requireSuccess(s.t, err)
+	testenv.RequireNoError(s.t, err)
 	return input
 }
 
@@ -136,7 +130,7 @@ func (s *testSession) consumeInputs() error {
 func (s *testSession) receiveReply(replyType byte, payloads ...[]byte) []byte {
 	s.t.Helper()
 	fields, err := s.client.ExchangePackets(replyType, payloads...)
-	requireSuccess(s.t, err)
+	testenv.RequireNoError(s.t, err)
 	return fields
 }
 

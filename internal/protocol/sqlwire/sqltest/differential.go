@@ -17,19 +17,20 @@ import (
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/protocoltest"
+	"decoysplice/internal/testenv"
 	"decoysplice/internal/verify"
 )
 
 // RunExchange sends inputs and returns the output up to an End or a close.
 func RunExchange(t testing.TB, conn protocol.Conn, inputs ...protocol.Message) (reply []protocol.Message) {
 	t.Helper()
-	RequireNoError(t, conn.Write(inputs...))
+	testenv.RequireNoError(t, conn.Write(inputs...))
 	for {
 		output, err := conn.Read()
 		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 			return reply
 		}
-		RequireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		if reply = append(reply, output); output.Has(protocol.End) {
 			return reply
 		}
@@ -40,7 +41,7 @@ func RunExchange(t testing.TB, conn protocol.Conn, inputs ...protocol.Message) (
 func OpenSession(t testing.TB, open protocoltest.Opener, binding protocol.Binding) protocol.Conn {
 	t.Helper()
 	conn, err := open(binding)
-	RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn
 }
@@ -56,7 +57,7 @@ type Pair struct {
 func OpenPair(t testing.TB, name string, codec protocol.Codec, openEmulator, openServer protocoltest.Opener, binding protocol.Binding) *Pair {
 	t.Helper()
 	catalog, err := verify.LoadCatalog()
-	RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	p := &Pair{t, OpenSession(t, openEmulator, binding), OpenSession(t, openServer, binding), catalog.NewVerifier(name, codec)}
 	p.ExpectMatch()
 	return p
@@ -158,15 +159,15 @@ func CompareHandshakes(t testing.TB, server, relay string, volatile *regexp.Rege
 func sendHandshake(t testing.TB, address string, request []byte) []byte {
 	t.Helper()
 	socket, err := net.Dial("tcp", address)
-	RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer socket.Close()
-	RequireNoError(t, socket.SetDeadline(time.Now().Add(timeout)))
+	testenv.RequireNoError(t, socket.SetDeadline(time.Now().Add(timeout)))
 	_, err = socket.Write(request)
-	RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	_ = socket.(*net.TCPConn).CloseWrite() // It fails after a reset.
 	reply, err := io.ReadAll(socket)
 	if !errors.Is(err, syscall.ECONNRESET) {
-		RequireNoError(t, err)
+		testenv.RequireNoError(t, err)
 	}
 	return reply
 }

@@ -63,24 +63,16 @@ func StartMariaDB(t testing.TB) string {
 	return startServer(t, "/usr/sbin/mariadbd", mariaDBScript, "ready for connections", syscall.SIGKILL)
 }
 
-// RequireNoError fails the test unless err is nil.
-func RequireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startServer(t testing.TB, programPattern, script, readyText string, stopSignal syscall.Signal) string {
 	t.Helper()
 	programs, _ := filepath.Glob(programPattern) // The pattern is well-formed.
 	testenv.Require(t, len(programs) > 0, "the test needs the program "+programPattern)
 	// Another user cannot enter the parent of t.TempDir.
 	directory, err := os.MkdirTemp("", "sqltest")
-	RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(directory) })
 	log, err := os.Create(filepath.Join(directory, "log"))
-	RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	defer log.Close()
 	address := reserveAddress(t)
 
@@ -91,9 +83,9 @@ func startServer(t testing.TB, programPattern, script, readyText string, stopSig
 	if os.Geteuid() == 0 {
 		const nobody = 65534
 		command.SysProcAttr.Credential = &syscall.Credential{Uid: nobody, Gid: nobody}
-		RequireNoError(t, os.Chown(directory, nobody, nobody))
+		testenv.RequireNoError(t, os.Chown(directory, nobody, nobody))
 	}
-	RequireNoError(t, command.Start())
+	testenv.RequireNoError(t, command.Start())
 	exited := make(chan struct{})
 	go func() {
 		_ = command.Wait() // The server ends by a signal.
@@ -105,7 +97,7 @@ func startServer(t testing.TB, programPattern, script, readyText string, stopSig
 	})
 	testenv.WaitUntil(t, "the server is ready", func() bool {
 		output, err := os.ReadFile(log.Name())
-		RequireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		select {
 		case <-exited:
 			t.Fatalf("the server exited:\n%s", output)
@@ -120,12 +112,12 @@ func startServer(t testing.TB, programPattern, script, readyText string, stopSig
 // it, but a server that sets SO_REUSEADDR can listen on it.
 func reserveAddress(t testing.TB) *net.TCPAddr {
 	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
-	RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { syscall.Close(socket) })
 	loopback := [4]byte{127, 0, 0, 1}
-	RequireNoError(t, syscall.Bind(socket, &syscall.SockaddrInet4{Addr: loopback}))
-	RequireNoError(t, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
+	testenv.RequireNoError(t, syscall.Bind(socket, &syscall.SockaddrInet4{Addr: loopback}))
+	testenv.RequireNoError(t, syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1))
 	bound, err := syscall.Getsockname(socket)
-	RequireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	return &net.TCPAddr{IP: loopback[:], Port: bound.(*syscall.SockaddrInet4).Port}
 }
