@@ -1,0 +1,115 @@
+# The independent check of the promises
+
+Hardware for all figures: one 32-core AMD EPYC VM, shared with other jobs at load averages of 14 to 295.
+Counts of violations do not depend on that. Delays and handoff rates do.
+
+## Violations under overload
+
+Runs that were short of CPU reported violations. `taskset` on one or two cores reproduced them: 25 in 60 s of
+`peak.yaml` at scale 0.04.
+
+### The checker guessed the promoted leg
+
+The log named a decoy, and one decoy can serve a session several times. The checker took the first leg that
+answered the next command, or else the last. Under overload, heartbeats expire and a session fails over up to four
+times within one exchange. An intermediate primary never answers, so the checker took a later, empty leg.
+
+Accepting any leg that matches would have been weaker. Instead the commit record and the journal now carry the leg's
+number, and `TestLegsOfOneDecoyAreDistinct` requires a violation if only another leg matches. On the evidence of 12 runs:
+
+| Finding | Old rule | Leg numbers |
+|---|---|---|
+| Promoted without a matching replay | 57 | 0 |
+| A reply differs from the owner's, or is not the owner's | 48 | 0 |
+| A reply after the deadline was not the primary's | 3 | 0 |
+
+### A stalled proxy returned giveaways
+
+This one was the product's. When a proxy resumed after a vote's deadline, the timer raced with the goroutines that
+read the voters' replies, although those had been in the socket all along. A deadline that is over 2 ms late is now
+extended once, by 10 ms.
+
+The test was `votes.yaml` (SMTP, unpaced, one proxy) with 58 pauses of 200 ms, scored without the exemption for
+faulted sessions. Three alternating runs of about 8,500 votes each:
+
+| | Avoidable giveaways | Late replies |
+|---|---|---|
+| Before | 5, 4, 17 | 2, 11, 20 |
+| After | 0, 2, 0 | 0, 3, 0 |
+
+The cost is that a straggler which finishes during the stall can win. That was possible before, and it happened once
+in these runs. Refusing every reply that is read after the deadline would prevent it, but would send the giveaway
+after every stall.
+
+### The vote rule assumed prompt delivery
+
+A journal shows when a reply left the decoy. The checker assumed that it reached the proxy within 20 ms, while in the
+same runs commands took hundreds of milliseconds in the other direction. The promise concerns replies that *arrive* in time.
+
+| Option | Outcome |
+|---|---|
+| A wider margin | Rejected: weaker on every run |
+| Believe the ballots in the proxy's vote record | Rejected: a proxy that ignores a reply would call it late |
+| Measure the premise | Chosen |
+
+A doubtful vote is now undecided if the client waited for the whole deadline and some command through that proxy took
+over 20 ms to reach an idle decoy meanwhile. Its giveaway remains a flag. **Under congestion this is weaker than before**:
+2 of 67, 16 of 1,447 and 10 of 1,529 votes were undecided on two cores. Otherwise it is stricter, because a proxy that
+falls back early gets no margin at all.
+
+## Review of three test changes
+
+- **Late replies in a vote.** The checker had stopped reporting a late reply that was chosen over a prompt clean one. That
+  was weaker: a build that always waits for its primary would pass. Votes are now decided by their deadline, and the rule is back.
+- **No speculative followers in `test/faults`.** Their number depends on load, so the exact count of leases needed
+  this. But it was the default of the whole suite, and no test killed a proxy that held a speculative lease.
+  `TestProxyDeathWithSpeculativeFollower` adds eight such crash points. It passed at once.
+- **Temporary names in `checker/compare.go`.** Only pairs that were already learned are substituted, and `?` is accepted
+  only from `w` and `uptime`. Nothing of consequence was weakened.
+
+## Random faults
+
+Each run had 120 faults in 240 s, at scale 0.02 with three proxies. Only the last was paced.
+
+| Workload, `--fault-seed` | Logged exchanges | Handoffs | Votes | Violations | Acknowledged bytes lost | Records with one copy at the end |
+|---|---|---|---|---|---|---|
+| `faults.yaml`, 1 | 23,268 | 277 | 528 | 2, then 0 | 0 | 0 |
+| `faults.yaml`, 2 | 22,995 | 246 | 509 | 0 | 0 | 0 |
+| `peak.yaml`, 3 | 35,784 | 73 | 1,135 | 0 | 0 | 76 |
+| `peak.yaml`, 4 | 31,532 | 82 | 1,110 | 0 | 0 | 28,743 |
+
+No vote was undecided and no reply lacked a journal entry. Both `peak.yaml` runs fell short of their stated load.
+
+The two violations were the checker's: it required a whole upload of a primary that was replaced before the upload
+ended. It now requires it of the owner that acknowledged the upload and of all later ones. The same evidence then passed.
+
+I suspected that repair was stuck, but its backlog fell in every pass. At the default 16 MiB/s it had not
+replaced an erased disk of 866 MB after 50 s. At 3 Gbps each of six nodes receives 125 MB/s, so that default is too low there.
+
+Up to 17% of the sessions without a fault were flagged. Nearly all were connections that were refused while two of three
+capture nodes were down, which the generator retries every 200 ms.
+
+## Single faults
+
+Two unpaced runs of Modbus sessions with 25 escalations a second, six full machines and two agents. Each fault
+lasted 4 s and saw 64 to 130 escalations of sessions that it did not hit.
+
+| Fault | Unnoticed, % | Largest added delay, ms |
+|---|---|---|
+| Between faults | 93, 91 | 150, 263 |
+| Capture node killed | 100, 100 | 19, 16 |
+| Capture node paused | 99, 100 | 32, 12 |
+| Capture node partitioned | 97, 98 | 63, 24 |
+| Proxy or controller, any action | 96 to 100 | 10 to 224 |
+| Agent or decoy host killed | 73 to 100 | 26 to 159 |
+| Agent or decoy host paused | 86 to 96 | 49 to 148 |
+| Agent or decoy host partitioned | 56 to 83 | 77 to 210 |
+
+The first row shows that the host's load varied too much to resolve 2 points. The last two rows also have a cause in
+the design: a silent host is avoided only after an open has waited 100 ms, and its followers are replaced only after 2 s.
+The loss should shrink with that host's share of the decoys. That was not measured.
+
+## Promises without a test
+
+The limits by source and of the transcript, closed ports, new connections with one capture node, and the checker's
+independence now have tests, and all held. The README's example used the address of another protocol.
