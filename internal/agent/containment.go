@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"time"
+
+	"decoysplice/internal/sleep"
 )
 
 // confirmInterval is the period of containment checks.
@@ -23,7 +25,7 @@ type Firewall interface {
 // while its containment is confirmed.
 func (a *Agent) monitorContainment(ctx context.Context) {
 	confirmed := map[*hostState]bool{}
-	for ; ctx.Err() == nil; waitFor(ctx, time.After(confirmInterval)) {
+	for ; ctx.Err() == nil; sleep.For(ctx, confirmInterval) {
 		rulesError := a.firewall.ConfirmRules()
 		for _, host := range a.ledger.hosts {
 			err := rulesError

@@ -16,6 +16,7 @@ import (
 
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/sleep"
 )
 
 const (
@@ -88,22 +89,22 @@ func (b *externalBackend) monitorHost(ctx context.Context) {
 	for ctx.Err() == nil {
 		if err := b.prepareHost(ctx); err != nil {
 			slog.Warn("external host is not ready", "host", b.host.Name, "error", err)
-			waitFor(ctx, time.After(prepareRetryDelay))
+			sleep.For(ctx, prepareRetryDelay)
 			continue
 		}
 		b.ledger.setReady(b.host, true)
 		if b.host.isSingleSlot() {
-			slotDone := waitFor(ctx, b.occupants)
-			waitFor(ctx, slotDone)
+			slotDone := receiveValue(ctx, b.occupants)
+			receiveValue(ctx, slotDone)
 		} else {
-			waitFor(ctx, b.dialFailures)
+			receiveValue(ctx, b.dialFailures)
 		}
 		b.ledger.setReady(b.host, false)
 	}
 }
 
-// waitFor returns the next value of channel, or the zero value if ctx ends.
-func waitFor[T any](ctx context.Context, channel <-chan T) (value T) {
+// receiveValue returns the next value of channel, or the zero value if ctx ends.
+func receiveValue[T any](ctx context.Context, channel <-chan T) (value T) {
 	select {
 	case value = <-channel:
 	case <-ctx.Done():
@@ -137,7 +138,7 @@ func (b *externalBackend) waitForPort(ctx context.Context, port uint16) error {
 		if err == nil {
 			return conn.Close()
 		}
-		if waitFor(ctx, time.After(portPollInterval)); ctx.Err() != nil {
+		if !sleep.For(ctx, portPollInterval) {
 			return err
 		}
 	}

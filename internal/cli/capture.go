@@ -19,6 +19,7 @@ import (
 	"decoysplice/internal/config"
 	"decoysplice/internal/control"
 	"decoysplice/internal/pki"
+	"decoysplice/internal/sleep"
 )
 
 func newCaptureCommand() *cobra.Command {
@@ -138,9 +139,7 @@ func retireCaptureNode(command *cobra.Command, credentials *pki.Credentials, ret
 			reportedCount = status.UnderReplicatedCount
 			fmt.Fprintf(command.OutOrStdout(), "%d batches remain\n", reportedCount)
 		}
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
+		if !sleep.For(ctx, time.Second) {
 			return context.Cause(ctx)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/index"
+	"decoysplice/internal/sleep"
 )
 
 // readFeed passes the pages after position to visit, up to the end of the log.
@@ -21,7 +22,7 @@ func (l *indexedLog) readFeed(ctx context.Context, filter index.Filter, position
 				slog.Warn("waiting for the capture nodes", "error", err)
 			}
 			isWaiting = true
-			index.WaitForPoll(ctx)
+			sleep.For(ctx, index.PollInterval)
 			continue
 		}
 		if err == nil {
@@ -31,7 +32,7 @@ func (l *indexedLog) readFeed(ctx context.Context, filter index.Filter, position
 			return err
 		}
 		if position, isWaiting = page.Next, false; page.IsLast {
-			index.WaitForPoll(ctx)
+			sleep.For(ctx, index.PollInterval)
 			l.progress.clearLine()
 		}
 	}

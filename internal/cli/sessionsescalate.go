@@ -12,6 +12,7 @@ import (
 	"decoysplice/internal/pki"
 	"decoysplice/internal/proxy"
 	"decoysplice/internal/rpc"
+	"decoysplice/internal/sleep"
 )
 
 // escalationTimeout bounds the wait for the commit of a manual handoff, which
@@ -42,7 +43,7 @@ func (l *indexedLog) escalateSession(ctx context.Context, summary index.Summary)
 		if time.Now().After(deadline) || !summary.EndTime.IsZero() {
 			return summary, fmt.Errorf("session %s stays on %s; its transcript has the cause", summary.ID, summary.Decoy)
 		}
-		index.WaitForPoll(ctx)
+		sleep.For(ctx, index.PollInterval)
 		err := l.Update(ctx)
 		if err == nil {
 			summary, err = l.FindSession(ctx, summary.ID.String())

@@ -10,6 +10,7 @@ import (
 
 	"decoysplice/internal/capture/view"
 	"decoysplice/internal/inert"
+	"decoysplice/internal/sleep"
 )
 
 func newSessionsReplayCommand() *cobra.Command {
@@ -30,10 +31,8 @@ func newSessionsReplayCommand() *cobra.Command {
 		}
 		previousTime := summary.StartTime
 		return log.openSession(summary).ReadFrames(ctx, func(frame view.Frame) error {
-			select {
-			case <-ctx.Done():
+			if !sleep.For(ctx, time.Duration(min(float64(frame.Time.Sub(previousTime)) / *speed, float64(*maxPause)))) {
 				return ctx.Err()
-			case <-time.After(time.Duration(min(float64(frame.Time.Sub(previousTime)) / *speed, float64(*maxPause)))):
 			}
 			previousTime = frame.Time
 			return writeFrame(output, frame)

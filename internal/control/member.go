@@ -12,6 +12,7 @@ import (
 	"decoysplice/internal/config"
 	"decoysplice/internal/flowtable"
 	"decoysplice/internal/pki"
+	"decoysplice/internal/sleep"
 )
 
 const (
@@ -100,10 +101,7 @@ func (m *Member) followControllers(ctx context.Context, client *Client) {
 			slog.Warn("continuing on the last cluster state", "version", m.GetState().Version, "error", err)
 		}
 		retryInterval = min(max(2*retryInterval, minRetryInterval), maxRetryInterval)
-		select {
-		case <-ctx.Done():
-		case <-time.After(retryInterval/2 + rand.N(retryInterval/2)):
-		}
+		sleep.For(ctx, retryInterval/2+rand.N(retryInterval/2))
 	}
 }
 

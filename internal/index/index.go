@@ -22,6 +22,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/filelock"
+	"decoysplice/internal/sleep"
 )
 
 const (
@@ -103,15 +105,7 @@ func acquireLock(directory, name string, operation int) (*os.File, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create the index directory: %w", err)
 	}
-	file, err := os.OpenFile(filepath.Join(directory, name+".lock"), os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(file.Fd()), operation); err != nil {
-		file.Close()
-		return nil, fmt.Errorf("lock %s: %w", file.Name(), err)
-	}
-	return file, nil
+	return filelock.Acquire(filepath.Join(directory, name+".lock"), operation)
 }
 
 // Remove deletes the index in directory, unless a process has it open.
@@ -151,20 +145,12 @@ func (x *Index) Follow(ctx context.Context) {
 }
 
 func repeatUpdate(ctx context.Context, update func(context.Context) error) {
-	for isFailing := false; ctx.Err() == nil; WaitForPoll(ctx) {
+	for isFailing := false; ctx.Err() == nil; sleep.For(ctx, PollInterval) {
 		err := update(ctx)
 		if err != nil && !isFailing && ctx.Err() == nil {
 			slog.Warn("the index update failed and will be retried", "error", err)
 		}
 		isFailing = err != nil
-	}
-}
-
-// WaitForPoll returns after PollInterval, or when ctx ends.
-func WaitForPoll(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(PollInterval):
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/control"
+	"decoysplice/internal/filelock"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/rules"
@@ -70,7 +71,7 @@ func Generate(options Options) error {
 	if err != nil {
 		return err
 	}
-	defer unlockDirectory(lock)
+	defer filelock.Release(lock)
 	if err := removeEarlierState(directory); err != nil {
 		return err
 	}
@@ -152,23 +153,9 @@ func loadTopology(directory string) (plan topology, err error) {
 
 // lockDirectory takes the lock that a supervisor holds for its whole life.
 func lockDirectory(directory string) (*os.File, error) {
-	lock, err := os.OpenFile(filepath.Join(directory, lockFileName), os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
-		return lock, nil
-	}
-	lock.Close()
+	lock, err := filelock.Acquire(filepath.Join(directory, lockFileName), unix.LOCK_EX|unix.LOCK_NB)
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		return nil, fmt.Errorf("a lab is already running in %[1]s: stop it with `decoysplice lab down --dir %[1]s`", directory)
 	}
-	return nil, fmt.Errorf("lock %s: %w", lock.Name(), err)
-}
-
-// unlockDirectory unlocks explicitly, because a concurrent fork can hold a copy
-// of the descriptor.
-func unlockDirectory(lock *os.File) {
-	_ = unix.Flock(int(lock.Fd()), unix.LOCK_UN)
-	lock.Close()
+	return lock, err
 }

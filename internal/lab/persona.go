@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"decoysplice/internal/atomicfile"
 	"decoysplice/internal/config"
@@ -21,6 +20,7 @@ import (
 	"decoysplice/internal/pki"
 	"decoysplice/internal/protocol/adapters"
 	"decoysplice/internal/rpc"
+	"decoysplice/internal/sleep"
 )
 
 const (
@@ -112,10 +112,8 @@ func waitForListener(ctx context.Context, address string) error {
 		if err == nil {
 			return conn.Close()
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, startPollInterval) {
 			return err
-		case <-time.After(startPollInterval):
 		}
 	}
 }

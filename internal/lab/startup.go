@@ -12,6 +12,7 @@ import (
 	"decoysplice/internal/flowtable"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/rpc"
+	"decoysplice/internal/sleep"
 )
 
 const (
@@ -73,10 +74,8 @@ func (s *supervisor) waitUntil(ctx context.Context, check func() error) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, interval) {
 			return fmt.Errorf("the lab did not start (%w; logs are in %s): %w", ctx.Err(), s.table.logDirectory, err)
-		case <-time.After(interval):
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/sleep"
 )
 
 const (
@@ -43,10 +45,8 @@ func Maintain(ctx context.Context, dial DialFunc, observer Observer) {
 			err = client.receiveFrames(observer.HandleFrame)
 		}
 		observer.HandleDisconnect(err)
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, delay) {
 			return
-		case <-time.After(delay):
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"net"
 	"runtime/debug"
 	"sync"
-	"time"
 
+	"decoysplice/internal/netio"
 	"decoysplice/internal/protocol"
 )
 
@@ -45,20 +45,9 @@ type incarnation struct {
 // Serve answers clients until ctx is canceled. It closes listener and returns
 // after all sessions have been closed.
 func Serve(ctx context.Context, listener net.Listener, accept AcceptFunc) {
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	s := &server{accept: accept}
 	defer s.workers.Wait()
-	for {
-		switch conn, err := listener.Accept(); {
-		case errors.Is(err, net.ErrClosed):
-			return
-		case err != nil:
-			slog.Warn("link accept failed", "error", err)
-			time.Sleep(maximumRetryDelay)
-		default:
-			s.workers.Go(func() { s.serveConnection(ctx, newStream(conn)) })
-		}
-	}
+	netio.ServeConnections(ctx, listener, func(conn net.Conn) { s.serveConnection(ctx, newStream(conn)) })
 }
 
 func (s *server) serveConnection(ctx context.Context, connection *stream) {

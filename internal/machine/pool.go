@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"decoysplice/internal/sleep"
 )
 
 const (
@@ -68,10 +70,8 @@ func (p *warmPool[Slot]) refill(ctx context.Context) {
 			return
 		case startTime = <-p.vacancies:
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, time.Until(startTime)) {
 			return
-		case <-time.After(time.Until(startTime)):
 		}
 		if slot, err := p.start(ctx, true); err == nil {
 			p.ready <- slot

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/filelock"
 	"decoysplice/internal/sandbox"
 	"decoysplice/internal/sandbox/control"
 	"decoysplice/internal/sandbox/image"
@@ -38,14 +39,11 @@ func openTemplate(directory string, server *installedDaemon, options sandbox.Opt
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return image.Image{}, err
 	}
-	lock, err := os.Create(path + ".lock")
+	lock, err := filelock.Acquire(path+".lock", unix.LOCK_EX)
 	if err != nil {
 		return image.Image{}, err
 	}
 	defer lock.Close()
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
-		return image.Image{}, fmt.Errorf("lock %s: %w", lock.Name(), err)
-	}
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		if err := createTemplate(path, command, options); err != nil {
 			return image.Image{}, fmt.Errorf("create template %s: %w", path, err)

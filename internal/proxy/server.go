@@ -4,8 +4,6 @@ package proxy
 
 import (
 	"context"
-	"errors"
-	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -16,6 +14,7 @@ import (
 	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/dataplane/splice"
 	"decoysplice/internal/hrtimer"
+	"decoysplice/internal/netio"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/pool"
 )
@@ -51,20 +50,5 @@ func (s *server) isReady() bool {
 
 // serve accepts connections until ctx ends, and then ends their sessions.
 func (s *server) serve(ctx context.Context, listener net.Listener) {
-	const acceptRetryDelay = 50 * time.Millisecond
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	var connections sync.WaitGroup
-	defer connections.Wait()
-	for {
-		socket, err := listener.Accept()
-		switch {
-		case errors.Is(err, net.ErrClosed):
-			return
-		case err != nil:
-			slog.Error("accept failed", "error", err)
-			time.Sleep(acceptRetryDelay)
-		default:
-			connections.Go(func() { s.serveConnection(ctx, socket.(*net.TCPConn)) })
-		}
-	}
+	netio.ServeConnections(ctx, listener, func(socket net.Conn) { s.serveConnection(ctx, socket.(*net.TCPConn)) })
 }

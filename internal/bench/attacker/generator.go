@@ -11,6 +11,7 @@ import (
 
 	"decoysplice/internal/bench/history"
 	"decoysplice/internal/bench/workload"
+	"decoysplice/internal/sleep"
 )
 
 // Generator runs one shard of a workload.
@@ -72,13 +73,7 @@ func (g *Generator) getOffset() time.Duration { return time.Since(g.startTime) }
 
 // sleepFor waits for delay. It returns errRunEnded if ctx is done first.
 func sleepFor(ctx context.Context, delay time.Duration) error {
-	if delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	if ctx.Err() != nil {
+	if !sleep.For(ctx, delay) {
 		return errRunEnded
 	}
 	return nil

@@ -22,6 +22,7 @@ import (
 	"decoysplice/internal/bench/workload"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/pki"
+	"decoysplice/internal/sleep"
 )
 
 const (
@@ -146,12 +147,10 @@ func (r *hostRun) runWorkload(ctx context.Context) error {
 
 // runAt calls action at offset from the start of the run, unless ctx is done first.
 func (r *hostRun) runAt(ctx context.Context, offset time.Duration, action func() error) error {
-	select {
-	case <-time.After(time.Until(r.StartTime.Add(offset))):
-		return action()
-	case <-ctx.Done():
+	if !sleep.For(ctx, time.Until(r.StartTime.Add(offset))) {
 		return context.Cause(ctx)
 	}
+	return action()
 }
 
 // getStopOffset returns when no attacker needs this host's nodes any more. The

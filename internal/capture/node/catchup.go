@@ -8,6 +8,7 @@ import (
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/config"
+	"decoysplice/internal/sleep"
 )
 
 // trackCatchUp maintains transport.Status.CaughtUp.
@@ -16,7 +17,7 @@ import (
 // and after it finds damage, it therefore waits until no other node can still
 // rely on a copy that it has lost.
 func (n *Node) trackCatchUp(ctx context.Context) {
-	for running := true; running; running = waitInterval(ctx, n.options.RepairInterval) {
+	for running := true; running; running = sleep.For(ctx, n.options.RepairInterval) {
 		if status := n.getStatus(); !status.CaughtUp && n.hasAdoptedArchive() && n.awaitCleanPasses(ctx) {
 			n.caughtUpCorruptCount.Store(&status.CorruptCount)
 			slog.Info("caught up with the other capture nodes")
@@ -29,7 +30,7 @@ func (n *Node) trackCatchUp(ctx context.Context) {
 func (n *Node) awaitCleanPasses(ctx context.Context) bool {
 	firstSeen := make(map[config.Node]transport.Status)
 	confirmed := make(map[config.Node]bool)
-	for running := true; running; running = waitInterval(ctx, n.options.RepairInterval/4) {
+	for running := true; running; running = sleep.For(ctx, n.options.RepairInterval/4) {
 		waiting := slices.DeleteFunc(n.listPeers(), func(peer config.Node) bool { return confirmed[peer] })
 		remainingCount := len(waiting)
 		for _, reply := range transport.CollectStatuses(ctx, n.clientTLS, waiting, record.BatchSet{}) {

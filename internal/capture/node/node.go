@@ -19,6 +19,7 @@ import (
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/config"
 	"decoysplice/internal/pki"
+	"decoysplice/internal/sleep"
 )
 
 const (
@@ -135,7 +136,7 @@ func (n *Node) listPeers() []config.Node { return n.ring.Load().ListPeers(n.opti
 
 func (n *Node) scrubPeriodically(ctx context.Context) {
 	throttle := newThrottle(ctx, cmp.Or(n.options.Self.ScrubMiBPerSecond, defaultScrubMiBPerSecond))
-	for running := true; running; running = waitInterval(ctx, n.options.ScrubInterval) {
+	for running := true; running; running = sleep.For(ctx, n.options.ScrubInterval) {
 		n.store.Scrub(ctx, throttle)
 	}
 }
@@ -151,15 +152,5 @@ func newThrottle(ctx context.Context, mibPerSecond uint32) func(byteCount int) e
 			}
 		}
 		return nil
-	}
-}
-
-// waitInterval sleeps for interval, and returns false if ctx ends first.
-func waitInterval(ctx context.Context, interval time.Duration) bool {
-	select {
-	case <-time.After(interval):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/config"
+	"decoysplice/internal/sleep"
 )
 
 const (
@@ -56,7 +57,7 @@ func newRepairer(node *Node) *repairer {
 
 func (r *repairer) run(ctx context.Context) {
 	throttle := newThrottle(ctx, cmp.Or(r.node.options.Self.RepairMiBPerSecond, defaultRepairMiBPerSecond))
-	for running := true; running; running = waitInterval(ctx, r.node.options.RepairInterval) {
+	for running := true; running; running = sleep.For(ctx, r.node.options.RepairInterval) {
 		r.runPass(ctx, throttle)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/pki"
+	"decoysplice/internal/sleep"
 )
 
 const (
@@ -38,7 +39,7 @@ func (n *Node) acceptConnections(ctx context.Context, listener net.Listener) {
 	for ctx.Err() == nil {
 		socket, err := listener.Accept()
 		if err != nil {
-			if waitInterval(ctx, acceptRetryDelay) {
+			if sleep.For(ctx, acceptRetryDelay) {
 				slog.Error("accept failed", "error", err)
 			}
 			continue

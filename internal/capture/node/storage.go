@@ -13,6 +13,7 @@ import (
 	"decoysplice/internal/capture/archive"
 	"decoysplice/internal/capture/store"
 	"decoysplice/internal/config"
+	"decoysplice/internal/sleep"
 )
 
 // warningInterval separates the log entries about a lasting condition.
@@ -51,7 +52,7 @@ func (n *Node) SetStorage(storage config.Storage) error {
 
 func (n *Node) maintainPeriodically(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: warningInterval}
-	for waitInterval(ctx, n.options.StorageInterval) {
+	for sleep.For(ctx, n.options.StorageInterval) {
 		settings := n.storage.Load()
 		if settings == nil {
 			continue
@@ -65,7 +66,7 @@ func (n *Node) maintainPeriodically(ctx context.Context) {
 
 func (n *Node) warnAboutSpace(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: warningInterval}
-	for waitInterval(ctx, n.options.StorageInterval) {
+	for sleep.For(ctx, n.options.StorageInterval) {
 		if status := n.store.GetStatus(); n.store.IsSpaceLow() {
 			warnings.Do(func() {
 				slog.Warn("free space is below warning_free_percent", "free_bytes", status.FreeBytes, "total_bytes", status.TotalBytes)
@@ -84,7 +85,7 @@ func (n *Node) hasAdoptedArchive() bool {
 
 func (n *Node) adoptArchivePeriodically(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: warningInterval}
-	for running := true; running; running = waitInterval(ctx, n.options.StorageInterval) {
+	for running := true; running; running = sleep.For(ctx, n.options.StorageInterval) {
 		settings := n.storage.Load()
 		if settings == nil || settings.policy.Archive == nil || n.hasAdoptedArchive() {
 			continue

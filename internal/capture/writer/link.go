@@ -8,6 +8,7 @@ import (
 
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/config"
+	"decoysplice/internal/sleep"
 )
 
 const (
@@ -56,9 +57,7 @@ func (l *lane) startLink(ctx context.Context, node config.Node) *link {
 func (k *link) run(ctx context.Context) {
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
 		k.report(ctx, linkEvent{link: k, err: k.serveConnection(ctx)})
-		select {
-		case <-time.After(delay + rand.N(delay)):
-		case <-ctx.Done():
+		if !sleep.For(ctx, delay+rand.N(delay)) {
 			return
 		}
 	}

@@ -25,6 +25,7 @@ import (
 	"decoysplice/internal/monitor"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/rpc"
+	"decoysplice/internal/sleep"
 )
 
 const (
@@ -79,7 +80,7 @@ func Run(ctx context.Context, deployment *config.Deployment, node config.Control
 		for ctx.Err() == nil {
 			if err := c.runMember(ctx); err != nil && ctx.Err() == nil {
 				slog.Warn("restarting the etcd member", "error", err)
-				sleepFor(ctx, 3*retryInterval)
+				sleep.For(ctx, 3*retryInterval)
 			}
 		}
 		return nil
@@ -148,16 +149,6 @@ func (c *controller) runMember(ctx context.Context) error {
 		return nil
 	})
 	return group.Wait()
-}
-
-// sleepFor reports whether ctx is still active after duration.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }
 
 func markUnavailable(operation string, err error) error {

@@ -21,6 +21,7 @@ import (
 	"decoysplice/internal/config"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/rpc"
+	"decoysplice/internal/sleep"
 )
 
 // A controller cannot tell whether its disk is old, so it trusts the disk only
@@ -75,7 +76,7 @@ func (c *controller) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 			warningTime = time.Now()
 			slog.Warn("waiting for the other controllers", "error", err)
 		}
-		if !sleepFor(ctx, retryInterval/2+rand.N(retryInterval)) {
+		if !sleep.For(ctx, retryInterval/2+rand.N(retryInterval)) {
 			return nil, ctx.Err()
 		}
 	}

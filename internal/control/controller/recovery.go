@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/config"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/rpc"
+	"decoysplice/internal/sleep"
 )
 
 // Raft assumes that no disk goes back in time. To survive one that does, each
@@ -52,7 +53,7 @@ func (c *controller) confirmVersion(ctx context.Context, controllers []config.Co
 	hasMajority := func() bool { return 2*int(confirmedCount.Load()) > len(controllers) }
 	for _, peer := range controllers {
 		go func() {
-			for sleepFor(ctx, retryInterval/10) {
+			for sleep.For(ctx, retryInterval/10) {
 				if state, err := getDiskState.Call(ctx, c.peerClient, peer.Address.String(), struct{}{}); err == nil && state.SettingsVersion >= version {
 					if confirmedCount.Add(1); hasMajority() {
 						cancel()

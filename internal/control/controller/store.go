@@ -19,6 +19,7 @@ import (
 	"decoysplice/internal/control"
 	"decoysplice/internal/flowtable"
 	"decoysplice/internal/pki"
+	"decoysplice/internal/sleep"
 )
 
 // The etcd keys. Values are JSON, and the prefix holds their format version.
@@ -75,7 +76,7 @@ func (s *store) getSnapshot() *snapshot { return s.snapshot.Load() }
 // some, and reads the first snapshot.
 func (s *store) initialize(ctx context.Context, settings control.Settings) error {
 	for s.server.IsLearner() {
-		if !sleepFor(ctx, retryInterval/10) {
+		if !sleep.For(ctx, retryInterval/10) {
 			return ctx.Err()
 		}
 	}
@@ -194,7 +195,7 @@ func (s *store) replaceValue(ctx context.Context, key string, expectedRevision i
 // reconcileAsLeader maintains the flow table and etcd's members while this
 // member leads, until ctx ends.
 func (s *store) reconcileAsLeader(ctx context.Context) {
-	for sleepFor(ctx, retryInterval) {
+	for sleep.For(ctx, retryInterval) {
 		if s.server.Leader() != s.server.MemberID() {
 			continue
 		}
