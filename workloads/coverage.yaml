@@ -124,13 +124,14 @@ scripts:
     weights: *weights
     steps:
       - login: valid
+      - {exec: 'date +%s > /tmp/{{session_id}}; cat /tmp/{{session_id}}', expect: '^(?P<time>\d+)$'}
+      - wait_ms: 2200
       - {exec: 'mktemp -d', expect: '^(?P<directory>/tmp/(?P<name>\S+))$'}
       - {exec: 'mktemp | cut -d/ -f3', expect: '^(?P<file>\S+)$'}
       - {exec: 'cat /proc/sys/kernel/random/uuid > {{directory}}/id; cat {{directory}}/id', expect: '^(?P<uuid>\S+)$'}
       - {exec: 'VOTE=1; ls {{directory}}', risky: true}
       - {exec: 'sleep 300 > /dev/null 2>&1 & echo $! > {{directory}}/pid; echo $!', expect: '^(?P<pid>\d+)$'}
       - {exec: 'R=$RANDOM; echo $R > {{directory}}/number; echo $R', expect: '^(?P<number>\d+)$'}
-      - {exec: 'date +%s > {{directory}}/time; cat {{directory}}/time', expect: '^(?P<time>\d+)$'}
       - {exec: 'echo "cd {{directory}}; cat id; kill -0 {{pid}} && echo alive" > /tmp/{{file}}; kill -0 {{pid}}; mkdir /tmp/{{uuid}}'}
       - upload: {path: '{{directory}}/{{uuid}}', bytes: 5000}
       - wait_ms: 1500
@@ -140,7 +141,7 @@ scripts:
       - {exec: 'sha256sum {{directory}}/{{uuid}}', expect: '^{{upload_sha256}}  {{directory}}/{{uuid}}$'}
       - {exec: 'pgrep -x sleep; cat /proc/{{pid}}/comm', expect: '^{{pid}}\nsleep$'}
       - {exec: 'cat {{directory}}/number', expect: '^{{number}}$'}
-      - {exec: 'cat {{directory}}/time', expect: '^{{time}}$'}
+      - {exec: 'cat /tmp/{{session_id}}', expect: '^{{time}}$'}
   ssh_pty_identifiers:
     protocol: ssh
     weights: *weights

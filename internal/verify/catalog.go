@@ -32,18 +32,19 @@ type fieldFile struct {
 }
 
 type ruleDeclaration struct {
-	Keywords      []string `yaml:"keywords"`
-	Command       string   `yaml:"command"`
-	Except        string   `yaml:"except"`
-	Value         string   `yaml:"value"`
-	Type          string   `yaml:"type"`
-	Fields        []string `yaml:"fields"`
-	References    []string `yaml:"references"`
-	Input         []string `yaml:"input"`
-	UnorderedRows string   `yaml:"unordered_rows"`
-	AutoWidth     bool     `yaml:"auto_width"`
-	RightAligned  bool     `yaml:"right_aligned"`
-	Transient     bool     `yaml:"transient"`
+	Keywords      []string          `yaml:"keywords"`
+	Command       string            `yaml:"command"`
+	Except        string            `yaml:"except"`
+	Value         string            `yaml:"value"`
+	Type          string            `yaml:"type"`
+	Fields        []string          `yaml:"fields"`
+	References    []string          `yaml:"references"`
+	Input         []string          `yaml:"input"`
+	UnorderedRows string            `yaml:"unordered_rows"`
+	AutoWidth     bool              `yaml:"auto_width"`
+	RightAligned  bool              `yaml:"right_aligned"`
+	Transient     bool              `yaml:"transient"`
+	Stores        map[string]string `yaml:"stores"`
 }
 
 // sourceFile is a decoded field file with its text, for locating errors.
@@ -155,9 +156,16 @@ func compileRule(declaration ruleDeclaration, definitions map[string]string, typ
 		autoWidth:    declaration.AutoWidth,
 		rightAligned: declaration.RightAligned,
 		transient:    declaration.Transient,
+		storedTypes:  map[*fieldType]*fieldType{},
 	}
 	if declaration.Type != "" && compiled.valueType == nil {
 		return nil, fmt.Errorf("type %q is not declared", declaration.Type)
+	}
+	for clock, identifier := range declaration.Stores {
+		if types[clock] == nil || types[clock].Check != checkClock || types[identifier] == nil || types[identifier].Check != checkIdentifier {
+			return nil, fmt.Errorf("stores maps %q to %q, expected a clock type and an identifier type", clock, identifier)
+		}
+		compiled.storedTypes[types[clock]] = types[identifier]
 	}
 	compiled.hasIdentifier = compiled.valueType != nil && compiled.valueType.isIdentifier()
 	for _, keyword := range declaration.Keywords {

@@ -122,11 +122,23 @@ func (c *comparison) checkField(valueType *fieldType, expected, actual []byte) e
 	}
 	switch {
 	case valueType.Check == checkClock:
+		c.mapStoredTime(valueType, expected, actual)
 		return valueType.checkClocks(string(expected), string(actual), c.lags)
 	case valueType.isIdentifier() && !c.selected.isTransient():
 		return c.identifiers.addPair(identifierPair{valueType, string(expected), string(actual)})
 	}
 	return nil
+}
+
+// mapStoredTime keeps a time that the attacker has stored, as in a variable or a
+// file name, from changing at a handoff.
+func (c *comparison) mapStoredTime(clockType *fieldType, expected, actual []byte) {
+	for _, selected := range c.selected {
+		if storedType := selected.storedTypes[clockType]; storedType != nil {
+			// A fast replay can read one time for several commands. Only the first is mapped.
+			_ = c.identifiers.addPair(identifierPair{storedType, string(expected), string(actual)})
+		}
+	}
 }
 
 // checkReference accepts the expected value or its translation.

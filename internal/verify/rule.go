@@ -19,6 +19,8 @@ type rule struct {
 	autoWidth     bool
 	rightAligned  bool
 	transient     bool
+	// storedTypes gives the identifier type under which a clock value is mapped.
+	storedTypes map[*fieldType]*fieldType
 	// hasIdentifier is true if a field of the rule is an identifier.
 	hasIdentifier bool
 }

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
@@ -150,6 +151,18 @@ func TestRepeatedTokenIsTranslatedAcrossMessages(t *testing.T) {
 		actual := string(current.TranslateOutput(newStream(reply[:boundary])).Data) + string(current.TranslateOutput(newStream(reply[boundary:])).Data)
 		if actual != strings.Repeat("/tmp/tmp.AAAAAAAAAA/B\n", 3) {
 			t.Errorf("boundary %d: the attacker sees %q", boundary, actual)
+		}
+	}
+}
+
+func TestStoredTimeSurvivesHandoff(t *testing.T) {
+	const seen, replayed = "1800000000\n", "1800000060\n"
+	for command, expected := range map[string]string{"T=$(date +%s); echo $T": seen, "cat time": seen, "date +%s": replayed} {
+		current := newLeg(t)
+		current.lag = time.Minute
+		current.requireMatch(command, "<epoch:1800000000>\n", replayed)
+		if stored, now := current.translateReply("echo $T", replayed), current.translateReply("echo $(date +%s)", replayed); stored != expected || now != replayed {
+			t.Errorf("after %q the variable is %q and the clock %q, expected %q and %q", command, stored, now, expected, replayed)
 		}
 	}
 }

@@ -14,6 +14,7 @@ types:
   inode: {check: identifier, pattern: '\d+', range: [1, 9223372036854775807]}
   # The minor number that the kernel assigns to an overlayfs or tmpfs mount.
   anonymous_device: {check: identifier, pattern: '\d+', range: [1, 1048575]}
+  stored_epoch: {check: identifier, pattern: '\d+', range: [1000000000, 9999999999]}
   sftp_handle: {check: identifier, pattern: '(?:[0-9a-f]{2})+'}
 
 definitions:
@@ -51,6 +52,16 @@ rules:
       - '\b{compact_timestamp}\b'
       - '\b{epoch}{second_fraction}?\b'
       - '(?:^|[\s=\[]){time_of_day}(?:\.{second_fraction})?(?:$|[\s\]])'
+  - keywords: [date]
+    command: '[\w=./-]"?(?:\$\(|`)date\b|\bdate\b[^;&]*>'
+    stores: {epoch: stored_epoch}
+  # A time in these commands comes from a variable, a file or a file name.
+  - keywords: [echo, printenv, cat, head, tail, ls, pwd]
+    except: '\bdate\b|EPOCH|\./|\b(?:ba)?sh\b'
+    stores: {epoch: stored_epoch}
+    input: ['{stored_epoch}']
+  - keywords: [/]
+    input: ['/[A-Za-z._-]*{stored_epoch}']
   - keywords: ['%N']
     command: '{start}date +\+%N{end}'
     fields: ['^{second_fraction}$']
