@@ -188,7 +188,7 @@ func (c *comparison) compareRows(name string, text annotatedText, expectedRows, 
 // one from the more trusted source stays.
 func (c *comparison) findSpans(name string, line annotatedText) []span {
 	spans := c.identifiers.tokens[protocol.Input].findTokens(line.data)
-	for declared := range c.selected.findSpans(roleField, name, line.data) {
+	for declared := range c.selected.findSpans(roleField, nil, name, line.data) {
 		spans = insertSpan(spans, declared)
 	}
 	for _, reported := range line.reported {
@@ -198,8 +198,8 @@ func (c *comparison) findSpans(name string, line annotatedText) []span {
 			spans = insertSpan(spans, reported)
 		}
 	}
-	if c.identifiers.hasPositionalTranslation {
-		for reference := range c.selected.findSpans(roleReference|roleInput, name, line.data) {
+	if len(c.identifiers.positionalTypes) > 0 {
+		for reference := range c.selected.findSpans(roleReference|roleInput, c.identifiers.positionalTypes, name, line.data) {
 			if _, changed := c.identifiers.translate(protocol.Input, reference.valueType, line.data[reference.start:reference.end]); changed {
 				spans = insertSpan(spans, reference)
 			}

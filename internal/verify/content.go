@@ -23,7 +23,7 @@ func (v *Verifier) translateContent(direction protocol.Direction, content []byte
 		return content
 	}
 	current := translation{identifiers: &v.identifiers, direction: direction}
-	if v.identifiers.hasPositionalTranslation && direction == protocol.Input {
+	if len(v.identifiers.positionalTypes) > 0 && direction == protocol.Input {
 		current.selected = v.selectRules(string(text)) // The file may be a script.
 	}
 	translated := current.translateValue(protocol.ValueText, annotatedText{data: text})

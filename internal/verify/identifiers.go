@@ -39,13 +39,13 @@ type identifierMap struct {
 	uncommitted []identifierPair
 	// tokens indexes the committed tokens that need translation.
 	tokens [2]*tokenIndex
-	// hasPositionalTranslation is true once a committed identifier that is not
-	// a token needs translation.
-	hasPositionalTranslation bool
+	// positionalTypes lists the types, other than tokens, of which a committed
+	// identifier needs translation.
+	positionalTypes []*fieldType
 }
 
 func (m *identifierMap) hasTranslation() bool {
-	return m.hasPositionalTranslation || m.tokens[protocol.Input] != nil
+	return len(m.positionalTypes) > 0 || m.tokens[protocol.Input] != nil
 }
 
 // addPair returns an error if either value of pair has another counterpart.
@@ -87,7 +87,9 @@ func (m *identifierMap) commit() []identifierPair {
 	m.uncommitted = nil
 	for _, pair := range translated {
 		if pair.valueType.Check != checkToken {
-			m.hasPositionalTranslation = true
+			if !slices.Contains(m.positionalTypes, pair.valueType) {
+				m.positionalTypes = append(m.positionalTypes, pair.valueType)
+			}
 			continue
 		}
 		if m.tokens[protocol.Input] == nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"strings"
 )
 
@@ -91,6 +92,10 @@ func findRequiredLiteral(source string) (literal []byte) {
 		}
 	}
 	return literal
+}
+
+func (p *pattern) hasAnyType(types []*fieldType) bool {
+	return slices.ContainsFunc(p.groups, func(group patternGroup) bool { return slices.Contains(types, group.valueType) })
 }
 
 // findSpans returns the valid values that the pattern finds in line[start:end].

@@ -114,8 +114,9 @@ func (s ruleSet) isUnorderedRow(valueName string, line []byte) bool {
 }
 
 // findSpans yields the values that patterns with any of roles find in line, in
-// the order of their declaration. They can overlap.
-func (s ruleSet) findSpans(roles patternRole, valueName string, line []byte) iter.Seq[span] {
+// the order of their declaration. They can overlap. Only references to
+// translatedTypes are searched for.
+func (s ruleSet) findSpans(roles patternRole, translatedTypes []*fieldType, valueName string, line []byte) iter.Seq[span] {
 	return func(yield func(span) bool) {
 		if len(line) > maxLineSize {
 			return
@@ -123,7 +124,7 @@ func (s ruleSet) findSpans(roles patternRole, valueName string, line []byte) ite
 		start, end := locateContent(line)
 		for _, candidate := range s {
 			for _, linePattern := range candidate.patterns {
-				if linePattern.role&roles == 0 || candidate.valueName != valueName {
+				if linePattern.role&roles == 0 || candidate.valueName != valueName || linePattern.role != roleField && !linePattern.hasAnyType(translatedTypes) {
 					continue
 				}
 				for _, found := range linePattern.findSpans(line, start, end) {

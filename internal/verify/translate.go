@@ -119,7 +119,7 @@ func (t *translation) translateValue(name string, text annotatedText) []byte {
 		return t.replaceSpans(text, []span{{end: len(text.data), valueType: valueType}})
 	}
 	spans := t.identifiers.tokens[t.direction].findTokens(text.data)
-	if !t.identifiers.hasPositionalTranslation {
+	if len(t.identifiers.positionalTypes) == 0 {
 		return t.replaceSpans(text, spans)
 	}
 	addSpan := func(candidate span, offset int) {
@@ -137,7 +137,7 @@ func (t *translation) translateValue(name string, text annotatedText) []byte {
 	addDeclared := func(roles patternRole) {
 		offset := 0
 		for line := range bytes.Lines(text.data) {
-			for declared := range t.selected.findSpans(roles, name, line) {
+			for declared := range t.selected.findSpans(roles, t.identifiers.positionalTypes, name, line) {
 				addSpan(declared, offset)
 			}
 			offset += len(line)

@@ -29,6 +29,7 @@ const (
 var volatileSources = []volatileSource{
 	{command: regexp.MustCompile(`(?i)uuid`), value: `[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}`, isIdentifier: true},
 	{command: regexp.MustCompile(`\bmktemp\b`), value: `tmp\.[A-Za-z0-9]{10}`, isIdentifier: true},
+	{command: regexp.MustCompile(programStart + `date \+%s`), value: `\b\d{10}\b`, isIdentifier: true},
 	{command: regexp.MustCompile(`^\.$`), value: `queued as \w+`},
 	{command: regexp.MustCompile(`/proc/cpuinfo|\blscpu\b`), value: `MHz\s*:\s+[\d.]+`},
 	{command: regexp.MustCompile(programStart + `ls\b[^;&|]* -\w*l`), value: dateWord + ` +\d+ \d\d:\d\d`},

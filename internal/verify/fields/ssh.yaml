@@ -308,6 +308,7 @@ rules:
   - keywords: [/tmp/, /dev/shm/]
     input: ['/(?:tmp|shm)/[A-Za-z._/-]*{random}\b']
   - keywords: [ls, cd, cat, rm, cp, mv, chmod, stat, sh, bash, ./]
+    command: '[A-Za-z._-]\d'
     input: ['(?:^| )[./]*[A-Za-z_][A-Za-z._/-]*{random}(?:\.\w+)?(?:$|[ ;/])']
   - keywords: [ls, find, pwd, cd]
     references: ['/(?:tmp|shm)/[A-Za-z._/-]*{random}\b', '(?:^| )[A-Za-z._-]+{random}(?:\.\w+)?(?:  |$)']
