@@ -19,7 +19,12 @@ import (
 	"decoysplice/internal/lab/labtest"
 )
 
-const faultWorkloadPath = "testdata/faults.yaml"
+const (
+	faultWorkloadPath = "testdata/faults.yaml"
+	// startDelay lets the labs of all hosts start on a loaded machine. A fault
+	// that precedes their start finds no session.
+	startDelay = 40 * time.Second
+)
 
 func runProgram(name string, arguments ...string) error {
 	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
@@ -68,7 +73,7 @@ func TestSampledRunOnSeveralHosts(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, hosts := labtest.CreateHosts(t, 3)
-	startTime := fmt.Sprint(time.Now().Add(10 * time.Second).Unix())
+	startTime := fmt.Sprint(time.Now().Add(startDelay).Unix())
 	var group errgroup.Group
 	for index, host := range hosts {
 		directory := filepath.Join(root, fmt.Sprint(index))

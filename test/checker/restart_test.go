@@ -55,7 +55,7 @@ func TestKilledHostRejoinsTheRun(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, hosts := labtest.CreateHosts(t, 3)
-	startTime := time.Now().Add(10 * time.Second).Truncate(time.Second)
+	startTime := time.Now().Add(startDelay).Truncate(time.Second)
 	outage := history.Fault{Action: history.ActionPowerLoss, Machines: []string{"10.9.0.3"}}
 	runHost := func(index int) error {
 		directory := filepath.Join(root, fmt.Sprint(index))

@@ -110,6 +110,8 @@ func TestRulesApplyAndDecoyDrainKeepSessions(t *testing.T) {
 	testenv.RequireNoError(t, os.WriteFile(path, []byte("version: 1\nescalate:\n  smtp: [^MAIL]\n"), 0o600))
 	running.RunCLI(t, "drain", "smtp-1")
 	running.RunCLI(t, "drain", "full-1")
+	// An earlier session keeps its follower on full-1, which the new rule would promote.
+	sessions.replaceSessions()
 	running.RunCLI(t, "rules", "apply", path)
 	sessions.replaceSessions()
 	testenv.WaitUntil(t, "the new rule has caused a handoff", func() bool {

@@ -107,12 +107,17 @@ func TestScanners(t *testing.T) {
 		compareClients(t, testenv.RequireProgram(t, "ssh-audit")+" -n $host || true", "OpenSSH 9")
 	})
 	// One script per run, since nmap prints several in the order of their completion.
-	for script, expectedPattern := range map[string]string{"ssh2-enum-algos": "umac-128", "ssh-hostkey": "ED25519", "ssh-auth-methods": "password"} {
-		t.Run(script, func(t *testing.T) {
-			compareClients(t, testenv.RequireProgram(t, "nmap")+" -n -Pn -sT -sV -p 22 --script "+script+` $host |
-				grep -E '^(22/|\||Service Info)'`, "(?s)OpenSSH 9.*"+expectedPattern)
-		})
+	buildScan := func(t *testing.T, script string) string {
+		return testenv.RequireProgram(t, "nmap") + " -n -Pn -sT -sV -p 22 --script " + script + ` $host | grep -E '^(22/|\||Service Info)'`
 	}
+	for script, expectedPattern := range map[string]string{"ssh2-enum-algos": "umac-128", "ssh-auth-methods": "password"} {
+		t.Run(script, func(t *testing.T) { compareClients(t, buildScan(t, script), "(?s)OpenSSH 9.*"+expectedPattern) })
+	}
+	// nmap encodes one Diffie-Hellman value in 512 as a negative mpint, which a
+	// server refuses, and omits that host key. The union of two scans is compared.
+	t.Run("ssh-hostkey", func(t *testing.T) {
+		compareClients(t, "for scan in 1 2; do "+buildScan(t, "ssh-hostkey")+"; done | sed 's/^|_/| /' | sort -u", "(?s)OpenSSH 9.*ED25519")
+	})
 }
 
 const paramikoScript = `
