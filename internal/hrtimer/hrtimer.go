@@ -108,15 +108,15 @@ func (s *Scheduler) run() {
 		s.mutex.Lock()
 		for now := time.Now(); len(s.timers) > 0 && !s.timers[0].deadline.After(now); {
 			timer := heap.Pop(&s.timers).(*Timer)
-			go s.fire(timer.callback, timer.deadline)
+			go s.runCallback(timer.callback, timer.deadline)
 		}
 		s.armLocked()
 		s.mutex.Unlock()
 	}
 }
 
-// fire tracks the median lateness by fixed steps, which outliers do not affect.
-func (s *Scheduler) fire(callback func(), deadline time.Time) {
+// runCallback tracks the median lateness by fixed steps, which outliers do not affect.
+func (s *Scheduler) runCallback(callback func(), deadline time.Time) {
 	const step = 2 * time.Microsecond
 	s.lateness.Add(int64(step) * int64(cmp.Compare(time.Since(deadline), s.GetLateness())))
 	callback()

@@ -136,17 +136,17 @@ func (m *Model) Observe(protocolName string, input protocol.Message, latency tim
 // of unique commands rarely displaces a common one.
 func (m *Model) evictClass() {
 	const candidateLimit = 8
-	var victim key
+	var evicted key
 	candidateCount, lowestCount := 0, windowSize+1
 	for candidate, recent := range m.classes {
 		if len(recent.replayed.values) < lowestCount {
-			victim, lowestCount = candidate, len(recent.replayed.values)
+			evicted, lowestCount = candidate, len(recent.replayed.values)
 		}
 		if candidateCount++; candidateCount == candidateLimit {
 			break
 		}
 	}
-	delete(m.classes, victim)
+	delete(m.classes, evicted)
 }
 
 const windowSize = 256

@@ -62,11 +62,11 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	defer c.socket.cancel()
 
 	c.Record(event.Connect{Protocol: protocolName, Persona: personaName, Proxy: s.node.Name, Source: source, Target: target})
-	c.Record(event.Close{Reason: c.converse(ctx, socket)})
+	c.Record(event.Close{Reason: c.runSession(ctx, socket)})
 }
 
-// converse runs the session and returns why it ended.
-func (c *connection) converse(ctx context.Context, socket *net.TCPConn) (reason string) {
+// runSession runs the session and returns why it ended.
+func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reason string) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			reason = c.reportPanic(cause)

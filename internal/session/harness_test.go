@@ -75,15 +75,15 @@ func (h *harness) open(id LegID) {
 	h.reply(id, "hello")
 }
 
-func (h *harness) submit(command string) { h.input(command, protocol.Submit) }
+func (h *harness) submit(command string) { h.sendInput(command, protocol.Submit) }
 
-func (h *harness) input(text string, flags protocol.Flags) {
+func (h *harness) sendInput(text string, flags protocol.Flags) {
 	h.machine.HandleInput(protocol.Message{Kind: protocol.FirstKind, Flags: flags, Data: []byte(text), Command: text})
 }
 
-func (h *harness) reply(id LegID, text string) { h.output(id, text, protocol.End) }
+func (h *harness) reply(id LegID, text string) { h.sendOutput(id, text, protocol.End) }
 
-func (h *harness) output(id LegID, text string, flags protocol.Flags) {
+func (h *harness) sendOutput(id LegID, text string, flags protocol.Flags) {
 	h.machine.HandleOutput(h.now, id, protocol.Message{Kind: protocol.FirstKind, Flags: flags | protocol.Stream, Data: []byte(text)})
 }
 

@@ -30,13 +30,13 @@ func TestSplitLinesIsIndependentOfMessageBoundaries(t *testing.T) {
 func TestReplayedCommandWaitsForDeliveredLinesOfOpenExchange(t *testing.T) {
 	h := newHarness(t, Options{})
 	h.submit("create")
-	h.output(0, "name\n", 0)
+	h.sendOutput(0, "name\n", 0)
 	h.expect("send 0 create", "deliver name\n")
 	h.submit("use name")
 	h.submit("trigger")
 	h.expect("send 0 use name", "open 1 full")
 	h.open(1)
 	h.expect("send 1 create")
-	h.output(1, "name\n", 0)
+	h.sendOutput(1, "name\n", 0)
 	h.expect("send 1 use name", "commit decoy1 handoff", "send 1 trigger")
 }

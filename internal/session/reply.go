@@ -18,7 +18,7 @@ type replyQueue struct {
 func newReplyQueue(messages []protocol.Message) replyQueue {
 	q := replyQueue{messages: messages}
 	for _, message := range messages {
-		q.count(message, 1)
+		q.updateCounts(message, 1)
 	}
 	return q
 }
@@ -27,10 +27,10 @@ func (q *replyQueue) isEmpty() bool { return len(q.messages) == 0 }
 
 func (q *replyQueue) push(message protocol.Message) {
 	q.messages = append(q.messages, message)
-	q.count(message, 1)
+	q.updateCounts(message, 1)
 }
 
-func (q *replyQueue) count(message protocol.Message, sign int) {
+func (q *replyQueue) updateCounts(message protocol.Message, sign int) {
 	q.size += sign * message.Size()
 	q.dataSize += sign * len(message.Data)
 	if message.Has(protocol.End) {
@@ -49,7 +49,7 @@ func (q *replyQueue) getFirstReply() []protocol.Message {
 // drop removes the first messageCount messages.
 func (q *replyQueue) drop(messageCount int) {
 	for _, message := range q.messages[:messageCount] {
-		q.count(message, -1)
+		q.updateCounts(message, -1)
 	}
 	clear(q.messages[:messageCount])
 	if messageCount == len(q.messages) {

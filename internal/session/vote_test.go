@@ -88,7 +88,7 @@ func TestVoteReadsItsBacklogAfterAStall(t *testing.T) {
 
 func TestStreamingReplyIsJudgedOnPrefix(t *testing.T) {
 	h := beginTestVote(t, Options{})
-	h.output(0, "tick", 0)
+	h.sendOutput(0, "tick", 0)
 	h.expect()
 	h.wait(streamTimeout)
 	h.expect("deliver tick")

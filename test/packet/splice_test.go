@@ -41,8 +41,8 @@ func TestPacketSplice(t *testing.T) {
 			})
 			t.Run("paused capture node", func(t *testing.T) { checkPausedCaptureNode(t, running, dialSpliced(t, running, false)) })
 			// Either fault makes the lab unusable.
-			victim := map[config.GateMode]string{config.GateEBPF: proxyName, config.GateNFQueue: "agent-1"}[mode]
-			t.Run("killed "+victim, func(t *testing.T) { checkKilledNode(t, running, victim) })
+			killedName := map[config.GateMode]string{config.GateEBPF: proxyName, config.GateNFQueue: "agent-1"}[mode]
+			t.Run("killed "+killedName, func(t *testing.T) { checkKilledNode(t, running, killedName) })
 		})
 	}
 }

@@ -34,7 +34,7 @@ var comparisons = []comparison{
 // ComparePeers measures the product against HAProxy and an x/crypto/ssh relay.
 func ComparePeers(ctx context.Context, options Options, output io.Writer) error {
 	for _, c := range comparisons {
-		if options.selects(c.name) {
+		if options.isSelected(c.name) {
 			if err := c.runRounds(ctx, options, output); err != nil {
 				return fmt.Errorf("comparison %s: %w", c.name, err)
 			}

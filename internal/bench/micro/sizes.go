@@ -87,7 +87,7 @@ func MeasureSizes(ctx context.Context, options Options, sizeCount int, output io
 	var results table
 	var failures error
 	for _, s := range scenarios {
-		if ctx.Err() != nil || !options.selects(s.name) || !slices.Contains(lab.ListAvailableProtocols(), s.protocol) {
+		if ctx.Err() != nil || !options.isSelected(s.name) || !slices.Contains(lab.ListAvailableProtocols(), s.protocol) {
 			continue
 		}
 		slog.Info("measuring", "scenario", s.name)

@@ -39,7 +39,9 @@ type Options struct {
 	Only []string
 }
 
-func (o Options) selects(name string) bool { return len(o.Only) == 0 || slices.Contains(o.Only, name) }
+func (o Options) isSelected(name string) bool {
+	return len(o.Only) == 0 || slices.Contains(o.Only, name)
+}
 
 // testbed is a lab in which one relay at a time occupies the proxy's node.
 type testbed struct {

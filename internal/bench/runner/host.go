@@ -31,8 +31,8 @@ const (
 	sessionsPerWorker = 2500
 	// startDelay is the time that child processes get before a run on one host.
 	startDelay = time.Second
-	// settleTime lets the proxies log the last bytes of closed sessions.
-	settleTime       = time.Second
+	// logFlushDelay lets the proxies log the last bytes of closed sessions.
+	logFlushDelay    = time.Second
 	progressInterval = 10 * time.Second
 	roleGenerator    = "generator"
 )
@@ -162,7 +162,7 @@ func (r *hostRun) getStopOffset() time.Duration {
 			offset = max(offset, r.workload.GetWindow().End+script.GetTimeout())
 		}
 	}
-	return offset + settleTime
+	return offset + logFlushDelay
 }
 
 func (r *hostRun) reportProgress(ctx context.Context) {

@@ -119,7 +119,7 @@ func (s *Stream) appendLocked(recordType record.Type, payload, suffix []byte) {
 	s.lastSequence++
 	s.pendingBytes += size
 	s.writer.backlogBytes.Add(int64(size))
-	s.writer.throttle.charge(s.source, size, now)
+	s.writer.throttle.addUsage(s.source, size, now)
 	entry := record.Record{Session: s.id, Sequence: s.lastSequence, Time: now, Type: recordType, Payload: payload}
 	target := s.writer.lanes[s.selectLaneLocked(recordType, size, now)].appendRecord(s, entry, suffix)
 	if index := s.findPendingLocked(target); index >= 0 {

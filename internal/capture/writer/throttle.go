@@ -61,7 +61,7 @@ func (t *throttle) releaseSource(released *source) {
 	}
 }
 
-func (t *throttle) charge(charged *source, byteCount int, now time.Time) {
+func (t *throttle) addUsage(charged *source, byteCount int, now time.Time) {
 	pressure := t.pressure.Load()
 	if pressure == 0 || charged == nil {
 		return

@@ -15,7 +15,7 @@ func TestThrottleDelaysOnlyASourceAboveItsRate(t *testing.T) {
 		idle := limits.acquireSource(netip.MustParseAddr("2001:db8:1::1"))
 		heavy := limits.acquireSource(netip.MustParseAddr("2001:db8::1"))
 		samePrefix := limits.acquireSource(netip.MustParseAddr("2001:db8::2"))
-		limits.charge(heavy, 10*minSourceRate, time.Now())
+		limits.addUsage(heavy, 10*minSourceRate, time.Now())
 		if delay := limits.computeDelay(idle); delay > 0 {
 			t.Errorf("a source that was never charged waits %s", delay)
 		}
