@@ -140,10 +140,10 @@ func (d *Deployment) validateDecoyNames(v validator) {
 	}
 	for agentIndex, agent := range d.Agents {
 		for hostIndex, host := range agent.Hosts {
-			position := v.at(agentIndex, "hosts", hostIndex)
-			reserveName(position.at("name"), hostNames, host.Name)
+			position := v.selectPath(agentIndex, "hosts", hostIndex)
+			reserveName(position.selectPath("name"), hostNames, host.Name)
 			for index, member := range host.Decoys {
-				reserveName(position.at("decoys", index, "name"), decoyNames, member.Name)
+				reserveName(position.selectPath("decoys", index, "name"), decoyNames, member.Name)
 			}
 		}
 	}
@@ -152,10 +152,10 @@ func (d *Deployment) validateDecoyNames(v validator) {
 func (a *Agent) validate(v validator) {
 	for index := range a.Hosts {
 		host := &a.Hosts[index]
-		host.validate(v.at("hosts", index))
+		host.validate(v.selectPath("hosts", index))
 		for _, earlier := range a.Hosts[:index] {
 			if earlier.Interface == host.Interface || earlier.Address == host.Address {
-				v.at("hosts", index).reportf("decoy hosts %q and %q share an interface or address", earlier.Name, host.Name)
+				v.selectPath("hosts", index).reportf("decoy hosts %q and %q share an interface or address", earlier.Name, host.Name)
 			}
 		}
 	}
@@ -163,52 +163,52 @@ func (a *Agent) validate(v validator) {
 
 func (h *DecoyHost) validate(v validator) {
 	if !strings.HasPrefix(h.Interface, DecoyInterfacePrefix) || len(h.Interface) > maxInterfaceNameLength {
-		v.at("interface").reportf("interface %q must start with %q and have at most %d bytes",
+		v.selectPath("interface").reportf("interface %q must start with %q and have at most %d bytes",
 			h.Interface, DecoyInterfacePrefix, maxInterfaceNameLength)
 	}
 	if !h.Address.Is4() {
-		v.at("address").reportf("decoy host %q needs an IPv4 address", h.Name)
+		v.selectPath("address").reportf("decoy host %q needs an IPv4 address", h.Name)
 	}
 	v.resolvePaths(&h.Directory, &h.InjectFile, &h.JournalDirectory)
 	for index, member := range h.Decoys {
-		member.validate(v.at("decoys", index))
+		member.validate(v.selectPath("decoys", index))
 	}
 	switch {
 	case len(h.Decoys) == 0:
-		v.at("decoys").reportf("decoys has 0 entries, expected at least 1")
+		v.selectPath("decoys").reportf("decoys has 0 entries, expected at least 1")
 	case (h.External == nil) == (h.Port == 0):
 		v.reportf("decoy host %q needs either port or external", h.Name)
 	case h.External != nil && len(h.Decoys) > 1:
-		v.at("decoys").reportf("decoys has %d entries, expected 1 on an external host", len(h.Decoys))
+		v.selectPath("decoys").reportf("decoys has %d entries, expected 1 on an external host", len(h.Decoys))
 	case h.External != nil:
-		h.External.validate(v.at("external"), h.Decoys[0].Tier)
+		h.External.validate(v.selectPath("external"), h.Decoys[0].Tier)
 	}
 }
 
 func (e *External) validate(v validator, tier decoy.Tier) {
 	if len(e.Services) == 0 {
-		v.at("services").reportf("services has 0 entries, expected at least 1")
+		v.selectPath("services").reportf("services has 0 entries, expected at least 1")
 	}
 	for _, name := range sortKeys(e.Services) {
-		v.at("services", name).requireProtocol(name)
+		v.selectPath("services", name).requireProtocol(name)
 		service := e.Services[name]
 		v.resolvePaths(&service.PrivateKeyFile)
 		e.Services[name] = service
 	}
 	if (tier == decoy.Full) != (len(e.ResetCommand) > 0) {
-		v.at("reset_command").reportf("reset_command is required for tier %q and not allowed for tier %q", decoy.Full, decoy.Cheap)
+		v.selectPath("reset_command").reportf("reset_command is required for tier %q and not allowed for tier %q", decoy.Full, decoy.Cheap)
 	}
 }
 
 func (d Decoy) validate(v validator) {
-	v.at("persona").requirePersona(d.Persona)
+	v.selectPath("persona").requirePersona(d.Persona)
 	for index, name := range d.Protocols {
-		v.at("protocols", index).requireProtocol(name)
+		v.selectPath("protocols", index).requireProtocol(name)
 	}
 	if d.Tier != decoy.Cheap && d.Tier != decoy.Full {
-		v.at("tier").reportf("tier is %q, expected %q or %q", d.Tier, decoy.Cheap, decoy.Full)
+		v.selectPath("tier").reportf("tier is %q, expected %q or %q", d.Tier, decoy.Cheap, decoy.Full)
 	}
 	if d.SessionLimit < 0 {
-		v.at("session_limit").reportf("session_limit is %d, expected at least 1", d.SessionLimit)
+		v.selectPath("session_limit").reportf("session_limit is %d, expected at least 1", d.SessionLimit)
 	}
 }

@@ -21,6 +21,6 @@ func (c Controller) PeerAddress() netip.AddrPort {
 func (c *Controller) validate(v validator) {
 	c.PeerPort = cmp.Or(c.PeerPort, c.Address.Port()+1)
 	if c.PeerPort == 0 {
-		v.at("address").reportf("controller %q listens on port 65535 and needs a peer_port", c.Name)
+		v.selectPath("address").reportf("controller %q listens on port 65535 and needs a peer_port", c.Name)
 	}
 }

@@ -99,11 +99,11 @@ func Parse(path string, source []byte) (*Deployment, error) {
 
 func (d *Deployment) validate(v validator) {
 	if d.Version != Version {
-		v.at("version").reportf("version is %d, expected %d", d.Version, Version)
+		v.selectPath("version").reportf("version is %d, expected %d", d.Version, Version)
 		return
 	}
 	if d.ReturnTTL < 0 {
-		v.at("return_ttl").reportf("return_ttl is %s, expected at least 0s", d.ReturnTTL)
+		v.selectPath("return_ttl").reportf("return_ttl is %s, expected at least 0s", d.ReturnTTL)
 	}
 	v.resolvePaths(&d.PKIDirectory, &d.IdentityDirectory, &d.Rules)
 	for index := range d.Fields {
@@ -112,16 +112,16 @@ func (d *Deployment) validate(v validator) {
 	for _, name := range sortKeys(d.Personas) {
 		path := d.Personas[name]
 		if path == "" {
-			v.at("personas", name).reportf("persona %q has no file", name)
+			v.selectPath("personas", name).reportf("persona %q has no file", name)
 		}
 		v.resolvePaths(&path)
 		d.Personas[name] = path
 	}
-	d.validateProtocols(v.at("protocols"))
-	d.validateServices(v.at("services"))
-	d.Steering.validate(v.at("steering"))
-	d.Sessions.validate(v.at("sessions"))
-	d.Storage.validate(v.at("storage"))
+	d.validateProtocols(v.selectPath("protocols"))
+	d.validateServices(v.selectPath("services"))
+	d.Steering.validate(v.selectPath("steering"))
+	d.Sessions.validate(v.selectPath("sessions"))
+	d.Storage.validate(v.selectPath("storage"))
 	d.validateNodes(v)
 }
 

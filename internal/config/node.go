@@ -119,19 +119,19 @@ func (d *Deployment) validateNodes(v validator) {
 	validateSection(v, registry, "captures", pki.RoleCapture, d.Captures)
 	validateSection(v, registry, "agents", pki.RoleAgent, d.Agents)
 	for index, controller := range d.Controllers {
-		registry.reserveAddress(v.at("controllers", index, "peer_port"), controller.PeerAddress(), controller.Name)
+		registry.reserveAddress(v.selectPath("controllers", index, "peer_port"), controller.PeerAddress(), controller.Name)
 	}
 	d.validateTunnelEndpoints(v)
-	d.validateCaptureMachines(v.at("captures"))
-	d.validateDecoyNames(v.at("agents"))
+	d.validateCaptureMachines(v.selectPath("captures"))
+	d.validateDecoyNames(v.selectPath("agents"))
 }
 
 func validateSection[T any, P section[T]](v validator, registry nodeRegistry, key string, role pki.Role, entries []T) {
 	if len(entries) == 0 {
-		v.at(key).reportf("%s has 0 entries, expected at least 1", key)
+		v.selectPath(key).reportf("%s has 0 entries, expected at least 1", key)
 	}
 	for index := range entries {
-		entry, position := P(&entries[index]), v.at(key, index)
+		entry, position := P(&entries[index]), v.selectPath(key, index)
 		entry.getNode().Role = role
 		registry.validateNode(position, entry.getNode())
 		entry.validate(position)
@@ -141,29 +141,29 @@ func validateSection[T any, P section[T]](v validator, registry nodeRegistry, ke
 func (r nodeRegistry) validateNode(v validator, node *Node) {
 	switch {
 	case !nodeNamePattern.MatchString(node.Name):
-		v.at("name").reportf("name %q must have 1 to 63 letters, digits, dots, underscores or hyphens and start with a letter or digit", node.Name)
+		v.selectPath("name").reportf("name %q must have 1 to 63 letters, digits, dots, underscores or hyphens and start with a letter or digit", node.Name)
 	case slices.Contains(reservedNodeNames, node.Name):
-		v.at("name").reportf("name %q is reserved", node.Name)
+		v.selectPath("name").reportf("name %q is reserved", node.Name)
 	case r.names[node.Name]:
-		v.at("name").reportf("name %q belongs to another node", node.Name)
+		v.selectPath("name").reportf("name %q belongs to another node", node.Name)
 	}
 	r.names[node.Name] = true
 
 	ip := node.Address.Addr()
 	if !ip.IsValid() || ip.IsUnspecified() || node.Address.Port() == 0 {
-		v.at("address").reportf("node %q needs an address IP:PORT that the other nodes can reach", node.Name)
+		v.selectPath("address").reportf("node %q needs an address IP:PORT that the other nodes can reach", node.Name)
 	}
 	_, isDuplicate := r.addresses[node.Address]
-	r.reserveAddress(v.at("address"), node.Address, node.Name)
+	r.reserveAddress(v.selectPath("address"), node.Address, node.Name)
 	if node.MetricsPort == 0 && node.Address.Port() > math.MaxUint16-metricsPortOffset {
-		v.at("address").reportf("node %q listens on port %d and needs a metrics_port", node.Name, node.Address.Port())
+		v.selectPath("address").reportf("node %q listens on port %d and needs a metrics_port", node.Name, node.Address.Port())
 	}
 	if node.MetricsPort = cmp.Or(node.MetricsPort, node.Address.Port()+metricsPortOffset); !isDuplicate {
-		r.reserveAddress(v.at("metrics_port"), node.MetricsAddress(), node.Name)
+		r.reserveAddress(v.selectPath("metrics_port"), node.MetricsAddress(), node.Name)
 	}
 	for _, service := range v.deployment.Services {
 		if service.Addresses.Contains(ip) {
-			v.at("address").reportf("address %s is among the public addresses %s", ip, service.Addresses)
+			v.selectPath("address").reportf("address %s is among the public addresses %s", ip, service.Addresses)
 		}
 	}
 

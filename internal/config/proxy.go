@@ -15,6 +15,6 @@ type Proxy struct {
 func (p *Proxy) validate(v validator) {
 	p.Weight = cmp.Or(p.Weight, 1)
 	if p.Weight < 1 || p.Weight > MaxProxyWeight {
-		v.at("weight").reportf("weight is %d, expected 1 to %d", p.Weight, MaxProxyWeight)
+		v.selectPath("weight").reportf("weight is %d, expected 1 to %d", p.Weight, MaxProxyWeight)
 	}
 }

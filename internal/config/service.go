@@ -36,10 +36,10 @@ func (d *Deployment) ListProtocols() []string {
 func (d *Deployment) validateProtocols(v validator) {
 	for _, name := range sortKeys(d.Protocols) {
 		if slices.Contains(builtinProtocols, name) {
-			v.at(name).reportf("protocol %q is built in and cannot be redefined", name)
+			v.selectPath(name).reportf("protocol %q is built in and cannot be redefined", name)
 		}
 		if err := d.Protocols[name].Validate(); err != nil {
-			v.at(name).reportf("protocol %q: %w", name, err)
+			v.selectPath(name).reportf("protocol %q: %w", name, err)
 		}
 	}
 }
@@ -49,9 +49,9 @@ func (d *Deployment) validateServices(v validator) {
 		v.reportf("services has 0 entries, expected at least 1")
 	}
 	for index, service := range d.Services {
-		service.validate(v.at(index))
+		service.validate(v.selectPath(index))
 		for _, earlier := range d.Services[:index] {
-			service.validateOverlap(v.at(index), earlier)
+			service.validateOverlap(v.selectPath(index), earlier)
 		}
 	}
 }
@@ -60,15 +60,15 @@ func (s Service) validate(v validator) {
 	if !s.Addresses.First.IsValid() {
 		v.reportf("service has no addresses")
 	}
-	v.at("persona").requirePersona(s.Persona)
+	v.selectPath("persona").requirePersona(s.Persona)
 	if len(s.Ports) == 0 {
-		v.at("ports").reportf("service has no ports")
+		v.selectPath("ports").reportf("service has no ports")
 	}
 	for _, port := range sortKeys(s.Ports) {
 		if port == 0 {
-			v.at("ports", port).reportf("port is 0, expected 1 to 65535")
+			v.selectPath("ports", port).reportf("port is 0, expected 1 to 65535")
 		}
-		v.at("ports", port).requireProtocol(s.Ports[port])
+		v.selectPath("ports", port).requireProtocol(s.Ports[port])
 	}
 }
 
@@ -78,11 +78,11 @@ func (s Service) validateOverlap(v validator, earlier Service) {
 		return
 	}
 	if s.Persona != earlier.Persona {
-		v.at("addresses").reportf("addresses %s overlap %s, which have persona %q", s.Addresses, earlier.Addresses, earlier.Persona)
+		v.selectPath("addresses").reportf("addresses %s overlap %s, which have persona %q", s.Addresses, earlier.Addresses, earlier.Persona)
 	}
 	for _, port := range sortKeys(s.Ports) {
 		if _, ok := earlier.Ports[port]; ok {
-			v.at("ports", port).reportf("port %d is already defined for addresses %s", port, earlier.Addresses)
+			v.selectPath("ports", port).reportf("port %d is already defined for addresses %s", port, earlier.Addresses)
 		}
 	}
 }

@@ -36,11 +36,11 @@ func (s *Sessions) validate(v validator) {
 	applyPositiveDefault(v, "connection_limit", &s.ConnectionLimit, 8000)
 	applyPositiveDefault(v, "source_connection_limit", &s.SourceConnectionLimit, 4000)
 	applyPositiveDefault(v, "transcript_limit_mib", &s.TranscriptLimitMiB, 1024)
-	s.AckGate.validate(v.at("ack_gate"))
+	s.AckGate.validate(v.selectPath("ack_gate"))
 }
 
 func applyPositiveDefault[T int | time.Duration](v validator, key string, value *T, defaultValue T) {
 	if *value = cmp.Or(*value, defaultValue); *value < 0 {
-		v.at(key).reportf("%s is %v, expected a positive value", key, *value)
+		v.selectPath(key).reportf("%s is %v, expected a positive value", key, *value)
 	}
 }

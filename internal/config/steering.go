@@ -20,7 +20,7 @@ type Switch struct {
 
 func (s *Switch) validate(v validator) {
 	if s.Uplink == "" || len(s.Uplink) > maxInterfaceNameLength {
-		v.at("uplink").reportf("uplink is %q, expected an interface name of 1 to %d bytes", s.Uplink, maxInterfaceNameLength)
+		v.selectPath("uplink").reportf("uplink is %q, expected an interface name of 1 to %d bytes", s.Uplink, maxInterfaceNameLength)
 	}
 }
 
@@ -39,13 +39,13 @@ var defaultSteering = Steering{TunnelPort: 4789, MTU: 1500, EvictionTimeout: 30 
 
 func (s Steering) validate(v validator) {
 	if s.TunnelPort == 0 {
-		v.at("tunnel_port").reportf("tunnel_port is 0, expected 1 to 65535")
+		v.selectPath("tunnel_port").reportf("tunnel_port is 0, expected 1 to 65535")
 	}
 	if s.MTU < minimumMTU {
-		v.at("mtu").reportf("mtu is %d, expected at least %d", s.MTU, minimumMTU)
+		v.selectPath("mtu").reportf("mtu is %d, expected at least %d", s.MTU, minimumMTU)
 	}
 	if s.EvictionTimeout < time.Second {
-		v.at("eviction_timeout").reportf("eviction_timeout is %s, expected at least 1s", s.EvictionTimeout)
+		v.selectPath("eviction_timeout").reportf("eviction_timeout is %s, expected at least 1s", s.EvictionTimeout)
 	}
 }
 
@@ -67,7 +67,7 @@ func (d *Deployment) validateTunnelEndpoints(v validator) {
 	var first netip.Addr
 	validateEndpoints := func(key string, nodes []Node) {
 		for index, node := range nodes {
-			ip, position := node.Address.Addr(), v.at(key, index, "address")
+			ip, position := node.Address.Addr(), v.selectPath(key, index, "address")
 			if !ip.IsValid() {
 				continue
 			}

@@ -38,15 +38,15 @@ type Archive struct {
 func (s *Storage) validate(v validator) {
 	// The minimum rejects "6m" where six months were meant.
 	if s.Retention != 0 && s.Retention < time.Hour {
-		v.at("retention").reportf("retention is %s, expected 0s (keep everything) or at least 1h", s.Retention)
+		v.selectPath("retention").reportf("retention is %s, expected 0s (keep everything) or at least 1h", s.Retention)
 	}
 	if s.WarningFreePercent = cmp.Or(s.WarningFreePercent, 25); s.WarningFreePercent < 1 || s.WarningFreePercent > 99 {
-		v.at("warning_free_percent").reportf("warning_free_percent is %d, expected 1 to 99", s.WarningFreePercent)
+		v.selectPath("warning_free_percent").reportf("warning_free_percent is %d, expected 1 to 99", s.WarningFreePercent)
 	}
 	if s.Archive != nil {
 		// An archive has to keep up with all traffic, and compression does not.
 		s.MiBPerSecond = cmp.Or(s.MiBPerSecond, 256)
-		s.Archive.validate(v.at("archive"))
+		s.Archive.validate(v.selectPath("archive"))
 	}
 	s.MiBPerSecond = cmp.Or(s.MiBPerSecond, 32)
 }
@@ -54,7 +54,7 @@ func (s *Storage) validate(v validator) {
 func (a *Archive) validate(v validator) {
 	a.Endpoint = strings.TrimSuffix(a.Endpoint, "/")
 	if parsed, err := url.Parse(a.Endpoint); err != nil || parsed.Host == "" || (a.Endpoint != "https://"+parsed.Host && a.Endpoint != "http://"+parsed.Host) {
-		v.at("endpoint").reportf("endpoint is %q, expected https://HOST[:PORT] or http://HOST[:PORT]", a.Endpoint)
+		v.selectPath("endpoint").reportf("endpoint is %q, expected https://HOST[:PORT] or http://HOST[:PORT]", a.Endpoint)
 	}
 	if a.Bucket == "" || a.CredentialsFile == "" {
 		v.reportf("archive needs a bucket and a credentials_file")

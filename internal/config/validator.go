@@ -19,8 +19,8 @@ type validator struct {
 	mistakes      *[]error
 }
 
-// at descends along mapping keys and sequence indexes.
-func (v validator) at(path ...any) validator {
+// selectPath descends along mapping keys and sequence indexes.
+func (v validator) selectPath(path ...any) validator {
 	v.position = v.position.At(path...)
 	return v
 }

@@ -33,16 +33,16 @@ func (t *transaction) saveAbort(id record.SessionID, abortTime time.Time, abort 
 	command := truncateText(abort.Command, maxSummaryTextSize)
 	cause, _, _ := strings.Cut(abort.Cause, ":")
 	program, _, _ := strings.Cut(strings.TrimSpace(command), " ")
-	t.execute(`INSERT OR REPLACE INTO aborts (id, time, cause, program, command, diff) VALUES (?, ?, ?, ?, ?, ?)`,
+	t.executeQuery(`INSERT OR REPLACE INTO aborts (id, time, cause, program, command, diff) VALUES (?, ?, ?, ?, ?, ?)`,
 		id[:], abortTime.Unix(), cause, program, command, truncateText(abort.Diff, maxDiffSize))
 }
 
 // reconcileAbort applies the session's other events, which may arrive before or after its abort.
 func (t *transaction) reconcileAbort(session Summary) {
 	if session.Handoff == HandoffCommitted {
-		t.execute(`DELETE FROM aborts WHERE id = ?`, session.ID[:])
+		t.executeQuery(`DELETE FROM aborts WHERE id = ?`, session.ID[:])
 	} else {
-		t.execute(`UPDATE aborts SET persona = ?, protocol = ? WHERE id = ?`, session.Persona, session.Protocol, session.ID[:])
+		t.executeQuery(`UPDATE aborts SET persona = ?, protocol = ? WHERE id = ?`, session.Persona, session.Protocol, session.ID[:])
 	}
 }
 

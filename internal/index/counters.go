@@ -85,11 +85,11 @@ func (b counterBuffer) countHandoff(state *sessionState, count int64) {
 	b.addCount(state.HoldStart, "handoffs_"+state.Handoff, count)
 }
 
-func (b counterBuffer) save(t *transaction) {
+func (b counterBuffer) saveCounters(t *transaction) {
 	maps.DeleteFunc(b, func(_ counterKey, count int64) bool { return count == 0 })
 	for key, count := range b {
 		for _, resolution := range []int64{fineResolution, coarseResolution} {
-			t.execute(`INSERT INTO counters VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET value = value + excluded.value`,
+			t.executeQuery(`INSERT INTO counters VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE SET value = value + excluded.value`,
 				resolution, key.time/resolution*resolution, key.name, count)
 		}
 	}

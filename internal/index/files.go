@@ -43,11 +43,11 @@ func (x *Index) closeHasher() {
 func (t *transaction) saveFiles(files []upload.File) {
 	postings := postingBuffer{}
 	for _, file := range files {
-		t.execute(`INSERT OR REPLACE INTO files (id, file_number, file) SELECT ?1, ?2, ?3
+		t.executeQuery(`INSERT OR REPLACE INTO files (id, file_number, file) SELECT ?1, ?2, ?3
 			WHERE NOT EXISTS (SELECT 1 FROM files WHERE id = ?1 AND file_number = ?2 AND file = ?3)`, file.Session[:], file.Number, t.encodeJSON(file))
 		t.updateSession(file.Session, func(state *sessionState) { postings.addTerms(state.number, newTerm(termFile, file.SHA256)) })
 	}
-	postings.save(t)
+	postings.savePostings(t)
 }
 
 // scanFiles runs a query for the columns position and file.

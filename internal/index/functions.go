@@ -19,7 +19,7 @@ func uniteMembers(call sqlite3.Context, arguments ...sqlite3.Value) {
 	for _, argument := range arguments {
 		union.addEncoded(argument.RawBlob())
 	}
-	call.ResultBlob(union.encode())
+	call.ResultBlob(union.encodeMembers())
 }
 
 // containsBytes replaces SQLite's instr, which advances one byte at a time.

@@ -248,9 +248,9 @@ func (h *hasher) saveChanges(ctx context.Context) error {
 		t.saveFiles(h.files)
 		for id, isOpen := range h.openChanges {
 			if isOpen {
-				t.execute(`INSERT OR IGNORE INTO open_uploads VALUES (?)`, id[:])
+				t.executeQuery(`INSERT OR IGNORE INTO open_uploads VALUES (?)`, id[:])
 			} else {
-				t.execute(`DELETE FROM open_uploads WHERE id = ?`, id[:])
+				t.executeQuery(`DELETE FROM open_uploads WHERE id = ?`, id[:])
 			}
 		}
 		t.saveState(uploadCursorKey, h.cursor)

@@ -34,7 +34,7 @@ func (m *matcher) listCandidates(block int64) (numbers []int64) {
 		var encoded []byte
 		m.transaction.scanRows(`SELECT members FROM postings WHERE block = ? AND term BETWEEN ? AND ?`,
 			[]any{block, []byte(current.first), []byte(current.last)}, []any{&encoded}, func() { members.addEncoded(encoded) })
-		if candidates.intersect(&members, current.isNegated); candidates.countMembers() == 0 {
+		if candidates.intersectMembers(&members, current.isNegated); candidates.countMembers() == 0 {
 			// The condition that emptied this block is tried first on the next.
 			copy(m.conditions[1:], m.conditions[:index])
 			m.conditions[0] = current

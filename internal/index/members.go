@@ -30,8 +30,8 @@ func (s *memberSet) addEncoded(encoded []byte) {
 	}
 }
 
-// intersect keeps the members that are in other, or in its complement if isNegated.
-func (s *memberSet) intersect(other *memberSet, isNegated bool) {
+// intersectMembers keeps the members that are in other, or in its complement if isNegated.
+func (s *memberSet) intersectMembers(other *memberSet, isNegated bool) {
 	for index, word := range other {
 		if isNegated {
 			word = ^word
@@ -59,7 +59,7 @@ func (s *memberSet) listOffsets() iter.Seq[uint16] {
 	}
 }
 
-func (s *memberSet) encode() []byte {
+func (s *memberSet) encodeMembers() []byte {
 	size := min(2*s.countMembers(), bitmapSize)
 	encoded := make([]byte, 0, size)
 	if size == bitmapSize {

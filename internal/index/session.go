@@ -73,11 +73,11 @@ func (t *transaction) updateSession(id record.SessionID, change func(*sessionSta
 	state, found := t.findSession(id)
 	if !found {
 		t.scanRow(`SELECT coalesce(max(number) + 1, 0) FROM sessions`, nil, &state.number)
-		t.execute(`INSERT INTO blocks VALUES (?1, ?2, ?2) ON CONFLICT DO UPDATE SET first_id = min(first_id, ?2), last_id = max(last_id, ?2)`,
+		t.executeQuery(`INSERT INTO blocks VALUES (?1, ?2, ?2) ON CONFLICT DO UPDATE SET first_id = min(first_id, ?2), last_id = max(last_id, ?2)`,
 			state.number/blockSize, id[:])
 	}
 	change(&state)
-	t.execute(`INSERT INTO sessions VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET state = excluded.state`, state.number, id[:], t.encodeJSON(state))
+	t.executeQuery(`INSERT INTO sessions VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET state = excluded.state`, state.number, id[:], t.encodeJSON(state))
 }
 
 func truncateText(text string, size int) string { return text[:min(len(text), size)] }

@@ -100,14 +100,14 @@ func (b postingBuffer) addTerms(sessionNumber int64, terms ...term) {
 	}
 }
 
-func (b postingBuffer) save(t *transaction) {
+func (b postingBuffer) savePostings(t *transaction) {
 	compareKeys := func(a, b postingKey) int { return cmp.Or(cmp.Compare(a.block, b.block), cmp.Compare(a.term, b.term)) }
 	for _, key := range slices.SortedFunc(maps.Keys(b), compareKeys) {
 		var members memberSet
 		for _, offset := range b[key] {
 			members.addOffset(offset)
 		}
-		t.execute(`INSERT INTO postings VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET members = unite_members(members, excluded.members)`,
-			key.block, []byte(key.term), members.encode())
+		t.executeQuery(`INSERT INTO postings VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET members = unite_members(members, excluded.members)`,
+			key.block, []byte(key.term), members.encodeMembers())
 	}
 }

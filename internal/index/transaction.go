@@ -60,7 +60,7 @@ func (t *transaction) prepareStatement(query string) (*sql.Stmt, bool) {
 	return t.statements[query], t.err == nil
 }
 
-func (t *transaction) execute(query string, arguments ...any) {
+func (t *transaction) executeQuery(query string, arguments ...any) {
 	if statement, ok := t.prepareStatement(query); ok {
 		_, t.err = statement.Exec(arguments...)
 	}
@@ -104,5 +104,5 @@ func (t *transaction) loadState(key string, value any) {
 }
 
 func (t *transaction) saveState(key string, value any) {
-	t.execute(`INSERT INTO state VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2 WHERE value != ?2`, key, t.encodeJSON(value))
+	t.executeQuery(`INSERT INTO state VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2 WHERE value != ?2`, key, t.encodeJSON(value))
 }

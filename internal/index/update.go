@@ -56,8 +56,8 @@ func (t *transaction) applyActivities(activities []Activity) {
 			counters.countHandoff(state, 1)
 		})
 	}
-	postings.save(t)
-	counters.save(t)
+	postings.savePostings(t)
+	counters.saveCounters(t)
 }
 
 // applyToSession returns the terms that the session gains from activities.
@@ -80,7 +80,7 @@ func (t *transaction) applyToSession(state *sessionState, activities []Activity)
 	if len(commands) > 0 {
 		slices.Sort(commands)
 		text := strings.Join(slices.Compact(commands), "\x00")
-		t.execute(`INSERT INTO commands VALUES (?, ?, ?)`, state.number, state.CommandCount, []byte(text))
+		t.executeQuery(`INSERT INTO commands VALUES (?, ?, ?)`, state.number, state.CommandCount, []byte(text))
 		terms = append(terms, listTrigramTerms(text)...)
 	}
 	return terms

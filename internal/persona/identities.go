@@ -108,21 +108,21 @@ func (i *Identities) deriveIdentity(key identityKey) (*Identity, error) {
 	if identity.BootTime.IsZero() {
 		identity.BootTime = i.secret.CreationTime.Add(-i.deriveDuration(label+" uptime", 3*day, 120*day))
 	}
-	i.secret.derive(identity.Seed[:], label+" seed")
+	i.secret.deriveBytes(identity.Seed[:], label+" seed")
 
 	var scalar, seed [32]byte
-	i.secret.derive(scalar[:], label+" ecdsa")
+	i.secret.deriveBytes(scalar[:], label+" ecdsa")
 	scalar[0] &= 0x7f // keeps the scalar below the order of P-256
 	ecdsaKey, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar[:])
 	if err != nil {
 		return nil, err
 	}
-	i.secret.derive(seed[:], label+" ed25519")
+	i.secret.deriveBytes(seed[:], label+" ed25519")
 	identity.HostKeys = []crypto.Signer{i.newRSAKey(label+" rsa", hostKeyBits), ecdsaKey, ed25519.NewKeyFromSeed(seed[:])}
 
 	getCertificate := sync.OnceValues(func() (*tls.Certificate, error) {
 		var serialNumber [20]byte
-		i.secret.derive(serialNumber[:], label+" serial number")
+		i.secret.deriveBytes(serialNumber[:], label+" serial number")
 		installTime := identity.BootTime.Add(-i.deriveDuration(label+" install time", day, 500*day))
 		return createCertificate(identity.Hostname, serialNumber, installTime, i.newRSAKey(label+" tls", certificateKeyBits))
 	})
@@ -133,7 +133,7 @@ func (i *Identities) deriveIdentity(key identityKey) (*Identity, error) {
 // deriveDuration returns whole seconds in [minimum, maximum).
 func (i *Identities) deriveDuration(label string, minimum, maximum time.Duration) time.Duration {
 	var value [8]byte
-	i.secret.derive(value[:], label)
+	i.secret.deriveBytes(value[:], label)
 	return (minimum + time.Duration(binary.BigEndian.Uint64(value[:])%uint64(maximum-minimum))).Truncate(time.Second)
 }
 
@@ -150,7 +150,7 @@ func (i *Identities) deriveHostname(address netip.Addr) string {
 	left, right := octets[14], octets[15]
 	for round := range roundCount {
 		var mask [1]byte
-		i.secret.derive(mask[:], fmt.Sprintf("%x hostname %d %d", octets[:14], round, right))
+		i.secret.deriveBytes(mask[:], fmt.Sprintf("%x hostname %d %d", octets[:14], round, right))
 		left, right = right, left^mask[0]
 	}
 	return fmt.Sprintf("%s-%s-%02d", hostnameRoles[left>>4], hostnameSites[left&0xf], int(right)+1)

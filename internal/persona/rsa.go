@@ -48,11 +48,11 @@ func (i *Identities) newRSAKey(label string, bitCount int) lazyRSAKey {
 // the prime and a keyed checksum; an invalid one is replaced.
 func (i *Identities) loadPrime(label string, size int) *big.Int {
 	var name [16]byte
-	i.secret.derive(name[:], label+" file name")
+	i.secret.deriveBytes(name[:], label+" file name")
 	path := filepath.Join(i.primeDirectory, hex.EncodeToString(name[:]))
 	computeChecksum := func(prime []byte) []byte {
 		checksum := make([]byte, 32)
-		i.secret.derive(checksum, fmt.Sprintf("%s checksum %x", label, prime))
+		i.secret.deriveBytes(checksum, fmt.Sprintf("%s checksum %x", label, prime))
 		return checksum
 	}
 	if cached, err := os.ReadFile(path); err == nil && len(cached) > size && bytes.Equal(cached[size:], computeChecksum(cached[:size])) {
@@ -60,7 +60,7 @@ func (i *Identities) loadPrime(label string, size int) *big.Int {
 	}
 
 	start := make([]byte, size)
-	i.secret.derive(start, label)
+	i.secret.deriveBytes(start, label)
 	// The bits 11 give the modulus its full length; a zero bit stops any carry.
 	start[0] |= 0xc0
 	start[size/2] &^= 1

@@ -80,7 +80,7 @@ func createSecret(path string) error {
 	return nil
 }
 
-// derive fills output with SHAKE256 of the key and label.
-func (s secret) derive(output []byte, label string) {
+// deriveBytes fills output with SHAKE256 of the key and label.
+func (s secret) deriveBytes(output []byte, label string) {
 	copy(output, sha3.SumSHAKE256([]byte(string(s.Key)+label), len(output)))
 }

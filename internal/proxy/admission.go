@@ -20,8 +20,8 @@ func getSourceKey(source netip.Addr) netip.Addr {
 	return netip.PrefixFrom(source, min(source.BitLen(), 64)).Masked().Addr()
 }
 
-// admit counts a connection from source, unless it exceeds a limit.
-func (a *admission) admit(source netip.Addr, limits config.Sessions) error {
+// admitSource counts a connection from source, unless it exceeds a limit.
+func (a *admission) admitSource(source netip.Addr, limits config.Sessions) error {
 	key := getSourceKey(source)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -39,7 +39,7 @@ func (a *admission) admit(source netip.Addr, limits config.Sessions) error {
 	return nil
 }
 
-func (a *admission) release(source netip.Addr) {
+func (a *admission) releaseSource(source netip.Addr) {
 	key := getSourceKey(source)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

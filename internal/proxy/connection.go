@@ -85,11 +85,11 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 	c.binding.Hostname, c.binding.BootTime = c.identity.Hostname, c.identity.BootTime
 
 	source := c.binding.Source.Addr()
-	if err := c.server.admission.admit(source, c.settings.deployment.Sessions); err != nil {
-		c.refuse(err)
+	if err := c.server.admission.admitSource(source, c.settings.deployment.Sessions); err != nil {
+		c.refuseConnection(err)
 		return "refused"
 	}
-	defer c.server.admission.release(source)
+	defer c.server.admission.releaseSource(source)
 
 	attacker, login, err := c.adapter.Accept(c.socket.ctx, &c.socket, c)
 	if err != nil {
@@ -103,7 +103,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 	return r.run()
 }
 
-func (c *connection) refuse(cause error) {
+func (c *connection) refuseConnection(cause error) {
 	c.server.metrics.rejections.Increment("limit")
 	c.Record(event.Refusal{Request: "connection", Detail: cause.Error()})
 	if refuser, ok := c.adapter.(protocol.Refuser); ok {

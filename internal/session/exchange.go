@@ -107,9 +107,9 @@ func (m *Machine) deliverOutputs() {
 			if m.tier == decoy.Cheap && !m.admitCheapOutput(x, output) {
 				break
 			}
-			c.actual.drop(1)
+			c.actual.dropMessages(1)
 			x.elected = x.elected && !c.actual.isEmpty()
-			m.deliver(x, output)
+			m.deliverOutput(x, output)
 		}
 	}
 }
@@ -128,7 +128,7 @@ func (m *Machine) admitCheapOutput(x *exchange, output protocol.Message) bool {
 	if !x.escalated {
 		if trigger := m.policy.InspectOutput(output); trigger != nil {
 			x.escalated = true
-			m.escalate(trigger, x.command)
+			m.escalateSession(trigger, x.command)
 		}
 	}
 	switch {
@@ -141,7 +141,7 @@ func (m *Machine) admitCheapOutput(x *exchange, output protocol.Message) bool {
 	}
 }
 
-func (m *Machine) deliver(x *exchange, output protocol.Message) {
+func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
 	if m.primary.verifier != nil {
 		output = m.primary.verifier.TranslateOutput(output)
 	}

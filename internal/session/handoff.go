@@ -44,10 +44,10 @@ type handoffState struct {
 // Escalate starts a handoff that no input has triggered.
 func (m *Machine) Escalate(now time.Duration, trigger *rules.Trigger) {
 	m.now = now
-	m.escalate(trigger, "")
+	m.escalateSession(trigger, "")
 }
 
-func (m *Machine) escalate(trigger *rules.Trigger, command string) {
+func (m *Machine) escalateSession(trigger *rules.Trigger, command string) {
 	h := &m.handoff
 	if m.tier == decoy.Full || m.closeReason != "" || h.holding || h.escalated && !m.isHandoffPossible() {
 		return
@@ -123,7 +123,7 @@ func (m *Machine) advanceFullFollower(follower *leg) {
 	mayPromote := h.escalated && m.closeReason == "" && (h.holding || m.isAnswered())
 	// A follower whose reply is outstanding may not have made the change yet.
 	maySave := h.unsaved && (m.closeReason != "" || m.isAnswered())
-	if !mayPromote && !maySave || !m.synchronize(follower) {
+	if !mayPromote && !maySave || !m.synchronizeFollower(follower) {
 		return
 	}
 	if m.options.Retention {
@@ -132,7 +132,7 @@ func (m *Machine) advanceFullFollower(follower *leg) {
 	h.unsaved = false
 	if mayPromote {
 		h.holding = false
-		m.promote(follower, event.CauseHandoff, false)
+		m.promoteFollower(follower, event.CauseHandoff, false)
 		m.releaseFollowers(m.isFollower)
 		for _, x := range m.exchanges {
 			x.vote, x.elected = nil, false

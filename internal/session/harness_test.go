@@ -46,13 +46,13 @@ func newHarness(t *testing.T, options Options) *harness {
 		options.FollowerDebt = time.Hour
 	}
 	h.machine = New(options)
-	h.expect("open 0 cheap")
-	h.open(0)
-	h.expect("deliver hello")
+	h.expectEffects("open 0 cheap")
+	h.openLeg(0)
+	h.expectEffects("deliver hello")
 	return h
 }
 
-func (h *harness) expect(expected ...string) {
+func (h *harness) expectEffects(expected ...string) {
 	h.t.Helper()
 	h.machine.Advance(h.now)
 	if !slices.Equal(expected, h.effects) {
@@ -61,8 +61,8 @@ func (h *harness) expect(expected ...string) {
 	h.effects = nil
 }
 
-// wait runs every deadline within duration.
-func (h *harness) wait(duration time.Duration) {
+// advanceClock runs every deadline within duration.
+func (h *harness) advanceClock(duration time.Duration) {
 	end := h.now + duration
 	for deadline := h.machine.Advance(h.now); deadline <= end; deadline = h.machine.Advance(h.now) {
 		h.now = deadline
@@ -70,18 +70,18 @@ func (h *harness) wait(duration time.Duration) {
 	h.now = end
 }
 
-func (h *harness) open(id LegID) {
+func (h *harness) openLeg(id LegID) {
 	h.machine.HandleLegOpened(id, fmt.Sprint("decoy", id))
-	h.reply(id, "hello")
+	h.sendReply(id, "hello")
 }
 
-func (h *harness) submit(command string) { h.sendInput(command, protocol.Submit) }
+func (h *harness) submitCommand(command string) { h.sendInput(command, protocol.Submit) }
 
 func (h *harness) sendInput(text string, flags protocol.Flags) {
 	h.machine.HandleInput(protocol.Message{Kind: protocol.FirstKind, Flags: flags, Data: []byte(text), Command: text})
 }
 
-func (h *harness) reply(id LegID, text string) { h.sendOutput(id, text, protocol.End) }
+func (h *harness) sendReply(id LegID, text string) { h.sendOutput(id, text, protocol.End) }
 
 func (h *harness) sendOutput(id LegID, text string, flags protocol.Flags) {
 	h.machine.HandleOutput(h.now, id, protocol.Message{Kind: protocol.FirstKind, Flags: flags | protocol.Stream, Data: []byte(text)})
@@ -90,10 +90,10 @@ func (h *harness) sendOutput(id LegID, text string, flags protocol.Flags) {
 // runExchange has primary 0 answer an ordinary command.
 func (h *harness) runExchange(command, reply string) {
 	h.t.Helper()
-	h.submit(command)
-	h.expect("send 0 " + command)
-	h.reply(0, reply)
-	h.expect("deliver " + reply)
+	h.submitCommand(command)
+	h.expectEffects("send 0 " + command)
+	h.sendReply(0, reply)
+	h.expectEffects("deliver " + reply)
 }
 
 func (h *harness) addEffect(format string, arguments ...any) {

@@ -72,11 +72,11 @@ func (m *Machine) dispatchInputs() {
 			trigger, risky := m.policy.ClassifyCommand(input.Command)
 			queue.head = headState{classified: true, risky: risky}
 			if trigger != nil {
-				m.escalate(trigger, input.Command)
+				m.escalateSession(trigger, input.Command)
 				return
 			}
 		}
-		m.dispatch(input, queue.head.risky)
+		m.dispatchInput(input, queue.head.risky)
 		queue.messages[0] = protocol.Message{}
 		queue.messages, queue.head = queue.messages[1:], headState{}
 		queue.size -= input.Size()
@@ -89,7 +89,7 @@ func (m *Machine) dispatchOutOfBandInputs() {
 		return
 	}
 	for _, input := range m.inputs.outOfBand {
-		m.send(m.primary, input)
+		m.sendToLeg(m.primary, input)
 	}
 	m.inputs.outOfBand = nil
 }
@@ -112,10 +112,10 @@ func (m *Machine) canDispatch(input protocol.Message) bool {
 	return !m.isThrottled(input)
 }
 
-func (m *Machine) dispatch(input protocol.Message, risky bool) {
+func (m *Machine) dispatchInput(input protocol.Message, risky bool) {
 	m.inputs.activityTime = m.now
 	m.inputs.hasRaw = m.inputs.hasRaw || input.Kind == protocol.KindRaw
-	m.send(m.primary, input)
+	m.sendToLeg(m.primary, input)
 	if input.Kind == protocol.KindCloseWrite {
 		m.inputs.halfClosed = true
 		return

@@ -162,7 +162,7 @@ func (m *Machine) failLeg(l *leg, err error) {
 	}
 }
 
-func (m *Machine) send(l *leg, input protocol.Message) {
+func (m *Machine) sendToLeg(l *leg, input protocol.Message) {
 	if l.verifier != nil {
 		input = l.verifier.TranslateInput(input)
 	}

@@ -130,7 +130,7 @@ func (m *Machine) HandleOutput(now time.Duration, id LegID, output protocol.Mess
 		return
 	}
 	m.finishProbe(now, l, output)
-	l.getChannel(output.Channel).actual.push(output)
+	l.getChannel(output.Channel).actual.pushMessage(output)
 }
 
 // HandleLegClosed reports the end of leg id. The error io.EOF means that the
@@ -181,7 +181,7 @@ func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Mes
 		return
 	}
 	if message.Kind == protocol.KindRaw {
-		m.pin("the session has data that its adapter cannot parse")
+		m.pinSession("the session has data that its adapter cannot parse")
 		return
 	}
 	err := m.options.Transcript.Append(transcript.Entry{
@@ -192,12 +192,12 @@ func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Mes
 		Message:   message,
 	})
 	if err != nil {
-		m.pin(err.Error())
+		m.pinSession(err.Error())
 	}
 }
 
-// pin keeps the session on its primary for good.
-func (m *Machine) pin(cause string) {
+// pinSession keeps the session on its primary for good.
+func (m *Machine) pinSession(cause string) {
 	m.pinCause = cause
 	m.effects.Record(event.Refusal{Request: "replay", Detail: cause})
 	m.releaseFollowers(m.isFollower)

@@ -93,7 +93,7 @@ func (q *replyQueue) splitLines(counts lineCounts) (lines []protocol.Message, re
 	for index, message := range q.messages {
 		missingCount := missing[message.Kind]
 		if index >= len(reply) || missingCount == 0 {
-			rest.push(message)
+			rest.pushMessage(message)
 			continue
 		}
 		length, lineCount := measureLines(message, missingCount)
@@ -102,9 +102,9 @@ func (q *replyQueue) splitLines(counts lineCounts) (lines []protocol.Message, re
 		}
 		lines = append(lines, truncateMessage(message, length))
 		if length < len(message.Data) {
-			rest.push(sliceMessage(message, length))
+			rest.pushMessage(sliceMessage(message, length))
 		} else if message.Has(protocol.End) {
-			rest.push(protocol.EndMarker(message.Channel))
+			rest.pushMessage(protocol.EndMarker(message.Channel))
 		}
 	}
 	return lines, rest, len(missing) == 0

@@ -13,9 +13,9 @@ func TestSplitLinesIsIndependentOfMessageBoundaries(t *testing.T) {
 		var queue replyQueue
 		for range 2 {
 			for piece := range slices.Chunk([]byte(text), pieceSize) {
-				queue.push(protocol.Message{Kind: protocol.FirstKind, Flags: protocol.Stream, Data: piece})
+				queue.pushMessage(protocol.Message{Kind: protocol.FirstKind, Flags: protocol.Stream, Data: piece})
 			}
-			queue.push(protocol.EndMarker(0))
+			queue.pushMessage(protocol.EndMarker(0))
 		}
 		lines, rest, complete := queue.splitLines(lineCounts{protocol.FirstKind: 2})
 		if !complete || string(joinData(lines)) != "one\ntwo\n" || string(joinData(rest.messages)) != "three"+text || rest.endCount != 2 {
@@ -29,14 +29,14 @@ func TestSplitLinesIsIndependentOfMessageBoundaries(t *testing.T) {
 
 func TestReplayedCommandWaitsForDeliveredLinesOfOpenExchange(t *testing.T) {
 	h := newHarness(t, Options{})
-	h.submit("create")
+	h.submitCommand("create")
 	h.sendOutput(0, "name\n", 0)
-	h.expect("send 0 create", "deliver name\n")
-	h.submit("use name")
-	h.submit("trigger")
-	h.expect("send 0 use name", "open 1 full")
-	h.open(1)
-	h.expect("send 1 create")
+	h.expectEffects("send 0 create", "deliver name\n")
+	h.submitCommand("use name")
+	h.submitCommand("trigger")
+	h.expectEffects("send 0 use name", "open 1 full")
+	h.openLeg(1)
+	h.expectEffects("send 1 create")
 	h.sendOutput(1, "name\n", 0)
-	h.expect("send 1 use name", "commit decoy1 handoff", "send 1 trigger")
+	h.expectEffects("send 1 use name", "commit decoy1 handoff", "send 1 trigger")
 }

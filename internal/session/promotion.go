@@ -34,10 +34,10 @@ type failoverState struct {
 	isFirst bool
 }
 
-// promote makes follower, which must be synchronized, the primary. The old
+// promoteFollower makes follower, which must be synchronized, the primary. The old
 // primary becomes a follower if keepOld is set, and is otherwise closed once
 // the commit is durable.
-func (m *Machine) promote(follower *leg, cause string, keepOld bool) {
+func (m *Machine) promoteFollower(follower *leg, cause string, keepOld bool) {
 	if old := m.primary; old != nil {
 		old.retired, old.successorEpoch = !keepOld, m.epoch+1
 		old.replay = replayState{offset: m.options.Transcript.Size(), progressTime: m.now, verifiedCount: old.replay.verifiedCount}
@@ -99,11 +99,11 @@ func (m *Machine) advanceFailover() {
 		return
 	}
 	for _, l := range m.legs {
-		if l.tier == m.tier && m.isFollower(l) && m.synchronize(l) {
+		if l.tier == m.tier && m.isFollower(l) && m.synchronizeFollower(l) {
 			if l.tier == decoy.Full && m.options.Retention {
 				m.effects.RetainLeg(l.id)
 			}
-			m.promote(l, event.CauseFailover, false)
+			m.promoteFollower(l, event.CauseFailover, false)
 			m.repeatUndeliveredVotes()
 			return
 		}

@@ -34,13 +34,13 @@ type replayState struct {
 func (m *Machine) replayFollowers() {
 	for _, l := range m.legs {
 		if m.isFollower(l) && l.isOpen() {
-			m.replay(l)
+			m.replayTranscript(l)
 		}
 	}
 }
 
-// replay moves follower l through the transcript until it has to wait.
-func (m *Machine) replay(l *leg) {
+// replayTranscript moves follower l through the transcript until it has to wait.
+func (m *Machine) replayTranscript(l *leg) {
 	for l.unsentSize < sendWindow {
 		if l.replay.awaited != nil {
 			verified, divergence := m.verifyAwaited(l)
@@ -76,7 +76,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	message := entry.Message
 	if entry.Direction == protocol.Output {
 		c := l.getChannel(message.Channel)
-		c.expected.push(message)
+		c.expected.pushMessage(message)
 		c.expectedTime = entry.Time
 		c.hasNewText = c.hasNewText || len(message.Data) > 0 && !message.Has(protocol.Opaque)
 		if message.Has(protocol.End) || c.expected.size > typedComparisonLimit {
@@ -88,7 +88,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		return false
 	}
 	m.startProbe(l, message, entry.Isolated)
-	m.send(l, message)
+	m.sendToLeg(l, message)
 	return true
 }
 
@@ -121,7 +121,7 @@ func (c *channel) trimExpected() bool {
 }
 
 func (c *channel) dropExpected() {
-	c.expected.drop(len(c.expected.messages))
+	c.expected.dropMessages(len(c.expected.messages))
 	c.hasNewText = false
 }
 
@@ -141,7 +141,7 @@ func (m *Machine) compareReply(l *leg, c *channel) *verify.Divergence {
 	actual := c.actual.getFirstReply()
 	divergence := m.compareMessages(l, c, c.expected.messages, actual)
 	if divergence == nil {
-		c.actual.drop(len(actual))
+		c.actual.dropMessages(len(actual))
 		c.dropExpected()
 	}
 	return divergence
@@ -156,9 +156,9 @@ func (m *Machine) isCaughtUp(l *leg) bool {
 	return l.isOpen() && l.replay.awaited == nil && l.replay.offset == m.options.Transcript.Size()
 }
 
-// synchronize reports whether follower l satisfies the invariant. If so, its
+// synchronizeFollower reports whether follower l satisfies the invariant. If so, its
 // queued output is exactly what the attacker has not been sent.
-func (m *Machine) synchronize(l *leg) bool {
+func (m *Machine) synchronizeFollower(l *leg) bool {
 	if !m.isCaughtUp(l) {
 		return false
 	}

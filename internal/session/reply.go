@@ -25,7 +25,7 @@ func newReplyQueue(messages []protocol.Message) replyQueue {
 
 func (q *replyQueue) isEmpty() bool { return len(q.messages) == 0 }
 
-func (q *replyQueue) push(message protocol.Message) {
+func (q *replyQueue) pushMessage(message protocol.Message) {
 	q.messages = append(q.messages, message)
 	q.updateCounts(message, 1)
 }
@@ -46,8 +46,8 @@ func (q *replyQueue) getFirstReply() []protocol.Message {
 	return q.messages[:1+slices.IndexFunc(q.messages, func(m protocol.Message) bool { return m.Has(protocol.End) })]
 }
 
-// drop removes the first messageCount messages.
-func (q *replyQueue) drop(messageCount int) {
+// dropMessages removes the first messageCount messages.
+func (q *replyQueue) dropMessages(messageCount int) {
 	for _, message := range q.messages[:messageCount] {
 		q.updateCounts(message, -1)
 	}

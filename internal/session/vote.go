@@ -54,7 +54,7 @@ func (m *Machine) beginVote(x *exchange) {
 	timeout, fallbackDelay := m.policy.DrawVoteTimeout()
 	x.vote = &vote{deadline: m.now + timeout, fallbackDelay: fallbackDelay, streamDeadlines: map[LegID]time.Duration{}}
 	x.elected = false
-	m.voters.activate()
+	m.voters.activateVoters()
 	m.failover.retry = backoff{}
 }
 
@@ -117,7 +117,7 @@ func (m *Machine) decideVote(x *exchange) {
 	m.effects.Record(describeVote(x.command, winner, fallback, ballots))
 	x.vote, x.elected, m.changed = nil, !fallback, true
 	if winner != m.primary {
-		m.promote(winner, event.CauseVote, ballots[0].verdict == verdictLate)
+		m.promoteFollower(winner, event.CauseVote, ballots[0].verdict == verdictLate)
 	}
 }
 
@@ -132,7 +132,7 @@ func (m *Machine) isFallbackDue(v *vote) bool {
 
 func (m *Machine) castBallot(x *exchange, l *leg) ballot {
 	late := ballot{leg: l, verdict: verdictLate}
-	if l != m.primary && !m.synchronize(l) {
+	if l != m.primary && !m.synchronizeFollower(l) {
 		return late
 	}
 	queue := &l.getChannel(x.channel).actual

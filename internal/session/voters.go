@@ -39,7 +39,7 @@ type voterState struct {
 	openBudget, openedCount int
 }
 
-func (v *voterState) activate() {
+func (v *voterState) activateVoters() {
 	v.targetCount = min(max(v.openedCount, voterCount), voterCount+spareVoterLimit)
 	v.bulkSize, v.openBudget = 0, voterOpenLimit
 }

@@ -76,8 +76,8 @@ func (c *content) appendReordered(offset uint64) {
 	delete(c.reordered, offset)
 }
 
-// finish reports the file. It does nothing if c is nil.
-func (c *content) finish(isComplete bool) {
+// finishUpload reports the file. It does nothing if c is nil.
+func (c *content) finishUpload(isComplete bool) {
 	if c == nil {
 		return
 	}

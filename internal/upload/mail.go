@@ -72,7 +72,7 @@ func (d *mailDecoder) removeDotStuffing(data []byte) {
 }
 
 func (d *mailDecoder) finishFile(isComplete bool) {
-	d.current.finish(isComplete)
+	d.current.finishUpload(isComplete)
 	*d = mailDecoder{extractor: d.extractor}
 }
 

@@ -38,7 +38,7 @@ func (d *scpDecoder) addInput(input protocol.Message) {
 		size := min(int64(len(data)), d.remainingBytes)
 		d.current.appendData(data[:size])
 		if data, d.remainingBytes = data[size:], d.remainingBytes-size; d.remainingBytes == 0 {
-			d.current.finish(true)
+			d.current.finishUpload(true)
 			d.current = nil
 		}
 	}
@@ -63,4 +63,4 @@ func (d *scpDecoder) readHeader(data []byte) []byte {
 	return rest
 }
 
-func (d *scpDecoder) interrupt() { d.current.finish(false) }
+func (d *scpDecoder) interrupt() { d.current.finishUpload(false) }

@@ -36,7 +36,7 @@ func (d *sftpDecoder) addInput(input protocol.Message) {
 		}
 		file.writeAt(operation.Data, operation.Offset)
 	case operation.Action == shell.SFTPClose:
-		file.finish(true)
+		file.finishUpload(true)
 		delete(d.filesByHandle, operation.Handle)
 	}
 }
@@ -60,6 +60,6 @@ func (d *sftpDecoder) addOutput(output protocol.Message) {
 
 func (d *sftpDecoder) interrupt() {
 	for _, handle := range slices.Sorted(maps.Keys(d.filesByHandle)) {
-		d.filesByHandle[handle].finish(false)
+		d.filesByHandle[handle].finishUpload(false)
 	}
 }

@@ -73,7 +73,7 @@ func (d *stdinDecoder) openFile(command string) *content {
 }
 
 func (d *stdinDecoder) finishFile(isComplete bool) {
-	d.current.finish(isComplete)
+	d.current.finishUpload(isComplete)
 	d.current, d.isTyped = nil, false
 }
 

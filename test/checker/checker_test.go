@@ -99,8 +99,8 @@ func TestBrokenBuildsFail(t *testing.T) {
 			expectedPromise: checker.PromiseHandoff,
 			replacement: labtest.Replacement{
 				File: "internal/session/replay.go",
-				Old:  "if divergence == nil {\n\t\tc.actual.drop(",
-				New:  "if divergence = nil; divergence == nil {\n\t\tc.actual.drop(",
+				Old:  "if divergence == nil {\n\t\tc.actual.dropMessages(",
+				New:  "if divergence = nil; divergence == nil {\n\t\tc.actual.dropMessages(",
 			},
 		},
 		"duplicate a byte at the splice": {

@@ -126,7 +126,7 @@ func (a *analysis) startCLI(t *testing.T, arguments ...string) (*exec.Cmd, func(
 	command := exec.Command(a.Binary, append(arguments, "--dir", a.Directory)...)
 	command.Stdout, command.Stderr = output, output
 	t.Cleanup(func() { _ = command.Wait() }) // It runs after the command has been killed.
-	(&target{t: t}).start(command)
+	(&target{t: t}).startCommand(command)
 	return command, func() string { return string(readFileContent(t, output.Name())) }
 }
 

@@ -28,7 +28,7 @@ func TestNoReplyWithOneCaptureNode(t *testing.T) {
 		testenv.RequireNoError(t, g.Kill(node.Name))
 	}
 	testenv.RequireNoError(t, client.PrintfLine("NOOP"))
-	testenv.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(4 * time.Second)))
+	testenv.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(4*time.Second)))
 	if reply, err := client.ReadLine(); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("with one capture node, read %q with error %v", reply, err)
 	}

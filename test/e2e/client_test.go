@@ -64,8 +64,8 @@ func (c *cluster) takeTarget(t *testing.T, protocol string) *target {
 	return &target{cluster: c, Service: service, t: t}
 }
 
-// start starts command and kills it when the test ends or after a timeout.
-func (g *target) start(command *exec.Cmd) {
+// startCommand starts command and kills it when the test ends or after a timeout.
+func (g *target) startCommand(command *exec.Cmd) {
 	g.t.Helper()
 	const timeout = 5 * time.Minute
 	command.WaitDelay = time.Second
@@ -85,7 +85,7 @@ func (g *target) run(command *exec.Cmd, stdin io.Reader) string {
 	g.t.Helper()
 	var output bytes.Buffer
 	command.Stdin, command.Stdout, command.Stderr = stdin, &output, &output
-	g.start(command)
+	g.startCommand(command)
 	if err := command.Wait(); err != nil {
 		g.t.Fatalf("%s: %v\n%s", command, err, &output)
 	}

@@ -39,7 +39,7 @@ func (g *target) openMaster(options ...string) string {
 	}
 	g.t.Cleanup(func() { os.RemoveAll(directory) })
 	socket := filepath.Join(directory, "master")
-	g.start(g.newSSHCommand("ssh", append(options, "-MN", "-S", socket, "target")...))
+	g.startCommand(g.newSSHCommand("ssh", append(options, "-MN", "-S", socket, "target")...))
 	testenv.WaitUntil(g.t, "ssh has logged in", func() bool {
 		_, err := os.Stat(socket)
 		return err == nil
@@ -73,7 +73,7 @@ func (g *target) openTerminalSession() runCommand {
 	if err != nil {
 		g.t.Fatal(err)
 	}
-	g.start(command)
+	g.startCommand(command)
 	reader := bufio.NewReader(stdout)
 	readUntilPrompt := func() string {
 		g.t.Helper()

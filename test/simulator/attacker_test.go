@@ -80,7 +80,7 @@ func (a *attacker) drawThinkTime() time.Duration {
 
 func (a *attacker) resetConnection() {
 	a.closed = true
-	a.inputs.transmit(func() { a.proxy.reportEvent(func() { a.proxy.machine.HandleDisconnect(a.now, "reset") }) })
+	a.inputs.transmitMessage(func() { a.proxy.reportEvent(func() { a.proxy.machine.HandleDisconnect(a.now, "reset") }) })
 }
 
 func (a *attacker) hasUnsentCommands() bool {
@@ -126,7 +126,7 @@ func parseFileName(output protocol.Message) (name string, found bool) {
 func (c *client) sendInput(kind protocol.Kind, flags protocol.Flags, data []byte, command string) {
 	if !c.closed {
 		input := protocol.Message{Channel: c.channel, Kind: kind, Flags: flags, Data: data, Command: command}
-		c.inputs.transmit(func() { c.proxy.receiveInput(input) })
+		c.inputs.transmitMessage(func() { c.proxy.receiveInput(input) })
 	}
 }
 

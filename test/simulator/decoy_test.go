@@ -99,7 +99,7 @@ type decoyChannel struct {
 func (i *instance) closeConnection(cause error) {
 	if !i.stopped {
 		i.stopped = true
-		i.outputs.transmit(func() { i.proxy.receiveClose(i.leg, cause) })
+		i.outputs.transmitMessage(func() { i.proxy.receiveClose(i.leg, cause) })
 	}
 }
 
@@ -251,7 +251,7 @@ func (i *instance) scheduleOutput(c *decoyChannel, dueTime time.Duration, output
 	output.Channel = c.number
 	i.scheduleAt(dueTime, func() {
 		if !i.stopped {
-			i.outputs.transmit(func() { i.proxy.receiveOutput(i.leg, output) })
+			i.outputs.transmitMessage(func() { i.proxy.receiveOutput(i.leg, output) })
 		}
 	})
 }

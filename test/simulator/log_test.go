@@ -73,7 +73,7 @@ func (c *captureLog) appendRecord() int {
 	l := drawElement(c.scheduler, c.lanes[:]...)
 	if l.openBatch == nil {
 		l.openBatch = &batch{}
-		l.timer.expedite(c.now + c.drawDuration(time.Millisecond))
+		l.timer.advanceDeadline(c.now + c.drawDuration(time.Millisecond))
 	}
 	c.records = append(c.records, l.openBatch)
 	return len(c.records)
@@ -100,10 +100,10 @@ func (c *captureLog) crashNode(target *captureNode, downtime time.Duration) {
 			continue
 		}
 		connection.broken = true
-		connection.acknowledgements.transmit(func() {
+		connection.acknowledgements.transmitMessage(func() {
 			l.tracker.Disconnect(target.name)
 			l.advanceTracker()
-			c.scheduleAfter(downtime, func() { connection.acknowledgements.transmit(func() { l.connectNode(target) }) })
+			c.scheduleAfter(downtime, func() { connection.acknowledgements.transmitMessage(func() { l.connectNode(target) }) })
 		})
 	}
 }
@@ -127,7 +127,7 @@ func (l *lane) advanceTracker() {
 		l.openBatch = nil
 	}
 	if deadline := l.tracker.Advance(now); !deadline.IsZero() {
-		l.timer.expedite(deadline.Sub(clockOrigin))
+		l.timer.advanceDeadline(deadline.Sub(clockOrigin))
 	}
 }
 
@@ -135,7 +135,7 @@ func (l *lane) Seal(*batch, [replica.CopyCount]string) {}
 
 func (l *lane) Send(sent *batch, nodeName string) {
 	connection := l.connections[nodeName]
-	connection.requests.transmit(func() { connection.disk.transmit(func() { l.syncBatch(connection, sent) }) })
+	connection.requests.transmitMessage(func() { connection.disk.transmitMessage(func() { l.syncBatch(connection, sent) }) })
 }
 
 func (l *lane) syncBatch(connection *captureConnection, synced *batch) {
@@ -145,7 +145,7 @@ func (l *lane) syncBatch(connection *captureConnection, synced *batch) {
 	synced.machineMask |= 1 << connection.target.machineIndex
 	connection.syncedCount++
 	syncedCount := connection.syncedCount
-	connection.acknowledgements.transmit(func() {
+	connection.acknowledgements.transmitMessage(func() {
 		if err := l.tracker.Acknowledge(connection.target.name, syncedCount, 0, clockOrigin.Add(l.now)); err != nil {
 			l.reportf(invariantCapture, "a valid acknowledgement was refused: %v", err)
 		}

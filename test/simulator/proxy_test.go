@@ -53,7 +53,7 @@ type timer struct {
 	deadline time.Duration
 }
 
-func (t *timer) expedite(deadline time.Duration) {
+func (t *timer) advanceDeadline(deadline time.Duration) {
 	if t.armed && t.deadline <= deadline {
 		return
 	}
@@ -64,7 +64,7 @@ func (t *timer) expedite(deadline time.Duration) {
 		}
 		t.armed = false
 		if resumeTime := t.world.proxy.resumeTime; resumeTime > t.world.now {
-			t.expedite(resumeTime)
+			t.advanceDeadline(resumeTime)
 		} else {
 			t.callback()
 		}
@@ -101,7 +101,7 @@ func (p *proxy) reportEvent(report func()) {
 		deadline := p.machine.Advance(p.now)
 		p.checker.checkStep(deadline)
 		if deadline != session.Never {
-			p.timer.expedite(deadline)
+			p.timer.advanceDeadline(deadline)
 		}
 	}
 }
@@ -173,13 +173,13 @@ func (p *proxy) OpenLeg(id session.LegID, tier decoy.Tier, speculative bool, exc
 		return candidate.tier != tier || !candidate.isAvailable() || slices.Contains(exclude, candidate.name)
 	})
 	if len(candidates) == 0 || p.profile != faultFree && p.drawBool(0.05) {
-		p.newLink(&node{}).transmit(func() { p.receiveClose(l, errRefused) })
+		p.newLink(&node{}).transmitMessage(func() { p.receiveClose(l, errRefused) })
 		return
 	}
 	target := drawElement(p.scheduler, candidates...)
 	p.tracef("open leg %d on %s", id, target.name)
 	l.instance = target.startInstance(l)
-	l.instance.outputs.transmit(func() {
+	l.instance.outputs.transmitMessage(func() {
 		p.bufferEvent(l, func() {
 			l.opened = true
 			p.machine.HandleLegOpened(id, target.name)
@@ -198,7 +198,7 @@ func (p *proxy) getOpenLeg(id session.LegID) *leg {
 func (p *proxy) ClaimLeg(id session.LegID) {
 	l := p.getOpenLeg(id)
 	l.speculative = false
-	l.instance.inputs.transmit(func() { l.instance.evictable = false })
+	l.instance.inputs.transmitMessage(func() { l.instance.evictable = false })
 }
 
 func (p *proxy) RetainLeg(id session.LegID) { p.getOpenLeg(id).retained = true }
@@ -209,7 +209,7 @@ func (p *proxy) CloseLeg(id session.LegID) {
 	p.checker.checkClose(l)
 	l.closed = true
 	if l.instance != nil {
-		l.instance.inputs.transmit(func() { l.instance.closeConnection(errRevoked) })
+		l.instance.inputs.transmitMessage(func() { l.instance.closeConnection(errRevoked) })
 	}
 }
 
@@ -217,7 +217,7 @@ func (p *proxy) Send(id session.LegID, input protocol.Message) {
 	l := p.getOpenLeg(id)
 	p.traceMessage("send to", l, input)
 	p.checker.checkSend(l, input)
-	l.instance.inputs.transmit(func() {
+	l.instance.inputs.transmitMessage(func() {
 		l.instance.handleInput(input)
 		l.history.unsentSize -= input.Size()
 		p.reportEvent(func() { p.machine.HandleSent(id, input.Size()) })
@@ -230,7 +230,7 @@ func (p *proxy) Deliver(output protocol.Message) {
 	p.log.appendRecord()
 	p.log.notifyDurable(p.barrier, func() {
 		checkWrite()
-		p.attacker.outputs.transmit(func() {
+		p.attacker.outputs.transmitMessage(func() {
 			p.attacker.handleOutput(output)
 			p.checker.undeliveredSize -= output.Size()
 			p.reportEvent(func() { p.machine.HandleDelivered(output.Size()) })

@@ -78,7 +78,7 @@ func (w *world) newLink(peer *node) *link {
 	return &link{world: w, endpoints: [2]*node{&w.proxy.node, peer}}
 }
 
-func (l *link) transmit(receive func()) {
+func (l *link) transmitMessage(receive func()) {
 	l.queue = append(l.queue, receive)
 	l.world.scheduleAfter(l.world.drawDelay(), l.receiveNext)
 }

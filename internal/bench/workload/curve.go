@@ -36,7 +36,7 @@ func (c Curve) GetMaximum() float64 {
 	return maximum
 }
 
-func (c Curve) multiply(factor float64) {
+func (c Curve) scaleValues(factor float64) {
 	for index := range c {
 		c[index][1] *= factor
 	}

@@ -219,8 +219,8 @@ func (w *Workload) applyScale(scale float64) {
 		const roundingError = 1e-9 // 100 * 0.07 is above 7 in floating point.
 		return int(math.Ceil(float64(count)*scale - roundingError))
 	}
-	w.Sessions.multiply(scale)
-	w.Bulk.Mbps.multiply(scale)
+	w.Sessions.scaleValues(scale)
+	w.Bulk.Mbps.scaleValues(scale)
 	w.Sources.Count = max(scaleCount(w.Sources.Count), 1)
 	w.Decoys.Full = max(scaleCount(w.Decoys.Full), minimumFullCount)
 	for protocol, count := range w.Decoys.Cheap {

@@ -34,7 +34,7 @@ func (g *Gate) DetachWaiters() (release func()) {
 // HasWaiters reports whether an operation is blocked.
 func (g *Gate) HasWaiters() bool { return g.waiterCount.Load() > 0 }
 
-func (g *Gate) wait() {
+func (g *Gate) waitUntilOpen() {
 	if reopened := g.reopened.Load(); reopened != nil {
 		g.waiterCount.Add(1)
 		<-*reopened
@@ -58,11 +58,11 @@ type gatedConn struct {
 }
 
 func (c gatedConn) Read(buffer []byte) (int, error) {
-	defer c.gate.wait()
+	defer c.gate.waitUntilOpen()
 	return c.Conn.Read(buffer)
 }
 
 func (c gatedConn) Write(data []byte) (int, error) {
-	c.gate.wait()
+	c.gate.waitUntilOpen()
 	return c.Conn.Write(data)
 }

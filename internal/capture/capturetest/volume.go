@@ -184,7 +184,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *file) Sync() error {
-	f.volume.SyncGate.wait()
+	f.volume.SyncGate.waitUntilOpen()
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
 	f.volume.syncCount++

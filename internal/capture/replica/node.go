@@ -37,7 +37,7 @@ func (n *node) computeTimeToStall(timeout time.Duration, now time.Time) time.Dur
 	return min(timeout-min(lag, now.Sub(n.progressTime)), maxLagFactor*timeout-lag)
 }
 
-func (n *node) penalize(end time.Time) {
+func (n *node) extendPenalty(end time.Time) {
 	if end.After(n.penaltyEnd) {
 		n.penaltyEnd = end
 	}

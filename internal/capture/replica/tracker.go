@@ -150,7 +150,7 @@ func (t *Tracker[Batch]) Acknowledge(name string, syncedCount uint64, pressure u
 		sent.acknowledged = true
 		source.outstandingBytes -= sent.size
 		if latency := now.Sub(sent.sendTime); latency > 2*t.typicalLatency+slowMargin+sent.queueTime {
-			source.penalize(now.Add(min(penaltyFactor*latency, maxPenalty)))
+			source.extendPenalty(now.Add(min(penaltyFactor*latency, maxPenalty)))
 		}
 		if !sent.sendTime.Before(t.sampleTime) {
 			// The cap keeps one long pause from slowing the next failover.

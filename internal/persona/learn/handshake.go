@@ -95,7 +95,7 @@ func measureHandshakes(ctx context.Context, endpoint Endpoint, count int, latenc
 
 // measureHandshake tries one wrong password first, if endpoint has a password.
 func measureHandshake(ctx context.Context, endpoint Endpoint, latencies latencyTable) (version string, err error) {
-	conn, err := endpoint.dial(ctx)
+	conn, err := endpoint.dialServer(ctx)
 	if err != nil {
 		return "", err
 	}

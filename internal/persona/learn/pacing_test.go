@@ -35,7 +35,7 @@ func BenchmarkPacing(b *testing.B) {
 	for mode, run := range map[string]func(*probe.Client, string) probe.Reply{"exec": (*probe.Client).RunCommand, "terminal": (*probe.Client).TypeLine} {
 		b.Run(mode, func(b *testing.B) {
 			var timed timingConn
-			client, err := timed.openClient(b.Context(), (&service{ServiceReport: ServiceReport{Protocol: "ssh"}, openFull: open}).open)
+			client, err := timed.openClient(b.Context(), (&service{ServiceReport: ServiceReport{Protocol: "ssh"}, openFull: open}).openSession)
 			testenv.RequireNoError(b, err)
 			client.StartTerminal("dumb", 500)
 			static, adaptive, samples := pace.New(learned), pace.New(learned), map[string][]float64{}

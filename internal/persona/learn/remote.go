@@ -26,7 +26,7 @@ type Endpoint struct {
 	PrivateKey []byte
 }
 
-func (e Endpoint) dial(ctx context.Context) (net.Conn, error) {
+func (e Endpoint) dialServer(ctx context.Context) (net.Conn, error) {
 	return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", e.Address)
 }
 
@@ -63,12 +63,12 @@ func newRemoteOpener(ctx context.Context, endpoints map[string]Endpoint) Opener 
 	var shellMutex sync.Mutex
 	connect := func(binding protocol.Binding) (protocol.Conn, error) {
 		endpoint := endpoints[binding.Protocol]
-		socket, err := endpoint.dial(ctx)
+		socket, err := endpoint.dialServer(ctx)
 		if err != nil {
 			return nil, err
 		}
 		return protocols[binding.Protocol].Connect(ctx, socket, protocol.Server{
-			Binding: binding, User: endpoint.User, Password: endpoint.Password, PrivateKey: endpoint.PrivateKey, Dial: endpoint.dial,
+			Binding: binding, User: endpoint.User, Password: endpoint.Password, PrivateKey: endpoint.PrivateKey, Dial: endpoint.dialServer,
 		})
 	}
 	return func(binding protocol.Binding) (protocol.Conn, error) {

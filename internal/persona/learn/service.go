@@ -48,7 +48,7 @@ type service struct {
 	bootTime time.Time
 }
 
-func (s *service) open(binding protocol.Binding) (protocol.Conn, error) {
+func (s *service) openSession(binding protocol.Binding) (protocol.Conn, error) {
 	return s.openFull(s.completeBinding(binding))
 }
 
@@ -59,7 +59,7 @@ func (s *service) createEmulator() (decoy.Emulator, error) {
 // learnByReplay runs the protocol's probes twice. The first run configures the
 // emulator, which must then reproduce the second.
 func (s *service) learnByReplay(ctx context.Context) (err error) {
-	if s.values, err = s.emulator.Learn(ctx, s.open); err != nil {
+	if s.values, err = s.emulator.Learn(ctx, s.openSession); err != nil {
 		return err
 	}
 	var mutex sync.Mutex

@@ -36,7 +36,7 @@ func (s *service) learnShell(ctx context.Context) (err error) {
 	if err := s.detectFixedIdentity(ctx); err != nil {
 		return err
 	}
-	if s.values, err = s.emulator.Learn(ctx, s.open); err != nil {
+	if s.values, err = s.emulator.Learn(ctx, s.openSession); err != nil {
 		return err
 	}
 	s.VolatileKeys = slices.DeleteFunc(slices.Sorted(maps.Keys(s.values)), func(key string) bool { return !profile.HasFields(s.values[key]) })
@@ -64,7 +64,7 @@ func (s *service) learnShell(ctx context.Context) (err error) {
 
 func (s *service) detectFixedIdentity(ctx context.Context) error {
 	binding := s.completeBinding(protocol.Binding{Login: protocol.Login{User: "root"}})
-	client, err := probe.Open(ctx, s.open, binding)
+	client, err := probe.Open(ctx, s.openSession, binding)
 	if err != nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func (s *service) checkShell(ctx context.Context, emulator decoy.Emulator, user,
 	if err != nil {
 		return nil, err
 	}
-	full, err := probe.Open(ctx, s.open, binding)
+	full, err := probe.Open(ctx, s.openSession, binding)
 	if err != nil {
 		return nil, errors.Join(err, cheap.Close())
 	}

@@ -51,7 +51,7 @@ func (c *timingConn) Read() (protocol.Message, error) {
 // measureShell records the latencies of commands, keystrokes and channel starts.
 func (s *service) measureShell(ctx context.Context) error {
 	var timed timingConn
-	client, err := timed.openClient(ctx, s.open)
+	client, err := timed.openClient(ctx, s.openSession)
 	if err != nil {
 		return err
 	}
