@@ -89,7 +89,8 @@ func tabulateServices(services []lab.Service) [][]any {
 }
 
 func newLabExecCommand(directory *string) *cobra.Command {
-	return &cobra.Command{
+	var asRoot bool
+	command := &cobra.Command{
 		Use:   "exec NAMESPACE -- COMMAND...",
 		Short: "Run a command in one of the lab's network namespaces",
 		Long: "Run a command in one of the lab's network namespaces: attacker, internet, operator, or a node's name.\n" +
@@ -101,9 +102,12 @@ func newLabExecCommand(directory *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return running.Exec(arguments[0], arguments[1:])
+			// As root of a rootless lab, ssh would read /root and not the user's home directory.
+			return running.Exec(arguments[0], arguments[1:], arguments[0] == lab.AttackerNamespace && !asRoot)
 		},
 	}
+	command.Flags().BoolVar(&asRoot, "as-root", false, "in a rootless lab, be the lab's root in the attacker namespace too, as raw sockets require")
+	return command
 }
 
 func newLabFaultCommand(directory *string) *cobra.Command {

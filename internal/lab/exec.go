@@ -55,16 +55,18 @@ func (l *Lab) OpenNamespace(name string) (*os.File, error) {
 	return file, err
 }
 
-// Command returns a command that runs argv in a network namespace of the lab.
-// The started process is the program itself, not a wrapper.
+// Command returns a command that runs argv in a network namespace of the lab, as
+// the lab's root. The started process is the program itself, not a wrapper.
 func (l *Lab) Command(namespaceName string, argv ...string) *exec.Cmd {
 	binary := fmt.Sprintf("/proc/%d/exe", l.supervisorPID)
-	return exec.Command(binary, append([]string{"lab", "exec", "--dir", l.Directory, namespaceName, "--"}, argv...)...)
+	return exec.Command(binary, append([]string{"lab", "exec", "--as-root", "--dir", l.Directory, namespaceName, "--"}, argv...)...)
 }
 
 // Exec replaces the calling process with argv, in a network namespace of the
 // lab. The program keeps the terminal, the files and the working directory.
-func (l *Lab) Exec(namespaceName string, argv []string) error {
+// In a rootless lab it is root of the lab's user namespace. With keepUserID it
+// instead has the caller's user ID and no capabilities.
+func (l *Lab) Exec(namespaceName string, argv []string, keepUserID bool) error {
 	target, err := l.OpenNamespace(namespaceName)
 	if err != nil {
 		return err
@@ -73,8 +75,7 @@ func (l *Lab) Exec(namespaceName string, argv []string) error {
 	runtime.LockOSThread()
 	switch err := unix.Setns(int(target.Fd()), unix.CLONE_NEWNET); {
 	case errors.Is(err, unix.EPERM):
-		if namespaceName == AttackerNamespace {
-			// The user is root inside a rootless lab, and ssh would look in /root.
+		if keepUserID {
 			argv = append([]string{"unshare", fmt.Sprint("--map-user=", os.Geteuid()), fmt.Sprint("--map-group=", os.Getegid()), "--"}, argv...)
 		}
 		// The lab's user namespace must be joined first, which the kernel allows
