@@ -31,7 +31,7 @@ type deploymentFlags struct {
 // command runs in the lab's operator namespace, where it reaches the nodes.
 func addDeploymentFlags(command *cobra.Command) *deploymentFlags {
 	flags := &deploymentFlags{}
-	command.Flags().StringVar(&flags.directory, "dir", "", "`directory` of a lab")
+	command.Flags().StringVar(&flags.directory, "dir", "", "`directory` of a lab, or of "+config.FileName)
 	command.Flags().StringVar(&flags.configPath, "config", "", "deployment `file` (default \""+config.FileName+"\")")
 	command.MarkFlagsMutuallyExclusive("dir", "config")
 	command.PreRunE = func(*cobra.Command, []string) error { return flags.enterLab() }
@@ -50,7 +50,7 @@ func (f *deploymentFlags) enterLab() error {
 	if err != nil {
 		return err
 	}
-	return running.Exec(lab.OperatorNamespace, append([]string{binary}, os.Args[1:]...))
+	return running.Exec(lab.OperatorNamespace, append([]string{binary}, os.Args[1:]...), false)
 }
 
 func (f *deploymentFlags) getConfigPath() string {
@@ -58,6 +58,9 @@ func (f *deploymentFlags) getConfigPath() string {
 }
 
 func (f *deploymentFlags) loadDeployment() (*config.Deployment, error) {
+	if _, err := os.Stat(f.getConfigPath()); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s does not exist: name a lab with --dir, or a deployment file with --config", f.getConfigPath())
+	}
 	return config.Load(f.getConfigPath())
 }
 

@@ -18,5 +18,17 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(newCaptureCommand(), newSessionsCommand(), newExportCommand(), newConsoleCommand())
 	root.AddCommand(newProxyCommand())
 	root.AddCommand(newAgentCommand(), newDecoyCommand(), newDoctorCommand(), newEgressCommand())
+	for _, command := range root.Commands() {
+		if !command.Runnable() {
+			rejectUnknownSubcommands(command)
+		}
+	}
 	return root
+}
+
+// rejectUnknownSubcommands makes a mistyped subcommand of group an error. Cobra
+// validates arguments only for runnable commands, and otherwise exits with 0.
+func rejectUnknownSubcommands(group *cobra.Command) {
+	group.Args = cobra.NoArgs
+	group.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
 }
