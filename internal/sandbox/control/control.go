@@ -203,7 +203,8 @@ func ServeStdin(handle Handler) {
 	if err == nil {
 		err = conn.serve(handle)
 	}
-	if errors.Is(err, io.EOF) {
+	// EPIPE and ECONNRESET mean that the peer closed before it read a reply.
+	if errors.Is(err, io.EOF) || errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) {
 		unix.Exit(0)
 	}
 	fmt.Fprintln(os.Stderr, "serve sandbox control socket:", err)
