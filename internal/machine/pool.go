@@ -21,8 +21,8 @@ const (
 	shrinkInterval = 15 * time.Second
 )
 
-// startFunc starts a slot. isRefill means that no session waits for it.
-type startFunc[Slot any] func(ctx context.Context, isRefill bool) (Slot, error)
+// startFunc starts a slot. isBackground means that it may run at low priority.
+type startFunc[Slot any] func(ctx context.Context, isBackground bool) (Slot, error)
 
 // warmPool keeps unused slots ready. A slot never returns to it. It grows by one
 // slot for each take that finds it at most half full, and shrinks by not
@@ -73,7 +73,9 @@ func (p *warmPool[Slot]) refill(ctx context.Context) {
 		if !sleep.For(ctx, time.Until(startTime)) {
 			return
 		}
-		if slot, err := p.start(ctx, true); err == nil {
+		// On a saturated host a background start is so slow that the pool would
+		// drain, so only a pool that has not had to grow uses one.
+		if slot, err := p.start(ctx, p.hasSpareSlots()); err == nil {
 			p.ready <- slot
 		} else if ctx.Err() == nil {
 			slog.Error("cannot start a slot", "error", err)
@@ -94,6 +96,12 @@ func (p *warmPool[Slot]) take(ctx context.Context) (Slot, error) {
 	default:
 		return p.start(ctx, false)
 	}
+}
+
+func (p *warmPool[Slot]) hasSpareSlots() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.size == p.minSize && 2*len(p.ready) >= p.size
 }
 
 func (p *warmPool[Slot]) growIfLow() {

@@ -66,8 +66,8 @@ func TestPoolGrowsWithBurstsAndShrinksAfterwards(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const minSize, maxSize, burstSize = 2, 16, 12
 		var liveCount, missCount atomic.Int32
-		pool, err := newWarmPool(minSize, maxSize, func(_ context.Context, isRefill bool) (*countedSlot, error) {
-			if isRefill {
+		pool, err := newWarmPool(minSize, maxSize, func(ctx context.Context, _ bool) (*countedSlot, error) {
+			if isRefill := ctx != t.Context(); isRefill {
 				time.Sleep(10 * time.Millisecond)
 			} else {
 				missCount.Add(1)

@@ -62,9 +62,9 @@ func startSandboxService(options Options, server *daemon, adapter protocol.Adapt
 			poolSize, growthFactor = (poolSize+3)/4, serverGrowthFactor
 		}
 	}
-	if s.pool, err = newWarmPool(poolSize, poolSize*growthFactor, func(ctx context.Context, isRefill bool) (*sandboxSlot, error) {
+	if s.pool, err = newWarmPool(poolSize, poolSize*growthFactor, func(ctx context.Context, isBackground bool) (*sandboxSlot, error) {
 		slotOptions := s.options
-		slotOptions.Background = isRefill
+		slotOptions.Background = isBackground
 		return s.startSlot(ctx, slotOptions)
 	}); err != nil {
 		return nil, err
