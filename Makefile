@@ -8,10 +8,18 @@ DEB ?= $(BIN)
 # Process 1 of each sandbox, which decoysplice embeds.
 GUEST := internal/sandbox/standalone/standalone.bin
 
-.PHONY: build install deb demo test lint fuzz clean
+# Packages that are tested at once, and parallel tests in each. A lab is about 20
+# processes, so the default of one per core overloads any machine.
+TEST_JOBS ?= $(shell expr 2 + $$(nproc) / 16)
+GO_TEST := go test -timeout 40m -p $(TEST_JOBS) -parallel $(TEST_JOBS)
+RACE_PACKAGES := $(patsubst %,./internal/%/...,agent capture control hrtimer link pace pool)
 
-build:
-	go build -trimpath -buildvcs=false -ldflags '-s -w' -o $(GUEST) ./internal/sandbox/standalone
+.PHONY: guest build install deb demo test test-requirements test-unit test-lab test-race lint fuzz clean
+
+guest:
+	go build -trimpath -tags '' -buildvcs=false -ldflags '-s -w' -o $(GUEST) ./internal/sandbox/standalone
+
+build: guest
 	go build -trimpath -tags embedguest -ldflags '-X decoysplice/internal/release.version=$(VERSION)' -o $(BIN)/ ./cmd/...
 
 # Does not rebuild, so that `make && sudo make install` needs no Go for root.
@@ -35,14 +43,30 @@ demo: build
 	@scripts/install-packages lab
 	@scripts/demo
 
-test:
+test: test-unit test-lab
+
+test-requirements:
 	scripts/install-packages test
 	-npm ci --prefix test/e2e/testdata --silent
-	go test -timeout 40m ./...
 
-lint:
-	go vet ./...
+test-unit: test-requirements
+	$(GO_TEST) ./cmd/... ./internal/...
+
+# GOFLAGS also applies to the executables that these tests build.
+test-lab: test-requirements guest
+	GOFLAGS="$$(go env GOFLAGS) -tags=embedguest" $(GO_TEST) ./test/...
+
+test-race: test-requirements
+	CGO_ENABLED=1 $(GO_TEST) -race $(RACE_PACKAGES)
+
+# The *.sh files run under bash -e, so a failed cd (SC2164) ends them.
+lint: guest
+	scripts/install-packages lint
+	go vet -tags embedguest ./...
 	go tool -modfile tools/go.mod golangci-lint run ./...
+	shellcheck .ci/run scripts/* deploy/debian/postinst
+	shellcheck --shell=bash --severity=warning --exclude=SC2164 $$(git ls-files '*.sh')
+	pyflakes3 $$(git ls-files '*.py')
 
 # Runs every fuzz target for FUZZ_TIME.
 FUZZ_TIME ?= 10m

@@ -18,6 +18,8 @@ const escalatingCommand = "touch /tmp/trigger; chmod +x /tmp/trigger"
 func runWithEachServer(t *testing.T, options lab.Options, test func(*testing.T, *cluster)) {
 	for name, isReal := range map[string]bool{"stand-in": false, "real": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := options
 			options.Real = isReal
 			test(t, startCluster(t, options))
 		})
