@@ -20,6 +20,8 @@ const Never = time.Duration(math.MaxInt64)
 const (
 	// sendWindow bounds the bytes queued for one leg or for the attacker.
 	sendWindow = 256 << 10
+	// deferralLimit bounds how long followers wait for a write to the attacker.
+	deferralLimit = 20 * time.Millisecond
 	// closeTimeout bounds the wait for replies after the attacker's half-close,
 	// and for a follower that must catch up before its slot is retained.
 	closeTimeout = 10 * time.Second
@@ -77,13 +79,23 @@ func New(options Options) *Machine {
 // which it must be called again if no event arrives.
 func (m *Machine) Advance(now time.Duration) time.Duration {
 	m.now = now
+	undeliveredSize := m.undeliveredSize
 	for m.changed = true; m.changed && !m.finished; {
 		m.changed, m.deadline = false, Never
-		m.replayFollowers()
+		// Followers verify a reply after HandleDelivered, or their number would
+		// show in its latency.
+		hasReplied := m.undeliveredSize > undeliveredSize
+		if hasReplied {
+			m.isDue(m.now + deferralLimit)
+		} else {
+			m.replayFollowers()
+		}
 		m.advanceHandoff()
 		if m.closeReason == "" {
 			m.advanceFailover()
-			m.manageVoters() // before a new entry makes every voter look late
+			if !hasReplied {
+				m.manageVoters() // before a new entry makes every voter look late
+			}
 			m.dispatchInputs()
 			m.dispatchOutOfBandInputs()
 			m.decideVotes()

@@ -56,7 +56,9 @@ func TestVoteFallsBackWhenEveryReplyHasGiveaway(t *testing.T) {
 		h.openLeg(id)
 		h.sendReply(id, "giveaway")
 	}
-	h.expectEffects("send 3 risky", "send 4 risky", "deliver giveaway", "close 1", "close 2")
+	h.expectEffects("send 3 risky", "send 4 risky", "deliver giveaway")
+	h.advanceClock(deferralLimit)
+	h.expectEffects("close 1", "close 2")
 }
 
 func TestVoteFallsBackAtDeadline(t *testing.T) {
