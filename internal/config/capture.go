@@ -4,7 +4,8 @@ package config
 type Capture struct {
 	Node `yaml:",inline"`
 	// RepairMiBPerSecond limits the node's repair traffic, and ScrubMiBPerSecond
-	// its background reads. Zero selects the default.
+	// its background reads. Zero selects the default, which for repair is a rate
+	// that adapts to the load.
 	RepairMiBPerSecond uint32 `yaml:"repair_mib_per_second,omitempty"`
 	ScrubMiBPerSecond  uint32 `yaml:"scrub_mib_per_second,omitempty"`
 	// SlowdownFreeMiB is the free space below which the heaviest sources are

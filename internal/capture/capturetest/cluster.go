@@ -33,6 +33,8 @@ type Options struct {
 	MaintenanceInterval time.Duration
 	// SealInterval is as in store.Options.
 	SealInterval time.Duration
+	// RepairMiBPerSecond is as in config.Capture.
+	RepairMiBPerSecond uint32
 	// OnDisk stores each node's data in a temporary directory instead of its Volume.
 	OnDisk bool
 }
@@ -79,6 +81,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 func (c *Cluster) AddNode(machine string) *Node {
 	added := &Node{Volume: NewVolume(), cluster: c}
 	added.Name, added.Machine = fmt.Sprintf("capture-%d", len(c.Nodes)), machine
+	added.RepairMiBPerSecond = c.options.RepairMiBPerSecond
 	// On a loopback address of its own, the node finds its port free after a restart.
 	address := netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](254), rand.N[byte](255), 1 + rand.N[byte](254)})
 	added.Address = netip.AddrPortFrom(address, 0)

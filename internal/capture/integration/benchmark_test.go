@@ -2,6 +2,7 @@ package integration
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/capture/capturetest"
+	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/protocol"
 )
@@ -39,6 +41,14 @@ func reportCosts(b *testing.B, w *writer.Writer, startCPUTime time.Duration) {
 	statistics := w.GetStatistics()
 	b.ReportMetric(float64(statistics.SentBytes)/float64(statistics.DurableBytes), "copies")
 	b.ReportMetric(float64((measureCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-us/op")
+}
+
+func reportLatencies(b *testing.B, latencies []time.Duration) {
+	count := len(latencies)
+	slices.Sort(latencies)
+	for unit, index := range map[string]int{"p50-ms": count / 2, "p99-ms": count * 99 / 100, "max-ms": count - 1} {
+		b.ReportMetric(latencies[index].Seconds()*1000, unit)
+	}
 }
 
 // BenchmarkExchange measures the time from an input's scheduled start to its
@@ -81,10 +91,7 @@ func BenchmarkExchange(b *testing.B) {
 				})
 			}
 			exchanges.Wait()
-			slices.Sort(latencies)
-			for unit, index := range map[string]int{"p50-ms": b.N / 2, "p99-ms": b.N * 99 / 100, "max-ms": b.N - 1} {
-				b.ReportMetric(latencies[index].Seconds()*1000, unit)
-			}
+			reportLatencies(b, latencies)
 			reportCosts(b, w, startCPUTime)
 		})
 	}
@@ -117,4 +124,55 @@ func BenchmarkUpload(b *testing.B) {
 	}
 	b.StopTimer()
 	reportCosts(b, w, startCPUTime)
+}
+
+// BenchmarkRepair stores one MiB for each iteration, erases a disk, and measures
+// the repair and the exchanges that run beside it, with 41 MB/s of uploads.
+func BenchmarkRepair(b *testing.B) {
+	for _, mibPerSecond := range []uint32{16, 0} {
+		b.Run(fmt.Sprint("limit=", mibPerSecond), func(b *testing.B) {
+			cluster := capturetest.StartCluster(b, capturetest.Options{Machines: []string{"a", "b", "c"}, OnDisk: true, RepairMiBPerSecond: mibPerSecond})
+			w, erased := cluster.NewWriter("proxy"), cluster.Nodes[0]
+			uploader, chunk := openSession(w), make([]byte, chunkSize)
+			for index := 0; index < b.N<<20/chunkSize && uploader.WaitCapacity(b.Context()) == nil; index++ {
+				uploader.AppendWire(chunk)
+			}
+			lostBytes := erased.RequestStatus(transport.OperationStatus).StoredBytes
+			erased.Stop()
+			erased.Directory = b.TempDir()
+			erased.Start()
+
+			var background sync.WaitGroup
+			var latencies []time.Duration
+			ctx, cancel := context.WithCancel(b.Context())
+			background.Go(func() { uploadChunks(ctx, uploader, 800*time.Microsecond) })
+			background.Go(func() { latencies = timeKeystrokes(ctx, w) })
+			start := time.Now()
+			erased.WaitForCatchUp()
+			b.ReportMetric(time.Since(start).Seconds(), "repair-s")
+			b.ReportMetric(float64(lostBytes)/1e6, "lost-MB")
+			cancel()
+			background.Wait()
+			reportLatencies(b, latencies)
+		})
+	}
+}
+
+// timeKeystrokes sends one keystroke a millisecond in an open loop, until ctx ends.
+func timeKeystrokes(ctx context.Context, w *writer.Writer) (latencies []time.Duration) {
+	var mutex sync.Mutex
+	var pending sync.WaitGroup
+	for scheduled := time.Now(); ctx.Err() == nil; scheduled = scheduled.Add(time.Millisecond) {
+		sleepUntil(scheduled)
+		attacker := openSession(w)
+		pending.Add(1)
+		attacker.NotifyDurable(attacker.appendRecord(keystrokeSize), func() {
+			defer pending.Done()
+			mutex.Lock()
+			defer mutex.Unlock()
+			latencies = append(latencies, time.Since(scheduled))
+		})
+	}
+	pending.Wait()
+	return latencies
 }

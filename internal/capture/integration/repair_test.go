@@ -80,7 +80,7 @@ func TestStaleDiskDoesNotAnswerUntilCaughtUp(t *testing.T) {
 			cluster.Nodes[2].Start()
 
 			time.Sleep(observationPeriod)
-			err := cluster.NewReader().Read(t.Context(), record.Filter{}, func(reader.Entry) error { return nil })
+			err := readWholeLog(t, cluster)
 			if !errors.Is(err, reader.ErrIncomplete) || stale.RequestStatus(transport.OperationStatus).CaughtUp {
 				t.Fatalf("the stale node answers while the only other copy is offline; read error is %v", err)
 			}
@@ -88,6 +88,42 @@ func TestStaleDiskDoesNotAnswerUntilCaughtUp(t *testing.T) {
 			stale.WaitForCatchUp()
 			attacker.requireTwoCopies(t, cluster.NewReader())
 		})
+	}
+}
+
+func readWholeLog(t *testing.T, cluster *capturetest.Cluster) error {
+	return cluster.NewReader().Read(t.Context(), record.Filter{}, func(reader.Entry) error { return nil })
+}
+
+func TestRemovalOfADestroyedNodeEndsTheCatchUp(t *testing.T) {
+	cluster := startCluster(t, fastRepair, "a", "b", "c")
+	attacker, restarted, destroyed := openSession(cluster.NewWriter("proxy")), cluster.Nodes[0], cluster.Nodes[2]
+	attacker.writeExchanges(t, 10)
+	destroyed.Stop()
+	restarted.Stop()
+	restarted.Start()
+	testenv.WaitUntil(t, "the error names the node to remove", func() bool {
+		err := readWholeLog(t, cluster)
+		return errors.Is(err, reader.ErrIncomplete) && strings.Contains(err.Error(), `compare its disk with ["`+destroyed.Name)
+	})
+	cluster.Nodes = cluster.Nodes[:2]
+	cluster.AnnounceNodes()
+	if attacker.countMachines(t, cluster.NewReader()) == 0 {
+		t.Error("the session is not whole after the removal")
+	}
+	restarted.WaitForCatchUp()
+}
+
+func TestRemovalBeforeRepairDoesNotHideMissingRecords(t *testing.T) {
+	cluster := startCluster(t, fastRepair, "a", "b")
+	openSession(cluster.NewWriter("proxy")).writeExchanges(t, 10)
+	cluster.AddNode("c").WaitForCatchUp()
+	cluster.Nodes[0].Stop()
+	cluster.Nodes[1].Stop()
+	cluster.Nodes = cluster.Nodes[1:]
+	cluster.AnnounceNodes()
+	if err := readWholeLog(t, cluster); !errors.Is(err, reader.ErrIncomplete) {
+		t.Errorf("a read without either copy returned %v, expected %v", err, reader.ErrIncomplete)
 	}
 }
 
@@ -175,6 +211,8 @@ func TestNodeRefusesInvalidRequests(t *testing.T) {
 		{role: pki.RoleAnalyst, node: actual, request: transport.Request{Operation: transport.OperationAppend}, expected: "may not call"},
 		{role: pki.RoleAnalyst, node: actual, request: transport.Request{Operation: transport.OperationRetire}, expected: "may not call"},
 		{role: pki.RoleProxy, node: actual, request: transport.Request{Operation: transport.OperationScan}, expected: "may not call"},
+		{role: pki.RoleProxy, node: actual, request: transport.Request{Operation: transport.OperationAdopt}, expected: "may not call"},
+		{role: pki.RoleCapture, node: actual, request: transport.Request{Operation: transport.OperationAdopt}, expected: "needs storage.archive"},
 		{role: pki.RoleAgent, node: actual, request: transport.Request{Operation: transport.OperationScan}, expected: "may not call"},
 		{role: pki.RoleProxy, node: actual, request: transport.Request{Operation: transport.OperationAppend, Lane: 9}, expected: "lane is 9"},
 		{role: pki.RoleProxy, node: misplaced, request: transport.Request{Operation: transport.OperationAppend}, expected: `on machine "a"`},

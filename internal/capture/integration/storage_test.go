@@ -9,7 +9,6 @@ import (
 
 	"decoysplice/internal/capture/capturetest"
 	"decoysplice/internal/capture/reader"
-	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/config"
 	"decoysplice/internal/testenv"
@@ -137,7 +136,7 @@ func TestFailingArchiveLosesNothingAndIsReported(t *testing.T) {
 	bucket.RefusesRequests.Store(false)
 	waitForNoLocalSegments(t, cluster.Nodes...)
 	bucket.RefusesRequests.Store(true)
-	if err := cluster.NewReader().Read(t.Context(), record.Filter{}, func(reader.Entry) error { return nil }); !errors.Is(err, reader.ErrIncomplete) {
+	if err := readWholeLog(t, cluster); !errors.Is(err, reader.ErrIncomplete) {
 		t.Errorf("a read without the archive returned %v, expected %v", err, reader.ErrIncomplete)
 	}
 	recent := openSession(cluster.NewWriter("second-proxy"))
@@ -172,4 +171,22 @@ func TestRepairRestoresOnlyUnexpiredSegments(t *testing.T) {
 	second.Volume = capturetest.NewVolume()
 	second.Start()
 	recent.waitForTwoCopies(t, cluster.NewReader())
+}
+
+func TestArchivedSegmentOutlivesItsNodeAndTheOtherCopy(t *testing.T) {
+	bucket := capturetest.StartBucket(t, nil)
+	cluster := startSealingCluster(t, "a", "b")
+	attacker, evicting, erased := writeSealedSession(t, cluster), cluster.Nodes[0], cluster.Nodes[1]
+	setStorage(config.Storage{Archive: &bucket.Settings}, evicting)
+	waitForNoLocalSegments(t, evicting)
+
+	erased.Stop()
+	erased.Volume = capturetest.NewVolume()
+	retaining := bucket.Settings
+	retaining.LocalRetention = time.Hour
+	requireNoRepair(t, config.Storage{Archive: &retaining}, erased)
+	evicting.Stop()
+	if attacker.countMachines(t, cluster.NewReader()) == 0 {
+		t.Error("the session is not whole while the node that archived it is down")
+	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 
@@ -15,26 +16,46 @@ import (
 //
 // A node cannot tell an old or empty disk from a current one. After a start,
 // and after it finds damage, it therefore waits until no other node can still
-// rely on a copy that it has lost.
+// rely on a copy that it has lost. It does the same for a removed node, which
+// readers no longer count as missing.
 func (n *Node) trackCatchUp(ctx context.Context) {
 	for running := true; running; running = sleep.For(ctx, n.options.RepairInterval) {
-		if status := n.getStatus(); !status.CaughtUp && n.hasAdoptedArchive() && n.awaitCleanPasses(ctx) {
-			n.caughtUpCorruptCount.Store(&status.CorruptCount)
+		if lossCount := n.countLosses(); !n.getStatus().CaughtUp && n.hasAdoptedArchive() && n.awaitCleanPasses(ctx) {
+			n.caughtUpLossCount.Store(&lossCount)
 			slog.Info("caught up with the other capture nodes")
 		}
 	}
 }
 
+// countLosses grows with each event after which a batch may lack a copy.
+func (n *Node) countLosses() uint64 { return n.store.GetStatus().CorruptCount + n.removalCount.Load() }
+
+// describeCatchUp says what a node that has not caught up is waiting for.
+func (n *Node) describeCatchUp() string {
+	if names := n.unreachablePeers.Load(); names != nil && len(*names) > 0 {
+		return fmt.Sprintf("it cannot compare its disk with %q; start them, or delete destroyed nodes from the deployment and run `decoysplice config apply`", *names)
+	}
+	if !n.hasAdoptedArchive() {
+		return "it has not read the archive's indexes"
+	}
+	return "repair has not confirmed two copies of each batch"
+}
+
 // awaitCleanPasses waits until each peer is empty, or has had a clean repair
 // pass that started after the call. It returns false if ctx ends first.
+//
+// An unreachable peer is never skipped: it may hold the only copy of a batch
+// that this node has lost, and no third node would know of that batch.
 func (n *Node) awaitCleanPasses(ctx context.Context) bool {
 	firstSeen := make(map[config.Node]transport.Status)
 	confirmed := make(map[config.Node]bool)
 	for running := true; running; running = sleep.For(ctx, n.options.RepairInterval/4) {
 		waiting := slices.DeleteFunc(n.listPeers(), func(peer config.Node) bool { return confirmed[peer] })
 		remainingCount := len(waiting)
+		var unreachable []string
 		for _, reply := range transport.CollectStatuses(ctx, n.clientTLS, waiting, record.BatchSet{}) {
 			if reply.Err != nil {
+				unreachable = append(unreachable, reply.Node.Name)
 				continue
 			}
 			if firstSeen[reply.Node].Incarnation != reply.Incarnation {
@@ -45,7 +66,7 @@ func (n *Node) awaitCleanPasses(ctx context.Context) bool {
 				remainingCount--
 			}
 		}
-		if remainingCount == 0 {
+		if n.unreachablePeers.Store(&unreachable); remainingCount == 0 {
 			return true
 		}
 	}

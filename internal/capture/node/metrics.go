@@ -19,7 +19,7 @@ func (n *Node) RegisterMetrics(m *monitor.Monitor) {
 	m.AddCounter("storage_failures_total", "Failed passes of compression, archiving or retention.", func() float64 { return float64(n.storageFailureCount.Load()) })
 	m.SetReadinessCheck(func() error {
 		if status := n.getStatus(); !status.CaughtUp {
-			return fmt.Errorf("the node is %s", status.DescribeState())
+			return fmt.Errorf("the node is %s: %s", status.DescribeState(), n.describeCatchUp())
 		}
 		return n.store.CheckWritable(record.Bulk)
 	})

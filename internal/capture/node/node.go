@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,12 +24,11 @@ import (
 )
 
 const (
-	defaultRepairMiBPerSecond = 16
-	defaultScrubMiBPerSecond  = 8
-	defaultRepairInterval     = time.Second
-	defaultScrubInterval      = time.Hour
-	defaultStorageInterval    = 10 * time.Second
-	throttleBurst             = 256 << 10
+	defaultScrubMiBPerSecond = 8
+	defaultRepairInterval    = time.Second
+	defaultScrubInterval     = time.Hour
+	defaultStorageInterval   = 10 * time.Second
+	throttleBurst            = 256 << 10
 )
 
 // Options configures a Node.
@@ -56,9 +56,13 @@ type Node struct {
 	adopted             atomic.Pointer[assignment]
 	storageFailureCount atomic.Uint64
 
-	// caughtUpCorruptCount is the store's CorruptCount when the last completed
+	// removalCount counts the calls of SetNodes that removed a node.
+	removalCount atomic.Uint64
+	// caughtUpLossCount is the result of countLosses when the last completed
 	// catch-up began. It is nil before the first.
-	caughtUpCorruptCount atomic.Pointer[uint64]
+	caughtUpLossCount atomic.Pointer[uint64]
+	// unreachablePeers names those for which the catch-up is waiting.
+	unreachablePeers atomic.Pointer[[]string]
 	// These are as in transport.Status.
 	drained                                      atomic.Bool
 	startedPass, cleanPass, underReplicatedCount atomic.Uint64
@@ -93,7 +97,12 @@ func Open(options Options) (*Node, error) {
 // SetNodes replaces the list of all capture nodes.
 func (n *Node) SetNodes(nodes []config.Capture) {
 	ring := replica.NewRing(nodes)
-	n.ring.Store(&ring)
+	isRemoved := func(previous config.Node) bool {
+		return !slices.ContainsFunc(ring, func(listed config.Node) bool { return listed.Name == previous.Name })
+	}
+	if previous := n.ring.Swap(&ring); previous != nil && slices.ContainsFunc(*previous, isRemoved) {
+		n.removalCount.Add(1)
+	}
 }
 
 // Serve runs the node on listener until ctx ends, and then closes both.
@@ -115,10 +124,10 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 }
 
 func (n *Node) getStatus() transport.Status {
-	stored, caughtUpCorruptCount := n.store.GetStatus(), n.caughtUpCorruptCount.Load()
+	stored, caughtUpLossCount := n.store.GetStatus(), n.caughtUpLossCount.Load()
 	return transport.Status{
 		Incarnation:          n.incarnation,
-		CaughtUp:             caughtUpCorruptCount != nil && *caughtUpCorruptCount == stored.CorruptCount && n.hasAdoptedArchive(),
+		CaughtUp:             caughtUpLossCount != nil && *caughtUpLossCount == n.countLosses() && n.hasAdoptedArchive(),
 		Retiring:             stored.Retiring,
 		Drained:              n.drained.Load(),
 		StartedPass:          n.startedPass.Load(),

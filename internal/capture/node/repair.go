@@ -1,34 +1,21 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"log/slog"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/replica"
-	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/config"
 	"decoysplice/internal/sleep"
 )
 
-const (
-	// outageIntervalCount is how many repair intervals a witness may be
-	// unreachable before its copies are replaced. It lets a restart pass.
-	outageIntervalCount = 5
-	// maxCopyDuration ends a pass, so that the next sees nodes that have returned.
-	maxCopyDuration = 10 * time.Second
-	// copyWindowSize is the most repair data that awaits acknowledgement.
-	copyWindowSize = 256 << 10
-)
-
-var errCopyTimeout = errors.New("the repair pass has used its time")
+// outageIntervalCount is how many repair intervals a witness may be
+// unreachable before its copies are replaced. It lets a restart pass.
+const outageIntervalCount = 5
 
 // repairer keeps each of a node's batches on another machine. It compares
 // holdings and ignores how a copy went missing, so one mechanism covers dead
@@ -56,13 +43,12 @@ func newRepairer(node *Node) *repairer {
 }
 
 func (r *repairer) run(ctx context.Context) {
-	throttle := newThrottle(ctx, cmp.Or(r.node.options.Self.RepairMiBPerSecond, defaultRepairMiBPerSecond))
 	for running := true; running; running = sleep.For(ctx, r.node.options.RepairInterval) {
-		r.runPass(ctx, throttle)
+		r.runPass(ctx)
 	}
 }
 
-func (r *repairer) runPass(ctx context.Context, throttle func(int) error) {
+func (r *repairer) runPass(ctx context.Context) {
 	n := r.node
 	pass := n.startedPass.Add(1)
 	peers := n.listPeers()
@@ -72,13 +58,13 @@ func (r *repairer) runPass(ctx context.Context, throttle func(int) error) {
 	var result census
 	var clean bool
 	if n.store.GetStatus().Retiring {
-		result = n.takeCensus(ctx, peers, n.store.SelectLocal(n.store.GetInventory()), true)
+		result = n.takeCensus(ctx, peers, n.store.SelectServed(n.store.GetInventory()), true)
 		clean = result.missing.IsEmpty()
 		n.drained.Store(clean)
 	} else {
 		peers = slices.DeleteFunc(peers, func(peer config.Node) bool { return peer.Machine == n.options.Self.Machine })
 		reachable := r.checkWitnesses(ctx, peers)
-		result = n.takeCensus(ctx, peers, n.store.SelectLocal(r.unconfirmed), false)
+		result = n.takeCensus(ctx, peers, n.store.SelectServed(r.unconfirmed), false)
 		r.recordWitnesses(result)
 		clean = reachable && result.missing.IsEmpty()
 	}
@@ -89,7 +75,7 @@ func (r *repairer) runPass(ctx context.Context, throttle func(int) error) {
 		}
 		n.cleanPass.Store(pass)
 	}
-	n.restoreCopies(ctx, result, throttle)
+	n.restoreCopies(ctx, result)
 }
 
 // checkWitnesses moves the batches of each witness that may have lost data
@@ -163,61 +149,4 @@ func (c *census) addReply(reply transport.StatusReply) {
 	held := c.heldByMachine[reply.Node.Machine]
 	held.AddSet(reply.Held)
 	c.heldByMachine[reply.Node.Machine] = held
-}
-
-// restoreCopies sends missing batches to the nearest peer that has the least
-// disk pressure and accepts them. The next pass confirms the copies.
-func (n *Node) restoreCopies(ctx context.Context, result census, throttle func(int) error) {
-	slices.SortStableFunc(result.replies, func(a, b transport.StatusReply) int { return cmp.Compare(a.Pressure, b.Pressure) })
-	for _, target := range result.replies {
-		batches := result.missing.Subtract(result.heldByMachine[target.Node.Machine])
-		if batches.IsEmpty() || target.Retiring || target.Pressure == math.MaxUint8 {
-			continue
-		}
-		slog.Info("restoring copies", "target", target.Node.Name, "batch_count", batches.Len())
-		err := n.copyBatches(ctx, target.Node, batches, throttle)
-		if err == nil || ctx.Err() != nil {
-			return
-		}
-		slog.Warn("repair failed", "target", target.Node.Name, "error", err)
-	}
-}
-
-func (n *Node) copyBatches(ctx context.Context, target config.Node, batches record.BatchSet, throttle func(int) error) error {
-	deadline := time.Now().Add(maxCopyDuration)
-	// The timeout ends a write to a target that has stopped reading.
-	ctx, cancel := context.WithTimeout(ctx, 3*maxCopyDuration)
-	defer cancel()
-	conn, ack, err := transport.OpenAppend(ctx, n.clientTLS, target, record.Bulk)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	var sentCount uint64
-	unacknowledgedBytes := 0
-	awaitAcks := func() error {
-		err := conn.Flush()
-		for err == nil && ack.SyncedCount < sentCount {
-			ack, err = conn.ReadAck()
-		}
-		unacknowledgedBytes = 0
-		return err
-	}
-	err = n.store.Scan(ctx, segment.Query{Include: batches}, segment.Visitor{VisitEntry: func(entry segment.Entry) error {
-		if sentCount > 0 && time.Now().After(deadline) {
-			return errCopyTimeout
-		}
-		if err := errors.Join(throttle(len(entry.Batch)), conn.WriteFrame(transport.KindBatch, entry.Batch)); err != nil {
-			return err
-		}
-		sentCount++
-		if unacknowledgedBytes += len(entry.Batch); unacknowledgedBytes < copyWindowSize {
-			return nil
-		}
-		return awaitAcks()
-	}})
-	if err != nil && !errors.Is(err, errCopyTimeout) {
-		return err
-	}
-	return awaitAcks()
 }

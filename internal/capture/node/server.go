@@ -29,6 +29,7 @@ var allowedRoles = map[transport.Operation][]pki.Role{
 	transport.OperationScan:   {pki.RoleOperator, pki.RoleAnalyst},
 	transport.OperationStatus: {pki.RoleOperator, pki.RoleAnalyst, pki.RoleCapture},
 	transport.OperationRetire: {pki.RoleOperator},
+	transport.OperationAdopt:  {pki.RoleCapture},
 }
 
 func listClientRoles() []pki.Role { return slices.Concat(slices.Collect(maps.Values(allowedRoles))...) }
@@ -82,6 +83,10 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 		return n.serveAppend(ctx, conn, request.Lane)
 	case transport.OperationScan:
 		return n.serveScan(ctx, conn, request.Query)
+	case transport.OperationAdopt:
+		if err := n.store.AdoptSegments(ctx, request.Segments); err != nil {
+			return err
+		}
 	case transport.OperationRetire:
 		if err := n.store.Retire(); err != nil {
 			return err
@@ -120,7 +125,7 @@ func (n *Node) serveScan(ctx context.Context, conn *transport.Conn, query segmen
 		return err
 	}
 	if !before.CaughtUp || n.store.GetStatus().CorruptCount != before.CorruptCount {
-		return conn.SendFrame(transport.KindPartialEnd, nil)
+		return conn.SendFrame(transport.KindPartialEnd, []byte(n.describeCatchUp()))
 	}
 	return conn.SendFrame(transport.KindEnd, nil)
 }

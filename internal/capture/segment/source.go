@@ -10,6 +10,12 @@ import (
 // Source calls read with the stored bytes of segment id, compressed or not.
 type Source func(id ID, read func(file *io.SectionReader) error) error
 
+// Location identifies a segment in the archive.
+type Location struct {
+	Directory string `json:"directory"`
+	ID        ID     `json:"id"`
+}
+
 // NewDirectorySource returns the Source of a node's directory.
 func NewDirectorySource(directory fs.FS) Source {
 	return func(id ID, read func(*io.SectionReader) error) error {

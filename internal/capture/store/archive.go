@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
 )
 
@@ -100,28 +101,70 @@ func (s *Store) evictSegment(stored *storedSegment) error {
 // directories that isAssigned selects. That recovers the share of a lost disk or
 // a removed node by reading indexes alone.
 func (s *Store) AdoptArchived(ctx context.Context, policy Policy, isAssigned func(directory string) bool) error {
+	s.adoptionMutex.Lock()
+	defer s.adoptionMutex.Unlock()
 	directories, err := policy.Archive.ListDirectory(ctx, "")
-	known := make(map[segment.ID]bool)
-	var adoptions errgroup.Group
-	adoptions.SetLimit(adoptionConcurrency)
 	for _, directory := range directories {
 		if !isAssigned(directory) {
 			continue
 		}
 		names, listErr := policy.Archive.ListDirectory(ctx, directory)
-		err = errors.Join(err, listErr)
-		// This follows the listing, which may include uploads that are newer than the call.
-		for _, snapshot := range s.snapshotSegments() {
-			known[snapshot.id] = true
-		}
+		var locations []segment.Location
 		for _, name := range names {
-			if id := segment.ParseID(name); id.IndexFileName() == name && !known[id] {
-				known[id] = true
-				adoptions.Go(func() error { return s.adoptSegment(ctx, policy, directory, id) })
+			if id := segment.ParseID(name); id.IndexFileName() == name {
+				locations = append(locations, segment.Location{Directory: directory, ID: id})
 			}
 		}
+		err = errors.Join(err, listErr, s.adoptUnknown(ctx, policy, locations))
 	}
-	return errors.Join(err, adoptions.Wait())
+	return err
+}
+
+// LocateEvicted returns at most limit evicted segments that hold members of
+// batches, and those members.
+func (s *Store) LocateEvicted(batches record.BatchSet, limit int) (locations []segment.Location, located record.BatchSet) {
+	for _, snapshot := range s.snapshotSegments() {
+		if held := snapshot.batches.Intersect(batches); snapshot.archiveDirectory != "" && !held.IsEmpty() {
+			locations = append(locations, segment.Location{Directory: snapshot.archiveDirectory, ID: snapshot.id})
+			located.AddSet(held)
+		}
+		if len(locations) == limit {
+			break
+		}
+	}
+	return locations, located
+}
+
+// AdoptSegments makes the store serve segments that another node has evicted.
+func (s *Store) AdoptSegments(ctx context.Context, locations []segment.Location) error {
+	policy := s.policy.Load()
+	if policy.Archive == nil {
+		return errors.New("adopting segments needs storage.archive")
+	}
+	if err := s.CheckWritable(record.Bulk); err != nil {
+		return err
+	}
+	if !s.adoptionMutex.TryLock() {
+		return errors.New("another adoption is in progress")
+	}
+	defer s.adoptionMutex.Unlock()
+	return s.adoptUnknown(ctx, *policy, locations)
+}
+
+func (s *Store) adoptUnknown(ctx context.Context, policy Policy, locations []segment.Location) error {
+	known := make(map[segment.ID]bool)
+	for _, snapshot := range s.snapshotSegments() {
+		known[snapshot.id] = true
+	}
+	var adoptions errgroup.Group
+	adoptions.SetLimit(adoptionConcurrency)
+	for _, location := range locations {
+		if !known[location.ID] {
+			known[location.ID] = true
+			adoptions.Go(func() error { return s.adoptSegment(ctx, policy, location.Directory, location.ID) })
+		}
+	}
+	return adoptions.Wait()
 }
 
 func (s *Store) adoptSegment(ctx context.Context, policy Policy, directory string, id segment.ID) error {

@@ -42,6 +42,8 @@ type Store struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
+	// adoptionMutex keeps a segment from being adopted twice.
+	adoptionMutex sync.Mutex
 	// indexMutex serializes the changes of index files. It is taken before mutex.
 	indexMutex sync.Mutex
 	mutex      sync.Mutex
@@ -214,11 +216,19 @@ func (s *Store) SelectHeld(batches record.BatchSet) record.BatchSet {
 	return batches.Subtract(batches.Subtract(s.inventory).Subtract(s.expired))
 }
 
-// SelectLocal returns the members of batches that depend on the local disk.
-func (s *Store) SelectLocal(batches record.BatchSet) record.BatchSet {
+// SelectServed returns the members of batches that a scan returns, from the disk
+// or from the archive.
+func (s *Store) SelectServed(batches record.BatchSet) record.BatchSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return batches.Intersect(s.inventory).Subtract(s.evicted).Subtract(s.expired)
+	return batches.Intersect(s.inventory).Subtract(s.expired)
+}
+
+// SelectEvicted returns the members of batches that are in an evicted segment.
+func (s *Store) SelectEvicted(batches record.BatchSet) record.BatchSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return batches.Intersect(s.evicted)
 }
 
 // TakeAddedBatches returns the batches recovered or synced since the last call.

@@ -39,7 +39,7 @@ const (
 	KindEntry
 	// KindEnd is empty, and ends a complete scan.
 	KindEnd
-	// KindPartialEnd is empty, and ends the scan of a node that has not caught up.
+	// KindPartialEnd ends the scan of a node that has not caught up, and carries the cause.
 	KindPartialEnd
 )
 

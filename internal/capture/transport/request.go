@@ -46,6 +46,8 @@ const (
 	OperationStatus Operation = "status"
 	// OperationRetire starts the node's retirement and is answered by a Status.
 	OperationRetire Operation = "retire"
+	// OperationAdopt makes the node serve archived segments and is answered by a Status.
+	OperationAdopt Operation = "adopt"
 )
 
 // Request is the first frame of a connection.
@@ -60,8 +62,10 @@ type Request struct {
 	Lane record.Lane `json:"lane,omitempty"`
 	// Query applies to OperationScan.
 	Query segment.Query `json:"query,omitzero"`
-	// Batches applies to OperationStatus: the batches to look up.
+	// Batches holds the batches to look up for a Status.
 	Batches record.BatchSet `json:"batches,omitzero"`
+	// Segments applies to OperationAdopt.
+	Segments []segment.Location `json:"segments,omitempty"`
 }
 
 // Ack is a cumulative acknowledgement, encoded as count u64 | pressure u8.
@@ -139,7 +143,7 @@ func Scan(ctx context.Context, tlsConfig *tls.Config, node config.Node, query se
 			return err
 		}
 		if kind == KindPartialEnd {
-			return ErrCatchingUp
+			return fmt.Errorf("%w: %s", ErrCatchingUp, body)
 		}
 		if err := visitFrame(kind, body, visitor); err != nil {
 			return err
