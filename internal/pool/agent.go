@@ -21,7 +21,9 @@ type agentLink struct {
 
 	client  *link.Client // nil between incarnations
 	members []*member
-	loads   map[string]link.Load // from the latest status
+	// isInSubset is false if the link serves only retained slots and earlier leases.
+	isInSubset bool
+	loads      map[string]link.Load // from the latest status
 	// overdueCount counts the opens that have been unanswered for hedgeDelay.
 	overdueCount int
 	// failureLogged suppresses the log entries of repeated dials.

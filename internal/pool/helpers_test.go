@@ -156,8 +156,10 @@ func (c *testCluster) startHost(t testing.TB, servers *sync.WaitGroup) config.De
 	}}
 }
 
-func (c *testCluster) startPool(t testing.TB) *Pool {
-	p := New(Options{Name: "proxy", TLS: c.authority.Issue("proxy", pki.RoleProxy).ClientConfig(pki.RoleAgent)})
+func (c *testCluster) startPool(t testing.TB) *Pool { return c.startNamedPool(t, "proxy") }
+
+func (c *testCluster) startNamedPool(t testing.TB, name string) *Pool {
+	p := New(Options{Name: name, TLS: c.authority.Issue(name, pki.RoleProxy).ClientConfig(pki.RoleAgent)})
 	t.Cleanup(p.Close)
 	p.SetAgents(c.inventory)
 	waitUntilAvailable(t, p, 3*len(c.hosts))

@@ -98,12 +98,12 @@ func (p *Pool) SetAgents(inventory []config.Agent) {
 		agent, connected := removed[settings.Node]
 		delete(removed, settings.Node)
 		if !connected {
-			if !subset[settings.Name] {
+			if !subset[settings.Name] && !hasFullMachine(settings) {
 				continue
 			}
 			agent = p.startLink(settings.Node)
 		}
-		p.agents[settings.Node] = agent
+		p.agents[settings.Node], agent.isInSubset = agent, subset[settings.Name]
 		p.addMembersLocked(agent, settings.Hosts)
 	}
 	for _, agent := range removed {
@@ -140,7 +140,7 @@ func (p *Pool) Ready() bool {
 	available := map[class]bool{}
 	for _, candidate := range p.members {
 		for _, key := range listClasses(candidate.host.DecoyHost, candidate.Decoy) {
-			available[key] = available[key] || candidate.available
+			available[key] = available[key] || candidate.available && candidate.host.agent.isInSubset
 		}
 	}
 	for _, isAvailable := range available {
@@ -156,7 +156,7 @@ func (p *Pool) IsConnected() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, agent := range p.agents {
-		if len(agent.loads) > 0 {
+		if agent.isInSubset && len(agent.loads) > 0 {
 			return true
 		}
 	}

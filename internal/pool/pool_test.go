@@ -178,6 +178,27 @@ func TestRetainedSlotOutlivesItsProxyAndOthersDoNot(t *testing.T) {
 	expectUnavailable(t, second, request)
 }
 
+func TestRetainedSlotIsFoundOutsideTheSubset(t *testing.T) {
+	c := startCluster(t, slices.Repeat([]int{1}, subsetSize+2)...)
+	first, second := c.startNamedPool(t, "proxy-1"), c.startNamedPool(t, "proxy-2")
+	request, secondSubset := newRequest(decoy.Full), selectSubset("proxy-2", c.inventory)
+	for _, agent := range c.inventory {
+		for _, settings := range agent.Hosts[0].Decoys {
+			if secondSubset[agent.Name] {
+				request.Exclude = append(request.Exclude, settings.Name)
+			}
+		}
+	}
+	expectUnavailable(t, second, request)
+	lease := openLease(t, first, request)
+	lease.Retain()
+	testenv.WaitUntil(t, "the other proxy knows the slot", func() bool { return second.HasRetained(request.Binding) })
+	request.Returning = true
+	if actual, expected := readSlotID(t, openLease(t, second, request)), readSlotID(t, lease); actual != expected {
+		t.Errorf("returned to slot %s, expected %s", actual, expected)
+	}
+}
+
 func TestUnconfirmedContainmentEndsAndRefusesSessions(t *testing.T) {
 	c := startCluster(t, 1)
 	p := c.startPool(t)

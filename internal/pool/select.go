@@ -55,7 +55,7 @@ func (p *Pool) listCandidatesLocked(request Request) []*member {
 	candidates, cached := p.classes[key]
 	if !cached {
 		for _, candidate := range p.members {
-			if !candidate.Drained && candidate.Tier == key.tier && candidate.Persona == key.persona &&
+			if candidate.host.agent.isInSubset && !candidate.Drained && candidate.Tier == key.tier && candidate.Persona == key.persona &&
 				candidate.host.ServesProtocol(candidate.Decoy, key.protocol) {
 				candidates = append(candidates, candidate)
 			}

@@ -11,7 +11,7 @@ import (
 	"decoysplice/internal/decoy"
 )
 
-// subsetSize is the number of agents that a proxy connects to for each class.
+// subsetSize is the number of agents on which a proxy opens new sessions, for each class.
 const subsetSize = 64
 
 // class identifies interchangeable decoys.
@@ -66,4 +66,12 @@ func selectSubset(proxyName string, inventory []config.Agent) map[string]bool {
 		}
 	}
 	return subset
+}
+
+// hasFullMachine reports whether agent can retain slots. A returning attacker may
+// reach any proxy, so each proxy has a link to each such agent.
+func hasFullMachine(agent config.Agent) bool {
+	return slices.ContainsFunc(agent.Hosts, func(parent config.DecoyHost) bool {
+		return slices.ContainsFunc(parent.Decoys, func(settings config.Decoy) bool { return settings.Tier == decoy.Full })
+	})
 }
