@@ -16,19 +16,22 @@ import (
 )
 
 func newInitCommand() *cobra.Command {
-	return &cobra.Command{
+	var computesHostKeys bool
+	command := &cobra.Command{
 		Use:   "init [DIRECTORY]",
 		Short: "Create a deployment file, rules, certificates and the identity secret",
 		Long: "Create a deployment file, rules, certificates and the identity secret. No file is overwritten,\n" +
 			"so run it again after adding nodes, to issue their certificates.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return initializeDeployment(command, filepath.Join(append(arguments, config.FileName)...))
+			return initializeDeployment(command, filepath.Join(append(arguments, config.FileName)...), computesHostKeys)
 		},
 	}
+	command.Flags().BoolVar(&computesHostKeys, "host-keys", false, "also compute the RSA keys of all public addresses, so that no proxy has to")
+	return command
 }
 
-func initializeDeployment(command *cobra.Command, path string) error {
+func initializeDeployment(command *cobra.Command, path string, computesHostKeys bool) error {
 	if err := createMissingFile(command, path, config.ExampleFile); err != nil {
 		return err
 	}
@@ -43,6 +46,11 @@ func initializeDeployment(command *cobra.Command, path string) error {
 	}
 	if _, err := persona.OpenIdentities(deployment.IdentityDirectory); err != nil {
 		return err
+	}
+	if computesHostKeys {
+		if err := deployment.ComputeHostKeys(command.Context()); err != nil {
+			return err
+		}
 	}
 	issuedCount, err := pki.IssueMissing(deployment.PKIDirectory, deployment.ListCertificateRoles())
 	if err != nil {

@@ -86,7 +86,7 @@ func newLabGenerateCommand(directory *string) *cobra.Command {
 	flags := addLabFlags(command)
 	hosts := command.Flags().StringArray("host", nil, "a host as `address[=role,...]`; repeat it for each host")
 	command.Flags().Uint16Var(&flags.options.HostTunnelPort, "host-tunnel-port", lab.DefaultHostTunnelPort, "UDP `port` of the tunnel between hosts")
-	command.RunE = func(*cobra.Command, []string) error {
+	command.RunE = func(command *cobra.Command, _ []string) error {
 		options, err := flags.buildOptions(*directory)
 		if err != nil {
 			return err
@@ -94,7 +94,7 @@ func newLabGenerateCommand(directory *string) *cobra.Command {
 		for _, text := range *hosts {
 			options.Hosts = append(options.Hosts, lab.ParseHost(text))
 		}
-		return lab.Generate(options)
+		return lab.Generate(command.Context(), options)
 	}
 	return command
 }

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,8 +35,9 @@ const (
 
 // Generate writes the files of a lab, with relative paths so that the directory
 // can be copied to other hosts. It keeps the capture log, certificates and host
-// keys of an earlier lab in the directory.
-func Generate(options Options) error {
+// keys of an earlier lab in the directory. For several hosts it also computes the
+// RSA keys, which each host would otherwise compute again.
+func Generate(ctx context.Context, options Options) error {
 	options = options.applyDefaults()
 	if err := options.validate(); err != nil {
 		return err
@@ -75,7 +77,10 @@ func Generate(options Options) error {
 	if err := removeEarlierState(directory); err != nil {
 		return err
 	}
-	return writeFiles(directory, plan, deployment, options.Rules)
+	if err := writeFiles(directory, plan, deployment, options.Rules); err != nil || len(options.Hosts) == 1 {
+		return err
+	}
+	return deployment.ComputeHostKeys(ctx)
 }
 
 // IsGenerated reports whether directory holds the files of a lab.

@@ -39,7 +39,7 @@ func Up(ctx context.Context, options Options) (*Lab, error) {
 	if len(options.Hosts) > 1 {
 		return nil, errors.New("a lab of several hosts must be generated once and then started on each host")
 	}
-	if err := Generate(options); err != nil {
+	if err := Generate(ctx, options); err != nil {
 		return nil, err
 	}
 	return Start(ctx, options)

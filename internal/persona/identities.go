@@ -1,7 +1,6 @@
 package persona
 
 import (
-	"context"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
@@ -9,7 +8,6 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"path/filepath"
 	"sync"
@@ -65,35 +63,6 @@ func (i *Identities) Get(p *Persona, address netip.Addr) (*Identity, error) {
 	}
 	i.cache[key] = identity
 	return identity, nil
-}
-
-// Service is a public address and a protocol that it serves.
-type Service struct {
-	Persona  *Persona
-	Address  netip.Addr
-	Protocol string
-}
-
-// Warm computes the RSA keys that services need, on one core, so that no session
-// waits for one. The order is random, so concurrent calls and proxies that share
-// a directory divide the work.
-func (i *Identities) Warm(ctx context.Context, services []Service) error {
-	for _, index := range rand.Perm(len(services)) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		service := services[index]
-		identity, err := i.Get(service.Persona, service.Address)
-		if err != nil {
-			return err
-		}
-		if service.Protocol == "ssh" {
-			identity.HostKeys[0].Public()
-		} else if _, err := identity.GetCertificate(nil); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (i *Identities) deriveIdentity(key identityKey) (*Identity, error) {

@@ -94,7 +94,7 @@ func TestAddressesHaveDistinctIdentities(t *testing.T) {
 			seen[fmt.Sprint(value)] = true
 		}
 	}
-	testenv.RequireNoError(t, identities.Warm(t.Context(), []Service{{&Persona{}, testAddress, "ssh"}}))
+	testenv.RequireNoError(t, identities.Warm(t.Context(), []Service{{&Persona{}, testAddress, "ssh"}}, 1))
 	if primes, _ := os.ReadDir(filepath.Join(directory, "primes")); len(primes) != 2 {
 		t.Errorf("%d primes were computed, expected only the 2 of the warmed address", len(primes))
 	}
@@ -138,7 +138,7 @@ func BenchmarkIdentity(b *testing.B) {
 			identities, address := openFixedIdentities(b, b.TempDir()), testAddress
 			for b.Loop() {
 				address = address.Next()
-				testenv.RequireNoError(b, identities.Warm(b.Context(), []Service{{&Persona{}, address, protocolName}}))
+				testenv.RequireNoError(b, identities.Warm(b.Context(), []Service{{&Persona{}, address, protocolName}}, 1))
 			}
 		})
 	}

@@ -106,7 +106,7 @@ func (s *server) applyState(ctx context.Context, state control.State, endpoint *
 	s.capture.SetNodes(state.Deployment.Captures)
 	s.decoys.SetAgents(state.Deployment.Agents)
 	go func() {
-		if err := s.identities.Warm(ctx, loaded.listServices()); err != nil && ctx.Err() == nil {
+		if err := s.identities.Warm(ctx, loaded.deployment.ListKeyedServices(loaded.findPersona), 1); err != nil && ctx.Err() == nil {
 			slog.Error("host keys were not prepared", "error", err)
 		}
 	}()

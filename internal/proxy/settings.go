@@ -63,18 +63,4 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 	return loaded, nil
 }
 
-// listServices returns the services whose host keys are prepared in advance.
-func (s *settings) listServices() []persona.Service {
-	const addressLimit = 4096 // per range, since an IPv6 range cannot be enumerated
-	var services []persona.Service
-	for _, service := range s.deployment.Services {
-		address := service.Addresses.First
-		for count := 0; count < addressLimit && service.Addresses.Contains(address); count++ {
-			for _, protocolName := range service.Ports {
-				services = append(services, persona.Service{Persona: s.profiles[service.Persona].persona, Address: address, Protocol: protocolName})
-			}
-			address = address.Next()
-		}
-	}
-	return services
-}
+func (s *settings) findPersona(name string) *persona.Persona { return s.profiles[name].persona }

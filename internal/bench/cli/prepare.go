@@ -61,7 +61,7 @@ func (p *prepareFlags) prepareRun(directory, workloadPath string) error {
 	if overrides.Protocols = p.protocols; len(p.protocols) == 0 {
 		overrides.Protocols = available
 	}
-	return runner.Prepare(directory, workloadPath, p.settings, p.lab)
+	return runner.Prepare(p.command.Context(), directory, workloadPath, p.settings, p.lab)
 }
 
 func newPrepareCommand() *cobra.Command {

@@ -6,6 +6,7 @@ package runner
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -51,7 +52,7 @@ type rulesFile struct {
 
 // Prepare writes the files of a run to directory, which must be empty or absent.
 // options supplies the lab's hosts, node counts and session settings.
-func Prepare(directory, workloadPath string, settings history.Settings, options lab.Options) error {
+func Prepare(ctx context.Context, directory, workloadPath string, settings history.Settings, options lab.Options) error {
 	source, err := os.ReadFile(workloadPath)
 	if err != nil {
 		return fmt.Errorf("read workload: %w", err)
@@ -90,7 +91,7 @@ func Prepare(directory, workloadPath string, settings history.Settings, options 
 	options.Rules, options.Sessions.DisablePacing, options.Sessions.FollowerDebt = rules, !settings.Pacing, settings.FollowerDebt
 	options.ReturnTTL = 0 // The sessions of a workload are independent.
 	options.StandIn = lab.StandIn{InjectFile: filepath.Join(directory, injectFileName), JournalDirectory: filepath.Join(directory, journalDirectoryName)}
-	return lab.Generate(options)
+	return lab.Generate(ctx, options)
 }
 
 func loadWorkload(directory string, settings history.Settings) (*workload.Workload, error) {
