@@ -124,8 +124,9 @@ func (d *Deployment) FindDecoyHost(name string) (DecoyHost, error) {
 	return DecoyHost{}, fmt.Errorf("no decoy host has the name %q, expected one of %q", name, names)
 }
 
-// validateDecoyNames checks that hosts, and decoys, are unique across agents.
-func (d *Deployment) validateDecoyNames(v validator) {
+// validateDecoys checks each decoy, and that the names of hosts and decoys are
+// unique across agents.
+func (d *Deployment) validateDecoys(v validator) {
 	hostNames, decoyNames := map[string]bool{}, map[string]bool{}
 	for _, node := range d.ListNodes() {
 		hostNames[node.Name], decoyNames[node.Name] = true, true
@@ -144,6 +145,7 @@ func (d *Deployment) validateDecoyNames(v validator) {
 			reserveName(position.selectPath("name"), hostNames, host.Name)
 			for index, member := range host.Decoys {
 				reserveName(position.selectPath("decoys", index, "name"), decoyNames, member.Name)
+				member.validate(position.selectPath("decoys", index))
 			}
 		}
 	}
@@ -170,9 +172,6 @@ func (h *DecoyHost) validate(v validator) {
 		v.selectPath("address").reportf("decoy host %q needs an IPv4 address", h.Name)
 	}
 	v.resolvePaths(&h.Directory, &h.InjectFile, &h.JournalDirectory)
-	for index, member := range h.Decoys {
-		member.validate(v.selectPath("decoys", index))
-	}
 	switch {
 	case len(h.Decoys) == 0:
 		v.selectPath("decoys").reportf("decoys has 0 entries, expected at least 1")

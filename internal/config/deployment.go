@@ -70,27 +70,34 @@ func Load(path string) (*Deployment, error) {
 // Parse validates source as if it were the content of the file at path. It
 // reports all mistakes at once and opens none of the files that source names.
 func Parse(path string, source []byte) (*Deployment, error) {
-	absolutePath, err := filepath.Abs(path)
+	deployment, err := decodeSource(path, source)
 	if err != nil {
 		return nil, err
 	}
+	deployment.Source = source
+	return resolveDeployment(deployment, path, validator{position: yamlfile.Locate(path, source)})
+}
+
+func decodeSource(name string, source []byte) (*Deployment, error) {
 	deployment := &Deployment{
 		PKIDirectory:      "pki",
 		IdentityDirectory: "identities",
 		ReturnTTL:         10 * time.Minute,
 		Steering:          defaultSteering,
 	}
-	if err := yamlfile.Decode(path, source, deployment); err != nil {
+	return deployment, yamlfile.Decode(name, source, deployment)
+}
+
+// resolveDeployment validates a decoded deployment and resolves its paths.
+func resolveDeployment(deployment *Deployment, path string, v validator) (*Deployment, error) {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
 		return nil, err
 	}
-	deployment.Path, deployment.Source = absolutePath, source
+	deployment.Path = absolutePath
 	var mistakes []error
-	deployment.validate(validator{
-		position:      yamlfile.Locate(path, source),
-		baseDirectory: filepath.Dir(absolutePath),
-		deployment:    deployment,
-		mistakes:      &mistakes,
-	})
+	v.baseDirectory, v.deployment, v.mistakes = filepath.Dir(absolutePath), deployment, &mistakes
+	deployment.validate(v)
 	if err := errors.Join(mistakes...); err != nil {
 		return nil, err
 	}

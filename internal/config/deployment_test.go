@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"reflect"
@@ -16,6 +17,25 @@ func parseExample(t *testing.T, source string) *Deployment {
 		t.Fatal(err)
 	}
 	return deployment
+}
+
+func TestCompiledDeploymentEqualsTheParsedOne(t *testing.T) {
+	expected := parseExample(t, string(ExampleFile)+`return_ttl: 0s
+storage: {archive: {endpoint: "https://s3.example.net", bucket: b, credentials_file: keys}}
+protocols: {echo: {request: {type: line}, reply: {type: line}}}
+`)
+	var compiled bytes.Buffer
+	if err := WriteCompiled(&compiled, "/elsewhere/d.yaml", expected.Source); err != nil {
+		t.Fatal(err)
+	}
+	otherSchema := strings.Replace(compiled.String(), "{ReturnTTL", "{RemovedID", 1)
+	expected.Source = nil
+	if actual, err := ReadCompiled(expected.Path, &compiled); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("deployment = %+v, error %v, expected %+v", actual, err, expected)
+	}
+	if _, err := ReadCompiled(expected.Path, strings.NewReader(otherSchema)); err == nil {
+		t.Error("a deployment with another schema was accepted")
+	}
 }
 
 func TestParseAppliesDefaults(t *testing.T) {

@@ -123,7 +123,9 @@ func (d *Deployment) validateNodes(v validator) {
 	}
 	d.validateTunnelEndpoints(v)
 	d.validateCaptureMachines(v.selectPath("captures"))
-	d.validateDecoyNames(v.selectPath("agents"))
+	if !v.skipsDecoys {
+		d.validateDecoys(v.selectPath("agents"))
+	}
 }
 
 func validateSection[T any, P section[T]](v validator, registry nodeRegistry, key string, role pki.Role, entries []T) {

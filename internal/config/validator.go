@@ -17,6 +17,8 @@ type validator struct {
 	baseDirectory string
 	deployment    *Deployment
 	mistakes      *[]error
+	// skipsDecoys omits the costly checks of each decoy, which set no defaults.
+	skipsDecoys bool
 }
 
 // selectPath descends along mapping keys and sequence indexes.

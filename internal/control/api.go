@@ -34,8 +34,10 @@ const MaxFailureLength = 500
 // Update holds what a node lacks. Only switches get tables, so a change of
 // membership costs one message per switch.
 type Update struct {
-	Settings *Settings        `json:"settings,omitempty"`
-	Table    *flowtable.Table `json:"table,omitempty"`
+	Settings *Settings `json:"settings,omitempty"`
+	// CompiledInventory spares each node the parsing of Settings.Inventory.
+	CompiledInventory []byte           `json:"compiled_inventory,omitempty"`
+	Table             *flowtable.Table `json:"table,omitempty"`
 }
 
 // Status is the state of the control plane.

@@ -26,18 +26,22 @@ type Change struct {
 // parsed inventory is previous.
 func (c Change) BuildSettings(current Settings, previous *config.Deployment, now time.Time) (Settings, error) {
 	next := Settings{Version: max(current.Version+1, now.Unix()), Inventory: current.Inventory, Files: current.Files, Rules: current.Rules}
+	if len(c.Inventory) > maxUnpackedSize {
+		return Settings{}, fmt.Errorf("the inventory has %d bytes, expected at most %d", len(c.Inventory), maxUnpackedSize)
+	}
+	var err error
+	deployment := previous
 	if c.Inventory != nil {
-		next.Inventory, next.Files = c.Inventory, c.Files
+		if deployment, err = config.Parse(previous.Path, c.Inventory); err != nil {
+			return Settings{}, err
+		}
+		next.Inventory, next.Files = compressBytes(c.Inventory), c.Files
 	}
 	if c.Rules != nil {
 		next.Rules = c.Rules
 	}
 	if size := len(next.Inventory) + len(next.Files) + len(next.Rules); size > maxSettingsSize {
-		return Settings{}, fmt.Errorf("the inventory, compressed files and rules have %d bytes, expected at most %d", size, maxSettingsSize)
-	}
-	deployment, err := config.Parse(previous.Path, next.Inventory)
-	if err != nil {
-		return Settings{}, err
+		return Settings{}, fmt.Errorf("the compressed inventory and files and the rules have %d bytes, expected at most %d", size, maxSettingsSize)
 	}
 	_, filesErr := next.OpenFiles(deployment)
 	if err := errors.Join(filesErr, validateRules("rules", next.Rules, deployment), validateControllerChange(previous, deployment)); err != nil {

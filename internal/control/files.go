@@ -1,12 +1,8 @@
 package control
 
 import (
-	"bytes"
-	"compress/gzip"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"slices"
@@ -14,8 +10,6 @@ import (
 
 	"decoysplice/internal/config"
 )
-
-const maxUnpackedSize = 32 << 20
 
 // listDistributedPaths returns the persona and field files in an order that is the
 // same on all nodes. The paths themselves are not.
@@ -39,10 +33,8 @@ func PackFiles(deployment *config.Deployment) ([]byte, error) {
 		}
 		contents = append(contents, string(content))
 	}
-	var packed bytes.Buffer
-	compressor := gzip.NewWriter(&packed)
-	err := errors.Join(json.NewEncoder(compressor).Encode(contents), compressor.Close())
-	return packed.Bytes(), err
+	encoded, err := json.Marshal(contents)
+	return compressBytes(encoded), err
 }
 
 // OpenFiles returns the function that reads the persona and field files of
@@ -52,9 +44,9 @@ func (s Settings) OpenFiles(deployment *config.Deployment) (readFile func(path s
 		return os.ReadFile, nil
 	}
 	var contents []string
-	decompressor, err := gzip.NewReader(bytes.NewReader(s.Files))
+	decompressor, err := openCompressed(s.Files)
 	if err == nil {
-		err = json.NewDecoder(io.LimitReader(decompressor, maxUnpackedSize)).Decode(&contents)
+		err = json.NewDecoder(decompressor).Decode(&contents)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("unpack at most %d bytes of persona and field files: %w", maxUnpackedSize, err)

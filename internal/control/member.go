@@ -1,10 +1,12 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -140,11 +142,14 @@ func (s State) getReport() Report {
 // returns s unchanged.
 func (s State) applyUpdate(update Update) (State, error) {
 	if update.Settings != nil && update.Settings.Version > s.Version {
-		deployment, err := update.Settings.ParseInventory(s.Deployment.Path)
-		if err != nil {
-			return s, err
+		if !bytes.Equal(update.Settings.Inventory, s.Inventory) || !slices.Equal(update.Settings.Drained, s.Drained) {
+			deployment, err := update.Settings.DecodeInventory(s.Deployment.Path, update.CompiledInventory)
+			if err != nil {
+				return s, err
+			}
+			s.Deployment = deployment
 		}
-		s.Settings, s.Deployment = *update.Settings, deployment
+		s.Settings = *update.Settings
 	}
 	if update.Table != nil && update.Table.Version.After(s.Table.Version) {
 		s.Table = *update.Table

@@ -15,7 +15,7 @@ import (
 
 func buildState(t *testing.T, version int64) State {
 	t.Helper()
-	settings := Settings{Version: version, Inventory: config.ExampleFile, Rules: rules.DefaultFile}
+	settings := Settings{Version: version, Inventory: compressBytes(config.ExampleFile), Rules: rules.DefaultFile}
 	deployment, err := settings.ParseInventory("d.yaml")
 	if err != nil {
 		t.Fatal(err)

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 
@@ -16,7 +18,7 @@ type Settings struct {
 	// in seconds, so it is newer than what nodes hold even if all controllers
 	// have lost their disks.
 	Version int64 `json:"version"`
-	// Inventory is the text of the deployment file.
+	// Inventory is the gzipped text of the deployment file.
 	Inventory []byte `json:"inventory"`
 	// Rules is the text of the rules file.
 	Rules []byte `json:"rules"`
@@ -29,7 +31,7 @@ type Settings struct {
 
 // ReadSettings returns the settings in the local files, validated.
 func ReadSettings(deployment *config.Deployment) (Settings, error) {
-	settings := Settings{Inventory: deployment.Source, Rules: rules.DefaultFile}
+	settings := Settings{Inventory: compressBytes(deployment.Source), Rules: rules.DefaultFile}
 	if deployment.Rules == "" {
 		return settings, nil
 	}
@@ -56,12 +58,50 @@ func validateRules(name string, content []byte, deployment *config.Deployment) e
 // ParseInventory returns the deployment with its drained decoys marked. Paths
 // are resolved as if the inventory were the file at localPath.
 func (s Settings) ParseInventory(localPath string) (*config.Deployment, error) {
-	deployment, err := config.Parse(localPath, s.Inventory)
+	source, err := s.readInventory()
+	if err != nil {
+		return nil, err
+	}
+	deployment, err := config.Parse(localPath, source)
 	if err != nil {
 		return nil, fmt.Errorf("inventory of settings version %d: %w", s.Version, err)
 	}
+	s.markDrained(deployment)
+	return deployment, nil
+}
+
+// CompileInventory returns Update.CompiledInventory.
+func (s Settings) CompileInventory() ([]byte, error) {
+	var compiled bytes.Buffer
+	source, err := s.readInventory()
+	if err == nil {
+		err = config.WriteCompiled(&compiled, config.FileName, source)
+	}
+	return compressBytes(compiled.Bytes()), err
+}
+
+// DecodeInventory is ParseInventory for a result of CompileInventory, and may leave
+// Source empty. It parses the text if compiled is absent or from another version.
+func (s Settings) DecodeInventory(localPath string, compiled []byte) (*config.Deployment, error) {
+	if input, err := openCompressed(compiled); err == nil {
+		if deployment, err := config.ReadCompiled(localPath, input); err == nil {
+			s.markDrained(deployment)
+			return deployment, nil
+		}
+	}
+	return s.ParseInventory(localPath)
+}
+
+func (s Settings) readInventory() ([]byte, error) {
+	input, err := openCompressed(s.Inventory)
+	if err != nil {
+		return nil, fmt.Errorf("decompress the inventory of settings version %d: %w", s.Version, err)
+	}
+	return io.ReadAll(input)
+}
+
+func (s Settings) markDrained(deployment *config.Deployment) {
 	for decoy := range deployment.AllDecoys() {
 		decoy.Drained = decoy.Drained || slices.Contains(s.Drained, decoy.Name)
 	}
-	return deployment, nil
 }

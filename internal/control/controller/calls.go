@@ -30,18 +30,23 @@ func (s *store) answerPoll(ctx context.Context, caller string, report control.Re
 	}
 	ctx, cancel := context.WithTimeout(ctx, control.PollInterval)
 	defer cancel()
-	var update control.Update
-	// A timeout leaves the update empty.
-	_, _ = s.waitForSnapshot(ctx, func(current *snapshot) bool {
+	for {
+		var update control.Update
+		current := s.getSnapshot()
 		if current.settings.Version > report.SettingsVersion {
-			update.Settings = &current.settings
+			update.Settings, update.CompiledInventory = &current.settings, current.compiledInventory
 		}
 		if role == pki.RoleSwitch && current.table.Version.After(report.TableVersion) {
 			update.Table = &current.table
 		}
-		return update != control.Update{}
-	})
-	return update, nil
+		if update.Settings != nil || update.Table != nil || ctx.Err() != nil {
+			return update, nil
+		}
+		select {
+		case <-current.updated:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // registerMember writes to the raft log only for a new member or a new report.

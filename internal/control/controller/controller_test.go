@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -28,20 +27,23 @@ type testCluster struct {
 	stop       [3]func()
 }
 
-func startCluster(t testing.TB, extraProxyCount int) *testCluster {
+// startCluster takes the example deployment, or an extension of it.
+func startCluster(t testing.TB, source string) *testCluster {
 	t.Helper()
 	network := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(256))
-	proxies := "\nproxies:\n"
-	for index := range extraProxyCount {
-		proxies += fmt.Sprintf("  - {name: extra-%d, address: \"127.255.%d.%d:1\"}\n", index, index/256, index%256)
-	}
-	source := strings.NewReplacer("10.10.0.", network, "rules: rules.yaml", "", "\nproxies:\n", proxies).Replace(string(config.ExampleFile))
-	deployment, err := config.Parse(filepath.Join(t.TempDir(), config.FileName), []byte(source))
+	source = strings.NewReplacer("10.10.0.", network, "rules: rules.yaml", "").Replace(source)
+	c := newCluster(t, filepath.Join(t.TempDir(), config.FileName), []byte(source))
+	c.startControllers(0, 1, 2)
+	return c
+}
+
+func newCluster(t testing.TB, path string, source []byte) *testCluster {
+	t.Helper()
+	deployment, err := config.Parse(path, source)
 	c := &testCluster{t: t, deployment: deployment}
 	testenv.RequireNoError(c.t, err)
 	_, err = pki.IssueMissing(deployment.PKIDirectory, deployment.ListCertificateRoles())
 	testenv.RequireNoError(c.t, err)
-	c.startControllers(0, 1, 2)
 	return c
 }
 
@@ -116,7 +118,7 @@ func (c *testCluster) waitForRules(member *control.Member, expected []byte) {
 
 func TestTableFollowsMembershipAndDrain(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 0)
+	c := startCluster(t, string(config.ExampleFile))
 	switchMember := c.joinNode("switch-1")
 	proxyMember := c.joinNode("proxy-1")
 	proxyMember.Watch(func(state control.State) { proxyMember.RejectState(state, os.ErrNotExist) })
@@ -132,7 +134,7 @@ func TestTableFollowsMembershipAndDrain(t *testing.T) {
 
 func TestCertificatesAllowOnlyTheirRolesCalls(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 0)
+	c := startCluster(t, string(config.ExampleFile))
 	for name, role := range c.deployment.ListCertificateRoles() {
 		if _, err := callController(c, 0, name, control.ApplyChange, control.Change{}); (err == nil) != (role == pki.RoleOperator) {
 			t.Errorf("a change by %s gives error %v", name, err)
@@ -158,7 +160,7 @@ func TestControllerWithEmptyOrOldDiskCatchesUp(t *testing.T) {
 	for _, disk := range []string{"empty", "old"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, 0)
+			c := startCluster(t, string(config.ExampleFile))
 			directory, backup := c.deployment.Controllers[0].Directory, t.TempDir()
 			if disk == "old" {
 				c.stop[0]()
@@ -182,7 +184,7 @@ func TestControllerWithEmptyOrOldDiskCatchesUp(t *testing.T) {
 
 func TestNodesOutliveAllControllersAndTheirDisks(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 0)
+	c := startCluster(t, string(config.ExampleFile))
 	expected := c.applyRules("first")
 	c.waitForRules(c.joinNode("switch-1"), expected)
 	c.stopControllers()
@@ -204,22 +206,4 @@ func TestNodesOutliveAllControllersAndTheirDisks(t *testing.T) {
 		t.Fatalf("new controllers rolled the rules back to %q", actual)
 	}
 	c.waitForRules(restarted, c.applyRules("second"))
-}
-
-// BenchmarkRollout times one change of rules until 1,000 members have it.
-func BenchmarkRollout(b *testing.B) {
-	c := startCluster(b, 998)
-	var members []*control.Member
-	for _, proxy := range c.deployment.Proxies {
-		members = append(members, c.joinNode(proxy.Name))
-	}
-	testenv.WaitUntil(b, "all members have the first version", func() bool {
-		return !slices.ContainsFunc(members, func(member *control.Member) bool { return member.GetState().Version == 0 })
-	})
-	for index := 0; b.Loop(); index++ {
-		expected := c.applyRules(fmt.Sprint("pattern", index))
-		for _, member := range members {
-			c.waitForRules(member, expected)
-		}
-	}
 }

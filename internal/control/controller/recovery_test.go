@@ -14,7 +14,7 @@ import (
 // The snapshot has the controller's current member id, so etcd would accept its vote.
 func TestRestoredSnapshotCannotOutvoteAConfirmedChange(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 0)
+	c := startCluster(t, string(config.ExampleFile))
 	directory, backup := c.deployment.Controllers[0].Directory, t.TempDir()
 	c.stop[2]()
 	c.applyRules("older")
@@ -41,7 +41,7 @@ func TestRestoredSnapshotCannotOutvoteAConfirmedChange(t *testing.T) {
 
 func TestTrustedDisksRecoverWithoutALostController(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 0)
+	c := startCluster(t, string(config.ExampleFile))
 	c.stop[2]()
 	expected := c.applyRules("confirmed")
 	c.stopControllers()

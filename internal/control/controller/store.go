@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -47,16 +48,20 @@ type versionRecorder interface {
 
 // snapshot is the immutable content of etcd at one revision.
 type snapshot struct {
-	revision         int64
-	settings         control.Settings
-	settingsRevision int64
-	deployment       *config.Deployment
-	roles            map[string]pki.Role
-	table            flowtable.Table
-	tableRevision    int64
-	members          map[string]registration
+	revision          int64
+	settings          control.Settings
+	settingsRevision  int64
+	compiledInventory []byte
+	deployment        *config.Deployment
+	roles             map[string]pki.Role
+	table             flowtable.Table
+	tableRevision     int64
+	members           map[string]registration
 	// superseded is closed when a newer snapshot exists.
 	superseded chan struct{}
+	// updated is closed when newer settings or a newer table exist. Polls wait for
+	// it, so that one member's report does not wake all others.
+	updated chan struct{}
 }
 
 type registration struct {
@@ -66,7 +71,7 @@ type registration struct {
 
 func newStore(client *clientv3.Client, server *etcdserver.EtcdServer, configPath string, versions versionRecorder) *store {
 	s := &store{client: client, server: server, configPath: configPath, versions: versions}
-	s.snapshot.Store(&snapshot{members: map[string]registration{}, superseded: make(chan struct{})})
+	s.snapshot.Store(&snapshot{members: map[string]registration{}, superseded: make(chan struct{}), updated: make(chan struct{})})
 	return s
 }
 
@@ -121,6 +126,10 @@ func (s *store) publishSnapshot(revision int64, entries []*mvccpb.KeyValue) erro
 			return err
 		}
 	}
+	if next.settingsRevision != previous.settingsRevision || next.tableRevision != previous.tableRevision {
+		next.updated = make(chan struct{})
+		defer close(previous.updated)
+	}
 	s.snapshot.Store(&next)
 	close(previous.superseded)
 	return nil
@@ -140,13 +149,23 @@ func (s *snapshot) decodeEntry(entry *mvccpb.KeyValue, configPath string) (err e
 		s.table, s.tableRevision = flowtable.Table{}, entry.ModRevision
 		err = json.Unmarshal(entry.Value, &s.table)
 	case key == settingsKey:
-		s.settings, s.settingsRevision = control.Settings{}, entry.ModRevision
-		if err := json.Unmarshal(entry.Value, &s.settings); err != nil {
-			return err
-		}
-		if s.deployment, err = s.settings.ParseInventory(configPath); err == nil {
-			s.roles = s.deployment.ListCertificateRoles()
-		}
+		s.settingsRevision = entry.ModRevision
+		err = s.decodeSettings(entry.Value, configPath)
+	}
+	return err
+}
+
+func (s *snapshot) decodeSettings(encoded []byte, configPath string) error {
+	var settings control.Settings
+	err := json.Unmarshal(encoded, &settings)
+	if err == nil && !bytes.Equal(settings.Inventory, s.settings.Inventory) {
+		s.compiledInventory, err = settings.CompileInventory()
+	}
+	if err == nil {
+		s.deployment, err = settings.DecodeInventory(configPath, s.compiledInventory)
+	}
+	if err == nil {
+		s.settings, s.roles = settings, s.deployment.ListCertificateRoles()
 	}
 	return err
 }
