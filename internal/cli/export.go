@@ -33,6 +33,11 @@ func newExportCowrieCommand() *cobra.Command {
 			return err
 		}
 		if *path == "" {
+			if !*follow {
+				if filter, err = log.NarrowFilter(ctx, filter); err != nil {
+					return err
+				}
+			}
 			return log.readFeed(ctx, filter, index.Position{}, *follow, func(page index.FeedPage) error {
 				return log.writeItems(command.OutOrStdout(), page.Items, export.WriteCowrieEvent)
 			})
@@ -57,6 +62,9 @@ func newExportSTIXCommand() *cobra.Command {
 	filters, writeOutput := addFilterFlags(command), addOutputFlag(command)
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, _ []string) error {
 		filter, err := filters.parseFilter()
+		if err == nil {
+			filter, err = log.NarrowFilter(ctx, filter)
+		}
 		if err != nil {
 			return err
 		}

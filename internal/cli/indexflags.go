@@ -72,7 +72,11 @@ func (f *indexFlags) openIndexedLog() (*indexedLog, error) {
 		return nil, err
 	}
 	opened, err := index.Open(directory, log)
-	return &indexedLog{Index: opened, flags: f.logFlags, log: log, adapters: adapters.New(deployment.Protocols)}, err
+	if err != nil {
+		return nil, err
+	}
+	opened.Retention = deployment.Storage.Retention
+	return &indexedLog{Index: opened, flags: f.logFlags, log: log, adapters: adapters.New(deployment.Protocols)}, nil
 }
 
 func (f *indexFlags) getIndexDirectory(deployment *config.Deployment) (string, error) {

@@ -42,11 +42,11 @@ type chunk struct {
 	incomplete error
 }
 
-// readChunk returns events and commands that are not in cursor, and adds them to it.
-func (x *Index) readChunk(ctx context.Context, cursor *reader.Cursor) (chunk, error) {
+// readChunk returns the events and commands of scope that are not in cursor, and adds them to it.
+func (x *Index) readChunk(ctx context.Context, cursor *reader.Cursor, scope record.Scope) (chunk, error) {
 	var result chunk
 	var size int
-	filter := record.Filter{Types: []record.Type{record.Input, record.Event}, Projection: record.ProjectActivity}
+	filter := record.Filter{Scope: scope, Types: []record.Type{record.Input, record.Event}, Projection: record.ProjectActivity}
 	err := x.log.ReadTail(ctx, cursor, filter, func(records []record.Record) error {
 		if size >= maxChunkSize {
 			return errChunkFull

@@ -4,13 +4,18 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 )
 
-// maxFilePageSize bounds the files that are read or written in one transaction.
-const maxFilePageSize = 10_000
+const (
+	// maxFilePageSize bounds the files that are read or written in one transaction.
+	maxFilePageSize = 10_000
+	// maxScopeSize bounds the sessions that a query of the log lists.
+	maxScopeSize = 20_000
+)
 
 // Position is how far a consumer has read the activity of the whole log. Its
 // zero value is the start. It survives a rebuild of the index, after which only
@@ -44,9 +49,39 @@ func (x *Index) GetPosition(ctx context.Context) (position Position, err error) 
 	err = x.runRead(ctx, func(t *transaction) {
 		t.loadState(activityCursorKey, &position.Cursor)
 		t.loadState(generationKey, &position.Generation)
-		t.scanRow(`SELECT coalesce(max(position), 0) FROM files`, nil, &position.FilePosition)
+		position.FilePosition = t.getFilePosition()
 	})
 	return position, err
+}
+
+func (t *transaction) getFilePosition() (position int64) {
+	t.scanRow(`SELECT coalesce(max(position), 0) FROM files`, nil, &position)
+	return position
+}
+
+// NarrowFilter updates the index and returns a filter with which ReadFeed reads only
+// the sessions that match now, unless they exceed maxScopeSize. Its positions skip
+// sessions that match later, so they must not be saved.
+func (x *Index) NarrowFilter(ctx context.Context, filter Filter) (Filter, error) {
+	if filter.IsEmpty() {
+		return filter, nil
+	}
+	if err := cmp.Or(x.UpdateFiles(ctx), x.Update(ctx)); err != nil {
+		return filter, err
+	}
+	summaries, err := x.Search(ctx, filter, Page{Limit: maxScopeSize + 1})
+	switch {
+	case err != nil || len(summaries) > maxScopeSize:
+	case len(summaries) == 0:
+		bound := record.GetFirstSessionID(time.UnixMilli(1))
+		filter.matches = &record.Scope{Start: bound, End: bound}
+	default:
+		filter.matches = &record.Scope{Start: summaries[0].ID, End: filter.endID}
+		for _, summary := range summaries {
+			filter.matches.Members = append(filter.matches.Members, summary.ID)
+		}
+	}
+	return filter, err
 }
 
 // ReadFeed updates the index, and returns activity after position in the
@@ -55,14 +90,15 @@ func (x *Index) GetPosition(ctx context.Context) (position Position, err error) 
 func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) (FeedPage, error) {
 	page := FeedPage{Next: position}
 	page.Next.Cursor = position.Cursor.Clone()
-	current, err := x.readChunk(ctx, &page.Next.Cursor)
+	scope := cmp.Or(filter.matches, &record.Scope{Start: filter.startID, End: filter.endID})
+	current, err := x.readChunk(ctx, &page.Next.Cursor, *scope)
 	// The updates follow the read, so that the index knows the session of each item.
 	if err = cmp.Or(err, current.incomplete); err == nil {
 		err = x.UpdateFiles(ctx)
 	}
 	var files []Activity
 	if err == nil {
-		err = x.runRead(ctx, func(t *transaction) { files = t.readNewFiles(&page.Next) })
+		err = x.runRead(ctx, func(t *transaction) { files = t.readNewFiles(&page.Next, *scope) })
 	}
 	if err == nil {
 		err = x.Update(ctx)
@@ -76,12 +112,17 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 	return page, err
 }
 
-func (t *transaction) readNewFiles(position *Position) (activities []Activity) {
+func (t *transaction) readNewFiles(position *Position, scope record.Scope) (activities []Activity) {
 	previousGeneration := position.Generation
 	if t.loadState(generationKey, &position.Generation); position.Generation != previousGeneration {
 		position.FilePosition = 0
 	}
-	files, lastPosition := t.scanFiles(`SELECT position, file FROM files WHERE position > ? ORDER BY position LIMIT ?`, position.FilePosition, maxFilePageSize)
+	// The unary plus keeps SQLite from using the index on id, which would need a sort.
+	files, lastPosition := t.scanFiles(`SELECT position, file FROM files WHERE position > ?1 AND +id >= ?2 AND (+id < ?3 OR ?3 = zeroblob(16))
+		ORDER BY position LIMIT ?4`, position.FilePosition, scope.Start[:], scope.End[:], maxFilePageSize)
+	if len(files) < maxFilePageSize {
+		lastPosition = t.getFilePosition()
+	}
 	position.FilePosition = max(position.FilePosition, lastPosition)
 	for _, file := range files {
 		activities = append(activities, Activity{SessionID: file.Session, Time: file.Time, File: &file})

@@ -45,7 +45,7 @@ func (t *transaction) saveFiles(files []upload.File) {
 	for _, file := range files {
 		t.executeQuery(`INSERT OR REPLACE INTO files (id, file_number, file) SELECT ?1, ?2, ?3
 			WHERE NOT EXISTS (SELECT 1 FROM files WHERE id = ?1 AND file_number = ?2 AND file = ?3)`, file.Session[:], file.Number, t.encodeJSON(file))
-		t.updateSession(file.Session, func(state *sessionState) { postings.addTerms(state.number, newTerm(termFile, file.SHA256)) })
+		t.updateSession(file.Session, file.Time, func(state *sessionState) { postings.addTerms(state.number, newTerm(termFile, file.SHA256)) })
 	}
 	postings.savePostings(t)
 }

@@ -26,6 +26,8 @@ type Filter struct {
 	startID, endID record.SessionID
 	conditions     []condition
 	command        string
+	// matches is set by NarrowFilter, and holds all selected sessions.
+	matches *record.Scope
 }
 
 // condition holds if a session has a term from first to last, or none if isNegated.

@@ -28,7 +28,7 @@ import (
 
 const (
 	// databaseName carries the format version, so that a new format is rebuilt.
-	databaseName = "index-v1.sqlite"
+	databaseName = "index-v2.sqlite"
 	// pragmas let a power loss undo the last transactions, together with their cursor.
 	pragmas = "_pragma=busy_timeout(120000)&_pragma=page_size(8192)&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_size(-32768)"
 	// maxConnectionCount bounds concurrent queries and their caches.
@@ -42,6 +42,8 @@ type Index struct {
 	// ReportProgress, if not nil, receives the number of records in each step of
 	// an update. It is set before the first update.
 	ReportProgress func(recordCount int)
+	// Retention, unless zero, is that of the log. It is set before the first update.
+	Retention time.Duration
 
 	log       *reader.Reader
 	database  *sql.DB

@@ -4,7 +4,8 @@ INSERT OR IGNORE INTO state VALUES ('generation', json_quote(hex(randomblob(8)))
 
 -- Sessions are numbered from 0 in order of arrival, and grouped in blocks by number.
 CREATE TABLE IF NOT EXISTS sessions (number INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, state TEXT NOT NULL);
-CREATE TABLE IF NOT EXISTS blocks (block INTEGER PRIMARY KEY, first_id BLOB NOT NULL, last_id BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS blocks (block INTEGER PRIMARY KEY, first_id BLOB NOT NULL, last_id BLOB NOT NULL, activity_time INTEGER NOT NULL);
+CREATE INDEX IF NOT EXISTS blocks_by_time ON blocks (activity_time);
 
 -- The sessions of a block that have a term. The block leads the key, so that
 -- writes touch only the newest pages, whatever the size of the index.

@@ -69,12 +69,15 @@ func (t *transaction) findSession(id record.SessionID) (state sessionState, foun
 }
 
 // updateSession applies change to the session id, which it creates if necessary.
-func (t *transaction) updateSession(id record.SessionID, change func(*sessionState)) {
+func (t *transaction) updateSession(id record.SessionID, activityTime time.Time, change func(*sessionState)) {
 	state, found := t.findSession(id)
 	if !found {
 		t.scanRow(`SELECT coalesce(max(number) + 1, 0) FROM sessions`, nil, &state.number)
-		t.executeQuery(`INSERT INTO blocks VALUES (?1, ?2, ?2) ON CONFLICT DO UPDATE SET first_id = min(first_id, ?2), last_id = max(last_id, ?2)`,
-			state.number/blockSize, id[:])
+	}
+	if block := state.number / blockSize; !found || activityTime.Unix() > t.activityTimes[block] {
+		t.executeQuery(`INSERT INTO blocks VALUES (?1, ?2, ?2, ?3) ON CONFLICT DO UPDATE
+			SET first_id = min(first_id, ?2), last_id = max(last_id, ?2), activity_time = max(activity_time, ?3)`, block, id[:], activityTime.Unix())
+		t.activityTimes[block] = max(t.activityTimes[block], activityTime.Unix())
 	}
 	change(&state)
 	t.executeQuery(`INSERT INTO sessions VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET state = excluded.state`, state.number, id[:], t.encodeJSON(state))

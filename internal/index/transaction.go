@@ -20,6 +20,8 @@ type transaction struct {
 	tx         *sql.Tx
 	statements map[string]*sql.Stmt
 	err        error
+	// activityTimes holds lower bounds on the activity_time of blocks, to skip writes.
+	activityTimes map[int64]int64
 }
 
 func (x *Index) runRead(ctx context.Context, action func(*transaction)) error {
@@ -32,7 +34,7 @@ func (x *Index) runWrite(ctx context.Context, action func(*transaction)) error {
 }
 
 func (x *Index) runTransaction(ctx context.Context, options *sql.TxOptions, action func(*transaction)) error {
-	t := &transaction{statements: make(map[string]*sql.Stmt)}
+	t := &transaction{statements: make(map[string]*sql.Stmt), activityTimes: make(map[int64]int64)}
 	if t.tx, t.err = x.database.BeginTx(ctx, options); t.err == nil {
 		if action(t); t.err == nil {
 			t.err = t.tx.Commit()

@@ -18,13 +18,13 @@ import (
 func (x *Index) Update(ctx context.Context) error {
 	startTime := time.Now()
 	var current chunk
-	var err error
+	err := x.deleteExpired(ctx, startTime)
 	for err == nil && !current.isLast {
 		err = x.runWrite(ctx, func(t *transaction) {
 			var cursor reader.Cursor
 			var readErr error
 			t.loadState(activityCursorKey, &cursor)
-			if current, readErr = x.readChunk(ctx, &cursor); t.checkError(readErr) {
+			if current, readErr = x.readChunk(ctx, &cursor, record.Scope{}); t.checkError(readErr) {
 				t.applyActivities(current.activities)
 				t.saveState(activityCursorKey, cursor)
 			}
@@ -49,7 +49,8 @@ func (t *transaction) applyActivities(activities []Activity) {
 		}
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(bySession), record.SessionID.Compare) {
-		t.updateSession(id, func(state *sessionState) {
+		latest := slices.MaxFunc(bySession[id], func(a, b Activity) int { return a.Time.Compare(b.Time) })
+		t.updateSession(id, latest.Time, func(state *sessionState) {
 			// A late commit changes an outcome that has already been counted.
 			counters.countHandoff(state, -1)
 			postings.addTerms(state.number, t.applyToSession(state, bySession[id])...)

@@ -141,3 +141,29 @@ func TestFeedHasNoGapAfterAnOutageOrARebuild(t *testing.T) {
 		t.Errorf("the feed has %q, expected %q", commands, expected)
 	}
 }
+
+func TestFilteredFeedReadsOnlyMatchingSessions(t *testing.T) {
+	unrelated, id := startMailSession(t), record.NewSessionID()
+	matching := unrelated.writer.OpenStream(id)
+	matching.AppendEvent(event.Connect{Protocol: smtp.Name})
+	matching.AppendMessage(protocol.Input, smtp.NewCommand([]byte("BDAT 4")))
+	appendBody(matching, []byte("text"))
+	matching.AppendMessage(protocol.Input, smtp.NewCommand([]byte("BDAT 0 LAST")))
+	unrelated.writer.OpenStream(record.NewSessionID()).AppendEvent(event.Egress{SessionID: id.String()})
+	unrelated.sendCommand("NOOP")
+
+	x, readCount := openIndex(t, t.TempDir(), unrelated.cluster.NewReader()), 0
+	x.ReportProgress = func(recordCount int) { readCount += recordCount }
+	// The items are the records that were read, and the file.
+	for query, expected := range map[string][2]int{"command=bdat": {4, 5}, "protocol=ssh": {0, 0}, "since=1h": {6, 7}} {
+		filter, err := parseQuery(query)
+		testenv.RequireNoError(t, err)
+		filter, err = x.NarrowFilter(t.Context(), filter)
+		testenv.RequireNoError(t, err)
+		readCount = 0
+		page, err := x.ReadFeed(t.Context(), filter, Position{})
+		if actual := [2]int{readCount, len(page.Items)}; err != nil || actual != expected {
+			t.Errorf("%s: the counts of records and items are %v, expected %v (error %v)", query, actual, expected, err)
+		}
+	}
+}

@@ -40,7 +40,7 @@ func (r *Reader) Read(ctx context.Context, filter record.Filter, visit func(Entr
 func (r *Reader) readSorted(ctx context.Context, filter record.Filter, visit func(Entry) error) error {
 	sorted := &sorter{bufferSize: r.sortBufferSize}
 	defer sorted.close()
-	scanErr := r.scanNodes(ctx, segment.Query{Filter: filter}, sorted.addEntry, nil)
+	scanErr := r.scanNodes(ctx, r.repeatQuery(segment.Query{Filter: filter}), sorted.addEntry, nil)
 	if scanErr != nil && !errors.Is(scanErr, ErrIncomplete) {
 		return scanErr
 	}

@@ -93,9 +93,18 @@ func scanSegments(ctx context.Context, path string, query segment.Query, visitor
 	return nil
 }
 
-// scanNodes runs query on all nodes concurrently. The callbacks run one at a
-// time, and visitProgress may be nil.
-func (r *Reader) scanNodes(ctx context.Context, query segment.Query, visitEntry func(nodeIndex int, entry segment.Entry) error, visitProgress func(record.BatchSet)) error {
+// repeatQuery returns query for the index of each node.
+func (r *Reader) repeatQuery(query segment.Query) map[int]segment.Query {
+	queries := make(map[int]segment.Query)
+	for index := range r.nodes {
+		queries[index] = query
+	}
+	return queries
+}
+
+// scanNodes runs queries concurrently, each on the node with its index. The callbacks
+// run one at a time, and visitProgress may be nil.
+func (r *Reader) scanNodes(ctx context.Context, queries map[int]segment.Query, visitEntry func(nodeIndex int, entry segment.Entry) error, visitProgress func(nodeIndex int, covered record.BatchSet)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var mutex sync.Mutex
@@ -111,16 +120,16 @@ func (r *Reader) scanNodes(ctx context.Context, query segment.Query, visitEntry 
 	}
 	nodeErrors := make([]error, len(r.nodes))
 	var scans sync.WaitGroup
-	for index, node := range r.nodes {
+	for index, query := range queries {
 		visitor := segment.Visitor{VisitEntry: func(entry segment.Entry) error {
 			return runExclusively(func() error { return visitEntry(index, entry) })
 		}}
 		if visitProgress != nil {
 			visitor.VisitProgress = func(covered record.BatchSet) error {
-				return runExclusively(func() error { visitProgress(covered); return nil })
+				return runExclusively(func() error { visitProgress(index, covered); return nil })
 			}
 		}
-		scans.Go(func() { nodeErrors[index] = r.scanNode(ctx, node.Node, query, visitor) })
+		scans.Go(func() { nodeErrors[index] = r.scanNode(ctx, r.nodes[index].Node, query, visitor) })
 	}
 	scans.Wait()
 	if ctx.Err() != nil {

@@ -64,5 +64,11 @@ func (r *Reader) ReadTail(ctx context.Context, cursor *Cursor, filter record.Fil
 		cursor.processed.Add(entry.Batch.ID())
 		return nil
 	}
-	return r.scanNodes(ctx, segment.Query{Filter: filter, Exclude: cursor.processed.Clone()}, visitEntry, cursor.processed.AddSet)
+	if filter.KeepsAllRecords() {
+		if isFinished, err := r.readStriped(ctx, cursor, filter, visitEntry); isFinished {
+			return err
+		}
+	}
+	query := segment.Query{Filter: filter, Exclude: cursor.processed.Clone()}
+	return r.scanNodes(ctx, r.repeatQuery(query), visitEntry, func(_ int, covered record.BatchSet) { cursor.processed.AddSet(covered) })
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -109,15 +110,22 @@ type Filter struct {
 	Sessions []SessionID `json:"sessions,omitempty"`
 	// BySubject makes Sessions match Record.FindSubject, and not Record.Session.
 	BySubject bool `json:"by_subject,omitempty"`
+	// Scope selects records by their subject if they have one, and else by their session.
+	Scope Scope `json:"scope,omitzero"`
 	// Types, unless empty, lists the selected types.
 	Types []Type `json:"types,omitempty"`
 	// Projection, unless empty, reduces the selected records.
 	Projection Projection `json:"projection,omitempty"`
 }
 
+// KeepsAllRecords reports whether Select omits no record, though it may shorten some.
+func (f Filter) KeepsAllRecords() bool {
+	return len(f.Sessions) == 0 && len(f.Types) == 0 && f.Scope.IsZero() && f.Projection != ProjectActivity
+}
+
 // Select returns a batch with the identifier of batch and its selected records.
 func (f Filter) Select(batch Batch) Batch {
-	if len(f.Sessions) == 0 && len(f.Types) == 0 && f.Projection.keepsBatch(batch) {
+	if f.KeepsAllRecords() && f.Projection.keepsBatch(batch) {
 		return batch
 	}
 	selected := NewBatch(nil)
@@ -131,6 +139,11 @@ func (f Filter) Select(batch Batch) Batch {
 }
 
 func (f Filter) matchesRecord(entry Record) bool {
+	if !f.Scope.IsZero() {
+		if subject, _ := entry.FindSubject(); !f.Scope.Contains(cmp.Or(subject, entry.Session)) {
+			return false
+		}
+	}
 	session := entry.Session
 	if f.BySubject {
 		session, _ = entry.FindSubject()

@@ -80,6 +80,11 @@ func (r SessionRange) Contains(id record.SessionID) bool {
 	return r.first.Compare(id) <= 0 && id.Compare(r.last) <= 0
 }
 
+// OverlapsScope is false only if no member of scope is within the bounds.
+func (r SessionRange) OverlapsScope(scope record.Scope) bool {
+	return scope.OverlapsRange(r.first, r.last)
+}
+
 // FindSessionRange returns the bounds of the segment's sessions.
 func (x *Index) FindSessionRange() SessionRange {
 	var sessions []record.SessionID

@@ -8,6 +8,9 @@ import (
 	"decoysplice/internal/capture/record"
 )
 
+// stripeLength is the number of consecutive batches of a series that form a stripe.
+const stripeLength = 32
+
 // Query selects stored records. Its zero value selects all of them.
 type Query struct {
 	record.Filter
@@ -15,6 +18,11 @@ type Query struct {
 	Include record.BatchSet `json:"include,omitzero"`
 	// Exclude lists batches to skip.
 	Exclude record.BatchSet `json:"exclude,omitzero"`
+	// ExcludeEven and ExcludeOdd list batches to skip if their stripe has that parity.
+	ExcludeEven record.BatchSet `json:"exclude_even,omitzero"`
+	ExcludeOdd  record.BatchSet `json:"exclude_odd,omitzero"`
+	// ListsOnly selects no batch, so that the scan only reports progress.
+	ListsOnly bool `json:"lists_only,omitempty"`
 }
 
 // Visitor receives the results of a scan. An error ends the scan.
@@ -79,6 +87,9 @@ func (d *decoder) readExtents(extents []Extent, visit func(entry Entry, start, e
 }
 
 func (q Query) selectsBatch(id record.BatchID) bool {
+	if isEven := id.Number/stripeLength%2 == 0; q.ListsOnly || isEven && q.ExcludeEven.Contains(id) || !isEven && q.ExcludeOdd.Contains(id) {
+		return false
+	}
 	return (q.Include.IsEmpty() || q.Include.Contains(id)) && !q.Exclude.Contains(id)
 }
 
@@ -91,7 +102,7 @@ func (q Query) SelectsAny(batches record.BatchSet) bool {
 }
 
 func (q Query) matchesExtent(extent Extent) bool {
-	if !q.SelectsAny(extent.Batches) {
+	if q.ListsOnly || !q.SelectsAny(extent.Batches) {
 		return false
 	}
 	var typeMask uint32
@@ -99,8 +110,10 @@ func (q Query) matchesExtent(extent Extent) bool {
 		typeMask |= extent.Sessions[session]
 	}
 	if len(q.Sessions) == 0 {
-		for _, sessionMask := range extent.Sessions {
-			typeMask |= sessionMask
+		for session, sessionMask := range extent.Sessions {
+			if q.Scope.Contains(session) {
+				typeMask |= sessionMask
+			}
 		}
 	}
 	if len(q.Types) == 0 {

@@ -73,6 +73,9 @@ func (s *Store) scanSegment(ctx context.Context, stored *storedSegment, snapshot
 	if lacksSessions || !query.SelectsAny(snapshot.batches) {
 		return true, nil
 	}
+	if snapshot.sealed && !snapshot.sessions.OverlapsScope(query.Scope) {
+		return true, visitor.ReportProgress(snapshot.batches)
+	}
 	index, _ := s.loadIndex(snapshot) // Without it the whole file is read.
 	if snapshot.archiveDirectory != "" {
 		intact, err = segment.Scan(ctx, newArchiveSource(ctx, s.policy.Load().Archive, snapshot.archiveDirectory), snapshot.id, index, query, visitor)

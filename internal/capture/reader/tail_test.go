@@ -1,0 +1,51 @@
+package reader
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/segment"
+	"decoysplice/internal/config"
+)
+
+func TestTailFetchesOneCopyUnlessItsNodeFails(t *testing.T) {
+	const seriesLength = 100
+	placements := []string{"ab", "bc", "ac", "abc", "c"}
+	var id segment.ID
+	contents := map[string][]byte{}
+	for series, names := range placements {
+		for number := range uint64(seriesLength) {
+			batch := record.Batch(record.Append(record.NewBatch(nil), record.Record{Sequence: 1, Type: record.Wire}))
+			batch.Seal(record.BatchID{Series: uint64(series), Number: number})
+			for _, name := range names {
+				contents[string(name)] = id.AppendBatch(contents[string(name)], batch, time.Unix(1, 0))
+			}
+		}
+	}
+	for _, failingName := range []string{"", "a", "b"} {
+		var sentCount atomic.Int64
+		log := &Reader{scanNode: func(ctx context.Context, node config.Node, query segment.Query, visitor segment.Visitor) error {
+			visitEntry := visitor.VisitEntry
+			visitor.VisitEntry = func(entry segment.Entry) error {
+				if sentCount.Add(1); node.Name == failingName {
+					return io.ErrUnexpectedEOF
+				}
+				return visitEntry(entry)
+			}
+			_, err := segment.Scan(ctx, segment.NewMemorySource(contents[node.Name]), id, nil, query, visitor)
+			return err
+		}}
+		for name := range contents {
+			log.nodes = append(log.nodes, config.Capture{Node: config.Node{Name: name, Machine: name}})
+		}
+		visitedCount := 0
+		err := log.ReadTail(t.Context(), &Cursor{}, record.Filter{}, func([]record.Record) error { visitedCount++; return nil })
+		if expected := seriesLength * len(placements); err != nil || visitedCount != expected || failingName == "" && sentCount.Load() != int64(expected) {
+			t.Errorf("failing node %q: %d batches sent and %d visited, expected %d (error %v)", failingName, sentCount.Load(), visitedCount, expected, err)
+		}
+	}
+}
