@@ -187,10 +187,15 @@ func (s *supervisor) runLearner(ctx context.Context, source Node) error {
 	if err != nil {
 		return err
 	}
-	select {
-	case <-ctx.Done():
-		return fmt.Errorf("learn the persona from %s: %w", source.Name, ctx.Err())
-	case <-learner.exited:
+	// waitUntil also reports an attached host that exits, for which the learner would keep waiting.
+	err = s.waitUntil(ctx, func() error {
+		if learner.isRunning() {
+			return fmt.Errorf("the persona of %s has not been learned", source.Name)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	if learner.status != 0 {
 		return learner.describeExit()

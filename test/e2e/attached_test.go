@@ -9,14 +9,15 @@ import (
 	"testing"
 
 	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
 	"decoysplice/internal/testenv"
 )
 
-// loadAttachment copies testdata/attached, adds an SSH key and loads fileName.
+// loadAttachment copies examples/attach, adds an SSH key and loads fileName.
 func loadAttachment(t *testing.T, fileName string) lab.Attachment {
 	t.Helper()
 	directory := t.TempDir()
-	if err := os.CopyFS(directory, os.DirFS("testdata/attached")); err != nil {
+	if err := os.CopyFS(directory, os.DirFS("../../examples/attach")); err != nil {
 		t.Fatal(err)
 	}
 	if output, err := exec.Command("ssh-keygen", "-t", "ed25519", "-N", "", "-f", filepath.Join(directory, "key")).CombinedOutput(); err != nil {
@@ -53,6 +54,23 @@ func TestOperatorsHostIsSlot(t *testing.T) {
 		})
 		expectEqual(t, output, "91: 7 13")
 	})
+}
+
+func TestFailedHostCommandIsReportedWithItsOutput(t *testing.T) {
+	testenv.RequireRoot(t)
+	attachment := loadAttachment(t, "full-ssh.yaml")
+	attachment.Hosts[0].Command = []string{"sh", "-c", "echo no disk image; exit 3"}
+	running, err := lab.Up(t.Context(), lab.Options{
+		Directory: t.TempDir(), Binary: labtest.Build(t), CheapCounts: map[string]int{"ssh": 3}, Attachment: attachment,
+	})
+	if err == nil {
+		t.Fatalf("the lab started, and Down returned %v", running.Down())
+	}
+	for _, expected := range []string{"vm-1 exited with status 3", "no disk image"} {
+		if !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %q, expected it to contain %q", err, expected)
+		}
+	}
 }
 
 func TestThirdPartyServerIsCheapDecoy(t *testing.T) {

@@ -1,9 +1,12 @@
 # A stand-in for an operator's virtual machine: Debian's sshd in mount and PID
-# namespaces of its own, where every directory that a session changes is a tmpfs.
+# namespaces of its own, with a tmpfs on /run, /root, /tmp and /var/log. It is not a
+# sandbox: a session is root on all other files of this machine.
+# It needs a key in its directory: ssh-keygen -t ed25519 -N '' -f key
 set -e
 key=$(cat key)
 for directory in /run /root /tmp /var/log; do mount -t tmpfs -o mode=755 tmpfs $directory; done
 mkdir /run/sshd
+touch /var/log/lastlog
 (umask 077 && echo "$key" >/run/key)
 ssh-keygen -y -f /run/key >/run/authorized_keys
 hostname operator-vm
