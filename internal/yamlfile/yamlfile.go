@@ -15,7 +15,11 @@ import (
 // keys are errors, and fields that data omits keep their values. A byte order
 // mark and CRLF line ends are ignored. name appears in error messages.
 func Decode(name string, data []byte, out any) error {
-	err := yaml.Load(normalizeText(data), out, yaml.WithKnownFields())
+	text := normalizeText(data)
+	if len(bytes.TrimSpace(text)) == 0 {
+		return fmt.Errorf("%s:1: the file is empty", name)
+	}
+	err := yaml.Load(text, out, yaml.WithKnownFields())
 	if err == nil {
 		return nil
 	}
@@ -36,13 +40,18 @@ func normalizeText(data []byte) []byte {
 	return bytes.ReplaceAll(bytes.TrimPrefix(data, []byte("\ufeff")), []byte("\r\n"), []byte("\n"))
 }
 
-// unknownField matches the library's message, which names a Go type.
-var unknownField = regexp.MustCompile(`(?s)^field (.*?) not found in type .*$`)
+// These match the library's messages that name a Go type.
+var (
+	unknownField  = regexp.MustCompile(`(?s)^field (.*?) not found in type .*$`)
+	textForNumber = regexp.MustCompile("(?s)^cannot construct !!str `(.*)` into (?:u?int|float)[0-9]*$")
+)
 
 func formatLoadError(name string, err *yaml.LoadError) error {
 	cause := err.Message
 	if match := unknownField.FindStringSubmatch(cause); match != nil {
 		cause = fmt.Sprintf("unknown key %q", match[1])
+	} else if match := textForNumber.FindStringSubmatch(cause); match != nil {
+		cause = fmt.Sprintf("%q is a string, expected a number without quotes", match[1])
 	}
 	return fmt.Errorf("%s:%d: %s", name, max(err.Mark.Line, 1), cause)
 }

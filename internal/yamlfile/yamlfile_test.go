@@ -17,9 +17,9 @@ func TestDecodeReportsFileLineAndCause(t *testing.T) {
 		"text: a\ntxet: b\n":             `f.yaml:2: unknown key "txet"`,
 		"text: a\ntext: b\n":             `f.yaml:2: mapping key "text" already defined`,
 		"text: a\ntimeout: soon\n":       "f.yaml:2: cannot",
-		"items:\n  - id: 1\n  - id: x\n": "f.yaml:3: cannot",
+		"items:\n  - id: 1\n  - id: x\n": `f.yaml:3: "x" is a string, expected a number`,
 		"text: a\n\ttimeout: 1s\n":       "f.yaml:2: found",
-		"":                               "f.yaml:1: ",
+		"":                               "f.yaml:1: the file is empty",
 		"text: a\n---\ntext: b\n":        "f.yaml:",
 	} {
 		if err := Decode("f.yaml", []byte(source), &document{}); err == nil || !strings.HasPrefix(err.Error(), expected) {
