@@ -31,7 +31,8 @@ install:
 	install -D -m 644 deploy/sysusers.conf $(DESTDIR)$(PREFIX)/lib/sysusers.d/decoysplice.conf
 	install -D -m 644 deploy/tmpfiles.conf $(DESTDIR)$(PREFIX)/lib/tmpfiles.d/decoysplice.conf
 	install -D -m 644 -t $(DESTDIR)$(PREFIX)/share/decoysplice deploy/monitoring/alerts.yaml deploy/monitoring/dashboard.json
-	install -D -m 644 -t $(DESTDIR)$(PREFIX)/share/doc/decoysplice docs/*.md
+	for file in README.md CHANGELOG.md NOTICE docs/*.md examples/*/*; do \
+		install -D -m 644 $$file $(DESTDIR)$(PREFIX)/share/doc/decoysplice/$$file || exit; done
 
 deb: build
 	rm -rf $(BIN)/staging
