@@ -65,11 +65,11 @@ falls back early gets no margin at all.
   this. But it was the default of the whole suite, and no test killed a proxy that held a speculative lease.
   `TestProxyDeathWithSpeculativeFollower` adds eight such crash points. It passed at once.
 - **Temporary names in `checker/compare.go`.** Only pairs that were already learned are substituted, and `?` is accepted
-  only from `w` and `uptime`. Nothing of consequence was weakened.
+  only from `w` and `uptime`. A stored `date +%s` becomes such a pair. Nothing of consequence was weakened.
 
 ## Random faults
 
-Each run had 120 faults in 240 s, at scale 0.02 with three proxies. Only the last was paced.
+Each run had 120 faults in 240 s, at scale 0.02 with three proxies. The last two were paced, and `votes.yaml` ran at scale 0.3.
 
 | Workload, `--fault-seed` | Logged exchanges | Handoffs | Votes | Violations | Acknowledged bytes lost | Records with one copy at the end |
 |---|---|---|---|---|---|---|
@@ -77,14 +77,15 @@ Each run had 120 faults in 240 s, at scale 0.02 with three proxies. Only the las
 | `faults.yaml`, 2 | 22,995 | 246 | 509 | 0 | 0 | 0 |
 | `peak.yaml`, 3 | 35,784 | 73 | 1,135 | 0 | 0 | 76 |
 | `peak.yaml`, 4 | 31,532 | 82 | 1,110 | 0 | 0 | 28,743 |
+| `votes.yaml`, 5 | 31,455 | 46 | 13,732 | 0 | 0 | 0 |
 
-No vote was undecided and no reply lacked a journal entry. Both `peak.yaml` runs fell short of their stated load.
+No vote was undecided and no reply lacked a journal entry. The last three runs fell short of their stated load.
 
 The two violations were the checker's: it required a whole upload of a primary that was replaced before the upload
 ended. It now requires it of the owner that acknowledged the upload and of all later ones. The same evidence then passed.
 
 I suspected that repair was stuck, but its backlog fell in every pass. At the default 16 MiB/s it had not
-replaced an erased disk of 866 MB after 50 s. At 3 Gbps each of six nodes receives 125 MB/s, so that default is too low there.
+replaced an erased disk of 866 MB after 50 s. At 3 Gbps each of six nodes receives 125 MB/s, so that rate is too low there.
 
 Up to 17% of the sessions without a fault were flagged. Nearly all were connections that were refused while two of three
 capture nodes were down, which the generator retries every 200 ms.
@@ -113,3 +114,7 @@ The loss should shrink with that host's share of the decoys. That was not measur
 
 The limits by source and of the transcript, closed ports, new connections with one capture node, and the checker's
 independence now have tests, and all held. The README's example used the address of another protocol.
+
+Translating uploads trades one wrong answer for another. With PID 700 mapped to 800, a script `kill 700` now
+signals the right process, but `cat` and a download return `kill 800`. A file of two messages that names a
+translated directory has the wrong SHA-256. Both are open, and listed in `docs/guarantees.md`.
