@@ -35,7 +35,7 @@ func buildTestNetwork(t testing.TB) *testNetwork {
 	testenv.RequireRoot(t)
 	testenv.RequireProgram(t, "ip")
 	n := &testNetwork{t: t, deployment: &config.Deployment{
-		Steering: config.Steering{TunnelPort: 4789},
+		Steering: config.Steering{TunnelPort: 4789, MTU: 1500},
 		Switches: []config.Switch{{Node: buildNode("switch", 1), Uplink: "uplink"}},
 		Proxies:  []config.Proxy{{Node: buildNode("a", 2), Weight: 1}, {Node: buildNode("b", 3), Weight: 1}},
 	}}

@@ -32,7 +32,7 @@ var mutants = []struct {
 	},
 	{
 		name: "fallback before the deadline", invariant: "the rules choose the reply of a vote",
-		replacement: labtest.Replacement{File: "internal/session/vote.go", Old: "if lateCount > 0 {", New: "if lateCount > 1 {"},
+		replacement: labtest.Replacement{File: "internal/session/vote.go", Old: "if pendingCount > 0 {", New: "if pendingCount > 1 {"},
 	},
 	{
 		name: "earlier commit closes a later primary", invariant: "the old primary is closed after the commit",
