@@ -82,17 +82,8 @@ func (a *analysis) recordSessions(t *testing.T) {
 		a.digestsByMethod[method] = digest
 	}
 	path, digest := writeRandomFile(t, 3_000_000)
-	g.run(g.newSSHCommand("ssh", "target", "cat > /tmp/stdin"), bytes.NewReader(readFileContent(t, path)))
+	g.run(g.newSSHCommand("ssh", "target", "cat > /tmp/stdin"), bytes.NewReader(readFile(t, path)))
 	a.digestsByMethod["stdin"] = digest
-}
-
-func readFileContent(t *testing.T, path string) []byte {
-	t.Helper()
-	content, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return content
 }
 
 func decodeLines[T any](t *testing.T, output []byte) (values []T) {
@@ -127,7 +118,7 @@ func (a *analysis) startCLI(t *testing.T, arguments ...string) (*exec.Cmd, func(
 	command.Stdout, command.Stderr = output, output
 	t.Cleanup(func() { _ = command.Wait() }) // It runs after the command has been killed.
 	(&target{t: t}).startCommand(command)
-	return command, func() string { return string(readFileContent(t, output.Name())) }
+	return command, func() string { return string(readFile(t, output.Name())) }
 }
 
 func (a *analysis) checkSearch(t *testing.T) {

@@ -22,7 +22,7 @@ func (a *analysis) checkAsciicast(t *testing.T) {
 	// The player needs a terminal, which script provides.
 	player := exec.Command("env", "HOME="+t.TempDir(), "LC_ALL=C.UTF-8", "script", "-qec", "asciinema play -s 1000 "+path, os.DevNull)
 	expectSubstrings(t, (&target{t: t}).run(player, nil), "uname -a", "stage two\r")
-	expectSubstrings(t, string(readFileContent(t, path)), `"m","vote `, `"m","handoff committed`)
+	expectSubstrings(t, string(readFile(t, path)), `"m","vote `, `"m","handoff committed`)
 }
 
 func (a *analysis) checkPcapng(t *testing.T) {
@@ -63,7 +63,7 @@ func (a *analysis) checkFiles(t *testing.T) {
 			t.Fatalf("no complete %s upload has SHA-256 %s: %+v", method, digest, files)
 		}
 		path := filepath.Join(outputDirectory, digest)
-		expectEqual(t, fmt.Sprintf("%x", sha256.Sum256(readFileContent(t, path))), digest)
+		expectEqual(t, fmt.Sprintf("%x", sha256.Sum256(readFile(t, path))), digest)
 		if info, err := os.Stat(path); err != nil || info.Mode() != 0o400 {
 			t.Errorf("%s has mode %v, expected 0400; error %v", path, info.Mode(), err)
 		}
@@ -89,7 +89,7 @@ func (a *analysis) checkCowrieFollower(t *testing.T) {
 	// A line that the log gains in between, such as a late close, can only be in followed.
 	whole := string(a.RunCLI(t, "export", "cowrie"))
 	a.RunCLI(t, "export", "cowrie", "--output", path)
-	followed := string(readFileContent(t, path))
+	followed := string(readFile(t, path))
 	for line := range strings.Lines(whole) {
 		if count := strings.Count(followed, line); count != strings.Count(whole, line) {
 			t.Errorf("the follower wrote %d copies of %s", count, line)

@@ -8,9 +8,6 @@ import (
 	"decoysplice/internal/protocol/wire"
 )
 
-// RawName is the name of the Raw adapter in configuration.
-const RawName = "raw"
-
 // Raw is the adapter of an unknown protocol. Both directions are KindRaw
 // messages, so a session is captured and relayed but stays on its first decoy.
 type Raw struct{}
