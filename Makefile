@@ -12,7 +12,7 @@ GUEST := internal/sandbox/standalone/standalone.bin
 # processes, so the default of one per core overloads any machine.
 TEST_JOBS ?= $(shell expr 2 + $$(nproc) / 16)
 GO_TEST := go test -timeout 40m -p $(TEST_JOBS) -parallel $(TEST_JOBS)
-RACE_PACKAGES := $(patsubst %,./internal/%/...,agent capture control hrtimer link pace pool)
+RACE_PACKAGES := $(patsubst %,./internal/%/...,agent capture/store capture/writer control dataplane hrtimer link pace pool)
 
 .PHONY: guest build install deb demo test test-requirements test-unit test-lab test-race lint fuzz clean
 
