@@ -41,7 +41,7 @@ Together, on an idle machine: `peak.yaml` at scale 0.1 with a short ramp and no 
 | Proxy's garbage collections | 60-100 ms each second | 35-70 ms each 7 s |
 | Share of the proxy in dials | 8-10% | 0 |
 
-Capture became dearer. Its cost is per commit, not per byte: copying into the page cache was 11% of a node,
+Capture used more CPU than before. Its cost is per commit, not per byte: copying into the page cache was 11% of a node,
 `fdatasync` 24%, and the Go runtime's monitor thread 16%. Two changes followed, each measured alone on the
 same load without followers, for 5 s:
 
