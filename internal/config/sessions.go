@@ -32,7 +32,7 @@ type Sessions struct {
 }
 
 func (s *Sessions) validate(v validator) {
-	applyPositiveDefault(v, "follower_debt", &s.FollowerDebt, 8*time.Millisecond)
+	applyPositiveDefault(v, "follower_debt", &s.FollowerDebt, 2*time.Millisecond)
 	applyPositiveDefault(v, "connection_limit", &s.ConnectionLimit, 8000)
 	applyPositiveDefault(v, "source_connection_limit", &s.SourceConnectionLimit, 4000)
 	applyPositiveDefault(v, "transcript_limit_mib", &s.TranscriptLimitMiB, 1024)

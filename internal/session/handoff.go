@@ -17,6 +17,8 @@ const (
 	replayTimePerByte = 10 * time.Nanosecond
 	// minimumReplayTime applies to exchanges whose latency is not known.
 	minimumReplayTime = 500 * time.Microsecond
+	// throttleDebt is how far a follower may be behind before its session is slowed.
+	throttleDebt = 8 * time.Millisecond
 	// throttleFactor bounds the slowdown of a session whose follower is behind.
 	throttleFactor = 3
 )
@@ -105,9 +107,9 @@ func (m *Machine) needsFullFollower() bool {
 
 // getDebtLimit returns the replay debt at which a speculative follower is opened.
 func (m *Machine) getDebtLimit() time.Duration {
-	const overloadFactor = 32 // spares the long transcripts, which could never catch up later
+	const overloadDebt = 250 * time.Millisecond // a longer replay could not finish within a hold
 	if m.policy.IsOverloaded() {
-		return overloadFactor * m.options.FollowerDebt
+		return max(m.options.FollowerDebt, overloadDebt)
 	}
 	return m.options.FollowerDebt
 }
@@ -176,5 +178,5 @@ func (m *Machine) isThrottled(input protocol.Message) bool {
 	}
 	follower := m.findFollower(decoy.Full)
 	return follower != nil && !m.isCaughtUp(follower) &&
-		m.handoff.debt-follower.replay.debt > m.options.FollowerDebt && !m.isDue(m.handoff.throttleTime)
+		m.handoff.debt-follower.replay.debt > throttleDebt && !m.isDue(m.handoff.throttleTime)
 }
