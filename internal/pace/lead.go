@@ -9,8 +9,7 @@ import (
 // leadLimit excludes programs that go on working after their first line.
 const leadLimit = 10 * time.Millisecond
 
-// leadKey groups leads by the kind of input. A lead is mostly the time that a
-// process takes to exit, which depends little on the program.
+// leadKey groups leads by the kind of input, for classes that have none of their own.
 type leadKey struct {
 	protocolName string
 	kind         protocol.Kind
@@ -21,8 +20,12 @@ func (m *Model) ObserveLead(protocolName string, input protocol.Message, lead ti
 	if lead > leadLimit {
 		return
 	}
+	class := key{protocolName, Classify(protocolName, input)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if own := m.classes[class]; own != nil {
+		own.leads.addValue(float64(lead))
+	}
 	recent := m.leads[leadKey{protocolName, input.Kind}]
 	recent.addValue(float64(lead))
 	m.leads[leadKey{protocolName, input.Kind}] = recent
@@ -30,8 +33,12 @@ func (m *Model) ObserveLead(protocolName string, input protocol.Message, lead ti
 
 // DrawLead returns a lead for input, or zero if none has been observed.
 func (m *Model) DrawLead(protocolName string, input protocol.Message) time.Duration {
+	class := key{protocolName, Classify(protocolName, input)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if own := m.classes[class]; own != nil && len(own.leads.values) >= resampleThreshold {
+		return time.Duration(own.leads.drawValue())
+	}
 	if recent, found := m.leads[leadKey{protocolName, input.Kind}]; found {
 		return time.Duration(recent.drawValue())
 	}

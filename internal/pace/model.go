@@ -39,7 +39,11 @@ type Model struct {
 
 // classLatencies holds the recent latencies of one class. Replays overlap with
 // other work of their session and start in cold slots, so live ones take precedence.
-type classLatencies struct{ replayed, live window }
+type classLatencies struct {
+	replayed, live window
+	leads          window
+	overruns       []overrun
+}
 
 // New returns a model that starts from the latencies recorded in p.
 func New(p *persona.Persona) *Model {
@@ -82,7 +86,7 @@ func (m *Model) drawClass(protocolName, class string) time.Duration {
 	if recent := m.classes[key{protocolName, class}]; recent != nil {
 		for _, w := range []*window{&recent.live, &recent.replayed} {
 			if len(w.values) >= resampleThreshold {
-				return time.Duration(w.drawValue())
+				return recent.offsetOverrun(time.Duration(w.drawValue()))
 			}
 		}
 	}

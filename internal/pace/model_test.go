@@ -158,3 +158,14 @@ func TestLiveLatenciesCountOnlyWithinReplayedRange(t *testing.T) {
 		}
 	}
 }
+
+func TestOverrunIsOffsetOnce(t *testing.T) {
+	model, input := New(&persona.Persona{}), newExec("uname")
+	for range resampleThreshold {
+		model.Observe("ssh", input, 10*time.Millisecond)
+	}
+	model.ObserveOverrun("ssh", input, 3*time.Millisecond, 10*time.Millisecond)
+	if first, second := model.Draw("ssh", input), model.Draw("ssh", input); first != 3*time.Millisecond || second < 9*time.Millisecond {
+		t.Errorf("drew %s and %s, expected 3ms and about 10ms", first, second)
+	}
+}

@@ -94,6 +94,10 @@ func (e *effects) ObserveLead(input protocol.Message, lead time.Duration) {
 	e.profile.latency.ObserveLead(e.binding.Protocol, input, lead)
 }
 
+func (e *effects) ObserveOverrun(input protocol.Message, drawn, actual time.Duration) {
+	e.profile.latency.ObserveOverrun(e.binding.Protocol, input, drawn, actual)
+}
+
 func (e *effects) Finish(reason string) {
 	r := (*relay)(e)
 	r.closeReason = reason

@@ -25,7 +25,8 @@ type exchange struct {
 	// answered is set by the first output that follows the submit.
 	answered bool
 	// escalated is set once the reply has triggered an escalation.
-	escalated bool
+	escalated  bool
+	pacedInput protocol.Message
 	// The paced times of echo, of the reply's text and of its end.
 	echoTime, releaseTime, endTime time.Duration
 	vote                           *vote
@@ -81,6 +82,7 @@ func (m *Machine) scheduleRelease(x *exchange, input protocol.Message, latency t
 		x.echoTime = m.now + latency
 	} else {
 		// The time for which a failed handoff held the input counts as latency.
+		x.pacedInput = input
 		x.endTime = m.now + max(latency-m.handoff.heldDuration, 0)
 		x.releaseTime = max(x.endTime-m.policy.DrawLead(input), m.now)
 		m.handoff.heldDuration = 0
@@ -121,6 +123,9 @@ func (m *Machine) admitCheapOutput(x *exchange, output protocol.Message) bool {
 	if !isEcho && x.submitted && !x.answered {
 		x.answered = true
 		m.addVoterDebt(m.now - x.submitTime)
+		if x.submitTime < x.endTime && x.endTime < m.now {
+			m.effects.ObserveOverrun(x.pacedInput, x.endTime-x.submitTime, m.now-x.submitTime)
+		}
 	}
 	if x.vote != nil && !isEcho && !output.Has(protocol.Unsupported) {
 		return false

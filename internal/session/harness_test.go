@@ -155,12 +155,14 @@ func (h *harness) JudgeReply(reply []protocol.Message) ([]byte, string) {
 	return text, ""
 }
 
-func (h *harness) DrawLatency(protocol.Message) time.Duration      { return testLatency }
-func (h *harness) DrawVoteTimeout() (time.Duration, time.Duration) { return testVoteTimeout, 0 }
-func (h *harness) IsOverloaded() bool                              { return h.overloaded }
-func (h *harness) DrawLead(protocol.Message) time.Duration         { return h.lead }
-func (h *harness) ObserveLead(protocol.Message, time.Duration)     {}
-func (h *harness) NewVerifier() Verifier                           { return exactVerifier{} }
+func (h *harness) DrawLatency(protocol.Message) time.Duration                    { return testLatency }
+func (h *harness) DrawVoteTimeout() (time.Duration, time.Duration)               { return testVoteTimeout, 0 }
+func (h *harness) IsOverloaded() bool                                            { return h.overloaded }
+func (h *harness) DrawLead(protocol.Message) time.Duration                       { return h.lead }
+func (h *harness) ObserveLead(protocol.Message, time.Duration)                   {}
+func (h *harness) ObserveOverrun(protocol.Message, time.Duration, time.Duration) {}
+
+func (h *harness) NewVerifier() Verifier { return exactVerifier{} }
 
 type exactVerifier struct{}
 

@@ -55,6 +55,9 @@ type Effects interface {
 	ObserveLatency(input protocol.Message, latency time.Duration, isLive bool)
 	// ObserveLead reports how long before the end of that reply its first text came.
 	ObserveLead(input protocol.Message, lead time.Duration)
+	// ObserveOverrun reports that a cheap decoy took actual to answer input,
+	// which is longer than the latency drawn for it.
+	ObserveOverrun(input protocol.Message, drawn, actual time.Duration)
 	// Finish ends the session after the queued output. It is the last effect.
 	Finish(reason string)
 }

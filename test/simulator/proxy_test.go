@@ -258,6 +258,8 @@ func (p *proxy) Commit(commit event.Commit) {
 
 func (p *proxy) ObserveLead(protocol.Message, time.Duration) {}
 
+func (p *proxy) ObserveOverrun(protocol.Message, time.Duration, time.Duration) {}
+
 func (p *proxy) ObserveLatency(protocol.Message, time.Duration, bool) {}
 
 func (p *proxy) Finish(reason string) {
