@@ -99,8 +99,15 @@ type loggedSession struct{ ID, Protocol, Tier, Handoff, Target string }
 // the given tier and handoff outcome.
 func (g *target) expectSession(tier, handoff string) (found loggedSession) {
 	g.t.Helper()
+	var listing []byte
+	defer func() {
+		if g.t.Failed() {
+			g.t.Logf("the sessions are:\n%s", listing)
+		}
+	}()
 	testenv.WaitUntil(g.t, "a session has tier "+tier+" and handoff "+handoff, func() bool {
-		for line := range bytes.Lines(g.RunCLI(g.t, "sessions", "list", "--json")) {
+		listing = g.RunCLI(g.t, "sessions", "list", "--json")
+		for line := range bytes.Lines(listing) {
 			if err := json.Unmarshal(line, &found); err != nil {
 				g.t.Fatal(err)
 			}
