@@ -86,12 +86,13 @@ func (c *checker) findDurableTime(t *trace, sendTime time.Duration, copies []sto
 			syncTimes[stored.stream.Machine] = syncTime
 		}
 	}
-	copyCount := requiredCopyCount
-	if c.isLogDestroyedAfter(sendTime) {
+	sorted, copyCount := slices.Sorted(maps.Values(syncTimes)), requiredCopyCount
+	// The first records of an upload are written long before its sendTime.
+	if len(sorted) > 0 && c.isLogDestroyedAfter(min(sendTime, sorted[0])) {
 		copyCount--
 	}
-	if len(syncTimes) < copyCount {
+	if len(sorted) < copyCount {
 		return neverDurable
 	}
-	return slices.Sorted(maps.Values(syncTimes))[copyCount-1]
+	return sorted[copyCount-1]
 }

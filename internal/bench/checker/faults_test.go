@@ -105,3 +105,21 @@ func TestUploadIsRequiredFromItsLastOwnerOn(t *testing.T) {
 		{name: "the acknowledging primary lacks it", edit: addUpload("a", "full"), expectedCause: "without a matching replay", expectedViolationCount: 1},
 	})
 }
+
+func TestDestroyedMachineHeldOnlyEarlierRecords(t *testing.T) {
+	// The first record belongs to an input that ends at 1 s. Repair copies it at 3 s.
+	destroyAt := func(seconds float64) func(*fixture) {
+		return func(f *fixture) {
+			f.editStreams(func(s *history.LogStream) {
+				s.Wire = slices.Insert(s.Wire, 0, history.WireRecord{Sequence: 5, SyncTime: 300 * time.Millisecond})
+			})
+			f.captureHost.Streams[1].Wire[0].SyncTime = 3 * time.Second
+			f.generatorHost.Manifest.Witnesses = []string{"capture-2"}
+			f.addFault(history.ActionDestroy, "machine-2", seconds, seconds)
+		}
+	}
+	runVerdictTests(t, []verdictTest{
+		{name: "after the first copy", edit: destroyAt(0.5), expectedRate: 1},
+		{name: "before the first copy", edit: destroyAt(0.1), expectedCause: "preceded the second sync", expectedViolationCount: 1, expectedRate: 1},
+	})
+}

@@ -70,7 +70,7 @@ func (c *checker) checkCompleteness() {
 	}
 	for _, name := range c.manifest.Witnesses {
 		isPresent := slices.ContainsFunc(c.evidence.Hosts, func(host *HostEvidence) bool { return slices.Contains(host.Witnesses, name) })
-		isDestroyed := slices.ContainsFunc(c.evidence.ExternalFaults, func(fault history.Fault) bool {
+		isDestroyed := slices.ContainsFunc(c.report.Faults, func(fault FaultReport) bool {
 			return fault.Action == history.ActionDestroy && slices.Contains(fault.Nodes, name)
 		})
 		if !isPresent && !isDestroyed {
