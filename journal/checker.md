@@ -26,8 +26,7 @@ The log names a decoy, but one decoy can serve a session several times. My first
 first connection that answered the command. That gave 1 false violation in 6,451 replies,
 when the pool opened two voters on one decoy at once. I changed to the connection that explains
 the most replies, which gave 3 in 11,854: a dropped primary that returns as a voter replays
-more than it ever answered. The pool now keeps a session's decoys distinct, and the first
-rule is back.
+more than it ever answered. The commit record now [names the leg](promise-check.md#the-checker-guessed-the-promoted-leg).
 
 ## Comparing replays without the verifier
 
@@ -60,7 +59,8 @@ sync that is *always* equally late is invisible there, so that bug class is test
 I counted a reply that came after the deadline as a violation if another decoy had been clean
 in time. Under load the learned latency of `lscpu` grew, pacing held a vote for 269 ms, and the
 primary's clean reply (239 ms) won, as the rules say. That is latency, and `vote_p95_ms`
-reports it. The rule now concerns only giveaways and who supplies the fallback.
+reports it. I limited the rule to giveaways and the fallback, which was too weak and
+[was undone](promise-check.md#review-of-three-test-changes).
 
 ## Stated load
 

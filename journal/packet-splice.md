@@ -2,7 +2,7 @@
 
 ## Problem
 
-The design rewrites sequence numbers after a handoff. But a leg is framed messages
+A packet splice rewrites sequence numbers after a handoff. But a leg is framed messages
 inside TLS, so there was no TCP stream of the server's bytes to splice to.
 
 ## Choices
