@@ -1,6 +1,6 @@
 # The independent check of the promises
 
-Hardware for all figures: one 32-core AMD EPYC VM, shared with other jobs at load averages of 14 to 295.
+Hardware, unless stated otherwise: one 32-core AMD EPYC VM, shared with other jobs at load averages of 14 to 295.
 Counts of violations do not depend on that. Delays and handoff rates do.
 
 ## Violations under overload
@@ -109,6 +109,21 @@ lasted 4 s and saw 64 to 130 escalations of sessions that it did not hit.
 The first row shows that the host's load varied too much to resolve 2 points. The last two rows also have a cause in
 the design: a silent host is avoided only after an open has waited 100 ms, and its followers are replaced only after 2 s.
 The loss should shrink with that host's share of the decoys. That was not measured.
+
+## Separate machines
+
+One unpaced run of `peak.yaml` at scale 0.02 on 12 VMs had 29 faults: power losses (once of all five capture nodes),
+partitions, slow disks, clock steps and a destroyed capture machine. It covered 78,215 logged exchanges, 159 handoffs
+and 2,419 votes. No acknowledged byte was lost, and every record ended with two copies. No single fault in the measured
+window added over 36 ms to an ordinary exchange of another session. With at most 6 escalations in a fault, its rates say little.
+
+The first check reported five replies before the second sync. Each concerned a record that had one copy from before the
+machine was destroyed, a second from repair, and an input that ended after the destruction; four were long uploads.
+The exemption for a destroyed machine used the input's time instead of the record's. With that corrected, the same evidence passes.
+
+That exemption is an assumption. Without it, 369,525 of the answered records up to the destruction have two timely
+copies on surviving disks. For the other 184,441 the second timely copy can only have been on the lost disk, and repair
+copied 184,129 of them within 40 s of the loss. A better run destroys its machine first, or copies the disk beforehand.
 
 ## Promises without a test
 
