@@ -70,9 +70,13 @@ func TestUpdateIndexesEachRecordOnce(t *testing.T) {
 
 func TestHashOfAnUploadSurvivesInterruptions(t *testing.T) {
 	for name, interrupt := range map[string]func(*Index){
-		"none":         func(*Index) {},
-		"restart":      (*Index).closeHasher,
-		"memory limit": func(x *Index) { x.hasher.bufferLimit = 0 },
+		"none":    func(*Index) {},
+		"restart": (*Index).closeHasher,
+		"memory limit": func(x *Index) {
+			for _, shard := range x.hasher.shards {
+				shard.bufferLimit = 0
+			}
+		},
 		"idle timeout": func(x *Index) { x.hasher.sweepStreams(trafficStart.AddDate(100, 0, 0)) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -100,8 +104,10 @@ func TestHashOfAnUploadSurvivesInterruptions(t *testing.T) {
 			}
 			testenv.RequireNoError(t, session.WaitDurable(t.Context(), session.AppendEvent(event.Close{})))
 			testenv.RequireNoError(t, x.UpdateFiles(t.Context()))
-			if len(x.hasher.streams) != 0 || x.hasher.bufferedBytes != 0 {
-				t.Errorf("%d streams and %d bytes remain after the close", len(x.hasher.streams), x.hasher.bufferedBytes)
+			for _, shard := range x.hasher.shards {
+				if len(shard.streams) != 0 || shard.bufferedBytes != 0 {
+					t.Errorf("%d streams and %d bytes remain after the close", len(shard.streams), shard.bufferedBytes)
+				}
 			}
 		})
 	}
