@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	minWindowSize = 256 << 10
+	minWindowSize = 1 << 20
 	maxWindowSize = 4 << 20
 	// targetQueueDelay is how much longer than the fastest round a round may take.
 	targetQueueDelay = 5 * time.Millisecond
@@ -31,7 +31,7 @@ func (w *copyWindow) completeRound(byteCount int, duration time.Duration) time.D
 	w.fastestRound = min(w.fastestRound, duration)
 	excess := duration - w.fastestRound - targetQueueDelay
 	if excess <= 0 {
-		w.size = min(w.size+minWindowSize/2, maxWindowSize)
+		w.size = min(w.size+minWindowSize/8, maxWindowSize)
 		return 0
 	}
 	w.size = max(w.size/2, minWindowSize)

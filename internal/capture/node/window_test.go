@@ -22,8 +22,8 @@ func TestCopyWindowUsesAnIdleDiskAndYieldsToLoad(t *testing.T) {
 		if rate := simulateRate(0); rate < 0.7*diskBytesPerSecond {
 			t.Errorf("the rate on an idle disk is %.0f bytes/s, expected 70%% of %d", rate, diskBytesPerSecond)
 		}
-		if rate := simulateRate(2 * targetQueueDelay); rate > 0.1*diskBytesPerSecond || rate < 0.02*diskBytesPerSecond {
-			t.Errorf("the rate on a congested disk is %.0f bytes/s, expected 2%% to 10%% of %d", rate, diskBytesPerSecond)
+		if rate := simulateRate(2 * targetQueueDelay); rate > 0.2*diskBytesPerSecond || rate < 0.1*diskBytesPerSecond {
+			t.Errorf("the rate on a congested disk is %.0f bytes/s, expected 10%% to 20%% of %d", rate, diskBytesPerSecond)
 		}
 	}
 }
