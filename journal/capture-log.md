@@ -66,6 +66,28 @@ We expected pipelining to lower latency. On loopback it only doubled the CPU. We
 
 With four real processes, one stopped for a second by `SIGSTOP` and another then killed, the worst of 4,000 exchanges took 11.5 ms, and all 4,000 were read back (one run).
 
+## Repair rate
+
+A fixed 16 MiB/s is an eighth of a node's intake at peak. Repair now has a delay-based window. `BenchmarkRepair` (`-benchtime 1500x`) erases one of three nodes, beside 1,000 keystrokes a second and 41 MB/s of uploads. All share one disk of a 32-core AMD EPYC guest at load averages of 100 to 180. Times include several seconds of passes that copy nothing.
+
+| Repair | Lost MB in seconds until caught up | Keystroke p99 ms |
+|---|---|---|
+| Limited to 16 MiB/s | 888 in 60, 926 in 44, 1,096 in 41 | 174, 46, 31 |
+| Window of 256 KiB to 4 MiB | 814 in 14, 438 in 11, 959 in 17, 1,236 in 16 | 26, 32, 20, 15 |
+| **Window of 1 to 4 MiB** | 1,034 in 12, 1,240 in 15 | 18, 16 |
+
+Other jobs dominate these tails, so they exclude only a large cost to sessions. The two windows differ by less than the noise. The larger was chosen by calculation: behind a 12 ms queue the smaller carries only 22 MB/s.
+
+## Catching up beside a dead node
+
+A restarted node R waits for a listed node D that is down, and reads are incomplete meanwhile. Three ways to end the wait automatically were examined, and each can omit records without an error:
+
+- Peers confirm that R's disk has all that they last saw on it. A snapshot from after their last contact passes too.
+- Peers confirm that R had replaced D's copies. D may have been cut off from them, but not from writers.
+- R records that itself. An old disk holds an old record.
+
+So the operator declares D lost by removing it, and the error says so. That exposed a wrong answer: after a removal readers no longer counted D as missing, even if repair had not finished. A removal now starts a catch-up on all nodes.
+
 ## Bugs that tests found
 
 - On two cores, the low-space test blocked a source that had sent nothing. `time.Until` of the zero time saturates, and subtracting the burst wrapped it to a long positive delay.

@@ -11,9 +11,22 @@ Direct etcd clients would need its role-based access control kept in step with t
 to agents, which sit next to attackers. Instead etcd has no client port. Each node holds one long poll to one controller,
 which also renews its lease. Only switches receive flow tables, so a change of membership costs one message per switch.
 
-`BenchmarkRollout` runs three controllers and 1,000 members in one process. A change of rules reached all of them in 3.3 s
-(mean of three changes; 32-core AMD EPYC VM, load average 45). That includes 1,000 parses of the inventory and 1,000 synced
-cache files on one disk, which separate machines would do in parallel.
+## 1,000 nodes
+
+`go test ./internal/control/controller -run '^$' -bench Convergence -benchtime 3x` runs three controllers, and 1,000 members in
+ten further processes, with an inventory of 4,618 decoys. A change has converged when every member has synced its cache file
+and reported the version. The members do none of their roles' own work. The goal is 2 s. Cells give the slowest change of each run,
+in seconds, on a 32-core AMD EPYC VM that other jobs kept at load averages of 110 to 180, and about 200 for the first row.
+
+| Version | Rules | Add a node | Remove a node | A started proxy is in each switch's table |
+|---|---|---|---|---|
+| Each node parses 448 KB of YAML (one change) | 25 | 29 | 20 | 0.11 |
+| Compressed and compiled; unchanged inventories are reused; reports wake no polls | 1.6 | 4.3 | 4.2 | 0.09 |
+| Nodes also skip the checks of each decoy (four runs) | 1.0 to 1.3 | 2.3 to 4.0 | 2.3 to 4.6 | 0.08 to 0.12 |
+
+An earlier benchmark took 3.3 s, because its inventory had four decoys. The three changes of the second row were measured only together.
+By itself, decoding takes 214 ms as YAML and 11 ms compiled (`BenchmarkDecodeInventory`), and both forms together have 47 KB. The compiled
+form is gob with a description of its types. A node of another version parses the text, so that it cannot lose a default.
 
 ## Old and empty disks
 

@@ -34,7 +34,21 @@ Reading each finished upload by session would be simplest. But some 350 uploads 
 
 When the log began to store an upload only as wire bytes, the hasher had to decrypt SSH as well. It frees data as soon as a reference has used it, because thousands of sessions idle after their upload.
 
-The 375 MB/s benchmark failed on four cores, because the writer and three nodes share them with the index. Of 132 CPU seconds for 5.6 GB, the nodes' scans took 34, receiving them 24 (10 of them in the hasher), and indexing sessions 4. Copying batches that the projection left unchanged took up to 8, and was removed. The next run carried 163 MB/s instead of 137, but on a quieter host, so that gain is not established. Still open: each batch is sent by both of its nodes, and both cursors read the bulk extents.
+The 375 MB/s benchmark failed on four cores, because the writer and three nodes share them with the index. Of 132 CPU seconds for 5.6 GB, the nodes' scans took 34, receiving them 24 (10 of them in the hasher), and indexing sessions 4. Copying batches that the projection left unchanged took up to 8, and was removed. The next run carried 163 MB/s instead of 137, but on a quieter host, so that gain is not established.
+
+The tail now lists each node's new batches, and fetches alternate runs of 32 from their two holders. Giving a whole series to one holder would let the nodes advance at different rates and fill the reorder buffer. After that the hasher's one goroutine used 9.5 CPU seconds for 12 s of traffic, half of them in SHA-256, so sessions were split among eight shards. With 375 MB/s offered, at load averages of 105 to 155:
+
+| Version | Median hash minus median durability, s | Slowest session, s |
+|---|---|---|
+| Both copies | 16, 16, 19, 18 | 3.0, 1.4, 1.1, 1.7 |
+| One copy | 8.6 | 1.1 |
+| One copy, eight shards | 2.9, 4.3, 5.1; one run without a result in 60 s | 1.5, 1.3, 1.2 |
+
+Only in the run of the second row did the log itself keep up. Still open: both nodes and both cursors read the bulk extents from disk.
+
+## Retention
+
+Deleting single sessions would rewrite their blocks' member sets. Each block instead records its latest activity, and is deleted whole by key ranges. The start time would be the wrong criterion: a session can last longer than the retention.
 
 ## Follower
 

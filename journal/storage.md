@@ -52,8 +52,12 @@ segments and an agreement on who uploads. It was not built.
 ## Retention and repair
 
 Two copies expire at different times, and repair would restore the first from the second, into a new segment with a new age.
-A node therefore records the batches that it has expired and still reports them as held. Evicted batches are exempt from
-repair, or one lost disk would pull its whole history back from the bucket. Each rule has a test that fails without it.
+A node therefore records the batches that it has expired and still reports them as held. Evicted batches were at first exempt
+from repair, so that one lost disk would not pull its whole history back from the bucket. That gave a wrong answer: with the other
+copy lost, one node served the segment, and readers accept one missing machine. Two other fixes were rejected without being built.
+Reporting each read with a node down as incomplete would fail at every restart. Having a second node list the bucket
+periodically leaves a gap between listings. Repair now covers evicted batches, but sends only the segment's name, and the target
+downloads the index.
 
 ## What went wrong
 

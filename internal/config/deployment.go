@@ -70,12 +70,20 @@ func Load(path string) (*Deployment, error) {
 // Parse validates source as if it were the content of the file at path. It
 // reports all mistakes at once and opens none of the files that source names.
 func Parse(path string, source []byte) (*Deployment, error) {
+	// Locating lines doubles the cost, and only mistakes need them.
+	if deployment, err := parseSource(path, source, yamlfile.Position{}); err == nil {
+		return deployment, nil
+	}
+	return parseSource(path, source, yamlfile.Locate(path, source))
+}
+
+func parseSource(path string, source []byte, position yamlfile.Position) (*Deployment, error) {
 	deployment, err := decodeSource(path, source)
 	if err != nil {
 		return nil, err
 	}
 	deployment.Source = source
-	return resolveDeployment(deployment, path, validator{position: yamlfile.Locate(path, source)})
+	return resolveDeployment(deployment, path, validator{position: position})
 }
 
 func decodeSource(name string, source []byte) (*Deployment, error) {
