@@ -16,7 +16,7 @@ are from single runs on a shared 32-core AMD EPYC VM under heavy load, so only t
 | Input | What happened | Decision |
 |---|---|---|
 | `$RANDOM` stored in a file or exported | It changed at the handoff, or the session failed earlier, in 22 of 22 sessions | Equal at the source |
-| An uploaded or typed script that names a `mktemp` directory | `No such file or directory` | Translate text files and map their digests |
+| An uploaded or typed script that names a `mktemp` directory | `No such file or directory` | Block the handoff; open for an upload after it |
 | A pty line that names that directory, then a risky command | The emulator ignored translated lines. Every voter diverged, and a giveaway was returned in 8 sessions | The emulator runs them, and emulators share a random sequence. Votes with three decoys rose from 90% to 100% |
 | `T=$(date +%s)` | `$T` became the time of the replay | Map stored times |
 | `concat('id=', connection_id())`, and the same for `pg_backend_pid()` | The server's own number | Translate inside such cells |
@@ -26,11 +26,19 @@ are from single runs on a shared 32-core AMD EPYC VM under heavy load, so only t
 numbers often has a collision. The emulator now runs bash's generator, seeded with the shell's PID, and
 the sandbox's `/etc/bash.bashrc` does the same. The cost is a line that an attacker can read, and a
 predictable sequence. Subshells reseed from the clock, so they and operators' machines still depend on translation.
+We found no invisible seed: bash ignores `RANDOM` in its environment, and `BASH_ENV` or `PROMPT_COMMAND` would show in
+`/proc/$$/environ`.
 
-**Scripts.** There were three options. Equal names need a replacement for `mktemp` in the slot, which an
-attacker can inspect and an operator's machine lacks. Blocking the handoff does not help an upload that
-comes after it. Translation changes the file's checksum, so we map three digests as tokens. It blocks the
-handoff only where the size would change. Compressed and encoded uploads remain untranslated.
+**Scripts.** There were three options.
+
+- *Translate the upload and map its digests* (commit 5087cd2). It was removed: with PID 700 mapped to 800, an
+  uploaded `kill 700` read back as `kill 800`, and a file of several messages had the wrong SHA-256.
+- *Equal names.* `mktemp` draws from `getrandom`, so the slot needs a replacement program, which an attacker can
+  inspect, or a supervisor for that system call. An operator's machine has neither. Not built.
+- *Block the handoff.* Chosen. The verifier searches a replayed upload as if it were a command, with 4 KiB of overlap
+  between messages. `wait` now counts only at the start of a command, because "Please wait 700 ms" would match.
+
+Blocking costs the handoff of such a session, and does not help an upload that comes after it. Only equal names would fix both.
 
 **Stored times.** As a token, a time would be translated everywhere. The trigger often runs in the same
 second as the replay, so its `date +%s` would run backwards. Times are therefore translated by position. The

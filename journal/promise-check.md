@@ -130,6 +130,4 @@ copied 184,129 of them within 40 s of the loss. A better run destroys its machin
 The limits by source and of the transcript, closed ports, new connections with one capture node, and the checker's
 independence now have tests, and all held. The README's example used the address of another protocol.
 
-Translating uploads trades one wrong answer for another. With PID 700 mapped to 800, a script `kill 700` now
-signals the right process, but `cat` and a download return `kill 800`. A file of two messages that names a
-translated directory has the wrong SHA-256. Both are open, and listed in `docs/guarantees.md`.
+Translated uploads read back with other bytes. That translation was removed: see [coverage.md](coverage.md).

@@ -93,8 +93,8 @@ type Value struct {
 // output, reply lines and result columns.
 const ValueText = "text"
 
-// ValueContent names a piece of a transferred file or of terminal echo. Its
-// replacement must have the same size.
+// ValueContent names a piece of a transferred file or of terminal echo. It is
+// read-only: a Codec ignores its replacement.
 const ValueContent = "content"
 
 // Host is the proxy as an attacker-facing adapter sees it, for one connection.

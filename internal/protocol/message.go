@@ -56,8 +56,8 @@ const (
 	// Within an exchange, Stream messages of one kind are compared as their
 	// concatenation, independently of their order relative to other kinds.
 	Stream
-	// Opaque marks file contents and terminal echo: data that has no volatile
-	// fields and is never searched for giveaways. Only a ValueContent is translated.
+	// Opaque marks file contents and terminal echo: data that is compared
+	// exactly, never translated and never searched for giveaways.
 	Opaque
 	// Unsupported marks the first output of an emulator's best-effort reply
 	// to an input that it cannot answer as the full machine would.

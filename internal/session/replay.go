@@ -172,7 +172,7 @@ func (m *Machine) synchronizeFollower(l *leg) bool {
 
 func (m *Machine) dropDivergedFollower(l *leg, divergence *verify.Divergence) {
 	c := l.replay.awaited
-	details := event.Divergence{Decoy: l.decoy, Command: c.getCommand(), Diff: divergence.Diff}
+	details := event.Divergence{Decoy: l.decoy, Command: c.getCommand(), Diff: strings.TrimPrefix(divergence.Reason+"\n"+divergence.Diff, "\n")}
 	m.effects.Record(details)
 	m.closeLeg(l)
 	if l.tier != m.tier {

@@ -44,6 +44,7 @@ type ruleDeclaration struct {
 	AutoWidth     bool              `yaml:"auto_width"`
 	RightAligned  bool              `yaml:"right_aligned"`
 	Transient     bool              `yaml:"transient"`
+	StoresStdin   bool              `yaml:"stores_stdin"`
 	Stores        map[string]string `yaml:"stores"`
 }
 
@@ -156,6 +157,7 @@ func compileRule(declaration ruleDeclaration, definitions map[string]string, typ
 		autoWidth:    declaration.AutoWidth,
 		rightAligned: declaration.RightAligned,
 		transient:    declaration.Transient,
+		storesStdin:  declaration.StoresStdin,
 		storedTypes:  map[*fieldType]*fieldType{},
 	}
 	if declaration.Type != "" && compiled.valueType == nil {

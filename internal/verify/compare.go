@@ -65,7 +65,7 @@ func (c *comparison) compareParts(header protocol.Message, expectedPart, actualP
 			}
 			expectedData := remaining[0].Data
 			remaining = remaining[1:]
-			if isOpaqueText(header, value) {
+			if isContent(header, value) {
 				return value.Data
 			}
 			divergence = c.compareValues(value.Name, text.selectRange(expectedData), value.Data)
@@ -206,7 +206,6 @@ func (c *comparison) findSpans(name string, line annotatedText) []span {
 		}
 	}
 	return slices.DeleteFunc(spans, func(candidate span) bool {
-		isKnownToken := candidate.reference && candidate.valueType.Check == checkToken
-		return !isKnownToken && len(selectOverlapping(line.opaque, line.offset+candidate.start, line.offset+candidate.end)) > 0
+		return len(selectOverlapping(line.opaque, line.offset+candidate.start, line.offset+candidate.end)) > 0
 	})
 }

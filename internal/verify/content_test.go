@@ -1,11 +1,12 @@
 package verify_test
 
 import (
-	"crypto/sha256"
-	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/verify"
 )
 
@@ -15,35 +16,67 @@ func newContent(text string) protocol.Message {
 	return message
 }
 
-func TestUploadedScriptIsTranslatedAndKeepsItsDigest(t *testing.T) {
-	const uploaded, stored = "cd /tmp/tmp.AAAAAAAAAA\nkill 700\nseq 700\n", "cd /tmp/tmp.BBBBBBBBBB\nkill 800\nseq 700\n"
-	current := newTranslatingLeg(t)
-	current.requireMatch("echo $!", "700\n", "800\n")
-	if actual := string(current.TranslateInput(newContent(uploaded + "\x00")).Data); actual != stored+"\x00" {
-		t.Errorf("the decoy gets %q, expected %q", actual, stored)
-	}
-	formatDigest := func(text string) string { return fmt.Sprintf("%x  run\n", sha256.Sum256([]byte(text))) }
-	current.requireMatch("sha256sum run", formatDigest(uploaded), formatDigest(stored))
-	current.requireDivergence("sha256sum run", formatDigest(uploaded), formatDigest(stored+"\n"))
-	if actual := current.translateReply("sha256sum run", formatDigest(stored)); actual != formatDigest(uploaded) {
-		t.Errorf("the attacker sees %q, expected %q", actual, formatDigest(uploaded))
-	}
+func (l *leg) hasUploadDivergence() bool {
+	divergence := l.Compare(verify.Exchange{})
+	return divergence != nil && strings.Contains(divergence.Reason, "uploaded file")
 }
 
-func TestUploadThatCannotKeepItsSizeBlocksHandoff(t *testing.T) {
-	current := newTranslatingLeg(t)
-	if actual := string(current.TranslateInput(newContent("kill 4312\n")).Data); actual != "kill 4312\n" {
-		t.Errorf("the decoy gets %q", actual)
-	}
-	current.requireDivergence("cat > run", "", "")
-}
-
-func TestDownloadIsTranslated(t *testing.T) {
-	current, expected := newTranslatingLeg(t), newContent("tmp.AAAAAAAAAA 50000\n")
-	for text, isMatch := range map[string]bool{"tmp.BBBBBBBBBB 50000\n": true, "tmp.CCCCCCCCCC 50000\n": false} {
-		divergence := current.Compare(verify.Exchange{Expected: []protocol.Message{expected}, Actual: []protocol.Message{newContent(text)}})
-		if actual := string(current.TranslateOutput(newContent(text)).Data); (divergence == nil) != isMatch || (actual == string(expected.Data)) != isMatch {
-			t.Errorf("%q became %q with divergence %v", text, actual, divergence)
+func TestUploadIsUnchangedAndDivergesOnIdentifierForAnySplit(t *testing.T) {
+	for content, expectedDivergence := range map[string]bool{
+		"kill 700\n":                        true,
+		"kill 700":                          true,
+		"kill 700\n\x00":                    true,
+		"kill 4312\n":                       true,
+		"P=700\nsleep 1\nkill $P\n":         true,
+		"cd /tmp/tmp.AAAAAAAAAA\n":          true,
+		"ustar\x00/tmp/tmp.AAAAAAAAAA\x00a": true,
+		"kill 7001\n":                       false,
+		"seq 700\nport=700\n700\n":          false,
+		"Please wait 700 ms.\n":             false,
+		"\x7fELF\x00\x01700\x004312 6316":   false,
+		"cd /tmp/tmp.CCCCCCCCCC\n":          false,
+	} {
+		for messageSize := 1; messageSize <= len(content); messageSize++ {
+			current := newTranslatingLeg(t)
+			current.requireMatch("echo $!", "700\n", "800\n")
+			for piece := range slices.Chunk([]byte(content), messageSize) {
+				if actual := current.TranslateInput(newContent(string(piece))).Data; string(actual) != string(piece) {
+					t.Fatalf("the decoy gets %q, expected %q", actual, piece)
+				}
+			}
+			current.TranslateInput(protocol.Message{Kind: shell.KindEOF, Flags: protocol.Continue})
+			if actual := current.hasUploadDivergence(); actual != expectedDivergence {
+				t.Errorf("%q in messages of %d bytes: divergence is %t, expected %t", content, messageSize, actual, expectedDivergence)
+			}
 		}
+	}
+}
+
+func TestLineTypedIntoFileIsNotTranslated(t *testing.T) {
+	const line, keys = "kill 4312", protocol.Interactive | protocol.Stream
+	for command, isUpload := range map[string]bool{"cat > run": true, "cd /tmp; tee -a run": true, "cat a > b": false, "sh": false, "id | tee a": false} {
+		current := newTranslatingLeg(t)
+		submitLine := func(text string) string {
+			return current.TranslateInput(protocol.Message{Kind: shell.KindData, Flags: keys | protocol.Submit, Data: []byte("\r"), Command: text}).Command
+		}
+		submitLine(command)
+		if actual := submitLine(line); (actual == line) != isUpload || current.hasUploadDivergence() != isUpload {
+			t.Errorf("%q reads %q with divergence %t", command, actual, current.hasUploadDivergence())
+		}
+		current.TranslateInput(protocol.Message{Kind: shell.KindData, Flags: keys | protocol.Opaque, Data: []byte("\x04")})
+		if submitLine(line) == line {
+			t.Errorf("the line after the EOF of %q is not translated", command)
+		}
+	}
+}
+
+func TestDownloadIsComparedExactlyAndUnchanged(t *testing.T) {
+	const stored = "tmp.BBBBBBBBBB\n"
+	current := newTranslatingLeg(t)
+	if current.Compare(verify.Exchange{Expected: []protocol.Message{newContent("tmp.AAAAAAAAAA\n")}, Actual: []protocol.Message{newContent(stored)}}) == nil {
+		t.Error("downloads that differ in a mapped token match")
+	}
+	if actual := string(current.TranslateOutput(newContent(stored)).Data); actual != stored {
+		t.Errorf("the download is %q, expected %q", actual, stored)
 	}
 }

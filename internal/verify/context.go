@@ -22,6 +22,8 @@ type channelContext struct {
 	selected  ruleSet
 	openCount int
 	split     splitToken
+	// hasStdinEnded is set once a key has ended the terminal input of command.
+	hasStdinEnded bool
 }
 
 func (v *Verifier) getChannelRules(channel uint32) ruleSet {

@@ -19,6 +19,7 @@ type rule struct {
 	autoWidth     bool
 	rightAligned  bool
 	transient     bool
+	storesStdin   bool
 	// storedTypes gives the identifier type under which a clock value is mapped.
 	storedTypes map[*fieldType]*fieldType
 	// hasIdentifier is true if a field of the rule is an identifier.
@@ -92,6 +93,10 @@ func (s ruleSet) hasAutoWidth() bool {
 
 func (s ruleSet) isTransient() bool {
 	return slices.ContainsFunc(s, func(r *rule) bool { return r.transient })
+}
+
+func (s ruleSet) storesStdin() bool {
+	return slices.ContainsFunc(s, func(r *rule) bool { return r.storesStdin })
 }
 
 func (s ruleSet) findValueType(valueName string) *fieldType {

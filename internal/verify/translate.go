@@ -11,14 +11,19 @@ import (
 
 // TranslateInput replaces the identifiers that the attacker knows by the
 // decoy's. It must see every input of the leg once, in order, because a command
-// determines where its output holds identifiers.
+// determines where its output holds identifiers. File contents stay unchanged;
+// if they would need translation, every later Compare diverges.
 func (v *Verifier) TranslateInput(input protocol.Message) protocol.Message {
+	if v.canTranslate(input) && v.inspectTypedUpload(input) {
+		return input
+	}
 	if input.Has(protocol.Submit) {
 		v.trackCommand(input)
 	}
 	if !v.canTranslate(input) {
 		return input
 	}
+	v.inspectUpload(input)
 	current := translation{identifiers: &v.identifiers, direction: protocol.Input, selected: v.selectRules(input.Command)}
 	translated := input
 	// Keys stay as typed, so that their echo does. The terminal retypes the
@@ -63,18 +68,11 @@ func (v *Verifier) canTranslate(message protocol.Message) bool {
 	return v.identifiers.hasTranslation() && message.Kind >= protocol.FirstKind
 }
 
-func isOpaqueText(message protocol.Message, value protocol.Value) bool {
-	return message.Has(protocol.Opaque) && value.Name == protocol.ValueText
-}
-
 func (v *Verifier) translateData(current *translation, message protocol.Message) []byte {
 	text := part{message}.annotate(v.types)
 	return v.codec.Rewrite(current.direction, message, func(value protocol.Value) []byte {
-		if isOpaqueText(message, value) {
+		if isContent(message, value) {
 			return value.Data
-		}
-		if value.Name == protocol.ValueContent {
-			return v.translateContent(current.direction, value.Data)
 		}
 		return current.translateValue(value.Name, text.selectRange(value.Data))
 	}).Data

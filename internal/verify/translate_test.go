@@ -71,8 +71,8 @@ func TestTranslateOutput(t *testing.T) {
 	}
 }
 
-func TestBinaryDataAndKeysAreNotTranslated(t *testing.T) {
-	const text = "kill 4312 tmp.AAAAAAAAAA\x00 tmp.BBBBBBBBBB"
+func TestOpaqueDataAndKeysAreNotTranslated(t *testing.T) {
+	const text = "kill 4312 tmp.AAAAAAAAAA tmp.BBBBBBBBBB"
 	current, opaque, keys := newTranslatingLeg(t), newStream(text), newStream(text)
 	opaque.Flags |= protocol.Opaque
 	keys.Flags |= protocol.Interactive
@@ -92,7 +92,7 @@ func TestHandleOfOpaqueWriteIsTranslated(t *testing.T) {
 		data := append([]byte{0, 0, 0, byte(13 + len(rest)), packetType, 0, 0, 0, 1, 0, 0, 0, 4, 0, 0, 0, handle}, rest...)
 		return protocol.Message{Kind: shell.KindSFTP, Flags: flags, Data: data}
 	}
-	const handleReply, writeRequest, contents = 102, 6, "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x0b\x00AAAAAAAAAA"
+	const handleReply, writeRequest, contents = 102, 6, "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x0aAAAAAAAAAA"
 	current := newTranslatingLeg(t)
 	exchange := verify.Exchange{Expected: []protocol.Message{newPacket(0, handleReply, 0, "")}, Actual: []protocol.Message{newPacket(0, handleReply, 7, "")}}
 	if divergence := current.Compare(exchange); divergence != nil {

@@ -37,7 +37,8 @@ type Verifier struct {
 	lags        lagRange
 	carriers    []*rule
 	channels    map[uint32]channelContext
-	// uploadDivergence is set once the decoy has a file that lacks a translation.
+	uploads     map[uint32]upload
+	// uploadDivergence is set once an upload names an identifier that differs on the decoy.
 	uploadDivergence *Divergence
 }
 

@@ -15,14 +15,13 @@ import (
 
 func TestSSHHandoff(t *testing.T) {
 	tests := map[string]func(*target){
-		"exec channels keep their state":   func(g *target) { checkStateSurvives(g, g.openExecSession()) },
-		"a pty keeps its state":            checkTerminalStateSurvives,
-		"scripts name earlier identifiers": checkScriptsWithIdentifiers,
-		"2000 commands":                    checkLongTranscript,
-		"50 MB upload":                     checkLargeUpload,
-		"unsupported input escalates":      checkUnsupportedInput,
-		"derived random data blocks it":    checkDerivedRandomData,
-		"a returning attacker":             checkReturningAttacker,
+		"exec channels keep their state": func(g *target) { checkStateSurvives(g, g.openExecSession()) },
+		"a pty keeps its state":          checkTerminalStateSurvives,
+		"2000 commands":                  checkLongTranscript,
+		"50 MB upload":                   checkLargeUpload,
+		"unsupported input escalates":    checkUnsupportedInput,
+		"derived random data blocks it":  checkDerivedRandomData,
+		"a returning attacker":           checkReturningAttacker,
 	}
 	runWithEachServer(t, lab.Options{CheapCounts: map[string]int{"ssh": len(tests)}, ReturnTTL: time.Hour}, func(t *testing.T, c *cluster) {
 		for name, check := range tests {
@@ -52,34 +51,6 @@ func checkTerminalStateSurvives(g *target) {
 	token := run("export TOKEN=$(cat /proc/sys/kernel/random/uuid); echo $TOKEN")
 	checkStateSurvives(g, run)
 	expectEqual(g.t, run("pwd; printenv TOKEN"), "/tmp/work\n"+token)
-}
-
-func checkScriptsWithIdentifiers(g *target) {
-	master := g.openMaster()
-	run := g.shareMaster(master)
-	directory := run("mktemp -d")
-	script, localPath := "ls -d "+directory+"\n", filepath.Join(g.t.TempDir(), "script")
-	if err := os.WriteFile(localPath, []byte(script), 0o644); err != nil {
-		g.t.Fatal(err)
-	}
-	uploadScripts := func(prefix string) {
-		g.run(g.newSSHCommand("scp", master, localPath, "target:"+prefix+"sftp"), nil)
-		g.run(g.newSSHCommand("scp", master, "-O", localPath, "target:"+prefix+"scp"), nil)
-		g.run(g.newSSHCommand("ssh", master, "target", "cat > "+prefix+"stdin"), strings.NewReader(script))
-	}
-	uploadScripts("/tmp/before-")
-	digest := fmt.Sprintf("%x  -", sha256.Sum256([]byte(script)))
-	expectEqual(g.t, run("sha256sum < /tmp/before-scp"), digest)
-	g.expectSession("cheap", "none")
-	expectEqual(g.t, run("factor 91"), "91: 7 13")
-	uploadScripts("/tmp/after-")
-	for path := range strings.FieldsSeq(run("echo /tmp/{before,after}-{sftp,scp,stdin}")) {
-		expectEqual(g.t, run("sh "+path+"; sha256sum < "+path), directory+"\n"+digest)
-		g.run(g.newSSHCommand("scp", master, "target:"+path, localPath), nil)
-		if downloaded, err := os.ReadFile(localPath); string(downloaded) != script {
-			g.t.Fatalf("the download of %s is %q (error: %v), expected %q", path, downloaded, err, script)
-		}
-	}
 }
 
 func checkLongTranscript(g *target) {

@@ -44,11 +44,11 @@ func rewriteText(message protocol.Message, replace func(protocol.Value) []byte) 
 	if message.Has(protocol.Interactive) {
 		return message
 	}
-	name := protocol.ValueText
 	if message.Has(protocol.Opaque) {
-		name = protocol.ValueContent
+		replace(protocol.Value{Name: protocol.ValueContent, Data: message.Data})
+		return message
 	}
-	text := replace(protocol.Value{Name: name, Data: message.Data})
+	text := replace(protocol.Value{Name: protocol.ValueText, Data: message.Data})
 	if bytes.Equal(text, message.Data) {
 		return message
 	}

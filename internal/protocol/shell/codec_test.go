@@ -31,9 +31,6 @@ func newSFTPMessage(packetType byte, fields ...any) protocol.Message {
 }
 
 func replaceTestValue(value protocol.Value) []byte {
-	if value.Name == protocol.ValueContent {
-		return bytes.ReplaceAll(value.Data, []byte("old"), []byte("new"))
-	}
 	return []byte(strings.NewReplacer("old", "newer", "1000", "2000", "6161", "626262").Replace(string(value.Data)))
 }
 
@@ -48,10 +45,10 @@ func TestRewrite(t *testing.T) {
 		"Enter":       {newMessage(KindData, enter, "\r", "old"), newMessage(KindData, enter|translated, "\r", "newer")},
 		"unchanged":   {newMessage(KindData, enter, "\r", "id"), newMessage(KindData, enter, "\r", "id")},
 		"stderr":      {newMessage(KindStderr, 0, "old", ""), newMessage(KindStderr, 0, "newer", "")},
-		"opaque":      {newMessage(KindData, protocol.Opaque, "old", ""), newMessage(KindData, protocol.Opaque, "new", "")},
+		"opaque":      {newMessage(KindData, protocol.Opaque, "old", ""), newMessage(KindData, protocol.Opaque, "old", "")},
 		"rename":      {newSFTPMessage(sftpExtended, "posix-rename@openssh.com", "old", "old/x"), newSFTPMessage(sftpExtended, "posix-rename@openssh.com", "newer", "newer/x")},
-		"write":       {newSFTPMessage(sftpWrite, "aa", 0, 1000, "old"), newSFTPMessage(sftpWrite, "bbb", 0, 1000, "new")},
-		"file data":   {newSFTPMessage(sftpData, "old"), newSFTPMessage(sftpData, "new")},
+		"write":       {newSFTPMessage(sftpWrite, "aa", 0, 1000, "old"), newSFTPMessage(sftpWrite, "bbb", 0, 1000, "old")},
+		"file data":   {newSFTPMessage(sftpData, "old"), newSFTPMessage(sftpData, "old")},
 		"listing":     {newSFTPMessage(sftpName, 1, "old", "-rw old", 9, 0, 1000, 1000, 7), newSFTPMessage(sftpName, 1, "newer", "-rw newer", 9, 0, 1000, 2000, 7)},
 		"truncated":   {newSFTPMessage(sftpRename, "old"), newSFTPMessage(sftpRename, "old")},
 	} {

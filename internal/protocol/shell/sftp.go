@@ -201,7 +201,7 @@ func rewriteSFTP(data []byte, replace func(protocol.Value) []byte) []byte {
 	copiedSize := 0
 	for _, value := range packet.values {
 		text := value.formatText(data)
-		if replacement := replace(protocol.Value{Name: value.name, Data: text}); !bytes.Equal(replacement, text) {
+		if replacement := replace(protocol.Value{Name: value.name, Data: text}); value.name != protocol.ValueContent && !bytes.Equal(replacement, text) {
 			result = value.appendReplacement(append(result, data[copiedSize:value.start]...), replacement)
 			copiedSize = value.end
 		}

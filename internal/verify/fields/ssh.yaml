@@ -43,6 +43,11 @@ rules:
   - fields: ['^Last login: {date} from ']
     references: ['^(?:\S+@\S+: ?)?/proc/{pid}\b']
 
+  # Lines that are typed into these commands are file contents.
+  - keywords: [cat, tee, dd]
+    command: '(?:^|;|&&) *(?:sudo +)?(?:cat *(?:- *)?>>? *|tee +(?:-a +)?|dd +of=)[^\s;&|<]+(?: *> */dev/null)? *(?:$|;|&&)'
+    stores_stdin: true
+
   # Clocks.
   - keywords: [date]
     except: '\bdate\b[^;|&]* (?:-[uR]*[drf]|--date|--reference|--file)'
@@ -243,7 +248,7 @@ rules:
     input:
       - '\bkill(?: +-[sn] +\w+| +-[\w-]+)* +["'']?{pid...}\b'
       - '\bkill(?: +-[\w-]+)+ +-{pid}\b'
-      - '\b(?:wait|disown)(?: +-[a-z])* +{pid...}\b'
+      - '(?:^|[;&|({!"''`]|\b(?:if|then|else|do|while|until|time|builtin|command) )\s*(?:wait|disown)(?: +-[a-z])* +{pid...}\b'
       - '\brenice +(?:-n +)?[-+]?\d+ +(?:-p +)?{pid...}\b'
     references: ['kill: \(-?{pid}\)', 'wait: pid {pid} ', '^{pid} \(process ID\)', ': line \d+: +{pid} [A-Z]']
   - keywords: [ps]

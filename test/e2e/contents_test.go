@@ -1,0 +1,97 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/lab"
+	"decoysplice/internal/testenv"
+)
+
+// fileTransfer copies files over one SSH connection by one method.
+type fileTransfer struct {
+	*target
+	master, method string
+}
+
+func (f fileTransfer) copyFile(source, destination string) {
+	arguments := []string{f.master, source, destination}
+	if f.method == "scp" {
+		arguments = append([]string{"-O"}, arguments...)
+	}
+	f.run(f.newSSHCommand("scp", arguments...), nil)
+}
+
+func (f fileTransfer) uploadFile(path, content string) {
+	if f.method == "stdin" {
+		f.run(f.newSSHCommand("ssh", f.master, "target", "cat > "+path), strings.NewReader(content))
+		return
+	}
+	localPath := filepath.Join(f.t.TempDir(), "upload")
+	testenv.RequireNoError(f.t, os.WriteFile(localPath, []byte(content), 0o644))
+	f.copyFile(localPath, "target:"+path)
+}
+
+func (f fileTransfer) expectFile(path, expected string) {
+	f.t.Helper()
+	expectedDigest := fmt.Sprintf("%x", sha256.Sum256([]byte(expected)))
+	expectEqual(f.t, f.shareMaster(f.master)("sha256sum "+path), expectedDigest+"  "+path)
+	localPath := filepath.Join(f.t.TempDir(), "download")
+	f.copyFile("target:"+path, localPath)
+	downloaded, err := os.ReadFile(localPath)
+	testenv.RequireNoError(f.t, err)
+	expectEqual(f.t, fmt.Sprintf("%x", sha256.Sum256(downloaded)), expectedDigest)
+}
+
+// createIdentifiers returns a script of several messages that names a new
+// directory and a new process, and a text in which that PID is only a number.
+func createIdentifiers(run runCommand) (script, unrelatedText string) {
+	padding := strings.Repeat("# padding\n", 10_000)
+	directory, pid := run("mktemp -d"), run("sleep 300 >/dev/null 2>&1 & echo $!")
+	return padding + "ls -d " + directory + "\nkill -0 " + pid + "\n", padding + "Please wait " + pid + " ms.\n"
+}
+
+func TestFileContentsAreNeverTranslated(t *testing.T) {
+	methods := []string{"sftp", "scp", "stdin"}
+	tests := map[string]func(fileTransfer){
+		"an identifier blocks the handoff": checkIdentifierBlocksHandoff,
+		"across a handoff":                 checkContentsAcrossHandoff,
+	}
+	runWithEachServer(t, lab.Options{CheapCounts: map[string]int{"ssh": len(methods) * len(tests)}}, func(t *testing.T, c *cluster) {
+		for name, check := range tests {
+			for _, method := range methods {
+				t.Run(name+"/"+method, func(t *testing.T) {
+					g := c.takeTarget(t, "ssh")
+					check(fileTransfer{target: g, master: g.openMaster(), method: method})
+				})
+			}
+		}
+	})
+}
+
+func checkIdentifierBlocksHandoff(f fileTransfer) {
+	run := f.shareMaster(f.master)
+	script, _ := createIdentifiers(run)
+	f.uploadFile("/tmp/script", script)
+	run("chmod +x /tmp/script")
+	details := string(f.RunCLI(f.t, "sessions", "show", f.expectSession("cheap", "aborted").ID))
+	if expected := "an uploaded file contains an identifier"; !strings.Contains(details, expected) {
+		f.t.Errorf("the session lacks the reason %q:\n%s", expected, details)
+	}
+	f.expectFile("/tmp/script", script)
+}
+
+func checkContentsAcrossHandoff(f fileTransfer) {
+	run := f.shareMaster(f.master)
+	script, unrelatedText := createIdentifiers(run)
+	f.uploadFile("/tmp/text", unrelatedText)
+	expectEqual(f.t, run("factor 91"), "91: 7 13")
+	f.expectSession("full", "committed")
+	f.uploadFile("/tmp/script", script)
+	f.expectFile("/tmp/text", unrelatedText)
+	f.expectFile("/tmp/script", script)
+}
