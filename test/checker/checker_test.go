@@ -117,7 +117,7 @@ func TestBrokenBuildsFail(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report, _ := runBench(t, bench, "run", workloadPath, "--binary", labtest.Build(t, test.replacement))
+			report, _ := runBench(t, bench, "run", workloadPath, "--hold-timeout=30s", "--binary", labtest.Build(t, test.replacement))
 			if report.Promises[test.expectedPromise] == 0 {
 				t.Errorf("the violations are %v, expected some of %s", report.Promises, test.expectedPromise)
 			}

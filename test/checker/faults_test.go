@@ -21,6 +21,8 @@ import (
 
 const (
 	faultWorkloadPath = "testdata/faults.yaml"
+	// faultHoldTimeout lets handoffs commit on a loaded machine. It is below the workload's timeout_ms.
+	faultHoldTimeout = "--hold-timeout=2s"
 	// startDelay lets the labs of all hosts start on a loaded machine. A fault
 	// that precedes their start finds no session.
 	startDelay = 40 * time.Second
@@ -50,7 +52,7 @@ func requireAllFaults(t *testing.T, report checker.Report) {
 
 func TestEveryFaultOnOneHost(t *testing.T) {
 	t.Parallel()
-	report, _ := runBench(t, buildBench(t), "run", faultWorkloadPath, "--binary", labtest.Build(t))
+	report, _ := runBench(t, buildBench(t), "run", faultWorkloadPath, faultHoldTimeout, "--binary", labtest.Build(t))
 	requireCleanReport(t, report)
 	requireAllFaults(t, report)
 }
@@ -58,7 +60,7 @@ func TestEveryFaultOnOneHost(t *testing.T) {
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	const faultCount = 24
-	report, _ := runBench(t, buildBench(t), "run", faultWorkloadPath, "--binary", labtest.Build(t), "--duration=24s", "--random-faults", fmt.Sprint(faultCount))
+	report, _ := runBench(t, buildBench(t), "run", faultWorkloadPath, faultHoldTimeout, "--binary", labtest.Build(t), "--duration=24s", "--random-faults", fmt.Sprint(faultCount))
 	requireCleanReport(t, report)
 	if len(report.Faults) != faultCount {
 		t.Errorf("the report has %d faults, expected %d", len(report.Faults), faultCount)
@@ -69,7 +71,7 @@ func TestSampledRunOnSeveralHosts(t *testing.T) {
 	t.Parallel()
 	bench, binary, root := buildBench(t), labtest.Build(t), t.TempDir()
 	prepared := filepath.Join(root, "prepared")
-	if err := runProgram(bench, "prepare", faultWorkloadPath, prepared, "--sample-share=0.5", "--switches=2", "--host=10.9.0.1", "--host=10.9.0.2", "--host=10.9.0.3"); err != nil {
+	if err := runProgram(bench, "prepare", faultWorkloadPath, prepared, faultHoldTimeout, "--sample-share=0.5", "--switches=2", "--host=10.9.0.1", "--host=10.9.0.2", "--host=10.9.0.3"); err != nil {
 		t.Fatal(err)
 	}
 	_, hosts := labtest.CreateHosts(t, 3)

@@ -50,7 +50,7 @@ func TestKilledHostRejoinsTheRun(t *testing.T) {
 	const killedIndex, killOffset, outageDuration = 2, 6 * time.Second, 2 * time.Second
 	bench, binary, root := buildBench(t), labtest.Build(t), t.TempDir()
 	prepared := filepath.Join(root, "prepared")
-	if err := runProgram(bench, "prepare", faultWorkloadPath, prepared, "--duration=20s", "--random-faults=0",
+	if err := runProgram(bench, "prepare", faultWorkloadPath, prepared, faultHoldTimeout, "--duration=20s", "--random-faults=0",
 		"--host=10.9.0.1=switch,controller,capture", "--host=10.9.0.2=proxy,capture,agent", "--host=10.9.0.3=proxy,capture,agent"); err != nil {
 		t.Fatal(err)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -131,13 +130,7 @@ func (r *hostRun) runWorkload(ctx context.Context) error {
 	defer cancel()
 	group.Go(func() error { return r.runAt(groupCtx, window.Start, r.sampleCPU) })
 	group.Go(func() error { return r.runAt(groupCtx, window.End, r.sampleCPU) })
-	for _, scheduled := range r.workload.Faults {
-		if offset := workload.ConvertSeconds(scheduled.AtSeconds); offset < window.End && (!r.isRestart || offset > time.Since(r.StartTime)) {
-			group.Go(func() error {
-				return r.runAt(groupCtx, offset, func() error { return r.injectFault(runCtx, scheduled) })
-			})
-		}
-	}
+	r.scheduleFaults(groupCtx, runCtx, group)
 	r.reportProgress(runCtx)
 	if err := errors.Join(group.Wait(), stopChildren(r.workers)); err != nil {
 		return err
@@ -268,38 +261,4 @@ func (r *hostRun) sampleCPU() error {
 		roles[worker.pid] = roleGenerator
 	}
 	return r.meter.TakeSample(roles)
-}
-
-func (r *hostRun) injectFault(ctx context.Context, scheduled workload.Fault) error {
-	injector := fault.Injector{
-		Lab:              r.lab,
-		HostIndex:        r.HostIndex,
-		StartTime:        r.StartTime,
-		JournalDirectory: r.getPath(journalDirectoryName),
-		Escalations:      r.escalations,
-		BeforeFault:      r.sampleCPU,
-		BeforeErase:      r.preserveDisk,
-	}
-	record, err := injector.InjectFault(ctx, scheduled)
-	if record != nil {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.observed.Faults = append(r.observed.Faults, *record)
-		err = errors.Join(err, r.saveObservations())
-	}
-	return err
-}
-
-// preserveDisk moves the directory of a killed capture node out of its reach,
-// because only that directory proves when the node synced its records.
-func (r *hostRun) preserveDisk(node lab.Node) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	disk, ok := r.observed.Disks[node.Name]
-	if !ok {
-		return nil
-	}
-	snapshot := fmt.Sprintf("%s.erased-%d", disk.Directory, len(r.observed.Disks))
-	r.observed.Disks[snapshot] = reduce.CaptureDisk{Machine: disk.Machine, Directory: snapshot, IsErased: true}
-	return errors.Join(os.Rename(disk.Directory, snapshot), r.saveObservations())
 }
