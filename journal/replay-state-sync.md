@@ -52,4 +52,4 @@ itself; with it, 2,000 commands with no think time hand off in the end-to-end te
   exchange now counts at least 0.5 ms.
 - The latency of a mail was timed from its first body piece, so pacing learned the attacker's upload time
   and added 99 ms at the median. It now counts from the input that submits.
-- Follower policy had no notion of overload; see [votes](votes.md).
+- Follower policy had no notion of overload; see [overload](../docs/architecture.md#overload).
