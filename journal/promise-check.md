@@ -121,9 +121,31 @@ The first check reported five replies before the second sync. Each concerned a r
 machine was destroyed, a second from repair, and an input that ended after the destruction; four were long uploads.
 The exemption for a destroyed machine used the input's time instead of the record's. With that corrected, the same evidence passes.
 
-That exemption is an assumption. Without it, 369,525 of the answered records up to the destruction have two timely
-copies on surviving disks. For the other 184,441 the second timely copy can only have been on the lost disk, and repair
-copied 184,129 of them within 40 s of the loss. A better run destroys its machine first, or copies the disk beforehand.
+That exemption is an assumption. For 219,626 of the 553,966 answered records up to the destruction, the second timely
+copy can only have been on the lost disk. That is 40%, the share of one node in five. The first count was 184,441, because
+the clock-step exemption hid the others. A better run destroys its machine first, or copies the disk beforehand.
+
+## Second reading of the changed checks
+
+Someone who wrote none of these changes asked of each whether it could hide a violation.
+
+| Change | Verdict | Action |
+|---|---|---|
+| Destroyed capture machine | Too wide. A copy that was found on that machine counted twice. A late destruction also hides every early reply before it, and the report did not say so | The known copy must be on another machine. `assumed_copy_count` reports the rest |
+| Clock step | Too wide. A step on any machine suspended the comparison of all clocks, even a step on a proxy, whose clock dates no sync | It applies only to the stepped witness, or to all if a generator stepped |
+| Truncated journal | Sound for replies: surviving entries are compared, and input after the fault is not exempt. No bound on the lost entries is known. A session whose decoy is destroyed later counts as faulted, which can hide its flag | None; exempt replies are counted |
+| Vote under congestion | Can hide a violation: any delivery over 20 ms on that proxy excuses the vote, also if the proxy itself was slow. A delay towards a decoy does not bound the one back, so a narrower rule would invent violations | None. A run proves the promise only if `undecided_vote_count` is 0 |
+| Late reply, and no margin for an early fallback | Stricter than before | None |
+| `findMissingUpload` | Sound: an owner that was replaced during an upload cannot have all of it. As before, it compares only sizes | `TestFileContentsAreNeverTranslated` compares contents |
+| Simulator: failover with a script on stdin | Too wide. It applied even if that client had not started | It needs the client's channel |
+| Simulator: long output on a pipe | Too wide. The input was no longer generated, so safety was not checked either | Generated again with arbitrary faults |
+| Simulator: giveaway after a judged prefix | Too wide. A proxy that judged every first fragment at once was exempt | A prefix may win only after 10 ms. That bug is now a mutant, found in 1,372 of 3,000 schedules |
+| nmap's host keys, union of two scans | Sound for the key set. A rare handshake failure is left to `TestEveryAlgorithm` | None |
+| New sessions after a drain | Matches the promise, which concerns new sessions. An open follower on a drained machine can be promoted | Documented |
+| Start delay of 40 s, MTU setting, mutant anchor | Set-up only; no assertion changed | None |
+
+With the narrower rules, the run on separate machines still has no violation. It has no undecided vote and no reply
+without a journal entry.
 
 ## Promises without a test
 

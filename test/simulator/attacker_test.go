@@ -152,7 +152,8 @@ func (c *client) drawProgram() string {
 	case c.drawBool(0.1):
 		return drawElement(c.scheduler, programTrigger, programTrigger, programUnsupported)
 	// A pipe is one exchange, and a long exchange cannot have volatile fields.
-	case c.mode != modePipe && c.drawBool(0.001):
+	// Only the profile that requires no handoff or failover sends one.
+	case (c.mode != modePipe || c.profile == arbitrary) && c.drawBool(0.001):
 		return programDownload
 	case c.mode == modeExec && c.drawBool(0.02):
 		return programUpload

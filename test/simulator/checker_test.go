@@ -202,7 +202,7 @@ func (c *checker) checkFinalState() {
 // isReproducible is false after type-ahead, and for a script on a full machine's
 // stdin, whose volatile fields cannot be attributed to a command.
 func (c *checker) isReproducible() bool {
-	hasScript := slices.ContainsFunc(c.attacker.clients, func(sender *client) bool { return sender.mode == modePipe && sender.pipelined })
+	hasScript := slices.ContainsFunc(c.attacker.channelClients, func(sender *client) bool { return sender.mode == modePipe && sender.pipelined })
 	return !c.hasTypeAhead() && (!hasScript || c.owner.tier == decoy.Cheap)
 }
 

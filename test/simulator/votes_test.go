@@ -76,7 +76,13 @@ func (c *checker) checkVote(details event.Vote) {
 		c.coverage["vote: clean"]++
 	}
 	undelivered := winner.history.produced[vote.channel][0][len(c.delivered[vote.channel][0]):]
-	vote.winner, vote.mayHaveGiveaway = winner, details.Fallback || bytes.IndexByte(undelivered, endByte) < 0
+	// A prefix may win only if the vote has waited for the end of its reply.
+	const streamTimeout = 10 * time.Millisecond
+	isStreaming := bytes.IndexByte(undelivered, endByte) < 0
+	if duration := c.now - (vote.deadline - voteTimeout); isStreaming && !details.Fallback && duration < streamTimeout {
+		c.reportf(invariantVote, "an unfinished reply won after %s: %+v", duration, details)
+	}
+	vote.winner, vote.mayHaveGiveaway = winner, details.Fallback || isStreaming
 }
 
 func (c *checker) checkGiveaway(output protocol.Message) {

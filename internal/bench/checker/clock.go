@@ -13,6 +13,8 @@ const (
 	clockWindow = 5 * time.Second
 	// clockDrift is the allowance for drift within one clockWindow: 100 ppm.
 	clockDrift = 500 * time.Microsecond
+	// generatorRole is the role of the nodes whose hosts run the attackers.
+	generatorRole = "switch"
 )
 
 // clockModel converts times on other hosts to a generator's clock, without
@@ -25,8 +27,20 @@ type clockModel struct {
 	offsets map[clockKey]time.Duration
 	// tolerance is the largest error of a clock.
 	tolerance time.Duration
-	// steps holds the periods in which a step of a clock may have falsified offsets.
-	steps []workload.Window
+	steps     []clockStep
+}
+
+// clockStep is a period in which a step of a clock may have falsified offsets.
+type clockStep struct {
+	workload.Window
+	fault FaultReport
+}
+
+// affectsOffset reports whether the step may have been on server or on a generator.
+// A fault that names only nodes does not list the others on their machine.
+func (s clockStep) affectsOffset(server *HostEvidence) bool {
+	return len(s.fault.Machines) == 0 || s.fault.roles[generatorRole] ||
+		slices.ContainsFunc(server.Witnesses, func(name string) bool { return slices.Contains(s.fault.Nodes, name) })
 }
 
 type clockKey struct {
@@ -44,10 +58,10 @@ func newClockModel(sessions []*session, faults []FaultReport, tolerance time.Dur
 		if fault.Action == history.ActionClockStep {
 			// After a backward step, a replay or repair of an older input can
 			// appear to precede that input.
-			model.steps = append(model.steps, workload.Window{
+			model.steps = append(model.steps, clockStep{fault: fault, Window: workload.Window{
 				Start: (workload.ConvertSeconds(fault.StartSeconds) - tolerance).Truncate(clockWindow),
 				End:   workload.ConvertSeconds(fault.EndSeconds).Truncate(clockWindow) + clockWindow,
-			})
+			}})
 		}
 	}
 	for _, s := range sessions {
@@ -86,12 +100,15 @@ func (m *clockModel) convertTime(t *trace, server *HostEvidence, sendTime, event
 		return eventTime
 	}
 	offset, ok := m.offsets[newClockKey(t, server, sendTime)]
-	if !ok || m.isNearStep(sendTime) {
+	if !ok || m.isNearStep(server, sendTime) {
 		return sendTime
 	}
 	return eventTime - offset - clockDrift
 }
 
-func (m *clockModel) isNearStep(offset time.Duration) bool {
-	return slices.ContainsFunc(m.steps, func(step workload.Window) bool { return step.Contains(offset) })
+// isNearStep reports whether the clock of server or of a generator stepped near offset.
+func (m *clockModel) isNearStep(server *HostEvidence, offset time.Duration) bool {
+	return slices.ContainsFunc(m.steps, func(step clockStep) bool {
+		return step.Contains(offset) && step.affectsOffset(server)
+	})
 }

@@ -70,6 +70,9 @@ func (c *checker) checkCopies(t *trace, exchange *history.Exchange, piece replic
 		c.addViolation(t, PromiseCapture, "a reply preceded the second sync of its input", "%s %.80q was answered %s before record %d was durable",
 			exchange.Kind, exchange.Command, durableTime-replyTime, piece.sequence)
 	default:
+		if selectDurableTime(c.findSyncTimes(t, exchange.SendTime, piece.copies)) > replyTime {
+			c.report.Checked.AssumedCopyCount++
+		}
 		return true
 	}
 	return false
@@ -77,8 +80,21 @@ func (c *checker) checkCopies(t *trace, exchange *history.Exchange, piece replic
 
 // findDurableTime returns when a record written near sendTime was synced on two
 // machines, by the client's clock. A machine that was destroyed later left no
-// evidence and is assumed to have held a copy.
+// evidence and is assumed to have held a copy, so one on another machine suffices.
 func (c *checker) findDurableTime(t *trace, sendTime time.Duration, copies []storedCopy) time.Duration {
+	syncTimes := c.findSyncTimes(t, sendTime, copies)
+	durableTime := selectDurableTime(syncTimes)
+	for machine, syncTime := range syncTimes {
+		// The first records of an upload are written long before its sendTime.
+		if c.isOtherLogDestroyedAfter(machine, min(sendTime, syncTime)) {
+			durableTime = min(durableTime, syncTime)
+		}
+	}
+	return durableTime
+}
+
+// findSyncTimes returns the time of the first of copies on each machine.
+func (c *checker) findSyncTimes(t *trace, sendTime time.Duration, copies []storedCopy) map[string]time.Duration {
 	syncTimes := map[string]time.Duration{}
 	for _, stored := range copies {
 		syncTime := c.clocks.convertTime(t, stored.host, sendTime, stored.syncTime)
@@ -86,13 +102,12 @@ func (c *checker) findDurableTime(t *trace, sendTime time.Duration, copies []sto
 			syncTimes[stored.stream.Machine] = syncTime
 		}
 	}
-	sorted, copyCount := slices.Sorted(maps.Values(syncTimes)), requiredCopyCount
-	// The first records of an upload are written long before its sendTime.
-	if len(sorted) > 0 && c.isLogDestroyedAfter(min(sendTime, sorted[0])) {
-		copyCount--
-	}
-	if len(sorted) < copyCount {
+	return syncTimes
+}
+
+func selectDurableTime(syncTimes map[string]time.Duration) time.Duration {
+	if len(syncTimes) < requiredCopyCount {
 		return neverDurable
 	}
-	return sorted[copyCount-1]
+	return slices.Sorted(maps.Values(syncTimes))[requiredCopyCount-1]
 }

@@ -149,8 +149,12 @@ func (c *checker) isDestroyedAfter(fault *FaultReport, offset time.Duration) boo
 	return fault.Action == history.ActionDestroy && c.isDuring(fault, offset, neverDurable)
 }
 
-func (c *checker) isLogDestroyedAfter(offset time.Duration) bool {
+// isOtherLogDestroyedAfter reports whether a capture node that is not on machine
+// was destroyed after offset.
+func (c *checker) isOtherLogDestroyedAfter(machine string, offset time.Duration) bool {
 	return c.findFault(func(fault *FaultReport) bool {
-		return c.isDestroyedAfter(fault, offset) && fault.roles[workload.RoleLog]
+		return c.isDestroyedAfter(fault, offset) && slices.ContainsFunc(c.manifest.Nodes, func(node history.Node) bool {
+			return node.Role == workload.RoleLog && node.Machine != machine && slices.Contains(fault.Nodes, node.Name)
+		})
 	}) != nil
 }

@@ -58,11 +58,21 @@ func TestClockStepSuspendsOnlyNearbyComparisons(t *testing.T) {
 	delaySync := func(stepSeconds float64) func(*fixture) {
 		return func(f *fixture) {
 			f.captureHost.Streams[1].Wire[triggerIndex].SyncTime += time.Second
+			f.captureHost.Witnesses = []string{"capture-2"}
 			f.addFault(history.ActionClockStep, "machine-2", stepSeconds, stepSeconds)
 		}
 	}
 	runVerdictTests(t, []verdictTest{
 		{name: "step before the sync", edit: delaySync(2.5), expectedRate: 1},
+		{name: "step on the generator", expectedRate: 1, edit: func(f *fixture) {
+			delaySync(2.5)(f)
+			f.generatorHost.Manifest.Nodes = append(f.generatorHost.Manifest.Nodes, history.Node{Name: "switch-1", Role: generatorRole, Machine: "machine-0"})
+			f.ExternalFaults[0].Machines = []string{"machine-0"}
+		}},
+		{name: "step on another host", expectedCause: "preceded the second sync", expectedViolationCount: 1, expectedRate: 1, edit: func(f *fixture) {
+			delaySync(2.5)(f)
+			f.ExternalFaults[0].Machines = []string{"machine-3"}
+		}},
 		{name: "later step", edit: delaySync(8), expectedCause: "preceded the second sync", expectedViolationCount: 1, expectedRate: 1},
 	})
 }
@@ -120,6 +130,10 @@ func TestDestroyedMachineHeldOnlyEarlierRecords(t *testing.T) {
 	}
 	runVerdictTests(t, []verdictTest{
 		{name: "after the first copy", edit: destroyAt(0.5), expectedRate: 1},
+		{name: "the only timely copy is its own", expectedCause: "preceded the second sync", expectedViolationCount: 1, expectedRate: 1, edit: func(f *fixture) {
+			destroyAt(0.5)(f)
+			f.captureHost.Streams[0].Machine, f.captureHost.Streams[1].Machine = "machine-2", "machine-1"
+		}},
 		{name: "before the first copy", edit: destroyAt(0.1), expectedCause: "preceded the second sync", expectedViolationCount: 1, expectedRate: 1},
 	})
 }

@@ -78,6 +78,9 @@ type CheckedCounts struct {
 	// UndecidedVoteCount counts the votes that were correct only if a delivery was
 	// slow, at a time when other deliveries were.
 	UndecidedVoteCount int `json:"undecided_vote_count"`
+	// AssumedCopyCount counts the answered records that were durable in time only
+	// if a destroyed machine held a copy.
+	AssumedCopyCount int `json:"assumed_copy_count"`
 	// UnjournaledReplyCount counts the replies whose journal entry a fault destroyed.
 	UnjournaledReplyCount int `json:"unjournaled_reply_count"`
 }

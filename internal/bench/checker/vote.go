@@ -117,11 +117,12 @@ func (c *checker) checkVote(t *trace, command *command) {
 	}
 	clean, hasClean := findCleanBallot(ballots, deadline)
 	missedClean := (hasGiveaway || isLate) && hasClean && !t.session.isFaulted
+	isNearStep := func(b ballot) bool { return c.clocks.isNearStep(b.leg.host, command.SendTime) }
 	switch isPrimary := command.owner == command.primary; {
 	case !isPrimary && hasGiveaway:
 		c.addViolation(t, PromiseVote, "the fallback was not the primary's reply", "%.80q: decoy %s answered", command.Command, command.owner.Decoy)
 	case !missedClean && (isPrimary || !isLate):
-	case hasWaited && (c.isCongested(t, command) || c.clocks.isNearStep(command.SendTime)):
+	case hasWaited && (c.isCongested(t, command) || slices.ContainsFunc(ballots, isNearStep)):
 		c.report.Checked.UndecidedVoteCount++
 	case hasGiveaway:
 		c.addViolation(t, PromiseVote, "a giveaway was returned although a clean reply existed", "%.80q: decoy %s was clean after %s", command.Command, clean.leg.Decoy, clean.replyDelay)

@@ -35,6 +35,10 @@ var mutants = []struct {
 		replacement: labtest.Replacement{File: "internal/session/vote.go", Old: "if pendingCount > 0 {", New: "if pendingCount > 1 {"},
 	},
 	{
+		name: "prefix judged without waiting", invariant: "the rules choose the reply of a vote",
+		replacement: labtest.Replacement{File: "internal/session/vote.go", Old: "m.now + streamTimeout", New: "m.now"},
+	},
+	{
 		name: "earlier commit closes a later primary", invariant: "the old primary is closed after the commit",
 		replacement: labtest.Replacement{File: "internal/session/promotion.go", Old: "m.durableEpoch == m.epoch", New: "m.durableEpoch <= m.epoch"},
 	},
