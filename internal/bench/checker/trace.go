@@ -117,6 +117,10 @@ func newTrace(s *session, connection *history.Connection) *trace {
 	return t
 }
 
+// connectTimeLimit bounds clock error plus SYN retransmission. A record that is
+// wrongly excluded by it shows as a violation.
+const connectTimeLimit = 30 * time.Second
+
 // traceIndex holds the connections that used each address pair.
 type traceIndex map[history.Flow][]*trace
 
@@ -126,7 +130,12 @@ func (x traceIndex) findTrace(flow history.Flow, connectTime time.Duration) *tra
 	if len(x[flow]) == 0 {
 		return nil
 	}
-	return slices.MinFunc(x[flow], func(a, b *trace) int {
+	nearest := slices.MinFunc(x[flow], func(a, b *trace) int {
 		return cmp.Compare((a.OpenTime - connectTime).Abs(), (b.OpenTime - connectTime).Abs())
 	})
+	// In a sampled run, the record may belong to a connection with no history.
+	if (nearest.OpenTime - connectTime).Abs() > connectTimeLimit {
+		return nil
+	}
+	return nearest
 }
