@@ -132,3 +132,15 @@ func truncateMessage(message protocol.Message, length int) protocol.Message {
 	message.Fields = slices.DeleteFunc(slices.Clone(message.Fields), func(f protocol.Field) bool { return f.Offset+f.Length > length })
 	return message
 }
+
+// isAwaitingControlOutput reports whether the follower has yet to produce an
+// output without data that the attacker received in c's open exchange.
+func (c *channel) isAwaitingControlOutput() bool {
+	if c.actual.endCount > 0 || c.actual.size >= followerQueueLimit {
+		return false
+	}
+	return slices.ContainsFunc(c.expected.messages, func(expected protocol.Message) bool {
+		isControl := expected.Kind != protocol.KindNone && len(expected.Data) == 0 && !expected.Has(protocol.Stream)
+		return isControl && !slices.ContainsFunc(c.actual.messages, func(actual protocol.Message) bool { return actual.Kind == expected.Kind })
+	})
+}

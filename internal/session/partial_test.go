@@ -40,3 +40,23 @@ func TestReplayedCommandWaitsForDeliveredLinesOfOpenExchange(t *testing.T) {
 	h.sendOutput(1, "name\n", 0)
 	h.expectEffects("send 1 use name", "commit decoy1 handoff", "send 1 trigger")
 }
+
+func TestReplayedCloseWaitsForDeliveredEOF(t *testing.T) {
+	h := newHarness(t, Options{})
+	eof := protocol.Message{Kind: protocol.FirstKind + 1}
+	h.submitCommand("id")
+	h.machine.HandleOutput(h.now, 0, eof)
+	h.expectEffects("send 0 id", "deliver ")
+	h.sendInput("", protocol.Continue)
+	h.expectEffects("send 0 ")
+	h.sendReply(0, "status")
+	h.expectEffects("deliver status")
+	h.submitCommand("trigger")
+	h.expectEffects("open 1 full")
+	h.openLeg(1)
+	h.expectEffects("send 1 id")
+	h.machine.HandleOutput(h.now, 1, eof)
+	h.expectEffects("send 1 ")
+	h.sendReply(1, "status")
+	h.expectEffects("commit decoy1 handoff", "send 1 trigger")
+}

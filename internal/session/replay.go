@@ -87,6 +87,11 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	if message.Has(protocol.Submit) && !m.learnIdentifiers(l, message) {
 		return false
 	}
+	// OpenSSH closes a channel in response to its EOF. Sent before the follower's
+	// EOF, that input would kill the program and lose its output.
+	if message.Has(protocol.Continue) && len(message.Data) == 0 && !l.ended && l.getChannel(message.Channel).isAwaitingControlOutput() {
+		return false
+	}
 	m.startProbe(l, message, entry.Isolated)
 	m.sendToLeg(l, message)
 	return true
