@@ -24,6 +24,9 @@ in seconds, on a 32-core AMD EPYC VM that other jobs kept at load averages of 11
 | Compressed and compiled; unchanged inventories are reused; reports wake no polls | 1.6 | 4.3 | 4.2 | 0.09 |
 | Nodes also skip the checks of each decoy (four runs) | 1.0 to 1.3 | 2.3 to 4.0 | 2.3 to 4.6 | 0.08 to 0.12 |
 
+The goal is not shown for a changed inventory: no run had an idle machine. At load averages of 215 to 330, two further runs took
+5.1 to 6.4 s for such changes and 1.7 to 2.3 s for rules, and two did not finish in 60 s.
+
 An earlier benchmark took 3.3 s, because its inventory had four decoys. The three changes of the second row were measured only together.
 By itself, decoding takes 214 ms as YAML and 11 ms compiled (`BenchmarkDecodeInventory`), and both forms together have 47 KB. The compiled
 form is gob with a description of its types. A node of another version parses the text, so that it cannot lose a default.
