@@ -108,6 +108,20 @@ func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (sessi
 	return &leasedConn{conn: conn, ledger: ledger, lease: held, adapter: h.agent.adapters[request.Binding.Protocol]}, nil
 }
 
+// ForwardProbe implements link.ProbeForwarder. An external host has no link, so
+// the agent answers for it.
+func (h proxyHandler) ForwardProbe(ctx context.Context, decoyName string) {
+	member := h.agent.ledger.decoys[decoyName]
+	if member == nil {
+		return
+	}
+	if bundled, ok := h.agent.backends[member.host].(*bundledBackend); ok {
+		if client := bundled.client.Load(); client != nil {
+			client.Probe(ctx, decoyName)
+		}
+	}
+}
+
 func (proxyHandler) HandleFrame(frame link.Frame) error {
 	return fmt.Errorf("unexpected control frame type %d from a proxy", frame.Type)
 }

@@ -139,6 +139,14 @@ func (c *Client) Open(ctx context.Context, request OpenRequest) (*Leg, error) {
 	return nil, err
 }
 
+// Probe returns when the host of decoyName has answered, a link to that host
+// has ended, or ctx has ended. It opens no session.
+func (c *Client) Probe(ctx context.Context, decoyName string) {
+	if leg, err := c.Open(ctx, OpenRequest{Decoy: decoyName, Probe: true}); err == nil {
+		leg.Close() // an untrusted server may accept it
+	}
+}
+
 func (c *Client) createLeg(ctx context.Context, isDetachable bool) (*Leg, error) {
 	if !isDetachable {
 		added, err := c.multiplexer.addChannel(c.multiplexer.lastID.Add(1))

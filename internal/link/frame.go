@@ -121,6 +121,8 @@ type OpenRequest struct {
 	Speculative bool `json:"speculative,omitempty"`
 	// Returning asks for an existing slot instead of a new one.
 	Returning bool `json:"returning,omitempty"`
+	// Probe asks only for a refusal, once the host of Decoy has answered.
+	Probe bool `json:"probe,omitempty"`
 	// Detachable permits Leg.Detach, at the cost of a dial.
 	Detachable bool `json:"-"`
 	// SlotID is assigned by the agent for its request to the decoy host.

@@ -25,6 +25,12 @@ type Handler interface {
 	HandleFrame(frame Frame) error
 }
 
+// ProbeForwarder is a Handler whose decoys are behind further links.
+type ProbeForwarder interface {
+	// ForwardProbe has the contract of Client.Probe.
+	ForwardProbe(ctx context.Context, decoyName string)
+}
+
 // AcceptFunc returns the handler of a new incarnation, which ends with ctx. It
 // must not block, and so may call control.Send only from another goroutine.
 type AcceptFunc func(ctx context.Context, control *Control) Handler
@@ -117,6 +123,12 @@ func (i *incarnation) serveLeg(connection frameConn) (err error) {
 	var request OpenRequest
 	if err := frame.Decode(frameOpen, &request); err != nil {
 		return err
+	}
+	if request.Probe {
+		if forwarder, ok := i.handler.(ProbeForwarder); ok {
+			forwarder.ForwardProbe(i.control.ctx, request.Decoy)
+		}
+		return connection.writeFrame(frameRefuse, nil)
 	}
 	session, err := i.handler.Open(i.control.ctx, request)
 	if err != nil {

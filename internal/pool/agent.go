@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"slices"
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/link"
@@ -21,6 +22,8 @@ type agentLink struct {
 
 	client  *link.Client // nil between incarnations
 	members []*member
+	// detectors has the host name as its key. Like leases, they outlive an inventory.
+	detectors map[string]*silenceDetector
 	// isInSubset is false if the link serves only retained slots and earlier leases.
 	isInSubset bool
 	loads      map[string]link.Load // from the latest status
@@ -47,6 +50,17 @@ func (p *Pool) startLink(node config.Node) *agentLink {
 	}
 	p.links.Go(func() { link.Maintain(ctx, dial, agent) })
 	return agent
+}
+
+// probeHost blocks until the named host answers or a link to it expires.
+func (a *agentLink) probeHost(hostName string) {
+	a.pool.mutex.Lock()
+	client, members := a.client, a.members
+	a.pool.mutex.Unlock()
+	index := slices.IndexFunc(members, func(m *member) bool { return m.host.Name == hostName })
+	if client != nil && index >= 0 {
+		client.Probe(context.Background(), members[index].Name)
+	}
 }
 
 func (a *agentLink) HandleConnect(client *link.Client) {

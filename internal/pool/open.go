@@ -75,8 +75,10 @@ func (p *Pool) startAttempt(request Request, results chan<- *attempt, returned <
 		return nil
 	}
 	forget := sync.OnceFunc(func() { p.removePlacement(request.Binding.SessionID, target.Name) })
-	started := &attempt{target: target, lease: &Lease{decoyName: target.Name, forget: forget}}
+	detector := target.host.detector
+	started := &attempt{target: target, lease: &Lease{decoyName: target.Name, detector: detector, forget: forget}}
 	go func() {
+		detector.observeRequest()
 		started.lease.Leg, started.err = client.Open(context.Background(), link.OpenRequest{
 			Decoy:       target.Name,
 			Binding:     request.Binding,
@@ -84,9 +86,12 @@ func (p *Pool) startAttempt(request Request, results chan<- *attempt, returned <
 			Returning:   request.Returning,
 			Detachable:  request.Detachable,
 		})
+		detector.observeResponse()
 		p.markFinished(started)
 		if started.err != nil {
 			forget()
+		} else if request.HandleSuspicion != nil {
+			detector.addWatcher(started.lease, request.HandleSuspicion)
 		}
 		select {
 		case results <- started:

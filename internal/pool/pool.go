@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/decoy"
@@ -41,19 +42,45 @@ type Request struct {
 	// where possible. A request for a cheap decoy also excludes those that the
 	// same session has open or is opening.
 	Exclude []string
+	// HandleSuspicion, if not nil, is called in a new goroutine after the result
+	// of Pool.IsSuspect has changed for the leased decoy.
+	HandleSuspicion func()
 }
 
 // Lease is a session on a decoy. It implements protocol.Conn.
 type Lease struct {
 	*link.Leg
 	decoyName string
+	detector  *silenceDetector
 	// forget removes the lease from Pool.placements, once.
 	forget func()
+}
+
+// Read returns the decoy's next message.
+func (l *Lease) Read() (protocol.Message, error) {
+	message, err := l.Leg.Read()
+	if err == nil {
+		l.detector.observeResponse()
+	}
+	return message, err
+}
+
+// Write sends messages to the decoy.
+func (l *Lease) Write(messages ...protocol.Message) error {
+	l.detector.observeRequest()
+	return l.Leg.Write(messages...)
+}
+
+// TryWrite sends message unless that would block, and reports whether it did.
+func (l *Lease) TryWrite(message protocol.Message) bool {
+	l.detector.observeRequest()
+	return l.Leg.TryWrite(message)
 }
 
 // Close ends the session without blocking.
 func (l *Lease) Close() error {
 	l.forget()
+	l.detector.removeWatcher(l)
 	return l.Leg.Close()
 }
 
@@ -73,6 +100,9 @@ type Pool struct {
 	retained map[link.ReturnKey]retention
 	// placements names the decoys that each session has open or is opening.
 	placements map[string][]string
+
+	// detectors has the decoy name as its key. It is read without the mutex.
+	detectors atomic.Pointer[map[string]*silenceDetector]
 }
 
 // retention locates a retained slot.
@@ -83,7 +113,9 @@ type retention struct {
 
 // New returns a pool with no agents.
 func New(options Options) *Pool {
-	return &Pool{options: options, retained: map[link.ReturnKey]retention{}, placements: map[string][]string{}}
+	p := &Pool{options: options, retained: map[link.ReturnKey]retention{}, placements: map[string][]string{}}
+	p.detectors.Store(&map[string]*silenceDetector{})
+	return p
 }
 
 // SetAgents replaces the inventory. Leases on a removed agent fail.
@@ -109,12 +141,23 @@ func (p *Pool) SetAgents(inventory []config.Agent) {
 	for _, agent := range removed {
 		agent.stop()
 	}
+	detectors := make(map[string]*silenceDetector, len(p.members))
+	for name, added := range p.members {
+		detectors[name] = added.host.detector
+	}
+	p.detectors.Store(&detectors)
 }
 
 func (p *Pool) addMembersLocked(agent *agentLink, hosts []config.DecoyHost) {
-	agent.members = nil
+	previous := agent.detectors
+	agent.members, agent.detectors = nil, map[string]*silenceDetector{}
 	for _, settings := range hosts {
-		parent := &host{DecoyHost: settings, agent: agent}
+		detector := previous[settings.Name]
+		if detector == nil {
+			detector = &silenceDetector{probeHost: func() { agent.probeHost(settings.Name) }}
+		}
+		agent.detectors[settings.Name] = detector
+		parent := &host{DecoyHost: settings, agent: agent, detector: detector}
 		for _, settings := range settings.Decoys {
 			added := &member{Decoy: settings, host: parent}
 			p.members[settings.Name] = added
@@ -122,6 +165,13 @@ func (p *Pool) addMembersLocked(agent *agentLink, hosts []config.DecoyHost) {
 		}
 	}
 	agent.applyLoadsLocked()
+}
+
+// IsSuspect reports whether the host of decoyName, or its agent, has stopped
+// answering. It does no I/O and takes no lock.
+func (p *Pool) IsSuspect(decoyName string) bool {
+	detector := (*p.detectors.Load())[decoyName]
+	return detector != nil && detector.isSuspect.Load()
 }
 
 // HasRetained reports whether an agent keeps a slot for the source, target and

@@ -1,10 +1,12 @@
 package pool
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"decoysplice/internal/config"
@@ -17,6 +19,8 @@ import (
 func TestCostOrdersDecoys(t *testing.T) {
 	peer := &member{host: &host{agent: &agentLink{}}}
 	other := &host{agent: &agentLink{}}
+	suspect := &host{agent: &agentLink{}, detector: &silenceDetector{}}
+	suspect.detector.isSuspect.Store(true)
 	ascending := []*member{
 		{host: other},
 		{host: other, load: link.Load{IdleCount: 1}},
@@ -27,11 +31,13 @@ func TestCostOrdersDecoys(t *testing.T) {
 		{host: other, load: link.Load{SessionCount: 10, ClaimedCount: 9}},
 		{host: &host{agent: &agentLink{overdueCount: 1}}},
 		{host: &host{agent: &agentLink{overdueCount: 1}, overdueCount: 1}},
+		{host: suspect},
 		{host: other, load: link.Load{SessionCount: 10, ClaimedCount: 10}},
 	}
 	previous := -1
 	for index, candidate := range ascending {
 		candidate.SessionLimit = 10
+		candidate.host.detector = cmp.Or(candidate.host.detector, &silenceDetector{})
 		cost := candidate.computeCost(false, []*member{peer})
 		if cost <= previous {
 			t.Errorf("decoy %d costs %d, expected more than %d", index, cost, previous)
@@ -116,9 +122,13 @@ func TestOpenAvoidsAFaultyDecoyWhoseLegsFail(t *testing.T) {
 			p := c.startPool(t)
 			request := newRequest(decoy.Full)
 			request.Exclude = []string{"full-1"}
+			var wasSuspect atomic.Bool
+			request.HandleSuspicion = func() { wasSuspect.CompareAndSwap(false, p.IsSuspect("full-0")) }
 			affected := openLease(t, p, request)
 
 			selectListener(c).paused.Store(true)
+			testenv.RequireNoError(t, affected.Write(protocol.Message{Flags: protocol.Submit}))
+			testenv.WaitUntil(t, "the lease is notified that full-0 is suspect", wasSuspect.Load)
 			for range 10 {
 				if lease := openLease(t, p, newRequest(decoy.Cheap)); !strings.HasPrefix(readSlotID(t, lease), "cheap-1") {
 					t.Errorf("leased %s", lease.Decoy())
@@ -128,6 +138,7 @@ func TestOpenAvoidsAFaultyDecoyWhoseLegsFail(t *testing.T) {
 			waitUntilAvailable(t, p, 3)
 			selectListener(c).paused.Store(false)
 			waitUntilAvailable(t, p, 6)
+			testenv.WaitUntil(t, "full-0 is not suspect", func() bool { return !p.IsSuspect("full-0") })
 			readSlotID(t, openLease(t, p, request))
 		})
 	}

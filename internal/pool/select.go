@@ -12,7 +12,8 @@ import (
 // host is a decoy host: the unit that fails or pauses as a whole.
 type host struct {
 	config.DecoyHost
-	agent *agentLink
+	agent    *agentLink
+	detector *silenceDetector
 	// overdueCount counts the opens that have been unanswered for hedgeDelay.
 	overdueCount int
 }
@@ -40,6 +41,7 @@ const (
 	penaltyEviction
 	penaltyOverdueAgent
 	penaltyOverdueHost
+	penaltySuspectHost
 	penaltyExhausted
 )
 
@@ -134,6 +136,9 @@ func (m *member) computeCost(speculative bool, excluded []*member) int {
 	}
 	if m.host.overdueCount > 0 {
 		cost |= penaltyOverdueHost
+	}
+	if m.host.detector.isSuspect.Load() {
+		cost |= penaltySuspectHost
 	}
 	for _, other := range excluded {
 		if other.host.agent == m.host.agent {

@@ -26,6 +26,12 @@ type leg struct {
 // runLeg opens l and reports its output until it closes.
 func (r *relay) runLeg(ctx context.Context, l *leg, request pool.Request) {
 	defer r.recoverPanic()
+	if request.Tier == decoy.Full {
+		request.HandleSuspicion = func() {
+			defer r.recoverPanic()
+			r.step(func(time.Duration) {})
+		}
+	}
 	startTime := time.Now()
 	lease, err := r.server.decoys.Open(ctx, request)
 	if err == nil && request.Tier == decoy.Cheap {

@@ -59,6 +59,8 @@ func (p *policy) DrawVoteTimeout() (timeout, fallbackDelay time.Duration) {
 
 func (p *policy) IsOverloaded() bool { return p.server.congestion.isOverloaded() }
 
+func (p *policy) IsSuspect(decoyName string) bool { return p.server.decoys.IsSuspect(decoyName) }
+
 func (p *policy) NewVerifier() session.Verifier {
 	return p.settings.catalog.NewVerifier(p.binding.Protocol, p.adapter)
 }

@@ -39,6 +39,7 @@ type handoffState struct {
 	// unsaved is set while the cheap decoy has changes that no retained slot has.
 	unsaved        bool
 	retry          backoff
+	nextBackupTime time.Duration
 	divergedDecoys []string
 	lastDivergence event.Divergence
 }
@@ -60,6 +61,7 @@ func (m *Machine) escalateSession(trigger *rules.Trigger, command string) {
 	}
 	h.escalated, h.holding, m.changed = true, true, true
 	h.holdStart, h.holdDeadline, h.retry.nextTime = m.now, m.now+trigger.HoldTimeout, m.now
+	h.nextBackupTime = m.now
 }
 
 func (m *Machine) isHandoffPossible() bool {
@@ -71,7 +73,8 @@ func (m *Machine) advanceHandoff() {
 	if m.tier == decoy.Full {
 		return
 	}
-	follower := m.findFollower(decoy.Full)
+	m.manageBackup()
+	follower := m.findHandoffTarget()
 	switch {
 	case follower != nil:
 		m.advanceFullFollower(follower)
@@ -148,6 +151,9 @@ func (m *Machine) abortHandoff(abort event.HandoffAbort) {
 }
 
 func (m *Machine) handleFullFollowerFailure(follower *leg, err error) {
+	if m.findHandoffTarget() != nil {
+		return // the original or its backup remains
+	}
 	h := &m.handoff
 	h.retry.recordFailure(m.now)
 	switch {
@@ -176,7 +182,7 @@ func (m *Machine) isThrottled(input protocol.Message) bool {
 	if m.inputs.head.classified || len(input.Data) == 0 {
 		return false
 	}
-	follower := m.findFollower(decoy.Full)
+	follower := m.findHandoffTarget()
 	return follower != nil && !m.isCaughtUp(follower) &&
 		m.handoff.debt-follower.replay.debt > throttleDebt && !m.isDue(m.handoff.throttleTime)
 }

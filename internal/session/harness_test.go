@@ -32,6 +32,7 @@ type harness struct {
 	effects    []string
 	lead       time.Duration
 	overloaded bool
+	suspects   []string
 }
 
 // newHarness returns a session whose primary, leg 0, has sent its greeting.
@@ -161,6 +162,8 @@ func (h *harness) IsOverloaded() bool                                           
 func (h *harness) DrawLead(protocol.Message) time.Duration                       { return h.lead }
 func (h *harness) ObserveLead(protocol.Message, time.Duration)                   {}
 func (h *harness) ObserveOverrun(protocol.Message, time.Duration, time.Duration) {}
+
+func (h *harness) IsSuspect(decoyName string) bool { return slices.Contains(h.suspects, decoyName) }
 
 func (h *harness) NewVerifier() Verifier { return exactVerifier{} }
 

@@ -82,6 +82,9 @@ type Policy interface {
 	// IsOverloaded reports whether decoys are slow for all sessions, so that
 	// optional followers would only add to the delay.
 	IsOverloaded() bool
+	// IsSuspect reports whether the host of the full machine decoyName has
+	// stopped answering. The caller calls Advance after the result has changed.
+	IsSuspect(decoyName string) bool
 	NewVerifier() Verifier
 }
 

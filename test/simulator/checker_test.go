@@ -97,6 +97,7 @@ func (c *checker) checkOpen(l *leg) {
 	if count := c.countOpenLegs(); count >= openLegLimit || l.id >= totalLegLimit {
 		c.reportf(invariantBounds, "%d of %d legs are open", count, l.id)
 	}
+	c.checkBackup(l)
 }
 
 func (c *checker) checkSend(l *leg, input protocol.Message) {

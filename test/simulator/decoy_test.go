@@ -32,10 +32,14 @@ type modelDecoy struct {
 	giveawayShare, divergenceShare float64
 	restartTime                    time.Duration
 	instances                      []*instance
+	// suspicionCount counts the current reasons to suspect the decoy.
+	suspicionCount int
 }
 
+// fullCount is the number of full machines, which are first in world.decoys.
+const fullCount = 3
+
 func newDecoys(w *world) (decoys []*modelDecoy) {
-	const fullCount = 3
 	for index := range fullCount + 3 + w.IntN(5) {
 		d := &modelDecoy{world: w, tier: decoy.Cheap}
 		switch {
@@ -66,6 +70,21 @@ func (d *modelDecoy) startInstance(l *leg) *instance {
 	d.instances = append(d.instances, started)
 	started.emitOutput(started.channels[0], protocol.Message{Kind: shell.KindData, Flags: protocol.End, Data: []byte("greeting\n")})
 	return started
+}
+
+// scheduleSuspicion makes the decoy suspect from suspicionTimeout until duration
+// has passed.
+func (d *modelDecoy) scheduleSuspicion(duration time.Duration) {
+	if duration <= suspicionTimeout {
+		return
+	}
+	d.scheduleAfter(suspicionTimeout, func() { d.addSuspicion(1) })
+	d.scheduleAfter(duration, func() { d.addSuspicion(-1) })
+}
+
+func (d *modelDecoy) addSuspicion(count int) {
+	d.suspicionCount += count
+	d.proxy.timer.advanceDeadline(d.now)
 }
 
 func (d *modelDecoy) failInstances() {

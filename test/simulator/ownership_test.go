@@ -76,6 +76,9 @@ func (c *checker) checkCommit(commit event.Commit, sequence int) {
 	}
 	c.coverage["commit: "+commit.Cause+" to "+commit.Tier]++
 	if commit.Cause == event.CauseHandoff {
+		if next.isBackup {
+			c.coverage["follower: backup promoted"]++
+		}
 		if !c.holding {
 			c.coverage["commit: late handoff"]++
 		}
@@ -84,6 +87,20 @@ func (c *checker) checkCommit(commit event.Commit, sequence int) {
 	c.owner.history.successorSequence = sequence
 	next.history.ownerSequence, next.history.successorSequence = sequence, 0
 	c.owner, c.epoch = next, commit.Epoch
+}
+
+// checkBackup permits a second full follower only beside a suspect one, and no third.
+func (c *checker) checkBackup(opened *leg) {
+	for _, other := range c.proxy.legs {
+		if opened.tier != decoy.Full || other.tier != decoy.Full || other.closed {
+			continue
+		}
+		if opened.isBackup || !other.opened || other.instance.decoy.suspicionCount == 0 {
+			c.reportf(invariantBounds, "full leg %d is opened beside leg %d, with isBackup %t", opened.id, other.id, opened.isBackup)
+		}
+		opened.isBackup = true
+		c.coverage["follower: backup"]++
+	}
 }
 
 // countReplayableInputs omits the half-close, which the proxy handles itself.

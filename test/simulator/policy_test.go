@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"time"
 
@@ -72,5 +73,9 @@ func (p policy) DrawLead(protocol.Message) time.Duration { return p.drawDuration
 
 // IsOverloaded changes its answer at any step, which the machine must tolerate.
 func (p policy) IsOverloaded() bool { return p.drawDuration(10) == 0 }
+
+func (p policy) IsSuspect(decoyName string) bool {
+	return slices.ContainsFunc(p.decoys, func(d *modelDecoy) bool { return d.name == decoyName && d.suspicionCount > 0 })
+}
 
 func (p policy) NewVerifier() session.Verifier { return p.catalog.NewVerifier("ssh", shell.Codec{}) }

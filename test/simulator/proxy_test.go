@@ -37,6 +37,7 @@ type leg struct {
 	id                    session.LegID
 	tier                  decoy.Tier
 	speculative, retained bool
+	isBackup              bool
 	instance              *instance // nil after a refusal
 	// receiveBuffer holds the events that the proxy has not read.
 	receiveBuffer []func()

@@ -31,6 +31,8 @@ const (
 	// decoyTimeout and leaseTimeout are the silences after which a proxy gives up
 	// a decoy, and an agent gives up a proxy.
 	decoyTimeout, leaseTimeout = 2 * time.Second, 5 * time.Second
+	// suspicionTimeout is the silence after which a proxy suspects a decoy.
+	suspicionTimeout = 40 * time.Millisecond
 )
 
 // environment is shared by the schedules of one goroutine.
@@ -125,9 +127,10 @@ func (w *world) injectFault() {
 	}
 	capture := drawElement(w.scheduler, w.log.nodes...)
 	var name string
-	switch index := w.IntN(12); {
+	switch index := w.IntN(14); {
 	case index < 2:
 		name = "decoy " + w.suspendNode(&target.node, duration, decoyTimeout, target.failInstances)
+		target.scheduleSuspicion(duration)
 	case index == 2:
 		name = "eviction"
 		w.proxy.evictSpeculativeLegs()
@@ -143,6 +146,9 @@ func (w *world) injectFault() {
 	case index == 8 && w.profile == arbitrary:
 		name = "attacker reset"
 		w.attacker.resetConnection()
+	case index >= 12:
+		name, target = "false suspicion", w.decoys[w.IntN(fullCount)]
+		target.scheduleSuspicion(suspicionTimeout + duration)
 	default:
 		name, target.restartTime = "decoy crash", w.now+duration
 		target.failInstances()
