@@ -110,7 +110,7 @@ func (c *checker) markTruncatedLegs(t *trace) {
 }
 
 // attributeFaults marks the session of t if its own proxy or decoy had a fault.
-// A follower's fault does not count.
+// A follower's fault does not count. A failure counts for the last such fault.
 func (c *checker) attributeFaults(t *trace) {
 	c.markTruncatedLegs(t)
 	var owners []*leg
@@ -119,19 +119,20 @@ func (c *checker) attributeFaults(t *trace) {
 			owners = append(owners, l)
 		}
 	}
+	var lastFault *FaultReport
 	for index := range c.report.Faults {
 		fault := &c.report.Faults[index]
 		if !c.isProxyInFault(t, fault) && !slices.ContainsFunc(owners, func(l *leg) bool { return c.isLegInFault(t, l, fault) }) {
 			continue
 		}
-		t.session.isFaulted = true
+		t.session.isFaulted, lastFault = true, fault
 		fault.SessionCount++
-		if t.session.Failure != nil {
-			fault.FailedSessionCount++
-		}
 		if trigger := t.findTrigger(); trigger != nil && c.isDuring(fault, trigger.SendTime, t.getEndTime(trigger.Exchange)) {
 			fault.PendingHandoffCount++
 		}
+	}
+	if lastFault != nil && t.session.Failure != nil {
+		lastFault.FailedSessionCount++
 	}
 }
 
