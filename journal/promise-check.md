@@ -106,9 +106,9 @@ lasted 4 s and saw 64 to 130 escalations of sessions that it did not hit.
 | Agent or decoy host paused | 86 to 96 | 49 to 148 |
 | Agent or decoy host partitioned | 56 to 83 | 77 to 210 |
 
-The first row shows that the host's load varied too much to resolve 2 points. The last two rows also have a cause in
-the design: a silent host is avoided only after an open has waited 100 ms, and its followers are replaced only after 2 s.
-The loss should shrink with that host's share of the decoys. That was not measured.
+The first row shows that the host's load varied too much to resolve 2 points. The last two rows also had a cause in
+the design: a silent host was avoided only after an open had waited 100 ms, and its followers were replaced only after 2 s.
+See [slow decoy hosts](slow-decoy-hosts.md).
 
 ## Separate machines
 

@@ -35,7 +35,7 @@ func (m *Machine) manageBackup() {
 	switch original, backup := m.findFullFollowers(); {
 	case original == nil:
 	case backup == nil:
-		if m.isSuspect(original) && m.now >= h.nextBackupTime && m.closeReason == "" && m.isHandoffPossible() && !m.policy.IsOverloaded() {
+		if m.isSuspect(original) && m.canOpenBackup() {
 			h.nextBackupTime = m.now + backupInterval
 			m.openFollower(decoy.Full, !h.escalated)
 		}
@@ -44,6 +44,12 @@ func (m *Machine) manageBackup() {
 	case !m.isSuspect(original):
 		m.closeLeg(backup)
 	}
+}
+
+// canOpenBackup permits a backup under overload only during a hold.
+func (m *Machine) canOpenBackup() bool {
+	h := &m.handoff
+	return m.now >= h.nextBackupTime && m.closeReason == "" && m.isHandoffPossible() && (h.holding || !m.policy.IsOverloaded())
 }
 
 // findHandoffTarget returns the full follower that the session waits for, or

@@ -55,10 +55,12 @@ func TestHoldTimeoutAppliesToBackup(t *testing.T) {
 	h.expectEffects("open 2 full", "abort hold timeout", "send 0 trigger", "send 1 trigger")
 }
 
-func TestOverloadPreventsBackup(t *testing.T) {
+func TestOverloadDefersBackupUntilHold(t *testing.T) {
 	h := newSuspectHarness(t)
 	h.overloaded = true
 	h.expectEffects()
+	h.submitCommand("trigger")
+	h.expectEffects("open 2 full")
 }
 
 func TestIntermittentHostCausesOneBackupPerInterval(t *testing.T) {
