@@ -1,0 +1,49 @@
+# Handoffs while a decoy host is silent
+
+A paused or partitioned agent or decoy host lowered the unnoticed-handoff rate of *other* sessions to
+[56 to 96%](promise-check.md#single-faults). Opens were a small part of that: the pool avoids a host once one open is
+100 ms overdue. But a speculative follower on that host was kept until the link expired after 2 s, and every trigger in
+that time waited out its hold.
+
+## Options
+
+Only the last was built and measured.
+
+| Option | Assessment |
+|---|---|
+| Shorter heartbeats and link timeout | More packets on idle links, and each false expiry fails over every primary of the host. |
+| A hedge delay from observed open latency | Does nothing for open followers, and each needless hedge builds a slot. |
+| A second follower whenever a replay stalls | Cannot tell a slow command or a busy machine from a silent host, so it doubles replays under overload. |
+| Probe a host that leaves a request unanswered; open a backup follower if the probe times out | Chosen. A probe does no work, and a host that sends any reply is not probed. |
+
+A false suspicion ends no lease and moves no primary. Its cost is bounded: the timeout rises to twice the latency
+that caused it, idle sessions are notified 4 ms apart, a session has at most one backup, and an overloaded proxy opens
+one only during a hold.
+
+## Measurements
+
+`workloads/silent-decoys.yaml`, unpaced, with two proxies: about 2,200 escalations and six faults of 5 s per run. The
+32-core AMD EPYC VM was shared, at load averages of 127 to 344. The runs of pairs 3 and 4 were simultaneous. Before
+pair 4, an overloaded proxy opened no backup at all. Each cell is before, then after.
+
+| Pair | Triggers that a cheap decoy answered | Unnoticed at 1 s, % | Unnoticed at 20 ms between faults, % | Full-machine cost |
+|---|---|---|---|---|
+| 1 | 42, 10 | 98.1, 99.6 | 90, 60 | 1.93, 1.98 |
+| 2 | 73, 1 | 96.7, 100.0 | 47, 63 | 1.88, 1.97 |
+| 3 | 66, 19 | 97.0, 99.2 | 39, 42 | 1.84, 1.85 |
+| 4 | 46, 11 | 97.9, 99.5 | 58, 53 | 1.85, 1.92 |
+
+No run had a violation or a failed session. **The goal of 2 points at 20 ms is not shown**: other jobs moved that rate
+between 6% and 99% from one fault to the next. Such load also lengthens the probe timeout, and so the detection.
+
+## Sessions that seemed not to fail over
+
+On separate machines, 19 of 239 sessions on a partitioned cheap host were reported as failed. All 19 outlived the
+partition, and ended when their proxy lost power in the next fault. The report counted a failure for every fault that
+had hit the session. It now counts it for the last one, and the same evidence gives 0 of 239.
+
+## Open
+
+- A follower that is synchronized when its host goes silent is promoted if the trigger precedes the detection. That
+  session stalls for up to 2 s and then fails over.
+- An open that reaches the host before the detection still waits 100 ms.
