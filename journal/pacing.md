@@ -40,12 +40,30 @@ The errors on the unprobed set guided these changes, and four of its commands we
 the new probes covered their classes. It is therefore not a clean held-out set. Single commands are
 less accurate than the set: `ls -lh $(which ls)` had a median of 5.1 ms against 7.7 ms.
 
-## Through the proxy: not met by the model alone
+## Through the proxy
 
-`decoybench run workloads/timing.yaml --duration 90s`, at a load average over 200, gave 0.19 and
-0.20 between a cheap decoy and a full machine, and a classifier AUC of 0.84. Paced replies were
-about 3 ms late at the median. Two causes are suspected and were not tested: a late timer adds to
-each draw, and only replays are observed, not live exchanges on a full machine.
+The model alone did not meet the goal. These are runs of `workloads/timing.yaml` with the whole lab on an
+8-core VM, at scale 0.5 except for the first row. Each row adds one change. Ranges cover both commands and up
+to three VMs.
+
+| Change | Cheap against full, KS | Classifier AUC | Runs |
+|---|---|---|---|
+| Draw from replayed latencies (scale 1) | 0.20-0.21 | 0.79 | 1 of 90 s |
+| Prefer live latencies, and subtract the timer's median lateness | 0.11-0.14 | 0.72 | 1 of 70 s |
+| Release the text ahead of the end of the reply | 0.06-0.10 | 0.59-0.67 | 3 of 600 s |
+| Verify followers after the write | 0.06-0.07 | 0.59-0.61 | 3 of 280 s |
+| Offset overruns, and keep leads by class | 0.02-0.06 | 0.55-0.62 | 3 of 500 s |
+
+- Replays are slower than live exchanges: they start in a cold slot and overlap with the voters. Live
+  latencies come from a slot that the attacker controls, so they count only within the range of the
+  replayed ones, and at most 16 from a session.
+- Three 100 s runs of the third row gave KS 0.04 to 0.10 with wide bounds and AUC 0.55 to 0.57, which
+  looked like a pass. The 600 s runs showed a bias of 0.3 ms in 8 ms.
+- Part of that bias was three followers verifying the reply under the session's lock, before the write.
+- The rest was one-sided error. A cheap decoy sometimes answers after its drawn time, and pacing cannot make
+  it earlier. The unused draw now replaces a later one that equals the time actually taken.
+- One of the last three runs is still above the AUC limit of 0.6. The cause was not isolated. Followers
+  share the client's cores in this set-up, and voted replies are about 0.1 ms slower than others.
 
 ## Handshake
 

@@ -52,4 +52,21 @@ itself; with it, 2,000 commands with no think time hand off in the end-to-end te
   exchange now counts at least 0.5 ms.
 - The latency of a mail was timed from its first body piece, so pacing learned the attacker's upload time
   and added 99 ms at the median. It now counts from the input that submits.
-- Follower policy had no notion of overload; see [overload](../docs/architecture.md#overload).
+- Follower policy had no notion of overload; see [votes](votes.md).
+
+## When to open a follower
+
+`peak.yaml` at scale 0.02 for 240 s, with 79 escalations. Each row is one run on its own 8-core VM.
+
+| `follower_debt` | Unnoticed | Within 150 ms | Full-machine cost | Full-host CPU, s |
+|---|---|---|---|---|
+| 1 ns: warm everything | 100% | 100% | 5.26 | 232 |
+| 4 ms (a slower VM) | 86.1% | 100% | 5.02 | 262 |
+| 8 ms | 94.9% | 100% | 4.89 | 209 |
+| 16 ms | 89.9% | 100% | 4.65 | 202 |
+| 64 ms | 78.5% | 97.5% | 4.32 | 184 |
+| 1 h: warm nothing | 40.5% | 84.8% | 0.25 | 11 |
+
+The first default was 8 ms, on the guess that a short replay fits into the 20 ms budget. It ignores the time
+to open the slot, and it saves little: long transcripts and uploads make up the cost, and they need a
+follower at any useful threshold. The default is now 2 ms, which still spares logins and one-line probes.
