@@ -23,7 +23,7 @@ one only during a hold.
 ## Measurements
 
 `workloads/silent-decoys.yaml`, unpaced, with two proxies: about 2,200 escalations and six faults of 5 s per run. The
-32-core AMD EPYC VM was shared, at load averages of 127 to 344. The runs of pairs 3 and 4 were simultaneous. Before
+32-core AMD EPYC VM was shared, at load averages of 87 to 344. The runs of pairs 3 to 5 were simultaneous. Before
 pair 4, an overloaded proxy opened no backup at all. Each cell is before, then after.
 
 | Pair | Triggers that a cheap decoy answered | Unnoticed at 1 s, % | Unnoticed at 20 ms between faults, % | Full-machine cost |
@@ -32,9 +32,23 @@ pair 4, an overloaded proxy opened no backup at all. Each cell is before, then a
 | 2 | 73, 1 | 96.7, 100.0 | 47, 63 | 1.88, 1.97 |
 | 3 | 66, 19 | 97.0, 99.2 | 39, 42 | 1.84, 1.85 |
 | 4 | 46, 11 | 97.9, 99.5 | 58, 53 | 1.85, 1.92 |
+| 5 | 53, 1 | 97.6, 100.0 | 98, 98 | 1.93, 2.00 |
 
-No run had a violation or a failed session. **The goal of 2 points at 20 ms is not shown**: other jobs moved that rate
-between 6% and 99% from one fault to the next. Such load also lengthens the probe timeout, and so the detection.
+No run had a violation or a failed session. Only pair 5 was quiet enough to compare rates at 20 ms:
+
+| Fault | Before, % | After, % |
+|---|---|---|
+| Between faults | 98.0 | 98.3 |
+| Full host paused | 97.1 | 99.0 |
+| Full host partitioned | 93.4 | 99.5 |
+| Agent paused | 91.8 | 98.7 |
+| Agent partitioned | 77.9 | 91.5 |
+| Cheap host paused | 95.4 | 88.7 |
+| Cheap host partitioned | 100.0 | 100.0 |
+
+**The goal of 2 points held in four of six faults.** In the other two, ordinary commands were slow as well (p99 of 27
+and 48 ms, against 17), so other jobs may be the cause. But a further run, with 95.9% between faults and 91.7 to 100%
+during them, missed the goal in those two and in two others. This needs a quiet machine.
 
 ## Sessions that seemed not to fail over
 
