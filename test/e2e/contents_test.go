@@ -95,3 +95,17 @@ func checkContentsAcrossHandoff(f fileTransfer) {
 	f.expectFile("/tmp/text", unrelatedText)
 	f.expectFile("/tmp/script", script)
 }
+
+// checkTypedFileIsUnchanged sends no EOF key, which a terminal ignores if it
+// arrives before the shell has started the command.
+func checkTypedFileIsUnchanged(g *target) {
+	f := fileTransfer{target: g, master: g.openMaster()}
+	run := g.shareMaster(f.master)
+	content := run("mktemp -d") + "\n"
+	expectEqual(g.t, run("factor 91"), "91: 7 13")
+	terminal := g.newSSHCommand("ssh", f.master, "-tt", "target")
+	terminal.Stdin = strings.NewReader("cat > /tmp/typed\n" + content)
+	g.startCommand(terminal)
+	testenv.WaitUntil(g.t, "the typed line is in the file", func() bool { return run("cat /tmp/typed 2>/dev/null | wc -l") == "1" })
+	f.expectFile("/tmp/typed", content)
+}

@@ -17,6 +17,7 @@ func TestSSHHandoff(t *testing.T) {
 	tests := map[string]func(*target){
 		"exec channels keep their state": func(g *target) { checkStateSurvives(g, g.openExecSession()) },
 		"a pty keeps its state":          checkTerminalStateSurvives,
+		"a typed file is unchanged":      checkTypedFileIsUnchanged,
 		"2000 commands":                  checkLongTranscript,
 		"50 MB upload":                   checkLargeUpload,
 		"unsupported input escalates":    checkUnsupportedInput,
