@@ -39,6 +39,10 @@ func TestClusterRestartsAfterEveryNodeIsKilled(t *testing.T) {
 		for _, node := range c.nodes {
 			testenv.RequireNoError(t, c.Restart(node.Name))
 		}
+		testenv.WaitUntil(t, "the decoy without a giveaway is available", func() bool {
+			_, isAvailable := c.getLoads()[cleanDecoy]
+			return isAvailable
+		})
 		c.waitForService()
 		clients = append(clients, c.startSession(sender, risky, trigger, recipient))
 		t.Logf("a vote and a handoff completed %s after the restart", time.Since(start).Round(time.Millisecond))
