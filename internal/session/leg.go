@@ -99,8 +99,9 @@ func (m *Machine) findFollower(tier decoy.Tier) *leg {
 func (m *Machine) openLeg(tier decoy.Tier, speculative bool) *leg {
 	exclude := slices.Clone(m.handoff.divergedDecoys)
 	for _, other := range m.legs {
-		// A new connection to a straggler's decoy is not behind the late reply.
-		if other.isOpen() && !other.retired && (!m.isVoter(other) || m.isResponsive(other)) {
+		// A new connection to a straggler's decoy is not behind the late reply,
+		// but three distinct decoys come first.
+		if other.isOpen() && !other.retired && (!m.isVoter(other) || m.isResponsive(other) || m.countVotingDecoys() <= voterCount) {
 			exclude = append(exclude, other.decoy)
 		}
 	}

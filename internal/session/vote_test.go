@@ -113,3 +113,17 @@ func TestOverloadShedsSubstitutesAndSpeculativeFollowers(t *testing.T) {
 	h.advanceClock(testVoteTimeout)
 	h.expectEffects("send 0 next", "send 1 next", "send 2 next")
 }
+
+func TestVoteAsksThirdDecoyIfVotersShareOne(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.overloaded = true
+	h.submitCommand("risky")
+	h.expectEffects("send 0 risky", "open 1 cheap", "open 2 cheap")
+	h.sendReply(0, "giveaway")
+	for _, id := range []LegID{1, 2} {
+		h.machine.HandleLegOpened(id, "shared")
+		h.sendReply(id, "hello")
+		h.sendReply(id, "giveaway")
+	}
+	h.expectEffects("send 1 risky", "send 2 risky", "open 3 cheap")
+}

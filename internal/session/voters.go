@@ -67,14 +67,18 @@ func (m *Machine) manageVoters() {
 		m.releaseFollowers(m.isVoter)
 		return
 	}
+	if !isVoting {
+		m.releaseFollowers(func(l *leg) bool { return m.isVoter(l) && l.decoy == m.primary.decoy })
+	}
 	census := m.countVoters()
+	hasEnoughDecoys := m.countVotingDecoys() > voterCount
 	switch {
 	case !isVoting && census.readyCount >= v.targetCount && census.totalCount > v.targetCount:
 		m.releaseFollowers(func(l *leg) bool { return l == census.weakest && !l.retired })
 	case census.responsiveCount >= v.targetCount || census.totalCount >= voterLimit:
 	case v.targetCount < voterCount && census.totalCount > 0: // no substitutes on speculation
-	case census.totalCount >= voterCount && m.policy.IsOverloaded():
-	case census.giveawayCount > voterCount: // every decoy is likely to repeat it
+	case hasEnoughDecoys && m.policy.IsOverloaded():
+	case hasEnoughDecoys && census.giveawayCount > voterCount: // every decoy is likely to repeat it
 	case v.openBudget > 0 && m.isReproducible() && m.isDue(m.failover.retry.nextTime):
 		v.openBudget--
 		v.openedCount++
@@ -132,4 +136,16 @@ func (m *Machine) hasGiveaway(l *leg) bool {
 func (m *Machine) isResponsive(l *leg) bool {
 	owesNothing := m.isCaughtUp(l) && (!m.isVoting() || l.getQueuedSize() > 0)
 	return !m.hasGiveaway(l) && (owesNothing || !m.isDue(l.replay.progressTime+stragglerTimeout))
+}
+
+// countVotingDecoys counts the distinct decoys of the primary and the voters. A
+// leg that is still being opened counts as another decoy.
+func (m *Machine) countVotingDecoys() int {
+	names := make([]string, 0, voterLimit+1)
+	for _, l := range m.legs {
+		if l.tier == decoy.Cheap && !l.retired && (!l.isOpen() || !slices.Contains(names, l.decoy)) {
+			names = append(names, l.decoy)
+		}
+	}
+	return len(names)
 }
