@@ -171,7 +171,10 @@ func (c *Conn) appendLocked(data []byte, isLast bool) {
 func (c *Conn) WriteAfter(waitDurable func() error, data []byte) (length int, err error) {
 	c.flow.pendingReplyCount.Add(1)
 	if err = waitDurable(); err == nil {
+		// An ACK that is being released must not be overtaken by data.
+		c.flow.mutex.Lock()
 		length = c.TryWrite(data)
+		c.flow.mutex.Unlock()
 	}
 	if c.flow.pendingReplyCount.Add(-1); c.flow.hasHeld.Load() {
 		c.flow.releaseSegments()
