@@ -61,3 +61,10 @@ had hit the session. It now counts it for the last one, and the same evidence gi
 - A follower that is synchronized when its host goes silent is promoted if the trigger precedes the detection. That
   session stalls for up to 2 s and then fails over.
 - An open that reaches the host before the detection still waits 100 ms.
+
+## On a quiet machine
+
+Three runs of `silent-decoys.yaml` alone on an 8-core VM had 99.9 to 100% unnoticed handoffs between faults.
+Five of the six faults stayed within 1.3 points of that. A partitioned agent cost 2.1 to 2.6 points, which
+misses the goal of 2. The likely cause is the opens sent before its hosts become suspect, which wait for the
+100 ms hedge.
