@@ -153,3 +153,41 @@ The limits by source and of the transcript, closed ports, new connections with o
 independence now have tests, and all held. The README's example used the address of another protocol.
 
 Translated uploads read back with other bytes. That translation was removed: see [coverage.md](coverage.md).
+
+## Repeated check
+
+Someone who wrote none of the code repeated the check on commit `e034575`. All 92 tests that `docs/guarantees.md`
+named exist, and its detection and vote timeouts equal the constants in the code.
+
+| Run | Faults | Logged exchanges | Handoffs | Votes | Violations | Acknowledged bytes lost | Assumed copies |
+|---|---|---|---|---|---|---|---|
+| `faults.yaml`, `--fault-seed 319` | 120 | 23,634 | 251 | 537 | 0 | 0 | 0 |
+| 12 VMs, the earlier evidence scored again | 29 | 78,215 | 159 | 2,419 | 0 | 0 | 219,626 |
+| 11 VMs, with the destruction first | 20 | 43,715 | 80 | 1,332 | 0 | 0 | 10,748 |
+
+The last two were checked with `--faults` and `--clock-tolerance 4.5s`. All three were valid. None had an undecided
+vote, a reply without a journal entry, or a record with one copy at the end.
+
+Availability was worse than safety. The runs had 77%, 95% and 82% of handoffs unnoticed at 20 ms, and 14.3%, 0.9% and
+4.4% of sessions flagged. On 11 VMs, the power loss of all remaining capture nodes failed 294 sessions. During one
+partition of an agent's machine, 2 other sessions failed and only 2 of 6 handoffs were unnoticed. Three sessions failed between faults.
+
+The simulator passed 1,000,000 schedules in 248 s on 8 cores (`GOGC=1500`), with 1,214,557 faults, 365,584 handoffs
+and 1,134,796 votes.
+
+**None of these runs found two bugs that other tests did.** On two cores, `TestFollowerDeathCostsNothing` got a giveaway:
+a vote fell back before it had asked three distinct decoys (`448a2e4`). In `TestPacketSplice`, a reply overtook a released
+ACK (`cd6d1ba`). Both fixes came after the runs above.
+
+### Fuzzing
+
+Sixteen targets ran for ten minutes each with one worker, and passed after 0.8 to 9.6 million inputs: the 14 whose
+package had changed since the run of all targets, `FuzzExtractor` and `FuzzInflate`.
+
+The earlier run of `FuzzInflate` had ended at 600 s with `context deadline exceeded` and no failing input.
+I attribute that to a race in the fuzzer of Go 1.26.8, which I did not reproduce:
+
+- The coordinator wakes when its parent context expires, but suppresses the error only if it equals that of the
+  child context, which is canceled slightly later.
+- `Inflate` cannot loop: each iteration consumes a bit, leaves an empty stored block or returns.
+- The new run passed 9,557,087 inputs.
