@@ -17,14 +17,16 @@ which also renews its lease. Only switches receive flow tables, so a change of m
 ten further processes, with an inventory of 4,618 decoys. A change has converged when every member has synced its cache file
 and reported the version. The members do none of their roles' own work. The goal is 2 s. Cells give the slowest change of each run,
 in seconds, on a 32-core AMD EPYC VM that other jobs kept at load averages of 110 to 180, and about 200 for the first row.
+The last row had no other jobs.
 
 | Version | Rules | Add a node | Remove a node | A started proxy is in each switch's table |
 |---|---|---|---|---|
 | Each node parses 448 KB of YAML (one change) | 25 | 29 | 20 | 0.11 |
 | Compressed and compiled; unchanged inventories are reused; reports wake no polls | 1.6 | 4.3 | 4.2 | 0.09 |
 | Nodes also skip the checks of each decoy (four runs) | 1.0 to 1.3 | 2.3 to 4.0 | 2.3 to 4.6 | 0.08 to 0.12 |
+| The same on an idle machine (six runs of `-benchtime 1x`) | 0.35 to 0.51 | 0.92 to 1.17 | 0.94 to 1.32 | 0.04 to 0.09 |
 
-The goal is not shown for a changed inventory: no run had an idle machine. At load averages of 215 to 330, two further runs took
+The goal is met on the idle machine, and missed for a changed inventory on the loaded one. At load averages of 215 to 330, two further runs took
 5.1 to 6.4 s for such changes and 1.7 to 2.3 s for rules, and two did not finish in 60 s.
 
 An earlier benchmark took 3.3 s, because its inventory had four decoys. The three changes of the second row were measured only together.

@@ -46,6 +46,16 @@ The tail now lists each node's new batches, and fetches alternate runs of 32 fro
 
 Only in the run of the second row did the log itself keep up. Still open: both nodes and both cursors read the bulk extents from disk.
 
+On an idle 32-core machine, with the three nodes and the index on one disk, six runs of `-bench Freshness/375 -benchtime 12x` gave:
+
+| Seconds after the scheduled time | Median | Maximum |
+|---|---|---|
+| Session searchable | 0.31 to 0.35 | 0.56 to 0.61 |
+| Upload durable | 4.5 to 7.8 | 7.8 to 10.9 |
+| File hash searchable | 5.0 to 8.2 | 8.4 to 11.4 |
+
+Sessions meet the goal and hashes miss it. The median hash is only 0.3 to 0.7 s behind the median durability, so most of the delay is in the log's write path; the hasher has not been tested at the full rate. Six runs with the files in memory gave no result within a timeout of 20 s, which left little margin: those on disk took 25 to 28 s with their setup.
+
 ## Retention
 
 Deleting single sessions would rewrite their blocks' member sets. Each block instead records its latest activity, and is deleted whole by key ranges. The start time would be the wrong criterion: a session can last longer than the retention.
