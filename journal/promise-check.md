@@ -177,7 +177,8 @@ and 1,134,796 votes.
 
 **None of these runs found two bugs that other tests did.** On two cores, `TestFollowerDeathCostsNothing` got a giveaway:
 a vote fell back before it had asked three distinct decoys (`448a2e4`). In `TestPacketSplice`, a reply overtook a released
-ACK (`cd6d1ba`). Both fixes came after the runs above.
+ACK (`cd6d1ba`). Both fixes came after the runs above. The million schedules also passed on `cd6d1ba`, but with
+identical coverage counts, so they are no evidence for the vote fix.
 
 ### Fuzzing
 
