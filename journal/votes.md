@@ -40,6 +40,9 @@ deadline, and only the release of the fallback is spread.
   were sent it, so every idle voter looked late. On `timing.yaml`, which has no stragglers, the fix took the
   load from 5.0 to 3.0.
 - With three decoys in a pool, a straggler could have no substitute at all.
+- That second connection brought a bug, which a test on two cores exposed. Both voters could land on one decoy
+  while the third was slow to open, and the vote then fell back without asking it. Three distinct decoys now
+  come before any second connection, also under overload.
 - The remaining 8.3 is the price of this failure rate: a replacement survives each earlier risky input in
   time with a probability of 0.81. `peak.yaml` costs 2.5.
 
