@@ -1,0 +1,197 @@
+// Package compatibility_test reads files that a released build wrote. See testdata/README.md.
+package compatibility_test
+
+import (
+	"archive/zip"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/crypto/ssh"
+
+	"decoysplice/internal/capture/archive"
+	"decoysplice/internal/capture/capturetest"
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/transport"
+	"decoysplice/internal/cli"
+	"decoysplice/internal/config"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/testenv"
+)
+
+// extractRelease makes a copy of the release's files the working directory.
+func extractRelease(t *testing.T) {
+	files, err := zip.OpenReader("testdata/0.1.0.zip")
+	testenv.RequireNoError(t, err)
+	defer files.Close()
+	t.Chdir(t.TempDir())
+	testenv.RequireNoError(t, os.CopyFS(".", files))
+}
+
+func readFile(t *testing.T, path string) string {
+	content, err := os.ReadFile(path)
+	testenv.RequireNoError(t, err)
+	return string(content)
+}
+
+func runCommand(t *testing.T, commandLine string) string {
+	t.Helper()
+	var output strings.Builder
+	root := cli.NewRootCommand()
+	root.SetOut(&output)
+	root.SetArgs(strings.Fields(commandLine + " --dir ."))
+	if err := root.ExecuteContext(t.Context()); err != nil {
+		t.Fatalf("%s: %v", commandLine, err)
+	}
+	return output.String()
+}
+
+// requireObjects compares lines of JSON in any order. actual may have additional keys.
+func requireObjects(t *testing.T, actual, expectedPath string) {
+	t.Helper()
+	decodeLines := func(text string) (objects []map[string]any) {
+		for line := range strings.Lines(text) {
+			objects = append(objects, nil)
+			testenv.RequireNoError(t, json.Unmarshal([]byte(line), &objects[len(objects)-1]))
+		}
+		return objects
+	}
+	unmatched := decodeLines(actual)
+	for _, expected := range decodeLines(readFile(t, expectedPath)) {
+		index := slices.IndexFunc(unmatched, func(candidate map[string]any) bool {
+			for key, value := range expected {
+				if !reflect.DeepEqual(candidate[key], value) {
+					return false
+				}
+			}
+			return true
+		})
+		if index < 0 {
+			t.Fatalf("the output lacks %v of %s:\n%s", expected, expectedPath, actual)
+		}
+		unmatched = slices.Delete(unmatched, index, index+1)
+	}
+	if len(unmatched) > 0 {
+		t.Errorf("%s does not list %v", expectedPath, unmatched)
+	}
+}
+
+func listRecords(t *testing.T, log *reader.Reader) (string, error) {
+	var listing strings.Builder
+	err := log.Read(t.Context(), record.Filter{}, func(entry reader.Entry) error {
+		_, err := fmt.Fprintf(&listing, "%s %d %d %d %.8x\n", entry.Session, entry.Sequence, entry.Time.UnixNano(), entry.Type, sha256.Sum256(entry.Payload))
+		return err
+	})
+	return listing.String(), err
+}
+
+func waitForAllRecords(t *testing.T, log *reader.Reader) {
+	t.Helper()
+	testenv.WaitUntil(t, "the log equals expected/records.txt", func() bool {
+		actual, err := listRecords(t, log)
+		return err == nil && actual == readFile(t, "expected/records.txt")
+	})
+}
+
+// startNodes runs three nodes on copies of the directories that pattern matches.
+func startNodes(t *testing.T, pattern string, storage config.Storage) *capturetest.Cluster {
+	cluster := capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b", "c"}, OnDisk: true, MaintenanceInterval: 50 * time.Millisecond})
+	for _, node := range cluster.Nodes {
+		node.Stop()
+	}
+	directories, _ := fs.Glob(os.DirFS("."), pattern)
+	for index, directory := range directories {
+		testenv.RequireNoError(t, os.RemoveAll(cluster.Nodes[index].Directory))
+		testenv.RequireNoError(t, os.CopyFS(cluster.Nodes[index].Directory, os.DirFS(directory)))
+	}
+	for _, node := range cluster.Nodes {
+		node.Start()
+		node.SetStorage(storage)
+	}
+	return cluster
+}
+
+func TestSegmentsReadOffline(t *testing.T) {
+	extractRelease(t)
+	deployment, err := config.Load(config.FileName)
+	testenv.RequireNoError(t, err)
+	waitForAllRecords(t, reader.NewOffline(deployment.Captures))
+}
+
+func TestNodesServeSegmentsAndFindNoDamage(t *testing.T) {
+	extractRelease(t)
+	cluster := startNodes(t, "data/capture-*", config.Storage{})
+	waitForAllRecords(t, cluster.NewReader())
+	for _, node := range cluster.Nodes {
+		if count := node.RequestStatus(transport.OperationStatus).CorruptCount; count != 0 {
+			t.Errorf("%s reports %d corrupt batches, expected 0", node.Name, count)
+		}
+	}
+}
+
+func TestNodesServeTheArchive(t *testing.T) {
+	for name, pattern := range map[string]string{"after eviction": "evicted/capture-*", "with empty disks": ""} {
+		t.Run(name, func(t *testing.T) {
+			extractRelease(t)
+			settings := capturetest.StartBucket(t, nil).Settings
+			bucket, err := archive.Open(settings)
+			testenv.RequireNoError(t, err)
+			objectNames, _ := fs.Glob(os.DirFS("archive"), "*/*")
+			for _, objectName := range objectNames {
+				testenv.RequireNoError(t, bucket.WriteObject(t.Context(), objectName, []byte(readFile(t, "archive/"+objectName))))
+			}
+			waitForAllRecords(t, startNodes(t, pattern, config.Storage{Archive: &settings}).NewReader())
+		})
+	}
+}
+
+func TestIndexContinuesAndRebuilds(t *testing.T) {
+	extractRelease(t)
+	for _, update := range []string{"sessions index", "sessions index --rebuild"} {
+		runCommand(t, update)
+		requireObjects(t, runCommand(t, "sessions list --json"), "expected/sessions.jsonl")
+		requireObjects(t, runCommand(t, "sessions list --json --command cat"), "expected/search.jsonl")
+		requireObjects(t, runCommand(t, "export files --output "+t.TempDir()), "expected/files.jsonl")
+	}
+}
+
+func TestEventExportResumesAtItsCheckpoint(t *testing.T) {
+	extractRelease(t)
+	runCommand(t, "export cowrie --output cowrie.json")
+	requireObjects(t, readFile(t, "cowrie.json"), "expected/cowrie.jsonl")
+}
+
+func TestConfigurationRulesAndPersonaAreValid(t *testing.T) {
+	extractRelease(t)
+	runCommand(t, "config check")
+	t.Chdir("site")
+	runCommand(t, "config check")
+}
+
+func TestPublicIdentityIsUnchanged(t *testing.T) {
+	extractRelease(t)
+	host, err := persona.Load("lab-persona.yaml")
+	testenv.RequireNoError(t, err)
+	identities, err := persona.OpenIdentities("identities")
+	testenv.RequireNoError(t, err)
+	identity, err := identities.Get(host, netip.MustParseAddr("100.64.0.5"))
+	testenv.RequireNoError(t, err)
+	actual := identity.Hostname + "\n"
+	for _, signer := range identity.HostKeys {
+		key, err := ssh.NewPublicKey(signer.Public())
+		testenv.RequireNoError(t, err)
+		actual += ssh.FingerprintSHA256(key) + "\n"
+	}
+	if expected := readFile(t, "expected/identity.txt"); actual != expected {
+		t.Errorf("the host name and key fingerprints are:\n%sexpected:\n%s", actual, expected)
+	}
+}
