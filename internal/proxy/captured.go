@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,8 +21,12 @@ import (
 type capturedConn struct {
 	*gate.Conn
 	ctx    context.Context
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
 	log    *writer.Stream
+	// capacityContext ends with ctx, or with errInputComplete.
+	capacityContext           context.Context
+	cancelCapacityWait        context.CancelCauseFunc
+	capacityWait, barrierWait waitCounter
 	// writeMutex keeps concurrent writes from interleaving.
 	writeMutex sync.Mutex
 	// barrier is the sequence number that must be durable before a write.
@@ -40,8 +45,17 @@ func (c *capturedConn) raiseBarrier(sequence uint64) {
 	}
 }
 
+func (c *capturedConn) waitForCapacity() error {
+	c.capacityWait.beginWait()
+	defer c.capacityWait.endWait()
+	if err := c.log.WaitCapacity(c.capacityContext); !errors.Is(err, errInputComplete) {
+		return err
+	}
+	return nil
+}
+
 func (c *capturedConn) Read(buffer []byte) (int, error) {
-	if err := c.log.WaitCapacity(c.ctx); err != nil {
+	if err := c.waitForCapacity(); err != nil {
 		return 0, err
 	}
 	length, err := c.Conn.Read(buffer)
@@ -51,7 +65,7 @@ func (c *capturedConn) Read(buffer []byte) (int, error) {
 
 // ReadBuffer implements netio.BufferReader.
 func (c *capturedConn) ReadBuffer() (*netio.Buffer, int, error) {
-	if err := c.log.WaitCapacity(c.ctx); err != nil {
+	if err := c.waitForCapacity(); err != nil {
 		return nil, 0, err
 	}
 	buffer, length, err := c.Conn.ReadBuffer()
@@ -68,6 +82,8 @@ func (c *capturedConn) Write(data []byte) (int, error) {
 }
 
 func (c *capturedConn) waitForBarrier() error {
+	c.barrierWait.beginWait()
+	defer c.barrierWait.endWait()
 	startTime := time.Now()
 	if err := c.log.WaitDurable(c.ctx, c.barrier.Load()); err != nil {
 		return err
@@ -77,7 +93,7 @@ func (c *capturedConn) waitForBarrier() error {
 }
 
 func (c *capturedConn) Close() error {
-	c.cancel()
+	c.cancel(nil)
 	return c.Conn.Close()
 }
 

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -30,6 +31,7 @@ type connection struct {
 	identity *persona.Identity
 	adapter  protocol.Adapter
 	binding  protocol.Binding
+	tcp      *net.TCPConn
 	socket   capturedConn
 	// relay is set once the handshake is over.
 	relay atomic.Pointer[relay]
@@ -48,7 +50,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 		s.gate.Reject(socket)
 		return
 	}
-	c := &connection{server: s, settings: current, profile: current.profiles[personaName], adapter: current.adapters[protocolName]}
+	c := &connection{server: s, tcp: socket, settings: current, profile: current.profiles[personaName], adapter: current.adapters[protocolName]}
 	sessionID := record.NewSessionID()
 	c.binding = protocol.Binding{
 		SessionID: sessionID.String(), Protocol: protocolName, Persona: personaName,
@@ -58,8 +60,9 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	defer c.socket.log.Close()
 	c.socket.waitSeconds = s.metrics.captureWait
 	s.metrics.sessions.Increment(protocolName)
-	c.socket.ctx, c.socket.cancel = context.WithCancel(ctx)
-	defer c.socket.cancel()
+	c.socket.ctx, c.socket.cancel = context.WithCancelCause(ctx)
+	defer c.socket.cancel(nil)
+	c.socket.capacityContext, c.socket.cancelCapacityWait = context.WithCancelCause(c.socket.ctx)
 
 	c.Record(event.Connect{Protocol: protocolName, Persona: personaName, Proxy: s.node.Name, Source: source, Target: target})
 	c.Record(event.Close{Reason: c.runSession(ctx, socket)})
@@ -77,7 +80,9 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 		return err.Error()
 	}
 	defer c.socket.Close()
-	defer context.AfterFunc(ctx, c.shutDown)()
+	defer context.AfterFunc(ctx, func() { c.abortSession(errors.New("proxy stopped")) })()
+	c.server.connections.Store(c, nil)
+	defer c.server.connections.Delete(c)
 	if c.identity, err = c.server.identities.Get(c.profile.persona, c.binding.Target.Addr()); err != nil {
 		slog.Error("no identity", "target", c.binding.Target, "error", err)
 		return err.Error()
@@ -112,9 +117,10 @@ func (c *connection) refuseConnection(cause error) {
 	}
 }
 
-func (c *connection) shutDown() {
+func (c *connection) abortSession(cause error) {
+	c.socket.cancel(cause)
 	if r := c.relay.Load(); r != nil {
-		r.abort("proxy stopped")
+		r.abort(cause.Error())
 	}
 	c.socket.Close()
 }

@@ -36,6 +36,8 @@ type server struct {
 	settings   atomic.Pointer[settings]
 	// relays maps the ID of each session that is past its handshake to its *relay.
 	relays sync.Map
+	// connections has each attached *connection as a key.
+	connections sync.Map
 }
 
 // isReady reports whether the proxy accepts new sessions. It waits for all
@@ -50,5 +52,6 @@ func (s *server) isReady() bool {
 
 // serve accepts connections until ctx ends, and then ends their sessions.
 func (s *server) serve(ctx context.Context, listener net.Listener) {
+	go s.monitorStalls(ctx)
 	netio.ServeConnections(ctx, listener, func(socket net.Conn) { s.serveConnection(ctx, socket.(*net.TCPConn)) })
 }

@@ -19,10 +19,11 @@ type exchange struct{ command, reply string }
 var (
 	sender = exchange{"MAIL FROM:<a@example.test>", "250 2.1.0 Ok"}
 	// recipient is accepted only by a decoy that has the state of sender.
-	recipient = exchange{"RCPT TO:<postmaster@example.test>", "250 2.1.5 Ok"}
-	reset     = exchange{"RSET", "250 2.0.0 Ok"}
-	risky     = exchange{"NOOP risky", "250 2.0.0 Ok"}
-	trigger   = exchange{"NOOP trigger", "250 2.0.0 Full"}
+	recipient   = exchange{"RCPT TO:<postmaster@example.test>", "250 2.1.5 Ok"}
+	reset       = exchange{"RSET", "250 2.0.0 Ok"}
+	risky       = exchange{"NOOP risky", "250 2.0.0 Ok"}
+	startOfMail = exchange{"DATA", "354 End data with <CR><LF>.<CR><LF>"}
+	trigger     = exchange{"NOOP trigger", "250 2.0.0 Full"}
 )
 
 var errWrongReply = errors.New("wrong reply")

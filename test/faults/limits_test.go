@@ -54,7 +54,7 @@ func TestSourceLimitSparesOtherSources(t *testing.T) {
 func TestSessionPastTheTranscriptLimitIsCapturedAndStays(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "smtp", lab.Options{Sessions: config.Sessions{TranscriptLimitMiB: 1}})
-	session := c.startSession(sender, recipient, exchange{"DATA", "354 End data with <CR><LF>.<CR><LF>"})
+	session := c.startSession(sender, recipient, startOfMail)
 	body := exchange{command: strings.Repeat(strings.Repeat("x", 62)+"\r\n", 2<<20/64) + "."}
 	testenv.RequireNoError(t, session.sendCommand(body))
 	if reply, err := session.readLine(replyTimeout); !strings.HasPrefix(reply, "250 ") {

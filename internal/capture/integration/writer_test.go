@@ -217,3 +217,20 @@ func TestFullDiskRefusesWritesUntilSpaceReturns(t *testing.T) {
 	cluster.Nodes[0].Volume.SetFreeBytes(capturetest.VolumeSize)
 	attacker.requireDurable(t, sequence)
 }
+
+func TestWriterIsUnavailableWhileRefusedBulkBlocksEveryStream(t *testing.T) {
+	cluster := startCluster(t, noRepair, "a", "b")
+	w := cluster.NewWriter("proxy")
+	uploader := openSession(w)
+	uploader.writeExchanges(t, 1)
+	const reserveBytes = min(capturetest.VolumeSize/100, 256<<20)
+	cluster.Nodes[0].Volume.SetFreeBytes(reserveBytes * 3 / 2)
+	testenv.WaitUntil(t, "the writer is unavailable", func() bool {
+		if uploader.WaitMemory(newContext(t, 0)) == nil {
+			uploader.AppendWire(make([]byte, 1<<20))
+		}
+		return !w.Available()
+	})
+	cluster.Nodes[0].Volume.SetFreeBytes(capturetest.VolumeSize)
+	testenv.WaitUntil(t, "the writer is available", w.Available)
+}

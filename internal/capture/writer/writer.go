@@ -89,8 +89,12 @@ func (w *Writer) SetNodes(nodes []config.Capture) {
 	}
 }
 
-// Available reports whether two machines accept writes.
-func (w *Writer) Available() bool { return w.lanes[record.Interactive].available.Load() }
+// Available reports whether two machines accept writes. If they refuse only
+// bulk, it is true until that backlog blocks every stream.
+func (w *Writer) Available() bool {
+	return w.lanes[record.Interactive].available.Load() &&
+		(w.lanes[record.Bulk].available.Load() || w.backlogBytes.Load() < hardBacklogLimit)
+}
 
 // GetStatistics returns the current counters.
 func (w *Writer) GetStatistics() Statistics {
