@@ -119,9 +119,8 @@ func (m *Machine) getDebtLimit() time.Duration {
 
 func (m *Machine) advanceFullFollower(follower *leg) {
 	h := &m.handoff
-	if h.escalated && follower.speculative && follower.isOpen() {
-		follower.speculative = false
-		m.effects.ClaimLeg(follower.id)
+	if h.escalated && follower.isOpen() {
+		m.claimLeg(follower)
 	}
 	// Once the hold is over, the primary answers the trigger, and the follower
 	// has to match that reply too.

@@ -112,10 +112,11 @@ func (m *Machine) openLeg(tier decoy.Tier, speculative bool) *leg {
 	return l
 }
 
-func (m *Machine) openFollower(tier decoy.Tier, speculative bool) {
+func (m *Machine) openFollower(tier decoy.Tier, speculative bool) *leg {
 	l := m.openLeg(tier, speculative)
 	l.verifier, l.replay.progressTime = m.policy.NewVerifier(), m.now
 	m.changed = true
+	return l
 }
 
 // closeLegs closes the legs that match. It replaces m.legs, so a caller may be

@@ -55,6 +55,7 @@ type Machine struct {
 	handoff  handoffState
 	voters   voterState
 	failover failoverState
+	standby  standbyState
 	// failureCount counts the primaries that failed since the last delivered output.
 	failureCount int
 
@@ -93,6 +94,7 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 		m.advanceHandoff()
 		if m.closeReason == "" {
 			m.advanceFailover()
+			m.replaceHungPrimary()
 			if !hasReplied {
 				m.manageVoters() // before a new entry makes every voter look late
 			}

@@ -100,11 +100,7 @@ func (m *Machine) advanceFailover() {
 	}
 	for _, l := range m.legs {
 		if l.tier == m.tier && m.isFollower(l) && m.synchronizeFollower(l) {
-			if l.tier == decoy.Full && m.options.Retention {
-				m.effects.RetainLeg(l.id)
-			}
-			m.promoteFollower(l, event.CauseFailover, false)
-			m.repeatUndeliveredVotes()
+			m.commitFailover(l)
 			return
 		}
 	}
@@ -120,6 +116,23 @@ func (m *Machine) advanceFailover() {
 		m.beginClose(m.failover.cause)
 	case m.isDue(m.failover.retry.nextTime):
 		m.openFollower(m.tier, false)
+	}
+}
+
+// commitFailover promotes a synchronized follower in the primary's tier.
+func (m *Machine) commitFailover(follower *leg) {
+	m.claimLeg(follower)
+	if follower.tier == decoy.Full && m.options.Retention {
+		m.effects.RetainLeg(follower.id)
+	}
+	m.promoteFollower(follower, event.CauseFailover, false)
+	m.repeatUndeliveredVotes()
+}
+
+func (m *Machine) claimLeg(l *leg) {
+	if l.speculative {
+		l.speculative = false
+		m.effects.ClaimLeg(l.id)
 	}
 }
 

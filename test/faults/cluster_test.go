@@ -31,12 +31,13 @@ giveaway: [cowrie]
 `
 
 // The injections show a client which decoy answered: only a full machine marks
-// its reply to a trigger, and only cleanDecoy has no giveaway.
+// its reply to a trigger, and only cleanDecoy has no giveaway and never hangs.
 const (
 	injectFile = `version: 1
 inject:
   - {name: tier, role: full, match: NOOP trigger, find: Ok, replace: Full}
   - {name: giveaway, role: cheap, match: NOOP risky, decoy_share: 0.67, find: Ok, replace: cowrie}
+  - {name: hang, role: cheap, match: NOOP hang, decoy_share: 0.67, delay_ms: 3600000}
 `
 	cleanDecoy = "smtp-1"
 )

@@ -95,3 +95,21 @@ func TestFailedPrimaryIsReplacedWithoutReset(t *testing.T) {
 		})
 	}
 }
+
+func TestHungPrimaryOnLiveHostIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{})
+	session := c.startSession(sender)
+	for c.findSession(session).getOwner().Decoy == cleanDecoy {
+		session = c.startSession(sender)
+	}
+	for _, name := range []string{"smtp-2", "smtp-3"} {
+		if name != c.findSession(session).getOwner().Decoy {
+			testenv.RequireNoError(t, c.Kill(c.findHost(name).Name)) // A standby there would hang too.
+		}
+	}
+	testenv.RequireNoError(t, session.runExchanges(exchange{"NOOP hang", "250 2.0.0 Ok"}, recipient))
+	c.requireCommits(session, event.CauseFailover)
+	c.checkHistories(session)
+	c.waitForLeases(leaseCounts{cheap: 1})
+}

@@ -96,10 +96,10 @@ func (d *modelDecoy) failInstances() {
 // instance is the state of one leg on a decoy.
 type instance struct {
 	*world
-	decoy              *modelDecoy
-	leg                *leg
-	inputs, outputs    *link
-	evictable, stopped bool
+	decoy                    *modelDecoy
+	leg                      *leg
+	inputs, outputs          *link
+	evictable, stopped, hung bool
 	// checksum covers all commands and uploads, and appears in each reply.
 	checksum uint32
 	files    []string
@@ -120,6 +120,12 @@ func (i *instance) closeConnection(cause error) {
 		i.stopped = true
 		i.outputs.transmitMessage(func() { i.proxy.receiveClose(i.leg, cause) })
 	}
+}
+
+// discardOutput makes the instance silent on a live host. It fails after duration.
+func (i *instance) discardOutput(duration time.Duration) {
+	i.hung = true
+	i.scheduleAfter(duration, func() { i.closeConnection(errRevoked) })
 }
 
 func (i *instance) handleInput(input protocol.Message) {
@@ -158,7 +164,11 @@ func (i *instance) closeAfterOutput() {
 	for _, c := range i.channels {
 		closeTime = max(closeTime, c.outputTime)
 	}
-	i.scheduleAt(closeTime, func() { i.closeConnection(io.EOF) })
+	i.scheduleAt(closeTime, func() {
+		if !i.hung {
+			i.closeConnection(io.EOF)
+		}
+	})
 }
 
 func (i *instance) runCommand(c *decoyChannel, command string) {
@@ -269,7 +279,7 @@ func (i *instance) emitOutput(c *decoyChannel, output protocol.Message) {
 func (i *instance) scheduleOutput(c *decoyChannel, dueTime time.Duration, output protocol.Message) {
 	output.Channel = c.number
 	i.scheduleAt(dueTime, func() {
-		if !i.stopped {
+		if !i.stopped && !i.hung {
 			i.outputs.transmitMessage(func() { i.proxy.receiveOutput(i.leg, output) })
 		}
 	})

@@ -60,7 +60,7 @@ func (c *checker) checkCommit(commit event.Commit, sequence int) {
 		isValidTier = c.escalated && c.owner.tier == decoy.Cheap && next.tier == decoy.Full
 	}
 	switch {
-	case commit.Epoch != c.epoch+1 || !isValidTier || commit.Cause == event.CauseFailover && !c.owner.ended:
+	case commit.Epoch != c.epoch+1 || !isValidTier || commit.Cause == event.CauseFailover && !c.owner.ended && !c.isOwnerSilent():
 		c.reportf(invariantPromotion, "%+v follows epoch %d in tier %s", commit, c.epoch, c.owner.tier)
 	case next.history.inputCount < c.countReplayableInputs():
 		c.reportf(invariantPromotion, "leg %d was sent %d of %d inputs", next.id, next.history.inputCount, c.consumedCount)
@@ -75,6 +75,9 @@ func (c *checker) checkCommit(commit event.Commit, sequence int) {
 		}
 	}
 	c.coverage["commit: "+commit.Cause+" to "+commit.Tier]++
+	if commit.Cause == event.CauseFailover && !c.owner.ended {
+		c.coverage["commit: standby to "+commit.Tier]++
+	}
 	if commit.Cause == event.CauseHandoff {
 		if next.isBackup {
 			c.coverage["follower: backup promoted"]++
@@ -89,10 +92,13 @@ func (c *checker) checkCommit(commit event.Commit, sequence int) {
 	c.owner, c.epoch = next, commit.Epoch
 }
 
+// isOwnerSilent reports whether the owner may get a standby and be replaced by it.
+func (c *checker) isOwnerSilent() bool { return c.now >= c.activityTime+3*time.Second }
+
 // checkBackup permits a second full follower only beside a suspect one, and no third.
 func (c *checker) checkBackup(opened *leg) {
 	for _, other := range c.proxy.legs {
-		if opened.tier != decoy.Full || other.tier != decoy.Full || other.closed {
+		if opened.tier != decoy.Full || other.tier != decoy.Full || other.closed || other == c.owner && c.isOwnerSilent() {
 			continue
 		}
 		if opened.isBackup || !other.opened || other.instance.decoy.suspicionCount == 0 {

@@ -33,6 +33,7 @@ var expectedCoverage = []string{
 	"fault: capture crash", "fault: capture partition", "fault: capture pause",
 	"fault: decoy crash", "fault: decoy partition", "fault: decoy pause",
 	"fault: proxy crash", "fault: proxy partition", "fault: proxy pause",
+	"fault: hung primary", "commit: standby to cheap", "commit: standby to full",
 	"fault: false suspicion", "follower: backup", "follower: backup promoted",
 	"follower: divergence", "session: all inputs answered", "session: type-ahead", "vote: clean", "vote: fallback",
 }

@@ -127,7 +127,7 @@ func (w *world) injectFault() {
 	}
 	capture := drawElement(w.scheduler, w.log.nodes...)
 	var name string
-	switch index := w.IntN(14); {
+	switch index := w.IntN(15); {
 	case index < 2:
 		name = "decoy " + w.suspendNode(&target.node, duration, decoyTimeout, target.failInstances)
 		target.scheduleSuspicion(duration)
@@ -146,6 +146,9 @@ func (w *world) injectFault() {
 	case index == 8 && w.profile == arbitrary:
 		name = "attacker reset"
 		w.attacker.resetConnection()
+	case index == 14 && w.checker.owner != nil:
+		name = "hung primary"
+		w.checker.owner.instance.discardOutput(duration)
 	case index >= 12:
 		name, target = "false suspicion", w.decoys[w.IntN(fullCount)]
 		target.scheduleSuspicion(suspicionTimeout + duration)
