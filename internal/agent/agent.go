@@ -60,7 +60,7 @@ func New(options Options) (*Agent, error) {
 	for _, host := range a.ledger.hosts {
 		a.egress[host] = newEgressReporter(a.ledger, host, options.RecordEgress)
 		if host.External == nil {
-			a.backends[host] = &bundledBackend{ledger: a.ledger, host: host, egress: a.egress[host]}
+			a.backends[host] = &bundledBackend{ledger: a.ledger, host: host, egress: a.egress[host], openTimeout: bundledOpenTimeout}
 			continue
 		}
 		external, err := newExternalBackend(a.ledger, host, options.Adapters)

@@ -3,16 +3,28 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/event"
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
 )
+
+const (
+	// bundledOpenTimeout exceeds the limit that a working host applies itself.
+	bundledOpenTimeout = 35 * time.Second
+	// abandonedOpenLimit is the number of unanswered opens past their timeout at
+	// which a host is sent no more.
+	abandonedOpenLimit = 64
+)
+
+var errOpenTimeout = errors.New("the decoy host does not answer opens")
 
 // bundledBackend reaches a "decoysplice decoy" process over the link protocol.
 // It implements link.Observer.
@@ -21,6 +33,9 @@ type bundledBackend struct {
 	host   *hostState
 	egress *egressReporter
 	client atomic.Pointer[link.Client] // nil between incarnations
+
+	openTimeout    time.Duration
+	abandonedCount atomic.Int64
 }
 
 func (b *bundledBackend) monitorHost(ctx context.Context) {
@@ -55,7 +70,34 @@ func (b *bundledBackend) HandleDisconnect(cause error) {
 	b.ledger.revokeSlots(b.host)
 }
 
+// openSession leaves an open that has timed out pending, and closes its result.
 func (b *bundledBackend) openSession(held *lease, request link.OpenRequest) (protocol.Conn, error) {
+	if count := b.abandonedCount.Load(); count >= abandonedOpenLimit {
+		return nil, fmt.Errorf("%w: %d are pending", errOpenTimeout, count)
+	}
+	var conn protocol.Conn
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		conn, err = b.openLeg(held, request)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return conn, err
+	case <-time.After(b.openTimeout):
+	}
+	b.abandonedCount.Add(1)
+	go func() {
+		defer b.abandonedCount.Add(-1)
+		if <-result == nil {
+			conn.Close()
+		}
+	}()
+	return nil, fmt.Errorf("%w within %s", errOpenTimeout, b.openTimeout)
+}
+
+func (b *bundledBackend) openLeg(held *lease, request link.OpenRequest) (protocol.Conn, error) {
 	client := b.client.Load()
 	if client == nil {
 		return nil, errRevoked
