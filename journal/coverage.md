@@ -75,6 +75,7 @@ not determine, and accepting those would accept another CPU count too.
   its first response and 1.4 to 2.4 ms after the SCRAM proof. MariaDB 10.11 takes under 0.4 ms for each step.
 - **MySQL ids.** Each proxy issues one residue class of the uptime in seconds, which needs no coordination.
 - **Redis.** `redis-cli` starts with `COMMAND DOCS`, whose reply differs between two server processes, so
-  the handoff is refused. The test disables that command on both hosts.
+  the handoff was refused. Its nested tables are in hash order. `unordered_rows` works in blocks of 256 rows, far
+  fewer than that reply has, so `unordered_lines` compares the sorted lines. It would accept a line that moved between two commands.
 - **Cancels.** One sent 2 ms after its query stopped it in 4 of 6 tries on the lab. The other two
   probably overtook the query; we did not establish where.

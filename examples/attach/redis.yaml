@@ -1,5 +1,4 @@
-# redis-cli starts with COMMAND DOCS, whose reply has another order in each server
-# process and would diverge. Both hosts therefore disable COMMAND.
+# Only the full host permits EVAL.
 version: 1
 protocols:
   redis:
@@ -8,11 +7,11 @@ protocols:
 hosts:
   - name: redis-cheap
     tier: cheap
-    command: [redis-server, --protected-mode, "no", --save, "", --rename-command, COMMAND, "", --rename-command, EVAL, ""]
+    command: [redis-server, --protected-mode, "no", --save, "", --user, default, "on", nopass, "~*", +@all, -eval]
     services: {redis: {port: 6379}}
   - name: redis-full
     tier: full
-    command: [redis-server, --protected-mode, "no", --save, "", --rename-command, COMMAND, ""]
+    command: [redis-server, --protected-mode, "no", --save, ""]
     services: {redis: {port: 6379}}
   - name: unknown-server
     tier: cheap

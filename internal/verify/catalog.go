@@ -32,20 +32,21 @@ type fieldFile struct {
 }
 
 type ruleDeclaration struct {
-	Keywords      []string          `yaml:"keywords"`
-	Command       string            `yaml:"command"`
-	Except        string            `yaml:"except"`
-	Value         string            `yaml:"value"`
-	Type          string            `yaml:"type"`
-	Fields        []string          `yaml:"fields"`
-	References    []string          `yaml:"references"`
-	Input         []string          `yaml:"input"`
-	UnorderedRows string            `yaml:"unordered_rows"`
-	AutoWidth     bool              `yaml:"auto_width"`
-	RightAligned  bool              `yaml:"right_aligned"`
-	Transient     bool              `yaml:"transient"`
-	StoresStdin   bool              `yaml:"stores_stdin"`
-	Stores        map[string]string `yaml:"stores"`
+	Keywords       []string          `yaml:"keywords"`
+	Command        string            `yaml:"command"`
+	Except         string            `yaml:"except"`
+	Value          string            `yaml:"value"`
+	Type           string            `yaml:"type"`
+	Fields         []string          `yaml:"fields"`
+	References     []string          `yaml:"references"`
+	Input          []string          `yaml:"input"`
+	UnorderedRows  string            `yaml:"unordered_rows"`
+	UnorderedLines bool              `yaml:"unordered_lines"`
+	AutoWidth      bool              `yaml:"auto_width"`
+	RightAligned   bool              `yaml:"right_aligned"`
+	Transient      bool              `yaml:"transient"`
+	StoresStdin    bool              `yaml:"stores_stdin"`
+	Stores         map[string]string `yaml:"stores"`
 }
 
 // sourceFile is a decoded field file with its text, for locating errors.
@@ -152,13 +153,14 @@ func (c *Catalog) addRules(file sourceFile) error {
 
 func compileRule(declaration ruleDeclaration, definitions map[string]string, types map[string]*fieldType) (*rule, error) {
 	compiled := &rule{
-		valueName:    cmp.Or(declaration.Value, protocol.ValueText),
-		valueType:    types[declaration.Type],
-		autoWidth:    declaration.AutoWidth,
-		rightAligned: declaration.RightAligned,
-		transient:    declaration.Transient,
-		storesStdin:  declaration.StoresStdin,
-		storedTypes:  map[*fieldType]*fieldType{},
+		valueName:      cmp.Or(declaration.Value, protocol.ValueText),
+		valueType:      types[declaration.Type],
+		unorderedLines: declaration.UnorderedLines,
+		autoWidth:      declaration.AutoWidth,
+		rightAligned:   declaration.RightAligned,
+		transient:      declaration.Transient,
+		storesStdin:    declaration.StoresStdin,
+		storedTypes:    map[*fieldType]*fieldType{},
 	}
 	if declaration.Type != "" && compiled.valueType == nil {
 		return nil, fmt.Errorf("type %q is not declared", declaration.Type)

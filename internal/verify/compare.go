@@ -91,6 +91,9 @@ func (c *comparison) compareValues(name string, expected annotatedText, actual [
 	if len(expected.reported) == 0 && !c.selected.declaresIdentifier(name) && bytes.Equal(expected.data, actual) {
 		return nil
 	}
+	if c.selected.hasUnorderedLines(name) {
+		return compareSortedLines(expected.data, actual)
+	}
 	c.layout = layoutChange{}
 	if divergence := c.compareLines(name, expected, actual); divergence != nil {
 		return divergence
@@ -99,6 +102,15 @@ func (c *comparison) compareValues(name string, expected annotatedText, actual [
 		return newDivergence(expected.data, actual, "column widths differ although no field changed its width")
 	}
 	return nil
+}
+
+func compareSortedLines(expected, actual []byte) *Divergence {
+	sortLines := func(text []byte) [][]byte { return slices.SortedFunc(bytes.Lines(text), bytes.Compare) }
+	expectedLines, actualLines := sortLines(expected), sortLines(actual)
+	if slices.EqualFunc(expectedLines, actualLines, bytes.Equal) {
+		return nil
+	}
+	return newDivergence(bytes.Join(expectedLines, nil), bytes.Join(actualLines, nil), "the sorted lines differ")
 }
 
 func (c *comparison) compareLines(name string, text annotatedText, actual []byte) *Divergence {

@@ -181,3 +181,23 @@ func TestDiffIsBoundedAndInert(t *testing.T) {
 		t.Errorf("unexpected divergence: %+v", divergence)
 	}
 }
+
+func TestUnorderedLinesMustBeEqual(t *testing.T) {
+	catalog, err := verify.LoadCatalog()
+	if err != nil {
+		t.Fatal(err)
+	}
+	newReply := func(text string) []protocol.Message {
+		return []protocol.Message{{Kind: shell.KindData, Flags: protocol.Stream, Data: []byte(text)}}
+	}
+	for current, isMatch := range map[replyCase]bool{
+		{"COMMAND DOCS", "a\nb\nb\n", "b\na\nb\n"}: true,
+		{"COMMAND DOCS", "a\nb\nb\n", "b\na\na\n"}: false,
+		{"LRANGE COMMAND 0 1", "a\nb\n", "b\na\n"}: false,
+	} {
+		exchange := verify.Exchange{Command: current.command, Expected: newReply(current.expected), Actual: newReply(current.actual)}
+		if divergence := catalog.NewVerifier("redis", shell.Codec{}).Compare(exchange); (divergence == nil) != isMatch {
+			t.Errorf("%q: the divergence is %v, expected a match: %t", current, divergence, isMatch)
+		}
+	}
+}

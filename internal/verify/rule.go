@@ -13,13 +13,14 @@ type rule struct {
 	command, except *regexp.Regexp
 	valueName       string
 	// valueType is set if the whole value is one field.
-	valueType     *fieldType
-	patterns      []*pattern
-	unorderedRows *regexp.Regexp
-	autoWidth     bool
-	rightAligned  bool
-	transient     bool
-	storesStdin   bool
+	valueType      *fieldType
+	patterns       []*pattern
+	unorderedRows  *regexp.Regexp
+	unorderedLines bool
+	autoWidth      bool
+	rightAligned   bool
+	transient      bool
+	storesStdin    bool
 	// storedTypes gives the identifier type under which a clock value is mapped.
 	storedTypes map[*fieldType]*fieldType
 	// hasIdentifier is true if a field of the rule is an identifier.
@@ -89,6 +90,10 @@ func (s ruleSet) declaresIdentifier(valueName string) bool {
 
 func (s ruleSet) hasAutoWidth() bool {
 	return slices.ContainsFunc(s, func(r *rule) bool { return r.autoWidth })
+}
+
+func (s ruleSet) hasUnorderedLines(valueName string) bool {
+	return slices.ContainsFunc(s, func(r *rule) bool { return r.unorderedLines && r.valueName == valueName })
 }
 
 func (s ruleSet) isTransient() bool {
