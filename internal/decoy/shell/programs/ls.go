@@ -132,7 +132,7 @@ func (c *invocation) printEntries(entries, measured []listEntry, hasQuotes bool)
 	for _, name := range cells {
 		if node := name.node; c.hasOption("l") {
 			columns := c.listLongColumns(node)
-			c.RequireSupport(!node.HasType(vfs.TypeCharacter) && !node.HasType(vfs.TypeBlock) && c.Getenv("TZ").Data == "")
+			c.RequireSupport(!node.HasType(vfs.TypeCharacter) && !node.HasType(vfs.TypeBlock) && c.Getenv("TZ").Data == "" && !node.HasVolatileSize())
 			c.PrintFormat("%s %*s %-*s %-*s %*s %s ", node.FormatMode(), widths[0], columns[0], widths[1], columns[1],
 				widths[2], columns[2], widths[3], columns[3], c.FormatModTime(node))
 		}

@@ -127,6 +127,16 @@ func (n *Node) IsDirectory() bool { return n.HasType(TypeDirectory) }
 // IsRecorded reports whether the file and its contents predate the session.
 func (n *Node) IsRecorded() bool { return n.content == nil }
 
+// HasVolatileSize reports whether the machine's own programs write the file, as
+// a login does to wtmp and utmp.
+func (n *Node) HasVolatileSize() bool {
+	if !n.HasType(TypeRegular) || !n.IsRecorded() {
+		return false
+	}
+	path := n.GetPath().Data
+	return strings.HasPrefix(path, "/var/log/") || strings.HasPrefix(path, "/run/")
+}
+
 // IsRemoved reports whether the node has been unlinked.
 func (n *Node) IsRemoved() bool { return n.isRemoved }
 
