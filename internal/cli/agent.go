@@ -1,39 +1,26 @@
 package cli
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
-	"log/slog"
 	"net"
 	"reflect"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/agent"
-	"decoysplice/internal/capture/record"
-	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/config"
 	"decoysplice/internal/control"
 	"decoysplice/internal/dataplane/contain"
-	"decoysplice/internal/event"
-	"decoysplice/internal/monitor"
 	"decoysplice/internal/netio"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/protocol/adapters"
 	"decoysplice/internal/sinkhole"
 )
 
-const (
-	// egressBacklogLimit is the size of the events that an agent keeps while
-	// the capture nodes are unreachable. Later events are dropped.
-	egressBacklogLimit = 16 << 20
-	egressFlushTimeout = time.Second
-	// sinkholeConnectionLimit is shared by all decoy hosts of an agent.
-	sinkholeConnectionLimit = 512
-)
+// sinkholeConnectionLimit is shared by all decoy hosts of an agent.
+const sinkholeConnectionLimit = 512
 
 func newAgentCommand() *cobra.Command {
 	return newRoleCommand(pki.RoleAgent, "Run an agent, which contains decoy hosts and leases their slots", runAgent)
@@ -105,36 +92,4 @@ func haveEqualHosts(first, second config.Agent) bool {
 		a.Decoys = b.Decoys
 		return equalDecoys && reflect.DeepEqual(a, b)
 	})
-}
-
-// egressLog is an agent's own stream in the capture log.
-type egressLog struct {
-	writer   *writer.Writer
-	stream   *writer.Stream
-	attempts monitor.CounterSet
-}
-
-func openEgressLog(member *control.Member, process roleProcess) egressLog {
-	output := writer.New(writer.Options{Name: process.node.Name, TLS: process.credentials.ClientConfig(pki.RoleCapture)})
-	member.Watch(func(state control.State) { output.SetNodes(state.Deployment.Captures) })
-	output.RegisterMetrics(process.monitor)
-	attempts := process.monitor.NewCounterSet("egress_events_total", "Logged attempts of decoys to reach other hosts.", "action", "blocked", "sinkholed")
-	return egressLog{writer: output, attempts: attempts, stream: output.OpenStream(record.NewSessionID())}
-}
-
-func (l egressLog) appendEvent(attempt event.Egress) {
-	l.attempts.Increment(attempt.Action)
-	if l.writer.GetStatistics().BacklogBytes < egressBacklogLimit {
-		l.stream.AppendEvent(attempt)
-	}
-}
-
-func (l egressLog) close() {
-	l.stream.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), egressFlushTimeout)
-	defer cancel()
-	if err := l.writer.Flush(ctx); err != nil {
-		slog.Warn("egress events were not written to the capture log", "error", err)
-	}
-	l.writer.Close()
 }

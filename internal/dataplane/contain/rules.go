@@ -61,7 +61,7 @@ func addRules(table *nftrule.Table) {
 		nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.MatchDirection(nftrule.Reply), nftrule.Accept)
 	input.AddRule(nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.Accept)
 	input.AddRule(fromDecoy, nftrule.Accept)
-	redirected := matchAnyBit(nftrule.LoadConntrack(expr.CtKeySTATUS), binary.NativeEndian.AppendUint32(nil, conntrackStatusDNAT))
+	redirected := nftrule.MatchAnyBit(nftrule.LoadConntrack(expr.CtKeySTATUS), binary.NativeEndian.AppendUint32(nil, conntrackStatusDNAT))
 	overFlowRate := &expr.Limit{Type: expr.LimitTypePkts, Over: true, Rate: sinkholeFlowRate, Unit: expr.LimitTimeSecond, Burst: sinkholeFlowRate}
 	permit.AddRule(fromDecoy, redirected, nftrule.MatchState(expr.CtStateBitNEW), nftrule.Clause{overFlowRate}, block)
 	for _, service := range sinkhole.Services {
@@ -92,7 +92,7 @@ func addHeaderRules(table *nftrule.Table, block nftrule.Clause) {
 	headers.AddRule(fromDecoy, nftrule.LoadPayload(expr.PayloadBaseNetworkHeader, 0, 1),
 		nftrule.Clause{&expr.Cmp{Op: expr.CmpOpNeq, Register: nftrule.Register, Data: []byte{plainIPv4Header}}}, block)
 	moreFragmentsAndOffset := []byte{0x3f, 0xff}
-	headers.AddRule(fromDecoy, matchAnyBit(nftrule.LoadPayload(expr.PayloadBaseNetworkHeader, 6, 2), moreFragmentsAndOffset), block)
+	headers.AddRule(fromDecoy, nftrule.MatchAnyBit(nftrule.LoadPayload(expr.PayloadBaseNetworkHeader, 6, 2), moreFragmentsAndOffset), block)
 	loadReversePath := nftrule.Clause{&expr.Fib{Register: nftrule.Register, FlagSADDR: true, FlagIIF: true, ResultOIF: true}}
 	headers.AddRule(fromDecoy, loadReversePath, nftrule.MatchValue(0, 0, 0, 0), block)
 
@@ -105,12 +105,4 @@ func addHeaderRules(table *nftrule.Table, block nftrule.Clause) {
 func addPreroutingChain(table *nftrule.Table, name string, chainType nftables.ChainType, priority *nftables.ChainPriority) nftrule.Chain {
 	policy := nftables.ChainPolicyAccept
 	return table.AddChain(nftables.Chain{Name: name, Type: chainType, Hooknum: nftables.ChainHookPrerouting, Priority: priority, Policy: &policy})
-}
-
-// matchAnyBit matches if the value that load produces has any bit of mask.
-func matchAnyBit(load nftrule.Clause, mask []byte) nftrule.Clause {
-	zero := make([]byte, len(mask))
-	return append(load,
-		&expr.Bitwise{SourceRegister: nftrule.Register, DestRegister: nftrule.Register, Len: uint32(len(mask)), Mask: mask, Xor: zero},
-		&expr.Cmp{Op: expr.CmpOpNeq, Register: nftrule.Register, Data: zero})
 }

@@ -102,9 +102,14 @@ func MatchDestinationRange(first, last netip.Addr) Clause {
 
 // MatchState matches any of the expr.CtStateBit values in states.
 func MatchState(states uint32) Clause {
-	zero := make([]byte, 4)
-	return append(LoadConntrack(expr.CtKeySTATE),
-		&expr.Bitwise{SourceRegister: Register, DestRegister: Register, Len: 4, Mask: binary.NativeEndian.AppendUint32(nil, states), Xor: zero},
+	return MatchAnyBit(LoadConntrack(expr.CtKeySTATE), binary.NativeEndian.AppendUint32(nil, states))
+}
+
+// MatchAnyBit matches if the value that load produces has any bit of mask.
+func MatchAnyBit(load Clause, mask []byte) Clause {
+	zero := make([]byte, len(mask))
+	return append(load,
+		&expr.Bitwise{SourceRegister: Register, DestRegister: Register, Len: uint32(len(mask)), Mask: mask, Xor: zero},
 		&expr.Cmp{Op: expr.CmpOpNeq, Register: Register, Data: zero})
 }
 

@@ -2,7 +2,6 @@ package mysql
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -67,18 +66,10 @@ func TestEmulatorMatchesTheServer(t *testing.T) {
 		}
 		pair.ExpectUnsupported(mysql.NewQuery("SELECT count(*) FROM db"))
 	})
-	for seed := range 20 {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			pair, random := openPair(t, newBinding(optionSets[seed%len(optionSets)])), rand.New(rand.NewPCG(uint64(seed), 0))
-			for index := 0; index < 250 && !t.Failed(); index++ {
-				query := sqltest.GenerateStatement(random, "SET autocommit = 0", "SET autocommit = 1", "SET @v# = 'a#'", "SELECT @v#")
-				for random.IntN(4) == 0 {
-					query += "; " + sqltest.GenerateStatement(random)
-				}
-				pair.ExpectMatch(mysql.NewQuery(query))
-			}
-		})
+	openForSeed := func(t *testing.T, seed int) *sqltest.Pair {
+		return openPair(t, newBinding(optionSets[seed%len(optionSets)]))
 	}
+	sqltest.CompareGeneratedQueries(t, openForSeed, mysql.NewQuery, "SET autocommit = 0", "SET autocommit = 1", "SET @v# = 'a#'", "SELECT @v#")
 }
 
 func checkQueries(_ *testing.T, pair *sqltest.Pair) {

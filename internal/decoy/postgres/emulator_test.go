@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -71,18 +70,8 @@ func TestEmulatorMatchesTheServer(t *testing.T) {
 		binding.Login.Database = "absent"
 		openPair(t, binding)
 	})
-	for seed := range uint64(20) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			pair, random := openPair(t, sqltest.NewBinding(nil)), rand.New(rand.NewPCG(seed, 0))
-			for index := 0; index < 250 && !t.Failed(); index++ {
-				query := sqltest.GenerateStatement(random, "SET application_name = 'a#'")
-				for random.IntN(4) == 0 {
-					query += "; " + sqltest.GenerateStatement(random)
-				}
-				pair.ExpectMatch(postgres.NewQuery(query))
-			}
-		})
-	}
+	openForSeed := func(t *testing.T, _ int) *sqltest.Pair { return openPair(t, sqltest.NewBinding(nil)) }
+	sqltest.CompareGeneratedQueries(t, openForSeed, postgres.NewQuery, "SET application_name = 'a#'")
 }
 
 func checkSimpleQueries(t *testing.T, pair *sqltest.Pair) {

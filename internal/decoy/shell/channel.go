@@ -2,7 +2,6 @@ package shell
 
 import (
 	"encoding/json"
-	"slices"
 	"strconv"
 
 	"decoysplice/internal/decoy/shell/bash"
@@ -89,8 +88,6 @@ func (c *channel) runLoginShell(p *kernel.Process, isFirst bool) int {
 // isInputFull accepts a nil channel.
 func (c *channel) isInputFull() bool { return c != nil && c.stdin.IsFull() }
 
-var deliveredSignals = []string{"HUP", "INT", "KILL", "QUIT", "TERM", "USR1", "USR2"}
-
 func (c *channel) handleInput(input protocol.Message) {
 	switch {
 	case input.Kind == shell.KindClose:
@@ -112,7 +109,7 @@ func (c *channel) handleInput(input protocol.Message) {
 		if json.Unmarshal(input.Data, &size) == nil {
 			c.terminal.resize(size)
 		}
-	case input.Kind == shell.KindSignal && slices.Contains(deliveredSignals, string(input.Data)):
+	case input.Kind == shell.KindSignal && shell.IsDeliveredSignal(string(input.Data)):
 		c.session.system.RequireSupport(c.terminal == nil) // an interactive shell handles signals
 		c.session.system.SignalGroup(c.process.GroupID, string(input.Data))
 	}

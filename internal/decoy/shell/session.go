@@ -135,7 +135,7 @@ func (s *session) advance(input *protocol.Message) {
 }
 
 func (s *session) handleInput(input protocol.Message) {
-	startsProgram := input.Kind == shell.KindExec || input.Kind == shell.KindShell || input.Kind == shell.KindSubsystem
+	startsProgram := shell.StartsProgram(input.Kind)
 	if startsProgram || input.Has(protocol.Submit) {
 		s.system.RaiseLastPID(s.plan.Advance())
 	}

@@ -124,7 +124,7 @@ func (s *Store) Execute(statement *Statement) (Result, error) {
 	case Update, Delete:
 		err = s.modifyRows(t, statement, &result)
 	case CountRows:
-		result.Rows = NewScalar(strconv.Itoa(len(t.findRows(statement))))
+		result.Rows = [][]*string{{new(strconv.Itoa(len(t.findRows(statement))))}}
 	default:
 		err = s.selectRows(t, statement, &result)
 	}
@@ -306,6 +306,3 @@ func (s *Store) selectRows(t *table, statement *Statement, result *Result) error
 	}
 	return nil
 }
-
-// NewScalar returns the rows of a result that has the one cell text.
-func NewScalar(text string) [][]*string { return [][]*string{{&text}} }

@@ -22,7 +22,11 @@
 // of a channel whose KindClose it has already written.
 package shell
 
-import "decoysplice/internal/protocol"
+import (
+	"slices"
+
+	"decoysplice/internal/protocol"
+)
 
 // Message kinds, with the contents of Data.
 const (
@@ -73,4 +77,14 @@ type Terminal struct {
 type Size struct {
 	Columns uint32 `json:"columns"`
 	Rows    uint32 `json:"rows"`
+}
+
+// StartsProgram reports whether an input of kind starts its channel's program.
+func StartsProgram(kind protocol.Kind) bool {
+	return kind == KindExec || kind == KindShell || kind == KindSubsystem
+}
+
+// IsDeliveredSignal reports whether sshd delivers the signal that a client names.
+func IsDeliveredSignal(name string) bool {
+	return slices.Contains([]string{"HUP", "INT", "KILL", "QUIT", "TERM", "USR1", "USR2"}, name)
 }

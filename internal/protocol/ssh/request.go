@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"regexp"
-	"slices"
 	"strings"
 
 	"decoysplice/internal/protocol"
@@ -21,9 +20,6 @@ const (
 	// that a KindSetup message fits in protocol.MaxDataSize.
 	maxSetupValueSize = 1024
 )
-
-// acceptedSignals are those that sshd delivers.
-var acceptedSignals = []string{"HUP", "INT", "KILL", "QUIT", "TERM", "USR1", "USR2"}
 
 // shellCommand matches a command that reads shell commands from stdin.
 var shellCommand = regexp.MustCompile(
@@ -116,7 +112,7 @@ func (c *serverConn) resizeTerminal(channel *channel, fields *wire.Reader) error
 
 func (c *serverConn) deliverSignal(channel *channel, fields *wire.Reader) bool {
 	name := fields.ReadText()
-	isAccepted := fields.CheckEnd() == nil && slices.Contains(acceptedSignals, name) && channel.Mode != modeUnstarted && channel.Mode != modeSFTP
+	isAccepted := fields.CheckEnd() == nil && shell.IsDeliveredSignal(name) && channel.Mode != modeUnstarted && channel.Mode != modeSFTP
 	if isAccepted {
 		c.queueControl(channel, shell.KindSignal, []byte(name))
 	}

@@ -123,6 +123,24 @@ func GetText(codec protocol.Codec, reply []protocol.Message) string {
 	return strings.Join(strings.Fields(string(verify.ExtractText(codec, reply))), " ")
 }
 
+// CompareGeneratedQueries checks sessions of random queries, some of which have
+// several statements. extra holds templates for GenerateStatement.
+func CompareGeneratedQueries(t *testing.T, openPair func(t *testing.T, seed int) *Pair, newQuery func(string) protocol.Message, extra ...string) {
+	const sessionCount, queryCount = 20, 250
+	for seed := range sessionCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			pair, random := openPair(t, seed), rand.New(rand.NewPCG(uint64(seed), 0))
+			for index := 0; index < queryCount && !t.Failed(); index++ {
+				query := GenerateStatement(random, extra...)
+				for random.IntN(4) == 0 {
+					query += "; " + GenerateStatement(random)
+				}
+				pair.ExpectMatch(newQuery(query))
+			}
+		})
+	}
+}
+
 // GenerateStatement returns a statement that both emulators support, or one of
 // extra. In a template, "#" is a number and "%" a table.
 func GenerateStatement(random *rand.Rand, extra ...string) string {

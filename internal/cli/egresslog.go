@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/control"
+	"decoysplice/internal/egress"
+	"decoysplice/internal/event"
+	"decoysplice/internal/monitor"
+	"decoysplice/internal/pki"
+)
+
+const (
+	// egressBacklogLimit is the size of the events that an agent keeps while
+	// the capture nodes are unreachable. Later events are dropped.
+	egressBacklogLimit = 16 << 20
+	egressFlushTimeout = time.Second
+)
+
+// egressLog is an agent's own stream in the capture log.
+type egressLog struct {
+	writer   *writer.Writer
+	stream   *writer.Stream
+	attempts monitor.CounterSet
+}
+
+func openEgressLog(member *control.Member, process roleProcess) egressLog {
+	output := writer.New(writer.Options{Name: process.node.Name, TLS: process.credentials.ClientConfig(pki.RoleCapture)})
+	member.Watch(func(state control.State) { output.SetNodes(state.Deployment.Captures) })
+	output.RegisterMetrics(process.monitor)
+	attempts := process.monitor.NewCounterSet("egress_events_total", "Logged attempts of decoys to reach other hosts.", "action", egress.Blocked, egress.Sinkholed)
+	return egressLog{writer: output, attempts: attempts, stream: output.OpenStream(record.NewSessionID())}
+}
+
+func (l egressLog) appendEvent(attempt event.Egress) {
+	l.attempts.Increment(attempt.Action)
+	if l.writer.GetStatistics().BacklogBytes < egressBacklogLimit {
+		l.stream.AppendEvent(attempt)
+	}
+}
+
+func (l egressLog) close() {
+	l.stream.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), egressFlushTimeout)
+	defer cancel()
+	if err := l.writer.Flush(ctx); err != nil {
+		slog.Warn("egress events were not written to the capture log", "error", err)
+	}
+	l.writer.Close()
+}
