@@ -4,13 +4,14 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"os"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/sandbox/control"
+	"decoysplice/internal/sandbox"
 )
 
 // builtinServer holds the state of one slot. Serve may be called concurrently.
@@ -40,17 +41,17 @@ type builtinSlot struct {
 
 // Open uses a socket pair, because net.Pipe has no buffer for pipelined input.
 func (s *builtinSlot) Open(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
-	clientFile, serverFile, err := control.NewSocketPair(unix.SOCK_STREAM)
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return nil, os.NewSyscallError("socketpair", err)
 	}
-	defer clientFile.Close()
-	serverConn, err := control.ConvertToConn(serverFile)
+	serverConn, err := sandbox.ConvertToConn(pair[1])
 	if err != nil {
+		unix.Close(pair[0])
 		return nil, err
 	}
 	go s.serve(serverConn)
-	clientConn, err := control.ConvertToConn(clientFile)
+	clientConn, err := sandbox.ConvertToConn(pair[0])
 	if err != nil {
 		return nil, err
 	}

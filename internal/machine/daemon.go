@@ -118,12 +118,12 @@ func generateLoginKey() (authorizedKey, privateKey []byte, err error) {
 }
 
 // buildCommand returns the command that runs the embedded script scriptName.
-func (d *installedDaemon) buildCommand(scriptName string, variables ...string) control.Command {
+func (d *installedDaemon) buildCommand(scriptName string, variables ...string) sandbox.Command {
 	script, err := scripts.ReadFile("scripts/" + scriptName)
 	if err != nil {
 		panic(err) // script names are constants
 	}
-	return control.Command{Script: string(script), Environment: slices.Concat(d.environment, variables), User: d.user}
+	return sandbox.Command{Script: string(script), Environment: slices.Concat(d.environment, variables), User: d.user}
 }
 
 func (d *installedDaemon) start(ctx context.Context, box *sandbox.Sandbox) error {
@@ -142,7 +142,7 @@ func (d *installedDaemon) bind(ctx context.Context, box *sandbox.Sandbox) error 
 
 // dial connects to the server, which sees the attacker's address as its peer.
 func (d *installedDaemon) dial(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding) (net.Conn, error) {
-	return box.Dial(ctx, control.Flow{Source: binding.Source, Target: netip.AddrPortFrom(binding.Target.Addr(), d.port)})
+	return box.Dial(ctx, control.Dial{Source: binding.Source, Target: netip.AddrPortFrom(binding.Target.Addr(), d.port)})
 }
 
 // openSession needs no password: the proxy has authenticated the attacker, and

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/sandbox/control"
+	"decoysplice/internal/sandbox"
 	"decoysplice/internal/testenv"
 )
 
@@ -30,7 +30,7 @@ func TestRefilledSlotHasNormalScheduling(t *testing.T) {
 			slot, err := service.startSlot(t.Context(), slotOptions)
 			testenv.RequireNoError(t, err)
 			defer slot.Close()
-			testenv.RequireNoError(t, slot.sandbox.Run(t.Context(), control.Command{
+			testenv.RequireNoError(t, slot.sandbox.Run(t.Context(), sandbox.Command{
 				Script: "set -x" + script, User: slotOptions.User, Environment: []string{fmt.Sprint("EXPECTED_NICE=", 20-priority)},
 			}, nil))
 		})

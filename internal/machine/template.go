@@ -13,7 +13,6 @@ import (
 
 	"decoysplice/internal/filelock"
 	"decoysplice/internal/sandbox"
-	"decoysplice/internal/sandbox/control"
 	"decoysplice/internal/sandbox/image"
 )
 
@@ -58,7 +57,7 @@ func openTemplate(directory string, server *installedDaemon, options sandbox.Opt
 
 // createTemplate runs command in a sandbox of its own, so that the template has
 // the paths and accounts of a slot and nothing of the host's.
-func createTemplate(path string, command control.Command, options sandbox.Options) error {
+func createTemplate(path string, command sandbox.Command, options sandbox.Options) error {
 	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
 	defer cancel()
 	box, err := sandbox.Start(ctx, options)

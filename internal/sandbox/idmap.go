@@ -8,10 +8,10 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/sandbox/control"
 	"decoysplice/internal/sandbox/image"
 )
 
@@ -45,38 +45,14 @@ var isHostRoot = sync.OnceValue(func() bool {
 	return unix.Stat("/proc/sys", &status) != nil || status.Uid != overflowID && int(status.Uid) == os.Geteuid()
 })
 
-// allocateHostID returns the first host user id of a new sandbox.
-func allocateHostID() int {
-	if !HasIDRanges() {
-		return os.Geteuid()
-	}
-	return firstHostID + int((firstRangeIndex+usedRangeCount.Add(1))%idRangeCount)*idRangeSize
-}
-
-// buildProcessAttributes returns the namespaces and id maps of a new guest.
-func buildProcessAttributes(account image.Account, hostID int) (*syscall.SysProcAttr, error) {
-	attributes := &syscall.SysProcAttr{
-		Setsid: true,
-		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWUTS |
-			unix.CLONE_NEWIPC | unix.CLONE_NEWNET | unix.CLONE_NEWCGROUP,
-	}
+// allocateIDs returns the id mapping of a new sandbox.
+func allocateIDs(account image.Account) (control.Launch, error) {
 	if HasIDRanges() {
-		idMap := []syscall.SysProcIDMap{{HostID: hostID, Size: idRangeSize}}
-		attributes.UidMappings, attributes.GidMappings = idMap, idMap
-		attributes.GidMappingsEnableSetgroups = true
-		attributes.Credential = &syscall.Credential{}
-		return attributes, nil
+		rangeIndex := (firstRangeIndex + usedRangeCount.Add(1)) % idRangeCount
+		return control.Launch{HostID: firstHostID + int(rangeIndex)*idRangeSize, IDCount: idRangeSize}, nil
 	}
 	if isHostRoot() {
-		return nil, errors.New("this user namespace maps the host's root, which a sandbox must never be: run as root outside it, or as another user")
+		return control.Launch{}, errors.New("this user namespace maps the host's root, which a sandbox must never be: run as root outside it, or as another user")
 	}
-	attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: account.UID, HostID: hostID, Size: 1}}
-	attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: account.GID, HostID: os.Getegid(), Size: 1}}
-	if account.UID != 0 {
-		// Only root keeps its capabilities across execve.
-		attributes.AmbientCaps = []uintptr{
-			unix.CAP_SYS_ADMIN, unix.CAP_NET_ADMIN, unix.CAP_SYS_TIME, unix.CAP_SETPCAP, unix.CAP_DAC_OVERRIDE,
-		}
-	}
-	return attributes, nil
+	return control.Launch{HostID: os.Geteuid(), IDCount: 1, Account: account}, nil
 }

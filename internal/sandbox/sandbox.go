@@ -5,8 +5,8 @@ package sandbox
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"strconv"
@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/sandbox/control"
 	"decoysplice/internal/sandbox/image"
 )
@@ -34,39 +34,52 @@ type Options struct {
 
 // Sandbox is a running sandbox. It is safe for concurrent use.
 type Sandbox struct {
-	process      *os.Process
-	control      *control.Conn
-	closeOnce    sync.Once
-	isBackground bool
+	process       *os.Process
+	control       *controlConn
+	hostID        int
+	limits        control.Limits
+	procDirectory procDirectory
+	processes     processTable
+	// ctx ends when the guest has exited.
+	ctx context.Context
+
+	memoryLimitOnce, closeOnce sync.Once
+	isBackground               bool
 	// serverHostID is the host's id for Options.User, or 0 if that is root.
 	serverHostID int
 }
 
 // Start returns a booted sandbox whose only network interface is loopback.
 func Start(ctx context.Context, options Options) (*Sandbox, error) {
-	conn, remote, err := control.NewPair()
+	launch, err := allocateIDs(image.ResolveAccount(options.User))
 	if err != nil {
 		return nil, err
 	}
-	hostID := allocateHostID()
-	process, err := launchGuest(ctx, control.Launch{User: options.User, HostID: hostID}, remote)
-	remote.Close()
+	conn, remote, err := newControlPair()
 	if err != nil {
-		conn.Close()
+		return nil, err
+	}
+	process, err := launchGuest(ctx, launch, remote)
+	unix.Close(remote)
+	if err != nil {
+		conn.close()
 		return nil, fmt.Errorf("start sandbox: %w", err)
 	}
-	sandbox := &Sandbox{process: process, control: conn, isBackground: options.Background && mayRestorePriority()}
-	if uid := image.ResolveAccount(options.User).UID; uid != 0 {
-		sandbox.serverHostID = hostID + uid
+	sandbox := &Sandbox{
+		process: process, control: conn, hostID: launch.HostID, limits: options.Limits,
+		isBackground: options.Background && mayRestorePriority(),
 	}
-	if err := sandbox.boot(ctx, options, hostID); err != nil {
+	if uid := image.ResolveAccount(options.User).UID; uid != 0 {
+		sandbox.serverHostID = launch.HostID + uid
+	}
+	if err := sandbox.boot(ctx, options); err != nil {
 		sandbox.Close()
 		return nil, fmt.Errorf("boot sandbox: %w", err)
 	}
 	return sandbox, nil
 }
 
-func (s *Sandbox) boot(ctx context.Context, options Options, hostID int) error {
+func (s *Sandbox) boot(ctx context.Context, options Options) error {
 	if s.isBackground {
 		if err := s.setNice(niceIncrement); err != nil {
 			return err
@@ -76,29 +89,47 @@ func (s *Sandbox) boot(ctx context.Context, options Options, hostID int) error {
 	if err := os.WriteFile(s.getProcPath("oom_score_adj"), []byte("1000"), 0); err != nil {
 		return err
 	}
-	var files []*os.File
+	exitPipe, remote, err := openPipe(readEnd)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(remote)
+	var cancel context.CancelCauseFunc
+	s.ctx, cancel = context.WithCancelCause(context.Background())
+	go func() {
+		s.processes.receiveExits(exitPipe)
+		cancel(errGuestExited)
+	}()
+	descriptors := []int{remote}
 	for _, layer := range options.Images {
-		files = append(files, layer.Archive, layer.Index)
+		descriptors = append(descriptors, int(layer.Archive.Fd()), int(layer.Index.Fd()))
 	}
 	boot := &control.Boot{ImageCount: len(options.Images), Limits: options.Limits, SingleID: !HasIDRanges()}
 	if HasIDRanges() {
-		for mountPoint, mount := range createPrivilegedMounts(s.getProcPath("ns/user"), hostID) {
+		for mountPoint, mount := range createPrivilegedMounts(s.getProcPath("ns/user"), s.hostID) {
 			defer mount.Close()
-			boot.MountPoints, files = append(boot.MountPoints, mountPoint), append(files, mount)
+			boot.MountPoints, descriptors = append(boot.MountPoints, mountPoint), append(descriptors, int(mount.Fd()))
 		}
 	}
-	return s.call(ctx, control.Request{Boot: boot}, files...)
+	reply, err := s.call(ctx, boot, 1, descriptors...)
+	if err == nil {
+		s.procDirectory.file = os.NewFile(uintptr(reply.Descriptors[0]), "/proc")
+	}
+	return err
 }
 
 func (s *Sandbox) getProcPath(name string) string {
 	return "/proc/" + strconv.Itoa(s.process.Pid) + "/" + name
 }
 
-// call sends a request whose reply carries no files.
-func (s *Sandbox) call(ctx context.Context, request control.Request, files ...*os.File) error {
-	reply, err := s.control.Call(ctx, request, files...)
-	control.CloseFiles(reply.Files)
-	return err
+// call returns a reply that carries expectedCount descriptors.
+func (s *Sandbox) call(ctx context.Context, request control.Request, expectedCount int, descriptors ...int) (control.Reply, error) {
+	reply, err := s.control.call(ctx, request, descriptors...)
+	if err == nil && len(reply.Descriptors) != expectedCount {
+		control.CloseDescriptors(reply.Descriptors...)
+		return control.Reply{}, fmt.Errorf("guest answered %T with %d descriptors, expected %d", request, len(reply.Descriptors), expectedCount)
+	}
+	return reply, err
 }
 
 // OpenNetworkNamespace returns the sandbox's network namespace.
@@ -108,61 +139,31 @@ func (s *Sandbox) OpenNetworkNamespace() (*os.File, error) {
 
 // Bind gives the sandbox the host name and boot time of binding. Processes that
 // are already running keep the host's boot time. Bind does not wait for the
-// guest: a failure there ends the sandbox and is the error of the next call.
+// guest: a failure there ends the sandbox.
 func (s *Sandbox) Bind(binding protocol.Binding) error {
-	return s.control.Post(control.Request{Bind: &binding})
-}
-
-// OpenShell logs in as binding.Login.User and returns a connection that speaks
-// the messages of package shell. Prompts are not delimited.
-func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
-	local, remote, err := control.NewSocketPair(unix.SOCK_STREAM)
-	if err != nil {
-		return nil, err
+	machineID := sha256.Sum256([]byte("machine " + binding.Hostname))
+	bootID := sha256.Sum256(fmt.Appendf(nil, "boot %s %d", binding.Hostname, binding.BootTime.Unix()))
+	bootID[6], bootID[8] = bootID[6]&0x0f|0x40, bootID[8]&0x3f|0x80 // UUID version 4
+	request := &control.Bind{
+		Hostname:  binding.Hostname,
+		MachineID: fmt.Sprintf("%x", machineID[:16]),
+		BootID:    fmt.Sprintf("%x-%x-%x-%x-%x", bootID[:4], bootID[4:6], bootID[6:8], bootID[8:10], bootID[10:16]),
+		LastPID:   shell.NewPIDPlan(binding).Advance(),
 	}
-	defer remote.Close()
-	conn, err := control.ConvertToConn(local)
-	if err != nil {
-		return nil, err
+	if !binding.BootTime.IsZero() {
+		request.BootTime = int(binding.BootTime.UnixNano())
 	}
-	if err := s.call(ctx, control.Request{OpenShell: &binding}, remote); err != nil {
-		conn.Close()
-		return nil, err
-	}
-	return &shellConn{Conn: link.NewConn(conn)}, nil
-}
-
-// Run runs command to completion. Its stdout goes to the file stdout, if that
-// is not nil. The error for a failed command quotes its other output.
-func (s *Sandbox) Run(ctx context.Context, command control.Command, stdout *os.File) error {
-	stderr, err := image.CreateMemoryFile("stderr")
-	if err != nil {
-		return err
-	}
-	defer stderr.Close()
-	if stdout == nil {
-		stdout = stderr
-	}
-	if err := s.call(ctx, control.Request{Run: &command}, stdout, stderr); err != nil {
-		const maxQuotedSize = 2048
-		output, _ := io.ReadAll(io.NewSectionReader(stderr, 0, maxQuotedSize))
-		return fmt.Errorf("%w, with output %q", err, output)
-	}
-	return nil
+	return s.control.post(request)
 }
 
 // Dial connects to a server inside the sandbox. Both addresses of flow become
 // local there, so no packet leaves its loopback interface.
-func (s *Sandbox) Dial(ctx context.Context, flow control.Flow) (net.Conn, error) {
-	reply, err := s.control.Call(ctx, control.Request{Dial: &flow})
+func (s *Sandbox) Dial(ctx context.Context, flow control.Dial) (net.Conn, error) {
+	reply, err := s.call(ctx, &flow, 1)
 	if err != nil {
 		return nil, err
 	}
-	if len(reply.Files) != 1 {
-		control.CloseFiles(reply.Files)
-		return nil, fmt.Errorf("guest returned %d sockets, expected 1", len(reply.Files))
-	}
-	return control.ConvertToConn(reply.Files[0])
+	return ConvertToConn(reply.Descriptors[0])
 }
 
 // Close kills all processes of the sandbox and waits until they have exited.
@@ -170,9 +171,10 @@ func (s *Sandbox) Dial(ctx context.Context, flow control.Flow) (net.Conn, error)
 func (s *Sandbox) Close() error {
 	var err error
 	s.closeOnce.Do(func() {
+		s.procDirectory.file.Close()
 		_ = s.setNice(niceIncrement) // the guest's exit frees the files, at any priority
 		_ = s.process.Kill()         // fails only if the guest has already exited
-		s.control.Close()
+		s.control.close()
 		_, err = s.process.Wait()
 	})
 	return err

@@ -60,26 +60,6 @@ func appendUntrusted(path string, content []byte) error {
 	return errors.Join(err, file.Close())
 }
 
-// useDescriptor calls use unless file has been closed.
-func useDescriptor(file *os.File, use func(descriptor int)) {
-	if raw, err := file.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { use(int(descriptor)) })
-	}
-}
-
-// The indexes of a pipe's ends.
-const readEnd, writeEnd = 0, 1
-
-// openPipe differs from os.Pipe in adding only the guest's end to the poller.
-func openPipe(guestEnd int) (guestFile, programFile *os.File, err error) {
-	var ends [2]int
-	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
-		return nil, nil, os.NewSyscallError("pipe2", err)
-	}
-	_, _ = unix.FcntlInt(uintptr(ends[guestEnd]), unix.F_SETFL, unix.O_NONBLOCK) // the arguments are valid
-	return os.NewFile(uintptr(ends[guestEnd]), "pipe"), os.NewFile(uintptr(ends[1-guestEnd]), "pipe"), nil
-}
-
 // writeFile is os.WriteFile for a trusted path, in three system calls instead of eight.
 func writeFile(path, content string) error {
 	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC|unix.O_CLOEXEC, 0o644)

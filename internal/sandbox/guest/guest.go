@@ -1,5 +1,6 @@
-// Package guest is process 1 of a sandbox. It builds the file system, starts
-// programs with reduced privileges and serves shell channels as sshd does.
+// Package guest is process 1 of a sandbox. It builds the file system and starts
+// programs with reduced privileges. Every slot pays for the initialization of
+// its imports, so they exclude package net and the rest of the product.
 //
 // The guest runs from this package's init function when the executable is
 // started as ProgramName. Any binary that can start a sandbox is thereby also
@@ -13,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
 	"os"
 	"runtime"
 	"sync"
@@ -21,10 +21,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/link"
-	"decoysplice/internal/protocol"
 	"decoysplice/internal/sandbox/control"
-	"decoysplice/internal/sandbox/image"
 )
 
 // ProgramName is the argv[0] of a guest.
@@ -32,7 +29,7 @@ const ProgramName = "/sbin/init"
 
 // RuntimeTimerSlack is the timer slack that a guest should inherit. Without it,
 // the runtime's monitor thread wakes every 70 µs while the guest is busy.
-const RuntimeTimerSlack = 3 * time.Millisecond
+const RuntimeTimerSlack = 500 * time.Millisecond
 
 // defaultTimerSlack is the kernel's, which the sandbox's programs get.
 const defaultTimerSlack = 50 * time.Microsecond
@@ -46,58 +43,76 @@ func init() {
 	if os.Getpid() != 1 || len(os.Args) != 1 || os.Args[0] != ProgramName {
 		return
 	}
-	runtime.LockOSThread()
-	g := &guest{supervisor: newSupervisor()}
-	go control.ServeStdin(g.handleRequest) // its exit makes the kernel kill the whole sandbox
-	g.supervisor.run()
+	// The runtime keeps an init function on the main thread. The guest's exit makes
+	// the kernel kill the whole sandbox.
+	(&guest{children: map[int]child{}, loginPIDs: map[int]int{}}).run()
 }
 
 type guest struct {
-	supervisor *supervisor
+	singleID  bool
+	kernel    kernelControls
+	exitPipe  int
+	children  map[int]child // by PID
+	loginPIDs map[int]int   // by terminal index
 }
 
-func (g *guest) handleRequest(request control.Request, files []*os.File) (control.Reply, error) {
-	switch {
-	case request.Boot != nil:
-		return control.Reply{}, g.supervisor.callOnMainThread(func() error { return g.boot(*request.Boot, files) })
-	case request.Bind != nil:
-		return control.Reply{}, g.bindIdentity(*request.Bind)
-	case request.OpenShell != nil:
-		return control.Reply{}, g.openShell(*request.OpenShell, files[0])
-	case request.Run != nil:
-		return control.Reply{}, g.runCommand(*request.Run, files)
-	case request.Dial != nil:
-		sockets, err := dialFlow(*request.Dial)
-		return control.Reply{Files: sockets}, err
+func (g *guest) handleRequest(request control.Request, descriptors []int) (reply control.Reply, err error) {
+	switch request := request.(type) {
+	case *control.Boot:
+		if err := g.boot(*request, descriptors); err != nil {
+			return reply, err
+		}
+		proc, err := unix.Open("/proc", unix.O_PATH|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return reply, fmt.Errorf("open /proc: %w", err)
+		}
+		reply.Descriptors = []int{proc}
+	case *control.Bind:
+		err = g.bindIdentity(request)
+	case *control.EnsureAccount:
+		reply.Account, err = ensureAccount(request.Name, g.singleID)
+	case *control.ReadLoginMessage:
+		reply.Text = buildLoginMessage()
+	case *control.OpenTerminal:
+		return g.openTerminal(request.UID)
+	case *control.Start:
+		g.startProcess(request, descriptors)
+	case *control.RaiseLastPID:
+		g.kernel.raiseLastPID(request.PID)
+	case *control.Signal:
+		g.signalGroup(request)
+	case *control.LogOut:
+		g.logOut(request.TerminalIndex)
+	case *control.Dial:
+		return dialFlow(*request)
 	default:
-		return control.Reply{}, errors.New("empty request")
+		err = fmt.Errorf("a guest cannot handle %T", request)
 	}
+	return reply, err
 }
 
-// boot runs on the main thread, whose restrictions all programs inherit.
-func (g *guest) boot(boot control.Boot, files []*os.File) error {
+// boot restricts the main thread, from which all programs inherit.
+func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 	startSpareThreads()
 	SetTimerSlack(defaultTimerSlack)
 	// The machine may itself have inherited descriptors that lack this flag.
 	if err := unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
 		return os.NewSyscallError("close_range", err)
 	}
-	images := make([]image.Image, boot.ImageCount)
-	for index := range images {
-		images[index], files = image.Image{Archive: files[0], Index: files[1]}, files[2:]
+	if g.exitPipe, err = unix.FcntlInt(uintptr(descriptors[0]), unix.F_DUPFD_CLOEXEC, 3); err != nil {
+		return os.NewSyscallError("fcntl", err)
 	}
-	mounts := map[string]*os.File{}
+	g.singleID = boot.SingleID
+	images, mounts := descriptors[1:1+2*boot.ImageCount], map[string]int{}
 	for index, mountPoint := range boot.MountPoints {
-		mounts[mountPoint] = files[index]
+		mounts[mountPoint] = descriptors[1+len(images)+index]
 	}
 	if err := buildRoot(boot, images, mounts); err != nil {
 		return err
 	}
-	kernel, err := mountProc(boot.Limits)
-	if err != nil {
+	if g.kernel, err = mountProc(boot.Limits); err != nil {
 		return err
 	}
-	g.supervisor.boot, g.supervisor.kernel = boot, kernel
 	if err := enterRoot(); err != nil {
 		return err
 	}
@@ -108,7 +123,7 @@ func (g *guest) boot(boot control.Boot, files []*os.File) error {
 // startSpareThreads makes the runtime create its threads now. A thread created
 // later would take a PID from the session's plan, or fail during a fork bomb.
 func startSpareThreads() {
-	const spareThreadCount = 4
+	const spareThreadCount = 3
 	var locked sync.WaitGroup
 	locked.Add(spareThreadCount)
 	for range spareThreadCount {
@@ -120,40 +135,4 @@ func startSpareThreads() {
 		}()
 	}
 	locked.Wait()
-}
-
-func (g *guest) openShell(binding protocol.Binding, socket *os.File) error {
-	account, err := ensureAccount(binding.Login.User, g.supervisor.boot.SingleID)
-	if err != nil {
-		return err
-	}
-	conn, err := net.FileConn(socket)
-	if err != nil {
-		return err
-	}
-	go newSession(g.supervisor, link.NewConn(conn), binding, account).serve()
-	return nil
-}
-
-func (g *guest) runCommand(command control.Command, outputs []*os.File) error {
-	null, err := os.Open(os.DevNull)
-	if err != nil {
-		return err
-	}
-	defer null.Close()
-	account := image.ResolveAccount(command.User)
-	child, err := g.supervisor.startProcess(program{
-		arguments:     []string{"bash", "-ec", command.Script},
-		environment:   append([]string{"PATH=" + rootSearchPath, "HOME=" + account.Home, "USER=" + account.Name}, command.Environment...),
-		account:       account,
-		stdio:         [3]*os.File{null, outputs[0], outputs[1]},
-		sharesSession: true,
-	})
-	if err != nil {
-		return err
-	}
-	if <-child.exited; child.status != 0 {
-		return fmt.Errorf("command failed with wait status %#x", uint32(child.status))
-	}
-	return nil
 }

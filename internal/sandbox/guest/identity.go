@@ -1,15 +1,14 @@
 package guest
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/sandbox/control"
 )
 
 const hostsFormat = `127.0.0.1	localhost
@@ -44,27 +43,27 @@ func prepareIdentity() error {
 }
 
 // bindIdentity runs before any input of the attacker, so it can trust paths.
-func (g *guest) bindIdentity(binding protocol.Binding) error {
+func (g *guest) bindIdentity(binding *control.Bind) error {
 	if err := unix.Sethostname([]byte(binding.Hostname)); err != nil {
 		return fmt.Errorf("set host name %q: %w", binding.Hostname, err)
 	}
-	g.supervisor.kernel.raiseLastPID(shell.NewPIDPlan(binding).Advance())
+	g.kernel.raiseLastPID(binding.LastPID)
 	installed, err := os.Stat("/etc")
 	if err != nil {
 		return err
 	}
-	machineID := sha256.Sum256([]byte("machine " + binding.Hostname))
-	bootID := sha256.Sum256(fmt.Appendf(nil, "boot %s %d", binding.Hostname, binding.BootTime.Unix()))
-	bootID[6], bootID[8] = bootID[6]&0x0f|0x40, bootID[8]&0x3f|0x80 // UUID version 4
 	for path, content := range map[string]string{
 		hostnamePath:  binding.Hostname + "\n",
 		hostsPath:     fmt.Sprintf(hostsFormat, binding.Hostname),
-		machineIDPath: fmt.Sprintf("%x\n", machineID[:16]),
-		bootIDPath:    fmt.Sprintf("%x-%x-%x-%x-%x\n", bootID[:4], bootID[4:6], bootID[6:8], bootID[8:10], bootID[10:16]),
+		machineIDPath: binding.MachineID + "\n",
+		bootIDPath:    binding.BootID + "\n",
 	} {
 		err = errors.Join(err, writeFile(path, content), os.Chtimes(path, installed.ModTime(), installed.ModTime()))
 	}
-	return errors.Join(err, g.supervisor.callOnMainThread(func() error { return g.supervisor.kernel.setBootTime(binding.BootTime) }))
+	if err != nil || binding.BootTime == 0 {
+		return err
+	}
+	return g.kernel.setBootTime(time.Unix(0, int64(binding.BootTime)))
 }
 
 func getSystemName() *unix.Utsname {

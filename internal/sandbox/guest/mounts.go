@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -42,8 +43,9 @@ func formatTmpfsOptions(mode string, sizeBytes uint64) string {
 }
 
 // buildRoot assembles the new root, except for /proc, and makes it the working
-// directory. mounts holds those that the machine has prepared.
-func buildRoot(boot control.Boot, images []image.Image, mounts map[string]*os.File) error {
+// directory. images holds the archive and the index of each image, and mounts
+// those that the machine has prepared.
+func buildRoot(boot control.Boot, images []int, mounts map[string]int) error {
 	const stagingDirectory = "/tmp"
 	defer unix.Umask(0o022)
 	unix.Umask(0)
@@ -57,7 +59,7 @@ func buildRoot(boot control.Boot, images []image.Image, mounts map[string]*os.Fi
 	if err := os.Chdir(stagingDirectory); err != nil {
 		return err
 	}
-	if err := mountDevices(mounts["dev"]); err != nil {
+	if err := mountDevices(mounts); err != nil {
 		return err
 	}
 	terminalOptions := "newinstance,mode=620,ptmxmode=666,max=32"
@@ -74,24 +76,24 @@ func buildRoot(boot control.Boot, images []image.Image, mounts map[string]*os.Fi
 			return err
 		}
 	}
-	for _, layer := range images {
-		if err := layer.Extract(!boot.SingleID); err != nil {
+	for layer := range slices.Chunk(images, 2) {
+		if err := image.Extract(layer[0], layer[1], !boot.SingleID); err != nil {
 			return err
 		}
 	}
 	// The mount table is in order of creation, so a prepared /usr is cloned too.
-	if mounts["usr"] != nil {
-		if err := attachTree(int(mounts["usr"].Fd()), "/usr"); err != nil {
+	if prepared, ok := mounts["usr"]; ok {
+		if err := attachTree(prepared, "/usr"); err != nil {
 			return err
 		}
 	}
 	return mountBelowEntries("usr", func([]string) error { return bindReadOnly("/usr", "usr") })
 }
 
-// mountDevices binds the host's device nodes if prepared is nil.
-func mountDevices(prepared *os.File) error {
-	if prepared != nil {
-		return errors.Join(os.Mkdir("dev", 0o755), attachTree(int(prepared.Fd()), "dev"))
+// mountDevices binds the host's device nodes unless the machine has prepared a mount.
+func mountDevices(mounts map[string]int) error {
+	if prepared, ok := mounts["dev"]; ok {
+		return errors.Join(os.Mkdir("dev", 0o755), attachTree(prepared, "dev"))
 	}
 	if err := (fileSystem{"udev", "dev", "tmpfs", unix.MS_NOSUID, formatTmpfsOptions("755", 10<<20)}).mount(); err != nil {
 		return err

@@ -95,9 +95,6 @@ func (k kernelControls) raiseLastPID(pid int) {
 
 // setBootTime gives the main thread's future children a time namespace.
 func (k kernelControls) setBootTime(bootTime time.Time) error {
-	if bootTime.IsZero() {
-		return nil
-	}
 	if err := unix.Unshare(unix.CLONE_NEWTIME); err != nil {
 		return fmt.Errorf("create time namespace: %w", err)
 	}

@@ -1,10 +1,9 @@
 package guest
 
 import (
-	"os"
-	"os/signal"
-	"sync"
+	"errors"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,131 +12,108 @@ import (
 	"decoysplice/internal/sandbox/image"
 )
 
-// supervisor starts and reaps all processes. It forks on the main thread, because
-// the seccomp filter, capability bounding set and time namespace are per thread.
-type supervisor struct {
-	boot   control.Boot   // immutable after boot
-	kernel kernelControls // immutable after boot
-
-	calls           chan func()
-	memoryLimitOnce sync.Once
-	started         chan struct{} // is not empty after a fork
-
-	// mutex also keeps a child from being reaped before it is in children.
-	mutex    sync.Mutex
-	children map[int]*process
+// child is a program that has not been reaped.
+type child struct {
+	processID uint64
+	// pidDescriptor is -1 if it could not be opened.
+	pidDescriptor int
 }
 
-// program describes an invocation of image.Shell.
-type program struct {
-	arguments   []string
-	environment []string
-	account     image.Account
-	stdio       [3]*os.File
-	// hasTerminal makes stdin the controlling terminal.
-	hasTerminal bool
-	// sharesSession keeps the program in the guest's session, and so at its priority.
-	sharesSession bool
-}
-
-type process struct {
-	pid    int
-	exited chan struct{}
-	status unix.WaitStatus // valid once exited is closed
-}
-
-func newSupervisor() *supervisor {
-	return &supervisor{calls: make(chan func()), started: make(chan struct{}, 1), children: map[int]*process{}}
-}
-
-// run never returns.
-func (s *supervisor) run() {
+// run never returns. The guest has one goroutine, on the main thread, because the
+// seccomp filter, capability bounding set and time namespace are per thread, and
+// because switches between threads would cost more than its work.
+func (g *guest) run() {
 	resetSignalHandlers()
-	childSignals := make(chan os.Signal, 1)
-	signal.Notify(childSignals, unix.SIGCHLD, unix.SIGSEGV) // a SIGSEGV from kill(2) is otherwise fatal
-	go func() {
-		for range childSignals {
-			s.reapChildren()
+	var descriptors []unix.PollFd
+	for {
+		descriptors = append(descriptors[:0], unix.PollFd{Fd: int32(unix.Stdin), Events: unix.POLLIN})
+		for _, running := range g.children {
+			descriptors = append(descriptors, unix.PollFd{Fd: int32(running.pidDescriptor), Events: unix.POLLIN})
 		}
-	}()
-	for call := range s.calls {
-		call()
+		_, _ = unix.Ppoll(descriptors, nil, nil) // the SIGCHLD of an orphan interrupts it
+		if descriptors[0].Revents != 0 {
+			control.ServeRequest(g.handleRequest)
+		}
+		g.reapChildren()
 	}
 }
 
 // resetSignalHandlers removes the handlers that the runtime can do without. The
 // kernel drops signals from inside the sandbox that process 1 does not handle.
-// signal.Notify would cost two thread switches for each signal.
 func resetSignalHandlers() {
 	const lastSignal, signalSetSize = 64, 8
 	var defaultAction [4]uint64 // struct sigaction
 	for number := unix.Signal(1); number <= lastSignal; number++ {
-		if number != unix.SIGCHLD && number != unix.SIGSEGV && number != unix.SIGURG {
+		if number != unix.SIGCHLD && number != unix.SIGURG {
 			// This fails only for SIGKILL and SIGSTOP.
 			_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(number), uintptr(unsafe.Pointer(&defaultAction)), 0, signalSetSize, 0, 0)
 		}
 	}
 }
 
-func (s *supervisor) callOnMainThread(call func() error) error {
-	result := make(chan error, 1)
-	s.calls <- func() { result <- call() }
-	return <-result
-}
-
-func (s *supervisor) reapChildren() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (g *guest) reapChildren() {
 	for {
 		var status unix.WaitStatus
 		pid, _ := unix.Wait4(-1, &status, unix.WNOHANG, nil)
 		if pid <= 0 {
 			return
 		}
-		if child, ok := s.children[pid]; ok && !status.Stopped() {
-			delete(s.children, pid)
-			child.status = status
-			close(child.exited)
+		if exited, ok := g.children[pid]; ok && !status.Stopped() {
+			g.reportExit(control.Exit{ProcessID: exited.processID, Status: status})
+			delete(g.children, pid)
+			unix.Close(exited.pidDescriptor)
 		}
 	}
 }
 
-func (s *supervisor) startProcess(p program) (*process, error) {
-	s.memoryLimitOnce.Do(func() { go enforceMemoryLimit(s.boot.Limits.MemoryBytes, s.started) })
+func (g *guest) reportExit(exit control.Exit) {
+	record := exit.Encode()
+	_, _ = unix.Write(g.exitPipe, record[:]) // fails only if the machine has closed the control socket too
+}
+
+func (g *guest) startProcess(request *control.Start, stdio []int) {
+	account, hasTerminal := request.Account, request.Login != control.Login{}
 	attributes := &syscall.ProcAttr{
-		Dir:   p.account.Home,
-		Env:   p.environment,
-		Files: []uintptr{p.stdio[0].Fd(), p.stdio[1].Fd(), p.stdio[2].Fd()},
-		Sys:   &syscall.SysProcAttr{Setsid: !p.sharesSession, Setctty: p.hasTerminal},
+		Dir:   account.Home,
+		Env:   request.Environment,
+		Files: []uintptr{uintptr(stdio[0]), uintptr(stdio[1]), uintptr(stdio[2])},
+		Sys:   &syscall.SysProcAttr{Setsid: !request.SharesSession, Setctty: hasTerminal},
 	}
-	if home, err := os.Stat(attributes.Dir); err != nil || !home.IsDir() {
+	var home unix.Stat_t
+	if unix.Stat(account.Home, &home) != nil || home.Mode&unix.S_IFMT != unix.S_IFDIR {
 		attributes.Dir = "/"
 	}
-	if !s.boot.SingleID {
-		gid := uint32(p.account.GID)
-		attributes.Sys.Credential = &syscall.Credential{Uid: uint32(p.account.UID), Gid: gid, Groups: []uint32{gid}}
+	if !g.singleID {
+		gid := uint32(account.GID)
+		attributes.Sys.Credential = &syscall.Credential{Uid: uint32(account.UID), Gid: gid, Groups: []uint32{gid}}
 	}
-	child := &process{exited: make(chan struct{})}
-	err := s.callOnMainThread(func() (err error) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if child.pid, err = forkExec(image.Shell, p.arguments, attributes); err == nil {
-			s.children[child.pid] = child
-		}
-		return os.NewSyscallError("fork", err)
-	})
-	select {
-	case s.started <- struct{}{}:
-	default:
+	g.kernel.raiseLastPID(request.LastPID)
+	pid, err := forkExec(image.Shell, request.Arguments, attributes)
+	if err != nil {
+		exit := control.Exit{ProcessID: request.ProcessID, StartError: unix.EINVAL}
+		errors.As(err, &exit.StartError)
+		g.reportExit(exit)
+		return
 	}
-	return child, err
+	pidDescriptor, _ := unix.PidfdOpen(pid, 0) // without it, the child is reaped as an orphan is
+	g.children[pid] = child{request.ProcessID, pidDescriptor}
+	if hasTerminal {
+		g.loginPIDs[request.Login.TerminalIndex] = pid
+		writeLoginRecord(request.Login, pid)
+	}
 }
 
-// signalGroup signals the process group of child, unless child has been reaped.
-func (s *supervisor) signalGroup(child *process, number unix.Signal) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.children[child.pid] == child {
-		_ = unix.Kill(-child.pid, number) // the group may have no members left
+func (g *guest) logOut(terminalIndex int) {
+	if pid, ok := g.loginPIDs[terminalIndex]; ok {
+		delete(g.loginPIDs, terminalIndex)
+		writeLoginRecord(control.Login{TerminalIndex: terminalIndex, Time: int(time.Now().Unix())}, pid)
+	}
+}
+
+func (g *guest) signalGroup(request *control.Signal) {
+	for pid, running := range g.children {
+		if running.processID == request.ProcessID {
+			_ = unix.Kill(-pid, unix.Signal(request.Number)) // the group may have no members left
+		}
 	}
 }

@@ -2,6 +2,7 @@ package image
 
 import (
 	"archive/tar"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,19 +10,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Extract unpacks the image into the working directory. The umask must be 0. It
-// uses plain descriptors, because it runs once for every slot and os.File would
-// add system calls for each entry.
-func (i Image) Extract(preserveOwners bool) error {
-	status, err := i.Index.Stat()
-	if err != nil {
-		return err
+// Extract unpacks an Image, given its two descriptors, into the working directory.
+// The umask must be 0. It runs once for every slot, and os.File would add system
+// calls for each entry.
+func Extract(archive, indexFile int, preserveOwners bool) error {
+	var status unix.Stat_t
+	if err := unix.Fstat(indexFile, &status); err != nil {
+		return fmt.Errorf("stat image index: %w", err)
 	}
-	index := make([]byte, status.Size())
-	if _, err := i.Index.ReadAt(index, 0); err != nil {
-		return fmt.Errorf("read image index: %w", err)
+	index := make([]byte, status.Size)
+	if size, err := unix.Pread(indexFile, index, 0); size != len(index) {
+		return fmt.Errorf("read image index: %w", cmp.Or(err, io.ErrUnexpectedEOF))
 	}
-	archive := int(i.Archive.Fd())
 	var directories []*entry
 	for e := range decodeIndex(index) {
 		err := e.createInode(archive)

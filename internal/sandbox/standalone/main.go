@@ -6,7 +6,7 @@ package main
 import (
 	"log"
 
-	_ "decoysplice/internal/sandbox" // its init functions run both roles
+	_ "decoysplice/internal/sandbox/launcher" // init functions run both roles
 )
 
 func main() {

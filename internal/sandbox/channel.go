@@ -1,4 +1,4 @@
-package guest
+package sandbox
 
 import (
 	"context"
@@ -54,16 +54,16 @@ func newChannel(s *session, number uint32, setup shell.Setup) *channel {
 	return &channel{session: s, number: number, setup: setup, ctx: ctx, cancel: cancel}
 }
 
-// start runs the program that request names, unless one has been started.
-func (c *channel) start(request protocol.Message) {
-	if c.process != nil {
-		return
-	}
+// start runs the program that request names. An error ends the session.
+func (c *channel) start(request protocol.Message, lastPID int) error {
 	c.isDownload = shell.IsDownloadCommand(request.Data)
-	if err := c.startProcess(request); err != nil {
-		c.end(c.newStreamMessage(shell.KindStderr, []byte(err.Error()+"\n")), c.newMessage(shell.KindEOF, ""),
-			c.newMessage(shell.KindExitStatus, "1"))
-		return
+	if err := c.startProcess(request, lastPID); err != nil {
+		if errors.As(err, new(requestError)) {
+			c.endWithError(err)
+			return nil
+		}
+		c.closeFiles()
+		return err
 	}
 	if request.Kind == shell.KindSubsystem {
 		// This fails, harmlessly, once the user has exceeded fs.pipe-user-pages-soft.
@@ -71,80 +71,96 @@ func (c *channel) start(request protocol.Message) {
 		c.send(protocol.EndMarker(c.number))
 	}
 	c.input = newInputQueue(c.stdin)
-	c.session.running.Go(func() { c.relayOutput(request.Kind == shell.KindSubsystem) })
-}
-
-func (c *channel) startProcess(request protocol.Message) error {
-	s := c.session
-	p := program{account: s.account, environment: slices.Concat(c.setup.Environment, buildEnvironment(s.binding, s.account))}
-	switch text := string(request.Data); {
-	case request.Kind == shell.KindShell:
-		p.arguments = []string{"-bash"}
-	case request.Kind == shell.KindExec:
-		p.arguments = []string{"bash", "-c", text}
-	case text == "sftp":
-		p.arguments = []string{"bash", "-c", sftpServerPath}
-	default:
-		return fmt.Errorf("subsystem %q not found", text)
-	}
-	openStdio := c.openPipes
-	if c.setup.Terminal != nil && request.Kind != shell.KindSubsystem {
-		openStdio = c.openPTY
-	}
-	defer control.CloseFiles(p.stdio[:])
-	if err := openStdio(&p); err != nil {
-		return err
-	}
-	isFirstProgram := !s.hasRunProgram
-	s.hasRunProgram = true
-	if request.Kind == shell.KindShell && isFirstProgram {
-		message := buildLoginMessage()
-		if c.terminal != nil {
-			message = strings.ReplaceAll(message, "\n", "\r\n")
-		}
-		c.send(c.newStreamMessage(shell.KindData, []byte(message)))
-	}
-	child, err := s.supervisor.startProcess(p)
-	if err != nil {
-		return err
-	}
-	c.process, c.startTime = child, time.Now()
-	if c.terminal != nil {
-		loginRecord{c.terminal.index, child.pid, s.account.Name, s.binding.Source.Addr().Unmap().String(), s.binding.StartTime}.write()
-	}
+	c.session.running.Go(func() {
+		defer context.AfterFunc(c.session.ctx, func() { c.end() })()
+		c.relayOutput(request.Kind == shell.KindSubsystem)
+	})
 	return nil
 }
 
-func (c *channel) openPipes(p *program) error {
-	var errs [3]error
-	c.stdin, p.stdio[0], errs[0] = openPipe(writeEnd)
-	c.stdout, p.stdio[1], errs[1] = openPipe(readEnd)
-	c.stderr, p.stdio[2], errs[2] = openPipe(readEnd)
-	return errors.Join(errors.Join(errs[:]...), c.grantToUser(p.stdio[:]...))
-}
-
-func (c *channel) openPTY(p *program) error {
-	terminal, slave, err := openTerminal(*c.setup.Terminal)
+func (c *channel) startProcess(request protocol.Message, lastPID int) (err error) {
+	s := c.session
+	program := &control.Start{Account: s.account, Environment: slices.Concat(c.setup.Environment, s.environment), LastPID: lastPID}
+	switch text := string(request.Data); {
+	case request.Kind == shell.KindShell:
+		program.Arguments = []string{"-bash"}
+	case request.Kind == shell.KindExec:
+		program.Arguments = []string{"bash", "-c", text}
+	case text == "sftp":
+		program.Arguments = []string{"bash", "-c", sftpServerPath}
+	default:
+		return requestError(fmt.Sprintf("subsystem %q not found", text))
+	}
+	var stdio [3]int
+	if c.setup.Terminal != nil && request.Kind != shell.KindSubsystem {
+		stdio, err = c.openPTY(program)
+		defer unix.Close(stdio[0])
+	} else {
+		stdio, err = c.openPipes()
+		defer control.CloseDescriptors(stdio[:]...)
+	}
+	if err == nil && request.Kind == shell.KindShell && !s.hasRunProgram {
+		err = c.sendLoginMessage()
+	}
 	if err != nil {
 		return err
 	}
-	c.terminal, c.stdin, c.stdout = terminal, terminal.master, terminal.master
-	p.stdio, p.hasTerminal = [3]*os.File{slave, slave, slave}, true
-	p.environment = append(p.environment, "SSH_TTY="+terminal.getPath())
-	if name := c.setup.Terminal.Term; name != "" {
-		p.environment = append(p.environment, "TERM="+name)
-	}
-	return c.grantToUser(slave)
-}
-
-// grantToUser lets the program reopen files, as it does through /dev/stdout.
-func (c *channel) grantToUser(files ...*os.File) (err error) {
-	if uid := c.session.account.UID; uid != 0 && !c.session.supervisor.boot.SingleID {
-		for _, file := range files {
-			err = errors.Join(err, file.Chown(uid, -1))
-		}
+	s.hasRunProgram = true
+	if c.process, err = s.sandbox.startProcess(program, stdio); err == nil && c.terminal != nil {
+		// The reply follows the fork, which startTime must not precede.
+		_, err = s.sandbox.call(s.sandbox.ctx, &control.RaiseLastPID{PID: lastPID}, 0)
+		c.startTime = time.Now()
 	}
 	return err
+}
+
+func (c *channel) sendLoginMessage() error {
+	reply, err := c.session.sandbox.call(c.session.sandbox.ctx, &control.ReadLoginMessage{}, 0)
+	if err != nil {
+		return err
+	}
+	if c.terminal != nil {
+		reply.Text = strings.ReplaceAll(reply.Text, "\n", "\r\n")
+	}
+	c.send(c.newStreamMessage(shell.KindData, []byte(reply.Text)))
+	return nil
+}
+
+// openPipes returns the program's ends, with -1 for each that it could not open.
+func (c *channel) openPipes() (stdio [3]int, err error) {
+	var errs [3]error
+	c.stdin, stdio[0], errs[0] = openPipe(writeEnd)
+	c.stdout, stdio[1], errs[1] = openPipe(readEnd)
+	c.stderr, stdio[2], errs[2] = openPipe(readEnd)
+	if err = errors.Join(errs[:]...); err != nil || !HasIDRanges() {
+		return stdio, err
+	}
+	// Only its owner can reopen a pipe, as a program does through /dev/stdout.
+	rootID := c.session.sandbox.hostID
+	for _, descriptor := range stdio {
+		err = errors.Join(err, unix.Fchown(descriptor, rootID+c.session.account.UID, rootID))
+	}
+	return stdio, os.NewSyscallError("fchown", err)
+}
+
+// openPTY returns the slave three times, or -1 after an error.
+func (c *channel) openPTY(program *control.Start) ([3]int, error) {
+	s := c.session
+	terminal, slave, err := s.openTerminal(*c.setup.Terminal)
+	stdio := [3]int{slave, slave, slave}
+	if err != nil {
+		return stdio, err
+	}
+	c.terminal, c.stdin, c.stdout = terminal, terminal.master, terminal.master
+	program.Login = control.Login{
+		TerminalIndex: terminal.index, User: s.account.Name,
+		Host: s.binding.Source.Addr().Unmap().String(), Time: int(s.binding.StartTime.Unix()),
+	}
+	program.Environment = append(program.Environment, "SSH_TTY="+terminal.getPath())
+	if name := c.setup.Terminal.Term; name != "" {
+		program.Environment = append(program.Environment, "TERM="+name)
+	}
+	return stdio, nil
 }
 
 func (c *channel) handleInput(input protocol.Message) {
@@ -167,9 +183,13 @@ func (c *channel) handleInput(input protocol.Message) {
 	case input.Kind == shell.KindSignal:
 		// sshd delivers only these.
 		if name := string(input.Data); slices.Contains([]string{"HUP", "INT", "KILL", "QUIT", "TERM", "USR1", "USR2"}, name) {
-			c.session.supervisor.signalGroup(c.process, unix.SignalNum("SIG"+name))
+			c.postRequest(&control.Signal{ProcessID: c.process.id, Number: int(unix.SignalNum("SIG" + name))})
 		}
 	}
+}
+
+func (c *channel) postRequest(request control.Request) {
+	_ = c.session.sandbox.control.post(request) // the guest's exit ends the session
 }
 
 // relayOutput ends the channel when sshd would. Pipes are read to their end,
@@ -184,10 +204,10 @@ func (c *channel) relayOutput(isSFTP bool) {
 	}
 	if c.terminal == nil {
 		c.relayStream(c.stderr, shell.KindStderr)
-		c.session.supervisor.reapChildren() // SIGCHLD takes two thread wakeups longer
 	}
+	var exit control.Exit
 	select {
-	case <-c.process.exited:
+	case exit = <-c.process.exit:
 	case <-c.ctx.Done():
 		return
 	}
@@ -199,7 +219,11 @@ func (c *channel) relayOutput(isSFTP bool) {
 		}
 	}
 	readers.Wait()
-	c.end(c.newMessage(shell.KindEOF, ""), c.newExitMessage())
+	if exit.StartError != 0 {
+		c.endWithError(os.NewSyscallError("fork", exit.StartError))
+		return
+	}
+	c.end(c.newMessage(shell.KindEOF, ""), c.newExitMessage(exit.Status))
 }
 
 func (c *channel) relayStream(source *os.File, kind protocol.Kind) {
@@ -224,24 +248,6 @@ func (c *channel) relaySFTP() {
 	})
 }
 
-const readBufferSize = 64 << 10
-
-var readBuffers = sync.Pool{New: func() any { return new([readBufferSize]byte) }}
-
-// readChunks reads source to its end. consume must not retain data; the link
-// has encoded a message by the time that Write returns.
-func readChunks(source *os.File, consume func(data []byte)) {
-	buffer := readBuffers.Get().(*[readBufferSize]byte)
-	defer readBuffers.Put(buffer)
-	for {
-		size, err := source.Read(buffer[:])
-		if err != nil {
-			return
-		}
-		consume(buffer[:size])
-	}
-}
-
 func (c *channel) newMessage(kind protocol.Kind, text string) protocol.Message {
 	return protocol.Message{Channel: c.number, Kind: kind, Data: []byte(text)}
 }
@@ -254,8 +260,7 @@ func (c *channel) newStreamMessage(kind protocol.Kind, data []byte) protocol.Mes
 	return protocol.Message{Channel: c.number, Kind: kind, Flags: flags, Data: data}
 }
 
-func (c *channel) newExitMessage() protocol.Message {
-	status := c.process.status
+func (c *channel) newExitMessage(status unix.WaitStatus) protocol.Message {
 	if !status.Signaled() {
 		return c.newMessage(shell.KindExitStatus, strconv.Itoa(status.ExitStatus()))
 	}
@@ -284,9 +289,19 @@ func (c *channel) end(final ...protocol.Message) {
 		return
 	}
 	c.cancel()
-	if c.terminal != nil && c.process != nil {
-		loginRecord{terminalIndex: c.terminal.index, pid: c.process.pid, time: time.Now()}.write()
-	}
-	control.CloseFiles([]*os.File{c.stdin, c.stdout, c.stderr})
+	c.closeFiles()
 	c.session.send(append(final, protocol.Message{Channel: c.number, Kind: shell.KindClose, Flags: protocol.End})...)
+}
+
+func (c *channel) endWithError(err error) {
+	c.end(c.newStreamMessage(shell.KindStderr, []byte(err.Error()+"\n")), c.newMessage(shell.KindEOF, ""), c.newMessage(shell.KindExitStatus, "1"))
+}
+
+func (c *channel) closeFiles() {
+	if c.terminal != nil {
+		c.postRequest(&control.LogOut{TerminalIndex: c.terminal.index}) // before the index can be reused
+	}
+	for _, file := range []*os.File{c.stdin, c.stdout, c.stderr} {
+		file.Close()
+	}
 }
