@@ -48,7 +48,7 @@ func BenchmarkAcquireAndOpen(b *testing.B) {
 	runForEachService(b, func(b *testing.B, service *sandboxService, name, user string) {
 		binding := newBinding(name, user)
 		for b.Loop() {
-			slot, err := service.Acquire(b.Context(), binding)
+			slot, err := service.acquireSandbox(b.Context(), binding)
 			testenv.RequireNoError(b, err)
 			conn, err := slot.Open(b.Context(), binding)
 			testenv.RequireNoError(b, err)

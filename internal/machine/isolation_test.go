@@ -89,6 +89,9 @@ func TestExhaustionStaysInItsSlot(t *testing.T) {
 			"Resource temporarily unavailable",
 		},
 		"memory": {`for i in 1 2 3 4; do perl -e '$_ = "x"; $_ x= 30e6; sleep 30' &>/dev/null & done; wait -n; echo $?`, "^137\n"},
+		"memory with a FIFO in /proc": {
+			`rm -f /proc/214/status; mkfifo /proc/214/status; perl -e '$_ = "x"; $_ x= 100e6; sleep 30' &>/dev/null & wait -n; echo $?`, "(?m)^137$",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			neighbor := logIn(t, machine, "root")

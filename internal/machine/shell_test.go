@@ -42,6 +42,35 @@ func TestExecReportsOutputAndExit(t *testing.T) {
 	}
 }
 
+func TestCommandReachesBashUnchanged(t *testing.T) {
+	client := logIn(t, startMachine(t, Options{}), "root")
+	client.expectOutput("echo \xff\xfe", "\xff\xfe\n")
+	for length, expected := range map[int]string{
+		131_000: "131001\n", 140_000: "fork: argument list too long\n", 250_000: "fork: argument list too long\n",
+	} {
+		if actual := client.runCommand("wc -c <<<" + strings.Repeat("x", length)); actual != expected {
+			t.Errorf("a command of %d bytes printed %q, expected %q", length, actual, expected)
+		}
+	}
+}
+
+func TestOrphanIsReaped(t *testing.T) {
+	logIn(t, startMachine(t, Options{}), "root").expectOutput(
+		"pid=$(sleep 0.1 >/dev/null & echo $!); while kill -0 $pid 2>/dev/null; do sleep 0.05; done", "")
+}
+
+func TestSessionWithoutProgramTakesNoSandbox(t *testing.T) {
+	network := recordingNetwork{calls: make(chan string, 8)}
+	client := logIn(t, startMachine(t, Options{Network: network}), "root")
+	client.channel++
+	client.sendJSON(shell.KindSetup, shell.Setup{Environment: []string{"LANG=C"}})
+	if len(network.calls) != 0 {
+		t.Errorf("before any program, the network had the call %q", <-network.calls)
+	}
+	client.send(shell.KindExec, 0, "echo $LANG")
+	expectMatch(t, client.readExchange()[shell.KindData]+<-network.calls, "^C\nbind ")
+}
+
 func TestShellWithoutTerminalRunsUntilEOF(t *testing.T) {
 	client := logIn(t, startMachine(t, Options{}), "root")
 	client.startChannel(shell.Setup{}, shell.KindShell, "")

@@ -97,6 +97,13 @@ func (s *sandboxService) startSlot(ctx context.Context, options sandbox.Options)
 }
 
 func (s *sandboxService) Acquire(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
+	if s.daemon != nil {
+		return s.acquireSandbox(ctx, binding)
+	}
+	return newLazyShellSlot(func(ctx context.Context) (decoy.Slot, error) { return s.acquireSandbox(ctx, binding) }), nil
+}
+
+func (s *sandboxService) acquireSandbox(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
 	slot, err := s.takeSlot(ctx, binding.Login.User)
 	if err != nil {
 		return nil, err

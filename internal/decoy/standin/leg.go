@@ -13,6 +13,12 @@ import (
 	"decoysplice/internal/protocol"
 )
 
+// Preparer is a connection that acquires its resources at an input. That time is
+// a cost of the handoff, and so is left out of the decoy's service time.
+type Preparer interface {
+	PrepareWrite(inputs []protocol.Message) error
+}
+
 // leg is a wrapped decoy connection.
 type leg struct {
 	conn       protocol.Conn
@@ -42,6 +48,11 @@ type exchange struct {
 // Write delays a reply by holding its command back, so that the delay adds to
 // the decoy's own service time instead of overlapping it.
 func (l *leg) Write(inputs ...protocol.Message) error {
+	if preparer, ok := l.conn.(Preparer); ok {
+		if err := preparer.PrepareWrite(inputs); err != nil {
+			return err
+		}
+	}
 	writtenCount := 0
 	for index, input := range inputs {
 		delay := l.recordInput(input)
