@@ -3,6 +3,7 @@ package cli
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"reflect"
 	"slices"
@@ -47,8 +48,8 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 		return err
 	}
 	member.Watch(func(state control.State) {
-		if current, err := config.Find(state.Deployment.Agents, self.Name); err == nil && !haveEqualHosts(current, self) {
-			member.RejectState(state, errors.New("the agent's hosts changed: update its deployment file and restart it"))
+		if err := checkAgentSettings(self, process.deployment, state.Deployment); err != nil {
+			member.RejectState(state, fmt.Errorf("%w: update its deployment file and restart it", err))
 		}
 	})
 	log := openEgressLog(member, process)
@@ -79,6 +80,23 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 	defer sink.Close()
 	server.RegisterMetrics(process.monitor)
 	server.Serve(command.Context(), tls.NewListener(netio.WrapListener(listener), process.credentials.ServerConfig(pki.RoleProxy, pki.RoleOperator)))
+	return nil
+}
+
+// checkAgentSettings returns an error if next changes what the agent self read
+// from initial when it started.
+func checkAgentSettings(self config.Agent, initial, next *config.Deployment) error {
+	if current, err := config.Find(next.Agents, self.Name); err == nil && !haveEqualHosts(current, self) {
+		return errors.New("the agent's hosts changed")
+	}
+	if next.ReturnTTL != initial.ReturnTTL {
+		return fmt.Errorf("the agent's return_ttl changed from %s to %s", initial.ReturnTTL, next.ReturnTTL)
+	}
+	for name, framing := range initial.Protocols {
+		if current, ok := next.Protocols[name]; ok && current != framing {
+			return fmt.Errorf("the agent's protocol %q changed", name)
+		}
+	}
 	return nil
 }
 
