@@ -12,13 +12,13 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
-	"github.com/google/nftables/xt"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/dataplane/contain"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/dataplane/nftrule"
+	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/event"
 	"decoysplice/internal/machine"
 	"decoysplice/internal/protocol/adapters"
@@ -107,8 +107,7 @@ func addTransparentProxyRule() error {
 }
 
 func addQueueRule() error {
-	queueZero := make(xt.Unknown, 8)
-	return installRule(&expr.Target{Name: "NFQUEUE", Info: &queueZero})
+	return installRule(rawtcp.Enqueue(0)...)
 }
 
 func installRule(statement ...expr.Any) error {

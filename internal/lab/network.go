@@ -185,12 +185,12 @@ func (p addressPlan) addRoutes(internet, attacker *networkNamespace, switches []
 	failures := []error{
 		attacker.addLocalPrefix(p.source),
 		attacker.handle.RouteAdd(&netlink.Route{Gw: router.AsSlice(), Src: p.source.Addr().Next().AsSlice()}),
-		internet.handle.RouteAdd(&netlink.Route{Dst: convertPrefix(p.source), Gw: attackerAddress.AsSlice()}),
+		internet.handle.RouteAdd(&netlink.Route{Dst: namespace.ConvertPrefix(p.source), Gw: attackerAddress.AsSlice()}),
 		namespace.Run(internet.file, func() error {
 			return namespace.WriteSysctls(map[string]string{p.sysctlPrefix + "forwarding": "1", p.sysctlPrefix + "ignore_routes_with_linkdown": "1"})
 		}),
 	}
-	publicRoute := &netlink.Route{Dst: convertPrefix(p.public)}
+	publicRoute := &netlink.Route{Dst: namespace.ConvertPrefix(p.public)}
 	for index, switchNamespace := range switches {
 		router, switchAddress := getLinkAddresses(p.linkBase, index+1)
 		failures = append(failures, switchNamespace.handle.RouteAdd(&netlink.Route{Gw: router.AsSlice()}))
@@ -236,7 +236,7 @@ func (e linkEnd) configure() error {
 		return fmt.Errorf("find interface %s: %w", e.name, err)
 	}
 	for _, address := range e.addresses {
-		err = errors.Join(err, handle.AddrAdd(link, &netlink.Addr{IPNet: convertPrefix(address), Flags: unix.IFA_F_NODAD}))
+		err = errors.Join(err, handle.AddrAdd(link, &netlink.Addr{IPNet: namespace.ConvertPrefix(address), Flags: unix.IFA_F_NODAD}))
 	}
 	if e.bridgeIndex != 0 {
 		err = errors.Join(err, handle.LinkSetMasterByIndex(link, e.bridgeIndex))
@@ -248,8 +248,4 @@ func (e linkEnd) configure() error {
 		return fmt.Errorf("configure interface %s: %w", e.name, err)
 	}
 	return nil
-}
-
-func convertPrefix(prefix netip.Prefix) *net.IPNet {
-	return &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), prefix.Addr().BitLen())}
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -86,4 +88,9 @@ func DisableBridgeFiltering() error {
 		return err
 	}
 	return nil
+}
+
+// ConvertPrefix returns prefix in the form that package netlink takes.
+func ConvertPrefix(prefix netip.Prefix) *net.IPNet {
+	return &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), prefix.Addr().BitLen())}
 }

@@ -3,7 +3,6 @@ package probe
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 
@@ -104,7 +103,7 @@ func addAddress(interfaceName string, address netip.Addr) (*netlink.LinkAttrs, e
 	if err != nil {
 		return nil, fmt.Errorf("interface %s: %w", interfaceName, err)
 	}
-	subnet := &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(address.BitLen()-2, address.BitLen())}
+	subnet := namespace.ConvertPrefix(netip.PrefixFrom(address, address.BitLen()-2))
 	return device.Attrs(), errors.Join(netlink.AddrAdd(device, &netlink.Addr{IPNet: subnet, Flags: unix.IFA_F_NODAD}), netlink.LinkSetUp(device))
 }
 
