@@ -127,7 +127,7 @@ func (proxyHandler) HandleFrame(frame link.Frame) error {
 }
 
 // leasedConn passes no message in either direction after its lease has ended.
-// It implements link.LeasedConn and link.DetachableConn.
+// It implements link.LeasedConn, link.ForwardedConn and link.DetachableConn.
 type leasedConn struct {
 	conn    protocol.Conn
 	ledger  *ledger
@@ -148,6 +148,11 @@ func (c *leasedConn) Write(messages ...protocol.Message) error {
 		return context.Cause(c.lease.ctx)
 	}
 	return c.conn.Write(messages...)
+}
+
+func (c *leasedConn) GetLeg() (*link.Leg, context.Context) {
+	leg, _ := c.conn.(*link.Leg)
+	return leg, c.lease.ctx
 }
 
 func (c *leasedConn) Claim() { c.ledger.claimLease(c.lease) }

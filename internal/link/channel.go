@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"decoysplice/internal/protocol"
 )
@@ -29,6 +30,7 @@ var errReset = errors.New("the peer reset the link channel")
 type channel struct {
 	multiplexer *multiplexer
 	id          uint64
+	route       atomic.Pointer[route]
 
 	mutex              sync.Mutex
 	readable, writable sync.Cond
@@ -47,6 +49,8 @@ type channel struct {
 	outOfOrder map[uint32]Frame
 	// unreadCost covers queue and outOfOrder. readCost is not yet granted again.
 	unreadCost, readCost int
+
+	isReaderWaiting bool
 }
 
 func (c *channel) receiveFrame(sequence uint32, frame Frame) {
@@ -71,6 +75,11 @@ func (c *channel) receiveFrame(sequence uint32, frame Frame) {
 		c.outOfOrder[sequence] = frame
 		return
 	}
+	c.enqueueLocked(frame)
+}
+
+// enqueueLocked queues the next frame and those that were waiting for it.
+func (c *channel) enqueueLocked(frame Frame) {
 	for found := true; found; frame, found = c.outOfOrder[c.receiveSequence] {
 		delete(c.outOfOrder, c.receiveSequence)
 		if c.receiveSequence++; frame.Type == frameReset {
@@ -90,7 +99,9 @@ func (c *channel) readFrame() (Frame, error) {
 		if c.err != nil {
 			return Frame{}, c.err
 		}
+		c.isReaderWaiting = true
 		c.readable.Wait()
+		c.isReaderWaiting = false
 	}
 	frame := c.queue[c.readIndex]
 	if c.readIndex++; 2*c.readIndex >= len(c.queue) {
@@ -98,13 +109,22 @@ func (c *channel) readFrame() (Frame, error) {
 	}
 	cost := frameOverhead + len(frame.Payload)
 	c.unreadCost -= cost
-	if c.readCost += cost; c.readCost >= windowSize/2 && c.err == nil {
-		c.multiplexer.lanes[interactiveLane].queueFrame(frameCredit, c.id, 0, func(buffer []byte) []byte {
-			return binary.LittleEndian.AppendUint32(buffer, uint32(c.readCost))
-		})
-		c.readCost = 0
-	}
+	c.grantCreditLocked(cost)
 	return frame, nil
+}
+
+func (c *channel) grantCreditLocked(cost int) {
+	if c.readCost += cost; c.readCost >= windowSize/2 && c.err == nil {
+		c.queueCreditLocked()
+		c.multiplexer.lanes[interactiveLane].wakeSender()
+	}
+}
+
+func (c *channel) queueCreditLocked() {
+	c.multiplexer.lanes[interactiveLane].queueFrame(frameCredit, c.id, 0, func(buffer []byte) []byte {
+		return binary.LittleEndian.AppendUint32(buffer, uint32(c.readCost))
+	})
+	c.readCost = 0
 }
 
 func (c *channel) hasBufferedMessage() bool {
@@ -134,7 +154,7 @@ func (c *channel) tryWriteLocked(message protocol.Message) bool {
 	if c.err != nil || c.credit <= 0 {
 		return false
 	}
-	c.sendLocked(frameMessage, protocol.ComputeEncodedSize(message), func(buffer []byte) []byte { return protocol.AppendMessage(buffer, message) })
+	c.queueLocked(frameMessage, protocol.ComputeEncodedSize(message), func(buffer []byte) []byte { return protocol.AppendMessage(buffer, message) }).wakeSender()
 	return true
 }
 
@@ -144,25 +164,29 @@ func (c *channel) writeFrame(frameType FrameType, payload []byte) error {
 	defer c.mutex.Unlock()
 	if c.err == nil && frameType != frameHeartbeat {
 		c.hasSentEnd = c.hasSentEnd || frameType == frameEnd
-		c.sendPayloadLocked(frameType, payload)
+		c.queuePayloadLocked(frameType, payload).wakeSender()
 	}
 	return c.err
 }
 
 func (c *channel) postFrame(frameType FrameType) { _ = c.writeFrame(frameType, nil) }
 
-func (c *channel) sendPayloadLocked(frameType FrameType, payload []byte) {
-	c.sendLocked(frameType, len(payload), func(buffer []byte) []byte { return append(buffer, payload...) })
+func (c *channel) queuePayloadLocked(frameType FrameType, payload []byte) *lane {
+	return c.queueLocked(frameType, len(payload), func(buffer []byte) []byte { return append(buffer, payload...) })
 }
 
-func (c *channel) sendLocked(frameType FrameType, size int, appendPayload func([]byte) []byte) {
+// queueLocked returns the lane that the caller must have flushed.
+func (c *channel) queueLocked(frameType FrameType, size int, appendPayload func([]byte) []byte) *lane {
 	index := interactiveLane
 	if frameType == frameMessage && size >= minBulkSize {
 		index = bulkLane
+	} else if c.readCost >= windowSize/4 {
+		c.queueCreditLocked() // It then needs no packet of its own.
 	}
 	c.multiplexer.lanes[index].queueFrame(frameType, c.id, c.sendSequence, appendPayload)
 	c.sendSequence++
 	c.credit -= frameOverhead + size
+	return &c.multiplexer.lanes[index]
 }
 
 // Close resets the channel, unless end frames have passed in both directions.
@@ -179,7 +203,7 @@ func (c *channel) setClosed(cause error) {
 
 func (c *channel) closeLocked(cause error) {
 	if c.err == nil && (!c.hasSentEnd || !c.hasReceivedEnd) {
-		c.sendPayloadLocked(frameReset, nil)
+		c.queuePayloadLocked(frameReset, nil).wakeSender()
 	}
 	c.queue, c.readIndex = nil, 0
 	c.setErrorLocked(cause)

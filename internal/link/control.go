@@ -29,7 +29,9 @@ type Control struct {
 	// silentTickCount counts heartbeat intervals since the last received frame.
 	// A paused process misses ticks, so it does not blame the peer for its pause.
 	silentTickCount atomic.Int64
-	detachments     sync.Map // id to *Detachment
+	// hasSent is true if a frame since the last tick makes a heartbeat unnecessary.
+	hasSent     atomic.Bool
+	detachments sync.Map // id to *Detachment
 }
 
 func newControl(ctx context.Context, connection *stream, timeout time.Duration) *Control {
@@ -42,6 +44,7 @@ func newControl(ctx context.Context, connection *stream, timeout time.Duration) 
 // Send writes value as a JSON frame. It blocks at most until the incarnation
 // ends, and a failure ends the incarnation.
 func (c *Control) Send(frameType FrameType, value any) {
+	c.hasSent.Store(true)
 	if err := writeJSON(c.stream, frameType, value); err != nil {
 		c.cancel(err)
 	}
@@ -61,7 +64,9 @@ func (c *Control) sendHeartbeats(timeout time.Duration) {
 			c.cancel(fmt.Errorf("no heartbeat from %s for %s", c.stream.conn.RemoteAddr(), timeout))
 			return
 		}
-		c.stream.postFrame(frameHeartbeat)
+		if !c.hasSent.Swap(false) {
+			c.stream.postFrame(frameHeartbeat)
+		}
 	}
 }
 

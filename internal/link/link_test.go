@@ -36,13 +36,18 @@ type echoServer struct {
 
 func startEchoServer(t *testing.T) *echoServer {
 	t.Parallel()
+	server := &echoServer{}
+	server.address = startServer(t, server)
+	return server
+}
+
+func startServer(t *testing.T, handler Handler) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testenv.RequireNoError(t, err)
-	server := &echoServer{address: listener.Addr().String()}
 	var serving sync.WaitGroup
-	serving.Go(func() { Serve(t.Context(), listener, func(context.Context, *Control) Handler { return server }) })
+	serving.Go(func() { Serve(t.Context(), listener, func(context.Context, *Control) Handler { return handler }) })
 	t.Cleanup(serving.Wait)
-	return server
+	return listener.Addr().String()
 }
 
 func (s *echoServer) dialServer(context.Context) (net.Conn, error) {

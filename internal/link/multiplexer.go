@@ -1,12 +1,16 @@
 package link
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"decoysplice/internal/netio"
 )
 
 // Messages of at least minBulkSize take the bulk lane, so that an upload or a
@@ -103,7 +107,7 @@ func (l *lane) sendFrames(ctx context.Context, collectsFrames bool) (err error) 
 	return err
 }
 
-// queueFrame sends a frame without blocking.
+// queueFrame adds a frame to the next flush. It does not block.
 func (l *lane) queueFrame(frameType FrameType, id uint64, sequence uint32, appendPayload func([]byte) []byte) {
 	queuedSize := l.stream.Load().queueEncoded(frameType, func(buffer []byte) []byte {
 		return appendPayload(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(buffer, id), sequence))
@@ -111,6 +115,9 @@ func (l *lane) queueFrame(frameType FrameType, id uint64, sequence uint32, appen
 	if queuedSize > laneQueueLimit {
 		l.control.cancel(fmt.Errorf("unsent link frames exceed %d bytes", laneQueueLimit))
 	}
+}
+
+func (l *lane) wakeSender() {
 	select {
 	case l.wakeup <- struct{}{}:
 	default:
@@ -119,27 +126,64 @@ func (l *lane) queueFrame(frameType FrameType, id uint64, sequence uint32, appen
 
 // receiveFrames never waits for a session, so one session cannot stall another.
 func (m *multiplexer) receiveFrames(connection *stream) error {
+	// Frames that arrived together are forwarded together.
+	var unflushed laneSet
+	defer unflushed.flushLanes()
+	hasHook := netio.SetReadHook(connection.conn, unflushed.flushLanes)
 	for {
-		frame, err := connection.readFrame()
-		if err != nil {
+		if err := m.receiveFrame(connection, &unflushed); err != nil {
 			return err
 		}
-		if len(frame.Payload) < prefixSize {
-			return fmt.Errorf("link frame length %d is below %d", len(frame.Payload), prefixSize)
-		}
-		id, sequence := binary.LittleEndian.Uint64(frame.Payload), binary.LittleEndian.Uint32(frame.Payload[8:])
-		frame.Payload = frame.Payload[prefixSize:]
-		if frame.Type == frameOpen && m.serveChannel != nil {
-			opened, err := m.addChannel(id)
-			if err != nil {
-				return err
-			}
-			m.serveChannel(opened)
-		}
-		if c := m.findChannel(id); c != nil {
-			c.receiveFrame(sequence, frame)
+		if !hasHook {
+			unflushed.flushLanes()
 		}
 	}
+}
+
+func (m *multiplexer) receiveFrame(connection *stream, unflushed *laneSet) error {
+	frameType, length, err := connection.readHeader()
+	if err != nil {
+		return err
+	}
+	if length < prefixSize {
+		return fmt.Errorf("link frame length %d is below %d", length, prefixSize)
+	}
+	prefix, err := connection.readBuffered(prefixSize)
+	if err != nil {
+		return err
+	}
+	id, sequence := binary.LittleEndian.Uint64(prefix), binary.LittleEndian.Uint32(prefix[8:])
+	length -= prefixSize
+	c := m.findChannel(id)
+	frame := Frame{Type: frameType}
+	mayForward := frameType == frameMessage && length <= netio.BufferSize && c != nil && c.route.Load() != nil
+	if mayForward {
+		buffer := netio.GetBuffer()
+		defer buffer.Release()
+		frame.Payload = buffer[:length]
+	} else {
+		frame.Payload = make([]byte, length)
+	}
+	if _, err := io.ReadFull(connection.reader, frame.Payload); err != nil {
+		return err
+	}
+	if mayForward {
+		if used := c.forwardMessage(sequence, frame.Payload); used != nil {
+			unflushed.addLane(used)
+			return nil
+		}
+		frame.Payload = bytes.Clone(frame.Payload)
+	}
+	if frameType == frameOpen && m.serveChannel != nil {
+		if c, err = m.addChannel(id); err != nil {
+			return err
+		}
+		m.serveChannel(c)
+	}
+	if c != nil {
+		c.receiveFrame(sequence, frame)
+	}
+	return nil
 }
 
 func (m *multiplexer) addChannel(id uint64) (*channel, error) {

@@ -25,8 +25,9 @@ func newUnconnectedChannel(t testing.TB) *channel {
 	return added
 }
 
-func TestMessagesKeepTheirOrderAcrossLanes(t *testing.T) {
-	client := startEchoServer(t).startClient(t)
+func TestMessagesKeepTheirOrderAcrossLanes(t *testing.T) { runOnBothPaths(t, checkMessageOrder) }
+
+func checkMessageOrder(t *testing.T, client *Client) {
 	for _, isDetachable := range []bool{false, true} {
 		leg, err := client.Open(t.Context(), OpenRequest{Detachable: isDetachable})
 		testenv.RequireNoError(t, err)
@@ -45,8 +46,9 @@ func TestMessagesKeepTheirOrderAcrossLanes(t *testing.T) {
 	}
 }
 
-func TestABlockedSessionDoesNotStallAnother(t *testing.T) {
-	client := startEchoServer(t).startClient(t)
+func TestABlockedSessionDoesNotStallAnother(t *testing.T) { runOnBothPaths(t, checkSessionIsolation) }
+
+func checkSessionIsolation(t *testing.T, client *Client) {
 	blocked, healthy := openLeg(t, client, "block"), openLeg(t, client, "")
 	bulk := protocol.Message{Data: make([]byte, windowSize)}
 	for sentSize := 0; blocked.TryWrite(bulk); sentSize += len(bulk.Data) {

@@ -44,6 +44,9 @@ func relaySession(control *Control, connection frameConn, session protocol.Conn)
 	r.probeTimer = time.AfterFunc(time.Hour, r.probeClient)
 	defer r.probeTimer.Stop()
 	connection.postFrame(frameAccept)
+	if forwarded, ok := session.(ForwardedConn); ok {
+		joinChannels(connection, forwarded)
+	}
 	outputResult := make(chan error, 1)
 	go func() { outputResult <- r.abortOnError(r.copyOutput()) }()
 	inputError := r.abortOnError(r.copyInput())

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"sync"
 
@@ -48,6 +49,8 @@ type stream struct {
 
 	writeMutex sync.Mutex // held during conn.Write; taken before queueMutex
 	writeError error
+	// hasUnsent is true from a tryFlush that the socket did not take until the next flush.
+	hasUnsent bool
 
 	queueMutex     sync.Mutex // never held during I/O
 	queued         *[]byte
@@ -100,23 +103,37 @@ func (s *stream) forbidWrites(cause error) {
 
 // readFrame returns io.EOF only at a frame boundary.
 func (s *stream) readFrame() (Frame, error) {
-	header, err := s.reader.Peek(headerSize)
+	frameType, length, err := s.readHeader()
 	if err != nil {
-		if len(header) > 0 {
-			err = rejectEOF(err)
-		}
 		return Frame{}, err
 	}
-	length := binary.LittleEndian.Uint32(header)
-	if length > maxPayloadSize {
-		return Frame{}, fmt.Errorf("link frame length %d exceeds %d", length, maxPayloadSize)
-	}
-	frame := Frame{Type: FrameType(header[4]), Payload: make([]byte, length)}
-	_, _ = s.reader.Discard(headerSize) // cannot fail after Peek
+	frame := Frame{Type: frameType, Payload: make([]byte, length)}
 	if _, err := io.ReadFull(s.reader, frame.Payload); err != nil {
 		return Frame{}, rejectEOF(err)
 	}
 	return frame, nil
+}
+
+func (s *stream) readHeader() (_ FrameType, payloadSize int, _ error) {
+	header, err := s.readBuffered(headerSize)
+	if err != nil {
+		return 0, 0, err
+	}
+	length := binary.LittleEndian.Uint32(header)
+	if length > maxPayloadSize {
+		return 0, 0, fmt.Errorf("link frame length %d exceeds %d", length, maxPayloadSize)
+	}
+	return FrameType(header[4]), int(length), nil
+}
+
+// readBuffered returns size bytes that are valid until the next read.
+func (s *stream) readBuffered(size int) ([]byte, error) {
+	data, err := s.reader.Peek(size)
+	if len(data) > 0 {
+		err = rejectEOF(err)
+	}
+	_, _ = s.reader.Discard(len(data)) // cannot fail after Peek
+	return data, err
 }
 
 func rejectEOF(err error) error {
@@ -175,20 +192,41 @@ func writeJSON(connection frameConn, frameType FrameType, value any) error {
 func (s *stream) flush() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	s.writeCorked(math.MaxInt)
+	s.writeError, s.hasUnsent = cmp.Or(s.writeError, netio.Uncork(s.conn)), false
+	return s.writeError
+}
+
+// tryFlush sends what needs no waiting. If it returns false, flush must follow.
+func (s *stream) tryFlush() bool {
+	if !netio.IsWrapped(s.conn) || !s.writeMutex.TryLock() {
+		return false
+	}
+	defer s.writeMutex.Unlock()
+	s.hasUnsent = s.hasUnsent || !s.writeCorked(netio.CorkCapacity) || s.writeError != nil || !netio.TryUncork(s.conn)
+	return !s.hasUnsent
+}
+
+// writeCorked moves the queued frames to the corked connection, unless they
+// exceed sizeLimit. The caller holds writeMutex.
+func (s *stream) writeCorked(sizeLimit int) bool {
 	s.queueMutex.Lock()
 	buffer := s.queued
+	if buffer != nil && len(*buffer) > sizeLimit {
+		s.queueMutex.Unlock()
+		return false
+	}
 	s.queued, s.flushScheduled = nil, false
 	s.queueMutex.Unlock()
 	if buffer != nil {
 		if s.writeError == nil {
 			netio.Cork(s.conn)
-			_, err := s.conn.Write(*buffer)
-			s.writeError = cmp.Or(err, netio.Uncork(s.conn))
+			_, s.writeError = s.conn.Write(*buffer)
 		}
 		*buffer = (*buffer)[:0]
 		writeBuffers.Put(buffer)
 	}
-	return s.writeError
+	return true
 }
 
 // scheduleFlush flushes in the background. The next flush reports any error.

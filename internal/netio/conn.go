@@ -21,6 +21,7 @@ type Conn struct {
 	buffer    *Buffer
 	unread    []byte
 	readError error
+	readHook  func()
 
 	writeMutex sync.Mutex
 	// corked is not nil between Cork and Uncork.
@@ -32,6 +33,13 @@ type Conn struct {
 	// The method values are fields so that they are not allocated for each call.
 	readCallback, writeCallback func(fd uintptr) bool
 }
+
+// CorkCapacity is how much can be written after Cork without blocking. It leaves
+// room for the overhead of TLS records below corkLimit, from which Write flushes.
+const (
+	CorkCapacity = corkLimit - corkLimit/8
+	corkLimit    = 2 * BufferSize
+)
 
 var corkBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -58,6 +66,9 @@ func (c *Conn) Read(destination []byte) (int, error) {
 		return 0, nil
 	}
 	if c.buffer == nil {
+		if c.readHook != nil {
+			c.readHook()
+		}
 		if err := c.raw.Read(c.readCallback); err != nil {
 			return 0, err
 		}
@@ -98,10 +109,10 @@ func (c *Conn) Write(data []byte) (int, error) {
 	if c.corked == nil {
 		return c.writeLocked(data, true)
 	}
-	if *c.corked = append(*c.corked, data...); len(*c.corked) < 2*BufferSize {
+	if *c.corked = append(*c.corked, data...); len(*c.corked) < corkLimit {
 		return len(data), nil
 	}
-	return len(data), c.flushLocked()
+	return len(data), c.flushLocked(true)
 }
 
 // TryWrite sends as much of data as needs no waiting, and returns that length.
@@ -118,9 +129,12 @@ func (c *Conn) TryWrite(data []byte) int {
 	return length
 }
 
-func (c *Conn) flushLocked() error {
-	_, err := c.writeLocked(*c.corked, true)
-	*c.corked = (*c.corked)[:0]
+func (c *Conn) flushLocked(mayWait bool) error {
+	length, err := c.writeLocked(*c.corked, mayWait)
+	if mayWait {
+		length = len(*c.corked)
+	}
+	*c.corked = append((*c.corked)[:0], (*c.corked)[length:]...)
 	return err
 }
 
@@ -167,6 +181,24 @@ func Unwrap(conn net.Conn) net.Conn {
 	return removeTLS(conn)
 }
 
+// IsWrapped reports whether conn, or the socket below its TLS layer, is a Conn.
+func IsWrapped(conn net.Conn) bool {
+	_, ok := findConn(conn)
+	return ok
+}
+
+// SetReadHook makes a Read of conn call hook whenever it has used up the bytes
+// that were read ahead. It reports false unless the socket was wrapped.
+func SetReadHook(conn net.Conn, hook func()) bool {
+	c, ok := findConn(conn)
+	if ok {
+		c.readMutex.Lock()
+		defer c.readMutex.Unlock()
+		c.readHook = hook
+	}
+	return ok
+}
+
 // Cork buffers the writes to conn until Uncork. It works below crypto/tls, which
 // otherwise makes one system call for each record of at most 16 KiB. It has no
 // effect unless the socket was wrapped.
@@ -182,19 +214,34 @@ func Cork(conn net.Conn) {
 
 // Uncork sends what was written since Cork.
 func Uncork(conn net.Conn) error {
+	_, err := uncork(conn, true)
+	return err
+}
+
+// TryUncork is Uncork without waiting. If it returns false, conn stays corked
+// with the unsent bytes, and Uncork reports any error.
+func TryUncork(conn net.Conn) bool {
+	isDone, _ := uncork(conn, false)
+	return isDone
+}
+
+func uncork(conn net.Conn, mayWait bool) (isDone bool, _ error) {
 	c, ok := findConn(conn)
 	if !ok {
-		return nil
+		return true, nil
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if c.corked == nil {
-		return nil
+		return true, nil
 	}
-	err := c.flushLocked()
+	err := c.flushLocked(mayWait)
+	if len(*c.corked) > 0 {
+		return false, err
+	}
 	corkBuffers.Put(c.corked)
 	c.corked = nil
-	return err
+	return true, err
 }
 
 type listener struct{ net.Listener }
