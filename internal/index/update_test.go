@@ -41,9 +41,13 @@ func (s *mailSession) sendCommand(command string) {
 	testenv.RequireNoError(s.t, s.writer.Flush(s.t.Context()))
 }
 
-func appendBody(stream *writer.Stream, data []byte) {
+func appendWire(stream *writer.Stream, data []byte) {
 	stream.AppendWire(data)
 	stream.ReportRead(data)
+}
+
+func appendBody(stream *writer.Stream, data []byte) {
+	appendWire(stream, data)
 	stream.AppendMessage(protocol.Input, protocol.Message{Kind: smtp.KindBody, Flags: protocol.Opaque, Data: data})
 }
 
