@@ -16,9 +16,6 @@ import (
 	"decoysplice/internal/decoy"
 )
 
-// maxTrigramCount bounds the trigrams of a search text that are looked up.
-const maxTrigramCount = 24
-
 // Filter selects the sessions that meet all of its criteria. Its zero value
 // selects every session.
 type Filter struct {
@@ -179,9 +176,5 @@ func matchCommand(f *Filter, value string) error {
 		return fmt.Errorf("expected at most %d bytes, none of them zero", MaxCommandSize)
 	}
 	f.command = normalizeCommand(value)
-	trigrams := listTrigramTerms(f.command)
-	for group := range slices.Chunk(trigrams, len(trigrams)/maxTrigramCount+1) {
-		f.conditions = append(f.conditions, condition{first: group[len(group)-1], last: group[len(group)-1]})
-	}
 	return nil
 }

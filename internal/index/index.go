@@ -28,7 +28,7 @@ import (
 
 const (
 	// databaseName carries the format version, so that a new format is rebuilt.
-	databaseName = "index-v2.sqlite"
+	databaseName = "index-v3.sqlite"
 	// pragmas let a power loss undo the last transactions, together with their cursor.
 	pragmas = "_pragma=busy_timeout(120000)&_pragma=page_size(8192)&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_size(-32768)"
 	// maxConnectionCount bounds concurrent queries and their caches.
@@ -36,6 +36,8 @@ const (
 	// PollInterval is the pause between two reads of the end of the log.
 	PollInterval = 250 * time.Millisecond
 )
+
+var errInUse = errors.New("in use by another process")
 
 // Index is the index of one capture log. It is safe for concurrent use.
 type Index struct {
@@ -68,25 +70,38 @@ type Freshness struct {
 func Open(directory string, log *reader.Reader) (*Index, error) {
 	x := &Index{log: log, directory: directory}
 	x.freshness.Store(&Freshness{})
-	var err error
-	if x.usageLock, err = acquireLock(directory, "usage", unix.LOCK_SH); err != nil {
-		return nil, err
-	}
-	if x.database, err = openDatabase(directory); err != nil {
-		x.usageLock.Close()
-		return nil, fmt.Errorf("open the index in %s (`decoysplice sessions index --rebuild` replaces a damaged one): %w", directory, err)
-	}
-	return x, nil
-}
-
-func openDatabase(directory string) (*sql.DB, error) {
 	// SQLite does not wait for another process that is enabling WAL mode.
 	lock, err := acquireLock(directory, "schema", unix.LOCK_EX)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
-	location := url.URL{Scheme: "file", OmitHost: true, Path: filepath.Join(directory, databaseName), RawQuery: pragmas}
+	if err := x.openFiles(); errors.Is(err, errInUse) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("open the index in %s (`decoysplice sessions index --rebuild` replaces a damaged one): %w", directory, err)
+	}
+	return x, nil
+}
+
+func (x *Index) openFiles() (err error) {
+	if err = renameVersion2(x.directory); err != nil {
+		return err
+	}
+	if x.usageLock, err = acquireLock(x.directory, "usage", unix.LOCK_SH); err != nil {
+		return err
+	}
+	if x.database, err = openDatabase(filepath.Join(x.directory, databaseName)); err != nil {
+		return errors.Join(err, x.usageLock.Close())
+	}
+	if err = x.convertVersion2(context.Background()); err != nil {
+		return errors.Join(err, x.Close())
+	}
+	return nil
+}
+
+func openDatabase(path string) (*sql.DB, error) {
+	location := url.URL{Scheme: "file", OmitHost: true, Path: path, RawQuery: pragmas}
 	database, err := driver.Open(location.String(), registerFunctions)
 	if err != nil {
 		return nil, err
@@ -110,19 +125,27 @@ func acquireLock(directory, name string, operation int) (*os.File, error) {
 	return filelock.Acquire(filepath.Join(directory, name+".lock"), operation)
 }
 
-// Remove deletes the index in directory, unless a process has it open.
-func Remove(directory string) error {
+// lockExclusively fails with errInUse if a process has the index open.
+func lockExclusively(directory string) (*os.File, error) {
 	lock, err := acquireLock(directory, "usage", unix.LOCK_EX|unix.LOCK_NB)
 	if errors.Is(err, unix.EWOULDBLOCK) {
-		return fmt.Errorf("the index in %s is in use by another process", directory)
+		return nil, fmt.Errorf("the index in %s is %w", directory, errInUse)
 	}
+	return lock, err
+}
+
+// Remove deletes the index in directory, unless a process has it open.
+func Remove(directory string) error {
+	lock, err := lockExclusively(directory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	for _, suffix := range []string{"-wal", "-shm", ""} {
-		if err := os.RemoveAll(filepath.Join(directory, databaseName+suffix)); err != nil {
-			return err
+	for _, name := range []string{version2DatabaseName, databaseName} {
+		for _, suffix := range []string{"-wal", "-shm", ""} {
+			if err := os.RemoveAll(filepath.Join(directory, name+suffix)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -23,7 +23,7 @@ func newMatcher(t *transaction, filter Filter) *matcher {
 }
 
 // listCandidates returns the numbers of the sessions of block that meet all
-// conditions, in ascending order. confirmCandidates applies the rest of the filter.
+// criteria but the time range, in ascending order.
 func (m *matcher) listCandidates(block int64) (numbers []int64) {
 	var candidates memberSet
 	for index := range candidates {
@@ -41,16 +41,19 @@ func (m *matcher) listCandidates(block int64) (numbers []int64) {
 			return nil
 		}
 	}
+	if m.command != "" {
+		members := m.transaction.searchCommands(block, []byte(m.command))
+		candidates.intersectMembers(&members, false)
+	}
 	for offset := range candidates.listOffsets() {
 		numbers = append(numbers, block*blockSize+int64(offset))
 	}
 	return numbers
 }
 
-// confirmCandidates returns those of the sessions that are in the time range
-// and have the command text.
+// confirmCandidates returns those of the sessions that are in the time range.
 func (m *matcher) confirmCandidates(numbers []int64) (ids []record.SessionID) {
-	if numbers = m.confirmCommand(numbers); len(numbers) == 0 {
+	if len(numbers) == 0 {
 		return nil
 	}
 	var id []byte
@@ -59,20 +62,4 @@ func (m *matcher) confirmCandidates(numbers []int64) (ids []record.SessionID) {
 		[]any{m.transaction.encodeJSON(numbers), m.startID[:], m.endID[:]},
 		[]any{&id}, func() { ids = append(ids, record.SessionID(id)) })
 	return ids
-}
-
-// confirmCommand scans the range of numbers. That bounds the cost of a text whose
-// trigrams are all common, for which a lookup per candidate is several times slower.
-func (m *matcher) confirmCommand(numbers []int64) (confirmed []int64) {
-	if m.command == "" || len(numbers) == 0 {
-		return numbers
-	}
-	var number int64
-	m.transaction.scanRows(`SELECT DISTINCT number FROM commands WHERE number BETWEEN ? AND ? AND contains_bytes(text, ?)`,
-		[]any{numbers[0], numbers[len(numbers)-1], []byte(m.command)}, []any{&number}, func() {
-			if _, isCandidate := slices.BinarySearch(numbers, number); isCandidate {
-				confirmed = append(confirmed, number)
-			}
-		})
-	return confirmed
 }

@@ -7,8 +7,9 @@ import (
 )
 
 const (
+	blockBits = 13
 	// blockSize is the number of sessions in a block.
-	blockSize  = 8192
+	blockSize  = 1 << blockBits
 	bitmapSize = blockSize / 8
 )
 
@@ -25,6 +26,10 @@ func (s *memberSet) addEncoded(encoded []byte) {
 		}
 		return
 	}
+	s.addOffsets(encoded)
+}
+
+func (s *memberSet) addOffsets(encoded []byte) {
 	for ; len(encoded) >= 2; encoded = encoded[2:] {
 		s.addOffset(binary.LittleEndian.Uint16(encoded))
 	}

@@ -30,11 +30,11 @@ func (t *transaction) deleteBlock(block int64) {
 	for _, statement := range []string{
 		`DELETE FROM files WHERE id IN (SELECT id FROM sessions WHERE number >= ? AND number < ?)`,
 		`DELETE FROM aborts WHERE id IN (SELECT id FROM sessions WHERE number >= ? AND number < ?)`,
-		`DELETE FROM commands WHERE number >= ? AND number < ?`,
 		`DELETE FROM sessions WHERE number >= ? AND number < ?`,
 	} {
 		t.executeQuery(statement, block*blockSize, (block+1)*blockSize)
 	}
+	t.executeQuery(`DELETE FROM command_groups WHERE block = ?`, block)
 	t.executeQuery(`DELETE FROM postings WHERE block = ?`, block)
 	t.executeQuery(`DELETE FROM blocks WHERE block = ?`, block)
 }

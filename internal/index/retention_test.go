@@ -28,7 +28,7 @@ func TestRetentionDeletesBlocksWithoutRecentActivity(t *testing.T) {
 	}
 
 	testenv.RequireNoError(t, x.deleteExpired(t.Context(), now.Add(2*time.Hour)))
-	for _, table := range []string{"sessions", "blocks", "postings", "commands", "counters", "aborts", "files"} {
+	for _, table := range []string{"sessions", "blocks", "postings", "command_groups", "counters", "aborts", "files"} {
 		var rowCount int
 		testenv.RequireNoError(t, x.runRead(t.Context(), func(t *transaction) { t.scanRow(`SELECT count(*) FROM `+table, nil, &rowCount) }))
 		if rowCount > 0 {

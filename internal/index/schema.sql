@@ -11,8 +11,10 @@ CREATE INDEX IF NOT EXISTS blocks_by_time ON blocks (activity_time);
 -- writes touch only the newest pages, whatever the size of the index.
 CREATE TABLE IF NOT EXISTS postings (block INTEGER, term BLOB, members BLOB NOT NULL, PRIMARY KEY (block, term)) WITHOUT ROWID;
 
--- The commands that one update added to a session: in lower case, separated by zero bytes.
-CREATE TABLE IF NOT EXISTS commands (number INTEGER, command_count INTEGER, text BLOB NOT NULL, PRIMARY KEY (number, command_count)) WITHOUT ROWID;
+-- The commands of a block, in lower case. The index includes the hashes of a group's
+-- trigrams, so that a search skips most groups without reading their rows.
+CREATE TABLE IF NOT EXISTS command_groups (block INTEGER, number INTEGER, trigrams BLOB NOT NULL, commands BLOB NOT NULL);
+CREATE INDEX IF NOT EXISTS command_groups_by_block ON command_groups (block, number, trigrams);
 
 CREATE TABLE IF NOT EXISTS counters (resolution INTEGER, time INTEGER, name TEXT, value INTEGER NOT NULL, PRIMARY KEY (resolution, time, name)) WITHOUT ROWID;
 

@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
-	"strings"
 )
 
 // A term is a property that a session has or lacks: a termKind and a value.
@@ -27,19 +26,11 @@ const (
 	termUser
 	termPassword
 	termCredentials
-	termTrigram
+	termTrigram // Only version 2 has these.
 	termFile
 	termTier
 	termHandoff
 	termLoggedIn
-)
-
-const (
-	// MaxCommandSize is the length of the searchable prefix of a command.
-	MaxCommandSize = 16 << 10
-	// trigramHashBits bounds the number of trigram terms in a block, whatever
-	// attackers type. A match is confirmed against the command's text.
-	trigramHashBits = 13
 )
 
 func newTerm(kind termKind, value string) term {
@@ -63,24 +54,6 @@ func newPrefixTerm(kind termKind, address []byte, byteCount int) term {
 func listAddressTerms(kind termKind, address netip.Addr) (terms []term) {
 	for index := range address.BitLen() / 8 {
 		terms = append(terms, newPrefixTerm(kind, address.AsSlice(), index+1))
-	}
-	return terms
-}
-
-func normalizeCommand(command string) string {
-	return strings.ToLower(command[:min(len(command), MaxCommandSize)])
-}
-
-// listTrigramTerms returns the distinct terms of all three-byte substrings of text.
-func listTrigramTerms(text string) (terms []term) {
-	const multiplier = 0x9e3779b1 // Fibonacci hashing
-	var isListed [1 << trigramHashBits]bool
-	for ; len(text) >= 3; text = text[1:] {
-		hash := (uint32(text[0])<<16 | uint32(text[1])<<8 | uint32(text[2])) * multiplier >> (32 - trigramHashBits)
-		if !isListed[hash] {
-			isListed[hash] = true
-			terms = append(terms, term([]byte{byte(termTrigram), byte(hash >> 8), byte(hash)}))
-		}
 	}
 	return terms
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"decoysplice/internal/capture/reader"
@@ -39,7 +38,7 @@ func (x *Index) Update(ctx context.Context) error {
 }
 
 func (t *transaction) applyActivities(activities []Activity) {
-	postings, counters := postingBuffer{}, counterBuffer{}
+	postings, commands, counters := postingBuffer{}, commandBuffer{}, counterBuffer{}
 	bySession := make(map[record.SessionID][]Activity)
 	for _, activity := range activities {
 		counters.countActivity(activity)
@@ -53,21 +52,21 @@ func (t *transaction) applyActivities(activities []Activity) {
 		t.updateSession(id, latest.Time, func(state *sessionState) {
 			// A late commit changes an outcome that has already been counted.
 			counters.countHandoff(state, -1)
-			postings.addTerms(state.number, t.applyToSession(state, bySession[id])...)
+			postings.addTerms(state.number, t.applyToSession(state, bySession[id], commands)...)
 			counters.countHandoff(state, 1)
 		})
 	}
 	postings.savePostings(t)
+	commands.saveCommands(t)
 	counters.saveCounters(t)
 }
 
 // applyToSession returns the terms that the session gains from activities.
-func (t *transaction) applyToSession(state *sessionState, activities []Activity) (terms []term) {
-	var commands []string
+func (t *transaction) applyToSession(state *sessionState, activities []Activity, commands commandBuffer) (terms []term) {
 	for _, activity := range activities {
 		if activity.Event == nil {
 			state.applyCommand(activity.Sequence, activity.Command)
-			commands = append(commands, normalizeCommand(activity.Command))
+			commands.addCommand(state.number, normalizeCommand(activity.Command))
 			continue
 		}
 		terms = append(terms, state.applyEvent(activity)...)
@@ -77,12 +76,6 @@ func (t *transaction) applyToSession(state *sessionState, activities []Activity)
 	}
 	if state.AbortSequence > 0 {
 		t.reconcileAbort(state.Summary)
-	}
-	if len(commands) > 0 {
-		slices.Sort(commands)
-		text := strings.Join(slices.Compact(commands), "\x00")
-		t.executeQuery(`INSERT INTO commands VALUES (?, ?, ?)`, state.number, state.CommandCount, []byte(text))
-		terms = append(terms, listTrigramTerms(text)...)
 	}
 	return terms
 }

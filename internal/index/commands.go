@@ -1,0 +1,125 @@
+package index
+
+import (
+	"bytes"
+	"database/sql"
+	"encoding/binary"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+)
+
+const (
+	// MaxCommandSize is the length of the searchable prefix of a command.
+	MaxCommandSize = 16 << 10
+	// commandGroupSize is the encoded size from which a commandGroup takes no more commands.
+	commandGroupSize = 32 << 10
+)
+
+// commandGroup maps distinct commands to the sessions of one block that sent them, as
+// little-endian 16-bit offsets. It is stored as a sequence of length-prefixed keys and
+// values, so that a search reads few rows and compares a repeated command once.
+type commandGroup map[string][]byte
+
+// commandBuffer collects the commands of a transaction by block.
+type commandBuffer map[int64]commandGroup
+
+func normalizeCommand(command string) string {
+	return strings.ToLower(command[:min(len(command), MaxCommandSize)])
+}
+
+// addTrigrams adds a hash of each three-byte substring of text.
+func (s *memberSet) addTrigrams(text []byte) {
+	const multiplier = 0x9e3779b1 // Fibonacci hashing
+	for ; len(text) >= 3; text = text[1:] {
+		s.addOffset(uint16((uint32(text[0])<<16 | uint32(text[1])<<8 | uint32(text[2])) * multiplier >> (32 - blockBits)))
+	}
+}
+
+func (b commandBuffer) addCommand(sessionNumber int64, normalized string) {
+	block := sessionNumber / blockSize
+	if b[block] == nil {
+		b[block] = commandGroup{}
+	}
+	if offset := binary.LittleEndian.AppendUint16(nil, uint16(sessionNumber%blockSize)); !bytes.HasSuffix(b[block][normalized], offset) {
+		b[block][normalized] = append(b[block][normalized], offset...)
+	}
+}
+
+func (b commandBuffer) saveCommands(t *transaction) {
+	for _, block := range slices.Sorted(maps.Keys(b)) {
+		t.appendCommands(block, b[block])
+	}
+}
+
+// appendCommands merges added with the last group of block, and splits the result.
+func (t *transaction) appendCommands(block int64, added commandGroup) {
+	var number int64
+	var encoded []byte
+	t.scanRow(`SELECT number, commands FROM command_groups WHERE block = ? ORDER BY number DESC LIMIT 1`, []any{block}, &number, &encoded)
+	if len(encoded) >= commandGroupSize {
+		number, encoded = number+1, nil
+	}
+	for command, offsets := range decodeCommandGroup(encoded) {
+		added[string(command)] = append(added[string(command)], offsets...)
+	}
+	t.executeQuery(`DELETE FROM command_groups WHERE block = ? AND number = ?`, block, number)
+	for len(added) > 0 {
+		var trigrams memberSet
+		encoded = encoded[:0]
+		for command, offsets := range added {
+			encoded = appendField(appendField(encoded, []byte(command)), offsets)
+			trigrams.addTrigrams([]byte(command))
+			if delete(added, command); len(encoded) >= commandGroupSize {
+				break
+			}
+		}
+		t.executeQuery(`INSERT INTO command_groups VALUES (?, ?, ?, ?)`, block, number, trigrams.encodeMembers(), encoded)
+		number++
+	}
+}
+
+func appendField(buffer, field []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
+}
+
+// cutField returns two nil results if encoded is truncated.
+func cutField(encoded []byte) (field, rest []byte) {
+	size, start := binary.Uvarint(encoded)
+	if start <= 0 || size > uint64(len(encoded)-start) {
+		return nil, nil
+	}
+	return encoded[start:][:size], encoded[start:][size:]
+}
+
+func decodeCommandGroup(encoded []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(command, offsets []byte) bool) {
+		for rest, isContinuing := encoded, true; isContinuing && len(rest) > 0; {
+			var command, offsets []byte
+			command, rest = cutField(rest)
+			offsets, rest = cutField(rest)
+			isContinuing = yield(command, offsets)
+		}
+	}
+}
+
+// searchCommandGroup returns the sessions with a command that contains text.
+func searchCommandGroup(encoded, text []byte) (members memberSet) {
+	for command, offsets := range decodeCommandGroup(encoded) {
+		if bytes.Contains(command, text) {
+			members.addOffsets(offsets)
+		}
+	}
+	return members
+}
+
+// searchCommands returns the sessions of block with a command that contains text.
+func (t *transaction) searchCommands(block int64, text []byte) (members memberSet) {
+	var trigrams memberSet
+	trigrams.addTrigrams(text)
+	var encoded sql.RawBytes
+	t.scanRows(`SELECT search_commands(commands, ?) FROM command_groups WHERE block = ? AND contains_members(trigrams, ?)`,
+		[]any{text, block, trigrams.encodeMembers()}, []any{&encoded}, func() { members.addEncoded(encoded) })
+	return members
+}
