@@ -25,6 +25,8 @@ type hashShard struct {
 	streams map[record.SessionID]*stream
 	// queue holds the records that await addRecord.
 	queue []record.Record
+	// inputBuffer holds the payload of the latest restored input.
+	inputBuffer []byte
 
 	bufferedBytes, bufferLimit int
 
@@ -107,7 +109,7 @@ func (h *hashShard) addRecord(entry record.Record) {
 func (h *hashShard) advanceStream(s *stream, entry record.Record) {
 	for found := true; found; entry, found = h.takeReordered(s, s.lastSequence+1) {
 		h.bufferedBytes -= s.resolver.GetBufferedSize()
-		resolved, err := s.resolver.ResolveRecord(entry)
+		resolved, err := s.resolver.ResolveRecord(entry, h.inputBuffer)
 		if h.bufferedBytes >= h.bufferLimit {
 			s.resolver.Discard()
 		}
@@ -115,7 +117,9 @@ func (h *hashShard) advanceStream(s *stream, entry record.Record) {
 		if s.needsRecovery = err != nil; s.needsRecovery {
 			return
 		}
-		s.extractor.AddRecord(resolved)
+		if s.extractor.AddRecord(resolved); entry.Type == record.InputReference {
+			h.inputBuffer = resolved.Payload
+		}
 		s.lastSequence, s.progressTime = entry.Sequence, entry.Time
 		if entry.Type != record.Event {
 			continue

@@ -40,7 +40,8 @@ func (r *Reader) Read(ctx context.Context, filter record.Filter, visit func(Entr
 func (r *Reader) readSorted(ctx context.Context, filter record.Filter, visit func(Entry) error) error {
 	sorted := &sorter{bufferSize: r.sortBufferSize}
 	defer sorted.close()
-	scanErr := r.scanNodes(ctx, r.repeatQuery(segment.Query{Filter: filter}), sorted.addEntry, nil)
+	// Entry.Copies needs the answer of every node.
+	scanErr := r.scanNodes(ctx, r.repeatQuery(segment.Query{Filter: filter}), 0, sorted.addEntry, nil)
 	if scanErr != nil && !errors.Is(scanErr, ErrIncomplete) {
 		return scanErr
 	}

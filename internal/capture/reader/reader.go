@@ -31,6 +31,8 @@ type Reader struct {
 	nodes          []config.Capture
 	scanNode       func(context.Context, config.Node, segment.Query, segment.Visitor) error
 	sortBufferSize int
+	// silenceTimeout is as in stragglers, or 0 to wait for every node.
+	silenceTimeout time.Duration
 }
 
 // Copy describes one stored copy of a record.
@@ -47,7 +49,7 @@ func NewLive(tlsConfig *tls.Config, nodes []config.Capture) *Reader {
 	scanNode := func(ctx context.Context, node config.Node, query segment.Query, visitor segment.Visitor) error {
 		return transport.Scan(ctx, tlsConfig, node, query, visitor)
 	}
-	return &Reader{nodes: nodes, scanNode: scanNode, sortBufferSize: defaultSortBufferSize}
+	return &Reader{nodes: nodes, scanNode: scanNode, sortBufferSize: defaultSortBufferSize, silenceTimeout: liveSilenceTimeout}
 }
 
 // NewOffline returns a reader of the Directory of each node. It never writes
@@ -103,8 +105,9 @@ func (r *Reader) repeatQuery(query segment.Query) map[int]segment.Query {
 }
 
 // scanNodes runs queries concurrently, each on the node with its index. The callbacks
-// run one at a time, and visitProgress may be nil.
-func (r *Reader) scanNodes(ctx context.Context, queries map[int]segment.Query, visitEntry func(nodeIndex int, entry segment.Entry) error, visitProgress func(nodeIndex int, covered record.BatchSet)) error {
+// run one at a time, and visitProgress may be nil. silenceTimeout is as in stragglers, and
+// must be 0 unless all nodes have the same query.
+func (r *Reader) scanNodes(ctx context.Context, queries map[int]segment.Query, silenceTimeout time.Duration, visitEntry func(nodeIndex int, entry segment.Entry) error, visitProgress func(nodeIndex int, covered record.BatchSet)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var mutex sync.Mutex
@@ -119,17 +122,25 @@ func (r *Reader) scanNodes(ctx context.Context, queries map[int]segment.Query, v
 		return ctx.Err()
 	}
 	nodeErrors := make([]error, len(r.nodes))
+	stragglers := newStragglers(r.nodes, silenceTimeout)
 	var scans sync.WaitGroup
 	for index, query := range queries {
+		nodeContext, reportResponse := stragglers.watchScan(ctx)
 		visitor := segment.Visitor{VisitEntry: func(entry segment.Entry) error {
+			reportResponse()
 			return runExclusively(func() error { return visitEntry(index, entry) })
 		}}
 		if visitProgress != nil {
 			visitor.VisitProgress = func(covered record.BatchSet) error {
+				reportResponse()
 				return runExclusively(func() error { visitProgress(index, covered); return nil })
 			}
 		}
-		scans.Go(func() { nodeErrors[index] = r.scanNode(ctx, r.nodes[index].Node, query, visitor) })
+		scans.Go(func() {
+			if nodeErrors[index] = r.scanNode(nodeContext, r.nodes[index].Node, query, visitor); nodeErrors[index] == nil {
+				stragglers.completeScan(r.nodes[index].Machine)
+			}
+		})
 	}
 	scans.Wait()
 	if ctx.Err() != nil {

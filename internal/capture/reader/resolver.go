@@ -44,7 +44,7 @@ func (r *resolver) visitEntry(entry Entry) error {
 		r.stream.applyEvent(entry.Record)
 	case record.InputReference:
 		var err error
-		if entry.Record, err = entry.ResolveReference(r.stream.readData); err != nil {
+		if entry.Record, err = entry.ResolveReference(nil, r.stream.readData); err != nil {
 			if r.unresolvedCount += 1 + entry.MissingCount; !r.hasGap && r.err == nil {
 				r.err = fmt.Errorf("%w: record %d of session %s: %w", ErrUnresolved, entry.Sequence, entry.Session, err)
 			}
@@ -68,15 +68,16 @@ type TailResolver struct {
 
 // ResolveRecord takes each record in order, and returns it or the Input that it
 // replaces. It frees all data up to that input, so that idle sessions use little
-// memory. Read may therefore succeed where it fails.
-func (r *TailResolver) ResolveRecord(stored record.Record) (resolved record.Record, err error) {
+// memory. Read may therefore succeed where it fails. It keeps the payload of stored,
+// and that of a restored Input reuses the capacity of buffer.
+func (r *TailResolver) ResolveRecord(stored record.Record, buffer []byte) (resolved record.Record, err error) {
 	switch s := &r.stream; stored.Type {
 	case record.Wire:
 		s.appendWire(stored.Payload)
 	case record.Event:
 		s.applyEvent(stored)
 	case record.InputReference:
-		return stored.ResolveReference(s.takeData)
+		return stored.ResolveReference(buffer, s.takeData)
 	}
 	return stored, nil
 }
@@ -134,9 +135,14 @@ func (s *dataStream) appendWire(data []byte) {
 	}
 }
 
+// appendData may keep data, and never writes to it.
 func (s *dataStream) appendData(data []byte) {
+	if len(s.data) == 0 {
+		s.data = slices.Clip(data)
+		return
+	}
 	if excess := len(s.data) - lookbehindSize; excess > lookbehindSize {
-		s.data, s.startOffset = s.data[:copy(s.data, s.data[excess:])], s.startOffset+uint64(excess)
+		s.data, s.startOffset = s.data[excess:], s.startOffset+uint64(excess)
 	}
 	s.data = append(s.data, data...)
 }

@@ -14,7 +14,7 @@ import (
 func (r *Reader) readStriped(ctx context.Context, cursor *Cursor, filter record.Filter, visitEntry func(int, segment.Entry) error) (isFinished bool, err error) {
 	listing := segment.Query{Filter: filter, Exclude: cursor.processed.Clone(), ListsOnly: true}
 	holdings := make([]record.BatchSet, len(r.nodes))
-	listErr := r.scanNodes(ctx, r.repeatQuery(listing), visitEntry, func(nodeIndex int, covered record.BatchSet) {
+	listErr := r.scanNodes(ctx, r.repeatQuery(listing), r.silenceTimeout, visitEntry, func(nodeIndex int, covered record.BatchSet) {
 		holdings[nodeIndex].AddSet(covered.Subtract(listing.Exclude))
 	})
 	if listErr != nil && !errors.Is(listErr, ErrIncomplete) {
@@ -24,7 +24,7 @@ func (r *Reader) readStriped(ctx context.Context, cursor *Cursor, filter record.
 	if listed.IsEmpty() {
 		return true, listErr
 	}
-	if err := r.scanNodes(ctx, queries, visitEntry, nil); err != nil && !errors.Is(err, ErrIncomplete) {
+	if err := r.scanNodes(ctx, queries, 0, visitEntry, nil); err != nil && !errors.Is(err, ErrIncomplete) {
 		return true, err
 	}
 	return listed.Subtract(cursor.processed).IsEmpty(), listErr

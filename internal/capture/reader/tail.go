@@ -70,5 +70,5 @@ func (r *Reader) ReadTail(ctx context.Context, cursor *Cursor, filter record.Fil
 		}
 	}
 	query := segment.Query{Filter: filter, Exclude: cursor.processed.Clone()}
-	return r.scanNodes(ctx, r.repeatQuery(query), visitEntry, func(_ int, covered record.BatchSet) { cursor.processed.AddSet(covered) })
+	return r.scanNodes(ctx, r.repeatQuery(query), r.silenceTimeout, visitEntry, func(_ int, covered record.BatchSet) { cursor.processed.AddSet(covered) })
 }

@@ -2,13 +2,16 @@ package reader
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
+	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/config"
 )
 
@@ -47,5 +50,34 @@ func TestTailFetchesOneCopyUnlessItsNodeFails(t *testing.T) {
 		if expected := seriesLength * len(placements); err != nil || visitedCount != expected || failingName == "" && sentCount.Load() != int64(expected) {
 			t.Errorf("failing node %q: %d batches sent and %d visited, expected %d (error %v)", failingName, sentCount.Load(), visitedCount, expected, err)
 		}
+	}
+}
+
+func TestTailSkipsASilentMachineOnlyIfAllOthersAnswer(t *testing.T) {
+	const connectTimeout = time.Minute
+	for _, secondErr := range []error{nil, transport.ErrCatchingUp, io.ErrUnexpectedEOF} {
+		synctest.Test(t, func(t *testing.T) {
+			log := NewLive(nil, []config.Capture{{Node: config.Node{Machine: "a"}}, {Node: config.Node{Machine: "b"}}, {Node: config.Node{Machine: "silent"}}})
+			log.scanNode = func(ctx context.Context, node config.Node, _ segment.Query, _ segment.Visitor) error {
+				if node.Machine != "silent" {
+					return map[string]error{"b": secondErr}[node.Machine]
+				}
+				ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+				defer cancel()
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			expectedDelay, expectedErr := connectTimeout, ErrIncomplete
+			if secondErr == nil {
+				expectedDelay, expectedErr = liveSilenceTimeout, nil
+			}
+			for _, projection := range []record.Projection{record.ProjectActivity, record.ProjectUploads} {
+				startTime := time.Now()
+				err := log.ReadTail(t.Context(), &Cursor{}, record.Filter{Projection: projection}, nil)
+				if delay := time.Since(startTime); delay != expectedDelay || !errors.Is(err, expectedErr) {
+					t.Errorf("%s, second node's error %v: returned %v after %s, expected %v after %s", projection, secondErr, err, delay, expectedErr, expectedDelay)
+				}
+			}
+		})
 	}
 }

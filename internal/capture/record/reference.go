@@ -3,7 +3,6 @@ package record
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 )
 
 const (
@@ -31,8 +30,9 @@ func AppendReference(buffer []byte, offset uint64, data []byte) []byte {
 }
 
 // ResolveReference returns the Input record that an InputReference record
-// replaces. readData returns a range of the session's data stream.
-func (r Record) ResolveReference(readData func(Reference) ([]byte, error)) (Record, error) {
+// replaces. readData returns a range of the session's data stream. The payload
+// reuses the capacity of buffer.
+func (r Record) ResolveReference(buffer []byte, readData func(Reference) ([]byte, error)) (Record, error) {
 	if len(r.Payload) < referenceSize {
 		return r, fmt.Errorf("%w: %d bytes are fewer than a reference", ErrMalformed, len(r.Payload))
 	}
@@ -48,6 +48,6 @@ func (r Record) ResolveReference(readData func(Reference) ([]byte, error)) (Reco
 	if actual := ComputeChecksum(data); actual != reference.Checksum {
 		return r, fmt.Errorf("%w: the data at offset %d has checksum %08x, expected %08x", ErrMalformed, reference.Offset, actual, reference.Checksum)
 	}
-	r.Type, r.Payload = Input, slices.Concat(r.Payload[referenceSize:], data)
+	r.Type, r.Payload = Input, append(append(buffer[:0], r.Payload[referenceSize:]...), data...)
 	return r, nil
 }

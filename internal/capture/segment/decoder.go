@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"syscall"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	maxUndatedSize = 2 * record.MaxBatchSize
 )
 
+var readBuffers = sync.Pool{New: func() any { return new([readSize]byte) }}
+
 type frame struct {
 	kind       frameKind
 	time       time.Time
@@ -32,14 +35,17 @@ type decoder struct {
 	id   ID
 	file *io.SectionReader
 	// offset and limit delimit the unread bytes, of which window is a prefix.
-	// A window is never overwritten, so frames stay valid.
 	offset, limit int64
 	window        []byte
+	// buffers holds the pooled memory of the windows, oldest first. A frame stays valid
+	// until its buffer is released.
+	buffers []*[readSize]byte
 }
 
 // readEntries calls visit for each intact batch between the offsets start and end.
 func (d *decoder) readEntries(start, end int64, visit func(entry Entry, start, end int64) error) error {
 	d.offset, d.limit, d.window = start, min(end, d.file.Size()), nil
+	defer d.releaseBuffers(0)
 	var undated []frame
 	visitUndated := func(sync *frame) error {
 		for _, current := range undated {
@@ -52,6 +58,7 @@ func (d *decoder) readEntries(start, end int64, visit func(entry Entry, start, e
 			}
 		}
 		undated = undated[:0]
+		d.releaseBuffers(1)
 		return nil
 	}
 	for {
@@ -141,10 +148,27 @@ func (d *decoder) fillWindow(size int) error {
 	if d.offset+int64(size) > d.limit {
 		return io.EOF
 	}
-	window := make([]byte, min(int64(max(size, readSize)), d.limit-d.offset))
+	window := d.allocateWindow(min(int64(max(size, readSize)), d.limit-d.offset))
 	retained := copy(window, d.window)
 	d.window = window
 	return ReadBlocks(d.file, window[retained:], d.offset+int64(retained))
+}
+
+func (d *decoder) allocateWindow(size int64) []byte {
+	// A long run of zeros or damage has no frame at which buffers are released.
+	if size > readSize || len(d.buffers) > maxUndatedSize/readSize {
+		return make([]byte, size)
+	}
+	buffer := readBuffers.Get().(*[readSize]byte)
+	d.buffers = append(d.buffers, buffer)
+	return buffer[:size]
+}
+
+// releaseBuffers keeps only the newest retainedCount buffers.
+func (d *decoder) releaseBuffers(retainedCount int) {
+	for ; len(d.buffers) > retainedCount; d.buffers = d.buffers[1:] {
+		readBuffers.Put(d.buffers[0])
+	}
 }
 
 // ReadBlocks fills buffer from offset. A block that the disk cannot read
