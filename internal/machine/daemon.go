@@ -29,6 +29,8 @@ type daemon struct {
 	port           uint16
 	// templateScript is optional. It writes a tar archive of initial state.
 	templateScript string
+	// dataDirectory holds the bulk of the template, without a leading slash.
+	dataDirectory string
 	// startScript runs before the slot enters the pool.
 	startScript string
 	// bindScript is optional. It runs once the sandbox has its host name and
@@ -46,12 +48,12 @@ var scripts embed.FS
 var (
 	postgresDaemon = daemon{
 		debianPackage: "postgresql", programPattern: "/usr/lib/postgresql/*/bin/postgres", user: "postgres", port: 5432,
-		templateScript: "postgres-template.sh", startScript: "postgres-start.sh",
+		templateScript: "postgres-template.sh", dataDirectory: "var/lib/postgresql", startScript: "postgres-start.sh",
 		loginScript: "postgres-login.sh", defaultLogin: "postgres",
 	}
 	mariaDBDaemon = daemon{
 		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
-		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh",
+		templateScript: "mariadb-template.sh", dataDirectory: "var/lib/mysql", startScript: "mariadb-start.sh",
 		loginScript: "mariadb-login.sh", defaultLogin: "root",
 	}
 	openSSHDaemon = daemon{

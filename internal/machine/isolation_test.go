@@ -61,6 +61,24 @@ func TestSlotHasReducedPrivileges(t *testing.T) {
 	client.expectOutput("grep -E 'Sig(Blk|Ign)' /proc/self/status", "SigBlk:\t0000000000000000\nSigIgn:\t0000000000000000\n")
 }
 
+func TestSharedFilesAreUnchangedByAnotherSlot(t *testing.T) {
+	service := startMachine(t, newDatabaseOptions(t, "postgres")).services["postgres"].(*sandboxService)
+	user := "postgres"
+	if sandbox.HasIDRanges() {
+		user = "root"
+	}
+	for range 2 {
+		slot, err := service.startSlot(t.Context(), service.options)
+		testenv.RequireNoError(t, err)
+		defer slot.Close()
+		testenv.RequireNoError(t, slot.sandbox.Run(t.Context(), sandbox.Command{User: user, Script: `
+			cd /var/lib/postgresql/*/main
+			[[ $(cat /proc/1/comm pg_ident.conf) == systemd*USERNAME ]]
+			echo changed >>pg_ident.conf
+			echo changed >/proc/1/comm || true`}, nil))
+	}
+}
+
 func TestSlotHasNoRouteToTheHost(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testenv.RequireNoError(t, err)

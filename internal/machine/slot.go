@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync"
 	"time"
@@ -45,6 +46,7 @@ func startSandboxService(options Options, server *daemon, adapter protocol.Adapt
 			s.closeImages()
 		}
 	}()
+	var dataDirectories []string
 	poolSize, growthFactor := max(options.WarmSlotCount, 1), shellGrowthFactor
 	if server != nil {
 		if s.daemon, err = server.locate(adapter); err != nil {
@@ -57,9 +59,15 @@ func startSandboxService(options Options, server *daemon, adapter protocol.Adapt
 				return nil, err
 			}
 			s.options.Images = append(s.options.Images, template)
+			dataDirectories = []string{server.dataDirectory}
 		}
 		if server != &openSSHDaemon {
 			poolSize, growthFactor = (poolSize+3)/4, serverGrowthFactor
+		}
+	}
+	if sandbox.HasIDRanges() {
+		if s.options.SharedFiles, err = sandbox.ShareFiles(s.options.Images, dataDirectories); err != nil {
+			slog.Warn("slots start slowly, because each extracts all of its files", "error", err)
 		}
 	}
 	if s.pool, err = newWarmPool(poolSize, poolSize*growthFactor, func(ctx context.Context, isBackground bool) (*sandboxSlot, error) {
@@ -138,6 +146,9 @@ func (s *sandboxService) close() {
 }
 
 func (s *sandboxService) closeImages() {
+	if s.options.SharedFiles != nil {
+		s.options.SharedFiles.Close()
+	}
 	for _, layer := range s.options.Images {
 		layer.Close()
 	}

@@ -17,27 +17,25 @@ import (
 var warnMountOnce sync.Once
 
 // createPrivilegedMounts returns detached mounts that only the host's root can
-// create, by mount point. They improve only the sandbox's appearance, so the
-// guest has a substitute for each that is missing.
-func createPrivilegedMounts(userNamespacePath string, rootHostID int) map[string]*os.File {
-	usr, usrErr := createMappedMount("/usr", userNamespacePath)
+// create, by mount point. They improve only the sandbox's appearance and cost, so
+// the guest has a substitute for each that is missing. shared may be nil.
+func createPrivilegedMounts(userNamespace *os.File, rootHostID int, shared *SharedFiles) map[string]*os.File {
+	usr, usrErr := createMappedMount("/usr", userNamespace)
 	dev, devErr := createDeviceMount(rootHostID)
-	if err := errors.Join(usrErr, devErr); err != nil {
-		warnMountOnce.Do(func() { slog.Warn("sandboxes show nobody as the owner of /usr or /dev", "error", err) })
+	mounts, err := map[string]*os.File{"usr": usr, "dev": dev}, errors.Join(usrErr, devErr)
+	if shared != nil {
+		err = errors.Join(err, shared.addMounts(mounts, userNamespace))
 	}
-	mounts := map[string]*os.File{"usr": usr, "dev": dev}
+	if err != nil {
+		warnMountOnce.Do(func() { slog.Warn("sandboxes start slowly, or show nobody as the owner of /usr or /dev", "error", err) })
+	}
 	maps.DeleteFunc(mounts, func(_ string, mount *os.File) bool { return mount == nil })
 	return mounts
 }
 
 // createMappedMount returns a mount of path on which the host's root appears as
 // the root of a user namespace.
-func createMappedMount(path, userNamespacePath string) (*os.File, error) {
-	namespace, err := os.Open(userNamespacePath)
-	if err != nil {
-		return nil, err
-	}
-	defer namespace.Close()
+func createMappedMount(path string, userNamespace *os.File) (*os.File, error) {
 	tree, err := unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("open_tree", err)
@@ -45,7 +43,7 @@ func createMappedMount(path, userNamespacePath string) (*os.File, error) {
 	err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{
 		Attr_set:    unix.MOUNT_ATTR_IDMAP | unix.MOUNT_ATTR_RDONLY,
 		Propagation: unix.MS_PRIVATE,
-		Userns_fd:   uint64(namespace.Fd()),
+		Userns_fd:   uint64(userNamespace.Fd()),
 	})
 	if err != nil {
 		unix.Close(tree)

@@ -24,7 +24,9 @@ import (
 type Options struct {
 	// Images fill the root file system, in order.
 	Images []image.Image
-	Limits control.Limits
+	// SharedFiles is optional, and must have been made from Images.
+	SharedFiles *SharedFiles
+	Limits      control.Limits
 	// User names the only account that has a user id if HasIDRanges is false.
 	User string
 	// Background lowers the sandbox's CPU priority until RestorePriority. It has
@@ -106,7 +108,12 @@ func (s *Sandbox) boot(ctx context.Context, options Options) error {
 	}
 	boot := &control.Boot{ImageCount: len(options.Images), Limits: options.Limits, SingleID: !HasIDRanges()}
 	if HasIDRanges() {
-		for mountPoint, mount := range createPrivilegedMounts(s.getProcPath("ns/user"), s.hostID) {
+		userNamespace, err := os.Open(s.getProcPath("ns/user"))
+		if err != nil {
+			return err
+		}
+		defer userNamespace.Close()
+		for mountPoint, mount := range createPrivilegedMounts(userNamespace, s.hostID, options.SharedFiles) {
 			defer mount.Close()
 			boot.MountPoints, descriptors = append(boot.MountPoints, mountPoint), append(descriptors, int(mount.Fd()))
 		}

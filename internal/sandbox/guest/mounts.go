@@ -76,8 +76,18 @@ func buildRoot(boot control.Boot, images []int, mounts map[string]int) error {
 			return err
 		}
 	}
+	// Every sysfs has these same files, but only the host's has their inodes cached.
+	if err := bindReadOnly("/sys/devices/system", "sys/devices/system"); err != nil {
+		return err
+	}
+	sharedDirectories := slices.DeleteFunc(slices.Clone(boot.MountPoints), func(name string) bool { return name == "dev" || name == "usr" })
 	for layer := range slices.Chunk(images, 2) {
-		if err := image.Extract(layer[0], layer[1], !boot.SingleID); err != nil {
+		if err := image.Extract(layer[0], layer[1], !boot.SingleID, sharedDirectories); err != nil {
+			return err
+		}
+	}
+	for _, directory := range sharedDirectories {
+		if err := mountSharedDirectory(mounts[directory], directory); err != nil {
 			return err
 		}
 	}
@@ -88,6 +98,25 @@ func buildRoot(boot control.Boot, images []int, mounts map[string]int) error {
 		}
 	}
 	return mountBelowEntries("usr", func([]string) error { return bindReadOnly("/usr", "usr") })
+}
+
+// mountSharedDirectory makes any directory but proc writable through an overlay,
+// which covers its own upper layer in the root file system.
+func mountSharedDirectory(tree int, directory string) error {
+	if directory == "proc" {
+		return attachTree(tree, directory)
+	}
+	lower, upper, work := directory+"/lower", directory+"/upper", directory+"/work"
+	var status unix.Stat_t
+	if err := unix.Fstat(tree, &status); err != nil {
+		return fmt.Errorf("stat shared %s: %w", directory, err)
+	}
+	if err := errors.Join(unix.Mkdir(lower, 0o700), unix.Mkdir(work, 0o700), unix.Mkdir(upper, status.Mode&^unix.S_IFMT),
+		unix.Chown(upper, int(status.Uid), int(status.Gid)), attachTree(tree, lower)); err != nil {
+		return fmt.Errorf("prepare an overlay on %s: %w", directory, err)
+	}
+	options := fmt.Sprintf("userxattr,xino=off,lowerdir=%s,upperdir=%s,workdir=%s", lower, upper, work)
+	return fileSystem{"/dev/vdb1", directory, "overlay", dataMountFlags, options}.mount()
 }
 
 // mountDevices binds the host's device nodes unless the machine has prepared a mount.

@@ -24,6 +24,7 @@ type kernelControls struct {
 // mountProc mounts the new root's /proc with the image's entries on top.
 func mountProc(limits control.Limits) (kernel kernelControls, err error) {
 	err = mountBelowEntries("proc", func(names []string) error {
+		_ = unix.Unmount("proc", unix.MNT_DETACH) // fails if the entries were extracted instead of shared
 		if err := (fileSystem{"proc", "proc", "proc", kernelMountFlags, ""}).mount(); err != nil {
 			return err
 		}

@@ -6,14 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
 // Extract unpacks an Image, given its two descriptors, into the working directory.
 // The umask must be 0. It runs once for every slot, and os.File would add system
-// calls for each entry.
-func Extract(archive, indexFile int, preserveOwners bool) error {
+// calls for each entry. Each of skippedDirectories stays empty.
+func Extract(archive, indexFile int, preserveOwners bool, skippedDirectories []string) error {
 	var status unix.Stat_t
 	if err := unix.Fstat(indexFile, &status); err != nil {
 		return fmt.Errorf("stat image index: %w", err)
@@ -24,6 +26,9 @@ func Extract(archive, indexFile int, preserveOwners bool) error {
 	}
 	var directories []*entry
 	for e := range decodeIndex(index) {
+		if slices.ContainsFunc(skippedDirectories, e.isBelow) {
+			continue
+		}
 		err := e.createInode(archive)
 		if err == nil && preserveOwners && (e.uid != 0 || e.gid != 0) {
 			err = unix.Lchown(e.name, int(e.uid), int(e.gid))
@@ -43,6 +48,11 @@ func Extract(archive, indexFile int, preserveOwners bool) error {
 		}
 	}
 	return nil
+}
+
+func (e *entry) isBelow(directory string) bool {
+	rest, hasPrefix := strings.CutPrefix(e.name, directory)
+	return hasPrefix && len(rest) > 1 && rest[0] == '/'
 }
 
 func (e *entry) createInode(archive int) error {

@@ -58,7 +58,7 @@ func TestExtractRestoresFilesWithHoles(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer image.Close()
-	if err := Extract(int(image.Archive.Fd()), int(image.Index.Fd()), false); err != nil {
+	if err := Extract(int(image.Archive.Fd()), int(image.Index.Fd()), false, nil); err != nil {
 		t.Fatal(err)
 	}
 	for name, expected := range files {

@@ -30,6 +30,8 @@ func init() {
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte(ProgramName), 0) // for ps, which would show a descriptor number
 	guest.SetTimerSlack(guest.RuntimeTimerSlack)
+	// This covers the launcher's own monitor thread. It fails only in a cgo build.
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(guest.RuntimeTimerSlack), 0)
 	for {
 		control.ServeRequest(handleLaunch)
 	}
