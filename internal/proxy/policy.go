@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"decoysplice/internal/forecast"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/rules"
 	"decoysplice/internal/session"
@@ -14,6 +15,7 @@ import (
 type policy struct {
 	*connection
 	giveaways rules.Filter
+	forecast  forecast.Session
 }
 
 func (p *policy) getRules() *rules.Set { return p.server.settings.Load().rules }
@@ -21,20 +23,31 @@ func (p *policy) getRules() *rules.Set { return p.server.settings.Load().rules }
 func (p *policy) ClassifyCommand(command string) (*rules.Trigger, bool) {
 	set := p.getRules()
 	p.giveaways.ObserveCommand(set, command)
-	return set.FindTrigger(p.binding.Protocol, command), set.IsRisky(p.binding.Protocol, command)
+	p.forecast.ObserveCommand(command)
+	return p.reportTrigger(set.FindTrigger(p.binding.Protocol, command)), set.IsRisky(p.binding.Protocol, command)
 }
 
 func (p *policy) InspectOutput(output protocol.Message) *rules.Trigger {
 	set := p.getRules()
 	switch {
 	case output.Has(protocol.Unsupported):
-		return set.GetUnsupportedTrigger()
+		return p.reportTrigger(set.GetUnsupportedTrigger())
 	case output.Has(protocol.Opaque) || len(output.Data) == 0:
 		return nil
 	default:
 		return p.giveaways.FindTrigger(set, func() []byte { return verify.ExtractText(p.adapter, []protocol.Message{output}) })
 	}
 }
+
+// reportTrigger tells the forecast about trigger, unless it is nil, and returns it.
+func (p *policy) reportTrigger(trigger *rules.Trigger) *rules.Trigger {
+	if trigger != nil {
+		p.forecast.ObserveEscalation()
+	}
+	return trigger
+}
+
+func (p *policy) IsBenign() bool { return p.forecast.IsBenign() }
 
 func (p *policy) JudgeReply(reply []protocol.Message) ([]byte, string) {
 	text := verify.ExtractText(p.adapter, reply)

@@ -79,7 +79,7 @@ func newRelay(c *connection, attacker protocol.Conn) *relay {
 	r.outbox = outbox{conn: attacker, handleWritten: r.handleDelivered}
 	options := session.Options{
 		Effects:      (*effects)(r),
-		Policy:       &policy{connection: c},
+		Policy:       &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol)},
 		Transcript:   r.transcript,
 		Returning:    c.server.decoys.HasRetained(c.binding),
 		Retention:    deployment.ReturnTTL > 0,

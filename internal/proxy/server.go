@@ -13,6 +13,7 @@ import (
 	"decoysplice/internal/config"
 	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/dataplane/splice"
+	"decoysplice/internal/forecast"
 	"decoysplice/internal/hrtimer"
 	"decoysplice/internal/netio"
 	"decoysplice/internal/persona"
@@ -30,6 +31,7 @@ type server struct {
 	scheduler  *hrtimer.Scheduler
 	congestion congestion
 	admission  admission
+	forecasts  forecast.Table
 	metrics    metrics
 	startTime  time.Time
 	started    atomic.Bool

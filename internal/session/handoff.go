@@ -5,31 +5,15 @@ import (
 
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/event"
-	"decoysplice/internal/protocol"
 	"decoysplice/internal/rules"
 )
 
-const (
-	// fullDivergenceLimit is the number of full machines on which the replay may
-	// diverge. A second machine tells a faulty machine from a faulty transcript.
-	fullDivergenceLimit = 2
-	// replayTimePerByte estimates the replay of uploads, at 100 MB/s.
-	replayTimePerByte = 10 * time.Nanosecond
-	// minimumReplayTime applies to exchanges whose latency is not known.
-	minimumReplayTime = 500 * time.Microsecond
-	// throttleDebt is how far a follower may be behind before its session is slowed.
-	throttleDebt = 8 * time.Millisecond
-	// throttleFactor bounds the slowdown of a session whose follower is behind.
-	throttleFactor = 3
-)
+// fullDivergenceLimit is the number of full machines on which the replay may
+// diverge. A second machine tells a faulty machine from a faulty transcript.
+const fullDivergenceLimit = 2
 
 // handoffState tracks the move from the cheap tier to a full machine.
 type handoffState struct {
-	// debt is the estimated time to replay the transcript on a full machine.
-	debt time.Duration
-	// throttleTime is the latest time until which the next input may wait for
-	// the follower.
-	throttleTime time.Duration
 	// escalated stays set after an abort, so that a slow follower can finish.
 	escalated bool
 	// holding is set while the trigger, or the reply to it, waits for the follower.
@@ -73,6 +57,7 @@ func (m *Machine) advanceHandoff() {
 	if m.tier == decoy.Full {
 		return
 	}
+	m.releaseReservation()
 	m.manageBackup()
 	follower := m.findHandoffTarget()
 	switch {
@@ -104,17 +89,8 @@ func (m *Machine) needsFullFollower() bool {
 	default:
 		// An idle session does not retry, or evicted followers would compete
 		// for slots for ever.
-		return (h.escalated || h.unsaved || h.debt >= m.getDebtLimit()) && m.inputs.activityTime >= h.retry.nextTime
+		return m.needsReplay() && m.inputs.activityTime >= h.retry.nextTime
 	}
-}
-
-// getDebtLimit returns the replay debt at which a speculative follower is opened.
-func (m *Machine) getDebtLimit() time.Duration {
-	const overloadDebt = 250 * time.Millisecond // a longer replay could not finish within a hold
-	if m.policy.IsOverloaded() {
-		return max(m.options.FollowerDebt, overloadDebt)
-	}
-	return m.options.FollowerDebt
 }
 
 func (m *Machine) advanceFullFollower(follower *leg) {
@@ -161,27 +137,4 @@ func (m *Machine) handleFullFollowerFailure(follower *leg, err error) {
 	case follower.isOpen() && h.retry.nextTime == m.now:
 		h.retry.nextTime = 0 // replace the first lost follower even in an idle session
 	}
-}
-
-// addReplayDebt accounts for input, whose reply takes latency on a full machine.
-func (m *Machine) addReplayDebt(input protocol.Message, latency time.Duration) {
-	cost := time.Duration(len(input.Data)) * replayTimePerByte
-	// Keystrokes and file transfers are replayed without waiting for each reply.
-	if isTimed(input) && !isKeystroke(input) && !input.Has(protocol.Opaque) {
-		cost += max(latency, minimumReplayTime)
-	}
-	m.handoff.debt += cost
-	m.handoff.throttleTime = max(m.handoff.throttleTime, m.now+throttleFactor*cost)
-}
-
-// isThrottled reports whether input must wait for a full follower that has
-// fallen behind. Without it, a client with no think time would outrun the
-// replay, and the whole debt would surface as one stall at the trigger.
-func (m *Machine) isThrottled(input protocol.Message) bool {
-	if m.inputs.head.classified || len(input.Data) == 0 {
-		return false
-	}
-	follower := m.findHandoffTarget()
-	return follower != nil && !m.isCaughtUp(follower) &&
-		m.handoff.debt-follower.replay.debt > throttleDebt && !m.isDue(m.handoff.throttleTime)
 }

@@ -32,13 +32,15 @@ type harness struct {
 	effects    []string
 	lead       time.Duration
 	overloaded bool
-	suspects   []string
+	// isBenign is the forecast. Each command replaces it, with true for "benign".
+	isBenign bool
+	suspects []string
 }
 
 // newHarness returns a session whose primary, leg 0, has sent its greeting.
 func newHarness(t *testing.T, options Options) *harness {
 	t.Helper()
-	h := &harness{t: t}
+	h := &harness{t: t, isBenign: true}
 	options.Effects, options.Policy = h, h
 	if options.Transcript == nil {
 		options.Transcript = transcript.New(t.TempDir(), 1<<30)
@@ -128,6 +130,7 @@ func (h *harness) Record(details event.Event) {
 var testTrigger = &rules.Trigger{Rule: "test", HoldTimeout: rules.DefaultHoldTimeout}
 
 func (h *harness) ClassifyCommand(command string) (*rules.Trigger, bool) {
+	h.isBenign = command == "benign"
 	if command == "trigger" {
 		return testTrigger, false
 	}
@@ -158,6 +161,7 @@ func (h *harness) JudgeReply(reply []protocol.Message) ([]byte, string) {
 
 func (h *harness) DrawLatency(protocol.Message) time.Duration                    { return testLatency }
 func (h *harness) DrawVoteTimeout() (time.Duration, time.Duration)               { return testVoteTimeout, 0 }
+func (h *harness) IsBenign() bool                                                { return h.isBenign }
 func (h *harness) IsOverloaded() bool                                            { return h.overloaded }
 func (h *harness) DrawLead(protocol.Message) time.Duration                       { return h.lead }
 func (h *harness) ObserveLead(protocol.Message, time.Duration)                   {}

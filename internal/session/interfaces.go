@@ -79,6 +79,9 @@ type Policy interface {
 	// DrawVoteTimeout returns the time after which a vote falls back to the
 	// primary, and draws a further delay for the release of that reply.
 	DrawVoteTimeout() (timeout, fallbackDelay time.Duration)
+	// IsBenign reports whether the commands that ClassifyCommand has been given
+	// make an escalation unlikely.
+	IsBenign() bool
 	// IsOverloaded reports whether decoys are slow for all sessions, so that
 	// optional followers would only add to the delay.
 	IsOverloaded() bool
@@ -115,7 +118,7 @@ type Options struct {
 	Retention bool
 	// Pacing delays a cheap decoy's replies to the full machine's latency.
 	Pacing bool
-	// FollowerDebt is the replay debt at which a full follower is opened.
+	// FollowerDebt is the replay debt at which a full follower starts its replay.
 	FollowerDebt time.Duration
 	// VoterDebt is the replay debt at which voters are opened ahead of the
 	// first risky input. Zero means never.

@@ -52,10 +52,11 @@ type Machine struct {
 	exchanges       []*exchange // open, oldest first
 	undeliveredSize int
 
-	handoff  handoffState
-	voters   voterState
-	failover failoverState
-	standby  standbyState
+	handoff     handoffState
+	speculation speculationState
+	voters      voterState
+	failover    failoverState
+	standby     standbyState
 	// failureCount counts the primaries that failed since the last delivered output.
 	failureCount int
 
@@ -73,6 +74,9 @@ func New(options Options) *Machine {
 	}
 	m.exchanges = []*exchange{{}} // the greeting
 	m.primary = m.openLeg(m.tier, false)
+	if !options.Returning {
+		m.reserveFollower()
+	}
 	return m
 }
 
@@ -202,7 +206,7 @@ func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Mes
 		Direction: direction,
 		Isolated:  len(m.exchanges) == 1,
 		Time:      m.now,
-		Debt:      m.handoff.debt,
+		Debt:      m.speculation.debt,
 		Message:   message,
 	})
 	if err != nil {

@@ -33,7 +33,7 @@ type replayState struct {
 
 func (m *Machine) replayFollowers() {
 	for _, l := range m.legs {
-		if m.isFollower(l) && l.isOpen() {
+		if m.isFollower(l) && l.isOpen() && !m.isReserved(l) {
 			m.replayTranscript(l)
 		}
 	}

@@ -74,6 +74,8 @@ func (p policy) DrawLead(protocol.Message) time.Duration { return p.drawDuration
 // IsOverloaded changes its answer at any step, which the machine must tolerate.
 func (p policy) IsOverloaded() bool { return p.drawDuration(10) == 0 }
 
+func (p policy) IsBenign() bool { return p.drawDuration(2) == 0 }
+
 func (p policy) IsSuspect(decoyName string) bool {
 	return slices.ContainsFunc(p.decoys, func(d *modelDecoy) bool { return d.name == decoyName && d.suspicionCount > 0 })
 }
