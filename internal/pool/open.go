@@ -78,6 +78,7 @@ func (p *Pool) startAttempt(request Request, results chan<- *attempt, returned <
 	detector := target.host.detector
 	started := &attempt{target: target, lease: &Lease{decoyName: target.Name, detector: detector, forget: forget}}
 	go func() {
+		openTime := time.Now()
 		detector.observeRequest()
 		started.lease.Leg, started.err = client.Open(context.Background(), link.OpenRequest{
 			Decoy:       target.Name,
@@ -90,8 +91,11 @@ func (p *Pool) startAttempt(request Request, results chan<- *attempt, returned <
 		p.markFinished(started)
 		if started.err != nil {
 			forget()
-		} else if request.HandleSuspicion != nil {
-			detector.addWatcher(started.lease, request.HandleSuspicion)
+		} else {
+			p.observeOpen(target, request, time.Since(openTime))
+			if request.HandleSuspicion != nil {
+				detector.addWatcher(started.lease, request.HandleSuspicion)
+			}
 		}
 		select {
 		case results <- started:

@@ -47,6 +47,10 @@ type Request struct {
 	HandleSuspicion func()
 }
 
+func (r Request) getClass() class {
+	return class{tier: r.Tier, persona: r.Binding.Persona, protocol: r.Binding.Protocol}
+}
+
 // Lease is a session on a decoy. It implements protocol.Conn.
 type Lease struct {
 	*link.Leg
@@ -100,6 +104,8 @@ type Pool struct {
 	retained map[link.ReturnKey]retention
 	// placements names the decoys that each session has open or is opening.
 	placements map[string][]string
+	// typicalLogLatencies holds the average logarithm of the time of an open.
+	typicalLogLatencies map[class]float64
 
 	// detectors has the decoy name as its key. It is read without the mutex.
 	detectors atomic.Pointer[map[string]*silenceDetector]
@@ -113,7 +119,7 @@ type retention struct {
 
 // New returns a pool with no agents.
 func New(options Options) *Pool {
-	p := &Pool{options: options, retained: map[link.ReturnKey]retention{}, placements: map[string][]string{}}
+	p := &Pool{options: options, retained: map[link.ReturnKey]retention{}, placements: map[string][]string{}, typicalLogLatencies: map[class]float64{}}
 	p.detectors.Store(&map[string]*silenceDetector{})
 	return p
 }

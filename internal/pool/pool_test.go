@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/decoy"
@@ -26,6 +27,7 @@ func TestCostOrdersDecoys(t *testing.T) {
 		{host: other, load: link.Load{IdleCount: 1}},
 		{host: other, openCount: 1},
 		{host: other, load: link.Load{SessionCount: 9}},
+		{host: &host{agent: other.agent, slowness: slowness{endTime: time.Now().Add(time.Hour)}}},
 		{host: &host{agent: peer.host.agent}},
 		{host: peer.host},
 		{host: other, load: link.Load{SessionCount: 10, ClaimedCount: 9}},
@@ -38,7 +40,7 @@ func TestCostOrdersDecoys(t *testing.T) {
 	for index, candidate := range ascending {
 		candidate.SessionLimit = 10
 		candidate.host.detector = cmp.Or(candidate.host.detector, &silenceDetector{})
-		cost := candidate.computeCost(false, []*member{peer})
+		cost := candidate.computeCost(time.Now(), false, []*member{peer})
 		if cost <= previous {
 			t.Errorf("decoy %d costs %d, expected more than %d", index, cost, previous)
 		}

@@ -3,6 +3,7 @@ package pool
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/decoy"
@@ -16,6 +17,7 @@ type host struct {
 	detector *silenceDetector
 	// overdueCount counts the opens that have been unanswered for hedgeDelay.
 	overdueCount int
+	slowness     slowness
 }
 
 // member is one decoy of the pool.
@@ -32,6 +34,7 @@ type member struct {
 // Penalties in ascending order. Each outweighs any load and all lower ones.
 const (
 	loadScale = 1 << (20 + iota)
+	penaltySlowHost
 	penaltySharedAgent
 	penaltySharedHost
 	// A session that has used up a small pool gets a further connection to one
@@ -46,14 +49,13 @@ const (
 )
 
 func (p *Pool) listCandidatesLocked(request Request) []*member {
-	binding := request.Binding
 	if request.Returning {
-		if holder := p.members[p.retained[link.NewReturnKey(binding)].decoyName]; holder != nil && !holder.Drained {
+		if holder := p.members[p.retained[link.NewReturnKey(request.Binding)].decoyName]; holder != nil && !holder.Drained {
 			return []*member{holder}
 		}
 		return nil
 	}
-	key := class{tier: request.Tier, persona: binding.Persona, protocol: binding.Protocol}
+	key := request.getClass()
 	candidates, cached := p.classes[key]
 	if !cached {
 		for _, candidate := range p.members {
@@ -84,11 +86,12 @@ func (p *Pool) selectMember(request Request) (*member, *link.Client) {
 	}
 	var best *member
 	var bestCost, tieCount int
+	now := time.Now()
 	for _, candidate := range p.listCandidatesLocked(request) {
 		if !candidate.available || slices.Contains(request.Exclude, candidate.Name) {
 			continue
 		}
-		cost := candidate.computeCost(request.Speculative, excluded)
+		cost := candidate.computeCost(now, request.Speculative, excluded)
 		if best == nil || cost < bestCost {
 			best, bestCost, tieCount = candidate, cost, 1
 		} else if cost == bestCost {
@@ -119,12 +122,15 @@ func (p *Pool) removePlacement(sessionID, decoyName string) {
 
 // computeCost never rules a decoy out: one that was reported as exhausted may
 // have had a session end since.
-func (m *member) computeCost(speculative bool, excluded []*member) int {
+func (m *member) computeCost(now time.Time, speculative bool, excluded []*member) int {
 	// An idle retained slot costs less than a session, since it uses no CPU.
 	const sessionWeight = 4
 	limit := m.GetSessionLimit()
 	sessionCount := m.load.SessionCount + m.openCount
 	cost := min(loadScale, loadScale*(sessionWeight*sessionCount+m.load.IdleCount)/(sessionWeight*limit))
+	if m.host.slowness.isSlow(now) {
+		cost |= penaltySlowHost
+	}
 	if sessionCount >= limit {
 		cost |= penaltyEviction
 	}
