@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"decoysplice/internal/config"
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/pki"
 )
 
@@ -72,14 +73,20 @@ type Host struct {
 	Address string `json:"address"`
 	// Roles limits the nodes that it runs. Decoys run where their agent does.
 	Roles []pki.Role `json:"roles,omitempty"`
+	// Tiers limits the decoys that it runs.
+	Tiers []decoy.Tier `json:"tiers,omitempty"`
 }
 
-// ParseHost parses ADDRESS or ADDRESS=ROLE,... Generate validates the result.
+// ParseHost parses ADDRESS or ADDRESS=ROLE,... The name of a tier stands for an
+// agent with decoys of that tier. Generate validates the result.
 func ParseHost(text string) Host {
 	address, roles, hasRoles := strings.Cut(text, "=")
 	host := Host{Address: address}
 	if hasRoles {
 		for role := range strings.SplitSeq(roles, ",") {
+			if tier := decoy.Tier(role); tier == decoy.Cheap || tier == decoy.Full {
+				host.Tiers, role = append(host.Tiers, tier), string(pki.RoleAgent)
+			}
 			host.Roles = append(host.Roles, pki.Role(role))
 		}
 	}
@@ -90,6 +97,10 @@ var nodeRoles = []pki.Role{pki.RoleSwitch, pki.RoleProxy, pki.RoleCapture, pki.R
 
 func (h Host) allowsRole(role pki.Role) bool {
 	return len(h.Roles) == 0 || slices.Contains(h.Roles, role)
+}
+
+func (h Host) allowsTier(tier decoy.Tier) bool {
+	return h.allowsRole(pki.RoleAgent) && (len(h.Tiers) == 0 || slices.Contains(h.Tiers, tier))
 }
 
 func (o Options) countHosts(role pki.Role) int {
@@ -173,6 +184,19 @@ func (o Options) validateHosts() error {
 		if o.countHosts(role) == 0 {
 			return fmt.Errorf("no host has the role %q", role)
 		}
+	}
+	return o.validateTiers()
+}
+
+func (o Options) validateTiers() error {
+	for _, tier := range []decoy.Tier{decoy.Cheap, decoy.Full} {
+		if !slices.ContainsFunc(o.Hosts, func(host Host) bool { return host.allowsTier(tier) }) {
+			return fmt.Errorf("no host has the role %q or %q", tier, pki.RoleAgent)
+		}
+	}
+	hasTiers := slices.ContainsFunc(o.Hosts, func(host Host) bool { return len(host.Tiers) > 0 })
+	if hostCount := o.countHosts(pki.RoleAgent); hasTiers && o.AgentCount < hostCount {
+		return fmt.Errorf("the number of agents is %d, expected at least %d, the number of hosts with decoys", o.AgentCount, hostCount)
 	}
 	return nil
 }

@@ -104,8 +104,8 @@ func planLab(options Options) (topology, config.Deployment) {
 		},
 	}
 	p.addTrustedNodes()
-	p.addDecoyHosts(p.addCheapDecoys(), minCheapHostCount)
-	p.addDecoyHosts(p.listFullMachines(), minFullHostCount)
+	p.addDecoyHosts(decoy.Cheap, p.addCheapDecoys(), minCheapHostCount)
+	p.addDecoyHosts(decoy.Full, p.listFullMachines(), minFullHostCount)
 	p.addAttachedHosts()
 	return p.topology, p.deployment
 }
@@ -190,10 +190,9 @@ func (p *planner) listFullMachines() []config.Decoy {
 }
 
 // addDecoyHosts spreads the decoys of one tier over hosts.
-func (p *planner) addDecoyHosts(decoys []config.Decoy, minHostCount int) {
-	hostCount := min(len(decoys), max(minHostCount, len(p.agents)))
+func (p *planner) addDecoyHosts(tier decoy.Tier, decoys []config.Decoy, minHostCount int) {
+	hostCount := min(len(decoys), max(minHostCount, len(p.listAgentIndexes(tier))))
 	for index := range hostCount {
-		tier := decoys[index].Tier
 		host := config.DecoyHost{
 			Name: formatName(string(tier)+"-host", index), Port: decoyPort, Real: p.options.Real && tier == decoy.Full,
 			InjectFile: p.options.StandIn.InjectFile, JournalDirectory: p.options.StandIn.JournalDirectory,
@@ -215,9 +214,20 @@ func (p *planner) addAttachedHosts() {
 	}
 }
 
+// listAgentIndexes returns the agents whose hosts run decoys of tier.
+func (p *planner) listAgentIndexes(tier decoy.Tier) (indexes []int) {
+	for index, agent := range p.agents {
+		if p.options.Hosts[agent.HostIndex].allowsTier(tier) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 // addDecoyHost gives host a link to the next agent.
 func (p *planner) addDecoyHost(host config.DecoyHost, program *Program) {
-	agentIndex := p.decoyHostCount % len(p.agents)
+	agentIndexes := p.listAgentIndexes(host.Decoys[0].Tier)
+	agentIndex := agentIndexes[p.decoyHostCount%len(agentIndexes)]
 	agent := p.agents[agentIndex]
 	_, host.Address = getLinkAddresses(decoyLinkBase, p.decoyHostCount)
 	host.Interface = fmt.Sprint(config.DecoyInterfacePrefix, p.decoyHostCount)
