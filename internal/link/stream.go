@@ -49,8 +49,6 @@ type stream struct {
 
 	writeMutex sync.Mutex // held during conn.Write; taken before queueMutex
 	writeError error
-	// hasUnsent is true from a tryFlush that the socket did not take until the next flush.
-	hasUnsent bool
 
 	queueMutex     sync.Mutex // never held during I/O
 	queued         *[]byte
@@ -193,18 +191,17 @@ func (s *stream) flush() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.writeCorked(math.MaxInt)
-	s.writeError, s.hasUnsent = cmp.Or(s.writeError, netio.Uncork(s.conn)), false
+	s.writeError = cmp.Or(s.writeError, netio.Uncork(s.conn))
 	return s.writeError
 }
 
 // tryFlush sends what needs no waiting. If it returns false, flush must follow.
 func (s *stream) tryFlush() bool {
-	if !netio.IsWrapped(s.conn) || !s.writeMutex.TryLock() {
+	if !s.writeMutex.TryLock() {
 		return false
 	}
 	defer s.writeMutex.Unlock()
-	s.hasUnsent = s.hasUnsent || !s.writeCorked(netio.CorkCapacity) || s.writeError != nil || !netio.TryUncork(s.conn)
-	return !s.hasUnsent
+	return netio.TryCork(s.conn, netio.CorkCapacity) && s.writeCorked(netio.CorkCapacity) && s.writeError == nil && netio.TryUncork(s.conn)
 }
 
 // writeCorked moves the queued frames to the corked connection, unless they

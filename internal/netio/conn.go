@@ -181,12 +181,6 @@ func Unwrap(conn net.Conn) net.Conn {
 	return removeTLS(conn)
 }
 
-// IsWrapped reports whether conn, or the socket below its TLS layer, is a Conn.
-func IsWrapped(conn net.Conn) bool {
-	_, ok := findConn(conn)
-	return ok
-}
-
 // SetReadHook makes a Read of conn call hook whenever it has used up the bytes
 // that were read ahead. It reports false unless the socket was wrapped.
 func SetReadHook(conn net.Conn, hook func()) bool {
@@ -212,6 +206,20 @@ func Cork(conn net.Conn) {
 	}
 }
 
+// TryCork corks conn only if size bytes can then be written without blocking.
+func TryCork(conn net.Conn, size int) bool {
+	c, ok := findConn(conn)
+	if !ok || size > CorkCapacity || !c.writeMutex.TryLock() {
+		return false
+	}
+	defer c.writeMutex.Unlock()
+	if c.corked != nil {
+		return false
+	}
+	c.corked = corkBuffers.Get().(*[]byte)
+	return true
+}
+
 // Uncork sends what was written since Cork.
 func Uncork(conn net.Conn) error {
 	_, err := uncork(conn, true)
@@ -221,7 +229,7 @@ func Uncork(conn net.Conn) error {
 // TryUncork is Uncork without waiting. If it returns false, conn stays corked
 // with the unsent bytes, and Uncork reports any error.
 func TryUncork(conn net.Conn) bool {
-	isDone, _ := uncork(conn, false)
+	isDone, _ := uncork(conn, false) // An error leaves unsent bytes.
 	return isDone
 }
 

@@ -29,6 +29,9 @@ func TestUncorkSendsWhatTryUncorkLeft(t *testing.T) {
 		_, err := sender.Write(chunk)
 		testenv.RequireNoError(t, err)
 	}
+	if TryCork(sender, 1) {
+		t.Error("TryCork succeeded with unsent bytes")
+	}
 	go func() {
 		defer sender.Close()
 		_ = Uncork(sender) // An error truncates the received bytes.

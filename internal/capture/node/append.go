@@ -22,6 +22,8 @@ type appendSession struct {
 	abort                      context.CancelCauseFunc
 	wakeup                     chan struct{}
 	receivedCount, syncedCount atomic.Uint64
+	// writeMutex is held while writing to conn, and keeps acknowledgements ascending.
+	writeMutex sync.Mutex
 }
 
 func (n *Node) serveAppend(ctx context.Context, conn *transport.Conn, lane record.Lane) error {
@@ -34,6 +36,7 @@ func (n *Node) serveAppend(ctx context.Context, conn *transport.Conn, lane recor
 	receiver.Go(func() { abort(session.receiveBatches(ctx)) })
 	err := session.sendAcks(ctx)
 	abort(err)
+	session.writeMutex.Lock() // It stays locked, so that no acknowledgement follows.
 	conn.SendError(err)
 	receiver.Wait()
 	return err
@@ -74,11 +77,32 @@ func (s *appendSession) completeBatch(ctx context.Context, err error) {
 	if ctx.Err() != nil {
 		return
 	}
-	s.syncedCount.Add(1)
+	// Waking sendAcks pays only if it can combine the acknowledgements of several batches.
+	if s.syncedCount.Add(1) == s.receivedCount.Load() && s.trySendAck() {
+		return
+	}
 	select {
 	case s.wakeup <- struct{}{}:
 	default:
 	}
+}
+
+func (s *appendSession) getAck() transport.Ack {
+	return transport.Ack{SyncedCount: s.syncedCount.Load(), Pressure: s.store.GetPressure()}
+}
+
+func (s *appendSession) trySendAck() bool {
+	if !s.writeMutex.TryLock() {
+		return false
+	}
+	defer s.writeMutex.Unlock()
+	return s.conn.TrySendAck(s.getAck())
+}
+
+func (s *appendSession) sendAck() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.conn.SendAck(s.getAck())
 }
 
 func (s *appendSession) sendAcks(ctx context.Context) error {
@@ -86,7 +110,7 @@ func (s *appendSession) sendAcks(ctx context.Context) error {
 	defer heartbeat.Stop()
 	for due := true; ; {
 		if due {
-			if err := s.conn.SendAck(transport.Ack{SyncedCount: s.syncedCount.Load(), Pressure: s.store.GetPressure()}); err != nil {
+			if err := s.sendAck(); err != nil {
 				return err
 			}
 		}

@@ -160,6 +160,13 @@ func (c *Conn) SendFrame(kind Kind, body []byte) error {
 	return c.Flush()
 }
 
+// TrySendFrame is SendFrame without waiting. A frame that is buffered but not
+// sent needs a Flush, which also reports any error.
+func (c *Conn) TrySendFrame(kind Kind, body []byte) (isBuffered, isSent bool) {
+	isBuffered = netio.TryCork(c.socket, len(body)) && c.WriteFrame(kind, body) == nil
+	return isBuffered, isBuffered && netio.TryUncork(c.socket)
+}
+
 // SendJSON writes value as a KindJSON frame and flushes.
 func (c *Conn) SendJSON(value any) error {
 	body, err := json.Marshal(value)

@@ -76,10 +76,17 @@ type Ack struct {
 	Pressure uint8
 }
 
+func (a Ack) encode() []byte {
+	return append(binary.LittleEndian.AppendUint64(make([]byte, 0, ackSize), a.SyncedCount), a.Pressure)
+}
+
 // SendAck writes ack and flushes.
-func (c *Conn) SendAck(ack Ack) error {
-	body := binary.LittleEndian.AppendUint64(make([]byte, 0, ackSize), ack.SyncedCount)
-	return c.SendFrame(KindAck, append(body, ack.Pressure))
+func (c *Conn) SendAck(ack Ack) error { return c.SendFrame(KindAck, ack.encode()) }
+
+// TrySendAck is SendAck without waiting. If it returns false, SendAck must follow.
+func (c *Conn) TrySendAck(ack Ack) bool {
+	_, isSent := c.TrySendFrame(KindAck, ack.encode())
+	return isSent
 }
 
 // ReadAck returns the next Ack, or an error if the node stays silent.

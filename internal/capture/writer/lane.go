@@ -33,6 +33,7 @@ const (
 
 // lane batches and replicates one class of traffic over its own connections.
 type lane struct {
+	ctx       context.Context
 	writer    *Writer
 	id        record.Lane
 	wakeup    chan struct{}
@@ -45,8 +46,10 @@ type lane struct {
 	// queue holds the batches that are not yet submitted. All but the last are full.
 	queue []*batch
 
-	// The goroutine of run owns the rest.
-	tracker *replica.Tracker[*batch]
+	// stateMutex guards the rest. It is taken before the mutex of a stream.
+	stateMutex sync.Mutex
+	timer      *time.Timer
+	tracker    *replica.Tracker[*batch]
 	// nextFlushTime is the earliest time that flushSpacing allows.
 	nextFlushTime time.Time
 	ring          replica.Ring
@@ -54,8 +57,10 @@ type lane struct {
 	nextIDs       map[[replica.CopyCount]string]record.BatchID
 }
 
-func newLane(writer *Writer, id record.Lane) *lane {
+func newLane(ctx context.Context, writer *Writer, id record.Lane) *lane {
 	l := &lane{
+		ctx:     ctx,
+		timer:   time.NewTimer(0),
 		writer:  writer,
 		id:      id,
 		wakeup:  make(chan struct{}, 1),
@@ -87,37 +92,52 @@ func (l *lane) appendRecord(stream *Stream, entry record.Record, suffix []byte) 
 	return open
 }
 
-func (l *lane) run(ctx context.Context) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
+func (l *lane) run() {
+	for l.ctx.Err() == nil {
 		select {
-		case <-ctx.Done():
-			l.available.Store(false)
-			return
-		case received := <-l.events:
-			l.handleEvent(ctx, received)
+		case <-l.ctx.Done():
 		case <-l.wakeup:
-		case <-timer.C:
+		case <-l.timer.C:
 		}
-		// Queued acknowledgements come first, or their nodes would seem stalled.
-		for range len(l.events) {
-			l.handleEvent(ctx, <-l.events)
-		}
-		if ring := l.nextRing.Swap(nil); ring != nil {
-			l.ring = *ring
-			l.updateLinks(ctx)
-		}
-		now := time.Now()
-		deadline := l.submitBatches(now)
-		if resend := l.tracker.Advance(now); !resend.IsZero() && (deadline.IsZero() || resend.Before(deadline)) {
-			deadline = resend
-		}
-		if deadline.IsZero() {
-			timer.Stop()
-		} else {
-			timer.Reset(deadline.Sub(now))
-		}
+		l.stateMutex.Lock()
+		l.advanceLocked()
+		l.stateMutex.Unlock()
+	}
+}
+
+// tryAdvance handles the queued events in the caller's goroutine, which saves a
+// thread wakeup. If the lane is busy, it leaves them to run.
+func (l *lane) tryAdvance() {
+	if !l.stateMutex.TryLock() {
+		signal(l.wakeup)
+		return
+	}
+	defer l.stateMutex.Unlock()
+	l.advanceLocked()
+}
+
+func (l *lane) advanceLocked() {
+	if l.ctx.Err() != nil {
+		l.available.Store(false)
+		return
+	}
+	// Queued acknowledgements come first, or their nodes would seem stalled.
+	for range len(l.events) {
+		l.handleEvent(l.ctx, <-l.events)
+	}
+	if ring := l.nextRing.Swap(nil); ring != nil {
+		l.ring = *ring
+		l.updateLinks(l.ctx)
+	}
+	now := time.Now()
+	deadline := l.submitBatches(now)
+	if resend := l.tracker.Advance(now); !resend.IsZero() && (deadline.IsZero() || resend.Before(deadline)) {
+		deadline = resend
+	}
+	if deadline.IsZero() {
+		l.timer.Stop()
+	} else {
+		l.timer.Reset(deadline.Sub(now))
 	}
 }
 

@@ -22,7 +22,7 @@ type link struct {
 	node   config.Node
 	cancel context.CancelFunc
 
-	// The lane's goroutine owns the rest.
+	// The lane's stateMutex guards the rest.
 	connection *connection
 	// failed is true from an error until the next connection.
 	failed   bool
@@ -41,10 +41,13 @@ type linkEvent struct {
 // connection is the send queue of one socket. The tracker bounds it, because
 // it stops sending to a stalled node unless the batch cannot complete without it.
 type connection struct {
+	conn   *transport.Conn
 	abort  context.CancelCauseFunc
 	wakeup chan struct{}
 	mutex  sync.Mutex
 	queue  []*batch
+	// isBacklogged is true while sendBatches, and not enqueue, writes to conn.
+	isBacklogged bool
 }
 
 func (l *lane) startLink(ctx context.Context, node config.Node) *link {
@@ -72,8 +75,8 @@ func (k *link) serveConnection(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close()
-	current := &connection{abort: abort, wakeup: make(chan struct{}, 1)}
-	k.lane.writer.goroutines.Go(func() { abort(current.sendBatches(ctx, conn)) })
+	current := &connection{conn: conn, abort: abort, wakeup: make(chan struct{}, 1)}
+	k.lane.writer.goroutines.Go(func() { abort(current.sendBatches(ctx)) })
 	for ; err == nil; ack, err = conn.ReadAck() {
 		k.report(ctx, linkEvent{link: k, connection: current, ack: ack})
 	}
@@ -87,19 +90,29 @@ func (k *link) report(ctx context.Context, reported linkEvent) {
 	}
 	select {
 	case k.lane.events <- reported:
+		k.lane.tryAdvance()
 	case <-ctx.Done():
 	}
 }
 
+// enqueue sends a batch at once if the socket has room, and never blocks.
 func (c *connection) enqueue(queued *batch) {
-	queued.referenceCount.Add(1)
 	c.mutex.Lock()
-	c.queue = append(c.queue, queued)
-	c.mutex.Unlock()
-	signal(c.wakeup)
+	defer c.mutex.Unlock()
+	var isBuffered, isSent bool
+	if !c.isBacklogged {
+		isBuffered, isSent = c.conn.TrySendFrame(transport.KindBatch, queued.data)
+	}
+	if !isBuffered {
+		queued.referenceCount.Add(1)
+		c.queue = append(c.queue, queued)
+	}
+	if c.isBacklogged = !isSent; c.isBacklogged {
+		signal(c.wakeup)
+	}
 }
 
-func (c *connection) sendBatches(ctx context.Context, conn *transport.Conn) error {
+func (c *connection) sendBatches(ctx context.Context) error {
 	var batches []*batch
 	for {
 		select {
@@ -108,17 +121,20 @@ func (c *connection) sendBatches(ctx context.Context, conn *transport.Conn) erro
 			return ctx.Err()
 		}
 		c.mutex.Lock()
-		batches, c.queue = c.queue, batches[:0]
+		batches, c.queue, c.isBacklogged = c.queue, batches[:0], true
 		c.mutex.Unlock()
 		for _, sent := range batches {
-			if err := conn.WriteFrame(transport.KindBatch, sent.data); err != nil {
+			if err := c.conn.WriteFrame(transport.KindBatch, sent.data); err != nil {
 				return err
 			}
 			sent.release()
 		}
 		clear(batches)
-		if err := conn.Flush(); err != nil {
+		if err := c.conn.Flush(); err != nil {
 			return err
 		}
+		c.mutex.Lock()
+		c.isBacklogged = len(c.queue) > 0
+		c.mutex.Unlock()
 	}
 }

@@ -71,11 +71,11 @@ func New(options Options) *Writer {
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &Writer{name: options.Name, tls: options.TLS, done: ctx.Done(), cancel: cancel}
 	for id := range record.LaneCount {
-		w.lanes[id] = newLane(w, id)
+		w.lanes[id] = newLane(ctx, w, id)
 	}
 	w.SetNodes(options.Nodes)
 	for _, lane := range w.lanes {
-		w.goroutines.Go(func() { lane.run(ctx) })
+		w.goroutines.Go(lane.run)
 	}
 	return w
 }
