@@ -35,8 +35,8 @@ type channel struct {
 	mutex              sync.Mutex
 	readable, writable sync.Cond
 	// err is reported at once to writers, and after the queued frames to the reader.
-	err                        error
-	hasSentEnd, hasReceivedEnd bool
+	err                                   error
+	hasSentEnd, hasReceivedEnd, isRefused bool
 
 	sendSequence uint32
 	credit       int
@@ -86,7 +86,7 @@ func (c *channel) enqueueLocked(frame Frame) {
 			c.setErrorLocked(errReset)
 			return
 		}
-		c.hasReceivedEnd = c.hasReceivedEnd || frame.Type == frameEnd
+		c.hasReceivedEnd, c.isRefused = c.hasReceivedEnd || frame.Type == frameEnd, c.isRefused || frame.Type == frameRefuse && c.receiveSequence == 1
 		c.queue = append(c.queue, frame)
 	}
 	c.readable.Signal()
@@ -162,11 +162,17 @@ func (c *channel) tryWriteLocked(message protocol.Message) bool {
 func (c *channel) writeFrame(frameType FrameType, payload []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.err == nil && frameType != frameHeartbeat {
-		c.hasSentEnd = c.hasSentEnd || frameType == frameEnd
-		c.queuePayloadLocked(frameType, payload).wakeSender()
+	if c.err != nil || frameType == frameHeartbeat {
+		return c.err
 	}
-	return c.err
+	c.hasSentEnd, c.isRefused = c.hasSentEnd || frameType == frameEnd, c.isRefused || frameType == frameRefuse && c.sendSequence == 0
+	// An attacker waits only for the end frame with which a decoy closes first.
+	if used := c.queuePayloadLocked(frameType, payload); frameType == frameEnd && (c.multiplexer.serveChannel == nil || c.hasReceivedEnd) {
+		used.deferFlush()
+	} else {
+		used.wakeSender()
+	}
+	return nil
 }
 
 func (c *channel) postFrame(frameType FrameType) { _ = c.writeFrame(frameType, nil) }
@@ -189,7 +195,8 @@ func (c *channel) queueLocked(frameType FrameType, size int, appendPayload func(
 	return &c.multiplexer.lanes[index]
 }
 
-// Close resets the channel, unless end frames have passed in both directions.
+// Close resets the channel, unless it was refused or end frames have passed in
+// both directions.
 func (c *channel) Close() error {
 	c.setClosed(net.ErrClosed)
 	return nil
@@ -202,7 +209,7 @@ func (c *channel) setClosed(cause error) {
 }
 
 func (c *channel) closeLocked(cause error) {
-	if c.err == nil && (!c.hasSentEnd || !c.hasReceivedEnd) {
+	if c.err == nil && !c.isRefused && (!c.hasSentEnd || !c.hasReceivedEnd) {
 		c.queuePayloadLocked(frameReset, nil).wakeSender()
 	}
 	c.queue, c.readIndex = nil, 0

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"decoysplice/internal/netio"
 )
@@ -23,6 +24,8 @@ const (
 	minBulkSize = 8 << 10
 	// laneQueueLimit ends an incarnation whose peer accepts legs and does not read.
 	laneQueueLimit = 512 << 20
+	// deferredFlushDelay is how long a frame that nobody awaits may wait for another.
+	deferredFlushDelay = 15 * time.Millisecond
 )
 
 // prefixSize covers the channel id and the sequence number that start the
@@ -48,6 +51,9 @@ type lane struct {
 	stream  atomic.Pointer[stream]
 	wakeup  chan struct{}
 	control *Control
+	// flushTimer is not nil while a deferred frame may be queued.
+	flushTimer *time.Timer
+	timerMutex sync.Mutex
 }
 
 func newMultiplexer(control *Control, serveChannel func(*channel)) *multiplexer {
@@ -102,6 +108,7 @@ func (l *lane) sendFrames(ctx context.Context, collectsFrames bool) (err error) 
 		case <-l.wakeup:
 		default:
 		}
+		l.cancelDeferredFlush()
 		err = l.stream.Load().flush()
 	}
 	return err
@@ -114,6 +121,25 @@ func (l *lane) queueFrame(frameType FrameType, id uint64, sequence uint32, appen
 	})
 	if queuedSize > laneQueueLimit {
 		l.control.cancel(fmt.Errorf("unsent link frames exceed %d bytes", laneQueueLimit))
+	}
+}
+
+// deferFlush lets the queued frames share a packet with a later one.
+func (l *lane) deferFlush() {
+	l.timerMutex.Lock()
+	defer l.timerMutex.Unlock()
+	if l.flushTimer == nil {
+		l.flushTimer = time.AfterFunc(deferredFlushDelay, l.wakeSender)
+	}
+}
+
+// cancelDeferredFlush must be followed by a flush.
+func (l *lane) cancelDeferredFlush() {
+	l.timerMutex.Lock()
+	defer l.timerMutex.Unlock()
+	if l.flushTimer != nil {
+		l.flushTimer.Stop()
+		l.flushTimer = nil
 	}
 }
 
