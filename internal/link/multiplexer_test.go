@@ -94,3 +94,16 @@ func FuzzReceiveFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestClosingSendsNoPacketOfItsOwn(t *testing.T) {
+	ended, refused := newUnconnectedChannel(t), newUnconnectedChannel(t)
+	refused.receiveFrame(0, Frame{Type: frameRefuse})
+	if refused.Close(); refused.sendSequence != 0 {
+		t.Error("a refused channel sent a reset")
+	}
+	l := &ended.multiplexer.lanes[interactiveLane]
+	if ended.postFrame(frameEnd); l.flushTimer == nil {
+		t.Error("the end frame was not deferred")
+	}
+	<-l.wakeup // It is sent although no other frame follows.
+}

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -14,7 +15,7 @@ import (
 func newStoppedWriter() *Writer {
 	w := &Writer{}
 	for id := range record.LaneCount {
-		w.lanes[id] = newLane(w, id)
+		w.lanes[id] = newLane(context.Background(), w, id)
 	}
 	return w
 }
