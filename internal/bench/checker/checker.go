@@ -83,6 +83,7 @@ func Check(evidence *Evidence, clockTolerance time.Duration) (*Report, error) {
 func (c *checker) addHostTotals(host *HostEvidence) {
 	report := c.report
 	report.Load.Measured.Add(host.Volume)
+	report.Resources = append(report.Resources, computeTrends(host.Resources)...)
 	for role, seconds := range host.CPUSeconds {
 		report.CPUSeconds[role] += seconds
 	}

@@ -39,6 +39,7 @@ type Report struct {
 	CPUSeconds     map[string]float64      `json:"cpu_s"`
 	Faults         []FaultReport           `json:"faults,omitempty"`
 	BetweenFaults  *Impact                 `json:"between_faults,omitempty"`
+	Resources      []ResourceTrend         `json:"resources,omitempty"`
 	// FailureCounts covers the whole run, faulted and unsampled sessions included.
 	FailureCounts map[string]int  `json:"failure_counts"`
 	Timing        []timing.Result `json:"timing,omitempty"`

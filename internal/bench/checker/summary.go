@@ -18,6 +18,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	r.writeDelays(table)
 	r.writeTiming(table)
 	r.writeFaults(table)
+	r.writeResources(table)
 	r.Misses.writeGroups(table, "Missed handoffs")
 	r.Flags.writeGroups(table, "Flagged sessions")
 	r.Fingerprints.writeGroups(table, "Fingerprints")
@@ -74,6 +75,15 @@ func (r *Report) writeFaults(table io.Writer) {
 			fault.SessionCount, fault.FailedSessionCount, fault.PendingHandoffCount, strings.TrimSpace(formatImpact(&fault.OtherSessions)+" "+fault.Note))
 	}
 	fmt.Fprintf(table, "  between faults\t\t\t\t\t%s\n", formatImpact(r.BetweenFaults))
+}
+
+func (r *Report) writeResources(table io.Writer) {
+	if len(r.Resources) > 0 {
+		fmt.Fprintln(table, "\nResource\tmedian of each third\tmax\tgrows")
+	}
+	for _, trend := range r.Resources {
+		fmt.Fprintf(table, "  %s\t%.0f\t%.0f\t%t\n", trend.Name, trend.Medians, trend.Maximum, trend.IsGrowing)
+	}
 }
 
 func (r *Report) writeTotals(table io.Writer) {

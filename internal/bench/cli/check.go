@@ -24,7 +24,8 @@ func addCheckFlags(command *cobra.Command) *checkFlags {
 	return c
 }
 
-// checkRun reports on the evidence below root. It fails if a promise was broken.
+// checkRun reports on the evidence below root. It fails if a promise was broken
+// or a resource grows.
 func (c *checkFlags) checkRun(root string, output io.Writer) error {
 	evidence, err := checker.LoadEvidence(root)
 	if err == nil && c.faultsPath != "" {
@@ -42,6 +43,9 @@ func (c *checkFlags) checkRun(root string, output io.Writer) error {
 	}
 	if err == nil && report.PromiseViolationCount > 0 {
 		err = fmt.Errorf("%d promise violations, of which %d are false handoffs", report.PromiseViolationCount, report.FalseHandoffCount)
+	}
+	if names := report.ListGrowingResources(); err == nil && len(names) > 0 {
+		err = fmt.Errorf("the resources %q grow", names)
 	}
 	return err
 }

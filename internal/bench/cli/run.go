@@ -20,6 +20,7 @@ func newRunCommand() *cobra.Command {
 	prepare, check := addPrepareFlags(command), addCheckFlags(command)
 	addBinaryFlag(command, &host.Binary)
 	command.Flags().StringVar(&host.Directory, "keep", "", "run in this new directory and keep it, with logs and evidence")
+	command.Flags().DurationVar(&host.ResourceInterval, "resource-interval", 0, "sample each node's resources at this interval, and fail if one grows")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if host.Directory == "" {
 			if host.Directory, err = os.MkdirTemp("", "decoybench-"); err != nil {

@@ -98,11 +98,19 @@ type Host struct {
 	// CPUSeconds is the CPU time of the measured window by role.
 	CPUSeconds map[string]float64 `json:"cpu_s"`
 	Faults     []Fault            `json:"faults"`
+	// Resources is in the order of time.
+	Resources []ResourceSample `json:"resources,omitempty"`
 	// Escapes holds the packets that arrived in the lab's internet namespace.
 	Escapes PacketFindings `json:"escapes"`
 	// HeaderChanges holds the TCP segments to attackers whose IP or TCP header
 	// disagreed with earlier segments of their connection.
 	HeaderChanges PacketFindings `json:"header_changes"`
+}
+
+// ResourceSample is the resource use of one node at one time.
+type ResourceSample struct {
+	Node   string             `json:"node"`
+	Values map[string]float64 `json:"values"`
 }
 
 // PacketFindings is the result of a packet observer.

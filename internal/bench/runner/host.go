@@ -49,6 +49,8 @@ type HostOptions struct {
 	// DataDirectory, unless empty, holds the nodes' data, so that a disk fault
 	// there leaves the evidence in Directory intact.
 	DataDirectory string
+	// ResourceInterval, unless 0, is the time between two samples of resource use.
+	ResourceInterval time.Duration
 }
 
 // observations is what RunHost leaves for ReduceHost.
@@ -74,7 +76,7 @@ type hostRun struct {
 	escalationCount atomic.Int64
 	meter           cputime.Meter
 
-	mutex    sync.Mutex // guards the Faults and Disks of observed
+	mutex    sync.Mutex // guards the Faults, Resources and Disks of observed
 	observed observations
 }
 
@@ -130,6 +132,7 @@ func (r *hostRun) runWorkload(ctx context.Context) error {
 	defer cancel()
 	group.Go(func() error { return r.runAt(groupCtx, window.Start, r.sampleCPU) })
 	group.Go(func() error { return r.runAt(groupCtx, window.End, r.sampleCPU) })
+	group.Go(func() error { return r.sampleResources(groupCtx) })
 	r.scheduleFaults(groupCtx, runCtx, group)
 	r.reportProgress(runCtx)
 	if err := errors.Join(group.Wait(), stopChildren(r.workers)); err != nil {
