@@ -7,13 +7,14 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/link"
 )
 
 const (
 	// attemptLimit is the number of decoys that one Open tries.
 	attemptLimit = 4
-	// hedgeDelay is the time after which an unanswered attempt gets a
+	// hedgeDelay is the longest time after which an unanswered attempt gets a
 	// competitor. It doubles for each further one.
 	hedgeDelay = 100 * time.Millisecond
 )
@@ -43,7 +44,7 @@ func (p *Pool) Open(ctx context.Context, request Request) (*Lease, error) {
 		}
 		if latest != nil {
 			request.Exclude = append(request.Exclude, latest.target.Name)
-			hedge = time.After(hedgeDelay << pendingCount)
+			hedge = time.After(latest.target.getHedgeDelay(request.Binding.Protocol) << pendingCount)
 			startedCount++
 			pendingCount++
 		}
@@ -64,6 +65,15 @@ func (p *Pool) Open(ctx context.Context, request Request) (*Lease, error) {
 			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+// getHedgeDelay is fixed for a cheap decoy, because in a small pool an early
+// competitor would be a second connection to one of the session's voters.
+func (m *member) getHedgeDelay(protocolName string) time.Duration {
+	if m.Tier == decoy.Cheap {
+		return hedgeDelay
+	}
+	return m.host.opens.computeDelay(protocolName)
 }
 
 // startAttempt returns nil if no decoy is left to try. The attempt outlives
@@ -89,6 +99,9 @@ func (p *Pool) startAttempt(request Request, results chan<- *attempt, returned <
 		})
 		detector.observeResponse()
 		p.markFinished(started)
+		if started.err == nil && target.Tier == decoy.Full {
+			target.host.opens.addSample(request.Binding.Protocol, time.Since(openTime))
+		}
 		if started.err != nil {
 			forget()
 		} else {

@@ -58,6 +58,8 @@ type Lease struct {
 	detector  *silenceDetector
 	// forget removes the lease from Pool.placements, once.
 	forget func()
+	// requestIndex orders the leases of a host by their latest request.
+	requestIndex atomic.Uint64
 }
 
 // Read returns the decoy's next message.
@@ -71,13 +73,13 @@ func (l *Lease) Read() (protocol.Message, error) {
 
 // Write sends messages to the decoy.
 func (l *Lease) Write(messages ...protocol.Message) error {
-	l.detector.observeRequest()
+	l.observeRequest()
 	return l.Leg.Write(messages...)
 }
 
 // TryWrite sends message unless that would block, and reports whether it did.
 func (l *Lease) TryWrite(message protocol.Message) bool {
-	l.detector.observeRequest()
+	l.observeRequest()
 	return l.Leg.TryWrite(message)
 }
 
@@ -186,25 +188,6 @@ func (p *Pool) HasRetained(binding protocol.Binding) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(p.listCandidatesLocked(Request{Binding: binding, Returning: true})) > 0
-}
-
-// Ready reports whether every decoy that is not drained has an available decoy
-// of the same tier, persona and protocols.
-func (p *Pool) Ready() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	available := map[class]bool{}
-	for _, candidate := range p.members {
-		for _, key := range listClasses(candidate.host.DecoyHost, candidate.Decoy) {
-			available[key] = available[key] || candidate.available && candidate.host.agent.isInSubset
-		}
-	}
-	for _, isAvailable := range available {
-		if !isAvailable {
-			return false
-		}
-	}
-	return len(available) > 0
 }
 
 // IsConnected reports whether any agent has an available decoy.

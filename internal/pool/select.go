@@ -18,6 +18,7 @@ type host struct {
 	// overdueCount counts the opens that have been unanswered for hedgeDelay.
 	overdueCount int
 	slowness     slowness
+	opens        hedgeEstimator
 }
 
 // member is one decoy of the pool.

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -10,12 +11,12 @@ import (
 )
 
 const (
-	// probeDelay is how long a host may send nothing after a request before it
-	// is probed. It is also the minimum time between two probes of a host.
+	// probeDelay is the minimum time for which a host may send nothing after a
+	// request before it is probed, and the minimum time between two probes.
 	probeDelay = 15 * time.Millisecond
 	// A probe times out after twice the peak latency of earlier probes, within
 	// these bounds, so that a host that is merely slow is rarely suspect.
-	minimumProbeTimeout, maximumProbeTimeout = 25 * time.Millisecond, time.Second
+	minimumProbeTimeout, maximumProbeTimeout = 10 * time.Millisecond, time.Second
 	peakHalfLife                             = 5 * time.Second
 	// notificationInterval spaces the notifications of a suspect host's leases,
 	// so that their sessions do not all start a replay at once.
@@ -35,7 +36,7 @@ type silenceDetector struct {
 	responseCount atomic.Uint64
 	// isChecking is set while checkSilence is scheduled or running.
 	isChecking, isSuspect atomic.Bool
-	// latency is used only by checkSilence.
+	// latency is used only while isChecking is set.
 	latency latencyPeak
 
 	mutex    sync.Mutex
@@ -59,8 +60,18 @@ func (p *latencyPeak) addSample(now time.Time, latency time.Duration) {
 	}
 }
 
+// computeProbeDelay spares a distant host a probe for each ordinary request.
+func (p *latencyPeak) computeProbeDelay(now time.Time) time.Duration {
+	return min(max(3*p.getValue(now)/2, probeDelay), 4*probeDelay)
+}
+
 func (p *latencyPeak) computeTimeout(now time.Time) time.Duration {
 	return min(max(2*p.getValue(now), minimumProbeTimeout), maximumProbeTimeout)
+}
+
+func (l *Lease) observeRequest() {
+	l.requestIndex.Store(l.detector.responseCount.Load() + 1)
+	l.detector.observeRequest()
 }
 
 func (d *silenceDetector) observeRequest() {
@@ -78,7 +89,7 @@ func (d *silenceDetector) scheduleCheck() {
 		return
 	}
 	responseCount := d.responseCount.Load()
-	time.AfterFunc(probeDelay, func() {
+	time.AfterFunc(d.latency.computeProbeDelay(time.Now()), func() {
 		d.checkSilence(responseCount)
 		d.isChecking.Store(false)
 		d.scheduleCheck()
@@ -148,8 +159,16 @@ func (d *silenceDetector) removeWatcher(lease *Lease) {
 	delete(d.watchers, lease)
 }
 
+// listWatchers starts with the most recently active leases, whose sessions are
+// the most likely to escalate next.
 func (d *silenceDetector) listWatchers() []func() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return slices.Collect(maps.Values(d.watchers))
+	var callbacks []func()
+	for _, lease := range slices.SortedFunc(maps.Keys(d.watchers), func(a, b *Lease) int {
+		return cmp.Compare(b.requestIndex.Load(), a.requestIndex.Load())
+	}) {
+		callbacks = append(callbacks, d.watchers[lease])
+	}
+	return callbacks
 }

@@ -36,8 +36,9 @@ func TestSilenceDetector(t *testing.T) {
 		expectedProbeCount, expectedSuspicionCount int64
 	}{
 		"prompt replies need no probe":     {probeDelay / 2, 0, 0, 0},
+		"a distant host is rarely probed":  {probeDelay * 4 / 3, probeDelay * 4 / 3, 2, 0},
 		"a slow command is not silence":    {time.Second, time.Millisecond, requestCount, 0},
-		"a reply overrides a late probe":   {probeDelay + time.Millisecond, 3 * minimumProbeTimeout / 2, requestCount, 0},
+		"a reply overrides a late probe":   {probeDelay + time.Millisecond, 3 * minimumProbeTimeout / 2, 2, 0},
 		"each outage notifies every lease": {3 * time.Second, 2 * time.Second, requestCount, requestCount * leaseCount},
 		"a slow host is suspect once, for few leases": {
 			100 * time.Millisecond, minimumProbeTimeout + 5*notificationInterval/2, requestCount, 3,
@@ -60,4 +61,17 @@ func TestSilenceDetector(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLatestRequesterIsNotifiedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, notified := newCountingDetector(2*time.Second, 100), make(chan int64, 2)
+		active := &Lease{detector: &d.silenceDetector}
+		d.addWatcher(active, func() { notified <- d.suspicionCount.Load() })
+		active.observeRequest()
+		if earlierCount := <-notified; earlierCount != 0 {
+			t.Errorf("%d idle leases were notified first, expected 0", earlierCount)
+		}
+		time.Sleep(time.Minute)
+	})
 }

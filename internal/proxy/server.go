@@ -36,20 +36,12 @@ type server struct {
 	startTime  time.Time
 	started    atomic.Bool
 	settings   atomic.Pointer[settings]
+	// waitingCount counts the connections in waitUntilServing.
+	waitingCount atomic.Int64
 	// relays maps the ID of each session that is past its handshake to its *relay.
 	relays sync.Map
 	// connections has each attached *connection as a key.
 	connections sync.Map
-}
-
-// isReady reports whether the proxy accepts new sessions. It waits for all
-// pools only at start-up, so that an outage of one pool does not stop the others.
-func (s *server) isReady() bool {
-	const decoyTimeout = time.Minute
-	if !s.started.Load() && (s.decoys.Ready() || time.Since(s.startTime) > decoyTimeout) {
-		s.started.Store(true)
-	}
-	return s.started.Load() && s.decoys.IsConnected() && s.capture.Available()
 }
 
 // serve accepts connections until ctx ends, and then ends their sessions.

@@ -58,3 +58,12 @@ func TestRefusedFirstPrimaryIsRetriedUntilTimeout(t *testing.T) {
 	h.machine.HandleLegClosed(h.now, 1, errDecoyCrashed)
 	h.expectEffects("close 1", "finish no decoy: crash")
 }
+
+func TestSessionWithoutPrimaryRetriesAtABoundedInterval(t *testing.T) {
+	h := newHarness(t, Options{})
+	for id := range LegID(15) {
+		h.machine.HandleLegClosed(h.now, id, errDecoyCrashed)
+		h.advanceClock(failoverRetryLimit)
+		h.expectEffects(fmt.Sprint("close ", id), fmt.Sprintf("open %d cheap", id+1))
+	}
+}

@@ -11,6 +11,9 @@ import (
 const (
 	// failoverTimeout bounds the replay that replaces a failed primary.
 	failoverTimeout = time.Minute
+	// failoverRetryLimit bounds the backoff of a recently active session that has
+	// no primary.
+	failoverRetryLimit = 320 * time.Millisecond
 	// peerDivergenceLimit is the number of followers in the primary's tier that
 	// may diverge before the transcript counts as irreproducible.
 	peerDivergenceLimit = 4
@@ -19,8 +22,8 @@ const (
 	failureLimit   = 5
 	stableDuration = time.Second
 	// attachTimeout bounds the attempts to open the first primary. It covers the
-	// reconnection of a proxy to its agents.
-	attachTimeout = 3 * time.Second
+	// restart of an agent, and is about as long as a client waits.
+	attachTimeout = 10 * time.Second
 )
 
 // failoverState tracks the followers in the primary's tier, voters included.
@@ -104,6 +107,7 @@ func (m *Machine) advanceFailover() {
 			return
 		}
 	}
+	m.failover.retry.nextTime = min(m.failover.retry.nextTime, m.now+max(failoverRetryLimit, (m.now-m.inputs.activityTime)/16))
 	switch {
 	case m.isDue(m.failover.deadline):
 		m.beginClose(m.failover.cause)

@@ -101,6 +101,7 @@ func TestHungPrimaryOnLiveHostIsReplaced(t *testing.T) {
 	c := startCluster(t, "smtp", lab.Options{})
 	session := c.startSession(sender)
 	for c.findSession(session).getOwner().Decoy == cleanDecoy {
+		session.Close()
 		session = c.startSession(sender)
 	}
 	for _, name := range []string{"smtp-2", "smtp-3"} {

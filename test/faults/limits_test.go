@@ -95,7 +95,13 @@ func TestNoConnectionIsServedWithOneCaptureNode(t *testing.T) {
 			t.Fatalf("a new connection received %q and the error %v, expected no byte", refused.received, err)
 		}
 	}
+	waiting, _ := c.connectClient(time.Second)
 	testenv.RequireNoError(t, errors.Join(c.Restart("capture-1"), live.readReply(trigger)))
+	if waiting == nil {
+		t.Fatal("a connection was not established during the outage")
+	}
+	_, err := waiting.readLine(replyTimeout)
+	testenv.RequireNoError(t, err)
 	testenv.WaitUntil(t, "a new connection is served", func() bool { return c.probeService(time.Second) })
 	c.checkHistories(live)
 }

@@ -1,6 +1,8 @@
 package faults_test
 
 import (
+	"errors"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -9,6 +11,7 @@ import (
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
 	"decoysplice/internal/testenv"
 )
 
@@ -39,10 +42,6 @@ func TestClusterRestartsAfterEveryNodeIsKilled(t *testing.T) {
 		for _, node := range c.nodes {
 			testenv.RequireNoError(t, c.Restart(node.Name))
 		}
-		testenv.WaitUntil(t, "the decoy without a giveaway is available", func() bool {
-			_, isAvailable := c.getLoads()[cleanDecoy]
-			return isAvailable
-		})
 		c.waitForService()
 		clients = append(clients, c.startSession(sender, risky, trigger, recipient))
 		t.Logf("a vote and a handoff completed %s after the restart", time.Since(start).Round(time.Millisecond))
@@ -91,4 +90,24 @@ func TestOverloadShedsFollowersAndThenConnections(t *testing.T) {
 		next, err := c.connectClient(replyTimeout)
 		return err == nil && strings.HasPrefix(next.received, "220 ")
 	})
+}
+
+func TestRestartedProxyWaitsForTheDecoysOfAVote(t *testing.T) {
+	t.Parallel()
+	const anchor = "startTimeout = 5 * time.Second"
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/readiness.go", Old: anchor, New: anchor + " * 100"})
+	c := startCluster(t, "smtp", lab.Options{ProxyCount: 1, Binary: binary})
+	hostName := c.findHost(cleanDecoy).Name
+	testenv.RequireNoError(t, errors.Join(c.Kill(hostName), c.Kill("proxy-1"), c.Restart("proxy-1")))
+	var waiting *client
+	testenv.WaitUntil(t, "a connection waits for its greeting", func() bool {
+		var err error
+		if waiting, err = c.connectClient(time.Second); err == nil {
+			t.Fatalf("a connection was served without %s", cleanDecoy)
+		}
+		return waiting != nil && os.IsTimeout(err)
+	})
+	testenv.RequireNoError(t, c.Restart(hostName))
+	_, err := waiting.readLine(replyTimeout)
+	testenv.RequireNoError(t, errors.Join(err, waiting.runExchanges(sender, risky)))
 }

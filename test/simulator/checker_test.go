@@ -209,7 +209,7 @@ func (c *checker) isReproducible() bool {
 
 // mayEndEarly lists the documented limits of failover.
 func (c *checker) mayEndEarly() bool {
-	const attachTimeout, closeTimeout = 3 * time.Second, 10 * time.Second
+	const attachTimeout, closeTimeout = 10 * time.Second, 10 * time.Second
 	if c.profile != recoverable {
 		return c.profile == arbitrary
 	}

@@ -148,7 +148,7 @@ func (w *world) injectFault() {
 		w.attacker.resetConnection()
 	case index == 14 && w.checker.owner != nil:
 		name = "hung primary"
-		w.checker.owner.instance.discardOutput(duration)
+		w.checker.owner.instance.discardOutput(3 * duration)
 	case index >= 12:
 		name, target = "false suspicion", w.decoys[w.IntN(fullCount)]
 		target.scheduleSuspicion(suspicionTimeout + duration)
