@@ -155,7 +155,12 @@ func (c *leasedConn) GetLeg() (*link.Leg, context.Context) {
 	return leg, c.lease.ctx
 }
 
-func (c *leasedConn) Claim() { c.ledger.claimLease(c.lease) }
+func (c *leasedConn) Claim() {
+	c.ledger.claimLease(c.lease)
+	if leg, ok := c.conn.(*link.Leg); ok {
+		leg.Claim() // raises the slot's CPU priority
+	}
+}
 
 func (c *leasedConn) Retain() { c.ledger.retainSlot(c.lease) }
 

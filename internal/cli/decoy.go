@@ -45,6 +45,7 @@ func runDecoyHost(command *cobra.Command, configPath, name string) error {
 		return fmt.Errorf("decoy host %q is external and runs no decoysplice process", name)
 	}
 	defer reserveHeapHeadroom()()
+	relaxTimers()
 	server, err := host.New(deployment, settings)
 	if err != nil {
 		return err

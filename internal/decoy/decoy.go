@@ -39,3 +39,9 @@ type Slot interface {
 	// Close ends the slot's sessions and destroys its state.
 	Close() error
 }
+
+// PrioritizedSlot is a Slot that can yield the CPU to slots whose attacker waits.
+type PrioritizedSlot interface {
+	// SetSpeculative is safe for concurrent use. A new slot is not speculative.
+	SetSpeculative(isSpeculative bool)
+}

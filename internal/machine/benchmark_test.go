@@ -1,11 +1,15 @@
 package machine
 
 import (
+	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/testenv"
 )
 
@@ -112,4 +116,36 @@ func BenchmarkUpload(b *testing.B) {
 	for b.Loop() {
 		client.uploadFile("/tmp/upload", content)
 	}
+}
+
+// BenchmarkExecUnderLoad runs commands while three slots per core replay others.
+// It also reports how late this process wakes from a sleep.
+func BenchmarkExecUnderLoad(b *testing.B) {
+	machine, binding := startMachine(b, Options{}), newBinding("ssh", "root")
+	var replays sync.WaitGroup
+	var isDone atomic.Bool
+	for range 3 * runtime.NumCPU() {
+		slot := acquireSlot(b, machine, binding)
+		slot.(decoy.PrioritizedSlot).SetSpeculative(true)
+		replay := openShell(b, slot, binding)
+		replays.Go(func() {
+			for !isDone.Load() {
+				replay.runCommand("ps aux | grep -c bash")
+			}
+		})
+	}
+	client := logIn(b, machine, "root")
+	client.runCommand("sleep 1")
+	var wakeDelay time.Duration
+	for b.Loop() {
+		client.runCommand("uname -a")
+		b.StopTimer()
+		wakeTime := time.Now().Add(2 * time.Millisecond)
+		time.Sleep(time.Until(wakeTime))
+		wakeDelay += time.Since(wakeTime)
+		b.StartTimer()
+	}
+	isDone.Store(true)
+	replays.Wait()
+	b.ReportMetric(float64(wakeDelay)/float64(b.N), "wake-ns/op")
 }

@@ -23,8 +23,9 @@ type lazyShellSlot struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 
-	mutex sync.Mutex
-	slot  decoy.Slot
+	mutex         sync.Mutex
+	slot          decoy.Slot
+	isSpeculative bool
 }
 
 func newLazyShellSlot(acquire func(context.Context) (decoy.Slot, error)) *lazyShellSlot {
@@ -36,9 +37,24 @@ func (s *lazyShellSlot) ensureSlot() (_ decoy.Slot, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err = s.ctx.Err(); err == nil && s.slot == nil {
-		s.slot, err = s.acquire(s.ctx)
+		if s.slot, err = s.acquire(s.ctx); s.isSpeculative {
+			s.applyPriorityLocked()
+		}
 	}
 	return s.slot, err
+}
+
+func (s *lazyShellSlot) SetSpeculative(isSpeculative bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isSpeculative = isSpeculative
+	s.applyPriorityLocked()
+}
+
+func (s *lazyShellSlot) applyPriorityLocked() {
+	if slot, ok := s.slot.(decoy.PrioritizedSlot); ok {
+		slot.SetSpeculative(s.isSpeculative)
+	}
 }
 
 func (s *lazyShellSlot) Open(_ context.Context, binding protocol.Binding) (protocol.Conn, error) {

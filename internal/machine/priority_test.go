@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/sandbox"
 	"decoysplice/internal/testenv"
 )
@@ -35,4 +36,20 @@ func TestRefilledSlotHasNormalScheduling(t *testing.T) {
 			}, nil))
 		})
 	}
+}
+
+func TestClaimRestoresTheTimeSliceOfRunningPrograms(t *testing.T) {
+	own, err := unix.SchedGetAttr(0, 0)
+	testenv.RequireNoError(t, err)
+	testenv.Require(t, own.Runtime != 0, "the test needs Linux 6.12")
+	binding := newBinding("ssh", "admin")
+	slot := acquireSlot(t, startMachine(t, Options{}), binding)
+	slot.(decoy.PrioritizedSlot).SetSpeculative(true)
+	client := openShell(t, slot, binding)
+	client.startTerminal()
+	const command = "grep se.slice /proc/self/sched"
+	expectMatch(t, client.typeLine(command), ` 100000000\r`)
+	slot.(decoy.PrioritizedSlot).SetSpeculative(false)
+	expectMatch(t, client.typeLine(command), fmt.Sprintf(` %d\r`, own.Runtime))
+	expectMatch(t, client.runCommand(command), fmt.Sprintf(` %d\n`, own.Runtime))
 }

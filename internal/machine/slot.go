@@ -186,6 +186,8 @@ func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (proto
 	return shell.DelimitTerminals(conn), nil
 }
 
+func (s *sandboxSlot) SetSpeculative(isSpeculative bool) { s.sandbox.SetYielding(isSpeculative) }
+
 func (s *sandboxSlot) Close() (err error) {
 	s.closeOnce.Do(func() {
 		err = s.sandbox.Close()

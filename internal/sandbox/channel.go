@@ -181,8 +181,7 @@ func (c *channel) handleInput(input protocol.Message) {
 			c.terminal.resize(size)
 		}
 	case input.Kind == shell.KindSignal:
-		// sshd delivers only these.
-		if name := string(input.Data); slices.Contains([]string{"HUP", "INT", "KILL", "QUIT", "TERM", "USR1", "USR2"}, name) {
+		if name := string(input.Data); shell.IsDeliveredSignal(name) {
 			c.postRequest(&control.Signal{ProcessID: c.process.id, Number: int(unix.SignalNum("SIG" + name))})
 		}
 	}

@@ -43,6 +43,7 @@ func (s *Sandbox) RestorePriority() error {
 	if !s.isBackground {
 		return nil
 	}
+	s.SetYielding(false)
 	err := s.setNice(0)
 	// PostgreSQL's processes leave the guest's process group.
 	if err == nil && s.serverHostID != 0 {

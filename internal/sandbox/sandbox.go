@@ -83,6 +83,7 @@ func Start(ctx context.Context, options Options) (*Sandbox, error) {
 
 func (s *Sandbox) boot(ctx context.Context, options Options) error {
 	if s.isBackground {
+		s.SetYielding(true)
 		if err := s.setNice(niceIncrement); err != nil {
 			return err
 		}

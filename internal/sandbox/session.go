@@ -155,7 +155,7 @@ func (s *session) closeAfterChannels() {
 func (s *session) handleInput(input protocol.Message) error {
 	current, exists := s.channels[input.Channel]
 	isOpen := exists && current.ctx.Err() == nil
-	startsProgram := input.Kind == shell.KindExec || input.Kind == shell.KindShell || input.Kind == shell.KindSubsystem
+	startsProgram := shell.StartsProgram(input.Kind)
 	if startsProgram && isOpen && current.process == nil {
 		return current.start(input, s.plan.Advance())
 	}

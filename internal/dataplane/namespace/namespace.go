@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -65,10 +66,10 @@ func runLocked(enter, action func() error) error {
 }
 
 // SupportsIPv6 reports whether the kernel has an IPv6 stack.
-func SupportsIPv6() bool {
+var SupportsIPv6 = sync.OnceValue(func() bool {
 	_, err := os.Stat("/proc/sys/net/ipv6")
 	return err == nil
-}
+})
 
 // WriteSysctls sets parameters of the calling thread's network namespace, in
 // the order of their keys. A key is a path below /proc/sys/net.

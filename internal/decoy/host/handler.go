@@ -31,11 +31,16 @@ type leasedSlot struct {
 
 func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn protocol.Conn, err error) {
 	target, binding := a.host.members[request.Decoy], request.Binding
+	var slot decoy.Slot
 	switch {
 	case target == nil:
 		err = fmt.Errorf("unknown decoy %q", request.Decoy)
 	case target.machine != nil:
-		conn, err = a.openOnMachine(ctx, target.machine, request)
+		openContext, cancel := context.WithTimeout(ctx, openTimeout)
+		defer cancel()
+		if slot, err = a.resolveSlot(openContext, ctx, target.machine, request); err == nil {
+			conn, err = slot.Open(openContext, binding)
+		}
 	case target.emulators[binding.Protocol] != nil:
 		conn, err = target.emulators[binding.Protocol].Open(binding)
 	default:
@@ -44,26 +49,40 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 	if err != nil {
 		return nil, err
 	}
-	return a.host.standIn.Wrap(conn, target.Decoy, binding, a.host.adapters[binding.Protocol]), nil
+	conn = a.host.standIn.Wrap(conn, target.Decoy, binding, a.host.adapters[binding.Protocol])
+	if prioritized, ok := slot.(decoy.PrioritizedSlot); ok && request.Speculative && !request.Returning {
+		prioritized.SetSpeculative(true)
+		conn = speculativeConn{Conn: conn, claim: sync.OnceFunc(func() { prioritized.SetSpeculative(false) })}
+	}
+	return conn, nil
 }
 
-func (a *agentHandler) openOnMachine(incarnation context.Context, machine decoy.Machine, request link.OpenRequest) (protocol.Conn, error) {
-	ctx, cancel := context.WithTimeout(incarnation, openTimeout)
-	defer cancel()
+// speculativeConn implements link.LeasedConn.
+type speculativeConn struct {
+	protocol.Conn
+	claim func()
+}
+
+func (c speculativeConn) Claim() { c.claim() }
+
+func (speculativeConn) Retain() {}
+
+// resolveSlot returns the existing slot of a returning session, or else a new one.
+func (a *agentHandler) resolveSlot(ctx, incarnation context.Context, machine decoy.Machine, request link.OpenRequest) (decoy.Slot, error) {
 	if request.Returning {
 		slot := a.findSlot(request.SlotID)
 		if slot == nil {
 			return nil, fmt.Errorf("slot %d does not exist", request.SlotID)
 		}
 		a.host.latestSessions.Store(slot.firstSessionID, request.Binding.SessionID)
-		return slot.Open(ctx, request.Binding)
+		return slot.Slot, nil
 	}
 	slot, err := machine.Acquire(ctx, request.Binding)
 	if err != nil {
 		return nil, err
 	}
 	a.registerSlot(incarnation, slot, request)
-	return slot.Open(ctx, request.Binding)
+	return slot, nil
 }
 
 // registerSlot keeps slot until its release or the end of the incarnation.
