@@ -40,6 +40,9 @@ type channel struct {
 
 	sendSequence uint32
 	credit       int
+	// replyLane carries small messages. A server answers bulk input on the bulk lane,
+	// where the reply and the next input also carry each other's TCP ACKs.
+	replyLane int
 
 	receiveSequence uint32
 	// queue holds the frames that are next, from readIndex on.
@@ -109,19 +112,22 @@ func (c *channel) readFrame() (Frame, error) {
 	}
 	cost := frameOverhead + len(frame.Payload)
 	c.unreadCost -= cost
-	c.grantCreditLocked(cost)
+	c.countReadLocked(cost)
 	return frame, nil
 }
 
-func (c *channel) grantCreditLocked(cost int) {
+func (c *channel) countReadLocked(cost int) {
+	if c.replyLane = interactiveLane; cost >= frameOverhead+minBulkSize && c.multiplexer.isServer() {
+		c.replyLane = bulkLane
+	}
 	if c.readCost += cost; c.readCost >= windowSize/2 && c.err == nil {
 		c.queueCreditLocked()
-		c.multiplexer.lanes[interactiveLane].wakeSender()
+		c.multiplexer.lanes[c.replyLane].wakeSender()
 	}
 }
 
 func (c *channel) queueCreditLocked() {
-	c.multiplexer.lanes[interactiveLane].queueFrame(frameCredit, c.id, 0, func(buffer []byte) []byte {
+	c.multiplexer.lanes[c.replyLane].queueFrame(frameCredit, c.id, 0, func(buffer []byte) []byte {
 		return binary.LittleEndian.AppendUint32(buffer, uint32(c.readCost))
 	})
 	c.readCost = 0
@@ -167,7 +173,7 @@ func (c *channel) writeFrame(frameType FrameType, payload []byte) error {
 	}
 	c.hasSentEnd, c.isRefused = c.hasSentEnd || frameType == frameEnd, c.isRefused || frameType == frameRefuse && c.sendSequence == 0
 	// An attacker waits only for the end frame with which a decoy closes first.
-	if used := c.queuePayloadLocked(frameType, payload); frameType == frameEnd && (c.multiplexer.serveChannel == nil || c.hasReceivedEnd) {
+	if used := c.queuePayloadLocked(frameType, payload); frameType == frameEnd && (!c.multiplexer.isServer() || c.hasReceivedEnd) {
 		used.deferFlush()
 	} else {
 		used.wakeSender()
@@ -186,7 +192,10 @@ func (c *channel) queueLocked(frameType FrameType, size int, appendPayload func(
 	index := interactiveLane
 	if frameType == frameMessage && size >= minBulkSize {
 		index = bulkLane
-	} else if c.readCost >= windowSize/4 {
+	} else if frameType == frameMessage {
+		index = c.replyLane
+	}
+	if index == c.replyLane && c.readCost >= windowSize/4 {
 		c.queueCreditLocked() // It then needs no packet of its own.
 	}
 	c.multiplexer.lanes[index].queueFrame(frameType, c.id, c.sendSequence, appendPayload)

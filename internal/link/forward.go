@@ -50,7 +50,7 @@ func (c *channel) forwardMessage(sequence uint32, payload []byte) *lane {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.receiveSequence++
-		c.grantCreditLocked(frameOverhead + len(payload))
+		c.countReadLocked(frameOverhead + len(payload))
 		if next, found := c.outOfOrder[c.receiveSequence]; found {
 			c.enqueueLocked(next)
 		}

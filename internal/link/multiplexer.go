@@ -65,6 +65,8 @@ func newMultiplexer(control *Control, serveChannel func(*channel)) *multiplexer 
 	return m
 }
 
+func (m *multiplexer) isServer() bool { return m.serveChannel != nil }
+
 func (m *multiplexer) failChannels() {
 	m.mutex.Lock()
 	channels := m.channels
@@ -89,7 +91,7 @@ func (m *multiplexer) runLane(index int) {
 	context.AfterFunc(m.control.ctx, func() { connection.Close() })
 	var sender sync.WaitGroup
 	defer sender.Wait()
-	sender.Go(func() { m.control.cancel(l.sendFrames(m.control.ctx, index == interactiveLane)) })
+	sender.Go(func() { m.control.cancel(l.sendFrames(m.control.ctx, index == interactiveLane || m.isServer())) })
 	m.control.cancel(rejectEOF(m.receiveFrames(connection)))
 }
 
@@ -200,7 +202,7 @@ func (m *multiplexer) receiveFrame(connection *stream, unflushed *laneSet) error
 		}
 		frame.Payload = bytes.Clone(frame.Payload)
 	}
-	if frameType == frameOpen && m.serveChannel != nil {
+	if frameType == frameOpen && m.isServer() {
 		if c, err = m.addChannel(id); err != nil {
 			return err
 		}

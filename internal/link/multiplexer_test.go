@@ -107,3 +107,16 @@ func TestClosingSendsNoPacketOfItsOwn(t *testing.T) {
 	}
 	<-l.wakeup // It is sent although no other frame follows.
 }
+
+func TestAServerAnswersOnTheLaneOfTheInput(t *testing.T) {
+	c := newUnconnectedChannel(t)
+	c.multiplexer.serveChannel = func(*channel) {}
+	for sequence, expected := range []int{bulkLane, interactiveLane} {
+		c.receiveFrame(uint32(sequence), Frame{Type: frameMessage, Payload: make([]byte, expected*minBulkSize)})
+		_, err := c.readFrame()
+		testenv.RequireNoError(t, err)
+		if c.tryQueueEncoded(nil) != &c.multiplexer.lanes[expected] {
+			t.Errorf("the reply did not take lane %d", expected)
+		}
+	}
+}
