@@ -246,3 +246,23 @@ func TestResumeWithinPacket(t *testing.T) {
 		}
 	}
 }
+
+func TestSFTPWindowIsGrantedWithAReplyOrWhenHalfUsed(t *testing.T) {
+	request := encode(wire.ChannelData, 0, encode(0, make([]byte, maxChannelPacketSize-4))[1:])
+	for requestCount, needsReply := range map[int]bool{4: true, inputWindowSize / maxChannelPacketSize / 2: false} {
+		s := startSession(t)
+		s.startProgram(0, 100, "subsystem", "sftp")
+		for range requestCount {
+			s.sendPackets(request)
+			s.server.Consume(s.readInput())
+		}
+		s.receiveReply(wire.ChannelSuccess)
+		if needsReply {
+			if size := s.server.Channels[0].ConsumedSize; size != requestCount*maxChannelPacketSize {
+				t.Errorf("%d bytes await a grant, expected all", size)
+			}
+			testenv.RequireNoError(t, s.server.Write(newMessage(shell.KindSFTP, protocol.End, "reply", "")))
+		}
+		s.receiveReply(wire.ChannelWindowAdjust)
+	}
+}

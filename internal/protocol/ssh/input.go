@@ -185,8 +185,11 @@ func (c *serverConn) Consume(input protocol.Message) {
 		c.changed.Broadcast()
 	}
 	c.UnconsumedSize -= input.Size()
-	channel := c.findLiveChannel(input.Channel)
-	if channel != nil && (input.Kind == shell.KindData || input.Kind == shell.KindSFTP) && c.releaseWindow(channel, len(input.Data)) {
+	switch channel := c.findLiveChannel(input.Channel); {
+	case channel == nil || input.Kind != shell.KindData && input.Kind != shell.KindSFTP:
+	case input.Kind == shell.KindSFTP && channel.InputWindow > inputWindowSize/2:
+		channel.ConsumedSize += len(input.Data) // The grant travels with the next reply.
+	case c.releaseWindow(channel, len(input.Data)):
 		c.scheduleFlush()
 	}
 }

@@ -37,6 +37,7 @@ func (c *serverConn) Write(messages ...protocol.Message) error {
 		}
 		if message.Kind == shell.KindSFTP {
 			channel.Stdin.Tracker.ObserveReply(message.Data)
+			c.releaseWindow(channel, 0)
 		}
 		c.sendOutput(channel, message)
 	}
