@@ -107,6 +107,9 @@ func (t *Tracker[Batch]) CountInFlight() (batchCount, byteCount int) {
 	return len(t.inFlight), byteCount
 }
 
+// GetTypicalLatency returns the smoothed time to a batch's first acknowledgement.
+func (t *Tracker[Batch]) GetTypicalLatency() time.Duration { return t.typicalLatency }
+
 // ComputePressure returns the lowest disk pressure at which two copies can be placed.
 func (t *Tracker[Batch]) ComputePressure() uint8 {
 	lowest := ^uint8(0)

@@ -26,6 +26,8 @@ const (
 	// bulkFlushSpacing replaces it on the bulk lane. Uploads are pipelined, so
 	// they trade this delay for fewer syncs.
 	bulkFlushSpacing = 4 * time.Millisecond
+	// maxSpacingFactor limits how far latency raises either spacing.
+	maxSpacingFactor = 4
 	// maxInFlightBytes limits the batches in flight, and so the socket queues.
 	maxInFlightBytes = 4 << 20
 	linkEventLimit   = 64
@@ -173,15 +175,21 @@ func (l *lane) takeReadyBatch(now time.Time) (ready *batch, deadline time.Time) 
 			return nil, l.nextFlushTime
 		}
 	}
-	spacing := flushSpacing
-	if l.id == record.Bulk {
-		spacing = bulkFlushSpacing
-	}
+	spacing := computeSpacing(l.id, l.tracker.GetTypicalLatency())
 	l.nextFlushTime = now.Add(min(max(l.nextFlushTime.Sub(now), -pipelineDepth*spacing), 0) + spacing)
 	oldest.due.Store(true)
 	oldest.submitted.Store(true)
 	l.queue = slices.Delete(l.queue, 0, 1)
 	return oldest, time.Time{}
+}
+
+// computeSpacing sends fewer batches where each takes long anyway, which also
+// relieves a network that is slow because of its packet rate.
+func computeSpacing(id record.Lane, latency time.Duration) time.Duration {
+	if id == record.Bulk {
+		return min(max(latency, bulkFlushSpacing), maxSpacingFactor*bulkFlushSpacing)
+	}
+	return min(max(latency/2, flushSpacing), maxSpacingFactor*flushSpacing)
 }
 
 // Seal implements replica.Effects.

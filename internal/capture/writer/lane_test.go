@@ -75,3 +75,11 @@ func TestAppendDoesNotAllocate(t *testing.T) {
 		t.Fatalf("an input costs %.0f allocations, expected 0", count)
 	}
 }
+
+func TestSpacingFollowsLatencyWithinLimits(t *testing.T) {
+	for latency, expected := range map[time.Duration]time.Duration{0: flushSpacing, 4 * flushSpacing: 2 * flushSpacing, time.Minute: maxSpacingFactor * flushSpacing} {
+		if actual := computeSpacing(record.Interactive, latency); actual != expected {
+			t.Errorf("spacing at a latency of %s is %s, expected %s", latency, actual, expected)
+		}
+	}
+}
