@@ -29,6 +29,7 @@ type replayState struct {
 	debt          time.Duration
 	progressTime  time.Duration
 	verifiedCount int
+	transfer      transferState
 }
 
 func (m *Machine) replayFollowers() {
@@ -42,18 +43,11 @@ func (m *Machine) replayFollowers() {
 // replayTranscript moves follower l through the transcript until it has to wait.
 func (m *Machine) replayTranscript(l *leg) {
 	for l.unsentSize < sendWindow {
-		if l.replay.awaited != nil {
-			verified, divergence := m.verifyAwaited(l)
-			if divergence != nil {
-				m.dropDivergedFollower(l, divergence)
-				return
-			}
-			if !verified {
-				break
-			}
-			l.replay.awaited = nil
+		if divergence := m.verifyReplies(l); divergence != nil {
+			m.dropDivergedFollower(l, divergence)
+			return
 		}
-		if l.replay.offset == m.options.Transcript.Size() {
+		if l.replay.offset == m.options.Transcript.Size() || l.replay.awaited != nil && !l.replay.transfer.isActive {
 			break
 		}
 		entry, nextOffset, err := m.options.Transcript.Read(l.replay.offset)
@@ -61,7 +55,7 @@ func (m *Machine) replayTranscript(l *leg) {
 			m.failLeg(l, err)
 			return
 		}
-		if !m.replayEntry(l, entry) {
+		if l.replay.awaited != nil && !l.replay.canPipeline(entry) || !m.replayEntry(l, entry) {
 			break
 		}
 		l.replay.offset, l.replay.debt, l.replay.progressTime = nextOffset, entry.Debt, m.now
@@ -92,9 +86,27 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	if message.Has(protocol.Continue) && len(message.Data) == 0 && !l.ended && l.getChannel(message.Channel).isAwaitingControlOutput() {
 		return false
 	}
-	m.startProbe(l, message, entry.Isolated)
+	if isFileAccess(message) && m.isBatchOpen(l) {
+		return false
+	}
+	l.replay.transfer.isActive = isFileAccess(message)
+	m.startProbe(l, message, entry.Isolated && l.replay.awaited == nil)
 	m.sendToLeg(l, message)
 	return true
+}
+
+// verifyReplies verifies the awaited replies that have arrived.
+func (m *Machine) verifyReplies(l *leg) *verify.Divergence {
+	for l.replay.awaited != nil {
+		verified, divergence := m.verifyAwaited(l)
+		if !verified {
+			return divergence
+		}
+		if l.replay.awaited.expected.endCount == 0 {
+			l.replay.awaited = nil
+		}
+	}
+	return nil
 }
 
 // verifyAwaited compares the awaited channel once it has enough output.
@@ -126,14 +138,14 @@ func (c *channel) trimExpected() bool {
 }
 
 func (c *channel) dropExpected() {
-	c.expected.dropMessages(len(c.expected.messages))
-	c.hasNewText = false
+	c.expected.dropMessages(len(c.expected.getFirstReply()))
+	c.hasNewText = c.hasNewText && !c.expected.isEmpty()
 }
 
 // getCommand returns the commands that the expected output answers, one per line.
 func (c *channel) getCommand() string {
 	var commands []string
-	for _, message := range c.expected.messages {
+	for _, message := range c.expected.getFirstReply() {
 		if message.Command != "" {
 			commands = append(commands, message.Command)
 		}
@@ -144,7 +156,7 @@ func (c *channel) getCommand() string {
 // compareReply verifies the oldest reply on c, and discards it if it matches.
 func (m *Machine) compareReply(l *leg, c *channel) *verify.Divergence {
 	actual := c.actual.getFirstReply()
-	divergence := m.compareMessages(l, c, c.expected.messages, actual)
+	divergence := m.compareMessages(l, c, c.expected.getFirstReply(), actual)
 	if divergence == nil {
 		c.actual.dropMessages(len(actual))
 		c.dropExpected()

@@ -37,6 +37,8 @@ type speculationState struct {
 	throttleTime time.Duration
 	// isBenign is the forecast for the last input, if that was a command.
 	isBenign bool
+	// isTransferring is set if the last input was a file access.
+	isTransferring bool
 }
 
 // reserveFollower opens a full follower before the first input, so that a
@@ -83,6 +85,7 @@ func (m *Machine) addReplayDebt(input protocol.Message, latency time.Duration) {
 	if cost > 0 {
 		s.isBenign = input.Has(protocol.Submit) && m.policy.IsBenign()
 	}
+	s.isTransferring = isFileAccess(input)
 	s.debt += cost
 	s.throttleTime = max(s.throttleTime, m.now+throttleFactor*cost)
 }
