@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"decoysplice/internal/protocol"
@@ -47,14 +48,16 @@ type client struct {
 	mode    channelMode
 	channel uint32
 	// pipelined clients do not wait for replies. In a terminal that is type-ahead.
-	pipelined                    bool
+	pipelined bool
+	// transfersFiles makes most requests file accesses, as in SFTP.
+	transfersFiles               bool
 	unsentCount, unansweredCount int
 }
 
 func newAttacker(w *world) *attacker {
 	host := &node{}
 	a := &attacker{world: w, inputs: w.newLink(host), outputs: w.newLink(host), closesEarly: w.drawBool(0.2)}
-	first := &client{attacker: a, pipelined: w.drawBool(0.3), unansweredCount: 1} // the greeting
+	first := &client{attacker: a, pipelined: w.drawBool(0.3), transfersFiles: w.drawBool(0.3), unansweredCount: 1} // the greeting
 	a.clients, a.channelClients = []*client{first}, []*client{first}
 	for range w.IntN(4) {
 		a.clients = append(a.clients, &client{
@@ -155,6 +158,8 @@ func (c *client) drawProgram() string {
 	// Only the profile that requires no handoff or failover sends one.
 	case (c.mode != modePipe || c.profile == arbitrary) && c.drawBool(0.001):
 		return programDownload
+	case c.transfersFiles && c.drawBool(0.7):
+		return programFileAccess
 	case c.mode == modeExec && c.drawBool(0.02):
 		return programUpload
 	case c.profile == arbitrary && c.drawBool(0.01):
@@ -199,7 +204,11 @@ func (c *client) sendNextCommand() {
 func (c *client) sendCommand(command string) {
 	switch c.mode {
 	case modeRequest:
-		c.sendInput(shell.KindExec, protocol.Submit, []byte(command), command)
+		flags := protocol.Submit
+		if strings.HasPrefix(command, programFileAccess) {
+			flags = protocol.Opaque
+		}
+		c.sendInput(shell.KindExec, flags, []byte(command), command)
 	case modeExec:
 		c.openChannel()
 		c.sendInput(shell.KindExec, protocol.Submit, []byte(command), command)

@@ -152,7 +152,7 @@ func (i *instance) handleInput(input protocol.Message) {
 		}
 	case strings.HasPrefix(input.Command, programUpload):
 		c.uploadCommand = input.Command
-	case input.Has(protocol.Submit):
+	case input.Command != "":
 		i.runCommand(c, input.Command)
 	default:
 		i.checksum = crc32.Update(i.checksum, crc32.IEEETable, input.Data)

@@ -23,6 +23,7 @@ const (
 	programTrigger     = "wget"
 	programUnsupported = "gcc"
 	programUpload      = "tee"
+	programFileAccess  = "access"
 	programDownload    = "cat"
 	programCrash       = "crash" // fails the connection to any decoy
 	programExit        = "exit"
