@@ -54,7 +54,7 @@ func (a *Agent) ReportSinkholed(source netip.Addr, attempt event.Egress) {
 // hosts, the packet did not come from a slot, which has no link to the agent.
 func (r *egressReporter) reportHostAttempt(attempt event.Egress) {
 	attempt.Decoy = r.host.Name
-	if r.host.isSingleSlot() {
+	if r.host.IsSingleSlot() {
 		r.ledger.mutex.Lock()
 		attempt.Decoy, attempt.SessionID = r.host.Decoys[0].Name, r.host.lastSessionID
 		r.ledger.mutex.Unlock()

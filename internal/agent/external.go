@@ -93,7 +93,7 @@ func (b *externalBackend) monitorHost(ctx context.Context) {
 			continue
 		}
 		b.ledger.setReady(b.host, true)
-		if b.host.isSingleSlot() {
+		if b.host.IsSingleSlot() {
 			slotDone := receiveValue(ctx, b.occupants)
 			receiveValue(ctx, slotDone)
 		} else {
@@ -149,7 +149,7 @@ func (b *externalBackend) dialPort(ctx context.Context, port uint16) (net.Conn, 
 }
 
 func (b *externalBackend) openSession(held *lease, request link.OpenRequest) (protocol.Conn, error) {
-	if b.host.isSingleSlot() && !request.Returning {
+	if b.host.IsSingleSlot() && !request.Returning {
 		select {
 		case b.occupants <- held.slot.ctx.Done():
 		case <-held.ctx.Done():

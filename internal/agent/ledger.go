@@ -43,11 +43,6 @@ type hostState struct {
 	lastSessionID string
 }
 
-// isSingleSlot reports whether the whole host is one slot.
-func (h *hostState) isSingleSlot() bool {
-	return h.External != nil && h.Decoys[0].Tier == decoy.Full
-}
-
 type decoyState struct {
 	config.Decoy
 	host   *hostState
@@ -144,7 +139,7 @@ func (l *ledger) reserveSlotLocked(member *decoyState, request link.OpenRequest)
 		defer func() { target.leaseCount-- }()
 		return target, l.freeCapacityLocked(member, limit, request.Speculative)
 	}
-	if member.host.isSingleSlot() {
+	if member.host.IsSingleSlot() {
 		limit = 1
 	}
 	if err := l.freeCapacityLocked(member, limit, request.Speculative); err != nil {

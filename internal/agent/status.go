@@ -53,7 +53,7 @@ func (l *ledger) buildStatus(reported map[link.ReturnKey]*slot) (link.Status, <-
 
 func (d *decoyState) getLoadLocked() link.Load {
 	load := link.Load{SessionCount: len(d.leases), ClaimedCount: len(d.leases) - len(d.speculative), IdleCount: len(d.idle)}
-	if d.host.isSingleSlot() {
+	if d.host.IsSingleSlot() {
 		// One occupant leaves no capacity for another attacker.
 		for _, count := range []*int{&load.SessionCount, &load.ClaimedCount, &load.IdleCount} {
 			*count = min(*count, 1) * d.GetSessionLimit()

@@ -93,6 +93,9 @@ func (d Decoy) GetSessionLimit() int {
 	}
 }
 
+// IsSingleSlot reports whether the whole host is one slot, which is reset after each session.
+func (h DecoyHost) IsSingleSlot() bool { return h.External != nil && h.Decoys[0].Tier == decoy.Full }
+
 // ServesProtocol reports whether member, a decoy of h, serves protocolName.
 func (h DecoyHost) ServesProtocol(member Decoy, protocolName string) bool {
 	if h.External != nil {

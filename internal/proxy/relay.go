@@ -84,6 +84,7 @@ func newRelay(c *connection, attacker protocol.Conn) *relay {
 		Returning:    c.server.decoys.HasRetained(c.binding),
 		Retention:    deployment.ReturnTTL > 0,
 		Pacing:       !deployment.Sessions.DisablePacing,
+		Reservation:  c.settings.allowsReservation,
 		FollowerDebt: deployment.Sessions.FollowerDebt,
 	}
 	if c.settings.rules.HasRiskyRules(c.binding.Protocol) {

@@ -2,6 +2,8 @@ package proxy
 
 import (
 	"reflect"
+	"slices"
+	"time"
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/control"
@@ -16,11 +18,12 @@ import (
 // settings is one immutable version of the cluster's configuration. A session
 // keeps the version that it started with, except for the rules.
 type settings struct {
-	deployment *config.Deployment
-	rules      *rules.Set
-	catalog    *verify.Catalog
-	adapters   map[string]protocol.Adapter
-	profiles   map[string]profile
+	deployment        *config.Deployment
+	rules             *rules.Set
+	catalog           *verify.Catalog
+	adapters          map[string]protocol.Adapter
+	profiles          map[string]profile
+	allowsReservation bool
 }
 
 // profile is a persona with the latencies that have been observed for it.
@@ -34,6 +37,7 @@ type profile struct {
 func loadSettings(state control.State, previous *settings) (*settings, error) {
 	deployment := state.Deployment
 	loaded := &settings{deployment: deployment, adapters: adapters.New(deployment.Protocols), profiles: map[string]profile{}}
+	loaded.allowsReservation = allowsReservation(deployment)
 	var err error
 	if loaded.rules, err = rules.Parse("rules", state.Rules); err != nil {
 		return nil, err
@@ -61,6 +65,13 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 		}
 	}
 	return loaded, nil
+}
+
+// allowsReservation is false if follower_debt exceeds the time of an open, or if
+// a full machine is external, since even an unused lease of one costs a reset.
+func allowsReservation(deployment *config.Deployment) bool {
+	const openDuration = 5 * time.Millisecond
+	return deployment.Sessions.FollowerDebt < openDuration && !slices.ContainsFunc(deployment.ListDecoyHosts(), config.DecoyHost.IsSingleSlot)
 }
 
 func (s *settings) findPersona(name string) *persona.Persona { return s.profiles[name].persona }

@@ -116,6 +116,8 @@ type Options struct {
 	Returning bool
 	// Retention keeps a slot that holds the attacker's changes.
 	Retention bool
+	// Reservation permits a full follower before the first input.
+	Reservation bool
 	// Pacing delays a cheap decoy's replies to the full machine's latency.
 	Pacing bool
 	// FollowerDebt is the replay debt at which a full follower starts its replay.

@@ -12,9 +12,6 @@ const (
 	replayTimePerByte = 10 * time.Nanosecond
 	// minimumReplayTime applies to exchanges whose latency is not known.
 	minimumReplayTime = 500 * time.Microsecond
-	// openDebt estimates the time to open a follower. A session whose
-	// FollowerDebt is at least this long reserves none.
-	openDebt = 5 * time.Millisecond
 	// benignDebt is the debt up to which a benign session is not replayed.
 	benignDebt = 20 * time.Millisecond
 	// overloadDebt applies to every session under overload. A longer replay
@@ -44,7 +41,7 @@ type speculationState struct {
 // reserveFollower opens a full follower before the first input, so that a
 // trigger on the first command need not wait for one.
 func (m *Machine) reserveFollower() {
-	if m.options.FollowerDebt < openDebt && !m.policy.IsBenign() && !m.policy.IsOverloaded() {
+	if m.options.Reservation && !m.policy.IsBenign() && !m.policy.IsOverloaded() {
 		m.openFollower(decoy.Full, true)
 	}
 }

@@ -11,7 +11,7 @@ import (
 func newReservingHarness(t *testing.T) *harness {
 	t.Helper()
 	h := &harness{t: t}
-	h.machine = New(Options{Effects: h, Policy: h, Transcript: transcript.New(t.TempDir(), 1<<20), FollowerDebt: testLatency})
+	h.machine = New(Options{Effects: h, Policy: h, Transcript: transcript.New(t.TempDir(), 1<<20), Reservation: true, FollowerDebt: testLatency})
 	h.expectEffects("open 0 cheap", "open 1 full")
 	h.openLeg(0)
 	h.openLeg(1)

@@ -84,6 +84,7 @@ func newProxy(w *world) *proxy {
 		Returning:    w.profile == arbitrary && w.drawBool(0.05),
 		Retention:    w.drawBool(0.3),
 		Pacing:       w.drawBool(0.7),
+		Reservation:  w.drawBool(0.5),
 		FollowerDebt: drawElement(w.scheduler, time.Millisecond, 8*time.Millisecond, time.Hour),
 		VoterDebt:    drawElement(w.scheduler, 0, time.Millisecond, voteTimeout/2),
 	}
