@@ -28,7 +28,7 @@ All four arrive without rules. In a build without the header and output rules, t
 | A veth pair with addresses and a route | 2.27, 2.34, 4.06 |
 | No link: a local default route, and sockets opened inside the namespace (chosen) | 0.47, 0.49, 0.57 |
 
-The veth would also need an address per slot, forwarding on the decoy host, rules between slots, and a defense against one slot spoofing another to misattribute events. Without a link, the socket that saw the packet identifies the session, and the slot is contained even on a host with no rules. The cost is realism: the slot has no `eth0`, and every address is 0 hops away. A TUN device with a user-space stack would fix that. It was not tried, because `/dev/net/tun` is not available to every unprivileged user.
+The veth would also need an address per slot, forwarding on the decoy host, rules between slots, and a defense against one slot spoofing another to misattribute events. Without a link, the socket that saw the packet identifies the session, and the slot is contained even on a host with no rules. The cost is realism: the slot's [`eth0`](intercepted-calls.md) carries no traffic, and every address is 0 hops away. A TUN device with a user-space stack would fix that. It was not tried, because `/dev/net/tun` is not available to every unprivileged user.
 
 ## Wrong guesses in the tests
 

@@ -16,7 +16,7 @@ are from single runs on a shared 32-core AMD EPYC VM under heavy load, so only t
 | Input | What happened | Decision |
 |---|---|---|
 | `$RANDOM` stored in a file or exported | It changed at the handoff, or the session failed earlier, in 22 of 22 sessions | Equal at the source |
-| An uploaded or typed script that names a `mktemp` directory | `No such file or directory` | Block the handoff; open for an upload after it |
+| An uploaded or typed script that names a `mktemp` directory | `No such file or directory` | Equal at the source; otherwise block the handoff |
 | A pty line that names that directory, then a risky command | The emulator ignored translated lines. Every voter diverged, and a giveaway was returned in 8 sessions | The emulator runs them, and emulators share a random sequence. Votes with three decoys rose from 90% to 100% |
 | `T=$(date +%s)` | `$T` became the time of the replay | Map stored times |
 | `concat('id=', connection_id())`, and the same for `pg_backend_pid()` | The server's own number | Translate inside such cells |
@@ -33,12 +33,11 @@ We found no invisible seed: bash ignores `RANDOM` in its environment, and `BASH_
 
 - *Translate the upload and map its digests* (commit 5087cd2). It was removed: with PID 700 mapped to 800, an
   uploaded `kill 700` read back as `kill 800`, and a file of several messages had the wrong SHA-256.
-- *Equal names.* `mktemp` draws from `getrandom`, so the slot needs a replacement program, which an attacker can
-  inspect, or a supervisor for that system call. An operator's machine has neither. Not built.
-- *Block the handoff.* Chosen. The verifier searches a replayed upload as if it were a command, with 4 KiB of overlap
+- *Equal names.* The bundled machine has them through [intercepted calls](intercepted-calls.md). An operator's machine does not.
+- *Block the handoff.* Chosen for values that differ. The verifier searches a replayed upload as if it were a command, with 4 KiB of overlap
   between messages. `wait` now counts only at the start of a command, because "Please wait 700 ms" would match.
 
-Blocking costs the handoff of such a session, and does not help an upload that comes after it. Only equal names would fix both.
+Blocking costs the handoff of such a session, and does not help an upload that comes after it.
 
 **Stored times.** As a token, a time would be translated everywhere. The trigger often runs in the same
 second as the replay, so its `date +%s` would run backwards. Times are therefore translated by position. The

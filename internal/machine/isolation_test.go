@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/sandbox"
 	"decoysplice/internal/testenv"
 )
@@ -138,6 +139,11 @@ func (n recordingNetwork) Bind(binding protocol.Binding) error {
 	return nil
 }
 
+func (n recordingNetwork) AddInterface() error {
+	n.calls <- fmt.Sprintln("add interface", n.inode)
+	return nil
+}
+
 func (n recordingNetwork) Close() error {
 	n.calls <- fmt.Sprintln("close", n.inode)
 	return nil
@@ -146,9 +152,20 @@ func (n recordingNetwork) Close() error {
 func TestNetworkAttachmentFollowsTheSlot(t *testing.T) {
 	network, binding := recordingNetwork{calls: make(chan string, 8)}, newBinding("ssh", "root")
 	slot := acquireSlot(t, startMachine(t, Options{Network: network}), binding)
-	inode := openShell(t, slot, binding).runCommand("stat -Lc %i /proc/self/ns/net")
+	inode := openShell(t, slot, binding).runCommand("hostname -I >/dev/null; stat -Lc %i /proc/self/ns/net")
 	testenv.RequireNoError(t, slot.Close())
-	expectMatch(t, <-network.calls+<-network.calls, "^bind web-07 "+inode+"close "+inode+"$")
+	expectMatch(t, <-network.calls+<-network.calls+<-network.calls, "^bind web-07 "+inode+"add interface "+inode+"close "+inode+"$")
+}
+
+func TestInterceptedPrograms(t *testing.T) {
+	network, binding := recordingNetwork{calls: make(chan string, 8)}, newBinding("ssh", "root")
+	slot := acquireSlot(t, startMachine(t, Options{Network: network}), binding)
+	client, name := openShell(t, slot, binding), make([]byte, 5)
+	shell.NewTempNames(binding).FillName(name)
+	client.expectOutput("mktemp -d /tmp/XXXXX.d; ls /tmp", fmt.Sprintf("/tmp/%s.d\n%[1]s.d\n", name))
+	client.expectOutput("mount | grep -c 'on / type ext4'", "1\n")
+	testenv.RequireNoError(t, slot.Close())
+	expectMatch(t, <-network.calls+<-network.calls, "^bind .*\nclose ")
 }
 
 // runTestsAsUser runs a copy of the test binary with a single user id.

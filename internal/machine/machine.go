@@ -54,6 +54,9 @@ type Network interface {
 type Attachment interface {
 	// Bind is called once, when a session acquires the slot.
 	Bind(binding protocol.Binding) error
+	// AddInterface is called at most once after Bind, before a program lists the
+	// interfaces. Most sessions never do, and a device delays the namespace's teardown.
+	AddInterface() error
 	// Close is called after all processes of the sandbox have exited.
 	Close() error
 }

@@ -121,7 +121,7 @@ func (s *sandboxService) acquireSandbox(ctx context.Context, binding protocol.Bi
 		err = s.daemon.bind(ctx, slot.sandbox)
 	}
 	if err == nil && slot.attachment != nil {
-		err = slot.attachment.Bind(binding)
+		err = slot.bindNetwork(binding)
 	}
 	if err != nil {
 		slot.Close()
@@ -172,6 +172,18 @@ func (s *sandboxSlot) attachNetwork(network Network) (err error) {
 		return fmt.Errorf("attach slot network: %w", err)
 	}
 	s.attachment = attachment
+	return nil
+}
+
+func (s *sandboxSlot) bindNetwork(binding protocol.Binding) error {
+	if err := s.attachment.Bind(binding); err != nil {
+		return err
+	}
+	s.sandbox.SetNetworkHook(func() {
+		if err := s.attachment.AddInterface(); err != nil {
+			slog.Warn("slot has no complete eth0", "error", err)
+		}
+	})
 	return nil
 }
 

@@ -6,6 +6,7 @@ package sandbox
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/sandbox/control"
 	"decoysplice/internal/sandbox/image"
+	"decoysplice/internal/sandbox/intercept"
 )
 
 // Options configures a sandbox.
@@ -42,6 +44,7 @@ type Sandbox struct {
 	limits        control.Limits
 	procDirectory procDirectory
 	processes     processTable
+	interceptor   intercept.Handler
 	// ctx ends when the guest has exited.
 	ctx context.Context
 
@@ -119,11 +122,18 @@ func (s *Sandbox) boot(ctx context.Context, options Options) error {
 			boot.MountPoints, descriptors = append(boot.MountPoints, mountPoint), append(descriptors, int(mount.Fd()))
 		}
 	}
-	reply, err := s.call(ctx, boot, 1, descriptors...)
-	if err == nil {
-		s.procDirectory.file = os.NewFile(uintptr(reply.Descriptors[0]), "/proc")
+	reply, err := s.control.call(ctx, boot, descriptors...)
+	if err != nil {
+		return err
 	}
-	return err
+	if len(reply.Descriptors) == 0 {
+		return errors.New("guest answered without a descriptor for /proc")
+	}
+	s.procDirectory.file = os.NewFile(uintptr(reply.Descriptors[0]), "/proc")
+	if len(reply.Descriptors) == 1 {
+		return nil
+	}
+	return s.interceptor.Start(s.ctx, reply.Descriptors[1])
 }
 
 func (s *Sandbox) getProcPath(name string) string {
@@ -145,10 +155,15 @@ func (s *Sandbox) OpenNetworkNamespace() (*os.File, error) {
 	return os.Open(s.getProcPath("ns/net"))
 }
 
+// SetNetworkHook makes the first program that may inspect the network
+// configuration wait for prepare, which does not run after Close.
+func (s *Sandbox) SetNetworkHook(prepare func()) { s.interceptor.SetNetworkHook(prepare) }
+
 // Bind gives the sandbox the host name and boot time of binding. Processes that
 // are already running keep the host's boot time. Bind does not wait for the
 // guest: a failure there ends the sandbox.
 func (s *Sandbox) Bind(binding protocol.Binding) error {
+	s.interceptor.Bind(binding)
 	machineID := sha256.Sum256([]byte("machine " + binding.Hostname))
 	bootID := sha256.Sum256(fmt.Appendf(nil, "boot %s %d", binding.Hostname, binding.BootTime.Unix()))
 	bootID[6], bootID[8] = bootID[6]&0x0f|0x40, bootID[8]&0x3f|0x80 // UUID version 4
@@ -179,6 +194,7 @@ func (s *Sandbox) Dial(ctx context.Context, flow control.Dial) (net.Conn, error)
 func (s *Sandbox) Close() error {
 	var err error
 	s.closeOnce.Do(func() {
+		s.SetNetworkHook(nil)
 		s.procDirectory.file.Close()
 		_ = s.setNice(niceIncrement) // the guest's exit frees the files, at any priority
 		_ = s.process.Kill()         // fails only if the guest has already exited

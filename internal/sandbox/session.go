@@ -58,6 +58,7 @@ func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (prot
 	if err != nil {
 		return nil, err
 	}
+	s.interceptor.Bind(binding)
 	opened := &session{
 		sandbox:     s,
 		binding:     binding,
@@ -153,6 +154,7 @@ func (s *session) closeAfterChannels() {
 }
 
 func (s *session) handleInput(input protocol.Message) error {
+	s.sandbox.interceptor.InspectCommand(input.Command)
 	current, exists := s.channels[input.Channel]
 	isOpen := exists && current.ctx.Err() == nil
 	startsProgram := shell.StartsProgram(input.Kind)

@@ -47,12 +47,15 @@ func (f fileTransfer) expectFile(path, expected string) {
 	expectEqual(f.t, fmt.Sprintf("%x", sha256.Sum256(downloaded)), expectedDigest)
 }
 
+// readUUID prints an identifier that differs between the tiers.
+const readUUID = "cat /proc/sys/kernel/random/uuid"
+
 // createIdentifiers returns a script of several messages that names a new
-// directory and a new process, and a text in which that PID is only a number.
+// UUID and a new process, and a text in which that PID is only a number.
 func createIdentifiers(run runCommand) (script, unrelatedText string) {
 	padding := strings.Repeat("# padding\n", 10_000)
-	directory, pid := run("mktemp -d"), run("sleep 300 >/dev/null 2>&1 & echo $!")
-	return padding + "ls -d " + directory + "\nkill -0 " + pid + "\n", padding + "Please wait " + pid + " ms.\n"
+	uuid, pid := run(readUUID), run("sleep 300 >/dev/null 2>&1 & echo $!")
+	return padding + "ls -d " + uuid + "\nkill -0 " + pid + "\n", padding + "Please wait " + pid + " ms.\n"
 }
 
 func TestFileContentsAreNeverTranslated(t *testing.T) {
@@ -60,6 +63,7 @@ func TestFileContentsAreNeverTranslated(t *testing.T) {
 	tests := map[string]func(fileTransfer){
 		"an identifier blocks the handoff": checkIdentifierBlocksHandoff,
 		"across a handoff":                 checkContentsAcrossHandoff,
+		"a script names temporary files":   checkScriptFindsTemporaryFiles,
 	}
 	runWithEachServer(t, lab.Options{CheapCounts: map[string]int{"ssh": len(methods) * len(tests)}}, func(t *testing.T, c *cluster) {
 		for name, check := range tests {
@@ -96,12 +100,24 @@ func checkContentsAcrossHandoff(f fileTransfer) {
 	f.expectFile("/tmp/script", script)
 }
 
+func checkScriptFindsTemporaryFiles(f fileTransfer) {
+	run := f.shareMaster(f.master)
+	paths := []string{run("mktemp -d"), run("mktemp"), run("mktemp /tmp/a.XXXX.sh")}
+	script := "ls -dU " + strings.Join(paths, " ") + "\n"
+	f.uploadFile("/tmp/early", script)
+	expectEqual(f.t, run("factor 91"), "91: 7 13")
+	f.expectSession("full", "committed")
+	f.uploadFile("/tmp/late", script)
+	expectEqual(f.t, run("sh /tmp/early"), strings.Join(paths, "\n"))
+	expectEqual(f.t, run("sh /tmp/late"), strings.Join(paths, "\n"))
+}
+
 // checkTypedFileIsUnchanged sends no EOF key, which a terminal ignores if it
 // arrives before the shell has started the command.
 func checkTypedFileIsUnchanged(g *target) {
 	f := fileTransfer{target: g, master: g.openMaster()}
 	run := g.shareMaster(f.master)
-	content := run("mktemp -d") + "\n"
+	content := run(readUUID) + "\n"
 	expectEqual(g.t, run("factor 91"), "91: 7 13")
 	terminal := g.newSSHCommand("ssh", f.master, "-tt", "target")
 	terminal.Stdin = strings.NewReader("cat > /tmp/typed\n" + content)

@@ -56,18 +56,20 @@ var observerFilter = []bpf.Instruction{
 // attempt reaches the slot's own sinkhole or is refused by its own kernel stack.
 // It implements machine.Attachment.
 type Slot struct {
-	sinkhole *sinkhole.Server
-	observer *socket.Conn
-	events   *egress.Limiter
-	binding  atomic.Pointer[protocol.Binding]
+	namespace *os.File
+	sinkhole  *sinkhole.Server
+	observer  *socket.Conn
+	events    *egress.Limiter
+	binding   atomic.Pointer[protocol.Binding]
 }
 
 // AttachSlot prepares a network namespace that has only a loopback interface.
-// record receives the rate-limited attempts that follow Bind, concurrently.
+// record receives the rate-limited attempts that follow Bind, concurrently. file
+// must stay open until Close.
 func AttachSlot(file *os.File, record func(event.Egress)) (*Slot, error) {
-	slot := &Slot{events: egress.NewLimiter(slotEventRate, slotEventBurst, record)}
+	slot := &Slot{namespace: file, events: egress.NewLimiter(slotEventRate, slotEventBurst, record)}
 	err := namespace.Run(file, func() (err error) {
-		if err := addLocalRoutes(); err != nil {
+		if err := addLocalDefaultRoutes(); err != nil {
 			return err
 		}
 		if slot.observer, err = openObserver(); err != nil {
@@ -90,22 +92,27 @@ func AttachSlot(file *os.File, record func(event.Egress)) (*Slot, error) {
 	return slot, nil
 }
 
-// addLocalRoutes gives attempts a loopback source address, which distinguishes
-// the replies to them from further attempts.
-func addLocalRoutes() error {
-	sources := []net.IP{net.IPv4(127, 0, 0, 1).To4()}
-	if namespace.SupportsIPv6() {
-		sources = append(sources, net.IPv6loopback)
+func addLocalDefaultRoutes() error {
+	err := addLocalRoute(netip.PrefixFrom(netip.IPv4Unspecified(), 0))
+	if err == nil && namespace.SupportsIPv6() {
+		err = addLocalRoute(netip.PrefixFrom(netip.IPv6Unspecified(), 0))
 	}
-	for _, source := range sources {
-		everything := &net.IPNet{IP: make(net.IP, len(source)), Mask: make(net.IPMask, len(source))}
-		err := netlink.RouteReplace(&netlink.Route{
-			Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST,
-			Dst: everything, Src: source, LinkIndex: loopbackIndex,
-		})
-		if err != nil {
-			return fmt.Errorf("add local route %s: %w", everything, err)
-		}
+	return err
+}
+
+// addLocalRoute gives attempts a loopback source address, which distinguishes
+// the replies to them from further attempts.
+func addLocalRoute(destination netip.Prefix) error {
+	source := net.IPv6loopback
+	if destination.Addr().Is4() {
+		source = net.IPv4(127, 0, 0, 1).To4()
+	}
+	err := netlink.RouteReplace(&netlink.Route{
+		Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST,
+		Dst: namespace.ConvertPrefix(destination), Src: source, LinkIndex: loopbackIndex,
+	})
+	if err != nil {
+		return fmt.Errorf("add local route %s: %w", destination, err)
 	}
 	return nil
 }

@@ -66,7 +66,8 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		if err != nil {
 			return reply, fmt.Errorf("open /proc: %w", err)
 		}
-		reply.Descriptors = []int{proc}
+		listeners, err := installSeccompFilter()
+		return control.Reply{Descriptors: append([]int{proc}, listeners...)}, err
 	case *control.Bind:
 		err = g.bindIdentity(request)
 	case *control.EnsureAccount:
@@ -116,8 +117,7 @@ func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 	if err := enterRoot(); err != nil {
 		return err
 	}
-	return errors.Join(prepareIdentity(), clearHostNames(), raiseLoopback(),
-		applyLimits(boot.Limits), dropCapabilities(), installSeccompFilter())
+	return errors.Join(prepareIdentity(), clearHostNames(), raiseLoopback(), applyLimits(boot.Limits), dropCapabilities())
 }
 
 // startSpareThreads makes the runtime create its threads now. A thread created

@@ -10,9 +10,9 @@ import (
 
 // The filter runs in an interpreter, so the test makes none of these calls.
 func TestSeccompFilter(t *testing.T) {
-	const native, allow = unix.AUDIT_ARCH_X86_64, unix.SECCOMP_RET_ALLOW
+	const native, allow, intercept = unix.AUDIT_ARCH_X86_64, unix.SECCOMP_RET_ALLOW, unix.SECCOMP_RET_USER_NOTIF
 	var instructions []bpf.Instruction
-	for _, raw := range buildSeccompFilter(native) {
+	for _, raw := range buildSeccompFilter(native, intercept) {
 		instructions = append(instructions, bpf.RawInstruction{Op: raw.Code, Jt: raw.Jt, Jf: raw.Jf, K: raw.K}.Disassemble())
 	}
 	interpreter, err := bpf.NewVM(instructions)
@@ -25,6 +25,8 @@ func TestSeccompFilter(t *testing.T) {
 		"fork":                {native, unix.SYS_CLONE, uint32(unix.SIGCHLD), allow},
 		"IPv6 socket":         {native, unix.SYS_SOCKET, unix.AF_INET6, allow},
 		"Unix socket pair":    {native, unix.SYS_SOCKETPAIR, unix.AF_UNIX, allow},
+		"netlink socket":      {native, unix.SYS_SOCKET, unix.AF_NETLINK, intercept},
+		"open for reading":    {native, unix.SYS_OPENAT, 0, allow},
 		"32-bit ABI":          {unix.AUDIT_ARCH_I386, unix.SYS_READ, 0, deny(unix.ENOSYS)},
 		"x32 ABI":             {native, 0x4000_0000 | unix.SYS_READ, 0, deny(unix.ENOSYS)},
 		"clone3":              {native, unix.SYS_CLONE3, 0, deny(unix.ENOSYS)},
@@ -35,7 +37,7 @@ func TestSeccompFilter(t *testing.T) {
 		"TIPC socket pair":    {native, unix.SYS_SOCKETPAIR, unix.AF_TIPC, deny(unix.EAFNOSUPPORT)},
 	} {
 		// The interpreter loads words in network byte order.
-		data, _ := binary.Append(nil, binary.BigEndian, [5]uint32{test.number, test.architecture, 0, 0, test.argument})
+		data, _ := binary.Append(nil, binary.BigEndian, [16]uint32{test.number, test.architecture, 0, 0, test.argument})
 		if verdict, err := interpreter.Run(data); err != nil || uint32(verdict) != test.expected {
 			t.Errorf("%s: verdict %#x with error %v, expected %#x", name, verdict, err, test.expected)
 		}

@@ -16,6 +16,7 @@ import (
 	"decoysplice/internal/decoy/shell/text"
 	"decoysplice/internal/decoy/shell/vfs"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 )
 
 // System is the host as one session sees it. It is not safe for concurrent use.
@@ -27,7 +28,8 @@ type System struct {
 	Account profile.Account
 	// Random has the same sequence on all emulators of a session, so that votes
 	// and failovers succeed even if data was derived from a random value.
-	Random *rand.ChaCha8
+	Random    *rand.ChaCha8
+	TempNames *shell.TempNames
 	// Report receives Unsupported and Persistent. Run sets it to the value that it
 	// had when the running process started.
 	Report func(protocol.Flags)
@@ -43,7 +45,7 @@ type System struct {
 // NewSystem returns the host that binding describes. When a timer expires, it
 // calls wake from another goroutine, and the caller must then call Run.
 func NewSystem(recorded *profile.Profile, binding protocol.Binding, wake func()) *System {
-	s := &System{Profile: recorded, Binding: binding, Report: func(protocol.Flags) {}, wake: wake}
+	s := &System{Profile: recorded, Binding: binding, TempNames: shell.NewTempNames(binding), Report: func(protocol.Flags) {}, wake: wake}
 	s.Random = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, binding.Seed)))
 	s.FileSystem = vfs.New(recorded.Root, s)
 	for _, path := range recorded.HostnameFiles {

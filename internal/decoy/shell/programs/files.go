@@ -2,7 +2,6 @@ package programs
 
 import (
 	"errors"
-	"math/rand/v2"
 	"os"
 	"regexp"
 	"strconv"
@@ -13,6 +12,7 @@ import (
 	"decoysplice/internal/decoy/shell/kernel"
 	"decoysplice/internal/decoy/shell/text"
 	"decoysplice/internal/decoy/shell/vfs"
+	"decoysplice/internal/protocol/shell"
 )
 
 const directoryMode = vfs.TypeDirectory | 0o777&^vfs.Umask
@@ -97,21 +97,17 @@ func runTouch(c *invocation) {
 }
 
 func runMktemp(c *invocation) {
-	const alphabet = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789"
 	const minimumRandomSize = 3
 	c.RequireSupport(len(c.operands) <= 1 && c.Getenv("TMPDIR").Data == "")
-	template := c.listOperands("/tmp/tmp.XXXXXXXXXX")[0]
-	end := strings.LastIndexByte(template.Data, 'X') + 1
-	prefix := template.Slice(0, end).TrimRight("X")
-	name := make([]byte, end-prefix.Len())
+	template := c.listOperands(shell.DefaultTempTemplate)[0]
+	start, end := shell.LocateTempName(template.Data)
+	prefix, name := template.Slice(0, start), make([]byte, end-start)
 	c.RequireSupport(end == 0 || !strings.Contains(template.Data[end:], "/"))
 	if len(name) < minimumRandomSize {
 		c.fail(1, "too few X's in template %s", c.quoteForLocale(template))
 		return
 	}
-	for index := range name {
-		name[index] = alphabet[rand.New(c.Random).IntN(len(alphabet))]
-	}
+	c.TempNames.FillName(name)
 	mode, kind := uint32(vfs.TypeRegular|0o600), "file"
 	if c.hasOption("d") {
 		mode, kind = vfs.TypeDirectory|0o700, "directory"

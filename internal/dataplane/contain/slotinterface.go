@@ -1,0 +1,57 @@
+package contain
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/dataplane/namespace"
+)
+
+// AddInterface gives a bound slot an eth0 with its public address. The device
+// has no peer and discards all frames, and the local routes take precedence over
+// its routes, so it changes only what the slot's programs list.
+func (s *Slot) AddInterface() error {
+	address := s.binding.Load().Target.Addr().Unmap()
+	prefix := netip.PrefixFrom(address, 24)
+	if address.Is6() {
+		prefix = netip.PrefixFrom(address, 64)
+	}
+	gateway := prefix.Masked().Addr().Next()
+	if gateway == address {
+		octets := gateway.AsSlice()
+		octets[len(octets)-1] = 254
+		gateway, _ = netip.AddrFromSlice(octets)
+	}
+	return namespace.Run(s.namespace, func() error {
+		device, err := addDiscardingDevice(address)
+		if err != nil {
+			return err
+		}
+		// The kernel keeps the local and main IPv4 tables in one trie, in which the
+		// subnet would be a longer match than the local default route.
+		if err := addLocalRoute(prefix.Masked()); err != nil {
+			return err
+		}
+		return errors.Join(netlink.LinkSetARPOn(device), netlink.LinkSetMulticastOn(device), netlink.LinkSetUp(device),
+			netlink.AddrAdd(device, &netlink.Addr{IPNet: namespace.ConvertPrefix(prefix), Flags: unix.IFA_F_NODAD}),
+			netlink.RouteAdd(&netlink.Route{LinkIndex: device.Attrs().Index, Gw: gateway.AsSlice()}))
+	})
+}
+
+// addDiscardingDevice uses whichever of two equivalent drivers the kernel has.
+func addDiscardingDevice(address netip.Addr) (device netlink.Link, err error) {
+	digest := sha256.Sum256(address.AsSlice())
+	attributes := netlink.LinkAttrs{Name: "eth0", TxQLen: 1000, HardwareAddr: append(net.HardwareAddr{0x52, 0x54, 0x00}, digest[:3]...)}
+	for _, device = range []netlink.Link{&netlink.Dummy{LinkAttrs: attributes}, &netlink.Ifb{LinkAttrs: attributes}} {
+		if err = netlink.LinkAdd(device); err == nil {
+			return device, nil
+		}
+	}
+	return nil, fmt.Errorf("add eth0 as a dummy or ifb device: %w", err)
+}

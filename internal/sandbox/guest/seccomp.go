@@ -1,0 +1,122 @@
+package guest
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// deniedSystemCalls lists calls that need none of the dropped capabilities and
+// expose the host or much of its kernel. ENOSYS makes callers use a fallback:
+// the flags of clone3 cannot be filtered, and no limit covers a memfd.
+var deniedSystemCalls = []struct {
+	number uint32
+	errno  unix.Errno
+}{
+	{unix.SYS_ADD_KEY, unix.EPERM},
+	{unix.SYS_BPF, unix.EPERM},
+	{unix.SYS_CLONE3, unix.ENOSYS},
+	{unix.SYS_FANOTIFY_INIT, unix.EPERM},
+	{unix.SYS_IO_URING_SETUP, unix.ENOSYS},
+	{unix.SYS_KEYCTL, unix.EPERM},
+	{unix.SYS_MEMFD_CREATE, unix.ENOSYS},
+	{unix.SYS_MEMFD_SECRET, unix.ENOSYS},
+	{unix.SYS_PERF_EVENT_OPEN, unix.EPERM},
+	{unix.SYS_REQUEST_KEY, unix.EPERM},
+	{unix.SYS_SETNS, unix.EPERM},
+	{unix.SYS_SYSLOG, unix.EPERM},
+	{unix.SYS_USERFAULTFD, unix.EPERM},
+}
+
+// allowedSocketFamilies lists families that a network namespace confines.
+// AF_VSOCK, for one, would reach the hypervisor.
+var allowedSocketFamilies = []uint32{unix.AF_UNIX, unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK, unix.AF_PACKET}
+
+// interceptedCall matches a system call by the low 32 bits of one argument.
+type interceptedCall struct{ number, argumentIndex, argument uint32 }
+
+// listInterceptedCalls returns the calls that wait for package intercept. Each
+// costs two context switches, so the patterns exclude frequent calls.
+func listInterceptedCalls(architecture uint32) []interceptedCall {
+	const mkdirNumber = 83 // exists only on x86-64
+	calls := []interceptedCall{
+		{unix.SYS_OPENAT, 2, unix.O_RDWR | unix.O_CREAT | unix.O_EXCL},
+		{unix.SYS_MKDIRAT, 2, 0o700},
+		{unix.SYS_PRCTL, 0, unix.PR_GET_DUMPABLE},
+	}
+	if architecture == unix.AUDIT_ARCH_X86_64 {
+		calls = append(calls, interceptedCall{mkdirNumber, 1, 0o700})
+	}
+	return calls
+}
+
+// installSeccompFilter filters the calling thread and the programs that it
+// starts. It returns the descriptor that receives the intercepted calls, or none
+// under a supervisor that already has one, such as some container runtimes.
+func installSeccompFilter() (listeners []int, err error) {
+	architecture, ok := map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}[runtime.GOARCH]
+	if !ok {
+		return nil, fmt.Errorf("no seccomp filter for architecture %s", runtime.GOARCH)
+	}
+	listener, err := loadSeccompFilter(buildSeccompFilter(architecture, unix.SECCOMP_RET_USER_NOTIF), unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
+	if err == nil {
+		return []int{listener}, nil
+	}
+	_, err = loadSeccompFilter(buildSeccompFilter(architecture, unix.SECCOMP_RET_ALLOW), 0)
+	return nil, err
+}
+
+func loadSeccompFilter(filter []unix.SockFilter, flags uintptr) (int, error) {
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	result, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
+	if errno != 0 {
+		return 0, os.NewSyscallError("seccomp", errno)
+	}
+	return int(result), nil
+}
+
+func buildSeccompFilter(architecture, interceptAction uint32) []unix.SockFilter {
+	// Offsets in struct seccomp_data, on a little-endian machine.
+	const numberOffset, architectureOffset, firstArgumentOffset, argumentSize = 0, 4, 16, 8
+	const x32Bit = 0x4000_0000
+	load := func(offset uint32) unix.SockFilter {
+		return unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: offset}
+	}
+	jump := func(condition uint16, value uint32, skipIfTrue, skipIfFalse int) unix.SockFilter {
+		return unix.SockFilter{Code: unix.BPF_JMP | condition | unix.BPF_K, K: value, Jt: uint8(skipIfTrue), Jf: uint8(skipIfFalse)}
+	}
+	deny := func(errno unix.Errno) unix.SockFilter {
+		return unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(errno)}
+	}
+	allow := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW}
+	intercept := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: interceptAction}
+
+	filter := []unix.SockFilter{
+		load(architectureOffset), jump(unix.BPF_JEQ, architecture, 1, 0), deny(unix.ENOSYS),
+		load(numberOffset), jump(unix.BPF_JSET, x32Bit, 0, 1), deny(unix.ENOSYS),
+	}
+	for _, call := range deniedSystemCalls {
+		filter = append(filter, jump(unix.BPF_JEQ, call.number, 0, 1), deny(call.errno))
+	}
+	// A nested user namespace would restore the dropped capabilities.
+	for _, number := range []uint32{unix.SYS_CLONE, unix.SYS_UNSHARE} {
+		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 4),
+			load(firstArgumentOffset), jump(unix.BPF_JSET, unix.CLONE_NEWUSER, 0, 1), deny(unix.EPERM), allow)
+	}
+	for _, call := range listInterceptedCalls(architecture) {
+		filter = append(filter, jump(unix.BPF_JEQ, call.number, 0, 4),
+			load(firstArgumentOffset+argumentSize*call.argumentIndex), jump(unix.BPF_JEQ, call.argument, 0, 1), intercept, allow)
+	}
+	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_SOCKET, 2, 0), jump(unix.BPF_JEQ, unix.SYS_SOCKETPAIR, 1, 0), allow,
+		load(firstArgumentOffset), jump(unix.BPF_JEQ, unix.AF_NETLINK, 0, 1), intercept,
+		// ifconfig and route send their ioctl requests through a UDP socket without flags.
+		jump(unix.BPF_JEQ, unix.AF_INET, 0, 4),
+		load(firstArgumentOffset+argumentSize), jump(unix.BPF_JEQ, unix.SOCK_DGRAM, 0, 1), intercept, allow)
+	for _, family := range allowedSocketFamilies {
+		filter = append(filter, jump(unix.BPF_JEQ, family, 0, 1), allow)
+	}
+	return append(filter, deny(unix.EAFNOSUPPORT))
+}
