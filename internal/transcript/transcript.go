@@ -6,10 +6,13 @@ package transcript
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"os"
 	"sort"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/protocol"
 )
@@ -18,7 +21,8 @@ import (
 const (
 	headerSize = 22
 	// tailLimit is the total Message.Size from which the tail spills.
-	tailLimit = 128 << 10
+	tailLimit       = 128 << 10
+	minUncopiedSize = 4 << 10
 )
 
 var spillBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -80,7 +84,8 @@ func (t *Transcript) Append(entry Entry) error {
 	return nil
 }
 
-func appendEntry(buffer []byte, entry Entry) []byte {
+// appendEntryPrefix appends all of entry except the Data of its message.
+func appendEntryPrefix(buffer []byte, entry Entry) []byte {
 	var header [headerSize]byte
 	binary.LittleEndian.PutUint32(header[:], uint32(protocol.ComputeEncodedSize(entry.Message)))
 	header[4] = byte(entry.Direction)
@@ -89,6 +94,7 @@ func appendEntry(buffer []byte, entry Entry) []byte {
 	}
 	binary.LittleEndian.PutUint64(header[6:], uint64(entry.Time))
 	binary.LittleEndian.PutUint64(header[14:], uint64(entry.Debt))
+	entry.Message.Data = nil
 	return protocol.AppendMessage(append(buffer, header[:]...), entry.Message)
 }
 
@@ -106,15 +112,31 @@ func (t *Transcript) spillTail() error {
 	buffer := spillBuffers.Get().(*[]byte)
 	defer spillBuffers.Put(buffer)
 	*buffer = (*buffer)[:0]
+	// Data ends an entry, so a long one is written from where it is.
+	var parts [][]byte
+	partStart := 0
 	for _, spilled := range t.tail {
-		*buffer = appendEntry(*buffer, spilled.Entry)
+		*buffer = appendEntryPrefix(*buffer, spilled.Entry)
+		if data := spilled.Message.Data; len(data) < minUncopiedSize {
+			*buffer = append(*buffer, data...)
+		} else {
+			parts, partStart = append(parts, (*buffer)[partStart:], data), len(*buffer)
+		}
 	}
-	if _, err := t.file.Write(*buffer); err != nil {
+	if err := t.writeParts(append(parts, (*buffer)[partStart:])); err != nil {
 		return err
 	}
 	clear(t.tail)
 	t.spilledSize, t.tail, t.tailSize = t.size, t.tail[:0], 0
 	return nil
+}
+
+func (t *Transcript) writeParts(parts [][]byte) error {
+	length, err := unix.Writev(int(t.file.Fd()), parts)
+	if expected := t.size - t.spilledSize; err == nil && int64(length) != expected {
+		return fmt.Errorf("%s took %d of %d bytes: %w", t.directory, length, expected, io.ErrShortWrite)
+	}
+	return os.NewSyscallError("writev", err)
 }
 
 // Read returns the entry at offset and the offset of the next one.

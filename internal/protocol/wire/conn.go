@@ -69,9 +69,10 @@ func PeekAvailable(reader *bufio.Reader) ([]byte, error) {
 
 // TakeBuffered consumes size bytes that reader has buffered and returns a copy.
 func TakeBuffered(reader *bufio.Reader, size int) []byte {
-	data := make([]byte, size)
-	count, _ := reader.Read(data) // A read of buffered bytes cannot fail.
-	return data[:count]
+	// Neither call can fail for buffered bytes. Unlike make, Clone clears no memory.
+	data, _ := reader.Peek(size)
+	_, _ = reader.Discard(size)
+	return slices.Clip(slices.Clone(data))
 }
 
 // WriteMessages sends the Data of messages in one write. A KindCloseWrite
