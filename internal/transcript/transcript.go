@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -20,7 +21,7 @@ import (
 // An entry is: message length u32 | direction u8 | isolated u8 | time i64 | debt i64 | message.
 const (
 	headerSize = 22
-	// tailLimit is the total Message.Size from which the tail spills.
+	// tailLimit is the total Message.Size, less what the file has, from which the tail spills.
 	tailLimit       = 128 << 10
 	minUncopiedSize = 4 << 10
 )
@@ -43,11 +44,11 @@ type Entry struct {
 // Transcript is an append-only list of entries, addressed by byte offset. It is
 // not safe for concurrent use.
 type Transcript struct {
-	directory   string
-	sizeLimit   int64
-	file        *os.File
-	spilledSize int64
-	size        int64
+	directory string
+	sizeLimit int64
+	file      *os.File
+	// The file holds whole entries up to spilledSize, and the start of the tail up to fileSize.
+	spilledSize, fileSize, size int64
 	// tail shares the immutable data of its messages, so a follower that keeps up
 	// costs no copy.
 	tail     []tailEntry
@@ -73,7 +74,7 @@ func (t *Transcript) Append(entry Entry) error {
 	if t.Size()+int64(entry.Message.Size()) > t.sizeLimit {
 		return fmt.Errorf("transcript exceeds the limit of %d bytes", t.sizeLimit)
 	}
-	if t.tailSize >= tailLimit {
+	if int64(t.tailSize) >= tailLimit+t.fileSize-t.spilledSize {
 		if err := t.spillTail(); err != nil {
 			return fmt.Errorf("spill transcript: %w", err)
 		}
@@ -111,38 +112,62 @@ func (t *Transcript) spillTail() error {
 	}
 	buffer := spillBuffers.Get().(*[]byte)
 	defer spillBuffers.Put(buffer)
-	*buffer = (*buffer)[:0]
-	// Data ends an entry, so a long one is written from where it is.
-	var parts [][]byte
-	partStart := 0
-	for _, spilled := range t.tail {
-		*buffer = appendEntryPrefix(*buffer, spilled.Entry)
-		if data := spilled.Message.Data; len(data) < minUncopiedSize {
-			*buffer = append(*buffer, data...)
-		} else {
-			parts, partStart = append(parts, (*buffer)[partStart:], data), len(*buffer)
-		}
+	// Writes that end at a multiple of tailLimit get large pages in the page cache,
+	// which saves a third of their cost. Short messages fill the tail before that.
+	end := t.size - t.size%tailLimit
+	if end <= t.fileSize {
+		end = t.size
 	}
-	if err := t.writeParts(append(parts, (*buffer)[partStart:])); err != nil {
-		return err
+	length, err := unix.Writev(int(t.file.Fd()), sliceParts(t.encodeTail(buffer), t.fileSize-t.spilledSize, end-t.spilledSize))
+	if err != nil {
+		return os.NewSyscallError("writev", err)
 	}
-	clear(t.tail)
-	t.spilledSize, t.tail, t.tailSize = t.size, t.tail[:0], 0
+	if t.fileSize += int64(length); t.fileSize != end {
+		return fmt.Errorf("the file in %s has %d bytes, expected %d: %w", t.directory, t.fileSize, end, io.ErrShortWrite)
+	}
+	count := t.findInTail(end)
+	for _, spilled := range t.tail[:count] {
+		t.spilledSize = spilled.endOffset
+		t.tailSize -= spilled.Message.Size()
+	}
+	t.tail = slices.Delete(t.tail, 0, count)
 	return nil
 }
 
-func (t *Transcript) writeParts(parts [][]byte) error {
-	length, err := unix.Writev(int(t.file.Fd()), parts)
-	if expected := t.size - t.spilledSize; err == nil && int64(length) != expected {
-		return fmt.Errorf("%s took %d of %d bytes: %w", t.directory, length, expected, io.ErrShortWrite)
+// encodeTail returns the encoded tail as ranges of buffer and of long messages.
+func (t *Transcript) encodeTail(buffer *[]byte) (parts [][]byte) {
+	*buffer = (*buffer)[:0]
+	start := 0
+	for _, entry := range t.tail {
+		*buffer = appendEntryPrefix(*buffer, entry.Entry)
+		if data := entry.Message.Data; len(data) < minUncopiedSize {
+			*buffer = append(*buffer, data...)
+		} else {
+			parts, start = append(parts, (*buffer)[start:], data), len(*buffer)
+		}
 	}
-	return os.NewSyscallError("writev", err)
+	return append(parts, (*buffer)[start:])
+}
+
+// sliceParts shortens parts to the range from start to end of their concatenation.
+func sliceParts(parts [][]byte, start, end int64) [][]byte {
+	for index, part := range parts {
+		length := int64(len(part))
+		parts[index] = part[min(start, length):min(end, length)]
+		start, end = max(start-length, 0), max(end-length, 0)
+	}
+	return parts
+}
+
+// findInTail returns the index of the first entry that ends after offset.
+func (t *Transcript) findInTail(offset int64) int {
+	return sort.Search(len(t.tail), func(index int) bool { return t.tail[index].endOffset > offset })
 }
 
 // Read returns the entry at offset and the offset of the next one.
 func (t *Transcript) Read(offset int64) (Entry, int64, error) {
 	if offset >= t.spilledSize {
-		found := &t.tail[sort.Search(len(t.tail), func(index int) bool { return t.tail[index].endOffset > offset })]
+		found := &t.tail[t.findInTail(offset)]
 		return found.Entry, found.endOffset, nil
 	}
 	var header [headerSize]byte

@@ -12,17 +12,23 @@ import (
 )
 
 func TestEntriesReadBackAcrossSpills(t *testing.T) {
+	checkReadBack(t, 5000, func(int) int { return 1 })
+	checkReadBack(t, 200, func(index int) int { return 1 + index*37 })
+	checkReadBack(t, 100, func(index int) int { return 1 << (index * 7 % 20) })
+}
+
+func checkReadBack(t *testing.T, entryCount int, computeSize func(index int) int) {
 	directory := t.TempDir()
 	transcript := New(directory, 1<<30)
 	defer transcript.Close()
 	var entries []Entry
-	for index := range 200 {
+	for index := range entryCount {
 		entries = append(entries, Entry{
 			Direction: protocol.Direction(index % 2),
 			Isolated:  index%3 == 0,
 			Time:      time.Duration(index),
 			Debt:      time.Duration(2 * index),
-			Message:   protocol.Message{Command: "command", Data: bytes.Repeat([]byte{byte(index)}, 1+index*37)},
+			Message:   protocol.Message{Command: "command", Data: bytes.Repeat([]byte{byte(index)}, computeSize(index))},
 		})
 		if err := transcript.Append(entries[index]); err != nil {
 			t.Fatal(err)
