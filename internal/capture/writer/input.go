@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/netio"
 	"decoysplice/internal/protocol"
 )
 
@@ -50,6 +51,8 @@ func (s *Stream) appendInputLocked(input protocol.Message, offset uint64, isLoca
 // correct whatever the adapter did.
 type wireWindow struct {
 	data []byte
+	// buffer holds the start of a window that began with a long read.
+	buffer *netio.Buffer
 	// endOffset counts the bytes that were read, and wireSize those that were logged.
 	endOffset, wireSize               uint64
 	isEncrypted, hasExceededReadAhead bool
@@ -64,9 +67,20 @@ func (w *wireWindow) appendRead(data []byte) {
 	w.endOffset += uint64(len(data))
 	// Interactive sessions never start a window.
 	if !w.isEncrypted && (w.data != nil || len(data) >= minReferencedSize) {
+		if w.data == nil && len(data) >= netio.BufferSize/8 {
+			w.buffer = netio.GetBuffer()
+			w.data = w.buffer[:0]
+		}
 		w.data = append(w.data, data...)
 		w.data = w.data[max(len(w.data)-maxWindowSize, 0):]
 	}
+}
+
+func (w *wireWindow) discardData() {
+	if w.buffer != nil {
+		w.buffer.Release()
+	}
+	w.data, w.buffer = nil, nil
 }
 
 // matchInput returns the offset of data and discards the window up to its end.
@@ -74,12 +88,12 @@ func (w *wireWindow) matchInput(data []byte) (offset uint64, found bool) {
 	index := bytes.Index(w.data, data)
 	if index < 0 {
 		// Discarding the window keeps the total search time linear.
-		w.data = nil
+		w.discardData()
 		return 0, false
 	}
 	offset = w.endOffset - uint64(len(w.data)-index)
 	if w.data = w.data[index+len(data):]; len(w.data) == 0 {
-		w.data = nil
+		w.discardData()
 	}
 	return offset, true
 }

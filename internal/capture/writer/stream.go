@@ -107,7 +107,8 @@ func (s *Stream) AppendEvent(details event.Event) uint64 {
 		s.source = s.writer.throttle.acquireSource(connect.Source.Addr())
 	}
 	if _, ok := details.(event.Secret); ok {
-		s.window.data, s.window.isEncrypted = nil, true
+		s.window.discardData()
+		s.window.isEncrypted = true
 	}
 	s.appendLocked(record.Event, payload, nil)
 	return s.lastSequence
