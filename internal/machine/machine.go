@@ -84,6 +84,7 @@ func New(options Options) (*Machine, error) {
 	options.Limits.DiskBytes = cmp.Or(options.Limits.DiskBytes, 1<<30)
 	options.Limits.MemoryBytes = cmp.Or(options.Limits.MemoryBytes, 1<<30)
 	options.Limits.ProcessCount = cmp.Or(options.Limits.ProcessCount, 256)
+	options.Limits.CPUPercent = cmp.Or(options.Limits.CPUPercent, 50)
 	if len(options.Protocols) == 0 {
 		options.Protocols = listProtocols()
 	}

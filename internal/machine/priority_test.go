@@ -2,6 +2,7 @@ package machine
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -52,4 +53,16 @@ func TestClaimRestoresTheTimeSliceOfRunningPrograms(t *testing.T) {
 	slot.(decoy.PrioritizedSlot).SetSpeculative(false)
 	expectMatch(t, client.typeLine(command), fmt.Sprintf(` %d\r`, own.Runtime))
 	expectMatch(t, client.runCommand(command), fmt.Sprintf(` %d\n`, own.Runtime))
+}
+
+func TestBusySlotLosesPriorityUntilItIsIdle(t *testing.T) {
+	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
+	client := logIn(t, startMachine(t, Options{Limits: Limits{CPUPercent: 1}}), "root")
+	client.runCommand("setsid yes &>/dev/null &")
+	hasPolicy := func(policy string) func() bool {
+		return func() bool { return strings.Contains(client.runCommand("sleep 1; chrt -p $(pgrep yes)"), policy) }
+	}
+	testenv.WaitUntil(t, "the busy process is demoted", hasPolicy("SCHED_IDLE"))
+	expectMatch(t, client.runCommand("chrt -p $$; kill -STOP $(pgrep yes)"), "SCHED_OTHER")
+	testenv.WaitUntil(t, "the stopped process is restored", hasPolicy("SCHED_OTHER"))
 }

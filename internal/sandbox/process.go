@@ -29,7 +29,7 @@ type processTable struct {
 
 // startProcess sets request.ProcessID, and does not wait for the guest.
 func (s *Sandbox) startProcess(request *control.Start, stdio [3]int) (*process, error) {
-	s.memoryLimitOnce.Do(func() { go enforceMemoryLimit(s.ctx, s.procDirectory, s.limits.MemoryBytes) })
+	s.limitsOnce.Do(func() { go s.enforceLimits() })
 	child := &process{id: s.processes.lastID.Add(1), exit: make(chan control.Exit, 1)}
 	request.ProcessID = child.id
 	s.processes.running.Store(child.id, child)

@@ -48,8 +48,8 @@ type Sandbox struct {
 	// ctx ends when the guest has exited.
 	ctx context.Context
 
-	memoryLimitOnce, closeOnce sync.Once
-	isBackground               bool
+	limitsOnce, closeOnce sync.Once
+	isBackground          bool
 	// serverHostID is the host's id for Options.User, or 0 if that is root.
 	serverHostID int
 }
@@ -141,8 +141,8 @@ func (s *Sandbox) getProcPath(name string) string {
 }
 
 // call returns a reply that carries expectedCount descriptors.
-func (s *Sandbox) call(ctx context.Context, request control.Request, expectedCount int, descriptors ...int) (control.Reply, error) {
-	reply, err := s.control.call(ctx, request, descriptors...)
+func (s *Sandbox) call(ctx context.Context, request control.Request, expectedCount int) (control.Reply, error) {
+	reply, err := s.control.call(ctx, request)
 	if err == nil && len(reply.Descriptors) != expectedCount {
 		control.CloseDescriptors(reply.Descriptors...)
 		return control.Reply{}, fmt.Errorf("guest answered %T with %d descriptors, expected %d", request, len(reply.Descriptors), expectedCount)

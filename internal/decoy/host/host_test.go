@@ -7,12 +7,15 @@ import (
 	"sync"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"decoysplice/internal/config"
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/event"
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/protocoltest"
+	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/testenv"
 )
 
@@ -54,5 +57,33 @@ func TestSlotLivesUntilItsReleaseOrTheEndOfTheIncarnation(t *testing.T) {
 	handler.workers.Wait()
 	if _, err := handler.Open(t.Context(), link.OpenRequest{Decoy: "full", SlotID: 2, Returning: true}); err == nil {
 		t.Error("slot 2 outlived the incarnation")
+	}
+}
+
+func TestSpeculativeSlotYieldsUntilItsClaim(t *testing.T) {
+	own, err := unix.SchedGetAttr(0, 0)
+	testenv.RequireNoError(t, err)
+	testenv.Require(t, own.Runtime != 0, "the test needs Linux 6.12")
+	h, err := New(&config.Deployment{}, config.DecoyHost{Decoys: []config.Decoy{{Name: "full", Tier: decoy.Full, Protocols: []string{"ssh"}}}})
+	testenv.RequireNoError(t, err)
+	defer h.Close()
+	handler := &agentHandler{host: h, workers: new(sync.WaitGroup)}
+	t.Cleanup(handler.workers.Wait)
+	binding := protocol.Binding{Protocol: "ssh", Login: protocol.Login{User: "root"}}
+	conn, err := handler.Open(t.Context(), link.OpenRequest{Decoy: "full", Binding: binding, Speculative: true})
+	testenv.RequireNoError(t, err)
+	for index, expected := range []bool{true, false} {
+		channel := uint32(index + 1)
+		testenv.RequireNoError(t, conn.Write(protocol.Message{Channel: channel, Kind: shell.KindSetup},
+			protocol.Message{Channel: channel, Kind: shell.KindExec, Data: []byte("grep se.slice /proc/self/sched")}))
+		var output protocol.Message
+		for output.Channel != channel {
+			output, err = conn.Read()
+			testenv.RequireNoError(t, err)
+		}
+		if strings.HasSuffix(string(output.Data), " 100000000\n") != expected {
+			t.Errorf("command %d printed %q, expected a long slice: %t", index, output.Data, expected)
+		}
+		conn.(link.LeasedConn).Claim()
 	}
 }

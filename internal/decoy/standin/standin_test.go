@@ -25,6 +25,17 @@ func (pidResponder) Respond(input protocol.Message) ([]protocol.Message, bool) {
 	}, false
 }
 
+// preparedConn records when its last PrepareWrite ended.
+type preparedConn struct {
+	protocol.Conn
+	prepareTime *time.Time
+}
+
+func (c preparedConn) PrepareWrite([]protocol.Message) error {
+	*c.prepareTime = time.Now()
+	return nil
+}
+
 // openSession returns a wrapped connection, and a function that closes it and
 // returns the journaled exchanges.
 func openSession(t *testing.T, injections string) (protocol.Conn, func() []journal.Exchange) {
@@ -38,7 +49,7 @@ func openSession(t *testing.T, injections string) (protocol.Conn, func() []journ
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn := standIn.Wrap(decoy.NewConn(pidResponder{}), Decoy{Name: "ssh-1", Tier: decoy.Cheap, Count: 1}, protocol.Binding{}, shell.Codec{})
+	conn := standIn.Wrap(preparedConn{decoy.NewConn(pidResponder{}), new(time.Time)}, Decoy{Name: "ssh-1", Tier: decoy.Cheap, Count: 1}, protocol.Binding{}, shell.Codec{})
 	return conn, func() (exchanges []journal.Exchange) {
 		conn.Close()
 		if err := standIn.Close(); err != nil {
@@ -116,5 +127,16 @@ func TestDecoyShareIsRoundedDown(t *testing.T) {
 		if selectedCount != expected {
 			t.Errorf("decoy_share %v selects %d of 100 decoys, expected %d", share, selectedCount, expected)
 		}
+	}
+}
+
+func TestServiceTimeExcludesPreparation(t *testing.T) {
+	conn, closeSession := openSession(t, "[]")
+	if err := conn.Write(newCommand("ps")); err != nil {
+		t.Fatal(err)
+	}
+	prepareTime := *conn.(*leg).conn.(preparedConn).prepareTime
+	if inputTime := time.Unix(0, closeSession()[0].InputTime); prepareTime.IsZero() || inputTime.Before(prepareTime) {
+		t.Errorf("the service time starts at %s, and the preparation ended at %s", inputTime, prepareTime)
 	}
 }

@@ -70,7 +70,10 @@ type Boot struct {
 }
 
 func (r *Boot) listFields() (requestCode, []any) {
-	return codeBoot, []any{&r.ImageCount, &r.MountPoints, &r.Limits.DiskBytes, &r.Limits.MemoryBytes, &r.Limits.ProcessCount, &r.SingleID}
+	return codeBoot, []any{
+		&r.ImageCount, &r.MountPoints, &r.SingleID,
+		&r.Limits.DiskBytes, &r.Limits.MemoryBytes, &r.Limits.ProcessCount, &r.Limits.CPUPercent,
+	}
 }
 
 // Limits bounds the resources of one sandbox.
@@ -81,6 +84,8 @@ type Limits struct {
 	MemoryBytes uint64
 	// ProcessCount includes threads.
 	ProcessCount uint64
+	// CPUPercent is the share of one core above which the sandbox loses its priority.
+	CPUPercent uint64
 }
 
 // Bind sets the sandbox's identity.

@@ -19,7 +19,10 @@ type daemon struct {
 	residentKiB int
 }
 
-var daemons = []daemon{
+// MinimumZombieCount excludes process 1, and sshd, which may be real.
+const MinimumZombieCount = len(daemons) - 2
+
+var daemons = [...]daemon{
 	{1, "systemd", "/usr/lib/systemd/systemd", "/sbin/init", "init.scope", "root", 4, 167684, 12236},
 	{214, "systemd-journal", "/usr/lib/systemd/systemd-journald", "/lib/systemd/systemd-journald", "system.slice/systemd-journald.service", "root", 41, 49456, 16820},
 	{241, "systemd-udevd", "/usr/bin/udevadm", "/lib/systemd/systemd-udevd", "system.slice/systemd-udevd.service", "root", 48, 26204, 6124},

@@ -1,0 +1,103 @@
+package sandbox
+
+import (
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// procDirectory is the /proc of a sandbox.
+type procDirectory struct{ file *os.File }
+
+// useEntry calls use if path can be opened. It never enters the mounts of the
+// synthetic daemons, whose files the attacker can replace.
+func (p procDirectory) useEntry(path string, use func(entry *os.File)) {
+	var entry *os.File
+	useDescriptor(p.file, func(directory int) {
+		how := unix.OpenHow{Flags: unix.O_RDONLY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_XDEV | unix.RESOLVE_NO_SYMLINKS}
+		if descriptor, err := unix.Openat2(directory, path, &how); err == nil {
+			entry = os.NewFile(uintptr(descriptor), path)
+		}
+	})
+	if entry != nil {
+		defer entry.Close()
+		use(entry)
+	}
+}
+
+func (p procDirectory) listNames(path string) (names []string) {
+	p.useEntry(path, func(directory *os.File) { names, _ = directory.Readdirnames(0) }) // the next scan retries
+	return names
+}
+
+// processUsage is what one process of a sandbox consumes.
+type processUsage struct {
+	pid         string
+	memoryBytes uint64
+	// cpuTime includes the children that the process has reaped.
+	cpuTime time.Duration
+}
+
+func (p procDirectory) listUsages() (usages []processUsage) {
+	for _, name := range p.listNames(".") {
+		if name[0] < '0' || name[0] > '9' {
+			continue
+		}
+		if stat := p.readFile(name + "/stat"); stat != "" {
+			usages = append(usages, processUsage{name, p.measureMemory(name), parseCPUTime(stat)})
+		}
+	}
+	return usages
+}
+
+func (p procDirectory) readFile(path string) string {
+	var content []byte
+	p.useEntry(path, func(file *os.File) { content, _ = io.ReadAll(file) })
+	return string(content)
+}
+
+func (p procDirectory) killProcess(pid string) {
+	p.useEntry(pid, func(directory *os.File) {
+		_ = unix.PidfdSendSignal(int(directory.Fd()), unix.SIGKILL, nil, 0) // it may have exited
+	})
+}
+
+// parseCPUTime sums utime, stime, cutime and cstime.
+func parseCPUTime(stat string) (total time.Duration) {
+	const firstIndex, endIndex = 11, 15 // after the command name
+	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
+	for index := firstIndex; index < min(endIndex, len(fields)); index++ {
+		tickCount, _ := strconv.Atoi(fields[index])
+		total += time.Duration(tickCount) * clockTick
+	}
+	return total
+}
+
+// measureMemory returns the bytes of a process that the kernel cannot reclaim.
+// It asks the first live thread, because the main thread may have exited.
+func (p procDirectory) measureMemory(pid string) uint64 {
+	if size := p.readMemorySize(pid); size > 0 {
+		return size
+	}
+	for _, thread := range p.listNames(pid + "/task") {
+		if size := p.readMemorySize(pid + "/task/" + thread); size > 0 {
+			return size
+		}
+	}
+	return 0
+}
+
+func (p procDirectory) readMemorySize(threadDirectory string) uint64 {
+	var totalKiB uint64
+	for line := range strings.Lines(p.readFile(threadDirectory + "/status")) {
+		if name, value, _ := strings.Cut(line, ":"); name == "RssAnon" || name == "RssShmem" || name == "VmPTE" {
+			sizeKiB, _ := strconv.ParseUint(strings.Trim(value, " \t\nkB"), 10, 64)
+			totalKiB += sizeKiB
+		}
+	}
+	return totalKiB << 10
+}
