@@ -108,7 +108,8 @@ func TestBrokenBuildsFail(t *testing.T) {
 			replacement: labtest.Replacement{
 				File: "internal/session/exchange.go",
 				Old:  "m.undeliveredSize += output.Size()",
-				New: `if m.tier == decoy.Full && m.primary.replay.verifiedCount > 0 && output.Has(protocol.Stream) && len(output.Data) > 0 {
+				New: `if m.tier == decoy.Full && m.primary.replay.verifiedCount > 0 && len(output.Data) > 0 &&
+					(output.Has(protocol.Stream) || output.Data[len(output.Data)-1] == '\n') { // On a slow host, only mail sessions escalate in time.
 					output.Data, m.primary.replay.verifiedCount = slices.Concat(output.Data[:1], output.Data), 0
 				}
 				m.undeliveredSize += output.Size()`,
