@@ -26,5 +26,8 @@ Isolation does not depend on the result.
 Each action depends on details of Debian 12's programs. If those change, the program runs unmodified and names are
 translated as before; `TestInterceptedPrograms` then fails.
 
+**Result.** All 280 handoffs commit. Of 40 further sequences, run with `--follower-debt 1h` so that each replay is late, one
+diverged: `date +%S`, which now escalates. Another exceeded the hold because its replay contained `sleep 1`.
+
 **Not solved.** `$RANDOM` is seeded from the clock without a system call, so the seed remains in a file that `bash.bashrc`
 sources. `df`, `findmnt` and the `mount` of a user other than root make no rare call before they read the real `mountinfo`.

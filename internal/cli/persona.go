@@ -92,6 +92,9 @@ func parseEndpoints(urls []string, keyPath string) (map[string]learn.Endpoint, e
 			return nil, fmt.Errorf("protocol %q has no bundled emulator", parsed.Scheme)
 		}
 		variable := "DECOYSPLICE_" + strings.ToUpper(parsed.Scheme) + "_PASSWORD"
+		if _, hasPassword := parsed.User.Password(); hasPassword {
+			return nil, fmt.Errorf("URL %q has a password, which other users can see; set the variable %s instead", parsed.Redacted(), variable)
+		}
 		endpoint := learn.Endpoint{Address: parsed.Host, User: parsed.User.Username(), Password: os.Getenv(variable)}
 		if parsed.Scheme == "ssh" && keyPath == "" && endpoint.Password == "" {
 			return nil, fmt.Errorf("URL %q needs --key or the variable %s", value, variable)

@@ -33,6 +33,9 @@ var comparisons = []comparison{
 
 // ComparePeers measures the product against HAProxy and an x/crypto/ssh relay.
 func ComparePeers(ctx context.Context, options Options, output io.Writer) error {
+	if err := checkSelection(options.Only, comparisons, func(c comparison) string { return c.name }); err != nil {
+		return err
+	}
 	for _, c := range comparisons {
 		if options.isSelected(c.name) {
 			if err := c.runRounds(ctx, options, output); err != nil {

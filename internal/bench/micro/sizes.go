@@ -83,6 +83,9 @@ func prepareUpload(kilobytes int) func(client) error {
 // MeasureSizes measures the first sizeCount sizes of each scenario, with the
 // default follower policy.
 func MeasureSizes(ctx context.Context, options Options, sizeCount int, output io.Writer) error {
+	if err := checkSelection(options.Only, scenarios, func(s scenario) string { return s.name }); err != nil {
+		return err
+	}
 	defer selectDefaultGC()()
 	var results table
 	var failures error

@@ -43,6 +43,20 @@ func (o Options) isSelected(name string) bool {
 	return len(o.Only) == 0 || slices.Contains(o.Only, name)
 }
 
+// checkSelection returns an error if only has a name that no candidate has.
+func checkSelection[T any](only []string, candidates []T, getName func(T) string) error {
+	var names []string
+	for _, candidate := range candidates {
+		names = append(names, getName(candidate))
+	}
+	for _, name := range only {
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("--only has %q, expected one of %q", name, names)
+		}
+	}
+	return nil
+}
+
 // testbed is a lab in which one relay at a time occupies the proxy's node.
 type testbed struct {
 	*lab.Lab

@@ -134,6 +134,15 @@ func TestDerivedDataHasNoFields(t *testing.T) {
 	}
 }
 
+func TestUntypedSecondsAndMinutesAreUnsupported(t *testing.T) {
+	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
+	for command, expected := range map[string]bool{"date +%S": true, "date +%H%M": true, "date +%H:%M:%S": false, "date +%Y%m%d": false} {
+		if actual := client.RunCommand(command).Has(protocol.Unsupported); actual != expected {
+			t.Errorf("%q: Unsupported is %t, expected %t", command, actual, expected)
+		}
+	}
+}
+
 func TestSessionsDoNotShareFiles(t *testing.T) {
 	open := getFixture(t).emulator.Open
 	openClient(t, open, newBinding("root")).RunCommand("touch /tmp/a; echo > /etc/hostname; rm /etc/issue; chmod 0 /tmp")

@@ -43,6 +43,7 @@ var (
 	saslFormat     = responseFormat{"SASL", 1024, "auth-sasl.c:95:CheckSASLAuth"}
 
 	errResponseLength = errors.New("the authentication response has a wrong length")
+	errEmptyPassword  = newFatal(codeInvalidPassword, "auth.c:757:recv_password_packet", "empty password returned by client")
 )
 
 func encodeAuthentication(code int, data string) []byte {
@@ -67,6 +68,9 @@ func (h *handshake) authenticate(user string) (finalFrames []byte, err error) {
 		attempt.Success = slices.Contains(passwords, attempt.Credential)
 	default:
 		err = fmt.Errorf("the persona's %s %q is not scram-sha-256, md5 or password", AuthenticationKey, attempt.Method)
+	}
+	if errors.Is(err, errEmptyPassword) {
+		h.host.Record(event.Login{Method: attempt.Method, User: user})
 	}
 	if err != nil {
 		return nil, err
@@ -108,7 +112,7 @@ func (h *handshake) requestPassword(request []byte) (string, error) {
 	case len(payload) == 0 || bytes.IndexByte(payload, 0) != len(payload)-1:
 		return "", newFatal(codeProtocolViolation, "auth.c:739:recv_password_packet", "invalid password packet size")
 	case len(payload) == 1:
-		return "", newFatal(codeInvalidPassword, "auth.c:757:recv_password_packet", "empty password returned by client")
+		return "", errEmptyPassword
 	}
 	return string(payload[:len(payload)-1]), nil
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"decoysplice/internal/event"
+	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/protocoltest"
 	"decoysplice/internal/protocol/sqlwire"
@@ -130,5 +132,15 @@ func TestGSSEncryptionIsRefused(t *testing.T) {
 	}
 	if string(answers) != "NS" {
 		t.Errorf("the answers are %q, expected N and S", answers)
+	}
+}
+
+func TestEmptyPasswordIsLoggedAsALogin(t *testing.T) {
+	host := &protocoltest.Host{Profile: persona.Persona{Services: map[string]map[string]string{Name: {AuthenticationKey: "password"}}}}
+	socket := protocoltest.NewSocket(append(encodeStartup("alice"), EncodeFrame('p', []byte{0})...), 0)
+	_, _, err := Adapter{}.Accept(t.Context(), socket, host)
+	isLogin := func(logged event.Event) bool { return logged == event.Login{Method: "password", User: "alice"} }
+	if events := host.ListEvents(); err == nil || !slices.ContainsFunc(events, isLogin) {
+		t.Errorf("Accept returned %v and logged %+v, expected an error and a failed login", err, events)
 	}
 }

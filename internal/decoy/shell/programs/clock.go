@@ -14,12 +14,13 @@ import (
 )
 
 // dateConversions lists conversions of date(1), the composite ones first. A part
-// of a time has no field type, and is compared exactly.
+// of a time has no field type, and is compared exactly. A lone %M or %S would
+// differ in the replay, and so is unsupported.
 var dateConversions = []dateConversion{
 	{"%Y-%m-%d %H:%M:%S", time.DateTime, text.Timestamp}, {"%F %T", time.DateTime, text.Timestamp},
 	{"%H:%M:%S", time.TimeOnly, text.TimeOfDay}, {"%T", time.TimeOnly, text.TimeOfDay}, {"%H:%M", "15:04", text.TimeOfDay},
 	{"%F", time.DateOnly, ""}, {"%Y", "2006", ""}, {"%y", "06", ""}, {"%m", "01", ""}, {"%d", "02", ""}, {"%H", "15", ""},
-	{"%M", "04", ""}, {"%S", "05", ""}, {"%a", "Mon", ""}, {"%b", "Jan", ""}, {"%Z", "MST", ""}, {"%z", "-0700", ""}, {"%%", "%", ""},
+	{"%a", "Mon", ""}, {"%b", "Jan", ""}, {"%Z", "MST", ""}, {"%z", "-0700", ""}, {"%%", "%", ""},
 }
 
 type dateConversion struct{ directive, layout, fieldType string }
