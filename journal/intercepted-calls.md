@@ -26,6 +26,9 @@ Isolation does not depend on the result.
 Each action depends on details of Debian 12's programs. If those change, the program runs unmodified and names are
 translated as before; `TestInterceptedPrograms` then fails.
 
+A workload can no longer use the digest of a `mktemp` name as a replay that must fail; `coverage.yaml` hashes a UUID.
+A program that repeats an intercepted call occupies one goroutine of the machine, outside its slot's CPU budget.
+
 **Result.** All 280 handoffs commit. Of 40 further sequences, run with `--follower-debt 1h` so that each replay is late, one
 diverged: `date +%S`, which now escalates. Another exceeded the hold because its replay contained `sleep 1`.
 

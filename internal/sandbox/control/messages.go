@@ -60,7 +60,7 @@ func (r *Launch) listFields() (requestCode, []any) {
 
 // Boot is the first request to a guest. It carries a pipe for Exit records, the
 // archive and index of each image, and a detached mount for each of MountPoints.
-// It is answered with the directory /proc.
+// It is answered with the directory /proc and, if there is one, the seccomp listener.
 type Boot struct {
 	ImageCount  int
 	MountPoints []string
