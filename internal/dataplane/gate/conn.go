@@ -35,11 +35,11 @@ type Conn struct {
 	gate   *Gate
 	flow   *flow
 	log    Log
-	// heldAck is the latest ACK that had to wait.
-	heldAck         atomic.Uint32
+	// heldOffset is the stream offset of the latest ACK that had to wait.
+	heldOffset      atomic.Uint32
 	isPeekScheduled atomic.Bool
 	isReading       atomic.Bool
-	// loggedOffset is loggedCount for callers that do not hold the mutex.
+	// loggedOffset is loggedCount, plus 1 for a FIN, for callers that do not hold the mutex.
 	loggedOffset  atomic.Uint32
 	resetsOnClose atomic.Bool
 	isDetached    atomic.Bool
@@ -61,7 +61,7 @@ func (g *Gate) Attach(socket *net.TCPConn, log Log) (*Conn, error) {
 		return nil, err
 	}
 	c := &Conn{Conn: netio.Wrap(socket).(*netio.Conn), socket: socket, raw: raw, gate: g, log: log}
-	c.flow = &flow{tuple: rawtcp.GetTuple(socket), notifyHeld: c.schedulePeek}
+	c.flow = &flow{tuple: rawtcp.GetTuple(socket), notifyHeld: c.handleHeldAck}
 	if err := g.registerSocket(raw, c.flow); err != nil {
 		return nil, fmt.Errorf("gate the connection from %s: %w", socket.RemoteAddr(), err)
 	}
@@ -118,8 +118,10 @@ func (c *Conn) ReadBuffer() (buffer *netio.Buffer, length int, err error) {
 
 func (c *Conn) readWhenReady(read func(fd uintptr) (isDone bool)) error {
 	c.isReading.Store(true)
-	defer c.isReading.Store(false)
-	return c.raw.Read(read)
+	err := c.raw.Read(read)
+	c.isReading.Store(false)
+	c.schedulePeek()
+	return err
 }
 
 func (c *Conn) explainReadResult(length int, readErr, waitErr error) error {
@@ -162,7 +164,9 @@ func (c *Conn) appendLocked(data []byte, isLast bool) {
 	}
 	c.loggedCount, c.isComplete = c.loggedCount+uint64(len(data)), isLast
 	byteCount := c.loggedCount
-	c.loggedOffset.Store(uint32(byteCount))
+	if c.loggedOffset.Store(uint32(byteCount)); isLast {
+		c.loggedOffset.Add(1)
+	}
 	c.log.AppendWire(data, func() { c.flow.advanceWatermark(byteCount, isLast) })
 }
 

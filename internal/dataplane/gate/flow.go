@@ -17,6 +17,7 @@ type flow struct {
 	tuple                                   rawtcp.Tuple
 	firstSendSequence, firstReceiveSequence uint32
 	filter                                  filter
+	releases                                *releaseQueue
 	// dataWatermark follows the last durable byte. watermark also covers the
 	// peer's FIN once no more bytes can arrive.
 	dataWatermark, watermark atomic.Uint32
@@ -24,6 +25,7 @@ type flow struct {
 	hasHeld atomic.Bool
 	// pendingReplyCount counts the callers of Conn.WriteAfter that will release segments.
 	pendingReplyCount atomic.Int32
+	isReleaseQueued   atomic.Bool
 
 	mutex sync.Mutex
 	state flowFilter // nil after freeState
@@ -44,10 +46,13 @@ func (f *flow) advanceWatermark(byteCount uint64, isComplete bool) {
 	// The kernel comes first, since it checks the released segments again.
 	f.state.publishWatermark(watermark)
 	f.watermark.Store(watermark)
-	if f.hasHeld.Load() && f.pendingReplyCount.Load() == 0 {
-		go f.releaseSegments()
+	if f.needsRelease() {
+		f.releases.addFlow(f)
 	}
 }
+
+// needsRelease reports whether f holds segments that no pending reply will release.
+func (f *flow) needsRelease() bool { return f.hasHeld.Load() && f.pendingReplyCount.Load() == 0 }
 
 func (f *flow) releaseSegments() {
 	f.mutex.Lock()

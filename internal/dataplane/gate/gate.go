@@ -55,7 +55,8 @@ type heldSegment struct {
 
 // Gate gates all TCP connections of one device. It is safe for concurrent use.
 type Gate struct {
-	mode config.GateMode
+	mode     config.GateMode
+	releases releaseQueue
 
 	mutex  sync.Mutex
 	filter filter
@@ -171,7 +172,7 @@ func (g *Gate) addFlow(f *flow, parameters rawtcp.Parameters) (err error) {
 	if f.state, err = g.filter.addFlow(f, parameters); err != nil {
 		return err
 	}
-	f.filter, g.flows[f.tuple] = g.filter, f
+	f.filter, f.releases, g.flows[f.tuple] = g.filter, &g.releases, f
 	if held, ok := g.takeUnattachedLocked(f.tuple); ok && held.Sequence == f.firstSendSequence {
 		f.holdSegment(held)
 	} else if ok {

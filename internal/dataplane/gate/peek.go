@@ -10,39 +10,35 @@ import (
 	"decoysplice/internal/netio"
 )
 
-const (
-	// peekDelay is the time that Read gets to log the bytes of a held ACK.
-	peekDelay      = time.Millisecond
-	peekRetryDelay = 10 * time.Millisecond
-)
+// peekDelay is the time that the next Read gets to log the bytes of a held ACK.
+const peekDelay = time.Millisecond
 
-// schedulePeek makes sure that the bytes below ack are logged even if nothing
+func (c *Conn) handleHeldAck(ack uint32) {
+	c.heldOffset.Store(ack - c.flow.firstReceiveSequence)
+	c.schedulePeek()
+}
+
+// schedulePeek makes sure that the bytes of a held ACK are logged even if nothing
 // reads them. They stay in the socket, so the peer sees the ACK with a smaller
-// window, as from any busy server.
-func (c *Conn) schedulePeek(ack uint32) {
-	c.heldAck.Store(ack)
-	if c.hasUnloggedBytes() && !c.isPeekScheduled.Swap(true) {
+// window, as from any busy server. A pending Read calls it again when it returns.
+func (c *Conn) schedulePeek() {
+	if !c.isReading.Load() && c.hasUnloggedBytes() && !c.isPeekScheduled.Swap(true) {
 		time.AfterFunc(peekDelay, c.logHeldBytes)
 	}
 }
 
 func (c *Conn) hasUnloggedBytes() bool {
-	return rawtcp.IsAfter(c.heldAck.Load(), c.flow.firstReceiveSequence+c.loggedOffset.Load())
+	return rawtcp.IsAfter(c.heldOffset.Load(), c.loggedOffset.Load())
 }
 
 func (c *Conn) logHeldBytes() {
 	if c.log.WaitMemory() != nil {
 		return
 	}
-	// A Read that only waits for a processor saves the second copy.
-	if c.isReading.Load() && c.hasUnloggedBytes() {
-		time.AfterFunc(peekRetryDelay, c.logHeldBytes)
-		return
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isPeekScheduled.Store(false)
-	if !c.isDetached.Load() && !c.isClosed && c.hasUnloggedBytes() {
+	if !c.isDetached.Load() && !c.isClosed && !c.isReading.Load() && c.hasUnloggedBytes() {
 		_ = rawtcp.Control(c.raw, c.logUnreadLocked) // Read reports a failed socket.
 	}
 }
