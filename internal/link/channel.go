@@ -34,6 +34,7 @@ type channel struct {
 
 	mutex              sync.Mutex
 	readable, writable sync.Cond
+	readableCallback   func()
 	// err is reported at once to writers, and after the queued frames to the reader.
 	err                                   error
 	hasSentEnd, hasReceivedEnd, isRefused bool
@@ -92,7 +93,25 @@ func (c *channel) enqueueLocked(frame Frame) {
 		c.hasReceivedEnd, c.isRefused = c.hasReceivedEnd || frame.Type == frameEnd, c.isRefused || frame.Type == frameRefuse && c.receiveSequence == 1
 		c.queue = append(c.queue, frame)
 	}
-	c.readable.Signal()
+	c.wakeReaderLocked()
+}
+
+func (c *channel) wakeReaderLocked() {
+	c.readable.Broadcast()
+	if callback := c.readableCallback; callback != nil {
+		c.readableCallback = nil
+		callback()
+	}
+}
+
+func (c *channel) notifyReadable(callback func()) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) > 0 || c.err != nil {
+		return false
+	}
+	c.readableCallback = callback
+	return true
 }
 
 func (c *channel) readFrame() (Frame, error) {
@@ -228,6 +247,6 @@ func (c *channel) closeLocked(cause error) {
 func (c *channel) setErrorLocked(cause error) {
 	c.err, c.outOfOrder = cmp.Or(c.err, cause), nil
 	c.multiplexer.removeChannel(c.id)
-	c.readable.Broadcast()
+	c.wakeReaderLocked()
 	c.writable.Broadcast()
 }

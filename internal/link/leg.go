@@ -64,6 +64,21 @@ func (l *Leg) readMessage() (protocol.Message, error) {
 	return protocol.Message{}, l.readError
 }
 
+// HasBufferedMessage reports whether Read would return a message without waiting.
+func (l *Leg) HasBufferedMessage() bool {
+	l.readMutex.Lock()
+	defer l.readMutex.Unlock()
+	return l.connection.hasBufferedMessage()
+}
+
+// NotifyReadable arranges one call of callback, which must not block, for when
+// Read has a result. It reports false, and the caller must Read instead, if that
+// is already so or the leg has a connection of its own.
+func (l *Leg) NotifyReadable(callback func()) bool {
+	shared, ok := l.connection.(*channel)
+	return ok && shared.notifyReadable(callback)
+}
+
 // TryWrite sends message if that needs no waiting, and reports whether it did.
 func (l *Leg) TryWrite(message protocol.Message) bool {
 	shared, ok := l.connection.(*channel)

@@ -20,7 +20,7 @@ func (e *effects) OpenLeg(id session.LegID, tier decoy.Tier, speculative bool, e
 	ctx, cancel := context.WithCancel(context.Background())
 	e.legs[id] = &leg{id: id, cancelOpen: cancel}
 	_, isResumable := e.adapter.(resumableAdapter)
-	go (*relay)(e).runLeg(ctx, e.legs[id], pool.Request{
+	go (*relay)(e).openLeg(ctx, e.legs[id], pool.Request{
 		Tier:        tier,
 		Binding:     binding,
 		Speculative: speculative,

@@ -12,19 +12,24 @@ import (
 	"decoysplice/internal/session"
 )
 
+// outputBatchLimit bounds the outputs that one step of the machine takes.
+const outputBatchLimit = 8
+
 // leg is one decoy connection. It is guarded by the relay's mutex.
 type leg struct {
-	id          session.LegID
-	cancelOpen  context.CancelFunc
-	lease       *pool.Lease // nil until the leg is open
-	outbox      outbox
-	outputCount int
+	id         session.LegID
+	cancelOpen context.CancelFunc
+	lease      *pool.Lease // nil until the leg is open
+	outbox     outbox
+	// scheduleRead starts a reader. It is immutable once the first has started.
+	scheduleRead func()
+	outputCount  int
 	// lastOutput is the latest output with data. Only the packet splice needs it.
 	lastOutput protocol.Message
 }
 
-// runLeg opens l and reports its output until it closes.
-func (r *relay) runLeg(ctx context.Context, l *leg, request pool.Request) {
+// openLeg opens l and starts to read from it.
+func (r *relay) openLeg(ctx context.Context, l *leg, request pool.Request) {
 	defer r.recoverPanic()
 	if request.Tier == decoy.Full {
 		request.HandleSuspicion = func() {
@@ -37,17 +42,55 @@ func (r *relay) runLeg(ctx context.Context, l *leg, request pool.Request) {
 	if err == nil && request.Tier == decoy.Cheap {
 		r.server.congestion.observeOpen(time.Since(startTime))
 	}
-	if err == nil && !r.attachLease(l, lease) {
+	switch {
+	case err != nil:
+		r.reportLegClosed(l, err)
+	case r.attachLease(l, lease):
+		read := func() { r.readLeg(ctx, l) }
+		if l.scheduleRead = func() { r.server.workers.Go(read) }; !lease.NotifyReadable(l.scheduleRead) {
+			read()
+		}
+	default:
 		lease.Close()
-		return
 	}
-	for err == nil {
-		var output protocol.Message
-		if output, err = lease.Read(); err == nil {
-			r.submitOutput(l, output)
-			err = r.socket.log.WaitCapacity(ctx)
+}
+
+// readLeg reports the output of l until it has none left. It then writes the
+// reply itself, which saves a goroutine switch.
+func (r *relay) readLeg(ctx context.Context, l *leg) {
+	defer r.recoverPanic()
+	var buffer [outputBatchLimit]protocol.Message
+	for {
+		outputs, err := r.readOutputs(ctx, l, buffer[:0])
+		isDrained, mustWrite := r.submitOutputs(l, outputs, err == nil)
+		if mustWrite {
+			r.writeOutbox(&r.outbox)
+		}
+		if err != nil {
+			r.reportLegClosed(l, err)
+		}
+		if err != nil || isDrained {
+			return
 		}
 	}
+}
+
+// readOutputs appends the outputs that have arrived, up to the capacity of outputs.
+func (r *relay) readOutputs(ctx context.Context, l *leg, outputs []protocol.Message) ([]protocol.Message, error) {
+	if err := r.socket.log.WaitCapacity(ctx); err != nil {
+		return nil, err
+	}
+	for len(outputs) == 0 || len(outputs) < cap(outputs) && l.lease.HasBufferedMessage() {
+		output, err := l.lease.Read()
+		if err != nil {
+			return outputs, err
+		}
+		outputs = append(outputs, output)
+	}
+	return outputs, nil
+}
+
+func (r *relay) reportLegClosed(l *leg, err error) {
 	if !errors.Is(err, link.ErrDetached) {
 		r.step(func(now time.Duration) { r.machine.HandleLegClosed(now, l.id, err) })
 	}
@@ -62,22 +105,49 @@ func (r *relay) attachLease(l *leg, lease *pool.Lease) bool {
 	}
 	l.lease = lease
 	// A failed write is reported by Read, after the output that preceded it.
-	l.outbox = outbox{conn: lease, handleWritten: func(size int, _ error) {
+	r.initializeOutbox(&l.outbox, lease, func(size int, _ error) {
 		r.stepLocked(func(time.Duration) { r.machine.HandleSent(l.id, size) })
-	}}
+	})
 	r.stepLocked(func(time.Duration) { r.machine.HandleLegOpened(l.id, lease.Decoy()) })
 	return true
 }
 
-// submitOutput reports output, and blocks while the leg's queue is full.
-func (r *relay) submitOutput(l *leg, output protocol.Message) {
+// submitOutputs reports outputs, and blocks while the leg's queue is full. If
+// isDrained, the next output schedules a new reader. Only then can mustWrite be
+// set, which makes the caller the writer of the attacker's outbox.
+func (r *relay) submitOutputs(l *leg, outputs []protocol.Message, isOpen bool) (isDrained, mustWrite bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	hadWriter := r.outbox.hasWriter
+	r.outbox.hasWriter = true
+	r.stepLocked(func(now time.Duration) {
+		for _, output := range outputs {
+			r.handleOutputLocked(now, l, output)
+		}
+	})
+	isDrained = isOpen && !r.isOutputQueueFullLocked(l) && l.lease.NotifyReadable(l.scheduleRead)
+	switch {
+	case hadWriter:
+	case r.outbox.isEmpty():
+		r.outbox.hasWriter = false
+	case isDrained:
+		mustWrite = true
+	default:
+		r.server.workers.Go(r.outbox.writeAll)
+	}
+	for !isDrained && r.isOutputQueueFullLocked(l) {
+		r.progress.Wait()
+	}
+	return isDrained, mustWrite
+}
+
+func (r *relay) handleOutputLocked(now time.Duration, l *leg, output protocol.Message) {
 	if l.outputCount++; r.server.splicer != nil && len(output.Data) > 0 {
 		l.lastOutput = output
 	}
-	r.stepLocked(func(now time.Duration) { r.machine.HandleOutput(now, l.id, output) })
-	for r.closeReason == "" && r.machine.IsOutputQueueFull(l.id) {
-		r.progress.Wait()
-	}
+	r.machine.HandleOutput(now, l.id, output)
+}
+
+func (r *relay) isOutputQueueFullLocked(l *leg) bool {
+	return r.closeReason == "" && r.machine.IsOutputQueueFull(l.id)
 }

@@ -8,10 +8,16 @@ type outbox struct {
 	conn protocol.Conn
 	// handleWritten is called, with the mutex held, after each batch.
 	handleWritten func(size int, err error)
-	queue, spare  []protocol.Message
+	// writeAll is the task of the writer.
+	writeAll     func()
+	queue, spare []protocol.Message
 	// unwrittenCount includes the batch that is being written.
 	unwrittenCount int
 	hasWriter      bool
+}
+
+func (r *relay) initializeOutbox(o *outbox, conn protocol.Conn, handleWritten func(size int, err error)) {
+	*o = outbox{conn: conn, handleWritten: handleWritten, writeAll: func() { r.writeOutbox(o) }}
 }
 
 func (o *outbox) isEmpty() bool { return o.unwrittenCount == 0 }
@@ -21,7 +27,7 @@ func (r *relay) enqueueLocked(o *outbox, message protocol.Message) {
 	o.unwrittenCount++
 	if !o.hasWriter {
 		o.hasWriter = true
-		go r.writeOutbox(o)
+		r.server.workers.Go(o.writeAll)
 	}
 }
 

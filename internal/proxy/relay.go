@@ -31,7 +31,7 @@ const (
 )
 
 // relay runs the state machine of one session. One goroutine reads from the
-// attacker and one from each leg; writers exist only while they have work.
+// attacker. Legs and writers occupy a worker only while they have messages.
 type relay struct {
 	*connection
 	attacker protocol.Conn
@@ -76,7 +76,7 @@ func newRelay(c *connection, attacker protocol.Conn) *relay {
 		r.step(func(time.Duration) {})
 	})
 	r.transcript = transcript.New(c.server.node.Directory, int64(deployment.Sessions.TranscriptLimitMiB)<<20)
-	r.outbox = outbox{conn: attacker, handleWritten: r.handleDelivered}
+	r.initializeOutbox(&r.outbox, attacker, r.handleDelivered)
 	options := session.Options{
 		Effects:      (*effects)(r),
 		Policy:       &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol)},

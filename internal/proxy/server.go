@@ -18,6 +18,7 @@ import (
 	"decoysplice/internal/netio"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/pool"
+	"decoysplice/internal/workers"
 )
 
 // server holds what the sessions of one proxy incarnation share.
@@ -29,6 +30,8 @@ type server struct {
 	decoys     *pool.Pool
 	identities *persona.Identities
 	scheduler  *hrtimer.Scheduler
+	// workers has at most one queued task for each leg and each outbox.
+	workers    workers.Pool
 	congestion congestion
 	admission  admission
 	forecasts  forecast.Table
