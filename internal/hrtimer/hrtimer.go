@@ -7,18 +7,24 @@ import (
 	"cmp"
 	"container/heap"
 	"fmt"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// never is the deadline of a stopped timer. Others count nanoseconds from startTime.
+const never = math.MaxInt64
 
 // Scheduler runs any number of timers on one timerfd.
 type Scheduler struct {
 	file       *os.File
 	descriptor int
+	startTime  time.Time
 	lateness   atomic.Int64
 
 	mutex  sync.Mutex
@@ -30,8 +36,10 @@ type Scheduler struct {
 type Timer struct {
 	scheduler *Scheduler
 	callback  func()
-	deadline  time.Time
-	index     int // in scheduler.timers, or -1
+	// checkTime is the timer's key in the heap. It is at most deadline, which can
+	// therefore recede without the scheduler's mutex.
+	deadline, checkTime atomic.Int64
+	index               int // in scheduler.timers, or -1
 }
 
 // NewScheduler starts a scheduler.
@@ -40,7 +48,7 @@ func NewScheduler() (*Scheduler, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create timerfd: %w", err)
 	}
-	s := &Scheduler{file: os.NewFile(uintptr(descriptor), "timerfd"), descriptor: descriptor}
+	s := &Scheduler{file: os.NewFile(uintptr(descriptor), "timerfd"), descriptor: descriptor, startTime: time.Now()}
 	go s.run()
 	return s, nil
 }
@@ -55,64 +63,92 @@ func (s *Scheduler) Close() error {
 
 // NewTimer returns a stopped timer that runs callback in a new goroutine.
 func (s *Scheduler) NewTimer(callback func()) *Timer {
-	return &Timer{scheduler: s, callback: callback, index: -1}
+	t := &Timer{scheduler: s, callback: callback, index: -1}
+	t.deadline.Store(never)
+	t.checkTime.Store(never)
+	return t
 }
 
-// Expedite makes the timer fire no later than deadline. It leaves an earlier
-// deadline unchanged, so that a receding timeout costs no system call.
-func (t *Timer) Expedite(deadline time.Time) {
+// Reset makes the timer fire at deadline.
+func (t *Timer) Reset(deadline time.Time) {
 	s := t.scheduler
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	switch {
-	case t.index < 0:
-		t.deadline = deadline
-		heap.Push(&s.timers, t)
-	case deadline.Before(t.deadline):
-		t.deadline = deadline
-		heap.Fix(&s.timers, t.index)
-	default:
+	offset := int64(deadline.Sub(s.startTime))
+	if t.deadline.Store(offset); offset >= t.checkTime.Load() {
 		return
 	}
-	if t.index == 0 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.updateHeapLocked(t); t.index == 0 {
 		s.armLocked()
 	}
 }
 
+// Suspend cancels a timer that will be reset or stopped later. It is cheaper
+// than Stop, but the scheduler may keep a reference to the timer.
+func (t *Timer) Suspend() { t.deadline.Store(never) }
+
 // Stop cancels the timer. Its callback may already be running.
 func (t *Timer) Stop() {
+	t.Suspend()
 	t.scheduler.mutex.Lock()
 	defer t.scheduler.mutex.Unlock()
-	if t.index >= 0 {
-		heap.Remove(&t.scheduler.timers, t.index)
+	t.scheduler.updateHeapLocked(t)
+}
+
+// updateHeapLocked sets the checkTime of t to its deadline.
+func (s *Scheduler) updateHeapLocked(t *Timer) {
+	t.checkTime.Store(never) // A Reset that the next line misses takes the mutex.
+	deadline := t.deadline.Load()
+	t.checkTime.Store(deadline)
+	switch isQueued := t.index >= 0; {
+	case isQueued && deadline == never:
+		heap.Remove(&s.timers, t.index)
+	case isQueued:
+		heap.Fix(&s.timers, t.index)
+	case deadline != never:
+		heap.Push(&s.timers, t)
 	}
 }
 
+// armLocked also clears the expirations of the timerfd. Its system call bypasses
+// the Go scheduler, which would otherwise wake the runtime's monitor thread.
 func (s *Scheduler) armLocked() {
 	if s.closed || len(s.timers) == 0 {
 		return
 	}
-	delay := max(time.Until(s.timers[0].deadline), 1) // zero would disarm the timerfd
-	specification := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
-	if err := unix.TimerfdSettime(s.descriptor, 0, &specification, nil); err != nil {
-		panic(fmt.Sprintf("set timerfd to %s: %v", delay, err))
+	delay := max(s.timers[0].checkTime.Load()-int64(time.Since(s.startTime)), 1) // zero would disarm the timerfd
+	specification := unix.ItimerSpec{Value: unix.NsecToTimespec(delay)}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(s.descriptor), 0, uintptr(unsafe.Pointer(&specification)), 0, 0, 0); errno != 0 {
+		panic(fmt.Sprintf("set timerfd to %d ns: %v", delay, errno))
 	}
 }
 
+// run needs no read, because the runtime's poller is edge-triggered.
 func (s *Scheduler) run() {
-	var expirationCount [8]byte
-	for {
-		if _, err := s.file.Read(expirationCount[:]); err != nil {
-			return
+	raw, _ := s.file.SyscallConn()    // It fails only for a nil file.
+	_ = raw.Read(func(uintptr) bool { // It returns after Close.
+		s.fireTimers()
+		return false
+	})
+}
+
+// fireTimers also passes the timers whose deadline has receded, so that they
+// cause no wakeup.
+func (s *Scheduler) fireTimers() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for now := int64(time.Since(s.startTime)); len(s.timers) > 0; {
+		first := s.timers[0]
+		deadline := first.deadline.Load()
+		if deadline > now && deadline == first.checkTime.Load() {
+			break
 		}
-		s.mutex.Lock()
-		for now := time.Now(); len(s.timers) > 0 && !s.timers[0].deadline.After(now); {
-			timer := heap.Pop(&s.timers).(*Timer)
-			go s.runCallback(timer.callback, timer.deadline)
+		if deadline <= now && first.deadline.CompareAndSwap(deadline, never) {
+			go s.runCallback(first.callback, s.startTime.Add(time.Duration(deadline)))
 		}
-		s.armLocked()
-		s.mutex.Unlock()
+		s.updateHeapLocked(first)
 	}
+	s.armLocked()
 }
 
 // runCallback tracks the median lateness by fixed steps, which outliers do not affect.
@@ -125,11 +161,11 @@ func (s *Scheduler) runCallback(callback func(), deadline time.Time) {
 // GetLateness returns the median delay from a deadline to the start of its callback.
 func (s *Scheduler) GetLateness() time.Duration { return time.Duration(s.lateness.Load()) }
 
-// timerHeap implements heap.Interface, ordered by deadline.
+// timerHeap implements heap.Interface, ordered by checkTime.
 type timerHeap []*Timer
 
 func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].deadline.Before(h[j].deadline) }
+func (h timerHeap) Less(i, j int) bool { return h[i].checkTime.Load() < h[j].checkTime.Load() }
 
 func (h timerHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]

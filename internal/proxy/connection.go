@@ -154,7 +154,7 @@ func (c *connection) Pace(phase persona.Phase, start time.Time) {
 	c.socket.log.StartFlush()
 	due := make(chan struct{})
 	timer := c.server.scheduler.NewTimer(func() { close(due) })
-	timer.Expedite(start.Add(c.profile.latency.DrawPhase(c.binding.Protocol, phase)))
+	timer.Reset(start.Add(c.profile.latency.DrawPhase(c.binding.Protocol, phase)))
 	select {
 	case <-due:
 	case <-c.socket.ctx.Done():

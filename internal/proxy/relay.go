@@ -123,7 +123,9 @@ func (r *relay) stepLocked(report func(now time.Duration)) {
 	now := time.Since(r.binding.StartTime)
 	report(now)
 	if deadline := r.advanceLocked(now); deadline != session.Never {
-		r.timer.Expedite(r.binding.StartTime.Add(deadline))
+		r.timer.Reset(r.binding.StartTime.Add(deadline))
+	} else {
+		r.timer.Suspend()
 	}
 	r.scheduleSpliceLocked(minSpliceDelay)
 	r.progress.Broadcast()

@@ -90,10 +90,10 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 		// Followers verify a reply after HandleDelivered, or their number would
 		// show in its latency.
 		hasReplied := m.undeliveredSize > undeliveredSize
-		if hasReplied {
-			m.isDue(m.now + deferralLimit)
-		} else {
+		if !hasReplied {
 			m.replayFollowers()
+		} else if len(m.legs) > 1 || m.voters.targetCount > 0 {
+			m.isDue(m.now + deferralLimit)
 		}
 		m.advanceHandoff()
 		if m.closeReason == "" {

@@ -75,7 +75,7 @@ func (l *leg) Write(inputs ...protocol.Message) error {
 func (l *leg) sleepFor(delay time.Duration) error {
 	expired := make(chan struct{})
 	timer := l.scheduler.NewTimer(func() { close(expired) })
-	timer.Expedite(time.Now().Add(delay))
+	timer.Reset(time.Now().Add(delay))
 	select {
 	case <-expired:
 		return nil
