@@ -3,11 +3,11 @@ package rules
 import (
 	_ "embed"
 	"fmt"
-	"regexp"
 	"time"
 
 	"go.yaml.in/yaml/v4"
 
+	"decoysplice/internal/prefilter"
 	"decoysplice/internal/yamlfile"
 )
 
@@ -57,7 +57,7 @@ type rule struct {
 	Pattern     string       `yaml:"pattern"`
 	HoldTimeout milliseconds `yaml:"hold_timeout_ms"`
 	Escalate    bool         `yaml:"escalate"`
-	expression  *regexp.Regexp
+	expression  *prefilter.Regexp
 }
 
 func (r *rule) UnmarshalYAML(node *yaml.Node) error {
@@ -74,7 +74,7 @@ func (r *rule) UnmarshalYAML(node *yaml.Node) error {
 		r.Name = r.Pattern
 	}
 	var err error
-	if r.expression, err = regexp.Compile("(?m)" + r.Pattern); err != nil {
+	if r.expression, err = prefilter.Compile("(?m)" + r.Pattern); err != nil {
 		return fmt.Errorf("pattern %q: %w", r.Pattern, err)
 	}
 	return nil

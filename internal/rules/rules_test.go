@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func parseDefault(t *testing.T) *Set {
+func parseDefault(t testing.TB) *Set {
 	t.Helper()
 	set, err := Parse("default.yaml", DefaultFile)
 	if err != nil {
@@ -88,5 +88,18 @@ func TestEmptyListItemMatchesNothing(t *testing.T) {
 	}
 	if set.IsRisky("ssh", "b") || !set.IsRisky("ssh", "a") {
 		t.Error("the empty item changed which commands are risky")
+	}
+}
+
+func BenchmarkDefaultRules(b *testing.B) {
+	set := parseDefault(b)
+	const command = "cat /proc/cpuinfo | grep name | head -n 1 | awk '{print $4,$5,$6}'"
+	reply := []byte(strings.Repeat("model name\t: Intel(R) Xeon(R) CPU E5-2680 v4 @ 2.40GHz\n", 20))
+	var filter Filter
+	for b.Loop() {
+		filter.ObserveCommand(set, command)
+		if set.FindTrigger("ssh", command) != nil || set.IsRisky("ssh", command) || filter.FindTrigger(set, func() []byte { return reply }) != nil {
+			b.Fatal("an ordinary exchange matches a rule")
+		}
 	}
 }
