@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -48,16 +50,30 @@ func OpenSender(route Route) (*Sender, error) {
 	return s, nil
 }
 
-// Send sends segment, which must fit the route's MTU.
+// Send sends segment, which must fit the route's MTU. The system call bypasses the
+// Go scheduler, which would move the processor to another thread during it.
 func (s *Sender) Send(segment Segment) error {
 	socket, destination := s.ipv6, segment.Destination.Addr()
+	address, addressSize := unsafe.Pointer(&unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: destination.As16()}), unix.SizeofSockaddrInet6
 	if destination.Is4() {
 		socket = s.ipv4
+		address, addressSize = unsafe.Pointer(&unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: destination.As4()}), unix.SizeofSockaddrInet4
+	}
+	raw, err := socket.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return err
 	}
 	buffer := packetBuffers.Get().(*[]byte)
 	defer packetBuffers.Put(buffer)
 	*buffer = segment.Encode(*buffer)
-	_, err := socket.WriteTo(*buffer, &net.IPAddr{IP: destination.AsSlice()})
+	var errno unix.Errno
+	err = raw.Write(func(fd uintptr) bool {
+		_, _, errno = unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&(*buffer)[0])), uintptr(len(*buffer)), 0, uintptr(address), uintptr(addressSize))
+		return errno != unix.EAGAIN
+	})
+	if err == nil && errno != 0 {
+		return os.NewSyscallError("sendto", errno)
+	}
 	return err
 }
 
