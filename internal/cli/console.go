@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -84,10 +85,12 @@ func listenBeforeEnteringLab(address *net.TCPAddr, flags *deploymentFlags) (net.
 		return nil, err
 	}
 	defer file.Close()
-	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFD, 0); err != nil {
+	descriptor := file.Fd() // This makes the socket blocking.
+	_, err = unix.FcntlInt(descriptor, unix.F_SETFD, 0)
+	if err = cmp.Or(err, unix.SetNonblock(int(descriptor), true)); err != nil {
 		return nil, os.NewSyscallError("fcntl", err)
 	}
-	if err := os.Setenv(listenerVariable, strconv.Itoa(int(file.Fd()))); err != nil {
+	if err := os.Setenv(listenerVariable, strconv.Itoa(int(descriptor))); err != nil {
 		return nil, err
 	}
 	return listener, flags.enterLab()

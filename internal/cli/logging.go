@@ -35,3 +35,12 @@ func (f *loggerFlags) installLogger(command *cobra.Command, nodeName string) err
 	slog.SetDefault(slog.New(handler).With("node", nodeName))
 	return nil
 }
+
+// ReportError prints the error with which command ended: as an entry of its log if that is JSON.
+func ReportError(command *cobra.Command, err error) {
+	if _, isJSON := slog.Default().Handler().(*slog.JSONHandler); isJSON {
+		slog.Error("exiting", "error", err)
+	} else {
+		command.PrintErrln("decoysplice:", err)
+	}
+}

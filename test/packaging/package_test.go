@@ -45,6 +45,10 @@ func TestPackageHasWorkingExecutableAndRestrictedUnits(t *testing.T) {
 		if output := runProgram(t, "systemd-analyze", "verify", "--man=no", "--root", root, unit); output != "" {
 			t.Errorf("%s: %s", unit, output)
 		}
+		documentation := runProgram(t, "sed", "-n", "s/^Documentation=file://p", root+"/usr/lib/systemd/system/decoysplice-"+role+"@.service")
+		if _, err := os.ReadFile(root + strings.TrimSpace(documentation)); err != nil {
+			t.Errorf("documentation of %s: %v", unit, err)
+		}
 		if role != "decoy" {
 			runProgram(t, "systemd-analyze", "security", "--offline=yes", "--threshold=30", "--root", root, unit)
 		}
