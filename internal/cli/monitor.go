@@ -22,17 +22,28 @@ type monitorClient struct {
 	credentials *pki.Credentials
 }
 
-func (f *deploymentFlags) connectToMonitor(name string) (monitorClient, error) {
+// connectToMonitors returns a client for each of names, or for every node if there is none.
+func (f *deploymentFlags) connectToMonitors(names []string) (clients []monitorClient, err error) {
 	deployment, err := f.loadDeployment()
 	if err != nil {
-		return monitorClient{}, err
+		return nil, err
 	}
-	node, found := deployment.FindNode(name)
-	if !found {
-		return monitorClient{}, fmt.Errorf("%s has no controller, switch, proxy, capture node or agent with the name %q", deployment.Path, name)
+	var nodes []config.Node
+	for _, name := range names {
+		node, found := deployment.FindNode(name)
+		if !found {
+			return nil, fmt.Errorf("%s has no controller, switch, proxy, capture node or agent with the name %q", deployment.Path, name)
+		}
+		nodes = append(nodes, node)
+	}
+	if len(names) == 0 {
+		nodes = deployment.ListNodes()
 	}
 	credentials, err := loadUserCredentials(deployment)
-	return monitorClient{node: node, credentials: credentials}, err
+	for _, node := range nodes {
+		clients = append(clients, monitorClient{node: node, credentials: credentials})
+	}
+	return clients, err
 }
 
 // fetchPath allows the node workDuration in addition to the usual timeout.
@@ -42,37 +53,15 @@ func (c monitorClient) fetchPath(ctx context.Context, path string, workDuration 
 	return monitor.Fetch(ctx, c.credentials, c.node, path)
 }
 
-func newHealthCommand() *cobra.Command {
-	command := &cobra.Command{Use: "health NODE", Short: "Exit with status 0 if a node is ready, or else say why it is not", Args: cobra.ExactArgs(1)}
-	flags := addDeploymentFlags(command)
-	timeout := command.Flags().Duration("wait", 0, "retry for this `duration`")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		client, err := flags.connectToMonitor(arguments[0])
-		if err != nil {
-			return err
-		}
-		for deadline := time.Now().Add(*timeout); ; time.Sleep(clusterPollInterval) {
-			if _, err = client.fetchPath(command.Context(), "/readyz", 0); err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), client.node.Name, "is ready")
-				return err
-			}
-			if time.Now().After(deadline) || command.Context().Err() != nil {
-				return err
-			}
-		}
-	}
-	return command
-}
-
 func newMetricsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "metrics NODE", Short: "Print a node's Prometheus metrics", Args: cobra.ExactArgs(1)}
 	flags := addDeploymentFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		client, err := flags.connectToMonitor(arguments[0])
+		clients, err := flags.connectToMonitors(arguments)
 		if err != nil {
 			return err
 		}
-		body, err := client.fetchPath(command.Context(), "/metrics", 0)
+		body, err := clients[0].fetchPath(command.Context(), "/metrics", 0)
 		if err == nil {
 			_, err = command.OutOrStdout().Write(body)
 		}
@@ -93,15 +82,15 @@ func newProfileCommand() *cobra.Command {
 		if !ok {
 			return fmt.Errorf("--type is %q, expected cpu, heap, allocs, goroutine or trace", *profileType)
 		}
-		client, err := flags.connectToMonitor(arguments[0])
+		clients, err := flags.connectToMonitors(arguments)
 		if err != nil {
 			return err
 		}
-		profile, err := client.fetchPath(command.Context(), monitor.ProfilePath+name, *duration)
+		profile, err := clients[0].fetchPath(command.Context(), monitor.ProfilePath+name, *duration)
 		if err != nil {
 			return err
 		}
-		path := cmp.Or(*output, client.node.Name+"-"+*profileType+".prof")
+		path := cmp.Or(*output, clients[0].node.Name+"-"+*profileType+".prof")
 		if err := os.WriteFile(path, profile, 0o600); err != nil {
 			return err
 		}

@@ -8,27 +8,26 @@ func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "decoysplice",
 		Short:         "Honeynet front door that moves live sessions from cheap decoys to full machines",
+		Version:       formatVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newInitCommand(), newConfigCommand(), newStatusCommand(), newFlowsCommand(), newDrainCommand())
-	root.AddCommand(newHealthCommand(), newMetricsCommand(), newProfileCommand(), newVersionCommand())
-	root.AddCommand(newControllerCommand(), newSwitchCommand(), newLabCommand())
-	root.AddCommand(newRulesCommand(), newPersonaCommand())
-	root.AddCommand(newCaptureCommand(), newSessionsCommand(), newExportCommand(), newConsoleCommand())
-	root.AddCommand(newProxyCommand())
-	root.AddCommand(newAgentCommand(), newDecoyCommand(), newDoctorCommand(), newEgressCommand())
-	for _, command := range root.Commands() {
-		if !command.Runnable() {
-			rejectUnknownSubcommands(command)
-		}
-	}
+	addCommandGroup(root, "Try and set up:", newLabCommand(), newDoctorCommand(), newInitCommand(), newPersonaCommand())
+	addCommandGroup(root, "Analyze:", newSessionsCommand(), newConsoleCommand(), newExportCommand(), newEgressCommand())
+	addCommandGroup(root, "Operate:", newStatusCommand(), newHealthCommand(), newConfigCommand(), newRulesCommand(), newDrainCommand(),
+		newFlowsCommand(), newMetricsCommand(), newProfileCommand())
+	addCommandGroup(root, "Run a node:", newControllerCommand(), newSwitchCommand(), newProxyCommand(), newCaptureCommand(), newAgentCommand(), newDecoyCommand())
+	root.AddCommand(newVersionCommand())
+	root.SetVersionTemplate("{{.Version}}\n")
+	root.SetFlagErrorFunc(addUsageHint)
+	explainArgumentErrors(root)
 	return root
 }
 
-// rejectUnknownSubcommands makes a mistyped subcommand of group an error. Cobra
-// validates arguments only for runnable commands, and otherwise exits with 0.
-func rejectUnknownSubcommands(group *cobra.Command) {
-	group.Args = cobra.NoArgs
-	group.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
 }

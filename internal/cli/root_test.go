@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"encoding/json"
 	"io"
+	"log/slog"
 	"strings"
 	"testing"
 )
@@ -12,6 +14,8 @@ func TestUsageErrorsNameTheirCause(t *testing.T) {
 		"sessions lst":  `unknown command "lst"`,
 		"lab stop":      `unknown command "stop"`,
 		"export csv":    `unknown command "csv"`,
+		"sessions show": "Usage: decoysplice sessions show ID",
+		"status --jsn":  "decoysplice status --help",
 		"sessions list": "name a lab with --dir",
 	} {
 		root := NewRootCommand()
@@ -20,5 +24,20 @@ func TestUsageErrorsNameTheirCause(t *testing.T) {
 		if err := root.Execute(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q returned %v, expected an error with %q", commandLine, err, expected)
 		}
+	}
+}
+
+func TestFatalErrorOfANodeIsAnEntryOfItsJSONLog(t *testing.T) {
+	defer slog.SetDefault(slog.Default())
+	var output strings.Builder
+	root := NewRootCommand()
+	root.SetErr(&output)
+	if err := (&loggerFlags{format: "json", level: "info"}).installLogger(root, "proxy-1"); err != nil {
+		t.Fatal(err)
+	}
+	ReportError(root, io.EOF)
+	var entry struct{ Node, Error string }
+	if err := json.Unmarshal([]byte(output.String()), &entry); err != nil || entry.Node != "proxy-1" || entry.Error != "EOF" {
+		t.Errorf("the log is %q, expected a JSON entry with the node and the error", output.String())
 	}
 }

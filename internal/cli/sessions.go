@@ -12,13 +12,13 @@ import (
 func newSessionsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "sessions", Short: "Search, read and replay sessions"}
 	command.AddCommand(newSessionsListCommand(), newSessionsShowCommand(), newSessionsTailCommand(),
-		newSessionsReplayCommand(), newSessionsEscalateCommand(), newSessionsIndexCommand())
+		newSessionsReplayCommand(), newSessionsTopCommand(), newSessionsAbortsCommand(), newSessionsEscalateCommand(), newSessionsIndexCommand())
 	return command
 }
 
 func newSessionsShowCommand() *cobra.Command {
 	command := &cobra.Command{Use: "show ID", Short: "Print a session's commands, replies, uploads and handoffs", Args: cobra.ExactArgs(1)}
-	asJSON := command.Flags().Bool("json", false, "print one JSON object a line")
+	asJSON := addJSONLinesFlag(command)
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, arguments []string) error {
 		summary, err := log.resolveSession(ctx, arguments[0])
 		if err != nil {

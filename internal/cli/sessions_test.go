@@ -66,7 +66,19 @@ func TestSessionsCommandsReadTheLog(t *testing.T) {
 	if table := runSessions("list"); !strings.Contains(table, `a‹\x1b›‹\u009b›‹\t›b`) {
 		t.Errorf("table %q lacks the escaped user", table)
 	}
+	if table := runSessions("top", "user"); !strings.Contains(table, `100.0%  a‹\x1b›`) {
+		t.Errorf("ranking %q lacks the escaped user", table)
+	}
 	if transcript := runSessions("show", id.String()); !strings.Contains(transcript, " < Linux\n") {
 		t.Errorf("transcript %q lacks the reply", transcript)
+	}
+
+	aborted := cluster.NewWriter("proxy-2").OpenStream(record.NewSessionID())
+	aborted.AppendEvent(event.Connect{Protocol: "ssh"})
+	if err := aborted.WaitDurable(t.Context(), aborted.AppendEvent(event.HandoffAbort{Cause: "divergence", Command: "df \x1b", Diff: "-\x1b"})); err != nil {
+		t.Fatal(err)
+	}
+	if output := runSessions("aborts") + runSessions("aborts", "--json"); !strings.Contains(output, `df ‹\x1b›`) || !strings.Contains(output, `"diff":"-\u001b"`) {
+		t.Errorf("the aborts are %q, expected the escaped command and diff", output)
 	}
 }

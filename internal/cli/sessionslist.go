@@ -30,7 +30,7 @@ func newSessionsListCommand() *cobra.Command {
 	}
 	filters := addFilterFlags(command)
 	limit := command.Flags().Uint32("limit", 0, fmt.Sprintf("list only the newest `count` sessions; 0 lists all (default %d, or 0 with --json)", defaultTableLimit))
-	asJSON := command.Flags().Bool("json", false, "print one JSON object a line")
+	asJSON := addJSONLinesFlag(command)
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, _ []string) error {
 		filter, err := filters.parseFilter()
 		if err == nil {
@@ -47,9 +47,11 @@ func newSessionsListCommand() *cobra.Command {
 		if !command.Flags().Changed("limit") {
 			*limit = defaultTableLimit
 		}
-		isTruncated, err := log.writeSessionTable(ctx, command.OutOrStdout(), filter, int(*limit))
+		rowCount, isTruncated, err := log.writeSessionTable(ctx, command.OutOrStdout(), filter, int(*limit))
 		if isTruncated {
-			command.PrintErrf("These are the newest %d sessions; --limit 0 lists all.\n", *limit)
+			command.PrintErrln("Older sessions match too; --limit 0 lists all.")
+		} else if rowCount == 0 && err == nil {
+			command.PrintErrln("No session matches.")
 		}
 		return err
 	})
@@ -70,21 +72,23 @@ func (l *indexedLog) listNewest(ctx context.Context, filter index.Filter, limit 
 	return len(summaries) > limit, err
 }
 
-func (l *indexedLog) writeSessionTable(ctx context.Context, output io.Writer, filter index.Filter, limit int) (isTruncated bool, err error) {
+func (l *indexedLog) writeSessionTable(ctx context.Context, output io.Writer, filter index.Filter, limit int) (rowCount int, isTruncated bool, err error) {
 	buffered := bufio.NewWriter(output)
-	table, rowCount := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0), 0
-	fmt.Fprintln(table, "ID\tSTART (UTC)\tDURATION\tPROTOCOL\tSOURCE\tTARGET\tTIER\tHANDOFF\tCOMMANDS\tUSER")
+	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	isTruncated, err = l.listNewest(ctx, filter, limit, func(summary index.Summary) error {
+		if rowCount == 0 {
+			fmt.Fprintln(table, "ID\tSTART (UTC)\tDURATION\tPROTOCOL\tSOURCE\tTARGET\tTIER\tHANDOFF\tUSER\tCOMMANDS\tFIRST COMMAND")
+		}
 		duration := "open"
 		if !summary.EndTime.IsZero() {
 			duration = summary.EndTime.Sub(summary.StartTime).Round(time.Millisecond).String()
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%.64s\n", summary.ID, summary.StartTime.Format(time.DateTime), duration, summary.Protocol,
-			summary.Source.Addr(), summary.Target, summary.Tier, summary.Handoff, summary.CommandCount, cmp.Or(inert.Escape(summary.User), "-"))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n", summary.ID, summary.StartTime.Format(time.DateTime), duration, summary.Protocol,
+			summary.Source.Addr(), summary.Target, summary.Tier, summary.Handoff, formatCell(summary.User, 32), summary.CommandCount, formatCell(summary.FirstCommand, 40))
 		if rowCount++; rowCount%tablePageSize == 0 {
 			return table.Flush()
 		}
 		return nil
 	})
-	return isTruncated, cmp.Or(err, table.Flush(), buffered.Flush())
+	return rowCount, isTruncated, cmp.Or(err, table.Flush(), buffered.Flush())
 }

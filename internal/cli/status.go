@@ -12,6 +12,7 @@ import (
 
 	"decoysplice/internal/control"
 	"decoysplice/internal/pki"
+	"decoysplice/internal/yamlfile"
 )
 
 // clusterStatus is the output of `decoysplice status`.
@@ -64,7 +65,7 @@ func (c *clusterClient) collectStatus(ctx context.Context) (clusterStatus, error
 	}
 	status := clusterStatus{
 		Version:     agreed.Settings.Version,
-		FileApplied: bytes.Equal(inventory.Source, c.deployment.Source),
+		FileApplied: bytes.Equal(yamlfile.NormalizeText(inventory.Source), yamlfile.NormalizeText(c.deployment.Source)),
 		Drained:     append([]string{}, agreed.Settings.Drained...),
 	}
 	available := control.ListAvailableControllers(ctx, inventory.Controllers, c.credentials)

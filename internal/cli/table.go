@@ -1,10 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"decoysplice/internal/inert"
 )
 
 // printTables prints rows in aligned columns, with an empty line between tables.
@@ -19,4 +24,26 @@ func printTables(output io.Writer, tables ...[][]any) error {
 		}
 	}
 	return writer.Flush()
+}
+
+// formatCell escapes an attacker's text, and truncates it to width characters.
+func formatCell(text string, width int) string {
+	characters := []rune(cmp.Or(inert.Escape(text), "-"))
+	if len(characters) > width {
+		characters = append(characters[:width-1], '…')
+	}
+	return string(characters)
+}
+
+func addJSONLinesFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("json", false, "print one JSON object a line")
+}
+
+func printJSONLines[Row any](output io.Writer, rows []Row) error {
+	for _, row := range rows {
+		if err := inert.WriteJSON(output, row); err != nil {
+			return err
+		}
+	}
+	return nil
 }

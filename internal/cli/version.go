@@ -9,13 +9,17 @@ import (
 	"decoysplice/internal/release"
 )
 
+func formatVersion() string {
+	return fmt.Sprintf("decoysplice %s (%s, %s/%s)", release.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+}
+
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print the version of this executable",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(command.OutOrStdout(), "decoysplice %s (%s, %s/%s)\n", release.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			_, err := fmt.Fprintln(command.OutOrStdout(), formatVersion())
 			return err
 		},
 	}

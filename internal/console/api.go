@@ -17,6 +17,7 @@ import (
 
 const (
 	searchPageSize = 100
+	rankingSize    = 10
 	// These limits keep a large session from exhausting the console or the browser.
 	maxItemCount    = 10_000
 	maxTimelineSize = 4 << 20
@@ -35,6 +36,7 @@ func (s *server) newAPI() *http.ServeMux {
 	for pattern, handler := range map[string]func(*http.Request) (any, error){
 		"GET /api/v1/overview":                s.getOverview,
 		"GET /api/v1/aborts":                  s.groupAborts,
+		"GET /api/v1/top/{field}":             s.rankValues,
 		"GET /api/v1/sessions":                s.searchSessions,
 		"GET /api/v1/sessions/{id}":           s.getSession,
 		"POST /api/v1/sessions/{id}/escalate": s.escalateSession,
@@ -97,15 +99,33 @@ func escapeSummary(summary index.Summary) index.Summary {
 	return summary
 }
 
-func (s *server) searchSessions(request *http.Request) (any, error) {
+func parseFilter(request *http.Request) (index.Filter, error) {
 	values := make(map[string]string)
 	for name, repeated := range request.URL.Query() {
 		values[name] = repeated[0]
 	}
+	return index.ParseFilter(values)
+}
+
+func (s *server) rankValues(request *http.Request) (any, error) {
+	filter, err := parseFilter(request)
+	if err = cmp.Or(err, index.CheckRankedField(request.PathValue("field"))); err != nil {
+		return nil, requestError{err}
+	}
+	ranking, err := s.Index.RankValues(request.Context(), filter, request.PathValue("field"), rankingSize)
+	values := []map[string]any{}
+	for _, ranked := range ranking.Values {
+		escaped := inert.Escape(ranked.Value)
+		values = append(values, map[string]any{"value": escaped, "session_count": ranked.SessionCount, "is_searchable": escaped == ranked.Value && !ranked.IsDigest})
+	}
+	return map[string]any{"session_count": ranking.SessionCount, "values": values}, err
+}
+
+func (s *server) searchSessions(request *http.Request) (any, error) {
 	page := index.Page{Limit: searchPageSize, NewestFirst: true}
-	filter, err := index.ParseFilter(values)
-	if err == nil && values["after"] != "" {
-		err = page.After.UnmarshalText([]byte(values["after"]))
+	filter, err := parseFilter(request)
+	if after := request.URL.Query().Get("after"); err == nil && after != "" {
+		err = page.After.UnmarshalText([]byte(after))
 	}
 	if err != nil {
 		return nil, requestError{err}

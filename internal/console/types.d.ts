@@ -21,6 +21,7 @@ interface Summary {
 interface Freshness {
   time?: string;
   failure?: string;
+  warning?: string;
 }
 
 interface SearchResult {
@@ -76,6 +77,11 @@ interface AbortGroup {
   session: string;
   command: string;
   diff: string;
+}
+
+interface Ranking {
+  session_count: number;
+  values: { value: string; session_count: number; is_searchable: boolean }[];
 }
 
 interface Chart {

@@ -13,17 +13,14 @@ import (
 const (
 	// MaxCommandSize is the length of the searchable prefix of a command.
 	MaxCommandSize = 16 << 10
-	// commandGroupSize is the encoded size from which a commandGroup takes no more commands.
+	// commandGroupSize is the encoded size from which a group takes no more commands.
 	commandGroupSize = 32 << 10
 )
 
-// commandGroup maps distinct commands to the sessions of one block that sent them, as
-// little-endian 16-bit offsets. It is stored as a sequence of length-prefixed keys and
-// values, so that a search reads few rows and compares a repeated command once.
-type commandGroup map[string][]byte
-
-// commandBuffer collects the commands of a transaction by block.
-type commandBuffer map[int64]commandGroup
+// commandBuffer collects the commands of a transaction by block. They are stored in
+// groups, each a sequence of length-prefixed commands and offset lists, so that a search
+// reads few rows and compares a repeated command once.
+type commandBuffer map[int64]offsetLists
 
 func normalizeCommand(command string) string {
 	return strings.ToLower(command[:min(len(command), MaxCommandSize)])
@@ -40,11 +37,9 @@ func (s *memberSet) addTrigrams(text []byte) {
 func (b commandBuffer) addCommand(sessionNumber int64, normalized string) {
 	block := sessionNumber / blockSize
 	if b[block] == nil {
-		b[block] = commandGroup{}
+		b[block] = offsetLists{}
 	}
-	if offset := binary.LittleEndian.AppendUint16(nil, uint16(sessionNumber%blockSize)); !bytes.HasSuffix(b[block][normalized], offset) {
-		b[block][normalized] = append(b[block][normalized], offset...)
-	}
+	b[block].addSession(normalized, sessionNumber)
 }
 
 func (b commandBuffer) saveCommands(t *transaction) {
@@ -54,7 +49,7 @@ func (b commandBuffer) saveCommands(t *transaction) {
 }
 
 // appendCommands merges added with the last group of block, and splits the result.
-func (t *transaction) appendCommands(block int64, added commandGroup) {
+func (t *transaction) appendCommands(block int64, added offsetLists) {
 	var number int64
 	var encoded []byte
 	t.scanRow(`SELECT number, commands FROM command_groups WHERE block = ? ORDER BY number DESC LIMIT 1`, []any{block}, &number, &encoded)

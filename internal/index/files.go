@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +16,15 @@ import (
 // UpdateFiles hashes the uploads that were durable before the call. Only one
 // process hashes, from its first call until Close; in others the call does nothing.
 func (x *Index) UpdateFiles(ctx context.Context) error {
+	startTime := time.Now()
+	err := x.hashUploads(ctx)
+	if err == nil {
+		x.filesTime.Store(&startTime)
+	}
+	return err
+}
+
+func (x *Index) hashUploads(ctx context.Context) error {
 	x.hasherMutex.Lock()
 	defer x.hasherMutex.Unlock()
 	if x.hasher == nil {

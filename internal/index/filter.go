@@ -83,6 +83,9 @@ func ParseFilter(values map[string]string) (Filter, error) {
 			}
 		}
 	}
+	if filter.endID != (record.SessionID{}) && filter.startID.Compare(filter.endID) > 0 {
+		return Filter{}, fmt.Errorf("until %.80q: expected a time after the start of the range, %.80q", values["until"], values["since"])
+	}
 	user, hasUser := values["user"]
 	if password, hasPassword := values["password"]; hasUser && hasPassword {
 		pair := newCredentialsTerm(user, password)
@@ -97,13 +100,14 @@ func (f Filter) IsEmpty() bool {
 }
 
 func parseTimeBound(value string, bound *record.SessionID) error {
-	parsed, err := parseTime(value)
+	parsed, err := ParseTime(value)
 	// The zero identifier would mean that there is no bound.
 	*bound = record.GetFirstSessionID(time.UnixMilli(max(parsed.UnixMilli(), 1)))
 	return err
 }
 
-func parseTime(value string) (time.Time, error) {
+// ParseTime accepts a date, a time in UTC or with a zone, or an age.
+func ParseTime(value string) (time.Time, error) {
 	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02T15:04:05", "2006-01-02T15:04", "2006-01-02 15:04", time.DateOnly} {
 		if parsed, err := time.Parse(layout, value); err == nil {
 			return parsed, nil

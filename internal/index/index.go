@@ -5,6 +5,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	_ "embed"
@@ -33,6 +34,8 @@ const (
 	pragmas = "_pragma=busy_timeout(120000)&_pragma=page_size(8192)&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_size(-32768)"
 	// maxConnectionCount bounds concurrent queries and their caches.
 	maxConnectionCount = 8
+	// warningLag is the delay behind the log from which Freshness has a Warning.
+	warningLag = 10 * time.Second
 	// PollInterval is the pause between two reads of the end of the log.
 	PollInterval = 250 * time.Millisecond
 )
@@ -53,6 +56,8 @@ type Index struct {
 	// usageLock is shared by all users of the index, and excludes Remove.
 	usageLock *os.File
 	freshness atomic.Pointer[Freshness]
+	// filesTime is as Freshness.Time, for UpdateFiles.
+	filesTime atomic.Pointer[time.Time]
 
 	hasherMutex sync.Mutex
 	hasher      *hasher
@@ -64,12 +69,15 @@ type Freshness struct {
 	Time time.Time `json:"time,omitzero"`
 	// Failure is the error of the last update.
 	Failure string `json:"failure,omitempty"`
+	// Warning, unless empty, says how far results are behind the log.
+	Warning string `json:"warning,omitempty"`
 }
 
 // Open opens the index of log in directory, and creates it if necessary.
 func Open(directory string, log *reader.Reader) (*Index, error) {
 	x := &Index{log: log, directory: directory}
 	x.freshness.Store(&Freshness{})
+	x.filesTime.Store(&time.Time{})
 	// SQLite does not wait for another process that is enabling WAL mode.
 	lock, err := acquireLock(directory, "schema", unix.LOCK_EX)
 	if err != nil {
@@ -158,7 +166,21 @@ func (x *Index) Close() error {
 }
 
 // GetFreshness returns the state of the updates by this process.
-func (x *Index) GetFreshness() Freshness { return *x.freshness.Load() }
+func (x *Index) GetFreshness() Freshness {
+	freshness := *x.freshness.Load()
+	freshness.Warning = cmp.Or(describeLag("Sessions", freshness.Time), describeLag("File hashes", *x.filesTime.Load()))
+	return freshness
+}
+
+func describeLag(subject string, updateTime time.Time) string {
+	if updateTime.IsZero() {
+		return subject + " are incomplete: the index is still reading the log."
+	}
+	if lag := time.Since(updateTime); lag > warningLag {
+		return fmt.Sprintf("%s are %s behind the log.", subject, lag.Truncate(time.Second))
+	}
+	return ""
+}
 
 // Follow keeps the index current until ctx ends. Uploads are hashed
 // independently, so that they never delay sessions and commands.

@@ -22,10 +22,8 @@ func newMatcher(t *transaction, filter Filter) *matcher {
 	return &matcher{Filter: filter, transaction: t}
 }
 
-// listCandidates returns the numbers of the sessions of block that meet all
-// criteria but the time range, in ascending order.
-func (m *matcher) listCandidates(block int64) (numbers []int64) {
-	var candidates memberSet
+// findCandidates returns the sessions of block that meet all criteria but the time range.
+func (m *matcher) findCandidates(block int64) (candidates memberSet) {
 	for index := range candidates {
 		candidates[index] = ^uint64(0)
 	}
@@ -38,13 +36,32 @@ func (m *matcher) listCandidates(block int64) (numbers []int64) {
 			// The condition that emptied this block is tried first on the next.
 			copy(m.conditions[1:], m.conditions[:index])
 			m.conditions[0] = current
-			return nil
+			return candidates
 		}
 	}
 	if m.command != "" {
 		members := m.transaction.searchCommands(block, []byte(m.command))
 		candidates.intersectMembers(&members, false)
 	}
+	return candidates
+}
+
+// selectMembers returns the sessions of current, which is in ascending order, that meet all criteria.
+func (m *matcher) selectMembers(current blockRange) memberSet {
+	selected := m.findCandidates(current.block)
+	if current.first.Compare(m.startID) < 0 || current.last.Compare(m.endID) >= 0 {
+		var inRange memberSet
+		var offset uint16
+		m.transaction.scanRows(`SELECT number - ?1 FROM sessions WHERE number >= ?1 AND number < ?1 + ?2 AND +id >= ?3 AND +id < ?4`,
+			[]any{current.block * blockSize, blockSize, m.startID[:], m.endID[:]}, []any{&offset}, func() { inRange.addOffset(offset) })
+		selected.intersectMembers(&inRange, false)
+	}
+	return selected
+}
+
+// listCandidates returns the numbers of the result of findCandidates, in ascending order.
+func (m *matcher) listCandidates(block int64) (numbers []int64) {
+	candidates := m.findCandidates(block)
 	for offset := range candidates.listOffsets() {
 		numbers = append(numbers, block*blockSize+int64(offset))
 	}

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"math/bits"
@@ -16,6 +17,15 @@ const (
 // memberSet is a set of offsets in a block. It is stored as little-endian
 // 16-bit offsets if those take less than bitmapSize, and otherwise as a bitmap.
 type memberSet [blockSize / 64]uint64
+
+// offsetLists maps texts to sessions of one block, as little-endian 16-bit offsets.
+type offsetLists map[string][]byte
+
+func (l offsetLists) addSession(text string, sessionNumber int64) {
+	if offset := binary.LittleEndian.AppendUint16(nil, uint16(sessionNumber%blockSize)); !bytes.HasSuffix(l[text], offset) {
+		l[text] = append(l[text], offset...)
+	}
+}
 
 func (s *memberSet) addOffset(offset uint16) { s[offset%blockSize/64] |= 1 << (offset % 64) }
 

@@ -49,6 +49,14 @@ func BenchmarkSearchOfAMillion(b *testing.B) {
 	info, err := os.Stat(filepath.Join(x.directory, databaseName))
 	testenv.RequireNoError(b, err)
 	b.Logf("indexed in %s, to %d MB", time.Since(startTime), info.Size()/1e6)
+	for _, field := range ListRankedFields() {
+		b.Run("top="+field, func(b *testing.B) {
+			for b.Loop() {
+				_, err := x.RankValues(b.Context(), Filter{}, field, 20)
+				testenv.RequireNoError(b, err)
+			}
+		})
+	}
 	for _, query := range []string{
 		"", "until=2027-01-01 00:05", "source=198.18.0.0", "source=198.18.19.130", "source=198.18.0.0/17&target=203.0.113.0/25&port=25",
 		"source=2001:db8::/33", "target=203.0.113.200", "protocol=ssh", "user=admin", "password=guess4990", "user=admin&password=guess4990",

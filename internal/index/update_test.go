@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -70,6 +71,23 @@ func TestUpdateIndexesEachRecordOnce(t *testing.T) {
 		}
 		testenv.RequireNoError(t, errors.Join(first.Close(), second.Close()))
 	}
+}
+
+func TestFreshnessWarnsUntilBothUpdatesAreRecent(t *testing.T) {
+	x := openIndex(t, t.TempDir(), reader.NewOffline(nil))
+	requireWarning := func(expected string) {
+		t.Helper()
+		if actual := x.GetFreshness().Warning; !strings.Contains(actual, expected) || expected == "" && actual != "" {
+			t.Errorf("the warning is %q, expected %q", actual, expected)
+		}
+	}
+	requireWarning("Sessions are incomplete")
+	testenv.RequireNoError(t, x.Update(t.Context()))
+	requireWarning("File hashes are incomplete")
+	testenv.RequireNoError(t, x.UpdateFiles(t.Context()))
+	requireWarning("")
+	x.filesTime.Store(new(x.filesTime.Load().Add(-2 * warningLag)))
+	requireWarning("behind the log")
 }
 
 func TestHashOfAnUploadSurvivesInterruptions(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 // keys are errors, and fields that data omits keep their values. A byte order
 // mark and CRLF line ends are ignored. name appears in error messages.
 func Decode(name string, data []byte, out any) error {
-	text := normalizeText(data)
+	text := NormalizeText(data)
 	if len(bytes.TrimSpace(text)) == 0 {
 		return fmt.Errorf("%s:1: the file is empty", name)
 	}
@@ -36,7 +36,8 @@ func Decode(name string, data []byte, out any) error {
 	return fmt.Errorf("%s:1: %w", name, err)
 }
 
-func normalizeText(data []byte) []byte {
+// NormalizeText removes a byte-order mark and replaces CRLF by LF.
+func NormalizeText(data []byte) []byte {
 	return bytes.ReplaceAll(bytes.TrimPrefix(data, []byte("\ufeff")), []byte("\r\n"), []byte("\n"))
 }
 
@@ -67,7 +68,7 @@ type Position struct {
 func Locate(name string, data []byte) Position {
 	root := Position{name: name, line: 1}
 	var document yaml.Node
-	if yaml.Load(normalizeText(data), &document) == nil && len(document.Content) > 0 {
+	if yaml.Load(NormalizeText(data), &document) == nil && len(document.Content) > 0 {
 		root.node = document.Content[0]
 	}
 	return root

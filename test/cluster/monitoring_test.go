@@ -73,9 +73,11 @@ func TestEveryRoleServesTheMetricsThatQueriesName(t *testing.T) {
 		metrics := string(running.RunCLI(t, "metrics", "proxy-1"))
 		return strings.Contains(metrics, "sessions_active 40\n") && regexp.MustCompile(`commits_total\{cause="handoff"\} [1-9]`).MatchString(metrics)
 	})
+	if output := running.RunCLI(t, "health", "--wait", "1m"); bytes.Count(output, []byte(" is ready\n")) != len(deployment.ListNodes()) {
+		t.Errorf("health printed %q, expected a line for each node", output)
+	}
 	var served []byte
 	for _, node := range deployment.ListNodes() {
-		running.RunCLI(t, "health", node.Name, "--wait", "1m")
 		metrics := running.RunCLI(t, "metrics", node.Name)
 		runPromtool(t, metrics, "check", "metrics")
 		served = append(served, metrics...)

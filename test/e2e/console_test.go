@@ -32,7 +32,7 @@ func (a *analysis) checkConsole(t *testing.T) {
 
 func (a *analysis) checkAuthorization(t *testing.T, baseURL, token string) {
 	session := "sessions/" + a.abortedID
-	for _, call := range []string{"GET overview", "GET aborts", "GET sessions", "GET " + session, "GET " + session + "/export/cast", "POST " + session + "/escalate", "GET unknown"} {
+	for _, call := range []string{"GET overview", "GET aborts", "GET top/user", "GET sessions", "GET " + session, "GET " + session + "/export/cast", "POST " + session + "/escalate", "GET unknown"} {
 		for _, authorization := range []string{"", "Bearer ", "Bearer " + token[1:], token} {
 			method, path, _ := strings.Cut(call, " ")
 			request, _ := http.NewRequestWithContext(t.Context(), method, baseURL+"api/v1/"+path+"?token="+token, nil)
@@ -114,6 +114,9 @@ func (a *analysis) checkPages(t *testing.T, baseURL, token string) {
 	b.expectPage("aborted-session", ".ap-term", markup)
 	expectSubstrings(t, b.readText(".timeline .diff"), "-42", "+43")
 
+	b.runSteps(chromedp.Click(`header nav a[href="#/top"]`))
+	b.expectPage("top-values", ".ranking", markup)
+
 	b.runSteps(chromedp.Click(`header nav a[href="#/sessions"]`))
 	b.expectPage("sessions", "tbody", markup)
 	b.runSteps(chromedp.SendKeys(`input[name="command"]`, "stage two\r"))
@@ -127,8 +130,10 @@ func (a *analysis) checkPages(t *testing.T, baseURL, token string) {
 	b.expectPage("handoff-marker", ".ap-term", "> /tmp/run")
 
 	g := a.takeTarget(t, "ssh")
-	g.openTerminalSession()
+	runCommand := g.openTerminalSession()
 	b.runSteps(chromedp.Navigate(baseURL + "?reload#/sessions/" + g.expectSession("cheap", "none").ID))
 	b.runSteps(chromedp.Click("button.primary"))
 	b.expectPage("escalated-session", ".facts .badge", "committed")
+	runCommand("echo refreshed-$((6*7))")
+	b.expectPage("live-session", ".timeline", "refreshed-42")
 }

@@ -36,7 +36,7 @@ func DescribeEvent(details event.Event) string {
 	case event.HandoffBegin:
 		return "escalated by rule " + details.Rule
 	case event.Commit:
-		return fmt.Sprintf("%s committed to %s decoy %s (epoch %d, %d exchanges verified)", details.Cause, details.Tier, details.Decoy, details.Epoch, details.VerifiedCount)
+		return fmt.Sprintf("%s committed to %s decoy %s (epoch %d, verified exchanges: %d)", details.Cause, details.Tier, details.Decoy, details.Epoch, details.VerifiedCount)
 	case event.HandoffAbort:
 		return "handoff aborted: " + details.Cause + addPrefix(" on: ", details.Command)
 	case event.Divergence:

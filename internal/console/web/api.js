@@ -1,5 +1,12 @@
 export class UnauthorizedError extends Error {}
 
+export const refreshIntervalMs = 2000;
+
+/** @param {number} durationMs */
+export function sleep(durationMs) {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
 /** @param {string} token */
 export function saveToken(token) {
   localStorage.setItem("token", token);

@@ -44,6 +44,11 @@ export function createNotice(problem) {
   return createElement("p", { class: "notice", role: "alert" }, problem instanceof Error ? problem.message : String(problem));
 }
 
+/** @param {Freshness} freshness */
+export function createLagNotice({ warning }) {
+  return warning ? createElement("p", { class: "lag", role: "status" }, warning) : "";
+}
+
 /** @param {Child} title @param {Child[]} controls */
 export function createHeading(title, ...controls) {
   return createElement("div", { class: "heading" }, createElement("h1", {}, title), ...controls);

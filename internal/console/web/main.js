@@ -4,6 +4,7 @@ import { showAborts } from "./aborts.js";
 import { saveToken, UnauthorizedError } from "./api.js";
 import { createElement, createNotice } from "./dom.js";
 import { showOverview } from "./overview.js";
+import { showRankings } from "./rankings.js";
 import { showSearch } from "./search.js";
 import { showSession } from "./session.js";
 
@@ -39,6 +40,7 @@ async function showRoute() {
   }
   try {
     if (view === "sessions") await (argument ? showSession(route) : showSearch(route));
+    else if (view === "top") await showRankings(route);
     else await (view === "aborts" ? showAborts(route) : showOverview(route));
   } catch (error) {
     if (error instanceof UnauthorizedError) showSignIn(route.root);

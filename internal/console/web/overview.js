@@ -1,9 +1,7 @@
-import { fetchJson, UnauthorizedError } from "./api.js";
+import { fetchJson, refreshIntervalMs, sleep, UnauthorizedError } from "./api.js";
 import { createChart } from "./chart.js";
-import { createBadge, createElement, createHeading, createNotice, createPeriodLinks } from "./dom.js";
+import { createBadge, createElement, createHeading, createLagNotice, createNotice, createPeriodLinks } from "./dom.js";
 import { formatNumber } from "./format.js";
-
-const refreshIntervalMs = 2000;
 
 /** @type {Chart[]} */
 const charts = [
@@ -72,7 +70,7 @@ export async function showOverview({ root, query, signal }) {
     try {
       /** @type {Overview} */
       const { statistics, health, freshness } = await fetchJson(`overview?period=${encodeURIComponent(period)}`, signal);
-      notices.replaceChildren(createNotice(freshness.failure), createNotice(health.failure));
+      notices.replaceChildren(createNotice(freshness.failure), createLagNotice(freshness), createNotice(health.failure));
       content.replaceChildren(
         createFigures(statistics.total.values, health.nodes ?? []),
         createElement("div", { class: "charts" }, ...charts.map((chart) => createChart(chart, statistics)), createNodeList(health.nodes ?? [])));
@@ -80,6 +78,6 @@ export async function showOverview({ root, query, signal }) {
       if (error instanceof UnauthorizedError) throw error;
       notices.replaceChildren(createNotice(error));
     }
-    await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
+    await sleep(refreshIntervalMs);
   }
 }

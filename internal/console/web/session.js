@@ -1,6 +1,9 @@
-import { callApi, fetchJson } from "./api.js";
+import { callApi, fetchJson, refreshIntervalMs, sleep } from "./api.js";
 import { createBadge, createDiff, createElement, createHeading, createNotice } from "./dom.js";
 import { formatDuration, formatTime, removePort } from "./format.js";
+
+// Each refresh reads the whole session, so the pause is at least this multiple of its duration.
+const refreshCostFactor = 10;
 
 /** @param {string} criterion @param {string} value */
 function createSearchLink(criterion, value, label = value) {
@@ -90,16 +93,46 @@ function addPlayer(card, cast, signal) {
 
 /** @param {Route} route */
 export async function showSession({ root, argument, signal }) {
-  /** @type {SessionDetails} */
-  const { summary, items, warning } = await fetchJson(`sessions/${argument}`, signal);
-  const notices = createElement("div", {}, createNotice(warning));
-  const playback = createElement("section", { class: "card stack playback" }, createElement("h2", {}, "Playback"));
-  root.append(
-    createHeading(createElement("span", {}, "Session ", createElement("code", { class: "muted" }, summary.id)), ...createActions(summary, notices, signal)),
-    notices,
-    createFacts(summary),
-    createElement("div", { class: "columns" },
-      playback,
-      createElement("section", { class: "card stack" }, createElement("h2", {}, "Timeline"), createElement("ol", { class: "timeline" }, ...items.map(createTimelineRow)))));
-  addPlayer(playback, await (await callApi(`sessions/${summary.id}/export/cast`, signal)).text(), signal);
+  /** @type {() => Promise<SessionDetails>} */
+  const fetchDetails = () => fetchJson(`sessions/${argument}`, signal);
+  let details = await fetchDetails();
+  const { id } = details.summary;
+  const heading = createElement("div");
+  const notices = createElement("div");
+  const facts = createElement("div", { class: "stack" });
+  const playback = createElement("section", { class: "card stack playback" });
+  const timeline = createElement("ol", { class: "timeline" });
+  root.append(heading, notices, facts, createElement("div", { class: "columns" },
+    playback, createElement("section", { class: "card stack" }, createElement("h2", {}, "Timeline"), timeline)));
+
+  const showDetails = () => {
+    const title = createElement("span", {}, "Session ", createElement("code", { class: "muted" }, id));
+    heading.replaceChildren(createHeading(title, ...createActions(details.summary, notices, signal)));
+    facts.replaceChildren(createNotice(details.warning), createFacts(details.summary));
+    timeline.replaceChildren(...details.items.map(createTimelineRow));
+  };
+  let currentPlayer = new AbortController();
+  signal.addEventListener("abort", () => currentPlayer.abort());
+  const showPlayback = async () => {
+    const cast = await (await callApi(`sessions/${id}/export/cast`, signal)).text();
+    currentPlayer.abort();
+    currentPlayer = new AbortController();
+    playback.replaceChildren(createElement("h2", {}, "Playback"));
+    addPlayer(playback, cast, currentPlayer.signal);
+  };
+  showDetails();
+  await showPlayback();
+
+  // A new player would lose the user's position.
+  let isPlayerInUse = false;
+  playback.addEventListener("pointerdown", () => { isPlayerInUse = true; });
+  for (let fetchDurationMs = 0; !details.summary.end_time;) {
+    await sleep(Math.max(refreshIntervalMs, refreshCostFactor * fetchDurationMs));
+    const [previous, startTime] = [JSON.stringify(details), performance.now()];
+    details = await fetchDetails();
+    fetchDurationMs = performance.now() - startTime;
+    if (JSON.stringify(details) === previous) continue;
+    showDetails();
+    if (!isPlayerInUse) await showPlayback();
+  }
 }

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/sleep"
+)
+
+const maxConcurrentHealthChecks = 64
+
+func newHealthCommand() *cobra.Command {
+	command := &cobra.Command{Use: "health [NODE...]", Short: "Check that the named nodes, or all, are ready, and say why not", Args: cobra.ArbitraryArgs}
+	flags := addDeploymentFlags(command)
+	timeout := command.Flags().Duration("wait", 0, "retry for this `duration`")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		clients, err := flags.connectToMonitors(arguments)
+		if err != nil {
+			return err
+		}
+		deadline, failures := time.Now().Add(*timeout), make([]error, len(clients))
+		var checks errgroup.Group
+		checks.SetLimit(maxConcurrentHealthChecks)
+		for index, client := range clients {
+			checks.Go(func() error { failures[index] = client.waitUntilReady(command.Context(), deadline); return nil })
+		}
+		_ = checks.Wait() // No goroutine returns an error.
+		for index, client := range clients {
+			if failures[index] == nil {
+				_, failures[index] = fmt.Fprintln(command.OutOrStdout(), client.node.Name, "is ready")
+			}
+		}
+		return errors.Join(failures...)
+	}
+	return command
+}
+
+func (c monitorClient) waitUntilReady(ctx context.Context, deadline time.Time) error {
+	for {
+		if _, err := c.fetchPath(ctx, "/readyz", 0); err == nil || time.Now().After(deadline) || !sleep.For(ctx, clusterPollInterval) {
+			return err
+		}
+	}
+}

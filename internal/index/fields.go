@@ -1,0 +1,96 @@
+package index
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+// fieldValue is a RankedValue without its count.
+type fieldValue struct {
+	text     string
+	isDigest bool
+}
+
+// A fieldScanner calls visit once for each value in block, with the sessions that have it.
+type fieldScanner func(t *transaction, block int64, visit func(fieldValue, memberSet))
+
+// fieldScanners has names of Criteria as keys.
+var fieldScanners = map[string]fieldScanner{
+	"source": scanTerms(termSource, decodeAddress), "target": scanTerms(termTarget, decodeAddress),
+	"port": scanTerms(termPort, decodeText), "protocol": scanTerms(termProtocol, decodeText),
+	"user": scanTerms(termUser, decodeText), "password": scanTerms(termPassword, decodeText),
+	"command": scanCommands, "file-hash": scanFileHashes,
+}
+
+// ListRankedFields returns the fields that RankValues accepts.
+func ListRankedFields() []string { return slices.Sorted(maps.Keys(fieldScanners)) }
+
+// CheckRankedField returns an error unless RankValues accepts field.
+func CheckRankedField(field string) error {
+	if fieldScanners[field] == nil {
+		return fmt.Errorf("the field is %.80q, expected one of %s", field, strings.Join(ListRankedFields(), ", "))
+	}
+	return nil
+}
+
+func scanTerms(kind termKind, decodeValue func([]byte) (fieldValue, bool)) fieldScanner {
+	return func(t *transaction, block int64, visit func(fieldValue, memberSet)) {
+		var stored, encoded []byte
+		t.scanRows(`SELECT term, members FROM postings WHERE block = ? AND term >= ? AND term < ?`,
+			[]any{block, []byte{byte(kind)}, []byte{byte(kind + 1)}}, []any{&stored, &encoded}, func() {
+				if value, ok := decodeValue(stored[1:]); ok {
+					var members memberSet
+					members.addEncoded(encoded)
+					visit(value, members)
+				}
+			})
+	}
+}
+
+// decodeText is the inverse of newTerm.
+func decodeText(stored []byte) (fieldValue, bool) {
+	if len(stored) == sha256.Size {
+		return fieldValue{text: fmt.Sprintf("sha256:%x", stored), isDigest: true}, true
+	}
+	return fieldValue{text: string(stored)}, true
+}
+
+// decodeAddress is the inverse of newPrefixTerm, and accepts only whole addresses.
+func decodeAddress(stored []byte) (fieldValue, bool) {
+	address, _ := netip.AddrFromSlice(stored[2:])
+	return fieldValue{text: address.String()}, stored[0] == stored[1]
+}
+
+func scanCommands(t *transaction, block int64, visit func(fieldValue, memberSet)) {
+	var encoded []byte
+	commands := offsetLists{}
+	t.scanRows(`SELECT commands FROM command_groups WHERE block = ?`, []any{block}, []any{&encoded}, func() {
+		for command, offsets := range decodeCommandGroup(encoded) {
+			prefix := string(command[:min(len(command), maxSummaryTextSize)])
+			commands[prefix] = append(commands[prefix], offsets...)
+		}
+	})
+	commands.visitValues(visit)
+}
+
+func scanFileHashes(t *transaction, block int64, visit func(fieldValue, memberSet)) {
+	var hash string
+	var number int64
+	hashes := offsetLists{}
+	t.scanRows(`SELECT file ->> 'sha256', number FROM blocks CROSS JOIN files ON files.id BETWEEN first_id AND last_id
+		CROSS JOIN sessions USING (id) WHERE block = ?1 AND number / ?2 = ?1`,
+		[]any{block, blockSize}, []any{&hash, &number}, func() { hashes.addSession(hash, number) })
+	hashes.visitValues(visit)
+}
+
+func (l offsetLists) visitValues(visit func(fieldValue, memberSet)) {
+	for text, offsets := range l {
+		var members memberSet
+		members.addOffsets(offsets)
+		visit(fieldValue{text: text}, members)
+	}
+}
