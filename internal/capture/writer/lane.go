@@ -225,7 +225,7 @@ func (l *lane) handleEvent(ctx context.Context, received linkEvent) {
 	}
 	if received.err != nil {
 		if !source.failed {
-			slog.Warn("capture node is unavailable", "node", name, "lane", l.id.String(), "error", received.err)
+			slog.Warn("capture node is unavailable", "capture_node", name, "lane", l.id.String(), "error", received.err)
 		}
 		source.connection, source.failed = nil, true
 		l.tracker.Disconnect(name)
