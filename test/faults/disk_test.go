@@ -16,13 +16,13 @@ import (
 const fullDiskSuffix = ".full"
 
 // buildWithFillableDisks returns a build whose capture node has space only for
-// the interactive lane after setDisksFull.
+// the interactive lane after setDisksFull. A few uploads reach its backlog limit.
 func buildWithFillableDisks(t *testing.T) string {
 	const anchor = "var status unix.Statfs_t"
 	return labtest.Build(t, labtest.Replacement{
 		File: "internal/capture/store/volume.go", Old: anchor,
 		New: `if unix.Access(v.path+"` + fullDiskSuffix + `", 0) == nil { return 3 << 20, 200 << 20, nil }; ` + anchor,
-	})
+	}, labtest.Replacement{File: "internal/capture/writer/stream.go", Old: ">= softBacklogLimit", New: ">= softBacklogLimit>>10"})
 }
 
 func (c *cluster) setDisksFull(isFull bool) {
