@@ -13,6 +13,7 @@ import (
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/event"
 	"decoysplice/internal/link"
+	"decoysplice/internal/netio"
 	"decoysplice/internal/protocol"
 )
 
@@ -39,9 +40,8 @@ type bundledBackend struct {
 }
 
 func (b *bundledBackend) monitorHost(ctx context.Context) {
-	var dialer net.Dialer
-	address := netip.AddrPortFrom(b.host.Address, b.host.Port).String()
-	link.Maintain(ctx, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", address) }, b)
+	address := netip.AddrPortFrom(b.host.Address, b.host.Port)
+	link.Maintain(ctx, func(ctx context.Context) (net.Conn, error) { return netio.Dial(ctx, address) }, b)
 }
 
 func (b *bundledBackend) HandleConnect(client *link.Client) {

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"reflect"
 	"slices"
 
@@ -33,7 +32,7 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", self.Address.String())
+	listener, err := netio.Listen(self.Address)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"text/tabwriter"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/config"
 	"decoysplice/internal/control"
+	"decoysplice/internal/netio"
 	"decoysplice/internal/pki"
 	"decoysplice/internal/sleep"
 )
@@ -35,7 +35,7 @@ func runCapture(command *cobra.Command, process roleProcess) error {
 		return err
 	}
 	// Listening first stops a second process of the same node before it opens the store.
-	listener, err := net.Listen("tcp", self.Address.String())
+	listener, err := netio.Listen(self.Address)
 	if err != nil {
 		return err
 	}

@@ -3,13 +3,13 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/config"
 	"decoysplice/internal/decoy/host"
+	"decoysplice/internal/netio"
 )
 
 func newDecoyCommand() *cobra.Command {
@@ -50,7 +50,7 @@ func runDecoyHost(command *cobra.Command, configPath, name string) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", netip.AddrPortFrom(settings.Address, settings.Port).String())
+	listener, err := netio.Listen(netip.AddrPortFrom(settings.Address, settings.Port))
 	if err == nil {
 		server.Serve(command.Context(), listener)
 	}

@@ -37,7 +37,7 @@ func (p *Pool) startLink(node config.Node) *agentLink {
 	ctx, cancel := context.WithCancel(context.Background())
 	agent := &agentLink{pool: p, name: node.Name, stop: cancel}
 	dial := func(ctx context.Context) (net.Conn, error) {
-		socket, err := new(net.Dialer).DialContext(ctx, "tcp", node.Address.String())
+		socket, err := netio.Dial(ctx, node.Address)
 		if err != nil {
 			return nil, err
 		}

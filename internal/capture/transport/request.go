@@ -7,12 +7,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/config"
+	"decoysplice/internal/netio"
 )
 
 const (
@@ -104,8 +104,9 @@ func (c *Conn) ReadAck() (Ack, error) {
 
 // Dial connects to node and sends request. The connection is closed when ctx ends.
 func Dial(ctx context.Context, tlsConfig *tls.Config, node config.Node, request Request) (*Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout}
-	socket, err := dialer.DialContext(ctx, "tcp", node.Address.String())
+	dialContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	socket, err := netio.Dial(dialContext, node.Address)
 	if err != nil {
 		return nil, err
 	}

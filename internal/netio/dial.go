@@ -1,0 +1,34 @@
+package netio
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// disablePacing selects Reno, which every user may
+// select. BBR, the default of some kernels, spaces out segments and cuts the
+// window to four of them every 10 s, which delays small messages.
+func disablePacing(_, _ string, socket syscall.RawConn) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	})
+	return errors.Join(err, optionErr)
+}
+
+// Dial connects to a node on the session path.
+func Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+	return (&net.Dialer{Control: disablePacing}).DialContext(ctx, "tcp", address.String())
+}
+
+// Listen accepts the connections of Dial.
+func Listen(address netip.AddrPort) (net.Listener, error) {
+	settings := net.ListenConfig{Control: disablePacing}
+	settings.SetMultipathTCP(false)
+	return settings.Listen(context.Background(), "tcp", address.String())
+}
