@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"decoysplice/internal/decoy"
 )
 
 func TestHedgeDelayFollowsRoundTripAndIsRarelyExceeded(t *testing.T) {
@@ -24,6 +26,19 @@ func TestHedgeDelayFollowsRoundTripAndIsRarelyExceeded(t *testing.T) {
 		t.Logf("median %s: %d hedges, mean delay %s", median, hedgeCount, meanDelay)
 		if hedgeCount > sampleCount/50 || meanDelay > delayLimit {
 			t.Errorf("expected at most %d hedges and a mean delay of %s", sampleCount/50, delayLimit)
+		}
+	}
+}
+
+func TestOnlyAnAwaitedFullOpenIsHedgedEarly(t *testing.T) {
+	target := &host{}
+	target.opens.addSample("", time.Millisecond)
+	if delay := target.getHedgeDelay(Request{Tier: decoy.Full}); delay != minimumHedgeDelay {
+		t.Errorf("the delay is %s, expected %s", delay, minimumHedgeDelay)
+	}
+	for _, request := range []Request{{Tier: decoy.Cheap}, {Tier: decoy.Full, Speculative: true}} {
+		if delay := target.getHedgeDelay(request); delay != hedgeDelay {
+			t.Errorf("the delay of %+v is %s, expected %s", request, delay, hedgeDelay)
 		}
 	}
 }

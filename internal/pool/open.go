@@ -44,7 +44,7 @@ func (p *Pool) Open(ctx context.Context, request Request) (*Lease, error) {
 		}
 		if latest != nil {
 			request.Exclude = append(request.Exclude, latest.target.Name)
-			hedge = time.After(latest.target.getHedgeDelay(request.Binding.Protocol) << pendingCount)
+			hedge = time.After(latest.target.host.getHedgeDelay(request) << pendingCount)
 			startedCount++
 			pendingCount++
 		}
@@ -68,12 +68,13 @@ func (p *Pool) Open(ctx context.Context, request Request) (*Lease, error) {
 }
 
 // getHedgeDelay is fixed for a cheap decoy, because in a small pool an early
-// competitor would be a second connection to one of the session's voters.
-func (m *member) getHedgeDelay(protocolName string) time.Duration {
-	if m.Tier == decoy.Cheap {
+// competitor would be a second connection to one of the session's voters. For a
+// speculative lease, it would waste a slot that no attacker waits for.
+func (h *host) getHedgeDelay(request Request) time.Duration {
+	if request.Tier == decoy.Cheap || request.Speculative {
 		return hedgeDelay
 	}
-	return m.host.opens.computeDelay(protocolName)
+	return h.opens.computeDelay(request.Binding.Protocol)
 }
 
 // startAttempt returns nil if no decoy is left to try. The attempt outlives

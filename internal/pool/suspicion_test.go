@@ -36,7 +36,7 @@ func TestSilenceDetector(t *testing.T) {
 		expectedProbeCount, expectedSuspicionCount int64
 	}{
 		"prompt replies need no probe":     {probeDelay / 2, 0, 0, 0},
-		"a distant host is rarely probed":  {probeDelay * 4 / 3, probeDelay * 4 / 3, 2, 0},
+		"a distant host is rarely probed":  {probeDelay * 4 / 3, probeDelay * 5 / 4, 2, 0},
 		"a slow command is not silence":    {time.Second, time.Millisecond, requestCount, 0},
 		"a reply overrides a late probe":   {probeDelay + time.Millisecond, 3 * minimumProbeTimeout / 2, 2, 0},
 		"each outage notifies every lease": {3 * time.Second, 2 * time.Second, requestCount, requestCount * leaseCount},

@@ -114,6 +114,7 @@ func (m *Machine) canDispatch(input protocol.Message) bool {
 
 func (m *Machine) dispatchInput(input protocol.Message, risky bool) {
 	m.inputs.activityTime = m.now
+	m.standby.isUploading = len(input.Data) > 0 && !isTimed(input)
 	m.inputs.hasRaw = m.inputs.hasRaw || input.Kind == protocol.KindRaw
 	m.sendToLeg(m.primary, input)
 	if input.Kind == protocol.KindCloseWrite {

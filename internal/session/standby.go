@@ -24,6 +24,8 @@ type standbyState struct {
 	openCount int
 	// overtakeTime is when a follower got ahead of the primary, or zero.
 	overtakeTime time.Duration
+	// isUploading is set if the last input was data that needs no reply.
+	isUploading bool
 }
 
 func (m *Machine) replaceHungPrimary() {
@@ -60,7 +62,7 @@ func (m *Machine) replaceHungPrimary() {
 // isAwaitingPrimary reports whether only the primary delays a reply.
 func (m *Machine) isAwaitingPrimary() bool {
 	return m.primary != nil && m.primary.isOpen() && m.undeliveredSize == 0 && !m.handoff.holding &&
-		!m.isAnswered() && m.primary.getQueuedSize() == 0 && !m.isVoting()
+		!m.standby.isUploading && !m.isAnswered() && m.primary.getQueuedSize() == 0 && !m.isVoting()
 }
 
 // hasOvertaken reports whether l can be promoted and has output to deliver.

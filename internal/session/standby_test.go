@@ -3,6 +3,8 @@ package session
 import (
 	"testing"
 	"time"
+
+	"decoysplice/internal/protocol"
 )
 
 // newSilentHarness returns a session whose primary has not answered "id", and
@@ -48,4 +50,16 @@ func TestEndlessCommandHasAStandbyForABoundedTime(t *testing.T) {
 	h := newSilentHarness(t)
 	h.advanceClock(time.Hour)
 	h.expectEffects("close 1", "open 2 cheap", "close 2", "open 3 cheap", "close 3", "open 4 cheap", "close 4", "open 5 cheap", "close 5")
+}
+
+func TestPausedUploadGetsNoStandby(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.machine.HandleDelivered(h.machine.undeliveredSize)
+	h.submitCommand("cat")
+	h.sendInput("data", protocol.Continue)
+	h.advanceClock(time.Hour)
+	h.expectEffects("send 0 cat", "send 0 data")
+	h.sendInput("", protocol.Continue)
+	h.advanceClock(silenceTimeout)
+	h.expectEffects("send 0 ", "open 1 cheap")
 }
