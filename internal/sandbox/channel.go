@@ -263,11 +263,7 @@ func (c *channel) newExitMessage(status unix.WaitStatus) protocol.Message {
 	if !status.Signaled() {
 		return c.newMessage(shell.KindExitStatus, strconv.Itoa(status.ExitStatus()))
 	}
-	name := strings.TrimPrefix(unix.SignalName(status.Signal()), "SIG")
-	if !slices.Contains(strings.Fields("ABRT ALRM FPE HUP ILL INT KILL PIPE QUIT SEGV TERM USR1 USR2"), name) {
-		name = "SIG@openssh.com" // sshd's name for a signal outside RFC 4254
-	}
-	return c.newMessage(shell.KindExitSignal, name)
+	return c.newMessage(shell.KindExitSignal, strings.TrimPrefix(unix.SignalName(status.Signal()), "SIG"))
 }
 
 // send drops messages once the channel has ended.
