@@ -44,7 +44,7 @@ func Classify(protocolName string, input protocol.Message) string {
 		return "shell"
 	case input.Kind == shell.KindSubsystem:
 		return "subsystem"
-	case input.Kind == shell.KindSFTP && len(input.Data) > 4 && input.Data[4] == sftpInit:
+	case input.Kind == shell.KindSFTP && !input.Has(protocol.Opaque) && len(input.Data) > 4 && input.Data[4] == sftpInit:
 		return "sftp-init" // it waits for the server to start
 	case input.Kind == shell.KindSFTP:
 		return "sftp"

@@ -30,6 +30,13 @@ type InputLocator interface {
 	LocateInput(input Message) (offset uint64, ok bool)
 }
 
+// Recycler is a Conn that can reuse the memory of its inputs, so that an upload
+// causes no garbage collection.
+type Recycler interface {
+	// Recycle reports that nothing will read the Data of input again. It does not block.
+	Recycle(input Message)
+}
+
 // FlowController is implemented by an attacker-facing Conn whose protocol has
 // receive windows. The proxy keeps calling Read on it under backpressure, so
 // that window updates are processed.

@@ -46,6 +46,7 @@ func (e *effects) Send(id session.LegID, input protocol.Message) {
 	if l := e.legs[id]; l.outbox.isEmpty() && l.lease.TryWrite(input) {
 		e.sentInputs = append(e.sentInputs, sentInput{id, input.Size()})
 	} else {
+		e.unwrittenInputSize += input.Size()
 		(*relay)(e).enqueueLocked(&l.outbox, input)
 	}
 }

@@ -106,6 +106,7 @@ func (r *relay) attachLease(l *leg, lease *pool.Lease) bool {
 	l.lease = lease
 	// A failed write is reported by Read, after the output that preceded it.
 	r.initializeOutbox(&l.outbox, lease, func(size int, _ error) {
+		r.unwrittenInputSize -= size
 		r.stepLocked(func(time.Duration) { r.machine.HandleSent(l.id, size) })
 	})
 	r.stepLocked(func(time.Duration) { r.machine.HandleLegOpened(l.id, lease.Decoy()) })

@@ -49,6 +49,8 @@ type relay struct {
 	legs       map[session.LegID]*leg
 	// sentInputs lists what was written during a call of the machine, which is not reentrant.
 	sentInputs []sentInput
+	// unwrittenInputSize is the total Size in the outboxes of all legs, closed ones included.
+	unwrittenInputSize int
 	// closeReason is set once the machine has finished or has been abandoned.
 	closeReason string
 	drainTimer  *time.Timer
@@ -76,6 +78,7 @@ func newRelay(c *connection, attacker protocol.Conn) *relay {
 		r.step(func(time.Duration) {})
 	})
 	r.transcript = transcript.New(c.server.node.Directory, int64(deployment.Sessions.TranscriptLimitMiB)<<20)
+	r.transcript.HandleSpill = r.recycleEntryLocked
 	r.initializeOutbox(&r.outbox, attacker, r.handleDelivered)
 	options := session.Options{
 		Effects:      (*effects)(r),
@@ -189,6 +192,13 @@ func (r *relay) submitLoggedInput(input protocol.Message, sequence uint64) {
 		r.splice.inputSize += uint64(len(input.Data))
 		r.machine.HandleInput(input)
 	})
+}
+
+// recycleEntryLocked is given an entry that the log and the transcript have copied.
+func (r *relay) recycleEntryLocked(entry transcript.Entry) {
+	if recycler, ok := r.attacker.(protocol.Recycler); ok && entry.Direction == protocol.Input && r.unwrittenInputSize == 0 {
+		recycler.Recycle(entry.Message)
+	}
 }
 
 func (r *relay) waitForInputCapacity() {

@@ -104,6 +104,8 @@ type Transcript interface {
 	Append(entry transcript.Entry) error
 	Read(offset int64) (entry transcript.Entry, nextOffset int64, err error)
 	Size() int64
+	// StaysInMemory reports whether Read needs no I/O for offset, also after the next Append.
+	StaysInMemory(offset int64) bool
 }
 
 // Options configures a Machine.

@@ -5,13 +5,8 @@ import (
 	"decoysplice/internal/transcript"
 )
 
-const (
-	// transferBatchSize is how much of a file transfer a speculative follower is sent at
-	// once. Its replay debt is below throttleDebt.
-	transferBatchSize = 192 << 10
-	// transferPipelineLimit bounds the unverified replies to a follower's file accesses.
-	transferPipelineLimit = 64
-)
+// transferPipelineLimit bounds the unverified replies to a follower's file accesses.
+const transferPipelineLimit = 64
 
 // transferState is a follower's progress through a run of file accesses.
 type transferState struct {
@@ -40,13 +35,13 @@ func (r *replayState) canPipeline(entry transcript.Entry) bool {
 // isBatchOpen reports whether the file access at follower l's offset waits for
 // more of its transfer, which saves packets and wakeups on both machines.
 func (m *Machine) isBatchOpen(l *leg) bool {
-	r, size := &l.replay, m.options.Transcript.Size()
+	r := &l.replay
 	if r.offset < r.transfer.batchEnd {
 		return false
 	}
-	if l.tier != m.tier && m.speculation.isTransferring && !m.handoff.escalated && m.closeReason == "" && size-r.offset < transferBatchSize {
+	if l.tier != m.tier && m.speculation.isTransferring && !m.handoff.escalated && m.closeReason == "" && m.options.Transcript.StaysInMemory(r.offset) {
 		return true
 	}
-	r.transfer.batchEnd = size
+	r.transfer.batchEnd = m.options.Transcript.Size()
 	return false
 }

@@ -44,6 +44,9 @@ type Entry struct {
 // Transcript is an append-only list of entries, addressed by byte offset. It is
 // not safe for concurrent use.
 type Transcript struct {
+	// HandleSpill, if not nil, is given each entry whose memory is no longer shared.
+	HandleSpill func(Entry)
+
 	directory string
 	sizeLimit int64
 	file      *os.File
@@ -53,6 +56,9 @@ type Transcript struct {
 	// costs no copy.
 	tail     []tailEntry
 	tailSize int
+	// lastRead starts at lastReadOffset in the file. A follower that waits reads it repeatedly.
+	lastRead       *tailEntry
+	lastReadOffset int64
 }
 
 type tailEntry struct {
@@ -69,12 +75,21 @@ func New(directory string, sizeLimit int64) *Transcript {
 // Size returns the offset after the last entry.
 func (t *Transcript) Size() int64 { return t.size }
 
+// StaysInMemory reports whether the entry at offset is in memory after the next Append.
+func (t *Transcript) StaysInMemory(offset int64) bool {
+	return offset >= t.spilledSize && !t.isTailFull()
+}
+
+func (t *Transcript) isTailFull() bool {
+	return int64(t.tailSize) >= tailLimit+t.fileSize-t.spilledSize
+}
+
 // Append adds entry. After an error the transcript is incomplete.
 func (t *Transcript) Append(entry Entry) error {
 	if t.Size()+int64(entry.Message.Size()) > t.sizeLimit {
 		return fmt.Errorf("transcript exceeds the limit of %d bytes", t.sizeLimit)
 	}
-	if int64(t.tailSize) >= tailLimit+t.fileSize-t.spilledSize {
+	if t.isTailFull() {
 		if err := t.spillTail(); err != nil {
 			return fmt.Errorf("spill transcript: %w", err)
 		}
@@ -129,6 +144,9 @@ func (t *Transcript) spillTail() error {
 	for _, spilled := range t.tail[:count] {
 		t.spilledSize = spilled.endOffset
 		t.tailSize -= spilled.Message.Size()
+		if t.HandleSpill != nil {
+			t.HandleSpill(spilled.Entry)
+		}
 	}
 	t.tail = slices.Delete(t.tail, 0, count)
 	return nil
@@ -167,25 +185,37 @@ func (t *Transcript) findInTail(offset int64) int {
 // Read returns the entry at offset and the offset of the next one.
 func (t *Transcript) Read(offset int64) (Entry, int64, error) {
 	if offset >= t.spilledSize {
+		t.lastRead = nil
 		found := &t.tail[t.findInTail(offset)]
 		return found.Entry, found.endOffset, nil
 	}
+	if t.lastRead == nil || t.lastReadOffset != offset {
+		found, err := t.readEntry(offset)
+		if err != nil {
+			return Entry{}, 0, err
+		}
+		t.lastRead, t.lastReadOffset = found, offset
+	}
+	return t.lastRead.Entry, t.lastRead.endOffset, nil
+}
+
+func (t *Transcript) readEntry(offset int64) (*tailEntry, error) {
 	var header [headerSize]byte
 	if err := t.readAt(header[:], offset); err != nil {
-		return Entry{}, 0, err
+		return nil, err
 	}
 	encoded := make([]byte, binary.LittleEndian.Uint32(header[:]))
 	if err := t.readAt(encoded, offset+headerSize); err != nil {
-		return Entry{}, 0, err
+		return nil, err
 	}
 	message, err := protocol.DecodeMessage(encoded)
-	return Entry{
+	return &tailEntry{Entry: Entry{
 		Direction: protocol.Direction(header[4]),
 		Isolated:  header[5] == 1,
 		Time:      time.Duration(binary.LittleEndian.Uint64(header[6:])),
 		Debt:      time.Duration(binary.LittleEndian.Uint64(header[14:])),
 		Message:   message,
-	}, offset + headerSize + int64(len(encoded)), err
+	}, endOffset: offset + headerSize + int64(len(encoded))}, err
 }
 
 func (t *Transcript) readAt(buffer []byte, offset int64) error {

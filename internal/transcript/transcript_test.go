@@ -58,3 +58,33 @@ func TestAppendRefusesEntryPastLimit(t *testing.T) {
 		t.Error("1001 bytes fit in a transcript of 1000")
 	}
 }
+
+func TestSpilledMemoryCanBeOverwritten(t *testing.T) {
+	const entryCount, dataSize = 40, 33_000
+	stored, spillCount := New(t.TempDir(), 1<<30), 0
+	defer stored.Close()
+	stored.HandleSpill = func(entry Entry) {
+		clear(entry.Message.Data)
+		spillCount++
+	}
+	for index := range byte(entryCount) {
+		staysInMemory := stored.StaysInMemory(0)
+		if err := stored.Append(Entry{Message: protocol.Message{Data: bytes.Repeat([]byte{1 + index}, dataSize)}}); err != nil {
+			t.Fatal(err)
+		}
+		if staysInMemory != (spillCount == 0) {
+			t.Fatalf("StaysInMemory(0) was %t before entry %d, after which %d have spilled", staysInMemory, index, spillCount)
+		}
+	}
+	var offset int64
+	for index := range byte(entryCount) {
+		entry, nextOffset, err := stored.Read(offset)
+		if count := bytes.Count(entry.Message.Data, []byte{1 + index}); count != dataSize {
+			t.Fatalf("entry %d has %d intact bytes (%v), expected %d", index, count, err, dataSize)
+		}
+		if allocationCount := testing.AllocsPerRun(1, func() { _, _, _ = stored.Read(offset) }); allocationCount != 0 {
+			t.Errorf("a repeated read of entry %d allocates %v times, expected 0", index, allocationCount)
+		}
+		offset = nextOffset
+	}
+}

@@ -37,7 +37,7 @@ func (f *SFTPFramer) CutPacket(data []byte) (packet, rest []byte, err error) {
 		if length == 0 || length > MaxSFTPPacketSize {
 			return nil, nil, fmt.Errorf("SFTP packet length %d is not between 1 and %d", length, MaxSFTPPacketSize)
 		}
-		f.Packet = append(make([]byte, 0, len(f.Header)+int(length)), f.Header[:]...)
+		f.Packet = append(allocatePacket(len(f.Header)+int(length)), f.Header[:]...)
 	}
 	packetSize := len(f.Header) + int(binary.BigEndian.Uint32(f.Header[:]))
 	size := min(len(data), packetSize-len(f.Packet))

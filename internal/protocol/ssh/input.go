@@ -206,3 +206,10 @@ func (c *serverConn) grantWindow(channel *channel, size int) {
 	channel.InputWindow += size
 	c.sendPacket(c.startChannelPacket(wire.ChannelWindowAdjust, channel).AppendUint32(uint32(size)))
 }
+
+// Recycle implements protocol.Recycler.
+func (c *serverConn) Recycle(input protocol.Message) {
+	if input.Kind == shell.KindSFTP && input.Has(protocol.Opaque) {
+		shell.ReleasePacket(input.Data)
+	}
+}
