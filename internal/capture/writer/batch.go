@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// targetBatchSize is what a 130 MB/s disk writes in about 1 ms. A batch
+	// targetBatchSize is what a 130 MB/s disk writes in about 2 ms. A batch
 	// exceeds it by less than one record.
-	targetBatchSize = 128 << 10
+	targetBatchSize = 256 << 10
 	// maxPooledCapacity keeps rare large buffers out of the pool.
 	maxPooledCapacity = 4 * targetBatchSize
 )

@@ -65,7 +65,7 @@ func (s *Stream) AppendWire(data []byte) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.window.countWire(len(data))
-	for chunk := range slices.Chunk(data, targetBatchSize) {
+	for chunk := range slices.Chunk(data, targetBatchSize/2) {
 		s.appendLocked(record.Wire, chunk, nil)
 	}
 	return s.lastSequence
