@@ -76,6 +76,8 @@ lost packet delays all legs on its connection, and a leg for the packet splice n
 
 ## What remains
 
+Later work is in [packets and wakeups](packets-and-wakeups.md).
+
 In a saturated SFTP upload, TCP sends are 26% of the proxy, copies in user space 11%, TLS encryption 10%, and
 the transcript's file 10%. Kernel TLS would remove two copies from each of the three sends. In small SSH
 exchanges, the reply's way through the lab's kernel is 36% and the state machine 12%. Neither kernel TLS nor an
