@@ -26,8 +26,7 @@ type hungHost struct {
 func (h *hungHost) Open(ctx context.Context, request link.OpenRequest) (protocol.Conn, error) {
 	receiveValue(ctx, h.resume)
 	h.slots.Store(request.SlotID, nil)
-	conn, _ := net.Pipe()
-	return link.NewConn(conn), nil
+	return decoy.NewConn(nil), nil // It gets no input.
 }
 
 func (h *hungHost) HandleFrame(frame link.Frame) error {

@@ -55,24 +55,9 @@ type stream struct {
 	flushScheduled bool
 }
 
-// NewConn returns a message connection over conn, whose peer must do the same.
-// It uses the link's framing without its handshake.
-func NewConn(conn net.Conn) protocol.Conn { return newStream(conn) }
-
 func newStream(conn net.Conn) *stream {
 	conn = netio.Wrap(conn)
 	return &stream{conn: conn, reader: bufio.NewReaderSize(conn, readBufferSize)}
-}
-
-func (s *stream) Read() (protocol.Message, error) {
-	frame, err := s.readFrame()
-	if err != nil {
-		return protocol.Message{}, err
-	}
-	if frame.Type != frameMessage {
-		return protocol.Message{}, newTypeError(frame.Type)
-	}
-	return protocol.DecodeMessage(frame.Payload)
 }
 
 func (s *stream) Write(messages ...protocol.Message) error {

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -44,6 +45,10 @@ func readAll(conn protocol.Conn) (messages []protocol.Message, err error) {
 	}
 }
 
+func newDedicatedLeg(conn net.Conn) *Leg {
+	return &Leg{client: &Client{Control: &Control{ctx: context.Background()}}, connection: newStream(conn)}
+}
+
 var sampleMessages = []protocol.Message{
 	{Channel: 3, Kind: protocol.FirstKind, Flags: protocol.Submit, Command: "id", Data: []byte("id")},
 	{Kind: protocol.FirstKind, Data: bytes.Repeat([]byte("x"), 3*readBufferSize), Fields: []protocol.Field{{Offset: 1, Length: 2, Type: "pid"}}},
@@ -52,7 +57,7 @@ var sampleMessages = []protocol.Message{
 
 func encodeSamples(t testing.TB) []byte {
 	conn := newBufferConn(nil, 0)
-	testenv.RequireNoError(t, NewConn(conn).Write(sampleMessages...))
+	testenv.RequireNoError(t, newStream(conn).Write(sampleMessages...))
 	if conn.writeCount != 1 {
 		t.Fatalf("a batch took %d writes, expected 1", conn.writeCount)
 	}
@@ -60,9 +65,9 @@ func encodeSamples(t testing.TB) []byte {
 }
 
 func TestAnySplitGivesTheSameMessages(t *testing.T) {
-	encoded := encodeSamples(t)
+	encoded := append(encodeSamples(t), 0, 0, 0, 0, byte(frameEnd))
 	for seed := range uint64(300) {
-		messages, err := readAll(NewConn(newBufferConn(encoded, seed)))
+		messages, err := readAll(newDedicatedLeg(newBufferConn(encoded, seed)))
 		if !errors.Is(err, io.EOF) || !reflect.DeepEqual(messages, sampleMessages) {
 			t.Fatalf("seed %d: read %d messages and error %v", seed, len(messages), err)
 		}
@@ -72,23 +77,31 @@ func TestAnySplitGivesTheSameMessages(t *testing.T) {
 func TestTruncationIsNotEOF(t *testing.T) {
 	encoded := encodeSamples(t)
 	for _, length := range []int{1, headerSize, headerSize + 1, len(encoded) - 1} {
-		if _, err := readAll(NewConn(newBufferConn(encoded[:length], 0))); !errors.Is(err, io.ErrUnexpectedEOF) {
+		if _, err := readAll(newDedicatedLeg(newBufferConn(encoded[:length], 0))); !errors.Is(err, io.ErrUnexpectedEOF) {
 			t.Errorf("length %d: error is %v", length, err)
 		}
 	}
 }
 
 func TestOversizedFrameIsRefusedFromItsHeader(t *testing.T) {
-	_, err := NewConn(newBufferConn([]byte{0xff, 0xff, 0xff, 0xff, byte(frameMessage)}, 0)).Read()
+	_, err := newDedicatedLeg(newBufferConn([]byte{0xff, 0xff, 0xff, 0xff, byte(frameMessage)}, 0)).Read()
 	requireErrorText(t, err, "4294967295 exceeds")
 }
 
 func FuzzRead(f *testing.F) {
 	f.Add(encodeSamples(f), uint64(1))
 	f.Fuzz(func(t *testing.T, encoded []byte, seed uint64) {
-		messages, _ := readAll(NewConn(newBufferConn(encoded, seed)))
+		var messages []protocol.Message
+		for input := newStream(newBufferConn(encoded, seed)); ; {
+			frame, _ := input.readFrame()
+			message, err := protocol.DecodeMessage(frame.Payload)
+			if frame.Type != frameMessage || err != nil {
+				break
+			}
+			messages = append(messages, message)
+		}
 		output := newBufferConn(nil, 0)
-		testenv.RequireNoError(t, NewConn(output).Write(messages...))
+		testenv.RequireNoError(t, newStream(output).Write(messages...))
 		if !bytes.HasPrefix(encoded, output.buffer.Bytes()) {
 			t.Fatal("the decoded messages do not encode to a prefix of the input")
 		}
