@@ -65,6 +65,12 @@ to three VMs.
 - One of the last three runs is still above the AUC limit of 0.6. The cause was not isolated. Followers
   share the client's cores in this set-up, and voted replies are about 0.1 ms slower than others.
 
+## Bounded draws
+
+On three overloaded cores, `coverage.yaml` had replies that exceeded its 30 s timeout. Erratic latencies drove some
+predictions to their floor, and the resulting ratio then multiplied the prediction of a longer command. One logged draw
+was 27.7 s. Ratios are now limited to 10 and draws to 500 ms.
+
 ## Handshake
 
 The sandbox has no sshd that the learner can reach, so its defaults are eight logins to OpenSSH

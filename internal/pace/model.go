@@ -24,6 +24,9 @@ const (
 	resampleThreshold = 24
 	// LatencyLimit excludes exchanges that waited for a timer or for the attacker.
 	LatencyLimit = 500 * time.Millisecond
+	// ratioLimit bounds a drawn ratio. A larger one comes from a prediction that was
+	// far too low, and says nothing about another class.
+	ratioLimit = 10
 )
 
 type key struct{ protocolName, name string }
@@ -71,7 +74,7 @@ func splitClass(class string) (groupName string, terms []string) {
 
 // Draw returns a latency for input, or zero if nothing is known about its group.
 func (m *Model) Draw(protocolName string, input protocol.Message) time.Duration {
-	return m.drawClass(protocolName, Classify(protocolName, input))
+	return min(m.drawClass(protocolName, Classify(protocolName, input)), LatencyLimit)
 }
 
 // DrawPhase returns a latency for phase, or zero if the persona has none.
@@ -91,7 +94,7 @@ func (m *Model) drawClass(protocolName, class string) time.Duration {
 		}
 	}
 	if g := m.groups[key{protocolName, groupName}]; g != nil {
-		return time.Duration(g.predictLatency(terms) * g.ratios.drawValue())
+		return time.Duration(g.predictLatency(terms) * min(g.ratios.drawValue(), ratioLimit))
 	}
 	return 0
 }

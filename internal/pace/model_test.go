@@ -169,3 +169,26 @@ func TestOverrunIsOffsetOnce(t *testing.T) {
 		t.Errorf("drew %s and %s, expected 3ms and about 10ms", first, second)
 	}
 }
+
+// On an overloaded host, latencies have little to do with the command, and some
+// predictions become tiny.
+func TestDrawsStayBoundedAfterErraticObservations(t *testing.T) {
+	model, random := New(&persona.Persona{}), rand.New(rand.NewPCG(1, 1))
+	generateInput := func() protocol.Message {
+		programs := make([]string, 1+random.IntN(6))
+		for index := range programs {
+			programs[index] = fmt.Sprint("program", random.IntN(20))
+		}
+		return newExec(strings.Join(programs, "; "))
+	}
+	var longest time.Duration
+	for range 500 {
+		model.Observe("ssh", generateInput(), time.Duration(math.Pow(400, random.Float64())*float64(time.Millisecond)))
+		for range 20 {
+			longest = max(longest, model.Draw("ssh", generateInput()))
+		}
+	}
+	if longest > LatencyLimit {
+		t.Errorf("the longest draw is %s, expected at most %s", longest, LatencyLimit)
+	}
+}
