@@ -37,8 +37,13 @@ type hasher struct {
 	lock   *os.File
 	cursor reader.Cursor
 	shards [shardCount]*hashShard
-	// queuedBytes is the size of the shards' queues.
+	// queues holds the records that await each shard, and queuedBytes is their size.
+	queues      [shardCount][]record.Record
 	queuedBytes int
+	// workers own the shards while they process the previous queues.
+	workers sync.WaitGroup
+	// unsavedCount is the number of the shards' changes when the workers last finished.
+	unsavedCount int
 }
 
 func openHasher(ctx context.Context, x *Index) (*hasher, error) {
@@ -73,9 +78,7 @@ func (h *hasher) processLog(ctx context.Context) error {
 			h.queueRecord(entry)
 		}
 		h.index.addProgress(len(records))
-		if !slices.ContainsFunc(h.shards[:], func(shard *hashShard) bool {
-			return len(shard.files)+len(shard.openChanges) >= maxFilePageSize/shardCount
-		}) {
+		if h.unsavedCount < maxFilePageSize {
 			return nil
 		}
 		return h.saveChanges(ctx)
@@ -93,29 +96,39 @@ func (h *hasher) processLog(ctx context.Context) error {
 	return h.saveChanges(ctx)
 }
 
-// findShard uses a byte of the random part of id.
-func (h *hasher) findShard(id record.SessionID) *hashShard { return h.shards[id[len(id)-1]%shardCount] }
+// getShardIndex uses a byte of the random part of id.
+func getShardIndex(id record.SessionID) byte { return id[len(id)-1] % shardCount }
+
+func (h *hasher) findShard(id record.SessionID) *hashShard { return h.shards[getShardIndex(id)] }
 
 func (h *hasher) queueRecord(entry record.Record) {
-	shard := h.findShard(entry.Session)
-	shard.queue = append(shard.queue, entry)
+	index := getShardIndex(entry.Session)
+	h.queues[index] = append(h.queues[index], entry)
 	if h.queuedBytes += recordOverhead + len(entry.Payload); h.queuedBytes >= maxQueuedBytes {
-		h.processQueues()
+		h.startWorkers()
 	}
 }
 
-func (h *hasher) processQueues() {
-	var workers sync.WaitGroup
-	for _, shard := range h.shards {
-		workers.Go(func() {
-			for _, entry := range shard.queue {
+// startWorkers processes the queues in the background, while the next ones fill.
+func (h *hasher) startWorkers() {
+	h.workers.Wait()
+	h.unsavedCount, h.queuedBytes = 0, 0
+	for index, queue := range h.queues {
+		shard := h.shards[index]
+		h.unsavedCount += len(shard.files) + len(shard.openChanges)
+		h.workers.Go(func() {
+			for _, entry := range queue {
 				shard.addRecord(entry)
 			}
-			shard.queue = nil
 		})
 	}
-	workers.Wait()
-	h.queuedBytes = 0
+	clear(h.queues[:])
+}
+
+// processQueues must precede any use of the shards after queueRecord.
+func (h *hasher) processQueues() {
+	h.startWorkers()
+	h.workers.Wait()
 }
 
 // sweepStreams returns the sessions of all shards that need recovery, in order.
@@ -173,6 +186,7 @@ func (h *hasher) saveChanges(ctx context.Context) error {
 		t.saveState(uploadCursorKey, h.cursor)
 	})
 	if err == nil {
+		h.unsavedCount = 0
 		for _, shard := range h.shards {
 			shard.files = nil
 			clear(shard.openChanges)

@@ -23,8 +23,6 @@ const (
 // hashShard restores the order of its sessions' records, and extracts their uploads.
 type hashShard struct {
 	streams map[record.SessionID]*stream
-	// queue holds the records that await addRecord.
-	queue []record.Record
 	// inputBuffer holds the payload of the latest restored input.
 	inputBuffer []byte
 
