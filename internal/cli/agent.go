@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/dataplane/contain"
 	"decoysplice/internal/netio"
 	"decoysplice/internal/pki"
+	"decoysplice/internal/processors"
 	"decoysplice/internal/protocol/adapters"
 	"decoysplice/internal/sinkhole"
 )
@@ -28,6 +29,7 @@ func newAgentCommand() *cobra.Command {
 
 func runAgent(command *cobra.Command, process roleProcess) error {
 	defer reserveHeapHeadroom()()
+	go processors.AdaptCount(command.Context())
 	self, err := config.Find(process.deployment.Agents, process.node.Name)
 	if err != nil {
 		return err

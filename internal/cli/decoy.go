@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/config"
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/host"
 	"decoysplice/internal/netio"
+	"decoysplice/internal/processors"
 )
 
 func newDecoyCommand() *cobra.Command {
@@ -46,6 +49,10 @@ func runDecoyHost(command *cobra.Command, configPath, name string) error {
 	}
 	defer reserveHeapHeadroom()()
 	relaxTimers()
+	// A full machine blocks in many system calls, each of which keeps a processor.
+	if !slices.ContainsFunc(settings.Decoys, func(hosted config.Decoy) bool { return hosted.Tier == decoy.Full }) {
+		go processors.AdaptCount(command.Context())
+	}
 	server, err := host.New(deployment, settings)
 	if err != nil {
 		return err

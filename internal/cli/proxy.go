@@ -4,12 +4,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/pki"
+	"decoysplice/internal/processors"
 	"decoysplice/internal/proxy"
 )
 
 func newProxyCommand() *cobra.Command {
 	return newRoleCommand(pki.RoleProxy, "Run a proxy: terminate, record, vote on and hand off sessions", func(command *cobra.Command, process roleProcess) error {
 		defer reserveHeapHeadroom()()
+		go processors.AdaptCount(command.Context())
 		member, err := process.joinCluster(command.Context())
 		if err != nil {
 			return err

@@ -29,11 +29,7 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 		handoffStall: m.NewHistogram("handoff_stall_seconds", "Time from an escalation to its first outcome.", latencyBounds...),
 		captureWait:  m.NewHistogram("capture_wait_seconds", "Time for which a write to an attacker waited for the capture log.", latencyBounds...),
 	}
-	m.AddGauge("sessions_active", "Live attacker connections.", func() float64 {
-		s.admission.mutex.Lock()
-		defer s.admission.mutex.Unlock()
-		return float64(s.admission.totalCount)
-	})
+	m.AddGauge("sessions_active", "Live attacker connections.", func() float64 { return float64(s.admission.countConnections()) })
 	m.AddFlag("decoys_available", "1 if every kind of decoy has an available member.", s.decoys.Ready)
 	s.capture.RegisterMetrics(m)
 	m.SetReadinessCheck(func() error {
