@@ -43,6 +43,8 @@ type Conn struct {
 	loggedOffset  atomic.Uint32
 	resetsOnClose atomic.Bool
 	isDetached    atomic.Bool
+	// wasEmpty is set if the last read found no data. The socket's read lock guards it.
+	wasEmpty bool
 
 	// mutex makes taking bytes from the socket and logging them one step.
 	mutex sync.Mutex
@@ -140,13 +142,16 @@ func (c *Conn) explainReadResult(length int, readErr, waitErr error) error {
 }
 
 func (c *Conn) readAvailable(fd int, buffer []byte) (int, error) {
+	if c.wasEmpty {
+		c.gate.rounds.admitRead()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isDetached.Load() || c.isClosed {
 		return 0, net.ErrClosed
 	}
 	length, err := netio.Read(fd, buffer)
-	if err != nil {
+	if c.wasEmpty = length == 0; err != nil {
 		return 0, err
 	}
 	if c.readCount += uint64(length); c.readCount > c.loggedCount {

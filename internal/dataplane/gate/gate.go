@@ -57,6 +57,7 @@ type heldSegment struct {
 type Gate struct {
 	mode     config.GateMode
 	releases releaseQueue
+	rounds   *roundLimiter
 
 	mutex  sync.Mutex
 	filter filter
@@ -97,6 +98,9 @@ func Open(mode config.GateMode, route rawtcp.Route) (*Gate, error) {
 		return nil, fmt.Errorf("open the %s ACK gate: %w", g.mode, err)
 	}
 	close(ready)
+	if g.rounds, err = openRoundLimiter(); err != nil {
+		return nil, errors.Join(err, g.filter.Close())
+	}
 	if err := selectFilter(g.mode, route.Device); err != nil {
 		return nil, errors.Join(fmt.Errorf("install the %s ACK gate on %s: %w", g.mode, route.Device, err), g.Close())
 	}
@@ -107,7 +111,7 @@ func Open(mode config.GateMode, route rawtcp.Route) (*Gate, error) {
 func (g *Gate) GetMode() config.GateMode { return g.mode }
 
 // Close leaves the filter installed, and no watermark advances again.
-func (g *Gate) Close() error { return g.filter.Close() }
+func (g *Gate) Close() error { return errors.Join(g.filter.Close(), g.rounds.Close()) }
 
 func (g *Gate) handleSegment(held heldSegment) {
 	if f := g.routeSegment(held); f != nil {
