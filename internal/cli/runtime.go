@@ -3,7 +3,6 @@ package cli
 import (
 	"os"
 	"runtime"
-	"runtime/debug"
 	"syscall"
 	"time"
 )
@@ -19,8 +18,6 @@ func reserveHeapHeadroom() (release func()) {
 	var ballast []byte
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		ballast = make([]byte, heapHeadroom)
-		_ = syscall.Madvise(make([]byte, 1<<30), syscall.MADV_HUGEPAGE)
-		debug.FreeOSMemory()
 	}
 	return func() { runtime.KeepAlive(ballast) }
 }
