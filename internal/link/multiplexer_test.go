@@ -72,6 +72,28 @@ func TestAResetFollowsEarlierFrames(t *testing.T) {
 	}
 }
 
+func TestReadableCallbackRunsOnceForAFrameOrAClose(t *testing.T) {
+	c, callCount := newUnconnectedChannel(t), 0
+	requireState := func(expectedCallCount int, expectsRegistration bool) {
+		t.Helper()
+		if isRegistered := c.notifyReadable(func() { callCount++ }); callCount != expectedCallCount || isRegistered != expectsRegistration {
+			t.Fatalf("%d calls and registration %t, expected %d and %t", callCount, isRegistered, expectedCallCount, expectsRegistration)
+		}
+	}
+	requireState(0, true)
+	for sequence := range uint32(2) {
+		c.receiveFrame(sequence, Frame{Type: frameMessage})
+	}
+	for range 2 {
+		requireState(1, false)
+		_, err := c.readFrame()
+		testenv.RequireNoError(t, err)
+	}
+	requireState(1, true)
+	testenv.RequireNoError(t, c.Close())
+	requireState(2, false)
+}
+
 func TestAPeerThatIgnoresTheWindowLosesItsChannel(t *testing.T) {
 	for firstSequence := range uint32(2) {
 		c := newUnconnectedChannel(t)
