@@ -18,7 +18,7 @@ A session only gains terms, and its summary keeps the sequence number behind eac
 
 ## Command text
 
-Trigrams select candidates, and the stored text confirms them. The first version confirmed each candidate with a lookup and SQLite's `instr`. I expected false candidates to be rare, but a near miss of a common command makes over 100,000 of them.
+This design was [replaced](#a-benchmark-that-hid-the-worst-case). Trigrams select candidates, and the stored text confirms them. The first version confirmed each candidate with a lookup and SQLite's `instr`. I expected false candidates to be rare, but a near miss of a common command makes over 100,000 of them.
 
 | Search with no match | Lookup and `instr` | Range scan and `bytes.Contains` |
 |---|---|---|
@@ -69,3 +69,45 @@ A table of events would give the Cowrie export a simple position, at the price o
 - Events as empty segments filled tshark's view with duplicate ACKs. They are now comments on the next packet.
 - Database rows carry column classes after their frame, which packets must leave out. Frames without text filled transcripts with hexadecimal, and are now hidden.
 - Doubled backslashes made commands unreadable, and single ones made `\x1b` ambiguous. Escapes now stand in angle quotes.
+
+## A benchmark that hid the worst case
+
+The search benchmark indexed each session in one transaction, so its commands shared a row. A live index gets one command per update. With that corrected (110aa88), near misses took 710 to 1,070 ms, not 87 to 221.
+
+| Option | Verdict |
+|---|---|
+| Scan blocks on several cores | Not built: it needs six cores for each search. |
+| A row for each distinct command of a block | Not built: a third of the commands are unique, so over a million rows remain. |
+| **Groups of 32 KiB of distinct commands, each with one trigram filter** (241d615) | Chosen. It also removes the trigram postings. |
+
+| One core, both on a busy host | Rows and postings | Groups |
+|---|---|---|
+| Near misses and absent characters | 710 to 1,070 ms | 65 to 111 ms |
+| Command, outcome and source | 153 ms | 42 to 44 ms |
+| `command=wget&protocol=mysql` | 3.6 ms | 86 to 88 ms |
+| Unique or absent text | 1.6 to 4.1 ms | 4.8 to 11 ms |
+| Indexing a million; size | 376 s; 705 MB | 201 s; 576 MB |
+
+The third and fourth rows are the price: the filter no longer says which sessions have a trigram. The worst case matters more. A version 2 index is converted, because a rebuild would read the archive and repeat every `file_upload` event.
+
+`sessions top` reuses the postings: it intersects each value's member set with the selection. It needs no new table, but shows commands in lower case and long passwords as digests.
+
+## Hashing at the peak rate
+
+The earlier 5 to 8 s came mostly from one disk under three nodes. With files in memory and SSH uploads, cb0fadc's code still took 2.40 to 2.44 s for the slowest hash and 1.1 to 1.2 s for the slowest session, on 32 idle cores. The first four changes below brought that to 1.38 to 1.43 s and 0.61 s.
+
+| Cumulative change | Cores to keep up (`-bench Backlog/375 -benchtime 5x`, three cores of a busy host) |
+|---|---|
+| None | 2.26, 3.07, 3.52 |
+| Command groups | 2.99, 3.28, 3.63 |
+| Nodes reuse read buffers | 2.63, 2.71, 3.11 |
+| Activity scans skip extents with no event or command | 2.71, 2.73, 2.77 |
+| Inputs are restored without two allocations | 1.96, 2.09, 2.27 |
+
+The spread of the first row is as large as the total gain, so only the idle machine's figures are firm: the whole process used 353 CPU seconds instead of 439. Skipping extents shows no gain in this table.
+
+The hasher stopped receiving while its shards worked. Overlapping the two raised a backlog's rate on eight idle cores from 1.90, 2.01 and 2.25 times the peak to 2.47, 2.64 and 2.69, at equal CPU.
+
+Still open: both holders read and checksum an extent to send half of it. Skipping the other half needs small reads, which the archive serves badly.
+
+A partitioned capture machine added its 3 s connection timeout to every update. The other machines hold every durable record, so a tail now gives up on it 250 ms after they have answered. `sessions list` then took 0.37 s.
