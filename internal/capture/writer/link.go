@@ -14,6 +14,9 @@ import (
 const (
 	minRedialDelay = 20 * time.Millisecond
 	maxRedialDelay = 250 * time.Millisecond
+	// maxInlineSize is the largest batch that a lane sends itself. The copies of a
+	// larger one are encrypted in parallel, or one core would limit the lane.
+	maxInlineSize = 64 << 10
 )
 
 // link keeps a lane connected to one node.
@@ -95,12 +98,12 @@ func (k *link) report(ctx context.Context, reported linkEvent) {
 	}
 }
 
-// enqueue sends a batch at once if the socket has room, and never blocks.
+// enqueue sends a small batch at once if the socket has room, and never blocks.
 func (c *connection) enqueue(queued *batch) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var isBuffered, isSent bool
-	if !c.isBacklogged {
+	if !c.isBacklogged && len(queued.data) <= maxInlineSize {
 		isBuffered, isSent = c.conn.TrySendFrame(transport.KindBatch, queued.data)
 	}
 	if !isBuffered {
