@@ -33,6 +33,8 @@ func (e *effects) OpenLeg(id session.LegID, tier decoy.Tier, speculative bool, e
 func (e *effects) ClaimLeg(id session.LegID)  { e.legs[id].lease.Claim() }
 func (e *effects) RetainLeg(id session.LegID) { e.legs[id].lease.Retain() }
 
+func (e *effects) HasUnreadOutput(id session.LegID) bool { return e.legs[id].awaitsLog.Load() }
+
 func (e *effects) CloseLeg(id session.LegID) {
 	l := e.legs[id]
 	delete(e.legs, id)

@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/decoy"
@@ -23,7 +24,9 @@ type leg struct {
 	outbox     outbox
 	// scheduleRead starts a reader. It is immutable once the first has started.
 	scheduleRead func()
-	outputCount  int
+	// awaitsLog is set, without the mutex, while the reader waits for the log.
+	awaitsLog   atomic.Bool
+	outputCount int
 	// lastOutput is the latest output with data. Only the packet splice needs it.
 	lastOutput protocol.Message
 }
@@ -77,7 +80,10 @@ func (r *relay) readLeg(ctx context.Context, l *leg) {
 
 // readOutputs appends the outputs that have arrived, up to the capacity of outputs.
 func (r *relay) readOutputs(ctx context.Context, l *leg, outputs []protocol.Message) ([]protocol.Message, error) {
-	if err := r.socket.log.WaitCapacity(ctx); err != nil {
+	l.awaitsLog.Store(true)
+	err := r.socket.log.WaitCapacity(ctx)
+	l.awaitsLog.Store(false)
+	if err != nil {
 		return nil, err
 	}
 	for len(outputs) == 0 || len(outputs) < cap(outputs) && l.lease.HasBufferedMessage() {

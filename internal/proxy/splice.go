@@ -106,7 +106,7 @@ func (r *relay) copySpliceState() (primary leg, inputSize uint64, found bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if l := r.findSpliceLegLocked(); l != nil {
-		return *l, r.splice.inputSize, true
+		return leg{lease: l.lease, outputCount: l.outputCount}, r.splice.inputSize, true
 	}
 	return leg{}, 0, false
 }

@@ -17,7 +17,7 @@ const (
 	// logStallTimeout ends a session that waits for the log although its socket is
 	// still established. An attacker's FIN stays queued behind unacknowledged
 	// data, so the proxy may never receive it.
-	logStallTimeout = 5 * time.Minute
+	logStallTimeout = 2 * time.Minute
 )
 
 var (

@@ -33,8 +33,9 @@ type harness struct {
 	lead       time.Duration
 	overloaded bool
 	// isBenign is the forecast. Each command replaces it, with true for "benign".
-	isBenign bool
-	suspects []string
+	isBenign        bool
+	hasUnreadOutput bool
+	suspects        []string
 }
 
 // newHarness returns a session whose primary, leg 0, has sent its greeting.
@@ -166,6 +167,8 @@ func (h *harness) IsOverloaded() bool                                           
 func (h *harness) DrawLead(protocol.Message) time.Duration                       { return h.lead }
 func (h *harness) ObserveLead(protocol.Message, time.Duration)                   {}
 func (h *harness) ObserveOverrun(protocol.Message, time.Duration, time.Duration) {}
+
+func (h *harness) HasUnreadOutput(LegID) bool { return h.hasUnreadOutput }
 
 func (h *harness) IsSuspect(decoyName string) bool { return slices.Contains(h.suspects, decoyName) }
 

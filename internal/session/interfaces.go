@@ -36,6 +36,8 @@ type Effects interface {
 	ClaimLeg(id LegID)
 	// RetainLeg keeps the leg's slot for the attacker's next connection.
 	RetainLeg(id LegID)
+	// HasUnreadOutput reports whether the caller has paused reading from the leg.
+	HasUnreadOutput(id LegID) bool
 	// CloseLeg is called exactly once for each OpenLeg.
 	CloseLeg(id LegID)
 	// Send queues input for a leg. The caller reports it with HandleSent.

@@ -31,7 +31,7 @@ type standbyState struct {
 func (m *Machine) replaceHungPrimary() {
 	s := &m.standby
 	silenceStart := max(m.inputs.activityTime, m.failover.promotionTime)
-	if !m.isAwaitingPrimary() || !m.isDue(silenceStart+silenceTimeout) {
+	if !m.isAwaitingPrimary() || !m.isDue(silenceStart+silenceTimeout) || m.effects.HasUnreadOutput(m.primary.id) {
 		s.overtakeTime = 0
 		m.releaseStandby()
 		return

@@ -63,3 +63,11 @@ func TestPausedUploadGetsNoStandby(t *testing.T) {
 	h.advanceClock(silenceTimeout)
 	h.expectEffects("send 0 ", "open 1 cheap")
 }
+
+func TestPrimaryThatIsNotBeingReadIsNotHung(t *testing.T) {
+	h := newSilentHarness(t)
+	h.hasUnreadOutput = true
+	h.sendReply(1, "root")
+	h.advanceClock(time.Hour)
+	h.expectEffects("close 1")
+}

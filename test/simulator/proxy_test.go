@@ -205,6 +205,8 @@ func (p *proxy) ClaimLeg(id session.LegID) {
 
 func (p *proxy) RetainLeg(id session.LegID) { p.getOpenLeg(id).retained = true }
 
+func (p *proxy) HasUnreadOutput(id session.LegID) bool { return len(p.legs[id].receiveBuffer) > 0 }
+
 func (p *proxy) CloseLeg(id session.LegID) {
 	p.tracef("close leg %d", id)
 	l := p.legs[id]
