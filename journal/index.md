@@ -104,7 +104,7 @@ The earlier 5 to 8 s came mostly from one disk under three nodes. With files in 
 | Activity scans skip extents with no event or command | 2.71, 2.73, 2.77 |
 | Inputs are restored without two allocations | 1.96, 2.09, 2.27 |
 
-The spread of the first row is as large as the total gain, so only the idle machine's figures are firm: the whole process used 353 CPU seconds instead of 439. Skipping extents shows no gain in this table.
+The spread of the first row is as large as the total gain, so only the idle machine's figures are firm: the whole process used 353 CPU seconds instead of 439. Skipping extents shows no gain in this table. Measured alone, indexing sessions beside 100 MB/s took 0.11 to 0.13 cores with it and 0.12 to 0.17 without. That did not justify work on the write path, so this part of f37d2c3 was reverted.
 
 The hasher stopped receiving while its shards worked. Overlapping the two raised a backlog's rate on eight idle cores from 1.90, 2.01 and 2.25 times the peak to 2.47, 2.64 and 2.69, at equal CPU.
 

@@ -34,23 +34,17 @@ func (p Projection) keepsBatch(batch Batch) bool {
 	return true
 }
 
-// IsActivity reports whether ProjectActivity keeps the record.
-func (r Record) IsActivity() bool {
-	if r.Type != Input {
-		return r.Type == Event
-	}
-	message, err := r.DecodeMessage()
-	return err == nil && message.Command != ""
-}
-
 func (p Projection) appendRecord(batch Batch, entry Record) Batch {
 	switch {
-	case p == ProjectActivity && !entry.IsActivity():
-		return batch
 	case p == ProjectActivity && entry.Type == Input:
-		message, _ := entry.DecodeMessage() // IsActivity has decoded it.
+		message, err := entry.DecodeMessage()
+		if err != nil || message.Command == "" {
+			return batch
+		}
 		message.Data, message.Fields = nil, nil
 		entry.Payload = protocol.AppendMessage(nil, message)
+	case p == ProjectActivity && entry.Type != Event:
+		return batch
 	case p == ProjectUploads && isLongOutput(entry):
 		entry.Payload = nil
 	}

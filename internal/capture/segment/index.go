@@ -32,16 +32,13 @@ type Extent struct {
 	Batches record.BatchSet `json:"batches"`
 	// Sessions maps each session to a mask with bit t set for each record.Type t.
 	Sessions map[record.SessionID]uint32 `json:"sessions"`
-	// LacksActivity is true if record.ProjectActivity keeps no record. Release 0.1.0
-	// never sets it.
-	LacksActivity bool `json:"lacks_activity,omitempty"`
 }
 
 // Add records a batch whose frame begins at start and whose group commit ends at end.
 func (x *Index) Add(batch record.Batch, start, end int64) {
 	last := len(x.Extents) - 1
 	if last < 0 || (start >= x.Extents[last].End && start-x.Extents[last].Start >= extentSize) {
-		x.Extents = append(x.Extents, Extent{Start: start, Sessions: make(map[record.SessionID]uint32), LacksActivity: true})
+		x.Extents = append(x.Extents, Extent{Start: start, Sessions: make(map[record.SessionID]uint32)})
 		last++
 	}
 	extent := &x.Extents[last]
@@ -49,7 +46,6 @@ func (x *Index) Add(batch record.Batch, start, end int64) {
 	extent.Batches.Add(batch.ID())
 	for entry := range batch.Records() {
 		extent.Sessions[entry.Session] |= 1 << entry.Type
-		extent.LacksActivity = extent.LacksActivity && !entry.IsActivity()
 		if subject, ok := entry.FindSubject(); ok {
 			extent.Sessions[subject] |= 1 << entry.Type
 		}

@@ -102,7 +102,7 @@ func (q Query) SelectsAny(batches record.BatchSet) bool {
 }
 
 func (q Query) matchesExtent(extent Extent) bool {
-	if q.ListsOnly || q.Projection == record.ProjectActivity && extent.LacksActivity || !q.SelectsAny(extent.Batches) {
+	if q.ListsOnly || !q.SelectsAny(extent.Batches) {
 		return false
 	}
 	var typeMask uint32
