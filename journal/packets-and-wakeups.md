@@ -62,8 +62,19 @@ The second row shows no gain, and may be a small loss. Two of its changes do gai
 | And aligned to 128 KiB, which gives the page cache large pages (3807e63) | | 1,329, 1,649, 1,809 |
 | Cleartext input matched in a pooled buffer (a51c8b3) | 4,646, 5,006, 4,770 | 32,189, 25,061, 26,135 |
 
-A saturated upload spends about 30% in the kernel's send path, 18% in TLS, 12% on the transcript and 4% on checksums.
-The goals need half of the present cost or less, so no change in user space alone reaches them.
+8362c72 also sent large batches from the lane's goroutine, which limited a writer to one core. 4e43b62 restricts that
+to 64 KiB. In five alternating runs on 5 cores and tmpfs, `BenchmarkUpload` rose from 615-693 to 722-886 MB/s.
+
+With all other work up to 4e43b62, including unpaced sockets and reused upload buffers, these are the ratios to the
+peer in three alternating runs on 5 cores of a **busy** guest:
+
+| | SMTP | SFTP, AES-GCM | SFTP, ChaCha20 |
+|---|---|---|---|
+| cb0fadc | 0.33, 0.37, 0.33 | 0.42, 0.42, 0.44 | 0.75, 0.86, 0.86 |
+| 4e43b62 | 0.55, 0.46, 0.47 | 0.59, 0.68, 0.62 | 1.19, 1.33, 0.99 |
+| Goal, missed | 0.7 | 2 | 2 |
+
+At 687b557, a saturated upload spent about 30% in the kernel's send path, 18% in TLS, 12% on the transcript and 4% on checksums.
 
 ## Not built
 
