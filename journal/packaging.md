@@ -15,6 +15,7 @@ The units had only been checked by `systemd-analyze`, and the roles only run und
 - The console ignored SIGTERM. `File.Fd` had made its listener blocking, so `Close` waited for `Accept`. In a running lab the re-executed process resets the flag, and only that case had a test.
 - A node's fatal error was plain text in a JSON log.
 - "capture node is unavailable" had the key `node` twice.
+- In one run, the manual's steps for a machine's second role replaced `ca.crt` while its first role was reading it. They now use `install -C`.
 - The manual had no steps for the console's unit, and `Documentation=` named a path that the package lacks.
 
 I expected the system call filter or `MemoryDenyWriteExecute` to stop a role. Neither did. The other failures were the containers': they lacked `CAP_NET_ADMIN`, a writable `/proc/sys/net` and the Landlock calls.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -57,11 +56,14 @@ func newRoleCommand(role pki.Role, summary string, run func(*cobra.Command, role
 		Short: summary,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := logging.installLogger(command, name); err != nil {
+				return err
+			}
 			process, err := loadRoleProcess(configPath, name, role)
 			if err != nil {
 				return err
 			}
-			if err := errors.Join(logging.installLogger(command, name), process.startMonitor(command.Context())); err != nil {
+			if err := process.startMonitor(command.Context()); err != nil {
 				return err
 			}
 			slog.Info("starting", "role", role, "version", release.GetVersion())

@@ -32,12 +32,10 @@ func TestFatalErrorOfANodeIsAnEntryOfItsJSONLog(t *testing.T) {
 	var output strings.Builder
 	root := NewRootCommand()
 	root.SetErr(&output)
-	if err := (&loggerFlags{format: "json", level: "info"}).installLogger(root, "proxy-1"); err != nil {
-		t.Fatal(err)
-	}
-	ReportError(root, io.EOF)
+	root.SetArgs([]string{"proxy", "--name", "proxy-1", "--log-format", "json", "--config", t.TempDir() + "/absent.yaml"})
+	ReportError(root.ExecuteC())
 	var entry struct{ Node, Error string }
-	if err := json.Unmarshal([]byte(output.String()), &entry); err != nil || entry.Node != "proxy-1" || entry.Error != "EOF" {
+	if err := json.Unmarshal([]byte(output.String()), &entry); err != nil || entry.Node != "proxy-1" || !strings.Contains(entry.Error, "absent.yaml") {
 		t.Errorf("the log is %q, expected a JSON entry with the node and the error", output.String())
 	}
 }
