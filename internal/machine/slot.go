@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/decoy"
@@ -30,6 +31,8 @@ type sandboxService struct {
 	// daemon is nil if the guest serves the shell itself.
 	daemon *installedDaemon
 	pool   *warmPool[*sandboxSlot]
+	// The results of the latest start and of the latest bind of a sandbox.
+	hasStartFailed, hasBindFailed atomic.Bool
 }
 
 func startSandboxService(options Options, server *daemon, adapter protocol.Adapter) (_ service, err error) {
@@ -80,9 +83,14 @@ func startSandboxService(options Options, server *daemon, adapter protocol.Adapt
 	return s, nil
 }
 
-func (s *sandboxService) startSlot(ctx context.Context, options sandbox.Options) (*sandboxSlot, error) {
+func (s *sandboxService) startSlot(ctx context.Context, options sandbox.Options) (_ *sandboxSlot, err error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	defer func() {
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			s.hasStartFailed.Store(err != nil)
+		}
+	}()
 	box, err := sandbox.Start(ctx, options)
 	if err != nil {
 		return nil, err
@@ -104,8 +112,10 @@ func (s *sandboxService) startSlot(ctx context.Context, options sandbox.Options)
 	return slot, nil
 }
 
+// Acquire returns no lazy slot while sandboxes fail. A refusal leaves a session on
+// its decoy, but a lazy slot can fail after the handoff has been committed.
 func (s *sandboxService) Acquire(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
-	if s.daemon != nil {
+	if s.daemon != nil || s.hasStartFailed.Load() || s.hasBindFailed.Load() {
 		return s.acquireSandbox(ctx, binding)
 	}
 	return newLazyShellSlot(func(ctx context.Context) (decoy.Slot, error) { return s.acquireSandbox(ctx, binding) }), nil
@@ -123,7 +133,7 @@ func (s *sandboxService) acquireSandbox(ctx context.Context, binding protocol.Bi
 	if err == nil && slot.attachment != nil {
 		err = slot.bindNetwork(binding)
 	}
-	if err != nil {
+	if s.hasBindFailed.Store(err != nil); err != nil {
 		slot.Close()
 		return nil, fmt.Errorf("bind slot: %w", err)
 	}
