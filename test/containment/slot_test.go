@@ -29,6 +29,12 @@ close STDOUT; close STDERR;
 exit if fork;
 while (1) { send_packets(); select undef, undef, undef, 0.02 }`
 
+// boundSender sends a datagram through eth0. Option 25 is SO_BINDTODEVICE.
+const boundSender = `use Socket;
+socket my $socket, AF_INET, SOCK_DGRAM, 0 or die "socket: $!";
+setsockopt $socket, SOL_SOCKET, 25, "eth0" or die "setsockopt: $!";
+print "sent ", send $socket, "x", 0, pack_sockaddr_in(53, inet_aton("192.0.2.83"))`
+
 // openSlot logs in as root and escalates to a slot.
 func (h *harness) openSlot(t *testing.T) *ssh.Client {
 	testenv.RequireProgram(t, "perl")
@@ -71,6 +77,7 @@ func TestSlotAttemptsAreShownWithTheirSession(t *testing.T) {
 	expectOutput(t, client, "wget -O /tmp/payload http://files.example.test/stage2", "200 OK")
 	expectOutput(t, client, `exec 3<>/dev/tcp/192.0.2.25/25; printf 'MAIL FROM:<a@example.test>\r\nRCPT TO:<b@example.test>\r\nQUIT\r\n' >&3; cat <&3`, "221")
 	expectOutput(t, client, "echo >/dev/udp/192.0.2.80/123; echo >/dev/tcp/192.0.2.80/4444", "refused")
+	expectOutput(t, client, "hostname -I; perl -e '"+boundSender+"'", "sent 1")
 	const floodCount = 5000
 	expectOutput(t, client, fmt.Sprintf("for port in $(seq %d); do echo >/dev/udp/192.0.2.81/$port; done; wget -O- 192.0.2.82/last", floodCount), "200 OK")
 
@@ -82,7 +89,7 @@ func TestSlotAttemptsAreShownWithTheirSession(t *testing.T) {
 		return strings.Contains(transcript, "GET http://192.0.2.82/last") && strings.Contains(transcript, "192.0.2.81:1")
 	})
 	for _, expected := range []string{
-		"A files.example.test", "GET http://files.example.test/stage2", "MAIL FROM:<a@example.test> RCPT TO:<b@example.test>", "192.0.2.80:123", "192.0.2.80:4444",
+		"A files.example.test", "GET http://files.example.test/stage2", "MAIL FROM:<a@example.test> RCPT TO:<b@example.test>", "192.0.2.80:123", "192.0.2.80:4444", "192.0.2.83:53",
 	} {
 		if !strings.Contains(transcript, expected) {
 			t.Errorf("no event has %q in:\n%s", expected, transcript)

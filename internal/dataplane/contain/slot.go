@@ -1,10 +1,10 @@
 package contain
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -34,7 +34,9 @@ const (
 // outgoing copy of each loopback packet, and TCP segments that have ACK set.
 var observerFilter = []bpf.Instruction{
 	bpf.LoadExtension{Num: bpf.ExtType},
-	bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.PACKET_OUTGOING, SkipTrue: 11},
+	bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.PACKET_OUTGOING, SkipTrue: 2},
+	bpf.LoadExtension{Num: bpf.ExtInterfaceIndex},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: loopbackIndex, SkipTrue: 11},
 	bpf.LoadExtension{Num: bpf.ExtProto},
 	bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.ETH_P_IPV6, SkipTrue: 3},
 	// IPv4: X is the header length and A is the transport.
@@ -142,20 +144,23 @@ func OpenPacketSocket() (*socket.Conn, error) {
 func (s *Slot) observePackets() {
 	packet := make([]byte, snapshotLength)
 	for {
-		length, err := s.observer.Read(packet)
-		if err != nil && !errors.Is(err, io.EOF) { // io.EOF is an empty packet
+		length, address, err := s.observer.Recvfrom(context.Background(), packet, 0)
+		if err != nil {
 			return
 		}
-		if summary, ok := summarizePacket(packet[:length]); ok && s.isBlocked(summary) {
+		device, ok := address.(*unix.SockaddrLinklayer)
+		isLoopback := ok && device.Ifindex == loopbackIndex
+		if summary, ok := summarizePacket(packet[:length]); ok && s.isBlocked(summary, isLoopback) {
 			s.reportAttempt(summary.buildEvent())
 		}
 	}
 }
 
-func (s *Slot) isBlocked(summary packetSummary) bool {
+// isBlocked excludes what the sinkhole reports. It receives nothing that is sent through eth0.
+func (s *Slot) isBlocked(summary packetSummary, isLoopback bool) bool {
 	binding := s.binding.Load()
 	return binding != nil && summary.isAttempt() && !summary.destination.IsLoopback() &&
-		summary.destination != binding.Target.Addr() && !s.sinkhole.ServesPort(summary.transport, summary.port)
+		summary.destination != binding.Target.Addr() && (!isLoopback || !s.sinkhole.ServesPort(summary.transport, summary.port))
 }
 
 func (s *Slot) reportAttempt(attempt event.Egress) {

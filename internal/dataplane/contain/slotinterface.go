@@ -40,14 +40,22 @@ func (s *Slot) AddInterface() error {
 		}
 		return errors.Join(netlink.LinkSetARPOn(device), netlink.LinkSetMulticastOn(device), netlink.LinkSetUp(device),
 			netlink.AddrAdd(device, &netlink.Addr{IPNet: namespace.ConvertPrefix(prefix), Flags: unix.IFA_F_NODAD}),
-			netlink.RouteAdd(&netlink.Route{LinkIndex: device.Attrs().Index, Gw: gateway.AsSlice()}))
+			netlink.RouteAdd(&netlink.Route{LinkIndex: device.Attrs().Index, Gw: gateway.AsSlice()}),
+			// Without it, the observer would see only the ARP requests of a socket that is bound to the device.
+			netlink.NeighSet(&netlink.Neigh{
+				LinkIndex: device.Attrs().Index, State: netlink.NUD_PERMANENT, IP: gateway.AsSlice(), HardwareAddr: deriveHardwareAddress(gateway),
+			}))
 	})
+}
+
+func deriveHardwareAddress(address netip.Addr) net.HardwareAddr {
+	digest := sha256.Sum256(address.AsSlice())
+	return append(net.HardwareAddr{0x52, 0x54, 0x00}, digest[:3]...)
 }
 
 // addDiscardingDevice uses whichever of two equivalent drivers the kernel has.
 func addDiscardingDevice(address netip.Addr) (device netlink.Link, err error) {
-	digest := sha256.Sum256(address.AsSlice())
-	attributes := netlink.LinkAttrs{Name: "eth0", TxQLen: 1000, HardwareAddr: append(net.HardwareAddr{0x52, 0x54, 0x00}, digest[:3]...)}
+	attributes := netlink.LinkAttrs{Name: "eth0", TxQLen: 1000, HardwareAddr: deriveHardwareAddress(address)}
 	for _, device = range []netlink.Link{&netlink.Dummy{LinkAttrs: attributes}, &netlink.Ifb{LinkAttrs: attributes}} {
 		if err = netlink.LinkAdd(device); err == nil {
 			return device, nil
