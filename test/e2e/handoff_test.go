@@ -33,7 +33,9 @@ func TestSSHHandoff(t *testing.T) {
 
 func checkStateSurvives(g *target, run runCommand) {
 	kernel := run("uname -a")
-	directory := run("mktemp -d")
+	// The temporary name is equal in both tiers, and the UUID must be translated.
+	directory := run("mktemp -d") + "/"
+	directory += run("name=$(" + readUUID + "); mkdir " + directory + "$name; echo $name")
 	_, pid, _ := strings.Cut(run("sleep 300 >/dev/null 2>&1 & echo pid=$!"), "pid=")
 	run("echo 'seq -s, 1 3' > " + directory + "/run")
 	g.expectSession("cheap", "none")

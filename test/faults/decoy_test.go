@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"fmt"
 	"net"
 	"strings"
 	"testing"
@@ -41,26 +42,28 @@ func (c *cluster) waitForFollower() {
 	})
 }
 
-// connectShell returns an SSH connection and a function that runs a command on it.
-func (c *cluster) connectShell() (net.Conn, func(command string) string) {
+func (c *cluster) connectShell() (net.Conn, *ssh.Client) {
 	conn, err := c.dialService(replyTimeout)
 	testenv.RequireNoError(c.t, err)
+	testenv.RequireNoError(c.t, conn.SetDeadline(time.Now().Add(3*replyTimeout)))
 	transport, channels, requests, err := ssh.NewClientConn(conn, "", &ssh.ClientConfig{
 		User: c.service.User, Auth: []ssh.AuthMethod{ssh.Password(c.service.Password)}, HostKeyCallback: ssh.InsecureIgnoreHostKey(),
 	})
 	testenv.RequireNoError(c.t, err)
-	shell := ssh.NewClient(transport, channels, requests)
-	return conn, func(command string) string {
-		c.t.Helper()
-		testenv.RequireNoError(c.t, conn.SetDeadline(time.Now().Add(replyTimeout)))
-		channel, err := shell.NewSession()
-		testenv.RequireNoError(c.t, err)
-		output, err := channel.CombinedOutput(command)
-		if err != nil {
-			c.t.Fatalf("%q gives %q: %v", command, output, err)
-		}
-		return strings.TrimSpace(string(output))
+	return conn, ssh.NewClient(transport, channels, requests)
+}
+
+func runCommand(shell *ssh.Client, command string) (string, error) {
+	defer time.AfterFunc(replyTimeout, func() { shell.Close() }).Stop()
+	channel, err := shell.NewSession()
+	if err != nil {
+		return "", err
 	}
+	output, err := channel.CombinedOutput(command)
+	if err != nil {
+		return "", fmt.Errorf("%q gives %q: %w", command, output, err)
+	}
+	return strings.TrimSpace(string(output)), nil
 }
 
 func TestFailedPrimaryIsReplacedWithoutReset(t *testing.T) {
@@ -74,16 +77,21 @@ func TestFailedPrimaryIsReplacedWithoutReset(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, "ssh", lab.Options{AgentCount: 3})
-			conn, runCommand := c.connectShell()
-			// Each replacement chooses another name, which the proxy must translate.
-			path := runCommand("mktemp")
+			conn, shell := c.connectShell()
+			getOutput := func(command string) string {
+				output, err := runCommand(shell, command)
+				testenv.RequireNoError(t, err)
+				return output
+			}
+			// Each full machine chooses another name, which the proxy must translate.
+			path := "/tmp/" + getOutput("name=$(cat /proc/sys/kernel/random/uuid); mkdir /tmp/$name; echo $name") + "/lines"
 			var lines []string
 			for _, line := range []string{"cheap", "trigger"} {
-				runCommand("echo " + line + " >> " + path)
+				getOutput("echo " + line + " >> " + path)
 				lines = append(lines, line)
 				owner, start := c.findSession(conn).getOwner(), time.Now()
 				testenv.RequireNoError(t, injectFault(c, c.findHost(owner.Decoy)))
-				if content := runCommand("cat " + path); content != strings.Join(lines, "\n") {
+				if content := getOutput("cat " + path); content != strings.Join(lines, "\n") {
 					t.Fatalf("%s holds %q after the failure of %s, expected the lines %q", path, content, owner.Decoy, lines)
 				}
 				t.Logf("the %s primary was replaced in %s", owner.Tier, time.Since(start).Round(time.Millisecond))

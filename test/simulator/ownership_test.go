@@ -60,7 +60,7 @@ func (c *checker) checkCommit(commit event.Commit, sequence int) {
 		isValidTier = c.escalated && c.owner.tier == decoy.Cheap && next.tier == decoy.Full
 	}
 	switch {
-	case commit.Epoch != c.epoch+1 || !isValidTier || commit.Cause == event.CauseFailover && !c.owner.ended && !c.isOwnerSilent():
+	case commit.Epoch != c.epoch+1 || !isValidTier || commit.Cause == event.CauseFailover && !c.owner.ended && !c.hasOvertakenOwner(next):
 		c.reportf(invariantPromotion, "%+v follows epoch %d in tier %s", commit, c.epoch, c.owner.tier)
 	case next.history.inputCount < c.countReplayableInputs():
 		c.reportf(invariantPromotion, "leg %d was sent %d of %d inputs", next.id, next.history.inputCount, c.consumedCount)
@@ -92,8 +92,20 @@ func (c *checker) checkCommit(commit event.Commit, sequence int) {
 	c.owner, c.epoch = next, commit.Epoch
 }
 
-// isOwnerSilent reports whether the owner may get a standby and be replaced by it.
+// isOwnerSilent reports whether the owner may get a standby.
 func (c *checker) isOwnerSilent() bool { return c.now >= c.activityTime+3*time.Second }
+
+// hasOvertakenOwner reports whether next may replace an owner that has not failed.
+func (c *checker) hasOvertakenOwner(next *leg) bool {
+	for channel, produced := range next.history.produced {
+		for index := range produced {
+			if len(produced[index]) > max(len(c.delivered[channel][index]), len(c.owner.history.produced[channel][index])) {
+				return c.now >= c.activityTime+3500*time.Millisecond
+			}
+		}
+	}
+	return false
+}
 
 // checkBackup permits a second full follower only beside a suspect one, and no third.
 func (c *checker) checkBackup(opened *leg) {

@@ -42,6 +42,10 @@ var mutants = []struct {
 		name: "earlier commit closes a later primary", invariant: "the old primary is closed after the commit",
 		replacement: labtest.Replacement{File: "internal/session/promotion.go", Old: "m.durableEpoch == m.epoch", New: "m.durableEpoch <= m.epoch"},
 	},
+	{
+		name: "standby replaces a primary that is only slow", invariant: "only a verified follower is promoted",
+		replacement: labtest.Replacement{File: "internal/session/standby.go", Old: "c.actual.dataSize > 0", New: "c.actual.dataSize >= 0"},
+	},
 }
 
 func TestSimulatorFindsMutants(t *testing.T) {
