@@ -76,10 +76,10 @@ func joinEvidence(evidence *Evidence) []*session {
 			sessions = append(sessions, s)
 		}
 	}
-	tracesByID := map[[16]byte]*trace{}
+	tracesByID, connects := map[[16]byte]*trace{}, indexConnects(evidence)
 	for _, host := range evidence.Hosts {
 		for _, record := range host.Legs {
-			if t := index.findTrace(record.Flow, record.ConnectTime); t != nil {
+			if t := index.findTrace(record.Flow, record.ConnectTime); t != nil && connects.isOwnTime(t, record.ConnectTime) {
 				t.legs = append(t.legs, &leg{Leg: record, host: host})
 			}
 		}
@@ -87,7 +87,7 @@ func joinEvidence(evidence *Evidence) []*session {
 			if stream.Connect == nil {
 				continue
 			}
-			if t := index.findTrace(stream.Connect.Flow, stream.Connect.Time); t != nil {
+			if t := index.findTrace(stream.Connect.Flow, stream.Connect.Time); t != nil && connects.isOwnTime(t, stream.Connect.Time) {
 				tracesByID[stream.SessionID] = t
 				t.log.sessionID, t.log.proxy = hex.EncodeToString(stream.SessionID[:]), stream.Connect.Proxy
 			}
@@ -138,4 +138,28 @@ func (x traceIndex) findTrace(flow history.Flow, connectTime time.Duration) *tra
 		return nil
 	}
 	return nearest
+}
+
+// connectIndex holds the times at which proxies accepted connections.
+type connectIndex map[history.Flow][]time.Duration
+
+func indexConnects(evidence *Evidence) connectIndex {
+	index := connectIndex{}
+	for _, host := range evidence.Hosts {
+		for _, stream := range host.Streams {
+			if connect := stream.Connect; connect != nil {
+				index[connect.Flow] = append(index[connect.Flow], connect.Time)
+			}
+		}
+	}
+	return index
+}
+
+// isOwnTime reports false if connectTime belongs to another connection on the
+// ports of t. In a sampled run, that one may have no history.
+func (x connectIndex) isOwnTime(t *trace, connectTime time.Duration) bool {
+	findNearest := func(target time.Duration) time.Duration {
+		return slices.MinFunc(x[t.Flow], func(a, b time.Duration) int { return cmp.Compare((a - target).Abs(), (b - target).Abs()) })
+	}
+	return len(x[t.Flow]) == 0 || findNearest(connectTime) == findNearest(t.OpenTime)
 }
