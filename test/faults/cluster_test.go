@@ -38,6 +38,7 @@ inject:
   - {name: tier, role: full, match: NOOP trigger, find: Ok, replace: Full}
   - {name: giveaway, role: cheap, match: NOOP risky, decoy_share: 0.67, find: Ok, replace: cowrie}
   - {name: hang, role: cheap, match: NOOP hang, decoy_share: 0.67, delay_ms: 3600000}
+  - {name: backpressure, role: cheap, match: echo backpressure, delay_ms: 1000}
 `
 	cleanDecoy = "smtp-1"
 )

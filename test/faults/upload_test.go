@@ -68,6 +68,14 @@ func TestConcurrentUploadsSurviveHandoffAndFailover(t *testing.T) {
 		})
 	}
 
+	// The delayed command blocks its leg, so the pipelined writes spill while they are unsent.
+	runConcurrently(t, len(uploaders), func(index int) error {
+		if isPipelined := index%2 == 1; isPipelined {
+			return uploaders[index].appendRandomBytes(5 * partSize)
+		}
+		_, err := runCommand(uploaders[index].shell, "echo backpressure")
+		return err
+	})
 	uploadAroundFailover()
 	uploadAround(func(index int) error {
 		_, err := runCommand(uploaders[index].shell, "echo trigger")
