@@ -22,6 +22,20 @@ func TestInputThatCrashesEveryDecoyEndsSession(t *testing.T) {
 	h.expectEffects(fmt.Sprint("close ", failureLimit-1), "finish decoy failed: crash")
 }
 
+func TestReplayThatCrashesEveryDecoyEndsSession(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.runExchange("fatal", "reply")
+	for id := range LegID(failureLimit) {
+		h.machine.HandleLegClosed(h.now, id, errDecoyCrashed)
+		h.advanceClock(failoverRetryLimit)
+		h.expectEffects(fmt.Sprint("close ", id), fmt.Sprintf("open %d cheap", id+1))
+		h.openLeg(id + 1)
+		h.expectEffects(fmt.Sprintf("send %d fatal", id+1))
+	}
+	h.machine.HandleLegClosed(h.now, failureLimit, errDecoyCrashed)
+	h.expectEffects(fmt.Sprint("close ", failureLimit), "finish decoy failed: crash")
+}
+
 func TestReplacementOfFullPrimaryIsRetained(t *testing.T) {
 	h := newHarness(t, Options{Retention: true})
 	h.machine.Escalate(h.now, testTrigger)

@@ -160,6 +160,9 @@ func (m *Machine) failLeg(l *leg, err error) {
 	case m.primary != nil && !l.isOpen() && m.voters.targetCount > voterCount:
 		m.voters.targetCount-- // the pool has no decoy for a spare
 	default:
+		if l == m.failover.replacement && l.isOpen() {
+			m.failover.lostCount++
+		}
 		m.failover.retry.recordFailure(m.now)
 	}
 }

@@ -19,6 +19,7 @@ const (
 	peerDivergenceLimit = 4
 	// failureLimit is the number of primaries that may fail with no output in
 	// between. One that was idle and had lasted stableDuration resets the count.
+	// It also limits the replacements that may fail during one failover.
 	failureLimit   = 5
 	stableDuration = time.Second
 	// attachTimeout bounds the attempts to open the first primary. It covers the
@@ -33,6 +34,10 @@ type failoverState struct {
 	retry           backoff
 	divergenceCount int
 	promotionTime   time.Duration
+	// replacement is the latest follower that was opened for a failed primary.
+	replacement *leg
+	// lostCount counts the replacements that failed after they had reached a decoy.
+	lostCount int
 	// isFirst is set if the failed primary never reached a decoy.
 	isFirst bool
 }
@@ -116,10 +121,10 @@ func (m *Machine) advanceFailover() {
 			m.primary = m.openLeg(m.tier, false)
 		}
 	case m.findFollower(m.tier) != nil:
-	case !m.isReproducible():
+	case !m.isReproducible() || m.failover.lostCount >= failureLimit:
 		m.beginClose(m.failover.cause)
 	case m.isDue(m.failover.retry.nextTime):
-		m.openFollower(m.tier, false)
+		m.failover.replacement = m.openFollower(m.tier, false)
 	}
 }
 
