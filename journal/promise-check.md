@@ -197,4 +197,4 @@ I attribute that to a race in the fuzzer of Go 1.26.8, which I did not reproduce
 
 Seed 41, with 120 random faults on one 8-core VM: no violation in 22,033 exchanges and 500 votes, and no
 acknowledged byte lost. Only 25% of 109 handoffs were unnoticed and 14.7% of the sessions were flagged, far worse
-than in the earlier runs on 32 cores. The cause was not examined.
+than in the earlier runs on 32 cores. [The causes](short-outages.md) were found later.

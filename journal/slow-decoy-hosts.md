@@ -60,7 +60,7 @@ had hit the session. It now counts it for the last one, and the same evidence gi
 
 - A follower that is synchronized when its host goes silent is promoted if the trigger precedes the detection. That
   session stalls for up to 2 s and then fails over.
-- An open that reaches the host before the detection still waits 100 ms.
+- A cheap or speculative open that reaches the host before the detection still waits 100 ms.
 
 ## On a quiet machine
 
@@ -68,3 +68,25 @@ Three runs of `silent-decoys.yaml` alone on an 8-core VM had 99.9 to 100% unnoti
 Five of the six faults stayed within 1.3 points of that. A partitioned agent cost 2.1 to 2.6 points, which
 misses the goal of 2. The likely cause is the opens sent before its hosts become suspect, which wait for the
 100 ms hedge.
+
+**That guess was wrong.** With the six faults replaced by eight partitions of an agent, 17 of the 18 misses were long histories
+whose follower was on that agent. Its sessions were notified in random order, so pollers took the first turns, and a
+trigger 300 ms into the fault could still have no backup.
+
+Each row is one run on 8 cores of the shared 32-core VM. The log was on tmpfs, because other jobs' disk writes lowered the
+rate between faults to 92%. Unrelated speed work also lies between the rows.
+
+| Change | Misses in 1,336 to 1,353 escalations | Worst partition, points |
+|---|---|---|
+| None (`cb0fadc`) | 18 | 3.1 |
+| The most recently active lease is notified first | 10, of which 2 waited for the hedge | 2.3 |
+| Also a hedge delay from observed opens, and a probe timeout of at least 10 ms instead of 25 | 8, none for the hedge | 1.6 |
+| `00b8f15`, with the soak on the same cores | 10 | **2.8** |
+
+In that worst partition ordinary commands were slow too (p99 of 19 ms, against 7). Three runs of the unchanged
+`silent-decoys.yaml`, also on tmpfs, lost 0.4, 0 and 1.1 points to the partitioned agent and none to the other five faults.
+What remains is the 100 ms or so of detection and replay.
+
+The hedge delay is twice the mean plus four deviations. With modelled lognormal opens of 1, 3 and 10 ms it averages 8, 12 and
+41 ms, and under 0.5% of opens exceed it. It was not measured on a real network. It first applied to speculative opens
+too, but each needless database slot costs 60 to 100 ms of CPU.
