@@ -8,12 +8,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime/debug"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/config"
 	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/event"
 	"decoysplice/internal/persona"
@@ -138,9 +136,7 @@ func (c *connection) Identity() *persona.Identity { return c.identity }
 
 // GetProxyIndex implements protocol.Replica.
 func (c *connection) GetProxyIndex() (index, count int) {
-	proxies := c.settings.deployment.Proxies
-	index = slices.IndexFunc(proxies, func(proxy config.Proxy) bool { return proxy.Name == c.server.node.Name })
-	return max(index, 0), max(len(proxies), 1)
+	return c.settings.findProxyIndex(c.server.node.Name)
 }
 
 func (c *connection) Record(details event.Event) {

@@ -64,7 +64,8 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	if err := dropPrivileges(state.Deployment, node); err != nil {
 		return err
 	}
-	s.capture = writer.New(writer.Options{Name: node.Name, TLS: credentials.ClientConfig(pki.RoleCapture)})
+	index, count := initial.findProxyIndex(node.Name)
+	s.capture = writer.New(writer.Options{Position: float64(index) / float64(count), TLS: credentials.ClientConfig(pki.RoleCapture)})
 	defer s.closeCapture()
 	s.decoys = pool.New(pool.Options{Name: node.Name, TLS: credentials.ClientConfig(pki.RoleAgent)})
 	defer s.decoys.Close()

@@ -75,3 +75,10 @@ func allowsReservation(deployment *config.Deployment) bool {
 }
 
 func (s *settings) findPersona(name string) *persona.Persona { return s.profiles[name].persona }
+
+// findProxyIndex returns index 0 for a proxy that is not in the inventory.
+func (s *settings) findProxyIndex(name string) (index, count int) {
+	proxies := s.deployment.Proxies
+	index = slices.IndexFunc(proxies, func(proxy config.Proxy) bool { return proxy.Name == name })
+	return max(index, 0), max(len(proxies), 1)
+}

@@ -114,7 +114,7 @@ func (c *Cluster) ListCaptures() []config.Capture {
 // NewWriter returns an available writer with a proxy's credentials.
 func (c *Cluster) NewWriter(name string) *writer.Writer {
 	credentials := c.Authority.Issue(name, pki.RoleProxy)
-	created := writer.New(writer.Options{Name: name, TLS: credentials.ClientConfig(pki.RoleCapture), Nodes: c.ListCaptures()})
+	created := writer.New(writer.Options{TLS: credentials.ClientConfig(pki.RoleCapture), Nodes: c.ListCaptures()})
 	c.t.Cleanup(created.Close)
 	testenv.WaitUntil(c.t, "the writer is available", created.Available)
 	return created

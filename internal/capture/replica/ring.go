@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -33,12 +34,13 @@ func NewRing(captures []config.Capture) Ring {
 	return ring
 }
 
-// SelectSubset returns the nodes that the writer writerName connects to. The
-// subset grows past each node for which hasFailed is true.
-func (r Ring) SelectSubset(writerName string, hasFailed func(config.Node) bool) []config.Node {
+// SelectSubset returns the nodes that a writer connects to. They start at
+// position, a fraction of the ring. The subset grows past each node for which
+// hasFailed is true.
+func (r Ring) SelectSubset(position float64, hasFailed func(config.Node) bool) []config.Node {
 	var subset []config.Node
 	workingCount, machines := 0, make(map[string]bool)
-	start := int(xxhash.Sum64String(writerName) >> 33)
+	start := int(math.Round(position * float64(len(r))))
 	for offset := 0; offset < len(r) && (workingCount < SubsetSize || len(machines) < subsetMachineCount); offset++ {
 		candidate := r[(start+offset)%len(r)]
 		subset = append(subset, candidate)

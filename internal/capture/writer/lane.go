@@ -252,7 +252,7 @@ func (l *lane) handleEvent(ctx context.Context, received linkEvent) {
 
 // updateLinks opens and closes links to match the writer's subset of the ring.
 func (l *lane) updateLinks(ctx context.Context) {
-	subset := l.ring.SelectSubset(l.writer.name, func(node config.Node) bool {
+	subset := l.ring.SelectSubset(l.writer.position, func(node config.Node) bool {
 		return l.links[node.Name] != nil && l.links[node.Name].failed
 	})
 	for name, existing := range l.links {

@@ -34,8 +34,9 @@ var ErrClosed = errors.New("the capture writer is closed")
 
 // Options configures a Writer.
 type Options struct {
-	// Name is the writing node's name. It selects the subset of Nodes to use.
-	Name string
+	// Position, from 0 to 1, selects the subset of Nodes to use. Writers at evenly
+	// spaced positions load all nodes equally.
+	Position float64
 	// TLS is a client configuration for pki.RoleCapture.
 	TLS   *tls.Config
 	Nodes []config.Capture
@@ -43,7 +44,7 @@ type Options struct {
 
 // Writer replicates streams of records. It is safe for concurrent use.
 type Writer struct {
-	name       string
+	position   float64
 	tls        *tls.Config
 	lanes      [record.LaneCount]*lane
 	throttle   throttle
@@ -69,7 +70,7 @@ type Statistics struct {
 // New returns a writer that connects to its nodes in the background.
 func New(options Options) *Writer {
 	ctx, cancel := context.WithCancel(context.Background())
-	w := &Writer{name: options.Name, tls: options.TLS, done: ctx.Done(), cancel: cancel}
+	w := &Writer{position: options.Position, tls: options.TLS, done: ctx.Done(), cancel: cancel}
 	for id := range record.LaneCount {
 		w.lanes[id] = newLane(ctx, w, id)
 	}
