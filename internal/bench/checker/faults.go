@@ -125,7 +125,7 @@ func (c *checker) attributeFaults(t *trace) {
 		if !c.isProxyInFault(t, fault) && !slices.ContainsFunc(owners, func(l *leg) bool { return c.isLegInFault(t, l, fault) }) {
 			continue
 		}
-		t.session.isFaulted, lastFault = true, fault
+		t.session.isFaulted, t.firstFault, lastFault = true, cmp.Or(t.firstFault, fault), fault
 		fault.SessionCount++
 		if trigger := t.findTrigger(); trigger != nil && c.isDuring(fault, trigger.SendTime, t.getEndTime(trigger.Exchange)) {
 			fault.PendingHandoffCount++

@@ -29,6 +29,23 @@ func TestLegsOfOneDecoyAreDistinct(t *testing.T) {
 	})
 }
 
+func TestOnlyAnEarlierFaultLeavesAVoteUndecided(t *testing.T) {
+	for offset, expectedUndecidedCount := range map[time.Duration]int{-200 * time.Millisecond: 1, 200 * time.Millisecond: 0} {
+		f := newFixture(t)
+		f.endAfterVote("a")
+		seconds := (f.exchanges[voteIndex].SendTime + offset).Seconds()
+		f.ExternalFaults = []history.Fault{{Action: workload.FaultPause, Nodes: []string{"proxy-1"}, StartSeconds: seconds, EndSeconds: seconds}}
+		report, err := Check(f.Evidence, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if count := report.Checked.UndecidedVoteCount; count != expectedUndecidedCount || report.PromiseViolationCount != 1-count {
+			t.Errorf("fault at %s from the vote: %d undecided votes and %d violations, expected %d and %d",
+				offset, count, report.PromiseViolationCount, expectedUndecidedCount, 1-expectedUndecidedCount)
+		}
+	}
+}
+
 func TestTruncatedJournals(t *testing.T) {
 	truncate := func(action string, seconds float64) func(*fixture) {
 		return func(f *fixture) {

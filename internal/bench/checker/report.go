@@ -77,7 +77,7 @@ type CheckedCounts struct {
 	VoteCount           int `json:"vote_count"`
 	SegmentCount        int `json:"segment_count"`
 	// UndecidedVoteCount counts the votes that were correct only if a delivery was
-	// slow, at a time when other deliveries were.
+	// slow or lost, under congestion or after a fault of the session's proxy or decoy.
 	UndecidedVoteCount int `json:"undecided_vote_count"`
 	// AssumedCopyCount counts the answered records that were durable in time only
 	// if a destroyed machine held a copy.

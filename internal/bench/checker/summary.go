@@ -98,7 +98,7 @@ func (r *Report) writeTotals(table io.Writer) {
 	fmt.Fprintf(table, "  false handoffs\t%d of %d\n", r.FalseHandoffCount, r.Checked.HandoffCount)
 	fmt.Fprintf(table, "  promise violations\t%d in %d logged exchanges, %d replies and %d votes\n",
 		r.PromiseViolationCount, r.Checked.LoggedExchangeCount, r.Checked.ReplyCount, r.Checked.VoteCount)
-	fmt.Fprintf(table, "  without evidence\t%d replies of killed decoys, %d votes under congestion, %d copies on destroyed machines\n",
+	fmt.Fprintf(table, "  without evidence\t%d replies of killed decoys, %d votes under congestion or after a fault, %d copies on destroyed machines\n",
 		r.Checked.UnjournaledReplyCount, r.Checked.UndecidedVoteCount, r.Checked.AssumedCopyCount)
 	fmt.Fprintf(table, "  capture log\t%d acknowledged bytes not logged, %d records with one copy\n", r.Capture.UnloggedAcknowledgedBytes, r.Capture.UnderReplicatedRecordCount)
 	fmt.Fprintf(table, "  flagged sessions\t%.2f%% of %d\n", 100*r.FlaggedSessionRate, r.SessionCount)

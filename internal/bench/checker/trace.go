@@ -34,6 +34,8 @@ type trace struct {
 	commands []*command
 	legs     []*leg // in the order in which they opened
 	log      mergedLog
+	// firstFault is the earliest fault of the proxy or of an owner, or nil.
+	firstFault *FaultReport
 }
 
 // command is a client's command with the decoy that answered it.

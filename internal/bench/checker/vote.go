@@ -104,6 +104,12 @@ func (c *checker) checkVotes(t *trace) {
 	}
 }
 
+// hasFaultBeforeReply reports whether the session may have lost its links to the
+// voters, which a journal does not show.
+func (c *checker) hasFaultBeforeReply(t *trace, command *command) bool {
+	return t.firstFault != nil && c.isDuring(t.firstFault, t.OpenTime, t.getEndTime(command.Exchange))
+}
+
 func (c *checker) checkVote(t *trace, command *command) {
 	// The reply of a decoy with a fault may never have reached the proxy.
 	ballots := slices.DeleteFunc(c.listBallots(t, command), func(b ballot) bool { return c.isLegFaulted(t, b.leg) })
@@ -116,13 +122,14 @@ func (c *checker) checkVote(t *trace, command *command) {
 		deadline -= deliveryMargin
 	}
 	clean, hasClean := findCleanBallot(ballots, deadline)
-	missedClean := (hasGiveaway || isLate) && hasClean && !t.session.isFaulted
+	missedClean := (hasGiveaway || isLate) && hasClean
 	isNearStep := func(b ballot) bool { return c.clocks.isNearStep(b.leg.host, command.SendTime) }
 	switch isPrimary := command.owner == command.primary; {
 	case !isPrimary && hasGiveaway:
 		c.addViolation(t, PromiseVote, "the fallback was not the primary's reply", "%.80q: decoy %s answered", command.Command, command.owner.Decoy)
 	case !missedClean && (isPrimary || !isLate):
-	case hasWaited && (c.isCongested(t, command) || slices.ContainsFunc(ballots, isNearStep)):
+	case hasWaited && (c.isCongested(t, command) || slices.ContainsFunc(ballots, isNearStep)),
+		(isPrimary || !isLate) && c.hasFaultBeforeReply(t, command):
 		c.report.Checked.UndecidedVoteCount++
 	case hasGiveaway:
 		c.addViolation(t, PromiseVote, "a giveaway was returned although a clean reply existed", "%.80q: decoy %s was clean after %s", command.Command, clean.leg.Decoy, clean.replyDelay)
