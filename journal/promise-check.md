@@ -198,3 +198,83 @@ I attribute that to a race in the fuzzer of Go 1.26.8, which I did not reproduce
 Seed 41, with 120 random faults on one 8-core VM: no violation in 22,033 exchanges and 500 votes, and no
 acknowledged byte lost. Only 25% of 109 handoffs were unnoticed and 14.7% of the sessions were flagged, far worse
 than in the earlier runs on 32 cores. [The causes](short-outages.md) were found later.
+
+## After the speed work
+
+Someone who wrote none of the code read the changes to the session path, the links, the log writer, the gate and lazy slots
+since `cb0fadc`, and repeated the check. Each run had 8 or 9 cores of the shared VM.
+
+### Bugs
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A host that could not start sandboxes still accepted lazy opens. A first-command handoff was then committed to it instead of aborted | Reading | `80c1fdd`: after a failed start or bind, an open takes its sandbox at once. Doing so whenever the pool is empty would add load to a saturated host |
+| Packets of a socket that was bound to a slot's `eth0` were contained, but not logged | Reading | `e8ba10c` |
+| With retries at most 320 ms apart, a replay that crashes decoys reached up to 190 of them in one failover | Simulator seed 311822, one of a million | `288102c`: the fifth such failure closes the session. Voters that die with their primary do not count |
+
+I expected a use after reuse of SFTP buffers, and found none. Pacing keeps the message but does not read its data, and the verifier
+copies what it keeps. My first upload test was no evidence for that: it also passed without the guard on unsent input. It
+now blocks the leg for a second, and fails without the guard.
+
+Two fault runs, and three tests of `test/faults`, used a `-race` build of every role. The only report was the gate's ring
+buffer at shutdown. I judge it false: closing the file waits for its reader through a runtime semaphore, which the detector does not see.
+
+### Changed tests and checks
+
+| Change | Verdict | Action |
+|---|---|---|
+| Equal `mktemp` names | Two unchanged tests of failover and handoff no longer translated a path | They use a UUID. The `mktemp` steps of the workloads still exercise no translation |
+| Simulator: failover from a silent primary | Too wide: any primary could be replaced after 3 s, even an idle one | The standby must be ahead, after 3.5 s. That bug is now a mutant |
+| Simulator: attach timeout of 10 s; restart test without its wait | Stricter | None |
+| Duplicated-byte mutant also in mail sessions | Easier to detect: a checker that missed it only in SSH would pass | None |
+| Fewer expected probes in `TestSilenceDetector` | Still exact; follows the adaptive probe delay | None |
+| A connection on reused ports (`76aba4a`) | Sound: it only removes records, and a missing one is a violation. Its evidence went from 174 violations to 0, with 233,445 checked exchanges instead of 220,754 | None |
+| Rootless run without the test of the CPU limit | Sound: that test requires root, and still runs as root | None |
+| Votes of a session that had a fault (not new) | Too wide: any fault in its life, even a later one, exempted all its votes from the check for a missed clean reply, with no count | Only an earlier fault applies, and the vote counts as undecided (`cfc17f5`, read by a second reviewer). The earlier counts of 0 on this page omit such votes |
+
+### Random faults again
+
+| Workload, scale, `--fault-seed` | Commit | Faults | Logged exchanges | Handoffs | Votes | Undecided | Flagged without an own fault |
+|---|---|---|---|---|---|---|---|
+| `faults.yaml`, 0.02, 7001 | `581f9fa` | 120 | 23,683 | 312 | 538 | 0 | 2 |
+| `faults.yaml`, 0.01, 7002, `-race` | `313fe12` | 72 | 6,497 | 61 | 141 | 0 | 0 |
+| `peak.yaml`, 0.02, 7003 | `319edc5` | 120 | 34,264 | 62 | 1,057 | Old rule | 2 |
+| `votes.yaml`, 0.3, 7004 | `288102c` | 120 | 29,519 | 45 | 12,840 | 4 | 0 |
+| `peak.yaml`, 0.01, 7005, `-race` | `288102c` | 48 | 13,832 | 32 | 521 | 0 | 43 |
+| `faults.yaml`, 0.02, 7101 | `cfc17f5` | 120 | 23,642 | 274 | 550 | 0 | 3 |
+| `faults.yaml`, 0.02, 7102 | `cfc17f5` | 120 | 23,332 | 314 | 529 | 0 | 9 |
+
+No run had a violation, a lost byte or a record with one copy at the end. Runs 7003 to 7005 fell short of their stated load.
+
+- Each of the 59 flags needed two failed nodes: both proxies (40), both full machines or their agents (15), or two of three
+  capture nodes (4). About 14% of sessions were flagged before connections waited through an outage.
+- In three undecided votes the primary's giveaway was sent at once, because no other decoy was available. One returned 85 to 114 ms
+  after the input, within the deadline. Waiting for that would delay every such fallback, so it is documented instead. In the
+  fourth, the winner's host died while the log was unavailable, and the repeated vote chose the former straggler.
+- Some failovers closed their session. In `faults.yaml` all 4 followed `kill` of a background job: bash's notice has three
+  possible positions, and four replays missed the right one. In `votes.yaml` all 27 had been sent a giveaway, which no clean decoy
+  repeats. One in run 7003 is not diagnosed, because I deleted its log too early. A run of `peak.yaml` with 45 kills of
+  cheap hosts and agents had one such close, after a giveaway.
+
+On `cfc17f5`, in a clean clone, `test/faults` passed (2,241 spliced sessions on the killed proxy), the simulator found all eight mutants, and
+1,000,000 schedules passed in 143 s, with 1,212,276 faults, 366,826 handoffs and 1,057,877 votes.
+
+The evidence of 20 faults on 11 VMs, from `319edc5`, also passes the stricter checker. It precedes the third fix and the even spacing
+of capture subsets. Without `--faults` and `--clock-tolerance` it has 258 violations; with them, 4,030 copies are assumed on the destroyed disk.
+
+### Single faults again
+
+`silent-decoys.yaml`, unpaced, for 183 s with 18 faults of 5 s, 10 s apart: a kill, a pause and a partition of a capture node, proxy,
+controller, full host, agent and cheap host. Each fault saw 120 to 212 escalations of other sessions.
+
+| | `313fe12` | `cfc17f5` |
+|---|---|---|
+| Unnoticed between faults, % | 100.0 | 99.5 |
+| In the worst fault, % | 99.5 | 98.9 |
+| With a partitioned agent, % | 100.0 | 99.4 |
+| Largest added delay with a capture node killed, paused, partitioned, ms | 34, 9, 19 | 31, 8, 9 |
+| The same between faults, ms | 32 | 51 |
+
+With uploads (`faults.yaml` at scale 0.02, unpaced, `313fe12`) those three delays were 13, 7 and 22 ms, all 156 handoffs were unnoticed, and
+no session without a fault was flagged. On 11 VMs, one of six power losses of a single capture machine had an exchange with **64 ms**, over
+the goal of 50. The others had at most 43 ms, and the maximum between faults was 63 ms.

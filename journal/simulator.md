@@ -57,7 +57,7 @@ Hardware: a 32-core AMD EPYC virtual machine, shared with other work at load ave
 `go test ./test/simulator -v -schedules 1000000` passed in 465 s on 4 cores (`GOGC=1500`). It had 1.2 million
 faults, 357,550 handoffs, 1.1 million votes and 210,041 failovers. The default is 10,000 schedules.
 
-`test/simulator/mutants` plants seven bugs through `-overlay`, and each must violate the expected invariant within
+`test/simulator/mutants` plants eight bugs through `-overlay`, and each must violate the expected invariant within
 3,000 schedules. Two copies on one machine showed in only 2 of them while durability was checked at writes alone,
 so it is now also checked when a batch completes.
 
