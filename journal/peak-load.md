@@ -69,6 +69,11 @@ Whether its tunnel or the writer's 4 MiB in flight is the limit was not determin
   rate was 74.7%; one switch VM was also starved by its host and was replaced. That run reported 174 late syncs. An
   unsampled connection had reused a sampled one's ports a second after it closed, the checker merged their
   records, and that falsified its clock offsets. The corrected checker finds none in the same evidence.
+- **The paced run of the final code reported two violations**, both for one session "not in the log". About 40
+  sessions of one attacker VM timed out within a minute, for a reason not found, and this one was accepted 11.1 s
+  after its start. The reducer kept only connections accepted within 10 s, so it dropped the journals and the
+  records on the two nodes with the connect record. Its other records, with the handoff's commit, are in the
+  evidence and match the client's checksums. The dropped copies could not be checked. The limit is now 30 s.
 
 ## Scale
 
