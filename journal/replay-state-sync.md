@@ -56,17 +56,20 @@ itself; with it, 2,000 commands with no think time hand off in the end-to-end te
 
 ## When to open a follower
 
-`peak.yaml` at scale 0.02 for 240 s, with 79 escalations. Each row is one run on its own 8-core VM.
+`peak.yaml --scale 0.05 --warmup 90s --duration 120s` at commit 319edc5, with 102 escalations. Each row is one
+valid run on 16 cores of a 32-vCPU guest, while a storm used the other 16 and the same disk.
 
 | `follower_debt` | Unnoticed | Within 150 ms | Full-machine cost | Full-host CPU, s |
 |---|---|---|---|---|
-| 1 ns: warm everything | 100% | 100% | 5.26 | 232 |
-| 4 ms (a slower VM) | 86.1% | 100% | 5.02 | 262 |
-| 8 ms | 94.9% | 100% | 4.89 | 209 |
-| 16 ms | 89.9% | 100% | 4.65 | 202 |
-| 64 ms | 78.5% | 97.5% | 4.32 | 184 |
-| 1 h: warm nothing | 40.5% | 84.8% | 0.25 | 11 |
+| 1 ns: warm everything | 98.0% | 100% | 6.13 | 189 |
+| 2 ms, the default | 100% | 100% | 5.91 | 142 |
+| 8 ms | 98.0% | 100% | 5.77 | 136 |
+| 64 ms | 81.4% | 100% | 5.34 | 116 |
+| 1 h: warm nothing | 39.2% | 89.2% | 0.37 | 11 |
+
+The first row had 341 s of steal time and the others at most 13 s, so its two misses and its CPU time may not
+be due to the setting.
 
 The first default was 8 ms, on the guess that a short replay fits into the 20 ms budget. It ignores the time
 to open the slot, and it saves little: long transcripts and uploads make up the cost, and they need a
-follower at any useful threshold. The default is now 2 ms, which still spares logins and one-line probes.
+follower at any useful threshold. For the same reason, the default costs only 4% less than warming everything.
