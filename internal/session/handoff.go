@@ -132,7 +132,7 @@ func (m *Machine) handleFullFollowerFailure(follower *leg, err error) {
 	h := &m.handoff
 	h.retry.recordFailure(m.now)
 	switch {
-	case !follower.isOpen() && h.holding:
+	case !follower.isOpen() && h.holding && !follower.speculative: // a speculative open cannot evict
 		m.abortHandoff(event.HandoffAbort{Cause: "no slot: " + err.Error()})
 	case follower.isOpen() && h.retry.nextTime == m.now:
 		h.retry.nextTime = 0 // replace the first lost follower even in an idle session

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -58,4 +59,17 @@ func TestBenignSessionGetsFollowerAtBenignDebt(t *testing.T) {
 	}
 	h.submitCommand("benign")
 	h.expectEffects("send 0 benign", "open 1 full")
+}
+
+func TestRefusedSpeculativeOpenDoesNotAbortHandoff(t *testing.T) {
+	h := newHarness(t, Options{FollowerDebt: testLatency})
+	h.submitCommand("id")
+	h.expectEffects("send 0 id", "open 1 full")
+	h.sendReply(0, "root")
+	h.submitCommand("trigger")
+	h.expectEffects("deliver root")
+	h.machine.HandleLegClosed(h.now, 1, errors.New("full"))
+	h.expectEffects("close 1", "open 2 full")
+	h.machine.HandleLegClosed(h.now, 2, errors.New("full"))
+	h.expectEffects("close 2", "abort no slot: full", "send 0 trigger")
 }
