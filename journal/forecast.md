@@ -41,3 +41,6 @@ With lazy sandboxes and other changes, full hosts then used 334 to 373 s. `full_
 - The first version reserved followers on external machines too, where an unused lease costs a VM reset.
 - A database slot is not lazy. Each proxy wastes up to 32 of them for each protocol until it has learned that
   first queries do not escalate, which distorts a short run at a small scale.
+- With every slot taken, an SSH channel's set-up started a speculative open just before its trigger, and the refusal
+  aborted the handoff without an attempt to evict. In `storm-exhausted.yaml`, 42 of 74 triggers outside the bursts
+  reached a full machine. After the fix 75 of 75 did, but the share within 20 ms stayed at 40% or less.
