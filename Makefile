@@ -6,21 +6,21 @@ PREFIX ?= /usr/local
 BIN ?= bin
 DEB ?= $(BIN)
 # Process 1 of each sandbox, which decoysplice embeds.
-GUEST := internal/sandbox/standalone/standalone.bin
+GUEST := internal/decoy/sandbox/standalone/standalone.bin
 
 # Packages that are tested at once, and parallel tests in each. A lab is about 20
 # processes, so the default of one per core overloads any machine.
 TEST_JOBS ?= $(shell expr 2 + $$(nproc) / 16)
 GO_TEST := go test -timeout 40m -p $(TEST_JOBS) -parallel $(TEST_JOBS)
-RACE_PACKAGES := $(patsubst %,./internal/%/...,agent capture/store capture/writer control dataplane hrtimer link pace pool)
+RACE_PACKAGES := $(patsubst %,./internal/%/...,agent base/hrtimer capture/store capture/writer cluster/control dataplane proxy)
 
 .PHONY: guest build install deb demo test test-requirements test-unit test-lab test-race lint fuzz clean
 
 guest:
-	go build -trimpath -tags '' -buildvcs=false -ldflags '-s -w' -o $(GUEST) ./internal/sandbox/standalone
+	go build -trimpath -tags '' -buildvcs=false -ldflags '-s -w' -o $(GUEST) ./internal/decoy/sandbox/standalone
 
 build: guest
-	go build -trimpath -tags embedguest -ldflags '-X decoysplice/internal/release.version=$(VERSION)' -o $(BIN)/ ./cmd/...
+	go build -trimpath -tags embedguest -ldflags '-X decoysplice/internal/base/release.version=$(VERSION)' -o $(BIN)/ ./cmd/...
 
 # Does not rebuild, so that `make && sudo make install` needs no Go for root.
 install:

@@ -12,10 +12,10 @@ import (
 	"sync"
 	"time"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/event"
-	"decoysplice/internal/link"
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 // Options configures an Agent.

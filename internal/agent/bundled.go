@@ -10,11 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/event"
-	"decoysplice/internal/link"
-	"decoysplice/internal/netio"
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 const (
@@ -106,7 +105,7 @@ func (b *bundledBackend) openLeg(held *lease, request link.OpenRequest) (protoco
 	// The end of the lease does not cancel the open. The release could then
 	// arrive before it, and the slot would leak.
 	leg, err := client.Open(context.Background(), request)
-	if held.slot.decoy.Tier == decoy.Full && !request.Returning {
+	if held.slot.decoy.Tier == protocol.Full && !request.Returning {
 		context.AfterFunc(held.slot.ctx, func() { client.Send(link.FrameRelease, request.SlotID) })
 	}
 	if err != nil {

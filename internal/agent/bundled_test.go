@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/decoy"
-	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/testenv"
 )
 
 // hungHost sends heartbeats, but finishes no open until resume is closed.
@@ -43,7 +43,7 @@ func TestOpenOnHungHostTimesOutAndLeaksNoSlot(t *testing.T) {
 	testenv.RequireNoError(t, err)
 	address, hung := listener.Addr().(*net.TCPAddr).AddrPort(), &hungHost{resume: make(chan struct{})}
 	a, err := New(Options{Hosts: []config.DecoyHost{{
-		Address: address.Addr(), Port: address.Port(), Decoys: []config.Decoy{{Name: "decoy", Tier: decoy.Full, SessionLimit: 1}},
+		Address: address.Addr(), Port: address.Port(), Decoys: []config.Decoy{{Name: "decoy", Tier: protocol.Full, SessionLimit: 1}},
 	}}})
 	testenv.RequireNoError(t, err)
 	backend := a.backends[a.ledger.hosts[0]].(*bundledBackend)

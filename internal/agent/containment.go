@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"decoysplice/internal/sleep"
+	"decoysplice/internal/base/sleep"
 )
 
 // confirmInterval is the period of containment checks.

@@ -6,11 +6,11 @@ import (
 	"net"
 	"time"
 
+	"decoysplice/internal/agent/link"
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/event"
-	"decoysplice/internal/link"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 // linuxKeepAlive replaces Go's short intervals, which the attacker would see.

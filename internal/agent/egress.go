@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"net/netip"
 
-	"decoysplice/internal/egress"
-	"decoysplice/internal/event"
+	"decoysplice/internal/agent/egress"
+	"decoysplice/internal/protocol/event"
 )
 
 // Rate limits of one host's events, per second and in a burst. The two origins

@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/link"
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/sleep"
 )
 
 const (

@@ -13,14 +13,13 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/event"
-	"decoysplice/internal/link"
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/protocoltest"
-	"decoysplice/internal/testenv"
 )
 
 func startEchoServer(t *testing.T) netip.AddrPort {
@@ -31,7 +30,7 @@ func startEchoServer(t *testing.T) netip.AddrPort {
 }
 
 // startExternal returns the handler of an agent with one external host.
-func startExternal(t *testing.T, tier decoy.Tier, service config.ExternalService, resetCommand ...string) proxyHandler {
+func startExternal(t *testing.T, tier protocol.Tier, service config.ExternalService, resetCommand ...string) proxyHandler {
 	settings := config.DecoyHost{
 		Address:  netip.MustParseAddr("127.0.0.1"),
 		Decoys:   []config.Decoy{{Name: "decoy", Tier: tier}},
@@ -77,7 +76,7 @@ func TestVirtualMachineIsResetBetweenAttackers(t *testing.T) {
 			t.Fatalf("%d resets (error %v), expected %d", len(content), err, expected)
 		}
 	}
-	handler := startExternal(t, decoy.Full, config.ExternalService{Port: startEchoServer(t).Port()}, "sh", "-c", `echo >>"$0"`, counter)
+	handler := startExternal(t, protocol.Full, config.ExternalService{Port: startEchoServer(t).Port()}, "sh", "-c", `echo >>"$0"`, counter)
 	request := newRequest(1)
 	first := openEcho(t, handler, request)
 	if _, err := handler.Open(t.Context(), newRequest(2)); err == nil {
@@ -98,7 +97,7 @@ func TestVirtualMachineIsResetBetweenAttackers(t *testing.T) {
 
 func TestFailedResetKeepsTheMachineOutOfService(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "repaired")
-	handler := startExternal(t, decoy.Full, config.ExternalService{Port: startEchoServer(t).Port()}, "sh", "-c", `test -e "$0" || ! touch "$0.failed"`, path)
+	handler := startExternal(t, protocol.Full, config.ExternalService{Port: startEchoServer(t).Port()}, "sh", "-c", `test -e "$0" || ! touch "$0.failed"`, path)
 	testenv.WaitUntil(t, "a reset fails", func() bool {
 		_, err := os.Stat(path + ".failed")
 		return err == nil
@@ -111,7 +110,7 @@ func TestFailedResetKeepsTheMachineOutOfService(t *testing.T) {
 }
 
 func TestThirdPartyEmulatorServesManySessionsOnTheContactedPort(t *testing.T) {
-	handler, target := startExternal(t, decoy.Cheap, config.ExternalService{}), startEchoServer(t)
+	handler, target := startExternal(t, protocol.Cheap, config.ExternalService{}), startEchoServer(t)
 	for index := range 3 {
 		request := newRequest(index)
 		request.Binding.Target = netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), target.Port())
@@ -136,7 +135,7 @@ func TestLoginUsesTheAttackersUserNameAndTheOperatorsPassword(t *testing.T) {
 		ssh.DiscardRequests(requests)
 		return transport.Close()
 	}))
-	handler, request := startExternal(t, decoy.Cheap, config.ExternalService{Port: address.Port(), Password: "operator"}), newRequest(1)
+	handler, request := startExternal(t, protocol.Cheap, config.ExternalService{Port: address.Port(), Password: "operator"}), newRequest(1)
 	request.Binding.Protocol, request.Binding.Login.User = "ssh", "admin"
 	defer waitForSession(t, handler, request).Close()
 	if login := <-logins; login != "admin:operator" {
@@ -149,8 +148,8 @@ func TestEgressEventsAreAttributed(t *testing.T) {
 	external := &config.External{Services: map[string]config.ExternalService{"raw": {}}}
 	a, err := New(Options{
 		Hosts: []config.DecoyHost{
-			{Name: "vm", Interface: "decoy0", Decoys: []config.Decoy{{Name: "decoy", Tier: decoy.Full}}, External: external},
-			{Name: "shared", Interface: "decoy1", Decoys: []config.Decoy{{Name: "sandbox", Tier: decoy.Full}}},
+			{Name: "vm", Interface: "decoy0", Decoys: []config.Decoy{{Name: "decoy", Tier: protocol.Full}}, External: external},
+			{Name: "shared", Interface: "decoy1", Decoys: []config.Decoy{{Name: "sandbox", Tier: protocol.Full}}},
 		},
 		Adapters:     adapters.New(nil),
 		RecordEgress: func(attempt event.Egress) { events = append(events, attempt) },

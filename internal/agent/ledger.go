@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/link"
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/protocol"
 )
 
 // Causes of the end of a lease.
@@ -184,7 +184,7 @@ func (l *ledger) retainSlot(held *lease) {
 	defer l.mutex.Unlock()
 	target := held.slot
 	previous := l.retained[target.key]
-	if l.returnTTL <= 0 || target.decoy.Tier != decoy.Full || held.ctx.Err() != nil || previous == target {
+	if l.returnTTL <= 0 || target.decoy.Tier != protocol.Full || held.ctx.Err() != nil || previous == target {
 		return
 	}
 	if previous != nil {

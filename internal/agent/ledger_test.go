@@ -8,17 +8,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/link"
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/testenv"
 )
 
 const returnTTL = 10 * time.Minute
 
 func newReadyLedger(sessionLimit int, external *config.External) *ledger {
-	decoys := []config.Decoy{{Name: "decoy", Tier: decoy.Full, SessionLimit: sessionLimit}}
+	decoys := []config.Decoy{{Name: "decoy", Tier: protocol.Full, SessionLimit: sessionLimit}}
 	l := newLedger([]config.DecoyHost{{Decoys: decoys, External: external}}, returnTTL)
 	l.setContained(l.hosts[0], true)
 	l.setReady(l.hosts[0], true)

@@ -3,7 +3,7 @@ package agent
 import (
 	"fmt"
 
-	"decoysplice/internal/monitor"
+	"decoysplice/internal/cluster/monitor"
 )
 
 // RegisterMetrics adds the agent's metrics and readiness check to m. They also

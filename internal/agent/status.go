@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"decoysplice/internal/link"
+	"decoysplice/internal/agent/link"
 )
 
 // sendStatus reports loads to one proxy periodically, and availability and

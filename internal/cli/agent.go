@@ -10,14 +10,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/agent"
-	"decoysplice/internal/config"
-	"decoysplice/internal/control"
-	"decoysplice/internal/dataplane/contain"
-	"decoysplice/internal/netio"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/processors"
+	"decoysplice/internal/agent/contain"
+	"decoysplice/internal/agent/sinkhole"
+	"decoysplice/internal/base/netio"
+	"decoysplice/internal/cli/processors"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/protocol/adapters"
-	"decoysplice/internal/sinkhole"
 )
 
 // sinkholeConnectionLimit is shared by all decoy hosts of an agent.

@@ -3,9 +3,9 @@ package cli
 import (
 	"testing"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol/generic"
-	"decoysplice/internal/testenv"
 )
 
 func TestAgentRejectsSettingsThatNeedRestart(t *testing.T) {

@@ -10,16 +10,16 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"decoysplice/internal/base/netio"
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/node"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/replica"
 	"decoysplice/internal/capture/store"
 	"decoysplice/internal/capture/transport"
-	"decoysplice/internal/config"
-	"decoysplice/internal/control"
-	"decoysplice/internal/netio"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/sleep"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/pki"
 )
 
 func newCaptureCommand() *cobra.Command {

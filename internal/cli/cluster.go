@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/control"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/dataplane/steer"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/rpc"
 )
 
 const (

@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/control"
+	"decoysplice/internal/base/yamlfile"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/persona"
-	"decoysplice/internal/verify"
-	"decoysplice/internal/yamlfile"
+	"decoysplice/internal/protocol/verify"
 )
 
 func newConfigCommand() *cobra.Command {

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/console"
+	"decoysplice/internal/analysis/console"
 )
 
 // listenerVariable passes the console's socket to the process that replaces

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
 )
 
 // Close cannot interrupt Accept on a blocking socket, so the console would ignore SIGTERM.

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"decoysplice/internal/console"
-	"decoysplice/internal/pki"
+	"decoysplice/internal/analysis/console"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/proxy"
-	"decoysplice/internal/rpc"
 )
 
 const sessionCountTimeout = 1500 * time.Millisecond

@@ -3,9 +3,9 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/control/controller"
-	"decoysplice/internal/pki"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control/controller"
+	"decoysplice/internal/cluster/pki"
 )
 
 func newControllerCommand() *cobra.Command {

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/decoy"
+	"decoysplice/internal/base/netio"
+	"decoysplice/internal/cli/processors"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/decoy/host"
-	"decoysplice/internal/netio"
-	"decoysplice/internal/processors"
+	"decoysplice/internal/protocol"
 )
 
 func newDecoyCommand() *cobra.Command {
@@ -50,7 +50,7 @@ func runDecoyHost(command *cobra.Command, configPath, name string) error {
 	defer reserveHeapHeadroom()()
 	relaxTimers()
 	// A full machine blocks in many system calls, each of which keeps a processor.
-	if !slices.ContainsFunc(settings.Decoys, func(hosted config.Decoy) bool { return hosted.Tier == decoy.Full }) {
+	if !slices.ContainsFunc(settings.Decoys, func(hosted config.Decoy) bool { return hosted.Tier == protocol.Full }) {
 		go processors.AdaptCount(command.Context())
 	}
 	server, err := host.New(deployment, settings)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/doctor"
+	"decoysplice/internal/cli/doctor"
 )
 
 func newDoctorCommand() *cobra.Command {

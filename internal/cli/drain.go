@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/control"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/dataplane/steer"
-	"decoysplice/internal/monitor"
-	"decoysplice/internal/pki"
 )
 
 func newDrainCommand() *cobra.Command {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/event"
-	"decoysplice/internal/inert"
+	"decoysplice/internal/protocol/event"
 )
 
 // egressLine is one line of the output of "decoysplice egress".
@@ -32,7 +32,7 @@ func newEgressCommand() *cobra.Command {
 			// An event that cannot be decoded is of another, newer type.
 			details, _ := entry.DecodeEvent()
 			if attempt, ok := details.(event.Egress); ok {
-				return inert.WriteJSON(output, egressLine{Time: entry.Time, Egress: attempt})
+				return sanitize.WriteJSON(output, egressLine{Time: entry.Time, Egress: attempt})
 			}
 			return nil
 		})

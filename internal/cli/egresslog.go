@@ -6,13 +6,13 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"decoysplice/internal/agent/egress"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/writer"
-	"decoysplice/internal/control"
-	"decoysplice/internal/egress"
-	"decoysplice/internal/event"
-	"decoysplice/internal/monitor"
-	"decoysplice/internal/pki"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/protocol/event"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/export"
-	"decoysplice/internal/index"
-	"decoysplice/internal/inert"
+	"decoysplice/internal/analysis/export"
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/analysis/sanitize"
 )
 
 func newExportCommand() *cobra.Command {
@@ -141,7 +141,7 @@ func newExportFilesCommand() *cobra.Command {
 			files, err := export.SaveFiles(ctx, *outputDirectory, log.openSession(summary), strings.ToLower(filters.getFileHash()))
 			for _, file := range files {
 				log.progress.clearLine()
-				err = cmp.Or(inert.WriteJSON(command.OutOrStdout(), file), err)
+				err = cmp.Or(sanitize.WriteJSON(command.OutOrStdout(), file), err)
 			}
 			return err
 		})

@@ -7,9 +7,9 @@ import (
 	"io"
 	"log/slog"
 
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/reader"
-	"decoysplice/internal/index"
-	"decoysplice/internal/sleep"
 )
 
 // readFeed passes the pages after position to visit, up to the end of the log.

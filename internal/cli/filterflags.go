@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"decoysplice/internal/index"
+	"decoysplice/internal/analysis/index"
 )
 
 // filterFlags selects sessions, with one flag for each of index.Criteria.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/pki"
 )
 
 // deploymentFlags selects the deployment on which a person's command acts.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/dataplane/steer"
-	"decoysplice/internal/flowtable"
 )
 
 func newFlowsCommand() *cobra.Command {

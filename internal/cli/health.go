@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"decoysplice/internal/sleep"
+	"decoysplice/internal/base/sleep"
 )
 
 const maxConcurrentHealthChecks = 64

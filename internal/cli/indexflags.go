@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/analysis/view"
 	"decoysplice/internal/capture/reader"
-	"decoysplice/internal/capture/view"
-	"decoysplice/internal/config"
-	"decoysplice/internal/index"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/persona"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/rules"
 )
 
 func newInitCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 func TestInitComputesHostKeysOnRequest(t *testing.T) {

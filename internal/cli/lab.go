@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/rules"
 )
 
 // labFlags holds the flags that describe a lab.

@@ -6,9 +6,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/capture/reader"
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/pki"
 )
 
 // logFlags selects the capture log that a command reads.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/monitor"
-	"decoysplice/internal/pki"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/cluster/pki"
 )
 
 const monitorCallTimeout = 10 * time.Second

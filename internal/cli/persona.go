@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/decoy/emulators"
+	"decoysplice/internal/decoy/emulator/emulators"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/persona/learn"
 )

@@ -4,8 +4,8 @@ import (
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v4"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/pki"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 )
 
 type scrapeJob struct {

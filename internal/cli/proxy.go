@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/pki"
-	"decoysplice/internal/processors"
+	"decoysplice/internal/cli/processors"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/proxy"
 )
 

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/control"
-	"decoysplice/internal/monitor"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/release"
+	"decoysplice/internal/base/release"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/cluster/pki"
 )
 
 // roleProcess is what the process of every role starts from.

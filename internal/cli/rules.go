@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/protocol/adapters"
-	"decoysplice/internal/verify"
+	"decoysplice/internal/protocol/verify"
 )
 
 func newRulesCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/control"
+	"decoysplice/internal/cluster/control"
 )
 
 func newRulesApplyCommand() *cobra.Command {

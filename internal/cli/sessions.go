@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/capture/view"
-	"decoysplice/internal/inert"
+	"decoysplice/internal/analysis/sanitize"
+	"decoysplice/internal/analysis/view"
 )
 
 func newSessionsCommand() *cobra.Command {
@@ -26,7 +26,7 @@ func newSessionsShowCommand() *cobra.Command {
 		}
 		session, output := log.openSession(summary), command.OutOrStdout()
 		if *asJSON {
-			return session.ReadTimeline(ctx, func(item view.Item) error { return inert.WriteJSON(output, item) })
+			return session.ReadTimeline(ctx, func(item view.Item) error { return sanitize.WriteJSON(output, item) })
 		}
 		return session.WriteTranscript(ctx, output)
 	})

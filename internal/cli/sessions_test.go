@@ -10,9 +10,9 @@ import (
 
 	"decoysplice/internal/capture/capturetest"
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/config"
-	"decoysplice/internal/event"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/index"
+	"decoysplice/internal/analysis/index"
 )
 
 func newSessionsAbortsCommand() *cobra.Command {

@@ -7,12 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/index"
-	"decoysplice/internal/pki"
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/proxy"
-	"decoysplice/internal/rpc"
-	"decoysplice/internal/sleep"
 )
 
 // escalationTimeout bounds the wait for the commit of a manual handoff, which
@@ -39,7 +39,7 @@ func (l *indexedLog) escalateSession(ctx context.Context, summary index.Summary)
 	if err := l.flags.requestEscalation(ctx, summary); err != nil {
 		return summary, err
 	}
-	for deadline := time.Now().Add(escalationTimeout); summary.Tier != string(decoy.Full); {
+	for deadline := time.Now().Add(escalationTimeout); summary.Tier != string(protocol.Full); {
 		if time.Now().After(deadline) || !summary.EndTime.IsZero() {
 			return summary, fmt.Errorf("session %s stays on %s; its transcript has the cause", summary.ID, summary.Decoy)
 		}

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/index"
-	"decoysplice/internal/inert"
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/analysis/sanitize"
 )
 
 const (
@@ -41,7 +41,7 @@ func newSessionsListCommand() *cobra.Command {
 		}
 		if *asJSON {
 			output := bufio.NewWriter(command.OutOrStdout())
-			_, err := log.listNewest(ctx, filter, int(*limit), func(summary index.Summary) error { return inert.WriteJSON(output, summary) })
+			_, err := log.listNewest(ctx, filter, int(*limit), func(summary index.Summary) error { return sanitize.WriteJSON(output, summary) })
 			return errors.Join(err, output.Flush())
 		}
 		if !command.Flags().Changed("limit") {

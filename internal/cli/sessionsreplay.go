@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/capture/view"
-	"decoysplice/internal/inert"
-	"decoysplice/internal/sleep"
+	"decoysplice/internal/analysis/sanitize"
+	"decoysplice/internal/analysis/view"
+	"decoysplice/internal/base/sleep"
 )
 
 func newSessionsReplayCommand() *cobra.Command {
@@ -27,7 +27,7 @@ func newSessionsReplayCommand() *cobra.Command {
 		}
 		output := command.OutOrStdout()
 		if isTerminal(output) {
-			defer fmt.Fprintln(output, inert.TerminalReset)
+			defer fmt.Fprintln(output, sanitize.TerminalReset)
 		}
 		previousTime := summary.StartTime
 		return log.openSession(summary).ReadFrames(ctx, func(frame view.Frame) error {

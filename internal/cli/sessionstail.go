@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/capture/view"
-	"decoysplice/internal/export"
-	"decoysplice/internal/index"
-	"decoysplice/internal/inert"
+	"decoysplice/internal/analysis/export"
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/analysis/sanitize"
+	"decoysplice/internal/analysis/view"
 )
 
 func newSessionsTailCommand() *cobra.Command {
@@ -54,6 +54,6 @@ func writeTailLine(output io.Writer, item index.FeedItem) error {
 	if item.Session.Source.IsValid() {
 		source = item.Session.Source.Addr().String()
 	}
-	_, err := fmt.Fprintf(output, "%s %.18s %-15s %s %.1000s\n", item.Time.Format("15:04:05.000"), item.SessionID, source, mark, inert.Escape(text))
+	_, err := fmt.Fprintf(output, "%s %.18s %-15s %s %.1000s\n", item.Time.Format("15:04:05.000"), item.SessionID, source, mark, sanitize.Escape(text))
 	return err
 }

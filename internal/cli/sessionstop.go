@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/index"
-	"decoysplice/internal/inert"
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/analysis/sanitize"
 )
 
 func newSessionsTopCommand() *cobra.Command {
@@ -39,7 +39,7 @@ func newSessionsTopCommand() *cobra.Command {
 		}
 		rows := [][]any{{"SESSIONS", "SHARE", strings.ToUpper(field)}}
 		for _, value := range ranking.Values {
-			rows = append(rows, []any{value.SessionCount, fmt.Sprintf("%.1f%%", 100*float64(value.SessionCount)/float64(ranking.SessionCount)), inert.Escape(value.Value)})
+			rows = append(rows, []any{value.SessionCount, fmt.Sprintf("%.1f%%", 100*float64(value.SessionCount)/float64(ranking.SessionCount)), sanitize.Escape(value.Value)})
 		}
 		return printTables(command.OutOrStdout(), rows, [][]any{{"Matching sessions:", ranking.SessionCount}})
 	})

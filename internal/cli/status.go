@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/control"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/yamlfile"
+	"decoysplice/internal/base/yamlfile"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/pki"
 )
 
 // clusterStatus is the output of `decoysplice status`.

@@ -3,9 +3,9 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/dataplane/steer"
-	"decoysplice/internal/pki"
 )
 
 func newSwitchCommand() *cobra.Command {

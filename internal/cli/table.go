@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/inert"
+	"decoysplice/internal/analysis/sanitize"
 )
 
 // printTables prints rows in aligned columns, with an empty line between tables.
@@ -28,7 +28,7 @@ func printTables(output io.Writer, tables ...[][]any) error {
 
 // formatCell escapes an attacker's text, and truncates it to width characters.
 func formatCell(text string, width int) string {
-	characters := []rune(cmp.Or(inert.Escape(text), "-"))
+	characters := []rune(cmp.Or(sanitize.Escape(text), "-"))
 	if len(characters) > width {
 		characters = append(characters[:width-1], '…')
 	}
@@ -41,7 +41,7 @@ func addJSONLinesFlag(command *cobra.Command) *bool {
 
 func printJSONLines[Row any](output io.Writer, rows []Row) error {
 	for _, row := range rows {
-		if err := inert.WriteJSON(output, row); err != nil {
+		if err := sanitize.WriteJSON(output, row); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/release"
+	"decoysplice/internal/base/release"
 )
 
 func formatVersion() string {

@@ -8,15 +8,6 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// Tier distinguishes emulators from full machines.
-type Tier string
-
-// The tiers.
-const (
-	Cheap Tier = "cheap"
-	Full  Tier = "full"
-)
-
 // Emulator is a cheap decoy of one protocol. It is safe for concurrent use.
 type Emulator interface {
 	// Open starts a session with private state, which ends when the result is

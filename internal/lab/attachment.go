@@ -7,10 +7,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/decoy"
+	"decoysplice/internal/base/yamlfile"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/generic"
-	"decoysplice/internal/yamlfile"
 )
 
 const attachmentVersion = 1
@@ -27,8 +27,8 @@ type Attachment struct {
 
 // AttachedHost is an external decoy host whose process the lab supervises.
 type AttachedHost struct {
-	Name string     `yaml:"name"`
-	Tier decoy.Tier `yaml:"tier"`
+	Name string        `yaml:"name"`
+	Tier protocol.Tier `yaml:"tier"`
 	// Command runs in the host's network namespace, and must not daemonize.
 	Command []string `yaml:"command"`
 	// The default ResetCommand of a full host restarts Command.
@@ -66,7 +66,7 @@ func (a Attachment) validate(root yamlfile.Position) error {
 	for index, host := range a.Hosts {
 		position := root.At("hosts", index)
 		require(!slices.Contains(reservedNames, host.Name), position.At("name"), "name %q is that of a namespace of the lab", host.Name)
-		require(host.Tier == decoy.Cheap || host.Tier == decoy.Full, position.At("tier"), "tier is %q, expected %q or %q", host.Tier, decoy.Cheap, decoy.Full)
+		require(host.Tier == protocol.Cheap || host.Tier == protocol.Full, position.At("tier"), "tier is %q, expected %q or %q", host.Tier, protocol.Cheap, protocol.Full)
 		require(len(host.Command) > 0, position.At("command"), "host %q has no command", host.Name)
 		require(len(host.Services) > 0, position.At("services"), "host %q has no services", host.Name)
 		for _, name := range slices.Sorted(maps.Keys(host.Services)) {
@@ -77,8 +77,8 @@ func (a Attachment) validate(root yamlfile.Position) error {
 	return errors.Join(mistakes...)
 }
 
-func (a Attachment) replacesDecoys(tier decoy.Tier, protocol string) bool {
-	return slices.ContainsFunc(a.Hosts, func(host AttachedHost) bool { return host.Tier == tier && host.Services[protocol].Port != 0 })
+func (a Attachment) replacesDecoys(tier protocol.Tier, protocolName string) bool {
+	return slices.ContainsFunc(a.Hosts, func(host AttachedHost) bool { return host.Tier == tier && host.Services[protocolName].Port != 0 })
 }
 
 // findService returns the public port and the account of protocol. One that is
@@ -104,7 +104,7 @@ func (a Attachment) buildExternal(host AttachedHost, labDirectory string) *confi
 			external.Services[name] = service
 		}
 	}
-	if host.Tier == decoy.Full && len(external.ResetCommand) == 0 {
+	if host.Tier == protocol.Full && len(external.ResetCommand) == 0 {
 		external.ResetCommand = []string{"/proc/self/exe", "lab", "fault", string(actionRestart), host.Name, "--dir", labDirectory}
 	}
 	return &external

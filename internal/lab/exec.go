@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/rpc"
+	"decoysplice/internal/cluster/rpc"
 )
 
 var findNamespace = rpc.Method[string, namespaceReference]{Path: "/v1/namespace"}

@@ -9,10 +9,10 @@ import (
 	"github.com/google/nftables"
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/dataplane/nftrule"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/rpc"
 )
 
 // Action is a fault, or the end of one.

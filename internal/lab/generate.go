@@ -12,12 +12,12 @@ import (
 	"go.yaml.in/yaml/v4"
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/control"
-	"decoysplice/internal/filelock"
+	"decoysplice/internal/base/filelock"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/persona"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/rules"
 )
 
 // The lab's own entries in its directory.

@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/rpc"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/rpc"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/dataplane/namespace"
-	"decoysplice/internal/pki"
 )
 
 // The namespaces that belong to no node. A host has an attacker and an internet

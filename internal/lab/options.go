@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/pki"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/protocol"
 )
 
 // Limits that follow from the lab's address plan.
@@ -74,7 +74,7 @@ type Host struct {
 	// Roles limits the nodes that it runs. Decoys run where their agent does.
 	Roles []pki.Role `json:"roles,omitempty"`
 	// Tiers limits the decoys that it runs.
-	Tiers []decoy.Tier `json:"tiers,omitempty"`
+	Tiers []protocol.Tier `json:"tiers,omitempty"`
 }
 
 // ParseHost parses ADDRESS or ADDRESS=ROLE,... The name of a tier stands for an
@@ -84,7 +84,7 @@ func ParseHost(text string) Host {
 	host := Host{Address: address}
 	if hasRoles {
 		for role := range strings.SplitSeq(roles, ",") {
-			if tier := decoy.Tier(role); tier == decoy.Cheap || tier == decoy.Full {
+			if tier := protocol.Tier(role); tier == protocol.Cheap || tier == protocol.Full {
 				host.Tiers, role = append(host.Tiers, tier), string(pki.RoleAgent)
 			}
 			host.Roles = append(host.Roles, pki.Role(role))
@@ -99,7 +99,7 @@ func (h Host) allowsRole(role pki.Role) bool {
 	return len(h.Roles) == 0 || slices.Contains(h.Roles, role)
 }
 
-func (h Host) allowsTier(tier decoy.Tier) bool {
+func (h Host) allowsTier(tier protocol.Tier) bool {
 	return h.allowsRole(pki.RoleAgent) && (len(h.Tiers) == 0 || slices.Contains(h.Tiers, tier))
 }
 
@@ -189,7 +189,7 @@ func (o Options) validateHosts() error {
 }
 
 func (o Options) validateTiers() error {
-	for _, tier := range []decoy.Tier{decoy.Cheap, decoy.Full} {
+	for _, tier := range []protocol.Tier{protocol.Cheap, protocol.Full} {
 		if !slices.ContainsFunc(o.Hosts, func(host Host) bool { return host.allowsTier(tier) }) {
 			return fmt.Errorf("no host has the role %q or %q", tier, pki.RoleAgent)
 		}

@@ -11,16 +11,16 @@ import (
 	"path/filepath"
 	"slices"
 
-	"decoysplice/internal/atomicfile"
-	"decoysplice/internal/config"
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/machine"
+	"decoysplice/internal/base/atomicfile"
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/persona/learn"
-	"decoysplice/internal/pki"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
-	"decoysplice/internal/rpc"
-	"decoysplice/internal/sleep"
 )
 
 const (
@@ -48,7 +48,7 @@ var personaOverrides = map[string]map[string]string{
 
 // ListAvailableProtocols returns the protocols that a lab on this machine can serve.
 func ListAvailableProtocols() []string {
-	return machine.ListAvailableProtocols(adapters.New(nil))
+	return full.ListAvailableProtocols(adapters.New(nil))
 }
 
 // LearnPersona adds the protocols of the full host hostName to the persona of the
@@ -160,7 +160,7 @@ func (s *supervisor) listPersonaSources() []Node {
 	remaining := slices.Collect(maps.Keys(serviceTemplates))
 	for _, node := range s.plan.Nodes {
 		host, err := s.deployment.FindDecoyHost(node.Name)
-		if err != nil || node.Tier != decoy.Full {
+		if err != nil || node.Tier != protocol.Full {
 			continue
 		}
 		isServed := func(protocol string) bool { return host.ServesProtocol(host.Decoys[0], protocol) }

@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"decoysplice/internal/control"
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/dataplane/steer"
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/flowtable"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/rpc"
-	"decoysplice/internal/sleep"
+	"decoysplice/internal/protocol"
 )
 
 const (
@@ -28,7 +28,7 @@ func (s *supervisor) startNodes(ctx context.Context, rejoin bool) error {
 	needsPersona := func(node Node) bool {
 		// An agent resets its attached hosts at once, which would interrupt the learner.
 		resetsHost := slices.ContainsFunc(s.plan.Nodes, func(host Node) bool { return host.Program != nil && host.Agent == node.Name })
-		return node.Role == string(pki.RoleProxy) || node.Tier == decoy.Cheap && node.Program == nil || resetsHost
+		return node.Role == string(pki.RoleProxy) || node.Tier == protocol.Cheap && node.Program == nil || resetsHost
 	}
 	if err := s.startLocalNodes(func(node Node) bool { return !needsPersona(node) }); err != nil {
 		return err

@@ -20,9 +20,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/rpc"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
 )
 
 // The descriptors that a supervisor inherits, besides its standard input. That

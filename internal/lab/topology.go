@@ -6,9 +6,9 @@ import (
 	"net/netip"
 	"slices"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/pki"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/protocol"
 )
 
 const (
@@ -34,9 +34,9 @@ type Node struct {
 	Address   netip.Addr `json:"address"`
 
 	// The remaining fields describe a decoy host.
-	Tier   decoy.Tier `json:"tier,omitempty"`
-	Decoys []string   `json:"decoys,omitempty"`
-	Agent  string     `json:"agent,omitempty"`
+	Tier   protocol.Tier `json:"tier,omitempty"`
+	Decoys []string      `json:"decoys,omitempty"`
+	Agent  string        `json:"agent,omitempty"`
 	// Interface is the agent's end of the link.
 	Interface string `json:"interface,omitempty"`
 	// Program is what an attached host runs instead of the subcommand Role.
@@ -95,7 +95,7 @@ func planLab(options Options) (topology, config.Deployment) {
 		options: options,
 		topology: topology{
 			Version: topologyVersion, Real: options.Real,
-			Protocols: slices.DeleteFunc(options.listProtocols(), func(name string) bool { return options.Attachment.replacesDecoys(decoy.Full, name) }),
+			Protocols: slices.DeleteFunc(options.listProtocols(), func(name string) bool { return options.Attachment.replacesDecoys(protocol.Full, name) }),
 			Hosts:     options.Hosts, HostTunnelPort: options.HostTunnelPort, HostTunnelVNI: 1 + rand.IntN(1<<24-1),
 		},
 		deployment: config.Deployment{
@@ -104,8 +104,8 @@ func planLab(options Options) (topology, config.Deployment) {
 		},
 	}
 	p.addTrustedNodes()
-	p.addDecoyHosts(decoy.Cheap, p.addCheapDecoys(), minCheapHostCount)
-	p.addDecoyHosts(decoy.Full, p.listFullMachines(), minFullHostCount)
+	p.addDecoyHosts(protocol.Cheap, p.addCheapDecoys(), minCheapHostCount)
+	p.addDecoyHosts(protocol.Full, p.listFullMachines(), minFullHostCount)
 	p.addAttachedHosts()
 	return p.topology, p.deployment
 }
@@ -153,12 +153,12 @@ func (p *planner) placeNode(role pki.Role, index int) config.Node {
 // addCheapDecoys gives each cheap decoy one public address of each family.
 func (p *planner) addCheapDecoys() []config.Decoy {
 	var decoys []config.Decoy
-	for _, protocol := range p.options.listProtocols() {
-		count, firstOffset := p.options.CheapCounts[protocol], len(p.topology.Services)+1
-		service, _ := p.options.Attachment.findService(protocol)
+	for _, protocolName := range p.options.listProtocols() {
+		count, firstOffset := p.options.CheapCounts[protocolName], len(p.topology.Services)+1
+		service, _ := p.options.Attachment.findService(protocolName)
 		for index := range count {
-			if !p.options.Attachment.replacesDecoys(decoy.Cheap, protocol) {
-				decoys = append(decoys, config.Decoy{Name: formatName(protocol, index), Tier: decoy.Cheap, Persona: personaName, Protocols: []string{protocol}})
+			if !p.options.Attachment.replacesDecoys(protocol.Cheap, protocolName) {
+				decoys = append(decoys, config.Decoy{Name: formatName(protocolName, index), Tier: protocol.Cheap, Persona: personaName, Protocols: []string{protocolName}})
 			}
 			service.Address = offsetAddress(publicPrefix.Addr(), firstOffset+index)
 			service.Address6 = offsetAddress(publicPrefix6.Addr(), firstOffset+index)
@@ -168,7 +168,7 @@ func (p *planner) addCheapDecoys() []config.Decoy {
 			p.deployment.Services = append(p.deployment.Services, config.Service{
 				Addresses: config.AddressRange{First: offsetAddress(prefix.Addr(), firstOffset), Last: offsetAddress(prefix.Addr(), len(p.topology.Services))},
 				Persona:   personaName,
-				Ports:     map[uint16]string{service.Port: protocol},
+				Ports:     map[uint16]string{service.Port: protocolName},
 			})
 		}
 	}
@@ -182,7 +182,7 @@ func (p *planner) listFullMachines() []config.Decoy {
 	var machines []config.Decoy
 	for index := range p.options.FullCount {
 		machines = append(machines, config.Decoy{
-			Name: formatName("full", index), Tier: decoy.Full, Persona: personaName,
+			Name: formatName("full", index), Tier: protocol.Full, Persona: personaName,
 			Protocols: p.topology.Protocols, SessionLimit: p.options.FullSessionLimit,
 		})
 	}
@@ -190,11 +190,11 @@ func (p *planner) listFullMachines() []config.Decoy {
 }
 
 // addDecoyHosts spreads the decoys of one tier over hosts.
-func (p *planner) addDecoyHosts(tier decoy.Tier, decoys []config.Decoy, minHostCount int) {
+func (p *planner) addDecoyHosts(tier protocol.Tier, decoys []config.Decoy, minHostCount int) {
 	hostCount := min(len(decoys), max(minHostCount, len(p.listAgentIndexes(tier))))
 	for index := range hostCount {
 		host := config.DecoyHost{
-			Name: formatName(string(tier)+"-host", index), Port: decoyPort, Real: p.options.Real && tier == decoy.Full,
+			Name: formatName(string(tier)+"-host", index), Port: decoyPort, Real: p.options.Real && tier == protocol.Full,
 			InjectFile: p.options.StandIn.InjectFile, JournalDirectory: p.options.StandIn.JournalDirectory,
 		}
 		for decoyIndex := index; decoyIndex < len(decoys); decoyIndex += hostCount {
@@ -215,7 +215,7 @@ func (p *planner) addAttachedHosts() {
 }
 
 // listAgentIndexes returns the agents whose hosts run decoys of tier.
-func (p *planner) listAgentIndexes(tier decoy.Tier) (indexes []int) {
+func (p *planner) listAgentIndexes(tier protocol.Tier) (indexes []int) {
 	for index, agent := range p.agents {
 		if p.options.Hosts[agent.HostIndex].allowsTier(tier) {
 			indexes = append(indexes, index)

@@ -6,8 +6,8 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"decoysplice/internal/atomicfile"
-	"decoysplice/internal/yamlfile"
+	"decoysplice/internal/base/atomicfile"
+	"decoysplice/internal/base/yamlfile"
 )
 
 // Version is the version of the persona file format.

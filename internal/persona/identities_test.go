@@ -14,7 +14,7 @@ import (
 	"sync"
 	"testing"
 
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
 )
 
 var testAddress = netip.MustParseAddr("203.0.113.9")

@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"decoysplice/internal/atomicfile"
+	"decoysplice/internal/base/atomicfile"
 )
 
 // SecretFileName names the file in an identity directory that must be equal on

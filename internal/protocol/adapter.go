@@ -6,8 +6,8 @@ import (
 	"net/netip"
 	"time"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol/event"
 )
 
 // Conn is a message connection. On the attacker's side Read returns input and

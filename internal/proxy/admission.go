@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"sync"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 // admission counts live connections, in total and by source.

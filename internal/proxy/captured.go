@@ -9,9 +9,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/dataplane/gate"
-	"decoysplice/internal/netio"
 )
 
 // capturedConn is the attacker's socket under the output commit rule: nothing

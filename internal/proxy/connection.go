@@ -13,9 +13,9 @@ import (
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/dataplane/rawtcp"
-	"decoysplice/internal/event"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 // refusalTimeout bounds the conversation with a connection that is past a limit.

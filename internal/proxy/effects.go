@@ -4,17 +4,16 @@ import (
 	"context"
 	"time"
 
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/event"
-	"decoysplice/internal/pool"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/session"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/proxy/pool"
+	"decoysplice/internal/proxy/session"
 )
 
 // effects implements session.Effects. The relay's mutex is held in every call.
 type effects relay
 
-func (e *effects) OpenLeg(id session.LegID, tier decoy.Tier, speculative bool, exclude []string) {
+func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool, exclude []string) {
 	binding := e.binding
 	binding.Leg = int(id)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -24,8 +23,8 @@ func (e *effects) OpenLeg(id session.LegID, tier decoy.Tier, speculative bool, e
 		Tier:        tier,
 		Binding:     binding,
 		Speculative: speculative,
-		Returning:   id == 0 && tier == decoy.Full,
-		Detachable:  tier == decoy.Full && e.server.splicer != nil && isResumable,
+		Returning:   id == 0 && tier == protocol.Full,
+		Detachable:  tier == protocol.Full && e.server.splicer != nil && isResumable,
 		Exclude:     exclude,
 	})
 }

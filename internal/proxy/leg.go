@@ -6,11 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/link"
-	"decoysplice/internal/pool"
+	"decoysplice/internal/agent/link"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/session"
+	"decoysplice/internal/proxy/pool"
+	"decoysplice/internal/proxy/session"
 )
 
 // outputBatchLimit bounds the outputs that one step of the machine takes.
@@ -34,7 +33,7 @@ type leg struct {
 // openLeg opens l and starts to read from it.
 func (r *relay) openLeg(ctx context.Context, l *leg, request pool.Request) {
 	defer r.recoverPanic()
-	if request.Tier == decoy.Full {
+	if request.Tier == protocol.Full {
 		request.HandleSuspicion = func() {
 			defer r.recoverPanic()
 			r.step(func(time.Duration) {})
@@ -42,7 +41,7 @@ func (r *relay) openLeg(ctx context.Context, l *leg, request pool.Request) {
 	}
 	startTime := time.Now()
 	lease, err := r.server.decoys.Open(ctx, request)
-	if err == nil && request.Tier == decoy.Cheap {
+	if err == nil && request.Tier == protocol.Cheap {
 		r.server.congestion.observeOpen(time.Since(startTime))
 	}
 	switch {

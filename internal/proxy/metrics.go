@@ -7,8 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"decoysplice/internal/event"
-	"decoysplice/internal/monitor"
+	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/protocol/event"
 )
 
 // metrics counts the events of all sessions of a proxy.

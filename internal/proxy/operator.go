@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/rpc"
-	"decoysplice/internal/rules"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/cluster/rules"
 )
 
 // The calls that a proxy serves to people.

@@ -4,11 +4,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"decoysplice/internal/forecast"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/rules"
-	"decoysplice/internal/session"
-	"decoysplice/internal/verify"
+	"decoysplice/internal/protocol/verify"
+	"decoysplice/internal/proxy/forecast"
+	"decoysplice/internal/proxy/session"
 )
 
 // policy implements session.Policy with the rules that are current at each call.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"decoysplice/internal/sleep"
+	"decoysplice/internal/base/sleep"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/base/hrtimer"
 	"decoysplice/internal/dataplane/gate"
-	"decoysplice/internal/hrtimer"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/session"
-	"decoysplice/internal/transcript"
+	"decoysplice/internal/proxy/session"
+	"decoysplice/internal/proxy/transcript"
 )
 
 const (

@@ -11,19 +11,19 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/hrtimer"
 	"decoysplice/internal/capture/writer"
-	"decoysplice/internal/config"
-	"decoysplice/internal/control"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/dataplane/splice"
 	"decoysplice/internal/dataplane/steer"
-	"decoysplice/internal/hrtimer"
-	"decoysplice/internal/monitor"
 	"decoysplice/internal/persona"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/pool"
-	"decoysplice/internal/privilege"
+	"decoysplice/internal/proxy/pool"
+	"decoysplice/internal/proxy/privilege"
 )
 
 // Run runs the proxy node until ctx ends.

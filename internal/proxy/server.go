@@ -9,16 +9,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"decoysplice/internal/base/hrtimer"
+	"decoysplice/internal/base/netio"
+	"decoysplice/internal/base/workers"
 	"decoysplice/internal/capture/writer"
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/dataplane/splice"
-	"decoysplice/internal/forecast"
-	"decoysplice/internal/hrtimer"
-	"decoysplice/internal/netio"
 	"decoysplice/internal/persona"
-	"decoysplice/internal/pool"
-	"decoysplice/internal/workers"
+	"decoysplice/internal/proxy/forecast"
+	"decoysplice/internal/proxy/pool"
 )
 
 // server holds what the sessions of one proxy incarnation share.

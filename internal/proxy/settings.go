@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/control"
-	"decoysplice/internal/pace"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
-	"decoysplice/internal/rules"
-	"decoysplice/internal/verify"
+	"decoysplice/internal/protocol/verify"
+	"decoysplice/internal/proxy/pace"
 )
 
 // settings is one immutable version of the cluster's configuration. A session

@@ -8,14 +8,14 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/agent/link"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/dataplane/splice"
-	"decoysplice/internal/event"
-	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/smtp"
-	"decoysplice/internal/verify"
+	"decoysplice/internal/protocol/verify"
 )
 
 // The delay between attempts doubles while the attacker has not acknowledged

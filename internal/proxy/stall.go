@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/dataplane/rawtcp"
-	"decoysplice/internal/sleep"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/bench/checker"
 	"decoysplice/internal/bench/history"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
 )
 
 const workloadPath = "testdata/promises.yaml"
@@ -98,7 +98,7 @@ func TestBrokenBuildsFail(t *testing.T) {
 		"skip verification": {
 			expectedPromise: checker.PromiseHandoff,
 			replacement: labtest.Replacement{
-				File: "internal/session/replay.go",
+				File: "internal/proxy/session/replay.go",
 				Old:  "if divergence == nil {\n\t\tc.actual.dropMessages(",
 				New:  "if divergence = nil; divergence == nil {\n\t\tc.actual.dropMessages(",
 			},
@@ -106,9 +106,9 @@ func TestBrokenBuildsFail(t *testing.T) {
 		"duplicate a byte at the splice": {
 			expectedPromise: checker.PromiseStream,
 			replacement: labtest.Replacement{
-				File: "internal/session/exchange.go",
+				File: "internal/proxy/session/exchange.go",
 				Old:  "m.undeliveredSize += output.Size()",
-				New: `if m.tier == decoy.Full && m.primary.replay.verifiedCount > 0 && len(output.Data) > 0 &&
+				New: `if m.tier == protocol.Full && m.primary.replay.verifiedCount > 0 && len(output.Data) > 0 &&
 					(output.Has(protocol.Stream) || output.Data[len(output.Data)-1] == '\n') { // On a slow host, only mail sessions escalate in time.
 					output.Data, m.primary.replay.verifiedCount = slices.Concat(output.Data[:1], output.Data), 0
 				}

@@ -7,10 +7,10 @@ import (
 	"syscall"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/bench/checker"
 	"decoysplice/internal/bench/history"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
 )
 
 func TestBenchmarkRunsWithoutRoot(t *testing.T) {

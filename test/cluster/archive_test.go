@@ -9,12 +9,12 @@ import (
 	"regexp"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/capturetest"
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
 )
 
 // listenInLab listens on the operator's address from which peer is reached.

@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/dataplane/namespace"
-	"decoysplice/internal/flowtable"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
 )
 
 func runScript(target *os.File, format string, arguments ...any) (output []byte, err error) {

@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
 )
 
 // user runs decoysplice with one user id, in a directory of its own.

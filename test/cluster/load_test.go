@@ -15,11 +15,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/dataplane/steer"
-	"decoysplice/internal/flowtable"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
 )
 
 var smtpOnly = map[string]int{"smtp": 3}

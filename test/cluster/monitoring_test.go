@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/testenv"
 )
 
 const monitoringDirectory = "../../deploy/monitoring/"

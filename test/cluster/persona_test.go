@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
 	"decoysplice/internal/persona"
-	"decoysplice/internal/testenv"
 )
 
 func TestConfigApplyDistributesPersonas(t *testing.T) {

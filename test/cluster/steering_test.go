@@ -8,9 +8,9 @@ import (
 	"regexp"
 	"testing"
 
-	"decoysplice/internal/flowtable"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/testenv"
 )
 
 func TestAddingDrainingAndRemovingProxyResetsNoSession(t *testing.T) {

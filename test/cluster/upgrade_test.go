@@ -11,11 +11,11 @@ import (
 	"syscall"
 	"testing"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/testenv"
 )
 
 // unitUserID needs no account.
@@ -55,7 +55,7 @@ func TestRollingUpgradeResetsNoSession(t *testing.T) {
 	t.Parallel()
 	testenv.RequireProgram(t, "setpriv")
 	running := startLab(t, lab.Options{})
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/release/release.go", Old: "var version string", New: `var version = "next"`})
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/base/release/release.go", Old: "var version string", New: `var version = "next"`})
 	deployment, err := running.LoadDeployment()
 	testenv.RequireNoError(t, err)
 	testenv.RequireNoError(t, os.Chmod(filepath.Dir(running.Directory), 0o755))

@@ -17,15 +17,15 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/archive"
 	"decoysplice/internal/capture/capturetest"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/cli"
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/persona"
-	"decoysplice/internal/testenv"
 )
 
 // extractRelease makes a copy of the release's files the working directory.

@@ -14,11 +14,11 @@ import (
 
 	"github.com/google/nftables"
 
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cli/doctor/probe"
 	"decoysplice/internal/dataplane/namespace"
-	"decoysplice/internal/doctor/probe"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
 )
 
 const (

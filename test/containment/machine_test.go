@@ -9,11 +9,11 @@ import (
 
 	"github.com/vishvananda/netlink"
 
-	"decoysplice/internal/dataplane/contain"
+	"decoysplice/internal/agent/contain"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cli/doctor/probe"
 	"decoysplice/internal/dataplane/steer"
-	"decoysplice/internal/doctor/probe"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/testenv"
 )
 
 func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {

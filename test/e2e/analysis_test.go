@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/testenv"
 )
 
 const (

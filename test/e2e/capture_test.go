@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/testenv"
 )
 
 func TestNoReplyWithOneCaptureNode(t *testing.T) {

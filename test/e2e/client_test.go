@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/rules"
-	"decoysplice/internal/testenv"
 )
 
 // cluster is a lab whose public addresses are each used by one test.

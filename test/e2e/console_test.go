@@ -14,7 +14,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
 )
 
 var consoleAddress = regexp.MustCompile(`(http://127\.0\.0\.1:\d+/)#token=(\w+)\n`)

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/testenv"
 )
 
 // fileTransfer copies files over one SSH connection by one method.

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"decoysplice/internal/testenv"
-	"decoysplice/internal/upload"
+	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/base/testenv"
 )
 
 func (a *analysis) checkAsciicast(t *testing.T) {

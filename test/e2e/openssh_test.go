@@ -11,8 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/testenv"
 )
 
 // newSSHCommand returns a command that runs program (ssh, scp or sftp), for

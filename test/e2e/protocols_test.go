@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/testenv"
 )
 
 func (g *target) runClient(stdin, program string, arguments ...string) string {

@@ -9,14 +9,14 @@ import (
 	"strings"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/event"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/ssh/wire"
-	"decoysplice/internal/testenv"
 )
 
 // readLoggedUpload returns the file contents in the inputs of the target's only

@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
 )
 
 const replyTimeout = time.Minute

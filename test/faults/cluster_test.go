@@ -13,11 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
 )
 
 // The timeouts are long, so that a loaded machine causes no abort or fallback.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
-	"decoysplice/internal/atomicfile"
+	"decoysplice/internal/base/atomicfile"
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
 )
 
 const (

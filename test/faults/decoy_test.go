@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/event"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 func TestFollowerDeathCostsNothing(t *testing.T) {
@@ -23,7 +23,7 @@ func TestFollowerDeathCostsNothing(t *testing.T) {
 	c.waitForFollower()
 	owners := c.findSession(session).owners
 	for name, load := range c.getLoads() {
-		if host := c.findHost(name); name != cleanDecoy && (host.Tier == decoy.Cheap || load.SessionCount > 0) {
+		if host := c.findHost(name); name != cleanDecoy && (host.Tier == protocol.Cheap || load.SessionCount > 0) {
 			testenv.RequireNoError(t, c.Kill(host.Name))
 		}
 	}

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
 )
 
 const fullDiskSuffix = ".full"

@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"decoysplice/internal/decoy"
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/decoy/standin/journal"
-	"decoysplice/internal/link"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/protocol"
 )
 
 const journalDirectoryName = "journals"
@@ -79,7 +79,7 @@ func (c *cluster) waitForLeases(expected leaseCounts) {
 	testenv.WaitUntil(c.t, fmt.Sprintf("the leases are %+v", expected), func() bool {
 		actual = leaseCounts{}
 		for name, load := range c.getLoads() {
-			if c.findHost(name).Tier == decoy.Cheap {
+			if c.findHost(name).Tier == protocol.Cheap {
 				actual.cheap += load.SessionCount
 			} else {
 				actual.speculative += load.SessionCount - load.ClaimedCount

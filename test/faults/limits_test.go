@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/testenv"
 )
 
 // readFirstBytes sends request from source, and returns the start of the answer.

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"strings"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/event"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 // loggedSession is what the capture log alone says about a session.
@@ -116,7 +116,7 @@ func compareHistory(history *client, logged *loggedSession) (problem string) {
 		return "answered input is not on two machines"
 	case !strings.HasPrefix(history.received, logged.output) && !strings.HasPrefix(logged.output, history.received):
 		return "the logged output differs"
-	case slices.Contains(history.answered, trigger) && logged.getOwner().Tier != string(decoy.Full):
+	case slices.Contains(history.answered, trigger) && logged.getOwner().Tier != string(protocol.Full):
 		return "a full machine answered without a commit"
 	case slices.Contains(history.answered, risky) && !slices.ContainsFunc(logged.owners, isClean):
 		return "a voter answered without a commit"

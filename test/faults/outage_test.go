@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
 )
 
 func TestSessionsContinueWithEveryControllerDown(t *testing.T) {

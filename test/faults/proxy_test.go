@@ -12,13 +12,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/dataplane/steer"
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/event"
-	"decoysplice/internal/flowtable"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 // crashPoint names a state by the effects that lead to it.
@@ -164,9 +164,9 @@ func TestProxyWith2000SplicedSessionsDiesInMidHandoff(t *testing.T) {
 	runConcurrently(t, len(survivors), func(index int) error { return survivors[index].Close() })
 	c.waitForEmptyDecoys()
 
-	sessions, tierCounts := c.readLog(), map[decoy.Tier]int{}
+	sessions, tierCounts := c.readLog(), map[protocol.Tier]int{}
 	for _, interrupted := range escalating[failing] {
-		tierCounts[decoy.Tier(sessions[interrupted.LocalAddr().String()].getOwner().Tier)]++
+		tierCounts[protocol.Tier(sessions[interrupted.LocalAddr().String()].getOwner().Tier)]++
 	}
 	t.Logf("%d spliced sessions ended, %d survived; the owners of the escalating ones are %v", len(spliced[failing]), len(survivors), tierCounts)
 }

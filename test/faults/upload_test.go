@@ -12,10 +12,10 @@ import (
 	"github.com/pkg/sftp"
 	"golang.org/x/crypto/ssh"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/event"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/protocol/event"
 )
 
 // uploader appends random bytes to one file, on its own SFTP channel.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
 )
 
 func TestMicrobenchmarksComplete(t *testing.T) {

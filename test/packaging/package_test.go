@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
 )
 
 func runProgram(t *testing.T, name string, arguments ...string) string {

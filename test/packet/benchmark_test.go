@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
 )
 
 // measurement is one configuration under test. All sessions are handed off.

@@ -16,12 +16,12 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"github.com/gopacket/gopacket/pcapgo"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/event"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/protocol/event"
 )
 
 // trace is a packet capture on the attacker's interface.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
 )
 
 var (

@@ -17,12 +17,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
 	"decoysplice/internal/protocol/modbus"
-	"decoysplice/internal/testenv"
 )
 
 const (

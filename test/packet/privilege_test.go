@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/event"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/protocol/event"
 )
 
 func getProxyPID(t testing.TB, running *labtest.Lab) int {
@@ -34,7 +34,7 @@ var faultyProxy = []labtest.Replacement{
 	insertAfter("internal/protocol/smtp/accept.go", "input := NewCommand(line)", `
 		if input.Command == "NOOP parser" { panic("parser") }
 		if path, ok := bytes.CutPrefix([]byte(input.Command), []byte("NOOP create ")); ok { panic(fmt.Sprint(os.WriteFile(string(path), nil, 0o600))) }`),
-	insertAfter("internal/session/input.go", "func (m *Machine) HandleInput(input protocol.Message) {", `if input.Command == "NOOP machine" { panic("machine") }`),
+	insertAfter("internal/proxy/session/input.go", "func (m *Machine) HandleInput(input protocol.Message) {", `if input.Command == "NOOP machine" { panic("machine") }`),
 	insertAfter("internal/proxy/leg.go", "output protocol.Message) {", `if len(output.Data) > 3 && string(output.Data[:3]) == "503" { panic("leg") }`),
 	insertAfter("internal/protocol/smtp/accept.go", "c.lastReply = output.Data", `if ParseReplyCode(output.Data) == 501 { panic("writer") }`),
 }

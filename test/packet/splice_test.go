@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab/labtest"
 	"decoysplice/internal/protocol/s7comm"
-	"decoysplice/internal/testenv"
 )
 
 func TestPacketSplice(t *testing.T) {

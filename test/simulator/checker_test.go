@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"decoysplice/internal/decoy"
 	"decoysplice/internal/protocol"
 )
 
@@ -204,7 +203,7 @@ func (c *checker) checkFinalState() {
 // stdin, whose volatile fields cannot be attributed to a command.
 func (c *checker) isReproducible() bool {
 	hasScript := slices.ContainsFunc(c.attacker.channelClients, func(sender *client) bool { return sender.mode == modePipe && sender.pipelined })
-	return !c.hasTypeAhead() && (!hasScript || c.owner.tier == decoy.Cheap)
+	return !c.hasTypeAhead() && (!hasScript || c.owner.tier == protocol.Cheap)
 }
 
 // mayEndEarly lists the documented limits of failover.

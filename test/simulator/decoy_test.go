@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"decoysplice/internal/decoy"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
@@ -28,7 +27,7 @@ var bulkData = bytes.Repeat([]byte("0123456789abcdefghijklmnopqrstuvwxyz\n"), 20
 type modelDecoy struct {
 	*world
 	node
-	tier                           decoy.Tier
+	tier                           protocol.Tier
 	giveawayShare, divergenceShare float64
 	restartTime                    time.Duration
 	instances                      []*instance
@@ -41,10 +40,10 @@ const fullCount = 3
 
 func newDecoys(w *world) (decoys []*modelDecoy) {
 	for index := range fullCount + 3 + w.IntN(5) {
-		d := &modelDecoy{world: w, tier: decoy.Cheap}
+		d := &modelDecoy{world: w, tier: protocol.Cheap}
 		switch {
 		case index < fullCount:
-			d.tier = decoy.Full
+			d.tier = protocol.Full
 		case w.profile == arbitrary || w.profile == faultFree && index == fullCount:
 			d.giveawayShare = drawElement(w.scheduler, 0, 0.5, 1)
 		}
@@ -59,7 +58,7 @@ func newDecoys(w *world) (decoys []*modelDecoy) {
 
 // isAvailable follows package pool: a session has one leg on a cheap decoy.
 func (d *modelDecoy) isAvailable() bool {
-	return d.now >= d.restartTime && (d.tier == decoy.Full || !slices.ContainsFunc(d.instances, func(i *instance) bool { return !i.leg.closed }))
+	return d.now >= d.restartTime && (d.tier == protocol.Full || !slices.ContainsFunc(d.instances, func(i *instance) bool { return !i.leg.closed }))
 }
 
 func (d *modelDecoy) startInstance(l *leg) *instance {
@@ -175,7 +174,7 @@ func (i *instance) runCommand(c *decoyChannel, command string) {
 	words := strings.Fields(command)
 	serialNumber, _ := strconv.Atoi(words[1])
 	i.checksum = crc32.Update(i.checksum, crc32.IEEETable, []byte(words[0]+words[1]))
-	isCheap := i.decoy.tier == decoy.Cheap
+	isCheap := i.decoy.tier == protocol.Cheap
 	switch program := words[0]; {
 	case program == programCrash:
 		i.closeConnection(errRevoked)
@@ -216,7 +215,7 @@ func (i *instance) createFile(c *decoyChannel, serialNumber int) {
 	name = fmt.Appendf(name, "%03d", serialNumber)
 	i.files = append(i.files, string(name))
 	var fields []protocol.Field
-	if i.decoy.tier == decoy.Cheap {
+	if i.decoy.tier == protocol.Cheap {
 		fields = []protocol.Field{{Offset: len(filePrefix), Length: len(name) - len(filePrefix), Type: "temp_name"}}
 	}
 	i.emitText(c, append(name, '\n'), 0, fields...)

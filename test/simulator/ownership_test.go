@@ -5,9 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 // ownership is the state of a session according to its log records alone.
@@ -57,14 +56,14 @@ func (c *checker) checkCommit(commit event.Commit, sequence int) {
 	next := c.findOpenLeg(commit.Decoy)
 	isValidTier := next.tier == c.owner.tier
 	if commit.Cause == event.CauseHandoff {
-		isValidTier = c.escalated && c.owner.tier == decoy.Cheap && next.tier == decoy.Full
+		isValidTier = c.escalated && c.owner.tier == protocol.Cheap && next.tier == protocol.Full
 	}
 	switch {
 	case commit.Epoch != c.epoch+1 || !isValidTier || commit.Cause == event.CauseFailover && !c.owner.ended && !c.hasOvertakenOwner(next):
 		c.reportf(invariantPromotion, "%+v follows epoch %d in tier %s", commit, c.epoch, c.owner.tier)
 	case next.history.inputCount < c.countReplayableInputs():
 		c.reportf(invariantPromotion, "leg %d was sent %d of %d inputs", next.id, next.history.inputCount, c.consumedCount)
-	case next.speculative || next.tier == decoy.Full && next.retained != c.proxy.options.Retention:
+	case next.speculative || next.tier == protocol.Full && next.retained != c.proxy.options.Retention:
 		c.reportf(invariantLease, "leg %d has speculative %t and retained %t", next.id, next.speculative, next.retained)
 	}
 	for channel := range uint32(len(c.attacker.channelClients)) {
@@ -110,7 +109,7 @@ func (c *checker) hasOvertakenOwner(next *leg) bool {
 // checkBackup permits a second full follower only beside a suspect one, and no third.
 func (c *checker) checkBackup(opened *leg) {
 	for _, other := range c.proxy.legs {
-		if opened.tier != decoy.Full || other.tier != decoy.Full || other.closed || other == c.owner && c.isOwnerSilent() {
+		if opened.tier != protocol.Full || other.tier != protocol.Full || other.closed || other == c.owner && c.isOwnerSilent() {
 			continue
 		}
 		if opened.isBackup || !other.opened || other.instance.decoy.suspicionCount == 0 {
@@ -130,7 +129,7 @@ func (c *checker) countReplayableInputs() int {
 }
 
 func (c *checker) checkTrigger(input protocol.Message) {
-	if c.owner.tier == decoy.Cheap && strings.HasPrefix(input.Command, programTrigger) && (c.holding || !c.escalated) {
+	if c.owner.tier == protocol.Cheap && strings.HasPrefix(input.Command, programTrigger) && (c.holding || !c.escalated) {
 		c.reportf(invariantHandoff, "a cheap decoy gets %q with no logged abort", input.Command)
 	}
 }

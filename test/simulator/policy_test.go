@@ -6,11 +6,11 @@ import (
 	"strings"
 	"time"
 
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
-	"decoysplice/internal/rules"
-	"decoysplice/internal/session"
-	"decoysplice/internal/verify"
+	"decoysplice/internal/protocol/verify"
+	"decoysplice/internal/proxy/session"
 )
 
 // A command is a program name, a serial number and an optional file name.

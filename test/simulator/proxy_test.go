@@ -5,11 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/session"
-	"decoysplice/internal/transcript"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/proxy/session"
+	"decoysplice/internal/proxy/transcript"
 )
 
 var (
@@ -35,7 +34,7 @@ type proxy struct {
 // leg is the proxy's end of a decoy connection.
 type leg struct {
 	id                    session.LegID
-	tier                  decoy.Tier
+	tier                  protocol.Tier
 	speculative, retained bool
 	isBackup              bool
 	instance              *instance // nil after a refusal
@@ -167,7 +166,7 @@ func (p *proxy) evictSpeculativeLegs() {
 	}
 }
 
-func (p *proxy) OpenLeg(id session.LegID, tier decoy.Tier, speculative bool, exclude []string) {
+func (p *proxy) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool, exclude []string) {
 	l := &leg{id: id, tier: tier, speculative: speculative, history: legHistory{produced: streams{}}}
 	p.checker.checkOpen(l)
 	p.legs = append(p.legs, l)

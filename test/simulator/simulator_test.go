@@ -15,7 +15,7 @@ import (
 	"sync"
 	"testing"
 
-	"decoysplice/internal/verify"
+	"decoysplice/internal/protocol/verify"
 )
 
 const defaultScheduleCount = 10_000

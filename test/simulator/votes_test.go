@@ -6,9 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 )
 
@@ -34,7 +33,7 @@ type terminalHistory struct {
 func getSerialNumber(command string) string { return strings.Fields(command)[1] }
 
 func (c *checker) observeRiskyInput(input protocol.Message) {
-	if c.owner.tier == decoy.Cheap && strings.HasPrefix(input.Command, programRisky) {
+	if c.owner.tier == protocol.Cheap && strings.HasPrefix(input.Command, programRisky) {
 		c.votes[getSerialNumber(input.Command)] = &voteHistory{channel: input.Channel, deadline: c.now + voteTimeout}
 	}
 }
@@ -59,7 +58,7 @@ func (c *checker) checkVote(details event.Vote) {
 		return bytes.Contains(l.history.produced[vote.channel][0], []byte(giveawayText+serialNumber+"\n"))
 	}
 	mayBeClean := func(l *leg) bool {
-		return l.tier == decoy.Cheap && !l.closed && l.history.successorSequence == 0 && !hasGiveaway(l)
+		return l.tier == protocol.Cheap && !l.closed && l.history.successorSequence == 0 && !hasGiveaway(l)
 	}
 	switch {
 	case vote.winner != nil && !vote.winner.ended:
@@ -104,7 +103,7 @@ func (c *checker) checkTypeAhead(input protocol.Message) {
 	}
 	terminal := c.terminals[input.Channel]
 	if terminal.busy && !terminal.hasTypeAhead {
-		if c.owner.tier == decoy.Cheap && c.now < terminal.submitTime+typeAheadTimeout {
+		if c.owner.tier == protocol.Cheap && c.now < terminal.submitTime+typeAheadTimeout {
 			c.reportf(invariantReplay, "the keys %q reach a cheap decoy before its prompt", input.Data)
 		}
 		terminal.hasTypeAhead = true

@@ -7,7 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"decoysplice/internal/verify"
+	"decoysplice/internal/protocol/verify"
 )
 
 // profile selects the faults of a schedule, and so its liveness conditions.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
 )
 
 func TestPostgres(t *testing.T) {

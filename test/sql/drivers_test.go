@@ -15,9 +15,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/testenv"
 )
 
 // newDialer returns a function that connects to the target from source.

@@ -15,10 +15,10 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
-	"decoysplice/internal/rules"
-	"decoysplice/internal/testenv"
 )
 
 const cheapPrelude = "BEGIN; COMMIT;"

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"os/exec"
 
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
 )
 
 // python is the interpreter for which Debian installs its modules.

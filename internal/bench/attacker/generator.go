@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/bench/history"
 	"decoysplice/internal/bench/workload"
-	"decoysplice/internal/sleep"
 )
 
 // Generator runs one shard of a workload.

@@ -3,8 +3,8 @@ package checker
 import (
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/bench/history"
-	"decoysplice/internal/testenv"
 )
 
 func TestFailureCountsOnlyForLastFault(t *testing.T) {

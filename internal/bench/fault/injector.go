@@ -13,8 +13,8 @@ import (
 
 	"decoysplice/internal/bench/history"
 	"decoysplice/internal/bench/workload"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/pki"
 )
 
 // Injector injects faults. It is safe for concurrent use.

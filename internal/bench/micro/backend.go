@@ -13,8 +13,8 @@ import (
 	"github.com/pkg/sftp"
 	"golang.org/x/crypto/ssh"
 
-	"decoysplice/internal/machine/server/modbus"
-	"decoysplice/internal/machine/server/smtp"
+	"decoysplice/internal/decoy/full/server/modbus"
+	"decoysplice/internal/decoy/full/server/smtp"
 	"decoysplice/internal/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 // comparison is work that the product and one peer perform alternately.

@@ -18,10 +18,10 @@ import (
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/sync/errgroup"
 
-	"decoysplice/internal/control"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/pki"
 )
 
 // PeerCommandName is the hidden subcommand that calls RunPeer.

@@ -15,9 +15,9 @@ import (
 
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/config"
-	"decoysplice/internal/event"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
+	"decoysplice/internal/protocol/event"
 )
 
 // sizeSessionCount is the number of concurrent sessions of each size.

@@ -17,8 +17,8 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"github.com/vishvananda/netlink"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/dataplane/namespace"
-	"decoysplice/internal/testenv"
 )
 
 func TestEscapeInspectorReportsAllButReplies(t *testing.T) {

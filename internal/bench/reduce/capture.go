@@ -11,8 +11,8 @@ import (
 	"decoysplice/internal/bench/history"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 // CaptureDisk is the data directory of a capture node.

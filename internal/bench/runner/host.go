@@ -14,14 +14,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/bench/cputime"
 	"decoysplice/internal/bench/fault"
 	"decoysplice/internal/bench/history"
 	"decoysplice/internal/bench/reduce"
 	"decoysplice/internal/bench/workload"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/sleep"
 )
 
 const (

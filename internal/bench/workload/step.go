@@ -5,7 +5,7 @@ import (
 	"regexp"
 	"strings"
 
-	"decoysplice/internal/distribution"
+	"decoysplice/internal/base/distribution"
 )
 
 // The values of Step.Login.

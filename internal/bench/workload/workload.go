@@ -12,9 +12,9 @@ import (
 	"slices"
 	"time"
 
+	"decoysplice/internal/base/distribution"
+	"decoysplice/internal/base/yamlfile"
 	"decoysplice/internal/decoy/standin"
-	"decoysplice/internal/distribution"
-	"decoysplice/internal/yamlfile"
 )
 
 // Version is the version of the workload format.

@@ -17,7 +17,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 // Bucket is an S3 service in memory.

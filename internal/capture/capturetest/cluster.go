@@ -13,15 +13,15 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/node"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/store"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/capture/writer"
-	"decoysplice/internal/config"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/pki/pkitest"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/pki/pkitest"
 )
 
 // Options configures a Cluster.

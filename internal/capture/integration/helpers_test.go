@@ -11,11 +11,11 @@ import (
 
 	"go.uber.org/goleak"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/capturetest"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/writer"
-	"decoysplice/internal/testenv"
 )
 
 const (

@@ -8,13 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/capturetest"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/transport"
-	"decoysplice/internal/config"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 )
 
 func TestRepairReplacesTheCopiesOfADeadNode(t *testing.T) {

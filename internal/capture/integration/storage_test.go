@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/capturetest"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/transport"
-	"decoysplice/internal/config"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/cluster/config"
 )
 
 func startSealingCluster(t *testing.T, machines ...string) *capturetest.Cluster {

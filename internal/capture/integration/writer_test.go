@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/capturetest"
 	"decoysplice/internal/capture/replica"
 	"decoysplice/internal/capture/writer"
-	"decoysplice/internal/event"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/protocol/event"
 )
 
 func TestDurableRecordsAreOnDistinctMachines(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"log/slog"
 	"slices"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/transport"
-	"decoysplice/internal/config"
-	"decoysplice/internal/sleep"
+	"decoysplice/internal/cluster/config"
 )
 
 // trackCatchUp maintains transport.Status.CaughtUp.

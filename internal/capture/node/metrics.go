@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/monitor"
+	"decoysplice/internal/cluster/monitor"
 )
 
 // RegisterMetrics adds the node's metrics and readiness check to m.

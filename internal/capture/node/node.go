@@ -15,12 +15,12 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/replica"
 	"decoysplice/internal/capture/store"
 	"decoysplice/internal/capture/transport"
-	"decoysplice/internal/config"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/sleep"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/replica"
 	"decoysplice/internal/capture/transport"
-	"decoysplice/internal/config"
-	"decoysplice/internal/sleep"
+	"decoysplice/internal/cluster/config"
 )
 
 // outageIntervalCount is how many repair intervals a witness may be

@@ -13,7 +13,7 @@ import (
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/capture/transport"
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 const (

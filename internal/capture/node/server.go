@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/capture/transport"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/sleep"
+	"decoysplice/internal/cluster/pki"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/archive"
 	"decoysplice/internal/capture/store"
-	"decoysplice/internal/config"
-	"decoysplice/internal/sleep"
+	"decoysplice/internal/cluster/config"
 )
 
 // warningInterval separates the log entries about a lasting condition.

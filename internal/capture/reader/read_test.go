@@ -12,7 +12,7 @@ import (
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 // writeNode stores records in random order, each in a batch of its own.

@@ -18,7 +18,7 @@ import (
 	"decoysplice/internal/capture/replica"
 	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/capture/transport"
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 // ErrIncomplete reports that durable records may be missing from a result,

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/ssh"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"decoysplice/internal/capture/replica"
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 const liveSilenceTimeout = 250 * time.Millisecond

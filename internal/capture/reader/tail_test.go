@@ -12,7 +12,7 @@ import (
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/capture/transport"
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 func TestTailFetchesOneCopyUnlessItsNodeFails(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"decoysplice/internal/event"
+	"decoysplice/internal/protocol/event"
 )
 
 // ErrUnknownEvent reports an event name that this version does not define.

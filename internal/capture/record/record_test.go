@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/event"
+	"decoysplice/internal/protocol/event"
 )
 
 func TestBatchRoundTripAndChecksum(t *testing.T) {

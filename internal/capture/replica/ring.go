@@ -7,7 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 const (

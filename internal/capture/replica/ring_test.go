@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 func newTestRing(nodeCount int) Ring {

@@ -7,7 +7,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
 )
 
 func TestOnlyCompressibleSegmentsAreSelected(t *testing.T) {

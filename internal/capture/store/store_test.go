@@ -7,11 +7,11 @@ import (
 	"syscall"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/capturetest"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/capture/store"
-	"decoysplice/internal/testenv"
 )
 
 func openStore(t *testing.T, volume store.Volume) *store.Store {

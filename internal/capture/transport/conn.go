@@ -15,7 +15,7 @@ import (
 	"slices"
 	"time"
 
-	"decoysplice/internal/netio"
+	"decoysplice/internal/base/netio"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"time"
 
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
-	"decoysplice/internal/config"
-	"decoysplice/internal/netio"
+	"decoysplice/internal/cluster/config"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 const (

@@ -3,8 +3,8 @@ package writer
 import (
 	"bytes"
 
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/netio"
 	"decoysplice/internal/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/replica"
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/transport"
-	"decoysplice/internal/config"
-	"decoysplice/internal/sleep"
+	"decoysplice/internal/cluster/config"
 )
 
 const (

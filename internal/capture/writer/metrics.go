@@ -1,6 +1,6 @@
 package writer
 
-import "decoysplice/internal/monitor"
+import "decoysplice/internal/cluster/monitor"
 
 // RegisterMetrics adds the writer's counters to m.
 func (w *Writer) RegisterMetrics(m *monitor.Monitor) {

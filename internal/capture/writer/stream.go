@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 // A record takes the interactive lane if it is small and its stream has credit.

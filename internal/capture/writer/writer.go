@@ -15,7 +15,7 @@ import (
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/replica"
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 )
 
 // Limits on the bytes that are appended but not durable. Stream.WaitCapacity

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/dataplane/rawtcp"
-	"decoysplice/internal/netio"
 )
 
 // Log stores the bytes that one connection receives.

@@ -14,7 +14,7 @@ import (
 	"log/slog"
 	"sync"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/rawtcp"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/dataplane/rawtcp"
-	"decoysplice/internal/testenv"
 )
 
 // The kernel filters are tested in test/packet.

@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/dataplane/rawtcp"
-	"decoysplice/internal/netio"
 )
 
 // peekDelay is the time that the next Read gets to log the bytes of a held ACK.

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"testing"
 
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
 )
 
 func TestEveryReadIsAdmittedBeforeAndAfterClose(t *testing.T) {

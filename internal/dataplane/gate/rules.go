@@ -4,7 +4,7 @@ import (
 	"github.com/google/nftables"
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/dataplane/nftrule"
 	"decoysplice/internal/dataplane/rawtcp"

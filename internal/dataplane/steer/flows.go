@@ -10,10 +10,10 @@ import (
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/flowtable"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/rpc"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
 )
 
 // GetFlows asks a switch what it has installed.

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"decoysplice/internal/flowtable"
-	"decoysplice/internal/monitor"
+	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/cluster/monitor"
 )
 
 func (s *flowSwitch) registerMetrics(m *monitor.Monitor) {

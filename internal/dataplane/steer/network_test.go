@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/dataplane/namespace"
-	"decoysplice/internal/flowtable"
-	"decoysplice/internal/testenv"
 )
 
 // testNetwork is an attacker, a switch, and behind it two proxies and a host

@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
-	"decoysplice/internal/flowtable"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/rpc"
+	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
 )
 
 const (

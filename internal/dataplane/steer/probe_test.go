@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/flowtable"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/pki/pkitest"
-	"decoysplice/internal/rpc"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/pki/pkitest"
+	"decoysplice/internal/cluster/rpc"
 )
 
 func TestSilentProxyKeepsFlowsUntilEvictionTimeout(t *testing.T) {

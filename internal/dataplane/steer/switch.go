@@ -14,13 +14,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/control"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/dataplane/namespace"
-	"decoysplice/internal/flowtable"
-	"decoysplice/internal/monitor"
-	"decoysplice/internal/pki"
-	"decoysplice/internal/rpc"
 )
 
 // flowSwitch keeps the kernel's rules equal to the flow table and the probes.

@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/flowtable"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/flowtable"
 )
 
 var sshTargets = []string{"100.64.0.7:22", "[2001:db8:64::7]:22"}

@@ -8,9 +8,9 @@ import (
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/dataplane/nftrule"
-	"decoysplice/internal/flowtable"
 )
 
 // hashSeed is equal on all switches. Zero would make the kernel draw its own.

@@ -4,18 +4,18 @@ import (
 	"context"
 	"os"
 
-	"decoysplice/internal/dataplane/contain"
-	"decoysplice/internal/event"
-	"decoysplice/internal/link"
-	"decoysplice/internal/machine"
+	"decoysplice/internal/agent/contain"
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/protocol/event"
 )
 
-// SlotNetwork is the machine.Network that passes each slot's attempts to the
+// SlotNetwork is the full.Network that passes each slot's attempts to the
 // function.
 type SlotNetwork func(event.Egress)
 
-// Attach implements machine.Network.
-func (record SlotNetwork) Attach(namespace *os.File) (machine.Attachment, error) {
+// Attach implements full.Network.
+func (record SlotNetwork) Attach(namespace *os.File) (full.Attachment, error) {
 	slot, err := contain.AttachSlot(namespace, record)
 	if err != nil {
 		return nil, err

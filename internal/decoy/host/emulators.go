@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"sync"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/decoy"
-	"decoysplice/internal/decoy/emulators"
+	"decoysplice/internal/decoy/emulator/emulators"
 	"decoysplice/internal/persona"
 )
 

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/agent/link"
 	"decoysplice/internal/decoy"
-	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
 )
 

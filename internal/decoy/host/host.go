@@ -12,14 +12,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"decoysplice/internal/config"
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/decoy/standin"
-	"decoysplice/internal/event"
-	"decoysplice/internal/link"
-	"decoysplice/internal/machine"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
+	"decoysplice/internal/protocol/event"
 )
 
 // eventQueueLimit bounds the egress events that wait for the agent.
@@ -40,7 +40,7 @@ type Host struct {
 type member struct {
 	standin.Decoy
 	emulators map[string]decoy.Emulator // by protocol
-	machine   *machine.Machine
+	machine   *full.Machine
 }
 
 // New starts the decoys in settings.
@@ -61,10 +61,10 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 		added := &member{Decoy: positions[entry.Name]}
 		h.members[entry.Name] = added
 		starts.Go(func() (err error) {
-			if entry.Tier == decoy.Cheap {
+			if entry.Tier == protocol.Cheap {
 				added.emulators, err = emulators.getEmulators(entry)
 			} else {
-				added.machine, err = machine.New(machine.Options{
+				added.machine, err = full.New(full.Options{
 					Adapters:       h.adapters,
 					Protocols:      entry.Protocols,
 					Real:           settings.Real,
@@ -86,7 +86,7 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 
 // numberDecoys returns each decoy's position in its tier, by name.
 func numberDecoys(deployment *config.Deployment) map[string]standin.Decoy {
-	tiers := map[decoy.Tier][]string{}
+	tiers := map[protocol.Tier][]string{}
 	for _, settings := range deployment.ListDecoyHosts() {
 		for _, entry := range settings.Decoys {
 			tiers[entry.Tier] = append(tiers[entry.Tier], entry.Name)

@@ -9,19 +9,18 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/config"
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/event"
-	"decoysplice/internal/link"
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/protocoltest"
 	"decoysplice/internal/protocol/shell"
-	"decoysplice/internal/testenv"
 )
 
 func TestSlotLivesUntilItsReleaseOrTheEndOfTheIncarnation(t *testing.T) {
 	const writeRegister, readRegister = "000100000006010600091234", "000100000006010300090001"
-	settings := config.DecoyHost{Decoys: []config.Decoy{{Name: "full", Tier: decoy.Full, Protocols: []string{"modbus"}}}}
+	settings := config.DecoyHost{Decoys: []config.Decoy{{Name: "full", Tier: protocol.Full, Protocols: []string{"modbus"}}}}
 	h, err := New(&config.Deployment{}, settings)
 	if err != nil {
 		t.Fatal(err)
@@ -64,7 +63,7 @@ func TestSpeculativeSlotYieldsUntilItsClaim(t *testing.T) {
 	own, err := unix.SchedGetAttr(0, 0)
 	testenv.RequireNoError(t, err)
 	testenv.Require(t, own.Runtime != 0, "the test needs Linux 6.12")
-	h, err := New(&config.Deployment{}, config.DecoyHost{Decoys: []config.Decoy{{Name: "full", Tier: decoy.Full, Protocols: []string{"ssh"}}}})
+	h, err := New(&config.Deployment{}, config.DecoyHost{Decoys: []config.Decoy{{Name: "full", Tier: protocol.Full, Protocols: []string{"ssh"}}}})
 	testenv.RequireNoError(t, err)
 	defer h.Close()
 	handler := &agentHandler{host: h, workers: new(sync.WaitGroup)}

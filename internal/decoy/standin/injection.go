@@ -7,8 +7,7 @@ import (
 	"regexp"
 	"slices"
 
-	"decoysplice/internal/decoy"
-	"decoysplice/internal/distribution"
+	"decoysplice/internal/base/distribution"
 	"decoysplice/internal/protocol"
 )
 
@@ -23,8 +22,8 @@ type InjectFile struct {
 
 // Injection delays or alters the replies to some commands.
 type Injection struct {
-	Name string     `yaml:"name"`
-	Role decoy.Tier `yaml:"role"`
+	Name string        `yaml:"name"`
+	Role protocol.Tier `yaml:"role"`
 	// Match is a pattern on the command. The empty pattern matches all.
 	Match string `yaml:"match,omitempty"`
 	// Share is the probability for each matching command. It defaults to 1.
@@ -51,7 +50,7 @@ func (i Injection) Validate() error {
 }
 
 func compileInjection(injection Injection) (*compiledInjection, error) {
-	if injection.Role != decoy.Cheap && injection.Role != decoy.Full {
+	if injection.Role != protocol.Cheap && injection.Role != protocol.Full {
 		return nil, fmt.Errorf("inject %q: role is %q, expected cheap or full", injection.Name, injection.Role)
 	}
 	for key, share := range map[string]*float64{"share": injection.Share, "decoy_share": injection.DecoyShare} {

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/base/hrtimer"
 	"decoysplice/internal/decoy/standin/journal"
-	"decoysplice/internal/hrtimer"
 	"decoysplice/internal/protocol"
 )
 

@@ -11,11 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"decoysplice/internal/decoy"
+	"decoysplice/internal/base/hrtimer"
+	"decoysplice/internal/base/yamlfile"
 	"decoysplice/internal/decoy/standin/journal"
-	"decoysplice/internal/hrtimer"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/yamlfile"
 )
 
 // Options configure a StandIn. With the zero value, Wrap returns its argument.
@@ -29,7 +28,7 @@ type Options struct {
 // Decoy identifies the decoy that serves a connection.
 type Decoy struct {
 	Name string
-	Tier decoy.Tier
+	Tier protocol.Tier
 	// Index is the decoy's position, from 0, among the Count decoys of its tier
 	// in the whole deployment.
 	Index int

@@ -49,7 +49,7 @@ func openSession(t *testing.T, injections string) (protocol.Conn, func() []journ
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn := standIn.Wrap(preparedConn{decoy.NewConn(pidResponder{}), new(time.Time)}, Decoy{Name: "ssh-1", Tier: decoy.Cheap, Count: 1}, protocol.Binding{}, shell.Codec{})
+	conn := standIn.Wrap(preparedConn{decoy.NewConn(pidResponder{}), new(time.Time)}, Decoy{Name: "ssh-1", Tier: protocol.Cheap, Count: 1}, protocol.Binding{}, shell.Codec{})
 	return conn, func() (exchanges []journal.Exchange) {
 		conn.Close()
 		if err := standIn.Close(); err != nil {
@@ -117,10 +117,10 @@ func TestUnansweredCommandIsJournaledAtClose(t *testing.T) {
 
 func TestDecoyShareIsRoundedDown(t *testing.T) {
 	for share, expected := range map[float64]int{0: 0, 0.009: 0, 0.29: 29, 0.555: 55, 1: 100} {
-		injection := compiledInjection{Injection: Injection{Role: decoy.Full, DecoyShare: &share}}
+		injection := compiledInjection{Injection: Injection{Role: protocol.Full, DecoyShare: &share}}
 		selectedCount := 0
 		for index := range 100 {
-			if injection.appliesTo(Decoy{Tier: decoy.Full, Index: index, Count: 100}) {
+			if injection.appliesTo(Decoy{Tier: protocol.Full, Index: index, Count: 100}) {
 				selectedCount++
 			}
 		}

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"testing"
 
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
 )
 
 // Replacement is one edit of a deliberately broken build.

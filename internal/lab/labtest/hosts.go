@@ -9,8 +9,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/dataplane/namespace"
-	"decoysplice/internal/testenv"
 )
 
 // CreateHosts returns network namespaces that stand for hosts, with 10.9.0.1 and

@@ -14,11 +14,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"decoysplice/internal/decoy/emulators"
+	"decoysplice/internal/decoy/emulator/emulators"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
-	"decoysplice/internal/verify"
+	"decoysplice/internal/protocol/verify"
 )
 
 // Opener starts a session in an unused slot of the full machine.

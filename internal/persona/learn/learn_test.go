@@ -12,21 +12,21 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
-	shelldecoy "decoysplice/internal/decoy/shell"
-	"decoysplice/internal/decoy/shell/probe"
-	"decoysplice/internal/machine"
+	"decoysplice/internal/base/testenv"
+	shelldecoy "decoysplice/internal/decoy/emulator/shell"
+	"decoysplice/internal/decoy/emulator/shell/probe"
+	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
 	"decoysplice/internal/protocol/shell"
-	"decoysplice/internal/testenv"
 )
 
 func openSandbox(t testing.TB) Opener {
-	full, err := machine.New(machine.Options{Adapters: adapters.New(nil), Protocols: []string{"ssh", "modbus"}, WarmSlotCount: 2})
+	machine, err := full.New(full.Options{Adapters: adapters.New(nil), Protocols: []string{"ssh", "modbus"}, WarmSlotCount: 2})
 	testenv.Require(t, err == nil, fmt.Sprintf("the test needs a sandbox: %v", err))
-	t.Cleanup(func() { full.Close() })
-	return NewMachineOpener(t.Context(), full)
+	t.Cleanup(func() { machine.Close() })
+	return NewMachineOpener(t.Context(), machine)
 }
 
 func TestLearnedPersonaReproducesTheSandbox(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"decoysplice/internal/decoy"
-	"decoysplice/internal/machine"
+	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
@@ -16,7 +16,7 @@ import (
 // LearnLocal learns from a sandbox machine that it runs in this process. The
 // default for options.Protocols is every protocol that the machine serves.
 func LearnLocal(ctx context.Context, options Options) (*persona.Persona, error) { //nolint:revive // a variant of Learn
-	sandboxes, err := machine.New(machine.Options{
+	sandboxes, err := full.New(full.Options{
 		Adapters:       adapters.New(nil),
 		Protocols:      options.Protocols,
 		Real:           options.Real,
@@ -32,9 +32,9 @@ func LearnLocal(ctx context.Context, options Options) (*persona.Persona, error) 
 }
 
 // NewMachineOpener returns an Opener that gives each session a slot of its own.
-func NewMachineOpener(ctx context.Context, full decoy.Machine) Opener {
+func NewMachineOpener(ctx context.Context, machine decoy.Machine) Opener {
 	return func(binding protocol.Binding) (protocol.Conn, error) {
-		slot, err := full.Acquire(ctx, binding)
+		slot, err := machine.Acquire(ctx, binding)
 		if err != nil {
 			return nil, err
 		}

@@ -8,9 +8,9 @@ import (
 
 	"gonum.org/v1/gonum/stat"
 
-	"decoysplice/internal/decoy/shell/probe"
-	"decoysplice/internal/pace"
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/decoy/emulator/shell/probe"
+	"decoysplice/internal/proxy/pace"
 )
 
 // unprobedCommands have classes that timedCommands lacks.

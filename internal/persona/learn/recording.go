@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"decoysplice/internal/pace"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/proxy/pace"
 )
 
 // exchange is a recorded exchange of a protocol that has one channel.

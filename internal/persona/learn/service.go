@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"decoysplice/internal/decoy"
-	"decoysplice/internal/decoy/emulators"
+	"decoysplice/internal/decoy/emulator/emulators"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/verify"
+	"decoysplice/internal/protocol/verify"
 )
 
 // Check is the comparison of the cheap decoy with the full machine on one input.

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"decoysplice/internal/decoy"
-	shelldecoy "decoysplice/internal/decoy/shell"
-	"decoysplice/internal/decoy/shell/bash"
-	"decoysplice/internal/decoy/shell/probe"
-	"decoysplice/internal/decoy/shell/profile"
+	shelldecoy "decoysplice/internal/decoy/emulator/shell"
+	"decoysplice/internal/decoy/emulator/shell/bash"
+	"decoysplice/internal/decoy/emulator/shell/probe"
+	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )

@@ -4,12 +4,12 @@ import (
 	"context"
 	"time"
 
-	"decoysplice/internal/decoy/shell/probe"
-	"decoysplice/internal/decoy/shell/profile"
-	"decoysplice/internal/decoy/shell/sftpserver"
-	"decoysplice/internal/pace"
+	"decoysplice/internal/decoy/emulator/shell/probe"
+	"decoysplice/internal/decoy/emulator/shell/profile"
+	"decoysplice/internal/decoy/emulator/shell/sftpserver"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/proxy/pace"
 )
 
 // timedCommands has each emulated program alone, so that its cost can be told

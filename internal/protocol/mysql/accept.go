@@ -10,9 +10,9 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/sqlwire"
 	"decoysplice/internal/protocol/wire"
 )

@@ -12,8 +12,8 @@ import (
 	"fmt"
 	"slices"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/sqlwire"
 )
 

@@ -8,11 +8,11 @@ import (
 
 	driver "github.com/go-sql-driver/mysql"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/protocoltest"
 	"decoysplice/internal/protocol/sqlwire/sqltest"
-	"decoysplice/internal/testenv"
 )
 
 var capabilitySets = []Capabilities{

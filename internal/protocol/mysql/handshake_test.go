@@ -11,10 +11,10 @@ import (
 
 	_ "github.com/go-sql-driver/mysql"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol/protocoltest"
 	"decoysplice/internal/protocol/sqlwire"
 	"decoysplice/internal/protocol/sqlwire/sqltest"
-	"decoysplice/internal/testenv"
 )
 
 const responsePrefixSize = 32

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol/event"
 )
 
 // AuthenticationKey is the key of Persona.Services that selects the password

@@ -11,13 +11,13 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"decoysplice/internal/event"
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/protocoltest"
 	"decoysplice/internal/protocol/sqlwire"
 	"decoysplice/internal/protocol/sqlwire/sqltest"
-	"decoysplice/internal/testenv"
 )
 
 var usersByScheme = map[string]string{"scram-sha-256": sqltest.User, "md5": sqltest.MD5User, "password": sqltest.CleartextUser}

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"strings"
 
-	"decoysplice/internal/event"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/sqlwire"
 )
 

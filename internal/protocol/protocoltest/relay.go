@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/testenv"
 )
 
 // timeout bounds a client's run, so that a hang fails with its output.

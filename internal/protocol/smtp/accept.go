@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/wire"
 )
 

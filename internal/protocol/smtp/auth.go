@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 // authentication follows one AUTH dialog to extract its credentials.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/protocoltest"
 )
 

@@ -10,8 +10,8 @@ import (
 	"net"
 	"time"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/ssh/client"
 )

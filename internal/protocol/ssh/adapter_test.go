@@ -14,12 +14,12 @@ import (
 
 	xssh "golang.org/x/crypto/ssh"
 
-	"decoysplice/internal/event"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/ssh/packet"
 	"decoysplice/internal/protocol/ssh/sshtest"
 	"decoysplice/internal/protocol/ssh/wire"
-	"decoysplice/internal/testenv"
 )
 
 func TestLoginAttemptsAreRecorded(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/ssh/wire"
 )
 

@@ -8,12 +8,12 @@ import (
 
 	xssh "golang.org/x/crypto/ssh"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/ssh/packet"
 	"decoysplice/internal/protocol/ssh/sshtest"
 	"decoysplice/internal/protocol/ssh/wire"
-	"decoysplice/internal/testenv"
 )
 
 const requestSize, replySize = 64, 256

@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/event"
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/ssh/packet"
 	"decoysplice/internal/protocol/ssh/sshtest"
 	"decoysplice/internal/protocol/ssh/wire"
-	"decoysplice/internal/testenv"
 )
 
 const scriptLine = protocol.Continue | protocol.Submit

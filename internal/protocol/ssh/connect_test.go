@@ -8,9 +8,9 @@ import (
 
 	xssh "golang.org/x/crypto/ssh"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
-	"decoysplice/internal/testenv"
 )
 
 // runMockDecoy starts a program through Connect, and lets answer play the server.

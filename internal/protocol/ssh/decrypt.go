@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"math"
 
-	"decoysplice/internal/event"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/ssh/packet"
 	"decoysplice/internal/protocol/ssh/wire"
 )

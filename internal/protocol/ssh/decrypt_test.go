@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 )
 

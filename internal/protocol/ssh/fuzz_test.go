@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/ssh/sshtest"
 	"decoysplice/internal/protocol/ssh/wire"
 )

@@ -10,12 +10,12 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/ssh/packet"
 	"decoysplice/internal/protocol/ssh/sshtest"
 	"decoysplice/internal/protocol/ssh/wire"
-	"decoysplice/internal/testenv"
 )
 
 var encode = sshtest.Encode

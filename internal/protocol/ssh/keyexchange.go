@@ -8,9 +8,9 @@ import (
 
 	xssh "golang.org/x/crypto/ssh"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/ssh/kex"
 	"decoysplice/internal/protocol/ssh/packet"
 	"decoysplice/internal/protocol/ssh/wire"

@@ -9,8 +9,8 @@ import (
 
 	xssh "golang.org/x/crypto/ssh"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/ssh/wire"
 )
 

@@ -3,7 +3,7 @@ package ssh
 import (
 	"encoding/json"
 
-	"decoysplice/internal/event"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/ssh/packet"
 )
 

@@ -4,7 +4,7 @@ import (
 	"net"
 	"sync"
 
-	"decoysplice/internal/netio"
+	"decoysplice/internal/base/netio"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"crypto/tls"
 	"net"
 
-	"decoysplice/internal/event"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 // NewTLSServer returns the server side of TLS on an attacker's socket, with the

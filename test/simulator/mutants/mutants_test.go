@@ -20,31 +20,31 @@ var mutants = []struct {
 	},
 	{
 		name: "delivery before the commit is durable", invariant: "the log names the owner before its first byte",
-		replacement: labtest.Replacement{File: "internal/session/exchange.go", Old: " || m.durableEpoch < m.epoch"},
+		replacement: labtest.Replacement{File: "internal/proxy/session/exchange.go", Old: " || m.durableEpoch < m.epoch"},
 	},
 	{
 		name: "unverified open exchange", invariant: "only a verified follower is promoted",
-		replacement: labtest.Replacement{File: "internal/session/replay.go", Old: "if !m.verifyPartialReply(l, c) {", New: "if m.verifyPartialReply(l, c); false {"},
+		replacement: labtest.Replacement{File: "internal/proxy/session/replay.go", Old: "if !m.verifyPartialReply(l, c) {", New: "if m.verifyPartialReply(l, c); false {"},
 	},
 	{
 		name: "duplicated byte at the splice", invariant: "the output is that of one server",
-		replacement: labtest.Replacement{File: "internal/session/reply.go", Old: "sliceMessage(*actual, length)", New: "sliceMessage(*actual, length-1)"},
+		replacement: labtest.Replacement{File: "internal/proxy/session/reply.go", Old: "sliceMessage(*actual, length)", New: "sliceMessage(*actual, length-1)"},
 	},
 	{
 		name: "fallback before the deadline", invariant: "the rules choose the reply of a vote",
-		replacement: labtest.Replacement{File: "internal/session/vote.go", Old: "if pendingCount > 0 {", New: "if pendingCount > 1 {"},
+		replacement: labtest.Replacement{File: "internal/proxy/session/vote.go", Old: "if pendingCount > 0 {", New: "if pendingCount > 1 {"},
 	},
 	{
 		name: "prefix judged without waiting", invariant: "the rules choose the reply of a vote",
-		replacement: labtest.Replacement{File: "internal/session/vote.go", Old: "m.now + streamTimeout", New: "m.now"},
+		replacement: labtest.Replacement{File: "internal/proxy/session/vote.go", Old: "m.now + streamTimeout", New: "m.now"},
 	},
 	{
 		name: "earlier commit closes a later primary", invariant: "the old primary is closed after the commit",
-		replacement: labtest.Replacement{File: "internal/session/promotion.go", Old: "m.durableEpoch == m.epoch", New: "m.durableEpoch <= m.epoch"},
+		replacement: labtest.Replacement{File: "internal/proxy/session/promotion.go", Old: "m.durableEpoch == m.epoch", New: "m.durableEpoch <= m.epoch"},
 	},
 	{
 		name: "standby replaces a primary that is only slow", invariant: "only a verified follower is promoted",
-		replacement: labtest.Replacement{File: "internal/session/standby.go", Old: "c.actual.dataSize > 0", New: "c.actual.dataSize >= 0"},
+		replacement: labtest.Replacement{File: "internal/proxy/session/standby.go", Old: "c.actual.dataSize > 0", New: "c.actual.dataSize >= 0"},
 	},
 }
 

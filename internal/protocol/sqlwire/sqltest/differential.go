@@ -15,10 +15,10 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/protocoltest"
-	"decoysplice/internal/testenv"
-	"decoysplice/internal/verify"
+	"decoysplice/internal/protocol/verify"
 )
 
 // RunExchange sends inputs and returns the output up to an End or a close.

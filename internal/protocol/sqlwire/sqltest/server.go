@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"decoysplice/internal/testenv"
+	"decoysplice/internal/base/testenv"
 )
 
 // The login of the servers and of a Host.

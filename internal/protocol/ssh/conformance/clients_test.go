@@ -11,10 +11,10 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol/ssh/kex"
 	"decoysplice/internal/protocol/ssh/packet"
 	"decoysplice/internal/protocol/ssh/sshtest"
-	"decoysplice/internal/testenv"
 )
 
 // scriptPrologue defines the options of OpenSSH's clients. Earlier options win.

@@ -21,10 +21,10 @@ import (
 	"github.com/vishvananda/netlink"
 	xssh "golang.org/x/crypto/ssh"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/ssh"
 	"decoysplice/internal/protocol/ssh/sshtest"
-	"decoysplice/internal/testenv"
 )
 
 // serverPair is an sshd and an adapter with equal settings, each on port 22 of

@@ -1,0 +1,100 @@
+package contain
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/protocol/event"
+)
+
+// Constants of linux/netfilter/nfnetlink_log.h.
+const (
+	nflogMessageConfig = unix.NFNL_SUBSYS_ULOG<<8 | 1
+	nflogConfigCommand = 1
+	nflogConfigMode    = 2
+	nflogCommandBind   = 1
+	nflogCopyPacket    = 2
+	nflogInputIndex    = 4
+	nflogPayload       = 9
+	nfgenHeaderSize    = 4
+)
+
+// WatchBlocked calls report, from one goroutine, for the packets that the
+// Firewall blocks, until the result is closed. A network namespace can have
+// one watcher.
+func WatchBlocked(report func(interfaceName string, attempt event.Egress)) (io.Closer, error) {
+	conn, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
+	if err != nil {
+		return nil, fmt.Errorf("connect to nflog: %w", err)
+	}
+	if err := bindLogGroup(conn); err != nil {
+		return nil, errors.Join(fmt.Errorf("bind nflog group %d: %w", logGroup, err), conn.Close())
+	}
+	go func() {
+		for messages, err := conn.Receive(); err == nil; messages, err = conn.Receive() {
+			for _, message := range messages {
+				if index, summary, ok := decodeLogMessage(message.Data); ok && summary.isAttempt() {
+					report(getInterfaceName(conn, index), summary.buildEvent())
+				}
+			}
+		}
+	}()
+	return conn, nil
+}
+
+func bindLogGroup(conn *netlink.Conn) error {
+	// An overrun of the socket's buffer then loses events without an error.
+	if err := conn.SetOption(netlink.NoENOBUFS, true); err != nil {
+		return err
+	}
+	attributes, err := netlink.MarshalAttributes([]netlink.Attribute{
+		{Type: nflogConfigCommand, Data: []byte{nflogCommandBind}},
+		{Type: nflogConfigMode, Data: append(binary.BigEndian.AppendUint32(nil, snapshotLength), nflogCopyPacket, 0)},
+	})
+	if err != nil {
+		return err
+	}
+	header := binary.BigEndian.AppendUint16([]byte{unix.AF_UNSPEC, unix.NFNETLINK_V0}, logGroup)
+	_, err = conn.Send(netlink.Message{
+		Header: netlink.Header{Type: nflogMessageConfig, Flags: netlink.Request | netlink.Acknowledge},
+		Data:   append(header, attributes...),
+	})
+	if err == nil {
+		// A packet that precedes the acknowledgement also proves success.
+		_, err = conn.Receive()
+	}
+	return err
+}
+
+func decodeLogMessage(data []byte) (interfaceIndex uint32, summary packetSummary, ok bool) {
+	decoder, err := netlink.NewAttributeDecoder(data[min(nfgenHeaderSize, len(data)):])
+	if err != nil {
+		return 0, summary, false
+	}
+	decoder.ByteOrder = binary.BigEndian
+	for decoder.Next() {
+		switch decoder.Type() {
+		case nflogInputIndex:
+			interfaceIndex = decoder.Uint32()
+		case nflogPayload:
+			summary, ok = summarizePacket(decoder.Bytes())
+		}
+	}
+	return interfaceIndex, summary, ok
+}
+
+// getInterfaceName resolves index in the namespace of conn. It returns "" for
+// an interface that no longer exists.
+func getInterfaceName(conn *netlink.Conn, index uint32) string {
+	var request unix.Ifreq
+	request.SetUint32(index)
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.IoctlIfreq(int(fd), unix.SIOCGIFNAME, &request) })
+	}
+	return request.Name()
+}

@@ -1,0 +1,108 @@
+// Package contain keeps decoys' packets inside the honeynet, and reports their
+// attempts.
+//
+// Firewall is the boundary: nftables rules in the agent's network namespace,
+// where no attacker's code runs. AttachSlot prepares the namespace of a sandbox,
+// which has no link at all.
+package contain
+
+import (
+	"encoding/binary"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/agent/sinkhole"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/dataplane/nftrule"
+)
+
+const (
+	// TableName is the name of the inet table that holds the rules.
+	TableName = "decoysplice_contain"
+	// SinkholePortOffset is added to a service's port by the redirection to the
+	// agent's sinkhole.
+	SinkholePortOffset = 10000
+	// logGroup is the nflog group of blocked packets. The kernel logs at most
+	// logRate of them per second.
+	logGroup = 4453
+	logRate  = 2000
+	// sinkholeFlowRate is the limit on new sinkhole flows per second. It keeps
+	// decoys from filling the connection tracking table, which legs also need.
+	sinkholeFlowRate = 200
+	// conntrackStatusDNAT is the kernel's IPS_DST_NAT.
+	conntrackStatusDNAT = 1 << 5
+)
+
+// The rules match interfaces by prefix, so they also cover an interface that is
+// created later or removed from the configuration.
+var (
+	fromDecoy = append(nftrule.LoadMeta(expr.MetaKeyIIFNAME), nftrule.MatchValue([]byte(config.DecoyInterfacePrefix)...)...)
+	toDecoy   = append(nftrule.LoadMeta(expr.MetaKeyOIFNAME), nftrule.MatchValue([]byte(config.DecoyInterfacePrefix)...)...)
+)
+
+// addRules decides on each decoy packet before routing. A later drop would let
+// the kernel send an ICMP error, which quotes the packet, to a spoofed source.
+func addRules(table *nftrule.Table) {
+	blocked := table.AddChain(nftables.Chain{Name: "blocked"})
+	blocked.AddRule(nftrule.Clause{
+		&expr.Limit{Type: expr.LimitTypePkts, Rate: logRate, Unit: expr.LimitTimeSecond, Burst: logRate},
+		&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: logGroup},
+	})
+	blocked.AddRule(nftrule.Drop)
+	block := nftrule.GoTo(blocked)
+	addHeaderRules(table, block)
+
+	redirect := addPreroutingChain(table, "sinkhole", nftables.ChainTypeNAT, nftables.ChainPriorityNATDest)
+	permit := addPreroutingChain(table, "permit", nftables.ChainTypeFilter, nftables.ChainPriorityFilter)
+	input := table.AddFilterChain("input", nftables.ChainHookInput, nftables.ChainPolicyAccept)
+	permit.AddRule(fromDecoy, nftrule.MatchTransport(unix.IPPROTO_TCP),
+		nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.MatchDirection(nftrule.Reply), nftrule.Accept)
+	input.AddRule(nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.Accept)
+	input.AddRule(fromDecoy, nftrule.Accept)
+	redirected := nftrule.MatchAnyBit(nftrule.LoadConntrack(expr.CtKeySTATUS), binary.NativeEndian.AppendUint32(nil, conntrackStatusDNAT))
+	overFlowRate := &expr.Limit{Type: expr.LimitTypePkts, Over: true, Rate: sinkholeFlowRate, Unit: expr.LimitTimeSecond, Burst: sinkholeFlowRate}
+	permit.AddRule(fromDecoy, redirected, nftrule.MatchState(expr.CtStateBitNEW), nftrule.Clause{overFlowRate}, block)
+	for _, service := range sinkhole.Services {
+		transport, localPort := nftrule.MatchTransport(service.Transport), service.Port+SinkholePortOffset
+		redirect.AddRule(fromDecoy, transport, nftrule.MatchDestinationPort(service.Port), nftrule.Clause{
+			&expr.Immediate{Register: nftrule.Register, Data: binary.BigEndian.AppendUint16(nil, localPort)},
+			&expr.Redir{RegisterProtoMin: nftrule.Register},
+		})
+		permit.AddRule(fromDecoy, redirected, transport, nftrule.MatchDestinationPort(localPort), nftrule.Accept)
+		input.AddRule(transport, nftrule.MatchDestinationPort(localPort), nftrule.Drop)
+	}
+	permit.AddRule(fromDecoy, block)
+
+	forward := table.AddFilterChain("forward", nftables.ChainHookForward, nftables.ChainPolicyAccept)
+	forward.AddRule(fromDecoy, block)
+	forward.AddRule(toDecoy, nftrule.Drop)
+}
+
+// addHeaderRules blocks IPv6, IP options (a source route would steer the reply),
+// fragments and spoofed sources, before reassembly and connection tracking.
+func addHeaderRules(table *nftrule.Table, block nftrule.Clause) {
+	const (
+		plainIPv4Header        = 0x45 // version 4, five words
+		icmpv6ParameterProblem = 4
+	)
+	priority := nftables.ChainPriorityRef(*nftables.ChainPriorityConntrackDefrag - 1)
+	headers := addPreroutingChain(table, "headers", nftables.ChainTypeFilter, priority)
+	headers.AddRule(fromDecoy, nftrule.LoadPayload(expr.PayloadBaseNetworkHeader, 0, 1),
+		nftrule.Clause{&expr.Cmp{Op: expr.CmpOpNeq, Register: nftrule.Register, Data: []byte{plainIPv4Header}}}, block)
+	moreFragmentsAndOffset := []byte{0x3f, 0xff}
+	headers.AddRule(fromDecoy, nftrule.MatchAnyBit(nftrule.LoadPayload(expr.PayloadBaseNetworkHeader, 6, 2), moreFragmentsAndOffset), block)
+	loadReversePath := nftrule.Clause{&expr.Fib{Register: nftrule.Register, FlagSADDR: true, FlagIIF: true, ResultOIF: true}}
+	headers.AddRule(fromDecoy, loadReversePath, nftrule.MatchValue(0, 0, 0, 0), block)
+
+	// The kernel answers an unknown hop-by-hop option before prerouting.
+	output := table.AddFilterChain("output", nftables.ChainHookOutput, nftables.ChainPolicyAccept)
+	output.AddRule(nftrule.MatchTransport(unix.IPPROTO_ICMPV6),
+		nftrule.LoadPayload(expr.PayloadBaseTransportHeader, 0, 1), nftrule.MatchValue(icmpv6ParameterProblem), nftrule.Drop)
+}
+
+func addPreroutingChain(table *nftrule.Table, name string, chainType nftables.ChainType, priority *nftables.ChainPriority) nftrule.Chain {
+	policy := nftables.ChainPolicyAccept
+	return table.AddChain(nftables.Chain{Name: name, Type: chainType, Hooknum: nftables.ChainHookPrerouting, Priority: priority, Policy: &policy})
+}

@@ -1,0 +1,126 @@
+package export
+
+import (
+	"encoding/json"
+	"io"
+	"maps"
+	"strings"
+
+	"golang.org/x/crypto/ssh"
+
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/analysis/sanitize"
+	"decoysplice/internal/analysis/view"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol/event"
+)
+
+// timestampLayout is that of Cowrie, and valid in STIX.
+const timestampLayout = "2006-01-02T15:04:05.000000Z"
+
+type jsonObject = map[string]any
+
+// WriteCowrieEvent writes item as one line of Cowrie's JSON log. What Cowrie has
+// no event for gets an eventid that starts with "decoysplice.". Key material is
+// never written.
+func WriteCowrieEvent(output io.Writer, item index.FeedItem) error {
+	var fields jsonObject
+	switch {
+	case item.File != nil:
+		fields = jsonObject{
+			"eventid": "cowrie.session.file_upload", "message": view.DescribeFile(*item.File), "filename": item.File.Name,
+			"shasum": item.File.SHA256, "outfile": item.File.SHA256, "size": item.File.Size, "method": item.File.Method, "partial": item.File.Partial,
+		}
+	case item.Event == nil:
+		fields = jsonObject{"eventid": "cowrie.command.input", "message": "CMD: " + item.Command, "input": item.Command}
+	default:
+		for _, fields := range convertEvent(item) {
+			fields["message"] = view.DescribeEvent(item.Event)
+			if err := writeCowrieFields(output, item, fields); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return writeCowrieFields(output, item, fields)
+}
+
+func writeCowrieFields(output io.Writer, item index.FeedItem, fields jsonObject) error {
+	fields["timestamp"] = item.Time.UTC().Format(timestampLayout)
+	if item.SessionID != (record.SessionID{}) {
+		fields["session"] = item.SessionID
+	}
+	if session := item.Session; session.Source.IsValid() {
+		maps.Copy(fields, jsonObject{
+			"sensor": session.Proxy, "protocol": session.Protocol,
+			"src_ip": session.Source.Addr(), "src_port": session.Source.Port(), "dst_ip": session.Target.Addr(), "dst_port": session.Target.Port(),
+		})
+	}
+	return sanitize.WriteJSON(output, fields)
+}
+
+func convertEvent(item index.FeedItem) []jsonObject {
+	switch details := item.Event.(type) {
+	case event.Secret:
+		return nil
+	case event.Connect:
+		return []jsonObject{{"eventid": "cowrie.session.connect", "persona": details.Persona}}
+	case event.Client:
+		if version, ok := details.Properties["version"]; ok {
+			return convertClient(version, details.Properties)
+		}
+	case event.Login:
+		// SSH clients ask for the list of methods with "none", which is not a guess.
+		if details.Method != "none" || details.Success {
+			return convertLogin(details)
+		}
+	case event.Close:
+		fields := jsonObject{"eventid": "cowrie.session.closed", "reason": details.Reason}
+		if startTime := item.Session.StartTime; !startTime.IsZero() {
+			fields["duration"], fields["duration_ms"] = item.Time.Sub(startTime).Seconds(), item.Time.Sub(startTime).Milliseconds()
+		}
+		return []jsonObject{fields}
+	}
+	return []jsonObject{convertOwnEvent(item.Event)}
+}
+
+func convertOwnEvent(details event.Event) (fields jsonObject) {
+	encoded, _ := json.Marshal(details) // details was decoded from a JSON object.
+	_ = json.Unmarshal(encoded, &fields)
+	fields["eventid"] = "decoysplice." + details.EventName()
+	if attempt, ok := details.(event.Egress); ok {
+		fields["egress_protocol"] = attempt.Protocol
+		delete(fields, "protocol")
+		delete(fields, "session_id")
+	}
+	return fields
+}
+
+func convertClient(version string, properties map[string]string) []jsonObject {
+	events := []jsonObject{{"eventid": "cowrie.client.version", "version": version}}
+	if properties["hassh"] == "" {
+		return events
+	}
+	exchange := jsonObject{"eventid": "cowrie.client.kex", "hassh": properties["hassh"], "hasshAlgorithms": properties["hassh_algorithms"]}
+	names := []string{"kexAlgs", "encCS", "macCS", "compCS"}
+	for listIndex, list := range strings.SplitN(properties["hassh_algorithms"], ";", len(names)) {
+		exchange[names[listIndex]] = strings.Split(list, ",")
+	}
+	return append(events, exchange)
+}
+
+func convertLogin(login event.Login) []jsonObject {
+	attempt := jsonObject{"eventid": "cowrie.login.failed", "username": login.User, "password": login.Credential, "method": login.Method}
+	if login.Success {
+		attempt["eventid"] = "cowrie.login.success"
+	}
+	if login.Method != "publickey" {
+		return []jsonObject{attempt}
+	}
+	delete(attempt, "password")
+	offer := jsonObject{"eventid": "cowrie.client.fingerprint", "username": login.User, "key": login.Credential}
+	if key, _, _, _, err := ssh.ParseAuthorizedKey([]byte(login.Credential)); err == nil {
+		offer["type"], offer["fingerprint"] = key.Type(), ssh.FingerprintLegacyMD5(key)
+	}
+	return []jsonObject{offer, attempt}
+}

@@ -1,0 +1,117 @@
+package export
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/analysis/sanitize"
+	"decoysplice/internal/protocol/event"
+)
+
+const (
+	// maxIndicatorCount bounds the memory of a Bundle.
+	maxIndicatorCount = 250_000
+	// maxSightingCount is the limit of STIX 2.1 on a sighting's count.
+	maxSightingCount = 999_999_999
+	maxURLSize       = 2048
+)
+
+var (
+	// stixNamespace makes identifiers deterministic, so that importing an
+	// export twice creates no duplicates.
+	stixNamespace = uuid.MustParse("6d1c0b0e-5f3a-4c57-9a41-d3c0f5911ce0")
+	// urlPattern admits no quote or backslash, so a match cannot end the string
+	// literal of a STIX pattern. It also ends at a shell's operators.
+	urlPattern = regexp.MustCompile(`\b(?:https?|ftp|tftp)://[\w\[](?:[\w.~:/?#\[\]@!+,=%-]|&\w+=)*`)
+)
+
+// Bundle collects STIX 2.1 indicators: attackers' addresses, the URLs in their
+// commands and sinkholed requests, and the hashes of their files. Its zero value is empty.
+type Bundle struct {
+	byPattern map[string]*indicator
+}
+
+type indicator struct {
+	name                string
+	firstTime, lastTime time.Time
+	count               int
+}
+
+// AddItem adds the indicators in item.
+func (b *Bundle) AddItem(item index.FeedItem) error {
+	text := item.Command
+	switch details := item.Event.(type) {
+	case event.Connect:
+		address, objectType := details.Source.Addr().WithZone(""), "ipv6-addr"
+		if address.Is4() {
+			objectType = "ipv4-addr"
+		}
+		b.addSighting(item.Time, "Source address", objectType+":value", address.String())
+	case event.Egress:
+		text = details.Detail
+	}
+	if strings.Contains(text, "://") {
+		for _, url := range urlPattern.FindAllString(text, -1) {
+			b.addSighting(item.Time, "Requested URL", "url:value", url[:min(len(url), maxURLSize)])
+		}
+	}
+	if item.File != nil && !item.File.Partial {
+		b.addSighting(item.Time, "Uploaded file", "file:hashes.'SHA-256'", item.File.SHA256)
+	}
+	if len(b.byPattern) > maxIndicatorCount {
+		return fmt.Errorf("the bundle exceeds %d indicators; select fewer sessions", maxIndicatorCount)
+	}
+	return nil
+}
+
+func (b *Bundle) addSighting(sightingTime time.Time, label, objectPath, value string) {
+	if b.byPattern == nil {
+		b.byPattern = make(map[string]*indicator)
+	}
+	pattern := fmt.Sprintf("[%s = '%s']", objectPath, value)
+	current := b.byPattern[pattern]
+	switch {
+	case current == nil:
+		current = &indicator{name: label + " " + value, firstTime: sightingTime, lastTime: sightingTime}
+		b.byPattern[pattern] = current
+	case sightingTime.Before(current.firstTime):
+		current.firstTime = sightingTime
+	case sightingTime.After(current.lastTime):
+		current.lastTime = sightingTime
+	}
+	current.count = min(current.count+1, maxSightingCount)
+}
+
+// WriteJSON writes the bundle, with an indicator and a sighting for each value.
+func (b *Bundle) WriteJSON(output io.Writer) error {
+	var objects []jsonObject
+	for _, pattern := range slices.Sorted(maps.Keys(b.byPattern)) {
+		current := b.byPattern[pattern]
+		first, last := current.firstTime.UTC().Format(timestampLayout), current.lastTime.UTC().Format(timestampLayout)
+		// An object's creation time never changes, so it is part of the identifier.
+		newID := func(objectType string) string {
+			return objectType + "--" + uuid.NewSHA1(stixNamespace, []byte(objectType+first+pattern)).String()
+		}
+		objects = append(objects, jsonObject{
+			"type": "indicator", "spec_version": "2.1", "id": newID("indicator"), "created": first, "modified": first, "name": current.name,
+			"description": "Observed in a honeynet session.", "indicator_types": []string{"anomalous-activity"},
+			"pattern": pattern, "pattern_type": "stix", "valid_from": first,
+		}, jsonObject{
+			"type": "sighting", "spec_version": "2.1", "id": newID("sighting"), "created": first, "modified": last,
+			"sighting_of_ref": newID("indicator"), "first_seen": first, "last_seen": last, "count": current.count,
+		})
+	}
+	return sanitize.WriteJSON(output, struct {
+		Type    string       `json:"type"`
+		ID      string       `json:"id"`
+		Objects []jsonObject `json:"objects,omitempty"`
+	}{Type: "bundle", ID: "bundle--" + uuid.NewString(), Objects: objects})
+}

@@ -1,0 +1,86 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol/event"
+)
+
+const (
+	// maxChunkSize bounds the memory of the activities that are processed together.
+	maxChunkSize = 32 << 20
+	// activityOverhead approximates the memory of an Activity without its text.
+	activityOverhead = 256
+)
+
+var errChunkFull = errors.New("the chunk has reached maxChunkSize")
+
+// Activity is an event, a command or a finished upload: exactly one of Event,
+// Command and File is set.
+type Activity struct {
+	// SessionID is zero for an event.Egress that has no session.
+	SessionID record.SessionID
+	// Sequence is 0 for a File.
+	Sequence uint64
+	Time     time.Time
+	Event    event.Event
+	Command  string
+	File     *upload.File
+}
+
+// chunk is a part of the log.
+type chunk struct {
+	activities []Activity
+	// isLast is true if the chunk reaches the end of the log.
+	isLast bool
+	// incomplete is nil or wraps reader.ErrIncomplete.
+	incomplete error
+}
+
+// readChunk returns the events and commands of scope that are not in cursor, and adds them to it.
+func (x *Index) readChunk(ctx context.Context, cursor *reader.Cursor, scope record.Scope) (chunk, error) {
+	var result chunk
+	var size int
+	filter := record.Filter{Scope: scope, Types: []record.Type{record.Input, record.Event}, Projection: record.ProjectActivity}
+	err := x.log.ReadTail(ctx, cursor, filter, func(records []record.Record) error {
+		if size >= maxChunkSize {
+			return errChunkFull
+		}
+		for _, entry := range records {
+			if activity, ok := decodeActivity(entry); ok {
+				result.activities = append(result.activities, activity)
+				size += activityOverhead + len(entry.Payload)
+			}
+		}
+		return nil
+	})
+	x.addProgress(len(result.activities))
+	result.isLast = !errors.Is(err, errChunkFull)
+	if errors.Is(err, reader.ErrIncomplete) {
+		result.incomplete = err
+	} else if result.isLast {
+		return result, err
+	}
+	return result, nil
+}
+
+// decodeActivity skips what this version cannot decode, such as a newer event.
+func decodeActivity(entry record.Record) (Activity, bool) {
+	activity := Activity{SessionID: entry.Session, Sequence: entry.Sequence, Time: entry.Time.UTC()}
+	if entry.Type == record.Input {
+		input, err := entry.DecodeMessage()
+		activity.Command = input.Command
+		return activity, err == nil && input.Command != ""
+	}
+	var err error
+	activity.Event, err = entry.DecodeEvent()
+	if _, isEgress := activity.Event.(event.Egress); isEgress {
+		activity.SessionID, _ = entry.FindSubject()
+	}
+	return activity, err == nil
+}

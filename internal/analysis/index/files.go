@@ -1,0 +1,80 @@
+package index
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/capture/record"
+)
+
+// UpdateFiles hashes the uploads that were durable before the call. Only one
+// process hashes, from its first call until Close; in others the call does nothing.
+func (x *Index) UpdateFiles(ctx context.Context) error {
+	startTime := time.Now()
+	err := x.hashUploads(ctx)
+	if err == nil {
+		x.filesTime.Store(&startTime)
+	}
+	return err
+}
+
+func (x *Index) hashUploads(ctx context.Context) error {
+	x.hasherMutex.Lock()
+	defer x.hasherMutex.Unlock()
+	if x.hasher == nil {
+		var err error
+		if x.hasher, err = openHasher(ctx, x); errors.Is(err, unix.EWOULDBLOCK) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	err := x.hasher.processLog(ctx)
+	if err != nil && !errors.Is(err, reader.ErrIncomplete) {
+		x.closeHasher() // The next call resumes from the stored state.
+	}
+	return err
+}
+
+func (x *Index) closeHasher() {
+	if x.hasher != nil {
+		x.hasher.lock.Close()
+		x.hasher = nil
+	}
+}
+
+// saveFiles is idempotent, because a session may be extracted again.
+func (t *transaction) saveFiles(files []upload.File) {
+	postings := postingBuffer{}
+	for _, file := range files {
+		t.executeQuery(`INSERT OR REPLACE INTO files (id, file_number, file) SELECT ?1, ?2, ?3
+			WHERE NOT EXISTS (SELECT 1 FROM files WHERE id = ?1 AND file_number = ?2 AND file = ?3)`, file.Session[:], file.Number, t.encodeJSON(file))
+		t.updateSession(file.Session, file.Time, func(state *sessionState) { postings.addTerms(state.number, newTerm(termFile, file.SHA256)) })
+	}
+	postings.savePostings(t)
+}
+
+// scanFiles runs a query for the columns position and file.
+func (t *transaction) scanFiles(query string, arguments ...any) (files []upload.File, lastPosition int64) {
+	var encoded []byte
+	t.scanRows(query, arguments, []any{&lastPosition, &encoded}, func() {
+		var file upload.File
+		t.checkError(json.Unmarshal(encoded, &file))
+		files = append(files, file)
+	})
+	return files, lastPosition
+}
+
+// ListFiles returns the hashed uploads of the session id.
+func (x *Index) ListFiles(ctx context.Context, id record.SessionID) (files []upload.File, err error) {
+	err = x.runRead(ctx, func(t *transaction) {
+		files, _ = t.scanFiles(`SELECT position, file FROM files WHERE id = ? ORDER BY file_number`, id[:])
+	})
+	return files, err
+}

@@ -1,0 +1,184 @@
+package index
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol"
+)
+
+// Filter selects the sessions that meet all of its criteria. Its zero value
+// selects every session.
+type Filter struct {
+	// Selected identifiers are at least startID, and below endID unless it is zero.
+	startID, endID record.SessionID
+	conditions     []condition
+	command        string
+	// matches is set by NarrowFilter, and holds all selected sessions.
+	matches *record.Scope
+}
+
+// condition holds if a session has a term from first to last, or none if isNegated.
+type condition struct {
+	first, last term
+	isNegated   bool
+}
+
+func requireTerm(kind termKind, value string) condition {
+	return condition{first: newTerm(kind, value), last: newTerm(kind, value)}
+}
+
+func excludeTerm(kind termKind, value string) condition {
+	return condition{first: newTerm(kind, value), last: newTerm(kind, value), isNegated: true}
+}
+
+// Criterion is one way to select sessions: a flag of the CLI and a query
+// parameter of the console.
+type Criterion struct {
+	Name  string
+	Usage string
+	apply func(filter *Filter, value string) error
+}
+
+// Criteria lists all criteria.
+var Criteria = []Criterion{
+	{"since", "started at or after this `time`: 2027-01-08, 2027-01-08T09:30:00Z, or an age such as 90m or 7d",
+		func(f *Filter, value string) error { return parseTimeBound(value, &f.startID) }},
+	{"until", "started before this `time`", func(f *Filter, value string) error { return parseTimeBound(value, &f.endID) }},
+	{"source", "from this `address` or CIDR prefix", matchAddress(termSource)},
+	{"target", "to this `address` or CIDR prefix", matchAddress(termTarget)},
+	{"port", "to this TCP `port`", matchPort},
+	{"protocol", "of the protocol with this `name`", matchText(termProtocol)},
+	{"user", "tried this user `name`", matchText(termUser)},
+	{"password", "tried this `password` or public key; with --user, in the same attempt", matchText(termPassword)},
+	{"command", "sent a command that contains this `text`, in any letter case", matchCommand},
+	{"file-hash", "uploaded a file with this `SHA-256`", matchFileHash},
+	{"outcome", "with this handoff `outcome`: none, committed or aborted", matchChoice(map[string][]condition{
+		HandoffNone:      {excludeTerm(termHandoff, HandoffCommitted), excludeTerm(termHandoff, HandoffAborted)},
+		HandoffCommitted: {requireTerm(termHandoff, HandoffCommitted)},
+		HandoffAborted:   {requireTerm(termHandoff, HandoffAborted), excludeTerm(termHandoff, HandoffCommitted)},
+	})},
+	{"tier", "last served by this `tier`: cheap or full", matchPresence(termTier, string(protocol.Full), string(protocol.Full), string(protocol.Cheap))},
+	{"login", "with this login `result`: accepted or none", matchPresence(termLoggedIn, "", "accepted", "none")},
+	{"state", "in this `state`: open or closed", matchPresence(termClosed, "", "closed", "open")},
+}
+
+// ParseFilter returns the filter for values, whose keys are names of Criteria.
+// It ignores other keys.
+func ParseFilter(values map[string]string) (Filter, error) {
+	var filter Filter
+	for _, criterion := range Criteria {
+		if value, ok := values[criterion.Name]; ok {
+			if err := criterion.apply(&filter, value); err != nil {
+				return Filter{}, fmt.Errorf("%s %.80q: %w", criterion.Name, value, err)
+			}
+		}
+	}
+	if filter.endID != (record.SessionID{}) && filter.startID.Compare(filter.endID) > 0 {
+		return Filter{}, fmt.Errorf("until %.80q: expected a time after the start of the range, %.80q", values["until"], values["since"])
+	}
+	user, hasUser := values["user"]
+	if password, hasPassword := values["password"]; hasUser && hasPassword {
+		pair := newCredentialsTerm(user, password)
+		filter.conditions = append(filter.conditions, condition{first: pair, last: pair})
+	}
+	return filter, nil
+}
+
+// IsEmpty reports whether the filter has no criteria.
+func (f Filter) IsEmpty() bool {
+	return len(f.conditions) == 0 && f.command == "" && f.startID == record.SessionID{} && f.endID == record.SessionID{}
+}
+
+func parseTimeBound(value string, bound *record.SessionID) error {
+	parsed, err := ParseTime(value)
+	// The zero identifier would mean that there is no bound.
+	*bound = record.GetFirstSessionID(time.UnixMilli(max(parsed.UnixMilli(), 1)))
+	return err
+}
+
+// ParseTime accepts a date, a time in UTC or with a zone, or an age.
+func ParseTime(value string) (time.Time, error) {
+	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02T15:04:05", "2006-01-02T15:04", "2006-01-02 15:04", time.DateOnly} {
+		if parsed, err := time.Parse(layout, value); err == nil {
+			return parsed, nil
+		}
+	}
+	if age, err := time.ParseDuration(value); err == nil && age >= 0 {
+		return time.Now().Add(-age), nil
+	}
+	if dayCount, err := strconv.ParseUint(strings.TrimSuffix(value, "d"), 10, 16); err == nil && strings.HasSuffix(value, "d") {
+		return time.Now().UTC().AddDate(0, 0, -int(dayCount)), nil
+	}
+	return time.Time{}, errors.New("expected a time such as 2027-01-08 or 2027-01-08T09:30:00Z, or an age such as 90m or 7d")
+}
+
+func matchText(kind termKind) func(*Filter, string) error {
+	return func(f *Filter, value string) error {
+		f.conditions = append(f.conditions, requireTerm(kind, value))
+		return nil
+	}
+}
+
+func matchChoice(choices map[string][]condition) func(*Filter, string) error {
+	return func(f *Filter, value string) error {
+		if choices[value] == nil {
+			return fmt.Errorf("expected one of %s", strings.Join(slices.Sorted(maps.Keys(choices)), ", "))
+		}
+		f.conditions = append(f.conditions, choices[value]...)
+		return nil
+	}
+}
+
+func matchPresence(kind termKind, value, presentChoice, absentChoice string) func(*Filter, string) error {
+	return matchChoice(map[string][]condition{presentChoice: {requireTerm(kind, value)}, absentChoice: {excludeTerm(kind, value)}})
+}
+
+func matchAddress(kind termKind) func(*Filter, string) error {
+	return func(f *Filter, value string) error {
+		if address, err := netip.ParseAddr(value); err == nil {
+			value = netip.PrefixFrom(address.Unmap(), address.Unmap().BitLen()).String()
+		}
+		prefix, err := netip.ParsePrefix(value)
+		if err != nil {
+			return errors.New("expected an IP address or a CIDR prefix, without a port")
+		}
+		address, byteCount := prefix.Masked().Addr().AsSlice(), max((prefix.Bits()+7)/8, 1)
+		first := newPrefixTerm(kind, address, byteCount)
+		address[byteCount-1] |= byte(1<<(8*byteCount-prefix.Bits()) - 1)
+		f.conditions = append(f.conditions, condition{first: first, last: newPrefixTerm(kind, address, byteCount)})
+		return nil
+	}
+}
+
+func matchPort(f *Filter, value string) error {
+	port, err := strconv.ParseUint(value, 10, 16)
+	if err != nil {
+		return errors.New("expected a number from 0 to 65535")
+	}
+	return matchText(termPort)(f, strconv.FormatUint(port, 10))
+}
+
+func matchFileHash(f *Filter, value string) error {
+	if digest, err := hex.DecodeString(value); err != nil || len(digest) != sha256.Size {
+		return errors.New("expected 64 hexadecimal digits")
+	}
+	return matchText(termFile)(f, strings.ToLower(value))
+}
+
+func matchCommand(f *Filter, value string) error {
+	if len(value) > MaxCommandSize || strings.Contains(value, "\x00") {
+		return fmt.Errorf("expected at most %d bytes, none of them zero", MaxCommandSize)
+	}
+	f.command = normalizeCommand(value)
+	return nil
+}

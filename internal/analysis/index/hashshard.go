@@ -1,0 +1,155 @@
+package index
+
+import (
+	"time"
+
+	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol/event"
+)
+
+const (
+	// recordOverhead approximates the memory of a record without its payload.
+	recordOverhead = 128
+	// maxStreamCount bounds the sessions without upload data that are followed.
+	maxStreamCount = 500_000 / shardCount
+	// gapTimeout exceeds the time in which a live writer resends a batch.
+	gapTimeout = 30 * time.Second
+	// idleTimeout is the silence after which a session's state is released.
+	idleTimeout = 15 * time.Minute
+)
+
+// hashShard restores the order of its sessions' records, and extracts their uploads.
+type hashShard struct {
+	streams map[record.SessionID]*stream
+	// inputBuffer holds the payload of the latest restored input.
+	inputBuffer []byte
+
+	bufferedBytes, bufferLimit int
+
+	// The changes that the next transaction saves with the cursor.
+	files       []upload.File
+	openChanges map[record.SessionID]bool
+}
+
+// stream is the state of one session.
+type stream struct {
+	resolver  reader.TailResolver
+	extractor upload.Extractor
+	// lastSequence is the last record that extractor has processed.
+	lastSequence uint64
+	reordered    map[uint64]record.Record
+	// progressTime is the time of record lastSequence, or of the record that opened a gap.
+	progressTime time.Time
+	// hasUpload is true if the session is in the open_uploads table.
+	hasUpload bool
+	// needsRecovery is true if a record that the stream lacks will not arrive again.
+	needsRecovery bool
+}
+
+// sweepStreams releases idle streams, and returns the sessions to recover.
+func (h *hashShard) sweepStreams(now time.Time) (incomplete []record.SessionID) {
+	for id, s := range h.streams {
+		isStalled := s.needsRecovery || s.hasExpiredGap(now)
+		switch {
+		case s.hasUpload && (isStalled || s.lastSequence == 0):
+			incomplete = append(incomplete, id)
+		case isStalled || now.Sub(s.progressTime) > idleTimeout:
+			h.finishStream(id, s)
+		}
+	}
+	return incomplete
+}
+
+func (s *stream) hasExpiredGap(now time.Time) bool {
+	return len(s.reordered) > 0 && now.Sub(s.progressTime) > gapTimeout
+}
+
+func (h *hashShard) openStream(id record.SessionID) *stream {
+	s := &stream{reordered: map[uint64]record.Record{}}
+	s.extractor.ReportFile = func(file upload.File) { h.files = append(h.files, file) }
+	h.streams[id] = s
+	return s
+}
+
+// addRecord may keep the payload of entry.
+func (h *hashShard) addRecord(entry record.Record) {
+	s := h.streams[entry.Session]
+	startsUpload := (s == nil || !s.hasUpload) && upload.IsCandidate(entry)
+	if s == nil {
+		if len(h.streams) >= maxStreamCount && !startsUpload {
+			return
+		}
+		s = h.openStream(entry.Session)
+	}
+	if startsUpload {
+		s.hasUpload, h.openChanges[entry.Session] = true, true
+	}
+	_, isDuplicate := s.reordered[entry.Sequence]
+	switch {
+	case isDuplicate || entry.Sequence <= s.lastSequence || s.needsRecovery:
+	case entry.Sequence == s.lastSequence+1:
+		h.advanceStream(s, entry)
+	case h.bufferedBytes >= h.bufferLimit:
+		h.discardBuffers(s)
+		s.needsRecovery = true
+	default:
+		if len(s.reordered) == 0 {
+			s.progressTime = entry.Time
+		}
+		s.reordered[entry.Sequence] = entry
+		h.bufferedBytes += recordOverhead + len(entry.Payload)
+	}
+}
+
+// advanceStream processes entry and the records that waited for it.
+func (h *hashShard) advanceStream(s *stream, entry record.Record) {
+	for found := true; found; entry, found = h.takeReordered(s, s.lastSequence+1) {
+		h.bufferedBytes -= s.resolver.GetBufferedSize()
+		resolved, err := s.resolver.ResolveRecord(entry, h.inputBuffer)
+		if h.bufferedBytes >= h.bufferLimit {
+			s.resolver.Discard()
+		}
+		h.bufferedBytes += s.resolver.GetBufferedSize()
+		if s.needsRecovery = err != nil; s.needsRecovery {
+			return
+		}
+		if s.extractor.AddRecord(resolved); entry.Type == record.InputReference {
+			h.inputBuffer = resolved.Payload
+		}
+		s.lastSequence, s.progressTime = entry.Sequence, entry.Time
+		if entry.Type != record.Event {
+			continue
+		}
+		if name, _ := entry.SplitEvent(); name == (event.Close{}).EventName() {
+			h.finishStream(entry.Session, s)
+		}
+	}
+}
+
+func (h *hashShard) takeReordered(s *stream, sequence uint64) (record.Record, bool) {
+	entry, found := s.reordered[sequence]
+	if found {
+		delete(s.reordered, sequence)
+		h.bufferedBytes -= recordOverhead + len(entry.Payload)
+	}
+	return entry, found
+}
+
+func (h *hashShard) discardBuffers(s *stream) {
+	h.bufferedBytes -= s.resolver.GetBufferedSize()
+	s.resolver.Discard()
+	for sequence := range s.reordered {
+		h.takeReordered(s, sequence)
+	}
+}
+
+func (h *hashShard) finishStream(id record.SessionID, s *stream) {
+	s.extractor.Finish()
+	h.discardBuffers(s)
+	delete(h.streams, id)
+	if s.hasUpload {
+		h.openChanges[id] = false
+	}
+}

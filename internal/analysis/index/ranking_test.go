@@ -1,0 +1,61 @@
+package index
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/protocol/event"
+)
+
+func TestRankingAgreesWithAScan(t *testing.T) {
+	references, _, shuffled := generateTraffic(blockSize + 2000)
+	x := indexActivities(t, shuffled)
+	var files []upload.File
+	for _, session := range references {
+		files = append(files, upload.File{Session: session.id, SHA256: session.Protocol}, upload.File{Session: session.id, Number: 1, SHA256: session.Protocol})
+	}
+	testenv.RequireNoError(t, x.runWrite(t.Context(), func(tx *transaction) { tx.saveFiles(files) }))
+	for field, listValues := range map[string]func(reference) []string{
+		"source":    func(r reference) []string { return []string{r.Source.Addr().String()} },
+		"protocol":  func(r reference) []string { return []string{r.Protocol} },
+		"file-hash": func(r reference) []string { return []string{r.Protocol} },
+		"command":   func(r reference) []string { return slices.Compact(slices.Sorted(slices.Values(r.commands))) },
+	} {
+		for _, query := range []string{"", "since=2027-01-01 02:10&until=2027-01-01T02:20:00Z", "command=%&outcome=none"} {
+			expected, actual, sessionCount := map[string]int{}, map[string]int{}, 0
+			for _, session := range references {
+				if predicatesByQuery[query](session) {
+					sessionCount++
+					for _, value := range listValues(session) {
+						expected[strings.ToLower(value)]++
+					}
+				}
+			}
+			filter, _ := parseQuery(query)
+			ranking, err := x.RankValues(t.Context(), filter, field, len(expected)+1)
+			for _, value := range ranking.Values {
+				actual[value.Value] = value.SessionCount
+			}
+			if err != nil || !maps.Equal(actual, expected) || ranking.SessionCount != sessionCount {
+				t.Errorf("%s of %q: %d values in %d sessions, expected %d in %d; error %v", field, query, len(actual), ranking.SessionCount, len(expected), sessionCount, err)
+			}
+		}
+	}
+	testenv.RequireNoError(t, x.runRead(t.Context(), func(tx *transaction) {
+		whole, pruned := tx.rankValues(Filter{}, scanCommands, maxRankingSize).Values, tx.rankValues(Filter{}, scanCommands, 4096).Values
+		if len(pruned) > 4096/rankedValueOverhead || !slices.Equal(pruned[:6], whole[:6]) {
+			t.Errorf("at its memory limit the ranking is %v, expected it to start with %v", pruned, whole[:6])
+		}
+	}))
+}
+
+func TestRankingMarksTheDigestOfALongValue(t *testing.T) {
+	x := indexActivities(t, []Activity{{Sequence: 1, Event: event.Connect{}}, {Sequence: 2, Event: event.Login{Credential: strings.Repeat("k", 32)}}})
+	if ranking, err := x.RankValues(t.Context(), Filter{}, "password", 1); err != nil || len(ranking.Values) != 1 || !ranking.Values[0].IsDigest {
+		t.Errorf("the ranking is %+v, expected one digest; error %v", ranking, err)
+	}
+}

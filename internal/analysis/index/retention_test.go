@@ -1,0 +1,38 @@
+package index
+
+import (
+	"testing"
+	"time"
+
+	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/base/testenv"
+)
+
+func TestRetentionDeletesBlocksWithoutRecentActivity(t *testing.T) {
+	x, g := openIndex(t, t.TempDir(), nil), newGenerator()
+	x.Retention = time.Hour
+	var activities []Activity
+	for index := range blockSize + 1 {
+		activities = append(activities, g.generateSession(trafficStart.Add(time.Duration(index)*time.Millisecond))...)
+	}
+	// The only session of the second block is still active two hours later.
+	now, activeID := trafficStart.Add(2*time.Hour), activities[len(activities)-1].SessionID
+	testenv.RequireNoError(t, x.runWrite(t.Context(), func(t *transaction) {
+		t.applyActivities(activities)
+		t.applyActivities([]Activity{{SessionID: activeID, Sequence: 99, Time: now, Command: "id"}})
+		t.saveFiles([]upload.File{{Session: activities[0].SessionID, Time: trafficStart}})
+	}))
+	testenv.RequireNoError(t, x.deleteExpired(t.Context(), now))
+	if found := searchIndex(t, x, "", Page{Limit: 9}); len(found) != 1 || found[0].ID != activeID {
+		t.Fatalf("%d sessions remain, expected only %s", len(found), activeID)
+	}
+
+	testenv.RequireNoError(t, x.deleteExpired(t.Context(), now.Add(2*time.Hour)))
+	for _, table := range []string{"sessions", "blocks", "postings", "command_groups", "counters", "aborts", "files"} {
+		var rowCount int
+		testenv.RequireNoError(t, x.runRead(t.Context(), func(t *transaction) { t.scanRow(`SELECT count(*) FROM `+table, nil, &rowCount) }))
+		if rowCount > 0 {
+			t.Errorf("table %s has %d rows, expected 0", table, rowCount)
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package index
+
+import (
+	"encoding/json"
+	"net/netip"
+	"strconv"
+	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+)
+
+// Values of Summary.Handoff.
+const (
+	HandoffNone      = "none"
+	HandoffCommitted = "committed"
+	HandoffAborted   = "aborted"
+)
+
+// maxSummaryTextSize is the length at which a Summary truncates attackers' text.
+const maxSummaryTextSize = 256
+
+// Summary is the state of a session according to its records.
+type Summary struct {
+	ID       record.SessionID `json:"id"`
+	Protocol string           `json:"protocol"`
+	// Tier is that of the last primary, and "cheap" if there was none.
+	Tier    string         `json:"tier"`
+	Handoff string         `json:"handoff"`
+	Source  netip.AddrPort `json:"source"`
+	Target  netip.AddrPort `json:"target"`
+	Persona string         `json:"persona"`
+	Proxy   string         `json:"proxy"`
+	Decoy   string         `json:"decoy,omitempty"`
+	// User is the name in the last successful login.
+	User      string    `json:"user,omitempty"`
+	StartTime time.Time `json:"start_time"`
+	// EndTime is zero if the session is live or its proxy died.
+	EndTime      time.Time `json:"end_time,omitzero"`
+	LoginCount   int       `json:"login_count,omitempty"`
+	CommandCount int       `json:"command_count,omitempty"`
+	FirstCommand string    `json:"first_command,omitempty"`
+}
+
+// sessionState is a row of the sessions table. Applying a session's records in
+// any order gives the same state.
+type sessionState struct {
+	Summary
+	// The sequence numbers of the records that set Decoy, User, FirstCommand and
+	// the row in the aborts table.
+	DecoySequence   uint64 `json:"decoy_sequence,omitempty"`
+	UserSequence    uint64 `json:"user_sequence,omitempty"`
+	CommandSequence uint64 `json:"command_sequence,omitempty"`
+	AbortSequence   uint64 `json:"abort_sequence,omitempty"`
+	// The first escalation held the session from HoldStart to HoldEnd.
+	HoldStart time.Time `json:"hold_start,omitzero"`
+	HoldEnd   time.Time `json:"hold_end,omitzero"`
+
+	number int64
+}
+
+func (t *transaction) findSession(id record.SessionID) (state sessionState, found bool) {
+	state.Summary = Summary{ID: id, Tier: string(protocol.Cheap), Handoff: HandoffNone}
+	var encoded []byte
+	found = t.scanRow(`SELECT number, state FROM sessions WHERE id = ?`, []any{id[:]}, &state.number, &encoded) &&
+		t.checkError(json.Unmarshal(encoded, &state))
+	return state, found
+}
+
+// updateSession applies change to the session id, which it creates if necessary.
+func (t *transaction) updateSession(id record.SessionID, activityTime time.Time, change func(*sessionState)) {
+	state, found := t.findSession(id)
+	if !found {
+		t.scanRow(`SELECT coalesce(max(number) + 1, 0) FROM sessions`, nil, &state.number)
+	}
+	if block := state.number / blockSize; !found || activityTime.Unix() > t.activityTimes[block] {
+		t.executeQuery(`INSERT INTO blocks VALUES (?1, ?2, ?2, ?3) ON CONFLICT DO UPDATE
+			SET first_id = min(first_id, ?2), last_id = max(last_id, ?2), activity_time = max(activity_time, ?3)`, block, id[:], activityTime.Unix())
+		t.activityTimes[block] = max(t.activityTimes[block], activityTime.Unix())
+	}
+	change(&state)
+	t.executeQuery(`INSERT INTO sessions VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET state = excluded.state`, state.number, id[:], t.encodeJSON(state))
+}
+
+func truncateText(text string, size int) string { return text[:min(len(text), size)] }
+
+func (s *sessionState) applyCommand(sequence uint64, command string) {
+	s.CommandCount++
+	if s.CommandSequence == 0 || sequence < s.CommandSequence {
+		s.FirstCommand, s.CommandSequence = truncateText(command, maxSummaryTextSize), sequence
+	}
+}
+
+// applyEvent returns the terms that the session gains from the event of activity.
+func (s *sessionState) applyEvent(activity Activity) (terms []term) {
+	switch details := activity.Event.(type) {
+	case event.Connect:
+		s.Protocol, s.Persona, s.Proxy = details.Protocol, details.Persona, details.Proxy
+		s.Source, s.Target, s.StartTime = details.Source, details.Target, activity.Time
+		terms = append(listAddressTerms(termSource, s.Source.Addr()), listAddressTerms(termTarget, s.Target.Addr())...)
+		terms = append(terms, newTerm(termConnected, ""), newTerm(termProtocol, s.Protocol), newTerm(termPort, strconv.Itoa(int(s.Target.Port()))))
+	case event.Login:
+		s.LoginCount++
+		terms = []term{newTerm(termUser, details.User), newTerm(termPassword, details.Credential), newCredentialsTerm(details.User, details.Credential)}
+		if details.Success && activity.Sequence > s.UserSequence {
+			s.User, s.UserSequence = truncateText(details.User, maxSummaryTextSize), activity.Sequence
+			terms = append(terms, newTerm(termLoggedIn, ""))
+		}
+	case event.Attach:
+		terms = s.setPrimary(activity.Sequence, details.Decoy, details.Tier)
+	case event.HandoffBegin:
+		keepEarliest(&s.HoldStart, activity.Time)
+	case event.Commit:
+		terms = s.setPrimary(activity.Sequence, details.Decoy, details.Tier)
+		if details.Cause == event.CauseHandoff {
+			s.Handoff = HandoffCommitted
+			keepEarliest(&s.HoldEnd, activity.Time)
+			terms = append(terms, newTerm(termHandoff, HandoffCommitted))
+		}
+	case event.HandoffAbort:
+		if s.Handoff == HandoffNone {
+			s.Handoff = HandoffAborted
+		}
+		s.AbortSequence = max(s.AbortSequence, activity.Sequence)
+		keepEarliest(&s.HoldEnd, activity.Time)
+		terms = []term{newTerm(termHandoff, HandoffAborted)}
+	case event.Close:
+		s.EndTime = activity.Time
+		terms = []term{newTerm(termClosed, "")}
+	}
+	return terms
+}
+
+func (s *sessionState) setPrimary(sequence uint64, name, tier string) []term {
+	if sequence > s.DecoySequence {
+		s.Decoy, s.Tier, s.DecoySequence = name, tier, sequence
+	}
+	return []term{newTerm(termTier, tier)}
+}
+
+func keepEarliest(earliest *time.Time, candidate time.Time) {
+	if earliest.IsZero() || candidate.Before(*earliest) {
+		*earliest = candidate
+	}
+}

@@ -1,0 +1,81 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol/event"
+)
+
+// Update indexes the events and commands that were durable before the call.
+// After reader.ErrIncomplete, the index holds all that could be read.
+func (x *Index) Update(ctx context.Context) error {
+	startTime := time.Now()
+	var current chunk
+	err := x.deleteExpired(ctx, startTime)
+	for err == nil && !current.isLast {
+		err = x.runWrite(ctx, func(t *transaction) {
+			var cursor reader.Cursor
+			var readErr error
+			t.loadState(activityCursorKey, &cursor)
+			if current, readErr = x.readChunk(ctx, &cursor, record.Scope{}); t.checkError(readErr) {
+				t.applyActivities(current.activities)
+				t.saveState(activityCursorKey, cursor)
+			}
+		})
+	}
+	if err = cmp.Or(err, current.incomplete); err != nil {
+		x.freshness.Store(&Freshness{Time: x.GetFreshness().Time, Failure: err.Error()})
+		return err
+	}
+	x.freshness.Store(&Freshness{Time: startTime})
+	return nil
+}
+
+func (t *transaction) applyActivities(activities []Activity) {
+	postings, commands, counters := postingBuffer{}, commandBuffer{}, counterBuffer{}
+	bySession := make(map[record.SessionID][]Activity)
+	for _, activity := range activities {
+		counters.countActivity(activity)
+		// The session of an egress event is a decoy's claim, so it creates no row.
+		if _, isEgress := activity.Event.(event.Egress); !isEgress {
+			bySession[activity.SessionID] = append(bySession[activity.SessionID], activity)
+		}
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(bySession), record.SessionID.Compare) {
+		latest := slices.MaxFunc(bySession[id], func(a, b Activity) int { return a.Time.Compare(b.Time) })
+		t.updateSession(id, latest.Time, func(state *sessionState) {
+			// A late commit changes an outcome that has already been counted.
+			counters.countHandoff(state, -1)
+			postings.addTerms(state.number, t.applyToSession(state, bySession[id], commands)...)
+			counters.countHandoff(state, 1)
+		})
+	}
+	postings.savePostings(t)
+	commands.saveCommands(t)
+	counters.saveCounters(t)
+}
+
+// applyToSession returns the terms that the session gains from activities.
+func (t *transaction) applyToSession(state *sessionState, activities []Activity, commands commandBuffer) (terms []term) {
+	for _, activity := range activities {
+		if activity.Event == nil {
+			state.applyCommand(activity.Sequence, activity.Command)
+			commands.addCommand(state.number, normalizeCommand(activity.Command))
+			continue
+		}
+		terms = append(terms, state.applyEvent(activity)...)
+		if abort, ok := activity.Event.(event.HandoffAbort); ok && activity.Sequence == state.AbortSequence {
+			t.saveAbort(state.ID, activity.Time, abort)
+		}
+	}
+	if state.AbortSequence > 0 {
+		t.reconcileAbort(state.Summary)
+	}
+	return terms
+}

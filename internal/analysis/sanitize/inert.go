@@ -1,0 +1,61 @@
+// Package sanitize makes attackers' text safe to print in a terminal.
+package sanitize
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+)
+
+// Escape returns text on one line. Invalid UTF-8 and all characters that are not
+// printable, such as control codes and bidirectional overrides, become Go escape
+// sequences in angle quotes: ‹\x1b›. The opening quote is escaped too, so the
+// result is unambiguous although backslashes stay as they are.
+func Escape(text string) string {
+	var escaped strings.Builder
+	for text != "" {
+		character, size := utf8.DecodeRuneInString(text)
+		if character != '‹' && character != utf8.RuneError && strconv.IsPrint(character) {
+			escaped.WriteString(text[:size])
+		} else {
+			quoted := strconv.QuoteToASCII(text[:size])
+			escaped.WriteString("‹" + quoted[1:len(quoted)-1] + "›")
+		}
+		text = text[size:]
+	}
+	return escaped.String()
+}
+
+// EscapeLines is Escape for each line of text. It keeps tabs, and turns CRLF into LF.
+func EscapeLines(text string) string {
+	lines := strings.Split(strings.ReplaceAll(text, "\r\n", "\n"), "\n")
+	for index, line := range lines {
+		lines[index] = strings.ReplaceAll(Escape(line), `‹\t›`, "\t")
+	}
+	return strings.Join(lines, "\n")
+}
+
+// WriteJSON writes value as one line of JSON in which every character that is
+// not printable is escaped. encoding/json leaves DEL and the C1 controls as they are.
+func WriteJSON(output io.Writer, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	escaped := make([]byte, 0, len(encoded)+1)
+	for _, character := range string(encoded) {
+		if strconv.IsPrint(character) {
+			escaped = utf8.AppendRune(escaped, character)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, character) {
+			escaped = fmt.Appendf(escaped, `\u%04x`, unit)
+		}
+	}
+	_, err = output.Write(append(escaped, '\n'))
+	return err
+}

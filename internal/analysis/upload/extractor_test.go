@@ -1,0 +1,157 @@
+package upload
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/protocol/smtp"
+	"decoysplice/internal/protocol/ssh/wire"
+)
+
+// extractFiles describes each file of a session. A message with the End flag is an output.
+func extractFiles(t *testing.T, protocolName string, messages []protocol.Message) (descriptions []string) {
+	contents := map[int]*bytes.Buffer{}
+	extractor := Extractor{
+		OpenContent: func(number int) io.Writer {
+			contents[number] = &bytes.Buffer{}
+			return contents[number]
+		},
+		ReportFile: func(file File) {
+			data := contents[file.Number].Bytes()
+			if file.SHA256 != fmt.Sprintf("%x", sha256.Sum256(data)) || file.Size != int64(len(data)) {
+				t.Errorf("%+v does not describe %q", file, data)
+			}
+			descriptions = append(descriptions, fmt.Sprintf("%s %s partial=%t %s", file.Method, file.Name, file.Partial, data))
+		},
+	}
+	connect, _ := record.EncodeEvent(event.Connect{Protocol: protocolName})
+	extractor.AddRecord(record.Record{Type: record.Event, Payload: connect})
+	for _, message := range messages {
+		entry := record.Record{Type: record.Input, Payload: protocol.AppendMessage(nil, message)}
+		if message.Has(protocol.End) {
+			entry.Type = record.Output
+		}
+		extractor.AddRecord(entry)
+		clear(entry.Payload)
+	}
+	if extractor.Finish(); extractor.reorderedBytes != 0 || len(descriptions) != len(contents) {
+		t.Errorf("%d of %d files were reported, and %d bytes remain", len(descriptions), len(contents), extractor.reorderedBytes)
+	}
+	return descriptions
+}
+
+// splitStreams cuts each Stream message at random offsets.
+func splitStreams(random *rand.Rand, messages []protocol.Message) (pieces []protocol.Message) {
+	for _, message := range messages {
+		for message.Has(protocol.Stream) && len(message.Data) > 1 && random.IntN(8) > 0 {
+			size := 1 + random.IntN(len(message.Data)-1)
+			pieces = append(pieces, protocol.Message{Kind: message.Kind, Flags: message.Flags &^ protocol.Submit, Data: message.Data[:size]})
+			message.Data = message.Data[size:]
+		}
+		pieces = append(pieces, message)
+	}
+	return pieces
+}
+
+func newCommand(kind protocol.Kind, command string) protocol.Message {
+	return protocol.Message{Kind: kind, Flags: protocol.Submit, Command: command}
+}
+
+func newStdin(data string) protocol.Message {
+	return protocol.Message{Kind: shell.KindData, Flags: protocol.Stream | protocol.Opaque, Data: []byte(data)}
+}
+
+func newBody(data string) protocol.Message {
+	return protocol.Message{Kind: smtp.KindBody, Flags: protocol.Stream | protocol.Opaque | protocol.Submit, Data: []byte(data)}
+}
+
+const sftpOpen, sftpClose, sftpWrite, sftpHandle = 3, 4, 6, 102
+
+// newSFTP returns a packet with a path or handle. The zeros of an unused offset
+// serve as the flags and attributes of an open request.
+func newSFTP(packetType byte, name string, offset uint32, data string) protocol.Message {
+	body := wire.Buffer{packetType}.AppendUint32(7).AppendText(name).AppendUint32(0).AppendUint32(offset).AppendText(data)
+	message := protocol.Message{Kind: shell.KindSFTP, Data: wire.Buffer{}.AppendBytes(body)}
+	if packetType == sftpHandle {
+		message.Flags = protocol.End
+	}
+	return message
+}
+
+var (
+	startSFTP  = protocol.Message{Kind: shell.KindSubsystem}
+	startShell = protocol.Message{Kind: shell.KindShell}
+	endOfFile  = protocol.Message{Kind: shell.KindEOF}
+	openFile   = newSFTP(sftpOpen, "/tmp/a", 0, "")
+	fileOpened = newSFTP(sftpHandle, "h", 0, "")
+	closeFile  = newSFTP(sftpClose, "h", 0, "")
+)
+
+var extractionCases = map[string]struct {
+	protocol string
+	messages []protocol.Message
+	expected []string
+}{
+	"SFTP writes out of order": {"ssh", []protocol.Message{
+		startSFTP, openFile, fileOpened, newSFTP(sftpWrite, "h", 4, "ef"), newSFTP(sftpWrite, "h", 2, "cd"), newSFTP(sftpWrite, "h", 0, "ab"), closeFile,
+		openFile, fileOpened, closeFile,
+	}, []string{"sftp /tmp/a partial=false abcdef"}},
+	"SFTP with a predicted handle and a hole": {"ssh", []protocol.Message{
+		startSFTP, openFile, newSFTP(sftpWrite, "h", 0, "ab"), fileOpened, newSFTP(sftpWrite, "h", 1<<31, "yz"), closeFile,
+	}, []string{"sftp /tmp/a partial=true abyz"}},
+	"scp": {"ssh", []protocol.Message{
+		newCommand(shell.KindExec, "scp -r -t -- /tmp"), newStdin("T1 0 1 0\nC0755 4 a b\nx\ny\n\x00C0644 0 empty\n\x00C0644 9 cut\n123"),
+	}, []string{"scp /tmp/a b partial=false x\ny\n", "scp /tmp/cut partial=true 123"}},
+	"standard input": {"ssh", []protocol.Message{
+		newCommand(shell.KindExec, "cd /tmp 2>/dev/null; cat > '.x' && sh .x"), newStdin("\x7fELF"), endOfFile,
+	}, []string{"stdin .x partial=false \x7fELF"}},
+	"typed lines": {"ssh", []protocol.Message{
+		startShell, newCommand(shell.KindData, "cat a > b"), newCommand(shell.KindData, "id | cat > b"),
+		newCommand(shell.KindData, "cat <<'END' > c"), newCommand(shell.KindData, "one"), newCommand(shell.KindData, ""), newCommand(shell.KindData, "END"),
+		newCommand(shell.KindData, "cd; cat >>d"), newCommand(shell.KindData, "two"), newStdin("\x04"), newCommand(shell.KindData, "id"),
+	}, []string{"stdin c partial=false one\n\n", "stdin d partial=false two\n"}},
+	"mail": {"smtp", []protocol.Message{
+		smtp.NewCommand([]byte("DATA\r\n")), newBody("..a\r\n.\rb\r\nc.\r\n.\r\n"),
+		smtp.NewCommand([]byte("BDAT 3\r\n")), newBody(".\r\n"), smtp.NewCommand([]byte("BDAT 2 LAST\r\n")), newBody("de"),
+	}, []string{"mail message.eml partial=false .a\r\n\rb\r\nc.\r\n", "mail message.eml partial=false .\r\nde"}},
+}
+
+func TestFilesAreExtractedAtAnySplit(t *testing.T) {
+	for name, testCase := range extractionCases {
+		for seed := range uint64(200) {
+			actual := extractFiles(t, testCase.protocol, splitStreams(rand.New(rand.NewPCG(seed, 0)), testCase.messages))
+			if !slices.Equal(actual, testCase.expected) {
+				t.Fatalf("%s, seed %d: files are %q, expected %q", name, seed, actual, testCase.expected)
+			}
+		}
+	}
+}
+
+func FuzzExtractor(f *testing.F) {
+	separator := []byte("\xff\xfe")
+	for _, testCase := range extractionCases {
+		var encoded []byte
+		for _, message := range testCase.messages {
+			encoded = append(protocol.AppendMessage(encoded, message), separator...)
+		}
+		f.Add(testCase.protocol, encoded)
+	}
+	f.Fuzz(func(t *testing.T, protocolName string, encoded []byte) {
+		var messages []protocol.Message
+		for piece := range bytes.SplitSeq(encoded, separator) {
+			if message, err := protocol.DecodeMessage(piece); err == nil {
+				messages = append(messages, message)
+			}
+		}
+		extractFiles(t, protocolName, messages)
+	})
+}

@@ -1,0 +1,97 @@
+package view
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/protocol/event"
+)
+
+// maxPropertySize is the length beyond which a client's property, such as an
+// algorithm list, is left out of a description.
+const maxPropertySize = 100
+
+// DescribeEvent returns a sentence that may hold attackers' text. It is empty
+// for an event that people do not need to see.
+func DescribeEvent(details event.Event) string {
+	switch details := details.(type) {
+	case event.Connect:
+		return fmt.Sprintf("%s connection from %s to %s (persona %s, proxy %s)", details.Protocol, details.Source, details.Target, details.Persona, details.Proxy)
+	case event.Client:
+		return describeClient(details)
+	case event.Login:
+		outcome := "rejected"
+		if details.Success {
+			outcome = "accepted"
+		}
+		return fmt.Sprintf("login %s: %s%s (%s)", outcome, details.User, addPrefix(" / ", details.Credential), details.Method)
+	case event.Refusal:
+		return "refused " + details.Request + addPrefix(": ", details.Detail)
+	case event.Attach:
+		return fmt.Sprintf("attached to %s decoy %s", details.Tier, details.Decoy)
+	case event.HandoffBegin:
+		return "escalated by rule " + details.Rule
+	case event.Commit:
+		return fmt.Sprintf("%s committed to %s decoy %s (epoch %d, verified exchanges: %d)", details.Cause, details.Tier, details.Decoy, details.Epoch, details.VerifiedCount)
+	case event.HandoffAbort:
+		return "handoff aborted: " + details.Cause + addPrefix(" on: ", details.Command)
+	case event.Divergence:
+		return "follower " + details.Decoy + " diverged" + addPrefix(" on: ", details.Command)
+	case event.Vote:
+		return describeVote(details)
+	case event.Egress:
+		return fmt.Sprintf("egress %s: %s to %s%s", details.Action, details.Protocol, details.Destination, addPrefix(", ", details.Detail))
+	case event.Close:
+		return "closed: " + details.Reason
+	case event.Splice:
+		return "packet splice started"
+	case event.Secret:
+		return ""
+	default:
+		return fmt.Sprintf("%s %+v", details.EventName(), details)
+	}
+}
+
+// DescribeFile returns a sentence that holds attackers' text.
+func DescribeFile(file upload.File) string {
+	verb := "uploaded"
+	if file.Partial {
+		verb = "partly uploaded"
+	}
+	return fmt.Sprintf("%s %s by %s: %d bytes, SHA-256 %s", verb, file.Name, file.Method, file.Size, file.SHA256)
+}
+
+func describeClient(client event.Client) string {
+	var properties []string
+	for _, name := range slices.Sorted(maps.Keys(client.Properties)) {
+		if value := client.Properties[name]; name == "version" {
+			properties = slices.Insert(properties, 0, value)
+		} else if len(value) <= maxPropertySize {
+			properties = append(properties, name+" "+value)
+		}
+	}
+	return "client " + strings.Join(properties, ", ")
+}
+
+func describeVote(vote event.Vote) string {
+	var ballots []string
+	for _, ballot := range vote.Ballots {
+		ballots = append(ballots, cmp.Or(ballot.Decoy, "unopened voter")+" "+ballot.Verdict+addPrefix(" by rule ", ballot.Rule))
+	}
+	outcome := "vote won by "
+	if vote.Fallback {
+		outcome = "vote fell back to "
+	}
+	return outcome + vote.Winner + " (" + strings.Join(ballots, ", ") + ")"
+}
+
+func addPrefix(prefix, optionalText string) string {
+	if optionalText == "" {
+		return ""
+	}
+	return prefix + optionalText
+}

@@ -1,0 +1,27 @@
+package doctor
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/lab/labtest"
+)
+
+func TestAllChecksPass(t *testing.T) {
+	testenv.RequireRoot(t)
+	if err := Run(t.Context(), t.Output()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestMissingHeaderRulesAreDetected(t *testing.T) {
+	testenv.RequireRoot(t)
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/agent/contain/rules.go", Old: "addHeaderRules(table, block)"})
+	output, err := exec.CommandContext(t.Context(), binary, "doctor").CombinedOutput()
+	t.Logf("%s", output)
+	if err == nil || !regexp.MustCompile(`FAIL .* passed the rules: .*reflected-dns`).Match(output) {
+		t.Errorf("doctor returned error %v and did not report the leak", err)
+	}
+}

@@ -1,0 +1,49 @@
+// Package control is the client side of the control plane: the calls that
+// controllers serve, and the Member with which a node follows the cluster's
+// state. Nothing on a session's path waits for it.
+package control
+
+import (
+	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
+)
+
+// The calls of a controller.
+var (
+	// Poll renews the caller's membership and returns what is newer than its
+	// report. It waits up to PollInterval for a change.
+	Poll = rpc.Method[Report, Update]{Path: "/v1/poll", Roles: []pki.Role{pki.RoleSwitch, pki.RoleProxy, pki.RoleCapture, pki.RoleAgent}}
+	// ApplyChange validates a change, stores it and returns its version.
+	ApplyChange = rpc.Method[Change, int64]{Path: "/v1/apply", Roles: []pki.Role{pki.RoleOperator}}
+	// GetStatus returns the state on which a majority of controllers agrees.
+	GetStatus = rpc.Method[struct{}, Status]{Path: "/v1/status", Roles: []pki.Role{pki.RoleOperator, pki.RoleAnalyst}}
+)
+
+// Report holds the versions that a node has applied.
+type Report struct {
+	SettingsVersion int64             `json:"settings_version"`
+	TableVersion    flowtable.Version `json:"table_version"`
+	// Failure says why the node cannot use those settings.
+	Failure string `json:"failure,omitempty"`
+}
+
+// MaxFailureLength is the number of bytes of Report.Failure that is stored.
+const MaxFailureLength = 500
+
+// Update holds what a node lacks. Only switches get tables, so a change of
+// membership costs one message per switch.
+type Update struct {
+	Settings *Settings `json:"settings,omitempty"`
+	// CompiledInventory spares each node the parsing of Settings.Inventory.
+	CompiledInventory []byte           `json:"compiled_inventory,omitempty"`
+	Table             *flowtable.Table `json:"table,omitempty"`
+}
+
+// Status is the state of the control plane.
+type Status struct {
+	Settings     Settings          `json:"settings"`
+	TableVersion flowtable.Version `json:"table_version"`
+	// Members holds the report of each node with a lease, by name.
+	Members map[string]Report `json:"members"`
+}

@@ -1,0 +1,48 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"decoysplice/internal/base/atomicfile"
+)
+
+// CacheFileName names the file in a node's directory that holds its last state.
+const CacheFileName = "cluster-state.json"
+
+const cacheFormatVersion = 1
+
+type cacheFile struct {
+	FormatVersion int `json:"format_version"`
+	Update
+}
+
+func saveState(path string, state State) error {
+	content, err := json.Marshal(cacheFile{FormatVersion: cacheFormatVersion, Update: Update{Settings: &state.Settings, Table: &state.Table}})
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(path, content, 0o600)
+}
+
+// restoreState returns the cached state, or fallback if there is no valid one.
+func restoreState(path string, fallback State) (State, error) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fallback, nil
+	}
+	if err != nil {
+		return fallback, err
+	}
+	var cache cacheFile
+	if err := json.Unmarshal(content, &cache); err != nil {
+		return fallback, err
+	}
+	if cache.FormatVersion != cacheFormatVersion {
+		return fallback, fmt.Errorf("format_version is %d, expected %d", cache.FormatVersion, cacheFormatVersion)
+	}
+	return fallback.applyUpdate(cache.Update)
+}

@@ -1,0 +1,93 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"decoysplice/internal/cluster/config"
+)
+
+// maxSettingsSize keeps the encoded settings within etcd's request limit.
+const maxSettingsSize = 1 << 20
+
+// Change modifies the settings. Empty fields change nothing.
+type Change struct {
+	Inventory []byte `json:"inventory,omitempty"`
+	Rules     []byte `json:"rules,omitempty"`
+	// Files is the result of PackFiles. It applies together with Inventory.
+	Files []byte `json:"files,omitempty"`
+	// Drain maps names of proxies and decoys to their new drained state.
+	Drain map[string]bool `json:"drain,omitempty"`
+}
+
+// BuildSettings validates the change and returns the successor of current, whose
+// parsed inventory is previous.
+func (c Change) BuildSettings(current Settings, previous *config.Deployment, now time.Time) (Settings, error) {
+	next := Settings{Version: max(current.Version+1, now.Unix()), Inventory: current.Inventory, Files: current.Files, Rules: current.Rules}
+	if len(c.Inventory) > maxUnpackedSize {
+		return Settings{}, fmt.Errorf("the inventory has %d bytes, expected at most %d", len(c.Inventory), maxUnpackedSize)
+	}
+	var err error
+	deployment := previous
+	if c.Inventory != nil {
+		if deployment, err = config.Parse(previous.Path, c.Inventory); err != nil {
+			return Settings{}, err
+		}
+		next.Inventory, next.Files = compressBytes(c.Inventory), c.Files
+	}
+	if c.Rules != nil {
+		next.Rules = c.Rules
+	}
+	if size := len(next.Inventory) + len(next.Files) + len(next.Rules); size > maxSettingsSize {
+		return Settings{}, fmt.Errorf("the compressed inventory and files and the rules have %d bytes, expected at most %d", size, maxSettingsSize)
+	}
+	_, filesErr := next.OpenFiles(deployment)
+	if err := errors.Join(filesErr, validateRules("rules", next.Rules, deployment), validateControllerChange(previous, deployment)); err != nil {
+		return Settings{}, err
+	}
+	next.Drained, err = c.listDrained(current.Drained, deployment)
+	return next, err
+}
+
+// validateControllerChange keeps a mistaken inventory from removing the etcd
+// members that hold the cluster's state.
+func validateControllerChange(previous, next *config.Deployment) error {
+	keptCount := 0
+	for _, node := range previous.Controllers {
+		if successor, err := config.Find(next.Controllers, node.Name); err == nil && successor.Address == node.Address && successor.PeerPort == node.PeerPort {
+			keptCount++
+		}
+	}
+	if 2*keptCount <= len(previous.Controllers) {
+		return fmt.Errorf("the inventory keeps %d of %d controllers at their addresses, expected a majority", keptCount, len(previous.Controllers))
+	}
+	return nil
+}
+
+// listDrained applies c.Drain and forgets the names that have left the inventory.
+func (c Change) listDrained(previous []string, deployment *config.Deployment) ([]string, error) {
+	var names []string
+	for _, proxy := range deployment.Proxies {
+		names = append(names, proxy.Name)
+	}
+	for decoy := range deployment.AllDecoys() {
+		names = append(names, decoy.Name)
+	}
+	for name := range c.Drain {
+		if !slices.Contains(names, name) {
+			return nil, fmt.Errorf("the inventory has no proxy or decoy with the name %q", name)
+		}
+	}
+	isActive := func(name string) bool {
+		if drained, ok := c.Drain[name]; ok {
+			return !drained
+		}
+		return !slices.Contains(previous, name)
+	}
+	if !slices.ContainsFunc(names[:len(deployment.Proxies)], isActive) {
+		return nil, errors.New("all proxies would be drained, expected at least 1 for new flows")
+	}
+	return slices.Sorted(slices.Values(slices.DeleteFunc(names, isActive))), nil
+}

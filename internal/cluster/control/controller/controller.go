@@ -1,0 +1,156 @@
+// Package controller is the server side of the control plane. Each controller
+// embeds one etcd member, stores the settings and the members' leases in it, and
+// compiles them into the flow table.
+//
+// etcd has no client port, and its peer port accepts only controller
+// certificates. All other roles are limited to the calls in package control.
+package controller
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
+)
+
+const (
+	retryInterval = 100 * time.Millisecond
+	// quorumTimeout bounds each etcd request. It covers one election.
+	quorumTimeout = 3 * time.Second
+)
+
+var errNotReady = fmt.Errorf("%w: the controller has not joined a majority yet", rpc.ErrUnavailable)
+
+type controller struct {
+	node       config.Controller
+	deployment *config.Deployment
+	// initialSettings is stored if etcd holds none.
+	initialSettings control.Settings
+	peerClient      *rpc.Client
+	store           atomic.Pointer[store] // nil while etcd is not ready
+	isVoting        atomic.Bool
+	trustsDisk      bool
+}
+
+// Run runs the controller node until ctx ends. trustsDisk lets it vote with its own
+// data although another controller, which may have newer data, does not answer.
+func Run(ctx context.Context, deployment *config.Deployment, node config.Controller, credentials *pki.Credentials, metrics *monitor.Monitor, trustsDisk bool) error {
+	settings, err := control.ReadSettings(deployment)
+	if err != nil {
+		return err
+	}
+	settings.Version = 1
+	roles := slices.Concat(control.Poll.Roles, control.GetStatus.Roles, requestAdmission.Roles)
+	listener, err := tls.Listen("tcp", node.Address.String(), credentials.ServerConfig(roles...))
+	if err != nil {
+		return fmt.Errorf("listen for calls: %w", err)
+	}
+	c := &controller{node: node, trustsDisk: trustsDisk, deployment: deployment, initialSettings: settings, peerClient: rpc.NewClient(credentials.ClientConfig(pki.RoleController))}
+	defer c.peerClient.Close()
+	metrics.SetReadinessCheck(c.checkReadiness)
+	metrics.AddFlag("controller_leader", "1 if this controller leads.", func() bool {
+		current := c.store.Load()
+		return current != nil && current.server.Leader() == current.server.MemberID()
+	})
+
+	mux := http.NewServeMux()
+	requestAdmission.Handle(mux, c.admitPeer)
+	getDiskState.Handle(mux, c.readDiskState)
+	handleWhenReady(c, mux, control.Poll, (*store).answerPoll)
+	handleWhenReady(c, mux, control.ApplyChange, (*store).applyChange)
+	handleWhenReady(c, mux, control.GetStatus, (*store).getStatus)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return rpc.Serve(ctx, listener, mux) })
+	group.Go(func() error {
+		for ctx.Err() == nil {
+			if err := c.runMember(ctx); err != nil && ctx.Err() == nil {
+				slog.Warn("restarting the etcd member", "error", err)
+				sleep.For(ctx, 3*retryInterval)
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (c *controller) checkReadiness() error {
+	if current := c.store.Load(); current == nil || current.server.Leader() == 0 {
+		return errNotReady
+	}
+	return nil
+}
+
+func handleWhenReady[Request, Response any](c *controller, mux *http.ServeMux, method rpc.Method[Request, Response], handler func(*store, context.Context, string, Request) (Response, error)) {
+	method.Handle(mux, func(ctx context.Context, caller string, request Request) (response Response, err error) {
+		current := c.store.Load()
+		if current == nil {
+			return response, errNotReady
+		}
+		ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+		defer cancel()
+		return handler(current, ctx, caller, request)
+	})
+}
+
+// runMember runs etcd and the tasks that depend on it until one of them fails.
+func (c *controller) runMember(ctx context.Context) error {
+	defer c.isVoting.Store(false)
+	etcd, err := c.startEtcd(ctx)
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	// A graceful stop would wait seconds for a successor that may be stopping too.
+	defer etcd.Server.HardStop()
+	client := v3client.New(etcd.Server)
+	defer client.Close()
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-etcd.Err():
+			return fmt.Errorf("serve etcd peers: %w", err)
+		case <-etcd.Server.StopNotify():
+			return errors.New("etcd has stopped")
+		}
+	})
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-etcd.Server.ReadyNotify():
+		}
+		current := newStore(client, etcd.Server, c.deployment.Path, c)
+		if err := current.initialize(ctx, c.initialSettings); err != nil {
+			return fmt.Errorf("initialize the store: %w", err)
+		}
+		c.store.Store(current)
+		defer c.store.Store(nil)
+		slog.Info("controller is ready")
+		group.Go(func() error { return current.followChanges(ctx) })
+		current.reconcileAsLeader(ctx)
+		return nil
+	})
+	return group.Wait()
+}
+
+func markUnavailable(operation string, err error) error {
+	return fmt.Errorf("%w: %s, which needs a majority of controllers: %w", rpc.ErrUnavailable, operation, err)
+}

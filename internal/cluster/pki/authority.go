@@ -1,0 +1,140 @@
+package pki
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"decoysplice/internal/base/atomicfile"
+)
+
+// AuthorityName is the base name of the authority's files. No node may have it.
+const AuthorityName = "ca"
+
+const (
+	authorityLifetime   = 10 * 365 * 24 * time.Hour
+	certificateLifetime = 2 * 365 * 24 * time.Hour
+	// maxClockSkew is the time by which certificates are backdated.
+	maxClockSkew = 24 * time.Hour
+)
+
+// Authority signs the certificates of one deployment.
+type Authority struct {
+	certificate tls.Certificate
+}
+
+// NewAuthority creates an authority in memory.
+func NewAuthority() (*Authority, error) {
+	certificate, err := createCertificate(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "decoysplice authority"},
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+		KeyUsage:              x509.KeyUsageCertSign,
+	}, authorityLifetime, nil)
+	if err != nil {
+		return nil, fmt.Errorf("create the certificate authority: %w", err)
+	}
+	return &Authority{certificate: certificate}, nil
+}
+
+// Issue creates credentials in memory.
+func (a *Authority) Issue(name string, role Role) (*Credentials, error) {
+	certificate, err := createCertificate(&x509.Certificate{
+		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
+		DNSNames:    []string{role.ServerName()},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}, certificateLifetime, &a.certificate)
+	if err != nil {
+		return nil, fmt.Errorf("issue a certificate to %q: %w", name, err)
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(a.certificate.Leaf)
+	return &Credentials{Name: name, Role: role, certificate: certificate, roots: roots}, nil
+}
+
+// IssueMissing writes credentials into directory for each name in roles that
+// has none, and returns their count. It creates the authority on first use.
+func IssueMissing(directory string, roles map[string]Role) (int, error) {
+	authority, err := openAuthority(directory)
+	if err != nil {
+		return 0, err
+	}
+	issuedCount := 0
+	for name, role := range roles {
+		files := GetFiles(directory, name)
+		if _, err := os.Stat(files.Certificate); err == nil {
+			continue
+		}
+		credentials, err := authority.Issue(name, role)
+		if err != nil {
+			return issuedCount, err
+		}
+		if err := saveCertificate(files, credentials.certificate); err != nil {
+			return issuedCount, err
+		}
+		issuedCount++
+	}
+	return issuedCount, nil
+}
+
+func openAuthority(directory string) (*Authority, error) {
+	files := GetFiles(directory, AuthorityName)
+	if _, err := os.Stat(files.Certificate); !errors.Is(err, fs.ErrNotExist) {
+		certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+		if err != nil {
+			return nil, fmt.Errorf("load the certificate authority: %w", err)
+		}
+		return &Authority{certificate: certificate}, nil
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	authority, err := NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	return authority, saveCertificate(files, authority.certificate)
+}
+
+// createCertificate generates a key and has issuer sign it. With a nil issuer
+// the certificate is self-signed.
+func createCertificate(template *x509.Certificate, lifetime time.Duration, issuer *tls.Certificate) (tls.Certificate, error) {
+	publicKey, privateKey, err := ed25519.GenerateKey(rand.Reader)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	template.NotBefore = time.Now().Add(-maxClockSkew)
+	template.NotAfter = time.Now().Add(lifetime)
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: privateKey}
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, publicKey, issuer.PrivateKey)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	leaf, err := x509.ParseCertificate(encoded)
+	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey, Leaf: leaf}, err
+}
+
+// saveCertificate writes the key first, so that a certificate file implies its
+// key file.
+func saveCertificate(files Files, certificate tls.Certificate) error {
+	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Write(files.Key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600); err != nil {
+		return err
+	}
+	return atomicfile.Write(files.Certificate, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Leaf.Raw}), 0o644)
+}

@@ -1,0 +1,155 @@
+// Package rpc carries control calls as JSON over HTTP POST. Paths start with
+// the version of the call's format, as in /v1/status.
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"decoysplice/internal/cluster/pki"
+)
+
+const (
+	maxBodySize = 64 << 20
+	readTimeout = 30 * time.Second
+	idleTimeout = time.Minute
+	dialTimeout = 2 * time.Second
+)
+
+// ErrUnavailable marks a failure after which the call may be repeated, on this
+// or another server.
+var ErrUnavailable = errors.New("unavailable")
+
+// Method defines one call, for its client and its server.
+type Method[Request, Response any] struct {
+	Path string
+	// Roles lists who may call over TLS. On a Unix socket, the file's
+	// permissions decide instead.
+	Roles []pki.Role
+}
+
+// Handle registers handler, whose caller parameter is the name in the client's
+// certificate.
+func (m Method[Request, Response]) Handle(mux *http.ServeMux, handler func(ctx context.Context, caller string, request Request) (Response, error)) {
+	mux.HandleFunc("POST "+m.Path, func(writer http.ResponseWriter, httpRequest *http.Request) {
+		caller, err := m.authorizeCaller(httpRequest)
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusForbidden)
+			return
+		}
+		var request Request
+		if err := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxBodySize)).Decode(&request); err != nil {
+			http.Error(writer, "decode the request: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		response, err := handler(httpRequest.Context(), caller, request)
+		switch {
+		case errors.Is(err, ErrUnavailable):
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		case err != nil:
+			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+		default:
+			// A failed write means that the client has left.
+			_ = json.NewEncoder(writer).Encode(response)
+		}
+	})
+}
+
+func (m Method[Request, Response]) authorizeCaller(request *http.Request) (string, error) {
+	if _, ok := request.Context().Value(http.LocalAddrContextKey).(*net.UnixAddr); ok {
+		return "", nil
+	}
+	if request.TLS == nil {
+		return "", fmt.Errorf("%s requires TLS", m.Path)
+	}
+	name, role := pki.GetPeer(*request.TLS)
+	if !slices.Contains(m.Roles, role) {
+		return "", fmt.Errorf("%q has role %q, but %s requires one of %q", name, role, m.Path, m.Roles)
+	}
+	return name, nil
+}
+
+// Call calls the server at address.
+func (m Method[Request, Response]) Call(ctx context.Context, client *Client, address string, request Request) (response Response, err error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return response, err
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, client.scheme+"://"+address+m.Path, bytes.NewReader(body))
+	if err != nil {
+		return response, err
+	}
+	httpResponse, err := client.transport.RoundTrip(httpRequest)
+	if err != nil {
+		return response, unavailableError{err}
+	}
+	defer httpResponse.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(httpResponse.Body, maxBodySize)); err != nil {
+		return response, unavailableError{err}
+	}
+	switch httpResponse.StatusCode {
+	case http.StatusOK:
+		err = json.Unmarshal(body, &response)
+	case http.StatusServiceUnavailable:
+		err = unavailableError{errors.New(strings.TrimSpace(string(body)))}
+	default:
+		err = errors.New(strings.TrimSpace(string(body)))
+	}
+	return response, err
+}
+
+// unavailableError is an ErrUnavailable whose text is only its cause.
+type unavailableError struct{ error }
+
+func (e unavailableError) Unwrap() []error { return []error{e.error, ErrUnavailable} }
+
+// Client keeps connections open between calls.
+type Client struct {
+	scheme    string
+	transport *http.Transport
+}
+
+// NewClient returns a client for TLS servers.
+func NewClient(config *tls.Config) *Client {
+	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: config}
+	return &Client{scheme: "https", transport: &http.Transport{DialTLSContext: dialer.DialContext, IdleConnTimeout: idleTimeout / 2}}
+}
+
+// NewLocalClient returns a client that gets a Unix socket from dial for each
+// call, whatever its address.
+func NewLocalClient(dial func() (net.Conn, error)) *Client {
+	return &Client{scheme: "http", transport: &http.Transport{
+		DialContext:       func(context.Context, string, string) (net.Conn, error) { return dial() },
+		DisableKeepAlives: true,
+	}}
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// Serve answers calls on listener until ctx ends, and closes it.
+func Serve(ctx context.Context, listener net.Listener, mux *http.ServeMux) error {
+	server := &http.Server{
+		Handler:           mux,
+		ReadHeaderTimeout: readTimeout,
+		IdleTimeout:       idleTimeout,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+// Package postgres is the cheap PostgreSQL decoy.
+package postgres
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/emulator/sql"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/postgres"
+	"decoysplice/internal/protocol/sqlwire"
+)
+
+// Keys of Persona.Services, besides those of package sql.
+const (
+	parametersKey = "parameters"
+	firstOIDKey   = "first_table_oid"
+	// reportPrefix precedes the name of a recorded error or warning.
+	reportPrefix = "report."
+)
+
+// Names of the recorded errors and warnings.
+const (
+	reportUnknownDatabase   = "unknown_database"
+	reportUndefinedTable    = "undefined_table"
+	reportUndefinedDrop     = "undefined_drop"
+	reportDuplicateTable    = "duplicate_table"
+	reportActiveTransaction = "active_transaction"
+	reportIdleCommit        = "idle_commit"
+	reportIdleRollback      = "idle_rollback"
+	reportFailedTransaction = "failed_transaction"
+	reportInvalidType       = "invalid_type"
+	// implicitBlockSuffix selects the variant for a query with several statements.
+	implicitBlockSuffix = "_in_implicit_block"
+)
+
+// parameter is a setting that the server reports with ParameterStatus.
+type parameter struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
+}
+
+// result is the outcome of a statement. It has no Columns unless it has rows.
+type result struct {
+	Columns []postgres.Column `json:"columns"`
+	Rows    [][]*string       `json:"rows"`
+	Tag     string            `json:"tag"`
+}
+
+type emulator struct {
+	dialect    sql.Dialect
+	parameters []parameter
+	firstOID   int
+	replies    map[string]result
+	reports    map[string]postgres.Report
+	tables     map[string]sql.NameSet
+}
+
+// New returns the emulator of a persona that has the values of Learn.
+func New(profile *persona.Persona) (decoy.Emulator, error) {
+	service := profile.Services[postgres.Name]
+	e := &emulator{dialect: sql.Dialect{FoldsNames: true, HasTransactionalDDL: true, HasHeapOrder: true}}
+	err := errors.Join(
+		sql.DecodeValue(service, sql.ReservedWordsKey, &e.dialect.ReservedWords),
+		sql.DecodeValue(service, parametersKey, &e.parameters),
+		sql.DecodeValue(service, firstOIDKey, &e.firstOID),
+		sql.DecodeGroup(service, sql.ReplyPrefix, &e.replies),
+		sql.DecodeGroup(service, reportPrefix, &e.reports),
+		sql.DecodeGroup(service, sql.TablesPrefix, &e.tables),
+	)
+	for key, reply := range e.replies {
+		err = errors.Join(err, sql.CheckRows(key, reply.Rows, len(reply.Columns)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return e, nil
+}
+
+// getReport returns a recorded report about the table or database subject.
+func (e *emulator) getReport(name, subject string) postgres.Report {
+	report := e.reports[name]
+	report.Message = strings.Replace(report.Message, sql.ProbeName, subject, 1)
+	return report
+}
+
+// derivePID returns a process id that rises with the host's uptime.
+func derivePID(binding protocol.Binding) int {
+	const firstPID, pidCount, forksPerSecond = 1000, 4_000_000, 64
+	uptimeSeconds := uint64(binding.StartTime.Sub(binding.BootTime) / time.Second)
+	return firstPID + int((uptimeSeconds*forksPerSecond+binding.Seed%forksPerSecond)%pidCount)
+}
+
+// Open implements decoy.Emulator.
+func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
+	login := binding.Login
+	s := &session{
+		emulator: e, login: login, pid: derivePID(binding), status: statusIdle,
+		store:    sql.NewStore(&e.dialect),
+		settings: map[string]string{}, reportedSettings: map[string]string{},
+		statements: map[string]*prepared{}, portals: map[string]*portal{},
+	}
+	if s.store.PermanentTables = e.tables[login.Database]; s.store.PermanentTables == nil {
+		if e.hasDatabase(login.Database) {
+			s.output.MarkUnsupported()
+		}
+		s.sendFrame(e.getReport(reportUnknownDatabase, login.Database).Encode())
+		return decoy.NewClosingConn(s.output.Flush()...), nil
+	}
+	for _, reported := range e.parameters {
+		s.settings[strings.ToLower(reported.Name)] = reported.Value
+	}
+	// A binding without a user gets the full machine's default.
+	const userSetting = "session_authorization"
+	s.login.User = cmp.Or(login.User, s.settings[userSetting])
+	s.settings[userSetting] = s.login.User
+	parameters := maps.Clone(login.Parameters)
+	delete(parameters, sqlwire.TLSKey)
+	for name, value := range parameters {
+		if s.changeSetting(name, value) != nil {
+			s.output.MarkUnsupported()
+		}
+	}
+	s.reportSettings()
+	s.sendFrame(postgres.EncodeFrame(postgres.TypeBackendKeyData, postgres.EncodeInt(s.pid, 4), postgres.EncodeInt(int(binding.Seed>>32), 4)))
+	s.finishExchange()
+	return decoy.NewConn(s, s.output.Flush()...), nil
+}
+
+func (e *emulator) hasDatabase(name string) bool {
+	return slices.Contains(sql.ListFirstCells(e.replies[databasesQuery].Rows), name)
+}

@@ -1,0 +1,183 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/google/uuid"
+
+	"decoysplice/internal/decoy/emulator/sql"
+	"decoysplice/internal/protocol/postgres"
+)
+
+const (
+	// oidsPerTable counts a table, its two types, its TOAST table and that index.
+	oidsPerTable    = 5
+	timestampLayout = "2006-01-02 15:04:05.999999-07"
+)
+
+var typeSizes = map[int]int{
+	postgres.OIDName: 64, postgres.OIDInt8: 8, postgres.OIDInt4: 4, postgres.OIDText: -1,
+	postgres.OIDTimestampTZ: 8, postgres.OIDNumeric: -1, postgres.OIDUUID: 16,
+}
+
+func newColumn(name string, typeOID int) postgres.Column {
+	return postgres.Column{Name: name, TypeOID: typeOID, TypeSize: typeSizes[typeOID], TypeModifier: -1}
+}
+
+func newScalar(name string, typeOID int, cell *string) result {
+	return result{Columns: []postgres.Column{newColumn(name, typeOID)}, Rows: [][]*string{{cell}}, Tag: "SELECT 1"}
+}
+
+// executeStatement runs one statement of query. A query with several statements
+// is an implicit transaction block.
+func (s *session) executeStatement(query string, statement *sql.Statement, inImplicitBlock bool) (result, error) {
+	s.statementCount++
+	if s.transactionTime.IsZero() {
+		s.transactionTime = time.Now()
+	}
+	outcome, isConstant := s.evaluateConstant(statement)
+	if statement.Kind == sql.Other && !isConstant {
+		// The statement can have a syntax error, which precedes all other replies.
+		s.output.MarkUnsupported()
+	}
+	switch {
+	case s.output.IsFull():
+		return result{}, sql.ErrUnsupported
+	case statement.Kind == sql.Commit || statement.Kind == sql.Rollback:
+		return s.endBlock(statement.Kind, inImplicitBlock), nil
+	case s.status == statusFailed:
+		return result{}, s.reports[reportFailedTransaction]
+	case isConstant:
+		return outcome, nil
+	case statement.Kind == sql.Begin:
+		if s.status == statusInBlock {
+			s.sendFrame(s.reports[reportActiveTransaction].Encode())
+		}
+		s.status = statusInBlock
+		return result{Tag: strings.ToUpper(statement.Key)}, nil
+	case statement.Kind == sql.Set:
+		if statement.Value.Type != sql.String && statement.Value.Type != sql.Integer || s.changeSetting(statement.Name.Text, statement.Value.Text) != nil {
+			s.output.MarkUnsupported()
+		}
+		return result{Tag: "SET"}, nil
+	case statement.UsesTable():
+		stored, err := s.store.Execute(statement)
+		return s.convertResult(statement, stored), s.convertError(query, statement, err)
+	default:
+		return guessResult(statement)
+	}
+}
+
+func (s *session) endBlock(kind sql.Kind, inImplicitBlock bool) result {
+	tag, warning := "COMMIT", reportIdleCommit
+	if kind == sql.Rollback || s.status == statusFailed {
+		tag, warning = "ROLLBACK", reportIdleRollback
+		s.store.Rollback()
+	}
+	if inImplicitBlock {
+		warning += implicitBlockSuffix
+	}
+	if s.status == statusIdle {
+		s.sendFrame(s.reports[warning].Encode())
+	}
+	s.finishTransaction()
+	return result{Tag: tag}
+}
+
+// evaluateConstant answers a query that reads no temporary table.
+func (s *session) evaluateConstant(statement *sql.Statement) (result, bool) {
+	if statement.Kind == sql.SelectLiteral {
+		return newScalar("?column?", getLiteralType(statement.Value), statement.Value.GetCell()), true
+	}
+	switch name := statement.GetWord(1); statement.Key {
+	case "select current_user", "select session_user", "select user":
+		return newScalar(name, postgres.OIDName, &s.login.User), true
+	case "select current_database ( )":
+		return newScalar(name, postgres.OIDName, &s.login.Database), true
+	case "select pg_backend_pid ( )":
+		return newScalar(name, postgres.OIDInt4, new(strconv.Itoa(s.pid))), true
+	case "select gen_random_uuid ( )":
+		return newScalar(name, postgres.OIDUUID, new(uuid.NewString())), true
+	case "select now ( )", "select current_timestamp":
+		return newScalar(name, postgres.OIDTimestampTZ, new(s.transactionTime.UTC().Format(timestampLayout))), s.printsUTC()
+	}
+	recorded, found := s.replies[statement.Key]
+	return recorded, found
+}
+
+func getLiteralType(literal sql.Token) int {
+	switch literal.Type {
+	case sql.Integer:
+		if _, err := strconv.ParseInt(literal.Text, 10, 32); err != nil {
+			return postgres.OIDInt8
+		}
+		return postgres.OIDInt4
+	case sql.Decimal:
+		return postgres.OIDNumeric
+	default:
+		return postgres.OIDText
+	}
+}
+
+func (s *session) convertResult(statement *sql.Statement, stored sql.Result) result {
+	switch verb := strings.ToUpper(statement.GetWord(0)); statement.Kind {
+	case sql.CreateTable, sql.DropTable:
+		return result{Tag: verb + " TABLE"}
+	case sql.Insert:
+		return result{Tag: fmt.Sprint("INSERT 0 ", stored.MatchedCount)}
+	case sql.Update, sql.Delete:
+		return result{Tag: fmt.Sprint(verb, " ", stored.MatchedCount)}
+	}
+	outcome := result{Rows: stored.Rows, Tag: fmt.Sprint("SELECT ", len(stored.Rows))}
+	if statement.Kind == sql.CountRows {
+		outcome.Columns = []postgres.Column{newColumn("count", postgres.OIDInt8)}
+	}
+	for _, selected := range stored.Columns {
+		column := newColumn(selected.Name, postgres.OIDText)
+		if selected.Type == sql.Integer {
+			column = newColumn(selected.Name, postgres.OIDInt4)
+		}
+		column.TableOID, column.Number = s.firstOID+oidsPerTable*stored.TableIndex, selected.Index+1
+		outcome.Columns = append(outcome.Columns, column)
+	}
+	return outcome
+}
+
+func (s *session) convertError(query string, statement *sql.Statement, err error) error {
+	switch table := statement.Table; {
+	case errors.Is(err, sql.ErrDuplicateTable):
+		return s.getReport(reportDuplicateTable, table.Text)
+	case errors.Is(err, sql.ErrUndefinedTable) && statement.Kind == sql.DropTable:
+		return s.getReport(reportUndefinedDrop, table.Text)
+	case errors.Is(err, sql.ErrUndefinedTable):
+		report := s.getReport(reportUndefinedTable, table.Text)
+		report.Position = 1 + utf8.RuneCountInString(query[:table.Start])
+		return report
+	default:
+		return err
+	}
+}
+
+// guessResult assumes that an unsupported command succeeds. If it does on the
+// real server too, a handoff that was only slow can still be verified.
+func guessResult(statement *sql.Statement) (result, error) {
+	switch verb := statement.GetWord(0); verb {
+	case "set", "reset", "do", "grant", "revoke", "prepare", "deallocate", "listen", "load", "vacuum", "begin":
+		return result{Tag: strings.ToUpper(verb)}, nil
+	case "create", "drop", "alter":
+		for index := range statement.Tokens {
+			switch object := statement.GetWord(index); object {
+			case "user":
+				return result{Tag: strings.ToUpper(verb) + " ROLE"}, nil
+			case "table", "function", "procedure", "extension", "role", "database", "schema", "index", "view", "system":
+				return result{Tag: strings.ToUpper(verb + " " + object)}, nil
+			}
+		}
+	}
+	return result{}, sql.NewUnsupportedError(statement)
+}

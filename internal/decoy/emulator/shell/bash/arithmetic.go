@@ -1,0 +1,73 @@
+package bash
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+
+	"mvdan.cc/sh/v3/syntax"
+
+	"decoysplice/internal/decoy/emulator/shell/text"
+)
+
+// expandArithmetic keeps the field of a lone operand. Any other result is derived data.
+func (s *interpreter) expandArithmetic(expression syntax.ArithmExpr) text.Text {
+	word, isOperand := expression.(*syntax.Word)
+	if !isOperand {
+		return text.Format("%d", s.evaluateExpression(expression))
+	}
+	operand := s.expandOperand(word)
+	if result := text.Format("%d", s.parseInteger(operand.Data)); result.Data != operand.Data {
+		return result
+	}
+	return operand
+}
+
+func (s *interpreter) expandOperand(word *syntax.Word) text.Text {
+	operand := s.expandValue(word)
+	if syntax.ValidName(operand.Data) {
+		return s.getParameter(operand.Data)
+	}
+	return operand
+}
+
+// parseInteger returns 0 for anything but a decimal, octal or hexadecimal constant.
+func (s *interpreter) parseInteger(value string) int64 {
+	number, err := strconv.ParseInt(cmp.Or(strings.TrimSpace(value), "0"), 0, 64)
+	if err != nil || strings.ContainsAny(value, "_oO") || strings.Contains(strings.ToLower(value), "0b") {
+		s.MarkUnsupported()
+		return 0
+	}
+	return number
+}
+
+func (s *interpreter) evaluateExpression(expression syntax.ArithmExpr) int64 {
+	switch expression := expression.(type) {
+	case *syntax.Word:
+		return s.parseInteger(s.expandOperand(expression).Data)
+	case *syntax.ParenArithm:
+		return s.evaluateExpression(expression.X)
+	case *syntax.UnaryArithm:
+		operand := s.evaluateExpression(expression.X)
+		if expression.Op == syntax.Minus {
+			return -operand
+		}
+		s.RequireSupport(expression.Op == syntax.Plus)
+		return operand
+	case *syntax.BinaryArithm:
+		switch left, right := s.evaluateExpression(expression.X), s.evaluateExpression(expression.Y); {
+		case expression.Op == syntax.Add:
+			return left + right
+		case expression.Op == syntax.Sub:
+			return left - right
+		case expression.Op == syntax.Mul:
+			return left * right
+		case expression.Op == syntax.Quo && right != 0:
+			return left / right
+		case expression.Op == syntax.Rem && right != 0:
+			return left % right
+		}
+	}
+	s.MarkUnsupported()
+	return 0
+}

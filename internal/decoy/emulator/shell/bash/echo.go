@@ -1,0 +1,77 @@
+package bash
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+
+	"decoysplice/internal/decoy/emulator/shell/text"
+)
+
+var (
+	echoOptions = regexp.MustCompile(`^-[neE]+$`)
+	echoEscape  = regexp.MustCompile(`\\(0[0-7]{0,3}|x[[:xdigit:]]{1,2}|[abceEfnrtuUv\\])`)
+	printfVerb  = regexp.MustCompile(`%[-\d.]*[a-z]`)
+)
+
+func (s *interpreter) runEcho(arguments []text.Text) int {
+	options := ""
+	for ; len(arguments) > 0 && echoOptions.MatchString(arguments[0].Data); arguments = arguments[1:] {
+		options += arguments[0].Data
+	}
+	output, isCutOff := text.Join(arguments, " "), false
+	if strings.LastIndexByte(options, 'e') > strings.LastIndexByte(options, 'E') {
+		output, isCutOff = s.interpretEscapes(output)
+	}
+	if !isCutOff && !strings.Contains(options, "n") {
+		output = text.Concat(output, text.New("\n"))
+	}
+	s.Print(output)
+	return 0
+}
+
+// interpretEscapes follows echo -e. isCutOff is true if \c ended the output.
+func (s *interpreter) interpretEscapes(value text.Text) (result text.Text, isCutOff bool) {
+	const letters, characters = `abeEfnrtv\`, "\a\b\x1b\x1b\f\n\r\t\v\\"
+	var output text.Builder
+	end := 0
+	for _, match := range echoEscape.FindAllStringIndex(value.Data, -1) {
+		output.Append(value.Slice(end, match[0]))
+		end = match[1]
+		var code uint64 // the pattern admits only valid numbers
+		switch escape := value.Data[match[0]+1 : end]; escape[0] {
+		case 'c':
+			return output.Build(), true
+		case 'u', 'U':
+			s.MarkUnsupported() // the result depends on the locale
+			end = match[0]
+			continue
+		case '0':
+			code, _ = strconv.ParseUint(escape, 8, 16)
+		case 'x':
+			code, _ = strconv.ParseUint(escape[1:], 16, 16)
+		default:
+			code = uint64(characters[strings.Index(letters, escape)])
+		}
+		output.AppendString(string([]byte{byte(code)}))
+	}
+	output.Append(value.SliceFrom(end))
+	return output.Build(), false
+}
+
+// runPrintf is an approximation that treats every conversion as %s.
+func (s *interpreter) runPrintf(arguments []text.Text) int {
+	s.MarkUnsupported()
+	if len(arguments) == 0 {
+		return statusUsage
+	}
+	format, _ := s.interpretEscapes(arguments[0])
+	s.Print(text.New(printfVerb.ReplaceAllStringFunc(format.Data, func(string) string {
+		if len(arguments) == 1 {
+			return ""
+		}
+		arguments = arguments[1:]
+		return arguments[0].Data
+	})))
+	return 0
+}

@@ -1,0 +1,227 @@
+package bash
+
+import (
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"mvdan.cc/sh/v3/syntax"
+
+	"decoysplice/internal/decoy/emulator/shell/kernel"
+	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/decoy/emulator/shell/vfs"
+)
+
+// expansion collects the arguments that words expand to.
+type expansion struct {
+	shell *interpreter
+	// splitsValues enables word splitting and pathname expansion.
+	splitsValues bool
+	arguments    []text.Text
+	size         int
+
+	current text.Builder
+	// isStarted is true if current is an argument even while it is empty.
+	isStarted bool
+	isPattern bool
+}
+
+func (s *interpreter) expandWords(words []*syntax.Word) []text.Text {
+	e := expansion{shell: s, splitsValues: true}
+	for _, word := range words {
+		s.RequireSupport(!syntax.SplitBraces(&syntax.Word{Parts: word.Parts}))
+		e.expandWord(word)
+	}
+	return e.arguments
+}
+
+// expandValue expands the right side of an assignment, which may be nil.
+func (s *interpreter) expandValue(word *syntax.Word) text.Text {
+	e := expansion{shell: s}
+	if word != nil {
+		e.expandWord(word)
+	}
+	return text.Concat(e.arguments...)
+}
+
+var (
+	wildcard       = regexp.MustCompile(`[*?]|\[.+\]`)
+	unquotedEscape = regexp.MustCompile(`\\(.)`)
+	quotedEscape   = regexp.MustCompile("\\\\([$`\"\\\\])")
+)
+
+func (e *expansion) expandWord(word *syntax.Word) {
+	for index, part := range word.Parts {
+		literal, isLiteral := part.(*syntax.Lit)
+		if !isLiteral {
+			e.expandPart(part, false)
+			continue
+		}
+		value := literal.Value
+		if index == 0 && (value == "~" && len(word.Parts) == 1 || strings.HasPrefix(value, "~/")) {
+			e.appendText(e.shell.variables["HOME"].value)
+			value = value[1:]
+		}
+		e.shell.RequireSupport((index > 0 || !strings.HasPrefix(value, "~")) && !strings.Contains(value, "=~"))
+		e.isPattern = e.isPattern || strings.ContainsAny(value, "*?[") && wildcard.MatchString(unquotedEscape.ReplaceAllString(value, ""))
+		e.appendText(removeEscapes(unquotedEscape, value))
+	}
+	e.endArgument()
+}
+
+func removeEscapes(escape *regexp.Regexp, value string) text.Text {
+	if strings.Contains(value, `\`) {
+		value = escape.ReplaceAllString(value, "$1")
+	}
+	return text.New(value)
+}
+
+func (e *expansion) expandPart(part syntax.WordPart, isQuoted bool) {
+	switch part := part.(type) {
+	case *syntax.Lit:
+		e.appendText(removeEscapes(quotedEscape, part.Value))
+	case *syntax.SglQuoted:
+		value := text.New(part.Value)
+		if part.Dollar {
+			e.shell.MarkUnsupported() // its escapes differ a little from those of echo
+			value, _ = e.shell.interpretEscapes(value)
+		}
+		e.appendText(value)
+	case *syntax.DblQuoted:
+		e.isStarted = true
+		for _, inner := range part.Parts {
+			e.expandPart(inner, true)
+		}
+	case *syntax.ParamExp:
+		e.appendValue(e.shell.expandParameter(part), isQuoted)
+	case *syntax.CmdSubst:
+		e.appendValue(e.shell.substituteCommand(part), isQuoted)
+	case *syntax.ArithmExp:
+		e.appendText(e.shell.expandArithmetic(part.X))
+	default:
+		e.shell.MarkUnsupported()
+	}
+}
+
+func (e *expansion) appendText(value text.Text) {
+	if e.size += value.EstimateMemory(); e.size > 2*kernel.ValueSizeLimit || !e.shell.SpendBudget(value.EstimateMemory()) {
+		e.shell.MarkUnsupported()
+		return
+	}
+	e.current.Append(value)
+	e.isStarted = true
+}
+
+// appendValue appends the result of a substitution.
+func (e *expansion) appendValue(value text.Text, isQuoted bool) {
+	if isQuoted || !e.splitsValues {
+		e.appendText(value)
+		return
+	}
+	if value.Data == "" || !e.shell.SpendBudget(value.EstimateMemory()) {
+		return
+	}
+	for index, word := range value.SplitWords() {
+		if index > 0 || text.IsBlank(value.Data[0]) {
+			e.endArgument()
+		}
+		e.appendText(word)
+		e.isPattern = e.isPattern || strings.ContainsAny(word.Data, "*?[") && wildcard.MatchString(word.Data)
+	}
+	if text.IsBlank(value.Data[value.Len()-1]) {
+		e.endArgument()
+	}
+}
+
+func (e *expansion) endArgument() {
+	argument, isStarted, isPattern := e.current.Build(), e.isStarted, e.isPattern && e.splitsValues
+	e.current, e.isStarted, e.isPattern = text.Builder{}, false, false
+	if isStarted && isPattern {
+		for _, match := range e.shell.expandPattern(argument) {
+			e.appendText(match)
+			e.endArgument()
+		}
+	} else if isStarted {
+		e.arguments = append(e.arguments, argument)
+	}
+}
+
+// expandPattern approximates pathname expansion, in the last component only.
+func (s *interpreter) expandPattern(pattern text.Text) (matches []text.Text) {
+	s.MarkUnsupported()
+	prefix, namePattern := vfs.SplitPath(pattern)
+	var children []*vfs.Node
+	if directory, err := s.Stat(prefix.Data + "."); err == nil && s.IsAlive() {
+		children, _ = s.FileSystem.ReadDirectory(directory) // an unreadable directory has no match
+	}
+	for _, child := range children {
+		if !s.SpendBudget(kernel.StepCost/16 + namePattern.Len()*child.Name.Len()) {
+			break
+		}
+		if isMatch, _ := path.Match(namePattern.Data, child.Name.Data); isMatch && (child.Name.Data[0] != '.' || namePattern.Data[0] == '.') {
+			matches = append(matches, text.Concat(prefix, child.Name))
+		}
+	}
+	if len(matches) == 0 {
+		return []text.Text{pattern}
+	}
+	slices.SortFunc(matches, func(a, b text.Text) int { return strings.Compare(a.Data, b.Data) })
+	return matches
+}
+
+func (s *interpreter) expandParameter(parameter *syntax.ParamExp) text.Text {
+	if parameter.Param == nil {
+		s.MarkUnsupported()
+		return text.Text{}
+	}
+	name := parameter.Param.Value
+	s.RequireSupport(parameter.Short && parameter.Index == nil || s.getSourceText(parameter) == "${"+name+"}")
+	return s.getParameter(name)
+}
+
+func (s *interpreter) getParameter(name string) text.Text {
+	switch name {
+	case "?":
+		return text.New(strconv.Itoa(s.status))
+	case "$":
+		return kernel.FormatPID(s.shellPID)
+	case "!":
+		if s.backgroundPID != 0 {
+			return kernel.FormatPID(s.backgroundPID)
+		}
+	case "0":
+		return text.New(s.name)
+	case "#":
+		return text.New("0")
+	case "RANDOM":
+		return text.NewField(text.Random, strconv.Itoa(s.random.drawValue()))
+	}
+	stored, exists := s.variables[name]
+	s.RequireSupport(exists || name != "-" && name != "@" && !internalVariable.MatchString(name))
+	return stored.value
+}
+
+func (s *interpreter) substituteCommand(substitution *syntax.CmdSubst) text.Text {
+	// $(<file) and ${ list; } have other semantics.
+	s.RequireSupport(!substitution.TempFile && !substitution.ReplyVar && (len(substitution.Stmts) != 1 || substitution.Stmts[0].Cmd != nil))
+	files, reader := s.Files, kernel.Reader{Process: s.Process}
+	reader.File, files[kernel.Stdout] = s.NewPipe(s.Process)
+	child := s.fork(files, func(child *interpreter) { child.runList(substitution.Stmts, true) })
+	var output text.Builder
+	for chunk := range reader.Chunks {
+		s.RequireSupport(output.Len() < kernel.ValueSizeLimit)
+		if output.Len() < kernel.ValueSizeLimit {
+			output.Append(chunk)
+		}
+	}
+	s.status = s.WaitForExit(child)
+	s.substitutionStatus = s.status
+	value := output.Build()
+	if strings.Contains(value.Data, "\x00") {
+		s.fail(0, "warning: command substitution: ignored null byte in input")
+		value = value.ReplaceAll("\x00", "")
+	}
+	return value.TrimRight("\n")
+}

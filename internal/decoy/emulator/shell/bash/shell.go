@@ -1,0 +1,158 @@
+// Package bash interprets command lines as bash 5.2 does, on an emulated kernel.
+// It uses mvdan.cc/sh only to parse: that module's interpreter touches the host,
+// and its strings cannot carry volatile ranges.
+package bash
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"unicode"
+
+	"mvdan.cc/sh/v3/syntax"
+
+	"decoysplice/internal/decoy/emulator/shell/kernel"
+	"decoysplice/internal/decoy/emulator/shell/profile"
+	"decoysplice/internal/decoy/emulator/shell/text"
+)
+
+const (
+	// punctuationLimit bounds the parser's recursion, which has no limit of its own.
+	punctuationLimit = 8192
+	nestingLimit     = 256
+	// argumentSizeLimit is the kernel's MAX_ARG_STRLEN.
+	argumentSizeLimit = 128 << 10
+
+	statusUsage         = 2
+	statusNotExecutable = 126
+	statusNotFound      = 127
+	statusInterrupted   = 130
+)
+
+// interpreter is the state of one shell or subshell.
+type interpreter struct {
+	*kernel.Process
+	// name is $0.
+	name      string
+	variables map[string]variable
+	aliases   map[string]string
+	// logicalPath is the working directory, with the symbolic links that led to it.
+	logicalPath text.Text
+	// shellPID, backgroundPID and status are $$, $! and $?.
+	shellPID, backgroundPID, status int
+	// substitutionStatus is that of the current command's last substitution.
+	substitutionStatus int
+	random             randomSequence
+
+	isInteractive bool
+	// hasJobControl is true in an interactive shell, but not in its subshells.
+	hasJobControl bool
+	jobs          []*job
+	isExiting     bool
+	isInterrupted bool
+
+	// source is the text being run. lineOffset lines of input preceded it.
+	source                 string
+	lineOffset, lineNumber int
+	depth                  int
+}
+
+// RunCommand is bash -c. environment holds the variables that the client sent.
+func RunCommand(p *kernel.Process, environment []string, source string) int {
+	shell := newInterpreter(p, buildEnvironment(p, profile.ModeExec, environment))
+	shell.RequireSupport(len(source) < argumentSizeLimit && !strings.HasPrefix(source, "-") && !strings.HasPrefix(source, "+"))
+	shell.runSource(source, true)
+	return shell.status
+}
+
+// RunLogin is a login shell that reads commands from stdin, which is no terminal.
+func RunLogin(p *kernel.Process, environment []string) int {
+	return newInterpreter(p, buildEnvironment(p, profile.ModeLogin, environment)).runScript(p.Files[kernel.Stdin])
+}
+
+func (s *interpreter) runScript(script kernel.File) int {
+	pending := ""
+	for line := range (&kernel.Reader{Process: s.Process, File: script}).Lines {
+		if pending += line.Data; s.needsMoreInput(pending) {
+			continue
+		}
+		if s.runSource(pending, false); s.isExiting {
+			return s.status
+		}
+		s.lineOffset, pending = s.lineOffset+strings.Count(pending, "\n"), ""
+	}
+	s.runSource(pending, false)
+	return s.status
+}
+
+func (s *interpreter) parseSource(source string) (*syntax.File, error) {
+	const costPerByte = 32
+	punctuationCount := 0
+	for _, character := range source {
+		if !unicode.IsLetter(character) && !unicode.IsDigit(character) && character != '/' && character != '\\' {
+			punctuationCount++
+		}
+	}
+	if punctuationCount > punctuationLimit || len(source) > kernel.ValueSizeLimit || !s.SpendBudget(costPerByte*len(source)) {
+		s.MarkUnsupported()
+		return &syntax.File{}, nil
+	}
+	return syntax.NewParser().Parse(strings.NewReader(source), "")
+}
+
+// needsMoreInput reports whether source, which ends with a newline, is unfinished.
+func (s *interpreter) needsMoreInput(source string) bool {
+	line := strings.TrimSuffix(source, "\n")
+	_, err := s.parseSource(source)
+	return syntax.IsIncomplete(err) || len(source) < kernel.ValueSizeLimit && (len(line)-len(strings.TrimRight(line, `\`)))%2 == 1
+}
+
+// runSource runs complete commands. With isLast, the final one may replace the shell.
+func (s *interpreter) runSource(source string, isLast bool) {
+	// The parser skips these two characters, and bash does not.
+	s.RequireSupport(!strings.ContainsAny(source, "\r\x00"))
+	s.CheckSupport(strings.TrimSpace(source))
+	file, err := s.parseSource(source)
+	if err != nil {
+		s.MarkUnsupported()
+		s.lineNumber = s.lineOffset + 1
+		s.status, s.isExiting = s.fail(statusUsage, "%s", describeSyntaxError(source, err)), !s.isInteractive
+		return
+	}
+	s.source = source
+	s.runList(file.Stmts, isLast)
+}
+
+// fork starts main in a subshell.
+func (s *interpreter) fork(files [3]kernel.File, main func(*interpreter)) *kernel.Process {
+	const costPerVariable = 64
+	s.SpendBudget(kernel.StepCost + costPerVariable*len(s.variables))
+	child := *s
+	child.variables, child.jobs, child.hasJobControl = maps.Clone(s.variables), nil, false
+	child.random = randomSequence{seed: rand.New(s.Random).IntN(1 << 30)} // bash seeds a subshell from the clock
+	return s.Fork(files, func(p *kernel.Process) int {
+		child.Process = p
+		main(&child)
+		return child.status
+	})
+}
+
+// fail prints a diagnostic and returns status.
+func (s *interpreter) fail(status int, format string, arguments ...any) int {
+	prefix := text.Format("%s: line %d", s.name, s.lineNumber)
+	if s.isInteractive {
+		prefix = text.New(s.name)
+	}
+	s.WriteStream(kernel.Stderr, text.Format("%s: %s\n", prefix, text.Format(format, arguments...)))
+	return status
+}
+
+func describeSyntaxError(source string, err error) string {
+	parseErr, ok := errors.AsType[syntax.ParseError](err)
+	if !ok || parseErr.Incomplete {
+		return "syntax error: unexpected end of file"
+	}
+	tokens := append(strings.Fields(source[min(int(parseErr.Pos.Offset()), len(source)):]), "newline")
+	return "syntax error near unexpected token `" + tokens[0] + "'"
+}

@@ -1,0 +1,123 @@
+package bash
+
+import (
+	"cmp"
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"decoysplice/internal/decoy/emulator/shell/kernel"
+	"decoysplice/internal/decoy/emulator/shell/profile"
+	"decoysplice/internal/decoy/emulator/shell/text"
+)
+
+const (
+	variableCountLimit = 4096
+	// variableSizeLimit is for all names and values of one shell.
+	variableSizeLimit = 2 << 20
+)
+
+type variable struct {
+	value      text.Text
+	isExported bool
+	// isUnset is true for a name that was exported before any assignment.
+	isUnset bool
+}
+
+var (
+	// internalVariable matches names that bash sets and the emulator does not.
+	internalVariable = regexp.MustCompile(`^(_|BASH\w*|COMP_\w+|COLUMNS|DIRSTACK|EPOCH\w+|GROUPS|HIST\w+|(HOST|MACH|OS)TYPE|IFS|LINENO|LINES|MAILCHECK|OPT(ERR|IND)|PIPESTATUS|PPID|PS\d|S?RANDOM|SECONDS|SHELLOPTS)$`)
+	// controlVariable matches names that change the behavior of bash or a program.
+	controlVariable = regexp.MustCompile(`^(_|BASH\w*|CDPATH|COLUMNS|E?UID|IFS|LANG\w*|L[CD]_\w+|POSIXLY_CORRECT|PPID|PROMPT_\w+|PS\d|PS_\w+|S?RANDOM|SHELLOPTS|TERM|TMOUT|\w*BLOCK_SIZE|(TIME|QUOTING)_STYLE)$`)
+)
+
+// buildEnvironment returns the variables of a shell that sshd starts in mode.
+func buildEnvironment(p *kernel.Process, mode string, client []string) []text.Text {
+	recorded, isRecorded := p.Render(profile.PrefixEnvironment + profile.FormatShellKey(p.Account.UID == 0, mode))
+	p.RequireSupport(isRecorded)
+	source, target := p.Binding.Source, p.Binding.Target
+	session := []string{
+		"USER=" + p.Account.Name, "LOGNAME=" + p.Account.Name, "HOME=" + p.Account.Home,
+		fmt.Sprintf("SSH_CLIENT=%s %d %d", source.Addr().Unmap(), source.Port(), target.Port()),
+		fmt.Sprintf("SSH_CONNECTION=%s %d %s %d", source.Addr().Unmap(), source.Port(), target.Addr().Unmap(), target.Port()),
+	}
+	if p.Terminal != nil {
+		session = append(session, "SSH_TTY=/dev/"+p.Terminal.GetName())
+	}
+	var environment []text.Text
+	for _, pair := range slices.Concat(client, strings.Split(recorded.Data, "\n"), session) {
+		environment = append(environment, text.New(pair))
+	}
+	return environment
+}
+
+func newInterpreter(p *kernel.Process, environment []text.Text) *interpreter {
+	uid := variable{value: text.New(strconv.Itoa(p.Account.UID))}
+	s := &interpreter{
+		Process: p, name: p.Arguments[0].Data, shellPID: p.PID, random: randomSequence{seed: p.PID}, logicalPath: p.Directory.GetPath(),
+		variables: map[string]variable{"HOSTNAME": {value: text.New(p.Binding.Hostname)}, "TERM": {value: text.New("dumb")}, "UID": uid, "EUID": uid},
+	}
+	for _, pair := range environment {
+		if name, _, ok := strings.Cut(pair.Data, "="); ok {
+			s.variables[name] = variable{value: pair.SliceFrom(len(name) + 1), isExported: true}
+		}
+	}
+	level, _ := strconv.Atoi(s.variables["SHLVL"].value.Data) // zero if it is unset
+	s.variables["SHLVL"] = variable{value: text.New(strconv.Itoa(level + 1)), isExported: true}
+	s.variables["PWD"] = variable{value: s.logicalPath, isExported: true}
+	s.variables["OLDPWD"] = variable{isExported: true, isUnset: true}
+	if locale := s.variables["LC_ALL"].value; locale.Data != "" && !p.HasLocale(locale.Data) {
+		p.WriteStream(kernel.Stderr, text.Format("%s: warning: setlocale: LC_ALL: cannot change locale (%s)\n", s.name, locale))
+	}
+	return s
+}
+
+func (s *interpreter) setVariable(name string, value text.Text) {
+	s.storeVariable(name, variable{value: value.Clone(), isExported: s.variables[name].isExported})
+}
+
+func (s *interpreter) exportVariable(name string) {
+	exported, exists := s.variables[name]
+	exported.isExported, exported.isUnset = true, exported.isUnset || !exists
+	s.storeVariable(name, exported)
+}
+
+func (s *interpreter) storeVariable(name string, stored variable) {
+	s.RequireSupport(!controlVariable.MatchString(name))
+	size := len(name) + stored.value.EstimateMemory()
+	for otherName, other := range s.variables {
+		size += len(otherName) + other.value.EstimateMemory()
+	}
+	if !s.SpendBudget(size) || size > variableSizeLimit || len(s.variables) >= variableCountLimit {
+		s.MarkUnsupported()
+		return
+	}
+	s.variables[strings.Clone(name)] = stored
+}
+
+func (s *interpreter) listExportedNames() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.variables)), func(name string) bool { return !s.variables[name].isExported })
+}
+
+// listEnvironment returns the exported variables in the order of bash's hash table.
+func (s *interpreter) listEnvironment(programPath text.Text) []text.Text {
+	computeBucket := func(name string) uint32 {
+		const bucketCount = 1024
+		hash := fnv.New32()
+		hash.Write([]byte(name))
+		return hash.Sum32() % bucketCount
+	}
+	names := s.listExportedNames()
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(computeBucket(a), computeBucket(b)) })
+	var environment []text.Text
+	for _, name := range names {
+		if exported := s.variables[name]; !exported.isUnset && s.SpendBudget(exported.value.EstimateMemory()) {
+			environment = append(environment, text.Concat(text.New(name+"="), exported.value))
+		}
+	}
+	return append(environment, text.Format("_=%s", programPath))
+}

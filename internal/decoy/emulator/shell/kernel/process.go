@@ -1,0 +1,216 @@
+package kernel
+
+import (
+	"cmp"
+	"iter"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/decoy/emulator/shell/vfs"
+	"decoysplice/internal/protocol"
+)
+
+const (
+	processCountLimit = 128
+	// inputBudget bounds the work that one input causes, in bytes processed.
+	inputBudget = 512 << 20
+	// StepCost is the charge for a command, or for a file that a program visits.
+	StepCost = 16 << 10
+)
+
+// Process is an emulated process.
+type Process struct {
+	*System
+	PID int
+	// Parent is nil for the program of a channel, which leads a session.
+	Parent    *Process
+	StartTime time.Time
+	Arguments []text.Text
+	// Environment holds the NAME=value pairs of the last Exec.
+	Environment []text.Text
+	Files       [3]File
+	Directory   *vfs.Node
+	// Terminal is the controlling terminal, if any.
+	Terminal *Terminal
+	// GroupID is the process group.
+	GroupID int
+
+	// Status is the value of $? once HasExited is true.
+	Status    int
+	HasExited bool
+	// Signal names the signal that killed the process. From then on its reads,
+	// writes and waits return at once, so that its function returns.
+	Signal string
+
+	// heldFiles keeps pipes open. Unlike Files, it ignores a builtin's redirections.
+	heldFiles [3]File
+	report    func(protocol.Flags)
+	isReady   func() bool
+	resume    func() (struct{}, bool)
+	yield     func(struct{}) bool
+}
+
+// RaiseLastPID makes later PIDs exceed pid.
+func (s *System) RaiseLastPID(pid int) {
+	s.firstPID, s.lastPID = cmp.Or(s.firstPID, pid), max(s.lastPID, pid)
+}
+
+// ResetBudget grants the work for a new input.
+func (s *System) ResetBudget() { s.budget = inputBudget }
+
+// ListProcesses returns the session's live processes in the order of their PIDs.
+func (s *System) ListProcesses() []*Process { return slices.Clone(s.processes) }
+
+// Start adds p to the process table. A later Run calls main.
+func (s *System) Start(p *Process, main func(*Process) int) *Process {
+	s.lastPID++
+	p.System, p.PID, p.StartTime, p.heldFiles, p.report = s, s.lastPID, time.Now(), p.Files, s.Report
+	if p.GroupID == 0 {
+		p.GroupID = p.PID
+	}
+	if len(s.processes) >= processCountLimit {
+		s.MarkUnsupported()
+		p.Kill("KILL")
+		p.recordExit(0)
+		return p
+	}
+	// The coroutine needs no stop function: Close kills and resumes it.
+	p.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
+		status := 0
+		defer func() { p.recordExit(status) }()
+		if p.yield = yield; p.IsAlive() {
+			status = main(p)
+		}
+	})
+	s.processes = append(s.processes, p)
+	return p
+}
+
+func (p *Process) recordExit(status int) {
+	p.Status, p.HasExited = status&0xff, true
+	if p.Signal != "" {
+		p.Status = 128 + int(unix.SignalNum("SIG"+p.Signal))
+	}
+	p.processes = slices.DeleteFunc(p.processes, func(other *Process) bool { return other == p })
+}
+
+// Run resumes processes until all of them wait.
+func (s *System) Run() {
+	for hasProgress := true; hasProgress; {
+		hasProgress = false
+		for _, p := range s.ListProcesses() {
+			if p.isReady == nil || !p.IsAlive() || p.isReady() {
+				s.resumeProcess(p)
+				hasProgress = true
+			}
+		}
+	}
+}
+
+func (s *System) resumeProcess(p *Process) {
+	s.Report, p.isReady = p.report, nil
+	p.resume()
+}
+
+// Fork starts a child that has files as its standard streams.
+func (p *Process) Fork(files [3]File, main func(*Process) int) *Process {
+	child := &Process{Parent: p, Arguments: p.Arguments, Files: files, Directory: p.Directory, Terminal: p.Terminal, GroupID: p.GroupID}
+	return p.Start(child, main)
+}
+
+// Exec replaces the program that ps shows. It then yields, so that all stages of
+// a pipeline have their names before any of them runs.
+func (p *Process) Exec(arguments, environment []text.Text) {
+	p.Arguments, p.Environment, p.heldFiles = arguments, environment, p.Files
+	p.Yield()
+}
+
+// Yield lets every other process that is ready run once.
+func (p *Process) Yield() {
+	if p.IsAlive() {
+		p.yield(struct{}{})
+	}
+}
+
+// WaitUntil blocks until isReady returns true, and reports whether p is alive.
+func (p *Process) WaitUntil(isReady func() bool) bool {
+	if p.IsAlive() && !isReady() {
+		p.isReady = isReady
+		p.Yield()
+	}
+	return p.IsAlive()
+}
+
+// WaitForExit returns the exit status of child.
+func (p *Process) WaitForExit(child *Process) int {
+	p.WaitUntil(func() bool { return child.HasExited })
+	return child.Status
+}
+
+// Sleep blocks for duration.
+func (p *Process) Sleep(duration time.Duration) {
+	start := time.Now()
+	defer time.AfterFunc(duration, p.wake).Stop()
+	p.WaitUntil(func() bool { return time.Since(start) >= duration })
+}
+
+// IsAlive reports whether no signal has killed the process.
+func (p *Process) IsAlive() bool { return p.Signal == "" }
+
+// Kill terminates the process with signal, a name without the SIG prefix.
+func (p *Process) Kill(signal string) {
+	if p.IsAlive() && !p.HasExited {
+		p.Signal = signal
+	}
+}
+
+// SignalGroup kills the processes of the group groupID.
+func (s *System) SignalGroup(groupID int, signal string) {
+	for _, p := range s.processes {
+		if p.GroupID == groupID {
+			p.Kill(signal)
+		}
+	}
+}
+
+// SpendBudget charges cost, kills the process if the budget is exhausted, and
+// reports whether it is alive.
+func (p *Process) SpendBudget(cost int) bool {
+	if p.budget -= cost; p.budget < 0 {
+		p.Abort()
+	}
+	return p.IsAlive()
+}
+
+// Abort kills a process that exceeds a limit of the emulator.
+func (p *Process) Abort() {
+	p.MarkUnsupported()
+	p.Kill("KILL")
+}
+
+// GetName returns the name of the program.
+func (p *Process) GetName() string { return strings.TrimPrefix(path.Base(p.Arguments[0].Data), "-") }
+
+// Getenv returns the value of an environment variable.
+func (p *Process) Getenv(name string) text.Text {
+	for _, pair := range p.Environment {
+		if strings.HasPrefix(pair.Data, name+"=") {
+			return pair.SliceFrom(len(name) + 1)
+		}
+	}
+	return text.Text{}
+}
+
+// FormatPID returns pid as a field. PIDs 0 and 1 are equal on all hosts.
+func FormatPID(pid int) text.Text {
+	if pid <= 1 {
+		return text.New(strconv.Itoa(pid))
+	}
+	return text.NewField(text.PID, strconv.Itoa(pid))
+}

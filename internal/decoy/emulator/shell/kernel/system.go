@@ -1,0 +1,183 @@
+// Package kernel holds the state of one emulated host: processes, pipes, accounts
+// and /proc. Processes are coroutines that System.Run resumes one at a time, so a
+// session is deterministic and needs no locks.
+package kernel
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"decoysplice/internal/decoy/emulator/shell/profile"
+	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/decoy/emulator/shell/vfs"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+)
+
+// System is the host as one session sees it. It is not safe for concurrent use.
+type System struct {
+	Profile    *profile.Profile
+	Binding    protocol.Binding
+	FileSystem *vfs.FileSystem
+	// Account is the user of every process.
+	Account profile.Account
+	// Random has the same sequence on all emulators of a session, so that votes
+	// and failovers succeed even if data was derived from a random value.
+	Random    *rand.ChaCha8
+	TempNames *shell.TempNames
+	// Report receives Unsupported and Persistent. Run sets it to the value that it
+	// had when the running process started.
+	Report func(protocol.Flags)
+
+	// wake makes the owner call Run. It is called from a timer's goroutine.
+	wake              func()
+	processes         []*Process
+	firstPID, lastPID int
+	// budget is the work that is left for the current input, in bytes.
+	budget int
+}
+
+// NewSystem returns the host that binding describes. When a timer expires, it
+// calls wake from another goroutine, and the caller must then call Run.
+func NewSystem(recorded *profile.Profile, binding protocol.Binding, wake func()) *System {
+	s := &System{Profile: recorded, Binding: binding, TempNames: shell.NewTempNames(binding), Report: func(protocol.Flags) {}, wake: wake}
+	s.Random = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, binding.Seed)))
+	s.FileSystem = vfs.New(recorded.Root, s)
+	for _, path := range recorded.HostnameFiles {
+		if node, err := s.FileSystem.Stat(s.FileSystem.Root, path); err == nil && node.Size > 0 {
+			content, _ := s.Render(profile.PrefixFile + path)
+			node.Size = int64(content.Len())
+		}
+	}
+	name := cmp.Or(recorded.GetString(profile.KeyUser), binding.Login.User)
+	if index := slices.IndexFunc(recorded.Accounts, func(account profile.Account) bool { return account.Name == name }); index >= 0 {
+		s.Account = recorded.Accounts[index]
+	} else {
+		s.createAccount(name)
+	}
+	s.FileSystem.UID, s.FileSystem.GID = s.Account.UID, s.Account.GID
+	return s
+}
+
+// createAccount does what useradd does. A file that the persona lacks is skipped.
+func (s *System) createAccount(name string) {
+	const firstUserID, lastUserID = 1000, 60000
+	id := firstUserID
+	for _, account := range s.Profile.Accounts {
+		if account.UID < lastUserID {
+			id = max(id, account.UID+1)
+		}
+	}
+	s.Account = profile.Account{Name: name, UID: id, GID: id, Home: "/home/" + name}
+	for path, line := range map[string]string{
+		"/etc/passwd": fmt.Sprintf("%s:x:%d:%d::%s:/bin/bash\n", name, id, id, s.Account.Home),
+		"/etc/group":  fmt.Sprintf("%s:x:%d:\n", name, id),
+	} {
+		if file, err := s.FileSystem.Open(nil, text.New(path), os.O_WRONLY|os.O_APPEND, 0); err == nil {
+			_ = file.Write(text.New(line)) // an append to a small file cannot fail
+		}
+	}
+	if shadow, err := s.FileSystem.Stat(nil, "/etc/shadow"); err == nil {
+		shadow.Size, shadow.ModTime = shadow.Size+int64(len(name+":*::0:99999:7:::\n")), time.Now()
+	}
+	if home, err := s.FileSystem.Create(nil, text.New(s.Account.Home), vfs.TypeDirectory|0o755); err == nil {
+		home.UID, home.GID = id, id
+	}
+}
+
+// Close ends all processes and frees the file system.
+func (s *System) Close() {
+	defer s.FileSystem.Close()
+	for len(s.processes) > 0 {
+		s.processes[0].Kill("KILL")
+		s.resumeProcess(s.processes[0])
+	}
+}
+
+// MarkUnsupported reports that the current reply may differ from the full machine's.
+func (s *System) MarkUnsupported() { s.Report(protocol.Unsupported) }
+
+// RequireSupport marks the reply unless isSupported is true.
+func (s *System) RequireSupport(isSupported bool) {
+	if !isSupported {
+		s.MarkUnsupported()
+	}
+}
+
+// MarkPersistent reports that the current input changed a file.
+func (s *System) MarkPersistent() { s.Report(protocol.Persistent) }
+
+// CheckSupport marks the reply if the persona lists input as not reproduced.
+func (s *System) CheckSupport(input string) {
+	if s.Profile.IsUnsupported(input) {
+		s.MarkUnsupported()
+	}
+}
+
+// Render returns the persona's value for key, with this host's name in it.
+func (s *System) Render(key string) (value text.Text, ok bool) {
+	return s.Profile.Render(key, s.Binding.Hostname)
+}
+
+// FindHomeDirectory returns the directory in which a channel's program starts.
+func (s *System) FindHomeDirectory() *vfs.Node {
+	home, err := s.FileSystem.Stat(s.FileSystem.Root, s.Account.Home+"/.")
+	if err != nil {
+		s.MarkUnsupported()
+		return s.FileSystem.Root
+	}
+	return home
+}
+
+// GetUserName returns the name of uid, or else the number.
+func (s *System) GetUserName(uid int) string {
+	for _, account := range s.Profile.Accounts {
+		if account.UID == uid {
+			return account.Name
+		}
+	}
+	return s.formatUnlistedID(uid)
+}
+
+// GetGroupName returns the name of gid, or else the number.
+func (s *System) GetGroupName(gid int) string {
+	for _, group := range s.Profile.Groups {
+		if group.GID == gid {
+			return group.Name
+		}
+	}
+	return s.formatUnlistedID(gid)
+}
+
+func (s *System) formatUnlistedID(id int) string {
+	if id == s.Account.UID {
+		return s.Account.Name
+	}
+	return fmt.Sprint(id)
+}
+
+// ToLocalTime converts instant to the machine's time zone.
+func (s *System) ToLocalTime(instant time.Time) time.Time {
+	reference, _ := time.ParseInLocation("MST-0700", s.Profile.GetString(profile.PrefixOutput+"date +%Z%z"), time.UTC) // UTC on failure
+	return instant.In(reference.Location())
+}
+
+// GetModTime returns the modification time of node in the machine's time zone.
+func (s *System) GetModTime(node *vfs.Node) time.Time {
+	return s.ToLocalTime(cmp.Or(node.ModTime, s.Binding.StartTime))
+}
+
+// FormatModTime returns the time column of ls -l.
+func (s *System) FormatModTime(node *vfs.Node) text.Text {
+	const halfYear = 31556952 / 2 * time.Second
+	modTime := s.GetModTime(node)
+	if age := time.Since(modTime); age < 0 || age > halfYear {
+		return text.New(modTime.Format("Jan _2  2006"))
+	}
+	return text.NewField(text.FileTime, modTime.Format("Jan _2 15:04"))
+}

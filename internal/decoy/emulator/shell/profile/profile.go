@@ -1,0 +1,159 @@
+// Package profile parses what a persona has recorded about a machine's shell.
+package profile
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/decoy/emulator/shell/vfs"
+)
+
+// Keys of Persona.Services["ssh"].
+const (
+	// KeyTree holds one line in TreeFormat for each file.
+	KeyTree = "tree"
+	// KeyProcesses holds the output of ProcessCommand.
+	KeyProcesses = "processes"
+	// KeyTerminalTypes lists the names in the terminfo database, one a line.
+	KeyTerminalTypes = "terminal_types"
+	// KeyUser is set if the machine logs every session in as this user.
+	KeyUser = "fixed_user"
+	// KeyUnsupported lists inputs that the emulator does not reproduce, one a line.
+	KeyUnsupported = "unsupported"
+	// KeySFTPVersion and KeySFTPLimits hold two SFTP replies in hexadecimal.
+	KeySFTPVersion = "sftp_version"
+	KeySFTPLimits  = "sftp_limits"
+	// PrefixFile precedes a path; the value is the file's contents.
+	PrefixFile = "file "
+	// PrefixOutput precedes a command; the value is its stdout.
+	PrefixOutput = "output "
+	// PrefixTerminalOutput is like PrefixOutput, on a terminal that wraps no line.
+	PrefixTerminalOutput = "terminal_output "
+	// These precede a result of FormatShellKey.
+	PrefixEnvironment = "environment "
+	PrefixGreeting    = "greeting "
+	PrefixPrompt      = "prompt "
+	PrefixAliases     = "aliases "
+	// SuffixRepeated marks the greeting of a shell that is not its connection's first program.
+	SuffixRepeated = " repeated"
+)
+
+// The ways to start a shell. The mode of an interactive one is a terminal type.
+const (
+	ModeExec  = "exec"
+	ModeLogin = "login"
+	ModeDumb  = "dumb"
+	ModeXterm = "xterm"
+	ModeColor = "xterm-256color"
+)
+
+// FormatShellKey names the start-up state of a shell, which differs for root.
+func FormatShellKey(isRoot bool, mode string) string {
+	if isRoot {
+		return "root " + mode
+	}
+	return "user " + mode
+}
+
+// Profile is immutable, and shared by all sessions of a persona.
+type Profile struct {
+	Root     *vfs.Node
+	Accounts []Account
+	Groups   []Group
+	Daemons  []Daemon
+	Mounts   []Mount
+	// SessionDaemons holds the sshd processes that were started for the probing connection.
+	SessionDaemons []Daemon
+	// HostnameFiles lists the paths of the files that contain the host name.
+	HostnameFiles []string
+	// IdleRatio is the second number of /proc/uptime divided by the first.
+	IdleRatio float64
+	// MemoryKiB is MemTotal of /proc/meminfo.
+	MemoryKiB int64
+
+	values      map[string]text.Text
+	unsupported map[string]bool
+}
+
+// Parse reads the values of Persona.Services["ssh"].
+func Parse(values map[string]string) (*Profile, error) {
+	p := &Profile{values: map[string]text.Text{}, unsupported: map[string]bool{}}
+	for key, value := range values {
+		if key != KeyTree {
+			p.values[key] = parseTemplate(value)
+		}
+		if path, isFile := strings.CutPrefix(key, PrefixFile); isFile && strings.Contains(value, HostnamePlaceholder) {
+			p.HostnameFiles = append(p.HostnameFiles, path)
+		}
+	}
+	for _, input := range p.ListLines(KeyUnsupported) {
+		p.unsupported[input] = true
+	}
+	if err := errors.Join(p.parseTree(values[KeyTree]), p.parseAccounts(), p.parseDaemons(), p.parseMounts()); err != nil {
+		return nil, err
+	}
+	if _, err := fmt.Sscanf(p.GetString(PrefixFile+"/proc/meminfo"), "MemTotal: %d", &p.MemoryKiB); err != nil {
+		return nil, fmt.Errorf("services.ssh: read MemTotal of /proc/meminfo: %w", err)
+	}
+	return p, nil
+}
+
+// Render returns the value of key on the host named hostname.
+func (p *Profile) Render(key, hostname string) (value text.Text, ok bool) {
+	value, ok = p.values[key]
+	return value.ReplaceAll(HostnamePlaceholder, hostname), ok
+}
+
+// GetString returns the value of key without its final newline.
+func (p *Profile) GetString(key string) string { return strings.TrimSuffix(p.values[key].Data, "\n") }
+
+// ListLines returns the non-empty lines of the value of key.
+func (p *Profile) ListLines(key string) []string {
+	return strings.FieldsFunc(p.values[key].Data, func(character rune) bool { return character == '\n' })
+}
+
+// IsUnsupported reports whether the emulator failed the check of input.
+func (p *Profile) IsUnsupported(input string) bool { return p.unsupported[input] }
+
+// row reads the columns of one recorded line and keeps the first error.
+type row struct {
+	columns []string
+	err     error
+}
+
+func (r *row) readString() string {
+	if len(r.columns) == 0 {
+		r.err = errors.New("too few columns")
+		return ""
+	}
+	column := r.columns[0]
+	r.columns = r.columns[1:]
+	return column
+}
+
+func (r *row) readNumber(base int) int64 {
+	number, err := strconv.ParseInt(r.readString(), base, 64)
+	if r.err == nil {
+		r.err = err
+	}
+	return number
+}
+
+func (r *row) readInt() int { return int(r.readNumber(10)) }
+
+// parseRows calls parse for each line. An empty separator splits at white space.
+func parseRows(key string, lines []string, separator string, parse func(*row)) error {
+	for _, line := range lines {
+		r := row{columns: strings.Fields(line)}
+		if separator != "" {
+			r.columns = strings.Split(line, separator)
+		}
+		if parse(&r); r.err != nil {
+			return fmt.Errorf("services.ssh[%q]: line %q: %w", key, line, r.err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+// Package programs emulates the external commands of the cheap shell decoy, after
+// GNU coreutils 9, grep 3, gawk 5 and procps-ng 4. A program marks its reply as
+// unsupported whenever it departs from the real one.
+package programs
+
+import (
+	"os"
+	"slices"
+
+	"decoysplice/internal/decoy/emulator/shell/kernel"
+	"decoysplice/internal/decoy/emulator/shell/profile"
+	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/decoy/emulator/shell/vfs"
+)
+
+// errorStatus is the exit status of awk, grep and ls after an error.
+const errorStatus = 2
+
+type program struct {
+	// options lists the supported options as getopt(3) does.
+	options string
+	run     func(*invocation)
+}
+
+var programsByName = map[string]program{
+	"awk":       {"F:", runAwk},
+	"base64":    {"dw:", runBase64},
+	"cat":       {"", runCat},
+	"chmod":     {"R", runChmod},
+	"cp":        {"frR", runCp},
+	"crontab":   {"l", runCrontab},
+	"cut":       {"b:c:d:f:s", runCut},
+	"date":      {"u", runDate},
+	"df":        {"hk", runDf},
+	"env":       {"", runEnv},
+	"free":      {"bghkm", runFree},
+	"grep":      {"EFciqv", runGrep},
+	"head":      {"c:n:", runHead},
+	"id":        {"gnu", runID},
+	"ls":        {"1Aadhl", runLs},
+	"lscpu":     {"", runLscpu},
+	"mkdir":     {"p", runMkdir},
+	"mktemp":    {"d", runMktemp},
+	"mv":        {"f", runMv},
+	"ps":        {"Aeo:p:", runPs},
+	"rm":        {"Rfr", runRm},
+	"scp":       {"dfprtv", runScp},
+	"sha256sum": {"", runSHA256Sum},
+	"sleep":     {"", runSleep},
+	"tail":      {"n:", runTail},
+	"touch":     {"", runTouch},
+	"uname":     {"aimnoprsv", runUname},
+	"uptime":    {"", runUptime},
+	"w":         {"", runW},
+	"wc":        {"clw", runWc},
+	"which":     {"", runWhich},
+	"whoami":    {"", runWhoami},
+}
+
+// quietPrograms usually succeed without output. If they do on the full machine
+// too, a handoff that was only slow can still be verified.
+var quietPrograms = []string{
+	"chattr", "chgrp", "chown", "chpasswd", "gunzip", "gzip", "install", "killall", "ln", "logger", "mkfifo", "nohup",
+	"pkill", "rmdir", "setsid", "shred", "sync", "tar", "truncate", "unlink", "useradd", "userdel", "usermod",
+}
+
+// connectFailureStatuses holds the exit status of each downloader for an unreachable host.
+var connectFailureStatuses = map[string]int{"curl": 7, "wget": 4}
+
+// Run runs the program that p has executed and returns its exit status. hasReply
+// is false if the program would print something that the emulator cannot guess.
+func Run(p *kernel.Process) (status int, hasReply bool) {
+	commandLine := text.Join(append([]text.Text{text.New(p.GetName())}, p.Arguments[1:]...), " ").Data
+	p.CheckSupport(commandLine)
+	if emulated, ok := programsByName[p.GetName()]; ok {
+		call := &invocation{Process: p, options: map[byte][]text.Text{}}
+		call.parseArguments(emulated.options)
+		emulated.run(call)
+		return call.status, true
+	}
+	output, isRecorded := p.Render(profile.PrefixOutput + commandLine)
+	if !isRecorded {
+		p.MarkUnsupported()
+	}
+	p.Print(output)
+	status = connectFailureStatuses[p.GetName()]
+	return status, isRecorded || status != 0 || slices.Contains(quietPrograms, p.GetName())
+}
+
+// invocation is one run of an emulated program.
+type invocation struct {
+	*kernel.Process
+	// options holds the values of each option that was given, in order.
+	options  map[byte][]text.Text
+	operands []text.Text
+	// usesColor is true for --color=auto on a terminal.
+	usesColor bool
+	// hasPrintedColor is true once ls has reset the terminal's attributes.
+	hasPrintedColor bool
+	// hasFatalError makes readInputs skip the remaining operands.
+	hasFatalError bool
+	status        int
+}
+
+// fail prints a diagnostic and sets the exit status.
+func (c *invocation) fail(status int, format string, arguments ...any) {
+	c.WriteStream(kernel.Stderr, text.Format("%s: %s\n", c.Arguments[0], text.Format(format, arguments...)))
+	c.status = status
+}
+
+// failWithError is like fail, and appends the description of err.
+func (c *invocation) failWithError(status int, err error, format string, arguments ...any) {
+	c.fail(status, "%s: %s", text.Format(format, arguments...), vfs.DescribeError(err))
+}
+
+// listOperands returns the operands, or fallback if there are none.
+func (c *invocation) listOperands(fallback string) []text.Text {
+	if len(c.operands) == 0 {
+		return []text.Text{text.New(fallback)}
+	}
+	return c.operands
+}
+
+// readInputs calls consume for each operand, or for stdin if there is none, and
+// report for each that cannot be opened or read.
+func (c *invocation) readInputs(report func(name text.Text, err error), consume func(name text.Text, input *kernel.Reader)) {
+	for _, name := range c.listOperands("-") {
+		input := &kernel.Reader{Process: c.Process, File: c.Files[kernel.Stdin]}
+		if name.Data != "-" {
+			input.File, input.Err = c.Open(name, os.O_RDONLY, 0)
+		}
+		if c.hasFatalError || !c.SpendBudget(kernel.StepCost) {
+			return
+		}
+		if input.Err == nil && c.acceptInput(name, input.File) {
+			consume(name, input)
+		}
+		if input.Err != nil {
+			report(name, input.Err)
+		}
+	}
+}
+
+// acceptInput reports whether input can be read without feeding on its own output.
+func (c *invocation) acceptInput(name text.Text, input kernel.File) bool {
+	source, isDiskInput := input.(kernel.DiskFile)
+	switch target, isDiskOutput := c.Files[kernel.Stdout].(kernel.DiskFile); {
+	case !isDiskInput || !isDiskOutput || source.Node != target.Node || !source.Node.HasType(vfs.TypeRegular):
+		return true
+	case c.GetName() == "grep" && !c.hasOption("cq"):
+		c.fail(errorStatus, "%s: input file is also the output", name)
+	case source.Node.Size == 0 && (len(c.operands) <= 1 || c.GetName() == "cat"):
+		return true
+	case c.GetName() == "cat":
+		c.fail(1, "%s: input file is output file", c.quoteIfNeeded(name))
+	default:
+		c.MarkUnsupported() // the result depends on the program's buffering
+	}
+	return false
+}
+
+// reportFileError is the usual report function of readInputs.
+func (c *invocation) reportFileError(name text.Text, err error) {
+	c.failWithError(1, err, "%s", c.quoteIfNeeded(name))
+}

@@ -1,0 +1,146 @@
+// Package readline reproduces the echo of GNU readline 8.2. shell.LineEditor
+// edits the line; this package draws it.
+package readline
+
+import (
+	"regexp"
+	"strings"
+
+	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/protocol/shell"
+)
+
+const (
+	enablePaste  = "\x1b[?2004h"
+	disablePaste = "\x1b[?2004l\r"
+	pasteStart   = "\x1b[200~"
+	deleteKey    = "\x1b[3~"
+	pasteEnd     = "\x1b[201~"
+)
+
+// Outcome is the state of the line after some keys.
+type Outcome uint8
+
+// The outcomes. All but Editing end the line.
+const (
+	Editing Outcome = iota
+	Accepted
+	Interrupted
+	EndOfFile
+)
+
+// Result is the effect of Editor.Feed.
+type Result struct {
+	Outcome Outcome
+	// Echo and then Trailer are written to the terminal.
+	Echo, Trailer string
+	Line          string
+	// IsApproximate is true if readline's bytes may differ.
+	IsApproximate bool
+}
+
+// Editor is the line editor of one terminal.
+type Editor struct {
+	// IsDumb is true for a terminal without capabilities, IsMultibyte in a UTF-8 locale.
+	IsDumb, IsMultibyte bool
+	// IsXterm is false for a terminal whose editing sequences may differ from xterm's.
+	IsXterm     bool
+	ColumnCount int
+
+	line      shell.LineEditor
+	isPasting bool
+	display   display
+}
+
+// Start begins a line and returns the bytes that show prompt.
+func (e *Editor) Start(prompt text.Text) text.Text {
+	e.display = display{editor: e, prompt: invisibleSequence.ReplaceAllString(prompt.Data, ""), rawPrompt: prompt.Data}
+	e.display.redraw("", 0)
+	if drawn := e.display.takeOutput(); drawn != e.display.prompt {
+		prompt = text.New(drawn)
+	}
+	if e.IsDumb {
+		return prompt
+	}
+	return text.Concat(text.New(enablePaste), prompt)
+}
+
+// EstimateRedrawCost returns the bytes that Feed processes for one key.
+func (e *Editor) EstimateRedrawCost() int {
+	return len(e.line.Line)
+}
+
+// Resize returns the bytes with which readline redraws the line at a new size.
+func (e *Editor) Resize(columnCount int) Result {
+	old := e.display
+	e.ColumnCount = columnCount
+	erase := "\r\x1b[K\r"
+	if e.IsDumb {
+		erase = "\r" + strings.Repeat(" ", columnCount-1) + "\r"
+	}
+	prompt := strings.TrimPrefix(e.Start(text.New(old.rawPrompt)).Data, enablePaste)
+	e.display.redraw(string(e.line.Line), e.line.Cursor)
+	return Result{Echo: erase + prompt + e.display.takeOutput(), IsApproximate: old.isMultiRow || e.display.isMultiRow}
+}
+
+var (
+	pasteMarkRemover  = strings.NewReplacer(enablePaste, "", disablePaste, "")
+	invisibleSequence = regexp.MustCompile(`\x1b\[[\d;]*m|\x1b\][^\a]*\a`)
+	escapeKey         = regexp.MustCompile(`^\x1b(?:[\[O][\d;]{0,12})?[@-~\x7f]`)
+	// ringingKey rings the bell if it has no effect, and silentKey does not.
+	ringingKey = regexp.MustCompile(`^(?:[\x02\x04\x06\x08\x0e\x10\x15\x17\x7f]|\x1b[\[O][A-D]|\x1b\[3~)$`)
+	silentKey  = regexp.MustCompile(`^(?:[\x01\x05\x0b]|\x1b(?:[bf]|[\[O][HF]))$`)
+)
+
+// Feed processes one key, or one run of printable keys, which readline inserts
+// before it redraws. It returns the remaining keys.
+func (e *Editor) Feed(keys string) (result Result, rest string) {
+	size := len(keys) - len(strings.TrimLeftFunc(keys, func(key rune) bool { return key >= ' ' && key != 0x7f }))
+	if size == 0 {
+		size = max(len(escapeKey.FindString(keys)), 1)
+	}
+	result = e.applyKey(keys[:size])
+	result.Echo = e.display.takeOutput() + result.Echo
+	result.IsApproximate = result.IsApproximate || e.display.isApproximate ||
+		!e.IsXterm && (strings.Contains(result.Echo, "\x1b") || keys[:size] == deleteKey)
+	if e.display.isApproximate = false; e.IsDumb {
+		result.Trailer = pasteMarkRemover.Replace(result.Trailer)
+	}
+	return result, keys[size:]
+}
+
+func (e *Editor) applyKey(key string) Result {
+	oldLine, oldCursor := string(e.line.Line), e.line.Cursor
+	for _, character := range []byte(key) {
+		if line, isSubmitted := e.line.Feed(character); isSubmitted {
+			e.display.finishLine()
+			return Result{Outcome: Accepted, Echo: "\r\n", Trailer: disablePaste, Line: line}
+		}
+	}
+	line, cursor := string(e.line.Line), e.line.Cursor
+	switch {
+	case key == "\x03":
+		e.isPasting = false
+		return Result{Outcome: Interrupted, Echo: "^C", Trailer: disablePaste + enablePaste + disablePaste + "\r\n"}
+	case key == pasteEnd && e.isPasting:
+		e.isPasting = false
+		e.display.drawPaste(line, cursor)
+	case key == pasteStart || e.isPasting:
+		e.isPasting = true
+	case key == "\x04" && oldLine == "" && e.IsDumb:
+		return Result{Outcome: EndOfFile}
+	case key == "\x04" && oldLine == "":
+		return Result{Outcome: EndOfFile, Trailer: disablePaste + "\r\n"}
+	case key == "\t": // there is no completion
+		e.line.Feed('\b')
+		return Result{Echo: "\a", IsApproximate: true}
+	case line == oldLine && cursor == oldCursor && ringingKey.MatchString(key):
+		return Result{Echo: "\a", IsApproximate: e.display.highlightSize > 0}
+	case (key == "\x7f" || key == "\b") && cursor == len(line):
+		e.display.eraseLast(line)
+	default:
+		e.display.redraw(line, cursor)
+		return Result{IsApproximate: !text.IsPrintable(key) && !ringingKey.MatchString(key) && !silentKey.MatchString(key)}
+	}
+	return Result{}
+}

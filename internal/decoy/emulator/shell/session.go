@@ -1,0 +1,171 @@
+// Package shell is the cheap SSH decoy. It answers the messages of package
+// protocol/shell from a persona and never touches the host.
+package shell
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/emulator/shell/kernel"
+	"decoysplice/internal/decoy/emulator/shell/profile"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+)
+
+const (
+	channelCountLimit = 1024
+	// outputSizeLimit is the unread output from which processes and Write block.
+	outputSizeLimit = 1 << 20
+)
+
+type emulator struct{ profile *profile.Profile }
+
+// New returns the emulator of p.Services["ssh"], which Learn has filled.
+func New(p *persona.Persona) (decoy.Emulator, error) {
+	recorded, err := profile.Parse(p.Services["ssh"])
+	if err != nil {
+		return nil, fmt.Errorf("persona %q: %w", p.Name, err)
+	}
+	return emulator{recorded}, nil
+}
+
+// session is one SSH connection. It has no goroutine: its processes run inside
+// Write, Read and timer callbacks, under mutex.
+type session struct {
+	mutex   sync.Mutex
+	changed *sync.Cond
+	system  *kernel.System
+	plan    *shell.PIDPlan
+	// channels holds those that have not ended.
+	channels     map[uint32]*channel
+	programCount int
+	isHalfClosed bool
+	// err is not nil once the session has ended.
+	err error
+
+	output     []protocol.Message
+	outputSize int
+	// readCount is the number of messages that Read has returned.
+	readCount int
+}
+
+func (e emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
+	s := &session{plan: shell.NewPIDPlan(binding), channels: map[uint32]*channel{}}
+	s.changed = sync.NewCond(&s.mutex)
+	s.system = kernel.NewSystem(e.profile, binding, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.advance(nil)
+	})
+	s.queueOutput(protocol.EndMarker(0))
+	return s, nil
+}
+
+func (s *session) Write(inputs ...protocol.Message) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, input := range inputs {
+		for s.err == nil && (s.isOutputFull() || input.Kind == shell.KindData && s.channels[input.Channel].isInputFull()) {
+			s.changed.Wait()
+		}
+		s.advance(&input)
+	}
+	return s.err
+}
+
+func (s *session) Read() (protocol.Message, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.err == nil && len(s.output) == 0 {
+		if s.isHalfClosed && len(s.channels) == 0 {
+			return protocol.Message{}, io.EOF
+		}
+		s.changed.Wait()
+	}
+	if s.err != nil {
+		return protocol.Message{}, s.err
+	}
+	wasFull, message := s.isOutputFull(), s.output[0]
+	s.output[0] = protocol.Message{}
+	s.output, s.outputSize, s.readCount = s.output[1:], s.outputSize-message.Size(), s.readCount+1
+	if wasFull && !s.isOutputFull() {
+		s.advance(nil)
+	}
+	return message, nil
+}
+
+func (s *session) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.err = net.ErrClosed
+	s.changed.Broadcast()
+	defer s.recoverFromPanic()
+	s.system.Close()
+	return nil
+}
+
+// recoverFromPanic confines a bug that an attacker's input reaches to one session.
+func (s *session) recoverFromPanic() {
+	if value := recover(); value != nil {
+		s.err = fmt.Errorf("shell emulator panicked: %v", value)
+		slog.Error("ending the session", "session", s.system.Binding.SessionID, "error", s.err)
+	}
+}
+
+// advance handles input, which may be nil, and runs processes until all of them wait.
+func (s *session) advance(input *protocol.Message) {
+	if s.err != nil {
+		return
+	}
+	defer s.changed.Broadcast()
+	defer s.recoverFromPanic()
+	if input != nil && !s.isHalfClosed {
+		s.handleInput(*input)
+	}
+	s.system.Run()
+	for _, c := range s.channels {
+		c.endIfFinished()
+	}
+}
+
+func (s *session) handleInput(input protocol.Message) {
+	startsProgram := shell.StartsProgram(input.Kind)
+	if startsProgram || input.Has(protocol.Submit) {
+		s.system.RaiseLastPID(s.plan.Advance())
+	}
+	s.system.ResetBudget()
+	switch c := s.channels[input.Channel]; {
+	case input.Kind == protocol.KindCloseWrite:
+		s.isHalfClosed = true
+		for number, c := range s.channels {
+			if c.hasInputEOF = true; c.process == nil {
+				delete(s.channels, number)
+			}
+		}
+	case c != nil:
+		c.replyIndex, s.system.Report = s.readCount+len(s.output), c.addReplyFlags
+		if startsProgram {
+			c.startProgram(input)
+		} else {
+			c.handleInput(input)
+		}
+	case input.Kind == shell.KindSetup && len(s.channels) >= channelCountLimit:
+		s.err = fmt.Errorf("more than %d channels are open", channelCountLimit)
+	case input.Kind == shell.KindSetup:
+		c = &channel{session: s, number: input.Channel}
+		_ = json.Unmarshal(input.Data, &c.setup) // a malformed request has no effect
+		s.channels[input.Channel] = c
+	}
+}
+
+func (s *session) isOutputFull() bool { return s.outputSize >= outputSizeLimit }
+
+func (s *session) queueOutput(message protocol.Message) {
+	s.output, s.outputSize = append(s.output, message), s.outputSize+message.Size()
+}

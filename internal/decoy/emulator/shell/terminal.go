@@ -1,0 +1,183 @@
+package shell
+
+import (
+	"cmp"
+	"encoding/binary"
+	"io"
+	"slices"
+	"strings"
+
+	"decoysplice/internal/decoy/emulator/shell/bash"
+	"decoysplice/internal/decoy/emulator/shell/kernel"
+	"decoysplice/internal/decoy/emulator/shell/profile"
+	"decoysplice/internal/decoy/emulator/shell/readline"
+	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+)
+
+// terminal is a pty. At a prompt its keys go to readline, and otherwise through
+// the kernel's canonical mode.
+type terminal struct {
+	kernel.Terminal
+	channel   *channel
+	editor    readline.Editor
+	isEditing bool
+	// unreadKeys were taken from stdin at an earlier prompt.
+	unreadKeys string
+	// partialLine is the line that canonical mode has not delivered yet.
+	partialLine []byte
+	// translatedLine, unless it is empty, is run instead of the edited line.
+	translatedLine string
+}
+
+func newTerminal(c *channel) *terminal {
+	request, system := c.setup.Terminal, c.session.system
+	t := &terminal{channel: c}
+	t.File, t.ColumnCount = t, getColumnCount(request.Size)
+	for slices.ContainsFunc(system.ListProcesses(), func(p *kernel.Process) bool { return p.Terminal != nil && p.Terminal.Index == t.Index }) {
+		t.Index++
+	}
+	if request.Term != "" {
+		c.setup.Environment = append(c.setup.Environment, "TERM="+request.Term)
+	}
+	t.editor.IsDumb = request.Term == "dumb" || !slices.Contains(system.Profile.ListLines(profile.KeyTerminalTypes), request.Term)
+	t.editor.IsXterm = strings.HasPrefix(request.Term, "xterm")
+	system.RequireSupport(hasDefaultModes(request.Modes))
+	return t
+}
+
+func getColumnCount(size shell.Size) int { return int(cmp.Or(uint16(size.Columns), 80)) }
+
+// hasDefaultModes reports whether modes (RFC 4254, section 8) leaves ICRNL, ISIG,
+// ICANON, ECHO, OPOST and ONLCR on.
+func hasDefaultModes(modes []byte) bool {
+	const entrySize = 5
+	for ; len(modes) >= entrySize && modes[0] != 0; modes = modes[entrySize:] {
+		if slices.Contains([]byte{36, 50, 51, 53, 70, 72}, modes[0]) && binary.BigEndian.Uint32(modes[1:]) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// selectMode makes the distinctions that Debian's .bashrc makes.
+func (t *terminal) selectMode() string {
+	switch name := t.channel.setup.Terminal.Term; {
+	case !t.editor.IsXterm:
+		return profile.ModeDumb
+	case strings.HasSuffix(name, "color"):
+		return profile.ModeColor
+	default:
+		return profile.ModeXterm
+	}
+}
+
+func (t *terminal) Read(p *kernel.Process) (text.Text, error) { return t.channel.stdin.Read(p) }
+
+func (t *terminal) Write(p *kernel.Process, data text.Text) error {
+	t.channel.writeStream(p, shell.KindData, 0, data.ReplaceAll("\n", "\r\n"))
+	return nil
+}
+
+// readLine implements bash.LineReader.
+func (t *terminal) readLine(prompt text.Text) (string, error) {
+	c, p := t.channel, t.channel.process
+	t.editor.ColumnCount, t.editor.IsMultibyte = t.ColumnCount, p.HasMultibyteLocale()
+	c.writeStream(p, shell.KindData, 0, t.editor.Start(prompt))
+	c.endExchange()
+	t.isEditing = true
+	defer func() { t.isEditing, t.translatedLine = false, "" }()
+	t.receiveKeys(string(t.partialLine))
+	t.partialLine = nil
+	for p.SpendBudget(t.editor.EstimateRedrawCost()) {
+		if t.unreadKeys == "" {
+			keys, _ := c.stdin.Read(p) // a queue has no errors
+			t.unreadKeys = cmp.Or(keys.Data, "\x04")
+		}
+		var result readline.Result
+		result, t.unreadKeys = t.editor.Feed(t.unreadKeys)
+		p.RequireSupport(!result.IsApproximate)
+		c.writeStream(p, shell.KindData, protocol.Opaque, text.New(result.Echo))
+		c.writeStream(p, shell.KindData, 0, text.New(result.Trailer))
+		switch result.Outcome {
+		case readline.Accepted:
+			return cmp.Or(t.translatedLine, result.Line), nil
+		case readline.Interrupted:
+			return "", bash.ErrInterrupted
+		case readline.EndOfFile:
+			return "", io.EOF
+		}
+	}
+	return "", io.EOF
+}
+
+// replaceLine changes the line that the next Enter submits, without echo.
+func (t *terminal) replaceLine(line string) {
+	if t.isEditing {
+		t.translatedLine = line
+	} else {
+		t.partialLine = []byte(line)
+	}
+}
+
+func (t *terminal) receiveKeys(keys string) {
+	if t.isEditing && keys != "" {
+		t.channel.stdin.Push(text.New(keys))
+		return
+	}
+	var echo strings.Builder
+	for _, key := range []byte(keys) {
+		echo.WriteString(t.applyCanonicalKey(key))
+	}
+	t.channel.queueStream(shell.KindData, protocol.Opaque, text.New(echo.String()))
+}
+
+func (t *terminal) applyCanonicalKey(key byte) (echo string) {
+	const lineSizeLimit = 4095
+	system := t.channel.session.system
+	switch key {
+	case '\r', '\n':
+		t.partialLine, echo = append(t.partialLine, '\n'), "\r\n"
+		fallthrough
+	case '\x04':
+		t.channel.stdin.Push(text.New(string(t.partialLine)))
+		t.partialLine = nil
+	case '\x03':
+		t.partialLine, echo = nil, "^C"
+		system.RequireSupport(t.ForegroundID != t.channel.process.GroupID)
+		system.SignalGroup(t.ForegroundID, "INT")
+	case '\x7f':
+		if len(t.partialLine) > 0 {
+			t.partialLine, echo = t.partialLine[:len(t.partialLine)-1], "\b \b"
+		}
+	default:
+		system.RequireSupport(key >= ' ' || key == '\t')
+		if echo = string([]byte{key}); len(t.partialLine) < lineSizeLimit {
+			t.partialLine = append(t.partialLine, key)
+		}
+	}
+	return echo
+}
+
+func (t *terminal) resize(size shell.Size) {
+	c := t.channel
+	if size == c.setup.Terminal.Size {
+		return
+	}
+	if c.setup.Terminal.Size, t.ColumnCount = size, getColumnCount(size); t.isEditing {
+		result := t.editor.Resize(t.ColumnCount)
+		c.session.system.RequireSupport(!result.IsApproximate)
+		c.queueStream(shell.KindData, 0, text.New(result.Echo))
+	}
+}
+
+// hangUp kills a shell that has not exited, and its jobs with it.
+func (t *terminal) hangUp() {
+	t.IsClosed = true
+	for _, p := range t.channel.session.system.ListProcesses() {
+		if p.Terminal == &t.Terminal && !t.channel.process.HasExited {
+			p.Kill("HUP")
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package vfs
+
+import (
+	"cmp"
+	"errors"
+	"strings"
+	"syscall"
+	"time"
+
+	"decoysplice/internal/decoy/emulator/shell/text"
+)
+
+// createdNodeLimit is the limit on the files that a session has at one time.
+const createdNodeLimit = 8192
+
+// entry is a name in a directory. node is nil if the name is unused.
+type entry struct {
+	directory *Node
+	name      text.Text
+	node      *Node
+}
+
+func (e entry) isDot() bool { return e.name.Data == "." || e.name.Data == ".." }
+
+func (f *FileSystem) findEntry(start *Node, path text.Text) (entry, error) {
+	if path.Data == "" {
+		return entry{}, syscall.ENOENT
+	}
+	prefix, name := SplitPath(path)
+	directory, err := f.Stat(start, cmp.Or(prefix.Data, "."))
+	if err != nil {
+		return entry{}, err
+	}
+	node, err := f.lookUp(directory, name.Data)
+	if errors.Is(err, syscall.ENOENT) && !directory.isRemoved {
+		err = nil
+	}
+	return entry{directory, name.Clone(), node}, err
+}
+
+// Create adds an empty file or directory. It does not apply Umask to mode.
+func (f *FileSystem) Create(start *Node, path text.Text, mode uint32) (*Node, error) {
+	node := &Node{Mode: mode, UID: f.UID, GID: f.GID, LinkCount: 1, ModTime: time.Now(), IsListed: true, content: &content{}}
+	node.AccessTime = node.ModTime
+	target, err := f.findEntry(start, path)
+	switch {
+	case err != nil:
+		return nil, err
+	case !node.IsDirectory() && strings.HasSuffix(path.Data, "/"):
+		return nil, syscall.EISDIR
+	case target.node != nil:
+		return nil, syscall.EEXIST
+	case f.createdCount >= createdNodeLimit:
+		f.environment.MarkUnsupported()
+		return nil, syscall.ENOSPC
+	}
+	if err := f.CheckAccess(target.directory, Write); err != nil {
+		return nil, err
+	}
+	if target.directory.Mode&SetGID != 0 {
+		node.GID = target.directory.GID
+	}
+	if node.IsDirectory() {
+		node.Mode |= target.directory.Mode & SetGID
+		node.LinkCount, node.Size, node.BlockCount = 2, pageSize, blocksPerPage
+		if target.directory.IsOnTmpfs() {
+			node.Size, node.BlockCount = 2*tmpfsEntrySize, 0
+		}
+	}
+	f.createdCount++
+	f.attachNode(node, target)
+	return node, nil
+}
+
+// IsOnTmpfs relies on the directories of disk file systems occupying blocks.
+func (n *Node) IsOnTmpfs() bool { return n.BlockCount == 0 }
+
+func (f *FileSystem) attachNode(node *Node, target entry) {
+	f.lastSequence++
+	node.parent, node.Name, node.sequence = target.directory, target.name, f.lastSequence
+	target.directory.setChild(target.name.Data, node)
+	f.updateParent(node, +1)
+}
+
+func (f *FileSystem) detachNode(node *Node) {
+	directory, name := node.parent, node.Name.Data
+	if delete(directory.children, name); directory.recorded != nil && directory.recorded.children[name] != nil {
+		directory.setChild(name, nil)
+	}
+	f.updateParent(node, -1)
+}
+
+func (f *FileSystem) updateParent(node *Node, entryDelta int) {
+	directory := node.parent
+	directory.ModTime = time.Now()
+	if node.IsDirectory() {
+		directory.LinkCount += entryDelta
+	}
+	if directory.IsOnTmpfs() {
+		directory.Size += int64(entryDelta) * tmpfsEntrySize
+	}
+	f.reportChange(node)
+}
+
+func (f *FileSystem) checkUnlink(node *Node) error {
+	directory := node.parent
+	if directory == nil {
+		return syscall.EBUSY
+	}
+	if err := f.CheckAccess(directory, Write|Execute); err != nil {
+		return err
+	}
+	if directory.Mode&Sticky != 0 && f.UID != 0 && f.UID != node.UID && f.UID != directory.UID {
+		return syscall.EPERM
+	}
+	if node.recorded != nil {
+		f.environment.MarkUnsupported() // it may be a mount point
+	}
+	return nil
+}
+
+// Remove unlinks a file or an empty directory, and frees its contents.
+func (f *FileSystem) Remove(node *Node) error {
+	if node.isRemoved {
+		return syscall.ENOENT
+	}
+	if err := f.checkUnlink(node); err != nil {
+		return err
+	}
+	if len(node.listChildren()) > 0 {
+		return syscall.ENOTEMPTY
+	}
+	f.detachNode(node)
+	node.isRemoved, node.LinkCount = true, 0
+	f.usedBlocks -= node.BlockCount
+	if node.recorded == nil {
+		f.createdCount--
+	}
+	if node.content != nil {
+		node.content.dropChunks(&f.quota, 0)
+	}
+	return nil
+}
+
+// Rename is rename(2).
+func (f *FileSystem) Rename(start *Node, oldPath, newPath text.Text) error {
+	source, sourceErr := f.findEntry(start, oldPath)
+	target, targetErr := f.findEntry(start, newPath)
+	switch err := cmp.Or(sourceErr, targetErr); {
+	case err != nil:
+		return err
+	case source.isDot() || target.isDot():
+		return syscall.EBUSY
+	case source.node == nil:
+		return syscall.ENOENT
+	case !source.node.IsDirectory() && (strings.HasSuffix(oldPath.Data, "/") || strings.HasSuffix(newPath.Data, "/")):
+		return syscall.ENOTDIR
+	case source.node == target.node:
+		return nil
+	case source.node.Contains(target.directory):
+		return syscall.EINVAL
+	}
+	switch err := cmp.Or(f.checkUnlink(source.node), f.CheckAccess(target.directory, Write)); {
+	case err != nil:
+		return err
+	case target.node == nil:
+	case source.node.IsDirectory() && !target.node.IsDirectory():
+		return syscall.ENOTDIR
+	case !source.node.IsDirectory() && target.node.IsDirectory():
+		return syscall.EISDIR
+	default:
+		if err := f.Remove(target.node); err != nil {
+			return err
+		}
+	}
+	f.detachNode(source.node)
+	f.attachNode(source.node, target)
+	return nil
+}

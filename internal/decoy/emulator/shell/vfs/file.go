@@ -1,0 +1,203 @@
+package vfs
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"decoysplice/internal/decoy/emulator/shell/text"
+)
+
+const (
+	fileSizeLimit = 1 << 30
+	readSize      = 64 << 10
+	// holeSizeLimit is the size of the largest hole that is stored.
+	holeSizeLimit = 4 << 20
+)
+
+// File is an open file description.
+type File struct {
+	Node *Node
+
+	fileSystem *FileSystem
+	flags      int
+	offset     int64
+	// snapshot holds what a recorded file contained when it was opened.
+	snapshot text.Text
+}
+
+// Open is open(2), with the flags of package os. It applies Umask to mode.
+func (f *FileSystem) Open(start *Node, path text.Text, flags int, mode uint32) (*File, error) {
+	file := &File{fileSystem: f, flags: flags}
+	var err error
+	file.Node, err = f.Stat(start, path.Data)
+	if flags&os.O_CREATE != 0 && (errors.Is(err, syscall.ENOENT) || flags&os.O_EXCL != 0 || strings.HasSuffix(path.Data, "/")) {
+		file.Node, err = f.Create(start, path, TypeRegular|mode&0o7777&^Umask)
+	} else if err == nil {
+		err = file.openExisting()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (f *File) getPermissions() uint32 {
+	return [...]uint32{os.O_RDONLY: Read, os.O_WRONLY: Write, os.O_RDWR: Read | Write}[f.flags&syscall.O_ACCMODE]
+}
+
+func (f *File) openExisting() error {
+	node, isWritable := f.Node, f.getPermissions()&Write != 0
+	if isWritable && node.IsDirectory() {
+		return syscall.EISDIR
+	}
+	if err := f.fileSystem.CheckAccess(node, f.getPermissions()); err != nil || node.IsDirectory() {
+		return err
+	}
+	if node.content == nil {
+		var isKnown bool
+		if f.snapshot, isKnown = f.fileSystem.environment.ReadRecorded(node.GetPath().Data); !isKnown {
+			f.fileSystem.environment.MarkUnsupported()
+		}
+	}
+	if !isWritable || !node.HasType(TypeRegular) {
+		return nil
+	}
+	if f.fileSystem.reportChange(node); node.Mode&(SetUID|SetGID) != 0 {
+		f.fileSystem.environment.MarkUnsupported() // a write clears the bits, depending on capabilities
+	}
+	if node.content == nil {
+		node.content, node.Size = &content{}, 0
+		f.appendData(f.snapshot)
+	}
+	if f.flags&os.O_TRUNC != 0 {
+		return f.Truncate(0)
+	}
+	return nil
+}
+
+// ReadAt returns up to size bytes from offset, and nothing at the end of the
+// file. Bytes that are no longer stored read as zeros and are unsupported.
+func (f *File) ReadAt(offset int64, size int) (text.Text, error) {
+	stored := f.Node.content
+	switch f.Node.recordAccess(); {
+	case f.Node.IsDirectory():
+		return text.Text{}, syscall.EISDIR
+	case f.getPermissions()&Read == 0:
+		return text.Text{}, syscall.EBADF
+	case offset < 0:
+		return text.Text{}, syscall.EINVAL
+	case stored == nil:
+		start := int(min(offset, int64(f.snapshot.Len())))
+		return f.snapshot.Slice(start, min(start+size, f.snapshot.Len())), nil
+	case offset >= f.Node.Size:
+		return text.Text{}, nil
+	case offset >= stored.getStoredSize():
+		f.fileSystem.environment.MarkUnsupported()
+		return makeZeros(min(int64(size), f.Node.Size-offset)), nil
+	}
+	return stored.readRange(offset, offset+int64(size)), nil
+}
+
+func makeZeros(size int64) text.Text { return text.New(strings.Repeat("\x00", int(size))) }
+
+// Read returns the next bytes. It ends where a write ended, so no field is split.
+func (f *File) Read() (text.Text, error) {
+	size := max(readSize, f.snapshot.Len())
+	if stored := f.Node.content; stored != nil {
+		if index := stored.findChunk(f.offset + readSize - 1); index < len(stored.chunks) {
+			size = int(stored.chunks[index].getEnd() - f.offset)
+		}
+	}
+	data, err := f.ReadAt(f.offset, size)
+	f.offset += int64(data.Len())
+	return data, err
+}
+
+// Write is write(2).
+func (f *File) Write(data text.Text) error {
+	err := f.WriteAt(f.offset, data)
+	f.offset += int64(data.Len())
+	return err
+}
+
+// WriteAt is pwrite(2).
+func (f *File) WriteAt(offset int64, data text.Text) error {
+	node := f.Node
+	if f.flags&os.O_APPEND != 0 {
+		offset = node.Size
+	}
+	switch {
+	case f.getPermissions()&Write == 0:
+		return syscall.EBADF
+	case !node.HasType(TypeRegular) || data.Data == "":
+		return nil
+	case offset < 0 || offset > node.Size || offset > fileSizeLimit:
+		if err := f.Truncate(offset); err != nil {
+			return err
+		}
+	}
+	overlap := int(min(node.Size-offset, int64(data.Len())))
+	if overlap > 0 {
+		node.content.overwriteData(&f.fileSystem.quota, offset, data.Data[:overlap])
+	}
+	f.appendData(data.SliceFrom(overlap))
+	return nil
+}
+
+func (f *File) appendData(data text.Text) {
+	if data.Data != "" && !f.Node.isRemoved {
+		f.Node.content.appendData(&f.fileSystem.quota, f.Node.Size, data)
+	}
+	f.setSize(f.Node.Size + int64(data.Len()))
+}
+
+func (f *File) setSize(size int64) {
+	blockCount := (size + pageSize - 1) / pageSize * blocksPerPage
+	f.fileSystem.usedBlocks += blockCount - f.Node.BlockCount
+	f.Node.Size, f.Node.BlockCount, f.Node.ModTime = size, blockCount, time.Now()
+}
+
+// Truncate is ftruncate(2).
+func (f *File) Truncate(size int64) error {
+	node, stored := f.Node, f.Node.content
+	if size > node.Size || size > fileSizeLimit {
+		f.fileSystem.environment.MarkUnsupported() // a real hole occupies no blocks
+	}
+	switch {
+	case size < 0 || f.getPermissions()&Write == 0 || !node.HasType(TypeRegular):
+		return syscall.EINVAL
+	case size > fileSizeLimit:
+		return syscall.ENOSPC
+	case size >= node.Size && size-node.Size <= holeSizeLimit:
+		f.appendData(makeZeros(size - node.Size))
+	case size < stored.getStoredSize():
+		last := stored.chunks[stored.findChunk(size)]
+		stored.dropChunks(&f.fileSystem.quota, size)
+		stored.summary, node.Size = nil, last.offset
+		f.appendData(last.Slice(0, int(size-last.offset)))
+	default:
+		stored.summary = nil
+		f.setSize(size)
+	}
+	return nil
+}
+
+// GetSummary returns the summary of a file that was too large to store, or nil.
+func (f *File) GetSummary() *Summary {
+	if f.Node.content == nil || f.offset != 0 {
+		return nil
+	}
+	return f.Node.content.summary
+}
+
+// CopySummary makes an empty regular file a copy of source, which has a summary.
+func (f *File) CopySummary(source *File) {
+	for _, stored := range source.Node.content.chunks {
+		f.appendData(stored.Text)
+	}
+	f.Node.content.summary = source.GetSummary().clone()
+	f.setSize(source.Node.Size)
+}

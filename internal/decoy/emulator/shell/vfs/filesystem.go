@@ -1,0 +1,190 @@
+package vfs
+
+import (
+	"regexp"
+	"strings"
+	"syscall"
+	"time"
+
+	"decoysplice/internal/decoy/emulator/shell/text"
+)
+
+// Permissions for CheckAccess.
+const (
+	Read    = 4
+	Write   = 2
+	Execute = 1
+)
+
+// Umask is the file mode creation mask of every process.
+const Umask = 0o022
+
+const (
+	nameSizeLimit     = 255
+	pathSizeLimit     = 4095
+	symlinkDepthLimit = 8
+)
+
+// Environment is what a FileSystem needs from its session.
+type Environment interface {
+	// ReadRecorded returns the current contents of the recorded file at path.
+	ReadRecorded(path string) (content text.Text, ok bool)
+	// MarkUnsupported reports a result that may differ from the full machine's.
+	MarkUnsupported()
+	// MarkPersistent reports a change to the file system.
+	MarkPersistent()
+}
+
+// FileSystem is not safe for concurrent use. Its errors are syscall.Errno values.
+type FileSystem struct {
+	Root *Node
+	// UID and GID are the credentials of all operations.
+	UID, GID int
+
+	environment  Environment
+	quota        quota
+	lastSequence int
+	createdCount int
+	usedBlocks   int64
+}
+
+// New returns a private view of the tree at recordedRoot.
+func New(recordedRoot *Node, environment Environment) *FileSystem {
+	return &FileSystem{Root: recordedRoot.copyRecorded(nil), environment: environment}
+}
+
+// Close returns the session's memory to the shared quota.
+func (f *FileSystem) Close() { f.quota.resize(0) }
+
+// GetUsedKiB returns the disk space that the session's changes take.
+func (f *FileSystem) GetUsedKiB() int64 { return f.usedBlocks / 2 }
+
+// CheckAccess is access(2).
+func (f *FileSystem) CheckAccess(node *Node, permissions uint32) error {
+	granted := node.Mode
+	switch {
+	case permissions&Write != 0 && node.IsReadOnly:
+		return syscall.EROFS
+	case f.UID == 0 && (node.IsDirectory() || node.Mode&0o111 != 0):
+		granted = Read | Write | Execute
+	case f.UID == 0:
+		granted = Read | Write
+	case f.UID == node.UID:
+		granted >>= 6
+	case f.GID == node.GID:
+		granted >>= 3
+	}
+	if granted&permissions != permissions {
+		return syscall.EACCES
+	}
+	return nil
+}
+
+// Stat resolves path from directory and follows a final symbolic link.
+func (f *FileSystem) Stat(directory *Node, path string) (*Node, error) {
+	return f.resolvePath(directory, path, true, 0)
+}
+
+// Lstat is like Stat but does not follow a final symbolic link.
+func (f *FileSystem) Lstat(directory *Node, path string) (*Node, error) {
+	return f.resolvePath(directory, path, false, 0)
+}
+
+func (f *FileSystem) resolvePath(node *Node, path string, followsLast bool, depth int) (*Node, error) {
+	switch {
+	case path == "":
+		return nil, syscall.ENOENT
+	case len(path) > pathSizeLimit:
+		return nil, syscall.ENAMETOOLONG
+	case depth > symlinkDepthLimit:
+		return nil, syscall.ELOOP
+	case path[0] == '/':
+		node = f.Root
+	}
+	for path != "" {
+		name, rest, hasSlash := strings.Cut(path, "/")
+		if path = rest; name == "" {
+			continue
+		}
+		child, err := f.lookUp(node, name)
+		if err == nil && child.HasType(TypeSymlink) && (hasSlash || followsLast) {
+			child, err = f.resolvePath(node, child.Target, true, depth+1)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if node = child; hasSlash && !node.IsDirectory() {
+			return nil, syscall.ENOTDIR
+		}
+	}
+	return node, nil
+}
+
+func (f *FileSystem) lookUp(directory *Node, name string) (*Node, error) {
+	switch err := f.CheckAccess(directory, Execute); {
+	case err != nil:
+		return nil, err
+	case len(name) > nameSizeLimit:
+		return nil, syscall.ENAMETOOLONG
+	case name == ".":
+		return directory, nil
+	case name == "..":
+		return directory.GetParent(), nil
+	}
+	if child := directory.findChild(name); child != nil {
+		return child, nil
+	}
+	if !directory.IsListed {
+		f.environment.MarkUnsupported()
+	}
+	return nil, syscall.ENOENT
+}
+
+// ReadDirectory returns the entries of directory, without "." and "..".
+func (f *FileSystem) ReadDirectory(directory *Node) ([]*Node, error) {
+	if !directory.IsDirectory() {
+		return nil, syscall.ENOTDIR
+	}
+	if err := f.CheckAccess(directory, Read); err != nil {
+		return nil, err
+	}
+	if !directory.IsListed {
+		f.environment.MarkUnsupported()
+	}
+	directory.recordAccess()
+	return directory.listChildren(), nil
+}
+
+// SetMode is chmod(2).
+func (f *FileSystem) SetMode(node *Node, mode uint32) error {
+	switch {
+	case node.IsReadOnly:
+		return syscall.EROFS
+	case f.UID != 0 && f.UID != node.UID:
+		return syscall.EPERM
+	}
+	node.Mode = node.Mode&TypeMask | mode&0o7777
+	f.reportChange(node)
+	return nil
+}
+
+// SetTimes is utimes(2).
+func (f *FileSystem) SetTimes(node *Node, accessTime, modTime time.Time) error {
+	if err := f.CheckAccess(node, Write); err != nil && (f.UID != node.UID || node.IsReadOnly) {
+		return err
+	}
+	node.AccessTime, node.ModTime = accessTime, modTime
+	f.reportChange(node)
+	return nil
+}
+
+// systemPath matches the files that the kernel, the shell or a program
+// interprets. The emulator cannot predict the effect of changing one.
+var systemPath = regexp.MustCompile(`^/(etc|usr|proc|sys|s?bin|lib\w*|var/spool|run/utmp)(/|$)|^/(root|home/[^/]+)/\.(bashrc|bash_(profile|log\w+)|profile|inputrc|hushlogin)$`)
+
+func (f *FileSystem) reportChange(node *Node) {
+	f.environment.MarkPersistent()
+	if systemPath.MatchString(node.GetPath().Data) {
+		f.environment.MarkUnsupported()
+	}
+}

@@ -1,0 +1,151 @@
+package full
+
+import (
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/decoy"
+)
+
+// measureCPUTime includes the sandboxes that have been closed.
+func measureCPUTime() (total time.Duration) {
+	for _, who := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(who, &usage)
+		total += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	return total
+}
+
+func runForEachService(b *testing.B, run func(*testing.B, *sandboxService, string, string)) {
+	for _, login := range [][2]string{{"ssh", "root"}, {"postgres", "postgres"}, {"mysql", "root"}} {
+		name, user := login[0], login[1]
+		b.Run(name, func(b *testing.B) {
+			var options Options
+			if name != "ssh" {
+				options = newDatabaseOptions(b, name)
+			}
+			run(b, startMachine(b, options).services[name].(*sandboxService), name, user)
+		})
+	}
+}
+
+func BenchmarkStartAndClose(b *testing.B) {
+	runForEachService(b, func(b *testing.B, service *sandboxService, _, _ string) {
+		before := measureCPUTime()
+		for b.Loop() {
+			slot, err := service.startSlot(b.Context(), service.options)
+			testenv.RequireNoError(b, err)
+			slot.Close()
+		}
+		b.ReportMetric(float64(measureCPUTime()-before)/float64(b.N), "cpu-ns/op")
+	})
+}
+
+func BenchmarkAcquireAndOpen(b *testing.B) {
+	runForEachService(b, func(b *testing.B, service *sandboxService, name, user string) {
+		binding := newBinding(name, user)
+		for b.Loop() {
+			slot, err := service.acquireSandbox(b.Context(), binding)
+			testenv.RequireNoError(b, err)
+			conn, err := slot.Open(b.Context(), binding)
+			testenv.RequireNoError(b, err)
+			b.StopTimer()
+			conn.Close()
+			slot.Close()
+			testenv.WaitUntil(b, "a slot is ready", func() bool { return len(service.pool.ready) > 0 })
+			b.StartTimer()
+		}
+	})
+}
+
+// BenchmarkFollower covers the whole life of a slot that replays one session.
+func BenchmarkFollower(b *testing.B) {
+	content := strings.Repeat("x", 3_000_000)
+	for _, replay := range []struct {
+		name string
+		run  func(*shellClient)
+	}{
+		{"commands", func(client *shellClient) {
+			for range 10 {
+				client.runCommand("uname -a")
+			}
+		}},
+		{"upload", func(client *shellClient) { client.uploadFile("/tmp/replayed", content) }},
+	} {
+		b.Run(replay.name, func(b *testing.B) {
+			machine, binding := startMachine(b, Options{}), newBinding("ssh", "root")
+			pool, before := machine.services["ssh"].(*sandboxService).pool, measureCPUTime()
+			for b.Loop() {
+				slot := acquireSlot(b, machine, binding)
+				replay.run(openShell(b, slot, binding))
+				b.StopTimer()
+				slot.Close()
+				testenv.WaitUntil(b, "a slot is ready", func() bool { return len(pool.ready) > 0 })
+				b.StartTimer()
+			}
+			b.ReportMetric(float64(measureCPUTime()-before)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}
+
+func BenchmarkExec(b *testing.B) {
+	client := logIn(b, startMachine(b, Options{}), "root")
+	for b.Loop() {
+		client.runCommand("echo a")
+	}
+}
+
+func BenchmarkTerminalLine(b *testing.B) {
+	client := logIn(b, startMachine(b, Options{}), "root")
+	client.startTerminal()
+	for b.Loop() {
+		client.typeLine("echo line >> /tmp/lines")
+	}
+}
+
+func BenchmarkUpload(b *testing.B) {
+	client, content := logIn(b, startMachine(b, Options{}), "root"), strings.Repeat("x", 50_000_000)
+	b.SetBytes(int64(len(content)))
+	for b.Loop() {
+		client.uploadFile("/tmp/upload", content)
+	}
+}
+
+// BenchmarkExecUnderLoad runs commands while three slots per core replay others.
+// It also reports how late this process wakes from a sleep.
+func BenchmarkExecUnderLoad(b *testing.B) {
+	machine, binding := startMachine(b, Options{}), newBinding("ssh", "root")
+	var replays sync.WaitGroup
+	var isDone atomic.Bool
+	for range 3 * runtime.NumCPU() {
+		slot := acquireSlot(b, machine, binding)
+		slot.(decoy.PrioritizedSlot).SetSpeculative(true)
+		replay := openShell(b, slot, binding)
+		replays.Go(func() {
+			for !isDone.Load() {
+				replay.runCommand("ps aux | grep -c bash")
+			}
+		})
+	}
+	client := logIn(b, machine, "root")
+	client.runCommand("sleep 1")
+	var wakeDelay time.Duration
+	for b.Loop() {
+		client.runCommand("uname -a")
+		b.StopTimer()
+		wakeTime := time.Now().Add(2 * time.Millisecond)
+		time.Sleep(time.Until(wakeTime))
+		wakeDelay += time.Since(wakeTime)
+		b.StartTimer()
+	}
+	isDone.Store(true)
+	replays.Wait()
+	b.ReportMetric(float64(wakeDelay)/float64(b.N), "wake-ns/op")
+}

@@ -1,0 +1,169 @@
+package full
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"embed"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"golang.org/x/crypto/ssh"
+
+	"decoysplice/internal/decoy/sandbox"
+	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/protocol"
+)
+
+// daemon describes a server of the host's that runs inside a sandbox. Its
+// scripts run there too, with the variables PROGRAM, PORT and AUTHORIZED_KEY.
+type daemon struct {
+	debianPackage  string
+	programPattern string
+	user           string
+	port           uint16
+	// templateScript is optional. It writes a tar archive of initial state.
+	templateScript string
+	// dataDirectory holds the bulk of the template, without a leading slash.
+	dataDirectory string
+	// startScript runs before the slot enters the pool.
+	startScript string
+	// bindScript is optional. It runs once the sandbox has its host name and
+	// boot time. After both scripts the server accepts connections.
+	bindScript string
+	// loginScript is optional. It creates the login LOGIN_USER, and is not run
+	// for defaultLogin.
+	loginScript  string
+	defaultLogin string
+}
+
+//go:embed scripts
+var scripts embed.FS
+
+var (
+	postgresDaemon = daemon{
+		debianPackage: "postgresql", programPattern: "/usr/lib/postgresql/*/bin/postgres", user: "postgres", port: 5432,
+		templateScript: "postgres-template.sh", dataDirectory: "var/lib/postgresql", startScript: "postgres-start.sh",
+		loginScript: "postgres-login.sh", defaultLogin: "postgres",
+	}
+	mariaDBDaemon = daemon{
+		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
+		templateScript: "mariadb-template.sh", dataDirectory: "var/lib/mysql", startScript: "mariadb-start.sh",
+		loginScript: "mariadb-login.sh", defaultLogin: "root",
+	}
+	openSSHDaemon = daemon{
+		debianPackage: "openssh-server", programPattern: "/usr/sbin/sshd", user: "root", port: 22,
+		startScript: "sshd-start.sh", bindScript: "sshd-bind.sh", loginScript: "sshd-login.sh", defaultLogin: "root",
+	}
+	// The sinkhole listens on port 25 of every sandbox.
+	postfixDaemon = daemon{
+		debianPackage: "postfix", programPattern: "/usr/lib/postfix/sbin/master", user: "root", port: 10025,
+		startScript: "postfix-start.sh", bindScript: "postfix-bind.sh",
+	}
+)
+
+// installedDaemon is a daemon whose program this host has.
+type installedDaemon struct {
+	*daemon
+	adapter     protocol.Adapter
+	program     string
+	environment []string
+	privateKey  []byte
+}
+
+// findProgram returns the path of the newest installed version.
+func (d *daemon) findProgram() (string, error) {
+	programs, _ := filepath.Glob(d.programPattern) // the pattern is well-formed
+	if len(programs) == 0 {
+		return "", fmt.Errorf("%w: %s is missing; install the package %s", ErrUnavailable, d.programPattern, d.debianPackage)
+	}
+	return slices.Max(programs), nil
+}
+
+func (d *daemon) locate(adapter protocol.Adapter) (*installedDaemon, error) {
+	program, err := d.findProgram()
+	if err != nil {
+		return nil, err
+	}
+	authorizedKey, privateKey, err := generateLoginKey()
+	if err != nil {
+		return nil, fmt.Errorf("generate login key: %w", err)
+	}
+	return &installedDaemon{
+		daemon:      d,
+		adapter:     adapter,
+		program:     program,
+		environment: []string{"PROGRAM=" + program, "PORT=" + strconv.Itoa(int(d.port)), "AUTHORIZED_KEY=" + string(authorizedKey)},
+		privateKey:  privateKey,
+	}, nil
+}
+
+func generateLoginKey() (authorizedKey, privateKey []byte, err error) {
+	public, private, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	sshPublic, err := ssh.NewPublicKey(public)
+	if err != nil {
+		return nil, nil, err
+	}
+	block, err := ssh.MarshalPrivateKey(private, "")
+	if err != nil {
+		return nil, nil, err
+	}
+	return ssh.MarshalAuthorizedKey(sshPublic), pem.EncodeToMemory(block), nil
+}
+
+// buildCommand returns the command that runs the embedded script scriptName.
+func (d *installedDaemon) buildCommand(scriptName string, variables ...string) sandbox.Command {
+	script, err := scripts.ReadFile("scripts/" + scriptName)
+	if err != nil {
+		panic(err) // script names are constants
+	}
+	return sandbox.Command{Script: string(script), Environment: slices.Concat(d.environment, variables), User: d.user}
+}
+
+func (d *installedDaemon) start(ctx context.Context, box *sandbox.Sandbox) error {
+	if err := box.Run(ctx, d.buildCommand(d.startScript), nil); err != nil {
+		return fmt.Errorf("start %s: %w", d.program, err)
+	}
+	return nil
+}
+
+func (d *installedDaemon) bind(ctx context.Context, box *sandbox.Sandbox) error {
+	if d.bindScript == "" {
+		return nil
+	}
+	return box.Run(ctx, d.buildCommand(d.bindScript), nil)
+}
+
+// dial connects to the server, which sees the attacker's address as its peer.
+func (d *installedDaemon) dial(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding) (net.Conn, error) {
+	return box.Dial(ctx, control.Dial{Source: binding.Source, Target: netip.AddrPortFrom(binding.Target.Addr(), d.port)})
+}
+
+// openSession needs no password: the proxy has authenticated the attacker, and
+// nothing outside the sandbox can reach the server.
+func (d *installedDaemon) openSession(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding) (protocol.Conn, error) {
+	server := protocol.Server{
+		Binding:    binding,
+		User:       cmp.Or(binding.Login.User, d.defaultLogin),
+		PrivateKey: d.privateKey,
+		Dial:       func(ctx context.Context) (net.Conn, error) { return d.dial(ctx, box, binding) },
+	}
+	if d.loginScript != "" && server.User != d.defaultLogin {
+		if err := box.Run(ctx, d.buildCommand(d.loginScript, "LOGIN_USER="+server.User), nil); err != nil {
+			return nil, fmt.Errorf("create login %q: %w", server.User, err)
+		}
+	}
+	conn, err := server.Dial(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", d.program, err)
+	}
+	return connectAdapter(ctx, d.adapter, conn, server)
+}

@@ -1,0 +1,136 @@
+// Package full is the stand-in full machine. It gives each session a slot of
+// real software that was started in advance, and destroys the slot afterwards.
+package full
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/protocol"
+)
+
+// Options configures a Machine. Zero values select the defaults.
+type Options struct {
+	// Adapters reaches the servers in slots. Only "ssh" without Real needs none.
+	Adapters map[string]protocol.Adapter
+	// Protocols lists the protocols to serve. The default is all of them.
+	Protocols []string
+	// Real serves SSH with OpenSSH and SMTP with Postfix. It needs root.
+	Real bool
+	// CacheDirectory holds the template data directories of database servers.
+	// Machines can share it. The default is in the user's cache directory.
+	CacheDirectory string
+	// WarmSlotCount is the number of SSH slots that are kept ready. Each other
+	// sandboxed protocol keeps a quarter as many, rounded up. Demand grows each pool.
+	WarmSlotCount int
+	// Limits applies to each sandbox.
+	Limits Limits
+	// Network is optional. Without it, a sandbox can reach only itself.
+	Network Network
+}
+
+// Limits bounds the resources of one slot.
+type Limits = control.Limits
+
+// Network prepares the network namespaces of sandboxes.
+type Network interface {
+	// Attach is called before a slot enters the pool. The namespace has only a
+	// loopback interface, and its file stays open until the result is closed.
+	Attach(namespace *os.File) (Attachment, error)
+}
+
+// Attachment is the network of one sandbox.
+type Attachment interface {
+	// Bind is called once, when a session acquires the slot.
+	Bind(binding protocol.Binding) error
+	// AddInterface is called at most once after Bind, before a program lists the
+	// interfaces. Most sessions never do, and a device delays the namespace's teardown.
+	AddInterface() error
+	// Close is called after all processes of the sandbox have exited.
+	Close() error
+}
+
+// ErrUnavailable reports a protocol that this host cannot serve, because a
+// program or an adapter is missing.
+var ErrUnavailable = errors.New("protocol unavailable")
+
+// service supplies the slots of one protocol.
+type service interface {
+	decoy.Machine
+	close()
+}
+
+// Machine implements decoy.Machine.
+type Machine struct {
+	services    map[string]service
+	unavailable map[string]error
+}
+
+// New returns a machine once one slot of each protocol has started. It logs and
+// leaves out a protocol that is unavailable.
+func New(options Options) (*Machine, error) {
+	options.WarmSlotCount = cmp.Or(options.WarmSlotCount, 8)
+	options.Limits.DiskBytes = cmp.Or(options.Limits.DiskBytes, 1<<30)
+	options.Limits.MemoryBytes = cmp.Or(options.Limits.MemoryBytes, 1<<30)
+	options.Limits.ProcessCount = cmp.Or(options.Limits.ProcessCount, 256)
+	options.Limits.CPUPercent = cmp.Or(options.Limits.CPUPercent, 50)
+	if len(options.Protocols) == 0 {
+		options.Protocols = listProtocols()
+	}
+	m := &Machine{services: map[string]service{}, unavailable: map[string]error{}}
+	var group errgroup.Group
+	var mutex sync.Mutex
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(options.Protocols))) {
+		group.Go(func() error {
+			started, err := startService(name, options)
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case errors.Is(err, ErrUnavailable):
+				slog.Warn("the full machine does not serve a protocol", "protocol", name, "error", err)
+				m.unavailable[name] = err
+			case err != nil:
+				return fmt.Errorf("start %s slot: %w", name, err)
+			default:
+				m.services[name] = started
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
+}
+
+// Protocols returns the sorted names of the protocols that the machine serves.
+func (m *Machine) Protocols() []string { return slices.Sorted(maps.Keys(m.services)) }
+
+// Acquire implements decoy.Machine. If no slot is ready, it starts one.
+func (m *Machine) Acquire(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
+	found, ok := m.services[binding.Protocol]
+	if !ok {
+		return nil, fmt.Errorf("acquire %q slot: %w", binding.Protocol, cmp.Or(m.unavailable[binding.Protocol], ErrUnavailable))
+	}
+	return found.Acquire(ctx, binding)
+}
+
+// Close destroys the slots that have not been acquired.
+func (m *Machine) Close() error {
+	for _, started := range m.services {
+		started.close()
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package sandbox
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/decoy/sandbox/image"
+)
+
+// Command is a shell script to run inside a sandbox.
+type Command struct {
+	Script      string
+	Environment []string
+	User        string
+}
+
+// Run runs command to completion. Its stdout goes to the file stdout, if that
+// is not nil. The error for a failed command quotes its other output.
+func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) error {
+	stderr, err := image.CreateMemoryFile("stderr")
+	if err != nil {
+		return err
+	}
+	defer stderr.Close()
+	if stdout == nil {
+		stdout = stderr
+	}
+	account := image.ResolveAccount(command.User)
+	child, err := s.startProcess(&control.Start{
+		Arguments:     []string{"bash", "-ec", "exec </dev/null; " + command.Script},
+		Environment:   append([]string{"PATH=" + rootSearchPath, "HOME=" + account.Home, "USER=" + account.Name}, command.Environment...),
+		Account:       account,
+		SharesSession: true,
+	}, [3]int{int(stderr.Fd()), int(stdout.Fd()), int(stderr.Fd())})
+	if err == nil {
+		err = s.waitForSuccess(ctx, child)
+	}
+	if err != nil {
+		const maxQuotedSize = 2048
+		output, _ := io.ReadAll(io.NewSectionReader(stderr, 0, maxQuotedSize))
+		return fmt.Errorf("%w, with output %q", err, output)
+	}
+	return nil
+}
+
+func (s *Sandbox) waitForSuccess(ctx context.Context, child *process) error {
+	select {
+	case exit := <-child.exit:
+		if exit.StartError != 0 {
+			return os.NewSyscallError("fork", exit.StartError)
+		}
+		if exit.Status != 0 {
+			return fmt.Errorf("command failed with wait status %#x", uint32(exit.Status))
+		}
+		return nil
+	case <-s.ctx.Done():
+		return errGuestExited
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

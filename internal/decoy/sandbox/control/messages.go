@@ -1,0 +1,185 @@
+// Package control is the protocol between a machine and its guests and launcher.
+// Both ends come from the same build, so their versions cannot differ.
+package control
+
+import (
+	"net/netip"
+
+	"decoysplice/internal/decoy/sandbox/image"
+)
+
+// Request is a pointer to one of the request types of this package. The comment
+// of each names the descriptors that accompany it.
+type Request interface {
+	// listFields returns the type's code and a pointer to each field.
+	listFields() (requestCode, []any)
+}
+
+type requestCode byte
+
+const (
+	codeLaunch requestCode = iota
+	codeBoot
+	codeBind
+	codeEnsureAccount
+	codeReadLoginMessage
+	codeOpenTerminal
+	codeStart
+	codeRaiseLastPID
+	codeSignal
+	codeLogOut
+	codeDial
+)
+
+var requestConstructors = [...]func() Request{
+	codeLaunch:           func() Request { return new(Launch) },
+	codeBoot:             func() Request { return new(Boot) },
+	codeBind:             func() Request { return new(Bind) },
+	codeEnsureAccount:    func() Request { return new(EnsureAccount) },
+	codeReadLoginMessage: func() Request { return new(ReadLoginMessage) },
+	codeOpenTerminal:     func() Request { return new(OpenTerminal) },
+	codeStart:            func() Request { return new(Start) },
+	codeRaiseLastPID:     func() Request { return new(RaiseLastPID) },
+	codeSignal:           func() Request { return new(Signal) },
+	codeLogOut:           func() Request { return new(LogOut) },
+	codeDial:             func() Request { return new(Dial) },
+}
+
+// Launch is the only request to a launcher. It carries the control socket of the
+// new guest, and is answered with Reply.PID.
+type Launch struct {
+	// HostID is the first of the IDCount host ids of the sandbox.
+	HostID, IDCount int
+	// Account has the only id if IDCount is 1.
+	Account image.Account
+}
+
+func (r *Launch) listFields() (requestCode, []any) {
+	return codeLaunch, []any{&r.HostID, &r.IDCount, &r.Account}
+}
+
+// Boot is the first request to a guest. It carries a pipe for Exit records, the
+// archive and index of each image, and a detached mount for each of MountPoints.
+// It is answered with the directory /proc and, if there is one, the seccomp listener.
+type Boot struct {
+	ImageCount  int
+	MountPoints []string
+	Limits      Limits
+	// SingleID is true if the user namespace maps only the guest's own ids.
+	SingleID bool
+}
+
+func (r *Boot) listFields() (requestCode, []any) {
+	return codeBoot, []any{
+		&r.ImageCount, &r.MountPoints, &r.SingleID,
+		&r.Limits.DiskBytes, &r.Limits.MemoryBytes, &r.Limits.ProcessCount, &r.Limits.CPUPercent,
+	}
+}
+
+// Limits bounds the resources of one sandbox.
+type Limits struct {
+	// DiskBytes is the size of the root file system.
+	DiskBytes uint64
+	// MemoryBytes limits the sum over all processes.
+	MemoryBytes uint64
+	// ProcessCount includes threads.
+	ProcessCount uint64
+	// CPUPercent is the share of one core above which the sandbox loses its priority.
+	CPUPercent uint64
+}
+
+// Bind sets the sandbox's identity.
+type Bind struct {
+	Hostname, MachineID, BootID string
+	// BootTime is in Unix nanoseconds. With 0, the sandbox keeps the host's.
+	BootTime int
+	LastPID  int
+}
+
+func (r *Bind) listFields() (requestCode, []any) {
+	return codeBind, []any{&r.Hostname, &r.MachineID, &r.BootID, &r.BootTime, &r.LastPID}
+}
+
+// EnsureAccount creates an account unless it exists. It is answered with Reply.Account.
+type EnsureAccount struct{ Name string }
+
+func (r *EnsureAccount) listFields() (requestCode, []any) { return codeEnsureAccount, []any{&r.Name} }
+
+// ReadLoginMessage is answered with Reply.Text.
+type ReadLoginMessage struct{}
+
+func (*ReadLoginMessage) listFields() (requestCode, []any) { return codeReadLoginMessage, nil }
+
+// OpenTerminal is answered with the non-blocking master and the slave of a pty,
+// and with Reply.TerminalIndex.
+type OpenTerminal struct{ UID int }
+
+func (r *OpenTerminal) listFields() (requestCode, []any) { return codeOpenTerminal, []any{&r.UID} }
+
+// Start runs image.Shell. It carries stdin, stdout and stderr. Its result, even a
+// failure to start, is an Exit record.
+type Start struct {
+	// ProcessID is unique in the sandbox, and is not a PID.
+	ProcessID              uint64
+	Arguments, Environment []string
+	Account                image.Account
+	// LastPID is applied first, as by RaiseLastPID.
+	LastPID int
+	// SharesSession keeps the program in the guest's session, and so at its priority.
+	SharesSession bool
+	// Login is set if stdin is to be the controlling terminal.
+	Login Login
+}
+
+// Login describes a terminal in utmp and wtmp, which w, who and last read.
+type Login struct {
+	TerminalIndex int
+	User, Host    string
+	// Time is in Unix seconds.
+	Time int
+}
+
+func (r *Start) listFields() (requestCode, []any) {
+	return codeStart, []any{
+		&r.ProcessID, &r.Arguments, &r.Environment, &r.Account, &r.LastPID, &r.SharesSession,
+		&r.Login.TerminalIndex, &r.Login.User, &r.Login.Host, &r.Login.Time,
+	}
+}
+
+// RaiseLastPID sets the last allocated PID, unless that is already higher.
+type RaiseLastPID struct{ PID int }
+
+func (r *RaiseLastPID) listFields() (requestCode, []any) { return codeRaiseLastPID, []any{&r.PID} }
+
+// Signal signals the process group of a program, unless that has exited.
+type Signal struct {
+	ProcessID uint64
+	Number    int
+}
+
+func (r *Signal) listFields() (requestCode, []any) { return codeSignal, []any{&r.ProcessID, &r.Number} }
+
+// LogOut ends a Login.
+type LogOut struct{ TerminalIndex int }
+
+func (r *LogOut) listFields() (requestCode, []any) { return codeLogOut, []any{&r.TerminalIndex} }
+
+// Dial is answered with the client socket of a TCP connection inside the sandbox.
+type Dial struct{ Source, Target netip.AddrPort }
+
+func (r *Dial) listFields() (requestCode, []any) { return codeDial, []any{&r.Source, &r.Target} }
+
+// Reply answers a request.
+type Reply struct {
+	PID           int
+	TerminalIndex int
+	Account       image.Account
+	Text          string
+	// Error is not empty if the request failed.
+	Error       string
+	Descriptors []int
+}
+
+func (r *Reply) listFields() []any {
+	return []any{&r.PID, &r.TerminalIndex, &r.Account, &r.Text, &r.Error}
+}

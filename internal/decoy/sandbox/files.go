@@ -1,0 +1,55 @@
+package sandbox
+
+import (
+	"bytes"
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/base/netio"
+)
+
+// useDescriptor calls use unless file has been closed.
+func useDescriptor(file *os.File, use func(descriptor int)) {
+	if raw, err := file.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { use(int(descriptor)) })
+	}
+}
+
+// The indexes of a pipe's ends.
+const readEnd, writeEnd = 0, 1
+
+// openPipe differs from os.Pipe in adding only the local end to the poller.
+func openPipe(localEnd int) (local *os.File, remote int, err error) {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		return nil, -1, os.NewSyscallError("pipe2", err)
+	}
+	_, _ = unix.FcntlInt(uintptr(ends[localEnd]), unix.F_SETFL, unix.O_NONBLOCK) // the arguments are valid
+	return os.NewFile(uintptr(ends[localEnd]), "pipe"), ends[1-localEnd], nil
+}
+
+// readChunks reads the non-blocking source to its end, and holds no buffer while
+// it waits. consume may retain data.
+//
+// The reads must not be raw system calls: a program can hold the lock of its
+// pipe, and would then stop the garbage collector of the whole machine.
+func readChunks(source *os.File, consume func(data []byte)) {
+	const maxChunkSize = 64 << 10
+	raw, err := source.SyscallConn()
+	if err != nil {
+		return
+	}
+	var chunk []byte
+	readAvailable := func(descriptor uintptr) bool {
+		buffer := netio.GetBuffer()
+		defer buffer.Release()
+		size, err := unix.Read(int(descriptor), buffer[:maxChunkSize])
+		chunk = bytes.Clone(buffer[:max(size, 0)])
+		return !errors.Is(err, unix.EAGAIN)
+	}
+	for raw.Read(readAvailable) == nil && len(chunk) > 0 {
+		consume(chunk)
+	}
+}

@@ -1,0 +1,138 @@
+// Package guest is process 1 of a sandbox. It builds the file system and starts
+// programs with reduced privileges. Every slot pays for the initialization of
+// its imports, so they exclude package net and the rest of the product.
+//
+// The guest runs from this package's init function when the executable is
+// started as ProgramName. Any binary that can start a sandbox is thereby also
+// its guest.
+//
+// The attacker controls the sandbox's files and can signal the guest. It cannot
+// trace the guest, which is not dumpable and has more capabilities.
+package guest
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/sandbox/control"
+)
+
+// ProgramName is the argv[0] of a guest.
+const ProgramName = "/sbin/init"
+
+// RuntimeTimerSlack is the timer slack that a guest should inherit. Without it,
+// the runtime's monitor thread wakes every 70 µs while the guest is busy.
+const RuntimeTimerSlack = 500 * time.Millisecond
+
+// defaultTimerSlack is the kernel's, which the sandbox's programs get.
+const defaultTimerSlack = 50 * time.Microsecond
+
+// SetTimerSlack applies to the calling thread and to the tasks that it creates.
+func SetTimerSlack(slack time.Duration) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // every value is valid
+}
+
+func init() {
+	if os.Getpid() != 1 || len(os.Args) != 1 || os.Args[0] != ProgramName {
+		return
+	}
+	// The runtime keeps an init function on the main thread. The guest's exit makes
+	// the kernel kill the whole sandbox.
+	(&guest{children: map[int]child{}, loginPIDs: map[int]int{}}).run()
+}
+
+type guest struct {
+	singleID  bool
+	kernel    kernelControls
+	exitPipe  int
+	children  map[int]child // by PID
+	loginPIDs map[int]int   // by terminal index
+}
+
+func (g *guest) handleRequest(request control.Request, descriptors []int) (reply control.Reply, err error) {
+	switch request := request.(type) {
+	case *control.Boot:
+		if err := g.boot(*request, descriptors); err != nil {
+			return reply, err
+		}
+		proc, err := unix.Open("/proc", unix.O_PATH|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return reply, fmt.Errorf("open /proc: %w", err)
+		}
+		listeners, err := installSeccompFilter()
+		return control.Reply{Descriptors: append([]int{proc}, listeners...)}, err
+	case *control.Bind:
+		err = g.bindIdentity(request)
+	case *control.EnsureAccount:
+		reply.Account, err = ensureAccount(request.Name, g.singleID)
+	case *control.ReadLoginMessage:
+		reply.Text = buildLoginMessage()
+	case *control.OpenTerminal:
+		return g.openTerminal(request.UID)
+	case *control.Start:
+		g.startProcess(request, descriptors)
+	case *control.RaiseLastPID:
+		g.kernel.raiseLastPID(request.PID)
+	case *control.Signal:
+		g.signalGroup(request)
+	case *control.LogOut:
+		g.logOut(request.TerminalIndex)
+	case *control.Dial:
+		return dialFlow(*request)
+	default:
+		err = fmt.Errorf("a guest cannot handle %T", request)
+	}
+	return reply, err
+}
+
+// boot restricts the main thread, from which all programs inherit.
+func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
+	startSpareThreads()
+	SetTimerSlack(defaultTimerSlack)
+	// The machine may itself have inherited descriptors that lack this flag.
+	if err := unix.CloseRange(3, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
+		return os.NewSyscallError("close_range", err)
+	}
+	if g.exitPipe, err = unix.FcntlInt(uintptr(descriptors[0]), unix.F_DUPFD_CLOEXEC, 3); err != nil {
+		return os.NewSyscallError("fcntl", err)
+	}
+	g.singleID = boot.SingleID
+	images, mounts := descriptors[1:1+2*boot.ImageCount], map[string]int{}
+	for index, mountPoint := range boot.MountPoints {
+		mounts[mountPoint] = descriptors[1+len(images)+index]
+	}
+	if err := buildRoot(boot, images, mounts); err != nil {
+		return err
+	}
+	if g.kernel, err = mountProc(boot.Limits); err != nil {
+		return err
+	}
+	if err := enterRoot(); err != nil {
+		return err
+	}
+	return errors.Join(prepareIdentity(), clearHostNames(), raiseLoopback(), applyLimits(boot.Limits), dropCapabilities())
+}
+
+// startSpareThreads makes the runtime create its threads now. A thread created
+// later would take a PID from the session's plan, or fail during a fork bomb.
+func startSpareThreads() {
+	const spareThreadCount = 3
+	var locked sync.WaitGroup
+	locked.Add(spareThreadCount)
+	for range spareThreadCount {
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			locked.Done()
+			locked.Wait()
+		}()
+	}
+	locked.Wait()
+}

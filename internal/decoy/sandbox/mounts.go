@@ -1,0 +1,85 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/sandbox/image"
+)
+
+var warnMountOnce sync.Once
+
+// createPrivilegedMounts returns detached mounts that only the host's root can
+// create, by mount point. They improve only the sandbox's appearance and cost, so
+// the guest has a substitute for each that is missing. shared may be nil.
+func createPrivilegedMounts(userNamespace *os.File, rootHostID int, shared *SharedFiles) map[string]*os.File {
+	usr, usrErr := createMappedMount("/usr", userNamespace)
+	dev, devErr := createDeviceMount(rootHostID)
+	mounts, err := map[string]*os.File{"usr": usr, "dev": dev}, errors.Join(usrErr, devErr)
+	if shared != nil {
+		err = errors.Join(err, shared.addMounts(mounts, userNamespace))
+	}
+	if err != nil {
+		warnMountOnce.Do(func() { slog.Warn("sandboxes start slowly, or show nobody as the owner of /usr or /dev", "error", err) })
+	}
+	maps.DeleteFunc(mounts, func(_ string, mount *os.File) bool { return mount == nil })
+	return mounts
+}
+
+// createMappedMount returns a mount of path on which the host's root appears as
+// the root of a user namespace.
+func createMappedMount(path string, userNamespace *os.File) (*os.File, error) {
+	tree, err := unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("open_tree", err)
+	}
+	err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{
+		Attr_set:    unix.MOUNT_ATTR_IDMAP | unix.MOUNT_ATTR_RDONLY,
+		Propagation: unix.MS_PRIVATE,
+		Userns_fd:   uint64(userNamespace.Fd()),
+	})
+	if err != nil {
+		unix.Close(tree)
+		return nil, fmt.Errorf("map ids of %s: %w", path, err)
+	}
+	return os.NewFile(uintptr(tree), path), nil
+}
+
+// createDeviceMount returns a tmpfs with device nodes. Bind mounts of the host's
+// nodes would each show in the mount table.
+func createDeviceMount(ownerID int) (*os.File, error) {
+	context, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("fsopen", err)
+	}
+	defer unix.Close(context)
+	owner := strconv.Itoa(ownerID)
+	for key, value := range map[string]string{"source": "udev", "size": "10m", "nr_inodes": "640", "mode": "755", "uid": owner, "gid": owner} {
+		err = errors.Join(err, unix.FsconfigSetString(context, key, value))
+	}
+	if err := errors.Join(err, unix.FsconfigCreate(context)); err != nil {
+		return nil, os.NewSyscallError("fsconfig", err)
+	}
+	tree, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID)
+	if err != nil {
+		return nil, os.NewSyscallError("fsmount", err)
+	}
+	for _, device := range image.Devices {
+		err = errors.Join(err,
+			unix.Mknodat(tree, device.Name, unix.S_IFCHR, int(unix.Mkdev(device.Major, device.Minor))),
+			unix.Fchmodat(tree, device.Name, 0o666, 0),
+			unix.Fchownat(tree, device.Name, ownerID, ownerID, 0))
+	}
+	if err != nil {
+		unix.Close(tree)
+		return nil, fmt.Errorf("create device nodes: %w", err)
+	}
+	return os.NewFile(uintptr(tree), "/dev"), nil
+}

@@ -1,0 +1,196 @@
+package sandbox
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"sync"
+
+	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/decoy/sandbox/image"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+)
+
+const (
+	// maxChannelCount exceeds any limit that the attacker-facing adapter applies.
+	maxChannelCount = 1024
+	// outputQueueLimit is the number of messages that wait for Read.
+	outputQueueLimit = 8
+)
+
+// The search paths that Debian's sshd sets.
+const (
+	rootSearchPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+	userSearchPath = "/usr/local/bin:/usr/bin:/bin:/usr/games"
+)
+
+// session serves the channels of one SSH connection, as sshd does. The guest only
+// starts their programs: input and output do not pass through it. It implements
+// protocol.Conn.
+type session struct {
+	sandbox     *Sandbox
+	binding     protocol.Binding
+	account     image.Account
+	environment []string
+	outputs     chan protocol.Message
+	// The cause of ctx is the final result of Read.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	// writeMutex guards the remaining fields.
+	writeMutex   sync.Mutex
+	plan         *shell.PIDPlan
+	channels     map[uint32]*channel
+	running      sync.WaitGroup
+	isHalfClosed bool
+	// hasRunProgram discards the login message, as the first program does in sshd.
+	hasRunProgram bool
+}
+
+// OpenShell logs in as binding.Login.User and returns a connection that speaks
+// the messages of package shell. Prompts are not delimited.
+func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
+	account, err := s.ensureAccount(ctx, binding.Login.User)
+	if err != nil {
+		return nil, err
+	}
+	s.interceptor.Bind(binding)
+	opened := &session{
+		sandbox:     s,
+		binding:     binding,
+		account:     account,
+		environment: buildEnvironment(binding, account),
+		outputs:     make(chan protocol.Message, outputQueueLimit),
+		plan:        shell.NewPIDPlan(binding),
+		channels:    map[uint32]*channel{},
+	}
+	opened.ctx, opened.cancel = context.WithCancelCause(s.ctx)
+	opened.send(protocol.EndMarker(0))
+	return opened, nil
+}
+
+func (s *Sandbox) ensureAccount(ctx context.Context, name string) (image.Account, error) {
+	if name == "root" {
+		return image.ResolveAccount(name), context.Cause(s.ctx)
+	}
+	reply, err := s.call(ctx, &control.EnsureAccount{Name: name}, 0)
+	return reply.Account, err
+}
+
+// buildEnvironment returns the variables that sshd sets for every channel.
+func buildEnvironment(binding protocol.Binding, account image.Account) []string {
+	searchPath := userSearchPath
+	if account.UID == 0 {
+		searchPath = rootSearchPath
+	}
+	source := fmt.Sprintf("%s %d", binding.Source.Addr().Unmap(), binding.Source.Port())
+	return []string{
+		"USER=" + account.Name,
+		"LOGNAME=" + account.Name,
+		"HOME=" + account.Home,
+		"PATH=" + searchPath,
+		"SHELL=/bin/bash",
+		"MOTD_SHOWN=pam",
+		fmt.Sprintf("SSH_CLIENT=%s %d", source, binding.Target.Port()),
+		fmt.Sprintf("SSH_CONNECTION=%s %s %d", source, binding.Target.Addr().Unmap(), binding.Target.Port()),
+	}
+}
+
+func (s *session) Read() (protocol.Message, error) {
+	select {
+	case output := <-s.outputs:
+		return output, nil
+	case <-s.ctx.Done():
+	}
+	select {
+	case output := <-s.outputs:
+		return output, nil
+	default:
+		return protocol.Message{}, context.Cause(s.ctx)
+	}
+}
+
+func (s *session) Write(inputs ...protocol.Message) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	for _, input := range inputs {
+		switch {
+		case s.ctx.Err() != nil:
+			return net.ErrClosed
+		case s.isHalfClosed:
+		case input.Kind == protocol.KindCloseWrite:
+			s.isHalfClosed = true
+			s.closeAfterChannels()
+		default:
+			if err := s.handleInput(input); err != nil {
+				s.cancel(fmt.Errorf("shell session failed: %s", err.Error())) // not wrapped, because io.EOF means an orderly close
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Close takes the programs' pipes or terminals. As under sshd, they are not killed.
+func (s *session) Close() error {
+	s.cancel(net.ErrClosed)
+	return nil
+}
+
+// closeAfterChannels ends all input, and ends the output once the running
+// programs have finished.
+func (s *session) closeAfterChannels() {
+	for _, channel := range s.channels {
+		channel.handleInput(protocol.Message{Kind: shell.KindEOF})
+	}
+	go func() {
+		s.running.Wait()
+		s.cancel(io.EOF)
+	}()
+}
+
+func (s *session) handleInput(input protocol.Message) error {
+	s.sandbox.interceptor.InspectCommand(input.Command)
+	current, exists := s.channels[input.Channel]
+	isOpen := exists && current.ctx.Err() == nil
+	startsProgram := shell.StartsProgram(input.Kind)
+	if startsProgram && isOpen && current.process == nil {
+		return current.start(input, s.plan.Advance())
+	}
+	if startsProgram || input.Has(protocol.Submit) {
+		// Only a process in the PID namespace can do this, and the input must follow it.
+		if _, err := s.sandbox.call(s.sandbox.ctx, &control.RaiseLastPID{PID: s.plan.Advance()}, 0); err != nil {
+			return err
+		}
+	}
+	switch {
+	case isOpen:
+		current.handleInput(input)
+	case !exists && input.Kind == shell.KindSetup:
+		maps.DeleteFunc(s.channels, func(_ uint32, c *channel) bool { return c.ctx.Err() != nil })
+		if len(s.channels) >= maxChannelCount {
+			return fmt.Errorf("more than %d channels are open", maxChannelCount)
+		}
+		var setup shell.Setup
+		_ = json.Unmarshal(input.Data, &setup) // a malformed request has no effect
+		s.channels[input.Channel] = newChannel(s, input.Channel, setup)
+	}
+	return nil
+}
+
+// send drops messages once the session has ended, and never leaves a gap.
+func (s *session) send(messages ...protocol.Message) {
+	for _, message := range messages {
+		if s.ctx.Err() != nil {
+			return
+		}
+		select {
+		case s.outputs <- message:
+		case <-s.ctx.Done():
+		}
+	}
+}

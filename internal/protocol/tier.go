@@ -1,0 +1,10 @@
+package protocol
+
+// Tier distinguishes emulators from full machines.
+type Tier string
+
+// The tiers.
+const (
+	Cheap Tier = "cheap"
+	Full  Tier = "full"
+)

@@ -1,0 +1,30 @@
+package pool
+
+import "decoysplice/internal/protocol"
+
+// Ready reports whether every decoy that is not drained has an available decoy
+// of the same tier, persona and protocols.
+func (p *Pool) Ready() bool { return p.hasAvailableDecoys(1) }
+
+// IsReadyForVotes is like Ready, but requires the three cheap decoys of a vote
+// where that many are configured.
+func (p *Pool) IsReadyForVotes() bool { return p.hasAvailableDecoys(3) }
+
+func (p *Pool) hasAvailableDecoys(cheapCount int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	configuredCounts, availableCounts := map[class]int{}, map[class]int{}
+	for _, candidate := range p.members {
+		for _, key := range listClasses(candidate.host.DecoyHost, candidate.Decoy) {
+			if configuredCounts[key]++; candidate.available && candidate.host.agent.isInSubset {
+				availableCounts[key]++
+			}
+		}
+	}
+	for key, configuredCount := range configuredCounts {
+		if count := availableCounts[key]; count == 0 || key.tier == protocol.Cheap && count < min(cheapCount, configuredCount) {
+			return false
+		}
+	}
+	return len(configuredCounts) > 0
+}

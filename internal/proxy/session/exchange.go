@@ -1,0 +1,169 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"decoysplice/internal/protocol"
+)
+
+// exchange is an exchange whose end the attacker has not been sent.
+type exchange struct {
+	channel uint32
+	// unsolicited exchanges were opened by output and have no input yet.
+	unsolicited bool
+	interactive bool
+	// submitted is false for a terminal line that is still being typed.
+	submitted bool
+	// readsTerminal is set once type-ahead has stopped waiting for the prompt.
+	readsTerminal bool
+	command       string
+	// commandStored is set once a transcript entry of the reply holds command.
+	commandStored bool
+	submitTime    time.Duration
+	// answered is set by the first output that follows the submit.
+	answered bool
+	// escalated is set once the reply has triggered an escalation.
+	escalated  bool
+	pacedInput protocol.Message
+	// The paced times of echo, of the reply's text and of its end.
+	echoTime, releaseTime, endTime time.Duration
+	vote                           *vote
+	// elected is set while output that has won a vote is queued on the primary.
+	elected bool
+}
+
+func (m *Machine) findOldestExchange(channelNumber uint32) *exchange {
+	for _, x := range m.exchanges {
+		if x.channel == channelNumber {
+			return x
+		}
+	}
+	return nil
+}
+
+func (m *Machine) findNewestExchange(channelNumber uint32) *exchange {
+	for _, x := range slices.Backward(m.exchanges) {
+		if x.channel == channelNumber {
+			return x
+		}
+	}
+	return nil
+}
+
+// joinExchange returns the exchange of input, which is nil for a Continue input
+// on an idle channel.
+func (m *Machine) joinExchange(input protocol.Message) *exchange {
+	x := m.findNewestExchange(input.Channel)
+	continued := input.Has(protocol.Continue)
+	if continued && (x == nil || !input.Has(protocol.Submit)) {
+		return x
+	}
+	if !continued && (x == nil || !x.unsolicited && !input.Has(protocol.Interactive)) {
+		x = &exchange{channel: input.Channel}
+		m.exchanges = append(m.exchanges, x)
+	}
+	x.unsolicited, x.interactive = false, input.Has(protocol.Interactive)
+	if !isKeystroke(input) {
+		m.inputs.hasTypeAhead = m.inputs.hasTypeAhead || x.interactive && x.submitted
+		x.submitted, x.submitTime, x.answered = true, m.now, false
+		x.command, x.commandStored = input.Command, false
+	}
+	return x
+}
+
+// scheduleRelease paces the output for input.
+func (m *Machine) scheduleRelease(x *exchange, input protocol.Message, latency time.Duration) {
+	if !m.options.Pacing {
+		latency = 0
+	}
+	if isKeystroke(input) {
+		x.echoTime = m.now + latency
+	} else {
+		// The time for which a failed handoff held the input counts as latency.
+		x.pacedInput = input
+		x.endTime = m.now + max(latency-m.handoff.heldDuration, 0)
+		x.releaseTime = max(x.endTime-m.policy.DrawLead(input), m.now)
+		m.handoff.heldDuration = 0
+	}
+}
+
+// deliverOutputs passes the primary's output to the attacker.
+func (m *Machine) deliverOutputs() {
+	if m.primary == nil || m.durableEpoch < m.epoch {
+		return
+	}
+	for _, c := range m.primary.channels {
+		for !c.actual.isEmpty() && m.undeliveredSize < sendWindow {
+			x := m.findOldestExchange(c.number)
+			if x == nil {
+				if len(m.exchanges) >= pipelineLimit+channelLimit {
+					m.beginClose("the decoy has output on too many channels")
+					return
+				}
+				x = &exchange{channel: c.number, unsolicited: true}
+				m.exchanges = append(m.exchanges, x)
+			}
+			output := c.actual.messages[0]
+			if m.tier == protocol.Cheap && !m.admitCheapOutput(x, output) {
+				break
+			}
+			c.actual.dropMessages(1)
+			x.elected = x.elected && !c.actual.isEmpty()
+			m.deliverOutput(x, output)
+		}
+	}
+}
+
+// admitCheapOutput reports whether output has passed its vote, the escalation
+// rules and its paced release time.
+func (m *Machine) admitCheapOutput(x *exchange, output protocol.Message) bool {
+	isEcho := x.interactive && output.Has(protocol.Opaque)
+	if !isEcho && x.submitted && !x.answered {
+		x.answered = true
+		m.addVoterDebt(m.now - x.submitTime)
+		if x.submitTime < x.endTime && x.endTime < m.now {
+			m.effects.ObserveOverrun(x.pacedInput, x.endTime-x.submitTime, m.now-x.submitTime)
+		}
+	}
+	if x.vote != nil && !isEcho && !output.Has(protocol.Unsupported) {
+		return false
+	}
+	if !x.escalated {
+		if trigger := m.policy.InspectOutput(output); trigger != nil {
+			x.escalated = true
+			m.escalateSession(trigger, x.command)
+		}
+	}
+	switch {
+	case x.escalated && m.handoff.holding:
+		return false
+	case isEcho:
+		return m.isDue(x.echoTime)
+	default:
+		return x.vote == nil && m.isDue(x.releaseTime) && (isLeadingText(output) || m.isDue(x.endTime))
+	}
+}
+
+func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
+	if m.primary.verifier != nil {
+		output = m.primary.verifier.TranslateOutput(output)
+	}
+	m.undeliveredSize += output.Size()
+	m.inputs.activityTime, m.failureCount, m.changed = m.now, 0, true
+	m.effects.Deliver(output)
+
+	if output.Has(protocol.Persistent) && m.options.Retention && m.tier == protocol.Cheap {
+		m.handoff.unsaved = true
+	}
+	// Verification needs the command of a whole reply and of a partial one.
+	output.Command = ""
+	if x.submitted && (!x.commandStored || output.Has(protocol.End)) {
+		output.Command, x.commandStored = x.command, true
+	}
+	m.appendEntry(protocol.Output, output)
+	if output.Has(protocol.End) {
+		index := slices.Index(m.exchanges, x)
+		m.exchanges = slices.Delete(m.exchanges, index, index+1)
+	}
+}

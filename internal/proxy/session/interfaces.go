@@ -1,0 +1,131 @@
+// Package session decides which decoy answers an attacker. Its Machine has no
+// socket, goroutine or clock: the caller reports what happened, calls Advance,
+// and performs the Effects.
+//
+// A session has one primary and any number of followers, together its legs. A
+// follower replays the transcript and has each reply verified. Handoff, a won
+// vote and failover are all the promotion of a follower, under one invariant:
+//
+//	A decoy may answer the attacker only if it produced, or was verified
+//	against, every byte that the attacker has been sent so far.
+//
+// Times are durations since the start of the session.
+package session
+
+import (
+	"time"
+
+	"decoysplice/internal/cluster/rules"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/verify"
+	"decoysplice/internal/proxy/transcript"
+)
+
+// LegID identifies one decoy connection of a session.
+type LegID int
+
+// Effects performs the machine's decisions. No method blocks or calls back
+// into the machine.
+type Effects interface {
+	// OpenLeg connects to a decoy of tier, preferably none in exclude. The
+	// caller reports the outcome with HandleLegOpened or HandleLegClosed.
+	OpenLeg(id LegID, tier protocol.Tier, speculative bool, exclude []string)
+	// ClaimLeg protects a speculative leg from eviction.
+	ClaimLeg(id LegID)
+	// RetainLeg keeps the leg's slot for the attacker's next connection.
+	RetainLeg(id LegID)
+	// HasUnreadOutput reports whether the caller has paused reading from the leg.
+	HasUnreadOutput(id LegID) bool
+	// CloseLeg is called exactly once for each OpenLeg.
+	CloseLeg(id LegID)
+	// Send queues input for a leg. The caller reports it with HandleSent.
+	Send(id LegID, input protocol.Message)
+	// Deliver queues output for the attacker. The caller reports it with
+	// HandleDelivered.
+	Deliver(output protocol.Message)
+	// Consume reports that input has left the machine's queue.
+	Consume(input protocol.Message)
+	// Record appends details to the capture log.
+	Record(details event.Event)
+	// Commit appends a promotion to the capture log. The caller reports its
+	// durability with HandleCommitDurable.
+	Commit(commit event.Commit)
+	// ObserveLatency reports how long a full machine took to answer input,
+	// as the primary if isLive is set and otherwise in a replay.
+	ObserveLatency(input protocol.Message, latency time.Duration, isLive bool)
+	// ObserveLead reports how long before the end of that reply its first text came.
+	ObserveLead(input protocol.Message, lead time.Duration)
+	// ObserveOverrun reports that a cheap decoy took actual to answer input,
+	// which is longer than the latency drawn for it.
+	ObserveOverrun(input protocol.Message, drawn, actual time.Duration)
+	// Finish ends the session after the queued output. It is the last effect.
+	Finish(reason string)
+}
+
+// Policy supplies the rules and random draws for one session.
+type Policy interface {
+	// ClassifyCommand returns the trigger that command matches, or nil, and
+	// whether command is risky.
+	ClassifyCommand(command string) (trigger *rules.Trigger, risky bool)
+	// InspectOutput returns the trigger that a cheap decoy's output matches, or nil.
+	InspectOutput(output protocol.Message) *rules.Trigger
+	// JudgeReply returns the text of reply and the name of the giveaway rule
+	// that it matches, if any.
+	JudgeReply(reply []protocol.Message) (text []byte, rule string)
+	// DrawLatency draws a full machine's latency for input.
+	DrawLatency(input protocol.Message) time.Duration
+	// DrawLead draws how long before the end of that reply its text is sent.
+	DrawLead(input protocol.Message) time.Duration
+	// DrawVoteTimeout returns the time after which a vote falls back to the
+	// primary, and draws a further delay for the release of that reply.
+	DrawVoteTimeout() (timeout, fallbackDelay time.Duration)
+	// IsBenign reports whether the commands that ClassifyCommand has been given
+	// make an escalation unlikely.
+	IsBenign() bool
+	// IsOverloaded reports whether decoys are slow for all sessions, so that
+	// optional followers would only add to the delay.
+	IsOverloaded() bool
+	// IsSuspect reports whether the host of the full machine decoyName has
+	// stopped answering. The caller calls Advance after the result has changed.
+	IsSuspect(decoyName string) bool
+	NewVerifier() Verifier
+}
+
+// Verifier compares one leg's replies with the delivered ones, and translates
+// the identifiers that it learns from them.
+type Verifier interface {
+	Compare(exchange verify.Exchange) *verify.Divergence
+	TranslateInput(input protocol.Message) protocol.Message
+	TranslateOutput(output protocol.Message) protocol.Message
+}
+
+// Transcript is the storage that followers replay.
+type Transcript interface {
+	Append(entry transcript.Entry) error
+	Read(offset int64) (entry transcript.Entry, nextOffset int64, err error)
+	Size() int64
+	// StaysInMemory reports whether Read needs no I/O for offset, also after the next Append.
+	StaysInMemory(offset int64) bool
+}
+
+// Options configures a Machine.
+type Options struct {
+	Effects    Effects
+	Policy     Policy
+	Transcript Transcript
+	// Returning starts the session in a retained slot on a full machine. That
+	// slot's state has no transcript, so the session never has a follower.
+	Returning bool
+	// Retention keeps a slot that holds the attacker's changes.
+	Retention bool
+	// Reservation permits a full follower before the first input.
+	Reservation bool
+	// Pacing delays a cheap decoy's replies to the full machine's latency.
+	Pacing bool
+	// FollowerDebt is the replay debt at which a full follower starts its replay.
+	FollowerDebt time.Duration
+	// VoterDebt is the replay debt at which voters are opened ahead of the
+	// first risky input. Zero means never.
+	VoterDebt time.Duration
+}

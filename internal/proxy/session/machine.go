@@ -1,0 +1,259 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/proxy/transcript"
+)
+
+// Never is the deadline of a machine that waits only for events.
+const Never = time.Duration(math.MaxInt64)
+
+const (
+	// sendWindow bounds the bytes queued for one leg or for the attacker.
+	sendWindow = 256 << 10
+	// deferralLimit bounds how long followers wait for a write to the attacker.
+	deferralLimit = 20 * time.Millisecond
+	// closeTimeout bounds the wait for replies after the attacker's half-close,
+	// and for a follower that must catch up before its slot is retained.
+	closeTimeout = 10 * time.Second
+)
+
+// Machine is the state of one session. It is not safe for concurrent use. The
+// Handle methods only record an event; Advance acts on it.
+type Machine struct {
+	options Options
+	effects Effects
+	policy  Policy
+
+	now      time.Duration
+	deadline time.Duration
+	// changed is set by a step that may have unblocked another step.
+	changed bool
+
+	tier      protocol.Tier
+	legs      []*leg
+	primary   *leg // nil during a failover
+	nextLegID LegID
+	// epoch counts promotions. No output is delivered while durableEpoch is lower.
+	epoch, durableEpoch uint32
+	// pinCause says why the session can have no follower. It is empty otherwise.
+	pinCause string
+
+	inputs          inputQueue
+	exchanges       []*exchange // open, oldest first
+	undeliveredSize int
+
+	handoff     handoffState
+	speculation speculationState
+	voters      voterState
+	failover    failoverState
+	standby     standbyState
+	// failureCount counts the primaries that failed since the last delivered output.
+	failureCount int
+
+	// closeReason is set once the conversation is over.
+	closeReason   string
+	closeDeadline time.Duration
+	finished      bool
+}
+
+// New returns a machine that has asked for its first primary.
+func New(options Options) *Machine {
+	m := &Machine{options: options, effects: options.Effects, policy: options.Policy, tier: protocol.Cheap}
+	if options.Returning {
+		m.tier, m.pinCause = protocol.Full, "the session began in a retained slot"
+	}
+	m.exchanges = []*exchange{{}} // the greeting
+	m.primary = m.openLeg(m.tier, false)
+	if !options.Returning {
+		m.reserveFollower()
+	}
+	return m
+}
+
+// Advance makes all decisions that are due at now, and returns the time at
+// which it must be called again if no event arrives.
+func (m *Machine) Advance(now time.Duration) time.Duration {
+	m.now = now
+	undeliveredSize := m.undeliveredSize
+	for m.changed = true; m.changed && !m.finished; {
+		m.changed, m.deadline = false, Never
+		// Followers verify a reply after HandleDelivered, or their number would
+		// show in its latency.
+		hasReplied := m.undeliveredSize > undeliveredSize
+		if !hasReplied {
+			m.replayFollowers()
+		} else if len(m.legs) > 1 || m.voters.targetCount > 0 {
+			m.isDue(m.now + deferralLimit)
+		}
+		m.advanceHandoff()
+		if m.closeReason == "" {
+			m.advanceFailover()
+			m.replaceHungPrimary()
+			if !hasReplied {
+				m.manageVoters() // before a new entry makes every voter look late
+			}
+			m.dispatchInputs()
+			m.dispatchOutOfBandInputs()
+			m.decideVotes()
+			m.deliverOutputs()
+		}
+		m.advanceClose()
+	}
+	if m.finished {
+		return Never
+	}
+	return m.deadline
+}
+
+// isDue reports whether deadline has passed, and otherwise schedules it.
+func (m *Machine) isDue(deadline time.Duration) bool {
+	if m.now >= deadline {
+		return true
+	}
+	m.deadline = min(m.deadline, deadline)
+	return false
+}
+
+// HandleLegOpened reports that leg id has reached the decoy decoyName.
+func (m *Machine) HandleLegOpened(id LegID, decoyName string) {
+	l := m.findLeg(id)
+	if l == nil {
+		return
+	}
+	l.decoy = decoyName
+	if l == m.primary {
+		m.failover = failoverState{}
+		m.effects.Record(event.Attach{Decoy: decoyName, Tier: string(l.tier), Leg: int(id)})
+	}
+}
+
+// HandleOutput reports output that leg id produced at now.
+func (m *Machine) HandleOutput(now time.Duration, id LegID, output protocol.Message) {
+	l := m.findLeg(id)
+	if l == nil || l.retired {
+		return
+	}
+	if len(l.channels) >= channelLimit {
+		m.failLeg(l, fmt.Errorf("the decoy has output on %d channels", len(l.channels)))
+		return
+	}
+	m.finishProbe(now, l, output)
+	l.getChannel(output.Channel).actual.pushMessage(output)
+}
+
+// HandleLegClosed reports the end of leg id. The error io.EOF means that the
+// decoy ended the conversation; any other is a failure.
+func (m *Machine) HandleLegClosed(now time.Duration, id LegID, err error) {
+	m.now = now
+	switch l := m.findLeg(id); {
+	case l == nil || l.retired:
+	case errors.Is(err, io.EOF) && l.isOpen():
+		l.ended = true
+	default:
+		m.failLeg(l, err)
+	}
+}
+
+// HandleSent reports that messages with a total Size of size were written to leg id.
+func (m *Machine) HandleSent(id LegID, size int) {
+	if l := m.findLeg(id); l != nil {
+		l.unsentSize -= size
+	}
+}
+
+// HandleDelivered reports that messages with a total Size of size were written
+// to the attacker.
+func (m *Machine) HandleDelivered(size int) { m.undeliveredSize -= size }
+
+// HandleDisconnect reports that the attacker can no longer be reached.
+func (m *Machine) HandleDisconnect(now time.Duration, reason string) {
+	m.now = now
+	m.beginClose(reason)
+}
+
+// IsOutputQueueFull reports whether the caller must stop reading from leg id.
+func (m *Machine) IsOutputQueueFull(id LegID) bool {
+	l := m.findLeg(id)
+	if l == nil {
+		return false
+	}
+	if l == m.primary {
+		return l.getQueuedSize() >= 2*sendWindow
+	}
+	return l.getQueuedSize() >= followerQueueLimit
+}
+
+// appendEntry adds message to the transcript, or pins the session if it cannot.
+func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Message) {
+	if m.pinCause != "" {
+		return
+	}
+	if message.Kind == protocol.KindRaw {
+		m.pinSession("the session has data that its adapter cannot parse")
+		return
+	}
+	err := m.options.Transcript.Append(transcript.Entry{
+		Direction: direction,
+		Isolated:  len(m.exchanges) == 1,
+		Time:      m.now,
+		Debt:      m.speculation.debt,
+		Message:   message,
+	})
+	if err != nil {
+		m.pinSession(err.Error())
+	}
+}
+
+// pinSession keeps the session on its primary for good.
+func (m *Machine) pinSession(cause string) {
+	m.pinCause = cause
+	m.effects.Record(event.Refusal{Request: "replay", Detail: cause})
+	m.releaseFollowers(m.isFollower)
+	m.changed = true
+}
+
+func (m *Machine) beginClose(reason string) {
+	if m.closeReason != "" {
+		return
+	}
+	m.closeReason, m.closeDeadline, m.changed = reason, m.now+closeTimeout, true
+	if m.handoff.holding {
+		m.abortHandoff(event.HandoffAbort{Cause: reason})
+	}
+}
+
+func (m *Machine) advanceClose() {
+	switch {
+	case m.primary != nil && m.primary.ended && m.primary.getQueuedSize() == 0:
+		m.beginClose("decoy closed")
+	case m.inputs.halfClosed && (m.isAnswered() && !m.inputs.hasTypeAhead || m.isDue(m.inputs.activityTime+closeTimeout)):
+		m.beginClose("attacker closed")
+	}
+	if m.closeReason == "" || m.hasWorkAfterClose() && !m.isDue(m.closeDeadline) {
+		return
+	}
+	m.closeLegs(func(*leg) bool { return true })
+	m.finished = true
+	m.effects.Finish(m.closeReason)
+}
+
+// isAnswered reports whether no reply is outstanding. A half-typed line has
+// none, and unparsed input may always have one.
+func (m *Machine) isAnswered() bool {
+	return !m.inputs.hasRaw && !slices.ContainsFunc(m.exchanges, func(x *exchange) bool {
+		return !x.unsolicited && (!x.interactive || x.submitted)
+	})
+}
+
+func (m *Machine) hasWorkAfterClose() bool {
+	return m.handoff.unsaved && m.findFollower(protocol.Full) != nil
+}

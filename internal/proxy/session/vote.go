@@ -1,0 +1,172 @@
+package session
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+)
+
+const (
+	// ballotSizeLimit is the length of the prefix on which a long reply is judged.
+	ballotSizeLimit = sendWindow
+	// streamTimeout is how long a vote waits for the end of a reply that has
+	// begun, before it judges the prefix.
+	streamTimeout = 10 * time.Millisecond
+	// stallThreshold is the lateness of a deadline that shows that the proxy was
+	// not running. It then gets backlogTimeout to read the replies that it missed.
+	stallThreshold = 2 * time.Millisecond
+	backlogTimeout = 10 * time.Millisecond
+	// loggedReplyLimit bounds the text of a losing reply in a vote event.
+	loggedReplyLimit = 16 << 10
+)
+
+// Verdicts of a ballot.
+const (
+	verdictClean    = "clean"
+	verdictGiveaway = "giveaway"
+	verdictLate     = "late"
+)
+
+// vote is an undecided vote. Voters receive the risky input as the next entry
+// of the transcript.
+type vote struct {
+	deadline, fallbackDelay time.Duration
+	// extended is set once backlogTimeout has been added to deadline.
+	extended bool
+	// rejected lists the legs whose reply has a giveaway.
+	rejected []LegID
+	// streamDeadlines has an entry for each leg whose reply has begun.
+	streamDeadlines map[LegID]time.Duration
+}
+
+// ballot is the state of one leg's reply.
+type ballot struct {
+	leg     *leg
+	verdict string
+	rule    string
+	text    []byte
+}
+
+func (m *Machine) beginVote(x *exchange) {
+	timeout, fallbackDelay := m.policy.DrawVoteTimeout()
+	x.vote = &vote{deadline: m.now + timeout, fallbackDelay: fallbackDelay, streamDeadlines: map[LegID]time.Duration{}}
+	x.elected = false
+	m.voters.activateVoters()
+	m.failover.retry = backoff{}
+}
+
+// repeatUndeliveredVotes follows the failure of a winner whose reply was queued.
+func (m *Machine) repeatUndeliveredVotes() {
+	for _, x := range m.exchanges {
+		if x.elected {
+			m.beginVote(x)
+		}
+	}
+}
+
+// hasElectedReply reports whether further votes must wait: a promotion would
+// replace the elected reply with one that no vote has accepted.
+func (m *Machine) hasElectedReply() bool {
+	return slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.elected })
+}
+
+func (m *Machine) decideVotes() {
+	for _, x := range m.exchanges {
+		if x.vote != nil && m.primary != nil && x == m.findOldestExchange(x.channel) && m.isDue(min(x.releaseTime, x.vote.deadline)) && !m.hasElectedReply() {
+			m.decideVote(x)
+		}
+	}
+}
+
+// decideVote takes the first clean reply, preferring the primary's. It falls
+// back to the primary at the deadline, or once every reply has a giveaway.
+func (m *Machine) decideVote(x *exchange) {
+	ballots := []ballot{m.castBallot(x, m.primary)}
+	for _, l := range m.legs {
+		if m.isVoter(l) {
+			ballots = append(ballots, m.castBallot(x, l))
+		}
+	}
+	var winner *leg
+	pendingCount := 0
+	for _, b := range ballots {
+		if b.verdict == verdictGiveaway && !slices.Contains(x.vote.rejected, b.leg.id) {
+			// The vote stays open for one more step, which may add a substitute.
+			x.vote.rejected, m.changed = append(x.vote.rejected, b.leg.id), true
+			pendingCount++
+		}
+		if b.verdict == verdictClean && winner == nil {
+			winner = b.leg
+		} else if b.verdict == verdictLate {
+			pendingCount++
+		}
+	}
+	fallback := winner == nil
+	if fallback {
+		if pendingCount > 0 {
+			if !m.isFallbackDue(x.vote) {
+				return
+			}
+			x.releaseTime = max(x.releaseTime, m.now+x.vote.fallbackDelay)
+		}
+		winner = m.primary
+	}
+	m.effects.Record(describeVote(x.command, winner, fallback, ballots))
+	x.vote, x.elected, m.changed = nil, !fallback, true
+	if winner != m.primary {
+		m.promoteFollower(winner, event.CauseVote, ballots[0].verdict == verdictLate)
+	}
+}
+
+// isFallbackDue extends the deadline once after a stall, because the timer can
+// then overtake a reply that reached the proxy's socket in time.
+func (m *Machine) isFallbackDue(v *vote) bool {
+	if !v.extended && m.now > v.deadline+stallThreshold {
+		v.extended, v.deadline = true, m.now+backlogTimeout
+	}
+	return m.isDue(v.deadline)
+}
+
+func (m *Machine) castBallot(x *exchange, l *leg) ballot {
+	late := ballot{leg: l, verdict: verdictLate}
+	if l != m.primary && !m.synchronizeFollower(l) {
+		return late
+	}
+	queue := &l.getChannel(x.channel).actual
+	if queue.isEmpty() {
+		return late
+	}
+	text, rule := m.policy.JudgeReply(queue.getFirstReply())
+	if rule != "" {
+		return ballot{leg: l, verdict: verdictGiveaway, rule: rule, text: text}
+	}
+	if queue.endCount == 0 && queue.size < ballotSizeLimit {
+		if len(bytes.TrimSpace(text)) == 0 {
+			return late
+		}
+		if _, begun := x.vote.streamDeadlines[l.id]; !begun {
+			x.vote.streamDeadlines[l.id] = m.now + streamTimeout
+		}
+		if !m.isDue(x.vote.streamDeadlines[l.id]) {
+			return late
+		}
+	}
+	return ballot{leg: l, verdict: verdictClean, text: text}
+}
+
+func describeVote(command string, winner *leg, fallback bool, ballots []ballot) event.Vote {
+	details := event.Vote{Command: command, Winner: winner.decoy, Fallback: fallback}
+	for _, b := range ballots {
+		entry := event.Ballot{Decoy: b.leg.decoy, Verdict: b.verdict, Rule: b.rule}
+		if b.leg != winner {
+			entry.Reply = string(b.text[:min(len(b.text), loggedReplyLimit)])
+		}
+		details.Ballots = append(details.Ballots, entry)
+	}
+	return details
+}
+
+func (m *Machine) isVoter(l *leg) bool { return l.tier == protocol.Cheap && m.isFollower(l) }
