@@ -172,10 +172,12 @@ func (l *ledger) freeCapacityLocked(member *decoyState, limit int, speculative b
 	return nil
 }
 
-func (l *ledger) claimLease(held *lease) {
+// claimLease protects held from eviction. It reports false if held has ended.
+func (l *ledger) claimLease(held *lease) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	removeElement(&held.slot.decoy.speculative, held)
+	return held.ctx.Err() == nil
 }
 
 // retainSlot makes the lease's slot the one that its attacker returns to.
