@@ -34,14 +34,14 @@ type Options struct {
 type Agent struct {
 	adapters map[string]protocol.Adapter
 	firewall Firewall
-	ledger   *ledger
+	table    *leaseTable
 	backends map[*hostState]backend
 	egress   map[*hostState]*egressReporter
 }
 
 // backend reaches one decoy host.
 type backend interface {
-	// monitorHost keeps the host's readiness in the ledger until ctx ends.
+	// monitorHost keeps the host's readiness in the lease table until ctx ends.
 	monitorHost(ctx context.Context)
 	// openSession starts a session in the lease's slot. The backend destroys
 	// the slot's state when the slot's context ends.
@@ -53,17 +53,17 @@ func New(options Options) (*Agent, error) {
 	a := &Agent{
 		adapters: options.Adapters,
 		firewall: options.Firewall,
-		ledger:   newLedger(options.Hosts, options.ReturnTTL),
+		table:    newLeaseTable(options.Hosts, options.ReturnTTL),
 		backends: map[*hostState]backend{},
 		egress:   map[*hostState]*egressReporter{},
 	}
-	for _, host := range a.ledger.hosts {
-		a.egress[host] = newEgressReporter(a.ledger, host, options.RecordEgress)
+	for _, host := range a.table.hosts {
+		a.egress[host] = newEgressReporter(a.table, host, options.RecordEgress)
 		if host.External == nil {
-			a.backends[host] = &bundledBackend{ledger: a.ledger, host: host, egress: a.egress[host], openTimeout: bundledOpenTimeout}
+			a.backends[host] = &bundledBackend{table: a.table, host: host, egress: a.egress[host], openTimeout: bundledOpenTimeout}
 			continue
 		}
-		external, err := newExternalBackend(a.ledger, host, options.Adapters)
+		external, err := newExternalBackend(a.table, host, options.Adapters)
 		if err != nil {
 			return nil, fmt.Errorf("decoy host %s: %w", host.Name, err)
 		}
@@ -81,7 +81,7 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) {
 		monitors.Go(func() { host.monitorHost(ctx) })
 	}
 	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
-		go a.ledger.sendStatus(ctx, control)
+		go a.table.sendStatus(ctx, control)
 		return proxyHandler{agent: a}
 	})
 }
@@ -90,14 +90,14 @@ func (a *Agent) Serve(ctx context.Context, listener net.Listener) {
 type proxyHandler struct{ agent *Agent }
 
 func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (session protocol.Conn, err error) {
-	ledger := h.agent.ledger
-	held, err := ledger.grantLease(ctx, request)
+	table := h.agent.table
+	held, err := table.grantLease(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	defer func() {
 		if session == nil { // after an error or an adapter's panic
-			ledger.releaseLease(held)
+			table.releaseLease(held)
 		}
 	}()
 	conn, err := h.agent.backends[held.slot.decoy.host].openSession(held, request)
@@ -105,13 +105,13 @@ func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (sessi
 		return nil, err
 	}
 	context.AfterFunc(held.ctx, func() { conn.Close() })
-	return &leasedConn{conn: conn, ledger: ledger, lease: held, adapter: h.agent.adapters[request.Binding.Protocol]}, nil
+	return &leasedConn{conn: conn, table: table, lease: held, adapter: h.agent.adapters[request.Binding.Protocol]}, nil
 }
 
 // ForwardProbe implements link.ProbeForwarder. An external host has no link, so
 // the agent answers for it.
 func (h proxyHandler) ForwardProbe(ctx context.Context, decoyName string) {
-	member := h.agent.ledger.decoys[decoyName]
+	member := h.agent.table.decoys[decoyName]
 	if member == nil {
 		return
 	}
@@ -130,7 +130,7 @@ func (proxyHandler) HandleFrame(frame link.Frame) error {
 // It implements link.LeasedConn, link.ForwardedConn and link.DetachableConn.
 type leasedConn struct {
 	conn    protocol.Conn
-	ledger  *ledger
+	table   *leaseTable
 	lease   *lease
 	adapter protocol.Adapter
 }
@@ -156,15 +156,15 @@ func (c *leasedConn) GetLeg() (*link.Leg, context.Context) {
 }
 
 func (c *leasedConn) Claim() {
-	c.ledger.claimLease(c.lease)
+	c.table.claimLease(c.lease)
 	if leg, ok := c.conn.(*link.Leg); ok {
 		leg.Claim() // raises the slot's CPU priority
 	}
 }
 
-func (c *leasedConn) Retain() { c.ledger.retainSlot(c.lease) }
+func (c *leasedConn) Retain() { c.table.retainSlot(c.lease) }
 
 func (c *leasedConn) Close() error {
-	c.ledger.releaseLease(c.lease)
+	c.table.releaseLease(c.lease)
 	return nil
 }

@@ -29,7 +29,7 @@ var errOpenTimeout = errors.New("the decoy host does not answer opens")
 // bundledBackend reaches a "decoysplice decoy" process over the link protocol.
 // It implements link.Observer.
 type bundledBackend struct {
-	ledger *ledger
+	table  *leaseTable
 	host   *hostState
 	egress *egressReporter
 	client atomic.Pointer[link.Client] // nil between incarnations
@@ -46,7 +46,7 @@ func (b *bundledBackend) monitorHost(ctx context.Context) {
 func (b *bundledBackend) HandleConnect(client *link.Client) {
 	slog.Info("decoy host connected", "host", b.host.Name)
 	b.client.Store(client)
-	b.ledger.setReady(b.host, true)
+	b.table.setReady(b.host, true)
 }
 
 func (b *bundledBackend) HandleFrame(frame link.Frame) error {
@@ -65,8 +65,8 @@ func (b *bundledBackend) HandleDisconnect(cause error) {
 	if !errors.Is(cause, context.Canceled) {
 		slog.Warn("decoy host disconnected", "host", b.host.Name, "cause", cause)
 	}
-	b.ledger.setReady(b.host, false)
-	b.ledger.revokeSlots(b.host)
+	b.table.setReady(b.host, false)
+	b.table.revokeSlots(b.host)
 }
 
 // openSession leaves an open that has timed out pending, and closes its result.

@@ -46,16 +46,16 @@ func TestOpenOnHungHostTimesOutAndLeaksNoSlot(t *testing.T) {
 		Address: address.Addr(), Port: address.Port(), Decoys: []config.Decoy{{Name: "decoy", Tier: protocol.Full, SessionLimit: 1}},
 	}}})
 	testenv.RequireNoError(t, err)
-	backend := a.backends[a.ledger.hosts[0]].(*bundledBackend)
+	backend := a.backends[a.table.hosts[0]].(*bundledBackend)
 	backend.openTimeout = time.Millisecond
-	a.ledger.setContained(backend.host, true)
+	a.table.setContained(backend.host, true)
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	servers.Go(func() { backend.monitorHost(t.Context()) })
 	servers.Go(func() {
 		link.Serve(t.Context(), listener, func(context.Context, *link.Control) link.Handler { return hung })
 	})
-	testenv.WaitUntil(t, "the host is ready", func() bool { return a.ledger.checkHosts() == nil })
+	testenv.WaitUntil(t, "the host is ready", func() bool { return a.table.checkHosts() == nil })
 
 	handler, request := proxyHandler{agent: a}, link.OpenRequest{Decoy: "decoy", Binding: protocol.Binding{Protocol: "ssh"}}
 	for index := range abandonedOpenLimit + 5 {

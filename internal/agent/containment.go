@@ -27,7 +27,7 @@ func (a *Agent) monitorContainment(ctx context.Context) {
 	confirmed := map[*hostState]bool{}
 	for ; ctx.Err() == nil; sleep.For(ctx, confirmInterval) {
 		rulesError := a.firewall.ConfirmRules()
-		for _, host := range a.ledger.hosts {
+		for _, host := range a.table.hosts {
 			err := rulesError
 			if err == nil {
 				err = a.firewall.EnableInterface(host.Interface)
@@ -36,9 +36,9 @@ func (a *Agent) monitorContainment(ctx context.Context) {
 				continue
 			}
 			confirmed[host] = err == nil
-			a.ledger.setContained(host, err == nil)
+			a.table.setContained(host, err == nil)
 			if err != nil {
-				a.ledger.revokeSlots(host)
+				a.table.revokeSlots(host)
 				disableError := a.firewall.DisableInterface(host.Interface)
 				slog.Error("containment is not confirmed", "host", host.Name, "error", err, "link_disabled", disableError == nil)
 			}

@@ -17,15 +17,15 @@ const (
 
 // egressReporter attributes and rate-limits the attempts of one host.
 type egressReporter struct {
-	ledger *ledger
-	host   *hostState
+	table *leaseTable
+	host  *hostState
 	// hostEvents are observed by the agent; slotEvents are reported by the host.
 	hostEvents, slotEvents *egress.Limiter
 }
 
-func newEgressReporter(ledger *ledger, host *hostState, record func(event.Egress)) *egressReporter {
+func newEgressReporter(table *leaseTable, host *hostState, record func(event.Egress)) *egressReporter {
 	return &egressReporter{
-		ledger:     ledger,
+		table:      table,
 		host:       host,
 		hostEvents: egress.NewLimiter(hostEventRate, hostEventBurst, record),
 		slotEvents: egress.NewLimiter(slotEventRate, slotEventBurst, record),
@@ -55,9 +55,9 @@ func (a *Agent) ReportSinkholed(source netip.Addr, attempt event.Egress) {
 func (r *egressReporter) reportHostAttempt(attempt event.Egress) {
 	attempt.Decoy = r.host.Name
 	if r.host.IsSingleSlot() {
-		r.ledger.mutex.Lock()
+		r.table.mutex.Lock()
 		attempt.Decoy, attempt.SessionID = r.host.Decoys[0].Name, r.host.lastSessionID
-		r.ledger.mutex.Unlock()
+		r.table.mutex.Unlock()
 	}
 	r.hostEvents.Report(attempt)
 }
@@ -65,7 +65,7 @@ func (r *egressReporter) reportHostAttempt(attempt event.Egress) {
 // reportSlotAttempt takes an untrusted event, which may name only a decoy of
 // its own host.
 func (r *egressReporter) reportSlotAttempt(attempt event.Egress) error {
-	if member := r.ledger.decoys[attempt.Decoy]; member == nil || member.host != r.host {
+	if member := r.table.decoys[attempt.Decoy]; member == nil || member.host != r.host {
 		return fmt.Errorf("host %s reported an event of decoy %.64q", r.host.Name, attempt.Decoy)
 	}
 	r.slotEvents.Report(attempt)

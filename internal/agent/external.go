@@ -48,7 +48,7 @@ var externalDialer = net.Dialer{
 // externalBackend reaches a virtual machine or a third-party emulator through
 // its ordinary protocols.
 type externalBackend struct {
-	ledger      *ledger
+	table       *leaseTable
 	host        *hostState
 	adapters    map[string]protocol.Adapter
 	privateKeys map[string][]byte // by protocol
@@ -59,9 +59,9 @@ type externalBackend struct {
 	dialFailures chan struct{}
 }
 
-func newExternalBackend(ledger *ledger, host *hostState, adapters map[string]protocol.Adapter) (*externalBackend, error) {
+func newExternalBackend(table *leaseTable, host *hostState, adapters map[string]protocol.Adapter) (*externalBackend, error) {
 	b := &externalBackend{
-		ledger:       ledger,
+		table:        table,
 		host:         host,
 		adapters:     adapters,
 		privateKeys:  map[string][]byte{},
@@ -92,14 +92,14 @@ func (b *externalBackend) monitorHost(ctx context.Context) {
 			sleep.For(ctx, prepareRetryDelay)
 			continue
 		}
-		b.ledger.setReady(b.host, true)
+		b.table.setReady(b.host, true)
 		if b.host.IsSingleSlot() {
 			slotDone := receiveValue(ctx, b.occupants)
 			receiveValue(ctx, slotDone)
 		} else {
 			receiveValue(ctx, b.dialFailures)
 		}
-		b.ledger.setReady(b.host, false)
+		b.table.setReady(b.host, false)
 	}
 }
 

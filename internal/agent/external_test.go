@@ -38,8 +38,8 @@ func startExternal(t *testing.T, tier protocol.Tier, service config.ExternalServ
 	}
 	a, err := New(Options{Hosts: []config.DecoyHost{settings}, ReturnTTL: returnTTL, Adapters: adapters.New(nil)})
 	testenv.RequireNoError(t, err)
-	host := a.ledger.hosts[0]
-	a.ledger.setContained(host, true)
+	host := a.table.hosts[0]
+	a.table.setContained(host, true)
 	var monitor sync.WaitGroup
 	monitor.Go(func() { a.backends[host].monitorHost(t.Context()) })
 	t.Cleanup(monitor.Wait)
@@ -155,14 +155,14 @@ func TestEgressEventsAreAttributed(t *testing.T) {
 		RecordEgress: func(attempt event.Egress) { events = append(events, attempt) },
 	})
 	testenv.RequireNoError(t, err)
-	a.ledger.setContained(a.ledger.hosts[0], true)
-	a.ledger.setReady(a.ledger.hosts[0], true)
+	a.table.setContained(a.table.hosts[0], true)
+	a.table.setReady(a.table.hosts[0], true)
 	request := newRequest(1)
-	grantLease(t, a.ledger, request)
+	grantLease(t, a.table, request)
 
 	a.ReportBlocked("decoy0", event.Egress{})
 	a.ReportBlocked("decoy1", event.Egress{})
-	if a.egress[a.ledger.hosts[1]].reportSlotAttempt(event.Egress{Decoy: "decoy"}) == nil {
+	if a.egress[a.table.hosts[1]].reportSlotAttempt(event.Egress{Decoy: "decoy"}) == nil {
 		t.Error("a host reported an event of another host's decoy")
 	}
 	if expected := []event.Egress{{Decoy: "decoy", SessionID: request.Binding.SessionID}, {Decoy: "shared"}}; !slices.Equal(events, expected) {

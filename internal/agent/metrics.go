@@ -9,7 +9,7 @@ import (
 // RegisterMetrics adds the agent's metrics and readiness check to m. They also
 // cover its decoy hosts, which have no credentials with which to serve any.
 func (a *Agent) RegisterMetrics(m *monitor.Monitor) {
-	l := a.ledger
+	l := a.table
 	addHostFlag := func(name, help string, isSet func(*hostState) bool) {
 		m.AddGaugeSet(name, help, "host", func() map[string]float64 {
 			l.mutex.Lock()
@@ -40,7 +40,7 @@ func (a *Agent) RegisterMetrics(m *monitor.Monitor) {
 	m.SetReadinessCheck(l.checkHosts)
 }
 
-func (l *ledger) checkHosts() error {
+func (l *leaseTable) checkHosts() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, host := range l.hosts {

@@ -9,7 +9,7 @@ import (
 
 // sendStatus reports loads to one proxy periodically, and availability and
 // retention at once, until ctx ends.
-func (l *ledger) sendStatus(ctx context.Context, control *link.Control) {
+func (l *leaseTable) sendStatus(ctx context.Context, control *link.Control) {
 	ticker := time.NewTicker(link.HeartbeatInterval)
 	defer ticker.Stop()
 	reported := map[link.ReturnKey]*slot{}
@@ -27,7 +27,7 @@ func (l *ledger) sendStatus(ctx context.Context, control *link.Control) {
 
 // buildStatus returns the next report for a proxy that knows the retained slots
 // in reported, and updates reported. The channel is closed at the next change.
-func (l *ledger) buildStatus(reported map[link.ReturnKey]*slot) (link.Status, <-chan struct{}) {
+func (l *leaseTable) buildStatus(reported map[link.ReturnKey]*slot) (link.Status, <-chan struct{}) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	status := link.Status{Loads: make(map[string]link.Load, len(l.decoys))}

@@ -16,9 +16,9 @@ import (
 
 const returnTTL = 10 * time.Minute
 
-func newReadyLedger(sessionLimit int, external *config.External) *ledger {
+func newReadyLeaseTable(sessionLimit int, external *config.External) *leaseTable {
 	decoys := []config.Decoy{{Name: "decoy", Tier: protocol.Full, SessionLimit: sessionLimit}}
-	l := newLedger([]config.DecoyHost{{Decoys: decoys, External: external}}, returnTTL)
+	l := newLeaseTable([]config.DecoyHost{{Decoys: decoys, External: external}}, returnTTL)
 	l.setContained(l.hosts[0], true)
 	l.setReady(l.hosts[0], true)
 	return l
@@ -29,7 +29,7 @@ func newRequest(sourceIndex int) link.OpenRequest {
 	return link.OpenRequest{Decoy: "decoy", Binding: protocol.Binding{SessionID: source.String(), Protocol: "raw", Source: source}}
 }
 
-func grantLease(t *testing.T, l *ledger, request link.OpenRequest) *lease {
+func grantLease(t *testing.T, l *leaseTable, request link.OpenRequest) *lease {
 	t.Helper()
 	held, err := l.grantLease(t.Context(), request)
 	testenv.RequireNoError(t, err)
@@ -38,7 +38,7 @@ func grantLease(t *testing.T, l *ledger, request link.OpenRequest) *lease {
 
 func TestReturnTTLCountsFromTheLastSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, request := newReadyLedger(1, nil), newRequest(1)
+		l, request := newReadyLeaseTable(1, nil), newRequest(1)
 		held := grantLease(t, l, request)
 		l.retainSlot(held)
 		request.Returning = true
@@ -57,7 +57,7 @@ func TestReturnTTLCountsFromTheLastSession(t *testing.T) {
 }
 
 func TestZeroReturnTTLRetainsNothing(t *testing.T) {
-	l := newReadyLedger(1, nil)
+	l := newReadyLeaseTable(1, nil)
 	l.returnTTL = 0
 	if l.retainSlot(grantLease(t, l, newRequest(1))); len(l.retained) != 0 {
 		t.Error("the slot was retained")
@@ -65,7 +65,7 @@ func TestZeroReturnTTLRetainsNothing(t *testing.T) {
 }
 
 func TestEvictionTakesIdleSlotsThenTheNewestSpeculativeLease(t *testing.T) {
-	l := newReadyLedger(4, nil)
+	l := newReadyLeaseTable(4, nil)
 	var leases []*lease
 	for index := range 4 {
 		request := newRequest(index)
@@ -88,9 +88,9 @@ func TestRandomOperationsKeepTheInvariants(t *testing.T) {
 	const sessionLimit = 3
 	for seed := range uint64(1000) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		l, slotLimit := newReadyLedger(sessionLimit, nil), sessionLimit
+		l, slotLimit := newReadyLeaseTable(sessionLimit, nil), sessionLimit
 		if seed%2 == 0 {
-			l, slotLimit = newReadyLedger(sessionLimit, &config.External{Services: map[string]config.ExternalService{"raw": {}}}), 1
+			l, slotLimit = newReadyLeaseTable(sessionLimit, &config.External{Services: map[string]config.ExternalService{"raw": {}}}), 1
 		}
 		leases := []*lease{grantLease(t, l, newRequest(0))}
 		claimed := map[*lease]bool{}

@@ -20,10 +20,10 @@ var (
 	errRevoked  = errors.New("decoy host failed or is not contained")
 )
 
-// ledger is the authority on an agent's slots and leases. It does no I/O: it
+// leaseTable is the authority on an agent's slots and leases. It does no I/O: it
 // ends a slot or a lease by canceling its context. Its mutex guards the mutable
 // fields of all types in this file.
-type ledger struct {
+type leaseTable struct {
 	mutex      sync.Mutex
 	returnTTL  time.Duration
 	hosts      []*hostState
@@ -71,8 +71,8 @@ type lease struct {
 	cancel context.CancelCauseFunc
 }
 
-func newLedger(hosts []config.DecoyHost, returnTTL time.Duration) *ledger {
-	l := &ledger{
+func newLeaseTable(hosts []config.DecoyHost, returnTTL time.Duration) *leaseTable {
+	l := &leaseTable{
 		returnTTL: returnTTL,
 		decoys:    map[string]*decoyState{},
 		retained:  map[link.ReturnKey]*slot{},
@@ -92,7 +92,7 @@ func newLedger(hosts []config.DecoyHost, returnTTL time.Duration) *ledger {
 
 // grantLease admits a request or says why not. The lease's context also ends
 // with ctx, but only releaseLease or an eviction frees its capacity.
-func (l *ledger) grantLease(ctx context.Context, request link.OpenRequest) (*lease, error) {
+func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (*lease, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	member := l.decoys[request.Decoy]
@@ -123,7 +123,7 @@ func (l *ledger) grantLease(ctx context.Context, request link.OpenRequest) (*lea
 	return granted, nil
 }
 
-func (l *ledger) reserveSlotLocked(member *decoyState, request link.OpenRequest) (*slot, error) {
+func (l *leaseTable) reserveSlotLocked(member *decoyState, request link.OpenRequest) (*slot, error) {
 	key, limit := link.NewReturnKey(request.Binding), member.GetSessionLimit()
 	if request.Returning {
 		target := l.retained[key]
@@ -154,7 +154,7 @@ func (l *ledger) reserveSlotLocked(member *decoyState, request link.OpenRequest)
 // freeCapacityLocked evicts until the leases and idle slots are fewer than
 // limit, or fails and evicts nothing. The oldest idle slot goes first, then the
 // newest speculative lease, which has the least replay work to lose.
-func (l *ledger) freeCapacityLocked(member *decoyState, limit int, speculative bool) error {
+func (l *leaseTable) freeCapacityLocked(member *decoyState, limit int, speculative bool) error {
 	protectedCount := len(member.leases)
 	if !speculative {
 		protectedCount -= len(member.speculative)
@@ -173,7 +173,7 @@ func (l *ledger) freeCapacityLocked(member *decoyState, limit int, speculative b
 }
 
 // claimLease protects held from eviction. It reports false if held has ended.
-func (l *ledger) claimLease(held *lease) bool {
+func (l *leaseTable) claimLease(held *lease) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	removeElement(&held.slot.decoy.speculative, held)
@@ -181,7 +181,7 @@ func (l *ledger) claimLease(held *lease) bool {
 }
 
 // retainSlot makes the lease's slot the one that its attacker returns to.
-func (l *ledger) retainSlot(held *lease) {
+func (l *leaseTable) retainSlot(held *lease) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	target := held.slot
@@ -196,13 +196,13 @@ func (l *ledger) retainSlot(held *lease) {
 	l.notifyLocked()
 }
 
-func (l *ledger) releaseLease(held *lease) {
+func (l *leaseTable) releaseLease(held *lease) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.endLeaseLocked(held, errReleased)
 }
 
-func (l *ledger) endLeaseLocked(held *lease, cause error) {
+func (l *leaseTable) endLeaseLocked(held *lease, cause error) {
 	target, member := held.slot, held.slot.decoy
 	if _, live := member.leases[held]; !live {
 		return
@@ -220,7 +220,7 @@ func (l *ledger) endLeaseLocked(held *lease, cause error) {
 	}
 }
 
-func (l *ledger) startExpiryLocked(target *slot) {
+func (l *leaseTable) startExpiryLocked(target *slot) {
 	var timer *time.Timer
 	timer = time.AfterFunc(l.returnTTL, func() {
 		l.mutex.Lock()
@@ -239,7 +239,7 @@ func (s *slot) stopExpiryLocked() {
 	removeElement(&s.decoy.idle, s)
 }
 
-func (l *ledger) endRetentionLocked(target *slot) {
+func (l *leaseTable) endRetentionLocked(target *slot) {
 	delete(l.retained, target.key)
 	if target.leaseCount == 0 {
 		target.stopExpiryLocked()
@@ -248,14 +248,14 @@ func (l *ledger) endRetentionLocked(target *slot) {
 	l.notifyLocked()
 }
 
-func (l *ledger) setReady(host *hostState, ready bool) {
+func (l *leaseTable) setReady(host *hostState, ready bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	host.ready = ready
 	l.notifyLocked()
 }
 
-func (l *ledger) setContained(host *hostState, contained bool) {
+func (l *leaseTable) setContained(host *hostState, contained bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	host.contained = contained
@@ -263,7 +263,7 @@ func (l *ledger) setContained(host *hostState, contained bool) {
 }
 
 // revokeSlots ends all leases and slots of host.
-func (l *ledger) revokeSlots(host *hostState) {
+func (l *leaseTable) revokeSlots(host *hostState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, member := range host.decoys {
@@ -276,7 +276,7 @@ func (l *ledger) revokeSlots(host *hostState) {
 	}
 }
 
-func (l *ledger) notifyLocked() {
+func (l *leaseTable) notifyLocked() {
 	close(l.changed)
 	l.changed = make(chan struct{})
 }
