@@ -98,6 +98,9 @@ func TestSampledRunOnSeveralHosts(t *testing.T) {
 	report, _ := runBench(t, bench, "check", root)
 	requireCleanReport(t, report)
 	requireAllFaults(t, report)
+	if floor := report.NetworkFloor; floor.Count <= floor.LostCount {
+		t.Errorf("the network floor is %+v, expected most probes to return", floor)
+	}
 
 	if err := runProgram(bench, "reduce", filepath.Join(root, "0"), "--selections", root); err != nil {
 		t.Fatal(err)

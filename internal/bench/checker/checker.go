@@ -36,6 +36,7 @@ type checker struct {
 	identityAddresses map[trait]netip.Addr
 	// idleRoundTrips holds the fastest TCP handshake of each generator.
 	idleRoundTrips map[*HostEvidence]time.Duration
+	serviceLimits  map[serviceClass]time.Duration
 	report         *Report
 }
 
@@ -70,13 +71,16 @@ func Check(evidence *Evidence, clockTolerance time.Duration) (*Report, error) {
 	for _, s := range sessions {
 		c.checkSession(s)
 	}
+	c.serviceLimits = computeServiceLimits(sessions)
+	c.scoreDelays()
+	c.scoreNetworkFloor()
 	c.scoreHandoffs()
 	c.scoreFlags()
-	c.scoreDelays()
 	c.scoreImpacts()
 	c.scoreVotes()
 	c.compareTimings()
 	c.checkValidity()
+	c.evaluateCriteria()
 	return c.report, nil
 }
 

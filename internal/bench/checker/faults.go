@@ -109,6 +109,25 @@ func (c *checker) markTruncatedLegs(t *trace) {
 	}
 }
 
+// isPrimaryInFault reports whether a decoy had fault while it was the primary of
+// t, and not only before its promotion or after its replacement.
+func (c *checker) isPrimaryInFault(t *trace, fault *FaultReport) bool {
+	for index, owner := range t.log.owners {
+		startTime, endTime := t.OpenTime, t.CloseTime
+		if index > 0 {
+			startTime = owner.record.AppendTime
+		}
+		if index+1 < len(t.log.owners) {
+			endTime = cmp.Or(t.log.owners[index+1].record.AppendTime, endTime)
+		}
+		l := t.findLeg(owner.record)
+		if l != nil && c.isLegInFault(t, l, fault) && c.isDuring(fault, startTime-c.clocks.tolerance, endTime+c.clocks.tolerance) {
+			return true
+		}
+	}
+	return false
+}
+
 // attributeFaults marks the session of t if its own proxy or decoy had a fault.
 // A follower's fault does not count. A failure counts for the last such fault.
 func (c *checker) attributeFaults(t *trace) {
@@ -125,7 +144,11 @@ func (c *checker) attributeFaults(t *trace) {
 		if !c.isProxyInFault(t, fault) && !slices.ContainsFunc(owners, func(l *leg) bool { return c.isLegInFault(t, l, fault) }) {
 			continue
 		}
-		t.session.isFaulted, t.firstFault, lastFault = true, cmp.Or(t.firstFault, fault), fault
+		t.firstFault = cmp.Or(t.firstFault, fault)
+		if !c.isProxyInFault(t, fault) && !c.isPrimaryInFault(t, fault) {
+			continue
+		}
+		t.session.isFaulted, lastFault = true, fault
 		fault.SessionCount++
 		if trigger := t.findTrigger(); trigger != nil && c.isDuring(fault, trigger.SendTime, t.getEndTime(trigger.Exchange)) {
 			fault.PendingHandoffCount++

@@ -137,9 +137,10 @@ func (c *checker) checkContents(t *trace) {
 	}
 }
 
-// isExemptFallback reports whether command was voted on and had no clean reply
-// by the deadline.
+// isExemptFallback reports whether command reached three decoys, of which none
+// had a clean reply by the deadline.
 func (c *checker) isExemptFallback(t *trace, command *command) bool {
-	_, hasClean := findCleanBallot(c.listBallots(t, command), c.getVoteDeadline())
-	return command.step.Risky && !hasClean
+	ballots := c.listBallots(t, command)
+	_, hasClean := findCleanBallot(ballots, c.getVoteDeadline())
+	return command.step.Risky && len(selectVoters(ballots)) == voterCount && !hasClean
 }

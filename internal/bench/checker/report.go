@@ -17,6 +17,8 @@ type Report struct {
 	HostCount int    `json:"host_count"`
 
 	Valid bool `json:"valid"`
+	// Passed reports that the run is valid and that none of Criteria failed.
+	Passed bool `json:"passed"`
 	HandoffScore
 	FalseHandoffCount     int     `json:"false_handoff_count"`
 	PromiseViolationCount int     `json:"promise_violation_count"`
@@ -28,18 +30,23 @@ type Report struct {
 	ProxyCPUSeconds       float64 `json:"proxy_cpu_s"`
 	CaptureCPUSeconds     float64 `json:"capture_cpu_s"`
 
+	Criteria       []Criterion             `json:"criteria"`
 	Scripts        map[string]*ScriptScore `json:"scripts"`
 	SkippedScripts []string                `json:"skipped_scripts,omitempty"`
 	Promises       map[string]int          `json:"promise_violation_counts"`
 	Checked        CheckedCounts           `json:"checked"`
 	Capture        CaptureReport           `json:"capture"`
 	AddedDelay     map[string]Quantiles    `json:"added_delay"`
-	Votes          VoteReport              `json:"votes"`
-	Load           LoadReport              `json:"load"`
-	CPUSeconds     map[string]float64      `json:"cpu_s"`
-	Faults         []FaultReport           `json:"faults,omitempty"`
-	BetweenFaults  *Impact                 `json:"between_faults,omitempty"`
-	Resources      []ResourceTrend         `json:"resources,omitempty"`
+	// AddedDelayByProxy and AddedDelayByStep cover the ordinary exchanges.
+	AddedDelayByProxy map[string]Quantiles `json:"added_delay_by_proxy"`
+	AddedDelayByStep  map[string]Quantiles `json:"added_delay_by_step"`
+	NetworkFloor      NetworkFloor         `json:"network_floor,omitzero"`
+	Votes             VoteReport           `json:"votes"`
+	Load              LoadReport           `json:"load"`
+	CPUSeconds        map[string]float64   `json:"cpu_s"`
+	Faults            []FaultReport        `json:"faults,omitempty"`
+	BetweenFaults     *Impact              `json:"between_faults,omitempty"`
+	Resources         []ResourceTrend      `json:"resources,omitempty"`
 	// FailureCounts covers the whole run, faulted and unsampled sessions included.
 	FailureCounts map[string]int  `json:"failure_counts"`
 	Timing        []timing.Result `json:"timing,omitempty"`
@@ -49,6 +56,8 @@ type Report struct {
 	Misses         Findings `json:"misses,omitempty"`
 	Flags          Findings `json:"flags,omitempty"`
 	Fingerprints   Findings `json:"fingerprints,omitempty"`
+
+	MissedHandoffs []MissedHandoff `json:"missed_handoffs,omitempty"`
 }
 
 // HandoffScore describes the escalate steps due in the measured window.
@@ -170,7 +179,6 @@ func newReport(evidence *Evidence, faults []FaultReport) *Report {
 		Scripts:        map[string]*ScriptScore{},
 		SkippedScripts: evidence.Workload.SkippedScripts,
 		Promises:       map[string]int{PromiseCapture: 0, PromiseStream: 0, PromiseHandoff: 0, PromiseVote: 0, PromiseContainment: 0},
-		AddedDelay:     map[string]Quantiles{},
 		Load:           LoadReport{DecoyCommandCounts: map[string]int{}},
 		CPUSeconds:     map[string]float64{},
 		FailureCounts:  map[string]int{},

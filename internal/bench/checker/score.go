@@ -14,35 +14,12 @@ import (
 // The first one defines the main rate.
 var handoffDelayLimits = [...]time.Duration{20 * time.Millisecond, 150 * time.Millisecond, time.Second}
 
-func findIdleRoundTrips(sessions []*session) map[*HostEvidence]time.Duration {
-	roundTrips := map[*HostEvidence]time.Duration{}
-	for _, s := range sessions {
-		if roundTrip := s.getMainTrace().RoundTrip; roundTrip > 0 {
-			roundTrips[s.host] = min(cmp.Or(roundTrips[s.host], roundTrip), roundTrip)
-		}
-	}
-	return roundTrips
-}
-
 // findTrigger returns the escalate step of t, or nil if it was not sent.
 func (t *trace) findTrigger() *command {
 	if index := slices.IndexFunc(t.commands, func(sent *command) bool { return sent.step.Escalate }); index >= 0 {
 		return t.commands[index]
 	}
 	return nil
-}
-
-// getServiceTime returns the service time of the decoy that answered, or 0 if
-// none is proven.
-func (c *command) getServiceTime() time.Duration {
-	if c.owner == nil {
-		return 0
-	}
-	return c.owner.Commands[c.index].ServiceTime
-}
-
-func (c *checker) getAddedDelay(t *trace, exchange *history.Exchange, serviceTime time.Duration) time.Duration {
-	return max(exchange.Latency-serviceTime-c.idleRoundTrips[t.session.host], 0)
 }
 
 // listSample returns the uniform sample of the sessions that were live in the
@@ -89,10 +66,11 @@ func (c *checker) scoreHandoffs() {
 			miss = describeSlowHandoff(s.getMainTrace(), delay)
 		}
 		if miss != nil {
-			report.Misses.addFinding(s.getMainTrace(), s.Script+": "+miss.Cause, miss.Detail)
+			c.addMissedHandoff(s, miss)
 		}
 	}
-	report.AddedDelay["escalate"] = summarizeDelays(delays)
+	slices.SortStableFunc(report.MissedHandoffs, func(a, b MissedHandoff) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })
+	report.AddedDelay[groupEscalate] = summarizeDelays(delays)
 	report.FullMachineCost = divideCounts(report.Load.DecoyCommandCounts[workload.RoleFull], commandCount)
 }
 
@@ -108,7 +86,7 @@ func (c *checker) judgeHandoff(s *session) (time.Duration, *history.Failure) {
 	case trigger == nil || trigger.owner == nil:
 		return 0, &history.Failure{Cause: "the journals do not confirm a verified handoff"}
 	default:
-		return c.getAddedDelay(t, trigger.Exchange, trigger.getServiceTime()), nil
+		return c.getAddedDelay(t, trigger.Exchange, t.getCommandService(trigger)), nil
 	}
 }
 
@@ -171,68 +149,6 @@ func (c *checker) scoreFlags() {
 	}
 	c.report.SessionCount = len(sample)
 	c.report.FlaggedSessionRate = divideCounts(flaggedCount, len(sample))
-}
-
-// scoreDelays computes the added delay of ordinary and risky exchanges. Connects,
-// logins and keystrokes have no journaled service time, so all of it counts.
-func (c *checker) scoreDelays() {
-	const ordinary = "ordinary"
-	delays := map[string][]time.Duration{ordinary: nil}
-	var startLags []time.Duration
-	addDelay := func(t *trace, exchange *history.Exchange, serviceTime time.Duration, groups ...string) {
-		if exchange.Kind == history.KindSetup || !exchange.IsAnswered() || !c.workload.GetWindow().Contains(exchange.SendTime) {
-			return
-		}
-		delay := c.getAddedDelay(t, exchange, serviceTime)
-		for _, group := range groups {
-			delays[group] = append(delays[group], delay)
-		}
-		if slices.Contains(groups, ordinary) {
-			for _, impact := range c.listImpacts(exchange.SendTime, t.getEndTime(exchange)) {
-				impact.delays = append(impact.delays, delay)
-			}
-		}
-	}
-	for _, s := range c.listSample() {
-		startLags = append(startLags, s.StartLag)
-		for _, t := range s.traces {
-			for _, command := range t.commands {
-				if command.step.Risky {
-					addDelay(t, command.Exchange, command.getServiceTime(), "risky")
-				} else if !command.step.Escalate {
-					addDelay(t, command.Exchange, command.getServiceTime(), ordinary, string(command.Kind))
-				}
-			}
-			uploadCount := 0
-			for _, exchange := range t.Exchanges {
-				if exchange.Command != "" {
-					continue
-				}
-				var serviceTime time.Duration
-				if exchange.Kind == history.KindTransfer {
-					serviceTime = t.findUploadServiceTime(uploadCount)
-					uploadCount++
-				}
-				addDelay(t, &exchange, serviceTime, ordinary, string(exchange.Kind))
-			}
-		}
-	}
-	for group, values := range delays {
-		c.report.AddedDelay[group] = summarizeDelays(values)
-	}
-	c.report.AddedDelayP99MS = c.report.AddedDelay[ordinary].P99MS
-	c.report.Load.StartLag = summarizeDelays(startLags)
-}
-
-// findUploadServiceTime returns the shortest service time of upload index on any
-// leg, which cannot understate the added delay.
-func (t *trace) findUploadServiceTime(index int) (shortest time.Duration) {
-	for _, l := range t.legs {
-		if index < len(l.Uploads) {
-			shortest = min(cmp.Or(shortest, l.Uploads[index].ServiceTime), l.Uploads[index].ServiceTime)
-		}
-	}
-	return shortest
 }
 
 func (c *checker) scoreVotes() {

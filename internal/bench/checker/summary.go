@@ -25,6 +25,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	r.Violations.writeGroups(table, "Promise violations")
 	r.InvalidReasons.writeGroups(table, "The run is invalid")
 	r.writeTotals(table)
+	r.writeCriteria(table)
 	return table.Flush()
 }
 
@@ -47,6 +48,9 @@ func (r *Report) writeDelays(table io.Writer) {
 	}
 	writeRow("total: vote", r.Votes.Latency)
 	writeRow("total: slowest of three decoys", r.Votes.WaitForAllLatency)
+	if floor := r.NetworkFloor; floor != (NetworkFloor{}) {
+		writeRow(fmt.Sprintf("network floor (%d probes lost)", floor.LostCount), floor.Quantiles)
+	}
 	writeRow("generator start lag", r.Load.StartLag)
 }
 
@@ -93,8 +97,8 @@ func (r *Report) writeTotals(table io.Writer) {
 	fmt.Fprintf(table, "  load, measured/stated\t%d/%d connections, %d/%d exchanges, %d/%d escalations, %d/%d MB\n",
 		measured.ConnectionCount, stated.ConnectionCount, measured.ExchangeCount, stated.ExchangeCount,
 		measured.EscalationCount, stated.EscalationCount, measured.PayloadBytes/1e6, stated.PayloadBytes/1e6)
-	fmt.Fprintf(table, "  unnoticed handoffs\t%.2f%% of %d (%.2f%% at 150 ms, %.2f%% at 1 s)\n",
-		100*r.UnnoticedRate, r.EscalationCount, 100*r.UnnoticedRate150ms, 100*r.UnnoticedRate1s)
+	fmt.Fprintf(table, "  unnoticed handoffs\t%.2f%% of %d (%.2f%% at 150 ms, %.2f%% at 1 s), %d more on a node with a fault\n",
+		100*r.UnnoticedRate, r.EscalationCount, 100*r.UnnoticedRate150ms, 100*r.UnnoticedRate1s, r.FaultedCount)
 	fmt.Fprintf(table, "  false handoffs\t%d of %d\n", r.FalseHandoffCount, r.Checked.HandoffCount)
 	fmt.Fprintf(table, "  promise violations\t%d in %d logged exchanges, %d replies and %d votes\n",
 		r.PromiseViolationCount, r.Checked.LoggedExchangeCount, r.Checked.ReplyCount, r.Checked.VoteCount)
@@ -110,6 +114,14 @@ func (r *Report) writeTotals(table io.Writer) {
 		roles = append(roles, fmt.Sprintf("%s %.1f", role, r.CPUSeconds[role]))
 	}
 	fmt.Fprintf(table, "  CPU seconds\t%s\n", strings.Join(roles, ", "))
+}
+
+func (r *Report) writeCriteria(table io.Writer) {
+	fmt.Fprintln(table, "\nCriteria of the peak workload\tvalue\tlimit\tverdict")
+	for _, criterion := range r.Criteria {
+		name := strings.TrimSpace(criterion.Name + " " + criterion.Subject)
+		fmt.Fprintf(table, "  %s\t%.5g\t%s %.5g\t%s\n", name, criterion.Value, criterion.Relation, criterion.Limit, criterion.Verdict)
+	}
 }
 
 func (f Findings) writeGroups(output io.Writer, title string) {

@@ -38,10 +38,10 @@ func (c *checker) addInvalidReason(format string, arguments ...any) {
 	c.report.InvalidReasons.getGroup(fmt.Sprintf(format, arguments...)).Count++
 }
 
-// checkLoad requires 90% of the stated load, less two standard errors of a
-// Poisson count.
+// checkLoad requires 90% of the stated load. Of a small count, it allows two
+// standard errors less.
 func (c *checker) checkLoad() {
-	const minimumShare, standardErrorCount = 0.9, 2
+	const minimumShare, standardErrorCount, smallCountLimit = 0.9, 2, 1000
 	load := &c.report.Load
 	load.Stated = workload.NewPlanner(c.workload).ComputeStatedVolume()
 	stated, measured := load.Stated, load.Measured
@@ -54,7 +54,10 @@ func (c *checker) checkLoad() {
 		{"escalations", stated.EscalationCount, measured.EscalationCount, stated.EscalationCount},
 		{"payload bytes", stated.PayloadBytes, measured.PayloadBytes, stated.TransferCount},
 	} {
-		share := minimumShare - standardErrorCount/math.Sqrt(float64(max(quantity.eventCount, 1)))
+		share := minimumShare
+		if quantity.eventCount < smallCountLimit {
+			share -= standardErrorCount / math.Sqrt(float64(max(quantity.eventCount, 1)))
+		}
 		if float64(quantity.measured) < share*float64(quantity.stated) {
 			c.addInvalidReason("%s: measured %d, stated %d", quantity.name, quantity.measured, quantity.stated)
 		}

@@ -45,7 +45,7 @@ func (c *checker) listBallots(t *trace, command *command) []ballot {
 		ballots = append(ballots, ballot{
 			leg:        l,
 			inputDelay: inputDelay,
-			replyDelay: inputDelay + max(received.ServiceTime, received.PendingDelay),
+			replyDelay: inputDelay + max(received.ServiceTime, received.InjectedDelay),
 			isClean:    l.hasAnswered(command.index) && c.findGiveaway(t, command, received.Output) == "" && t.findDivergence(l, command.index) == "",
 		})
 	}

@@ -37,7 +37,7 @@ var commandColumns = []column[Command]{
 	newTextColumn(func(row *Command) *string { return &row.Output }),
 	newNumberColumn(func(row *Command) *time.Duration { return &row.InputTime }, TimeResolution, relative),
 	newNumberColumn(func(row *Command) *time.Duration { return &row.ServiceTime }, TimeResolution, absolute),
-	newNumberColumn(func(row *Command) *time.Duration { return &row.PendingDelay }, TimeResolution, absolute),
+	newNumberColumn(func(row *Command) *time.Duration { return &row.InjectedDelay }, TimeResolution, absolute),
 }
 
 var wireColumns = []column[WireRecord]{
@@ -45,6 +45,7 @@ var wireColumns = []column[WireRecord]{
 	newNumberColumn(func(row *WireRecord) *int64 { return &row.Size }, 1, absolute),
 	newNumberColumn(func(row *WireRecord) *time.Duration { return &row.SyncTime }, TimeResolution, relative),
 	newNumberColumn(func(row *WireRecord) *uint32 { return &row.Checksum }, 1, absolute),
+	makeOptional(newNumberColumn(func(row *WireRecord) *time.Duration { return &row.AppendTime }, TimeResolution, relative)),
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
@@ -90,6 +91,19 @@ func readLength(input *bytes.Buffer) (int, error) {
 		return 0, errMalformedColumns
 	}
 	return int(length), nil
+}
+
+// makeOptional returns a last column that stored rows may lack.
+func makeOptional[T any](field column[T]) column[T] {
+	return column[T]{
+		appendRows: field.appendRows,
+		readRows: func(input *bytes.Buffer, rows []T) error {
+			if input.Len() == 0 {
+				return nil
+			}
+			return field.readRows(input, rows)
+		},
+	}
 }
 
 func newTextColumn[T any](getField func(*T) *string) column[T] {

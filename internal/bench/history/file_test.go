@@ -34,7 +34,7 @@ func requireRoundTrip[T any](t *testing.T, expected *T) {
 func TestRecordsSurviveTheirFile(t *testing.T) {
 	requireRoundTrip(t, &Leg{Decoy: "ssh-1", Commands: Commands{
 		{Text: "id", Output: "\xff\x00", InputTime: time.Second, ServiceTime: TimeResolution},
-		{Text: "w", InputTime: -time.Millisecond, PendingDelay: time.Second},
+		{Text: "w", InputTime: -time.Millisecond, InjectedDelay: time.Second},
 	}})
 	requireRoundTrip(t, &LogStream{Wire: WireRecords{{Sequence: 9, Size: 1, Checksum: math.MaxUint32, SyncTime: time.Hour}, {Sequence: 2, Size: 65536}}})
 }
@@ -53,5 +53,13 @@ func TestReadFileRejectsOtherAndTruncatedFiles(t *testing.T) {
 	}
 	if err := ReadFile(path, func(*Leg) {}); err == nil {
 		t.Error("a truncated file was read without an error")
+	}
+}
+
+func TestWireRecordsWithoutAppendTimesAreRead(t *testing.T) {
+	var actual WireRecords
+	expected := WireRecords{{Sequence: 1, Size: 2, SyncTime: 3 * TimeResolution, Checksum: 4}}
+	if err := actual.UnmarshalBinary([]byte{1, 2, 4, 6, 8}); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("read %+v with error %v, expected %+v", actual, err, expected)
 	}
 }

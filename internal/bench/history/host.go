@@ -53,9 +53,10 @@ type Manifest struct {
 
 // Node is one process of the lab.
 type Node struct {
-	Name    string `json:"name"`
-	Role    string `json:"role"`
-	Machine string `json:"machine"`
+	Name      string `json:"name"`
+	Role      string `json:"role"`
+	Machine   string `json:"machine"`
+	HostIndex int    `json:"host_index"`
 	// Decoys names the decoys of a decoy host, or those behind an agent.
 	Decoys []string `json:"decoys,omitempty"`
 }
@@ -105,6 +106,8 @@ type Host struct {
 	// HeaderChanges holds the TCP segments to attackers whose IP or TCP header
 	// disagreed with earlier segments of their connection.
 	HeaderChanges PacketFindings `json:"header_changes"`
+	// Echoes is empty unless the host ran attackers and the run had other hosts.
+	Echoes Echoes `json:"echoes,omitzero"`
 }
 
 // ResourceSample is the resource use of one node at one time.

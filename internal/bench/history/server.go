@@ -25,8 +25,8 @@ type Command struct {
 	InputTime time.Duration
 	// ServiceTime is at least TimeResolution, or zero if the reply did not complete.
 	ServiceTime time.Duration
-	// PendingDelay is the injected delay of a reply that did not complete.
-	PendingDelay time.Duration
+	// InjectedDelay is a part of ServiceTime, and is set even if that is zero.
+	InjectedDelay time.Duration
 }
 
 // Upload is an SFTP upload that a decoy received.
@@ -65,6 +65,8 @@ type WireRecord struct {
 	// Checksum is the CRC-32 (IEEE) of the piece.
 	Checksum uint32
 	SyncTime time.Duration
+	// AppendTime is by the proxy's clock. It is zero if the evidence lacks it.
+	AppendTime time.Duration
 }
 
 // OwnerRecord is a stored attach (epoch 0) or commit event. Decoy produced the
@@ -77,4 +79,6 @@ type OwnerRecord struct {
 	Tier      string
 	Cause     string
 	SyncTime  time.Duration
+	// AppendTime is as in WireRecord.
+	AppendTime time.Duration
 }

@@ -49,10 +49,11 @@ func (r *Reducer) addRecord(stream *history.LogStream, stored record.Record, syn
 	switch stored.Type {
 	case record.Wire:
 		stream.Wire = append(stream.Wire, history.WireRecord{
-			Sequence: stored.Sequence,
-			Size:     int64(len(stored.Payload)),
-			Checksum: crc32.ChecksumIEEE(stored.Payload),
-			SyncTime: syncTime,
+			Sequence:   stored.Sequence,
+			Size:       int64(len(stored.Payload)),
+			Checksum:   crc32.ChecksumIEEE(stored.Payload),
+			SyncTime:   syncTime,
+			AppendTime: r.getOffset(stored.Time),
 		})
 	case record.Output:
 		message, err := stored.DecodeMessage()
@@ -67,12 +68,12 @@ func (r *Reducer) addRecord(stream *history.LogStream, stored record.Record, syn
 			stream.Connect = &history.Connect{Flow: history.Flow{Source: details.Source, Target: details.Target}, Time: r.getOffset(stored.Time), Proxy: details.Proxy}
 		case event.Attach:
 			stream.Owners = append(stream.Owners, history.OwnerRecord{
-				Sequence: stored.Sequence, LegNumber: details.Leg, Decoy: details.Decoy, Tier: details.Tier, SyncTime: syncTime,
+				Sequence: stored.Sequence, LegNumber: details.Leg, Decoy: details.Decoy, Tier: details.Tier, SyncTime: syncTime, AppendTime: r.getOffset(stored.Time),
 			})
 		case event.Commit:
 			stream.Owners = append(stream.Owners, history.OwnerRecord{
 				Sequence: stored.Sequence, Epoch: details.Epoch, LegNumber: details.Leg,
-				Decoy: details.Decoy, Tier: details.Tier, Cause: details.Cause, SyncTime: syncTime,
+				Decoy: details.Decoy, Tier: details.Tier, Cause: details.Cause, SyncTime: syncTime, AppendTime: r.getOffset(stored.Time),
 			})
 		}
 		return err

@@ -81,11 +81,9 @@ func (l *openLeg) addExchange(exchange *journal.Exchange, inputTime time.Duratio
 	if !exchange.IsCommand || strings.HasPrefix(exchange.Command, sftpCommandPrefix) {
 		return false
 	}
-	command := history.Command{Text: exchange.Command, Output: joinReply(l.protocol, exchange.Reply), InputTime: inputTime}
+	command := history.Command{Text: exchange.Command, Output: joinReply(l.protocol, exchange.Reply), InputTime: inputTime, InjectedDelay: exchange.InjectedDelay}
 	if exchange.ServiceTime > 0 {
 		command.ServiceTime = max(exchange.ServiceTime, history.TimeResolution)
-	} else {
-		command.PendingDelay = exchange.InjectedDelay
 	}
 	l.Commands = append(l.Commands, command)
 	return l.protocol != workload.SMTP || (exchange.Command != history.StartOfMail && exchange.Command != history.EndOfMail)

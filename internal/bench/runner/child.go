@@ -28,7 +28,8 @@ const ChildCommandName = "child"
 type childTask struct {
 	Directory string `json:"directory"`
 	Namespace string `json:"namespace"`
-	// Shard is nil for the namespace's packet observer.
+	HostIndex int    `json:"host_index"`
+	// Shard is nil unless the child runs attackers.
 	Shard *workload.Shard `json:"shard,omitempty"`
 }
 
@@ -38,6 +39,7 @@ type childMessage struct {
 	Escalation *history.Flow           `json:"escalation,omitempty"`
 	IsPending  bool                    `json:"is_pending,omitempty"`
 	Findings   *history.PacketFindings `json:"findings,omitempty"`
+	Echoes     *history.Echoes         `json:"echoes,omitempty"`
 }
 
 // child is a running child process. It stops when its input is closed, and so
@@ -123,6 +125,9 @@ func RunChild(ctx context.Context, argument string, input io.Reader, output io.W
 		if json.NewEncoder(output).Encode(message) != nil {
 			cancel()
 		}
+	}
+	if task.Namespace == lab.OperatorNamespace {
+		return exchangeEchoes(ctx, task, &manifest, send)
 	}
 	if task.Shard == nil {
 		return observePackets(ctx, task.Namespace, &manifest, send)

@@ -120,6 +120,12 @@ func (r *hostRun) runWorkload(ctx context.Context) error {
 			return err
 		}
 	}
+	r.hasPeers = slices.ContainsFunc(r.observed.Manifest.Nodes, func(node history.Node) bool { return node.HostIndex != r.HostIndex })
+	if r.hasPeers {
+		if err := r.startEchoChild(); err != nil {
+			return err
+		}
+	}
 	if r.observed.GeneratorIndex != nil {
 		if err := r.startChildren(*r.observed.GeneratorIndex); err != nil {
 			return err
@@ -189,7 +195,6 @@ func (r *hostRun) writeManifest() error {
 	}
 	var generatorHosts []int
 	for _, node := range status.Nodes {
-		r.hasPeers = r.hasPeers || node.HostIndex != r.HostIndex
 		manifest.Nodes = append(manifest.Nodes, describeNode(node, status.Nodes))
 		switch {
 		case node.Role == string(pki.RoleSwitch) && !slices.Contains(generatorHosts, node.HostIndex):
@@ -214,7 +219,7 @@ func (r *hostRun) writeManifest() error {
 }
 
 func describeNode(node lab.Node, all []lab.Node) history.Node {
-	described := history.Node{Name: node.Name, Role: fault.GetRole(node), Machine: node.Machine, Decoys: node.Decoys}
+	described := history.Node{Name: node.Name, Role: fault.GetRole(node), Machine: node.Machine, HostIndex: node.HostIndex, Decoys: node.Decoys}
 	for _, other := range all {
 		if other.Agent == node.Name {
 			described.Decoys = append(described.Decoys, other.Decoys...)
