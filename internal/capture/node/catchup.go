@@ -49,6 +49,7 @@ func (n *Node) describeCatchUp() string {
 func (n *Node) awaitCleanPasses(ctx context.Context) bool {
 	firstSeen := make(map[config.Node]transport.Status)
 	confirmed := make(map[config.Node]bool)
+	n.auditor.requestAudit()
 	for running := true; running; running = sleep.For(ctx, n.options.RepairInterval/4) {
 		waiting := slices.DeleteFunc(n.listPeers(), func(peer config.Node) bool { return confirmed[peer] })
 		remainingCount := len(waiting)
@@ -59,6 +60,10 @@ func (n *Node) awaitCleanPasses(ctx context.Context) bool {
 				continue
 			}
 			if firstSeen[reply.Node].Incarnation != reply.Incarnation {
+				// The peer may know of batches whose last copy this node has lost.
+				if _, err := transport.RequestStatus(ctx, n.clientTLS, reply.Node, transport.Request{Operation: transport.OperationAudit}); err != nil {
+					continue
+				}
 				firstSeen[reply.Node] = reply.Status
 			}
 			if reply.BatchCount == 0 || reply.CleanPass > firstSeen[reply.Node].StartedPass {

@@ -50,6 +50,7 @@ type Node struct {
 	store                *store.Store
 	serverTLS, clientTLS *tls.Config
 	incarnation          uint64
+	auditor              auditor
 	ring                 atomic.Pointer[replica.Ring]
 	// storage is nil before SetStorage, and adopted before the first adoption.
 	storage             atomic.Pointer[storageSettings]
@@ -73,6 +74,10 @@ func Open(options Options) (*Node, error) {
 	options.RepairInterval = cmp.Or(options.RepairInterval, defaultRepairInterval)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
 	options.StorageInterval = cmp.Or(options.StorageInterval, defaultStorageInterval)
+	manifest, err := store.LoadManifest(options.Volume)
+	if err != nil {
+		return nil, err
+	}
 	opened, err := store.Open(store.Options{
 		Volume:            options.Volume,
 		Node:              options.Self.Name,
@@ -89,7 +94,10 @@ func Open(options Options) (*Node, error) {
 		serverTLS:   options.Credentials.ServerConfig(listClientRoles()...),
 		clientTLS:   options.Credentials.ClientConfig(pki.RoleCapture),
 		incarnation: rand.Uint64(),
+		auditor:     auditor{requests: make(chan struct{}, 1), manifest: manifest, isSaved: true},
 	}
+	n.auditor.manifest.Expected.AddSet(opened.GetInventory())
+	n.auditor.requestAudit()
 	n.SetNodes(options.Nodes)
 	return n, nil
 }
@@ -102,6 +110,7 @@ func (n *Node) SetNodes(nodes []config.Capture) {
 	}
 	if previous := n.ring.Swap(&ring); previous != nil && slices.ContainsFunc(*previous, isRemoved) {
 		n.removalCount.Add(1)
+		n.auditor.requestAudit()
 	}
 }
 
@@ -112,6 +121,9 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	defer goroutines.Wait()
 	goroutines.Go(func() { newRepairer(n).run(ctx) })
 	goroutines.Go(func() { n.trackCatchUp(ctx) })
+	goroutines.Go(func() { n.announceBatches(ctx) })
+	goroutines.Go(func() { n.runAudits(ctx) })
+	goroutines.Go(func() { n.saveManifestPeriodically(ctx) })
 	goroutines.Go(func() { n.scrubPeriodically(ctx) })
 	goroutines.Go(func() { n.maintainPeriodically(ctx) })
 	goroutines.Go(func() { n.adoptArchivePeriodically(ctx) })
@@ -128,6 +140,8 @@ func (n *Node) getStatus() transport.Status {
 	return transport.Status{
 		Incarnation:          n.incarnation,
 		CaughtUp:             caughtUpLossCount != nil && *caughtUpLossCount == n.countLosses() && n.hasAdoptedArchive(),
+		IsAdopting:           !n.hasAdoptedArchive(),
+		LostCount:            n.auditor.countLost(),
 		Retiring:             stored.Retiring,
 		Drained:              n.drained.Load(),
 		StartedPass:          n.startedPass.Load(),

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,9 @@ var allowedRoles = map[transport.Operation][]pki.Role{
 	transport.OperationStatus: {pki.RoleOperator, pki.RoleAnalyst, pki.RoleCapture},
 	transport.OperationRetire: {pki.RoleOperator},
 	transport.OperationAdopt:  {pki.RoleCapture},
+	transport.OperationAudit:  {pki.RoleCapture},
+
+	transport.OperationAcceptLoss: {pki.RoleOperator},
 }
 
 func listClientRoles() []pki.Role { return slices.Concat(slices.Collect(maps.Values(allowedRoles))...) }
@@ -78,6 +82,9 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	if err := n.checkRequest(request, role); err != nil {
 		return err
 	}
+	if role != pki.RoleOperator && role != pki.RoleAnalyst {
+		n.auditor.observeRequest(request)
+	}
 	switch request.Operation {
 	case transport.OperationAppend:
 		return n.serveAppend(ctx, conn, request.Lane)
@@ -87,6 +94,10 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 		if err := n.store.AdoptSegments(ctx, request.Segments); err != nil {
 			return err
 		}
+	case transport.OperationAcceptLoss:
+		if err := n.acceptLoss(); err != nil {
+			return err
+		}
 	case transport.OperationRetire:
 		if err := n.store.Retire(); err != nil {
 			return err
@@ -94,7 +105,7 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	}
 	// CorruptCount is read before Held, so a loss in between shows in the next status.
 	status := n.getStatus()
-	status.Held = n.store.SelectHeld(request.Batches)
+	status.Held, status.Released = n.store.SelectHeld(request.Batches), n.selectReleased(request.Batches)
 	return conn.SendJSON(status)
 }
 
@@ -123,6 +134,11 @@ func (n *Node) serveScan(ctx context.Context, conn *transport.Conn, query segmen
 	})
 	if err != nil {
 		return err
+	}
+	if lostCount := n.auditor.countLost(); lostCount > 0 {
+		if err := conn.WriteFrame(transport.KindLoss, strconv.AppendUint(nil, lostCount, 10)); err != nil {
+			return err
+		}
 	}
 	if !before.CaughtUp || n.store.GetStatus().CorruptCount != before.CorruptCount {
 		return conn.SendFrame(transport.KindPartialEnd, []byte(n.describeCatchUp()))

@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/capture/record"
@@ -33,6 +34,8 @@ type Reader struct {
 	sortBufferSize int
 	// silenceTimeout is as in stragglers, or 0 to wait for every node.
 	silenceTimeout time.Duration
+	isOffline      bool
+	lostCount      atomic.Uint64
 }
 
 // Copy describes one stored copy of a record.
@@ -58,7 +61,7 @@ func NewOffline(nodes []config.Capture) *Reader {
 	scanNode := func(ctx context.Context, node config.Node, query segment.Query, visitor segment.Visitor) error {
 		return scanSegments(ctx, node.Directory, query, visitor)
 	}
-	return &Reader{nodes: nodes, scanNode: scanNode, sortBufferSize: defaultSortBufferSize}
+	return &Reader{nodes: nodes, scanNode: scanNode, sortBufferSize: defaultSortBufferSize, isOffline: true}
 }
 
 // ScanDirectory calls visit for each selected record in one node's directory,
@@ -123,6 +126,7 @@ func (r *Reader) scanNodes(ctx context.Context, queries map[int]segment.Query, s
 	}
 	nodeErrors := make([]error, len(r.nodes))
 	stragglers := newStragglers(r.nodes, silenceTimeout)
+	losses := r.startLossCheck()
 	var scans sync.WaitGroup
 	for index, query := range queries {
 		nodeContext, reportResponse := stragglers.watchScan(ctx)
@@ -137,7 +141,7 @@ func (r *Reader) scanNodes(ctx context.Context, queries map[int]segment.Query, s
 			}
 		}
 		scans.Go(func() {
-			if nodeErrors[index] = r.scanNode(nodeContext, r.nodes[index].Node, query, visitor); nodeErrors[index] == nil {
+			if nodeErrors[index] = r.scanNode(nodeContext, r.nodes[index].Node, query, losses.wrapVisitor(visitor)); nodeErrors[index] == nil {
 				stragglers.completeScan(r.nodes[index].Machine)
 			}
 		})
@@ -145,6 +149,9 @@ func (r *Reader) scanNodes(ctx context.Context, queries map[int]segment.Query, s
 	scans.Wait()
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
+	}
+	if len(queries) == len(r.nodes) {
+		r.lostCount.Store(losses.countLost(nodeErrors))
 	}
 	return r.checkCompleteness(nodeErrors)
 }

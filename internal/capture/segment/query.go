@@ -33,6 +33,8 @@ type Visitor struct {
 	// VisitProgress, if not nil, receives the batches of each finished
 	// segment, including those that the query did not select.
 	VisitProgress func(covered record.BatchSet) error
+	// VisitLoss, if not nil, receives the number of batches that have no copy on any node.
+	VisitLoss func(lostCount uint64)
 }
 
 // ReportProgress calls VisitProgress if it is set.

@@ -24,18 +24,17 @@ type expiryFile struct {
 	Batches record.BatchSet `json:"batches"`
 }
 
-func (s *Store) loadExpired() error {
-	encoded, err := fs.ReadFile(s.options.Volume, expiryFileName)
+func loadExpired(directory fs.FS) (record.BatchSet, error) {
+	encoded, err := fs.ReadFile(directory, expiryFileName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return record.BatchSet{}, nil
 	}
 	var file expiryFile
-	if segment.DecodeChecksummed(encoded, &file) == nil && file.Version == expiryFileVersion {
-		s.expired = file.Batches
-	} else {
+	if segment.DecodeChecksummed(encoded, &file) != nil || file.Version != expiryFileVersion {
 		slog.Warn("ignoring an invalid expiry file: repair may restore expired batches", "file", expiryFileName)
+		return record.BatchSet{}, err
 	}
-	return err
+	return file.Batches, err
 }
 
 // expireSegments deletes the segments that are older than policy.Retention. With

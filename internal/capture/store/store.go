@@ -98,7 +98,9 @@ type Status struct {
 func Open(options Options) (*Store, error) {
 	s := &Store{options: options, files: segment.NewDirectorySource(options.Volume)}
 	s.SetPolicy(Policy{})
-	if err := errors.Join(removeTemporaryFiles(options.Volume), s.recoverSegments(), s.loadExpired(), s.loadRetirement(), s.measureSpace()); err != nil {
+	var expiryErr error
+	s.expired, expiryErr = loadExpired(options.Volume)
+	if err := errors.Join(removeTemporaryFiles(options.Volume), s.recoverSegments(), expiryErr, s.loadRetirement(), s.measureSpace()); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())

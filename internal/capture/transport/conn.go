@@ -41,6 +41,8 @@ const (
 	KindEnd
 	// KindPartialEnd ends the scan of a node that has not caught up, and carries the cause.
 	KindPartialEnd
+	// KindLoss precedes the end of a scan, and carries a Status.LostCount above 0 in decimal.
+	KindLoss
 )
 
 // Conn is a framed connection. One goroutine may read while another writes.

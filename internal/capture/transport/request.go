@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"decoysplice/internal/base/netio"
@@ -48,6 +49,11 @@ const (
 	OperationRetire Operation = "retire"
 	// OperationAdopt makes the node serve archived segments and is answered by a Status.
 	OperationAdopt Operation = "adopt"
+	// OperationAudit makes the node look for lost batches and is answered by a Status.
+	OperationAudit Operation = "audit"
+	// OperationAcceptLoss ends the node's reports of the batches that are lost so far,
+	// and is answered by a Status.
+	OperationAcceptLoss Operation = "accept-loss"
 )
 
 // Request is the first frame of a connection.
@@ -62,7 +68,8 @@ type Request struct {
 	Lane record.Lane `json:"lane,omitempty"`
 	// Query applies to OperationScan.
 	Query segment.Query `json:"query,omitzero"`
-	// Batches holds the batches to look up for a Status.
+	// Batches holds the batches to look up for a Status. With OperationAppend, it holds
+	// those that the writer has made durable.
 	Batches record.BatchSet `json:"batches,omitzero"`
 	// Segments applies to OperationAdopt.
 	Segments []segment.Location `json:"segments,omitempty"`
@@ -123,9 +130,9 @@ func Dial(ctx context.Context, tlsConfig *tls.Config, node config.Node, request 
 }
 
 // OpenAppend returns a connection on which node accepts batches for lane, and
-// the node's first Ack.
-func OpenAppend(ctx context.Context, tlsConfig *tls.Config, node config.Node, lane record.Lane) (*Conn, Ack, error) {
-	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationAppend, Lane: lane})
+// the node's first Ack. durable is as Request.Batches.
+func OpenAppend(ctx context.Context, tlsConfig *tls.Config, node config.Node, lane record.Lane, durable record.BatchSet) (*Conn, Ack, error) {
+	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationAppend, Lane: lane, Batches: durable})
 	if err != nil {
 		return nil, Ack{}, err
 	}
@@ -167,6 +174,12 @@ func visitFrame(kind Kind, body []byte, visitor segment.Visitor) error {
 			return err
 		}
 		return visitor.VisitEntry(entry)
+	case KindLoss:
+		lostCount, err := strconv.ParseUint(string(body), 10, 64)
+		if err == nil && visitor.VisitLoss != nil {
+			visitor.VisitLoss(lostCount)
+		}
+		return err
 	case KindJSON:
 		var covered record.BatchSet
 		if err := json.Unmarshal(body, &covered); err != nil {

@@ -3,6 +3,8 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -43,6 +45,23 @@ type Status struct {
 	Pressure uint8 `json:"pressure"`
 	// Held is the subset of Request.Batches that the node has synced.
 	Held record.BatchSet `json:"held,omitzero"`
+	// Released is the subset that has expired, or whose loss an operator has accepted.
+	Released record.BatchSet `json:"released,omitzero"`
+	// IsAdopting is true while Held may lack batches that are in the archive.
+	IsAdopting bool `json:"is_adopting,omitempty"`
+	// LostCount is the number of batches that the node knows to have no copy left.
+	LostCount uint64 `json:"lost_count,omitempty"`
+}
+
+// ErrLost reports records that have lost all their copies.
+var ErrLost = errors.New("the capture log has lost records")
+
+// NewLossError returns nil for a lostCount of 0, and otherwise wraps ErrLost.
+func NewLossError(lostCount uint64) error {
+	if lostCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: at least %d batches have no copy left, so results may be incomplete; restore a disk, or run `decoysplice capture accept-loss`", ErrLost, lostCount)
 }
 
 // DescribeState summarizes the status in a word or two.

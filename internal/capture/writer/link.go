@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/cluster/config"
 )
@@ -73,7 +74,7 @@ func (k *link) run(ctx context.Context) {
 func (k *link) serveConnection(ctx context.Context) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	conn, ack, err := transport.OpenAppend(ctx, k.lane.writer.tls, k.node, k.lane.id)
+	conn, ack, err := transport.OpenAppend(ctx, k.lane.writer.tls, k.node, k.lane.id, record.BatchSet{})
 	if err != nil {
 		return err
 	}

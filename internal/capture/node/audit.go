@@ -1,0 +1,161 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/replica"
+	"decoysplice/internal/capture/store"
+	"decoysplice/internal/capture/transport"
+)
+
+// manifestSaveIntervalCount is the number of repair intervals between two saves
+// of a manifest that has only grown.
+const manifestSaveIntervalCount = 5
+
+// auditor detects batches that have lost all their copies, which repair cannot see.
+//
+// Peers announce their new batches, and a writer names its durable ones
+// when it connects. The node keeps those names in its manifest. After each event that
+// can lose a copy, it asks all nodes for them.
+type auditor struct {
+	// requests holds a token while an audit is due.
+	requests chan struct{}
+	// saveMutex orders the saves. It is taken before mutex.
+	saveMutex sync.Mutex
+	mutex     sync.Mutex
+	manifest  store.Manifest
+	isSaved   bool
+}
+
+func (a *auditor) requestAudit() {
+	select {
+	case a.requests <- struct{}{}:
+	default:
+	}
+}
+
+func (a *auditor) updateManifest(update func(*store.Manifest)) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	update(&a.manifest)
+	a.manifest.Lost, a.isSaved = a.manifest.Lost.Subtract(a.manifest.Released), false
+}
+
+func (a *auditor) countLost() uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.manifest.Lost.Len()
+}
+
+func (a *auditor) listExpected() record.BatchSet {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.manifest.Expected.Subtract(a.manifest.Released)
+}
+
+// observeRequest takes each request of a writer or a capture node.
+func (a *auditor) observeRequest(request transport.Request) {
+	if !request.Batches.IsEmpty() {
+		a.updateManifest(func(manifest *store.Manifest) { manifest.Expected.AddSet(request.Batches) })
+	}
+	if request.Operation == transport.OperationAudit || request.Operation == transport.OperationAppend && !request.Batches.IsEmpty() {
+		a.requestAudit()
+	}
+}
+
+func (n *Node) selectReleased(batches record.BatchSet) record.BatchSet {
+	released := n.store.SelectExpired(batches)
+	n.auditor.mutex.Lock()
+	defer n.auditor.mutex.Unlock()
+	released.AddSet(batches.Intersect(n.auditor.manifest.Released))
+	return released
+}
+
+func (n *Node) acceptLoss() error {
+	n.auditor.updateManifest(func(manifest *store.Manifest) { manifest.Released.AddSet(manifest.Lost) })
+	return n.saveManifest()
+}
+
+func (n *Node) saveManifest() error {
+	a := &n.auditor
+	a.saveMutex.Lock()
+	defer a.saveMutex.Unlock()
+	a.mutex.Lock()
+	if a.isSaved {
+		a.mutex.Unlock()
+		return nil
+	}
+	snapshot := store.Manifest{Expected: a.manifest.Expected.Subtract(a.manifest.Released), Released: a.manifest.Released.Clone(), Lost: a.manifest.Lost.Clone()}
+	a.isSaved = true
+	a.mutex.Unlock()
+	err := n.store.SaveManifest(snapshot)
+	if err != nil {
+		a.updateManifest(func(*store.Manifest) {})
+	}
+	return err
+}
+
+func (n *Node) saveManifestPeriodically(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for running := true; running; {
+		running = sleep.For(ctx, manifestSaveIntervalCount*n.options.RepairInterval)
+		if err := n.saveManifest(); err != nil {
+			warnings.Do(func() { slog.Warn("the manifest cannot be saved", "error", err) })
+		}
+	}
+}
+
+// runAudits repeats a requested audit until it has a result.
+func (n *Node) runAudits(ctx context.Context) {
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.auditor.requests:
+		case <-retry:
+		}
+		retry = nil
+		isComplete := n.auditBatches(ctx)
+		if !isComplete {
+			retry = time.After(n.options.RepairInterval)
+		}
+	}
+}
+
+// auditBatches has no result if a batch is missing while a node cannot list all that it holds.
+func (n *Node) auditBatches(ctx context.Context) (isComplete bool) {
+	missing := n.auditor.listExpected()
+	isComplete = n.hasAdoptedArchive()
+	released := n.store.SelectExpired(missing)
+	missing = missing.Subtract(n.store.SelectHeld(missing))
+	for wave := range slices.Chunk(n.listPeers(), 2*replica.SubsetSize) {
+		if missing.IsEmpty() {
+			break
+		}
+		for _, reply := range transport.CollectStatuses(ctx, n.clientTLS, wave, missing) {
+			isComplete = isComplete && reply.Err == nil && !reply.IsAdopting
+			missing = missing.Subtract(reply.Held).Subtract(reply.Released)
+			released.AddSet(reply.Released)
+		}
+	}
+	if !isComplete && !missing.IsEmpty() {
+		return false
+	}
+	if missing.Len() > n.auditor.countLost() {
+		slog.Error("batches have lost all their copies", "batch_count", missing.Len())
+	}
+	n.auditor.updateManifest(func(manifest *store.Manifest) {
+		manifest.Released.AddSet(released)
+		manifest.Lost = missing
+	})
+	return true
+}
