@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/agent/egress"
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
@@ -105,7 +106,8 @@ func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (sessi
 		return nil, err
 	}
 	context.AfterFunc(held.ctx, func() { conn.Close() })
-	return &leasedConn{conn: conn, table: table, lease: held, adapter: h.agent.adapters[request.Binding.Protocol]}, nil
+	replay := h.agent.egress[held.slot.decoy.host].replays.OpenLeg(request.Decoy, request.Binding.SessionID)
+	return &leasedConn{replay: replay, conn: conn, table: table, lease: held, adapter: h.agent.adapters[request.Binding.Protocol]}, nil
 }
 
 // ForwardProbe implements link.ProbeForwarder. An external host has no link, so
@@ -133,6 +135,7 @@ type leasedConn struct {
 	table   *leaseTable
 	lease   *lease
 	adapter protocol.Adapter
+	replay  *egress.ReplayLeg
 }
 
 func (c *leasedConn) Read() (protocol.Message, error) {
@@ -147,6 +150,7 @@ func (c *leasedConn) Write(messages ...protocol.Message) error {
 	if c.lease.ctx.Err() != nil {
 		return context.Cause(c.lease.ctx)
 	}
+	c.replay.ObserveInputs(messages)
 	return c.conn.Write(messages...)
 }
 
@@ -165,6 +169,7 @@ func (c *leasedConn) Claim() {
 func (c *leasedConn) Retain() { c.table.retainSlot(c.lease) }
 
 func (c *leasedConn) Close() error {
+	c.replay.Close()
 	c.table.releaseLease(c.lease)
 	return nil
 }

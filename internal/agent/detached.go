@@ -24,11 +24,27 @@ func (c *leasedConn) AcceptDetached(conn net.Conn, setup link.DetachSetup, sendE
 			return nil, err
 		}
 	}
-	attacker, _, err := c.adapter.Accept(c.lease.ctx, conn, &detachedHost{setup: setup, session: c, sendEvent: sendEvent})
+	host := &detachedHost{setup: setup, session: c, sendEvent: sendEvent}
+	attacker, _, err := c.adapter.Accept(c.lease.ctx, conn, host)
 	if err != nil {
 		return nil, err
 	}
-	return attacker, attacker.Write(protocol.EndMarker(0)) // The proxy has sent the greeting.
+	return commandRecorder{Conn: attacker, host: host}, attacker.Write(protocol.EndMarker(0)) // The proxy has sent the greeting.
+}
+
+// commandRecorder makes the commands of a spliced session searchable. The proxy
+// logs only its bytes.
+type commandRecorder struct {
+	protocol.Conn
+	host protocol.Host
+}
+
+func (c commandRecorder) Read() (protocol.Message, error) {
+	input, err := c.Conn.Read()
+	if err == nil && input.Command != "" {
+		c.host.Record(event.Command{Text: input.Command})
+	}
+	return input, err
 }
 
 // detachedHost implements protocol.Host with what the proxy has sent.

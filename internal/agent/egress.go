@@ -5,14 +5,15 @@ import (
 	"net/netip"
 
 	"decoysplice/internal/agent/egress"
+	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/protocol/event"
 )
 
 // Rate limits of one host's events, per second and in a burst. The two origins
 // have separate limits, so that a flood from one does not hide the other.
 const (
-	hostEventRate, hostEventBurst = 5, 100
-	slotEventRate, slotEventBurst = 100, 500
+	hostEventRate, hostEventBurst = 200, 10_000
+	slotEventRate, slotEventBurst = 2000, 20_000
 )
 
 // egressReporter attributes and rate-limits the attempts of one host.
@@ -21,14 +22,16 @@ type egressReporter struct {
 	host  *hostState
 	// hostEvents are observed by the agent; slotEvents are reported by the host.
 	hostEvents, slotEvents *egress.Limiter
+	// replays covers an external host. A bundled one marks its own events.
+	replays egress.ReplayTracker
 }
 
 func newEgressReporter(table *leaseTable, host *hostState, record func(event.Egress)) *egressReporter {
 	return &egressReporter{
 		table:      table,
 		host:       host,
-		hostEvents: egress.NewLimiter(hostEventRate, hostEventBurst, record),
-		slotEvents: egress.NewLimiter(slotEventRate, slotEventBurst, record),
+		hostEvents: egress.NewLimiter(hostEventRate, hostEventBurst, egress.AcceptAll(record)),
+		slotEvents: egress.NewLimiter(slotEventRate, slotEventBurst, egress.AcceptAll(record)),
 	}
 }
 
@@ -59,6 +62,7 @@ func (r *egressReporter) reportHostAttempt(attempt event.Egress) {
 		attempt.Decoy, attempt.SessionID = r.host.Decoys[0].Name, r.host.lastSessionID
 		r.table.mutex.Unlock()
 	}
+	attempt.Replay = r.replays.IsReplay(attempt)
 	r.hostEvents.Report(attempt)
 }
 
@@ -68,6 +72,7 @@ func (r *egressReporter) reportSlotAttempt(attempt event.Egress) error {
 	if member := r.table.decoys[attempt.Decoy]; member == nil || member.host != r.host {
 		return fmt.Errorf("host %s reported an event of decoy %.64q", r.host.Name, attempt.Decoy)
 	}
+	attempt.Detail = exactjson.DecodeText(attempt.Detail)
 	r.slotEvents.Report(attempt)
 	return nil
 }

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"decoysplice/internal/agent/egress"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/writer"
@@ -17,7 +19,7 @@ import (
 
 const (
 	// egressBacklogLimit is the size of the events that an agent keeps while
-	// the capture nodes are unreachable. Later events are dropped.
+	// the capture nodes are unreachable. Later attempts are only counted.
 	egressBacklogLimit = 16 << 20
 	egressFlushTimeout = time.Second
 )
@@ -27,6 +29,7 @@ type egressLog struct {
 	writer   *writer.Writer
 	stream   *writer.Stream
 	attempts monitor.CounterSet
+	limiter  *egress.Limiter
 }
 
 func openEgressLog(member *control.Member, process roleProcess) egressLog {
@@ -34,14 +37,20 @@ func openEgressLog(member *control.Member, process roleProcess) egressLog {
 	member.Watch(func(state control.State) { output.SetNodes(state.Deployment.Captures) })
 	output.RegisterMetrics(process.monitor)
 	attempts := process.monitor.NewCounterSet("egress_events_total", "Logged attempts of decoys to reach other hosts.", "action", egress.Blocked, egress.Sinkholed)
-	return egressLog{writer: output, attempts: attempts, stream: output.OpenStream(record.NewSessionID())}
+	l := egressLog{writer: output, attempts: attempts, stream: output.OpenStream(record.NewSessionID())}
+	l.limiter = egress.NewLimiter(rate.Inf, 0, l.offerEvent)
+	return l
 }
 
-func (l egressLog) appendEvent(attempt event.Egress) {
-	l.attempts.Increment(attempt.Action)
-	if l.writer.GetStatistics().BacklogBytes < egressBacklogLimit {
-		l.stream.AppendEvent(attempt)
+func (l egressLog) appendEvent(attempt event.Egress) { l.limiter.Report(attempt) }
+
+func (l egressLog) offerEvent(attempt event.Egress) (isAppended bool) {
+	if l.writer.GetStatistics().BacklogBytes >= egressBacklogLimit {
+		return false
 	}
+	l.attempts.Increment(attempt.Action)
+	l.stream.AppendEvent(attempt)
+	return true
 }
 
 func (l egressLog) close() {

@@ -68,6 +68,9 @@ const (
 	// Translated marks a Submit input whose Command was changed by identifier
 	// translation. A terminal must then retype the line.
 	Translated
+	// Repeated marks a replayed input that another full machine has already run.
+	// The egress that it causes is the replay's, and not the attacker's.
+	Repeated
 )
 
 // Message is one unit of input or output. Its slices are immutable once the

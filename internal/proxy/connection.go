@@ -31,6 +31,9 @@ type connection struct {
 	binding  protocol.Binding
 	tcp      *net.TCPConn
 	socket   capturedConn
+
+	plaintext      plaintextTracker
+	handoffEndTime atomic.Pointer[time.Time]
 	// relay is set once the handshake is over.
 	relay atomic.Pointer[relay]
 }
@@ -94,6 +97,8 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 	}
 	defer c.server.admission.releaseSource(source)
 
+	defer c.flushPlaintext()
+	defer c.countDeparture()
 	attacker, login, err := c.adapter.Accept(c.socket.ctx, &c.socket, c)
 	if err != nil {
 		return "handshake: " + err.Error()

@@ -15,10 +15,11 @@ import (
 type metrics struct {
 	sessions, rejections, handoffs, aborts, commits, votes monitor.CounterSet
 	handoffStall, captureWait                              prometheus.Observer
+	fastHandoffs, departures                               prometheus.Counter
 }
 
 func (s *server) registerMetrics(m *monitor.Monitor) {
-	latencyBounds := []float64{0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 5}
+	latencyBounds := []float64{0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.025, 0.05, 0.1, 0.25, 1, 5}
 	s.metrics = metrics{
 		sessions:     m.NewCounterSet("sessions_total", "Attacker connections.", "protocol", s.settings.Load().deployment.ListProtocols()...),
 		rejections:   m.NewCounterSet("sessions_failed_total", "Connections that the proxy refused or lost by its own fault.", "cause", "limit", "capture", "panic"),
@@ -26,6 +27,8 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 		aborts:       m.NewCounterSet("handoff_aborts_total", "Aborted handoffs.", "cause", "divergence", "hold timeout", "no slot", "pinned", "attacker"),
 		commits:      m.NewCounterSet("commits_total", "Changes of a session's primary decoy.", "cause", event.CauseHandoff, event.CauseVote, event.CauseFailover),
 		votes:        m.NewCounterSet("votes_total", "Multicast exchanges.", "outcome", "clean", "fallback"),
+		fastHandoffs: m.NewCounter("handoffs_within_20ms_total", "Escalations that committed within 20 ms."),
+		departures:   m.NewCounter("handoff_departures_total", "Sessions that ended within 2 s of the first outcome of their escalation."),
 		handoffStall: m.NewHistogram("handoff_stall_seconds", "Time from an escalation to its first outcome.", latencyBounds...),
 		captureWait:  m.NewHistogram("capture_wait_seconds", "Time for which a write to an attacker waited for the capture log.", latencyBounds...),
 	}
@@ -70,6 +73,17 @@ func (r *relay) countHandoff(outcome string) {
 	if !r.handoffStartTime.IsZero() {
 		r.server.metrics.handoffs.Increment(outcome)
 		r.server.metrics.handoffStall.Observe(time.Since(r.handoffStartTime).Seconds())
+		if outcome == "committed" && time.Since(r.handoffStartTime) <= event.MaxUnnoticedStall {
+			r.server.metrics.fastHandoffs.Inc()
+		}
 		r.handoffStartTime = time.Time{}
+		r.handoffEndTime.CompareAndSwap(nil, new(time.Now()))
+	}
+}
+
+// countDeparture runs when the session ends.
+func (c *connection) countDeparture() {
+	if endTime := c.handoffEndTime.Load(); endTime != nil && time.Since(*endTime) <= event.DepartureWindow {
+		c.server.metrics.departures.Inc()
 	}
 }

@@ -170,6 +170,7 @@ func (r *relay) readAttacker() {
 
 // logReadInput logs the input that the attacker's Read has just returned.
 func (r *relay) logReadInput(input protocol.Message) (sequence uint64) {
+	r.matchPlaintext(input)
 	if locator, ok := r.attacker.(protocol.InputLocator); ok {
 		if offset, ok := locator.LocateInput(input); ok {
 			return r.socket.log.AppendLocatedInput(input, offset)

@@ -26,8 +26,11 @@ const (
 	loopbackIndex = 1
 	// slotConnectionLimit bounds the descriptors that a slot can take from its host.
 	slotConnectionLimit = 8
-	// The rate limit of one slot's events, per second and in a burst.
-	slotEventRate, slotEventBurst = 2, 50
+	// The limit on one slot's events for blocked attempts, per second and in a burst.
+	slotEventRate, slotEventBurst = 20, 2000
+	// slotRequestRate delays a slot's requests to each service of the sinkhole, so
+	// that all of them get an event.
+	slotRequestRate = 100
 )
 
 // observerFilter keeps the bulk of a slot's traffic in the kernel: it drops the
@@ -62,6 +65,7 @@ type Slot struct {
 	sinkhole  *sinkhole.Server
 	observer  *socket.Conn
 	events    *egress.Limiter
+	record    func(event.Egress)
 	binding   atomic.Pointer[protocol.Binding]
 }
 
@@ -69,7 +73,7 @@ type Slot struct {
 // record receives the rate-limited attempts that follow Bind, concurrently. file
 // must stay open until Close.
 func AttachSlot(file *os.File, record func(event.Egress)) (*Slot, error) {
-	slot := &Slot{namespace: file, events: egress.NewLimiter(slotEventRate, slotEventBurst, record)}
+	slot := &Slot{namespace: file, events: egress.NewLimiter(slotEventRate, slotEventBurst, egress.AcceptAll(record)), record: record}
 	err := namespace.Run(file, func() (err error) {
 		if err := addLocalDefaultRoutes(); err != nil {
 			return err
@@ -78,9 +82,10 @@ func AttachSlot(file *os.File, record func(event.Egress)) (*Slot, error) {
 			return err
 		}
 		slot.sinkhole, err = sinkhole.Listen(sinkhole.Options{
-			ConnectionLimit: slotConnectionLimit,
-			SkipUsedPorts:   true,
-			Report:          func(_ netip.Addr, attempt event.Egress) { slot.reportAttempt(attempt) },
+			ConnectionLimit:   slotConnectionLimit,
+			SkipUsedPorts:     true,
+			RequestsPerSecond: slotRequestRate,
+			Report:            func(_ netip.Addr, attempt event.Egress) { slot.reportAttempt(attempt, slot.record) },
 		})
 		if err != nil {
 			slot.observer.Close()
@@ -151,7 +156,7 @@ func (s *Slot) observePackets() {
 		device, ok := address.(*unix.SockaddrLinklayer)
 		isLoopback := ok && device.Ifindex == loopbackIndex
 		if summary, ok := summarizePacket(packet[:length]); ok && s.isBlocked(summary, isLoopback) {
-			s.reportAttempt(summary.buildEvent())
+			s.reportAttempt(summary.buildEvent(), s.events.Report)
 		}
 	}
 }
@@ -163,10 +168,10 @@ func (s *Slot) isBlocked(summary packetSummary, isLoopback bool) bool {
 		summary.destination != binding.Target.Addr() && (!isLoopback || !s.sinkhole.ServesPort(summary.transport, summary.port))
 }
 
-func (s *Slot) reportAttempt(attempt event.Egress) {
+func (s *Slot) reportAttempt(attempt event.Egress, record func(event.Egress)) {
 	if binding := s.binding.Load(); binding != nil {
 		attempt.SessionID = binding.SessionID
-		s.events.Report(attempt)
+		record(attempt)
 	}
 }
 

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"maps"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,18 +10,33 @@ import (
 	"decoysplice/internal/protocol/event"
 )
 
-func TestFloodIsCountedAndDoesNotHideARequest(t *testing.T) {
+func TestEverySuppressedAttemptIsCountedInItsSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var events []event.Egress
-		limiter := NewLimiter(1, 2, func(attempt event.Egress) { events = append(events, attempt) })
+		queue := make(chan event.Egress, 1)
+		limiter := NewLimiter(1, 20, func(attempt event.Egress) bool {
+			select {
+			case queue <- attempt:
+				return true
+			default:
+				return false
+			}
+		})
+		limiter.Report(event.Egress{SessionID: "download", Action: Sinkholed, Detail: strings.Repeat("x", 1<<20)})
 		for range 1000 {
-			limiter.Report(event.Egress{Action: Blocked})
+			limiter.Report(event.Egress{SessionID: "scan", Action: Blocked})
 		}
-		limiter.Report(event.Egress{Action: Sinkholed, Detail: strings.Repeat("x", 1<<20)})
-		time.Sleep(time.Second)
-		limiter.Report(event.Egress{Action: Blocked})
-		if len(events) != 4 || events[2].SuppressedCount != 998 || len(events[2].Detail) != detailLengthLimit || events[3].SuppressedCount != 0 {
-			t.Errorf("events are %.40v", events)
+		limiter.Report(event.Egress{SessionID: "other", Action: Blocked, SuppressedCount: 4})
+		counts := map[string]int{}
+		for range 3 {
+			attempt := <-queue
+			counts[attempt.SessionID] += 1 + attempt.SuppressedCount
+			if len(attempt.Detail) > detailLengthLimit {
+				t.Errorf("a detail has %d bytes, expected at most %d", len(attempt.Detail), detailLengthLimit)
+			}
+		}
+		time.Sleep(time.Minute)
+		if expected := map[string]int{"download": 1, "scan": 1000, "other": 5}; !maps.Equal(counts, expected) || len(queue) > 0 {
+			t.Errorf("the events count %v with %d more queued, expected %v", counts, len(queue), expected)
 		}
 	})
 }

@@ -4,6 +4,7 @@
 package sinkhole
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"decoysplice/internal/agent/egress"
 	"decoysplice/internal/protocol/event"
@@ -27,6 +29,7 @@ const (
 	// connectionTimeout and inputSizeLimit bound one TCP connection.
 	connectionTimeout = 30 * time.Second
 	inputSizeLimit    = 16 << 20
+	requestBurst      = 1000
 	acceptRetryDelay  = 100 * time.Millisecond
 )
 
@@ -38,6 +41,8 @@ type Service struct {
 	name      string
 	// serve answers one TCP connection, and passes each request to report.
 	serve func(input io.Reader, output io.Writer, report func(detail string))
+	// requests is set in a running service.
+	requests *rate.Limiter
 }
 
 // Services lists all services.
@@ -54,6 +59,9 @@ type Options struct {
 	PortOffset uint16
 	// ConnectionLimit is the limit on concurrent connections to each service.
 	ConnectionLimit int
+	// RequestsPerSecond, unless zero, delays the answers of each service after
+	// requestBurst requests.
+	RequestsPerSecond rate.Limit
 	// SkipUsedPorts leaves out a service whose port is in use.
 	SkipUsedPorts bool
 	// Report receives each request before it is answered. Calls are concurrent.
@@ -98,6 +106,7 @@ func (s *Server) Close() {
 }
 
 func (s *Server) startService(service Service) error {
+	service.requests = rate.NewLimiter(cmp.Or(s.options.RequestsPerSecond, rate.Inf), requestBurst)
 	port := int(service.Port + s.options.PortOffset)
 	if service.Transport == unix.IPPROTO_UDP {
 		conn, err := net.ListenUDP("udp", &net.UDPAddr{Port: port})
@@ -165,6 +174,7 @@ func (s *Server) serveConnection(conn *net.TCPConn, service Service) {
 
 func (s *Server) reportRequest(service Service, source netip.AddrPort, destination, detail string) {
 	s.options.Report(source.Addr().Unmap(), event.Egress{Action: egress.Sinkholed, Protocol: service.name, Destination: destination, Detail: detail})
+	_ = service.requests.Wait(s.ctx) // It fails only when the server closes.
 }
 
 // getOriginalDestination returns the address that the client dialed, also if

@@ -2,10 +2,11 @@ package record
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
+	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -25,13 +26,15 @@ var eventDecoders = map[string]func([]byte) (event.Event, error){
 	event.Commit{}.EventName():       decodeEventAs[event.Commit],
 	event.Divergence{}.EventName():   decodeEventAs[event.Divergence],
 	event.Splice{}.EventName():       decodeEventAs[event.Splice],
+	event.Command{}.EventName():      decodeEventAs[event.Command],
+	event.Plaintext{}.EventName():    decodeEventAs[event.Plaintext],
 	event.Vote{}.EventName():         decodeEventAs[event.Vote],
 	event.Egress{}.EventName():       decodeEventAs[event.Egress],
 }
 
 func decodeEventAs[T event.Event](encoded []byte) (event.Event, error) {
 	var details T
-	if err := json.Unmarshal(encoded, &details); err != nil {
+	if err := exactjson.Unmarshal(encoded, &details); err != nil {
 		return nil, fmt.Errorf("%w: event %q: %w", ErrMalformed, details.EventName(), err)
 	}
 	return details, nil
@@ -40,16 +43,15 @@ func decodeEventAs[T event.Event](encoded []byte) (event.Event, error) {
 // EncodeEvent returns the payload of an Event record: the name of details, a
 // space and its JSON encoding.
 func EncodeEvent(details event.Event) ([]byte, error) {
-	payload := bytes.NewBufferString(details.EventName() + " ")
-	encoder := json.NewEncoder(payload)
-	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(details); err != nil {
+	encoded, err := exactjson.Marshal(details)
+	if err != nil {
 		return nil, fmt.Errorf("encode event %q: %w", details.EventName(), err)
 	}
-	if payload.Len() > MaxPayloadSize {
-		return nil, fmt.Errorf("event %q has %d bytes, which exceeds %d", details.EventName(), payload.Len(), MaxPayloadSize)
+	payload := slices.Concat([]byte(details.EventName()), []byte(" "), encoded, []byte("\n"))
+	if len(payload) > MaxPayloadSize {
+		return nil, fmt.Errorf("event %q has %d bytes, which exceeds %d", details.EventName(), len(payload), MaxPayloadSize)
 	}
-	return payload.Bytes(), nil
+	return payload, nil
 }
 
 // SplitEvent returns the name and the JSON encoding in an Event record.

@@ -82,6 +82,13 @@ func (g gaugeSet) Collect(output chan<- prometheus.Metric) {
 	}
 }
 
+// NewCounter adds a counter with no label.
+func (m *Monitor) NewCounter(name, help string) prometheus.Counter {
+	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: namePrefix + name, Help: help})
+	m.registry.MustRegister(counter)
+	return counter
+}
+
 // NewHistogram adds a histogram with the given upper bounds.
 func (m *Monitor) NewHistogram(name, help string, bounds ...float64) prometheus.Observer {
 	histogram := prometheus.NewHistogram(prometheus.HistogramOpts{Name: namePrefix + name, Help: help, Buckets: bounds})

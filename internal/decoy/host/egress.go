@@ -5,8 +5,11 @@ import (
 	"os"
 
 	"decoysplice/internal/agent/contain"
+	"decoysplice/internal/agent/egress"
 	"decoysplice/internal/agent/link"
+	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -23,16 +26,40 @@ func (record SlotNetwork) Attach(namespace *os.File) (full.Attachment, error) {
 	return slot, nil
 }
 
-// queueEvent drops the event if the agent has stopped reading.
+// queueEvent attributes attempt. While the agent does not read, it is only counted.
 func (h *Host) queueEvent(decoyName string, attempt event.Egress) {
 	attempt.Decoy = decoyName
 	if latest, ok := h.latestSessions.Load(attempt.SessionID); ok {
 		attempt.SessionID = latest.(string)
 	}
+	attempt.Replay = h.replays.IsReplay(attempt)
+	h.eventLimiter.Report(attempt)
+}
+
+func (h *Host) offerEvent(attempt event.Egress) (isQueued bool) {
+	attempt.Detail = exactjson.EncodeText(attempt.Detail)
 	select {
 	case h.events <- attempt:
+		return true
 	default:
+		return false
 	}
+}
+
+// replayConn is a session on a full machine.
+type replayConn struct {
+	protocol.Conn
+	replay *egress.ReplayLeg
+}
+
+func (c replayConn) Write(inputs ...protocol.Message) error {
+	c.replay.ObserveInputs(inputs)
+	return c.Conn.Write(inputs...)
+}
+
+func (c replayConn) Close() error {
+	c.replay.Close()
+	return c.Conn.Close()
 }
 
 func (h *Host) sendEvents(ctx context.Context, control *link.Control) {

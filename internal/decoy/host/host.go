@@ -11,7 +11,9 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
+	"decoysplice/internal/agent/egress"
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/decoy"
@@ -23,7 +25,7 @@ import (
 )
 
 // eventQueueLimit bounds the egress events that wait for the agent.
-const eventQueueLimit = 1024
+const eventQueueLimit = 8192
 
 // Host runs many emulated decoys or full machines.
 type Host struct {
@@ -34,6 +36,8 @@ type Host struct {
 	// latestSessions maps the id of the session that acquired a slot to the id
 	// of the latest session that returned to it.
 	latestSessions sync.Map
+	replays        egress.ReplayTracker
+	eventLimiter   *egress.Limiter
 }
 
 // member is one decoy. It has either emulators or a machine.
@@ -55,6 +59,7 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 		members:  map[string]*member{},
 		events:   make(chan event.Egress, eventQueueLimit),
 	}
+	h.eventLimiter = egress.NewLimiter(rate.Inf, 0, h.offerEvent)
 	positions, emulators := numberDecoys(deployment), newEmulatorCache(deployment.Personas)
 	var starts errgroup.Group
 	for _, entry := range settings.Decoys {

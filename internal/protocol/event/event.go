@@ -1,10 +1,12 @@
 // Package event defines the structured events of the capture log. An event is
 // stored as its name and its JSON encoding, so names and keys never change.
-// Strings may hold attackers' text. JSON replaces invalid UTF-8 in them; the
-// exact bytes are in the session's wire and message records.
+// Strings may hold attackers' text with any bytes, which package exactjson preserves.
 package event
 
-import "net/netip"
+import (
+	"net/netip"
+	"time"
+)
 
 // Event is a structured record of the capture log.
 type Event interface {
@@ -41,7 +43,8 @@ type Secret struct {
 // Login is one authentication attempt.
 type Login struct {
 	Method string `json:"method"`
-	User   string `json:"user"`
+	// User is the name as it was sent, before a server would shorten it.
+	User string `json:"user"`
 	// Credential is a password, a public key or a challenge with its response.
 	Credential string `json:"credential,omitempty"`
 	Success    bool   `json:"success"`
@@ -66,6 +69,15 @@ type HandoffBegin struct {
 	Rule    string `json:"rule"`
 	Command string `json:"command,omitempty"`
 }
+
+// Limits by which the console and the metrics judge a handoff.
+const (
+	// MaxUnnoticedStall is the target for the time from a HandoffBegin to its Commit.
+	MaxUnnoticedStall = 20 * time.Millisecond
+	// DepartureWindow is the time after the first outcome of a handoff in which the
+	// end of the session may be the attacker's reaction to it.
+	DepartureWindow = 2 * time.Second
+)
 
 // HandoffAbort records that an escalated session stays on its decoy. A later
 // Commit supersedes an abort whose follower was only slow.
@@ -98,6 +110,17 @@ const (
 
 // Splice records the start of a packet splice. Later messages are unparsed.
 type Splice struct{}
+
+// Command is the Command of an input that the agent parsed after a Splice.
+type Command struct {
+	Text string `json:"text"`
+}
+
+// Plaintext holds bytes that the attacker sent inside TLS and that are in no
+// input, such as a login or an unfinished line.
+type Plaintext struct {
+	Data []byte `json:"data"`
+}
 
 // Divergence records a follower that was dropped because its reply differed.
 type Divergence struct {
@@ -139,4 +162,6 @@ type Egress struct {
 	Detail string `json:"detail,omitempty"`
 	// SuppressedCount is the number of earlier attempts that the rate limit omitted.
 	SuppressedCount int `json:"suppressed_count,omitempty"`
+	// Replay is true if a protocol.Repeated input caused the attempt.
+	Replay bool `json:"replay,omitempty"`
 }

@@ -41,3 +41,9 @@ func (Egress) EventName() string { return "egress" }
 
 // EventName implements Event.
 func (Splice) EventName() string { return "splice" }
+
+// EventName implements Event.
+func (Command) EventName() string { return "command" }
+
+// EventName implements Event.
+func (Plaintext) EventName() string { return "plaintext" }

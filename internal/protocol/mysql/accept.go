@@ -31,6 +31,8 @@ const (
 type credentials struct {
 	user, database, plugin string
 	response               []byte
+	// sentUser is user before truncation and the replacement of invalid bytes.
+	sentUser string
 }
 
 // acceptor is the server side of an attacker's handshake.
@@ -87,7 +89,7 @@ func (a *acceptor) exchangeGreeting() (credentials, error) {
 	}
 	payload, flags, err := a.receiveOptions()
 	if err == nil && a.options.Capabilities.Has(capabilitySSL) {
-		if err = a.startTLS(func(socket net.Conn) *tls.Conn { return wire.NewTLSServer(socket, a.host, tls.VersionTLS12) }); err == nil {
+		if err = a.startTLS(func(socket net.Conn) wire.TLSConn { return wire.NewTLSServer(socket, a.host, tls.VersionTLS12) }); err == nil {
 			payload, flags, err = a.receiveOptions()
 		}
 	}
@@ -145,11 +147,12 @@ func checkCollation(id int) error {
 // refuseOldClient answers a handshake response that predates protocol 4.1.
 func (a *acceptor) refuseOldClient(payload *sqlwire.Cursor) error {
 	payload.ReadBytes(1) // The rest of the packet size limit.
-	offered := credentials{user: truncateName(payload.ReadString()), response: []byte(payload.ReadFinalString())}
+	user := payload.ReadString()
+	offered := credentials{user: truncateName(user), sentUser: user, response: []byte(payload.ReadFinalString())}
 	if payload.Failed {
 		return errBadHandshake
 	}
-	a.host.Record(event.Login{Method: "mysql_old_password", User: offered.user})
+	a.host.Record(event.Login{Method: "mysql_old_password", User: offered.sentUser, Credential: fmt.Sprintf("scramble=%x,response=%x", a.greeting.Scramble, offered.response)})
 	if len(offered.response) > 0 {
 		return errOldClient
 	}
@@ -190,7 +193,8 @@ func (a *acceptor) receiveOptions() (*sqlwire.Cursor, Capabilities, error) {
 func truncateName(name string) string { return strings.Clone(name[:min(len(name), maxNameSize)]) }
 
 func readCredentials(payload *sqlwire.Cursor, flags Capabilities) credentials {
-	offered := credentials{user: truncateName(payload.ReadString()), plugin: nativePlugin}
+	user := payload.ReadString()
+	offered := credentials{user: truncateName(user), sentUser: user, plugin: nativePlugin}
 	switch {
 	case flags.Has(capabilityLongAuthData):
 		offered.response = ReadCell(payload)

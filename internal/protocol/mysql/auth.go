@@ -103,7 +103,7 @@ func (a *acceptor) authenticate(offered credentials) (err error) {
 
 func (a *acceptor) checkResponse(offered credentials) event.Login {
 	return event.Login{
-		Method: offered.plugin, User: offered.user,
+		Method: offered.plugin, User: offered.sentUser,
 		Credential: fmt.Sprintf("scramble=%x,response=%.64x", a.greeting.Scramble, offered.response),
 		Success: slices.ContainsFunc(a.host.Persona().ListPasswords(Name, offered.user), func(password string) bool {
 			return bytes.Equal(offered.response, computeResponse(offered.plugin, password, a.greeting.Scramble))

@@ -1,7 +1,6 @@
 package mysql
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"decoysplice/internal/protocol/sqlwire"
+	"decoysplice/internal/protocol/wire"
 )
 
 // maxHandshakePayloadSize leaves room for 64 KiB of connection attributes.
@@ -62,7 +62,7 @@ type bufferedSocket struct {
 
 func (s bufferedSocket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
 
-func (s *handshakeStream) startTLS(wrap func(net.Conn) *tls.Conn) error {
+func (s *handshakeStream) startTLS(wrap func(net.Conn) wire.TLSConn) error {
 	secured := wrap(bufferedSocket{s.transport, s.reader})
 	s.transport, s.reader, s.isSecure = secured, sqlwire.NewFrameReader(secured), true
 	return secured.Handshake()

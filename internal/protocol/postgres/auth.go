@@ -53,7 +53,7 @@ func encodeAuthentication(code int, data string) []byte {
 // authenticate runs the persona's password scheme for user and records the
 // attempt. It returns the frames that precede AuthenticationOk.
 func (h *handshake) authenticate(user string) (finalFrames []byte, err error) {
-	attempt := event.Login{Method: cmp.Or(h.host.Persona().Services[Name][AuthenticationKey], "scram-sha-256"), User: user}
+	attempt := event.Login{Method: cmp.Or(h.host.Persona().Services[Name][AuthenticationKey], "scram-sha-256"), User: h.sentUser}
 	passwords := h.host.Persona().ListPasswords(Name, user)
 	switch attempt.Method {
 	case "scram-sha-256":
@@ -70,7 +70,7 @@ func (h *handshake) authenticate(user string) (finalFrames []byte, err error) {
 		err = fmt.Errorf("the persona's %s %q is not scram-sha-256, md5 or password", AuthenticationKey, attempt.Method)
 	}
 	if errors.Is(err, errEmptyPassword) {
-		h.host.Record(event.Login{Method: attempt.Method, User: user})
+		h.host.Record(event.Login{Method: attempt.Method, User: h.sentUser})
 	}
 	if err != nil {
 		return nil, err

@@ -46,6 +46,8 @@ type handshake struct {
 	transport net.Conn
 	reader    *sqlwire.FrameReader
 	isSecure  bool
+	// sentUser is the user name before truncation.
+	sentUser string
 	// receiveTime is when the latest packet arrived.
 	receiveTime time.Time
 }
@@ -211,6 +213,7 @@ func (h *handshake) parseParameters(packet *sqlwire.Cursor, isNewerVersion bool)
 	if user == "" {
 		return protocol.Login{}, newFatal(codeInvalidAuthorization, "postmaster.c:2351:ProcessStartupPacket", "no PostgreSQL user name specified in startup packet")
 	}
+	h.sentUser = user
 	for _, name := range []string{"user", "database", sqlwire.TLSKey} {
 		delete(parameters, name)
 	}

@@ -32,6 +32,7 @@ type authenticator struct {
 	settings settings
 
 	user, service string // fixed by the first request
+	sentUser      string // of the latest request, with its login style or role
 	attemptCount  int
 	failureCount  int
 	hasService    bool
@@ -104,6 +105,7 @@ func (a *authenticator) handleAuthRequest(fields *wire.Reader) error {
 	if err := fields.Err(); err != nil {
 		return err
 	}
+	a.sentUser = user
 	if index := strings.IndexAny(user, ":/"); index >= 0 {
 		user = user[:index] // Debian's sshd removes a login style and an SELinux role.
 	}
@@ -113,7 +115,7 @@ func (a *authenticator) handleAuthRequest(fields *wire.Reader) error {
 	case a.attemptCount > maxAttemptCount:
 		return a.sendDisconnect(tooManyFailuresText)
 	case user != a.user || service != a.service:
-		a.recordRejected(user, method, fields)
+		a.recordRejected(method, fields)
 		return a.sendDisconnect("Change of username or service not allowed: (%s,%s) -> (%s,%s)", a.user, a.service, user, service)
 	}
 	isEnabled := func(name string) bool { return slices.Contains(a.settings.authMethods, name) }
@@ -128,14 +130,14 @@ func (a *authenticator) handleAuthRequest(fields *wire.Reader) error {
 		return a.handleInteractive(fields)
 	default:
 		a.hasTriedNone = a.hasTriedNone || method == methodNone
-		a.recordRejected(user, method, fields)
+		a.recordRejected(method, fields)
 		return a.sendFailure(method, persona.PhaseLoginQuery)
 	}
 }
 
 // recordRejected records a request that is refused whatever its credential.
-func (a *authenticator) recordRejected(user, method string, fields *wire.Reader) {
-	attempt := event.Login{Method: method, User: user}
+func (a *authenticator) recordRejected(method string, fields *wire.Reader) {
+	attempt := event.Login{Method: method, User: a.sentUser}
 	if method == methodPassword {
 		_, attempt.Credential = fields.ReadBool(), fields.ReadText()
 	}
@@ -146,14 +148,16 @@ func (a *authenticator) recordRejected(user, method string, fields *wire.Reader)
 
 func (a *authenticator) handlePassword(fields *wire.Reader) error {
 	isChange, password := fields.ReadBool(), fields.ReadText()
+	var newPassword string
 	if isChange {
-		fields.ReadText()
+		newPassword = fields.ReadText()
 	}
 	switch err := fields.CheckEnd(); {
 	case err != nil:
 		return err
 	case isChange:
-		a.host.Record(event.Login{Method: methodPassword, User: a.user, Credential: password})
+		a.host.Record(event.Login{Method: methodPassword, User: a.sentUser, Credential: password})
+		a.recordRefusal("password change", newPassword)
 		return a.sendFailure(methodPassword, persona.PhaseLoginQuery)
 	case a.checkPassword(methodPassword, password):
 		return a.sendSuccess()
@@ -165,7 +169,7 @@ func (a *authenticator) handlePassword(fields *wire.Reader) error {
 // checkPassword applies the persona's policy and records the attempt.
 func (a *authenticator) checkPassword(method, password string) bool {
 	isValid := a.service == connectionService && slices.Contains(a.host.Persona().ListPasswords(protocolName, a.user), password)
-	a.host.Record(event.Login{Method: method, User: a.user, Credential: password, Success: isValid})
+	a.host.Record(event.Login{Method: method, User: a.sentUser, Credential: password, Success: isValid})
 	return isValid
 }
 

@@ -115,7 +115,10 @@ func (t *transport) handleKexInit(fields *wire.Reader) error {
 	exchange := t.exchange
 	if exchange.clientKexInit = payload; exchange.isInitial {
 		hassh, algorithms := client.computeHASSH()
-		t.host.Record(event.Client{Properties: map[string]string{"version": t.ClientVersion, "hassh": hassh, "hassh_algorithms": algorithms}})
+		t.host.Record(event.Client{Properties: map[string]string{
+			"version": t.ClientVersion, "hassh": hassh, "hassh_algorithms": algorithms,
+			"host_key_algorithms": client.lists[hostKeyList], "languages": client.lists[languageList],
+		}})
 		exchange.acceptsExtInfo = client.findMatch(kexList, "ext-info-c") != ""
 		t.RSAAlgorithm = selectRSAAlgorithm(client)
 		if t.IsStrict = client.findMatch(kexList, strictClientName) != ""; t.IsStrict && t.lastSequence != 0 {

@@ -27,6 +27,7 @@ const (
 	cipherList      = 2
 	macList         = 4
 	compressionList = 6
+	languageList    = 8
 	listCount       = 10
 )
 

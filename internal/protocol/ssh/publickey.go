@@ -44,7 +44,7 @@ func (a *authenticator) handlePublicKey(method string, request []byte, fields *w
 	}
 	signedData := slices.Concat(wire.Buffer{}.AppendBytes(a.SessionID), wire.Buffer{wire.UserAuthRequest}, signedFields)
 	isValid := isAuthorized && verifySignature(key, algorithm, signedData, signature)
-	a.host.Record(event.Login{Method: methodPublicKey, User: a.user, Credential: formatPublicKey(blob), Success: isValid})
+	a.host.Record(event.Login{Method: methodPublicKey, User: a.sentUser, Credential: formatPublicKey(blob), Success: isValid})
 	if isValid {
 		return a.sendSuccess()
 	}
