@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
 )
 
@@ -47,13 +49,15 @@ func (f fileTransfer) expectFile(path, expected string) {
 	expectEqual(f.t, fmt.Sprintf("%x", sha256.Sum256(downloaded)), expectedDigest)
 }
 
-// readUUID prints an identifier that differs between the tiers.
 const readUUID = "cat /proc/sys/kernel/random/uuid"
 
 // createIdentifiers returns a script of several messages that names a new
 // UUID and a new process, and a text in which that PID is only a number.
 func createIdentifiers(run runCommand) (script, unrelatedText string) {
 	padding := strings.Repeat("# padding\n", 10_000)
+	for range 5 { // the emulator's PIDs rise faster than those behind OpenSSH
+		run("true")
+	}
 	uuid, pid := run(readUUID), run("sleep 300 >/dev/null 2>&1 & echo $!")
 	return padding + "ls -d " + uuid + "\nkill -0 " + pid + "\n", padding + "Please wait " + pid + " ms.\n"
 }
@@ -61,9 +65,9 @@ func createIdentifiers(run runCommand) (script, unrelatedText string) {
 func TestFileContentsAreNeverTranslated(t *testing.T) {
 	methods := []string{"sftp", "scp", "stdin"}
 	tests := map[string]func(fileTransfer){
-		"an identifier blocks the handoff": checkIdentifierBlocksHandoff,
-		"across a handoff":                 checkContentsAcrossHandoff,
-		"a script names temporary files":   checkScriptFindsTemporaryFiles,
+		"only a differing identifier blocks the handoff": checkIdentifierBlocksHandoff,
+		"across a handoff":               checkContentsAcrossHandoff,
+		"a script names temporary files": checkScriptFindsTemporaryFiles,
 	}
 	runWithEachServer(t, lab.Options{CheapCounts: map[string]int{"ssh": len(methods) * len(tests)}}, func(t *testing.T, c *cluster) {
 		for name, check := range tests {
@@ -82,6 +86,17 @@ func checkIdentifierBlocksHandoff(f fileTransfer) {
 	script, _ := createIdentifiers(run)
 	f.uploadFile("/tmp/script", script)
 	run("chmod +x /tmp/script")
+	deployment, err := f.LoadDeployment()
+	testenv.RequireNoError(f.t, err)
+	hasRealHost := func(agent config.Agent) bool {
+		return slices.ContainsFunc(agent.Hosts, func(host config.DecoyHost) bool { return host.Real })
+	}
+	// Behind OpenSSH the PID differs, and without root the UUID does.
+	if os.Geteuid() == 0 && !slices.ContainsFunc(deployment.Agents, hasRealHost) {
+		f.expectSession("full", "committed")
+		f.expectFile("/tmp/script", script)
+		return
+	}
 	details := string(f.RunCLI(f.t, "sessions", "show", f.expectSession("cheap", "aborted").ID))
 	if expected := "an uploaded file contains an identifier"; !strings.Contains(details, expected) {
 		f.t.Errorf("the session lacks the reason %q:\n%s", expected, details)

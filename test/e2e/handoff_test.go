@@ -33,7 +33,6 @@ func TestSSHHandoff(t *testing.T) {
 
 func checkStateSurvives(g *target, run runCommand) {
 	kernel := run("uname -a")
-	// The temporary name is equal in both tiers, and the UUID must be translated.
 	directory := run("mktemp -d") + "/"
 	directory += run("name=$(" + readUUID + "); mkdir " + directory + "$name; echo $name")
 	_, pid, _ := strings.Cut(run("sleep 300 >/dev/null 2>&1 & echo pid=$!"), "pid=")
@@ -93,7 +92,7 @@ func checkUnsupportedInput(g *target) {
 
 func checkDerivedRandomData(g *target) {
 	run := g.openExecSession()
-	digest := run("cat /proc/sys/kernel/random/uuid > /tmp/key; sha256sum /tmp/key")
+	digest := run("echo $RANDOM$RANDOM$RANDOM | cat > /tmp/key; sha256sum /tmp/key")
 	run("chmod +x /tmp/key")
 	g.expectSession("cheap", "aborted")
 	expectEqual(g.t, run("sha256sum /tmp/key"), digest)

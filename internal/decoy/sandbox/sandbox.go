@@ -5,7 +5,6 @@ package sandbox
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
@@ -15,9 +14,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/decoy/sandbox/image"
 	"decoysplice/internal/decoy/sandbox/intercept"
+	"decoysplice/internal/decoy/sandbox/procfiles"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
@@ -45,6 +46,7 @@ type Sandbox struct {
 	procDirectory procDirectory
 	processes     processTable
 	interceptor   intercept.Handler
+	procFiles     procfiles.Registration
 	// ctx ends when the guest has exited.
 	ctx context.Context
 
@@ -117,6 +119,10 @@ func (s *Sandbox) boot(ctx context.Context, options Options) error {
 			return err
 		}
 		defer userNamespace.Close()
+		s.procFiles, err = procfiles.Register(s.process.Pid)
+		if err != nil {
+			return err
+		}
 		for mountPoint, mount := range createPrivilegedMounts(userNamespace, s.hostID, options.SharedFiles) {
 			defer mount.Close()
 			boot.MountPoints, descriptors = append(boot.MountPoints, mountPoint), append(descriptors, int(mount.Fd()))
@@ -164,13 +170,12 @@ func (s *Sandbox) SetNetworkHook(prepare func()) { s.interceptor.SetNetworkHook(
 // guest: a failure there ends the sandbox.
 func (s *Sandbox) Bind(binding protocol.Binding) error {
 	s.interceptor.Bind(binding)
-	machineID := sha256.Sum256([]byte("machine " + binding.Hostname))
-	bootID := sha256.Sum256(fmt.Appendf(nil, "boot %s %d", binding.Hostname, binding.BootTime.Unix()))
-	bootID[6], bootID[8] = bootID[6]&0x0f|0x40, bootID[8]&0x3f|0x80 // UUID version 4
+	s.procFiles.Bind(binding)
+	host := hostmodel.NewHost(binding)
 	request := &control.Bind{
 		Hostname:  binding.Hostname,
-		MachineID: fmt.Sprintf("%x", machineID[:16]),
-		BootID:    fmt.Sprintf("%x-%x-%x-%x-%x", bootID[:4], bootID[4:6], bootID[6:8], bootID[8:10], bootID[10:16]),
+		MachineID: host.GetMachineID(),
+		BootID:    host.GetBootID(),
 		LastPID:   shell.NewPIDPlan(binding).Advance(),
 	}
 	if !binding.BootTime.IsZero() {
@@ -195,6 +200,7 @@ func (s *Sandbox) Close() error {
 	var err error
 	s.closeOnce.Do(func() {
 		s.SetNetworkHook(nil)
+		s.procFiles.Close()
 		s.procDirectory.file.Close()
 		_ = s.setNice(niceIncrement) // the guest's exit frees the files, at any priority
 		_ = s.process.Kill()         // fails only if the guest has already exited

@@ -15,7 +15,8 @@ import (
 // SharedFiles is one extracted copy of images. Sandboxes mount directories of it
 // instead of extracting them: proc read-only, and any other below an overlay.
 type SharedFiles struct {
-	directories []string
+	directories  []string
+	hasProcFiles bool
 	// calls run on the only thread whose mount namespace has the files.
 	calls  chan func()
 	ctx    context.Context
@@ -36,6 +37,7 @@ func ShareFiles(images []image.Image, writableDirectories []string) (*SharedFile
 		s.Close()
 		return nil, fmt.Errorf("extract shared files: %w", err)
 	}
+	s.mountProcFiles()
 	return s, nil
 }
 
@@ -97,7 +99,7 @@ func (s *SharedFiles) addMounts(mounts map[string]*os.File, userNamespace *os.Fi
 				return err
 			}
 		}
-		return nil
+		return s.addProcFilesMount(mounts)
 	})
 }
 

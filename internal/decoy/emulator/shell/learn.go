@@ -21,11 +21,12 @@ func Learn(ctx context.Context, open func(protocol.Binding) (protocol.Conn, erro
 	group, ctx := errgroup.WithContext(ctx)
 	startSession := func(values map[string]string, hostname, user string, record func(*recorder)) {
 		group.Go(func() error {
-			client, err := probe.Open(ctx, open, protocol.Binding{Hostname: hostname, Login: protocol.Login{User: user}})
+			binding := protocol.Binding{Hostname: hostname, Login: protocol.Login{User: user}, Seed: 1}
+			client, err := probe.Open(ctx, open, binding)
 			if err != nil {
 				return err
 			}
-			r := &recorder{client: client, user: user, values: map[string]string{}}
+			r := &recorder{client: client, binding: binding, values: map[string]string{}}
 			record(r)
 			mutex.Lock()
 			for key, value := range r.values {

@@ -12,6 +12,8 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/decoy/emulator/shell/programs"
 	"decoysplice/internal/decoy/emulator/shell/sftpserver"
+	"decoysplice/internal/decoy/hostmodel"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
 
@@ -41,9 +43,9 @@ var (
 
 // recorder runs probes in one session. None of them changes the machine.
 type recorder struct {
-	client *probe.Client
-	user   string
-	values map[string]string
+	client  *probe.Client
+	binding protocol.Binding
+	values  map[string]string
 }
 
 // recordCommand stores stdout if the command succeeds.
@@ -82,6 +84,7 @@ func removeReturns(output string) string { return strings.ReplaceAll(output, "\r
 func (r *recorder) recordTables() {
 	r.recordCommand(profile.KeyProcesses, profile.ProcessCommand)
 	r.recordTree()
+	r.detectHostModel()
 	r.values[profile.KeyTerminalTypes] = r.readOutput(`find /etc/terminfo /lib/terminfo /usr/share/terminfo -mindepth 2 -printf '%f\n'`)
 	r.client.StartSFTP()
 	for _, request := range [][2]string{{profile.KeySFTPVersion, sftpserver.InitRequest}, {profile.KeySFTPLimits, sftpserver.LimitsRequest}} {
@@ -149,7 +152,7 @@ func (r *recorder) recordShell(mode string) {
 			return // the emulator marks this kind of shell as unsupported
 		}
 		uid, user, _ := strings.Cut(sections[1], " ")
-		if user != r.user {
+		if user != r.binding.Login.User {
 			r.values[profile.KeyUser] = user
 		}
 		isRoot := uid == "0"
@@ -161,5 +164,12 @@ func (r *recorder) recordShell(mode string) {
 		if mode == profile.ModeLogin {
 			r.values[profile.PrefixEnvironment+profile.FormatShellKey(isRoot, profile.ModeExec)] = sessionVariable.ReplaceAllString(r.readOutput("env"), "")
 		}
+	}
+}
+
+// detectHostModel must make the session's first read of the UUID file.
+func (r *recorder) detectHostModel() {
+	if r.readOutput("cat /proc/sys/kernel/random/uuid") == hostmodel.DeriveSessionUUID(r.binding.Seed, 0)+"\n" {
+		r.recordCommand(profile.KeyModelCPUCount, "grep -c '^cpu[0-9]' /proc/stat")
 	}
 }

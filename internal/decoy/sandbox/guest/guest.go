@@ -114,6 +114,9 @@ func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 	if g.kernel, err = mountProc(boot.Limits); err != nil {
 		return err
 	}
+	if err := coverProcFiles(mounts); err != nil {
+		return err
+	}
 	if err := enterRoot(); err != nil {
 		return err
 	}

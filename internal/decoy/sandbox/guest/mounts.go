@@ -80,7 +80,7 @@ func buildRoot(boot control.Boot, images []int, mounts map[string]int) error {
 	if err := bindReadOnly("/sys/devices/system", "sys/devices/system"); err != nil {
 		return err
 	}
-	sharedDirectories := slices.DeleteFunc(slices.Clone(boot.MountPoints), func(name string) bool { return name == "dev" || name == "usr" })
+	sharedDirectories := slices.DeleteFunc(slices.Clone(boot.MountPoints), func(name string) bool { return name == "dev" || name == "usr" || name == ProcFilesMount })
 	for layer := range slices.Chunk(images, 2) {
 		if err := image.Extract(layer[0], layer[1], !boot.SingleID, sharedDirectories); err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/emulator/shell/vfs"
+	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
@@ -36,6 +37,8 @@ type System struct {
 
 	// wake makes the owner call Run. It is called from a timer's goroutine.
 	wake              func()
+	host              hostmodel.Host
+	uuidCount         uint64
 	processes         []*Process
 	firstPID, lastPID int
 	// budget is the work that is left for the current input, in bytes.
@@ -45,7 +48,7 @@ type System struct {
 // NewSystem returns the host that binding describes. When a timer expires, it
 // calls wake from another goroutine, and the caller must then call Run.
 func NewSystem(recorded *profile.Profile, binding protocol.Binding, wake func()) *System {
-	s := &System{Profile: recorded, Binding: binding, TempNames: shell.NewTempNames(binding), Report: func(protocol.Flags) {}, wake: wake}
+	s := &System{Profile: recorded, Binding: binding, host: hostmodel.NewHost(binding), TempNames: shell.NewTempNames(binding), Report: func(protocol.Flags) {}, wake: wake}
 	s.Random = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, binding.Seed)))
 	s.FileSystem = vfs.New(recorded.Root, s)
 	for _, path := range recorded.HostnameFiles {

@@ -9,6 +9,7 @@ import (
 
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/emulator/shell/vfs"
+	"decoysplice/internal/decoy/hostmodel"
 )
 
 // Keys of Persona.Services["ssh"].
@@ -21,6 +22,9 @@ const (
 	KeyTerminalTypes = "terminal_types"
 	// KeyUser is set if the machine logs every session in as this user.
 	KeyUser = "fixed_user"
+	// KeyModelCPUCount is the machine's number of CPUs. It is set only if the machine
+	// shows the values of package hostmodel, which then replace the recorded load and memory use.
+	KeyModelCPUCount = "model_cpu_count"
 	// KeyUnsupported lists inputs that the emulator does not reproduce, one a line.
 	KeyUnsupported = "unsupported"
 	// KeySFTPVersion and KeySFTPLimits hold two SFTP replies in hexadecimal.
@@ -71,8 +75,11 @@ type Profile struct {
 	HostnameFiles []string
 	// IdleRatio is the second number of /proc/uptime divided by the first.
 	IdleRatio float64
-	// MemoryKiB is MemTotal of /proc/meminfo.
-	MemoryKiB int64
+	// Load and Memory are the machine's own, as recorded.
+	Load   hostmodel.Load
+	Memory hostmodel.Memory
+	// ModelCPUCount is the value of KeyModelCPUCount, or 0.
+	ModelCPUCount int
 
 	values      map[string]text.Text
 	unsupported map[string]bool
@@ -92,11 +99,8 @@ func Parse(values map[string]string) (*Profile, error) {
 	for _, input := range p.ListLines(KeyUnsupported) {
 		p.unsupported[input] = true
 	}
-	if err := errors.Join(p.parseTree(values[KeyTree]), p.parseAccounts(), p.parseDaemons(), p.parseMounts()); err != nil {
+	if err := errors.Join(p.parseTree(values[KeyTree]), p.parseAccounts(), p.parseDaemons(), p.parseMounts(), p.parseUsage()); err != nil {
 		return nil, err
-	}
-	if _, err := fmt.Sscanf(p.GetString(PrefixFile+"/proc/meminfo"), "MemTotal: %d", &p.MemoryKiB); err != nil {
-		return nil, fmt.Errorf("services.ssh: read MemTotal of /proc/meminfo: %w", err)
 	}
 	return p, nil
 }

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strconv"
 	"strings"
 	"time"
 
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/emulator/shell/vfs"
+	"decoysplice/internal/decoy/hostmodel"
 )
 
 const (
@@ -130,4 +132,16 @@ func (p *Profile) parseMounts() error {
 		source, size, used, available, _, target := r.readString(), r.readNumber(10), r.readNumber(10), r.readNumber(10), r.readString(), r.readString()
 		p.Mounts = append(p.Mounts, Mount{source, size, used, available, target})
 	})
+}
+
+func (p *Profile) parseUsage() (err error) {
+	// Both values are optional, and are zero if they are missing.
+	p.ModelCPUCount, _ = strconv.Atoi(p.GetString(KeyModelCPUCount))
+	averages := &p.Load.Averages
+	_, _ = fmt.Sscanf(p.GetString(PrefixFile+"/proc/loadavg"), "%f %f %f %d/%d", &averages[0], &averages[1], &averages[2], new(int), &p.Load.ThreadCount)
+	p.Memory, err = hostmodel.ParseMemory(p.GetString(PrefixFile + "/proc/meminfo"))
+	if err != nil {
+		return fmt.Errorf("services.ssh: %w", err)
+	}
+	return nil
 }

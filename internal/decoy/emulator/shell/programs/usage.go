@@ -12,7 +12,7 @@ import (
 func runFree(c *invocation) {
 	c.RequireSupport(len(c.operands) == 0 && len(c.options) <= 1)
 	kiB := map[string]int64{}
-	for _, counter := range c.ListMemoryCounters() {
+	for _, counter := range c.GetMemory() {
 		kiB[counter.Name] = counter.Value
 	}
 	printRow := func(label string, total int64, gauges ...int64) {

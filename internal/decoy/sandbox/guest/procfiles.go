@@ -1,0 +1,30 @@
+package guest
+
+import (
+	"fmt"
+	"path"
+
+	"golang.org/x/sys/unix"
+)
+
+// ProcFilesMount names the mount of package procfiles in control.Boot.MountPoints.
+const ProcFilesMount = "procfiles"
+
+// coverProcFiles binds the files of package procfiles, if mounts has them, over
+// those in the new root's /proc. It must precede enterRoot.
+func coverProcFiles(mounts map[string]int) error {
+	const stagingDirectory = "/sys" // in the old root, which enterRoot detaches
+	tree, ok := mounts[ProcFilesMount]
+	if !ok {
+		return nil
+	}
+	if err := attachTree(tree, stagingDirectory); err != nil {
+		return err
+	}
+	for _, target := range []string{"proc/loadavg", "proc/meminfo", "proc/stat", "proc/uptime", "proc/sys/kernel/random/uuid"} {
+		if err := unix.Mount(path.Join(stagingDirectory, path.Base(target)), target, "", unix.MS_BIND, ""); err != nil {
+			return fmt.Errorf("cover %s: %w", target, err)
+		}
+	}
+	return nil
+}
