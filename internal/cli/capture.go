@@ -81,7 +81,7 @@ func newCaptureStatusCommand() *cobra.Command {
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "NAME\tMACHINE\tSTATE\tSTORED\tFREE\tBATCHES\tUNDER-REPLICATED\tCORRUPT")
-		for _, reply := range transport.CollectStatuses(command.Context(), credentials.ClientConfig(pki.RoleCapture), nodes, record.BatchSet{}) {
+		for _, reply := range transport.NewStatusClient(command.Context(), credentials.ClientConfig(pki.RoleCapture)).CollectStatuses(nodes, record.BatchSet{}) {
 			if reply.Err != nil {
 				fmt.Fprintf(table, "%s\t%s\tunreachable\t-\t-\t-\t-\t-\n", reply.Node.Name, reply.Node.Machine)
 				err = errors.Join(err, fmt.Errorf("capture node %q: %w", reply.Node.Name, reply.Err))

@@ -124,7 +124,7 @@ func (n *Node) runAudits(ctx context.Context) {
 		case <-retry:
 		}
 		retry = nil
-		isComplete := n.auditBatches(ctx)
+		isComplete := n.auditBatches()
 		if !isComplete {
 			retry = time.After(n.options.RepairInterval)
 		}
@@ -132,7 +132,7 @@ func (n *Node) runAudits(ctx context.Context) {
 }
 
 // auditBatches has no result if a batch is missing while a node cannot list all that it holds.
-func (n *Node) auditBatches(ctx context.Context) (isComplete bool) {
+func (n *Node) auditBatches() (isComplete bool) {
 	missing := n.auditor.listExpected()
 	isComplete = n.hasAdoptedArchive()
 	released := n.store.SelectExpired(missing)
@@ -141,7 +141,7 @@ func (n *Node) auditBatches(ctx context.Context) (isComplete bool) {
 		if missing.IsEmpty() {
 			break
 		}
-		for _, reply := range transport.CollectStatuses(ctx, n.clientTLS, wave, missing) {
+		for _, reply := range n.statuses.CollectStatuses(wave, missing) {
 			isComplete = isComplete && reply.Err == nil && !reply.IsAdopting
 			missing = missing.Subtract(reply.Held).Subtract(reply.Released)
 			released.AddSet(reply.Released)

@@ -54,7 +54,7 @@ func (n *Node) awaitCleanPasses(ctx context.Context) bool {
 		waiting := slices.DeleteFunc(n.listPeers(), func(peer config.Node) bool { return confirmed[peer] })
 		remainingCount := len(waiting)
 		var unreachable []string
-		for _, reply := range transport.CollectStatuses(ctx, n.clientTLS, waiting, record.BatchSet{}) {
+		for _, reply := range n.statuses.CollectStatuses(waiting, record.BatchSet{}) {
 			if reply.Err != nil {
 				unreachable = append(unreachable, reply.Node.Name)
 				continue

@@ -49,6 +49,7 @@ type Node struct {
 	options              Options
 	store                *store.Store
 	serverTLS, clientTLS *tls.Config
+	statuses             *transport.StatusClient // set by Serve
 	incarnation          uint64
 	auditor              auditor
 	ring                 atomic.Pointer[replica.Ring]
@@ -117,6 +118,7 @@ func (n *Node) SetNodes(nodes []config.Capture) {
 // Serve runs the node on listener until ctx ends, and then closes both.
 func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	defer n.store.Close()
+	n.statuses = transport.NewStatusClient(ctx, n.clientTLS)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	goroutines.Go(func() { newRepairer(n).run(ctx) })

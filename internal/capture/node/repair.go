@@ -58,13 +58,15 @@ func (r *repairer) runPass(ctx context.Context) {
 	var result census
 	var clean bool
 	if n.store.GetStatus().Retiring {
-		result = n.takeCensus(ctx, peers, n.store.SelectServed(n.store.GetInventory()), true)
+		result = n.takeCensus(peers, n.store.SelectServed(n.store.GetInventory()), nil, true)
 		clean = result.missing.IsEmpty()
 		n.drained.Store(clean)
 	} else {
 		peers = slices.DeleteFunc(peers, func(peer config.Node) bool { return peer.Machine == n.options.Self.Machine })
-		reachable := r.checkWitnesses(ctx, peers)
-		result = n.takeCensus(ctx, peers, n.store.SelectServed(r.unconfirmed), false)
+		// The witnesses usually hold the new batches too, so one request serves both purposes.
+		replies := n.statuses.CollectStatuses(slices.Collect(maps.Keys(r.witnesses)), n.store.SelectServed(r.unconfirmed))
+		reachable := r.checkWitnesses(replies, peers)
+		result = n.takeCensus(peers, n.store.SelectServed(r.unconfirmed), replies, false)
 		r.recordWitnesses(result)
 		clean = reachable && result.missing.IsEmpty()
 	}
@@ -80,9 +82,9 @@ func (r *repairer) runPass(ctx context.Context) {
 
 // checkWitnesses moves the batches of each witness that may have lost data
 // back to unconfirmed. It reports whether all remaining witnesses replied.
-func (r *repairer) checkWitnesses(ctx context.Context, peers []config.Node) bool {
+func (r *repairer) checkWitnesses(replies []transport.StatusReply, peers []config.Node) bool {
 	reachable := true
-	for _, reply := range transport.CollectStatuses(ctx, r.node.clientTLS, slices.Collect(maps.Keys(r.witnesses)), record.BatchSet{}) {
+	for _, reply := range replies {
 		known, listed := r.witnesses[reply.Node], slices.Contains(peers, reply.Node)
 		switch {
 		case listed && reply.Err == nil && reply.Incarnation == known.incarnation && reply.CorruptCount == known.corruptCount:
@@ -119,21 +121,28 @@ type census struct {
 	missing record.BatchSet
 }
 
-// takeCensus asks peers, a few at a time, until all batches are accounted for.
-// If retiring is true, copies on retiring nodes, the local ones too, do not count.
-func (n *Node) takeCensus(ctx context.Context, peers []config.Node, batches record.BatchSet, retiring bool) census {
+// takeCensus asks peers, a few at a time, until all batches are accounted for,
+// unless the replies in known already account for them. If retiring is true,
+// copies on retiring nodes, the local ones too, do not count.
+func (n *Node) takeCensus(peers []config.Node, batches record.BatchSet, known []transport.StatusReply, retiring bool) census {
 	result := census{heldByMachine: make(map[string]record.BatchSet), missing: batches}
 	if !retiring {
 		result.heldByMachine[n.options.Self.Machine] = batches
 	}
-	for wave := range slices.Chunk(peers, 2*replica.SubsetSize) {
-		if result.missing.IsEmpty() {
-			break
-		}
-		for _, reply := range transport.CollectStatuses(ctx, n.clientTLS, wave, result.missing) {
-			if reply.Err == nil && (!retiring || !reply.Retiring) {
+	addReplies := func(replies []transport.StatusReply) {
+		for _, reply := range replies {
+			if reply.Err == nil && slices.Contains(peers, reply.Node) && (!retiring || !reply.Retiring) {
 				result.addReply(reply)
 			}
+		}
+	}
+	addReplies(known)
+	if len(known) > 0 && !result.missing.IsEmpty() {
+		return n.takeCensus(peers, batches, nil, retiring)
+	}
+	for wave := range slices.Chunk(peers, 2*replica.SubsetSize) {
+		if !result.missing.IsEmpty() {
+			addReplies(n.statuses.CollectStatuses(wave, result.missing))
 		}
 	}
 	return result

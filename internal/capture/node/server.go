@@ -65,16 +65,20 @@ func (n *Node) serveConnection(ctx context.Context, socket net.Conn) error {
 		return err
 	}
 	defer conn.Close()
-	var request transport.Request
-	conn.SetReadTimeout(requestTimeout)
-	if err = conn.ReadJSON(&request); err == nil {
-		conn.SetReadTimeout(0)
-		err = n.serveRequest(ctx, conn, request)
+	for {
+		var request transport.Request
+		conn.SetReadTimeout(requestTimeout)
+		if err = conn.ReadJSON(&request); err == nil {
+			conn.SetReadTimeout(0)
+			err = n.serveRequest(ctx, conn, request)
+		}
+		if err != nil {
+			conn.SendError(err)
+		}
+		if err != nil || request.Operation != transport.OperationStatus {
+			return err
+		}
 	}
-	if err != nil {
-		conn.SendError(err)
-	}
-	return err
 }
 
 func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request transport.Request) error {

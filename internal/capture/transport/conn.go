@@ -1,5 +1,5 @@
 // Package transport is the network protocol of the capture nodes. A connection
-// uses mutual TLS and serves one Request. All messages are frames:
+// uses mutual TLS and starts with a Request. All messages are frames:
 //
 //	body length u32 (little-endian) | kind u8 | body
 package transport

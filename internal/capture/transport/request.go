@@ -20,7 +20,7 @@ const (
 	// Version is the version of the protocol.
 	Version = 1
 	// HeartbeatInterval is how often an idle node repeats its last Ack.
-	HeartbeatInterval = 500 * time.Millisecond
+	HeartbeatInterval = time.Second
 	// ackTimeout is the silence after which an append connection is abandoned.
 	// Writes move to other nodes long before it expires.
 	ackTimeout     = 3 * time.Second
@@ -43,7 +43,7 @@ const (
 	// OperationScan is answered by KindEntry and KindJSON frames up to a
 	// KindEnd or KindPartialEnd.
 	OperationScan Operation = "scan"
-	// OperationStatus is answered by a Status.
+	// OperationStatus is answered by a Status. Another Request may follow.
 	OperationStatus Operation = "status"
 	// OperationRetire starts the node's retirement and is answered by a Status.
 	OperationRetire Operation = "retire"
@@ -121,12 +121,16 @@ func Dial(ctx context.Context, tlsConfig *tls.Config, node config.Node, request 
 	if err != nil {
 		return nil, err
 	}
-	request.Version, request.Node, request.Machine = Version, node.Name, node.Machine
-	if err := conn.SendJSON(request); err != nil {
+	if err := conn.sendRequest(node, request); err != nil {
 		conn.Close()
 		return nil, err
 	}
 	return conn, nil
+}
+
+func (c *Conn) sendRequest(node config.Node, request Request) error {
+	request.Version, request.Node, request.Machine = Version, node.Name, node.Machine
+	return c.SendJSON(request)
 }
 
 // OpenAppend returns a connection on which node accepts batches for lane, and

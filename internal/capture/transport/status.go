@@ -1,22 +1,11 @@
 package transport
 
 import (
-	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/cluster/config"
-)
-
-const (
-	statusTimeout     = 10 * time.Second
-	statusConcurrency = 32
 )
 
 // Status describes a capture node.
@@ -79,42 +68,4 @@ func (s Status) DescribeState() string {
 		return "low space"
 	}
 	return "ready"
-}
-
-// StatusReply is a node's Status, or the error that prevented it.
-type StatusReply struct {
-	Status
-	Node config.Node
-	Err  error
-}
-
-// RequestStatus sends a request that is answered by a Status.
-func RequestStatus(ctx context.Context, tlsConfig *tls.Config, node config.Node, request Request) (Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	conn, err := Dial(ctx, tlsConfig, node, request)
-	if err != nil {
-		return Status{}, err
-	}
-	defer conn.Close()
-	var status Status
-	err = conn.ReadJSON(&status)
-	return status, err
-}
-
-// CollectStatuses looks up batches on nodes concurrently, and returns one
-// reply for each node, in order.
-func CollectStatuses(ctx context.Context, tlsConfig *tls.Config, nodes []config.Node, batches record.BatchSet) []StatusReply {
-	replies := make([]StatusReply, len(nodes))
-	var requests errgroup.Group
-	requests.SetLimit(statusConcurrency)
-	for index, node := range nodes {
-		requests.Go(func() error {
-			status, err := RequestStatus(ctx, tlsConfig, node, Request{Operation: OperationStatus, Batches: batches})
-			replies[index] = StatusReply{Status: status, Node: node, Err: err}
-			return nil
-		})
-	}
-	_ = requests.Wait() // Errors are in the replies.
-	return replies
 }
