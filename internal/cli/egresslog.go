@@ -33,7 +33,7 @@ type egressLog struct {
 }
 
 func openEgressLog(member *control.Member, process roleProcess) egressLog {
-	output := writer.New(writer.Options{Position: rand.Float64(), TLS: process.credentials.ClientConfig(pki.RoleCapture)})
+	output := writer.New(writer.Options{Machine: process.node.Machine, Position: rand.Float64(), TLS: process.credentials.ClientConfig(pki.RoleCapture)})
 	member.Watch(func(state control.State) { output.SetNodes(state.Deployment.Captures) })
 	output.RegisterMetrics(process.monitor)
 	attempts := process.monitor.NewCounterSet("egress_events_total", "Logged attempts of decoys to reach other hosts.", "action", egress.Blocked, egress.Sinkholed)

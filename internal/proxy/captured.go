@@ -103,8 +103,11 @@ func (c *capturedConn) AppendWire(data []byte, handleDurable func()) {
 		c.wireSequence = c.log.AppendWire(data)
 		c.raiseBarrier(c.wireSequence)
 	}
-	c.log.NotifyDurable(c.wireSequence, handleDurable)
+	c.log.WatchDurable(c.wireSequence, handleDurable)
 }
+
+// StartFlush implements gate.Log.
+func (c *capturedConn) StartFlush() { c.log.StartFlush() }
 
 // WaitMemory implements gate.Log.
 func (c *capturedConn) WaitMemory() error { return c.log.WaitMemory(c.ctx) }

@@ -76,7 +76,9 @@ func (e *effects) Record(details event.Event) {
 func (e *effects) Commit(commit event.Commit) {
 	r := (*relay)(e)
 	r.countEvent(commit)
-	e.socket.log.NotifyDurable(e.socket.log.AppendEvent(commit), func() {
+	sequence := e.socket.log.AppendEvent(commit)
+	e.socket.log.Expedite()
+	e.socket.log.NotifyDurable(sequence, func() {
 		go func() {
 			defer r.recoverPanic()
 			r.step(func(time.Duration) { r.machine.HandleCommitDurable(commit.Epoch) })

@@ -65,7 +65,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 		return err
 	}
 	index, count := initial.findProxyIndex(node.Name)
-	s.capture = writer.New(writer.Options{Position: float64(index) / float64(count), TLS: credentials.ClientConfig(pki.RoleCapture)})
+	s.capture = writer.New(writer.Options{Machine: node.Machine, Position: float64(index) / float64(count), TLS: credentials.ClientConfig(pki.RoleCapture)})
 	defer s.closeCapture()
 	s.decoys = pool.New(pool.Options{Name: node.Name, TLS: credentials.ClientConfig(pki.RoleAgent)})
 	defer s.decoys.Close()

@@ -59,7 +59,7 @@ func newCaptureLog(w *world) *captureLog {
 	}
 	for index := range log.lanes {
 		l := &lane{captureLog: log, connections: map[string]*captureConnection{}}
-		l.tracker, l.timer = replica.NewTracker(l), timer{world: w, callback: l.advanceTracker}
+		l.tracker, l.timer = replica.NewTracker(l, replica.Options{Machine: "0", IsInteractive: index == 0}), timer{world: w, callback: l.advanceTracker}
 		for _, target := range log.nodes {
 			l.connectNode(target)
 		}

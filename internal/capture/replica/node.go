@@ -6,12 +6,19 @@ import (
 	"time"
 )
 
-// pressureStep is the difference in disk pressure that outranks load.
-const pressureStep = 32
+const (
+	// pressureStep is the difference in disk pressure that outranks load.
+	pressureStep = 32
+	// maxAffinityBacklog is the backlog in bytes at which load outranks affinity.
+	maxAffinityBacklog = 1 << 20
+)
 
 // node is the state of one connection to a capture node.
 type node struct {
 	name, machine string
+	// isLocal is true on the writer's machine. isCurrent is true if an interactive
+	// lane gave the node its latest batch.
+	isLocal, isCurrent bool
 	// outstanding holds the unacknowledged copies, oldest first.
 	outstanding      []*transfer
 	outstandingBytes int
@@ -43,7 +50,19 @@ func (n *node) extendPenalty(end time.Time) {
 	}
 }
 
-// isPreferredTo ranks nodes by health, free space and load. Equal nodes take turns.
+// rankAffinity is lowest for the node that costs the fewest packets. A local one
+// costs none, and on a connection in steady use TCP's ACKs travel with data.
+func (n *node) rankAffinity() int {
+	switch hasRoom := n.outstandingBytes < maxAffinityBacklog; {
+	case hasRoom && n.isLocal:
+		return 0
+	case hasRoom && n.isCurrent:
+		return 1
+	}
+	return 2
+}
+
+// isPreferredTo ranks nodes by health, free space, affinity and load. Equal nodes take turns.
 func (n *node) isPreferredTo(other *node) bool {
 	if n.stalled != other.stalled {
 		return other.stalled
@@ -51,6 +70,7 @@ func (n *node) isPreferredTo(other *node) bool {
 	return cmp.Or(
 		n.penaltyEnd.Compare(other.penaltyEnd),
 		cmp.Compare(n.pressure/pressureStep, other.pressure/pressureStep),
+		cmp.Compare(n.rankAffinity(), other.rankAffinity()),
 		cmp.Compare(n.outstandingBytes, other.outstandingBytes),
 		cmp.Compare(n.lastSend, other.lastSend),
 	) < 0

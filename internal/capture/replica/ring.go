@@ -52,6 +52,15 @@ func (r Ring) SelectSubset(position float64, hasFailed func(config.Node) bool) [
 	return subset
 }
 
+// FindPosition returns the position of the first node on machine, or fallback if it has none.
+func (r Ring) FindPosition(machine string, fallback float64) float64 {
+	index := slices.IndexFunc(r, func(candidate config.Node) bool { return candidate.Machine == machine })
+	if index < 0 {
+		return fallback
+	}
+	return float64(index) / float64(len(r))
+}
+
 // ListPeers returns the nodes other than name, nearest first.
 func (r Ring) ListPeers(name string) []config.Node {
 	origin := slices.IndexFunc(r, func(candidate config.Node) bool { return candidate.Name == name })

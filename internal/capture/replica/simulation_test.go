@@ -36,8 +36,12 @@ type simulation struct {
 }
 
 func newSimulation(t *testing.T, machines ...string) *simulation {
+	return newLaneSimulation(t, Options{}, machines...)
+}
+
+func newLaneSimulation(t *testing.T, options Options, machines ...string) *simulation {
 	s := &simulation{t: t, now: time.Unix(1, 0)}
-	s.tracker = NewTracker(s)
+	s.tracker = NewTracker(s, options)
 	for index, machine := range machines {
 		s.nodes = append(s.nodes, &simulatedNode{name: fmt.Sprint(index), machine: machine, serviceTime: time.Millisecond})
 		s.tracker.Connect(fmt.Sprint(index), machine)
@@ -154,9 +158,9 @@ func TestOverloadCausesNoResendStorm(t *testing.T) {
 }
 
 func TestRandomFaultsNeverCompleteABatchEarly(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(1800) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		s := newSimulation(t, "a", "a", "b", "c")
+		s := newLaneSimulation(t, Options{Machine: []string{"", "a", "b"}[seed/300%3], IsInteractive: seed >= 900}, "a", "a", "b", "c")
 		for range 40 {
 			switch target := s.nodes[random.IntN(len(s.nodes))]; random.IntN(3) {
 			case 0:
@@ -174,6 +178,37 @@ func TestRandomFaultsNeverCompleteABatchEarly(t *testing.T) {
 			s.resetConnection(current, index >= 2)
 		}
 		s.requireAllComplete()
+	}
+}
+
+func TestOneCopyStaysOnTheWritersMachine(t *testing.T) {
+	for isInteractive, expected := range map[bool][]uint64{true: {300, 0, 300, 0}, false: {100, 100, 300, 100}} {
+		s := newLaneSimulation(t, Options{Machine: "c", IsInteractive: isInteractive}, "a", "b", "c", "d")
+		s.runLoad(600*time.Millisecond, 2*time.Millisecond)
+		for index, current := range s.nodes {
+			if current.syncedCount != expected[index] {
+				t.Errorf("interactive %t: machine %s has %d batches, expected %d", isInteractive, current.machine, current.syncedCount, expected[index])
+			}
+		}
+		s.nodes[2].paused = true
+		s.runLoad(time.Second, 2*time.Millisecond)
+		s.requireAllComplete()
+		if s.maxLatency > 20*time.Millisecond {
+			t.Errorf("interactive %t: a paused local node delayed a batch by %s", isInteractive, s.maxLatency)
+		}
+	}
+}
+
+func TestAHedgedBatchWaitsForNoSingleNode(t *testing.T) {
+	for pausedIndex := range 3 {
+		s := newLaneSimulation(t, Options{Machine: "a", IsInteractive: true}, "a", "b", "c")
+		s.nodes[pausedIndex].paused = true
+		s.tracker.Submit(&simulatedBatch{submitTime: s.now, machines: make(map[string]bool)}, 100, s.now)
+		s.tracker.Hedge(func(*simulatedBatch) bool { return true }, s.now)
+		s.runLoad(time.Millisecond, 0)
+		if s.completeCount != 1 {
+			t.Errorf("the batch waits for node %d", pausedIndex)
+		}
 	}
 }
 

@@ -16,7 +16,8 @@ const (
 	CopyCount = 2
 
 	// A node is slow, or stalled, when its latency exceeds twice the typical
-	// latency by slowMargin, or by stallMargin.
+	// latency by slowMargin, or by stallMargin. On an interactive lane, where a
+	// resend is cheap, a slow node counts as stalled.
 	slowMargin  = 2 * time.Millisecond
 	stallMargin = 8 * time.Millisecond
 	// diskTimePerByte is the write speed of a healthy small disk: 100 MB/s.
@@ -43,13 +44,23 @@ type Effects[Batch any] interface {
 	Complete(batch Batch)
 }
 
+// Options describes the lane of a Tracker.
+type Options struct {
+	// Machine is the writer's. A node there gets one copy of each batch.
+	Machine string
+	// IsInteractive keeps the lane on the same nodes until one is slow. Otherwise
+	// nodes take turns, which fills their disks evenly.
+	IsInteractive bool
+}
+
 // Tracker follows the batches of one lane from submission to durability.
 type Tracker[Batch any] struct {
+	options  Options
 	effects  Effects[Batch]
 	nodes    []*node
 	inFlight []*flight[Batch]
-	// typicalLatency is the smoothed time to a batch's first acknowledgement,
-	// which one slow node does not affect. It is sampled once per round trip.
+	// typicalLatency is the smoothed time to a batch's first acknowledgement from
+	// another machine. It is sampled once per round trip.
 	typicalLatency time.Duration
 	sampleTime     time.Time
 	resendBudget   float64
@@ -75,14 +86,14 @@ type transfer struct {
 }
 
 // NewTracker returns a tracker with no connected nodes.
-func NewTracker[Batch any](effects Effects[Batch]) *Tracker[Batch] {
-	return &Tracker[Batch]{effects: effects, typicalLatency: time.Millisecond, resendBudget: maxResendBudget}
+func NewTracker[Batch any](effects Effects[Batch], options Options) *Tracker[Batch] {
+	return &Tracker[Batch]{options: options, effects: effects, typicalLatency: time.Millisecond, resendBudget: maxResendBudget}
 }
 
 // Connect adds a new connection to the node name, in place of any earlier one.
 func (t *Tracker[Batch]) Connect(name, machine string) {
 	t.Disconnect(name)
-	t.nodes = append(t.nodes, &node{name: name, machine: machine})
+	t.nodes = append(t.nodes, &node{name: name, machine: machine, isLocal: machine == t.options.Machine})
 }
 
 // Disconnect forgets the connection to the node name. Its acknowledgements of
@@ -107,7 +118,7 @@ func (t *Tracker[Batch]) CountInFlight() (batchCount, byteCount int) {
 	return len(t.inFlight), byteCount
 }
 
-// GetTypicalLatency returns the smoothed time to a batch's first acknowledgement.
+// GetTypicalLatency returns the smoothed time to a batch's first remote acknowledgement.
 func (t *Tracker[Batch]) GetTypicalLatency() time.Duration { return t.typicalLatency }
 
 // ComputePressure returns the lowest disk pressure at which two copies can be placed.
@@ -134,6 +145,23 @@ func (t *Tracker[Batch]) Submit(batch Batch, size int, now time.Time) {
 	t.resendBudget += float64(size) / resendBudgetDivisor
 	t.sendCopy(pending, first, now)
 	t.sendCopy(pending, second, now)
+	for _, candidate := range t.nodes {
+		candidate.isCurrent = t.options.IsInteractive && (candidate == first || candidate == second)
+	}
+}
+
+// Hedge sends a third copy of each batch in flight for which isUrgent is true,
+// so that the slowest of three nodes does not delay it.
+func (t *Tracker[Batch]) Hedge(isUrgent func(Batch) bool, now time.Time) {
+	for _, pending := range t.inFlight {
+		if len(pending.copies) != CopyCount || t.resendBudget <= 0 || !isUrgent(pending.batch) {
+			continue
+		}
+		if target := selectNode(t.nodes, pending.copies[0].node, pending.copies); target != nil && !target.stalled {
+			t.resendBudget -= float64(pending.size)
+			t.sendCopy(pending, target, now)
+		}
+	}
 }
 
 // Acknowledge records that the node name has synced the first syncedCount
@@ -155,7 +183,7 @@ func (t *Tracker[Batch]) Acknowledge(name string, syncedCount uint64, pressure u
 		if latency := now.Sub(sent.sendTime); latency > 2*t.typicalLatency+slowMargin+sent.queueTime {
 			source.extendPenalty(now.Add(min(penaltyFactor*latency, maxPenalty)))
 		}
-		if !sent.sendTime.Before(t.sampleTime) {
+		if !source.isLocal && !sent.sendTime.Before(t.sampleTime) {
 			// The cap keeps one long pause from slowing the next failover.
 			t.typicalLatency += (min(now.Sub(sent.sendTime), t.computeStallTimeout()) - t.typicalLatency) / 8
 			t.sampleTime = now
@@ -239,7 +267,12 @@ func (t *Tracker[Batch]) sendCopy(pending *flight[Batch], target *node, now time
 	t.effects.Send(pending.batch, target.name)
 }
 
-func (t *Tracker[Batch]) computeStallTimeout() time.Duration { return 2*t.typicalLatency + stallMargin }
+func (t *Tracker[Batch]) computeStallTimeout() time.Duration {
+	if t.options.IsInteractive {
+		return 2*t.typicalLatency + slowMargin
+	}
+	return 2*t.typicalLatency + stallMargin
+}
 
 func (t *Tracker[Batch]) markStalledNodes(now time.Time) {
 	for _, candidate := range t.nodes {

@@ -25,6 +25,8 @@ type batch struct {
 	// due is true once the batch is awaited or has been submitted.
 	due       atomic.Bool
 	submitted atomic.Bool
+	// urgent is true after Stream.Expedite.
+	urgent atomic.Bool
 	// referenceCount counts the lane, until the batch is durable, and each
 	// link that has yet to write it.
 	referenceCount atomic.Int32
@@ -39,6 +41,7 @@ func (l *lane) allocateBatch() *batch {
 	allocated.creationTime = time.Now()
 	allocated.due.Store(false)
 	allocated.submitted.Store(false)
+	allocated.urgent.Store(false)
 	allocated.referenceCount.Store(1)
 	return allocated
 }

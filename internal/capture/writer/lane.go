@@ -70,7 +70,7 @@ func newLane(ctx context.Context, writer *Writer, id record.Lane) *lane {
 		links:   make(map[string]*link),
 		nextIDs: make(map[[replica.CopyCount]string]record.BatchID),
 	}
-	l.tracker = replica.NewTracker(l)
+	l.tracker = replica.NewTracker(l, replica.Options{Machine: writer.machine, IsInteractive: id == record.Interactive})
 	return l
 }
 
@@ -133,6 +133,7 @@ func (l *lane) advanceLocked() {
 	}
 	now := time.Now()
 	deadline := l.submitBatches(now)
+	l.tracker.Hedge(func(sent *batch) bool { return sent.urgent.Load() }, now)
 	if resend := l.tracker.Advance(now); !resend.IsZero() && (deadline.IsZero() || resend.Before(deadline)) {
 		deadline = resend
 	}
@@ -164,7 +165,7 @@ func (l *lane) takeReadyBatch(now time.Time) (ready *batch, deadline time.Time) 
 		return nil, time.Time{}
 	}
 	oldest := l.queue[0]
-	if !oldest.isFull() {
+	if !oldest.isFull() && !oldest.urgent.Load() {
 		if batchCount >= pipelineDepth {
 			return nil, time.Time{}
 		}
@@ -252,7 +253,7 @@ func (l *lane) handleEvent(ctx context.Context, received linkEvent) {
 
 // updateLinks opens and closes links to match the writer's subset of the ring.
 func (l *lane) updateLinks(ctx context.Context) {
-	subset := l.ring.SelectSubset(l.writer.position, func(node config.Node) bool {
+	subset := l.ring.SelectSubset(l.ring.FindPosition(l.writer.machine, l.writer.position), func(node config.Node) bool {
 		return l.links[node.Name] != nil && l.links[node.Name].failed
 	})
 	for name, existing := range l.links {

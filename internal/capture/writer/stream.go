@@ -182,12 +182,23 @@ func (s *Stream) WaitDurable(ctx context.Context, sequence uint64) error {
 func (s *Stream) NotifyDurable(sequence uint64, callback func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.startFlushLocked(sequence)
+	s.addWaiterLocked(sequence, callback)
+}
+
+// WatchDurable is NotifyDurable without starting a flush.
+func (s *Stream) WatchDurable(sequence uint64, callback func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addWaiterLocked(sequence, callback)
+}
+
+func (s *Stream) addWaiterLocked(sequence uint64, callback func()) {
 	index := len(s.waiters)
 	for index > 0 && s.waiters[index-1].sequence > sequence {
 		index--
 	}
 	s.waiters = slices.Insert(s.waiters, index, waiter{sequence, callback})
-	s.startFlushLocked(sequence)
 	s.dispatchLocked()
 }
 
@@ -197,6 +208,17 @@ func (s *Stream) StartFlush() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.startFlushLocked(s.lastSequence)
+}
+
+// Expedite is StartFlush for the rare records whose delay matters most. They
+// wait for no other session's, and go to three nodes.
+func (s *Stream) Expedite() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, pending := range s.pending {
+		pending.batch.urgent.Store(true)
+		signal(pending.batch.lane.wakeup)
+	}
 }
 
 func (s *Stream) startFlushLocked(sequence uint64) {

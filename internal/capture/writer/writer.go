@@ -34,7 +34,9 @@ var ErrClosed = errors.New("the capture writer is closed")
 
 // Options configures a Writer.
 type Options struct {
-	// Position, from 0 to 1, selects the subset of Nodes to use. Writers at evenly
+	// Machine is the writer's. If it has a node, the subset of Nodes to use starts there.
+	Machine string
+	// Position, from 0 to 1, selects the subset otherwise. Writers at evenly
 	// spaced positions load all nodes equally.
 	Position float64
 	// TLS is a client configuration for pki.RoleCapture.
@@ -44,6 +46,7 @@ type Options struct {
 
 // Writer replicates streams of records. It is safe for concurrent use.
 type Writer struct {
+	machine    string
 	position   float64
 	tls        *tls.Config
 	lanes      [record.LaneCount]*lane
@@ -70,7 +73,7 @@ type Statistics struct {
 // New returns a writer that connects to its nodes in the background.
 func New(options Options) *Writer {
 	ctx, cancel := context.WithCancel(context.Background())
-	w := &Writer{position: options.Position, tls: options.TLS, done: ctx.Done(), cancel: cancel}
+	w := &Writer{machine: options.Machine, position: options.Position, tls: options.TLS, done: ctx.Done(), cancel: cancel}
 	for id := range record.LaneCount {
 		w.lanes[id] = newLane(ctx, w, id)
 	}

@@ -22,6 +22,9 @@ type Log interface {
 	// It calls handleDurable when data and all earlier bytes are durable. Those
 	// calls run one at a time, in order.
 	AppendWire(data []byte, handleDurable func())
+	// StartFlush reports, without blocking, that a segment waits for the appended
+	// bytes. Until then the log may delay them.
+	StartFlush()
 	// WaitMemory blocks while the log cannot buffer more bytes.
 	WaitMemory() error
 }
@@ -173,6 +176,9 @@ func (c *Conn) appendLocked(data []byte, isLast bool) {
 		c.loggedOffset.Add(1)
 	}
 	c.log.AppendWire(data, func() { c.flow.advanceWatermark(byteCount, isLast) })
+	if c.flow.hasHeld.Load() {
+		c.log.StartFlush()
+	}
 }
 
 // WriteAfter writes data if waitDurable succeeds. An ACK that becomes due meanwhile

@@ -15,6 +15,7 @@ const peekDelay = time.Millisecond
 
 func (c *Conn) handleHeldAck(ack uint32) {
 	c.heldOffset.Store(ack - c.flow.firstReceiveSequence)
+	c.log.StartFlush()
 	c.schedulePeek()
 }
 
