@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/base/backoff"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/transport"
@@ -62,8 +63,14 @@ func (l *lane) startLink(ctx context.Context, node config.Node) *link {
 }
 
 func (k *link) run(ctx context.Context) {
-	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+	retry := backoff.Backoff{Minimum: minRedialDelay, Maximum: maxRedialDelay}
+	for {
+		startTime := time.Now()
 		k.report(ctx, linkEvent{link: k, err: k.serveConnection(ctx)})
+		if time.Since(startTime) > maxRedialDelay {
+			retry.RecordSuccess()
+		}
+		delay := retry.RecordFailure()
 		if !sleep.For(ctx, delay+rand.N(delay)) {
 			return
 		}
