@@ -5,8 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -113,7 +111,7 @@ func TestSampledRunOnSeveralHosts(t *testing.T) {
 		t.Fatal(err)
 	}
 	partial, _ := runBench(t, bench, "check", root)
-	if !slices.ContainsFunc(partial.InvalidReasons, func(group *checker.FindingGroup) bool { return strings.Contains(group.Cause, "is missing") }) {
+	if !hasCause(partial.InvalidReasons, "is missing") {
 		t.Error("a run without one host's evidence is not reported as incomplete")
 	}
 }

@@ -21,13 +21,8 @@ import (
 	"decoysplice/internal/bench/workload"
 )
 
-const (
-	// maxReplySize is the limit on the length of one reply.
-	maxReplySize = 1 << 20
-	// failureBackoff delays the replacement of a failed session, so that an
-	// outage does not turn the background stream into a busy loop.
-	failureBackoff = 200 * time.Millisecond
-)
+// maxReplySize is the limit on the length of one reply.
+const maxReplySize = 1 << 20
 
 // errRunEnded stops a session without a failure.
 var errRunEnded = errors.New("the run has ended")
@@ -54,18 +49,11 @@ type client interface {
 	close()
 }
 
-// session is one attacker. One goroutine runs it.
+// session is one named connection of a visit. It reconnects after a rejected SQL login.
 type session struct {
-	generator *Generator
-	plan      *workload.Plan
-	source    netip.Addr
-	service   history.Service
-	record    *history.Session
-	variables map[string]string
-	payload   *rand.ChaCha8
-	step      *workload.Step
+	*visit
+	step *workload.Step
 
-	// The current connection.
 	connection *history.Connection
 	wire       *wire
 	client     client
@@ -73,43 +61,8 @@ type session struct {
 	isCloseExpected bool
 }
 
-func runSession(ctx context.Context, generator *Generator, plan *workload.Plan) *history.Session {
-	source, service := generator.Manifest.ResolveAddresses(plan)
-	s := &session{
-		generator: generator,
-		plan:      plan,
-		source:    source,
-		service:   service,
-		record:    &history.Session{ID: plan.ID, Script: plan.ScriptName, Stream: plan.Stream, StartLag: generator.getOffset() - plan.StartTime},
-		variables: map[string]string{workload.VariableSessionID: plan.ID},
-		payload:   rand.NewChaCha8(plan.PayloadSeed),
-		step:      &workload.Step{},
-	}
-	remaining, actionTime := plan.Actions, generator.getOffset()
-	err := s.openConnection()
-	for err == nil && len(remaining) > 0 {
-		actionTime = generator.getOffset()
-		if err = s.runAction(ctx, remaining[0]); err == nil {
-			remaining = remaining[1:]
-		}
-	}
-	if !s.record.Escalates {
-		s.record.EscalateTime, s.record.Escalates = generator.Workload.EstimateEscalateTime(plan, remaining, actionTime)
-		if errors.Is(err, errRunEnded) {
-			s.record.EscalateTime = max(s.record.EscalateTime, generator.Workload.GetWindow().End)
-		}
-	}
-	if err == nil || errors.Is(err, errRunEnded) {
-		err = s.checkEstablished()
-	}
-	if err != nil {
-		s.record.Failure = &history.Failure{Cause: s.classifyError(err), Detail: err.Error()}
-	}
-	s.closeConnection()
-	if err != nil {
-		_ = sleepFor(ctx, failureBackoff) // The session is over in either case.
-	}
-	return s.record
+func (s *session) recordFailure(err error) {
+	s.record.Failure = &history.Failure{Cause: s.classifyError(err), Detail: err.Error()}
 }
 
 func (s *session) classifyError(err error) string {
@@ -184,13 +137,6 @@ func (s *session) closeConnection() {
 
 func (s *session) runAction(ctx context.Context, action workload.Action) error {
 	step := action.Step
-	delay := action.Delay
-	if step.Escalate && step.KeyMS == nil {
-		delay = max(delay, s.getHoldDelay())
-	}
-	if err := sleepFor(ctx, delay); err != nil || step.WaitMS != nil {
-		return err
-	}
 	s.step = step
 	if s.isCloseExpected {
 		s.closeConnection()
@@ -210,9 +156,6 @@ func (s *session) runAction(ctx context.Context, action workload.Action) error {
 	}
 	return s.matchExpect(command, strings.TrimSuffix(strings.ReplaceAll(reply, "\r\n", "\n"), "\n"))
 }
-
-// getHoldDelay returns the time until a burst releases the escalate step.
-func (s *session) getHoldDelay() time.Duration { return s.plan.HoldTime - s.generator.getOffset() }
 
 // matchExpect checks reply against the step's pattern and stores its captures.
 func (s *session) matchExpect(command, reply string) error {

@@ -48,7 +48,11 @@ func (c *sshClient) runAction(ctx context.Context, action workload.Action, comma
 	case step.Login != "":
 		return "", c.attemptLogin()
 	case step.Exec != "":
-		return c.runExchange(history.KindCommand, command, func() (string, error) { return c.executeCommand(command) })
+		return c.runExchange(history.KindCommand, command, func() (string, error) { return c.executeCommand(command, "") })
+	case step.Script != "":
+		// A decoy journals a script as its last line.
+		lastLine := command[strings.LastIndexByte(command, '\n')+1:]
+		return c.runExchange(history.KindCommand, lastLine, func() (string, error) { return c.executeCommand("bash", command+"\n") })
 	case step.Upload != nil:
 		return "", c.uploadFile(ctx, command, action.PayloadSize)
 	}
@@ -155,7 +159,7 @@ func sendRequest(channel ssh.Channel, name string, payload []byte) error {
 	return err
 }
 
-func (c *sshClient) executeCommand(command string) (string, error) {
+func (c *sshClient) executeCommand(command, stdin string) (string, error) {
 	channel, closed, err := c.openChannel()
 	if err != nil {
 		return "", err
@@ -163,6 +167,11 @@ func (c *sshClient) executeCommand(command string) (string, error) {
 	c.wire.pinNextWrite()
 	if err := sendRequest(channel, "exec", ssh.Marshal(struct{ Command string }{command})); err != nil {
 		return "", err
+	}
+	if stdin != "" {
+		// A shell may exit before it has read its input. The reply shows why.
+		_, _ = io.WriteString(channel, stdin)
+		_ = channel.CloseWrite()
 	}
 	// A channel's only read error is io.EOF, also when its connection fails.
 	var output bytes.Buffer

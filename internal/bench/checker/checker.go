@@ -71,6 +71,7 @@ func Check(evidence *Evidence, clockTolerance time.Duration) (*Report, error) {
 	for _, s := range sessions {
 		c.checkSession(s)
 	}
+	c.checkMulticast()
 	c.serviceLimits = computeServiceLimits(sessions)
 	c.scoreDelays()
 	c.scoreNetworkFloor()
@@ -112,6 +113,7 @@ func (c *checker) checkSession(s *session) {
 		c.attributeFaults(t)
 		c.checkDurability(t)
 		c.checkOwnership(t)
+		c.checkState(t)
 		c.checkVotes(t)
 		c.checkTraits(t)
 		c.checkContents(t)

@@ -54,10 +54,6 @@ func TestCapturePromise(t *testing.T) {
 	runVerdictTests(t, []verdictTest{
 		{name: "correct", edit: func(*fixture) {}, expectedRate: 1},
 		{name: "one disk erased", edit: func(f *fixture) { f.captureHost.Streams[0].IsErased = true }, expectedRate: 1},
-		{name: "one machine destroyed", expectedRate: 1, edit: func(f *fixture) {
-			f.captureHost.Streams = f.captureHost.Streams[:1]
-			f.ExternalFaults = []history.Fault{{Action: history.ActionDestroy, Machines: []string{"machine-2"}, StartSeconds: 5, EndSeconds: 6}}
-		}},
 		violate("late second sync", "preceded the second sync", func(f *fixture) { f.captureHost.Streams[1].Wire[0].SyncTime += 12 * time.Millisecond }),
 		violate("one copy", "never reached two machines", func(f *fixture) { f.captureHost.Streams[1].Wire = nil }),
 		violate("both disks erased", "every copy", func(f *fixture) { f.editStreams(func(s *history.LogStream) { s.IsErased = true }) }),

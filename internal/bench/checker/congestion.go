@@ -38,6 +38,12 @@ func (c *checker) findCongestion() map[proxyPeriod]bool {
 // measureDelivery returns how long command took to reach l, or 0 if the proxy may
 // have held it on purpose.
 func (c *checker) measureDelivery(t *trace, l *leg, command *command) time.Duration {
+	ownerCount := t.log.countOwnersAt(command.Exchange)
+	isOwner := ownerCount > 0 && t.findLeg(t.log.owners[ownerCount-1].record) == l
+	// A voter may get ordinary commands, and the start of a script, just before its vote.
+	if command.step.Script != "" || !command.step.Risky && !isOwner {
+		return 0
+	}
 	idleTime := l.OpenTime
 	if command.index > 0 {
 		previous := l.Commands[command.index-1]

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -53,7 +54,8 @@ func (c *checker) checkDurability(t *trace) {
 func (c *checker) checkCopies(t *trace, exchange *history.Exchange, piece replicated[history.WireRecord]) bool {
 	survivors := map[string]bool{}
 	for _, stored := range piece.copies {
-		if !stored.stream.IsErased {
+		isDestroyed := c.isLogDestroyedAfter(stored.syncTime, func(node history.Node) bool { return node.Machine == stored.stream.Machine })
+		if !stored.stream.IsErased && !isDestroyed {
 			survivors[stored.stream.Machine] = true
 		}
 	}
@@ -64,33 +66,41 @@ func (c *checker) checkCopies(t *trace, exchange *history.Exchange, piece replic
 	switch durableTime := c.findDurableTime(t, exchange.SendTime, piece.copies); {
 	case len(survivors) == 0:
 		c.addViolation(t, PromiseCapture, "every copy of answered input was erased", "record %d", piece.sequence)
+	case durableTime <= replyTime:
+		return true
+	case c.isCopyUnproven(t, exchange.SendTime, replyTime, piece.copies):
+		c.addUnprovenCopy(t, piece.sequence)
+		return true
 	case durableTime == neverDurable:
 		c.addViolation(t, PromiseCapture, "answered input never reached two machines", "record %d", piece.sequence)
-	case durableTime > replyTime:
+	default:
 		c.addViolation(t, PromiseCapture, "a reply preceded the second sync of its input", "%s %.80q was answered %s before record %d was durable",
 			exchange.Kind, exchange.Command, durableTime-replyTime, piece.sequence)
-	default:
-		if selectDurableTime(c.findSyncTimes(t, exchange.SendTime, piece.copies)) > replyTime {
-			c.report.Checked.AssumedCopyCount++
-		}
-		return true
 	}
 	return false
 }
 
 // findDurableTime returns when a record written near sendTime was synced on two
-// machines, by the client's clock. A machine that was destroyed later left no
-// evidence and is assumed to have held a copy, so one on another machine suffices.
+// machines, by the client's clock.
 func (c *checker) findDurableTime(t *trace, sendTime time.Duration, copies []storedCopy) time.Duration {
-	syncTimes := c.findSyncTimes(t, sendTime, copies)
-	durableTime := selectDurableTime(syncTimes)
-	for machine, syncTime := range syncTimes {
+	return selectDurableTime(c.findSyncTimes(t, sendTime, copies))
+}
+
+// isCopyUnproven reports whether one copy was synced by replyTime, and another
+// machine that could have held the second was destroyed with its evidence.
+func (c *checker) isCopyUnproven(t *trace, sendTime, replyTime time.Duration, copies []storedCopy) bool {
+	for machine, syncTime := range c.findSyncTimes(t, sendTime, copies) {
 		// The first records of an upload are written long before its sendTime.
-		if c.isOtherLogDestroyedAfter(machine, min(sendTime, syncTime)) {
-			durableTime = min(durableTime, syncTime)
+		if syncTime <= replyTime && c.isLogDestroyedAfter(min(sendTime, syncTime), func(node history.Node) bool { return node.Machine != machine && !c.hasEvidence(node.Name) }) {
+			return true
 		}
 	}
-	return durableTime
+	return false
+}
+
+func (c *checker) addUnprovenCopy(t *trace, sequence uint64) {
+	c.report.Checked.UnprovenCopyCount++
+	c.report.InvalidReasons.addFinding(t, "a second copy is unproven, because a destroyed capture node left no evidence", fmt.Sprint("record ", sequence))
 }
 
 // findSyncTimes returns the time of the first of copies on each machine.

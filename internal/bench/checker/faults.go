@@ -48,8 +48,11 @@ func (f *FaultReport) isOutage() bool {
 // truncatesJournals reports whether f killed a decoy host, whose last journal
 // entries were then still queued.
 func (f *FaultReport) truncatesJournals() bool {
-	actions := []string{workload.FaultKill, workload.FaultEmptyDiskRestart, history.ActionPowerLoss, history.ActionDestroy}
-	return slices.Contains(actions, f.Action) && (f.roles[workload.RoleCheap] || f.roles[workload.RoleFull])
+	return f.killsProcesses() && (f.roles[workload.RoleCheap] || f.roles[workload.RoleFull])
+}
+
+func (f *FaultReport) killsProcesses() bool {
+	return slices.Contains([]string{workload.FaultKill, workload.FaultEmptyDiskRestart, history.ActionPowerLoss, history.ActionDestroy}, f.Action)
 }
 
 // isDuring reports whether fault overlaps the interval from start to end.
@@ -173,12 +176,12 @@ func (c *checker) isDestroyedAfter(fault *FaultReport, offset time.Duration) boo
 	return fault.Action == history.ActionDestroy && c.isDuring(fault, offset, neverDurable)
 }
 
-// isOtherLogDestroyedAfter reports whether a capture node that is not on machine
-// was destroyed after offset.
-func (c *checker) isOtherLogDestroyedAfter(machine string, offset time.Duration) bool {
+// isLogDestroyedAfter reports whether a capture node that matches was destroyed
+// after offset.
+func (c *checker) isLogDestroyedAfter(offset time.Duration, matches func(history.Node) bool) bool {
 	return c.findFault(func(fault *FaultReport) bool {
 		return c.isDestroyedAfter(fault, offset) && slices.ContainsFunc(c.manifest.Nodes, func(node history.Node) bool {
-			return node.Role == workload.RoleLog && node.Machine != machine && slices.Contains(fault.Nodes, node.Name)
+			return node.Role == workload.RoleLog && slices.Contains(fault.Nodes, node.Name) && matches(node)
 		})
 	}) != nil
 }

@@ -146,7 +146,7 @@ func TestDestroyedMachineHeldOnlyEarlierRecords(t *testing.T) {
 		}
 	}
 	runVerdictTests(t, []verdictTest{
-		{name: "after the first copy", edit: destroyAt(0.5), expectedRate: 1},
+		{name: "after the first copy", edit: destroyAt(0.5), expectedCause: "is unproven", expectedRate: 1},
 		{name: "the only timely copy is its own", expectedCause: "preceded the second sync", expectedViolationCount: 1, expectedRate: 1, edit: func(f *fixture) {
 			destroyAt(0.5)(f)
 			f.captureHost.Streams[0].Machine, f.captureHost.Streams[1].Machine = "machine-2", "machine-1"

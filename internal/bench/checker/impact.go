@@ -32,6 +32,12 @@ func (c *checker) listImpacts(start, end time.Duration) (impacts []*Impact) {
 	return impacts
 }
 
+// isBetweenFaults reports whether all nodes were in service at offset.
+func (c *checker) isBetweenFaults(offset time.Duration) bool {
+	impacts := c.listImpacts(offset, offset)
+	return len(impacts) == 0 || impacts[0] == c.report.BetweenFaults
+}
+
 // scoreImpacts completes what scoreHandoffs and scoreDelays have collected.
 func (c *checker) scoreImpacts() {
 	if len(c.report.Faults) == 0 {

@@ -9,8 +9,11 @@ import (
 	"decoysplice/internal/bench/workload"
 )
 
-// causeVote is the history.OwnerRecord.Cause of a promotion by vote.
-const causeVote = "vote"
+// The values of history.OwnerRecord.Cause that the checker tells apart.
+const (
+	causeVote     = "vote"
+	causeFailover = "failover"
+)
 
 // checkOwnership checks the promises of a coherent stream and an atomic,
 // verified handoff. The log claims which decoy owned the session at each reply.
@@ -57,9 +60,10 @@ func (c *checker) checkOwnership(t *trace) {
 // checkPromotion checks owner record ownerIndex, which takes effect at command
 // index position, and returns its leg. It returns nil after a violation.
 func (c *checker) checkPromotion(t *trace, ownerIndex, position int) *leg {
-	stored := t.log.owners[ownerIndex]
-	record := stored.record
-	isHandoff := record.Tier == workload.RoleFull && ownerIndex > 0
+	record := t.log.owners[ownerIndex].record
+	promoted := t.findLeg(record)
+	// A reattachment names the same leg again.
+	isHandoff := record.Tier == workload.RoleFull && ownerIndex > 0 && promoted != t.findLeg(t.log.owners[ownerIndex-1].record)
 	promise := PromiseStream
 	if isHandoff {
 		promise = PromiseHandoff
@@ -72,7 +76,6 @@ func (c *checker) checkPromotion(t *trace, ownerIndex, position int) *leg {
 		}
 		return nil
 	}
-	promoted := t.findLeg(record)
 	switch {
 	case int(record.Epoch) != ownerIndex:
 		return reject("epochs are not consecutive", fmt.Sprintf("expected epoch %d", ownerIndex))
@@ -85,16 +88,41 @@ func (c *checker) checkPromotion(t *trace, ownerIndex, position int) *leg {
 		return reject("a decoy was promoted without a matching replay", difference)
 	}
 	if ownerIndex > 0 && position < len(t.commands) && t.commands[position].IsAnswered() {
-		first := t.commands[position]
-		replyTime := first.SendTime + first.FirstByteLatency
-		if first.step.Shell != "" {
-			replyTime = first.SendTime + first.Latency // The old primary may have echoed the line.
-		}
-		if c.findDurableTime(t, first.SendTime, stored.copies) > replyTime {
-			c.addViolation(t, PromiseHandoff, "a decoy answered before its commit was on two machines", "decoy %s, epoch %d", record.Decoy, record.Epoch)
-		}
+		c.checkCommitTime(t, ownerIndex, t.commands[position])
 	}
 	return promoted
+}
+
+// checkCommitTime checks that owner record ownerIndex was durable before its
+// decoy's part of the reply to first.
+func (c *checker) checkCommitTime(t *trace, ownerIndex int, first *command) {
+	commit := t.log.owners[ownerIndex]
+	replyTime := first.SendTime + first.FirstByteLatency
+	first.isSplit = first.isSplit || t.isPromotedInsideReply(ownerIndex, first)
+	// In a pty, the old primary may have echoed the line.
+	if first.isSplit || first.step.Shell != "" {
+		replyTime = first.SendTime + first.Latency
+	}
+	switch {
+	case c.findDurableTime(t, first.SendTime, commit.copies) <= replyTime:
+	case c.isCopyUnproven(t, first.SendTime, replyTime, commit.copies):
+		c.addUnprovenCopy(t, commit.sequence)
+	default:
+		c.addViolation(t, PromiseHandoff, "a decoy answered before its commit was on two machines", "decoy %s, epoch %d", commit.record.Decoy, commit.record.Epoch)
+	}
+}
+
+// isPromotedInsideReply reports whether the decoy before owner record ownerIndex
+// may have supplied the start of the reply to command. Only a failover and the
+// lines of a script allow that.
+func (t *trace) isPromotedInsideReply(ownerIndex int, command *command) bool {
+	record := t.log.owners[ownerIndex].record
+	previous := t.findLeg(t.log.owners[ownerIndex-1].record)
+	if record.Cause != causeFailover && command.step.Script == "" && previous != t.findLeg(record) {
+		return false
+	}
+	return previous.isTruncatedAt(command.index) ||
+		command.index < len(previous.Commands) && countCommonPrefix(previous.Commands[command.index].Output, command.Output) > 0
 }
 
 // findLeg returns the leg that owner names, or nil.
@@ -161,13 +189,23 @@ func (c *checker) checkReply(t *trace, command *command, owner *leg) bool {
 	case !owner.comparison.isTranslation(command.Command, owner.Commands[command.index].Text):
 		c.addViolation(t, PromiseStream, "the owning decoy received other commands than the client sent", "sent %.80q, decoy %s received %.80q",
 			command.Command, owner.Decoy, owner.Commands[command.index].Text)
-	case !owner.comparison.isTranslation(command.Output, owner.Commands[command.index].Output):
+	case !t.matchReply(command, owner):
 		c.addViolation(t, PromiseStream, "a reply differs from the owning decoy's", "decoy %s: %s", owner.Decoy, describeDifference(command, owner.Commands[command.index].Output))
 	default:
 		owner.comparison.matchedCount = max(owner.comparison.matchedCount, command.index+1)
 		return true
 	}
 	return false
+}
+
+// matchReply compares the reply to command with owner's. In a split reply, the
+// volatile values of the first part are those of the previous decoy.
+func (t *trace) matchReply(command *command, owner *leg) bool {
+	output := owner.Commands[command.index].Output
+	if command.isSplit {
+		return owner.comparison.matchReplay(t.commands[:command.index+1], output)
+	}
+	return owner.comparison.isTranslation(command.Output, output)
 }
 
 // describeDifference quotes both outputs from shortly before their first difference.

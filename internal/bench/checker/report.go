@@ -84,13 +84,14 @@ type CheckedCounts struct {
 	ReplyCount          int `json:"reply_count"`
 	HandoffCount        int `json:"handoff_count"`
 	VoteCount           int `json:"vote_count"`
+	StateReadCount      int `json:"state_read_count"`
 	SegmentCount        int `json:"segment_count"`
 	// UndecidedVoteCount counts the votes that were correct only if a delivery was
 	// slow or lost, under congestion or after a fault of the session's proxy or decoy.
 	UndecidedVoteCount int `json:"undecided_vote_count"`
-	// AssumedCopyCount counts the answered records that were durable in time only
-	// if a destroyed machine held a copy.
-	AssumedCopyCount int `json:"assumed_copy_count"`
+	// UnprovenCopyCount counts the records that were durable in time only if a
+	// destroyed machine without evidence held a copy. They make the run invalid.
+	UnprovenCopyCount int `json:"unproven_copy_count"`
 	// UnjournaledReplyCount counts the replies whose journal entry a fault destroyed.
 	UnjournaledReplyCount int `json:"unjournaled_reply_count"`
 }

@@ -160,14 +160,18 @@ func (c *checker) scoreVotes() {
 			if !command.step.Risky || !command.IsAnswered() || !c.workload.GetWindow().Contains(command.SendTime) {
 				continue
 			}
-			latencies = append(latencies, command.Latency)
+			if c.workload.HasVisits() && command.isAnsweredByFull() {
+				continue
+			}
+			latency := t.getEndTime(command.Exchange) - c.findVoteStart(t, command)
+			latencies = append(latencies, latency)
 			voters := selectVoters(c.listBallots(t, command))
 			if len(voters) < voterCount {
 				continue
 			}
 			slowest := slices.MaxFunc(voters, func(a, b ballot) int { return cmp.Compare(a.replyDelay, b.replyDelay) })
 			slowestReplies = append(slowestReplies, slowest.replyDelay)
-			if voters[voterCount-1].inputDelay <= command.Latency {
+			if voters[voterCount-1].inputDelay <= latency {
 				beforeReplyCount++
 			}
 		}

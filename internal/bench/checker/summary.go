@@ -100,10 +100,10 @@ func (r *Report) writeTotals(table io.Writer) {
 	fmt.Fprintf(table, "  unnoticed handoffs\t%.2f%% of %d (%.2f%% at 150 ms, %.2f%% at 1 s), %d more on a node with a fault\n",
 		100*r.UnnoticedRate, r.EscalationCount, 100*r.UnnoticedRate150ms, 100*r.UnnoticedRate1s, r.FaultedCount)
 	fmt.Fprintf(table, "  false handoffs\t%d of %d\n", r.FalseHandoffCount, r.Checked.HandoffCount)
-	fmt.Fprintf(table, "  promise violations\t%d in %d logged exchanges, %d replies and %d votes\n",
-		r.PromiseViolationCount, r.Checked.LoggedExchangeCount, r.Checked.ReplyCount, r.Checked.VoteCount)
+	fmt.Fprintf(table, "  promise violations\t%d in %d logged exchanges, %d replies, %d votes and %d reads of state\n",
+		r.PromiseViolationCount, r.Checked.LoggedExchangeCount, r.Checked.ReplyCount, r.Checked.VoteCount, r.Checked.StateReadCount)
 	fmt.Fprintf(table, "  without evidence\t%d replies of killed decoys, %d votes under congestion or after a fault, %d copies on destroyed machines\n",
-		r.Checked.UnjournaledReplyCount, r.Checked.UndecidedVoteCount, r.Checked.AssumedCopyCount)
+		r.Checked.UnjournaledReplyCount, r.Checked.UndecidedVoteCount, r.Checked.UnprovenCopyCount)
 	fmt.Fprintf(table, "  capture log\t%d acknowledged bytes not logged, %d records with one copy\n", r.Capture.UnloggedAcknowledgedBytes, r.Capture.UnderReplicatedRecordCount)
 	fmt.Fprintf(table, "  flagged sessions\t%.2f%% of %d\n", 100*r.FlaggedSessionRate, r.SessionCount)
 	fmt.Fprintf(table, "  votes\t%.2f%% reached three decoys (%.2f%% before the reply), cheap decoy load %.2f\n",

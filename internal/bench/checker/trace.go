@@ -22,8 +22,15 @@ type session struct {
 	isFaulted bool
 }
 
-// getMainTrace returns the last connection. Earlier ones end at a rejected login.
-func (s *session) getMainTrace() *trace { return s.traces[len(s.traces)-1] }
+// getMainTrace returns the connection of the escalate step, or else the last one.
+func (s *session) getMainTrace() *trace {
+	for _, t := range s.traces[:len(s.traces)-1] {
+		if t.findTrigger() != nil {
+			return t
+		}
+	}
+	return s.traces[len(s.traces)-1]
+}
 
 // trace joins the client's, the decoys' and the log's records of one connection.
 type trace struct {
@@ -47,6 +54,8 @@ type command struct {
 	owner *leg
 	// primary is the leg that owned the session before a vote on this command.
 	primary *leg
+	// isSplit reports that an earlier decoy may have begun the reply that owner ended.
+	isSplit bool
 }
 
 // leg is a decoy's journal of one connection.
@@ -103,7 +112,9 @@ func joinEvidence(evidence *Evidence) []*session {
 		}
 	}
 	for _, s := range sessions {
-		slices.SortFunc(s.getMainTrace().legs, func(a, b *leg) int { return cmp.Compare(a.OpenTime, b.OpenTime) })
+		for _, t := range s.traces {
+			slices.SortFunc(t.legs, func(a, b *leg) int { return cmp.Compare(a.OpenTime, b.OpenTime) })
+		}
 	}
 	slices.SortFunc(sessions, func(a, b *session) int { return cmp.Compare(a.traces[0].OpenTime, b.traces[0].OpenTime) })
 	return sessions

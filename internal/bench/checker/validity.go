@@ -16,7 +16,8 @@ func (c *checker) checkValidity() {
 	for _, s := range c.sessions {
 		t := s.getMainTrace()
 		for _, command := range t.commands {
-			if command.step.Escalate {
+			// A visit gets its full machine as soon as it has a second connection.
+			if command.step.Escalate || c.workload.HasVisits() && len(s.traces) > 1 {
 				break
 			}
 			if !command.step.Risky && command.isAnsweredByFull() {
@@ -72,12 +73,15 @@ func (c *checker) checkCompleteness() {
 		}
 	}
 	for _, name := range c.manifest.Witnesses {
-		isPresent := slices.ContainsFunc(c.evidence.Hosts, func(host *HostEvidence) bool { return slices.Contains(host.Witnesses, name) })
 		isDestroyed := slices.ContainsFunc(c.report.Faults, func(fault FaultReport) bool {
 			return fault.Action == history.ActionDestroy && slices.Contains(fault.Nodes, name)
 		})
-		if !isPresent && !isDestroyed {
+		if !c.hasEvidence(name) && !isDestroyed {
 			c.addInvalidReason("the evidence of node %s is missing", name)
 		}
 	}
+}
+
+func (c *checker) hasEvidence(nodeName string) bool {
+	return slices.ContainsFunc(c.evidence.Hosts, func(host *HostEvidence) bool { return slices.Contains(host.Witnesses, nodeName) })
 }

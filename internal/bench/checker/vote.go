@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"decoysplice/internal/bench/history"
 	"decoysplice/internal/bench/workload"
 )
 
@@ -21,7 +22,7 @@ const (
 // ballot is one cheap decoy's reply to a risky command.
 type ballot struct {
 	leg *leg
-	// inputDelay and replyDelay count from the client's send time.
+	// inputDelay and replyDelay count from the start of the vote.
 	inputDelay time.Duration
 	replyDelay time.Duration
 	// isClean reports that the reply is complete, has no giveaway and comes from
@@ -33,12 +34,13 @@ type ballot struct {
 // the vote's deadline, in the order in which they received it.
 func (c *checker) listBallots(t *trace, command *command) []ballot {
 	var ballots []ballot
+	startTime := c.findVoteStart(t, command)
 	for _, l := range t.legs {
-		if l.Tier != workload.RoleCheap || command.index >= len(l.Commands) {
+		received, found := l.findVotedInput(command)
+		if !found {
 			continue
 		}
-		received := l.Commands[command.index]
-		inputDelay := max(c.clocks.convertTime(t, l.host, command.SendTime, received.InputTime)-command.SendTime, 0)
+		inputDelay := max(c.clocks.convertTime(t, l.host, command.SendTime, received.InputTime)-startTime, 0)
 		if inputDelay > c.getVoteDeadline() {
 			continue
 		}
@@ -46,11 +48,39 @@ func (c *checker) listBallots(t *trace, command *command) []ballot {
 			leg:        l,
 			inputDelay: inputDelay,
 			replyDelay: inputDelay + max(received.ServiceTime, received.InjectedDelay),
-			isClean:    l.hasAnswered(command.index) && c.findGiveaway(t, command, received.Output) == "" && t.findDivergence(l, command.index) == "",
+			isClean:    received.ServiceTime > 0 && c.findGiveaway(t, command, received.Output) == "" && t.findDivergence(l, command.index) == "",
 		})
 	}
 	slices.SortStableFunc(ballots, func(a, b ballot) int { return cmp.Compare(a.inputDelay, b.inputDelay) })
 	return ballots
+}
+
+// findVotedInput returns a cheap leg's record of a risky command. For a script,
+// it has the times of the last line, which is the risky one.
+func (l *leg) findVotedInput(command *command) (received history.Command, found bool) {
+	if l.Tier != workload.RoleCheap || command.index >= len(l.Commands) {
+		return received, false
+	}
+	received = l.Commands[command.index]
+	if line, isScript := l.LastLines[command.index]; isScript {
+		received.InputTime, received.ServiceTime, received.InjectedDelay = line.InputTime, line.ServiceTime, 0
+	}
+	return received, command.step.Script == "" || l.comparison.isTranslation(command.Command, received.Text)
+}
+
+// findVoteStart returns when the client sent command, or when the first decoy
+// reached the last line of a script.
+func (c *checker) findVoteStart(t *trace, command *command) time.Duration {
+	if command.step.Script == "" {
+		return command.SendTime
+	}
+	startTime := t.getEndTime(command.Exchange)
+	for _, l := range t.legs {
+		if received, found := l.findVotedInput(command); found {
+			startTime = min(startTime, c.clocks.convertTime(t, l.host, command.SendTime, received.InputTime))
+		}
+	}
+	return startTime
 }
 
 // selectVoters returns the first ballots of up to voterCount distinct decoys.
@@ -115,9 +145,14 @@ func (c *checker) checkVote(t *trace, command *command) {
 	ballots := slices.DeleteFunc(c.listBallots(t, command), func(b ballot) bool { return c.isLegFaulted(t, b.leg) })
 	deadline := c.getVoteDeadline()
 	hasGiveaway := c.findGiveaway(t, command, command.Output) != ""
-	isLate := command.owner.Commands[command.index].ServiceTime > deadline+deliveryMargin
+	delivered, _ := command.owner.findVotedInput(command)
+	isLate := delivered.ServiceTime > deadline+deliveryMargin
 	// A proxy that did not wait for the deadline cannot blame a slow delivery.
-	hasWaited := command.Latency >= deadline
+	waitTime := t.getEndTime(command.Exchange) - c.findVoteStart(t, command)
+	if command.step.Script != "" {
+		waitTime += deliveryMargin // The proxy began the vote before a decoy had the line.
+	}
+	hasWaited := waitTime >= deadline
 	if hasWaited {
 		deadline -= deliveryMargin
 	}

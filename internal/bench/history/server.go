@@ -15,6 +15,15 @@ type Leg struct {
 	CloseTime time.Duration
 	Commands  Commands
 	Uploads   []Upload
+	// LastLines describes the Commands that are scripts on stdin, by their index.
+	LastLines map[int]LastLine
+}
+
+// LastLine is the latest line of a script that a decoy received.
+type LastLine struct {
+	InputTime time.Duration
+	// ServiceTime ends with the last output, and is zero if there was none.
+	ServiceTime time.Duration
 }
 
 // Command is a command that a decoy received.

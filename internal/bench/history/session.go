@@ -25,8 +25,8 @@ type Session struct {
 	// EscalateTime is when it was sent, or was due if the session ended earlier.
 	Escalates    bool
 	EscalateTime time.Duration
-	// Connections has at least one element, and more if an SQL server closed the
-	// connection after a rejected login.
+	// Connections has at least one element, and more if the script names other
+	// connections or an SQL server closed one after a rejected login.
 	Connections []*Connection
 	// Failure is nil unless the attacker left because of what it observed.
 	Failure *Failure

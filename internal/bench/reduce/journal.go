@@ -85,8 +85,21 @@ func (l *openLeg) addExchange(exchange *journal.Exchange, inputTime time.Duratio
 	if exchange.ServiceTime > 0 {
 		command.ServiceTime = max(exchange.ServiceTime, history.TimeResolution)
 	}
+	if exchange.LineInputTime != 0 {
+		l.addLastLine(exchange, inputTime)
+	}
 	l.Commands = append(l.Commands, command)
 	return l.protocol != workload.SMTP || (exchange.Command != history.StartOfMail && exchange.Command != history.EndOfMail)
+}
+
+func (l *openLeg) addLastLine(script *journal.Exchange, inputTime time.Duration) {
+	if l.LastLines == nil {
+		l.LastLines = map[int]history.LastLine{}
+	}
+	l.LastLines[len(l.Commands)] = history.LastLine{
+		InputTime:   inputTime + time.Duration(script.LineInputTime-script.InputTime),
+		ServiceTime: time.Duration(max(script.LineOutputTime-script.LineInputTime, 0)),
+	}
 }
 
 // joinReply returns the text values of a reply in the form of history.Exchange.Output.

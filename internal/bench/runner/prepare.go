@@ -61,11 +61,8 @@ func Prepare(ctx context.Context, directory, workloadPath string, settings histo
 	if err != nil {
 		return err
 	}
-	if !(settings.SampleShare > 0 && settings.SampleShare <= 1) {
-		return fmt.Errorf("the sample share is %v, expected more than 0 and at most 1", settings.SampleShare)
-	}
-	if limit := 1<<(32-lab.SourcePrefix.Bits()) - 2; w.Sources.Count > limit {
-		return fmt.Errorf("sources.count is %d after scaling, but the lab has %d source addresses", w.Sources.Count, limit)
+	if err := validateSettings(w, settings); err != nil {
+		return err
 	}
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return fmt.Errorf("the run directory %s is not empty", directory)
@@ -89,9 +86,27 @@ func Prepare(ctx context.Context, directory, workloadPath string, settings histo
 	}
 	options.CheapCounts, options.FullCount, options.FullSessionLimit = w.Decoys.Cheap, w.Decoys.Full, w.Decoys.FullSessionLimit
 	options.Rules, options.Sessions.DisablePacing, options.Sessions.FollowerDebt = rules, !settings.Pacing, settings.FollowerDebt
-	options.ReturnTTL = 0 // The sessions of a workload are independent.
+	if w.ShippedRules {
+		options.Rules = nil
+	}
+	options.ReturnTTL = workload.ConvertSeconds(w.ReturnTTLSeconds)
 	options.StandIn = lab.StandIn{InjectFile: filepath.Join(directory, injectFileName), JournalDirectory: filepath.Join(directory, journalDirectoryName)}
 	return lab.Generate(ctx, options)
+}
+
+func validateSettings(w *workload.Workload, settings history.Settings) error {
+	sourceLimit := 1<<(32-lab.SourcePrefix.Bits()) - 2
+	switch {
+	case !(settings.SampleShare > 0 && settings.SampleShare <= 1):
+		return fmt.Errorf("the sample share is %v, expected more than 0 and at most 1", settings.SampleShare)
+	case w.HasVisits() && settings.SampleShare < 1:
+		return fmt.Errorf("the sample share is %v, expected 1 with return_ttl_s", settings.SampleShare)
+	case w.ShippedRules && settings.HoldTimeout != 0:
+		return fmt.Errorf("the hold timeout is %s, but a workload with shipped_rules cannot change it", settings.HoldTimeout)
+	case w.Sources.Count > sourceLimit:
+		return fmt.Errorf("sources.count is %d after scaling, but the lab has %d source addresses", w.Sources.Count, sourceLimit)
+	}
+	return nil
 }
 
 func loadWorkload(directory string, settings history.Settings) (*workload.Workload, error) {

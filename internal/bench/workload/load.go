@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"slices"
 	"strconv"
 	"time"
 )
@@ -44,7 +45,7 @@ func (p *Planner) ComputeStatedVolume() Volume {
 		delete(endCounts, now)
 		plans, _ := schedule.TakeDue(now, liveCount)
 		for _, plan := range plans {
-			session := nominalSession{workload: p.workload, plan: plan, now: now}
+			session := p.workload.newNominalSession(plan, now)
 			session.runExchange(Volume{ConnectionCount: 1})
 			for _, action := range plan.Actions {
 				session.runAction(action)
@@ -60,7 +61,7 @@ func (p *Planner) ComputeStatedVolume() Volume {
 // EstimateEscalateTime returns when a session that starts actions, a suffix of
 // plan.Actions, at now would send its escalate step, if actions has one.
 func (w *Workload) EstimateEscalateTime(plan *Plan, actions []Action, now time.Duration) (dueTime time.Duration, found bool) {
-	session := nominalSession{workload: w, plan: plan, now: now}
+	session := w.newNominalSession(plan, now)
 	for _, action := range actions {
 		session.runAction(action)
 		if action.Step.Escalate {
@@ -84,6 +85,12 @@ type nominalSession struct {
 	plan     *Plan
 	now      time.Duration
 	volume   Volume
+	// openConnections holds the names of the open connections.
+	openConnections []string
+}
+
+func (w *Workload) newNominalSession(plan *Plan, now time.Duration) nominalSession {
+	return nominalSession{workload: w, plan: plan, now: now, openConnections: []string{FirstConnection}}
 }
 
 func (s *nominalSession) runExchange(volume Volume) {
@@ -97,6 +104,10 @@ func (s *nominalSession) runExchange(volume Volume) {
 func (s *nominalSession) runAction(action Action) {
 	step := action.Step
 	s.now += action.Delay
+	if step.WaitMS == nil && !slices.Contains(s.openConnections, step.Connection) {
+		s.openConnections = append(s.openConnections, step.Connection)
+		s.runExchange(Volume{ConnectionCount: 1})
+	}
 	if step.KeyMS != nil {
 		// A captured variable has an unknown length and counts as empty.
 		known := map[string]string{VariableSessionID: s.plan.ID, VariableIndex: strconv.Itoa(action.LoopIndex)}
@@ -107,6 +118,8 @@ func (s *nominalSession) runAction(action Action) {
 	}
 	switch {
 	case step.WaitMS != nil:
+	case step.Close:
+		s.openConnections = slices.DeleteFunc(s.openConnections, func(name string) bool { return name == step.Connection })
 	case step.Escalate:
 		s.now = max(s.now, s.plan.HoldTime)
 		s.runExchange(Volume{CommandCount: 1, EscalationCount: 1})

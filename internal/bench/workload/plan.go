@@ -28,6 +28,10 @@ const (
 	sequencePayload
 )
 
+// visitSourceCount is the number of sources that sessions take in turn, so that
+// each is a visit of its own. It is a multiple of streamCount.
+const visitSourceCount = 120000
+
 // Plan is a session with all its random values drawn.
 type Plan struct {
 	// ID is the value of the session_id variable.
@@ -128,6 +132,9 @@ func (p *Planner) drawPlan(stream Stream, number int, startTime time.Duration) *
 		Timeout:     script.GetTimeout(),
 		PayloadSeed: p.deriveSeed(stream, number, sequencePayload),
 		random:      random,
+	}
+	if p.workload.HasVisits() {
+		plan.SourceRank = (number*int(streamCount) + int(stream)) % visitSourceCount
 	}
 	loopIndex := 0
 	for _, step := range script.Steps {

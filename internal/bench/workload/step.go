@@ -14,6 +14,9 @@ const (
 	LoginInvalid = "invalid"
 )
 
+// FirstConnection is the Step.Connection that opens when a session starts.
+const FirstConnection = ""
+
 // The built-in variables.
 const (
 	VariableSessionID    = "session_id"
@@ -25,12 +28,14 @@ const (
 type Step struct {
 	Exec   string                     `yaml:"exec"`
 	Shell  string                     `yaml:"shell"`
+	Script string                     `yaml:"script"`
 	Send   string                     `yaml:"send"`
 	Query  string                     `yaml:"query"`
 	PDU    string                     `yaml:"pdu"`
 	Login  string                     `yaml:"login"`
 	Upload *Transfer                  `yaml:"upload"`
 	Data   *Transfer                  `yaml:"data"`
+	Close  bool                       `yaml:"close"`
 	WaitMS *distribution.Distribution `yaml:"wait_ms"`
 	Repeat *distribution.Distribution `yaml:"repeat"`
 
@@ -40,6 +45,10 @@ type Step struct {
 	Expect   string                     `yaml:"expect"`
 	Escalate bool                       `yaml:"escalate"`
 	Risky    bool                       `yaml:"risky"`
+	// ReadsState makes a failure of Expect a promise violation.
+	ReadsState bool `yaml:"reads_state"`
+	// Connection names the connection of the step, which opens it if necessary.
+	Connection string `yaml:"connection"`
 
 	// Index is the step's position in Script.FlatSteps.
 	Index int `yaml:"-"`
@@ -54,7 +63,7 @@ type Transfer struct {
 // GetCommand returns the template of the step's command, or "" if the step is
 // not a command.
 func (s *Step) GetCommand() string {
-	return cmp.Or(s.Exec, s.Shell, s.Send, s.Query, strings.ReplaceAll(s.PDU, " ", ""))
+	return cmp.Or(s.Exec, s.Shell, strings.TrimRight(s.Script, "\n"), s.Send, s.Query, strings.ReplaceAll(s.PDU, " ", ""))
 }
 
 var variablePattern = regexp.MustCompile(`\{\{\w+\}\}`)

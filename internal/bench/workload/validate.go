@@ -20,6 +20,9 @@ func (w *Workload) validate() error {
 	if w.RiskySendShare < 0 || w.RiskySendShare > 1 {
 		return fmt.Errorf("risky_send_share is %v, expected 0 to 1", w.RiskySendShare)
 	}
+	if w.ReturnTTLSeconds < 0 {
+		return fmt.Errorf("return_ttl_s is %v, expected at least 0", w.ReturnTTLSeconds)
+	}
 	if len(w.Rules.Risky) > 0 && w.Rules.VoteDeadlineMS <= 0 {
 		return fmt.Errorf("rules.vote_deadline_ms is %d, expected a positive number with risky rules", w.Rules.VoteDeadlineMS)
 	}
@@ -93,6 +96,9 @@ func (w *Workload) validateScript(script *Script) error {
 	if err := validator.validateSteps(script.Steps, false); err != nil {
 		return err
 	}
+	if !w.HasVisits() && slices.ContainsFunc(script.FlatSteps, func(step *Step) bool { return step.Connection != FirstConnection || step.Close }) {
+		return errors.New("connection and close need a positive return_ttl_s")
+	}
 	hasTransfer := false
 	for _, step := range script.FlatSteps {
 		if step.Escalate {
@@ -127,6 +133,10 @@ func (v *scriptValidator) validateStep(step *Step, isInLoop bool) error {
 		return errors.New("repeat and steps must be set together")
 	case (step.Escalate || step.Risky) && (!isCommand || v.hasEscalated):
 		return errors.New("escalate and risky apply only to commands, and not after the escalate step")
+	case step.ReadsState && (!isCommand || step.Expect == "" || step.Risky):
+		return errors.New("reads_state applies only to commands that have an expect and are not risky")
+	case step.Connection != FirstConnection && (step.Repeat != nil || step.WaitMS != nil):
+		return errors.New("connection does not apply to repeat and wait_ms")
 	case step.KeyMS != nil && step.Shell == "":
 		return errors.New("key_ms applies only to shell steps")
 	case step.Expect != "" && !isCommand && step.Data == nil:
@@ -149,12 +159,14 @@ func validateAction(step *Step, protocol string) error {
 	}{
 		{"exec", step.Exec != "", []string{SSH}},
 		{"shell", step.Shell != "", []string{SSH}},
+		{"script", step.Script != "", []string{SSH}},
 		{"send", step.Send != "", []string{SMTP}},
 		{"query", step.Query != "", []string{Postgres, MySQL}},
 		{"pdu", step.PDU != "", []string{Modbus}},
 		{"login", step.Login != "", []string{SSH, Postgres, MySQL}},
 		{"upload", step.Upload != nil, []string{SSH}},
 		{"data", step.Data != nil, []string{SMTP}},
+		{"close", step.Close, allProtocols},
 		{"wait_ms", step.WaitMS != nil, allProtocols},
 		{"repeat", step.Repeat != nil, allProtocols},
 	}

@@ -71,9 +71,12 @@ type Workload struct {
 	TimeoutMS       float64                   `yaml:"timeout_ms"`
 	RiskySendShare  float64                   `yaml:"risky_send_share"`
 	Rules           Rules                     `yaml:"rules"`
-	Inject          []standin.Injection       `yaml:"inject"`
-	Faults          []Fault                   `yaml:"faults"`
-	Scripts         map[string]*Script        `yaml:"scripts"`
+	// With ShippedRules, only the checker uses Rules.
+	ShippedRules     bool                `yaml:"shipped_rules"`
+	ReturnTTLSeconds float64             `yaml:"return_ttl_s"`
+	Inject           []standin.Injection `yaml:"inject"`
+	Faults           []Fault             `yaml:"faults"`
+	Scripts          map[string]*Script  `yaml:"scripts"`
 
 	// SkippedScripts names the scripts that Overrides.Protocols removed.
 	SkippedScripts []string `yaml:"-"`
@@ -237,6 +240,9 @@ func (w *Workload) selectProtocols(protocols []string) {
 	}
 	maps.DeleteFunc(w.Decoys.Cheap, func(protocol string, _ int) bool { return !slices.Contains(protocols, protocol) })
 }
+
+// HasVisits reports whether the connections of one source share their state.
+func (w *Workload) HasVisits() bool { return w.ReturnTTLSeconds > 0 }
 
 // ListScriptNames returns the keys of Scripts in ascending order.
 func (w *Workload) ListScriptNames() []string { return slices.Sorted(maps.Keys(w.Scripts)) }

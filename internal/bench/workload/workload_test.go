@@ -76,6 +76,19 @@ func TestShardsPartitionTheSessions(t *testing.T) {
 	}
 }
 
+func TestEachVisitHasItsOwnSource(t *testing.T) {
+	w := loadPeak(t, Overrides{Scale: 0.1})
+	w.ReturnTTLSeconds = 1
+	plans, _ := NewPlanner(w).NewSchedule(AllSessions).TakeDue(time.Minute, 0)
+	isUsed := map[int]bool{}
+	for _, plan := range plans {
+		isUsed[plan.SourceRank] = true
+	}
+	if len(plans) < 2000 || len(isUsed) != len(plans) {
+		t.Errorf("%d sessions have %d sources, expected at least 2000 with one each", len(plans), len(isUsed))
+	}
+}
+
 func TestBurstSessionsHoldTheirEscalateStep(t *testing.T) {
 	burstCount := 0
 	for _, plan := range NewPlanner(loadPeak(t, Overrides{Scale: 1})).ListEscalating(AllSessions) {
@@ -118,6 +131,9 @@ func TestMarksAgreeWithRulesInShippedWorkloads(t *testing.T) {
 func TestParseNamesTheMistake(t *testing.T) {
 	const header = "version: 1\nduration_s: 1\ntimeout_ms: 1\ndecoys: {cheap: {ssh: 1}}\nscripts:\n  probe:\n    protocol: ssh\n    steps: "
 	for steps, expected := range map[string]string{
+		"[{exec: id, connection: second}]":                      "return_ttl_s",
+		"[{exec: id, reads_state: true}]":                       "have an expect",
+		"[{wait_ms: 1, connection: second}]":                    "does not apply to repeat and wait_ms",
 		"[{exce: id}]":                                          "exce",
 		"[{query: SELECT 1}]":                                   "does not apply to protocol ssh",
 		"[{exec: id, shell: id}]":                               "expected exactly one",

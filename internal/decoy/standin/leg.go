@@ -111,6 +111,9 @@ func (l *leg) recordInput(input protocol.Message) time.Duration {
 	if !input.Has(protocol.Submit) {
 		return 0
 	}
+	if current.IsCommand && input.Has(protocol.Continue) {
+		current.LineInputTime, current.LineOutputTime = time.Now().UnixNano(), 0
+	}
 	current.IsCommand, current.Command = true, input.Command
 	return l.drawInjections(current)
 }
@@ -178,6 +181,9 @@ func (e *exchange) recordOutput(codec protocol.Codec, output protocol.Message) p
 }
 
 func (e *exchange) appendText(output protocol.Message, text []byte) {
+	if e.LineInputTime != 0 && len(text) > 0 {
+		e.LineOutputTime = time.Now().UnixNano()
+	}
 	if e.replySize >= journal.MaxReplySize {
 		return
 	}

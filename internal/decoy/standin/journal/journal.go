@@ -67,6 +67,11 @@ type Exchange struct {
 	// InjectedDelay. It is zero if the leg closed before the reply ended.
 	ServiceTime   time.Duration `json:"service_time,omitempty"`
 	InjectedDelay time.Duration `json:"injected_delay,omitempty"`
+	// A script on stdin is one exchange, whose Command is the latest line.
+	// LineInputTime is when that line arrived, and LineOutputTime when the last
+	// text after it left.
+	LineInputTime  int64 `json:"line_input_time,omitempty"`
+	LineOutputTime int64 `json:"line_output_time,omitempty"`
 	// Reply holds the reply's text values, after injection and without terminal
 	// echo. The pieces of a byte stream are one value.
 	Reply []Text `json:"reply,omitempty"`
