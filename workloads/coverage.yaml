@@ -1,4 +1,4 @@
-# Every command, flag, file and syntax form of docs/workloads.md, followed by a handoff that
+# Every command, flag, file and syntax form that an emulator needs, followed by a handoff that
 # has to reproduce it. It tests answers, not speed:
 #   decoybench run workloads/coverage.yaml --hold-timeout 20s
 # Expected: no flag, no violation, and a handoff in every session of a `required` script.
