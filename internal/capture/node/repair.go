@@ -64,7 +64,7 @@ func (r *repairer) runPass(ctx context.Context) {
 	} else {
 		peers = slices.DeleteFunc(peers, func(peer config.Node) bool { return peer.Machine == n.options.Self.Machine })
 		// The witnesses usually hold the new batches too, so one request serves both purposes.
-		replies := n.statuses.CollectStatuses(slices.Collect(maps.Keys(r.witnesses)), n.store.SelectServed(r.unconfirmed))
+		replies := n.statuses.CollectStatuses(r.listContacts(peers), n.store.SelectServed(r.unconfirmed))
 		reachable := r.checkWitnesses(replies, peers)
 		result = n.takeCensus(peers, n.store.SelectServed(r.unconfirmed), replies, false)
 		r.recordWitnesses(result)
@@ -80,6 +80,19 @@ func (r *repairer) runPass(ctx context.Context) {
 	n.restoreCopies(ctx, result)
 }
 
+// listContacts returns the witnesses and the nearest peers. A peer that holds no
+// copy still learns the batches' ids, and so can report the loss of both copies.
+func (r *repairer) listContacts(peers []config.Node) []config.Node {
+	const nearestCount = 4
+	contacts := slices.Collect(maps.Keys(r.witnesses))
+	for _, peer := range peers[:min(nearestCount, len(peers))] {
+		if r.witnesses[peer] == nil && !r.unconfirmed.IsEmpty() {
+			contacts = append(contacts, peer)
+		}
+	}
+	return contacts
+}
+
 // checkWitnesses moves the batches of each witness that may have lost data
 // back to unconfirmed. It reports whether all remaining witnesses replied.
 func (r *repairer) checkWitnesses(replies []transport.StatusReply, peers []config.Node) bool {
@@ -87,6 +100,7 @@ func (r *repairer) checkWitnesses(replies []transport.StatusReply, peers []confi
 	for _, reply := range replies {
 		known, listed := r.witnesses[reply.Node], slices.Contains(peers, reply.Node)
 		switch {
+		case known == nil:
 		case listed && reply.Err == nil && reply.Incarnation == known.incarnation && reply.CorruptCount == known.corruptCount:
 			known.contactTime = time.Now()
 		case listed && reply.Err != nil && time.Since(known.contactTime) < outageIntervalCount*r.node.options.RepairInterval:

@@ -57,6 +57,7 @@ type lane struct {
 	ring          replica.Ring
 	links         map[string]*link
 	nextIDs       map[[replica.CopyCount]string]record.BatchID
+	durableIDs    record.BatchSet
 }
 
 func newLane(ctx context.Context, writer *Writer, id record.Lane) *lane {
@@ -212,11 +213,19 @@ func (l *lane) Send(sent *batch, node string) {
 
 // Complete implements replica.Effects.
 func (l *lane) Complete(durable *batch) {
+	l.durableIDs.Add(durable.data.ID())
 	l.writer.reportDurable(len(durable.data))
 	for _, stream := range durable.streams {
 		stream.completeBatch(durable)
 	}
 	durable.release()
+}
+
+// listDurable returns the batches whose loss a node must report.
+func (l *lane) listDurable() record.BatchSet {
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	return l.durableIDs.Clone()
 }
 
 func (l *lane) handleEvent(ctx context.Context, received linkEvent) {

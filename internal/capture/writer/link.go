@@ -8,7 +8,6 @@ import (
 
 	"decoysplice/internal/base/backoff"
 	"decoysplice/internal/base/sleep"
-	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/cluster/config"
 )
@@ -81,7 +80,7 @@ func (k *link) run(ctx context.Context) {
 func (k *link) serveConnection(ctx context.Context) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	conn, ack, err := transport.OpenAppend(ctx, k.lane.writer.tls, k.node, k.lane.id, record.BatchSet{})
+	conn, ack, err := transport.OpenAppend(ctx, k.lane.writer.tls, k.node, k.lane.id, k.lane.listDurable())
 	if err != nil {
 		return err
 	}
