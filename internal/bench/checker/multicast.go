@@ -7,11 +7,11 @@ import (
 	"decoysplice/internal/bench/workload"
 )
 
-// checkMulticast reports a script whose risky commands are not voted on at all.
-// One command may miss its voters under load, which only three_decoy_share counts.
+// checkMulticast reports a script that received a giveaway and never had a vote.
+// Commands may miss their voters under load, which only three_decoy_share counts.
 func (c *checker) checkMulticast() {
 	const minimumUnvotedCount = 5
-	riskyCounts, unvoted := map[string]int{}, map[string][]*trace{}
+	riskyCounts, unvoted, hasGiveaway := map[string]int{}, map[string][]*trace{}, map[string]bool{}
 	for _, s := range c.sessions {
 		t := s.getMainTrace()
 		for _, command := range t.commands {
@@ -19,6 +19,7 @@ func (c *checker) checkMulticast() {
 				continue
 			}
 			riskyCounts[s.Script]++
+			hasGiveaway[s.Script] = hasGiveaway[s.Script] || c.findGiveaway(t, command, command.Output) != ""
 			if !slices.ContainsFunc(t.legs, func(l *leg) bool {
 				return l != command.owner && l.Tier == workload.RoleCheap && command.index < len(l.Commands)
 			}) {
@@ -27,7 +28,7 @@ func (c *checker) checkMulticast() {
 		}
 	}
 	for _, script := range slices.Sorted(maps.Keys(unvoted)) {
-		if count := len(unvoted[script]); count >= minimumUnvotedCount && count == riskyCounts[script] {
+		if count := len(unvoted[script]); count >= minimumUnvotedCount && count == riskyCounts[script] && hasGiveaway[script] {
 			c.addViolation(unvoted[script][0], PromiseVote, "risky commands are not multicast", "none of the %d of script %s reached a second decoy", count, script)
 		}
 	}
