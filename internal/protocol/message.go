@@ -59,8 +59,9 @@ const (
 	// Opaque marks file contents and terminal echo: data that is compared
 	// exactly, never translated and never searched for giveaways.
 	Opaque
-	// Unsupported marks the first output of an emulator's best-effort reply
-	// to an input that it cannot answer as the full machine would.
+	// Unsupported marks the first output of an emulator's reply to an input that
+	// it cannot answer as the full machine would. That reply is the real server's
+	// failure for lack of resources, and the input has had no effect.
 	Unsupported
 	// Persistent marks an emulator's output for an input that changed state
 	// which a later connection would see on a real host, such as a file.

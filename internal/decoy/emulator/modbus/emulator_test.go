@@ -60,9 +60,15 @@ func TestFunctions(t *testing.T) {
 			checkDialog(t, open,
 				"0600091234 0600091234", "10000a000204aabbccdd 10000a0002", "0300090003 03061234aabbccdd", "0400090001 04020000",
 				"0f0013000a02cd01 0f0013000a", "050014ff00 050014ff00", "010013000a 0102cf01", "020013000a 02020000",
-				"0303e70001 03020000", "0303e70002 8302", "030000007e 8303", "0500001234 8503", "03 8303", "41 c101")
+				"0303e70001 03020000", "0303e70002 8302", "030000007e 8303", "0500001234 8503", "03 8303")
 		})
 	}
+}
+
+func TestUnknownFunctionIsLeftToTheDevice(t *testing.T) {
+	decoys := listDecoys(t)
+	checkDialog(t, decoys["server"], "41 c101", "160000ffff0001 160000ffff0001")
+	checkDialog(t, decoys["emulator"], "41 c106", "160000ffff0001 9606")
 }
 
 func TestSessionsStartFromLearnedValues(t *testing.T) {

@@ -21,6 +21,7 @@ const (
 	illegalFunction = 1
 	illegalAddress  = 2
 	illegalValue    = 3
+	deviceBusy      = 6
 )
 
 const (
@@ -59,7 +60,7 @@ func (s *session) Respond(input protocol.Message) ([]protocol.Message, bool) {
 		}
 	default:
 		if pdu = s.replies[hex.EncodeToString(request)]; pdu == nil {
-			pdu, flags = encodeException(request, illegalFunction), protocol.Unsupported
+			pdu, flags = encodeException(request, deviceBusy), protocol.Unsupported
 		}
 	}
 	reply := modbus.NewReply(input, pdu)

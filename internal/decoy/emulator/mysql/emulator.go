@@ -88,8 +88,10 @@ func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 	if s.Collation == 0 || s.Collation == mysql8Collation {
 		s.Collation = greeting.Collation
 	}
+	s.output.Keep()
 	if characterSizes[s.Collation] == 0 {
-		s.output.MarkUnsupported()
+		s.sendError(sql.ErrUnsupported)
+		return decoy.NewClosingConn(s.finishExchange()...), nil
 	}
 	var outcome result
 	if binding.Login.Database != "" {

@@ -104,6 +104,13 @@ func checkUnsupported(_ *testing.T, pair *sqltest.Pair) {
 		pair.ExpectUnsupported(mysql.NewQuery(query))
 	}
 	pair.ExpectUnsupported(newCommand(mysql.CommandPrepare, "SELECT ?"))
+	// The server is not sent a refused query, so later replies match only if it had no effect.
+	pair.ExpectMatch(mysql.NewQuery("CREATE TEMPORARY TABLE t (id int); BEGIN; INSERT INTO t VALUES (1); SET @v = 'a'"))
+	for _, changes := range []string{"ROLLBACK; INSERT INTO t VALUES (2)", "COMMIT; SET @v = 'b'; SET NAMES latin1; SET autocommit = 0", "DROP TABLE t"} {
+		pair.ExpectUnsupported(mysql.NewQuery(changes + "; DO 1"))
+		pair.ExpectMatch(mysql.NewQuery("SELECT * FROM t; SELECT @v"))
+	}
+	pair.ExpectMatch(mysql.NewQuery("ROLLBACK; SELECT * FROM t"))
 }
 
 func FuzzEmulator(f *testing.F) {

@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"decoysplice/internal/decoy/emulator/sql"
+	"decoysplice/internal/decoy/emulator/undo"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/mysql"
 	"decoysplice/internal/protocol/sqlwire"
@@ -31,14 +32,8 @@ var characterSizes = map[int]int{latin1Collation: 1, utf8mb3Collation: 3, 83: 3,
 // unchanged, by character size.
 var maxRunes = map[int]rune{1: unicode.MaxASCII, 3: 0xffff, 4: unicode.MaxRune}
 
-// newFallbackError answers what the emulator cannot, if the handoff fails, as a
-// server with restricted privileges would.
-func newFallbackError(cause error) mysql.ServerError {
-	if _, isNamed := errors.AsType[sql.UnsupportedObjectError](cause); isNamed {
-		return mysql.ServerError{Code: 1227, State: "42000", Message: "Access denied; you need (at least one of) the SUPER privilege(s) for this operation"}
-	}
-	return mysql.ServerError{Code: 1969, State: "70100", Message: "Query execution was interrupted (max_statement_time exceeded)"}
-}
+// errOutOfResources refuses what the emulator cannot reproduce.
+var errOutOfResources = mysql.ServerError{Code: 1041, State: "HY000", Message: "Out of memory."}
 
 // emptyStatementPattern matches an empty statement, which is an error, or a
 // final comment, which has a reply of its own.
@@ -70,6 +65,8 @@ func (s *session) Respond(input protocol.Message) (outputs []protocol.Message, d
 		s.sequenceID, s.isContinued = mysql.ParseHeader(input.Data)
 		s.sequenceID++
 	}
+	s.store.BeginInput()
+	undo.SaveValue(&s.store.InputChanges, s)
 	switch {
 	case input.Kind == mysql.KindCommand:
 		return s.handleCommand(mysql.OpenPacket(input.Data))
@@ -159,8 +156,9 @@ func (s *session) sendPacket(kind protocol.Kind, parts ...[]byte) {
 func (s *session) sendError(err error) {
 	serverError, isExact := errors.AsType[mysql.ServerError](err)
 	if !isExact {
-		serverError = newFallbackError(err)
-		s.output.MarkUnsupported()
+		serverError = errOutOfResources
+		s.store.InputChanges.Rollback()
+		s.output.Refuse()
 	}
 	s.sendPacket(mysql.KindError, serverError.EncodePayload())
 }

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	"decoysplice/internal/decoy/emulator/sql"
+	"decoysplice/internal/decoy/emulator/undo"
 	"decoysplice/internal/protocol/mysql"
 )
 
@@ -48,28 +48,21 @@ func (s *session) executeStatement(statement *sql.Statement) (result, error) {
 		s.finishTransaction()
 		s.status |= mysql.StatusInTransaction
 	case statement.Kind == sql.Set:
-		return s.setVariable(strings.ToLower(statement.Name.Text), statement.Value), nil
+		return s.setVariable(strings.ToLower(statement.Name.Text), statement.Value)
 	case statement.UsesTable():
 		return s.executeOnTable(statement)
 	case verb == "set" && len(tokens) == 3 && statement.GetWord(1) == "names":
-		return s.setNames(strings.ToLower(tokens[2].Text)), nil
+		return s.setNames(strings.ToLower(tokens[2].Text))
 	case verb == "use" && len(tokens) == 2 && tokens[1].Type == sql.Word && !s.dialect.ReservedWords.Contains(tokens[1].Text):
 		return s.selectDatabase(strings.Clone(tokens[1].Text))
-	case slices.Contains([]string{"set", "do", "create", "drop", "grant", "flush", "install", "deallocate"}, verb):
-		// If the command succeeds on the real server too, a handoff that was
-		// only slow can still be verified.
-		s.output.MarkUnsupported()
 	case verb == "kill":
 		// The proxy has already answered a KILL of a live session.
 		if match := killPattern.FindStringSubmatch(statement.Key); match != nil && match[1] != fmt.Sprint(s.ConnectionID) {
 			return result{}, mysql.ServerError{Code: 1094, State: "HY000", Message: "Unknown thread id: " + match[1]}
 		}
 		return result{}, sql.ErrUnsupported
-	case verb == "prepare":
-		s.output.MarkUnsupported()
-		return result{info: "Statement prepared"}, nil
 	default:
-		return result{}, sql.NewUnsupportedError(statement)
+		return result{}, sql.ErrUnsupported
 	}
 	return result{}, nil
 }
@@ -81,49 +74,48 @@ func (s *session) finishTransaction() {
 
 func (s *session) selectDatabase(name string) (result, error) {
 	if !databasePattern.MatchString(name) || strings.HasSuffix(strings.ToLower(name), "_schema") {
-		s.output.MarkUnsupported()
+		return result{}, sql.ErrUnsupported
 	}
 	if s.tables[name] == nil {
 		return result{}, newUnknownDatabaseError(name)
 	}
 	// Temporary tables and statements belong to a database; the session has one set.
 	if name != s.database && (s.store.HasCreatedTable() || len(s.statements) > 0) {
-		s.output.MarkUnsupported()
+		return result{}, sql.ErrUnsupported
 	}
 	s.database, s.store.PermanentTables = name, s.tables[name]
 	return result{stateChanges: encodeStateChange(mysql.ChangeSchema, name)}, nil
 }
 
-func (s *session) setNames(name string) (outcome result) {
+func (s *session) setNames(name string) (outcome result, err error) {
 	selected, found := characterSets[name]
 	if !found {
-		s.output.MarkUnsupported()
-		return outcome
+		return result{}, sql.ErrUnsupported
 	}
 	s.Collation = selected.collation
 	for _, variable := range []string{"character_set_client", "character_set_connection", "character_set_results"} {
 		outcome.stateChanges = append(outcome.stateChanges, encodeStateChange(mysql.ChangeVariable, variable, selected.name)...)
 	}
-	return outcome
+	return outcome, nil
 }
 
-func (s *session) setVariable(name string, value sql.Token) result {
+func (s *session) setVariable(name string, value sql.Token) (result, error) {
 	switch {
 	case name == "autocommit" && value.Type == sql.Integer && value.Text == "0":
 		s.status &^= mysql.StatusAutocommit
-		return result{stateChanges: encodeStateChange(mysql.ChangeVariable, name, "OFF")}
+		return result{stateChanges: encodeStateChange(mysql.ChangeVariable, name, "OFF")}, nil
 	case name == "autocommit" && value.Type == sql.Integer && value.Text == "1":
 		if s.status&mysql.StatusAutocommit == 0 {
 			s.finishTransaction()
 		}
 		s.status |= mysql.StatusAutocommit
-		return result{stateChanges: encodeStateChange(mysql.ChangeVariable, name, "ON")}
+		return result{stateChanges: encodeStateChange(mysql.ChangeVariable, name, "ON")}, nil
 	case variablePattern.MatchString(name) && value.Type == sql.String && len(value.Text) <= sql.MaxTextSize && s.store.Reserve(len(name)+len(value.Text)):
-		s.variables[strings.Clone(name)] = value.Text
+		undo.SetEntry(&s.store.InputChanges, s.variables, strings.Clone(name), value.Text)
 	default:
-		s.output.MarkUnsupported()
+		return result{}, sql.ErrUnsupported
 	}
-	return result{}
+	return result{}, nil
 }
 
 func (s *session) executeOnTable(statement *sql.Statement) (result, error) {

@@ -101,14 +101,14 @@ func derivePID(binding protocol.Binding) int {
 func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 	login := binding.Login
 	s := &session{
-		emulator: e, login: login, pid: derivePID(binding), status: statusIdle,
+		emulator: e, login: login, pid: derivePID(binding), transaction: transaction{status: statusIdle},
 		store:    sql.NewStore(&e.dialect),
 		settings: map[string]string{}, reportedSettings: map[string]string{},
 		statements: map[string]*prepared{}, portals: map[string]*portal{},
 	}
 	if s.store.PermanentTables = e.tables[login.Database]; s.store.PermanentTables == nil {
 		if e.hasDatabase(login.Database) {
-			s.output.MarkUnsupported()
+			return s.refuseConnection(), nil
 		}
 		s.sendFrame(e.getReport(reportUnknownDatabase, login.Database).Encode())
 		return decoy.NewClosingConn(s.output.Flush()...), nil
@@ -124,7 +124,7 @@ func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 	delete(parameters, sqlwire.TLSKey)
 	for name, value := range parameters {
 		if s.changeSetting(name, value) != nil {
-			s.output.MarkUnsupported()
+			return s.refuseConnection(), nil
 		}
 	}
 	s.reportSettings()
@@ -135,4 +135,10 @@ func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 
 func (e *emulator) hasDatabase(name string) bool {
 	return slices.Contains(sql.ListFirstCells(e.replies[databasesQuery].Rows), name)
+}
+
+func (s *session) refuseConnection() protocol.Conn {
+	s.output.Refuse()
+	s.sendFrame(tooManyClients.Encode())
+	return decoy.NewClosingConn(s.output.Flush()...)
 }

@@ -3,9 +3,11 @@ package postgres
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"decoysplice/internal/decoy/emulator/sql"
+	"decoysplice/internal/decoy/emulator/undo"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/postgres"
 	"decoysplice/internal/protocol/sqlwire"
@@ -18,18 +20,16 @@ const (
 	statusFailed  = 'E'
 )
 
-// newFallbackReport answers what the emulator cannot, if the handoff fails, as
-// a server with restricted privileges would.
-func newFallbackReport(cause error) postgres.Report {
-	object, isNamed := errors.AsType[sql.UnsupportedObjectError](cause)
-	if !isNamed {
-		return postgres.Report{Severity: "ERROR", Code: "57014", Message: "canceling statement due to statement timeout", Location: "postgres.c:3337:ProcessInterrupts"}
-	}
-	kind := "table "
-	if object.IsFunction {
-		kind = "function "
-	}
-	return postgres.Report{Severity: "ERROR", Code: "42501", Message: "permission denied for " + kind + object.Name, Location: "aclchk.c:3650:aclcheck_error"}
+// The reports that refuse a statement and a connection which the emulator cannot reproduce.
+var (
+	outOfMemory    = postgres.Report{Severity: "ERROR", Code: "53200", Message: "out of memory", Location: "mcxt.c:1085:palloc"}
+	tooManyClients = postgres.Report{Severity: "FATAL", Code: "53300", Message: "sorry, too many clients already", Location: "proc.c:357:InitProcess"}
+)
+
+type transaction struct {
+	status byte
+	// transactionTime is zero between transactions.
+	transactionTime time.Time
 }
 
 type session struct {
@@ -41,9 +41,7 @@ type session struct {
 
 	// settings and reportedSettings have lowercase names.
 	settings, reportedSettings map[string]string
-	status                     byte
-	// transactionTime is zero between transactions.
-	transactionTime time.Time
+	transaction
 
 	statements map[string]*prepared
 	portals    map[string]*portal
@@ -77,6 +75,9 @@ func (s *session) Respond(input protocol.Message) (outputs []protocol.Message, d
 }
 
 func (s *session) handleFrame(frameType byte, payload *sqlwire.Cursor) []protocol.Message {
+	s.store.BeginInput()
+	s.output.Keep()
+	undo.SaveValue(&s.store.InputChanges, &s.transaction)
 	switch {
 	case frameType == postgres.TypeSync:
 		if s.isSkipping = false; payload.HasMore() {
@@ -113,6 +114,10 @@ func (s *session) runQuery(payload *sqlwire.Cursor) error {
 	if len(statements) == 0 {
 		s.sendFrame(postgres.EncodeFrame(postgres.TypeEmptyQueryResponse))
 	}
+	// An unknown statement can have a syntax error, which precedes all other replies.
+	if slices.ContainsFunc(statements, s.isUnknownStatement) {
+		return sql.ErrUnsupported
+	}
 	for _, statement := range statements {
 		delete(s.portals, "")
 		outcome, err := s.executeStatement(query, statement, len(statements) > 1)
@@ -147,8 +152,9 @@ func (s *session) sendRows(outcome result) {
 func (s *session) sendError(err error) {
 	report, isExact := errors.AsType[postgres.Report](err)
 	if !isExact {
-		report = newFallbackReport(err)
-		s.output.MarkUnsupported()
+		report = outOfMemory
+		s.store.InputChanges.Rollback()
+		s.output.Refuse()
 	}
 	s.sendFrame(report.Encode())
 	if s.store.Rollback(); s.status != statusIdle {

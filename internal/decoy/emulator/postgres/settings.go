@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"decoysplice/internal/decoy/emulator/sql"
+	"decoysplice/internal/decoy/emulator/undo"
 	"decoysplice/internal/protocol/postgres"
 )
 
@@ -33,8 +34,8 @@ func (s *session) changeSetting(name, value string) error {
 	if !isSupported || !s.store.Reserve(len(canonical)) {
 		return sql.ErrUnsupported
 	}
-	s.settings[name] = canonical
-	s.store.AddUndo(func() { s.settings[name] = previous })
+	undo.SetEntry(&s.store.InputChanges, s.settings, name, canonical)
+	s.store.AddUndo(func() { undo.SetEntry(&s.store.InputChanges, s.settings, name, previous) })
 	return nil
 }
 

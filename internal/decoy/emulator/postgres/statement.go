@@ -41,10 +41,6 @@ func (s *session) executeStatement(query string, statement *sql.Statement, inImp
 		s.transactionTime = time.Now()
 	}
 	outcome, isConstant := s.evaluateConstant(statement)
-	if statement.Kind == sql.Other && !isConstant {
-		// The statement can have a syntax error, which precedes all other replies.
-		s.output.MarkUnsupported()
-	}
 	switch {
 	case s.output.IsFull():
 		return result{}, sql.ErrUnsupported
@@ -61,15 +57,15 @@ func (s *session) executeStatement(query string, statement *sql.Statement, inImp
 		s.status = statusInBlock
 		return result{Tag: strings.ToUpper(statement.Key)}, nil
 	case statement.Kind == sql.Set:
-		if statement.Value.Type != sql.String && statement.Value.Type != sql.Integer || s.changeSetting(statement.Name.Text, statement.Value.Text) != nil {
-			s.output.MarkUnsupported()
+		if statement.Value.Type != sql.String && statement.Value.Type != sql.Integer {
+			return result{}, sql.ErrUnsupported
 		}
-		return result{Tag: "SET"}, nil
+		return result{Tag: "SET"}, s.changeSetting(statement.Name.Text, statement.Value.Text)
 	case statement.UsesTable():
 		stored, err := s.store.Execute(statement)
 		return s.convertResult(statement, stored), s.convertError(query, statement, err)
 	default:
-		return guessResult(statement)
+		return result{}, sql.ErrUnsupported
 	}
 }
 
@@ -163,21 +159,10 @@ func (s *session) convertError(query string, statement *sql.Statement, err error
 	}
 }
 
-// guessResult assumes that an unsupported command succeeds. If it does on the
-// real server too, a handoff that was only slow can still be verified.
-func guessResult(statement *sql.Statement) (result, error) {
-	switch verb := statement.GetWord(0); verb {
-	case "set", "reset", "do", "grant", "revoke", "prepare", "deallocate", "listen", "load", "vacuum", "begin":
-		return result{Tag: strings.ToUpper(verb)}, nil
-	case "create", "drop", "alter":
-		for index := range statement.Tokens {
-			switch object := statement.GetWord(index); object {
-			case "user":
-				return result{Tag: strings.ToUpper(verb) + " ROLE"}, nil
-			case "table", "function", "procedure", "extension", "role", "database", "schema", "index", "view", "system":
-				return result{Tag: strings.ToUpper(verb + " " + object)}, nil
-			}
-		}
+func (s *session) isUnknownStatement(statement *sql.Statement) bool {
+	if statement.Kind != sql.Other {
+		return false
 	}
-	return result{}, sql.NewUnsupportedError(statement)
+	_, isConstant := s.evaluateConstant(statement)
+	return !isConstant
 }

@@ -16,7 +16,7 @@ const (
 	functionSetup = 0xf0
 
 	connectionHeaderSize = 7
-	errorNotImplemented  = 0x8104
+	errorNoResources     = 0x8302
 )
 
 // The parameters of a status list read, and its data before the id and index.
@@ -67,7 +67,7 @@ func (s *session) Respond(input protocol.Message) ([]protocol.Message, bool) {
 	}
 	const dataHeaderSize = 3
 	if reply == nil || len(reply.EncodeTPDU())-dataHeaderSize > s.pduSize {
-		reply, flags = &s7comm.PDU{Type: s7comm.Ack, Error: errorNotImplemented}, protocol.Unsupported
+		reply, flags = &s7comm.PDU{Type: s7comm.Ack, Error: errorNoResources}, protocol.Unsupported
 	}
 	reply.Reference = request.Reference
 	output := s7comm.NewReply(reply.EncodeTPDU())

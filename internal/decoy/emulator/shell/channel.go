@@ -21,6 +21,9 @@ type channel struct {
 	// replyIndex counts the session's outputs before the channel's latest input.
 	replyIndex int
 	hasEnded   bool
+	// isRefused is set if a refusal ended the program.
+	isRefused bool
+	shellName string
 
 	// process is nil until the program starts. terminal and sftp are optional.
 	process     *kernel.Process
@@ -36,6 +39,7 @@ func (c *channel) startProgram(request protocol.Message) {
 	}
 	system, isFirst := c.session.system, c.session.programCount == 0
 	c.session.programCount++
+	c.shellName = "bash"
 	c.stdin.IsFinished = func() bool { return c.hasEnded || c.hasInputEOF && c.terminal == nil }
 	c.process = &kernel.Process{
 		Directory: system.FindHomeDirectory(),
@@ -50,15 +54,21 @@ func (c *channel) startProgram(request protocol.Message) {
 		c.process.Arguments = []text.Text{text.New("bash"), text.New("-c"), text.New(command)}
 		system.Start(c.process, func(p *kernel.Process) int { return bash.RunCommand(p, c.setup.Environment, command) })
 	case shell.KindShell:
-		c.process.Arguments = []text.Text{text.New("-bash")}
+		c.shellName = "-bash"
+		c.process.Arguments = []text.Text{text.New(c.shellName)}
 		system.Start(c.process, func(p *kernel.Process) int { return c.runLoginShell(p, isFirst) })
 	default:
-		system.RequireSupport(command == "sftp")
+		if command != "sftp" {
+			system.MarkUnsupported()
+			system.Start(c.process, nil)
+			break
+		}
 		c.process.Arguments = []text.Text{text.New("/usr/lib/openssh/sftp-server")}
 		c.sftp = &sftpserver.Server{Process: system.Start(c.process, func(p *kernel.Process) int {
 			p.WaitUntil(c.stdin.IsFinished) // handleInput answers the requests
 			return 0
 		})}
+		c.process.ServeCommands()
 		c.endExchange()
 	}
 	if c.terminal != nil {
@@ -73,7 +83,7 @@ func (c *channel) runLoginShell(p *kernel.Process, isFirst bool) int {
 		mode = c.terminal.selectMode()
 	}
 	key := profile.FormatShellKey(p.Account.UID == 0, mode)
-	p.CheckSupport(key)
+	p.RequireExactDisplay(!p.Profile.IsUnsupported(key))
 	if !isFirst {
 		key += profile.SuffixRepeated
 	}
@@ -96,6 +106,7 @@ func (c *channel) handleInput(input protocol.Message) {
 	case input.Kind == shell.KindEOF:
 		c.hasInputEOF = true
 	case input.Kind == shell.KindSFTP && c.sftp != nil:
+		c.session.system.Commit()
 		c.session.queueOutput(shell.NewSFTPReply(c.number, c.sftp.Respond(input.Data)))
 	case input.Kind == shell.KindData && c.terminal != nil:
 		if input.Has(protocol.Translated) {
@@ -110,7 +121,7 @@ func (c *channel) handleInput(input protocol.Message) {
 			c.terminal.resize(size)
 		}
 	case input.Kind == shell.KindSignal && shell.IsDeliveredSignal(string(input.Data)):
-		c.session.system.RequireSupport(c.terminal == nil) // an interactive shell handles signals
+		c.session.system.RequireExactDisplay(c.terminal == nil) // an interactive shell handles signals
 		c.session.system.SignalGroup(c.process.GroupID, string(input.Data))
 	}
 }
@@ -123,7 +134,9 @@ func (c *channel) endIfFinished() {
 		return
 	}
 	exit := protocol.Message{Channel: c.number, Kind: shell.KindExitStatus, Data: strconv.AppendInt(nil, int64(p.Status), 10)}
-	if p.Signal != "" {
+	if c.isRefused {
+		exit.Data = []byte(strconv.Itoa(bash.StatusForkFailure))
+	} else if p.Signal != "" {
 		exit.Kind, exit.Data = shell.KindExitSignal, []byte(p.Signal)
 	}
 	c.session.queueOutput(protocol.Message{Channel: c.number, Kind: shell.KindEOF})

@@ -46,11 +46,12 @@ func (c *channel) queueStream(kind protocol.Kind, flags protocol.Flags, data tex
 		piece := data.Slice(0, measureMessage(data))
 		data = data.SliceFrom(piece.Len())
 		if last := c.findLastOutput(); last != nil && last.Kind == protocol.KindNone && !last.Has(protocol.End) {
-			last.Kind, last.Flags = kind, last.Flags|flags|protocol.Stream // it came from addReplyFlags
+			last.Kind, last.Flags = kind, last.Flags|flags|protocol.Stream // it came from AddReplyFlags
 		} else if last == nil || last.Kind != kind || last.Flags&(protocol.Opaque|protocol.End) != flags ||
 			len(last.Data)+piece.Len() > messageSizeLimit || len(last.Fields)+len(piece.Fields) > protocol.MaxFieldCount {
 			s.queueOutput(protocol.Message{Channel: c.number, Kind: kind, Flags: flags | protocol.Stream})
 		}
+		s.hasVisibleOutput = true
 		last := c.findLastOutput()
 		for _, field := range piece.Fields {
 			field.Offset += len(last.Data)
@@ -84,9 +85,9 @@ func (c *channel) findLastOutput() *protocol.Message {
 	return nil
 }
 
-// addReplyFlags sets flags on the first unread message of the current reply.
+// AddReplyFlags sets flags on the first unread message of the current reply.
 // Read cannot run before the processes wait, so that is normally its very first.
-func (c *channel) addReplyFlags(flags protocol.Flags) {
+func (c *channel) AddReplyFlags(flags protocol.Flags) {
 	if c.hasEnded {
 		return
 	}

@@ -52,7 +52,10 @@ type session struct {
 	output     []protocol.Message
 	outputSize int
 	// readCount is the number of messages that Read has returned.
-	readCount int
+	readCount  int
+	checkpoint outputCheckpoint
+	// hasVisibleOutput is set if the current call of advance has queued more than flags.
+	hasVisibleOutput bool
 }
 
 func (e emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
@@ -125,6 +128,8 @@ func (s *session) advance(input *protocol.Message) {
 	}
 	defer s.changed.Broadcast()
 	defer s.recoverFromPanic()
+	s.keepOutput()
+	s.hasVisibleOutput = false
 	if input != nil && !s.isHalfClosed {
 		s.handleInput(*input)
 	}
@@ -132,6 +137,10 @@ func (s *session) advance(input *protocol.Message) {
 	for _, c := range s.channels {
 		c.endIfFinished()
 	}
+	if s.hasVisibleOutput {
+		s.system.Changes.Commit()
+	}
+	s.checkpoint = outputCheckpoint{}
 }
 
 func (s *session) handleInput(input protocol.Message) {
@@ -149,7 +158,8 @@ func (s *session) handleInput(input protocol.Message) {
 			}
 		}
 	case c != nil:
-		c.replyIndex, s.system.Report = s.readCount+len(s.output), c.addReplyFlags
+		c.replyIndex = s.readCount + len(s.output)
+		s.system.SetOwner(c)
 		if startsProgram {
 			c.startProgram(input)
 		} else {
@@ -168,4 +178,5 @@ func (s *session) isOutputFull() bool { return s.outputSize >= outputSizeLimit }
 
 func (s *session) queueOutput(message protocol.Message) {
 	s.output, s.outputSize = append(s.output, message), s.outputSize+message.Size()
+	s.hasVisibleOutput = s.hasVisibleOutput || message.Kind != protocol.KindNone
 }

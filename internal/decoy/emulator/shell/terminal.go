@@ -43,7 +43,7 @@ func newTerminal(c *channel) *terminal {
 	}
 	t.editor.IsDumb = request.Term == "dumb" || !slices.Contains(system.Profile.ListLines(profile.KeyTerminalTypes), request.Term)
 	t.editor.IsXterm = strings.HasPrefix(request.Term, "xterm")
-	system.RequireSupport(hasDefaultModes(request.Modes))
+	system.RequireExactDisplay(hasDefaultModes(request.Modes))
 	return t
 }
 
@@ -97,7 +97,7 @@ func (t *terminal) readLine(prompt text.Text) (string, error) {
 		}
 		var result readline.Result
 		result, t.unreadKeys = t.editor.Feed(t.unreadKeys)
-		p.RequireSupport(!result.IsApproximate)
+		p.RequireExactDisplay(!result.IsApproximate)
 		c.writeStream(p, shell.KindData, protocol.Opaque, text.New(result.Echo))
 		c.writeStream(p, shell.KindData, 0, text.New(result.Trailer))
 		switch result.Outcome {
@@ -131,6 +131,7 @@ func (t *terminal) receiveKeys(keys string) {
 		echo.WriteString(t.applyCanonicalKey(key))
 	}
 	t.channel.queueStream(shell.KindData, protocol.Opaque, text.New(echo.String()))
+	t.channel.KeepOutput()
 }
 
 func (t *terminal) applyCanonicalKey(key byte) (echo string) {
@@ -145,14 +146,17 @@ func (t *terminal) applyCanonicalKey(key byte) (echo string) {
 		t.partialLine = nil
 	case '\x03':
 		t.partialLine, echo = nil, "^C"
-		system.RequireSupport(t.ForegroundID != t.channel.process.GroupID)
-		system.SignalGroup(t.ForegroundID, "INT")
+		if t.ForegroundID == t.channel.process.GroupID {
+			system.MarkUnsupported() // bash handles the signal
+		} else {
+			system.SignalGroup(t.ForegroundID, "INT")
+		}
 	case '\x7f':
 		if len(t.partialLine) > 0 {
 			t.partialLine, echo = t.partialLine[:len(t.partialLine)-1], "\b \b"
 		}
 	default:
-		system.RequireSupport(key >= ' ' || key == '\t')
+		system.RequireExactDisplay(key >= ' ' || key == '\t')
 		if echo = string([]byte{key}); len(t.partialLine) < lineSizeLimit {
 			t.partialLine = append(t.partialLine, key)
 		}
@@ -167,7 +171,7 @@ func (t *terminal) resize(size shell.Size) {
 	}
 	if c.setup.Terminal.Size, t.ColumnCount = size, getColumnCount(size); t.isEditing {
 		result := t.editor.Resize(t.ColumnCount)
-		c.session.system.RequireSupport(!result.IsApproximate)
+		c.session.system.RequireExactDisplay(!result.IsApproximate)
 		c.queueStream(shell.KindData, 0, text.New(result.Echo))
 	}
 }

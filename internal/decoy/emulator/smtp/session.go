@@ -32,7 +32,7 @@ type answer struct {
 	class string
 	// argument and address fill the template's placeholders.
 	argument, address string
-	// unsupported marks a guess: no probe represents the input.
+	// unsupported is true if no probe represents the input.
 	unsupported bool
 }
 
@@ -50,7 +50,12 @@ type session struct {
 }
 
 func (s *session) Respond(input protocol.Message) ([]protocol.Message, bool) {
+	previous := *s
 	result := s.classifyInput(input)
+	if result.unsupported {
+		*s = previous
+		return []protocol.Message{s.refuseInput(input, result)}, false
+	}
 	if result.class == "" {
 		return nil, false
 	}
@@ -74,11 +79,21 @@ func (s *session) Respond(input protocol.Message) ([]protocol.Message, bool) {
 	return replies, false
 }
 
+// refuseInput returns a temporary failure of Postfix. It ends a login or a
+// message that input was to complete.
+func (s *session) refuseInput(input protocol.Message, result answer) protocol.Message {
+	reply := "452 4.3.1 Insufficient system storage\r\n"
+	if strings.HasPrefix(result.class, "auth") {
+		reply, s.nextResponse = "454 4.7.0 Temporary authentication failure: no memory available\r\n", nil
+	}
+	if input.Kind == smtp.KindBody || result.class == "bdat_last" {
+		s.message = message{}
+	}
+	return protocol.Message{Kind: smtp.KindReply, Flags: protocol.End | protocol.Unsupported, Data: []byte(reply)}
+}
+
 func (s *session) renderReply(result answer) protocol.Message {
 	reply := protocol.Message{Kind: smtp.KindReply, Flags: protocol.End}
-	if result.unsupported {
-		reply.Flags |= protocol.Unsupported
-	}
 	template, position := strings.ReplaceAll(s.templates[result.class]+"\n", "\n", "\r\n"), 0
 	for _, match := range placeholder.FindAllStringIndex(template, -1) {
 		reply.Data = append(reply.Data, template[position:match[0]]...)

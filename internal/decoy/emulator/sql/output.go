@@ -12,6 +12,8 @@ type Output struct {
 	messages      []protocol.Message
 	size          int
 	isUnsupported bool
+	// keptCount is the number of messages at the last call of Keep.
+	keptCount int
 }
 
 // Append buffers message.
@@ -19,8 +21,11 @@ func (o *Output) Append(message protocol.Message) {
 	o.messages, o.size = append(o.messages, message), o.size+message.Size()
 }
 
-// MarkUnsupported sets Unsupported on the first message that Flush returns.
-func (o *Output) MarkUnsupported() { o.isUnsupported = true }
+// Keep excludes the buffered messages from a later Refuse.
+func (o *Output) Keep() { o.keptCount = len(o.messages) }
+
+// Refuse discards the messages since Keep, and sets Unsupported on the first message that Flush returns.
+func (o *Output) Refuse() { o.messages, o.isUnsupported = o.messages[:o.keptCount], true }
 
 // MarkEnd sets End on the last buffered message.
 func (o *Output) MarkEnd() { o.messages[len(o.messages)-1].Flags |= protocol.End }

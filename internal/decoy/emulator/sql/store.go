@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"decoysplice/internal/decoy/emulator/undo"
 )
 
 const (
@@ -63,6 +65,8 @@ type table struct {
 type Store struct {
 	// PermanentTables exist on the real server, but the store lacks their rows.
 	PermanentTables NameSet
+	// InputChanges reverts the current input, with its commits and rollbacks.
+	InputChanges undo.Log
 
 	dialect      *Dialect
 	tables       map[string]*table
@@ -74,6 +78,13 @@ type Store struct {
 // NewStore returns an empty store.
 func NewStore(dialect *Dialect) *Store {
 	return &Store{dialect: dialect, tables: map[string]*table{}}
+}
+
+// BeginInput makes InputChanges return to the current state.
+func (s *Store) BeginInput() {
+	createdCount, writtenSize, undoLog := s.createdCount, s.writtenSize, s.undoLog
+	s.InputChanges.Commit()
+	s.InputChanges.Add(func() { s.createdCount, s.writtenSize, s.undoLog = createdCount, writtenSize, undoLog })
 }
 
 // HasCreatedTable reports whether the session has ever had a table.
@@ -176,9 +187,9 @@ func (s *Store) createTable(statement *Statement) error {
 func (s *Store) replaceTable(name string, t *table) {
 	name = strings.Clone(name)
 	if previous := s.tables[name]; s.dialect.HasTransactionalDDL {
-		s.AddUndo(func() { s.tables[name] = previous })
+		s.AddUndo(func() { undo.SetEntry(&s.InputChanges, s.tables, name, previous) })
 	}
-	s.tables[name] = t
+	undo.SetEntry(&s.InputChanges, s.tables, name, t)
 }
 
 func (t *table) findColumn(name string) int {
@@ -247,8 +258,14 @@ func (s *Store) replaceRow(t *table, index int, row []Token) {
 		t.rows = append(t.rows, nil)
 	}
 	previous := t.rows[index]
+	s.setRow(t, index, row)
+	s.AddUndo(func() { s.setRow(t, index, previous) })
+}
+
+func (s *Store) setRow(t *table, index int, row []Token) {
+	previous := t.rows[index]
 	t.rows[index] = row
-	s.AddUndo(func() { t.rows[index] = previous })
+	s.InputChanges.Add(func() { t.rows[index] = previous })
 }
 
 func (s *Store) insertRows(t *table, rows [][]Token) error {

@@ -20,6 +20,8 @@ rules:
   - keywords: [uuid]
     command: '(?i)\buuid\s*\('
     fields: ['^{uuid}$']
+  # The server keeps no copy of this value, so the attacker's needs no translation.
+  - {keywords: [uuid], command: '(?i)^\s*select\s+uuid\s*\(\s*\)[\s;]*$', transient: true, fields: ['^{uuid}$']}
   # A random value that is stored or seeded must be equal.
   - keywords: [rand]
     command: '(?i)\brand\s*\(\s*\)'

@@ -3,7 +3,6 @@ package bash
 import (
 	"errors"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -120,12 +119,7 @@ func (s *interpreter) executeProgram(arguments []text.Text) int {
 		s.RequireSupport(!slices.ContainsFunc(arguments, func(argument text.Text) bool { return strings.ContainsAny(argument.Data, `\-`) }))
 		return s.findBuiltin(name)(arguments[1:])
 	}
-	status, hasReply := programs.Run(s.Process)
-	if !hasReply {
-		// A mandatory access control policy denies programs even to root.
-		return s.fail(statusNotExecutable, "%s: %s", path, vfs.DescribeError(syscall.EACCES))
-	}
-	return status
+	return programs.Run(s.Process)
 }
 
 // MissingCommand is the input with which a persona checks the reply to any
@@ -145,13 +139,5 @@ func (s *interpreter) runNestedShell(arguments []text.Text) int {
 		return nested.status
 	}
 	s.MarkUnsupported() // the attacker's own code belongs on a full machine
-	script, err := s.Open(arguments[0], os.O_RDONLY, 0)
-	if err != nil {
-		return s.fail(statusNotFound, "%s: %s", arguments[0], vfs.DescribeError(err))
-	}
-	if start, _ := script.ReadAt(0, 128); strings.Contains(start.Data, "\x00") {
-		return 0 // a binary
-	}
-	nested.name = arguments[0].Data
-	return nested.runScript(script)
+	return 0
 }

@@ -217,6 +217,7 @@ func (s *interpreter) substituteCommand(substitution *syntax.CmdSubst) text.Text
 		}
 	}
 	s.status = s.WaitForExit(child)
+	s.saveState()
 	s.substitutionStatus = s.status
 	value := output.Build()
 	if strings.Contains(value.Data, "\x00") {

@@ -29,17 +29,17 @@ func RunInteractive(p *kernel.Process, environment []string, mode string, readLi
 		name, value, _ := strings.Cut(strings.TrimPrefix(line, "alias "), "=")
 		s.aliases[name] = strings.Trim(value, "'")
 	}
+	s.ServeCommands()
 	for s.isInterrupted = false; s.canContinue(); s.isInterrupted = false {
 		s.reportFinishedJobs()
 		switch source, err := s.readCommand(readLine); {
 		case errors.Is(err, ErrInterrupted):
 			s.status = statusInterrupted
 		case err != nil:
-			s.RequireSupport(source == "")
+			s.RequireExactDisplay(source == "")
 			s.runExit("exit", nil)
 		default:
-			s.RequireSupport(!hasHistoryExpansion(source))
-			s.runSource(source, false)
+			s.runInputCommand(source)
 		}
 	}
 	return s.status
@@ -87,7 +87,7 @@ func (s *interpreter) expandPrompt() text.Text {
 	for _, match := range promptElement.FindAllStringSubmatchIndex(template, -1) {
 		prompt.AppendString(template[end:match[0]])
 		if end = match[1]; match[2] >= 0 {
-			s.RequireSupport(s.variables[template[match[2]:match[3]]].value.Data == "")
+			s.RequireExactDisplay(s.variables[template[match[2]:match[3]]].value.Data == "")
 		} else if prompt.Len() < kernel.StepCost {
 			prompt.Append(s.expandPromptEscape(template[match[0]:end]))
 		}
@@ -123,7 +123,7 @@ func (s *interpreter) expandPromptEscape(escape string) text.Text {
 	case `\[`, `\]`:
 		value = ""
 	default:
-		s.MarkUnsupported()
+		s.RequireExactDisplay(false)
 	}
 	return text.New(value)
 }

@@ -28,28 +28,37 @@ const (
 	statusNotExecutable = 126
 	statusNotFound      = 127
 	statusInterrupted   = 130
+	// StatusForkFailure is the status of a command for which bash could not create a process.
+	StatusForkFailure = 254
 )
 
-// interpreter is the state of one shell or subshell.
-type interpreter struct {
-	*kernel.Process
-	// name is $0.
-	name      string
+// shellState is what a command can change in the shell that runs it.
+type shellState struct {
 	variables map[string]variable
-	aliases   map[string]string
 	// logicalPath is the working directory, with the symbolic links that led to it.
 	logicalPath text.Text
-	// shellPID, backgroundPID and status are $$, $! and $?.
-	shellPID, backgroundPID, status int
+	// backgroundPID is $!.
+	backgroundPID int
+	random        randomSequence
+	jobs          []*job
+	isExiting     bool
+}
+
+// interpreter is one shell or subshell.
+type interpreter struct {
+	*kernel.Process
+	shellState
+	// name is $0.
+	name    string
+	aliases map[string]string
+	// shellPID and status are $$ and $?.
+	shellPID, status int
 	// substitutionStatus is that of the current command's last substitution.
 	substitutionStatus int
-	random             randomSequence
 
 	isInteractive bool
 	// hasJobControl is true in an interactive shell, but not in its subshells.
 	hasJobControl bool
-	jobs          []*job
-	isExiting     bool
 	isInterrupted bool
 
 	// source is the text being run. lineOffset lines of input preceded it.
@@ -72,19 +81,46 @@ func RunLogin(p *kernel.Process, environment []string) int {
 }
 
 func (s *interpreter) runScript(script kernel.File) int {
+	s.ServeCommands()
 	pending := ""
 	for line := range (&kernel.Reader{Process: s.Process, File: script}).Lines {
 		if pending += line.Data; s.needsMoreInput(pending) {
 			continue
 		}
-		if s.runSource(pending, false); s.isExiting {
+		s.runInputCommand(pending)
+		if s.isExiting {
 			return s.status
 		}
 		s.lineOffset, pending = s.lineOffset+strings.Count(pending, "\n"), ""
 	}
-	s.runSource(pending, false)
+	s.runInputCommand(pending)
 	return s.status
 }
+
+// runInputCommand runs source, which the shell has read from stdin.
+func (s *interpreter) runInputCommand(source string) {
+	isRefused := s.RunCommand(func() {
+		s.RequireSupport(!s.isInteractive || !hasHistoryExpansion(source))
+		s.runSource(source, false)
+	})
+	if isRefused {
+		s.status = StatusForkFailure
+	}
+}
+
+// saveState must precede each change of the shell's state, and follow each wait.
+func (s *interpreter) saveState() {
+	if !s.SurvivesRefusal() {
+		return
+	}
+	s.Changes.SaveOnce(s, func() func() {
+		previous, directory := s.shellState, s.Directory
+		previous.variables = maps.Clone(s.variables)
+		return func() { s.shellState, s.Directory = previous, directory }
+	})
+}
+
+var errTooComplex = errors.New("the command exceeds the parser's limits")
 
 func (s *interpreter) parseSource(source string) (*syntax.File, error) {
 	const costPerByte = 32
@@ -95,8 +131,7 @@ func (s *interpreter) parseSource(source string) (*syntax.File, error) {
 		}
 	}
 	if punctuationCount > punctuationLimit || len(source) > kernel.ValueSizeLimit || !s.SpendBudget(costPerByte*len(source)) {
-		s.MarkUnsupported()
-		return &syntax.File{}, nil
+		return nil, errTooComplex
 	}
 	return syntax.NewParser().Parse(strings.NewReader(source), "")
 }
@@ -116,8 +151,6 @@ func (s *interpreter) runSource(source string, isLast bool) {
 	file, err := s.parseSource(source)
 	if err != nil {
 		s.MarkUnsupported()
-		s.lineNumber = s.lineOffset + 1
-		s.status, s.isExiting = s.fail(statusUsage, "%s", describeSyntaxError(source, err)), !s.isInteractive
 		return
 	}
 	s.source = source
@@ -146,13 +179,4 @@ func (s *interpreter) fail(status int, format string, arguments ...any) int {
 	}
 	s.WriteStream(kernel.Stderr, text.Format("%s: %s\n", prefix, text.Format(format, arguments...)))
 	return status
-}
-
-func describeSyntaxError(source string, err error) string {
-	parseErr, ok := errors.AsType[syntax.ParseError](err)
-	if !ok || parseErr.Incomplete {
-		return "syntax error: unexpected end of file"
-	}
-	tokens := append(strings.Fields(source[min(int(parseErr.Pos.Offset()), len(source)):]), "newline")
-	return "syntax error near unexpected token `" + tokens[0] + "'"
 }

@@ -54,6 +54,7 @@ func (s *interpreter) runStatement(statement *syntax.Stmt, at position) {
 	if !s.SpendBudget(kernel.StepCost) || !s.canContinue() {
 		return
 	}
+	s.saveState()
 	if statement.Negated || at == atListEnd && len(statement.Redirs) > 0 {
 		at = inList
 	}
@@ -116,6 +117,7 @@ func (s *interpreter) runLoop(clause *syntax.ForClause) {
 	}
 	for _, item := range items {
 		if s.canContinue() {
+			s.saveState()
 			s.setVariable(loop.Name.Value, item)
 			s.runList(clause.Do, false)
 		}
@@ -163,6 +165,7 @@ func (s *interpreter) waitForeground(processes []*kernel.Process) {
 	if !s.hasJobControl {
 		return
 	}
+	s.saveState()
 	s.Terminal.ForegroundID = s.GroupID
 	if slices.ContainsFunc(processes, func(p *kernel.Process) bool { return p.Signal == "INT" }) {
 		s.isInterrupted = true

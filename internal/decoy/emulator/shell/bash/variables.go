@@ -38,7 +38,7 @@ var (
 // buildEnvironment returns the variables of a shell that sshd starts in mode.
 func buildEnvironment(p *kernel.Process, mode string, client []string) []text.Text {
 	recorded, isRecorded := p.Render(profile.PrefixEnvironment + profile.FormatShellKey(p.Account.UID == 0, mode))
-	p.RequireSupport(isRecorded)
+	p.RequireExactDisplay(isRecorded)
 	source, target := p.Binding.Source, p.Binding.Target
 	session := []string{
 		"USER=" + p.Account.Name, "LOGNAME=" + p.Account.Name, "HOME=" + p.Account.Home,
@@ -57,8 +57,9 @@ func buildEnvironment(p *kernel.Process, mode string, client []string) []text.Te
 
 func newInterpreter(p *kernel.Process, environment []text.Text) *interpreter {
 	uid := variable{value: text.New(strconv.Itoa(p.Account.UID))}
-	s := &interpreter{
-		Process: p, name: p.Arguments[0].Data, shellPID: p.PID, random: randomSequence{seed: p.PID}, logicalPath: p.Directory.GetPath(),
+	s := &interpreter{Process: p, name: p.Arguments[0].Data, shellPID: p.PID}
+	s.shellState = shellState{
+		random: randomSequence{seed: p.PID}, logicalPath: p.Directory.GetPath(),
 		variables: map[string]variable{"HOSTNAME": {value: text.New(p.Binding.Hostname)}, "TERM": {value: text.New("dumb")}, "UID": uid, "EUID": uid},
 	}
 	for _, pair := range environment {

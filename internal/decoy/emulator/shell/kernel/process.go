@@ -13,7 +13,6 @@ import (
 
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/emulator/shell/vfs"
-	"decoysplice/internal/protocol"
 )
 
 const (
@@ -50,10 +49,14 @@ type Process struct {
 
 	// heldFiles keeps pipes open. Unlike Files, it ignores a builtin's redirections.
 	heldFiles [3]File
-	report    func(protocol.Flags)
-	isReady   func() bool
-	resume    func() (struct{}, bool)
-	yield     func(struct{}) bool
+	owner     Owner
+	// readsCommands is set by ServeCommands, and isInCommand during RunCommand.
+	readsCommands, isInCommand bool
+	// outlivesCommand is true for a background job of an earlier command.
+	outlivesCommand bool
+	isReady         func() bool
+	resume          func() (struct{}, bool)
+	yield           func(struct{}) bool
 }
 
 // RaiseLastPID makes later PIDs exceed pid.
@@ -70,12 +73,12 @@ func (s *System) ListProcesses() []*Process { return slices.Clone(s.processes) }
 // Start adds p to the process table. A later Run calls main.
 func (s *System) Start(p *Process, main func(*Process) int) *Process {
 	s.lastPID++
-	p.System, p.PID, p.StartTime, p.heldFiles, p.report = s, s.lastPID, time.Now(), p.Files, s.Report
+	p.System, p.PID, p.StartTime, p.heldFiles, p.owner = s, s.lastPID, time.Now(), p.Files, s.owner
 	if p.GroupID == 0 {
 		p.GroupID = p.PID
 	}
-	if len(s.processes) >= processCountLimit {
-		s.MarkUnsupported()
+	s.RequireSupport(len(s.processes) < processCountLimit)
+	if s.isRefusing {
 		p.Kill("KILL")
 		p.recordExit(0)
 		return p
@@ -105,18 +108,20 @@ func (s *System) Run() {
 	for hasProgress := true; hasProgress; {
 		hasProgress = false
 		for _, p := range s.ListProcesses() {
-			if p.isReady == nil || !p.IsAlive() || p.isReady() {
-				s.resumeProcess(p)
-				hasProgress = true
+			if p.isRunnable() && (!s.isRefusing || p.owner == s.owner) {
+				s.SetOwner(p.owner)
+				p.isReady, hasProgress = nil, true
+				p.resume()
 			}
+		}
+		if !hasProgress && s.isRefusing {
+			s.finishRefusal()
+			hasProgress = true
 		}
 	}
 }
 
-func (s *System) resumeProcess(p *Process) {
-	s.Report, p.isReady = p.report, nil
-	p.resume()
-}
+func (p *Process) isRunnable() bool { return p.isReady == nil || !p.IsAlive() || p.isReady() }
 
 // Fork starts a child that has files as its standard streams.
 func (p *Process) Fork(files [3]File, main func(*Process) int) *Process {
@@ -160,12 +165,14 @@ func (p *Process) Sleep(duration time.Duration) {
 	p.WaitUntil(func() bool { return time.Since(start) >= duration })
 }
 
-// IsAlive reports whether no signal has killed the process.
-func (p *Process) IsAlive() bool { return p.Signal == "" }
+// IsAlive reports whether the process was not killed, and its command not refused.
+func (p *Process) IsAlive() bool {
+	return p.Signal == "" && (!p.isInCommand || !p.isRefusing || p.owner != p.System.owner)
+}
 
 // Kill terminates the process with signal, a name without the SIG prefix.
 func (p *Process) Kill(signal string) {
-	if p.IsAlive() && !p.HasExited {
+	if p.Signal == "" && !p.HasExited {
 		p.Signal = signal
 	}
 }
@@ -188,10 +195,12 @@ func (p *Process) SpendBudget(cost int) bool {
 	return p.IsAlive()
 }
 
-// Abort kills a process that exceeds a limit of the emulator.
+// Abort ends a command that exceeds a limit of the emulator.
 func (p *Process) Abort() {
 	p.MarkUnsupported()
-	p.Kill("KILL")
+	if !p.isInCommand {
+		p.Kill("KILL")
+	}
 }
 
 // GetName returns the name of the program.

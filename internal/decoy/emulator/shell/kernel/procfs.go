@@ -6,6 +6,7 @@ import (
 
 	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/decoy/emulator/undo"
 	"decoysplice/internal/decoy/hostmodel"
 )
 
@@ -16,6 +17,7 @@ func (s *System) ReadRecorded(path string) (content text.Text, ok bool) {
 	case "/dev/null":
 		return text.Text{}, true
 	case "/proc/sys/kernel/random/uuid":
+		undo.SaveValue(&s.Changes, &s.uuidCount)
 		s.uuidCount++
 		return text.Format("%s\n", text.NewField(text.UUID, hostmodel.DeriveSessionUUID(s.Binding.Seed, s.uuidCount-1))), true
 	case "/proc/uptime":

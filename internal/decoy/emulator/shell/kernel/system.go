@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/emulator/shell/vfs"
+	"decoysplice/internal/decoy/emulator/undo"
 	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
@@ -31,9 +32,12 @@ type System struct {
 	// and failovers succeed even if data was derived from a random value.
 	Random    *rand.ChaCha8
 	TempNames *shell.TempNames
-	// Report receives Unsupported and Persistent. Run sets it to the value that it
-	// had when the running process started.
-	Report func(protocol.Flags)
+	// Changes holds what a refusal reverts.
+	Changes undo.Log
+
+	// owner is that of the current input, or of the running process. It is nil before the first input.
+	owner      Owner
+	isRefusing bool
 
 	// wake makes the owner call Run. It is called from a timer's goroutine.
 	wake              func()
@@ -48,9 +52,9 @@ type System struct {
 // NewSystem returns the host that binding describes. When a timer expires, it
 // calls wake from another goroutine, and the caller must then call Run.
 func NewSystem(recorded *profile.Profile, binding protocol.Binding, wake func()) *System {
-	s := &System{Profile: recorded, Binding: binding, host: hostmodel.NewHost(binding), TempNames: shell.NewTempNames(binding), Report: func(protocol.Flags) {}, wake: wake}
+	s := &System{Profile: recorded, Binding: binding, host: hostmodel.NewHost(binding), TempNames: shell.NewTempNames(binding), wake: wake}
 	s.Random = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, binding.Seed)))
-	s.FileSystem = vfs.New(recorded.Root, s)
+	s.FileSystem = vfs.New(recorded.Root, s, &s.Changes)
 	for _, path := range recorded.HostnameFiles {
 		if node, err := s.FileSystem.Stat(s.FileSystem.Root, path); err == nil && node.Size > 0 {
 			content, _ := s.Render(profile.PrefixFile + path)
@@ -98,27 +102,7 @@ func (s *System) Close() {
 	defer s.FileSystem.Close()
 	for len(s.processes) > 0 {
 		s.processes[0].Kill("KILL")
-		s.resumeProcess(s.processes[0])
-	}
-}
-
-// MarkUnsupported reports that the current reply may differ from the full machine's.
-func (s *System) MarkUnsupported() { s.Report(protocol.Unsupported) }
-
-// RequireSupport marks the reply unless isSupported is true.
-func (s *System) RequireSupport(isSupported bool) {
-	if !isSupported {
-		s.MarkUnsupported()
-	}
-}
-
-// MarkPersistent reports that the current input changed a file.
-func (s *System) MarkPersistent() { s.Report(protocol.Persistent) }
-
-// CheckSupport marks the reply if the persona lists input as not reproduced.
-func (s *System) CheckSupport(input string) {
-	if s.Profile.IsUnsupported(input) {
-		s.MarkUnsupported()
+		s.processes[0].resume()
 	}
 }
 
@@ -130,11 +114,8 @@ func (s *System) Render(key string) (value text.Text, ok bool) {
 // FindHomeDirectory returns the directory in which a channel's program starts.
 func (s *System) FindHomeDirectory() *vfs.Node {
 	home, err := s.FileSystem.Stat(s.FileSystem.Root, s.Account.Home+"/.")
-	if err != nil {
-		s.MarkUnsupported()
-		return s.FileSystem.Root
-	}
-	return home
+	s.RequireExactDisplay(err == nil) // sshd prints a warning
+	return cmp.Or(home, s.FileSystem.Root)
 }
 
 // GetUserName returns the name of uid, or else the number.

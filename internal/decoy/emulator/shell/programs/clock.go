@@ -71,7 +71,6 @@ func runSleep(c *invocation) {
 		match := sleepOperand.FindStringSubmatch(operand.Data)
 		if match == nil {
 			c.MarkUnsupported()
-			c.failUsage("invalid time interval %s", c.quoteForLocale(operand))
 			return
 		}
 		count, _ := strconv.ParseFloat(match[1], 64) // the pattern admits only numbers

@@ -100,7 +100,6 @@ func (c *invocation) copyDirectory(t transfer) {
 	c.RequireSupport(c.FileSystem.CheckAccess(t.target, vfs.Write|vfs.Execute) == nil)
 	if t.source.Contains(t.target) {
 		c.MarkUnsupported() // cp notices this only after a partial copy
-		c.fail(1, "cannot copy a directory, %s, into itself, %s", c.quoteName(t.sourcePath), c.quoteName(t.targetPath))
 		return
 	}
 	c.visitChildren(t.sourcePath, t.source, func(path text.Text, child *vfs.Node) {

@@ -124,7 +124,6 @@ func runCut(c *invocation) {
 	delimiter := c.getOption('d', "\t")
 	if len(delimiter) != 1 || len(c.options['b'])+len(c.options['c'])+len(c.options['f']) != 1 || c.hasOption("ds") && !c.hasOption("f") {
 		c.MarkUnsupported()
-		c.fail(1, "you must specify a list of bytes, characters, or fields\nTry 'cut --help' for more information.")
 		return
 	}
 	ranges := c.parsePositions(c.getOption('b', "") + c.getOption('c', "") + c.getOption('f', ""))

@@ -5,7 +5,6 @@ package programs
 
 import (
 	"os"
-	"slices"
 
 	"decoysplice/internal/decoy/emulator/shell/kernel"
 	"decoysplice/internal/decoy/emulator/shell/profile"
@@ -57,34 +56,20 @@ var programsByName = map[string]program{
 	"whoami":    {"", runWhoami},
 }
 
-// quietPrograms usually succeed without output. If they do on the full machine
-// too, a handoff that was only slow can still be verified.
-var quietPrograms = []string{
-	"chattr", "chgrp", "chown", "chpasswd", "gunzip", "gzip", "install", "killall", "ln", "logger", "mkfifo", "nohup",
-	"pkill", "rmdir", "setsid", "shred", "sync", "tar", "truncate", "unlink", "useradd", "userdel", "usermod",
-}
-
-// connectFailureStatuses holds the exit status of each downloader for an unreachable host.
-var connectFailureStatuses = map[string]int{"curl": 7, "wget": 4}
-
-// Run runs the program that p has executed and returns its exit status. hasReply
-// is false if the program would print something that the emulator cannot guess.
-func Run(p *kernel.Process) (status int, hasReply bool) {
+// Run runs the program that p has executed and returns its exit status.
+func Run(p *kernel.Process) int {
 	commandLine := text.Join(append([]text.Text{text.New(p.GetName())}, p.Arguments[1:]...), " ").Data
 	p.CheckSupport(commandLine)
 	if emulated, ok := programsByName[p.GetName()]; ok {
 		call := &invocation{Process: p, options: map[byte][]text.Text{}}
 		call.parseArguments(emulated.options)
 		emulated.run(call)
-		return call.status, true
+		return call.status
 	}
 	output, isRecorded := p.Render(profile.PrefixOutput + commandLine)
-	if !isRecorded {
-		p.MarkUnsupported()
-	}
+	p.RequireSupport(isRecorded)
 	p.Print(output)
-	status = connectFailureStatuses[p.GetName()]
-	return status, isRecorded || status != 0 || slices.Contains(quietPrograms, p.GetName())
+	return 0
 }
 
 // invocation is one run of an emulated program.

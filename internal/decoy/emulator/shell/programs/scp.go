@@ -35,7 +35,6 @@ func runScp(c *invocation) {
 		peer.receiveEntries(c.operands[0])
 	case !c.hasOption("f"):
 		c.MarkUnsupported()
-		c.fail(1, "Connection closed")
 	case peer.readResponse():
 		for path := range c.visitOperands {
 			peer.sendEntry(path)
@@ -76,7 +75,6 @@ func (s scpPeer) receiveEntries(target text.Text) {
 			return
 		case header == nil || header[4] == "." || header[4] == ".." || header[1] == "D" && !s.hasOption("r"):
 			s.MarkUnsupported()
-			s.sendError("protocol error: expected control record")
 			return
 		default:
 			s.receiveEntry(target, header, modTime)
@@ -162,9 +160,7 @@ func (s scpPeer) sendEntry(path text.Text) {
 		content := &kernel.Reader{Process: s.Process, File: file}
 		for size := int(file.Node.Size); size > 0 && s.IsAlive(); {
 			chunk := content.ReadSome(size)
-			if chunk.Data == "" { // the contents were not recorded
-				chunk = text.New(string(make([]byte, min(size, kernel.StepCost))))
-			}
+			s.RequireSupport(chunk.Data != "")
 			size -= chunk.Len()
 			s.Print(chunk)
 		}

@@ -43,6 +43,7 @@ func (s *Server) addHandle(opened *handle) reply {
 		index, s.handles = len(s.handles), append(s.handles, nil)
 	}
 	s.handles[index] = opened
+	s.Changes.Add(func() { s.handles[index] = nil })
 	return reply{typeHandle, wire.Buffer{}.AppendUint32(4).AppendUint32(uint32(index))}
 }
 

@@ -60,6 +60,8 @@ type Server struct {
 	*kernel.Process
 	// handles has nil for an unused number.
 	handles []*handle
+	// requestID is that of the latest request.
+	requestID uint32
 }
 
 // request is the part of a packet that follows its header.
@@ -101,6 +103,7 @@ var handlers = map[byte]func(*Server, *request) reply{
 func (s *Server) Respond(packet []byte) []byte {
 	r := request{wire.NewReader(packet)}
 	_, packetType, requestID := r.ReadUint32(), r.ReadFixed(1), r.ReadUint32()
+	s.requestID = requestID
 	response := newStatus(errors.ErrUnsupported)
 	isKnown := r.Err() == nil && handlers[packetType[0]] != nil
 	if isKnown {
@@ -110,6 +113,13 @@ func (s *Server) Respond(packet []byte) []byte {
 	if response.packetType == typeVersion {
 		requestID = 3
 	}
+	return encodeReply(requestID, response)
+}
+
+// FormatFailure returns the reply that replaces that of the latest Respond.
+func (s *Server) FormatFailure() []byte { return encodeReply(s.requestID, newStatus(syscall.ENOMEM)) }
+
+func encodeReply(requestID uint32, response reply) []byte {
 	encoded := make(wire.Buffer, 0, HeaderSize+len(response.body)).AppendUint32(uint32(HeaderSize - 4 + len(response.body)))
 	return append(append(encoded, response.packetType).AppendUint32(requestID), response.body...)
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/decoy/emulator/undo"
 )
 
 // Limits on the memory that holds file contents.
@@ -132,10 +133,11 @@ func (c *content) appendData(q *quota, fileSize int64, data text.Text) {
 }
 
 // overwriteData replaces stored bytes. The chunks that it touches lose their fields.
-func (c *content) overwriteData(q *quota, offset int64, data string) {
+func (c *content) overwriteData(q *quota, changes *undo.Log, offset int64, data string) {
 	c.summary = nil
 	for index := c.findChunk(offset); index < len(c.chunks) && data != ""; index++ {
 		stored := &c.chunks[index]
+		undo.SaveValue(changes, stored)
 		buffer := []byte(stored.Data)
 		size := copy(buffer[offset-stored.offset:], data)
 		replacement := text.New(string(buffer))

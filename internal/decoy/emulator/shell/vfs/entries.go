@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/decoy/emulator/undo"
 )
 
 // createdNodeLimit is the limit on the files that a session has at one time.
@@ -75,7 +76,14 @@ func (f *FileSystem) Create(start *Node, path text.Text, mode uint32) (*Node, er
 // IsOnTmpfs relies on the directories of disk file systems occupying blocks.
 func (n *Node) IsOnTmpfs() bool { return n.BlockCount == 0 }
 
+func (f *FileSystem) saveEntry(node, directory *Node, name string) {
+	f.saveNode(node)
+	f.saveNode(directory)
+	undo.SaveEntry(f.changes, directory.children, name)
+}
+
 func (f *FileSystem) attachNode(node *Node, target entry) {
+	f.saveEntry(node, target.directory, target.name.Data)
 	f.lastSequence++
 	node.parent, node.Name, node.sequence = target.directory, target.name, f.lastSequence
 	target.directory.setChild(target.name.Data, node)
@@ -84,7 +92,9 @@ func (f *FileSystem) attachNode(node *Node, target entry) {
 
 func (f *FileSystem) detachNode(node *Node) {
 	directory, name := node.parent, node.Name.Data
-	if delete(directory.children, name); directory.recorded != nil && directory.recorded.children[name] != nil {
+	f.saveEntry(node, directory, name)
+	delete(directory.children, name)
+	if directory.recorded != nil && directory.recorded.children[name] != nil {
 		directory.setChild(name, nil)
 	}
 	f.updateParent(node, -1)

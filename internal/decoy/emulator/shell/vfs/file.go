@@ -13,8 +13,6 @@ import (
 const (
 	fileSizeLimit = 1 << 30
 	readSize      = 64 << 10
-	// holeSizeLimit is the size of the largest hole that is stored.
-	holeSizeLimit = 4 << 20
 )
 
 // File is an open file description.
@@ -65,7 +63,9 @@ func (f *File) openExisting() error {
 	if !isWritable || !node.HasType(TypeRegular) {
 		return nil
 	}
-	if f.fileSystem.reportChange(node); node.Mode&(SetUID|SetGID) != 0 {
+	f.fileSystem.saveNode(node)
+	f.fileSystem.reportChange(node)
+	if node.Mode&(SetUID|SetGID) != 0 {
 		f.fileSystem.environment.MarkUnsupported() // a write clears the bits, depending on capabilities
 	}
 	if node.content == nil {
@@ -79,7 +79,7 @@ func (f *File) openExisting() error {
 }
 
 // ReadAt returns up to size bytes from offset, and nothing at the end of the
-// file. Bytes that are no longer stored read as zeros and are unsupported.
+// file. Bytes that are no longer stored are unsupported.
 func (f *File) ReadAt(offset int64, size int) (text.Text, error) {
 	stored := f.Node.content
 	switch f.Node.recordAccess(); {
@@ -96,12 +96,10 @@ func (f *File) ReadAt(offset int64, size int) (text.Text, error) {
 		return text.Text{}, nil
 	case offset >= stored.getStoredSize():
 		f.fileSystem.environment.MarkUnsupported()
-		return makeZeros(min(int64(size), f.Node.Size-offset)), nil
+		return text.Text{}, syscall.EIO
 	}
 	return stored.readRange(offset, offset+int64(size)), nil
 }
-
-func makeZeros(size int64) text.Text { return text.New(strings.Repeat("\x00", int(size))) }
 
 // Read returns the next bytes. It ends where a write ended, so no field is split.
 func (f *File) Read() (text.Text, error) {
@@ -139,9 +137,10 @@ func (f *File) WriteAt(offset int64, data text.Text) error {
 			return err
 		}
 	}
+	f.fileSystem.saveNode(node)
 	overlap := int(min(node.Size-offset, int64(data.Len())))
 	if overlap > 0 {
-		node.content.overwriteData(&f.fileSystem.quota, offset, data.Data[:overlap])
+		node.content.overwriteData(&f.fileSystem.quota, f.fileSystem.changes, offset, data.Data[:overlap])
 	}
 	f.appendData(data.SliceFrom(overlap))
 	return nil
@@ -163,16 +162,15 @@ func (f *File) setSize(size int64) {
 // Truncate is ftruncate(2).
 func (f *File) Truncate(size int64) error {
 	node, stored := f.Node, f.Node.content
-	if size > node.Size || size > fileSizeLimit {
-		f.fileSystem.environment.MarkUnsupported() // a real hole occupies no blocks
-	}
+	f.fileSystem.saveNode(node)
 	switch {
 	case size < 0 || f.getPermissions()&Write == 0 || !node.HasType(TypeRegular):
 		return syscall.EINVAL
-	case size > fileSizeLimit:
+	case size > min(node.Size, fileSizeLimit):
+		f.fileSystem.environment.MarkUnsupported() // a real hole occupies no blocks
 		return syscall.ENOSPC
-	case size >= node.Size && size-node.Size <= holeSizeLimit:
-		f.appendData(makeZeros(size - node.Size))
+	case size == node.Size:
+		f.setSize(size)
 	case size < stored.getStoredSize():
 		last := stored.chunks[stored.findChunk(size)]
 		stored.dropChunks(&f.fileSystem.quota, size)
@@ -195,6 +193,7 @@ func (f *File) GetSummary() *Summary {
 
 // CopySummary makes an empty regular file a copy of source, which has a summary.
 func (f *File) CopySummary(source *File) {
+	f.fileSystem.saveNode(f.Node)
 	for _, stored := range source.Node.content.chunks {
 		f.appendData(stored.Text)
 	}

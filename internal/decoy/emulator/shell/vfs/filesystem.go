@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/decoy/emulator/undo"
 )
 
 // Permissions for CheckAccess.
@@ -41,16 +42,42 @@ type FileSystem struct {
 	// UID and GID are the credentials of all operations.
 	UID, GID int
 
-	environment  Environment
-	quota        quota
+	environment Environment
+	changes     *undo.Log
+	quota       quota
+	counters
+}
+
+type counters struct {
 	lastSequence int
 	createdCount int
 	usedBlocks   int64
 }
 
-// New returns a private view of the tree at recordedRoot.
-func New(recordedRoot *Node, environment Environment) *FileSystem {
-	return &FileSystem{Root: recordedRoot.copyRecorded(nil), environment: environment}
+// New returns a private view of the tree at recordedRoot, which logs its changes.
+func New(recordedRoot *Node, environment Environment, changes *undo.Log) *FileSystem {
+	return &FileSystem{Root: recordedRoot.copyRecorded(nil), environment: environment, changes: changes}
+}
+
+// saveNode must precede each change of node or of its contents.
+func (f *FileSystem) saveNode(node *Node) {
+	f.changes.SaveOnce(f, func() func() {
+		previous, size := f.counters, f.quota.size
+		return func() {
+			f.counters = previous
+			f.quota.resize(size)
+		}
+	})
+	if node.IsDirectory() && node.children == nil {
+		node.children = map[string]*Node{} // the saved value must share the entries
+	}
+	undo.SaveValue(f.changes, node)
+	if stored := node.content; stored != nil {
+		f.changes.SaveOnce(stored, func() func() {
+			previous := content{stored.chunks, stored.summary.clone()}
+			return func() { *stored = previous }
+		})
+	}
 }
 
 // Close returns the session's memory to the shared quota.
@@ -163,6 +190,7 @@ func (f *FileSystem) SetMode(node *Node, mode uint32) error {
 	case f.UID != 0 && f.UID != node.UID:
 		return syscall.EPERM
 	}
+	f.saveNode(node)
 	node.Mode = node.Mode&TypeMask | mode&0o7777
 	f.reportChange(node)
 	return nil
@@ -173,6 +201,7 @@ func (f *FileSystem) SetTimes(node *Node, accessTime, modTime time.Time) error {
 	if err := f.CheckAccess(node, Write); err != nil && (f.UID != node.UID || node.IsReadOnly) {
 		return err
 	}
+	f.saveNode(node)
 	node.AccessTime, node.ModTime = accessTime, modTime
 	f.reportChange(node)
 	return nil

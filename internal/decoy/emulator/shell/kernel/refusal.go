@@ -1,0 +1,118 @@
+package kernel
+
+import (
+	"slices"
+
+	"decoysplice/internal/protocol"
+)
+
+// A command that the emulator cannot reproduce is refused as a whole:
+//
+//  1. MarkUnsupported kills the command's processes.
+//  2. Once they have returned, Run reverts all changes since the last Commit.
+//  3. The owner replaces the command's output with the failure of a fork.
+//
+// Changes are committed as soon as the attacker can have seen them, through
+// output or on another channel. A command that fails after that has run up to
+// the failure, as on a real server.
+
+// Owner is the channel that started a process.
+type Owner interface {
+	// AddReplyFlags sets flags on the current reply.
+	AddReplyFlags(flags protocol.Flags)
+	// KeepOutput excludes the output so far from a later Refuse.
+	KeepOutput()
+	// Refuse replaces the output since KeepOutput with an Unsupported failure.
+	Refuse()
+}
+
+// SetOwner attributes the following changes and new processes to owner.
+func (s *System) SetOwner(owner Owner) {
+	if s.owner != owner {
+		s.owner = owner
+		s.Commit()
+	}
+}
+
+// Commit makes the changes and the output so far permanent, unless they are being refused.
+func (s *System) Commit() {
+	if !s.isRefusing {
+		s.Changes.Commit()
+		s.owner.KeepOutput()
+	}
+}
+
+// MarkUnsupported refuses the current command, whose reply may differ from the full machine's.
+func (s *System) MarkUnsupported() {
+	if s.owner == nil || s.isRefusing {
+		return
+	}
+	s.isRefusing = true
+	for _, p := range s.processes {
+		if p.owner == s.owner && !p.readsCommands && !p.outlivesCommand {
+			p.Kill("KILL")
+		}
+	}
+}
+
+// RequireSupport calls MarkUnsupported unless isSupported is true.
+func (s *System) RequireSupport(isSupported bool) {
+	if !isSupported {
+		s.MarkUnsupported()
+	}
+}
+
+// CheckSupport calls MarkUnsupported if the persona lists input as not reproduced.
+func (s *System) CheckSupport(input string) { s.RequireSupport(!s.Profile.IsUnsupported(input)) }
+
+// RequireExactDisplay escalates unless isExact is true, but refuses nothing. It
+// is for a greeting, a prompt or echo, which report no result.
+func (s *System) RequireExactDisplay(isExact bool) {
+	if !isExact {
+		s.owner.AddReplyFlags(protocol.Unsupported)
+	}
+}
+
+// MarkPersistent reports that the current input changed a file.
+func (s *System) MarkPersistent() {
+	if s.owner != nil {
+		s.owner.AddReplyFlags(protocol.Persistent)
+	}
+}
+
+func (s *System) finishRefusal() {
+	const promptBudget = 1 << 20
+	s.Changes.Rollback()
+	s.isRefusing, s.budget = false, max(s.budget, promptBudget)
+	s.owner.Refuse()
+	s.Commit()
+}
+
+// ServeCommands makes p, the program of a channel, survive the refusal of a command.
+func (p *Process) ServeCommands() { p.readsCommands = p.Parent == nil }
+
+// SurvivesRefusal reports whether ServeCommands has taken effect.
+func (p *Process) SurvivesRefusal() bool { return p.readsCommands }
+
+// RunCommand calls run as one command. If p has not called ServeCommands, a
+// refusal instead applies to the command that started p.
+func (p *Process) RunCommand(run func()) (isRefused bool) {
+	if !p.readsCommands || !p.IsAlive() {
+		run()
+		return false
+	}
+	p.Commit()
+	p.isInCommand = true
+	run()
+	// A background job may have yet to find that it is unsupported.
+	for p.IsAlive() && slices.ContainsFunc(p.processes, func(other *Process) bool { return other != p && other.owner == p.owner && other.isRunnable() }) {
+		p.Yield()
+	}
+	p.isInCommand, isRefused = false, p.isRefusing
+	p.WaitUntil(func() bool { return !p.isRefusing })
+	for _, other := range p.processes {
+		other.outlivesCommand = other.outlivesCommand || other.owner == p.owner
+	}
+	p.Commit()
+	return isRefused
+}
