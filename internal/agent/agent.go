@@ -1,8 +1,8 @@
 // Package agent is the trusted node in front of a group of decoy hosts. It
-// contains them, leases their slots to proxies and relays every session.
+// contains them, leases their slots to proxies and routes their sessions.
 //
-// A lease is a relayed leg of a live proxy incarnation. A proxy has no other
-// path to a slot, so ending the relay fences it, whatever any clock says.
+// A lease is a leg of package link. It has one owner at a time, and it outlives
+// a lost connection to that proxy or to its host by link.GracePeriod.
 package agent
 
 import (
@@ -105,7 +105,7 @@ func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (sessi
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(held.ctx, func() { conn.Close() })
+	context.AfterFunc(held.ctx, func() { closeSession(conn, context.Cause(held.ctx)) })
 	replay := h.agent.egress[held.slot.decoy.host].replays.OpenLeg(request.Decoy, request.Binding.SessionID)
 	return &leasedConn{replay: replay, conn: conn, table: table, lease: held, adapter: h.agent.adapters[request.Binding.Protocol]}, nil
 }
@@ -154,16 +154,19 @@ func (c *leasedConn) Write(messages ...protocol.Message) error {
 	return c.conn.Write(messages...)
 }
 
-func (c *leasedConn) GetLeg() (*link.Leg, context.Context) {
+func (c *leasedConn) GetLeg() *link.Leg {
 	leg, _ := c.conn.(*link.Leg)
-	return leg, c.lease.ctx
+	return leg
 }
 
-func (c *leasedConn) Claim() {
-	c.table.claimLease(c.lease)
+func (c *leasedConn) ObserveTraffic() {}
+
+func (c *leasedConn) Claim() bool {
+	isLive := c.table.claimLease(c.lease)
 	if leg, ok := c.conn.(*link.Leg); ok {
-		leg.Claim() // raises the slot's CPU priority
+		leg.Claim(nil) // raises the slot's CPU priority
 	}
+	return isLive
 }
 
 func (c *leasedConn) Retain() { c.table.retainSlot(c.lease) }
@@ -172,4 +175,13 @@ func (c *leasedConn) Close() error {
 	c.replay.Close()
 	c.table.releaseLease(c.lease)
 	return nil
+}
+
+// closeSession passes cause to the proxy, if the session is routed to it.
+func closeSession(conn protocol.Conn, cause error) {
+	if leg, ok := conn.(*link.Leg); ok {
+		leg.CloseWithCause(cause)
+	} else {
+		conn.Close()
+	}
 }

@@ -57,6 +57,16 @@ func (b *bundledBackend) HandleFrame(frame link.Frame) error {
 	return b.egress.reportSlotAttempt(attempt)
 }
 
+// HandleOutage keeps the host's slots, but gives it no new session meanwhile.
+func (b *bundledBackend) HandleOutage(cause error) {
+	if cause != nil {
+		slog.Warn("decoy host link is interrupted", "host", b.host.Name, "cause", cause)
+	} else {
+		slog.Info("decoy host link has resumed", "host", b.host.Name)
+	}
+	b.table.setReady(b.host, cause == nil)
+}
+
 // HandleDisconnect forgets the host's slots, which end with the incarnation.
 func (b *bundledBackend) HandleDisconnect(cause error) {
 	if b.client.Swap(nil) == nil {

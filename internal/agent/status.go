@@ -2,25 +2,34 @@ package agent
 
 import (
 	"context"
+	"reflect"
 	"time"
 
 	"decoysplice/internal/agent/link"
 )
 
-// sendStatus reports loads to one proxy periodically, and availability and
-// retention at once, until ctx ends.
+// statusInterval is the period in which loads are compared, and the time for
+// which their report waits for another frame's packet.
+const statusInterval = 250 * time.Millisecond
+
+// sendStatus reports changes to one proxy until ctx ends: those of loads
+// periodically, and others at once. An idle agent sends nothing.
 func (l *leaseTable) sendStatus(ctx context.Context, control *link.Control) {
-	ticker := time.NewTicker(link.HeartbeatInterval)
-	defer ticker.Stop()
 	reported := map[link.ReturnKey]*slot{}
-	for {
+	var previous link.Status
+	for delay := time.Duration(0); ; {
 		status, changed := l.buildStatus(reported)
-		control.Send(link.FrameStatus, status)
+		if !reflect.DeepEqual(status, previous) {
+			control.SendWithin(delay, link.FrameStatus, status)
+		}
+		previous = status
 		select {
 		case <-ctx.Done():
 			return
 		case <-changed:
-		case <-ticker.C:
+			delay = 0
+		case <-time.After(statusInterval):
+			delay = statusInterval
 		}
 	}
 }

@@ -29,7 +29,7 @@ func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool
 	})
 }
 
-func (e *effects) ClaimLeg(id session.LegID)  { e.legs[id].lease.Claim() }
+func (e *effects) ClaimLeg(id session.LegID)  { e.legs[id].lease.Claim(nil) }
 func (e *effects) RetainLeg(id session.LegID) { e.legs[id].lease.Retain() }
 
 func (e *effects) HasUnreadOutput(id session.LegID) bool { return e.legs[id].awaitsLog.Load() }

@@ -39,11 +39,7 @@ func (r *relay) openLeg(ctx context.Context, l *leg, request pool.Request) {
 			r.step(func(time.Duration) {})
 		}
 	}
-	startTime := time.Now()
 	lease, err := r.server.decoys.Open(ctx, request)
-	if err == nil && request.Tier == protocol.Cheap {
-		r.server.congestion.observeOpen(time.Since(startTime))
-	}
 	switch {
 	case err != nil:
 		r.reportLegClosed(l, err)

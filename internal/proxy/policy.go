@@ -70,7 +70,7 @@ func (p *policy) DrawVoteTimeout() (timeout, fallbackDelay time.Duration) {
 	return timeout, time.Duration(float64(timeout) * meanDelayShare * rand.ExpFloat64())
 }
 
-func (p *policy) IsOverloaded() bool { return p.server.congestion.isOverloaded() }
+func (p *policy) IsOverloaded() bool { return p.server.decoys.IsOverloaded() }
 
 func (p *policy) IsSuspect(decoyName string) bool { return p.server.decoys.IsSuspect(decoyName) }
 

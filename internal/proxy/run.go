@@ -67,7 +67,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	index, count := initial.findProxyIndex(node.Name)
 	s.capture = writer.New(writer.Options{Machine: node.Machine, Position: float64(index) / float64(count), TLS: credentials.ClientConfig(pki.RoleCapture)})
 	defer s.closeCapture()
-	s.decoys = pool.New(pool.Options{Name: node.Name, TLS: credentials.ClientConfig(pki.RoleAgent)})
+	s.decoys = pool.New(pool.Options{Machine: node.Machine, TLS: credentials.ClientConfig(pki.RoleAgent)})
 	defer s.decoys.Close()
 	s.registerMetrics(nodeMonitor)
 
@@ -105,7 +105,8 @@ func (s *server) applyState(ctx context.Context, state control.State, endpoint *
 	}
 	s.settings.Store(loaded)
 	s.capture.SetNodes(state.Deployment.Captures)
-	s.decoys.SetAgents(state.Deployment.Agents)
+	proxyIndex, proxyCount := loaded.findProxyIndex(s.node.Name)
+	s.decoys.SetAgents(state.Deployment.Agents, proxyIndex, proxyCount)
 	go func() {
 		if err := s.identities.Warm(ctx, loaded.deployment.ListKeyedServices(loaded.findPersona), 1); err != nil && ctx.Err() == nil {
 			slog.Error("host keys were not prepared", "error", err)

@@ -31,14 +31,13 @@ type server struct {
 	identities *persona.Identities
 	scheduler  *hrtimer.Scheduler
 	// workers has at most one queued task for each leg and each outbox.
-	workers    workers.Pool
-	congestion congestion
-	admission  admission
-	forecasts  forecast.Table
-	metrics    metrics
-	startTime  time.Time
-	started    atomic.Bool
-	settings   atomic.Pointer[settings]
+	workers   workers.Pool
+	admission admission
+	forecasts forecast.Table
+	metrics   metrics
+	startTime time.Time
+	started   atomic.Bool
+	settings  atomic.Pointer[settings]
 	// waitingCount counts the connections in waitUntilServing.
 	waitingCount atomic.Int64
 	// relays maps the ID of each session that is past its handshake to its *relay.

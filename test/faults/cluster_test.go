@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/agent/link"
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/namespace"
@@ -50,7 +51,7 @@ type cluster struct {
 	nodes      []lab.Node
 	service    lab.Service
 	attacker   *os.File // the network namespace
-	agents     []*agentMonitor
+	agents     []link.DialFunc
 }
 
 // startCluster starts a lab with three cheap decoys of protocolName. By default

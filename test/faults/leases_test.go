@@ -7,8 +7,6 @@ import (
 	"maps"
 	"net"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/agent/link"
@@ -20,48 +18,49 @@ import (
 
 const journalDirectoryName = "journals"
 
-// agentMonitor receives the load reports that an agent sends to proxies.
-type agentMonitor struct{ status atomic.Pointer[link.Status] }
+// statusReader takes the first load report of an agent. It implements link.Observer.
+type statusReader struct {
+	status link.Status
+	stop   context.CancelFunc
+}
 
-func (m *agentMonitor) HandleConnect(*link.Client) {}
-func (m *agentMonitor) HandleDisconnect(error)     { m.status.Store(nil) }
+func (*statusReader) HandleConnect(*link.Client) {}
+func (*statusReader) HandleOutage(error)         {}
+func (*statusReader) HandleDisconnect(error)     {}
 
-func (m *agentMonitor) HandleFrame(frame link.Frame) error {
-	var status link.Status
-	err := frame.Decode(link.FrameStatus, &status)
-	m.status.Store(&status)
-	return err
+func (r *statusReader) HandleFrame(frame link.Frame) error {
+	defer r.stop()
+	return frame.Decode(link.FrameStatus, &r.status)
 }
 
 func (c *cluster) monitorAgents() {
 	credentials, err := pki.Load(c.deployment.PKIDirectory, c.deployment.Proxies[0].Name)
 	testenv.RequireNoError(c.t, err)
-	var monitors sync.WaitGroup
 	for _, agent := range c.deployment.Agents {
-		monitor, source := &agentMonitor{}, c.openNamespace(agent.Name)
-		c.agents = append(c.agents, monitor)
-		dial := func(context.Context) (net.Conn, error) {
+		source := c.openNamespace(agent.Name)
+		c.agents = append(c.agents, func(context.Context) (net.Conn, error) {
 			conn, err := dialFromNamespace(source, agent.Address, time.Second)
 			if err != nil {
 				return nil, err
 			}
 			return tls.Client(conn, credentials.ClientConfig(pki.RoleAgent)), nil
-		}
-		monitors.Go(func() { link.Maintain(c.t.Context(), dial, monitor) })
+		})
 	}
-	c.t.Cleanup(monitors.Wait)
 }
 
-// getLoads returns the load of each available decoy from the agents' next reports.
+// getLoads returns the current load of each available decoy.
 func (c *cluster) getLoads() map[string]link.Load {
-	for _, monitor := range c.agents {
-		monitor.status.Store(nil)
-	}
+	const pollInterval = 200 * time.Millisecond
+	time.Sleep(pollInterval)
 	loads := map[string]link.Load{}
-	for _, monitor := range c.agents {
-		var status *link.Status
-		testenv.WaitUntil(c.t, "an agent reports", func() bool { status = monitor.status.Load(); return status != nil })
-		maps.Copy(loads, status.Loads)
+	for _, dial := range c.agents {
+		ctx, cancel := context.WithTimeout(c.t.Context(), replyTimeout)
+		reader := &statusReader{stop: cancel}
+		link.Maintain(ctx, dial, reader)
+		if reader.status.Loads == nil {
+			c.t.Fatalf("an agent sent no report within %s", replyTimeout)
+		}
+		maps.Copy(loads, reader.status.Loads)
 	}
 	return loads
 }

@@ -1,99 +1,129 @@
 package link
 
 import (
+	"bytes"
 	"cmp"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"decoysplice/internal/protocol"
 )
 
 const (
-	// windowSize is the cost of unread frames from which a sender blocks.
-	windowSize = 512 << 10
-	// frameOverhead is the cost of a frame in addition to its payload.
-	frameOverhead = 64
-	// receiveLimit also admits one frame of the largest size, and the frames that
-	// are sent without credit.
-	receiveLimit = 2*windowSize + protocol.MaxEncodedSize
+	// receiveLimit also admits what a takeover repeats, and frames of the largest size.
+	receiveLimit = 2*windowSize + keptCostLimit + 2*protocol.MaxEncodedSize
+	// wasteLimit bounds the cost of consecutive frames that have no effect.
+	wasteLimit = 4 * receiveLimit
+	// unreportedCountLimit frees the send buffer of a peer that gets no replies.
+	unreportedCountLimit = 64
 )
 
-var errReset = errors.New("the peer reset the link channel")
+var errFlood = fmt.Errorf("the peer ignores the link window of %d bytes", windowSize)
 
-// channel is one leg on a multiplexer. It implements frameConn. Its frames are
-// numbered, because they may overtake each other on different lanes.
+// channel is one end of a reliable, ordered sequence of frames in each
+// direction. Frames may overtake each other, be lost with a connection, or
+// arrive twice.
 type channel struct {
-	multiplexer *multiplexer
-	id          uint64
-	route       atomic.Pointer[route]
+	control *Control
+	id      uint64
 
 	mutex              sync.Mutex
 	readable, writable sync.Cond
 	readableCallback   func()
 	// err is reported at once to writers, and after the queued frames to the reader.
-	err                                   error
-	hasSentEnd, hasReceivedEnd, isRefused bool
+	err   error
+	epoch uint32
+	// shortcut, if not nil, carries the messages instead of the control's connection.
+	shortcut *connection
 
-	sendSequence uint32
-	credit       int
+	sent sendBuffer
 	// replyLane carries small messages. A server answers bulk input on the bulk lane,
 	// where the reply and the next input also carry each other's TCP ACKs.
 	replyLane int
+	// isDeferring applies to the next messages. It is never set without mayDefer.
+	mayDefer, isDeferring bool
+	// isClaiming is set from a claim until its confirmation.
+	isClaiming bool
 
+	// receiveSequence is that of the first frame that has not arrived.
 	receiveSequence uint32
-	// queue holds the frames that are next, from readIndex on.
+	// queue holds the frames from readCount to receiveSequence, from readIndex on.
 	queue     []Frame
 	readIndex int
+	readCount uint32
+	// keptSequence, if not nil, is the first frame that the peer must keep.
+	keptSequence *uint32
 	// outOfOrder holds the frames that follow a gap, by sequence number.
 	outOfOrder map[uint32]Frame
-	// unreadCost covers queue and outOfOrder. readCost is not yet granted again.
-	unreadCost, readCost int
-
-	isReaderWaiting bool
+	// unreadCost covers queue and outOfOrder.
+	unreadCost, wastedCost int
+	// The unreported frames were read since the last header was sent.
+	unreportedCost, unreportedCount int
 }
 
-func (c *channel) receiveFrame(sequence uint32, frame Frame) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.err != nil {
-		return
-	}
-	if frame.Type == frameCredit && len(frame.Payload) == 4 {
-		c.credit = min(c.credit+int(binary.LittleEndian.Uint32(frame.Payload)), windowSize)
+func (c *channel) initialize(control *Control, id uint64, epoch uint32) {
+	c.control, c.id, c.epoch = control, id, epoch
+	c.readable.L, c.writable.L = &c.mutex, &c.mutex
+}
+
+// receiveLocked handles a sequenced frame, an acknowledgement or a resume.
+func (c *channel) receiveLocked(frame laneFrame) error {
+	previousCount := c.sent.readCount
+	c.sent.applyCounts(frame.readCount, frame.releasedCount)
+	c.wastedCost += computeCost(frame.Frame)
+	if c.sent.readCount != previousCount {
+		c.wastedCost = 0
 		c.writable.Broadcast()
-		return
 	}
-	if c.unreadCost += frameOverhead + len(frame.Payload); c.unreadCost > receiveLimit {
-		c.closeLocked(fmt.Errorf("unread link frames exceed %d bytes", receiveLimit))
-		return
+	_, isPending := c.outOfOrder[frame.sequence]
+	switch {
+	case frame.Type == frameResume:
+		c.wastedCost += c.sent.unreadCost
+		c.answerResumeLocked()
+	case frame.Type.isSequenced() && c.err == nil && !isPending && !isBefore(frame.sequence, c.receiveSequence):
+		c.storeLocked(frame)
 	}
-	if sequence != c.receiveSequence {
+	if c.unreadCost > receiveLimit || c.wastedCost > wasteLimit {
+		return errFlood
+	}
+	return nil
+}
+
+func (c *channel) storeLocked(received laneFrame) {
+	frame := Frame{Type: received.Type, Payload: bytes.Clone(received.Payload)}
+	c.unreadCost, c.wastedCost = c.unreadCost+computeCost(frame), 0
+	if c.control.isServer {
+		c.replyLane = received.laneIndex
+		c.setDeferringLocked(received.isDeferred)
+	}
+	if received.sequence != c.receiveSequence {
 		if c.outOfOrder == nil {
 			c.outOfOrder = map[uint32]Frame{}
 		}
-		c.outOfOrder[sequence] = frame
+		c.outOfOrder[received.sequence] = frame
 		return
 	}
-	c.enqueueLocked(frame)
-}
-
-// enqueueLocked queues the next frame and those that were waiting for it.
-func (c *channel) enqueueLocked(frame Frame) {
 	for found := true; found; frame, found = c.outOfOrder[c.receiveSequence] {
 		delete(c.outOfOrder, c.receiveSequence)
-		if c.receiveSequence++; frame.Type == frameReset {
-			c.setErrorLocked(errReset)
-			return
-		}
-		c.hasReceivedEnd, c.isRefused = c.hasReceivedEnd || frame.Type == frameEnd, c.isRefused || frame.Type == frameRefuse && c.receiveSequence == 1
+		c.receiveSequence++
 		c.queue = append(c.queue, frame)
 	}
 	c.wakeReaderLocked()
+}
+
+// setDeferringLocked flushes when deferral ends, because the next frame would
+// wait for its predecessors on the other lane.
+func (c *channel) setDeferringLocked(isDeferring bool) {
+	if c.isDeferring && !isDeferring {
+		c.getPathLocked().flushDeferred()
+	}
+	c.isDeferring = isDeferring && c.mayDefer
+}
+
+func (c *channel) forbidDeferralLocked() {
+	c.setDeferringLocked(false)
+	c.mayDefer = false
 }
 
 func (c *channel) wakeReaderLocked() {
@@ -104,52 +134,36 @@ func (c *channel) wakeReaderLocked() {
 	}
 }
 
-func (c *channel) notifyReadable(callback func()) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.queue) > 0 || c.err != nil {
-		return false
-	}
-	c.readableCallback = callback
-	return true
-}
-
 func (c *channel) readFrame() (Frame, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.readFrameLocked()
+}
+
+func (c *channel) readFrameLocked() (Frame, error) {
 	for len(c.queue) == 0 {
 		if c.err != nil {
 			return Frame{}, c.err
 		}
-		c.isReaderWaiting = true
 		c.readable.Wait()
-		c.isReaderWaiting = false
 	}
 	frame := c.queue[c.readIndex]
-	if c.readIndex++; 2*c.readIndex >= len(c.queue) {
+	c.readIndex++
+	if 2*c.readIndex >= len(c.queue) {
 		c.queue, c.readIndex = slices.Delete(c.queue, 0, c.readIndex), 0
 	}
-	cost := frameOverhead + len(frame.Payload)
-	c.unreadCost -= cost
-	c.countReadLocked(cost)
+	c.readCount++
+	c.unreadCost -= computeCost(frame)
+	c.unreportedCost += computeCost(frame)
+	c.unreportedCount++
+	// The header of any other frame makes this one unnecessary.
+	isUrgent := c.unreportedCost >= windowSize/2
+	if c.err == nil && (isUrgent || c.unreportedCount >= unreportedCountLimit) {
+		acknowledgement := c.buildFrameLocked(Frame{Type: frameAcknowledge}, 0)
+		acknowledgement.laneIndex, acknowledgement.isDeferred = c.replyLane, !isUrgent
+		c.getPathLocked().sendFrame(acknowledgement)
+	}
 	return frame, nil
-}
-
-func (c *channel) countReadLocked(cost int) {
-	if c.replyLane = interactiveLane; cost >= frameOverhead+minBulkSize && c.multiplexer.isServer() {
-		c.replyLane = bulkLane
-	}
-	if c.readCost += cost; c.readCost >= windowSize/2 && c.err == nil {
-		c.queueCreditLocked()
-		c.multiplexer.lanes[c.replyLane].wakeSender()
-	}
-}
-
-func (c *channel) queueCreditLocked() {
-	c.multiplexer.lanes[c.replyLane].queueFrame(frameCredit, c.id, 0, func(buffer []byte) []byte {
-		return binary.LittleEndian.AppendUint32(buffer, uint32(c.readCost))
-	})
-	c.readCost = 0
 }
 
 func (c *channel) hasBufferedMessage() bool {
@@ -158,95 +172,94 @@ func (c *channel) hasBufferedMessage() bool {
 	return len(c.queue) > 0 && c.queue[c.readIndex].Type == frameMessage
 }
 
-func (c *channel) Write(messages ...protocol.Message) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, message := range messages {
-		for c.err == nil && !c.tryWriteLocked(message) {
-			c.writable.Wait()
-		}
+func (c *channel) getPathLocked() *connection {
+	return cmp.Or(c.shortcut, c.control.connection.Load())
+}
+
+// buildFrameLocked returns a frame that the caller must send.
+func (c *channel) buildFrameLocked(frame Frame, sequence uint32) laneFrame {
+	built := laneFrame{Frame: frame, channelHeader: channelHeader{id: c.id, epoch: c.epoch, sequence: sequence, readCount: c.readCount, releasedCount: c.readCount}}
+	built.isClaimed = c.isClaiming
+	if c.keptSequence != nil {
+		built.releasedCount = *c.keptSequence
+	}
+	switch {
+	case frame.Type != frameMessage:
+	case len(frame.Payload) >= minBulkSize:
+		built.laneIndex = bulkLane
+	default:
+		built.laneIndex = c.replyLane
+	}
+	c.unreportedCost, c.unreportedCount = 0, 0
+	return built
+}
+
+// sendSignalLocked sends an unsequenced frame. It never takes the shortcut,
+// since an agent has to see it.
+func (c *channel) sendSignalLocked(frameType FrameType, payload []byte, isDeferred bool) {
+	signal := c.buildFrameLocked(Frame{Type: frameType, Payload: payload}, c.receiveSequence)
+	signal.isDeferred = isDeferred
+	c.control.connection.Load().sendFrame(signal)
+}
+
+// appendLocked numbers and keeps frame, whatever the window, and returns it for sending.
+func (c *channel) appendLocked(frame sentFrame) laneFrame {
+	built := c.buildFrameLocked(frame.Frame, c.sent.getNextSequence())
+	c.sent.appendFrame(frame)
+	return built
+}
+
+func (c *channel) sendLocked(frame sentFrame, isDeferred bool) {
+	built := c.appendLocked(frame)
+	built.isDeferred = isDeferred
+	c.getPathLocked().sendFrame(built)
+}
+
+func (c *channel) sendMessageLocked(message protocol.Message) {
+	frame := sentFrame{Frame: Frame{Type: frameMessage}}
+	if size := protocol.ComputeEncodedSize(message); size < minBulkSize {
+		frame.Payload = protocol.AppendMessage(make([]byte, 0, size), message)
+	} else {
+		frame.pooled = bulkPayloads.Get().(*[]byte)
+		frame.Payload = protocol.AppendMessage(slices.Grow((*frame.pooled)[:0], size), message)
+		*frame.pooled = frame.Payload
+	}
+	c.sendLocked(frame, c.isDeferring)
+}
+
+func (c *channel) waitForWindowLocked() error {
+	for c.err == nil && c.sent.isFull() {
+		c.writable.Wait()
 	}
 	return c.err
 }
 
-func (c *channel) tryWrite(message protocol.Message) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.tryWriteLocked(message)
-}
-
-func (c *channel) tryWriteLocked(message protocol.Message) bool {
-	if c.err != nil || c.credit <= 0 {
-		return false
+func (c *channel) repeatUnreadLocked() {
+	for index, frame := range c.sent.listUnread() {
+		c.getPathLocked().sendFrame(c.buildFrameLocked(frame.Frame, c.sent.readCount+uint32(index)))
 	}
-	c.queueLocked(frameMessage, protocol.ComputeEncodedSize(message), func(buffer []byte) []byte { return protocol.AppendMessage(buffer, message) }).wakeSender()
-	return true
 }
 
-// writeFrame does not block. A heartbeat only checks for a reset.
-func (c *channel) writeFrame(frameType FrameType, payload []byte) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.err != nil || frameType == frameHeartbeat {
-		return c.err
-	}
-	c.hasSentEnd, c.isRefused = c.hasSentEnd || frameType == frameEnd, c.isRefused || frameType == frameRefuse && c.sendSequence == 0
-	// An attacker waits only for the end frame with which a decoy closes first.
-	if used := c.queuePayloadLocked(frameType, payload); frameType == frameEnd && (!c.multiplexer.isServer() || c.hasReceivedEnd) {
-		used.deferFlush()
-	} else {
-		used.wakeSender()
-	}
-	return nil
+// resumeLocked recovers the frames that were lost in either direction.
+func (c *channel) resumeLocked() {
+	c.wastedCost = 0
+	c.sendSignalLocked(frameResume, nil, false)
+	c.repeatUnreadLocked()
 }
 
-func (c *channel) postFrame(frameType FrameType) { _ = c.writeFrame(frameType, nil) }
-
-func (c *channel) queuePayloadLocked(frameType FrameType, payload []byte) *lane {
-	return c.queueLocked(frameType, len(payload), func(buffer []byte) []byte { return append(buffer, payload...) })
-}
-
-// queueLocked returns the lane that the caller must have flushed.
-func (c *channel) queueLocked(frameType FrameType, size int, appendPayload func([]byte) []byte) *lane {
-	index := interactiveLane
-	if frameType == frameMessage && size >= minBulkSize {
-		index = bulkLane
-	} else if frameType == frameMessage {
-		index = c.replyLane
-	}
-	if index == c.replyLane && c.readCost >= windowSize/4 {
-		c.queueCreditLocked() // It then needs no packet of its own.
-	}
-	c.multiplexer.lanes[index].queueFrame(frameType, c.id, c.sendSequence, appendPayload)
-	c.sendSequence++
-	c.credit -= frameOverhead + size
-	return &c.multiplexer.lanes[index]
-}
-
-// Close resets the channel, unless it was refused or end frames have passed in
-// both directions.
-func (c *channel) Close() error {
-	c.setClosed(net.ErrClosed)
-	return nil
-}
-
-func (c *channel) setClosed(cause error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.closeLocked(cause)
-}
-
-func (c *channel) closeLocked(cause error) {
-	if c.err == nil && !c.isRefused && (!c.hasSentEnd || !c.hasReceivedEnd) {
-		c.queuePayloadLocked(frameReset, nil).wakeSender()
-	}
-	c.queue, c.readIndex = nil, 0
-	c.setErrorLocked(cause)
+func (c *channel) answerResumeLocked() {
+	c.repeatUnreadLocked()
+	c.sendSignalLocked(frameAcknowledge, nil, false)
 }
 
 func (c *channel) setErrorLocked(cause error) {
 	c.err, c.outOfOrder = cmp.Or(c.err, cause), nil
-	c.multiplexer.removeChannel(c.id)
 	c.wakeReaderLocked()
 	c.writable.Broadcast()
+}
+
+// stopReadingLocked makes the reader fail with cause at once.
+func (c *channel) stopReadingLocked(cause error) {
+	c.queue, c.readIndex, c.err = nil, 0, cause
+	c.setErrorLocked(cause)
 }

@@ -2,34 +2,43 @@ package link
 
 import (
 	"context"
+	cryptorand "crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"decoysplice/internal/base/backoff"
 	"decoysplice/internal/base/sleep"
 )
 
-const (
-	// Delays before a new incarnation double from the minimum to the maximum.
-	minimumRetryDelay = 20 * time.Millisecond
-	maximumRetryDelay = 500 * time.Millisecond
-)
+// redialBackoff spaces the dials to a server that cannot be reached.
+var redialBackoff = backoff.Backoff{Minimum: 20 * time.Millisecond, Maximum: 500 * time.Millisecond}
 
-// ErrRefused reports that the server declined an OpenRequest.
+// ErrRefused reports that the server declined a request.
 var ErrRefused = errors.New("session refused")
 
-// DialFunc opens an authenticated connection to a server.
-type DialFunc func(ctx context.Context) (net.Conn, error)
+// IsFinal reports whether err shows that the server has refused a request, or has
+// lost its state. After other errors of a client, it may only be unreachable.
+func IsFinal(err error) bool {
+	return errors.Is(err, ErrRefused) || errors.Is(err, errExpired) || errors.Is(err, syscall.ECONNREFUSED)
+}
 
-// Observer receives the events of Maintain, from one goroutine.
+// Observer receives the events of Maintain. Only HandleFrame and HandleOutage
+// can run concurrently.
 type Observer interface {
 	// HandleConnect reports a new incarnation.
 	HandleConnect(client *Client)
 	// HandleFrame receives a control frame. An error ends the incarnation.
 	HandleFrame(frame Frame) error
+	// HandleOutage reports that the server has been unreachable for so long that
+	// replaceable legs fail, or with a nil cause that the incarnation has resumed.
+	HandleOutage(cause error)
 	// HandleDisconnect reports the end of an incarnation or a failed dial.
 	HandleDisconnect(cause error)
 }
@@ -37,142 +46,214 @@ type Observer interface {
 // Maintain keeps an incarnation with the server that dial reaches, and returns
 // when ctx is canceled.
 func Maintain(ctx context.Context, dial DialFunc, observer Observer) {
-	for delay := minimumRetryDelay; ; delay = min(2*delay, maximumRetryDelay) {
+	for retry := redialBackoff; ctx.Err() == nil; sleep.For(ctx, retry.RecordFailure()) {
 		client, err := connectClient(ctx, dial)
 		if err == nil {
-			delay = minimumRetryDelay
+			retry.RecordSuccess()
 			observer.HandleConnect(client)
-			err = client.receiveFrames(observer.HandleFrame)
+			err = client.serveIncarnation(observer)
 		}
 		observer.HandleDisconnect(err)
-		if !sleep.For(ctx, delay) {
-			return
-		}
 	}
 }
 
 // Client is the client side of one incarnation. It is safe for concurrent use.
 type Client struct {
 	*Control
-	dial        DialFunc
-	incarnation string
-	multiplexer *multiplexer
+	dial         DialFunc
+	incarnation  string
+	attemptIndex int
+	shortcuts    sync.Map // name of a decoy host to *connection
+
+	// mutex is taken after that of a leg.
+	mutex sync.Mutex
+	legs  map[uint64]*Leg
+	// outage is the cause for which replaceable legs fail, or nil.
+	outage error
 }
 
 func connectClient(ctx context.Context, dial DialFunc) (*Client, error) {
-	connection, incarnation, err := dialStream(ctx, dial, hello{})
+	c := &Client{dial: dial, incarnation: cryptorand.Text(), legs: map[uint64]*Leg{}}
+	sockets, err := dialLanes(ctx, dial, hello{Incarnation: c.incarnation})
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{Control: newControl(ctx, connection, serverTimeout), dial: dial, incarnation: incarnation}
-	if err := client.connectLanes(); err != nil {
-		client.cancel(err)
-		return nil, err
-	}
-	return client, nil
+	c.Control = newControl(ctx, false, sockets)
+	return c, nil
 }
 
-func (c *Client) connectLanes() error {
-	c.multiplexer = newMultiplexer(c.Control, nil)
-	var dials errgroup.Group
-	for index := range laneCount {
-		dials.Go(func() error {
-			connection, _, err := dialStream(c.ctx, c.dial, hello{Incarnation: c.incarnation, Lane: &index})
-			if err == nil {
-				c.multiplexer.lanes[index].stream.Store(connection)
-				go c.multiplexer.runLane(index)
+// serveIncarnation returns why the incarnation ended, after all legs have failed.
+func (c *Client) serveIncarnation(observer Observer) error {
+	var reader sync.WaitGroup
+	reader.Go(func() { c.handleFrames(observer.HandleFrame) })
+	for c.ctx.Err() == nil {
+		startTime := time.Now()
+		cause := c.connection.Load().serveLanes(true, c.dispatchFrame)
+		sleep.For(c.ctx, redialBackoff.Minimum-time.Since(startTime))
+		c.restoreConnection(observer, cause)
+	}
+	c.connection.Load().closeLanes()
+	reader.Wait()
+	for _, leg := range c.listLegs() {
+		leg.abort(c.explainEnd())
+	}
+	return context.Cause(c.ctx)
+}
+
+func (c *Client) explainEnd() error {
+	return fmt.Errorf("link incarnation ended: %w", context.Cause(c.ctx))
+}
+
+// restoreConnection replaces the connection that ended with cause, or else ends
+// the incarnation.
+func (c *Client) restoreConnection(observer Observer, cause error) {
+	var duration time.Duration
+	if errors.Is(cause, errSilent) {
+		duration = serverTimeout
+	}
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		if err := c.redialServer(); err != nil {
+			c.cancel(err)
+		}
+	}()
+	for ; ; duration += tickInterval {
+		switch duration {
+		case serverTimeout:
+			c.setOutage(cause)
+			observer.HandleOutage(cause)
+		case GracePeriod:
+			c.cancel(fmt.Errorf("no connection for %s: %w", GracePeriod, cause))
+		}
+		select {
+		case <-time.After(tickInterval):
+		case <-finished:
+			if duration >= serverTimeout && c.ctx.Err() == nil {
+				c.setOutage(nil)
+				observer.HandleOutage(nil)
 			}
-			return err
-		})
+			return
+		}
 	}
-	return dials.Wait()
 }
 
-func dialStream(ctx context.Context, dial DialFunc, greeting hello) (_ *stream, incarnation string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	conn, err := dial(ctx)
-	if err != nil {
-		return nil, "", err
+// redialServer gives up only if the server's state is known to be lost. A
+// refused connection means that its process has exited.
+func (c *Client) redialServer() error {
+	for retry := redialBackoff; c.ctx.Err() == nil; sleep.For(c.ctx, retry.RecordFailure()) {
+		c.attemptIndex++
+		sockets, err := dialLanes(c.ctx, c.dial, hello{Incarnation: c.incarnation, AttemptIndex: c.attemptIndex})
+		if err == nil {
+			c.resumeChannels(newConnection(c.ctx, sockets))
+		}
+		if err == nil || IsFinal(err) {
+			return err
+		}
 	}
-	connection := newStream(conn)
-	stop := context.AfterFunc(ctx, func() { connection.Close() })
-	var welcome hello
-	if err = connection.writeFrame(frameHello, encodeHello(greeting)); err == nil {
-		welcome, err = readHello(connection, frameWelcome)
+	return context.Cause(c.ctx)
+}
+
+func (c *Client) resumeChannels(replacement *connection) {
+	c.connection.Store(replacement)
+	for _, leg := range c.listLegs() {
+		leg.resume()
 	}
-	if !stop() {
-		err = context.Cause(ctx)
+	replacement.sendFrame(laneFrame{Frame: Frame{Type: frameResumedAll}})
+	c.channel.mutex.Lock()
+	defer c.channel.mutex.Unlock()
+	c.channel.resumeLocked()
+}
+
+func (c *Client) setOutage(cause error) {
+	c.mutex.Lock()
+	c.outage = cause
+	c.mutex.Unlock()
+	for _, leg := range c.listLegs() {
+		if cause != nil && leg.isReplaceable() {
+			leg.abort(cause)
+		}
 	}
-	if err != nil {
-		connection.Close()
-		return nil, "", fmt.Errorf("link handshake: %w", rejectEOF(err))
+}
+
+func (c *Client) dispatchFrame(source *connection, frame laneFrame, batch *flushBatch) {
+	if frame.id == controlID && !source.isShortcut {
+		c.receiveFrame(frame)
+		return
 	}
-	return connection, welcome.Incarnation, nil
+	if leg := c.findLeg(frame.id); leg != nil {
+		leg.receiveFrame(source, frame, batch)
+	}
 }
 
 // Open starts a leg in one round trip, unless request.Detachable is set. ctx
 // applies only to the call. A refusal wraps ErrRefused.
 func (c *Client) Open(ctx context.Context, request OpenRequest) (*Leg, error) {
-	leg, err := c.createLeg(ctx, request.Detachable)
+	payload, err := json.Marshal(request)
 	if err != nil {
-		return nil, c.explainError(err)
+		return nil, fmt.Errorf("encode the open request: %w", err)
 	}
-	stop := context.AfterFunc(ctx, leg.closeConnection)
-	var reply Frame
-	if err = writeJSON(leg.connection, frameOpen, request); err == nil {
-		reply, err = leg.connection.readFrame()
-	}
-	switch {
-	case !stop():
-		err = context.Cause(ctx)
-	case err != nil:
-		err = c.explainError(err)
-	case reply.Type == frameAccept:
-		return leg, nil
-	case reply.Type == frameRefuse:
-		err = fmt.Errorf("%w: %.300q", ErrRefused, reply.Payload)
-	default:
-		err = newTypeError(reply.Type)
-	}
-	leg.closeConnection()
-	return nil, err
+	leg := c.newLeg(request)
+	return leg.start(ctx, request, func() error {
+		leg.sendLocked(sentFrame{Frame: Frame{Type: frameOpen, Payload: payload}}, false)
+		reply, err := leg.readFrameLocked()
+		switch {
+		case err != nil:
+			return err
+		case reply.Type != frameAccept:
+			return newTypeError(reply.Type)
+		}
+		leg.isRouted = len(reply.Payload) > 0
+		return nil
+	})
 }
 
-// Probe returns when the host of decoyName has answered, a link to that host
-// has ended, or ctx has ended. It opens no session.
+// Probe returns when the host of decoyName has answered, an incarnation on the
+// way has ended, or ctx has ended. It opens no session.
 func (c *Client) Probe(ctx context.Context, decoyName string) {
 	if leg, err := c.Open(ctx, OpenRequest{Decoy: decoyName, Probe: true}); err == nil {
 		leg.Close() // an untrusted server may accept it
 	}
 }
 
-func (c *Client) createLeg(ctx context.Context, isDetachable bool) (*Leg, error) {
-	if !isDetachable {
-		added, err := c.multiplexer.addChannel(c.multiplexer.lastID.Add(1))
-		if err != nil {
-			return nil, err
-		}
-		return &Leg{client: c, connection: added, closeConnection: func() { added.Close() }}, nil
+// addLeg gives leg another id if its own is controlID or is in use.
+func (c *Client) addLeg(leg *Leg) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.ctx.Err() != nil:
+		return c.explainEnd()
+	case c.outage != nil && leg.terms.isReplaceable():
+		return c.outage
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(c.ctx, cancel)()
-	connection, _, err := dialStream(ctx, c.dial, hello{Incarnation: c.incarnation})
-	if err != nil {
-		return nil, err
+	for leg.id == controlID || c.legs[leg.id] != nil {
+		leg.id = rand.Uint64()
 	}
-	unregister := context.AfterFunc(c.ctx, func() { connection.Close() })
-	return &Leg{client: c, connection: connection, closeConnection: func() {
-		unregister()
-		connection.Close()
-	}}, nil
+	c.legs[leg.id] = leg
+	return nil
 }
 
-// explainError returns the cause of an I/O error. The result is never io.EOF.
-func (c *Client) explainError(err error) error {
-	if cause := context.Cause(c.ctx); cause != nil {
-		return fmt.Errorf("link incarnation ended: %w", cause)
-	}
-	return rejectEOF(err)
+func (c *Client) findLeg(id uint64) *Leg {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.legs[id]
+}
+
+func (c *Client) removeLeg(leg *Leg) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.legs, leg.id)
+}
+
+func (c *Client) listLegs() []*Leg {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Values(c.legs))
+}
+
+// CountLegs returns the number of legs that depend on the incarnation.
+func (c *Client) CountLegs() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.legs)
 }

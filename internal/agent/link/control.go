@@ -2,90 +2,89 @@ package link
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-const (
-	// HeartbeatInterval is the period of heartbeats on a control connection.
-	HeartbeatInterval = 250 * time.Millisecond
-	// serverTimeout is the silence after which a client fails its legs.
-	serverTimeout = 2 * time.Second
-	// clientTimeout is the silence after which a server expires an incarnation.
-	// It is longer than serverTimeout because no attacker is waiting for it.
-	clientTimeout = 5 * time.Second
-	// handshakeTimeout limits the dial, the TLS handshake and the hello.
-	handshakeTimeout = 5 * time.Second
-)
+// GracePeriod is how long a leg that is not replaceable outlives its connection.
+const GracePeriod = 30 * time.Second
 
-// Control is one side of a control connection. It is safe for concurrent use.
+// Control is one side of an incarnation. Its frames arrive once and in order,
+// also across connections. It is safe for concurrent use.
 type Control struct {
-	stream *stream
 	// ctx is canceled when the incarnation ends.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	// silentTickCount counts heartbeat intervals since the last received frame.
-	// A paused process misses ticks, so it does not blame the peer for its pause.
-	silentTickCount atomic.Int64
-	// hasSent is true if a frame since the last tick makes a heartbeat unnecessary.
-	hasSent     atomic.Bool
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	isServer bool
+	// connection is the latest one, which may have ended.
+	connection  atomic.Pointer[connection]
+	channel     channel
 	detachments sync.Map // id to *Detachment
 }
 
-func newControl(ctx context.Context, connection *stream, timeout time.Duration) *Control {
-	control := &Control{stream: connection}
-	control.ctx, control.cancel = context.WithCancelCause(ctx)
-	go control.sendHeartbeats(timeout)
-	return control
+func newControl(ctx context.Context, isServer bool, sockets laneStreams) *Control {
+	c := &Control{isServer: isServer}
+	c.ctx, c.cancel = context.WithCancelCause(ctx)
+	c.connection.Store(newConnection(c.ctx, sockets))
+	c.channel.initialize(c, controlID, 0)
+	context.AfterFunc(c.ctx, func() {
+		c.channel.mutex.Lock()
+		defer c.channel.mutex.Unlock()
+		c.channel.setErrorLocked(context.Cause(c.ctx))
+	})
+	return c
 }
 
-// Send writes value as a JSON frame. It blocks at most until the incarnation
-// ends, and a failure ends the incarnation.
-func (c *Control) Send(frameType FrameType, value any) {
-	c.hasSent.Store(true)
-	if err := writeJSON(c.stream, frameType, value); err != nil {
+// Send writes value as a JSON frame. It blocks while the peer does not read, at
+// most until the incarnation ends.
+func (c *Control) Send(frameType FrameType, value any) { c.SendWithin(0, frameType, value) }
+
+// SendWithin is Send for a frame that may wait up to delay for another frame's packet.
+func (c *Control) SendWithin(delay time.Duration, frameType FrameType, value any) {
+	payload, err := json.Marshal(value)
+	if err != nil {
+		c.cancel(fmt.Errorf("encode link frame of type %d: %w", frameType, err))
+		return
+	}
+	c.channel.mutex.Lock()
+	defer c.channel.mutex.Unlock()
+	if err := c.channel.waitForWindowLocked(); err != nil {
+		return
+	}
+	used := &c.connection.Load().lanes[interactiveLane]
+	used.queueFrame(c.channel.appendLocked(sentFrame{Frame: Frame{Type: frameType, Payload: payload}}))
+	if delay > 0 {
+		used.flushWithin(delay)
+	} else {
+		used.wakeSender()
+	}
+}
+
+func (c *Control) receiveFrame(frame laneFrame) {
+	c.channel.mutex.Lock()
+	defer c.channel.mutex.Unlock()
+	if err := c.channel.receiveLocked(frame); err != nil {
 		c.cancel(err)
 	}
 }
 
-func (c *Control) sendHeartbeats(timeout time.Duration) {
-	defer c.stream.Close()
-	ticker := time.NewTicker(HeartbeatInterval)
-	defer ticker.Stop()
+// handleFrames passes frames to handle until the incarnation ends.
+func (c *Control) handleFrames(handle func(Frame) error) {
 	for {
-		select {
-		case <-c.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		if c.silentTickCount.Add(1) >= int64(timeout/HeartbeatInterval) {
-			c.cancel(fmt.Errorf("no heartbeat from %s for %s", c.stream.conn.RemoteAddr(), timeout))
-			return
-		}
-		if !c.hasSent.Swap(false) {
-			c.stream.postFrame(frameHeartbeat)
-		}
-	}
-}
-
-// receiveFrames passes frames to handle until the incarnation ends, and
-// returns the cause.
-func (c *Control) receiveFrames(handle func(Frame) error) error {
-	for {
-		frame, err := c.stream.readFrame()
-		c.silentTickCount.Store(0)
+		frame, err := c.channel.readFrame()
 		switch {
-		case err != nil || frame.Type == frameHeartbeat:
+		case err != nil:
 		case frame.Type == frameDetachmentSignal:
 			err = c.handleDetachmentSignal(frame)
 		default:
 			err = handle(frame)
 		}
 		if err != nil {
-			c.cancel(rejectEOF(err))
-			return context.Cause(c.ctx)
+			c.cancel(err)
+			return
 		}
 	}
 }

@@ -20,20 +20,36 @@ type DetachableConn interface {
 	AcceptDetached(conn net.Conn, setup DetachSetup, sendEvent func([]byte)) (protocol.Conn, error)
 }
 
-// serveDetached handles a detach frame. It returns nil only after a refusal.
-func (r *relay) serveDetached(frame Frame) error {
-	var request detachRequest
-	if err := frame.Decode(frameDetach, &request); err != nil {
-		return err
+// serveTransport serves the transport of the leg id until either ends. The leg
+// survives the loss of a transport that it has not moved to.
+func (s *server) serveTransport(transport *stream, id uint64) {
+	defer transport.Close()
+	leg := s.findLeg(id)
+	if leg == nil || leg.relay.Load() == nil {
+		return
 	}
-	detachment := r.control.addDetachment(request.ID, func([]byte) {})
+	defer context.AfterFunc(leg.ctx, func() { transport.Close() })()
+	for err := writeHello(transport, frameWelcome, hello{}); err == nil; err = transport.writeJSON(frameDetachReply, false) {
+		var request detachRequest
+		if err := transport.readJSON(frameDetach, &request); err != nil {
+			return
+		}
+		if err := leg.relay.Load().serveDetached(transport, request); !errors.Is(err, ErrRefused) {
+			leg.cancel(err)
+			return
+		}
+	}
+}
+
+// serveDetached returns ErrRefused, or else why the detached session ended.
+func (r *relay) serveDetached(transport *stream, request detachRequest) (err error) {
+	defer recoverPanic(&err)
+	detachment := r.leg.owner.Load().control.addDetachment(request.ID, func([]byte) {})
 	defer detachment.Close()
-	if err := r.switchOutput(request, detachment); errors.Is(err, ErrRefused) {
-		return r.connection.writeFrame(frameRefuse, nil)
-	} else if err != nil {
+	if err := r.switchOutput(transport, request, detachment); err != nil {
 		return err
 	}
-	context.AfterFunc(detachment.ended, func() { _ = r.abortOnError(ErrDetached) })
+	context.AfterFunc(detachment.ended, func() { r.leg.cancel(ErrDetached) })
 	for {
 		input, err := r.detached.Read()
 		if errors.Is(err, io.EOF) {
@@ -42,7 +58,7 @@ func (r *relay) serveDetached(frame Frame) error {
 		if err != nil {
 			return err
 		}
-		_ = r.session.Write(input) // as in writeInput
+		_ = r.session.Write(input) // as in copyInput
 	}
 	_ = r.session.Write(protocol.Message{Kind: protocol.KindCloseWrite, Flags: protocol.Continue})
 	select {
@@ -52,26 +68,21 @@ func (r *relay) serveDetached(frame Frame) error {
 	return ErrDetached
 }
 
-// switchOutput sets r.detached if the client has all output so far.
-func (r *relay) switchOutput(request detachRequest, detachment *Detachment) (err error) {
+// switchOutput sets r.detached if no message is on its way in either direction.
+func (r *relay) switchOutput(transport *stream, request detachRequest, detachment *Detachment) (err error) {
 	r.outputMutex.Lock()
 	defer r.outputMutex.Unlock()
 	session, isDetachable := r.session.(DetachableConn)
-	connection, isDedicated := r.connection.(*stream)
-	if r.hasSentEnd {
-		// No frame may follow the end frame.
-		return newTypeError(frameDetach)
-	}
-	if !isDetachable || !isDedicated || r.outputCount != request.OutputCount {
+	if !isDetachable || r.hasSentEnd || r.outputCount != request.OutputCount || r.inputCount.Load() != int64(request.InputCount) {
 		return ErrRefused
 	}
-	if err := r.connection.writeFrame(frameAccept, nil); err != nil {
+	if err := transport.writeJSON(frameDetachReply, true); err != nil {
 		return err
 	}
-	connection.forbidWrites(ErrDetached)
-	if <-detachment.started.Done(); detachment.ended.Err() != nil {
+	<-detachment.started.Done()
+	if detachment.ended.Err() != nil {
 		return ErrDetached
 	}
-	r.detached, err = session.AcceptDetached(connection.getTransport(), request.Setup, detachment.sendEvent)
+	r.detached, err = session.AcceptDetached(transport.getTransport(), request.Setup, detachment.sendEvent)
 	return err
 }

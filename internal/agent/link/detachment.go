@@ -11,12 +11,12 @@ import (
 	"decoysplice/internal/persona"
 )
 
-// A detached leg is a plain TCP connection that carries the bytes of the
-// session's own protocol:
+// A detachable leg has an idle TCP connection of its own, the transport. After
+// Detach, that carries the bytes of the session's own protocol:
 //
 //	client                          server
-//	detach (leg)              ->
-//	                          <-    accept or refuse (leg; the last frame if accept)
+//	detach (transport)        ->
+//	                          <-    reply (transport; the last frame if it accepts)
 //	start (control)           ->    serves the protocol on the TCP connection
 //	                          <-    events (control)
 //	end (control)             <->
@@ -38,6 +38,8 @@ type DetachSetup struct {
 
 type detachRequest struct {
 	ID string `json:"id"`
+	// InputCount is the number of messages that the client has written.
+	InputCount int `json:"input_count"`
 	// OutputCount is the number of messages that the client has processed.
 	OutputCount int         `json:"output_count"`
 	Setup       DetachSetup `json:"setup"`
@@ -114,46 +116,47 @@ func (d *Detachment) Close() {
 	d.control.Send(frameDetachmentSignal, detachmentSignal{ID: d.id, End: true})
 }
 
-// GetTransport returns the connection below the encryption of a leg that was
-// opened with OpenRequest.Detachable.
-func (l *Leg) GetTransport() net.Conn { return l.connection.(*stream).getTransport() }
-
-// Detach turns the leg's transport into a plain connection. The server passes
-// setup to DetachableConn.AcceptDetached. It refuses, and the leg continues, if
-// it has sent more than outputCount messages.
-//
-// Another goroutine must be calling Read, and none may call Write. The caller
-// closes both the result and the leg.
-func (l *Leg) Detach(outputCount int, setup DetachSetup, handleEvent func([]byte)) (*Detachment, error) {
-	// Holding writers until the reply keeps an end frame out of the raw stream.
-	if !l.beginWrite() {
-		return nil, net.ErrClosed
-	}
-	defer l.writers.RUnlock()
-	request := detachRequest{ID: rand.Text(), OutputCount: outputCount, Setup: setup}
-	reply := make(chan error, 1)
-	l.detachReply.Store(&reply)
-	err := writeJSON(l.connection, frameDetach, request)
-	if err == nil {
-		select {
-		case err = <-reply:
-		case <-time.After(serverTimeout):
-			l.closeConnection()
-			err = fmt.Errorf("no reply to the detach frame within %s", serverTimeout)
-		}
-	}
-	if !errors.Is(err, ErrDetached) {
-		return nil, err
-	}
-	l.connection.(*stream).forbidWrites(ErrDetached)
-	return l.client.addDetachment(request.ID, handleEvent), nil
+func (l *Leg) dialTransport(ctx context.Context) error {
+	transport, err := dialStream(ctx, l.client.dial, hello{TransportOf: l.id})
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.transport = transport
+	return err
 }
 
-// finishDetach passes result to a pending Detach, and reports whether there is one.
-func (l *Leg) finishDetach(result error) bool {
-	reply := l.detachReply.Swap(nil)
-	if reply != nil {
-		*reply <- result
+func (l *Leg) closeTransportLocked() {
+	if l.transport != nil {
+		l.transport.Close()
 	}
-	return reply != nil
+}
+
+// GetTransport returns the socket below the encryption of the transport of a leg
+// that was opened with OpenRequest.Detachable.
+func (l *Leg) GetTransport() net.Conn { return l.transport.getTransport() }
+
+// Detach moves the session to the leg's transport. The server passes setup to
+// DetachableConn.AcceptDetached. It refuses, and the leg continues, if it has
+// sent more than outputCount messages or has not processed all input.
+//
+// No goroutine may call Write. The caller closes both the result and the leg.
+func (l *Leg) Detach(outputCount int, setup DetachSetup, handleEvent func([]byte)) (*Detachment, error) {
+	request := detachRequest{ID: rand.Text(), InputCount: l.GetInputCount(), OutputCount: outputCount, Setup: setup}
+	defer time.AfterFunc(serverTimeout, func() { l.transport.Close() }).Stop()
+	var isAccepted bool
+	err := l.transport.writeJSON(frameDetach, request)
+	if err == nil {
+		err = l.transport.readJSON(frameDetachReply, &isAccepted)
+	}
+	switch {
+	case err != nil:
+		err = fmt.Errorf("detach the leg: %w", rejectEOF(err))
+		l.abort(err) // The server may have moved the session.
+		return nil, err
+	case !isAccepted:
+		return nil, ErrRefused
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.stopReadingLocked(ErrDetached)
+	return l.client.addDetachment(request.ID, handleEvent), nil
 }

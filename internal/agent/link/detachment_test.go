@@ -26,7 +26,7 @@ func startReading(leg *Leg) <-chan error {
 }
 
 func TestDetachIsRefusedWhileOutputIsUnprocessed(t *testing.T) {
-	leg := openDetachableLeg(t, startEchoServer(t).startClient(t), "")
+	leg := openLeg(t, startClient(t, startEchoServer(t).address), OpenRequest{Detachable: true})
 	defer leg.Close()
 	testenv.RequireNoError(t, checkEcho(leg, "first"))
 	readResult := startReading(leg)
@@ -39,7 +39,7 @@ func TestDetachIsRefusedWhileOutputIsUnprocessed(t *testing.T) {
 
 func TestDetachedLegCarriesRawBytesUntilItsEnd(t *testing.T) {
 	server := startEchoServer(t)
-	leg := openDetachableLeg(t, server.startClient(t), "")
+	leg := openLeg(t, startClient(t, server.address), OpenRequest{Detachable: true})
 	defer leg.Close()
 	testenv.RequireNoError(t, checkEcho(leg, "first"))
 	readResult, events := startReading(leg), make(chan string, 1)
@@ -56,11 +56,4 @@ func TestDetachedLegCarriesRawBytesUntilItsEnd(t *testing.T) {
 	}
 	detachment.Close()
 	server.waitUntilIdle(t)
-}
-
-func openDetachableLeg(t *testing.T, client *Client, fault string) *Leg {
-	t.Helper()
-	leg, err := client.Open(t.Context(), OpenRequest{Decoy: fault, Detachable: true})
-	testenv.RequireNoError(t, err)
-	return leg
 }

@@ -1,63 +1,89 @@
 // Package link carries decoy sessions from a proxy to an agent, and from an
 // agent to a decoy host.
 //
-// A client keeps one control connection to a server, with heartbeats in both
-// directions. The lifetime of that connection is an incarnation. When it ends,
-// both sides close all of its connections, and the server refuses new ones.
+// An incarnation is what a client and a server know of each other. It has one
+// connection at a time, and outlives it by GracePeriod. A connection is two
+// sockets, the lanes, so that an upload never queues ahead of a keystroke. Each
+// lane starts with hello and welcome. Its frames are, in little-endian order:
 //
-// Every connection starts with hello and welcome, and is a sequence of frames in
-// little-endian order:
+//	length u32 | type u8 | header (not in the handshake) | payload
 //
-//	payload length u32 | type u8 | payload
+// A leg is one decoy session. Its two ends are channels, which number their
+// frames and keep each until the peer has read it. A frame can therefore take
+// any path and be sent again, and it still takes effect once and in order:
 //
-// A decoy session (a leg) is: open; refuse, or accept followed by messages and
-// one end in each direction. Closing it without end reports a failure.
-//
-// Legs are channels on two shared connections, the lanes, so that a leg needs no
-// handshake and one system call serves many. There, a payload starts with:
-//
-//	channel id u64 | sequence number u32
-//
-// Each channel has a window in each direction. Only a leg that may be detached
-// has a connection to itself.
+//   - An agent routes a leg to a bundled host without keeping frames (route.go).
+//   - On the agent's machine, a proxy's messages bypass it (shortcut.go).
+//   - After a lost connection, both ends repeat their unread frames (client.go).
+//   - Another client resumes a leg with a higher epoch, which fences the
+//     previous owner (takeover.go).
 package link
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 )
 
 // Version is the version of the link protocol and of the message encoding.
-const Version = 2
+const Version = 3
 
-// FrameType identifies the payload of a frame. Never renumber one.
+// FrameType identifies the payload of a frame.
 type FrameType uint8
 
+// Frames without a header. Every version keeps the first two numbers.
 const (
-	frameHello     FrameType = iota + 1 // JSON hello
-	frameWelcome                        // JSON hello
-	frameHeartbeat                      // empty
-	frameOpen                           // JSON OpenRequest
-	frameAccept                         // empty
-	frameRefuse                         // the reason, as text
-	frameMessage                        // protocol.AppendMessage
-	frameClaim                          // empty
-	frameRetain                         // empty
-	frameEnd                            // empty
+	frameHello       FrameType = iota + 1 // JSON hello
+	frameWelcome                          // JSON hello
+	frameDetach                           // JSON detachRequest
+	frameDetachReply                      // JSON bool
+)
 
+// Frames that have no sequence number, because repeating one is harmless.
+const (
+	framePing FrameType = iota + 16
+	framePong
+	frameAcknowledge
+	// frameResume asks the peer to repeat its unread frames.
+	frameResume
+	// frameResumedAll ends the legs that were not resumed on this connection.
+	frameResumedAll
+	// frameTakeOver is frameResume for a new epoch, and the reply to it.
+	frameTakeOver
+	// frameLease requests or confirms the leaseFlags in its one byte.
+	frameLease
+	// frameClose is a client's last frame of a leg, and frameReset a server's.
+	// The latter has the reason as text. Before frameAccept it is a refusal.
+	frameClose
+	frameReset
+)
+
+// Frames that have a sequence number.
+const (
+	frameOpen    FrameType = iota + 32 // JSON OpenRequest
+	frameAccept                        // one byte if the leg is routed, else empty
+	frameMessage                       // protocol.AppendMessage
+	frameEnd
+
+	// The others belong to the control channel.
+	frameDetachmentSignal // JSON detachmentSignal
 	// FrameStatus carries a JSON Status from an agent to a proxy.
 	FrameStatus
 	// FrameRelease carries the JSON id of a slot that a decoy host must destroy.
 	FrameRelease
 	// FrameEgress carries a JSON event.Egress from a decoy host to its agent.
 	FrameEgress
-
-	frameDetach           // JSON detachRequest
-	frameDetachmentSignal // JSON detachmentSignal
-
-	frameCredit // the cost of the frames that were read, as u32; not numbered
-	frameReset  // empty
 )
+
+// Flags in the type byte of a frame on a lane.
+const (
+	// deferredFlag tells that nobody waits for the frame or for its reply.
+	deferredFlag FrameType = 0x80
+	// claimedFlag repeats a claim, which then precedes the frame on any path.
+	claimedFlag FrameType = 0x40
+)
+
+func (t FrameType) isSequenced() bool { return t >= frameOpen }
 
 // Frame is one unit of the link protocol.
 type Frame struct {
@@ -80,32 +106,63 @@ func newTypeError(frameType FrameType) error {
 	return fmt.Errorf("unexpected link frame type %d", frameType)
 }
 
-type hello struct {
-	Version int `json:"version"`
-	// Incarnation is a secret that the server chooses. It is empty in the
-	// hello of a control connection.
-	Incarnation string `json:"incarnation,omitempty"`
-	// Lane is the index of a shared connection.
-	Lane *int `json:"lane,omitempty"`
+// controlID is the channel id of an incarnation's control channel.
+const controlID = 0
+
+// channelHeader starts each frame on a lane.
+type channelHeader struct {
+	// id is random, and equal on all hops of a routed leg.
+	id       uint64
+	epoch    uint32
+	sequence uint32
+	// readCount counts the peer's frames that the sender has read. It opens the
+	// peer's window.
+	readCount uint32
+	// releasedCount counts those that no later owner will ask for either.
+	releasedCount uint32
 }
 
-func encodeHello(greeting hello) []byte {
-	greeting.Version = Version
-	payload, _ := json.Marshal(greeting) // cannot fail for this type
-	return payload
+const channelHeaderSize = 24
+
+func (h channelHeader) appendTo(buffer []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, h.id)
+	for _, field := range [...]uint32{h.epoch, h.sequence, h.readCount, h.releasedCount} {
+		buffer = binary.LittleEndian.AppendUint32(buffer, field)
+	}
+	return buffer
 }
 
-func readHello(connection *stream, expected FrameType) (hello, error) {
-	var greeting hello
-	frame, err := connection.readFrame()
-	if err != nil {
-		return greeting, err
+func decodeChannelHeader(encoded []byte) channelHeader {
+	order := binary.LittleEndian
+	return channelHeader{
+		id: order.Uint64(encoded), epoch: order.Uint32(encoded[8:]), sequence: order.Uint32(encoded[12:]),
+		readCount: order.Uint32(encoded[16:]), releasedCount: order.Uint32(encoded[20:]),
 	}
-	if err := frame.Decode(expected, &greeting); err != nil {
-		return greeting, err
+}
+
+// isBefore compares sequence numbers, which wrap around.
+func isBefore(first, second uint32) bool { return int32(first-second) < 0 }
+
+// laneFrame is a frame on a lane. The Payload of a received one is valid only
+// until its handler returns.
+type laneFrame struct {
+	Frame
+	channelHeader
+	laneIndex             int
+	isDeferred, isClaimed bool
+}
+
+// leaseFlags are the requests of Leg.Claim and Leg.Retain. None is ever withdrawn.
+type leaseFlags uint8
+
+const (
+	leaseClaimed leaseFlags = 1 << iota
+	leaseRetained
+)
+
+func (f laneFrame) getLeaseFlags() leaseFlags {
+	if len(f.Payload) != 1 {
+		return 0
 	}
-	if greeting.Version != Version {
-		return greeting, fmt.Errorf("peer has link version %d, expected %d", greeting.Version, Version)
-	}
-	return greeting, nil
+	return leaseFlags(f.Payload[0])
 }

@@ -29,9 +29,9 @@ func requireErrorText(t testing.TB, err error, expected string) {
 
 // echoServer serves echoSessions. The name of the decoy selects a fault.
 type echoServer struct {
-	address   string
-	openCount atomic.Int64
-	dialCount atomic.Int64
+	address                  string
+	openCount                atomic.Int64
+	inputCount, releaseCount atomic.Int64
 }
 
 func startEchoServer(t *testing.T) *echoServer {
@@ -50,16 +50,54 @@ func startServer(t *testing.T, handler Handler) (address string) {
 	return listener.Addr().String()
 }
 
-func (s *echoServer) dialServer(context.Context) (net.Conn, error) {
-	s.dialCount.Add(1)
-	return net.Dial("tcp", s.address)
+// testClient has one incarnation, whose sockets a test can close. It implements Observer.
+type testClient struct {
+	*Client
+	address       string
+	dialCount     atomic.Int64
+	isPartitioned atomic.Bool
+	sockets       sync.Map // *net.TCPConn to nil
 }
 
-func (s *echoServer) startClient(t *testing.T) *Client {
-	client, err := connectClient(t.Context(), s.dialServer)
+func (*testClient) HandleConnect(*Client)         {}
+func (*testClient) HandleFrame(frame Frame) error { return newTypeError(frame.Type) }
+func (*testClient) HandleOutage(error)            {}
+func (*testClient) HandleDisconnect(error)        {}
+
+func (c *testClient) dialServer(context.Context) (net.Conn, error) {
+	if c.isPartitioned.Load() {
+		return nil, errors.New("injected partition")
+	}
+	c.dialCount.Add(1)
+	socket, err := net.Dial("tcp", c.address)
+	if err == nil {
+		c.sockets.Store(socket, nil)
+	}
+	return socket, err
+}
+
+// closeSockets discards the bytes that are in transit.
+func (c *testClient) closeSockets() {
+	for socket := range c.sockets.Range {
+		c.sockets.Delete(socket)
+		_ = socket.(*net.TCPConn).SetLinger(0)
+		socket.(*net.TCPConn).Close()
+	}
+}
+
+func startClient(t *testing.T, address string) *testClient {
+	c := &testClient{address: address}
+	c.connect(t, c.dialServer)
+	return c
+}
+
+func (c *testClient) connect(t *testing.T, dial DialFunc) {
+	var err error
+	c.Client, err = connectClient(t.Context(), dial)
 	testenv.RequireNoError(t, err)
-	go func() { _ = client.receiveFrames(s.HandleFrame) }()
-	return client
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = c.serveIncarnation(c) })
+	t.Cleanup(serving.Wait)
 }
 
 func (s *echoServer) waitUntilIdle(t *testing.T) {
@@ -67,11 +105,19 @@ func (s *echoServer) waitUntilIdle(t *testing.T) {
 	testenv.WaitUntil(t, "all sessions are closed", func() bool { return s.openCount.Load() == 0 })
 }
 
-func (*echoServer) HandleFrame(frame Frame) error { return newTypeError(frame.Type) }
+// HandleFrame accepts the numbers from 0 in order.
+func (s *echoServer) HandleFrame(frame Frame) error {
+	if expected := fmt.Sprint(s.releaseCount.Load()); string(frame.Payload) != expected {
+		return fmt.Errorf("payload is %q, expected %q", frame.Payload, expected)
+	}
+	s.releaseCount.Add(1)
+	return nil
+}
 
 func (s *echoServer) Open(_ context.Context, request OpenRequest) (protocol.Conn, error) {
 	session := &echoSession{server: s, fault: request.Decoy, closed: make(chan struct{})}
-	if session.injectPanic("open"); session.fault == "refuse" {
+	session.injectPanic("open")
+	if session.fault == "refuse" {
 		return nil, errors.New("no capacity")
 	}
 	session.Conn = decoy.NewConn(session)
@@ -81,9 +127,17 @@ func (s *echoServer) Open(_ context.Context, request OpenRequest) (protocol.Conn
 
 type echoSession struct {
 	protocol.Conn
-	server *echoServer
-	fault  string
-	closed chan struct{}
+	server    *echoServer
+	fault     string
+	closed    chan struct{}
+	isClaimed atomic.Bool
+}
+
+func (*echoSession) Retain() {}
+
+func (s *echoSession) Claim() bool {
+	s.isClaimed.Store(true)
+	return true
 }
 
 func (s *echoSession) injectPanic(operation string) {
@@ -93,7 +147,12 @@ func (s *echoSession) injectPanic(operation string) {
 }
 
 func (s *echoSession) Respond(input protocol.Message) ([]protocol.Message, bool) {
-	if s.injectPanic("write"); s.fault == "block" {
+	s.server.inputCount.Add(1)
+	if !s.isClaimed.Load() {
+		s.injectPanic("unclaimed")
+	}
+	s.injectPanic("write")
+	if s.fault == "block" {
 		<-s.closed
 	}
 	return []protocol.Message{input}, input.Command == "quit"
@@ -110,9 +169,9 @@ func (s *echoSession) Close() error {
 	return s.Conn.Close()
 }
 
-func openLeg(t *testing.T, client *Client, fault string) *Leg {
+func openLeg(t *testing.T, client *testClient, request OpenRequest) *Leg {
 	t.Helper()
-	leg, err := client.Open(t.Context(), OpenRequest{Decoy: fault})
+	leg, err := client.Open(t.Context(), request)
 	testenv.RequireNoError(t, err)
 	return leg
 }
@@ -131,7 +190,7 @@ func checkEcho(leg *Leg, command string) error {
 func TestSharedConnectionsDoNotMixSessions(t *testing.T) {
 	const workerCount, legCount = 4, 300
 	server := startEchoServer(t)
-	client := server.startClient(t)
+	client := startClient(t, server.address)
 	var workers sync.WaitGroup
 	for worker := range workerCount {
 		workers.Go(func() {
@@ -147,20 +206,20 @@ func TestSharedConnectionsDoNotMixSessions(t *testing.T) {
 				// These race with Close and leave unread replies behind.
 				workers.Go(func() { _ = leg.Write(sampleMessages...) })
 				workers.Go(func() { _, _ = leg.Read() })
-				workers.Go(leg.Claim)
+				workers.Go(func() { leg.Claim(nil) })
 				leg.Close()
 			}
 		})
 	}
 	workers.Wait()
 	server.waitUntilIdle(t)
-	if count := server.dialCount.Load(); count != 1+laneCount {
+	if count := client.dialCount.Load(); count != laneCount {
 		t.Errorf("%d legs took %d connections", workerCount*legCount, count)
 	}
 }
 
 func TestOrderlyCloseIsEOFAfterAllOutput(t *testing.T) {
-	leg := openLeg(t, startEchoServer(t).startClient(t), "")
+	leg := openLeg(t, startClient(t, startEchoServer(t).address), OpenRequest{})
 	testenv.RequireNoError(t, leg.Write(protocol.Message{Command: "first"}, protocol.Message{Command: "quit"}))
 	if messages, err := readAll(leg); len(messages) != 2 || !errors.Is(err, io.EOF) {
 		t.Fatalf("read %d messages and error %v", len(messages), err)
@@ -168,15 +227,15 @@ func TestOrderlyCloseIsEOFAfterAllOutput(t *testing.T) {
 }
 
 func TestRefusalCarriesItsReason(t *testing.T) {
-	client := startEchoServer(t).startClient(t)
+	client := startClient(t, startEchoServer(t).address)
 	_, err := client.Open(t.Context(), OpenRequest{Decoy: "refuse"})
 	requireErrorText(t, err, `session refused: "no capacity"`)
-	testenv.RequireNoError(t, checkEcho(openLeg(t, client, ""), "next"))
+	testenv.RequireNoError(t, checkEcho(openLeg(t, client, OpenRequest{}), "next"))
 }
 
 func TestPanicEndsOnlyItsSession(t *testing.T) {
-	client := startEchoServer(t).startClient(t)
-	healthy := openLeg(t, client, "")
+	client := startClient(t, startEchoServer(t).address)
+	healthy := openLeg(t, client, OpenRequest{})
 	for _, operation := range []string{"open", "read", "write"} {
 		leg, err := client.Open(t.Context(), OpenRequest{Decoy: operation})
 		if err == nil {
@@ -191,7 +250,7 @@ func TestPanicEndsOnlyItsSession(t *testing.T) {
 
 func TestCloseUnderBackpressureEndsTheSession(t *testing.T) {
 	server := startEchoServer(t)
-	leg := openLeg(t, server.startClient(t), "block")
+	leg := openLeg(t, startClient(t, server.address), OpenRequest{Decoy: "block"})
 	bulk := protocol.Message{Data: make([]byte, protocol.MaxDataSize)}
 	testenv.RequireNoError(t, leg.Write(bulk))
 	var writer sync.WaitGroup
@@ -205,33 +264,17 @@ func TestCloseUnderBackpressureEndsTheSession(t *testing.T) {
 	server.waitUntilIdle(t)
 }
 
-func TestSilentClientIsExpiredAndFenced(t *testing.T) {
-	server := startEchoServer(t)
-	// This client never sends a heartbeat.
-	connection, incarnation, err := dialStream(t.Context(), server.dialServer, hello{})
-	testenv.RequireNoError(t, err)
-	defer connection.Close()
-	paused := &Client{Control: &Control{}, dial: server.dialServer, incarnation: incarnation}
-	paused.ctx, paused.cancel = context.WithCancelCause(t.Context())
-	testenv.RequireNoError(t, paused.connectLanes())
-	leg := openLeg(t, paused, "")
-
-	server.waitUntilIdle(t)
-	if err := checkEcho(leg, "id"); err == nil || errors.Is(err, io.EOF) {
-		t.Errorf("an expired leg gave error %v, expected a failure", err)
-	}
-	if _, err := paused.Open(t.Context(), OpenRequest{}); err == nil {
-		t.Error("an expired incarnation opened a leg")
-	}
-	unaware := &Client{Control: &Control{ctx: t.Context()}, dial: server.dialServer, incarnation: incarnation}
-	if _, err := unaware.Open(t.Context(), OpenRequest{Detachable: true}); err == nil {
-		t.Error("an expired incarnation opened a leg on a new connection")
-	}
-}
-
-func TestOtherVersionIsRefused(t *testing.T) {
-	connection := newStream(newBufferConn(nil, 0))
-	testenv.RequireNoError(t, writeJSON(connection, frameHello, hello{Version: Version + 1}))
-	_, err := readHello(connection, frameHello)
-	requireErrorText(t, err, "link version 3, expected 2")
+func TestClaimIsAcknowledgedAndPrecedesLaterInput(t *testing.T) {
+	runOnEachPath(t, func(t *testing.T, p *testPath) {
+		client := p.startClient(t)
+		for range 100 {
+			leg, acknowledged := openLeg(t, client, OpenRequest{Decoy: "unclaimed", Speculative: true}), make(chan struct{})
+			leg.Claim(func() { close(acknowledged) })
+			testenv.RequireNoError(t, checkEcho(leg, strings.Repeat("x", minBulkSize)))
+			<-acknowledged
+			if !leg.IsClaimed() {
+				t.Fatal("IsClaimed is false after the acknowledgement")
+			}
+		}
+	})
 }

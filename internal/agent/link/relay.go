@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"errors"
 	"io"
 	"sync"
@@ -10,130 +11,128 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// LeasedConn is implemented by a session that handles Leg.Claim and Leg.Retain.
-type LeasedConn interface {
-	Claim()
-	Retain()
-}
+// drainTimeout is how long a session may take for the input that preceded its close.
+const drainTimeout = 250 * time.Millisecond
 
-// relay joins the server side of a leg to its session.
+// relay joins the end of a leg's channel to its session.
 type relay struct {
-	connection frameConn
-	session    protocol.Conn
-	closeOnce  sync.Once
-	// clientEnded is set when the client's end frame has arrived.
-	clientEnded atomic.Bool
-	// writing is set during session.Write, and probeTimer runs while it is set.
-	writing    atomic.Bool
-	probeTimer *time.Timer
+	leg     *serverLeg
+	session protocol.Conn
 
-	control    *Control
+	// pendingFlags are the leaseFlags that must be applied before the next input.
+	// They are cleared, and applied, under flagsMutex.
+	pendingFlags atomic.Uint32
+	flagsMutex   sync.Mutex
+	inputCount   atomic.Int64
+
 	outputDone chan struct{}
 	// outputMutex is held while writing output, and guards the rest.
 	outputMutex sync.Mutex
 	outputCount int
 	hasSentEnd  bool
-	// detached replaces connection after Leg.Detach.
+	// detached replaces leg after Leg.Detach.
 	detached protocol.Conn
 }
 
-// relaySession accepts the leg, relays it and closes session. If it returns
-// nil, end frames have passed in both directions.
-func relaySession(control *Control, connection frameConn, session protocol.Conn) error {
-	r := &relay{connection: connection, session: session, control: control, outputDone: make(chan struct{})}
-	r.probeTimer = time.AfterFunc(time.Hour, r.probeClient)
-	defer r.probeTimer.Stop()
-	connection.postFrame(frameAccept)
-	if forwarded, ok := session.(ForwardedConn); ok {
-		joinChannels(connection, forwarded)
-	}
-	outputResult := make(chan error, 1)
-	go func() { outputResult <- r.abortOnError(r.copyOutput()) }()
-	inputError := r.abortOnError(r.copyInput())
-	return errors.Join(inputError, r.abortOnError(r.closeSession()), <-outputResult)
+// relaySession accepts the leg, relays it until it ends, and closes session. A
+// session that closes first keeps its leg until the client has read its output.
+func (l *serverLeg) relaySession(session protocol.Conn) error {
+	r := &relay{leg: l, session: session, outputDone: make(chan struct{})}
+	l.relay.Store(r)
+	closeSession := sync.OnceFunc(func() {
+		defer recoverPanic(new(error))
+		session.Close()
+	})
+	inputDone := make(chan struct{})
+	context.AfterFunc(l.ctx, func() {
+		l.finish()
+		select {
+		case <-inputDone:
+		case <-time.After(drainTimeout):
+			closeSession()
+		}
+	})
+	go func() {
+		defer close(r.outputDone)
+		if err := r.copyOutput(); err != nil {
+			l.cancel(err)
+		}
+	}()
+	l.cancel(r.copyInput())
+	close(inputDone)
+	_ = r.applyPendingFlags() // A Retain precedes the Close.
+	closeSession()
+	<-r.outputDone
+	return context.Cause(l.ctx)
 }
 
-func (r *relay) abortOnError(err error) error {
-	if err == nil {
+// scheduleFlags does not leave flags to copyInput, which may be blocked.
+func (r *relay) scheduleFlags(flags leaseFlags) {
+	r.pendingFlags.Or(uint32(flags))
+	go func() {
+		if err := r.applyPendingFlags(); err != nil {
+			r.leg.cancel(err)
+		}
+	}()
+}
+
+// applyPendingFlags returns an error only after a panic.
+func (r *relay) applyPendingFlags() (err error) {
+	defer recoverPanic(&err)
+	r.flagsMutex.Lock()
+	defer r.flagsMutex.Unlock()
+	flags := leaseFlags(r.pendingFlags.Swap(0))
+	if flags == 0 {
 		return nil
 	}
-	r.connection.Close()
-	return errors.Join(err, r.closeSession())
-}
-
-// closeSession returns an error only after a panic.
-func (r *relay) closeSession() (err error) {
-	defer recoverPanic(&err)
-	r.closeOnce.Do(func() { r.session.Close() })
+	flags = applyFlags(r.session, flags)
+	r.leg.mutex.Lock()
+	defer r.leg.mutex.Unlock()
+	r.leg.confirmFlagsLocked(r.session, flags)
 	return nil
 }
 
-// probeClient detects a closed connection while nothing reads from it, because
-// the session is applying backpressure. Otherwise the slot would leak.
-func (r *relay) probeClient() {
-	if r.writing.Load() && r.abortOnError(r.connection.writeFrame(frameHeartbeat, nil)) == nil {
-		r.probeTimer.Reset(HeartbeatInterval)
-	}
-}
-
+// copyInput returns why the leg ends.
 func (r *relay) copyInput() (err error) {
 	defer recoverPanic(&err)
 	var batch []protocol.Message
 	batchSize := 0
 	for {
-		frame, err := r.connection.readFrame()
+		frame, err := r.leg.readFrame()
+		switch {
+		case err != nil:
+			return err
+		case frame.Type == frameEnd:
+			return io.EOF
+		case frame.Type != frameMessage:
+			return newTypeError(frame.Type)
+		}
+		message, err := protocol.DecodeMessage(frame.Payload)
 		if err != nil {
 			return err
 		}
-		switch frame.Type {
-		case frameMessage:
-			message, err := protocol.DecodeMessage(frame.Payload)
-			if err != nil {
-				return err
-			}
-			batch = append(batch, message)
-			if batchSize += message.Size(); batchSize >= batchSizeLimit || !r.connection.hasBufferedMessage() {
-				r.writeInput(batch)
-				clear(batch)
-				batch, batchSize = batch[:0], 0
-			}
-		case frameClaim:
-			if leased, ok := r.session.(LeasedConn); ok {
-				leased.Claim()
-			}
-		case frameRetain:
-			if leased, ok := r.session.(LeasedConn); ok {
-				leased.Retain()
-			}
-		case frameDetach:
-			if err := r.serveDetached(frame); err != nil {
-				return err
-			}
-		case frameEnd:
-			r.clientEnded.Store(true)
-			return nil
-		default:
-			return newTypeError(frame.Type)
+		batch, batchSize = append(batch, message), batchSize+message.Size()
+		if batchSize < batchSizeLimit && r.leg.hasBufferedMessage() {
+			continue
 		}
+		if err := r.applyPendingFlags(); err != nil {
+			return err
+		}
+		// A decoy that has closed may still have unread output, and Read reports
+		// how the session ended.
+		_ = r.session.Write(batch...)
+		r.inputCount.Add(int64(len(batch)))
+		clear(batch)
+		batch, batchSize = batch[:0], 0
 	}
 }
 
-// writeInput ignores a write error: a decoy that has closed may still have
-// unread output, and Read reports how the session ended.
-func (r *relay) writeInput(batch []protocol.Message) {
-	r.writing.Store(true)
-	r.probeTimer.Reset(HeartbeatInterval)
-	_ = r.session.Write(batch...)
-	r.writing.Store(false)
-	r.probeTimer.Stop()
-}
-
 func (r *relay) copyOutput() (err error) {
-	defer close(r.outputDone)
 	defer recoverPanic(&err)
+	r.sendFrame(frameAccept) // It shares a packet with a greeting that is ready.
 	for {
 		message, err := r.session.Read()
-		if errors.Is(err, io.EOF) || r.clientEnded.Load() {
+		if errors.Is(err, io.EOF) {
 			return r.endOutput()
 		}
 		if err != nil {
@@ -145,20 +144,37 @@ func (r *relay) copyOutput() (err error) {
 	}
 }
 
+func (r *relay) sendFrame(frameType FrameType) {
+	r.leg.mutex.Lock()
+	defer r.leg.mutex.Unlock()
+	if r.leg.ctx.Err() == nil {
+		r.leg.sendLocked(sentFrame{Frame: Frame{Type: frameType}}, false)
+	}
+}
+
 func (r *relay) endOutput() error {
 	r.outputMutex.Lock()
 	defer r.outputMutex.Unlock()
-	if r.hasSentEnd = true; r.detached != nil {
+	r.hasSentEnd = true
+	if r.detached != nil {
 		return r.detached.Close()
 	}
-	return r.connection.writeFrame(frameEnd, nil)
+	r.sendFrame(frameEnd)
+	return nil
 }
 
 func (r *relay) writeOutput(message protocol.Message) error {
 	r.outputMutex.Lock()
 	defer r.outputMutex.Unlock()
-	if r.outputCount++; r.detached != nil {
+	r.outputCount++
+	if r.detached != nil {
 		return r.detached.Write(message)
 	}
-	return r.connection.Write(message)
+	r.leg.mutex.Lock()
+	defer r.leg.mutex.Unlock()
+	err := r.leg.waitForWindowLocked()
+	if err == nil {
+		r.leg.sendMessageLocked(message)
+	}
+	return err
 }

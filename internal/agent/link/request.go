@@ -9,7 +9,7 @@ import (
 // OpenRequest asks for a session on a decoy.
 type OpenRequest struct {
 	Decoy   string           `json:"decoy"`
-	Binding protocol.Binding `json:"binding"`
+	Binding protocol.Binding `json:"binding,omitzero"`
 	// Speculative permits eviction until the leg is claimed.
 	Speculative bool `json:"speculative,omitempty"`
 	// Returning asks for an existing slot instead of a new one.
@@ -17,10 +17,26 @@ type OpenRequest struct {
 	// Probe asks only for a refusal, once the host of Decoy has answered.
 	Probe bool `json:"probe,omitempty"`
 	// Detachable permits Leg.Detach, at the cost of a dial.
-	Detachable bool `json:"-"`
+	Detachable bool `json:"detachable,omitempty"`
+	// Replaceable makes the leg fail early in an outage, as an unclaimed
+	// speculative one does, because a replay on another decoy restores its state.
+	Replaceable bool `json:"replaceable,omitempty"`
+	// Epoch is that of the session's owner. Client.Resume needs a higher one.
+	Epoch uint32 `json:"-"`
+	// Host names the host of Decoy, to which the client may have a shortcut.
+	Host string `json:"-"`
+	// Lookup asks for the channel of the existing leg with this Decoy and Binding.
+	Lookup bool `json:"lookup,omitempty"`
+	// channelID is set in a received request, so that a leg that is opened with a
+	// copy of it can be the route of the received leg.
+	channelID uint64
 	// SlotID is assigned by the agent for its request to the decoy host.
 	SlotID uint64 `json:"slot_id,omitempty"`
 }
+
+// isDeferrable reports whether no attacker waits for the leg until it is claimed.
+// A voter is speculative too, but its replies have a deadline.
+func (r OpenRequest) isDeferrable() bool { return r.Speculative && !r.Replaceable }
 
 // Status is an agent's report to a proxy.
 type Status struct {

@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -18,8 +17,8 @@ import (
 // Handler serves one incarnation of a client.
 type Handler interface {
 	// Open starts a session, which the server closes exactly once. Calls are
-	// concurrent, and ctx ends with the incarnation. An error is sent to the
-	// client as a refusal.
+	// concurrent. ctx ends with the leg, which another client may take over. An
+	// error is sent to the client as a refusal.
 	Open(ctx context.Context, request OpenRequest) (protocol.Conn, error)
 	// HandleFrame receives a control frame. An error ends the incarnation.
 	HandleFrame(frame Frame) error
@@ -32,109 +31,99 @@ type ProbeForwarder interface {
 }
 
 // AcceptFunc returns the handler of a new incarnation, which ends with ctx. It
-// must not block, and so may call control.Send only from another goroutine.
+// must not block.
 type AcceptFunc func(ctx context.Context, control *Control) Handler
 
 type server struct {
-	accept AcceptFunc
-	// workers counts the goroutines of connections and channels.
-	workers      sync.WaitGroup
+	ctx     context.Context
+	accept  AcceptFunc
+	workers sync.WaitGroup
+	// bulkLanes maps hello.Connection to the channel that passes its bulk lane to
+	// the goroutine of its interactive lane.
+	bulkLanes    sync.Map
 	incarnations sync.Map // hello.Incarnation to *incarnation
-}
 
-type incarnation struct {
-	multiplexer *multiplexer
-	handler     Handler
-	control     *Control
+	mutex      sync.Mutex
+	legs       map[uint64]*serverLeg
+	legsByName map[legName]*serverLeg
 }
 
 // Serve answers clients until ctx is canceled. It closes listener and returns
 // after all sessions have been closed.
 func Serve(ctx context.Context, listener net.Listener, accept AcceptFunc) {
-	s := &server{accept: accept}
+	s := &server{ctx: ctx, accept: accept, legs: map[uint64]*serverLeg{}, legsByName: map[legName]*serverLeg{}}
 	defer s.workers.Wait()
-	netio.ServeConnections(ctx, listener, func(conn net.Conn) { s.serveConnection(ctx, newStream(conn)) })
-}
-
-func (s *server) serveConnection(ctx context.Context, connection *stream) {
-	defer connection.Close()
-	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	stop := context.AfterFunc(handshakeContext, func() { connection.Close() })
-	greeting, err := readHello(connection, frameHello)
-	stop()
-	cancel()
-	if err != nil {
-		if !errors.Is(err, io.EOF) && ctx.Err() == nil {
-			slog.Warn("link handshake failed", "peer", connection.conn.RemoteAddr(), "error", err)
+	netio.ServeConnections(ctx, listener, func(conn net.Conn) {
+		err := s.serveSocket(newStream(conn))
+		if err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
+			slog.Warn("link handshake failed", "peer", conn.RemoteAddr(), "error", err)
 		}
-		return
-	}
-	if greeting.Incarnation == "" {
-		s.serveControl(ctx, connection)
-	} else if owner, ok := s.incarnations.Load(greeting.Incarnation); ok {
-		err := owner.(*incarnation).serveConnection(connection, greeting.Lane)
-		slog.Debug("link connection closed", "peer", connection.conn.RemoteAddr(), "cause", err)
-	}
-}
-
-func (s *server) serveControl(ctx context.Context, connection *stream) {
-	// The incarnation is registered before the client can name it, and the
-	// welcome precedes the frames of the handler: writeMutex delays them all.
-	id := rand.Text()
-	connection.writeMutex.Lock()
-	connection.queueFrame(frameWelcome, encodeHello(hello{Incarnation: id}))
-	control := newControl(ctx, connection, clientTimeout)
-	handler := s.accept(control.ctx, control)
-	owner := &incarnation{control: control, handler: handler}
-	owner.multiplexer = newMultiplexer(control, func(opened *channel) {
-		s.workers.Go(func() { _ = owner.serveLeg(opened) }) // A reset tells the client of an error.
 	})
-	s.incarnations.Store(id, owner)
-	defer s.incarnations.Delete(id)
-	connection.writeMutex.Unlock()
-	connection.scheduleFlush()
-	cause := control.receiveFrames(handler.HandleFrame)
-	slog.Info("link incarnation ended", "peer", connection.conn.RemoteAddr(), "cause", cause)
 }
 
-// serveConnection serves a lane, or a detachable leg if laneIndex is nil.
-func (i *incarnation) serveConnection(connection *stream, laneIndex *int) error {
-	defer context.AfterFunc(i.control.ctx, func() { connection.Close() })()
-	connection.queueFrame(frameWelcome, encodeHello(hello{}))
-	if laneIndex == nil {
-		connection.scheduleFlush()
-		return i.serveLeg(connection)
-	}
-	if err := i.multiplexer.attachLane(*laneIndex, connection); err != nil {
-		return err
-	}
-	connection.scheduleFlush()
-	i.multiplexer.runLane(*laneIndex)
-	return context.Cause(i.control.ctx)
-}
-
-func (i *incarnation) serveLeg(connection frameConn) (err error) {
-	defer connection.Close()
-	defer recoverPanic(&err)
-	frame, err := connection.readFrame()
+// serveSocket returns an error only for a failed handshake.
+func (s *server) serveSocket(socket *stream) error {
+	handshake, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
+	defer cancel()
+	keepOpen := context.AfterFunc(handshake, func() { socket.Close() })
+	greeting, err := readHello(socket, frameHello)
 	if err != nil {
-		return err
-	}
-	var request OpenRequest
-	if err := frame.Decode(frameOpen, &request); err != nil {
-		return err
-	}
-	if request.Probe {
-		if forwarder, ok := i.handler.(ProbeForwarder); ok {
-			forwarder.ForwardProbe(i.control.ctx, request.Decoy)
+		if greeting.Version != 0 {
+			_ = writeHello(socket, frameWelcome, hello{}) // The client then names the versions too.
 		}
-		return connection.writeFrame(frameRefuse, nil)
+		return err
 	}
-	session, err := i.handler.Open(i.control.ctx, request)
-	if err != nil {
-		return connection.writeFrame(frameRefuse, []byte(err.Error()))
+	if greeting.TransportOf != 0 {
+		keepOpen()
+		s.serveTransport(socket, greeting.TransportOf)
+		return nil
 	}
-	return relaySession(i.control, connection, session)
+	stored, _ := s.bulkLanes.LoadOrStore(greeting.Connection, make(chan *stream))
+	defer s.bulkLanes.Delete(greeting.Connection)
+	bulkLanes := stored.(chan *stream)
+	if greeting.LaneIndex == bulkLane {
+		select {
+		case bulkLanes <- socket:
+			keepOpen()
+		case <-handshake.Done():
+		}
+		return nil
+	}
+	select {
+	case bulk := <-bulkLanes:
+		keepOpen()
+		s.serveConnection(laneStreams{interactiveLane: socket, bulkLane: bulk}, greeting)
+	case <-handshake.Done():
+	}
+	return nil
+}
+
+func (s *server) serveConnection(sockets laneStreams, greeting hello) {
+	defer sockets.closeAll()
+	stored, _ := s.incarnations.Load(greeting.Incarnation)
+	switch owner, exists := stored.(*incarnation); {
+	case exists && greeting.IsShortcut:
+		owner.serveShortcut(sockets)
+	case exists:
+		owner.serveReplacement(sockets, greeting.AttemptIndex)
+	case greeting.AttemptIndex == 0 && !greeting.IsShortcut:
+		s.serveIncarnation(sockets, greeting.Incarnation)
+	default:
+		sockets.sendWelcome(hello{IsExpired: true})
+	}
+}
+
+// sendWelcome leaves an error to the next read or write.
+func (s laneStreams) sendWelcome(welcome hello) {
+	for _, socket := range s {
+		_ = writeHello(socket, frameWelcome, welcome)
+	}
+}
+
+func (s *server) findLeg(id uint64) *serverLeg {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.legs[id]
 }
 
 // recoverPanic, when deferred, turns a panic into *err, so that it ends only

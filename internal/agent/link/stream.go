@@ -18,7 +18,7 @@ import (
 
 const (
 	headerSize     = 5
-	maxPayloadSize = prefixSize + protocol.MaxEncodedSize
+	maxPayloadSize = channelHeaderSize + protocol.MaxEncodedSize
 	// readBufferSize holds a usual batch. Longer payloads bypass the buffer.
 	readBufferSize = 2 << 10
 	// batchSizeLimit is the number of queued bytes at which a writer flushes.
@@ -27,19 +27,6 @@ const (
 
 // writeBuffers lets an idle stream hold no write buffer.
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// frameConn carries the frames of one leg: a channel, or a stream of its own.
-type frameConn interface {
-	readFrame() (Frame, error)
-	// hasBufferedMessage reports whether the next frame is a message that can be
-	// read without blocking.
-	hasBufferedMessage() bool
-	Write(messages ...protocol.Message) error
-	writeFrame(frameType FrameType, payload []byte) error
-	// postFrame sends an empty frame without blocking.
-	postFrame(frameType FrameType)
-	Close() error
-}
 
 // stream frames a connection. One goroutine reads; any number may queue and
 // flush. Frames are sent in the order in which they were queued.
@@ -50,9 +37,8 @@ type stream struct {
 	writeMutex sync.Mutex // held during conn.Write; taken before queueMutex
 	writeError error
 
-	queueMutex     sync.Mutex // never held during I/O
-	queued         *[]byte
-	flushScheduled bool
+	queueMutex sync.Mutex // never held during I/O
+	queued     *[]byte
 }
 
 func newStream(conn net.Conn) *stream {
@@ -60,42 +46,11 @@ func newStream(conn net.Conn) *stream {
 	return &stream{conn: conn, reader: bufio.NewReaderSize(conn, readBufferSize)}
 }
 
-func (s *stream) Write(messages ...protocol.Message) error {
-	for _, message := range messages {
-		if s.queueMessage(message) >= batchSizeLimit {
-			if err := s.flush(); err != nil {
-				return err
-			}
-		}
-	}
-	return s.flush()
-}
-
 // Close skips the TLS close_notify alert, which would block on a paused peer.
 // The end frame already distinguishes an orderly close from truncation.
 func (s *stream) Close() error { return s.getTransport().Close() }
 
 func (s *stream) getTransport() net.Conn { return netio.Unwrap(s.conn) }
-
-// forbidWrites makes all later flushes fail with cause.
-func (s *stream) forbidWrites(cause error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.writeError = cause
-}
-
-// readFrame returns io.EOF only at a frame boundary.
-func (s *stream) readFrame() (Frame, error) {
-	frameType, length, err := s.readHeader()
-	if err != nil {
-		return Frame{}, err
-	}
-	frame := Frame{Type: frameType, Payload: make([]byte, length)}
-	if _, err := io.ReadFull(s.reader, frame.Payload); err != nil {
-		return Frame{}, rejectEOF(err)
-	}
-	return frame, nil
-}
 
 func (s *stream) readHeader() (_ FrameType, payloadSize int, _ error) {
 	header, err := s.readBuffered(headerSize)
@@ -126,15 +81,6 @@ func rejectEOF(err error) error {
 	return err
 }
 
-func (s *stream) hasBufferedMessage() bool {
-	payloadSize := s.reader.Buffered() - headerSize
-	if payloadSize < 0 {
-		return false
-	}
-	header, _ := s.reader.Peek(headerSize)
-	return FrameType(header[4]) == frameMessage && binary.LittleEndian.Uint32(header) <= uint32(payloadSize)
-}
-
 // queueEncoded queues the frame whose payload appendPayload produces, and
 // returns the number of queued bytes.
 func (s *stream) queueEncoded(frameType FrameType, appendPayload func([]byte) []byte) int {
@@ -148,27 +94,6 @@ func (s *stream) queueEncoded(frameType FrameType, appendPayload func([]byte) []
 	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-headerSize))
 	*s.queued = buffer
 	return len(buffer)
-}
-
-func (s *stream) queueMessage(message protocol.Message) int {
-	return s.queueEncoded(frameMessage, func(buffer []byte) []byte { return protocol.AppendMessage(buffer, message) })
-}
-
-func (s *stream) queueFrame(frameType FrameType, payload []byte) {
-	s.queueEncoded(frameType, func(buffer []byte) []byte { return append(buffer, payload...) })
-}
-
-func (s *stream) writeFrame(frameType FrameType, payload []byte) error {
-	s.queueFrame(frameType, payload)
-	return s.flush()
-}
-
-func writeJSON(connection frameConn, frameType FrameType, value any) error {
-	payload, err := json.Marshal(value)
-	if err != nil {
-		return fmt.Errorf("encode link frame of type %d: %w", frameType, err)
-	}
-	return connection.writeFrame(frameType, payload)
 }
 
 // flush sends all queued frames in one write. Its first error is permanent.
@@ -198,7 +123,7 @@ func (s *stream) writeCorked(sizeLimit int) bool {
 		s.queueMutex.Unlock()
 		return false
 	}
-	s.queued, s.flushScheduled = nil, false
+	s.queued = nil
 	s.queueMutex.Unlock()
 	if buffer != nil {
 		if s.writeError == nil {
@@ -211,17 +136,25 @@ func (s *stream) writeCorked(sizeLimit int) bool {
 	return true
 }
 
-// scheduleFlush flushes in the background. The next flush reports any error.
-func (s *stream) scheduleFlush() {
-	s.queueMutex.Lock()
-	defer s.queueMutex.Unlock()
-	if !s.flushScheduled {
-		s.flushScheduled = true
-		go func() { _ = s.flush() }()
+// readJSON reads a frame that has no channel header. It returns io.EOF only at
+// a frame boundary.
+func (s *stream) readJSON(expected FrameType, value any) error {
+	frameType, length, err := s.readHeader()
+	if err != nil {
+		return err
 	}
+	frame := Frame{Type: frameType, Payload: make([]byte, length)}
+	if _, err := io.ReadFull(s.reader, frame.Payload); err != nil {
+		return rejectEOF(err)
+	}
+	return frame.Decode(expected, value)
 }
 
-func (s *stream) postFrame(frameType FrameType) {
-	s.queueFrame(frameType, nil)
-	s.scheduleFlush()
+func (s *stream) writeJSON(frameType FrameType, value any) error {
+	payload, err := json.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode link frame of type %d: %w", frameType, err)
+	}
+	s.queueEncoded(frameType, func(buffer []byte) []byte { return append(buffer, payload...) })
+	return s.flush()
 }

@@ -64,7 +64,10 @@ type speculativeConn struct {
 	claim func()
 }
 
-func (c speculativeConn) Claim() { c.claim() }
+func (c speculativeConn) Claim() bool {
+	c.claim()
+	return true
+}
 
 func (speculativeConn) Retain() {}
 

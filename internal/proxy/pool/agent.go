@@ -14,45 +14,74 @@ import (
 	"decoysplice/internal/cluster/config"
 )
 
-// agentLink is the pool's view of one agent. It implements link.Observer.
+var errNoLink = errors.New("the link is closed")
+
+// agentLink is the pool's view of one agent.
 type agentLink struct {
 	pool *Pool
-	name string
-	stop context.CancelFunc
+	node config.Node
 
-	client  *link.Client // nil between incarnations
 	members []*member
-	// detectors has the host name as its key. Like leases, they outlive an inventory.
-	detectors map[string]*silenceDetector
-	// isInSubset is false if the link serves only retained slots and earlier leases.
-	isInSubset bool
-	loads      map[string]link.Load // from the latest status
-	// overdueCount counts the opens that have been unanswered for hedgeDelay.
-	overdueCount int
-	// failureLogged suppresses the log entries of repeated dials.
-	failureLogged bool
+	// health has the host name as its key. Like leases, it outlives an inventory.
+	health map[string]*hostHealth
+	// isPermanent is false if the agent is connected only on demand.
+	isPermanent bool
+	// isUsed is set by each such demand.
+	isUsed bool
+
+	// stop is nil while the link does not run.
+	stop context.CancelFunc
+	// dialed ends with the result of the link's first dial.
+	dialed context.Context
+	// client is nil between incarnations, and failure is then the reason.
+	client  *link.Client
+	failure error
+	// loads is from the latest status. It does not apply during an outage.
+	loads     map[string]link.Load
+	hasOutage bool
 }
 
-func (p *Pool) startLink(node config.Node) *agentLink {
-	ctx, cancel := context.WithCancel(context.Background())
-	agent := &agentLink{pool: p, name: node.Name, stop: cancel}
-	dial := func(ctx context.Context) (net.Conn, error) {
-		socket, err := netio.Dial(ctx, node.Address)
-		if err != nil {
-			return nil, err
-		}
-		conn := tls.Client(netio.Wrap(socket), p.options.TLS)
-		if err := conn.HandshakeContext(ctx); err != nil {
-			socket.Close()
-			return nil, err
-		}
-		return conn, nil
+func newAgentLink(p *Pool, node config.Node) *agentLink {
+	dialed, markDialed := context.WithCancel(context.Background())
+	markDialed()
+	return &agentLink{pool: p, node: node, dialed: dialed, failure: errNoLink}
+}
+
+func (a *agentLink) startLocked() {
+	if a.stop != nil {
+		return
 	}
-	p.links.Go(func() { link.Maintain(ctx, dial, agent) })
-	return agent
+	observer := &linkObserver{agent: a}
+	observer.ctx, a.stop = context.WithCancel(context.Background())
+	a.dialed, observer.markDialed = context.WithCancel(observer.ctx)
+	a.pool.links.Go(func() { link.Maintain(observer.ctx, a.dialAgent, observer) })
+	a.pool.links.Go(func() { a.stopWhenIdle(observer.ctx) })
 }
 
-// probeHost blocks until the named host answers or a link to it expires.
+func (a *agentLink) stopLocked() {
+	if a.stop != nil {
+		a.stop()
+		a.stop = nil
+		a.clearClientLocked(errNoLink)
+	}
+}
+
+func (a *agentLink) dialAgent(ctx context.Context) (net.Conn, error) {
+	socket, err := netio.Dial(ctx, a.node.Address)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(netio.Wrap(socket), a.pool.options.TLS)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (a *agentLink) isLocal() bool { return a.node.Machine == a.pool.options.Machine }
+
+// probeHost blocks until the named host answers or a link to it ends.
 func (a *agentLink) probeHost(hostName string) {
 	a.pool.mutex.Lock()
 	client, members := a.client, a.members
@@ -63,46 +92,83 @@ func (a *agentLink) probeHost(hostName string) {
 	}
 }
 
-func (a *agentLink) HandleConnect(client *link.Client) {
-	a.pool.mutex.Lock()
-	defer a.pool.mutex.Unlock()
-	a.client, a.failureLogged = client, false
-}
-
-func (a *agentLink) HandleFrame(frame link.Frame) error {
-	var status link.Status
-	if err := frame.Decode(link.FrameStatus, &status); err != nil {
-		return err
-	}
-	a.pool.mutex.Lock()
-	defer a.pool.mutex.Unlock()
-	a.loads = status.Loads
-	a.applyLoadsLocked()
-	for _, key := range status.Released {
-		if a.pool.retained[key].agent == a {
-			delete(a.pool.retained, key)
-		}
-	}
-	for _, added := range status.Retained {
-		a.pool.retained[added.Key] = retention{agent: a, decoyName: added.Decoy}
-	}
-	return nil
-}
-
-func (a *agentLink) HandleDisconnect(cause error) {
-	a.pool.mutex.Lock()
-	defer a.pool.mutex.Unlock()
-	if !a.failureLogged && !errors.Is(cause, context.Canceled) {
-		slog.Warn("agent is unreachable", "agent", a.name, "cause", cause)
-	}
-	a.client, a.loads, a.failureLogged = nil, nil, true
+func (a *agentLink) clearClientLocked(cause error) {
+	a.client, a.failure, a.loads, a.hasOutage = nil, cause, nil, false
 	a.applyLoadsLocked()
 	maps.DeleteFunc(a.pool.retained, func(_ link.ReturnKey, slot retention) bool { return slot.agent == a })
 }
 
 func (a *agentLink) applyLoadsLocked() {
 	for _, target := range a.members {
-		target.load, target.available = a.loads[target.Name]
-		target.openCount = 0
+		load, isReported := a.loads[target.Name]
+		target.load, target.available, target.openCount = load, isReported && !a.hasOutage, 0
+		if target.available && target.host.health.getRoundTrip() == 0 {
+			target.host.health.observeRequest() // A probe follows.
+		}
 	}
+}
+
+// linkObserver implements link.Observer for one run of an agent's link.
+type linkObserver struct {
+	agent      *agentLink
+	ctx        context.Context
+	markDialed context.CancelFunc
+	// isFailureLogged suppresses the log entries of repeated dials.
+	isFailureLogged bool
+}
+
+// updateAgent ignores the events of a link that has been stopped.
+func (o *linkObserver) updateAgent(update func(*agentLink)) {
+	o.agent.pool.mutex.Lock()
+	defer o.agent.pool.mutex.Unlock()
+	if o.ctx.Err() == nil {
+		update(o.agent)
+	}
+	o.markDialed()
+}
+
+func (o *linkObserver) HandleConnect(client *link.Client) {
+	o.updateAgent(func(a *agentLink) { a.client, o.isFailureLogged = client, false })
+}
+
+func (o *linkObserver) HandleFrame(frame link.Frame) error {
+	var status link.Status
+	if err := frame.Decode(link.FrameStatus, &status); err != nil {
+		return err
+	}
+	o.updateAgent(func(a *agentLink) {
+		a.loads = status.Loads
+		a.applyLoadsLocked()
+		for _, key := range status.Released {
+			if a.pool.retained[key].agent == a {
+				delete(a.pool.retained, key)
+			}
+		}
+		for _, added := range status.Retained {
+			a.pool.retained[added.Key] = retention{agent: a, decoyName: added.Decoy}
+		}
+	})
+	return nil
+}
+
+func (o *linkObserver) HandleOutage(cause error) {
+	o.updateAgent(func(a *agentLink) {
+		if cause != nil {
+			slog.Warn("agent link is interrupted", "agent", a.node.Name, "cause", cause)
+		} else {
+			slog.Info("agent link has resumed", "agent", a.node.Name)
+		}
+		a.hasOutage = cause != nil
+		a.applyLoadsLocked()
+	})
+}
+
+func (o *linkObserver) HandleDisconnect(cause error) {
+	o.updateAgent(func(a *agentLink) {
+		if !o.isFailureLogged {
+			slog.Warn("agent is unreachable", "agent", a.node.Name, "cause", cause)
+		}
+		o.isFailureLogged = true
+		a.clearClientLocked(cause)
+	})
 }

@@ -129,7 +129,7 @@ func startCluster(t testing.TB, hostCounts ...int) *testCluster {
 	t.Cleanup(servers.Wait)
 	for index, hostCount := range hostCounts {
 		listener, address := listenPausable(t)
-		settings := config.Agent{Node: config.Node{Name: fmt.Sprint("agent-", index), Address: address}}
+		settings := config.Agent{Node: config.Node{Name: fmt.Sprint("agent-", index), Machine: fmt.Sprint("machine-", index), Address: address}}
 		for range hostCount {
 			settings.Hosts = append(settings.Hosts, c.startHost(t, &servers))
 		}
@@ -156,12 +156,12 @@ func (c *testCluster) startHost(t testing.TB, servers *sync.WaitGroup) config.De
 	}}
 }
 
-func (c *testCluster) startPool(t testing.TB) *Pool { return c.startNamedPool(t, "proxy") }
+func (c *testCluster) startPool(t testing.TB) *Pool { return c.startPoolOn(t, "proxy-machine") }
 
-func (c *testCluster) startNamedPool(t testing.TB, name string) *Pool {
-	p := New(Options{Name: name, TLS: c.authority.Issue(name, pki.RoleProxy).ClientConfig(pki.RoleAgent)})
+func (c *testCluster) startPoolOn(t testing.TB, machine string) *Pool {
+	p := New(Options{Machine: machine, TLS: c.authority.Issue("proxy", pki.RoleProxy).ClientConfig(pki.RoleAgent)})
 	t.Cleanup(p.Close)
-	p.SetAgents(c.inventory)
+	p.SetAgents(c.inventory, 0, 1)
 	waitUntilAvailable(t, p, 3*len(c.hosts))
 	return p
 }

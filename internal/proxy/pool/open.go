@@ -4,47 +4,45 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/protocol"
 )
 
-const (
-	// attemptLimit is the number of decoys that one Open tries.
-	attemptLimit = 4
-	// hedgeDelay is the longest time after which an unanswered attempt gets a
-	// competitor. It doubles for each further one.
-	hedgeDelay = 100 * time.Millisecond
-)
+// attemptLimit is the number of decoys that one Open tries.
+const attemptLimit = 4
 
 // attempt is one request to one decoy.
 type attempt struct {
 	target *member
 	lease  *Lease
 	err    error
-
-	overdue, finished bool // guarded by Pool.mutex
+	// overdue is closed if the decoy has not answered within the hedge delay.
+	overdue chan struct{}
 }
 
 // Open leases a session on the least loaded decoy that accepts it. It does not
 // wait for a slot to become free. ctx applies only to the call. Unless ctx
 // ends, an error wraps ErrUnavailable.
 func (p *Pool) Open(ctx context.Context, request Request) (*Lease, error) {
+	if request.Decoy != "" {
+		return p.leaseNamedDecoy(ctx, request, func(client *link.Client, converted link.OpenRequest) (*link.Leg, error) {
+			return client.Open(ctx, converted)
+		})
+	}
 	results, returned := make(chan *attempt), make(chan struct{})
 	defer close(returned)
 	request.Exclude = slices.Clip(request.Exclude)
 	failure := ErrUnavailable
 	for startedCount, pendingCount := 0, 0; ; {
 		var latest *attempt
-		var hedge <-chan time.Time
+		var overdue <-chan struct{}
 		if startedCount < attemptLimit {
-			latest = p.startAttempt(request, results, returned)
+			latest = p.startAttempt(request, pendingCount, results, returned)
 		}
 		if latest != nil {
-			request.Exclude = append(request.Exclude, latest.target.Name)
-			hedge = time.After(latest.target.host.getHedgeDelay(request) << pendingCount)
+			request.Exclude, overdue = append(request.Exclude, latest.target.Name), latest.overdue
 			startedCount++
 			pendingCount++
 		}
@@ -59,58 +57,38 @@ func (p *Pool) Open(ctx context.Context, request Request) (*Lease, error) {
 			}
 			pendingCount--
 			failure = fmt.Errorf("%w: decoy %s: %w", ErrUnavailable, result.target.Name, result.err)
-		case <-hedge:
-			p.markOverdue(latest)
+		case <-overdue:
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
 	}
 }
 
-// getHedgeDelay is fixed for a cheap decoy, because in a small pool an early
+// computeHedgeDelay is fixed for a cheap decoy, because in a small pool an early
 // competitor would be a second connection to one of the session's voters. For a
 // speculative lease, it would waste a slot that no attacker waits for.
-func (h *host) getHedgeDelay(request Request) time.Duration {
+func (h *host) computeHedgeDelay(request Request) time.Duration {
 	if request.Tier == protocol.Cheap || request.Speculative {
-		return hedgeDelay
+		return maximumHedgeDelay
 	}
-	return h.opens.computeDelay(request.Binding.Protocol)
+	return h.health.computeHedgeDelay(request.getClass())
 }
 
-// startAttempt returns nil if no decoy is left to try. The attempt outlives
-// the Open that started it, so that a silent decoy stays overdue until it
-// answers or its link expires.
-func (p *Pool) startAttempt(request Request, results chan<- *attempt, returned <-chan struct{}) *attempt {
-	target, client := p.selectMember(request)
+// startAttempt returns nil if no decoy is left to try. The hedge delay doubles
+// with each pending attempt. The attempt outlives the Open that started it, so
+// that its host stays overdue until it answers or its link ends.
+func (p *Pool) startAttempt(request Request, pendingCount int, results chan<- *attempt, returned <-chan struct{}) *attempt {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target := p.selectMemberLocked(request)
 	if target == nil {
 		return nil
 	}
-	forget := sync.OnceFunc(func() { p.removePlacement(request.Binding.SessionID, target.Name) })
-	detector := target.host.detector
-	started := &attempt{target: target, lease: &Lease{decoyName: target.Name, detector: detector, forget: forget}}
+	p.latestHosts[target.Tier].Store(target.host.health)
+	client := target.host.agent.client
+	started := &attempt{target: target, lease: p.newLeaseLocked(request.Binding.SessionID, target), overdue: make(chan struct{})}
 	go func() {
-		openTime := time.Now()
-		detector.observeRequest()
-		started.lease.Leg, started.err = client.Open(context.Background(), link.OpenRequest{
-			Decoy:       target.Name,
-			Binding:     request.Binding,
-			Speculative: request.Speculative,
-			Returning:   request.Returning,
-			Detachable:  request.Detachable,
-		})
-		detector.observeResponse()
-		p.markFinished(started)
-		if started.err == nil && target.Tier == protocol.Full {
-			target.host.opens.addSample(request.Binding.Protocol, time.Since(openTime))
-		}
-		if started.err != nil {
-			forget()
-		} else {
-			p.observeOpen(target, request, time.Since(openTime))
-			if request.HandleSuspicion != nil {
-				detector.addWatcher(started.lease, request.HandleSuspicion)
-			}
-		}
+		p.runAttempt(started, client, request, target.host.computeHedgeDelay(request)<<pendingCount)
 		select {
 		case results <- started:
 		case <-returned:
@@ -122,22 +100,38 @@ func (p *Pool) startAttempt(request Request, results chan<- *attempt, returned <
 	return started
 }
 
-func (p *Pool) markOverdue(pending *attempt) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !pending.finished {
-		pending.overdue = true
-		pending.target.host.overdueCount++
-		pending.target.host.agent.overdueCount++
+func (p *Pool) runAttempt(started *attempt, client *link.Client, request Request, hedgeDelay time.Duration) {
+	health, startTime := started.target.host.health, time.Now()
+	hedge := time.AfterFunc(hedgeDelay, func() {
+		health.overdueCount.Add(1)
+		close(started.overdue)
+	})
+	health.observeRequest()
+	leg, err := client.Open(context.Background(), request.convertFor(started.target))
+	health.observeResponse()
+	isInTime := hedge.Stop()
+	if !isInTime {
+		health.overdueCount.Add(-1)
+	}
+	started.err = err
+	started.lease.completeOpen(request, leg, err)
+	if err == nil {
+		p.observeOpen(health, request.getClass(), time.Since(startTime))
 	}
 }
 
-func (p *Pool) markFinished(pending *attempt) {
+func (p *Pool) observeOpen(health *hostHealth, key class, latency time.Duration) {
+	// The limit keeps one outlier from making a host slow or the pool overloaded.
+	latency = min(latency, 2*overloadLatency)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	pending.finished = true
-	if pending.overdue {
-		pending.target.host.overdueCount--
-		pending.target.host.agent.overdueCount--
+	now, typical := time.Now(), p.typicalOpens[key]
+	typical.addSample(now, latency, poolWindowSize)
+	p.typicalOpens[key] = typical
+	health.observeOpen(key, latency, typical.mean)
+	if key.tier == protocol.Cheap {
+		p.cheapOpens.decayMean(now, overloadHalfLife)
+		p.cheapOpens.addSample(now, latency, poolWindowSize)
+		p.overloadEndTime.Store(new(p.cheapOpens.computeRecoveryTime(overloadLatency, overloadHalfLife)))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/cluster/config"
@@ -19,10 +20,15 @@ import (
 // ErrUnavailable reports that no decoy accepted a Request.
 var ErrUnavailable = errors.New("no decoy is available")
 
+// overloadLatency is the mean time of a cheap decoy's open that indicates an
+// overload. An open does almost no work, so this is queueing. The mean is taken
+// to halve every overloadHalfLife, so that a burst has no lasting effect.
+const overloadLatency, overloadHalfLife = 30 * time.Millisecond, 2 * time.Second
+
 // Options configures a Pool.
 type Options struct {
-	// Name is the proxy's name. It determines the proxy's subset of agents.
-	Name string
+	// Machine is that of the proxy. Cheap decoys on it are preferred.
+	Machine string
 	// TLS authenticates the proxy and the agents.
 	TLS *tls.Config
 }
@@ -31,6 +37,10 @@ type Options struct {
 type Request struct {
 	Tier    protocol.Tier
 	Binding protocol.Binding
+	// Decoy, if not empty, is the only decoy to ask. It may be on any agent.
+	Decoy string
+	// Epoch is that of the session's owner; see Pool.Resume.
+	Epoch uint32
 	// Speculative lets the agent evict the lease until Claim is called.
 	Speculative bool
 	// Returning asks for the slot that was retained for Binding.
@@ -50,47 +60,18 @@ func (r Request) getClass() class {
 	return class{tier: r.Tier, persona: r.Binding.Persona, protocol: r.Binding.Protocol}
 }
 
-// Lease is a session on a decoy. It implements protocol.Conn.
-type Lease struct {
-	*link.Leg
-	decoyName string
-	detector  *silenceDetector
-	// forget removes the lease from Pool.placements, once.
-	forget func()
-	// requestIndex orders the leases of a host by their latest request.
-	requestIndex atomic.Uint64
-}
-
-// Read returns the decoy's next message.
-func (l *Lease) Read() (protocol.Message, error) {
-	message, err := l.Leg.Read()
-	if err == nil {
-		l.detector.observeResponse()
+func (r Request) convertFor(target *member) link.OpenRequest {
+	return link.OpenRequest{
+		Decoy:       target.Name,
+		Host:        target.host.Name,
+		Binding:     r.Binding,
+		Epoch:       r.Epoch,
+		Replaceable: target.Tier == protocol.Cheap,
+		Speculative: r.Speculative,
+		Returning:   r.Returning,
+		Detachable:  r.Detachable,
 	}
-	return message, err
 }
-
-// Write sends messages to the decoy.
-func (l *Lease) Write(messages ...protocol.Message) error {
-	l.observeRequest()
-	return l.Leg.Write(messages...)
-}
-
-// TryWrite sends message unless that would block, and reports whether it did.
-func (l *Lease) TryWrite(message protocol.Message) bool {
-	l.observeRequest()
-	return l.Leg.TryWrite(message)
-}
-
-// Close ends the session without blocking.
-func (l *Lease) Close() error {
-	l.forget()
-	l.detector.removeWatcher(l)
-	return l.Leg.Close()
-}
-
-// Decoy returns the name of the leased decoy.
-func (l *Lease) Decoy() string { return l.decoyName }
 
 // Pool is safe for concurrent use.
 type Pool struct {
@@ -98,18 +79,24 @@ type Pool struct {
 	links   sync.WaitGroup
 
 	// mutex also guards the mutable fields of agents, hosts and members.
-	mutex    sync.Mutex
-	agents   map[config.Node]*agentLink
-	members  map[string]*member
-	classes  map[class][]*member
+	mutex   sync.Mutex
+	agents  map[string]*agentLink
+	members map[string]*member
+	// subsets ranks the agents of each class, and classes caches their decoys.
+	subsets  map[class]subset
+	classes  map[class][]candidate
 	retained map[link.ReturnKey]retention
 	// placements names the decoys that each session has open or is opening.
 	placements map[string][]string
-	// typicalLogLatencies holds the average logarithm of the time of an open.
-	typicalLogLatencies map[class]float64
+	// typicalOpens holds the time of an open over all hosts.
+	typicalOpens map[class]latencyEstimate
+	cheapOpens   latencyEstimate
 
-	// detectors has the decoy name as its key. It is read without the mutex.
-	detectors atomic.Pointer[map[string]*silenceDetector]
+	// The remaining fields are read without the mutex.
+	healthByDecoy   atomic.Pointer[map[string]*hostHealth]
+	overloadEndTime atomic.Pointer[time.Time]
+	// latestHosts holds the host of each tier's latest selection.
+	latestHosts map[protocol.Tier]*atomic.Pointer[hostHealth]
 }
 
 // retention locates a retained slot.
@@ -120,65 +107,94 @@ type retention struct {
 
 // New returns a pool with no agents.
 func New(options Options) *Pool {
-	p := &Pool{options: options, retained: map[link.ReturnKey]retention{}, placements: map[string][]string{}, typicalLogLatencies: map[class]float64{}}
-	p.detectors.Store(&map[string]*silenceDetector{})
+	p := &Pool{
+		options:      options,
+		retained:     map[link.ReturnKey]retention{},
+		placements:   map[string][]string{},
+		typicalOpens: map[class]latencyEstimate{},
+		latestHosts:  map[protocol.Tier]*atomic.Pointer[hostHealth]{protocol.Cheap: {}, protocol.Full: {}},
+	}
+	p.healthByDecoy.Store(&map[string]*hostHealth{})
 	return p
 }
 
-// SetAgents replaces the inventory. Leases on a removed agent fail.
-func (p *Pool) SetAgents(inventory []config.Agent) {
-	subset := selectSubset(p.options.Name, inventory)
+// SetAgents replaces the inventory. Leases on a removed agent fail. The index of
+// this proxy among proxyCount determines the agents that it uses.
+func (p *Pool) SetAgents(inventory []config.Agent, proxyIndex, proxyCount int) {
+	subsets := selectSubsets(inventory, p.options.Machine, proxyIndex, proxyCount)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	removed := p.agents
-	p.agents, p.members, p.classes = map[config.Node]*agentLink{}, map[string]*member{}, map[class][]*member{}
+	p.agents, p.members, p.subsets, p.classes = map[string]*agentLink{}, map[string]*member{}, subsets, map[class][]candidate{}
 	for _, settings := range inventory {
-		// An agent that only left the subset keeps its link, and so its leases.
-		agent, connected := removed[settings.Node]
-		delete(removed, settings.Node)
-		if !connected {
-			if !subset[settings.Name] && !hasFullMachine(settings) {
-				continue
-			}
-			agent = p.startLink(settings.Node)
+		// An agent that only left the subset keeps its link while it has leases.
+		agent := removed[settings.Name]
+		if agent != nil && agent.node == settings.Node {
+			delete(removed, settings.Name)
+		} else {
+			agent = newAgentLink(p, settings.Node)
 		}
-		p.agents[settings.Node], agent.isInSubset = agent, subset[settings.Name]
+		p.agents[settings.Name], agent.isPermanent = agent, hasFullMachine(settings)
+		for _, selected := range subsets {
+			_, isMember := selected[settings.Name]
+			agent.isPermanent = agent.isPermanent || isMember
+		}
 		p.addMembersLocked(agent, settings.Hosts)
+		if agent.isPermanent {
+			agent.startLocked()
+		}
 	}
 	for _, agent := range removed {
-		agent.stop()
+		agent.stopLocked()
 	}
-	detectors := make(map[string]*silenceDetector, len(p.members))
+	healthByDecoy := make(map[string]*hostHealth, len(p.members))
 	for name, added := range p.members {
-		detectors[name] = added.host.detector
+		healthByDecoy[name] = added.host.health
 	}
-	p.detectors.Store(&detectors)
+	p.healthByDecoy.Store(&healthByDecoy)
 }
 
 func (p *Pool) addMembersLocked(agent *agentLink, hosts []config.DecoyHost) {
-	previous := agent.detectors
-	agent.members, agent.detectors = nil, map[string]*silenceDetector{}
+	previous := agent.health
+	agent.members, agent.health = nil, map[string]*hostHealth{}
 	for _, settings := range hosts {
-		detector := previous[settings.Name]
-		if detector == nil {
-			detector = &silenceDetector{probeHost: func() { agent.probeHost(settings.Name) }}
+		health := previous[settings.Name]
+		if health == nil {
+			health = newHostHealth(func() { agent.probeHost(settings.Name) })
 		}
-		agent.detectors[settings.Name] = detector
-		parent := &host{DecoyHost: settings, agent: agent, detector: detector}
+		agent.health[settings.Name] = health
+		parent := &host{DecoyHost: settings, agent: agent, health: health}
 		for _, settings := range settings.Decoys {
 			added := &member{Decoy: settings, host: parent}
 			p.members[settings.Name] = added
 			agent.members = append(agent.members, added)
+			if agent.isPermanent {
+				p.latestHosts[settings.Tier].CompareAndSwap(nil, health)
+			}
 		}
 	}
 	agent.applyLoadsLocked()
 }
 
 // IsSuspect reports whether the host of decoyName, or its agent, has stopped
-// answering. It does no I/O and takes no lock.
+// answering. Like IsOverloaded and GetRoundTrip, it takes no lock.
 func (p *Pool) IsSuspect(decoyName string) bool {
-	detector := (*p.detectors.Load())[decoyName]
-	return detector != nil && detector.isSuspect.Load()
+	health := (*p.healthByDecoy.Load())[decoyName]
+	return health != nil && health.isSilent.Load()
+}
+
+// IsOverloaded reports whether cheap decoys are slow for all sessions.
+func (p *Pool) IsOverloaded() bool {
+	endTime := p.overloadEndTime.Load()
+	return endTime != nil && time.Until(*endTime) > 0
+}
+
+// GetRoundTrip predicts Lease.GetRoundTrip for the next lease in tier.
+func (p *Pool) GetRoundTrip(tier protocol.Tier) time.Duration {
+	if health := p.latestHosts[tier].Load(); health != nil {
+		return health.getRoundTrip()
+	}
+	return 0
 }
 
 // HasRetained reports whether an agent keeps a slot for the source, target and
@@ -194,7 +210,7 @@ func (p *Pool) IsConnected() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, agent := range p.agents {
-		if agent.isInSubset && len(agent.loads) > 0 {
+		if agent.isPermanent && !agent.hasOutage && len(agent.loads) > 0 {
 			return true
 		}
 	}
@@ -203,6 +219,6 @@ func (p *Pool) IsConnected() bool {
 
 // Close ends all leases and links.
 func (p *Pool) Close() {
-	p.SetAgents(nil)
+	p.SetAgents(nil, 0, 1)
 	p.links.Wait()
 }

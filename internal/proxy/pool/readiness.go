@@ -14,9 +14,10 @@ func (p *Pool) hasAvailableDecoys(cheapCount int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	configuredCounts, availableCounts := map[class]int{}, map[class]int{}
-	for _, candidate := range p.members {
-		for _, key := range listClasses(candidate.host.DecoyHost, candidate.Decoy) {
-			if configuredCounts[key]++; candidate.available && candidate.host.agent.isInSubset {
+	for _, target := range p.members {
+		for _, key := range listClasses(target.host.DecoyHost, target.Decoy) {
+			configuredCounts[key]++
+			if _, isInSubset := p.rankMemberLocked(target, key); target.available && isInSubset {
 				availableCounts[key]++
 			}
 		}

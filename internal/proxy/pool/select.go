@@ -13,12 +13,8 @@ import (
 // host is a decoy host: the unit that fails or pauses as a whole.
 type host struct {
 	config.DecoyHost
-	agent    *agentLink
-	detector *silenceDetector
-	// overdueCount counts the opens that have been unanswered for hedgeDelay.
-	overdueCount int
-	slowness     slowness
-	opens        hedgeEstimator
+	agent  *agentLink
+	health *hostHealth
 }
 
 // member is one decoy of the pool.
@@ -27,15 +23,24 @@ type member struct {
 	host      *host
 	available bool
 	// load is the agent's latest report, and openCount counts this proxy's
-	// opens since then.
+	// opens less its closes since then.
 	load      link.Load
 	openCount int
+}
+
+// candidate is a member in the proxy's subset for one class.
+type candidate struct {
+	*member
+	isPreferred bool
 }
 
 // Penalties in ascending order. Each outweighs any load and all lower ones.
 const (
 	loadScale = 1 << (20 + iota)
 	penaltySlowHost
+	// A cheap decoy on the proxy's machine costs no packet on the network.
+	penaltyRemote
+	penaltySharedMachine
 	penaltySharedAgent
 	penaltySharedHost
 	// A session that has used up a small pool gets a further connection to one
@@ -43,26 +48,30 @@ const (
 	penaltySecondLeg
 	penaltyThirdLeg
 	penaltyEviction
-	penaltyOverdueAgent
 	penaltyOverdueHost
-	penaltySuspectHost
+	penaltySilentHost
 	penaltyExhausted
 )
 
-func (p *Pool) listCandidatesLocked(request Request) []*member {
+// preferenceMargin is by how much less a decoy outside the preferred agents must
+// be occupied to be chosen.
+const preferenceMargin = loadScale / 8
+
+var healthPenalties = [...]int{hostSlow: penaltySlowHost, hostOverdue: penaltyOverdueHost, hostSilent: penaltySilentHost}
+
+func (p *Pool) listCandidatesLocked(request Request) []candidate {
 	if request.Returning {
 		if holder := p.members[p.retained[link.NewReturnKey(request.Binding)].decoyName]; holder != nil && !holder.Drained {
-			return []*member{holder}
+			return []candidate{{member: holder}}
 		}
 		return nil
 	}
 	key := request.getClass()
 	candidates, cached := p.classes[key]
 	if !cached {
-		for _, candidate := range p.members {
-			if candidate.host.agent.isInSubset && !candidate.Drained && candidate.Tier == key.tier && candidate.Persona == key.persona &&
-				candidate.host.ServesProtocol(candidate.Decoy, key.protocol) {
-				candidates = append(candidates, candidate)
+		for _, target := range p.members {
+			if isPreferred, isInSubset := p.rankMemberLocked(target, key); isInSubset && target.host.ServesProtocol(target.Decoy, key.protocol) {
+				candidates = append(candidates, candidate{member: target, isPreferred: isPreferred})
 			}
 		}
 		p.classes[key] = candidates
@@ -70,49 +79,46 @@ func (p *Pool) listCandidatesLocked(request Request) []*member {
 	return candidates
 }
 
-// selectMember returns the available decoy with the lowest cost, or nil. Ties
+// selectMemberLocked returns the available decoy with the lowest cost, or nil. Ties
 // are broken at random, so that proxies with equal reports choose differently.
-func (p *Pool) selectMember(request Request) (*member, *link.Client) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	sessionID, names := request.Binding.SessionID, request.Exclude
+func (p *Pool) selectMemberLocked(request Request) *member {
+	names := request.Exclude
 	if request.Tier == protocol.Cheap {
-		names = slices.Concat(names, p.placements[sessionID])
+		names = slices.Concat(names, p.placements[request.Binding.SessionID])
 	}
 	var excluded []*member
 	for _, name := range names {
-		if found := p.members[name]; found != nil {
+		if found := p.members[name]; found != nil && found.Tier == request.Tier {
 			excluded = append(excluded, found)
 		}
 	}
 	var best *member
 	var bestCost, tieCount int
 	now := time.Now()
-	for _, candidate := range p.listCandidatesLocked(request) {
-		if !candidate.available || slices.Contains(request.Exclude, candidate.Name) {
+	for _, option := range p.listCandidatesLocked(request) {
+		if !option.available || slices.Contains(request.Exclude, option.Name) {
 			continue
 		}
-		cost := candidate.computeCost(now, request.Speculative, excluded)
-		if best == nil || cost < bestCost {
-			best, bestCost, tieCount = candidate, cost, 1
-		} else if cost == bestCost {
-			if tieCount++; rand.IntN(tieCount) == 0 {
-				best = candidate
+		switch cost := option.computeCost(now, request.Speculative, excluded); {
+		case best == nil || cost < bestCost:
+			best, bestCost, tieCount = option.member, cost, 1
+		case cost == bestCost:
+			tieCount++
+			if rand.IntN(tieCount) == 0 {
+				best = option.member
 			}
 		}
 	}
-	if best == nil {
-		return nil, nil
-	}
-	best.openCount++
-	p.placements[sessionID] = append(p.placements[sessionID], best.Name)
-	return best, best.host.agent.client
+	return best
 }
 
-// removePlacement undoes one selectMember.
+// removePlacement undoes one newLeaseLocked.
 func (p *Pool) removePlacement(sessionID, decoyName string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if target := p.members[decoyName]; target != nil {
+		target.openCount--
+	}
 	if names := p.placements[sessionID]; len(names) == 1 {
 		delete(p.placements, sessionID)
 	} else {
@@ -123,14 +129,18 @@ func (p *Pool) removePlacement(sessionID, decoyName string) {
 
 // computeCost never rules a decoy out: one that was reported as exhausted may
 // have had a session end since.
-func (m *member) computeCost(now time.Time, speculative bool, excluded []*member) int {
+func (m candidate) computeCost(now time.Time, speculative bool, excluded []*member) int {
 	// An idle retained slot costs less than a session, since it uses no CPU.
 	const sessionWeight = 4
 	limit := m.GetSessionLimit()
-	sessionCount := m.load.SessionCount + m.openCount
+	sessionCount := max(m.load.SessionCount+m.openCount, 0)
 	cost := min(loadScale, loadScale*(sessionWeight*sessionCount+m.load.IdleCount)/(sessionWeight*limit))
-	if m.host.slowness.isSlow(now) {
-		cost |= penaltySlowHost
+	if !m.isPreferred {
+		cost += preferenceMargin
+	}
+	cost |= healthPenalties[m.host.health.getState(now)]
+	if m.Tier == protocol.Cheap && !m.host.agent.isLocal() {
+		cost |= penaltyRemote
 	}
 	if sessionCount >= limit {
 		cost |= penaltyEviction
@@ -138,25 +148,19 @@ func (m *member) computeCost(now time.Time, speculative bool, excluded []*member
 	if m.load.ClaimedCount >= limit || speculative && m.load.SessionCount >= limit {
 		cost |= penaltyExhausted
 	}
-	if m.host.agent.overdueCount > 0 {
-		cost |= penaltyOverdueAgent
-	}
-	if m.host.overdueCount > 0 {
-		cost |= penaltyOverdueHost
-	}
-	if m.host.detector.isSuspect.Load() {
-		cost |= penaltySuspectHost
-	}
 	for _, other := range excluded {
+		if other.host.agent.node.Machine == m.host.agent.node.Machine {
+			cost |= penaltySharedMachine
+		}
 		if other.host.agent == m.host.agent {
 			cost |= penaltySharedAgent
 		}
 		if other.host == m.host {
 			cost |= penaltySharedHost
 		}
-		if other == m && cost&penaltySecondLeg != 0 {
+		if other == m.member && cost&penaltySecondLeg != 0 {
 			cost |= penaltyThirdLeg
-		} else if other == m {
+		} else if other == m.member {
 			cost |= penaltySecondLeg
 		}
 	}

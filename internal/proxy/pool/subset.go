@@ -1,18 +1,24 @@
 package pool
 
 import (
-	"cmp"
 	"maps"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
 )
 
-// subsetSize is the number of agents on which a proxy opens new sessions, for each class.
-const subsetSize = 64
+// A proxy opens new sessions on subsetSize agents of each class. It prefers the
+// first of them, so that its frames share packets: three for the cheap decoys of
+// a vote, and two full ones. All three grow with the number of agents per proxy.
+const (
+	subsetSize          = 6
+	preferredCheapCount = 3
+	preferredFullCount  = 2
+)
+
+// subset has the names of its agents as keys, and true for the preferred ones.
+type subset map[string]bool
 
 // class identifies interchangeable decoys.
 type class struct {
@@ -41,31 +47,50 @@ func listClasses(parent config.DecoyHost, settings config.Decoy) []class {
 	return classes
 }
 
-// selectSubset returns the names of the agents that a proxy uses. Rendezvous
-// hashing spreads proxies evenly and changes little when the inventory does.
-func selectSubset(proxyName string, inventory []config.Agent) map[string]bool {
-	weights := map[class]map[string]uint64{}
+// selectSubsets places a class's agents on a ring, and the proxies evenly around
+// it. A proxy takes those from its own machine on, or else from its position.
+// Unlike a hash, that gives each agent the same number of proxies.
+func selectSubsets(inventory []config.Agent, machine string, proxyIndex, proxyCount int) map[class]subset {
+	rings := map[class][]config.Node{}
 	for _, agent := range inventory {
-		weight := xxhash.Sum64String(proxyName + "\x00" + agent.Name)
+		served := map[class]bool{}
 		for _, parent := range agent.Hosts {
 			for _, settings := range parent.Decoys {
 				for _, key := range listClasses(parent, settings) {
-					if weights[key] == nil {
-						weights[key] = map[string]uint64{}
-					}
-					weights[key][agent.Name] = weight
+					served[key] = true
 				}
 			}
 		}
-	}
-	subset := map[string]bool{}
-	for _, byName := range weights {
-		names := slices.SortedFunc(maps.Keys(byName), func(a, b string) int { return cmp.Compare(byName[a], byName[b]) })
-		for _, name := range names[:min(len(names), subsetSize)] {
-			subset[name] = true
+		for key := range served {
+			rings[key] = append(rings[key], agent.Node)
 		}
 	}
-	return subset
+	subsets := map[class]subset{}
+	for key, ring := range rings {
+		startIndex := proxyIndex * len(ring) / proxyCount
+		ring = slices.Concat(ring[startIndex:], ring[:startIndex])
+		startIndex = max(slices.IndexFunc(ring, func(node config.Node) bool { return node.Machine == machine }), 0)
+		scale := func(count int) int { return max(count, (count*len(ring)+proxyCount-1)/proxyCount) }
+		preferredCount := scale(preferredFullCount)
+		if key.tier == protocol.Cheap {
+			preferredCount = scale(preferredCheapCount)
+		}
+		subsets[key] = subset{}
+		for rank := range min(len(ring), scale(subsetSize)) {
+			subsets[key][ring[(startIndex+rank)%len(ring)].Name] = rank < preferredCount
+		}
+	}
+	return subsets
+}
+
+// rankMemberLocked reports whether target takes this proxy's sessions of a class.
+func (p *Pool) rankMemberLocked(target *member, requested class) (isPreferred, isInSubset bool) {
+	for _, key := range listClasses(target.host.DecoyHost, target.Decoy) {
+		if key == requested || key == (class{tier: requested.tier, persona: requested.persona}) {
+			isPreferred, isInSubset = p.subsets[key][target.host.agent.node.Name]
+		}
+	}
+	return isPreferred, isInSubset
 }
 
 // hasFullMachine reports whether agent can retain slots. A returning attacker may
