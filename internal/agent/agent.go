@@ -2,7 +2,7 @@
 // contains them, leases their slots to proxies and routes their sessions.
 //
 // A lease is a leg of package link. It has one owner at a time, and it outlives
-// a lost connection to that proxy or to its host by link.GracePeriod.
+// a lost connection to that proxy or to its host by a grace period.
 package agent
 
 import (
@@ -24,6 +24,8 @@ type Options struct {
 	Hosts []config.DecoyHost
 	// ReturnTTL is how long a retained slot outlives its last session.
 	ReturnTTL time.Duration
+	// GracePeriod is how long the slots of a host outlive the connection to it.
+	GracePeriod time.Duration
 	// Adapters reaches external hosts.
 	Adapters map[string]protocol.Adapter
 	Firewall Firewall
@@ -61,7 +63,7 @@ func New(options Options) (*Agent, error) {
 	for _, host := range a.table.hosts {
 		a.egress[host] = newEgressReporter(a.table, host, options.RecordEgress)
 		if host.External == nil {
-			a.backends[host] = &bundledBackend{table: a.table, host: host, egress: a.egress[host], openTimeout: bundledOpenTimeout}
+			a.backends[host] = &bundledBackend{table: a.table, host: host, egress: a.egress[host], gracePeriod: options.GracePeriod, openTimeout: bundledOpenTimeout}
 			continue
 		}
 		external, err := newExternalBackend(a.table, host, options.Adapters)

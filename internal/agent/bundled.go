@@ -34,13 +34,14 @@ type bundledBackend struct {
 	egress *egressReporter
 	client atomic.Pointer[link.Client] // nil between incarnations
 
+	gracePeriod    time.Duration
 	openTimeout    time.Duration
 	abandonedCount atomic.Int64
 }
 
 func (b *bundledBackend) monitorHost(ctx context.Context) {
 	address := netip.AddrPortFrom(b.host.Address, b.host.Port)
-	link.Maintain(ctx, func(ctx context.Context) (net.Conn, error) { return netio.Dial(ctx, address) }, b)
+	link.Maintain(ctx, func(ctx context.Context) (net.Conn, error) { return netio.Dial(ctx, address) }, b.gracePeriod, b)
 }
 
 func (b *bundledBackend) HandleConnect(client *link.Client) {

@@ -58,6 +58,7 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 	server, err := agent.New(agent.Options{
 		Hosts:        self.Hosts,
 		ReturnTTL:    process.deployment.ReturnTTL,
+		GracePeriod:  process.deployment.Sessions.LeaseGracePeriod,
 		Adapters:     adapters.New(process.deployment.Protocols),
 		Firewall:     firewall,
 		RecordEgress: log.appendEvent,

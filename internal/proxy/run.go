@@ -67,7 +67,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	index, count := initial.findProxyIndex(node.Name)
 	s.capture = writer.New(writer.Options{Machine: node.Machine, Position: float64(index) / float64(count), TLS: credentials.ClientConfig(pki.RoleCapture)})
 	defer s.closeCapture()
-	s.decoys = pool.New(pool.Options{Machine: node.Machine, TLS: credentials.ClientConfig(pki.RoleAgent)})
+	s.decoys = pool.New(pool.Options{Machine: node.Machine, GracePeriod: state.Deployment.Sessions.LeaseGracePeriod, TLS: credentials.ClientConfig(pki.RoleAgent)})
 	defer s.decoys.Close()
 	s.registerMetrics(nodeMonitor)
 

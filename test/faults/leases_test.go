@@ -11,12 +11,16 @@ import (
 
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/decoy/standin/journal"
 	"decoysplice/internal/protocol"
 )
 
 const journalDirectoryName = "journals"
+
+// shortGracePeriod is for tests that wait until leases expire.
+var shortGracePeriod = config.Sessions{LeaseGracePeriod: time.Second}
 
 // statusReader takes the first load report of an agent. It implements link.Observer.
 type statusReader struct {
@@ -56,7 +60,7 @@ func (c *cluster) getLoads() map[string]link.Load {
 	for _, dial := range c.agents {
 		ctx, cancel := context.WithTimeout(c.t.Context(), replyTimeout)
 		reader := &statusReader{stop: cancel}
-		link.Maintain(ctx, dial, reader)
+		link.Maintain(ctx, dial, 0, reader)
 		if reader.status.Loads == nil {
 			c.t.Fatalf("an agent sent no report within %s", replyTimeout)
 		}

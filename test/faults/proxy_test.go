@@ -66,6 +66,7 @@ func TestProxyDeathInEachVoteState(t *testing.T) {
 
 func testCrashPoints(t *testing.T, sessions config.Sessions, subject exchange, points []crashPoint) {
 	const proxyName = "proxy-1"
+	sessions.LeaseGracePeriod = time.Millisecond // Each point waits for the leases to expire.
 	c := startCluster(t, "smtp", lab.Options{Binary: buildWithCrashPoints(t), ProxyCount: 1, Sessions: sessions})
 	for _, point := range points {
 		c.setCrashPoint(proxyName, point.pattern)
@@ -125,7 +126,7 @@ func (c *cluster) startSessions(count int, exchanges ...exchange) map[string][]*
 func TestProxyWith2000SplicedSessionsDiesInMidHandoff(t *testing.T) {
 	t.Parallel()
 	const failing, surviving = "proxy-1", "proxy-2"
-	c := startCluster(t, "smtp", lab.Options{Binary: buildWithCrashPoints(t), FullSessionLimit: 2500})
+	c := startCluster(t, "smtp", lab.Options{Binary: buildWithCrashPoints(t), FullSessionLimit: 2500, Sessions: shortGracePeriod})
 	spliced, escalating := c.startSessions(4400, sender, trigger), c.startSessions(400, sender, recipient, recipient)
 	if len(spliced[failing]) < 2000 {
 		t.Fatalf("%s has %d spliced sessions, expected at least 2000", failing, len(spliced[failing]))
@@ -221,7 +222,7 @@ func TestReturningProxyIsFenced(t *testing.T) {
 	for fault, recovery := range map[lab.Action]lab.Action{"pause": "resume", "partition": "heal"} {
 		t.Run(string(fault), func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, "smtp", lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: 1})
+			c := startCluster(t, "smtp", lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: 1, Sessions: shortGracePeriod})
 			stale := c.startSession(sender, trigger)
 			proxyName, start := c.findSession(stale).proxy, time.Now()
 			testenv.RequireNoError(t, c.InjectFault(fault, proxyName))

@@ -21,7 +21,7 @@ import (
 // interactive lane holds received.
 func newUnconnectedLeg(t testing.TB, request OpenRequest, received []byte, seed uint64) *Leg {
 	sockets := laneStreams{newStream(newBufferConn(received, seed)), newStream(newBufferConn(nil, 0))}
-	client := &Client{Control: newControl(context.Background(), false, sockets), legs: map[uint64]*Leg{}}
+	client := &Client{Control: newControl(context.Background(), false, 0, sockets), legs: map[uint64]*Leg{}}
 	request.channelID = 1
 	leg := client.newLeg(request)
 	leg.state = legOpen

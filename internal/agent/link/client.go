@@ -44,10 +44,10 @@ type Observer interface {
 }
 
 // Maintain keeps an incarnation with the server that dial reaches, and returns
-// when ctx is canceled.
-func Maintain(ctx context.Context, dial DialFunc, observer Observer) {
+// when ctx is canceled. An incarnation outlives its connection by gracePeriod.
+func Maintain(ctx context.Context, dial DialFunc, gracePeriod time.Duration, observer Observer) {
 	for retry := redialBackoff; ctx.Err() == nil; sleep.For(ctx, retry.RecordFailure()) {
-		client, err := connectClient(ctx, dial)
+		client, err := connectClient(ctx, dial, gracePeriod)
 		if err == nil {
 			retry.RecordSuccess()
 			observer.HandleConnect(client)
@@ -72,13 +72,13 @@ type Client struct {
 	outage error
 }
 
-func connectClient(ctx context.Context, dial DialFunc) (*Client, error) {
+func connectClient(ctx context.Context, dial DialFunc, gracePeriod time.Duration) (*Client, error) {
 	c := &Client{dial: dial, incarnation: cryptorand.Text(), legs: map[uint64]*Leg{}}
-	sockets, err := dialLanes(ctx, dial, hello{Incarnation: c.incarnation})
+	sockets, err := dialLanes(ctx, dial, hello{Incarnation: c.incarnation, GracePeriod: gracePeriod})
 	if err != nil {
 		return nil, err
 	}
-	c.Control = newControl(ctx, false, sockets)
+	c.Control = newControl(ctx, false, gracePeriod, sockets)
 	return c, nil
 }
 
@@ -119,12 +119,12 @@ func (c *Client) restoreConnection(observer Observer, cause error) {
 		}
 	}()
 	for ; ; duration += tickInterval {
-		switch duration {
-		case serverTimeout:
+		switch {
+		case duration >= c.gracePeriod:
+			c.expire(cause)
+		case duration == serverTimeout:
 			c.setOutage(cause)
 			observer.HandleOutage(cause)
-		case GracePeriod:
-			c.cancel(fmt.Errorf("no connection for %s: %w", GracePeriod, cause))
 		}
 		select {
 		case <-time.After(tickInterval):

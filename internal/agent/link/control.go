@@ -9,9 +9,6 @@ import (
 	"time"
 )
 
-// GracePeriod is how long a leg that is not replaceable outlives its connection.
-const GracePeriod = 30 * time.Second
-
 // Control is one side of an incarnation. Its frames arrive once and in order,
 // also across connections. It is safe for concurrent use.
 type Control struct {
@@ -19,14 +16,16 @@ type Control struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	isServer bool
+	// gracePeriod is how long the incarnation outlives a connection.
+	gracePeriod time.Duration
 	// connection is the latest one, which may have ended.
 	connection  atomic.Pointer[connection]
 	channel     channel
 	detachments sync.Map // id to *Detachment
 }
 
-func newControl(ctx context.Context, isServer bool, sockets laneStreams) *Control {
-	c := &Control{isServer: isServer}
+func newControl(ctx context.Context, isServer bool, gracePeriod time.Duration, sockets laneStreams) *Control {
+	c := &Control{isServer: isServer, gracePeriod: gracePeriod}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	c.connection.Store(newConnection(c.ctx, sockets))
 	c.channel.initialize(c, controlID, 0)
@@ -36,6 +35,10 @@ func newControl(ctx context.Context, isServer bool, sockets laneStreams) *Contro
 		c.channel.setErrorLocked(context.Cause(c.ctx))
 	})
 	return c
+}
+
+func (c *Control) expire(cause error) {
+	c.cancel(fmt.Errorf("no connection for %s: %w", c.gracePeriod, cause))
 }
 
 // Send writes value as a JSON frame. It blocks while the peer does not read, at

@@ -2,7 +2,7 @@
 // agent to a decoy host.
 //
 // An incarnation is what a client and a server know of each other. It has one
-// connection at a time, and outlives it by GracePeriod. A connection is two
+// connection at a time, and outlives it by a grace period. A connection is two
 // sockets, the lanes, so that an upload never queues ahead of a keystroke. Each
 // lane starts with hello and welcome. Its frames are, in little-endian order:
 //

@@ -22,7 +22,8 @@ type DialFunc func(ctx context.Context) (net.Conn, error)
 type hello struct {
 	Version int `json:"version"`
 	// Incarnation is a secret that the client chooses.
-	Incarnation string `json:"incarnation,omitempty"`
+	Incarnation string        `json:"incarnation,omitempty"`
+	GracePeriod time.Duration `json:"grace_period,omitempty"`
 	// AttemptIndex orders the connections of an incarnation. 0 creates it.
 	AttemptIndex int `json:"attempt,omitempty"`
 	// Connection is equal for the lanes of one connection.

@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -13,9 +12,9 @@ import (
 	"decoysplice/internal/base/sleep"
 )
 
-// replaceableGracePeriod is how long a replaceable leg outlives its connection
-// on the server, where no attacker waits for its end.
-const replaceableGracePeriod = 10 * time.Second
+// A replaceable leg outlives its connection on the server by the grace period
+// divided by replaceableGraceDivisor, which is enough for a takeover.
+const replaceableGraceDivisor = 3
 
 // incarnation is the server's side of one client.
 type incarnation struct {
@@ -31,15 +30,15 @@ type incarnation struct {
 	serveMutex sync.Mutex
 }
 
-func (s *server) serveIncarnation(sockets laneStreams, id string) {
-	i := &incarnation{server: s, control: newControl(s.ctx, true, sockets)}
+func (s *server) serveIncarnation(sockets laneStreams, greeting hello) {
+	i := &incarnation{server: s, control: newControl(s.ctx, true, greeting.GracePeriod, sockets)}
 	i.serveMutex.Lock()
-	s.incarnations.Store(id, i)
+	s.incarnations.Store(greeting.Incarnation, i)
 	sockets.sendWelcome(hello{})
 	i.handler = s.accept(i.control.ctx, i.control)
 	s.workers.Go(func() {
 		i.control.handleFrames(i.handler.HandleFrame)
-		s.incarnations.Delete(id)
+		s.incarnations.Delete(greeting.Incarnation)
 		cause := context.Cause(i.control.ctx)
 		slog.Info("link incarnation ended", "peer", sockets[interactiveLane].conn.RemoteAddr(), "cause", cause)
 		i.serveMutex.Lock()
@@ -71,15 +70,21 @@ func (i *incarnation) serveAndUnlock() {
 	served := i.control.connection.Load()
 	cause := served.serveLanes(false, i.dispatchFrame)
 	i.serveMutex.Unlock()
-	for duration := time.Duration(0); i.control.ctx.Err() == nil && i.control.connection.Load() == served; duration += tickInterval {
-		switch duration {
-		case replaceableGracePeriod:
-			i.endLegs(cause, func(l *serverLeg) bool { return l.terms.isReplaceable() })
-		case GracePeriod:
-			i.control.cancel(fmt.Errorf("no connection for %s: %w", GracePeriod, cause))
-		}
-		sleep.For(i.control.ctx, tickInterval)
+	firstPeriod := i.control.gracePeriod / replaceableGraceDivisor
+	if isReplaced := i.waitForReplacement(served, firstPeriod); isReplaced {
+		return
 	}
+	i.endLegs(cause, func(l *serverLeg) bool { return l.terms.isReplaceable() })
+	if isReplaced := i.waitForReplacement(served, i.control.gracePeriod-firstPeriod); !isReplaced {
+		i.control.expire(cause)
+	}
+}
+
+func (i *incarnation) waitForReplacement(ended *connection, timeout time.Duration) bool {
+	for ; timeout > 0 && i.control.connection.Load() == ended; timeout -= tickInterval {
+		sleep.For(i.control.ctx, min(timeout, tickInterval))
+	}
+	return i.control.connection.Load() != ended
 }
 
 func (i *incarnation) dispatchFrame(source *connection, frame laneFrame, batch *flushBatch) {

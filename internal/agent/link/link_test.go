@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.uber.org/goleak"
 
@@ -87,17 +88,13 @@ func (c *testClient) closeSockets() {
 
 func startClient(t *testing.T, address string) *testClient {
 	c := &testClient{address: address}
-	c.connect(t, c.dialServer)
-	return c
-}
-
-func (c *testClient) connect(t *testing.T, dial DialFunc) {
 	var err error
-	c.Client, err = connectClient(t.Context(), dial)
+	c.Client, err = connectClient(t.Context(), c.dialServer, time.Minute)
 	testenv.RequireNoError(t, err)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = c.serveIncarnation(c) })
 	t.Cleanup(serving.Wait)
+	return c
 }
 
 func (s *echoServer) waitUntilIdle(t *testing.T) {

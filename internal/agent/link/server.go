@@ -107,7 +107,7 @@ func (s *server) serveConnection(sockets laneStreams, greeting hello) {
 	case exists:
 		owner.serveReplacement(sockets, greeting.AttemptIndex)
 	case greeting.AttemptIndex == 0 && !greeting.IsShortcut:
-		s.serveIncarnation(sockets, greeting.Incarnation)
+		s.serveIncarnation(sockets, greeting)
 	default:
 		sockets.sendWelcome(hello{IsExpired: true})
 	}

@@ -63,7 +63,7 @@ func (l *Leg) KeepOutputFrom(index int) {
 }
 
 // Suspend ends this client's use of the leg, without I/O. The session waits
-// GracePeriod for Client.Resume, and Close has no effect on it.
+// one grace period for Client.Resume, and Close has no effect on it.
 func (l *Leg) Suspend() (Position, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -85,7 +85,7 @@ func (l *Leg) suspendLocked(cause error) {
 	l.state = legSuspended
 	l.closeTransportLocked()
 	l.stopReadingLocked(cause)
-	time.AfterFunc(GracePeriod, func() { l.abort(cause) })
+	time.AfterFunc(l.client.gracePeriod, func() { l.abort(cause) })
 }
 
 // Resume takes over the leg that any client has opened on the server with the

@@ -21,6 +21,9 @@ type Sessions struct {
 	SourceConnectionLimit int `yaml:"source_connection_limit,omitempty"`
 	// TranscriptLimitMiB is the size above which a session stays on its decoy.
 	TranscriptLimitMiB int `yaml:"transcript_limit_mib,omitempty"`
+	// LeaseGracePeriod is how long a slot waits for a proxy, agent or decoy host
+	// that is paused or cut off. It takes effect when a proxy or agent starts.
+	LeaseGracePeriod time.Duration `yaml:"lease_grace_period,omitempty"`
 	// AckGate takes effect when a proxy starts.
 	AckGate GateMode `yaml:"ack_gate,omitempty"`
 	// PacketSplice forwards the segments of handed-off plaintext sessions instead
@@ -36,6 +39,7 @@ func (s *Sessions) validate(v validator) {
 	applyPositiveDefault(v, "connection_limit", &s.ConnectionLimit, 8000)
 	applyPositiveDefault(v, "source_connection_limit", &s.SourceConnectionLimit, 4000)
 	applyPositiveDefault(v, "transcript_limit_mib", &s.TranscriptLimitMiB, 1024)
+	applyPositiveDefault(v, "lease_grace_period", &s.LeaseGracePeriod, 30*time.Second)
 	s.AckGate.validate(v.selectPath("ack_gate"))
 }
 

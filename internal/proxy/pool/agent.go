@@ -54,7 +54,7 @@ func (a *agentLink) startLocked() {
 	observer := &linkObserver{agent: a}
 	observer.ctx, a.stop = context.WithCancel(context.Background())
 	a.dialed, observer.markDialed = context.WithCancel(observer.ctx)
-	a.pool.links.Go(func() { link.Maintain(observer.ctx, a.dialAgent, observer) })
+	a.pool.links.Go(func() { link.Maintain(observer.ctx, a.dialAgent, a.pool.options.GracePeriod, observer) })
 	a.pool.links.Go(func() { a.stopWhenIdle(observer.ctx) })
 }
 

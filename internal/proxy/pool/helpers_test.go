@@ -133,7 +133,7 @@ func startCluster(t testing.TB, hostCounts ...int) *testCluster {
 		for range hostCount {
 			settings.Hosts = append(settings.Hosts, c.startHost(t, &servers))
 		}
-		server, err := agent.New(agent.Options{Hosts: settings.Hosts, ReturnTTL: time.Hour, Firewall: &c.firewall})
+		server, err := agent.New(agent.Options{Hosts: settings.Hosts, ReturnTTL: time.Hour, GracePeriod: time.Minute, Firewall: &c.firewall})
 		testenv.RequireNoError(t, err)
 		secured := tls.NewListener(listener, c.authority.Issue(settings.Name, pki.RoleAgent).ServerConfig(pki.RoleProxy))
 		servers.Go(func() { server.Serve(t.Context(), secured) })
@@ -159,7 +159,7 @@ func (c *testCluster) startHost(t testing.TB, servers *sync.WaitGroup) config.De
 func (c *testCluster) startPool(t testing.TB) *Pool { return c.startPoolOn(t, "proxy-machine") }
 
 func (c *testCluster) startPoolOn(t testing.TB, machine string) *Pool {
-	p := New(Options{Machine: machine, TLS: c.authority.Issue("proxy", pki.RoleProxy).ClientConfig(pki.RoleAgent)})
+	p := New(Options{Machine: machine, GracePeriod: time.Minute, TLS: c.authority.Issue("proxy", pki.RoleProxy).ClientConfig(pki.RoleAgent)})
 	t.Cleanup(p.Close)
 	p.SetAgents(c.inventory, 0, 1)
 	waitUntilAvailable(t, p, 3*len(c.hosts))

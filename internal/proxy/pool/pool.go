@@ -29,6 +29,8 @@ const overloadLatency, overloadHalfLife = 30 * time.Millisecond, 2 * time.Second
 type Options struct {
 	// Machine is that of the proxy. Cheap decoys on it are preferred.
 	Machine string
+	// GracePeriod is how long a lease outlives the connection to its agent.
+	GracePeriod time.Duration
 	// TLS authenticates the proxy and the agents.
 	TLS *tls.Config
 }
