@@ -72,6 +72,15 @@ const (
 	// Repeated marks a replayed input that another full machine has already run.
 	// The egress that it causes is the replay's, and not the attacker's.
 	Repeated
+	// Script marks the lines and the EOF on the stdin of a shell without a
+	// terminal. A decoy whose greeting has this flag answers each complete line
+	// with a boundary, once a program waits for more: an empty output with Script
+	// and without End. A later input on the channel may cancel the boundary.
+	Script
+	// Emulated marks an input to a speculative follower that the bundled shell
+	// emulator has answered completely, or that runs no program. A slot with any
+	// other input may have run the attacker's code.
+	Emulated
 )
 
 // Message is one unit of input or output. Its slices are immutable once the
@@ -96,6 +105,11 @@ const MaxDataSize = 1 << 20
 
 // Has reports whether the message has any of flags.
 func (m Message) Has(flags Flags) bool { return m.Flags&flags != 0 }
+
+// ExpectsBoundary reports whether the input m is a complete line of a Script.
+func (m Message) ExpectsBoundary() bool {
+	return m.Has(Script) && len(m.Data) > 0 && m.Data[len(m.Data)-1] == '\n'
+}
 
 // Size estimates the memory that the message occupies, for queue limits.
 func (m Message) Size() int {

@@ -29,10 +29,15 @@ func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool
 	})
 }
 
-func (e *effects) ClaimLeg(id session.LegID)  { e.legs[id].lease.Claim(nil) }
-func (e *effects) RetainLeg(id session.LegID) { e.legs[id].lease.Retain() }
+func (e *effects) ClaimLeg(id session.LegID) {
+	r := (*relay)(e)
+	e.legs[id].lease.Claim(func() {
+		defer r.recoverPanic()
+		r.step(func(time.Duration) { r.machine.HandleLegClaimed(id) })
+	})
+}
 
-func (e *effects) HasUnreadOutput(id session.LegID) bool { return e.legs[id].awaitsLog.Load() }
+func (e *effects) RetainLeg(id session.LegID) { e.legs[id].lease.Retain() }
 
 func (e *effects) CloseLeg(id session.LegID) {
 	l := e.legs[id]
@@ -86,20 +91,25 @@ func (e *effects) Commit(commit event.Commit) {
 	})
 }
 
-func (e *effects) ObserveLatency(input protocol.Message, latency time.Duration, isLive bool) {
+func (e *effects) ObserveLatency(id session.LegID, input protocol.Message, latency time.Duration, isLive bool) {
+	if e.legs[id].lease.IsDelayed() {
+		return
+	}
 	if isLive {
-		e.profile.latency.ObserveLive(e.binding.Protocol, input, latency)
+		e.getPacing().ObserveLive(e.binding.Protocol, input, latency)
 	} else {
-		e.profile.latency.Observe(e.binding.Protocol, input, latency)
+		e.profile.latency.Observe(time.Now(), e.binding.Protocol, input, latency)
 	}
 }
 
-func (e *effects) ObserveLead(input protocol.Message, lead time.Duration) {
-	e.profile.latency.ObserveLead(e.binding.Protocol, input, lead)
+func (e *effects) ObserveLead(id session.LegID, input protocol.Message, lead time.Duration) {
+	if !e.legs[id].lease.IsDelayed() {
+		e.getPacing().ObserveLead(e.binding.Protocol, input, lead)
+	}
 }
 
 func (e *effects) ObserveOverrun(input protocol.Message, drawn, actual time.Duration) {
-	e.profile.latency.ObserveOverrun(e.binding.Protocol, input, drawn, actual)
+	e.getPacing().ObserveOverrun(e.binding.Protocol, input, drawn, actual)
 }
 
 func (e *effects) Finish(reason string) {

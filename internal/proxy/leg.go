@@ -3,7 +3,6 @@ package proxy
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/agent/link"
@@ -23,9 +22,7 @@ type leg struct {
 	outbox     outbox
 	// scheduleRead starts a reader. It is immutable once the first has started.
 	scheduleRead func()
-	// awaitsLog is set, without the mutex, while the reader waits for the log.
-	awaitsLog   atomic.Bool
-	outputCount int
+	outputCount  int
 	// lastOutput is the latest output with data. Only the packet splice needs it.
 	lastOutput protocol.Message
 }
@@ -75,9 +72,7 @@ func (r *relay) readLeg(ctx context.Context, l *leg) {
 
 // readOutputs appends the outputs that have arrived, up to the capacity of outputs.
 func (r *relay) readOutputs(ctx context.Context, l *leg, outputs []protocol.Message) ([]protocol.Message, error) {
-	l.awaitsLog.Store(true)
 	err := r.socket.log.WaitCapacity(ctx)
-	l.awaitsLog.Store(false)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,9 @@ import (
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/verify"
+	"decoysplice/internal/proxy/determinism"
 	"decoysplice/internal/proxy/forecast"
+	"decoysplice/internal/proxy/pace"
 	"decoysplice/internal/proxy/session"
 )
 
@@ -24,14 +26,14 @@ func (p *policy) ClassifyCommand(command string) (*rules.Trigger, bool) {
 	set := p.getRules()
 	p.giveaways.ObserveCommand(set, command)
 	p.forecast.ObserveCommand(command)
-	return p.reportTrigger(set.FindTrigger(p.binding.Protocol, command)), set.IsRisky(p.binding.Protocol, command)
+	return set.FindTrigger(p.binding.Protocol, command), set.IsRisky(p.binding.Protocol, command)
 }
 
 func (p *policy) InspectOutput(output protocol.Message) *rules.Trigger {
 	set := p.getRules()
 	switch {
 	case output.Has(protocol.Unsupported):
-		return p.reportTrigger(set.GetUnsupportedTrigger())
+		return set.GetUnsupportedTrigger()
 	case output.Has(protocol.Opaque) || len(output.Data) == 0:
 		return nil
 	default:
@@ -39,12 +41,20 @@ func (p *policy) InspectOutput(output protocol.Message) *rules.Trigger {
 	}
 }
 
-// reportTrigger tells the forecast about trigger, unless it is nil, and returns it.
-func (p *policy) reportTrigger(trigger *rules.Trigger) *rules.Trigger {
-	if trigger != nil {
-		p.forecast.ObserveEscalation()
+func (p *policy) ObserveEscalation() { p.forecast.ObserveEscalation() }
+
+func (p *policy) IsDeterministic(input protocol.Message) bool {
+	return determinism.IsDeterministic(p.binding.Protocol, input)
+}
+
+func (p *policy) GetRoundTrip() time.Duration { return p.server.decoys.GetRoundTrip(protocol.Full) }
+
+// getUnsupportedTimeout returns how slow a server of the protocol can plausibly be.
+func getUnsupportedTimeout(protocolName string) time.Duration {
+	if protocolName == "modbus" || protocolName == "s7comm" {
+		return time.Second
 	}
-	return trigger
+	return 5 * time.Second
 }
 
 func (p *policy) IsBenign() bool { return p.forecast.IsBenign() }
@@ -54,12 +64,16 @@ func (p *policy) JudgeReply(reply []protocol.Message) ([]byte, string) {
 	return text, p.giveaways.FindGiveaway(p.getRules(), text)
 }
 
+func (c *connection) getPacing() *pace.Model {
+	return c.profile.latency.GetCurrent(time.Now(), c.binding.Protocol)
+}
+
 func (p *policy) DrawLatency(input protocol.Message) time.Duration {
-	return max(p.profile.latency.Draw(p.binding.Protocol, input)-p.server.scheduler.GetLateness(), 0)
+	return max(p.getPacing().Draw(p.binding.Protocol, input)-p.server.scheduler.GetLateness(), 0)
 }
 
 func (p *policy) DrawLead(input protocol.Message) time.Duration {
-	return p.profile.latency.DrawLead(p.binding.Protocol, input)
+	return p.getPacing().DrawLead(p.binding.Protocol, input)
 }
 
 // DrawVoteTimeout spreads fallbacks over an exponential tail, because replies at

@@ -81,14 +81,15 @@ func newRelay(c *connection, attacker protocol.Conn) *relay {
 	r.transcript.HandleSpill = r.recycleEntryLocked
 	r.initializeOutbox(&r.outbox, attacker, r.handleDelivered)
 	options := session.Options{
-		Effects:      (*effects)(r),
-		Policy:       &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol)},
-		Transcript:   r.transcript,
-		Returning:    c.server.decoys.HasRetained(c.binding),
-		Retention:    deployment.ReturnTTL > 0,
-		Pacing:       !deployment.Sessions.DisablePacing,
-		Reservation:  c.settings.allowsReservation,
-		FollowerDebt: deployment.Sessions.FollowerDebt,
+		Effects:            (*effects)(r),
+		Policy:             &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol)},
+		Transcript:         r.transcript,
+		Returning:          c.server.decoys.HasRetained(c.binding),
+		Retention:          deployment.ReturnTTL > 0,
+		Pacing:             !deployment.Sessions.DisablePacing,
+		Reservation:        c.settings.allowsReservation,
+		UnsupportedTimeout: getUnsupportedTimeout(c.binding.Protocol),
+		FollowerDebt:       deployment.Sessions.FollowerDebt,
 	}
 	if c.settings.rules.HasRiskyRules(c.binding.Protocol) {
 		options.VoterDebt = c.settings.rules.GetVoteTimeout() / 2

@@ -29,7 +29,7 @@ type settings struct {
 // profile is a persona with the latencies that have been observed for it.
 type profile struct {
 	persona *persona.Persona
-	latency *pace.Model
+	latency *pace.Models
 }
 
 // loadSettings compiles state. Unchanged personas keep their profiles from
@@ -61,7 +61,7 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 		if previous != nil && reflect.DeepEqual(previous.profiles[name].persona, description) {
 			loaded.profiles[name] = previous.profiles[name]
 		} else {
-			loaded.profiles[name] = profile{persona: description, latency: pace.New(description)}
+			loaded.profiles[name] = profile{persona: description, latency: pace.NewModels(description)}
 		}
 	}
 	return loaded, nil

@@ -41,6 +41,7 @@ type attacker struct {
 	files []string
 	// closesEarly half-closes after the last input instead of the last reply.
 	closesEarly, closed bool
+	outputTime          time.Duration
 }
 
 type client struct {
@@ -52,6 +53,7 @@ type client struct {
 	// transfersFiles makes most requests file accesses, as in SFTP.
 	transfersFiles               bool
 	unsentCount, unansweredCount int
+	sendTime                     time.Duration
 }
 
 func newAttacker(w *world) *attacker {
@@ -106,6 +108,8 @@ func (a *attacker) handleOutput(output protocol.Message) {
 		a.files = append(a.files, name)
 	}
 	c := a.channelClients[output.Channel]
+	a.checker.checkStall(c)
+	a.outputTime = a.now
 	isAnswer := output.Has(protocol.End)
 	if c.mode == modePipe {
 		isAnswer = bytes.IndexByte(output.Data, replyTerminator) >= 0
@@ -127,6 +131,7 @@ func parseFileName(output protocol.Message) (name string, found bool) {
 }
 
 func (c *client) sendInput(kind protocol.Kind, flags protocol.Flags, data []byte, command string) {
+	c.sendTime = c.now
 	if !c.closed {
 		input := protocol.Message{Channel: c.channel, Kind: kind, Flags: flags, Data: data, Command: command}
 		c.inputs.transmitMessage(func() { c.proxy.receiveInput(input) })
@@ -153,7 +158,9 @@ func (c *client) startClient() {
 func (c *client) drawProgram() string {
 	switch {
 	case c.drawBool(0.1):
-		return drawElement(c.scheduler, programTrigger, programTrigger, programUnsupported)
+		return drawElement(c.scheduler, programTrigger, programTrigger, programUnsupported, programJob)
+	case c.profile >= recoverable && c.drawBool(0.02):
+		return programSleep
 	// A pipe is one exchange, and a long exchange cannot have volatile fields.
 	// Only the profile that requires no handoff or failover sends one.
 	case (c.mode != modePipe || c.profile == arbitrary) && c.drawBool(0.001):
@@ -189,7 +196,7 @@ func (c *client) sendNextCommand() {
 		}
 		c.sendInput(shell.KindEOF, protocol.Continue, nil, "")
 	case c.mode == modePipe && c.unsentCount == 0:
-		c.sendInput(shell.KindEOF, protocol.Continue, nil, "")
+		c.sendInput(shell.KindEOF, protocol.Continue|protocol.Script, nil, "")
 	case c.drawBool(0.01):
 		c.sendInput(shell.KindSignal, protocol.OutOfBand, nil, "")
 	case c.profile == arbitrary && c.drawBool(0.005):
@@ -219,6 +226,6 @@ func (c *client) sendCommand(command string) {
 		}
 		c.sendInput(shell.KindData, keyFlags|protocol.Submit, []byte("\n"), command)
 	case modePipe:
-		c.sendInput(shell.KindData, protocol.Continue|protocol.Stream|protocol.Submit, []byte(command+"\n"), command)
+		c.sendInput(shell.KindData, protocol.Continue|protocol.Stream|protocol.Submit|protocol.Script, []byte(command+"\n"), command)
 	}
 }

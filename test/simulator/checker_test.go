@@ -22,6 +22,9 @@ const (
 	invariantBounds      = "queues are bounded"
 	invariantHandoff     = "a handoff commits or aborts in time"
 	invariantAnswers     = "every input is answered"
+	invariantState       = "no state is rolled back"
+	invariantResult      = "an input fails only if no full machine can answer it"
+	invariantLiveness    = "a healthy decoy keeps the session going"
 	invariantTermination = "the session ends"
 )
 
@@ -37,11 +40,12 @@ const (
 // machine and uses no comparison code of the product.
 type checker struct {
 	*world
-	// inputs omits OutOfBand inputs. inputSequences has the records of all.
+	// inputs omits OutOfBand inputs, and starts with those sent to a decoy, in that
+	// order. inputSequences has the records of all.
 	inputs         []protocol.Message
 	inputSequences []int
-	// durableCount and consumedCount are the lengths of prefixes of those slices.
-	durableCount, consumedCount int
+	// These are the lengths of prefixes of those slices.
+	durableCount, consumedCount, sentCount int
 
 	delivered       streams
 	undeliveredSize int
@@ -60,10 +64,16 @@ type checker struct {
 // legHistory is the checker's model of one leg.
 type legHistory struct {
 	produced               streams
+	lastOutputs            map[uint32]arrival // by channel
 	inputCount, unsentSize int
 	// ownerSequence is the record that made the leg the owner, and
 	// successorSequence the one that replaced it.
 	ownerSequence, successorSequence int
+}
+
+type arrival struct {
+	time       time.Duration
+	isBoundary bool
 }
 
 func newChecker(w *world) *checker {
@@ -96,13 +106,16 @@ func (c *checker) checkOpen(l *leg) {
 	if count := c.countOpenLegs(); count >= openLegLimit || l.id >= totalLegLimit {
 		c.reportf(invariantBounds, "%d of %d legs are open", count, l.id)
 	}
-	c.checkBackup(l)
+	c.checkCompetitor(l)
 }
 
 func (c *checker) checkSend(l *leg, input protocol.Message) {
 	history := &l.history
 	if history.unsentSize += input.Size(); history.unsentSize > queueLimit {
 		c.reportf(invariantBounds, "%d bytes are queued for leg %d", history.unsentSize, l.id)
+	}
+	if history.inputCount == c.sentCount && !input.Has(protocol.OutOfBand) {
+		c.orderInput(input)
 	}
 	switch {
 	case input.Has(protocol.OutOfBand) && l == c.owner:
@@ -111,6 +124,21 @@ func (c *checker) checkSend(l *leg, input protocol.Message) {
 	default:
 		c.reportf(invariantReplay, "input %d of leg %d is %.40q", history.inputCount, l.id, input.Data)
 	}
+}
+
+// orderInput fixes the index of an input that is sent for the first time. It may
+// overtake only the lines of scripts on other channels.
+func (c *checker) orderInput(input protocol.Message) {
+	unsent := c.inputs[c.sentCount:]
+	index := slices.IndexFunc(unsent, func(m protocol.Message) bool {
+		return m.Channel == input.Channel || c.attacker.channelClients[m.Channel].mode != modePipe
+	})
+	if index > 0 && input.Kind != protocol.KindCloseWrite {
+		moved := unsent[index]
+		copy(unsent[1:], unsent[:index])
+		unsent[0] = moved
+	}
+	c.sentCount++
 }
 
 func (c *checker) checkConsume(input protocol.Message) {
@@ -140,7 +168,9 @@ func (c *checker) checkDeliver(output protocol.Message) (checkWrite func()) {
 	}
 	c.checkIdentifiers(output)
 	c.checkGiveaway(output)
+	c.checkFailure(output)
 	c.observePrompt(output)
+	c.observeHiddenState(output)
 
 	owner, ownerSequence, inputCount := c.owner, c.owner.history.ownerSequence, len(c.inputSequences)
 	return func() {
@@ -194,6 +224,10 @@ func (c *checker) checkFinalState() {
 		c.reportf(invariantTermination, "%d of %d records are durable", c.log.completedCount, len(c.log.records))
 	case !c.attacker.hasUnsentCommands() && !c.attacker.hasUnansweredCommands():
 		c.coverage["session: all inputs answered"]++
+	case c.owner != nil && c.owner.ended && c.mayHaveHiddenState():
+		c.coverage["session: closed with its slot"]++
+	case !c.mayEndEarly() && c.profile == degraded:
+		c.reportf(invariantLiveness, "the session ended early: %s", c.finishReason)
 	case !c.mayEndEarly():
 		c.reportf(invariantAnswers, "the session ended early: %s", c.finishReason)
 	}
@@ -209,11 +243,11 @@ func (c *checker) isReproducible() bool {
 // mayEndEarly lists the documented limits of failover.
 func (c *checker) mayEndEarly() bool {
 	const attachTimeout, closeTimeout = 10 * time.Second, 10 * time.Second
-	if c.profile != recoverable {
+	if c.profile == faultFree || c.profile == arbitrary {
 		return c.profile == arbitrary
 	}
 	if c.owner == nil {
-		return c.finishTime >= attachTimeout
+		return c.profile == recoverable && c.finishTime >= attachTimeout
 	}
-	return c.owner.ended && !c.isReproducible() || c.attacker.closed && c.finishTime >= c.activityTime+closeTimeout
+	return c.owner.ended && !c.isReproducible() || (c.profile == recoverable || !c.isReproducible()) && c.attacker.closed && c.finishTime >= c.activityTime+closeTimeout
 }

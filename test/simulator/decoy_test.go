@@ -31,6 +31,8 @@ type modelDecoy struct {
 	giveawayShare, divergenceShare float64
 	restartTime                    time.Duration
 	instances                      []*instance
+	// greetingFlags lacks protocol.Script on a third-party decoy.
+	greetingFlags protocol.Flags
 	// suspicionCount counts the current reasons to suspect the decoy.
 	suspicionCount int
 }
@@ -39,6 +41,10 @@ type modelDecoy struct {
 const fullCount = 3
 
 func newDecoys(w *world) (decoys []*modelDecoy) {
+	greetingFlags := map[protocol.Tier]protocol.Flags{}
+	for _, tier := range []protocol.Tier{protocol.Cheap, protocol.Full} {
+		greetingFlags[tier] = drawElement(w.scheduler, 0, protocol.Script, protocol.Script)
+	}
 	for index := range fullCount + 3 + w.IntN(5) {
 		d := &modelDecoy{world: w, tier: protocol.Cheap}
 		switch {
@@ -50,7 +56,7 @@ func newDecoys(w *world) (decoys []*modelDecoy) {
 		if w.profile == arbitrary {
 			d.divergenceShare = drawElement(w.scheduler, 0, 0, 0, 0.2)
 		}
-		d.name = fmt.Sprint(d.tier, "-", index)
+		d.name, d.greetingFlags = fmt.Sprint(d.tier, "-", index), greetingFlags[d.tier]
 		decoys = append(decoys, d)
 	}
 	return decoys
@@ -63,11 +69,11 @@ func (d *modelDecoy) isAvailable() bool {
 
 func (d *modelDecoy) startInstance(l *leg) *instance {
 	started := &instance{
-		world: d.world, decoy: d, leg: l, evictable: l.speculative,
+		world: d.world, decoy: d, leg: l, evictable: l.speculative, hung: d.hangsNextInstance,
 		inputs: d.newLink(&d.node), outputs: d.newLink(&d.node), channels: map[uint32]*decoyChannel{0: {}},
 	}
-	d.instances = append(d.instances, started)
-	started.emitOutput(started.channels[0], protocol.Message{Kind: shell.KindData, Flags: protocol.End, Data: []byte("greeting\n")})
+	d.instances, d.hangsNextInstance = append(d.instances, started), false
+	started.emitOutput(started.channels[0], protocol.Message{Kind: shell.KindData, Flags: protocol.End | d.greetingFlags, Data: []byte("greeting\n")})
 	return started
 }
 
@@ -121,10 +127,12 @@ func (i *instance) closeConnection(cause error) {
 	}
 }
 
-// discardOutput makes the instance silent on a live host. It fails after duration.
-func (i *instance) discardOutput(duration time.Duration) {
-	i.hung = true
-	i.scheduleAfter(duration, func() { i.closeConnection(errRevoked) })
+// detectHang fails a hung instance, as its host does. Only a primary gets that
+// help, so that a hung follower tests the progress rule.
+func (i *instance) detectHang() {
+	if i.hung {
+		i.scheduleAfter(decoyTimeout, func() { i.closeConnection(errRevoked) })
+	}
 }
 
 func (i *instance) handleInput(input protocol.Message) {
@@ -153,6 +161,9 @@ func (i *instance) handleInput(input protocol.Message) {
 		c.uploadCommand = input.Command
 	case input.Command != "":
 		i.runCommand(c, input.Command)
+		if input.ExpectsBoundary() {
+			i.emitOutput(c, protocol.Message{Flags: protocol.Script})
+		}
 	default:
 		i.checksum = crc32.Update(i.checksum, crc32.IEEETable, input.Data)
 	}
@@ -188,10 +199,14 @@ func (i *instance) runCommand(c *decoyChannel, command string) {
 		}
 	case program == programWrite && isCheap:
 		i.emitOutput(c, protocol.Message{Flags: protocol.Persistent})
-	case program == programUnsupported && isCheap:
-		i.emitText(c, []byte("command not found\n"), protocol.Unsupported)
+	case (program == programUnsupported || program == programJob) && isCheap:
+		i.emitText(c, []byte("out of resources\n"), protocol.Unsupported)
+	case program == programJob:
+		i.emitText(c, []byte(jobText), 0)
+	case program == programSleep:
+		c.outputTime = max(c.outputTime, i.now) + time.Duration(serialNumber%9)*time.Second
 	case program == programTrigger && isCheap && serialNumber%2 == 0:
-		i.emitText(c, []byte("emulated download\n"), 0)
+		i.emitText(c, []byte(emulatedText), 0)
 	case program == programRisky && i.drawBool(i.decoy.giveawayShare):
 		i.emitText(c, []byte(giveawayText+words[1]+"\n"), 0)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/proxy/session"
 )
 
 // ownership is the state of a session according to its log records alone.
@@ -14,7 +15,13 @@ type ownership struct {
 	owner              *leg
 	epoch              uint32
 	escalated, holding bool
-	holdDeadline       time.Duration
+	// holdTime is when the last hold began, and abortCause why the last one failed.
+	holdTime   time.Duration
+	abortCause string
+	// These are set by delivered output.
+	hasHiddenState, isEmulated bool
+	// hasObstacle is set once a handoff has met more than a short delay.
+	hasObstacle bool
 	// closedEarly is a replaced owner that was closed before the commit was
 	// durable, which only the end of the session justifies.
 	closedEarly *leg
@@ -36,30 +43,35 @@ func (c *checker) checkEvent(details event.Event, sequence int) {
 		}
 		c.owner = c.findOpenLeg(details.Decoy)
 		c.owner.history.ownerSequence = sequence
+		c.owner.instance.detectHang()
 	case event.HandoffBegin:
-		c.escalated, c.holding, c.holdDeadline = true, true, c.now+trigger.HoldTimeout
+		c.escalated, c.holding, c.holdTime = true, true, c.now
 	case event.HandoffAbort:
 		if !c.holding || c.profile == faultFree {
 			c.reportf(invariantHandoff, "abort with holding %t: %+v", c.holding, details)
 		}
 		cause, _, _ := strings.Cut(details.Cause, ":")
 		c.coverage["abort: "+cause]++
-		c.holding = false
+		c.holding, c.abortCause = false, cause
+		c.hasObstacle = c.hasObstacle || cause != "hold timeout" || c.now >= c.holdTime+unsupportedTimeout
+	case event.Refusal:
+		c.hasObstacle = true
 	case event.Vote:
 		c.checkVote(details)
 	case event.Divergence:
+		c.hasObstacle = c.hasObstacle || strings.HasPrefix(details.Decoy, string(protocol.Full))
 		c.coverage["follower: divergence"]++
 	}
 }
 
 func (c *checker) checkCommit(commit event.Commit, sequence int) {
-	next := c.findOpenLeg(commit.Decoy)
+	next := c.proxy.getOpenLeg(session.LegID(commit.Leg))
 	isValidTier := next.tier == c.owner.tier
 	if commit.Cause == event.CauseHandoff {
 		isValidTier = c.escalated && c.owner.tier == protocol.Cheap && next.tier == protocol.Full
 	}
 	switch {
-	case commit.Epoch != c.epoch+1 || !isValidTier || commit.Cause == event.CauseFailover && !c.owner.ended && !c.hasOvertakenOwner(next):
+	case commit.Epoch != c.epoch+1 || !isValidTier:
 		c.reportf(invariantPromotion, "%+v follows epoch %d in tier %s", commit, c.epoch, c.owner.tier)
 	case next.history.inputCount < c.countReplayableInputs():
 		c.reportf(invariantPromotion, "leg %d was sent %d of %d inputs", next.id, next.history.inputCount, c.consumedCount)
@@ -74,12 +86,12 @@ func (c *checker) checkCommit(commit event.Commit, sequence int) {
 		}
 	}
 	c.coverage["commit: "+commit.Cause+" to "+commit.Tier]++
-	if commit.Cause == event.CauseFailover && !c.owner.ended {
-		c.coverage["commit: standby to "+commit.Tier]++
+	if commit.Cause == event.CauseFailover {
+		c.checkFailover(next)
 	}
 	if commit.Cause == event.CauseHandoff {
-		if next.isBackup {
-			c.coverage["follower: backup promoted"]++
+		if next.isCompetitor {
+			c.coverage["follower: competitor promoted"]++
 		}
 		if !c.holding {
 			c.coverage["commit: late handoff"]++
@@ -89,35 +101,28 @@ func (c *checker) checkCommit(commit event.Commit, sequence int) {
 	c.owner.history.successorSequence = sequence
 	next.history.ownerSequence, next.history.successorSequence = sequence, 0
 	c.owner, c.epoch = next, commit.Epoch
+	next.instance.detectHang()
 }
 
-// isOwnerSilent reports whether the owner may get a standby.
-func (c *checker) isOwnerSilent() bool { return c.now >= c.activityTime+3*time.Second }
-
-// hasOvertakenOwner reports whether next may replace an owner that has not failed.
-func (c *checker) hasOvertakenOwner(next *leg) bool {
-	for channel, produced := range next.history.produced {
-		for index := range produced {
-			if len(produced[index]) > max(len(c.delivered[channel][index]), len(c.owner.history.produced[channel][index])) {
-				return c.now >= c.activityTime+3500*time.Millisecond
-			}
+func (c *checker) countFullLegs() (count int) {
+	for _, l := range c.proxy.legs {
+		if l.tier == protocol.Full && !l.closed {
+			count++
 		}
 	}
-	return false
+	return count
 }
 
-// checkBackup permits a second full follower only beside a suspect one, and no third.
-func (c *checker) checkBackup(opened *leg) {
-	for _, other := range c.proxy.legs {
-		if opened.tier != protocol.Full || other.tier != protocol.Full || other.closed || other == c.owner && c.isOwnerSilent() {
-			continue
-		}
-		if opened.isBackup || !other.opened || other.instance.decoy.suspicionCount == 0 {
-			c.reportf(invariantBounds, "full leg %d is opened beside leg %d, with isBackup %t", opened.id, other.id, opened.isBackup)
-		}
-		opened.isBackup = true
-		c.coverage["follower: backup"]++
+// checkCompetitor permits no second full leg beside a primary, or without a fault.
+func (c *checker) checkCompetitor(opened *leg) {
+	if opened.tier != protocol.Full || c.countFullLegs() == 0 {
+		return
 	}
+	if c.owner != nil && (c.owner.tier == protocol.Full && !c.owner.closed || c.profile == faultFree && c.isReproducible()) {
+		c.reportf(invariantBounds, "leg %d competes with a healthy full machine", opened.id)
+	}
+	opened.isCompetitor = true
+	c.coverage["follower: competitor"]++
 }
 
 // countReplayableInputs omits the half-close, which the proxy handles itself.
@@ -147,7 +152,21 @@ func (c *checker) checkOwnership(deadline time.Duration) {
 	if c.closedEarly != nil && !c.proxy.finished {
 		c.reportf(invariantRetirement, "leg %d is closed before the commit that replaced it is durable", c.closedEarly.id)
 	}
-	if c.holding && deadline > c.holdDeadline {
-		c.reportf(invariantHandoff, "the hold ends at %s, but the next deadline is %s", c.holdDeadline, deadline)
+	if count := c.countFullLegs(); count > 2 {
+		c.reportf(invariantBounds, "%d full legs are open", count)
 	}
+	if !c.holding {
+		return
+	}
+	holdDeadline := c.holdTime + trigger.HoldTimeout
+	if slices.ContainsFunc(c.inputs[:c.consumedCount], isUnsupported) {
+		holdDeadline = max(holdDeadline, c.proxy.resumeTime) + unsupportedTimeout
+	}
+	if deadline > holdDeadline {
+		c.reportf(invariantHandoff, "the hold ends at %s, but the next deadline is %s", holdDeadline, deadline)
+	}
+}
+
+func isUnsupported(input protocol.Message) bool {
+	return strings.HasPrefix(input.Command, programUnsupported) || strings.HasPrefix(input.Command, programJob)
 }

@@ -22,6 +22,8 @@ const (
 	programRisky       = "lscpu"
 	programTrigger     = "wget"
 	programUnsupported = "gcc"
+	programJob         = "at" // leaves state on a full machine that no reply shows
+	programSleep       = "sleep"
 	programUpload      = "tee"
 	programFileAccess  = "access"
 	programDownload    = "cat"
@@ -30,9 +32,12 @@ const (
 )
 
 const (
-	voteTimeout  = 120 * time.Millisecond
-	giveawayText = "cowrie "
-	missingText  = "no such file\n"
+	voteTimeout        = 120 * time.Millisecond
+	unsupportedTimeout = 5 * time.Second
+	emulatedText       = "emulated download\n" // no full machine prints it
+	jobText            = "job started\n"
+	giveawayText       = "cowrie "
+	missingText        = "no such file\n"
 )
 
 var trigger = &rules.Trigger{Rule: "simulated", HoldTimeout: rules.DefaultHoldTimeout}
@@ -76,6 +81,14 @@ func (p policy) DrawLead(protocol.Message) time.Duration { return p.drawDuration
 func (p policy) IsOverloaded() bool { return p.drawDuration(10) == 0 }
 
 func (p policy) IsBenign() bool { return p.drawDuration(2) == 0 }
+
+func (policy) ObserveEscalation() {}
+
+func (policy) IsDeterministic(input protocol.Message) bool {
+	return !strings.HasPrefix(input.Command, programJob)
+}
+
+func (p policy) GetRoundTrip() time.Duration { return p.drawDuration(3 * time.Millisecond) }
 
 func (p policy) IsSuspect(decoyName string) bool {
 	return slices.ContainsFunc(p.decoys, func(d *modelDecoy) bool { return d.name == decoyName && d.suspicionCount > 0 })

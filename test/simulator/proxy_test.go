@@ -36,7 +36,7 @@ type leg struct {
 	id                    session.LegID
 	tier                  protocol.Tier
 	speculative, retained bool
-	isBackup              bool
+	isCompetitor          bool
 	instance              *instance // nil after a refusal
 	// receiveBuffer holds the events that the proxy has not read.
 	receiveBuffer []func()
@@ -58,7 +58,11 @@ func (t *timer) advanceDeadline(deadline time.Duration) {
 		return
 	}
 	t.armed, t.deadline = true, deadline
-	t.world.scheduleAt(deadline, func() {
+	var lateness time.Duration
+	if t.world.profile == arbitrary && t.world.drawBool(0.1) {
+		lateness = t.world.drawDuration(time.Second)
+	}
+	t.world.scheduleAt(deadline+lateness, func() {
 		if !t.armed || t.deadline != deadline {
 			return
 		}
@@ -80,12 +84,13 @@ func newProxy(w *world) *proxy {
 	p.timer = timer{world: w, callback: func() { p.reportEvent(func() {}) }}
 	p.options = session.Options{
 		Effects: p, Policy: policy{w}, Transcript: p.transcript,
-		Returning:    w.profile == arbitrary && w.drawBool(0.05),
-		Retention:    w.drawBool(0.3),
-		Pacing:       w.drawBool(0.7),
-		Reservation:  w.drawBool(0.5),
-		FollowerDebt: drawElement(w.scheduler, time.Millisecond, 8*time.Millisecond, time.Hour),
-		VoterDebt:    drawElement(w.scheduler, 0, time.Millisecond, voteTimeout/2),
+		Returning:          w.profile == arbitrary && w.drawBool(0.05),
+		Retention:          w.drawBool(0.3),
+		UnsupportedTimeout: unsupportedTimeout,
+		Pacing:             w.drawBool(0.7),
+		Reservation:        w.drawBool(0.5),
+		FollowerDebt:       drawElement(w.scheduler, time.Millisecond, 8*time.Millisecond, time.Hour),
+		VoterDebt:          drawElement(w.scheduler, 0, time.Millisecond, voteTimeout/2),
 	}
 	return p
 }
@@ -134,6 +139,7 @@ func (p *proxy) receiveOutput(l *leg, output protocol.Message) {
 	p.bufferEvent(l, func() {
 		p.traceMessage("output from", l, output)
 		l.history.produced.appendMessage(output)
+		l.history.lastOutputs[output.Channel] = arrival{p.now, output.Flags == protocol.Script}
 		p.machine.HandleOutput(p.now, l.id, output)
 	})
 }
@@ -167,13 +173,13 @@ func (p *proxy) evictSpeculativeLegs() {
 }
 
 func (p *proxy) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool, exclude []string) {
-	l := &leg{id: id, tier: tier, speculative: speculative, history: legHistory{produced: streams{}}}
+	l := &leg{id: id, tier: tier, speculative: speculative, history: legHistory{produced: streams{}, lastOutputs: map[uint32]arrival{}}}
 	p.checker.checkOpen(l)
 	p.legs = append(p.legs, l)
 	candidates := slices.DeleteFunc(slices.Clone(p.decoys), func(candidate *modelDecoy) bool {
 		return candidate.tier != tier || !candidate.isAvailable() || slices.Contains(exclude, candidate.name)
 	})
-	if len(candidates) == 0 || p.profile != faultFree && p.drawBool(0.05) {
+	if len(candidates) == 0 || p.profile >= recoverable && p.drawBool(0.05) {
 		p.newLink(&node{}).transmitMessage(func() { p.receiveClose(l, errRefused) })
 		return
 	}
@@ -198,13 +204,20 @@ func (p *proxy) getOpenLeg(id session.LegID) *leg {
 
 func (p *proxy) ClaimLeg(id session.LegID) {
 	l := p.getOpenLeg(id)
-	l.speculative = false
-	l.instance.inputs.transmitMessage(func() { l.instance.evictable = false })
+	l.instance.inputs.transmitMessage(func() {
+		if l.instance.stopped {
+			return
+		}
+		l.instance.evictable = false
+		// The acknowledgement comes from the agent, in no order with the leg's output.
+		p.newLink(&node{}).transmitMessage(func() {
+			l.speculative = false
+			p.reportEvent(func() { p.machine.HandleLegClaimed(id) })
+		})
+	})
 }
 
 func (p *proxy) RetainLeg(id session.LegID) { p.getOpenLeg(id).retained = true }
-
-func (p *proxy) HasUnreadOutput(id session.LegID) bool { return len(p.legs[id].receiveBuffer) > 0 }
 
 func (p *proxy) CloseLeg(id session.LegID) {
 	p.tracef("close leg %d", id)
@@ -259,11 +272,11 @@ func (p *proxy) Commit(commit event.Commit) {
 	p.log.notifyDurable(sequence, func() { p.reportEvent(func() { p.machine.HandleCommitDurable(commit.Epoch) }) })
 }
 
-func (p *proxy) ObserveLead(protocol.Message, time.Duration) {}
+func (p *proxy) ObserveLead(session.LegID, protocol.Message, time.Duration) {}
 
 func (p *proxy) ObserveOverrun(protocol.Message, time.Duration, time.Duration) {}
 
-func (p *proxy) ObserveLatency(protocol.Message, time.Duration, bool) {}
+func (p *proxy) ObserveLatency(session.LegID, protocol.Message, time.Duration, bool) {}
 
 func (p *proxy) Finish(reason string) {
 	p.tracef("finish: %s", reason)

@@ -21,8 +21,9 @@ import (
 const defaultScheduleCount = 10_000
 
 var (
-	firstSeed     = flag.Uint64("seed", 0, "seed of the first schedule")
-	scheduleCount = flag.Uint64("schedules", defaultScheduleCount, "number of schedules; 1 prints a trace")
+	firstSeed      = flag.Uint64("seed", 0, "seed of the first schedule")
+	finalInvariant = flag.String("until", "", "stop at the first violation of this invariant")
+	scheduleCount  = flag.Uint64("schedules", defaultScheduleCount, "number of schedules; 1 prints a trace")
 )
 
 // expectedCoverage guards against a model that no longer reaches a situation.
@@ -33,8 +34,8 @@ var expectedCoverage = []string{
 	"fault: capture crash", "fault: capture partition", "fault: capture pause",
 	"fault: decoy crash", "fault: decoy partition", "fault: decoy pause",
 	"fault: proxy crash", "fault: proxy partition", "fault: proxy pause",
-	"fault: hung primary", "commit: standby to cheap", "commit: standby to full",
-	"fault: false suspicion", "follower: backup", "follower: backup promoted",
+	"fault: hung primary", "fault: hung follower", "session: closed with its slot", "session: out-of-resources failure",
+	"fault: false suspicion", "follower: competitor", "follower: competitor promoted",
 	"follower: divergence", "session: all inputs answered", "session: type-ahead", "vote: clean", "vote: fallback",
 }
 
@@ -60,6 +61,9 @@ func TestSchedules(t *testing.T) {
 			for seed := *firstSeed + workerIndex; seed < *firstSeed+*scheduleCount; seed += workerCount {
 				if result := runSchedule(shared, seed); result != nil {
 					found[seed] = result
+					if result.invariant == *finalInvariant {
+						break
+					}
 				}
 			}
 			mutex.Lock()

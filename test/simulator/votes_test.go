@@ -45,7 +45,8 @@ func (c *checker) hasReplyBoundaries(channel uint32) bool {
 		return !terminal.hasTypeAhead
 	}
 	sender := c.attacker.channelClients[channel]
-	return sender.mode != modePipe || !sender.pipelined
+	isInterrupt := func(input protocol.Message) bool { return input.Channel == channel && input.Kind == protocol.KindRaw }
+	return sender.mode != modePipe || !sender.pipelined || c.decoys[fullCount].greetingFlags == protocol.Script && !slices.ContainsFunc(c.inputs, isInterrupt)
 }
 
 func (c *checker) checkVote(details event.Vote) {
@@ -65,6 +66,8 @@ func (c *checker) checkVote(details event.Vote) {
 		c.reportf(invariantVote, "%q is decided twice", details.Command)
 	case !details.Fallback && hasGiveaway(winner):
 		c.reportf(invariantVote, "the winner has a giveaway: %+v", details)
+	case winner != c.owner && vote.winner == nil && winner.history.lastOutputs[vote.channel].time > vote.deadline:
+		c.reportf(invariantVote, "a voter's reply wins after the deadline %s: %+v", vote.deadline, details)
 	case details.Fallback && winner != c.owner:
 		c.reportf(invariantVote, "the fallback is not the primary's reply: %+v", details)
 	case details.Fallback && (c.profile == faultFree || c.now < vote.deadline && slices.ContainsFunc(c.proxy.legs, mayBeClean)):
@@ -77,7 +80,7 @@ func (c *checker) checkVote(details event.Vote) {
 	undelivered := winner.history.produced[vote.channel][0][len(c.delivered[vote.channel][0]):]
 	// A prefix may win only if the vote has waited for the end of its reply.
 	const streamTimeout = 10 * time.Millisecond
-	isStreaming := bytes.IndexByte(undelivered, endByte) < 0
+	isStreaming := bytes.IndexByte(undelivered, endByte) < 0 && !winner.history.lastOutputs[vote.channel].isBoundary
 	if duration := c.now - (vote.deadline - voteTimeout); isStreaming && !details.Fallback && duration < streamTimeout {
 		c.reportf(invariantVote, "an unfinished reply won after %s: %+v", duration, details)
 	}

@@ -17,6 +17,9 @@ const (
 	// faultFree has at most one decoy with a giveaway. Every handoff must
 	// commit, and every vote must find a clean reply.
 	faultFree profile = iota
+	// degraded has two faults of decoys, so a healthy one remains. The session
+	// must not stall, close or be sent a failure while that can reproduce it.
+	degraded
 	// recoverable has crashes, pauses, partitions, stragglers, evictions and
 	// refusals, but all decoys of a tier agree. Every input must be answered.
 	recoverable
@@ -55,6 +58,8 @@ type world struct {
 	decoys         []*modelDecoy
 	attacker       *attacker
 	checker        *checker
+	// hangsNextInstance silences the next leg after its open.
+	hangsNextInstance bool
 }
 
 // violation is the panic value that ends a schedule.
@@ -81,8 +86,8 @@ func runSchedule(shared *environment, seed uint64) (found *violation) {
 		}
 	}()
 	w := &world{environment: shared, scheduler: &scheduler{Rand: rand.New(rand.NewPCG(seed, 0))}}
-	w.profile = drawElement(w.scheduler, faultFree, recoverable, arbitrary, arbitrary)
-	if w.profile != faultFree {
+	w.profile = drawElement(w.scheduler, faultFree, degraded, recoverable, arbitrary, arbitrary)
+	if w.profile >= recoverable {
 		w.stragglerShare = drawElement(w.scheduler, 0, 0.01, 0.1)
 	}
 	w.checker, w.decoys, w.proxy = newChecker(w), newDecoys(w), newProxy(w)
@@ -93,10 +98,8 @@ func runSchedule(shared *environment, seed uint64) (found *violation) {
 	// Faults are placed by task index, not by time, so that they fall where the
 	// session is busy.
 	faultIndexes := map[int]bool{}
-	if w.profile != faultFree {
-		for range w.IntN(5) {
-			faultIndexes[w.IntN(50<<w.IntN(5))] = true
-		}
+	for range [...]int{degraded: 2, recoverable: w.IntN(5), arbitrary: w.IntN(5)}[w.profile] {
+		faultIndexes[w.IntN(50<<w.IntN(5))] = true
 	}
 	for index := 0; len(w.tasks) > 0; index++ {
 		if index == taskLimit {
@@ -127,7 +130,11 @@ func (w *world) injectFault() {
 	}
 	capture := drawElement(w.scheduler, w.log.nodes...)
 	var name string
-	switch index := w.IntN(15); {
+	switch index := w.IntN(16); {
+	case w.profile == degraded:
+		name = w.injectDecoyFault()
+	case index == 15:
+		name, w.hangsNextInstance = "hung follower", true
 	case index < 2:
 		name = "decoy " + w.suspendNode(&target.node, duration, decoyTimeout, target.failInstances)
 		target.scheduleSuspicion(duration)
@@ -148,7 +155,8 @@ func (w *world) injectFault() {
 		w.attacker.resetConnection()
 	case index == 14 && w.checker.owner != nil:
 		name = "hung primary"
-		w.checker.owner.instance.discardOutput(3 * duration)
+		w.checker.owner.instance.hung = true
+		w.checker.owner.instance.detectHang()
 	case index >= 12:
 		name, target = "false suspicion", w.decoys[w.IntN(fullCount)]
 		target.scheduleSuspicion(suspicionTimeout + duration)

@@ -92,7 +92,7 @@ type lazyShellConn struct {
 func (c *lazyShellConn) Read() (protocol.Message, error) {
 	if !c.hasGreeted {
 		c.hasGreeted = true
-		return protocol.EndMarker(0), nil
+		return shell.NewGreeting(), nil
 	}
 	select {
 	case <-c.opened:

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -47,6 +48,10 @@ type channel struct {
 	stdin, stdout, stderr *os.File
 	input                 *inputQueue
 	isDownload            bool
+
+	// activeReadCount counts the reads of output whose data may not have been sent.
+	activeReadCount atomic.Int32
+	cancelBoundary  context.CancelFunc
 }
 
 func newChannel(s *session, number uint32, setup shell.Setup) *channel {
@@ -173,6 +178,7 @@ func (c *channel) handleInput(input protocol.Message) {
 			time.Sleep(clockTick - time.Since(c.startTime))
 		}
 		c.input.push(input.Data)
+		c.watchBoundary(input)
 	case input.Kind == shell.KindEOF && c.terminal == nil: // a pty has no half-close
 		c.input.closeAfterPending()
 	case input.Kind == shell.KindResize && c.terminal != nil:
@@ -226,12 +232,12 @@ func (c *channel) relayOutput(isSFTP bool) {
 }
 
 func (c *channel) relayStream(source *os.File, kind protocol.Kind) {
-	readChunks(source, func(data []byte) { c.send(c.newStreamMessage(kind, data)) })
+	c.readChunks(source, func(data []byte) { c.send(c.newStreamMessage(kind, data)) })
 }
 
 func (c *channel) relaySFTP() {
 	var framer shell.SFTPFramer
-	readChunks(c.stdout, func(data []byte) {
+	c.readChunks(c.stdout, func(data []byte) {
 		var replies []protocol.Message
 		for len(data) > 0 {
 			packet, rest, err := framer.CutPacket(data)

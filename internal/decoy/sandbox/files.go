@@ -35,7 +35,7 @@ func openPipe(localEnd int) (local *os.File, remote int, err error) {
 //
 // The reads must not be raw system calls: a program can hold the lock of its
 // pipe, and would then stop the garbage collector of the whole machine.
-func readChunks(source *os.File, consume func(data []byte)) {
+func (c *channel) readChunks(source *os.File, consume func(data []byte)) {
 	const maxChunkSize = 64 << 10
 	raw, err := source.SyscallConn()
 	if err != nil {
@@ -45,11 +45,16 @@ func readChunks(source *os.File, consume func(data []byte)) {
 	readAvailable := func(descriptor uintptr) bool {
 		buffer := netio.GetBuffer()
 		defer buffer.Release()
+		c.activeReadCount.Add(1)
 		size, err := unix.Read(int(descriptor), buffer[:maxChunkSize])
 		chunk = bytes.Clone(buffer[:max(size, 0)])
+		if len(chunk) == 0 {
+			c.activeReadCount.Add(-1)
+		}
 		return !errors.Is(err, unix.EAGAIN)
 	}
 	for raw.Read(readAvailable) == nil && len(chunk) > 0 {
 		consume(chunk)
+		c.activeReadCount.Add(-1)
 	}
 }

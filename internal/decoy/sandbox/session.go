@@ -69,7 +69,7 @@ func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (prot
 		channels:    map[uint32]*channel{},
 	}
 	opened.ctx, opened.cancel = context.WithCancelCause(s.ctx)
-	opened.send(protocol.EndMarker(0))
+	opened.send(shell.NewGreeting())
 	return opened, nil
 }
 

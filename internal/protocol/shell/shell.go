@@ -7,7 +7,7 @@
 //
 //   - KindExec (Submit), or KindShell without a terminal. The whole channel is
 //     one exchange. Stdin is Continue input; for a program that is a shell it is
-//     split into lines, each with Submit, and otherwise it is Opaque.
+//     split into lines, each with Submit and Script, and otherwise it is Opaque.
 //   - KindShell with a terminal. Its exchange ends at the first prompt. Keys are
 //     Interactive input, and each prompt ends an exchange. The Enter key is a
 //     message of its own, with Submit and the edited line as Command.
@@ -88,3 +88,6 @@ func StartsProgram(kind protocol.Kind) bool {
 func IsDeliveredSignal(name string) bool {
 	return slices.Contains([]string{"HUP", "INT", "KILL", "QUIT", "TERM", "USR1", "USR2"}, name)
 }
+
+// NewGreeting returns the greeting of a decoy that reports the boundaries of scripts.
+func NewGreeting() protocol.Message { return protocol.Message{Flags: protocol.End | protocol.Script} }

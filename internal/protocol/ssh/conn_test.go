@@ -19,7 +19,7 @@ import (
 	"decoysplice/internal/protocol/ssh/wire"
 )
 
-const scriptLine = protocol.Continue | protocol.Submit
+const scriptLine = protocol.Continue | protocol.Submit | protocol.Script
 
 func TestScriptIsSplitIntoLinesAtAnySplit(t *testing.T) {
 	for packetSize := 1; packetSize < 12; packetSize++ {
@@ -30,7 +30,7 @@ func TestScriptIsSplitIntoLinesAtAnySplit(t *testing.T) {
 		}
 		s.sendPackets(encode(wire.ChannelEOF, 0))
 		s.expectInputs(newMessage(shell.KindData, scriptLine, "id\n", "id"), newMessage(shell.KindData, scriptLine, "\n", ""),
-			newMessage(shell.KindData, scriptLine, "uname -a", "uname -a"), newMessage(shell.KindEOF, protocol.Continue, "", ""))
+			newMessage(shell.KindData, scriptLine, "uname -a", "uname -a"), newMessage(shell.KindEOF, protocol.Continue|protocol.Script, "", ""))
 	}
 }
 

@@ -58,7 +58,11 @@ func (c *serverConn) queueInput(channel *channel, input protocol.Message) {
 }
 
 func (c *serverConn) queueControl(channel *channel, kind protocol.Kind, data []byte) {
-	c.queueInput(channel, protocol.Message{Kind: kind, Flags: protocol.Continue, Data: data})
+	flags := protocol.Continue
+	if kind == shell.KindEOF && channel.Mode == modeLines {
+		flags |= protocol.Script
+	}
+	c.queueInput(channel, protocol.Message{Kind: kind, Flags: flags, Data: data})
 }
 
 // handleData ignores data that sshd ignores, such as data beyond the window.
@@ -118,7 +122,7 @@ func (c *serverConn) splitLine(channel *channel, data []byte) (rest []byte) {
 
 func (c *serverConn) submitLine(channel *channel) {
 	if line := channel.Stdin.PartialLine; len(line) > 0 {
-		c.queueData(channel, protocol.Continue|protocol.Submit, line, string(bytes.TrimSuffix(line, []byte("\n"))))
+		c.queueData(channel, protocol.Continue|protocol.Submit|protocol.Script, line, string(bytes.TrimSuffix(line, []byte("\n"))))
 		channel.Stdin.PartialLine = nil
 	}
 }

@@ -93,6 +93,9 @@ func (s *Session) ObserveCommand(command string) {
 
 // ObserveEscalation reports that the last command, or its reply, was a trigger.
 func (s *Session) ObserveEscalation() {
+	if len(s.hashes) == 1 {
+		return // no command caused it
+	}
 	// All sessions share the empty prefix, so only a first command counts against it.
 	hashes := s.hashes[:1]
 	if len(s.hashes) > 2 {

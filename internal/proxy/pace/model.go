@@ -116,8 +116,7 @@ func (m *Model) ObserveLive(protocolName string, input protocol.Message, latency
 func (m *Model) Observe(protocolName string, input protocol.Message, latency time.Duration) {
 	class := Classify(protocolName, input)
 	groupName, terms := splitClass(class)
-	// The emulator itself waits for a sleep, and stdin has no End of its own.
-	if latency <= 0 || latency > LatencyLimit || groupName == "line" && input.Has(protocol.Continue) || slices.Contains(terms, "sleep") {
+	if latency <= 0 || latency > LatencyLimit || !isRepresentative(groupName, terms, input) {
 		return
 	}
 	observed := observation{terms, float64(latency)}
@@ -137,6 +136,12 @@ func (m *Model) Observe(protocolName string, input protocol.Message, latency tim
 		m.classes[key{protocolName, class}] = recent
 	}
 	recent.replayed.addValue(observed.latency)
+}
+
+// isRepresentative excludes a sleep, for which the emulator itself waits, and
+// stdin, whose end is not timed exactly.
+func isRepresentative(groupName string, terms []string, input protocol.Message) bool {
+	return (groupName != "line" || !input.Has(protocol.Continue)) && !slices.Contains(terms, "sleep")
 }
 
 // evictClass removes the least observed of a few random classes, so that a flood

@@ -23,9 +23,12 @@ type exchange struct {
 	submitTime    time.Duration
 	// answered is set by the first output that follows the submit.
 	answered bool
-	// escalated is set once the reply has triggered an escalation.
-	escalated  bool
-	pacedInput protocol.Message
+	// escalated is set once the reply has triggered an escalation, and
+	// unsupported once its Unsupported flag has.
+	escalated, unsupported bool
+	// heldDuration is how long an aborted handoff held the input.
+	heldDuration time.Duration
+	pacedInput   protocol.Message
 	// The paced times of echo, of the reply's text and of its end.
 	echoTime, releaseTime, endTime time.Duration
 	vote                           *vote
@@ -64,6 +67,7 @@ func (m *Machine) joinExchange(input protocol.Message) *exchange {
 		m.exchanges = append(m.exchanges, x)
 	}
 	x.unsolicited, x.interactive = false, input.Has(protocol.Interactive)
+	x.readsTerminal = x.interactive && x.submitted
 	if !isKeystroke(input) {
 		m.inputs.hasTypeAhead = m.inputs.hasTypeAhead || x.interactive && x.submitted
 		x.submitted, x.submitTime, x.answered = true, m.now, false
@@ -84,7 +88,7 @@ func (m *Machine) scheduleRelease(x *exchange, input protocol.Message, latency t
 		x.pacedInput = input
 		x.endTime = m.now + max(latency-m.handoff.heldDuration, 0)
 		x.releaseTime = max(x.endTime-m.policy.DrawLead(input), m.now)
-		m.handoff.heldDuration = 0
+		x.heldDuration, m.handoff.heldDuration = m.handoff.heldDuration, 0
 	}
 }
 
@@ -105,7 +109,11 @@ func (m *Machine) deliverOutputs() {
 				m.exchanges = append(m.exchanges, x)
 			}
 			output := c.actual.messages[0]
-			if m.tier == protocol.Cheap && !m.admitCheapOutput(x, output) {
+			if m.tier == protocol.Cheap {
+				m.inspectOutput(x, output)
+			}
+			if releaseTime := m.getReleaseTime(x, output); m.now < releaseTime {
+				m.scheduleWakeup(releaseTime)
 				break
 			}
 			c.actual.dropMessages(1)
@@ -115,33 +123,53 @@ func (m *Machine) deliverOutputs() {
 	}
 }
 
-// admitCheapOutput reports whether output has passed its vote, the escalation
-// rules and its paced release time.
-func (m *Machine) admitCheapOutput(x *exchange, output protocol.Message) bool {
-	isEcho := x.interactive && output.Has(protocol.Opaque)
-	if !isEcho && x.submitted && !x.answered {
+func (x *exchange) isEcho(output protocol.Message) bool {
+	return x.interactive && output.Has(protocol.Opaque)
+}
+
+// inspectOutput times a cheap decoy's output and applies the escalation rules to it.
+func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
+	if !x.isEcho(output) && x.submitted && !x.answered {
 		x.answered = true
-		m.addVoterDebt(m.now - x.submitTime)
+		m.addVoterReplayTime(m.now - x.submitTime)
 		if x.submitTime < x.endTime && x.endTime < m.now {
 			m.effects.ObserveOverrun(x.pacedInput, x.endTime-x.submitTime, m.now-x.submitTime)
 		}
 	}
-	if x.vote != nil && !isEcho && !output.Has(protocol.Unsupported) {
-		return false
+	isUnsupported := output.Has(protocol.Unsupported)
+	if x.unsupported || !isUnsupported && (x.escalated || x.vote != nil && !x.isEcho(output)) {
+		return
 	}
-	if !x.escalated {
-		if trigger := m.policy.InspectOutput(output); trigger != nil {
-			x.escalated = true
-			m.escalateSession(trigger, x.command)
-		}
+	trigger := m.policy.InspectOutput(output)
+	if trigger == nil {
+		return
 	}
+	x.escalated, x.unsupported = true, isUnsupported
+	phase, timeout := phaseHoldingTrigger, time.Duration(0)
+	if isUnsupported {
+		phase, timeout = phaseHoldingFailure, m.options.UnsupportedTimeout-x.heldDuration
+	}
+	m.beginHold(phase, trigger, x.command, timeout)
+}
+
+// getReleaseTime returns the paced time of output, or Never while it waits for a
+// vote or a handoff.
+func (m *Machine) getReleaseTime(x *exchange, output protocol.Message) time.Duration {
 	switch {
-	case x.escalated && m.handoff.holding:
-		return false
-	case isEcho:
-		return m.isDue(x.echoTime)
+	case m.tier == protocol.Full:
+		return 0
+	case x.escalated && m.handoff.phase.isHolding():
+		return Never
+	case x.isEcho(output):
+		return x.echoTime
+	case x.vote != nil:
+		return Never
+	case output.Has(protocol.Script): // the attacker cannot see a boundary
+		return 0
+	case isLeadingText(output):
+		return x.releaseTime
 	default:
-		return x.vote == nil && m.isDue(x.releaseTime) && (isLeadingText(output) || m.isDue(x.endTime))
+		return max(x.releaseTime, x.endTime)
 	}
 }
 
@@ -151,10 +179,12 @@ func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
 	}
 	m.undeliveredSize += output.Size()
 	m.inputs.activityTime, m.failureCount, m.changed = m.now, 0, true
-	m.effects.Deliver(output)
+	m.effects.Deliver(restoreBoundary(output))
 
-	if output.Has(protocol.Persistent) && m.options.Retention && m.tier == protocol.Cheap {
-		m.handoff.unsaved = true
+	m.observeChange(output)
+	m.observeScriptOutput(output)
+	if output.Has(protocol.Unsupported) && x.unsupported && m.handoff.phase == phaseLate {
+		m.failHandoff() // a full machine would run the input that has just failed
 	}
 	// Verification needs the command of a whole reply and of a partial one.
 	output.Command = ""
@@ -162,6 +192,9 @@ func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
 		output.Command, x.commandStored = x.command, true
 	}
 	m.appendEntry(protocol.Output, output)
+	if !x.isEcho(output) {
+		m.repliedOffset = m.options.Transcript.Size()
+	}
 	if output.Has(protocol.End) {
 		index := slices.Index(m.exchanges, x)
 		m.exchanges = slices.Delete(m.exchanges, index, index+1)

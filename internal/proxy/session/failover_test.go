@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 )
 
 var errDecoyCrashed = errors.New("crash")
@@ -36,16 +37,50 @@ func TestReplayThatCrashesEveryDecoyEndsSession(t *testing.T) {
 	h.expectEffects(fmt.Sprint("close ", failureLimit), "finish decoy failed: crash")
 }
 
-func TestReplacementOfFullPrimaryIsRetained(t *testing.T) {
-	h := newHarness(t, Options{Retention: true})
+// newFullHarness returns a session whose full primary, leg 1, has been sent command.
+func newFullHarness(t *testing.T, options Options, command string) *harness {
+	t.Helper()
+	h := newHarness(t, options)
 	h.machine.Escalate(h.now, testTrigger)
 	h.expectEffects("open 1 full")
 	h.openLeg(1)
-	h.expectEffects("retain 1", "commit decoy1 handoff")
-	h.machine.HandleLegClosed(h.now, 1, errDecoyCrashed)
-	h.expectEffects("close 1", "open 2 full")
-	h.openLeg(2)
-	h.expectEffects("retain 2", "commit decoy2 failover")
+	h.advanceClock(0)
+	h.machine.HandleCommitDurable(1)
+	h.effects = nil
+	h.submitCommand(command)
+	h.expectEffects("send 1 " + command)
+	return h
+}
+
+func TestSilentPrimaryIsNeverReplaced(t *testing.T) {
+	h := newFullHarness(t, Options{}, "sleep")
+	h.machine.HandleDelivered(h.machine.undeliveredSize)
+	h.suspects = []string{"decoy1"}
+	h.advanceClock(time.Hour)
+	h.expectEffects()
+}
+
+func TestLostSlotIsReplayedOnlyIfTranscriptDeterminesIt(t *testing.T) {
+	const closed = "finish decoy failed: crash; no replay can restore the slot"
+	for name, test := range map[string]struct {
+		command, expected    string
+		isAnswered, isShared bool
+	}{
+		"deterministic":  {command: "id", isAnswered: true, expected: "open 2 full"},
+		"hidden state":   {command: "job", isAnswered: true, expected: closed},
+		"unanswered job": {command: "job", expected: "open 2 full"},
+		"shared slot":    {command: "id", isShared: true, expected: closed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newFullHarness(t, Options{Retention: test.isShared}, test.command)
+			if test.isAnswered {
+				h.sendReply(1, "ok")
+				h.expectEffects("deliver ok")
+			}
+			h.machine.HandleLegClosed(h.now, 1, errDecoyCrashed)
+			h.expectEffects("close 1", test.expected)
+		})
+	}
 }
 
 func TestVoteIsRepeatedIfWinnerFailsBeforeDelivery(t *testing.T) {
@@ -53,14 +88,14 @@ func TestVoteIsRepeatedIfWinnerFailsBeforeDelivery(t *testing.T) {
 	h.sendReply(0, "giveaway")
 	h.sendReply(1, "giveaway")
 	h.sendReply(2, "clean")
-	h.expectEffects("commit decoy2 vote", "open 3 cheap")
+	h.expectEffects("commit decoy2 vote")
 	h.machine.HandleLegClosed(h.now, 2, errDecoyCrashed)
-	h.expectEffects("close 2", "commit decoy1 failover", "open 4 cheap", "open 5 cheap")
+	h.expectEffects("close 2", "commit decoy1 failover", "open 3 cheap", "open 4 cheap")
 	h.machine.HandleCommitDurable(2)
 	h.expectEffects("close 0")
 	h.openLeg(3)
 	h.sendReply(3, "clean")
-	h.expectEffects("send 3 risky", "commit decoy3 vote", "open 6 cheap")
+	h.expectEffects("send 3 risky", "commit decoy3 vote", "open 5 cheap")
 }
 
 func TestRefusedFirstPrimaryIsRetriedUntilTimeout(t *testing.T) {

@@ -14,16 +14,12 @@ const fullDivergenceLimit = 2
 
 // handoffState tracks the move from the cheap tier to a full machine.
 type handoffState struct {
-	// escalated stays set after an abort, so that a slow follower can finish.
-	escalated bool
-	// holding is set while the trigger, or the reply to it, waits for the follower.
-	holding                 bool
+	phase                   handoffPhase
 	holdStart, holdDeadline time.Duration
-	heldDuration            time.Duration
-	// unsaved is set while the cheap decoy has changes that no retained slot has.
-	unsaved        bool
+	// heldDuration is the length of an aborted hold, until its trigger is dispatched.
+	heldDuration   time.Duration
+	contest        contest
 	retry          backoff
-	nextBackupTime time.Duration
 	divergedDecoys []string
 	lastDivergence event.Divergence
 }
@@ -31,25 +27,38 @@ type handoffState struct {
 // Escalate starts a handoff that no input has triggered.
 func (m *Machine) Escalate(now time.Duration, trigger *rules.Trigger) {
 	m.now = now
-	m.escalateSession(trigger, "")
+	m.beginHold(phaseHoldingTrigger, trigger, "", 0)
 }
 
-func (m *Machine) escalateSession(trigger *rules.Trigger, command string) {
+// HandleLegClaimed reports that leg id can no longer be evicted.
+func (m *Machine) HandleLegClaimed(id LegID) {
+	if l := m.findLeg(id); l != nil {
+		l.lease = leaseClaimed
+	}
+}
+
+// beginHold escalates the session. A hold that is in progress changes only if
+// phase is the longer kind.
+func (m *Machine) beginHold(phase handoffPhase, trigger *rules.Trigger, command string, minimumTimeout time.Duration) {
 	h := &m.handoff
-	if m.tier == protocol.Full || m.closeReason != "" || h.holding || h.escalated && !m.isHandoffPossible() {
+	if m.tier == protocol.Full || m.closeReason != "" || h.phase == phase || h.phase == phaseHoldingFailure || h.phase == phaseFailed {
 		return
 	}
-	m.effects.Record(event.HandoffBegin{Rule: trigger.Rule, Command: command})
-	if !h.escalated {
+	if h.phase == phaseNone {
 		h.retry = backoff{} // refusals of a speculative follower do not apply
+		m.policy.ObserveEscalation()
 	}
-	h.escalated, h.holding, m.changed = true, true, true
-	h.holdStart, h.holdDeadline, h.retry.nextTime = m.now, m.now+trigger.HoldTimeout, m.now
-	h.nextBackupTime = m.now
+	if !h.phase.isHolding() {
+		m.effects.Record(event.HandoffBegin{Rule: trigger.Rule, Command: command})
+		h.holdStart, h.holdDeadline, h.retry.nextTime = m.now, m.now, m.now
+		h.contest = contest{startTime: m.now, timeout: trigger.HoldTimeout / 2}
+	}
+	h.holdDeadline = max(h.holdDeadline, m.now+max(trigger.HoldTimeout, minimumTimeout))
+	m.setPhase(phase)
 }
 
 func (m *Machine) isHandoffPossible() bool {
-	return m.pinCause == "" && len(m.handoff.divergedDecoys) < fullDivergenceLimit
+	return m.pinCause == "" && len(m.handoff.divergedDecoys) < fullDivergenceLimit && m.handoff.phase != phaseFailed
 }
 
 func (m *Machine) advanceHandoff() {
@@ -57,84 +66,125 @@ func (m *Machine) advanceHandoff() {
 	if m.tier == protocol.Full {
 		return
 	}
-	m.releaseReservation()
-	m.manageBackup()
-	follower := m.findHandoffTarget()
-	switch {
-	case follower != nil:
-		m.advanceFullFollower(follower)
-	case m.isHandoffPossible():
-		if m.needsFullFollower() {
-			m.openFollower(protocol.Full, !h.escalated)
+	m.advanceReservation()
+	for _, l := range m.legs {
+		if l.role == roleTarget && l.isOpen() {
+			m.advanceTarget(l)
 		}
-	case h.holding && m.pinCause != "":
-		m.abortHandoff(event.HandoffAbort{Cause: "pinned: " + m.pinCause})
-	case h.holding:
-		last := h.lastDivergence
-		m.abortHandoff(event.HandoffAbort{Cause: "divergence", Decoy: last.Decoy, Command: last.Command, Diff: last.Diff})
 	}
-	if h.holding && m.isDue(h.holdDeadline) {
-		last := h.lastDivergence
-		m.abortHandoff(event.HandoffAbort{Cause: "hold timeout", Decoy: last.Decoy, Command: last.Command, Diff: last.Diff})
-	}
-}
-
-func (m *Machine) needsFullFollower() bool {
-	h := &m.handoff
 	switch {
-	case m.closeReason != "":
-		return false
-	case h.holding:
-		return m.isDue(h.retry.nextTime)
-	default:
-		// An idle session does not retry, or evicted followers would compete
-		// for slots for ever.
-		return m.needsReplay() && m.inputs.activityTime >= h.retry.nextTime
+	case h.phase == phaseCommitted:
+	case m.isHandoffPossible():
+		m.manageTargets()
+	case h.phase == phaseLate:
+		m.failHandoff()
+	case h.phase.isHolding() && m.pinCause != "":
+		m.abortHandoff("pinned: " + m.pinCause)
+	case h.phase.isHolding():
+		m.abortHandoff("divergence")
+	}
+	if h.phase.isHolding() {
+		m.scheduleWakeup(h.holdDeadline)
+		if m.now >= h.holdDeadline {
+			m.abortHandoff("hold timeout")
+		}
 	}
 }
 
-func (m *Machine) advanceFullFollower(follower *leg) {
+// manageTargets gives a session that needs a replay one target, and a
+// competitor while that makes no progress.
+func (m *Machine) manageTargets() {
 	h := &m.handoff
-	if h.escalated && follower.isOpen() {
-		m.claimLeg(follower)
+	switch leader, last := m.rankFollowers(roleTarget); {
+	case m.closeReason != "":
+	case last != leader && !h.phase.isHolding() && m.isCaughtUp(leader) && !m.isSuspect(leader):
+		m.closeLeg(last)
+	case leader != nil:
+		m.applyProgressRule(&h.contest, roleTarget, h.phase.isHolding())
+	case h.phase.isHolding() && m.now < h.retry.nextTime:
+		m.scheduleWakeup(h.retry.nextTime)
+	// An idle session does not retry, or evicted followers would compete for slots for ever.
+	case h.phase.isHolding() || m.findRole(roleReserved) == nil && m.needsReplay() && m.inputs.activityTime >= h.retry.nextTime:
+		m.openFollower(roleTarget)
 	}
-	// Once the hold is over, the primary answers the trigger, and the follower
-	// has to match that reply too.
-	mayPromote := h.escalated && m.closeReason == "" && (h.holding || m.isAnswered())
-	// A follower whose reply is outstanding may not have made the change yet.
-	maySave := h.unsaved && (m.closeReason != "" || m.isAnswered())
-	if !mayPromote && !maySave || !m.synchronizeFollower(follower) {
+}
+
+// advanceTarget claims and promotes target when that is due.
+func (m *Machine) advanceTarget(target *leg) {
+	phase := m.handoff.phase
+	m.claimLeg(target)
+	// Once the hold is over, the primary answers the trigger, and the target has
+	// to match that reply too.
+	isDue := m.closeReason == "" && (phase.isHolding() || phase == phaseLate && m.isAnswered())
+	if !isDue {
+		m.saveChanges(target)
 		return
 	}
-	if m.options.Retention {
-		m.effects.RetainLeg(follower.id)
-	}
-	h.unsaved = false
-	if mayPromote {
-		h.holding = false
-		m.promoteFollower(follower, event.CauseHandoff, false)
-		m.releaseFollowers(m.isFollower)
-		for _, x := range m.exchanges {
-			x.vote, x.elected = nil, false
-		}
+	m.verifyOpenExchanges(target)
+	switch {
+	case !m.isSynchronized(target) || m.isSuspect(target) && m.hasAlternative(target):
+	case target.lease == leaseClaimed:
+		m.commitHandoff(target)
+	case m.inputs.head.isTrigger && !target.hasHeadInput:
+		// The trigger travels with the claim, so that the acknowledgement and the
+		// commit overlap the time that the full machine takes to answer it.
+		trigger := m.inputs.head.message
+		trigger.Flags &^= protocol.Script
+		m.sendInput(target, trigger, m.isAnswered())
+		target.hasHeadInput = true
 	}
 }
 
-func (m *Machine) abortHandoff(abort event.HandoffAbort) {
-	m.effects.Record(abort)
-	m.handoff.holding, m.handoff.heldDuration, m.changed = false, m.now-m.handoff.holdStart, true
+// claimLeg precedes any further input to l, which the claim also gives priority.
+func (m *Machine) claimLeg(l *leg) {
+	if (m.handoff.phase.isPending() || m.visit.isUnsaved) && l.lease == leaseSpeculative {
+		l.lease = leaseClaiming
+		m.effects.ClaimLeg(l.id)
+	}
 }
 
-func (m *Machine) handleFullFollowerFailure(follower *leg, err error) {
-	if m.findHandoffTarget() != nil {
-		return // the original or its backup remains
+// hasAlternative reports whether another target exists or has yet to be tried.
+func (m *Machine) hasAlternative(target *leg) bool {
+	leader, _ := m.rankFollowers(roleTarget)
+	return leader != target || m.handoff.contest.competitorCount == 0
+}
+
+func (m *Machine) commitHandoff(target *leg) {
+	m.setPhase(phaseCommitted)
+	m.speculation.executedEnd = m.options.Transcript.Size()
+	m.promoteFollower(target, event.CauseHandoff, roleRetired)
+	m.releaseFollowers((*leg).isFollower)
+	for _, x := range m.exchanges {
+		x.vote, x.elected = nil, false
+	}
+}
+
+func (m *Machine) abortHandoff(cause string) {
+	h := &m.handoff
+	last := h.lastDivergence
+	m.effects.Record(event.HandoffAbort{Cause: cause, Decoy: last.Decoy, Command: last.Command, Diff: last.Diff})
+	if m.inputs.head.isTrigger {
+		h.heldDuration = m.now - h.holdStart
+	}
+	m.setPhase(phaseLate)
+}
+
+// failHandoff keeps the session in the cheap tier for good.
+func (m *Machine) failHandoff() {
+	m.setPhase(phaseFailed)
+	m.releaseFollowers(func(l *leg) bool { return l.role == roleTarget })
+}
+
+func (m *Machine) handleTargetFailure(target *leg, err error) {
+	if m.findRole(roleTarget) != nil {
+		return // its competitor remains
 	}
 	h := &m.handoff
 	h.retry.recordFailure(m.now)
 	switch {
-	case !follower.isOpen() && h.holding && !follower.speculative: // a speculative open cannot evict
-		m.abortHandoff(event.HandoffAbort{Cause: "no slot: " + err.Error()})
-	case follower.isOpen() && h.retry.nextTime == m.now:
-		h.retry.nextTime = 0 // replace the first lost follower even in an idle session
+	case !target.isOpen() && h.phase.isHolding() && target.lease == leaseClaimed: // a speculative open cannot evict
+		m.abortHandoff("no slot: " + err.Error())
+	case target.isOpen() && h.retry.nextTime == m.now:
+		h.retry.nextTime = 0 // replace the first lost target even in an idle session
 	}
 }

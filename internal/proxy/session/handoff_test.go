@@ -151,7 +151,7 @@ func TestChangesAreRetainedAfterAttackerLeaves(t *testing.T) {
 	h.expectEffects("send 0 touch", "deliver ok", "open 1 full")
 	h.machine.HandleDisconnect(h.now, "reset")
 	h.openLeg(1)
-	h.expectEffects("send 1 touch")
+	h.expectEffects("claim 1", "send 1 touch")
 	h.sendReply(1, "ok")
 	h.expectEffects("retain 1", "close 0", "close 1", "finish reset")
 }
@@ -188,4 +188,37 @@ func TestCancelFollowsHeldReplyToFullMachine(t *testing.T) {
 	h.expectEffects()
 	h.openLeg(1)
 	h.expectEffects("send 1 sleep", "commit decoy1 handoff", "send 1 cancel")
+}
+
+func TestUnsupportedInputWaitsForSlowFollower(t *testing.T) {
+	h := newHarness(t, Options{UnsupportedTimeout: 5 * time.Second})
+	h.submitCommand("gcc")
+	h.sendOutput(0, "failure", protocol.Unsupported|protocol.End)
+	h.advanceClock(4 * time.Second)
+	h.expectEffects("send 0 gcc", "open 1 full")
+	h.openLeg(1)
+	h.expectEffects("send 1 gcc", "commit decoy1 handoff")
+}
+
+func TestUnsupportedTriggerFailsAtTimeoutAndNeverRuns(t *testing.T) {
+	h := newHarness(t, Options{UnsupportedTimeout: 5 * time.Second})
+	h.submitCommand("trigger")
+	h.advanceClock(rules.DefaultHoldTimeout)
+	h.sendOutput(0, "failure", protocol.Unsupported|protocol.End)
+	h.advanceClock(5*time.Second - h.now - 1)
+	h.expectEffects("open 1 full", "abort hold timeout", "send 0 trigger")
+	h.advanceClock(1)
+	h.expectEffects("abort hold timeout", "deliver failure", "close 1")
+}
+
+func TestForecastHearsOfEscalationByReplyOnce(t *testing.T) {
+	h := newHarness(t, Options{})
+	for range 2 {
+		h.submitCommand("id")
+		h.sendReply(0, "honeypot")
+		h.advanceClock(time.Second)
+		if h.escalationCount != 1 {
+			t.Fatalf("escalationCount is %d, expected 1", h.escalationCount)
+		}
+	}
 }

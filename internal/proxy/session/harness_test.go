@@ -31,16 +31,19 @@ type harness struct {
 	effects    []string
 	lead       time.Duration
 	overloaded bool
+	sentFlags  protocol.Flags
 	// isBenign is the forecast. Each command replaces it, with true for "benign".
 	isBenign        bool
-	hasUnreadOutput bool
+	escalationCount int
+	roundTrip       time.Duration
+	greetingFlags   protocol.Flags
 	suspects        []string
 }
 
 // newHarness returns a session whose primary, leg 0, has sent its greeting.
 func newHarness(t *testing.T, options Options) *harness {
 	t.Helper()
-	h := &harness{t: t, isBenign: true}
+	h := &harness{t: t, isBenign: true, greetingFlags: protocol.Script}
 	options.Effects, options.Policy = h, h
 	if options.Transcript == nil {
 		options.Transcript = transcript.New(t.TempDir(), 1<<30)
@@ -64,6 +67,14 @@ func (h *harness) expectEffects(expected ...string) {
 	h.effects = nil
 }
 
+// expectSentFlags checks what the machine added to the last command that it sent.
+func (h *harness) expectSentFlags(expected protocol.Flags) {
+	h.t.Helper()
+	if actual := h.sentFlags &^ protocol.Submit; actual != expected {
+		h.t.Fatalf("the last input has the flags %#x, expected %#x", actual, expected)
+	}
+}
+
 // advanceClock runs every deadline within duration.
 func (h *harness) advanceClock(duration time.Duration) {
 	end := h.now + duration
@@ -75,8 +86,10 @@ func (h *harness) advanceClock(duration time.Duration) {
 
 func (h *harness) openLeg(id LegID) {
 	h.machine.HandleLegOpened(id, fmt.Sprint("decoy", id))
-	h.sendReply(id, "hello")
+	h.sendOutput(id, "hello", protocol.End|h.greetingFlags)
 }
+
+func (h *harness) acknowledgeClaim(id LegID) { h.machine.HandleLegClaimed(id) }
 
 func (h *harness) submitCommand(command string) { h.sendInput(command, protocol.Submit) }
 
@@ -110,6 +123,7 @@ func (h *harness) ClaimLeg(id LegID)  { h.addEffect("claim %d", id) }
 func (h *harness) RetainLeg(id LegID) { h.addEffect("retain %d", id) }
 func (h *harness) CloseLeg(id LegID)  { h.addEffect("close %d", id) }
 func (h *harness) Send(id LegID, input protocol.Message) {
+	h.sentFlags = input.Flags
 	h.addEffect("send %d %.20s", id, input.Data)
 }
 func (h *harness) Deliver(output protocol.Message) { h.addEffect("deliver %.20s", output.Data) }
@@ -118,8 +132,8 @@ func (h *harness) Commit(commit event.Commit) {
 }
 func (h *harness) Finish(reason string) { h.addEffect("finish %s", reason) }
 
-func (h *harness) Consume(protocol.Message)                             {}
-func (h *harness) ObserveLatency(protocol.Message, time.Duration, bool) {}
+func (h *harness) Consume(protocol.Message)                                    {}
+func (h *harness) ObserveLatency(LegID, protocol.Message, time.Duration, bool) {}
 
 func (h *harness) Record(details event.Event) {
 	if abort, ok := details.(event.HandoffAbort); ok {
@@ -138,7 +152,7 @@ func (h *harness) ClassifyCommand(command string) (*rules.Trigger, bool) {
 }
 
 func (h *harness) InspectOutput(output protocol.Message) *rules.Trigger {
-	if output.Has(protocol.Unsupported) {
+	if output.Has(protocol.Unsupported) || string(output.Data) == "honeypot" {
 		return testTrigger
 	}
 	return nil
@@ -164,10 +178,14 @@ func (h *harness) DrawVoteTimeout() (time.Duration, time.Duration)              
 func (h *harness) IsBenign() bool                                                { return h.isBenign }
 func (h *harness) IsOverloaded() bool                                            { return h.overloaded }
 func (h *harness) DrawLead(protocol.Message) time.Duration                       { return h.lead }
-func (h *harness) ObserveLead(protocol.Message, time.Duration)                   {}
+func (h *harness) ObserveLead(LegID, protocol.Message, time.Duration)            {}
 func (h *harness) ObserveOverrun(protocol.Message, time.Duration, time.Duration) {}
 
-func (h *harness) HasUnreadOutput(LegID) bool { return h.hasUnreadOutput }
+func (h *harness) ObserveEscalation() { h.escalationCount++ }
+
+func (h *harness) GetRoundTrip() time.Duration { return h.roundTrip }
+
+func (h *harness) IsDeterministic(input protocol.Message) bool { return input.Command != "job" }
 
 func (h *harness) IsSuspect(decoyName string) bool { return slices.Contains(h.suspects, decoyName) }
 

@@ -19,7 +19,8 @@ const (
 type inputQueue struct {
 	messages []protocol.Message
 	size     int
-	head     headState
+	head     headInput
+	scripts  []*script
 	// outOfBand holds at most one input of each kind. They wait while the query
 	// that they cancel is held, or is being replayed after a failure.
 	outOfBand []protocol.Message
@@ -27,13 +28,16 @@ type inputQueue struct {
 	activityTime time.Duration
 	halfClosed   bool
 	hasRaw       bool
-	// hasTypeAhead is set once a terminal line was sent before its prompt. The
-	// reply to such a line has no exchange.
+	// hasTypeAhead is set once a line was sent before its prompt or boundary.
+	// The reply to such a line has no exchange.
 	hasTypeAhead bool
 }
 
-// headState is the classification of the first queued input.
-type headState struct{ classified, risky bool }
+// headInput is the input that the primary is sent next.
+type headInput struct {
+	message                                 protocol.Message
+	isSet, isClassified, isTrigger, isRisky bool
+}
 
 func isKeystroke(input protocol.Message) bool {
 	return input.Has(protocol.Interactive) && !input.Has(protocol.Submit)
@@ -61,30 +65,43 @@ func (m *Machine) HandleInput(input protocol.Message) {
 // primary. The caller bounds it by not reading.
 func (m *Machine) GetQueuedInputSize() int { return m.inputs.size }
 
-// dispatchInputs sends queued inputs to the primary, in order.
+// dispatchInputs sends queued inputs to the primary, in the order of each channel.
 func (m *Machine) dispatchInputs() {
-	queue := &m.inputs
-	for len(queue.messages) > 0 && m.canDispatch(queue.messages[0]) {
-		input := queue.messages[0]
-		m.changed = true
-		if input.Has(protocol.Submit) && m.tier == protocol.Cheap && !queue.head.classified {
-			trigger, risky := m.policy.ClassifyCommand(input.Command)
-			queue.head = headState{classified: true, risky: risky}
-			if trigger != nil {
-				m.escalateSession(trigger, input.Command)
-				return
-			}
+	head := &m.inputs.head
+	for m.isAcceptingInput() && m.primary.unsentSize < sendWindow {
+		if !head.isSet {
+			head.message, head.isSet = m.takeInput()
 		}
-		m.dispatchInput(input, queue.head.risky)
-		queue.messages[0] = protocol.Message{}
-		queue.messages, queue.head = queue.messages[1:], headState{}
-		queue.size -= input.Size()
-		m.effects.Consume(input)
+		if dispatchTime := m.getDispatchTime(head); m.now < dispatchTime {
+			m.scheduleWakeup(dispatchTime)
+			return
+		}
+		m.changed = true
+		if head.message.Has(protocol.Submit) && m.tier == protocol.Cheap && !head.isClassified {
+			m.classifyInput(head)
+			continue
+		}
+		m.dispatchInput(head)
+		m.inputs.size -= head.message.Size()
+		m.effects.Consume(head.message)
+		*head = headInput{}
+	}
+}
+
+func (m *Machine) isAcceptingInput() bool {
+	return m.primary != nil && m.primary.isOpen() && !m.handoff.phase.isHolding()
+}
+
+func (m *Machine) classifyInput(head *headInput) {
+	trigger, isRisky := m.policy.ClassifyCommand(head.message.Command)
+	head.isClassified, head.isTrigger, head.isRisky = true, trigger != nil, isRisky
+	if trigger != nil {
+		m.beginHold(phaseHoldingTrigger, trigger, head.message.Command, 0)
 	}
 }
 
 func (m *Machine) dispatchOutOfBandInputs() {
-	if m.primary == nil || !m.primary.isOpen() || m.handoff.holding {
+	if !m.isAcceptingInput() {
 		return
 	}
 	for _, input := range m.inputs.outOfBand {
@@ -93,37 +110,44 @@ func (m *Machine) dispatchOutOfBandInputs() {
 	m.inputs.outOfBand = nil
 }
 
-func (m *Machine) canDispatch(input protocol.Message) bool {
-	if m.primary == nil || !m.primary.isOpen() || m.primary.unsentSize >= sendWindow || m.handoff.holding ||
-		len(m.exchanges) >= pipelineLimit && !input.Has(protocol.Continue) {
-		return false
+// getDispatchTime returns when the primary may be sent head, or Never if that
+// depends on an event.
+func (m *Machine) getDispatchTime(head *headInput) time.Duration {
+	input := head.message
+	switch {
+	case !head.isSet, len(m.exchanges) >= pipelineLimit && !input.Has(protocol.Continue):
+		return Never
+	case m.tier == protocol.Full || head.isClassified:
+		return 0
+	case input.Has(protocol.Script) && !m.primary.hasGreeted:
+		return Never
 	}
-	if m.tier == protocol.Full {
-		return true
-	}
+	dispatchTime := m.getThrottleTime(input)
 	// Type-ahead is echoed inside the running command's output, at a position
 	// that no replay reproduces.
 	if x := m.findNewestExchange(input.Channel); x != nil && x.submitted && !x.readsTerminal && input.Has(protocol.Interactive) {
-		if x.readsTerminal = m.isDue(x.releaseTime + typeAheadTimeout); !x.readsTerminal {
-			return false
-		}
+		dispatchTime = max(dispatchTime, x.releaseTime+typeAheadTimeout)
 	}
-	return !m.isThrottled(input)
+	return dispatchTime
 }
 
-func (m *Machine) dispatchInput(input protocol.Message, risky bool) {
+func (m *Machine) dispatchInput(head *headInput) {
+	if head.message.Has(protocol.Script) {
+		m.beginScriptLine(head)
+	}
+	input := head.message
 	m.inputs.activityTime = m.now
-	m.standby.isUploading = len(input.Data) > 0 && !isTimed(input)
 	m.inputs.hasRaw = m.inputs.hasRaw || input.Kind == protocol.KindRaw
-	m.sendToLeg(m.primary, input)
 	if input.Kind == protocol.KindCloseWrite {
+		m.sendToLeg(m.primary, input)
 		m.inputs.halfClosed = true
 		return
 	}
 	x := m.joinExchange(input)
+	m.sendInput(m.primary, input, len(m.exchanges) == 1)
 	m.appendEntry(protocol.Input, input)
 	if m.tier == protocol.Full {
-		m.startProbe(m.primary, input, len(m.exchanges) == 1)
+		m.speculation.executedEnd = m.options.Transcript.Size()
 		return
 	}
 	var latency time.Duration
@@ -131,9 +155,9 @@ func (m *Machine) dispatchInput(input protocol.Message, risky bool) {
 		latency = m.policy.DrawLatency(input)
 		m.scheduleRelease(x, input, latency)
 	}
-	m.addReplayDebt(input, latency)
+	m.addReplayTime(input, latency)
 	m.voters.bulkSize += len(input.Data)
-	if risky && x != nil {
+	if head.isRisky && x != nil {
 		m.beginVote(x)
 	}
 }

@@ -9,6 +9,10 @@
 //	A decoy may answer the attacker only if it produced, or was verified
 //	against, every byte that the attacker has been sent so far.
 //
+// role.go has the roles of legs and the phases of a handoff, with their
+// transitions. Functions named is, has, needs, get, find or count change nothing;
+// a step that waits for a time says so with scheduleWakeup.
+//
 // Times are durations since the start of the session.
 package session
 
@@ -31,12 +35,11 @@ type Effects interface {
 	// OpenLeg connects to a decoy of tier, preferably none in exclude. The
 	// caller reports the outcome with HandleLegOpened or HandleLegClosed.
 	OpenLeg(id LegID, tier protocol.Tier, speculative bool, exclude []string)
-	// ClaimLeg protects a speculative leg from eviction.
+	// ClaimLeg protects a speculative leg from eviction. The caller reports the
+	// agent's acknowledgement with HandleLegClaimed.
 	ClaimLeg(id LegID)
 	// RetainLeg keeps the leg's slot for the attacker's next connection.
 	RetainLeg(id LegID)
-	// HasUnreadOutput reports whether the caller has paused reading from the leg.
-	HasUnreadOutput(id LegID) bool
 	// CloseLeg is called exactly once for each OpenLeg.
 	CloseLeg(id LegID)
 	// Send queues input for a leg. The caller reports it with HandleSent.
@@ -53,9 +56,9 @@ type Effects interface {
 	Commit(commit event.Commit)
 	// ObserveLatency reports how long a full machine took to answer input,
 	// as the primary if isLive is set and otherwise in a replay.
-	ObserveLatency(input protocol.Message, latency time.Duration, isLive bool)
+	ObserveLatency(id LegID, input protocol.Message, latency time.Duration, isLive bool)
 	// ObserveLead reports how long before the end of that reply its first text came.
-	ObserveLead(input protocol.Message, lead time.Duration)
+	ObserveLead(id LegID, input protocol.Message, lead time.Duration)
 	// ObserveOverrun reports that a cheap decoy took actual to answer input,
 	// which is longer than the latency drawn for it.
 	ObserveOverrun(input protocol.Message, drawn, actual time.Duration)
@@ -83,6 +86,13 @@ type Policy interface {
 	// IsBenign reports whether the commands that ClassifyCommand has been given
 	// make an escalation unlikely.
 	IsBenign() bool
+	// ObserveEscalation reports the session's first escalation to that forecast.
+	ObserveEscalation()
+	// IsDeterministic reports whether input is known to leave the same state on
+	// any full machine at any time.
+	IsDeterministic(input protocol.Message) bool
+	// GetRoundTrip returns the measured round trip to the full machines.
+	GetRoundTrip() time.Duration
 	// IsOverloaded reports whether decoys are slow for all sessions, so that
 	// optional followers would only add to the delay.
 	IsOverloaded() bool
@@ -123,6 +133,9 @@ type Options struct {
 	Reservation bool
 	// Pacing delays a cheap decoy's replies to the full machine's latency.
 	Pacing bool
+	// UnsupportedTimeout is how long an input that the cheap decoy cannot answer
+	// may wait for a full machine, unless its trigger's hold timeout is longer.
+	UnsupportedTimeout time.Duration
 	// FollowerDebt is the replay debt at which a full follower starts its replay.
 	FollowerDebt time.Duration
 	// VoterDebt is the replay debt at which voters are opened ahead of the

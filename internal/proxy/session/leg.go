@@ -14,17 +14,19 @@ const (
 	followerQueueLimit = 4 * typedComparisonLimit
 )
 
-// leg is one decoy connection: the primary, a follower or a retired primary.
+// leg is one decoy connection.
 type leg struct {
 	id    LegID
+	role  legRole
+	lease leaseState
 	tier  protocol.Tier
 	decoy string // empty until the leg is open
-	// speculative legs may be evicted in favour of escalated sessions.
-	speculative bool
+	// reportsBoundaries is set by a greeting with the Script flag.
+	hasGreeted, reportsBoundaries bool
+	// hasHeadInput is set if the leg was sent the session's next input ahead of the transcript.
+	hasHeadInput bool
 	// ended is set when the decoy has closed. Its queued output is still valid.
 	ended bool
-	// retired legs wait for the commit that replaced them to become durable.
-	retired bool
 	// successorEpoch is the epoch of the commit that replaced a former primary.
 	successorEpoch uint32
 	// verifier is nil for a first primary, which has nothing to translate.
@@ -40,6 +42,8 @@ type channel struct {
 	number uint32
 	// actual is the leg's output that is neither delivered nor verified.
 	actual replyQueue
+	// arrivalTime is when the last message in actual arrived.
+	arrivalTime time.Duration
 	// expected is the delivered output of the exchange that is verified next.
 	expected replyQueue
 	// expectedTime is the delivery time of the last message in expected.
@@ -50,7 +54,7 @@ type channel struct {
 
 func (l *leg) isOpen() bool { return l.decoy != "" }
 
-func (l *leg) getChannel(number uint32) *channel {
+func (l *leg) ensureChannel(number uint32) *channel {
 	for _, c := range l.channels {
 		if c.number == number {
 			return c
@@ -84,38 +88,54 @@ func (m *Machine) findLeg(id LegID) *leg {
 	return nil
 }
 
-func (m *Machine) isFollower(l *leg) bool { return l != m.primary && !l.retired }
-
-func (m *Machine) findFollower(tier protocol.Tier) *leg {
+// findRole returns the oldest leg in role, or nil.
+func (m *Machine) findRole(role legRole) *leg {
 	for _, l := range m.legs {
-		if l.tier == tier && m.isFollower(l) {
+		if l.role == role {
 			return l
 		}
 	}
 	return nil
 }
 
-func (m *Machine) openLeg(tier protocol.Tier, speculative bool) *leg {
+func (m *Machine) changeRoles(from, to legRole) {
+	for _, l := range m.legs {
+		if l.role == from {
+			l.setRole(to)
+		}
+	}
+}
+
+func (m *Machine) openLeg(l *leg) {
 	exclude := slices.Clone(m.handoff.divergedDecoys)
 	for _, other := range m.legs {
 		// A new connection to a straggler's decoy is not behind the late reply,
 		// but three distinct decoys come first.
-		if other.isOpen() && !other.retired && (!m.isVoter(other) || m.isResponsive(other) || m.countVotingDecoys() <= voterCount) {
+		if other.isOpen() && other.role != roleRetired && (!other.isVoter() || m.isResponsive(other) || m.countVotingDecoys() <= voterCount) {
 			exclude = append(exclude, other.decoy)
 		}
 	}
-	l := &leg{id: m.nextLegID, tier: tier, speculative: speculative}
+	l.id = m.nextLegID
 	m.nextLegID++
 	m.legs = append(m.legs, l)
-	m.effects.OpenLeg(l.id, tier, speculative, exclude)
-	return l
+	m.effects.OpenLeg(l.id, l.tier, l.lease == leaseSpeculative, exclude)
 }
 
-func (m *Machine) openFollower(tier protocol.Tier, speculative bool) *leg {
-	l := m.openLeg(tier, speculative)
-	l.verifier, l.replay.progressTime = m.policy.NewVerifier(), m.now
+func (m *Machine) openPrimary() {
+	m.primary = &leg{role: rolePrimary, tier: m.tier}
+	m.openLeg(m.primary)
+}
+
+func (m *Machine) openFollower(role legRole) {
+	l := &leg{role: role, tier: m.tier, verifier: m.policy.NewVerifier(), replay: replayState{progressTime: m.now}}
+	if role == roleReserved || role == roleTarget {
+		l.tier = protocol.Full
+		if m.handoff.phase == phaseNone {
+			l.lease = leaseSpeculative
+		}
+	}
+	m.openLeg(l)
 	m.changed = true
-	return l
 }
 
 // closeLegs closes the legs that match. It replaces m.legs, so a caller may be
@@ -127,6 +147,7 @@ func (m *Machine) closeLegs(match func(*leg) bool) {
 	var remaining []*leg
 	for _, l := range m.legs {
 		if match(l) {
+			l.setRole(roleClosed)
 			m.effects.CloseLeg(l.id)
 		} else {
 			remaining = append(remaining, l)
@@ -137,33 +158,55 @@ func (m *Machine) closeLegs(match func(*leg) bool) {
 
 func (m *Machine) closeLeg(l *leg) { m.closeLegs(func(other *leg) bool { return other == l }) }
 
-// releaseFollowers closes the followers that match. A former primary among them
-// is retired instead, if the commit that replaced it is not yet durable.
+// releaseFollower closes l. A former primary is retired instead, if the commit
+// that replaced it is not yet durable.
+func (m *Machine) releaseFollower(l *leg) {
+	if l.successorEpoch > m.durableEpoch {
+		l.setRole(roleRetired)
+		m.changed = true
+	} else {
+		m.closeLeg(l)
+	}
+}
+
 func (m *Machine) releaseFollowers(match func(*leg) bool) {
 	for _, l := range m.legs {
-		if match(l) && l.successorEpoch > m.durableEpoch {
-			l.retired = true
+		if match(l) {
+			m.releaseFollower(l)
 		}
 	}
-	m.closeLegs(match)
 }
 
 // failLeg closes a leg that was refused or lost its decoy.
 func (m *Machine) failLeg(l *leg, err error) {
+	role := l.role
 	m.closeLeg(l)
 	switch {
-	case l == m.primary:
+	case role == rolePrimary:
 		m.beginFailover(err)
-	case l.tier != m.tier:
-		m.handleFullFollowerFailure(l, err)
-	case m.primary != nil && !l.isOpen() && m.voters.targetCount > voterCount:
+	case role == roleReserved || role == roleTarget:
+		m.handleTargetFailure(l, err)
+	case role == roleVoter && !l.isOpen() && m.voters.targetCount > voterCount:
 		m.voters.targetCount-- // the pool has no decoy for a spare
 	default:
-		if l == m.failover.replacement && l.isOpen() {
+		if role == roleReplacement && l.id >= m.failover.firstLegID && l.isOpen() {
 			m.failover.lostCount++
 		}
 		m.failover.retry.recordFailure(m.now)
 	}
+}
+
+// sendInput sends l its next input. isIsolated reports that no other exchange is open.
+func (m *Machine) sendInput(l *leg, input protocol.Message, isIsolated bool) {
+	if l.hasHeadInput {
+		l.hasHeadInput = false
+		return
+	}
+	if !m.delimitsScripts(l) {
+		input.Flags &^= protocol.Script
+	}
+	m.startProbe(l, input, isIsolated)
+	m.sendToLeg(l, input)
 }
 
 func (m *Machine) sendToLeg(l *leg, input protocol.Message) {

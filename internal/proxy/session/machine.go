@@ -46,6 +46,8 @@ type Machine struct {
 	epoch, durableEpoch uint32
 	// pinCause says why the session can have no follower. It is empty otherwise.
 	pinCause string
+	// repliedOffset is the transcript's size after the last output other than echo.
+	repliedOffset int64
 
 	inputs          inputQueue
 	exchanges       []*exchange // open, oldest first
@@ -55,7 +57,7 @@ type Machine struct {
 	speculation speculationState
 	voters      voterState
 	failover    failoverState
-	standby     standbyState
+	visit       visitState
 	// failureCount counts the primaries that failed since the last delivered output.
 	failureCount int
 
@@ -68,14 +70,10 @@ type Machine struct {
 // New returns a machine that has asked for its first primary.
 func New(options Options) *Machine {
 	m := &Machine{options: options, effects: options.Effects, policy: options.Policy, tier: protocol.Cheap}
-	if options.Returning {
-		m.tier, m.pinCause = protocol.Full, "the session began in a retained slot"
-	}
 	m.exchanges = []*exchange{{}} // the greeting
-	m.primary = m.openLeg(m.tier, false)
-	if !options.Returning {
-		m.reserveFollower()
-	}
+	m.startVisit()
+	m.openPrimary()
+	m.reserveFollower()
 	return m
 }
 
@@ -86,18 +84,19 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 	undeliveredSize := m.undeliveredSize
 	for m.changed = true; m.changed && !m.finished; {
 		m.changed, m.deadline = false, Never
+		m.observeEmulation()
 		// Followers verify a reply after HandleDelivered, or their number would
 		// show in its latency.
 		hasReplied := m.undeliveredSize > undeliveredSize
 		if !hasReplied {
 			m.replayFollowers()
 		} else if len(m.legs) > 1 || m.voters.targetCount > 0 {
-			m.isDue(m.now + deferralLimit)
+			m.scheduleWakeup(m.now + deferralLimit)
 		}
 		m.advanceHandoff()
 		if m.closeReason == "" {
 			m.advanceFailover()
-			m.replaceHungPrimary()
+			m.advanceScripts()
 			if !hasReplied {
 				m.manageVoters() // before a new entry makes every voter look late
 			}
@@ -114,13 +113,11 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 	return m.deadline
 }
 
-// isDue reports whether deadline has passed, and otherwise schedules it.
-func (m *Machine) isDue(deadline time.Duration) bool {
-	if m.now >= deadline {
-		return true
+// scheduleWakeup makes Advance run again at wakeTime, unless that has passed.
+func (m *Machine) scheduleWakeup(wakeTime time.Duration) {
+	if wakeTime > m.now {
+		m.deadline = min(m.deadline, wakeTime)
 	}
-	m.deadline = min(m.deadline, deadline)
-	return false
 }
 
 // HandleLegOpened reports that leg id has reached the decoy decoyName.
@@ -139,15 +136,19 @@ func (m *Machine) HandleLegOpened(id LegID, decoyName string) {
 // HandleOutput reports output that leg id produced at now.
 func (m *Machine) HandleOutput(now time.Duration, id LegID, output protocol.Message) {
 	l := m.findLeg(id)
-	if l == nil || l.retired {
+	if l == nil || l.role == roleRetired {
 		return
 	}
 	if len(l.channels) >= channelLimit {
 		m.failLeg(l, fmt.Errorf("the decoy has output on %d channels", len(l.channels)))
 		return
 	}
+	output, l.replay.progressTime = l.convertBoundary(output), now
+	m.speculation.hasUnsupported = m.speculation.hasUnsupported || output.Has(protocol.Unsupported)
 	m.finishProbe(now, l, output)
-	l.getChannel(output.Channel).actual.pushMessage(output)
+	c := l.ensureChannel(output.Channel)
+	c.actual.pushMessage(output)
+	c.arrivalTime = now
 }
 
 // HandleLegClosed reports the end of leg id. The error io.EOF means that the
@@ -155,7 +156,7 @@ func (m *Machine) HandleOutput(now time.Duration, id LegID, output protocol.Mess
 func (m *Machine) HandleLegClosed(now time.Duration, id LegID, err error) {
 	m.now = now
 	switch l := m.findLeg(id); {
-	case l == nil || l.retired:
+	case l == nil || l.role == roleRetired:
 	case errors.Is(err, io.EOF) && l.isOpen():
 		l.ended = true
 	default:
@@ -205,7 +206,7 @@ func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Mes
 		Direction: direction,
 		Isolated:  len(m.exchanges) == 1,
 		Time:      m.now,
-		Debt:      m.speculation.debt,
+		Debt:      m.speculation.estimatedReplayTime,
 		Message:   message,
 	})
 	if err != nil {
@@ -217,7 +218,7 @@ func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Mes
 func (m *Machine) pinSession(cause string) {
 	m.pinCause = cause
 	m.effects.Record(event.Refusal{Request: "replay", Detail: cause})
-	m.releaseFollowers(m.isFollower)
+	m.releaseFollowers((*leg).isFollower)
 	m.changed = true
 }
 
@@ -226,8 +227,8 @@ func (m *Machine) beginClose(reason string) {
 		return
 	}
 	m.closeReason, m.closeDeadline, m.changed = reason, m.now+closeTimeout, true
-	if m.handoff.holding {
-		m.abortHandoff(event.HandoffAbort{Cause: reason})
+	if m.handoff.phase.isHolding() {
+		m.abortHandoff(reason)
 	}
 }
 
@@ -235,10 +236,16 @@ func (m *Machine) advanceClose() {
 	switch {
 	case m.primary != nil && m.primary.ended && m.primary.getQueuedSize() == 0:
 		m.beginClose("decoy closed")
-	case m.inputs.halfClosed && (m.isAnswered() && !m.inputs.hasTypeAhead || m.isDue(m.inputs.activityTime+closeTimeout)):
+	case m.inputs.halfClosed && (m.isAnswered() && m.inputs.size == 0 && !m.inputs.hasTypeAhead || m.now >= m.inputs.activityTime+closeTimeout):
 		m.beginClose("attacker closed")
+	case m.inputs.halfClosed:
+		m.scheduleWakeup(m.inputs.activityTime + closeTimeout)
 	}
-	if m.closeReason == "" || m.hasWorkAfterClose() && !m.isDue(m.closeDeadline) {
+	if m.closeReason == "" {
+		return
+	}
+	if m.hasWorkAfterClose() && m.now < m.closeDeadline {
+		m.scheduleWakeup(m.closeDeadline)
 		return
 	}
 	m.closeLegs(func(*leg) bool { return true })
@@ -252,8 +259,4 @@ func (m *Machine) isAnswered() bool {
 	return !m.inputs.hasRaw && !slices.ContainsFunc(m.exchanges, func(x *exchange) bool {
 		return !x.unsolicited && (!x.interactive || x.submitted)
 	})
-}
-
-func (m *Machine) hasWorkAfterClose() bool {
-	return m.handoff.unsaved && m.findFollower(protocol.Full) != nil
 }

@@ -13,39 +13,53 @@ import (
 const partialComparisonLimit = 64 << 10
 
 // verifyPartialReply verifies the delivered part of an open exchange, and
-// discards it on both sides if it matches. A mismatch is not yet a divergence,
-// because either side may be incomplete.
-func (m *Machine) verifyPartialReply(l *leg, c *channel) bool {
-	if c.expected.isEmpty() || c.trimExpected() {
-		return true
+// discards it on both sides if it matches.
+func (m *Machine) verifyPartialReply(l *leg, c *channel) {
+	if found := l.replay.mismatch; found != nil && found.channel == c {
+		l.replay.mismatch = nil
 	}
-	return !c.actual.isEmpty() && (c.actual.endCount == 0 && m.compareReply(l, c) == nil || m.verifyDeliveredLines(l, c))
+	c.trimExpected()
+	if c.expected.isEmpty() || c.actual.isEmpty() {
+		return
+	}
+	if c.actual.endCount == 0 {
+		m.compareReply(l, c)
+	}
+	m.verifyDeliveredLines(l, c)
 }
 
 // verifyDeliveredLines handles a follower that is ahead of the attacker. Whole
 // lines may differ in typed fields; an unfinished one must match exactly.
-func (m *Machine) verifyDeliveredLines(l *leg, c *channel) bool {
+func (m *Machine) verifyDeliveredLines(l *leg, c *channel) {
 	counts := c.countExpectedLines()
 	if len(counts) == 0 {
-		return false
+		return
 	}
 	expected, expectedRest, _ := c.expected.splitLines(counts)
 	actual, actualRest, complete := c.actual.splitLines(counts)
-	if !complete || !actualRest.trimPrefix(&expectedRest) || m.compareMessages(l, c, expected, actual) != nil {
-		return false
+	hasRest := complete && actualRest.trimPrefix(&expectedRest)
+	if !hasRest {
+		return
+	}
+	divergence := m.compareMessages(l, c, expected, actual)
+	if divergence != nil {
+		l.replay.mismatch = &mismatch{c, divergence}
+		return
 	}
 	c.actual = actualRest
 	c.dropExpected()
-	return true
 }
 
 // learnIdentifiers compares the delivered parts of open exchanges, because input
 // may use an identifier from one. It reports false if l has yet to produce them.
 func (m *Machine) learnIdentifiers(l *leg, input protocol.Message) bool {
-	// A shell without a terminal has no reply boundaries, so its output is also
-	// discarded here.
-	if input.Has(protocol.Continue) && !m.verifyPartialReply(l, l.getChannel(input.Channel)) {
-		return false
+	// A script without boundaries is one exchange, so its output is also discarded here.
+	if input.Has(protocol.Continue) {
+		c := l.ensureChannel(input.Channel)
+		m.verifyPartialReply(l, c)
+		if !c.expected.isEmpty() {
+			return false
+		}
 	}
 	for _, c := range l.channels {
 		if !c.hasNewText {

@@ -44,9 +44,9 @@ func (m *Machine) finishProbe(now time.Duration, l *leg, output protocol.Message
 	if isLive {
 		probe.liveCount++
 	} else if probe.textTime > 0 {
-		m.effects.ObserveLead(probe.input, now-probe.textTime)
+		m.effects.ObserveLead(l.id, probe.input, now-probe.textTime)
 	}
-	m.effects.ObserveLatency(probe.input, now-probe.sendTime, isLive)
+	m.effects.ObserveLatency(l.id, probe.input, now-probe.sendTime, isLive)
 	probe.active, probe.input = false, protocol.Message{}
 }
 

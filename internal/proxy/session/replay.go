@@ -25,16 +25,30 @@ type replayState struct {
 	// awaited is the channel whose expected output must be verified before the
 	// next entry is read. This keeps the replay in lockstep.
 	awaited *channel
-	// debt is the part of the session's replay debt that lies before offset.
-	debt          time.Duration
-	progressTime  time.Duration
+	// replayedTime is the part of the session's estimatedReplayTime that lies before offset.
+	replayedTime time.Duration
+	// progressTime is when the follower last took an entry or produced output.
+	progressTime time.Duration
+	// inputTime is when the primary was sent the last replayed input, and
+	// primaryLatency how much later it produced the last expected output.
+	inputTime, primaryLatency time.Duration
+	// mismatch is a difference in an open exchange. More output may resolve it,
+	// so it is a divergence only once the follower has stalled.
+	mismatch      *mismatch
 	verifiedCount int
 	transfer      transferState
 }
 
+// mismatch is a divergence on one channel.
+type mismatch struct {
+	channel    *channel
+	divergence *verify.Divergence
+}
+
 func (m *Machine) replayFollowers() {
 	for _, l := range m.legs {
-		if m.isFollower(l) && l.isOpen() && !m.isReserved(l) {
+		if l.isFollower() && l.isOpen() && l.role != roleReserved {
+			m.claimLeg(l)
 			m.replayTranscript(l)
 		}
 	}
@@ -43,8 +57,9 @@ func (m *Machine) replayFollowers() {
 // replayTranscript moves follower l through the transcript until it has to wait.
 func (m *Machine) replayTranscript(l *leg) {
 	for l.unsentSize < sendWindow {
-		if divergence := m.verifyReplies(l); divergence != nil {
-			m.dropDivergedFollower(l, divergence)
+		divergence := m.verifyReplies(l)
+		if divergence != nil {
+			m.dropDivergedFollower(l, &mismatch{l.replay.awaited, divergence})
 			return
 		}
 		if l.replay.offset == m.options.Transcript.Size() || l.replay.awaited != nil && !l.replay.transfer.isActive {
@@ -55,10 +70,17 @@ func (m *Machine) replayTranscript(l *leg) {
 			m.failLeg(l, err)
 			return
 		}
-		if l.replay.awaited != nil && !l.replay.canPipeline(entry) || !m.replayEntry(l, entry) {
+		if l.replay.awaited != nil && !l.replay.canPipeline(entry) {
 			break
 		}
-		l.replay.offset, l.replay.debt, l.replay.progressTime = nextOffset, entry.Debt, m.now
+		isReplayed := m.replayEntry(l, entry)
+		if !isReplayed {
+			break
+		}
+		l.replay.offset, l.replay.replayedTime, l.replay.progressTime, l.replay.mismatch = nextOffset, entry.Debt, m.now, nil
+		if l.isVoter() && nextOffset == m.voters.riskyOffset {
+			m.voters.unreachedCount--
+		}
 	}
 	if l.ended && (l.getQueuedSize() == 0 || l.replay.awaited != nil) {
 		m.failLeg(l, errFollowerEnded)
@@ -69,29 +91,47 @@ func (m *Machine) replayTranscript(l *leg) {
 func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	message := entry.Message
 	if entry.Direction == protocol.Output {
-		c := l.getChannel(message.Channel)
+		if !m.delimitsScripts(l) {
+			message = restoreBoundary(message)
+		}
+		c := l.ensureChannel(message.Channel)
 		c.expected.pushMessage(message)
-		c.expectedTime = entry.Time
+		c.expectedTime, l.replay.primaryLatency = entry.Time, entry.Time-l.replay.inputTime
 		c.hasNewText = c.hasNewText || len(message.Data) > 0 && !message.Has(protocol.Opaque)
 		if message.Has(protocol.End) || c.expected.size > typedComparisonLimit {
 			l.replay.awaited = c
 		}
 		return true
 	}
-	if message.Has(protocol.Submit) && !m.learnIdentifiers(l, message) {
+	if message.Has(protocol.Script) && !l.hasGreeted || l.isVoter() && m.isResting(l) {
 		return false
+	}
+	if message.Has(protocol.Submit) {
+		isLearned := m.learnIdentifiers(l, message)
+		if !isLearned {
+			return false
+		}
 	}
 	// OpenSSH closes a channel in response to its EOF. Sent before the follower's
 	// EOF, that input would kill the program and lose its output.
-	if message.Has(protocol.Continue) && len(message.Data) == 0 && !l.ended && l.getChannel(message.Channel).isAwaitingControlOutput() {
+	c := l.ensureChannel(message.Channel)
+	if message.Has(protocol.Continue) && len(message.Data) == 0 && !l.ended && c.isAwaitingControlOutput() {
 		return false
 	}
-	if isFileAccess(message) && m.isBatchOpen(l) {
-		return false
+	if l.replay.offset >= l.replay.transfer.batchEnd {
+		l.replay.transfer.isBatching = m.isBatchOpen(l, message)
+		if l.replay.transfer.isBatching {
+			return false
+		}
+		if m.speculation.isTransferring {
+			l.replay.transfer.batchEnd = m.options.Transcript.Size()
+		}
 	}
-	l.replay.transfer.isActive = isFileAccess(message)
-	m.startProbe(l, message, entry.Isolated && l.replay.awaited == nil)
-	m.sendToLeg(l, message)
+	if l.tier == protocol.Full {
+		message.Flags |= m.getReplayFlags(l, message)
+	}
+	l.replay.transfer.isActive, l.replay.inputTime, l.replay.primaryLatency = isFileAccess(message), entry.Time, 0
+	m.sendInput(l, message, entry.Isolated && l.replay.awaited == nil)
 	return true
 }
 
@@ -104,6 +144,9 @@ func (m *Machine) verifyReplies(l *leg) *verify.Divergence {
 		}
 		if l.replay.awaited.expected.endCount == 0 {
 			l.replay.awaited = nil
+		}
+		if l.tier == protocol.Full {
+			m.speculation.executedEnd = max(m.speculation.executedEnd, l.replay.offset)
 		}
 	}
 	return nil
@@ -119,22 +162,24 @@ func (m *Machine) verifyAwaited(l *leg) (bool, *verify.Divergence) {
 			l.replay.verifiedCount++
 		}
 		return divergence == nil, divergence
-	case c.expected.endCount == 0 && c.trimExpected():
-		return true, nil
-	case c.actual.endCount > 0 || c.actual.size >= followerQueueLimit:
-		return false, &verify.Divergence{Diff: fmt.Sprintf("replies longer than %d bytes differ", typedComparisonLimit)}
-	default:
-		return false, nil
+	case c.expected.endCount == 0:
+		c.trimExpected()
 	}
+	if !c.expected.isEmpty() && (c.actual.endCount > 0 || c.actual.size >= followerQueueLimit) {
+		return false, &verify.Divergence{Diff: fmt.Sprintf("replies longer than %d bytes differ", typedComparisonLimit)}
+	}
+	return c.expected.isEmpty(), nil
 }
 
 // trimExpected discards the expected output if the actual output starts with it.
-func (c *channel) trimExpected() bool {
-	if !c.actual.trimPrefix(&c.expected) {
-		return false
+func (c *channel) trimExpected() {
+	if c.expected.isEmpty() {
+		return
 	}
-	c.dropExpected()
-	return true
+	isPrefix := c.actual.trimPrefix(&c.expected)
+	if isPrefix {
+		c.dropExpected()
+	}
 }
 
 func (c *channel) dropExpected() {
@@ -173,25 +218,28 @@ func (m *Machine) isCaughtUp(l *leg) bool {
 	return l.isOpen() && l.replay.awaited == nil && l.replay.offset == m.options.Transcript.Size()
 }
 
-// synchronizeFollower reports whether follower l satisfies the invariant. If so, its
-// queued output is exactly what the attacker has not been sent.
-func (m *Machine) synchronizeFollower(l *leg) bool {
+// verifyOpenExchanges verifies what has been delivered of unfinished replies, if
+// l is caught up. It precedes a promotion, since whole replies compare better.
+func (m *Machine) verifyOpenExchanges(l *leg) {
 	if !m.isCaughtUp(l) {
-		return false
+		return
 	}
 	for _, c := range l.channels {
-		if !m.verifyPartialReply(l, c) {
-			return false
-		}
+		m.verifyPartialReply(l, c)
 	}
-	return true
 }
 
-func (m *Machine) dropDivergedFollower(l *leg, divergence *verify.Divergence) {
-	c := l.replay.awaited
+// isSynchronized reports whether follower l satisfies the invariant. If so, its
+// queued output is exactly what the attacker has not been sent.
+func (m *Machine) isSynchronized(l *leg) bool {
+	return m.isCaughtUp(l) && !slices.ContainsFunc(l.channels, func(c *channel) bool { return !c.expected.isEmpty() })
+}
+
+func (m *Machine) dropDivergedFollower(l *leg, found *mismatch) {
+	c, divergence := found.channel, found.divergence
 	details := event.Divergence{Decoy: l.decoy, Command: c.getCommand(), Diff: strings.TrimPrefix(divergence.Reason+"\n"+divergence.Diff, "\n")}
 	m.effects.Record(details)
-	m.closeLeg(l)
+	m.releaseFollower(l)
 	if l.tier != m.tier {
 		m.handoff.divergedDecoys = append(m.handoff.divergedDecoys, l.decoy)
 		m.handoff.lastDivergence = details

@@ -1,7 +1,10 @@
 package session
 
 import (
+	"bytes"
+	"slices"
 	"time"
+	"unicode"
 
 	"decoysplice/internal/protocol"
 )
@@ -26,42 +29,50 @@ const (
 
 // speculationState decides how far a full follower runs ahead of an escalation.
 type speculationState struct {
-	// debt is the estimated time to replay the transcript on a full machine.
-	debt time.Duration
+	// estimatedReplayTime is the replay debt: the time that a new target would take to catch up.
+	estimatedReplayTime time.Duration
 	// throttleTime is the latest time until which the next input may wait for
 	// the follower.
 	throttleTime time.Duration
 	// isBenign is the forecast for the last input, if that was a command.
 	isBenign bool
-	// isTransferring is set if the last input was a file access.
+	// isTransferring is set if the last input was a file access, or the data of a running command.
 	isTransferring bool
+	// The primary has answered the inputs before the offset emulatedEnd exactly,
+	// and a full machine has run those before executedEnd.
+	emulatedEnd, executedEnd int64
+	// hasUnsupported is set once a cheap decoy has flagged a reply as Unsupported.
+	hasUnsupported bool
 }
 
 // reserveFollower opens a full follower before the first input, so that a
 // trigger on the first command need not wait for one.
 func (m *Machine) reserveFollower() {
-	if m.options.Reservation && !m.policy.IsBenign() && !m.policy.IsOverloaded() {
-		m.openFollower(protocol.Full, true)
+	if m.options.Reservation && m.tier == protocol.Cheap && !m.policy.IsBenign() && !m.policy.IsOverloaded() {
+		m.openFollower(roleReserved)
 	}
 }
 
-// isReserved reports whether l is a full follower that has no reason to start its replay.
-func (m *Machine) isReserved(l *leg) bool {
-	return l.tier != m.tier && l.replay.offset == 0 && !m.needsReplay()
-}
-
-// releaseReservation closes a reserved follower whose session is idle or whose host is suspect.
-func (m *Machine) releaseReservation() {
-	l := m.findFollower(protocol.Full)
-	if l != nil && m.isReserved(l) && (m.isSuspect(l) || m.isDue(m.inputs.activityTime+reservationTimeout)) {
+// advanceReservation starts the replay of a reserved follower, or closes it if
+// its session is idle or its host is suspect.
+func (m *Machine) advanceReservation() {
+	releaseTime := m.inputs.activityTime + reservationTimeout
+	switch l := m.findRole(roleReserved); {
+	case l == nil:
+	case m.needsReplay():
+		l.setRole(roleTarget)
+		m.changed = true
+	case m.isSuspect(l) || m.now >= releaseTime:
 		m.closeLeg(l)
+	default:
+		m.scheduleWakeup(releaseTime)
 	}
 }
 
 // needsReplay reports whether a full machine must follow the session from now on.
 func (m *Machine) needsReplay() bool {
-	switch debt := m.speculation.debt; {
-	case m.handoff.escalated || m.handoff.unsaved:
+	switch debt := m.speculation.estimatedReplayTime; {
+	case m.handoff.phase.isPending() || m.visit.isUnsaved:
 		return true
 	case debt < m.options.FollowerDebt, debt < benignDebt && m.speculation.isBenign:
 		return false
@@ -70,30 +81,60 @@ func (m *Machine) needsReplay() bool {
 	}
 }
 
-// addReplayDebt accounts for input, whose reply takes latency on a full machine.
-func (m *Machine) addReplayDebt(input protocol.Message, latency time.Duration) {
+// addReplayTime accounts for input, whose reply takes latency on a full machine.
+func (m *Machine) addReplayTime(input protocol.Message, latency time.Duration) {
 	s := &m.speculation
 	cost := time.Duration(len(input.Data)) * replayTimePerByte
 	// Keystrokes and file transfers are replayed without waiting for each reply.
 	if isTimed(input) && !isKeystroke(input) && !input.Has(protocol.Opaque) {
-		cost += max(latency, minimumReplayTime)
+		// A latency includes the network only once it has been observed through this proxy.
+		cost += max(latency, m.policy.GetRoundTrip()+minimumReplayTime)
 	}
 	if cost > 0 {
 		s.isBenign = input.Has(protocol.Submit) && m.policy.IsBenign()
 	}
-	s.isTransferring = isFileAccess(input)
-	s.debt += cost
+	s.isTransferring = isFileAccess(input) || !isTimed(input) && len(m.exchanges) > 0
+	s.estimatedReplayTime += cost
 	s.throttleTime = max(s.throttleTime, m.now+throttleFactor*cost)
 }
 
-// isThrottled reports whether input must wait for a full follower that has
+// getThrottleTime returns the time until which input waits for a target that has
 // fallen behind. Without it, a client with no think time would outrun the
 // replay, and the whole debt would surface as one stall at the trigger.
-func (m *Machine) isThrottled(input protocol.Message) bool {
-	if m.inputs.head.classified || len(input.Data) == 0 {
-		return false
+func (m *Machine) getThrottleTime(input protocol.Message) time.Duration {
+	s := &m.speculation
+	target, _ := m.rankFollowers(roleTarget)
+	if len(input.Data) == 0 || target == nil || m.isCaughtUp(target) || target.replay.transfer.isBatching ||
+		s.estimatedReplayTime-target.replay.replayedTime <= throttleDebt {
+		return 0
 	}
-	follower := m.findHandoffTarget()
-	return follower != nil && !m.isCaughtUp(follower) && !m.isReserved(follower) &&
-		m.speculation.debt-follower.replay.debt > throttleDebt && !m.isDue(m.speculation.throttleTime)
+	return s.throttleTime
+}
+
+// observeEmulation advances emulatedEnd as soon as a reply has arrived, so that
+// its replay overlaps the pacing.
+func (m *Machine) observeEmulation() {
+	if m.primary == nil || m.speculation.hasUnsupported {
+		return
+	}
+	hasReply := func(c *channel) bool { return c.number == m.exchanges[0].channel && c.actual.endCount > 0 }
+	if len(m.exchanges) == 0 && m.repliedOffset == m.options.Transcript.Size() || len(m.exchanges) == 1 && slices.ContainsFunc(m.primary.channels, hasReply) {
+		m.speculation.emulatedEnd = m.options.Transcript.Size()
+	}
+}
+
+// getReplayFlags returns what full follower l is told about input, the entry at its offset.
+func (m *Machine) getReplayFlags(l *leg, input protocol.Message) (flags protocol.Flags) {
+	s := &m.speculation
+	if l.replay.offset < s.executedEnd {
+		flags = protocol.Repeated
+	}
+	if l.lease != leaseSpeculative || m.primary == nil || !m.primary.reportsBoundaries {
+		return flags
+	}
+	isText := isKeystroke(input) && !bytes.ContainsFunc(input.Data, unicode.IsControl)
+	if l.replay.offset < s.emulatedEnd || isText || isFileAccess(input) {
+		flags |= protocol.Emulated
+	}
+	return flags
 }

@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/proxy/transcript"
 )
 
 // newReservingHarness returns a session with primary 0 and reserved follower 1.
 func newReservingHarness(t *testing.T) *harness {
 	t.Helper()
-	h := &harness{t: t}
+	h := &harness{t: t, greetingFlags: protocol.Script}
 	h.machine = New(Options{Effects: h, Policy: h, Transcript: transcript.New(t.TempDir(), 1<<20), Reservation: true, FollowerDebt: testLatency})
 	h.expectEffects("open 0 cheap", "open 1 full")
 	h.openLeg(0)
@@ -20,10 +21,66 @@ func newReservingHarness(t *testing.T) *harness {
 	return h
 }
 
-func TestReservedFollowerTakesFirstCommandWithoutRoundTrip(t *testing.T) {
+func TestReservedFollowerGetsTriggerWithClaim(t *testing.T) {
 	h := newReservingHarness(t)
 	h.submitCommand("trigger")
-	h.expectEffects("claim 1", "commit decoy1 handoff", "send 1 trigger")
+	h.expectEffects("claim 1", "send 1 trigger")
+	h.sendReply(1, "real")
+	h.expectEffects()
+	h.acknowledgeClaim(1)
+	h.expectEffects("commit decoy1 handoff")
+	h.machine.HandleCommitDurable(1)
+	h.expectEffects("close 0", "deliver real")
+}
+
+func TestEvictionBeforeAcknowledgementKeepsPrimary(t *testing.T) {
+	h := newReservingHarness(t)
+	h.submitCommand("trigger")
+	h.expectEffects("claim 1", "send 1 trigger")
+	h.machine.HandleLegClosed(h.now, 1, errors.New("evicted"))
+	h.expectEffects("close 1", "open 2 full")
+	h.machine.HandleLegClosed(h.now, 2, errors.New("full"))
+	h.expectEffects("close 2", "abort no slot: full", "send 0 trigger")
+}
+
+func TestLateAcknowledgementDoesNotRepeatTrigger(t *testing.T) {
+	h := newReservingHarness(t)
+	h.submitCommand("trigger")
+	h.advanceClock(testTrigger.HoldTimeout)
+	h.expectEffects("claim 1", "send 1 trigger", "open 2 full", "abort hold timeout", "send 0 trigger", "close 2")
+	h.sendReply(0, "ok")
+	h.expectEffects("deliver ok")
+	h.sendReply(1, "ok")
+	h.acknowledgeClaim(1)
+	h.expectEffects("commit decoy1 handoff")
+}
+
+func TestRoundTripsCountAsReplayDebt(t *testing.T) {
+	h := newHarness(t, Options{FollowerDebt: 3 * testLatency})
+	h.roundTrip = 3 * testLatency
+	h.submitCommand("id")
+	h.expectEffects("send 0 id", "open 1 full")
+}
+
+func TestSpeculativeSlotRunsOnlyEmulatedInput(t *testing.T) {
+	h := newReservingHarness(t)
+	h.submitCommand("id")
+	h.expectEffects("send 0 id")
+	h.sendReply(0, "root")
+	h.expectEffects("send 1 id", "deliver root")
+	h.expectSentFlags(protocol.Emulated)
+	h.sendReply(1, "root")
+	h.submitCommand("gcc")
+	h.expectEffects("send 0 gcc")
+	h.sendOutput(0, "failure", protocol.Unsupported|protocol.End)
+	h.expectEffects("claim 1", "send 1 gcc")
+	h.expectSentFlags(0)
+
+	h.machine.HandleLegClosed(h.now, 1, errDecoyCrashed)
+	h.expectEffects("close 1", "open 2 full")
+	h.openLeg(2)
+	h.expectEffects("send 2 id")
+	h.expectSentFlags(protocol.Repeated)
 }
 
 func TestReservedFollowerIsNotSentBenignCommand(t *testing.T) {
@@ -31,7 +88,8 @@ func TestReservedFollowerIsNotSentBenignCommand(t *testing.T) {
 	h.runExchange("benign", "a")
 	h.expectEffects()
 	h.submitCommand("trigger")
-	h.expectEffects("send 1 benign", "claim 1")
+	h.expectEffects("claim 1", "send 1 benign")
+	h.acknowledgeClaim(1)
 	h.sendReply(1, "a")
 	h.expectEffects("commit decoy1 handoff", "send 1 trigger")
 }

@@ -14,6 +14,8 @@ type transferState struct {
 	batchEnd int64
 	// isActive is set if the last replayed input was a file access.
 	isActive bool
+	// isBatching is set while the follower's next input waits on purpose.
+	isBatching bool
 }
 
 // isFileAccess reports whether input is an exchange that reads or writes file contents. It
@@ -32,16 +34,20 @@ func (r *replayState) canPipeline(entry transcript.Entry) bool {
 	return entry.Direction == protocol.Output || isFileAccess(entry.Message)
 }
 
-// isBatchOpen reports whether the file access at follower l's offset waits for
-// more of its transfer, which saves packets and wakeups on both machines.
-func (m *Machine) isBatchOpen(l *leg) bool {
-	r := &l.replay
-	if r.offset < r.transfer.batchEnd {
+// isBatchOpen reports whether input, the entry at the offset of a speculative
+// target, waits for more of its transfer or for the emulator's reply. That saves
+// packets and wakeups, and keeps what the emulator refuses out of the slot.
+func (m *Machine) isBatchOpen(l *leg, input protocol.Message) bool {
+	s := &m.speculation
+	switch {
+	case l.lease != leaseSpeculative || m.closeReason != "" || !m.options.Transcript.StaysInMemory(l.replay.offset):
 		return false
+	case isFileAccess(input):
+		return s.isTransferring
+	default:
+		// Keys do not wait, since a trigger would have to wait for their echo.
+		isTyping := len(m.exchanges) == 1 && m.exchanges[0].interactive && !m.exchanges[0].submitted
+		isAnswered := l.replay.offset < s.emulatedEnd || s.hasUnsupported && l.replay.offset < m.repliedOffset
+		return !isAnswered && !isTyping && len(m.exchanges) <= 1
 	}
-	if l.tier != m.tier && m.speculation.isTransferring && !m.handoff.escalated && m.closeReason == "" && m.options.Transcript.StaysInMemory(r.offset) {
-		return true
-	}
-	r.transfer.batchEnd = m.options.Transcript.Size()
-	return false
 }

@@ -39,7 +39,8 @@ func beginTestUpload(t *testing.T) *harness {
 func TestHandoffVerifiesEveryPipelinedWrite(t *testing.T) {
 	h := beginTestUpload(t)
 	h.submitCommand("trigger")
-	h.expectEffects("send 1 "+strings.Repeat("c", 20), "claim 1")
+	h.expectEffects("claim 1", "send 1 "+strings.Repeat("c", 20))
+	h.acknowledgeClaim(1)
 	for _, letter := range []string{"a", "b", "c"} {
 		h.expectEffects()
 		h.sendReply(1, letter)
@@ -58,6 +59,8 @@ func TestCommandWaitsForPipelinedWrites(t *testing.T) {
 	h := beginTestUpload(t)
 	h.submitCommand("sum")
 	h.expectEffects("send 0 sum", "send 1 "+strings.Repeat("c", 20))
+	h.sendReply(0, "3")
+	h.expectEffects("deliver 3")
 	for _, letter := range []string{"a", "b", "c"} {
 		h.expectEffects()
 		h.sendReply(1, letter)

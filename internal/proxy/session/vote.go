@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -15,10 +14,6 @@ const (
 	// streamTimeout is how long a vote waits for the end of a reply that has
 	// begun, before it judges the prefix.
 	streamTimeout = 10 * time.Millisecond
-	// stallThreshold is the lateness of a deadline that shows that the proxy was
-	// not running. It then gets backlogTimeout to read the replies that it missed.
-	stallThreshold = 2 * time.Millisecond
-	backlogTimeout = 10 * time.Millisecond
 	// loggedReplyLimit bounds the text of a losing reply in a vote event.
 	loggedReplyLimit = 16 << 10
 )
@@ -34,8 +29,6 @@ const (
 // of the transcript.
 type vote struct {
 	deadline, fallbackDelay time.Duration
-	// extended is set once backlogTimeout has been added to deadline.
-	extended bool
 	// rejected lists the legs whose reply has a giveaway.
 	rejected []LegID
 	// streamDeadlines has an entry for each leg whose reply has begun.
@@ -54,7 +47,7 @@ func (m *Machine) beginVote(x *exchange) {
 	timeout, fallbackDelay := m.policy.DrawVoteTimeout()
 	x.vote = &vote{deadline: m.now + timeout, fallbackDelay: fallbackDelay, streamDeadlines: map[LegID]time.Duration{}}
 	x.elected = false
-	m.voters.activateVoters()
+	m.activateVoters()
 	m.failover.retry = backoff{}
 }
 
@@ -75,7 +68,12 @@ func (m *Machine) hasElectedReply() bool {
 
 func (m *Machine) decideVotes() {
 	for _, x := range m.exchanges {
-		if x.vote != nil && m.primary != nil && x == m.findOldestExchange(x.channel) && m.isDue(min(x.releaseTime, x.vote.deadline)) && !m.hasElectedReply() {
+		if x.vote == nil || m.primary == nil || x != m.findOldestExchange(x.channel) || m.hasElectedReply() {
+			continue
+		}
+		decisionTime := min(x.releaseTime, x.vote.deadline)
+		m.scheduleWakeup(decisionTime)
+		if m.now >= decisionTime {
 			m.decideVote(x)
 		}
 	}
@@ -86,7 +84,7 @@ func (m *Machine) decideVotes() {
 func (m *Machine) decideVote(x *exchange) {
 	ballots := []ballot{m.castBallot(x, m.primary)}
 	for _, l := range m.legs {
-		if m.isVoter(l) {
+		if l.isVoter() {
 			ballots = append(ballots, m.castBallot(x, l))
 		}
 	}
@@ -107,7 +105,8 @@ func (m *Machine) decideVote(x *exchange) {
 	fallback := winner == nil
 	if fallback {
 		if pendingCount > 0 {
-			if !m.isFallbackDue(x.vote) {
+			if m.now < x.vote.deadline {
+				m.scheduleWakeup(x.vote.deadline)
 				return
 			}
 			x.releaseTime = max(x.releaseTime, m.now+x.vote.fallbackDelay)
@@ -117,26 +116,23 @@ func (m *Machine) decideVote(x *exchange) {
 	m.effects.Record(describeVote(x.command, winner, fallback, ballots))
 	x.vote, x.elected, m.changed = nil, !fallback, true
 	if winner != m.primary {
-		m.promoteFollower(winner, event.CauseVote, ballots[0].verdict == verdictLate)
+		oldRole := roleRetired
+		if ballots[0].verdict == verdictLate {
+			oldRole = roleVoter
+		}
+		m.promoteFollower(winner, event.CauseVote, oldRole)
 	}
-}
-
-// isFallbackDue extends the deadline once after a stall, because the timer can
-// then overtake a reply that reached the proxy's socket in time.
-func (m *Machine) isFallbackDue(v *vote) bool {
-	if !v.extended && m.now > v.deadline+stallThreshold {
-		v.extended, v.deadline = true, m.now+backlogTimeout
-	}
-	return m.isDue(v.deadline)
 }
 
 func (m *Machine) castBallot(x *exchange, l *leg) ballot {
 	late := ballot{leg: l, verdict: verdictLate}
-	if l != m.primary && !m.synchronizeFollower(l) {
-		return late
+	if l.isVoter() {
+		m.verifyOpenExchanges(l)
 	}
-	queue := &l.getChannel(x.channel).actual
-	if queue.isEmpty() {
+	c := l.ensureChannel(x.channel)
+	queue := &c.actual
+	// The timer can be late, so a voter's reply is checked against the deadline itself.
+	if queue.isEmpty() || l.isVoter() && (!m.isSynchronized(l) || c.arrivalTime > x.vote.deadline) {
 		return late
 	}
 	text, rule := m.policy.JudgeReply(queue.getFirstReply())
@@ -150,7 +146,8 @@ func (m *Machine) castBallot(x *exchange, l *leg) ballot {
 		if _, begun := x.vote.streamDeadlines[l.id]; !begun {
 			x.vote.streamDeadlines[l.id] = m.now + streamTimeout
 		}
-		if !m.isDue(x.vote.streamDeadlines[l.id]) {
+		if streamDeadline := x.vote.streamDeadlines[l.id]; m.now < streamDeadline {
+			m.scheduleWakeup(streamDeadline)
 			return late
 		}
 	}
@@ -168,5 +165,3 @@ func describeVote(command string, winner *leg, fallback bool, ballots []ballot) 
 	}
 	return details
 }
-
-func (m *Machine) isVoter(l *leg) bool { return l.tier == protocol.Cheap && m.isFollower(l) }

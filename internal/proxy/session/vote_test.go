@@ -1,6 +1,9 @@
 package session
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // beginTestVote returns a session in which legs 0, 1 and 2 have a risky input.
 func beginTestVote(t *testing.T, options Options) *harness {
@@ -20,7 +23,7 @@ func TestVotePrefersPrimaryAtReleaseTime(t *testing.T) {
 	h.sendReply(0, "clean")
 	h.expectEffects()
 	h.advanceClock(testLatency)
-	h.expectEffects("deliver clean", "close 1", "open 3 cheap")
+	h.expectEffects("deliver clean", "close 1")
 }
 
 func TestCleanVoterReplacesPrimaryWithGiveaway(t *testing.T) {
@@ -28,7 +31,7 @@ func TestCleanVoterReplacesPrimaryWithGiveaway(t *testing.T) {
 	h.sendReply(0, "giveaway")
 	h.expectEffects()
 	h.sendReply(2, "clean")
-	h.expectEffects("commit decoy2 vote", "open 3 cheap")
+	h.expectEffects("commit decoy2 vote")
 	h.machine.HandleCommitDurable(1)
 	h.expectEffects("close 0", "deliver clean")
 }
@@ -41,9 +44,24 @@ func TestLatePrimaryDoesNotDelayNextExchange(t *testing.T) {
 	h.machine.HandleCommitDurable(1)
 	h.expectEffects("deliver clean")
 	h.submitCommand("next")
-	h.expectEffects("send 1 next", "send 2 next")
+	h.expectEffects("send 1 next")
+}
+
+func TestVotersCatchUpAtNextRiskyInput(t *testing.T) {
+	h := beginTestVote(t, Options{})
+	for id := range LegID(3) {
+		h.sendReply(id, "clean")
+	}
+	h.expectEffects("deliver clean")
+	h.runExchange("id", "root")
+	h.advanceClock(time.Second)
+	h.submitCommand("risky")
 	h.sendReply(0, "clean")
-	h.expectEffects("send 0 next")
+	h.advanceClock(deferralLimit)
+	h.expectEffects("send 0 risky", "deliver clean", "send 1 id", "send 2 id")
+	h.sendReply(1, "root")
+	h.sendReply(2, "nobody")
+	h.expectEffects("send 1 risky", "close 2", "open 3 cheap") // a decided vote still reaches three decoys
 }
 
 func TestVoteFallsBackWhenEveryReplyHasGiveaway(t *testing.T) {
@@ -70,22 +88,16 @@ func TestVoteFallsBackAtDeadline(t *testing.T) {
 	h.expectEffects("open 7 cheap", "deliver giveaway")
 }
 
-func TestVoteReadsItsBacklogAfterAStall(t *testing.T) {
-	stallVote := func() *harness {
+func TestVoterWinsOnlyWithReplyThatArrivedByDeadline(t *testing.T) {
+	for arrivalTime, expected := range map[time.Duration]string{testVoteTimeout: "commit decoy1 vote", testVoteTimeout + 1: "deliver giveaway"} {
 		h := beginTestVote(t, Options{})
 		h.overloaded = true
 		h.sendReply(0, "giveaway")
-		h.now += 2 * testVoteTimeout
-		h.expectEffects()
-		return h
+		h.now = arrivalTime
+		h.sendReply(1, "clean")
+		h.now = 2 * testVoteTimeout // the timer is late
+		h.expectEffects(expected)
 	}
-	h := stallVote()
-	h.sendReply(1, "clean")
-	h.expectEffects("commit decoy1 vote", "open 3 cheap")
-
-	h = stallVote()
-	h.now += testVoteTimeout
-	h.expectEffects("deliver giveaway")
 }
 
 func TestStreamingReplyIsJudgedOnPrefix(t *testing.T) {
@@ -101,7 +113,7 @@ func TestIdleVotersAreNotStragglers(t *testing.T) {
 	for id := range LegID(3) {
 		h.sendReply(id, "clean")
 	}
-	h.advanceClock(10 * stragglerTimeout)
+	h.advanceClock(10 * cheapStallTimeout)
 	h.submitCommand("risky")
 	h.expectEffects("deliver clean", "send 0 risky", "send 1 risky", "send 2 risky")
 }

@@ -16,8 +16,6 @@ const (
 	spareVoterLimit = 2
 	// voterLimit bounds the voters of a session, stragglers included.
 	voterLimit = 8
-	// stragglerTimeout is how long a voter may lag before a substitute is opened.
-	stragglerTimeout = 40 * time.Millisecond
 	// voterOpenLimit bounds the voters opened between two risky inputs.
 	voterOpenLimit = 16
 	// voterIdleTimeout is the idle time after which voters are released.
@@ -32,95 +30,130 @@ type voterState struct {
 	// targetCount is 0, 1 ahead of the first risky input, and otherwise
 	// voterCount plus the spares.
 	targetCount int
-	// debt is the estimated time to replay the transcript on a cheap decoy.
-	debt time.Duration
+	// estimatedReplayTime is the time that a new voter would take to catch up.
+	estimatedReplayTime time.Duration
+	// Voters are sent the inputs before the offset horizon. Most sessions have no
+	// further risky input, so the rest waits for one. backlogTime estimates it.
+	horizon     int64
+	backlogTime time.Duration
+	// unreachedCount is the number of voters that have yet to be sent the last
+	// risky input, whose entry ends at riskyOffset.
+	unreachedCount int
+	riskyOffset    int64
 	// bulkSize counts the input bytes since the last risky input.
 	bulkSize                int
 	openBudget, openedCount int
 }
 
-func (v *voterState) activateVoters() {
+// activateVoters follows the transcript entry of a risky input.
+func (m *Machine) activateVoters() {
+	v := &m.voters
 	v.targetCount = min(max(v.openedCount, voterCount), voterCount+spareVoterLimit)
 	v.bulkSize, v.openBudget = 0, voterOpenLimit
+	v.horizon, v.backlogTime = m.options.Transcript.Size(), 0
+	v.riskyOffset, v.unreachedCount = v.horizon, voterCount
 }
 
-// addVoterDebt accounts for a reply that took the primary latency. If a replay
+// addVoterReplayTime accounts for a reply that took the primary latency. If a replay
 // would miss a vote, one voter follows the session as the alternative to it.
-func (m *Machine) addVoterDebt(latency time.Duration) {
+func (m *Machine) addVoterReplayTime(latency time.Duration) {
 	v := &m.voters
-	v.debt += latency
-	if v.targetCount == 0 && m.options.VoterDebt > 0 && v.debt >= m.options.VoterDebt && v.bulkSize <= voterBulkLimit {
+	v.estimatedReplayTime += latency
+	v.backlogTime += latency
+	if m.options.VoterDebt > 0 && v.backlogTime >= m.options.VoterDebt {
+		v.horizon, v.backlogTime = m.options.Transcript.Size(), 0
+	}
+	if v.targetCount == 0 && m.wouldMissVote() && v.bulkSize <= voterBulkLimit {
 		v.targetCount, v.openBudget = 1, voterOpenLimit
 	}
 }
 
-// manageVoters keeps targetCount responsive voters. A straggler is kept until
-// its substitute has caught up, because it may still be the first to do so.
+// wouldMissVote reports whether it is too late to open a voter at the next risky input.
+func (m *Machine) wouldMissVote() bool {
+	return m.options.VoterDebt > 0 && m.voters.estimatedReplayTime >= m.options.VoterDebt
+}
+
+// isResting reports whether voter l has been sent all that it needs for now.
+func (m *Machine) isResting(l *leg) bool {
+	return l.isOpen() && l.replay.offset >= m.voters.horizon && !m.isVoting()
+}
+
+// manageVoters keeps targetCount responsive voters while they are needed. One that
+// has stalled stays until its competitor has caught up, because it may be the first to do so.
 func (m *Machine) manageVoters() {
 	v := &m.voters
 	if v.targetCount == 0 || m.tier == protocol.Full || m.primary == nil {
 		return
 	}
-	isVoting := m.isVoting()
-	if !isVoting && (v.bulkSize > voterBulkLimit || m.isDue(m.inputs.activityTime+voterIdleTimeout)) {
+	isVoting, idleTime := m.isVoting(), m.inputs.activityTime+voterIdleTimeout
+	if !isVoting && (v.bulkSize > voterBulkLimit || m.now >= idleTime) {
 		v.targetCount, v.openedCount = 0, 0
-		m.releaseFollowers(m.isVoter)
+		m.releaseFollowers((*leg).isVoter)
 		return
 	}
-	if !isVoting {
-		m.releaseFollowers(func(l *leg) bool { return m.isVoter(l) && l.decoy == m.primary.decoy })
+	m.scheduleWakeup(idleTime)
+	isNeeded := isVoting || v.unreachedCount > 0 || m.wouldMissVote()
+	for _, l := range m.legs {
+		if l.isVoter() && !isVoting && l.decoy == m.primary.decoy {
+			m.releaseFollower(l)
+		} else if l.isVoter() && isNeeded && m.owesOutput(l) {
+			m.scheduleWakeup(l.getStallTime(cheapStallTimeout))
+		}
 	}
-	census := m.countVoters()
+	counts := m.countVoters()
 	hasEnoughDecoys := m.countVotingDecoys() > voterCount
 	switch {
-	case !isVoting && census.readyCount >= v.targetCount && census.totalCount > v.targetCount:
-		m.releaseFollowers(func(l *leg) bool { return l == census.weakest && !l.retired })
-	case census.responsiveCount >= v.targetCount || census.totalCount >= voterLimit:
-	case v.targetCount < voterCount && census.totalCount > 0: // no substitutes on speculation
+	case !isVoting && counts.readyCount >= v.targetCount && counts.totalCount > v.targetCount:
+		m.releaseFollower(counts.evictionCandidate)
+	case !isNeeded || counts.responsiveCount >= v.targetCount || counts.totalCount >= voterLimit:
+	case v.targetCount < voterCount && counts.totalCount > 0: // no competitor on speculation
 	case hasEnoughDecoys && m.policy.IsOverloaded():
-	case hasEnoughDecoys && census.giveawayCount > voterCount: // every decoy is likely to repeat it
-	case v.openBudget > 0 && m.isReproducible() && m.isDue(m.failover.retry.nextTime):
+	case hasEnoughDecoys && counts.giveawayCount > voterCount: // every decoy is likely to repeat it
+	case v.openBudget == 0 || !m.isReproducible():
+	case m.now < m.failover.retry.nextTime:
+		m.scheduleWakeup(m.failover.retry.nextTime)
+	default:
 		v.openBudget--
 		v.openedCount++
-		m.openFollower(protocol.Cheap, false)
+		m.openFollower(roleVoter)
 	}
 }
 
-// voterCensus describes the voters of a session.
-type voterCensus struct {
+// voterCounts describes the voters of a session.
+type voterCounts struct {
 	totalCount, giveawayCount int
 	// responsiveCount counts decoys, so two legs on one decoy count once.
 	responsiveCount int
-	// readyCount counts the responsive ones that have been sent every input.
+	// readyCount counts the responsive ones that owe no output.
 	readyCount int
-	// weakest is the voter to release first.
-	weakest *leg
+	// evictionCandidate is the voter to release first.
+	evictionCandidate *leg
 }
 
-func (m *Machine) countVoters() (census voterCensus) {
+func (m *Machine) countVoters() (counts voterCounts) {
 	countedDecoys := append(make([]string, 0, voterLimit+1), m.primary.decoy)
 	for _, l := range m.legs {
-		if !m.isVoter(l) {
+		if !l.isVoter() {
 			continue
 		}
-		census.totalCount++
+		counts.totalCount++
 		if m.hasGiveaway(l) {
-			census.giveawayCount++
+			counts.giveawayCount++
 		}
 		isCounted := m.isResponsive(l) && (!l.isOpen() || !slices.Contains(countedDecoys, l.decoy))
 		if isCounted {
-			census.responsiveCount++
+			counts.responsiveCount++
 			countedDecoys = append(countedDecoys, l.decoy)
 		}
-		isReady := isCounted && m.isCaughtUp(l)
+		isReady := isCounted && !m.owesOutput(l)
 		if isReady {
-			census.readyCount++
+			counts.readyCount++
 		}
-		if census.weakest == nil || !isReady {
-			census.weakest = l
+		if counts.evictionCandidate == nil || !isReady {
+			counts.evictionCandidate = l
 		}
 	}
-	return census
+	return counts
 }
 
 func (m *Machine) isVoting() bool {
@@ -132,10 +165,16 @@ func (m *Machine) hasGiveaway(l *leg) bool {
 	return slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.vote != nil && slices.Contains(x.vote.rejected, l.id) })
 }
 
+func (m *Machine) owesOutput(l *leg) bool {
+	if m.isVoting() {
+		return !m.isCaughtUp(l) || l.getQueuedSize() == 0
+	}
+	return !m.isResting(l) || l.replay.awaited != nil
+}
+
 // isResponsive reports whether voter l is likely to supply a clean reply soon.
 func (m *Machine) isResponsive(l *leg) bool {
-	owesNothing := m.isCaughtUp(l) && (!m.isVoting() || l.getQueuedSize() > 0)
-	return !m.hasGiveaway(l) && (owesNothing || !m.isDue(l.replay.progressTime+stragglerTimeout))
+	return !m.hasGiveaway(l) && (!m.owesOutput(l) || m.now < l.getStallTime(cheapStallTimeout))
 }
 
 // countVotingDecoys counts the distinct decoys of the primary and the voters. A
@@ -143,7 +182,7 @@ func (m *Machine) isResponsive(l *leg) bool {
 func (m *Machine) countVotingDecoys() int {
 	names := make([]string, 0, voterLimit+1)
 	for _, l := range m.legs {
-		if l.tier == protocol.Cheap && !l.retired && (!l.isOpen() || !slices.Contains(names, l.decoy)) {
+		if l.tier == protocol.Cheap && l.role != roleRetired && (!l.isOpen() || !slices.Contains(names, l.decoy)) {
 			names = append(names, l.decoy)
 		}
 	}

@@ -24,7 +24,7 @@ var mutants = []struct {
 	},
 	{
 		name: "unverified open exchange", invariant: "only a verified follower is promoted",
-		replacement: labtest.Replacement{File: "internal/proxy/session/replay.go", Old: "if !m.verifyPartialReply(l, c) {", New: "if m.verifyPartialReply(l, c); false {"},
+		replacement: labtest.Replacement{File: "internal/proxy/session/replay.go", Old: "return !c.expected.isEmpty()", New: "return false"},
 	},
 	{
 		name: "duplicated byte at the splice", invariant: "the output is that of one server",
@@ -43,8 +43,36 @@ var mutants = []struct {
 		replacement: labtest.Replacement{File: "internal/proxy/session/promotion.go", Old: "m.durableEpoch == m.epoch", New: "m.durableEpoch <= m.epoch"},
 	},
 	{
-		name: "standby replaces a primary that is only slow", invariant: "only a verified follower is promoted",
-		replacement: labtest.Replacement{File: "internal/proxy/session/standby.go", Old: "c.actual.dataSize > 0", New: "c.actual.dataSize >= 0"},
+		name: "promotion before the claim is acknowledged", invariant: "the slot of a primary is claimed and retained",
+		replacement: labtest.Replacement{File: "internal/proxy/session/handoff.go", Old: "l.lease = leaseClaiming", New: "l.lease = leaseClaimed"},
+	},
+	{
+		name: "replay of a slot with hidden state", invariant: "no state is rolled back",
+		replacement: labtest.Replacement{File: "internal/proxy/session/failover.go", Old: "!m.policy.IsDeterministic(entry.Message)", New: "false"},
+	},
+	{
+		name: "slow primary is replaced", invariant: "no state is rolled back",
+		replacement: labtest.Replacement{File: "internal/proxy/session/machine.go", Old: "m.advanceFailover()", New: "if m.primary != nil && m.primary.isOpen() && !m.isAnswered() && m.now > m.inputs.activityTime+time.Second { m.failLeg(m.primary, io.ErrNoProgress) }; m.advanceFailover()"},
+	},
+	{
+		name: "failure after the hold timeout", invariant: "an input fails only if no full machine can answer it",
+		replacement: labtest.Replacement{File: "internal/proxy/session/exchange.go", Old: "m.options.UnsupportedTimeout-x.heldDuration", New: "0"},
+	},
+	{
+		name: "no competitor for a replacement", invariant: "a healthy decoy keeps the session going",
+		replacement: labtest.Replacement{File: "internal/proxy/session/failover.go", Old: "roleReplacement, true)", New: "roleReplacement, false)"},
+	},
+	{
+		name: "no competitor for a target", invariant: "a healthy decoy keeps the session going",
+		replacement: labtest.Replacement{File: "internal/proxy/session/handoff.go", Old: "roleTarget, h.phase.isHolding())", New: "roleTarget, false)"},
+	},
+	{
+		name: "voter wins after the deadline", invariant: "the rules choose the reply of a vote",
+		replacement: labtest.Replacement{File: "internal/proxy/session/vote.go", Old: "c.arrivalTime > x.vote.deadline", New: "false"},
+	},
+	{
+		name: "script without boundaries", invariant: "the rules choose the reply of a vote",
+		replacement: labtest.Replacement{File: "internal/proxy/session/script.go", Old: "if input.ExpectsBoundary() {", New: "if false {"},
 	},
 }
 
@@ -54,7 +82,7 @@ func TestSimulatorFindsMutants(t *testing.T) {
 			t.Parallel()
 			overlay := labtest.WriteOverlay(t, []labtest.Replacement{mutant.replacement})
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off",
-				"decoysplice/test/simulator", "-run=TestSchedules", "-cpu=1", "-schedules=3000").CombinedOutput()
+				"decoysplice/test/simulator", "-run=TestSchedules", "-cpu=1", "-schedules=30000", "-until", mutant.invariant).CombinedOutput()
 			summary := regexp.MustCompile(fmt.Sprintf(`\d+ of \d+ schedules violate %q`, mutant.invariant)).Find(output)
 			if summary == nil {
 				t.Fatalf("expected a violation of %q, but the result is %v:\n%s", mutant.invariant, err, output)

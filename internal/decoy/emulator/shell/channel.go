@@ -26,11 +26,12 @@ type channel struct {
 	shellName string
 
 	// process is nil until the program starts. terminal and sftp are optional.
-	process     *kernel.Process
-	terminal    *terminal
-	sftp        *sftpserver.Server
-	stdin       kernel.Queue
-	hasInputEOF bool
+	process      *kernel.Process
+	terminal     *terminal
+	sftp         *sftpserver.Server
+	stdin        kernel.Queue
+	hasInputEOF  bool
+	owesBoundary bool
 }
 
 func (c *channel) startProgram(request protocol.Message) {
@@ -115,6 +116,7 @@ func (c *channel) handleInput(input protocol.Message) {
 		c.terminal.receiveKeys(string(input.Data))
 	case input.Kind == shell.KindData && len(input.Data) > 0 && c.sftp == nil:
 		c.stdin.Push(text.Borrow(input.Data))
+		c.owesBoundary = input.ExpectsBoundary()
 	case input.Kind == shell.KindResize && c.terminal != nil:
 		var size shell.Size
 		if json.Unmarshal(input.Data, &size) == nil {
@@ -123,6 +125,14 @@ func (c *channel) handleInput(input protocol.Message) {
 	case input.Kind == shell.KindSignal && shell.IsDeliveredSignal(string(input.Data)):
 		c.session.system.RequireExactDisplay(c.terminal == nil) // an interactive shell handles signals
 		c.session.system.SignalGroup(c.process.GroupID, string(input.Data))
+	}
+}
+
+// reportBoundary ends the reply to a line of a script, once a process waits for the next.
+func (c *channel) reportBoundary() {
+	if c.owesBoundary && c.stdin.IsAwaited() {
+		c.owesBoundary = false
+		c.session.queueOutput(protocol.Message{Channel: c.number, Flags: protocol.Script})
 	}
 }
 

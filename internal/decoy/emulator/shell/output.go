@@ -79,7 +79,7 @@ func (c *channel) listUnreadReply() []protocol.Message {
 }
 
 func (c *channel) findLastOutput() *protocol.Message {
-	if reply := c.listUnreadReply(); len(reply) > 0 && reply[len(reply)-1].Channel == c.number {
+	if reply := c.listUnreadReply(); len(reply) > 0 && reply[len(reply)-1].Channel == c.number && !reply[len(reply)-1].Has(protocol.Script) {
 		return &reply[len(reply)-1]
 	}
 	return nil

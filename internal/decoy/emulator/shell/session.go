@@ -66,7 +66,7 @@ func (e emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 		defer s.mutex.Unlock()
 		s.advance(nil)
 	})
-	s.queueOutput(protocol.EndMarker(0))
+	s.queueOutput(shell.NewGreeting())
 	return s, nil
 }
 
@@ -135,6 +135,7 @@ func (s *session) advance(input *protocol.Message) {
 	}
 	s.system.Run()
 	for _, c := range s.channels {
+		c.reportBoundary()
 		c.endIfFinished()
 	}
 	if s.hasVisibleOutput {

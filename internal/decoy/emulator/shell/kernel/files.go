@@ -75,8 +75,8 @@ type Queue struct {
 	// IsFinished reports whether no more data will be pushed.
 	IsFinished func() bool
 
-	chunks []text.Text
-	size   int
+	chunks            []text.Text
+	size, readerCount int
 }
 
 // Push appends data. An empty text makes one Read report the end of the stream.
@@ -99,7 +99,12 @@ func (q *Queue) Pop() (data text.Text, ok bool) {
 // IsFull reports whether a writer must wait.
 func (q *Queue) IsFull() bool { return q.size >= ValueSizeLimit }
 
+// IsAwaited reports whether a process is blocked on the empty queue.
+func (q *Queue) IsAwaited() bool { return q.readerCount > 0 && len(q.chunks) == 0 }
+
 func (q *Queue) Read(p *Process) (data text.Text, err error) {
+	q.readerCount++
+	defer func() { q.readerCount-- }()
 	if p.WaitUntil(func() bool { return len(q.chunks) > 0 || q.IsFinished() }) {
 		data, _ = q.Pop()
 	}

@@ -1,0 +1,140 @@
+package session
+
+import (
+	"cmp"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+)
+
+const (
+	// failoverTimeout bounds the replay that replaces a failed primary.
+	failoverTimeout = time.Minute
+	// failoverRetryLimit bounds the backoff of a recently active session that has
+	// no primary.
+	failoverRetryLimit = 320 * time.Millisecond
+	// peerDivergenceLimit is the number of followers in the primary's tier that
+	// may diverge before the transcript counts as irreproducible.
+	peerDivergenceLimit = 4
+	// failureLimit is the number of primaries that may fail with no output in
+	// between. One that was idle and had lasted stableDuration resets the count.
+	// It also limits the replacements that may fail during one failover.
+	failureLimit   = 5
+	stableDuration = time.Second
+	// attachTimeout bounds the attempts to open the first primary. It covers the
+	// restart of an agent, and is about as long as a client waits.
+	attachTimeout = 10 * time.Second
+)
+
+// failoverState tracks the followers in the primary's tier, voters included.
+type failoverState struct {
+	deadline        time.Duration
+	cause           string
+	retry           backoff
+	divergenceCount int
+	promotionTime   time.Duration
+	contest         contest
+	// lostCount counts the replacements from firstLegID on that failed after they
+	// had reached a decoy. Earlier ones were voters, and may share the primary's fault.
+	lostCount  int
+	firstLegID LegID
+	// isFirst is set if the failed primary never reached a decoy.
+	isFirst bool
+}
+
+func (m *Machine) beginFailover(err error) {
+	f := &m.failover
+	f.isFirst, f.firstLegID, f.contest = !m.primary.isOpen(), m.nextLegID, contest{startTime: m.now}
+	m.primary = nil
+	switch {
+	case !f.isFirst:
+		f.cause, f.deadline = "decoy failed: "+err.Error(), m.now+failoverTimeout
+		m.changeRoles(roleVoter, roleReplacement)
+		m.countFailure()
+		if m.tier == protocol.Full && !m.isStateDetermined() {
+			m.beginClose(f.cause + "; no replay can restore the slot")
+		}
+	case m.tier == protocol.Full:
+		m.leaveRetainedSlot()
+	default:
+		f.cause, f.deadline = "no decoy: "+err.Error(), cmp.Or(f.deadline, m.now+attachTimeout)
+		f.retry.recordFailure(m.now)
+	}
+}
+
+// isStateDetermined reports whether a replay is known to restore all that the
+// attacker can expect of a lost slot. Verification cannot show that: a
+// background job or a stored clock value is in no reply.
+func (m *Machine) isStateDetermined() bool {
+	if !m.isSlotPrivate() || m.pinCause != "" {
+		return false
+	}
+	// An input that no reply has followed need not have run yet.
+	for offset := int64(0); offset < m.repliedOffset; {
+		entry, nextOffset, err := m.options.Transcript.Read(offset)
+		if err != nil || entry.Direction == protocol.Input && !m.policy.IsDeterministic(entry.Message) {
+			return false
+		}
+		offset = nextOffset
+	}
+	return true
+}
+
+// countFailure ends a session whose input appears to crash every decoy.
+func (m *Machine) countFailure() {
+	m.failureCount++
+	if m.isAnswered() && m.now-m.failover.promotionTime > stableDuration {
+		m.failureCount = 0
+	} else if m.failureCount == failureLimit {
+		m.beginClose(m.failover.cause)
+	}
+}
+
+// advanceFailover replaces a failed primary within its tier.
+func (m *Machine) advanceFailover() {
+	if m.primary != nil {
+		return
+	}
+	for _, l := range m.legs {
+		if l.role != roleReplacement {
+			continue
+		}
+		m.verifyOpenExchanges(l)
+		if m.isSynchronized(l) {
+			m.commitFailover(l)
+			return
+		}
+	}
+	f := &m.failover
+	f.retry.nextTime = min(f.retry.nextTime, m.now+max(failoverRetryLimit, (m.now-m.inputs.activityTime)/16))
+	m.scheduleWakeup(f.deadline)
+	mayOpen := m.isReproducible() && f.lostCount < failureLimit
+	switch hasReplacement := m.findRole(roleReplacement) != nil; {
+	case m.now >= f.deadline || !mayOpen && !hasReplacement:
+		m.beginClose(f.cause)
+	case !mayOpen:
+	case hasReplacement:
+		m.applyProgressRule(&f.contest, roleReplacement, true)
+	case m.now < f.retry.nextTime:
+		m.scheduleWakeup(f.retry.nextTime)
+	case f.isFirst:
+		m.openPrimary()
+	default:
+		m.openFollower(roleReplacement)
+	}
+}
+
+func (m *Machine) commitFailover(replacement *leg) {
+	m.promoteFollower(replacement, event.CauseFailover, roleRetired)
+	m.repeatUndeliveredVotes()
+	if m.tier == protocol.Cheap && m.voters.targetCount > 0 {
+		m.changeRoles(roleReplacement, roleVoter)
+	}
+	m.releaseFollowers(func(l *leg) bool { return l.role == roleReplacement })
+}
+
+// isReproducible reports whether a new follower in the primary's tier may match.
+func (m *Machine) isReproducible() bool {
+	return m.pinCause == "" && m.failover.divergenceCount < peerDivergenceLimit
+}

@@ -1,0 +1,113 @@
+package session
+
+import (
+	"time"
+
+	"decoysplice/internal/protocol"
+)
+
+// The progress rule: a needed follower that makes no progress gets one
+// competitor. It never applies to a primary, which only its own failure ends.
+
+const (
+	// A follower has stalled after these times without progress, beyond the time
+	// that the primary took for the same reply.
+	cheapStallTimeout = 40 * time.Millisecond
+	fullStallTimeout  = 125 * time.Millisecond
+	// overloadStallFactor lengthens them while further replays would only add load.
+	overloadStallFactor = 8
+	// stallDoublingLimit bounds how often competitors double those times.
+	stallDoublingLimit = 5
+)
+
+// contest is the state of the followers that compete for one promotion.
+type contest struct {
+	// startTime is when the attacker began to wait, or the last competitor was opened.
+	startTime       time.Duration
+	competitorCount int
+	// timeout replaces a shorter stall timeout: where holds are long, full machines are slow.
+	timeout time.Duration
+}
+
+func (m *Machine) isSuspect(l *leg) bool {
+	return l.tier == protocol.Full && l.isOpen() && m.policy.IsSuspect(l.decoy)
+}
+
+// getStallTime returns when l will have made no progress for timeout.
+func (l *leg) getStallTime(timeout time.Duration) time.Duration {
+	return l.replay.progressTime + l.replay.primaryLatency + timeout
+}
+
+// rankFollowers returns the followers in role that are the most and the least
+// likely to catch up first, or nil if there is none.
+func (m *Machine) rankFollowers(role legRole) (leader, last *leg) {
+	for _, l := range m.legs {
+		if l.role != role {
+			continue
+		}
+		if leader == nil || m.isAhead(l, leader) {
+			leader = l
+		}
+		if last == nil || !m.isAhead(l, last) {
+			last = l
+		}
+	}
+	return leader, last
+}
+
+func (m *Machine) isAhead(l, other *leg) bool {
+	if isSuspect := m.isSuspect(l); isSuspect != m.isSuspect(other) {
+		return !isSuspect
+	}
+	return l.replay.offset > other.replay.offset
+}
+
+// applyProgressRule opens a competitor once every follower in role has stalled.
+// It replaces the previous competitor, and doubles the timeout. Unless the
+// attacker isWaiting, only a follower on a suspect host counts as stalled.
+func (m *Machine) applyProgressRule(c *contest, role legRole, isWaiting bool) {
+	leader, last := m.rankFollowers(role)
+	if leader == nil || !isWaiting && (!m.isSuspect(leader) || m.policy.IsOverloaded()) {
+		return
+	}
+	if openTime := m.getCompetitorTime(c, leader); m.now < openTime {
+		m.scheduleWakeup(openTime)
+		return
+	}
+	if leader.replay.mismatch != nil {
+		m.dropDivergedFollower(leader, leader.replay.mismatch)
+		return
+	}
+	c.startTime = m.now
+	c.competitorCount++
+	m.openFollower(role) // before last is closed, so that its decoy is excluded
+	if last != leader {
+		m.releaseFollower(last)
+	}
+}
+
+// getCompetitorTime returns when all followers in the role of leader will have stalled.
+func (m *Machine) getCompetitorTime(c *contest, leader *leg) time.Duration {
+	if c.competitorCount == 0 && m.isSuspect(leader) {
+		return m.now
+	}
+	timeout := cheapStallTimeout
+	if leader.tier == protocol.Full {
+		timeout = max(c.timeout, fullStallTimeout)
+	}
+	factor := time.Duration(1) << min(c.competitorCount, stallDoublingLimit)
+	if m.policy.IsOverloaded() {
+		factor = max(factor, overloadStallFactor)
+	}
+	openTime := c.startTime + factor*timeout
+	for _, l := range m.legs {
+		switch {
+		case l.role != leader.role || m.isSuspect(l):
+		case !l.isOpen(): // the pool hedges a slow open itself
+			return Never
+		default:
+			openTime = max(openTime, l.getStallTime(factor*timeout))
+		}
+	}
+	return openTime
+}

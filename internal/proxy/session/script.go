@@ -1,0 +1,165 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"decoysplice/internal/protocol"
+)
+
+// A shell without a terminal has no prompt, so to an adapter its whole channel
+// is one exchange. A cheap primary that reports boundaries (protocol.Script) is
+// sent one line at a time, and within the machine each boundary is an End. A
+// line is then voted on, held and verified like any other command.
+
+type scriptPhase uint8
+
+const (
+	// scriptIdle can be sent its next line.
+	scriptIdle scriptPhase = iota
+	// scriptRunning awaits the boundary of a line.
+	scriptRunning
+	// scriptUndelimited is sent all further input at once.
+	scriptUndelimited
+	// scriptEnded has no channel any more.
+	scriptEnded
+)
+
+// script is the state of one channel whose stdin has the Script flag.
+type script struct {
+	channel    uint32
+	phase      scriptPhase
+	submitTime time.Duration
+	// waiting holds the channel's inputs, so that a slow line delays no other channel.
+	waiting []protocol.Message
+	// isInterrupted is set once a signal or a close waits for a line.
+	isInterrupted bool
+	// isRisky is set from a risky line until there is output, which the last line
+	// of a compound command produces.
+	isRisky bool
+}
+
+func (m *Machine) findScript(channelNumber uint32) *script {
+	for _, s := range m.inputs.scripts {
+		if s.channel == channelNumber {
+			return s
+		}
+	}
+	return nil
+}
+
+// delimitsScripts is false in the full tier, where a program may wait for stdin
+// in a way that no boundary reports.
+func (m *Machine) delimitsScripts(l *leg) bool {
+	return l.reportsBoundaries && m.tier == protocol.Cheap
+}
+
+// convertBoundary returns output as the machine queues it.
+func (l *leg) convertBoundary(output protocol.Message) protocol.Message {
+	switch {
+	case output.Has(protocol.End):
+		if !l.hasGreeted && output.Channel == 0 {
+			l.hasGreeted, l.reportsBoundaries = true, output.Has(protocol.Script)
+		}
+		output.Flags &^= protocol.Script
+	case output.Has(protocol.Script):
+		output = protocol.Message{Channel: output.Channel, Flags: output.Flags | protocol.End}
+	}
+	return output
+}
+
+// restoreBoundary reverses convertBoundary.
+func restoreBoundary(output protocol.Message) protocol.Message {
+	if output.Has(protocol.Script) {
+		output.Flags &^= protocol.End
+	}
+	return output
+}
+
+// advanceScripts stops waiting for the boundaries that may never come.
+func (m *Machine) advanceScripts() {
+	for _, s := range m.inputs.scripts {
+		if s.phase != scriptRunning || m.primary == nil {
+			continue
+		}
+		if !m.delimitsScripts(m.primary) || s.isInterrupted && m.now >= s.submitTime+typeAheadTimeout {
+			s.phase, m.inputs.hasTypeAhead = scriptUndelimited, true
+		} else if s.isInterrupted {
+			m.scheduleWakeup(s.submitTime + typeAheadTimeout)
+		}
+	}
+	m.inputs.scripts = slices.DeleteFunc(m.inputs.scripts, func(s *script) bool { return s.phase == scriptEnded && len(s.waiting) == 0 })
+}
+
+// takeInput removes the oldest input that does not wait for a line of a script.
+func (m *Machine) takeInput() (input protocol.Message, found bool) {
+	queue, hasWaiting := &m.inputs, false
+	for _, s := range queue.scripts {
+		if len(s.waiting) > 0 && s.phase != scriptRunning {
+			return popMessage(&s.waiting), true
+		}
+		hasWaiting = hasWaiting || len(s.waiting) > 0
+	}
+	for len(queue.messages) > 0 {
+		if hasWaiting && queue.messages[0].Kind == protocol.KindCloseWrite {
+			queue.halfClosed = true
+			break
+		}
+		input = popMessage(&queue.messages)
+		s := m.findScript(input.Channel)
+		if s == nil || s.phase != scriptRunning {
+			return input, true
+		}
+		s.waiting, hasWaiting = append(s.waiting, input), true
+		if !input.Has(protocol.Script) {
+			s.isInterrupted, m.changed = true, true
+		}
+	}
+	return protocol.Message{}, false
+}
+
+func popMessage(queue *[]protocol.Message) protocol.Message {
+	message := (*queue)[0]
+	(*queue)[0], *queue = protocol.Message{}, (*queue)[1:]
+	return message
+}
+
+// beginScriptLine opens the exchange of head, which has the Script flag. It
+// clears that flag unless the primary is to report a boundary.
+func (m *Machine) beginScriptLine(head *headInput) {
+	input := &head.message
+	s, isOpen := m.findScript(input.Channel), m.findNewestExchange(input.Channel) != nil
+	// The exchange that started the shell is open, unless the channel has ended.
+	if s == nil && isOpen && m.delimitsScripts(m.primary) {
+		s = &script{channel: input.Channel}
+		m.inputs.scripts = append(m.inputs.scripts, s)
+	}
+	if s != nil && s.phase != scriptEnded {
+		if !isOpen {
+			m.exchanges = append(m.exchanges, &exchange{channel: input.Channel})
+		}
+		m.findNewestExchange(input.Channel).unsolicited = false
+	}
+	if s == nil || s.phase != scriptIdle || !m.delimitsScripts(m.primary) {
+		input.Flags &^= protocol.Script
+		return
+	}
+	s.isRisky = s.isRisky || head.isRisky
+	head.isRisky = s.isRisky && input.Has(protocol.Submit)
+	if input.ExpectsBoundary() {
+		s.phase, s.submitTime = scriptRunning, m.now
+	}
+}
+
+// observeScriptOutput is given each delivered output.
+func (m *Machine) observeScriptOutput(output protocol.Message) {
+	switch s := m.findScript(output.Channel); {
+	case s == nil:
+	case output.Has(protocol.Script) && s.phase == scriptRunning:
+		s.phase = scriptIdle
+	case output.Has(protocol.End) && !output.Has(protocol.Script):
+		s.phase = scriptEnded
+	case len(output.Data) > 0:
+		s.isRisky = false
+	}
+}

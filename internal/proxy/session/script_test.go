@@ -1,0 +1,68 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"decoysplice/internal/protocol"
+)
+
+// startTestScript returns a session with lines on a shell's stdin, of which
+// primary 0 has been sent the first.
+func startTestScript(t *testing.T, lines ...string) *harness {
+	t.Helper()
+	h := newHarness(t, Options{})
+	h.submitCommand("bash")
+	for _, line := range lines {
+		const flags = protocol.Continue | protocol.Submit | protocol.Script
+		h.machine.HandleInput(protocol.Message{Kind: protocol.FirstKind, Flags: flags, Data: []byte(line + "\n"), Command: line})
+	}
+	h.expectEffects("send 0 bash", "send 0 "+lines[0]+"\n")
+	return h
+}
+
+func (h *harness) sendBoundary(id LegID) {
+	h.machine.HandleOutput(h.now, id, protocol.Message{Flags: protocol.Script})
+}
+
+func TestVoteJudgesReplyOfItsOwnLine(t *testing.T) {
+	h := startTestScript(t, "slow", "risky", "fi")
+	h.sendOutput(0, "a\n", 0)
+	h.advanceClock(time.Minute)
+	h.expectEffects("deliver a\n")
+	h.sendBoundary(0)
+	h.expectEffects("deliver ", "send 0 risky\n")
+	h.sendBoundary(0) // the compound command is not complete
+	h.expectEffects("open 1 cheap", "deliver ", "send 0 fi\n")
+	h.expectEffects("open 2 cheap")
+	h.sendOutput(0, "giveaway\n", 0)
+	h.sendBoundary(0)
+	h.expectEffects()
+}
+
+func TestSlowLineDelaysNoOtherChannelAndNoClose(t *testing.T) {
+	h := startTestScript(t, "slow", "next")
+	h.sendInput("close", protocol.Continue)
+	h.machine.HandleInput(protocol.Message{Channel: 1, Kind: protocol.FirstKind, Data: []byte("other")})
+	h.expectEffects("send 0 other")
+	h.advanceClock(typeAheadTimeout)
+	h.expectEffects("send 0 next\n", "send 0 close")
+}
+
+func TestLineThatDiffersIsDivergence(t *testing.T) {
+	for _, greetingFlags := range []protocol.Flags{protocol.Script, 0} {
+		h := startTestScript(t, "random", "trigger")
+		h.greetingFlags = greetingFlags
+		h.sendOutput(0, "4\n", 0)
+		h.sendBoundary(0)
+		h.expectEffects("deliver 4\n", "deliver ", "open 1 full")
+		h.openLeg(1)
+		h.sendOutput(1, "5\n", 0)
+		if greetingFlags == protocol.Script {
+			h.sendBoundary(1)
+		} else {
+			h.advanceClock(fullStallTimeout)
+		}
+		h.expectEffects("send 1 bash", "send 1 random\n", "close 1", "open 2 full")
+	}
+}
