@@ -7,6 +7,7 @@ package agent
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"sync"
@@ -75,15 +76,16 @@ func New(options Options) (*Agent, error) {
 	return a, nil
 }
 
-// Serve answers the proxies that listener has authenticated, until ctx ends.
-func (a *Agent) Serve(ctx context.Context, listener net.Listener) {
+// Serve answers the proxies that authenticate with settings, until ctx ends.
+func (a *Agent) Serve(ctx context.Context, remote net.Listener, local *net.UnixListener, settings *tls.Config) {
 	var monitors sync.WaitGroup
 	defer monitors.Wait()
 	monitors.Go(func() { a.monitorContainment(ctx) })
 	for _, host := range a.backends {
 		monitors.Go(func() { host.monitorHost(ctx) })
 	}
-	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
+	localOptions := link.LocalOptions{Listener: local, TLS: settings, DialShortcut: a.dialShortcut}
+	link.ServeWithLocal(ctx, tls.NewListener(remote, settings), localOptions, func(ctx context.Context, control *link.Control) link.Handler {
 		go a.table.sendStatus(ctx, control)
 		return proxyHandler{agent: a}
 	})

@@ -41,7 +41,7 @@ type bundledBackend struct {
 
 func (b *bundledBackend) monitorHost(ctx context.Context) {
 	address := netip.AddrPortFrom(b.host.Address, b.host.Port)
-	link.Maintain(ctx, func(ctx context.Context) (net.Conn, error) { return netio.Dial(ctx, address) }, b.gracePeriod, b)
+	link.Maintain(ctx, func(ctx context.Context, _ bool) (net.Conn, error) { return netio.Dial(ctx, address) }, b.gracePeriod, b)
 }
 
 func (b *bundledBackend) HandleConnect(client *link.Client) {

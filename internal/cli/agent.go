@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"reflect"
@@ -39,6 +38,11 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 		return err
 	}
 	defer listener.Close()
+	localListener, err := netio.ListenUnix(self.Socket, 0o666) // Certificates restrict access, as on TCP.
+	if err != nil {
+		return err
+	}
+	defer localListener.Close()
 	firewall, err := contain.InstallFirewall()
 	if err != nil {
 		return err
@@ -81,7 +85,7 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 	}
 	defer sink.Close()
 	server.RegisterMetrics(process.monitor)
-	server.Serve(command.Context(), tls.NewListener(netio.WrapListener(listener), process.credentials.ServerConfig(pki.RoleProxy, pki.RoleOperator)))
+	server.Serve(command.Context(), netio.WrapListener(listener), localListener, process.credentials.ServerConfig(pki.RoleProxy, pki.RoleOperator))
 	return nil
 }
 

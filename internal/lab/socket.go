@@ -5,42 +5,23 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/base/netio"
 )
 
 // ErrNotRunning means that no lab is running in a directory.
 var ErrNotRunning = errors.New("no lab is running")
 
-// useSocketAddress calls use with an address of the supervisor's socket that
-// fits in sockaddr_un, however long the directory's path is.
-func useSocketAddress[T any](directory string, use func(*net.UnixAddr) (T, error)) (result T, err error) {
-	file, err := os.Open(directory)
-	if err != nil {
-		return result, err
-	}
-	defer file.Close()
-	return use(&net.UnixAddr{Net: "unix", Name: fmt.Sprintf("/proc/self/fd/%d/%s", file.Fd(), socketFileName)})
-}
-
 // listenOnSocket admits only the lab's user and root.
 func listenOnSocket(directory string) (net.Listener, error) {
-	path := filepath.Join(directory, socketFileName)
-	if err := os.RemoveAll(path); err != nil {
-		return nil, err
-	}
-	listener, err := useSocketAddress(directory, func(address *net.UnixAddr) (*net.UnixListener, error) { return net.ListenUnix("unix", address) })
-	if err != nil {
-		return nil, fmt.Errorf("listen on %s: %w", path, err)
-	}
-	listener.SetUnlinkOnClose(false)
-	return listener, os.Chmod(path, 0o600)
+	return netio.ListenUnix(filepath.Join(directory, socketFileName), 0o600)
 }
 
 func dialSocket(directory string) (*net.UnixConn, error) {
-	conn, err := useSocketAddress(directory, func(address *net.UnixAddr) (*net.UnixConn, error) { return net.DialUnix("unix", nil, address) })
+	conn, err := netio.DialUnix(filepath.Join(directory, socketFileName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, unix.ECONNREFUSED):
 		return nil, fmt.Errorf("%w in %s", ErrNotRunning, directory)

@@ -127,7 +127,7 @@ func (p *planner) addTrustedNodes() {
 		d.Controllers = append(d.Controllers, config.Controller{Node: p.placeNode(pki.RoleController, index)})
 	}
 	for index := range p.options.AgentCount {
-		d.Agents = append(d.Agents, config.Agent{Node: p.placeNode(pki.RoleAgent, index)})
+		d.Agents = append(d.Agents, config.Agent{Node: p.placeNode(pki.RoleAgent, index), Socket: formatName("agent", index) + ".sock"})
 	}
 	p.agents = p.topology.Nodes[len(p.topology.Nodes)-p.options.AgentCount:]
 }

@@ -42,7 +42,7 @@ func (c *cluster) monitorAgents() {
 	testenv.RequireNoError(c.t, err)
 	for _, agent := range c.deployment.Agents {
 		source := c.openNamespace(agent.Name)
-		c.agents = append(c.agents, func(context.Context) (net.Conn, error) {
+		c.agents = append(c.agents, func(context.Context, bool) (net.Conn, error) {
 			conn, err := dialFromNamespace(source, agent.Address, time.Second)
 			if err != nil {
 				return nil, err

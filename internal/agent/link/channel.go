@@ -122,8 +122,10 @@ func (c *channel) setDeferringLocked(isDeferring bool) {
 }
 
 func (c *channel) forbidDeferralLocked() {
-	c.setDeferringLocked(false)
-	c.mayDefer = false
+	if c.mayDefer {
+		c.getPathLocked().flushDeferred()
+	}
+	c.mayDefer, c.isDeferring = false, false
 }
 
 func (c *channel) wakeReaderLocked() {
@@ -224,7 +226,15 @@ func (c *channel) sendMessageLocked(message protocol.Message) {
 		frame.Payload = protocol.AppendMessage(slices.Grow((*frame.pooled)[:0], size), message)
 		*frame.pooled = frame.Payload
 	}
-	c.sendLocked(frame, c.isDeferring)
+	if !c.control.isServer || !c.mayDefer || c.isDeferring || message.Has(protocol.End) {
+		c.sendLocked(frame, c.isDeferring)
+		return
+	}
+	// A replay that is behind needs the whole reply, which then takes one packet.
+	built := c.appendLocked(frame)
+	used := &c.getPathLocked().lanes[built.laneIndex]
+	used.queueFrame(built)
+	used.flushWithin(partialReplyDelay)
 }
 
 func (c *channel) waitForWindowLocked() error {

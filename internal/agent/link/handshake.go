@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
@@ -16,8 +17,9 @@ const handshakeTimeout = 5 * time.Second
 
 var errExpired = errors.New("the server has restarted or has expired the link incarnation")
 
-// DialFunc opens an authenticated socket to a server.
-type DialFunc func(ctx context.Context) (net.Conn, error)
+// DialFunc opens an authenticated socket to a server. needsTCP is set for the
+// transport of a detachable leg.
+type DialFunc func(ctx context.Context, needsTCP bool) (net.Conn, error)
 
 type hello struct {
 	Version int `json:"version"`
@@ -57,24 +59,39 @@ func readHello(socket *stream, expected FrameType) (greeting hello, _ error) {
 func dialStream(ctx context.Context, dial DialFunc, greeting hello) (*stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn, err := dial(ctx)
+	conn, err := dial(ctx, greeting.TransportOf != 0)
 	if err != nil {
 		return nil, err
 	}
 	socket := newStream(conn)
-	stop := context.AfterFunc(ctx, func() { socket.Close() })
-	err = writeHello(socket, frameHello, greeting)
-	if err == nil {
-		_, err = readHello(socket, frameWelcome)
+	err = runHandshake(ctx, socket, func(context.Context) error {
+		if err := writeHello(socket, frameHello, greeting); err != nil {
+			return err
+		}
+		_, err := readHello(socket, frameWelcome)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	if !stop() {
+	return socket, nil
+}
+
+// runHandshake closes socket unless exchange succeeds within handshakeTimeout.
+func runHandshake(ctx context.Context, socket io.Closer, exchange func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	keepOpen := context.AfterFunc(ctx, func() { socket.Close() })
+	err := exchange(ctx)
+	isOpen := keepOpen()
+	if !isOpen {
 		err = context.Cause(ctx)
 	}
 	if err != nil {
 		socket.Close()
-		return nil, fmt.Errorf("link handshake: %w", rejectEOF(err))
+		return fmt.Errorf("link handshake: %w", rejectEOF(err))
 	}
-	return socket, nil
+	return nil
 }
 
 // laneStreams are the sockets of one connection.

@@ -23,6 +23,8 @@ const (
 	// deferralDelay is how long a deferred frame waits for others to share its
 	// packet, unless batchSizeLimit bytes are queued before that.
 	deferralDelay = 15 * time.Millisecond
+	// partialReplyDelay replaces it for the start of a reply that a replay waits for.
+	partialReplyDelay = 3 * time.Millisecond
 	// cleanupDelay replaces it for frames that only free resources.
 	cleanupDelay = 50 * time.Millisecond
 )

@@ -65,7 +65,7 @@ func (*testClient) HandleFrame(frame Frame) error { return newTypeError(frame.Ty
 func (*testClient) HandleOutage(error)            {}
 func (*testClient) HandleDisconnect(error)        {}
 
-func (c *testClient) dialServer(context.Context) (net.Conn, error) {
+func (c *testClient) dialServer(context.Context, bool) (net.Conn, error) {
 	if c.isPartitioned.Load() {
 		return nil, errors.New("injected partition")
 	}

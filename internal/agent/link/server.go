@@ -51,14 +51,20 @@ type server struct {
 // Serve answers clients until ctx is canceled. It closes listener and returns
 // after all sessions have been closed.
 func Serve(ctx context.Context, listener net.Listener, accept AcceptFunc) {
-	s := &server{ctx: ctx, accept: accept, legs: map[uint64]*serverLeg{}, legsByName: map[legName]*serverLeg{}}
+	s := newServer(ctx, accept)
 	defer s.workers.Wait()
-	netio.ServeConnections(ctx, listener, func(conn net.Conn) {
-		err := s.serveSocket(newStream(conn))
-		if err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
-			slog.Warn("link handshake failed", "peer", conn.RemoteAddr(), "error", err)
-		}
-	})
+	netio.ServeConnections(ctx, listener, s.serveAuthenticated)
+}
+
+func newServer(ctx context.Context, accept AcceptFunc) *server {
+	return &server{ctx: ctx, accept: accept, legs: map[uint64]*serverLeg{}, legsByName: map[legName]*serverLeg{}}
+}
+
+func (s *server) serveAuthenticated(conn net.Conn) {
+	err := s.serveSocket(newStream(conn))
+	if err != nil && !errors.Is(err, io.EOF) && s.ctx.Err() == nil {
+		slog.Warn("link handshake failed", "peer", conn.RemoteAddr(), "error", err)
+	}
 }
 
 // serveSocket returns an error only for a failed handshake.

@@ -46,6 +46,16 @@ type serverLeg struct {
 	lastSource *connection
 }
 
+type legKey struct{}
+
+// AbortLeg fails the leg for which Handler.Open got ctx, even if no call of its
+// session ever returns.
+func AbortLeg(ctx context.Context, cause error) {
+	if l, ok := ctx.Value(legKey{}).(*serverLeg); ok {
+		l.cancel(cause)
+	}
+}
+
 type legOwner struct {
 	control *Control
 	epoch   uint32
@@ -111,7 +121,7 @@ func (l *serverLeg) serveSession(opener *incarnation, request OpenRequest) (err 
 	case request.Lookup:
 		session, err = opener.server.lookUpLeg(newLegName(request))
 	default:
-		session, err = opener.handler.Open(l.ctx, request)
+		session, err = opener.handler.Open(context.WithValue(l.ctx, legKey{}, l), request)
 	}
 	if err != nil {
 		return err

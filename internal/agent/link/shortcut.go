@@ -25,9 +25,7 @@ func (c *Client) DialShortcut(ctx context.Context) ([]net.Conn, error) {
 // hostName. When it returns, they continue through the server.
 func (c *Client) ServeShortcut(ctx context.Context, hostName string, conns []net.Conn) error {
 	if len(conns) != laneCount {
-		for _, conn := range conns {
-			conn.Close()
-		}
+		closeConns(conns)
 		return fmt.Errorf("the shortcut has %d sockets, expected %d", len(conns), laneCount)
 	}
 	shortcut := newConnection(c.ctx, laneStreams{newStream(conns[interactiveLane]), newStream(conns[bulkLane])})

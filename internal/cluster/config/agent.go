@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/protocol"
 )
 
@@ -21,8 +22,11 @@ const (
 
 // Agent is the node that contains a group of decoy hosts and leases their slots.
 type Agent struct {
-	Node  `yaml:",inline"`
-	Hosts []DecoyHost `yaml:"hosts"`
+	Node `yaml:",inline"`
+	// Socket is the Unix socket for proxies on the same Machine. The default is an
+	// abstract one, which they reach if they share the network namespace.
+	Socket string      `yaml:"socket,omitempty"`
+	Hosts  []DecoyHost `yaml:"hosts"`
 }
 
 // DecoyHost is an untrusted machine or network namespace whose only link leads
@@ -155,6 +159,11 @@ func (d *Deployment) validateDecoys(v validator) {
 }
 
 func (a *Agent) validate(v validator) {
+	if a.Socket == "" {
+		a.Socket = "@decoysplice/" + a.Address.String()
+	} else if !netio.IsAbstract(a.Socket) {
+		v.resolvePaths(&a.Socket)
+	}
 	for index := range a.Hosts {
 		host := &a.Hosts[index]
 		host.validate(v.selectPath("hosts", index))

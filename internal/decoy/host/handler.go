@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,7 @@ const openTimeout = 30 * time.Second
 // agentHandler serves one incarnation of the agent. Its slots end with it,
 // because the next incarnation does not know them. It implements link.Handler.
 type agentHandler struct {
+	ctx     context.Context // ends with the incarnation
 	host    *Host
 	workers *sync.WaitGroup
 	slots   sync.Map // slot id to *leasedSlot
@@ -38,7 +40,7 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 	case target.machine != nil:
 		openContext, cancel := context.WithTimeout(ctx, openTimeout)
 		defer cancel()
-		if slot, err = a.resolveSlot(openContext, ctx, target.machine, request); err == nil {
+		if slot, err = a.resolveSlot(openContext, a.ctx, target.machine, request); err == nil {
 			conn, err = slot.Open(openContext, binding)
 			conn = replayConn{Conn: conn, replay: a.host.replays.OpenLeg(request.Decoy, binding.SessionID)}
 		}
@@ -50,7 +52,9 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 	if err != nil {
 		return nil, err
 	}
+	subject := cmp.Or[any](slot, conn)
 	conn = a.host.standIn.Wrap(conn, target.Decoy, binding, a.host.adapters[binding.Protocol])
+	conn = a.host.watchdog.watchSession(conn, target.Tier, subject, func(cause error) { a.abortHungSession(ctx, request, cause) })
 	if prioritized, ok := slot.(decoy.PrioritizedSlot); ok && request.Speculative && !request.Returning {
 		prioritized.SetSpeculative(true)
 		conn = speculativeConn{Conn: conn, claim: sync.OnceFunc(func() { prioritized.SetSpeculative(false) })}

@@ -32,6 +32,7 @@ type Host struct {
 	adapters map[string]protocol.Adapter
 	standIn  *standin.StandIn
 	members  map[string]*member
+	watchdog watchdog
 	events   chan event.Egress
 	// latestSessions maps the id of the session that acquired a slot to the id
 	// of the latest session that returned to it.
@@ -111,9 +112,10 @@ func numberDecoys(deployment *config.Deployment) map[string]standin.Decoy {
 func (h *Host) Serve(ctx context.Context, listener net.Listener) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	workers.Go(func() { h.watchdog.checkSessions(ctx) })
 	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
 		workers.Go(func() { h.sendEvents(ctx, control) })
-		return &agentHandler{host: h, workers: &workers}
+		return &agentHandler{ctx: ctx, host: h, workers: &workers}
 	})
 }
 

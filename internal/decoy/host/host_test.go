@@ -28,7 +28,7 @@ func TestSlotLivesUntilItsReleaseOrTheEndOfTheIncarnation(t *testing.T) {
 	defer h.Close()
 	incarnation, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	handler := &agentHandler{host: h, workers: new(sync.WaitGroup)}
+	handler := &agentHandler{ctx: incarnation, host: h, workers: new(sync.WaitGroup)}
 	expectRegister := func(slotID uint64, sessionID, frame, expected string) {
 		t.Helper()
 		address := protocoltest.StartRelay(t, h.adapters["modbus"], &protocoltest.Host{}, func(protocol.Binding) (protocol.Conn, error) {
@@ -66,7 +66,7 @@ func TestSpeculativeSlotYieldsUntilItsClaim(t *testing.T) {
 	h, err := New(&config.Deployment{}, config.DecoyHost{Decoys: []config.Decoy{{Name: "full", Tier: protocol.Full, Protocols: []string{"ssh"}}}})
 	testenv.RequireNoError(t, err)
 	defer h.Close()
-	handler := &agentHandler{host: h, workers: new(sync.WaitGroup)}
+	handler := &agentHandler{ctx: t.Context(), host: h, workers: new(sync.WaitGroup)}
 	t.Cleanup(handler.workers.Wait)
 	binding := protocol.Binding{Protocol: "ssh", Login: protocol.Login{User: "root"}}
 	conn, err := handler.Open(t.Context(), link.OpenRequest{Decoy: "full", Binding: binding, Speculative: true})

@@ -2,15 +2,12 @@ package pool
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"maps"
-	"net"
 	"slices"
 
 	"decoysplice/internal/agent/link"
-	"decoysplice/internal/base/netio"
 	"decoysplice/internal/cluster/config"
 )
 
@@ -18,8 +15,9 @@ var errNoLink = errors.New("the link is closed")
 
 // agentLink is the pool's view of one agent.
 type agentLink struct {
-	pool *Pool
-	node config.Node
+	pool       *Pool
+	node       config.Node
+	socketPath string
 
 	members []*member
 	// health has the host name as its key. Like leases, it outlives an inventory.
@@ -39,12 +37,14 @@ type agentLink struct {
 	// loads is from the latest status. It does not apply during an outage.
 	loads     map[string]link.Load
 	hasOutage bool
+	// shortcuts has the host name as its key.
+	shortcuts map[string]context.CancelFunc
 }
 
-func newAgentLink(p *Pool, node config.Node) *agentLink {
+func newAgentLink(p *Pool, settings config.Agent) *agentLink {
 	dialed, markDialed := context.WithCancel(context.Background())
 	markDialed()
-	return &agentLink{pool: p, node: node, dialed: dialed, failure: errNoLink}
+	return &agentLink{pool: p, node: settings.Node, socketPath: settings.Socket, dialed: dialed, failure: errNoLink, shortcuts: map[string]context.CancelFunc{}}
 }
 
 func (a *agentLink) startLocked() {
@@ -65,21 +65,6 @@ func (a *agentLink) stopLocked() {
 		a.clearClientLocked(errNoLink)
 	}
 }
-
-func (a *agentLink) dialAgent(ctx context.Context) (net.Conn, error) {
-	socket, err := netio.Dial(ctx, a.node.Address)
-	if err != nil {
-		return nil, err
-	}
-	conn := tls.Client(netio.Wrap(socket), a.pool.options.TLS)
-	if err := conn.HandshakeContext(ctx); err != nil {
-		socket.Close()
-		return nil, err
-	}
-	return conn, nil
-}
-
-func (a *agentLink) isLocal() bool { return a.node.Machine == a.pool.options.Machine }
 
 // probeHost blocks until the named host answers or a link to it ends.
 func (a *agentLink) probeHost(hostName string) {
@@ -106,6 +91,7 @@ func (a *agentLink) applyLoadsLocked() {
 			target.host.health.observeRequest() // A probe follows.
 		}
 	}
+	a.updateShortcutsLocked()
 }
 
 // linkObserver implements link.Observer for one run of an agent's link.

@@ -2,12 +2,12 @@ package pool
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +18,7 @@ import (
 
 	"decoysplice/internal/agent"
 	"decoysplice/internal/agent/link"
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
@@ -135,8 +136,11 @@ func startCluster(t testing.TB, hostCounts ...int) *testCluster {
 		}
 		server, err := agent.New(agent.Options{Hosts: settings.Hosts, ReturnTTL: time.Hour, GracePeriod: time.Minute, Firewall: &c.firewall})
 		testenv.RequireNoError(t, err)
-		secured := tls.NewListener(listener, c.authority.Issue(settings.Name, pki.RoleAgent).ServerConfig(pki.RoleProxy))
-		servers.Go(func() { server.Serve(t.Context(), secured) })
+		settings.Socket = filepath.Join(t.TempDir(), "agent.sock")
+		local, err := netio.ListenUnix(settings.Socket, 0o600)
+		testenv.RequireNoError(t, err)
+		security := c.authority.Issue(settings.Name, pki.RoleAgent).ServerConfig(pki.RoleProxy)
+		servers.Go(func() { server.Serve(t.Context(), listener, local, security) })
 		c.inventory, c.agents = append(c.inventory, settings), append(c.agents, listener)
 	}
 	return c

@@ -134,7 +134,7 @@ func (p *Pool) SetAgents(inventory []config.Agent, proxyIndex, proxyCount int) {
 		if agent != nil && agent.node == settings.Node {
 			delete(removed, settings.Name)
 		} else {
-			agent = newAgentLink(p, settings.Node)
+			agent = newAgentLink(p, settings)
 		}
 		p.agents[settings.Name], agent.isPermanent = agent, hasFullMachine(settings)
 		for _, selected := range subsets {

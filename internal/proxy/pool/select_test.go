@@ -19,7 +19,7 @@ import (
 func TestCostOrdersDecoys(t *testing.T) {
 	p := New(Options{Machine: "local"})
 	newHost := func(machine string) *host {
-		return &host{agent: newAgentLink(p, config.Node{Machine: machine}), health: newHostHealth(nil)}
+		return &host{agent: newAgentLink(p, config.Agent{Node: config.Node{Machine: machine}}), health: newHostHealth(nil)}
 	}
 	peer := &member{host: newHost("peer")}
 	local, slow, sibling, overdue, silent := newHost("local"), newHost("local"), newHost("peer"), newHost("local"), newHost("local")

@@ -1,0 +1,158 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/base/netio"
+)
+
+// A proxy reaches an agent on its own machine through a Unix socket. TLS only
+// authenticates the two, whatever their user ids, and ends with the request:
+//
+//	proxy                                   agent
+//	TLS handshake                     <->
+//	JSON localRequest (in TLS)        ->
+//	                                  <-    one byte, with the descriptors of a shortcut
+//	link frames, unless a shortcut    <->
+
+type localRequest struct {
+	// ShortcutHost is the name of a decoy host, or empty for a lane to the agent.
+	ShortcutHost string `json:"shortcut_host,omitempty"`
+}
+
+// DialLocal returns an authenticated socket to the agent that listens on path.
+func DialLocal(ctx context.Context, path string, settings *tls.Config) (net.Conn, error) {
+	socket, _, err := sendLocalRequest(ctx, path, settings, localRequest{})
+	return socket, err
+}
+
+// RequestShortcut returns the sockets for Client.ServeShortcut, from the agent
+// that listens on path.
+func RequestShortcut(ctx context.Context, path string, settings *tls.Config, hostName string) ([]net.Conn, error) {
+	socket, conns, err := sendLocalRequest(ctx, path, settings, localRequest{ShortcutHost: hostName})
+	if err == nil {
+		socket.Close()
+	}
+	return conns, err
+}
+
+func sendLocalRequest(ctx context.Context, path string, settings *tls.Config, request localRequest) (_ net.Conn, passed []net.Conn, _ error) {
+	socket, err := netio.DialUnix(path)
+	if err != nil {
+		return nil, nil, fmt.Errorf("connect to %s: %w", path, err)
+	}
+	err = runHandshake(ctx, socket, func(context.Context) (err error) {
+		if err := json.NewEncoder(tls.Client(socket, settings)).Encode(request); err != nil {
+			return err
+		}
+		passed, err = receiveSockets(socket)
+		return err
+	})
+	if err != nil {
+		closeConns(passed)
+		return nil, nil, err
+	}
+	return socket, passed, nil
+}
+
+func closeConns(conns []net.Conn) {
+	for _, conn := range conns {
+		conn.Close()
+	}
+}
+
+func receiveSockets(socket *net.UnixConn) (conns []net.Conn, _ error) {
+	rights := make([]byte, unix.CmsgSpace(4*laneCount))
+	_, rightsSize, _, _, err := socket.ReadMsgUnix(make([]byte, 1), rights)
+	if err != nil || rightsSize == 0 {
+		return nil, err
+	}
+	header, data, _, err := unix.ParseOneSocketControlMessage(rights[:rightsSize])
+	if err != nil {
+		return nil, err
+	}
+	descriptors, err := unix.ParseUnixRights(&unix.SocketControlMessage{Header: header, Data: data})
+	for _, descriptor := range descriptors {
+		file := os.NewFile(uintptr(descriptor), "shortcut")
+		conn, convertError := net.FileConn(file)
+		file.Close()
+		err = cmp.Or(err, convertError)
+		if convertError == nil {
+			conns = append(conns, conn)
+		}
+	}
+	return conns, err
+}
+
+// sendSockets needs conns to stay open until it returns.
+func sendSockets(socket *net.UnixConn, conns []net.Conn) error {
+	var rights []byte
+	for _, conn := range conns {
+		raw, err := conn.(*net.TCPConn).SyscallConn()
+		if err == nil {
+			err = raw.Control(func(descriptor uintptr) { rights = append(rights, unix.UnixRights(int(descriptor))...) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, _, err := socket.WriteMsgUnix([]byte{0}, rights, nil)
+	return err
+}
+
+// LocalOptions describes an agent's Unix socket.
+type LocalOptions struct {
+	Listener *net.UnixListener
+	TLS      *tls.Config
+	// DialShortcut calls Client.DialShortcut for the named decoy host.
+	DialShortcut func(ctx context.Context, hostName string) ([]net.Conn, error)
+}
+
+// ServeWithLocal is Serve for the clients of both listener and local.
+func ServeWithLocal(ctx context.Context, listener net.Listener, local LocalOptions, accept AcceptFunc) {
+	local.TLS = local.TLS.Clone()
+	local.TLS.SessionTicketsDisabled = true // A ticket would precede the reply.
+	s := newServer(ctx, accept)
+	defer s.workers.Wait()
+	var listeners sync.WaitGroup
+	defer listeners.Wait()
+	listeners.Go(func() { netio.ServeConnections(ctx, listener, s.serveAuthenticated) })
+	netio.ServeConnections(ctx, local.Listener, func(conn net.Conn) {
+		switch request, err := local.answerRequest(ctx, conn.(*net.UnixConn)); {
+		case errors.Is(err, context.Canceled):
+		case err != nil:
+			slog.Warn("request on the local socket failed", "error", err)
+		case request.ShortcutHost == "":
+			s.serveAuthenticated(conn)
+		default:
+			conn.Close()
+		}
+	})
+}
+
+func (o LocalOptions) answerRequest(ctx context.Context, socket *net.UnixConn) (request localRequest, err error) {
+	err = runHandshake(ctx, socket, func(ctx context.Context) error {
+		var conns []net.Conn
+		err := json.NewDecoder(tls.Server(socket, o.TLS)).Decode(&request)
+		if err == nil && request.ShortcutHost != "" {
+			conns, err = o.DialShortcut(ctx, request.ShortcutHost)
+		}
+		if err != nil {
+			return err
+		}
+		defer closeConns(conns)
+		return sendSockets(socket, conns)
+	})
+	return request, err
+}

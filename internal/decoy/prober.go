@@ -1,0 +1,11 @@
+package decoy
+
+import "context"
+
+// Prober is a slot, or an emulator's session, that can tell a slow command from
+// its own hang.
+type Prober interface {
+	// Probe returns nil soon unless the decoy is hung or has failed, whatever
+	// command it runs. It has no effect that an attacker can see.
+	Probe(ctx context.Context) error
+}
