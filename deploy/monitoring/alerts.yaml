@@ -52,7 +52,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The containment of {{ $labels.host }} is not verified"}
       - alert: ConntrackFilling
-        expr: decoysplice_switch_conntrack_entries / decoysplice_switch_conntrack_limit > 0.8
+        expr: decoysplice_switch_conntrack_entries / decoysplice_switch_conntrack_limit > 0.8 or decoysplice_proxy_conntrack_entries / decoysplice_proxy_conntrack_limit > 0.8
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The conntrack table of {{ $labels.instance }} is nearly full"}

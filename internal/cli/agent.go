@@ -48,6 +48,9 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 		return err
 	}
 	defer firewall.Close()
+	if err := firewall.ProtectRules(); err != nil {
+		return err
+	}
 	member, err := process.joinCluster(command.Context())
 	if err != nil {
 		return err

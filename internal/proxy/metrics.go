@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -35,6 +36,7 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 	m.AddGauge("sessions_active", "Live attacker connections.", func() float64 { return float64(s.admission.countConnections()) })
 	m.AddFlag("decoys_available", "1 if every kind of decoy has an available member.", s.decoys.Ready)
 	s.capture.RegisterMetrics(m)
+	steer.RegisterConntrackMetrics(m, s.node.Role)
 	m.SetReadinessCheck(func() error {
 		switch {
 		case !s.capture.Available():
@@ -42,7 +44,7 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 		case !s.isReady():
 			return errors.New("waiting for decoys")
 		}
-		return nil
+		return s.checkSteering()
 	})
 }
 

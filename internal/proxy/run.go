@@ -2,6 +2,8 @@ package proxy
 
 import (
 	"context"
+	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"maps"
 	"os"
@@ -17,8 +19,9 @@ import (
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/dataplane/gate"
-	"decoysplice/internal/dataplane/rawtcp"
+	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/dataplane/splice"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/persona"
@@ -42,6 +45,12 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 		return err
 	}
 	defer s.scheduler.Close()
+	// Listening first keeps a second process from touching the kernel state.
+	callListener, err := tls.Listen("tcp", node.Address.String(), credentials.ServerConfig(pki.RoleSwitch, pki.RoleOperator, pki.RoleAnalyst))
+	if err != nil {
+		return fmt.Errorf("listen for calls: %w", err)
+	}
+	defer callListener.Close()
 	if err := gate.BlockDevice(steer.TunnelName); err != nil {
 		return err
 	}
@@ -49,14 +58,14 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	if err != nil {
 		return err
 	}
-	replyRoute := rawtcp.Route{Device: steer.TunnelName, Mark: steer.ReplyMark}
-	if s.gate, err = gate.Open(state.Deployment.Sessions.AckGate, replyRoute); err != nil {
+	s.steering.endpoint = endpoint
+	if s.gate, err = gate.Open(state.Deployment.Sessions.AckGate, steer.ReplyRoute); err != nil {
 		return err
 	}
 	defer s.gate.Close()
 	slog.Info("the ACK gate is installed", "filter", s.gate.GetMode())
 	if state.Deployment.Sessions.PacketSplice {
-		if s.splicer, err = splice.Open(replyRoute); err != nil {
+		if s.splicer, err = splice.Open(steer.ReplyRoute); err != nil {
 			return err
 		}
 		defer s.splicer.Close()
@@ -77,13 +86,22 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 			member.RejectState(state, err)
 		}
 	})
-	group.Go(func() error { return steer.ServeProbes(ctx, node.Address, credentials, s.isReady, s.newOperatorMux()) })
+	mux := s.newOperatorMux()
+	s.handleSwitchCalls(mux)
+	group.Go(func() error { return rpc.Serve(ctx, callListener, mux) })
+	group.Go(func() error { s.maintainKernelState(ctx); return nil })
+	go s.measureCPU(ctx)
+	// The call fails only when ctx ends.
+	go func() { _ = s.recordLoss(ctx, steer.Loss{Proxy: node.Name, Time: s.startTime}) }()
+	probeContext, stopProbes := context.WithCancel(context.Background())
+	defer stopProbes()
+	go endpoint.ServeProbes(probeContext, s.getProbeStatus)
 	s.serve(ctx, endpoint)
 	return group.Wait()
 }
 
 // dropPrivileges precedes the first byte from an attacker. CAP_NET_ADMIN stays
-// for changes of the tunnel rules and for TCP_REPAIR.
+// to maintain the kernel's network state and for TCP_REPAIR.
 func dropPrivileges(deployment *config.Deployment, node config.Node) error {
 	if err := os.MkdirAll(node.Directory, 0o700); err != nil {
 		return err
@@ -92,6 +110,7 @@ func dropPrivileges(deployment *config.Deployment, node config.Node) error {
 		Capabilities:        []int{unix.CAP_NET_ADMIN},
 		ReadablePaths:       slices.AppendSeq(slices.Clone(deployment.Fields), maps.Values(deployment.Personas)),
 		WritableDirectories: []string{node.Directory, deployment.IdentityDirectory},
+		SysctlDirectory:     namespace.SysctlDirectory,
 	})
 }
 

@@ -26,6 +26,7 @@ type server struct {
 	node       config.Node
 	capture    *writer.Writer
 	gate       *gate.Gate
+	steering   steering
 	splicer    *splice.Splicer // nil unless the packet splice is enabled
 	decoys     *pool.Pool
 	identities *persona.Identities

@@ -48,6 +48,16 @@ func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {
 	h.RunCLI(t, "drain", "proxy-2")
 	checkPhase("rule updates")
 
+	testenv.RequireNoError(t, errors.Join(h.Pause(h.agent.Name), h.Pause(switchName)))
+	for _, name := range []string{h.agent.Name, switchName} {
+		testenv.RequireNoError(t, h.Command(name, testenv.RequireProgram(t, "nft"), "flush", "ruleset").Run())
+	}
+	checkPhase("all rules flushed")
+	testenv.RequireNoError(t, errors.Join(h.Resume(h.agent.Name), h.Resume(switchName)))
+	testenv.WaitUntil(t, "the agent has restored its table", func() bool {
+		return h.Command(h.agent.Name, "nft", "list", "table", "inet", contain.TableName).Run() == nil
+	})
+
 	for name, node := range h.nodes {
 		if node.Role != lab.RoleDecoy {
 			testenv.RequireNoError(t, h.Kill(name))
@@ -71,6 +81,14 @@ func TestPacketsLeaveWithoutTheRules(t *testing.T) {
 	testenv.RequireNoError(t, errors.Join(h.Kill(h.agent.Name), h.Kill(switchName)))
 
 	h.deleteTable(t, h.agent.Name, contain.TableName)
+	waitForRounds()
+	for _, arrival := range h.observers[switchName].ListArrivals() {
+		// The agent's kernel still answers packets that are addressed to it.
+		if !strings.HasPrefix(arrival, "reflected") {
+			t.Errorf("the agent's routing rule alone let %q pass", arrival)
+		}
+	}
+	h.deleteRoutingRules(t, h.agent.Name, "1")
 	h.waitForProbes(t, h.observers[switchName])
 	waitForRounds()
 	if arrivals := internet.ListArrivals(); len(arrivals) > 0 {
@@ -78,9 +96,16 @@ func TestPacketsLeaveWithoutTheRules(t *testing.T) {
 	}
 
 	h.deleteTable(t, switchName, steer.TableName)
+	h.deleteRoutingRules(t, switchName, "103")
 	h.waitForProbes(t, internet)
 	for name, observer := range h.observers {
 		testenv.WaitUntil(t, name+" receives a probe", func() bool { return slices.Contains(observer.ListArrivals(), "udp") })
+	}
+}
+
+func (h *harness) deleteRoutingRules(t *testing.T, namespaceName, priority string) {
+	for _, family := range []string{"-4", "-6"} {
+		testenv.RequireNoError(t, h.Command(namespaceName, testenv.RequireProgram(t, "ip"), family, "rule", "flush", "priority", priority).Run())
 	}
 }
 

@@ -76,7 +76,7 @@ func TestOnlyServicePortsAnswer(t *testing.T) {
 	}
 	for _, probe := range [][2]string{
 		{"udp", closedPort},
-		{"ip4:1", c.service.Address.String()},
+		{"ip4:1", c.deployment.Proxies[0].Address.Addr().String()},
 		{"tcp", c.deployment.Captures[0].Address.String()},
 	} {
 		if reply, err := c.readFirstBytes(nil, probe[0], probe[1], echoRequest, time.Second); !os.IsTimeout(err) && !errors.Is(err, syscall.ENETUNREACH) {

@@ -222,7 +222,7 @@ func TestReturningProxyIsFenced(t *testing.T) {
 	for fault, recovery := range map[lab.Action]lab.Action{"pause": "resume", "partition": "heal"} {
 		t.Run(string(fault), func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, "smtp", lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: 1, Sessions: shortGracePeriod})
+			c := startCluster(t, "smtp", lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: 1, Sessions: shortGracePeriod, Steering: config.Steering{LossTimeout: time.Minute}})
 			stale := c.startSession(sender, trigger)
 			proxyName, start := c.findSession(stale).proxy, time.Now()
 			testenv.RequireNoError(t, c.InjectFault(fault, proxyName))

@@ -3,9 +3,7 @@ package contain
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -14,53 +12,70 @@ import (
 
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/nftrule"
+	"decoysplice/internal/dataplane/routing"
 )
 
 // switchingTypes are the link types that forward frames below the IP layer.
 var switchingTypes = []string{"bridge", "openvswitch", "macvlan", "macvtap", "ipvlan", "ipvtap"}
 
+// blackholeRulePriority follows only the rule for the machine's own addresses.
+const blackholeRulePriority = 1
+
 // Firewall manages the rules and the decoy interfaces of one network namespace.
 // It is not safe for concurrent use.
+//
+// The rules are in two tables. One outlives the process, and no other program
+// can remove the other one. If both are gone, a routing rule still discards
+// what an enabled interface would forward.
 type Firewall struct {
-	table     *nftrule.Table
-	links     *netlink.Handle
-	installed nftrule.Snapshot
+	tables []*nftrule.Table
+	links  *netlink.Handle
+	routes routing.State
 }
 
 // InstallFirewall installs the rules in the network namespace of the calling
-// thread, replacing earlier ones atomically. Nothing ever removes them.
+// thread, replacing earlier ones atomically.
 func InstallFirewall() (*Firewall, error) {
-	table, err := nftrule.OpenTable(TableName)
-	if err != nil {
-		return nil, err
-	}
 	links, err := netlink.NewHandle(unix.NETLINK_ROUTE)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("connect to rtnetlink: %w", err), table.Close())
+		return nil, fmt.Errorf("connect to rtnetlink: %w", err)
 	}
-	firewall := &Firewall{table: table, links: links}
-	if err := firewall.installRules(); err != nil {
-		return nil, errors.Join(err, firewall.Close())
+	f := &Firewall{links: links}
+	if err := f.installTable(nftrule.OpenTable(TableName)); err != nil {
+		return nil, errors.Join(err, f.Close())
 	}
-	return firewall, nil
+	return f, nil
 }
 
-func (f *Firewall) installRules() (err error) {
-	if err = f.table.ReplaceRules(func() { addRules(f.table) }); err == nil {
-		f.installed, err = f.table.ReadSnapshot()
+// ProtectRules adds the table that no other program can remove. It lasts until
+// Close, and only one process in a network namespace can have it.
+func (f *Firewall) ProtectRules() error {
+	return f.installTable(nftrule.OpenOwnedTable(TableName + "_owned"))
+}
+
+func (f *Firewall) installTable(table *nftrule.Table, openErr error) error {
+	if openErr != nil {
+		return openErr
+	}
+	f.tables = append(f.tables, table)
+	return table.ReplaceRules(func() { addRules(table) })
+}
+
+// ConfirmRules restores the rules that another program has changed.
+func (f *Firewall) ConfirmRules() error {
+	_, err := f.routes.Apply(f.links)
+	for _, table := range f.tables {
+		err = errors.Join(err, table.RestoreRules())
 	}
 	return err
 }
 
-// ConfirmRules reads the rules back, and restores them if another program has
-// changed them.
-func (f *Firewall) ConfirmRules() error {
-	current, err := f.table.ReadSnapshot()
-	if err == nil && reflect.DeepEqual(current, f.installed) {
+func (f *Firewall) addBlackhole(name string) error {
+	if slices.ContainsFunc(f.routes.Rules, func(rule netlink.Rule) bool { return rule.IifName == name }) {
 		return nil
 	}
-	slog.Error("containment rules were changed or removed; restoring them", "table", TableName)
-	return f.installRules()
+	f.routes.AddRule(blackholeRulePriority, func(rule *netlink.Rule) { rule.IifName = name })
+	return f.ConfirmRules()
 }
 
 // EnableInterface brings an interface up. It refuses one whose frames could
@@ -74,8 +89,10 @@ func (f *Firewall) EnableInterface(name string) error {
 		return fmt.Errorf("interface %s has a master device, so its frames would bypass the rules", name)
 	case slices.Contains(switchingTypes, device.Type()):
 		return fmt.Errorf("interface %s has type %s, which switches frames past the rules", name, device.Type())
-	case device.Attrs().Flags&net.FlagUp != 0:
-		return nil
+	}
+	err = f.addBlackhole(name)
+	if err != nil || device.Attrs().Flags&net.FlagUp != 0 {
+		return err
 	}
 	return f.links.LinkSetUp(device)
 }
@@ -101,7 +118,10 @@ func (f *Firewall) findInterface(name string) (netlink.Link, error) {
 }
 
 // Close leaves the rules installed and the interfaces as they are.
-func (f *Firewall) Close() error {
+func (f *Firewall) Close() (err error) {
 	f.links.Close()
-	return f.table.Close()
+	for _, table := range f.tables {
+		err = errors.Join(err, table.Close())
+	}
+	return err
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,7 +18,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/lab"
 )
@@ -77,9 +78,7 @@ func RunPeer(ctx context.Context, directory, name, backendAddress string, output
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { endpoint.Close() })
-	group.Go(func() error {
-		return steer.ServeProbes(ctx, node.Address, credentials, func() bool { return true }, http.NewServeMux())
-	})
+	go endpoint.ServeProbes(ctx, func() flowtable.Status { return flowtable.Status{Incarnation: 1, IsReady: true} })
 	group.Go(func() error {
 		if name == haproxyName {
 			return runHAProxy(ctx, endpoint.Listener.(*net.TCPListener), directory, backendAddress, output)
@@ -98,7 +97,7 @@ func removeGate() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(rules.Flush(), netlink.LinkDel(tunnel))
+	return errors.Join(rules.Flush(), netlink.LinkDel(tunnel), gate.BypassDevice(steer.TunnelName))
 }
 
 func runHAProxy(ctx context.Context, listener *net.TCPListener, directory, backendAddress string, output io.Writer) error {

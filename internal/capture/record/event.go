@@ -28,6 +28,8 @@ var eventDecoders = map[string]func([]byte) (event.Event, error){
 	event.Splice{}.EventName():       decodeEventAs[event.Splice],
 	event.Command{}.EventName():      decodeEventAs[event.Command],
 	event.Plaintext{}.EventName():    decodeEventAs[event.Plaintext],
+	event.ProxyLoss{}.EventName():    decodeEventAs[event.ProxyLoss],
+	event.Migration{}.EventName():    decodeEventAs[event.Migration],
 	event.Vote{}.EventName():         decodeEventAs[event.Vote],
 	event.Egress{}.EventName():       decodeEventAs[event.Egress],
 }

@@ -8,8 +8,8 @@ import (
 // maxInterfaceNameLength is the kernel's IFNAMSIZ without the terminator.
 const maxInterfaceNameLength = 15
 
-// minimumMTU is the least that IPv6 allows.
-const minimumMTU = 1280
+// MinimumMTU is the least that IPv6 allows.
+const MinimumMTU = 1280
 
 // Switch is a node that steers attackers' flows to proxies.
 type Switch struct {
@@ -33,19 +33,24 @@ type Steering struct {
 	// EvictionTimeout is how long a proxy may be silent before its established
 	// flows are reset. A proxy whose process has exited is evicted at once.
 	EvictionTimeout time.Duration `yaml:"eviction_timeout,omitempty"`
+	// LossTimeout replaces EvictionTimeout if not even the proxy's kernel answers.
+	LossTimeout time.Duration `yaml:"loss_timeout,omitempty"`
 }
 
-var defaultSteering = Steering{TunnelPort: 4789, MTU: 1500, EvictionTimeout: 30 * time.Second}
+var defaultSteering = Steering{TunnelPort: 4789, MTU: 1500, EvictionTimeout: 30 * time.Second, LossTimeout: 1200 * time.Millisecond}
 
 func (s Steering) validate(v validator) {
 	if s.TunnelPort == 0 {
 		v.selectPath("tunnel_port").reportf("tunnel_port is 0, expected 1 to 65535")
 	}
-	if s.MTU < minimumMTU {
-		v.selectPath("mtu").reportf("mtu is %d, expected at least %d", s.MTU, minimumMTU)
+	if s.MTU < MinimumMTU {
+		v.selectPath("mtu").reportf("mtu is %d, expected at least %d", s.MTU, MinimumMTU)
 	}
 	if s.EvictionTimeout < time.Second {
 		v.selectPath("eviction_timeout").reportf("eviction_timeout is %s, expected at least 1s", s.EvictionTimeout)
+	}
+	if s.LossTimeout < time.Second {
+		v.selectPath("loss_timeout").reportf("loss_timeout is %s, expected at least 1s", s.LossTimeout)
 	}
 }
 

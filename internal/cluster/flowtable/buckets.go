@@ -15,6 +15,8 @@ const BucketCount = 2048
 type Health string
 
 const (
+	// Unknown means that the first probe has no result yet.
+	Unknown Health = "unknown"
 	// Ready means that the proxy accepts sessions.
 	Ready Health = "ready"
 	// Unready means that it answers probes and cannot accept sessions.
@@ -22,7 +24,7 @@ const (
 	// Silent means that it may be busy, paused or unreachable. It keeps its flows.
 	Silent Health = "silent"
 	// Dead means that its process has exited, or that it was silent for the
-	// eviction timeout. Its flows go to other proxies, which reset them.
+	// eviction timeout, or its kernel for the loss timeout. Its flows go to other proxies, which reset them.
 	Dead Health = "dead"
 )
 

@@ -62,6 +62,7 @@ type bpfFilter struct {
 	freeIndexes []uint32
 	usedCount   uint32
 	sender      *rawtcp.Sender
+	program     *ebpf.Program
 	resources   []io.Closer
 }
 
@@ -111,7 +112,7 @@ func openBPFFilter(route rawtcp.Route, report func(heldSegment)) (_ filter, err 
 	if err != nil {
 		return nil, err
 	}
-	defer program.Close()
+	b.program, b.resources = program, append(b.resources, program)
 	if err := attachProgram(route.Device, program); err != nil {
 		return nil, fmt.Errorf("attach a tc filter to %s: %w", route.Device, err)
 	}
@@ -136,6 +137,21 @@ func attachProgram(device string, program *ebpf.Program) error {
 		FilterAttrs: netlink.FilterAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_MIN_EGRESS, Handle: 1, Priority: 1, Protocol: unix.ETH_P_ALL},
 		Fd:          program.FD(), Name: tableName, DirectAction: true,
 	})
+}
+
+func (b *bpfFilter) restoreAttachment(device string) error {
+	link, err := netlink.LinkByName(device)
+	if err != nil {
+		return err
+	}
+	filters, err := netlink.FilterList(link, netlink.HANDLE_MIN_EGRESS)
+	for _, attached := range filters {
+		if classifier, ok := attached.(*netlink.BpfFilter); ok && classifier.Name == tableName {
+			return nil
+		}
+	}
+	slog.Error("another program removed the ACK gate's tc filter; restoring it", "device", device, "error", err)
+	return attachProgram(device, b.program)
 }
 
 func detachProgram(device string) error {

@@ -6,6 +6,10 @@
 // watermark and reports it, and the gate releases it once the watermark has
 // passed it. The filter stops the ACKs of unknown connections too, and it
 // outlives the process, so the gate fails closed.
+//
+// A packet reaches the tunnel device by its mark, and its encapsulation would
+// follow that mark back into the device, which drops it. Only the filter clears
+// the mark, so nothing leaves while another program has removed the filter.
 package gate
 
 import (
@@ -15,6 +19,7 @@ import (
 	"sync"
 
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/dataplane/nftrule"
 	"decoysplice/internal/dataplane/rawtcp"
 )
 
@@ -56,6 +61,9 @@ type heldSegment struct {
 // Gate gates all TCP connections of one device. It is safe for concurrent use.
 type Gate struct {
 	mode     config.GateMode
+	device   string
+	table    *nftrule.Table
+	resets   *rawtcp.Sender
 	releases releaseQueue
 	rounds   *roundLimiter
 
@@ -77,6 +85,7 @@ func newGate() *Gate {
 // namespace, and replaces that of an earlier process.
 func Open(mode config.GateMode, route rawtcp.Route) (*Gate, error) {
 	g := newGate()
+	g.device = route.Device
 	ready := make(chan struct{})
 	report := func(held heldSegment) {
 		<-ready
@@ -101,7 +110,13 @@ func Open(mode config.GateMode, route rawtcp.Route) (*Gate, error) {
 	if g.rounds, err = openRoundLimiter(); err != nil {
 		return nil, errors.Join(err, g.filter.Close())
 	}
-	if err := selectFilter(g.mode, route.Device); err != nil {
+	if g.table, err = nftrule.OpenTable(tableName); err != nil {
+		return nil, errors.Join(err, g.filter.Close(), g.rounds.Close())
+	}
+	if g.resets, err = rawtcp.OpenSender(route); err != nil {
+		return nil, errors.Join(err, g.filter.Close(), g.rounds.Close(), g.table.Close())
+	}
+	if err := g.selectFilter(); err != nil {
 		return nil, errors.Join(fmt.Errorf("install the %s ACK gate on %s: %w", g.mode, route.Device, err), g.Close())
 	}
 	return g, nil
@@ -111,7 +126,9 @@ func Open(mode config.GateMode, route rawtcp.Route) (*Gate, error) {
 func (g *Gate) GetMode() config.GateMode { return g.mode }
 
 // Close leaves the filter installed, and no watermark advances again.
-func (g *Gate) Close() error { return errors.Join(g.filter.Close(), g.rounds.Close()) }
+func (g *Gate) Close() error {
+	return errors.Join(g.filter.Close(), g.rounds.Close(), g.table.Close(), g.resets.Close())
+}
 
 func (g *Gate) handleSegment(held heldSegment) {
 	if f := g.routeSegment(held); f != nil {
@@ -134,6 +151,12 @@ func (g *Gate) routeSegment(held heldSegment) *flow {
 	case f != nil:
 		return f
 	case held.Has(rawtcp.RST) && held.Sequence == 0: // the answer of a closed port
+	case held.GetEnd() != held.Sequence:
+		// A socket that is not accepted sends no data or FIN, so an earlier process
+		// has left this one. Its peer would wait for ever. It retransmits if the reset is lost.
+		_ = g.resets.Send(rawtcp.Segment{Tuple: held.Tuple, Network: held.Network, Sequence: held.Sequence, Flags: rawtcp.RST})
+		g.filter.discardSegment(held)
+		return nil
 	default:
 		g.storeUnattachedLocked(held)
 		return nil

@@ -38,7 +38,7 @@ const (
 
 // Offsets in struct __sk_buff, the frame and the TCP header.
 const (
-	contextLength, contextProtocol, contextPriority = 0, 16, 32
+	contextLength, contextMark, contextProtocol, contextPriority = 0, 8, 16, 32
 
 	ethernetSize = 14
 
@@ -113,9 +113,10 @@ func encodeEtherType(etherType uint16) int32 {
 	return int32(binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, etherType)))
 }
 
-// emitNetworkParser fills stackPacket, the key's addresses and tcpOffsetRegister.
+// emitNetworkParser clears the mark, and fills stackPacket, the key's addresses
+// and tcpOffsetRegister.
 func emitNetworkParser() asm.Instructions {
-	entry := asm.Instructions{asm.Mov.Reg(contextRegister, asm.R1), asm.Mov.Imm(asm.R0, 0)}
+	entry := asm.Instructions{asm.Mov.Reg(contextRegister, asm.R1), asm.Mov.Imm(asm.R0, 0), asm.StoreMem(contextRegister, contextMark, asm.R0, asm.Word)}
 	for offset := int16(stackKey); offset < 0; offset += 8 {
 		entry = append(entry, asm.StoreMem(asm.RFP, offset, asm.R0, asm.DWord))
 	}

@@ -11,12 +11,16 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
 )
 
 const currentPath = "/proc/thread-self/ns/net"
+
+// SysctlDirectory holds the parameters of the calling thread's network namespace.
+const SysctlDirectory = "/proc/sys/net"
 
 // Create returns a new network namespace. It has no name, and ends with the
 // last file, socket or process that refers to it.
@@ -72,14 +76,28 @@ var SupportsIPv6 = sync.OnceValue(func() bool {
 })
 
 // WriteSysctls sets parameters of the calling thread's network namespace, in
-// the order of their keys. A key is a path below /proc/sys/net.
+// the order of their keys. A key is a path below SysctlDirectory.
 func WriteSysctls(values map[string]string) error {
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		if err := os.WriteFile(filepath.Join("/proc/sys/net", key), []byte(values[key]), 0); err != nil {
+		if err := os.WriteFile(filepath.Join(SysctlDirectory, key), []byte(values[key]), 0); err != nil {
 			return fmt.Errorf("set net/%s to %q: %w", key, values[key], err)
 		}
 	}
 	return nil
+}
+
+// RestoreSysctls is WriteSysctls for the parameters that have another value.
+// Writing an unchanged value can flush the kernel's route cache.
+func RestoreSysctls(values map[string]string) error {
+	changed := maps.Clone(values)
+	maps.DeleteFunc(changed, func(key, expected string) bool { return ReadSysctl(key) == expected })
+	return WriteSysctls(changed)
+}
+
+// ReadSysctl returns "" if the kernel has no parameter with key.
+func ReadSysctl(key string) string {
+	value, _ := os.ReadFile(filepath.Join(SysctlDirectory, key))
+	return strings.TrimSpace(string(value))
 }
 
 // DisableBridgeFiltering keeps bridged IPv4 packets out of the IP hooks of the

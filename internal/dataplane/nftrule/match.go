@@ -58,6 +58,22 @@ func LoadMeta(key expr.MetaKey) Clause {
 	return Clause{&expr.Meta{Key: key, Register: Register}}
 }
 
+// SetMeta sets a 32-bit property of the packet.
+func SetMeta(key expr.MetaKey, value uint32) Clause {
+	return Clause{
+		&expr.Immediate{Register: Register, Data: binary.NativeEndian.AppendUint32(nil, value)},
+		&expr.Meta{Key: key, SourceRegister: true, Register: Register},
+	}
+}
+
+// SetMark sets the packet's mark.
+func SetMark(mark uint32) Clause { return SetMeta(expr.MetaKeyMARK, mark) }
+
+// MatchMeta matches a 32-bit property of the packet.
+func MatchMeta(key expr.MetaKey, value uint32) Clause {
+	return append(LoadMeta(key), MatchValue(binary.NativeEndian.AppendUint32(nil, value)...)...)
+}
+
 // LoadPayload loads length bytes at offset from the header at base.
 func LoadPayload(base expr.PayloadBase, offset, length uint32) Clause {
 	return Clause{&expr.Payload{DestRegister: Register, Base: base, Offset: offset, Len: length}}

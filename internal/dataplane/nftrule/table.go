@@ -18,9 +18,17 @@ const socketBufferSize = 16 << 20
 // Table is one nftables table. Its rules outlive the process. It is not
 // safe for concurrent use.
 type Table struct {
-	conn  *nftables.Conn
-	table *nftables.Table
-	err   error // errors of the transaction that is being built
+	conn    *nftables.Conn
+	socket  *netlink.Conn // that of conn
+	table   *nftables.Table
+	isOwned bool
+	err     error // errors of the transaction that is being built
+
+	// build is the argument of the last ReplaceRules, and installed is its result
+	// as of generation.
+	build      func()
+	installed  *snapshot
+	generation uint16
 }
 
 // OpenTable connects to the network namespace of the calling thread. The socket
@@ -32,13 +40,15 @@ func OpenTable(name string) (*Table, error) { return openTable(name, nftables.Ta
 func OpenBridgeTable(name string) (*Table, error) { return openTable(name, nftables.TableFamilyBridge) }
 
 func openTable(name string, family nftables.TableFamily) (*Table, error) {
-	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *netlink.Conn) error {
+	var socket *netlink.Conn
+	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(opened *netlink.Conn) error {
+		socket = opened
 		return errors.Join(socket.SetReadBuffer(socketBufferSize), socket.SetWriteBuffer(socketBufferSize))
 	}))
 	if err != nil {
 		return nil, fmt.Errorf("connect to nftables: %w", err)
 	}
-	return &Table{conn: conn, table: &nftables.Table{Name: name, Family: family}}, nil
+	return &Table{conn: conn, socket: socket, table: &nftables.Table{Name: name, Family: family}}, nil
 }
 
 // Close closes the socket and leaves the rules installed.
@@ -47,13 +57,18 @@ func (t *Table) Close() error { return t.conn.CloseLasting() }
 // ReplaceRules replaces all rules with those that build adds, in one
 // transaction. Chains stay registered throughout, so no packet bypasses them.
 func (t *Table) ReplaceRules(build func()) error {
-	t.err = nil
-	t.conn.AddTable(t.table)
+	t.build, t.installed = build, nil
+	var generation uint16
+	generation, t.err = t.readGeneration()
+	if !t.isOwned {
+		t.conn.AddTable(t.table)
+	}
 	t.conn.FlushTable(t.table)
 	build()
 	if err := errors.Join(t.err, t.conn.Flush()); err != nil {
 		return fmt.Errorf("install nftables table %s: %w", t.table.Name, err)
 	}
+	t.recordInstallation(generation)
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/google/nftables/expr"
 	"github.com/google/nftables/xt"
 	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/dataplane/nftrule"
 )
@@ -59,6 +60,9 @@ func (v Verdict) Replace(segment Segment) {
 // goroutine calls handle with the first copySize bytes of each packet, which
 // handle may retain. Malformed and corrupt packets are dropped.
 func OpenQueue(number uint16, copySize uint32, handle func(Segment, Verdict)) (*Queue, error) {
+	if err := loadTargetModule(); err != nil {
+		return nil, fmt.Errorf("load xt_NFQUEUE: %w", err)
+	}
 	conn, err := nfqueue.Open(&nfqueue.Config{
 		NfQueue: number, MaxQueueLen: queueLengthLimit, MaxPacketLen: copySize,
 		Copymode: nfqueue.NfQnlCopyPacket, Flags: nfqueue.NfQaCfgFlagGSO,
@@ -92,6 +96,25 @@ func OpenQueue(number uint16, copySize uint32, handle func(Segment, Verdict)) (*
 		return nil, errors.Join(fmt.Errorf("bind NFQUEUE %d: %w", number, err), q.Close())
 	}
 	return q, nil
+}
+
+// loadTargetModule asks for the IPv4 target, which makes the kernel load
+// xt_NFQUEUE. That module has no alias for a rule in an inet table.
+func loadTargetModule() error {
+	conn, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	const getOperation = 0 // NFNL_MSG_COMPAT_GET
+	// If the kernel has no such target, installing the rule reports it.
+	_, err = conn.Send(nftrule.BuildRequest(unix.NFNL_SUBSYS_NFT_COMPAT, getOperation, unix.AF_INET, func(attributes *netlink.AttributeEncoder) {
+		const targetType = 1
+		attributes.String(unix.NFTA_COMPAT_NAME, "NFQUEUE")
+		attributes.Uint32(unix.NFTA_COMPAT_REV, 0)
+		attributes.Uint32(unix.NFTA_COMPAT_TYPE, targetType)
+	}))
+	return err
 }
 
 // isCorrupt verifies a checksum that neither the device nor the kernel has.

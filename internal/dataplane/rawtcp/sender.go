@@ -23,6 +23,12 @@ type Route struct {
 	Priority int
 }
 
+// BindTransparently makes the socket fd use the route, with any local address.
+func (r Route) BindTransparently(fd int) error {
+	return errors.Join(unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_TRANSPARENT, 1),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, int(r.Mark)), unix.BindToDevice(fd, r.Device))
+}
+
 // Sender sends segments with any source address. It is safe for concurrent use.
 type Sender struct{ ipv4, ipv6 net.PacketConn }
 

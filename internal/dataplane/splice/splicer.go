@@ -20,6 +20,7 @@ import (
 
 	"decoysplice/internal/dataplane/nftrule"
 	"decoysplice/internal/dataplane/rawtcp"
+	"decoysplice/internal/dataplane/routing"
 )
 
 const (
@@ -35,6 +36,7 @@ const (
 type Splicer struct {
 	attackerRoute               rawtcp.Route
 	attackerSender, decoySender *rawtcp.Sender
+	table                       *nftrule.Table
 	resources                   []io.Closer
 	// endpoints maps both tuples of each diverted socket to its *endpoint.
 	endpoints sync.Map
@@ -61,7 +63,11 @@ func Open(attackerRoute rawtcp.Route) (_ *Splicer, err error) {
 		return nil, err
 	}
 	s.resources = append(s.resources, queue)
-	return s, errors.Join(addRoutingRules(int(attackerRoute.Mark)), installRules())
+	if s.table, err = nftrule.OpenTable(tableName); err != nil {
+		return nil, err
+	}
+	s.resources = append(s.resources, s.table)
+	return s, errors.Join(installRules(s.table), s.RestoreKernelState())
 }
 
 // Close stops all forwarding.
@@ -80,24 +86,17 @@ func (s *Splicer) dispatchSegment(segment rawtcp.Segment, verdict rawtcp.Verdict
 	}
 }
 
-// addRoutingRules keeps the route of a socket whose mark becomes attackerMark.
-func addRoutingRules(table int) error {
-	for _, family := range []int{unix.AF_INET, unix.AF_INET6} {
-		rule := netlink.NewRule()
-		rule.Family, rule.Priority, rule.Mark, rule.Table = family, rulePriority, attackerMark, table
-		if err := netlink.RuleAdd(rule); err != nil && !errors.Is(err, unix.EEXIST) && !errors.Is(err, unix.EAFNOSUPPORT) {
-			return fmt.Errorf("add the routing rule for mark %#x: %w", attackerMark, err)
-		}
-	}
-	return nil
+// RestoreKernelState reinstalls the rules that another program has removed.
+// Calls must not be concurrent.
+func (s *Splicer) RestoreKernelState() error {
+	// A socket keeps its route when its mark becomes attackerMark.
+	var state routing.State
+	state.AddRule(rulePriority, func(rule *netlink.Rule) { rule.Mark, rule.Table = attackerMark, int(s.attackerRoute.Mark) })
+	_, err := state.Apply(&netlink.Handle{})
+	return errors.Join(err, s.table.RestoreRules())
 }
 
-func installRules() error {
-	table, err := nftrule.OpenTable(tableName)
-	if err != nil {
-		return err
-	}
-	defer table.Close()
+func installRules(table *nftrule.Table) error {
 	return table.ReplaceRules(func() {
 		input := table.AddFilterChain("input", nftables.ChainHookInput, nftables.ChainPolicyAccept)
 		output := table.AddFilterChain("output", nftables.ChainHookOutput, nftables.ChainPolicyAccept)

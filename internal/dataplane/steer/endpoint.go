@@ -1,22 +1,33 @@
 package steer
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/dataplane/nftrule"
+	"decoysplice/internal/dataplane/rawtcp"
+	"decoysplice/internal/dataplane/routing"
 )
+
+// ReplyRoute leads from a proxy to attackers.
+var ReplyRoute = rawtcp.Route{Device: TunnelName, Mark: ReplyMark}
 
 // Endpoint is a proxy's end of the tunnels. It accepts the connections to all
 // services, and each one's LocalAddr is the public address that the attacker
@@ -24,14 +35,20 @@ import (
 type Endpoint struct {
 	net.Listener
 
+	probeSocket *net.UDPConn
+	// contactTime is when a switch last confirmed that it receives probe replies.
+	contactTime atomic.Pointer[time.Time]
+
 	mutex  sync.Mutex
 	tunnel *tunnel // nil after Close
 }
 
 // SetUpProxy installs the tunnel of the proxy node in the calling thread's
-// network namespace.
+// network namespace. No packet leaves through it without a filter of package gate.
 func SetUpProxy(deployment *config.Deployment, node config.Node) (*Endpoint, error) {
-	tunnel, err := openTunnel(node.Address.Addr(), deployment.Steering)
+	steering := deployment.Steering
+	steering.MTU = limitMTU(steering.MTU, deployment.Switches[0].Address.Addr())
+	tunnel, err := openTunnel(node.Address.Addr(), steering)
 	if err != nil {
 		return nil, err
 	}
@@ -40,16 +57,40 @@ func SetUpProxy(deployment *config.Deployment, node config.Node) (*Endpoint, err
 		return nil, errors.Join(fmt.Errorf("open the transparent listener: %w", err), tunnel.close())
 	}
 	endpoint := &Endpoint{Listener: listener, tunnel: tunnel}
-	sysctls := tunnel.getSysctls()
 	// The reset for a closed port takes its route from the mark of the SYN.
-	sysctls["ipv4/fwmark_reflect"] = "1"
+	tunnel.sysctls["ipv4/fwmark_reflect"] = "1"
 	if namespace.SupportsIPv6() {
-		sysctls["ipv6/fwmark_reflect"] = "1"
+		tunnel.sysctls["ipv6/fwmark_reflect"] = "1"
 	}
-	if err := errors.Join(namespace.WriteSysctls(sysctls), tunnel.deliverLocally(), endpoint.Apply(deployment)); err != nil {
+	endpoint.probeSocket, err = tunnel.listenForProbes()
+	if err := errors.Join(err, endpoint.Apply(deployment), tunnel.tuneConntrack()); err != nil {
 		return nil, errors.Join(err, endpoint.Close())
 	}
 	return endpoint, nil
+}
+
+// limitMTU returns at most the MTU that the tunnel to switchAddress carries
+// unfragmented. The kernel would not send larger segments in any case, and an
+// attacker could see that they are shorter than the advertised MSS.
+func limitMTU(configured uint16, switchAddress netip.Addr) uint16 {
+	overhead := 50
+	if switchAddress.Is6() {
+		overhead = 70
+	}
+	routes, err := netlink.RouteGet(switchAddress.AsSlice())
+	if err != nil {
+		return configured
+	}
+	link, err := netlink.LinkByIndex(routes[0].LinkIndex)
+	if err != nil {
+		return configured
+	}
+	limit := max(cmp.Or(routes[0].MTU, link.Attrs().MTU)-overhead, config.MinimumMTU)
+	if limit >= int(configured) {
+		return configured
+	}
+	slog.Info("the management network limits the MTU towards attackers", "configured", configured, "mtu", limit)
+	return uint16(limit)
 }
 
 func listenTransparently() (net.Listener, error) {
@@ -57,19 +98,14 @@ func listenTransparently() (net.Listener, error) {
 		// Negative values keep the kernel's intervals. Go's probe every 15 s
 		// would be a fingerprint.
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: -1, Interval: -1, Count: -1},
-		Control: func(_, _ string, socket syscall.RawConn) error {
-			var optionErr error
-			err := socket.Control(func(fd uintptr) {
-				optionErr = errors.Join(
-					unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_TRANSPARENT, 1),
-					unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, ReplyMark),
-					unix.BindToDevice(int(fd), TunnelName))
-			})
-			return errors.Join(err, optionErr)
-		},
+		Control:         bindToTunnel,
 	}
 	listenConfig.SetMultipathTCP(false)
 	return listenConfig.Listen(context.Background(), "tcp", ":0")
+}
+
+func bindToTunnel(_, _ string, socket syscall.RawConn) error {
+	return rawtcp.Control(socket, ReplyRoute.BindTransparently)
 }
 
 // Apply follows a change of the services or switches in the inventory.
@@ -96,15 +132,36 @@ func (e *Endpoint) Apply(deployment *config.Deployment) error {
 	if err != nil {
 		return err
 	}
-	routes := indexByMark(switches)
-	routes[ReplyMark] = switches[0]
-	return e.tunnel.installRoutes(routes)
+	return e.tunnel.installRoutes(e.buildRoutes(switches))
 }
 
-var (
-	encodedReplyMark = binary.NativeEndian.AppendUint32(nil, ReplyMark)
-	matchReplyMark   = append(nftrule.LoadMeta(expr.MetaKeyMARK), nftrule.MatchValue(encodedReplyMark...)...)
-)
+// buildRoutes makes each packet from the tunnel local, whatever its destination,
+// if the nftables table has marked it. Without that table, a SYN would reach the
+// machine's own services.
+func (e *Endpoint) buildRoutes(switches []peer) routing.State {
+	const loopbackIndex = 1
+	state := e.tunnel.buildRoutes(switches)
+	e.tunnel.addRoute(&state, ReplyMark, switches[0])
+	state.AddRule(localRulePriority, func(rule *netlink.Rule) { rule.IifName, rule.Mark, rule.Table = TunnelName, ReplyMark, localTable })
+	state.AddRule(blackholeRulePriority, func(rule *netlink.Rule) { rule.IifName = TunnelName })
+	for _, family := range routing.ListFamilies() {
+		state.Routes = append(state.Routes, netlink.Route{
+			LinkIndex: loopbackIndex, Table: localTable, Type: unix.RTN_LOCAL, Scope: unix.RT_SCOPE_HOST, Dst: routing.GetDefaultPrefix(family),
+		})
+	}
+	return state
+}
+
+// RestoreKernelState reinstalls whatever another program has changed or removed
+// in the calling thread's network namespace.
+func (e *Endpoint) RestoreKernelState() error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.tunnel == nil {
+		return net.ErrClosed
+	}
+	return e.tunnel.restoreKernelState()
+}
 
 // addReturnPathRules sends replies to the switch that sent the flow's latest
 // packet, since only that one is certain to know the flow.
@@ -117,7 +174,7 @@ func (e *Endpoint) addReturnPathRules(prerouting nftrule.Chain, switches []peer)
 	prerouting.AddRule(matchTunnelInput, loadSenderAddress, table.MapValue(nftables.TypeEtherAddr, nftables.TypeMark, marks), storeFlowMark)
 	output := table.AddChain(nftables.Chain{Name: "output", Type: nftables.ChainTypeRoute, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityMangle})
 	isSet := nftrule.Clause{&expr.Cmp{Op: expr.CmpOpNeq, Register: nftrule.Register, Data: make([]byte, 4)}}
-	output.AddRule(matchReplyMark, loadFlowMark, isSet, storePacketMark)
+	output.AddRule(nftrule.MatchMeta(expr.MetaKeyMARK, ReplyMark), loadFlowMark, isSet, storePacketMark)
 }
 
 // addDeliveryRules gives open ports to the listener and resets closed ones. The
@@ -132,10 +189,7 @@ func (e *Endpoint) addDeliveryRules(prerouting, input nftrule.Chain, services []
 	// Without a listener, the retransmitted SYN reaches another proxy.
 	redirect.AddRule(nftrule.Drop)
 
-	const flagsOffset, synFlag = 13, 0x02
-	prerouting.AddRule(matchTunnelInput, matchTCP, nftrule.LoadPayload(expr.PayloadBaseTransportHeader, flagsOffset, 1),
-		nftrule.Clause{&expr.Bitwise{SourceRegister: nftrule.Register, DestRegister: nftrule.Register, Len: 1, Mask: []byte{synFlag}, Xor: []byte{0}}},
-		nftrule.MatchValue(0), nftrule.GoTo(redirect))
+	prerouting.AddRule(matchTunnelInput, nftrule.SetMark(ReplyMark), matchSYN(false), nftrule.GoTo(redirect))
 	classify := e.tunnel.table.AddChain(nftables.Chain{Name: "classify"})
 	prerouting.AddRule(matchTunnelInput, matchTCP, nftrule.GoTo(classify))
 	for _, service := range services {
@@ -144,8 +198,9 @@ func (e *Endpoint) addDeliveryRules(prerouting, input nftrule.Chain, services []
 				nftrule.MatchDestinationRange(service.Addresses.First, service.Addresses.Last), nftrule.GoTo(redirect))
 		}
 	}
-	classify.AddRule(nftrule.Clause{&expr.Immediate{Register: nftrule.Register, Data: encodedReplyMark}}, storePacketMark)
-	input.AddRule(matchTunnelInput, matchReplyMark, matchTCP, nftrule.Clause{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}})
+	const closedPortPriority = 0x5c01
+	classify.AddRule(nftrule.SetMeta(expr.MetaKeyPRIORITY, closedPortPriority))
+	input.AddRule(nftrule.MatchMeta(expr.MetaKeyPRIORITY, closedPortPriority), matchTunnelInput, matchTCP, sendReset)
 }
 
 // Close stops accepting. Accepted connections keep working.

@@ -2,6 +2,7 @@ package steer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -58,13 +59,16 @@ func (s *flowSwitch) getFlows(_ context.Context, _ string, request FlowsRequest)
 	if err != nil {
 		return FlowsReport{}, fmt.Errorf("%w: read the conntrack table: %w", rpc.ErrUnavailable, err)
 	}
-	bucketCounts := map[string]int{}
-	for _, proxy := range installed.buckets {
+	bucketCounts, buckets := map[string]int{}, installed.loadBuckets
+	if buckets == nil {
+		buckets = installed.buckets
+	}
+	for _, proxy := range buckets {
 		bucketCounts[proxy.Name]++
 	}
 	report := FlowsReport{Switch: s.node.Name, Version: installed.table.Version, Services: installed.table.Services}
 	for _, proxy := range installed.table.Proxies {
-		flows := flowsByMark[peer{proxy.Address.Addr()}.getMark()]
+		flows := flowsByMark[getPeer(proxy).getMark()]
 		entry := ProxyReport{Proxy: proxy, Health: installed.health[proxy.Name], BucketCount: bucketCounts[proxy.Name], FlowCount: len(flows)}
 		if request.ListFlows {
 			entry.Flows = flows
@@ -76,14 +80,14 @@ func (s *flowSwitch) getFlows(_ context.Context, _ string, request FlowsRequest)
 
 func listOpenFlows() (map[uint32][]Flow, error) {
 	entries, err := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_UNSPEC)
-	if err != nil {
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return nil, err
 	}
 	flowsByMark := map[uint32][]Flow{}
 	for _, entry := range entries {
 		if tcp, ok := entry.ProtoInfo.(*netlink.ProtoInfoTCP); ok && tcp.State < nl.TCP_CONNTRACK_LAST_ACK {
-			tuple := entry.Forward
-			flowsByMark[entry.Mark] = append(flowsByMark[entry.Mark], Flow{joinAddress(tuple.SrcIP, tuple.SrcPort), joinAddress(tuple.DstIP, tuple.DstPort)})
+			tuple, mark := entry.Forward, entry.Mark&tunnelIDMask|peerMarkPrefix
+			flowsByMark[mark] = append(flowsByMark[mark], Flow{joinAddress(tuple.SrcIP, tuple.SrcPort), joinAddress(tuple.DstIP, tuple.DstPort)})
 		}
 	}
 	return flowsByMark, nil

@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/dataplane/namespace"
 )
 
@@ -24,6 +26,7 @@ type testNetwork struct {
 	attacker, flowSwitch, intruder *os.File
 	proxies                        []*os.File
 	deployment                     *config.Deployment
+	shares                         map[string]int
 	tunnel                         *tunnel
 }
 
@@ -97,12 +100,12 @@ func (n *testNetwork) runIP(file *os.File, commands ...string) (output []byte) {
 	return output
 }
 
-func (n *testNetwork) startProxy(file *os.File, node config.Node) {
-	var endpoint *Endpoint
+func (n *testNetwork) startProxy(file *os.File, node config.Node) (endpoint *Endpoint) {
 	n.runInside(file, func() (err error) {
 		endpoint, err = SetUpProxy(n.deployment, node)
-		return err
+		return errors.Join(err, gate.BypassDevice(TunnelName))
 	})
+	testenv.RequireNoError(n.t, endpoint.probeSocket.Close())
 	n.t.Cleanup(func() { endpoint.Close() })
 	go func() {
 		for {
@@ -117,6 +120,7 @@ func (n *testNetwork) startProxy(file *os.File, node config.Node) {
 			}()
 		}
 	}()
+	return endpoint
 }
 
 // restartSwitch adopts the kernel state as a new process would.
@@ -132,7 +136,8 @@ func (n *testNetwork) restartSwitch() {
 func (n *testNetwork) installHealth(a, b flowtable.Health) {
 	n.runInside(n.flowSwitch, func() error {
 		s := &flowSwitch{node: n.deployment.Switches[0], tunnel: n.tunnel}
-		return s.reconcileRules(flowtable.Compile(n.deployment, nil, nil), map[string]flowtable.Health{"a": a, "b": b})
+		table := flowtable.Compile(n.deployment, nil, nil)
+		return errors.Join(s.reconcileRoutes(table), s.reconcileRules(table, map[string]flowtable.Health{"a": a, "b": b}, n.shares))
 	})
 }
 

@@ -3,16 +3,18 @@ package steer
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
-	"net/netip"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
@@ -21,23 +23,33 @@ import (
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/dataplane/namespace"
+	"decoysplice/internal/dataplane/rawtcp"
 )
 
+// shareInterval is the period at which the proxies' loads change the rules.
+const shareInterval = 2 * time.Second
+
 // flowSwitch keeps the kernel's rules equal to the flow table and the probes.
-// All fields but installed belong to the goroutine in followTable.
+// tunnel and prober belong to the goroutine in followTable.
 type flowSwitch struct {
 	node      config.Switch
 	tunnel    *tunnel
+	prober    *prober
+	uplink    *rawtcp.Sender
 	client    *rpc.Client
-	probers   map[netip.AddrPort]*prober
 	installed atomic.Pointer[installation]
+	// kernelErr is set while the kernel's state is not the intended one.
+	kernelErr atomic.Pointer[error]
+	// routedProxies is the input from which the kernel's routes were built.
+	routedProxies []peer
 }
 
 // installation is the input from which the kernel's rules were built.
 type installation struct {
-	table   flowtable.Table
-	health  map[string]flowtable.Health
-	buckets []flowtable.Proxy
+	table                flowtable.Table
+	health               map[string]flowtable.Health
+	shares               map[string]int
+	buckets, loadBuckets []flowtable.Proxy
 }
 
 // RunSwitch runs the switch node until ctx ends. getState returns the current
@@ -56,6 +68,14 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 	defer tunnel.close()
 	s := &flowSwitch{node: node, tunnel: tunnel, client: rpc.NewClient(credentials.ClientConfig(pki.RoleProxy))}
 	defer s.client.Close()
+	if s.prober, err = startProber(node.Node, tunnel); err != nil {
+		return err
+	}
+	defer s.prober.close()
+	if s.uplink, err = rawtcp.OpenSender(rawtcp.Route{}); err != nil {
+		return err
+	}
+	defer s.uplink.Close()
 	s.registerMetrics(metrics)
 
 	mux := http.NewServeMux()
@@ -69,76 +89,120 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 // followTable returns an error only if the first installation fails. Later
 // failures leave the previous rules in place and are retried.
 func (s *flowSwitch) followTable(ctx context.Context, getState func() control.State) error {
-	var lastErr error
-	for ticks := time.Tick(probeInterval); ctx.Err() == nil; <-ticks {
+	var losses []flowtable.Proxy
+	var shares map[string]int
+	var shareTime, restoreTime time.Time
+	for ticks := time.Tick(flowtable.ProbeInterval); ctx.Err() == nil; <-ticks {
 		state := getState()
-		err := s.reconcileRules(state.Table, s.collectHealth(ctx, state))
-		if err != nil && s.installed.Load() == nil {
-			return err
+		routeErr := s.reconcileRoutes(state.Table)
+		observed := s.prober.runTick(state)
+		if time.Since(shareTime) >= shareInterval {
+			shares, shareTime = state.Table.ComputeShares(observed.health, observed.loads), time.Now()
 		}
-		if err != nil && lastErr == nil {
-			slog.Error("cannot install the flow table", "version", state.Table.Version, "error", err)
+		err := errors.Join(routeErr, s.reconcileRules(state.Table, observed.health, shares))
+		losses = append(losses, observed.losses...)
+		if s.installed.Load() == nil {
+			if err != nil {
+				return err
+			}
+			continue
 		}
-		lastErr = err
+		if time.Since(restoreTime) >= RestoreInterval-flowtable.ProbeInterval || s.kernelErr.Load() != nil {
+			err, restoreTime = errors.Join(err, s.tunnel.restoreKernelState(), s.checkUplink()), time.Now()
+		}
+		s.setKernelError(err)
+		for _, lost := range losses {
+			go s.handleLoss(ctx, lost)
+		}
+		losses = nil
 	}
 	return nil
 }
 
-// collectHealth also starts and stops probers as proxies come and go.
-func (s *flowSwitch) collectHealth(ctx context.Context, state control.State) map[string]flowtable.Health {
-	health := map[string]flowtable.Health{}
-	obsolete := s.probers
-	s.probers = map[netip.AddrPort]*prober{}
-	for _, proxy := range state.Table.Proxies {
-		current, ok := obsolete[proxy.Address]
-		if !ok {
-			current = startProber(ctx, s.client, proxy.Address)
-		}
-		delete(obsolete, proxy.Address)
-		s.probers[proxy.Address] = current
-		health[proxy.Name] = current.advanceTick(state.Deployment.Steering.EvictionTimeout)
+func (s *flowSwitch) setKernelError(err error) {
+	if err == nil {
+		s.kernelErr.Store(nil)
+		return
 	}
-	for _, removed := range obsolete {
-		removed.stop()
+	if s.kernelErr.Load() == nil {
+		slog.Error("the kernel cannot steer flows", "error", err)
 	}
-	return health
+	s.kernelErr.Store(&err)
 }
 
-func (s *flowSwitch) reconcileRules(table flowtable.Table, health map[string]flowtable.Health) error {
+func (s *flowSwitch) checkUplink() error {
+	link, err := s.tunnel.handle.LinkByName(s.node.Uplink)
+	if err != nil || link.Attrs().RawFlags&unix.IFF_LOWER_UP == 0 {
+		return fmt.Errorf("uplink %s is missing or down", s.node.Uplink)
+	}
+	return nil
+}
+
+func (s *flowSwitch) reconcileRoutes(table flowtable.Table) error {
+	proxies := listPeers(table.Proxies)
+	if slices.Equal(proxies, s.routedProxies) {
+		return nil
+	}
+	s.routedProxies = proxies
+	return s.tunnel.installRoutes(buildSwitchRoutes(s.tunnel, proxies))
+}
+
+func listPeers(proxies []flowtable.Proxy) []peer {
+	peers := make([]peer, len(proxies))
+	for index, proxy := range proxies {
+		peers[index] = getPeer(proxy)
+	}
+	return peers
+}
+
+func getPeer(proxy flowtable.Proxy) peer { return peer{proxy.Address.Addr()} }
+
+func (s *flowSwitch) reconcileRules(table flowtable.Table, health map[string]flowtable.Health, shares map[string]int) error {
 	previous := s.installed.Load()
-	if previous == nil && slices.Contains(slices.Collect(maps.Values(health)), healthUnknown) {
+	if previous == nil && slices.Contains(slices.Collect(maps.Values(health)), flowtable.Unknown) {
 		// The rules of an earlier process are better than a guess.
 		return nil
 	}
-	if previous != nil && previous.table.Version == table.Version && maps.Equal(previous.health, health) {
+	next := &installation{table: table, health: health, shares: shares}
+	switch {
+	case previous == nil || previous.table.Version != table.Version || !maps.Equal(previous.health, health):
+		next.buckets = table.AssignBuckets(health)
+		slog.Info("installing the flow table", "version", table.Version, "health", health)
+	case maps.Equal(previous.shares, shares):
 		return nil
+	default:
+		next.buckets = previous.buckets
 	}
-	rules := switchRules{uplink: s.node.Uplink, services: table.Services, buckets: table.AssignBuckets(health)}
-	for _, proxy := range table.Proxies {
-		rules.proxies = append(rules.proxies, peer{proxy.Address.Addr()})
-		if health[proxy.Name] != flowtable.Dead {
-			rules.liveProxies = append(rules.liveProxies, peer{proxy.Address.Addr()})
-		}
+	if len(shares) > 0 {
+		next.loadBuckets = table.ApplyShares(shares).AssignBuckets(health)
+	}
+	isDead := func(proxy flowtable.Proxy) bool { return health[proxy.Name] == flowtable.Dead }
+	rules := switchRules{
+		uplink: s.node.Uplink, services: table.Services, buckets: next.buckets, loadBuckets: next.loadBuckets,
+		proxies: listPeers(table.Proxies), liveProxies: listPeers(slices.DeleteFunc(slices.Clone(table.Proxies), isDead)),
 	}
 	if err := rules.installRules(s.tunnel); err != nil {
 		return err
 	}
-	if err := s.enableForwarding(table.Services); err != nil {
-		return err
+	if previous == nil {
+		if err := s.tunnel.tuneConntrack(); err != nil {
+			return err
+		}
 	}
-	s.installed.Store(&installation{table: table, health: health, buckets: rules.buckets})
-	slog.Info("installed the flow table", "version", table.Version, "health", health)
-	return nil
+	s.installed.Store(next)
+	return s.enableForwarding(table.Services)
 }
 
 // enableForwarding must follow the rules that restrict forwarding.
 func (s *flowSwitch) enableForwarding(services []config.Service) error {
-	sysctls := s.tunnel.getSysctls()
-	sysctls["ipv4/ip_forward"] = "1"
-	// At the default of 120 s, closed scans would fill most of the conntrack table.
-	sysctls["netfilter/nf_conntrack_tcp_timeout_time_wait"] = "10"
+	sysctls := s.tunnel.sysctls
+	sysctls["ipv4/ip_default_ttl"] = strconv.Itoa(forwardedHopLimit)
+	for _, device := range []string{TunnelName, s.node.Uplink} {
+		sysctls["ipv4/conf/"+device+"/forwarding"], sysctls["ipv4/conf/"+device+"/rp_filter"] = "1", "0"
+	}
 	if slices.ContainsFunc(services, func(service config.Service) bool { return service.Addresses.First.Is6() }) {
 		sysctls["ipv6/conf/all/forwarding"] = "1"
+		sysctls["ipv6/conf/"+s.node.Uplink+"/hop_limit"] = strconv.Itoa(forwardedHopLimit)
 	}
-	return namespace.WriteSysctls(sysctls)
+	return namespace.RestoreSysctls(sysctls)
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net"
 	"os"
+	"os/exec"
+	"regexp"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -75,12 +77,62 @@ func TestFlowsStayOnTheirProxyUntilItIsDead(t *testing.T) {
 	}
 }
 
+func TestBusyProxyGetsFewerNewFlowsAndKeepsItsOwn(t *testing.T) {
+	n := buildTestNetwork(t)
+	var conns []net.Conn
+	countFlows := func(target string) map[string]int {
+		counts := map[string]int{}
+		for range 400 {
+			conn, name := n.connectToProxy(target)
+			conns = append(conns, conn)
+			counts[name]++
+		}
+		return counts
+	}
+	const databaseTarget = "100.64.0.7:5432"
+	_, busy := n.connectToProxy(databaseTarget)
+	evenCount := countFlows(sshTargets[0])[busy]
+	n.shares = map[string]int{busy: 2}
+	n.installHealth(flowtable.Ready, flowtable.Ready)
+	if count := countFlows(sshTargets[0])[busy]; evenCount < 140 || count < 30 || count > 130 {
+		t.Errorf("the proxy got %d and then %d of 400 flows, expected a half and then a fifth", evenCount, count)
+	}
+	if count := countFlows(databaseTarget)[busy]; count != 400 {
+		t.Errorf("%d of 400 database flows reached the proxy of their source's session", count)
+	}
+	for _, conn := range conns {
+		testenv.RequireNoError(t, exchangeBytes(conn))
+	}
+}
+
+func TestFullSegmentsHaveTheAdvertisedSize(t *testing.T) {
+	n := buildTestNetwork(t)
+	n.runIP(n.proxies[0], "link set eth0 mtu 1500")
+	n.startProxy(n.proxies[0], n.deployment.Proxies[0].Node)
+	n.installHealth(flowtable.Ready, flowtable.Unready)
+	conn, _ := n.connectToProxy(sshTargets[0])
+	for range 20 {
+		testenv.RequireNoError(t, exchangeBytes(conn))
+	}
+	var sizes [][]byte
+	for _, end := range []*os.File{n.attacker, n.proxies[0]} {
+		n.runInside(end, func() error {
+			sockets, err := exec.Command("ss", "--tcp", "--info", "--numeric").Output()
+			sizes = append(sizes, regexp.MustCompile(` mss:\d+`).Find(sockets))
+			return err
+		})
+	}
+	if sizes[0] == nil || !bytes.Equal(sizes[0], sizes[1]) {
+		t.Errorf("the attacker and the proxy send with %q, expected equal sizes", sizes)
+	}
+}
+
 func TestRemovedProxyLeavesNoRoutes(t *testing.T) {
 	n := buildTestNetwork(t)
 	n.deployment.Proxies = n.deployment.Proxies[:1]
 	n.installHealth(flowtable.Ready, flowtable.Ready)
 	state := n.runIP(n.flowSwitch, "rule show", "route show table all", "neighbor show dev "+TunnelName)
-	for word, expected := range map[string]int{"fwmark": 1, "onlink": 2, "PERMANENT": 2} {
+	for word, expected := range map[string]int{"fwmark 0x5d": 1, "onlink": 2, "PERMANENT": 2} {
 		if bytes.Count(state, []byte(word)) != expected {
 			t.Errorf("expected %q %d times in:\n%s", word, expected, state)
 		}
@@ -110,9 +162,12 @@ func TestOnlyRepliesOfTheFlowsProxyLeave(t *testing.T) {
 	conn, _ := n.connectToProxy(publicIP + ":22")
 	openPort := layers.TCPPort(conn.LocalAddr().(*net.TCPAddr).Port)
 	// The intruder's tunnel frames are those of the flow's proxy.
-	n.startProxy(n.intruder, buildNode("intruder", 4))
+	intruder := n.startProxy(n.intruder, buildNode("intruder", 4))
 	n.runIP(n.intruder, "link set "+TunnelName+" address "+peer{n.deployment.Proxies[0].Address.Addr()}.getHardwareAddress().String())
-	n.startProxy(n.intruder, buildNode("intruder", 4))
+	n.runInside(n.intruder, func() error {
+		_, err := intruder.tunnel.routes.Apply(intruder.tunnel.handle)
+		return err
+	})
 	var observer net.PacketConn
 	n.runInside(n.attacker, func() (err error) {
 		observer, err = net.ListenPacket("ip4:tcp", attackerIP)

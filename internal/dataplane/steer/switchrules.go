@@ -6,11 +6,13 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/dataplane/nftrule"
+	"decoysplice/internal/dataplane/routing"
 )
 
 // hashSeed is equal on all switches. Zero would make the kernel draw its own.
@@ -23,16 +25,20 @@ type switchRules struct {
 	proxies  []peer
 	// liveProxies keep their established flows.
 	liveProxies []peer
-	buckets     []flowtable.Proxy
+	// buckets is equal on all switches, so it also finds the proxy of a flow that
+	// comes from another switch, and that of a database session to be canceled.
+	buckets []flowtable.Proxy
+	// loadBuckets takes the other new flows. It is nil while the load is even.
+	loadBuckets []flowtable.Proxy
 }
 
 func (r switchRules) installRules(tunnel *tunnel) error {
 	table := tunnel.table
-	err := table.ReplaceRules(func() {
+	return table.ReplaceRules(func() {
 		prerouting := table.AddFilterChain("prerouting", nftables.ChainHookPrerouting, nftables.ChainPolicyAccept)
 		steer := table.AddChain(nftables.Chain{Name: "steer"})
 		prerouting.AddRule(nftrule.MatchInput(r.uplink), nftrule.GoTo(steer))
-		prerouting.AddRule(matchTunnelInput, nftrule.Accept)
+		prerouting.AddRule(matchTunnelInput, nftrule.SetMark(exitMark), nftrule.Accept)
 		prerouting.AddRule(nftrule.MatchInput("lo"), nftrule.Accept)
 		// A packet from inside with a forged outside source would make the switch
 		// itself send a reset or ICMP message to the outside.
@@ -40,16 +46,52 @@ func (r switchRules) installRules(tunnel *tunnel) error {
 		r.addSteeringRules(table, steer)
 
 		input := table.AddFilterChain("input", nftables.ChainHookInput, nftables.ChainPolicyAccept)
+		probeAddress := tunnel.local.getProbeAddress()
+		input.AddRule(matchTunnelInput, nftrule.MatchDestinationRange(probeAddress, probeAddress), nftrule.Accept)
 		input.AddRule(matchTunnelInput, countPacket, nftrule.Drop)
 		input.AddRule(nftrule.MatchInput(r.uplink), tunnel.matchPort(), r.compareSourceRoute(expr.CmpOpNeq), countPacket, nftrule.Drop)
 		tunnel.restrictPeers(input, r.proxies)
 		tunnel.bypassConntrack()
 		r.addForwardingRules(table)
+		r.addEchoRules(table)
 	})
-	if err != nil {
-		return err
+}
+
+// buildSwitchRoutes forwards only packets that the nftables table has marked, so
+// nothing is forwarded without that table.
+func buildSwitchRoutes(tunnel *tunnel, proxies []peer) routing.State {
+	state := tunnel.buildRoutes(proxies)
+	// An encapsulated packet keeps its mark, which would route it into the tunnel again.
+	state.AddRule(outerRulePriority, func(rule *netlink.Rule) {
+		rule.IifName, rule.IPProto, rule.Dport, rule.Table = "lo", unix.IPPROTO_UDP, netlink.NewRulePortRange(tunnel.port, tunnel.port), unix.RT_TABLE_MAIN
+	})
+	state.AddRule(localRulePriority, func(rule *netlink.Rule) {
+		rule.IifName, rule.Mark, rule.Table = TunnelName, exitMark, unix.RT_TABLE_MAIN
+	})
+	state.AddRule(blackholeRulePriority, func(rule *netlink.Rule) { rule.IifName, rule.Invert = "lo", true })
+	return state
+}
+
+// loadOwnerMark loads the mark of the flow's proxy into register. The high byte
+// of the conntrack mark varies with the owner epoch.
+func loadOwnerMark(register uint32) nftrule.Clause {
+	return nftrule.Clause{&expr.Ct{Key: expr.CtKeyMARK, Register: register}, &expr.Bitwise{
+		SourceRegister: register, DestRegister: register, Len: 4,
+		Mask: binary.NativeEndian.AppendUint32(nil, tunnelIDMask), Xor: binary.NativeEndian.AppendUint32(nil, peerMarkPrefix),
+	}}
+}
+
+// addAssignmentChain adds a chain that pins a flow to the proxy of the bucket in
+// the packet's mark.
+func addAssignmentChain(table *nftrule.Table, name string, buckets []flowtable.Proxy) nftrule.Chain {
+	marks := make([]nftables.SetElement, len(buckets))
+	for bucket, proxy := range buckets {
+		marks[bucket] = nftables.SetElement{Key: binary.NativeEndian.AppendUint32(nil, uint32(bucket)), Val: getPeer(proxy).encodeMark()}
 	}
-	return tunnel.installRoutes(indexByMark(r.proxies))
+	assign := table.AddChain(nftables.Chain{Name: name})
+	assign.AddRule(loadPacketMark, table.MapValue(nftables.TypeMark, nftables.TypeMark, marks), storeFlowMark, loadFlowMark, storePacketMark, nftrule.Accept)
+	assign.AddRule(nftrule.Drop)
+	return assign
 }
 
 // compareSourceRoute compares the interface of the route to the packet's source
@@ -63,6 +105,8 @@ func (r switchRules) compareSourceRoute(operator expr.CmpOp) nftrule.Clause {
 
 func (r switchRules) addSteeringRules(table *nftrule.Table, steer nftrule.Chain) {
 	if len(r.buckets) == 0 {
+		// No proxy is left to reset the open flows.
+		steer.AddRule(matchSYN(false), nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.MatchAnyBit(loadFlowMark, []byte{0xff, 0xff, 0xff, 0xff}), sendReset)
 		return
 	}
 	var liveMarks [][]byte
@@ -72,16 +116,9 @@ func (r switchRules) addSteeringRules(table *nftrule.Table, steer nftrule.Chain)
 	// A flow is pinned once its proxy has answered. Until then each
 	// retransmitted SYN is hashed again.
 	steer.AddRule(nftrule.MatchState(expr.CtStateBitESTABLISHED|expr.CtStateBitRELATED),
-		loadFlowMark, table.MatchSet(nftables.TypeMark, liveMarks), loadFlowMark, storePacketMark, nftrule.Accept)
+		loadOwnerMark(nftrule.Register), table.MatchSet(nftables.TypeMark, liveMarks), loadOwnerMark(nftrule.Register), storePacketMark, nftrule.Accept)
 
-	marks := make([]nftables.SetElement, len(r.buckets))
-	for bucket, proxy := range r.buckets {
-		marks[bucket] = nftables.SetElement{Key: binary.NativeEndian.AppendUint32(nil, uint32(bucket)), Val: peer{proxy.Address.Addr()}.encodeMark()}
-	}
-	assign := table.AddChain(nftables.Chain{Name: "assign"})
-	assign.AddRule(loadPacketMark, table.MapValue(nftables.TypeMark, nftables.TypeMark, marks), storeFlowMark, loadFlowMark, storePacketMark, nftrule.Accept)
-	assign.AddRule(nftrule.Drop)
-
+	assign := addAssignmentChain(table, "assign", r.buckets)
 	hashFlow := table.AddChain(nftables.Chain{Name: "hash_flow"})
 	hashAddresses := table.AddChain(nftables.Chain{Name: "hash_addresses"})
 	for _, family := range []nftrule.Family{nftrule.IPv4, nftrule.IPv6} {
@@ -91,8 +128,12 @@ func (r switchRules) addSteeringRules(table *nftrule.Table, steer nftrule.Chain)
 		}
 		ports := expr.Payload{Base: expr.PayloadBaseTransportHeader, Len: 4}
 		hashAddresses.AddRule(nftrule.MatchFamily(family), hashToBucket(addresses), storePacketMark, nftrule.GoTo(assign))
-		hashFlow.AddRule(nftrule.MatchFamily(family), hashToBucket(append(addresses, ports)), storePacketMark, nftrule.GoTo(assign))
+		hashFlow.AddRule(nftrule.MatchFamily(family), hashToBucket(append(addresses, ports)), storePacketMark)
 	}
+	if r.loadBuckets != nil {
+		hashFlow.AddRule(matchSYN(true), nftrule.GoTo(addAssignmentChain(table, "assign_by_load", r.loadBuckets)))
+	}
+	hashFlow.AddRule(nftrule.GoTo(assign))
 
 	for _, service := range r.services {
 		matchService := append(nftrule.MatchDestinationRange(service.Addresses.First, service.Addresses.Last), matchTCP...)
@@ -132,7 +173,7 @@ func (r switchRules) addForwardingRules(table *nftrule.Table) {
 	forward.AddRule(nftrule.MatchInput(r.uplink), nftrule.MatchOutput(TunnelName), nftrule.Accept)
 	forward.AddRule(matchTunnelInput, nftrule.MatchOutput(r.uplink), matchTCP,
 		nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.MatchDirection(nftrule.Reply),
-		loadSenderAddress, nftrule.Clause{&expr.Ct{Key: expr.CtKeyMARK, Register: unix.NFT_REG32_02}},
+		loadSenderAddress, loadOwnerMark(unix.NFT_REG32_02),
 		table.MatchSet(nftables.MustConcatSetType(nftables.TypeEtherAddr, nftables.TypeMark), owners), nftrule.Accept)
 	forward.AddRule(countPacket)
 }

@@ -9,12 +9,15 @@
 package steer
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
+	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -24,6 +27,8 @@ import (
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/dataplane/nftrule"
+	"decoysplice/internal/dataplane/rawtcp"
+	"decoysplice/internal/dataplane/routing"
 )
 
 const (
@@ -33,16 +38,23 @@ const (
 	TableName = "decoysplice_steer"
 	// ReplyMark on a proxy's packet routes it through the tunnel to the attacker.
 	ReplyMark = 0x5c000001
+	// RestoreInterval is the period at which kernel state is checked and restored.
+	RestoreInterval = 250 * time.Millisecond
 
 	tunnelVNI = 0xdec0
 	// peerMarkPrefix is the high byte of the mark of each tunnel peer.
 	peerMarkPrefix = 0x5d000000
+	tunnelIDMask   = 0x00ffffff
 	// localTable is the routing table that delivers every packet locally.
 	localTable = 0x5c000002
+	// exitMark lets a switch route a packet from the tunnel.
+	exitMark = 0x5c000003
 
 	outerRulePriority = 99
 	localRulePriority = 100
 	markRulePriority  = 101
+	// A packet that the nftables table has not marked ends at this rule.
+	blackholeRulePriority = 103
 )
 
 var (
@@ -54,7 +66,21 @@ var (
 	loadFlowMark      = nftrule.LoadConntrack(expr.CtKeyMARK)
 	storeFlowMark     = nftrule.Clause{&expr.Ct{Key: expr.CtKeyMARK, SourceRegister: true, Register: nftrule.Register}}
 	loadSenderAddress = nftrule.LoadPayload(expr.PayloadBaseLLHeader, 6, 6)
+	sendReset         = nftrule.Clause{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}}
 )
+
+// matchSYN matches the TCP segments whose SYN flag equals isSet.
+func matchSYN(isSet bool) nftrule.Clause {
+	const flagsOffset = 13
+	operator := expr.CmpOpEq
+	if isSet {
+		operator = expr.CmpOpNeq
+	}
+	return slices.Concat(matchTCP, nftrule.LoadPayload(expr.PayloadBaseTransportHeader, flagsOffset, 1), nftrule.Clause{
+		&expr.Bitwise{SourceRegister: nftrule.Register, DestRegister: nftrule.Register, Len: 1, Mask: []byte{byte(rawtcp.SYN)}, Xor: []byte{0}},
+		&expr.Cmp{Op: operator, Register: nftrule.Register, Data: []byte{0}},
+	})
+}
 
 // peer is one end of a tunnel. Its identifiers derive from its address, so a
 // restarted process understands the conntrack entries of its predecessor.
@@ -69,7 +95,7 @@ func (p peer) getHardwareAddress() net.HardwareAddr {
 	return binary.BigEndian.AppendUint32([]byte{0x02, 0}, p.getMark())
 }
 
-// getGateway returns the key of the peer's neighbor entry. It is in no packet.
+// getGateway returns the key of the peer's neighbor entry.
 func (p peer) getGateway(family int) net.IP {
 	gateway := net.ParseIP("fe80::")
 	if family == unix.AF_INET {
@@ -79,40 +105,35 @@ func (p peer) getGateway(family int) net.IP {
 	return gateway
 }
 
-func indexByMark(peers []peer) map[uint32]peer {
-	routes := map[uint32]peer{}
-	for _, destination := range peers {
-		routes[destination.getMark()] = destination
-	}
-	return routes
+// getProbeAddress returns the address of the peer's tunnel device. Only probes use it.
+func (p peer) getProbeAddress() netip.Addr {
+	return netip.AddrFrom4([4]byte(p.getGateway(unix.AF_INET)))
 }
 
 // tunnel manages the VXLAN device, the routes through it and its rules.
 type tunnel struct {
 	handle    *netlink.Handle
+	local     peer
 	linkIndex int
 	port      uint16
 	mtu       int
-	families  []int
 	table     *nftrule.Table
-	// routes is what installRoutes last installed.
-	routes map[uint32]peer
+	// routes and sysctls are what restoreKernelState maintains.
+	routes  routing.State
+	sysctls map[string]string
 }
 
 // openTunnel creates the device in the calling thread's namespace, or adopts
-// that of an earlier process. A new device is down until installRoutes.
+// that of an earlier process.
 func openTunnel(local netip.Addr, steering config.Steering) (*tunnel, error) {
 	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, err
 	}
-	t := &tunnel{handle: handle, port: steering.TunnelPort, mtu: int(steering.MTU), families: []int{unix.AF_INET}}
-	if namespace.SupportsIPv6() {
-		t.families = append(t.families, unix.AF_INET6)
-	}
-	if err := t.createDevice(peer{local}); err != nil {
+	t := &tunnel{handle: handle, local: peer{local}, port: steering.TunnelPort, mtu: int(steering.MTU), sysctls: buildSysctls()}
+	if err := t.reconcileDevice(); err != nil {
 		handle.Close()
-		return nil, fmt.Errorf("create VXLAN device %s on UDP port %d, which needs CAP_NET_ADMIN: %w", TunnelName, t.port, err)
+		return nil, err
 	}
 	if t.table, err = nftrule.OpenTable(TableName); err != nil {
 		handle.Close()
@@ -156,137 +177,108 @@ func (t *tunnel) matchPort() nftrule.Clause {
 	return append(nftrule.MatchTransport(unix.IPPROTO_UDP), nftrule.MatchDestinationPort(t.port)...)
 }
 
-func (t *tunnel) createDevice(local peer) error {
-	device := &netlink.Vxlan{LinkAttrs: netlink.NewLinkAttrs(), VxlanId: tunnelVNI, SrcAddr: local.address.AsSlice(), Port: int(t.port), UDPCSum: true}
-	device.Name, device.MTU, device.HardwareAddr = TunnelName, t.mtu, local.getHardwareAddress()
-	if link, err := t.handle.LinkByName(TunnelName); err == nil {
-		if existing, ok := link.(*netlink.Vxlan); ok && existing.Port == device.Port && existing.SrcAddr.Equal(device.SrcAddr) {
-			t.linkIndex = existing.Index
-			return t.handle.LinkSetMTU(existing, t.mtu)
-		}
-		if err := t.handle.LinkDel(link); err != nil {
-			return err
-		}
+func (t *tunnel) reconcileDevice() error {
+	device, err := t.findOrCreateDevice()
+	if err != nil {
+		return fmt.Errorf("create VXLAN device %s on UDP port %d, which needs CAP_NET_ADMIN: %w", TunnelName, t.port, err)
 	}
-	err := t.handle.LinkAdd(device)
 	t.linkIndex = device.Index
-	return err
+	addresses, err := t.handle.AddrList(device, unix.AF_INET)
+	if len(addresses) == 0 {
+		address := namespace.ConvertPrefix(netip.PrefixFrom(t.local.getProbeAddress(), 32))
+		err = t.handle.AddrReplace(device, &netlink.Addr{IPNet: address, Scope: unix.RT_SCOPE_LINK})
+	}
+	if device.MTU != t.mtu {
+		err = errors.Join(err, t.handle.LinkSetMTU(device, t.mtu))
+	}
+	if !bytes.Equal(device.HardwareAddr, t.local.getHardwareAddress()) {
+		err = errors.Join(err, t.handle.LinkSetHardwareAddr(device, t.local.getHardwareAddress()))
+	}
+	if device.Flags&net.FlagUp == 0 {
+		err = errors.Join(err, t.handle.LinkSetUp(device))
+	}
+	if err != nil {
+		return fmt.Errorf("configure %s: %w", TunnelName, err)
+	}
+	return nil
 }
 
-// getSysctls returns what both ends of a tunnel need.
-func (t *tunnel) getSysctls() map[string]string {
-	values := map[string]string{
-		// No route without a mark leads back into the tunnel.
-		"ipv4/conf/all/rp_filter":                "0",
-		"ipv4/conf/" + TunnelName + "/rp_filter": "0",
-		// The proxy's TCP stack judges sequence numbers, as a real host's would.
-		"netfilter/nf_conntrack_tcp_be_liberal": "1",
-		// A flow can move to another switch in mid-stream.
-		"netfilter/nf_conntrack_tcp_loose": "1",
+// findOrCreateDevice gives a replacement the index of a deleted device, to which
+// the sockets of open connections are bound.
+func (t *tunnel) findOrCreateDevice() (*netlink.Vxlan, error) {
+	device := &netlink.Vxlan{LinkAttrs: netlink.NewLinkAttrs(), VxlanId: tunnelVNI, SrcAddr: t.local.address.AsSlice(), Port: int(t.port), UDPCSum: true}
+	device.Name, device.Index, device.MTU, device.HardwareAddr = TunnelName, t.linkIndex, t.mtu, t.local.getHardwareAddress()
+	if link, err := t.handle.LinkByName(TunnelName); err == nil {
+		if existing, ok := link.(*netlink.Vxlan); ok && existing.Port == device.Port && existing.SrcAddr.Equal(device.SrcAddr) {
+			return existing, nil
+		}
+		if err := t.handle.LinkDel(link); err != nil {
+			return nil, err
+		}
 	}
-	if len(t.families) > 1 {
+	return device, t.handle.LinkAdd(device)
+}
+
+// buildSysctls returns what both ends of a tunnel need for routing.
+func buildSysctls() map[string]string {
+	// No route without a mark leads back into the tunnel.
+	values := map[string]string{"ipv4/conf/all/rp_filter": "0", "ipv4/conf/" + TunnelName + "/rp_filter": "0"}
+	if namespace.SupportsIPv6() {
 		values["ipv6/conf/"+TunnelName+"/disable_ipv6"] = "0"
 	}
 	return values
 }
 
-// installRoutes routes each mark to its peer and removes the routes of all
-// other marks.
-func (t *tunnel) installRoutes(routes map[uint32]peer) error {
-	if maps.Equal(routes, t.routes) {
-		return nil
+// buildRoutes routes the mark of each of peers to that peer.
+func (t *tunnel) buildRoutes(peers []peer) routing.State {
+	state := routing.State{
+		LinkIndex: t.linkIndex,
+		OwnsRoute: func(route netlink.Route) bool { return route.Table&^tunnelIDMask == peerMarkPrefix },
+		OwnsRule: func(rule netlink.Rule) bool {
+			isOuterRule := rule.Priority == outerRulePriority && rule.Dport != nil && rule.Dport.Start == t.port
+			return isOuterRule || rule.Table == localTable || rule.Table&^tunnelIDMask == peerMarkPrefix
+		},
 	}
-	t.routes = nil
-	if err := t.handle.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: t.linkIndex}}); err != nil {
-		return fmt.Errorf("enable %s: %w", TunnelName, err)
-	}
-	for _, family := range t.families {
-		// An encapsulated packet keeps its mark, which would route it into the
-		// tunnel again.
-		outer := netlink.NewRule()
-		outer.Family, outer.Priority, outer.Table = family, outerRulePriority, unix.RT_TABLE_MAIN
-		outer.IPProto, outer.Dport = unix.IPPROTO_UDP, netlink.NewRulePortRange(t.port, t.port)
-		if err := t.addRule(outer); err != nil {
-			return fmt.Errorf("add the routing rule for tunnel packets: %w", err)
+	for _, destination := range peers {
+		t.addRoute(&state, destination.getMark(), destination)
+		neighbor := netlink.Neigh{LinkIndex: t.linkIndex, State: unix.NUD_PERMANENT, HardwareAddr: destination.getHardwareAddress()}
+		for _, family := range routing.ListFamilies() {
+			neighbor.Family, neighbor.IP = family, destination.getGateway(family)
+			state.Neighbors = append(state.Neighbors, neighbor)
 		}
-		for mark, destination := range routes {
-			if err := t.addRoute(family, mark, destination); err != nil {
-				return fmt.Errorf("add the tunnel route to %s: %w", destination.address, err)
-			}
-		}
+		neighbor.Family, neighbor.Flags, neighbor.IP = unix.AF_BRIDGE, unix.NTF_SELF, destination.address.AsSlice()
+		state.Neighbors = append(state.Neighbors, neighbor)
 	}
-	if err := t.pruneRoutes(routes); err != nil {
-		return fmt.Errorf("remove obsolete tunnel routes: %w", err)
+	return state
+}
+
+func (t *tunnel) addRoute(state *routing.State, mark uint32, destination peer) {
+	state.AddRule(markRulePriority, func(rule *netlink.Rule) { rule.Mark, rule.Table = mark, int(mark) })
+	for _, family := range routing.ListFamilies() {
+		state.Routes = append(state.Routes, netlink.Route{
+			LinkIndex: t.linkIndex, Table: int(mark), Dst: routing.GetDefaultPrefix(family), Gw: destination.getGateway(family), Flags: unix.RTNH_F_ONLINK,
+		})
 	}
+}
+
+func (t *tunnel) installRoutes(routes routing.State) error {
 	t.routes = routes
-	return nil
+	_, err := t.applyRoutes()
+	return err
 }
 
-func (t *tunnel) addRoute(family int, mark uint32, destination peer) error {
-	hardwareAddress, gateway := destination.getHardwareAddress(), destination.getGateway(family)
-	rule := netlink.NewRule()
-	rule.Family, rule.Priority, rule.Mark, rule.Table = family, markRulePriority, mark, int(mark)
-	return errors.Join(
-		t.handle.NeighSet(&netlink.Neigh{LinkIndex: t.linkIndex, Family: unix.AF_BRIDGE, Flags: unix.NTF_SELF, State: unix.NUD_PERMANENT, HardwareAddr: hardwareAddress, IP: destination.address.AsSlice()}),
-		t.handle.NeighSet(&netlink.Neigh{LinkIndex: t.linkIndex, Family: family, State: unix.NUD_PERMANENT, HardwareAddr: hardwareAddress, IP: gateway}),
-		t.handle.RouteReplace(&netlink.Route{LinkIndex: t.linkIndex, Table: int(mark), Gw: gateway, Flags: unix.RTNH_F_ONLINK}),
-		t.addRule(rule))
+func (t *tunnel) applyRoutes() (added []string, err error) {
+	deviceErr := errors.Join(t.reconcileDevice(), namespace.RestoreSysctls(t.sysctls))
+	added, err = t.routes.Apply(t.handle)
+	return added, errors.Join(deviceErr, err)
 }
 
-func (t *tunnel) addRule(rule *netlink.Rule) error {
-	if err := t.handle.RuleAdd(rule); !errors.Is(err, unix.EEXIST) {
-		return err
+// restoreKernelState reinstalls whatever another program has changed or removed.
+func (t *tunnel) restoreKernelState() error {
+	tableErr := t.table.RestoreRules()
+	added, err := t.applyRoutes()
+	if len(added) > 0 && err == nil {
+		slog.Error("restored routing state that another program had removed", "count", len(added), "first", added[0])
 	}
-	return nil
-}
-
-// pruneRoutes removes the rules, routes and neighbors that routes does not need.
-func (t *tunnel) pruneRoutes(routes map[uint32]peer) error {
-	var failures []error
-	for _, family := range t.families {
-		rules, err := t.handle.RuleList(family)
-		failures = append(failures, err)
-		for _, rule := range rules {
-			if _, ok := routes[rule.Mark]; !ok && rule.Priority == markRulePriority && rule.Mark&0xff000000 == peerMarkPrefix {
-				failures = append(failures, t.handle.RuleDel(&rule), t.handle.RouteDel(&netlink.Route{Table: rule.Table, Dst: getDefaultPrefix(family)}))
-			}
-		}
-	}
-	needed := map[string]bool{}
-	for _, destination := range routes {
-		needed[destination.getHardwareAddress().String()] = true
-	}
-	for _, family := range append([]int{unix.AF_BRIDGE}, t.families...) {
-		neighbors, err := t.handle.NeighList(t.linkIndex, family)
-		failures = append(failures, err)
-		for _, neighbor := range neighbors {
-			if neighbor.State&unix.NUD_PERMANENT != 0 && !needed[neighbor.HardwareAddr.String()] {
-				failures = append(failures, t.handle.NeighDel(&neighbor))
-			}
-		}
-	}
-	return errors.Join(failures...)
-}
-
-// deliverLocally makes every packet from the tunnel local, whatever its
-// destination address.
-func (t *tunnel) deliverLocally() error {
-	const loopbackIndex = 1
-	for _, family := range t.families {
-		rule := netlink.NewRule()
-		rule.Family, rule.Priority, rule.IifName, rule.Table = family, localRulePriority, TunnelName, localTable
-		route := &netlink.Route{LinkIndex: loopbackIndex, Table: localTable, Type: unix.RTN_LOCAL, Scope: unix.RT_SCOPE_HOST, Dst: getDefaultPrefix(family)}
-		if err := errors.Join(t.handle.RouteReplace(route), t.addRule(rule)); err != nil {
-			return fmt.Errorf("add the local route for %s: %w", TunnelName, err)
-		}
-	}
-	return nil
-}
-
-func getDefaultPrefix(family int) *net.IPNet {
-	length := net.IPv6len
-	if family == unix.AF_INET {
-		length = net.IPv4len
-	}
-	return &net.IPNet{IP: make(net.IP, length), Mask: make(net.IPMask, length)}
+	return errors.Join(tableErr, err)
 }

@@ -43,7 +43,7 @@ func allowWrites(ruleset uintptr, directory string) error {
 	if err != nil {
 		return err
 	}
-	defer unix.Close(fd)
+	// fd stays open. The rule is tied to an inode, and procfs replaces an unused one.
 	rule := unix.LandlockPathBeneathAttr{Allowed_access: writeRights, Parent_fd: int32(fd)}
 	if _, _, errno := unix.Syscall6(unix.SYS_LANDLOCK_ADD_RULE, ruleset, unix.LANDLOCK_RULE_PATH_BENEATH, uintptr(unsafe.Pointer(&rule)), 0, 0, 0); errno != 0 {
 		return errno

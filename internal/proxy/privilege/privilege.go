@@ -19,6 +19,8 @@ type Policy struct {
 	ReadablePaths []string
 	// WritableDirectories must exist. Nothing outside them can be changed.
 	WritableDirectories []string
+	// SysctlDirectory holds kernel parameters that stay writable too.
+	SysctlDirectory string
 }
 
 // Restrict applies policy to all threads, sets no_new_privs and forbids running
@@ -34,7 +36,7 @@ func Restrict(policy Policy) error {
 	if err := dropCapabilities(policy); err != nil {
 		return fmt.Errorf("drop capabilities: %w", err)
 	}
-	if err := restrictFiles(policy.WritableDirectories); err != nil {
+	if err := restrictFiles(append([]string{policy.SysctlDirectory}, policy.WritableDirectories...)); err != nil {
 		return fmt.Errorf("restrict file access: %w", err)
 	}
 	return nil

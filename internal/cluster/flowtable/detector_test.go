@@ -1,0 +1,149 @@
+package flowtable
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"decoysplice/internal/cluster/config"
+)
+
+type proxyFault string
+
+const (
+	faultNone    proxyFault = "none"
+	faultExit    proxyFault = "exit"
+	faultRestart proxyFault = "restart"
+	faultPause   proxyFault = "pause"
+	faultPower   proxyFault = "power loss"
+)
+
+// detectorCluster has as many switches as proxies. fault applies to the first proxy.
+type detectorCluster struct {
+	detectors []Detector
+	proxies   []Proxy
+	fault     proxyFault
+	// isIsolated makes the first switch lose all packets.
+	isIsolated             bool
+	packetCount, lossCount int
+}
+
+func newDetectorCluster(size int) *detectorCluster {
+	c := &detectorCluster{detectors: make([]Detector, size), fault: faultNone}
+	for index := range size {
+		c.proxies = append(c.proxies, Proxy{Name: fmt.Sprint(index), Weight: 1})
+	}
+	c.runFor(time.Second)
+	c.packetCount = 0
+	return c
+}
+
+func (c *detectorCluster) runFor(duration time.Duration) {
+	steering := config.Steering{EvictionTimeout: 30 * time.Second, LossTimeout: 1200 * time.Millisecond}
+	for range duration / ProbeInterval {
+		for index := range c.detectors {
+			actions := c.detectors[index].Tick(c.proxies, index, len(c.detectors), steering)
+			c.lossCount += len(actions.Losses)
+			c.packetCount += len(actions.Probes) + len(actions.Echoes) + len(actions.Hints)*len(c.detectors)
+			if index > 0 || !c.isIsolated {
+				c.deliverPackets(index, actions)
+			}
+		}
+	}
+}
+
+func (c *detectorCluster) deliverPackets(senderIndex int, actions Actions) {
+	sender := &c.detectors[senderIndex]
+	for _, proxy := range actions.Probes {
+		switch {
+		case proxy != c.proxies[0] || c.fault == faultNone:
+			sender.HandleStatus(proxy.Name, Status{Incarnation: 1, IsReady: true})
+		case c.fault == faultRestart:
+			sender.HandleStatus(proxy.Name, Status{Incarnation: 2, IsReady: true})
+		case c.fault == faultExit:
+			sender.HandleRefusal(proxy.Name)
+		}
+	}
+	for _, proxy := range actions.Echoes {
+		if proxy != c.proxies[0] || c.fault != faultPower {
+			sender.HandleEcho(proxy.Name)
+		}
+	}
+	for _, proxy := range actions.Hints {
+		for index := range c.detectors {
+			if index != senderIndex {
+				c.detectors[index].HandleHint(proxy.Name)
+			}
+		}
+	}
+}
+
+func (c *detectorCluster) requireHealth(t *testing.T, expected Health) {
+	t.Helper()
+	for index := range c.detectors {
+		if health, _ := c.detectors[index].GetHealth(); health["0"] != expected {
+			t.Fatalf("fault %q: switch %d finds the proxy %s, expected %s", c.fault, index, health["0"], expected)
+		}
+	}
+}
+
+func TestIdleTrafficPerNodeIsIndependentOfClusterSize(t *testing.T) {
+	for _, size := range []int{10, 100} {
+		c := newDetectorCluster(size)
+		c.runFor(time.Second)
+		if c.packetCount > 40*size {
+			t.Errorf("%d switches sent %d packets in a second, expected at most 40 each", size, c.packetCount)
+		}
+	}
+}
+
+func TestAllSwitchesDetectEachFaultInTime(t *testing.T) {
+	const size = 40
+	for _, test := range []struct {
+		fault     proxyFault
+		duration  time.Duration
+		expected  Health
+		lossCount int
+	}{
+		{faultExit, 400 * time.Millisecond, Dead, size},
+		{faultRestart, 400 * time.Millisecond, Ready, size},
+		{faultPower, 800 * time.Millisecond, Silent, 0},
+		{faultPower, 1600 * time.Millisecond, Dead, size},
+		{faultPause, 29 * time.Second, Silent, 0},
+		{faultPause, 31 * time.Second, Dead, size},
+	} {
+		c := newDetectorCluster(size)
+		c.fault = test.fault
+		c.runFor(test.duration)
+		c.requireHealth(t, test.expected)
+		if c.lossCount != test.lossCount {
+			t.Errorf("fault %q: %d losses after %s, expected %d", test.fault, c.lossCount, test.duration, test.lossCount)
+		}
+		c.fault = faultNone
+		c.runFor(400 * time.Millisecond)
+		c.requireHealth(t, Ready)
+	}
+}
+
+func TestIsolatedSwitchResetsNoFlow(t *testing.T) {
+	c := newDetectorCluster(10)
+	c.isIsolated = true
+	c.runFor(20 * time.Second)
+	c.isIsolated = false
+	c.runFor(time.Second)
+	c.requireHealth(t, Ready)
+	if c.lossCount != 0 {
+		t.Errorf("%d losses, expected none", c.lossCount)
+	}
+}
+
+func TestOnlyOutliersLoseWeight(t *testing.T) {
+	table := Table{Proxies: []Proxy{{Name: "a", Weight: 1}, {Name: "b", Weight: 1}, {Name: "c", Weight: 1}}}
+	health := map[string]Health{"a": Ready, "b": Ready, "c": Ready}
+	for loads, expected := range map[[3]int]map[string]int{{96, 99, 95}: {}, {5, 40, 5}: {}, {60, 90, 60}: {"b": 5}, {0, 100, 0}: {"b": minShare}} {
+		if shares := table.ComputeShares(health, map[string]int{"a": loads[0], "b": loads[1], "c": loads[2]}); !maps.Equal(shares, expected) {
+			t.Errorf("loads %v give the shares %v, expected %v", loads, shares, expected)
+		}
+	}
+}

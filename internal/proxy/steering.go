@@ -1,0 +1,119 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/protocol/event"
+)
+
+// steering is the proxy's side of its relation to the switches.
+type steering struct {
+	endpoint *steer.Endpoint
+	// kernelErr is set while the kernel's state is wrong and cannot be restored.
+	kernelErr  atomic.Pointer[error]
+	cpuPercent atomic.Int32
+}
+
+// maintainKernelState restores what other programs remove, until ctx ends.
+func (s *server) maintainKernelState(ctx context.Context) {
+	for sleep.For(ctx, steer.RestoreInterval) {
+		err := errors.Join(s.steering.endpoint.RestoreKernelState(), s.gate.RestoreKernelState(), steer.CheckConntrack())
+		if s.splicer != nil {
+			err = errors.Join(err, s.splicer.RestoreKernelState())
+		}
+		if err == nil || ctx.Err() != nil {
+			s.steering.kernelErr.Store(nil)
+			continue
+		}
+		if s.steering.kernelErr.Load() == nil {
+			slog.Error("the kernel cannot carry sessions", "error", err)
+		}
+		s.steering.kernelErr.Store(&err)
+	}
+}
+
+// checkSteering says why attackers' packets do not reach the proxy.
+func (s *server) checkSteering() error {
+	if err := s.steering.kernelErr.Load(); err != nil {
+		return *err
+	}
+	return s.steering.endpoint.CheckContact()
+}
+
+// measureCPU follows the whole machine, since the proxy's capture node and cheap
+// decoys may run there too.
+func (s *server) measureCPU(ctx context.Context) {
+	// The last seconds count most. Their sum is about the length of a short session.
+	const interval, decay = time.Second, 0.75
+	var previous procfs.CPUStat
+	var busySeconds, idleSeconds float64
+	proc, _ := procfs.NewDefaultFS() // Stat reports a missing file system.
+	for ; ctx.Err() == nil; sleep.For(ctx, interval) {
+		stat, err := proc.Stat()
+		if err != nil {
+			slog.Warn("steering ignores this machine's CPU load", "error", err)
+			return
+		}
+		current := stat.CPUTotal
+		if previous != (procfs.CPUStat{}) {
+			busySeconds = decay*busySeconds + sumBusySeconds(current) - sumBusySeconds(previous)
+			idleSeconds = decay*idleSeconds + current.Idle + current.Iowait - previous.Idle - previous.Iowait
+			s.steering.cpuPercent.Store(int32(100 * busySeconds / max(busySeconds+idleSeconds, 1)))
+		}
+		previous = current
+	}
+}
+
+func sumBusySeconds(cpu procfs.CPUStat) float64 {
+	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+}
+
+func (s *server) getProbeStatus() flowtable.Status {
+	connectionPercent := 100 * s.admission.countConnections() / s.settings.Load().deployment.Sessions.ConnectionLimit
+	return flowtable.Status{
+		Incarnation: uint64(s.startTime.UnixNano()),
+		IsReady:     s.isReady() && s.steering.kernelErr.Load() == nil,
+		LoadPercent: uint8(min(max(int(s.steering.cpuPercent.Load()), connectionPercent), 100)),
+	}
+}
+
+func (s *server) handleSwitchCalls(mux *http.ServeMux) {
+	steer.RecordLoss.Handle(mux, func(ctx context.Context, _ string, loss steer.Loss) (struct{}, error) {
+		return struct{}{}, s.recordLoss(ctx, loss)
+	})
+	steer.AbortFlows.Handle(mux, s.abortFlows)
+}
+
+func (s *server) recordLoss(ctx context.Context, loss steer.Loss) error {
+	stream := s.capture.OpenStream(record.NewSessionID())
+	defer stream.Close()
+	return stream.WaitDurable(ctx, stream.AppendEvent(event.ProxyLoss{Proxy: loss.Proxy, Before: loss.Time}))
+}
+
+func (s *server) abortFlows(_ context.Context, _ string, flows []steer.Flow) (struct{}, error) {
+	isLost := make(map[steer.Flow]bool, len(flows))
+	for _, flow := range flows {
+		isLost[flow] = true
+	}
+	for key := range s.connections.Range {
+		if c := key.(*connection); isLost[c.getFlow()] {
+			go c.abortSession(errors.New("proxy lost"))
+		}
+	}
+	return struct{}{}, nil
+}
+
+func (c *connection) getFlow() steer.Flow {
+	return steer.Flow{Source: c.binding.Source, Target: c.binding.Target}
+}
