@@ -105,14 +105,18 @@ func (b *Bucket) ReadRange(ctx context.Context, name string, buffer []byte, offs
 // ListDirectory returns the base names of the objects and subdirectories in
 // directory, which is empty for the root.
 func (b *Bucket) ListDirectory(ctx context.Context, directory string) (names []string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// The timeout applies to each page, because a listing grows with the archive.
+	pageTimer := time.AfterFunc(attemptCount*requestTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer pageTimer.Stop()
 	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(b.getKey(directory)+"/", "/")}
 	for object := range b.client.ListObjectsIter(ctx, b.settings.Bucket, options) {
 		if object.Err != nil {
 			return nil, b.wrapError("list", directory, object.Err)
 		}
+		pageTimer.Reset(attemptCount * requestTimeout)
 		names = append(names, path.Base(object.Key))
 	}
-	return names, b.wrapError("list", directory, ctx.Err())
+	return names, b.wrapError("list", directory, context.Cause(ctx))
 }

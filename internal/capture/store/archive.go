@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"path"
 	"time"
 
@@ -15,7 +16,10 @@ import (
 	"decoysplice/internal/capture/segment"
 )
 
-const adoptionConcurrency = 16
+const (
+	adoptionConcurrency = 16
+	archiveReadSize     = 8 << 20
+)
 
 // Archive is durable object storage with one directory for each node. An object
 // appears whole or not at all. A missing one yields fs.ErrNotExist.
@@ -59,20 +63,73 @@ func (s *Store) uploadSegment(ctx context.Context, archive Archive, id segment.I
 	return archive.WriteObject(ctx, path.Join(s.options.Node, id.IndexFileName()), index.Encode())
 }
 
-// confirmUpload asks archive whether it holds the local file of id and its index.
-func (s *Store) confirmUpload(ctx context.Context, archive Archive, id segment.ID) (bool, error) {
-	local, err := fs.Stat(s.options.Volume, id.FileName())
+// confirmUpload asks archive whether it holds the local file of stored and its index.
+// With readsBack, it also downloads both, and requires each batch with its checksum.
+func (s *Store) confirmUpload(ctx context.Context, archive Archive, stored *storedSegment, readsBack bool) (bool, error) {
+	local, err := fs.Stat(s.options.Volume, stored.id.FileName())
 	if err != nil {
 		return false, err
 	}
-	size, err := archive.GetSize(ctx, path.Join(s.options.Node, id.FileName()))
-	if err == nil {
-		_, err = archive.GetSize(ctx, path.Join(s.options.Node, id.IndexFileName()))
+	location := segment.Location{Directory: s.options.Node, ID: stored.id}
+	size, err := archive.GetSize(ctx, path.Join(location.Directory, location.ID.FileName()))
+	isIntact := err == nil && size == local.Size()
+	readers := []func(context.Context, Archive, segment.Location) (*segment.Index, error){readArchivedIndex}
+	if readsBack {
+		readers = append(readers, buildArchivedIndex)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
+	for _, readIndex := range readers {
+		if isIntact {
+			var index *segment.Index
+			index, err = readIndex(ctx, archive, location)
+			isIntact = err == nil && s.snapshotSegment(stored).batches.Subtract(index.CollectBatches()).IsEmpty()
+		}
+	}
+	if isObjectDamaged(err) {
 		return false, nil
 	}
-	return err == nil && size == local.Size(), err
+	return isIntact, err
+}
+
+// isObjectDamaged distinguishes a missing or corrupt object from a failed request.
+func isObjectDamaged(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, record.ErrMalformed)
+}
+
+func readObject(ctx context.Context, archive Archive, name string) ([]byte, error) {
+	size, err := archive.GetSize(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, min(max(size, 0), 2*maxSegmentSize))
+	for offset := 0; offset < len(content) && err == nil; offset += archiveReadSize {
+		err = archive.ReadRange(ctx, name, content[offset:min(offset+archiveReadSize, len(content))], int64(offset))
+	}
+	return content, err
+}
+
+func readArchivedIndex(ctx context.Context, archive Archive, location segment.Location) (*segment.Index, error) {
+	encoded, err := readObject(ctx, archive, path.Join(location.Directory, location.ID.IndexFileName()))
+	if err != nil {
+		return nil, err
+	}
+	index, err := segment.DecodeIndex(location.ID, encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: archive directory %s: %w", record.ErrMalformed, location.Directory, err)
+	}
+	return index, nil
+}
+
+// buildArchivedIndex lists the intact batches of an archived segment.
+func buildArchivedIndex(ctx context.Context, archive Archive, location segment.Location) (*segment.Index, error) {
+	content, err := readObject(ctx, archive, path.Join(location.Directory, location.ID.FileName()))
+	if err != nil {
+		return nil, err
+	}
+	index, err := segment.BuildIndex(segment.NewMemorySource(content), location.ID, func(int) error { return nil })
+	if err != nil || len(index.Extents) == 0 {
+		return nil, errors.Join(fmt.Errorf("%w: archived segment %s", record.ErrMalformed, location.ID.FileName()), err)
+	}
+	return index, nil
 }
 
 // evictSegment removes the file of an archived segment. Its index stays, and so do
@@ -168,18 +225,21 @@ func (s *Store) adoptUnknown(ctx context.Context, policy Policy, locations []seg
 }
 
 func (s *Store) adoptSegment(ctx context.Context, policy Policy, directory string, id segment.ID) error {
-	name := path.Join(directory, id.IndexFileName())
-	size, err := policy.Archive.GetSize(ctx, name)
+	location := segment.Location{Directory: directory, ID: id}
+	index, err := readArchivedIndex(ctx, policy.Archive, location)
+	if isObjectDamaged(err) {
+		// One at a time, because the whole segment is in memory.
+		s.rebuildMutex.Lock()
+		index, err = buildArchivedIndex(ctx, policy.Archive, location)
+		s.rebuildMutex.Unlock()
+	}
+	if isObjectDamaged(err) {
+		// Repair restores the other copies of its batches, and the audit reports those that have none.
+		slog.Error("an archived segment and its index are damaged", "directory", directory, "segment", id.FileName(), "error", err)
+		return nil
+	}
 	if err != nil {
 		return err
-	}
-	encoded := make([]byte, min(max(size, 0), maxSegmentSize))
-	if err := policy.Archive.ReadRange(ctx, name, encoded, 0); err != nil {
-		return err
-	}
-	index, err := segment.DecodeIndex(id, encoded)
-	if err != nil {
-		return fmt.Errorf("archive directory %s: %w", directory, err)
 	}
 	if policy.hasExpired(index.EndTime, time.Now()) {
 		s.mutex.Lock()

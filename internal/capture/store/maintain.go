@@ -89,7 +89,7 @@ func (s *Store) maintainSegment(ctx context.Context, policy Policy, stored *stor
 	}
 	isEvictable := time.Since(snapshot.endTime) > policy.LocalRetention || policy.hasExpired(snapshot.endTime, time.Now()) || s.IsSpaceLow()
 	if !snapshot.uploaded || isEvictable {
-		err = s.ensureUploaded(ctx, policy.Archive, stored, throttle)
+		err = s.ensureUploaded(ctx, policy.Archive, stored, isEvictable, throttle)
 		if snapshot.uploaded = err == nil; snapshot.uploaded && isEvictable {
 			err = s.evictSegment(stored)
 		}
@@ -126,9 +126,10 @@ func (s *Store) compressSegment(stored *storedSegment, throttle func(int) error)
 	return nil
 }
 
-// ensureUploaded returns nil only after archive has confirmed its copy.
-func (s *Store) ensureUploaded(ctx context.Context, archive Archive, stored *storedSegment, throttle func(int) error) error {
-	if confirmed, err := s.confirmUpload(ctx, archive, stored.id); confirmed || err != nil {
+// ensureUploaded returns nil only after archive has confirmed its copy. readsBack is
+// as in confirmUpload.
+func (s *Store) ensureUploaded(ctx context.Context, archive Archive, stored *storedSegment, readsBack bool, throttle func(int) error) error {
+	if confirmed, err := s.confirmUpload(ctx, archive, stored, readsBack); confirmed || err != nil {
 		return err
 	}
 	content, err := s.readSegment(stored.id, throttle)
@@ -142,7 +143,7 @@ func (s *Store) ensureUploaded(ctx context.Context, archive Archive, stored *sto
 	if err := s.uploadSegment(ctx, archive, stored.id, content, index); err != nil {
 		return err
 	}
-	if confirmed, err := s.confirmUpload(ctx, archive, stored.id); confirmed || err != nil {
+	if confirmed, err := s.confirmUpload(ctx, archive, stored, readsBack); confirmed || err != nil {
 		return err
 	}
 	return fmt.Errorf("the archive accepted %d bytes but does not hold them", len(content))

@@ -44,6 +44,8 @@ type Store struct {
 
 	// adoptionMutex keeps a segment from being adopted twice.
 	adoptionMutex sync.Mutex
+	// rebuildMutex is held while an archived segment is indexed again.
+	rebuildMutex sync.Mutex
 	// indexMutex serializes the changes of index files. It is taken before mutex.
 	indexMutex sync.Mutex
 	mutex      sync.Mutex
