@@ -24,7 +24,7 @@ import (
 
 func newCaptureCommand() *cobra.Command {
 	command := newRoleCommand(pki.RoleCapture, "Run, inspect or retire a capture node", runCapture)
-	command.AddCommand(newCaptureStatusCommand(), newCaptureRetireCommand())
+	command.AddCommand(newCaptureStatusCommand(), newCaptureRetireCommand(), newCaptureAcceptLossCommand())
 	return command
 }
 
@@ -80,15 +80,15 @@ func newCaptureStatusCommand() *cobra.Command {
 			nodes = append(nodes, capture.Node)
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NAME\tMACHINE\tSTATE\tSTORED\tFREE\tBATCHES\tUNDER-REPLICATED\tCORRUPT")
+		fmt.Fprintln(table, "NAME\tMACHINE\tSTATE\tSTORED\tFREE\tBATCHES\tUNDER-REPLICATED\tCORRUPT\tLOST")
 		for _, reply := range transport.NewStatusClient(command.Context(), credentials.ClientConfig(pki.RoleCapture)).CollectStatuses(nodes, record.BatchSet{}) {
 			if reply.Err != nil {
-				fmt.Fprintf(table, "%s\t%s\tunreachable\t-\t-\t-\t-\t-\n", reply.Node.Name, reply.Node.Machine)
+				fmt.Fprintf(table, "%s\t%s\tunreachable\t-\t-\t-\t-\t-\t-\n", reply.Node.Name, reply.Node.Machine)
 				err = errors.Join(err, fmt.Errorf("capture node %q: %w", reply.Node.Name, reply.Err))
 				continue
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\n", reply.Node.Name, reply.Node.Machine, reply.DescribeState(),
-				humanize.IBytes(uint64(reply.StoredBytes)), humanize.IBytes(uint64(reply.FreeBytes)), reply.BatchCount, reply.UnderReplicatedCount, reply.CorruptCount)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\n", reply.Node.Name, reply.Node.Machine, reply.DescribeState(),
+				humanize.IBytes(uint64(reply.StoredBytes)), humanize.IBytes(uint64(reply.FreeBytes)), reply.BatchCount, reply.UnderReplicatedCount, reply.CorruptCount, reply.LostCount)
 		}
 		return errors.Join(table.Flush(), err)
 	}

@@ -22,6 +22,7 @@ type egressLine struct {
 func newEgressCommand() *cobra.Command {
 	command := &cobra.Command{Use: "egress", Short: "Print decoys' blocked and sinkholed attempts, one JSON object a line", Args: cobra.NoArgs}
 	flags := addLogFlags(command)
+	includesReplays := command.Flags().Bool("replays", false, "include the attempts that replays repeated")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		log, _, err := flags.openLog()
 		if err != nil {
@@ -31,12 +32,12 @@ func newEgressCommand() *cobra.Command {
 		err = log.Read(command.Context(), record.Filter{Types: []record.Type{record.Event}}, func(entry reader.Entry) error {
 			// An event that cannot be decoded is of another, newer type.
 			details, _ := entry.DecodeEvent()
-			if attempt, ok := details.(event.Egress); ok {
+			if attempt, ok := details.(event.Egress); ok && (*includesReplays || !attempt.Replay) {
 				return sanitize.WriteJSON(output, egressLine{Time: entry.Time, Egress: attempt})
 			}
 			return nil
 		})
-		return errors.Join(err, output.Flush())
+		return errors.Join(err, output.Flush(), log.CheckLoss())
 	}
 	return command
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -18,7 +19,8 @@ import (
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{Use: "export", Short: "Write sessions in the formats of other tools"}
-	command.AddCommand(newExportCowrieCommand(), newExportSTIXCommand(), newExportAsciicastCommand(), newExportPcapngCommand(), newExportFilesCommand())
+	command.AddCommand(newExportCowrieCommand(), newExportSTIXCommand(), newExportAsciicastCommand(), newExportPcapngCommand(), newExportFilesCommand(),
+		newExportWireCommand())
 	return command
 }
 
@@ -98,12 +100,32 @@ func newExportAsciicastCommand() *cobra.Command {
 	return command
 }
 
+func newExportWireCommand() *cobra.Command {
+	command := &cobra.Command{Use: "wire ID", Short: "Write all bytes that the attacker of a session sent, without decrypting them", Args: cobra.ExactArgs(1)}
+	writeOutput := addOutputFlag(command)
+	setIndexAction(command, func(ctx context.Context, log *indexedLog, arguments []string) error {
+		summary, err := log.resolveSession(ctx, arguments[0])
+		if err := cmp.Or(refuseTerminal(command), err); err != nil {
+			return err
+		}
+		return writeOutput(func(output io.Writer) error { return export.WriteWire(ctx, output, log.openSession(summary)) })
+	})
+	return command
+}
+
+func refuseTerminal(command *cobra.Command) error {
+	if !command.Flags().Changed("output") && isTerminal(command.OutOrStdout()) {
+		return fmt.Errorf("a %s file holds attackers' raw bytes; pass --output or redirect standard output", command.Name())
+	}
+	return nil
+}
+
 func newExportPcapngCommand() *cobra.Command {
 	command := &cobra.Command{Use: "pcapng [ID...]", Short: "Write the named or matching sessions as synthesized packets", Args: cobra.ArbitraryArgs}
 	filters, writeOutput := addFilterFlags(command), addOutputFlag(command)
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, arguments []string) error {
-		if !command.Flags().Changed("output") && isTerminal(command.OutOrStdout()) {
-			return errors.New("a pcapng file holds attackers' raw bytes; pass --output or redirect standard output")
+		if err := refuseTerminal(command); err != nil {
+			return err
 		}
 		visitSessions, err := log.selectSessions(ctx, filters, arguments, filters.getFileHash() != "")
 		if err != nil {

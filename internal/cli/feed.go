@@ -6,6 +6,9 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/base/sleep"
@@ -15,8 +18,12 @@ import (
 // readFeed passes the pages after position to visit, up to the end of the log.
 // If follow is true it continues until ctx ends, also through outages.
 func (l *indexedLog) readFeed(ctx context.Context, filter index.Filter, position index.Position, follow bool, visit func(index.FeedPage) error) error {
+	lossWarnings := rate.Sometimes{Interval: time.Hour}
 	for isWaiting := false; !follow || ctx.Err() == nil; {
 		page, err := l.ReadFeed(ctx, filter, position)
+		if lossErr := l.log.CheckLoss(); follow && lossErr != nil {
+			lossWarnings.Do(func() { slog.Error("events may be missing", "error", lossErr) })
+		}
 		if follow && (ctx.Err() != nil || errors.Is(err, reader.ErrIncomplete)) {
 			if !isWaiting && ctx.Err() == nil {
 				slog.Warn("waiting for the capture nodes", "error", err)

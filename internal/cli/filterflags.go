@@ -2,6 +2,8 @@ package cli
 
 import (
 	"fmt"
+	"net/url"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -21,8 +23,8 @@ func addFilterFlags(command *cobra.Command) filterFlags {
 }
 
 func (f filterFlags) parseFilter() (index.Filter, error) {
-	values := make(map[string]string)
-	f.set.Visit(func(flag *pflag.Flag) { values[flag.Name] = flag.Value.String() })
+	values := url.Values{}
+	f.set.Visit(func(flag *pflag.Flag) { values.Set(flag.Name, flag.Value.String()) })
 	filter, err := index.ParseFilter(values)
 	if err != nil {
 		return filter, fmt.Errorf("--%w", err)
@@ -30,4 +32,6 @@ func (f filterFlags) parseFilter() (index.Filter, error) {
 	return filter, nil
 }
 
-func (f filterFlags) getFileHash() string { return f.set.Lookup("file-hash").Value.String() }
+func (f filterFlags) getFileHash() string {
+	return strings.TrimSpace(f.set.Lookup("file-hash").Value.String())
+}

@@ -15,8 +15,6 @@ import (
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
-	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/adapters"
 )
 
 // indexedLog is a capture log with its index.
@@ -24,7 +22,6 @@ type indexedLog struct {
 	*index.Index
 	flags    *logFlags
 	log      *reader.Reader
-	adapters map[string]protocol.Adapter
 	progress *progress
 	// incomplete is reported after the command has printed what it found.
 	incomplete error
@@ -54,7 +51,7 @@ func setIndexAction(command *cobra.Command, run func(ctx context.Context, log *i
 		if errors.Is(err, reader.ErrIncomplete) {
 			log.incomplete = nil
 		}
-		return errors.Join(err, log.incomplete, log.Close())
+		return errors.Join(err, log.incomplete, log.log.CheckLoss(), log.Close())
 	}
 	return flags
 }
@@ -76,7 +73,7 @@ func (f *indexFlags) openIndexedLog() (*indexedLog, error) {
 		return nil, err
 	}
 	opened.Retention = deployment.Storage.Retention
-	return &indexedLog{Index: opened, flags: f.logFlags, log: log, adapters: adapters.New(deployment.Protocols)}, nil
+	return &indexedLog{Index: opened, flags: f.logFlags, log: log}, nil
 }
 
 func (f *indexFlags) getIndexDirectory(deployment *config.Deployment) (string, error) {
@@ -120,5 +117,5 @@ func (l *indexedLog) resolveSession(ctx context.Context, prefix string) (index.S
 }
 
 func (l *indexedLog) openSession(summary index.Summary) view.Session {
-	return view.Session{Log: l.log, ID: summary.ID, Protocol: summary.Protocol, Codec: l.adapters[summary.Protocol]}
+	return view.Session{Log: l.log, ID: summary.ID, Protocol: summary.Protocol}
 }

@@ -19,12 +19,14 @@ func newSessionsCommand() *cobra.Command {
 func newSessionsShowCommand() *cobra.Command {
 	command := &cobra.Command{Use: "show ID", Short: "Print a session's commands, replies, uploads and handoffs", Args: cobra.ExactArgs(1)}
 	asJSON := addJSONLinesFlag(command)
+	isFull := command.Flags().Bool("full", false, "also print the data past 1,000 lines or 64 KiB of each reply or mail")
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, arguments []string) error {
 		summary, err := log.resolveSession(ctx, arguments[0])
 		if err != nil {
 			return err
 		}
 		session, output := log.openSession(summary), command.OutOrStdout()
+		session.IsAbridged = !*isFull
 		if *asJSON {
 			return session.ReadTimeline(ctx, func(item view.Item) error { return sanitize.WriteJSON(output, item) })
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,13 +28,14 @@ func newSessionsAbortsCommand() *cobra.Command {
 			return err
 		case *asJSON:
 			return printJSONLines(command.OutOrStdout(), groups)
-		case len(groups) == 0:
+		case len(groups) == 0 && log.incomplete == nil:
 			command.PrintErrln("No handoff was aborted in this period.")
 			return nil
 		}
-		rows := [][]any{{"SESSIONS", "PERSONA", "PROTOCOL", "CAUSE", "NEWEST SESSION", "ITS COMMAND"}}
+		rows := [][]any{{"SESSIONS", "PERSONA", "PROTOCOL", "CAUSE", "NEWEST SESSION", "ITS TIME (UTC)", "ITS COMMAND", "DETAIL"}}
 		for _, group := range groups {
-			rows = append(rows, []any{group.SessionCount, group.Persona, group.Protocol, formatCell(group.Cause, 40), group.Session, formatCell(group.Command, 60)})
+			rows = append(rows, []any{group.SessionCount, group.Persona, group.Protocol, formatCell(group.Cause, 40), group.Session,
+				group.Time.Format(time.DateTime), formatCell(group.Command, 60), formatCell(group.Detail, 80)})
 		}
 		return printTables(command.OutOrStdout(), rows)
 	})

@@ -41,7 +41,7 @@ func (l *indexedLog) escalateSession(ctx context.Context, summary index.Summary)
 	}
 	for deadline := time.Now().Add(escalationTimeout); summary.Tier != string(protocol.Full); {
 		if time.Now().After(deadline) || !summary.EndTime.IsZero() {
-			return summary, fmt.Errorf("session %s stays on %s; its transcript has the cause", summary.ID, summary.Decoy)
+			return summary, fmt.Errorf("session %s is still on %s; its transcript has the cause", summary.ID, summary.Decoy)
 		}
 		sleep.For(ctx, index.PollInterval)
 		err := l.Update(ctx)

@@ -50,7 +50,7 @@ func newSessionsListCommand() *cobra.Command {
 		rowCount, isTruncated, err := log.writeSessionTable(ctx, command.OutOrStdout(), filter, int(*limit))
 		if isTruncated {
 			command.PrintErrln("Older sessions match too; --limit 0 lists all.")
-		} else if rowCount == 0 && err == nil {
+		} else if rowCount == 0 && err == nil && log.incomplete == nil {
 			command.PrintErrln("No session matches.")
 		}
 		return err
@@ -80,7 +80,9 @@ func (l *indexedLog) writeSessionTable(ctx context.Context, output io.Writer, fi
 			fmt.Fprintln(table, "ID\tSTART (UTC)\tDURATION\tPROTOCOL\tSOURCE\tTARGET\tTIER\tHANDOFF\tUSER\tCOMMANDS\tFIRST COMMAND")
 		}
 		duration := "open"
-		if !summary.EndTime.IsZero() {
+		if summary.ProxyLost {
+			duration = "proxy lost"
+		} else if !summary.EndTime.IsZero() {
 			duration = summary.EndTime.Sub(summary.StartTime).Round(time.Millisecond).String()
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%s\n", summary.ID, summary.StartTime.Format(time.DateTime), duration, summary.Protocol,

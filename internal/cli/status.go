@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/base/yamlfile"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/pki"
 )
@@ -22,6 +23,8 @@ type clusterStatus struct {
 	FileApplied bool         `json:"file_applied"`
 	Drained     []string     `json:"drained"`
 	Nodes       []nodeStatus `json:"nodes"`
+
+	inventory *config.Deployment
 }
 
 type nodeStatus struct {
@@ -64,6 +67,7 @@ func (c *clusterClient) collectStatus(ctx context.Context) (clusterStatus, error
 		return clusterStatus{}, err
 	}
 	status := clusterStatus{
+		inventory:   inventory,
 		Version:     agreed.Settings.Version,
 		FileApplied: bytes.Equal(yamlfile.NormalizeText(inventory.Source), yamlfile.NormalizeText(c.deployment.Source)),
 		Drained:     append([]string{}, agreed.Settings.Drained...),

@@ -86,7 +86,8 @@ func TestSlotAttemptsAreShownWithTheirSession(t *testing.T) {
 	var transcript string
 	testenv.WaitUntil(t, "the last request is logged", func() bool {
 		transcript = string(h.RunCLI(t, "sessions", "show", session.ID))
-		return strings.Contains(transcript, "GET http://192.0.2.82/last") && strings.Contains(transcript, "192.0.2.81:1")
+		return strings.Contains(transcript, "GET http://192.0.2.82/last") && strings.Contains(transcript, "192.0.2.81:1") &&
+			strings.Contains(transcript, " earlier attempts)")
 	})
 	for _, expected := range []string{
 		"A files.example.test", "GET http://files.example.test/stage2", "MAIL FROM:<a@example.test> RCPT TO:<b@example.test>", "192.0.2.80:123", "192.0.2.80:4444", "192.0.2.83:53",

@@ -114,13 +114,13 @@ func (a *analysis) checkPages(t *testing.T, baseURL, token string) {
 	b.expectPage("aborted-session", ".ap-term", markup)
 	expectSubstrings(t, b.readText(".timeline .diff"), "-42", "+43")
 
-	b.runSteps(chromedp.Click(`header nav a[href="#/top"]`))
+	b.runSteps(chromedp.Click(`header nav a[href^="#/top"]`))
 	b.expectPage("top-values", ".ranking", markup)
 
 	b.runSteps(chromedp.Click(`header nav a[href="#/sessions"]`))
 	b.expectPage("sessions", "tbody", markup)
 	b.runSteps(chromedp.SendKeys(`input[name="command"]`, "stage two\r"))
-	testenv.WaitUntil(t, "one session is listed", func() bool { return strings.Count(b.readText("tbody a"), "[") == 1 })
+	testenv.WaitUntil(t, "one session is listed", func() bool { return strings.Count(b.readText("tbody td:first-child"), "[") == 1 })
 	b.runSteps(chromedp.Click("tbody a"))
 	b.expectPage("committed-session", ".ap-term", "ls -l /tmp")
 	expectSubstrings(t, b.readText(".markers button"), "vote", "handoff committed")

@@ -72,6 +72,9 @@ func checkSplicedSession(t *testing.T, running *labtest.Lab, useIPv6, isLossy bo
 	requireNoEarlyAck(t, packets, c, log)
 	requireCompleteLog(t, c, log)
 	_, transcript, _ := bytes.Cut(running.RunCLI(t, "sessions", "show", log.id.String()), []byte("packet splice started"))
+	if !bytes.Contains(running.RunCLI(t, "sessions", "list", "--json", "--command", "QUIT"), []byte(log.id.String())) {
+		t.Error("a search does not find the command after the splice")
+	}
 	for _, expected := range []string{"> QUIT", "< 221 ", "both sides closed"} {
 		if !bytes.Contains(transcript, []byte(expected)) {
 			t.Errorf("the transcript lacks %q after the splice, and ends with %q", expected, transcript[max(0, len(transcript)-200):])

@@ -27,7 +27,7 @@ const (
 	// slotConnectionLimit bounds the descriptors that a slot can take from its host.
 	slotConnectionLimit = 8
 	// The limit on one slot's events for blocked attempts, per second and in a burst.
-	slotEventRate, slotEventBurst = 20, 2000
+	slotEventRate, slotEventBurst = 5, 300
 	// slotRequestRate delays a slot's requests to each service of the sinkhole, so
 	// that all of them get an event.
 	slotRequestRate = 100

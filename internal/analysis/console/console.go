@@ -94,7 +94,7 @@ type requestError struct{ error }
 
 func writeError(response http.ResponseWriter, err error) {
 	status := http.StatusInternalServerError
-	if errors.Is(err, index.ErrNotFound) {
+	if errors.Is(err, index.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
 		status = http.StatusNotFound
 	} else if errors.As(err, &requestError{}) {
 		status = http.StatusBadRequest

@@ -2,7 +2,7 @@ package console
 
 import (
 	"context"
-	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -12,22 +12,13 @@ import (
 const (
 	sampleInterval = 2 * time.Second
 	maxPeriod      = 7 * 24 * time.Hour
-	maxSampleCount = int(24 * time.Hour / sampleInterval)
+	maxSampleCount = int(maxPeriod / sampleInterval)
 )
 
-// Node is the state of one node.
-type Node struct {
-	Name string `json:"name"`
-	Role string `json:"role"`
-	// State is "up", "down", "outdated" or "unknown".
-	State string `json:"state"`
-	// SessionCount is the number of live sessions on a proxy.
-	SessionCount int `json:"session_count"`
-}
-
 type health struct {
-	Nodes   []Node `json:"nodes,omitempty"`
-	Failure string `json:"failure,omitempty"`
+	Service service `json:"service"`
+	Nodes   []Node  `json:"nodes,omitempty"`
+	Failure string  `json:"failure,omitempty"`
 }
 
 type sample struct {
@@ -55,7 +46,8 @@ func (m *healthMonitor) sampleNodes(ctx context.Context, checkNodes func(context
 func (m *healthMonitor) addSample(nodes []Node, err error) {
 	added := sample{time: time.Now().Unix()}
 	for _, node := range nodes {
-		if added.sessionCount += node.SessionCount; node.State == "up" {
+		added.sessionCount += node.SessionCount
+		if node.isWorking() {
 			added.upCount++
 		} else {
 			added.downCount++
@@ -63,24 +55,37 @@ func (m *healthMonitor) addSample(nodes []Node, err error) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.latest = (health{Nodes: nodes}); err != nil {
+	m.latest = health{Service: assessService(nodes), Nodes: nodes}
+	if err != nil {
 		m.latest.Failure = err.Error()
 	}
 	m.samples = append(m.samples[max(len(m.samples)+1-maxSampleCount, 0):], added)
 }
 
-// addToStatistics adds the last sample of each interval to its values, and
-// returns the current health.
+// addToStatistics adds the extremes of each interval's samples to its values, so that
+// a short outage stays visible in a long period. It returns the current health.
 func (m *healthMonitor) addToStatistics(statistics index.Statistics) health {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	findSample := func(sampleTime int64) int {
+		return sort.Search(len(m.samples), func(index int) bool { return m.samples[index].time >= sampleTime })
+	}
 	for _, interval := range statistics.Intervals {
-		end, _ := slices.BinarySearchFunc(m.samples, interval.Time+statistics.IntervalSeconds, func(s sample, endTime int64) int { return int(s.time - endTime) })
-		if end > 0 && m.samples[end-1].time >= interval.Time {
-			last := m.samples[end-1]
-			interval.Values["live_sessions"] = float64(last.sessionCount)
-			interval.Values["nodes_up"], interval.Values["nodes_down"] = float64(last.upCount), float64(last.downCount)
+		start := findSample(interval.Time)
+		samples := m.samples[start:max(start, findSample(interval.Time+statistics.IntervalSeconds))]
+		if len(samples) == 0 {
+			continue
 		}
+		worst, mostSessions := samples[0], 0
+		for _, current := range samples {
+			worst = sample{sessionCount: min(worst.sessionCount, current.sessionCount), upCount: min(worst.upCount, current.upCount), downCount: max(worst.downCount, current.downCount)}
+			mostSessions = max(mostSessions, current.sessionCount)
+		}
+		interval.Values["live_sessions"], interval.Values["fewest_live_sessions"] = float64(mostSessions), float64(worst.sessionCount)
+		interval.Values["nodes_up"], interval.Values["nodes_down"] = float64(worst.upCount), float64(worst.downCount)
+	}
+	if len(m.samples) == 0 {
+		return health{Service: service{State: "unknown", Headline: "Checking the nodes"}}
 	}
 	return m.latest
 }

@@ -13,6 +13,7 @@ interface Summary {
   user?: string;
   start_time: string;
   end_time?: string;
+  proxy_lost?: boolean;
   login_count?: number;
   command_count?: number;
   first_command?: string;
@@ -27,6 +28,8 @@ interface Freshness {
 interface SearchResult {
   sessions: Summary[];
   has_more: boolean;
+  total_count: number;
+  newer_count: number;
   freshness: Freshness;
 }
 
@@ -35,13 +38,21 @@ interface TimelineItem {
   kind: string;
   text: string;
   diff?: string;
-  file?: { sha256: string };
+  cells?: (string | null)[];
+  file?: { number: number; sha256: string };
+  mark: string;
+  index: number;
+  page: number;
 }
 
 interface SessionDetails {
   summary: Summary;
   items: TimelineItem[];
+  landmarks: TimelineItem[];
+  page: number;
+  page_count: number;
   warning: string;
+  freshness: Freshness;
 }
 
 interface Interval {
@@ -58,13 +69,20 @@ interface Statistics {
 interface ClusterNode {
   name: string;
   role: string;
-  state: "up" | "down" | "outdated" | "unknown";
+  state: "up" | "down" | "outdated" | "not ready" | "unknown";
+  failure?: string;
   session_count: number;
+}
+
+interface Health {
+  service: { state: "up" | "degraded" | "down" | "unknown"; headline: string; causes?: string[] };
+  nodes?: ClusterNode[];
+  failure?: string;
 }
 
 interface Overview {
   statistics: Statistics;
-  health: { nodes?: ClusterNode[]; failure?: string };
+  health: Health;
   freshness: Freshness;
 }
 
@@ -75,13 +93,16 @@ interface AbortGroup {
   program: string;
   session_count: number;
   session: string;
+  time: string;
+  detail: string;
   command: string;
   diff: string;
 }
 
 interface Ranking {
   session_count: number;
-  values: { value: string; session_count: number; is_searchable: boolean }[];
+  values: { criterion: string; value: string; session_count: number }[];
+  freshness: Freshness;
 }
 
 interface Chart {
@@ -101,7 +122,9 @@ interface Route {
 
 interface Player {
   dispose(): void;
-  seek(location: { marker: number }): Promise<unknown>;
+  seek(location: number | { marker: number }): Promise<unknown>;
+  getCurrentTime(): Promise<number>;
+  addEventListener(name: "playing" | "pause" | "ended" | "seeked", listener: () => void): void;
 }
 
 declare const AsciinemaPlayer: {

@@ -31,15 +31,15 @@ func WriteAsciicast(ctx context.Context, output io.Writer, session view.Session)
 			if frame.Kind == view.FrameResize {
 				_, _ = fmt.Sscanf(frame.Text, "%dx%d", &header.Width, &header.Height) // The format is fixed.
 			}
-			if err := sanitize.WriteJSON(output, header); err != nil || frame.Kind == view.FrameResize {
+			if err := sanitize.WriteDisplayJSON(output, header); err != nil || frame.Kind == view.FrameResize {
 				return err
 			}
 		}
 		elapsed = max(elapsed, frame.Time.Sub(startTime)) // The proxy's clock can step back.
-		return sanitize.WriteJSON(output, []any{float64(elapsed.Microseconds()) / 1e6, frame.Kind, frame.Text})
+		return sanitize.WriteDisplayJSON(output, []any{float64(elapsed.Microseconds()) / 1e6, frame.Kind, frame.Text})
 	})
 	if err == nil && startTime.IsZero() {
-		return sanitize.WriteJSON(output, header)
+		return sanitize.WriteDisplayJSON(output, header)
 	}
 	return err
 }

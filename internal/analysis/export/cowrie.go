@@ -1,9 +1,9 @@
 package export
 
 import (
-	"encoding/json"
 	"io"
 	"maps"
+	"strconv"
 	"strings"
 
 	"golang.org/x/crypto/ssh"
@@ -11,6 +11,7 @@ import (
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/analysis/view"
+	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
 )
@@ -31,6 +32,8 @@ func WriteCowrieEvent(output io.Writer, item index.FeedItem) error {
 			"eventid": "cowrie.session.file_upload", "message": view.DescribeFile(*item.File), "filename": item.File.Name,
 			"shasum": item.File.SHA256, "outfile": item.File.SHA256, "size": item.File.Size, "method": item.File.Method, "partial": item.File.Partial,
 		}
+	case item.Event == nil && item.Session.Protocol != "ssh":
+		fields = jsonObject{"eventid": "decoysplice.request", "message": item.Session.Protocol + ": " + item.Command, "input": item.Command}
 	case item.Event == nil:
 		fields = jsonObject{"eventid": "cowrie.command.input", "message": "CMD: " + item.Command, "input": item.Command}
 	default:
@@ -51,10 +54,12 @@ func writeCowrieFields(output io.Writer, item index.FeedItem, fields jsonObject)
 		fields["session"] = item.SessionID
 	}
 	if session := item.Session; session.Source.IsValid() {
-		maps.Copy(fields, jsonObject{
+		common := jsonObject{
 			"sensor": session.Proxy, "protocol": session.Protocol,
 			"src_ip": session.Source.Addr(), "src_port": session.Source.Port(), "dst_ip": session.Target.Addr(), "dst_port": session.Target.Port(),
-		})
+		}
+		maps.Copy(common, fields)
+		fields = common
 	}
 	return sanitize.WriteJSON(output, fields)
 }
@@ -74,6 +79,10 @@ func convertEvent(item index.FeedItem) []jsonObject {
 		if details.Method != "none" || details.Success {
 			return convertLogin(details)
 		}
+	case event.Refusal:
+		if details.Request == "direct-tcpip" {
+			return []jsonObject{convertForwarding(details.Detail), convertOwnEvent(details)}
+		}
 	case event.Close:
 		fields := jsonObject{"eventid": "cowrie.session.closed", "reason": details.Reason}
 		if startTime := item.Session.StartTime; !startTime.IsZero() {
@@ -85,8 +94,8 @@ func convertEvent(item index.FeedItem) []jsonObject {
 }
 
 func convertOwnEvent(details event.Event) (fields jsonObject) {
-	encoded, _ := json.Marshal(details) // details was decoded from a JSON object.
-	_ = json.Unmarshal(encoded, &fields)
+	encoded, _ := exactjson.Marshal(details) // details was decoded from a JSON object.
+	_ = exactjson.Unmarshal(encoded, &fields)
 	fields["eventid"] = "decoysplice." + details.EventName()
 	if attempt, ok := details.(event.Egress); ok {
 		fields["egress_protocol"] = attempt.Protocol
@@ -94,6 +103,13 @@ func convertOwnEvent(details event.Event) (fields jsonObject) {
 		delete(fields, "session_id")
 	}
 	return fields
+}
+
+// convertForwarding takes HOST:PORT, in which an IPv6 address has no brackets.
+func convertForwarding(destination string) jsonObject {
+	separatorIndex := max(strings.LastIndexByte(destination, ':'), 0)
+	port, _ := strconv.Atoi(strings.TrimPrefix(destination[separatorIndex:], ":")) // A truncated destination has port 0.
+	return jsonObject{"eventid": "cowrie.direct-tcpip.request", "dst_ip": destination[:separatorIndex], "dst_port": port}
 }
 
 func convertClient(version string, properties map[string]string) []jsonObject {
@@ -105,6 +121,11 @@ func convertClient(version string, properties map[string]string) []jsonObject {
 	names := []string{"kexAlgs", "encCS", "macCS", "compCS"}
 	for listIndex, list := range strings.SplitN(properties["hassh_algorithms"], ";", len(names)) {
 		exchange[names[listIndex]] = strings.Split(list, ",")
+	}
+	for name, property := range map[string]string{"keyAlgs": "host_key_algorithms", "langCS": "languages"} {
+		if list, ok := properties[property]; ok {
+			exchange[name] = strings.Split(list, ",")
+		}
 	}
 	return append(events, exchange)
 }
@@ -118,9 +139,11 @@ func convertLogin(login event.Login) []jsonObject {
 		return []jsonObject{attempt}
 	}
 	delete(attempt, "password")
-	offer := jsonObject{"eventid": "cowrie.client.fingerprint", "username": login.User, "key": login.Credential}
+	attempt["key"] = login.Credential
 	if key, _, _, _, err := ssh.ParseAuthorizedKey([]byte(login.Credential)); err == nil {
-		offer["type"], offer["fingerprint"] = key.Type(), ssh.FingerprintLegacyMD5(key)
+		attempt["type"], attempt["fingerprint"] = key.Type(), ssh.FingerprintLegacyMD5(key)
 	}
+	offer := maps.Clone(attempt)
+	offer["eventid"] = "cowrie.client.fingerprint"
 	return []jsonObject{offer, attempt}
 }

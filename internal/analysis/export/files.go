@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -55,7 +57,7 @@ func SaveFiles(ctx context.Context, outputDirectory string, session view.Session
 			}
 		},
 	}
-	err := session.ReadEntries(ctx, func(entry reader.Entry) error {
+	err := session.ReadRecords(ctx, func(entry reader.Entry) error {
 		extractor.AddRecord(entry.Record)
 		return saveErr
 	})
@@ -64,4 +66,25 @@ func SaveFiles(ctx context.Context, outputDirectory string, session view.Session
 	}
 	extractor.Finish()
 	return saved, cmp.Or(saveErr, err)
+}
+
+// WriteFile writes the content of the session's upload with that upload.File.Number.
+func WriteFile(ctx context.Context, output io.Writer, session view.Session, number int) error {
+	buffered, found := bufio.NewWriter(output), false
+	extractor := upload.Extractor{ReportFile: func(upload.File) {}, OpenContent: func(opened int) io.Writer {
+		if opened != number {
+			return io.Discard
+		}
+		found = true
+		return buffered
+	}}
+	err := session.ReadRecords(ctx, func(entry reader.Entry) error {
+		extractor.AddRecord(entry.Record)
+		return nil
+	})
+	extractor.Finish()
+	if err == nil && !found {
+		return fmt.Errorf("session %s has no upload with number %d: %w", session.ID, number, fs.ErrNotExist)
+	}
+	return cmp.Or(err, buffered.Flush())
 }

@@ -14,8 +14,9 @@ import (
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/mysql"
+	"decoysplice/internal/protocol/postgres"
 	"decoysplice/internal/protocol/shell"
-	"decoysplice/internal/protocol/sqlwire"
 )
 
 const synthesisNotice = "SYNTHESIZED by decoysplice from its capture log. These packets were never on a network: " +
@@ -40,7 +41,7 @@ func (w *PacketWriter) Flush() error { return w.file.Flush() }
 // WriteSession appends one connection. Each event is a comment on the next packet.
 func (w *PacketWriter) WriteSession(ctx context.Context, session view.Session) error {
 	var flow *tcpFlow
-	err := session.ReadEntries(ctx, func(entry reader.Entry) error {
+	err := session.ReadEntries(ctx, func(entry view.Entry) error {
 		var details event.Event
 		if entry.Type == record.Event {
 			details, _ = entry.DecodeEvent() // A newer event is left out.
@@ -50,15 +51,18 @@ func (w *PacketWriter) WriteSession(ctx context.Context, session view.Session) e
 			return cmp.Or(flow.addComment("synthesized from session "+session.ID.String()), flow.writeHandshake())
 		}
 		if flow == nil {
-			return fmt.Errorf("the connect event of session %s is missing", session.ID)
+			return fmt.Errorf("%w: the connect event of session %s is missing", reader.ErrIncomplete, session.ID)
 		}
 		flow.time = entry.Time
+		if err := cmp.Or(flow.addComment(entry.DescribeGap()), flow.writeData(protocol.Input, entry.Unparsed)); err != nil {
+			return err
+		}
 		switch _, isClose := details.(event.Close); {
 		case isClose:
 			return cmp.Or(flow.addComment(view.DescribeEvent(details)), flow.writeShutdown())
 		case details != nil:
 			return flow.addComment(view.DescribeEvent(details))
-		case entry.Type == record.Input:
+		case entry.Type == record.Input && !entry.IsRewritten:
 			return flow.writeData(protocol.Input, extractPayload(entry.Record, session))
 		case entry.Type == record.Output:
 			return flow.writeData(protocol.Output, extractPayload(entry.Record, session))
@@ -73,9 +77,11 @@ func (w *PacketWriter) WriteSession(ctx context.Context, session view.Session) e
 
 func extractPayload(entry record.Record, session view.Session) []byte {
 	message, _ := entry.DecodeMessage() // A malformed message is empty.
-	switch database, isSQL := session.Codec.(sqlwire.Codec); {
-	case isSQL:
-		return database.GetWireData(message)
+	switch {
+	case session.Protocol == postgres.Name:
+		return postgres.Adapter{}.GetWireData(message)
+	case session.Protocol == mysql.Name:
+		return mysql.Adapter{}.GetWireData(message)
 	case session.Protocol != "ssh", message.Kind == shell.KindData, message.Kind == shell.KindStderr, message.Kind == shell.KindSFTP:
 		return message.Data
 	case message.Kind == shell.KindExec:

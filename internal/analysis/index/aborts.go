@@ -23,10 +23,13 @@ type AbortGroup struct {
 	// Program is the first word of the command whose replies differed.
 	Program      string `json:"program"`
 	SessionCount int    `json:"session_count"`
-	// Session, Command and Diff are those of the group's newest session.
+	// The other fields are those of the group's newest session.
 	Session record.SessionID `json:"session"`
-	Command string           `json:"command"`
-	Diff    string           `json:"diff"`
+	Time    time.Time        `json:"time"`
+	// Detail is the cause after its first colon.
+	Detail  string `json:"detail"`
+	Command string `json:"command"`
+	Diff    string `json:"diff"`
 }
 
 func (t *transaction) saveAbort(id record.SessionID, abortTime time.Time, abort event.HandoffAbort) {
@@ -52,13 +55,17 @@ func (x *Index) GroupAborts(ctx context.Context, since time.Time) ([]AbortGroup,
 	err := x.runRead(ctx, func(t *transaction) {
 		var group AbortGroup
 		var id []byte
+		var abortTime int64
 		// SQLite takes the other columns from the row that has max(id).
-		t.scanRows(`SELECT persona, protocol, cause, program, count(*) AS session_count, max(id), command, diff FROM aborts WHERE time >= ?
+		t.scanRows(`SELECT persona, protocol, cause, program, count(*) AS session_count, max(id), command, diff, time FROM aborts WHERE time >= ?
 			GROUP BY persona, protocol, cause, program ORDER BY session_count DESC, cause, program LIMIT ?`,
 			[]any{since.Unix(), maxAbortGroupCount},
-			[]any{&group.Persona, &group.Protocol, &group.Cause, &group.Program, &group.SessionCount, &id, &group.Command, &group.Diff},
+			[]any{&group.Persona, &group.Protocol, &group.Cause, &group.Program, &group.SessionCount, &id, &group.Command, &group.Diff, &abortTime},
 			func() {
 				copy(group.Session[:], id)
+				state, _ := t.findSession(group.Session)
+				_, detail, _ := strings.Cut(state.AbortCause, ":")
+				group.Time, group.Detail = time.Unix(abortTime, 0).UTC(), strings.TrimSpace(detail)
 				groups = append(groups, group)
 			})
 	})

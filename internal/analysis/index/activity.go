@@ -79,8 +79,14 @@ func decodeActivity(entry record.Record) (Activity, bool) {
 	}
 	var err error
 	activity.Event, err = entry.DecodeEvent()
-	if _, isEgress := activity.Event.(event.Egress); isEgress {
+	switch details := activity.Event.(type) {
+	case event.Egress:
 		activity.SessionID, _ = entry.FindSubject()
+		return activity, !details.Replay
+	case event.Command:
+		activity.Event, activity.Command = nil, details.Text
+	case event.Plaintext:
+		return activity, false
 	}
 	return activity, err == nil
 }

@@ -8,11 +8,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
+
+	"decoysplice/internal/base/exactjson"
 )
 
 const (
-	// MaxCommandSize is the length of the searchable prefix of a command.
-	MaxCommandSize = 16 << 10
 	// commandGroupSize is the encoded size from which a group takes no more commands.
 	commandGroupSize = 32 << 10
 )
@@ -22,8 +23,12 @@ const (
 // reads few rows and compares a repeated command once.
 type commandBuffer map[int64]offsetLists
 
+// normalizeCommand is strings.ToLower, but keeps invalid UTF-8.
 func normalizeCommand(command string) string {
-	return strings.ToLower(command[:min(len(command), MaxCommandSize)])
+	if utf8.ValidString(command) {
+		return strings.ToLower(command)
+	}
+	return exactjson.DecodeText(strings.ToLower(exactjson.EncodeText(command)))
 }
 
 // addTrigrams adds a hash of each three-byte substring of text.
@@ -116,5 +121,21 @@ func (t *transaction) searchCommands(block int64, text []byte) (members memberSe
 	var encoded sql.RawBytes
 	t.scanRows(`SELECT search_commands(commands, ?) FROM command_groups WHERE block = ? AND contains_members(trigrams, ?)`,
 		[]any{text, block, trigrams.encodeMembers()}, []any{&encoded}, func() { members.addEncoded(encoded) })
+	return members
+}
+
+// findWholeCommand returns the sessions of block with a command that equals text in
+// its first maxSummaryTextSize bytes, as a ranking compares them.
+func (t *transaction) findWholeCommand(block int64, text []byte) (members memberSet) {
+	var trigrams memberSet
+	trigrams.addTrigrams(text)
+	var encoded sql.RawBytes
+	t.scanRows(`SELECT commands FROM command_groups WHERE block = ? AND contains_members(trigrams, ?)`, []any{block, trigrams.encodeMembers()}, []any{&encoded}, func() {
+		for command, offsets := range decodeCommandGroup(encoded) {
+			if bytes.Equal(command, text) || len(text) == maxSummaryTextSize && bytes.HasPrefix(command, text) {
+				members.addOffsets(offsets)
+			}
+		}
+	})
 	return members
 }

@@ -33,7 +33,7 @@ type Statistics struct {
 type Interval struct {
 	Time int64 `json:"time"`
 	// Values holds the counts sessions, logins, commands, handoffs_committed,
-	// handoffs_aborted, votes_clean, votes_giveaway, votes_fallback,
+	// handoffs_aborted, handoffs_within_20ms, handoff_departures, votes_clean, votes_giveaway, votes_fallback,
 	// egress_blocked and egress_sinkholed, and the percentiles stall_p50_ms and
 	// stall_p99_ms. A key without data is absent.
 	Values map[string]float64 `json:"values"`
@@ -83,6 +83,16 @@ func (b counterBuffer) countHandoff(state *sessionState, count int64) {
 	bucket := int(math.Ceil(stallBucketsPerOctave * math.Log2(float64(microseconds))))
 	b.addCount(state.HoldStart, stallPrefix+strconv.Itoa(bucket), count)
 	b.addCount(state.HoldStart, "handoffs_"+state.Handoff, count)
+	b.countHandoffQuality(state, count)
+}
+
+func (b counterBuffer) countHandoffQuality(state *sessionState, count int64) {
+	if state.Handoff == HandoffCommitted && state.AbortSequence == 0 && state.HoldEnd.Sub(state.HoldStart) <= event.MaxUnnoticedStall {
+		b.addCount(state.HoldStart, "handoffs_within_20ms", count)
+	}
+	if !state.EndTime.IsZero() && !state.ProxyLost && state.EndTime.Sub(state.HoldEnd) <= event.DepartureWindow {
+		b.addCount(state.HoldStart, "handoff_departures", count)
+	}
 }
 
 func (b counterBuffer) saveCounters(t *transaction) {

@@ -2,6 +2,7 @@ package index
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -16,13 +17,13 @@ type fieldValue struct {
 }
 
 // A fieldScanner calls visit once for each value in block, with the sessions that have it.
-type fieldScanner func(t *transaction, block int64, visit func(fieldValue, memberSet))
+type fieldScanner func(m *matcher, block int64, visit func(fieldValue, memberSet))
 
 // fieldScanners has names of Criteria as keys.
 var fieldScanners = map[string]fieldScanner{
 	"source": scanTerms(termSource, decodeAddress), "target": scanTerms(termTarget, decodeAddress),
 	"port": scanTerms(termPort, decodeText), "protocol": scanTerms(termProtocol, decodeText),
-	"user": scanTerms(termUser, decodeText), "password": scanTerms(termPassword, decodeText),
+	"user": scanCredentials(termUser), "password": scanCredentials(termPassword),
 	"command": scanCommands, "file-hash": scanFileHashes,
 }
 
@@ -38,9 +39,9 @@ func CheckRankedField(field string) error {
 }
 
 func scanTerms(kind termKind, decodeValue func([]byte) (fieldValue, bool)) fieldScanner {
-	return func(t *transaction, block int64, visit func(fieldValue, memberSet)) {
+	return func(m *matcher, block int64, visit func(fieldValue, memberSet)) {
 		var stored, encoded []byte
-		t.scanRows(`SELECT term, members FROM postings WHERE block = ? AND term >= ? AND term < ?`,
+		m.transaction.scanRows(`SELECT term, members FROM postings WHERE block = ? AND term >= ? AND term < ?`,
 			[]any{block, []byte{byte(kind)}, []byte{byte(kind + 1)}}, []any{&stored, &encoded}, func() {
 				if value, ok := decodeValue(stored[1:]); ok {
 					var members memberSet
@@ -54,7 +55,7 @@ func scanTerms(kind termKind, decodeValue func([]byte) (fieldValue, bool)) field
 // decodeText is the inverse of newTerm.
 func decodeText(stored []byte) (fieldValue, bool) {
 	if len(stored) == sha256.Size {
-		return fieldValue{text: fmt.Sprintf("sha256:%x", stored), isDigest: true}, true
+		return fieldValue{text: digestPrefix + hex.EncodeToString(stored), isDigest: true}, true
 	}
 	return fieldValue{text: string(stored)}, true
 }
@@ -65,10 +66,10 @@ func decodeAddress(stored []byte) (fieldValue, bool) {
 	return fieldValue{text: address.String()}, stored[0] == stored[1]
 }
 
-func scanCommands(t *transaction, block int64, visit func(fieldValue, memberSet)) {
+func scanCommands(m *matcher, block int64, visit func(fieldValue, memberSet)) {
 	var encoded []byte
 	commands := offsetLists{}
-	t.scanRows(`SELECT commands FROM command_groups WHERE block = ?`, []any{block}, []any{&encoded}, func() {
+	m.transaction.scanRows(`SELECT commands FROM command_groups WHERE block = ?`, []any{block}, []any{&encoded}, func() {
 		for command, offsets := range decodeCommandGroup(encoded) {
 			prefix := string(command[:min(len(command), maxSummaryTextSize)])
 			commands[prefix] = append(commands[prefix], offsets...)
@@ -77,11 +78,11 @@ func scanCommands(t *transaction, block int64, visit func(fieldValue, memberSet)
 	commands.visitValues(visit)
 }
 
-func scanFileHashes(t *transaction, block int64, visit func(fieldValue, memberSet)) {
+func scanFileHashes(m *matcher, block int64, visit func(fieldValue, memberSet)) {
 	var hash string
 	var number int64
 	hashes := offsetLists{}
-	t.scanRows(`SELECT file ->> 'sha256', number FROM blocks CROSS JOIN files ON files.id BETWEEN first_id AND last_id
+	m.transaction.scanRows(`SELECT file ->> 'sha256', number FROM blocks CROSS JOIN files ON files.id BETWEEN first_id AND last_id
 		CROSS JOIN sessions USING (id) WHERE block = ?1 AND number / ?2 = ?1`,
 		[]any{block, blockSize}, []any{&hash, &number}, func() { hashes.addSession(hash, number) })
 	hashes.visitValues(visit)

@@ -2,13 +2,13 @@ package index
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 )
@@ -54,7 +54,7 @@ func (t *transaction) saveFiles(files []upload.File) {
 	postings := postingBuffer{}
 	for _, file := range files {
 		t.executeQuery(`INSERT OR REPLACE INTO files (id, file_number, file) SELECT ?1, ?2, ?3
-			WHERE NOT EXISTS (SELECT 1 FROM files WHERE id = ?1 AND file_number = ?2 AND file = ?3)`, file.Session[:], file.Number, t.encodeJSON(file))
+			WHERE NOT EXISTS (SELECT 1 FROM files WHERE id = ?1 AND file_number = ?2 AND file ->> 'sha256' = ?3 ->> 'sha256' AND file ->> 'partial' IS ?3 ->> 'partial')`, file.Session[:], file.Number, t.encodeJSON(file))
 		t.updateSession(file.Session, file.Time, func(state *sessionState) { postings.addTerms(state.number, newTerm(termFile, file.SHA256)) })
 	}
 	postings.savePostings(t)
@@ -65,7 +65,7 @@ func (t *transaction) scanFiles(query string, arguments ...any) (files []upload.
 	var encoded []byte
 	t.scanRows(query, arguments, []any{&lastPosition, &encoded}, func() {
 		var file upload.File
-		t.checkError(json.Unmarshal(encoded, &file))
+		t.checkError(exactjson.Unmarshal(encoded, &file))
 		files = append(files, file)
 	})
 	return files, lastPosition

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol"
 )
@@ -20,9 +22,11 @@ import (
 // selects every session.
 type Filter struct {
 	// Selected identifiers are at least startID, and below endID unless it is zero.
-	startID, endID record.SessionID
-	conditions     []condition
-	command        string
+	startID, endID          record.SessionID
+	conditions              []condition
+	commands, wholeCommands []string
+	// user and password are the first values of those criteria.
+	user, password *string
 	// matches is set by NarrowFilter, and holds all selected sessions.
 	matches *record.Scope
 }
@@ -58,9 +62,10 @@ var Criteria = []Criterion{
 	{"target", "to this `address` or CIDR prefix", matchAddress(termTarget)},
 	{"port", "to this TCP `port`", matchPort},
 	{"protocol", "of the protocol with this `name`", matchText(termProtocol)},
-	{"user", "tried this user `name`", matchText(termUser)},
-	{"password", "tried this `password` or public key; with --user, in the same attempt", matchText(termPassword)},
+	{"user", "tried this user `name`", matchCredential(termUser)},
+	{"password", "tried this `password` or public key; with --user, in the same attempt", matchCredential(termPassword)},
 	{"command", "sent a command that contains this `text`, in any letter case", matchCommand},
+	{"whole-command", "sent this `command`, as listed by \"sessions top command\"", matchWholeCommand},
 	{"file-hash", "uploaded a file with this `SHA-256`", matchFileHash},
 	{"outcome", "with this handoff `outcome`: none, committed or aborted", matchChoice(map[string][]condition{
 		HandoffNone:      {excludeTerm(termHandoff, HandoffCommitted), excludeTerm(termHandoff, HandoffAborted)},
@@ -72,31 +77,36 @@ var Criteria = []Criterion{
 	{"state", "in this `state`: open or closed", matchPresence(termClosed, "", "closed", "open")},
 }
 
+// exactCriteria names those in whose values white space counts, and ‹\n› is an escape.
+var exactCriteria = []string{"user", "password", "command", "whole-command"}
+
 // ParseFilter returns the filter for values, whose keys are names of Criteria.
 // It ignores other keys.
-func ParseFilter(values map[string]string) (Filter, error) {
+func ParseFilter(values url.Values) (Filter, error) {
 	var filter Filter
 	for _, criterion := range Criteria {
-		if value, ok := values[criterion.Name]; ok {
+		for _, value := range values[criterion.Name] {
+			if !slices.Contains(exactCriteria, criterion.Name) {
+				value = strings.TrimSpace(value)
+			}
 			if err := criterion.apply(&filter, value); err != nil {
 				return Filter{}, fmt.Errorf("%s %.80q: %w", criterion.Name, value, err)
 			}
 		}
 	}
 	if filter.endID != (record.SessionID{}) && filter.startID.Compare(filter.endID) > 0 {
-		return Filter{}, fmt.Errorf("until %.80q: expected a time after the start of the range, %.80q", values["until"], values["since"])
-	}
-	user, hasUser := values["user"]
-	if password, hasPassword := values["password"]; hasUser && hasPassword {
-		pair := newCredentialsTerm(user, password)
-		filter.conditions = append(filter.conditions, condition{first: pair, last: pair})
+		return Filter{}, fmt.Errorf("until %.80q: expected a time after the start of the range, %.80q", values.Get("until"), values.Get("since"))
 	}
 	return filter, nil
 }
 
+func (f *Filter) addTerm(required term) {
+	f.conditions = append(f.conditions, condition{first: required, last: required})
+}
+
 // IsEmpty reports whether the filter has no criteria.
 func (f Filter) IsEmpty() bool {
-	return len(f.conditions) == 0 && f.command == "" && f.startID == record.SessionID{} && f.endID == record.SessionID{}
+	return len(f.conditions) == 0 && len(f.commands)+len(f.wholeCommands) == 0 && f.startID == record.SessionID{} && f.endID == record.SessionID{}
 }
 
 func parseTimeBound(value string, bound *record.SessionID) error {
@@ -124,13 +134,14 @@ func ParseTime(value string) (time.Time, error) {
 
 func matchText(kind termKind) func(*Filter, string) error {
 	return func(f *Filter, value string) error {
-		f.conditions = append(f.conditions, requireTerm(kind, value))
+		f.conditions = append(f.conditions, requireTerm(kind, strings.ToLower(value)))
 		return nil
 	}
 }
 
 func matchChoice(choices map[string][]condition) func(*Filter, string) error {
 	return func(f *Filter, value string) error {
+		value = strings.ToLower(value)
 		if choices[value] == nil {
 			return fmt.Errorf("expected one of %s", strings.Join(slices.Sorted(maps.Keys(choices)), ", "))
 		}
@@ -172,13 +183,17 @@ func matchFileHash(f *Filter, value string) error {
 	if digest, err := hex.DecodeString(value); err != nil || len(digest) != sha256.Size {
 		return errors.New("expected 64 hexadecimal digits")
 	}
-	return matchText(termFile)(f, strings.ToLower(value))
+	return matchText(termFile)(f, value)
 }
 
 func matchCommand(f *Filter, value string) error {
-	if len(value) > MaxCommandSize || strings.Contains(value, "\x00") {
-		return fmt.Errorf("expected at most %d bytes, none of them zero", MaxCommandSize)
+	if value != "" {
+		f.commands = append(f.commands, normalizeCommand(sanitize.Unescape(value)))
 	}
-	f.command = normalizeCommand(value)
+	return nil
+}
+
+func matchWholeCommand(f *Filter, value string) error {
+	f.wholeCommands = append(f.wholeCommands, normalizeCommand(sanitize.Unescape(value)))
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -27,10 +28,10 @@ func openIndex(t testing.TB, directory string, log *reader.Reader) *Index {
 
 // parseQuery parses criteria such as "user=root&port=22", which are not URL-encoded.
 func parseQuery(query string) (Filter, error) {
-	values := map[string]string{}
+	values := url.Values{}
 	for pair := range strings.SplitSeq(query, "&") {
 		name, value, _ := strings.Cut(pair, "=")
-		values[name] = value
+		values.Add(name, value)
 	}
 	return ParseFilter(values)
 }

@@ -102,7 +102,7 @@ func (x *Index) openFiles() (err error) {
 	if x.database, err = openDatabase(filepath.Join(x.directory, databaseName)); err != nil {
 		return errors.Join(err, x.usageLock.Close())
 	}
-	if err = x.convertVersion2(context.Background()); err != nil {
+	if err = errors.Join(x.convertVersion2(context.Background()), x.addHandoffQuality(context.Background())); err != nil {
 		return errors.Join(err, x.Close())
 	}
 	return nil

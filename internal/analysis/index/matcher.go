@@ -39,8 +39,12 @@ func (m *matcher) findCandidates(block int64) (candidates memberSet) {
 			return candidates
 		}
 	}
-	if m.command != "" {
-		members := m.transaction.searchCommands(block, []byte(m.command))
+	for _, text := range m.commands {
+		members := m.transaction.searchCommands(block, []byte(text))
+		candidates.intersectMembers(&members, false)
+	}
+	for _, text := range m.wholeCommands {
+		members := m.transaction.findWholeCommand(block, []byte(text))
 		candidates.intersectMembers(&members, false)
 	}
 	return candidates

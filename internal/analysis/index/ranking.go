@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"decoysplice/internal/analysis/sanitize"
 )
 
 const (
@@ -30,6 +32,18 @@ type RankedValue struct {
 	IsDigest bool `json:"is_digest,omitempty"`
 }
 
+// FormatCriterion returns the name and value of the criterion that selects the counted sessions.
+func (v RankedValue) FormatCriterion(field string) (name, value string) {
+	value = sanitize.Escape(v.Value)
+	if _, resemblesDigest := parseDigest(value); resemblesDigest && !v.IsDigest {
+		value = strings.Replace(value, ":", `‹\x3a›`, 1)
+	}
+	if field == "command" {
+		return "whole-command", value
+	}
+	return field, value
+}
+
 // RankValues returns the limit most frequent values of field in the sessions that filter
 // selects. Counts are exact. If the distinct values exceed maxRankingSize, one that was
 // rare throughout may be missing.
@@ -37,8 +51,14 @@ func (x *Index) RankValues(ctx context.Context, filter Filter, field string, lim
 	if err := CheckRankedField(field); err != nil {
 		return Ranking{}, err
 	}
-	err = x.runRead(ctx, func(t *transaction) { ranking = t.rankValues(filter, fieldScanners[field], maxRankingSize) })
-	ranking.Values = ranking.Values[:min(len(ranking.Values), limit)]
+	err = x.runRead(ctx, func(t *transaction) {
+		ranking = t.rankValues(filter, fieldScanners[field], maxRankingSize)
+		ranking.Values = ranking.Values[:min(len(ranking.Values), limit)]
+		for index, ranked := range ranking.Values {
+			resolved := t.resolveDigest(fieldValue{text: ranked.Value, isDigest: ranked.IsDigest})
+			ranking.Values[index].Value, ranking.Values[index].IsDigest = resolved.text, resolved.isDigest
+		}
+	})
 	return ranking, err
 }
 
@@ -93,7 +113,7 @@ func (t *transaction) countValues(filter Filter, scanField fieldScanner, addCoun
 		if sessionCount += selected.countMembers(); selected == (memberSet{}) {
 			continue
 		}
-		scanField(t, current.block, func(value fieldValue, members memberSet) {
+		scanField(m, current.block, func(value fieldValue, members memberSet) {
 			members.intersectMembers(&selected, false)
 			if count := members.countMembers(); count > 0 {
 				addCount(value, count)

@@ -64,6 +64,22 @@ func (x *Index) Search(ctx context.Context, filter Filter, page Page) ([]Summary
 	return summaries, err
 }
 
+// CountSessions returns the number of sessions that filter selects, and of those
+// that start with the session first or after it.
+func (x *Index) CountSessions(ctx context.Context, filter Filter, first record.SessionID) (totalCount, newerCount int, err error) {
+	countSessions := func(t *transaction) int {
+		return t.countValues(filter, func(*matcher, int64, func(fieldValue, memberSet)) {}, nil)
+	}
+	err = x.runRead(ctx, func(t *transaction) {
+		totalCount = countSessions(t)
+		if first != (record.SessionID{}) {
+			filter.startID = slices.MaxFunc([]record.SessionID{first, filter.startID}, record.SessionID.Compare)
+			newerCount = countSessions(t)
+		}
+	})
+	return totalCount, newerCount, err
+}
+
 // listBlocks returns the blocks that may hold sessions of page, ordered by their
 // first session. Their ranges overlap, because sessions arrive out of order.
 func (t *transaction) listBlocks(filter Filter, page Page) (blocks []blockRange) {
@@ -97,6 +113,17 @@ func (x *Index) ListSessions(ctx context.Context, filter Filter, visit func(Summ
 		}
 		if len(summaries) < page.Limit {
 			return nil
+		}
+	}
+}
+
+// visitSessions calls visit for every session that filter selects, in any order.
+func (t *transaction) visitSessions(filter Filter, visit func(sessionState)) {
+	m := newMatcher(t, filter)
+	for _, current := range t.listBlocks(m.Filter, Page{}) {
+		for _, id := range m.confirmCandidates(m.listCandidates(current.block)) {
+			state, _ := t.findSession(id)
+			visit(state)
 		}
 	}
 }

@@ -161,7 +161,7 @@ func TestFindSessionNeedsAUniquePrefix(t *testing.T) {
 }
 
 func TestParseFilterNamesTheInvalidCriterion(t *testing.T) {
-	for _, query := range []string{"since=yesterday", "until=5", "until=2h&since=1h", "source=198.18.0.1:22", "port=65536", "file-hash=abc", "outcome=won", "command=a\x00"} {
+	for _, query := range []string{"since=yesterday", "until=5", "until=2h&since=1h", "source=198.18.0.1:22", "port=65536", "file-hash=abc", "outcome=won"} {
 		name, _, _ := strings.Cut(query, "=")
 		if _, err := parseQuery(query); err == nil || !strings.HasPrefix(err.Error(), name) {
 			t.Errorf("%q gives error %v", query, err)

@@ -1,11 +1,12 @@
 package index
 
 import (
-	"encoding/json"
 	"net/netip"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
+	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -36,11 +37,13 @@ type Summary struct {
 	// User is the name in the last successful login.
 	User      string    `json:"user,omitempty"`
 	StartTime time.Time `json:"start_time"`
-	// EndTime is zero if the session is live or its proxy died.
-	EndTime      time.Time `json:"end_time,omitzero"`
-	LoginCount   int       `json:"login_count,omitempty"`
-	CommandCount int       `json:"command_count,omitempty"`
-	FirstCommand string    `json:"first_command,omitempty"`
+	// EndTime is zero if the session is live.
+	EndTime time.Time `json:"end_time,omitzero"`
+	// ProxyLost is true if the session ended with its proxy. EndTime is then that of its last command or event.
+	ProxyLost    bool   `json:"proxy_lost,omitempty"`
+	LoginCount   int    `json:"login_count,omitempty"`
+	CommandCount int    `json:"command_count,omitempty"`
+	FirstCommand string `json:"first_command,omitempty"`
 }
 
 // sessionState is a row of the sessions table. Applying a session's records in
@@ -56,6 +59,11 @@ type sessionState struct {
 	// The first escalation held the session from HoldStart to HoldEnd.
 	HoldStart time.Time `json:"hold_start,omitzero"`
 	HoldEnd   time.Time `json:"hold_end,omitzero"`
+	// AbortCause is the whole cause in the aborts table's row.
+	AbortCause string `json:"abort_cause,omitempty"`
+	// LastTime is that of the latest activity, and MigrationTime that of the move to Proxy.
+	LastTime      time.Time `json:"last_time,omitzero"`
+	MigrationTime time.Time `json:"migration_time,omitzero"`
 
 	number int64
 }
@@ -64,7 +72,7 @@ func (t *transaction) findSession(id record.SessionID) (state sessionState, foun
 	state.Summary = Summary{ID: id, Tier: string(protocol.Cheap), Handoff: HandoffNone}
 	var encoded []byte
 	found = t.scanRow(`SELECT number, state FROM sessions WHERE id = ?`, []any{id[:]}, &state.number, &encoded) &&
-		t.checkError(json.Unmarshal(encoded, &state))
+		t.checkError(exactjson.Unmarshal(encoded, &state))
 	return state, found
 }
 
@@ -83,7 +91,14 @@ func (t *transaction) updateSession(id record.SessionID, activityTime time.Time,
 	t.executeQuery(`INSERT INTO sessions VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET state = excluded.state`, state.number, id[:], t.encodeJSON(state))
 }
 
-func truncateText(text string, size int) string { return text[:min(len(text), size)] }
+// truncateText does not split a character.
+func truncateText(text string, size int) string {
+	end := min(len(text), size)
+	for end < len(text) && end > size-utf8.UTFMax+1 && !utf8.RuneStart(text[end]) {
+		end--
+	}
+	return text[:end]
+}
 
 func (s *sessionState) applyCommand(sequence uint64, command string) {
 	s.CommandCount++
@@ -126,7 +141,7 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 		keepEarliest(&s.HoldEnd, activity.Time)
 		terms = []term{newTerm(termHandoff, HandoffAborted)}
 	case event.Close:
-		s.EndTime = activity.Time
+		s.EndTime, s.ProxyLost = activity.Time, false
 		terms = []term{newTerm(termClosed, "")}
 	}
 	return terms

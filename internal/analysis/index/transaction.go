@@ -5,12 +5,15 @@ import (
 	"database/sql"
 	"encoding/json"
 	"fmt"
+
+	"decoysplice/internal/base/exactjson"
 )
 
 // Keys of the state table.
 const (
 	generationKey     = "generation"
 	activityCursorKey = "activity_cursor"
+	counterVersionKey = "counter_version"
 	uploadCursorKey   = "upload_cursor"
 )
 
@@ -92,7 +95,7 @@ func (t *transaction) scanRow(query string, arguments []any, columns ...any) (fo
 }
 
 func (t *transaction) encodeJSON(value any) string {
-	encoded, err := json.Marshal(value)
+	encoded, err := exactjson.Marshal(value)
 	t.checkError(err)
 	return string(encoded)
 }

@@ -33,7 +33,11 @@ func (x *Index) Update(ctx context.Context) error {
 		x.freshness.Store(&Freshness{Time: x.GetFreshness().Time, Failure: err.Error()})
 		return err
 	}
-	x.freshness.Store(&Freshness{Time: startTime})
+	freshness := Freshness{Time: startTime}
+	if err := x.log.CheckLoss(); err != nil {
+		freshness.Failure = err.Error()
+	}
+	x.freshness.Store(&freshness)
 	return nil
 }
 
@@ -70,7 +74,11 @@ func (t *transaction) applyToSession(state *sessionState, activities []Activity,
 			continue
 		}
 		terms = append(terms, state.applyEvent(activity)...)
+		if login, ok := activity.Event.(event.Login); ok {
+			t.saveLongTexts(state.number/blockSize, login.User, login.Credential)
+		}
 		if abort, ok := activity.Event.(event.HandoffAbort); ok && activity.Sequence == state.AbortSequence {
+			state.AbortCause = truncateText(abort.Cause, maxDiffSize)
 			t.saveAbort(state.ID, activity.Time, abort)
 		}
 	}

@@ -73,3 +73,23 @@ func (t *transaction) convertBlock(block int64) {
 	commands.saveCommands(t)
 	t.executeQuery(`DELETE FROM postings WHERE block = ? AND term >= ? AND term < ?`, block, []byte{byte(termTrigram)}, []byte{byte(termTrigram + 1)})
 }
+
+// addHandoffQuality fills the counters that an index of an earlier release lacks.
+func (x *Index) addHandoffQuality(ctx context.Context) error {
+	var version int
+	err := x.runRead(ctx, func(t *transaction) { t.loadState(counterVersionKey, &version) })
+	if err != nil || version > 0 {
+		return err
+	}
+	return x.runWrite(ctx, func(t *transaction) {
+		counters := counterBuffer{}
+		escalated := condition{first: newTerm(termHandoff, HandoffAborted), last: newTerm(termHandoff, HandoffCommitted)}
+		t.visitSessions(Filter{conditions: []condition{escalated}}, func(state sessionState) {
+			if !state.HoldStart.IsZero() {
+				counters.countHandoffQuality(&state, 1)
+			}
+		})
+		counters.saveCounters(t)
+		t.saveState(counterVersionKey, 1)
+	})
+}

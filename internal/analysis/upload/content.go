@@ -23,6 +23,8 @@ const (
 type content struct {
 	extractor *Extractor
 	file      File
+	// gapCount is that of the extractor when the upload began.
+	gapCount int
 	// digest and output are nil until the first byte.
 	digest hash.Hash
 	output io.Writer
@@ -31,7 +33,7 @@ type content struct {
 }
 
 func (e *Extractor) newContent(method, name string) *content {
-	return &content{extractor: e, file: File{Method: method, Name: strings.Clone(name[:min(len(name), maxNameSize)])}}
+	return &content{extractor: e, gapCount: e.gapCount, file: File{Method: method, Name: strings.Clone(name[:min(len(name), maxNameSize)])}}
 }
 
 func (c *content) appendData(data []byte) {
@@ -81,7 +83,7 @@ func (c *content) finishUpload(isComplete bool) {
 	if c == nil {
 		return
 	}
-	c.file.Partial = c.file.Partial || !isComplete || len(c.reordered) > 0
+	c.file.Partial = c.file.Partial || !isComplete || len(c.reordered) > 0 || c.gapCount != c.extractor.gapCount
 	for _, offset := range slices.Sorted(maps.Keys(c.reordered)) {
 		c.appendReordered(offset)
 	}

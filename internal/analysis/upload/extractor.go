@@ -35,7 +35,8 @@ type File struct {
 	Name   string `json:"name"`
 	Size   int64  `json:"size"`
 	SHA256 string `json:"sha256"`
-	// Partial is true if the transfer was interrupted, or had holes or overlapping writes.
+	// Partial is true if the transfer was interrupted, had holes or overlapping writes,
+	// or if records are missing from it.
 	Partial bool `json:"partial,omitempty"`
 }
 
@@ -51,6 +52,9 @@ type Extractor struct {
 	session      record.SessionID
 	recordTime   time.Time
 	fileCount    int
+	// gapCount counts the runs of missing records up to lastSequence.
+	lastSequence uint64
+	gapCount     int
 	// reorderedBytes is the memory of all writes that wait for an earlier offset.
 	reorderedBytes int
 	channels       map[uint32]decoder
@@ -75,7 +79,10 @@ func IsCandidate(entry record.Record) bool {
 
 // AddRecord processes the session's next record, and does not retain its payload.
 func (e *Extractor) AddRecord(entry record.Record) {
-	e.session, e.recordTime = entry.Session, entry.Time.UTC()
+	if entry.Sequence > e.lastSequence+1 {
+		e.gapCount++
+	}
+	e.session, e.recordTime, e.lastSequence = entry.Session, entry.Time.UTC(), entry.Sequence
 	if entry.Type == record.Event && e.protocolName == "" {
 		details, _ := entry.DecodeEvent() // Only a valid Connect matters.
 		connect, _ := details.(event.Connect)

@@ -11,10 +11,6 @@ import (
 	"decoysplice/internal/protocol/event"
 )
 
-// maxPropertySize is the length beyond which a client's property, such as an
-// algorithm list, is left out of a description.
-const maxPropertySize = 100
-
 // DescribeEvent returns a sentence that may hold attackers' text. It is empty
 // for an event that people do not need to see.
 func DescribeEvent(details event.Event) string {
@@ -28,7 +24,7 @@ func DescribeEvent(details event.Event) string {
 		if details.Success {
 			outcome = "accepted"
 		}
-		return fmt.Sprintf("login %s: %s%s (%s)", outcome, details.User, addPrefix(" / ", details.Credential), details.Method)
+		return fmt.Sprintf("login %s: %s%s (%s)", outcome, quoteUser(details.User), addPrefix(" / ", details.Credential), details.Method)
 	case event.Refusal:
 		return "refused " + details.Request + addPrefix(": ", details.Detail)
 	case event.Attach:
@@ -44,12 +40,12 @@ func DescribeEvent(details event.Event) string {
 	case event.Vote:
 		return describeVote(details)
 	case event.Egress:
-		return fmt.Sprintf("egress %s: %s to %s%s", details.Action, details.Protocol, details.Destination, addPrefix(", ", details.Detail))
+		return describeEgress(details)
 	case event.Close:
 		return "closed: " + details.Reason
 	case event.Splice:
 		return "packet splice started"
-	case event.Secret:
+	case event.Secret, event.Plaintext, event.Command:
 		return ""
 	default:
 		return fmt.Sprintf("%s %+v", details.EventName(), details)
@@ -70,11 +66,32 @@ func describeClient(client event.Client) string {
 	for _, name := range slices.Sorted(maps.Keys(client.Properties)) {
 		if value := client.Properties[name]; name == "version" {
 			properties = slices.Insert(properties, 0, value)
-		} else if len(value) <= maxPropertySize {
+		} else if !isSSHList(name, client) {
 			properties = append(properties, name+" "+value)
 		}
 	}
 	return "client " + strings.Join(properties, ", ")
+}
+
+// isSSHList reports whether a property lists algorithms, which the HASSH summarizes.
+func isSSHList(name string, client event.Client) bool {
+	return client.Properties["hassh"] != "" && (strings.HasSuffix(name, "_algorithms") || name == "languages")
+}
+
+// quoteUser keeps a name apart from the credential that follows it.
+func quoteUser(name string) string {
+	if !strings.ContainsAny(name, ` "`) {
+		return name
+	}
+	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+}
+
+func describeEgress(attempt event.Egress) string {
+	text := fmt.Sprintf("egress %s: %s to %s%s", attempt.Action, attempt.Protocol, attempt.Destination, addPrefix(", ", attempt.Detail))
+	if attempt.SuppressedCount > 0 {
+		text += fmt.Sprintf(" (and %d earlier attempts)", attempt.SuppressedCount)
+	}
+	return text
 }
 
 func describeVote(vote event.Vote) string {

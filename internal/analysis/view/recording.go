@@ -3,12 +3,13 @@ package view
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
+	"decoysplice/internal/analysis/dissect"
 	"decoysplice/internal/analysis/sanitize"
-	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -39,34 +40,89 @@ type Frame struct {
 
 type recording struct {
 	Session
-	filter sanitize.TerminalFilter
+	dissector dissect.Dissector
+	filter    sanitize.TerminalFilter
 	// hasTerminal holds the open channels on which the decoy prints the prompt and echo.
 	hasTerminal  map[uint32]bool
 	isInsideLine bool
+	// frames holds those of the current entry, and size counts the text of all.
+	frames []Frame
+	size   int
 }
+
+var errRecordingTooLong = fmt.Errorf("playback ends after %d MiB; the asciicast export has the rest", maxAbridgedSize>>20)
 
 // ReadFrames calls visit for what the attacker saw. Commands that were sent
 // without a terminal are shown after a prompt, and all channels share one screen.
 func (s Session) ReadFrames(ctx context.Context, visit func(Frame) error) error {
-	r := &recording{Session: s, hasTerminal: map[uint32]bool{}}
-	return s.ReadEntries(ctx, func(entry reader.Entry) error {
-		frame := Frame{Time: entry.Time}
-		switch entry.Type {
-		case record.Event:
-			frame.Kind, frame.Text = FrameMarker, describeMarker(entry.Record)
-		case record.Input, record.Output:
-			message, _ := entry.DecodeMessage() // A malformed message is empty.
-			frame.Kind, frame.Text = r.renderMessage(message, entry.Type)
+	r := &recording{Session: s, dissector: dissect.New(s.Protocol), hasTerminal: map[uint32]bool{}}
+	err := s.ReadEntries(ctx, func(entry Entry) (err error) {
+		r.frames = r.frames[:0]
+		r.renderEntry(entry)
+		if s.IsAbridged && r.size > maxAbridgedSize {
+			err = errRecordingTooLong
+			r.addFrame(FrameMarker, err.Error())
 		}
-		if frame.Kind == FrameOutput && frame.Text != "" {
-			r.isInsideLine = !strings.HasSuffix(frame.Text, "\n")
-			frame.Text = r.filter.FilterOutput(frame.Text)
+		for _, frame := range r.frames {
+			frame.Time = entry.Time
+			if err := visit(frame); err != nil {
+				return err
+			}
 		}
-		if frame.Text == "" {
-			return nil
-		}
-		return visit(frame)
+		return err
 	})
+	if errors.Is(err, errRecordingTooLong) {
+		return nil
+	}
+	return err
+}
+
+func (r *recording) addFrame(kind FrameKind, text string) {
+	if kind == FrameOutput && text != "" {
+		r.isInsideLine = !strings.HasSuffix(text, "\n")
+		text = r.filter.FilterOutput(text)
+	}
+	if text != "" {
+		r.frames, r.size = append(r.frames, Frame{Kind: kind, Text: text}), r.size+len(text)
+	}
+}
+
+func (r *recording) renderEntry(entry Entry) {
+	r.addFrame(FrameMarker, entry.DescribeGap())
+	r.renderParts(dissect.Part{Kind: KindUnparsed, Text: dissect.FormatBytes(entry.Unparsed)})
+	if entry.Type == record.Event {
+		r.addFrame(FrameMarker, describeMarker(entry.Record))
+	}
+	if entry.Type != record.Input && entry.Type != record.Output {
+		return
+	}
+	message, _ := entry.DecodeMessage() // A malformed message is empty.
+	switch {
+	case r.isSSH():
+		r.renderChannel(message, entry.Type)
+	case entry.Type == record.Input:
+		r.renderParts(r.dissector.DescribeInput(message)...)
+	default:
+		r.renderParts(r.dissector.DescribeOutput(message)...)
+	}
+}
+
+// renderParts starts each part but an output on a new line, after its mark.
+func (r *recording) renderParts(parts ...dissect.Part) {
+	for _, part := range parts {
+		item := Item{Part: part}
+		text := strings.TrimSuffix(item.EscapeText(), "\n")
+		if text == "" {
+			continue
+		}
+		if part.Kind != dissect.KindOutput && part.Kind != dissect.KindColumns {
+			text = "\x1b[0;1;32m" + item.GetMark() + "\x1b[0;1m " + text + "\x1b[0m"
+		}
+		if r.isInsideLine {
+			text = "\n" + text
+		}
+		r.addFrame(FrameOutput, lineEndings.Replace(text+"\n"))
+	}
 }
 
 func describeMarker(entry record.Record) string {
@@ -77,29 +133,19 @@ func describeMarker(entry record.Record) string {
 	return ""
 }
 
-func (r *recording) renderMessage(message protocol.Message, recordType record.Type) (FrameKind, string) {
-	isShown := recordType == record.Output && len(message.Data) > 0
-	if r.isSSH() {
-		if size := r.trackTerminal(message); size.Columns > 0 && size.Rows > 0 {
-			return FrameResize, fmt.Sprintf("%dx%d", min(size.Columns, maxColumnCount), min(size.Rows, maxRowCount))
-		}
-		isShown = isShown && (message.Kind == shell.KindData || message.Kind == shell.KindStderr)
-	}
-	var text string
+func (r *recording) renderChannel(message protocol.Message, recordType record.Type) {
+	size := r.trackTerminal(message)
+	isShown := recordType == record.Output && (message.Kind == shell.KindData || message.Kind == shell.KindStderr)
 	switch hasTerminal := r.hasTerminal[message.Channel]; {
+	case size.Columns > 0 && size.Rows > 0:
+		r.addFrame(FrameResize, fmt.Sprintf("%dx%d", min(size.Columns, maxColumnCount), min(size.Rows, maxRowCount)))
 	case isShown && hasTerminal:
-		return FrameOutput, string(message.Data)
+		r.addFrame(FrameOutput, string(message.Data))
 	case isShown && !message.Has(protocol.Opaque):
-		if text = r.formatData(message, recordType); text != "" && !message.Has(protocol.Stream) {
-			text = strings.TrimSuffix(text, "\n") + "\n"
-		}
-	case message.Command != "" && (!hasTerminal || message.Kind == shell.KindExec):
-		if r.isInsideLine {
-			text = "\n"
-		}
-		text += "\x1b[0;1;32m>\x1b[0;1m " + sanitize.EscapeLines(message.Command) + "\x1b[0m\n"
+		r.addFrame(FrameOutput, lineEndings.Replace(string(message.Data)))
+	case !hasTerminal || message.Kind == shell.KindExec:
+		r.renderParts(dissect.Part{Kind: dissect.KindInput, Text: message.Command})
 	}
-	return FrameOutput, lineEndings.Replace(text)
 }
 
 var lineEndings = strings.NewReplacer("\r\n", "\r\n", "\n", "\r\n")

@@ -3,34 +3,26 @@
 package view
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"strings"
-	"unicode/utf8"
 
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/sqlwire"
-	"decoysplice/internal/protocol/verify"
 )
-
-// maxHexSize is how much of a binary message is shown.
-const maxHexSize = 64
 
 // Session refers to one session of a log.
 type Session struct {
 	Log      *reader.Reader
 	ID       record.SessionID
 	Protocol string
-	// Codec, if not nil, extracts the text of replies.
-	Codec protocol.Codec
+	// IsAbridged shortens long data in the timeline, and a long recording. Each omission is marked.
+	IsAbridged bool
 }
 
-// ReadEntries calls visit for each record of the session, in order.
-func (s Session) ReadEntries(ctx context.Context, visit func(reader.Entry) error) error {
+// ReadRecords calls visit for each record of the session, in order.
+func (s Session) ReadRecords(ctx context.Context, visit func(reader.Entry) error) error {
 	found := false
 	err := s.Log.Read(ctx, record.Filter{Sessions: []record.SessionID{s.ID}}, func(entry reader.Entry) error {
 		found = true
@@ -42,23 +34,44 @@ func (s Session) ReadEntries(ctx context.Context, visit func(reader.Entry) error
 	return err
 }
 
-func (s Session) isSSH() bool { return s.Protocol == "ssh" }
-
-// formatData returns the text of message, or the start of its data in hexadecimal.
-// A database row is one line, and a database's other frames may have no text.
-func (s Session) formatData(message protocol.Message, recordType record.Type) string {
-	if _, isSQL := s.Codec.(sqlwire.Codec); isSQL && recordType == record.Output && message.Kind != protocol.KindRaw {
-		cells := verify.ExtractText(s.Codec, []protocol.Message{message})
-		return strings.ReplaceAll(strings.TrimSuffix(string(cells), "\n"), "\n", "\t")
-	}
-	data := message.Data
-	if s.Codec != nil && !s.isSSH() && recordType == record.Output {
-		if text := verify.ExtractText(s.Codec, []protocol.Message{message}); len(text) > 0 {
-			data = text
-		}
-	}
-	if utf8.Valid(data) && !bytes.Contains(data, []byte{0}) || message.Has(protocol.Stream) {
-		return string(data)
-	}
-	return fmt.Sprintf("%x (%d bytes)", data[:min(len(data), maxHexSize)], len(data))
+// Entry is a record with the attacker's bytes that no other record shows.
+type Entry struct {
+	// Entry has only a Time if Unparsed follows the session's last record.
+	reader.Entry
+	// Unparsed holds the decrypted bytes before this record that are in no input and
+	// no login: another protocol's request, an unfinished line, or ignored data.
+	Unparsed []byte
+	// IsRewritten marks an input whose bytes, as the attacker sent them, were Unparsed.
+	IsRewritten bool
 }
+
+// ReadEntries is ReadRecords with the bytes that only wire records hold.
+func (s Session) ReadEntries(ctx context.Context, visit func(Entry) error) error {
+	var finder unparsedFinder = &cleartextFinder{protocolName: s.Protocol}
+	if s.isSSH() {
+		finder = newSSHFinder()
+	}
+	var last Entry
+	var visitErr error
+	err := s.ReadRecords(ctx, func(stored reader.Entry) error {
+		entry := Entry{Entry: stored}
+		addUnparsed(finder, &entry)
+		last.Time, visitErr = stored.Time, visit(entry)
+		return visitErr
+	})
+	last.Unparsed = finder.takeRest()
+	if visitErr != nil || len(last.Unparsed) == 0 {
+		return err
+	}
+	return cmp.Or(visit(last), err)
+}
+
+// DescribeGap is empty unless records are missing before the entry.
+func (e Entry) DescribeGap() string {
+	if e.MissingCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("gap: %d records are missing before sequence %d", e.MissingCount, e.Sequence)
+}
+
+func (s Session) isSSH() bool { return s.Protocol == "ssh" }

@@ -1,57 +1,71 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
+	"maps"
 	"slices"
 	"time"
 
+	"decoysplice/internal/analysis/dissect"
 	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
-	"decoysplice/internal/protocol/shell"
 )
 
 const (
+	// maxEgressCount bounds the egress events of an abridged timeline.
 	maxEgressCount = 10_000
 	// maxEchoSize is the amount of opaque output that is taken for echo, and not for a download.
 	maxEchoSize = 4096
+	// maxKeysSize bounds the keystrokes of one channel that wait for their command.
+	maxKeysSize  = protocol.MaxDataSize
+	interruptKey = 0x03
 )
 
-// decoration matches colours, and the bracketed-paste switches around each prompt of bash.
-var decoration = regexp.MustCompile(`\x1b\[(?:[\d;]*m|\?2004h|\?2004l\r?)`)
-
-// Values of Item.Kind, besides the names of events.
+// Values of Item.Kind, besides those of package dissect and the names of events.
 const (
-	KindInput    = "input"
-	KindOutput   = "output"
-	KindExit     = "exit"
 	KindUpload   = "upload"
 	KindDownload = "download"
-	// KindGap reports records that are missing, omitted or not understood.
+	// KindUnparsed is Entry.Unparsed, or keystrokes that became no command.
+	KindUnparsed = "unparsed"
+	// KindOmission replaces data in an abridged timeline.
+	KindOmission = "omission"
+	// KindGap reports records that are missing or not understood.
 	KindGap = "gap"
 )
 
 // Item is one step of a session. Its strings are not escaped.
 type Item struct {
 	Time time.Time `json:"time"`
-	Kind string    `json:"kind"`
-	Text string    `json:"text"`
+	dissect.Part
 	// Diff is empty if it equals the last one that an item had.
-	Diff string       `json:"diff,omitempty"`
-	File *upload.File `json:"file,omitempty"`
+	Diff  string       `json:"diff,omitempty"`
+	File  *upload.File `json:"file,omitempty"`
+	Login *event.Login `json:"login,omitempty"`
+}
+
+func newItem(itemTime time.Time, kind, text string) Item {
+	return Item{Time: itemTime, Part: dissect.Part{Kind: kind, Text: text}}
 }
 
 type timeline struct {
 	Session
-	visit func(Item) error
+	dissector dissect.Dissector
+	visit     func(Item) error
 	// err is the first error of visit, which is not called afterwards.
 	err      error
 	lastDiff string
+	lastTime time.Time
+	// keys holds each channel's keystrokes since its last command.
+	keys map[uint32][]byte
+	// isEncrypted is true once TLS has begun, which makes raw messages unreadable.
+	isEncrypted bool
+	isSpliced   bool
 	// downloadedBytes counts the opaque output since the last item.
 	downloadedBytes int
 	downloadTime    time.Time
@@ -64,38 +78,50 @@ func (s Session) ReadTimeline(ctx context.Context, visit func(Item) error) error
 	if err != nil && !errors.Is(err, reader.ErrIncomplete) {
 		return err
 	}
-	t := &timeline{Session: s, visit: visit}
+	t, abridged := &timeline{Session: s, dissector: dissect.New(s.Protocol), visit: visit, keys: map[uint32][]byte{}}, &abridger{visit: visit}
+	if s.IsAbridged {
+		t.visit = abridged.addItem
+	}
 	files := upload.Extractor{ReportFile: func(file upload.File) {
-		t.addItem(Item{Time: file.Time, Kind: KindUpload, Text: DescribeFile(file), File: &file})
+		item := newItem(file.Time, KindUpload, DescribeFile(file))
+		item.File = &file
+		t.addItem(item)
 	}}
 	remaining := egress
-	err = s.ReadEntries(ctx, func(entry reader.Entry) error {
+	err = s.ReadEntries(ctx, func(entry Entry) error {
 		for ; len(remaining) > 0 && remaining[0].Time.Before(entry.Time); remaining = remaining[1:] {
 			t.addEvent(remaining[0])
 		}
 		t.addEntry(entry)
-		files.AddRecord(entry.Record)
+		if entry.Sequence > 0 {
+			files.AddRecord(entry.Record)
+		}
 		return t.err
 	})
+	t.addUnfinishedInput()
 	files.Finish()
 	for _, attempt := range remaining {
 		t.addEvent(attempt)
 	}
-	if t.addDownload(); omittedCount > 0 {
-		t.addItem(Item{Time: egress[len(egress)-1].Time, Kind: KindGap, Text: fmt.Sprintf("%d further egress events are not shown", omittedCount)})
+	t.addDownload()
+	if omittedCount > 0 {
+		t.addItem(newItem(egress[len(egress)-1].Time, KindOmission, fmt.Sprintf("%d more egress events are not shown; `sessions show --full` prints them", omittedCount)))
 	}
 	if t.err != nil {
 		return t.err
 	}
-	return err
+	return cmp.Or(abridged.reportOmission(), err)
 }
 
 func (s Session) readEgress(ctx context.Context) (egress []record.Record, omittedCount int, err error) {
 	err = s.Log.Read(ctx, record.Filter{Sessions: []record.SessionID{s.ID}, BySubject: true, Types: []record.Type{record.Event}}, func(entry reader.Entry) error {
-		if len(egress) < maxEgressCount {
-			egress = append(egress, entry.Record)
-		} else {
+		details, _ := entry.DecodeEvent() // Only valid events have a subject.
+		switch attempt, _ := details.(event.Egress); {
+		case attempt.Replay:
+		case s.IsAbridged && len(egress) == maxEgressCount:
 			omittedCount++
+		default:
+			egress = append(egress, entry.Record)
 		}
 		return nil
 	})
@@ -103,54 +129,88 @@ func (s Session) readEgress(ctx context.Context) (egress []record.Record, omitte
 	return egress, omittedCount, err
 }
 
-func (t *timeline) addEntry(entry reader.Entry) {
-	if entry.MissingCount > 0 {
-		t.addItem(Item{Time: entry.Time, Kind: KindGap, Text: fmt.Sprintf("gap: %d records are missing before sequence %d", entry.MissingCount, entry.Sequence)})
-	}
-	switch entry.Type {
-	case record.Input:
-		t.addMessage(entry.Record, KindInput)
-	case record.Output:
-		t.addMessage(entry.Record, KindOutput)
-	case record.Event:
+func (t *timeline) addEntry(entry Entry) {
+	t.lastTime = entry.Time
+	t.addItem(newItem(entry.Time, KindGap, entry.DescribeGap()))
+	t.addItem(newItem(entry.Time, KindUnparsed, dissect.FormatBytes(entry.Unparsed)))
+	if entry.Type == record.Event {
 		t.addEvent(entry.Record)
+	}
+	if entry.Type != record.Input && entry.Type != record.Output {
+		return
+	}
+	switch message, err := entry.DecodeMessage(); {
+	case err != nil:
+		t.addItem(newItem(entry.Time, KindGap, err.Error()))
+	case t.isSpliced && t.isEncrypted:
+	case entry.Type == record.Input:
+		t.addInput(message)
+	case message.Has(protocol.Opaque):
+		t.downloadedBytes, t.downloadTime = t.downloadedBytes+len(message.Data), entry.Time
+	default:
+		t.addParts(t.dissector.DescribeOutput(message))
 	}
 }
 
-func (t *timeline) addMessage(entry record.Record, kind string) {
-	message, err := entry.DecodeMessage()
-	item := Item{Time: entry.Time, Kind: kind}
+func (t *timeline) addInput(input protocol.Message) {
 	switch {
-	case err != nil:
-		item.Kind, item.Text = KindGap, err.Error()
-	case message.Command != "":
-		item.Text = message.Command
-	case message.Has(protocol.Opaque) && kind == KindOutput:
-		t.downloadedBytes, t.downloadTime = t.downloadedBytes+len(message.Data), entry.Time
-	case len(message.Data) == 0 || message.Has(protocol.Interactive|protocol.Opaque):
-	case t.isSSH() && (message.Kind == shell.KindSetup || message.Kind == shell.KindResize || message.Kind == shell.KindSFTP):
-	case t.isSSH() && (message.Kind == shell.KindExitStatus || message.Kind == shell.KindExitSignal):
-		if status := string(message.Data); status != "0" {
-			item.Kind, item.Text = KindExit, "exit "+status
+	case input.Has(protocol.Submit):
+		delete(t.keys, input.Channel)
+		if input.Command == "" && input.Has(protocol.Interactive) {
+			return
 		}
-	default:
-		item.Text = decoration.ReplaceAllString(t.formatData(message, entry.Type), "")
+	case input.Has(protocol.Interactive) && input.Kind != protocol.KindRaw:
+		t.keys[input.Channel] = append(t.keys[input.Channel], input.Data...)
+		if slices.Contains(input.Data, interruptKey) || len(t.keys[input.Channel]) > maxKeysSize {
+			t.addKeys(input.Channel)
+		}
+		return
 	}
-	t.addItem(item)
+	t.addParts(t.dissector.DescribeInput(input))
+}
+
+func (t *timeline) addKeys(channel uint32) {
+	t.addItem(newItem(t.lastTime, KindUnparsed, string(t.keys[channel])))
+	delete(t.keys, channel)
+}
+
+func (t *timeline) addUnfinishedInput() {
+	t.addParts(t.dissector.FlushParts())
+	for _, channel := range slices.Sorted(maps.Keys(t.keys)) {
+		t.addKeys(channel)
+	}
+}
+
+func (t *timeline) addParts(parts []dissect.Part) {
+	for _, part := range parts {
+		t.addItem(Item{Time: t.lastTime, Part: part})
+	}
 }
 
 func (t *timeline) addEvent(entry record.Record) {
 	details, err := entry.DecodeEvent()
 	if err != nil {
-		t.addItem(Item{Time: entry.Time, Kind: KindGap, Text: err.Error()})
+		t.addItem(newItem(entry.Time, KindGap, err.Error()))
 		return
 	}
-	item := Item{Time: entry.Time, Kind: details.EventName(), Text: DescribeEvent(details)}
+	item := newItem(entry.Time, details.EventName(), DescribeEvent(details))
 	switch details := details.(type) {
 	case event.HandoffAbort:
 		item.Diff = details.Diff
 	case event.Divergence:
 		item.Diff = details.Diff
+	case event.Login:
+		item.Login = &details
+	case event.Secret:
+		t.isEncrypted = true
+	case event.Splice:
+		t.isSpliced = true
+	case event.Command:
+		if t.isEncrypted {
+			item = newItem(entry.Time, dissect.KindInput, details.Text)
+		}
+	case event.Close:
+		t.addUnfinishedInput()
 	}
 	if item.Diff == t.lastDiff {
 		item.Diff = ""
@@ -161,10 +221,11 @@ func (t *timeline) addEvent(entry record.Record) {
 }
 
 func (t *timeline) addItem(item Item) {
-	if item.Text == "" {
+	if item.Text == "" && item.Cells == nil {
 		return
 	}
-	if t.addDownload(); t.err == nil {
+	t.addDownload()
+	if t.err == nil {
 		item.Time = item.Time.UTC()
 		t.err = t.visit(item)
 	}
@@ -172,7 +233,8 @@ func (t *timeline) addItem(item Item) {
 
 func (t *timeline) addDownload() {
 	byteCount := t.downloadedBytes
-	if t.downloadedBytes = 0; byteCount > maxEchoSize {
-		t.addItem(Item{Time: t.downloadTime, Kind: KindDownload, Text: fmt.Sprintf("downloaded %d bytes", byteCount)})
+	t.downloadedBytes = 0
+	if byteCount > maxEchoSize {
+		t.addItem(newItem(t.downloadTime, KindDownload, fmt.Sprintf("downloaded %d bytes", byteCount)))
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
+	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
@@ -16,31 +18,70 @@ import (
 
 const maxResponseSize = 512 << 20
 
-// Fetch returns the body at path, such as "/metrics", from the monitor of node.
+// StatusError is a node's answer with another status than 200.
+type StatusError struct {
+	Node, Path string
+	Status     int
+	Body       string
+}
+
+func (e StatusError) Error() string {
+	return fmt.Sprintf("node %q answered %s with status %d: %.300q", e.Node, e.Path, e.Status, e.Body)
+}
+
+// Client calls the monitors of the nodes of one role, and keeps its connections.
+type Client struct{ transport *http.Transport }
+
+// NewClient returns a client for nodes with that role.
+func NewClient(credentials *pki.Credentials, role pki.Role) Client {
+	return Client{&http.Transport{TLSClientConfig: credentials.ClientConfig(role), TLSHandshakeTimeout: 10 * time.Second, IdleConnTimeout: time.Minute}}
+}
+
+// Fetch is Client.Fetch on a connection of its own.
 func Fetch(ctx context.Context, credentials *pki.Credentials, node config.Node, path string) ([]byte, error) {
+	client := NewClient(credentials, node.Role)
+	client.transport.DisableKeepAlives = true
+	return client.Fetch(ctx, node, path)
+}
+
+// Fetch returns the body at path, such as "/metrics", from the monitor of node.
+func (c Client) Fetch(ctx context.Context, node config.Node, path string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+node.MetricsAddress().String()+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{TLSClientConfig: credentials.ClientConfig(node.Role), DisableKeepAlives: true}
-	response, err := transport.RoundTrip(request)
+	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, fmt.Errorf("node %q: %w", node.Name, err)
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseSize))
 	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("node %q answered %s with status %d: %.300q", node.Name, path, response.StatusCode, bytes.TrimSpace(body))
+		return nil, StatusError{Node: node.Name, Path: path, Status: response.StatusCode, Body: string(bytes.TrimSpace(body))}
 	}
 	return body, err
 }
 
-// SumGauge adds up the series of one gauge in the body of "/metrics".
-func SumGauge(metrics []byte, name string) (sum float64, err error) {
+// ParseGauge returns the series of one gauge in the body of "/metrics", by the values of their labels.
+func ParseGauge(metrics []byte, name string) (map[string]float64, error) {
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(metrics))
+	values := make(map[string]float64)
 	for _, series := range families[namePrefix+name].GetMetric() {
-		sum += series.GetGauge().GetValue()
+		var labelValues []string
+		for _, label := range series.GetLabel() {
+			labelValues = append(labelValues, label.GetValue())
+		}
+		values[strings.Join(labelValues, ",")] = series.GetGauge().GetValue()
+	}
+	return values, err
+}
+
+// SumGauge adds up the series of one gauge in the body of "/metrics".
+func SumGauge(metrics []byte, name string) (sum float64, err error) {
+	values, err := ParseGauge(metrics, name)
+	for _, value := range values {
+		sum += value
 	}
 	return sum, err
 }

@@ -59,7 +59,7 @@ func (a *Authority) Issue(name string, role Role) (*Credentials, error) {
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(a.certificate.Leaf)
-	return &Credentials{Name: name, Role: role, certificate: certificate, roots: roots}, nil
+	return &Credentials{Name: name, Role: role, certificate: certificate, roots: roots, authority: a.certificate.Leaf}, nil
 }
 
 // IssueMissing writes credentials into directory for each name in roles that

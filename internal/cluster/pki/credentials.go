@@ -6,6 +6,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -56,6 +57,7 @@ type Credentials struct {
 
 	certificate tls.Certificate
 	roots       *x509.CertPool
+	authority   *x509.Certificate
 }
 
 // Load reads the credentials of name from a PKI directory.
@@ -73,18 +75,38 @@ func Load(directory, name string) (*Credentials, error) {
 	if !roots.AppendCertsFromPEM(authority) {
 		return nil, fmt.Errorf("%s contains no PEM certificate", files.Authority)
 	}
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+	chains, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots})
+	if err != nil {
 		return nil, fmt.Errorf("verify %s against %s: %w", files.Certificate, files.Authority, err)
 	}
 	subject, role := parseSubject(certificate.Leaf)
 	if subject != name {
 		return nil, fmt.Errorf("%s was issued to %q, expected %q", files.Certificate, subject, name)
 	}
-	return &Credentials{Name: name, Role: role, certificate: certificate, roots: roots}, nil
+	return &Credentials{Name: name, Role: role, certificate: certificate, roots: roots, authority: chains[0][len(chains[0])-1]}, nil
 }
 
 // GetExpiry returns when the certificate expires.
 func (c *Credentials) GetExpiry() time.Time { return c.certificate.Leaf.NotAfter }
+
+// CheckExpiry returns an error if the certificate or its authority expires within ExpiryWarningPeriod.
+func (c *Credentials) CheckExpiry() error {
+	return errors.Join(CheckExpiry(c.certificate.Leaf), CheckExpiry(c.authority))
+}
+
+// GetAuthorityExpiry returns when the authority's certificate expires.
+func (c *Credentials) GetAuthorityExpiry() time.Time { return c.authority.NotAfter }
+
+// ExpiryWarningPeriod equals that of the alert CertificateExpiring.
+const ExpiryWarningPeriod = 30 * 24 * time.Hour
+
+// CheckExpiry returns an error if certificate expires within ExpiryWarningPeriod.
+func CheckExpiry(certificate *x509.Certificate) error {
+	if time.Until(certificate.NotAfter) > ExpiryWarningPeriod {
+		return nil
+	}
+	return fmt.Errorf("the certificate of %q expires on %s", certificate.Subject.CommonName, certificate.NotAfter.Format(time.DateOnly))
+}
 
 // ServerConfig returns a configuration that accepts only clients whose role is
 // in allowed.

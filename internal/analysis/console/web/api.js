@@ -1,10 +1,17 @@
+import { createElement } from "./dom.js";
+
 export class UnauthorizedError extends Error {}
 
-export const refreshIntervalMs = 2000;
+/** A mistake in the parameters of a call, which another attempt would repeat. */
+class RequestError extends Error {}
 
-/** @param {number} durationMs */
-export function sleep(durationMs) {
-  return new Promise((resolve) => setTimeout(resolve, durationMs));
+const refreshIntervalMs = 2000;
+const maxRefreshIntervalMs = 30_000;
+// A refresh can read a whole session, so the pause is this multiple of its duration.
+const refreshCostFactor = 5;
+
+export function hasToken() {
+  return localStorage.getItem("token") !== null;
 }
 
 /** @param {string} token */
@@ -16,6 +23,7 @@ export function saveToken(token) {
 export async function callApi(path, signal, method = "GET") {
   const response = await fetch(`api/v1/${path}`, { method, signal, headers: { Authorization: `Bearer ${localStorage.getItem("token")}` } });
   if (response.status === 401) throw new UnauthorizedError(await response.text());
+  if (response.status === 400) throw new RequestError(await response.text());
   if (!response.ok) throw new Error(await response.text());
   return response;
 }
@@ -28,4 +36,38 @@ export async function callApi(path, signal, method = "GET") {
  */
 export async function fetchJson(path, signal) {
   return (await callApi(path, signal)).json();
+}
+
+/**
+ * Calls refresh until it returns true or signal aborts. After a failure it reports the error and tries again.
+ * @param {AbortSignal} signal
+ * @param {() => Promise<boolean>} refresh
+ * @param {(error: unknown) => void} reportError
+ */
+export async function refreshUntilFinal(signal, refresh, reportError) {
+  while (!signal.aborted) {
+    let pauseMs = refreshIntervalMs;
+    try {
+      const startTime = performance.now();
+      const isFinal = await refresh();
+      if (isFinal) return;
+      pauseMs = Math.max(pauseMs, Math.min(refreshCostFactor * (performance.now() - startTime), maxRefreshIntervalMs));
+    } catch (error) {
+      if (error instanceof UnauthorizedError || error instanceof RequestError) throw error;
+      reportError(error instanceof TypeError ? "The console does not answer. Retrying…" : error);
+    }
+    await new Promise((resolve) => setTimeout(resolve, pauseMs));
+  }
+}
+
+/** @param {Freshness} freshness */
+export function isCurrent({ failure, warning }) {
+  return !failure && !warning;
+}
+
+/** @param {string} path @param {string} fileName @param {AbortSignal} signal */
+export async function downloadFile(path, fileName, signal) {
+  const href = URL.createObjectURL(await (await callApi(path, signal)).blob());
+  createElement("a", { href, download: fileName }).click();
+  URL.revokeObjectURL(href);
 }

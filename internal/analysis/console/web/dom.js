@@ -45,8 +45,55 @@ export function createNotice(problem) {
 }
 
 /** @param {Freshness} freshness */
-export function createLagNotice({ warning }) {
-  return warning ? createElement("p", { class: "lag", role: "status" }, warning) : "";
+export function createFreshnessNotices({ failure, warning }) {
+  return [createNotice(failure), warning ? createElement("p", { class: "lag", role: "status" }, warning) : ""];
+}
+
+/**
+ * Is replaceChildren, but changes only the nodes that differ, which keeps the selection and the focus.
+ * A kept element keeps its listeners, so one whose listeners differ needs another data-key.
+ * @param {Element} parent
+ * @param {Child[]} children
+ */
+export function updateChildren(parent, ...children) {
+  const nodes = children.filter((child) => child !== "").map((child) => typeof child === "string" ? new Text(child) : child);
+  const existingNodes = [...parent.childNodes];
+  for (const surplus of existingNodes.slice(nodes.length)) surplus.remove();
+  nodes.forEach((node, index) => {
+    const existing = existingNodes[index];
+    if (!existing) parent.append(node);
+    else if (!existing.isEqualNode(node)) updateNode(existing, node);
+  });
+}
+
+/** @param {ChildNode} existing @param {Node} node */
+function updateNode(existing, node) {
+  const isSameElement = existing instanceof Element && node instanceof Element &&
+    existing.tagName === node.tagName && existing.getAttribute("data-key") === node.getAttribute("data-key");
+  if (!isSameElement) {
+    existing.replaceWith(node);
+    return;
+  }
+  for (const name of existing.getAttributeNames()) {
+    if (!node.hasAttribute(name) && name !== "disabled") existing.removeAttribute(name);
+  }
+  for (const { name, value } of node.attributes) existing.setAttribute(name, value);
+  updateChildren(existing, ...node.childNodes);
+}
+
+/**
+ * Returns a button that is disabled while action runs.
+ * @param {string} label
+ * @param {() => Promise<void>} action It must not reject.
+ */
+export function createActionButton(label, action, key = label) {
+  const button = createElement("button", { "data-key": key }, label);
+  button.addEventListener("click", async () => {
+    button.disabled = true;
+    await action();
+    button.disabled = false;
+  });
+  return button;
 }
 
 /** @param {Child} title @param {Child[]} controls */

@@ -18,21 +18,48 @@ const fields = [
   { name: "state", label: "State", choices: ["open", "closed"] },
 ];
 
-/** @param {string} view @param {URLSearchParams} query */
+/**
+ * Returns the criteria of query, without the position of its page.
+ * @param {URLSearchParams} query
+ */
+export function copyCriteria(query) {
+  return new URLSearchParams([...query].filter(([name]) => name !== "after"));
+}
+
+/** @param {string} view @param {[string, string][]} criteria @param {[string, string]} criterion */
+function createChip(view, criteria, criterion) {
+  const [name, value] = criterion;
+  const others = new URLSearchParams(criteria.filter((other) => other !== criterion));
+  return createElement("span", { class: "chip" }, `${name} is `, value ? createElement("code", {}, `"${value}"`) : createElement("em", {}, "empty"),
+    createElement("a", { href: `#/${view}?${others}`, "aria-label": `Remove the filter on ${name}` }, "×"));
+}
+
+/**
+ * A criterion that its control cannot show, such as an empty password or a second value, becomes a chip.
+ * @param {string} view
+ * @param {URLSearchParams} query
+ */
 export function createFilterForm(view, query) {
   const form = createElement("form", { class: "card filters" });
+  const criteria = [...copyCriteria(query)];
+  let chips = criteria;
   const controls = fields.map(({ name, label, hint = "", choices }) => {
     const control = choices
       ? createElement("select", { name }, ...["", ...choices].map((value) => createElement("option", { value }, value || "any")))
       : createElement("input", { name, placeholder: hint, autocomplete: "off", spellcheck: "false" });
-    control.value = query.get(name) ?? "";
+    const first = criteria.find(([key]) => key === name);
+    control.value = first?.[1].trim() ?? "";
+    if (control.value && control.value === first?.[1]) chips = chips.filter((criterion) => criterion !== first);
+    else control.value = "";
     form.append(createElement("label", {}, label, control));
     return control;
   });
   form.append(createElement("button", { class: "primary" }, "Search"));
+  if (chips.length) form.append(createElement("div", { class: "badges" }, ...chips.map((criterion) => createChip(view, criteria, criterion))));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    history.pushState(null, "", `#/${view}?${new URLSearchParams(controls.filter(({ value }) => value).map(({ name, value }) => [name, value]))}`);
+    const typed = controls.map(({ name, value }) => [name, value.trim()]).filter(([, value]) => value);
+    history.pushState(null, "", `#/${view}?${new URLSearchParams([...typed, ...chips])}`);
     dispatchEvent(new Event("hashchange"));
   });
   return form;

@@ -11,8 +11,9 @@ export function formatTime(time) {
 }
 
 /** @param {Summary} summary */
-export function formatDuration({ start_time, end_time }) {
+export function formatDuration({ start_time, end_time, proxy_lost }) {
   if (!end_time) return "open";
+  if (proxy_lost) return "proxy lost";
   const seconds = (Date.parse(end_time) - Date.parse(start_time)) / 1000;
   return seconds < 120 ? `${seconds.toFixed(1)} s` : `${Math.round(seconds / 60)} min`;
 }

@@ -1,7 +1,7 @@
 // Routes #/VIEW/ARGUMENT?QUERY to a view.
 
 import { showAborts } from "./aborts.js";
-import { saveToken, UnauthorizedError } from "./api.js";
+import { hasToken, saveToken, UnauthorizedError } from "./api.js";
 import { createElement, createNotice } from "./dom.js";
 import { showOverview } from "./overview.js";
 import { showRankings } from "./rankings.js";
@@ -15,6 +15,7 @@ function showSignIn(root) {
   const input = createElement("input", { type: "password", name: "token", required: "", pattern: " *[!-~]+ *", autofocus: "" });
   const form = createElement("form", { class: "card sign-in" },
     createElement("h1", {}, "Sign in"),
+    createNotice(hasToken() && "The token is wrong. A console without --token-file prints a new one at each start."),
     createElement("label", {}, "Token, as printed by decoysplice console", input),
     createElement("button", { class: "primary" }, "Continue"));
   form.addEventListener("submit", (event) => {
@@ -23,6 +24,7 @@ function showSignIn(root) {
     showRoute();
   });
   root.replaceChildren(form);
+  input.focus();
 }
 
 async function showRoute() {
@@ -36,7 +38,7 @@ async function showRoute() {
   const route = { root: createElement("main"), argument, query: new URLSearchParams(query), signal: currentView.signal };
   document.querySelector("main")?.replaceWith(route.root);
   for (const link of document.querySelectorAll("header nav a")) {
-    link.setAttribute("aria-current", String(link.getAttribute("href") === `#/${view}`));
+    link.setAttribute("aria-current", String(link.getAttribute("href")?.split("?")[0] === `#/${view}`));
   }
   try {
     if (view === "sessions") await (argument ? showSession(route) : showSearch(route));

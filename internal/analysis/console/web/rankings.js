@@ -1,19 +1,18 @@
-import { fetchJson, UnauthorizedError } from "./api.js";
-import { createElement, createHeading, createNotice } from "./dom.js";
-import { createFilterForm } from "./filters.js";
+import { fetchJson, isCurrent, refreshUntilFinal } from "./api.js";
+import { createElement, createFreshnessNotices, createHeading, createNotice, updateChildren } from "./dom.js";
+import { copyCriteria, createFilterForm } from "./filters.js";
 import { formatNumber } from "./format.js";
 
 const titles = { source: "Sources", user: "User names", password: "Passwords", target: "Targets", command: "Commands", "file-hash": "Uploaded files" };
 
-/** @param {string} field @param {URLSearchParams} query @param {Ranking} ranking */
-function createRankingList(field, query, { session_count: totalCount, values }) {
-  if (!values.length) return createElement("p", { class: "empty" }, "No matching session has one.");
-  return createElement("ol", { class: "ranking" }, ...values.map(({ value, session_count, is_searchable }) => {
-    const narrowed = new URLSearchParams(query);
-    narrowed.set(field, value);
-    const text = value ? createElement("code", { title: value }, value) : createElement("em", {}, "empty");
+/** @param {URLSearchParams} criteria @param {Ranking} ranking */
+function createRankingList(criteria, { session_count: totalCount, values, freshness }) {
+  if (!values.length) return createElement("p", { class: "empty" }, isCurrent(freshness) ? "No matching session has one." : "Not known yet.");
+  return createElement("ol", { class: "ranking" }, ...values.map(({ criterion, value, session_count }) => {
+    const narrowed = copyCriteria(criteria);
+    if (!narrowed.getAll(criterion).includes(value)) narrowed.append(criterion, value);
     return createElement("li", {},
-      is_searchable ? createElement("a", { href: `#/sessions?${narrowed}` }, text) : text,
+      createElement("a", { href: `#/sessions?${narrowed}` }, value ? createElement("code", { title: value }, value) : createElement("em", {}, "empty")),
       createElement("span", { title: `${session_count} of ${totalCount} sessions` }, formatNumber(session_count)),
       createElement("progress", { value: session_count, max: values[0]?.session_count ?? 1 }));
   }));
@@ -21,20 +20,27 @@ function createRankingList(field, query, { session_count: totalCount, values }) 
 
 /** @param {Route} route */
 export async function showRankings({ root, query, signal }) {
-  if (!query.toString()) query.set("since", "1h");
-  const cards = createElement("div", { class: "charts" });
-  root.append(createHeading("Top values", createElement("a", { href: `#/sessions?${query}` }, "These sessions →")), createFilterForm("top", query), cards);
-  // One request at a time leaves the index's other connections to searches.
-  for (const [field, title] of Object.entries(titles)) {
-    const placeholder = createElement("p", { class: "empty" }, "Counting…");
-    cards.append(createElement("section", { class: "card stack" },
-      createElement("h2", {}, title, createElement("span", { class: "muted" }, " by sessions")), placeholder));
-    try {
-      placeholder.replaceWith(createRankingList(field, query, await fetchJson(`top/${field}?${query}`, signal)));
-    } catch (error) {
-      if (error instanceof UnauthorizedError) throw error;
-      cards.replaceWith(createNotice(error));
-      return;
+  const criteria = copyCriteria(query);
+  const notices = createElement("div");
+  const cards = Object.entries(titles).map(([field, title]) => ({ field, title, list: createElement("div", {}, createElement("p", { class: "empty" }, "Counting…")) }));
+  const grid = createElement("div", { class: "charts" }, ...cards.map(({ title, list }) =>
+    createElement("section", { class: "card stack" }, createElement("h2", {}, title, createElement("span", { class: "muted" }, " by sessions")), list)));
+  root.append(createHeading("Top values", createElement("a", { href: `#/sessions?${criteria}` }, "These sessions →")), createFilterForm("top", criteria), notices, grid);
+  const refreshCards = async () => {
+    /** @type {Freshness} */
+    let worst = {};
+    // One request at a time leaves the index's other connections to searches.
+    for (const { field, list } of cards) {
+      /** @type {Ranking} */
+      const ranking = await fetchJson(`top/${field}?${criteria}`, signal);
+      if (!isCurrent(ranking.freshness)) worst = ranking.freshness;
+      updateChildren(notices, ...createFreshnessNotices(worst));
+      updateChildren(list, createRankingList(criteria, ranking));
     }
-  }
+    return isCurrent(worst);
+  };
+  await refreshUntilFinal(signal, refreshCards, (error) => updateChildren(notices, createNotice(error))).catch((error) => {
+    grid.remove();
+    throw error;
+  });
 }

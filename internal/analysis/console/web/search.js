@@ -1,6 +1,6 @@
-import { fetchJson } from "./api.js";
-import { createBadge, createElement, createHeading, createLagNotice, createNotice } from "./dom.js";
-import { createFilterForm } from "./filters.js";
+import { fetchJson, isCurrent, refreshUntilFinal } from "./api.js";
+import { createBadge, createElement, createFreshnessNotices, createHeading, createNotice, updateChildren } from "./dom.js";
+import { copyCriteria, createFilterForm } from "./filters.js";
 import { formatDuration, formatTime, removePort } from "./format.js";
 
 /** @param {Summary} summary */
@@ -12,30 +12,43 @@ function createRow(summary) {
     removePort(summary.source),
     summary.target,
     summary.user ?? "",
-    summary.handoff === "none" ? "" : createBadge(summary.handoff),
+    summary.handoff === "none" ? "" : createElement("a", { href: `#/sessions/${summary.id}?show=handoff_begin` }, createBadge(summary.handoff)),
     String(summary.command_count ?? ""),
     createElement("code", {}, summary.first_command ?? ""),
   ];
   return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
 }
 
+/** @param {URLSearchParams} criteria @param {SearchResult} result */
+function createPager(criteria, { sessions, has_more, total_count, newer_count }) {
+  const older = new URLSearchParams([...criteria, ["after", sessions.at(-1)?.id ?? ""]]);
+  const [first, last, total] = [newer_count + 1, newer_count + sessions.length, total_count].map((count) => count.toLocaleString("en"));
+  return createElement("div", { class: "pager" },
+    createElement("span", {}, `${first} to ${last} of ${total} ${total_count === 1 ? "session" : "sessions"}`),
+    newer_count ? createElement("a", { href: `#/sessions?${criteria}` }, "← Newest sessions") : "",
+    has_more ? createElement("a", { href: `#/sessions?${older}`, rel: "next" }, "Older sessions →") : "");
+}
+
+/** @param {URLSearchParams} criteria @param {SearchResult} result */
+function createResults(criteria, result) {
+  if (!result.sessions.length) return isCurrent(result.freshness) ? [createElement("p", { class: "card empty" }, "No session matches.")] : [];
+  const headers = ["Start", "Duration", "Protocol", "Source", "Target", "User", "Handoff", "Commands", "First command"];
+  const table = createElement("table", {},
+    createElement("thead", {}, createElement("tr", {}, ...headers.map((header) => createElement("th", {}, header)))),
+    createElement("tbody", {}, ...result.sessions.map(createRow)));
+  return [createPager(criteria, result), createElement("div", { class: "card results" }, table), result.has_more ? createPager(criteria, result) : ""];
+}
+
 /** @param {Route} route */
 export async function showSearch({ root, query, signal }) {
-  root.append(createHeading("Sessions", createElement("a", { href: `#/top?${query}` }, "Top values →")), createFilterForm("sessions", query));
-  /** @type {SearchResult} */
-  const { sessions, has_more, freshness } = await fetchJson(`sessions?${query}`, signal);
-  root.append(createNotice(freshness.failure), createLagNotice(freshness));
-  const last = sessions.at(-1);
-  if (!last) {
-    root.append(createElement("p", { class: "card empty" }, "No session matches."));
-    return;
-  }
-  const headers = ["Start", "Duration", "Protocol", "Source", "Target", "User", "Handoff", "Commands", "First command"];
-  root.append(createElement("div", { class: "card results" }, createElement("table", {},
-    createElement("thead", {}, createElement("tr", {}, ...headers.map((header) => createElement("th", {}, header)))),
-    createElement("tbody", {}, ...sessions.map(createRow)))));
-  if (has_more) {
-    query.set("after", last.id);
-    root.append(createElement("a", { href: `#/sessions?${query}` }, "Older sessions →"));
-  }
+  const criteria = copyCriteria(query);
+  const [notices, content] = [createElement("div"), createElement("div", { class: "stack" })];
+  root.append(createHeading("Sessions", createElement("a", { href: `#/top?${criteria}` }, "Top values →")), createFilterForm("sessions", criteria), notices, content);
+  await refreshUntilFinal(signal, async () => {
+    /** @type {SearchResult} */
+    const result = await fetchJson(`sessions?${query}`, signal);
+    updateChildren(notices, ...createFreshnessNotices(result.freshness));
+    updateChildren(content, ...createResults(criteria, result));
+    return isCurrent(result.freshness);
+  }, (error) => updateChildren(notices, createNotice(error)));
 }

@@ -1,9 +1,11 @@
-import { callApi, fetchJson, refreshIntervalMs, sleep } from "./api.js";
-import { createBadge, createDiff, createElement, createHeading, createNotice } from "./dom.js";
+import { callApi, downloadFile, fetchJson, refreshUntilFinal } from "./api.js";
+import { createActionButton, createBadge, createElement, createHeading, createNotice, updateChildren } from "./dom.js";
 import { formatDuration, formatTime, removePort } from "./format.js";
+import { Playback } from "./playback.js";
+import { createTimelineRows } from "./timeline.js";
 
-// Each refresh reads the whole session, so the pause is at least this multiple of its duration.
-const refreshCostFactor = 10;
+// Uploads and egress events can reach the log after the close.
+const settleTimeMs = 5000;
 
 /** @param {string} criterion @param {string} value */
 function createSearchLink(criterion, value, label = value) {
@@ -26,113 +28,122 @@ function createFacts(summary) {
   return createElement("dl", { class: "card facts" }, ...facts);
 }
 
-/** @param {TimelineItem} item */
-function createTimelineRow({ time, kind, text, diff, file }) {
-  return createElement("li", { "data-kind": kind },
-    createElement("time", {}, new Date(time).toISOString().slice(11, 23)),
-    createElement("div", {},
-      createElement("pre", {}, text.replace(/\n$/, "")),
-      diff ? createDiff(diff) : "",
-      file ? createSearchLink("file-hash", file.sha256, "Sessions with this file →") : ""));
+/** @param {Route} route @param {Record<string, string | number | undefined>} changes An undefined value removes its parameter. */
+function createPageAddress({ argument, query }, changes) {
+  const parameters = Object.entries({ full: query.get("full") ?? undefined, ...changes }).filter(([, value]) => value !== undefined);
+  return `#/sessions/${argument}?${new URLSearchParams(parameters.map(([name, value]) => [name, String(value)]))}`;
+}
+
+/** @param {Route} route @param {SessionDetails} details */
+function createPager(route, { page, page_count, items }) {
+  /** @param {string} label @param {string} rel @param {number} number */
+  const createLink = (label, rel, number) =>
+    number >= 1 && number <= page_count && number !== page ? createElement("a", { href: createPageAddress(route, { page: number }), rel }, label) : "";
+  const hasOmission = items.some(({ kind }) => kind === "omission");
+  return createElement("div", { class: "pager" },
+    page_count > 1 ? createElement("span", {}, `Page ${page} of ${page_count}`) : "",
+    createLink("First", "first", 1), createLink("← Previous", "prev", page - 1), createLink("Next →", "next", page + 1), createLink("Last", "last", page_count),
+    hasOmission ? createElement("a", { href: createPageAddress(route, { full: 1 }), rel: "alternate" }, "Show the omitted data") : "");
+}
+
+/** @param {Route} route @param {TimelineItem} landmark */
+function createLandmarkLink(route, { kind, text, page, index }) {
+  return createElement("a", { href: createPageAddress(route, { page, item: index }), "data-kind": kind, title: text }, text);
+}
+
+/** The buttons of a session's page, and the notice of their last failure. */
+class SessionActions {
+  notices = createElement("div", { class: "action-notices" });
+  #hasEscalationFailed = false;
+
+  /** @param {Route} route */
+  constructor(route) {
+    this.route = route;
+  }
+
+  /** @param {Promise<unknown>} action */
+  async #reportOutcome(action) {
+    this.notices.replaceChildren(await action.then(() => "", createNotice));
+  }
+
+  /** @param {string} label @param {string} format @param {string} fileName */
+  #createDownloadButton(label, format, fileName) {
+    const { argument, signal } = this.route;
+    return createActionButton(label, () => this.#reportOutcome(downloadFile(`sessions/${argument}/export/${format}`, fileName, signal)), fileName + format);
+  }
+
+  /** @type {import("./timeline.js").FileActionsFactory} */
+  createFileActions = ({ number, sha256 }) => createElement("div", { class: "badges" },
+    this.#createDownloadButton("Download file", `file?number=${number}`, `${sha256}.sample`), createSearchLink("file-hash", sha256, "Sessions with this file →"));
+
+  /** @param {Summary} summary */
+  createButtons({ id, tier, end_time }) {
+    const buttons = Object.entries({ cast: "Download asciicast", pcapng: "Download pcapng", wire: "Download wire bytes" })
+      .map(([format, label]) => this.#createDownloadButton(label, format, `${id}.${format}`));
+    if (end_time || tier === "full") return buttons;
+    const escalate = createActionButton("Escalate to a full machine", async () => {
+      await this.#reportOutcome(callApi(`sessions/${id}/escalate`, this.route.signal, "POST"));
+      this.#hasEscalationFailed = this.notices.childElementCount > 0;
+    });
+    escalate.className = "primary";
+    return [...buttons, escalate];
+  }
+
+  /**
+   * Removes the notice of an escalation that has committed after all.
+   * @param {Summary} summary
+   */
+  removeOutdatedNotice({ tier }) {
+    if (tier !== "full" || !this.#hasEscalationFailed) return;
+    this.notices.replaceChildren();
+    this.#hasEscalationFailed = false;
+  }
 }
 
 /**
- * Returns a button that is disabled while action runs.
- * @param {string} label
- * @param {HTMLElement} notices
- * @param {() => Promise<void>} action
+ * Returns the requested page. The parameter "show" selects the page and the item of the first landmark of that kind.
+ * @param {Route} route
+ * @returns {Promise<SessionDetails>}
  */
-function createActionButton(label, notices, action) {
-  const button = createElement("button", {}, label);
-  button.addEventListener("click", async () => {
-    button.disabled = true;
-    notices.replaceChildren(await action().then(() => "", createNotice));
-    button.disabled = false;
-  });
-  return button;
-}
-
-/** @param {Summary} summary @param {HTMLElement} notices @param {AbortSignal} signal */
-function createActions({ id, tier, end_time }, notices, signal) {
-  const buttons = Object.entries({ cast: "Download asciicast", pcapng: "Download pcapng" }).map(([format, label]) =>
-    createActionButton(label, notices, async () => {
-      const href = URL.createObjectURL(await (await callApi(`sessions/${id}/export/${format}`, signal)).blob());
-      createElement("a", { href, download: `${id}.${format}` }).click();
-      URL.revokeObjectURL(href);
-    }));
-  if (end_time || tier === "full") return buttons;
-  const escalate = createActionButton("Escalate to a full machine", notices, async () => {
-    await callApi(`sessions/${id}/escalate`, signal, "POST");
-    dispatchEvent(new Event("hashchange"));
-  });
-  escalate.className = "primary";
-  return [...buttons, escalate];
-}
-
-/** @param {HTMLElement} card @param {string} cast @param {AbortSignal} signal */
-function addPlayer(card, cast, signal) {
-  /** @type {[number, string, string][]} */
-  const frames = cast.trimEnd().split("\n").slice(1).map((line) => JSON.parse(line));
-  const last = frames.at(-1);
-  if (!last) {
-    card.append(createElement("p", { class: "empty" }, "The session has no commands or output."));
-    return;
-  }
-  const screen = card.appendChild(createElement("div"));
-  const player = AsciinemaPlayer.create({ data: cast }, screen, {
-    fit: "width", idleTimeLimit: 2, poster: `npt:${last[0] + 1}`, preload: true, controls: true, terminalFontFamily: "var(--monospace)",
-  });
-  signal.addEventListener("abort", () => player.dispose());
-  const markers = frames.filter(([, kind]) => kind === "m").map(([, , label], marker) => {
-    const button = createElement("button", { "data-kind": label.split(/[ :]/, 2).join(" ") }, label);
-    button.addEventListener("click", () => player.seek({ marker }));
-    return button;
-  });
-  card.append(createElement("div", { class: "markers" }, ...markers));
+async function fetchDetails(route) {
+  const { argument, query, signal } = route;
+  /** @type {SessionDetails} */
+  const details = await fetchJson(`sessions/${argument}?${query}`, signal);
+  const landmark = details.landmarks.find(({ kind }) => kind === query.get("show"));
+  query.delete("show");
+  if (!landmark) return details;
+  query.set("page", String(landmark.page));
+  query.set("item", String(landmark.index));
+  return landmark.page === details.page ? details : fetchDetails(route);
 }
 
 /** @param {Route} route */
-export async function showSession({ root, argument, signal }) {
-  /** @type {() => Promise<SessionDetails>} */
-  const fetchDetails = () => fetchJson(`sessions/${argument}`, signal);
-  let details = await fetchDetails();
-  const { id } = details.summary;
-  const heading = createElement("div");
-  const notices = createElement("div");
-  const facts = createElement("div", { class: "stack" });
-  const playback = createElement("section", { class: "card stack playback" });
-  const timeline = createElement("ol", { class: "timeline" });
-  root.append(heading, notices, facts, createElement("div", { class: "columns" },
-    playback, createElement("section", { class: "card stack" }, createElement("h2", {}, "Timeline"), timeline)));
+export async function showSession(route) {
+  const { root, query, signal } = route;
+  const [actions, playback] = [new SessionActions(route), new Playback(signal)];
+  const [heading, notices, facts] = [createElement("div"), createElement("div"), createElement("div", { class: "stack" })];
+  const timeline = createElement("section", { class: "card stack" });
+  const columns = createElement("div", { class: "columns", hidden: "" }, playback.element, timeline);
+  root.append(heading, actions.notices, notices, facts, columns);
 
-  const showDetails = () => {
-    const title = createElement("span", {}, "Session ", createElement("code", { class: "muted" }, id));
-    heading.replaceChildren(createHeading(title, ...createActions(details.summary, notices, signal)));
-    facts.replaceChildren(createNotice(details.warning), createFacts(details.summary));
-    timeline.replaceChildren(...details.items.map(createTimelineRow));
-  };
-  let currentPlayer = new AbortController();
-  signal.addEventListener("abort", () => currentPlayer.abort());
-  const showPlayback = async () => {
-    const cast = await (await callApi(`sessions/${id}/export/cast`, signal)).text();
-    currentPlayer.abort();
-    currentPlayer = new AbortController();
-    playback.replaceChildren(createElement("h2", {}, "Playback"));
-    addPlayer(playback, cast, currentPlayer.signal);
-  };
-  showDetails();
-  await showPlayback();
-
-  // A new player would lose the user's position.
-  let isPlayerInUse = false;
-  playback.addEventListener("pointerdown", () => { isPlayerInUse = true; });
-  for (let fetchDurationMs = 0; !details.summary.end_time;) {
-    await sleep(Math.max(refreshIntervalMs, refreshCostFactor * fetchDurationMs));
-    const [previous, startTime] = [JSON.stringify(details), performance.now()];
-    details = await fetchDetails();
-    fetchDurationMs = performance.now() - startTime;
-    if (JSON.stringify(details) === previous) continue;
-    showDetails();
-    if (!isPlayerInUse) await showPlayback();
-  }
+  await refreshUntilFinal(signal, async () => {
+    const details = await fetchDetails(route);
+    const { summary, items, landmarks } = details;
+    actions.removeOutdatedNotice(summary);
+    updateChildren(heading, createHeading(createElement("span", {}, "Session ", createElement("code", { class: "muted" }, summary.id)), ...actions.createButtons(summary)));
+    updateChildren(notices, createNotice(details.warning || details.freshness.failure));
+    updateChildren(facts, createFacts(summary));
+    const rows = createTimelineRows(items, actions.createFileActions);
+    const linkedRow = rows.find(({ id }) => id === `item-${query.get("item")}`);
+    linkedRow?.setAttribute("aria-current", "true");
+    updateChildren(timeline, createElement("h2", {}, "Timeline"),
+      createElement("nav", { class: "landmarks" }, ...landmarks.map((landmark) => createLandmarkLink(route, landmark))),
+      createPager(route, details), createElement("ol", { class: "timeline" }, ...rows), createPager(route, details));
+    if (columns.hidden) {
+      columns.hidden = false;
+      linkedRow?.scrollIntoView({ block: "center" });
+    }
+    await playback.setRecording(await (await callApi(`sessions/${summary.id}/export/cast?abridged`, signal)).text());
+    return !details.warning && summary.end_time !== undefined && Date.now() - Date.parse(summary.end_time) > settleTimeMs;
+  }, (error) => updateChildren(notices, createNotice(error)));
 }

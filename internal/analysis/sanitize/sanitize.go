@@ -2,13 +2,17 @@
 package sanitize
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"decoysplice/internal/base/exactjson"
 )
 
 // Escape returns text on one line. Invalid UTF-8 and all characters that are not
@@ -30,6 +34,16 @@ func Escape(text string) string {
 	return escaped.String()
 }
 
+var quotedEscape = regexp.MustCompile(`‹\\(?:[abfnrtv]|x[0-9a-f]{2}|u[0-9a-f]{4}|U[0-9a-f]{8})›`)
+
+// Unescape is the inverse of Escape.
+func Unescape(text string) string {
+	return quotedEscape.ReplaceAllStringFunc(text, func(sequence string) string {
+		character, _ := strconv.Unquote(`"` + strings.Trim(sequence, "‹›") + `"`) // An invalid code point stays as it is.
+		return cmp.Or(character, sequence)
+	})
+}
+
 // EscapeLines is Escape for each line of text. It keeps tabs, and turns CRLF into LF.
 func EscapeLines(text string) string {
 	lines := strings.Split(strings.ReplaceAll(text, "\r\n", "\n"), "\n")
@@ -41,14 +55,22 @@ func EscapeLines(text string) string {
 
 // WriteJSON writes value as one line of JSON in which every character that is
 // not printable is escaped. encoding/json leaves DEL and the C1 controls as they are.
-func WriteJSON(output io.Writer, value any) error {
-	encoded, err := json.Marshal(value)
+// Invalid UTF-8 is preserved as in package exactjson.
+func WriteJSON(output io.Writer, value any) error { return writeJSON(output, value, exactjson.Marshal) }
+
+// WriteDisplayJSON is WriteJSON for a value whose strings are already escaped.
+func WriteDisplayJSON(output io.Writer, value any) error {
+	return writeJSON(output, value, json.Marshal)
+}
+
+func writeJSON(output io.Writer, value any, marshal func(any) ([]byte, error)) error {
+	encoded, err := marshal(value)
 	if err != nil {
 		return err
 	}
 	escaped := make([]byte, 0, len(encoded)+1)
 	for _, character := range string(encoded) {
-		if strconv.IsPrint(character) {
+		if strconv.IsPrint(character) && !strings.ContainsRune("<>&", character) {
 			escaped = utf8.AppendRune(escaped, character)
 			continue
 		}

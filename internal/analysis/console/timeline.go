@@ -1,0 +1,107 @@
+package console
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/analysis/sanitize"
+	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/analysis/view"
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/protocol/event"
+)
+
+// A page of a timeline ends at either limit.
+const (
+	pageItemCount = 1000
+	pageSize      = 1 << 20
+	// maxLandmarkCount bounds the links above a timeline.
+	maxLandmarkCount = 100
+)
+
+// landmarkKinds lists the items to which a session's page links.
+var landmarkKinds = []string{event.HandoffBegin{}.EventName(), event.HandoffAbort{}.EventName(), view.KindUpload, view.KindGap}
+
+// timelineItem is a view.Item for display.
+type timelineItem struct {
+	view.Item
+	Mark string `json:"mark"`
+	// Index counts the session's items from 0, and Page its pages from 1.
+	Index int `json:"index"`
+	Page  int `json:"page"`
+}
+
+// timelinePage is one page of a session.
+type timelinePage struct {
+	Summary index.Summary `json:"summary"`
+	// Page is the requested page, or the last one if there are fewer.
+	Page      int             `json:"page"`
+	PageCount int             `json:"page_count"`
+	Items     []timelineItem  `json:"items"`
+	Landmarks []timelineItem  `json:"landmarks"`
+	Warning   string          `json:"warning"`
+	Freshness index.Freshness `json:"freshness"`
+
+	itemCount int
+	// lastItemCount and lastSize measure the last page.
+	lastItemCount, lastSize int
+}
+
+func (s *server) getSession(request *http.Request) (any, error) {
+	query := request.URL.Query()
+	number, err := strconv.ParseUint(cmp.Or(query.Get("page"), "1"), 10, 31)
+	if err != nil || number == 0 {
+		return nil, requestError{fmt.Errorf("page is %.80q, expected a positive number", query.Get("page"))}
+	}
+	page := timelinePage{Page: int(number), PageCount: 1, Items: []timelineItem{}, Landmarks: []timelineItem{}, Freshness: s.Index.GetFreshness()}
+	summary, err := s.Index.FindSession(request.Context(), request.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	session := s.OpenSession(summary)
+	session.IsAbridged = !query.Has("full")
+	err = session.ReadTimeline(request.Context(), page.addItem)
+	if errors.Is(err, reader.ErrIncomplete) {
+		page.Warning, err = err.Error(), nil
+	}
+	page.Summary, page.Page = escapeSummary(summary), min(page.Page, page.PageCount)
+	return page, err
+}
+
+func (p *timelinePage) addItem(item view.Item) error {
+	if p.lastItemCount == pageItemCount || p.lastSize >= pageSize {
+		p.PageCount, p.lastItemCount, p.lastSize = p.PageCount+1, 0, 0
+		if p.PageCount <= p.Page {
+			p.Items = p.Items[:0]
+		}
+	}
+	if p.PageCount <= p.Page {
+		p.Items = append(p.Items, p.escapeItem(item))
+	}
+	isHandoff := item.Kind == event.Commit{}.EventName() && strings.HasPrefix(item.Text, event.CauseHandoff)
+	if isHandoff || slices.Contains(landmarkKinds, item.Kind) && len(p.Landmarks) < maxLandmarkCount {
+		p.Landmarks = append(p.Landmarks, p.escapeItem(item))
+	}
+	p.itemCount, p.lastItemCount, p.lastSize = p.itemCount+1, p.lastItemCount+1, p.lastSize+len(item.Text)+len(item.Diff)
+	return nil
+}
+
+func (p *timelinePage) escapeItem(item view.Item) timelineItem {
+	item.Text, item.Diff, item.Login = item.EscapeText(), sanitize.EscapeLines(item.Diff), nil
+	item.Cells = slices.Clone(item.Cells)
+	for cellIndex, cell := range item.Cells {
+		if cell != nil {
+			item.Cells[cellIndex] = new(sanitize.Escape(*cell))
+		}
+	}
+	if item.File != nil {
+		item.File = &upload.File{Number: item.File.Number, SHA256: item.File.SHA256}
+	}
+	return timelineItem{Item: item, Mark: item.GetMark(), Index: p.itemCount, Page: p.PageCount}
+}
