@@ -12,11 +12,13 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"time"
 
 	"go.yaml.in/yaml/v4"
 
 	"decoysplice/internal/bench/history"
 	"decoysplice/internal/bench/workload"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/decoy/standin"
 	"decoysplice/internal/lab"
 )
@@ -67,7 +69,7 @@ func Prepare(ctx context.Context, directory, workloadPath string, settings histo
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return fmt.Errorf("the run directory %s is not empty", directory)
 	}
-	rules, rulesErr := yaml.Dump(rulesFile{Version: 1, HoldTimeoutMS: settings.HoldTimeout.Milliseconds(), Rules: w.Rules})
+	encodedRules, rulesErr := encodeRules(w, settings.HoldTimeout)
 	injections, injectErr := yaml.Dump(standin.InjectFile{Version: standin.InjectFileVersion, Inject: w.Inject})
 	settings.Version = history.Version
 	if err := errors.Join(rulesErr, injectErr,
@@ -85,13 +87,27 @@ func Prepare(ctx context.Context, directory, workloadPath string, settings histo
 		options.ProxyCount = cmp.Or(options.ProxyCount, max(int(math.Ceil(w.Sessions.GetMaximum()/sessionsPerProxy)), minimumProxyCount))
 	}
 	options.CheapCounts, options.FullCount, options.FullSessionLimit = w.Decoys.Cheap, w.Decoys.Full, w.Decoys.FullSessionLimit
-	options.Rules, options.Sessions.DisablePacing, options.Sessions.FollowerDebt = rules, !settings.Pacing, settings.FollowerDebt
-	if w.ShippedRules {
-		options.Rules = nil
-	}
+	options.Rules, options.Sessions.DisablePacing, options.Sessions.FollowerDebt = encodedRules, !settings.Pacing, settings.FollowerDebt
 	options.ReturnTTL = workload.ConvertSeconds(w.ReturnTTLSeconds)
 	options.StandIn = lab.StandIn{InjectFile: filepath.Join(directory, injectFileName), JournalDirectory: filepath.Join(directory, journalDirectoryName)}
 	return lab.Generate(ctx, options)
+}
+
+func encodeRules(w *workload.Workload, holdTimeout time.Duration) ([]byte, error) {
+	if !w.ShippedRules {
+		return yaml.Dump(rulesFile{Version: 1, HoldTimeoutMS: holdTimeout.Milliseconds(), Rules: w.Rules})
+	}
+	var shipped map[string]any
+	if err := yaml.Load(rules.DefaultFile, &shipped); err != nil {
+		return nil, fmt.Errorf("decode the shipped rules: %w", err)
+	}
+	if holdTimeout != 0 {
+		shipped["hold_timeout_ms"] = holdTimeout.Milliseconds()
+	}
+	if w.Rules.VoteDeadlineMS != 0 {
+		shipped["vote_deadline_ms"] = w.Rules.VoteDeadlineMS
+	}
+	return yaml.Dump(shipped)
 }
 
 func validateSettings(w *workload.Workload, settings history.Settings) error {
@@ -101,8 +117,6 @@ func validateSettings(w *workload.Workload, settings history.Settings) error {
 		return fmt.Errorf("the sample share is %v, expected more than 0 and at most 1", settings.SampleShare)
 	case w.HasVisits() && settings.SampleShare < 1:
 		return fmt.Errorf("the sample share is %v, expected 1 with return_ttl_s", settings.SampleShare)
-	case w.ShippedRules && settings.HoldTimeout != 0:
-		return fmt.Errorf("the hold timeout is %s, but a workload with shipped_rules cannot change it", settings.HoldTimeout)
 	case w.Sources.Count > sourceLimit:
 		return fmt.Errorf("sources.count is %d after scaling, but the lab has %d source addresses", w.Sources.Count, sourceLimit)
 	}
