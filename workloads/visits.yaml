@@ -9,7 +9,7 @@ duration_s: 36
 sessions: [[0, 30]]
 escalations: {percent_per_min: [[0, 800]]}
 targets: {zipf: 0.7}
-decoys: {cheap: {ssh: 3, postgres: 3, mysql: 3}, full: 3, full_session_limit: 100}
+decoys: {cheap: {ssh: 3, postgres: 3, mysql: 3}, full: 2, full_session_limit: 100}
 think_ms: {uniform: [20, 100]}
 timeout_ms: 20000
 return_ttl_s: 600
@@ -56,7 +56,7 @@ scripts:
       - {shell: 'cat /tmp/result', reads_state: true, expect: '^built$'}
   saved_clock:
     protocol: ssh
-    weights: {escalating: 3}
+    weights: {escalating: 6}
     steps:
       - login: valid
       - {exec: 'factor 91', escalate: true, expect: '^91: 7 13$'}
