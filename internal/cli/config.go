@@ -90,7 +90,7 @@ func newConfigApplyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return cluster.applyChange(command, control.Change{Inventory: cluster.deployment.Source, Files: files})
+		return cluster.applyChange(command, control.Change{Inventory: cluster.deployment.Source, Files: files, Revocations: cluster.credentials.ListRevocations()})
 	}
 	return command
 }

@@ -35,6 +35,7 @@ func newHealthCommand() *cobra.Command {
 				_, failures[index] = fmt.Fprintln(command.OutOrStdout(), client.node.Name, "is ready")
 			}
 		}
+		warnAboutExpiry(command, flags)
 		return errors.Join(failures...)
 	}
 	return command

@@ -15,7 +15,7 @@ func NewRootCommand() *cobra.Command {
 	addCommandGroup(root, "Try and set up:", newLabCommand(), newDoctorCommand(), newInitCommand(), newPersonaCommand())
 	addCommandGroup(root, "Analyze:", newSessionsCommand(), newConsoleCommand(), newExportCommand(), newEgressCommand())
 	addCommandGroup(root, "Operate:", newStatusCommand(), newHealthCommand(), newConfigCommand(), newRulesCommand(), newDrainCommand(),
-		newFlowsCommand(), newMetricsCommand(), newProfileCommand())
+		newCertificatesCommand(), newFlowsCommand(), newMetricsCommand(), newProfileCommand())
 	addCommandGroup(root, "Run a node:", newControllerCommand(), newSwitchCommand(), newProxyCommand(), newCaptureCommand(), newAgentCommand(), newDecoyCommand())
 	root.AddCommand(newVersionCommand())
 	root.SetVersionTemplate("{{.Version}}\n")

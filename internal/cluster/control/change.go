@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 )
 
 // maxSettingsSize keeps the encoded settings within etcd's request limit.
@@ -20,12 +21,18 @@ type Change struct {
 	Files []byte `json:"files,omitempty"`
 	// Drain maps names of proxies and decoys to their new drained state.
 	Drain map[string]bool `json:"drain,omitempty"`
+	// Revocations is merged with those of the settings.
+	Revocations pki.Revocations `json:"revocations,omitempty"`
 }
 
 // BuildSettings validates the change and returns the successor of current, whose
 // parsed inventory is previous.
 func (c Change) BuildSettings(current Settings, previous *config.Deployment, now time.Time) (Settings, error) {
 	next := Settings{Version: max(current.Version+1, now.Unix()), Inventory: current.Inventory, Files: current.Files, Rules: current.Rules}
+	next.Revocations = current.Revocations.Merge(c.Revocations)
+	if err := c.Revocations.Validate(now); err != nil {
+		return Settings{}, err
+	}
 	if len(c.Inventory) > maxUnpackedSize {
 		return Settings{}, fmt.Errorf("the inventory has %d bytes, expected at most %d", len(c.Inventory), maxUnpackedSize)
 	}

@@ -55,6 +55,7 @@ func Join(ctx context.Context, deployment *config.Deployment, credentials *pki.C
 		slog.Warn("ignoring the cached cluster state", "path", member.cachePath, "error", err)
 	}
 	member.state.Store(&state)
+	member.Watch(func(state State) { credentials.AddRevocations(state.Revocations) })
 	go member.followControllers(ctx, NewClient(deployment.Controllers, credentials))
 	return member, nil
 }

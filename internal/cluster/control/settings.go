@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rules"
 )
 
@@ -27,6 +28,8 @@ type Settings struct {
 	Files []byte `json:"files,omitempty"`
 	// Drained holds the sorted names of the drained proxies and decoys.
 	Drained []string `json:"drained,omitempty"`
+	// Revocations only grows.
+	Revocations pki.Revocations `json:"revocations,omitempty"`
 }
 
 // ReadSettings returns the settings in the local files, validated.

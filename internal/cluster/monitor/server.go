@@ -22,6 +22,16 @@ func (m *Monitor) Serve(ctx context.Context, listener net.Listener, credentials 
 	m.AddGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", func() float64 {
 		return float64(credentials.GetExpiry().Unix())
 	})
+	m.AddGauge("authority_expiry_timestamp_seconds", "When the certificate of the authority expires.", func() float64 {
+		return float64(credentials.GetAuthorityExpiry().Unix())
+	})
+	m.AddGaugeSet("user_certificate_expiry_timestamp_seconds", "When the certificate with which a user last called the node expires.", "user", func() map[string]float64 {
+		values := make(map[string]float64)
+		for role, expiry := range credentials.ListUserExpiries() {
+			values[string(role)] = float64(expiry.Unix())
+		}
+		return values
+	})
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
 	mux.Handle("GET /healthz", handleCheck(func() error { return nil }))

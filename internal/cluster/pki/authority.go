@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -11,6 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"decoysplice/internal/base/atomicfile"
@@ -75,16 +77,38 @@ func IssueMissing(directory string, roles map[string]Role) (int, error) {
 		if _, err := os.Stat(files.Certificate); err == nil {
 			continue
 		}
-		credentials, err := authority.Issue(name, role)
-		if err != nil {
-			return issuedCount, err
-		}
-		if err := saveCertificate(files, credentials.certificate); err != nil {
+		if err := authority.issueFiles(directory, name, role); err != nil {
 			return issuedCount, err
 		}
 		issuedCount++
 	}
 	return issuedCount, nil
+}
+
+func (a *Authority) issueFiles(directory, name string, role Role) error {
+	credentials, err := a.Issue(name, role)
+	if err != nil {
+		return err
+	}
+	return saveCertificate(GetFiles(directory, name), credentials.certificate)
+}
+
+// ListCertificates returns the certificates in directory, by name.
+func ListCertificates(directory string) (certificates []*x509.Certificate, err error) {
+	names, err := fs.Glob(os.DirFS(directory), "*.crt")
+	for _, name := range names {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		block, _ := pem.Decode(content)
+		if block == nil {
+			return nil, cmp.Or(err, fmt.Errorf("%s in %s contains no PEM certificate", name, directory))
+		}
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s in %s: %w", name, directory, err)
+		}
+		certificates = append(certificates, certificate)
+	}
+	return certificates, err
 }
 
 func openAuthority(directory string) (*Authority, error) {
@@ -117,6 +141,9 @@ func createCertificate(template *x509.Certificate, lifetime time.Duration, issue
 	template.NotAfter = time.Now().Add(lifetime)
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: privateKey}
+	}
+	if template.NotAfter.After(issuer.Leaf.NotAfter) {
+		template.NotAfter = issuer.Leaf.NotAfter
 	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, publicKey, issuer.PrivateKey)
 	if err != nil {

@@ -8,9 +8,11 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -58,6 +60,9 @@ type Credentials struct {
 	certificate tls.Certificate
 	roots       *x509.CertPool
 	authority   *x509.Certificate
+	revoked     revocationList
+	// userExpiries maps the Role of a user to the expiry of its last client certificate.
+	userExpiries sync.Map
 }
 
 // Load reads the credentials of name from a PKI directory.
@@ -83,7 +88,14 @@ func Load(directory, name string) (*Credentials, error) {
 	if subject != name {
 		return nil, fmt.Errorf("%s was issued to %q, expected %q", files.Certificate, subject, name)
 	}
-	return &Credentials{Name: name, Role: role, certificate: certificate, roots: roots, authority: chains[0][len(chains[0])-1]}, nil
+	revocations, err := loadRevocations(directory)
+	if err != nil {
+		return nil, err
+	}
+	return &Credentials{
+		Name: name, Role: role, certificate: certificate, roots: roots, authority: chains[0][len(chains[0])-1],
+		revoked: revocationList{revocations: revocations},
+	}, nil
 }
 
 // GetExpiry returns when the certificate expires.
@@ -97,6 +109,13 @@ func (c *Credentials) CheckExpiry() error {
 // GetAuthorityExpiry returns when the authority's certificate expires.
 func (c *Credentials) GetAuthorityExpiry() time.Time { return c.authority.NotAfter }
 
+// ListUserExpiries iterates over the users that have called, with the expiry of the last certificate of each.
+func (c *Credentials) ListUserExpiries() iter.Seq2[Role, time.Time] {
+	return func(yield func(Role, time.Time) bool) {
+		c.userExpiries.Range(func(role, expiry any) bool { return yield(role.(Role), expiry.(time.Time)) })
+	}
+}
+
 // ExpiryWarningPeriod equals that of the alert CertificateExpiring.
 const ExpiryWarningPeriod = 30 * 24 * time.Hour
 
@@ -109,22 +128,31 @@ func CheckExpiry(certificate *x509.Certificate) error {
 }
 
 // ServerConfig returns a configuration that accepts only clients whose role is
-// in allowed.
+// in allowed, and whose certificate is not revoked.
 func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {
-	return &tls.Config{
+	shared := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{c.certificate},
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
 		ClientCAs:                   c.roots,
 		DynamicRecordSizingDisabled: true,
+	}
+	shared.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		config, client := shared.Clone(), &acceptedClient{socket: hello.Conn}
 		// Unlike VerifyPeerCertificate, this also runs on resumed sessions.
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if name, role := GetPeer(state); !slices.Contains(allowed, role) {
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			name, role := GetPeer(state)
+			if role == RoleOperator || role == RoleAnalyst || role == RoleMonitor {
+				c.userExpiries.Store(role, state.PeerCertificates[0].NotAfter)
+			}
+			if !slices.Contains(allowed, role) {
 				return fmt.Errorf("client %q has role %q, expected one of %q", name, role, allowed)
 			}
-			return nil
-		},
+			return c.revoked.checkPeer(state, client)
+		}
+		return config, nil
 	}
+	return shared
 }
 
 // ClientConfig returns a configuration that accepts only servers of one role.
@@ -135,6 +163,7 @@ func (c *Credentials) ClientConfig(server Role) *tls.Config {
 		RootCAs:                     c.roots,
 		DynamicRecordSizingDisabled: true,
 		ServerName:                  server.ServerName(),
+		VerifyConnection:            func(state tls.ConnectionState) error { return c.revoked.checkPeer(state, nil) },
 	}
 }
 

@@ -37,8 +37,9 @@ const (
 var errNotReady = fmt.Errorf("%w: the controller has not joined a majority yet", rpc.ErrUnavailable)
 
 type controller struct {
-	node       config.Controller
-	deployment *config.Deployment
+	node        config.Controller
+	deployment  *config.Deployment
+	credentials *pki.Credentials
 	// initialSettings is stored if etcd holds none.
 	initialSettings control.Settings
 	peerClient      *rpc.Client
@@ -60,7 +61,7 @@ func Run(ctx context.Context, deployment *config.Deployment, node config.Control
 	if err != nil {
 		return fmt.Errorf("listen for calls: %w", err)
 	}
-	c := &controller{node: node, trustsDisk: trustsDisk, deployment: deployment, initialSettings: settings, peerClient: rpc.NewClient(credentials.ClientConfig(pki.RoleController))}
+	c := &controller{node: node, credentials: credentials, trustsDisk: trustsDisk, deployment: deployment, initialSettings: settings, peerClient: rpc.NewClient(credentials.ClientConfig(pki.RoleController))}
 	defer c.peerClient.Close()
 	metrics.SetReadinessCheck(c.checkReadiness)
 	metrics.AddFlag("controller_leader", "1 if this controller leads.", func() bool {
@@ -141,6 +142,8 @@ func (c *controller) runMember(ctx context.Context) error {
 		if err := current.initialize(ctx, c.initialSettings); err != nil {
 			return fmt.Errorf("initialize the store: %w", err)
 		}
+		c.credentials.AddRevocations(current.getSnapshot().settings.Revocations)
+		go current.followRevocations(ctx, c.credentials)
 		c.store.Store(current)
 		defer c.store.Store(nil)
 		slog.Info("controller is ready")

@@ -241,3 +241,14 @@ func (s *store) compileTable(ctx context.Context, current *snapshot) error {
 	}
 	return s.replaceValue(ctx, tableKey, current.tableRevision, table)
 }
+
+func (s *store) followRevocations(ctx context.Context, credentials *pki.Credentials) {
+	for ctx.Err() == nil {
+		current := s.getSnapshot()
+		credentials.AddRevocations(current.settings.Revocations)
+		select {
+		case <-current.updated:
+		case <-ctx.Done():
+		}
+	}
+}
