@@ -100,10 +100,15 @@ func loadToken(path string) (string, error) {
 	if path == "" {
 		return rand.Text(), nil
 	}
-	content, err := os.ReadFile(path)
-	token := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+	token, err := readSecretFile(path)
 	if err == nil && !validToken.MatchString(token) {
 		err = fmt.Errorf("the token in %s must be 16 to 512 printable ASCII characters without spaces", path)
 	}
 	return token, err
+}
+
+// readSecretFile returns a file's text without a byte order mark and surrounding white space.
+func readSecretFile(path string) (string, error) {
+	content, err := os.ReadFile(path)
+	return strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff")), err
 }

@@ -20,7 +20,7 @@ import (
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{Use: "export", Short: "Write sessions in the formats of other tools"}
 	command.AddCommand(newExportCowrieCommand(), newExportSTIXCommand(), newExportAsciicastCommand(), newExportPcapngCommand(), newExportFilesCommand(),
-		newExportWireCommand())
+		newExportWireCommand(), newExportWebhookCommand())
 	return command
 }
 

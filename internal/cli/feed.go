@@ -58,3 +58,11 @@ func (l *indexedLog) writeItems(output io.Writer, items []index.FeedItem, writeI
 	}
 	return buffered.Flush()
 }
+
+// findEndPosition returns the position after all that is in the log now.
+func (l *indexedLog) findEndPosition(ctx context.Context) (index.Position, error) {
+	if err := l.catchUp(ctx, true); err != nil {
+		return index.Position{}, err
+	}
+	return l.GetPosition(ctx)
+}

@@ -19,13 +19,10 @@ func newSessionsTailCommand() *cobra.Command {
 	asJSON := command.Flags().Bool("json", false, "print the lines of \"export cowrie\"")
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, _ []string) error {
 		filter, err := filters.parseFilter()
-		if err == nil {
-			err = log.catchUp(ctx, true)
-		}
 		if err != nil {
 			return err
 		}
-		position, err := log.GetPosition(ctx)
+		position, err := log.findEndPosition(ctx)
 		if err != nil {
 			return err
 		}

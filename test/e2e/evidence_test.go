@@ -28,15 +28,19 @@ func TestEvidence(t *testing.T) {
 	a := &analysis{cluster: startCluster(t, lab.Options{
 		CaptureCount: 3, CheapCounts: map[string]int{"ssh": 14, "smtp": 4, "postgres": 5, "mysql": 5, "modbus": 4, "s7comm": 3},
 	})}
-	t.Run("unparsed bytes", a.checkUnparsedBytes)
-	t.Run("egress", a.checkEgressEvents)
-	t.Run("credentials", a.checkExactCredentials)
-	t.Run("database results", a.checkDatabaseResults)
-	t.Run("prepared statements", a.checkPreparedStatements)
-	t.Run("mail", a.checkMailText)
-	t.Run("industrial requests", a.checkIndustrialRequests)
-	t.Run("long output", a.checkLongOutput)
-	t.Run("cowrie fields", a.checkCowrieFields)
+	t.Run("sessions", func(t *testing.T) {
+		for name, check := range map[string]func(*testing.T){
+			"unparsed bytes": a.checkUnparsedBytes, "egress": a.checkEgressEvents, "credentials": a.checkExactCredentials,
+			"database results": a.checkDatabaseResults, "prepared statements": a.checkPreparedStatements, "mail": a.checkMailText,
+			"industrial requests": a.checkIndustrialRequests, "long output": a.checkLongOutput, "cowrie fields": a.checkCowrieFields, "webhook": a.checkWebhook,
+		} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				check(t)
+			})
+		}
+	})
+	t.Run("revocation", a.checkRevocation)
 	t.Run("lost disks", a.checkLostDisks)
 }
 

@@ -47,21 +47,15 @@ type indicator struct {
 
 // AddItem adds the indicators in item.
 func (b *Bundle) AddItem(item index.FeedItem) error {
-	text := item.Command
-	switch details := item.Event.(type) {
-	case event.Connect:
+	if details, ok := item.Event.(event.Connect); ok {
 		address, objectType := details.Source.Addr().WithZone(""), "ipv6-addr"
 		if address.Is4() {
 			objectType = "ipv4-addr"
 		}
 		b.addSighting(item.Time, "Source address", objectType+":value", address.String())
-	case event.Egress:
-		text = details.Detail
 	}
-	if strings.Contains(text, "://") {
-		for _, url := range urlPattern.FindAllString(text, -1) {
-			b.addSighting(item.Time, "Requested URL", "url:value", url[:min(len(url), maxURLSize)])
-		}
+	for _, url := range FindURLs(item) {
+		b.addSighting(item.Time, "Requested URL", "url:value", url)
 	}
 	if item.File != nil && !item.File.Partial {
 		b.addSighting(item.Time, "Uploaded file", "file:hashes.'SHA-256'", item.File.SHA256)
@@ -70,6 +64,20 @@ func (b *Bundle) AddItem(item index.FeedItem) error {
 		return fmt.Errorf("the bundle exceeds %d indicators; select fewer sessions", maxIndicatorCount)
 	}
 	return nil
+}
+
+// FindURLs returns the URLs in a command or a sinkholed request.
+func FindURLs(item index.FeedItem) (urls []string) {
+	text := item.Command
+	if attempt, ok := item.Event.(event.Egress); ok {
+		text = attempt.Detail
+	}
+	if strings.Contains(text, "://") {
+		for _, url := range urlPattern.FindAllString(text, -1) {
+			urls = append(urls, url[:min(len(url), maxURLSize)])
+		}
+	}
+	return urls
 }
 
 func (b *Bundle) addSighting(sightingTime time.Time, label, objectPath, value string) {

@@ -1,0 +1,69 @@
+package webhook
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"strings"
+	"time"
+
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/analysis/sanitize"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol/event"
+)
+
+// maxCommandSize keeps a request within the limits of common receivers.
+const maxCommandSize = 2048
+
+// notification is one element of a request's "events".
+type notification struct {
+	// ID is the same if a notification is delivered again.
+	ID       string           `json:"id"`
+	Type     string           `json:"type"`
+	Time     time.Time        `json:"time"`
+	Session  record.SessionID `json:"session,omitzero"`
+	Protocol string           `json:"protocol,omitempty"`
+	Source   netip.AddrPort   `json:"source,omitzero"`
+	Target   netip.AddrPort   `json:"target,omitzero"`
+	Rule     string           `json:"rule,omitempty"`
+	Command  string           `json:"command,omitempty"`
+	URL      string           `json:"url,omitempty"`
+}
+
+func newNotification(item index.FeedItem, notificationType, id string) notification {
+	return notification{
+		ID: id, Type: notificationType, Time: item.Time, Session: item.SessionID,
+		Protocol: item.Session.Protocol, Source: item.Session.Source, Target: item.Session.Target,
+	}
+}
+
+func newEscalation(item index.FeedItem, begin event.HandoffBegin) notification {
+	created := newNotification(item, "escalation", fmt.Sprintf("%s-%d", item.SessionID, item.Sequence))
+	created.Rule, created.Command = begin.Rule, begin.Command[:min(len(begin.Command), maxCommandSize)]
+	return created
+}
+
+func newDownload(item index.FeedItem, url string, hash uint64) notification {
+	created := newNotification(item, "url", fmt.Sprintf("url-%016x", hash))
+	created.URL = url
+	return created
+}
+
+// defanger keeps a chat service from fetching an attacker's URL, which would reveal the
+// honeynet, and from reading the text as a mention or as markup.
+var defanger = strings.NewReplacer("://", "[://]", ".", "[.]", "@", "[@]", "`", "'", "&", "&amp;", "<", "&lt;", ">", "&gt;")
+
+// formatText returns one line of Markdown for each notification.
+func formatText(batch []notification) string {
+	var lines []string
+	for _, current := range batch {
+		title := "New URL"
+		if current.URL == "" {
+			title = "Escalation"
+		}
+		quoted := defanger.Replace(fmt.Sprintf("%.120s", sanitize.Escape(cmp.Or(current.URL, current.Command, current.Rule))))
+		lines = append(lines, fmt.Sprintf("%s in %s session %s: `%s`", title, current.Protocol, current.Session, quoted))
+	}
+	return strings.Join(lines, "\n")
+}

@@ -1,0 +1,158 @@
+// Package webhook posts escalations and new download URLs to an HTTP endpoint.
+// Each is delivered at least once: the checkpoint advances only after a 2xx answer.
+package webhook
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"decoysplice/internal/analysis/export"
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/analysis/sanitize"
+	"decoysplice/internal/base/atomicfile"
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/protocol/event"
+)
+
+const (
+	checkpointVersion = 1
+	// maxBatchSize is the number of notifications in one request.
+	maxBatchSize = 50
+	// maxURLCount is the number of URLs that are remembered as sent.
+	maxURLCount                  = 100_000
+	requestTimeout               = 30 * time.Second
+	minRetryDelay, maxRetryDelay = time.Second, time.Minute
+)
+
+type checkpoint struct {
+	Version  int            `json:"version"`
+	Position index.Position `json:"position"`
+	// URLHashes is ordered by age.
+	URLHashes []uint64 `json:"url_hashes"`
+}
+
+// Sender follows the feed for one endpoint.
+type Sender struct {
+	endpoint, checkpointPath string
+	checkpoint               checkpoint
+	isSent                   map[uint64]bool
+}
+
+// Open resumes from the file at checkpointPath, or else starts at position.
+func Open(endpoint, checkpointPath string, position index.Position) (*Sender, error) {
+	// Errors omit the endpoint, because its path is usually a secret.
+	if parsed, err := url.Parse(endpoint); err != nil || parsed.Host == "" || parsed.Scheme != "https" && parsed.Scheme != "http" {
+		return nil, errors.New("the webhook's URL must be one line that starts with https:// or http://")
+	}
+	s := &Sender{endpoint: endpoint, checkpointPath: checkpointPath, isSent: make(map[uint64]bool)}
+	encoded, err := os.ReadFile(checkpointPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s, s.saveCheckpoint(position)
+	}
+	if err := cmp.Or(err, json.Unmarshal(encoded, &s.checkpoint)); err != nil {
+		return nil, fmt.Errorf("resume from %s: %w", checkpointPath, err)
+	}
+	if s.checkpoint.Version != checkpointVersion {
+		return nil, fmt.Errorf("resume from %s: version is %d, expected %d", checkpointPath, s.checkpoint.Version, checkpointVersion)
+	}
+	for _, hash := range s.checkpoint.URLHashes {
+		s.isSent[hash] = true
+	}
+	return s, nil
+}
+
+// GetPosition returns the position of the last checkpoint.
+func (s *Sender) GetPosition() index.Position { return s.checkpoint.Position }
+
+// SendPage delivers the notifications in page. It retries until ctx ends.
+func (s *Sender) SendPage(ctx context.Context, page index.FeedPage) error {
+	var notifications []notification
+	for _, item := range page.Items {
+		if begin, ok := item.Event.(event.HandoffBegin); ok {
+			notifications = append(notifications, newEscalation(item, begin))
+		}
+		for _, found := range export.FindURLs(item) {
+			if hash := xxhash.Sum64String(found); !s.isSent[hash] {
+				s.addURLHash(hash)
+				notifications = append(notifications, newDownload(item, found, hash))
+			}
+		}
+	}
+	if len(notifications) == 0 {
+		return nil
+	}
+	for batch := range slices.Chunk(notifications, maxBatchSize) {
+		if err := s.deliverBatch(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return s.saveCheckpoint(page.Next)
+}
+
+func (s *Sender) addURLHash(hash uint64) {
+	hashes := s.checkpoint.URLHashes
+	if len(hashes) >= maxURLCount {
+		delete(s.isSent, hashes[0])
+		hashes = hashes[1:]
+	}
+	s.checkpoint.URLHashes, s.isSent[hash] = append(hashes, hash), true
+}
+
+func (s *Sender) saveCheckpoint(position index.Position) error {
+	s.checkpoint.Version, s.checkpoint.Position = checkpointVersion, position
+	encoded, err := json.Marshal(s.checkpoint)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(s.checkpointPath, encoded, 0o600)
+}
+
+func (s *Sender) deliverBatch(ctx context.Context, batch []notification) error {
+	var body bytes.Buffer
+	if err := sanitize.WriteJSON(&body, map[string]any{"text": formatText(batch), "events": batch}); err != nil {
+		return err
+	}
+	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+		err := s.postBody(ctx, body.Bytes())
+		if err == nil {
+			return nil
+		}
+		slog.Warn("the webhook failed and will be retried", "error", err, "delay", delay)
+		sleep.For(ctx, delay)
+	}
+	return ctx.Err()
+}
+
+// postBody follows no redirect.
+func (s *Sender) postBody(ctx context.Context, body []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.endpoint, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	client := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	response, err := client.Do(request)
+	if err != nil {
+		return errors.Unwrap(err) // The url.Error holds the endpoint.
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("the status is %d, expected 2xx", response.StatusCode)
+	}
+	return nil
+}
