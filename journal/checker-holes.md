@@ -38,18 +38,20 @@ would raise the floor, which relaxes a criterion. Lost probes are counted instea
 | Let the script read its state back | Chosen. It needs no knowledge of the mechanism, and also covers other connections of a visit. |
 
 Before, a failed `expect` was only a flag, and flags of sessions with a fault were dropped.
-`visits.yaml` on cf83a1b gives 61 violations in 36 s:
+`visits.yaml` on cf83a1b gives 75 violations in 36 s:
 
 | Script | Violations |
 |---|---|
-| `slow_installer`: a standby replaces a silent machine | 14 |
-| `background_job`, `saved_clock`: a replay after a pause or kill | 6, 4 |
-| `upload_beside_shell`, `mysql_pool`, `postgres_pool`: a second connection | 13, 10, 4 |
-| `stdin_vote`: the vote judges an earlier line | 10 |
+| `slow_installer`: a standby replaces a silent machine | 19 |
+| `background_job`, `saved_clock`: a replay after a pause or kill | 6, 12 |
+| `upload_beside_shell`, `mysql_pool`, `postgres_pool`: a second connection | 12, 10, 4 |
+| `stdin_vote`: the vote judges an earlier line | 12 |
 
 A script on stdin is one exchange, so after `sleep 1` every ballot looked late and the giveaway was
 exempt. Journals now have the times of the last line. Those of cf83a1b lack them, so there only
-`stdin_vote`, which sleeps for 50 ms, shows the fault, and `stdin_late_vote` does not.
+`stdin_vote`, which sleeps for 50 ms, shows the fault, and `stdin_late_vote` does not. The new times
+found a fault in the first fix (40be1e2): voters opened only at the risky line and then replayed the
+`sleep`, so 33% of these votes reached three decoys.
 
 ## No voters
 
