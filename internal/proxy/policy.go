@@ -22,11 +22,15 @@ type policy struct {
 
 func (p *policy) getRules() *rules.Set { return p.server.settings.Load().rules }
 
-func (p *policy) ClassifyCommand(command string) (*rules.Trigger, bool) {
+func (p *policy) ClassifyCommand(command string) *rules.Trigger {
 	set := p.getRules()
 	p.giveaways.ObserveCommand(set, command)
 	p.forecast.ObserveCommand(command)
-	return set.FindTrigger(p.binding.Protocol, command), set.IsRisky(p.binding.Protocol, command)
+	return set.FindTrigger(p.binding.Protocol, command)
+}
+
+func (p *policy) IsRisky(command string) bool {
+	return p.getRules().IsRisky(p.binding.Protocol, command)
 }
 
 func (p *policy) InspectOutput(output protocol.Message) *rules.Trigger {

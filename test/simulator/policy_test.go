@@ -45,12 +45,14 @@ var trigger = &rules.Trigger{Rule: "simulated", HoldTimeout: rules.DefaultHoldTi
 // policy implements session.Policy with the real verifier.
 type policy struct{ *world }
 
-func (policy) ClassifyCommand(command string) (*rules.Trigger, bool) {
+func (policy) ClassifyCommand(command string) *rules.Trigger {
 	if strings.HasPrefix(command, programTrigger) {
-		return trigger, false
+		return trigger
 	}
-	return nil, strings.HasPrefix(command, programRisky)
+	return nil
 }
+
+func (policy) IsRisky(command string) bool { return strings.HasPrefix(command, programRisky) }
 
 func (policy) InspectOutput(output protocol.Message) *rules.Trigger {
 	if output.Has(protocol.Unsupported) {

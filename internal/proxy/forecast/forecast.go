@@ -14,7 +14,10 @@ import (
 const (
 	// learningCount is the number of sessions that must have a new prefix,
 	// without an escalation, before it counts as benign.
-	learningCount = 32
+	// A script of which 2% of runs escalate rarely gets that far.
+	learningCount = 256
+	// firstLearningCount applies to a first command, which is soon replayed if need be.
+	firstLearningCount = 32
 	// relearningCount replaces learningCount after an escalation.
 	relearningCount = 2000
 	// commandLimit is the length of the longest prefix that is tracked.
@@ -40,7 +43,7 @@ type prefix struct {
 }
 
 // findPrefixLocked adds the prefix if it is missing.
-func (t *Table) findPrefixLocked(hash uint64) *prefix {
+func (t *Table) findPrefixLocked(hash uint64, initialCount int) *prefix {
 	bucket := &t.buckets[hash%bucketCount]
 	index := 0
 	for index < bucketSize-1 && bucket[index].hash != hash {
@@ -48,7 +51,7 @@ func (t *Table) findPrefixLocked(hash uint64) *prefix {
 	}
 	found := bucket[index]
 	if found.hash != hash {
-		found = prefix{hash: hash, remainingCount: learningCount}
+		found = prefix{hash: hash, remainingCount: initialCount}
 	}
 	copy(bucket[1:], bucket[:index])
 	bucket[0] = found
@@ -56,10 +59,10 @@ func (t *Table) findPrefixLocked(hash uint64) *prefix {
 }
 
 // countSession reports whether the prefix was benign before this session.
-func (t *Table) countSession(hash uint64) (isBenign bool) {
+func (t *Table) countSession(hash uint64, initialCount int) (isBenign bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	found := t.findPrefixLocked(hash)
+	found := t.findPrefixLocked(hash, initialCount)
 	if found.remainingCount == 0 {
 		return true
 	}
@@ -78,7 +81,7 @@ type Session struct {
 // StartSession counts a session of protocolName that has sent no command yet.
 func (t *Table) StartSession(protocolName string) Session {
 	hash := maphash.String(seed, protocolName)
-	return Session{table: t, hashes: []uint64{hash}, isBenign: t.countSession(hash)}
+	return Session{table: t, hashes: []uint64{hash}, isBenign: t.countSession(hash, learningCount)}
 }
 
 // ObserveCommand extends the session's prefix by command.
@@ -88,7 +91,11 @@ func (s *Session) ObserveCommand(command string) {
 		return
 	}
 	hash := maphash.Comparable(seed, [2]uint64{s.hashes[len(s.hashes)-1], maphash.String(seed, command)})
-	s.hashes, s.isBenign = append(s.hashes, hash), s.table.countSession(hash)
+	initialCount := learningCount
+	if len(s.hashes) == 1 {
+		initialCount = firstLearningCount
+	}
+	s.hashes, s.isBenign = append(s.hashes, hash), s.table.countSession(hash, initialCount)
 }
 
 // ObserveEscalation reports that the last command, or its reply, was a trigger.
@@ -104,7 +111,7 @@ func (s *Session) ObserveEscalation() {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
 	for _, hash := range hashes {
-		s.table.findPrefixLocked(hash).remainingCount = relearningCount
+		s.table.findPrefixLocked(hash, 0).remainingCount = relearningCount
 	}
 }
 

@@ -48,6 +48,7 @@ func TestEscalationAppliesToItsOwnPrefixes(t *testing.T) {
 		{[]string{"w", "wget"}, 0, 0},
 	} {
 		var table Table
+		countUntilBenign(&table)
 		countUntilBenign(&table, "id")
 		runSession(&table, "ssh", test.escalating...).ObserveEscalation()
 		if empty, id := countUntilBenign(&table), countUntilBenign(&table, "id"); empty != test.expectedEmpty || id != test.expectedID {

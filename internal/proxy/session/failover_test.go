@@ -88,14 +88,14 @@ func TestVoteIsRepeatedIfWinnerFailsBeforeDelivery(t *testing.T) {
 	h.sendReply(0, "giveaway")
 	h.sendReply(1, "giveaway")
 	h.sendReply(2, "clean")
-	h.expectEffects("commit decoy2 vote")
+	h.expectEffects("commit decoy2 vote", "open 3 cheap")
 	h.machine.HandleLegClosed(h.now, 2, errDecoyCrashed)
-	h.expectEffects("close 2", "commit decoy1 failover", "open 3 cheap", "open 4 cheap")
+	h.expectEffects("close 2", "commit decoy1 failover", "open 4 cheap", "open 5 cheap")
 	h.machine.HandleCommitDurable(2)
 	h.expectEffects("close 0")
 	h.openLeg(3)
 	h.sendReply(3, "clean")
-	h.expectEffects("send 3 risky", "commit decoy3 vote", "open 5 cheap")
+	h.expectEffects("send 3 risky", "commit decoy3 vote", "open 6 cheap")
 }
 
 func TestRefusedFirstPrimaryIsRetriedUntilTimeout(t *testing.T) {

@@ -143,13 +143,15 @@ func (h *harness) Record(details event.Event) {
 
 var testTrigger = &rules.Trigger{Rule: "test", HoldTimeout: rules.DefaultHoldTimeout}
 
-func (h *harness) ClassifyCommand(command string) (*rules.Trigger, bool) {
+func (h *harness) ClassifyCommand(command string) *rules.Trigger {
 	h.isBenign = command == "benign"
 	if command == "trigger" {
-		return testTrigger, false
+		return testTrigger
 	}
-	return nil, command == "risky"
+	return nil
 }
+
+func (h *harness) IsRisky(command string) bool { return command == "risky" }
 
 func (h *harness) InspectOutput(output protocol.Message) *rules.Trigger {
 	if output.Has(protocol.Unsupported) || string(output.Data) == "honeypot" {

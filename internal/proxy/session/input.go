@@ -92,9 +92,13 @@ func (m *Machine) isAcceptingInput() bool {
 	return m.primary != nil && m.primary.isOpen() && !m.handoff.phase.isHolding()
 }
 
+func (m *Machine) isRisky(input protocol.Message) bool {
+	return input.Has(protocol.Submit) && m.policy.IsRisky(input.Command)
+}
+
 func (m *Machine) classifyInput(head *headInput) {
-	trigger, isRisky := m.policy.ClassifyCommand(head.message.Command)
-	head.isClassified, head.isTrigger, head.isRisky = true, trigger != nil, isRisky
+	trigger := m.policy.ClassifyCommand(head.message.Command)
+	head.isClassified, head.isTrigger, head.isRisky = true, trigger != nil, m.isRisky(head.message)
 	if trigger != nil {
 		m.beginHold(phaseHoldingTrigger, trigger, head.message.Command, 0)
 	}

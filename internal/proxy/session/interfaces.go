@@ -68,9 +68,10 @@ type Effects interface {
 
 // Policy supplies the rules and random draws for one session.
 type Policy interface {
-	// ClassifyCommand returns the trigger that command matches, or nil, and
-	// whether command is risky.
-	ClassifyCommand(command string) (trigger *rules.Trigger, risky bool)
+	// ClassifyCommand returns the trigger that command matches, or nil. It is
+	// called once for each command.
+	ClassifyCommand(command string) *rules.Trigger
+	IsRisky(command string) bool
 	// InspectOutput returns the trigger that a cheap decoy's output matches, or nil.
 	InspectOutput(output protocol.Message) *rules.Trigger
 	// JudgeReply returns the text of reply and the name of the giveaway rule

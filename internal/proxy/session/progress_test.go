@@ -88,7 +88,7 @@ func TestHungVoterDoesNotBlockFailover(t *testing.T) {
 	h.expectEffects("close 0", "open 3 cheap", "close 2")
 	h.openLeg(3)
 	h.sendReply(3, "clean")
-	h.expectEffects("send 3 risky", "commit decoy3 failover")
+	h.expectEffects("send 3 risky", "commit decoy3 failover", "open 4 cheap", "open 5 cheap")
 }
 
 func TestSlowCommandInReplayGetsNoCompetitor(t *testing.T) {

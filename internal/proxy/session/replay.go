@@ -78,9 +78,6 @@ func (m *Machine) replayTranscript(l *leg) {
 			break
 		}
 		l.replay.offset, l.replay.replayedTime, l.replay.progressTime, l.replay.mismatch = nextOffset, entry.Debt, m.now, nil
-		if l.isVoter() && nextOffset == m.voters.riskyOffset {
-			m.voters.unreachedCount--
-		}
 	}
 	if l.ended && (l.getQueuedSize() == 0 || l.replay.awaited != nil) {
 		m.failLeg(l, errFollowerEnded)

@@ -32,6 +32,8 @@ type script struct {
 	submitTime time.Duration
 	// waiting holds the channel's inputs, so that a slow line delays no other channel.
 	waiting []protocol.Message
+	// riskyCount is the length of the part of waiting that ends with its last risky line.
+	riskyCount int
 	// isInterrupted is set once a signal or a close waits for a line.
 	isInterrupted bool
 	// isRisky is set from a risky line until there is output, which the last line
@@ -96,6 +98,7 @@ func (m *Machine) takeInput() (input protocol.Message, found bool) {
 	queue, hasWaiting := &m.inputs, false
 	for _, s := range queue.scripts {
 		if len(s.waiting) > 0 && s.phase != scriptRunning {
+			s.riskyCount = max(s.riskyCount-1, 0)
 			return popMessage(&s.waiting), true
 		}
 		hasWaiting = hasWaiting || len(s.waiting) > 0
@@ -111,6 +114,10 @@ func (m *Machine) takeInput() (input protocol.Message, found bool) {
 			return input, true
 		}
 		s.waiting, hasWaiting = append(s.waiting, input), true
+		if m.isRisky(input) {
+			s.riskyCount, m.changed = len(s.waiting), true
+			m.voters.activateVoters()
+		}
 		if !input.Has(protocol.Script) {
 			s.isInterrupted, m.changed = true, true
 		}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,7 +18,11 @@ func startTestScript(t *testing.T, lines ...string) *harness {
 		const flags = protocol.Continue | protocol.Submit | protocol.Script
 		h.machine.HandleInput(protocol.Message{Kind: protocol.FirstKind, Flags: flags, Data: []byte(line + "\n"), Command: line})
 	}
-	h.expectEffects("send 0 bash", "send 0 "+lines[0]+"\n")
+	expected := []string{"send 0 bash", "send 0 " + lines[0] + "\n"}
+	if slices.Contains(lines, "risky") {
+		expected = append(expected, "open 1 cheap", "open 2 cheap")
+	}
+	h.expectEffects(expected...)
 	return h
 }
 
@@ -27,14 +32,14 @@ func (h *harness) sendBoundary(id LegID) {
 
 func TestVoteJudgesReplyOfItsOwnLine(t *testing.T) {
 	h := startTestScript(t, "slow", "risky", "fi")
+	h.overloaded = true // so that the voters get no competitors
 	h.sendOutput(0, "a\n", 0)
-	h.advanceClock(time.Minute)
+	h.advanceClock(time.Second)
 	h.expectEffects("deliver a\n")
 	h.sendBoundary(0)
 	h.expectEffects("deliver ", "send 0 risky\n")
 	h.sendBoundary(0) // the compound command is not complete
-	h.expectEffects("open 1 cheap", "deliver ", "send 0 fi\n")
-	h.expectEffects("open 2 cheap")
+	h.expectEffects("deliver ", "send 0 fi\n")
 	h.sendOutput(0, "giveaway\n", 0)
 	h.sendBoundary(0)
 	h.expectEffects()
@@ -65,4 +70,12 @@ func TestLineThatDiffersIsDivergence(t *testing.T) {
 		}
 		h.expectEffects("send 1 bash", "send 1 random\n", "close 1", "open 2 full")
 	}
+}
+
+func TestVotersRunSlowLineBeforeRiskyLine(t *testing.T) {
+	h := startTestScript(t, "slow", "risky")
+	h.openLeg(1)
+	h.openLeg(2)
+	h.advanceClock(time.Second)
+	h.expectEffects("send 1 bash", "send 1 slow\n", "send 2 bash", "send 2 slow\n")
 }

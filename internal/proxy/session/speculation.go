@@ -93,7 +93,7 @@ func (m *Machine) addReplayTime(input protocol.Message, latency time.Duration) {
 	if cost > 0 {
 		s.isBenign = input.Has(protocol.Submit) && m.policy.IsBenign()
 	}
-	s.isTransferring = isFileAccess(input) || !isTimed(input) && len(m.exchanges) > 0
+	s.isTransferring = isFileAccess(input) || !isTimed(input) && len(input.Data) > 0 && len(m.exchanges) > 0
 	s.estimatedReplayTime += cost
 	s.throttleTime = max(s.throttleTime, m.now+throttleFactor*cost)
 }

@@ -11,7 +11,7 @@ import (
 // writeBlock has primary 0 answer a file write of half a batch, with reply letter.
 func (h *harness) writeBlock(letter string, followerLetters ...string) {
 	h.t.Helper()
-	input := protocol.Message{Kind: protocol.FirstKind, Flags: protocol.Opaque, Data: []byte(strings.Repeat(letter, 64<<10))}
+	input := protocol.Message{Kind: protocol.FirstKind, Flags: protocol.Opaque, Data: []byte(strings.Repeat(letter, 128<<10))}
 	h.machine.HandleInput(input)
 	expected := []string{"send 0 " + strings.Repeat(letter, 20)}
 	for _, sent := range followerLetters {

@@ -47,7 +47,8 @@ func (m *Machine) beginVote(x *exchange) {
 	timeout, fallbackDelay := m.policy.DrawVoteTimeout()
 	x.vote = &vote{deadline: m.now + timeout, fallbackDelay: fallbackDelay, streamDeadlines: map[LegID]time.Duration{}}
 	x.elected = false
-	m.activateVoters()
+	m.voters.activateVoters()
+	m.extendHorizon()
 	m.failover.retry = backoff{}
 }
 

@@ -23,7 +23,7 @@ func TestVotePrefersPrimaryAtReleaseTime(t *testing.T) {
 	h.sendReply(0, "clean")
 	h.expectEffects()
 	h.advanceClock(testLatency)
-	h.expectEffects("deliver clean", "close 1")
+	h.expectEffects("deliver clean", "close 1", "open 3 cheap")
 }
 
 func TestCleanVoterReplacesPrimaryWithGiveaway(t *testing.T) {
@@ -31,7 +31,7 @@ func TestCleanVoterReplacesPrimaryWithGiveaway(t *testing.T) {
 	h.sendReply(0, "giveaway")
 	h.expectEffects()
 	h.sendReply(2, "clean")
-	h.expectEffects("commit decoy2 vote")
+	h.expectEffects("commit decoy2 vote", "open 3 cheap")
 	h.machine.HandleCommitDurable(1)
 	h.expectEffects("close 0", "deliver clean")
 }
@@ -89,14 +89,17 @@ func TestVoteFallsBackAtDeadline(t *testing.T) {
 }
 
 func TestVoterWinsOnlyWithReplyThatArrivedByDeadline(t *testing.T) {
-	for arrivalTime, expected := range map[time.Duration]string{testVoteTimeout: "commit decoy1 vote", testVoteTimeout + 1: "deliver giveaway"} {
+	for arrivalTime, expected := range map[time.Duration][]string{
+		testVoteTimeout:     {"commit decoy1 vote", "open 3 cheap"},
+		testVoteTimeout + 1: {"deliver giveaway"},
+	} {
 		h := beginTestVote(t, Options{})
 		h.overloaded = true
 		h.sendReply(0, "giveaway")
 		h.now = arrivalTime
 		h.sendReply(1, "clean")
 		h.now = 2 * testVoteTimeout // the timer is late
-		h.expectEffects(expected)
+		h.expectEffects(expected...)
 	}
 }
 
@@ -138,4 +141,13 @@ func TestVoteAsksThirdDecoyIfVotersShareOne(t *testing.T) {
 		h.sendReply(id, "giveaway")
 	}
 	h.expectEffects("send 1 risky", "send 2 risky", "open 3 cheap")
+}
+
+func TestVoterStartsSlowCommandBeforeItsReply(t *testing.T) {
+	h := newHarness(t, Options{VoterDebt: testVoteTimeout / 2})
+	h.submitCommand("sleep")
+	h.advanceClock(testVoteTimeout / 2)
+	h.expectEffects("send 0 sleep", "open 1 cheap")
+	h.openLeg(1)
+	h.expectEffects("send 1 sleep")
 }

@@ -36,22 +36,37 @@ type voterState struct {
 	// further risky input, so the rest waits for one. backlogTime estimates it.
 	horizon     int64
 	backlogTime time.Duration
-	// unreachedCount is the number of voters that have yet to be sent the last
-	// risky input, whose entry ends at riskyOffset.
-	unreachedCount int
-	riskyOffset    int64
 	// bulkSize counts the input bytes since the last risky input.
 	bulkSize                int
 	openBudget, openedCount int
 }
 
-// activateVoters follows the transcript entry of a risky input.
-func (m *Machine) activateVoters() {
-	v := &m.voters
+func (v *voterState) activateVoters() {
 	v.targetCount = min(max(v.openedCount, voterCount), voterCount+spareVoterLimit)
 	v.bulkSize, v.openBudget = 0, voterOpenLimit
-	v.horizon, v.backlogTime = m.options.Transcript.Size(), 0
-	v.riskyOffset, v.unreachedCount = v.horizon, voterCount
+}
+
+func (m *Machine) extendHorizon() {
+	m.voters.horizon, m.voters.backlogTime = m.options.Transcript.Size(), 0
+}
+
+// expectsVote reports whether a vote is open, or a risky line of a script is queued.
+func (m *Machine) expectsVote() bool {
+	return m.isVoting() || slices.ContainsFunc(m.inputs.scripts, func(s *script) bool { return s.riskyCount > 0 })
+}
+
+// followSlowCommand starts a command on the voters while the primary still runs
+// it. After its reply, they would be behind by its whole duration.
+func (m *Machine) followSlowCommand() {
+	if m.options.VoterDebt == 0 || m.isAnswered() || m.speculation.isTransferring || m.primary.getQueuedSize() > 0 || m.voters.horizon == m.options.Transcript.Size() {
+		return
+	}
+	slowTime := m.inputs.activityTime + m.options.VoterDebt
+	m.scheduleWakeup(slowTime)
+	if m.now >= slowTime {
+		m.addVoterReplayTime(m.options.VoterDebt)
+		m.changed = true
+	}
 }
 
 // addVoterReplayTime accounts for a reply that took the primary latency. If a replay
@@ -61,7 +76,7 @@ func (m *Machine) addVoterReplayTime(latency time.Duration) {
 	v.estimatedReplayTime += latency
 	v.backlogTime += latency
 	if m.options.VoterDebt > 0 && v.backlogTime >= m.options.VoterDebt {
-		v.horizon, v.backlogTime = m.options.Transcript.Size(), 0
+		m.extendHorizon()
 	}
 	if v.targetCount == 0 && m.wouldMissVote() && v.bulkSize <= voterBulkLimit {
 		v.targetCount, v.openBudget = 1, voterOpenLimit
@@ -75,14 +90,18 @@ func (m *Machine) wouldMissVote() bool {
 
 // isResting reports whether voter l has been sent all that it needs for now.
 func (m *Machine) isResting(l *leg) bool {
-	return l.isOpen() && l.replay.offset >= m.voters.horizon && !m.isVoting()
+	return l.isOpen() && l.replay.offset >= m.voters.horizon && !m.expectsVote()
 }
 
-// manageVoters keeps targetCount responsive voters while they are needed. One that
+// manageVoters keeps targetCount responsive voters. One that
 // has stalled stays until its competitor has caught up, because it may be the first to do so.
 func (m *Machine) manageVoters() {
 	v := &m.voters
-	if v.targetCount == 0 || m.tier == protocol.Full || m.primary == nil {
+	if m.tier == protocol.Full || m.primary == nil {
+		return
+	}
+	m.followSlowCommand()
+	if v.targetCount == 0 {
 		return
 	}
 	isVoting, idleTime := m.isVoting(), m.inputs.activityTime+voterIdleTimeout
@@ -92,11 +111,10 @@ func (m *Machine) manageVoters() {
 		return
 	}
 	m.scheduleWakeup(idleTime)
-	isNeeded := isVoting || v.unreachedCount > 0 || m.wouldMissVote()
 	for _, l := range m.legs {
 		if l.isVoter() && !isVoting && l.decoy == m.primary.decoy {
 			m.releaseFollower(l)
-		} else if l.isVoter() && isNeeded && m.owesOutput(l) {
+		} else if l.isVoter() && m.owesOutput(l) {
 			m.scheduleWakeup(l.getStallTime(cheapStallTimeout))
 		}
 	}
@@ -105,7 +123,7 @@ func (m *Machine) manageVoters() {
 	switch {
 	case !isVoting && counts.readyCount >= v.targetCount && counts.totalCount > v.targetCount:
 		m.releaseFollower(counts.evictionCandidate)
-	case !isNeeded || counts.responsiveCount >= v.targetCount || counts.totalCount >= voterLimit:
+	case counts.responsiveCount >= v.targetCount || counts.totalCount >= voterLimit:
 	case v.targetCount < voterCount && counts.totalCount > 0: // no competitor on speculation
 	case hasEnoughDecoys && m.policy.IsOverloaded():
 	case hasEnoughDecoys && counts.giveawayCount > voterCount: // every decoy is likely to repeat it
@@ -169,7 +187,7 @@ func (m *Machine) owesOutput(l *leg) bool {
 	if m.isVoting() {
 		return !m.isCaughtUp(l) || l.getQueuedSize() == 0
 	}
-	return !m.isResting(l) || l.replay.awaited != nil
+	return !m.isResting(l) && !m.isCaughtUp(l) || l.replay.awaited != nil
 }
 
 // isResponsive reports whether voter l is likely to supply a clean reply soon.

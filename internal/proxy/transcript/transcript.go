@@ -22,7 +22,7 @@ import (
 const (
 	headerSize = 22
 	// tailLimit is the total Message.Size, less what the file has, from which the tail spills.
-	tailLimit       = 128 << 10
+	tailLimit       = 256 << 10
 	minUncopiedSize = 4 << 10
 )
 
