@@ -142,9 +142,13 @@ func (p *planner) placeNode(role pki.Role, index int) config.Node {
 		Address: offsetAddress(managementPrefix.Addr(), len(p.topology.Nodes)+1),
 	}
 	p.nextHostIndex++
-	node.Machine = node.Name
-	if len(hosts) > 1 {
+	switch {
+	case len(hosts) > 1:
 		node.Machine = hosts[node.HostIndex].Address
+	case role == pki.RoleProxy || role == pki.RoleCapture || role == pki.RoleAgent:
+		node.Machine = formatName("front", index) // as in the recommended layout
+	default:
+		node.Machine = node.Name
 	}
 	p.topology.Nodes = append(p.topology.Nodes, node)
 	return config.Node{Name: node.Name, Machine: node.Machine, Address: netip.AddrPortFrom(node.Address, nodePort)}
