@@ -15,6 +15,7 @@ import (
 
 	"decoysplice/internal/agent/egress"
 	"decoysplice/internal/agent/link"
+	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -39,6 +40,7 @@ type Agent struct {
 	adapters map[string]protocol.Adapter
 	firewall Firewall
 	table    *leaseTable
+	visits   *visit.Directory
 	backends map[*hostState]backend
 	egress   map[*hostState]*egressReporter
 }
@@ -58,6 +60,7 @@ func New(options Options) (*Agent, error) {
 		adapters: options.Adapters,
 		firewall: options.Firewall,
 		table:    newLeaseTable(options.Hosts, options.ReturnTTL),
+		visits:   visit.NewDirectory(options.ReturnTTL),
 		backends: map[*hostState]backend{},
 		egress:   map[*hostState]*egressReporter{},
 	}
@@ -95,6 +98,9 @@ func (a *Agent) Serve(ctx context.Context, remote net.Listener, local *net.UnixL
 type proxyHandler struct{ agent *Agent }
 
 func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (session protocol.Conn, err error) {
+	if request.JoinsVisit {
+		return h.agent.visits.Join(visit.NewKey(request.Binding)), nil
+	}
 	table := h.agent.table
 	held, err := table.grantLease(ctx, request)
 	if err != nil {
@@ -154,6 +160,7 @@ func (c *leasedConn) Write(messages ...protocol.Message) error {
 	if c.lease.ctx.Err() != nil {
 		return context.Cause(c.lease.ctx)
 	}
+	c.lease.markActive()
 	c.replay.ObserveInputs(messages)
 	return c.conn.Write(messages...)
 }
@@ -163,7 +170,7 @@ func (c *leasedConn) GetLeg() *link.Leg {
 	return leg
 }
 
-func (c *leasedConn) ObserveTraffic() {}
+func (c *leasedConn) ObserveTraffic() { c.lease.markActive() }
 
 func (c *leasedConn) Claim() bool {
 	isLive := c.table.claimLease(c.lease)

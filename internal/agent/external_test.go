@@ -83,7 +83,7 @@ func TestVirtualMachineIsResetBetweenAttackers(t *testing.T) {
 		t.Fatal("two attackers share the machine")
 	}
 	first.Retain()
-	request.Returning = true
+	request.Returning, request.Slot = true, first.lease.slot.name
 	openEcho(t, handler, request).Close()
 	first.Close()
 	expectResetCount(1)

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/agent/link"
+	"decoysplice/internal/agent/visit"
+	"decoysplice/internal/base/fairshare"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
 )
@@ -24,13 +27,16 @@ var (
 // ends a slot or a lease by canceling its context. Its mutex guards the mutable
 // fields of all types in this file.
 type leaseTable struct {
-	mutex      sync.Mutex
-	returnTTL  time.Duration
-	hosts      []*hostState
-	decoys     map[string]*decoyState
-	retained   map[link.ReturnKey]*slot
+	mutex     sync.Mutex
+	returnTTL time.Duration
+	hosts     []*hostState
+	decoys    map[string]*decoyState
+	// fullSlots has every slot of a full machine, because a visit's next
+	// connection can arrive through another proxy before retainSlot.
+	fullSlots  map[visit.Slot]*slot
+	retained   map[visit.Key]*slot
 	lastSlotID uint64
-	// changed is closed and replaced when availability or retention changes.
+	// changed is closed and replaced when availability changes.
 	changed chan struct{}
 }
 
@@ -45,23 +51,41 @@ type hostState struct {
 
 type decoyState struct {
 	config.Decoy
-	host   *hostState
-	leases map[*lease]struct{}
-	// speculative and idle are the candidates for eviction, oldest first.
-	speculative []*lease
-	idle        []*slot
+	host        *hostState
+	usage       *poolUsage
+	slots       map[*slot]struct{}
+	stateCounts [slotIdle + 1]int
 }
 
-// slot is the private state of one attacker. It exists while it has a lease or
+type slotState int
+
+const (
+	// slotSpeculative holds nothing that a replay cannot restore.
+	slotSpeculative slotState = iota
+	// slotSaving is an unclaimed follower with the writes of a cheap session.
+	slotSaving
+	slotClaimed
+	// slotIdle is retained and has no lease.
+	slotIdle
+)
+
+// slot is the private state of one visit. It exists while it has a lease or
 // is retained, and its id is never reused.
 type slot struct {
-	id         uint64
-	decoy      *decoyState
-	key        link.ReturnKey
-	ctx        context.Context
-	destroy    context.CancelFunc
-	leaseCount int
-	expiry     *time.Timer // set while the slot is idle
+	id      uint64
+	name    visit.Slot
+	decoy   *decoyState
+	key     visit.Key
+	source  netip.Addr // a result of fairshare.GetSourceKey
+	ctx     context.Context
+	destroy context.CancelFunc
+	leases  map[*lease]struct{}
+	state   slotState
+	// wasClaimed is set once a session has escalated or returned to the slot.
+	wasClaimed bool
+	// activityTime is the Unix time in nanoseconds of the latest use.
+	activityTime atomic.Int64
+	expiry       *time.Timer // set while the slot is idle
 }
 
 // lease is the right of one leg to use a slot.
@@ -71,23 +95,40 @@ type lease struct {
 	cancel context.CancelCauseFunc
 }
 
+// markActive reports traffic of the lease. It needs no lock.
+func (held *lease) markActive() { held.slot.activityTime.Store(time.Now().UnixNano()) }
+
 func newLeaseTable(hosts []config.DecoyHost, returnTTL time.Duration) *leaseTable {
 	l := &leaseTable{
 		returnTTL: returnTTL,
 		decoys:    map[string]*decoyState{},
-		retained:  map[link.ReturnKey]*slot{},
+		fullSlots: map[visit.Slot]*slot{},
+		retained:  map[visit.Key]*slot{},
 		changed:   make(chan struct{}),
 	}
+	usages := map[string]*poolUsage{}
 	for _, settings := range hosts {
 		host := &hostState{DecoyHost: settings}
 		l.hosts = append(l.hosts, host)
 		for _, settings := range settings.Decoys {
-			member := &decoyState{Decoy: settings, host: host, leases: map[*lease]struct{}{}}
+			class := fmt.Sprint(settings.Tier, settings.Persona, settings.Protocols)
+			if usages[class] == nil {
+				usages[class] = &poolUsage{Usage: fairshare.Usage{}}
+			}
+			member := &decoyState{Decoy: settings, host: host, usage: usages[class], slots: map[*slot]struct{}{}}
+			member.usage.slotLimit += member.getSlotLimit()
 			l.decoys[settings.Name] = member
 			host.decoys = append(host.decoys, member)
 		}
 	}
 	return l
+}
+
+func (d *decoyState) getSlotLimit() int {
+	if d.host.IsSingleSlot() {
+		return 1
+	}
+	return d.GetSessionLimit()
 }
 
 // grantLease admits a request or says why not. The lease's context also ends
@@ -96,9 +137,12 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	member := l.decoys[request.Decoy]
+	target := l.fullSlots[request.Slot]
 	switch {
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
+	case request.Returning && (target == nil || target.decoy != member || target.key != visit.NewKey(request.Binding)):
+		return nil, visit.ErrSlotGone
 	case member == nil:
 		return nil, fmt.Errorf("unknown decoy %q", request.Decoy)
 	case !member.host.ServesProtocol(member.Decoy, request.Binding.Protocol):
@@ -106,81 +150,97 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 	case !member.host.contained:
 		return nil, fmt.Errorf("containment of host %s is not confirmed", member.host.Name)
 	case !member.host.ready:
-		return nil, fmt.Errorf("host %s is not ready", member.host.Name)
+		return nil, fmt.Errorf("%s: %w", member.host.Name, link.ErrHostNotReady)
 	}
-	target, err := l.reserveSlotLocked(member, request)
-	if err != nil {
-		return nil, err
+	if request.Returning {
+		target.setStateLocked(slotClaimed)
+	} else {
+		target = newSlot(member, request)
+		if err := l.freeCapacityLocked(target); err != nil {
+			return nil, err
+		}
+		l.addSlotLocked(target)
 	}
-	target.leaseCount++
 	granted := &lease{slot: target}
 	granted.ctx, granted.cancel = context.WithCancelCause(ctx)
-	member.leases[granted] = struct{}{}
+	granted.markActive()
+	target.leases[granted] = struct{}{}
 	member.host.lastSessionID = request.Binding.SessionID
-	if request.Speculative {
-		member.speculative = append(member.speculative, granted)
-	}
 	return granted, nil
 }
 
-func (l *leaseTable) reserveSlotLocked(member *decoyState, request link.OpenRequest) (*slot, error) {
-	key, limit := link.NewReturnKey(request.Binding), member.GetSessionLimit()
-	if request.Returning {
-		target := l.retained[key]
-		if target == nil || target.decoy != member {
-			return nil, fmt.Errorf("no slot is retained for source %s", key.Source)
-		}
-		if target.leaseCount == 0 {
-			target.stopExpiryLocked()
-			return target, nil
-		}
-		// The reference keeps the slot if its own speculative lease is evicted.
-		target.leaseCount++
-		defer func() { target.leaseCount-- }()
-		return target, l.freeCapacityLocked(member, limit, request.Speculative)
+func newSlot(member *decoyState, request link.OpenRequest) *slot {
+	binding := request.Binding
+	created := &slot{
+		name:  visit.Slot{Decoy: member.Name, SessionID: binding.SessionID, Leg: binding.Leg},
+		decoy: member, key: visit.NewKey(binding), source: fairshare.GetSourceKey(binding.Source.Addr()),
+		leases: map[*lease]struct{}{},
 	}
-	if member.host.IsSingleSlot() {
-		limit = 1
+	switch {
+	case !request.Speculative:
+		created.state, created.wasClaimed = slotClaimed, true
+	case request.HasWrites:
+		created.state = slotSaving
 	}
-	if err := l.freeCapacityLocked(member, limit, request.Speculative); err != nil {
-		return nil, err
-	}
+	return created
+}
+
+func (l *leaseTable) addSlotLocked(created *slot) {
 	l.lastSlotID++
-	created := &slot{id: l.lastSlotID, decoy: member, key: key}
+	created.id = l.lastSlotID
 	created.ctx, created.destroy = context.WithCancel(context.Background())
-	return created, nil
+	created.decoy.slots[created] = struct{}{}
+	created.addToCountsLocked(1)
+	if created.decoy.Tier == protocol.Full {
+		l.fullSlots[created.name] = created
+	}
+	l.restoreReserveLocked(created)
 }
 
-// freeCapacityLocked evicts until the leases and idle slots are fewer than
-// limit, or fails and evicts nothing. The oldest idle slot goes first, then the
-// newest speculative lease, which has the least replay work to lose.
-func (l *leaseTable) freeCapacityLocked(member *decoyState, limit int, speculative bool) error {
-	protectedCount := len(member.leases)
-	if !speculative {
-		protectedCount -= len(member.speculative)
+// removeSlotLocked destroys target, and ends its leases with cause.
+func (l *leaseTable) removeSlotLocked(target *slot, cause error) {
+	for held := range target.leases {
+		held.cancel(cause)
 	}
-	if protectedCount >= limit {
-		return fmt.Errorf("session limit %d is reached", limit)
+	clear(target.leases)
+	target.stopExpiryLocked()
+	target.addToCountsLocked(-1)
+	delete(target.decoy.slots, target)
+	delete(l.fullSlots, target.name)
+	if l.retained[target.key] == target {
+		delete(l.retained, target.key)
 	}
-	for len(member.leases)+len(member.idle) >= limit {
-		if len(member.idle) > 0 {
-			l.endRetentionLocked(member.idle[0])
-		} else {
-			l.endLeaseLocked(member.speculative[len(member.speculative)-1], errEvicted)
-		}
-	}
-	return nil
+	target.destroy()
 }
 
-// claimLease protects held from eviction. It reports false if held has ended.
+func (s *slot) addToCountsLocked(delta int) {
+	s.decoy.stateCounts[s.state] += delta
+	if s.state != slotSpeculative {
+		s.decoy.usage.AddUnits(s.source, delta)
+	}
+}
+
+func (s *slot) setStateLocked(state slotState) {
+	s.stopExpiryLocked()
+	s.addToCountsLocked(-1)
+	s.state, s.wasClaimed = state, s.wasClaimed || state == slotClaimed
+	s.addToCountsLocked(1)
+}
+
+// claimLease protects a speculative lease. It reports false if that has ended.
 func (l *leaseTable) claimLease(held *lease) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	removeElement(&held.slot.decoy.speculative, held)
-	return held.ctx.Err() == nil
+	if held.ctx.Err() != nil {
+		return false
+	}
+	held.markActive()
+	held.slot.setStateLocked(slotClaimed)
+	l.restoreReserveLocked(held.slot)
+	return true
 }
 
-// retainSlot makes the lease's slot the one that its attacker returns to.
+// retainSlot keeps the lease's slot for returnTTL after its last lease.
 func (l *leaseTable) retainSlot(held *lease) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -189,34 +249,31 @@ func (l *leaseTable) retainSlot(held *lease) {
 	if l.returnTTL <= 0 || target.decoy.Tier != protocol.Full || held.ctx.Err() != nil || previous == target {
 		return
 	}
-	if previous != nil {
-		l.endRetentionLocked(previous)
+	if previous != nil && previous.state == slotIdle {
+		l.removeSlotLocked(previous, nil)
 	}
 	l.retained[target.key] = target
-	l.notifyLocked()
+	target.setStateLocked(max(target.state, slotSaving))
+	l.restoreReserveLocked(target)
 }
 
 func (l *leaseTable) releaseLease(held *lease) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.endLeaseLocked(held, errReleased)
-}
-
-func (l *leaseTable) endLeaseLocked(held *lease, cause error) {
-	target, member := held.slot, held.slot.decoy
-	if _, live := member.leases[held]; !live {
+	target := held.slot
+	if _, isLive := target.leases[held]; !isLive {
 		return
 	}
-	delete(member.leases, held)
-	removeElement(&member.speculative, held)
-	held.cancel(cause)
-	target.leaseCount--
+	delete(target.leases, held)
+	held.cancel(errReleased)
 	switch {
-	case target.leaseCount > 0:
+	case len(target.leases) > 0:
 	case l.retained[target.key] == target:
+		held.markActive()
+		target.setStateLocked(slotIdle)
 		l.startExpiryLocked(target)
 	default:
-		target.destroy()
+		l.removeSlotLocked(target, nil)
 	}
 }
 
@@ -226,26 +283,17 @@ func (l *leaseTable) startExpiryLocked(target *slot) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if target.expiry == timer {
-			l.endRetentionLocked(target)
+			l.removeSlotLocked(target, nil)
 		}
 	})
 	target.expiry = timer
-	target.decoy.idle = append(target.decoy.idle, target)
 }
 
 func (s *slot) stopExpiryLocked() {
-	s.expiry.Stop()
-	s.expiry = nil
-	removeElement(&s.decoy.idle, s)
-}
-
-func (l *leaseTable) endRetentionLocked(target *slot) {
-	delete(l.retained, target.key)
-	if target.leaseCount == 0 {
-		target.stopExpiryLocked()
-		target.destroy()
+	if s.expiry != nil {
+		s.expiry.Stop()
+		s.expiry = nil
 	}
-	l.notifyLocked()
 }
 
 func (l *leaseTable) setReady(host *hostState, ready bool) {
@@ -267,11 +315,8 @@ func (l *leaseTable) revokeSlots(host *hostState) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, member := range host.decoys {
-		for held := range member.leases {
-			l.endLeaseLocked(held, errRevoked)
-		}
-		for len(member.idle) > 0 {
-			l.endRetentionLocked(member.idle[0])
+		for target := range member.slots {
+			l.removeSlotLocked(target, errRevoked)
 		}
 	}
 }
@@ -279,10 +324,4 @@ func (l *leaseTable) revokeSlots(host *hostState) {
 func (l *leaseTable) notifyLocked() {
 	close(l.changed)
 	l.changed = make(chan struct{})
-}
-
-func removeElement[T comparable](elements *[]T, element T) {
-	if index := slices.Index(*elements, element); index >= 0 {
-		*elements = slices.Delete(*elements, index, index+1)
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"decoysplice/internal/agent/link"
+	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
@@ -41,7 +42,7 @@ func TestReturnTTLCountsFromTheLastSession(t *testing.T) {
 		l, request := newReadyLeaseTable(1, nil), newRequest(1)
 		held := grantLease(t, l, request)
 		l.retainSlot(held)
-		request.Returning = true
+		request.Returning, request.Slot = true, held.slot.name
 		for range 2 {
 			time.Sleep(2 * returnTTL)
 			l.releaseLease(held)
@@ -61,26 +62,6 @@ func TestZeroReturnTTLRetainsNothing(t *testing.T) {
 	l.returnTTL = 0
 	if l.retainSlot(grantLease(t, l, newRequest(1))); len(l.retained) != 0 {
 		t.Error("the slot was retained")
-	}
-}
-
-func TestEvictionTakesIdleSlotsThenTheNewestSpeculativeLease(t *testing.T) {
-	l := newReadyLeaseTable(4, nil)
-	var leases []*lease
-	for index := range 4 {
-		request := newRequest(index)
-		request.Speculative = true
-		leases = append(leases, grantLease(t, l, request))
-	}
-	for _, held := range leases[1:3] {
-		l.retainSlot(held)
-		l.releaseLease(held)
-	}
-	for _, index := range []int{1, 2, 3, 0} {
-		testenv.RequireNoError(t, leases[index].slot.ctx.Err())
-		if grantLease(t, l, newRequest(9)); leases[index].slot.ctx.Err() == nil {
-			t.Fatalf("slot %d was not the next to be evicted", index)
-		}
 	}
 }
 
@@ -107,24 +88,25 @@ func TestRandomOperationsKeepTheInvariants(t *testing.T) {
 			default:
 				request := newRequest(random.IntN(3))
 				request.Speculative, request.Returning = random.IntN(2) == 0, random.IntN(3) == 0
+				request.Slot, request.Binding.Leg = held.slot.name, len(leases)
 				if granted, err := l.grantLease(t.Context(), request); err == nil {
 					reused := slices.ContainsFunc(leases, func(earlier *lease) bool { return earlier.slot == granted.slot })
-					if reused != request.Returning || granted.slot.key != link.NewReturnKey(request.Binding) {
+					if reused != request.Returning || granted.slot.key != visit.NewKey(request.Binding) {
 						t.Fatalf("seed %d: request %+v got another attacker's slot", seed, request)
 					}
 					leases, claimed[granted] = append(leases, granted), !request.Speculative
 				}
 			}
-			checkLeases(t, seed, leases, claimed, sessionLimit, slotLimit)
+			checkLeases(t, seed, leases, claimed, slotLimit)
 		}
 		l.revokeSlots(l.hosts[0])
-		checkLeases(t, seed, leases, nil, 0, 0)
+		checkLeases(t, seed, leases, nil, 0)
 	}
 }
 
-func checkLeases(t *testing.T, seed uint64, leases []*lease, claimed map[*lease]bool, sessionLimit, slotLimit int) {
+func checkLeases(t *testing.T, seed uint64, leases []*lease, claimed map[*lease]bool, slotLimit int) {
 	t.Helper()
-	liveCount, liveSlots := 0, map[*slot]bool{}
+	liveSlots := map[*slot]bool{}
 	for _, held := range leases {
 		if held.slot.ctx.Err() == nil {
 			liveSlots[held.slot] = true
@@ -132,13 +114,11 @@ func checkLeases(t *testing.T, seed uint64, leases []*lease, claimed map[*lease]
 		switch live := held.ctx.Err() == nil; {
 		case live && !liveSlots[held.slot]:
 			t.Fatalf("seed %d: a live lease has a destroyed slot", seed)
-		case live:
-			liveCount++
-		case claimed[held]:
+		case !live && claimed[held]:
 			t.Fatalf("seed %d: a claimed lease was evicted", seed)
 		}
 	}
-	if liveCount > sessionLimit || len(liveSlots) > slotLimit {
-		t.Fatalf("seed %d: %d leases and %d slots exceed %d and %d", seed, liveCount, len(liveSlots), sessionLimit, slotLimit)
+	if len(liveSlots) > slotLimit {
+		t.Fatalf("seed %d: %d slots exceed %d", seed, len(liveSlots), slotLimit)
 	}
 }

@@ -37,6 +37,8 @@ func (a *Agent) RegisterMetrics(m *monitor.Monitor) {
 	addTierSum("leases_active", "Open leases, speculative ones included.", func(member *decoyState) int { return member.getLoadLocked().SessionCount })
 	addTierSum("leases_claimed", "Leases that cannot be evicted.", func(member *decoyState) int { return member.getLoadLocked().ClaimedCount })
 	addTierSum("leases_limit", "Sum of the decoys' session limits.", func(member *decoyState) int { return member.GetSessionLimit() })
+	addTierSum("slots_idle", "Slots that are kept for a visit with no connection.", func(member *decoyState) int { return member.stateCounts[slotIdle] })
+	m.AddGauge("visits_owned", "Visits of which the agent is an owner.", func() float64 { return float64(a.visits.CountVisits()) })
 	m.SetReadinessCheck(l.checkHosts)
 }
 

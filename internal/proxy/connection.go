@@ -34,6 +34,7 @@ type connection struct {
 
 	plaintext      plaintextTracker
 	handoffEndTime atomic.Pointer[time.Time]
+	visit          visitState
 	// relay is set once the handshake is over.
 	relay atomic.Pointer[relay]
 }
@@ -99,13 +100,20 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 
 	defer c.flushPlaintext()
 	defer c.countDeparture()
+	c.joinVisit()
+	defer c.leaveVisit()
 	attacker, login, err := c.adapter.Accept(c.socket.ctx, &c.socket, c)
 	if err != nil {
 		return "handshake: " + err.Error()
 	}
 	c.binding.Login = login
+	if err := c.enterVisit(); err != nil {
+		attacker.Close()
+		return "visit: " + err.Error()
+	}
 	r := newRelay(c, attacker)
 	c.relay.Store(r)
+	c.handleVisitChange()
 	c.server.relays.Store(c.binding.SessionID, r)
 	defer c.server.relays.Delete(c.binding.SessionID)
 	return r.run()

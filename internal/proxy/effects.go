@@ -18,13 +18,12 @@ func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool
 	binding.Leg = int(id)
 	ctx, cancel := context.WithCancel(context.Background())
 	e.legs[id] = &leg{id: id, cancelOpen: cancel}
-	_, isResumable := e.adapter.(resumableAdapter)
 	go (*relay)(e).openLeg(ctx, e.legs[id], pool.Request{
 		Tier:        tier,
 		Binding:     binding,
 		Speculative: speculative,
-		Returning:   id == 0 && tier == protocol.Full,
-		Detachable:  tier == protocol.Full && e.server.splicer != nil && isResumable,
+		HasWrites:   tier == protocol.Full && e.machine != nil && e.machine.HasUnsavedWrites(),
+		Detachable:  tier == protocol.Full && e.isDetachable(),
 		Exclude:     exclude,
 	})
 }
@@ -37,7 +36,10 @@ func (e *effects) ClaimLeg(id session.LegID) {
 	})
 }
 
-func (e *effects) RetainLeg(id session.LegID) { e.legs[id].lease.Retain() }
+func (c *connection) isDetachable() bool {
+	_, isResumable := c.adapter.(resumableAdapter)
+	return c.server.splicer != nil && isResumable
+}
 
 func (e *effects) CloseLeg(id session.LegID) {
 	l := e.legs[id]

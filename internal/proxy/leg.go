@@ -36,7 +36,7 @@ func (r *relay) openLeg(ctx context.Context, l *leg, request pool.Request) {
 			r.step(func(time.Duration) {})
 		}
 	}
-	lease, err := r.server.decoys.Open(ctx, request)
+	lease, err := r.openLease(ctx, request)
 	switch {
 	case err != nil:
 		r.reportLegClosed(l, err)

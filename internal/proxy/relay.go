@@ -84,8 +84,8 @@ func newRelay(c *connection, attacker protocol.Conn) *relay {
 		Effects:            (*effects)(r),
 		Policy:             &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol)},
 		Transcript:         r.transcript,
-		Returning:          c.server.decoys.HasRetained(c.binding),
-		Retention:          deployment.ReturnTTL > 0,
+		Returning:          c.visit.lease != nil,
+		Retention:          c.sharesMachine(),
 		Pacing:             !deployment.Sessions.DisablePacing,
 		Reservation:        c.settings.allowsReservation,
 		UnsupportedTimeout: getUnsupportedTimeout(c.binding.Protocol),
@@ -109,6 +109,7 @@ func (r *relay) run() string {
 	if r.drainTimer != nil {
 		r.drainTimer.Stop()
 	}
+	r.waitForCopies()
 	r.transcript.Close()
 	return r.closeReason
 }
@@ -131,6 +132,7 @@ func (r *relay) stepLocked(report func(now time.Duration)) {
 	} else {
 		r.timer.Suspend()
 	}
+	r.advanceVisitLocked()
 	r.scheduleSpliceLocked(minSpliceDelay)
 	r.progress.Broadcast()
 }

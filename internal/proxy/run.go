@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/base/hrtimer"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/config"
@@ -78,6 +79,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	defer s.closeCapture()
 	s.decoys = pool.New(pool.Options{Machine: node.Machine, GracePeriod: state.Deployment.Sessions.LeaseGracePeriod, TLS: credentials.ClientConfig(pki.RoleAgent)})
 	defer s.decoys.Close()
+	s.visits = visit.NewClient(s.dialVisitOwner)
 	s.registerMetrics(nodeMonitor)
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -126,6 +128,7 @@ func (s *server) applyState(ctx context.Context, state control.State, endpoint *
 	s.capture.SetNodes(state.Deployment.Captures)
 	proxyIndex, proxyCount := loaded.findProxyIndex(s.node.Name)
 	s.decoys.SetAgents(state.Deployment.Agents, proxyIndex, proxyCount)
+	s.setVisitOwners(state.Deployment)
 	go func() {
 		if err := s.identities.Warm(ctx, loaded.deployment.ListKeyedServices(loaded.findPersona), 1); err != nil && ctx.Err() == nil {
 			slog.Error("host keys were not prepared", "error", err)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/base/hrtimer"
 	"decoysplice/internal/base/netio"
 	"decoysplice/internal/base/workers"
@@ -29,6 +30,7 @@ type server struct {
 	steering   steering
 	splicer    *splice.Splicer // nil unless the packet splice is enabled
 	decoys     *pool.Pool
+	visits     *visit.Client
 	identities *persona.Identities
 	scheduler  *hrtimer.Scheduler
 	// workers has at most one queued task for each leg and each outbox.

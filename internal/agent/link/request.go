@@ -1,10 +1,14 @@
 package link
 
 import (
-	"net/netip"
+	"errors"
 
+	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/protocol"
 )
+
+// ErrHostNotReady is the reason for a refusal while the decoy's host does not answer.
+var ErrHostNotReady = errors.New("the host is not ready")
 
 // OpenRequest asks for a session on a decoy.
 type OpenRequest struct {
@@ -14,6 +18,12 @@ type OpenRequest struct {
 	Speculative bool `json:"speculative,omitempty"`
 	// Returning asks for an existing slot instead of a new one.
 	Returning bool `json:"returning,omitempty"`
+	// Slot is that slot.
+	Slot visit.Slot `json:"slot,omitzero"`
+	// HasWrites ranks a speculative leg as a visit's state, which it is to save.
+	HasWrites bool `json:"has_writes,omitempty"`
+	// JoinsVisit asks for a membership in the visit of Binding instead of a session.
+	JoinsVisit bool `json:"joins_visit,omitempty"`
 	// Probe asks only for a refusal, once the host of Decoy has answered.
 	Probe bool `json:"probe,omitempty"`
 	// Detachable permits Leg.Detach, at the cost of a dial.
@@ -42,10 +52,6 @@ func (r OpenRequest) isDeferrable() bool { return r.Speculative && !r.Replaceabl
 type Status struct {
 	// Loads has an entry for each decoy that accepts sessions.
 	Loads map[string]Load `json:"loads"`
-	// Retained and Released are the changes to the set of retained slots since
-	// the previous report of the incarnation.
-	Retained []Retention `json:"retained,omitempty"`
-	Released []ReturnKey `json:"released,omitempty"`
 }
 
 // Load is the occupancy of a decoy.
@@ -55,22 +61,4 @@ type Load struct {
 	ClaimedCount int `json:"claimed,omitempty"`
 	// IdleCount counts the retained slots that have no session.
 	IdleCount int `json:"idle,omitempty"`
-}
-
-// Retention names the decoy that keeps a slot for a returning attacker.
-type Retention struct {
-	Key   ReturnKey `json:"key"`
-	Decoy string    `json:"decoy"`
-}
-
-// ReturnKey identifies the sessions that share a retained slot.
-type ReturnKey struct {
-	Source   netip.Addr `json:"source"`
-	Target   netip.Addr `json:"target"`
-	Protocol string     `json:"protocol"`
-}
-
-// NewReturnKey returns the key of the session that binding describes.
-func NewReturnKey(binding protocol.Binding) ReturnKey {
-	return ReturnKey{Source: binding.Source.Addr(), Target: binding.Target.Addr(), Protocol: binding.Protocol}
 }

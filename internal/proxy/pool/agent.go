@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 
 	"decoysplice/internal/agent/link"
@@ -80,7 +79,6 @@ func (a *agentLink) probeHost(hostName string) {
 func (a *agentLink) clearClientLocked(cause error) {
 	a.client, a.failure, a.loads, a.hasOutage = nil, cause, nil, false
 	a.applyLoadsLocked()
-	maps.DeleteFunc(a.pool.retained, func(_ link.ReturnKey, slot retention) bool { return slot.agent == a })
 }
 
 func (a *agentLink) applyLoadsLocked() {
@@ -125,14 +123,6 @@ func (o *linkObserver) HandleFrame(frame link.Frame) error {
 	o.updateAgent(func(a *agentLink) {
 		a.loads = status.Loads
 		a.applyLoadsLocked()
-		for _, key := range status.Released {
-			if a.pool.retained[key].agent == a {
-				delete(a.pool.retained, key)
-			}
-		}
-		for _, added := range status.Retained {
-			a.pool.retained[added.Key] = retention{agent: a, decoyName: added.Decoy}
-		}
 	})
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"decoysplice/internal/agent/link"
+	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
 )
@@ -45,8 +46,10 @@ type Request struct {
 	Epoch uint32
 	// Speculative lets the agent evict the lease until Claim is called.
 	Speculative bool
-	// Returning asks for the slot that was retained for Binding.
-	Returning bool
+	// Slot is the visit's slot, for OpenInSlot.
+	Slot visit.Slot
+	// HasWrites ranks a speculative lease as a visit's state.
+	HasWrites bool
 	// Detachable permits Lease.Detach.
 	Detachable bool
 	// Exclude names decoys that must not be chosen. Their hosts are avoided
@@ -70,7 +73,9 @@ func (r Request) convertFor(target *member) link.OpenRequest {
 		Epoch:       r.Epoch,
 		Replaceable: target.Tier == protocol.Cheap,
 		Speculative: r.Speculative,
-		Returning:   r.Returning,
+		Returning:   r.Slot != visit.Slot{},
+		Slot:        r.Slot,
+		HasWrites:   r.HasWrites,
 		Detachable:  r.Detachable,
 	}
 }
@@ -85,9 +90,8 @@ type Pool struct {
 	agents  map[string]*agentLink
 	members map[string]*member
 	// subsets ranks the agents of each class, and classes caches their decoys.
-	subsets  map[class]subset
-	classes  map[class][]candidate
-	retained map[link.ReturnKey]retention
+	subsets map[class]subset
+	classes map[class][]candidate
 	// placements names the decoys that each session has open or is opening.
 	placements map[string][]string
 	// typicalOpens holds the time of an open over all hosts.
@@ -101,17 +105,10 @@ type Pool struct {
 	latestHosts map[protocol.Tier]*atomic.Pointer[hostHealth]
 }
 
-// retention locates a retained slot.
-type retention struct {
-	agent     *agentLink
-	decoyName string
-}
-
 // New returns a pool with no agents.
 func New(options Options) *Pool {
 	p := &Pool{
 		options:      options,
-		retained:     map[link.ReturnKey]retention{},
 		placements:   map[string][]string{},
 		typicalOpens: map[class]latencyEstimate{},
 		latestHosts:  map[protocol.Tier]*atomic.Pointer[hostHealth]{protocol.Cheap: {}, protocol.Full: {}},
@@ -136,7 +133,7 @@ func (p *Pool) SetAgents(inventory []config.Agent, proxyIndex, proxyCount int) {
 		} else {
 			agent = newAgentLink(p, settings)
 		}
-		p.agents[settings.Name], agent.isPermanent = agent, hasFullMachine(settings)
+		p.agents[settings.Name], agent.isPermanent = agent, false
 		for _, selected := range subsets {
 			_, isMember := selected[settings.Name]
 			agent.isPermanent = agent.isPermanent || isMember
@@ -197,14 +194,6 @@ func (p *Pool) GetRoundTrip(tier protocol.Tier) time.Duration {
 		return health.getRoundTrip()
 	}
 	return 0
-}
-
-// HasRetained reports whether an agent keeps a slot for the source, target and
-// protocol of binding. It does no I/O.
-func (p *Pool) HasRetained(binding protocol.Binding) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.listCandidatesLocked(Request{Binding: binding, Returning: true})) > 0
 }
 
 // IsConnected reports whether any agent has an available decoy.

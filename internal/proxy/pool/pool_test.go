@@ -1,11 +1,13 @@
 package pool
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
@@ -126,15 +128,20 @@ func TestRetainedSlotOutlivesItsProxyAndOthersDoNot(t *testing.T) {
 	expected := readSlotID(t, lease)
 	first.Close()
 	testenv.WaitUntil(t, "only the retained slot is left", func() bool {
-		return c.hosts[0].slotCount.Load() == 1 && second.HasRetained(request.Binding)
+		return c.hosts[0].slotCount.Load() == 1
 	})
 
-	request.Returning = true
-	if actual := readSlotID(t, openLease(t, second, request)); actual != expected {
+	request.Slot = visit.Slot{Decoy: lease.Decoy(), SessionID: request.Binding.SessionID, Leg: request.Binding.Leg}
+	request.Binding.SessionID = "returning"
+	lease, err := second.OpenInSlot(t.Context(), request)
+	testenv.RequireNoError(t, err)
+	if actual := readSlotID(t, lease); actual != expected {
 		t.Errorf("returned to slot %s, expected %s", actual, expected)
 	}
 	request.Binding = newRequest(protocol.Full).Binding
-	expectUnavailable(t, second, request)
+	if _, err := second.OpenInSlot(t.Context(), request); !errors.Is(err, visit.ErrSlotGone) {
+		t.Errorf("another visit got the error %v, expected %v", err, visit.ErrSlotGone)
+	}
 }
 
 func TestUnconfirmedContainmentEndsAndRefusesSessions(t *testing.T) {

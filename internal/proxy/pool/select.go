@@ -60,12 +60,6 @@ const preferenceMargin = loadScale / 8
 var healthPenalties = [...]int{hostSlow: penaltySlowHost, hostOverdue: penaltyOverdueHost, hostSilent: penaltySilentHost}
 
 func (p *Pool) listCandidatesLocked(request Request) []candidate {
-	if request.Returning {
-		if holder := p.members[p.retained[link.NewReturnKey(request.Binding)].decoyName]; holder != nil && !holder.Drained {
-			return []candidate{{member: holder}}
-		}
-		return nil
-	}
 	key := request.getClass()
 	candidates, cached := p.classes[key]
 	if !cached {

@@ -92,11 +92,3 @@ func (p *Pool) rankMemberLocked(target *member, requested class) (isPreferred, i
 	}
 	return isPreferred, isInSubset
 }
-
-// hasFullMachine reports whether agent can retain slots. A returning attacker may
-// reach any proxy, so each proxy has a link to each such agent.
-func hasFullMachine(agent config.Agent) bool {
-	return slices.ContainsFunc(agent.Hosts, func(parent config.DecoyHost) bool {
-		return slices.ContainsFunc(parent.Decoys, func(settings config.Decoy) bool { return settings.Tier == protocol.Full })
-	})
-}

@@ -55,8 +55,6 @@ func (m *Machine) beginFailover(err error) {
 		if m.tier == protocol.Full && !m.isStateDetermined() {
 			m.beginClose(f.cause + "; no replay can restore the slot")
 		}
-	case m.tier == protocol.Full:
-		m.leaveRetainedSlot()
 	default:
 		f.cause, f.deadline = "no decoy: "+err.Error(), cmp.Or(f.deadline, m.now+attachTimeout)
 		f.retry.recordFailure(m.now)

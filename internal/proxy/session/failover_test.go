@@ -72,7 +72,10 @@ func TestLostSlotIsReplayedOnlyIfTranscriptDeterminesIt(t *testing.T) {
 		"shared slot":    {command: "id", isShared: true, expected: closed},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newFullHarness(t, Options{Retention: test.isShared}, test.command)
+			h := newFullHarness(t, Options{Retention: true}, test.command)
+			if test.isShared {
+				h.machine.MarkShared()
+			}
 			if test.isAnswered {
 				h.sendReply(1, "ok")
 				h.expectEffects("deliver ok")

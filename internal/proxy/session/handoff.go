@@ -115,7 +115,7 @@ func (m *Machine) advanceTarget(target *leg) {
 	m.claimLeg(target)
 	// Once the hold is over, the primary answers the trigger, and the target has
 	// to match that reply too.
-	isDue := m.closeReason == "" && (phase.isHolding() || phase == phaseLate && m.isAnswered())
+	isDue := m.closeReason == "" && (phase.isHolding() || phase == phaseLate && (m.isAnswered() || m.visit.isYielding))
 	if !isDue {
 		m.saveChanges(target)
 		return

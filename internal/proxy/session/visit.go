@@ -1,11 +1,17 @@
 package session
 
-import "decoysplice/internal/protocol"
+import (
+	"time"
+
+	"decoysplice/internal/cluster/rules"
+	"decoysplice/internal/protocol"
+)
 
 // visitState is what a session shares with other connections of its attacker.
 type visitState struct {
 	// isUnsaved is set while the cheap decoy has changes that no retained slot has.
-	isUnsaved bool
+	isUnsaved            bool
+	isYielding, isShared bool
 }
 
 // startVisit runs before the first primary is opened.
@@ -15,11 +21,25 @@ func (m *Machine) startVisit() {
 	}
 }
 
-// leaveRetainedSlot starts over on a cheap decoy, because the slot has expired.
-func (m *Machine) leaveRetainedSlot() {
-	m.tier, m.pinCause = protocol.Cheap, ""
-	m.openPrimary()
+// Yield starts a handoff for another connection of the visit, which waits for it.
+func (m *Machine) Yield(now time.Duration, trigger *rules.Trigger) {
+	m.visit.isYielding = true
+	m.Escalate(now, trigger)
 }
+
+// MarkShared reports that another connection uses the session's slot.
+func (m *Machine) MarkShared() { m.visit.isShared = true }
+
+// GetTier returns the tier of the primary.
+func (m *Machine) GetTier() protocol.Tier { return m.tier }
+
+// IsHandoffPending reports whether a handoff may complete without a further input.
+func (m *Machine) IsHandoffPending() bool {
+	return m.handoff.phase.isHolding() || m.handoff.phase == phaseLate && m.findRole(roleTarget) != nil
+}
+
+// HasUnsavedWrites reports whether a cheap primary has changes that no retained slot has.
+func (m *Machine) HasUnsavedWrites() bool { return m.visit.isUnsaved }
 
 // observeChange is given each delivered output.
 func (m *Machine) observeChange(output protocol.Message) {
@@ -54,4 +74,4 @@ func (m *Machine) hasWorkAfterClose() bool {
 
 // isSlotPrivate reports whether no other connection can have changed the slot
 // of the full primary.
-func (m *Machine) isSlotPrivate() bool { return !m.options.Retention }
+func (m *Machine) isSlotPrivate() bool { return !m.visit.isShared }

@@ -1,0 +1,162 @@
+package agent
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"decoysplice/internal/base/fairshare"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/modbus"
+	"decoysplice/internal/protocol/s7comm"
+	"decoysplice/internal/protocol/smtp"
+)
+
+// poolUsage counts the slots of an agent's interchangeable decoys by source.
+// Speculative slots do not count.
+type poolUsage struct {
+	fairshare.Usage
+	slotLimit int
+}
+
+func (u *poolUsage) isDominant(source netip.Addr) bool { return u.IsDominant(source, u.slotLimit) }
+
+// isMinor reports whether the slot's state is of little value: its session never
+// escalated, or its protocol runs no code of the attacker.
+func (s *slot) isMinor() bool {
+	return !s.wasClaimed || s.key.Protocol == smtp.Name || s.key.Protocol == modbus.Name || s.key.Protocol == s7comm.Name
+}
+
+// evictionRank orders the slots that can yield to a request. The lowest goes first.
+type evictionRank int
+
+const (
+	rankSpeculative evictionRank = iota
+	rankIdleOfDominantSource
+	rankConnectedOfDominantSource
+	rankIdleExcessMinor
+	rankIdle
+	rankSaving
+	rankConnected
+	rankProtected
+)
+
+// evictionSearch ranks the slots of one decoy for requester.
+type evictionSearch struct {
+	requester *slot
+	now       time.Time
+	// hasExcessMinors is set if minor slots take a quarter of the decoy.
+	hasExcessMinors bool
+}
+
+// findVictimLocked returns the eligible slot that yields to requester first, or nil.
+func findVictimLocked(requester *slot, isEligible func(*slot) bool) (victim *slot) {
+	member, minorCount := requester.decoy, 0
+	for other := range member.slots {
+		if other.state != slotSpeculative && other.isMinor() {
+			minorCount++
+		}
+	}
+	search := evictionSearch{requester: requester, now: time.Now(), hasExcessMinors: minorCount >= member.getSlotLimit()/4}
+	bestRank, bestWeight := rankProtected, time.Duration(0)
+	for other := range member.slots {
+		rank := search.rankSlot(other)
+		if rank == rankProtected || !isEligible(other) {
+			continue
+		}
+		weight := search.weighSlot(other)
+		if cmp.Or(cmp.Compare(rank, bestRank), cmp.Compare(bestWeight, weight)) < 0 {
+			victim, bestRank, bestWeight = other, rank, weight
+		}
+	}
+	return victim
+}
+
+// weighSlot orders slots of one rank. The heaviest goes first.
+func (e evictionSearch) weighSlot(other *slot) time.Duration {
+	if other.state < slotClaimed {
+		return time.Duration(other.id) // the newest has the least replay work to lose
+	}
+	return other.decoy.usage.WeighIdleTime(e.now.Sub(time.Unix(0, other.activityTime.Load())), other.source, e.requester.source)
+}
+
+func (e evictionSearch) rankSlot(other *slot) evictionRank {
+	requester, usage := e.requester, other.decoy.usage
+	isOwn := other.source == requester.source
+	switch {
+	case other.state == slotSpeculative:
+		return rankSpeculative
+	case usage.isDominant(requester.source) && !isOwn:
+		return rankProtected
+	case other.state == slotIdle:
+		return e.rankIdleSlot(other)
+	case usage.isDominant(other.source) && !isOwn:
+		return rankConnectedOfDominantSource
+	case other.state == slotSaving && !requester.isMinor():
+		return rankSaving
+	case other.state == slotClaimed && e.weighSlot(other) >= fairshare.IdleBudget && (other.isMinor() || !requester.isMinor()):
+		return rankConnected
+	default:
+		return rankProtected
+	}
+}
+
+func (e evictionSearch) rankIdleSlot(other *slot) evictionRank {
+	switch {
+	case e.hasExcessMinors && e.requester.isMinor() && !other.isMinor():
+		return rankProtected
+	case other.decoy.usage.isDominant(other.source):
+		return rankIdleOfDominantSource
+	case e.hasExcessMinors && other.isMinor():
+		return rankIdleExcessMinor
+	default:
+		return rankIdle
+	}
+}
+
+// freeCapacityLocked evicts a slot if the decoy has no capacity for requester.
+func (l *leaseTable) freeCapacityLocked(requester *slot) error {
+	limit := requester.decoy.getSlotLimit()
+	if len(requester.decoy.slots) < limit {
+		return nil
+	}
+	if requester.state != slotSpeculative {
+		if victim := findVictimLocked(requester, func(*slot) bool { return true }); victim != nil {
+			l.evictSlotLocked(victim)
+			return nil
+		}
+	}
+	return fmt.Errorf("session limit %d is reached", limit)
+}
+
+// restoreReserveLocked resets an idle slot if requester has left less than a
+// quarter of the decoy to speculation, which cannot evict. Without followers,
+// long sessions would miss their handoffs. Idle slots keep a quarter too.
+func (l *leaseTable) restoreReserveLocked(requester *slot) {
+	member := requester.decoy
+	limit := member.getSlotLimit()
+	reserveCount := limit - len(member.slots) + member.stateCounts[slotSpeculative]
+	if requester.state == slotSpeculative || reserveCount >= limit/4 || member.stateCounts[slotIdle] <= limit/4 {
+		return
+	}
+	if victim := findVictimLocked(requester, func(other *slot) bool { return other.state == slotIdle }); victim != nil {
+		l.evictSlotLocked(victim)
+	}
+}
+
+// evictSlotLocked ends a claimed lease with io.EOF, so that its session closes
+// as after a server's idle timeout and does not move to another slot.
+func (l *leaseTable) evictSlotLocked(victim *slot) {
+	cause := errEvicted
+	if victim.state >= slotClaimed {
+		cause = io.EOF
+		if victim.decoy.Tier == protocol.Full {
+			slog.Info("a visit's slot was reset because slots are scarce", "decoy", victim.decoy.Name, "session", victim.name.SessionID,
+				"source", victim.key.Source, "target", victim.key.Target, "connections", len(victim.leases))
+		}
+	}
+	l.removeSlotLocked(victim, cause)
+}

@@ -1,0 +1,103 @@
+// Package visit lets the connections of one visit agree on one machine, through
+// any proxies.
+//
+// An emulator's state is private to a connection, so at most one connection of
+// a visit runs on the cheap tier: the holder of the visit's token. When another
+// connection asks for the token, the holder hands off to a new slot, publishes
+// it and releases the token. All others then attach to that slot. Nothing is
+// replayed into a slot that has been published, so a failed replay cannot
+// change a visit's state.
+//
+// A visit's owners are the first two reachable agents in its rendezvous order.
+// Each keeps a token and a Record in its Directory. A connection is a Member at
+// both, and acquires their tokens in that order. Owners never talk to each
+// other: members carry the newest Record to an owner that lacks it.
+package visit
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"net/netip"
+
+	"decoysplice/internal/protocol"
+)
+
+// ErrSlotGone reports that a visit's slot has been destroyed.
+var ErrSlotGone = errors.New("the visit's slot no longer exists")
+
+// Key identifies a visit.
+type Key struct {
+	Source, Target netip.Addr
+	Protocol       string
+}
+
+// NewKey returns the key of the session that binding describes.
+func NewKey(binding protocol.Binding) Key {
+	return Key{Source: binding.Source.Addr(), Target: binding.Target.Addr(), Protocol: binding.Protocol}
+}
+
+// Slot identifies a slot by the leg that created it. The zero value is no slot.
+type Slot struct {
+	Decoy     string `json:"decoy"`
+	SessionID string `json:"session_id"`
+	Leg       int    `json:"leg"`
+}
+
+// Record is the state of a visit. Copies converge in any order of merging.
+type Record struct {
+	// Version increases with each change of Slot.
+	Version int  `json:"version,omitempty"`
+	Slot    Slot `json:"slot,omitzero"`
+	// IsShared is set once a second connection uses Slot.
+	IsShared bool `json:"shared,omitempty"`
+}
+
+// HasSlot reports whether the visit has a slot.
+func (r Record) HasSlot() bool { return r.Slot != Slot{} }
+
+func mergeRecords(a, b Record) Record {
+	order := cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Slot.SessionID, b.Slot.SessionID))
+	if order < 0 {
+		a, b = b, a
+	}
+	a.IsShared = a.IsShared || b.IsShared && a.Slot == b.Slot
+	return a
+}
+
+// intent is a member's interest in the token.
+type intent uint8
+
+const (
+	// intentReserve is the initial intent. The only member of a visit without a
+	// slot gets the token at once, so that its login waits for no round trip.
+	intentReserve intent = iota
+	intentNone
+	// intentAcquire asks for the token, unless the visit has a slot.
+	intentAcquire
+	// intentHold asks for the token for a session that runs on the cheap tier.
+	intentHold
+)
+
+// request is the state of a member. Each one replaces the previous one.
+type request struct {
+	Sequence int    `json:"sequence"`
+	Intent   intent `json:"intent"`
+	Record   Record `json:"record,omitzero"`
+}
+
+// view is an owner's state after the member's request with Sequence.
+type view struct {
+	Sequence int    `json:"sequence,omitempty"`
+	Record   Record `json:"record,omitzero"`
+	HasToken bool   `json:"token,omitempty"`
+	// IsContended tells the holder that another member asks for the token.
+	IsContended bool `json:"contended,omitempty"`
+	// IsLocked is set while another member holds the token.
+	IsLocked bool `json:"locked,omitempty"`
+}
+
+func encodeMessage(value any) (protocol.Message, error) {
+	data, err := json.Marshal(value)
+	return protocol.Message{Data: data}, err
+}

@@ -1,0 +1,178 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/agent/visit"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/rules"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/smtp"
+	"decoysplice/internal/proxy/pool"
+	"decoysplice/internal/proxy/session"
+)
+
+// visitTimeout bounds the wait for another connection's handoff, and the wait
+// for a silent agent that has the visit's slot.
+const visitTimeout = 30 * time.Second
+
+// visitTrigger hands off a session whose visit has a second connection.
+var visitTrigger = &rules.Trigger{Rule: "visit", HoldTimeout: rules.DefaultHoldTimeout}
+
+// visitPhase is a session's use of its visit's token.
+type visitPhase int
+
+const (
+	// visitReleased is also the phase of a session that has no visit.
+	visitReleased visitPhase = iota
+	visitHolding
+	// visitYielding hands the session off for a connection that waits.
+	visitYielding
+)
+
+// visitState connects a session to its visit. Once the relay exists, its mutex
+// guards the fields other than member.
+type visitState struct {
+	member *visit.Member // nil if the connection is its own visit
+	phase  visitPhase
+	// slot is the slot that the session has published.
+	slot visit.Slot
+	// lease is that of the first leg, if the session starts in the visit's slot. It is immutable.
+	lease *pool.Lease
+	// copiers runs copyWrites, which needs the transcript.
+	copiers sync.WaitGroup
+}
+
+func (s *server) dialVisitOwner(ctx context.Context, agentName string, binding protocol.Binding) (protocol.Conn, error) {
+	return s.decoys.OpenOnAgent(ctx, agentName, link.OpenRequest{Binding: binding, JoinsVisit: true, Replaceable: true})
+}
+
+func (s *server) setVisitOwners(deployment *config.Deployment) {
+	var names []string
+	for _, agent := range deployment.Agents {
+		names = append(names, agent.Name)
+	}
+	s.visits.SetAgents(names, deployment.ReturnTTL)
+}
+
+// sharesMachine is false for SMTP, whose connections cannot read each other's writes.
+func (c *connection) sharesMachine() bool {
+	return c.settings.deployment.ReturnTTL > 0 && c.binding.Protocol != smtp.Name
+}
+
+// joinVisit contacts the visit's owners without waiting for them.
+func (c *connection) joinVisit() {
+	if c.sharesMachine() {
+		c.visit.member = c.server.visits.Join(c.binding, c.handleVisitChange)
+	}
+}
+
+func (c *connection) leaveVisit() {
+	if c.visit.member != nil {
+		c.visit.member.Leave()
+	}
+}
+
+// enterVisit follows the login. It opens a lease in the visit's slot, or else
+// acquires the token that lets the session start on the cheap tier.
+func (c *connection) enterVisit() error {
+	for c.sharesMachine() {
+		ctx, cancel := context.WithTimeout(c.socket.ctx, visitTimeout)
+		record := c.visit.member.Enter(ctx)
+		cancel()
+		if !record.HasSlot() {
+			c.visit.phase = visitHolding
+			return nil
+		}
+		var err error
+		c.visit.lease, err = c.openInSlot(pool.Request{Slot: record.Slot, Detachable: c.isDetachable()})
+		if !errors.Is(err, visit.ErrSlotGone) {
+			return err
+		}
+	}
+	return nil
+}
+
+// openInSlot removes request.Slot from the visit if it no longer exists.
+func (c *connection) openInSlot(request pool.Request) (*pool.Lease, error) {
+	ctx, cancel := context.WithTimeout(c.socket.ctx, visitTimeout)
+	defer cancel()
+	request.Binding = c.binding
+	lease, err := c.server.decoys.OpenInSlot(ctx, request)
+	if errors.Is(err, visit.ErrSlotGone) {
+		c.Record(event.Refusal{Request: "visit", Detail: fmt.Sprintf("session %s on decoy %s: %v", request.Slot.SessionID, request.Slot.Decoy, err)})
+		c.visit.member.ReplaceSlot(request.Slot, visit.Slot{})
+	}
+	return lease, err
+}
+
+// openLease supplies the lease of each leg.
+func (c *connection) openLease(ctx context.Context, request pool.Request) (*pool.Lease, error) {
+	if c.visit.lease != nil && request.Binding.Leg == 0 {
+		return c.visit.lease, nil
+	}
+	return c.server.decoys.Open(ctx, request)
+}
+
+func (c *connection) handleVisitChange() {
+	r := c.relay.Load()
+	if r == nil || !c.sharesMachine() {
+		return
+	}
+	defer r.recoverPanic()
+	r.step(func(now time.Duration) {
+		status := r.visit.member.GetStatus()
+		if status.IsShared && status.Slot == r.visit.slot {
+			r.machine.MarkShared()
+		}
+		if status.IsContended && r.visit.phase == visitHolding {
+			r.visit.phase = visitYielding
+			r.machine.Yield(now, visitTrigger)
+		}
+	})
+}
+
+func (e *effects) RetainLeg(id session.LegID) {
+	(*relay)(e).publishSlotLocked(e.legs[id].lease, int(id))
+}
+
+// canPublishLocked is false if the visit's other connections use another slot.
+func (r *relay) canPublishLocked() bool {
+	status := r.visit.member.GetStatus()
+	return !status.HasSlot() || status.Slot == r.visit.slot && !status.IsShared
+}
+
+func (r *relay) publishSlotLocked(lease *pool.Lease, legNumber int) {
+	next := visit.Slot{Decoy: lease.Decoy(), SessionID: r.binding.SessionID, Leg: legNumber}
+	if next != r.visit.slot && r.canPublishLocked() {
+		r.visit.member.ReplaceSlot(r.visit.slot, next)
+		r.visit.slot = next
+		lease.Retain()
+	}
+}
+
+// advanceVisitLocked follows each step of the machine.
+func (r *relay) advanceVisitLocked() {
+	v := &r.visit
+	switch {
+	case !r.sharesMachine():
+		return
+	case r.closeReason != "", v.phase != visitReleased && r.machine.GetTier() == protocol.Full:
+	case v.phase == visitYielding && !r.machine.IsHandoffPending():
+		r.Record(event.Refusal{Request: "visit", Detail: "the session stays on its decoy, apart from the visit's other connections"})
+	default:
+		return
+	}
+	v.phase = visitReleased
+	if endOffset := r.transcript.Size(); r.machine.HasUnsavedWrites() && r.canPublishLocked() {
+		v.copiers.Go(func() { r.copyWrites(endOffset) })
+	} else {
+		v.member.Release()
+	}
+}

@@ -1,0 +1,120 @@
+package proxy
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/proxy/pool"
+	"decoysplice/internal/proxy/transcript"
+)
+
+const (
+	// copyLegNumber is above the number of any leg of the state machine.
+	copyLegNumber = 1 << 20
+	copyTimeout   = 20 * time.Second
+	// pendingReplyLimit exceeds the open exchanges of a session.
+	pendingReplyLimit = 2048
+)
+
+// copyWrites gives the visit a slot with the writes of a cheap session that no
+// follower has reproduced. It repeats the first endOffset bytes of the transcript
+// without verification, so this slot never answers the session itself.
+func (r *relay) copyWrites(endOffset int64) {
+	defer r.recoverPanic()
+	defer r.visit.member.Release()
+	ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
+	defer cancel()
+	binding := r.binding
+	binding.Leg = copyLegNumber + int(endOffset)
+	lease, err := r.server.decoys.Open(ctx, pool.Request{Tier: protocol.Full, Binding: binding, Speculative: true, HasWrites: true})
+	if err == nil {
+		context.AfterFunc(ctx, func() { lease.Close() })
+		err = r.repeatInputs(ctx, lease, endOffset)
+	}
+	if err != nil {
+		r.Record(event.Refusal{Request: "visit", Detail: "the session's writes were not saved: " + err.Error()})
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.publishSlotLocked(lease, binding.Leg)
+}
+
+// repeatInputs sends each input once the replies before it have ended.
+func (r *relay) repeatInputs(ctx context.Context, lease *pool.Lease, endOffset int64) error {
+	// A channel stops before a command that failed, since that must have no effect.
+	submitOffsets, stopOffsets := map[uint32]int64{}, map[uint32]int64{}
+	err := r.scanTranscript(endOffset, func(offset int64, entry transcript.Entry) error {
+		switch channel := entry.Message.Channel; {
+		case stopOffsets[channel] > 0:
+		case entry.Message.Has(protocol.Submit):
+			submitOffsets[channel] = offset
+		case entry.Message.Has(protocol.Unsupported):
+			stopOffsets[channel] = submitOffsets[channel]
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	replyEnds := make(chan error, pendingReplyLimit)
+	go r.readReplyEnds(ctx, lease, replyEnds)
+	return r.scanTranscript(endOffset, func(offset int64, entry transcript.Entry) error {
+		switch message, stopOffset := entry.Message, stopOffsets[entry.Message.Channel]; {
+		case stopOffset > 0 && offset >= stopOffset:
+		case entry.Direction == protocol.Input:
+			message.Flags &^= protocol.Script
+			return lease.Write(message)
+		case r.endsReply(message):
+			return cmp.Or(<-replyEnds, ctx.Err())
+		}
+		return nil
+	})
+}
+
+// endsReply includes the EOF of an SSH channel, to which a client reacts with a close.
+func (r *relay) endsReply(output protocol.Message) bool {
+	isScriptBoundary := output.Has(protocol.Script) && output.Channel != 0
+	return output.Has(protocol.End) && !isScriptBoundary || r.binding.Protocol == "ssh" && output.Kind == shell.KindEOF
+}
+
+func (r *relay) readReplyEnds(ctx context.Context, lease *pool.Lease, replyEnds chan<- error) {
+	defer close(replyEnds)
+	for ctx.Err() == nil {
+		if output, err := lease.Read(); err != nil || r.endsReply(output) {
+			select {
+			case replyEnds <- err:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// scanTranscript calls handle without the relay's mutex.
+func (r *relay) scanTranscript(endOffset int64, handle func(offset int64, entry transcript.Entry) error) error {
+	for offset := int64(0); offset < endOffset; {
+		r.mutex.Lock()
+		entry, nextOffset, err := r.transcript.Read(offset)
+		entry.Message.Data = slices.Clone(entry.Message.Data) // It may be recycled.
+		r.mutex.Unlock()
+		if err == nil {
+			err = handle(offset, entry)
+		}
+		if err != nil {
+			return err
+		}
+		offset = nextOffset
+	}
+	return nil
+}
+
+// waitForCopies follows the last step of the machine, which may still hold the mutex.
+func (r *relay) waitForCopies() {
+	r.step(func(time.Duration) {})
+	r.visit.copiers.Wait()
+}

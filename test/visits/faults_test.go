@@ -1,0 +1,46 @@
+package visits
+
+import (
+	"testing"
+	"time"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/lab"
+)
+
+func TestVisitsSurviveTheirOwnersAndProxies(t *testing.T) {
+	// The only full machine is on agent-1. With 12 visits, every agent owns some.
+	v := startCluster(t, lab.Options{AgentCount: 3, FullCount: 1, CheapCounts: map[string]int{"ssh": 6}}).newVisitor(t, "ssh")
+	expectInEachVisit := func(line, expected string) {
+		t.Helper()
+		expectInParallel(t, 12, expected, func(index int) string { return v.withSource(index).runOnce(line) })
+	}
+	expectInEachVisit("echo content > /tmp/f; "+trigger, triggerReply)
+	for _, step := range []struct {
+		inject func(string) error
+		node   string
+	}{{v.Kill, "agent-2"}, {v.Restart, "agent-2"}, {v.Pause, "agent-3"}, {v.Resume, "agent-3"}} {
+		testenv.RequireNoError(t, step.inject(step.node))
+		expectInEachVisit("cat /tmp/f", "content")
+	}
+
+	t.Log("a silent agent keeps its slots")
+	testenv.RequireNoError(t, v.Pause("agent-1"))
+	resumed := make(chan error, 1)
+	time.AfterFunc(3*time.Second, func() { resumed <- v.Resume("agent-1") })
+	expectInEachVisit("cat /tmp/f", "content")
+	testenv.RequireNoError(t, <-resumed)
+
+	t.Log("proxies hold no state of a visit")
+	for _, name := range []string{"proxy-1", "proxy-2"} {
+		testenv.RequireNoError(t, v.Restart(name))
+	}
+	testenv.WaitUntil(t, "the proxies serve", func() bool {
+		return runInParallel(12, func(int) string { return v.withSource(99).runOnce("echo up") })["up"] == 12
+	})
+	expectInEachVisit("cat /tmp/f", "content")
+
+	t.Log("a visit whose slot is destroyed starts over")
+	testenv.RequireNoError(t, v.Kill("agent-1"))
+	expectInEachVisit("cat /tmp/f", "cat: /tmp/f: No such file or directory")
+}
