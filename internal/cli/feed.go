@@ -18,6 +18,11 @@ import (
 // readFeed passes the pages after position to visit, up to the end of the log.
 // If follow is true it continues until ctx ends, also through outages.
 func (l *indexedLog) readFeed(ctx context.Context, filter index.Filter, position index.Position, follow bool, visit func(index.FeedPage) error) error {
+	if !follow {
+		if err := l.AwaitFiles(ctx); err != nil {
+			return err
+		}
+	}
 	lossWarnings := rate.Sometimes{Interval: time.Hour}
 	for isWaiting := false; !follow || ctx.Err() == nil; {
 		page, err := l.ReadFeed(ctx, filter, position)

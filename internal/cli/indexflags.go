@@ -95,7 +95,7 @@ func (l *indexedLog) catchUp(ctx context.Context, withFiles bool) error {
 	defer l.progress.clearLine()
 	err := l.deferIncomplete(l.Update(ctx))
 	if err == nil && withFiles {
-		err = l.deferIncomplete(l.UpdateFiles(ctx))
+		err = l.deferIncomplete(l.AwaitFiles(ctx))
 	}
 	return err
 }

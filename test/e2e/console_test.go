@@ -56,7 +56,7 @@ type browser struct {
 }
 
 func startBrowser(t *testing.T) browser {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(testenv.RequireProgram(t, "chromium")), chromedp.NoSandbox,
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(testenv.RequireProgram(t, "chromium")), chromedp.NoSandbox, chromedp.IgnoreCertErrors,
 		chromedp.WindowSize(1440, 1000), chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
 	ctx, stopProcess := chromedp.NewExecAllocator(t.Context(), options...)
 	t.Cleanup(stopProcess)
@@ -90,6 +90,10 @@ func (b browser) expectPage(name, selector, text string) {
 	if page := b.readText("main"); controlCharacter.MatchString(page) {
 		b.t.Errorf("page %s has a control character: %q", name, page)
 	}
+	b.saveScreenshot(name)
+}
+
+func (b browser) saveScreenshot(name string) {
 	screenshot, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
 	if err == nil {
 		err = os.WriteFile(filepath.Join(b.t.ArtifactDir(), name+".png"), screenshot, 0o644)

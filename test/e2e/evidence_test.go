@@ -33,6 +33,7 @@ func TestEvidence(t *testing.T) {
 			"unparsed bytes": a.checkUnparsedBytes, "egress": a.checkEgressEvents, "credentials": a.checkExactCredentials,
 			"database results": a.checkDatabaseResults, "prepared statements": a.checkPreparedStatements, "mail": a.checkMailText,
 			"industrial requests": a.checkIndustrialRequests, "long output": a.checkLongOutput, "cowrie fields": a.checkCowrieFields, "webhook": a.checkWebhook,
+			"egress before a silence": a.checkEgressBeforeSilence,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -41,6 +42,7 @@ func TestEvidence(t *testing.T) {
 		}
 	})
 	t.Run("revocation", a.checkRevocation)
+	t.Run("overview of an outage", a.checkOverviewOfOutage)
 	t.Run("lost disks", a.checkLostDisks)
 }
 
@@ -104,11 +106,18 @@ func (a *analysis) checkUnparsedBytes(t *testing.T) {
 func (a *analysis) checkEgressEvents(t *testing.T) {
 	const urlCount = 1200 // more than any burst in a slot
 	g := a.takeTarget(t, "ssh")
-	g.run(g.newSSHCommand("ssh", "target", fmt.Sprintf("for n in $(seq 40); do curl -sw . http://h$n.example.test/loop; done; curl -sw %%{stderr}. http://files.example.test/range[1-%d]", urlCount)), nil)
+	g.run(g.newSSHCommand("ssh", "target", fmt.Sprintf("for n in $(seq 40); do curl -s http://h$n.example.test/loop; done; curl -s http://files.example.test/range[1-%d]", urlCount)), nil)
 	id := g.waitForClosedSession()
 	testenv.WaitUntil(t, "the last request is logged", func() bool { return strings.Contains(g.readTranscript(id), fmt.Sprint("/range", urlCount)) })
 	expectCount(t, g.readTranscript(id), ".example.test/loop\n", 40)
 	expectCount(t, string(g.RunCLI(t, "egress")), "GET http://files.example.test/range", urlCount)
+}
+
+func (a *analysis) checkEgressBeforeSilence(t *testing.T) {
+	g := a.takeTarget(t, "ssh")
+	g.run(g.newSSHCommand("ssh", "target", "curl -s http://once.example.test/; sleep 5"), nil)
+	g.waitForClosedSession()
+	expectCount(t, string(g.RunCLI(t, "egress")), "GET http://once.example.test/", 1)
 }
 
 func (a *analysis) checkExactCredentials(t *testing.T) {
@@ -151,7 +160,6 @@ func (a *analysis) checkDatabaseResults(t *testing.T) {
 		g := a.takeTarget(t, name)
 		g.runStatements("CREATE TABLE evidence (id int);\nINSERT INTO evidence VALUES (1), (2);\nSELECT * FROM absent;\n" + nullQuery + ";\n")
 		transcript := g.readTranscript(g.waitForClosedSession())
-		t.Log(transcript)
 		expectSubstrings(t, transcript, expected...)
 		expectCount(t, transcript, "\n? ", 0)
 	}
@@ -164,7 +172,6 @@ func (a *analysis) checkPreparedStatements(t *testing.T) {
 	}
 	expectExecutions := func(g *target) {
 		transcript := g.readTranscript(g.waitForClosedSession())
-		t.Log(transcript)
 		expectSubstrings(t, transcript, "> parameters: 'it''s'\n", "# name\tn\n< it's\t-7\n", "> parameters: 'second'\n# name\tn\n< second\t-7\n")
 		expectCount(t, transcript, "\n? ", 0)
 	}
@@ -260,6 +267,6 @@ func (a *analysis) checkLostDisks(t *testing.T) {
 		}
 	}
 	a.RunCLI(t, "capture", "accept-loss")
-	a.RunCLI(t, "health", "--wait", "1m")
+	a.RunCLI(t, "health", "capture-1", "capture-2", "capture-3", "--wait", "1m")
 	a.RunCLI(t, "export", "cowrie")
 }

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
@@ -114,4 +116,46 @@ func (a *analysis) checkRevocation(t *testing.T) {
 	expectSubstrings(t, string(a.RunCLI(t, "certificates", "list")), "authority", "operator", "proxy-1")
 	expectSubstrings(t, string(a.RunCLI(t, "metrics", "proxy-1")), "decoysplice_authority_expiry_timestamp_seconds 2", `user_certificate_expiry_timestamp_seconds{user="operator"}`)
 	expectSubstrings(t, a.tryCLI("certificates", "revoke", "operatr"), "is no user or node")
+}
+
+// checkOverviewOfOutage leaves the lab without decoy hosts.
+func (a *analysis) checkOverviewOfOutage(t *testing.T) {
+	deployment, err := a.LoadDeployment()
+	testenv.RequireNoError(t, err)
+	files, tokenPath := pki.GetFiles(t.TempDir(), "console"), filepath.Join(t.TempDir(), "token")
+	g := a.takeTarget(t, "ssh")
+	g.run(exec.Command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=console", "-keyout", files.Key, "-out", files.Certificate), nil)
+	testenv.RequireNoError(t, os.WriteFile(tokenPath, []byte("\ufeff"+consoleToken+"\r\n"), 0o600))
+	_, readOutput := a.startCLI(t, "console", "--listen", "127.0.0.1:0", "--token-file", tokenPath, "--tls-cert", files.Certificate, "--tls-key", files.Key)
+	address := regexp.MustCompile(`https://\S+`)
+	testenv.WaitUntil(t, "the console listens", func() bool { return address.MatchString(readOutput()) })
+	expectCount(t, readOutput(), consoleToken, 0)
+	b := startBrowser(t)
+	b.runSteps(chromedp.Navigate(address.FindString(readOutput()) + "#token=" + consoleToken))
+	b.expectPhoneLayout("serving", `.service[data-state="up"]`, "Attackers are being served")
+	expectSubstrings(t, b.readText(".figure h2"), "Handoffs within 20 ms", "Left after a handoff")
+	var metrics string
+	for _, node := range deployment.Proxies {
+		metrics += string(a.RunCLI(t, "metrics", node.Name))
+	}
+	if !regexp.MustCompile(`(?s)handoff_departures_total [1-9].*handoffs_within_20ms_total \d`).MatchString(metrics) {
+		t.Error("the proxies' metrics count no session that ended after its handoff")
+	}
+
+	g.openExecSession()("true")
+	for _, node := range deployment.Proxies {
+		testenv.RequireNoError(t, a.Restart(node.Name))
+	}
+	g.waitForClosedSession()
+	expectSubstrings(t, string(a.RunCLI(t, "sessions", "list", "--target", g.Address.String())), "proxy lost")
+
+	a.RunCLI(t, "health", "--wait", "1m")
+	for _, host := range deployment.ListDecoyHosts() {
+		testenv.RequireNoError(t, a.Kill(host.Name))
+	}
+	for _, host := range deployment.ListDecoyHosts() {
+		b.waitForText(".service", host.Name)
+	}
+	b.expectPhoneLayout("outage", `.service[data-state="down"]`, "Attackers are not being served")
+	expectSubstrings(t, b.readText(".service"), "No cheap decoy serves modbus, mysql", "(decoy host) is down")
 }

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
@@ -48,7 +50,9 @@ type timelinePage struct {
 	Warning   string          `json:"warning"`
 	Freshness index.Freshness `json:"freshness"`
 
-	itemCount int
+	// anchorTime, unless zero, selects the page of the first item that is not older.
+	anchorTime time.Time
+	itemCount  int
 	// lastItemCount and lastSize measure the last page.
 	lastItemCount, lastSize int
 }
@@ -60,6 +64,12 @@ func (s *server) getSession(request *http.Request) (any, error) {
 		return nil, requestError{fmt.Errorf("page is %.80q, expected a positive number", query.Get("page"))}
 	}
 	page := timelinePage{Page: int(number), PageCount: 1, Items: []timelineItem{}, Landmarks: []timelineItem{}, Freshness: s.Index.GetFreshness()}
+	if query.Has("at") {
+		page.Page = math.MaxInt
+		if err := page.anchorTime.UnmarshalText([]byte(query.Get("at"))); err != nil {
+			return nil, requestError{fmt.Errorf("at is %.80q, expected an RFC 3339 time", query.Get("at"))}
+		}
+	}
 	summary, err := s.Index.FindSession(request.Context(), request.PathValue("id"))
 	if err != nil {
 		return nil, err
@@ -80,6 +90,9 @@ func (p *timelinePage) addItem(item view.Item) error {
 		if p.PageCount <= p.Page {
 			p.Items = p.Items[:0]
 		}
+	}
+	if !p.anchorTime.IsZero() && !item.Time.Before(p.anchorTime) {
+		p.Page = min(p.Page, p.PageCount)
 	}
 	if p.PageCount <= p.Page {
 		p.Items = append(p.Items, p.escapeItem(item))

@@ -8,6 +8,7 @@ import (
 
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol/event"
 )
 
 const (
@@ -66,7 +67,7 @@ func (x *Index) NarrowFilter(ctx context.Context, filter Filter) (Filter, error)
 	if filter.IsEmpty() {
 		return filter, nil
 	}
-	if err := cmp.Or(x.UpdateFiles(ctx), x.Update(ctx)); err != nil {
+	if err := cmp.Or(x.AwaitFiles(ctx), x.Update(ctx)); err != nil {
 		return filter, err
 	}
 	summaries, err := x.Search(ctx, filter, Page{Limit: maxScopeSize + 1})
@@ -134,6 +135,9 @@ func (t *transaction) selectItems(filter Filter, activities []Activity) (items [
 	sessions := make(map[record.SessionID]*Summary)
 	isActive, activeBlocks := make(map[int64]bool), make(map[int64]bool)
 	for _, activity := range activities {
+		if _, isLoss := activity.Event.(event.ProxyLoss); isLoss {
+			continue // It is no activity of a session.
+		}
 		if sessions[activity.SessionID] == nil {
 			state, found := t.findSession(activity.SessionID)
 			if sessions[activity.SessionID] = &state.Summary; found {

@@ -1,14 +1,17 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/base/exactjson"
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 )
@@ -16,12 +19,22 @@ import (
 // UpdateFiles hashes the uploads that were durable before the call. Only one
 // process hashes, from its first call until Close; in others the call does nothing.
 func (x *Index) UpdateFiles(ctx context.Context) error {
-	startTime := time.Now()
-	err := x.hashUploads(ctx)
-	if err == nil {
-		x.filesTime.Store(&startTime)
-	}
+	var filesTime time.Time
+	err := cmp.Or(x.hashUploads(ctx), x.runRead(ctx, func(t *transaction) { t.loadState(uploadTimeKey, &filesTime) }))
+	x.filesTime.Store(&filesTime)
 	return err
+}
+
+// AwaitFiles is UpdateFiles, but waits while another process hashes. If that does not
+// catch up within warningLag, the error wraps reader.ErrIncomplete.
+func (x *Index) AwaitFiles(ctx context.Context) error {
+	for startTime := time.Now(); time.Since(startTime) < warningLag; sleep.For(ctx, PollInterval/5) {
+		err := x.UpdateFiles(ctx)
+		if err != nil || !x.filesTime.Load().Before(startTime) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: another process is still hashing the uploads in %s", reader.ErrIncomplete, x.directory)
 }
 
 func (x *Index) hashUploads(ctx context.Context) error {
@@ -35,8 +48,12 @@ func (x *Index) hashUploads(ctx context.Context) error {
 			return err
 		}
 	}
+	startTime := time.Now()
 	err := x.hasher.processLog(ctx)
-	if err != nil && !errors.Is(err, reader.ErrIncomplete) {
+	if err == nil {
+		return x.runWrite(ctx, func(t *transaction) { t.saveState(uploadTimeKey, startTime) })
+	}
+	if !errors.Is(err, reader.ErrIncomplete) {
 		x.closeHasher() // The next call resumes from the stored state.
 	}
 	return err

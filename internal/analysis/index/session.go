@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"net/netip"
 	"strconv"
 	"time"
@@ -111,7 +112,7 @@ func (s *sessionState) applyCommand(sequence uint64, command string) {
 func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 	switch details := activity.Event.(type) {
 	case event.Connect:
-		s.Protocol, s.Persona, s.Proxy = details.Protocol, details.Persona, details.Proxy
+		s.Protocol, s.Persona, s.Proxy = details.Protocol, details.Persona, cmp.Or(s.Proxy, details.Proxy)
 		s.Source, s.Target, s.StartTime = details.Source, details.Target, activity.Time
 		terms = append(listAddressTerms(termSource, s.Source.Addr()), listAddressTerms(termTarget, s.Target.Addr())...)
 		terms = append(terms, newTerm(termConnected, ""), newTerm(termProtocol, s.Protocol), newTerm(termPort, strconv.Itoa(int(s.Target.Port()))))
@@ -140,6 +141,10 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 		s.AbortSequence = max(s.AbortSequence, activity.Sequence)
 		keepEarliest(&s.HoldEnd, activity.Time)
 		terms = []term{newTerm(termHandoff, HandoffAborted)}
+	case event.Migration:
+		if activity.Time.After(s.MigrationTime) {
+			s.Proxy, s.MigrationTime = details.To, activity.Time
+		}
 	case event.Close:
 		s.EndTime, s.ProxyLost = activity.Time, false
 		terms = []term{newTerm(termClosed, "")}

@@ -14,7 +14,9 @@ const (
 	generationKey     = "generation"
 	activityCursorKey = "activity_cursor"
 	counterVersionKey = "counter_version"
-	uploadCursorKey   = "upload_cursor"
+	// uploadTimeKey holds the start of the hasher's last pass over the whole log.
+	uploadTimeKey   = "upload_time"
+	uploadCursorKey = "upload_cursor"
 )
 
 // transaction caches prepared statements and keeps the first error, after

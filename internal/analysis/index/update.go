@@ -44,10 +44,15 @@ func (x *Index) Update(ctx context.Context) error {
 func (t *transaction) applyActivities(activities []Activity) {
 	postings, commands, counters := postingBuffer{}, commandBuffer{}, counterBuffer{}
 	bySession := make(map[record.SessionID][]Activity)
+	losses, hasNewLoss := proxyLosses{}, false
 	for _, activity := range activities {
 		counters.countActivity(activity)
-		// The session of an egress event is a decoy's claim, so it creates no row.
-		if _, isEgress := activity.Event.(event.Egress); !isEgress {
+		switch details := activity.Event.(type) {
+		case event.Egress: // Its session is a decoy's claim, so it creates no row.
+		case event.ProxyLoss:
+			isNew := losses.addLoss(t, details)
+			hasNewLoss = hasNewLoss || isNew
+		default:
 			bySession[activity.SessionID] = append(bySession[activity.SessionID], activity)
 		}
 	}
@@ -57,17 +62,24 @@ func (t *transaction) applyActivities(activities []Activity) {
 			// A late commit changes an outcome that has already been counted.
 			counters.countHandoff(state, -1)
 			postings.addTerms(state.number, t.applyToSession(state, bySession[id], commands)...)
+			postings.addTerms(state.number, losses.applyToSession(t, state)...)
 			counters.countHandoff(state, 1)
 		})
 	}
 	postings.savePostings(t)
 	commands.saveCommands(t)
 	counters.saveCounters(t)
+	if hasNewLoss {
+		losses.closeLostSessions(t)
+	}
 }
 
 // applyToSession returns the terms that the session gains from activities.
 func (t *transaction) applyToSession(state *sessionState, activities []Activity, commands commandBuffer) (terms []term) {
 	for _, activity := range activities {
+		if activity.Time.After(state.LastTime) {
+			state.LastTime = activity.Time
+		}
 		if activity.Event == nil {
 			state.applyCommand(activity.Sequence, activity.Command)
 			commands.addCommand(state.number, normalizeCommand(activity.Command))

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/protocol/event"
@@ -43,6 +44,10 @@ func DescribeEvent(details event.Event) string {
 		return describeEgress(details)
 	case event.Close:
 		return "closed: " + details.Reason
+	case event.Migration:
+		return fmt.Sprintf("moved from %s to %s", details.From, details.To)
+	case event.ProxyLoss:
+		return fmt.Sprintf("the sessions that %s had before %s have ended", details.Proxy, details.Before.UTC().Format(time.DateTime))
 	case event.Splice:
 		return "packet splice started"
 	case event.Secret, event.Plaintext, event.Command:

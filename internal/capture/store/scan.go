@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"iter"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 
 	"decoysplice/internal/capture/record"
@@ -98,8 +99,13 @@ func (s *Store) scanSegment(ctx context.Context, stored *storedSegment, snapshot
 // length of each batch. Damaged batches leave the inventory, so that the nodes
 // with their other copies replicate them again.
 func (s *Store) Scrub(ctx context.Context, throttle func(byteCount int) error) {
-	for stored, snapshot := range s.snapshotSegments() {
-		if !snapshot.isSealedLocally() {
+	s.mutex.Lock()
+	segments := s.segments
+	s.mutex.Unlock()
+	// A pass can take days. A random order lets restarts neglect no segment.
+	for _, index := range rand.Perm(len(segments)) {
+		stored := segments[index]
+		if snapshot := s.snapshotSegment(stored); !snapshot.isSealedLocally() {
 			continue
 		}
 		err := s.scrubSegment(stored, throttle)

@@ -59,13 +59,14 @@ const maxListedNodeCount = 8;
 
 /** @param {Health} health */
 function createServiceBanner({ service, nodes = [] }) {
-  const faulty = nodes.filter(({ state }) => state !== "up");
+  // A node that is down is usually why others are not ready.
+  const faulty = nodes.filter(({ state }) => state !== "up").sort((a, b) => Number(b.state === "down") - Number(a.state === "down"));
   const lines = faulty.slice(0, maxListedNodeCount).map(({ role, name, state, failure }) =>
     createElement("li", {}, createElement("strong", {}, name), ` (${role}) is ${state}`, failure ? createElement("span", { class: "muted" }, `: ${failure}`) : ""));
   const others = faulty.slice(maxListedNodeCount);
   if (others.length) lines.push(createElement("li", {}, `${others.length} more: ${others.map(({ name }) => name).join(", ")}`));
   return createElement("section", { class: "card service", "data-state": service.state, role: "status" },
-    createElement("h2", {}, service.headline), ...(service.causes ?? []).map((cause) => createElement("p", {}, cause)), lines.length ? createElement("ul", {}, ...lines) : "");
+    createElement("h2", {}, service.headline), service.causes ? createElement("p", {}, service.causes.join(" ")) : "", lines.length ? createElement("ul", {}, ...lines) : "");
 }
 
 /** @param {ClusterNode[]} nodes */

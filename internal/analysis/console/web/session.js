@@ -39,11 +39,12 @@ function createPager(route, { page, page_count, items }) {
   /** @param {string} label @param {string} rel @param {number} number */
   const createLink = (label, rel, number) =>
     number >= 1 && number <= page_count && number !== page ? createElement("a", { href: createPageAddress(route, { page: number }), rel }, label) : "";
-  const hasOmission = items.some(({ kind }) => kind === "omission");
+  const omissionIndex = items.findIndex(({ kind }) => kind === "omission");
+  const fullAddress = createPageAddress(route, { full: 1, at: items[Math.max(omissionIndex - 1, 0)]?.time });
   return createElement("div", { class: "pager" },
     page_count > 1 ? createElement("span", {}, `Page ${page} of ${page_count}`) : "",
     createLink("First", "first", 1), createLink("← Previous", "prev", page - 1), createLink("Next →", "next", page + 1), createLink("Last", "last", page_count),
-    hasOmission ? createElement("a", { href: createPageAddress(route, { full: 1 }), rel: "alternate" }, "Show the omitted data") : "");
+    omissionIndex >= 0 ? createElement("a", { href: fullAddress, rel: "alternate" }, "Show the omitted data") : "");
 }
 
 /** @param {Route} route @param {TimelineItem} landmark */

@@ -1,0 +1,72 @@
+package index
+
+import (
+	"cmp"
+	"time"
+
+	"decoysplice/internal/protocol/event"
+)
+
+// proxyLossKeyPrefix and a proxy's name are the key of its latest event.ProxyLoss.Before.
+const proxyLossKeyPrefix = "proxy_loss:"
+
+// proxyLosses caches those times during a transaction.
+type proxyLosses map[string]time.Time
+
+func (l proxyLosses) getLossTime(t *transaction, proxy string) time.Time {
+	lossTime, isCached := l[proxy]
+	if !isCached {
+		t.loadState(proxyLossKeyPrefix+proxy, &lossTime)
+		l[proxy] = lossTime
+	}
+	return lossTime
+}
+
+// addLoss reports whether loss can end further sessions.
+func (l proxyLosses) addLoss(t *transaction, loss event.ProxyLoss) (isNew bool) {
+	isNew = loss.Before.After(l.getLossTime(t, loss.Proxy))
+	if isNew {
+		l[loss.Proxy] = loss.Before
+		t.saveState(proxyLossKeyPrefix+loss.Proxy, loss.Before)
+	}
+	return isNew
+}
+
+// applyToSession ends a session without a close if its proxy is lost. It opens the
+// session again if a migration turns out to have saved it.
+func (l proxyLosses) applyToSession(t *transaction, state *sessionState) (terms []term) {
+	if state.StartTime.IsZero() || !state.EndTime.IsZero() && !state.ProxyLost {
+		return nil
+	}
+	if cmp.Or(state.MigrationTime, state.StartTime).Before(l.getLossTime(t, state.Proxy)) {
+		state.EndTime, state.ProxyLost = cmp.Or(state.LastTime, state.StartTime), true
+		return []term{newTerm(termClosed, "")}
+	}
+	if state.ProxyLost {
+		state.EndTime, state.ProxyLost = time.Time{}, false
+		t.removeTerm(state.number, newTerm(termClosed, ""))
+	}
+	return nil
+}
+
+// closeLostSessions applies the losses to all open sessions.
+func (l proxyLosses) closeLostSessions(t *transaction) {
+	postings := postingBuffer{}
+	t.visitSessions(Filter{conditions: []condition{excludeTerm(termClosed, "")}}, func(state sessionState) {
+		postings.addTerms(state.number, l.applyToSession(t, &state)...)
+		if state.ProxyLost {
+			t.executeQuery(`UPDATE sessions SET state = ? WHERE number = ?`, t.encodeJSON(state), state.number)
+		}
+	})
+	postings.savePostings(t)
+}
+
+func (t *transaction) removeTerm(sessionNumber int64, removed term) {
+	var members, excluded memberSet
+	var encoded []byte
+	t.scanRow(`SELECT members FROM postings WHERE block = ? AND term = ?`, []any{sessionNumber / blockSize, []byte(removed)}, &encoded)
+	members.addEncoded(encoded)
+	excluded.addOffset(uint16(sessionNumber % blockSize))
+	members.intersectMembers(&excluded, true)
+	t.executeQuery(`UPDATE postings SET members = ? WHERE block = ? AND term = ?`, members.encodeMembers(), sessionNumber/blockSize, []byte(removed))
+}
