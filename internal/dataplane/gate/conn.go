@@ -46,7 +46,8 @@ type Conn struct {
 	loggedOffset  atomic.Uint32
 	resetsOnClose atomic.Bool
 	isDetached    atomic.Bool
-	// wasEmpty is set if the last read found no data. The socket's read lock guards it.
+	// wasEmpty is set if the last read found no data. Changing it takes both the
+	// socket's read lock and the mutex.
 	wasEmpty bool
 
 	// mutex makes taking bytes from the socket and logging them one step.
@@ -56,20 +57,29 @@ type Conn struct {
 	// isComplete is set when the log has all bytes that can ever be acknowledged.
 	isComplete bool
 	isClosed   bool
+	freeze     freezeState
 }
 
 // Attach gates socket, which must not have been read or written. Until then,
 // the peer gets no ACK for its data. The result must be closed.
 func (g *Gate) Attach(socket *net.TCPConn, log Log) (*Conn, error) {
+	c, err := g.newConn(socket, log)
+	if err == nil {
+		err = g.registerSocket(c.raw, c.flow)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("gate the connection from %s: %w", socket.RemoteAddr(), err)
+	}
+	return c, nil
+}
+
+func (g *Gate) newConn(socket *net.TCPConn, log Log) (*Conn, error) {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
 	c := &Conn{Conn: netio.Wrap(socket).(*netio.Conn), socket: socket, raw: raw, gate: g, log: log}
 	c.flow = &flow{tuple: rawtcp.GetTuple(socket), notifyHeld: c.handleHeldAck}
-	if err := g.registerSocket(raw, c.flow); err != nil {
-		return nil, fmt.Errorf("gate the connection from %s: %w", socket.RemoteAddr(), err)
-	}
 	return c, nil
 }
 
@@ -85,8 +95,7 @@ func (g *Gate) Reject(socket *net.TCPConn) {
 func (g *Gate) registerSocket(raw syscall.RawConn, f *flow) error {
 	return rawtcp.Control(raw, func(fd int) error {
 		parameters, err := rawtcp.GetParameters(fd)
-		// Otherwise an urgent byte would take a sequence number and never be read.
-		if err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1)); err != nil {
+		if err = errors.Join(err, inlineUrgentData(fd)); err != nil {
 			return err
 		}
 		if f.firstSendSequence, f.firstReceiveSequence, err = rawtcp.GetFirstSequences(fd); err != nil {
@@ -94,6 +103,11 @@ func (g *Gate) registerSocket(raw syscall.RawConn, f *flow) error {
 		}
 		return g.addFlow(f, parameters)
 	})
+}
+
+// inlineUrgentData keeps an urgent byte from taking a sequence number without being read.
+func inlineUrgentData(fd int) error {
+	return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1)
 }
 
 // Read returns only bytes that it has appended to the log.
@@ -150,14 +164,25 @@ func (c *Conn) readAvailable(fd int, buffer []byte) (int, error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.waitUntilThawedLocked()
 	if c.isDetached.Load() || c.isClosed {
 		return 0, net.ErrClosed
 	}
+	if len(c.freeze.unread) > 0 {
+		return c.takeUnreadLocked(buffer), nil
+	}
+	length, err := c.readSocketLocked(fd, buffer)
+	c.wasEmpty = length == 0
+	return length, err
+}
+
+func (c *Conn) readSocketLocked(fd int, buffer []byte) (int, error) {
 	length, err := netio.Read(fd, buffer)
-	if c.wasEmpty = length == 0; err != nil {
+	if err != nil {
 		return 0, err
 	}
-	if c.readCount += uint64(length); c.readCount > c.loggedCount {
+	c.readCount += uint64(length)
+	if c.readCount > c.loggedCount {
 		c.appendLocked(buffer[length-int(c.readCount-c.loggedCount):length], false)
 	} else if length == 0 {
 		c.appendLocked(nil, true)
@@ -198,6 +223,10 @@ func (c *Conn) WriteAfter(waitDurable func() error, data []byte) (length int, er
 		return length, err
 	}
 	restLength, err := c.Write(data[length:])
+	if err != nil {
+		length += restLength
+		restLength, err = c.bufferUnwritten(data[length:], err)
+	}
 	return length + restLength, err
 }
 
@@ -212,7 +241,8 @@ func (c *Conn) Close() error {
 	c.mutex.Lock()
 	if !c.isClosed {
 		c.isClosed = true
-		if !c.isDetached.Load() {
+		c.wakeReaderLocked()
+		if !c.isDetached.Load() && c.freeze.saved == nil {
 			_ = rawtcp.Control(c.raw, c.completeLogLocked) // A failed socket acknowledges nothing more.
 		}
 		c.log.AppendWire(nil, func() { c.gate.retireFlow(c.flow) })

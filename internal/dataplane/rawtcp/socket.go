@@ -1,7 +1,6 @@
 package rawtcp
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -60,25 +59,17 @@ func GetParameters(fd int) (Parameters, error) {
 // GetFirstSequences returns the sequence numbers of the first payload bytes of
 // an accepted socket that has not been written to. It needs CAP_NET_ADMIN.
 func GetFirstSequences(fd int) (send, receive uint32, err error) {
-	const receiveQueue, sendQueue = 1, 2
-	if err := unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON); err != nil {
-		return 0, 0, fmt.Errorf("enable TCP_REPAIR: %w", err)
-	}
-	getSequence := func(queue int) uint32 {
-		selectErr := unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_REPAIR_QUEUE, queue)
-		sequence, readErr := unix.GetsockoptInt(fd, unix.SOL_TCP, unix.TCP_QUEUE_SEQ)
-		err = errors.Join(err, selectErr, readErr)
-		return uint32(sequence)
-	}
-	send = getSequence(sendQueue)
+	s := repairSocket{fd: fd}
+	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
+	send = s.getSequence(sendQueue)
 	// The sequence number belongs to a count that is equal before and after it.
 	// The receive window bounds the number of attempts.
-	for receivedCount, isStable := uint64(0), false; !isStable && err == nil; {
-		receive = getSequence(receiveQueue) - uint32(receivedCount)
-		info, infoErr := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
-		if err = errors.Join(err, infoErr); err == nil {
-			receivedCount, isStable = info.Bytes_received, info.Bytes_received == receivedCount
-		}
+	for receivedCount, isStable := uint64(0), false; !isStable && s.err == nil; {
+		receive = s.getSequence(receiveQueue) - uint32(receivedCount)
+		info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+		s.addError(unix.TCP_INFO, err)
+		receivedCount, isStable = info.Bytes_received, info.Bytes_received == receivedCount
 	}
-	return send, receive, errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP))
+	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP)
+	return send, receive, s.err
 }

@@ -93,13 +93,12 @@ func limitMTU(configured uint16, switchAddress netip.Addr) uint16 {
 	return uint16(limit)
 }
 
+// KeepAlive is that of attackers' connections. Negative values keep the kernel's
+// intervals: Go's probe every 15 s would be a fingerprint.
+var KeepAlive = net.KeepAliveConfig{Enable: true, Idle: -1, Interval: -1, Count: -1}
+
 func listenTransparently() (net.Listener, error) {
-	listenConfig := net.ListenConfig{
-		// Negative values keep the kernel's intervals. Go's probe every 15 s
-		// would be a fingerprint.
-		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: -1, Interval: -1, Count: -1},
-		Control:         bindToTunnel,
-	}
+	listenConfig := net.ListenConfig{KeepAliveConfig: KeepAlive, Control: bindToTunnel}
 	listenConfig.SetMultipathTCP(false)
 	return listenConfig.Listen(context.Background(), "tcp", ":0")
 }

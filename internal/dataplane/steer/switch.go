@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,12 +33,15 @@ const shareInterval = 2 * time.Second
 // flowSwitch keeps the kernel's rules equal to the flow table and the probes.
 // tunnel and prober belong to the goroutine in followTable.
 type flowSwitch struct {
-	node      config.Switch
-	tunnel    *tunnel
-	prober    *prober
-	uplink    *rawtcp.Sender
-	client    *rpc.Client
-	installed atomic.Pointer[installation]
+	node     config.Switch
+	tunnel   *tunnel
+	prober   *prober
+	uplink   *rawtcp.Sender
+	client   *rpc.Client
+	getState func() control.State
+	// claimMutex makes reading and writing a flow's mark one step.
+	claimMutex sync.Mutex
+	installed  atomic.Pointer[installation]
 	// kernelErr is set while the kernel's state is not the intended one.
 	kernelErr atomic.Pointer[error]
 	// routedProxies is the input from which the kernel's routes were built.
@@ -56,7 +60,7 @@ type installation struct {
 // cluster state. Traffic continues on the last rules afterwards.
 func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credentials, getState func() control.State, metrics *monitor.Monitor) error {
 	// Listening first keeps a second process from touching the kernel state.
-	listener, err := tls.Listen("tcp", node.Address.String(), credentials.ServerConfig(GetFlows.Roles...))
+	listener, err := tls.Listen("tcp", node.Address.String(), credentials.ServerConfig(slices.Concat(GetFlows.Roles, ClaimFlow.Roles)...))
 	if err != nil {
 		return fmt.Errorf("listen for calls: %w", err)
 	}
@@ -66,7 +70,7 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 		return err
 	}
 	defer tunnel.close()
-	s := &flowSwitch{node: node, tunnel: tunnel, client: rpc.NewClient(credentials.ClientConfig(pki.RoleProxy))}
+	s := &flowSwitch{node: node, tunnel: tunnel, getState: getState, client: rpc.NewClient(credentials.ClientConfig(pki.RoleProxy))}
 	defer s.client.Close()
 	if s.prober, err = startProber(node.Node, tunnel); err != nil {
 		return err
@@ -80,6 +84,8 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 
 	mux := http.NewServeMux()
 	GetFlows.Handle(mux, s.getFlows)
+	FindSuccessor.Handle(mux, s.findSuccessor)
+	ClaimFlow.Handle(mux, s.claimFlow)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return rpc.Serve(ctx, listener, mux) })
 	group.Go(func() error { return s.followTable(ctx, getState) })

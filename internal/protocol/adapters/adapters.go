@@ -2,6 +2,7 @@
 package adapters
 
 import (
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/generic"
 	"decoysplice/internal/protocol/modbus"
@@ -11,6 +12,11 @@ import (
 	"decoysplice/internal/protocol/smtp"
 	"decoysplice/internal/protocol/ssh"
 )
+
+// A verifier holds its adapter. Those that are pointers are externals instead.
+func init() {
+	snapshot.Register(modbus.Adapter{}, mysql.Adapter{}, postgres.Adapter{}, generic.Raw{}, s7comm.Adapter{}, smtp.Adapter{})
+}
 
 // New returns the built-in adapters and one generic adapter for each of
 // framings, by protocol name. Each framing must have passed Validate.

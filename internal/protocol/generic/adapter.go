@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/wire"
 )
@@ -30,18 +31,19 @@ func New(framing Framing) protocol.Adapter {
 }
 
 // readPiece reads until the frame ends or at least minSize bytes have arrived.
-// A frame that the peer truncates is returned before the error.
-func readPiece(reader *bufio.Reader, current scanner, minSize int) (piece protocol.Message, ended bool, err error) {
-	piece = protocol.Message{Kind: KindData, Flags: protocol.Stream}
-	for !ended && len(piece.Data) < minSize {
+// A frame that the peer truncates is returned before the error. scanned
+// holds the bytes meanwhile.
+func readPiece(reader *bufio.Reader, current scanner, minSize int, scanned *[]byte) (piece protocol.Message, ended bool, err error) {
+	for !ended && len(*scanned) < minSize {
 		var available []byte
 		if available, err = wire.PeekAvailable(reader); err != nil {
 			break
 		}
 		var size int
 		size, ended = current.scanFrame(available)
-		piece.Data = append(piece.Data, wire.TakeBuffered(reader, size)...)
+		*scanned = append(*scanned, wire.TakeBuffered(reader, size)...)
 	}
+	piece, *scanned = protocol.Message{Kind: KindData, Flags: protocol.Stream, Data: *scanned}, nil
 	if len(piece.Data) > 0 {
 		err = nil
 	}
@@ -49,33 +51,48 @@ func readPiece(reader *bufio.Reader, current scanner, minSize int) (piece protoc
 }
 
 func (a *adapter) Accept(_ context.Context, socket net.Conn, _ protocol.Host) (protocol.Conn, protocol.Login, error) {
-	minSize, firstFlags, laterFlags := pieceSize, protocol.Flags(0), protocol.Continue
-	if a.framing.Request.Telnet {
-		minSize, firstFlags, laterFlags = 1, protocol.Interactive, protocol.Interactive
+	return wire.NewConn(socket, protocol.Input, bufferSize, &requestParser{adapter: a, current: a.newRequestScanner()}), protocol.Login{}, nil
+}
+
+func init() {
+	snapshot.Register(&requestParser{}, &lineScanner{}, &lengthScanner{}, &promptScanner{}, &telnetScanner{})
+}
+
+type requestParser struct {
+	adapter *adapter
+	current scanner
+	// scanned is the part of the next piece that has arrived.
+	scanned []byte
+	// isContinued is set after the first piece of a frame.
+	isContinued bool
+}
+
+func (p *requestParser) ParseMessage(reader *bufio.Reader) (protocol.Message, error) {
+	minSize, flags := pieceSize, protocol.Flags(0)
+	if p.adapter.framing.Request.Telnet {
+		minSize, flags = 1, protocol.Interactive
+	} else if p.isContinued {
+		flags = protocol.Continue
 	}
-	current, flags := a.newRequestScanner(), firstFlags
-	return wire.NewConn(socket, protocol.Input, bufferSize, func(reader *bufio.Reader) (protocol.Message, error) {
-		input, ended, err := readPiece(reader, current, minSize)
-		input.Flags, flags = input.Flags|flags, laterFlags
-		if ended {
-			input.Flags |= protocol.Submit
-			input.Command = current.getCommand()
-			current, flags = a.newRequestScanner(), firstFlags
-		}
-		return input, err
-	}), protocol.Login{}, nil
+	input, ended, err := readPiece(reader, p.current, minSize, &p.scanned)
+	input.Flags, p.isContinued = input.Flags|flags, !ended
+	if ended {
+		input.Flags |= protocol.Submit
+		input.Command, p.current = p.current.getCommand(), p.adapter.newRequestScanner()
+	}
+	return input, err
 }
 
 func (a *adapter) Connect(_ context.Context, socket net.Conn, _ protocol.Server) (protocol.Conn, error) {
 	current := a.newReplyScanner()
-	conn := wire.NewConn(socket, protocol.Output, bufferSize, func(reader *bufio.Reader) (protocol.Message, error) {
-		output, ended, err := readPiece(reader, current, 1)
+	conn := wire.NewConn(socket, protocol.Output, bufferSize, wire.ParserFunc(func(reader *bufio.Reader) (protocol.Message, error) {
+		output, ended, err := readPiece(reader, current, 1, new([]byte))
 		if ended {
 			output.Flags |= protocol.End
 			current = a.newReplyScanner()
 		}
 		return output, err
-	})
+	}))
 	if !a.framing.Greeting {
 		conn = wire.AddEmptyGreeting(conn)
 	}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/wire"
 )
@@ -34,18 +35,24 @@ type Adapter struct{}
 
 // Accept implements protocol.Adapter. Modbus has no handshake.
 func (Adapter) Accept(_ context.Context, socket net.Conn, _ protocol.Host) (protocol.Conn, protocol.Login, error) {
-	return wire.NewConn(socket, protocol.Input, bufferSize, func(reader *bufio.Reader) (protocol.Message, error) {
-		frame, err := readFrame(reader)
-		return newInput(frame), err
-	}), protocol.Login{}, nil
+	return wire.NewConn(socket, protocol.Input, bufferSize, requestParser{}), protocol.Login{}, nil
+}
+
+func init() { snapshot.Register(requestParser{}) }
+
+type requestParser struct{}
+
+func (requestParser) ParseMessage(reader *bufio.Reader) (protocol.Message, error) {
+	frame, err := readFrame(reader)
+	return newInput(frame), err
 }
 
 // Connect implements protocol.Adapter.
 func (Adapter) Connect(_ context.Context, socket net.Conn, _ protocol.Server) (protocol.Conn, error) {
-	conn := wire.NewConn(socket, protocol.Output, bufferSize, func(reader *bufio.Reader) (protocol.Message, error) {
+	conn := wire.NewConn(socket, protocol.Output, bufferSize, wire.ParserFunc(func(reader *bufio.Reader) (protocol.Message, error) {
 		frame, err := readFrame(reader)
 		return protocol.Message{Kind: KindFrame, Flags: protocol.End, Data: frame}, err
-	})
+	}))
 	return wire.AddEmptyGreeting(wire.Correlate(conn, getTransactionID)), nil
 }
 

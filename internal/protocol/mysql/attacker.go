@@ -23,7 +23,7 @@ var killPattern = regexp.MustCompile(`(?i)^\s*kill\s+(?:(?:hard|soft)\s+)?(?:(qu
 type attackerConn struct {
 	*acceptor
 	user       string
-	unregister func()
+	unregister func() `snapshot:"-"`
 	// compressor is nil unless the attacker has negotiated compression.
 	compressor *compressor
 

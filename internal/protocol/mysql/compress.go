@@ -29,6 +29,9 @@ type compressor struct {
 	// body is the unread payload of the current packet, and content its unread
 	// uncompressed form.
 	body, content io.LimitedReader
+	// header holds headerSize bytes of the next packet.
+	header     [compressedHeaderSize]byte
+	headerSize int
 }
 
 func (c *compressor) Read(buffer []byte) (int, error) {
@@ -49,10 +52,16 @@ func (c *compressor) openPacket() error {
 	if _, err := io.Copy(io.Discard, &c.body); err != nil {
 		return err
 	}
-	var header [compressedHeaderSize]byte
-	if _, err := io.ReadFull(c.source, header[:]); err != nil {
-		return err
+	c.content.R = nil
+	for c.headerSize < len(c.header) {
+		length, err := io.ReadAtLeast(c.source, c.header[c.headerSize:], 1)
+		if err != nil {
+			return err
+		}
+		c.headerSize += length
 	}
+	header := c.header
+	c.headerSize = 0
 	c.sequenceID.Store(uint32(header[sequenceOffset]) + 1)
 	c.body = io.LimitedReader{R: c.source, N: int64(getPayloadSize(header[:]))}
 	c.content = io.LimitedReader{R: &c.body, N: c.body.N}

@@ -92,7 +92,8 @@ type attackerConn struct {
 
 	mutex sync.Mutex
 	// unregister is not nil once the cancel key is registered or Close has run.
-	unregister func()
+	unregister func() `snapshot:"-"`
+	keyData    []byte
 }
 
 func newAttackerConn(h *handshake, loginFrames []byte) *attackerConn {
@@ -158,6 +159,7 @@ func (c *attackerConn) registerKey(keyData []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.unregister == nil {
+		c.keyData = keyData
 		c.unregister = sessions.Register(cancelKey{c.transport.LocalAddr().String(), string(keyData)}, c.host)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"encoding/hex"
 	"net"
 
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/wire"
 )
@@ -27,32 +28,41 @@ type Adapter struct{}
 // Accept implements protocol.Adapter. The connection setup holds no secret, so
 // it is relayed and replayed like any other exchange.
 func (Adapter) Accept(_ context.Context, socket net.Conn, _ protocol.Host) (protocol.Conn, protocol.Login, error) {
-	var assembler Assembler
-	var flags protocol.Flags
-	return wire.NewConn(socket, protocol.Input, maxPacketSize, func(reader *bufio.Reader) (protocol.Message, error) {
-		input, err := readPacket(reader)
-		if err != nil {
-			return input, err
-		}
-		input.Flags, flags = flags, protocol.Continue
-		tpdu := GetTPDU(input)
-		if payload, complete := assembler.AddTPDU(tpdu); complete {
-			input.Flags, flags = input.Flags|protocol.Submit, 0
-			input.Command = formatCommand(tpdu, payload)
-		}
-		return input, nil
-	}), protocol.Login{}, nil
+	return wire.NewConn(socket, protocol.Input, maxPacketSize, &requestParser{}), protocol.Login{}, nil
+}
+
+func init() { snapshot.Register(&requestParser{}) }
+
+type requestParser struct {
+	assembler Assembler
+	// flags is that of the next packet.
+	flags protocol.Flags
+}
+
+func (p *requestParser) ParseMessage(reader *bufio.Reader) (protocol.Message, error) {
+	input, err := readPacket(reader)
+	if err != nil {
+		return input, err
+	}
+	input.Flags, p.flags = p.flags, protocol.Continue
+	tpdu := GetTPDU(input)
+	payload, isComplete := p.assembler.AddTPDU(tpdu)
+	if isComplete {
+		input.Flags, p.flags = input.Flags|protocol.Submit, 0
+		input.Command = formatCommand(tpdu, payload)
+	}
+	return input, nil
 }
 
 // Connect implements protocol.Adapter.
 func (Adapter) Connect(_ context.Context, socket net.Conn, _ protocol.Server) (protocol.Conn, error) {
-	return wire.AddEmptyGreeting(wire.NewConn(socket, protocol.Output, maxPacketSize, func(reader *bufio.Reader) (protocol.Message, error) {
+	return wire.AddEmptyGreeting(wire.NewConn(socket, protocol.Output, maxPacketSize, wire.ParserFunc(func(reader *bufio.Reader) (protocol.Message, error) {
 		output, err := readPacket(reader)
 		if err == nil && !isFragment(GetTPDU(output)) {
 			output.Flags = protocol.End
 		}
 		return output, err
-	})), nil
+	}))), nil
 }
 
 // Rewrite implements protocol.Codec. The one value is the TPDU in hexadecimal.

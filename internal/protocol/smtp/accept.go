@@ -35,11 +35,12 @@ const (
 type attackerConn struct {
 	host      protocol.Host
 	socket    net.Conn
-	closed    chan struct{}
+	closed    chan struct{} `snapshot:"-"`
 	closeOnce sync.Once
 
 	// Read owns these fields.
 	reader         *bufio.Reader
+	partialLine    []byte
 	body           *body
 	authentication *authentication
 	exchangeCount  int
@@ -54,7 +55,7 @@ type attackerConn struct {
 	replyCount   int
 	greeting     []byte
 	lastReply    []byte
-	replyWritten chan struct{}
+	replyWritten chan struct{} `snapshot:"-"`
 }
 
 // Accept implements protocol.Adapter. It only paces the greeting, which the
@@ -121,7 +122,7 @@ func (c *attackerConn) applyReply() error {
 	c.authentication = nil
 	switch code {
 	case CodeStartData:
-		c.body = &body{scan: new(terminatorScanner).scanBody, command: EndOfData}
+		c.body = &body{scanner: new(terminatorScanner), command: EndOfData}
 	case CodeReady:
 		return c.startTLS()
 	}
@@ -175,7 +176,7 @@ func (c *attackerConn) readCommand() (protocol.Message, error) {
 		c.awaitsReply = true
 	case verb == "BDAT":
 		if size, _, ok := ParseChunkArguments(arguments); ok && size > 0 {
-			c.body = &body{scan: (*chunkScanner)(&size).scanBody, command: input.Command, exchangeOpen: true}
+			c.body = &body{scanner: (*chunkScanner)(&size), command: input.Command, exchangeOpen: true}
 			input.Flags, input.Command = 0, ""
 		}
 	}
@@ -187,13 +188,14 @@ func (c *attackerConn) readCommand() (protocol.Message, error) {
 
 // readLine drops an unterminated last line, as Postfix does.
 func (c *attackerConn) readLine() ([]byte, error) {
-	var line []byte
 	for {
 		piece, err := c.reader.ReadSlice('\n')
-		line = append(line, piece[:min(len(piece), maxLineSize-len(line))]...)
+		c.partialLine = append(c.partialLine, piece[:min(len(piece), maxLineSize-len(c.partialLine))]...)
 		if errors.Is(err, bufio.ErrBufferFull) {
 			continue
 		}
+		line := c.partialLine
+		c.partialLine = nil
 		if err == nil && line[len(line)-1] != '\n' {
 			c.host.Record(event.Refusal{Request: "line", Detail: fmt.Sprintf("truncated to %d bytes", maxLineSize)})
 			line = append(line, "\r\n"...)
@@ -210,7 +212,7 @@ func (c *attackerConn) readBody() (protocol.Message, error) {
 	if err != nil {
 		return protocol.Message{}, err
 	}
-	size, ended := c.body.scan(available)
+	size, ended := c.body.scanner.scanBody(available)
 	input := protocol.Message{Kind: KindBody, Flags: protocol.Stream | protocol.Opaque, Data: wire.TakeBuffered(c.reader, size)}
 	if c.body.exchangeOpen {
 		input.Flags |= protocol.Continue

@@ -49,7 +49,9 @@ func (s *chunkScanner) scanBody(data []byte) (size int, ended bool) {
 
 // body is a DATA body or BDAT chunk that is being read.
 type body struct {
-	scan func(data []byte) (size int, ended bool)
+	scanner interface {
+		scanBody(data []byte) (size int, ended bool)
+	}
 	// command is the Command of the last piece.
 	command string
 	// exchangeOpen is true once an input has opened the body's exchange.

@@ -34,6 +34,8 @@ const MaxFrameSize = protocol.MaxDataSize - 64<<10
 type FrameReader struct {
 	*bufio.Reader
 	remainingSize int
+	// partial is the start of the message that is being read.
+	partial []byte
 }
 
 // NewFrameReader returns a reader of the frames in source.
@@ -43,6 +45,9 @@ func NewFrameReader(source io.Reader) *FrameReader {
 
 // PeekHeader returns the next size bytes without consuming them.
 func (r *FrameReader) PeekHeader(size int) ([]byte, error) {
+	if len(r.partial) >= size {
+		return r.partial[:size], nil
+	}
 	header, err := r.Peek(size)
 	return header, normalizeEOF(err)
 }
@@ -50,10 +55,10 @@ func (r *FrameReader) PeekHeader(size int) ([]byte, error) {
 // ReadFrame returns the next frame, which has size bytes with its header, as a
 // message of kind. If size exceeds MaxFrameSize, it returns the first fragment.
 func (r *FrameReader) ReadFrame(kind protocol.Kind, size int) (protocol.Message, error) {
-	if r.remainingSize = size; size > MaxFrameSize {
+	if size > MaxFrameSize {
 		kind = KindFirstFragment
 	}
-	return r.readMessage(kind)
+	return r.readMessage(kind, size)
 }
 
 // HasFragment reports whether ReadFragment must be called before ReadFrame.
@@ -62,25 +67,28 @@ func (r *FrameReader) HasFragment() bool { return r.remainingSize > 0 }
 // ReadFragment returns the next fragment of the current frame.
 func (r *FrameReader) ReadFragment() (protocol.Message, error) {
 	if r.remainingSize > MaxFrameSize {
-		return r.readMessage(KindFragment)
+		return r.readMessage(KindFragment, r.remainingSize)
 	}
-	return r.readMessage(KindLastFragment)
+	return r.readMessage(KindLastFragment, r.remainingSize)
 }
 
 // readMessage allocates as bytes arrive, so that a header alone reserves little.
-func (r *FrameReader) readMessage(kind protocol.Kind) (protocol.Message, error) {
+func (r *FrameReader) readMessage(kind protocol.Kind, remainingSize int) (protocol.Message, error) {
 	const initialSize = 16 << 10
-	size := min(r.remainingSize, MaxFrameSize)
-	var data []byte
-	for offset := 0; offset < size; offset = len(data) {
-		count := min(size-offset, max(offset, initialSize))
-		data = slices.Grow(data, count)[:offset+count]
-		if _, err := io.ReadFull(r, data[offset:]); err != nil {
+	size := min(remainingSize, MaxFrameSize)
+	for offset := len(r.partial); offset < size; offset = len(r.partial) {
+		if offset == cap(r.partial) {
+			r.partial = slices.Grow(r.partial, min(size-offset, max(offset, initialSize)))
+		}
+		length, err := io.ReadAtLeast(r, r.partial[offset:min(cap(r.partial), size)], 1)
+		if err != nil {
 			return protocol.Message{}, normalizeEOF(err)
 		}
+		r.partial = r.partial[:offset+length]
 	}
-	r.remainingSize -= size
-	return protocol.Message{Kind: kind, Data: data}, nil
+	message := protocol.Message{Kind: kind, Data: r.partial}
+	r.partial, r.remainingSize = nil, remainingSize-size
+	return message, nil
 }
 
 // DiscardRest consumes the stream and returns the error that ends it.

@@ -28,7 +28,7 @@ type adapter struct {
 
 // New returns the SSH adapter. It also implements protocol.Refuser, and its
 // attacker-facing connections implement protocol.FlowController and
-// encoding.BinaryMarshaler (see Resume).
+// protocol.Freezer.
 func New() protocol.Adapter { return &adapter{} }
 
 func (a *adapter) Accept(ctx context.Context, conn net.Conn, host protocol.Host) (protocol.Conn, protocol.Login, error) {

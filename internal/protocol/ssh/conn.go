@@ -44,6 +44,7 @@ type serverConn struct {
 	stdin        []byte
 	stdinChannel *channel
 	stallTimeout time.Duration
+	isFrozen     bool
 }
 
 func newServerConn(conn net.Conn, host protocol.Host, state connectionState) *serverConn {

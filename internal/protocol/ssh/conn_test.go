@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -232,11 +233,10 @@ func TestResumeWithinPacket(t *testing.T) {
 		})
 		testenv.RequireNoError(t, serverSocket.SetReadDeadline(time.Now().Add(time.Minute)))
 
-		encoded, err := s.server.MarshalBinary()
+		externals := protocol.NameExternals(serverSocket, s.host)
+		encoded, err := snapshot.Encode(&s.server, externals)
 		testenv.RequireNoError(t, err)
-		resumed, err := Resume(serverSocket, s.host, encoded)
-		testenv.RequireNoError(t, err)
-		s.server = resumed.(*serverConn)
+		testenv.RequireNoError(t, snapshot.Decode(encoded, &s.server, externals))
 		_, _ = clientSocket.Write(data[len(data)-5:])
 		s.expectInputs(newMessage(shell.KindSFTP, protocol.Submit, request, "sftp rm /tmp/file"))
 		runAsync(s.consumeInputs)

@@ -50,7 +50,7 @@ func (c *serverConn) Write(messages ...protocol.Message) error {
 }
 
 func (c *serverConn) waitForBacklog() error {
-	for c.err == nil {
+	for c.err == nil && !c.isFrozen {
 		backlogSize, isOutputExpected := 0, false
 		for _, channel := range c.Channels {
 			backlogSize += channel.BacklogSize

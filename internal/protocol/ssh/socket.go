@@ -1,6 +1,7 @@
 package ssh
 
 import (
+	"io"
 	"net"
 	"sync"
 
@@ -36,16 +37,16 @@ type socket struct {
 	changed sync.Cond
 	err     error
 
-	unread     []byte // in one of the next two, or allocated
-	bulkBuffer *netio.Buffer
-	idleBuffer [idleReadSize]byte
+	unread     []byte             // in one of the next two, or allocated
+	bulkBuffer *netio.Buffer      `snapshot:"-"`
+	idleBuffer [idleReadSize]byte `snapshot:"-"`
 
 	unwritten        []byte
-	writeBuffer      *[]byte // the pool entry of unwritten
+	writeBuffer      *[]byte `snapshot:"-"` // the pool entry of unwritten
 	isWriting        bool
 	isFlushScheduled bool
 	// refillOutput adds the data that maxBatchSize held back.
-	refillOutput func()
+	refillOutput func() `snapshot:"-"`
 }
 
 func (s *socket) setError(err error) {
@@ -71,17 +72,15 @@ func (s *socket) fillInput(size int) error {
 		}
 	}
 	s.reserveInput(size)
-	unread := s.unread
-	s.mutex.Unlock()
-	var err error
-	for len(unread) < size && err == nil {
-		var count int
-		count, err = s.conn.Read(unread[len(unread):cap(unread)])
-		unread = unread[:len(unread)+count]
-	}
-	s.mutex.Lock()
-	if s.unread = unread; len(unread) < size {
-		return err
+	for len(s.unread) < size {
+		free := s.unread[len(s.unread):cap(s.unread)]
+		s.mutex.Unlock()
+		count, err := io.ReadAtLeast(s.conn, free, 1)
+		s.mutex.Lock()
+		if err != nil {
+			return err
+		}
+		s.unread = s.unread[:len(s.unread)+count]
 	}
 	return nil
 }

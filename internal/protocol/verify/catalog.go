@@ -95,7 +95,7 @@ func ReadCatalog(readFile func(path string) ([]byte, error), extraFiles []string
 // NewVerifier returns a verifier for one decoy leg. A protocol with no rules is
 // compared exactly, apart from reported Fields.
 func (c *Catalog) NewVerifier(protocolName string, codec protocol.Codec) *Verifier {
-	return &Verifier{rules: c.rules[protocolName], types: c.types, codec: codec}
+	return &Verifier{catalog: c, protocolName: protocolName, rules: c.rules[protocolName], types: c.types, codec: codec}
 }
 
 func readFieldFiles(readFile func(string) ([]byte, error), names []string) ([]sourceFile, error) {

@@ -30,14 +30,16 @@ type Exchange struct {
 // Verifier holds the identifier map of one decoy leg. It performs no I/O, reads
 // no clock and is not safe for concurrent use.
 type Verifier struct {
-	rules       protocolRules
-	types       map[string]*fieldType
-	codec       protocol.Codec
-	identifiers identifierMap
-	lags        lagRange
-	carriers    []*rule
-	channels    map[uint32]channelContext
-	uploads     map[uint32]upload
+	catalog      *Catalog
+	protocolName string
+	rules        protocolRules         `snapshot:"-"`
+	types        map[string]*fieldType `snapshot:"-"`
+	codec        protocol.Codec
+	identifiers  identifierMap
+	lags         lagRange
+	carriers     []*rule
+	channels     map[uint32]channelContext
+	uploads      map[uint32]upload
 	// uploadDivergence is set once an upload names an identifier that differs on the decoy.
 	uploadDivergence *Divergence
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/protocol"
 )
 
@@ -16,32 +17,42 @@ import (
 // frame, if the next bytes are not a frame of its protocol.
 var ErrUnparsable = errors.New("the bytes are not a frame of the protocol")
 
-// Parser reads one message.
-type Parser func(reader *bufio.Reader) (protocol.Message, error)
+func init() { snapshot.Register(&conn{}, &bufio.Reader{}) }
+
+// Parser reads one message at a time.
+type Parser interface {
+	ParseMessage(reader *bufio.Reader) (protocol.Message, error)
+}
+
+// ParserFunc is a Parser for a decoy's side, which needs no snapshot.
+type ParserFunc func(reader *bufio.Reader) (protocol.Message, error)
+
+// ParseMessage implements Parser.
+func (f ParserFunc) ParseMessage(reader *bufio.Reader) (protocol.Message, error) { return f(reader) }
 
 // conn is a message connection with one Parser.
 type conn struct {
 	socket    net.Conn
 	reader    *bufio.Reader
 	direction protocol.Direction
-	// parse is nil once the stream has proved unparsable.
-	parse Parser
+	// parser is nil once the stream has proved unparsable.
+	parser Parser
 }
 
 // NewConn returns a connection that reads messages of direction from socket,
 // through a buffer of bufferSize bytes. From the first unparsable or truncated
-// frame on, or if parse is nil, it reads KindRaw messages.
-func NewConn(socket net.Conn, direction protocol.Direction, bufferSize int, parse Parser) protocol.Conn {
-	return &conn{socket: socket, reader: bufio.NewReaderSize(socket, bufferSize), direction: direction, parse: parse}
+// frame on, or if parser is nil, it reads KindRaw messages.
+func NewConn(socket net.Conn, direction protocol.Direction, bufferSize int, parser Parser) protocol.Conn {
+	return &conn{socket: socket, reader: bufio.NewReaderSize(socket, bufferSize), direction: direction, parser: parser}
 }
 
 func (c *conn) Read() (protocol.Message, error) {
-	if c.parse != nil {
-		message, err := c.parse(c.reader)
+	if c.parser != nil {
+		message, err := c.parser.ParseMessage(c.reader)
 		if !errors.Is(err, ErrUnparsable) && !errors.Is(err, io.EOF) {
 			return message, err
 		}
-		c.parse = nil
+		c.parser = nil
 	}
 	available, err := PeekAvailable(c.reader)
 	if err != nil {

@@ -3,11 +3,18 @@ package wire
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
 	"net"
+	"sync"
 
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
+
+func init() { snapshot.Register(&tlsServer{}, &recordLayer{}) }
 
 // TLSConn is either side of TLS.
 type TLSConn interface {
@@ -21,32 +28,142 @@ type PlaintextHost interface {
 	TrackPlaintext(data []byte)
 }
 
-type trackedTLSConn struct {
-	*tls.Conn
-	host PlaintextHost
-}
+// tlsServer leaves the handshake to crypto/tls, and then takes the keys over.
+type tlsServer struct {
+	net.Conn
+	host           protocol.Host
+	minimumVersion uint16
 
-func (c trackedTLSConn) Read(buffer []byte) (int, error) {
-	length, err := c.Conn.Read(buffer)
-	c.host.TrackPlaintext(buffer[:length])
-	return length, err
+	// handshakeMutex is held during the handshake, and mutex guards stream.
+	handshakeMutex, mutex sync.Mutex
+	// stream is nil until the handshake has ended. Then it is a recordLayer, or
+	// the tls.Conn if that has failed or has a CBC suite.
+	stream       io.ReadWriteCloser
+	handshakeErr error
 }
 
 // NewTLSServer returns the server side of TLS on an attacker's socket, with the
 // certificate of the contacted address. It records the session's keys, so that
 // the captured wire bytes can be decrypted.
 func NewTLSServer(socket net.Conn, host protocol.Host, minimumVersion uint16) TLSConn {
-	conn := tls.Server(socket, &tls.Config{
-		GetCertificate: host.Identity().GetCertificate,
-		MinVersion:     minimumVersion,
+	return &tlsServer{Conn: socket, host: host, minimumVersion: minimumVersion}
+}
+
+func (s *tlsServer) getStream() io.ReadWriteCloser {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.stream
+}
+
+func (s *tlsServer) Handshake() error {
+	s.handshakeMutex.Lock()
+	defer s.handshakeMutex.Unlock()
+	if s.getStream() != nil {
+		return s.handshakeErr
+	}
+	observer := &handshakeObserver{Conn: s.Conn, reader: &recordReader{socket: s.Conn}}
+	keys := &keyRecorder{host: s.host, secrets: map[string][]byte{}}
+	conn := tls.Server(observer, &tls.Config{
+		GetCertificate: s.host.Identity().GetCertificate,
+		MinVersion:     s.minimumVersion,
 		// OpenSSL 3.0 has no post-quantum group.
 		CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP521, tls.CurveP384},
-		KeyLogWriter:     keyRecorder{host},
+		KeyLogWriter:     keys,
 	})
-	if tracker, ok := host.(PlaintextHost); ok {
-		return trackedTLSConn{Conn: conn, host: tracker}
+	s.handshakeErr = conn.Handshake()
+	suite := tlsSuite{version: conn.ConnectionState().Version, name: tls.CipherSuiteName(conn.ConnectionState().CipherSuite)}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stream = conn
+	if s.handshakeErr == nil && suite.isAEAD() {
+		s.stream = observer.buildRecordLayer(suite, keys)
 	}
-	return conn
+	return s.handshakeErr
+}
+
+func (s *tlsServer) Read(buffer []byte) (int, error) {
+	if err := s.Handshake(); err != nil {
+		return 0, err
+	}
+	length, err := s.stream.Read(buffer)
+	if tracker, ok := s.host.(PlaintextHost); ok {
+		tracker.TrackPlaintext(buffer[:length])
+	}
+	return length, err
+}
+
+func (s *tlsServer) Write(data []byte) (int, error) {
+	if err := s.Handshake(); err != nil {
+		return 0, err
+	}
+	return s.stream.Write(data)
+}
+
+func (s *tlsServer) Close() error {
+	if stream := s.getStream(); stream != nil {
+		return stream.Close()
+	}
+	return s.Conn.Close()
+}
+
+// PrepareSnapshot implements snapshot.Preparer.
+func (s *tlsServer) PrepareSnapshot(encode func()) error {
+	switch s.getStream().(type) {
+	case nil:
+		return fmt.Errorf("%w: TLS handshake", snapshot.ErrBusy)
+	case *tls.Conn:
+		return errors.New("the state of TLS with a CBC cipher suite cannot be serialized")
+	}
+	encode()
+	return nil
+}
+
+// handshakeObserver is the socket of crypto/tls. It keeps that from reading past
+// the handshake, and notes what the record layer needs from its output.
+type handshakeObserver struct {
+	net.Conn
+	reader *recordReader
+	// remainingSize is the unread part of the current record.
+	remainingSize            int
+	serverRandom, lastRecord []byte
+}
+
+func (o *handshakeObserver) Read(buffer []byte) (length int, err error) {
+	if o.remainingSize == 0 {
+		o.remainingSize, err = o.reader.peekRecordSize()
+	} else {
+		err = o.reader.fillBuffer(1)
+	}
+	length = copy(buffer[:min(len(buffer), o.remainingSize)], o.reader.unread)
+	o.reader.unread, o.remainingSize = o.reader.unread[length:], o.remainingSize-length
+	return length, err
+}
+
+// Write is given whole records, of which the first is a ServerHello.
+func (o *handshakeObserver) Write(records []byte) (int, error) {
+	const randomOffset, randomEnd = 11, 43
+	if o.serverRandom == nil && len(records) >= randomEnd {
+		o.serverRandom = bytes.Clone(records[randomOffset:randomEnd])
+	}
+	last := records
+	for getRecordSize(last) < len(last) {
+		last = last[getRecordSize(last):]
+	}
+	o.lastRecord = append(o.lastRecord[:0], last...)
+	return o.Conn.Write(records)
+}
+
+func (o *handshakeObserver) buildRecordLayer(suite tlsSuite, keys *keyRecorder) *recordLayer {
+	layer := &recordLayer{reader: o.reader}
+	if suite.version == tls.VersionTLS12 {
+		layer.input, layer.output = suite.deriveKeys12(keys.secrets["CLIENT_RANDOM"], keys.clientRandom, o.serverRandom)
+		layer.input.sequence, layer.output.sequence = 1, 1 // after each Finished
+		return layer
+	}
+	layer.input, layer.output = suite.deriveKeys13(keys.secrets["CLIENT_TRAFFIC_SECRET_0"]), suite.deriveKeys13(keys.secrets["SERVER_TRAFFIC_SECRET_0"])
+	// The call advances the sequence number only if the record is a session ticket.
+	_, _, _ = layer.output.openRecord(o.lastRecord)
+	return layer
 }
 
 // NewTLSClient returns the client side of TLS on a decoy's socket. A decoy is
@@ -55,9 +172,18 @@ func NewTLSClient(socket net.Conn) TLSConn {
 	return tls.Client(socket, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256}})
 }
 
-type keyRecorder struct{ host protocol.Host }
+type keyRecorder struct {
+	host         protocol.Host
+	clientRandom []byte
+	// secrets is keyed by the labels of the NSS key log format.
+	secrets map[string][]byte
+}
 
-func (r keyRecorder) Write(line []byte) (int, error) {
+func (r *keyRecorder) Write(line []byte) (int, error) {
 	r.host.Record(event.Secret{Format: "tls-keylog", Data: bytes.Clone(line)})
-	return len(line), nil
+	var label string
+	var secret []byte
+	_, err := fmt.Sscanf(string(line), "%s %x %x", &label, &r.clientRandom, &secret)
+	r.secrets[label] = secret
+	return len(line), err
 }

@@ -63,7 +63,7 @@ type State struct {
 type Stream struct {
 	State
 	layout
-	protection protection
+	protection protection `snapshot:"-"`
 }
 
 // NewCleartextStream returns a stream at the start of a connection.
@@ -76,6 +76,9 @@ func RestoreStream(state State) (*Stream, error) {
 	stream := &Stream{State: state}
 	return stream, stream.initializeCipher()
 }
+
+// RestoreSnapshot implements snapshot.Restorer.
+func (s *Stream) RestoreSnapshot() error { return s.initializeCipher() }
 
 // ChangeKeys applies a NEWKEYS message. Strict key exchange resets the sequence number.
 func (s *Stream) ChangeKeys(keys Keys, isStrict bool) error {

@@ -1,0 +1,27 @@
+package mysql
+
+import (
+	"fmt"
+
+	"decoysplice/internal/base/snapshot"
+	"decoysplice/internal/protocol/sqlwire"
+)
+
+func init() {
+	snapshot.Register(&attackerConn{}, &compressor{}, bufferedSocket{}, &sqlwire.FrameReader{})
+}
+
+// RestoreSnapshot implements snapshot.Restorer.
+func (c *attackerConn) RestoreSnapshot() error {
+	c.unregister = sessions.Register(c.getSessionKey(c.options.ConnectionID), c.host)
+	return nil
+}
+
+// PrepareSnapshot implements snapshot.Preparer.
+func (c *compressor) PrepareSnapshot(encode func()) error {
+	if c.content.R != nil {
+		return fmt.Errorf("%w: inside a compressed packet", snapshot.ErrBusy)
+	}
+	encode()
+	return nil
+}
