@@ -132,6 +132,8 @@ func (l *Leg) receiveFrame(source *connection, frame laneFrame, batch *flushBatc
 	switch {
 	case l.state == legEnded || frame.epoch != l.epoch:
 	case source.isShortcut && source != l.shortcut: // A host reaches only its own legs.
+	case frame.Type == frameReset && frame.sequence == fencedSequence && !source.isShortcut:
+		l.endLocked(fmt.Errorf("%w: %.300q", ErrFenced, frame.Payload))
 	case frame.Type == frameReset && l.state < legOpen && len(l.queue) == 0:
 		l.endLocked(fmt.Errorf("%w: %.300q", ErrRefused, frame.Payload))
 	case frame.Type == frameReset:

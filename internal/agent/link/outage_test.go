@@ -147,7 +147,9 @@ func TestTakeoverFromACheckpointFencesTheOwner(t *testing.T) {
 		testenv.RequireNoError(t, err)
 		_ = fenced.Write(protocol.Message{Command: "stale"}) // It may not know yet.
 		_, err = fenced.Read()
-		requireErrorText(t, err, "epoch 0 is fenced")
+		if !errors.Is(err, ErrFenced) {
+			t.Fatalf("error is %v, expected ErrFenced", err)
+		}
 		fenced.Close()
 		for _, request.Epoch = range []uint32{1, 2} {
 			_, err = first.Resume(t.Context(), request, Position{OutputCount: 6})

@@ -61,10 +61,16 @@ type legOwner struct {
 	epoch   uint32
 }
 
-// buildReset encodes io.EOF, which is an orderly close, as an empty payload.
+const fencedSequence = 1
+
+// buildReset encodes io.EOF, which is an orderly close, as an empty payload, and
+// fencing as fencedSequence.
 func buildReset(header channelHeader, cause error) laneFrame {
 	reset := laneFrame{Frame: Frame{Type: frameReset}, channelHeader: channelHeader{id: header.id, epoch: header.epoch}}
 	reset.isDeferred = cause == io.EOF //nolint:errorlint // A wrapped io.EOF is a failure.
+	if errors.As(cause, new(fencingError)) {
+		reset.sequence = fencedSequence
+	}
 	if !reset.isDeferred {
 		reset.Payload = []byte(cause.Error())
 	}

@@ -15,6 +15,10 @@ import (
 // ErrSuspended is the result of Leg.Read and Leg.Write after Suspend.
 var ErrSuspended = errors.New("the leg is suspended")
 
+// ErrFenced is wrapped by the error of a leg, or of a Resume, for which the server
+// has an owner with an epoch at least as high.
+var ErrFenced = errors.New("another owner has taken the leg over")
+
 // Position tells where the next owner of a leg continues. Message number n of
 // either direction has sequence number n+1, after the open or the accept.
 type Position struct {
@@ -176,9 +180,18 @@ func (l *Leg) completeTakeoverLocked(reply laneFrame) {
 	l.readable.Broadcast()
 }
 
+// fencingError is the server's own verdict. An untrusted host cannot cause one.
+type fencingError struct{ epoch, ownerEpoch uint32 }
+
 func newFencingError(epoch, ownerEpoch uint32) error {
-	return fmt.Errorf("epoch %d is fenced by the owner with epoch %d", epoch, ownerEpoch)
+	return fencingError{epoch: epoch, ownerEpoch: ownerEpoch}
 }
+
+func (e fencingError) Error() string {
+	return fmt.Sprintf("epoch %d is fenced by the owner with epoch %d", e.epoch, e.ownerEpoch)
+}
+
+func (fencingError) Unwrap() error { return ErrFenced }
 
 func (s *server) lookUpLeg(name legName) (protocol.Conn, error) {
 	s.mutex.Lock()
