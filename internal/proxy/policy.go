@@ -33,6 +33,15 @@ func (p *policy) IsRisky(command string) bool {
 	return p.getRules().IsRisky(p.binding.Protocol, command)
 }
 
+// GetTypeAheadTrigger treats type-ahead as a kind of unsupported input.
+func (p *policy) GetTypeAheadTrigger() *rules.Trigger {
+	trigger := p.getRules().GetUnsupportedTrigger()
+	if trigger == nil {
+		return nil
+	}
+	return &rules.Trigger{Rule: "type-ahead", HoldTimeout: trigger.HoldTimeout}
+}
+
 func (p *policy) InspectOutput(output protocol.Message) *rules.Trigger {
 	set := p.getRules()
 	switch {

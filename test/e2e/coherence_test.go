@@ -18,6 +18,7 @@ func TestScriptsAndSlowCommands(t *testing.T) {
 	t.Parallel()
 	tests := map[string]func(*target){
 		"a slow command keeps its machine":          checkSlowCommand,
+		"type-ahead is handed off":                  checkTypeAhead,
 		"a vote judges its own line":                checkVoteInScript,
 		"a line that differs is a divergence":       checkDivergenceInScript,
 		"a script keeps its state and its ordering": checkHandoffInScript,
@@ -61,6 +62,17 @@ func checkVoteInScript(g *target) {
 		}
 	}
 	g.expectSession("cheap", "none")
+}
+
+func checkTypeAhead(g *target) {
+	output := g.run(g.newSSHCommand("ssh", "-tt", "target"), strings.NewReader("sleep 1\ncat /proc/version\nfactor 91\nexit\n"))
+	if !strings.Contains(output, "Linux version") || !strings.Contains(output, "91: 7 13") {
+		g.t.Errorf("the lines that were typed during a command printed %q", output)
+	}
+	details := string(g.RunCLI(g.t, "sessions", "show", g.expectSession("full", "committed").ID))
+	if !strings.Contains(details, "type-ahead") {
+		g.t.Errorf("the risky line reached a cheap decoy, where no vote can find its reply:\n%s", details)
+	}
 }
 
 func checkDivergenceInScript(g *target) {

@@ -52,6 +52,8 @@ func (policy) ClassifyCommand(command string) *rules.Trigger {
 	return nil
 }
 
+func (p policy) GetTypeAheadTrigger() *rules.Trigger { return drawElement(p.scheduler, nil, trigger) }
+
 func (policy) IsRisky(command string) bool { return strings.HasPrefix(command, programRisky) }
 
 func (policy) InspectOutput(output protocol.Message) *rules.Trigger {

@@ -98,7 +98,9 @@ func TestTypeAheadWaitsForPrompt(t *testing.T) {
 	h.sendReply(0, "$")
 	h.expectEffects("deliver $", "send 0 two")
 	h.advanceClock(typeAheadTimeout)
-	h.expectEffects("send 0 three")
+	h.expectEffects("open 1 full")
+	h.advanceClock(rules.DefaultHoldTimeout)
+	h.expectEffects("abort hold timeout", "send 0 three")
 }
 
 func TestReplayDebtOpensFollowerAndThrottlesInput(t *testing.T) {

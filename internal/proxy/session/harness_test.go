@@ -151,6 +151,8 @@ func (h *harness) ClassifyCommand(command string) *rules.Trigger {
 	return nil
 }
 
+func (h *harness) GetTypeAheadTrigger() *rules.Trigger { return testTrigger }
+
 func (h *harness) IsRisky(command string) bool { return command == "risky" }
 
 func (h *harness) InspectOutput(output protocol.Message) *rules.Trigger {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 )
 
@@ -11,7 +12,7 @@ const (
 	// pipelineLimit bounds the open exchanges of a session.
 	pipelineLimit = 512
 	// typeAheadTimeout is how long terminal input waits for the prompt. After
-	// it, the running command is assumed to be reading the terminal.
+	// it, the session escalates, and the input goes to the running command.
 	typeAheadTimeout = 500 * time.Millisecond
 )
 
@@ -77,7 +78,7 @@ func (m *Machine) dispatchInputs() {
 			return
 		}
 		m.changed = true
-		if head.message.Has(protocol.Submit) && m.tier == protocol.Cheap && !head.isClassified {
+		if m.tier == protocol.Cheap && !head.isClassified {
 			m.classifyInput(head)
 			continue
 		}
@@ -97,7 +98,13 @@ func (m *Machine) isRisky(input protocol.Message) bool {
 }
 
 func (m *Machine) classifyInput(head *headInput) {
-	trigger := m.policy.ClassifyCommand(head.message.Command)
+	var trigger *rules.Trigger
+	if head.message.Has(protocol.Submit) {
+		trigger = m.policy.ClassifyCommand(head.message.Command)
+	}
+	if trigger == nil && m.findInterrupted(head.message) != nil {
+		trigger = m.policy.GetTypeAheadTrigger()
+	}
 	head.isClassified, head.isTrigger, head.isRisky = true, trigger != nil, m.isRisky(head.message)
 	if trigger != nil {
 		m.beginHold(phaseHoldingTrigger, trigger, head.message.Command, 0)
@@ -127,12 +134,20 @@ func (m *Machine) getDispatchTime(head *headInput) time.Duration {
 		return Never
 	}
 	dispatchTime := m.getThrottleTime(input)
-	// Type-ahead is echoed inside the running command's output, at a position
-	// that no replay reproduces.
-	if x := m.findNewestExchange(input.Channel); x != nil && x.submitted && !x.readsTerminal && input.Has(protocol.Interactive) {
+	if x := m.findInterrupted(input); x != nil {
 		dispatchTime = max(dispatchTime, x.releaseTime+typeAheadTimeout)
 	}
 	return dispatchTime
+}
+
+// findInterrupted returns the running command for which input is the first
+// type-ahead, or nil. That is echoed at a position which no replay reproduces,
+// and its reply has no exchange for a vote to judge.
+func (m *Machine) findInterrupted(input protocol.Message) *exchange {
+	if x := m.findNewestExchange(input.Channel); x != nil && x.submitted && !x.readsTerminal && input.Has(protocol.Interactive) {
+		return x
+	}
+	return nil
 }
 
 func (m *Machine) dispatchInput(head *headInput) {

@@ -72,6 +72,8 @@ type Policy interface {
 	// called once for each command.
 	ClassifyCommand(command string) *rules.Trigger
 	IsRisky(command string) bool
+	// GetTypeAheadTrigger returns the trigger for keys that reach a running command, or nil.
+	GetTypeAheadTrigger() *rules.Trigger
 	// InspectOutput returns the trigger that a cheap decoy's output matches, or nil.
 	InspectOutput(output protocol.Message) *rules.Trigger
 	// JudgeReply returns the text of reply and the name of the giveaway rule
