@@ -36,6 +36,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of handoffs abort"}
+      - alert: HandoffsSlow
+        expr: sum(rate(decoysplice_handoffs_within_20ms_total[15m])) / sum(rate(decoysplice_handoffs_total[15m])) < 0.9
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Only {{ $value | humanizePercentage }} of handoffs commit within 20 ms"}
       - alert: VotesFallingBack
         expr: sum(rate(decoysplice_votes_total{outcome="fallback"}[15m])) / sum(rate(decoysplice_votes_total[15m])) > 0.1
         for: 15m
@@ -66,6 +71,11 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} holds the only copy of some data"}
+      - alert: CaptureLost
+        expr: decoysplice_storage_lost_batches > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} knows of {{ $value }} batches that have no copy left"}
       - alert: CaptureCorrupt
         expr: increase(decoysplice_storage_corrupt_batches_total[1h]) > 0
         labels: {severity: warning}
@@ -85,6 +95,14 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is behind with compression, archiving or retention"}
+      - alert: AuthorityExpiring
+        expr: min(decoysplice_authority_expiry_timestamp_seconds) - time() < 180 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate authority expires within 180 days"}
+      - alert: UserCertificateExpiring
+        expr: max by (user) (decoysplice_user_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.user }} expires within 30 days"}
       - alert: CertificateExpiring
         expr: decoysplice_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -34,6 +34,7 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 		captureWait:  m.NewHistogram("capture_wait_seconds", "Time for which a write to an attacker waited for the capture log.", latencyBounds...),
 	}
 	m.AddGauge("sessions_active", "Live attacker connections.", func() float64 { return float64(s.admission.countConnections()) })
+	m.AddGauge("transcript_spill_bytes", "Size of the sessions' spill files.", func() float64 { return float64(s.spillBudget.GetUsedSize()) })
 	m.AddFlag("decoys_available", "1 if every kind of decoy has an available member.", s.decoys.Ready)
 	s.capture.RegisterMetrics(m)
 	steer.RegisterConntrackMetrics(m, s.node.Role)

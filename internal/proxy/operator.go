@@ -17,14 +17,11 @@ var (
 	// EscalateSession starts the handoff of a live session. Its outcome appears
 	// in the capture log.
 	EscalateSession = rpc.Method[record.SessionID, struct{}]{Path: "/v1/escalate", Roles: []pki.Role{pki.RoleOperator}}
-	// CountSessions returns the number of live sessions.
-	CountSessions = rpc.Method[struct{}, int]{Path: "/v1/session-count", Roles: []pki.Role{pki.RoleOperator, pki.RoleAnalyst}}
 )
 
 func (s *server) newOperatorMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	EscalateSession.Handle(mux, s.escalateSession)
-	CountSessions.Handle(mux, func(context.Context, string, struct{}) (int, error) { return s.admission.countConnections(), nil })
 	return mux
 }
 

@@ -78,6 +78,7 @@ func newRelay(c *connection, attacker protocol.Conn) *relay {
 		r.step(func(time.Duration) {})
 	})
 	r.transcript = transcript.New(c.server.node.Directory, int64(deployment.Sessions.TranscriptLimitMiB)<<20)
+	r.transcript.SetBudget(&c.server.spillBudget, int64(deployment.Sessions.TranscriptTotalMiB)<<20)
 	r.transcript.HandleSpill = r.recycleEntryLocked
 	r.initializeOutbox(&r.outbox, attacker, r.handleDelivered)
 	options := session.Options{

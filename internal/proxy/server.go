@@ -20,6 +20,7 @@ import (
 	"decoysplice/internal/persona"
 	"decoysplice/internal/proxy/forecast"
 	"decoysplice/internal/proxy/pool"
+	"decoysplice/internal/proxy/transcript"
 )
 
 // server holds what the sessions of one proxy incarnation share.
@@ -41,6 +42,8 @@ type server struct {
 	startTime time.Time
 	started   atomic.Bool
 	settings  atomic.Pointer[settings]
+	// spillBudget counts the spill files of all transcripts.
+	spillBudget transcript.Budget
 	// waitingCount counts the connections in waitUntilServing.
 	waitingCount atomic.Int64
 	// relays maps the ID of each session that is past its handshake to its *relay.

@@ -28,7 +28,7 @@ type abridger struct {
 }
 
 func (a *abridger) addItem(item Item) error {
-	isData := slices.Contains([]string{dissect.KindOutput, dissect.KindData, dissect.KindDecoded, KindUnparsed}, item.Kind)
+	isData := slices.Contains([]string{dissect.KindOutput, dissect.KindData, dissect.KindDecoded, dissect.KindResult, KindUnparsed}, item.Kind)
 	if item.Kind != a.kind {
 		if err := a.reportOmission(); err != nil {
 			return err

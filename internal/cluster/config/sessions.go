@@ -21,6 +21,8 @@ type Sessions struct {
 	SourceConnectionLimit int `yaml:"source_connection_limit,omitempty"`
 	// TranscriptLimitMiB is the size above which a session stays on its decoy.
 	TranscriptLimitMiB int `yaml:"transcript_limit_mib,omitempty"`
+	// TranscriptTotalMiB bounds the spill files of each proxy. The largest sessions reach it first.
+	TranscriptTotalMiB int `yaml:"transcript_total_mib,omitempty"`
 	// LeaseGracePeriod is how long a slot waits for a proxy, agent or decoy host
 	// that is paused or cut off. It takes effect when a proxy or agent starts.
 	LeaseGracePeriod time.Duration `yaml:"lease_grace_period,omitempty"`
@@ -39,6 +41,7 @@ func (s *Sessions) validate(v validator) {
 	applyPositiveDefault(v, "connection_limit", &s.ConnectionLimit, 8000)
 	applyPositiveDefault(v, "source_connection_limit", &s.SourceConnectionLimit, 4000)
 	applyPositiveDefault(v, "transcript_limit_mib", &s.TranscriptLimitMiB, 1024)
+	applyPositiveDefault(v, "transcript_total_mib", &s.TranscriptTotalMiB, 8*max(s.TranscriptLimitMiB, 1024))
 	applyPositiveDefault(v, "lease_grace_period", &s.LeaseGracePeriod, 30*time.Second)
 	s.AckGate.validate(v.selectPath("ack_gate"))
 }

@@ -49,6 +49,7 @@ type Transcript struct {
 
 	directory string
 	sizeLimit int64
+	share     budgetShare
 	file      *os.File
 	// The file holds whole entries up to spilledSize, and the start of the tail up to fileSize.
 	spilledSize, fileSize, size int64
@@ -84,14 +85,14 @@ func (t *Transcript) isTailFull() bool {
 	return int64(t.tailSize) >= tailLimit+t.fileSize-t.spilledSize
 }
 
-// Append adds entry. After an error the transcript is incomplete.
+// Append adds entry. After an error the transcript can only be closed.
 func (t *Transcript) Append(entry Entry) error {
 	if t.Size()+int64(entry.Message.Size()) > t.sizeLimit {
-		return fmt.Errorf("transcript exceeds the limit of %d bytes", t.sizeLimit)
+		return t.discardFile(fmt.Errorf("transcript exceeds the limit of %d bytes", t.sizeLimit))
 	}
 	if t.isTailFull() {
 		if err := t.spillTail(); err != nil {
-			return fmt.Errorf("spill transcript: %w", err)
+			return t.discardFile(fmt.Errorf("spill transcript: %w", err))
 		}
 	}
 	t.size += int64(headerSize + protocol.ComputeEncodedSize(entry.Message))
@@ -115,6 +116,9 @@ func appendEntryPrefix(buffer []byte, entry Entry) []byte {
 }
 
 func (t *Transcript) spillTail() error {
+	if err := t.share.growTo(t.size); err != nil {
+		return err
+	}
 	if t.file == nil {
 		file, err := os.CreateTemp(t.directory, "transcript-")
 		if err != nil {
@@ -227,6 +231,7 @@ func (t *Transcript) readAt(buffer []byte, offset int64) error {
 
 // Close releases the spill file.
 func (t *Transcript) Close() error {
+	t.share.releaseAll()
 	if t.file == nil {
 		return nil
 	}
