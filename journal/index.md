@@ -4,7 +4,7 @@
 
 `sessions list` read and sorted every event in the log, and had no filters. At peak a million sessions arrive in 12 minutes, beside 375 MB/s of uploads. The goals were a search under 200 ms and a new session visible within 2 s. The log's tail delivers batches in no order.
 
-Figures are from a shared 32-core AMD EPYC guest under `nice -n 19`, at load averages up to 290. They are single runs; the repeated ones are in [the manual](../docs/analysis.md#measurements).
+Figures are from a shared 32-core AMD EPYC guest under `nice -n 19`, at load averages up to 290. They are single runs; the repeated ones are in [the manual](../docs/analysis.md#index).
 
 ## Structure
 
@@ -111,3 +111,41 @@ The hasher stopped receiving while its shards worked. Overlapping the two raised
 Still open: both holders read and checksum an extent to send half of it. Skipping the other half needs small reads, which the archive serves badly.
 
 A partitioned capture machine added its 3 s connection timeout to every update. The other machines hold every durable record, so a tail now gives up on it 250 ms after they have answered. `sessions list` then took 0.37 s.
+
+## Search and freshness at peak
+
+Hardware: an AMD EPYC guest with 32 cores. All files are in memory, so these figures say nothing about disks. Cells give the range of three runs.
+
+```sh
+export TMPDIR=/dev/shm   # the second command needs 40 GB there
+GOMAXPROCS=1 go test ./internal/analysis/index -v -run '^$' -bench Million -benchtime 3x -count 3
+go test ./internal/analysis/index -run '^$' -bench Freshness/375 -benchtime 45x -count 3
+taskset -c 0-7 go test ./internal/analysis/index -run '^$' -bench Backlog/375 -benchtime 12x -count 3
+```
+
+### Search
+
+The first command searches a million generated sessions (576 MB) for the newest 100 matches, on one core beside other jobs. Times exclude the start of a process and the update.
+
+| Search | Mean, ms |
+|---|---|
+| By time, address, protocol, credentials, file hash or outcome, alone or combined | 0.7 to 6.4 |
+| By common, unique or absent command text | 1.3 to 6.8 |
+| A near miss of a common command, or absent text under three characters | 37 to 52 |
+| Command text and up to seven other filters, with few matches or none | 28 to 67 |
+
+The slowest single search took 75 ms, and 116 ms while the host was busier. `top` over all million takes up to 45 ms for targets, ports, protocols and users, 0.2 to 0.3 s for sources, passwords and files, and 1.2 to 1.4 s for commands.
+
+### Peak load
+
+The other two write 1,400 sessions, 5,000 commands and 375 MB of SSH uploads (AES-GCM) a second, open-loop. One writer, three capture nodes and the index share a process. Times run from a record's scheduled time until a search finds it, for a sample of sessions and files.
+
+| Seconds, over 45 s on an idle machine | Median | Maximum |
+|---|---|---|
+| Upload durable | 0.002 to 0.003 | 0.02 |
+| Session searchable | 0.35 | 0.61 to 0.62 |
+| File hash searchable | 0.87 to 0.91 | 1.38 to 1.43 |
+
+That table is of commit f37d2c3. A later build, on 16 cores beside a second benchmark, found sessions within 0.55 to 0.61 s and hashes within 1.3, 1.6 and **5.6 s**. There the log was itself up to 0.6, 1.0 and 5.1 s late.
+
+On eight cores a backlog is indexed at 2.5 to 2.7 times the peak rate. Keeping up takes 2.2 to 2.5 cores, the nodes' scans included: each core handles 150 to 170 MB/s and about 600 sessions a second.

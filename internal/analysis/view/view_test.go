@@ -32,6 +32,7 @@ func recordSession(t *testing.T) Session {
 	stream.AppendMessage(protocol.Input, protocol.Message{Kind: shell.KindEOF})
 	w.OpenStream(record.NewSessionID()).AppendEvent(event.Egress{SessionID: id.String(), Action: "blocked", Protocol: "tcp", Destination: "203.0.113.9:80"})
 	stream.AppendMessage(protocol.Output, protocol.Message{Kind: shell.KindData, Flags: protocol.Stream, Data: []byte("\x1b[1mone\n\x1b[6n\r* closed\n")})
+	w.OpenStream(record.NewSessionID()).AppendEvent(event.Egress{SessionID: id.String(), Action: "blocked", Replay: true})
 	stream.AppendEvent(event.Divergence{Decoy: "full-1", Diff: "-1\n+2\a\n"})
 	stream.AppendEvent(event.HandoffAbort{Cause: "divergence", Command: "id\x1b", Diff: "-1\n+2\a\n"})
 	stream.AppendMessage(protocol.Input, protocol.Message{Kind: shell.KindResize, Data: []byte(`{"columns": 4000000000, "rows": 30}`)})

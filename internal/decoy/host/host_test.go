@@ -14,6 +14,7 @@ import (
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/modbus"
 	"decoysplice/internal/protocol/protocoltest"
 	"decoysplice/internal/protocol/shell"
 )
@@ -56,6 +57,25 @@ func TestSlotLivesUntilItsReleaseOrTheEndOfTheIncarnation(t *testing.T) {
 	handler.workers.Wait()
 	if _, err := handler.Open(t.Context(), link.OpenRequest{Decoy: "full", SlotID: 2, Returning: true}); err == nil {
 		t.Error("slot 2 outlived the incarnation")
+	}
+}
+
+func TestOnlyRepeatedInputsCauseReplayEgress(t *testing.T) {
+	h, err := New(&config.Deployment{}, config.DecoyHost{Decoys: []config.Decoy{{Name: "full", Tier: protocol.Full, Protocols: []string{"modbus"}}}})
+	testenv.RequireNoError(t, err)
+	defer h.Close()
+	handler := &agentHandler{ctx: t.Context(), host: h, workers: new(sync.WaitGroup)}
+	conn, err := handler.Open(t.Context(), link.OpenRequest{Decoy: "full", Binding: protocol.Binding{SessionID: "session", Protocol: "modbus"}})
+	testenv.RequireNoError(t, err)
+	defer conn.Close()
+	for _, flags := range []protocol.Flags{protocol.Repeated, 0} {
+		input := modbus.NewRequest(1, 1, []byte{3, 0, 0, 0, 1})
+		input.Flags |= flags
+		testenv.RequireNoError(t, conn.Write(input))
+		h.queueEvent("full", event.Egress{SessionID: "session"})
+		if attempt := <-h.events; attempt.Replay != input.Has(protocol.Repeated) {
+			t.Errorf("Replay is %t after an input with flags %#x", attempt.Replay, input.Flags)
+		}
 	}
 }
 
