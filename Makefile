@@ -46,8 +46,9 @@ demo: build
 
 test: test-unit test-lab
 
-test-requirements:
+test-requirements: guest
 	scripts/install-packages test
+	go run ./cmd/decoysplice image
 	-npm ci --prefix test/e2e/testdata --silent
 
 test-unit: test-requirements

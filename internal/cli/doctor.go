@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/cli/doctor"
+	"decoysplice/internal/decoy/full"
 )
 
 func newDoctorCommand() *cobra.Command {
@@ -17,6 +18,9 @@ func newDoctorCommand() *cobra.Command {
 		Short: "Check this machine's kernel features and prove containment",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := full.PrepareDefaultImage(command.Context()); err != nil {
+				fmt.Fprintln(command.ErrOrStderr(), err) // only the check of a slot fails
+			}
 			if os.Geteuid() != 0 {
 				return runDoctorInUserNamespace(command)
 			}

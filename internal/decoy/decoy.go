@@ -31,8 +31,9 @@ type Slot interface {
 	Close() error
 }
 
-// PrioritizedSlot is a Slot that can yield the CPU to slots whose attacker waits.
-type PrioritizedSlot interface {
-	// SetSpeculative is safe for concurrent use. A new slot is not speculative.
-	SetSpeculative(isSpeculative bool)
+// SpeculativeSlot is a Slot that yields to slots whose attacker waits, and may lack
+// its resources, until it is claimed.
+type SpeculativeSlot interface {
+	// Claim returns when the slot has its resources. It is safe for concurrent use.
+	Claim() error
 }

@@ -9,9 +9,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/protocol"
 )
 
 // Start starts this host's part of a generated lab and returns when the whole
@@ -76,6 +80,12 @@ func prepareLaunch(ctx context.Context, directory string, hostIndex int) (launch
 		err = errors.New("the tunnel between hosts needs root: run the command with sudo")
 	case len(plan.Hosts) > 1:
 		request.HostAddresses, err = resolveHosts(ctx, plan.Hosts)
+	}
+	runsSandboxes := func(node Node) bool {
+		return node.HostIndex == hostIndex && node.Tier == protocol.Full && node.Program == nil
+	}
+	if err == nil && slices.ContainsFunc(plan.Nodes, runsSandboxes) {
+		err = full.PrepareDefaultImage(ctx) // the lab has no route to Debian's mirrors
 	}
 	return request, err
 }

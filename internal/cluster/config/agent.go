@@ -43,7 +43,9 @@ type DecoyHost struct {
 	// Port is where "decoysplice decoy" listens. The fields after it also
 	// apply only to that process.
 	Port uint16 `yaml:"port,omitempty"`
-	// Directory caches the database templates of full machines. The default is
+	// Image is a tar archive of the full machines' files. The default builds by itself.
+	Image string `yaml:"image,omitempty"`
+	// Directory caches the unpacked image and the database templates. The default is
 	// in the user's cache directory.
 	Directory string `yaml:"directory,omitempty"`
 	// Real makes full machines run OpenSSH and Postfix.
@@ -183,7 +185,7 @@ func (h *DecoyHost) validate(v validator) {
 	if !h.Address.Is4() {
 		v.selectPath("address").reportf("decoy host %q needs an IPv4 address", h.Name)
 	}
-	v.resolvePaths(&h.Directory, &h.InjectFile, &h.JournalDirectory)
+	v.resolvePaths(&h.Image, &h.Directory, &h.InjectFile, &h.JournalDirectory)
 	switch {
 	case len(h.Decoys) == 0:
 		v.selectPath("decoys").reportf("decoys has 0 entries, expected at least 1")

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"decoysplice/internal/base/testenv"
-	"decoysplice/internal/decoy"
+	"decoysplice/internal/protocol"
 )
 
 // measureCPUTime includes the sandboxes that have been closed.
@@ -52,7 +52,7 @@ func BenchmarkAcquireAndOpen(b *testing.B) {
 	runForEachService(b, func(b *testing.B, service *sandboxService, name, user string) {
 		binding := newBinding(name, user)
 		for b.Loop() {
-			slot, err := service.acquireSandbox(b.Context(), binding)
+			slot, err := service.Acquire(b.Context(), binding)
 			testenv.RequireNoError(b, err)
 			conn, err := slot.Open(b.Context(), binding)
 			testenv.RequireNoError(b, err)
@@ -69,27 +69,29 @@ func BenchmarkAcquireAndOpen(b *testing.B) {
 func BenchmarkFollower(b *testing.B) {
 	content := strings.Repeat("x", 3_000_000)
 	for _, replay := range []struct {
-		name string
-		run  func(*shellClient)
+		name  string
+		flags protocol.Flags
+		run   func(*shellClient)
 	}{
-		{"commands", func(client *shellClient) {
+		{"destroyed", 0, func(client *shellClient) { client.runCommand("uname -a") }},
+		{"reset", protocol.Emulated, func(client *shellClient) { client.runCommand("uname -a") }},
+		{"commands", protocol.Emulated, func(client *shellClient) {
 			for range 10 {
 				client.runCommand("uname -a")
 			}
 		}},
-		{"upload", func(client *shellClient) { client.uploadFile("/tmp/replayed", content) }},
+		{"upload", protocol.Emulated, func(client *shellClient) { client.uploadFile("/tmp/replayed", content) }},
 	} {
 		b.Run(replay.name, func(b *testing.B) {
 			machine, binding := startMachine(b, Options{}), newBinding("ssh", "root")
-			pool, before := machine.services["ssh"].(*sandboxService).pool, measureCPUTime()
+			before := measureCPUTime()
 			for b.Loop() {
-				slot := acquireSlot(b, machine, binding)
-				replay.run(openShell(b, slot, binding))
-				b.StopTimer()
+				slot, client := openFollower(b, machine, binding)
+				client.flags = replay.flags
+				replay.run(client)
 				slot.Close()
-				testenv.WaitUntil(b, "a slot is ready", func() bool { return len(pool.ready) > 0 })
-				b.StartTimer()
 			}
+			machine.Close()
 			b.ReportMetric(float64(measureCPUTime()-before)/float64(b.N), "cpu-ns/op")
 		})
 	}
@@ -125,9 +127,7 @@ func BenchmarkExecUnderLoad(b *testing.B) {
 	var replays sync.WaitGroup
 	var isDone atomic.Bool
 	for range 3 * runtime.NumCPU() {
-		slot := acquireSlot(b, machine, binding)
-		slot.(decoy.PrioritizedSlot).SetSpeculative(true)
-		replay := openShell(b, slot, binding)
+		_, replay := openFollower(b, machine, binding)
 		replays.Go(func() {
 			for !isDone.Load() {
 				replay.runCommand("ps aux | grep -c bash")

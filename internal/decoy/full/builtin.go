@@ -30,6 +30,10 @@ func (s builtinService) Acquire(_ context.Context, binding protocol.Binding) (de
 	return &builtinSlot{adapter: s.adapter, server: s.newServer(binding), ctx: ctx, cancel: cancel}, nil
 }
 
+func (s builtinService) acquireSpeculative(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
+	return s.Acquire(ctx, binding)
+}
+
 func (builtinService) close() {}
 
 type builtinSlot struct {

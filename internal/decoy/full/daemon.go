@@ -7,9 +7,9 @@ import (
 	"embed"
 	"encoding/pem"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/netip"
-	"path/filepath"
 	"slices"
 	"strconv"
 
@@ -20,7 +20,7 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// daemon describes a server of the host's that runs inside a sandbox. Its
+// daemon describes a server of the image that runs inside a sandbox. Its
 // scripts run there too, with the variables PROGRAM, PORT and AUTHORIZED_KEY.
 type daemon struct {
 	debianPackage  string
@@ -29,8 +29,6 @@ type daemon struct {
 	port           uint16
 	// templateScript is optional. It writes a tar archive of initial state.
 	templateScript string
-	// dataDirectory holds the bulk of the template, without a leading slash.
-	dataDirectory string
 	// startScript runs before the slot enters the pool.
 	startScript string
 	// bindScript is optional. It runs once the sandbox has its host name and
@@ -40,6 +38,9 @@ type daemon struct {
 	// for defaultLogin.
 	loginScript  string
 	defaultLogin string
+	// isResettableInput is nil if the server is never reused. Otherwise it reports
+	// whether all effects of input end with its connection.
+	isResettableInput func(input protocol.Message) bool
 }
 
 //go:embed scripts
@@ -48,13 +49,13 @@ var scripts embed.FS
 var (
 	postgresDaemon = daemon{
 		debianPackage: "postgresql", programPattern: "/usr/lib/postgresql/*/bin/postgres", user: "postgres", port: 5432,
-		templateScript: "postgres-template.sh", dataDirectory: "var/lib/postgresql", startScript: "postgres-start.sh",
+		templateScript: "postgres-template.sh", startScript: "postgres-start.sh",
 		loginScript: "postgres-login.sh", defaultLogin: "postgres",
 	}
 	mariaDBDaemon = daemon{
 		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
-		templateScript: "mariadb-template.sh", dataDirectory: "var/lib/mysql", startScript: "mariadb-start.sh",
-		loginScript: "mariadb-login.sh", defaultLogin: "root",
+		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh",
+		loginScript: "mariadb-login.sh", defaultLogin: "root", isResettableInput: isStatelessMySQLInput,
 	}
 	openSSHDaemon = daemon{
 		debianPackage: "openssh-server", programPattern: "/usr/sbin/sshd", user: "root", port: 22,
@@ -67,7 +68,7 @@ var (
 	}
 )
 
-// installedDaemon is a daemon whose program this host has.
+// installedDaemon is a daemon whose program the image has.
 type installedDaemon struct {
 	*daemon
 	adapter     protocol.Adapter
@@ -77,16 +78,16 @@ type installedDaemon struct {
 }
 
 // findProgram returns the path of the newest installed version.
-func (d *daemon) findProgram() (string, error) {
-	programs, _ := filepath.Glob(d.programPattern) // the pattern is well-formed
+func (d *daemon) findProgram(files fs.FS) (string, error) {
+	programs, _ := fs.Glob(files, d.programPattern[1:]) // the pattern is well-formed
 	if len(programs) == 0 {
-		return "", fmt.Errorf("%w: %s is missing; install the package %s", ErrUnavailable, d.programPattern, d.debianPackage)
+		return "", fmt.Errorf("%w: %s is missing; install the package %s in the image", ErrUnavailable, d.programPattern, d.debianPackage)
 	}
-	return slices.Max(programs), nil
+	return "/" + slices.Max(programs), nil
 }
 
-func (d *daemon) locate(adapter protocol.Adapter) (*installedDaemon, error) {
-	program, err := d.findProgram()
+func (d *daemon) locate(files fs.FS, adapter protocol.Adapter) (*installedDaemon, error) {
+	program, err := d.findProgram(files)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +130,7 @@ func (d *installedDaemon) buildCommand(scriptName string, variables ...string) s
 }
 
 func (d *installedDaemon) start(ctx context.Context, box *sandbox.Sandbox) error {
-	if err := box.Run(ctx, d.buildCommand(d.startScript), nil); err != nil {
+	if err := runBeforeBinding(ctx, box, d.buildCommand(d.startScript), nil); err != nil {
 		return fmt.Errorf("start %s: %w", d.program, err)
 	}
 	return nil
@@ -144,7 +145,12 @@ func (d *installedDaemon) bind(ctx context.Context, box *sandbox.Sandbox) error 
 
 // dial connects to the server, which sees the attacker's address as its peer.
 func (d *installedDaemon) dial(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding) (net.Conn, error) {
-	return box.Dial(ctx, control.Dial{Source: binding.Source, Target: netip.AddrPortFrom(binding.Target.Addr(), d.port)})
+	conn, err := box.Dial(ctx, control.Dial{Source: binding.Source, Target: netip.AddrPortFrom(binding.Target.Addr(), d.port)})
+	if socket, isTCP := conn.(*net.TCPConn); isTCP && d.isResettableInput != nil {
+		// A socket in TIME_WAIT would show this source to the slot's next session.
+		err = socket.SetLinger(0)
+	}
+	return conn, err
 }
 
 // openSession needs no password: the proxy has authenticated the attacker, and

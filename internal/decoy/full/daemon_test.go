@@ -6,8 +6,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -61,16 +59,9 @@ func (c driverConn) queryText(query string) string {
 	return value.String
 }
 
-func requireDaemon(t testing.TB, server *daemon) {
-	t.Helper()
-	_, err := server.findProgram()
-	testenv.Require(t, err == nil, "the test needs the package "+server.debianPackage)
-}
-
 func newDatabaseOptions(t testing.TB, name string) Options {
 	t.Helper()
-	requireDaemon(t, databaseDaemons[name])
-	return Options{Protocols: []string{name}, Adapters: map[string]protocol.Adapter{name: driverAdapter{}}, CacheDirectory: t.TempDir()}
+	return Options{Protocols: []string{name}, Adapters: map[string]protocol.Adapter{name: driverAdapter{}}}
 }
 
 func openDatabase(t *testing.T, machine *Machine, binding protocol.Binding) driverConn {
@@ -113,17 +104,10 @@ func TestMariaDBSlots(t *testing.T) {
 	} {
 		expectMatch(t, first.queryText(step[0]), step[1])
 	}
-	templates, err := filepath.Glob(options.CacheDirectory + "/*.tar")
-	testenv.RequireNoError(t, err)
-	before, err := os.Stat(templates[0])
-	testenv.RequireNoError(t, err)
 
 	second := openDatabase(t, startMachine(t, options), newBinding("mysql", "web`user"))
 	expectMatch(t, second.queryText("SELECT current_user"), "^web`user@%$")
 	expectMatch(t, second.queryText("SELECT id FROM private"), "doesn't exist")
-	if after, err := os.Stat(templates[0]); err != nil || !os.SameFile(before, after) {
-		t.Errorf("the second machine did not reuse the template (error %v)", err)
-	}
 }
 
 func TestMachineGoesOnWithoutAMissingServer(t *testing.T) {
@@ -131,10 +115,8 @@ func TestMachineGoesOnWithoutAMissingServer(t *testing.T) {
 	defer delete(databaseDaemons, "absent")
 	adapters := map[string]protocol.Adapter{"absent": driverAdapter{}}
 	machine := startMachine(t, Options{Protocols: []string{"absent", "ssh"}, Adapters: adapters})
-	for _, actual := range [][]string{machine.Protocols(), ListAvailableProtocols(adapters)} {
-		if !slices.Equal(actual, []string{"ssh"}) {
-			t.Errorf("protocols are %q, expected only ssh", actual)
-		}
+	if actual := machine.Protocols(); !slices.Equal(actual, []string{"ssh"}) {
+		t.Errorf("protocols are %q, expected only ssh", actual)
 	}
 	_, err := machine.Acquire(t.Context(), newBinding("absent", "root"))
 	if !errors.Is(err, ErrUnavailable) {

@@ -47,11 +47,30 @@ func acquireSlot(t testing.TB, machine *Machine, binding protocol.Binding) decoy
 	return slot
 }
 
+func acquireSpeculativeSlot(t testing.TB, machine *Machine, binding protocol.Binding) *speculativeSlot {
+	t.Helper()
+	slot, err := machine.AcquireSpeculative(t.Context(), binding)
+	testenv.RequireNoError(t, err)
+	t.Cleanup(func() { slot.Close() })
+	return slot.(*speculativeSlot)
+}
+
+// openFollower returns a speculative session whose inputs have the flag Emulated.
+func openFollower(t testing.TB, machine *Machine, binding protocol.Binding) (*speculativeSlot, *shellClient) {
+	t.Helper()
+	slot := acquireSpeculativeSlot(t, machine, binding)
+	client := openShell(t, slot, binding)
+	client.flags = protocol.Emulated
+	return slot, client
+}
+
 // shellClient drives one channel at a time.
 type shellClient struct {
 	t       testing.TB
 	conn    protocol.Conn
 	channel uint32
+	// flags are added to each input.
+	flags protocol.Flags
 }
 
 // reply holds the concatenated output of an exchange by kind.
@@ -75,7 +94,11 @@ func logIn(t testing.TB, machine *Machine, user string) *shellClient {
 
 func (c *shellClient) send(kind protocol.Kind, flags protocol.Flags, data string) {
 	c.t.Helper()
-	testenv.RequireNoError(c.t, c.conn.Write(protocol.Message{Channel: c.channel, Kind: kind, Flags: flags, Data: []byte(data)}))
+	input := protocol.Message{Channel: c.channel, Kind: kind, Flags: c.flags | flags, Data: []byte(data)}
+	if kind == shell.KindExec {
+		input.Command = data
+	}
+	testenv.RequireNoError(c.t, c.conn.Write(input))
 }
 
 func (c *shellClient) sendJSON(kind protocol.Kind, value any) {
@@ -136,7 +159,7 @@ func (c *shellClient) typeLine(line string) string {
 	const flags = protocol.Interactive | protocol.Stream
 	c.send(shell.KindData, flags, line)
 	testenv.RequireNoError(c.t, c.conn.Write(protocol.Message{
-		Channel: c.channel, Kind: shell.KindData, Flags: flags | protocol.Submit, Data: []byte("\r"), Command: line,
+		Channel: c.channel, Kind: shell.KindData, Flags: c.flags | flags | protocol.Submit, Data: []byte("\r"), Command: line,
 	}))
 	return c.readExchange()[shell.KindData]
 }

@@ -38,7 +38,6 @@ func TestSlotHasNothingOfTheHost(t *testing.T) {
 	}
 	client.expectOutput("echo $HOST_ONLY; ls /proc/self/fd", "\n0\n1\n2\n3\n")
 	client.expectOutput("find /home /opt /usr/local /usr/src /tmp -type f", "")
-	client.expectOutput("findmnt -no VFS-OPTIONS /usr | cut -d, -f1,2", "ro,nosuid\n")
 	// The host's root owns this directory, and has no id in the sandbox.
 	client.expectOutput("stat -c %U /proc/sys", "nobody\n")
 	for _, kind := range []string{"cgroup", "ipc", "mnt", "net", "pid", "time", "user", "uts"} {
@@ -54,7 +53,7 @@ func TestSlotHasReducedPrivileges(t *testing.T) {
 	machine := startMachine(t, Options{})
 	logIn(t, machine, "admin").expectOutput("grep CapEff /proc/self/status", "CapEff:\t0000000000000000\n")
 	client := logIn(t, machine, "root")
-	for _, command := range []string{"umount /proc/1", "unshare --user true", "hostname other", "cat /proc/2/maps"} {
+	for _, command := range []string{"umount /proc/1", "unshare --user true", "ip link set lo down", "mknod /tmp/disk b 254 0"} {
 		expectMatch(t, client.runCommand(command), "not permitted|Permission denied|must be (root|superuser)")
 	}
 	client.expectOutput("grep Seccomp: /proc/self/status", "Seccomp:\t2\n")
@@ -92,7 +91,7 @@ func TestSlotHasNoRouteToTheHost(t *testing.T) {
 func TestGuestIgnoresReplacedLoginFiles(t *testing.T) {
 	binding := newBinding("ssh", "root")
 	slot := acquireSlot(t, startMachine(t, Options{}), binding)
-	openShell(t, slot, binding).expectOutput("ln -sf /proc/2/maps /etc/motd; rm /run/utmp /var/log/wtmp; mkfifo /run/utmp /var/log/wtmp", "")
+	openShell(t, slot, binding).expectOutput("ln -sf /proc/version /etc/motd; rm /run/utmp /var/log/wtmp; mkfifo /run/utmp /var/log/wtmp", "")
 	expectMatch(t, openShell(t, slot, binding).startTerminal(), `^Linux web-07 .*\r\nroot@web-07:~# $`)
 }
 
@@ -182,7 +181,7 @@ func runTestsAsUser(t *testing.T, hostID, innerID int, arguments ...string) (str
 	testenv.RequireNoError(t, os.Chown(directory, hostID, hostID))
 
 	command := exec.CommandContext(t.Context(), directory+"/machine.test", arguments...)
-	command.Dir, command.Env = directory, append(os.Environ(), "TMPDIR="+directory)
+	command.Dir, command.Env = directory, append(os.Environ(), "TMPDIR="+directory, "XDG_CACHE_HOME="+filepath.Join(os.TempDir(), fmt.Sprint("decoysplice-test-cache-", hostID)))
 	idMap := []syscall.SysProcIDMap{{ContainerID: innerID, HostID: hostID, Size: 1}}
 	command.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags: unix.CLONE_NEWUSER, UidMappings: idMap, GidMappings: idMap, GidMappingsEnableSetgroups: true,

@@ -1,5 +1,6 @@
 // Package full is the stand-in full machine. It gives each session a slot of
-// real software that was started in advance, and destroys the slot afterwards.
+// real software that was started in advance. Afterwards it destroys the slot, or resets
+// one that only replayed emulated input.
 package full
 
 import (
@@ -28,11 +29,13 @@ type Options struct {
 	Protocols []string
 	// Real serves SSH with OpenSSH and SMTP with Postfix. It needs root.
 	Real bool
-	// CacheDirectory holds the template data directories of database servers.
+	// ImagePath is a tar archive of the slots' files. The default is that of image.Locate.
+	ImagePath string
+	// CacheDirectory holds the unpacked image and the templates of database servers.
 	// Machines can share it. The default is in the user's cache directory.
 	CacheDirectory string
-	// WarmSlotCount is the number of SSH slots that are kept ready. Each other
-	// sandboxed protocol keeps a quarter as many, rounded up. Demand grows each pool.
+	// WarmSlotCount is the number of SSH slots that are kept ready for escalated
+	// sessions. The numbers for speculation and for other protocols are fractions of it.
 	WarmSlotCount int
 	// Limits applies to each sandbox.
 	Limits Limits
@@ -52,7 +55,8 @@ type Network interface {
 
 // Attachment is the network of one sandbox.
 type Attachment interface {
-	// Bind is called once, when a session acquires the slot.
+	// Bind is called when a session acquires the slot. It is called again only if no
+	// program has used the network.
 	Bind(binding protocol.Binding) error
 	// AddInterface is called at most once after Bind, before a program lists the
 	// interfaces. Most sessions never do, and a device delays the namespace's teardown.
@@ -68,6 +72,7 @@ var ErrUnavailable = errors.New("protocol unavailable")
 // service supplies the slots of one protocol.
 type service interface {
 	decoy.Machine
+	acquireSpeculative(ctx context.Context, binding protocol.Binding) (decoy.Slot, error)
 	close()
 }
 
@@ -83,7 +88,7 @@ func New(options Options) (*Machine, error) {
 	options.WarmSlotCount = cmp.Or(options.WarmSlotCount, 8)
 	options.Limits.DiskBytes = cmp.Or(options.Limits.DiskBytes, 1<<30)
 	options.Limits.MemoryBytes = cmp.Or(options.Limits.MemoryBytes, 1<<30)
-	options.Limits.ProcessCount = cmp.Or(options.Limits.ProcessCount, 256)
+	options.Limits.ProcessCount = cmp.Or(options.Limits.ProcessCount, 1024)
 	options.Limits.CPUPercent = cmp.Or(options.Limits.CPUPercent, 50)
 	if len(options.Protocols) == 0 {
 		options.Protocols = listProtocols()
@@ -120,11 +125,29 @@ func (m *Machine) Protocols() []string { return slices.Sorted(maps.Keys(m.servic
 
 // Acquire implements decoy.Machine. If no slot is ready, it starts one.
 func (m *Machine) Acquire(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
-	found, ok := m.services[binding.Protocol]
-	if !ok {
-		return nil, fmt.Errorf("acquire %q slot: %w", binding.Protocol, cmp.Or(m.unavailable[binding.Protocol], ErrUnavailable))
+	found, err := m.findService(binding.Protocol)
+	if err != nil {
+		return nil, err
 	}
 	return found.Acquire(ctx, binding)
+}
+
+// AcquireSpeculative is Acquire for a replay that no attacker waits for. It leaves the
+// reserve of ready slots alone. A sandboxed slot implements decoy.SpeculativeSlot.
+func (m *Machine) AcquireSpeculative(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
+	found, err := m.findService(binding.Protocol)
+	if err != nil {
+		return nil, err
+	}
+	return found.acquireSpeculative(ctx, binding)
+}
+
+func (m *Machine) findService(name string) (service, error) {
+	found, ok := m.services[name]
+	if !ok {
+		return nil, fmt.Errorf("acquire %q slot: %w", name, cmp.Or(m.unavailable[name], ErrUnavailable))
+	}
+	return found, nil
 }
 
 // Close destroys the slots that have not been acquired.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,130 +14,210 @@ import (
 const (
 	// refillConcurrency bounds the CPU that refilling takes from live sessions.
 	refillConcurrency = 2
-	// refillDelay lets the handoff that took a slot finish before its replacement
-	// starts.
-	refillDelay      = 20 * time.Millisecond
+	// refillDelay lets the handoff that took a slot finish, and another session return
+	// one, before a replacement starts.
+	refillDelay      = 100 * time.Millisecond
 	refillRetryDelay = time.Second
-	// shrinkInterval is the time in which a pool that has grown loses one slot.
-	shrinkInterval = 15 * time.Second
+	// shrinkInterval is the time in which a pool loses half of the slots that it did not need.
+	shrinkInterval = 30 * time.Second
 )
 
-// startFunc starts a slot. isBackground means that it may run at low priority.
-type startFunc[Slot any] func(ctx context.Context, isBackground bool) (Slot, error)
+// poolSizes holds the numbers of ready slots of a pool.
+type poolSizes struct {
+	// reserve is kept for sessions whose attacker waits.
+	reserve int
+	// spare is kept besides, for speculation.
+	spare int
+	// limit bounds the growth through slots that are put back.
+	limit int
+}
 
-// warmPool keeps unused slots ready. A slot never returns to it. It grows by one
-// slot for each take that finds it at most half full, and shrinks by not
-// replacing a taken slot.
+// warmPool keeps slots ready.
 type warmPool[Slot io.Closer] struct {
-	start   startFunc[Slot]
-	minSize int
-	ready   chan Slot // its capacity is the maximum size
-	// vacancies holds the start time of each slot that is neither ready nor starting.
-	vacancies chan time.Time
-	cancel    context.CancelFunc
-	workers   sync.WaitGroup
+	start   func(context.Context) (Slot, error)
+	sizes   poolSizes
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
 
-	mutex      sync.Mutex
-	size       int
-	shrinkTime time.Time
+	mutex sync.Mutex
+	// ready has the slots that were never used first.
+	ready []Slot
+	// waiters are the speculative takers that found only the reserve, oldest first.
+	waiters       []chan startResult[Slot]
+	startingCount int
+	// refillTimer is not nil while a refill is scheduled.
+	refillTimer *time.Timer
+	// minReadyCount is the minimum since the last shrink.
+	minReadyCount int
+}
+
+type startResult[Slot any] struct {
+	slot Slot
+	err  error
 }
 
 // newWarmPool starts the first slot itself, to report a host that cannot.
-func newWarmPool[Slot io.Closer](minSize, maxSize int, start startFunc[Slot]) (*warmPool[Slot], error) {
-	first, err := start(context.Background(), false)
+func newWarmPool[Slot io.Closer](sizes poolSizes, start func(context.Context) (Slot, error)) (*warmPool[Slot], error) {
+	first, err := start(context.Background())
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	p := &warmPool[Slot]{
-		start: start, minSize: minSize, size: minSize, cancel: cancel,
-		ready: make(chan Slot, maxSize), vacancies: make(chan time.Time, maxSize),
-	}
-	p.ready <- first
-	for range minSize - 1 {
-		p.vacancies <- time.Now()
-	}
-	for range refillConcurrency {
-		p.workers.Go(func() { p.refill(ctx) })
-	}
+	p := &warmPool[Slot]{start: start, sizes: sizes, ready: []Slot{first}}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.workers.Go(func() {
+		for sleep.For(p.ctx, shrinkInterval) {
+			p.closeSlots(p.removeSurplus())
+		}
+	})
+	p.refill()
 	return p, nil
 }
 
-func (p *warmPool[Slot]) refill(ctx context.Context) {
-	for {
-		var startTime time.Time
-		select {
-		case <-ctx.Done():
-			return
-		case startTime = <-p.vacancies:
-		}
-		if !sleep.For(ctx, time.Until(startTime)) {
-			return
-		}
-		// On a saturated host a background start is so slow that the pool would
-		// drain, so only a pool that has not had to grow uses one.
-		if slot, err := p.start(ctx, p.hasSpareSlots()); err == nil {
-			p.ready <- slot
-		} else if ctx.Err() == nil {
-			slog.Error("cannot start a slot", "error", err)
-			p.vacancies <- time.Now().Add(refillRetryDelay)
-		}
+func (p *warmPool[Slot]) refill() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.refillTimer = nil
+	p.refillLocked()
+}
+
+func (p *warmPool[Slot]) scheduleRefillLocked(delay time.Duration) {
+	if p.refillTimer == nil && p.countMissingLocked() > 0 {
+		p.refillTimer = time.AfterFunc(delay, p.refill)
 	}
 }
 
-// take returns a ready slot, or else starts one.
-func (p *warmPool[Slot]) take(ctx context.Context) (Slot, error) {
-	p.growIfLow()
-	select {
-	case slot := <-p.ready:
-		if !p.shrinkIfDue() {
-			p.vacancies <- time.Now().Add(refillDelay)
-		}
-		return slot, nil
-	default:
-		return p.start(ctx, false)
+func (p *warmPool[Slot]) countMissingLocked() int {
+	return p.sizes.reserve + p.sizes.spare + len(p.waiters) - len(p.ready) - p.startingCount
+}
+
+func (p *warmPool[Slot]) refillLocked() {
+	for p.ctx.Err() == nil && p.startingCount < refillConcurrency && p.countMissingLocked() > 0 {
+		p.startingCount++
+		p.workers.Go(p.addNewSlot)
 	}
 }
 
-func (p *warmPool[Slot]) hasSpareSlots() bool {
+func (p *warmPool[Slot]) addNewSlot() {
+	slot, err := p.start(p.ctx)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.size == p.minSize && 2*len(p.ready) >= p.size
-}
-
-func (p *warmPool[Slot]) growIfLow() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if 2*len(p.ready) > p.size {
+	p.startingCount--
+	if err == nil {
+		p.ready = slices.Insert(p.ready, 0, slot)
+		p.serveWaitersLocked()
+		p.refillLocked()
 		return
 	}
-	p.shrinkTime = time.Now().Add(shrinkInterval)
-	if p.size < cap(p.ready) {
-		p.size++
-		p.vacancies <- time.Now()
+	for _, waiter := range p.waiters {
+		waiter <- startResult[Slot]{err: err}
+	}
+	p.waiters = nil
+	if p.ctx.Err() == nil {
+		slog.Error("cannot start a slot", "error", err)
+		p.scheduleRefillLocked(refillRetryDelay)
 	}
 }
 
-func (p *warmPool[Slot]) shrinkIfDue() bool {
+func (p *warmPool[Slot]) serveWaitersLocked() {
+	for len(p.waiters) > 0 && len(p.ready) > p.sizes.reserve {
+		waiter := p.waiters[0]
+		p.waiters = p.waiters[1:]
+		waiter <- startResult[Slot]{slot: p.removeLocked(len(p.ready) - 1)}
+	}
+}
+
+func (p *warmPool[Slot]) removeLocked(index int) Slot {
+	slot := p.ready[index]
+	p.ready = slices.Delete(p.ready, index, index+1)
+	p.minReadyCount = min(p.minReadyCount, len(p.ready))
+	p.scheduleRefillLocked(refillDelay)
+	return slot
+}
+
+// take returns a slot for a session whose attacker waits. If none is ready, it starts one.
+func (p *warmPool[Slot]) take(ctx context.Context) (Slot, error) {
+	p.mutex.Lock()
+	if len(p.ready) == 0 {
+		p.mutex.Unlock()
+		return p.start(ctx)
+	}
+	defer p.mutex.Unlock()
+	return p.removeLocked(0), nil
+}
+
+// takeSpare waits for a slot beyond the reserve. Once claimed is closed, it acts as take.
+func (p *warmPool[Slot]) takeSpare(ctx context.Context, claimed <-chan struct{}) (slot Slot, err error) {
+	waiter := make(chan startResult[Slot], 1)
+	p.mutex.Lock()
+	p.waiters = append(p.waiters, waiter)
+	p.serveWaitersLocked()
+	if len(p.waiters) > 0 {
+		p.refillLocked()
+	}
+	p.mutex.Unlock()
+	select {
+	case result := <-waiter:
+		return result.slot, result.err
+	case <-claimed:
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-p.ctx.Done():
+		err = p.ctx.Err()
+	}
+	p.mutex.Lock()
+	p.waiters = slices.DeleteFunc(p.waiters, func(other chan startResult[Slot]) bool { return other == waiter })
+	p.mutex.Unlock()
+	if len(waiter) > 0 {
+		result := <-waiter
+		return result.slot, result.err
+	}
+	if err != nil {
+		return slot, err
+	}
+	return p.take(ctx)
+}
+
+// putBack adds a slot that has been reset, or closes it if the pool is full or closed.
+func (p *warmPool[Slot]) putBack(slot Slot) error {
+	p.mutex.Lock()
+	if p.ctx.Err() != nil || len(p.ready) >= p.sizes.limit {
+		p.mutex.Unlock()
+		return slot.Close()
+	}
+	defer p.mutex.Unlock()
+	p.ready = append(p.ready, slot)
+	p.serveWaitersLocked()
+	return nil
+}
+
+func (p *warmPool[Slot]) removeSurplus() (surplus []Slot) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.size == p.minSize || time.Now().Before(p.shrinkTime) {
-		return false
+	for range (p.minReadyCount - p.sizes.reserve - p.sizes.spare + 1) / 2 {
+		surplus = append(surplus, p.removeLocked(len(p.ready)-1))
 	}
-	p.size, p.shrinkTime = p.size-1, p.shrinkTime.Add(shrinkInterval)
-	return true
+	p.minReadyCount = len(p.ready)
+	return surplus
+}
+
+func (p *warmPool[Slot]) closeSlots(slots []Slot) {
+	for _, slot := range slots {
+		slot.Close()
+	}
 }
 
 func (p *warmPool[Slot]) close() {
+	p.mutex.Lock()
 	p.cancel()
+	p.mutex.Unlock()
 	p.workers.Wait()
-	for {
-		select {
-		case slot := <-p.ready:
-			p.workers.Go(func() { slot.Close() })
-		default:
-			p.workers.Wait()
-			return
-		}
+	p.mutex.Lock()
+	ready := p.ready
+	p.ready = nil
+	p.mutex.Unlock()
+	for _, slot := range ready {
+		p.workers.Go(func() { slot.Close() })
 	}
+	p.workers.Wait()
 }

@@ -22,82 +22,90 @@ func (s *countedSlot) Close() error {
 	return nil
 }
 
-func TestPoolRefillsAfterFailuresAndNeverReuses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const size = 3
-		var liveCount atomic.Int32
-		var failing atomic.Bool
-		pool, err := newWarmPool(size, size, func(context.Context, bool) (*countedSlot, error) {
-			if time.Sleep(time.Millisecond); failing.Load() {
-				return nil, errors.New("injected failure")
-			}
-			liveCount.Add(1)
-			return &countedSlot{liveCount: &liveCount}, nil
-		})
-		testenv.RequireNoError(t, err)
-		takeSlots := func(count int, expectedLiveCount int32) {
-			var takers sync.WaitGroup
-			for range count {
-				takers.Go(func() {
-					slot, err := pool.take(t.Context())
-					if err != nil || slot.taken.Swap(true) {
-						t.Errorf("take returned a used slot or the error %v", err)
-						return
-					}
-					slot.Close()
-				})
-			}
-			takers.Wait()
-			if time.Sleep(3 * refillRetryDelay); liveCount.Load() != expectedLiveCount {
-				t.Errorf("%d slots are live, expected %d", liveCount.Load(), expectedLiveCount)
-			}
+// startCountedPool returns a full pool whose starts take a second, and fail while failing is set.
+func startCountedPool(t *testing.T, sizes poolSizes) (pool *warmPool[*countedSlot], liveCount *atomic.Int32, failing *atomic.Bool) {
+	liveCount, failing = new(atomic.Int32), new(atomic.Bool)
+	pool, err := newWarmPool(sizes, func(context.Context) (*countedSlot, error) {
+		time.Sleep(time.Second)
+		if failing.Load() {
+			return nil, errors.New("injected failure")
 		}
-		takeSlots(20, size)
+		liveCount.Add(1)
+		return &countedSlot{liveCount: liveCount}, nil
+	})
+	testenv.RequireNoError(t, err)
+	t.Cleanup(pool.close)
+	time.Sleep(time.Minute)
+	return pool, liveCount, failing
+}
+
+func expectLiveCount(t *testing.T, liveCount *atomic.Int32, expected int32) {
+	t.Helper()
+	if actual := liveCount.Load(); actual != expected {
+		t.Errorf("%d slots are live, expected %d", actual, expected)
+	}
+}
+
+func TestPoolRefillsAfterFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, liveCount, failing := startCountedPool(t, poolSizes{reserve: 3})
 		failing.Store(true)
-		takeSlots(size, 0)
+		for range 3 {
+			slot, err := pool.take(t.Context())
+			testenv.RequireNoError(t, err)
+			slot.Close()
+		}
+		_, takeErr := pool.take(t.Context())
+		_, spareErr := pool.takeSpare(t.Context(), nil)
+		if takeErr == nil || spareErr == nil {
+			t.Errorf("the errors are %v and %v, expected the injected failure", takeErr, spareErr)
+		}
 		failing.Store(false)
-		takeSlots(1, size)
+		time.Sleep(time.Minute)
+		expectLiveCount(t, liveCount, 3)
 		pool.close()
-		takeSlots(0, 0)
+		expectLiveCount(t, liveCount, 0)
 	})
 }
 
-func TestPoolGrowsWithBurstsAndShrinksAfterwards(t *testing.T) {
+func TestSpeculationLeavesTheReserve(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const minSize, maxSize, burstSize = 2, 16, 12
-		var liveCount, missCount atomic.Int32
-		pool, err := newWarmPool(minSize, maxSize, func(ctx context.Context, _ bool) (*countedSlot, error) {
-			if isRefill := ctx != t.Context(); isRefill {
-				time.Sleep(10 * time.Millisecond)
-			} else {
-				missCount.Add(1)
+		pool, _, _ := startCountedPool(t, poolSizes{reserve: 2, spare: 1})
+		var takers sync.WaitGroup
+		expectUnused := func(slot *countedSlot, err error) {
+			if err != nil {
+				t.Error(err)
+				return
 			}
+			wasTaken := slot.taken.Swap(true)
+			if wasTaken {
+				t.Error("the pool returned a slot twice")
+			}
+		}
+		for range 20 {
+			takers.Go(func() { expectUnused(pool.takeSpare(t.Context(), nil)) })
+		}
+		synctest.Wait()
+		claimed, startTime := make(chan struct{}), time.Now()
+		close(claimed)
+		expectUnused(pool.take(t.Context()))
+		expectUnused(pool.takeSpare(t.Context(), claimed))
+		if delay := time.Since(startTime); delay != 0 {
+			t.Errorf("an escalated and a claimed session waited %s behind speculation", delay)
+		}
+		takers.Wait()
+	})
+}
+
+func TestPoolKeepsResetSlotsUpToItsLimitAndShrinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, liveCount, _ := startCountedPool(t, poolSizes{reserve: 2, spare: 1, limit: 10})
+		for range 20 {
 			liveCount.Add(1)
-			return &countedSlot{liveCount: &liveCount}, nil
-		})
-		testenv.RequireNoError(t, err)
-		defer pool.close()
-		takeBurst := func(count int) {
-			missCount.Store(0)
-			for range count {
-				slot, err := pool.take(t.Context())
-				testenv.RequireNoError(t, err)
-				slot.Close()
-			}
-			time.Sleep(time.Second)
+			testenv.RequireNoError(t, pool.putBack(&countedSlot{liveCount: liveCount}))
 		}
-		takeBurst(burstSize)
-		if takeBurst(burstSize); missCount.Load() != 0 {
-			t.Errorf("%d takes of a repeated burst found no slot", missCount.Load())
-		}
-		if takeBurst(10 * maxSize); liveCount.Load() != maxSize {
-			t.Errorf("%d slots are live after a large burst, expected %d", liveCount.Load(), maxSize)
-		}
-		for range maxSize * shrinkInterval / time.Second {
-			takeBurst(1)
-		}
-		if liveCount.Load() != minSize {
-			t.Errorf("%d slots are live at low demand, expected %d", liveCount.Load(), minSize)
-		}
+		expectLiveCount(t, liveCount, 10)
+		time.Sleep(10 * shrinkInterval)
+		expectLiveCount(t, liveCount, 3)
 	})
 }

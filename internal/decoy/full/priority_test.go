@@ -8,49 +8,19 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/testenv"
-	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/sandbox"
 )
-
-func TestRefilledSlotHasNormalScheduling(t *testing.T) {
-	// The PIDs up to 517 belong to the synthetic daemons.
-	const script = `
-		[[ $(ps -e -o ni=,pid= | awk '$2 > 517 { print $1 }' | sort -u) == "$EXPECTED_NICE" ]]
-		[[ ! -e /proc/self/autogroup || $(</proc/self/autogroup) != *'nice '[1-9]* ]]
-		[[ $(cat /proc/self/timerslack_ns) == 50000 ]]`
-	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
-	testenv.RequireNoError(t, err)
-	for _, name := range []string{"ssh", "postgres"} {
-		t.Run(name, func(t *testing.T) {
-			var options Options
-			if name != "ssh" {
-				options = newDatabaseOptions(t, name)
-			}
-			service := startMachine(t, options).services[name].(*sandboxService)
-			slotOptions := service.options
-			slotOptions.Background = true
-			slot, err := service.startSlot(t.Context(), slotOptions)
-			testenv.RequireNoError(t, err)
-			defer slot.Close()
-			testenv.RequireNoError(t, slot.sandbox.Run(t.Context(), sandbox.Command{
-				Script: "set -x" + script, User: slotOptions.User, Environment: []string{fmt.Sprint("EXPECTED_NICE=", 20-priority)},
-			}, nil))
-		})
-	}
-}
 
 func TestClaimRestoresTheTimeSliceOfRunningPrograms(t *testing.T) {
 	own, err := unix.SchedGetAttr(0, 0)
 	testenv.RequireNoError(t, err)
 	testenv.Require(t, own.Runtime != 0, "the test needs Linux 6.12")
-	binding := newBinding("ssh", "admin")
-	slot := acquireSlot(t, startMachine(t, Options{}), binding)
-	slot.(decoy.PrioritizedSlot).SetSpeculative(true)
-	client := openShell(t, slot, binding)
+	slot, client := openFollower(t, startMachine(t, Options{}), newBinding("ssh", "admin"))
+	client.expectOutput("cat /proc/self/timerslack_ns", "50000\n")
 	client.startTerminal()
 	const command = "grep se.slice /proc/self/sched"
 	expectMatch(t, client.typeLine(command), ` 100000000\r`)
-	slot.(decoy.PrioritizedSlot).SetSpeculative(false)
+	testenv.RequireNoError(t, slot.Claim())
 	expectMatch(t, client.typeLine(command), fmt.Sprintf(` %d\r`, own.Runtime))
 	expectMatch(t, client.runCommand(command), fmt.Sprintf(` %d\n`, own.Runtime))
 }

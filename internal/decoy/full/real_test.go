@@ -17,7 +17,6 @@ import (
 func startRealMachine(t *testing.T, name string, adapter protocol.Adapter) *Machine {
 	t.Helper()
 	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
-	requireDaemon(t, realDaemons[name])
 	return startMachine(t, Options{Real: true, Protocols: []string{name}, Adapters: map[string]protocol.Adapter{name: adapter}})
 }
 

@@ -31,15 +31,10 @@ func listProtocols() []string {
 	return slices.AppendSeq(slices.AppendSeq([]string{"ssh"}, maps.Keys(builtinServers)), maps.Keys(databaseDaemons))
 }
 
-// ListAvailableProtocols returns the sorted protocols that a machine on this host
-// would serve without Options.Real. It starts nothing.
+// ListAvailableProtocols returns the sorted protocols that a machine with the
+// default image would serve without Options.Real. It starts nothing.
 func ListAvailableProtocols(adapters map[string]protocol.Adapter) []string {
 	return slices.DeleteFunc(slices.Sorted(slices.Values(listProtocols())), func(name string) bool {
-		if server := databaseDaemons[name]; server != nil {
-			if _, err := server.findProgram(); err != nil {
-				return true
-			}
-		}
 		return name != "ssh" && adapters[name] == nil
 	})
 }

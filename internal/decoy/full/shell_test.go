@@ -59,9 +59,9 @@ func TestOrphanIsReaped(t *testing.T) {
 		"pid=$(sleep 0.1 >/dev/null & echo $!); while kill -0 $pid 2>/dev/null; do sleep 0.05; done", "")
 }
 
-func TestSessionWithoutProgramTakesNoSandbox(t *testing.T) {
+func TestFollowerWithoutProgramTakesNoSandbox(t *testing.T) {
 	network := recordingNetwork{calls: make(chan string, 8)}
-	client := logIn(t, startMachine(t, Options{Network: network}), "root")
+	_, client := openFollower(t, startMachine(t, Options{Network: network}), newBinding("ssh", "root"))
 	client.channel++
 	client.sendJSON(shell.KindSetup, shell.Setup{Environment: []string{"LANG=C"}})
 	if len(network.calls) != 0 {

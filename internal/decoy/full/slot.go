@@ -13,6 +13,7 @@ import (
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/decoy/sandbox/image"
+	"decoysplice/internal/decoy/sandbox/layout"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
@@ -20,9 +21,9 @@ import (
 // startTimeout bounds the start of a slot and the creation of a template.
 const startTimeout = 2 * time.Minute
 
-// The factors by which demand can grow a pool. An idle server's slot takes about
-// ten times the memory of a shell's.
-const shellGrowthFactor, serverGrowthFactor = 8, 4
+// The numbers of slots to which resets can grow a pool. An idle server's slot takes
+// about ten times the memory of a shell's.
+const shellPoolLimit, serverPoolLimit = 128, 16
 
 // sandboxService supplies slots that are sandboxes.
 type sandboxService struct {
@@ -35,52 +36,41 @@ type sandboxService struct {
 	hasStartFailed, hasBindFailed atomic.Bool
 }
 
-func startSandboxService(options Options, server *daemon, adapter protocol.Adapter) (_ service, err error) {
-	base, err := image.BuildBase(image.Options{RunsSSHD: server == &openSSHDaemon})
+func startSandboxService(options Options, server *daemon, adapter protocol.Adapter) (service, error) {
+	cache := image.Cache{Directory: options.CacheDirectory, IsPrivileged: sandbox.HasIDRanges()}
+	base, err := openBaseLayer(options.ImagePath, cache)
 	if err != nil {
 		return nil, err
 	}
-	s := &sandboxService{
-		options: sandbox.Options{Images: []image.Image{base}, Limits: options.Limits, User: "root"},
-		network: options.Network,
+	s := &sandboxService{options: sandbox.Options{Layers: []*sandbox.Layer{base}, Limits: options.Limits, User: "root"}, network: options.Network}
+	s.options.Layout, err = layout.New(base.Files)
+	if err != nil {
+		return nil, err
 	}
-	defer func() {
-		if err != nil {
-			s.closeImages()
-		}
-	}()
-	var dataDirectories []string
-	poolSize, growthFactor := max(options.WarmSlotCount, 1), shellGrowthFactor
+	if server != &openSSHDaemon {
+		s.options.SSHBanner = readSSHBanner(base.Files)
+	}
+	count := options.WarmSlotCount
+	sizes := poolSizes{reserve: count, spare: count / 2, limit: shellPoolLimit}
 	if server != nil {
-		if s.daemon, err = server.locate(adapter); err != nil {
+		s.options.User = server.user
+		s.daemon, err = server.locate(base.Files, adapter)
+		if err != nil {
 			return nil, err
 		}
-		s.options.User = server.user
 		if server.templateScript != "" {
-			template, err := openTemplate(options.CacheDirectory, s.daemon, s.options)
+			template, err := openTemplate(cache, s.daemon, s.options)
 			if err != nil {
 				return nil, err
 			}
-			s.options.Images = append(s.options.Images, template)
-			dataDirectories = []string{server.dataDirectory}
+			s.options.Layers = []*sandbox.Layer{template, base}
 		}
 		if server != &openSSHDaemon {
-			poolSize, growthFactor = (poolSize+3)/4, serverGrowthFactor
+			sizes = poolSizes{reserve: (count + 7) / 8, spare: count / 4, limit: serverPoolLimit}
 		}
 	}
-	if sandbox.HasIDRanges() {
-		if s.options.SharedFiles, err = sandbox.ShareFiles(s.options.Images, dataDirectories); err != nil {
-			slog.Warn("slots start slowly, because each extracts all of its files", "error", err)
-		}
-	}
-	if s.pool, err = newWarmPool(poolSize, poolSize*growthFactor, func(ctx context.Context, isBackground bool) (*sandboxSlot, error) {
-		slotOptions := s.options
-		slotOptions.Background = isBackground
-		return s.startSlot(ctx, slotOptions)
-	}); err != nil {
-		return nil, err
-	}
-	return s, nil
+	s.pool, err = newWarmPool(sizes, func(ctx context.Context) (*sandboxSlot, error) { return s.startSlot(ctx, s.options) })
+	return s, err
 }
 
 func (s *sandboxService) startSlot(ctx context.Context, options sandbox.Options) (_ *sandboxSlot, err error) {
@@ -96,15 +86,13 @@ func (s *sandboxService) startSlot(ctx context.Context, options sandbox.Options)
 		return nil, err
 	}
 	slot := &sandboxSlot{sandbox: box, daemon: s.daemon}
+	box.SetYielding(true)
 	if s.daemon != nil {
 		err = s.daemon.start(ctx, box)
 	}
 	if err == nil && s.network != nil {
 		err = slot.attachNetwork(s.network)
 	}
-	if err == nil {
-		err = box.RestorePriority()
-	}
 	if err != nil {
 		slot.Close()
 		return nil, err
@@ -112,65 +100,66 @@ func (s *sandboxService) startSlot(ctx context.Context, options sandbox.Options)
 	return slot, nil
 }
 
-// Acquire returns no lazy slot while sandboxes fail. A refusal leaves a session on
-// its decoy, but a lazy slot can fail after the handoff has been committed.
 func (s *sandboxService) Acquire(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
-	if s.daemon != nil || s.hasStartFailed.Load() || s.hasBindFailed.Load() {
-		return s.acquireSandbox(ctx, binding)
-	}
-	return newLazyShellSlot(func(ctx context.Context) (decoy.Slot, error) { return s.acquireSandbox(ctx, binding) }), nil
-}
-
-func (s *sandboxService) acquireSandbox(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
-	slot, err := s.takeSlot(ctx, binding.Login.User)
+	slot, err := s.acquireSandbox(ctx, binding, nil)
 	if err != nil {
 		return nil, err
 	}
-	err = slot.sandbox.Bind(binding)
-	if err == nil && s.daemon != nil {
-		err = s.daemon.bind(ctx, slot.sandbox)
+	return slot, nil
+}
+
+// acquireSpeculative defers no sandbox while sandboxes fail, so that the proxy can
+// choose another machine before the trigger.
+func (s *sandboxService) acquireSpeculative(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
+	slot := newSpeculativeSlot(s, binding)
+	if s.daemon != nil || s.hasStartFailed.Load() || s.hasBindFailed.Load() {
+		if _, err := slot.ensureSlot(ctx); err != nil {
+			return nil, errors.Join(err, slot.Close())
+		}
 	}
-	if err == nil && slot.attachment != nil {
-		err = slot.bindNetwork(binding)
+	return slot, nil
+}
+
+// acquireSandbox is speculative until claimed is closed, unless that is nil.
+func (s *sandboxService) acquireSandbox(ctx context.Context, binding protocol.Binding, claimed <-chan struct{}) (*sandboxSlot, error) {
+	slot, err := s.takeSlot(ctx, binding.Login.User, claimed)
+	if err != nil {
+		return nil, err
 	}
-	if s.hasBindFailed.Store(err != nil); err != nil {
+	slot.sandbox.SetYielding(claimed != nil)
+	err = slot.bindIdentity(ctx, binding)
+	s.hasBindFailed.Store(err != nil)
+	if err != nil {
 		slot.Close()
 		return nil, fmt.Errorf("bind slot: %w", err)
 	}
 	return slot, nil
 }
 
-func (s *sandboxService) takeSlot(ctx context.Context, user string) (*sandboxSlot, error) {
-	if s.daemon != nil || sandbox.HasIDRanges() || user == s.options.User {
+func (s *sandboxService) takeSlot(ctx context.Context, user string, claimed <-chan struct{}) (*sandboxSlot, error) {
+	switch {
+	case s.daemon == nil && !sandbox.HasIDRanges() && user != s.options.User:
+		// The only user id of a sandbox is fixed when it starts.
+		options := s.options
+		options.User = user
+		return s.startSlot(ctx, options)
+	case claimed != nil:
+		return s.pool.takeSpare(ctx, claimed)
+	default:
 		return s.pool.take(ctx)
 	}
-	// The only user id of a sandbox is fixed when it starts.
-	options := s.options
-	options.User = user
-	return s.startSlot(ctx, options)
 }
 
-func (s *sandboxService) close() {
-	s.pool.close()
-	s.closeImages()
-}
-
-func (s *sandboxService) closeImages() {
-	if s.options.SharedFiles != nil {
-		s.options.SharedFiles.Close()
-	}
-	for _, layer := range s.options.Images {
-		layer.Close()
-	}
-}
+func (s *sandboxService) close() { s.pool.close() }
 
 type sandboxSlot struct {
 	sandbox *sandbox.Sandbox
 	daemon  *installedDaemon
 	// namespace and attachment are nil without Options.Network.
-	namespace  *os.File
-	attachment Attachment
-	closeOnce  sync.Once
+	namespace    *os.File
+	attachment   Attachment
+	hasInterface atomic.Bool
+	closeOnce    sync.Once
 }
 
 func (s *sandboxSlot) attachNetwork(network Network) (err error) {
@@ -185,16 +174,25 @@ func (s *sandboxSlot) attachNetwork(network Network) (err error) {
 	return nil
 }
 
-func (s *sandboxSlot) bindNetwork(binding protocol.Binding) error {
-	if err := s.attachment.Bind(binding); err != nil {
+func (s *sandboxSlot) bindIdentity(ctx context.Context, binding protocol.Binding) error {
+	var prepareNetwork func()
+	if s.attachment != nil {
+		if err := s.attachment.Bind(binding); err != nil {
+			return err
+		}
+		prepareNetwork = s.addInterface
+	}
+	if err := s.sandbox.Bind(binding, prepareNetwork); err != nil || s.daemon == nil {
 		return err
 	}
-	s.sandbox.SetNetworkHook(func() {
-		if err := s.attachment.AddInterface(); err != nil {
-			slog.Warn("slot has no complete eth0", "error", err)
-		}
-	})
-	return nil
+	return s.daemon.bind(ctx, s.sandbox)
+}
+
+func (s *sandboxSlot) addInterface() {
+	s.hasInterface.Store(true)
+	if err := s.attachment.AddInterface(); err != nil {
+		slog.Warn("slot has no complete eth0", "error", err)
+	}
 }
 
 func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
@@ -208,7 +206,7 @@ func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (proto
 	return shell.DelimitTerminals(conn), nil
 }
 
-func (s *sandboxSlot) SetSpeculative(isSpeculative bool) { s.sandbox.SetYielding(isSpeculative) }
+func (s *sandboxSlot) Probe(ctx context.Context) error { return s.sandbox.Probe(ctx) }
 
 func (s *sandboxSlot) Close() (err error) {
 	s.closeOnce.Do(func() {

@@ -2,62 +2,68 @@ package full
 
 import (
 	"context"
-	"crypto/sha256"
-	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"os"
-	"path/filepath"
+	"regexp"
 
-	"golang.org/x/sys/unix"
-
-	"decoysplice/internal/base/filelock"
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/decoy/sandbox/image"
+	"decoysplice/internal/protocol"
 )
 
-// openTemplate returns the image of a server's initial state, and creates it
-// if directory has none for this build of the server and this script.
-func openTemplate(directory string, server *installedDaemon, options sandbox.Options) (image.Image, error) {
-	if directory == "" {
-		userDirectory, err := os.UserCacheDir()
-		if err != nil {
-			return image.Image{}, fmt.Errorf("choose a template cache directory: %w", err)
-		}
-		directory = filepath.Join(userDirectory, "decoysplice")
-	}
-	program, err := os.Stat(server.program)
+func openBaseLayer(imagePath string, cache image.Cache) (*sandbox.Layer, error) {
+	archivePath, err := image.Locate(context.Background(), imagePath)
 	if err != nil {
-		return image.Image{}, err
+		return nil, err
 	}
-	command := server.buildCommand(server.templateScript)
-	version := sha256.Sum256(fmt.Appendln(nil, server.program, program.Size(), program.ModTime().Unix(),
-		command.Script, image.ResolveAccount(command.User)))
-	path := filepath.Join(directory, fmt.Sprintf("%s-%x.tar", program.Name(), version[:8]))
-
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return image.Image{}, err
-	}
-	lock, err := filelock.Acquire(path+".lock", unix.LOCK_EX)
+	path, err := cache.PrepareBase(archivePath)
 	if err != nil {
-		return image.Image{}, err
+		return nil, err
 	}
-	defer lock.Close()
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		if err := createTemplate(path, command, options); err != nil {
-			return image.Image{}, fmt.Errorf("create template %s: %w", path, err)
-		}
-	}
-	archive, err := os.Open(path)
-	if err != nil {
-		return image.Image{}, err
-	}
-	return image.New(archive)
+	return sandbox.OpenLayer(path)
 }
 
-// createTemplate runs command in a sandbox of its own, so that the template has
+// PrepareDefaultImage builds and unpacks the default image if necessary. A caller uses
+// it where a machine would later lack the network or the time for that.
+func PrepareDefaultImage(ctx context.Context) error {
+	archivePath, err := image.Locate(ctx, "")
+	if err == nil {
+		_, err = image.Cache{IsPrivileged: sandbox.HasIDRanges()}.PrepareBase(archivePath)
+	}
+	return err
+}
+
+var sshVersion = regexp.MustCompile(`OpenSSH_\d[\w.]+ [\w.+-]+`)
+
+// readSSHBanner returns the banner of the image's sshd.
+func readSSHBanner(files fs.FS) string {
+	program, _ := fs.ReadFile(files, "usr/sbin/sshd") // an image need not have it
+	version := sshVersion.Find(program)
+	if version == nil {
+		version = []byte("OpenSSH_9.2p1")
+	}
+	return fmt.Sprintf("SSH-2.0-%s\r\n", version)
+}
+
+// openTemplate returns the layer with a server's initial state, and creates it if
+// cache has none for this image and this script.
+func openTemplate(cache image.Cache, server *installedDaemon, options sandbox.Options) (*sandbox.Layer, error) {
+	command := server.buildCommand(server.templateScript)
+	path, err := cache.PrepareLayer(server.user, options.Layers[0].GetPath()+command.Script, func(output io.Writer) error {
+		return writeTemplate(output, command, options)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return sandbox.OpenLayer(path)
+}
+
+// writeTemplate runs command in a sandbox of its own, so that the template has
 // the paths and accounts of a slot and nothing of the host's.
-func createTemplate(path string, command sandbox.Command, options sandbox.Options) error {
+func writeTemplate(output io.Writer, command sandbox.Command, options sandbox.Options) error {
 	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
 	defer cancel()
 	box, err := sandbox.Start(ctx, options)
@@ -65,13 +71,23 @@ func createTemplate(path string, command sandbox.Command, options sandbox.Option
 		return err
 	}
 	defer box.Close()
-	archive, err := os.Create(path + ".partial")
+	archive, err := os.CreateTemp("", "template")
 	if err != nil {
 		return err
 	}
+	defer os.Remove(archive.Name())
 	defer archive.Close()
-	if err := errors.Join(box.Run(ctx, command, archive), archive.Sync()); err != nil {
+	if err := runBeforeBinding(ctx, box, command, archive); err != nil {
 		return err
 	}
-	return os.Rename(archive.Name(), path)
+	_, err = io.Copy(output, io.NewSectionReader(archive, 0, math.MaxInt64))
+	return err
+}
+
+// runBeforeBinding gives box the provisional identity that a server needs to start.
+func runBeforeBinding(ctx context.Context, box *sandbox.Sandbox, command sandbox.Command, stdout *os.File) error {
+	if err := box.Bind(protocol.Binding{Hostname: "localhost"}, nil); err != nil {
+		return err
+	}
+	return box.Run(ctx, command, stdout)
 }

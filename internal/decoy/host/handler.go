@@ -10,6 +10,7 @@ import (
 
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/protocol"
 )
 
@@ -55,9 +56,8 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 	subject := cmp.Or[any](slot, conn)
 	conn = a.host.standIn.Wrap(conn, target.Decoy, binding, a.host.adapters[binding.Protocol])
 	conn = a.host.watchdog.watchSession(conn, target.Tier, subject, func(cause error) { a.abortHungSession(ctx, request, cause) })
-	if prioritized, ok := slot.(decoy.PrioritizedSlot); ok && request.Speculative && !request.Returning {
-		prioritized.SetSpeculative(true)
-		conn = speculativeConn{Conn: conn, claim: sync.OnceFunc(func() { prioritized.SetSpeculative(false) })}
+	if speculative, ok := slot.(decoy.SpeculativeSlot); ok && !request.Returning {
+		conn = speculativeConn{Conn: conn, slot: speculative}
 	}
 	return conn, nil
 }
@@ -65,18 +65,21 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 // speculativeConn implements link.LeasedConn.
 type speculativeConn struct {
 	protocol.Conn
-	claim func()
+	slot decoy.SpeculativeSlot
 }
 
 func (c speculativeConn) Claim() bool {
-	c.claim()
-	return true
+	err := c.slot.Claim()
+	if err != nil {
+		c.Close()
+	}
+	return err == nil
 }
 
 func (speculativeConn) Retain() {}
 
 // resolveSlot returns the existing slot of a returning session, or else a new one.
-func (a *agentHandler) resolveSlot(ctx, incarnation context.Context, machine decoy.Machine, request link.OpenRequest) (decoy.Slot, error) {
+func (a *agentHandler) resolveSlot(ctx, incarnation context.Context, machine *full.Machine, request link.OpenRequest) (decoy.Slot, error) {
 	if request.Returning {
 		slot := a.findSlot(request.SlotID)
 		if slot == nil {
@@ -85,7 +88,11 @@ func (a *agentHandler) resolveSlot(ctx, incarnation context.Context, machine dec
 		a.host.latestSessions.Store(slot.firstSessionID, request.Binding.SessionID)
 		return slot.Slot, nil
 	}
-	slot, err := machine.Acquire(ctx, request.Binding)
+	acquire := machine.Acquire
+	if request.Speculative {
+		acquire = machine.AcquireSpeculative
+	}
+	slot, err := acquire(ctx, request.Binding)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"os"
 
 	"decoysplice/internal/decoy/sandbox/control"
-	"decoysplice/internal/decoy/sandbox/image"
 )
 
 // Command is a shell script to run inside a sandbox.
@@ -20,7 +19,7 @@ type Command struct {
 // Run runs command to completion. Its stdout goes to the file stdout, if that
 // is not nil. The error for a failed command quotes its other output.
 func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) error {
-	stderr, err := image.CreateMemoryFile("stderr")
+	stderr, err := createMemoryFile("stderr")
 	if err != nil {
 		return err
 	}
@@ -28,7 +27,7 @@ func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) err
 	if stdout == nil {
 		stdout = stderr
 	}
-	account := image.ResolveAccount(command.User)
+	account := s.resolveAccount(command.User)
 	child, err := s.startProcess(&control.Start{
 		Arguments:     []string{"bash", "-ec", "exec </dev/null; " + command.Script},
 		Environment:   append([]string{"PATH=" + rootSearchPath, "HOME=" + account.Home, "USER=" + account.Name}, command.Environment...),

@@ -19,6 +19,20 @@ import (
 type controlConn struct {
 	socket *net.UnixConn
 	mutex  sync.Mutex // held for the whole of a call
+
+	// sendMutex is held for reading while a request is sent.
+	sendMutex sync.RWMutex
+	isRevoked bool
+}
+
+// revoke makes all further requests fail, and returns a new connection to the peer.
+func (c *controlConn) revoke() *controlConn {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	c.isRevoked = true
+	return &controlConn{socket: c.socket}
 }
 
 // requestError is the answer of a working peer to a request that failed.
@@ -57,6 +71,11 @@ func (c *controlConn) post(request control.Request, descriptors ...int) error {
 }
 
 func (c *controlConn) sendPacket(packet []byte, descriptors []int) error {
+	c.sendMutex.RLock()
+	defer c.sendMutex.RUnlock()
+	if c.isRevoked {
+		return errReset
+	}
 	var err error = unix.EMSGSIZE
 	if len(packet) <= control.MaxPacketSize {
 		_, _, err = c.socket.WriteMsgUnix(packet, control.EncodeRights(descriptors), nil)

@@ -58,3 +58,12 @@ func (c *channel) readChunks(source *os.File, consume func(data []byte)) {
 		c.activeReadCount.Add(-1)
 	}
 }
+
+// createMemoryFile returns an empty file that is in no file system.
+func createMemoryFile(name string) (*os.File, error) {
+	descriptor, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	return os.NewFile(uintptr(descriptor), name), nil
+}

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy/sandbox/control"
-	"decoysplice/internal/decoy/sandbox/image"
 )
 
 // Each sandbox of a privileged machine maps its own range of host ids, so that
@@ -46,7 +45,7 @@ var isHostRoot = sync.OnceValue(func() bool {
 })
 
 // allocateIDs returns the id mapping of a new sandbox.
-func allocateIDs(account image.Account) (control.Launch, error) {
+func allocateIDs(account control.Account) (control.Launch, error) {
 	if HasIDRanges() {
 		rangeIndex := (firstRangeIndex + usedRangeCount.Add(1)) % idRangeCount
 		return control.Launch{HostID: firstHostID + int(rangeIndex)*idRangeSize, IDCount: idRangeSize}, nil

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy/sandbox/control"
-	"decoysplice/internal/decoy/sandbox/image"
 	"decoysplice/internal/decoy/sandbox/launcher"
 )
 
@@ -23,7 +22,7 @@ var sharedLauncher struct {
 // startStandalone runs the embedded executable from a file that is sealed,
 // because all guests share it.
 func startStandalone(socket int, attributes *syscall.SysProcAttr) (pid int, err error) {
-	file, err := image.CreateMemoryFile(launcher.ProgramName)
+	file, err := createMemoryFile(launcher.ProgramName)
 	if err != nil {
 		return 0, err
 	}

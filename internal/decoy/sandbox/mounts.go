@@ -3,34 +3,34 @@ package sandbox
 import (
 	"errors"
 	"fmt"
-	"log/slog"
-	"maps"
 	"os"
 	"strconv"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/decoy/sandbox/image"
+	"decoysplice/internal/decoy/sandbox/control"
 )
 
-var warnMountOnce sync.Once
-
-// createPrivilegedMounts returns detached mounts that only the host's root can
-// create, by mount point. They improve only the sandbox's appearance and cost, so
-// the guest has a substitute for each that is missing. shared may be nil.
-func createPrivilegedMounts(userNamespace *os.File, rootHostID int, shared *SharedFiles) map[string]*os.File {
-	usr, usrErr := createMappedMount("/usr", userNamespace)
-	dev, devErr := createDeviceMount(rootHostID)
-	mounts, err := map[string]*os.File{"usr": usr, "dev": dev}, errors.Join(usrErr, devErr)
-	if shared != nil {
-		err = errors.Join(err, shared.addMounts(mounts, userNamespace))
-	}
+// addPrivilegedMounts adds the detached mounts that only the host's root can create
+// to mounts, by their names in control.Boot.
+func addPrivilegedMounts(mounts map[string]*os.File, userNamespace *os.File, rootHostID int, layers []*Layer) (err error) {
+	mounts[control.DeviceMount], err = createDeviceMount(rootHostID)
 	if err != nil {
-		warnMountOnce.Do(func() { slog.Warn("sandboxes start slowly, or show nobody as the owner of /usr or /dev", "error", err) })
+		return err
 	}
-	maps.DeleteFunc(mounts, func(_ string, mount *os.File) bool { return mount == nil })
-	return mounts
+	shared, err := getSharedMounts()
+	if err != nil {
+		return err
+	}
+	return shared.callInNamespace(func() (err error) {
+		for _, layer := range layers {
+			mounts[layer.path], err = createMappedMount(layer.directory, userNamespace)
+			if err != nil {
+				return err
+			}
+		}
+		return shared.addProcFilesMount(mounts)
+	})
 }
 
 // createMappedMount returns a mount of path on which the host's root appears as
@@ -71,7 +71,7 @@ func createDeviceMount(ownerID int) (*os.File, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("fsmount", err)
 	}
-	for _, device := range image.Devices {
+	for _, device := range control.Devices {
 		err = errors.Join(err,
 			unix.Mknodat(tree, device.Name, unix.S_IFCHR, int(unix.Mkdev(device.Major, device.Minor))),
 			unix.Fchmodat(tree, device.Name, 0o666, 0),

@@ -29,7 +29,10 @@ type processTable struct {
 
 // startProcess sets request.ProcessID, and does not wait for the guest.
 func (s *Sandbox) startProcess(request *control.Start, stdio [3]int) (*process, error) {
-	s.limitsOnce.Do(func() { go s.enforceLimits() })
+	isMonitored := s.hasStartedProcess.Swap(true)
+	if !isMonitored {
+		limitMonitor.addSandbox(s)
+	}
 	child := &process{id: s.processes.lastID.Add(1), exit: make(chan control.Exit, 1)}
 	request.ProcessID = child.id
 	s.processes.running.Store(child.id, child)

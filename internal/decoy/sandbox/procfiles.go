@@ -11,7 +11,7 @@ import (
 	"decoysplice/internal/decoy/sandbox/procfiles"
 )
 
-func (s *SharedFiles) mountProcFiles() {
+func (s *sharedMounts) mountProcFiles() {
 	err := s.callInNamespace(func() error {
 		return errors.Join(os.Mkdir(guest.ProcFilesMount, 0o755), procfiles.Mount(guest.ProcFilesMount))
 	})
@@ -22,7 +22,7 @@ func (s *SharedFiles) mountProcFiles() {
 }
 
 // addProcFilesMount must run in the mount namespace of s.
-func (s *SharedFiles) addProcFilesMount(mounts map[string]*os.File) error {
+func (s *sharedMounts) addProcFilesMount(mounts map[string]*os.File) error {
 	if !s.hasProcFiles {
 		return nil
 	}

@@ -7,58 +7,84 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
+	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/decoy/sandbox/control"
-	"decoysplice/internal/decoy/sandbox/image"
 	"decoysplice/internal/decoy/sandbox/intercept"
+	"decoysplice/internal/decoy/sandbox/layout"
 	"decoysplice/internal/decoy/sandbox/procfiles"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
 
+// syntheticProcessLimit bounds the zombies of package layout, which the kernel
+// counts toward the process limit.
+const syntheticProcessLimit = 80
+
 // Options configures a sandbox.
 type Options struct {
-	// Images fill the root file system, in order.
-	Images []image.Image
-	// SharedFiles is optional, and must have been made from Images.
-	SharedFiles *SharedFiles
-	Limits      control.Limits
+	// Layers are the lower layers of the root file system, the top one first.
+	Layers []*Layer
+	// Layout must have been made from the last of Layers.
+	Layout *layout.Layout
+	Limits control.Limits
 	// User names the only account that has a user id if HasIDRanges is false.
 	User string
-	// Background lowers the sandbox's CPU priority until RestorePriority. It has
-	// no effect without the privilege to restore it.
-	Background bool
+	// SSHBanner is what port 22 sends inside the sandbox. If it is empty, the port
+	// is left to a real sshd.
+	SSHBanner string
 }
 
-// Sandbox is a running sandbox. It is safe for concurrent use.
-type Sandbox struct {
+// instance is the guest process and its namespaces, which outlast a reset.
+type instance struct {
+	options       Options
 	process       *os.Process
-	control       *controlConn
 	hostID        int
-	limits        control.Limits
 	procDirectory procDirectory
 	processes     processTable
 	interceptor   intercept.Handler
 	procFiles     procfiles.Registration
-	// ctx ends when the guest has exited.
-	ctx context.Context
+	// sshdSockets holds the inodes of the listeners on port 22.
+	sshdSockets []uint64
+	// guestContext ends when the guest has exited.
+	guestContext context.Context
+	isYielding   atomic.Bool
+	closeOnce    sync.Once
+}
 
-	limitsOnce, closeOnce sync.Once
-	isBackground          bool
-	// serverHostID is the host's id for Options.User, or 0 if that is root.
-	serverHostID int
+// Sandbox is a running sandbox, from its start or a reset until the next reset. It
+// is safe for concurrent use.
+type Sandbox struct {
+	*instance
+	control *controlConn
+	// ctx ends at a reset, or when the guest has exited.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	hasStartedProcess atomic.Bool
+	// source is nil before Bind.
+	source      atomic.Pointer[netip.Addr]
+	lastSession atomic.Pointer[session]
+}
+
+func newSandbox(running *instance, conn *controlConn) *Sandbox {
+	s := &Sandbox{instance: running, control: conn}
+	s.ctx, s.cancel = context.WithCancelCause(running.guestContext)
+	return s
 }
 
 // Start returns a booted sandbox whose only network interface is loopback.
 func Start(ctx context.Context, options Options) (*Sandbox, error) {
-	launch, err := allocateIDs(image.ResolveAccount(options.User))
+	launch, err := allocateIDs(options.Layout.ResolveAccount(options.User))
 	if err != nil {
 		return nil, err
 	}
@@ -72,27 +98,20 @@ func Start(ctx context.Context, options Options) (*Sandbox, error) {
 		conn.close()
 		return nil, fmt.Errorf("start sandbox: %w", err)
 	}
-	sandbox := &Sandbox{
-		process: process, control: conn, hostID: launch.HostID, limits: options.Limits,
-		isBackground: options.Background && mayRestorePriority(),
+	guestContext, reportExit := context.WithCancelCause(context.Background())
+	sandbox := newSandbox(&instance{options: options, process: process, hostID: launch.HostID, guestContext: guestContext}, conn)
+	sandbox.interceptor.RootHostID = launch.HostID
+	if launch.Account.UID != 0 {
+		sandbox.interceptor.RootHostID = -1
 	}
-	if uid := image.ResolveAccount(options.User).UID; uid != 0 {
-		sandbox.serverHostID = launch.HostID + uid
-	}
-	if err := sandbox.boot(ctx, options); err != nil {
+	if err := sandbox.boot(ctx, reportExit); err != nil {
 		sandbox.Close()
 		return nil, fmt.Errorf("boot sandbox: %w", err)
 	}
 	return sandbox, nil
 }
 
-func (s *Sandbox) boot(ctx context.Context, options Options) error {
-	if s.isBackground {
-		s.SetYielding(true)
-		if err := s.setNice(niceIncrement); err != nil {
-			return err
-		}
-	}
+func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc) error {
 	// A host that runs out of memory must kill sandbox processes first.
 	if err := os.WriteFile(s.getProcPath("oom_score_adj"), []byte("1000"), 0); err != nil {
 		return err
@@ -102,44 +121,65 @@ func (s *Sandbox) boot(ctx context.Context, options Options) error {
 		return err
 	}
 	defer unix.Close(remote)
-	var cancel context.CancelCauseFunc
-	s.ctx, cancel = context.WithCancelCause(context.Background())
 	go func() {
 		s.processes.receiveExits(exitPipe)
-		cancel(errGuestExited)
+		reportExit(errGuestExited)
 	}()
-	descriptors := []int{remote}
-	for _, layer := range options.Images {
-		descriptors = append(descriptors, int(layer.Archive.Fd()), int(layer.Index.Fd()))
+	boot := &control.Boot{Skeleton: s.options.Layout.ListSkeleton(), ListensForSSH: s.options.SSHBanner != "", Limits: s.options.Limits, SingleID: !HasIDRanges()}
+	boot.Limits.ProcessCount += syntheticProcessLimit
+	for _, layer := range s.options.Layers {
+		boot.Layers = append(boot.Layers, layer.path)
 	}
-	boot := &control.Boot{ImageCount: len(options.Images), Limits: options.Limits, SingleID: !HasIDRanges()}
-	if HasIDRanges() {
-		userNamespace, err := os.Open(s.getProcPath("ns/user"))
-		if err != nil {
-			return err
-		}
-		defer userNamespace.Close()
-		s.procFiles, err = procfiles.Register(s.process.Pid)
-		if err != nil {
-			return err
-		}
-		for mountPoint, mount := range createPrivilegedMounts(userNamespace, s.hostID, options.SharedFiles) {
-			defer mount.Close()
-			boot.MountPoints, descriptors = append(boot.MountPoints, mountPoint), append(descriptors, int(mount.Fd()))
-		}
+	descriptors := []int{remote}
+	mounts, err := s.prepareMounts()
+	for mountPoint, mount := range mounts {
+		defer mount.Close()
+		boot.MountPoints, descriptors = append(boot.MountPoints, mountPoint), append(descriptors, int(mount.Fd()))
+	}
+	if err != nil {
+		return err
 	}
 	reply, err := s.control.call(ctx, boot, descriptors...)
 	if err != nil {
 		return err
 	}
-	if len(reply.Descriptors) == 0 {
-		return errors.New("guest answered without a descriptor for /proc")
+	if len(reply.Descriptors) <= reply.SocketCount {
+		return fmt.Errorf("guest answered with %d descriptors, expected more than %d", len(reply.Descriptors), reply.SocketCount)
 	}
 	s.procDirectory.file = os.NewFile(uintptr(reply.Descriptors[0]), "/proc")
-	if len(reply.Descriptors) == 1 {
-		return nil
+	if HasIDRanges() {
+		// Unlike its entries, the root of a procfs is an inode of this sandbox alone.
+		err = unix.Fchownat(reply.Descriptors[0], "", s.hostID, s.hostID, unix.AT_EMPTY_PATH)
 	}
-	return s.interceptor.Start(s.ctx, reply.Descriptors[1])
+	for _, socket := range reply.Descriptors[1:][:reply.SocketCount] {
+		err = errors.Join(err, s.serveSSHBanner(socket))
+	}
+	for _, listener := range reply.Descriptors[1+reply.SocketCount:] {
+		err = errors.Join(err, s.interceptor.Start(s.guestContext, listener))
+	}
+	return err
+}
+
+// prepareMounts returns the mounts to close, also with an error.
+func (s *Sandbox) prepareMounts() (map[string]*os.File, error) {
+	if !HasIDRanges() {
+		return nil, nil
+	}
+	userNamespace, err := os.Open(s.getProcPath("ns/user"))
+	if err != nil {
+		return nil, err
+	}
+	defer userNamespace.Close()
+	s.procFiles, err = procfiles.Register(s.process.Pid)
+	if err != nil {
+		return nil, err
+	}
+	mounts := map[string]*os.File{}
+	return mounts, addPrivilegedMounts(mounts, userNamespace, s.hostID, s.options.Layers)
+}
+
+func (s *Sandbox) resolveAccount(name string) control.Account {
+	return s.options.Layout.ResolveAccount(name)
 }
 
 func (s *Sandbox) getProcPath(name string) string {
@@ -161,27 +201,50 @@ func (s *Sandbox) OpenNetworkNamespace() (*os.File, error) {
 	return os.Open(s.getProcPath("ns/net"))
 }
 
-// SetNetworkHook makes the first program that may inspect the network
-// configuration wait for prepare, which does not run after Close.
-func (s *Sandbox) SetNetworkHook(prepare func()) { s.interceptor.SetNetworkHook(prepare) }
-
-// Bind gives the sandbox the host name and boot time of binding. Processes that
-// are already running keep the host's boot time. Bind does not wait for the
-// guest: a failure there ends the sandbox.
-func (s *Sandbox) Bind(binding protocol.Binding) error {
-	s.interceptor.Bind(binding)
+// Bind gives the sandbox the identity of binding. Processes that are already running
+// keep the host's boot time. The first program that may inspect the network
+// configuration waits for prepareNetwork, which may be nil and does not run after
+// Close or Reset. Bind does not wait for the guest: a failure there ends the sandbox.
+func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
+	s.source.Store(new(binding.Source.Addr()))
 	s.procFiles.Bind(binding)
-	host := hostmodel.NewHost(binding)
-	request := &control.Bind{
-		Hostname:  binding.Hostname,
-		MachineID: host.GetMachineID(),
-		BootID:    host.GetBootID(),
-		LastPID:   shell.NewPIDPlan(binding).Advance(),
-	}
+	s.interceptor.Bind(binding)
+	s.interceptor.SetHooks(intercept.Hooks{
+		PrepareNetwork:   prepareNetwork,
+		PrepareProcesses: s.addSyntheticProcesses,
+		ReadKernelLog:    func() string { return layout.FormatKernelLog(binding) },
+		SetHostname: func(name string) error {
+			_, err := s.call(s.ctx, &control.SetHostname{Name: name}, 0)
+			return err
+		},
+	})
+	request := &control.Bind{Hostname: binding.Hostname, LastPID: shell.NewPIDPlan(binding).Advance(), Files: s.options.Layout.ListIdentityFiles(binding)}
 	if !binding.BootTime.IsZero() {
 		request.BootTime = int(binding.BootTime.UnixNano())
 	}
+	request.FileTime = int(s.options.Layout.GetFileTime(binding).Unix())
+	useDescriptor(s.procDirectory.file, func(directory int) {
+		fileTime := unix.Timespec{Sec: int64(request.FileTime)}
+		_ = unix.UtimesNanoAt(directory, ".", []unix.Timespec{fileTime, fileTime}, 0) // fails without root
+	})
 	return s.control.post(request)
+}
+
+// addSyntheticProcesses runs on demand, because each costs a task and a mount.
+func (s *Sandbox) addSyntheticProcesses() {
+	const processesPerRequest = 100 // within control.MaxPacketSize
+	for processes := range slices.Chunk(s.options.Layout.ListProcesses(s.sshdSockets), processesPerRequest) {
+		_, err := s.call(s.ctx, &control.AddProcesses{Files: slices.Concat(processes...)}, 0)
+		if errors.As(err, new(requestError)) {
+			slog.Warn("slot has an incomplete process table", "error", err)
+		}
+	}
+}
+
+// Probe returns when the guest has answered a request that has no effect.
+func (s *Sandbox) Probe(ctx context.Context) error {
+	_, err := s.call(ctx, &control.RaiseLastPID{}, 0)
+	return err
 }
 
 // Dial connects to a server inside the sandbox. Both addresses of flow become
@@ -199,12 +262,11 @@ func (s *Sandbox) Dial(ctx context.Context, flow control.Dial) (net.Conn, error)
 func (s *Sandbox) Close() error {
 	var err error
 	s.closeOnce.Do(func() {
-		s.SetNetworkHook(nil)
 		s.procFiles.Close()
 		s.procDirectory.file.Close()
-		_ = s.setNice(niceIncrement) // the guest's exit frees the files, at any priority
-		_ = s.process.Kill()         // fails only if the guest has already exited
+		_ = s.process.Kill() // fails only if the guest has already exited
 		s.control.close()
+		s.interceptor.SetHooks(intercept.Hooks{})
 		_, err = s.process.Wait()
 	})
 	return err

@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"decoysplice/internal/decoy/sandbox/control"
-	"decoysplice/internal/decoy/sandbox/image"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
@@ -34,7 +33,7 @@ const (
 type session struct {
 	sandbox     *Sandbox
 	binding     protocol.Binding
-	account     image.Account
+	account     control.Account
 	environment []string
 	outputs     chan protocol.Message
 	// The cause of ctx is the final result of Read.
@@ -69,20 +68,21 @@ func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (prot
 		channels:    map[uint32]*channel{},
 	}
 	opened.ctx, opened.cancel = context.WithCancelCause(s.ctx)
+	s.lastSession.Store(opened)
 	opened.send(shell.NewGreeting())
 	return opened, nil
 }
 
-func (s *Sandbox) ensureAccount(ctx context.Context, name string) (image.Account, error) {
+func (s *Sandbox) ensureAccount(ctx context.Context, name string) (control.Account, error) {
 	if name == "root" {
-		return image.ResolveAccount(name), context.Cause(s.ctx)
+		return s.resolveAccount(name), context.Cause(s.ctx)
 	}
 	reply, err := s.call(ctx, &control.EnsureAccount{Name: name}, 0)
 	return reply.Account, err
 }
 
 // buildEnvironment returns the variables that sshd sets for every channel.
-func buildEnvironment(binding protocol.Binding, account image.Account) []string {
+func buildEnvironment(binding protocol.Binding, account control.Account) []string {
 	searchPath := userSearchPath
 	if account.UID == 0 {
 		searchPath = rootSearchPath

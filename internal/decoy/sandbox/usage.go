@@ -3,6 +3,7 @@ package sandbox
 import (
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -40,6 +41,8 @@ type processUsage struct {
 	memoryBytes uint64
 	// cpuTime includes the children that the process has reaped.
 	cpuTime time.Duration
+	// isRunnable is true if any thread runs or waits for a CPU.
+	isRunnable bool
 }
 
 func (p procDirectory) listUsages() (usages []processUsage) {
@@ -48,11 +51,22 @@ func (p procDirectory) listUsages() (usages []processUsage) {
 			continue
 		}
 		if stat := p.readFile(name + "/stat"); stat != "" {
-			usages = append(usages, processUsage{name, p.measureMemory(name), parseCPUTime(stat)})
+			usages = append(usages, processUsage{name, p.measureMemory(name), parseCPUTime(stat), p.hasRunnableThread(name, stat)})
 		}
 	}
 	return usages
 }
+
+func (p procDirectory) hasRunnableThread(pid, stat string) bool {
+	const threadCountIndex = 17
+	isRunnable := func(stat string) bool { return strings.HasPrefix(trimCommandName(stat), " R") }
+	if fields := strings.Fields(trimCommandName(stat)); len(fields) <= threadCountIndex || fields[threadCountIndex] == "1" {
+		return isRunnable(stat)
+	}
+	return slices.ContainsFunc(p.listNames(pid+"/task"), func(thread string) bool { return isRunnable(p.readFile(pid + "/task/" + thread + "/stat")) })
+}
+
+func trimCommandName(stat string) string { return stat[strings.LastIndexByte(stat, ')')+1:] }
 
 func (p procDirectory) readFile(path string) string {
 	var content []byte
@@ -69,7 +83,7 @@ func (p procDirectory) killProcess(pid string) {
 // parseCPUTime sums utime, stime, cutime and cstime.
 func parseCPUTime(stat string) (total time.Duration) {
 	const firstIndex, endIndex = 11, 15 // after the command name
-	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
+	fields := strings.Fields(trimCommandName(stat))
 	for index := firstIndex; index < min(endIndex, len(fields)); index++ {
 		tickCount, _ := strconv.Atoi(fields[index])
 		total += time.Duration(tickCount) * clockTick

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"decoysplice/internal/decoy/sandbox/image"
 )
 
 // Since Linux 6.12, a task with a shorter time slice runs first and preempts one
@@ -20,6 +18,10 @@ const yieldingTimeSlice = 100 * time.Millisecond
 // SetYielding sets whether the sandbox's threads, present and future, run after
 // other tasks.
 func (s *Sandbox) SetYielding(isYielding bool) {
+	wasYielding := s.isYielding.Swap(isYielding)
+	if wasYielding == isYielding {
+		return
+	}
 	var slice time.Duration // 0 is the default
 	if isYielding {
 		slice = yieldingTimeSlice
@@ -27,18 +29,18 @@ func (s *Sandbox) SetYielding(isYielding bool) {
 	s.updateScheduling(func(_ string, attributes *unix.SchedAttr) { attributes.Runtime = uint64(slice) })
 }
 
-// setIdleOnly sets whether the present threads of the sandbox's programs get only
-// CPU time that no other task needs. Without root it cannot be undone, and has no
-// effect across autogroups.
-func (s *Sandbox) setIdleOnly(isIdleOnly bool) {
-	policy, nice := uint32(unix.SCHED_NORMAL), "0"
-	if isIdleOnly {
-		policy, nice = unix.SCHED_IDLE, "19"
+// setNice gives the present threads of the sandbox's programs only CPU time that
+// other tasks leave, shared by nice, unless nice is 0. Without root it cannot be
+// undone, and has no effect across autogroups.
+func (s *Sandbox) setNice(nice int) {
+	policy := uint32(unix.SCHED_NORMAL)
+	if nice != 0 {
+		policy = unix.SCHED_IDLE
 	}
 	s.updateScheduling(func(threadID string, attributes *unix.SchedAttr) {
 		if threadID != strconv.Itoa(s.process.Pid) {
 			attributes.Policy, attributes.Runtime = policy, 0
-			_ = os.WriteFile("/proc/"+threadID+"/autogroup", []byte(nice), 0) // the kernel may lack autogroups
+			_ = os.WriteFile("/proc/"+threadID+"/autogroup", []byte(strconv.Itoa(nice)), 0) // the kernel may lack autogroups
 		}
 	})
 }
@@ -50,22 +52,18 @@ func (s *Sandbox) updateScheduling(update func(threadID string, attributes *unix
 		return // its PID may have been reused
 	}
 	threadIDs := []string{strconv.Itoa(s.process.Pid)}
-	for index := 0; index < min(len(threadIDs), int(s.limits.ProcessCount)); index++ {
+	for index := 0; index < min(len(threadIDs), int(s.options.Limits.ProcessCount)+syntheticProcessLimit); index++ {
 		threadID := threadIDs[index]
 		number, _ := strconv.Atoi(threadID)
 		if attributes, err := unix.SchedGetAttr(number, 0); err == nil {
 			update(threadID, attributes)
 			_ = unix.SchedSetAttr(number, attributes, 0)
 		}
-		if s.processes.lastID.Load() == 0 {
+		if !s.hasStartedProcess.Load() {
 			return
 		}
 		text, _ := os.ReadFile("/proc/" + threadID + "/task/" + threadID + "/children")
-		children := strings.Fields(string(text))
-		if index == 0 {
-			children = children[min(image.MinimumZombieCount, len(children)):] // the oldest come first
-		}
-		for _, pid := range children {
+		for pid := range strings.FieldsSeq(string(text)) {
 			threads, _ := os.ReadDir("/proc/" + pid + "/task")
 			for _, thread := range threads {
 				threadIDs = append(threadIDs, thread.Name())

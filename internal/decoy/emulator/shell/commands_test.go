@@ -27,7 +27,6 @@ export T=$(cat /proc/sys/kernel/random/uuid); echo $T | cut -d' ' -f1; env | gre
 ps; ps -p 1,$$ -o pid,ppid,user,comm; ps -p 1 -o comm,pid=; ps -p 9
 cd /bin; pwd; cd ..; pwd; cd -; cd a b; cd /etc/passwd; cd /missing/..; cd
 mkdir; touch; rm; cp; mv a; chmod; chmod +x; mktemp x; kill; kill x
-mkdir /usr/x; touch /usr/x; echo > /usr/x; rm -f /usr/bin/ls; chmod 777 /usr/bin/ls
 ./missing; /tmp; /etc/passwd; /bin/echo a; /bin/ls /missing; /usr/bin/uname -m
 cd /tmp; touch "it's" 'a b' plain; ls; ls -l; rm "it's" 'a b' plain; rm -r . ..; cd
 echo a > /tmp/p; chmod 0 /tmp/p; cat /tmp/p; echo b >> /tmp/p; ls /root; cd /root; rm -f /tmp/p
@@ -52,7 +51,7 @@ func TestCommandsMatchSandbox(t *testing.T) {
 			for line := range strings.SplitSeq(exactCommands+"\nw\necho 'a\nb' |\ncat \\\n-\n\nexit 3", "\n") {
 				pair.expectExact(typeLine(line))
 			}
-			pair.expectExact(startTerminal("unknown", 0))
+			pair.expectExact(startTerminal("absent-type", 0))
 		})
 		t.Run(user+" stdin", func(t *testing.T) {
 			openPair(t, user).expectExact(exactCommands, func(c *probe.Client) probe.Reply {
@@ -109,6 +108,7 @@ func TestUnsupportedInputIsFlaggedOnTheFirstOutput(t *testing.T) {
 		"echo a; wget http://example.test/", "ls /tmp/*", "ls -t", "echo {a,b}", "echo ${A:-b}", "echo )", "cat /etc/fstab", "ls /proc", "echo $SECONDS",
 		"echo id > /tmp/s; sh /tmp/s", "echo id > /tmp/s; chmod +x /tmp/s; /tmp/s", "echo x >> /etc/passwd", "echo x >> ~/.bashrc", "grep 'a*' /etc/passwd", "head -c 9 /dev/urandom",
 		"while true; do :; done", "cat <<E\na\nE", "history", "echo a &", "kill 1", "awk 'BEGIN{print 1}'", "ls -l /var/log", "ls -l /run",
+		"touch /usr/x", "touch /opt/x",
 	} {
 		if reply := client.RunCommand(command); len(reply) == 0 || !reply[0].Has(protocol.Unsupported) {
 			t.Errorf("%q: the first output of %v lacks Unsupported", command, reply)

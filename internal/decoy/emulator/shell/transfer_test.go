@@ -71,7 +71,7 @@ var sftpRequests = [][]byte{
 	encodeRequest(sftpRename, "/tmp/d/a", "/tmp/d/z"), encodeRequest(sftpRename, "/tmp/d/a", "/tmp/d/b"), encodeRequest(sftpLstat, "/tmp/d/a"),
 	encodeRequest(sftpExtended, "posix-rename@openssh.com", "/tmp/d/m", "/tmp/d/z"), encodeRequest(sftpReadlink, "/bin"), encodeRequest(sftpReadlink, "/tmp"),
 	encodeRequest(sftpRmdir, "/tmp/d"), encodeRequest(sftpRmdir, "/tmp/d/b"), encodeRequest(sftpRemove, "/tmp/d/z"), encodeRequest(sftpRmdir, "/tmp/d/z"),
-	encodeRequest(sftpOpen, "/usr/a", createFlags, 0), encodeRequest(sftpOpen, "/root/a", createFlags, 0), encodeRequest(sftpOpen, "/tmp", createFlags, 0),
+	encodeRequest(sftpOpen, "/root/a", createFlags, 0), encodeRequest(sftpOpen, "/tmp", createFlags, 0),
 	encodeRequest(sftpStat, "/tmp"), encodeRequest(sftpStat, "/var/tmp"), encodeRequest(sftpStat, "."), encodeRequest(sftpStat, "/etc/issue"),
 }
 

@@ -1,8 +1,6 @@
-log=/var/log/mysql/error.log
-env --ignore-environment PATH="$PATH" "$PROGRAM" >"$log" 2>&1 &
-server_pid=$!
-exec 3<> <(:) # never readable, so that read sleeps without a fork
-until [[ -s $log && $(<"$log") == *'ready for connections'* ]]; do
-	kill -0 $server_pid || { tail "$log"; exit 1; }
-	read -t 0.01 -u 3 || true
-done
+# The log is discarded after the start, because it would name one session's source to the next.
+while read -r line; do
+	echo "$line"
+	[[ $line != *'ready for connections'* ]] || exit 0
+done < <(exec env --ignore-environment PATH="$PATH" "$PROGRAM" --defaults-file=/var/lib/mysql/my.cnf 2>&1)
+exit 1

@@ -1,15 +1,15 @@
 # Writes MariaDB's configuration and data directory. Every slot gets a copy in
 # memory, so it has a small redo log and small buffers.
-OPENSSL_CONF=/dev/null openssl req -x509 -newkey ed25519 -noenc -subj /CN=localhost -keyout /etc/mysql/server-key.pem -out /etc/mysql/server-cert.pem
-cat >/etc/mysql/my.cnf <<END
+OPENSSL_CONF=/dev/null openssl req -x509 -newkey ed25519 -noenc -subj /CN=localhost -keyout /var/lib/mysql/server-key.pem -out /var/lib/mysql/server-cert.pem
+cat >/var/lib/mysql/my.cnf <<END
 [mariadbd]
 port = $PORT
 pid-file = /run/mysqld/mysqld.pid
 character-set-server = utf8mb4
 collation-server = utf8mb4_general_ci
 skip-name-resolve
-ssl-cert = /etc/mysql/server-cert.pem
-ssl-key = /etc/mysql/server-key.pem
+ssl-cert = /var/lib/mysql/server-cert.pem
+ssl-key = /var/lib/mysql/server-key.pem
 aria-pagecache-buffer-size = 1M
 key-buffer-size = 1M
 innodb-buffer-pool-size = 16M
@@ -21,11 +21,11 @@ innodb-log-buffer-size = 2M
 innodb-log-file-size = 4M
 innodb-use-native-aio = off
 END
-mariadb-install-db --force --auth-root-authentication-method=normal --skip-test-db --skip-name-resolve >&2
-"$PROGRAM" --bootstrap >&2 <<'END'
+mariadb-install-db --defaults-file=/var/lib/mysql/my.cnf --force --auth-root-authentication-method=normal --skip-test-db --skip-name-resolve >&2
+"$PROGRAM" --defaults-file=/var/lib/mysql/my.cnf --bootstrap >&2 <<'END'
 FLUSH PRIVILEGES;
 CREATE DATABASE scratch;
 CREATE USER root@'%';
 GRANT ALL ON *.* TO root@'%' WITH GRANT OPTION;
 END
-tar --create --directory=/ etc/mysql var/lib/mysql
+tar --create --directory=/ var/lib/mysql

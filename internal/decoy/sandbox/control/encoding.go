@@ -6,8 +6,6 @@ import (
 	"net/netip"
 
 	"golang.org/x/sys/unix"
-
-	"decoysplice/internal/decoy/sandbox/image"
 )
 
 // The encoding is binary because JSON would alter commands that are not UTF-8,
@@ -65,9 +63,15 @@ func appendFields(packet []byte, fields ...any) []byte {
 			for index := range *field {
 				packet = appendFields(packet, &(*field)[index])
 			}
+		case *[]File:
+			packet = binary.AppendUvarint(packet, uint64(len(*field)))
+			for index := range *field {
+				f := &(*field)[index]
+				packet = appendFields(packet, &f.Path, &f.Mode, &f.UID, &f.GID, &f.Delay, &f.Content)
+			}
 		case *netip.AddrPort:
 			packet = appendFields(packet, new(field.String()))
-		case *image.Account:
+		case *Account:
 			packet = appendFields(packet, &field.Name, &field.UID, &field.GID, &field.Home)
 		default:
 			panic("control field has an unsupported type")
@@ -122,9 +126,15 @@ func (d *decoder) readFields(fields ...any) {
 			for range d.readLength() {
 				*field = append(*field, d.readString())
 			}
+		case *[]File:
+			for range d.readLength() {
+				var f File
+				d.readFields(&f.Path, &f.Mode, &f.UID, &f.GID, &f.Delay, &f.Content)
+				*field = append(*field, f)
+			}
 		case *netip.AddrPort:
 			*field, _ = netip.ParseAddrPort(d.readString()) // only the zero value's text is invalid
-		case *image.Account:
+		case *Account:
 			d.readFields(&field.Name, &field.UID, &field.GID, &field.Home)
 		}
 	}

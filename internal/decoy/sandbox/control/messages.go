@@ -4,8 +4,6 @@ package control
 
 import (
 	"net/netip"
-
-	"decoysplice/internal/decoy/sandbox/image"
 )
 
 // Request is a pointer to one of the request types of this package. The comment
@@ -29,6 +27,9 @@ const (
 	codeSignal
 	codeLogOut
 	codeDial
+	codeReset
+	codeAddProcesses
+	codeSetHostname
 )
 
 var requestConstructors = [...]func() Request{
@@ -43,6 +44,9 @@ var requestConstructors = [...]func() Request{
 	codeSignal:           func() Request { return new(Signal) },
 	codeLogOut:           func() Request { return new(LogOut) },
 	codeDial:             func() Request { return new(Dial) },
+	codeReset:            func() Request { return new(Reset) },
+	codeAddProcesses:     func() Request { return new(AddProcesses) },
+	codeSetHostname:      func() Request { return new(SetHostname) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the
@@ -51,27 +55,62 @@ type Launch struct {
 	// HostID is the first of the IDCount host ids of the sandbox.
 	HostID, IDCount int
 	// Account has the only id if IDCount is 1.
-	Account image.Account
+	Account Account
 }
 
 func (r *Launch) listFields() (requestCode, []any) {
 	return codeLaunch, []any{&r.HostID, &r.IDCount, &r.Account}
 }
 
-// Boot is the first request to a guest. It carries a pipe for Exit records, the
-// archive and index of each image, and a detached mount for each of MountPoints.
-// It is answered with the directory /proc and, if there is one, the seccomp listener.
+// File is a file that the guest creates.
+type File struct {
+	// Path is relative for a synthetic file, which programs see only through
+	// read-only mounts. One without a leading dot covers its namesake in /proc.
+	Path string
+	// Mode includes the type: a directory, a regular file or a symbolic link.
+	Mode, UID, GID int
+	// Delay is the file's time, in seconds after Bind.FileTime.
+	Delay int
+	// Content is the target of a symbolic link.
+	Content string
+}
+
+// The synthetic files that have no namesake in /proc.
+const (
+	BootIDPath = ".boot_id"
+	SysPath    = ".sys"
+	EmptyPath  = ".empty"
+)
+
+// DeviceMount names the mount for /dev in Boot.MountPoints.
+const DeviceMount = "dev"
+
+// Devices lists the character devices in /dev that work.
+var Devices = []struct {
+	Name         string
+	Major, Minor uint32
+}{{"full", 1, 7}, {"null", 1, 3}, {"random", 1, 8}, {"tty", 5, 0}, {"urandom", 1, 9}, {"zero", 1, 5}}
+
+// Boot is the first request to a guest. It carries a pipe for Exit records, and a
+// detached mount for each of MountPoints. It is answered with the directory /proc,
+// Reply.SocketCount listeners on port 22 and, if there is one, the seccomp listener.
 type Boot struct {
-	ImageCount  int
+	// Layers holds the host's paths of the root's lower layers, the top one first.
+	// The guest binds each that is not in MountPoints.
+	Layers      []string
 	MountPoints []string
-	Limits      Limits
+	// Skeleton is created in order.
+	Skeleton []File
+	// ListensForSSH asks for the listeners.
+	ListensForSSH bool
+	Limits        Limits
 	// SingleID is true if the user namespace maps only the guest's own ids.
 	SingleID bool
 }
 
 func (r *Boot) listFields() (requestCode, []any) {
 	return codeBoot, []any{
-		&r.ImageCount, &r.MountPoints, &r.SingleID,
+		&r.Layers, &r.MountPoints, &r.Skeleton, &r.ListensForSSH, &r.SingleID,
 		&r.Limits.DiskBytes, &r.Limits.MemoryBytes, &r.Limits.ProcessCount, &r.Limits.CPUPercent,
 	}
 }
@@ -90,15 +129,35 @@ type Limits struct {
 
 // Bind sets the sandbox's identity.
 type Bind struct {
-	Hostname, MachineID, BootID string
+	Hostname string
 	// BootTime is in Unix nanoseconds. With 0, the sandbox keeps the host's.
 	BootTime int
 	LastPID  int
+	// FileTime is in Unix seconds.
+	FileTime int
+	// Files are created or overwritten.
+	Files []File
 }
 
 func (r *Bind) listFields() (requestCode, []any) {
-	return codeBind, []any{&r.Hostname, &r.MachineID, &r.BootID, &r.BootTime, &r.LastPID}
+	return codeBind, []any{&r.Hostname, &r.BootTime, &r.LastPID, &r.FileTime, &r.Files}
 }
+
+// Reset kills all programs and removes all files that Boot did not create. It fails
+// unless the sandbox is then in its state after Boot.
+type Reset struct{}
+
+func (*Reset) listFields() (requestCode, []any) { return codeReset, nil }
+
+// AddProcesses creates synthetic processes from the files of their directories.
+type AddProcesses struct{ Files []File }
+
+func (r *AddProcesses) listFields() (requestCode, []any) { return codeAddProcesses, []any{&r.Files} }
+
+// SetHostname makes the system call for which programs lack the capability.
+type SetHostname struct{ Name string }
+
+func (r *SetHostname) listFields() (requestCode, []any) { return codeSetHostname, []any{&r.Name} }
 
 // EnsureAccount creates an account unless it exists. It is answered with Reply.Account.
 type EnsureAccount struct{ Name string }
@@ -116,13 +175,13 @@ type OpenTerminal struct{ UID int }
 
 func (r *OpenTerminal) listFields() (requestCode, []any) { return codeOpenTerminal, []any{&r.UID} }
 
-// Start runs image.Shell. It carries stdin, stdout and stderr. Its result, even a
+// Start runs Shell. It carries stdin, stdout and stderr. Its result, even a
 // failure to start, is an Exit record.
 type Start struct {
 	// ProcessID is unique in the sandbox, and is not a PID.
 	ProcessID              uint64
 	Arguments, Environment []string
-	Account                image.Account
+	Account                Account
 	// LastPID is applied first, as by RaiseLastPID.
 	LastPID int
 	// SharesSession keeps the program in the guest's session, and so at its priority.
@@ -173,7 +232,8 @@ func (r *Dial) listFields() (requestCode, []any) { return codeDial, []any{&r.Sou
 type Reply struct {
 	PID           int
 	TerminalIndex int
-	Account       image.Account
+	SocketCount   int
+	Account       Account
 	Text          string
 	// Error is not empty if the request failed.
 	Error       string
@@ -181,5 +241,5 @@ type Reply struct {
 }
 
 func (r *Reply) listFields() []any {
-	return []any{&r.PID, &r.TerminalIndex, &r.Account, &r.Text, &r.Error}
+	return []any{&r.PID, &r.TerminalIndex, &r.SocketCount, &r.Account, &r.Text, &r.Error}
 }

@@ -18,9 +18,9 @@ func openUntrusted(path string, flags int) (*os.File, error) {
 	if strings.HasPrefix(path, "/run/") {
 		mountPoint = "/run/"
 	}
-	directory, err := unix.Open(mountPoint, unix.O_PATH|unix.O_CLOEXEC, 0)
+	directory, err := openPath(mountPoint)
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", mountPoint, err)
+		return nil, err
 	}
 	defer unix.Close(directory)
 	how := unix.OpenHow{Flags: uint64(flags | unix.O_NONBLOCK | unix.O_CLOEXEC), Resolve: unix.RESOLVE_NO_XDEV}
@@ -61,8 +61,10 @@ func appendUntrusted(path string, content []byte) error {
 }
 
 // writeFile is os.WriteFile for a trusted path, in three system calls instead of eight.
-func writeFile(path, content string) error {
-	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC|unix.O_CLOEXEC, 0o644)
+func writeFile(path, content string) error { return writeFileAt(unix.AT_FDCWD, path, 0o644, content) }
+
+func writeFileAt(directory int, path string, mode uint32, content string) error {
+	descriptor, err := unix.Openat(directory, path, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC|unix.O_CLOEXEC, mode)
 	if err == nil {
 		_, err = unix.Write(descriptor, []byte(content))
 		unix.Close(descriptor)
@@ -71,4 +73,13 @@ func writeFile(path, content string) error {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil
+}
+
+// openPath returns an O_PATH descriptor.
+func openPath(path string) (int, error) {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return -1, fmt.Errorf("open %s: %w", path, err)
+	}
+	return descriptor, nil
 }

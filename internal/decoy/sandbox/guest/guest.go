@@ -16,6 +16,8 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,17 +45,41 @@ func init() {
 	if os.Getpid() != 1 || len(os.Args) != 1 || os.Args[0] != ProgramName {
 		return
 	}
+	if os.Getenv(restartedVariable) == "" {
+		restartWithHigherThreadIDs()
+	}
 	// The runtime keeps an init function on the main thread. The guest's exit makes
 	// the kernel kill the whole sandbox.
 	(&guest{children: map[int]child{}, loginPIDs: map[int]int{}}).run()
 }
 
+// restartedVariable is set in the guest's second execution.
+const restartedVariable = "RESTARTED"
+
+// restartWithHigherThreadIDs frees the PIDs from 2, which the runtime's threads have
+// taken, for the synthetic processes.
+func restartWithHigherThreadIDs() {
+	const lastSyntheticPID = "700"
+	err := writeFile("/proc/sys/kernel/ns_last_pid", lastSyntheticPID)
+	if err == nil {
+		err = unix.Exec("/proc/self/exe", os.Args, append(os.Environ(), restartedVariable+"=1"))
+	}
+	fmt.Fprintln(os.Stderr, "restart process 1 of a sandbox:", err)
+	os.Exit(1)
+}
+
 type guest struct {
 	singleID  bool
 	kernel    kernelControls
+	root      rootDescriptors
 	exitPipe  int
 	children  map[int]child // by PID
 	loginPIDs map[int]int   // by terminal index
+	// skeleton lacks the contents of synthetic directories, whose times are not set.
+	skeleton []control.File
+	// fileTime is that of the latest control.Bind.
+	fileTime int64
+	baseline baseline
 }
 
 func (g *guest) handleRequest(request control.Request, descriptors []int) (reply control.Reply, err error) {
@@ -62,16 +88,17 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		if err := g.boot(*request, descriptors); err != nil {
 			return reply, err
 		}
-		proc, err := unix.Open("/proc", unix.O_PATH|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return reply, fmt.Errorf("open /proc: %w", err)
-		}
-		listeners, err := installSeccompFilter()
-		return control.Reply{Descriptors: append([]int{proc}, listeners...)}, err
+		return buildBootReply(request.ListensForSSH)
+	case *control.Reset:
+		err = g.reset()
+	case *control.AddProcesses:
+		err = g.addProcesses(request.Files)
+	case *control.SetHostname:
+		err = setHostname(request.Name)
 	case *control.Bind:
 		err = g.bindIdentity(request)
 	case *control.EnsureAccount:
-		reply.Account, err = ensureAccount(request.Name, g.singleID)
+		reply.Account, err = g.ensureAccount(request.Name)
 	case *control.ReadLoginMessage:
 		reply.Text = buildLoginMessage()
 	case *control.OpenTerminal:
@@ -104,14 +131,15 @@ func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 		return os.NewSyscallError("fcntl", err)
 	}
 	g.singleID = boot.SingleID
-	images, mounts := descriptors[1:1+2*boot.ImageCount], map[string]int{}
+	g.skeleton = slices.DeleteFunc(slices.Clone(boot.Skeleton), func(file control.File) bool { return strings.IndexByte(file.Path, '/') > 0 })
+	mounts := map[string]int{}
 	for index, mountPoint := range boot.MountPoints {
-		mounts[mountPoint] = descriptors[1+len(images)+index]
+		mounts[mountPoint] = descriptors[1+index]
 	}
-	if err := buildRoot(boot, images, mounts); err != nil {
+	if err := g.buildRoot(boot, mounts); err != nil {
 		return err
 	}
-	if g.kernel, err = mountProc(boot.Limits); err != nil {
+	if err := g.mountProc(boot.Limits); err != nil {
 		return err
 	}
 	if err := coverProcFiles(mounts); err != nil {
@@ -120,7 +148,22 @@ func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 	if err := enterRoot(); err != nil {
 		return err
 	}
-	return errors.Join(prepareIdentity(), clearHostNames(), raiseLoopback(), applyLimits(boot.Limits), dropCapabilities())
+	return errors.Join(clearHostNames(), raiseLoopback(), applyLimits(boot.Limits), dropCapabilities(), g.recordBaseline())
+}
+
+// buildBootReply ends by installing the seccomp filter, whose notifications nobody
+// answers before the reply has arrived.
+func buildBootReply(listensForSSH bool) (control.Reply, error) {
+	proc, err := openPath("/proc")
+	if err != nil {
+		return control.Reply{}, err
+	}
+	var sockets []int
+	if listensForSSH {
+		sockets = listenForSSH()
+	}
+	listeners, err := installSeccompFilter()
+	return control.Reply{SocketCount: len(sockets), Descriptors: slices.Concat([]int{proc}, sockets, listeners)}, err
 }
 
 // startSpareThreads makes the runtime create its threads now. A thread created

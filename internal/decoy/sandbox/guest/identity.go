@@ -3,67 +3,89 @@ package guest
 import (
 	"errors"
 	"fmt"
-	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy/sandbox/control"
 )
 
-const hostsFormat = `127.0.0.1	localhost
-127.0.1.1	%s
-
-::1     localhost ip6-localhost ip6-loopback
-ff02::1 ip6-allnodes
-ff02::2 ip6-allrouters
-`
-
-const (
-	hostnamePath  = "/etc/hostname"
-	hostsPath     = "/etc/hosts"
-	machineIDPath = "/etc/machine-id"
-	bootIDPath    = "/run/systemd/boot_id"
-)
-
-// prepareIdentity does at boot what needs no binding. A mount takes a lock that
-// all sandboxes share, for which a session should not wait.
-func prepareIdentity() error {
-	installed, err := os.Stat("/etc")
-	if err != nil {
-		return err
-	}
-	for _, path := range []string{hostnamePath, machineIDPath, bootIDPath} {
-		err = errors.Join(err, unix.Mknod(path, unix.S_IFREG|0o644, 0))
-	}
-	return errors.Join(err,
-		writeFile(hostsPath, fmt.Sprintf(hostsFormat, "debian")),
-		os.Chtimes("/etc", installed.ModTime(), installed.ModTime()),
-		bindReadOnly(bootIDPath, "/proc/sys/kernel/random/boot_id"))
-}
-
 // bindIdentity runs before any input of the attacker, so it can trust paths.
 func (g *guest) bindIdentity(binding *control.Bind) error {
-	if err := unix.Sethostname([]byte(binding.Hostname)); err != nil {
-		return fmt.Errorf("set host name %q: %w", binding.Hostname, err)
-	}
-	g.kernel.raiseLastPID(binding.LastPID)
-	installed, err := os.Stat("/etc")
-	if err != nil {
+	if err := setHostname(binding.Hostname); err != nil {
 		return err
 	}
-	for path, content := range map[string]string{
-		hostnamePath:  binding.Hostname + "\n",
-		hostsPath:     fmt.Sprintf(hostsFormat, binding.Hostname),
-		machineIDPath: binding.MachineID + "\n",
-		bootIDPath:    binding.BootID + "\n",
-	} {
-		err = errors.Join(err, writeFile(path, content), os.Chtimes(path, installed.ModTime(), installed.ModTime()))
+	g.kernel.setLastPID(binding.LastPID)
+	if binding.BootTime != 0 {
+		if err := g.kernel.setBootTime(time.Unix(0, int64(binding.BootTime))); err != nil {
+			return err
+		}
 	}
-	if err != nil || binding.BootTime == 0 {
-		return err
+	g.fileTime = int64(binding.FileTime)
+	err := errors.Join(g.createFiles(binding.Files), g.setFileTimes(binding.Files), g.setFileTimes(g.skeleton))
+	for _, device := range control.Devices {
+		_ = setFileTime(unix.AT_FDCWD, "/dev/"+device.Name, g.fileTime) // fails for a bound node of the host
 	}
-	return g.kernel.setBootTime(time.Unix(0, int64(binding.BootTime)))
+	return err
+}
+
+// setHostname passes exemptionMark, so that the call is not intercepted.
+func setHostname(name string) error {
+	_, _, errno := unix.Syscall(unix.SYS_SETHOSTNAME, uintptr(unsafe.Pointer(unsafe.StringData(name))), uintptr(len(name)), exemptionMark)
+	if errno != 0 {
+		return fmt.Errorf("set host name %q: %w", name, errno)
+	}
+	return nil
+}
+
+// locateFile returns the arguments that name file in a system call. The working
+// directory is the sandbox's root.
+func (g *guest) locateFile(file control.File) (directory int, path string) {
+	if file.Path[0] == '/' {
+		return unix.AT_FDCWD, "." + file.Path
+	}
+	return g.root.synthetic, file.Path
+}
+
+// createFiles trusts the paths in the root. A directory that exists keeps its mode.
+func (g *guest) createFiles(files []control.File) error {
+	defer unix.Umask(0o022)
+	unix.Umask(0)
+	for _, file := range files {
+		directory, path := g.locateFile(file)
+		var err error
+		switch mode := uint32(file.Mode); mode & unix.S_IFMT {
+		case unix.S_IFDIR:
+			err = unix.Mkdirat(directory, path, mode&^unix.S_IFMT)
+		case unix.S_IFLNK:
+			err = unix.Symlinkat(file.Content, directory, path)
+		default:
+			err = writeFileAt(directory, path, mode&^unix.S_IFMT, file.Content)
+		}
+		if err == nil && !g.singleID && (file.UID != 0 || file.GID != 0) {
+			err = unix.Fchownat(directory, path, file.UID, file.GID, unix.AT_SYMLINK_NOFOLLOW)
+		}
+		if err != nil && !errors.Is(err, unix.EEXIST) {
+			return fmt.Errorf("create %s: %w", file.Path, err)
+		}
+	}
+	return nil
+}
+
+// setFileTimes skips a file whose owner has no id in the sandbox.
+func (g *guest) setFileTimes(files []control.File) error {
+	for _, file := range files {
+		directory, path := g.locateFile(file)
+		if err := setFileTime(directory, path, g.fileTime+int64(file.Delay)); err != nil && !errors.Is(err, unix.EOVERFLOW) {
+			return fmt.Errorf("set time of %s: %w", file.Path, err)
+		}
+	}
+	return nil
+}
+
+func setFileTime(directory int, path string, unixSeconds int64) error {
+	return unix.UtimesNanoAt(directory, path, []unix.Timespec{{Sec: unixSeconds}, {Sec: unixSeconds}}, unix.AT_SYMLINK_NOFOLLOW)
 }
 
 func getSystemName() *unix.Utsname {

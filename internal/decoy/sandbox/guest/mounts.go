@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path"
-	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy/sandbox/control"
-	"decoysplice/internal/decoy/sandbox/image"
 )
 
 const (
@@ -42,21 +40,22 @@ func formatTmpfsOptions(mode string, sizeBytes uint64) string {
 	return fmt.Sprintf("mode=%s,size=%d,nr_inodes=%d", mode, sizeBytes, sizeBytes/bytesPerInode)
 }
 
+// rootDescriptors holds directories that no path in the sandbox reaches.
+type rootDescriptors struct {
+	// upper is the upper layer of the root's overlay.
+	upper int
+	// synthetic and readOnlySynthetic are two mounts of the synthetic files.
+	synthetic, readOnlySynthetic int
+}
+
 // buildRoot assembles the new root, except for /proc, and makes it the working
-// directory. images holds the archive and the index of each image, and mounts
-// those that the machine has prepared.
-func buildRoot(boot control.Boot, images []int, mounts map[string]int) error {
-	const stagingDirectory = "/tmp"
-	defer unix.Umask(0o022)
-	unix.Umask(0)
+// directory. mounts holds the mounts that the machine has prepared.
+func (g *guest) buildRoot(boot control.Boot, mounts map[string]int) error {
+	unix.Umask(0o022)
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return fmt.Errorf("make mounts private: %w", err)
 	}
-	root := fileSystem{"/dev/vda1", stagingDirectory, "tmpfs", dataMountFlags, formatTmpfsOptions("755", boot.Limits.DiskBytes)}
-	if err := root.mount(); err != nil {
-		return err
-	}
-	if err := os.Chdir(stagingDirectory); err != nil {
+	if err := mountOverlay(boot, mounts); err != nil {
 		return err
 	}
 	if err := mountDevices(mounts); err != nil {
@@ -67,67 +66,102 @@ func buildRoot(boot control.Boot, images []int, mounts map[string]int) error {
 		terminalOptions += ",gid=5"
 	}
 	for _, system := range []fileSystem{
-		{"sysfs", "sys", "sysfs", kernelMountFlags | unix.MS_RDONLY, ""},
 		{"devpts", "dev/pts", "devpts", unix.MS_NOSUID | unix.MS_NOEXEC, terminalOptions},
 		{"tmpfs", "run", "tmpfs", dataMountFlags, formatTmpfsOptions("755", 50<<20)},
 		{"tmpfs", "dev/shm", "tmpfs", dataMountFlags, formatTmpfsOptions("1777", 64<<20)},
+		// Only an attached mount can be cloned, so the synthetic files lie below procfs.
+		{"proc", "proc", "tmpfs", kernelMountFlags, "mode=755,size=0"},
 	} {
 		if err := system.mount(); err != nil {
 			return err
 		}
 	}
-	// Every sysfs has these same files, but only the host's has their inodes cached.
-	if err := bindReadOnly("/sys/devices/system", "sys/devices/system"); err != nil {
+	var errs [4]error
+	g.root.upper, errs[0] = openPath("../upper")
+	g.root.synthetic, errs[1] = openPath("proc")
+	errs[2] = bindReadOnly("proc", "proc")
+	g.root.readOnlySynthetic, errs[3] = openPath("proc")
+	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	sharedDirectories := slices.DeleteFunc(slices.Clone(boot.MountPoints), func(name string) bool { return name == "dev" || name == "usr" || name == ProcFilesMount })
-	for layer := range slices.Chunk(images, 2) {
-		if err := image.Extract(layer[0], layer[1], !boot.SingleID, sharedDirectories); err != nil {
-			return err
-		}
+	if err := g.createFiles(boot.Skeleton); err != nil {
+		return err
 	}
-	for _, directory := range sharedDirectories {
-		if err := mountSharedDirectory(mounts[directory], directory); err != nil {
-			return err
-		}
-	}
-	// The mount table is in order of creation, so a prepared /usr is cloned too.
-	if prepared, ok := mounts["usr"]; ok {
-		if err := attachTree(prepared, "/usr"); err != nil {
-			return err
-		}
-	}
-	return mountBelowEntries("usr", func([]string) error { return bindReadOnly("/usr", "usr") })
+	return g.mountSys()
 }
 
-// mountSharedDirectory makes any directory but proc writable through an overlay,
-// which covers its own upper layer in the root file system.
-func mountSharedDirectory(tree int, directory string) error {
-	if directory == "proc" {
-		return attachTree(tree, directory)
+// mountOverlay makes a writable overlay of boot.Layers the working directory.
+func mountOverlay(boot control.Boot, mounts map[string]int) (err error) {
+	const stagingDirectory = "/tmp"
+	for _, layer := range boot.Layers {
+		if _, isPrepared := mounts[layer]; isPrepared {
+			continue
+		}
+		mounts[layer], err = cloneTree(unix.AT_FDCWD, layer) // before stagingDirectory is covered
+		if err != nil {
+			return err
+		}
+		defer unix.Close(mounts[layer])
 	}
-	lower, upper, work := directory+"/lower", directory+"/upper", directory+"/work"
-	var status unix.Stat_t
-	if err := unix.Fstat(tree, &status); err != nil {
-		return fmt.Errorf("stat shared %s: %w", directory, err)
+	staging := fileSystem{"tmpfs", stagingDirectory, "tmpfs", unix.MS_NODEV, formatTmpfsOptions("755", boot.Limits.DiskBytes)}
+	if err := staging.mount(); err != nil {
+		return err
 	}
-	if err := errors.Join(unix.Mkdir(lower, 0o700), unix.Mkdir(work, 0o700), unix.Mkdir(upper, status.Mode&^unix.S_IFMT),
-		unix.Chown(upper, int(status.Uid), int(status.Gid)), attachTree(tree, lower)); err != nil {
-		return fmt.Errorf("prepare an overlay on %s: %w", directory, err)
+	if err := os.Chdir(stagingDirectory); err != nil {
+		return err
 	}
-	options := fmt.Sprintf("userxattr,xino=off,lowerdir=%s,upperdir=%s,workdir=%s", lower, upper, work)
-	return fileSystem{"/dev/vdb1", directory, "overlay", dataMountFlags, options}.mount()
+	var names []string
+	for index, layer := range boot.Layers {
+		name := fmt.Sprint("lower", index)
+		names = append(names, name)
+		err = errors.Join(err, os.Mkdir(name, 0o755), attachReadOnly(mounts[layer], name))
+	}
+	options := "userxattr,xino=off,upperdir=upper,workdir=work,lowerdir=" + strings.Join(names, ":")
+	return errors.Join(err, os.Mkdir("upper", 0o755), os.Mkdir("work", 0o755),
+		fileSystem{"/dev/vda1", "root", "overlay", unix.MS_NODEV, options}.mount(), os.Chdir("root"))
+}
+
+// mountSys binds each entry of sysfs into a synthetic directory, because the owner
+// and the times of sysfs's own root are those of the host.
+func (g *guest) mountSys() error {
+	const source = "../sysfs/"
+	if err := (fileSystem{"sysfs", source, "sysfs", kernelMountFlags | unix.MS_RDONLY, ""}).mount(); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(source)
+	err = errors.Join(err, g.bindSynthetic(control.SysPath, "sys"))
+	for _, entry := range entries {
+		name := entry.Name()
+		mkdirErr := unix.Mkdirat(g.root.synthetic, control.SysPath+"/"+name, 0o755)
+		if !errors.Is(mkdirErr, unix.EEXIST) { // EEXIST means that the entry is synthetic too
+			err = errors.Join(err, mkdirErr, unix.Mount(source+name, "sys/"+name, "", unix.MS_BIND, ""))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("mount /sys: %w", err)
+	}
+	// Every sysfs has these same files, but only the host's has their inodes cached.
+	return bindReadOnly("/sys/devices/system", "sys/devices/system")
+}
+
+func (g *guest) bindSynthetic(source, target string) error {
+	tree, err := cloneTree(g.root.readOnlySynthetic, source)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(tree)
+	return attachTree(tree, target)
 }
 
 // mountDevices binds the host's device nodes unless the machine has prepared a mount.
 func mountDevices(mounts map[string]int) error {
-	if prepared, ok := mounts["dev"]; ok {
-		return errors.Join(os.Mkdir("dev", 0o755), attachTree(prepared, "dev"))
+	if prepared, ok := mounts[control.DeviceMount]; ok {
+		return attachTree(prepared, "dev")
 	}
 	if err := (fileSystem{"udev", "dev", "tmpfs", unix.MS_NOSUID, formatTmpfsOptions("755", 10<<20)}).mount(); err != nil {
 		return err
 	}
-	for _, device := range image.Devices {
+	for _, device := range control.Devices {
 		target := "dev/" + device.Name
 		if err := errors.Join(unix.Mknod(target, unix.S_IFREG, 0), unix.Mount("/"+target, target, "", unix.MS_BIND, "")); err != nil {
 			return fmt.Errorf("mount %s: %w", target, err)
@@ -136,34 +170,8 @@ func mountDevices(mounts map[string]int) error {
 	return nil
 }
 
-// mountBelowEntries calls mount, which covers directory, and then puts the
-// directory's former entries back on top of the entries of the same names.
-func mountBelowEntries(directory string, mount func(names []string) error) error {
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return err
-	}
-	names, trees := make([]string, len(entries)), make([]int, len(entries))
-	for index, entry := range entries {
-		names[index] = entry.Name()
-		if trees[index], err = cloneTree(path.Join(directory, entry.Name())); err != nil {
-			return err
-		}
-		defer unix.Close(trees[index])
-	}
-	if err := mount(names); err != nil {
-		return err
-	}
-	for index, tree := range trees {
-		if err := attachTree(tree, path.Join(directory, names[index])); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func cloneTree(source string) (int, error) {
-	tree, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
+func cloneTree(directory int, source string) (int, error) {
+	tree, err := unix.OpenTree(directory, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
 	if err != nil {
 		return -1, fmt.Errorf("clone mount of %s: %w", source, err)
 	}
@@ -187,7 +195,7 @@ func attachReadOnly(tree int, target string) error {
 }
 
 func bindReadOnly(source, target string) error {
-	tree, err := cloneTree(source)
+	tree, err := cloneTree(unix.AT_FDCWD, source)
 	if err != nil {
 		return err
 	}

@@ -116,3 +116,22 @@ func connectSocket(flow control.Dial) (_ int, err error) {
 	}
 	return socket, err
 }
+
+// listenForSSH returns a socket like sshd's for each address family of the kernel.
+func listenForSSH() (sockets []int) {
+	const port, backlog = 22, 128
+	for _, address := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
+		family, local := convertAddress(netip.AddrPortFrom(address, port))
+		socket, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+		if address.Is6() {
+			err = errors.Join(err, unix.SetsockoptInt(socket, unix.SOL_IPV6, unix.IPV6_V6ONLY, 1))
+		}
+		err = errors.Join(err, unix.Bind(socket, local), unix.Listen(socket, backlog))
+		if err != nil {
+			unix.Close(socket)
+			continue
+		}
+		sockets = append(sockets, socket)
+	}
+	return sockets
+}

@@ -7,8 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"strconv"
-	"syscall"
+	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -19,46 +20,86 @@ import (
 type kernelControls struct {
 	lastPID     int
 	timeOffsets int
+	// self is the guest's own directory.
+	self int
 }
 
-// mountProc mounts the new root's /proc with the image's entries on top.
-func mountProc(limits control.Limits) (kernel kernelControls, err error) {
-	err = mountBelowEntries("proc", func(names []string) error {
-		_ = unix.Unmount("proc", unix.MNT_DETACH) // fails if the entries were extracted instead of shared
-		if err := (fileSystem{"proc", "proc", "proc", kernelMountFlags, ""}).mount(); err != nil {
-			return err
+// mountProc mounts the new root's /proc with the synthetic files on top.
+func (g *guest) mountProc(limits control.Limits) error {
+	if err := (fileSystem{"proc", "proc", "proc", kernelMountFlags, ""}).mount(); err != nil {
+		return err
+	}
+	var errs [3]error
+	g.kernel.lastPID, errs[0] = unix.Open("proc/sys/kernel/ns_last_pid", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	g.kernel.timeOffsets, errs[1] = unix.Open("proc/self/timens_offsets", unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	g.kernel.self, errs[2] = openPath("proc/self")
+	if err := errors.Join(errs[:]...); err != nil {
+		return fmt.Errorf("open ns_last_pid and timens_offsets: %w", err)
+	}
+	return errors.Join(g.hideThreads(), limitIPC(limits), bindReadOnly("proc/sys", "proc/sys"), g.coverProcEntries(g.skeleton))
+}
+
+// listProcEntries returns the names in /proc that files cover.
+func listProcEntries(files []control.File) (names []string) {
+	for _, file := range files {
+		if !strings.ContainsAny(file.Path, "./") {
+			names = append(names, file.Path)
 		}
-		if kernel.lastPID, err = unix.Open("proc/sys/kernel/ns_last_pid", unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
-			return fmt.Errorf("open ns_last_pid: %w", err)
-		}
-		if kernel.timeOffsets, err = unix.Open("proc/self/timens_offsets", unix.O_WRONLY|unix.O_CLOEXEC, 0); err != nil {
-			return fmt.Errorf("open timens_offsets: %w", err)
-		}
-		for _, name := range names {
-			if pid, _ := strconv.Atoi(name); pid > 1 {
-				kernel.setLastPID(pid - 1)
-				if errno := forkZombie(); errno != 0 {
-					return fmt.Errorf("create process %d: %w", pid, errno)
-				}
+	}
+	return names
+}
+
+func (g *guest) coverProcEntries(files []control.File) (err error) {
+	for _, name := range listProcEntries(files) {
+		err = errors.Join(err, g.bindSynthetic(name, "proc/"+name))
+	}
+	return err
+}
+
+// addProcesses leaves out a process whose PID a program has.
+func (g *guest) addProcesses(files []control.File) error {
+	if err := g.createFiles(files); err != nil {
+		return err
+	}
+	result := make(chan error)
+	go func() { // the seccomp filter of the main thread refuses clone3
+		var err error
+		for _, name := range listProcEntries(files) {
+			pid, _ := strconv.Atoi(name)
+			isCreated := forkZombie(int32(pid))
+			if isCreated {
+				err = errors.Join(err, g.bindSynthetic(name, "/proc/"+name))
 			}
 		}
-		return errors.Join(renameThreads(), limitIPC(limits), bindReadOnly("proc/sys", "proc/sys"))
-	})
-	return kernel, err
+		result <- err
+	}()
+	return <-result
 }
 
 // forkZombie creates a child that exits at once. It has no exit signal, so wait4
 // ignores it and it keeps its directory in /proc.
-func forkZombie() syscall.Errno {
-	return syscall.Errno(-min(cloneAndExit(unix.CLONE_VM|unix.CLONE_VFORK|unix.CLONE_FILES|unix.CLONE_FS), 0))
+func forkZombie(pid int32) (isCreated bool) {
+	arguments := cloneArguments{flags: unix.CLONE_VM | unix.CLONE_VFORK | unix.CLONE_FILES | unix.CLONE_FS, pids: &pid, pidCount: 1}
+	return cloneAndExit(&arguments, unsafe.Sizeof(arguments)) > 0
 }
 
-// renameThreads hides the executable's name. Threads are not listed in /proc,
-// but /proc/2 can be opened.
-func renameThreads() error {
+// cloneArguments is struct clone_args.
+type cloneArguments struct {
+	flags    uint64
+	_        [7]uint64
+	pids     *int32
+	pidCount uint64
+}
+
+// hideThreads covers the directories of the guest's other threads. They are not
+// listed in /proc, but can be opened, and some of their files are writable.
+func (g *guest) hideThreads() error {
 	threads, err := os.ReadDir("proc/self/task")
 	for _, thread := range threads {
 		err = errors.Join(err, writeFile("proc/self/task/"+thread.Name()+"/comm", "systemd"))
+		if thread.Name() != "1" {
+			err = errors.Join(err, g.bindSynthetic(control.EmptyPath, "proc/"+thread.Name()))
+		}
 	}
 	return err
 }

@@ -27,13 +27,16 @@ var deniedSystemCalls = []struct {
 	{unix.SYS_PERF_EVENT_OPEN, unix.EPERM},
 	{unix.SYS_REQUEST_KEY, unix.EPERM},
 	{unix.SYS_SETNS, unix.EPERM},
-	{unix.SYS_SYSLOG, unix.EPERM},
 	{unix.SYS_USERFAULTFD, unix.EPERM},
 }
 
-// allowedSocketFamilies lists families that a network namespace confines.
-// AF_VSOCK, for one, would reach the hypervisor.
-var allowedSocketFamilies = []uint32{unix.AF_UNIX, unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK, unix.AF_PACKET}
+// interceptedSocketFamilies lists the families besides AF_UNIX that a network
+// namespace confines. AF_VSOCK, for one, would reach the hypervisor.
+var interceptedSocketFamilies = []uint32{unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK, unix.AF_PACKET}
+
+// exemptionMark, as a third argument, spares sethostname the interception. The
+// kernel still refuses it to every process but the guest.
+const exemptionMark = 0x686f7374
 
 // interceptedCall matches a system call by the low 32 bits of one argument.
 type interceptedCall struct{ number, argumentIndex, argument uint32 }
@@ -45,7 +48,7 @@ func listInterceptedCalls(architecture uint32) []interceptedCall {
 	calls := []interceptedCall{
 		{unix.SYS_OPENAT, 2, unix.O_RDWR | unix.O_CREAT | unix.O_EXCL},
 		{unix.SYS_MKDIRAT, 2, 0o700},
-		{unix.SYS_PRCTL, 0, unix.PR_GET_DUMPABLE},
+		{unix.SYS_IOCTL, 1, unix.FS_IOC_SETFLAGS},
 	}
 	if architecture == unix.AUDIT_ARCH_X86_64 {
 		calls = append(calls, interceptedCall{mkdirNumber, 1, 0o700})
@@ -61,7 +64,8 @@ func installSeccompFilter() (listeners []int, err error) {
 	if !ok {
 		return nil, fmt.Errorf("no seccomp filter for architecture %s", runtime.GOARCH)
 	}
-	listener, err := loadSeccompFilter(buildSeccompFilter(architecture, unix.SECCOMP_RET_USER_NOTIF), unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
+	listener, err := loadSeccompFilter(buildSeccompFilter(architecture, unix.SECCOMP_RET_USER_NOTIF),
+		unix.SECCOMP_FILTER_FLAG_NEW_LISTENER|unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV)
 	if err == nil {
 		return []int{listener}, nil
 	}
@@ -106,17 +110,40 @@ func buildSeccompFilter(architecture, interceptAction uint32) []unix.SockFilter 
 		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 4),
 			load(firstArgumentOffset), jump(unix.BPF_JSET, unix.CLONE_NEWUSER, 0, 1), deny(unix.EPERM), allow)
 	}
+	// The host's kernel log must stay unreadable without a listener too.
+	logAction := intercept
+	if interceptAction == unix.SECCOMP_RET_ALLOW {
+		logAction = deny(unix.EPERM)
+	}
+	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_SYSLOG, 0, 1), logAction)
+	for _, number := range []uint32{unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET} {
+		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 1), intercept)
+	}
 	for _, call := range listInterceptedCalls(architecture) {
 		filter = append(filter, jump(unix.BPF_JEQ, call.number, 0, 4),
-			load(firstArgumentOffset+argumentSize*call.argumentIndex), jump(unix.BPF_JEQ, call.argument, 0, 1), intercept, allow)
+			load(firstArgumentOffset+argumentSize*call.argumentIndex), jump(unix.BPF_JEQ, call.argument, 0, 1), intercept, load(numberOffset))
 	}
-	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_SOCKET, 2, 0), jump(unix.BPF_JEQ, unix.SYS_SOCKETPAIR, 1, 0), allow,
-		load(firstArgumentOffset), jump(unix.BPF_JEQ, unix.AF_NETLINK, 0, 1), intercept,
-		// ifconfig and route send their ioctl requests through a UDP socket without flags.
-		jump(unix.BPF_JEQ, unix.AF_INET, 0, 4),
-		load(firstArgumentOffset+argumentSize), jump(unix.BPF_JEQ, unix.SOCK_DGRAM, 0, 1), intercept, allow)
-	for _, family := range allowedSocketFamilies {
-		filter = append(filter, jump(unix.BPF_JEQ, family, 0, 1), allow)
+	// x86-64 maps shared libraries between these upper halves of an address. That spares
+	// the statfs of libselinux at the start of many programs, and every opendir but those
+	// of libraries such as libproc2.
+	const firstLibraryAddress, firstStackAddress = 0x7000, 0x7ffc
+	otherDirectoryAction := allow
+	if architecture != unix.AUDIT_ARCH_X86_64 {
+		otherDirectoryAction = intercept
+	}
+	filter = append(filter,
+		jump(unix.BPF_JEQ, unix.SYS_OPENAT, 0, 8),
+		load(firstArgumentOffset+2*argumentSize), jump(unix.BPF_JEQ, unix.O_NONBLOCK|unix.O_CLOEXEC|unix.O_DIRECTORY, 1, 0), allow,
+		load(firstArgumentOffset+argumentSize+argumentSize/2),
+		jump(unix.BPF_JGE, firstLibraryAddress, 0, 1), jump(unix.BPF_JGE, firstStackAddress, 0, 1), otherDirectoryAction, intercept,
+		jump(unix.BPF_JEQ, unix.SYS_STATFS, 0, 5), load(firstArgumentOffset+argumentSize/2),
+		jump(unix.BPF_JGE, firstLibraryAddress, 0, 1), jump(unix.BPF_JGE, firstStackAddress, 0, 1), intercept, allow,
+		jump(unix.BPF_JEQ, unix.SYS_SETHOSTNAME, 0, 4),
+		load(firstArgumentOffset+2*argumentSize), jump(unix.BPF_JEQ, exemptionMark, 1, 0), intercept, allow,
+		jump(unix.BPF_JEQ, unix.SYS_SOCKET, 2, 0), jump(unix.BPF_JEQ, unix.SYS_SOCKETPAIR, 1, 0), allow,
+		load(firstArgumentOffset), jump(unix.BPF_JEQ, unix.AF_UNIX, 0, 1), allow)
+	for _, family := range interceptedSocketFamilies {
+		filter = append(filter, jump(unix.BPF_JEQ, family, 0, 1), intercept)
 	}
 	return append(filter, deny(unix.EAFNOSUPPORT))
 }

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy/sandbox/control"
-	"decoysplice/internal/decoy/sandbox/image"
 )
 
 // child is a program that has not been reaped.
@@ -88,7 +87,7 @@ func (g *guest) startProcess(request *control.Start, stdio []int) {
 		attributes.Sys.Credential = &syscall.Credential{Uid: uint32(account.UID), Gid: gid, Groups: []uint32{gid}}
 	}
 	g.kernel.raiseLastPID(request.LastPID)
-	pid, err := forkExec(image.Shell, request.Arguments, attributes)
+	pid, err := forkExec(control.Shell, request.Arguments, attributes)
 	if err != nil {
 		exit := control.Exit{ProcessID: request.ProcessID, StartError: unix.EINVAL}
 		errors.As(err, &exit.StartError)

@@ -2,6 +2,6 @@
 
 package guest
 
-// cloneAndExit calls clone and returns its raw result. The child exits without
+// cloneAndExit calls clone3 and returns its raw result. The child exits without
 // accessing memory, which Go code cannot guarantee, so flags may have CLONE_VM.
-func cloneAndExit(flags uintptr) int
+func cloneAndExit(arguments *cloneArguments, size uintptr) int

@@ -1,13 +1,13 @@
 #include "textflag.h"
 
-#define SYS_clone 56
+#define SYS_clone3 435
 #define SYS_exit 60
 
-// func cloneAndExit(flags uintptr) int
-TEXT ·cloneAndExit(SB), NOSPLIT, $0-16
-	MOVQ	flags+0(FP), DI
-	XORL	SI, SI
-	MOVL	$SYS_clone, AX
+// func cloneAndExit(arguments *cloneArguments, size uintptr) int
+TEXT ·cloneAndExit(SB), NOSPLIT, $0-24
+	MOVQ	arguments+0(FP), DI
+	MOVQ	size+8(FP), SI
+	MOVL	$SYS_clone3, AX
 	SYSCALL
 	TESTQ	AX, AX
 	JNZ	parent
@@ -15,5 +15,5 @@ TEXT ·cloneAndExit(SB), NOSPLIT, $0-16
 	MOVL	$SYS_exit, AX
 	SYSCALL
 parent:
-	MOVQ	AX, ret+8(FP)
+	MOVQ	AX, ret+16(FP)
 	RET

@@ -4,4 +4,4 @@ package guest
 
 import "golang.org/x/sys/unix"
 
-func cloneAndExit(uintptr) int { return -int(unix.ENOSYS) }
+func cloneAndExit(*cloneArguments, uintptr) int { return -int(unix.ENOSYS) }

@@ -1,153 +1,169 @@
-// Package image builds and extracts the root file system of a sandbox: that of
-// a small Debian server, without /usr. From the host it takes only what
-// describes /usr: packaged defaults, the linker cache and the alternatives.
+// Package image supplies the immutable lower layers of a sandbox's root. An image
+// is a tar archive of a Debian server. A layer is made from it once on each host:
+// an ext4 file where loop devices are usable, and otherwise a directory.
 package image
 
 import (
-	"archive/tar"
-	"embed"
+	"bufio"
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
-	"strings"
+	"path/filepath"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/base/filelock"
 )
 
-// Shell is the login shell of every account.
-const Shell = "/usr/bin/bash"
+// PathVariable is the environment variable that replaces the default image.
+const PathVariable = "DECOYSPLICE_IMAGE"
 
-var (
-	//go:embed all:rootfs
-	rootFiles embed.FS
-	//go:embed rootfs/etc/passwd
-	basePasswd string
-)
+// systemDirectory holds the default image that root builds, which all users share.
+const systemDirectory = "/var/cache/decoysplice"
 
-// Devices lists the character devices in /dev, which an archive cannot create.
-var Devices = []struct {
-	Name         string
-	Major, Minor uint32
-}{{"full", 1, 7}, {"null", 1, 3}, {"random", 1, 8}, {"tty", 5, 0}, {"urandom", 1, 9}, {"zero", 1, 5}}
-
-// directories lists the directories that are empty or have a special mode,
-// parents first. The guest keeps entries of usr and proc on top of the mounts
-// there, so usr/local and usr/src hide the host's.
-var directories = []struct {
-	mode  int64
-	owner string
-	names string
-}{
-	{0o1777, "root", "tmp var/tmp run/lock"},
-	{0o700, "root", "root lost+found"},
-	{0o1733, "root", "var/spool/cron/crontabs"},
-	{0o755, "postgres", "run/postgresql var/lib/postgresql var/log/postgresql"},
-	{0o755, "mysql", "etc/mysql run/mysqld var/lib/mysql var/log/mysql"},
-	{0o755, "root", `boot home media mnt opt srv etc/cron.d etc/cron.daily etc/cron.hourly etc/init.d etc/profile.d etc/ssh
-		etc/systemd/system run/sshd run/systemd usr/local/bin usr/local/etc usr/local/lib usr/local/sbin usr/local/share usr/src
-		var/backups var/cache var/lib var/local var/log var/mail var/opt`},
+// Locate returns the absolute path of an image: path, or else that of PathVariable,
+// or else that of the default image, which it builds if it is missing.
+func Locate(ctx context.Context, path string) (string, error) {
+	path = cmp.Or(path, os.Getenv(PathVariable))
+	if path != "" {
+		if _, err := os.Stat(path); err != nil {
+			return "", fmt.Errorf("find the slot image: %w", err)
+		}
+		return filepath.Abs(path)
+	}
+	path = filepath.Join(systemDirectory, defaultName)
+	if unix.Access(path, unix.R_OK) == nil {
+		return path, nil
+	}
+	if unix.Access(systemDirectory, unix.W_OK) != nil && unix.Access(filepath.Dir(systemDirectory), unix.W_OK) != nil {
+		directory, err := getUserDirectory()
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(directory, defaultName)
+	}
+	return path, createOnce(path, func(partialPath string) error { return buildArchive(ctx, partialPath) })
 }
 
-var symlinks = []struct{ name, target string }{
-	{"dev/fd", "/proc/self/fd"},
-	{"dev/ptmx", "pts/ptmx"},
-	{"dev/stdin", "/proc/self/fd/0"},
-	{"dev/stdout", "/proc/self/fd/1"},
-	{"dev/stderr", "/proc/self/fd/2"},
-	{"etc/localtime", "/usr/share/zoneinfo/Etc/UTC"},
-	{"etc/mtab", "../proc/mounts"},
-	{"etc/os-release", "../usr/lib/os-release"},
-	{"var/lock", "/run/lock"},
-	{"var/run", "/run"},
-}
-
-// copiedFiles are left out if the host lacks their source.
-var copiedFiles = []struct{ name, source string }{
-	{"etc/ld.so.cache", "/etc/ld.so.cache"},
-	{"etc/motd", "/usr/share/base-files/motd"},
-	{"etc/nsswitch.conf", "/usr/share/libc-bin/nsswitch.conf"},
-	{"etc/profile", "/usr/share/base-files/profile"},
-	{"etc/ssh/sshd_config", "/usr/share/openssh/sshd_config"},
-	{"root/.bashrc", "/usr/share/base-files/dot.bashrc"},
-	{"root/.profile", "/usr/share/base-files/dot.profile"},
-}
-
-// Options selects a variant of the base image.
-type Options struct {
-	// RunsSSHD leaves the synthetic sshd out of the process list.
-	RunsSSHD bool
-}
-
-// BuildBase returns the image that every sandbox starts from. It is equal
-// on hosts that have the same packages.
-func BuildBase(options Options) (Image, error) {
-	release, err := os.Stat("/usr/lib/os-release")
+func getUserDirectory() (string, error) {
+	directory, err := os.UserCacheDir()
 	if err != nil {
-		return Image{}, err
+		return "", fmt.Errorf("choose a cache directory for the slot image: %w", err)
 	}
-	file, err := CreateMemoryFile("image")
+	return filepath.Join(directory, "decoysplice"), nil
+}
+
+// createOnce calls create unless path exists. Concurrent processes wait for the
+// first, and an interrupted one leaves no incomplete result at path.
+func createOnce(path string, create func(partialPath string) error) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	lock, err := filelock.Acquire(path+".lock", unix.LOCK_EX)
 	if err != nil {
-		return Image{}, err
+		return err
 	}
-	b := &builder{writer: tar.NewWriter(file), modTime: release.ModTime(), directories: map[string]bool{}}
-	b.addSkeleton()
-	b.addHostDefaults()
-	b.addDaemons(options)
-	if err := errors.Join(b.addEmbeddedFiles(), b.writer.Close()); err != nil {
-		file.Close()
-		return Image{}, fmt.Errorf("build sandbox image: %w", err)
+	defer filelock.Release(lock)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return New(file)
+	partialPath := path + ".partial"
+	if err := os.RemoveAll(partialPath); err != nil {
+		return err
+	}
+	if err := create(partialPath); err != nil {
+		return errors.Join(fmt.Errorf("create %s: %w", path, err), os.RemoveAll(partialPath))
+	}
+	return os.Rename(partialPath, path)
 }
 
-func (b *builder) addSkeleton() {
-	b.addEntry(tar.Header{Typeflag: tar.TypeDir, Name: "."}, "") // sets the root's time
-	for _, group := range directories {
-		for name := range strings.FieldsSeq(group.names) {
-			b.addDirectory(name, group.mode, group.owner)
-		}
-	}
-	for _, symlink := range symlinks {
-		b.addSymlink(symlink.name, symlink.target)
-	}
-	const shadowGID, utmpGID = 42, 43
-	var shadow strings.Builder
-	for line := range strings.Lines(basePasswd) {
-		name, _, _ := strings.Cut(line, ":")
-		fmt.Fprintf(&shadow, "%s:*:%d:0:99999:7:::\n", name, b.modTime.Unix()/(24*60*60))
-	}
-	b.addEntry(tar.Header{Name: "etc/shadow", Mode: 0o640, Gid: shadowGID}, shadow.String())
-	b.addEntry(tar.Header{Name: "run/utmp", Mode: 0o664, Gid: utmpGID}, "")
-	b.addEntry(tar.Header{Name: "var/log/wtmp", Mode: 0o664, Gid: utmpGID}, "")
+// Cache is a directory of layers, which processes can share.
+type Cache struct {
+	// Directory defaults to one in the user's cache directory.
+	Directory string
+	// IsPrivileged is true for the host's root, whose layers keep their files' owners.
+	IsPrivileged bool
 }
 
-func (b *builder) addHostDefaults() {
-	for _, name := range []string{"bin", "lib", "lib64", "sbin"} {
-		if _, err := os.Stat("/usr/" + name); err == nil {
-			b.addSymlink(name, "usr/"+name)
-		}
+// PrepareBase returns the path of the layer of the image at archivePath.
+func (c Cache) PrepareBase(archivePath string) (string, error) {
+	file, err := os.Open(archivePath)
+	if err != nil {
+		return "", err
 	}
-	for _, file := range copiedFiles {
-		if content, err := os.ReadFile(file.source); err == nil {
-			b.addFile(file.name, 0o644, string(content))
-		}
+	defer file.Close()
+	status, err := file.Stat()
+	if err != nil {
+		return "", err
 	}
-	// Programs such as awk and which are links through /etc/alternatives.
-	alternatives, _ := os.ReadDir("/etc/alternatives")
-	for _, entry := range alternatives {
-		name := "etc/alternatives/" + entry.Name()
-		if target, err := os.Readlink("/" + name); err == nil && !strings.Contains(target, "/man/") {
-			b.addSymlink(name, target)
+	version := fmt.Sprintln(status.Name(), status.Size(), status.ModTime().UnixNano(), describeAdaptation())
+	return c.PrepareLayer("root", version, func(output io.Writer) error {
+		input, err := decompress(bufio.NewReader(file))
+		if err == nil {
+			defer input.Close()
+			err = adaptArchive(input, output)
 		}
-	}
+		if err != nil {
+			return fmt.Errorf("read %s as a tar, tar.gz or tar.zst archive of a Debian system: %w", archivePath, err)
+		}
+		return nil
+	})
 }
 
-func (b *builder) addEmbeddedFiles() error {
-	return fs.WalkDir(rootFiles, "rootfs", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+// PrepareLayer returns the path of the layer with name and version. If it is
+// missing, it is made from the tar archive that writeArchive supplies.
+func (c Cache) PrepareLayer(name, version string, writeArchive func(io.Writer) error) (_ string, err error) {
+	if c.Directory == "" {
+		c.Directory, err = getUserDirectory()
+	}
+	if err != nil {
+		return "", err
+	}
+	digest := sha256.Sum256([]byte(version))
+	path, err := filepath.Abs(filepath.Join(c.Directory, "layers", fmt.Sprintf("%s-%x", name, digest[:8])))
+	if err != nil {
+		return "", err
+	}
+	// An extracted layer has set-user-ID programs, which other users must not reach.
+	if err := errors.Join(os.MkdirAll(c.Directory, 0o755), os.MkdirAll(filepath.Dir(path), 0o700)); err != nil {
+		return "", err
+	}
+	convert := func(archive io.Reader, path string) error { return extractDirectory(archive, path, c.IsPrivileged) }
+	if c.IsPrivileged && unix.Access(LoopControlPath, unix.W_OK) == nil {
+		path, convert = path+".ext4", writeFileSystem
+	}
+	return path, createOnce(path, func(partialPath string) error {
+		reader, writer := io.Pipe()
+		defer reader.Close()
+		go func() { writer.CloseWithError(writeArchive(writer)) }()
+		if err := convert(reader, partialPath); err != nil {
 			return err
 		}
-		content, err := rootFiles.ReadFile(name)
-		b.addFile(strings.TrimPrefix(name, "rootfs/"), 0o644, string(content))
-		return errors.Join(err, b.err)
+		_, err := io.Copy(io.Discard, reader) // reports a failure after the last entry
+		return err
 	})
+}
+
+func decompress(input *bufio.Reader) (io.ReadCloser, error) {
+	magic, _ := input.Peek(4) // a shorter file fails as a tar archive
+	switch {
+	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
+		return gzip.NewReader(input)
+	case string(magic) == "\x28\xb5\x2f\xfd":
+		decoder, err := zstd.NewReader(input)
+		if err != nil {
+			return nil, err
+		}
+		return decoder.IOReadCloser(), nil
+	default:
+		return io.NopCloser(input), nil
+	}
 }

@@ -1,13 +1,17 @@
 // Package intercept answers the seccomp notifications of a sandbox, from outside
-// it. It adjusts what a few programs do and then lets each call continue, so it
-// affects only appearance: isolation does not depend on it.
+// it. It adjusts what a few programs see, makes a few harmless calls that the
+// sandbox's root lacks the capability for, and notes the calls that forbid a reset.
 package intercept
 
 import (
 	"context"
 	"os"
+	"path"
+	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,47 +31,80 @@ type notification struct {
 
 // response is struct seccomp_notif_resp.
 type response struct {
-	id, _    uint64
-	_, flags uint32
+	id            uint64
+	value         int64
+	negativeErrno int32
+	flags         uint32
+}
+
+// continueResponse lets the kernel run the call.
+var continueResponse = response{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+
+// Hooks are the actions of a Handler on its sandbox. Each is optional.
+type Hooks struct {
+	// PrepareNetwork runs once, before the first program that may inspect the network
+	// configuration, and PrepareProcesses before the first that may inspect processes.
+	PrepareNetwork, PrepareProcesses func()
+	SetHostname                      func(name string) error
+	ReadKernelLog                    func() string
 }
 
 // Handler serves one sandbox. The zero value is ready for use, and is safe for
 // concurrent use.
 type Handler struct {
-	mutex          sync.Mutex
-	tempNames      *shell.TempNames // nil before Bind
-	prepareNetwork func()           // nil once it has run
+	// RootHostID is the host's id for the sandbox's root, or -1. It is set before Start.
+	RootHostID int
+
+	isListening, hasLastingState atomic.Bool
+
+	namesMutex sync.Mutex
+	tempNames  *shell.TempNames // nil before Bind
+
+	// hookMutex is held while a hook runs. A hook may wait for the guest, which may
+	// wait for a notification, so the listener's goroutine never takes it.
+	hookMutex sync.Mutex
+	hooks     Hooks
 }
 
 // Bind restarts the temporary names for the session of binding.
 func (h *Handler) Bind(binding protocol.Binding) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.namesMutex.Lock()
+	defer h.namesMutex.Unlock()
 	h.tempNames = shell.NewTempNames(binding)
 }
 
-// SetNetworkHook sets the function that runs once, before the first program
-// that may inspect the network configuration. It waits for a running one.
-func (h *Handler) SetNetworkHook(prepare func()) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.prepareNetwork = prepare
+// SetHooks waits for a running hook.
+func (h *Handler) SetHooks(hooks Hooks) {
+	h.hookMutex.Lock()
+	defer h.hookMutex.Unlock()
+	h.hooks = hooks
 }
 
-// InspectCommand runs the network hook for a command that may read /proc/net or
-// /sys/class/net, because intercepting every open would be too slow.
+// HasLastingState reports whether the sandbox may have kernel state that outlives its
+// processes and files: network state, IPC objects or synthetic processes.
+func (h *Handler) HasLastingState() bool { return h.hasLastingState.Load() || !h.isListening.Load() }
+
+// processReference matches a command that may name a daemon without listing /proc.
+var processReference = regexp.MustCompile(`/proc/?($|[\s;&|$]|[2-9]|1\d)|\b(fuser|killall|lsof|netstat|pidof|pstree|service|ss|systemctl)\b|\bkill( -\w+)? \d{3}\b`)
+
+// InspectCommand runs the hooks for a command that may read the files of /proc or
+// /sys that they create, because intercepting every open would be too slow.
 func (h *Handler) InspectCommand(command string) {
 	if strings.Contains(command, "/net") {
-		h.runNetworkHook()
+		h.runOnce(&h.hooks.PrepareNetwork)
+	}
+	if processReference.MatchString(command) {
+		h.runOnce(&h.hooks.PrepareProcesses)
 	}
 }
 
-func (h *Handler) runNetworkHook() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.prepareNetwork != nil {
-		h.prepareNetwork()
-		h.prepareNetwork = nil
+func (h *Handler) runOnce(hook *func()) {
+	h.hookMutex.Lock()
+	defer h.hookMutex.Unlock()
+	if *hook != nil {
+		h.hasLastingState.Store(true)
+		(*hook)()
+		*hook = nil
 	}
 }
 
@@ -79,6 +116,7 @@ func (h *Handler) Start(ctx context.Context, descriptor int) error {
 	}
 	listener := os.NewFile(uintptr(descriptor), "seccomp listener")
 	context.AfterFunc(ctx, func() { listener.Close() })
+	h.isListening.Store(true)
 	go h.serveListener(listener)
 	return nil
 }
@@ -87,7 +125,7 @@ func (h *Handler) serveListener(listener *os.File) {
 	if raw, err := listener.SyscallConn(); err == nil {
 		_ = raw.Read(func(descriptor uintptr) (isDone bool) {
 			for hasNotification(descriptor) {
-				h.answerNotification(descriptor)
+				h.answerNotification(raw, descriptor)
 			}
 			return false
 		})
@@ -113,38 +151,73 @@ func callListener[T any](listener, request uintptr, argument *T) (ok bool) {
 	}
 }
 
-func (h *Handler) answerNotification(listener uintptr) {
+func (h *Handler) answerNotification(raw syscall.RawConn, listener uintptr) {
 	var call notification
 	if !callListener(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, &call) {
 		return
 	}
-	defer callListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &response{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
-	if call.number == unix.SYS_SOCKET {
-		h.runNetworkHook()
-		return
+	// A goroutine lasts while a thread of the sandbox waits, so the process limit bounds them.
+	go func() {
+		result := h.decideCall(call, func() (isPending bool) {
+			_ = raw.Control(func(listener uintptr) {
+				isPending = callListener(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &call.id)
+			})
+			return isPending
+		})
+		result.id = call.id
+		_ = raw.Control(func(listener uintptr) { callListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &result) }) // fails once the sandbox has ended
+	}()
+}
+
+// decideCall never lets syslog continue, which would read the host's kernel log.
+func (h *Handler) decideCall(call notification, isPending func() bool) response {
+	switch call.number {
+	case unix.SYS_SOCKET, unix.SYS_SOCKETPAIR:
+		h.hasLastingState.Store(true)
+		// ifconfig and route send their ioctl requests through a UDP socket without flags.
+		if family := call.arguments[0]; family == unix.AF_NETLINK || family == unix.AF_INET && call.arguments[1] == unix.SOCK_DGRAM {
+			h.runOnce(&h.hooks.PrepareNetwork)
+		}
+		return continueResponse
+	case unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET:
+		h.hasLastingState.Store(true)
+		return continueResponse
 	}
 	caller, err := openProcess(call.pid)
-	if err != nil {
-		return
+	if err == nil {
+		defer caller.close()
 	}
-	defer caller.close()
 	// A call that is still pending proves that no process of the host has reused the PID.
-	if !callListener(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &call.id) {
-		return
-	}
-	switch name := caller.getName(); {
-	case name == "mount" && call.number == unix.SYS_PRCTL:
-		caller.hideMountInfo()
-	case name == "mktemp" && int32(call.arguments[0]) == unix.AT_FDCWD:
+	isAccessible := err == nil && isPending()
+	switch {
+	case call.number == unix.SYS_SYSLOG && (!isAccessible || caller.getUserID() != h.RootHostID):
+		return newErrorResponse(unix.EPERM)
+	case !isAccessible:
+	case call.number == unix.SYS_SYSLOG:
+		return h.readKernelLog(caller, call.arguments)
+	case call.number == unix.SYS_STATFS:
+		return caller.describeFileSystem(call.arguments)
+	case call.number == unix.SYS_SETHOSTNAME:
+		return h.setHostname(caller, call.arguments)
+	case call.number == unix.SYS_IOCTL:
+		return h.setInodeFlags(caller, call.arguments)
+	case call.number == unix.SYS_OPENAT && call.arguments[2]&unix.O_DIRECTORY != 0:
+		// w lists /proc, but shows only the processes of terminals.
+		if path.Clean(caller.readPath(call.arguments[1])) == "/proc" && caller.getName() != "w" {
+			h.runOnce(&h.hooks.PrepareProcesses)
+		}
+	case caller.getName() != "mktemp":
+	case int32(call.arguments[0]) == unix.AT_FDCWD:
 		caller.replaceTempName(int64(call.arguments[1]), h.fillTempName)
-	case name == "mktemp":
+	default:
 		caller.replaceTempName(int64(call.arguments[0]), h.fillTempName)
 	}
+	return continueResponse
 }
 
 func (h *Handler) fillTempName(name []byte) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.namesMutex.Lock()
+	defer h.namesMutex.Unlock()
 	if h.tempNames != nil {
 		h.tempNames.FillName(name)
 	}

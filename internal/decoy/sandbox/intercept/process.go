@@ -6,6 +6,8 @@ import (
 	"os"
 	"path"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // process is a program that is blocked in a system call. The attacker controls
@@ -13,7 +15,7 @@ import (
 type process struct {
 	directory *os.Root
 	memory    *os.File
-	arguments []string
+	arguments []string // nil before getName
 }
 
 func openProcess(pid uint32) (*process, error) {
@@ -26,7 +28,6 @@ func openProcess(pid uint32) (*process, error) {
 		directory.Close()
 		return nil, err
 	}
-	p.arguments = strings.Split(p.readFile("cmdline"), "\x00")
 	return p, nil
 }
 
@@ -35,7 +36,25 @@ func (p *process) close() {
 	p.directory.Close()
 }
 
-func (p *process) getName() string { return path.Base(p.arguments[0]) }
+func (p *process) getName() string {
+	if p.arguments == nil {
+		p.arguments = strings.Split(p.readFile("cmdline"), "\x00")
+	}
+	return path.Base(p.arguments[0])
+}
+
+// getUserID returns the host's id of the effective user, or -2 after an error.
+func (p *process) getUserID() int {
+	realID, effectiveID := 0, -2
+	_, rest, _ := strings.Cut(p.readFile("status"), "\nUid:") // the kernel escapes a newline in the name
+	_, _ = fmt.Sscan(rest, &realID, &effectiveID)
+	return effectiveID
+}
+
+func (p *process) readPath(address uint64) string {
+	text, _, _ := strings.Cut(string(p.readMemory(int64(address), unix.PathMax)), "\x00")
+	return text
+}
 
 // readFile returns the first 64 KiB of a file in /proc/PID, or "" after an error.
 func (p *process) readFile(name string) string {

@@ -77,7 +77,7 @@ func buildProcessAttributes(launch *control.Launch) *syscall.SysProcAttr {
 	if launch.Account.UID != 0 {
 		// Only root keeps its capabilities across execve.
 		attributes.AmbientCaps = []uintptr{
-			unix.CAP_SYS_ADMIN, unix.CAP_NET_ADMIN, unix.CAP_SYS_TIME, unix.CAP_SETPCAP, unix.CAP_DAC_OVERRIDE,
+			unix.CAP_SYS_ADMIN, unix.CAP_NET_ADMIN, unix.CAP_SYS_TIME, unix.CAP_SETPCAP, unix.CAP_DAC_OVERRIDE, unix.CAP_NET_BIND_SERVICE,
 		}
 	}
 	return attributes

@@ -82,6 +82,9 @@ func (f *FileSystem) saveEntry(node, directory *Node, name string) {
 	undo.SaveEntry(f.changes, directory.children, name)
 }
 
+// isMerged reports whether a directory is in several layers of an overlay.
+func (n *Node) isMerged() bool { return n.LinkCount == 1 }
+
 func (f *FileSystem) attachNode(node *Node, target entry) {
 	f.saveEntry(node, target.directory, target.name.Data)
 	f.lastSequence++
@@ -103,7 +106,7 @@ func (f *FileSystem) detachNode(node *Node) {
 func (f *FileSystem) updateParent(node *Node, entryDelta int) {
 	directory := node.parent
 	directory.ModTime = time.Now()
-	if node.IsDirectory() {
+	if node.IsDirectory() && !directory.isMerged() {
 		directory.LinkCount += entryDelta
 	}
 	if directory.IsOnTmpfs() {

@@ -213,7 +213,9 @@ var systemPath = regexp.MustCompile(`^/(etc|usr|proc|sys|s?bin|lib\w*|var/spool|
 
 func (f *FileSystem) reportChange(node *Node) {
 	f.environment.MarkPersistent()
-	if systemPath.MatchString(node.GetPath().Data) {
+	// An overlay copies the directories above a changed file to its upper layer, which changes their attributes.
+	isInLowerLayer := f.Root.isMerged() && (!node.GetParent().IsOnTmpfs() || node.IsDirectory() && !node.IsOnTmpfs())
+	if isInLowerLayer || systemPath.MatchString(node.GetPath().Data) {
 		f.environment.MarkUnsupported()
 	}
 }

@@ -32,7 +32,7 @@ func TestMachineWithoutSandboxesRefusesSlotsUntilItRecovers(t *testing.T) {
 	for _, method := range []string{"Attach", "Bind"} {
 		network.failingMethod.Store(method)
 		for failureCount := 0; ; {
-			slot, err := machine.Acquire(t.Context(), binding)
+			slot, err := machine.AcquireSpeculative(t.Context(), binding)
 			if err != nil {
 				break
 			}

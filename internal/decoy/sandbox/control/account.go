@@ -1,4 +1,4 @@
-package image
+package control
 
 import (
 	"strconv"
@@ -8,6 +8,9 @@ import (
 // firstUserID is the user and group id of the first login that has no account
 // in the image.
 const firstUserID = 1000
+
+// Shell is the login shell of every account.
+const Shell = "/usr/bin/bash"
 
 // Account is an entry of /etc/passwd.
 type Account struct {
@@ -38,11 +41,4 @@ func FindAccount(passwd, name string) (account Account, exists bool) {
 		}
 	}
 	return Account{Name: name, UID: unusedID, GID: unusedID, Home: "/home/" + name}, false
-}
-
-// ResolveAccount returns the account that name has after logging in to a new
-// sandbox.
-func ResolveAccount(name string) Account {
-	account, _ := FindAccount(basePasswd, name)
-	return account
 }

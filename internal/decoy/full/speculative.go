@@ -1,0 +1,232 @@
+package full
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+)
+
+// deferredSetupLimit is the number of channels that a session can set up without a sandbox.
+const deferredSetupLimit = 10
+
+// speculativeSlot is a slot that only replays until it is claimed. A shell takes its
+// sandbox at its first program, so a follower that replays nothing costs none. If the
+// slot is never claimed, its sandbox is reset for another session.
+type speculativeSlot struct {
+	service     *sandboxService
+	binding     protocol.Binding
+	ctx         context.Context
+	cancel      context.CancelFunc
+	claimed     chan struct{}
+	markClaimed func()
+	hasSession  atomic.Bool
+	// hasUnsafeInput is set before an input that forbids a reset is written.
+	hasUnsafeInput atomic.Bool
+
+	mutex sync.Mutex
+	slot  *sandboxSlot
+}
+
+func newSpeculativeSlot(service *sandboxService, binding protocol.Binding) *speculativeSlot {
+	s := &speculativeSlot{service: service, binding: binding, claimed: make(chan struct{})}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.markClaimed = sync.OnceFunc(func() { close(s.claimed) })
+	return s
+}
+
+func (s *speculativeSlot) isClaimed() bool {
+	select {
+	case <-s.claimed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *speculativeSlot) ensureSlot(ctx context.Context) (_ *sandboxSlot, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil || s.slot != nil {
+		return s.slot, s.ctx.Err()
+	}
+	if s.isClaimed() {
+		s.slot, err = s.service.acquireSandbox(ctx, s.binding, nil)
+	} else {
+		s.slot, err = s.service.acquireSandbox(ctx, s.binding, s.claimed)
+	}
+	return s.slot, err
+}
+
+// Claim implements decoy.SpeculativeSlot.
+func (s *speculativeSlot) Claim() error {
+	s.markClaimed()
+	slot, err := s.ensureSlot(s.ctx)
+	if err == nil {
+		slot.sandbox.SetYielding(false)
+	}
+	return err
+}
+
+// Open claims the slot for a second session, which is never a replay alone.
+func (s *speculativeSlot) Open(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
+	isShared := s.hasSession.Swap(true)
+	if isShared {
+		if err := s.Claim(); err != nil {
+			return nil, err
+		}
+	} else if s.service.daemon == nil && s.ctx.Err() == nil {
+		ctx, cancel := context.WithCancel(s.ctx)
+		return &lazyShellConn{slot: s, binding: binding, ctx: ctx, cancel: cancel, opened: make(chan struct{})}, nil
+	}
+	slot, err := s.ensureSlot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := slot.Open(ctx, binding)
+	if err != nil || s.service.daemon != nil && s.service.daemon.isResettableInput == nil || isShared {
+		return conn, err
+	}
+	context.AfterFunc(s.ctx, func() { conn.Close() })
+	return inspectedConn{conn, s}, nil
+}
+
+// Probe succeeds while the slot has no sandbox, or waits for one.
+func (s *speculativeSlot) Probe(ctx context.Context) error {
+	isLocked := s.mutex.TryLock()
+	if !isLocked {
+		return nil
+	}
+	slot := s.slot
+	s.mutex.Unlock()
+	if slot == nil {
+		return nil
+	}
+	return slot.Probe(ctx)
+}
+
+// inspectInputs fails once the slot is closed, so no input passes unnoticed by Close.
+func (s *speculativeSlot) inspectInputs(inputs []protocol.Message) error {
+	for _, input := range inputs {
+		if !s.hasUnsafeInput.Load() && !s.service.isResettableInput(input) {
+			s.hasUnsafeInput.Store(true)
+		}
+	}
+	return s.ctx.Err()
+}
+
+func (s *speculativeSlot) Close() error {
+	s.cancel()
+	s.mutex.Lock()
+	slot := s.slot
+	s.slot = nil
+	s.mutex.Unlock()
+	switch {
+	case slot == nil:
+		return nil
+	case s.isClaimed() || s.hasUnsafeInput.Load():
+		return slot.Close()
+	default:
+		return s.service.recycleSlot(slot, s.binding)
+	}
+}
+
+// inspectedConn is a session with a server whose slot may be reset.
+type inspectedConn struct {
+	protocol.Conn
+	slot *speculativeSlot
+}
+
+func (c inspectedConn) Write(inputs ...protocol.Message) error {
+	if err := c.slot.inspectInputs(inputs); err != nil {
+		return err
+	}
+	return c.Conn.Write(inputs...)
+}
+
+// lazyShellConn supplies the empty greeting itself, and defers KindSetup inputs,
+// which have no reply.
+type lazyShellConn struct {
+	slot    *speculativeSlot
+	binding protocol.Binding
+	ctx     context.Context
+	cancel  context.CancelFunc
+	opened  chan struct{}
+	conn    protocol.Conn // set before opened is closed
+
+	hasGreeted bool               // owned by Read
+	deferred   []protocol.Message // owned by Write
+}
+
+func (c *lazyShellConn) Read() (protocol.Message, error) {
+	if !c.hasGreeted {
+		c.hasGreeted = true
+		return shell.NewGreeting(), nil
+	}
+	select {
+	case <-c.opened:
+		return c.conn.Read()
+	case <-c.ctx.Done():
+		return protocol.Message{}, net.ErrClosed
+	}
+}
+
+func (c *lazyShellConn) Write(inputs ...protocol.Message) error {
+	if err := c.slot.inspectInputs(inputs); err != nil {
+		return err
+	}
+	if err := c.PrepareWrite(inputs); err != nil {
+		return err
+	}
+	if c.conn == nil {
+		c.deferred = append(c.deferred, inputs...)
+		return nil
+	}
+	return c.conn.Write(inputs...)
+}
+
+// PrepareWrite takes the sandbox if inputs need it. It implements standin.Preparer.
+func (c *lazyShellConn) PrepareWrite(inputs []protocol.Message) error {
+	needsSandbox := func(input protocol.Message) bool { return input.Kind != shell.KindSetup }
+	if c.conn != nil || len(c.deferred)+len(inputs) <= deferredSetupLimit && !slices.ContainsFunc(inputs, needsSandbox) {
+		return nil
+	}
+	err := c.openSession()
+	if err != nil && c.ctx.Err() == nil {
+		slog.Warn("cannot open a shell session", "session", c.binding.SessionID, "error", err)
+		c.cancel()
+	}
+	return err
+}
+
+func (c *lazyShellConn) openSession() error {
+	if err := c.ctx.Err(); err != nil {
+		return err
+	}
+	slot, err := c.slot.ensureSlot(c.ctx)
+	if err != nil {
+		return err
+	}
+	conn, err := slot.Open(c.ctx, c.binding)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(c.ctx, func() { conn.Close() })
+	if _, err := conn.Read(); err != nil {
+		return fmt.Errorf("read the greeting: %w", err)
+	}
+	c.conn = conn
+	close(c.opened)
+	return conn.Write(c.deferred...)
+}
+
+func (c *lazyShellConn) Close() error {
+	c.cancel()
+	return nil
+}

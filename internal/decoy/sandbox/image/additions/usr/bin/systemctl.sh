@@ -1,0 +1,166 @@
+#!/bin/bash
+files=/usr/lib/systemd/systemd-unit-files
+state=/run/systemd/units
+declare -A daemons=([cron]=468 [dbus]=469 [getty@tty1]=502 [ssh]=517 [systemd-journald]=214 [systemd-logind]=473 [systemd-timesyncd]=389 [systemd-udevd]=241)
+finished=' ifupdown-pre kmod-static-nodes networking systemd-journal-flush systemd-modules-load systemd-random-seed systemd-remount-fs systemd-sysctl systemd-sysusers systemd-tmpfiles-setup systemd-udev-trigger systemd-update-utmp systemd-user-sessions '
+
+case ${0##*/} in
+runlevel) echo 'N 5'; exit ;;
+halt | poweroff | reboot | shutdown) set -- reboot ;;
+esac
+arguments=("$@") operands=() properties=''
+while (($#)); do
+	case $1 in
+	--version | -h | --help) exec -a systemctl $files "$1" ;;
+	--user) echo 'Failed to connect to bus: No medium found' >&2; exit 1 ;;
+	-q | --quiet) exec >/dev/null ;;
+	--now) now=1 ;;
+	--value) value_only=1 ;;
+	--no-legend) no_legend=1 ;;
+	--failed) filter=failed ;;
+	--state=*) filter=${1#*=} ;;
+	--state) filter=$2; shift ;;
+	--property=*) properties+=,${1#*=} ;;
+	-p | --property) properties+=,$2; shift ;;
+	-t | --type | -n | --lines) shift ;;
+	-*) ;;
+	*) operands+=("$1") ;;
+	esac
+	shift
+done
+verb=${operands[0]:-list-units}
+set -- "${operands[@]:1}"
+
+read_setting() { sed -n "s/^$1 *= *//p" "${path:-/dev/null}" | tail -n 1; }
+
+load_unit() {
+	name=${1%.service} path='' pid='' active=inactive sub=dead since=/run/systemd/session
+	[[ $name == sshd ]] && name=ssh
+	unit=$name
+	[[ $unit == *.@(timer|socket|target|path|mount) ]] || unit+=.service
+	for candidate in {/lib,/etc}/systemd/system/{"${unit/@*./@.}","$unit"}; do
+		[[ -f $candidate ]] && path=$candidate
+	done
+	if [[ -f $state/$unit ]]; then
+		read -r pid <"$state/$unit"
+		since=$state/$unit
+		[[ $pid == 0 || -d /proc/${pid:-0} ]] || pid=''
+	else
+		pid=${daemons[$name]}
+		[[ $finished == *" $name "* ]] && pid=0
+	fi
+	[[ $pid ]] && active=active sub=running
+	[[ $pid == 0 ]] && sub=exited
+	[[ $path ]]
+}
+
+start_unit() {
+	[[ $pid ]] && return
+	pid=${daemons[$name]:-0}
+	local command user directory
+	command=$(read_setting ExecStart) user=$(read_setting User) directory=$(read_setting WorkingDirectory)
+	if [[ $pid == 0 && $command ]]; then
+		local prefix=()
+		[[ ${user:-root} == root ]] || prefix=(setpriv --reuid "$user" --regid "$(id -g "$user")" --init-groups)
+		env -i -C "${directory:-/}" PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin \
+			setsid "${prefix[@]}" sh -c "exec ${command#[-+!]}" </dev/null &>/dev/null &
+		[[ $(read_setting RemainAfterExit) == @(yes|true|on) || $(read_setting Type) == forking ]] || pid=$!
+	fi
+	echo "$pid" >"$state/$unit"
+}
+
+stop_unit() {
+	[[ $sub == running ]] && kill "$pid" 2>/dev/null
+	pid=''
+	echo >"$state/$unit"
+}
+
+print_status() {
+	local mark='*' age
+	[[ ${LC_ALL:-$LANG} == *[Uu][Tt][Ff]* || -z ${LC_ALL:-$LANG} ]] && { [[ $pid ]] && mark=● || mark=○; }
+	echo "$mark $unit - $(read_setting Description)"
+	echo "     Loaded: loaded ($path; $($files --root=/ is-enabled "$unit" 2>/dev/null); preset: enabled)"
+	[[ $pid ]] || { echo '     Active: inactive (dead)'; return 3; }
+	age=$((EPOCHSECONDS - $(stat -c %Y "$since")))
+	if ((age >= 5259600)); then age="$((age / 2629800)) months $((age % 2629800 / 86400)) days"
+	elif ((age >= 2629800)); then age="1 month $((age % 2629800 / 86400)) days"
+	elif ((age >= 1209600)); then age="$((age / 604800)) weeks $((age % 604800 / 86400)) days"
+	elif ((age >= 604800)); then age="1 week $((age % 604800 / 86400)) days"
+	elif ((age >= 172800)); then age="$((age / 86400)) days"
+	elif ((age >= 60)); then age="$((age / 60))min"
+	else age=${age}s; fi
+	echo "     Active: active ($sub) since $(date -r "$since" '+%a %F %T %Z'); $age ago"
+	read_setting Documentation | sed 's/ /\n             /g; s/^/       Docs: /'
+	[[ $sub == running ]] || return 0
+	echo "   Main PID: $pid ($(ps -o comm= -p "$pid"))"
+	echo '      Tasks: 1 (limit: 4644)'
+	ps -o rss= -p "$pid" | awk '{ printf "     Memory: %.1fM\n        CPU: %dms\n", $1 / 2048, $1 / 17 }'
+	echo "     CGroup: /system.slice/$unit"
+	echo "             └─$pid $(ps -o args= -p "$pid")"
+}
+
+list_units() {
+	local count=0 format='  %-34s %-6s %-6s %-7s %s\n' entry
+	[[ $no_legend ]] || printf "$format" UNIT LOAD ACTIVE SUB DESCRIPTION
+	for entry in $({ printf '%s\n' "${!daemons[@]}" $finished; ls $state; } | sed 's/\.service$//' | sort -u); do
+		load_unit "$entry" && [[ $pid && ${filter:-active} == @(active|loaded|$sub) ]] || continue
+		printf "$format" "$unit" loaded active $sub "$(read_setting Description | sed 's/%I/tty1/')"
+		((++count))
+	done
+	[[ $no_legend ]] && return
+	((count)) && printf '\n%s\n%s\n%s\n' 'LOAD   = Reflects whether the unit definition was properly loaded.' \
+		'ACTIVE = The high-level unit activation state, i.e. generalization of SUB.' \
+		'SUB    = The low-level unit activation state, values depend on unit type.'
+	echo "$count loaded units listed."
+}
+
+require_root() { ((EUID == 0)) || { echo "Failed to $1: Access denied" >&2; exit 4; }; }
+
+status=0
+case $verb in
+list-units) list_units ;;
+list-timers | list-sockets) echo "0 ${verb#list-} listed." ;;
+is-system-running) echo running ;;
+daemon-reload | daemon-reexec | reset-failed) require_root 'reload daemon' ;;
+halt | poweroff | reboot) echo 'Call to Reboot failed: Connection timed out' >&2; status=1 ;;
+is-active | is-failed)
+	[[ $verb == is-active ]] && status=3 || status=1
+	for operand; do
+		load_unit "$operand"
+		echo $active
+		[[ $verb == "is-$active" ]] && status=0
+	done ;;
+status)
+	(($#)) || printf '● %s\n    State: running\n     Jobs: 0 queued\n   Failed: 0 units\n    Since: %s\n' "$HOSTNAME" "$(date -r /run/systemd/session '+%a %F %T %Z')"
+	for operand; do
+		load_unit "$operand" || { echo "Unit $unit could not be found." >&2; status=4; continue; }
+		print_status || status=$?
+	done ;;
+show)
+	for operand; do
+		load_unit "$operand" && load=loaded || load=not-found
+		for line in "MainPID=${pid:-0}" "Id=$unit" "Description=$(read_setting Description)" LoadState=$load ActiveState=$active SubState=$sub "FragmentPath=$path"; do
+			[[ -z $properties || $properties, == *",${line%%=*},"* ]] || continue
+			[[ $value_only ]] && echo "${line#*=}" || echo "$line"
+		done
+	done ;;
+start | stop | kill | restart | reload | try-restart | reload-or-restart | force-reload)
+	for operand; do
+		load_unit "$operand"
+		require_root "$verb $unit"
+		if [[ -z $path ]]; then
+			[[ $verb == stop ]] && reason='not loaded' || reason='not found'
+			echo "Failed to $verb $unit: Unit $unit $reason." >&2
+			status=5
+			continue
+		fi
+		[[ $verb == @(stop|kill|restart) ]] && stop_unit
+		[[ $verb == @(start|restart|reload-or-restart) ]] && start_unit
+	done ;;
+*)
+	for index in "${!arguments[@]}"; do [[ ${arguments[index]} == --now ]] && unset 'arguments[index]'; done
+	(SYSTEMD_OFFLINE=1 exec -a systemctl $files "${arguments[@]}") || exit
+	[[ $now && $verb == enable ]] && exec "$0" start "$@"
+	[[ $now && $verb == @(disable|mask) ]] && exec "$0" stop "$@" ;;
+esac
+exit $status

@@ -1,0 +1,134 @@
+package intercept
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"path"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+func newErrorResponse(err error) response {
+	if err == nil {
+		return response{}
+	}
+	errno := unix.EPERM
+	errors.As(err, &errno)
+	return response{negativeErrno: -int32(errno)}
+}
+
+// readKernelLog answers syslog(2).
+func (h *Handler) readKernelLog(caller *process, arguments [6]uint64) response {
+	const bufferSize = 128 << 10
+	h.hookMutex.Lock()
+	readLog := h.hooks.ReadKernelLog
+	h.hookMutex.Unlock()
+	switch action := int32(arguments[0]); {
+	case readLog == nil || action == unix.SYSLOG_ACTION_READ:
+		return newErrorResponse(unix.EPERM)
+	case action == unix.SYSLOG_ACTION_SIZE_BUFFER:
+		return response{value: bufferSize}
+	case action == unix.SYSLOG_ACTION_READ_ALL || action == unix.SYSLOG_ACTION_READ_CLEAR:
+		log := []byte(readLog())
+		log = log[:min(len(log), int(uint32(arguments[2])))]
+		caller.writeMemory(int64(arguments[1]), log)
+		return response{value: int64(len(log))}
+	default:
+		return response{}
+	}
+}
+
+// setHostname answers sethostname(2).
+func (h *Handler) setHostname(caller *process, arguments [6]uint64) response {
+	const maxLength = 64
+	if caller.getUserID() != h.RootHostID || arguments[1] > maxLength {
+		return continueResponse
+	}
+	name := string(caller.readMemory(int64(arguments[0]), int64(arguments[1])))
+	h.hookMutex.Lock()
+	defer h.hookMutex.Unlock()
+	if h.hooks.SetHostname == nil {
+		return continueResponse
+	}
+	return newErrorResponse(h.hooks.SetHostname(name))
+}
+
+// openEntry follows a link in /proc/PID. It opens no device and no FIFO.
+func (p *process) openEntry(name string) (int, error) {
+	directory, err := p.directory.Open(".")
+	if err != nil {
+		return -1, err
+	}
+	defer directory.Close()
+	return unix.Openat(int(directory.Fd()), name, unix.O_PATH|unix.O_CLOEXEC, 0)
+}
+
+// setInodeFlags answers FS_IOC_SETFLAGS, whose immutable and append-only flags need
+// a capability of the host. It changes only those two, only for the sandbox's root,
+// and only in the sandbox's overlay, whose lower layers are read-only.
+func (h *Handler) setInodeFlags(caller *process, arguments [6]uint64) response {
+	const immutableAndAppend, extents = 0x10 | 0x20, 0x80000 // only the lower layer has extents
+	requested := caller.readMemory(int64(arguments[2]), 4)
+	if caller.getUserID() != h.RootHostID || len(requested) != 4 {
+		return continueResponse
+	}
+	handle, err := caller.openEntry(fmt.Sprint("fd/", uint32(arguments[0])))
+	if err != nil {
+		return continueResponse
+	}
+	defer unix.Close(handle)
+	var status unix.Stat_t
+	var fileSystem unix.Statfs_t
+	err = errors.Join(unix.Fstat(handle, &status), unix.Fstatfs(handle, &fileSystem))
+	fileType := status.Mode & unix.S_IFMT
+	if err != nil || fileSystem.Type != unix.OVERLAYFS_SUPER_MAGIC || fileType != unix.S_IFREG && fileType != unix.S_IFDIR {
+		return continueResponse
+	}
+	file, err := unix.Open(fmt.Sprint("/proc/self/fd/", handle), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return continueResponse
+	}
+	defer unix.Close(file)
+	flags, err := unix.IoctlGetUint32(file, unix.FS_IOC_GETFLAGS)
+	changedFlags := (flags ^ binary.NativeEndian.Uint32(requested)) & immutableAndAppend
+	if err != nil || changedFlags == 0 {
+		return continueResponse
+	}
+	h.hasLastingState.Store(true)
+	return newErrorResponse(unix.IoctlSetPointerInt(file, unix.FS_IOC_SETFLAGS, int((flags^changedFlags)&^extents)))
+}
+
+// describeFileSystem answers statfs(2) on the sandbox's overlay as for a disk that
+// also holds the image.
+func (p *process) describeFileSystem(arguments [6]uint64) response {
+	const blockCount, reservedBlockCount, imageBlockCount, inodeCount, imageInodeCount = 10_263_104, 526_342, 562_117, 2_621_440, 41_873
+	target, origin := p.readPath(arguments[0]), "cwd"
+	if path.IsAbs(target) {
+		origin = "root"
+	}
+	directory, err := p.openEntry(origin)
+	if err != nil {
+		return continueResponse
+	}
+	defer unix.Close(directory)
+	file, err := unix.Openat2(directory, target, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS})
+	if err != nil {
+		return continueResponse
+	}
+	defer unix.Close(file)
+	var usage unix.Statfs_t
+	err = unix.Fstatfs(file, &usage)
+	if err != nil || usage.Type != unix.OVERLAYFS_SUPER_MAGIC || usage.Blocks > blockCount/2 {
+		return continueResponse
+	}
+	usedBlockCount, usedInodeCount := imageBlockCount+usage.Blocks-usage.Bfree, imageInodeCount+usage.Files-usage.Ffree
+	if usage.Bfree == 0 {
+		usedBlockCount = blockCount - reservedBlockCount
+	}
+	usage.Type, usage.Blocks, usage.Files = unix.EXT4_SUPER_MAGIC, blockCount, inodeCount
+	usage.Bfree, usage.Bavail, usage.Ffree = blockCount-usedBlockCount, blockCount-usedBlockCount-reservedBlockCount, inodeCount-usedInodeCount
+	p.writeMemory(int64(arguments[1]), unsafe.Slice((*byte)(unsafe.Pointer(&usage)), unsafe.Sizeof(usage)))
+	return response{}
+}

@@ -1,0 +1,90 @@
+package layout
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/protocol"
+)
+
+const kernelCommandLine = "BOOT_IMAGE=/vmlinuz root=/dev/vda1 ro quiet"
+
+var getKernelRelease = sync.OnceValue(func() string {
+	var name unix.Utsname
+	_ = unix.Uname(&name) // fails only for an invalid address
+	return unix.ByteSliceToString(name.Release[:])
+})
+
+// encodeBootRecords returns control.BootRecordCount records.
+func encodeBootRecords(binding protocol.Binding) string {
+	bootTime := int(binding.BootTime.Unix())
+	boot := control.LoginRecord{Type: control.RecordBoot, Line: "~", User: "reboot", Host: getKernelRelease(), Time: bootTime}
+	runLevel := control.LoginRecord{Type: control.RecordRunLevel, PID: '5', Line: "~", User: "runlevel", Host: boot.Host, Time: bootTime + startDelay}
+	return string(boot.Encode()) + string(runLevel.Encode())
+}
+
+// encodePastLogins returns an administrator's sessions from a private network, in
+// the first two days after the boot. They are equal in all slots of an address.
+func encodePastLogins(binding protocol.Binding) string {
+	const loginCount, maxIntervalSeconds, maxDurationSeconds = 3, 14 * 3600, 3000
+	random := rand.New(rand.NewChaCha8(sha256.Sum256([]byte("logins " + binding.Hostname))))
+	source := fmt.Sprintf("10.%d.%d.%d", random.IntN(32), random.IntN(8), 2+random.IntN(250))
+	var records []byte
+	now := int(binding.BootTime.Unix())
+	for index := range loginCount {
+		now += 60 + random.IntN(maxIntervalSeconds)
+		login := control.LoginRecord{Type: control.RecordLogin, PID: 1000*(index+1) + random.IntN(1000), Line: "pts/0", User: "root", Host: source, Time: now}
+		now += 60 + random.IntN(maxDurationSeconds)
+		logout := control.LoginRecord{Type: control.RecordLogout, PID: login.PID, Line: login.Line, Time: now}
+		records = append(append(records, login.Encode()...), logout.Encode()...)
+	}
+	return string(records)
+}
+
+const kernelMessages = `BIOS-provided physical RAM map:
+NX (Execute Disable) protection: active
+Hypervisor detected: KVM
+kvm-clock: Using msrs 4b564d01 and 4b564d00
+Booting paravirtualized kernel on KVM
+Kernel command line: ` + kernelCommandLine + `
+random: crng init done
+rcu: Hierarchical RCU implementation.
+smp: Bringing up secondary CPUs ...
+devtmpfs: initialized
+NET: Registered PF_NETLINK/PF_ROUTE protocol family
+PCI: Using configuration type 1 for base access
+ACPI: Interpreter enabled
+clocksource: Switched to clocksource kvm-clock
+NET: Registered PF_INET protocol family
+Trying to unpack rootfs image as initramfs...
+NET: Registered PF_INET6 protocol family
+Run /init as init process
+ vda: vda1
+EXT4-fs (vda1): mounted filesystem with ordered data mode. Quota mode: none.
+systemd[1]: Detected virtualization kvm.
+systemd[1]: Hostname set to <HOSTNAME>.
+systemd[1]: Queued start job for default target graphical.target.
+systemd[1]: Starting systemd-journald.service - Journal Service...
+EXT4-fs (vda1): re-mounted. Quota mode: none.
+systemd[1]: Started systemd-journald.service - Journal Service.
+`
+
+// FormatKernelLog returns the messages of a boot, in the format of syslog(2).
+func FormatKernelLog(binding protocol.Binding) string {
+	version, _ := os.ReadFile("/proc/version") // the line is otherwise empty
+	random := rand.New(rand.NewPCG(uint64(binding.BootTime.Unix()), 0))
+	log := fmt.Appendf(nil, "<5>[    0.000000] %s\n<6>[    0.000000] Command line: %s\n", strings.TrimSpace(string(version)), kernelCommandLine)
+	microseconds := 0
+	for line := range strings.Lines(strings.Replace(kernelMessages, "HOSTNAME", binding.Hostname, 1)) {
+		log = fmt.Appendf(log, "<6>[%5d.%06d] %s", microseconds/1e6, microseconds%1e6, line)
+		microseconds += random.IntN(160_000)
+	}
+	return string(log)
+}

@@ -1,0 +1,154 @@
+package layout
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"decoysplice/internal/decoy/sandbox/control"
+)
+
+// process describes a process of an idle Debian server. It does not run: the guest
+// mounts its directory over that of a zombie with the same PID. A kernel thread
+// has no executable.
+type process struct {
+	pid         int
+	name        string
+	executable  string
+	commandLine string
+	unit        string
+	user        string
+	startTicks  int
+	virtualKiB  int
+	residentKiB int
+}
+
+var initProcess = process{1, "systemd", "/usr/lib/systemd/systemd", "/sbin/init", "", "root", 4, 167684, 12236}
+
+// The image's systemctl has the same PIDs.
+var daemons = []process{
+	{214, "systemd-journal", "/usr/lib/systemd/systemd-journald", "/lib/systemd/systemd-journald", "systemd-journald", "root", 41, 49456, 16820},
+	{241, "systemd-udevd", "/usr/bin/udevadm", "/lib/systemd/systemd-udevd", "systemd-udevd", "root", 48, 26204, 6124},
+	{389, "systemd-timesyn", "/usr/lib/systemd/systemd-timesyncd", "/lib/systemd/systemd-timesyncd", "systemd-timesyncd", "systemd-timesync", 62, 90104, 6668},
+	{412, "dhclient", "/usr/sbin/dhclient", "dhclient -4 -v -i -pf /run/dhclient.eth0.pid -lf /var/lib/dhcp/dhclient.eth0.leases -I -df /var/lib/dhcp/dhclient6.eth0.leases eth0", "ifup@eth0", "root", 69, 5872, 3528},
+	{468, "cron", "/usr/sbin/cron", "/usr/sbin/cron -f", "cron", "root", 77, 6612, 2672},
+	{469, "dbus-daemon", "/usr/bin/dbus-daemon", "/usr/bin/dbus-daemon --system --address=systemd: --nofork --nopidfile --systemd-activation --syslog-only", "dbus", "messagebus", 78, 9128, 4856},
+	{473, "systemd-logind", "/usr/lib/systemd/systemd-logind", "/lib/systemd/systemd-logind", "systemd-logind", "root", 80, 17028, 7844},
+	{502, "agetty", "/usr/sbin/agetty", `/sbin/agetty -o -p -- \u --noclear - linux`, "system-getty.slice/getty@tty1", "root", 88, 5876, 1040},
+	{517, "sshd", "/usr/sbin/sshd", "sshd: /usr/sbin/sshd -D [listener] 0 of 10-100 startups", "ssh", "root", 93, 15432, 9340},
+}
+
+// The names of kernel threads, in the order of their PIDs. "-" is a PID that is no
+// longer used. A workqueue's thread has the suffix "!" at normal and "<" at high priority.
+const (
+	earlyThreads = `kthreadd rcu_gp< rcu_par_gp< slub_flushwq< netns< - kworker/0:0H< - mm_percpu_wq< rcu_tasks_kthre! rcu_tasks_rude_!
+		rcu_tasks_trace! ksoftirqd/0 rcu_preempt! migration/0 - cpuhp/0`
+	threadsOfCPU = " cpuhp/%[1]d migration/%[1]d ksoftirqd/%[1]d - kworker/%[1]d:0H<"
+	lateThreads  = ` - kdevtmpfs inet_frag_wq< kauditd khungtaskd oom_reaper writeback< kcompactd0 ksmd khugepaged kintegrityd< kblockd<
+		blkcg_punt_bio< - kswapd0 - - kthrotld< - mld< ipv6_addrconf< - - kstrp< - - jbd2/vda1-8 ext4-rsv-conver< kworker/0:2! kworker/u8:1!`
+	// maxListedCPUCount bounds the cost of the threads.
+	maxListedCPUCount = 8
+)
+
+func listKernelThreads() (threads []process) {
+	names := earlyThreads
+	for cpu := 1; cpu < min(runtime.NumCPU(), maxListedCPUCount); cpu++ {
+		names += fmt.Sprintf(threadsOfCPU, cpu)
+	}
+	for index, name := range strings.Fields(names + lateThreads) {
+		if name != "-" {
+			threads = append(threads, process{pid: 2 + index, name: name, user: "root", startTicks: initProcess.startTicks})
+		}
+	}
+	return threads
+}
+
+// ListProcesses returns the files of each synthetic process but process 1.
+// sshdSockets holds the inodes of sshd's listeners, and is empty if sshd is real.
+func (l *Layout) ListProcesses(sshdSockets []uint64) (processes [][]control.File) {
+	for _, p := range slices.Concat(listKernelThreads(), daemons) {
+		files := l.describeProcess(p)
+		if p.name == "sshd" {
+			if len(sshdSockets) == 0 {
+				continue
+			}
+			for index, inode := range sshdSockets {
+				files = append(files, newSymlink(fmt.Sprintf("%d/fd/%d", p.pid, 3+index), fmt.Sprintf("socket:[%d]", inode)))
+			}
+		}
+		processes = append(processes, files)
+	}
+	return processes
+}
+
+const statusFormat = `Name:	%[1]s
+Umask:	0022
+State:	%[6]s
+Tgid:	%[2]d
+Ngid:	0
+Pid:	%[2]d
+PPid:	%[3]d
+TracerPid:	0
+Uid:	%[4]d	%[4]d	%[4]d	%[4]d
+Gid:	%[5]d	%[5]d	%[5]d	%[5]d
+FDSize:	64
+%[7]sThreads:	1
+NoNewPrivs:	0
+Seccomp:	0
+`
+
+const memoryStatusFormat = `VmPeak:	%8[1]d kB
+VmSize:	%8[1]d kB
+VmLck:	       0 kB
+VmHWM:	%8[2]d kB
+VmRSS:	%8[2]d kB
+VmSwap:	       0 kB
+`
+
+func (l *Layout) describeProcess(p process) []control.File {
+	const pageKiB, daemonFlags, threadFlags = 4, 4194560, 2129984
+	account, name := l.ResolveAccount(p.user), strings.TrimRight(p.name, "!<")
+	parentPID, sessionID, flags, cpuTicks, nice, state := min(p.pid-1, 1), p.pid, daemonFlags, 27, 0, "S (sleeping)"
+	commandLine, memoryStatus := strings.ReplaceAll(p.commandLine, " ", "\x00")+"\x00", fmt.Sprintf(memoryStatusFormat, p.virtualKiB, p.residentKiB)
+	if p.executable == "" {
+		parentPID, sessionID, flags, cpuTicks, commandLine, memoryStatus = min(2*(p.pid-2), 2), 0, threadFlags, 0, "", ""
+	}
+	if name != p.name {
+		state = "I (idle)"
+	}
+	if strings.HasSuffix(p.name, "<") {
+		nice = -20
+	}
+	path := strconv.Itoa(p.pid)
+	directory := newDirectory(path, 0o555)
+	directory.UID, directory.GID = account.UID, account.GID
+	files := []control.File{
+		directory,
+		newFile(path+"/cmdline", 0o444, 0, commandLine),
+		newFile(path+"/comm", 0o444, 0, name+"\n"),
+		newFile(path+"/stat", 0o444, 0, fmt.Sprintf(
+			"%d (%s) %c %d %d %[5]d 0 -1 %d %d 0 0 0 %d %[8]d 0 0 %d %d 1 0 %d %d %[7]d 18446744073709551615 1 1 0 0 0 0 0 4096 0 0 0 0 17 0 0 0 0 0 0 0 0 0 0 0 0 0 0\n",
+			p.pid, name, state[0], parentPID, sessionID, flags, p.residentKiB/pageKiB, cpuTicks, 20+nice, nice, p.startTicks, p.virtualKiB<<10)),
+		newFile(path+"/statm", 0o444, 0, fmt.Sprintf("%d %d %d 0 0 %[3]d 0\n", p.virtualKiB/pageKiB, p.residentKiB/pageKiB, p.residentKiB/pageKiB/2)),
+		newFile(path+"/status", 0o444, 0, fmt.Sprintf(statusFormat, name, p.pid, parentPID, account.UID, account.GID, state, memoryStatus)),
+		newDirectory(path+"/task", 0o555),
+		newSymlink(path+"/task/"+path, ".."),
+	}
+	if p.executable == "" {
+		return files
+	}
+	cgroup := "init.scope"
+	if p.unit != "" {
+		cgroup = "system.slice/" + p.unit + ".service"
+	}
+	return append(files,
+		newDirectory(path+"/fd", 0o700),
+		newFile(path+"/cgroup", 0o444, 0, "0::/"+cgroup+"\n"),
+		newFile(path+"/environ", 0o400, 0, "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin\x00"),
+		newSymlink(path+"/cwd", "/"),
+		newSymlink(path+"/root", "/"),
+		newSymlink(path+"/exe", p.executable),
+		newSymlink(path+"/mounts", "../mounts"))
+}
