@@ -51,6 +51,12 @@ func (b *bundledBackend) HandleConnect(client *link.Client) {
 }
 
 func (b *bundledBackend) HandleFrame(frame link.Frame) error {
+	if frame.Type == link.FrameUtilization {
+		var percent int
+		err := frame.Decode(link.FrameUtilization, &percent)
+		b.table.setUtilization(b.host, percent)
+		return err
+	}
 	var attempt event.Egress
 	if err := frame.Decode(link.FrameEgress, &attempt); err != nil {
 		return err

@@ -45,6 +45,7 @@ type hostState struct {
 	decoys []*decoyState
 	// A host gets sessions only while it is both contained and ready.
 	contained, ready bool
+	cpuPercent       int
 	// lastSessionID is that of the latest lease.
 	lastSessionID string
 }

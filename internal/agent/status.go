@@ -46,9 +46,16 @@ func (l *leaseTable) buildStatus() (link.Status, <-chan struct{}) {
 	return status, l.changed
 }
 
+// setUtilization takes the untrusted report of a host.
+func (l *leaseTable) setUtilization(host *hostState, percent int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	host.cpuPercent = min(max(percent, 0), 100)
+}
+
 func (d *decoyState) getLoadLocked() link.Load {
 	idleCount := d.stateCounts[slotIdle]
-	load := link.Load{SessionCount: len(d.slots) - idleCount, ClaimedCount: d.stateCounts[slotClaimed], IdleCount: idleCount}
+	load := link.Load{SessionCount: len(d.slots) - idleCount, ClaimedCount: d.stateCounts[slotClaimed], IdleCount: idleCount, CPUPercent: d.host.cpuPercent}
 	if d.host.IsSingleSlot() {
 		// One occupant leaves no capacity for another attacker.
 		for _, count := range []*int{&load.SessionCount, &load.ClaimedCount, &load.IdleCount} {

@@ -73,6 +73,8 @@ const (
 	FrameRelease
 	// FrameEgress carries a JSON event.Egress from a decoy host to its agent.
 	FrameEgress
+	// FrameUtilization carries the JSON Load.CPUPercent of a decoy host to its agent.
+	FrameUtilization
 )
 
 // Flags in the type byte of a frame on a lane.

@@ -264,8 +264,9 @@ func (l *Leg) IsDelayed() bool {
 
 // Claim protects a speculative leg from eviction, and ends the deferral of its
 // frames. It does not block. acknowledge, unless it is nil, runs in a new
-// goroutine once agent and decoy have both applied the claim. If the leg was
-// evicted before, Read fails instead. The decoy applies it before any later input.
+// goroutine once the agent has applied the claim and the host has received it. If
+// the leg was evicted before, Read fails instead. The host applies the claim
+// before any later input.
 func (l *Leg) Claim(acknowledge func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -61,4 +61,6 @@ type Load struct {
 	ClaimedCount int `json:"claimed,omitempty"`
 	// IdleCount counts the retained slots that have no session.
 	IdleCount int `json:"idle,omitempty"`
+	// CPUPercent is the recent utilization of the machine of a bundled full decoy.
+	CPUPercent int `json:"cpu,omitempty"`
 }

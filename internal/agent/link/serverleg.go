@@ -198,6 +198,12 @@ func (l *serverLeg) requestFlagsLocked(flags leaseFlags) {
 		l.control.connection.Load().flushDeferred()
 	case r != nil:
 		r.scheduleFlags(flags)
+		// A host evicts nothing, and a slot that has answered an input has its
+		// resources. The commit of a handoff then overlaps the rest of the claim.
+		const greetedSequence = 2
+		if _, isOnAgent := r.session.(ForwardedConn); !isOnAgent && r.inputCount.Load() > 0 && l.sent.getNextSequence() > greetedSequence {
+			l.confirmFlagsLocked(nil, flags)
+		}
 	}
 }
 

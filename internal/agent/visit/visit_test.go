@@ -167,7 +167,7 @@ func TestConnectionsAgreeWhileAnOwnerFails(t *testing.T) {
 				connections.Go(func() { slots[index] = c.runConnection(t, fmt.Sprint(index), &cheapCount) })
 			}
 			time.Sleep(rand.N(30 * time.Millisecond))
-			switch owner := c.getOwner(round%2); round % 3 {
+			switch owner := c.getOwner(round % 2); round % 3 {
 			case 0:
 				c.replaceAgent(owner, nil)
 			case 1:

@@ -116,6 +116,9 @@ func (h *Host) Serve(ctx context.Context, listener net.Listener) {
 	workers.Go(func() { h.watchdog.checkSessions(ctx) })
 	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
 		workers.Go(func() { h.sendEvents(ctx, control) })
+		if h.hasFullMachine() {
+			workers.Go(func() { sendUtilization(ctx, control) })
+		}
 		return &agentHandler{ctx: ctx, host: h, workers: &workers}
 	})
 }

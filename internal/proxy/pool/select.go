@@ -34,10 +34,15 @@ type candidate struct {
 	isPreferred bool
 }
 
+// The cost of a decoy's load is its occupancy, plus utilizationWeight times the
+// CPU utilization of its machine, in units of loadScale. A machine of half the
+// speed then gets 0.6 times the slots. The occupancy is current, which keeps all
+// proxies from choosing the same machine while the utilization lags.
+const loadScale, utilizationWeight = 1 << 20, 2
+
 // Penalties in ascending order. Each outweighs any load and all lower ones.
 const (
-	loadScale = 1 << (20 + iota)
-	penaltySlowHost
+	penaltySlowHost = 4 * loadScale << iota
 	// A cheap decoy on the proxy's machine costs no packet on the network.
 	penaltyRemote
 	penaltySharedMachine
@@ -53,8 +58,8 @@ const (
 	penaltyExhausted
 )
 
-// preferenceMargin is by how much less a decoy outside the preferred agents must
-// be occupied to be chosen.
+// preferenceMargin is by how much the load of a decoy outside the preferred
+// agents must be lower for it to be chosen.
 const preferenceMargin = loadScale / 8
 
 var healthPenalties = [...]int{hostSlow: penaltySlowHost, hostOverdue: penaltyOverdueHost, hostSilent: penaltySilentHost}
@@ -129,6 +134,7 @@ func (m candidate) computeCost(now time.Time, speculative bool, excluded []*memb
 	limit := m.GetSessionLimit()
 	sessionCount := max(m.load.SessionCount+m.openCount, 0)
 	cost := min(loadScale, loadScale*(sessionWeight*sessionCount+m.load.IdleCount)/(sessionWeight*limit))
+	cost += utilizationWeight * loadScale * m.load.CPUPercent / 100
 	if !m.isPreferred {
 		cost += preferenceMargin
 	}

@@ -165,3 +165,25 @@ func TestSlowHostIsAvoidedAndTriedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowerMachineGetsFewerSlots(t *testing.T) {
+	p := New(Options{})
+	// The first two machines are preferred, and the first has half the speed.
+	percentsPerSlot := []float64{2.5, 1.25, 1.25}
+	var candidates []candidate
+	for index := range percentsPerSlot {
+		parent := &host{agent: newAgentLink(p, config.Agent{}), health: newHostHealth(nil)}
+		candidates = append(candidates, candidate{&member{Decoy: config.Decoy{Tier: protocol.Full}, host: parent, available: true}, index < 2})
+	}
+	request := Request{Tier: protocol.Full}
+	p.classes = map[class][]candidate{request.getClass(): candidates}
+	for range 100 {
+		p.selectMemberLocked(request).load.SessionCount++
+		for index, option := range candidates {
+			option.load.CPUPercent = int(percentsPerSlot[index] * float64(option.load.SessionCount))
+		}
+	}
+	if slow, other := candidates[0].load, candidates[2].load; slow.CPUPercent > other.CPUPercent+15 {
+		t.Errorf("the slow machine has the load %+v, and one that is not preferred %+v", slow, other)
+	}
+}
