@@ -27,6 +27,8 @@ type batch struct {
 	submitted atomic.Bool
 	// urgent is true after Stream.Expedite.
 	urgent atomic.Bool
+	// hasCommand exempts a bulk batch from its lane's spacing.
+	hasCommand atomic.Bool
 	// referenceCount counts the lane, until the batch is durable, and each
 	// link that has yet to write it.
 	referenceCount atomic.Int32
@@ -42,6 +44,7 @@ func (l *lane) allocateBatch() *batch {
 	allocated.due.Store(false)
 	allocated.submitted.Store(false)
 	allocated.urgent.Store(false)
+	allocated.hasCommand.Store(false)
 	allocated.referenceCount.Store(1)
 	return allocated
 }

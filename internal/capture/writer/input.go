@@ -41,9 +41,17 @@ func (s *Stream) AppendLocatedInput(input protocol.Message, offset uint64) uint6
 func (s *Stream) appendInputLocked(input protocol.Message, offset uint64, isLocated bool) uint64 {
 	var scratch [256]byte
 	if isLocated && isReferable(input) && !s.window.hasExceededReadAhead {
-		return s.appendMessageLocked(record.InputReference, record.AppendReference(scratch[:0], offset, input.Data), input)
+		s.appendMessageLocked(record.InputReference, record.AppendReference(scratch[:0], offset, input.Data), input)
+	} else {
+		s.appendMessageLocked(record.Input, scratch[:0], input)
 	}
-	return s.appendMessageLocked(record.Input, scratch[:0], input)
+	for _, pending := range s.pending {
+		if input.Has(protocol.Submit) && pending.batch.lane.id == record.Bulk {
+			pending.batch.hasCommand.Store(true)
+			signal(pending.batch.lane.wakeup)
+		}
+	}
+	return s.lastSequence
 }
 
 // wireWindow holds the latest read bytes that no input has matched yet. It

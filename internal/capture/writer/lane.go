@@ -173,7 +173,7 @@ func (l *lane) takeReadyBatch(now time.Time) (ready *batch, deadline time.Time) 
 		if flushTime := oldest.creationTime.Add(lazyFlushDelay); !oldest.due.Load() && now.Before(flushTime) {
 			return nil, flushTime
 		}
-		if now.Before(l.nextFlushTime) {
+		if now.Before(l.nextFlushTime) && !oldest.hasCommand.Load() {
 			return nil, l.nextFlushTime
 		}
 	}
@@ -189,7 +189,7 @@ func (l *lane) takeReadyBatch(now time.Time) (ready *batch, deadline time.Time) 
 // relieves a network that is slow because of its packet rate.
 func computeSpacing(id record.Lane, latency time.Duration) time.Duration {
 	if id == record.Bulk {
-		return min(max(latency, bulkFlushSpacing), maxSpacingFactor*bulkFlushSpacing)
+		return min(max(maxSpacingFactor*latency, bulkFlushSpacing), maxSpacingFactor*bulkFlushSpacing)
 	}
 	return min(max(latency/2, flushSpacing), maxSpacingFactor*flushSpacing)
 }
