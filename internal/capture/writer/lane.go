@@ -19,7 +19,7 @@ const (
 	lazyFlushDelay = 50 * time.Millisecond
 	// pipelineDepth is the number of batches in flight at which a batch that is
 	// not full stays open and collects more records.
-	pipelineDepth = 4
+	pipelineDepth = 8
 	// Batches that are not full are also spaced by flushSpacing on average, with
 	// bursts of pipelineDepth.
 	flushSpacing = time.Millisecond
