@@ -2,13 +2,19 @@ package e2e
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
@@ -114,5 +120,51 @@ func TestSlotsSurviveOutagesAndRunEachInputOnce(t *testing.T) {
 			client.expectCount(outage.name, 2*index+2)
 			client.expectCount(outage.name, 2*index+3)
 		}
+	}
+}
+
+// findGuest returns the PID of process 1 of the slot that runs the given command line.
+func findGuest(t *testing.T, commandLine ...string) int {
+	processes, err := procfs.AllProcs()
+	testenv.RequireNoError(t, err)
+	index := slices.IndexFunc(processes, func(process procfs.Proc) bool {
+		arguments, _ := process.CmdLine() // it may have exited
+		return slices.Equal(arguments, commandLine)
+	})
+	if index < 0 {
+		t.Fatalf("no process has the command line %q", commandLine)
+	}
+	for process := processes[index]; ; {
+		status, statusError := process.NewStatus()
+		statistics, err := process.Stat()
+		testenv.RequireNoError(t, errors.Join(statusError, err))
+		if len(status.NSpids) < 2 {
+			t.Fatalf("process %d is in no slot", process.PID)
+		}
+		if status.NSpids[len(status.NSpids)-1] == 1 {
+			return process.PID
+		}
+		process, err = procfs.NewProc(statistics.PPID)
+		testenv.RequireNoError(t, err)
+	}
+}
+
+func TestHungSlotEndsItsSessionAndASlowCommandDoesNot(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"ssh": 3}})
+	hung, slow := c.takeTarget(t, "ssh"), c.takeTarget(t, "ssh")
+	master, duration := hung.openMaster(), fmt.Sprint("600.", rand.Uint64())
+	hung.shareMaster(master)("factor 91; sleep " + duration + " > /dev/null 2>&1 & until grep -q ^sleep /proc/$!/cmdline; do :; done")
+	guest := findGuest(t, "sleep", duration)
+	testenv.RequireNoError(t, unix.Kill(guest, unix.SIGSTOP))
+	stalled := hung.newSSHCommand("ssh", master, "target", "id")
+	hung.startCommand(stalled)
+
+	// The sleep outlasts the detection of a hang.
+	expectEqual(t, slow.openExecSession()("factor 91; sleep 16; echo done"), "91: 7 13\ndone")
+	testenv.WaitUntil(t, "the hung slot is destroyed", func() bool { return unix.Kill(guest, 0) != nil })
+	if err := stalled.Wait(); stalled.ProcessState.ExitCode() != 255 {
+		t.Errorf("ssh on the hung slot ended with %v, expected a lost connection", err)
 	}
 }
