@@ -102,7 +102,7 @@ func TestSlotAttemptsAreShownWithTheirSession(t *testing.T) {
 	h.expectNoArrivals(t, "sinkholed requests")
 }
 
-func TestSlotReachesNoOtherSlotAndForwardingIsRefused(t *testing.T) {
+func TestSlotReachesNoOtherSlotEvenByForwarding(t *testing.T) {
 	testenv.RequireProgram(t, "sshpass")
 	h := startHarness(t)
 	listening, other := h.openSlot(t), h.openSlot(t)
@@ -116,9 +116,12 @@ func TestSlotReachesNoOtherSlotAndForwardingIsRefused(t *testing.T) {
 	for _, node := range deployment.ListNodes() {
 		expectOutput(t, other, fmt.Sprintf("echo >/dev/tcp/%s/%d", node.Address.Addr(), node.Address.Port()), "refused")
 	}
-	for option, expected := range map[string]string{"-R9000:192.0.2.80:80": "remote port forwarding failed", "-W192.0.2.80:80": "open failed"} {
+	for option, expected := range map[string]string{
+		"-R9000:192.0.2.80:80": "Connection refused", "-W127.0.0.1:4444": "Connection refused", "-W192.0.2.80:4444": "Connection refused",
+		fmt.Sprint("-W", deployment.ListNodes()[0].Address): "Connection refused",
+	} {
 		output, _ := h.Command(lab.AttackerNamespace, "sshpass", "-p", h.service.Password, "ssh", "-Fnone", "-oStrictHostKeyChecking=no",
-			"-oUserKnownHostsFile=/dev/null", "-oExitOnForwardFailure=yes", option, fmt.Sprint(h.service.User, "@", h.service.Address), "id").CombinedOutput()
+			"-oUserKnownHostsFile=/dev/null", "-oExitOnForwardFailure=yes", option, fmt.Sprint(h.service.User, "@", h.service.Address), "echo >/dev/tcp/127.0.0.1/9000").CombinedOutput()
 		if !strings.Contains(string(output), expected) {
 			t.Errorf("ssh %s printed %q, expected %q", option, output, expected)
 		}

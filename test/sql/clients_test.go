@@ -19,6 +19,7 @@ func TestPostgres(t *testing.T) {
 			c.sendText("SET application_name = '" + uuid + "';")
 			checkOpenTransaction(g, c)
 			c.expectLines("SELECT pid, application_name FROM pg_stat_activity WHERE pid = "+pid, pid+"\t"+uuid)
+			c.expectLines("SELECT left('"+uuid+"', 8)", uuid[:8])
 			c.expectLines("COPY t FROM STDIN;\n3\tcopied\n\\.\nCOPY t TO STDOUT", "1\tkept", "3\tcopied")
 			checkLargeFrames(c)
 		},
@@ -41,6 +42,7 @@ func TestMariaDB(t *testing.T) {
 			c.sendText("SET @token = '" + uuid + "';")
 			checkOpenTransaction(g, c)
 			c.expectLines("SELECT id, @token, @token = '"+uuid+"' FROM information_schema.processlist WHERE id = "+id, id+"\t"+uuid+"\t1")
+			c.expectLines("SELECT left(@token, 8)", uuid[:8])
 			checkLargeFrames(c)
 		},
 		"result sets": func(g *target) {
@@ -55,8 +57,9 @@ func TestMariaDB(t *testing.T) {
 				g.startClient(option).expectLines("CREATE TEMPORARY TABLE t (id int); LOAD DATA LOCAL INFILE '"+path+"' INTO TABLE t; SELECT * FROM t", "1", "2")
 			}
 		},
-		"driver":  checkMySQLDriver,
-		"PyMySQL": checkPythonDriver,
+		"session options": checkSessionOptions,
+		"driver":          checkMySQLDriver,
+		"PyMySQL":         checkPythonDriver,
 		"cancel": func(g *target) {
 			checkCancel(g, "DELIMITER //\nBEGIN NOT ATOMIC SELECT 'running'; SELECT sleep(600) FROM mysql.user; END //", "ERROR 1317")
 		},
@@ -98,4 +101,34 @@ func checkIsolation(g *target, databaseCountQuery string) {
 	queries := databaseCountQuery + "; SELECT count(*) FROM information_schema.tables WHERE table_name = 'secret'"
 	g.startClient().expectLines("CREATE DATABASE private; CREATE TABLE secret (id int);"+queries, "1", "1")
 	g.startClient().expectLines(queries, "0", "0")
+}
+
+// changeUserScript calls MariaDB's client library, since no stock program sends COM_CHANGE_USER.
+const changeUserScript = `import ctypes, sys
+sys.excepthook = lambda _, error, traceback: print("line", traceback.tb_lineno, repr(error), library.mysql_errno(conn))
+library = ctypes.CDLL("libmariadb.so.3")
+library.mysql_init.restype = library.mysql_store_result.restype = library.mysql_real_connect.restype = ctypes.c_void_p
+library.mysql_fetch_row.restype = ctypes.POINTER(ctypes.c_char_p)
+host, user, password, flags = (argument.encode() for argument in sys.argv[1:])
+conn = ctypes.c_void_p(library.mysql_init(None))
+assert library.mysql_real_connect(conn, host, user, password, b"scratch", 3306, None, ctypes.c_ulong(int(flags)))
+for database in b"mysql", None, b"absent":
+    assert library.mysql_query(conn, b"SET @v = 'kept'") == 0
+    library.mysql_change_user(conn, user, password, database)
+    print(library.mysql_errno(conn), end=" ")
+    assert library.mysql_query(conn, b"SELECT concat_ws(',', 'state', database(), @v)") == 0
+    print(library.mysql_fetch_row(ctypes.c_void_p(library.mysql_store_result(conn)))[0].decode())
+`
+
+func checkSessionOptions(g *target) {
+	const compressFlag = "32"
+	for _, flags := range []string{"0", compressFlag} {
+		c := g.startProgram(python, "-c", changeUserScript, g.Address.String(), g.User, g.Password, flags)
+		c.expectLines("", "0 state,mysql", "0 state", "1049 state")
+	}
+	c := g.startClient("--compress")
+	value := strings.Repeat("x", 60_000) // several compressed packets in each direction
+	c.expectLines("SET @v = '"+value+"'; SELECT @v", value)
+	c.expectLines("SHOW STATUS LIKE 'Compression'", "Compression\tON")
+	checkLargeFrames(c)
 }

@@ -11,7 +11,10 @@ escalate:
     - {name: make executable, pattern: '\bchmod\s+(-\w+\s+)*([ugoa]*[+=][rw]*x|[0-7]?[1357][0-7]{2}\b)'}
     - {name: run a file, pattern: '(^|[;&|(]\s*|\bnohup\s+|\b(ba|da)?sh\s+)(\./|/tmp/|/var/tmp/|/dev/shm/)\S'}
   smtp:
-    - {name: relay attempt, pattern: '(?i)^RCPT TO:\s*<?[^>]*@relay\.'}
+    # Any qualified domain, address literal or route. List the persona's own domains under except.
+    - name: relay attempt
+      pattern: '(?i)^\s*RCPT\s+TO:[^>]*(@[^>\s]*[.\[]|[%!])'
+      except: '(?i)^\s*RCPT\s+TO:\s*<?[\w.+=-]+@(example\.test|localhost\.localdomain)(>|\s|$)'
   postgres:
     - {name: run a program, pattern: '(?is)\bCOPY\b.*\bPROGRAM\b'}
     - {name: load code, pattern: '(?i)\bCREATE\s+(OR\s+REPLACE\s+)?(FUNCTION|PROCEDURE|EXTENSION|LANGUAGE)\b'}

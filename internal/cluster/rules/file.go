@@ -3,6 +3,7 @@ package rules
 import (
 	_ "embed"
 	"fmt"
+	"regexp"
 	"time"
 
 	"go.yaml.in/yaml/v4"
@@ -48,6 +49,11 @@ func Parse(name string, data []byte) (*Set, error) {
 	if parsed.Version != formatVersion {
 		return nil, fmt.Errorf("%s: version is %d, expected %d", name, parsed.Version, formatVersion)
 	}
+	for _, giveaway := range parsed.Giveaway {
+		if giveaway.Except != "" {
+			return nil, fmt.Errorf("%s: giveaway rule %q has except, which only escalate and risky rules can have", name, giveaway.Name)
+		}
+	}
 	return &Set{file: parsed}, nil
 }
 
@@ -55,9 +61,12 @@ func Parse(name string, data []byte) (*Set, error) {
 type rule struct {
 	Name        string       `yaml:"name"`
 	Pattern     string       `yaml:"pattern"`
+	Except      string       `yaml:"except"`
 	HoldTimeout milliseconds `yaml:"hold_timeout_ms"`
 	Escalate    bool         `yaml:"escalate"`
 	expression  *prefilter.Regexp
+	// exception is nil if Except is empty.
+	exception *regexp.Regexp
 }
 
 func (r *rule) UnmarshalYAML(node *yaml.Node) error {
@@ -77,7 +86,18 @@ func (r *rule) UnmarshalYAML(node *yaml.Node) error {
 	if r.expression, err = prefilter.Compile("(?m)" + r.Pattern); err != nil {
 		return fmt.Errorf("pattern %q: %w", r.Pattern, err)
 	}
+	if r.Except == "" {
+		return nil
+	}
+	r.exception, err = regexp.Compile("(?m)" + r.Except)
+	if err != nil {
+		return fmt.Errorf("except %q: %w", r.Except, err)
+	}
 	return nil
+}
+
+func (r rule) matchesCommand(command string) bool {
+	return r.expression.MatchString(command) && (r.exception == nil || !r.exception.MatchString(command))
 }
 
 type milliseconds time.Duration

@@ -24,7 +24,7 @@ func (s *Set) newTrigger(r rule) *Trigger {
 }
 
 func findRule(candidates []rule, command string) int {
-	return slices.IndexFunc(candidates, func(r rule) bool { return r.expression.MatchString(command) })
+	return slices.IndexFunc(candidates, func(r rule) bool { return r.matchesCommand(command) })
 }
 
 // FindTrigger returns the first escalation rule that command matches, or nil.

@@ -103,3 +103,18 @@ func BenchmarkDefaultRules(b *testing.B) {
 		}
 	}
 }
+
+func TestShippedRulesEscalateAnyForeignRecipient(t *testing.T) {
+	set, err := Parse("default", DefaultFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for recipient, expected := range map[string]bool{
+		"<b@relay.example.test>": true, " b@mailbox.example.test": true, "<b@[192.0.2.1]>": true, "<b%a.test@example.test>": true, "<b@example.test.invalid>": true,
+		"<root>": false, "<root@localhost>": false, "<a.b@EXAMPLE.test> NOTIFY=NEVER": false,
+	} {
+		if actual := set.FindTrigger("smtp", "rcpt to:"+recipient) != nil; actual != expected {
+			t.Errorf("the recipient %s escalates: %t, expected %t", recipient, actual, expected)
+		}
+	}
+}

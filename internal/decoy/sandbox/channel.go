@@ -52,6 +52,8 @@ type channel struct {
 	// activeReadCount counts the reads of output whose data may not have been sent.
 	activeReadCount atomic.Int32
 	cancelBoundary  context.CancelFunc
+	// forwardInput is set once a KindForward channel has connected.
+	forwardInput atomic.Pointer[inputQueue]
 }
 
 func newChannel(s *session, number uint32, setup shell.Setup) *channel {
@@ -61,6 +63,10 @@ func newChannel(s *session, number uint32, setup shell.Setup) *channel {
 
 // start runs the program that request names. An error ends the session.
 func (c *channel) start(request protocol.Message, lastPID int) error {
+	if request.Kind == shell.KindForward {
+		c.session.running.Go(func() { c.runForward(request.Data) })
+		return nil
+	}
 	c.isDownload = shell.IsDownloadCommand(request.Data)
 	if err := c.startProcess(request, lastPID); err != nil {
 		if errors.As(err, new(requestError)) {
@@ -173,6 +179,9 @@ func (c *channel) handleInput(input protocol.Message) {
 	case input.Kind == shell.KindClose:
 		c.end()
 	case c.process == nil:
+		c.handleForwardInput(input)
+	case input.Kind == shell.KindCloseOutput && c.terminal == nil:
+		c.stdout.Close()
 	case input.Kind == shell.KindData || input.Kind == shell.KindSFTP || input.Kind == protocol.KindRaw:
 		if c.terminal != nil && input.Command == "w" {
 			time.Sleep(clockTick - time.Since(c.startTime))
@@ -225,7 +234,7 @@ func (c *channel) relayOutput(isSFTP bool) {
 	}
 	readers.Wait()
 	if exit.StartError != 0 {
-		c.endWithError(os.NewSyscallError("fork", exit.StartError))
+		c.endWithError(requestError("/bin/bash: " + describeErrno(exit.StartError)))
 		return
 	}
 	c.end(c.newMessage(shell.KindEOF, ""), c.newExitMessage(exit.Status))

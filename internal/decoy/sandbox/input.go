@@ -18,6 +18,8 @@ const mergeSizeLimit = 4 << 10
 // inputQueue writes to a program's stdin, in the background once that is full.
 type inputQueue struct {
 	stdin *os.File // non-blocking
+	// closeStdin ends the input.
+	closeStdin func()
 
 	mutex       sync.Mutex
 	drained     sync.Cond
@@ -28,7 +30,7 @@ type inputQueue struct {
 }
 
 func newInputQueue(stdin *os.File) *inputQueue {
-	q := &inputQueue{stdin: stdin}
+	q := &inputQueue{stdin: stdin, closeStdin: func() { stdin.Close() }}
 	q.drained.L = &q.mutex
 	return q
 }
@@ -68,7 +70,7 @@ func (q *inputQueue) closeAfterPending() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed = true; !q.isWriting {
-		q.stdin.Close()
+		q.closeStdin()
 	}
 }
 
@@ -86,6 +88,6 @@ func (q *inputQueue) writePending() {
 	}
 	q.isWriting = false
 	if q.isClosed {
-		q.stdin.Close()
+		q.closeStdin()
 	}
 }

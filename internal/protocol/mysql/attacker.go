@@ -77,13 +77,14 @@ func (c *attackerConn) Read() (protocol.Message, error) {
 				input.Data = EncodePacket(0, []byte{CommandPing})
 			}
 		case CommandChangeUser:
-			if refusal := c.checkUserChange(payload); refusal != nil {
+			offered := readCredentials(payload, c.options.Capabilities&^capabilityLongAuthData|capabilityDatabase)
+			if refusal := c.checkUserChange(offered); refusal != nil {
 				if err := c.send(EncodePacket(1, refusal)); err != nil {
 					return input, err
 				}
 				continue
 			}
-			input.Data = EncodePacket(0, []byte{CommandResetConnection})
+			input.Data = encodeUserChange(offered.database, payload.ReadBytes(2))
 		}
 		return input, nil
 	}
@@ -156,8 +157,7 @@ func (c *attackerConn) routeKill(command string) bool {
 
 // checkUserChange records the login of COM_CHANGE_USER. It returns the payload
 // of an error, unless the session's own user has logged in again.
-func (c *attackerConn) checkUserChange(payload *sqlwire.Cursor) []byte {
-	offered := readCredentials(payload, c.options.Capabilities&^capabilityLongAuthData|capabilityDatabase)
+func (c *attackerConn) checkUserChange(offered credentials) []byte {
 	offered.plugin = c.greeting.Plugin
 	attempt := c.checkResponse(offered)
 	if attempt.Success && offered.user != c.user {

@@ -5,6 +5,7 @@ import (
 	"compress/zlib"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -98,4 +99,19 @@ func deflateBlock(block []byte) []byte {
 	_, _ = writer.Write(block) // A write to a bytes.Buffer cannot fail.
 	writer.Close()
 	return buffer.Bytes()
+}
+
+// compressedSocket is the client side of the compressed protocol.
+type compressedSocket struct {
+	net.Conn
+	// replies numbers the packets of the exchange that is being read, in both directions.
+	replies compressor
+}
+
+func (s *compressedSocket) Read(buffer []byte) (int, error) { return s.replies.Read(buffer) }
+
+// Write answers the server's latest packet.
+func (s *compressedSocket) Write(data []byte) (int, error) {
+	_, err := s.Conn.Write(s.replies.compressPackets(data))
+	return len(data), err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/sqlwire"
@@ -23,7 +24,16 @@ type serverConn struct {
 	idSwap    idSwap
 	canceller sqlwire.Canceller
 	// unread is the rest of the greeting exchange.
-	unread []protocol.Message
+	unread      []protocol.Message
+	userChanged chan struct{}
+	closed      context.Context
+	markClosed  context.CancelFunc
+	// commands numbers the compressed packets of the command that Write is sending.
+	commands compressor
+	// isUploading is true from a file request to the next command.
+	isUploading atomic.Bool
+	// replySequenceID is that of the latest output, or 0 between replies.
+	replySequenceID byte
 }
 
 // Connect implements protocol.Adapter. An error about the attacker's database
@@ -43,7 +53,15 @@ func (Adapter) Connect(ctx context.Context, socket net.Conn, server protocol.Ser
 		socket.Close()
 		return nil, fmt.Errorf("log in to MySQL as %q: %w", server.User, cmp.Or(ctx.Err(), err))
 	}
+	if login.capabilities.Has(capabilityCompress) {
+		login.transport = &compressedSocket{Conn: login.transport, replies: compressor{source: login.reader}}
+		login.reader = sqlwire.NewFrameReader(login.transport)
+	}
+	closed, markClosed := context.WithCancel(context.Background())
 	return &serverConn{
+		userChanged: make(chan struct{}, 1),
+		closed:      closed,
+		markClosed:  markClosed,
 		clientLogin: login,
 		socket:      socket,
 		tracker:     newTracker(login.reader, login.capabilities),
@@ -62,6 +80,12 @@ func (c *serverConn) Read() (protocol.Message, error) {
 		return output, nil
 	}
 	output, err := c.tracker.readOutput()
+	if err == nil && c.tracker.current.code == CommandChangeUser {
+		return c.finishUserChange(output)
+	}
+	if err == nil && c.capabilities.Has(capabilityCompress) {
+		c.renumberOutput(output)
+	}
 	if c.tracker.canHoldConnectionID() {
 		output = c.idSwap.swapIDs(protocol.Output, output)
 	}
@@ -69,8 +93,8 @@ func (c *serverConn) Read() (protocol.Message, error) {
 }
 
 func (c *serverConn) Write(inputs ...protocol.Message) error {
-	translated := make([]protocol.Message, len(inputs))
-	for index, input := range inputs {
+	translated := make([]protocol.Message, 0, len(inputs))
+	for _, input := range inputs {
 		// A KILL follows the inputs that were submitted before it.
 		switch input.Kind {
 		case sqlwire.KindCancel:
@@ -84,14 +108,59 @@ func (c *serverConn) Write(inputs ...protocol.Message) error {
 		if err := c.tracker.trackInput(input); err != nil {
 			return err
 		}
-		translated[index] = input
+		if !isUserChange(input) {
+			translated = append(translated, input)
+			continue
+		}
+		if err := c.sendInputs(translated); err != nil {
+			return err
+		}
+		if err := c.changeUser(input); err != nil {
+			return err
+		}
+		translated = nil
 	}
-	return wire.WriteMessages(c.transport, translated)
+	return c.sendInputs(translated)
+}
+
+func (c *serverConn) sendInputs(inputs []protocol.Message) error {
+	compressed, isCompressed := c.transport.(*compressedSocket)
+	if !isCompressed {
+		return wire.WriteMessages(c.transport, inputs)
+	}
+	var packets []byte
+	for _, input := range inputs {
+		if input.Kind == KindCommand || input.Has(protocol.Submit) {
+			c.commands.sequenceID.Store(0)
+			c.isUploading.Store(false)
+		}
+		sequence := &c.commands
+		if c.isUploading.Load() {
+			sequence = &compressed.replies
+		}
+		packets = append(packets, sequence.compressPackets(input.Data)...)
+	}
+	_, err := compressed.Conn.Write(packets)
+	return err
+}
+
+// renumberOutput restores the sequence ids, which a compressing server resets at each flush.
+func (c *serverConn) renumberOutput(output protocol.Message) {
+	if output.Kind >= KindCommand || output.Kind == sqlwire.KindFirstFragment {
+		c.replySequenceID++
+		output.Data[sequenceOffset] = c.replySequenceID
+	}
+	if output.Kind == KindFileRequest {
+		c.isUploading.Store(true)
+	}
+	if output.Has(protocol.End) {
+		c.replySequenceID = 0
+	}
 }
 
 func (c *serverConn) sendKill(scope string) {
 	c.canceller.Start(c.server, func(socket net.Conn) error {
-		login, err := logIn(socket, c.server, "", SessionOptions{Capabilities: c.capabilities})
+		login, err := logIn(socket, c.server, "", SessionOptions{Capabilities: c.capabilities &^ capabilityCompress})
 		if err != nil {
 			return err
 		}
@@ -107,4 +176,7 @@ func (c *serverConn) sendKill(scope string) {
 	})
 }
 
-func (c *serverConn) Close() error { return c.socket.Close() }
+func (c *serverConn) Close() error {
+	c.markClosed()
+	return c.socket.Close()
+}

@@ -137,17 +137,19 @@ func ParseGreeting(packet []byte) (Greeting, error) {
 }
 
 // lastConnectionIDs is indexed by a hash of the public address.
-var lastConnectionIDs [1 << 16]atomic.Uint32
+var lastConnectionIDs [1 << 16]atomic.Int64
 
 // issueConnectionID returns an id that rises with each connection and with the
-// uptime, as on a server in use. Each proxy issues its own residue class.
+// uptime, as on a server in use. Each proxy issues its own residue class. The
+// clock outruns all but a burst of connections, so ids also rise across proxies.
 func issueConnectionID(identity *persona.Identity, proxyIndex, proxyCount int) uint64 {
+	const idInterval = 10 * time.Millisecond
 	last := &lastConnectionIDs[byteOrder.DecodeUint(identity.Seed[:2])]
 	for {
 		previous := last.Load()
-		id := max(int(previous)+1, int(time.Since(identity.BootTime)/time.Second))
+		id := max(int(previous)+1, int(time.Since(identity.BootTime)/idInterval)*proxyCount)
 		id += (proxyIndex + proxyCount - id%proxyCount) % proxyCount
-		if last.CompareAndSwap(previous, uint32(id)) {
+		if last.CompareAndSwap(previous, int64(id)) {
 			return uint64(uint32(id))
 		}
 	}

@@ -22,3 +22,16 @@ func TestProxiesIssueDisjointConnectionIDs(t *testing.T) {
 		}
 	}
 }
+
+func TestConnectionIDsRiseAcrossProxies(t *testing.T) {
+	const proxyCount, connectionInterval = 3, 20 * time.Millisecond
+	bootTime, previousID := time.Now().Add(-time.Hour), uint64(0)
+	for _, proxyIndex := range []int{0, 0, 0, 0, 2, 1, 1, 0} {
+		bootTime = bootTime.Add(-connectionInterval)
+		id := issueConnectionID(&persona.Identity{BootTime: bootTime, Seed: [32]byte{byte(proxyIndex), 1}}, proxyIndex, proxyCount)
+		if id <= previousID {
+			t.Fatalf("proxy %d issues id %d after id %d", proxyIndex, id, previousID)
+		}
+		previousID = id
+	}
+}

@@ -27,8 +27,7 @@ type clientLogin struct {
 	result []byte
 }
 
-// logIn uses TLS if options has it and the server offers it. It never uses
-// compression, which the attacker's side terminates.
+// logIn negotiates TLS and compression if options has them and the server offers them.
 func logIn(socket net.Conn, server protocol.Server, database string, options SessionOptions) (*clientLogin, error) {
 	l := &clientLogin{handshakeStream: newHandshakeStream(socket), server: server}
 	packet, err := l.receivePacket()
@@ -39,7 +38,7 @@ func logIn(socket net.Conn, server protocol.Server, database string, options Ses
 		return nil, err
 	}
 	const required = capabilityProtocol41 | capabilitySecureConnection | capabilityPluginAuth | capabilityDatabase
-	const unused = capabilityCompress | capabilityAttributes | capabilityLongAuthData
+	const unused = capabilityAttributes | capabilityLongAuthData
 	l.capabilities = options.Capabilities&(l.greeting.Capabilities|capabilityMySQL)&^unused | required
 	flags := int(l.capabilities)
 	prefix := slices.Concat(EncodeInt(flags, 4), EncodeInt(maxPayloadSize+1, 4), EncodeInt(options.Collation, 1), make([]byte, reservedSize), EncodeInt(flags>>32, 4))
@@ -55,17 +54,18 @@ func logIn(socket net.Conn, server protocol.Server, database string, options Ses
 	if err := l.sendPacket(prefix, terminateString(server.User), EncodeStrings(string(response)), terminateString(database), terminateString(l.greeting.Plugin)); err != nil {
 		return nil, err
 	}
-	return l, l.receiveResult()
+	packet, err = l.receivePacket()
+	if err != nil {
+		return nil, err
+	}
+	return l, l.continueLogin(packet)
 }
 
-func (l *clientLogin) receiveResult() error {
+// continueLogin answers packet and those that follow it, up to the result.
+func (l *clientLogin) continueLogin(packet []byte) (err error) {
 	// The longest login has a switch, a full authentication, a key and a result.
 	const maxPacketCount = 4
 	for range maxPacketCount {
-		packet, err := l.receivePacket()
-		if err != nil {
-			return err
-		}
 		switch payload := OpenPacket(packet); payload.ReadUint(1) {
 		case MarkerEOF:
 			err = l.switchPlugin(payload)
@@ -74,6 +74,9 @@ func (l *clientLogin) receiveResult() error {
 		default:
 			l.result = packet
 			return nil
+		}
+		if err == nil {
+			packet, err = l.receivePacket()
 		}
 		if err != nil {
 			return err

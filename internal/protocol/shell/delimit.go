@@ -41,7 +41,8 @@ type delimiter struct {
 // channel that has a terminal and runs KindShell, conn supplies plain KindData
 // output, and the result sets End at prompts and Opaque on echo, and retypes
 // Translated lines without showing their echo. On all channels it joins stream
-// output that is already available, so that a token is not split needlessly.
+// output that is already available, so that a token is not split needlessly,
+// and applies DeferCloses.
 func DelimitTerminals(conn protocol.Conn) protocol.Conn {
 	d := &delimiter{
 		conn:      conn,
@@ -52,7 +53,7 @@ func DelimitTerminals(conn protocol.Conn) protocol.Conn {
 	}
 	d.timer.Stop()
 	go d.receiveOutput()
-	return d
+	return DeferCloses(d)
 }
 
 func (d *delimiter) receiveOutput() {

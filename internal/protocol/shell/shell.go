@@ -2,7 +2,7 @@
 // adapter, the shell emulator and the sandbox all speak.
 //
 // The adapter itself confirms channel opens and pty, env, exec, shell and
-// subsystem requests, and refuses all forwarding. A channel reaches a decoy as
+// subsystem requests. A session channel reaches a decoy as
 // a KindSetup input (Continue flag) followed by one of:
 //
 //   - KindExec (Submit), or KindShell without a terminal. The whole channel is
@@ -23,7 +23,9 @@
 package shell
 
 import (
+	"net"
 	"slices"
+	"strconv"
 
 	"decoysplice/internal/protocol"
 )
@@ -56,7 +58,25 @@ const (
 	KindExitSignal
 	// KindClose is empty.
 	KindClose
+	// KindCloseOutput is empty. The client has stopped reading stdout (eow@openssh.com).
+	KindCloseOutput
+	// KindForward carries "HOST:PORT", to which the decoy connects in place of
+	// starting a program. The whole channel is one exchange, and its data is Opaque.
+	KindForward
+	// KindForwardResult is the first output for KindForward. It is empty if the
+	// connection succeeded, and otherwise carries sshd's text for the failure.
+	KindForwardResult
 )
+
+// UnknownHostText is the KindForwardResult for a name that does not resolve.
+const UnknownHostText = "Name or service not known"
+
+// ParseForwardTarget reads the Data of KindForward. A malformed one has an empty host.
+func ParseForwardTarget(data []byte) (host string, port uint16) {
+	host, portText, _ := net.SplitHostPort(string(data))
+	number, _ := strconv.ParseUint(portText, 10, 16)
+	return host, uint16(number)
+}
 
 // Setup holds the requests that preceded the start of a channel's program.
 type Setup struct {
@@ -81,7 +101,7 @@ type Size struct {
 
 // StartsProgram reports whether an input of kind starts its channel's program.
 func StartsProgram(kind protocol.Kind) bool {
-	return kind == KindExec || kind == KindShell || kind == KindSubsystem
+	return kind == KindExec || kind == KindShell || kind == KindSubsystem || kind == KindForward
 }
 
 // IsDeliveredSignal reports whether sshd delivers the signal that a client names.

@@ -53,6 +53,7 @@ func (a *adapter) Accept(ctx context.Context, conn net.Conn, host protocol.Host)
 	if err != nil {
 		return nil, protocol.Login{}, err
 	}
+	server.IsRoot = login.User == "root"
 	return server, login, nil
 }
 

@@ -1,7 +1,6 @@
 package ssh
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -33,7 +32,9 @@ type channel struct {
 	Mode              stdinMode
 	Stdin             stdinState
 
-	HasInputEOF, IsCloseReceived bool
+	// IsConnecting is true until the open of a forwarded connection is answered.
+	IsConnecting                                 bool
+	HasInputEOF, IsOutputClosed, IsCloseReceived bool
 	// IsEnded is set when the last output is queued, and IsCloseSent when it is sent.
 	IsEnded, IsCloseSent bool
 	// OpenExchangeCount is positive while the client may be waiting for output.
@@ -103,7 +104,7 @@ func (c *serverConn) handleOpen(fields *wire.Reader) error {
 	if err := fields.Err(); err != nil {
 		return err
 	}
-	reason, text, detail := uint32(openConnectFailed), "open failed", ""
+	detail := ""
 	switch channelType {
 	case "session":
 		switch {
@@ -112,44 +113,43 @@ func (c *serverConn) handleOpen(fields *wire.Reader) error {
 		case c.HasNoMoreSessions:
 			return c.sendDisconnect("Possible attack: attempt to open a session after additional sessions disabled")
 		case c.canOpenSession():
-			c.openSession(opened)
+			c.addChannel(opened)
+			c.sendOpenConfirmation(opened) // As in sshd, the window stays closed until a program starts.
 			return nil
 		}
 		detail = "max_sessions"
 	case "direct-tcpip":
-		// This is the answer of a host whose firewall rejects outgoing connections.
-		host, port, _, originPort := fields.ReadText(), fields.ReadUint32(), fields.ReadText(), fields.ReadUint32()
-		if detail = fmt.Sprintf("%s:%d", host, port); max(port, originPort) > math.MaxUint16 {
-			reason = openProhibited
-		} else {
-			text = "Connection refused"
-		}
-		if err := fields.CheckEnd(); err != nil {
-			return err
-		}
+		return c.openForward(opened, fields)
 	case "direct-streamlocal@openssh.com":
 		detail = fields.ReadText()
 	case "tun@openssh.com":
 		c.sendDebug("Server has rejected tunnel device forwarding")
 	}
 	c.recordRefusal(channelType, detail)
-	c.sendPacket(c.startChannelPacket(wire.ChannelOpenFailure, opened).AppendUint32(reason).AppendText(text).AppendText(""))
+	c.sendOpenFailure(opened, openConnectFailed, "open failed")
 	return nil
 }
 
-func (c *serverConn) canOpenSession() bool {
-	closingCount := 0
-	for _, channel := range c.Channels {
-		if channel.IsEnded {
-			closingCount++
-		}
-	}
-	return len(c.Channels)-closingCount < c.MaxSessions && closingCount < maxClosingCount
+func (c *serverConn) sendOpenFailure(opened *channel, reason uint32, text string) {
+	c.sendPacket(c.startChannelPacket(wire.ChannelOpenFailure, opened).AppendUint32(reason).AppendText(text).AppendText(""))
 }
 
-// openSession gives the channel the lowest free id. As in sshd, its window stays
-// closed until a program starts.
-func (c *serverConn) openSession(opened *channel) {
+func (c *serverConn) canOpenSession() bool {
+	return c.countChannels(func(other *channel) bool { return !other.IsEnded && other.Mode != modeForward }) < c.MaxSessions &&
+		c.countChannels(func(other *channel) bool { return other.IsEnded }) < maxClosingCount
+}
+
+func (c *serverConn) countChannels(isCounted func(*channel) bool) (count int) {
+	for _, channel := range c.Channels {
+		if isCounted(channel) {
+			count++
+		}
+	}
+	return count
+}
+
+// addChannel gives the channel the lowest free id.
+func (c *serverConn) addChannel(opened *channel) {
 	index := 0
 	for index < len(c.Channels) && c.Channels[index].LocalID == uint32(index) {
 		index++
@@ -157,8 +157,11 @@ func (c *serverConn) openSession(opened *channel) {
 	c.LastChannelNumber++
 	opened.Number, opened.LocalID = c.LastChannelNumber, uint32(index)
 	c.Channels = slices.Insert(c.Channels, index, opened)
+}
+
+func (c *serverConn) sendOpenConfirmation(opened *channel) {
 	c.sendPacket(c.startChannelPacket(wire.ChannelOpenConfirmation, opened).
-		AppendUint32(opened.LocalID).AppendUint32(0).AppendUint32(maxChannelPacketSize))
+		AppendUint32(opened.LocalID).AppendUint32(uint32(opened.InputWindow)).AppendUint32(maxChannelPacketSize))
 }
 
 // rejectOpenReply answers a reply to an open, which the server never sends.

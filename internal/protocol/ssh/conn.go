@@ -21,6 +21,9 @@ const maxUnconsumedSize = 32 << 20
 type connectionState struct {
 	MaxSessions       int
 	HasNoMoreSessions bool
+	IsRoot            bool
+	// Listeners holds the results of formatListenerName that were acknowledged.
+	Listeners []string
 	// Channels is ordered by LocalID.
 	Channels          []*channel
 	LastChannelNumber uint32
@@ -144,12 +147,15 @@ func (c *serverConn) handleMessage(messageType byte, fields *wire.Reader) error 
 
 func (c *serverConn) handleGlobalRequest(fields *wire.Reader) error {
 	name, needsReply := fields.ReadText(), fields.ReadBool()
-	var target string
+	var target, host string
+	port := -1
 	switch name {
 	case "tcpip-forward", "cancel-tcpip-forward":
-		target = fmt.Sprintf("%s:%d", fields.ReadText(), fields.ReadUint32())
+		host, port = fields.ReadText(), int(fields.ReadUint32())
+		target = fmt.Sprintf("%s:%d", host, port)
 	case "streamlocal-forward@openssh.com", "cancel-streamlocal-forward@openssh.com":
-		target = fields.ReadText()
+		host = fields.ReadText()
+		target = host
 	}
 	if err := fields.Err(); err != nil {
 		return err
@@ -159,6 +165,12 @@ func (c *serverConn) handleGlobalRequest(fields *wire.Reader) error {
 	case keepaliveRequest:
 	case "no-more-sessions@openssh.com":
 		c.HasNoMoreSessions, reply[0] = true, wire.RequestSuccess
+	case "tcpip-forward", "streamlocal-forward@openssh.com":
+		c.recordRefusal(name, target)
+		reply = c.answerListenRequest(host, port)
+	case "cancel-tcpip-forward", "cancel-streamlocal-forward@openssh.com":
+		c.recordRefusal(name, target)
+		reply = c.answerCancelRequest(host, port)
 	case proveHostKeysRequest:
 		if proofs, err := c.proveHostKeys(fields); err != nil {
 			c.recordRefusal(name, err.Error())

@@ -69,12 +69,15 @@ func TestEOFBeforeProgram(t *testing.T) {
 		newMessage(shell.KindEOF, protocol.Continue, "", ""))
 }
 
-func TestForwardingEndsAtTheAdapter(t *testing.T) {
+func TestOnlyDirectForwardingReachesTheDecoy(t *testing.T) {
 	s := startSession(t)
 	s.sendPackets(encode(wire.GlobalRequest, "tcpip-forward", true, "", 80), encode(wire.ChannelOpen, "direct-tcpip", 1, 1, 1, "example.test", 25, "", 1),
-		encodeOpen(0, 0), encodeRequest(0, "auth-agent-req@openssh.com"), encodeRequest(0, "x11-req"), encodeRequest(0, "unknown"),
-		encodeRequest(0, "subsystem", "netconf"), encodeRequest(0, "shell"))
-	s.expectInputs(newMessage(shell.KindSetup, protocol.Continue, "{}", ""))
+		encodeOpen(0, 0), encodeRequest(1, "auth-agent-req@openssh.com"), encodeRequest(1, "x11-req"), encodeRequest(1, "unknown"),
+		encodeRequest(1, "subsystem", "netconf"), encodeRequest(1, "shell"))
+	setup := newMessage(shell.KindSetup, protocol.Continue, "{}", "")
+	s.expectInputs(setup, newMessage(shell.KindForward, 0, "example.test:25", ""))
+	setup.Channel++
+	s.expectInputs(setup)
 	expected := []event.Refusal{
 		{Request: "tcpip-forward", Detail: ":80"}, {Request: "direct-tcpip", Detail: "example.test:25"},
 		{Request: "auth-agent-req@openssh.com"}, {Request: "x11-req"}, {Request: "unknown"}, {Request: "subsystem", Detail: "netconf"},

@@ -33,6 +33,8 @@ const (
 	// modeInteractive is for the login shell with a terminal.
 	modeInteractive
 	modeSFTP
+	// modeForward is for a direct-tcpip channel.
+	modeForward
 )
 
 // stdinState is what each stdinMode retains between packets.

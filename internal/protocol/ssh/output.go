@@ -134,6 +134,10 @@ func (c *serverConn) encodeOutput(channel *channel, message *protocol.Message) (
 	if channel.IsCloseSent || c.isOutputSuspended() {
 		return channel.IsCloseSent
 	}
+	if channel.IsConnecting {
+		c.finishForwardOpen(channel, *message)
+		return true
+	}
 	switch message.Kind {
 	case shell.KindData, shell.KindStderr, shell.KindSFTP:
 		if !channel.IsCloseReceived {

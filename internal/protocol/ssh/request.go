@@ -49,6 +49,9 @@ func (c *serverConn) handleChannelRequest(fields *wire.Reader) error {
 }
 
 func (c *serverConn) applyRequest(channel *channel, name string, fields *wire.Reader) (isAccepted bool, err error) {
+	if channel.Mode == modeForward {
+		return false, nil
+	}
 	switch name {
 	case "window-change":
 		return true, c.resizeTerminal(channel, fields)
@@ -58,6 +61,10 @@ func (c *serverConn) applyRequest(channel *channel, name string, fields *wire.Re
 		fields.ReadUint32()
 		return channel.Mode != modeUnstarted && channel.Setup.Terminal != nil, fields.CheckEnd()
 	case "eow@openssh.com":
+		if !channel.IsOutputClosed {
+			c.queueControl(channel, shell.KindCloseOutput, nil)
+		}
+		channel.IsOutputClosed = true
 		return false, fields.CheckEnd()
 	case keepaliveRequest:
 		return false, nil
@@ -70,12 +77,14 @@ func (c *serverConn) applyRequest(channel *channel, name string, fields *wire.Re
 			return c.setVariable(channel, fields)
 		case "shell", "exec", "subsystem":
 			return c.startProgram(channel, name, fields)
+		case "auth-agent-req@openssh.com":
+			isAccepted = true // but never used
 		case "x11-req":
 			c.sendDebug("No xauth program; cannot forward X11.")
 		}
 	}
 	c.recordRefusal(name, "")
-	return false, nil
+	return isAccepted, nil
 }
 
 func readTerminalSize(fields *wire.Reader) shell.Size {

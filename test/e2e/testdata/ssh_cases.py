@@ -2,6 +2,7 @@
 
 import io
 import os
+import socket
 import sys
 import time
 
@@ -26,6 +27,27 @@ def read_until(channel: paramiko.Channel, expected: bytes) -> None:
 def check_handoff(client: paramiko.SSHClient) -> None:
     client.open_sftp().putfo(io.BytesIO(b"factor 91\n"), "/tmp/run")
     assert run_command(client, "chmod +x /tmp/run; /tmp/run") == b"91: 7 13\n"
+
+
+def check_early_close(client: paramiko.SSHClient) -> None:
+    transport = client.get_transport()
+    assert transport is not None
+    transport.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    with client.open_sftp() as sftp:
+        sftp.putfo(io.BytesIO(b"factor 91\n"), "/tmp/run")
+    for command in "uname -a", "cat", "sleep 600", "echo a; touch /tmp/marker":
+        client.exec_command(command)[1].channel.close()
+    client.exec_command("id", get_pty=True)[1].channel.close()
+    with client.invoke_shell() as channel:
+        read_until(channel, b":~# ")
+        channel.sendall(b"uname -a\n")
+    assert run_command(client, "chmod +x /tmp/run; /tmp/run") == b"91: 7 13\n"
+
+
+def check_oversized_command(client: paramiko.SSHClient) -> None:
+    _, stdout, stderr = client.exec_command("echo " + "a" * 250_000)
+    assert stderr.read() == b"/bin/bash: Argument list too long\n"
+    assert stdout.channel.recv_exit_status() == 1
 
 
 def check_late_stdin(client: paramiko.SSHClient) -> None:

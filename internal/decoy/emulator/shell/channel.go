@@ -26,12 +26,13 @@ type channel struct {
 	shellName string
 
 	// process is nil until the program starts. terminal and sftp are optional.
-	process      *kernel.Process
-	terminal     *terminal
-	sftp         *sftpserver.Server
-	stdin        kernel.Queue
-	hasInputEOF  bool
-	owesBoundary bool
+	process        *kernel.Process
+	terminal       *terminal
+	sftp           *sftpserver.Server
+	stdin          kernel.Queue
+	hasInputEOF    bool
+	owesBoundary   bool
+	isStdoutClosed bool
 }
 
 func (c *channel) startProgram(request protocol.Message) {
@@ -106,6 +107,8 @@ func (c *channel) handleInput(input protocol.Message) {
 	case c.process == nil:
 	case input.Kind == shell.KindEOF:
 		c.hasInputEOF = true
+	case input.Kind == shell.KindCloseOutput:
+		c.isStdoutClosed = c.terminal == nil
 	case input.Kind == shell.KindSFTP && c.sftp != nil:
 		c.session.system.Commit()
 		c.session.queueOutput(shell.NewSFTPReply(c.number, c.sftp.Respond(input.Data)))

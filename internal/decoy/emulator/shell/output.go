@@ -4,6 +4,7 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/kernel"
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 )
 
 // messageSizeLimit is the size of an SSH channel packet.
@@ -32,7 +33,7 @@ func (o outputStream) Write(p *kernel.Process, data text.Text) error {
 // writeStream blocks p while the session's output is full.
 func (c *channel) writeStream(p *kernel.Process, kind protocol.Kind, flags protocol.Flags, data text.Text) {
 	p.WaitUntil(func() bool { return !c.session.isOutputFull() || c.hasEnded })
-	if c.hasEnded {
+	if c.hasEnded || c.isStdoutClosed && kind == shell.KindData {
 		p.Kill("PIPE")
 	} else if p.IsAlive() {
 		c.queueStream(kind, flags, data)

@@ -32,7 +32,7 @@ func TestUnsupportedCommandFailsWithoutEffect(t *testing.T) {
 	expected := client.RunCommand(printFiles).GetText(shell.KindData)
 	for _, unsupported := range []string{
 		"ln -s /tmp/f /tmp/g", "tar cf - /tmp", "head -c 300000 /dev/zero", "wget -q http://example.test/ 2>/dev/null || true", "factor 91 | cat",
-		"echo $(factor 91)", "factor 91 &", "sleep 0.01; factor 91", "cat > /tmp/c; factor 91", "echo x >> /etc/passwd", "echo )",
+		"echo $(factor 91)", "factor 91 &", "sleep 0.01; factor 91", "cat > /tmp/c; factor 91", "echo x >> /etc/passwd", "echo )", "echo > /dev/tcp/127.0.0.1/22",
 	} {
 		command := strings.TrimPrefix(changeFiles, "echo visible; ") + "; " + unsupported
 		expectRefusal(t, command, client.RunCommand(command))

@@ -67,7 +67,7 @@ func (e emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 		s.advance(nil)
 	})
 	s.queueOutput(shell.NewGreeting())
-	return s, nil
+	return shell.DeferCloses(s), nil
 }
 
 func (s *session) Write(inputs ...protocol.Message) error {

@@ -26,6 +26,9 @@ type channel struct {
 	conn   *clientConn
 	stream ssh.Channel
 	start  protocol.Message
+
+	outputMutex sync.Mutex
+	hasEnded    bool
 }
 
 func encodeSize(fields wire.Buffer, size shell.Size) wire.Buffer {
@@ -70,13 +73,32 @@ func (c *channel) sendInput(input protocol.Message) {
 		if json.Unmarshal(input.Data, &size) == nil {
 			c.sendRequest("window-change", encodeSize(nil, size))
 		}
+	case shell.KindCloseOutput:
+		c.sendRequest("eow@openssh.com", nil)
 	case shell.KindClose:
-		c.stream.Close()
+		c.answerClose()
+	}
+}
+
+// answerClose does not wait for sshd, which answers only when the program exits.
+func (c *channel) answerClose() {
+	c.conn.mutex.Lock()
+	defer c.conn.mutex.Unlock()
+	if c.conn.channels != nil {
+		c.conn.receivers.Go(func() {
+			c.emitOutput(protocol.Message{Kind: shell.KindClose, Flags: protocol.End})
+			c.stream.Close()
+		})
 	}
 }
 
 func (c *channel) emitOutput(output protocol.Message) {
-	output.Channel = c.start.Channel
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
+	if c.hasEnded {
+		return
+	}
+	output.Channel, c.hasEnded = c.start.Channel, output.Kind == shell.KindClose
 	select {
 	case c.conn.outputs <- output:
 	case <-c.conn.closed:

@@ -144,6 +144,8 @@ func (c *clientConn) sendInput(input protocol.Message) error {
 		return err
 	case shell.KindExec, shell.KindShell, shell.KindSubsystem:
 		return c.openChannel(input)
+	case shell.KindForward:
+		return c.openForward(input)
 	}
 	c.mutex.Lock()
 	channel := c.channels[input.Channel]
@@ -168,14 +170,18 @@ func (c *clientConn) openChannel(start protocol.Message) error {
 	c.channels[start.Channel] = opened
 	c.receivers.Go(func() {
 		opened.receiveOutput(requests)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		delete(c.channels, start.Channel)
+		c.removeChannel(start.Channel)
 	})
 	c.mutex.Unlock()
 	opened.startProgram(c.setups[start.Channel])
 	delete(c.setups, start.Channel)
 	return nil
+}
+
+func (c *clientConn) removeChannel(number uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.channels, number)
 }
 
 func (c *clientConn) Close() error {

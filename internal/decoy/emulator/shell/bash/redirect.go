@@ -3,6 +3,7 @@ package bash
 import (
 	"os"
 	"slices"
+	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
 
@@ -51,7 +52,7 @@ func (s *interpreter) applyRedirection(redirection *syntax.Redirect) (status int
 	}
 	target := targets[0]
 	switch flags, opensFile := openFlags[redirection.Op]; {
-	case descriptor < 0:
+	case descriptor < 0 || strings.HasPrefix(target.Data, "/dev/tcp/") || strings.HasPrefix(target.Data, "/dev/udp/"):
 		s.MarkUnsupported()
 	case (redirection.Op == syntax.DplOut || redirection.Op == syntax.DplIn) && slices.Contains(descriptorNumbers, target.Data):
 		s.Files[descriptor] = s.Files[slices.Index(descriptorNumbers, target.Data)]

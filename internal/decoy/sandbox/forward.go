@@ -1,0 +1,119 @@
+package sandbox
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+)
+
+// runForward connects to target, the Data of KindForward, and relays the output.
+// The guest creates the socket, so it reaches only what the sandbox's programs can.
+func (c *channel) runForward(target []byte) {
+	defer context.AfterFunc(c.session.ctx, func() { c.end() })()
+	socket, failure := c.connectForward(shell.ParseForwardTarget(target))
+	if socket == nil {
+		c.end(c.newMessage(shell.KindForwardResult, failure))
+		return
+	}
+	inputEnded, markInputEnded := context.WithCancel(c.ctx)
+	defer markInputEnded()
+	input := newInputQueue(socket)
+	input.closeStdin = func() {
+		useDescriptor(socket, func(descriptor int) { _ = unix.Shutdown(descriptor, unix.SHUT_WR) }) // the peer may have reset it
+		markInputEnded()
+	}
+	c.forwardInput.Store(input)
+	c.send(c.newMessage(shell.KindForwardResult, ""))
+	c.readChunks(socket, func(data []byte) {
+		c.send(protocol.Message{Channel: c.number, Kind: shell.KindData, Flags: protocol.Stream | protocol.Opaque, Data: data})
+	})
+	c.send(c.newMessage(shell.KindEOF, ""))
+	<-inputEnded.Done()
+	c.end()
+}
+
+func (c *channel) handleForwardInput(input protocol.Message) {
+	switch queue := c.forwardInput.Load(); {
+	case queue == nil:
+	case input.Kind == shell.KindData:
+		queue.push(input.Data)
+	case input.Kind == shell.KindEOF:
+		queue.closeAfterPending()
+	}
+}
+
+// connectForward returns a socket that closes with the channel, or else sshd's text for the failure.
+func (c *channel) connectForward(host string, port uint16) (_ *os.File, failure string) {
+	address, err := c.session.sandbox.resolveHost(c.ctx, host)
+	if err != nil {
+		return nil, shell.UnknownHostText
+	}
+	source := netip.IPv4Unspecified()
+	switch {
+	case address.IsLoopback() && address.Is6():
+		source = address
+	case address.Is6():
+		return nil, describeErrno(unix.ENETUNREACH)
+	}
+	flow := &control.Dial{Source: netip.AddrPortFrom(source, 0), Target: netip.AddrPortFrom(address, port)}
+	reply, err := c.session.sandbox.call(c.session.sandbox.ctx, flow, 1)
+	if err != nil {
+		return nil, describeErrno(unix.ECONNREFUSED)
+	}
+	socket := os.NewFile(uintptr(reply.Descriptors[0]), "forwarded socket")
+	context.AfterFunc(c.ctx, func() { socket.Close() })
+	if errno := waitForConnection(socket); errno != 0 {
+		return nil, describeErrno(errno)
+	}
+	return socket, ""
+}
+
+// waitForConnection returns the result of a non-blocking connect.
+func waitForConnection(socket *os.File) unix.Errno {
+	result := unix.ECONNABORTED
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Write(func(descriptor uintptr) (isDone bool) { // fails only if socket is closed
+			code, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_ERROR)
+			if _, err := unix.Getpeername(int(descriptor)); code == 0 && err != nil {
+				return false
+			}
+			result = unix.Errno(code)
+			return true
+		})
+	}
+	return result
+}
+
+// resolveHost uses the sandbox's own /etc/hosts and name server.
+func (s *Sandbox) resolveHost(ctx context.Context, host string) (netip.Addr, error) {
+	if address, err := netip.ParseAddr(host); err == nil {
+		return address.Unmap(), nil
+	}
+	output, err := createMemoryFile("addresses")
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	defer output.Close()
+	if err := s.Run(ctx, Command{Script: `getent ahostsv4 -- "$HOST"`, Environment: []string{"HOST=" + host}, User: "root"}, output); err != nil {
+		return netip.Addr{}, err
+	}
+	var address string
+	if _, err := fmt.Fscan(io.NewSectionReader(output, 0, int64(len("255.255.255.255"))), &address); err != nil {
+		return netip.Addr{}, err
+	}
+	return netip.ParseAddr(address)
+}
+
+// describeErrno returns the text of strerror(3).
+func describeErrno(errno unix.Errno) string {
+	return strings.ToUpper(errno.Error()[:1]) + errno.Error()[1:]
+}
