@@ -172,7 +172,7 @@ func (a *analysis) checkPreparedStatements(t *testing.T) {
 	}
 	expectExecutions := func(g *target) {
 		transcript := g.readTranscript(g.waitForClosedSession())
-		expectSubstrings(t, transcript, "> parameters: 'it''s'\n", "# name\tn\n< it's\t-7\n", "> parameters: 'second'\n# name\tn\n< second\t-7\n")
+		expectSubstrings(t, transcript, "+ parameters: 'it''s'\n", "# name\tn\n< it's\t-7\n", "+ parameters: 'second'\n# name\tn\n< second\t-7\n")
 		expectCount(t, transcript, "\n? ", 0)
 	}
 	g := a.takeTarget(t, "postgres")
@@ -204,7 +204,7 @@ func (a *analysis) checkMailText(t *testing.T) {
 	g := a.takeTarget(t, "smtp")
 	g.runEvidenceCase("send_mail", "Please pay the invoice.")
 	id := g.waitForClosedSession()
-	expectSubstrings(t, g.readTranscript(id), "> Content-Transfer-Encoding: base64\n", "~ decoded subject: Überweisung\n", "~ Please pay the invoice.\n")
+	expectSubstrings(t, g.readTranscript(id), "+ Content-Transfer-Encoding: base64\n", "~ decoded subject: Überweisung\n", "~ Please pay the invoice.\n")
 	events := string(g.RunCLI(t, "export", "cowrie", "--target", g.Address.String()))
 	expectCount(t, events, "cowrie.command.input", 0)
 	expectSubstrings(t, events, `"eventid":"decoysplice.request","input":"mail FROM:`)

@@ -55,7 +55,7 @@ type Dissector interface {
 func New(protocolName string) Dissector {
 	switch protocolName {
 	case "ssh":
-		return sshDissector{}
+		return &sshDissector{}
 	case postgres.Name:
 		return &postgresDissector{columnsByCommand: sqlwire.Cache[string, []postgres.Column]{}}
 	case mysql.Name:
@@ -141,6 +141,9 @@ type plainDissector struct{}
 func (plainDissector) DescribeInput(input protocol.Message) []Part {
 	if input.Command != "" {
 		return []Part{{Kind: KindInput, Text: input.Command}}
+	}
+	if input.Kind == protocol.KindRaw {
+		return describeBytes(KindInput, input.Data)
 	}
 	return describeBytes(KindData, input.Data)
 }

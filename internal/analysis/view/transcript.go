@@ -20,7 +20,7 @@ const timeLayout = "15:04:05.000"
 const eventMark = "*"
 
 var marksByKind = map[string]string{
-	dissect.KindInput: ">", dissect.KindData: ">", dissect.KindDecoded: "~", KindUnparsed: "?",
+	dissect.KindInput: ">", dissect.KindData: "+", dissect.KindDecoded: "~", KindUnparsed: "?",
 	dissect.KindOutput: "<", dissect.KindColumns: "#", dissect.KindResult: "=", dissect.KindError: "x", KindGap: "!", KindOmission: "!",
 }
 

@@ -84,6 +84,8 @@ func (f *cleartextFinder) addEvent(details event.Event) []byte {
 		if !f.isCompressed {
 			return f.trimHandshake(details.Data)
 		}
+		f.unmatched.TakeRest()
+		f.unmatched.AppendData(details.Data)
 	}
 	return nil
 }
