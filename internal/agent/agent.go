@@ -161,7 +161,7 @@ func (c *leasedConn) Write(messages ...protocol.Message) error {
 		return context.Cause(c.lease.ctx)
 	}
 	c.lease.markActive()
-	c.replay.ObserveInputs(messages)
+	c.attributeEgress(messages)
 	return c.conn.Write(messages...)
 }
 

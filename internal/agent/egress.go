@@ -6,6 +6,7 @@ import (
 
 	"decoysplice/internal/agent/egress"
 	"decoysplice/internal/base/exactjson"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -75,4 +76,15 @@ func (r *egressReporter) reportSlotAttempt(attempt event.Egress) error {
 	attempt.Detail = exactjson.DecodeText(attempt.Detail)
 	r.slotEvents.Report(attempt)
 	return nil
+}
+
+// attributeEgress precedes each write. The connections of a visit share an external
+// host, whose egress belongs to the one that sent the latest command.
+func (c *leasedConn) attributeEgress(inputs []protocol.Message) {
+	c.replay.ObserveInputs(inputs)
+	if host := c.lease.slot.decoy.host; host.IsSingleSlot() && egress.HasCommand(inputs) {
+		c.table.mutex.Lock()
+		defer c.table.mutex.Unlock()
+		host.lastSessionID = c.replay.GetSessionID()
+	}
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"database/sql"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/jackc/pgx/v5"
@@ -26,14 +28,15 @@ const nullQuery = "SELECT 1 AS id, 'a' AS x, NULL AS y UNION ALL SELECT 2, NULL,
 
 func TestEvidence(t *testing.T) {
 	a := &analysis{cluster: startCluster(t, lab.Options{
-		CaptureCount: 3, CheapCounts: map[string]int{"ssh": 14, "smtp": 4, "postgres": 5, "mysql": 5, "modbus": 4, "s7comm": 3},
+		CaptureCount: 3, ReturnTTL: time.Hour, CheapCounts: map[string]int{"ssh": 14, "smtp": 4, "postgres": 5, "mysql": 5, "modbus": 4, "s7comm": 3},
 	})}
 	t.Run("sessions", func(t *testing.T) {
 		for name, check := range map[string]func(*testing.T){
 			"unparsed bytes": a.checkUnparsedBytes, "egress": a.checkEgressEvents, "credentials": a.checkExactCredentials,
 			"database results": a.checkDatabaseResults, "prepared statements": a.checkPreparedStatements, "mail": a.checkMailText,
 			"industrial requests": a.checkIndustrialRequests, "long output": a.checkLongOutput, "cowrie fields": a.checkCowrieFields, "webhook": a.checkWebhook,
-			"egress before a silence": a.checkEgressBeforeSilence,
+			"egress of overlapping connections": a.checkEgressOfOverlappingConnections,
+			"egress before a silence":           a.checkEgressBeforeSilence,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -118,6 +121,17 @@ func (a *analysis) checkEgressBeforeSilence(t *testing.T) {
 	g.run(g.newSSHCommand("ssh", "target", "curl -s http://once.example.test/; sleep 5"), nil)
 	g.waitForClosedSession()
 	expectCount(t, string(g.RunCLI(t, "egress")), "GET http://once.example.test/", 1)
+}
+
+func (a *analysis) checkEgressOfOverlappingConnections(t *testing.T) {
+	g := a.takeTarget(t, "ssh")
+	run := g.openExecSession()
+	run("factor 91")
+	id := g.expectSession("full", "committed").ID
+	g.run(g.newSSHCommand("ssh", "target", "true"), nil)
+	run("curl -s http://overlap.example.test/")
+	testenv.WaitUntil(t, "the request is logged", func() bool { return bytes.Contains(g.RunCLI(t, "egress"), []byte("GET http://overlap.")) })
+	expectCount(t, g.readTranscript(id), "GET http://overlap.", 1)
 }
 
 func (a *analysis) checkExactCredentials(t *testing.T) {

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,9 @@ func (t *ReplayTracker) IsReplay(attempt event.Egress) bool {
 	return ok
 }
 
+// GetSessionID returns the argument of OpenLeg.
+func (l *ReplayLeg) GetSessionID() string { return l.key.sessionID }
+
 // ObserveInputs must precede the write of inputs to the decoy.
 func (l *ReplayLeg) ObserveInputs(inputs []protocol.Message) {
 	if len(inputs) == 0 {
@@ -60,4 +64,9 @@ func (l *ReplayLeg) Close() {
 	if l.isReplaying.Load() {
 		time.AfterFunc(replayRetention, func() { l.tracker.legs.CompareAndDelete(l.key, l) })
 	}
+}
+
+// HasCommand reports whether inputs can start a program, and so cause egress.
+func HasCommand(inputs []protocol.Message) bool {
+	return slices.ContainsFunc(inputs, func(input protocol.Message) bool { return input.Has(protocol.Submit) })
 }

@@ -63,7 +63,8 @@ func (a *auditor) listExpected() record.BatchSet {
 
 // observeRequest takes each request of a writer or a capture node.
 func (a *auditor) observeRequest(request transport.Request) {
-	if !request.Batches.IsEmpty() {
+	namesBatches := request.Operation == transport.OperationStatus || request.Operation == transport.OperationAppend
+	if namesBatches && !request.Batches.IsEmpty() {
 		a.updateManifest(func(manifest *store.Manifest) { manifest.Expected.AddSet(request.Batches) })
 	}
 	if request.Operation == transport.OperationAudit || request.Operation == transport.OperationAppend && !request.Batches.IsEmpty() {

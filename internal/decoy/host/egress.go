@@ -46,18 +46,34 @@ func (h *Host) offerEvent(attempt event.Egress) (isQueued bool) {
 	}
 }
 
-// replayConn is a session on a full machine.
-type replayConn struct {
+// attributedConn is a session on a full machine. The connections of a visit share a
+// slot, whose egress belongs to the one that sent the latest command.
+type attributedConn struct {
 	protocol.Conn
-	replay *egress.ReplayLeg
+	replay     *egress.ReplayLeg
+	markLatest func()
 }
 
-func (c replayConn) Write(inputs ...protocol.Message) error {
+func (a *agentHandler) attributeEgress(conn protocol.Conn, request link.OpenRequest) protocol.Conn {
+	sessionID := request.Binding.SessionID
+	return attributedConn{Conn: conn, replay: a.host.replays.OpenLeg(request.Decoy, sessionID), markLatest: func() {
+		if slot := a.findSlot(request.SlotID); slot != nil {
+			// Only a slot that has had a second session has an entry.
+			latest, _ := a.host.latestSessions.Load(slot.firstSessionID)
+			a.host.latestSessions.CompareAndSwap(slot.firstSessionID, latest, sessionID)
+		}
+	}}
+}
+
+func (c attributedConn) Write(inputs ...protocol.Message) error {
 	c.replay.ObserveInputs(inputs)
+	if egress.HasCommand(inputs) {
+		c.markLatest()
+	}
 	return c.Conn.Write(inputs...)
 }
 
-func (c replayConn) Close() error {
+func (c attributedConn) Close() error {
 	c.replay.Close()
 	return c.Conn.Close()
 }

@@ -43,7 +43,7 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 		defer cancel()
 		if slot, err = a.resolveSlot(openContext, a.ctx, target.machine, request); err == nil {
 			conn, err = slot.Open(openContext, binding)
-			conn = replayConn{Conn: conn, replay: a.host.replays.OpenLeg(request.Decoy, binding.SessionID)}
+			conn = a.attributeEgress(conn, request)
 		}
 	case target.emulators[binding.Protocol] != nil:
 		conn, err = target.emulators[binding.Protocol].Open(binding)
