@@ -93,6 +93,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	group.Go(func() error { return rpc.Serve(ctx, callListener, mux) })
 	group.Go(func() error { s.maintainKernelState(ctx); return nil })
 	go s.measureCPU(ctx)
+	go s.measureLogLatency(ctx)
 	// The call fails only when ctx ends.
 	go func() { _ = s.recordLoss(ctx, steer.Loss{Proxy: node.Name, Time: s.startTime}) }()
 	probeContext, stopProbes := context.WithCancel(context.Background())

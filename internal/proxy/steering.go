@@ -12,6 +12,7 @@ import (
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/protocol/event"
@@ -23,6 +24,7 @@ type steering struct {
 	// kernelErr is set while the kernel's state is wrong and cannot be restored.
 	kernelErr  atomic.Pointer[error]
 	cpuPercent atomic.Int32
+	logLatency atomic.Int64
 }
 
 // maintainKernelState restores what other programs remove, until ctx ends.
@@ -75,6 +77,24 @@ func (s *server) measureCPU(ctx context.Context) {
 	}
 }
 
+func (s *server) measureLogLatency(ctx context.Context) {
+	// minimumCount is the smallest sample on which steering relies.
+	const interval, decay, minimumCount = time.Second, 0.75, 50
+	var previous writer.Statistics
+	var latencySum, count float64
+	for sleep.For(ctx, interval) {
+		current := s.capture.GetStatistics()
+		latencySum = decay*latencySum + float64(current.InteractiveLatencySum-previous.InteractiveLatencySum)
+		count = decay*count + float64(current.InteractiveCount-previous.InteractiveCount)
+		previous = current
+		if count < minimumCount {
+			s.steering.logLatency.Store(0)
+		} else {
+			s.steering.logLatency.Store(int64(latencySum / count))
+		}
+	}
+}
+
 func sumBusySeconds(cpu procfs.CPUStat) float64 {
 	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
 }
@@ -85,6 +105,7 @@ func (s *server) getProbeStatus() flowtable.Status {
 		Incarnation: uint64(s.startTime.UnixNano()),
 		IsReady:     s.isReady() && s.steering.kernelErr.Load() == nil,
 		LoadPercent: uint8(min(max(int(s.steering.cpuPercent.Load()), connectionPercent), 100)),
+		LogLatency:  time.Duration(s.steering.logLatency.Load()),
 	}
 }
 

@@ -18,10 +18,10 @@ const (
 // batch is a pooled buffer of records. Its lane's mutex guards it while it is
 // queued. After sealing it is immutable, and all links send the same bytes.
 type batch struct {
-	lane         *lane
-	data         record.Batch
-	streams      []*Stream
-	creationTime time.Time
+	lane                     *lane
+	data                     record.Batch
+	streams                  []*Stream
+	creationTime, submitTime time.Time
 	// due is true once the batch is awaited or has been submitted.
 	due       atomic.Bool
 	submitted atomic.Bool

@@ -179,6 +179,7 @@ func (l *lane) takeReadyBatch(now time.Time) (ready *batch, deadline time.Time) 
 	}
 	spacing := computeSpacing(l.id, l.tracker.GetTypicalLatency())
 	l.nextFlushTime = now.Add(min(max(l.nextFlushTime.Sub(now), -pipelineDepth*spacing), 0) + spacing)
+	oldest.submitTime = now
 	oldest.due.Store(true)
 	oldest.submitted.Store(true)
 	l.queue = slices.Delete(l.queue, 0, 1)
@@ -214,6 +215,10 @@ func (l *lane) Send(sent *batch, node string) {
 // Complete implements replica.Effects.
 func (l *lane) Complete(durable *batch) {
 	l.durableIDs.Add(durable.data.ID())
+	if l.id == record.Interactive {
+		l.writer.interactiveCount.Add(1)
+		l.writer.interactiveLatencySum.Add(int64(time.Since(durable.submitTime)))
+	}
 	l.writer.reportDurable(len(durable.data))
 	for _, stream := range durable.streams {
 		stream.completeBatch(durable)

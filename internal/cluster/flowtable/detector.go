@@ -24,6 +24,9 @@ type Status struct {
 	IsReady     bool
 	// LoadPercent is the use of the proxy's scarcest resource.
 	LoadPercent uint8
+	// LogLatency is the recent mean time to make an input durable, or 0 if the
+	// proxy has had too few inputs to measure it.
+	LogLatency time.Duration
 }
 
 // Detector is one switch's failure detector. It has no socket or clock. Time
@@ -163,11 +166,11 @@ func (d *Detector) HandleHint(name string) {
 	}
 }
 
-// GetHealth returns the health and the load in percent of each proxy, by name.
-func (d *Detector) GetHealth() (health map[string]Health, loads map[string]int) {
-	health, loads = make(map[string]Health, len(d.proxies)), make(map[string]int, len(d.proxies))
+// GetHealth returns the health and the latest status of each proxy, by name.
+func (d *Detector) GetHealth() (health map[string]Health, statuses map[string]Status) {
+	health, statuses = make(map[string]Health, len(d.proxies)), make(map[string]Status, len(d.proxies))
 	for name, state := range d.proxies {
-		health[name], loads[name] = state.health, int(state.status.LoadPercent)
+		health[name], statuses[name] = state.health, state.status
 	}
-	return health, loads
+	return health, statuses
 }

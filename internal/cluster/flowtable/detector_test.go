@@ -141,9 +141,19 @@ func TestIsolatedSwitchResetsNoFlow(t *testing.T) {
 func TestOnlyOutliersLoseWeight(t *testing.T) {
 	table := Table{Proxies: []Proxy{{Name: "a", Weight: 1}, {Name: "b", Weight: 1}, {Name: "c", Weight: 1}}}
 	health := map[string]Health{"a": Ready, "b": Ready, "c": Ready}
-	for loads, expected := range map[[3]int]map[string]int{{96, 99, 95}: {}, {5, 40, 5}: {}, {60, 90, 60}: {"b": 5}, {0, 100, 0}: {"b": minShare}} {
-		if shares := table.ComputeShares(health, map[string]int{"a": loads[0], "b": loads[1], "c": loads[2]}); !maps.Equal(shares, expected) {
+	for loads, expected := range map[[3]uint8]map[string]int{{96, 99, 95}: {}, {5, 40, 5}: {}, {60, 90, 60}: {"b": 11}, {0, 100, 0}: {"b": minShare}} {
+		statuses := map[string]Status{"a": {LoadPercent: loads[0]}, "b": {LoadPercent: loads[1]}, "c": {LoadPercent: loads[2]}}
+		if shares := table.ComputeShares(health, statuses); !maps.Equal(shares, expected) {
 			t.Errorf("loads %v give the shares %v, expected %v", loads, shares, expected)
+		}
+	}
+	const ms = time.Millisecond
+	for latencies, expected := range map[[3]time.Duration]map[string]int{
+		{ms / 2, ms, ms / 2}: {}, {40 * ms, 42 * ms, 44 * ms}: {}, {0, 9 * ms, 0}: {}, {4 * ms, 6 * ms, 4 * ms}: {"b": 8}, {4 * ms, 40 * ms, 4 * ms}: {"b": minShare},
+	} {
+		statuses := map[string]Status{"a": {LogLatency: latencies[0]}, "b": {LogLatency: latencies[1]}, "c": {LogLatency: latencies[2]}}
+		if shares := table.ComputeShares(health, statuses); !maps.Equal(shares, expected) {
+			t.Errorf("latencies %v give the shares %v, expected %v", latencies, shares, expected)
 		}
 	}
 }

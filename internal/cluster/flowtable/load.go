@@ -2,30 +2,47 @@ package flowtable
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"time"
 )
 
 const (
 	// fullShare is the part of its configured weight that a proxy normally has,
 	// and minShare the part that it keeps at any load.
-	fullShare, minShare = 8, 2
+	fullShare, minShare = 16, 1
 	// A proxy loses one part for each loadStepPercent by which its load exceeds the
 	// mean plus loadTolerancePercent, once it is above busyPercent.
-	loadStepPercent, loadTolerancePercent, busyPercent = 5, 5, 40
+	loadStepPercent, loadTolerancePercent, busyPercent = 3, 5, 40
+	// Above latencyTolerance times the median log latency, plus latencyMargin, a
+	// share falls with the latency to the power of latencyExponent.
+	latencyTolerance, latencyMargin, latencyExponent = 1.1, 500 * time.Microsecond, 4
 )
 
-// ComputeShares returns the share of each proxy that is much busier than the
-// others. health and loads, in percent, are keyed by proxy name.
-func (t Table) ComputeShares(health map[string]Health, loads map[string]int) map[string]int {
+// ComputeShares returns the share of each proxy that is much busier or slower than
+// the others. health and statuses are keyed by proxy name.
+//
+// The latency reveals what a machine's own counters miss, such as a hypervisor or
+// a network that is busy with other tenants.
+func (t Table) ComputeShares(health map[string]Health, statuses map[string]Status) map[string]int {
 	candidates, totalLoad := t.selectCandidates(health), 0
+	var latencies []time.Duration
 	for _, proxy := range candidates {
-		totalLoad += loads[proxy.Name]
+		totalLoad += int(statuses[proxy.Name].LoadPercent)
+		latencies = append(latencies, statuses[proxy.Name].LogLatency)
 	}
+	slices.Sort(latencies)
 	shares := map[string]int{}
 	for _, proxy := range candidates {
-		threshold := max(totalLoad/len(candidates)+loadTolerancePercent, busyPercent)
-		if stepCount := (loads[proxy.Name] - threshold) / loadStepPercent; stepCount > 0 {
-			shares[proxy.Name] = max(fullShare-stepCount, minShare)
+		status := statuses[proxy.Name]
+		loadLimit := max(totalLoad/len(candidates)+loadTolerancePercent, busyPercent)
+		share := fullShare - (int(status.LoadPercent)-loadLimit)/loadStepPercent
+		if median := latencies[(len(latencies)-1)/2]; median > 0 && status.LogLatency > median {
+			latencyLimit := latencyTolerance*float64(median) + float64(latencyMargin)
+			share = min(share, int(math.Ceil(fullShare*math.Pow(min(latencyLimit/float64(status.LogLatency), 1), latencyExponent))))
+		}
+		if share < fullShare {
+			shares[proxy.Name] = max(share, minShare)
 		}
 	}
 	return shares

@@ -99,9 +99,9 @@ func (p *prober) handleICMP(proxyName string, packet []byte) {
 
 // observation is the result of one tick.
 type observation struct {
-	health map[string]flowtable.Health
-	loads  map[string]int
-	losses []flowtable.Proxy
+	health   map[string]flowtable.Health
+	statuses map[string]flowtable.Status
+	losses   []flowtable.Proxy
 }
 
 // runTick advances the detector and sends its packets. It ignores the errors of
@@ -115,7 +115,7 @@ func (p *prober) runTick(state control.State) observation {
 		p.names[getPeer(proxy).getProbeAddress()] = proxy.Name
 	}
 	actions := p.detector.Tick(state.Table.Proxies, max(ownIndex, 0), len(switches), state.Deployment.Steering)
-	health, loads := p.detector.GetHealth()
+	health, statuses := p.detector.GetHealth()
 	p.mutex.Unlock()
 
 	for _, proxy := range actions.Probes {
@@ -136,7 +136,7 @@ func (p *prober) runTick(state control.State) observation {
 			}
 		}
 	}
-	return observation{health: health, loads: loads, losses: actions.Losses}
+	return observation{health: health, statuses: statuses, losses: actions.Losses}
 }
 
 func sendToProxy(socket net.PacketConn, proxy flowtable.Proxy, packet []byte, address net.Addr) {

@@ -103,7 +103,7 @@ func (s *flowSwitch) followTable(ctx context.Context, getState func() control.St
 		routeErr := s.reconcileRoutes(state.Table)
 		observed := s.prober.runTick(state)
 		if time.Since(shareTime) >= shareInterval {
-			shares, shareTime = state.Table.ComputeShares(observed.health, observed.loads), time.Now()
+			shares, shareTime = state.Table.ComputeShares(observed.health, observed.statuses), time.Now()
 		}
 		err := errors.Join(routeErr, s.reconcileRules(state.Table, observed.health, shares))
 		losses = append(losses, observed.losses...)
