@@ -34,7 +34,8 @@ is logged. Blocked packets cannot be delayed, and are counted. A burst of 2,000 
 then put 2,008 lines into one transcript.
 
 Suppressed counts used to travel in the next event, which never came after the last attempt, or belonged to another session.
-A timer now writes them by session.
+A timer now writes them by session. Packets that overflow a slot's observer are counted from the socket's statistics. The first
+version counted 9,872 for 5,000, because the kernel's refusals overflowed too; the socket's filter now drops those.
 
 Only the proxy knows whether another full machine has run an input, so it marks those inputs. Removing duplicates in readers
 was rejected, because replays make other URLs when a command uses `$RANDOM`. The mark follows a slot's latest input: a

@@ -34,19 +34,24 @@ const (
 )
 
 // observerFilter keeps the bulk of a slot's traffic in the kernel: it drops the
-// outgoing copy of each loopback packet, and TCP segments that have ACK set.
+// outgoing copy of each loopback packet, packets to loopback addresses, and TCP
+// segments that have ACK set.
 var observerFilter = []bpf.Instruction{
 	bpf.LoadExtension{Num: bpf.ExtType},
 	bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.PACKET_OUTGOING, SkipTrue: 2},
 	bpf.LoadExtension{Num: bpf.ExtInterfaceIndex},
-	bpf.JumpIf{Cond: bpf.JumpEqual, Val: loopbackIndex, SkipTrue: 11},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: loopbackIndex, SkipTrue: 15},
 	bpf.LoadExtension{Num: bpf.ExtProto},
-	bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.ETH_P_IPV6, SkipTrue: 3},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.ETH_P_IPV6, SkipTrue: 5},
 	// IPv4: X is the header length and A is the transport.
+	bpf.LoadAbsolute{Off: 16, Size: 1},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: 127, SkipTrue: 11},
 	bpf.LoadMemShift{Off: 0},
 	bpf.LoadAbsolute{Off: 9, Size: 1},
-	bpf.Jump{Skip: 2},
+	bpf.Jump{Skip: 4},
 	// IPv6: the same.
+	bpf.LoadAbsolute{Off: 24, Size: 4},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: 0, SkipTrue: 6},
 	bpf.LoadConstant{Dst: bpf.RegX, Val: ipv6HeaderSize},
 	bpf.LoadAbsolute{Off: 6, Size: 1},
 
@@ -148,10 +153,13 @@ func OpenPacketSocket() (*socket.Conn, error) {
 
 func (s *Slot) observePackets() {
 	packet := make([]byte, snapshotLength)
-	for {
+	for packetCount := 1; ; packetCount++ {
 		length, address, err := s.observer.Recvfrom(context.Background(), packet, 0)
 		if err != nil {
 			return
+		}
+		if packetCount%overflowCheckInterval == 0 {
+			s.reportOverflow()
 		}
 		device, ok := address.(*unix.SockaddrLinklayer)
 		isLoopback := ok && device.Ifindex == loopbackIndex
