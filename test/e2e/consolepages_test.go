@@ -205,7 +205,7 @@ func (c *recordedConsole) checkTimelinePages() {
 	c.evaluateScript(`URL.createObjectURL = (blob) => { blob.arrayBuffer().then((data) => { document.title = new Uint8Array(data).join(" "); }); return "data:,"; };
 		HTMLAnchorElement.prototype.click = () => {}`)
 	c.runSteps(chromedp.Click(".timeline button"))
-	c.waitForText("title", fmt.Sprint([]byte(content)))
+	c.waitForText("title", fmt.Sprintf("%d", []byte(content)))
 }
 
 func (c *recordedConsole) checkLiveSession() {

@@ -103,12 +103,12 @@ func (s *Sender) SendPage(ctx context.Context, page index.FeedPage) error {
 }
 
 func (s *Sender) addURLHash(hash uint64) {
-	hashes := s.checkpoint.URLHashes
-	if len(hashes) >= maxURLCount {
-		delete(s.isSent, hashes[0])
-		hashes = hashes[1:]
+	if len(s.checkpoint.URLHashes) >= maxURLCount {
+		delete(s.isSent, s.checkpoint.URLHashes[0])
+		s.checkpoint.URLHashes = s.checkpoint.URLHashes[1:]
 	}
-	s.checkpoint.URLHashes, s.isSent[hash] = append(hashes, hash), true
+	s.checkpoint.URLHashes = append(s.checkpoint.URLHashes, hash)
+	s.isSent[hash] = true
 }
 
 func (s *Sender) saveCheckpoint(position index.Position) error {
