@@ -14,13 +14,14 @@ import (
 )
 
 // measureCPUTime includes the sandboxes that have been closed.
-func measureCPUTime() (total time.Duration) {
-	for _, who := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
-		var usage syscall.Rusage
-		_ = syscall.Getrusage(who, &usage)
-		total += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
-	return total
+func measureCPUTime() time.Duration {
+	return measureCPUTimeOf(syscall.RUSAGE_SELF) + measureCPUTimeOf(syscall.RUSAGE_CHILDREN)
+}
+
+func measureCPUTimeOf(who int) time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(who, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func runForEachService(b *testing.B, run func(*testing.B, *sandboxService, string, string)) {
@@ -148,4 +149,32 @@ func BenchmarkExecUnderLoad(b *testing.B) {
 	isDone.Store(true)
 	replays.Wait()
 	b.ReportMetric(float64(wakeDelay)/float64(b.N), "wake-ns/op")
+}
+
+// BenchmarkPacedReplay replays with pauses, in which CPUs go idle and their caches
+// cold. It reports the CPU time of a command in this process and in the sandboxes.
+func BenchmarkPacedReplay(b *testing.B) {
+	const followerCount, thinkTime = 8, 20 * time.Millisecond
+	commands := []string{"uname -a", "id", "uptime", "echo a >/tmp/a", "free | head -n 2", "df", "ls -l /tmp", "mktemp", "w", "echo a"}
+	machine, binding := startMachine(b, Options{}), newBinding("ssh", "root")
+	totalBefore, ownBefore := measureCPUTime(), measureCPUTimeOf(syscall.RUSAGE_SELF)
+	for b.Loop() {
+		var followers sync.WaitGroup
+		for index := range followerCount {
+			followers.Go(func() {
+				time.Sleep(thinkTime * time.Duration(index) / followerCount)
+				slot, client := openFollower(b, machine, binding)
+				for _, command := range commands {
+					client.runCommand(command)
+					time.Sleep(thinkTime)
+				}
+				slot.Close()
+			})
+		}
+		followers.Wait()
+	}
+	machine.Close()
+	own, commandCount := measureCPUTimeOf(syscall.RUSAGE_SELF)-ownBefore, float64(b.N*followerCount*len(commands))
+	b.ReportMetric(float64(own.Microseconds())/commandCount, "host-µs/command")
+	b.ReportMetric(float64((measureCPUTime()-totalBefore-own).Microseconds())/commandCount, "sandbox-µs/command")
 }
