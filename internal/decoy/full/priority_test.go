@@ -2,6 +2,7 @@ package full
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -35,4 +36,17 @@ func TestBusySlotLosesPriorityUntilItIsIdle(t *testing.T) {
 	testenv.WaitUntil(t, "the busy process is demoted", hasPolicy("SCHED_IDLE"))
 	expectMatch(t, client.runCommand("chrt -p $$; kill -STOP $(pgrep yes)"), "SCHED_OTHER")
 	testenv.WaitUntil(t, "the stopped process is restored", hasPolicy("SCHED_OTHER"))
+}
+
+func TestReplayRunsOnOneCPUUntilItsClaim(t *testing.T) {
+	const command = "grep Cpus_allowed_list /proc/self/status /proc/$(cat /tmp/pid)/status -h"
+	machine := startMachine(t, Options{})
+	live := logIn(t, machine, "root")
+	slot, follower := openFollower(t, machine, newBinding("ssh", "root"))
+	for _, client := range []*shellClient{live, follower} {
+		client.expectOutput("sleep 600 &>/dev/null & echo $! >/tmp/pid; nproc", fmt.Sprintln(runtime.NumCPU()))
+	}
+	expectMatch(t, follower.runCommand(command), `^(Cpus_allowed_list:\t\d+\n){2}$`)
+	testenv.RequireNoError(t, slot.Claim())
+	follower.expectOutput(command, live.runCommand(command))
 }

@@ -42,6 +42,7 @@ func startSandboxService(options Options, server *daemon, adapter protocol.Adapt
 	if err != nil {
 		return nil, err
 	}
+	base.Preload()
 	s := &sandboxService{options: sandbox.Options{Layers: []*sandbox.Layer{base}, Limits: options.Limits, User: "root"}, network: options.Network}
 	s.options.Layout, err = layout.New(base.Files)
 	if err != nil {

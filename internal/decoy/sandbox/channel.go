@@ -117,6 +117,7 @@ func (c *channel) startProcess(request protocol.Message, lastPID int) (err error
 		return err
 	}
 	s.hasRunProgram = true
+	s.sandbox.placeNextProgram(request.Kind == shell.KindExec)
 	if c.process, err = s.sandbox.startProcess(program, stdio); err == nil && c.terminal != nil {
 		// The reply follows the fork, which startTime must not precede.
 		_, err = s.sandbox.call(s.sandbox.ctx, &control.RaiseLastPID{PID: lastPID}, 0)
@@ -211,9 +212,15 @@ func (c *channel) postRequest(request control.Request) {
 // has exited.
 func (c *channel) relayOutput(isSFTP bool) {
 	var readers sync.WaitGroup
-	if isSFTP {
+	if c.terminal == nil && !isSFTP && c.session.sandbox.isYielding.Load() {
+		c.waitBrieflyForExit()
+	}
+	switch {
+	case isSFTP:
 		readers.Go(c.relaySFTP)
-	} else {
+	case c.terminal == nil && hasNoWriter(c.stdout):
+		c.relayStream(c.stdout, shell.KindData)
+	default:
 		readers.Go(func() { c.relayStream(c.stdout, shell.KindData) })
 	}
 	if c.terminal == nil {
@@ -238,6 +245,26 @@ func (c *channel) relayOutput(isSFTP bool) {
 		return
 	}
 	c.end(c.newMessage(shell.KindEOF, ""), c.newExitMessage(exit.Status))
+}
+
+// waitBrieflyForExit lets one wakeup relay all output of a short replayed command.
+func (c *channel) waitBrieflyForExit() {
+	const timeout = 20 * time.Millisecond
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case exit := <-c.process.exit:
+		c.process.exit <- exit
+	case <-timer.C:
+	}
+}
+
+func hasNoWriter(pipe *os.File) (isHungUp bool) {
+	useDescriptor(pipe, func(descriptor int) {
+		count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor)}}, 0) // it always reports POLLHUP
+		isHungUp = count > 0
+	})
+	return isHungUp
 }
 
 func (c *channel) relayStream(source *os.File, kind protocol.Kind) {

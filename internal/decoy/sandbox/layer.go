@@ -19,7 +19,8 @@ type Layer struct {
 	Files fs.FS
 	path  string
 	// directory is where the thread of sharedMounts finds the files.
-	directory string
+	directory   string
+	preloadOnce sync.Once
 }
 
 // openLayers holds each layer until the process ends, so that all its machines

@@ -57,8 +57,10 @@ type instance struct {
 	sshdSockets []uint64
 	// guestContext ends when the guest has exited.
 	guestContext context.Context
-	isYielding   atomic.Bool
-	closeOnce    sync.Once
+	// schedulingMutex orders the changes of isYielding and of the guest's CPUs.
+	schedulingMutex sync.Mutex
+	isYielding      atomic.Bool
+	closeOnce       sync.Once
 }
 
 // Sandbox is a running sandbox, from its start or a reset until the next reset. It

@@ -18,6 +18,8 @@ const yieldingTimeSlice = 100 * time.Millisecond
 // SetYielding sets whether the sandbox's threads, present and future, run after
 // other tasks.
 func (s *Sandbox) SetYielding(isYielding bool) {
+	s.schedulingMutex.Lock()
+	defer s.schedulingMutex.Unlock()
 	wasYielding := s.isYielding.Swap(isYielding)
 	if wasYielding == isYielding {
 		return
@@ -26,7 +28,14 @@ func (s *Sandbox) SetYielding(isYielding bool) {
 	if isYielding {
 		slice = yieldingTimeSlice
 	}
-	s.updateScheduling(func(_ string, attributes *unix.SchedAttr) { attributes.Runtime = uint64(slice) })
+	allCPUs := s.interceptor.Affinity.Load() // not nil after placeNextProgram
+	s.updateScheduling(func(threadID int, attributes *unix.SchedAttr) {
+		attributes.Runtime = uint64(slice)
+		if allCPUs != nil {
+			_ = unix.SchedSetaffinity(threadID, allCPUs)
+		}
+	})
+	s.interceptor.Affinity.Store(nil)
 }
 
 // setNice gives the present threads of the sandbox's programs only CPU time that
@@ -37,17 +46,17 @@ func (s *Sandbox) setNice(nice int) {
 	if nice != 0 {
 		policy = unix.SCHED_IDLE
 	}
-	s.updateScheduling(func(threadID string, attributes *unix.SchedAttr) {
-		if threadID != strconv.Itoa(s.process.Pid) {
+	s.updateScheduling(func(threadID int, attributes *unix.SchedAttr) {
+		if threadID != s.process.Pid {
 			attributes.Policy, attributes.Runtime = policy, 0
-			_ = os.WriteFile("/proc/"+threadID+"/autogroup", []byte(strconv.Itoa(nice)), 0) // the kernel may lack autogroups
+			_ = os.WriteFile("/proc/"+strconv.Itoa(threadID)+"/autogroup", []byte(strconv.Itoa(nice)), 0) // the kernel may lack autogroups
 		}
 	})
 }
 
 // updateScheduling visits the guest's main thread and each thread of its programs,
 // parents first. It ignores errors, because any of them may exit.
-func (s *Sandbox) updateScheduling(update func(threadID string, attributes *unix.SchedAttr)) {
+func (s *Sandbox) updateScheduling(update func(threadID int, attributes *unix.SchedAttr)) {
 	if s.process.Signal(unix.Signal(0)) != nil {
 		return // its PID may have been reused
 	}
@@ -56,7 +65,7 @@ func (s *Sandbox) updateScheduling(update func(threadID string, attributes *unix
 		threadID := threadIDs[index]
 		number, _ := strconv.Atoi(threadID)
 		if attributes, err := unix.SchedGetAttr(number, 0); err == nil {
-			update(threadID, attributes)
+			update(number, attributes)
 			_ = unix.SchedSetAttr(number, attributes, 0)
 		}
 		if !s.hasStartedProcess.Load() {

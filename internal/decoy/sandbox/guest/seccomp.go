@@ -116,7 +116,7 @@ func buildSeccompFilter(architecture, interceptAction uint32) []unix.SockFilter 
 		logAction = deny(unix.EPERM)
 	}
 	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_SYSLOG, 0, 1), logAction)
-	for _, number := range []uint32{unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET} {
+	for _, number := range []uint32{unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET, unix.SYS_SCHED_GETAFFINITY} {
 		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 1), intercept)
 	}
 	for _, call := range listInterceptedCalls(architecture) {

@@ -132,3 +132,13 @@ func (p *process) describeFileSystem(arguments [6]uint64) response {
 	p.writeMemory(int64(arguments[1]), unsafe.Slice((*byte)(unsafe.Pointer(&usage)), unsafe.Sizeof(usage)))
 	return response{}
 }
+
+// reportAffinity answers sched_getaffinity(2) with cpus, unless that is nil.
+func (p *process) reportAffinity(cpus *unix.CPUSet, arguments [6]uint64) response {
+	if cpus == nil {
+		return continueResponse
+	}
+	mask := unsafe.Slice((*byte)(unsafe.Pointer(cpus)), min(unsafe.Sizeof(*cpus), uintptr(uint32(arguments[1]))))
+	p.writeMemory(int64(arguments[2]), mask)
+	return response{value: int64(len(mask))}
+}

@@ -54,6 +54,8 @@ type Hooks struct {
 type Handler struct {
 	// RootHostID is the host's id for the sandbox's root, or -1. It is set before Start.
 	RootHostID int
+	// Affinity, unless nil, is what sched_getaffinity(2) reports, and so what nproc counts.
+	Affinity atomic.Pointer[unix.CPUSet]
 
 	isListening, hasLastingState atomic.Bool
 
@@ -114,6 +116,8 @@ func (h *Handler) Start(ctx context.Context, descriptor int) error {
 		unix.Close(descriptor)
 		return os.NewSyscallError("fcntl", err)
 	}
+	// Since Linux 6.6, this wakes the handler on the caller's CPU and the reverse.
+	_ = unix.IoctlSetInt(descriptor, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	listener := os.NewFile(uintptr(descriptor), "seccomp listener")
 	context.AfterFunc(ctx, func() { listener.Close() })
 	h.isListening.Store(true)
@@ -195,6 +199,8 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 	case !isAccessible:
 	case call.number == unix.SYS_SYSLOG:
 		return h.readKernelLog(caller, call.arguments)
+	case call.number == unix.SYS_SCHED_GETAFFINITY:
+		return caller.reportAffinity(h.Affinity.Load(), call.arguments)
 	case call.number == unix.SYS_STATFS:
 		return caller.describeFileSystem(call.arguments)
 	case call.number == unix.SYS_SETHOSTNAME:
