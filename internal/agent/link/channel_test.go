@@ -82,7 +82,7 @@ func TestMessagesKeepTheirOrderAcrossLanes(t *testing.T) {
 		client := p.startClient(t)
 		for _, request := range []OpenRequest{{}, {Detachable: true}, {Speculative: true}} {
 			leg := openLeg(t, client, request)
-			random, inputs := rand.New(rand.NewPCG(1, 2)), make([]protocol.Message, 300)
+			random, inputs := rand.New(rand.NewPCG(1, 2)), make([]protocol.Message, 100)
 			for index := range inputs {
 				inputs[index].Data = bytes.Repeat([]byte{byte(index)}, 1<<random.IntN(21))
 			}

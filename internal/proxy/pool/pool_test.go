@@ -155,26 +155,3 @@ func TestUnconfirmedContainmentEndsAndRefusesSessions(t *testing.T) {
 	c.firewall.failing.Store(false)
 	testenv.WaitUntil(t, "the pool is ready", p.Ready)
 }
-
-func BenchmarkOpen(b *testing.B) {
-	p := startCluster(b, 1).startPool(b)
-	for b.Loop() {
-		openLease(b, p, newRequest(protocol.Cheap)).Close()
-	}
-}
-
-func BenchmarkExchange(b *testing.B) {
-	lease := openLease(b, startCluster(b, 1).startPool(b), newRequest(protocol.Cheap))
-	for b.Loop() {
-		readSlotID(b, lease)
-	}
-}
-
-func BenchmarkUpload(b *testing.B) {
-	lease := openLease(b, startCluster(b, 1).startPool(b), newRequest(protocol.Cheap))
-	piece := protocol.Message{Data: make([]byte, 32<<10)}
-	b.SetBytes(int64(len(piece.Data)))
-	for b.Loop() {
-		testenv.RequireNoError(b, lease.Write(piece))
-	}
-}
