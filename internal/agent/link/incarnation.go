@@ -71,11 +71,13 @@ func (i *incarnation) serveAndUnlock() {
 	cause := served.serveLanes(false, i.dispatchFrame)
 	i.serveMutex.Unlock()
 	firstPeriod := i.control.gracePeriod / replaceableGraceDivisor
-	if isReplaced := i.waitForReplacement(served, firstPeriod); isReplaced {
+	isReplaced := i.waitForReplacement(served, firstPeriod)
+	if isReplaced {
 		return
 	}
 	i.endLegs(cause, func(l *serverLeg) bool { return l.terms.isReplaceable() })
-	if isReplaced := i.waitForReplacement(served, i.control.gracePeriod-firstPeriod); !isReplaced {
+	isReplaced = i.waitForReplacement(served, i.control.gracePeriod-firstPeriod)
+	if !isReplaced {
 		i.control.expire(cause)
 	}
 }

@@ -23,7 +23,7 @@ import (
 //	proxy                                   agent
 //	TLS handshake                     <->
 //	JSON localRequest (in TLS)        ->
-//	                                  <-    one byte, with the descriptors of a shortcut
+//	                                  <-    a zero byte, with the descriptors of a shortcut
 //	link frames, unless a shortcut    <->
 
 type localRequest struct {
@@ -73,8 +73,11 @@ func closeConns(conns []net.Conn) {
 }
 
 func receiveSockets(socket *net.UnixConn) (conns []net.Conn, _ error) {
-	rights := make([]byte, unix.CmsgSpace(4*laneCount))
-	_, rightsSize, _, _, err := socket.ReadMsgUnix(make([]byte, 1), rights)
+	reply, rights := make([]byte, 1), make([]byte, unix.CmsgSpace(4*laneCount))
+	_, rightsSize, _, _, err := socket.ReadMsgUnix(reply, rights)
+	if err == nil && reply[0] != 0 {
+		err = errors.New("the agent answered with a TLS alert")
+	}
 	if err != nil || rightsSize == 0 {
 		return nil, err
 	}

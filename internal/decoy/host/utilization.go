@@ -18,6 +18,8 @@ const (
 	utilizationWindowSize = 4
 	// Below idlePercent a machine delays no session, and reports that value.
 	idlePercent = 25
+	// reportedChange is the least change, in points, that causes a report.
+	reportedChange = 2
 )
 
 // utilizationMeter averages the share of a machine's CPU time that is not idle.
@@ -41,7 +43,8 @@ func sendUtilization(ctx context.Context, control *link.Control) {
 	for reported := 0; err == nil && ctx.Err() == nil; sleep.For(ctx, utilizationInterval) {
 		var statistics procfs.Stat
 		statistics, err = system.Stat()
-		if percent := meter.addSample(statistics.CPUTotal); percent != reported {
+		percent := meter.addSample(statistics.CPUTotal)
+		if max(percent-reported, reported-percent) >= reportedChange {
 			reported = percent
 			control.SendWithin(utilizationInterval, link.FrameUtilization, percent)
 		}
