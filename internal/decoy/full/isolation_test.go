@@ -196,7 +196,7 @@ func TestRootlessMachinePassesTheSameTests(t *testing.T) {
 	for name, innerID := range map[string]int{"mapped to root": 0, "mapped to itself": hostID} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if output, err := runTestsAsUser(t, hostID, innerID, "-test.skip=^TestRootless|^TestReal|^TestBusySlotLosesPriority"); err != nil {
+			if output, err := runTestsAsUser(t, hostID, innerID, "-test.skip=^TestRootless|^TestReal|^TestBusySlot"); err != nil {
 				t.Errorf("%v:\n%s", err, output)
 			}
 		})
@@ -206,4 +206,12 @@ func TestRootlessMachinePassesTheSameTests(t *testing.T) {
 func TestRootlessMachineRefusesToMapHostRoot(t *testing.T) {
 	output, _ := runTestsAsUser(t, 0, 0, "-test.run=^TestSCPUpload$")
 	expectMatch(t, output, "maps the host's root")
+}
+
+func TestUploadedScriptFindsTheInterfaceAndTheDaemons(t *testing.T) {
+	network := recordingNetwork{calls: make(chan string, 8)}
+	client := logIn(t, startMachine(t, Options{Network: network}), "root")
+	client.uploadFile("/tmp/a", "#!/bin/sh\ncat /proc/net/dev /proc/[0-9]*/comm | grep -x cron")
+	client.expectOutput("sh /tmp/a", "cron\n")
+	expectMatch(t, <-network.calls+<-network.calls, "add interface")
 }

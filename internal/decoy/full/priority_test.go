@@ -2,6 +2,9 @@ package full
 
 import (
 	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
 	"runtime"
 	"strings"
 	"testing"
@@ -49,4 +52,39 @@ func TestReplayRunsOnOneCPUUntilItsClaim(t *testing.T) {
 	expectMatch(t, follower.runCommand(command), `^(Cpus_allowed_list:\t\d+\n){2}$`)
 	testenv.RequireNoError(t, slot.Claim())
 	follower.expectOutput(command, live.runCommand(command))
+}
+
+// On one CPU, each of the busy slots stays within its own limit.
+func TestBusySlotsYieldToOthersAndShareBySource(t *testing.T) {
+	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
+	if runtime.NumCPU() > 1 {
+		var cpus unix.CPUSet
+		testenv.RequireNoError(t, unix.SchedGetaffinity(0, &cpus))
+		cpu := 0
+		for !cpus.IsSet(cpu) {
+			cpu++
+		}
+		output, err := exec.Command("taskset", "--cpu-list", fmt.Sprint(cpu), os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v:\n%s", err, output)
+		}
+		return
+	}
+	machine := startMachine(t, Options{})
+	var clients []*shellClient
+	for _, source := range []string{"198.51.100.1:1", "198.51.100.2:1", "198.51.100.2:2", "198.51.100.2:3"} {
+		binding := newBinding("ssh", "root")
+		binding.Source = netip.MustParseAddrPort(source)
+		clients = append(clients, openShell(t, acquireSlot(t, machine, binding), binding))
+	}
+	for _, client := range clients {
+		client.runCommand("yes &>/dev/null & echo $! >/tmp/pid")
+	}
+	for index, nice := range []int{10, 15} {
+		testenv.WaitUntil(t, fmt.Sprint("the busy process has nice ", nice), func() bool {
+			output := clients[index].runCommand("sleep 0.3; chrt -p $(</tmp/pid); cat /proc/$(</tmp/pid)/autogroup")
+			return strings.Contains(output, "SCHED_IDLE") && (strings.Contains(output, fmt.Sprint("nice ", nice)) || strings.Contains(output, "No such file"))
+		})
+	}
+	expectMatch(t, logIn(t, machine, "root").runCommand("chrt -p $$"), "SCHED_OTHER")
 }

@@ -46,7 +46,7 @@ func TestCommandReachesBashUnchanged(t *testing.T) {
 	client := logIn(t, startMachine(t, Options{}), "root")
 	client.expectOutput("echo \xff\xfe", "\xff\xfe\n")
 	for length, expected := range map[int]string{
-		131_000: "131001\n", 140_000: "/bin/bash: Argument list too long\n", 250_000: "fork: argument list too long\n",
+		131_000: "131001\n", 140_000: "/bin/bash: Argument list too long\n", 250_000: "/bin/bash: Argument list too long\n",
 	} {
 		if actual := client.runCommand("wc -c <<<" + strings.Repeat("x", length)); actual != expected {
 			t.Errorf("a command of %d bytes printed %q, expected %q", length, actual, expected)

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/fairshare"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/decoy/sandbox/intercept"
 	"decoysplice/internal/decoy/sandbox/layout"
@@ -208,7 +209,7 @@ func (s *Sandbox) OpenNetworkNamespace() (*os.File, error) {
 // configuration waits for prepareNetwork, which may be nil and does not run after
 // Close or Reset. Bind does not wait for the guest: a failure there ends the sandbox.
 func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
-	s.source.Store(new(binding.Source.Addr()))
+	s.source.Store(new(fairshare.GetSourceKey(binding.Source.Addr())))
 	s.procFiles.Bind(binding)
 	s.interceptor.Bind(binding)
 	s.interceptor.SetHooks(intercept.Hooks{

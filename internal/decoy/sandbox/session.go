@@ -154,7 +154,7 @@ func (s *session) closeAfterChannels() {
 }
 
 func (s *session) handleInput(input protocol.Message) error {
-	s.sandbox.interceptor.InspectCommand(input.Command)
+	s.sandbox.interceptor.InspectInput(input)
 	current, exists := s.channels[input.Channel]
 	isOpen := exists && current.ctx.Err() == nil
 	startsProgram := shell.StartsProgram(input.Kind)

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -28,6 +29,10 @@ const packages = `dbus libpam-systemd systemd-timesyncd grub2-common openssh-ser
 // creates or that are newer get this age.
 const installationAge = 131*24*time.Hour + 7*time.Hour
 
+// renameHostHook keeps this host's name out of the image's keys and configuration. For
+// root and for a user with subordinate ids, it runs in a UTS namespace of its own.
+const renameHostHook = `echo debian >"$1/etc/hostname"; hostname debian || true`
+
 // buildArchive downloads the default image's packages from Debian's mirrors.
 func buildArchive(ctx context.Context, path string) error {
 	const advice = "it needs the Debian packages mmdebstrap and, without root, fakechroot or uidmap, and access to deb.debian.org; " +
@@ -43,10 +48,15 @@ func buildArchive(ctx context.Context, path string) error {
 		return err
 	}
 	command := exec.CommandContext(ctx, "mmdebstrap", "--variant=important", "--format=tar", "--skip=cleanup/apt/lists",
+		"--setup-hook="+renameHostHook,
 		"--include="+strings.Join(append(strings.Fields(packages), "linux-image-cloud-"+runtime.GOARCH), ","), "bookworm", "-")
+	if os.Geteuid() == 0 {
+		command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWUTS}
+	}
 	var log bytes.Buffer
 	command.Stdout, command.Stderr = compressor, &log
-	command.Env = append(os.Environ(), fmt.Sprint("SOURCE_DATE_EPOCH=", time.Now().Add(-installationAge).Unix()))
+	command.Env = append(os.Environ(), "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin",
+		fmt.Sprint("SOURCE_DATE_EPOCH=", time.Now().Add(-installationAge).Unix()))
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // it then removes its mounts
 	if err := errors.Join(command.Run(), compressor.Close()); err != nil {
 		const maxQuotedSize = 1024

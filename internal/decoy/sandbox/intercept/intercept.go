@@ -4,6 +4,7 @@
 package intercept
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path"
@@ -87,11 +88,19 @@ func (h *Handler) SetHooks(hooks Hooks) {
 func (h *Handler) HasLastingState() bool { return h.hasLastingState.Load() || !h.isListening.Load() }
 
 // processReference matches a command that may name a daemon without listing /proc.
-var processReference = regexp.MustCompile(`/proc/?($|[\s;&|$]|[2-9]|1\d)|\b(fuser|killall|lsof|netstat|pidof|pstree|service|ss|systemctl)\b|\bkill( -\w+)? \d{3}\b`)
+var processReference = regexp.MustCompile(`/proc/?($|[\s;&|$*\[]|[2-9]|1\d)|\b(fuser|killall|lsof|netstat|pidof|pstree|service|ss|systemctl)\b|\bkill( -\w+)? \d{3}\b`)
 
-// InspectCommand runs the hooks for a command that may read the files of /proc or
-// /sys that they create, because intercepting every open would be too slow.
-func (h *Handler) InspectCommand(command string) {
+// InspectInput runs the hooks for a command or an uploaded script that may read the
+// files of /proc or /sys that they create, because intercepting every open would be too slow.
+func (h *Handler) InspectInput(input protocol.Message) {
+	h.inspectCommand(input.Command)
+	const maxHeaderSize = 64 // that of an SFTP write or of scp's file record
+	if input.Command == "" && bytes.Contains(input.Data[:min(len(input.Data), maxHeaderSize)], []byte("#!/")) {
+		h.inspectCommand(string(input.Data))
+	}
+}
+
+func (h *Handler) inspectCommand(command string) {
 	if strings.Contains(command, "/net") {
 		h.runOnce(&h.hooks.PrepareNetwork)
 	}
