@@ -47,6 +47,8 @@ hung third-party server are no longer detected.
   retained slots were destroyed with their first session. The fault tests have no `return_ttl`, and passed.
 - With a fixed grace period, the tests that kill a proxy in each state took 127 to 299 s. It became a setting.
 - Clients took the first byte of a TLS alert for the local socket's reply.
+- The preference for a local decoy sent a session back to the emulator on which it had hung, until it closed. The pool now
+  remembers a session's failures.
 
 ## Evidence
 

@@ -114,7 +114,7 @@ func TestHungPrimaryOnLiveHostIsReplaced(t *testing.T) {
 	}
 	for _, name := range []string{"smtp-2", "smtp-3"} {
 		if name != c.findSession(session).getOwner().Decoy {
-			testenv.RequireNoError(t, c.Kill(c.findHost(name).Name)) // A standby there would hang too.
+			testenv.RequireNoError(t, c.Kill(c.findHost(name).Name)) // A replacement there would hang too.
 		}
 	}
 	testenv.RequireNoError(t, session.runExchanges(exchange{"NOOP hang", "250 2.0.0 Ok"}, recipient))

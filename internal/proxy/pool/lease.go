@@ -18,6 +18,7 @@ type Lease struct {
 	health    *hostHealth
 	// removePlacement removes the lease from Pool.placements, once.
 	removePlacement func()
+	recordFailure   func()
 	// requestIndex orders the leases of a host by their latest request.
 	requestIndex atomic.Uint64
 }
@@ -28,7 +29,7 @@ func (p *Pool) newLeaseLocked(sessionID string, target *member) *Lease {
 	p.placements[sessionID] = append(p.placements[sessionID], target.Name)
 	return &Lease{decoyName: target.Name, health: target.host.health, removePlacement: sync.OnceFunc(func() {
 		p.removePlacement(sessionID, target.Name)
-	})}
+	}), recordFailure: func() { p.recordFailure(sessionID, target.Name) }}
 }
 
 // completeOpen takes the result of the link's Open or Resume.
@@ -47,6 +48,8 @@ func (l *Lease) Read() (protocol.Message, error) {
 	message, err := l.Leg.Read()
 	if err == nil {
 		l.health.observeResponse()
+	} else if isFailure(err) {
+		l.recordFailure()
 	}
 	return message, err
 }

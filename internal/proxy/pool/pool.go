@@ -94,6 +94,8 @@ type Pool struct {
 	classes map[class][]candidate
 	// placements names the decoys that each session has open or is opening.
 	placements map[string][]string
+	// failures names those on which its leases have failed recently, oldest first.
+	failures map[string][]string
 	// typicalOpens holds the time of an open over all hosts.
 	typicalOpens map[class]latencyEstimate
 	cheapOpens   latencyEstimate
@@ -110,6 +112,7 @@ func New(options Options) *Pool {
 	p := &Pool{
 		options:      options,
 		placements:   map[string][]string{},
+		failures:     map[string][]string{},
 		typicalOpens: map[class]latencyEstimate{},
 		latestHosts:  map[protocol.Tier]*atomic.Pointer[hostHealth]{protocol.Cheap: {}, protocol.Full: {}},
 	}

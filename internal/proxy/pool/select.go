@@ -45,6 +45,7 @@ const (
 	penaltySlowHost = 4 * loadScale << iota
 	// A cheap decoy on the proxy's machine costs no packet on the network.
 	penaltyRemote
+	penaltyFailedBefore
 	penaltySharedMachine
 	penaltySharedAgent
 	penaltySharedHost
@@ -93,12 +94,16 @@ func (p *Pool) selectMemberLocked(request Request) *member {
 	}
 	var best *member
 	var bestCost, tieCount int
-	now := time.Now()
+	now, failedNames := time.Now(), p.failures[request.Binding.SessionID]
 	for _, option := range p.listCandidatesLocked(request) {
 		if !option.available || slices.Contains(request.Exclude, option.Name) {
 			continue
 		}
-		switch cost := option.computeCost(now, request.Speculative, excluded); {
+		cost := option.computeCost(now, request.Speculative, excluded)
+		if slices.Contains(failedNames, option.Name) {
+			cost |= penaltyFailedBefore
+		}
+		switch {
 		case best == nil || cost < bestCost:
 			best, bestCost, tieCount = option.member, cost, 1
 		case cost == bestCost:
