@@ -111,6 +111,7 @@ func TestFullMachineFaults(t *testing.T) {
 		g := c.takeTarget(t, "ssh")
 		master := g.openMaster()
 		applyToHosts(c.Pause)
+		g.shareMaster(master)("id") // no follower can verify it yet
 		resumed := make(chan struct{})
 		time.AfterFunc(time.Second, func() { applyToHosts(c.Resume); close(resumed) })
 		output, err := g.newSSHCommand("ssh", master, "target", "tar --version").CombinedOutput()
