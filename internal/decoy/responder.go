@@ -58,6 +58,9 @@ func (c *responderConn) Read() (protocol.Message, error) {
 	}
 	message := c.unread[0]
 	c.unread = c.unread[1:]
+	if message.Has(protocol.End) {
+		message.Flags |= protocol.Immediate
+	}
 	return message, nil
 }
 

@@ -81,6 +81,10 @@ const (
 	// emulator has answered completely, or that runs no program. A slot with any
 	// other input may have run the attacker's code.
 	Emulated
+	// Immediate marks the End of a reply that an emulator finished before it took
+	// another input, and the greeting of such an emulator. A replay on one need
+	// not wait for that reply.
+	Immediate
 )
 
 // Message is one unit of input or output. Its slices are immutable once the

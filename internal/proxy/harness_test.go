@@ -107,7 +107,7 @@ func listenLoopback(t *testing.T) (net.Listener, netip.AddrPort) {
 
 func startTestProxy(t *testing.T) *testProxy {
 	p := &testProxy{t: t, server: &server{node: config.Node{Directory: t.TempDir()}}, captures: capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b"}})}
-	current := &settings{deployment: &config.Deployment{Sessions: config.Sessions{FollowerDebt: time.Nanosecond, TranscriptLimitMiB: 64}}}
+	current := &settings{deployment: &config.Deployment{Sessions: config.Sessions{FollowerDebt: time.Nanosecond, TranscriptLimitMiB: 64, TranscriptTotalMiB: 1024}}}
 	var errs [3]error
 	current.rules, errs[0] = rules.Parse("rules", []byte(testRules))
 	current.catalog, errs[1] = verify.LoadCatalog()

@@ -292,6 +292,10 @@ func (i *instance) emitOutput(c *decoyChannel, output protocol.Message) {
 
 func (i *instance) scheduleOutput(c *decoyChannel, dueTime time.Duration, output protocol.Message) {
 	output.Channel = c.number
+	// The echo of this model's terminal can overtake a prompt, so that is not immediate.
+	if output.Has(protocol.End) && c.mode != modeTerminal && i.decoy.tier == protocol.Cheap && i.decoy.greetingFlags != 0 {
+		output.Flags |= protocol.Immediate
+	}
 	i.scheduleAt(dueTime, func() {
 		if !i.stopped && !i.hung {
 			i.outputs.transmitMessage(func() { i.proxy.receiveOutput(i.leg, output) })

@@ -63,16 +63,21 @@ func (c *checker) observeHiddenState(output protocol.Message) {
 }
 
 func (c *checker) checkFailover(next *leg) {
-	if !c.owner.ended || next.tier == protocol.Full && (c.hasHiddenState || c.isSlotShared()) {
+	if !c.owner.ended || next.tier == protocol.Full && (c.hasHiddenState || c.isSlotShared) {
 		c.reportf(invariantState, "leg %d replaces leg %d, with ended %t and hasHiddenState %t", next.id, c.owner.id, c.owner.ended, c.hasHiddenState)
 	}
 }
 
-// isSlotShared reports whether another connection may have written to the owner's slot.
-func (c *checker) isSlotShared() bool { return c.proxy.options.Retention }
+// shareSlot lets another connection of the visit write to the owner's slot.
+func (c *checker) shareSlot() {
+	if c.owner != nil && c.owner.retained && !c.owner.instance.stopped {
+		c.isSlotShared = true
+		c.proxy.machine.MarkShared()
+	}
+}
 
 // mayHaveHiddenState is true once the owner has been sent a job, also before its reply.
 func (c *checker) mayHaveHiddenState() bool {
 	isJob := func(input protocol.Message) bool { return strings.HasPrefix(input.Command, programJob) }
-	return c.owner.tier == protocol.Full && (c.isSlotShared() || slices.ContainsFunc(c.inputs[:c.consumedCount], isJob))
+	return c.owner.tier == protocol.Full && (c.isSlotShared || slices.ContainsFunc(c.inputs[:c.consumedCount], isJob))
 }

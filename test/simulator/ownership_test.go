@@ -20,6 +20,7 @@ type ownership struct {
 	abortCause string
 	// These are set by delivered output.
 	hasHiddenState, isEmulated bool
+	isSlotShared               bool
 	// hasObstacle is set once a handoff has met more than a short delay.
 	hasObstacle bool
 	// closedEarly is a replaced owner that was closed before the commit was

@@ -108,6 +108,9 @@ func runSchedule(shared *environment, seed uint64) (found *violation) {
 		if faultIndexes[index] && w.proxy.isRunning() {
 			w.injectFault()
 		}
+		if w.drawBool(0.02) {
+			w.checker.shareSlot()
+		}
 		w.runNextTask()
 	}
 	w.checker.checkFinalState()

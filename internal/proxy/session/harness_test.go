@@ -25,13 +25,13 @@ const (
 // harness drives a Machine step by step and lists its effects as text. Its
 // policy escalates on "trigger", votes on "risky" and rejects "giveaway".
 type harness struct {
-	t          *testing.T
-	machine    *Machine
-	now        time.Duration
-	effects    []string
-	lead       time.Duration
-	overloaded bool
-	sentFlags  protocol.Flags
+	t                          *testing.T
+	machine                    *Machine
+	now                        time.Duration
+	effects                    []string
+	lead                       time.Duration
+	hasTranslation, overloaded bool
+	sentFlags                  protocol.Flags
 	// isBenign is the forecast. Each command replaces it, with true for "benign".
 	isBenign        bool
 	escalationCount int
@@ -193,9 +193,11 @@ func (h *harness) IsDeterministic(input protocol.Message) bool { return input.Co
 
 func (h *harness) IsSuspect(decoyName string) bool { return slices.Contains(h.suspects, decoyName) }
 
-func (h *harness) NewVerifier() Verifier { return exactVerifier{} }
+func (h *harness) NewVerifier() Verifier { return exactVerifier{h} }
 
-type exactVerifier struct{}
+type exactVerifier struct{ *harness }
+
+func (v exactVerifier) HasTranslation() bool { return v.hasTranslation }
 
 func (exactVerifier) TranslateInput(m protocol.Message) protocol.Message  { return m }
 func (exactVerifier) TranslateOutput(m protocol.Message) protocol.Message { return m }

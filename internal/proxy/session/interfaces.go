@@ -109,6 +109,7 @@ type Policy interface {
 // the identifiers that it learns from them.
 type Verifier interface {
 	Compare(exchange verify.Exchange) *verify.Divergence
+	HasTranslation() bool
 	TranslateInput(input protocol.Message) protocol.Message
 	TranslateOutput(output protocol.Message) protocol.Message
 }

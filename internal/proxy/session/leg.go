@@ -21,8 +21,8 @@ type leg struct {
 	lease leaseState
 	tier  protocol.Tier
 	decoy string // empty until the leg is open
-	// reportsBoundaries is set by a greeting with the Script flag.
-	hasGreeted, reportsBoundaries bool
+	// reportsBoundaries is set by a greeting with the Script flag, and isSynchronous by one with Immediate.
+	hasGreeted, reportsBoundaries, isSynchronous bool
 	// hasHeadInput is set if the leg was sent the session's next input ahead of the transcript.
 	hasHeadInput bool
 	// ended is set when the decoy has closed. Its queued output is still valid.
@@ -48,7 +48,7 @@ type channel struct {
 	expected replyQueue
 	// expectedTime is the delivery time of the last message in expected.
 	expectedTime time.Duration
-	// hasNewText is set if expected may hold an identifier that is not learned.
+	// hasNewText is set if the open exchange in expected may hold an identifier that is not learned.
 	hasNewText bool
 }
 

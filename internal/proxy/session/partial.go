@@ -54,16 +54,19 @@ func (m *Machine) verifyDeliveredLines(l *leg, c *channel) {
 // may use an identifier from one. It reports false if l has yet to produce them.
 func (m *Machine) learnIdentifiers(l *leg, input protocol.Message) bool {
 	// A script without boundaries is one exchange, so its output is also discarded here.
-	if input.Has(protocol.Continue) {
-		c := l.ensureChannel(input.Channel)
-		m.verifyPartialReply(l, c)
-		if !c.expected.isEmpty() {
+	own := l.ensureChannel(input.Channel)
+	if input.Has(protocol.Continue) && own.expected.endCount == 0 {
+		m.verifyPartialReply(l, own)
+		if !own.expected.isEmpty() {
 			return false
 		}
 	}
 	for _, c := range l.channels {
 		if !c.hasNewText {
 			continue
+		}
+		if c.expected.endCount > 0 {
+			return false
 		}
 		if counts := c.countExpectedLines(); len(counts) > 0 {
 			actual, _, complete := c.actual.splitLines(counts)

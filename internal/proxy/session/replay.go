@@ -22,9 +22,9 @@ var errFollowerEnded = errors.New("the decoy closed the connection during replay
 // replayState is a follower's position in the transcript.
 type replayState struct {
 	offset int64
-	// awaited is the channel whose expected output must be verified before the
-	// next entry is read. This keeps the replay in lockstep.
-	awaited *channel
+	// awaited lists the replies that must be verified before the next entry is
+	// replayed, unless canPipeline permits it. This keeps the replay in lockstep.
+	awaited []awaitedReply
 	// replayedTime is the part of the session's estimatedReplayTime that lies before offset.
 	replayedTime time.Duration
 	// progressTime is when the follower last took an entry or produced output.
@@ -38,6 +38,15 @@ type replayState struct {
 	verifiedCount int
 	transfer      transferState
 }
+
+type awaitedReply struct {
+	channel      *channel
+	deliveryTime time.Duration
+	// isOvertaken is set once a later command has been sent.
+	isImmediate, isOvertaken bool
+}
+
+func (r *replayState) isAwaiting() bool { return len(r.awaited) > 0 }
 
 // mismatch is a divergence on one channel.
 type mismatch struct {
@@ -59,10 +68,12 @@ func (m *Machine) replayTranscript(l *leg) {
 	for l.unsentSize < sendWindow {
 		divergence := m.verifyReplies(l)
 		if divergence != nil {
-			m.dropDivergedFollower(l, &mismatch{l.replay.awaited, divergence})
+			m.dropDivergedFollower(l, &mismatch{l.replay.awaited[0].channel, divergence})
+		}
+		if !l.isFollower() {
 			return
 		}
-		if l.replay.offset == m.options.Transcript.Size() || l.replay.awaited != nil && !l.replay.transfer.isActive {
+		if l.replay.offset == m.options.Transcript.Size() || l.replay.isAwaiting() && !l.replay.transfer.isActive && !m.canOvertake(l) {
 			break
 		}
 		entry, nextOffset, err := m.options.Transcript.Read(l.replay.offset)
@@ -70,7 +81,7 @@ func (m *Machine) replayTranscript(l *leg) {
 			m.failLeg(l, err)
 			return
 		}
-		if l.replay.awaited != nil && !l.replay.canPipeline(entry) {
+		if l.replay.isAwaiting() && !m.canPipeline(l, entry) {
 			break
 		}
 		isReplayed := m.replayEntry(l, entry)
@@ -79,7 +90,7 @@ func (m *Machine) replayTranscript(l *leg) {
 		}
 		l.replay.offset, l.replay.replayedTime, l.replay.progressTime, l.replay.mismatch = nextOffset, entry.Debt, m.now, nil
 	}
-	if l.ended && (l.getQueuedSize() == 0 || l.replay.awaited != nil) {
+	if l.ended && (l.getQueuedSize() == 0 || l.replay.isAwaiting()) {
 		m.failLeg(l, errFollowerEnded)
 	}
 }
@@ -94,9 +105,9 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		c := l.ensureChannel(message.Channel)
 		c.expected.pushMessage(message)
 		c.expectedTime, l.replay.primaryLatency = entry.Time, entry.Time-l.replay.inputTime
-		c.hasNewText = c.hasNewText || len(message.Data) > 0 && !message.Has(protocol.Opaque)
+		c.hasNewText = !message.Has(protocol.End) && (c.hasNewText || len(message.Data) > 0 && !message.Has(protocol.Opaque))
 		if message.Has(protocol.End) || c.expected.size > typedComparisonLimit {
-			l.replay.awaited = c
+			l.replay.awaited = append(l.replay.awaited, awaitedReply{channel: c, deliveryTime: entry.Time, isImmediate: message.Has(protocol.Immediate)})
 		}
 		return true
 	}
@@ -128,20 +139,27 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		message.Flags |= m.getReplayFlags(l, message)
 	}
 	l.replay.transfer.isActive, l.replay.inputTime, l.replay.primaryLatency = isFileAccess(message), entry.Time, 0
-	m.sendInput(l, message, entry.Isolated && l.replay.awaited == nil)
+	for index := range l.replay.awaited {
+		l.replay.awaited[index].isOvertaken = l.replay.awaited[index].isOvertaken || !isFileAccess(message)
+	}
+	m.sendInput(l, message, entry.Isolated && !l.replay.isAwaiting())
 	return true
 }
 
 // verifyReplies verifies the awaited replies that have arrived.
 func (m *Machine) verifyReplies(l *leg) *verify.Divergence {
-	for l.replay.awaited != nil {
-		verified, divergence := m.verifyAwaited(l)
+	for l.replay.isAwaiting() {
+		oldest := l.replay.awaited[0]
+		verified, divergence := m.verifyAwaited(l, oldest.channel)
 		if !verified {
 			return divergence
 		}
-		if l.replay.awaited.expected.endCount == 0 {
-			l.replay.awaited = nil
+		if oldest.isOvertaken && l.verifier.HasTranslation() {
+			m.voters.needsLockstep = true // the later commands went out untranslated
+			m.releaseFollower(l)
+			return nil
 		}
+		l.replay.awaited = slices.Delete(l.replay.awaited, 0, 1)
 		if l.tier == protocol.Full {
 			m.speculation.executedEnd = max(m.speculation.executedEnd, l.replay.offset)
 		}
@@ -150,8 +168,7 @@ func (m *Machine) verifyReplies(l *leg) *verify.Divergence {
 }
 
 // verifyAwaited compares the awaited channel once it has enough output.
-func (m *Machine) verifyAwaited(l *leg) (bool, *verify.Divergence) {
-	c := l.replay.awaited
+func (m *Machine) verifyAwaited(l *leg, c *channel) (bool, *verify.Divergence) {
 	switch {
 	case c.expected.endCount > 0 && c.actual.endCount > 0:
 		divergence := m.compareReply(l, c)
@@ -207,12 +224,16 @@ func (m *Machine) compareReply(l *leg, c *channel) *verify.Divergence {
 }
 
 func (m *Machine) compareMessages(l *leg, c *channel, expected, actual []protocol.Message) *verify.Divergence {
-	return l.verifier.Compare(verify.Exchange{Command: c.getCommand(), Expected: expected, Actual: actual, Lag: m.now - c.expectedTime})
+	deliveryTime := c.expectedTime
+	if c.expected.endCount > 0 {
+		deliveryTime = l.replay.awaited[0].deliveryTime
+	}
+	return l.verifier.Compare(verify.Exchange{Command: c.getCommand(), Expected: expected, Actual: actual, Lag: m.now - deliveryTime})
 }
 
 // isCaughtUp reports whether follower l has been sent every input.
 func (m *Machine) isCaughtUp(l *leg) bool {
-	return l.isOpen() && l.replay.awaited == nil && l.replay.offset == m.options.Transcript.Size()
+	return l.isOpen() && !l.replay.isAwaiting() && l.replay.offset == m.options.Transcript.Size()
 }
 
 // verifyOpenExchanges verifies what has been delivered of unfinished replies, if

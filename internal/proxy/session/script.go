@@ -61,7 +61,7 @@ func (l *leg) convertBoundary(output protocol.Message) protocol.Message {
 	switch {
 	case output.Has(protocol.End):
 		if !l.hasGreeted && output.Channel == 0 {
-			l.hasGreeted, l.reportsBoundaries = true, output.Has(protocol.Script)
+			l.hasGreeted, l.reportsBoundaries, l.isSynchronous = true, output.Has(protocol.Script), output.Has(protocol.Immediate)
 		}
 		output.Flags &^= protocol.Script
 	case output.Has(protocol.Script):

@@ -1,12 +1,14 @@
 package session
 
 import (
+	"slices"
+
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/proxy/transcript"
 )
 
-// transferPipelineLimit bounds the unverified replies to a follower's file accesses.
-const transferPipelineLimit = 64
+// replayPipelineLimit bounds the replies that a follower owes.
+const replayPipelineLimit = 64
 
 // transferState is a follower's progress through a run of file accesses.
 type transferState struct {
@@ -25,13 +27,30 @@ func isFileAccess(input protocol.Message) bool {
 	return input.Has(protocol.Opaque) && !input.Has(protocol.Continue) && !input.Has(protocol.Interactive) && !input.Has(protocol.Submit)
 }
 
-// canPipeline reports whether entry, which follows a file access, may be replayed
-// before the awaited reply is verified. That saves a round trip for each access.
-func (r *replayState) canPipeline(entry transcript.Entry) bool {
-	if entry.Message.Channel != r.awaited.number || r.awaited.expected.endCount >= transferPipelineLimit || r.awaited.expected.size > typedComparisonLimit {
+// canPipeline reports whether entry may be replayed before the awaited replies
+// are verified, which saves a round trip.
+func (m *Machine) canPipeline(l *leg, entry transcript.Entry) bool {
+	r := &l.replay
+	newest := r.awaited[len(r.awaited)-1].channel
+	if len(r.awaited) >= replayPipelineLimit || newest.expected.size > typedComparisonLimit {
 		return false
 	}
-	return entry.Direction == protocol.Output || isFileAccess(entry.Message)
+	continuesTransfer := r.transfer.isActive && entry.Message.Channel == newest.number && (entry.Direction == protocol.Output || isFileAccess(entry.Message))
+	return continuesTransfer || m.canOvertake(l)
+}
+
+// canOvertake reports whether l is an emulator that will have finished the
+// awaited replies before it takes the next input, and needs no translation.
+func (m *Machine) canOvertake(l *leg) bool {
+	if l.tier != protocol.Cheap || !l.isSynchronous || m.voters.needsLockstep || l.verifier.HasTranslation() {
+		return false
+	}
+	expectedSize := 0
+	for _, c := range l.channels {
+		expectedSize += c.expected.size
+	}
+	// An emulator suspends a command whose output is not being read.
+	return expectedSize < sendWindow && !slices.ContainsFunc(l.replay.awaited, func(r awaitedReply) bool { return !r.isImmediate })
 }
 
 // isBatchOpen reports whether input, the entry at the offset of a speculative

@@ -3,6 +3,8 @@ package session
 import (
 	"testing"
 	"time"
+
+	"decoysplice/internal/protocol"
 )
 
 // beginTestVote returns a session in which legs 0, 1 and 2 have a risky input.
@@ -150,4 +152,45 @@ func TestVoterStartsSlowCommandBeforeItsReply(t *testing.T) {
 	h.expectEffects("send 0 sleep", "open 1 cheap")
 	h.openLeg(1)
 	h.expectEffects("send 1 sleep")
+}
+
+// newBacklogHarness returns a session whose voter 1 has been sent a and b at once.
+func newBacklogHarness(t *testing.T) *harness {
+	t.Helper()
+	h := newHarness(t, Options{})
+	h.greetingFlags = protocol.Immediate
+	h.submitCommand("a")
+	h.sendOutput(0, "1", protocol.End|protocol.Immediate)
+	h.expectEffects("send 0 a", "deliver 1")
+	h.runExchange("b", "2")
+	h.submitCommand("risky")
+	h.expectEffects("send 0 risky", "open 1 cheap", "open 2 cheap")
+	h.openLeg(1)
+	h.expectEffects("send 1 a", "send 1 b")
+	return h
+}
+
+func TestVoterWaitsOnlyForRepliesThatWereNotImmediate(t *testing.T) {
+	h := newBacklogHarness(t)
+	h.sendReply(1, "1")
+	h.expectEffects()
+	h.sendReply(1, "2")
+	h.expectEffects("send 1 risky")
+}
+
+func TestPipelinedVoterIsVerifiedAgainstEveryReply(t *testing.T) {
+	h := newBacklogHarness(t)
+	h.sendReply(1, "other")
+	h.sendReply(1, "2")
+	h.expectEffects("close 1", "open 3 cheap")
+}
+
+func TestVoterThatNeededTranslationIsReplacedInLockstep(t *testing.T) {
+	h := newBacklogHarness(t)
+	h.hasTranslation = true
+	h.sendReply(1, "1")
+	h.expectEffects("close 1", "open 3 cheap")
+	h.hasTranslation = false
+	h.openLeg(3)
+	h.expectEffects("send 3 a")
 }

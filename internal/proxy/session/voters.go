@@ -36,6 +36,8 @@ type voterState struct {
 	// further risky input, so the rest waits for one. backlogTime estimates it.
 	horizon     int64
 	backlogTime time.Duration
+	// needsLockstep is set once a pipelined replay has met an identifier that differs.
+	needsLockstep bool
 	// bulkSize counts the input bytes since the last risky input.
 	bulkSize                int
 	openBudget, openedCount int
@@ -187,7 +189,7 @@ func (m *Machine) owesOutput(l *leg) bool {
 	if m.isVoting() {
 		return !m.isCaughtUp(l) || l.getQueuedSize() == 0
 	}
-	return !m.isResting(l) && !m.isCaughtUp(l) || l.replay.awaited != nil
+	return !m.isResting(l) && !m.isCaughtUp(l) || l.replay.isAwaiting()
 }
 
 // isResponsive reports whether voter l is likely to supply a clean reply soon.

@@ -74,6 +74,14 @@ var mutants = []struct {
 		name: "script without boundaries", invariant: "the rules choose the reply of a vote",
 		replacement: labtest.Replacement{File: "internal/proxy/session/script.go", Old: "if input.ExpectsBoundary() {", New: "if false {"},
 	},
+	{
+		name: "replay of a slot that another connection used", invariant: "no state is rolled back",
+		replacement: labtest.Replacement{File: "internal/proxy/session/failover.go", Old: "!m.isSlotPrivate()", New: "false"},
+	},
+	{
+		name: "pipelined input is not translated", invariant: "identifiers stay valid",
+		replacement: labtest.Replacement{File: "internal/proxy/session/replay.go", Old: "oldest.isOvertaken &&", New: "false &&"},
+	},
 }
 
 func TestSimulatorFindsMutants(t *testing.T) {

@@ -67,6 +67,7 @@ func (e emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 		s.advance(nil)
 	})
 	s.queueOutput(shell.NewGreeting())
+	s.markImmediate(0, 0)
 	return shell.DeferCloses(s), nil
 }
 
@@ -77,9 +78,22 @@ func (s *session) Write(inputs ...protocol.Message) error {
 		for s.err == nil && (s.isOutputFull() || input.Kind == shell.KindData && s.channels[input.Channel].isInputFull()) {
 			s.changed.Wait()
 		}
+		outputCount := len(s.output)
 		s.advance(&input)
+		if !input.Has(protocol.Continue) {
+			s.markImmediate(input.Channel, outputCount)
+		}
 	}
 	return s.err
+}
+
+// markImmediate flags the Ends on a channel, from the unread output at startIndex on.
+func (s *session) markImmediate(channelNumber uint32, startIndex int) {
+	for index := startIndex; index < len(s.output); index++ {
+		if output := &s.output[index]; output.Channel == channelNumber && output.Has(protocol.End) {
+			output.Flags |= protocol.Immediate
+		}
+	}
 }
 
 func (s *session) Read() (protocol.Message, error) {
