@@ -20,12 +20,14 @@ func TestSlotIsACompleteServer(t *testing.T) {
 		{"ping -c 1 127.0.0.1", ` 0% packet loss`},
 		{"useradd -m bob; printf 'a\\na\\n' | passwd bob; su bob -c id", `(?s)updated successfully.*uid=1000\(bob\)`},
 		{"systemctl status ssh", `(?s)Active: active \(running\).*Main PID: \d+ \(sshd\)`},
-		{unit + "; systemctl enable --now a; systemctl is-active a; until pgrep -x sleep; do :; done", `(?s)^Created symlink .*\nactive\n\d+$`},
+		{unit + "; systemctl enable --now a; systemctl is-active a; for i in {1..100}; do pgrep -x sleep && break; done", `(?s)^Created symlink .*\nactive\n\d+$`},
 		// Processes, sockets and history.
 		{"ps aux", `(?s)/sbin/init\n.* \[kthreadd\]\n.* \[kswapd0\]\n.*sshd: /usr/sbin/sshd -D`},
 		{"ss -tlnp", `0\.0\.0\.0:22 .*"sshd"`},
 		{"last", `(?s)root +pts/0 .*\nreboot +system boot`},
-		// The disk, and root's privileges.
+		// The hardware, and root's privileges.
+		{"nproc; getconf _NPROCESSORS_ONLN; grep -c ^processor /proc/cpuinfo; grep -c '^cpu[0-9]' /proc/stat; pgrep -c ^migration/", `^(4\n){4}4$`},
+		{"lscpu; free -m", `(?s)CPU\(s\): +4\n.*EPYC-Rome.*L2 cache: +2 MiB \(4 instances\).*Mem: +7947 `},
 		{"df -hT /", `/dev/vda1 +ext4 +40G`},
 		{"ls -la / | awk 'NR > 1 { print $3 }' | sort -u", `^root$`},
 		{"touch a; chattr +i a; rm a; chattr -i a; rm a; ls", `^rm: cannot remove 'a': Operation not permitted$`},

@@ -47,7 +47,7 @@ func TestReplayRunsOnOneCPUUntilItsClaim(t *testing.T) {
 	live := logIn(t, machine, "root")
 	slot, follower := openFollower(t, machine, newBinding("ssh", "root"))
 	for _, client := range []*shellClient{live, follower} {
-		client.expectOutput("sleep 600 &>/dev/null & echo $! >/tmp/pid; nproc", fmt.Sprintln(runtime.NumCPU()))
+		client.expectOutput("sleep 600 &>/dev/null & echo $! >/tmp/pid; nproc", "4\n")
 	}
 	expectMatch(t, follower.runCommand(command), `^(Cpus_allowed_list:\t\d+\n){2}$`)
 	testenv.RequireNoError(t, slot.Claim())

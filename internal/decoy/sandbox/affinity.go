@@ -77,6 +77,5 @@ func (s *Sandbox) placeNextProgram(isCommand bool) {
 	if isCommand {
 		cpus = getCPUAllocator().allocateCPU(time.Now())
 	}
-	s.interceptor.Affinity.Store(&getCPUAllocator().all)
 	_ = unix.SchedSetaffinity(s.process.Pid, &cpus) // fails only if the guest has exited
 }

@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -29,7 +28,7 @@ import (
 
 // syntheticProcessLimit bounds the zombies of package layout, which the kernel
 // counts toward the process limit.
-const syntheticProcessLimit = 80
+const syntheticProcessLimit = 64
 
 // Options configures a sandbox.
 type Options struct {
@@ -235,12 +234,9 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 
 // addSyntheticProcesses runs on demand, because each costs a task and a mount.
 func (s *Sandbox) addSyntheticProcesses() {
-	const processesPerRequest = 100 // within control.MaxPacketSize
-	for processes := range slices.Chunk(s.options.Layout.ListProcesses(s.sshdSockets), processesPerRequest) {
-		_, err := s.call(s.ctx, &control.AddProcesses{Files: slices.Concat(processes...)}, 0)
-		if errors.As(err, new(requestError)) {
-			slog.Warn("slot has an incomplete process table", "error", err)
-		}
+	_, err := s.call(s.ctx, &control.AddProcesses{Files: s.options.Layout.ListProcesses(s.sshdSockets)}, 0)
+	if errors.As(err, new(requestError)) {
+		slog.Warn("slot has an incomplete process table", "error", err)
 	}
 }
 

@@ -28,14 +28,12 @@ func (s *Sandbox) SetYielding(isYielding bool) {
 	if isYielding {
 		slice = yieldingTimeSlice
 	}
-	allCPUs := s.interceptor.Affinity.Load() // not nil after placeNextProgram
 	s.updateScheduling(func(threadID int, attributes *unix.SchedAttr) {
 		attributes.Runtime = uint64(slice)
-		if allCPUs != nil {
-			_ = unix.SchedSetaffinity(threadID, allCPUs)
+		if !isYielding {
+			_ = unix.SchedSetaffinity(threadID, &getCPUAllocator().all) // undoes placeNextProgram
 		}
 	})
-	s.interceptor.Affinity.Store(nil)
 }
 
 // setNice gives the present threads of the sandbox's programs only CPU time that

@@ -128,6 +128,11 @@ func (g *guest) mountSys() error {
 	if err := (fileSystem{"sysfs", source, "sysfs", kernelMountFlags | unix.MS_RDONLY, ""}).mount(); err != nil {
 		return err
 	}
+	system, err := cloneTree(unix.AT_FDCWD, "sys/system") // the files of package hardware
+	if err != nil {
+		return err
+	}
+	defer unix.Close(system)
 	entries, err := os.ReadDir(source)
 	err = errors.Join(err, g.bindSynthetic(control.SysPath, "sys"))
 	for _, entry := range entries {
@@ -140,8 +145,7 @@ func (g *guest) mountSys() error {
 	if err != nil {
 		return fmt.Errorf("mount /sys: %w", err)
 	}
-	// Every sysfs has these same files, but only the host's has their inodes cached.
-	return bindReadOnly("/sys/devices/system", "sys/devices/system")
+	return attachReadOnly(system, "sys/devices/system")
 }
 
 func (g *guest) bindSynthetic(source, target string) error {

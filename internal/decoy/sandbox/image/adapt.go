@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"decoysplice/internal/decoy/sandbox/hardware"
 )
 
 // adaptationVersion must change with the code of this file, so that layers are remade.
@@ -62,6 +64,10 @@ func readAdditions() map[string][]byte {
 		}
 		return nil
 	})
+	// The guest binds this directory before it covers /sys.
+	for name, content := range hardware.ListSystemFiles() {
+		files["sys/system/"+name] = []byte(content)
+	}
 	return files
 }
 

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/sandbox/hardware"
 )
 
 func newErrorResponse(err error) response {
@@ -133,12 +135,12 @@ func (p *process) describeFileSystem(arguments [6]uint64) response {
 	return response{}
 }
 
-// reportAffinity answers sched_getaffinity(2) with cpus, unless that is nil.
-func (p *process) reportAffinity(cpus *unix.CPUSet, arguments [6]uint64) response {
-	if cpus == nil {
+// reportAffinity answers sched_getaffinity(2), which nproc counts, with the CPUs of package hardware.
+func (p *process) reportAffinity(arguments [6]uint64) response {
+	mask := binary.NativeEndian.AppendUint64(nil, 1<<hardware.CPUCount-1)
+	if int(uint32(arguments[1])) < len(mask) {
 		return continueResponse
 	}
-	mask := unsafe.Slice((*byte)(unsafe.Pointer(cpus)), min(unsafe.Sizeof(*cpus), uintptr(uint32(arguments[1]))))
 	p.writeMemory(int64(arguments[2]), mask)
 	return response{value: int64(len(mask))}
 }

@@ -55,8 +55,6 @@ type Hooks struct {
 type Handler struct {
 	// RootHostID is the host's id for the sandbox's root, or -1. It is set before Start.
 	RootHostID int
-	// Affinity, unless nil, is what sched_getaffinity(2) reports, and so what nproc counts.
-	Affinity atomic.Pointer[unix.CPUSet]
 
 	isListening, hasLastingState atomic.Bool
 
@@ -209,7 +207,7 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 	case call.number == unix.SYS_SYSLOG:
 		return h.readKernelLog(caller, call.arguments)
 	case call.number == unix.SYS_SCHED_GETAFFINITY:
-		return caller.reportAffinity(h.Affinity.Load(), call.arguments)
+		return caller.reportAffinity(call.arguments)
 	case call.number == unix.SYS_STATFS:
 		return caller.describeFileSystem(call.arguments)
 	case call.number == unix.SYS_SETHOSTNAME:

@@ -2,12 +2,12 @@ package layout
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 
 	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/decoy/sandbox/hardware"
 )
 
 // process describes a process of an idle Debian server. It does not run: the guest
@@ -48,13 +48,11 @@ const (
 	threadsOfCPU = " cpuhp/%[1]d migration/%[1]d ksoftirqd/%[1]d - kworker/%[1]d:0H<"
 	lateThreads  = ` - kdevtmpfs inet_frag_wq< kauditd khungtaskd oom_reaper writeback< kcompactd0 ksmd khugepaged kintegrityd< kblockd<
 		blkcg_punt_bio< - kswapd0 - - kthrotld< - mld< ipv6_addrconf< - - kstrp< - - jbd2/vda1-8 ext4-rsv-conver< kworker/0:2! kworker/u8:1!`
-	// maxListedCPUCount bounds the cost of the threads.
-	maxListedCPUCount = 8
 )
 
 func listKernelThreads() (threads []process) {
 	names := earlyThreads
-	for cpu := 1; cpu < min(runtime.NumCPU(), maxListedCPUCount); cpu++ {
+	for cpu := 1; cpu < hardware.CPUCount; cpu++ {
 		names += fmt.Sprintf(threadsOfCPU, cpu)
 	}
 	for index, name := range strings.Fields(names + lateThreads) {
@@ -67,7 +65,7 @@ func listKernelThreads() (threads []process) {
 
 // ListProcesses returns the files of each synthetic process but process 1.
 // sshdSockets holds the inodes of sshd's listeners, and is empty if sshd is real.
-func (l *Layout) ListProcesses(sshdSockets []uint64) (processes [][]control.File) {
+func (l *Layout) ListProcesses(sshdSockets []uint64) (processes []control.File) {
 	for _, p := range slices.Concat(listKernelThreads(), daemons) {
 		files := l.describeProcess(p)
 		if p.name == "sshd" {
@@ -78,7 +76,7 @@ func (l *Layout) ListProcesses(sshdSockets []uint64) (processes [][]control.File
 				files = append(files, newSymlink(fmt.Sprintf("%d/fd/%d", p.pid, 3+index), fmt.Sprintf("socket:[%d]", inode)))
 			}
 		}
-		processes = append(processes, files)
+		processes = append(processes, files...)
 	}
 	return processes
 }

@@ -1,12 +1,9 @@
 package procfiles
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy/hostmodel"
+	"decoysplice/internal/decoy/sandbox/hardware"
 )
 
 const (
@@ -63,13 +61,11 @@ func Mount(directory string) error {
 }
 
 func newFileSystem() (*fileSystem, error) {
-	memoryText, memoryErr := os.ReadFile("/proc/meminfo")
-	statistics, statisticsErr := os.ReadFile("/proc/stat")
-	memory, parseErr := hostmodel.ParseMemory(string(memoryText))
+	memory, err := hostmodel.ParseMemory(hardware.FormatMemoryInfo())
 	return &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), machineMemory: memory, cpuCount: strings.Count(string(statistics), "\ncpu"),
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), machineMemory: memory, cpuCount: hardware.CPUCount,
 		unboundView: view{host: hostmodel.Host{BootTime: time.Now()}, seed: rand.Uint64()}, snapshots: map[uint64]string{},
-	}, cmp.Or(memoryErr, statisticsErr, parseErr)
+	}, err
 }
 
 func describeNode(node uint64) fuse.Attr {
