@@ -1,5 +1,7 @@
 # A hung primary on a live host
 
+The standby described here was [removed](state-machine.md).
+
 Links and probes detect a silent host. One emulator or sandbox that hung on a healthy host was never replaced.
 
 | Option | Assessment |

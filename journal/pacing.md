@@ -86,3 +86,14 @@ The sandbox has no sshd that the learner can reach, so its defaults are eight lo
 
 A learned persona keeps those two peaks, since phases are resampled. The default for a failed
 login is uniform and does not.
+
+## After an overload
+
+Commands took 166 ms instead of 26 for minutes after an overload. A class keeps its last 256 latencies, whatever their age, and a
+quiet proxy never displaces them. Expiring samples would also discard what a quiet proxy has learned. Ignoring slow samples would make
+cheap replies faster than full ones during the overload.
+
+So replays that are 1.5 times slower than the persona's latencies, with 10 ms added to both, train a second model, which is used
+until 5 s after the last of them. The threshold follows a lasting slowdown, doubling in 20 minutes. In virtual time, the median draw is
+160 ms in an overload and 4 ms a minute later. `timing.yaml` at scale 0.4, once beside the previous release on a busy 32-core VM, gave
+cheap against full KS statistics of 0.11 and 0.07, and the release 0.13 and 0.09; all four were inconclusive.

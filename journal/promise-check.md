@@ -278,3 +278,33 @@ controller, full host, agent and cheap host. Each fault saw 120 to 212 escalatio
 With uploads (`faults.yaml` at scale 0.02, unpaced, `313fe12`) those three delays were 13, 7 and 22 ms, all 156 handoffs were unnoticed, and
 no session without a fault was flagged. On 11 VMs, one of six power losses of a single capture machine had an exchange with **64 ms**, over
 the goal of 50. The others had at most 43 ms, and the maximum between faults was 63 ms.
+
+## Summary of the runs before the state machine was restructured
+
+The checker compared client histories, decoy journals and the capture log of three runs at scale 0.02. The first two had
+8 and 9 cores of a shared 32-core AMD EPYC VM.
+
+| | One VM | One VM | 11 VMs |
+|---|---|---|---|
+| Commit | `cfc17f5` | `cfc17f5` | `319edc5` |
+| Workload | `faults.yaml`, seed 7101 | Seed 7102 | `peak.yaml`, checked with `--clock-tolerance 4.5s` |
+| Faults | 120 random, overlapping | The same | 20: power losses, partitions, slow disks, clock steps, a destroyed capture machine |
+| Logged exchanges | 23,642 | 23,332 | 53,016 |
+| Handoffs | 274 | 314 | 99 |
+| Votes | 550 | 529 | 1,566 |
+| Violations, undecided votes | 0, 0 | 0, 0 | 0, 0 |
+| Acknowledged bytes lost | 0 | 0 | 0 |
+| Second copies assumed on the destroyed disk | 0 | 0 | 4,030 |
+| Handoffs unnoticed at 20 ms | 92% of 101 | 83% of 102 | 99% of 68 |
+| Flagged sessions whose proxy and decoy had no fault | 3 of 3,469 | 9 of 3,300 | 6 of 7,437 |
+| Cause of those flags | Both full machines were down | The same | All capture nodes were down |
+
+Two runs on 8 cores of that VM [killed, paused and partitioned each role](promise-check.md#single-faults-again) in turn.
+No fault lowered the unnoticed-handoff rate of other sessions by more than 0.6 points, and no exchange had over 34 ms of
+added delay while a capture node was down. On 11 VMs, one had 64 ms after a capture machine lost power; the maximum between
+faults was 63 ms.
+
+On `d63f34e`, 120 further local faults (seed 7201) and a million schedules had no violation.
+On `cfc17f5`, `go test ./test/simulator -v -schedules 1000000` found no violation with 1.2 million faults. The fuzz targets
+ran for ten minutes each before release 0.1.0, without a failing input.
+

@@ -41,8 +41,22 @@ My first regression test passed without the fix, because 12 uploads do not reach
 ## The hour
 
 `workloads/soak.yaml` has an eighth of the bulk traffic and wrote 11 GB. No resource grew:
-[the guarantees](../docs/guarantees.md#soak) have the figures. Other runs shared its cores for the first 30 minutes.
+[the guarantees](#result) have the figures. Other runs shared its cores for the first 30 minutes.
 
 - A run of 5 minutes reported growth of four heaps that were still filling. One of 30 minutes did not.
 - Heap profiles show the gate's closed flows growing by 7 MB in 20 minutes. They are limited to 32,768, which takes about 40 minutes here.
 - Capture nodes rise from 55 MiB to as much as 511 MiB and return, probably while they compress a segment.
+
+## Result
+
+One soak of an hour ran on commit `00b8f15`, on 8 cores of a shared 32-core AMD EPYC VM. None of
+its 54 sampled resources grew. It had 100,115 sessions and 1,300 handoffs, with no violation or flag; 98.9% of the handoffs were unnoticed.
+Each cell has the medians of the three 20-minute periods, for the first node of its role.
+
+| Node | Memory, MiB | Descriptors | Goroutines | Slots |
+|---|---|---|---|---|
+| Proxy | 211, 200, 203 | 239, 247, 240 | 253, 261, 257 | |
+| Agent | 112, 113, 113 | 40, 40, 40 | 498, 504, 500 | 33, 33, 34 |
+| Capture | 52, 55, 55 (peak 511) | 22, 22, 22 | 39, 38, 38 | |
+| Full host | 163, 187, 190 | 484, 492, 465 | Not sampled | 41, 42, 40 |
+| Cheap host | 308, 338, 337 | 15, 15, 15 | Not sampled | |

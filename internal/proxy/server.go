@@ -1,5 +1,3 @@
-// Package proxy terminates attackers' connections and performs the effects of
-// each session's state machine. It holds no durable state.
 package proxy
 
 import (
