@@ -35,3 +35,7 @@ Imitation ships. Kernel threads need it in either design.
 - Listing kernel threads for the host's 32 CPUs made the first `ps` take 100 ms. Fixed hardware of four CPUs solved that, and lets hosts of different sizes share a persona. The kernel version stays real: bash calls `uname` at each start, too often to intercept.
 - Account files in the lower layer changed the size of `/etc` when a login copied them up, which the emulator could not predict. Each binding now writes them.
 - `/etc/skel` for unknown users sets a prompt that the emulator does not support, so their homes stay empty.
+
+## Database identity
+
+A server starts before its slot has an address, so `@@hostname` was `localhost` and its uptime a few seconds. Starting it at the binding would add 100 ms to the handoff. Both servers export the variables that hold these values, and the machine now overwrites them through `/proc/PID/mem`.

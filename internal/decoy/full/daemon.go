@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"debug/elf"
 	"embed"
 	"encoding/pem"
 	"fmt"
@@ -75,6 +76,7 @@ type installedDaemon struct {
 	program     string
 	environment []string
 	privateKey  []byte
+	variables   []elf.Symbol
 }
 
 // findProgram returns the path of the newest installed version.
@@ -95,7 +97,12 @@ func (d *daemon) locate(files fs.FS, adapter protocol.Adapter) (*installedDaemon
 	if err != nil {
 		return nil, fmt.Errorf("generate login key: %w", err)
 	}
+	variables, err := findIdentityVariables(files, program)
+	if err != nil {
+		return nil, fmt.Errorf("read the symbols of %s: %w", program, err)
+	}
 	return &installedDaemon{
+		variables:   variables,
 		daemon:      d,
 		adapter:     adapter,
 		program:     program,
@@ -136,9 +143,9 @@ func (d *installedDaemon) start(ctx context.Context, box *sandbox.Sandbox) error
 	return nil
 }
 
-func (d *installedDaemon) bind(ctx context.Context, box *sandbox.Sandbox) error {
+func (d *installedDaemon) bind(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding) error {
 	if d.bindScript == "" {
-		return nil
+		return d.setIdentityVariables(box, binding)
 	}
 	return box.Run(ctx, d.buildCommand(d.bindScript), nil)
 }

@@ -77,6 +77,7 @@ func TestPostgresSlots(t *testing.T) {
 	first := openDatabase(t, machine, newBinding("postgres", "postgres"))
 	for _, step := range [][2]string{
 		{"SELECT concat_ws(' ', current_user, inet_client_addr(), inet_client_port())", `^postgres 198\.51\.100\.7 40123$`},
+		{"SELECT (now() - pg_postmaster_start_time() > interval '33 days')::text", "^true$"},
 		{"CREATE DATABASE private", "^$"},
 		{"CREATE TABLE output (line text)", "^$"},
 		{"COPY output FROM PROGRAM 'echo $(whoami) $(hostname) $(grep Seccomp: /proc/self/status)'", "^$"},
@@ -98,6 +99,7 @@ func TestMariaDBSlots(t *testing.T) {
 	first := openDatabase(t, startMachine(t, options), newBinding("mysql", "root"))
 	for _, step := range [][2]string{
 		{"SELECT concat_ws(' ', user(), database())", `^root@198\.51\.100\.7 scratch$`},
+		{"SELECT concat_ws(' ', @@hostname, round(variable_value / 86400)) FROM information_schema.global_status WHERE variable_name = 'uptime'", "^web-07 34$"},
 		{"CREATE TABLE private (id int)", "^$"},
 		{"SELECT load_file('/etc/hostname')", "^web-07\n$"},
 		{"SELECT load_file('" + createHostFile(t) + "') IS NULL", "^1$"},

@@ -131,7 +131,7 @@ func TestNothingPassesToTheNextSessionOfMariaDB(t *testing.T) {
 		return slot.slot.sandbox, string(bytes.Join(replies[1:], nil))
 	}
 	inventory := []string{
-		"SELECT @secret, @@character_set_client, @@autocommit, @@max_connections, user(), load_file('/etc/hostname')",
+		"SELECT @secret, @@character_set_client, @@autocommit, @@max_connections, @@hostname, user(), load_file('/etc/hostname')",
 		"SELECT host FROM information_schema.processlist", "SHOW DATABASES", "SHOW TABLES FROM scratch",
 	}
 	_, expected := runQueries(newBinding("mysql", "root"), inventory...)
