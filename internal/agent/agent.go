@@ -180,7 +180,7 @@ func (c *leasedConn) Claim() bool {
 	return isLive
 }
 
-func (c *leasedConn) Retain() { c.table.retainSlot(c.lease) }
+func (c *leasedConn) Retain(isEscalated bool) { c.table.retainSlot(c.lease, isEscalated) }
 
 func (c *leasedConn) Close() error {
 	c.replay.Close()

@@ -27,7 +27,7 @@ func (u *poolUsage) isDominant(source netip.Addr) bool { return u.IsDominant(sou
 // isMinor reports whether the slot's state is of little value: its session never
 // escalated, or its protocol runs no code of the attacker.
 func (s *slot) isMinor() bool {
-	return !s.wasClaimed || s.key.Protocol == smtp.Name || s.key.Protocol == modbus.Name || s.key.Protocol == s7comm.Name
+	return s.hasOnlyWrites || s.key.Protocol == smtp.Name || s.key.Protocol == modbus.Name || s.key.Protocol == s7comm.Name
 }
 
 // evictionRank orders the slots that can yield to a request. The lowest goes first.
@@ -55,14 +55,14 @@ type evictionSearch struct {
 // findVictimLocked returns the eligible slot that yields to requester first, or nil.
 func findVictimLocked(requester *slot, isEligible func(*slot) bool) (victim *slot) {
 	member, minorCount := requester.decoy, 0
-	for other := range member.slots {
+	for other := range member.sampleSlots {
 		if other.state != slotSpeculative && other.isMinor() {
 			minorCount++
 		}
 	}
 	search := evictionSearch{requester: requester, now: time.Now(), hasExcessMinors: minorCount >= member.getSlotLimit()/4}
 	bestRank, bestWeight := rankProtected, time.Duration(0)
-	for other := range member.slots {
+	for other := range member.sampleSlots {
 		rank := search.rankSlot(other)
 		if rank == rankProtected || !isEligible(other) {
 			continue
@@ -73,6 +73,19 @@ func findVictimLocked(requester *slot, isEligible func(*slot) bool) (victim *slo
 		}
 	}
 	return victim
+}
+
+// sampleSlots yields all slots of a full machine. A cheap decoy has thousands, and
+// a flood of refused requests must not scan them all.
+func (d *decoyState) sampleSlots(yield func(*slot) bool) {
+	const cheapSampleSize = 64
+	count := 0
+	for sampled := range d.slots {
+		count++
+		if !yield(sampled) || d.Tier == protocol.Cheap && count == cheapSampleSize {
+			return
+		}
+	}
 }
 
 // weighSlot orders slots of one rank. The heaviest goes first.

@@ -17,7 +17,7 @@ func leaveIdleSlot(t *testing.T, l *leaseTable, sourceIndex int, protocolName st
 	request := newRequest(sourceIndex)
 	request.Binding.Protocol, request.Speculative, request.HasWrites = protocolName, !isEscalated, true
 	held := grantLease(t, l, request)
-	l.retainSlot(held)
+	l.retainSlot(held, isEscalated)
 	l.releaseLease(held)
 	time.Sleep(time.Millisecond)
 	return held.slot

@@ -82,7 +82,7 @@ func TestVirtualMachineIsResetBetweenAttackers(t *testing.T) {
 	if _, err := handler.Open(t.Context(), newRequest(2)); err == nil {
 		t.Fatal("two attackers share the machine")
 	}
-	first.Retain()
+	first.Retain(true)
 	request.Returning, request.Slot = true, first.lease.slot.name
 	openEcho(t, handler, request).Close()
 	first.Close()

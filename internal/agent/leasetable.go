@@ -82,8 +82,9 @@ type slot struct {
 	destroy context.CancelFunc
 	leases  map[*lease]struct{}
 	state   slotState
-	// wasClaimed is set once a session has escalated or returned to the slot.
-	wasClaimed bool
+	// hasOnlyWrites is set while the slot saves a cheap session's writes, and no
+	// session has escalated or returned to it.
+	hasOnlyWrites bool
 	// activityTime is the Unix time in nanoseconds of the latest use.
 	activityTime atomic.Int64
 	expiry       *time.Timer // set while the slot is idle
@@ -154,6 +155,7 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 		return nil, fmt.Errorf("%s: %w", member.host.Name, link.ErrHostNotReady)
 	}
 	if request.Returning {
+		target.hasOnlyWrites = false
 		target.setStateLocked(slotClaimed)
 	} else {
 		target = newSlot(member, request)
@@ -179,9 +181,9 @@ func newSlot(member *decoyState, request link.OpenRequest) *slot {
 	}
 	switch {
 	case !request.Speculative:
-		created.state, created.wasClaimed = slotClaimed, true
+		created.state = slotClaimed
 	case request.HasWrites:
-		created.state = slotSaving
+		created.state, created.hasOnlyWrites = slotSaving, true
 	}
 	return created
 }
@@ -224,7 +226,7 @@ func (s *slot) addToCountsLocked(delta int) {
 func (s *slot) setStateLocked(state slotState) {
 	s.stopExpiryLocked()
 	s.addToCountsLocked(-1)
-	s.state, s.wasClaimed = state, s.wasClaimed || state == slotClaimed
+	s.state = state
 	s.addToCountsLocked(1)
 }
 
@@ -242,13 +244,16 @@ func (l *leaseTable) claimLease(held *lease) bool {
 }
 
 // retainSlot keeps the lease's slot for returnTTL after its last lease.
-func (l *leaseTable) retainSlot(held *lease) {
+func (l *leaseTable) retainSlot(held *lease, isEscalated bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	target := held.slot
 	previous := l.retained[target.key]
-	if l.returnTTL <= 0 || target.decoy.Tier != protocol.Full || held.ctx.Err() != nil || previous == target {
+	if l.returnTTL <= 0 || target.decoy.Tier != protocol.Full || held.ctx.Err() != nil {
 		return
+	}
+	if isEscalated || previous != target {
+		target.hasOnlyWrites = !isEscalated
 	}
 	if previous != nil && previous.state == slotIdle {
 		l.removeSlotLocked(previous, nil)

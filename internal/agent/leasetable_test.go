@@ -41,7 +41,7 @@ func TestReturnTTLCountsFromTheLastSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, request := newReadyLeaseTable(1, nil), newRequest(1)
 		held := grantLease(t, l, request)
-		l.retainSlot(held)
+		l.retainSlot(held, true)
 		request.Returning, request.Slot = true, held.slot.name
 		for range 2 {
 			time.Sleep(2 * returnTTL)
@@ -60,7 +60,7 @@ func TestReturnTTLCountsFromTheLastSession(t *testing.T) {
 func TestZeroReturnTTLRetainsNothing(t *testing.T) {
 	l := newReadyLeaseTable(1, nil)
 	l.returnTTL = 0
-	if l.retainSlot(grantLease(t, l, newRequest(1))); len(l.retained) != 0 {
+	if l.retainSlot(grantLease(t, l, newRequest(1)), true); len(l.retained) != 0 {
 		t.Error("the slot was retained")
 	}
 }
@@ -81,7 +81,7 @@ func TestRandomOperationsKeepTheInvariants(t *testing.T) {
 				l.claimLease(held)
 				claimed[held] = held.ctx.Err() == nil
 			case 1:
-				l.retainSlot(held)
+				l.retainSlot(held, true)
 			case 2:
 				l.releaseLease(held)
 				delete(claimed, held)

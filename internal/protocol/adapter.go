@@ -67,6 +67,12 @@ type Refuser interface {
 	Refuse(conn net.Conn, host Host) error
 }
 
+// TimeoutNotifier is implemented by an adapter whose real server says something
+// before it closes an idle connection.
+type TimeoutNotifier interface {
+	BuildTimeoutNotice(binding Binding) Message
+}
+
 // Server describes the peer of Adapter.Connect.
 type Server struct {
 	Binding  Binding

@@ -1,56 +1,140 @@
 package proxy
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"sync"
+	"time"
 
+	"decoysplice/internal/base/fairshare"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/protocol"
 )
 
-// admission counts live connections, in total and by source.
+const (
+	// evictionSampleSize is the number of connections among which one is chosen to yield.
+	evictionSampleSize = 32
+	// handshakeIdleFactor makes a connection that has not logged in yield sooner.
+	handshakeIdleFactor = 16
+)
+
+var errEvicted = errors.New("evicted: connections are scarce")
+
+// occupant is a connection as admission sees it.
+type occupant interface {
+	getSourceKey() netip.Addr
+	measureIdleTime() time.Duration
+	closeAsIdle()
+}
+
+// admission shares connection_limit among sources.
 type admission struct {
-	mutex        sync.Mutex
-	totalCount   int
-	sourceCounts map[netip.Addr]int
+	mutex     sync.Mutex
+	occupants map[occupant]struct{}
+	usage     fairshare.Usage
 }
 
-// getSourceKey groups IPv6 sources by /64, which one host can use entirely.
-func getSourceKey(source netip.Addr) netip.Addr {
-	return netip.PrefixFrom(source, min(source.BitLen(), 64)).Masked().Addr()
-}
-
-// admitSource counts a connection from source, unless it exceeds a limit.
-func (a *admission) admitSource(source netip.Addr, limits config.Sessions) error {
-	key := getSourceKey(source)
+// admitOccupant counts added, unless it exceeds a limit and no connection yields to it.
+func (a *admission) admitOccupant(added occupant, limits config.Sessions) error {
+	source := added.getSourceKey()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.totalCount >= limits.ConnectionLimit {
-		return fmt.Errorf("connection_limit of %d reached", limits.ConnectionLimit)
-	}
-	if a.sourceCounts[key] >= limits.SourceConnectionLimit {
+	if a.usage[source] >= limits.SourceConnectionLimit {
 		return fmt.Errorf("source_connection_limit of %d reached", limits.SourceConnectionLimit)
 	}
-	if a.sourceCounts == nil {
-		a.sourceCounts = map[netip.Addr]int{}
+	if len(a.occupants) >= limits.ConnectionLimit {
+		victim := a.findVictimLocked(source, limits.ConnectionLimit)
+		if victim == nil {
+			return fmt.Errorf("connection_limit of %d reached", limits.ConnectionLimit)
+		}
+		a.removeLocked(victim)
+		go victim.closeAsIdle()
 	}
-	a.totalCount++
-	a.sourceCounts[key]++
+	if a.occupants == nil {
+		a.occupants, a.usage = map[occupant]struct{}{}, fairshare.Usage{}
+	}
+	a.occupants[added] = struct{}{}
+	a.usage.AddUnits(source, 1)
 	return nil
 }
 
-func (a *admission) releaseSource(source netip.Addr) {
-	key := getSourceKey(source)
+// findVictimLocked relies on the random order of a map for its sample.
+func (a *admission) findVictimLocked(requester netip.Addr, limit int) (victim occupant) {
+	maxWeight, sampleCount := fairshare.IdleBudget, 0
+	for other := range a.occupants {
+		source := other.getSourceKey()
+		weight := a.usage.WeighIdleTime(other.measureIdleTime(), source, requester)
+		if source != requester && a.usage.IsDominant(source, limit) {
+			weight += fairshare.IdleBudget
+		}
+		if weight >= maxWeight && a.usage[source] >= a.usage[requester] {
+			victim, maxWeight = other, weight
+		}
+		sampleCount++
+		if sampleCount == evictionSampleSize {
+			break
+		}
+	}
+	return victim
+}
+
+func (a *admission) releaseOccupant(removed occupant) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.totalCount--
-	if a.sourceCounts[key]--; a.sourceCounts[key] == 0 {
-		delete(a.sourceCounts, key)
+	if _, found := a.occupants[removed]; found {
+		a.removeLocked(removed)
 	}
+}
+
+func (a *admission) removeLocked(removed occupant) {
+	delete(a.occupants, removed)
+	a.usage.AddUnits(removed.getSourceKey(), -1)
 }
 
 func (a *admission) countConnections() int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.totalCount
+	return len(a.occupants)
+}
+
+// admitConnection returns the label of the failure metric with its error.
+func (c *connection) admitConnection() (cause string, err error) {
+	if err := c.server.intake.waitForTurn(c.socket.ctx, c.getSourceKey()); err != nil {
+		return "overload", err
+	}
+	return "limit", c.server.admission.admitOccupant(c, c.settings.deployment.Sessions)
+}
+
+func (c *connection) getSourceKey() netip.Addr {
+	return fairshare.GetSourceKey(c.binding.Source.Addr())
+}
+
+// measureIdleTime asks the kernel, so that the data path needs no clock.
+func (c *connection) measureIdleTime() time.Duration {
+	info := c.getTCPInfo()
+	idleTime := time.Duration(min(info.Last_data_recv, info.Last_data_sent)) * time.Millisecond
+	if info.Retransmits > 0 { // Retransmissions to a vanished client are no activity.
+		idleTime = time.Duration(info.Last_ack_recv) * time.Millisecond
+	}
+	if c.relay.Load() == nil {
+		return handshakeIdleFactor * idleTime
+	}
+	return idleTime
+}
+
+// closeAsIdle ends the connection as its server does after an idle timeout.
+func (c *connection) closeAsIdle() {
+	c.server.metrics.rejections.Increment("evicted")
+	r := c.relay.Load()
+	if r == nil {
+		c.abortSession(errEvicted)
+		return
+	}
+	defer r.recoverPanic()
+	var notices []protocol.Message
+	if notifier, ok := r.adapter.(protocol.TimeoutNotifier); ok {
+		notices = append(notices, notifier.BuildTimeoutNotice(r.binding))
+	}
+	r.step(func(now time.Duration) { r.machine.CloseAsIdle(now, errEvicted.Error(), notices) })
 }

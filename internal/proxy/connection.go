@@ -91,15 +91,18 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 	}
 	c.binding.Hostname, c.binding.BootTime = c.identity.Hostname, c.identity.BootTime
 
-	source := c.binding.Source.Addr()
-	if err := c.server.admission.admitSource(source, c.settings.deployment.Sessions); err != nil {
+	if cause, err := c.admitConnection(); err != nil {
+		c.server.metrics.rejections.Increment(cause)
 		c.refuseConnection(err)
 		return "refused"
 	}
-	defer c.server.admission.releaseSource(source)
+	defer c.server.admission.releaseOccupant(c)
 
 	defer c.flushPlaintext()
 	defer c.countDeparture()
+	if err := c.waitForFirstRequest(); err != nil {
+		return "handshake: " + err.Error()
+	}
 	c.joinVisit()
 	defer c.leaveVisit()
 	attacker, login, err := c.adapter.Accept(c.socket.ctx, &c.socket, c)
@@ -120,7 +123,6 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 }
 
 func (c *connection) refuseConnection(cause error) {
-	c.server.metrics.rejections.Increment("limit")
 	c.Record(event.Refusal{Request: "connection", Detail: cause.Error()})
 	if refuser, ok := c.adapter.(protocol.Refuser); ok {
 		defer time.AfterFunc(refusalTimeout, func() { c.socket.Close() }).Stop()

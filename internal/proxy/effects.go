@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"decoysplice/internal/protocol"
@@ -117,6 +118,9 @@ func (e *effects) ObserveOverrun(input protocol.Message, drawn, actual time.Dura
 func (e *effects) Finish(reason string) {
 	r := (*relay)(e)
 	r.closeReason = reason
+	if strings.HasPrefix(reason, "no decoy") {
+		e.server.metrics.rejections.Increment("decoy")
+	}
 	r.drainTimer = time.AfterFunc(drainTimeout, func() { r.abort(reason) })
 	r.closeIfDrainedLocked()
 }

@@ -50,6 +50,18 @@ func (r *relay) openLeg(ctx context.Context, l *leg, request pool.Request) {
 	}
 }
 
+func (c *connection) openLease(ctx context.Context, request pool.Request) (*pool.Lease, error) {
+	isFirst, startTime := request.Binding.Leg == 0, time.Now()
+	if isFirst && c.visit.lease != nil {
+		return c.visit.lease, nil
+	}
+	lease, err := c.server.decoys.Open(ctx, request)
+	if isFirst && err == nil {
+		c.server.intake.observeOpen(time.Since(startTime))
+	}
+	return lease, err
+}
+
 // readLeg reports the output of l until it has none left. It then writes the
 // reply itself, which saves a goroutine switch.
 func (r *relay) readLeg(ctx context.Context, l *leg) {

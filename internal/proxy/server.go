@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,7 @@ type server struct {
 	// workers has at most one queued task for each leg and each outbox.
 	workers   workers.Pool
 	admission admission
+	intake    intake
 	forecasts forecast.Table
 	metrics   metrics
 	startTime time.Time
@@ -53,5 +55,6 @@ type server struct {
 // serve accepts connections until ctx ends, and then ends their sessions.
 func (s *server) serve(ctx context.Context, listener net.Listener) {
 	go s.monitorStalls(ctx)
+	s.intake.start(ctx, runtime.NumCPU(), s.admission.countConnections)
 	netio.ServeConnections(ctx, listener, func(socket net.Conn) { s.serveConnection(ctx, socket.(*net.TCPConn)) })
 }

@@ -54,7 +54,7 @@ func (s *server) monitorStalls(ctx context.Context) {
 }
 
 func (c *connection) handleStall(duration time.Duration) {
-	state := c.getTCPState()
+	state := c.getTCPInfo().State
 	if duration >= getStallTimeout(state) {
 		go c.abortSession(errLogStalled)
 	} else if state != unix.BPF_TCP_ESTABLISHED {
@@ -74,16 +74,16 @@ func getStallTimeout(tcpState uint8) time.Duration {
 	}
 }
 
-func (c *connection) getTCPState() (state uint8) {
-	state = unix.BPF_TCP_CLOSE
+func (c *connection) getTCPInfo() *unix.TCPInfo {
+	result := &unix.TCPInfo{State: unix.BPF_TCP_CLOSE}
 	if raw, err := c.tcp.SyscallConn(); err == nil {
 		_ = rawtcp.Control(raw, func(fd int) error { // An error means a closed socket.
 			info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
 			if err == nil {
-				state = info.State
+				result = info
 			}
 			return err
 		})
 	}
-	return state
+	return result
 }

@@ -1,11 +1,15 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/agent/visit"
@@ -13,6 +17,8 @@ import (
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/modbus"
+	"decoysplice/internal/protocol/s7comm"
 	"decoysplice/internal/protocol/smtp"
 	"decoysplice/internal/proxy/pool"
 	"decoysplice/internal/proxy/session"
@@ -66,6 +72,29 @@ func (c *connection) sharesMachine() bool {
 	return c.settings.deployment.ReturnTTL > 0 && c.binding.Protocol != smtp.Name
 }
 
+// waitForFirstRequest takes the place of a login in the industrial protocols, so
+// that a silent connection costs its visit no slot. It fails if none arrives.
+func (c *connection) waitForFirstRequest() error {
+	if !c.sharesMachine() || c.binding.Protocol != modbus.Name && c.binding.Protocol != s7comm.Name {
+		return nil
+	}
+	raw, err := c.tcp.SyscallConn()
+	if err != nil {
+		return err
+	}
+	// MSG_PEEK would share its offset with the ACK gate.
+	var length int
+	waitErr := raw.Read(func(fd uintptr) bool {
+		isOpen := c.getTCPInfo().State == unix.BPF_TCP_ESTABLISHED
+		length, err = unix.IoctlGetInt(int(fd), unix.SIOCINQ)
+		return length > 0 || err != nil || !isOpen
+	})
+	if length > 0 {
+		return nil
+	}
+	return cmp.Or(waitErr, err, io.EOF)
+}
+
 // joinVisit contacts the visit's owners without waiting for them.
 func (c *connection) joinVisit() {
 	if c.sharesMachine() {
@@ -99,6 +128,14 @@ func (c *connection) enterVisit() error {
 	return nil
 }
 
+// resumeVisit replaces enterVisit for a cheap session that another proxy began.
+func (c *connection) resumeVisit() {
+	if c.sharesMachine() {
+		c.visit.phase = visitHolding
+		c.visit.member.Hold()
+	}
+}
+
 // openInSlot removes request.Slot from the visit if it no longer exists.
 func (c *connection) openInSlot(request pool.Request) (*pool.Lease, error) {
 	ctx, cancel := context.WithTimeout(c.socket.ctx, visitTimeout)
@@ -110,14 +147,6 @@ func (c *connection) openInSlot(request pool.Request) (*pool.Lease, error) {
 		c.visit.member.ReplaceSlot(request.Slot, visit.Slot{})
 	}
 	return lease, err
-}
-
-// openLease supplies the lease of each leg.
-func (c *connection) openLease(ctx context.Context, request pool.Request) (*pool.Lease, error) {
-	if c.visit.lease != nil && request.Binding.Leg == 0 {
-		return c.visit.lease, nil
-	}
-	return c.server.decoys.Open(ctx, request)
 }
 
 func (c *connection) handleVisitChange() {
@@ -153,6 +182,12 @@ func (r *relay) publishSlotLocked(lease *pool.Lease, legNumber int) {
 	if next != r.visit.slot && r.canPublishLocked() {
 		r.visit.member.ReplaceSlot(r.visit.slot, next)
 		r.visit.slot = next
+	}
+	switch {
+	case next != r.visit.slot:
+	case r.machine.IsEscalated():
+		lease.RetainEscalated()
+	default:
 		lease.Retain()
 	}
 }

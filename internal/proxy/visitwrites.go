@@ -17,6 +17,8 @@ const (
 	// copyLegNumber is above the number of any leg of the state machine.
 	copyLegNumber = 1 << 20
 	copyTimeout   = 20 * time.Second
+	// scriptTimeout bounds the wait for a last line, which may never have finished.
+	scriptTimeout = 5 * time.Second
 	// pendingReplyLimit exceeds the open exchanges of a session.
 	pendingReplyLimit = 2048
 )
@@ -45,11 +47,11 @@ func (r *relay) copyWrites(endOffset int64) {
 	r.publishSlotLocked(lease, binding.Leg)
 }
 
-// repeatInputs sends each input once the replies before it have ended.
-func (r *relay) repeatInputs(ctx context.Context, lease *pool.Lease, endOffset int64) error {
-	// A channel stops before a command that failed, since that must have no effect.
+// findStopOffsets returns the offset of each channel's first command that failed
+// for want of a full machine. That command must have no effect.
+func (r *relay) findStopOffsets(endOffset int64) (map[uint32]int64, error) {
 	submitOffsets, stopOffsets := map[uint32]int64{}, map[uint32]int64{}
-	err := r.scanTranscript(endOffset, func(offset int64, entry transcript.Entry) error {
+	return stopOffsets, r.scanTranscript(endOffset, func(offset int64, entry transcript.Entry) error {
 		switch channel := entry.Message.Channel; {
 		case stopOffsets[channel] > 0:
 		case entry.Message.Has(protocol.Submit):
@@ -59,22 +61,53 @@ func (r *relay) repeatInputs(ctx context.Context, lease *pool.Lease, endOffset i
 		}
 		return nil
 	})
+}
+
+// repeatInputs sends each input once the replies before it have ended.
+func (r *relay) repeatInputs(ctx context.Context, lease *pool.Lease, endOffset int64) error {
+	stopOffsets, err := r.findStopOffsets(endOffset)
 	if err != nil {
 		return err
 	}
-	replyEnds := make(chan error, pendingReplyLimit)
+	replyEnds, openScripts := make(chan error, pendingReplyLimit), map[uint32]bool{}
 	go r.readReplyEnds(ctx, lease, replyEnds)
-	return r.scanTranscript(endOffset, func(offset int64, entry transcript.Entry) error {
+	err = r.scanTranscript(endOffset, func(offset int64, entry transcript.Entry) error {
 		switch message, stopOffset := entry.Message, stopOffsets[entry.Message.Channel]; {
 		case stopOffset > 0 && offset >= stopOffset:
 		case entry.Direction == protocol.Input:
+			if r.binding.Protocol == "ssh" && message.Has(protocol.Submit) && message.Has(protocol.Continue) {
+				openScripts[message.Channel] = true
+			}
 			message.Flags &^= protocol.Script
 			return lease.Write(message)
 		case r.endsReply(message):
+			delete(openScripts, message.Channel)
 			return cmp.Or(<-replyEnds, ctx.Err())
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return finishScripts(lease, openScripts, replyEnds)
+}
+
+// finishScripts ends the stdin of shells, whose lines have no reply end of their own.
+func finishScripts(lease *pool.Lease, channels map[uint32]bool, replyEnds <-chan error) (err error) {
+	const endsPerChannel = 2 // the EOF and the close
+	for channel := range channels {
+		err = cmp.Or(err, lease.Write(protocol.Message{Channel: channel, Kind: shell.KindEOF, Flags: protocol.Continue}))
+	}
+	timeout := time.After(scriptTimeout)
+	for range endsPerChannel * len(channels) {
+		select {
+		case readErr := <-replyEnds:
+			err = cmp.Or(err, readErr)
+		case <-timeout:
+			return err
+		}
+	}
+	return err
 }
 
 // endsReply includes the EOF of an SSH channel, to which a client reacts with a close.

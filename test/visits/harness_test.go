@@ -38,7 +38,7 @@ type cluster struct {
 
 // startCluster uses the shipped return_ttl and rules, with a hold timeout of a
 // minute, so that no outcome depends on the speed of the machine.
-func startCluster(t *testing.T, options lab.Options) *cluster {
+func startCluster(t testing.TB, options lab.Options) *cluster {
 	t.Helper()
 	options.ReturnTTL = 10 * time.Minute
 	options.Rules = regexp.MustCompile(`hold_timeout_ms: \d+`).ReplaceAll(rules.DefaultFile, []byte("hold_timeout_ms: 60000"))
@@ -52,11 +52,11 @@ func startCluster(t *testing.T, options lab.Options) *cluster {
 type visitor struct {
 	*cluster
 	lab.Service
-	t      *testing.T
+	t      testing.TB
 	source netip.Addr
 }
 
-func (c *cluster) newVisitor(t *testing.T, protocol string) visitor {
+func (c *cluster) newVisitor(t testing.TB, protocol string) visitor {
 	t.Helper()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -190,14 +190,14 @@ func (c *client) logOut() {
 	_, _ = io.Copy(io.Discard, c.output)
 }
 
-func expectEqual(t *testing.T, actual, expected string) {
+func expectEqual(t testing.TB, actual, expected string) {
 	t.Helper()
 	if actual != expected {
 		t.Fatalf("output is %q, expected %q", actual, expected)
 	}
 }
 
-func expectContains(t *testing.T, actual, expected string) {
+func expectContains(t testing.TB, actual, expected string) {
 	t.Helper()
 	if !strings.Contains(actual, expected) {
 		t.Fatalf("output is %q, expected it to contain %q", actual, expected)
@@ -221,7 +221,7 @@ func runInParallel(count int, run func(index int) string) map[string]int {
 	return resultCounts
 }
 
-func expectInParallel(t *testing.T, count int, expected string, run func(index int) string) {
+func expectInParallel(t testing.TB, count int, expected string, run func(index int) string) {
 	t.Helper()
 	if resultCounts := runInParallel(count, run); resultCounts[expected] != count {
 		t.Fatalf("the results are %v, expected %q %d times", resultCounts, expected, count)

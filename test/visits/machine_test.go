@@ -136,5 +136,5 @@ func checkTableOutlivesItsConnection(v visitor) {
 func TestReturningSourceWith400Connections(t *testing.T) {
 	v := startCluster(t, lab.Options{CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
 	v.expectOnce("echo content > /tmp/f; "+trigger, triggerReply)
-	expectInParallel(t, 400, "content", func(int) string { return v.runOnce("cat /tmp/f") })
+	expectInParallel(t, 400, "content", func(int) string { return v.openClient().runLine("cat /tmp/f") })
 }

@@ -160,6 +160,7 @@ type leaseFlags uint8
 const (
 	leaseClaimed leaseFlags = 1 << iota
 	leaseRetained
+	leaseEscalated
 )
 
 func (f laneFrame) getLeaseFlags() leaseFlags {

@@ -130,7 +130,7 @@ type echoSession struct {
 	isClaimed atomic.Bool
 }
 
-func (*echoSession) Retain() {}
+func (*echoSession) Retain(bool) {}
 
 func (s *echoSession) Claim() bool {
 	s.isClaimed.Store(true)

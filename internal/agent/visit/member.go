@@ -78,6 +78,9 @@ func (m *Member) ReplaceSlot(previous, next Slot) {
 	})
 }
 
+// Hold asks for the token without waiting, for a session that already runs on the cheap tier.
+func (m *Member) Hold() { m.update(func() { m.intent = intentHold }) }
+
 // Release passes the token on.
 func (m *Member) Release() { m.update(func() { m.intent = intentNone }) }
 

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"decoysplice/internal/base/fairshare"
 )
 
 const (
@@ -16,8 +18,6 @@ const (
 	minSourceRate = 8 << 10
 	// sourceBurst is how far a source may run ahead of its rate.
 	sourceBurst = 2 * time.Second
-	// ipv6SourceBits is the prefix length that counts as one IPv6 source.
-	ipv6SourceBits = 64
 )
 
 // throttle gives all source addresses the same rate limit while the capture
@@ -38,9 +38,7 @@ type source struct {
 }
 
 func (t *throttle) acquireSource(address netip.Addr) *source {
-	if address = address.Unmap(); address.Is6() {
-		address = netip.PrefixFrom(address, ipv6SourceBits).Masked().Addr()
-	}
+	address = fairshare.GetSourceKey(address)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.sources == nil {

@@ -39,7 +39,7 @@ type Sessions struct {
 func (s *Sessions) validate(v validator) {
 	applyPositiveDefault(v, "follower_debt", &s.FollowerDebt, 2*time.Millisecond)
 	applyPositiveDefault(v, "connection_limit", &s.ConnectionLimit, 8000)
-	applyPositiveDefault(v, "source_connection_limit", &s.SourceConnectionLimit, 4000)
+	applyPositiveDefault(v, "source_connection_limit", &s.SourceConnectionLimit, max(s.ConnectionLimit, 1))
 	applyPositiveDefault(v, "transcript_limit_mib", &s.TranscriptLimitMiB, 1024)
 	applyPositiveDefault(v, "transcript_total_mib", &s.TranscriptTotalMiB, 8*max(s.TranscriptLimitMiB, 1024))
 	applyPositiveDefault(v, "lease_grace_period", &s.LeaseGracePeriod, 30*time.Second)

@@ -76,7 +76,7 @@ func (c speculativeConn) Claim() bool {
 	return err == nil
 }
 
-func (speculativeConn) Retain() {}
+func (speculativeConn) Retain(bool) {}
 
 // resolveSlot returns the existing slot of a returning session, or else a new one.
 func (a *agentHandler) resolveSlot(ctx, incarnation context.Context, machine *full.Machine, request link.OpenRequest) (decoy.Slot, error) {

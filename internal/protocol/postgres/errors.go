@@ -64,6 +64,7 @@ const (
 	codeInvalidAuthorization = "28000"
 	codeInvalidPassword      = "28P01"
 	codeTooManyConnections   = "53300"
+	codeIdleSessionTimeout   = "57P05"
 )
 
 // LocationVersion is the PostgreSQL release whose source locations the

@@ -84,6 +84,12 @@ func (Adapter) Refuse(socket net.Conn, host protocol.Host) error {
 	return h.send(newFatal(codeTooManyConnections, "proc.c:357:InitProcess", "sorry, too many clients already").Encode())
 }
 
+// BuildTimeoutNotice implements protocol.TimeoutNotifier.
+func (Adapter) BuildTimeoutNotice(protocol.Binding) protocol.Message {
+	report := newFatal(codeIdleSessionTimeout, "postgres.c:3374:ProcessInterrupts", "terminating connection due to idle-session timeout")
+	return protocol.Message{Kind: KindFrame, Data: report.Encode()}
+}
+
 func (h *handshake) send(data []byte) error {
 	_, err := h.transport.Write(data)
 	return err

@@ -81,6 +81,11 @@ func (Adapter) Refuse(socket net.Conn, host protocol.Host) error {
 	return err
 }
 
+// BuildTimeoutNotice implements protocol.TimeoutNotifier.
+func (Adapter) BuildTimeoutNotice(binding protocol.Binding) protocol.Message {
+	return protocol.Message{Kind: KindReply, Data: fmt.Appendf(nil, "421 4.4.2 %s Error: timeout exceeded\r\n", binding.Hostname)}
+}
+
 func (c *attackerConn) Read() (protocol.Message, error) {
 	if c.awaitsReply {
 		c.awaitsReply = false

@@ -1,6 +1,10 @@
 package session
 
-import "decoysplice/internal/protocol"
+import (
+	"time"
+
+	"decoysplice/internal/protocol"
+)
 
 // FindIdlePrimary returns the primary and its verifier if the session has been
 // handed off durably, has no other leg, and has no message under way.
@@ -11,4 +15,16 @@ func (m *Machine) FindIdlePrimary() (id LegID, verifier Verifier, found bool) {
 	}
 	pendingSize := m.inputs.size + m.primary.unsentSize + m.primary.getQueuedSize() + m.undeliveredSize
 	return m.primary.id, m.primary.verifier, len(m.exchanges) == 0 && pendingSize == 0
+}
+
+// CloseAsIdle ends the session. If no exchange is open, it first delivers notices,
+// which tell the attacker of a timeout.
+func (m *Machine) CloseAsIdle(now time.Duration, reason string, notices []protocol.Message) {
+	if m.closeReason == "" && len(m.exchanges) == 0 && m.durableEpoch == m.epoch {
+		for _, notice := range notices {
+			m.undeliveredSize += notice.Size()
+			m.effects.Deliver(notice)
+		}
+	}
+	m.HandleDisconnect(now, reason)
 }

@@ -33,6 +33,9 @@ func (m *Machine) MarkShared() { m.visit.isShared = true }
 // GetTier returns the tier of the primary.
 func (m *Machine) GetTier() protocol.Tier { return m.tier }
 
+// IsEscalated reports whether the session has begun a handoff.
+func (m *Machine) IsEscalated() bool { return m.handoff.phase != phaseNone }
+
 // IsHandoffPending reports whether a handoff may complete without a further input.
 func (m *Machine) IsHandoffPending() bool {
 	return m.handoff.phase.isHolding() || m.handoff.phase == phaseLate && m.findRole(roleTarget) != nil
