@@ -149,6 +149,9 @@ func (b *externalBackend) dialPort(ctx context.Context, port uint16) (net.Conn, 
 }
 
 func (b *externalBackend) openSession(held *lease, request link.OpenRequest) (protocol.Conn, error) {
+	if request.AccountQuery != nil {
+		return nil, fmt.Errorf("the accounts of the external host %s cannot be read", b.host.Name)
+	}
 	if b.host.IsSingleSlot() && !request.Returning {
 		select {
 		case b.occupants <- held.slot.ctx.Done():

@@ -31,6 +31,11 @@ type Slot interface {
 	Close() error
 }
 
+// AccountReader is a Slot in which an attacker can create credentials.
+type AccountReader interface {
+	ReadAccount(ctx context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.StoredAccount, error)
+}
+
 // SpeculativeSlot is a Slot that yields to slots whose attacker waits, and may lack
 // its resources, until it is claimed.
 type SpeculativeSlot interface {

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"decoysplice/internal/base/atomicfile"
@@ -178,7 +179,8 @@ func listAccounts(services []Service) []persona.Account {
 			accounts = append(accounts, persona.Account{Protocol: service.Protocol, User: service.User, Password: service.Password})
 		}
 	}
-	return append(slices.Compact(accounts), persona.Account{Protocol: "ssh", User: "admin", Password: password})
+	accounts = slices.CompactFunc(accounts, func(a, b persona.Account) bool { return reflect.DeepEqual(a, b) })
+	return append(accounts, persona.Account{Protocol: "ssh", User: "admin", Password: password})
 }
 
 func (s *supervisor) runLearner(ctx context.Context, source Node) error {

@@ -39,8 +39,8 @@ func (p *Persona) validate() error {
 		return fmt.Errorf("persona version is %d, expected %d", p.Version, Version)
 	}
 	for index, account := range p.Accounts {
-		if account.Protocol == "" || account.User == "" {
-			return fmt.Errorf("accounts[%d] needs a protocol and a user", index)
+		if err := p.validateAccount(account); err != nil {
+			return fmt.Errorf("accounts[%d] %w", index, err)
 		}
 	}
 	for protocolName, classes := range p.Latencies {

@@ -38,24 +38,6 @@ func (s Samples) MarshalYAML() (any, error) {
 	return list, nil
 }
 
-// Account is a login that succeeds.
-type Account struct {
-	Protocol string `yaml:"protocol"`
-	User     string `yaml:"user"`
-	Password string `yaml:"password"`
-}
-
-// ListPasswords returns the passwords with which user logs in to protocol.
-func (p *Persona) ListPasswords(protocol, user string) []string {
-	var passwords []string
-	for _, account := range p.Accounts {
-		if account.Protocol == protocol && account.User == user {
-			passwords = append(passwords, account.Password)
-		}
-	}
-	return passwords
-}
-
 // Phase is a step of a handshake that the proxy answers itself.
 type Phase string
 

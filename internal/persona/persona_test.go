@@ -13,7 +13,7 @@ import (
 
 func TestLoadReturnsWhatSaveWrote(t *testing.T) {
 	saved := &Persona{
-		Version: Version, Name: "web", Hostname: "vm", BootTime: time.Unix(1700000000, 0).UTC(), Accounts: []Account{{"ssh", "root", "123"}},
+		Version: Version, Name: "web", Hostname: "vm", BootTime: time.Unix(1700000000, 0).UTC(), Accounts: []Account{{Protocol: "ssh", User: "root", Password: "123"}},
 		Services: map[string]map[string]string{"ssh": {
 			"indented": "  a\n\tb \n\n", "control": "\x1b[0m\r\n", "binary": "\xff\x00", "empty": "", "tab": "\ta\n", "newline": "\n",
 		}},

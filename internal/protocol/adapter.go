@@ -139,6 +139,8 @@ type Login struct {
 	// Parameters holds what a decoy needs to reproduce the handshake, such as
 	// PostgreSQL start-up parameters or MySQL capability flags.
 	Parameters map[string]string `json:"parameters,omitempty"`
+	// PasswordDigest logs in to a MySQL account whose password the visit has set.
+	PasswordDigest []byte `json:"password_digest,omitempty"`
 }
 
 // Binding is everything that a decoy learns about a session. All decoys of a

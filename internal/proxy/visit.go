@@ -51,6 +51,8 @@ type visitState struct {
 	slot visit.Slot
 	// lease is that of the first leg, if the session starts in the visit's slot. It is immutable.
 	lease *pool.Lease
+	// queryCount gives the legs of account queries negative numbers.
+	queryCount int
 	// copiers runs copyWrites, which needs the transcript.
 	copiers sync.WaitGroup
 }
@@ -120,7 +122,7 @@ func (c *connection) enterVisit() error {
 			return nil
 		}
 		var err error
-		c.visit.lease, err = c.openInSlot(pool.Request{Slot: record.Slot, Detachable: c.isDetachable()})
+		c.visit.lease, err = c.openInSlot(pool.Request{Slot: record.Slot, Detachable: c.isDetachable()}, 0)
 		if !errors.Is(err, visit.ErrSlotGone) {
 			return err
 		}
@@ -137,10 +139,11 @@ func (c *connection) resumeVisit() {
 }
 
 // openInSlot removes request.Slot from the visit if it no longer exists.
-func (c *connection) openInSlot(request pool.Request) (*pool.Lease, error) {
+func (c *connection) openInSlot(request pool.Request, legNumber int) (*pool.Lease, error) {
 	ctx, cancel := context.WithTimeout(c.socket.ctx, visitTimeout)
 	defer cancel()
 	request.Binding = c.binding
+	request.Binding.Leg = legNumber
 	lease, err := c.server.decoys.OpenInSlot(ctx, request)
 	if errors.Is(err, visit.ErrSlotGone) {
 		c.Record(event.Refusal{Request: "visit", Detail: fmt.Sprintf("session %s on decoy %s: %v", request.Slot.SessionID, request.Slot.Decoy, err)})

@@ -12,6 +12,7 @@ import (
 )
 
 func TestScarceSlotsAreShared(t *testing.T) {
+	t.Parallel()
 	const slotCount = 16
 	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: slotCount, CheapCounts: map[string]int{"ssh": 3 + 2*slotCount, "smtp": 3, "modbus": 3}})
 	v, mail, modbus := c.newVisitor(t, "ssh"), c.newVisitor(t, "smtp"), c.newVisitor(t, "modbus")
@@ -43,6 +44,7 @@ func TestScarceSlotsAreShared(t *testing.T) {
 }
 
 func TestSilentConnectionsYieldToOtherSources(t *testing.T) {
+	t.Parallel()
 	const connectionLimit = 600
 	c := startCluster(t, lab.Options{
 		ProxyCount: 1, Sessions: config.Sessions{ConnectionLimit: connectionLimit},

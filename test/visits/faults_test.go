@@ -9,6 +9,7 @@ import (
 )
 
 func TestVisitsSurviveTheirOwnersAndProxies(t *testing.T) {
+	t.Parallel()
 	// The only full machine is on agent-1. With 12 visits, every agent owns some.
 	v := startCluster(t, lab.Options{AgentCount: 3, FullCount: 1, CheapCounts: map[string]int{"ssh": 6}}).newVisitor(t, "ssh")
 	expectInEachVisit := func(line, expected string) {

@@ -78,6 +78,11 @@ func (v visitor) withSource(index int) visitor {
 	return v
 }
 
+func (v visitor) withLogin(user, password string) visitor {
+	v.User, v.Password = user, password
+	return v
+}
+
 // newCommand returns a command that ends after clientTimeout at the latest.
 func (v visitor) newCommand(program string, arguments ...string) *exec.Cmd {
 	prefix := []string{"timeout", fmt.Sprint(clientTimeout.Seconds()), testenv.RequireProgram(v.t, program)}
@@ -93,7 +98,7 @@ func (v visitor) listSSHOptions() []string {
 
 // newSSHCommand runs ssh, scp or sftp, for which the host "target" logs in with a password.
 func (v visitor) newSSHCommand(program string, arguments ...string) *exec.Cmd {
-	return v.newCommand("sshpass", slices.Concat([]string{"-p", v.Password, program, "-oPubkeyAuthentication=no"}, v.listSSHOptions(), arguments)...)
+	return v.newCommand("sshpass", slices.Concat([]string{"-p", v.Password, program, "-oPubkeyAuthentication=no", "-oNumberOfPasswordPrompts=1"}, v.listSSHOptions(), arguments)...)
 }
 
 // newClientCommand returns the stock client that reads commands from stdin.

@@ -31,6 +31,7 @@ func runChecks(t *testing.T, options lab.Options, checks map[string]map[string]f
 }
 
 func TestVisitSeesOneMachine(t *testing.T) {
+	t.Parallel()
 	sqlChecks := map[string]func(visitor){
 		"the first connection writes":  func(v visitor) { checkTableIsShared(v, 0) },
 		"the second connection writes": func(v visitor) { checkTableIsShared(v, 1) },
@@ -134,6 +135,7 @@ func checkTableOutlivesItsConnection(v visitor) {
 }
 
 func TestReturningSourceWith400Connections(t *testing.T) {
+	t.Parallel()
 	v := startCluster(t, lab.Options{CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
 	v.expectOnce("echo content > /tmp/f; "+trigger, triggerReply)
 	expectInParallel(t, 400, "content", func(int) string { return v.openClient().runLine("cat /tmp/f") })

@@ -20,6 +20,8 @@ type OpenRequest struct {
 	Returning bool `json:"returning,omitempty"`
 	// Slot is that slot.
 	Slot visit.Slot `json:"slot,omitzero"`
+	// AccountQuery asks that slot for one message, a JSON protocol.StoredAccount.
+	AccountQuery *protocol.AccountQuery `json:"account_query,omitempty"`
 	// HasWrites ranks a speculative leg as a visit's state, which it is to save.
 	HasWrites bool `json:"has_writes,omitempty"`
 	// JoinsVisit asks for a membership in the visit of Binding instead of a session.

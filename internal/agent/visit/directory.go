@@ -3,11 +3,20 @@ package visit
 import (
 	"encoding/json"
 	"net"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
 
 	"decoysplice/internal/protocol"
+)
+
+const (
+	// passwordTTL is how long after a visit its passwords keep their results,
+	// since a source that has guessed one often uses it hours later.
+	passwordTTL = 24 * time.Hour
+	// passwordEntryLimit is the number of entries above which that does not apply.
+	passwordEntryLimit = 200_000
 )
 
 // Directory holds the visits that an agent owns. It is safe for concurrent use.
@@ -83,7 +92,7 @@ func (c *memberConn) Read() (protocol.Message, error) {
 			Sequence: c.sequence, Record: e.record,
 			HasToken: hasToken, IsContended: hasToken && len(e.waiters) > 0, IsLocked: !hasToken && e.holder != nil,
 		}
-		if c.sentView == nil || *c.sentView != current {
+		if !reflect.DeepEqual(c.sentView, &current) {
 			c.sentView = &current
 			return encodeMessage(current)
 		}
@@ -116,7 +125,7 @@ func (c *memberConn) applyRequestLocked(next request) {
 	if e.holder != nil {
 		e.holder.changed.Signal()
 	}
-	if e.record != previousRecord || wasHeld != (e.holder != nil) {
+	if !e.record.isEqual(previousRecord) || wasHeld != (e.holder != nil) {
 		for member := range e.members {
 			member.changed.Signal()
 		}
@@ -155,20 +164,25 @@ func (c *memberConn) Close() error {
 	c.applyRequestLocked(request{Intent: intentNone})
 	switch {
 	case len(e.members) > 0:
-	case e.record == Record{}:
+	case e.record.isEqual(Record{}):
 		delete(d.entries, e.key)
 	default:
-		d.startExpiryLocked(e)
+		d.startExpiryLocked(e, d.returnTTL)
 	}
 	return nil
 }
 
-func (d *Directory) startExpiryLocked(e *entry) {
+func (d *Directory) startExpiryLocked(e *entry, timeout time.Duration) {
 	var timer *time.Timer
-	timer = time.AfterFunc(d.returnTTL, func() {
+	timer = time.AfterFunc(timeout, func() {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		if e.expiry == timer {
+		switch {
+		case e.expiry != timer:
+		case timeout < passwordTTL && len(e.record.Attempts) > 0 && len(d.entries) <= passwordEntryLimit:
+			e.record = Record{Attempts: e.record.Attempts}
+			d.startExpiryLocked(e, passwordTTL)
+		default:
 			delete(d.entries, e.key)
 		}
 	})

@@ -117,7 +117,7 @@ func (m *Member) synchronizeLocked() {
 		owner.startWriterLocked()
 	}
 	m.changed.Broadcast()
-	if status != m.status && m.ctx.Err() == nil {
+	if (!status.isEqual(m.status.Record) || status.IsContended != m.status.IsContended) && m.ctx.Err() == nil {
 		m.status = status
 		go m.handleChange()
 	}

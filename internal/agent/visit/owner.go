@@ -102,12 +102,12 @@ func (o *ownerLink) readViews(conn protocol.Conn) {
 	}
 }
 
-func (o *ownerLink) buildRequest() request {
-	return request{Sequence: o.sequence, Intent: o.intent, Record: o.member.record}
+func (o *ownerLink) hasUnsentChange() bool {
+	return o.sequence != o.sentRequest.Sequence || !o.member.record.isEqual(o.sentRequest.Record)
 }
 
 func (o *ownerLink) startWriterLocked() {
-	if !o.hasWriter && o.conn != nil && (o.buildRequest() != o.sentRequest || o.member.ctx.Err() != nil) {
+	if !o.hasWriter && o.conn != nil && (o.hasUnsentChange() || o.member.ctx.Err() != nil) {
 		o.hasWriter = true
 		go o.writeRequests()
 	}
@@ -117,8 +117,8 @@ func (o *ownerLink) writeRequests() {
 	m := o.member
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for o.conn != nil && o.buildRequest() != o.sentRequest {
-		conn, next := o.conn, o.buildRequest()
+	for o.conn != nil && o.hasUnsentChange() {
+		conn, next := o.conn, request{Sequence: o.sequence, Intent: o.intent, Record: m.record}
 		o.sentRequest = next
 		o.silenceTimer.Reset(answerTimeout)
 		m.mutex.Unlock()

@@ -19,6 +19,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/netip"
+	"slices"
 
 	"decoysplice/internal/protocol"
 )
@@ -51,6 +52,12 @@ type Record struct {
 	Slot    Slot `json:"slot,omitzero"`
 	// IsShared is set once a second connection uses Slot.
 	IsShared bool `json:"shared,omitempty"`
+	// Attempts is sorted and immutable.
+	Attempts []Attempt `json:"attempts,omitempty"`
+}
+
+func (r Record) isEqual(other Record) bool {
+	return r.Version == other.Version && r.Slot == other.Slot && r.IsShared == other.IsShared && slices.Equal(r.Attempts, other.Attempts)
 }
 
 // HasSlot reports whether the visit has a slot.
@@ -62,6 +69,7 @@ func mergeRecords(a, b Record) Record {
 		a, b = b, a
 	}
 	a.IsShared = a.IsShared || b.IsShared && a.Slot == b.Slot
+	a.Attempts = mergeAttempts(a.Attempts, b.Attempts)
 	return a
 }
 

@@ -233,3 +233,18 @@ func TestOnlyConnectionNeitherWaitsNorSendsARequest(t *testing.T) {
 		}
 	})
 }
+
+func TestPasswordsKeepTheirResultsAfterTheVisit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(3)
+		for index, password := range []string{"a", "a", "b", "c", "d", "a", "c"} {
+			m := c.joinVisit(0)
+			m.ReadRecord(t.Context())
+			if isAccepted := m.TryPassword("root", password, 3); isAccepted != (password == "c") {
+				t.Errorf("the result of attempt %d is %t", index, isAccepted)
+			}
+			m.Leave()
+			time.Sleep(time.Hour)
+		}
+	})
+}

@@ -39,6 +39,8 @@ type daemon struct {
 	// for defaultLogin.
 	loginScript  string
 	defaultLogin string
+	// accountScript is optional. It prints the credentials of LOGIN_USER for ReadAccount.
+	accountScript string
 	// isResettableInput is nil if the server is never reused. Otherwise it reports
 	// whether all effects of input end with its connection.
 	isResettableInput func(input protocol.Message) bool
@@ -51,16 +53,16 @@ var (
 	postgresDaemon = daemon{
 		debianPackage: "postgresql", programPattern: "/usr/lib/postgresql/*/bin/postgres", user: "postgres", port: 5432,
 		templateScript: "postgres-template.sh", startScript: "postgres-start.sh",
-		loginScript: "postgres-login.sh", defaultLogin: "postgres",
+		accountScript: "postgres-account.sh", loginScript: "postgres-login.sh", defaultLogin: "postgres",
 	}
 	mariaDBDaemon = daemon{
 		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
 		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh",
-		loginScript: "mariadb-login.sh", defaultLogin: "root", isResettableInput: isStatelessMySQLInput,
+		accountScript: "mariadb-account.sh", loginScript: "mariadb-login.sh", defaultLogin: "root", isResettableInput: isStatelessMySQLInput,
 	}
 	openSSHDaemon = daemon{
 		debianPackage: "openssh-server", programPattern: "/usr/sbin/sshd", user: "root", port: 22,
-		startScript: "sshd-start.sh", bindScript: "sshd-bind.sh", loginScript: "sshd-login.sh", defaultLogin: "root",
+		startScript: "sshd-start.sh", bindScript: "sshd-bind.sh", accountScript: "sshd-account.sh", loginScript: "sshd-login.sh", defaultLogin: "root",
 	}
 	// The sinkhole listens on port 25 of every sandbox.
 	postfixDaemon = daemon{
@@ -169,7 +171,7 @@ func (d *installedDaemon) openSession(ctx context.Context, box *sandbox.Sandbox,
 		PrivateKey: d.privateKey,
 		Dial:       func(ctx context.Context) (net.Conn, error) { return d.dial(ctx, box, binding) },
 	}
-	if d.loginScript != "" && server.User != d.defaultLogin {
+	if d.loginScript != "" && server.User != d.defaultLogin && binding.Login.PasswordDigest == nil {
 		if err := box.Run(ctx, d.buildCommand(d.loginScript, "LOGIN_USER="+server.User), nil); err != nil {
 			return nil, fmt.Errorf("create login %q: %w", server.User, err)
 		}

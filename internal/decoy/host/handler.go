@@ -38,6 +38,8 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 	switch {
 	case target == nil:
 		err = fmt.Errorf("unknown decoy %q", request.Decoy)
+	case request.AccountQuery != nil:
+		return a.answerAccountQuery(ctx, request)
 	case target.machine != nil:
 		openContext, cancel := context.WithTimeout(ctx, openTimeout)
 		defer cancel()

@@ -45,6 +45,19 @@ func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) err
 	return nil
 }
 
+// ReadOutput runs command and returns at most sizeLimit bytes of its stdout.
+func (s *Sandbox) ReadOutput(ctx context.Context, command Command, sizeLimit int64) ([]byte, error) {
+	stdout, err := createMemoryFile("stdout")
+	if err != nil {
+		return nil, err
+	}
+	defer stdout.Close()
+	if err := s.Run(ctx, command, stdout); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.NewSectionReader(stdout, 0, sizeLimit))
+}
+
 func (s *Sandbox) waitForSuccess(ctx context.Context, child *process) error {
 	select {
 	case exit := <-child.exit:

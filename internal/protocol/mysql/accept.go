@@ -41,6 +41,8 @@ type acceptor struct {
 	host     protocol.Host
 	greeting Greeting
 	options  SessionOptions
+	// passwordDigest is as in protocol.Login.
+	passwordDigest []byte
 }
 
 // Accept implements protocol.Adapter.
@@ -57,7 +59,7 @@ func (Adapter) Accept(_ context.Context, socket net.Conn, host protocol.Host) (p
 	if err != nil {
 		return nil, protocol.Login{}, errors.Join(err, a.reportError(err))
 	}
-	login := protocol.Login{User: offered.user, Database: offered.database, Parameters: a.options.ListParameters()}
+	login := protocol.Login{User: offered.user, Database: offered.database, Parameters: a.options.ListParameters(), PasswordDigest: a.passwordDigest}
 	if err := socket.SetReadDeadline(time.Time{}); err != nil {
 		return nil, login, err
 	}

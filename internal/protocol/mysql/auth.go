@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/sqlwire"
 )
@@ -41,9 +42,7 @@ func computeResponse(plugin, password string, scramble [scrambleSize]byte) []byt
 		return applyMask(digest[:], mask[:])
 	default:
 		digest := sha1.Sum([]byte(password))
-		stored := sha1.Sum(digest[:])
-		mask := sha1.Sum(slices.Concat(scramble[:], stored[:]))
-		return applyMask(digest[:], mask[:])
+		return computeNativeResponse(digest[:], scramble)
 	}
 }
 
@@ -70,6 +69,10 @@ func (a *acceptor) authenticate(offered credentials) (err error) {
 	if plugin != nativePlugin && plugin != cachingPlugin {
 		return fmt.Errorf("the persona's %s %q is not %s or %s", PluginKey, plugin, nativePlugin, cachingPlugin)
 	}
+	storedHash := protocol.QueryAccount(a.host, protocol.AccountQuery{User: offered.user}).PasswordHash
+	if storedHash != "" {
+		plugin = nativePlugin
+	}
 	if offered.plugin != plugin {
 		offered.plugin = plugin
 		if offered.response, err = a.requestPayload([]byte{MarkerEOF}, terminateString(plugin), a.greeting.Scramble[:], []byte{0}); err != nil {
@@ -77,6 +80,10 @@ func (a *acceptor) authenticate(offered credentials) (err error) {
 		}
 	}
 	attempt := a.checkResponse(offered)
+	if storedHash != "" {
+		a.passwordDigest = recoverDigest(storedHash, offered.response, a.greeting.Scramble)
+		attempt.Success = a.passwordDigest != nil
+	}
 	switch {
 	case len(offered.response) == 0:
 	case plugin == cachingPlugin && attempt.Success:

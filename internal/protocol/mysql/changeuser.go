@@ -22,7 +22,7 @@ func (c *serverConn) changeUser(input protocol.Message) error {
 	payload := OpenPacket(input.Data)
 	payload.ReadBytes(3)
 	database, collation := payload.ReadString(), EncodeInt(int(payload.ReadUint(2)), 2)
-	response := computeResponse(c.greeting.Plugin, c.server.Password, c.greeting.Scramble)
+	response := c.computeResponse(c.greeting.Plugin)
 	input.Data = EncodePacket(0, []byte{CommandChangeUser}, terminateString(c.server.User), EncodeStrings(string(response)),
 		terminateString(database), collation, terminateString(c.greeting.Plugin))
 	if err := c.sendInputs([]protocol.Message{input}); err != nil {

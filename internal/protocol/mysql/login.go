@@ -50,7 +50,7 @@ func logIn(socket net.Conn, server protocol.Server, database string, options Ses
 			return nil, err
 		}
 	}
-	response := computeResponse(l.greeting.Plugin, server.Password, l.greeting.Scramble)
+	response := l.computeResponse(l.greeting.Plugin)
 	if err := l.sendPacket(prefix, terminateString(server.User), EncodeStrings(string(response)), terminateString(database), terminateString(l.greeting.Plugin)); err != nil {
 		return nil, err
 	}
@@ -91,7 +91,7 @@ func (l *clientLogin) switchPlugin(payload *sqlwire.Cursor) error {
 		return fmt.Errorf("authentication plugin %.64q is not supported", plugin)
 	}
 	copy(l.greeting.Scramble[:], payload.ReadRest())
-	return l.sendPacket(computeResponse(plugin, l.server.Password, l.greeting.Scramble))
+	return l.sendPacket(l.computeResponse(plugin))
 }
 
 func (l *clientLogin) continueCachingLogin(payload *sqlwire.Cursor) error {

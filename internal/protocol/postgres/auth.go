@@ -3,14 +3,15 @@ package postgres
 import (
 	"bytes"
 	"cmp"
-	"crypto/md5"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -55,17 +56,29 @@ func encodeAuthentication(code int, data string) []byte {
 func (h *handshake) authenticate(user string) (finalFrames []byte, err error) {
 	attempt := event.Login{Method: cmp.Or(h.host.Persona().Services[Name][AuthenticationKey], "scram-sha-256"), User: h.sentUser}
 	passwords := h.host.Persona().ListPasswords(Name, user)
+	storedHash := protocol.QueryAccount(h.host, protocol.AccountQuery{User: user}).PasswordHash
+	secret := parseSCRAMSecret(storedHash)
+	if storedHash != "" {
+		passwords = nil
+	}
+	if secret != nil && attempt.Method == "md5" {
+		attempt.Method = "scram-sha-256"
+	}
 	switch attempt.Method {
 	case "scram-sha-256":
-		finalFrames, err = h.verifySCRAM(&attempt, passwords)
+		finalFrames, err = h.verifySCRAM(&attempt, passwords, secret)
 		if errors.Is(err, errResponseLength) {
 			err = nil // The server reports it as a wrong password.
 		}
 	case "md5":
-		err = h.verifyMD5(&attempt, passwords)
+		err = h.verifyMD5(&attempt, passwords, storedHash)
 	case "password":
 		attempt.Credential, err = h.requestPassword(encodeAuthentication(authenticationCleartext, ""))
-		attempt.Success = slices.Contains(passwords, attempt.Credential)
+		if storedHash != "" {
+			attempt.Success = matchesStoredHash(user, attempt.Credential, storedHash)
+		} else {
+			attempt.Success = protocol.TryPersonaPassword(h.host, Name, user, attempt.Credential)
+		}
 	default:
 		err = fmt.Errorf("the persona's %s %q is not scram-sha-256, md5 or password", AuthenticationKey, attempt.Method)
 	}
@@ -84,18 +97,18 @@ func (h *handshake) authenticate(user string) (finalFrames []byte, err error) {
 	return finalFrames, nil
 }
 
-func (h *handshake) verifyMD5(attempt *event.Login, passwords []string) error {
+func (h *handshake) verifyMD5(attempt *event.Login, passwords []string, storedHash string) error {
 	salt := generateRandomBytes(md5SaltSize)
 	response, err := h.requestPassword(encodeAuthentication(authenticationMD5, string(salt)))
 	attempt.Credential = fmt.Sprintf("salt=%x,response=%s", salt, response)
-	attempt.Success = slices.ContainsFunc(passwords, func(password string) bool {
+	attempt.Success = strings.HasPrefix(storedHash, "md5") && response == saltMD5Hash(storedHash, salt) || slices.ContainsFunc(passwords, func(password string) bool {
 		return response == computeMD5Response(attempt.User, password, salt)
 	})
 	return err
 }
 
 func computeMD5Response(user, password string, salt []byte) string {
-	return fmt.Sprintf("md5%x", md5.Sum(fmt.Appendf(nil, "%x%s", md5.Sum([]byte(password+user)), salt)))
+	return saltMD5Hash(computeMD5Hash(user, password), salt)
 }
 
 func generateRandomBytes(size int) []byte {

@@ -49,16 +49,20 @@ func computeSCRAMProofs(password string, salt []byte, iterationCount int, authMe
 }
 
 // verifySCRAM runs the server side of SCRAM and completes attempt. After a
-// success it returns the AuthenticationSASLFinal frame.
-func (h *handshake) verifySCRAM(attempt *event.Login, passwords []string) ([]byte, error) {
+// success it returns the AuthenticationSASLFinal frame. secret may be nil.
+func (h *handshake) verifySCRAM(attempt *event.Login, passwords []string, secret *scramSecret) ([]byte, error) {
 	first, err := h.requestClientFirst()
 	if err != nil {
 		return nil, err
 	}
 	// A real salt is stored with the role, so it is equal in every connection.
 	salt := computeHMAC(h.host.Identity().Seed[:], "postgres scram salt "+attempt.User)[:scramSaltSize]
+	iterationCount := scramIterationCount
+	if secret != nil {
+		salt, iterationCount = secret.salt, secret.iterationCount
+	}
 	nonce := first.nonce + generateNonce()
-	serverFirst := fmt.Sprintf("r=%s,s=%s,i=%d", nonce, encodeBase64(salt), scramIterationCount)
+	serverFirst := fmt.Sprintf("r=%s,s=%s,i=%d", nonce, encodeBase64(salt), iterationCount)
 	response, err := h.requestResponse(encodeAuthentication(authenticationSASLContinue, serverFirst), saslFormat)
 	if err != nil {
 		return nil, err
@@ -76,6 +80,10 @@ func (h *handshake) verifySCRAM(attempt *event.Login, passwords []string) ([]byt
 	}
 	authMessage := strings.Join([]string{first.bare, serverFirst, final.withoutProof}, ",")
 	attempt.Credential = authMessage + ",p=" + encodeBase64(final.proof)
+	if secret != nil && secret.isProofValid(final.proof, authMessage) {
+		attempt.Success = true
+		return encodeAuthentication(authenticationSASLFinal, "v="+encodeBase64(computeHMAC(secret.serverKey, authMessage))), nil
+	}
 	for _, password := range passwords {
 		proof, signature, err := computeSCRAMProofs(password, salt, scramIterationCount, authMessage)
 		if err != nil {

@@ -2,7 +2,6 @@ package smtp
 
 import (
 	"encoding/base64"
-	"slices"
 	"strings"
 
 	"decoysplice/internal/protocol"
@@ -40,7 +39,7 @@ func (a *authentication) recordResponse(encoded string, host protocol.Host) bool
 		host.Record(login)
 		return false
 	}
-	login.Success = slices.Contains(host.Persona().ListPasswords(Name, login.User), login.Credential)
+	login.Success = protocol.TryPersonaPassword(host, Name, login.User, login.Credential)
 	host.Record(login)
 	return login.Success
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/ssh/wire"
 )
@@ -40,6 +41,8 @@ type authenticator struct {
 	requestTime   time.Time
 	// handleResponse is set while an INFO_RESPONSE is expected.
 	handleResponse func(*wire.Reader) error
+	// storedKeys is read at the first key.
+	storedKeys *protocol.StoredAccount
 	// debugTexts are sent after a successful login.
 	debugTexts []string
 }
@@ -166,9 +169,14 @@ func (a *authenticator) handlePassword(fields *wire.Reader) error {
 	}
 }
 
-// checkPassword applies the persona's policy and records the attempt.
+// checkPassword applies the visit's password, or else the persona's, and records the attempt.
 func (a *authenticator) checkPassword(method, password string) bool {
-	isValid := a.service == connectionService && slices.Contains(a.host.Persona().ListPasswords(protocolName, a.user), password)
+	stored := protocol.QueryAccount(a.host, protocol.AccountQuery{User: a.user, Password: []byte(password)})
+	isValid := stored.IsPasswordValid
+	if stored.PasswordHash == "" {
+		isValid = protocol.TryPersonaPassword(a.host, protocolName, a.user, password)
+	}
+	isValid = isValid && a.service == connectionService
 	a.host.Record(event.Login{Method: method, User: a.sentUser, Credential: password, Success: isValid})
 	return isValid
 }

@@ -2,6 +2,7 @@ package ssh
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	xssh "golang.org/x/crypto/ssh"
 
 	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/ssh/wire"
 )
@@ -67,14 +69,23 @@ func isAcceptedAlgorithm(key xssh.PublicKey, algorithm string) bool {
 	return algorithm == key.Type() && algorithm != "ssh-dss"
 }
 
-// authorizeKey searches the persona's keys of the user. Like sshd, it reports
-// each match to the client after the login.
-func (a *authenticator) authorizeKey(blob []byte) bool {
-	authorizedKeys := a.host.Persona().Services[protocolName]["authorized_keys."+a.user]
-	index := slices.IndexFunc(strings.Split(authorizedKeys, "\n"), func(line string) bool {
+func findAuthorizedKey(authorizedKeys string, blob []byte) (lineIndex int) {
+	return slices.IndexFunc(strings.Split(authorizedKeys, "\n"), func(line string) bool {
 		key, _, _, _, err := xssh.ParseAuthorizedKey([]byte(line))
 		return err == nil && bytes.Equal(key.Marshal(), blob)
 	})
+}
+
+// authorizeKey searches the user's keys in the visit's slot and in the persona.
+// Like sshd, it reports each match to the client after the login.
+func (a *authenticator) authorizeKey(blob []byte) bool {
+	if a.storedKeys == nil {
+		a.storedKeys = new(protocol.QueryAccount(a.host, protocol.AccountQuery{User: a.user, NeedsKeys: true}))
+	}
+	index := findAuthorizedKey(a.storedKeys.AuthorizedKeys, blob)
+	if index < 0 {
+		index = findAuthorizedKey(a.host.Persona().Services[protocolName]["authorized_keys."+a.user], blob)
+	}
 	if index < 0 || a.service != connectionService {
 		return false
 	}
@@ -83,7 +94,7 @@ func (a *authenticator) authorizeKey(blob []byte) bool {
 		homeDirectory = "/root"
 	}
 	a.debugTexts = append(a.debugTexts, fmt.Sprintf(
-		"%s/.ssh/authorized_keys:%d: key options: agent-forwarding port-forwarding pty user-rc x11-forwarding", homeDirectory, index+1))
+		"%.256s/.ssh/authorized_keys:%d: key options: agent-forwarding port-forwarding pty user-rc x11-forwarding", cmp.Or(a.storedKeys.HomeDirectory, homeDirectory), index+1))
 	return true
 }
 

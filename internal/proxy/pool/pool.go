@@ -48,6 +48,8 @@ type Request struct {
 	Speculative bool
 	// Slot is the visit's slot, for OpenInSlot.
 	Slot visit.Slot
+	// AccountQuery is as in link.OpenRequest.
+	AccountQuery *protocol.AccountQuery
 	// HasWrites ranks a speculative lease as a visit's state.
 	HasWrites bool
 	// Detachable permits Lease.Detach.
@@ -67,16 +69,17 @@ func (r Request) getClass() class {
 
 func (r Request) convertFor(target *member) link.OpenRequest {
 	return link.OpenRequest{
-		Decoy:       target.Name,
-		Host:        target.host.Name,
-		Binding:     r.Binding,
-		Epoch:       r.Epoch,
-		Replaceable: target.Tier == protocol.Cheap,
-		Speculative: r.Speculative,
-		Returning:   r.Slot != visit.Slot{},
-		Slot:        r.Slot,
-		HasWrites:   r.HasWrites,
-		Detachable:  r.Detachable,
+		Decoy:        target.Name,
+		Host:         target.host.Name,
+		Binding:      r.Binding,
+		Epoch:        r.Epoch,
+		Replaceable:  target.Tier == protocol.Cheap,
+		Speculative:  r.Speculative,
+		Returning:    r.Slot != visit.Slot{},
+		Slot:         r.Slot,
+		AccountQuery: r.AccountQuery,
+		HasWrites:    r.HasWrites,
+		Detachable:   r.Detachable,
 	}
 }
 

@@ -1,2 +1,2 @@
 account="\`${LOGIN_USER//\`/\`\`}\`@'%'"
-mariadb --user=root --execute="CREATE USER IF NOT EXISTS $account; GRANT ALL ON *.* TO $account"
+mariadb --user=mysql --execute="CREATE USER IF NOT EXISTS $account; GRANT ALL ON *.* TO $account"

@@ -27,5 +27,6 @@ FLUSH PRIVILEGES;
 CREATE DATABASE scratch;
 CREATE USER root@'%';
 GRANT ALL ON *.* TO root@'%' WITH GRANT OPTION;
+GRANT ALL ON *.* TO mysql@localhost IDENTIFIED VIA unix_socket WITH GRANT OPTION;
 END
 tar --create --directory=/ var/lib/mysql

@@ -1,0 +1,53 @@
+package full
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"strings"
+	"time"
+
+	"decoysplice/internal/protocol"
+)
+
+const (
+	accountTimeout = 10 * time.Second
+	// maxAccountSize keeps the answer within one message, also after its escaping.
+	maxAccountSize = 128 << 10
+)
+
+// shellAccounts runs the script of a slot whose guest serves the shell itself.
+var shellAccounts = &installedDaemon{daemon: &openSSHDaemon}
+
+// ReadAccount implements decoy.AccountReader. The attacker controls the script's
+// programs, and so the logins of this one visit.
+func (s *sandboxSlot) ReadAccount(ctx context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.StoredAccount, error) {
+	ctx, cancel := context.WithTimeout(ctx, accountTimeout)
+	defer cancel()
+	server := s.daemon
+	if server == nil {
+		server = shellAccounts
+	}
+	if server.accountScript == "" {
+		return protocol.StoredAccount{}, nil
+	}
+	output, err := s.sandbox.ReadOutput(ctx, server.buildCommand(server.accountScript, "LOGIN_USER="+query.User,
+		"SOURCE="+binding.Source.Addr().String(), "PASSWORD_HEX="+hex.EncodeToString(query.Password), fmt.Sprint("NEEDS_KEYS=", query.NeedsKeys)), maxAccountSize)
+	firstLine, rest, _ := strings.Cut(string(output), "\n")
+	if query.NeedsKeys {
+		return protocol.StoredAccount{HomeDirectory: firstLine, AuthorizedKeys: rest}, err
+	}
+	return protocol.StoredAccount{PasswordHash: firstLine, IsPasswordValid: rest == "valid"}, err
+}
+
+// ReadAccount implements decoy.AccountReader.
+func (s *speculativeSlot) ReadAccount(ctx context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.StoredAccount, error) {
+	if err := s.Claim(); err != nil {
+		return protocol.StoredAccount{}, err
+	}
+	slot, err := s.ensureSlot(ctx)
+	if err != nil {
+		return protocol.StoredAccount{}, err
+	}
+	return slot.ReadAccount(ctx, binding, query)
+}

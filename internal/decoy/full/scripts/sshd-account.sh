@@ -1,0 +1,15 @@
+if $NEEDS_KEYS; then
+	while IFS=: read -r name _ _ _ _ home _; do
+		if [[ $name == "$LOGIN_USER" && -f $home/.ssh/authorized_keys ]]; then
+			printf '%s\n' "$home" "$(<"$home/.ssh/authorized_keys")"
+			break
+		fi
+	done </etc/passwd
+else
+	while IFS=: read -r name hash _; do
+		if [[ $name == "$LOGIN_USER" && $hash != '*' ]]; then
+			printf '%s\n' "${hash:-!}"
+			exec perl -e 'print "valid" if $ARGV[0] && crypt(pack("H*", $ENV{PASSWORD_HEX}), $ARGV[0]) eq $ARGV[0]' -- "$hash"
+		fi
+	done </etc/shadow
+fi

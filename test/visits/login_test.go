@@ -1,0 +1,116 @@
+package visits
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/persona"
+)
+
+const sshRefusal = "Permission denied"
+
+var sshLoginChecks = map[string]func(visitor){"key": checkAddedKey, "password": checkChangedPassword}
+
+func TestVisitLogsInWithItsOwnCredentials(t *testing.T) {
+	t.Parallel()
+	runChecks(t, lab.Options{}, map[string]map[string]func(visitor){
+		"ssh": sshLoginChecks, "postgres": {"role": checkPostgresRole}, "mysql": {"user": checkMySQLUser},
+	})
+}
+
+func TestVisitLogsInToOpenSSH(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	runChecks(t, lab.Options{Real: true}, map[string]map[string]func(visitor){"ssh": sshLoginChecks})
+}
+
+func checkAddedKey(v visitor) {
+	keyPath := filepath.Join(v.t.TempDir(), "key")
+	expectEqual(v.t, runCommand(v.newCommand("ssh-keygen", "-q", "-ted25519", "-N", "", "-f", keyPath), ""), "")
+	publicKey, err := os.ReadFile(keyPath + ".pub")
+	testenv.RequireNoError(v.t, err)
+	addKey := "mkdir -p ~/.ssh; echo '" + strings.TrimSpace(string(publicKey)) + "' >> ~/.ssh/authorized_keys; echo added"
+	runWithKey := func(v visitor, line string) string {
+		return runCommand(v.newCommand("ssh", append(v.listSSHOptions(), "-oBatchMode=yes", "-oIdentitiesOnly=yes", "-i", keyPath, "target", line)...), "")
+	}
+	expectContains(v.t, runWithKey(v, "id -un"), sshRefusal)
+	v.expectOnce(addKey, "added")
+	expectContains(v.t, runWithKey(v.withSource(1), "id -un"), sshRefusal)
+	expectEqual(v.t, runWithKey(v, "id -un; rm ~/.ssh/authorized_keys"), "root")
+	expectContains(v.t, runWithKey(v, "id -un"), sshRefusal)
+
+	v.withSource(1).openClient().expectLine(addKey, "added")
+	expectEqual(v.t, runWithKey(v.withSource(1), "id -un"), "root")
+}
+
+func checkChangedPassword(v visitor) {
+	testenv.RequireRoot(v.t) // for a second user id
+	v.expectOnce("useradd -m eve && printf 'root:changed\\neve:created\\n' | chpasswd", "")
+	v.withLogin("root", "changed").expectOnce("id -un", "root")
+	v.withLogin("eve", "created").expectOnce("id -un", "eve")
+	for _, refused := range []visitor{v, v.withLogin("eve", "changed"), v.withSource(1).withLogin("root", "changed")} {
+		expectContains(v.t, refused.runOnce("id -un"), sshRefusal)
+	}
+	v.withSource(1).expectOnce("id -un", "root")
+}
+
+func checkPostgresRole(v visitor) {
+	v.expectOnce("CREATE ROLE eve LOGIN PASSWORD 'created'", "")
+	v.withLogin("eve", "created").expectOnce("SELECT rolname, rolsuper FROM pg_roles WHERE rolname = current_user", "eve|f")
+	v.expectOnce("ALTER ROLE postgres PASSWORD 'changed'", "")
+	expectContains(v.t, v.withLogin("eve", "changed").runOnce("SELECT 1"), "password authentication failed")
+	v.withLogin("postgres", "changed").expectOnce("DROP ROLE eve", "")
+	for _, refused := range []visitor{v, v.withLogin("eve", "created")} {
+		expectContains(v.t, refused.runOnce("SELECT 1"), "password authentication failed")
+	}
+}
+
+func checkMySQLUser(v visitor) {
+	v.expectOnce("CREATE USER eve IDENTIFIED BY 'created'; GRANT SELECT ON scratch.* TO eve", "")
+	v.withLogin("eve", "created").expectOnce("SELECT current_user()", "eve@%")
+	expectContains(v.t, v.withLogin("eve", "created").runOnce("CREATE TABLE t (n int)"), "CREATE command denied")
+	v.expectOnce("SET PASSWORD = PASSWORD('changed'); ALTER USER root@localhost IDENTIFIED BY 'local'", "")
+	v.withLogin("root", "changed").expectOnce("DROP USER eve", "")
+	for _, refused := range []visitor{v, v.withLogin("root", "local"), v.withLogin("eve", "created")} {
+		expectContains(v.t, refused.runOnce("SELECT 1"), "ERROR 1045")
+	}
+}
+
+func TestPersonaAcceptsAnyPassword(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"ssh": 3}})
+	v := c.newVisitor(t, "ssh")
+	deployment, err := c.LoadDeployment()
+	testenv.RequireNoError(t, err)
+	for _, path := range deployment.Personas {
+		edited, err := persona.Load(path)
+		testenv.RequireNoError(t, err)
+		edited.Accounts = []persona.Account{
+			{Protocol: "ssh", User: "root", AnyPassword: true, Except: []string{"123456"}},
+			{Protocol: "ssh", User: "admin", AnyPassword: true, Attempt: 3},
+		}
+		testenv.RequireNoError(t, edited.Save(path))
+	}
+	c.RunCLI(t, "config", "apply")
+	testenv.WaitUntil(t, "all proxies have the persona", func() bool {
+		return runInParallel(16, func(index int) string { return v.withSource(10+index).withLogin("root", "x").runOnce("id -un") })["root"] == 16
+	})
+	for _, attempt := range []struct {
+		sourceIndex    int
+		user, password string
+		isAccepted     bool
+	}{
+		{0, "root", "123456", false}, {0, "root", "a", true}, {0, "root", "b", false}, {0, "root", "a", true}, {1, "root", "b", true},
+		{0, "admin", "a", false}, {0, "admin", "b", false}, {0, "admin", "a", false}, {1, "admin", "c", false},
+		{0, "admin", "c", true}, {0, "admin", "d", false}, {0, "admin", "c", true},
+	} {
+		output := v.withSource(attempt.sourceIndex).withLogin(attempt.user, attempt.password).runOnce("id -un")
+		if (output == attempt.user) != attempt.isAccepted || strings.Contains(output, sshRefusal) == attempt.isAccepted {
+			t.Errorf("%+v has the output %q", attempt, output)
+		}
+	}
+}
