@@ -19,17 +19,18 @@ const (
 	// intakeQueueLimit is the number of waiting connections from which a source
 	// can have only one.
 	intakeQueueLimit = 4096
-	// congestionDelay is the queueing delay that every open of an interval must
-	// exceed. One slow decoy host or one pause therefore is no congestion.
-	congestionDelay = 30 * time.Millisecond
+	// congestionDelay is the queueing delay from which an open is slow. An interval
+	// is congested if most of its opens are, and not just those of one decoy host.
+	congestionDelay = 20 * time.Millisecond
 	// sustainedIntervalCount is the length of a congestion that is not a burst.
-	sustainedIntervalCount = 20
+	sustainedIntervalCount = 12
+	// congestionWeight is the number of other intervals that offset a congested one.
+	congestionWeight = 4
 	// The allowances for each processor. The minimum exceeds the arrivals at the peak load.
-	initialAllowance, minAllowance = 16, 3
+	initialAllowance, minAllowance = 8, 3
 	// crowdedCount is the number of connections for each processor from which
 	// they, and not another program, explain a sustained congestion.
-	crowdedCount = 128
-	noSample     = time.Duration(math.MaxInt64)
+	crowdedCount = 64
 )
 
 var errOverloaded = errors.New("the proxy is overloaded")
@@ -41,8 +42,9 @@ type intake struct {
 	processorCount int
 	// allowance bounds admittedCount in the current interval.
 	allowance, admittedCount int
-	// minLatency is the fastest open of the interval, and baseLatency that of all time.
-	minLatency, baseLatency time.Duration
+	// baseLatency is that of the fastest open ever.
+	baseLatency              time.Duration
+	openCount, slowOpenCount int
 	// congestionScore rises with each congested interval, and falls with others.
 	congestionScore int
 	queues          map[netip.Addr][]intakeWaiter
@@ -60,7 +62,7 @@ func (i *intake) start(ctx context.Context, processorCount int, countConnections
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.processorCount, i.queues = max(processorCount, 4), map[netip.Addr][]intakeWaiter{}
-	i.allowance, i.minLatency, i.baseLatency = initialAllowance*i.processorCount, noSample, noSample
+	i.allowance, i.baseLatency = initialAllowance*i.processorCount, math.MaxInt64
 	go i.controlRate(ctx, countConnections)
 }
 
@@ -69,7 +71,11 @@ func (i *intake) start(ctx context.Context, processorCount int, countConnections
 func (i *intake) observeOpen(latency time.Duration) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.minLatency, i.baseLatency = min(i.minLatency, latency), min(i.baseLatency, latency)
+	i.baseLatency = min(i.baseLatency, latency)
+	i.openCount++
+	if latency > i.baseLatency+congestionDelay {
+		i.slowOpenCount++
+	}
 }
 
 func (i *intake) waitForTurn(ctx context.Context, source netip.Addr) error {
@@ -106,7 +112,7 @@ func (i *intake) controlRate(ctx context.Context, countConnections func() int) {
 		connectionCount := countConnections()
 		i.mutex.Lock()
 		i.adjustAllowanceLocked(connectionCount)
-		i.admittedCount, i.minLatency = 0, noSample
+		i.admittedCount, i.openCount, i.slowOpenCount = 0, 0, 0
 		i.admitWaitersLocked()
 		i.mutex.Unlock()
 	}
@@ -114,16 +120,16 @@ func (i *intake) controlRate(ctx context.Context, countConnections func() int) {
 
 func (i *intake) adjustAllowanceLocked(connectionCount int) {
 	switch {
-	case i.minLatency != noSample && i.minLatency > i.baseLatency+congestionDelay:
-		i.congestionScore = min(i.congestionScore+2, 3*sustainedIntervalCount)
+	case 2*i.slowOpenCount > i.openCount:
+		i.congestionScore = min(i.congestionScore+congestionWeight, 2*congestionWeight*sustainedIntervalCount)
 		i.allowance = max(i.allowance/2, minAllowance*i.processorCount)
 	case i.congestionScore > 0:
 		i.congestionScore--
 		i.allowance++
 	default:
-		i.allowance = min(i.allowance+i.allowance/4+1, max(2*i.admittedCount, initialAllowance*i.processorCount))
+		i.allowance = min(i.allowance+i.allowance/8+1, max(2*i.admittedCount, initialAllowance*i.processorCount))
 	}
-	if i.congestionScore >= 2*sustainedIntervalCount && connectionCount >= crowdedCount*i.processorCount {
+	if i.congestionScore >= congestionWeight*sustainedIntervalCount && connectionCount >= crowdedCount*i.processorCount {
 		i.allowance = 1
 	}
 }

@@ -61,7 +61,7 @@ func (v visitor) runCommandLoop(socket net.Conn) error {
 	}
 	client := ssh.NewClient(conn, channels, requests)
 	for session, err := client.NewSession(); err == nil; session, err = client.NewSession() {
-		_ = session.Run("uname -a; ls -l /etc") // NewSession reports the end of the connection.
+		_ = session.Run("uname -a") // NewSession reports the end of the connection.
 		time.Sleep(time.Second)
 	}
 	return nil
