@@ -36,7 +36,8 @@ func (m *Machine) canPipeline(l *leg, entry transcript.Entry) bool {
 		return false
 	}
 	continuesTransfer := r.transfer.isActive && entry.Message.Channel == newest.number && (entry.Direction == protocol.Output || isFileAccess(entry.Message))
-	return continuesTransfer || m.canOvertake(l)
+	// Keys join whichever exchange is open, so they must follow the prompt that precedes them.
+	return continuesTransfer || !entry.Message.Has(protocol.Interactive) && m.canOvertake(l)
 }
 
 // canOvertake reports whether l is an emulator that will have finished the

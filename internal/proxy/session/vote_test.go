@@ -194,3 +194,15 @@ func TestVoterThatNeededTranslationIsReplacedInLockstep(t *testing.T) {
 	h.openLeg(3)
 	h.expectEffects("send 3 a")
 }
+
+func TestTerminalIsReplayedInLockstep(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.greetingFlags = protocol.Immediate
+	h.sendInput("id", protocol.Interactive|protocol.Submit)
+	h.sendOutput(0, "$", protocol.End|protocol.Immediate)
+	h.sendInput("risky", protocol.Interactive|protocol.Submit)
+	h.expectEffects("send 0 id", "deliver $", "send 0 risky")
+	h.expectEffects("open 1 cheap", "open 2 cheap")
+	h.openLeg(1)
+	h.expectEffects("send 1 id")
+}
