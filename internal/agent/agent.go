@@ -24,6 +24,8 @@ import (
 // Options configures an Agent.
 type Options struct {
 	Hosts []config.DecoyHost
+	// Directory holds the snapshots of guests.
+	Directory string
 	// ReturnTTL is how long a retained slot outlives its last session.
 	ReturnTTL time.Duration
 	// GracePeriod is how long the slots of a host outlive the connection to it.
@@ -37,12 +39,12 @@ type Options struct {
 
 // Agent serves the decoy hosts of one config.Agent.
 type Agent struct {
-	adapters map[string]protocol.Adapter
-	firewall Firewall
-	table    *leaseTable
-	visits   *visit.Directory
-	backends map[*hostState]backend
-	egress   map[*hostState]*egressReporter
+	options Options
+	table   *leaseTable
+	visits  *visit.Directory
+	// inventoryMutex serializes SetHosts, which signals inventoryChanges.
+	inventoryMutex   sync.Mutex
+	inventoryChanges chan struct{}
 }
 
 // backend reaches one decoy host.
@@ -57,26 +59,12 @@ type backend interface {
 // New returns an agent whose hosts are not yet available.
 func New(options Options) (*Agent, error) {
 	a := &Agent{
-		adapters: options.Adapters,
-		firewall: options.Firewall,
-		table:    newLeaseTable(options.Hosts, options.ReturnTTL),
-		visits:   visit.NewDirectory(options.ReturnTTL),
-		backends: map[*hostState]backend{},
-		egress:   map[*hostState]*egressReporter{},
+		options:          options,
+		table:            newLeaseTable(options.ReturnTTL),
+		visits:           visit.NewDirectory(options.ReturnTTL),
+		inventoryChanges: make(chan struct{}, 1),
 	}
-	for _, host := range a.table.hosts {
-		a.egress[host] = newEgressReporter(a.table, host, options.RecordEgress)
-		if host.External == nil {
-			a.backends[host] = &bundledBackend{table: a.table, host: host, egress: a.egress[host], gracePeriod: options.GracePeriod, openTimeout: bundledOpenTimeout}
-			continue
-		}
-		external, err := newExternalBackend(a.table, host, options.Adapters)
-		if err != nil {
-			return nil, fmt.Errorf("decoy host %s: %w", host.Name, err)
-		}
-		a.backends[host] = external
-	}
-	return a, nil
+	return a, a.SetHosts(options.Hosts)
 }
 
 // Serve answers the proxies that authenticate with settings, until ctx ends.
@@ -84,9 +72,7 @@ func (a *Agent) Serve(ctx context.Context, remote net.Listener, local *net.UnixL
 	var monitors sync.WaitGroup
 	defer monitors.Wait()
 	monitors.Go(func() { a.monitorContainment(ctx) })
-	for _, host := range a.backends {
-		monitors.Go(func() { host.monitorHost(ctx) })
-	}
+	monitors.Go(func() { a.runHosts(ctx) })
 	localOptions := link.LocalOptions{Listener: local, TLS: settings, DialShortcut: a.dialShortcut}
 	link.ServeWithLocal(ctx, tls.NewListener(remote, settings), localOptions, func(ctx context.Context, control *link.Control) link.Handler {
 		go a.table.sendStatus(ctx, control)
@@ -111,23 +97,23 @@ func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (sessi
 			table.releaseLease(held)
 		}
 	}()
-	conn, err := h.agent.backends[held.slot.decoy.host].openSession(held, request)
+	conn, err := table.openSession(held, request)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(held.ctx, func() { closeSession(conn, context.Cause(held.ctx)) })
-	replay := h.agent.egress[held.slot.decoy.host].replays.OpenLeg(request.Decoy, request.Binding.SessionID)
-	return &leasedConn{replay: replay, conn: conn, table: table, lease: held, adapter: h.agent.adapters[request.Binding.Protocol]}, nil
+	replay := held.slot.decoy.host.egress.replays.OpenLeg(request.Decoy, request.Binding.SessionID)
+	return &leasedConn{replay: replay, conn: conn, table: table, lease: held, adapter: h.agent.options.Adapters[request.Binding.Protocol]}, nil
 }
 
 // ForwardProbe implements link.ProbeForwarder. An external host has no link, so
 // the agent answers for it.
 func (h proxyHandler) ForwardProbe(ctx context.Context, decoyName string) {
-	member := h.agent.table.decoys[decoyName]
+	member := h.agent.table.findDecoy(decoyName)
 	if member == nil {
 		return
 	}
-	if bundled, ok := h.agent.backends[member.host].(*bundledBackend); ok {
+	if bundled, ok := member.host.backend.(*bundledBackend); ok {
 		if client := bundled.client.Load(); client != nil {
 			client.Probe(ctx, decoyName)
 		}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -31,7 +32,6 @@ var errOpenTimeout = errors.New("the decoy host does not answer opens")
 type bundledBackend struct {
 	table  *leaseTable
 	host   *hostState
-	egress *egressReporter
 	client atomic.Pointer[link.Client] // nil between incarnations
 
 	gracePeriod    time.Duration
@@ -61,7 +61,7 @@ func (b *bundledBackend) HandleFrame(frame link.Frame) error {
 	if err := frame.Decode(link.FrameEgress, &attempt); err != nil {
 		return err
 	}
-	return b.egress.reportSlotAttempt(attempt)
+	return b.host.egress.reportSlotAttempt(attempt)
 }
 
 // HandleOutage keeps the host's slots, but gives it no new session meanwhile.
@@ -83,7 +83,7 @@ func (b *bundledBackend) HandleDisconnect(cause error) {
 		slog.Warn("decoy host disconnected", "host", b.host.Name, "cause", cause)
 	}
 	b.table.setReady(b.host, false)
-	b.table.revokeSlots(b.host)
+	b.table.revokeOpenedSlots(b.host)
 }
 
 // openSession leaves an open that has timed out pending, and closes its result.
@@ -119,6 +119,9 @@ func (b *bundledBackend) openLeg(held *lease, request link.OpenRequest) (protoco
 		return nil, errRevoked
 	}
 	request.SlotID = held.slot.id
+	if b.host.IsVM() {
+		request.Refresh = &link.Refresh{Time: time.Now(), Entropy: rand.Text()}
+	}
 	// The end of the lease does not cancel the open. The release could then
 	// arrive before it, and the slot would leak.
 	leg, err := client.Open(context.Background(), request)

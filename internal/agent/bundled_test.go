@@ -46,7 +46,7 @@ func TestOpenOnHungHostTimesOutAndLeaksNoSlot(t *testing.T) {
 		Address: address.Addr(), Port: address.Port(), Decoys: []config.Decoy{{Name: "decoy", Tier: protocol.Full, SessionLimit: 1}},
 	}}})
 	testenv.RequireNoError(t, err)
-	backend := a.backends[a.table.hosts[0]].(*bundledBackend)
+	backend := a.table.hosts[0].backend.(*bundledBackend)
 	backend.openTimeout = time.Millisecond
 	a.table.setContained(backend.host, true)
 	var servers sync.WaitGroup

@@ -3,6 +3,8 @@ package agent
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"decoysplice/internal/base/sleep"
@@ -26,20 +28,24 @@ type Firewall interface {
 func (a *Agent) monitorContainment(ctx context.Context) {
 	confirmed := map[*hostState]bool{}
 	for ; ctx.Err() == nil; sleep.For(ctx, confirmInterval) {
-		rulesError := a.firewall.ConfirmRules()
-		for _, host := range a.table.hosts {
+		rulesError := a.options.Firewall.ConfirmRules()
+		hosts := a.table.listHosts()
+		maps.DeleteFunc(confirmed, func(host *hostState, _ bool) bool { return !slices.Contains(hosts, host) })
+		for _, host := range hosts {
 			err := rulesError
 			if err == nil {
-				err = a.firewall.EnableInterface(host.Interface)
+				err = a.options.Firewall.EnableInterface(host.Interface)
 			}
-			if previous, known := confirmed[host]; known && previous == (err == nil) {
+			previous, known := confirmed[host]
+			isAwaitingTap := !known && err != nil && rulesError == nil && host.GetVM().QEMU != nil // its supervisor creates that
+			if isAwaitingTap || known && previous == (err == nil) {
 				continue
 			}
 			confirmed[host] = err == nil
 			a.table.setContained(host, err == nil)
 			if err != nil {
 				a.table.revokeSlots(host)
-				disableError := a.firewall.DisableInterface(host.Interface)
+				disableError := a.options.Firewall.DisableInterface(host.Interface)
 				slog.Error("containment is not confirmed", "host", host.Name, "error", err, "link_disabled", disableError == nil)
 			}
 		}

@@ -38,18 +38,18 @@ func newEgressReporter(table *leaseTable, host *hostState, record func(event.Egr
 
 // ReportBlocked records an attempt that arrived on the named interface.
 func (a *Agent) ReportBlocked(interfaceName string, attempt event.Egress) {
-	for host, reporter := range a.egress {
+	for _, host := range a.table.listHosts() {
 		if host.Interface == interfaceName {
-			reporter.reportHostAttempt(attempt)
+			host.egress.reportHostAttempt(attempt)
 		}
 	}
 }
 
 // ReportSinkholed records a request of source to the agent's sinkhole.
 func (a *Agent) ReportSinkholed(source netip.Addr, attempt event.Egress) {
-	for host, reporter := range a.egress {
+	for _, host := range a.table.listHosts() {
 		if host.Address == source {
-			reporter.reportHostAttempt(attempt)
+			host.egress.reportHostAttempt(attempt)
 		}
 	}
 }
@@ -70,7 +70,7 @@ func (r *egressReporter) reportHostAttempt(attempt event.Egress) {
 // reportSlotAttempt takes an untrusted event, which may name only a decoy of
 // its own host.
 func (r *egressReporter) reportSlotAttempt(attempt event.Egress) error {
-	if member := r.table.decoys[attempt.Decoy]; member == nil || member.host != r.host {
+	if member := r.table.findDecoy(attempt.Decoy); member == nil || member.host != r.host {
 		return fmt.Errorf("host %s reported an event of decoy %.64q", r.host.Name, attempt.Decoy)
 	}
 	attempt.Detail = exactjson.DecodeText(attempt.Detail)

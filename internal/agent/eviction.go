@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"net/netip"
 	"time"
@@ -20,6 +21,8 @@ import (
 type poolUsage struct {
 	fairshare.Usage
 	slotLimit int
+	members   []*decoyState
+	demand    demandMeter
 }
 
 func (u *poolUsage) isDominant(source netip.Addr) bool { return u.IsDominant(source, u.slotLimit) }
@@ -52,8 +55,8 @@ type evictionSearch struct {
 	hasExcessMinors bool
 }
 
-// findVictimLocked returns the eligible slot that yields to requester first, or nil.
-func findVictimLocked(requester *slot, isEligible func(*slot) bool) (victim *slot) {
+// findVictimLocked returns the eligible slot of members that yields to requester first, or nil.
+func findVictimLocked(requester *slot, members []*decoyState, isEligible func(*slot) bool) (victim *slot) {
 	member, minorCount := requester.decoy, 0
 	for other := range member.sampleSlots {
 		if other.state != slotSpeculative && other.isMinor() {
@@ -62,7 +65,7 @@ func findVictimLocked(requester *slot, isEligible func(*slot) bool) (victim *slo
 	}
 	search := evictionSearch{requester: requester, now: time.Now(), hasExcessMinors: minorCount >= member.getSlotLimit()/4}
 	bestRank, bestWeight := rankProtected, time.Duration(0)
-	for other := range member.sampleSlots {
+	for other := range sampleAllSlots(members) {
 		rank := search.rankSlot(other)
 		if rank == rankProtected || !isEligible(other) {
 			continue
@@ -84,6 +87,18 @@ func (d *decoyState) sampleSlots(yield func(*slot) bool) {
 		count++
 		if !yield(sampled) || d.Tier == protocol.Cheap && count == cheapSampleSize {
 			return
+		}
+	}
+}
+
+func sampleAllSlots(members []*decoyState) iter.Seq[*slot] {
+	return func(yield func(*slot) bool) {
+		for _, member := range members {
+			for sampled := range member.sampleSlots {
+				if !yield(sampled) {
+					return
+				}
+			}
 		}
 	}
 }
@@ -132,12 +147,15 @@ func (e evictionSearch) rankIdleSlot(other *slot) evictionRank {
 
 // freeCapacityLocked evicts a slot if the decoy has no capacity for requester.
 func (l *leaseTable) freeCapacityLocked(requester *slot) error {
+	if err := checkReserveLocked(requester); err != nil {
+		return err
+	}
 	limit := requester.decoy.getSlotLimit()
 	if len(requester.decoy.slots) < limit {
 		return nil
 	}
 	if requester.state != slotSpeculative {
-		if victim := findVictimLocked(requester, func(*slot) bool { return true }); victim != nil {
+		if victim := findVictimLocked(requester, []*decoyState{requester.decoy}, func(*slot) bool { return true }); victim != nil {
 			l.evictSlotLocked(victim)
 			return nil
 		}
@@ -150,12 +168,17 @@ func (l *leaseTable) freeCapacityLocked(requester *slot) error {
 // long sessions would miss their handoffs. Idle slots keep a quarter too.
 func (l *leaseTable) restoreReserveLocked(requester *slot) {
 	member := requester.decoy
+	if member.host.IsSingleSlot() {
+		l.resetAheadOfDemandLocked(requester)
+		l.notifyLocked()
+		return
+	}
 	limit := member.getSlotLimit()
 	reserveCount := limit - len(member.slots) + member.stateCounts[slotSpeculative]
 	if requester.state == slotSpeculative || reserveCount >= limit/4 || member.stateCounts[slotIdle] <= limit/4 {
 		return
 	}
-	if victim := findVictimLocked(requester, func(other *slot) bool { return other.state == slotIdle }); victim != nil {
+	if victim := findVictimLocked(requester, []*decoyState{member}, func(other *slot) bool { return other.state == slotIdle }); victim != nil {
 		l.evictSlotLocked(victim)
 	}
 }

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"syscall"
 	"time"
 
@@ -21,14 +19,10 @@ import (
 
 const (
 	// connectTimeout limits a dial, and a dial with its login.
-	connectTimeout = 10 * time.Second
+	connectTimeout = 30 * time.Second
 	// silenceTimeout fails a connection whose data or keepalives are not accepted.
-	silenceTimeout = 5 * time.Second
-	// prepareTimeout limits a reset and the wait for the host's ports.
-	prepareTimeout = 5 * time.Minute
-	// prepareRetryDelay follows a failed reset.
-	prepareRetryDelay = time.Second
-	portPollInterval  = 100 * time.Millisecond
+	silenceTimeout   = 5 * time.Second
+	portPollInterval = 100 * time.Millisecond
 )
 
 // externalDialer detects a silent host with keepalives, since an ordinary
@@ -52,10 +46,7 @@ type externalBackend struct {
 	host        *hostState
 	adapters    map[string]protocol.Adapter
 	privateKeys map[string][]byte // by protocol
-	// occupants passes the Done channel of a new slot to monitorHost, which
-	// receives exactly one after each reset.
-	occupants chan (<-chan struct{})
-	// dialFailures tells monitorHost that a cheap decoy's port is closed.
+	// dialFailures tells monitorHost that a port is closed.
 	dialFailures chan struct{}
 }
 
@@ -65,7 +56,6 @@ func newExternalBackend(table *leaseTable, host *hostState, adapters map[string]
 		host:         host,
 		adapters:     adapters,
 		privateKeys:  map[string][]byte{},
-		occupants:    make(chan (<-chan struct{})),
 		dialFailures: make(chan struct{}, 1),
 	}
 	for name, service := range host.External.Services {
@@ -83,63 +73,28 @@ func newExternalBackend(table *leaseTable, host *hostState, adapters map[string]
 	return b, nil
 }
 
-// monitorHost starts with a reset, because an earlier agent process may have
-// left an attacker's state on the host.
 func (b *externalBackend) monitorHost(ctx context.Context) {
 	for ctx.Err() == nil {
-		if err := b.prepareHost(ctx); err != nil {
-			slog.Warn("external host is not ready", "host", b.host.Name, "error", err)
-			sleep.For(ctx, prepareRetryDelay)
-			continue
+		for _, service := range b.host.External.Services {
+			b.waitForPort(ctx, service.Port)
 		}
-		b.table.setReady(b.host, true)
-		if b.host.IsSingleSlot() {
-			slotDone := receiveValue(ctx, b.occupants)
-			receiveValue(ctx, slotDone)
-		} else {
-			receiveValue(ctx, b.dialFailures)
+		select {
+		case <-b.dialFailures: // from before the ports answered
+		default:
 		}
+		b.table.setReady(b.host, ctx.Err() == nil)
+		receiveValue(ctx, b.dialFailures)
 		b.table.setReady(b.host, false)
 	}
 }
 
-// receiveValue returns the next value of channel, or the zero value if ctx ends.
-func receiveValue[T any](ctx context.Context, channel <-chan T) (value T) {
-	select {
-	case value = <-channel:
-	case <-ctx.Done():
-	}
-	return value
-}
-
-func (b *externalBackend) prepareHost(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
-	defer cancel()
-	if arguments := b.host.External.ResetCommand; len(arguments) > 0 {
-		command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-		command.Stdout, command.Stderr = os.Stderr, os.Stderr
-		if err := command.Run(); err != nil {
-			return fmt.Errorf("reset_command %q: %w", arguments, err)
-		}
-	}
-	for _, service := range b.host.External.Services {
-		if service.Port != 0 {
-			if err := b.waitForPort(ctx, service.Port); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (b *externalBackend) waitForPort(ctx context.Context, port uint16) error {
-	for {
+// waitForPort returns when port accepts a connection or ctx ends, and at once for port 0.
+func (b *externalBackend) waitForPort(ctx context.Context, port uint16) {
+	for ; port != 0 && ctx.Err() == nil; sleep.For(ctx, portPollInterval) {
 		conn, err := b.dialPort(ctx, port)
 		if err == nil {
-			return conn.Close()
-		}
-		if !sleep.For(ctx, portPollInterval) {
-			return err
+			conn.Close()
+			return
 		}
 	}
 }
@@ -152,13 +107,6 @@ func (b *externalBackend) openSession(held *lease, request link.OpenRequest) (pr
 	if request.AccountQuery != nil {
 		return nil, fmt.Errorf("the accounts of the external host %s cannot be read", b.host.Name)
 	}
-	if b.host.IsSingleSlot() && !request.Returning {
-		select {
-		case b.occupants <- held.slot.ctx.Done():
-		case <-held.ctx.Done():
-			return nil, context.Cause(held.ctx)
-		}
-	}
 	ctx, cancel := context.WithTimeout(held.ctx, connectTimeout)
 	defer cancel()
 	binding := request.Binding
@@ -168,7 +116,7 @@ func (b *externalBackend) openSession(held *lease, request link.OpenRequest) (pr
 	}
 	conn, err := dial(ctx)
 	if err != nil {
-		if held.ctx.Err() == nil && service.Port != 0 {
+		if held.ctx.Err() == nil && service.Port != 0 && !request.Returning { // an attacker may stop a service
 			select {
 			case b.dialFailures <- struct{}{}:
 			default:

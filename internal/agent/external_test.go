@@ -30,18 +30,18 @@ func startEchoServer(t *testing.T) netip.AddrPort {
 }
 
 // startExternal returns the handler of an agent with one external host.
-func startExternal(t *testing.T, tier protocol.Tier, service config.ExternalService, resetCommand ...string) proxyHandler {
+func startExternal(t *testing.T, tier protocol.Tier, protocolName string, service config.ExternalService, resetCommand ...string) proxyHandler {
 	settings := config.DecoyHost{
 		Address:  netip.MustParseAddr("127.0.0.1"),
 		Decoys:   []config.Decoy{{Name: "decoy", Tier: tier}},
-		External: &config.External{Services: map[string]config.ExternalService{"raw": service, "ssh": service}, ResetCommand: resetCommand},
+		External: &config.External{Services: map[string]config.ExternalService{protocolName: service}, ResetCommand: resetCommand},
 	}
 	a, err := New(Options{Hosts: []config.DecoyHost{settings}, ReturnTTL: returnTTL, Adapters: adapters.New(nil)})
 	testenv.RequireNoError(t, err)
 	host := a.table.hosts[0]
 	a.table.setContained(host, true)
 	var monitor sync.WaitGroup
-	monitor.Go(func() { a.backends[host].monitorHost(t.Context()) })
+	monitor.Go(func() { a.runHosts(t.Context()) })
 	t.Cleanup(monitor.Wait)
 	return proxyHandler{agent: a}
 }
@@ -76,7 +76,7 @@ func TestVirtualMachineIsResetBetweenAttackers(t *testing.T) {
 			t.Fatalf("%d resets (error %v), expected %d", len(content), err, expected)
 		}
 	}
-	handler := startExternal(t, protocol.Full, config.ExternalService{Port: startEchoServer(t).Port()}, "sh", "-c", `echo >>"$0"`, counter)
+	handler := startExternal(t, protocol.Full, "raw", config.ExternalService{Port: startEchoServer(t).Port()}, "sh", "-c", `echo >>"$0"`, counter)
 	request := newRequest(1)
 	first := openEcho(t, handler, request)
 	if _, err := handler.Open(t.Context(), newRequest(2)); err == nil {
@@ -97,7 +97,7 @@ func TestVirtualMachineIsResetBetweenAttackers(t *testing.T) {
 
 func TestFailedResetKeepsTheMachineOutOfService(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "repaired")
-	handler := startExternal(t, protocol.Full, config.ExternalService{Port: startEchoServer(t).Port()}, "sh", "-c", `test -e "$0" || ! touch "$0.failed"`, path)
+	handler := startExternal(t, protocol.Full, "raw", config.ExternalService{Port: startEchoServer(t).Port()}, "sh", "-c", `test -e "$0" || ! touch "$0.failed"`, path)
 	testenv.WaitUntil(t, "a reset fails", func() bool {
 		_, err := os.Stat(path + ".failed")
 		return err == nil
@@ -110,7 +110,7 @@ func TestFailedResetKeepsTheMachineOutOfService(t *testing.T) {
 }
 
 func TestThirdPartyEmulatorServesManySessionsOnTheContactedPort(t *testing.T) {
-	handler, target := startExternal(t, protocol.Cheap, config.ExternalService{}), startEchoServer(t)
+	handler, target := startExternal(t, protocol.Cheap, "raw", config.ExternalService{}), startEchoServer(t)
 	for index := range 3 {
 		request := newRequest(index)
 		request.Binding.Target = netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), target.Port())
@@ -135,7 +135,7 @@ func TestLoginUsesTheAttackersUserNameAndTheOperatorsPassword(t *testing.T) {
 		ssh.DiscardRequests(requests)
 		return transport.Close()
 	}))
-	handler, request := startExternal(t, protocol.Cheap, config.ExternalService{Port: address.Port(), Password: "operator"}), newRequest(1)
+	handler, request := startExternal(t, protocol.Cheap, "ssh", config.ExternalService{Port: address.Port(), Password: "operator"}), newRequest(1)
 	request.Binding.Protocol, request.Binding.Login.User = "ssh", "admin"
 	defer waitForSession(t, handler, request).Close()
 	if login := <-logins; login != "admin:operator" {
@@ -157,12 +157,13 @@ func TestEgressEventsAreAttributed(t *testing.T) {
 	testenv.RequireNoError(t, err)
 	a.table.setContained(a.table.hosts[0], true)
 	a.table.setReady(a.table.hosts[0], true)
+	a.table.completeReset(a.table.hosts[0])
 	request := newRequest(1)
 	grantLease(t, a.table, request)
 
 	a.ReportBlocked("decoy0", event.Egress{})
 	a.ReportBlocked("decoy1", event.Egress{})
-	if a.egress[a.table.hosts[1]].reportSlotAttempt(event.Egress{Decoy: "decoy"}) == nil {
+	if a.table.hosts[1].egress.reportSlotAttempt(event.Egress{Decoy: "decoy"}) == nil {
 		t.Error("a host reported an event of another host's decoy")
 	}
 	if expected := []event.Egress{{Decoy: "decoy", SessionID: request.Binding.SessionID}, {Decoy: "shared"}}; !slices.Equal(events, expected) {

@@ -31,6 +31,7 @@ type leaseTable struct {
 	returnTTL time.Duration
 	hosts     []*hostState
 	decoys    map[string]*decoyState
+	usages    map[string]*poolUsage
 	// fullSlots has every slot of a full machine, because a visit's next
 	// connection can arrive through another proxy before retainSlot.
 	fullSlots  map[visit.Slot]*slot
@@ -40,20 +41,11 @@ type leaseTable struct {
 	changed chan struct{}
 }
 
-type hostState struct {
-	config.DecoyHost
-	decoys []*decoyState
-	// A host gets sessions only while it is both contained and ready.
-	contained, ready bool
-	cpuPercent       int
-	// lastSessionID is that of the latest lease.
-	lastSessionID string
-}
-
 type decoyState struct {
 	config.Decoy
 	host        *hostState
 	usage       *poolUsage
+	isDrained   bool
 	slots       map[*slot]struct{}
 	stateCounts [slotIdle + 1]int
 }
@@ -100,38 +92,17 @@ type lease struct {
 // markActive reports traffic of the lease. It needs no lock.
 func (held *lease) markActive() { held.slot.activityTime.Store(time.Now().UnixNano()) }
 
-func newLeaseTable(hosts []config.DecoyHost, returnTTL time.Duration) *leaseTable {
-	l := &leaseTable{
+func newLeaseTable(returnTTL time.Duration) *leaseTable {
+	return &leaseTable{
 		returnTTL: returnTTL,
-		decoys:    map[string]*decoyState{},
+		usages:    map[string]*poolUsage{},
 		fullSlots: map[visit.Slot]*slot{},
 		retained:  map[visit.Key]*slot{},
 		changed:   make(chan struct{}),
 	}
-	usages := map[string]*poolUsage{}
-	for _, settings := range hosts {
-		host := &hostState{DecoyHost: settings}
-		l.hosts = append(l.hosts, host)
-		for _, settings := range settings.Decoys {
-			class := fmt.Sprint(settings.Tier, settings.Persona, settings.Protocols)
-			if usages[class] == nil {
-				usages[class] = &poolUsage{Usage: fairshare.Usage{}}
-			}
-			member := &decoyState{Decoy: settings, host: host, usage: usages[class], slots: map[*slot]struct{}{}}
-			member.usage.slotLimit += member.getSlotLimit()
-			l.decoys[settings.Name] = member
-			host.decoys = append(host.decoys, member)
-		}
-	}
-	return l
 }
 
-func (d *decoyState) getSlotLimit() int {
-	if d.host.IsSingleSlot() {
-		return 1
-	}
-	return d.GetSessionLimit()
-}
+func (d *decoyState) getSlotLimit() int { return d.host.GetSlotLimit(d.Decoy) }
 
 // grantLease admits a request or says why not. The lease's context also ends
 // with ctx, but only releaseLease or an eviction frees its capacity.
@@ -151,7 +122,7 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 		return nil, fmt.Errorf("protocol %q is not served", request.Binding.Protocol)
 	case !member.host.contained:
 		return nil, fmt.Errorf("containment of host %s is not confirmed", member.host.Name)
-	case !member.host.ready:
+	case !member.host.isAvailableLocked():
 		return nil, fmt.Errorf("%s: %w", member.host.Name, link.ErrHostNotReady)
 	}
 	if request.Returning {
@@ -168,7 +139,9 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 	granted.ctx, granted.cancel = context.WithCancelCause(ctx)
 	granted.markActive()
 	target.leases[granted] = struct{}{}
-	member.host.lastSessionID = request.Binding.SessionID
+	if member.host.phase != phaseResetting { // until then, the previous visit's programs may run
+		member.host.lastSessionID = request.Binding.SessionID
+	}
 	return granted, nil
 }
 
@@ -197,6 +170,9 @@ func (l *leaseTable) addSlotLocked(created *slot) {
 	if created.decoy.Tier == protocol.Full {
 		l.fullSlots[created.name] = created
 	}
+	if created.decoy.host.IsSingleSlot() {
+		created.decoy.usage.demand.addLease(time.Now())
+	}
 	l.restoreReserveLocked(created)
 }
 
@@ -214,6 +190,13 @@ func (l *leaseTable) removeSlotLocked(target *slot, cause error) {
 		delete(l.retained, target.key)
 	}
 	target.destroy()
+	host := target.decoy.host
+	if host.IsSingleSlot() {
+		host.phase = max(host.phase, phaseResetting)
+	}
+	if !host.isServingLocked() || host.phase == phaseDraining {
+		l.notifyLocked()
+	}
 }
 
 func (s *slot) addToCountsLocked(delta int) {
@@ -278,6 +261,9 @@ func (l *leaseTable) releaseLease(held *lease) {
 		held.markActive()
 		target.setStateLocked(slotIdle)
 		l.startExpiryLocked(target)
+		if target.decoy.host.IsSingleSlot() {
+			l.restoreReserveLocked(target)
+		}
 	default:
 		l.removeSlotLocked(target, nil)
 	}
@@ -300,34 +286,4 @@ func (s *slot) stopExpiryLocked() {
 		s.expiry.Stop()
 		s.expiry = nil
 	}
-}
-
-func (l *leaseTable) setReady(host *hostState, ready bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	host.ready = ready
-	l.notifyLocked()
-}
-
-func (l *leaseTable) setContained(host *hostState, contained bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	host.contained = contained
-	l.notifyLocked()
-}
-
-// revokeSlots ends all leases and slots of host.
-func (l *leaseTable) revokeSlots(host *hostState) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, member := range host.decoys {
-		for target := range member.slots {
-			l.removeSlotLocked(target, errRevoked)
-		}
-	}
-}
-
-func (l *leaseTable) notifyLocked() {
-	close(l.changed)
-	l.changed = make(chan struct{})
 }

@@ -19,7 +19,9 @@ const returnTTL = 10 * time.Minute
 
 func newReadyLeaseTable(sessionLimit int, external *config.External) *leaseTable {
 	decoys := []config.Decoy{{Name: "decoy", Tier: protocol.Full, SessionLimit: sessionLimit}}
-	l := newLeaseTable([]config.DecoyHost{{Decoys: decoys, External: external}}, returnTTL)
+	l := newLeaseTable(returnTTL)
+	l.setHosts([]*hostState{newHostState(config.DecoyHost{Decoys: decoys, External: external})})
+	l.completeReset(l.hosts[0])
 	l.setContained(l.hosts[0], true)
 	l.setReady(l.hosts[0], true)
 	return l

@@ -10,16 +10,19 @@ import (
 // cover its decoy hosts, which have no credentials with which to serve any.
 func (a *Agent) RegisterMetrics(m *monitor.Monitor) {
 	l := a.table
-	addHostFlag := func(name, help string, isSet func(*hostState) bool) {
+	addHostValue := func(name, help string, getValue func(*hostState) float64) {
 		m.AddGaugeSet(name, help, "host", func() map[string]float64 {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			values := map[string]float64{}
 			for _, host := range l.hosts {
-				values[host.Name] = monitor.ConvertBool(isSet(host))
+				values[host.Name] = getValue(host)
 			}
 			return values
 		})
+	}
+	addHostFlag := func(name, help string, isSet func(*hostState) bool) {
+		addHostValue(name, help, func(host *hostState) float64 { return monitor.ConvertBool(isSet(host)) })
 	}
 	addTierSum := func(name, help string, getCount func(*decoyState) int) {
 		m.AddGaugeSet(name, help, "tier", func() map[string]float64 {
@@ -32,12 +35,18 @@ func (a *Agent) RegisterMetrics(m *monitor.Monitor) {
 			return values
 		})
 	}
-	addHostFlag("host_ready", "1 if the decoy host answers.", func(host *hostState) bool { return host.ready })
+	addHostFlag("host_ready", "1 if the decoy host answers, or is in the reset that follows a visit.", func(host *hostState) bool { return host.ready || host.phase == phaseResetting })
 	addHostFlag("host_contained", "1 if the decoy host's containment is verified.", func(host *hostState) bool { return host.contained })
 	addTierSum("leases_active", "Open leases, speculative ones included.", func(member *decoyState) int { return member.getLoadLocked().SessionCount })
 	addTierSum("leases_claimed", "Leases that cannot be evicted.", func(member *decoyState) int { return member.getLoadLocked().ClaimedCount })
-	addTierSum("leases_limit", "Sum of the decoys' session limits.", func(member *decoyState) int { return member.GetSessionLimit() })
+	addTierSum("leases_limit", "Sum of the decoys' session limits.", func(member *decoyState) int { return member.getSlotLimit() })
 	addTierSum("slots_idle", "Slots that are kept for a visit with no connection.", func(member *decoyState) int { return member.stateCounts[slotIdle] })
+	addHostFlag("host_draining", "1 if the virtual machine waits for its visits to end before a reset.", func(host *hostState) bool { return host.phase == phaseDraining })
+	addHostFlag("host_clean", "1 if the whole virtual machine is ready for a visit.", func(host *hostState) bool {
+		return host.IsSingleSlot() && host.isServingLocked() && len(host.decoys[0].slots) == 0
+	})
+	addHostValue("host_resets", "Completed resets of the virtual machine.", func(host *hostState) float64 { return float64(host.resetCount) })
+	addHostValue("host_command_seconds", "Recent time of a short command on the virtual machine.", func(host *hostState) float64 { return host.speed.CommandTime.Seconds() })
 	m.AddGauge("visits_owned", "Visits of which the agent is an owner.", func() float64 { return float64(a.visits.CountVisits()) })
 	m.SetReadinessCheck(l.checkHosts)
 }
@@ -46,7 +55,7 @@ func (l *leaseTable) checkHosts() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, host := range l.hosts {
-		if !host.contained || !host.ready {
+		if !host.isAvailableLocked() {
 			return fmt.Errorf("decoy host %s: contained is %t and ready is %t", host.Name, host.contained, host.ready)
 		}
 	}

@@ -10,8 +10,8 @@ import (
 // The connections leave from the agent's interface, so the containment rules
 // treat them as its own.
 func (a *Agent) dialShortcut(ctx context.Context, hostName string) ([]net.Conn, error) {
-	for host, hostBackend := range a.backends {
-		bundled, isBundled := hostBackend.(*bundledBackend)
+	for _, host := range a.table.listHosts() {
+		bundled, isBundled := host.backend.(*bundledBackend)
 		if !isBundled || host.Name != hostName {
 			continue
 		}

@@ -39,7 +39,7 @@ func (l *leaseTable) buildStatus() (link.Status, <-chan struct{}) {
 	defer l.mutex.Unlock()
 	status := link.Status{Loads: make(map[string]link.Load, len(l.decoys))}
 	for name, member := range l.decoys {
-		if member.host.contained && member.host.ready {
+		if member.host.isAvailableLocked() {
 			status.Loads[name] = member.getLoadLocked()
 		}
 	}
@@ -55,12 +55,8 @@ func (l *leaseTable) setUtilization(host *hostState, percent int) {
 
 func (d *decoyState) getLoadLocked() link.Load {
 	idleCount := d.stateCounts[slotIdle]
-	load := link.Load{SessionCount: len(d.slots) - idleCount, ClaimedCount: d.stateCounts[slotClaimed], IdleCount: idleCount, CPUPercent: d.host.cpuPercent}
-	if d.host.IsSingleSlot() {
-		// One occupant leaves no capacity for another attacker.
-		for _, count := range []*int{&load.SessionCount, &load.ClaimedCount, &load.IdleCount} {
-			*count = min(*count, 1) * d.GetSessionLimit()
-		}
+	return link.Load{
+		SessionCount: len(d.slots) - idleCount, ClaimedCount: d.stateCounts[slotClaimed], IdleCount: idleCount,
+		CPUPercent: d.host.cpuPercent, Speed: d.host.speed.getSpeed(), IsResetDue: d.host.phase != phaseServing,
 	}
-	return load
 }

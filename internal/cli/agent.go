@@ -1,10 +1,7 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
-	"reflect"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -55,15 +52,11 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 	if err != nil {
 		return err
 	}
-	member.Watch(func(state control.State) {
-		if err := checkAgentSettings(self, process.deployment, state.Deployment); err != nil {
-			member.RejectState(state, fmt.Errorf("%w: update its deployment file and restart it", err))
-		}
-	})
 	log := openEgressLog(member, process)
 	defer log.close()
 	server, err := agent.New(agent.Options{
 		Hosts:        self.Hosts,
+		Directory:    process.node.Directory,
 		ReturnTTL:    process.deployment.ReturnTTL,
 		GracePeriod:  process.deployment.Sessions.LeaseGracePeriod,
 		Adapters:     adapters.New(process.deployment.Protocols),
@@ -73,6 +66,11 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 	if err != nil {
 		return err
 	}
+	member.Watch(func(state control.State) {
+		if err := applyAgentSettings(server, self.Name, process.deployment, state.Deployment); err != nil {
+			member.RejectState(state, err)
+		}
+	})
 	watcher, err := contain.WatchBlocked(server.ReportBlocked)
 	if err != nil {
 		return err
@@ -92,12 +90,22 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 	return nil
 }
 
-// checkAgentSettings returns an error if next changes what the agent self read
-// from initial when it started.
-func checkAgentSettings(self config.Agent, initial, next *config.Deployment) error {
-	if current, err := config.Find(next.Agents, self.Name); err == nil && !haveEqualHosts(current, self) {
-		return errors.New("the agent's hosts changed")
+// applyAgentSettings keeps the hosts of an agent that next does not list.
+func applyAgentSettings(server *agent.Agent, name string, initial, next *config.Deployment) error {
+	if err := checkAgentSettings(initial, next); err != nil {
+		return fmt.Errorf("%w: update its deployment file and restart it", err)
 	}
+	for _, settings := range next.Agents {
+		if settings.Name == name {
+			return server.SetHosts(settings.Hosts)
+		}
+	}
+	return nil
+}
+
+// checkAgentSettings returns an error if next changes what an agent read from
+// initial when it started.
+func checkAgentSettings(initial, next *config.Deployment) error {
 	if next.ReturnTTL != initial.ReturnTTL {
 		return fmt.Errorf("the agent's return_ttl changed from %s to %s", initial.ReturnTTL, next.ReturnTTL)
 	}
@@ -107,16 +115,4 @@ func checkAgentSettings(self config.Agent, initial, next *config.Deployment) err
 		}
 	}
 	return nil
-}
-
-// haveEqualHosts ignores Decoy.Drained, which proxies apply.
-func haveEqualHosts(first, second config.Agent) bool {
-	return slices.EqualFunc(first.Hosts, second.Hosts, func(a, b config.DecoyHost) bool {
-		equalDecoys := slices.EqualFunc(a.Decoys, b.Decoys, func(a, b config.Decoy) bool {
-			a.Drained = b.Drained
-			return reflect.DeepEqual(a, b)
-		})
-		a.Decoys = b.Decoys
-		return equalDecoys && reflect.DeepEqual(a, b)
-	})
 }

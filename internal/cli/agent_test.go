@@ -21,13 +21,13 @@ func TestAgentRejectsSettingsThatNeedRestart(t *testing.T) {
 	}{
 		"drained decoy": {change: func(d *config.Deployment) { d.Agents[0].Hosts[0].Decoys[0].Drained = true }},
 		"new protocol":  {change: func(d *config.Deployment) { d.Protocols["other"] = generic.Framing{Greeting: true} }},
-		"host":          {change: func(d *config.Deployment) { d.Agents[0].Hosts[0].Port++ }, isRejected: true},
+		"host":          {change: func(d *config.Deployment) { d.Agents[0].Hosts[0].Port++ }},
 		"framing":       {change: func(d *config.Deployment) { d.Protocols["custom"] = generic.Framing{Greeting: true} }, isRejected: true},
 		"return_ttl":    {change: func(d *config.Deployment) { d.ReturnTTL++ }, isRejected: true},
 	} {
 		initial, next := parseExample(), parseExample()
 		current.change(next)
-		if err := checkAgentSettings(initial.Agents[0], initial, next); (err != nil) != current.isRejected {
+		if err := checkAgentSettings(initial, next); (err != nil) != current.isRejected {
 			t.Errorf("%s: the error is %v, expected one: %t", name, err, current.isRejected)
 		}
 	}

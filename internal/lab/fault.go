@@ -83,6 +83,9 @@ func (s *supervisor) injectFault(ctx context.Context, _ string, request fault) (
 }
 
 func (s *supervisor) applyAction(action Action, node Node) error {
+	if node.IsGuest {
+		return s.applyGuestAction(action, node)
+	}
 	child := s.getProcess(node.Name)
 	switch action {
 	case actionKill:

@@ -60,7 +60,7 @@ func buildNetwork(nodes []Node, hostIndex, mtu, publicMTU int) (*network, error)
 	}
 	var switches []*networkNamespace
 	for _, node := range nodes {
-		if node.HostIndex != hostIndex {
+		if node.HostIndex != hostIndex || node.IsGuest {
 			continue
 		}
 		// The first node is a switch, and agents precede their decoy hosts.

@@ -39,6 +39,9 @@ type Options struct {
 	CheapCounts      map[string]int
 	FullCount        int
 	FullSessionLimit int
+	// VMCount QEMU guests with slots, and WholeVMCount for one visit each, replace
+	// the other full machines for SSH.
+	VMCount, WholeVMCount int
 	// Real makes full machines run OpenSSH and Postfix.
 	Real bool
 	// Attachment is a result of LoadAttachment. Each of its protocols has one
@@ -130,6 +133,9 @@ func (o Options) applyDefaults() Options {
 		}
 	}
 	o.CheapCounts = maps.Clone(o.CheapCounts)
+	if o.replacesFullMachines(guestProtocol) {
+		o.CheapCounts[guestProtocol] = cmp.Or(o.CheapCounts[guestProtocol], 1)
+	}
 	for _, host := range o.Attachment.Hosts {
 		for protocol := range host.Services {
 			o.CheapCounts[protocol] = cmp.Or(o.CheapCounts[protocol], 1)
@@ -155,6 +161,9 @@ func (o Options) validate() error {
 		if entry.count < 1 || entry.count > entry.limit {
 			return fmt.Errorf("the number of %s is %d, expected 1 to %d", entry.name, entry.count, entry.limit)
 		}
+	}
+	if min(o.VMCount, o.WholeVMCount) < 0 || o.VMCount+o.WholeVMCount > maxRoleCount {
+		return fmt.Errorf("the numbers of virtual machines are %d and %d, expected 0 to %d in all", o.VMCount, o.WholeVMCount, maxRoleCount)
 	}
 	for protocol := range o.CheapCounts {
 		if _, ok := o.Attachment.findService(protocol); !ok {

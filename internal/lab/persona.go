@@ -68,7 +68,7 @@ func LearnPersona(ctx context.Context, directory, hostName string) error {
 	if err != nil {
 		return err
 	}
-	learned, err := learnHost(ctx, host, learn.Options{Name: personaName, Accounts: merged.Accounts, Overrides: personaOverrides})
+	learned, err := learnHost(ctx, deployment, host, learn.Options{Name: personaName, Accounts: merged.Accounts, Overrides: personaOverrides})
 	if err != nil {
 		return err
 	}
@@ -84,7 +84,10 @@ func LearnPersona(ctx context.Context, directory, hostName string) error {
 // learnHost starts a full machine of its own for a bundled host, so that a
 // benchmark's injected faults do not become part of the persona, and the
 // learner's commands stay out of its journals.
-func learnHost(ctx context.Context, host config.DecoyHost, options learn.Options) (*persona.Persona, error) {
+func learnHost(ctx context.Context, deployment *config.Deployment, host config.DecoyHost, options learn.Options) (*persona.Persona, error) {
+	if host.GetVM().QEMU != nil {
+		return learn.LearnDecoy(ctx, deployment, host.Decoys[0].Name, options)
+	}
 	if host.External == nil {
 		options.Protocols, options.Real = host.Decoys[0].Protocols, host.Real
 		return learn.LearnLocal(ctx, options)
@@ -185,7 +188,7 @@ func listAccounts(services []Service) []persona.Account {
 
 func (s *supervisor) runLearner(ctx context.Context, source Node) error {
 	program := s.table.buildSubcommand("lab", "learn", "--dir", s.directory, source.Name)
-	learner, err := s.table.startProcess("learn", s.network.namespaces[source.Name], program)
+	learner, err := s.table.startProcess("learn", cmp.Or(s.network.namespaces[source.Name], s.network.namespaces[OperatorNamespace]), program)
 	if err != nil {
 		return err
 	}

@@ -82,10 +82,13 @@ func prepareLaunch(ctx context.Context, directory string, hostIndex int) (launch
 		request.HostAddresses, err = resolveHosts(ctx, plan.Hosts)
 	}
 	runsSandboxes := func(node Node) bool {
-		return node.HostIndex == hostIndex && node.Tier == protocol.Full && node.Program == nil
+		return node.HostIndex == hostIndex && node.Tier == protocol.Full && node.Program == nil && !node.IsGuest
 	}
 	if err == nil && slices.ContainsFunc(plan.Nodes, runsSandboxes) {
 		err = full.PrepareDefaultImage(ctx) // the lab has no route to Debian's mirrors
+	}
+	if err == nil && slices.ContainsFunc(plan.Nodes, func(node Node) bool { return node.HostIndex == hostIndex && node.IsGuest }) {
+		err = prepareGuests(ctx)
 	}
 	return request, err
 }

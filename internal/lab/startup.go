@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	startTimeout      = 3 * time.Minute
+	startTimeout      = 10 * time.Minute
 	startPollInterval = 50 * time.Millisecond
 )
 
@@ -51,7 +51,7 @@ func (s *supervisor) startNodes(ctx context.Context, rejoin bool) error {
 
 func (s *supervisor) startLocalNodes(isSelected func(Node) bool) error {
 	for _, node := range s.plan.Nodes {
-		if node.HostIndex == s.hostIndex && isSelected(node) {
+		if node.HostIndex == s.hostIndex && !node.IsGuest && isSelected(node) {
 			if err := s.startNode(node); err != nil {
 				return err
 			}

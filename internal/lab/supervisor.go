@@ -196,6 +196,8 @@ func (s *supervisor) getStatus(context.Context, string, struct{}) (Status, error
 	for _, node := range s.plan.Nodes {
 		if child := s.processes[node.Name]; child.isRunning() {
 			node.PID = child.outerPID
+		} else if node.IsGuest && node.HostIndex == s.hostIndex {
+			node.PID = s.getGuestPID(node)
 		}
 		status.Nodes = append(status.Nodes, node)
 	}

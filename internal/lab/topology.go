@@ -41,6 +41,8 @@ type Node struct {
 	Interface string `json:"interface,omitempty"`
 	// Program is what an attached host runs instead of the subcommand Role.
 	Program *Program `json:"program,omitempty"`
+	// IsGuest is set for a QEMU guest. Its agent runs it, and it has no namespace.
+	IsGuest bool `json:"guest,omitempty"`
 }
 
 // Program is a command line with its working directory.
@@ -95,7 +97,7 @@ func planLab(options Options) (topology, config.Deployment) {
 		options: options,
 		topology: topology{
 			Version: topologyVersion, Real: options.Real,
-			Protocols: slices.DeleteFunc(options.listProtocols(), func(name string) bool { return options.Attachment.replacesDecoys(protocol.Full, name) }),
+			Protocols: slices.DeleteFunc(options.listProtocols(), options.replacesFullMachines),
 			Hosts:     options.Hosts, HostTunnelPort: options.HostTunnelPort, HostTunnelVNI: 1 + rand.IntN(1<<24-1),
 		},
 		deployment: config.Deployment{
@@ -106,6 +108,7 @@ func planLab(options Options) (topology, config.Deployment) {
 	p.addTrustedNodes()
 	p.addDecoyHosts(protocol.Cheap, p.addCheapDecoys(), minCheapHostCount)
 	p.addDecoyHosts(protocol.Full, p.listFullMachines(), minFullHostCount)
+	p.addGuests()
 	p.addAttachedHosts()
 	return p.topology, p.deployment
 }
@@ -237,7 +240,7 @@ func (p *planner) addDecoyHost(host config.DecoyHost, program *Program) {
 	host.Interface = fmt.Sprint(config.DecoyInterfacePrefix, p.decoyHostCount)
 	node := Node{
 		Name: host.Name, Role: RoleDecoy, Machine: agent.Machine, HostIndex: agent.HostIndex,
-		Address: host.Address, Tier: host.Decoys[0].Tier, Agent: agent.Name, Interface: host.Interface, Program: program,
+		Address: host.Address, Tier: host.Decoys[0].Tier, Agent: agent.Name, Interface: host.Interface, Program: program, IsGuest: host.GetVM().QEMU != nil,
 	}
 	for _, member := range host.Decoys {
 		node.Decoys = append(node.Decoys, member.Name)

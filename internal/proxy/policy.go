@@ -10,6 +10,7 @@ import (
 	"decoysplice/internal/proxy/determinism"
 	"decoysplice/internal/proxy/forecast"
 	"decoysplice/internal/proxy/pace"
+	"decoysplice/internal/proxy/pool"
 	"decoysplice/internal/proxy/session"
 )
 
@@ -60,7 +61,13 @@ func (p *policy) IsDeterministic(input protocol.Message) bool {
 	return determinism.IsDeterministic(p.binding.Protocol, input)
 }
 
-func (p *policy) GetRoundTrip() time.Duration { return p.server.decoys.GetRoundTrip(protocol.Full) }
+func (p *policy) GetRoundTrip() time.Duration {
+	return max(p.server.decoys.GetRoundTrip(protocol.Full), p.server.decoys.GetSpeed(p.binding, "").CommandTime)
+}
+
+func (p *policy) GetHoldExtension(decoyName string) time.Duration {
+	return pool.ComputeHoldExtension(p.server.decoys.GetSpeed(p.binding, decoyName))
+}
 
 // getUnsupportedTimeout returns how slow a server of the protocol can plausibly be.
 func getUnsupportedTimeout(protocolName string) time.Duration {

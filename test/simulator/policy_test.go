@@ -92,6 +92,8 @@ func (policy) IsDeterministic(input protocol.Message) bool {
 	return !strings.HasPrefix(input.Command, programJob)
 }
 
+func (policy) GetHoldExtension(string) time.Duration { return 0 }
+
 func (p policy) GetRoundTrip() time.Duration { return p.drawDuration(3 * time.Millisecond) }
 
 func (p policy) IsSuspect(decoyName string) bool {

@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"time"
 
 	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/protocol"
@@ -44,6 +45,14 @@ type OpenRequest struct {
 	channelID uint64
 	// SlotID is assigned by the agent for its request to the decoy host.
 	SlotID uint64 `json:"slot_id,omitempty"`
+	// Refresh is set by the agent in its request to a virtual machine.
+	Refresh *Refresh `json:"refresh,omitempty"`
+}
+
+// Refresh is what a machine lacks after it has been reverted to a snapshot.
+type Refresh struct {
+	Time    time.Time `json:"time"`
+	Entropy string    `json:"entropy"`
 }
 
 // isDeferrable reports whether no attacker waits for the leg until it is claimed.
@@ -65,4 +74,14 @@ type Load struct {
 	IdleCount int `json:"idle,omitempty"`
 	// CPUPercent is the recent utilization of the machine of a bundled full decoy.
 	CPUPercent int `json:"cpu,omitempty"`
+	// Speed is measured only for a virtual machine.
+	Speed Speed `json:"speed,omitzero"`
+	// IsResetDue is set while a virtual machine drains or is being reset.
+	IsResetDue bool `json:"reset_due,omitempty"`
+}
+
+// Speed holds the recent times that a machine took to open a session and to run a short command.
+type Speed struct {
+	OpenTime    time.Duration `json:"open,omitempty"`
+	CommandTime time.Duration `json:"command,omitempty"`
 }

@@ -39,6 +39,7 @@ type DecoyHost struct {
 	Address   netip.Addr `yaml:"address"`
 	Decoys    []Decoy    `yaml:"decoys"`
 	External  *External  `yaml:"external,omitempty"`
+	VM        *VM        `yaml:"vm,omitempty"`
 
 	// Port is where "decoysplice decoy" listens. The fields after it also
 	// apply only to that process.
@@ -99,8 +100,26 @@ func (d Decoy) GetSessionLimit() int {
 	}
 }
 
-// IsSingleSlot reports whether the whole host is one slot, which is reset after each session.
-func (h DecoyHost) IsSingleSlot() bool { return h.External != nil && h.Decoys[0].Tier == protocol.Full }
+// IsSingleSlot reports whether the whole host is one slot, which is reset after each visit.
+func (h DecoyHost) IsSingleSlot() bool {
+	return h.VM != nil && h.VM.Whole || h.External != nil && h.Decoys[0].Tier == protocol.Full
+}
+
+// GetSlotLimit returns the number of slots of member, a decoy of h.
+func (h DecoyHost) GetSlotLimit(member Decoy) int {
+	if h.IsSingleSlot() {
+		return 1
+	}
+	return member.GetSessionLimit()
+}
+
+// ListExternalProtocols returns the sorted protocols of an external host, and nil for another.
+func (h DecoyHost) ListExternalProtocols() []string {
+	if h.External == nil {
+		return nil
+	}
+	return sortKeys(h.External.Services)
+}
 
 // ServesProtocol reports whether member, a decoy of h, serves protocolName.
 func (h DecoyHost) ServesProtocol(member Decoy, protocolName string) bool {
@@ -189,16 +208,23 @@ func (h *DecoyHost) validate(v validator) {
 	switch {
 	case len(h.Decoys) == 0:
 		v.selectPath("decoys").reportf("decoys has 0 entries, expected at least 1")
+		return
 	case (h.External == nil) == (h.Port == 0):
 		v.reportf("decoy host %q needs either port or external", h.Name)
 	case h.External != nil && len(h.Decoys) > 1:
 		v.selectPath("decoys").reportf("decoys has %d entries, expected 1 on an external host", len(h.Decoys))
 	case h.External != nil:
-		h.External.validate(v.selectPath("external"), h.Decoys[0].Tier)
+		h.External.validate(v.selectPath("external"), h.Decoys[0].Tier, h.VM != nil)
+	}
+	if h.VM != nil {
+		h.validateVM(v.selectPath("vm"))
+	}
+	if limit := h.Decoys[0].SessionLimit; limit > 1 && h.IsSingleSlot() {
+		v.selectPath("decoys", 0, "session_limit").reportf("session_limit is %d, but a whole machine takes 1 visit at a time: remove the key", limit)
 	}
 }
 
-func (e *External) validate(v validator, tier protocol.Tier) {
+func (e *External) validate(v validator, tier protocol.Tier, hasVM bool) {
 	if len(e.Services) == 0 {
 		v.selectPath("services").reportf("services has 0 entries, expected at least 1")
 	}
@@ -208,7 +234,7 @@ func (e *External) validate(v validator, tier protocol.Tier) {
 		v.resolvePaths(&service.PrivateKeyFile)
 		e.Services[name] = service
 	}
-	if (tier == protocol.Full) != (len(e.ResetCommand) > 0) {
+	if !hasVM && (tier == protocol.Full) != (len(e.ResetCommand) > 0) {
 		v.selectPath("reset_command").reportf("reset_command is required for tier %q and not allowed for tier %q", protocol.Full, protocol.Cheap)
 	}
 }

@@ -90,6 +90,11 @@ func (a *agentHandler) resolveSlot(ctx, incarnation context.Context, machine *fu
 		a.host.latestSessions.Store(slot.firstSessionID, request.Binding.SessionID)
 		return slot.Slot, nil
 	}
+	if request.Refresh != nil {
+		if err := applyRefresh(*request.Refresh); err != nil {
+			slog.Warn("slots may show a stale time", "error", err)
+		}
+	}
 	acquire := machine.Acquire
 	if request.Speculative {
 		acquire = machine.AcquireSpeculative

@@ -74,6 +74,7 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 					Adapters:       h.adapters,
 					Protocols:      entry.Protocols,
 					Real:           settings.Real,
+					Limits:         computeSlotLimits(settings),
 					ImagePath:      settings.Image,
 					CacheDirectory: settings.Directory,
 					Network:        SlotNetwork(func(attempt event.Egress) { h.queueEvent(entry.Name, attempt) }),

@@ -59,14 +59,16 @@ func (l *Layer) mount() error {
 	if err != nil {
 		return err
 	}
-	source, kind, flags := l.path, "", uintptr(unix.MS_BIND)
-	if !status.IsDir() {
+	source, kind, flags := l.path, "ext4", uintptr(unix.MS_RDONLY|unix.MS_NODEV)
+	if status.IsDir() {
+		kind, flags = "", unix.MS_BIND
+	} else if status.Mode().IsRegular() {
 		device, err := attachLoopDevice(l.path)
 		if err != nil {
 			return err
 		}
 		defer device.Close()
-		source, kind, flags = device.Name(), "ext4", unix.MS_RDONLY|unix.MS_NODEV
+		source = device.Name()
 	}
 	if err := errors.Join(os.MkdirAll(l.directory, 0o755), unix.Mount(source, l.directory, kind, flags, "")); err != nil {
 		return err

@@ -82,12 +82,17 @@ func (a *agentLink) clearClientLocked(cause error) {
 }
 
 func (a *agentLink) applyLoadsLocked() {
+	hasSpeedChanged := false
 	for _, target := range a.members {
 		load, isReported := a.loads[target.Name]
+		hasSpeedChanged = hasSpeedChanged || load.Speed != target.load.Speed
 		target.load, target.available, target.openCount = load, isReported && !a.hasOutage, 0
 		if target.available && target.host.health.getRoundTrip() == 0 {
 			target.host.health.observeRequest() // A probe follows.
 		}
+	}
+	if hasSpeedChanged {
+		a.pool.updateSpeedsLocked()
 	}
 	a.updateShortcutsLocked()
 }

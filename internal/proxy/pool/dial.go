@@ -36,13 +36,14 @@ func (a *agentLink) dialAgent(ctx context.Context, needsTCP bool) (net.Conn, err
 }
 
 // updateShortcutsLocked keeps a shortcut to each available bundled host of a local agent.
+// A virtual machine gets none, because a reset would leave it dead without notice.
 func (a *agentLink) updateShortcutsLocked() {
 	if !a.isLocal() {
 		return
 	}
 	needed := map[string]bool{}
 	for _, target := range a.members {
-		if target.available && target.host.External == nil {
+		if target.available && target.host.External == nil && !target.host.IsVM() {
 			needed[target.host.Name] = true
 		}
 	}

@@ -67,11 +67,16 @@ func (p *Pool) Open(ctx context.Context, request Request) (*Lease, error) {
 // computeHedgeDelay is fixed for a cheap decoy, because in a small pool an early
 // competitor would be a second connection to one of the session's voters. For a
 // speculative lease, it would waste a slot that no attacker waits for.
-func (h *host) computeHedgeDelay(request Request) time.Duration {
-	if request.Tier == protocol.Cheap || request.Speculative {
-		return maximumHedgeDelay
+// On a whole machine, it costs a reset.
+func (m *member) computeHedgeDelayLocked(request Request) time.Duration {
+	delay := maximumHedgeDelay
+	switch {
+	case m.host.IsSingleSlot():
+		delay = referenceHold
+	case request.Tier == protocol.Full && !request.Speculative:
+		delay = m.host.health.computeHedgeDelay(request.getClass())
 	}
-	return h.health.computeHedgeDelay(request.getClass())
+	return delay + ComputeHoldExtension(m.load.Speed)/2 + m.load.Speed.OpenTime
 }
 
 // startAttempt returns nil if no decoy is left to try. The hedge delay doubles
@@ -87,8 +92,9 @@ func (p *Pool) startAttempt(request Request, pendingCount int, results chan<- *a
 	p.latestHosts[target.Tier].Store(target.host.health)
 	client := target.host.agent.client
 	started := &attempt{target: target, lease: p.newLeaseLocked(request.Binding.SessionID, target), overdue: make(chan struct{})}
+	hedgeDelay := target.computeHedgeDelayLocked(request) << pendingCount
 	go func() {
-		p.runAttempt(started, client, request, target.host.computeHedgeDelay(request)<<pendingCount)
+		p.runAttempt(started, client, request, hedgeDelay)
 		select {
 		case results <- started:
 		case <-returned:

@@ -105,6 +105,7 @@ type Pool struct {
 
 	// The remaining fields are read without the mutex.
 	healthByDecoy   atomic.Pointer[map[string]*hostHealth]
+	speeds          atomic.Pointer[speedTable]
 	overloadEndTime atomic.Pointer[time.Time]
 	// latestHosts holds the host of each tier's latest selection.
 	latestHosts map[protocol.Tier]*atomic.Pointer[hostHealth]
@@ -120,6 +121,7 @@ func New(options Options) *Pool {
 		latestHosts:  map[protocol.Tier]*atomic.Pointer[hostHealth]{protocol.Cheap: {}, protocol.Full: {}},
 	}
 	p.healthByDecoy.Store(&map[string]*hostHealth{})
+	p.speeds.Store(&speedTable{})
 	return p
 }
 
@@ -157,6 +159,7 @@ func (p *Pool) SetAgents(inventory []config.Agent, proxyIndex, proxyCount int) {
 		healthByDecoy[name] = added.host.health
 	}
 	p.healthByDecoy.Store(&healthByDecoy)
+	p.updateSpeedsLocked()
 }
 
 func (p *Pool) addMembersLocked(agent *agentLink, hosts []config.DecoyHost) {

@@ -53,6 +53,7 @@ const (
 	// of its cheap decoys.
 	penaltySecondLeg
 	penaltyThirdLeg
+	penaltyResetDue
 	penaltyEviction
 	penaltyOverdueHost
 	penaltySilentHost
@@ -136,7 +137,7 @@ func (p *Pool) removePlacement(sessionID, decoyName string) {
 func (m candidate) computeCost(now time.Time, speculative bool, excluded []*member) int {
 	// An idle retained slot costs less than a session, since it uses no CPU.
 	const sessionWeight = 4
-	limit := m.GetSessionLimit()
+	limit := m.host.GetSlotLimit(m.Decoy)
 	sessionCount := max(m.load.SessionCount+m.openCount, 0)
 	cost := min(loadScale, loadScale*(sessionWeight*sessionCount+m.load.IdleCount)/(sessionWeight*limit))
 	cost += utilizationWeight * loadScale * m.load.CPUPercent / 100
@@ -147,7 +148,10 @@ func (m candidate) computeCost(now time.Time, speculative bool, excluded []*memb
 	if m.Tier == protocol.Cheap && !m.host.agent.isLocal() {
 		cost |= penaltyRemote
 	}
-	if sessionCount >= limit {
+	if m.load.IsResetDue {
+		cost |= penaltyResetDue
+	}
+	if sessionCount >= limit || m.host.IsSingleSlot() && m.load.IdleCount > 0 {
 		cost |= penaltyEviction
 	}
 	if m.load.ClaimedCount >= limit || speculative && m.load.SessionCount >= limit {

@@ -84,11 +84,19 @@ func (m *Machine) advanceHandoff() {
 		m.abortHandoff("divergence")
 	}
 	if h.phase.isHolding() {
-		m.scheduleWakeup(h.holdDeadline)
-		if m.now >= h.holdDeadline {
+		deadline := h.holdDeadline + m.getHoldExtension()
+		m.scheduleWakeup(deadline)
+		if m.now >= deadline {
 			m.abortHandoff("hold timeout")
 		}
 	}
+}
+
+func (m *Machine) getHoldExtension() time.Duration {
+	if leader, _ := m.rankFollowers(roleTarget); leader != nil {
+		return m.policy.GetHoldExtension(leader.decoy)
+	}
+	return m.policy.GetHoldExtension("")
 }
 
 // manageTargets gives a session that needs a replay one target, and a

@@ -224,3 +224,14 @@ func TestForecastHearsOfEscalationByReplyOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldFollowsTheSpeedOfASlowMachine(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.holdExtension = 3 * time.Second
+	h.submitCommand("trigger")
+	h.expectEffects("open 1 full")
+	h.advanceClock(h.holdExtension)
+	h.expectEffects()
+	h.advanceClock(rules.DefaultHoldTimeout)
+	h.expectEffects("abort hold timeout", "send 0 trigger")
+}

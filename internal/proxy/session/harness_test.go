@@ -35,6 +35,7 @@ type harness struct {
 	// isBenign is the forecast. Each command replaces it, with true for "benign".
 	isBenign        bool
 	escalationCount int
+	holdExtension   time.Duration
 	roundTrip       time.Duration
 	greetingFlags   protocol.Flags
 	suspects        []string
@@ -186,6 +187,8 @@ func (h *harness) ObserveLead(LegID, protocol.Message, time.Duration)           
 func (h *harness) ObserveOverrun(protocol.Message, time.Duration, time.Duration) {}
 
 func (h *harness) ObserveEscalation() { h.escalationCount++ }
+
+func (h *harness) GetHoldExtension(string) time.Duration { return h.holdExtension }
 
 func (h *harness) GetRoundTrip() time.Duration { return h.roundTrip }
 

@@ -94,8 +94,12 @@ type Policy interface {
 	// IsDeterministic reports whether input is known to leave the same state on
 	// any full machine at any time.
 	IsDeterministic(input protocol.Message) bool
-	// GetRoundTrip returns the measured round trip to the full machines.
+	// GetRoundTrip returns the measured round trip to the full machines. For virtual
+	// machines it is at least the time of a command.
 	GetRoundTrip() time.Duration
+	// GetHoldExtension returns how much longer a hold lasts for the slow machine
+	// decoyName, or for any that could be chosen if that is empty.
+	GetHoldExtension(decoyName string) time.Duration
 	// IsOverloaded reports whether decoys are slow for all sessions, so that
 	// optional followers would only add to the delay.
 	IsOverloaded() bool

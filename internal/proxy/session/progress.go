@@ -93,7 +93,7 @@ func (m *Machine) getCompetitorTime(c *contest, leader *leg) time.Duration {
 	}
 	timeout := cheapStallTimeout
 	if leader.tier == protocol.Full {
-		timeout = max(c.timeout, fullStallTimeout)
+		timeout = max(c.timeout, fullStallTimeout) + m.policy.GetHoldExtension(leader.decoy)/2
 	}
 	factor := time.Duration(1) << min(c.competitorCount, stallDoublingLimit)
 	if m.policy.IsOverloaded() {

@@ -91,9 +91,12 @@ type Cache struct {
 	Directory string
 	// IsPrivileged is true for the host's root, whose layers keep their files' owners.
 	IsPrivileged bool
+	// isForGuest selects an ext4 file, which is then a virtual machine's disk.
+	isForGuest bool
 }
 
 // PrepareBase returns the path of the layer of the image at archivePath.
+// A guest's disk already is such a layer.
 func (c Cache) PrepareBase(archivePath string) (string, error) {
 	file, err := os.Open(archivePath)
 	if err != nil {
@@ -101,8 +104,8 @@ func (c Cache) PrepareBase(archivePath string) (string, error) {
 	}
 	defer file.Close()
 	status, err := file.Stat()
-	if err != nil {
-		return "", err
+	if err != nil || status.Mode().Type() == fs.ModeDevice {
+		return archivePath, err
 	}
 	version := fmt.Sprintln(status.Name(), status.Size(), status.ModTime().UnixNano(), describeAdaptation())
 	return c.PrepareLayer("root", version, func(output io.Writer) error {
@@ -137,7 +140,7 @@ func (c Cache) PrepareLayer(name, version string, writeArchive func(io.Writer) e
 		return "", err
 	}
 	convert := func(archive io.Reader, path string) error { return extractDirectory(archive, path, c.IsPrivileged) }
-	if c.IsPrivileged && unix.Access(LoopControlPath, unix.W_OK) == nil {
+	if c.isForGuest || c.IsPrivileged && unix.Access(LoopControlPath, unix.W_OK) == nil {
 		path, convert = path+".ext4", writeFileSystem
 	}
 	return path, createOnce(path, func(partialPath string) error {

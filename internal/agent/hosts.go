@@ -1,0 +1,118 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"slices"
+
+	"decoysplice/internal/cluster/config"
+)
+
+// SetHosts starts the hosts that are new and stops those that are gone. A host
+// whose settings changed is replaced, which ends its sessions. Other hosts are
+// not affected. After an error nothing has changed.
+func (a *Agent) SetHosts(inventory []config.DecoyHost) error {
+	a.inventoryMutex.Lock()
+	defer a.inventoryMutex.Unlock()
+	current := a.table.listHosts()
+	var hosts []*hostState
+	for _, settings := range inventory {
+		index := slices.IndexFunc(current, func(host *hostState) bool { return haveEqualSettings(host.DecoyHost, settings) })
+		if index >= 0 {
+			hosts = append(hosts, current[index])
+			continue
+		}
+		host, err := a.newHost(settings)
+		if err != nil {
+			return fmt.Errorf("decoy host %s: %w", settings.Name, err)
+		}
+		hosts = append(hosts, host)
+	}
+	a.table.setHosts(hosts)
+	a.table.setDrained(inventory)
+	select {
+	case a.inventoryChanges <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// haveEqualSettings ignores Decoy.Drained, which keeps a host's sessions.
+func haveEqualSettings(first, second config.DecoyHost) bool {
+	hasEqualDecoys := slices.EqualFunc(first.Decoys, second.Decoys, func(a, b config.Decoy) bool {
+		a.Drained = b.Drained
+		return reflect.DeepEqual(a, b)
+	})
+	first.Decoys = second.Decoys
+	return hasEqualDecoys && reflect.DeepEqual(first, second)
+}
+
+func (a *Agent) newHost(settings config.DecoyHost) (host *hostState, err error) {
+	host = newHostState(settings)
+	host.egress = newEgressReporter(a.table, host, a.options.RecordEgress)
+	if host.External == nil {
+		host.backend = &bundledBackend{table: a.table, host: host, gracePeriod: a.options.GracePeriod, openTimeout: bundledOpenTimeout}
+		return host, nil
+	}
+	host.backend, err = newExternalBackend(a.table, host, a.options.Adapters)
+	return host, err
+}
+
+// runHosts keeps one runHost for each host of the inventory, until ctx ends. A
+// removed host has released its interface before a new one starts.
+func (a *Agent) runHosts(ctx context.Context) {
+	stops := map[*hostState]func(){}
+	defer func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}()
+	for ; ctx.Err() == nil; receiveValue(ctx, a.inventoryChanges) {
+		hosts := a.table.listHosts()
+		for host, stop := range stops {
+			if !slices.Contains(hosts, host) {
+				stop()
+				delete(stops, host)
+				slog.Info("decoy host was removed", "host", host.Name)
+			}
+		}
+		for _, host := range hosts {
+			if stops[host] == nil {
+				stops[host] = startWorker(ctx, func(ctx context.Context) { a.runHost(ctx, host) })
+			}
+		}
+	}
+}
+
+func (a *Agent) runHost(ctx context.Context, host *hostState) {
+	if host.IsVM() {
+		newVMSupervisor(a.table, host, a.options).run(ctx)
+	} else {
+		host.backend.monitorHost(ctx)
+	}
+}
+
+// startWorker calls work in a goroutine. stop cancels it and waits for its return.
+func startWorker(ctx context.Context, work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work(ctx)
+	}()
+	return func() {
+		cancel()
+		<-done
+	}
+}
+
+// receiveValue returns the next value of channel, or the zero value if ctx ends.
+func receiveValue[T any](ctx context.Context, channel <-chan T) (value T) {
+	select {
+	case value = <-channel:
+	case <-ctx.Done():
+	}
+	return value
+}

@@ -1,0 +1,73 @@
+package learn
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/proxy/pool"
+)
+
+const leaseRetryInterval = 100 * time.Millisecond
+
+// LearnDecoy learns from the deployment's full machine decoyName, whose slots it
+// leases from the agent. The default for options.Protocols is all that it serves.
+func LearnDecoy(ctx context.Context, deployment *config.Deployment, decoyName string, options Options) (*persona.Persona, error) { //nolint:revive // a variant of Learn
+	agent, host, member, err := findFullMachine(deployment, decoyName)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := pki.Load(deployment.PKIDirectory, config.OperatorName)
+	if err != nil {
+		return nil, err
+	}
+	decoys := pool.New(pool.Options{TLS: credentials.ClientConfig(pki.RoleAgent), GracePeriod: deployment.Sessions.LeaseGracePeriod})
+	defer decoys.Close()
+	decoys.SetAgents([]config.Agent{agent}, 0, 1)
+	if len(options.Protocols) == 0 {
+		options.Protocols = slices.DeleteFunc(deployment.ListProtocols(), func(name string) bool { return !host.ServesProtocol(member, name) })
+	}
+	return Learn(ctx, func(binding protocol.Binding) (protocol.Conn, error) {
+		return waitForLease(ctx, decoys, pool.Request{Tier: protocol.Full, Decoy: decoyName, Binding: binding}, host.GetVM().StartTimeout)
+	}, options)
+}
+
+func findFullMachine(deployment *config.Deployment, name string) (config.Agent, config.DecoyHost, config.Decoy, error) {
+	var names []string
+	for _, agent := range deployment.Agents {
+		for _, host := range agent.Hosts {
+			for _, member := range host.Decoys {
+				if member.Tier != protocol.Full {
+					continue
+				}
+				if member.Name == name {
+					return agent, host, member, nil
+				}
+				names = append(names, member.Name)
+			}
+		}
+	}
+	return config.Agent{}, config.DecoyHost{}, config.Decoy{}, fmt.Errorf("no full machine has the name %q, expected one of %q", name, names)
+}
+
+// waitForLease repeats request while the machine boots, is reset or is occupied.
+func waitForLease(ctx context.Context, decoys *pool.Pool, request pool.Request, timeout time.Duration) (protocol.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		lease, err := decoys.Open(ctx, request)
+		if err == nil {
+			return lease, nil
+		}
+		sleep.For(ctx, leaseRetryInterval)
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("no slot within %s, for which the agent's log has the cause: %w", timeout, err)
+		}
+	}
+}
