@@ -20,28 +20,32 @@ import (
 const (
 	// connectTimeout limits a dial, and a dial with its login.
 	connectTimeout = 30 * time.Second
-	// silenceTimeout fails a connection whose data or keepalives are not accepted.
-	silenceTimeout   = 5 * time.Second
-	portPollInterval = 100 * time.Millisecond
+	// cheapSilenceTimeout fails a connection whose data or keepalives are not accepted.
+	// A full host gets the grace period, since no replay restores its state.
+	cheapSilenceTimeout = 5 * time.Second
+	portPollInterval    = 100 * time.Millisecond
 )
 
-// externalDialer detects a silent host with keepalives, since an ordinary
+// newExternalDialer detects a silent host with keepalives, since an ordinary
 // protocol has no heartbeat.
-var externalDialer = net.Dialer{
-	Timeout:         connectTimeout,
-	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second},
-	Control: func(_, _ string, raw syscall.RawConn) error {
-		var optionError error
-		err := raw.Control(func(fd uintptr) {
-			optionError = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTimeout.Milliseconds()))
-		})
-		return cmp.Or(err, optionError)
-	},
+func newExternalDialer(silenceTimeout time.Duration) net.Dialer {
+	return net.Dialer{
+		Timeout:         connectTimeout,
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second},
+		Control: func(_, _ string, raw syscall.RawConn) error {
+			var optionError error
+			err := raw.Control(func(fd uintptr) {
+				optionError = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTimeout.Milliseconds()))
+			})
+			return cmp.Or(err, optionError)
+		},
+	}
 }
 
 // externalBackend reaches a virtual machine or a third-party emulator through
 // its ordinary protocols.
 type externalBackend struct {
+	dialer      net.Dialer
 	table       *leaseTable
 	host        *hostState
 	adapters    map[string]protocol.Adapter
@@ -50,8 +54,13 @@ type externalBackend struct {
 	dialFailures chan struct{}
 }
 
-func newExternalBackend(table *leaseTable, host *hostState, adapters map[string]protocol.Adapter) (*externalBackend, error) {
+func newExternalBackend(table *leaseTable, host *hostState, options Options) (*externalBackend, error) {
+	adapters, silenceTimeout := options.Adapters, cheapSilenceTimeout
+	if host.IsVM() {
+		silenceTimeout = max(silenceTimeout, options.GracePeriod)
+	}
 	b := &externalBackend{
+		dialer:       newExternalDialer(silenceTimeout),
 		table:        table,
 		host:         host,
 		adapters:     adapters,
@@ -100,7 +109,7 @@ func (b *externalBackend) waitForPort(ctx context.Context, port uint16) {
 }
 
 func (b *externalBackend) dialPort(ctx context.Context, port uint16) (net.Conn, error) {
-	return externalDialer.DialContext(ctx, "tcp", netip.AddrPortFrom(b.host.Address, port).String())
+	return b.dialer.DialContext(ctx, "tcp", netip.AddrPortFrom(b.host.Address, port).String())
 }
 
 func (b *externalBackend) openSession(held *lease, request link.OpenRequest) (protocol.Conn, error) {

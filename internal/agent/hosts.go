@@ -56,7 +56,7 @@ func (a *Agent) newHost(settings config.DecoyHost) (host *hostState, err error) 
 		host.backend = &bundledBackend{table: a.table, host: host, gracePeriod: a.options.GracePeriod, openTimeout: bundledOpenTimeout}
 		return host, nil
 	}
-	host.backend, err = newExternalBackend(a.table, host, a.options.Adapters)
+	host.backend, err = newExternalBackend(a.table, host, a.options)
 	return host, err
 }
 

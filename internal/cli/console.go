@@ -53,7 +53,7 @@ func newConsoleCommand() *cobra.Command {
 		log.ReportProgress = nil
 		return console.Serve(ctx, listener, console.Options{
 			Token: token, Index: log.Index, OpenSession: log.openSession,
-			CheckNodes: newNodeChecker(log.flags.deploymentFlags), EscalateSession: log.escalateSession,
+			CheckNodes: newNodeChecker(log.flags.deploymentFlags), EscalateSession: log.escalateToSlot,
 		})
 	})
 	command.PreRunE = func(*cobra.Command, []string) error {

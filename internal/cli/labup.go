@@ -33,6 +33,7 @@ func addLabFlags(command *cobra.Command) *labFlags {
 	flags.IntVar(&f.options.FullCount, "full", 0, "number of full machines (default 2, or one per agent)")
 	flags.IntVar(&f.options.FullSessionLimit, "full-session-limit", 0, "sessions per full machine (default 100)")
 	flags.IntVar(&f.options.VMCount, "vms", 0, "number of QEMU guests with slots, which replace the other full machines for SSH")
+	flags.IntVar(&f.options.WholeVMCount, "whole-vms", 0, "number of further guests that each take one visit, with root over the kernel")
 	flags.BoolVar(&f.options.Real, "real", false, "run OpenSSH and Postfix on the full machines; needs root")
 	flags.StringVar(&f.attachmentPath, "attach", "", "`file` that lists your own servers, which replace bundled decoys")
 	flags.StringVar(&f.rulesPath, "rules", "", "rules `file` that replaces the shipped rules")

@@ -21,10 +21,11 @@ const escalationTimeout = 10 * time.Second
 
 func newSessionsEscalateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "escalate ID", Short: "Move a live session to a full machine (needs the operator's certificate)", Args: cobra.ExactArgs(1)}
+	prefersWholeVM := command.Flags().Bool("whole-vm", false, "ask for a whole virtual machine in place of a slot")
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, arguments []string) error {
 		summary, err := log.resolveSession(ctx, arguments[0])
 		if err == nil {
-			summary, err = log.escalateSession(ctx, summary)
+			summary, err = log.escalateSession(ctx, summary, *prefersWholeVM)
 		}
 		if err == nil {
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Session %s is on full machine %s.\n", summary.ID, summary.Decoy)
@@ -34,9 +35,13 @@ func newSessionsEscalateCommand() *cobra.Command {
 	return command
 }
 
+func (l *indexedLog) escalateToSlot(ctx context.Context, summary index.Summary) (index.Summary, error) {
+	return l.escalateSession(ctx, summary, false)
+}
+
 // escalateSession returns when the capture log shows the session on a full machine.
-func (l *indexedLog) escalateSession(ctx context.Context, summary index.Summary) (index.Summary, error) {
-	if err := l.flags.requestEscalation(ctx, summary); err != nil {
+func (l *indexedLog) escalateSession(ctx context.Context, summary index.Summary, prefersWholeVM bool) (index.Summary, error) {
+	if err := l.flags.requestEscalation(ctx, summary, prefersWholeVM); err != nil {
 		return summary, err
 	}
 	for deadline := time.Now().Add(escalationTimeout); summary.Tier != string(protocol.Full); {
@@ -55,7 +60,7 @@ func (l *indexedLog) escalateSession(ctx context.Context, summary index.Summary)
 	return summary, nil
 }
 
-func (f *deploymentFlags) requestEscalation(ctx context.Context, summary index.Summary) error {
+func (f *deploymentFlags) requestEscalation(ctx context.Context, summary index.Summary, prefersWholeVM bool) error {
 	cluster, err := f.connectToCluster()
 	if err != nil {
 		return err
@@ -68,7 +73,7 @@ func (f *deploymentFlags) requestEscalation(ctx context.Context, summary index.S
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, escalationTimeout)
 	defer cancel()
-	if _, err := proxy.EscalateSession.Call(ctx, client, node.Address.String(), summary.ID); err != nil {
+	if _, err := proxy.EscalateSession.Call(ctx, client, node.Address.String(), proxy.Escalation{ID: summary.ID, PrefersWholeVM: prefersWholeVM}); err != nil {
 		return fmt.Errorf("%s: %w", node.Name, err)
 	}
 	return nil

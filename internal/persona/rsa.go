@@ -27,6 +27,14 @@ func (k lazyRSAKey) Sign(random io.Reader, digest []byte, options crypto.SignerO
 	return k.get().Sign(random, digest, options)
 }
 
+// GetPrivateKey returns an element of Identity.HostKeys as a type of the standard library.
+func GetPrivateKey(signer crypto.Signer) crypto.PrivateKey {
+	if lazy, isLazy := signer.(lazyRSAKey); isLazy {
+		return lazy.get()
+	}
+	return signer
+}
+
 // newRSAKey returns the key of label. rsa.GenerateKey cannot be used: its result
 // is deliberately not a function of its random source.
 func (i *Identities) newRSAKey(label string, bitCount int) lazyRSAKey {

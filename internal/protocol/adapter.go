@@ -161,4 +161,9 @@ type Binding struct {
 	Login     Login     `json:"login"`
 	// Seed is random for each session.
 	Seed uint64 `json:"seed"`
+	// HostKeys is set only for a whole machine.
+	HostKeys *HostKeys `json:"host_keys,omitempty"`
 }
+
+// HostKeys holds the private SSH host keys of one public address, as PKCS #8.
+type HostKeys [][]byte

@@ -20,12 +20,14 @@ func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool
 	ctx, cancel := context.WithCancel(context.Background())
 	e.legs[id] = &leg{id: id, cancelOpen: cancel}
 	go (*relay)(e).openLeg(ctx, e.legs[id], pool.Request{
-		Tier:        tier,
-		Binding:     binding,
-		Speculative: speculative,
-		HasWrites:   tier == protocol.Full && e.machine != nil && e.machine.HasUnsavedWrites(),
-		Detachable:  tier == protocol.Full && e.isDetachable(),
-		Exclude:     exclude,
+		Tier:           tier,
+		Binding:        binding,
+		Speculative:    speculative,
+		HasWrites:      tier == protocol.Full && e.machine != nil && e.machine.HasUnsavedWrites(),
+		Detachable:     tier == protocol.Full && e.isDetachable(),
+		PrefersWholeVM: tier == protocol.Full && e.machine != nil && e.machine.PrefersWholeVM(),
+		EncodeHostKeys: e.encodeHostKeys,
+		Exclude:        exclude,
 	})
 }
 

@@ -16,8 +16,14 @@ import (
 var (
 	// EscalateSession starts the handoff of a live session. Its outcome appears
 	// in the capture log.
-	EscalateSession = rpc.Method[record.SessionID, struct{}]{Path: "/v1/escalate", Roles: []pki.Role{pki.RoleOperator}}
+	EscalateSession = rpc.Method[Escalation, struct{}]{Path: "/v1/escalate", Roles: []pki.Role{pki.RoleOperator}}
 )
+
+// Escalation is the request of EscalateSession.
+type Escalation struct {
+	ID             record.SessionID `json:"id"`
+	PrefersWholeVM bool             `json:"whole_vm,omitempty"`
+}
 
 func (s *server) newOperatorMux() *http.ServeMux {
 	mux := http.NewServeMux()
@@ -25,14 +31,14 @@ func (s *server) newOperatorMux() *http.ServeMux {
 	return mux
 }
 
-func (s *server) escalateSession(_ context.Context, caller string, id record.SessionID) (struct{}, error) {
-	found, ok := s.relays.Load(id.String())
+func (s *server) escalateSession(_ context.Context, caller string, request Escalation) (struct{}, error) {
+	found, ok := s.relays.Load(request.ID.String())
 	if !ok {
-		return struct{}{}, fmt.Errorf("session %s has ended or has not logged in", id)
+		return struct{}{}, fmt.Errorf("session %s has ended or has not logged in", request.ID)
 	}
 	r := found.(*relay)
 	defer r.recoverPanic()
-	trigger := &rules.Trigger{Rule: "manual:" + caller, HoldTimeout: rules.DefaultHoldTimeout}
+	trigger := &rules.Trigger{Rule: "manual:" + caller, HoldTimeout: rules.DefaultHoldTimeout, PrefersWholeVM: request.PrefersWholeVM}
 	r.step(func(now time.Duration) { r.machine.Escalate(now, trigger) })
 	return struct{}{}, nil
 }

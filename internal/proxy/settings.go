@@ -68,10 +68,12 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 }
 
 // allowsReservation is false if follower_debt exceeds the time of an open, or if
-// a full machine is external, since even an unused lease of one costs a reset.
+// sessions may get whole machines unasked, since even an unused lease of one costs a reset.
 func allowsReservation(deployment *config.Deployment) bool {
 	const openDuration = 5 * time.Millisecond
-	return deployment.Sessions.FollowerDebt < openDuration && !slices.ContainsFunc(deployment.ListDecoyHosts(), config.DecoyHost.IsSingleSlot)
+	hosts := deployment.ListDecoyHosts()
+	hasSlots := slices.ContainsFunc(hosts, func(host config.DecoyHost) bool { return host.IsVM() && !host.IsSingleSlot() })
+	return deployment.Sessions.FollowerDebt < openDuration && (hasSlots || !slices.ContainsFunc(hosts, config.DecoyHost.IsSingleSlot))
 }
 
 func (s *settings) findPersona(name string) *persona.Persona { return s.profiles[name].persona }

@@ -1,6 +1,8 @@
 package vm
 
 import (
+	"cmp"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,6 +18,8 @@ import (
 	"decoysplice/internal/lab/labtest"
 )
 
+var personaPath = flag.String("persona", "", "persona `file` of a lab with guests, to run subtests without the first")
+
 // TestGuests shares one persona, because learning it from an emulated guest takes minutes.
 func TestGuests(t *testing.T) {
 	testenv.RequireRoot(t)
@@ -27,8 +31,9 @@ func TestGuests(t *testing.T) {
 		t.Run("hypervisor privileges", c.testHypervisorPrivileges)
 		t.Run("ten attackers in one guest", c.testIsolation)
 	})
-	persona, err := os.ReadFile(filepath.Join(directory, "lab-persona.yaml"))
+	persona, err := os.ReadFile(cmp.Or(*personaPath, filepath.Join(directory, "lab-persona.yaml")))
 	testenv.RequireNoError(t, err)
+	t.Run("whole machines", func(t *testing.T) { testWholeMachines(t, persona) })
 	t.Run("containment and life cycle", func(t *testing.T) { testHostileGuest(t, persona) })
 }
 

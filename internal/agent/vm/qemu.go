@@ -58,7 +58,7 @@ func CheckQEMU() error {
 	if err != nil {
 		return fmt.Errorf("a guest needs a tap interface: %w", err)
 	}
-	return errors.Join(device.Close(), checkExecutable())
+	return device.Close()
 }
 
 // GetPIDPath returns the file that names the QEMU process of a host, in the directory given to Open.

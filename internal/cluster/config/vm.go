@@ -64,6 +64,9 @@ func (l Libvirt) ParseURI() (*url.URL, error) { return url.Parse(cmp.Or(l.URI, "
 // IsVM reports whether the agent resets the host.
 func (h DecoyHost) IsVM() bool { return h.VM != nil || h.IsSingleSlot() }
 
+// TakesHostKeys reports whether a visit's machine gets the host keys of the contacted address.
+func (h DecoyHost) TakesHostKeys() bool { return h.IsSingleSlot() && h.External == nil }
+
 // GetVM returns the settings of a host for which IsVM is true, with their defaults.
 func (h DecoyHost) GetVM() (settings VM) {
 	if h.VM != nil {

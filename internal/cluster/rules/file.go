@@ -63,6 +63,7 @@ type rule struct {
 	Pattern     string       `yaml:"pattern"`
 	Except      string       `yaml:"except"`
 	HoldTimeout milliseconds `yaml:"hold_timeout_ms"`
+	WholeVM     bool         `yaml:"whole_vm"`
 	Escalate    bool         `yaml:"escalate"`
 	expression  *prefilter.Regexp
 	// exception is nil if Except is empty.

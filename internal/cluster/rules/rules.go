@@ -17,10 +17,12 @@ type Trigger struct {
 	Rule string
 	// HoldTimeout bounds the wait for the full machine.
 	HoldTimeout time.Duration
+	// PrefersWholeVM asks for a virtual machine of its own in place of a slot.
+	PrefersWholeVM bool
 }
 
 func (s *Set) newTrigger(r rule) *Trigger {
-	return &Trigger{Rule: r.Name, HoldTimeout: time.Duration(cmp.Or(r.HoldTimeout, s.file.HoldTimeout))}
+	return &Trigger{Rule: r.Name, HoldTimeout: time.Duration(cmp.Or(r.HoldTimeout, s.file.HoldTimeout)), PrefersWholeVM: r.WholeVM}
 }
 
 func findRule(candidates []rule, command string) int {

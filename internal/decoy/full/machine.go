@@ -39,6 +39,8 @@ type Options struct {
 	WarmSlotCount int
 	// Limits applies to each sandbox.
 	Limits Limits
+	// OwnsKernel is as in sandbox.Options.
+	OwnsKernel bool
 	// Network is optional. Without it, a sandbox can reach only itself.
 	Network Network
 }

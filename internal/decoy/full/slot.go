@@ -43,7 +43,7 @@ func startSandboxService(options Options, server *daemon, adapter protocol.Adapt
 		return nil, err
 	}
 	base.Preload()
-	s := &sandboxService{options: sandbox.Options{Layers: []*sandbox.Layer{base}, Limits: options.Limits, User: "root"}, network: options.Network}
+	s := &sandboxService{options: sandbox.Options{Layers: []*sandbox.Layer{base}, Limits: options.Limits, User: "root", OwnsKernel: options.OwnsKernel}, network: options.Network}
 	s.options.Layout, err = layout.New(base.Files)
 	if err != nil {
 		return nil, err

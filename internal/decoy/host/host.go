@@ -74,6 +74,8 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 					Adapters:       h.adapters,
 					Protocols:      entry.Protocols,
 					Real:           settings.Real,
+					OwnsKernel:     settings.IsSingleSlot(),
+					WarmSlotCount:  getWarmSlotCount(settings),
 					Limits:         computeSlotLimits(settings),
 					ImagePath:      settings.Image,
 					CacheDirectory: settings.Directory,

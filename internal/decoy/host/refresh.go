@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -40,6 +41,14 @@ func reseedKernel(entropy string) error {
 	return errors.Join(err, unix.IoctlSetInt(int(device.Fd()), unix.RNDRESEEDCRNG, 0))
 }
 
+// getWarmSlotCount returns 0 for the default.
+func getWarmSlotCount(settings config.DecoyHost) int {
+	if settings.IsSingleSlot() {
+		return 1
+	}
+	return 0
+}
+
 // computeSlotLimits keeps one slot from taking all memory of a small virtual machine,
 // which also holds the slot's files. Zero values select the defaults.
 func computeSlotLimits(settings config.DecoyHost) full.Limits {
@@ -49,7 +58,7 @@ func computeSlotLimits(settings config.DecoyHost) full.Limits {
 	memorySize := system.Totalram * uint64(system.Unit)
 	switch {
 	case settings.IsSingleSlot():
-		return full.Limits{DiskBytes: memorySize / wholeDivisor, MemoryBytes: memorySize}
+		return full.Limits{DiskBytes: memorySize / wholeDivisor, MemoryBytes: memorySize, CPUPercent: 100 * uint64(runtime.NumCPU())}
 	case settings.IsVM():
 		limit := min(memorySize/sharedDivisor, defaultLimit)
 		return full.Limits{DiskBytes: limit, MemoryBytes: limit}

@@ -24,7 +24,7 @@ func addPrivilegedMounts(mounts map[string]*os.File, userNamespace *os.File, roo
 	}
 	return shared.callInNamespace(func() (err error) {
 		for _, layer := range layers {
-			mounts[layer.path], err = createMappedMount(layer.directory, userNamespace)
+			mounts[layer.path], err = createMappedMount(layer.directory, userNamespace, rootHostID)
 			if err != nil {
 				return err
 			}
@@ -35,16 +35,17 @@ func addPrivilegedMounts(mounts map[string]*os.File, userNamespace *os.File, roo
 
 // createMappedMount returns a mount of path on which the host's root appears as
 // the root of a user namespace.
-func createMappedMount(path string, userNamespace *os.File) (*os.File, error) {
+func createMappedMount(path string, userNamespace *os.File, rootHostID int) (*os.File, error) {
 	tree, err := unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("open_tree", err)
 	}
-	err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{
-		Attr_set:    unix.MOUNT_ATTR_IDMAP | unix.MOUNT_ATTR_RDONLY,
-		Propagation: unix.MS_PRIVATE,
-		Userns_fd:   uint64(userNamespace.Fd()),
-	})
+	attributes := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY, Propagation: unix.MS_PRIVATE}
+	if rootHostID != 0 {
+		attributes.Attr_set |= unix.MOUNT_ATTR_IDMAP
+		attributes.Userns_fd = uint64(userNamespace.Fd())
+	}
+	err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &attributes)
 	if err != nil {
 		unix.Close(tree)
 		return nil, fmt.Errorf("map ids of %s: %w", path, err)

@@ -42,6 +42,9 @@ type Options struct {
 	// SSHBanner is what port 22 sends inside the sandbox. If it is empty, the port
 	// is left to a real sshd.
 	SSHBanner string
+	// OwnsKernel makes the sandbox's root the machine's own, with every capability. It
+	// then isolates nothing, and only gives an identity to a virtual machine for one visit.
+	OwnsKernel bool
 }
 
 // instance is the guest process and its namespaces, which outlast a reset.
@@ -90,6 +93,9 @@ func Start(ctx context.Context, options Options) (*Sandbox, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.OwnsKernel {
+		launch = control.Launch{}
+	}
 	conn, remote, err := newControlPair()
 	if err != nil {
 		return nil, err
@@ -128,6 +134,7 @@ func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc) 
 		reportExit(errGuestExited)
 	}()
 	boot := &control.Boot{Skeleton: s.options.Layout.ListSkeleton(), ListensForSSH: s.options.SSHBanner != "", Limits: s.options.Limits, SingleID: !HasIDRanges()}
+	boot.OwnsKernel = s.options.OwnsKernel
 	boot.Limits.ProcessCount += syntheticProcessLimit
 	for _, layer := range s.options.Layers {
 		boot.Layers = append(boot.Layers, layer.path)
@@ -221,6 +228,11 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 		},
 	})
 	request := &control.Bind{Hostname: binding.Hostname, LastPID: shell.NewPIDPlan(binding).Advance(), Files: s.options.Layout.ListIdentityFiles(binding)}
+	hostKeys, err := s.options.Layout.ListHostKeyFiles(binding)
+	if err != nil {
+		return fmt.Errorf("format the host keys: %w", err)
+	}
+	request.Files = append(request.Files, hostKeys...)
 	if !binding.BootTime.IsZero() {
 		request.BootTime = int(binding.BootTime.UnixNano())
 	}

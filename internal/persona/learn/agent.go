@@ -33,9 +33,13 @@ func LearnDecoy(ctx context.Context, deployment *config.Deployment, decoyName st
 	if len(options.Protocols) == 0 {
 		options.Protocols = slices.DeleteFunc(deployment.ListProtocols(), func(name string) bool { return !host.ServesProtocol(member, name) })
 	}
-	return Learn(ctx, func(binding protocol.Binding) (protocol.Conn, error) {
+	open := func(binding protocol.Binding) (protocol.Conn, error) {
 		return waitForLease(ctx, decoys, pool.Request{Tier: protocol.Full, Decoy: decoyName, Binding: binding}, host.GetVM().StartTimeout)
-	}, options)
+	}
+	if host.IsSingleSlot() {
+		open = serializeSessions(open, options.Protocols...)
+	}
+	return Learn(ctx, open, options)
 }
 
 func findFullMachine(deployment *config.Deployment, name string) (config.Agent, config.DecoyHost, config.Decoy, error) {

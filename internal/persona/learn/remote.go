@@ -48,20 +48,16 @@ func LearnRemote(ctx context.Context, endpoints map[string]Endpoint, options Opt
 		}
 		options.Handshake = measured
 	}
-	learned, err := Learn(ctx, newRemoteOpener(ctx, endpoints), options)
+	learned, err := Learn(ctx, serializeSessions(newRemoteOpener(ctx, endpoints), "ssh"), options)
 	if err == nil && version != "" {
 		learned.Services["ssh"]["version"] = version
 	}
 	return learned, err
 }
 
-// newRemoteOpener allows one SSH session at a time: on a machine without slots,
-// sessions see each other's processes.
 func newRemoteOpener(ctx context.Context, endpoints map[string]Endpoint) Opener {
-	const logoutDelay = 200 * time.Millisecond
 	protocols := adapters.New(nil)
-	var shellMutex sync.Mutex
-	connect := func(binding protocol.Binding) (protocol.Conn, error) {
+	return func(binding protocol.Binding) (protocol.Conn, error) {
 		endpoint := endpoints[binding.Protocol]
 		socket, err := endpoint.dialServer(ctx)
 		if err != nil {
@@ -71,18 +67,25 @@ func newRemoteOpener(ctx context.Context, endpoints map[string]Endpoint) Opener 
 			Binding: binding, User: endpoint.User, Password: endpoint.Password, PrivateKey: endpoint.PrivateKey, Dial: endpoint.dialServer,
 		})
 	}
+}
+
+// serializeSessions allows one session of protocols at a time: on a machine without
+// slots, sessions see each other's processes.
+func serializeSessions(open Opener, protocols ...string) Opener {
+	const logoutDelay = 200 * time.Millisecond
+	var mutex sync.Mutex
 	return func(binding protocol.Binding) (protocol.Conn, error) {
-		if binding.Protocol != "ssh" {
-			return connect(binding)
+		if !slices.Contains(protocols, binding.Protocol) {
+			return open(binding)
 		}
-		shellMutex.Lock()
-		conn, err := connect(binding)
+		mutex.Lock()
+		conn, err := open(binding)
 		if err != nil {
-			shellMutex.Unlock()
+			mutex.Unlock()
 			return nil, err
 		}
 		return slotConn{conn, sync.OnceValue(func() error {
-			time.AfterFunc(logoutDelay, shellMutex.Unlock)
+			time.AfterFunc(logoutDelay, mutex.Unlock)
 			return nil
 		})}, nil
 	}

@@ -52,6 +52,11 @@ type Request struct {
 	AccountQuery *protocol.AccountQuery
 	// HasWrites ranks a speculative lease as a visit's state.
 	HasWrites bool
+	// PrefersWholeVM chooses a slot only if no whole machine is free. Without it, whole
+	// machines are chosen only where there is no other kind.
+	PrefersWholeVM bool
+	// EncodeHostKeys, if not nil, supplies Binding.HostKeys.
+	EncodeHostKeys func() *protocol.HostKeys
 	// Detachable permits Lease.Detach.
 	Detachable bool
 	// Exclude names decoys that must not be chosen. Their hosts are avoided
@@ -68,6 +73,9 @@ func (r Request) getClass() class {
 }
 
 func (r Request) convertFor(target *member) link.OpenRequest {
+	if target.host.TakesHostKeys() && r.EncodeHostKeys != nil && r.Binding.Protocol == "ssh" {
+		r.Binding.HostKeys = r.EncodeHostKeys()
+	}
 	return link.OpenRequest{
 		Decoy:        target.Name,
 		Host:         target.host.Name,

@@ -55,6 +55,7 @@ const (
 	penaltyThirdLeg
 	penaltyResetDue
 	penaltyEviction
+	penaltySharedKernel
 	penaltyOverdueHost
 	penaltySilentHost
 	penaltyExhausted
@@ -96,11 +97,13 @@ func (p *Pool) selectMemberLocked(request Request) *member {
 	var best *member
 	var bestCost, tieCount int
 	now, failedNames := time.Now(), p.failures[request.Binding.SessionID]
-	for _, option := range p.listCandidatesLocked(request) {
-		if !option.available || slices.Contains(request.Exclude, option.Name) {
+	candidates := p.listCandidatesLocked(request)
+	needsSlot := !request.PrefersWholeVM && slices.ContainsFunc(candidates, func(option candidate) bool { return !option.host.IsSingleSlot() })
+	for _, option := range candidates {
+		if !option.available || slices.Contains(request.Exclude, option.Name) || needsSlot && option.host.IsSingleSlot() {
 			continue
 		}
-		cost := option.computeCost(now, request.Speculative, excluded)
+		cost := option.computeCost(now, &request, excluded)
 		if slices.Contains(failedNames, option.Name) {
 			cost |= penaltyFailedBefore
 		}
@@ -134,7 +137,7 @@ func (p *Pool) removePlacement(sessionID, decoyName string) {
 
 // computeCost never rules a decoy out: one that was reported as exhausted may
 // have had a session end since.
-func (m candidate) computeCost(now time.Time, speculative bool, excluded []*member) int {
+func (m candidate) computeCost(now time.Time, request *Request, excluded []*member) int {
 	// An idle retained slot costs less than a session, since it uses no CPU.
 	const sessionWeight = 4
 	limit := m.host.GetSlotLimit(m.Decoy)
@@ -148,13 +151,16 @@ func (m candidate) computeCost(now time.Time, speculative bool, excluded []*memb
 	if m.Tier == protocol.Cheap && !m.host.agent.isLocal() {
 		cost |= penaltyRemote
 	}
+	if request.PrefersWholeVM && !m.host.IsSingleSlot() {
+		cost |= penaltySharedKernel
+	}
 	if m.load.IsResetDue {
 		cost |= penaltyResetDue
 	}
 	if sessionCount >= limit || m.host.IsSingleSlot() && m.load.IdleCount > 0 {
 		cost |= penaltyEviction
 	}
-	if m.load.ClaimedCount >= limit || speculative && m.load.SessionCount >= limit {
+	if m.load.ClaimedCount >= limit || request.Speculative && m.load.SessionCount >= limit {
 		cost |= penaltyExhausted
 	}
 	for _, other := range excluded {

@@ -45,7 +45,7 @@ func TestCostOrdersDecoys(t *testing.T) {
 	previous := -1
 	for index, target := range ascending {
 		target.SessionLimit, target.Tier = 10, protocol.Cheap
-		cost := candidate{member: target}.computeCost(time.Now(), false, []*member{peer})
+		cost := candidate{member: target}.computeCost(time.Now(), &Request{}, []*member{peer})
 		if cost <= previous {
 			t.Errorf("decoy %d costs %d, expected more than %d", index, cost, previous)
 		}

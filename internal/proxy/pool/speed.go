@@ -28,6 +28,7 @@ func (p *Pool) updateSpeedsLocked() {
 		if speed := target.load.Speed; speed != (link.Speed{}) {
 			table.byDecoy[name] = speed
 			for _, key := range listClasses(target.host.DecoyHost, target.Decoy) {
+				key.isWhole = false
 				table.slowestByClass[key] = selectSlower(table.slowestByClass[key], speed)
 			}
 		}

@@ -25,6 +25,8 @@ type class struct {
 	tier     protocol.Tier
 	persona  string
 	protocol string
+	// isWhole gives whole machines subsets of their own. A request does not set it.
+	isWhole bool
 }
 
 // listClasses returns the classes in which a decoy takes sessions. An empty
@@ -42,7 +44,7 @@ func listClasses(parent config.DecoyHost, settings config.Decoy) []class {
 	}
 	classes := make([]class, len(protocols))
 	for index, name := range protocols {
-		classes[index] = class{tier: settings.Tier, persona: settings.Persona, protocol: name}
+		classes[index] = class{tier: settings.Tier, persona: settings.Persona, protocol: name, isWhole: parent.IsSingleSlot()}
 	}
 	return classes
 }
@@ -86,7 +88,7 @@ func selectSubsets(inventory []config.Agent, machine string, proxyIndex, proxyCo
 // rankMemberLocked reports whether target takes this proxy's sessions of a class.
 func (p *Pool) rankMemberLocked(target *member, requested class) (isPreferred, isInSubset bool) {
 	for _, key := range listClasses(target.host.DecoyHost, target.Decoy) {
-		if key == requested || key == (class{tier: requested.tier, persona: requested.persona}) {
+		if key.tier == requested.tier && key.persona == requested.persona && (key.protocol == requested.protocol || key.protocol == "") {
 			isPreferred, isInSubset = p.subsets[key][target.host.agent.node.Name]
 		}
 	}

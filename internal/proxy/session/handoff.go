@@ -22,6 +22,7 @@ type handoffState struct {
 	retry          backoff
 	divergedDecoys []string
 	lastDivergence event.Divergence
+	prefersWholeVM bool
 }
 
 // Escalate starts a handoff that no input has triggered.
@@ -29,6 +30,9 @@ func (m *Machine) Escalate(now time.Duration, trigger *rules.Trigger) {
 	m.now = now
 	m.beginHold(phaseHoldingTrigger, trigger, "", 0)
 }
+
+// PrefersWholeVM reports whether a trigger has asked for a whole virtual machine.
+func (m *Machine) PrefersWholeVM() bool { return m.handoff.prefersWholeVM }
 
 // HandleLegClaimed reports that leg id can no longer be evicted.
 func (m *Machine) HandleLegClaimed(id LegID) {
@@ -47,6 +51,10 @@ func (m *Machine) beginHold(phase handoffPhase, trigger *rules.Trigger, command 
 	if h.phase == phaseNone {
 		h.retry = backoff{} // refusals of a speculative follower do not apply
 		m.policy.ObserveEscalation()
+	}
+	if trigger.PrefersWholeVM && !h.prefersWholeVM {
+		h.prefersWholeVM = true
+		m.releaseFollowers(func(l *leg) bool { return l.isFollower() && l.tier == protocol.Full })
 	}
 	if !h.phase.isHolding() {
 		m.effects.Record(event.HandoffBegin{Rule: trigger.Rule, Command: command})

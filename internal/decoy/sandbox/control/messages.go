@@ -52,7 +52,8 @@ var requestConstructors = [...]func() Request{
 // Launch is the only request to a launcher. It carries the control socket of the
 // new guest, and is answered with Reply.PID.
 type Launch struct {
-	// HostID is the first of the IDCount host ids of the sandbox.
+	// HostID is the first of the IDCount host ids of the sandbox. With no ids, it
+	// has no user namespace of its own.
 	HostID, IDCount int
 	// Account has the only id if IDCount is 1.
 	Account Account
@@ -106,11 +107,13 @@ type Boot struct {
 	Limits        Limits
 	// SingleID is true if the user namespace maps only the guest's own ids.
 	SingleID bool
+	// OwnsKernel leaves out the restrictions of a shared kernel.
+	OwnsKernel bool
 }
 
 func (r *Boot) listFields() (requestCode, []any) {
 	return codeBoot, []any{
-		&r.Layers, &r.MountPoints, &r.Skeleton, &r.ListensForSSH, &r.SingleID,
+		&r.Layers, &r.MountPoints, &r.Skeleton, &r.ListensForSSH, &r.SingleID, &r.OwnsKernel,
 		&r.Limits.DiskBytes, &r.Limits.MemoryBytes, &r.Limits.ProcessCount, &r.Limits.CPUPercent,
 	}
 }

@@ -88,7 +88,7 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		if err := g.boot(*request, descriptors); err != nil {
 			return reply, err
 		}
-		return buildBootReply(request.ListensForSSH)
+		return buildBootReply(*request)
 	case *control.Reset:
 		err = g.reset()
 	case *control.AddProcesses:
@@ -139,7 +139,7 @@ func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 	if err := g.buildRoot(boot, mounts); err != nil {
 		return err
 	}
-	if err := g.mountProc(boot.Limits); err != nil {
+	if err := g.mountProc(boot); err != nil {
 		return err
 	}
 	if err := coverProcFiles(mounts); err != nil {
@@ -148,21 +148,25 @@ func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 	if err := enterRoot(); err != nil {
 		return err
 	}
-	return errors.Join(clearHostNames(), raiseLoopback(), applyLimits(boot.Limits), dropCapabilities(), g.recordBaseline())
+	err = errors.Join(clearHostNames(), raiseLoopback(), applyLimits(boot.Limits))
+	if !boot.OwnsKernel {
+		err = errors.Join(err, dropCapabilities())
+	}
+	return errors.Join(err, g.recordBaseline())
 }
 
 // buildBootReply ends by installing the seccomp filter, whose notifications nobody
 // answers before the reply has arrived.
-func buildBootReply(listensForSSH bool) (control.Reply, error) {
+func buildBootReply(boot control.Boot) (control.Reply, error) {
 	proc, err := openPath("/proc")
 	if err != nil {
 		return control.Reply{}, err
 	}
 	var sockets []int
-	if listensForSSH {
+	if boot.ListensForSSH {
 		sockets = listenForSSH()
 	}
-	listeners, err := installSeccompFilter()
+	listeners, err := installSeccompFilter(boot.OwnsKernel)
 	return control.Reply{SocketCount: len(sockets), Descriptors: slices.Concat([]int{proc}, sockets, listeners)}, err
 }
 

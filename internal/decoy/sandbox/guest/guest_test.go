@@ -12,7 +12,7 @@ import (
 func TestSeccompFilter(t *testing.T) {
 	const native, allow, intercept = unix.AUDIT_ARCH_X86_64, unix.SECCOMP_RET_ALLOW, unix.SECCOMP_RET_USER_NOTIF
 	var instructions []bpf.Instruction
-	for _, raw := range buildSeccompFilter(native, intercept) {
+	for _, raw := range buildSeccompFilter(native, intercept, false) {
 		instructions = append(instructions, bpf.RawInstruction{Op: raw.Code, Jt: raw.Jt, Jf: raw.Jf, K: raw.K}.Disassemble())
 	}
 	interpreter, err := bpf.NewVM(instructions)

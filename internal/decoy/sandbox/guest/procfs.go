@@ -25,7 +25,7 @@ type kernelControls struct {
 }
 
 // mountProc mounts the new root's /proc with the synthetic files on top.
-func (g *guest) mountProc(limits control.Limits) error {
+func (g *guest) mountProc(boot control.Boot) error {
 	if err := (fileSystem{"proc", "proc", "proc", kernelMountFlags, ""}).mount(); err != nil {
 		return err
 	}
@@ -36,7 +36,11 @@ func (g *guest) mountProc(limits control.Limits) error {
 	if err := errors.Join(errs[:]...); err != nil {
 		return fmt.Errorf("open ns_last_pid and timens_offsets: %w", err)
 	}
-	return errors.Join(g.hideThreads(), limitIPC(limits), bindReadOnly("proc/sys", "proc/sys"), g.coverProcEntries(g.skeleton))
+	err := g.hideThreads()
+	if !boot.OwnsKernel {
+		err = errors.Join(err, limitIPC(boot.Limits), bindReadOnly("proc/sys", "proc/sys"))
+	}
+	return errors.Join(err, g.coverProcEntries(g.skeleton))
 }
 
 // listProcEntries returns the names in /proc that files cover.

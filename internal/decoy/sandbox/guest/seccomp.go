@@ -59,17 +59,17 @@ func listInterceptedCalls(architecture uint32) []interceptedCall {
 // installSeccompFilter filters the calling thread and the programs that it
 // starts. It returns the descriptor that receives the intercepted calls, or none
 // under a supervisor that already has one, such as some container runtimes.
-func installSeccompFilter() (listeners []int, err error) {
+func installSeccompFilter(ownsKernel bool) (listeners []int, err error) {
 	architecture, ok := map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}[runtime.GOARCH]
 	if !ok {
 		return nil, fmt.Errorf("no seccomp filter for architecture %s", runtime.GOARCH)
 	}
-	listener, err := loadSeccompFilter(buildSeccompFilter(architecture, unix.SECCOMP_RET_USER_NOTIF),
+	listener, err := loadSeccompFilter(buildSeccompFilter(architecture, unix.SECCOMP_RET_USER_NOTIF, ownsKernel),
 		unix.SECCOMP_FILTER_FLAG_NEW_LISTENER|unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV)
 	if err == nil {
 		return []int{listener}, nil
 	}
-	_, err = loadSeccompFilter(buildSeccompFilter(architecture, unix.SECCOMP_RET_ALLOW), 0)
+	_, err = loadSeccompFilter(buildSeccompFilter(architecture, unix.SECCOMP_RET_ALLOW, ownsKernel), 0)
 	return nil, err
 }
 
@@ -82,7 +82,7 @@ func loadSeccompFilter(filter []unix.SockFilter, flags uintptr) (int, error) {
 	return int(result), nil
 }
 
-func buildSeccompFilter(architecture, interceptAction uint32) []unix.SockFilter {
+func buildSeccompFilter(architecture, interceptAction uint32, ownsKernel bool) []unix.SockFilter {
 	// Offsets in struct seccomp_data, on a little-endian machine.
 	const numberOffset, architectureOffset, firstArgumentOffset, argumentSize = 0, 4, 16, 8
 	const x32Bit = 0x4000_0000
@@ -92,10 +92,13 @@ func buildSeccompFilter(architecture, interceptAction uint32) []unix.SockFilter 
 	jump := func(condition uint16, value uint32, skipIfTrue, skipIfFalse int) unix.SockFilter {
 		return unix.SockFilter{Code: unix.BPF_JMP | condition | unix.BPF_K, K: value, Jt: uint8(skipIfTrue), Jf: uint8(skipIfFalse)}
 	}
+	allow := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW}
 	deny := func(errno unix.Errno) unix.SockFilter {
+		if ownsKernel {
+			return allow
+		}
 		return unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(errno)}
 	}
-	allow := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW}
 	intercept := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: interceptAction}
 
 	filter := []unix.SockFilter{

@@ -65,6 +65,10 @@ func buildProcessAttributes(launch *control.Launch) *syscall.SysProcAttr {
 		Cloneflags: unix.CLONE_PARENT | unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWUTS |
 			unix.CLONE_NEWIPC | unix.CLONE_NEWNET | unix.CLONE_NEWCGROUP,
 	}
+	if launch.IDCount == 0 {
+		attributes.Cloneflags &^= unix.CLONE_NEWUSER
+		return attributes
+	}
 	if launch.IDCount > 1 {
 		idMap := []syscall.SysProcIDMap{{HostID: launch.HostID, Size: launch.IDCount}}
 		attributes.UidMappings, attributes.GidMappings = idMap, idMap

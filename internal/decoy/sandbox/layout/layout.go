@@ -57,6 +57,7 @@ var symlinks = [][2]string{
 // Layout holds what the descriptions need from an image.
 type Layout struct {
 	passwd, group, shadow, groupShadow, bashrc, profile string
+	hostKeyComment                                      string
 	installTime                                         time.Time
 }
 
@@ -66,7 +67,7 @@ func New(image fs.FS) (*Layout, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the slot image: %w", err)
 	}
-	l := &Layout{installTime: status.ModTime()}
+	l := &Layout{installTime: status.ModTime(), hostKeyComment: readHostKeyComment(image)}
 	for path, field := range map[string]*string{
 		"etc/passwd-": &l.passwd, "etc/group-": &l.group, "etc/shadow-": &l.shadow, "etc/gshadow-": &l.groupShadow,
 		"usr/share/base-files/dot.bashrc": &l.bashrc, "usr/share/base-files/dot.profile": &l.profile,
