@@ -19,6 +19,8 @@ type Firewall interface {
 	ConfirmRules() error
 	// EnableInterface brings an interface up, unless the rules do not cover it.
 	EnableInterface(name string) error
+	// AcceptForeignReplies lets the agent use attackers' addresses on an interface.
+	AcceptForeignReplies(name string) error
 	// DisableInterface brings an interface down.
 	DisableInterface(name string) error
 }
@@ -35,6 +37,9 @@ func (a *Agent) monitorContainment(ctx context.Context) {
 			err := rulesError
 			if err == nil {
 				err = a.options.Firewall.EnableInterface(host.Interface)
+			}
+			if err == nil && host.External != nil && host.External.SetIdentity {
+				err = a.options.Firewall.AcceptForeignReplies(host.Interface)
 			}
 			previous, known := confirmed[host]
 			isAwaitingTap := !known && err != nil && rulesError == nil && host.GetVM().QEMU != nil // its supervisor creates that

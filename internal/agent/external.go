@@ -3,10 +3,12 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,57 +20,44 @@ import (
 )
 
 const (
-	// connectTimeout limits a dial, and a dial with its login.
-	connectTimeout = 30 * time.Second
+	// dialTimeout limits a dial, and connectTimeout an open with its logins.
+	dialTimeout, connectTimeout = 10 * time.Second, time.Minute
 	// cheapSilenceTimeout fails a connection whose data or keepalives are not accepted.
 	// A full host gets the grace period, since no replay restores its state.
 	cheapSilenceTimeout = 5 * time.Second
 	portPollInterval    = 100 * time.Millisecond
 )
 
-// newExternalDialer detects a silent host with keepalives, since an ordinary
-// protocol has no heartbeat.
-func newExternalDialer(silenceTimeout time.Duration) net.Dialer {
-	return net.Dialer{
-		Timeout:         connectTimeout,
-		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second},
-		Control: func(_, _ string, raw syscall.RawConn) error {
-			var optionError error
-			err := raw.Control(func(fd uintptr) {
-				optionError = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTimeout.Milliseconds()))
-			})
-			return cmp.Or(err, optionError)
-		},
-	}
-}
+var errPortClosed = errors.New("the port does not answer")
 
 // externalBackend reaches a virtual machine or a third-party emulator through
 // its ordinary protocols.
 type externalBackend struct {
-	dialer      net.Dialer
-	table       *leaseTable
-	host        *hostState
-	adapters    map[string]protocol.Adapter
-	privateKeys map[string][]byte // by protocol
+	table          *leaseTable
+	host           *hostState
+	adapters       map[string]protocol.Adapter
+	privateKeys    map[string][]byte // by protocol
+	silenceTimeout time.Duration
+	// loginKey is the result of the latest setIdentity.
+	loginKey atomic.Pointer[[]byte]
 	// dialFailures tells monitorHost that a port is closed.
 	dialFailures chan struct{}
 }
 
 func newExternalBackend(table *leaseTable, host *hostState, options Options) (*externalBackend, error) {
-	adapters, silenceTimeout := options.Adapters, cheapSilenceTimeout
-	if host.IsVM() {
-		silenceTimeout = max(silenceTimeout, options.GracePeriod)
-	}
 	b := &externalBackend{
-		dialer:       newExternalDialer(silenceTimeout),
-		table:        table,
-		host:         host,
-		adapters:     adapters,
-		privateKeys:  map[string][]byte{},
-		dialFailures: make(chan struct{}, 1),
+		table:          table,
+		host:           host,
+		adapters:       options.Adapters,
+		privateKeys:    map[string][]byte{},
+		silenceTimeout: cheapSilenceTimeout,
+		dialFailures:   make(chan struct{}, 1),
+	}
+	if host.IsVM() {
+		b.silenceTimeout = max(b.silenceTimeout, options.GracePeriod)
 	}
 	for name, service := range host.External.Services {
-		if adapters[name] == nil {
+		if b.adapters[name] == nil {
 			return nil, fmt.Errorf("protocol %q has no adapter", name)
 		}
 		if service.PrivateKeyFile != "" {
@@ -100,7 +89,7 @@ func (b *externalBackend) monitorHost(ctx context.Context) {
 // waitForPort returns when port accepts a connection or ctx ends, and at once for port 0.
 func (b *externalBackend) waitForPort(ctx context.Context, port uint16) {
 	for ; port != 0 && ctx.Err() == nil; sleep.For(ctx, portPollInterval) {
-		conn, err := b.dialPort(ctx, port)
+		conn, err := b.dialPort(ctx, netip.AddrPort{}, port)
 		if err == nil {
 			conn.Close()
 			return
@@ -108,8 +97,33 @@ func (b *externalBackend) waitForPort(ctx context.Context, port uint16) {
 	}
 }
 
-func (b *externalBackend) dialPort(ctx context.Context, port uint16) (net.Conn, error) {
-	return b.dialer.DialContext(ctx, "tcp", netip.AddrPortFrom(b.host.Address, port).String())
+// dialPort connects from source if the host takes identities and the link can carry
+// that address. Keepalives detect a silent host, since an ordinary protocol has no heartbeat.
+func (b *externalBackend) dialPort(ctx context.Context, source netip.AddrPort, port uint16) (net.Conn, error) {
+	type socketOption struct{ level, name, value int }
+	options := []socketOption{{unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(b.silenceTimeout.Milliseconds())}}
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}}
+	if b.host.External.SetIdentity && source.Addr().Unmap().Is4() {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(source)
+		options = append(options, socketOption{unix.IPPROTO_IP, unix.IP_TRANSPARENT, 1}, socketOption{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1})
+	}
+	dialer.Control = func(_, _ string, raw syscall.RawConn) (optionError error) {
+		err := raw.Control(func(fd uintptr) {
+			for _, option := range options {
+				optionError = errors.Join(optionError, unix.SetsockoptInt(int(fd), option.level, option.name, option.value))
+			}
+		})
+		return cmp.Or(err, optionError)
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", netip.AddrPortFrom(b.host.Address, port).String())
+	if source.Port() != 0 && (errors.Is(err, unix.EADDRINUSE) || errors.Is(err, unix.EADDRNOTAVAIL) || errors.Is(err, unix.EACCES)) {
+		return b.dialPort(ctx, netip.AddrPortFrom(source.Addr(), 0), port)
+	}
+	return conn, err
+}
+
+func (b *externalBackend) getUser(binding protocol.Binding) string {
+	return cmp.Or(b.host.External.Services[binding.Protocol].User, binding.Login.User)
 }
 
 func (b *externalBackend) openSession(held *lease, request link.OpenRequest) (protocol.Conn, error) {
@@ -118,29 +132,56 @@ func (b *externalBackend) openSession(held *lease, request link.OpenRequest) (pr
 	}
 	ctx, cancel := context.WithTimeout(held.ctx, connectTimeout)
 	defer cancel()
+	session, err := b.prepareAndConnect(ctx, request)
+	hasFixedPort := b.host.External.Services[request.Binding.Protocol].Port != 0
+	// The attacker of a returning session may have stopped the service.
+	if errors.Is(err, errPortClosed) && held.ctx.Err() == nil && hasFixedPort && !request.Returning {
+		select {
+		case b.dialFailures <- struct{}{}:
+		default:
+		}
+	}
+	return session, err
+}
+
+func (b *externalBackend) prepareAndConnect(ctx context.Context, request link.OpenRequest) (protocol.Conn, error) {
 	binding := request.Binding
+	if b.host.External.SetIdentity && !request.Returning {
+		loginKey, err := b.setIdentity(ctx, binding)
+		if err != nil {
+			return nil, fmt.Errorf("set the identity of host %s: %w", b.host.Name, err)
+		}
+		b.loginKey.Store(&loginKey)
+	}
+	credentials := protocol.Server{User: b.getUser(binding), Password: b.host.External.Services[binding.Protocol].Password, PrivateKey: b.privateKeys[binding.Protocol]}
+	loginKey := b.loginKey.Load()
+	if loginKey == nil || binding.Protocol != "ssh" {
+		return b.connectService(ctx, binding, credentials)
+	}
+	credentials.PrivateKey, credentials.Password = *loginKey, "" // the attacker may control sshd by now
+	session, err := b.connectService(ctx, binding, credentials)
+	if err == nil || !request.Returning || credentials.User == "root" {
+		return session, err
+	}
+	// The proxy has accepted an account that the visit has not used yet.
+	if err := b.runAsRoot(ctx, binding, credentials, func() string { return buildAccountScript(credentials.User) }); err != nil {
+		return nil, fmt.Errorf("create the account %q: %w", credentials.User, err)
+	}
+	return b.connectService(ctx, binding, credentials)
+}
+
+func (b *externalBackend) connectService(ctx context.Context, binding protocol.Binding, server protocol.Server) (protocol.Conn, error) {
 	service := b.host.External.Services[binding.Protocol]
 	dial := func(ctx context.Context) (net.Conn, error) {
-		return b.dialPort(ctx, cmp.Or(service.Port, binding.Target.Port()))
+		return b.dialPort(ctx, binding.Source, cmp.Or(service.Port, binding.Target.Port()))
 	}
 	conn, err := dial(ctx)
 	if err != nil {
-		if held.ctx.Err() == nil && service.Port != 0 && !request.Returning { // an attacker may stop a service
-			select {
-			case b.dialFailures <- struct{}{}:
-			default:
-			}
-		}
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errPortClosed, err)
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	session, err := b.adapters[binding.Protocol].Connect(ctx, conn, protocol.Server{
-		Binding:    binding,
-		User:       cmp.Or(service.User, binding.Login.User),
-		Password:   service.Password,
-		PrivateKey: b.privateKeys[binding.Protocol],
-		Dial:       dial,
-	})
+	server.Binding, server.Dial = binding, dial
+	session, err := b.adapters[binding.Protocol].Connect(ctx, conn, server)
 	if err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("connect to %s on host %s: %w", binding.Protocol, b.host.Name, err)

@@ -9,7 +9,7 @@ import (
 )
 
 func newImageCommand() *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "image",
 		Short: "Print the path of the full machines' image, after building it if it is missing",
 		Long: `Print the path of the full machines' image, after building it if it is missing.
@@ -26,4 +26,6 @@ or in the "image" key of the decoy host.`,
 			return err
 		},
 	}
+	command.AddCommand(newImageExportCommand())
+	return command
 }

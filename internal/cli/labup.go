@@ -34,6 +34,7 @@ func addLabFlags(command *cobra.Command) *labFlags {
 	flags.IntVar(&f.options.FullSessionLimit, "full-session-limit", 0, "sessions per full machine (default 100)")
 	flags.IntVar(&f.options.VMCount, "vms", 0, "number of QEMU guests with slots, which replace the other full machines for SSH")
 	flags.IntVar(&f.options.WholeVMCount, "whole-vms", 0, "number of further guests that each take one visit, with root over the kernel")
+	flags.DurationVar(&f.options.StartTimeout, "start-timeout", 0, fmt.Sprintf("how long the lab may take to start (default %s)", lab.DefaultStartTimeout))
 	flags.BoolVar(&f.options.Real, "real", false, "run OpenSSH and Postfix on the full machines; needs root")
 	flags.StringVar(&f.attachmentPath, "attach", "", "`file` that lists your own servers, which replace bundled decoys")
 	flags.StringVar(&f.rulesPath, "rules", "", "rules `file` that replaces the shipped rules")
@@ -116,6 +117,9 @@ func newLabStartCommand(directory *string) *cobra.Command {
 func runLab(command *cobra.Command, start func(context.Context, lab.Options) (*lab.Lab, error), options lab.Options) error {
 	ctx := command.Context()
 	command.PrintErrln("Starting the lab and learning its persona...")
+	if options.VMCount+options.WholeVMCount > 0 {
+		command.PrintErrf("Without KVM that takes a few minutes. %s shows the progress.\n", filepath.Join(options.Directory, lab.LogDirectoryName, "learn.log"))
+	}
 	running, err := start(ctx, options)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -11,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/decoy/emulator/emulators"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/persona/learn"
@@ -28,9 +32,9 @@ func newLearnCommand() *cobra.Command {
 		Short: "Record a persona from a full machine and check the cheap decoys against it",
 		Long: `Record a persona from a full machine and check the cheap decoys against it.
 
-Without a URL, the machine is a sandbox on this host. Otherwise each URL names one
-service of the machine, as PROTOCOL://USER@HOST:PORT, and the environment variable
-DECOYSPLICE_<PROTOCOL>_PASSWORD holds its password.`,
+Each URL names one service of the machine, as PROTOCOL://USER@HOST:PORT, and the
+environment variable DECOYSPLICE_<PROTOCOL>_PASSWORD holds its password. With --decoy,
+the machine is reached through its running agent. With neither, it is a sandbox on this host.`,
 	}
 	var options learn.Options
 	flags := command.Flags()
@@ -39,7 +43,10 @@ DECOYSPLICE_<PROTOCOL>_PASSWORD holds its password.`,
 	keyPath := flags.String("key", "", "private key file for the ssh URL")
 	failureDelay := flags.Duration("failed-login-delay", 2*time.Second, "mean delay of a failed SSH login, unless it is measured")
 	isVerbose := flags.Bool("verbose", false, "list every checked input, with the diff of each divergence")
-	flags.StringSliceVar(&options.Protocols, "protocols", nil, "protocols to learn from the sandbox (default all)")
+	decoyName := flags.String("decoy", "", "`name` of a full machine in the deployment file; needs the operator's certificate")
+	configPath := flags.String("config", config.FileName, "deployment `file` for --decoy")
+	flags.DurationVar(&options.ReplyTimeout, "reply-timeout", learn.DefaultReplyTimeout, "how long the machine may be silent within a reply")
+	flags.StringSliceVar(&options.Protocols, "protocols", nil, "protocols to learn without URLs (default all)")
 	flags.BoolVar(&options.Real, "real", false, "run OpenSSH and Postfix in the sandbox")
 	flags.IntVar(&options.TimingRoundCount, "timing-rounds", 12, "how often each command and login is timed")
 	flags.DurationVar(&options.TimingInterval, "timing-interval", 10*time.Millisecond, "idle time between timed commands")
@@ -47,6 +54,7 @@ DECOYSPLICE_<PROTOCOL>_PASSWORD holds its password.`,
 	command.RunE = func(command *cobra.Command, urls []string) (err error) {
 		options.Name = strings.TrimSuffix(filepath.Base(*outputPath), filepath.Ext(*outputPath))
 		options.Report = func(report learn.ServiceReport) { printServiceReport(command.OutOrStdout(), report, *isVerbose) }
+		options.ReportStep = func(step string) { slog.Info(step) }
 		// PAM varies its delay by up to a half in either direction.
 		options.Handshake = map[string]persona.Samples{string(persona.PhaseFailedLogin): learn.SpreadSamples(*failureDelay/2, *failureDelay*3/2)}
 		if options.Accounts, err = parseAccounts(*accounts); err != nil {
@@ -56,18 +64,29 @@ DECOYSPLICE_<PROTOCOL>_PASSWORD holds its password.`,
 		if err != nil {
 			return err
 		}
-		var learned *persona.Persona
-		if len(endpoints) == 0 {
-			learned, err = learn.LearnLocal(command.Context(), options)
-		} else {
-			learned, err = learn.LearnRemote(command.Context(), endpoints, options)
-		}
+		learned, err := learnMachine(command.Context(), endpoints, *configPath, *decoyName, options)
 		if err != nil {
 			return err
 		}
 		return learned.Save(*outputPath)
 	}
 	return command
+}
+
+func learnMachine(ctx context.Context, endpoints map[string]learn.Endpoint, configPath, decoyName string, options learn.Options) (*persona.Persona, error) {
+	switch {
+	case len(endpoints) > 0 && decoyName != "":
+		return nil, errors.New("--decoy and URLs both name a machine: pass only one of them")
+	case len(endpoints) > 0:
+		return learn.LearnRemote(ctx, endpoints, options)
+	case decoyName == "":
+		return learn.LearnLocal(ctx, options)
+	}
+	deployment, err := config.Load(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return learn.LearnDecoy(ctx, deployment, decoyName, options)
 }
 
 func parseAccounts(values []string) (accounts []persona.Account, err error) {

@@ -97,7 +97,7 @@ func (a Attachment) findService(protocol string) (Service, bool) {
 
 // buildExternal returns the agent's settings for host in the lab at labDirectory.
 func (a Attachment) buildExternal(host AttachedHost, labDirectory string) *config.External {
-	external := config.External{Services: maps.Clone(host.Services), ResetCommand: host.ResetCommand}
+	external := config.External{Services: maps.Clone(host.Services), ResetCommand: host.ResetCommand, SetIdentity: host.SetIdentity}
 	for name, service := range external.Services {
 		if service.PrivateKeyFile != "" && !filepath.IsAbs(service.PrivateKeyFile) {
 			service.PrivateKeyFile = filepath.Join(a.directory, service.PrivateKeyFile)

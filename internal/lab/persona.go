@@ -3,7 +3,9 @@ package lab
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net"
 	"net/netip"
@@ -11,6 +13,8 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/atomicfile"
 	"decoysplice/internal/base/sleep"
@@ -53,7 +57,7 @@ func ListAvailableProtocols() []string {
 }
 
 // LearnPersona adds the protocols of the full host hostName to the persona of the
-// lab in directory. It runs in that host's network namespace.
+// lab in directory. It runs in a network namespace from which it reaches that host.
 func LearnPersona(ctx context.Context, directory, hostName string) error {
 	deployment, err := config.Load(filepath.Join(directory, config.FileName))
 	if err != nil {
@@ -68,7 +72,10 @@ func LearnPersona(ctx context.Context, directory, hostName string) error {
 	if err != nil {
 		return err
 	}
-	learned, err := learnHost(ctx, deployment, host, learn.Options{Name: personaName, Accounts: merged.Accounts, Overrides: personaOverrides})
+	learned, err := learnHost(ctx, deployment, host, learn.Options{
+		Name: personaName, Accounts: merged.Accounts, Overrides: personaOverrides,
+		ReportStep: func(step string) { slog.Info(step, "host", hostName) },
+	})
 	if err != nil {
 		return err
 	}
@@ -81,11 +88,16 @@ func LearnPersona(ctx context.Context, directory, hostName string) error {
 	return merged.Save(path)
 }
 
+// isLearnedThroughAgent reports whether only the agent can give host an identity.
+func isLearnedThroughAgent(host config.DecoyHost) bool {
+	return host.GetVM().QEMU != nil || host.External != nil && host.External.SetIdentity
+}
+
 // learnHost starts a full machine of its own for a bundled host, so that a
 // benchmark's injected faults do not become part of the persona, and the
 // learner's commands stay out of its journals.
 func learnHost(ctx context.Context, deployment *config.Deployment, host config.DecoyHost, options learn.Options) (*persona.Persona, error) {
-	if host.GetVM().QEMU != nil {
+	if isLearnedThroughAgent(host) {
 		return learn.LearnDecoy(ctx, deployment, host.Decoys[0].Name, options)
 	}
 	if host.External == nil {
@@ -98,6 +110,7 @@ func learnHost(ctx context.Context, deployment *config.Deployment, host config.D
 			Address: netip.AddrPortFrom(host.Address, service.Port).String(),
 			User:    cmp.Or(service.User, serviceTemplates[protocol].User), Password: service.Password,
 		}
+		slog.Info("waiting for a listener", "host", host.Name, "address", endpoint.Address)
 		err := waitForListener(ctx, endpoint.Address)
 		if err == nil && service.PrivateKeyFile != "" {
 			endpoint.PrivateKey, err = os.ReadFile(service.PrivateKeyFile)
@@ -115,6 +128,9 @@ func waitForListener(ctx context.Context, address string) error {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err == nil {
 			return conn.Close()
+		}
+		if errors.Is(err, unix.ENETUNREACH) {
+			return fmt.Errorf("%w: the host's command has removed its address; a bridged guest needs set_identity: true", err)
 		}
 		if !sleep.For(ctx, startPollInterval) {
 			return err
@@ -188,14 +204,21 @@ func listAccounts(services []Service) []persona.Account {
 
 func (s *supervisor) runLearner(ctx context.Context, source Node) error {
 	program := s.table.buildSubcommand("lab", "learn", "--dir", s.directory, source.Name)
-	learner, err := s.table.startProcess("learn", cmp.Or(s.network.namespaces[source.Name], s.network.namespaces[OperatorNamespace]), program)
+	namespaceName := source.Name
+	if host, _ := s.deployment.FindDecoyHost(source.Name); isLearnedThroughAgent(host) {
+		namespaceName = OperatorNamespace
+		if err := s.startLocalNodes(func(node Node) bool { return node.Name == source.Agent }); err != nil {
+			return err
+		}
+	}
+	learner, err := s.table.startProcess("learn", s.network.namespaces[namespaceName], program)
 	if err != nil {
 		return err
 	}
 	// waitUntil also reports an attached host that exits, for which the learner would keep waiting.
 	err = s.waitUntil(ctx, func() error {
 		if learner.isRunning() {
-			return fmt.Errorf("the persona of %s has not been learned", source.Name)
+			return fmt.Errorf("the persona of %s has not been learned; %s ends:\n%s", source.Name, learner.logPath, ReadLogTail(learner.logPath))
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,14 +17,15 @@ import (
 )
 
 const (
-	startTimeout      = 10 * time.Minute
-	startPollInterval = 50 * time.Millisecond
+	// DefaultStartTimeout allows for a persona that is learned from an emulated guest.
+	DefaultStartTimeout = 15 * time.Minute
+	startPollInterval   = 50 * time.Millisecond
 )
 
 // startNodes starts the nodes that need no persona, obtains the persona, starts
 // the others, and unless rejoin is set waits until the whole lab serves.
 func (s *supervisor) startNodes(ctx context.Context, rejoin bool) error {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.plan.StartTimeout, DefaultStartTimeout))
 	defer cancel()
 	needsPersona := func(node Node) bool {
 		// An agent resets its attached hosts at once, which would interrupt the learner.
@@ -51,7 +53,7 @@ func (s *supervisor) startNodes(ctx context.Context, rejoin bool) error {
 
 func (s *supervisor) startLocalNodes(isSelected func(Node) bool) error {
 	for _, node := range s.plan.Nodes {
-		if node.HostIndex == s.hostIndex && !node.IsGuest && isSelected(node) {
+		if node.HostIndex == s.hostIndex && !node.IsGuest && s.getProcess(node.Name) == nil && isSelected(node) {
 			if err := s.startNode(node); err != nil {
 				return err
 			}
@@ -75,7 +77,7 @@ func (s *supervisor) waitUntil(ctx context.Context, check func() error) error {
 			return nil
 		}
 		if !sleep.For(ctx, interval) {
-			return fmt.Errorf("the lab did not start (%w; logs are in %s): %w", ctx.Err(), s.table.logDirectory, err)
+			return fmt.Errorf("the lab did not start (%w; see --start-timeout, and the logs in %s): %w", ctx.Err(), s.table.logDirectory, err)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"time"
 
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
@@ -73,10 +74,11 @@ type topology struct {
 	Version int `json:"version"`
 	Status
 	// Protocols lists what the bundled full machines serve.
-	Protocols      []string `json:"protocols"`
-	Real           bool     `json:"real"`
-	Hosts          []Host   `json:"hosts"`
-	HostTunnelPort uint16   `json:"host_tunnel_port"`
+	Protocols      []string      `json:"protocols"`
+	Real           bool          `json:"real"`
+	Hosts          []Host        `json:"hosts"`
+	HostTunnelPort uint16        `json:"host_tunnel_port"`
+	StartTimeout   time.Duration `json:"start_timeout,omitempty"`
 	// HostTunnelVNI is random, which separates labs that share hosts and a port.
 	HostTunnelVNI int `json:"host_tunnel_vni"`
 }
@@ -96,7 +98,7 @@ func planLab(options Options) (topology, config.Deployment) {
 	p := planner{
 		options: options,
 		topology: topology{
-			Version: topologyVersion, Real: options.Real,
+			Version: topologyVersion, Real: options.Real, StartTimeout: options.StartTimeout,
 			Protocols: slices.DeleteFunc(options.listProtocols(), options.replacesFullMachines),
 			Hosts:     options.Hosts, HostTunnelPort: options.HostTunnelPort, HostTunnelVNI: 1 + rand.IntN(1<<24-1),
 		},
@@ -214,8 +216,12 @@ func (p *planner) addDecoyHosts(tier protocol.Tier, decoys []config.Decoy, minHo
 func (p *planner) addAttachedHosts() {
 	attachment := p.options.Attachment
 	for _, host := range attachment.Hosts {
+		var settings *config.VM
+		if host.Tier == protocol.Full && p.options.StartTimeout != 0 {
+			settings = &config.VM{StartTimeout: p.options.StartTimeout}
+		}
 		p.addDecoyHost(config.DecoyHost{
-			Name: host.Name, External: attachment.buildExternal(host, p.options.Directory),
+			Name: host.Name, External: attachment.buildExternal(host, p.options.Directory), VM: settings,
 			Decoys: []config.Decoy{{Name: host.Name, Tier: host.Tier, Persona: personaName}},
 		}, &Program{Arguments: host.Command, Directory: attachment.directory})
 	}

@@ -22,6 +22,7 @@ var personaPath = flag.String("persona", "", "persona `file` of a lab with guest
 
 // TestGuests shares one persona, because learning it from an emulated guest takes minutes.
 func TestGuests(t *testing.T) {
+	t.Parallel()
 	testenv.RequireRoot(t)
 	testenv.RequireProgram(t, "qemu-system-x86_64")
 	directory := t.TempDir()
@@ -34,6 +35,7 @@ func TestGuests(t *testing.T) {
 	persona, err := os.ReadFile(cmp.Or(*personaPath, filepath.Join(directory, "lab-persona.yaml")))
 	testenv.RequireNoError(t, err)
 	t.Run("whole machines", func(t *testing.T) { testWholeMachines(t, persona) })
+	t.Run("operator's guest", func(t *testing.T) { testOperatorGuest(t, persona) })
 	t.Run("containment and life cycle", func(t *testing.T) { testHostileGuest(t, persona) })
 }
 

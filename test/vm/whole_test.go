@@ -67,27 +67,36 @@ func (c *cluster) testManualRequest(t *testing.T) {
 	expectEqual(t, shell.typeLine("mount -t tmpfs none "+directory+" && echo mounted"), "mounted")
 }
 
+const identityLine = "echo $(hostname) $(cat /etc/hostname) $(grep btime /proc/stat)"
+
 func (c *cluster) testIdentity(t *testing.T) {
+	const addressCount = 3
 	identities := map[string]bool{}
-	for range 3 {
+	for range addressCount {
 		visitor := c.newAttacker(t)
-		const identityLine = "echo $(hostname) $(cat /etc/hostname) $(grep btime /proc/stat)"
-		identity, shell := visitor.runLine(identityLine), visitor.openTerminal()
+		shell := visitor.openTerminal()
+		identity := shell.typeLine(identityLine)
 		identities[identity] = true
 		expectEqual(t, shell.typeLine(trigger), triggerReply)
 		expectEqual(t, shell.typeLine(identityLine), identity)
 		expectEqual(t, shell.typeLine("echo ${SSH_CLIENT%% *} $(hostname -I) $(ls -A .ssh)"), fmt.Sprint(visitor.source, " ", visitor.Address))
-		expectEqual(t, shell.typeLine("(ip address; ip route; ss -tan; last) | grep -c 10.201"), "0")
-		presented, err := visitor.newCommand(testenv.RequireProgram(t, "ssh-keyscan"), "-T", "60", visitor.Address.String()).Output()
-		testenv.RequireNoError(t, err)
-		for _, kind := range []string{"rsa", "ecdsa", "ed25519"} {
-			key := shell.typeLine(fmt.Sprintf("k=/etc/ssh/ssh_host_%s_key; (ssh-keygen -yf $k; cat $k.pub) | cut -d' ' -f2 | uniq", kind))
-			if !strings.Contains(string(presented), " "+key+"\n") {
-				t.Errorf("the %s key on disk is %q, expected one of %s", kind, key, presented)
-			}
-		}
+		expectEqual(t, shell.typeLine("(ip address; ip route; ss -tan; last) | grep -cF 10.201."), "0")
+		visitor.expectPresentedKeys(shell.typeLine)
 		shell.typeLine("exit")
 	}
+	if len(identities) != addressCount {
+		t.Errorf("%d addresses have the identities %v", addressCount, identities)
+	}
+}
+
+func (a attacker) expectPresentedKeys(runLine func(string) string) {
+	presented, err := a.newCommand(testenv.RequireProgram(a.t, "ssh-keyscan"), "-T", "60", a.Address.String()).Output()
+	testenv.RequireNoError(a.t, err)
+	keys := strings.Fields(runLine("for key in /etc/ssh/*_key; do ssh-keygen -yf $key; cat $key.pub; done | cut -d' ' -f2 | uniq"))
+	if len(keys) != 3 {
+		a.t.Errorf("the host keys on disk are %q, expected 3", keys)
+	}
+	expectContains(a.t, string(presented), keys...)
 }
 
 // preparations act on the emulator. Each returns a line with the reply that it must get after the handoff.

@@ -77,6 +77,10 @@ type External struct {
 	// ResetCommand is the argument list that restores a full machine. It runs
 	// on the agent's machine.
 	ResetCommand []string `yaml:"reset_command,omitempty"`
+	// SetIdentity gives the host each address's name, clock, uptime, host keys and
+	// account. It is off by default because it changes the host's clock, /etc and sshd:
+	// turn it on for a virtual machine whose reset undoes that (journal/virtual-machines.md).
+	SetIdentity bool `yaml:"set_identity,omitempty"`
 }
 
 // ExternalService is the port and the account of one service.
@@ -233,6 +237,9 @@ func (e *External) validate(v validator, tier protocol.Tier, hasVM bool) {
 		service := e.Services[name]
 		v.resolvePaths(&service.PrivateKeyFile)
 		e.Services[name] = service
+	}
+	if e.SetIdentity && (tier != protocol.Full || e.Services["ssh"].Port == 0) {
+		v.selectPath("set_identity").reportf("set_identity needs tier %q and the service ssh with a port", protocol.Full)
 	}
 	if !hasVM && (tier == protocol.Full) != (len(e.ResetCommand) > 0) {
 		v.selectPath("reset_command").reportf("reset_command is required for tier %q and not allowed for tier %q", protocol.Full, protocol.Cheap)

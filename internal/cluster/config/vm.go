@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
 	"net/url"
 	"time"
@@ -65,7 +66,9 @@ func (l Libvirt) ParseURI() (*url.URL, error) { return url.Parse(cmp.Or(l.URI, "
 func (h DecoyHost) IsVM() bool { return h.VM != nil || h.IsSingleSlot() }
 
 // TakesHostKeys reports whether a visit's machine gets the host keys of the contacted address.
-func (h DecoyHost) TakesHostKeys() bool { return h.IsSingleSlot() && h.External == nil }
+func (h DecoyHost) TakesHostKeys() bool {
+	return h.IsSingleSlot() && (h.External == nil || h.External.SetIdentity)
+}
 
 // GetVM returns the settings of a host for which IsVM is true, with their defaults.
 func (h DecoyHost) GetVM() (settings VM) {
@@ -135,13 +138,15 @@ func (h *DecoyHost) validateQEMU(v validator) {
 	if h.External != nil {
 		v.reportf("qemu runs the bundled guest, which is not external: use libvirt or reset_command")
 	}
-	if h.Address.Is4() && !IsGuestAddress(h.Address) {
-		v.reportf("address is %s, expected the second host address of a /%d network, such as 10.1.0.2 or 10.1.0.6", h.Address, guestPrefixLength)
+	if err := CheckGuestAddress(h.Address); err != nil {
+		v.reportf("%v", err)
 	}
 }
 
-// IsGuestAddress reports whether both results of GetGuestLink are host addresses of one network.
-func IsGuestAddress(address netip.Addr) bool {
-	agent, guest := GetGuestLink(address)
-	return guest.Masked().Addr().Next() == agent.Addr()
+// CheckGuestAddress requires both results of GetGuestLink to be host addresses of one network.
+func CheckGuestAddress(address netip.Addr) error {
+	if agent, guest := GetGuestLink(address); guest.Masked().Addr().Next() != agent.Addr() {
+		return fmt.Errorf("address is %s, expected the second host address of a /%d network, such as 10.1.0.2 or 10.1.0.6", address, guestPrefixLength)
+	}
+	return nil
 }

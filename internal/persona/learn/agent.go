@@ -1,20 +1,27 @@
 package learn
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/decoy/emulator/shell/probe"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/proxy/pool"
 )
 
-const leaseRetryInterval = 100 * time.Millisecond
+const leaseRetryInterval, warningInterval = 100 * time.Millisecond, 20 * time.Second
 
 // LearnDecoy learns from the deployment's full machine decoyName, whose slots it
 // leases from the agent. The default for options.Protocols is all that it serves.
@@ -39,7 +46,22 @@ func LearnDecoy(ctx context.Context, deployment *config.Deployment, decoyName st
 	if host.IsSingleSlot() {
 		open = serializeSessions(open, options.Protocols...)
 	}
-	return Learn(ctx, open, options)
+	learned, err := Learn(ctx, open, options)
+	if err == nil && host.External != nil && slices.Contains(options.Protocols, "ssh") {
+		learned.Services["ssh"]["version"], err = readSSHVersion(ctx, open, cmp.Or(host.External.Services["ssh"].Port, 22))
+	}
+	return learned, err
+}
+
+// readSSHVersion asks from inside, because only its agent reaches the machine's port.
+func readSSHVersion(ctx context.Context, open Opener, port uint16) (string, error) {
+	s := &service{ServiceReport: ServiceReport{Protocol: "ssh"}, openFull: watchReplies(open, DefaultReplyTimeout)}
+	client, err := probe.Open(ctx, s.openSession, protocol.Binding{Login: protocol.Login{User: "root"}})
+	if err != nil {
+		return "", err
+	}
+	banner := client.RunCommand(fmt.Sprint("head -n 1 < /dev/tcp/127.0.0.1/", port)).GetText(shell.KindData)
+	return strings.TrimSpace(banner), client.Close()
 }
 
 func findFullMachine(deployment *config.Deployment, name string) (config.Agent, config.DecoyHost, config.Decoy, error) {
@@ -64,10 +86,14 @@ func findFullMachine(deployment *config.Deployment, name string) (config.Agent, 
 func waitForLease(ctx context.Context, decoys *pool.Pool, request pool.Request, timeout time.Duration) (protocol.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for startTime := time.Now(); ; {
 		lease, err := decoys.Open(ctx, request)
 		if err == nil {
 			return lease, nil
+		}
+		if time.Since(startTime) > warningInterval {
+			warnings.Do(func() { slog.Warn("still waiting for a slot; the agent's log has the cause", "error", err) })
 		}
 		sleep.For(ctx, leaseRetryInterval)
 		if ctx.Err() != nil {

@@ -43,6 +43,10 @@ type Options struct {
 	Handshake map[string]persona.Samples
 	// Report, if not nil, is called for each learned protocol.
 	Report func(ServiceReport)
+	// ReportStep, if not nil, is called concurrently with the description of each step that starts.
+	ReportStep func(string)
+	// ReplyTimeout is the longest silence of the machine within a reply.
+	ReplyTimeout time.Duration
 	// Real and CacheDirectory are passed to machine.New by LearnLocal.
 	Real           bool
 	CacheDirectory string
@@ -96,7 +100,7 @@ func learnServices(ctx context.Context, open Opener, options Options) ([]*servic
 			continue
 		}
 		s := &service{
-			ServiceReport: ServiceReport{Protocol: name}, options: options, openFull: open, emulator: emulator, latencies: latencyTable{},
+			ServiceReport: ServiceReport{Protocol: name}, options: options, openFull: watchReplies(open, cmp.Or(options.ReplyTimeout, DefaultReplyTimeout)), emulator: emulator, latencies: latencyTable{},
 			newVerifier: func() *verify.Verifier { return catalog.NewVerifier(name, codecs[name]) },
 		}
 		services = append(services, s)
@@ -105,6 +109,7 @@ func learnServices(ctx context.Context, open Opener, options Options) ([]*servic
 			learnService = s.learnShell
 		}
 		group.Go(func() error {
+			s.reportStep("recording the machine's replies")
 			if err := learnService(ctx); err != nil {
 				return fmt.Errorf("learn %s: %w", name, err)
 			}

@@ -47,6 +47,7 @@ func (s *service) learnShell(ctx context.Context) (err error) {
 	// Sessions run one at a time, since they may share a machine and see each other.
 	for _, user := range shelldecoy.ProbeUsers {
 		for _, mode := range shelldecoy.LoginModes {
+			s.reportStep("checking the emulator as %s, in the mode %s", user, mode)
 			if err := s.checkShellRepeatedly(ctx, emulator, user, mode); err != nil {
 				return err
 			}
@@ -62,15 +63,24 @@ func (s *service) learnShell(ctx context.Context) (err error) {
 	return nil
 }
 
+// requirementCheck prints a line for each part of a machine that the emulator cannot do without.
+const requirementCheck = `test -n "$BASH_VERSION" || echo bash as the login shell
+ls --version 2>&1 | grep -q coreutils || echo coreutils
+find --version 2>&1 | grep -q GNU || echo GNU find`
+
 func (s *service) detectFixedIdentity(ctx context.Context) error {
 	binding := s.completeBinding(protocol.Binding{Login: protocol.Login{User: "root"}})
 	client, err := probe.Open(ctx, s.openSession, binding)
 	if err != nil {
 		return err
 	}
+	missing := client.RunCommand(requirementCheck).GetText(shell.KindData)
 	output := client.RunCommand("uname -n; grep btime /proc/stat").GetText(shell.KindData)
 	if err := client.Close(); err != nil {
 		return err
+	}
+	if missing != "" {
+		return fmt.Errorf("the emulator imitates bash with GNU tools, but the machine lacks: %.200q", strings.Split(strings.TrimSpace(missing), "\n"))
 	}
 	var hostname string
 	var bootSeconds int64

@@ -62,7 +62,9 @@ func (s *service) measureShell(ctx context.Context) error {
 		}
 	}
 	hasOutput := func(reply probe.Reply) bool { return reply.GetText(shell.KindData) != "" }
-	for range max(s.options.TimingRoundCount, minimumRoundCount) {
+	roundCount := max(s.options.TimingRoundCount, minimumRoundCount)
+	for index := range roundCount {
+		s.reportStep("timing commands, round %d of %d", index+1, roundCount)
 		for _, command := range timedCommands {
 			record(client.RunCommand(command))
 		}

@@ -106,6 +106,8 @@ func (f *fakeFirewall) EnableInterface(string) error {
 	return nil
 }
 
+func (*fakeFirewall) AcceptForeignReplies(string) error { return nil }
+
 func (f *fakeFirewall) DisableInterface(string) error {
 	f.linksUp.Store(false)
 	return nil
