@@ -19,6 +19,7 @@ func TestScriptsAndSlowCommands(t *testing.T) {
 	tests := map[string]func(*target){
 		"a slow command keeps its machine":          checkSlowCommand,
 		"type-ahead is handed off":                  checkTypeAhead,
+		"a long script is voted on and handed off":  checkLongScript,
 		"a vote judges its own line":                checkVoteInScript,
 		"a line that differs is a divergence":       checkDivergenceInScript,
 		"a script keeps its state and its ordering": checkHandoffInScript,
@@ -62,6 +63,14 @@ func checkVoteInScript(g *target) {
 		}
 	}
 	g.expectSession("cheap", "none")
+}
+
+func checkLongScript(g *target) {
+	lines, replies := strings.Repeat("echo a\n", 1500), strings.Repeat("a\n", 1500)
+	startTime := time.Now()
+	output := g.runScript(lines+"cut -d ' ' -f 1 /proc/version", lines+"factor 91", "")
+	g.t.Log("the script took", time.Since(startTime))
+	expectEqual(g.t, output, replies+"Linux\n"+replies+"91: 7 13")
 }
 
 func checkTypeAhead(g *target) {

@@ -71,6 +71,9 @@ func newAttacker(w *world) *attacker {
 		first.unsentCount = 1 + w.IntN(10)
 	}
 	for _, c := range a.clients {
+		if c.mode == modePipe && w.drawBool(0.2) {
+			c.unsentCount += 20 // long enough to be sent in batches
+		}
 		w.scheduleAfter(c.drawThinkTime(), c.startClient)
 	}
 	return a

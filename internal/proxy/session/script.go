@@ -12,6 +12,13 @@ import (
 // sent one line at a time, and within the machine each boundary is an End. A
 // line is then voted on, held and verified like any other command.
 
+const (
+	// From batchThreshold waiting lines on, up to batchLineLimit ordinary lines are
+	// one exchange. A round trip for each would take far longer than bash does.
+	batchThreshold = 8
+	batchLineLimit = 64
+)
+
 type scriptPhase uint8
 
 const (
@@ -34,6 +41,8 @@ type script struct {
 	waiting []protocol.Message
 	// riskyCount is the length of the part of waiting that ends with its last risky line.
 	riskyCount int
+	// batchCount counts the lines that were sent since the last boundary was requested.
+	batchCount int
 	// isInterrupted is set once a signal or a close waits for a line.
 	isInterrupted bool
 	// isRisky is set from a risky line until there is output, which the last line
@@ -153,9 +162,19 @@ func (m *Machine) beginScriptLine(head *headInput) {
 	}
 	s.isRisky = s.isRisky || head.isRisky
 	head.isRisky = s.isRisky && input.Has(protocol.Submit)
-	if input.ExpectsBoundary() {
-		s.phase, s.submitTime = scriptRunning, m.now
+	if m.continuesBatch(s) {
+		input.Flags &^= protocol.Script
+		s.batchCount++
 	}
+	if input.ExpectsBoundary() {
+		s.phase, s.submitTime, s.batchCount = scriptRunning, m.now, 0
+	}
+}
+
+// continuesBatch reports whether the next line of s joins the exchange of the current one.
+func (m *Machine) continuesBatch(s *script) bool {
+	isLong := len(s.waiting) >= batchThreshold || len(s.waiting) > 0 && s.batchCount > 0
+	return isLong && s.batchCount+1 < batchLineLimit && !s.isRisky && s.waiting[0].ExpectsBoundary() && !m.isRisky(s.waiting[0])
 }
 
 // observeScriptOutput is given each delivered output.

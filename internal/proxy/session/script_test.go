@@ -79,3 +79,12 @@ func TestVotersRunSlowLineBeforeRiskyLine(t *testing.T) {
 	h.advanceClock(time.Second)
 	h.expectEffects("send 1 bash", "send 1 slow\n", "send 2 bash", "send 2 slow\n")
 }
+
+func TestLongScriptWaitsOnlyAroundRiskyLine(t *testing.T) {
+	lines := slices.Repeat([]string{"id"}, batchThreshold+1)
+	h := startTestScript(t, append(lines, "risky", "id")...)
+	h.sendBoundary(0)
+	h.expectEffects(append([]string{"deliver "}, slices.Repeat([]string{"send 0 id\n"}, batchThreshold)...)...)
+	h.sendBoundary(0)
+	h.expectEffects("deliver ", "send 0 risky\n")
+}
