@@ -41,7 +41,7 @@ My first regression test passed without the fix, because 12 uploads do not reach
 ## The hour
 
 `workloads/soak.yaml` has an eighth of the bulk traffic and wrote 11 GB. No resource grew:
-[the guarantees](#result) have the figures. Other runs shared its cores for the first 30 minutes.
+[the result](#result) have the figures. Other runs shared its cores for the first 30 minutes.
 
 - A run of 5 minutes reported growth of four heaps that were still filling. One of 30 minutes did not.
 - Heap profiles show the gate's closed flows growing by 7 MB in 20 minutes. They are limited to 32,768, which takes about 40 minutes here.

@@ -30,8 +30,8 @@ the longer of the command and the commit, after one. Logging the commit beside t
 fast commands, but the log could then name a slot that was evicted; that was not built.
 
 **Scripts on stdin.** An idle timer is no boundary, and a marker command would be read by `cat` or `read`. Linux has no event for a
-process that starts to wait on a pipe, so the sandbox polls `/proc/PID/syscall`, only during a replay. The cost is a round trip for each
-line on the cheap tier. A full primary gets all lines at once, because a program that waits in `poll` would never report a boundary.
+process that starts to wait on a pipe, so the sandbox polls `/proc/PID/syscall`, only during a replay. A paced round trip for each
+line made 3,000 lines take 16.6 s instead of 0.3 s, so a long script now sends up to 64 ordinary lines as one exchange. A full primary gets all lines at once, because a program that waits in `poll` would never report a boundary.
 Against an operator's sshd, lines that differ count as a divergence once the follower has stalled.
 
 A wrong guess: boundaries alone did not stop the leak. Voters opened at the risky line and were still replaying `sleep 1` at the

@@ -17,6 +17,10 @@ Pipelining is unsafe in general: `sleep 1; echo a > f` and `echo b > f` would ve
 the replies that it finished before it took another input, and only those are overtaken, only on another emulator. If verification then
 learns an identifier that differs, the later commands went out untranslated; the voter is dropped and the session returns to lockstep.
 
+The first version also sent a terminal's keys ahead of its prompts. The emulator answered them in order and every reply verified, but
+keys join whichever exchange is open, so the stand-in's journal merged the commands, and the checker reported four unproven
+promotions in a VM run. A terminal is replayed in lockstep again.
+
 Replacing a dropped voter only at the next risky input was built (40be1e2) and withdrawn without a measurement: its substitute has
 to pass every earlier risky input within that vote's deadline.
 

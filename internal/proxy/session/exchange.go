@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 )
 
@@ -141,6 +142,10 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 		return
 	}
 	trigger := m.policy.InspectOutput(output)
+	if trigger == nil && isUnsupported && m.handoff.phase.isPending() {
+		// The rules do not escalate for it, but a target is already on its way.
+		trigger = &rules.Trigger{Rule: "unsupported input"}
+	}
 	if trigger == nil {
 		return
 	}

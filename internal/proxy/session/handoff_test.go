@@ -204,6 +204,7 @@ func TestUnsupportedInputWaitsForSlowFollower(t *testing.T) {
 
 func TestUnsupportedTriggerFailsAtTimeoutAndNeverRuns(t *testing.T) {
 	h := newHarness(t, Options{UnsupportedTimeout: 5 * time.Second})
+	h.ignoresUnsupported = true
 	h.submitCommand("trigger")
 	h.advanceClock(rules.DefaultHoldTimeout)
 	h.sendOutput(0, "failure", protocol.Unsupported|protocol.End)

@@ -33,12 +33,13 @@ type harness struct {
 	hasTranslation, overloaded bool
 	sentFlags                  protocol.Flags
 	// isBenign is the forecast. Each command replaces it, with true for "benign".
-	isBenign        bool
-	escalationCount int
-	holdExtension   time.Duration
-	roundTrip       time.Duration
-	greetingFlags   protocol.Flags
-	suspects        []string
+	isBenign           bool
+	ignoresUnsupported bool
+	escalationCount    int
+	roundTrip          time.Duration
+	greetingFlags      protocol.Flags
+	suspects           []string
+	holdExtension      time.Duration
 }
 
 // newHarness returns a session whose primary, leg 0, has sent its greeting.
@@ -157,7 +158,7 @@ func (h *harness) GetTypeAheadTrigger() *rules.Trigger { return testTrigger }
 func (h *harness) IsRisky(command string) bool { return command == "risky" }
 
 func (h *harness) InspectOutput(output protocol.Message) *rules.Trigger {
-	if output.Has(protocol.Unsupported) || string(output.Data) == "honeypot" {
+	if output.Has(protocol.Unsupported) && !h.ignoresUnsupported || string(output.Data) == "honeypot" {
 		return testTrigger
 	}
 	return nil
