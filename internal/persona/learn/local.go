@@ -8,9 +8,11 @@ import (
 
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/decoy/host"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
+	"decoysplice/internal/protocol/event"
 )
 
 // LearnLocal learns from a sandbox machine that it runs in this process. The
@@ -22,6 +24,7 @@ func LearnLocal(ctx context.Context, options Options) (*persona.Persona, error) 
 		Real:           options.Real,
 		CacheDirectory: options.CacheDirectory,
 		WarmSlotCount:  1,
+		Network:        host.SlotNetwork(func(event.Egress) {}),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start the sandbox machine: %w", err)

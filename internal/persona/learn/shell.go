@@ -27,9 +27,10 @@ var (
 		"date", "date +%s", "which ls", "crontab -l", "ls", "ls -la", "ls /", "ls -la /", "ls /tmp", "ls -la /tmp", "ls -lh /usr/bin/ls",
 		"cat /etc/os-release", "cat /etc/passwd", "cat /etc/hostname", "cat /etc/issue", "cat /proc/cpuinfo", "cat /proc/meminfo",
 		"cat /proc/version", "cat /proc/uptime", "cat /proc/mounts", "cat /proc/1/cgroup", "cat /proc/sys/kernel/random/uuid",
+		"ps -ef", "last", "who", "who -b", "uptime -s", "cat /proc/cmdline",
 		"wc /etc/passwd", "sha256sum /etc/issue", "cat /missing", "ls /missing", "cd /missing", bash.MissingCommand,
 	}, shelldecoy.RecordedCommands...)
-	checkedTerminalLines = []string{"ps aux", "lscpu", "ls /", "ls -la", "grep root /etc/passwd", bash.MissingCommand, "w"}
+	checkedTerminalLines = []string{"ps aux", "lscpu", "ls /", "ls -la", "grep root /etc/passwd", bash.MissingCommand, "w", "who"}
 )
 
 func (s *service) learnShell(ctx context.Context) (err error) {

@@ -35,6 +35,8 @@ type result struct {
 	affectedCount int
 	info          string
 	stateChanges  []byte
+	// valueTypes gives the field type of a row's last cell by its first.
+	valueTypes map[string]string
 }
 
 type account struct {

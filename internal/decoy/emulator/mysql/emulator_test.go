@@ -23,12 +23,13 @@ var optionSets = []mysql.SessionOptions{
 	{Collation: 224, Capabilities: mysql.CapabilityDeprecateEOF | mysql.CapabilitySessionTrack | mysql.CapabilityCacheMetadata},
 }
 
-var supportedQueries = slices.Concat(constantQueries, sql.SampleQueries, []string{
+var supportedQueries = slices.Concat(slices.DeleteFunc(slices.Clone(constantQueries), variablesQueryPattern.MatchString), sql.SampleQueries, []string{
 	"SELECT -12", "SELECT -12345678", "SELECT -123456789", "SELECT 1234567890", "SELECT 0.50", "SELECT ' hé\\\\'", `SELECT "it's";`, "SELECT ''", "SELECT null",
 	"select @@version_comment limit 1", "/* a */ SELECT VERSION()", "select USER()", "SELECT DATABASE()", "SELECT schema()", "SELECT CURRENT_USER()",
 	"SELECT connection_id()", "SELECT uuid()", "SELECT @v", "SET @v = 'é'", "SELECT @V", "SHOW TABLES", "USE scratch", "USE no_such_database", "KILL QUERY 99999",
 	"CREATE TEMPORARY TABLE Mixed (Id integer, Body text)", "INSERT INTO Mixed VALUES (-1, '')", "SELECT body, ID FROM Mixed", "SELECT * FROM mixed",
-	"SET NAMES utf8", "SELECT @v", "SET NAMES 'utf8mb4'", "SELECT @v", "SET NAMES latin1", "SELECT 'a'", "SET AUTOCOMMIT = 0",
+	"SELECT Version(),user() , @@datadir, 1 LIMIT 1", "SHOW GLOBAL VARIABLES LIKE '%Plugin%'", "SHOW VARIABLES LIKE 'none'",
+	"SET NAMES utf8", "BEGIN", "SHOW SESSION VARIABLES", "COMMIT", "SELECT @v", "SET NAMES 'utf8mb4'", "SELECT @v", "SET NAMES latin1", "SELECT 'a'", "SET AUTOCOMMIT = 0",
 })
 
 func newCommand(code byte, arguments string) protocol.Message {

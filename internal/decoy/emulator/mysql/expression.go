@@ -54,6 +54,16 @@ func newScalar(column mysql.Column, name string, cell *string) (result, bool) {
 
 // evaluateConstant answers a query that reads no temporary table.
 func (s *session) evaluateConstant(statement *sql.Statement) (result, bool) {
+	if parts := s.dialect.SplitSelectList(statement); parts != nil {
+		columns, rows, isConstant := sql.JoinScalars(parts, func(part *sql.Statement) ([]mysql.Column, [][]*string, bool) {
+			scalar, isConstant := s.evaluateConstant(part)
+			return scalar.Columns, scalar.Rows, isConstant
+		})
+		return result{Columns: columns, Rows: rows}, isConstant
+	}
+	if match := variablesQueryPattern.FindStringSubmatch(statement.Key); match != nil {
+		return s.showVariables(match[1], match[2])
+	}
 	name := statement.SelectList
 	switch {
 	case statement.Kind == sql.SelectLiteral:

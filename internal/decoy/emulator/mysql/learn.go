@@ -37,6 +37,9 @@ var constantQueries = []string{
 	"select @@version_compile_os", "select @@version_compile_machine", "select @@max_allowed_packet", "select @@sql_mode",
 	"select @@session.sql_mode", "select @@tx_isolation", "select @@session.tx_isolation", "select @@lower_case_table_names",
 	"select @@wait_timeout", "select @@datadir", "select @@basedir", "select @@plugin_dir", "select @@secure_file_priv",
+	"select @@port", "select @@socket", "select @@tmpdir", "select @@general_log", "select @@general_log_file", "select @@local_infile", "select @@log_bin",
+	"select @@max_connections", "select @@read_only", "select @@character_set_server", sessionVariablesQuery, globalVariablesQuery,
+	"show engines", "show plugins",
 }
 
 // prober runs queries on one connection. It keeps the first error, after which
@@ -81,6 +84,11 @@ func (p *prober) recordValues() map[string]any {
 	values[utcOffsetKey], _ = strconv.Atoi(p.readScalar("select timestampdiff(second, utc_timestamp(), now())"))
 	for _, query := range constantQueries {
 		if recorded, errorCode := p.runQuery(query); errorCode == 0 {
+			for _, row := range recorded.Rows {
+				if len(row) == 2 && row[0] != nil && volatileVariableTypes[*row[0]] != "" && query == sessionVariablesQuery {
+					row[1] = nil
+				}
+			}
 			values[sql.ReplyPrefix+new(sql.Dialect).Parse(query)[0].Key] = recorded
 		}
 	}

@@ -209,7 +209,11 @@ func (s *session) sendResultAs(rowKind protocol.Kind, outcome result) {
 	s.sendColumns(metadata)
 	for _, row := range outcome.Rows {
 		packet := mysql.EncodePacket(s.sequenceID, encodeRow(rowKind, outcome.Columns, row))
-		s.output.Append(mysql.NewRow(rowKind, packet, outcome.Columns))
+		message := mysql.NewRow(rowKind, packet, outcome.Columns)
+		if name, value := row[0], row[len(row)-1]; name != nil && value != nil && outcome.valueTypes[*name] != "" {
+			message.Fields = []protocol.Field{{Offset: len(packet) - len(*value), Length: len(*value), Type: outcome.valueTypes[*name]}}
+		}
+		s.output.Append(message)
 		s.sequenceID++
 	}
 	s.sendEOF(outcome)

@@ -21,6 +21,8 @@ import (
 const (
 	parametersKey = "parameters"
 	firstOIDKey   = "first_table_oid"
+	// sessionAddressesKey is true if the server sees the attacker's addresses, not an agent's.
+	sessionAddressesKey = "shows_session_addresses"
 	// reportPrefix precedes the name of a recorded error or warning.
 	reportPrefix = "report."
 )
@@ -54,18 +56,20 @@ type result struct {
 }
 
 type emulator struct {
-	dialect    sql.Dialect
-	parameters []parameter
-	firstOID   int
-	replies    map[string]result
-	reports    map[string]postgres.Report
-	tables     map[string]sql.NameSet
+	dialect               sql.Dialect
+	parameters            []parameter
+	firstOID              int
+	replies               map[string]result
+	reports               map[string]postgres.Report
+	tables                map[string]sql.NameSet
+	showsSessionAddresses bool
 }
 
 // New returns the emulator of a persona that has the values of Learn.
 func New(profile *persona.Persona) (decoy.Emulator, error) {
 	service := profile.Services[postgres.Name]
 	e := &emulator{dialect: sql.Dialect{FoldsNames: true, HasTransactionalDDL: true, HasHeapOrder: true}}
+	e.showsSessionAddresses = service[sessionAddressesKey] == "true"
 	err := errors.Join(
 		sql.DecodeValue(service, sql.ReservedWordsKey, &e.dialect.ReservedWords),
 		sql.DecodeValue(service, parametersKey, &e.parameters),
@@ -101,7 +105,7 @@ func derivePID(binding protocol.Binding) int {
 func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 	login := binding.Login
 	s := &session{
-		emulator: e, login: login, pid: derivePID(binding), transaction: transaction{status: statusIdle},
+		emulator: e, login: login, source: binding.Source, target: binding.Target, pid: derivePID(binding), transaction: transaction{status: statusIdle},
 		store:    sql.NewStore(&e.dialect),
 		settings: map[string]string{}, reportedSettings: map[string]string{},
 		statements: map[string]*prepared{}, portals: map[string]*portal{},
@@ -123,7 +127,8 @@ func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 	parameters := maps.Clone(login.Parameters)
 	delete(parameters, sqlwire.TLSKey)
 	for name, value := range parameters {
-		if s.changeSetting(name, value) != nil {
+		isSupported := s.changeSetting(name, value) == nil
+		if !isSupported {
 			return s.refuseConnection(), nil
 		}
 	}

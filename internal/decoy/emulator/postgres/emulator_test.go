@@ -41,7 +41,7 @@ func encodeExecution(name string, format int, parameters ...string) []byte {
 
 var supportedQueries = slices.Concat(constantQueries, sql.SampleQueries, []string{
 	"", ";", "-- ping", "SELECT -12", "SELECT -2147483648", "SELECT 2147483648", "SELECT 1.50", "select 'hé\\' LIMIT 1;", "SELECT ''", "SELECT NULL",
-	"SELECT /* a */ VERSION()", "SELECT current_database()", "SELECT user", "SELECT session_user", "SELECT current_timestamp",
+	"SELECT version(), user,1", "SELECT /* a */ VERSION()", "SELECT current_database()", "SELECT user", "SELECT session_user", "SELECT current_timestamp",
 	"SELECT pg_backend_pid()", "SELECT gen_random_uuid()", "SET application_name = 'psql'", "SET extra_float_digits = 3", "SET TimeZone = 'utc'",
 	"START TRANSACTION", "CREATE TEMPORARY TABLE Mixed (Id integer, Body text)", "INSERT INTO MIXED VALUES (-1, '')", "SELECT body, ID FROM mixed", "ROLLBACK",
 })

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"decoysplice/internal/decoy"
@@ -17,9 +18,10 @@ const (
 	connectableQuery = databasesQuery + " where datallowconn limit 32"
 	tablesQuery      = "select relname from pg_class where pg_table_is_visible(oid) order by 1"
 	// The names of system columns are as unusable as keywords.
-	reservedQuery = "select word from pg_get_keywords() where catcode <> 'U' union select attname from pg_attribute where attnum < 0 order by 1"
-	createQuery   = "create temporary table " + sql.ProbeName + " (body text)"
-	selectQuery   = "select * from " + sql.ProbeName
+	reservedQuery      = "select word from pg_get_keywords() where catcode <> 'U' union select attname from pg_attribute where attnum < 0 order by 1"
+	clientAddressQuery = "select inet_client_addr()"
+	createQuery        = "create temporary table " + sql.ProbeName + " (body text)"
+	selectQuery        = "select * from " + sql.ProbeName
 )
 
 // constantQueries have results that depend on neither the session nor the time.
@@ -28,6 +30,10 @@ var constantQueries = []string{
 	databasesQuery, "select usename from pg_user", "select version ( )", "select pg_catalog.version ( )", "select true", "select false",
 	"select pg_is_in_recovery ( )", "show server_version", "show server_version_num", "show server_encoding", "show data_directory",
 	"show standard_conforming_strings", "show transaction isolation level", "show transaction_read_only", "show max_identifier_length",
+	"select inet_server_port ( )", "select current_schema ( )", "select current_setting ( 'is_superuser' )", "select rolname from pg_roles",
+	"select rolsuper from pg_roles where rolname = current_user", "select usesuper from pg_user where usename = current_user",
+	"select usename , usesuper from pg_user", databasesQuery + " where datistemplate = false", "show is_superuser", "show config_file", "show hba_file",
+	"show listen_addresses", "show max_connections", "show password_encryption", "show port", "show search_path",
 }
 
 // reportProbes are sent in this order, after constantQueries.
@@ -43,6 +49,8 @@ var reportProbes = []struct{ name, query string }{
 	{reportFailedTransaction, "select 0"},
 }
 
+var probeSource = netip.MustParseAddrPort("198.51.100.7:40123")
+
 type opener = func(protocol.Binding) (protocol.Conn, error)
 
 // recording is a parsed reply.
@@ -54,7 +62,7 @@ type recording struct {
 
 // Learn records the persona values that New needs from the server behind open.
 func Learn(ctx context.Context, open opener) (map[string]string, error) {
-	queries := slices.Concat(constantQueries, sql.SampleQueries, []string{"set application_name = 'a'", connectableQuery, reservedQuery})
+	queries := slices.Concat(constantQueries, sql.SampleQueries, []string{"set application_name = 'a'", connectableQuery, reservedQuery, clientAddressQuery})
 	for _, probe := range reportProbes {
 		queries = append(queries, probe.query)
 	}
@@ -63,6 +71,7 @@ func Learn(ctx context.Context, open opener) (map[string]string, error) {
 		return nil, err
 	}
 	values := map[string]any{parametersKey: recordings[""].parameters, sql.ReservedWordsKey: sql.ListFirstCells(recordings[reservedQuery].Rows)}
+	values[sessionAddressesKey] = slices.Contains(sql.ListFirstCells(recordings[clientAddressQuery].Rows), probeSource.Addr().String())
 	for _, query := range constantQueries {
 		if recorded := recordings[query]; recorded.report == nil {
 			values[sql.ReplyPrefix+query] = recorded.result
@@ -100,7 +109,7 @@ func recordQueries(ctx context.Context, open opener, database string, queries ..
 	for _, query := range queries {
 		inputs = append(inputs, postgres.NewQuery(query))
 	}
-	replies, err := decoy.RunProbe(ctx, open, protocol.Binding{Login: protocol.Login{Database: database}}, inputs...)
+	replies, err := decoy.RunProbe(ctx, open, protocol.Binding{Source: probeSource, Login: protocol.Login{Database: database}}, inputs...)
 	if err != nil {
 		return nil, fmt.Errorf("probe the database %q: %w", database, err)
 	}

@@ -3,6 +3,7 @@ package postgres
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -34,10 +35,11 @@ type transaction struct {
 
 type session struct {
 	*emulator
-	login  protocol.Login
-	pid    int
-	store  *sql.Store
-	output sql.Output
+	login          protocol.Login
+	source, target netip.AddrPort
+	pid            int
+	store          *sql.Store
+	output         sql.Output
 
 	// settings and reportedSettings have lowercase names.
 	settings, reportedSettings map[string]string

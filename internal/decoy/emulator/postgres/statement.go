@@ -17,12 +17,13 @@ import (
 const (
 	// oidsPerTable counts a table, its two types, its TOAST table and that index.
 	oidsPerTable    = 5
+	inetOID         = 869
 	timestampLayout = "2006-01-02 15:04:05.999999-07"
 )
 
 var typeSizes = map[int]int{
 	postgres.OIDName: 64, postgres.OIDInt8: 8, postgres.OIDInt4: 4, postgres.OIDText: -1,
-	postgres.OIDTimestampTZ: 8, postgres.OIDNumeric: -1, postgres.OIDUUID: 16,
+	postgres.OIDTimestampTZ: 8, postgres.OIDNumeric: -1, postgres.OIDUUID: 16, inetOID: -1,
 }
 
 func newColumn(name string, typeOID int) postgres.Column {
@@ -90,7 +91,18 @@ func (s *session) evaluateConstant(statement *sql.Statement) (result, bool) {
 	if statement.Kind == sql.SelectLiteral {
 		return newScalar("?column?", getLiteralType(statement.Value), statement.Value.GetCell()), true
 	}
+	if parts := s.dialect.SplitSelectList(statement); parts != nil {
+		columns, rows, isConstant := sql.JoinScalars(parts, func(part *sql.Statement) ([]postgres.Column, [][]*string, bool) {
+			scalar, isConstant := s.evaluateConstant(part)
+			return scalar.Columns, scalar.Rows, isConstant
+		})
+		return result{Columns: columns, Rows: rows, Tag: "SELECT 1"}, isConstant
+	}
 	switch name := statement.GetWord(1); statement.Key {
+	case "select inet_server_addr ( )":
+		return newScalar(name, inetOID, new(s.target.Addr().Unmap().String())), s.showsSessionAddresses
+	case "select inet_client_addr ( )":
+		return newScalar(name, inetOID, new(s.source.Addr().Unmap().String())), s.showsSessionAddresses
 	case "select current_user", "select session_user", "select user":
 		return newScalar(name, postgres.OIDName, &s.login.User), true
 	case "select current_database ( )":

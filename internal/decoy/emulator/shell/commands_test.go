@@ -105,9 +105,9 @@ func TestBackgroundJobsMatchSandbox(t *testing.T) {
 func TestUnsupportedInputIsFlaggedOnTheFirstOutput(t *testing.T) {
 	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
 	for _, command := range []string{
-		"echo a; wget http://example.test/", "ls /tmp/*", "ls -t", "echo {a,b}", "echo ${A:-b}", "echo )", "cat /etc/fstab", "ls /proc", "echo $SECONDS",
-		"echo id > /tmp/s; sh /tmp/s", "echo id > /tmp/s; chmod +x /tmp/s; /tmp/s", "echo x >> /etc/passwd", "echo x >> ~/.bashrc", "grep 'a*' /etc/passwd", "head -c 9 /dev/urandom",
-		"while true; do :; done", "cat <<E\na\nE", "history", "echo a &", "kill 1", "awk 'BEGIN{print 1}'", "ls -l /var/log", "ls -l /run",
+		"echo a; wget http://example.test/", "ls /proc/*", "ls -t", "echo {a,b}", "echo ${A/a/b}", "echo )", "cat /etc/services", "ls /proc", "echo $SECONDS",
+		"echo id > /tmp/s; sh /tmp/s", "echo id > /tmp/s; chmod +x /tmp/s; /tmp/s", "echo x >> /etc/passwd", "echo x >> ~/.bashrc", "grep -P a /etc/passwd", "head -c 9 /dev/urandom",
+		"while true; do :; done", "cat <<E\na\nE", "history -w", "echo a &", "kill 1", "awk 'BEGIN{system(1)}'", "ls -l /var/log", "ls -l /run",
 		"touch /usr/x", "touch /opt/x",
 	} {
 		if reply := client.RunCommand(command); len(reply) == 0 || !reply[0].Has(protocol.Unsupported) {

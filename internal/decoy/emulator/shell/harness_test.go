@@ -16,9 +16,11 @@ import (
 	emulator "decoysplice/internal/decoy/emulator/shell"
 	"decoysplice/internal/decoy/emulator/shell/probe"
 	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/decoy/host"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/persona/learn"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/verify"
 )
@@ -36,7 +38,7 @@ type fixture struct {
 var (
 	shared        fixture
 	createMachine = sync.OnceValue(func() (err error) {
-		shared.machine, err = full.New(full.Options{Protocols: []string{"ssh"}, WarmSlotCount: 2})
+		shared.machine, err = full.New(full.Options{Protocols: []string{"ssh"}, WarmSlotCount: 2, Network: host.SlotNetwork(func(event.Egress) {})})
 		return err
 	})
 	learnPersona = sync.OnceValue(func() (err error) {
@@ -71,7 +73,7 @@ func getFixture(t testing.TB) fixture {
 }
 
 func newBinding(user string) protocol.Binding {
-	bootTime := time.Now().Add(-(34*24 + 5) * time.Hour).Truncate(time.Second)
+	bootTime := time.Now().Add(-(34*24+5)*time.Hour - 7*time.Minute).Truncate(time.Second)
 	return protocol.Binding{
 		Protocol: "ssh", Hostname: "web-07", BootTime: bootTime, StartTime: time.Now(), Seed: 7, Login: protocol.Login{User: user},
 		Source: netip.MustParseAddrPort("198.51.100.23:40123"), Target: netip.MustParseAddrPort("203.0.113.80:22"),

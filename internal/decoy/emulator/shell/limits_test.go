@@ -120,7 +120,7 @@ func fuzzSession(f *testing.F, send func(*probe.Client, string)) {
 
 func FuzzCommand(f *testing.F) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for line := range strings.SplitSeq(exactCommands, "\n") {
+	for line := range strings.SplitSeq(reconnaissanceLines+exactCommands, "\n") {
 		f.Add(line)
 		f.Add(generate(random, "line"))
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"decoysplice/internal/decoy/emulator/shell/probe"
@@ -21,20 +20,12 @@ var (
 	// recordedFiles are all world-readable, so a persona holds no secret of the machine.
 	recordedFiles = strings.Fields(`/etc/os-release /etc/passwd /etc/group /etc/hostname /etc/hosts /etc/issue /etc/issue.net
 		/etc/debian_version /etc/lsb-release /etc/motd /etc/shells /etc/resolv.conf /etc/timezone /etc/profile
-		/proc/cpuinfo /proc/meminfo /proc/version /proc/mounts /proc/1/cgroup /proc/loadavg /proc/sys/kernel/pid_max`)
+		/proc/cpuinfo /proc/meminfo /proc/version /proc/mounts /proc/1/cgroup /proc/loadavg /proc/sys/kernel/pid_max
+		/etc/crontab /etc/fstab /etc/machine-id /etc/nsswitch.conf /etc/environment /etc/network/interfaces /etc/apt/sources.list
+		/etc/ssh/sshd_config /proc/1/comm /proc/cmdline /proc/filesystems /proc/partitions /proc/swaps
+		/proc/sys/kernel/hostname /proc/sys/kernel/osrelease /proc/sys/kernel/ostype /proc/sys/kernel/random/boot_id`)
 	// RecordedCommands have the same output for every user.
 	RecordedCommands = []string{"arch", "getconf LONG_BIT", "hostname", "locale -a", "lscpu", "nice", "nproc", "nproc --all", "date +%Z%z"}
-	// recordedTrees lists the operands of find, each with its depth. A later line
-	// replaces an earlier one for the same path.
-	recordedTrees = []struct {
-		paths string
-		depth int
-	}{
-		{"/ /usr /dev /run", 1},
-		{"/boot /etc /home /media /mnt /opt /root /srv /usr/local /var", 2},
-		{"/dev/shm /tmp /usr/bin /usr/games /usr/sbin", 1},
-		{"/usr/lib/os-release /usr/lib/openssh /proc/{1,1/cgroup,cpuinfo,loadavg,meminfo,mounts,uptime,version} /proc/sys{,/kernel{,/pid_max,/random{,/uuid}}}", 0},
-	}
 	// lastLogin matches the line of a greeting that names the learner's address.
 	lastLogin = regexp.MustCompile(`(?m)^Last login: .*\n`)
 	// sessionVariable matches a line of env that the emulator computes itself.
@@ -43,9 +34,10 @@ var (
 
 // recorder runs probes in one session. None of them changes the machine.
 type recorder struct {
-	client  *probe.Client
-	binding protocol.Binding
-	values  map[string]string
+	client   *probe.Client
+	binding  protocol.Binding
+	identity profile.Identity
+	values   map[string]string
 }
 
 // recordCommand stores stdout if the command succeeds.
@@ -67,6 +59,11 @@ func (r *recorder) recordOutputs() {
 			r.values[profile.PrefixFile+path] = content
 		}
 	}
+	// Bots read this program to find the architecture.
+	r.recordCommand(profile.PrefixBinaryFile+"/usr/bin/echo", "base64 -w 0 /usr/bin/echo")
+	// These are recorded only if they hold no secret: no password hash, and no change from the default.
+	r.recordCommand(profile.PrefixFile+"/etc/shadow", `! grep -qv '^[^:]*:[*!]\{1,2\}:' /etc/shadow && cat /etc/shadow`)
+	r.recordCommand(profile.PrefixFile+"/root/.bashrc", "cmp -s /root/.bashrc /usr/share/base-files/dot.bashrc && cat /root/.bashrc")
 	commands := append(slices.Clone(RecordedCommands), profile.MountCommand)
 	for _, letter := range programs.UnameOptions {
 		commands = append(commands, "uname -"+string(letter))
@@ -83,7 +80,6 @@ func removeReturns(output string) string { return strings.ReplaceAll(output, "\r
 
 func (r *recorder) recordTables() {
 	r.recordCommand(profile.KeyProcesses, profile.ProcessCommand)
-	r.recordTree()
 	r.detectHostModel()
 	r.values[profile.KeyTerminalTypes] = r.readOutput(`find /etc/terminfo /lib/terminfo /usr/share/terminfo -mindepth 2 -printf '%f\n'`)
 	r.client.StartSFTP()
@@ -95,43 +91,6 @@ func (r *recorder) recordTables() {
 		r.values[request[0]] = hex.EncodeToString([]byte(packet[sftpserver.HeaderSize:]))
 	}
 }
-
-// recordTree stores -1 for a time that is not older than the slot, which is the
-// age of its /proc, since such a time differs in the next slot.
-func (r *recorder) recordTree() {
-	const slotStartSeconds = 5
-	command := "stat -c %Z /proc"
-	for _, tree := range recordedTrees {
-		options := "-P"
-		if tree.depth == 0 {
-			options = "-H"
-		}
-		// For root, a file that is not writable is on a read-only file system.
-		command += fmt.Sprintf(`; find %s %s -maxdepth %d -printf '%%d/%[3]d ' \( -readable -printf r -o -true \) \( -writable -printf w -o -true \) -printf '%s'`,
-			options, tree.paths, tree.depth, profile.TreeFormat)
-	}
-	isRoot := r.readOutput("id -u") == "0\n"
-	firstLine, listing, _ := strings.Cut(r.readOutput(command), "\n")
-	slotTime, _ := strconv.Atoi(firstLine) // on failure, no time is fixed
-	var lines strings.Builder
-	for _, columns := range treeLine.FindAllStringSubmatch(listing, -1) {
-		depth, depthLimit, access, seconds, rest := columns[1], columns[2], columns[3], columns[4], columns[5]
-		if depth != depthLimit && strings.Contains(access, "r") {
-			lines.WriteString(profile.AttributeListed)
-		}
-		if isRoot && !strings.Contains(access, "w") && !strings.Contains(rest, "|/proc") {
-			lines.WriteString(profile.AttributeReadOnly)
-		}
-		if modTime, _ := strconv.Atoi(seconds); modTime >= slotTime-slotStartSeconds {
-			seconds = "-1"
-		}
-		lines.WriteString("|" + seconds + rest + "\n")
-	}
-	r.values[profile.KeyTree] = lines.String()
-}
-
-// treeLine does not match a name that contains the separator or a newline.
-var treeLine = regexp.MustCompile(`(?m)^(\d)/(\d) (r?w?)\|(\d+)((?:\|[^|\n]*){9})$`)
 
 // recordShell records how a login shell starts in mode, first in a connection and later.
 func (r *recorder) recordShell(mode string) {

@@ -34,6 +34,7 @@ type terminal struct {
 func newTerminal(c *channel) *terminal {
 	request, system := c.setup.Terminal, c.session.system
 	t := &terminal{channel: c}
+	system.HasOpenedTerminal = true
 	t.File, t.ColumnCount = t, getColumnCount(request.Size)
 	for slices.ContainsFunc(system.ListProcesses(), func(p *kernel.Process) bool { return p.Terminal != nil && p.Terminal.Index == t.Index }) {
 		t.Index++

@@ -113,3 +113,9 @@ func TestTranslatedLineMatchesSandbox(t *testing.T) {
 		return c.ReadExchange()
 	})
 }
+
+func TestClearingTheScreenMatchesSandbox(t *testing.T) {
+	pair := openPair(t, "root")
+	pair.expectExact(startTerminal("xterm-256color", 80))
+	pair.typeKeys("cle|\f|ar|\r")
+}

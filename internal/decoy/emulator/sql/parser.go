@@ -96,6 +96,19 @@ func (d *Dialect) Parse(query string) []*Statement {
 	return statements
 }
 
+// SplitSelectList returns a SELECT for each expression of a SELECT without a table that has several.
+func (d *Dialect) SplitSelectList(statement *Statement) (parts []*Statement) {
+	expressions := strings.Split(statement.SelectList, ",")
+	if len(expressions) == 1 || len(expressions) > maxColumnCount || strings.ContainsAny(statement.SelectList, "'\"/-") ||
+		slices.ContainsFunc(strings.Fields(statement.Key), func(word string) bool { return word == "from" || word == "limit" }) {
+		return nil
+	}
+	for _, expression := range expressions {
+		parts = append(parts, d.Parse("select "+expression)...)
+	}
+	return parts
+}
+
 func (t Token) matches(text string) bool {
 	return (t.Type == Word || t.Type == Symbol || t.Type == Integer) && strings.EqualFold(t.Text, text)
 }
@@ -273,4 +286,17 @@ func (p *parser) parseFilter() {
 		p.require(value.Type == Integer)
 		p.FilterValue = value.Text
 	}
+}
+
+// JoinScalars evaluates parts, and returns their columns and values if each has exactly one.
+func JoinScalars[Column any](parts []*Statement, evaluate func(*Statement) ([]Column, [][]*string, bool)) (columns []Column, rows [][]*string, isConstant bool) {
+	var row []*string
+	for _, part := range parts {
+		partColumns, partRows, isConstant := evaluate(part)
+		if !isConstant || len(partColumns) != 1 || len(partRows) != 1 {
+			return nil, nil, false
+		}
+		columns, row = append(columns, partColumns[0]), append(row, partRows[0][0])
+	}
+	return columns, [][]*string{row}, true
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -99,7 +100,7 @@ func (h *Handler) InspectInput(input protocol.Message) {
 }
 
 func (h *Handler) inspectCommand(command string) {
-	if strings.Contains(command, "/net") {
+	if slices.ContainsFunc([]string{"/net", "netstat", "route", "arp"}, func(word string) bool { return strings.Contains(command, word) }) {
 		h.runOnce(&h.hooks.PrepareNetwork)
 	}
 	if processReference.MatchString(command) {

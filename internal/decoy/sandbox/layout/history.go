@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -10,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/protocol"
 )
@@ -30,19 +30,11 @@ func encodeBootRecords(binding protocol.Binding) string {
 	return string(boot.Encode()) + string(runLevel.Encode())
 }
 
-// encodePastLogins returns an administrator's sessions from a private network, in
-// the first two days after the boot. They are equal in all slots of an address.
 func encodePastLogins(binding protocol.Binding) string {
-	const loginCount, maxIntervalSeconds, maxDurationSeconds = 3, 14 * 3600, 3000
-	random := rand.New(rand.NewChaCha8(sha256.Sum256([]byte("logins " + binding.Hostname))))
-	source := fmt.Sprintf("10.%d.%d.%d", random.IntN(32), random.IntN(8), 2+random.IntN(250))
 	var records []byte
-	now := int(binding.BootTime.Unix())
-	for index := range loginCount {
-		now += 60 + random.IntN(maxIntervalSeconds)
-		login := control.LoginRecord{Type: control.RecordLogin, PID: 1000*(index+1) + random.IntN(1000), Line: "pts/0", User: "root", Host: source, Time: now}
-		now += 60 + random.IntN(maxDurationSeconds)
-		logout := control.LoginRecord{Type: control.RecordLogout, PID: login.PID, Line: login.Line, Time: now}
+	for _, past := range hostmodel.NewHost(binding).ListPastLogins() {
+		login := control.LoginRecord{Type: control.RecordLogin, PID: past.PID, Line: "pts/0", User: "root", Host: past.Source, Time: int(past.StartTime.Unix())}
+		logout := control.LoginRecord{Type: control.RecordLogout, PID: login.PID, Line: login.Line, Time: int(past.EndTime.Unix())}
 		records = append(append(records, login.Encode()...), logout.Encode()...)
 	}
 	return string(records)

@@ -10,11 +10,15 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/text"
 )
 
-// expandArithmetic keeps the field of a lone operand. Any other result is derived data.
+// expandArithmetic keeps the field of a lone operand. A result from a gauge is a
+// gauge, and any other is derived data.
 func (s *interpreter) expandArithmetic(expression syntax.ArithmExpr) text.Text {
 	word, isOperand := expression.(*syntax.Word)
 	if !isOperand {
-		return text.Format("%d", s.evaluateExpression(expression))
+		var operands []text.Text
+		number := s.evaluateExpression(expression, &operands)
+		result, _ := text.DeriveNumber(strconv.FormatInt(number, 10), operands...)
+		return result
 	}
 	operand := s.expandOperand(word)
 	if result := text.Format("%d", s.parseInteger(operand.Data)); result.Data != operand.Data {
@@ -41,21 +45,24 @@ func (s *interpreter) parseInteger(value string) int64 {
 	return number
 }
 
-func (s *interpreter) evaluateExpression(expression syntax.ArithmExpr) int64 {
+// evaluateExpression appends the values that it reads to operands.
+func (s *interpreter) evaluateExpression(expression syntax.ArithmExpr, operands *[]text.Text) int64 {
 	switch expression := expression.(type) {
 	case *syntax.Word:
-		return s.parseInteger(s.expandOperand(expression).Data)
+		operand := s.expandOperand(expression)
+		*operands = append(*operands, operand)
+		return s.parseInteger(operand.Data)
 	case *syntax.ParenArithm:
-		return s.evaluateExpression(expression.X)
+		return s.evaluateExpression(expression.X, operands)
 	case *syntax.UnaryArithm:
-		operand := s.evaluateExpression(expression.X)
+		operand := s.evaluateExpression(expression.X, operands)
 		if expression.Op == syntax.Minus {
 			return -operand
 		}
 		s.RequireSupport(expression.Op == syntax.Plus)
 		return operand
 	case *syntax.BinaryArithm:
-		switch left, right := s.evaluateExpression(expression.X), s.evaluateExpression(expression.Y); {
+		switch left, right := s.evaluateExpression(expression.X, operands), s.evaluateExpression(expression.Y, operands); {
 		case expression.Op == syntax.Add:
 			return left + right
 		case expression.Op == syntax.Sub:

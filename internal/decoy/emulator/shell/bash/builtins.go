@@ -12,37 +12,57 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/vfs"
 )
 
-var unsupportedBuiltins = strings.Fields(`. [ alias bg bind break builtin caller command compgen complete compopt continue declare
-	dirs disown enable eval exec export fc fg getopts hash help history jobs let local mapfile popd pushd read readarray readonly
-	return set shift shopt source suspend test times trap type typeset ulimit umask unalias wait`)
+var otherBuiltins = strings.Fields(`. alias bg bind builtin caller compgen complete compopt declare dirs disown enable eval exec
+	export fc fg getopts hash help jobs let local mapfile popd pushd read readarray readonly return set shift shopt source suspend
+	times trap typeset ulimit umask unalias wait`)
 
 // findBuiltin returns nil if name is not a builtin.
 func (s *interpreter) findBuiltin(name string) func(arguments []text.Text) int {
+	bindName := func(run func(string, []text.Text) int) func([]text.Text) int {
+		return func(arguments []text.Text) int { return run(name, arguments) }
+	}
 	switch name {
+	case "break", "continue":
+		return bindName(s.runLoopJump)
 	case "cd":
 		return s.runCd
+	case "command", "type":
+		return bindName(s.runLookup)
 	case "echo":
 		return s.runEcho
 	case "exit", "logout":
-		return func(arguments []text.Text) int { return s.runExit(name, arguments) }
-	case "false":
-		return func([]text.Text) int { return 1 }
+		return bindName(s.runExit)
+	case "false", "true", ":":
+		return func([]text.Text) int { return convertToStatus(name != "false") }
+	case "history":
+		return s.runHistory
 	case "kill":
 		return s.runKill
 	case "printf":
 		return s.runPrintf
 	case "pwd":
 		return s.runPwd
+	case "test", "[":
+		return bindName(s.runTest)
 	case "unset":
 		return s.runUnset
-	case "true", ":":
-	default:
-		if !slices.Contains(unsupportedBuiltins, name) {
-			return nil
-		}
-		s.MarkUnsupported()
 	}
-	return func([]text.Text) int { return 0 }
+	if slices.Contains(otherBuiltins, name) {
+		return bindName(s.runRecordedBuiltin)
+	}
+	return nil
+}
+
+func (s *interpreter) runLoopJump(name string, arguments []text.Text) int {
+	s.RequireSupport(len(arguments) == 0 && s.loopDepth > 0)
+	s.loopJump = name
+	return 0
+}
+
+// runHistory is exact only for a shell that keeps no history.
+func (s *interpreter) runHistory(arguments []text.Text) int {
+	s.RequireSupport(!s.isInteractive && slices.Contains([]string{"", "-c"}, text.Join(arguments, " ").Data))
+	return 0
 }
 
 func (s *interpreter) runExit(name string, arguments []text.Text) int {

@@ -36,6 +36,7 @@ func (s *interpreter) runSimpleCommand(call *syntax.CallExpr, redirections []*sy
 		s.runRedirected(redirections, func() { s.status = builtin(arguments[1:]) })
 		return
 	}
+	s.hasRunProgram = true
 	execute := func(child *interpreter) {
 		child.runRedirected(redirections, func() {
 			child.assignVariables(call.Assigns, true)
@@ -131,7 +132,7 @@ func (s *interpreter) runNestedShell(arguments []text.Text) int {
 	nested := newInterpreter(s.Process, s.Environment)
 	nested.depth = s.depth
 	switch {
-	case len(arguments) == 0:
+	case len(arguments) == 0 || len(arguments) == 1 && arguments[0].Data == "-s":
 		s.RequireSupport(!s.IsTerminal(kernel.Stdin))
 		return nested.runScript(s.Files[kernel.Stdin])
 	case len(arguments) == 2 && arguments[0].Data == "-c":

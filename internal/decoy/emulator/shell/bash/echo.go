@@ -11,7 +11,6 @@ import (
 var (
 	echoOptions = regexp.MustCompile(`^-[neE]+$`)
 	echoEscape  = regexp.MustCompile(`\\(0[0-7]{0,3}|x[[:xdigit:]]{1,2}|[abceEfnrtuUv\\])`)
-	printfVerb  = regexp.MustCompile(`%[-\d.]*[a-z]`)
 )
 
 func (s *interpreter) runEcho(arguments []text.Text) int {
@@ -57,21 +56,4 @@ func (s *interpreter) interpretEscapes(value text.Text) (result text.Text, isCut
 	}
 	output.Append(value.SliceFrom(end))
 	return output.Build(), false
-}
-
-// runPrintf is an approximation that treats every conversion as %s.
-func (s *interpreter) runPrintf(arguments []text.Text) int {
-	s.MarkUnsupported()
-	if len(arguments) == 0 {
-		return statusUsage
-	}
-	format, _ := s.interpretEscapes(arguments[0])
-	s.Print(text.New(printfVerb.ReplaceAllStringFunc(format.Data, func(string) string {
-		if len(arguments) == 1 {
-			return ""
-		}
-		arguments = arguments[1:]
-		return arguments[0].Data
-	})))
-	return 0
 }

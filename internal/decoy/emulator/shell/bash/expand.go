@@ -1,9 +1,7 @@
 package bash
 
 import (
-	"path"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -11,7 +9,6 @@ import (
 
 	"decoysplice/internal/decoy/emulator/shell/kernel"
 	"decoysplice/internal/decoy/emulator/shell/text"
-	"decoysplice/internal/decoy/emulator/shell/vfs"
 )
 
 // expansion collects the arguments that words expand to.
@@ -25,7 +22,8 @@ type expansion struct {
 	current text.Builder
 	// isStarted is true if current is an argument even while it is empty.
 	isStarted bool
-	isPattern bool
+	// unquotedRanges holds the parts of current that may have wildcards.
+	unquotedRanges [][2]int
 }
 
 func (s *interpreter) expandWords(words []*syntax.Word) []text.Text {
@@ -53,6 +51,11 @@ var (
 )
 
 func (e *expansion) expandWord(word *syntax.Word) {
+	e.expandParts(word)
+	e.endArgument()
+}
+
+func (e *expansion) expandParts(word *syntax.Word) {
 	for index, part := range word.Parts {
 		literal, isLiteral := part.(*syntax.Lit)
 		if !isLiteral {
@@ -65,10 +68,12 @@ func (e *expansion) expandWord(word *syntax.Word) {
 			value = value[1:]
 		}
 		e.shell.RequireSupport((index > 0 || !strings.HasPrefix(value, "~")) && !strings.Contains(value, "=~"))
-		e.isPattern = e.isPattern || strings.ContainsAny(value, "*?[") && wildcard.MatchString(unquotedEscape.ReplaceAllString(value, ""))
-		e.appendText(removeEscapes(unquotedEscape, value))
+		if strings.ContainsAny(value, "*?[]") && strings.ContainsAny(unquotedEscape.ReplaceAllString(value, ""), "*?[]") {
+			e.appendUnquoted(text.New(value))
+		} else {
+			e.appendText(removeEscapes(unquotedEscape, value))
+		}
 	}
-	e.endArgument()
 }
 
 func removeEscapes(escape *regexp.Regexp, value string) text.Text {
@@ -85,8 +90,8 @@ func (e *expansion) expandPart(part syntax.WordPart, isQuoted bool) {
 	case *syntax.SglQuoted:
 		value := text.New(part.Value)
 		if part.Dollar {
-			e.shell.MarkUnsupported() // its escapes differ a little from those of echo
-			value, _ = e.shell.interpretEscapes(value)
+			value = e.shell.interpretCEscapes(value)
+			e.shell.RequireSupport(!strings.Contains(value.Data, "\x00"))
 		}
 		e.appendText(value)
 	case *syntax.DblQuoted:
@@ -127,48 +132,36 @@ func (e *expansion) appendValue(value text.Text, isQuoted bool) {
 		if index > 0 || text.IsBlank(value.Data[0]) {
 			e.endArgument()
 		}
-		e.appendText(word)
-		e.isPattern = e.isPattern || strings.ContainsAny(word.Data, "*?[") && wildcard.MatchString(word.Data)
+		e.appendUnquoted(word)
 	}
 	if text.IsBlank(value.Data[value.Len()-1]) {
 		e.endArgument()
 	}
 }
 
-func (e *expansion) endArgument() {
-	argument, isStarted, isPattern := e.current.Build(), e.isStarted, e.isPattern && e.splitsValues
-	e.current, e.isStarted, e.isPattern = text.Builder{}, false, false
-	if isStarted && isPattern {
-		for _, match := range e.shell.expandPattern(argument) {
-			e.appendText(match)
-			e.endArgument()
-		}
-	} else if isStarted {
-		e.arguments = append(e.arguments, argument)
+func (e *expansion) appendUnquoted(value text.Text) {
+	start := e.current.Len()
+	e.appendText(value)
+	if strings.ContainsAny(value.Data, "*?[]") {
+		e.shell.RequireSupport(!strings.Contains(value.Data, `\`))
+		e.unquotedRanges = append(e.unquotedRanges, [2]int{start, e.current.Len()})
 	}
 }
 
-// expandPattern approximates pathname expansion, in the last component only.
-func (s *interpreter) expandPattern(pattern text.Text) (matches []text.Text) {
-	s.MarkUnsupported()
-	prefix, namePattern := vfs.SplitPath(pattern)
-	var children []*vfs.Node
-	if directory, err := s.Stat(prefix.Data + "."); err == nil && s.IsAlive() {
-		children, _ = s.FileSystem.ReadDirectory(directory) // an unreadable directory has no match
+func (e *expansion) endArgument() {
+	argument, isStarted := e.current.Build(), e.isStarted
+	var matches []text.Text
+	if e.splitsValues && e.unquotedRanges != nil && wildcard.MatchString(argument.Data) {
+		matches = e.shell.expandPathnames(argument, e.formatGlob())
 	}
-	for _, child := range children {
-		if !s.SpendBudget(kernel.StepCost/16 + namePattern.Len()*child.Name.Len()) {
-			break
-		}
-		if isMatch, _ := path.Match(namePattern.Data, child.Name.Data); isMatch && (child.Name.Data[0] != '.' || namePattern.Data[0] == '.') {
-			matches = append(matches, text.Concat(prefix, child.Name))
-		}
+	e.current, e.isStarted, e.unquotedRanges = text.Builder{}, false, nil
+	for _, match := range matches {
+		e.appendText(match)
+		e.endArgument()
 	}
-	if len(matches) == 0 {
-		return []text.Text{pattern}
+	if isStarted && len(matches) == 0 {
+		e.arguments = append(e.arguments, argument)
 	}
-	slices.SortFunc(matches, func(a, b text.Text) int { return strings.Compare(a.Data, b.Data) })
-	return matches
 }
 
 func (s *interpreter) expandParameter(parameter *syntax.ParamExp) text.Text {
@@ -177,8 +170,33 @@ func (s *interpreter) expandParameter(parameter *syntax.ParamExp) text.Text {
 		return text.Text{}
 	}
 	name := parameter.Param.Value
-	s.RequireSupport(parameter.Short && parameter.Index == nil || s.getSourceText(parameter) == "${"+name+"}")
-	return s.getParameter(name)
+	value, source := s.getParameter(name), s.getSourceText(parameter)
+	switch {
+	case source == "${#"+name+"}" && syntax.ValidName(name):
+		s.RequireSupport(text.IsPrintable(value.Data) && len(value.Fields) == 0)
+		return text.New(strconv.Itoa(value.Len()))
+	case parameter.Exp != nil && syntax.ValidName(name) && strings.HasPrefix(source, "${"+name+parameter.Exp.Op.String()):
+		return s.applyOperator(name, value, parameter.Exp)
+	}
+	s.RequireSupport(parameter.Short && parameter.Index == nil || source == "${"+name+"}")
+	return value
+}
+
+func (s *interpreter) applyOperator(name string, value text.Text, operation *syntax.Expansion) text.Text {
+	stored, exists := s.variables[name]
+	switch operator := operation.Op.String(); operator {
+	case "#", "##", "%", "%%":
+		return s.removeAffix(value, operation)
+	case ":-", "-":
+		if value.Data != "" || operator == "-" && exists && !stored.isUnset {
+			return value
+		}
+		// Quotes in the default depend on those around the whole expansion.
+		s.RequireSupport(operation.Word == nil || !strings.ContainsAny(s.getSourceText(operation.Word), `'"\~`))
+		return s.expandValue(operation.Word)
+	}
+	s.MarkUnsupported()
+	return value
 }
 
 func (s *interpreter) getParameter(name string) text.Text {

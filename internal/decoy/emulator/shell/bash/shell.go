@@ -42,6 +42,10 @@ type shellState struct {
 	random        randomSequence
 	jobs          []*job
 	isExiting     bool
+	// loopJump is break or continue while the rest of a loop's body is skipped.
+	loopJump string
+	// hasRunProgram is true if the hash table of programs may have an entry.
+	hasRunProgram bool
 }
 
 // interpreter is one shell or subshell.
@@ -64,7 +68,7 @@ type interpreter struct {
 	// source is the text being run. lineOffset lines of input preceded it.
 	source                 string
 	lineOffset, lineNumber int
-	depth                  int
+	depth, loopDepth       int
 }
 
 // RunCommand is bash -c. environment holds the variables that the client sent.
@@ -163,6 +167,7 @@ func (s *interpreter) fork(files [3]kernel.File, main func(*interpreter)) *kerne
 	s.SpendBudget(kernel.StepCost + costPerVariable*len(s.variables))
 	child := *s
 	child.variables, child.jobs, child.hasJobControl = maps.Clone(s.variables), nil, false
+	child.loopDepth = 0
 	child.random = randomSequence{seed: rand.New(s.Random).IntN(1 << 30)} // bash seeds a subshell from the clock
 	return s.Fork(files, func(p *kernel.Process) int {
 		child.Process = p

@@ -21,7 +21,9 @@ const (
 	inOwnProcess
 )
 
-func (s *interpreter) canContinue() bool { return s.IsAlive() && !s.isExiting && !s.isInterrupted }
+func (s *interpreter) canContinue() bool {
+	return s.IsAlive() && !s.isExiting && !s.isInterrupted && s.loopJump == ""
+}
 
 func isSimple(statement *syntax.Stmt) bool {
 	_, ok := statement.Cmd.(*syntax.CallExpr)
@@ -87,6 +89,10 @@ func (s *interpreter) runCompound(command syntax.Command, at position) {
 		s.runDeclaration(command)
 	case *syntax.IfClause:
 		s.runConditional(command)
+	case *syntax.CaseClause:
+		s.runCase(command)
+	case *syntax.TestClause:
+		s.status = convertToStatus(s.evaluateTest(command.X))
 	case *syntax.ForClause:
 		s.runLoop(command)
 	default:
@@ -115,7 +121,12 @@ func (s *interpreter) runLoop(clause *syntax.ForClause) {
 	if len(items) == 0 {
 		s.status = 0
 	}
+	s.loopDepth++
+	defer func() { s.loopDepth, s.loopJump = s.loopDepth-1, "" }()
 	for _, item := range items {
+		if s.loopJump == "continue" {
+			s.loopJump = ""
+		}
 		if s.canContinue() {
 			s.saveState()
 			s.setVariable(loop.Name.Value, item)

@@ -87,8 +87,21 @@ func (s *interpreter) exportVariable(name string) {
 	s.storeVariable(name, exported)
 }
 
+var plainPrompt = regexp.MustCompile(`^(?:[\w@:>. -]|\\[uhwW]){0,40}(?:#|\\\$) $`)
+
+// canAssign reports whether the emulator reproduces the effects of the variable.
+func (s *interpreter) canAssign(name, value string) bool {
+	switch name {
+	case "LANG", "LC_ALL": // readline would change its encoding
+		return !s.hasJobControl && (value == "C" || value == "POSIX")
+	case "PS1": // the proxy recognizes a new prompt at once only by readline's marks
+		return s.hasJobControl && strings.HasPrefix(s.variables["TERM"].value.Data, "xterm") && plainPrompt.MatchString(value)
+	}
+	return !controlVariable.MatchString(name)
+}
+
 func (s *interpreter) storeVariable(name string, stored variable) {
-	s.RequireSupport(!controlVariable.MatchString(name))
+	s.RequireSupport(s.canAssign(name, stored.value.Data))
 	size := len(name) + stored.value.EstimateMemory()
 	for otherName, other := range s.variables {
 		size += len(otherName) + other.value.EstimateMemory()

@@ -4,7 +4,6 @@ import (
 	"strconv"
 	"time"
 
-	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/emulator/undo"
 	"decoysplice/internal/decoy/hostmodel"
@@ -28,7 +27,7 @@ func (s *System) ReadRecorded(path string) (content text.Text, ok bool) {
 		return text.Format("%s %s/%s %s\n", text.Join(s.ListLoadAverages(), " "),
 			FormatGauge(1), FormatGauge(int64(s.getMeanLoad().ThreadCount)), FormatGauge(int64(s.lastPID))), true
 	}
-	return s.Render(profile.PrefixFile + path)
+	return s.Profile.ReadFile(path, s.Identity)
 }
 
 // FormatGauge returns value as a field.
@@ -43,14 +42,14 @@ func formatHundredths(fieldType string, value float64) text.Text {
 func (s *System) formatUptime() text.Text {
 	uptime, idleRatio := time.Since(s.Binding.BootTime).Seconds(), s.Profile.IdleRatio
 	if s.Profile.ModelCPUCount > 0 {
-		idleRatio = s.host.DeriveIdleRatio(s.Profile.ModelCPUCount)
+		idleRatio = s.Identity.DeriveIdleRatio(s.Profile.ModelCPUCount)
 	}
 	return text.Format("%s %s\n", formatHundredths(text.Seconds, uptime), formatHundredths(text.Duration, uptime*idleRatio))
 }
 
 func (s *System) getMeanLoad() hostmodel.Load {
 	if s.Profile.ModelCPUCount > 0 {
-		return s.host.DeriveMeanLoad()
+		return s.Identity.DeriveMeanLoad()
 	}
 	return s.Profile.Load
 }
@@ -58,7 +57,7 @@ func (s *System) getMeanLoad() hostmodel.Load {
 // ListLoadAverages returns the three load averages.
 func (s *System) ListLoadAverages() []text.Text {
 	var averages []text.Text
-	for _, average := range s.host.ComputeLoad(s.getMeanLoad(), time.Now()).Averages {
+	for _, average := range s.Identity.ComputeLoad(s.getMeanLoad(), time.Now()).Averages {
 		averages = append(averages, formatHundredths(text.Gauge, average))
 	}
 	return averages
@@ -68,9 +67,9 @@ func (s *System) ListLoadAverages() []text.Text {
 func (s *System) GetMemory() hostmodel.Memory {
 	mean := s.Profile.Memory
 	if s.Profile.ModelCPUCount > 0 {
-		mean = s.host.DeriveMeanMemory(mean)
+		mean = s.Identity.DeriveMeanMemory(mean)
 	}
-	return s.host.ComputeMemory(mean, time.Now())
+	return s.Identity.ComputeMemory(mean, time.Now())
 }
 
 func (s *System) formatMemory() text.Text {

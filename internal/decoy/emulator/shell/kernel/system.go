@@ -16,16 +16,17 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/emulator/shell/vfs"
 	"decoysplice/internal/decoy/emulator/undo"
-	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
 
 // System is the host as one session sees it. It is not safe for concurrent use.
 type System struct {
-	Profile    *profile.Profile
-	Binding    protocol.Binding
-	FileSystem *vfs.FileSystem
+	Profile           *profile.Profile
+	Binding           protocol.Binding
+	Identity          profile.Identity
+	FileSystem        *vfs.FileSystem
+	HasOpenedTerminal bool
 	// Account is the user of every process.
 	Account profile.Account
 	// Random has the same sequence on all emulators of a session, so that votes
@@ -41,7 +42,6 @@ type System struct {
 
 	// wake makes the owner call Run. It is called from a timer's goroutine.
 	wake              func()
-	host              hostmodel.Host
 	uuidCount         uint64
 	processes         []*Process
 	firstPID, lastPID int
@@ -52,9 +52,9 @@ type System struct {
 // NewSystem returns the host that binding describes. When a timer expires, it
 // calls wake from another goroutine, and the caller must then call Run.
 func NewSystem(recorded *profile.Profile, binding protocol.Binding, wake func()) *System {
-	s := &System{Profile: recorded, Binding: binding, host: hostmodel.NewHost(binding), TempNames: shell.NewTempNames(binding), wake: wake}
+	s := &System{Profile: recorded, Binding: binding, Identity: profile.NewIdentity(binding), TempNames: shell.NewTempNames(binding), wake: wake}
 	s.Random = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, binding.Seed)))
-	s.FileSystem = vfs.New(recorded.Root, s, &s.Changes)
+	s.FileSystem = vfs.New(recorded.Root, binding.BootTime, s, &s.Changes)
 	for _, path := range recorded.HostnameFiles {
 		if node, err := s.FileSystem.Stat(s.FileSystem.Root, path); err == nil && node.Size > 0 {
 			content, _ := s.Render(profile.PrefixFile + path)
@@ -108,7 +108,7 @@ func (s *System) Close() {
 
 // Render returns the persona's value for key, with this host's name in it.
 func (s *System) Render(key string) (value text.Text, ok bool) {
-	return s.Profile.Render(key, s.Binding.Hostname)
+	return s.Profile.Render(key, s.Identity)
 }
 
 // FindHomeDirectory returns the directory in which a channel's program starts.

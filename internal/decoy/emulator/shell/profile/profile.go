@@ -2,6 +2,7 @@
 package profile
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"strconv"
@@ -32,6 +33,8 @@ const (
 	KeySFTPLimits  = "sftp_limits"
 	// PrefixFile precedes a path; the value is the file's contents.
 	PrefixFile = "file "
+	// PrefixBinaryFile is like PrefixFile, with the contents in base64.
+	PrefixBinaryFile = "binary_file "
 	// PrefixOutput precedes a command; the value is its stdout.
 	PrefixOutput = "output "
 	// PrefixTerminalOutput is like PrefixOutput, on a terminal that wraps no line.
@@ -83,13 +86,20 @@ type Profile struct {
 
 	values      map[string]text.Text
 	unsupported map[string]bool
+	binaryFiles map[string]string
 }
 
 // Parse reads the values of Persona.Services["ssh"].
 func Parse(values map[string]string) (*Profile, error) {
-	p := &Profile{values: map[string]text.Text{}, unsupported: map[string]bool{}}
+	p := &Profile{values: map[string]text.Text{}, unsupported: map[string]bool{}, binaryFiles: map[string]string{}}
 	for key, value := range values {
-		if key != KeyTree {
+		if strings.HasPrefix(key, PrefixBinaryFile) {
+			content, err := base64.StdEncoding.DecodeString(value)
+			if err != nil {
+				return nil, fmt.Errorf("services.ssh[%q]: %w", key, err)
+			}
+			p.binaryFiles[strings.TrimPrefix(key, PrefixBinaryFile)] = string(content)
+		} else if key != KeyTree {
 			p.values[key] = parseTemplate(value)
 		}
 		if path, isFile := strings.CutPrefix(key, PrefixFile); isFile && strings.Contains(value, HostnamePlaceholder) {
@@ -105,10 +115,12 @@ func Parse(values map[string]string) (*Profile, error) {
 	return p, nil
 }
 
-// Render returns the value of key on the host named hostname.
-func (p *Profile) Render(key, hostname string) (value text.Text, ok bool) {
-	value, ok = p.values[key]
-	return value.ReplaceAll(HostnamePlaceholder, hostname), ok
+// ReadFile returns the recorded contents of the file at path, for identity.
+func (p *Profile) ReadFile(path string, identity Identity) (content text.Text, ok bool) {
+	if data, isBinary := p.binaryFiles[path]; isBinary {
+		return text.New(data), true
+	}
+	return p.Render(PrefixFile+path, identity)
 }
 
 // GetString returns the value of key without its final newline.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// TreeFormat is the argument of find -printf for the columns of KeyTree. A
 	// column of attribute letters precedes them. A time of -1 is not fixed.
 	TreeFormat = `|%Ts|%y|%m|%n|%U|%G|%s|%b|%p|%l\n`
+	// BootTimePrefix precedes a time in KeyTree that counts from the boot, as in boot+4.
+	BootTimePrefix = "boot"
 	// AttributeListed marks a directory whose entries are all recorded.
 	AttributeListed = "L"
 	// AttributeReadOnly marks a file on a read-only file system.
@@ -66,14 +69,18 @@ func (p *Profile) parseTree(listing string) error {
 	}
 	nodes := map[string]*vfs.Node{}
 	err := parseRows(KeyTree, strings.Split(strings.TrimSpace(listing), "\n"), "|", func(r *row) {
-		attributes, seconds := r.readString(), r.readNumber(10)
+		attributes := r.readString()
+		modTime, isRelative := strings.CutPrefix(r.readString(), BootTimePrefix)
+		r.columns = slices.Insert(r.columns, 0, modTime)
+		seconds := r.readNumber(10)
 		fileType := max(strings.Index(vfs.TypeLetters, strings.Replace(r.readString(), "f", "-", 1)), 0)
 		node := &vfs.Node{
 			Mode: uint32(fileType<<12) | uint32(r.readNumber(8)), LinkCount: r.readInt(), UID: r.readInt(), GID: r.readInt(),
 			Size: r.readNumber(10), BlockCount: r.readNumber(10),
 			IsListed: strings.Contains(attributes, AttributeListed), IsReadOnly: strings.Contains(attributes, AttributeReadOnly),
 		}
-		if seconds >= 0 {
+		if seconds >= 0 || isRelative {
+			node.HasRelativeTimes = isRelative
 			node.AccessTime, node.ModTime = time.Unix(seconds, 0), time.Unix(seconds, 0)
 		}
 		name := r.readString()

@@ -8,18 +8,15 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/text"
 )
 
-// HostnamePlaceholder stands for the host name in a recorded value.
-const HostnamePlaceholder = "{{hostname}}"
-
 var (
 	// fieldPattern matches a volatile value and its type, as in {{gauge:2596.098}}.
 	fieldPattern  = regexp.MustCompile(`\{\{(\w+):([^{}]+)\}\}`)
 	numberPattern = regexp.MustCompile(`\d+(\.\d+)?`)
 )
 
-// ProposeTemplate returns first, with each number that differs in second marked
+// proposeTemplate returns first, with each number that differs in second marked
 // as a gauge. ok is false if the two also differ in another way.
-func ProposeTemplate(first, second string) (template string, ok bool) {
+func proposeTemplate(first, second string) (template string, ok bool) {
 	if first == second {
 		return first, true
 	}

@@ -19,7 +19,7 @@ func (c *invocation) parseArguments(supported string) {
 			c.operands = append(c.operands, argument)
 		case argument.Data == "--color=auto" && (name == "ls" || name == "grep"):
 			c.usesColor = c.GetOutputWidth() > 0 && c.Getenv("TERM").Data != "dumb"
-		case (name == "head" || name == "tail") && len(rest) == len(c.Arguments)-2 && isDecimal(argument.Data[1:]):
+		case (name == "head" || name == "tail" || name == "last") && len(rest) == len(c.Arguments)-2 && isDecimal(argument.Data[1:]):
 			c.RequireSupport(name == "head" || len(rest) <= 1)
 			c.options['n'] = []text.Text{argument.SliceFrom(1)}
 		default:

@@ -97,6 +97,11 @@ func runUptime(c *invocation) {
 	c.RequireSupport(len(c.operands) == 0 && c.Getenv("TZ").Data == "")
 	now := c.ToLocalTime(time.Now())
 	minutes := int(now.Sub(c.Binding.BootTime).Minutes())
+	if len(c.options) > 0 {
+		c.RequireSupport(len(c.options) == 1)
+		c.PrintFormat("%s\n", c.formatUptimeOption(minutes))
+		return
+	}
 	uptime := fmt.Sprintf("%2d:%02d", minutes/60%24, minutes%60)
 	if minutes/60%24 == 0 {
 		uptime = fmt.Sprintf("%d min", minutes%60)
@@ -107,6 +112,21 @@ func runUptime(c *invocation) {
 	c.PrintFormat(" %s up %*s,  %s,  load average: %s\n", text.NewField(text.TimeOfDay, now.Format(time.TimeOnly)),
 		len(uptime), text.NewField(text.Uptime, strings.TrimSpace(uptime)),
 		formatQuantity(len(c.listLogins()), "user"), text.Join(c.ListLoadAverages(), ", "))
+}
+
+// formatUptimeOption returns the output of uptime -p or -s.
+func (c *invocation) formatUptimeOption(minutes int) text.Text {
+	if c.hasOption("s") {
+		return text.NewField(text.StoredTimestamp, c.ToLocalTime(c.Binding.BootTime).Format(time.DateTime))
+	}
+	c.RequireSupport(minutes%60 > 0 && minutes < 364*24*60)
+	var parts []string
+	for index, count := range []int{minutes / 60 / 24 / 7, minutes / 60 / 24 % 7, minutes / 60 % 24, minutes % 60} {
+		if count > 0 {
+			parts = append(parts, formatQuantity(count, [...]string{"week", "day", "hour", "minute"}[index]))
+		}
+	}
+	return text.Format("up %s", text.NewField(text.Uptime, strings.Join(parts, ", ")))
 }
 
 func runW(c *invocation) {

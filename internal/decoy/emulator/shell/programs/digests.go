@@ -3,6 +3,7 @@ package programs
 import (
 	"encoding/base64"
 	"errors"
+	"hash"
 	"strconv"
 	"strings"
 	"syscall"
@@ -37,6 +38,23 @@ func runSHA256Sum(c *invocation) {
 			c.PrintFormat("%x  %s\n", summary.Digest.Sum(nil), name)
 		}
 	})
+}
+
+// runDigest refuses a volatile input, so that it cannot prevent a handoff.
+func runDigest(newHash func() hash.Hash) func(*invocation) {
+	return func(c *invocation) {
+		c.readInputs(c.reportFileError, func(name text.Text, input *kernel.Reader) {
+			c.RequireSupport(!strings.ContainsAny(name.Data, "\\\r\n"))
+			digest := newHash()
+			for chunk := range input.Chunks {
+				c.RequireSupport(len(chunk.Fields) == 0)
+				digest.Write(chunk.GetBytes())
+			}
+			if input.Err == nil {
+				c.PrintFormat("%x  %s\n", digest.Sum(nil), name)
+			}
+		})
+	}
 }
 
 func runWc(c *invocation) {

@@ -251,3 +251,19 @@ func combineModeBits(letters string) (bits uint32) {
 	}
 	return bits
 }
+
+func runBasename(c *invocation) {
+	path := c.listOperands("")[0]
+	c.RequireSupport(len(c.operands) == 1 && strings.Trim(path.Data, "/") != "")
+	_, name := vfs.SplitPath(path)
+	c.PrintFormat("%s\n", name)
+}
+
+func runDirname(c *invocation) {
+	c.RequireSupport(len(c.operands) == 1)
+	directory, _ := vfs.SplitPath(c.listOperands("")[0])
+	if directory.Data == "" {
+		directory = text.New(".")
+	}
+	c.PrintFormat("%s\n", directory.Slice(0, max(directory.TrimRight("/").Len(), 1)))
+}

@@ -10,7 +10,14 @@ import (
 )
 
 func runCat(c *invocation) {
+	c.RequireSupport(!c.hasOption("n") || len(c.operands) <= 1)
 	c.readInputs(c.reportFileError, func(_ text.Text, input *kernel.Reader) {
+		if c.hasOption("n") {
+			for index, line := range c.readAllLines(input) {
+				c.PrintFormat("%6d\t%s", index+1, line)
+			}
+			return
+		}
 		for chunk := range input.Chunks {
 			c.Print(chunk)
 		}

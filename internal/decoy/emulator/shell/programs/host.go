@@ -58,12 +58,44 @@ func runID(c *invocation) {
 	}
 	primaryGroup := text.Format("%d(%s)", account.GID, c.GetGroupName(account.GID))
 	c.PrintFormat("uid=%d(%s) gid=%s groups=%s", account.UID, account.Name, primaryGroup, primaryGroup)
-	for _, group := range c.Profile.Groups {
-		if group.GID != account.GID && slices.Contains(group.Members, account.Name) {
-			c.PrintFormat(",%d(%s)", group.GID, group.Name)
-		}
+	for _, group := range c.listSupplementaryGroups() {
+		c.PrintFormat(",%d(%s)", group.GID, group.Name)
 	}
 	c.Print(text.New("\n"))
+}
+
+func (c *invocation) listSupplementaryGroups() []profile.Group {
+	return slices.DeleteFunc(slices.Clone(c.Profile.Groups), func(group profile.Group) bool {
+		return group.GID == c.Account.GID || !slices.Contains(group.Members, c.Account.Name)
+	})
+}
+
+func runGroups(c *invocation) {
+	c.RequireSupport(len(c.operands) == 0)
+	names := c.GetGroupName(c.Account.GID)
+	for _, group := range c.listSupplementaryGroups() {
+		names += " " + group.Name
+	}
+	c.PrintFormat("%s\n", names)
+}
+
+func runPrintenv(c *invocation) {
+	if len(c.operands) == 0 {
+		runEnv(c)
+	}
+	for name := range c.visitOperands {
+		c.RequireSupport(!strings.Contains(name.Data, "="))
+		if slices.ContainsFunc(c.Environment, func(pair text.Text) bool { return strings.HasPrefix(pair.Data, name.Data+"=") }) {
+			c.PrintFormat("%s\n", c.Getenv(name.Data))
+		} else {
+			c.status = 1
+		}
+	}
+}
+
+func runClear(c *invocation) {
+	_, isRecorded := PrintRecordedReply(c.Process, []text.Text{text.New("env"), text.Format("TERM=%s", c.Getenv("TERM")), text.New("clear")})
+	c.RequireSupport(isRecorded && len(c.operands) == 0)
 }
 
 func runCrontab(c *invocation) {

@@ -4,7 +4,11 @@
 package programs
 
 import (
+	"crypto/md5"
+	"crypto/sha1"
 	"os"
+	"path"
+	"strings"
 
 	"decoysplice/internal/decoy/emulator/shell/kernel"
 	"decoysplice/internal/decoy/emulator/shell/profile"
@@ -22,44 +26,69 @@ type program struct {
 }
 
 var programsByName = map[string]program{
-	"awk":       {"F:", runAwk},
+	"awk":       {"F:v:", runAwk},
 	"base64":    {"dw:", runBase64},
-	"cat":       {"", runCat},
+	"basename":  {"", runBasename},
+	"cat":       {"n", runCat},
 	"chmod":     {"R", runChmod},
+	"clear":     {"", runClear},
 	"cp":        {"frR", runCp},
 	"crontab":   {"l", runCrontab},
 	"cut":       {"b:c:d:f:s", runCut},
 	"date":      {"u", runDate},
 	"df":        {"hk", runDf},
+	"dirname":   {"", runDirname},
+	"egrep":     {grepOptions, runGrep},
 	"env":       {"", runEnv},
+	"fgrep":     {grepOptions, runGrep},
 	"free":      {"bghkm", runFree},
-	"grep":      {"EFciqv", runGrep},
+	"gawk":      {"F:v:", runAwk},
+	"grep":      {grepOptions, runGrep},
+	"groups":    {"", runGroups},
 	"head":      {"c:n:", runHead},
 	"id":        {"gnu", runID},
+	"last":      {"n:", runLast},
 	"ls":        {"1Aadhl", runLs},
 	"lscpu":     {"", runLscpu},
+	"md5sum":    {"", runDigest(md5.New)},
 	"mkdir":     {"p", runMkdir},
 	"mktemp":    {"d", runMktemp},
 	"mv":        {"f", runMv},
-	"ps":        {"Aeo:p:", runPs},
+	"pgrep":     {"acflx", runPgrep},
+	"pidof":     {"", runPidof},
+	"printenv":  {"", runPrintenv},
+	"ps":        {"Aaefo:p:uwx", runPs},
 	"rm":        {"Rfr", runRm},
 	"scp":       {"dfprtv", runScp},
+	"sed":       {"Ee:nr", runSed},
+	"sha1sum":   {"", runDigest(sha1.New)},
 	"sha256sum": {"", runSHA256Sum},
 	"sleep":     {"", runSleep},
+	"sort":      {"nru", runSort},
 	"tail":      {"n:", runTail},
+	"tee":       {"a", runTee},
 	"touch":     {"", runTouch},
+	"tr":        {"ds", runTr},
+	"tty":       {"", runTty},
 	"uname":     {"aimnoprsv", runUname},
-	"uptime":    {"", runUptime},
+	"uniq":      {"c", runUniq},
+	"uptime":    {"ps", runUptime},
+	"users":     {"", runUsers},
 	"w":         {"", runW},
 	"wc":        {"clw", runWc},
 	"which":     {"", runWhich},
+	"who":       {"b", runWho},
 	"whoami":    {"", runWhoami},
+	"xargs":     {"", runXargs},
 }
 
 // Run runs the program that p has executed and returns its exit status.
 func Run(p *kernel.Process) int {
 	commandLine := text.Join(append([]text.Text{text.New(p.GetName())}, p.Arguments[1:]...), " ").Data
 	p.CheckSupport(commandLine)
+	if status, isRecorded := PrintRecordedReply(p, p.Arguments); isRecorded {
+		return status
+	}
 	if emulated, ok := programsByName[p.GetName()]; ok {
 		call := &invocation{Process: p, options: map[byte][]text.Text{}}
 		call.parseArguments(emulated.options)
@@ -70,6 +99,26 @@ func Run(p *kernel.Process) int {
 	p.RequireSupport(isRecorded)
 	p.Print(output)
 	return 0
+}
+
+// PrintRecordedReply answers the command arguments as the full machine did, if the persona has that reply.
+func PrintRecordedReply(p *kernel.Process, arguments []text.Text) (status int, isRecorded bool) {
+	name := path.Base(arguments[0].Data)
+	commandLine := name + text.Join(arguments, " ").Data[arguments[0].Len():]
+	reply, isRecorded := p.Profile.FindReply(commandLine, p.Account.UID == 0, p.Identity)
+	if !isRecorded || strings.Count(commandLine, " ") != len(arguments)-1 {
+		return 0, false
+	}
+	namesProgram := strings.Contains(reply.Output.Data, name+":") || strings.Contains(reply.Output.Data, "Usage: "+name)
+	p.RequireSupport(arguments[0].Data == name || !namesProgram)
+	p.RequireSupport(p.Terminal == nil || reply.IsSameOnTerminal && p.Terminal.ColumnCount >= profile.TerminalWidth || !p.IsTerminal(kernel.Stdout))
+	p.RequirePOSIXLocale("LC_MESSAGES")
+	descriptor := kernel.Stdout
+	if reply.IsStderr {
+		descriptor = kernel.Stderr
+	}
+	p.WriteStream(descriptor, reply.Output)
+	return reply.Status, true
 }
 
 // invocation is one run of an emulated program.

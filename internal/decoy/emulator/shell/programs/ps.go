@@ -3,6 +3,7 @@ package programs
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,6 +31,9 @@ var psColumns = map[string]psColumn{
 	"vsz":  {"VSZ", 6, func(_ *invocation, p kernel.ProcessStatus) text.Text { return kernel.FormatGauge(int64(p.VirtualKiB)) }},
 	"rss":  {"RSS", 5, func(_ *invocation, p kernel.ProcessStatus) text.Text { return kernel.FormatGauge(int64(p.ResidentKiB)) }},
 	"tty":  {"TT", -8, formatTerminal}, "tname": {"TTY", -8, formatTerminal},
+	"uid_hack":   {"UID", -8, formatUser},
+	"c":          {"C", 2, func(*invocation, kernel.ProcessStatus) text.Text { return kernel.FormatGauge(0) }},
+	"stime":      {"STIME", 5, formatStartTime},
 	"stat":       {"STAT", -4, formatState},
 	"start_time": {"START", 5, formatStartTime},
 	"bsdtime": {"TIME", 6, func(_ *invocation, p kernel.ProcessStatus) text.Text {
@@ -79,15 +83,33 @@ func formatStartTime(c *invocation, p kernel.ProcessStatus) text.Text {
 	}
 }
 
-func runPs(c *invocation) {
-	isUserFormat := len(c.operands) == 1 && c.operands[0].Data == "aux" && len(c.options) == 0
-	c.RequireSupport((isUserFormat || len(c.operands) == 0) && c.Getenv("COLUMNS").Data == "")
-	format := cmp.Or(text.Join(c.options['o'], ",").Data, "pid,tname,time,ucmd")
-	if isUserFormat {
-		format = "user,pid,pcpu,pmem,vsz,rss,tname,stat,start_time,bsdtime,args"
+// selectFormat returns the columns of ps, and its BSD options. ps reads -aux as aux.
+func (c *invocation) selectFormat() (format, bsdOptions string) {
+	format = text.Join(c.options['o'], ",").Data
+	if len(c.operands) == 0 && !c.hasOption("aux") {
+		c.RequireSupport(format == "" || !c.hasOption("f"))
+		if c.hasOption("f") {
+			return "uid_hack,pid,ppid,c,stime,tname,time,cmd", ""
+		}
+		return cmp.Or(format, "pid,tname,time,ucmd"), ""
 	}
+	bsdOptions = strings.TrimPrefix(c.Arguments[1].Data, "-")
+	c.RequireSupport(len(c.Arguments) == 2 && slices.Contains([]string{"x", "-x", "ax", "-ax", "ux", "aux", "-aux", "axu", "uax"}, strings.TrimRight(c.Arguments[1].Data, "w")))
+	if strings.Contains(bsdOptions, "u") {
+		return "user,pid,pcpu,pmem,vsz,rss,tname,stat,start_time,bsdtime,args", bsdOptions
+	}
+	return "pid,tname,stat,bsdtime,args", bsdOptions
+}
+
+func runPs(c *invocation) {
+	format, bsdOptions := c.selectFormat()
+	isWide := c.hasOption("w") || strings.Contains(bsdOptions, "w")
+	c.RequireSupport(c.Getenv("COLUMNS").Data == "" && (!isWide || c.GetOutputWidth() == 0))
 	columns := c.parseColumns(format)
-	processes := c.selectProcesses(isUserFormat || c.hasOption("Ae"))
+	processes := c.selectProcesses(bsdOptions != "" || c.hasOption("Ae"))
+	if bsdOptions != "" && !strings.Contains(bsdOptions, "a") {
+		processes = slices.DeleteFunc(processes, func(p kernel.ProcessStatus) bool { return p.UID != c.Account.UID })
+	}
 	if len(processes) == 0 {
 		c.status = 1
 	}
@@ -157,4 +179,49 @@ func (c *invocation) printRow(columns []psColumn, getCell func(psColumn) text.Te
 		size = min(size, (start-max(last, -last)+lastMinimumWidth+width-2)/width*width)
 	}
 	c.PrintFormat("%s\n", line.Build().Slice(0, size))
+}
+
+func runPgrep(c *invocation) {
+	const maxNameSize = 15 // pgrep warns about a longer pattern
+	source := c.listOperands("")[0].Data
+	c.RequireSupport(len(c.operands) == 1 && (c.hasOption("f") || len(source) <= maxNameSize))
+	if c.hasOption("x") {
+		source = "^(" + source + ")$"
+	}
+	pattern, matchCount := c.compilePattern(source, true, false), 0
+	for _, process := range c.ListProcessStatuses() {
+		subject, isKernelThread := text.New(process.Name), process.VirtualKiB == 0
+		if c.hasOption("f") && !isKernelThread {
+			subject = formatCommandLine(c, process)
+		}
+		if process.PID == c.PID || c.findMatches(pattern, subject, 1) == nil {
+			continue
+		}
+		matchCount++
+		c.RequireSupport(!isKernelThread || !c.hasOption("afl"))
+		switch pid := kernel.FormatPID(process.PID); {
+		case c.hasOption("c"):
+		case c.hasOption("a"):
+			c.PrintFormat("%s %s\n", pid, formatCommandLine(c, process))
+		case c.hasOption("l"):
+			c.PrintFormat("%s %s\n", pid, process.Name)
+		default:
+			c.PrintFormat("%s\n", pid)
+		}
+	}
+	if c.hasOption("c") {
+		c.PrintFormat("%d\n", matchCount)
+	}
+	c.status = 1 - min(matchCount, 1)
+}
+
+// runPidof answers only for a program that is not running.
+func runPidof(c *invocation) {
+	for name := range c.visitOperands {
+		c.RequireSupport(!slices.ContainsFunc(c.ListProcessStatuses(), func(p kernel.ProcessStatus) bool {
+			program, _, _ := strings.Cut(p.Command.Data, " ")
+			return strings.Contains(p.Name+" "+program, path.Base(name.Data))
+		}))
+	}
+	c.status = 1
 }

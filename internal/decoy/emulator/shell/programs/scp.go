@@ -25,7 +25,7 @@ type scpPeer struct {
 }
 
 func runScp(c *invocation) {
-	peer := scpPeer{c, &kernel.Reader{Process: c.Process, File: c.Files[kernel.Stdin]}}
+	peer := scpPeer{c, c.newStdinReader()}
 	switch {
 	case c.hasOption("t") && len(c.operands) == 1:
 		if _, err := c.Stat(c.operands[0].Data + "/"); err != nil && c.hasOption("d") {

@@ -14,6 +14,7 @@ const (
 	enablePaste  = "\x1b[?2004h"
 	disablePaste = "\x1b[?2004l\r"
 	pasteStart   = "\x1b[200~"
+	clearScreen  = "\x1b[H\x1b[2J"
 	deleteKey    = "\x1b[3~"
 	pasteEnd     = "\x1b[201~"
 )
@@ -131,6 +132,10 @@ func (e *Editor) applyKey(key string) Result {
 		return Result{Outcome: EndOfFile}
 	case key == "\x04" && oldLine == "":
 		return Result{Outcome: EndOfFile, Trailer: disablePaste + "\r\n"}
+	case key == "\f" && e.IsXterm:
+		prompt := strings.TrimPrefix(e.Start(text.New(e.display.rawPrompt)).Data, enablePaste)
+		e.display.redraw(line, cursor)
+		return Result{Echo: clearScreen + prompt + e.display.takeOutput(), IsApproximate: e.display.isMultiRow}
 	case key == "\t": // there is no completion
 		e.line.Feed('\b')
 		return Result{Echo: "\a", IsApproximate: true}

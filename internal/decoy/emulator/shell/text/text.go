@@ -5,6 +5,7 @@ package text
 
 import (
 	"regexp"
+	"slices"
 	"sort"
 	"strings"
 	"unsafe"
@@ -14,20 +15,21 @@ import (
 
 // Field types of package verify.
 const (
-	Date         = "date"
-	Duration     = "duration"
-	Epoch        = "epoch"
-	FileTime     = "file_time"
-	Gauge        = "gauge"
-	PID          = "pid"
-	ProcessState = "process_state"
-	Random       = "random"
-	Seconds      = "seconds"
-	TempName     = "temp_name"
-	TimeOfDay    = "time_of_day"
-	Timestamp    = "timestamp"
-	Uptime       = "uptime"
-	UUID         = "uuid"
+	Date            = "date"
+	Duration        = "duration"
+	Epoch           = "epoch"
+	FileTime        = "file_time"
+	Gauge           = "gauge"
+	PID             = "pid"
+	ProcessState    = "process_state"
+	Random          = "random"
+	Seconds         = "seconds"
+	StoredTimestamp = "row_timestamp"
+	TempName        = "temp_name"
+	TimeOfDay       = "time_of_day"
+	Timestamp       = "timestamp"
+	Uptime          = "uptime"
+	UUID            = "uuid"
 )
 
 // Text is an immutable string. Its Fields are sorted and do not overlap.
@@ -168,3 +170,24 @@ func Join(parts []Text, separator string) Text {
 
 // Concat concatenates parts.
 func Concat(parts ...Text) Text { return Join(parts, "") }
+
+// IsInsideField reports whether cutting t at offset would split a field.
+func (t Text) IsInsideField(offset int) bool {
+	return slices.ContainsFunc(t.Fields, func(field protocol.Field) bool { return field.Offset < offset && offset < field.Offset+field.Length })
+}
+
+// DeriveNumber returns number, a result of arithmetic on operands. It is a gauge
+// if an operand is. isReproducible is false if an operand has another volatile type.
+func DeriveNumber(number string, operands ...Text) (result Text, isReproducible bool) {
+	result = New(number)
+	for _, operand := range operands {
+		for _, field := range operand.Fields {
+			if field.Type != Gauge || strings.Contains(number, "e") {
+				return New(number), false
+			}
+			digits := strings.TrimPrefix(number, "-")
+			result.Fields = []protocol.Field{{Offset: len(number) - len(digits), Length: len(digits), Type: Gauge}}
+		}
+	}
+	return result, true
+}

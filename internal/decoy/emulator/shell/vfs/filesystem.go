@@ -55,8 +55,8 @@ type counters struct {
 }
 
 // New returns a private view of the tree at recordedRoot, which logs its changes.
-func New(recordedRoot *Node, environment Environment, changes *undo.Log) *FileSystem {
-	return &FileSystem{Root: recordedRoot.copyRecorded(nil), environment: environment, changes: changes}
+func New(recordedRoot *Node, bootTime time.Time, environment Environment, changes *undo.Log) *FileSystem {
+	return &FileSystem{Root: recordedRoot.copyRecorded(nil, bootTime.Unix()), environment: environment, changes: changes}
 }
 
 // saveNode must precede each change of node or of its contents.

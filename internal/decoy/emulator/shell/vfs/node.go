@@ -46,6 +46,8 @@ type Node struct {
 	BlockCount int64
 	// The times are zero for a recorded file whose times differ between slots.
 	AccessTime, ModTime time.Time
+	// HasRelativeTimes is true for a recorded file whose times count from the boot.
+	HasRelativeTimes bool
 	// Target is the target of a symbolic link.
 	Target string
 	// IsReadOnly is true on a file system that is mounted read-only.
@@ -54,6 +56,8 @@ type Node struct {
 	IsListed bool
 
 	parent *Node
+	// bootSeconds is the Unix time of the session's boot.
+	bootSeconds int64
 	// recorded is the shared node that this one was copied from, if any.
 	recorded *Node
 	// children overrides recorded.children. A nil value is a removed entry.
@@ -79,16 +83,20 @@ func (n *Node) setChild(name string, child *Node) {
 }
 
 // copyRecorded returns a session's private copy of a recorded node.
-func (n *Node) copyRecorded(parent *Node) *Node {
+func (n *Node) copyRecorded(parent *Node, bootSeconds int64) *Node {
 	private := *n
-	private.parent, private.recorded, private.children = parent, n, nil
+	private.parent, private.recorded, private.children, private.bootSeconds = parent, n, nil, bootSeconds
+	if n.HasRelativeTimes {
+		private.ModTime = time.Unix(bootSeconds+n.ModTime.Unix(), 0)
+		private.AccessTime = private.ModTime
+	}
 	return &private
 }
 
 func (n *Node) findChild(name string) *Node {
 	child, isPrivate := n.children[name]
 	if !isPrivate && n.recorded != nil && n.recorded.children[name] != nil {
-		child = n.recorded.children[name].copyRecorded(n)
+		child = n.recorded.children[name].copyRecorded(n, n.bootSeconds)
 		n.setChild(child.Name.Data, child)
 	}
 	return child
