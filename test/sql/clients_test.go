@@ -19,6 +19,7 @@ func TestPostgres(t *testing.T) {
 			c.sendText("SET application_name = '" + uuid + "';")
 			checkOpenTransaction(g, c)
 			c.expectLines("SELECT pid, application_name FROM pg_stat_activity WHERE pid = "+pid, pid+"\t"+uuid)
+			c.expectLines("SELECT -pg_backend_pid() * 10", "-"+pid+"0")
 			c.expectLines("SELECT left('"+uuid+"', 8)", uuid[:8])
 			c.expectLines("COPY t FROM STDIN;\n3\tcopied\n\\.\nCOPY t TO STDOUT", "1\tkept", "3\tcopied")
 			checkLargeFrames(c)

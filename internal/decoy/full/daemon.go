@@ -19,6 +19,7 @@ import (
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 )
 
 // daemon describes a server of the image that runs inside a sandbox. Its
@@ -174,6 +175,11 @@ func (d *installedDaemon) openSession(ctx context.Context, box *sandbox.Sandbox,
 	if d.loginScript != "" && server.User != d.defaultLogin && binding.Login.PasswordDigest == nil {
 		if err := box.Run(ctx, d.buildCommand(d.loginScript, "LOGIN_USER="+server.User), nil); err != nil {
 			return nil, fmt.Errorf("create login %q: %w", server.User, err)
+		}
+	}
+	if d.port == postgresDaemon.port {
+		if err := box.SetNextPID(shell.PlanServerPID(binding)); err != nil {
+			return nil, err
 		}
 	}
 	conn, err := server.Dial(ctx)

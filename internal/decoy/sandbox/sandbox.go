@@ -258,6 +258,11 @@ func (s *Sandbox) Probe(ctx context.Context) error {
 	return err
 }
 
+// SetNextPID gives pid to the next process, unless the sandbox has passed that number.
+func (s *Sandbox) SetNextPID(pid int) error {
+	return s.control.post(&control.RaiseLastPID{PID: pid - 1})
+}
+
 // Dial connects to a server inside the sandbox. Both addresses of flow become
 // local there, so no packet leaves its loopback interface.
 func (s *Sandbox) Dial(ctx context.Context, flow control.Dial) (net.Conn, error) {

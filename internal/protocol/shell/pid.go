@@ -35,3 +35,10 @@ func (p *PIDPlan) Advance() int {
 	p.lastPID += minimumStep + p.random.IntN(stepRange)
 	return p.lastPID
 }
+
+// PlanServerPID returns the PID of the process that a database server forks for
+// the session of binding. It leaves room for the processes that create the login.
+func PlanServerPID(binding protocol.Binding) int {
+	const loginProcessCount = 16
+	return NewPIDPlan(binding).Advance() + loginProcessCount
+}

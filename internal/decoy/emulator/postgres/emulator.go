@@ -7,13 +7,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/emulator/sql"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/postgres"
+	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/sqlwire"
 )
 
@@ -94,18 +94,11 @@ func (e *emulator) getReport(name, subject string) postgres.Report {
 	return report
 }
 
-// derivePID returns a process id that rises with the host's uptime.
-func derivePID(binding protocol.Binding) int {
-	const firstPID, pidCount, forksPerSecond = 1000, 4_000_000, 64
-	uptimeSeconds := uint64(binding.StartTime.Sub(binding.BootTime) / time.Second)
-	return firstPID + int((uptimeSeconds*forksPerSecond+binding.Seed%forksPerSecond)%pidCount)
-}
-
 // Open implements decoy.Emulator.
 func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 	login := binding.Login
 	s := &session{
-		emulator: e, login: login, source: binding.Source, target: binding.Target, pid: derivePID(binding), transaction: transaction{status: statusIdle},
+		emulator: e, login: login, source: binding.Source, target: binding.Target, pid: shell.PlanServerPID(binding), transaction: transaction{status: statusIdle},
 		store:    sql.NewStore(&e.dialect),
 		settings: map[string]string{}, reportedSettings: map[string]string{},
 		statements: map[string]*prepared{}, portals: map[string]*portal{},

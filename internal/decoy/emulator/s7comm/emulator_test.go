@@ -38,6 +38,10 @@ func newJob(parameters []byte, data string) protocol.Message {
 	return s7comm.NewRequest(s7comm.PDU{Type: s7comm.Job, Reference: 7, Parameters: parameters, Data: []byte(data)}.EncodeTPDU())
 }
 
+func newUserData(function, data string) protocol.Message {
+	return s7comm.NewRequest(s7comm.PDU{Type: s7comm.UserData, Parameters: []byte("\x00\x01\x12\x04\x11" + function + "\x00"), Data: []byte(data)}.EncodeTPDU())
+}
+
 // listSupportedRequests covers everything that the emulator answers.
 func listSupportedRequests() []protocol.Message {
 	requests, block := listSetupRequests(), areaID{0, 1, 0x84}
@@ -88,7 +92,9 @@ func TestTsharkDissectsServerReplies(t *testing.T) {
 		newJob([]byte("\x05\x01"+bitItem), "\x00\x03\x00\x01\x01"),
 		newJob([]byte("\x04\x02"+bitItem+wordItem), ""),
 		newJob([]byte("\x29\x00\x00\x00\x00\x00\x09P_PROGRAM"), ""),
-		newStatusRequest(0x0424_0000))
+		newStatusRequest(0x0424_0000),
+		newUserData("\x43\x01", "\x0a\x00\x00\x00"), newUserData("\x43\x02", "\xff\x09\x00\x0208"),
+		newUserData("\x47\x02", "\xff\x09\x00\x0a\x00\x20\x31\x05\x17\x08\x00\x00\x00\x07"), newUserData("\x47\x01", "\x0a\x00\x00\x00"))
 	replies, err := decoy.RunProbe(t.Context(), startServer(t, protocoltest.Binding), protocoltest.Binding, requests...)
 	if err != nil {
 		t.Fatal(err)
@@ -106,7 +112,11 @@ func TestTsharkDissectsServerReplies(t *testing.T) {
 	if strings.Contains(output, "Malformed") || strings.Count(output, "Protocol Id: 0x32") != 2*(len(requests)-1) {
 		t.Errorf("some packets were not dissected:\n%s", output)
 	}
-	for _, expected := range []string{"CC Connect Confirm", "PDU length: 480", "6ES7 414-3EM06-0AB0", "Data: 00abcdef", "Invalid address", "Data: 0008", "RUN", "STOP"} {
+	if count := strings.Count(output, "May 17, 2031"); count != 4 {
+		t.Errorf("the time that was set occurs %d times, expected twice in the request and twice in the next reply", count)
+	}
+	for _, expected := range []string{"CC Connect Confirm", "PDU length: 480", "6ES7 414-3EM06-0AB0", "Data: 00abcdef", "Invalid address", "Data: 0008", "RUN", "STOP",
+		"Block count: 3", "Block number: 35"} {
 		if !strings.Contains(output, expected) {
 			t.Errorf("the dissection lacks %q", expected)
 		}

@@ -116,7 +116,17 @@ func TestUnsupportedInputIsFlaggedOnTheFirstOutput(t *testing.T) {
 	}
 }
 
-func TestOnlyFileChangesArePersistent(t *testing.T) {
+func TestStoredTimesAndJobsArePersistent(t *testing.T) {
+	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
+	client.StartTerminal("dumb", 80)
+	for line, expected := range map[string]bool{"date; A=$$": false, "A=$(date)": true, "sleep 400 &": true} {
+		if actual := client.TypeLine(line).Has(protocol.Persistent); actual != expected {
+			t.Errorf("%q: Persistent is %t, expected %t", line, actual, expected)
+		}
+	}
+}
+
+func TestFileChangesArePersistent(t *testing.T) {
 	client := openClient(t, getFixture(t).emulator.Open, newBinding("admin"))
 	for command, expected := range map[string]bool{"id > /dev/null": false, "cat /etc/passwd": false, "touch a": true, "mktemp": true} {
 		if actual := client.RunCommand(command).Has(protocol.Persistent); actual != expected {

@@ -27,6 +27,7 @@ func (s *interpreter) startJob(statement *syntax.Stmt) {
 	// Any other command races with the shell, so its effects have no fixed order.
 	call, _ := statement.Cmd.(*syntax.CallExpr)
 	s.RequireSupport(call != nil && len(call.Args) > 1 && call.Args[0].Lit() == "sleep")
+	s.MarkPersistent()
 	files := s.Files
 	if !s.hasJobControl {
 		files[kernel.Stdin] = newFixedInput(text.Text{})

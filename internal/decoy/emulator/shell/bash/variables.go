@@ -111,6 +111,9 @@ func (s *interpreter) storeVariable(name string, stored variable) {
 		return
 	}
 	s.variables[strings.Clone(name)] = stored
+	if s.SurvivesRefusal() && stored.value.DependsOnTime() {
+		s.MarkPersistent() // so that a slot repeats the command now, and stores the same value
+	}
 }
 
 func (s *interpreter) listExportedNames() []string {

@@ -73,7 +73,7 @@ func (s *System) RequireExactDisplay(isExact bool) {
 	}
 }
 
-// MarkPersistent reports that the current input changed a file.
+// MarkPersistent reports that the current input changed state that outlasts its reply.
 func (s *System) MarkPersistent() {
 	if s.owner != nil {
 		s.owner.AddReplyFlags(protocol.Persistent)

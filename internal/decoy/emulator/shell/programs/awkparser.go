@@ -240,7 +240,7 @@ func (a *awkProgram) parseComparison() awkExpression {
 func (a *awkProgram) parseConcatenation() awkExpression {
 	parseProduct := func() awkExpression { return a.parseChain(a.parseOperand, a.combineNumbers, "*", "/", "%") }
 	left := a.parseChain(parseProduct, a.combineNumbers, "+", "-")
-	if token := a.peekToken(); token == "" || strings.Contains(";\n{}),=!<>~&|", token[:1]) {
+	if token := a.peekToken(); token == "" || strings.ContainsAny(token[:1], ";\n{}),=!<>~&|") {
 		return left
 	}
 	right := a.parseConcatenation()

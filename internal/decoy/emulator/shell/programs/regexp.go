@@ -42,7 +42,7 @@ func (c *invocation) compilePattern(pattern string, isExtended, ignoresCase bool
 // convertToExtended exchanges the literal and the special form of an operator.
 func convertToExtended(token string) string {
 	switch operator, isEscaped := strings.CutPrefix(token, `\`); {
-	case operator == "" || !strings.Contains("()|+?{}", operator[:1]):
+	case operator == "" || !strings.ContainsAny(operator[:1], "()|+?{}"):
 		return token
 	case isEscaped:
 		return strings.Replace(operator, `\}`, "}", 1)
@@ -52,7 +52,7 @@ func convertToExtended(token string) string {
 }
 
 func translatePattern(pattern string, isExtended bool) (expression string, isExact bool) {
-	isRepetition := func(token string) bool { return strings.Contains("*+?{", token[:1]) }
+	isRepetition := func(token string) bool { return strings.ContainsAny(token[:1], "*+?{") }
 	tokens := slices.Concat([]string{"("}, patternToken.FindAllString(pattern, -1), []string{")"})
 	for index := 1; index < len(tokens)-1 && !isExtended; index++ {
 		tokens[index] = convertToExtended(tokens[index])
@@ -66,7 +66,7 @@ func translatePattern(pattern string, isExtended bool) (expression string, isExa
 			return "", false
 		case isRepetition(token) && (startsBranch || previous == "^" || isRepetition(previous) || strings.Contains(token, `\`)):
 			return "", false
-		case token[0] == '\\' && !strings.Contains(`sSwWb.[]*^$\(){}|+?/-:=" `, token[1:2]):
+		case token[0] == '\\' && !strings.ContainsAny(token[1:2], `sSwWb.[]*^$\(){}|+?/-:=" `):
 			return "", false
 		case token[0] == '[':
 			token = strings.ReplaceAll(token, `\`, `\\`)

@@ -101,7 +101,7 @@ func (c *invocation) expandReplacement(command sedCommand, line text.Text, match
 				result.Append(c.sliceWhole(line, max(match[2*group], 0), max(match[2*group+1], 0)))
 			}
 		default:
-			c.RequireSupport(strings.Contains(`nt/&\.`, token[1:]))
+			c.RequireSupport(strings.ContainsAny(token[1:], `nt/&\.`))
 			result.AppendString(strings.NewReplacer("n", "\n", "t", "\t").Replace(token[1:]))
 		}
 	}

@@ -191,3 +191,10 @@ func DeriveNumber(number string, operands ...Text) (result Text, isReproducible 
 	}
 	return result, true
 }
+
+// DependsOnTime reports whether a later run would produce another value at some field.
+func (t Text) DependsOnTime() bool {
+	return slices.ContainsFunc(t.Fields, func(field protocol.Field) bool {
+		return !slices.Contains([]string{PID, Random, TempName, UUID}, field.Type)
+	})
+}

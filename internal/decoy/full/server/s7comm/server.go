@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"decoysplice/internal/protocol"
 )
@@ -19,9 +20,10 @@ import (
 type Server struct {
 	binding protocol.Binding
 
-	mutex   sync.Mutex
-	memory  map[memoryArea][]byte
-	stopped bool
+	mutex       sync.Mutex
+	memory      map[memoryArea][]byte
+	stopped     bool
+	clockOffset time.Duration
 }
 
 // New returns a running controller whose memory is zero.

@@ -1,31 +1,11 @@
 package s7comm
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 )
 
 const orderNumber = "6ES7 414-3EM06-0AB0 "
-
-// runUserData answers reads of the system status list (SZL).
-func (s *Server) runUserData(parameters, data []byte) (replyParameters, replyData []byte) {
-	const requestSize, responseFlag, errorUnknownList = 8, 0x80, 0xd401
-	if len(parameters) < requestSize || !bytes.HasPrefix(parameters, []byte{0x00, 0x01, 0x12}) {
-		return nil, nil
-	}
-	replyParameters = []byte{0x00, 0x01, 0x12, 0x08, 0x12, responseFlag | parameters[5]&0x0f, parameters[6], 1, 0, 0}
-	missing := []byte{itemMissing, 0, 0, 0}
-	if isListRead := getWord(parameters, 5) == 0x4401 && len(data) == requestSize; !isListRead {
-		return append(replyParameters, encodeWords(errorNotImplemented)...), missing
-	}
-	records := s.listStatusRecords(getWord(data, 4))
-	if records == nil {
-		return append(replyParameters, encodeWords(errorUnknownList)...), missing
-	}
-	list := slices.Concat(data[4:], encodeWords(len(records[0]), len(records)), slices.Concat(records...))
-	return append(replyParameters, 0, 0), slices.Concat([]byte{itemOK, transportOctets}, encodeWords(len(list)), list)
-}
 
 // encodeRecord returns index and text, padded with zeros to size bytes.
 func encodeRecord(size, index int, text string) []byte {
