@@ -49,7 +49,8 @@ func TestOperatorsHostIsSlot(t *testing.T) {
 		g := c.takeTarget(t, "ssh")
 		var output string
 		testenv.WaitUntil(t, "the host takes another session", func() bool {
-			output = g.run(g.newSSHCommand("ssh", "target", "factor 91; ls /tmp"), nil)
+			reply, _ := g.newSSHCommand("ssh", "target", "factor 91; ls /tmp").CombinedOutput() // it is refused during the reset
+			output = strings.TrimSpace(string(reply))
 			return strings.HasPrefix(output, "91:")
 		})
 		expectEqual(t, output, "91: 7 13")

@@ -27,10 +27,11 @@ var valuePatterns = map[string]map[string]string{
 		"version": "", "auth_methods": "", "authorized_keys.": "", "max_startups": "", "login_grace_time": "", "max_auth_tries": "", "max_sessions": "",
 		"tree": "", "processes": "", "terminal_types": "", "fixed_user": "", "model_cpu_count": "", "unsupported": "", "sftp_version": "", "sftp_limits": "",
 		"file ": "", "output ": "", "terminal_output ": "", "environment ": "", "greeting ": "", "prompt ": "", "aliases ": "",
+		"binary_file ": "", "reply ": "", "root_reply ": "", "user_reply ": "",
 	},
 	"postgres": {
 		"authentication": "scram-sha-256|md5|password", "tls": "on|off", "login_timeout": `\d{1,9}`,
-		"parameters": "", "first_table_oid": "", "reserved_words": "", "report.": "", "reply.": "", "tables.": "",
+		"parameters": "", "first_table_oid": "", "shows_session_addresses": "", "reserved_words": "", "report.": "", "reply.": "", "tables.": "",
 	},
 	"mysql": {
 		"authentication": "mysql_native_password|caching_sha2_password", "tls": "on|off", "login_timeout": `\d{1,9}`,
