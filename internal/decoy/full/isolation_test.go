@@ -36,6 +36,8 @@ func TestSlotHasNothingOfTheHost(t *testing.T) {
 	for _, prefix := range []string{"", "/usr/..", "/proc/1/root", "/proc/2/root", "/proc/self/root/.."} {
 		client.expectOutput(fmt.Sprintf("cat %s%s 2>/dev/null; echo $?", prefix, path), "1\n")
 	}
+	// A process whose working directory lies outside its root still stops at the slot's root.
+	client.expectOutput(`perl -e 'chdir "/"; chroot "/tmp" or die; chdir ".." for 1..9; chroot "."; exec "cat", "/etc/hostname"'`, "web-07\n")
 	client.expectOutput("echo $HOST_ONLY; ls /proc/self/fd", "\n0\n1\n2\n3\n")
 	client.expectOutput("find /home /opt /usr/local /usr/src /tmp -type f", "")
 	// The host's root owns this directory, and has no id in the sandbox.

@@ -39,6 +39,9 @@ func startStandalone(socket int, attributes *syscall.SysProcAttr) (pid int, err 
 
 func startLauncherProcess(socket int) (pid int, err error) {
 	attributes := &syscall.SysProcAttr{Setsid: true}
+	if HasIDRanges() {
+		attributes.Cloneflags = unix.CLONE_NEWNS // for guest.EnterEmptyRoot
+	}
 	if standaloneExecutable != "" {
 		pid, err := startStandalone(socket, attributes)
 		if err == nil {

@@ -145,7 +145,7 @@ func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 	if err := coverProcFiles(mounts); err != nil {
 		return err
 	}
-	if err := enterRoot(); err != nil {
+	if err := enterRoot(boot); err != nil {
 		return err
 	}
 	err = errors.Join(clearHostNames(), raiseLoopback(), applyLimits(boot.Limits))

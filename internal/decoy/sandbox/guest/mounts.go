@@ -207,8 +207,42 @@ func bindReadOnly(source, target string) error {
 	return attachReadOnly(tree, target)
 }
 
-// enterRoot makes the working directory the root and detaches the host's mounts.
-func enterRoot() error {
+// EnterEmptyRoot replaces the root of a privileged launcher's own mount namespace, of
+// which each guest gets a copy. The kernel lets a guest mount procfs and sysfs only
+// if it has them already.
+func EnterEmptyRoot() error {
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		return fmt.Errorf("make mounts private: %w", err)
+	}
+	for _, system := range []fileSystem{
+		{"tmpfs", "/tmp", "tmpfs", kernelMountFlags, "mode=755"},
+		{"proc", "/tmp/proc", "proc", kernelMountFlags, "hidepid=invisible,gid=65534"},
+		{"sysfs", "/tmp/sys", "sysfs", kernelMountFlags | unix.MS_RDONLY, ""},
+	} {
+		if err := system.mount(); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(os.Mkdir("/tmp/tmp", 0o755), os.Chdir("/tmp")); err != nil {
+		return err
+	}
+	return pivotRoot()
+}
+
+// enterRoot makes the working directory the root. pivot_root stops every fork and exit
+// of the host while it visits all threads, so an empty root is only covered instead.
+func enterRoot(boot control.Boot) error {
+	if boot.SingleID || boot.OwnsKernel { // the launcher has kept the host's root
+		return pivotRoot()
+	}
+	if err := unix.Mount(".", "/", "", unix.MS_MOVE, ""); err != nil {
+		return fmt.Errorf("cover the empty root: %w", err)
+	}
+	return errors.Join(os.NewSyscallError("chroot", unix.Chroot(".")), os.Chdir("/"))
+}
+
+// pivotRoot makes the working directory the root and detaches the host's mounts.
+func pivotRoot() error {
 	if err := unix.PivotRoot(".", "."); err != nil {
 		return os.NewSyscallError("pivot_root", err)
 	}

@@ -13,7 +13,7 @@ const ProcFilesMount = "procfiles"
 // coverProcFiles binds the files of package procfiles, if mounts has them, over
 // those in the new root's /proc. It must precede enterRoot.
 func coverProcFiles(mounts map[string]int) error {
-	const stagingDirectory = "/sys" // in the old root, which enterRoot detaches
+	const stagingDirectory = "/sys" // in the old root, which enterRoot hides
 	tree, ok := mounts[ProcFilesMount]
 	if !ok {
 		return nil

@@ -9,6 +9,7 @@ package launcher
 import (
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -40,18 +41,25 @@ func init() {
 // StartExecutable runs path under name, with socket as its stdin and
 // extraDescriptors from descriptor 3. It returns the PID.
 func StartExecutable(path, name string, attributes *syscall.SysProcAttr, socket int, extraDescriptors ...uintptr) (int, error) {
-	const closed = ^uintptr(0)
 	return syscall.ForkExec(path, []string{name}, &syscall.ProcAttr{
 		Dir: "/",
 		// This minimizes the threads and memory of the Go runtime.
 		Env:   []string{"GOMAXPROCS=1", "GODEBUG=containermaxprocs=0,updatemaxprocs=0,disablethp=1,decoratemappings=0"},
-		Files: append([]uintptr{uintptr(socket), closed, uintptr(unix.Stderr)}, extraDescriptors...),
+		Files: append([]uintptr{uintptr(socket), uintptr(unix.Stderr), uintptr(unix.Stderr)}, extraDescriptors...),
 		Sys:   attributes,
 	})
 }
 
+var enterEmptyRoot = sync.OnceValue(guest.EnterEmptyRoot)
+
 func handleLaunch(request control.Request, descriptors []int) (control.Reply, error) {
-	pid, err := StartExecutable(SelfPath, guest.ProgramName, buildProcessAttributes(request.(*control.Launch)), descriptors[0])
+	launch := request.(*control.Launch)
+	if launch.IDCount > 1 {
+		if err := enterEmptyRoot(); err != nil {
+			return control.Reply{}, err
+		}
+	}
+	pid, err := StartExecutable(SelfPath, guest.ProgramName, buildProcessAttributes(launch), descriptors[0])
 	if err != nil {
 		return control.Reply{}, fmt.Errorf("a sandbox needs user namespaces and an executable that all users may run: %w", err)
 	}
