@@ -8,11 +8,5 @@ until [[ -s $log && $(<"$log") == *'ready to accept connections'* ]]; do
 	kill -0 $server_pid || { tail "$log"; exit 1; }
 	read -t 0.01 -u 3 || true
 done
-# The first connection to a database builds its catalog cache, for which a session
-# should not wait. Each sends a StartupMessage and a Terminate.
-for database in postgres scratch; do
-	printf -v length '\\x%x' $((33 + ${#database}))
-	exec 3<>"/dev/tcp/127.0.0.1/$PORT"
-	printf '\0\0\0%b\0\3\0\0user\0postgres\0database\0%s\0\0X\0\0\0\4' "$length" $database >&3
-	mapfile -u 3
-done
+# The server removes its catalog caches when it starts, and a first connection would build them.
+cp -r "$data"/../.cache/* "$data"

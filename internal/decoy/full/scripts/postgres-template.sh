@@ -20,6 +20,11 @@ data=/var/lib/postgresql/${version##*/}/main
 	for database in template1 postgres scratch; do
 		"$PROGRAM" --single -D "$data" -c exit_on_error=on $database <<<'VACUUM ANALYZE'
 	done
+	"$bin/pg_ctl" start --pgdata="$data" --options='-c autovacuum=off'
+	"$bin/psql" --command='SELECT 1' --command='\connect scratch' postgres
+	mkdir "$data/../.cache"
+	(cd "$data" && cp --parents global/pg_internal.init base/*/pg_internal.init ../.cache)
+	"$bin/pg_ctl" stop --pgdata="$data"
 	"$bin/pg_resetwal" "$data"
 } >/dev/null
 tar --create --directory=/ var/lib/postgresql
