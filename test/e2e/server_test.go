@@ -17,6 +17,7 @@ func TestSlotIsACompleteServer(t *testing.T) {
 		{"dpkg -l openssh-server cron | grep -c ^ii; ls /usr/local/go /usr/lib/go* 2>/dev/null", `^2$`},
 		{"apt-get install -y curl; apt-get install -s nmap", `(?s)curl is already the newest version.*\nInst nmap `},
 		{"ls /boot /etc/ssh", `(?s)vmlinuz-6.*ssh_host_ed25519_key\n.*sshd_config`},
+		{"grep ^root: /etc/shadow", `^root:\$y\$j9T\$.{22}\$.{43}:`},
 		{"ping -c 1 127.0.0.1", ` 0% packet loss`},
 		{"useradd -m bob; printf 'a\\na\\n' | passwd bob; su bob -c id", `(?s)updated successfully.*uid=1000\(bob\)`},
 		{"systemctl status ssh", `(?s)Active: active \(running\).*Main PID: \d+ \(sshd\)`},

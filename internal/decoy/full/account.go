@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"decoysplice/internal/decoy/sandbox/layout"
 	"decoysplice/internal/protocol"
 )
 
@@ -31,7 +32,7 @@ func (s *sandboxSlot) ReadAccount(ctx context.Context, binding protocol.Binding,
 	if server.accountScript == "" {
 		return protocol.StoredAccount{}, nil
 	}
-	output, err := s.sandbox.ReadOutput(ctx, server.buildCommand(server.accountScript, "LOGIN_USER="+query.User,
+	output, err := s.sandbox.ReadOutput(ctx, server.buildCommand(server.accountScript, "LOGIN_USER="+query.User, "INITIAL_HASH="+layout.DerivePasswordHash(binding),
 		"SOURCE="+binding.Source.Addr().String(), "PASSWORD_HEX="+hex.EncodeToString(query.Password), fmt.Sprint("NEEDS_KEYS=", query.NeedsKeys)), maxAccountSize)
 	firstLine, rest, _ := strings.Cut(string(output), "\n")
 	if query.NeedsKeys {

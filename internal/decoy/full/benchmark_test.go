@@ -178,3 +178,16 @@ func BenchmarkPacedReplay(b *testing.B) {
 	b.ReportMetric(float64(own.Microseconds())/commandCount, "host-µs/command")
 	b.ReportMetric(float64((measureCPUTime()-totalBefore-own).Microseconds())/commandCount, "sandbox-µs/command")
 }
+
+// BenchmarkExecBesideBusySlots runs commands beside nine busy loops per core.
+func BenchmarkExecBesideBusySlots(b *testing.B) {
+	machine := startMachine(b, Options{})
+	client := logIn(b, machine, "root")
+	for range 9 * runtime.NumCPU() {
+		logIn(b, machine, "root").runCommand("(sleep 2; while :; do :; done) &>/dev/null &")
+	}
+	client.runCommand("sleep 5")
+	for b.Loop() {
+		client.runCommand("ls -l /etc | sort | wc -l")
+	}
+}

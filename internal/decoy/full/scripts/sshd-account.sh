@@ -7,7 +7,7 @@ if $NEEDS_KEYS; then
 	done </etc/passwd
 else
 	while IFS=: read -r name hash _; do
-		if [[ $name == "$LOGIN_USER" && $hash != '*' ]]; then
+		if [[ $name == "$LOGIN_USER" && $hash != '*' && $hash != "$INITIAL_HASH" ]]; then
 			printf '%s\n' "${hash:-!}"
 			exec perl -e 'print "valid" if $ARGV[0] && crypt(pack("H*", $ENV{PASSWORD_HEX}), $ARGV[0]) eq $ARGV[0]' -- "$hash"
 		fi

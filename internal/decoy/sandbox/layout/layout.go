@@ -3,6 +3,8 @@
 package layout
 
 import (
+	"crypto/sha512"
+	"encoding/base64"
 	"fmt"
 	"io/fs"
 	"strings"
@@ -134,6 +136,15 @@ func (l *Layout) ListSkeleton() []control.File {
 	return append(files, listDiskFiles()...)
 }
 
+// DerivePasswordHash returns root's initial entry in /etc/shadow. It has the form of a
+// yescrypt hash, but the persona decides which passwords work.
+func DerivePasswordHash(binding protocol.Binding) string {
+	encoding := base64.NewEncoding("./0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz")
+	digest := sha512.Sum512([]byte("password " + binding.Hostname))
+	text := encoding.EncodeToString(digest[:])
+	return fmt.Sprintf("$y$j9T$%s/$%s%d", text[:21], text[21:63], digest[63]%10)
+}
+
 // ListIdentityFiles returns the regular files that each binding creates.
 func (l *Layout) ListIdentityFiles(binding protocol.Binding) []control.File {
 	host := hostmodel.NewHost(binding)
@@ -143,7 +154,7 @@ func (l *Layout) ListIdentityFiles(binding protocol.Binding) []control.File {
 		newFile("/etc/machine-id", 0o444, installDelay, host.GetMachineID()+"\n"),
 		newFile("/etc/passwd", 0o644, installDelay, l.passwd),
 		newFile("/etc/group", 0o644, installDelay, l.group),
-		{Path: "/etc/shadow", Mode: unix.S_IFREG | 0o640, GID: shadowGID, Delay: installDelay, Content: l.shadow},
+		{Path: "/etc/shadow", Mode: unix.S_IFREG | 0o640, GID: shadowGID, Delay: installDelay, Content: strings.Replace(l.shadow, "root:*:", "root:"+DerivePasswordHash(binding)+":", 1)},
 		{Path: "/etc/gshadow", Mode: unix.S_IFREG | 0o640, GID: shadowGID, Delay: installDelay, Content: l.groupShadow},
 		newFile("/root/.bashrc", 0o644, installDelay, l.bashrc),
 		newFile("/root/.profile", 0o644, installDelay, l.profile),
