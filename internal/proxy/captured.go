@@ -29,6 +29,8 @@ type capturedConn struct {
 	capacityWait, barrierWait waitCounter
 	// writeMutex keeps concurrent writes from interleaving.
 	writeMutex sync.Mutex
+	// checkpointSequence is that of the last record in the latest checkpoint. writeMutex guards it.
+	checkpointSequence uint64
 	// barrier is the sequence number that must be durable before a write.
 	barrier atomic.Uint64
 	// wireSequence is that of the latest wire record. gate.Conn serializes its use.
@@ -78,6 +80,7 @@ func (c *capturedConn) ReadBuffer() (*netio.Buffer, int, error) {
 func (c *capturedConn) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
+	c.outdateCheckpointLocked()
 	return c.WriteAfter(c.waitForBarrier, data)
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
@@ -35,6 +36,8 @@ type connection struct {
 	plaintext      plaintextTracker
 	handoffEndTime atomic.Pointer[time.Time]
 	visit          visitState
+	// hasMoved is set if another proxy owns the session and its log.
+	hasMoved atomic.Bool
 	// relay is set once the handshake is over.
 	relay atomic.Pointer[relay]
 }
@@ -52,22 +55,40 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 		s.gate.Reject(socket)
 		return
 	}
-	c := &connection{server: s, tcp: socket, settings: current, profile: current.profiles[personaName], adapter: current.adapters[protocolName]}
 	sessionID := record.NewSessionID()
-	c.binding = protocol.Binding{
+	c := s.newConnection(ctx, current, socket, protocol.Binding{
 		SessionID: sessionID.String(), Protocol: protocolName, Persona: personaName,
 		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(),
-	}
-	c.socket.log = s.capture.OpenStream(sessionID)
-	defer c.socket.log.Close()
-	c.socket.waitSeconds = s.metrics.captureWait
+	}, s.capture.OpenStream(sessionID))
+	defer c.releaseLog()
 	s.metrics.sessions.Increment(protocolName)
-	c.socket.ctx, c.socket.cancel = context.WithCancelCause(ctx)
-	defer c.socket.cancel(nil)
-	c.socket.capacityContext, c.socket.cancelCapacityWait = context.WithCancelCause(c.socket.ctx)
-
 	c.Record(event.Connect{Protocol: protocolName, Persona: personaName, Proxy: s.node.Name, Source: source, Target: target})
 	c.Record(event.Close{Reason: c.runSession(ctx, socket)})
+}
+
+// newConnection returns a connection without a gate. The caller must call releaseLog.
+func (s *server) newConnection(ctx context.Context, current *settings, socket *net.TCPConn, binding protocol.Binding, log *writer.Stream) *connection {
+	c := &connection{server: s, tcp: socket, settings: current, binding: binding, profile: current.profiles[binding.Persona], adapter: current.adapters[binding.Protocol]}
+	c.socket.log, c.socket.waitSeconds = log, s.metrics.captureWait
+	c.socket.ctx, c.socket.cancel = context.WithCancelCause(ctx)
+	c.socket.capacityContext, c.socket.cancelCapacityWait = context.WithCancelCause(c.socket.ctx)
+	return c
+}
+
+func (c *connection) releaseLog() {
+	c.socket.cancel(nil)
+	c.socket.log.Close()
+}
+
+// trackConnection lets the server abort the session, as it does when ctx ends,
+// until the result is called.
+func (c *connection) trackConnection(ctx context.Context) (untrack func()) {
+	stop := context.AfterFunc(ctx, func() { c.abortSession(errors.New("proxy stopped")) })
+	c.server.connections.Store(c, nil)
+	return func() {
+		c.server.connections.Delete(c)
+		stop()
+	}
 }
 
 // runSession runs the session and returns why it ended.
@@ -82,9 +103,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 		return err.Error()
 	}
 	defer c.socket.Close()
-	defer context.AfterFunc(ctx, func() { c.abortSession(errors.New("proxy stopped")) })()
-	c.server.connections.Store(c, nil)
-	defer c.server.connections.Delete(c)
+	defer c.trackConnection(ctx)()
 	if c.identity, err = c.server.identities.Get(c.profile.persona, c.binding.Target.Addr()); err != nil {
 		slog.Error("no identity", "target", c.binding.Target, "error", err)
 		return err.Error()
@@ -114,7 +133,10 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 		attacker.Close()
 		return "visit: " + err.Error()
 	}
-	r := newRelay(c, attacker)
+	return c.runRelay(newRelay(c, attacker))
+}
+
+func (c *connection) runRelay(r *relay) (reason string) {
 	c.relay.Store(r)
 	c.handleVisitChange()
 	c.server.relays.Store(c.binding.SessionID, r)
@@ -155,7 +177,9 @@ func (c *connection) GetProxyIndex() (index, count int) {
 }
 
 func (c *connection) Record(details event.Event) {
-	c.socket.raiseBarrier(c.socket.log.AppendEvent(details))
+	if !c.hasMoved.Load() {
+		c.socket.raiseBarrier(c.socket.log.AppendEvent(details))
+	}
 }
 
 func (c *connection) Pace(phase persona.Phase, start time.Time) {
@@ -175,6 +199,10 @@ func (c *connection) Pace(phase persona.Phase, start time.Time) {
 
 func (c *connection) Inject(input protocol.Message) {
 	if r := c.relay.Load(); r != nil {
-		r.submitInput(input)
+		r.owner.injections.RLock()
+		defer r.owner.injections.RUnlock()
+		if !c.hasMoved.Load() {
+			r.submitInput(input)
+		}
 	}
 }

@@ -18,24 +18,28 @@ func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool
 	binding := e.binding
 	binding.Leg = int(id)
 	ctx, cancel := context.WithCancel(context.Background())
-	e.legs[id] = &leg{id: id, cancelOpen: cancel}
-	go (*relay)(e).openLeg(ctx, e.legs[id], pool.Request{
+	e.legs[id] = &leg{id: id, cancelOpen: cancel, request: pool.Request{
 		Tier:           tier,
 		Binding:        binding,
 		Speculative:    speculative,
 		HasWrites:      tier == protocol.Full && e.machine != nil && e.machine.HasUnsavedWrites(),
 		Detachable:     tier == protocol.Full && e.isDetachable(),
 		PrefersWholeVM: tier == protocol.Full && e.machine != nil && e.machine.PrefersWholeVM(),
-		EncodeHostKeys: e.encodeHostKeys,
 		Exclude:        exclude,
-	})
+	}}
+	go (*relay)(e).openLeg(ctx, e.legs[id])
 }
 
 func (e *effects) ClaimLeg(id session.LegID) {
 	r := (*relay)(e)
-	e.legs[id].lease.Claim(func() {
+	l := e.legs[id]
+	l.awaitsClaim = true
+	l.lease.Claim(func() {
 		defer r.recoverPanic()
-		r.step(func(time.Duration) { r.machine.HandleLegClaimed(id) })
+		r.step(func(time.Duration) {
+			l.awaitsClaim = false
+			r.machine.HandleLegClaimed(id)
+		})
 	})
 }
 
@@ -54,7 +58,9 @@ func (e *effects) CloseLeg(id session.LegID) {
 }
 
 func (e *effects) Send(id session.LegID, input protocol.Message) {
-	if l := e.legs[id]; l.outbox.isEmpty() && l.lease.TryWrite(input) {
+	l := e.legs[id]
+	l.inputCount++
+	if l.outbox.isEmpty() && l.lease.TryWrite(input) {
 		e.sentInputs = append(e.sentInputs, sentInput{id, input.Size()})
 	} else {
 		e.unwrittenInputSize += input.Size()
@@ -86,12 +92,16 @@ func (e *effects) Record(details event.Event) {
 func (e *effects) Commit(commit event.Commit) {
 	r := (*relay)(e)
 	r.countEvent(commit)
+	r.owner.pendingCommitCount++
 	sequence := e.socket.log.AppendEvent(commit)
 	e.socket.log.Expedite()
 	e.socket.log.NotifyDurable(sequence, func() {
 		go func() {
 			defer r.recoverPanic()
-			r.step(func(time.Duration) { r.machine.HandleCommitDurable(commit.Epoch) })
+			r.step(func(time.Duration) {
+				r.owner.pendingCommitCount--
+				r.machine.HandleCommitDurable(commit.Epoch)
+			})
 		}()
 	})
 }

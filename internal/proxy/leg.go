@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/agent/link"
@@ -17,34 +18,29 @@ const outputBatchLimit = 8
 // leg is one decoy connection. It is guarded by the relay's mutex.
 type leg struct {
 	id         session.LegID
+	request    pool.Request
 	cancelOpen context.CancelFunc
 	lease      *pool.Lease // nil until the leg is open
 	outbox     outbox
 	// scheduleRead starts a reader. It is immutable once the first has started.
 	scheduleRead func()
-	outputCount  int
+	// The counts include the messages of earlier owners, and inputs in the outbox.
+	inputCount, outputCount int
+	awaitsClaim             bool
+	isSuspended             atomic.Bool
 	// lastOutput is the latest output with data. Only the packet splice needs it.
 	lastOutput protocol.Message
 }
 
 // openLeg opens l and starts to read from it.
-func (r *relay) openLeg(ctx context.Context, l *leg, request pool.Request) {
+func (r *relay) openLeg(ctx context.Context, l *leg) {
 	defer r.recoverPanic()
-	if request.Tier == protocol.Full {
-		request.HandleSuspicion = func() {
-			defer r.recoverPanic()
-			r.step(func(time.Duration) {})
-		}
-	}
-	lease, err := r.openLease(ctx, request)
+	lease, err := r.openLease(ctx, r.addCallbacks(l.request))
 	switch {
 	case err != nil:
 		r.reportLegClosed(l, err)
 	case r.attachLease(l, lease):
-		read := func() { r.readLeg(ctx, l) }
-		if l.scheduleRead = func() { r.server.workers.Go(read) }; !lease.NotifyReadable(l.scheduleRead) {
-			read()
-		}
+		r.startReader(ctx, l)
 	default:
 		lease.Close()
 	}
@@ -60,6 +56,24 @@ func (c *connection) openLease(ctx context.Context, request pool.Request) (*pool
 		c.server.intake.observeOpen(time.Since(startTime))
 	}
 	return lease, err
+}
+
+// addCallbacks completes a request, which is stored as plain data.
+func (r *relay) addCallbacks(request pool.Request) pool.Request {
+	request.EncodeHostKeys = r.encodeHostKeys
+	if request.Tier == protocol.Full {
+		request.HandleSuspicion = r.wakeMachine
+	}
+	return request
+}
+
+func (r *relay) startReader(ctx context.Context, l *leg) {
+	read := func() { r.readLeg(ctx, l) }
+	l.scheduleRead = func() { r.server.workers.Go(read) }
+	isEmpty := l.lease.NotifyReadable(l.scheduleRead)
+	if !isEmpty {
+		read()
+	}
 }
 
 // readLeg reports the output of l until it has none left. It then writes the
@@ -99,7 +113,11 @@ func (r *relay) readOutputs(ctx context.Context, l *leg, outputs []protocol.Mess
 }
 
 func (r *relay) reportLegClosed(l *leg, err error) {
-	if !errors.Is(err, link.ErrDetached) {
+	switch {
+	case errors.Is(err, link.ErrDetached), l.isSuspended.Load():
+	case errors.Is(err, link.ErrFenced):
+		r.dropSession()
+	default:
 		r.step(func(now time.Duration) { r.machine.HandleLegClosed(now, l.id, err) })
 	}
 }
@@ -111,14 +129,18 @@ func (r *relay) attachLease(l *leg, lease *pool.Lease) bool {
 	if r.legs[l.id] == nil {
 		return false
 	}
+	r.installLeaseLocked(l, lease)
+	r.stepLocked(func(time.Duration) { r.machine.HandleLegOpened(l.id, lease.Decoy()) })
+	return true
+}
+
+func (r *relay) installLeaseLocked(l *leg, lease *pool.Lease) {
 	l.lease = lease
 	// A failed write is reported by Read, after the output that preceded it.
 	r.initializeOutbox(&l.outbox, lease, func(size int, _ error) {
 		r.unwrittenInputSize -= size
 		r.stepLocked(func(time.Duration) { r.machine.HandleSent(l.id, size) })
 	})
-	r.stepLocked(func(time.Duration) { r.machine.HandleLegOpened(l.id, lease.Decoy()) })
-	return true
 }
 
 // submitOutputs reports outputs, and blocks while the leg's queue is full. If
@@ -127,6 +149,9 @@ func (r *relay) attachLease(l *leg, lease *pool.Lease) bool {
 func (r *relay) submitOutputs(l *leg, outputs []protocol.Message, isOpen bool) (isDrained, mustWrite bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if len(outputs) == 0 && l.isSuspended.Load() {
+		return false, false
+	}
 	hadWriter := r.outbox.hasWriter
 	r.outbox.hasWriter = true
 	r.stepLocked(func(now time.Duration) {

@@ -9,8 +9,9 @@ type outbox struct {
 	// handleWritten is called, with the mutex held, after each batch.
 	handleWritten func(size int, err error)
 	// writeAll is the task of the writer.
-	writeAll     func()
-	queue, spare []protocol.Message
+	writeAll func()
+	// batch is being written.
+	batch, queue, spare []protocol.Message
 	// unwrittenCount includes the batch that is being written.
 	unwrittenCount int
 	hasWriter      bool
@@ -49,13 +50,12 @@ func (r *relay) exchangeBatch(o *outbox, written []protocol.Message, err error) 
 		}
 		o.unwrittenCount -= len(written)
 		clear(written)
-		o.spare = written[:0]
+		o.batch, o.spare = nil, written[:0]
 		o.handleWritten(size, err)
 	}
 	if o.hasWriter = len(o.queue) > 0; !o.hasWriter {
 		return nil
 	}
-	batch := o.queue
-	o.queue, o.spare = o.spare, nil
-	return batch
+	o.batch, o.queue, o.spare = o.queue, o.spare, nil
+	return o.batch
 }

@@ -44,6 +44,8 @@ type relay struct {
 	mutex      sync.Mutex
 	progress   sync.Cond // broadcast after each step of the machine
 	machine    *session.Machine
+	policy     *policy
+	owner      ownership
 	transcript *transcript.Transcript
 	outbox     outbox
 	legs       map[session.LegID]*leg
@@ -64,26 +66,36 @@ type sentInput struct {
 	size int
 }
 
-func newRelay(c *connection, attacker protocol.Conn) *relay {
-	deployment := c.settings.deployment
-	r := &relay{connection: c, attacker: attacker, done: make(chan struct{}), legs: map[session.LegID]*leg{}}
+func (s *server) newTranscript() *transcript.Transcript {
+	limits := s.settings.Load().deployment.Sessions
+	created := transcript.New(s.node.Directory, int64(limits.TranscriptLimitMiB)<<20)
+	created.SetBudget(&s.spillBudget, int64(limits.TranscriptTotalMiB)<<20)
+	return created
+}
+
+// buildRelay returns a relay without attacker and machine.
+func buildRelay(c *connection, history *transcript.Transcript) *relay {
+	r := &relay{connection: c, transcript: history, done: make(chan struct{}), legs: map[session.LegID]*leg{}}
 	r.progress.L = &r.mutex
 	r.splice.isEnabled = c.server.splicer != nil
 	r.closeAttacker = sync.OnceFunc(func() {
-		attacker.Close()
+		r.attacker.Close()
 		close(r.done)
 	})
-	r.timer = c.server.scheduler.NewTimer(func() {
-		defer r.recoverPanic()
-		r.step(func(time.Duration) {})
-	})
-	r.transcript = transcript.New(c.server.node.Directory, int64(deployment.Sessions.TranscriptLimitMiB)<<20)
-	r.transcript.SetBudget(&c.server.spillBudget, int64(deployment.Sessions.TranscriptTotalMiB)<<20)
-	r.transcript.HandleSpill = r.recycleEntryLocked
+	r.timer = c.server.scheduler.NewTimer(r.wakeMachine)
+	r.policy = &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol)}
+	history.HandleSpill = r.recycleEntryLocked
+	return r
+}
+
+func newRelay(c *connection, attacker protocol.Conn) *relay {
+	deployment := c.settings.deployment
+	r := buildRelay(c, c.server.newTranscript())
+	r.attacker = attacker
 	r.initializeOutbox(&r.outbox, attacker, r.handleDelivered)
 	options := session.Options{
 		Effects:            (*effects)(r),
-		Policy:             &policy{connection: c, forecast: c.server.forecasts.StartSession(c.binding.Protocol)},
+		Policy:             r.policy,
 		Transcript:         r.transcript,
 		Returning:          c.visit.lease != nil,
 		Retention:          c.sharesMachine(),
@@ -123,11 +135,17 @@ func (r *relay) step(report func(now time.Duration)) {
 }
 
 func (r *relay) stepLocked(report func(now time.Duration)) {
+	for r.owner.phase == ownerInDoubt && r.closeReason == "" {
+		r.progress.Wait()
+	}
 	if r.closeReason != "" {
 		return
 	}
 	now := time.Since(r.binding.StartTime)
 	report(now)
+	if r.owner.phase == ownerFrozen {
+		return
+	}
 	if deadline := r.advanceLocked(now); deadline != session.Never {
 		r.timer.Reset(r.binding.StartTime.Add(deadline))
 	} else {
@@ -217,9 +235,11 @@ func (r *relay) waitForInputCapacity() {
 		return
 	}
 	defer time.AfterFunc(inputStallTimeout, func() { r.abort("input stalled") }).Stop()
-	for r.closeReason == "" && r.machine.GetQueuedInputSize() >= limit {
+	r.owner.isInputBlocked = true
+	for r.closeReason == "" && (r.machine.GetQueuedInputSize() >= limit || r.owner.phase != ownerRunning) {
 		r.progress.Wait()
 	}
+	r.owner.isInputBlocked = false
 }
 
 func (r *relay) handleDelivered(size int, err error) {

@@ -47,11 +47,12 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	}
 	defer s.scheduler.Close()
 	// Listening first keeps a second process from touching the kernel state.
-	callListener, err := tls.Listen("tcp", node.Address.String(), credentials.ServerConfig(pki.RoleSwitch, pki.RoleOperator, pki.RoleAnalyst))
+	callListener, err := tls.Listen("tcp", node.Address.String(), credentials.ServerConfig(pki.RoleSwitch, pki.RoleProxy, pki.RoleOperator, pki.RoleAnalyst))
 	if err != nil {
 		return fmt.Errorf("listen for calls: %w", err)
 	}
 	defer callListener.Close()
+	waitForTakeover(ctx)
 	if err := gate.BlockDevice(steer.TunnelName); err != nil {
 		return err
 	}
@@ -90,6 +91,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	})
 	mux := s.newOperatorMux()
 	s.handleSwitchCalls(mux)
+	s.startMoves(ctx, credentials, mux, nodeMonitor)
 	group.Go(func() error { return rpc.Serve(ctx, callListener, mux) })
 	group.Go(func() error { s.maintainKernelState(ctx); return nil })
 	go s.measureCPU(ctx)
@@ -100,17 +102,19 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	defer stopProbes()
 	go endpoint.ServeProbes(probeContext, s.getProbeStatus)
 	s.serve(ctx, endpoint)
+	s.moves.sessions.Wait()
 	return group.Wait()
 }
 
 // dropPrivileges precedes the first byte from an attacker. CAP_NET_ADMIN stays
-// to maintain the kernel's network state and for TCP_REPAIR.
+// to maintain the kernel's network state and for TCP_REPAIR, and
+// CAP_NET_BIND_SERVICE to restore the sockets of other proxies.
 func dropPrivileges(deployment *config.Deployment, node config.Node) error {
 	if err := os.MkdirAll(node.Directory, 0o700); err != nil {
 		return err
 	}
 	return privilege.Restrict(privilege.Policy{
-		Capabilities:        []int{unix.CAP_NET_ADMIN},
+		Capabilities:        []int{unix.CAP_NET_ADMIN, unix.CAP_NET_BIND_SERVICE},
 		ReadablePaths:       slices.AppendSeq(slices.Clone(deployment.Fields), maps.Values(deployment.Personas)),
 		WritableDirectories: []string{node.Directory, deployment.IdentityDirectory},
 		SysctlDirectory:     namespace.SysctlDirectory,
@@ -126,6 +130,7 @@ func (s *server) applyState(ctx context.Context, state control.State, endpoint *
 		return err
 	}
 	s.settings.Store(loaded)
+	s.moves.isDrained.Store(slices.Contains(state.Drained, s.node.Name))
 	s.capture.SetNodes(state.Deployment.Captures)
 	proxyIndex, proxyCount := loaded.findProxyIndex(s.node.Name)
 	s.decoys.SetAgents(state.Deployment.Agents, proxyIndex, proxyCount)

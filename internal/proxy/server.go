@@ -35,6 +35,7 @@ type server struct {
 	scheduler  *hrtimer.Scheduler
 	// workers has at most one queued task for each leg and each outbox.
 	workers   workers.Pool
+	moves     moves
 	admission admission
 	intake    intake
 	forecasts forecast.Table

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/rules"
@@ -21,6 +22,7 @@ type settings struct {
 	deployment        *config.Deployment
 	rules             *rules.Set
 	catalog           *verify.Catalog
+	catalogExternals  *snapshot.Externals
 	adapters          map[string]protocol.Adapter
 	profiles          map[string]profile
 	allowsReservation bool
@@ -49,6 +51,7 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 	if loaded.catalog, err = verify.ReadCatalog(readFile, deployment.Fields); err != nil {
 		return nil, err
 	}
+	loaded.catalogExternals = loaded.catalog.NameExternals()
 	for name, path := range deployment.Personas {
 		content, err := readFile(path)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -20,9 +21,8 @@ import (
 
 // steering is the proxy's side of its relation to the switches.
 type steering struct {
-	endpoint *steer.Endpoint
-	// kernelErr is set while the kernel's state is wrong and cannot be restored.
-	kernelErr  atomic.Pointer[error]
+	endpoint   *steer.Endpoint
+	kernelErr  steer.KernelError
 	cpuPercent atomic.Int32
 	logLatency atomic.Int64
 }
@@ -34,23 +34,15 @@ func (s *server) maintainKernelState(ctx context.Context) {
 		if s.splicer != nil {
 			err = errors.Join(err, s.splicer.RestoreKernelState())
 		}
-		if err == nil || ctx.Err() != nil {
-			s.steering.kernelErr.Store(nil)
-			continue
+		if ctx.Err() == nil {
+			s.steering.kernelErr.Set(err)
 		}
-		if s.steering.kernelErr.Load() == nil {
-			slog.Error("the kernel cannot carry sessions", "error", err)
-		}
-		s.steering.kernelErr.Store(&err)
 	}
 }
 
 // checkSteering says why attackers' packets do not reach the proxy.
 func (s *server) checkSteering() error {
-	if err := s.steering.kernelErr.Load(); err != nil {
-		return *err
-	}
-	return s.steering.endpoint.CheckContact()
+	return errors.Join(s.steering.kernelErr.Get(), s.steering.endpoint.CheckContact())
 }
 
 // measureCPU follows the whole machine, since the proxy's capture node and cheap
@@ -103,7 +95,7 @@ func (s *server) getProbeStatus() flowtable.Status {
 	connectionPercent := 100 * s.admission.countConnections() / s.settings.Load().deployment.Sessions.ConnectionLimit
 	return flowtable.Status{
 		Incarnation: uint64(s.startTime.UnixNano()),
-		IsReady:     s.isReady() && s.steering.kernelErr.Load() == nil,
+		IsReady:     s.isReady() && s.steering.kernelErr.Get() == nil,
 		LoadPercent: uint8(min(max(int(s.steering.cpuPercent.Load()), connectionPercent), 100)),
 		LogLatency:  time.Duration(s.steering.logLatency.Load()),
 	}
@@ -114,6 +106,7 @@ func (s *server) handleSwitchCalls(mux *http.ServeMux) {
 		return struct{}{}, s.recordLoss(ctx, loss)
 	})
 	steer.AbortFlows.Handle(mux, s.abortFlows)
+	steer.LocateFlows.Handle(mux, s.locateFlows)
 }
 
 func (s *server) recordLoss(ctx context.Context, loss steer.Loss) error {
@@ -122,17 +115,45 @@ func (s *server) recordLoss(ctx context.Context, loss steer.Loss) error {
 	return stream.WaitDurable(ctx, stream.AppendEvent(event.ProxyLoss{Proxy: loss.Proxy, Before: loss.Time}))
 }
 
-func (s *server) abortFlows(_ context.Context, _ string, flows []steer.Flow) (struct{}, error) {
-	isLost := make(map[steer.Flow]bool, len(flows))
-	for _, flow := range flows {
-		isLost[flow] = true
-	}
+func (s *server) abortFlows(_ context.Context, _ string, loss steer.Loss) (struct{}, error) {
+	isReset, isTaken := steer.NewFlowSet(loss.Flows), steer.NewFlowSet(loss.TakenFlows)
 	for key := range s.connections.Range {
-		if c := key.(*connection); isLost[c.getFlow()] {
+		switch c := key.(*connection); {
+		case isTaken[c.getFlow()]:
+			go c.dropSession()
+		case isReset[c.getFlow()]:
 			go c.abortSession(errors.New("proxy lost"))
 		}
 	}
 	return struct{}{}, nil
+}
+
+func (s *server) locateFlows(_ context.Context, _ string, flows []steer.Flow) (claims []steer.Claim, _ error) {
+	isRequested := steer.NewFlowSet(flows)
+	for key := range s.connections.Range {
+		if c := key.(*connection); isRequested[c.getFlow()] {
+			claims = append(claims, steer.Claim{Flow: c.getFlow(), Epoch: c.getOwnerEpoch()})
+		}
+	}
+	return claims, nil
+}
+
+func (c *connection) getOwnerEpoch() uint32 {
+	r := c.relay.Load()
+	if r == nil {
+		return 0
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.owner.epoch
+}
+
+// waitForTakeover gives the switches time to notice the end of an earlier process.
+// Otherwise this one would reset the sessions that a backup can continue.
+func waitForTakeover(ctx context.Context) {
+	if _, err := net.InterfaceByName(steer.TunnelName); err == nil {
+		sleep.For(ctx, 5*flowtable.ProbeInterval)
+	}
 }
 
 func (c *connection) getFlow() steer.Flow {

@@ -39,8 +39,8 @@ func requireAllFaults(t *testing.T, report checker.Report) {
 	nodeCount := 0
 	for _, fault := range report.Faults {
 		nodeCount += len(fault.Nodes)
-		if fault.Role == workload.RoleProxy && fault.FailedSessionCount == 0 {
-			t.Errorf("no session failed with its proxy: %+v", fault)
+		if fault.Role == workload.RoleProxy && fault.SessionCount == 0 {
+			t.Errorf("no session was on the proxy: %+v", fault)
 		}
 	}
 	if nodeCount != expectedNodeCount {

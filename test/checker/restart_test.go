@@ -97,8 +97,8 @@ func TestKilledHostRejoinsTheRun(t *testing.T) {
 	}
 	report, _ := runBench(t, bench, "check", root, "--faults", faultsPath)
 	requireCleanReport(t, report)
-	if report.Faults[0].FailedSessionCount == 0 {
-		t.Errorf("no session failed with its host: %+v", report.Faults[0])
+	if report.Faults[0].SessionCount == 0 {
+		t.Errorf("no session was on the host: %+v", report.Faults[0])
 	}
 }
 

@@ -36,11 +36,6 @@ func TestAddingDrainingAndRemovingProxyResetsNoSession(t *testing.T) {
 		return getProxyReports(t, running)["proxy-3"].FlowCount > 0
 	})
 
-	running.RunCLI(t, "drain", "proxy-3")
-	if report := getProxyReports(t, running)["proxy-3"]; report.FlowCount == 0 || report.BucketCount != 0 {
-		t.Errorf("the drained proxy has %d flows and %d buckets, expected some flows and no bucket", report.FlowCount, report.BucketCount)
-	}
-	sessions.replaceSessions()
 	running.RunCLI(t, "drain", "proxy-3", "--wait")
 
 	applyInventory(withoutProxy, "")
@@ -61,9 +56,11 @@ func TestPausedProxyKeepsItsSessions(t *testing.T) {
 func TestSessionsSurviveLossOfEitherSwitch(t *testing.T) {
 	t.Parallel()
 	testenv.RequireProgram(t, "ip")
-	// With one proxy, both switches hash alike even if probes are late.
-	running := startLab(t, lab.Options{SwitchCount: 2, ProxyCount: 1})
+	running := startLab(t, lab.Options{SwitchCount: 2})
+	// Half of these sessions are not on the proxy of their bucket.
+	running.RunCLI(t, "drain", "proxy-2", "--wait")
 	sessions := startLoad(t, running)
+	running.RunCLI(t, "drain", "proxy-2", "--undo")
 	for lost, survivorGateways := range map[string][2]string{"switch-1": {"10.202.0.10", "2001:db8:202::a"}, "switch-2": {"10.202.0.6", "2001:db8:202::6"}} {
 		testenv.RequireNoError(t, running.Partition(lost))
 		for index, prefix := range []string{"100.64.0.0/16", "2001:db8:64::/64"} {

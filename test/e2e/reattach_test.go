@@ -31,13 +31,8 @@ type countingClient struct {
 }
 
 func (g *target) startCountingClient(command *exec.Cmd, setup, increment string) *countingClient {
-	stdin, err := command.StdinPipe()
-	testenv.RequireNoError(g.t, err)
-	stdout, err := command.StdoutPipe()
-	testenv.RequireNoError(g.t, err)
-	command.Stderr = command.Stdout
-	g.startCommand(command)
-	c := &countingClient{target: g, stdin: stdin, stdout: bufio.NewReader(stdout), increment: increment}
+	c := g.startPipedClient(command)
+	c.increment = increment
 	c.sendLine(setup)
 	c.sendLine(increment)
 	c.expectCount("the handoff", 1)
@@ -52,7 +47,7 @@ func (c *countingClient) sendLine(line string) {
 
 func (c *countingClient) expectCount(cause string, expected int) {
 	line, err := c.stdout.ReadString('\n')
-	count, value, _ := strings.Cut(line, " ")
+	count, value, _ := strings.Cut(strings.TrimSpace(line), " ")
 	if expected == 1 {
 		c.randomValue = value
 	}

@@ -126,8 +126,12 @@ func (c *cluster) startSessions(count int, exchanges ...exchange) map[string][]*
 func TestProxyWith2000SplicedSessionsDiesInMidHandoff(t *testing.T) {
 	t.Parallel()
 	const failing, surviving = "proxy-1", "proxy-2"
-	c := startCluster(t, "smtp", lab.Options{Binary: buildWithCrashPoints(t), FullSessionLimit: 2500, Sessions: shortGracePeriod})
-	spliced, escalating := c.startSessions(4400, sender, trigger), c.startSessions(400, sender, recipient, recipient)
+	c := startCluster(t, "smtp", lab.Options{Binary: buildWithCrashPoints(t), FullSessionLimit: 2500, Sessions: config.Sessions{LeaseGracePeriod: shortGracePeriod.LeaseGracePeriod, DisableTakeover: true}})
+	c.RunCLI(t, "drain", surviving, "--wait")
+	first := c.startSessions(2000, sender, trigger)
+	c.RunCLI(t, "drain", surviving, "--undo")
+	spliced, escalating := c.startSessions(2400, sender, trigger), c.startSessions(400, sender, recipient, recipient)
+	spliced[failing] = append(spliced[failing], first[failing]...)
 	if len(spliced[failing]) < 2000 {
 		t.Fatalf("%s has %d spliced sessions, expected at least 2000", failing, len(spliced[failing]))
 	}

@@ -59,7 +59,7 @@ func TestSessionsWithoutSuccessorAreReset(t *testing.T) {
 func TestLostMachineEndsOnlyItsOwnConnections(t *testing.T) {
 	t.Parallel()
 	const lost, paused = "proxy-1", "proxy-2"
-	c := startCluster(t, "smtp", lab.Options{SwitchCount: 5, ProxyCount: 3})
+	c := startCluster(t, "smtp", lab.Options{SwitchCount: 5, ProxyCount: 3, Sessions: config.Sessions{DisableTakeover: true}})
 	clients := c.startSessions(60, sender, trigger)
 	testenv.RequireNoError(t, errors.Join(c.Pause(paused), c.Partition(lost)))
 	requireDisconnects(t, clients[lost])

@@ -65,7 +65,7 @@ func TestFaultyProxyIsConfined(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "created")
 		requirePanic(t, "NOOP create "+path, "open "+path+": permission denied")
 	})
-	t.Run("every thread has only CAP_NET_ADMIN", func(t *testing.T) {
+	t.Run("every thread has only two network capabilities", func(t *testing.T) {
 		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", getProxyPID(t, running)))
 		if len(paths) == 0 {
 			t.Fatal("the proxy has no thread")
@@ -73,7 +73,7 @@ func TestFaultyProxyIsConfined(t *testing.T) {
 		for _, path := range paths {
 			status, err := os.ReadFile(path)
 			testenv.RequireNoError(t, err)
-			for _, expected := range []string{fmt.Sprintf("CapPrm:\t%016x", 1<<unix.CAP_NET_ADMIN), "NoNewPrivs:\t1"} {
+			for _, expected := range []string{fmt.Sprintf("CapPrm:\t%016x", 1<<unix.CAP_NET_ADMIN|1<<unix.CAP_NET_BIND_SERVICE), "NoNewPrivs:\t1"} {
 				if !strings.Contains(string(status), expected) {
 					t.Fatalf("%s lacks %q:\n%s", path, expected, status)
 				}

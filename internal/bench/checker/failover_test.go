@@ -126,3 +126,22 @@ func TestCopiesOnADestroyedMachineAreNotAssumed(t *testing.T) {
 			edit: destroy(func(f *fixture) { f.captureHost.Streams[0].IsErased = true })},
 	})
 }
+
+func TestRecordsOfAFencedProxyAreVoid(t *testing.T) {
+	// A second proxy logs the escalate step, and the first one flushes a stale record.
+	takeOver := func(firstSequence uint64) func(*fixture) {
+		return func(f *fixture) {
+			f.editStreams(func(old *history.LogStream) {
+				f.captureHost.Streams = append(f.captureHost.Streams, &history.LogStream{
+					Machine: old.Machine, WriterEpoch: 1, FirstSequence: firstSequence,
+					Wire: slices.Clone(old.Wire[triggerIndex:]), Owners: slices.Clone(old.Owners[2:]), ReplyEnds: old.ReplyEnds[3:],
+				})
+				old.Wire[triggerIndex] = history.WireRecord{Sequence: 29, Size: old.Wire[triggerIndex].Size, SyncTime: old.Wire[triggerIndex].SyncTime}
+			})
+		}
+	}
+	runVerdictTests(t, []verdictTest{
+		{name: "after the last answered input", edit: takeOver(28), expectedRate: 1},
+		{name: "the stale record is kept", edit: takeOver(30), expectedCause: "logged bytes differ", expectedViolationCount: 1, expectedRate: 1},
+	})
+}

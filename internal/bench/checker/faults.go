@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -78,7 +79,14 @@ func (c *checker) findFault(matches func(*FaultReport) bool) *FaultReport {
 // connection with no log record was on a proxy that failed before writing one.
 func (c *checker) isProxyInFault(t *trace, fault *FaultReport) bool {
 	isOnProxy := slices.Contains(fault.Nodes, t.log.proxy) || (t.log.proxy == "" && t.RoundTrip > 0 && fault.roles[workload.RoleProxy])
-	return isOnProxy && fault.isOutage() && c.isDuring(fault, t.OpenTime, t.CloseTime)
+	startTime := t.OpenTime
+	for _, migrationTime := range slices.Sorted(maps.Keys(t.log.laterProxies)) {
+		if isOnProxy && c.isDuring(fault, startTime, migrationTime) {
+			return fault.isOutage()
+		}
+		startTime, isOnProxy = migrationTime, slices.Contains(fault.Nodes, t.log.laterProxies[migrationTime])
+	}
+	return isOnProxy && fault.isOutage() && c.isDuring(fault, startTime, t.CloseTime)
 }
 
 func (c *checker) isLegInFault(t *trace, l *leg, fault *FaultReport) bool {

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -15,9 +16,11 @@ type mergedLog struct {
 	// sessionID and proxy are empty if no node holds the connect record.
 	sessionID string
 	proxy     string
-	wire      []replicated[history.WireRecord]
-	owners    []replicated[history.OwnerRecord]
-	replyEnds []uint64
+	// laterProxies is keyed by the time of each migration.
+	laterProxies map[time.Duration]string
+	wire         []replicated[history.WireRecord]
+	owners       []replicated[history.OwnerRecord]
+	replyEnds    []uint64
 	// prefixes has one element for each of wire. getPrefixes computes it.
 	prefixes []wirePrefix
 }
@@ -41,14 +44,56 @@ type wirePrefix struct {
 	checksum uint32
 }
 
-func (m *mergedLog) addStream(host *HostEvidence, stream *history.LogStream) {
+// takeoverIndex holds, by session, the streams of all proxies but the first.
+type takeoverIndex map[[16]byte][]*history.LogStream
+
+func indexTakeovers(evidence *Evidence) takeoverIndex {
+	index := takeoverIndex{}
+	for _, host := range evidence.Hosts {
+		for _, stream := range host.Streams {
+			if stream.WriterEpoch > 0 {
+				index[stream.SessionID] = append(index[stream.SessionID], stream)
+			}
+		}
+	}
+	return index
+}
+
+// findFence returns the sequence number from which the records of stream are
+// void, because a later proxy continued the session there.
+func (x takeoverIndex) findFence(stream *history.LogStream) uint64 {
+	fence := uint64(math.MaxUint64)
+	for _, later := range x[stream.SessionID] {
+		if later.WriterEpoch > stream.WriterEpoch {
+			fence = min(fence, later.FirstSequence)
+		}
+	}
+	return fence
+}
+
+// addStream adds the records of stream whose sequence number is below fence.
+func (m *mergedLog) addStream(host *HostEvidence, stream *history.LogStream, fence uint64) {
+	for _, migration := range stream.Migrations {
+		if m.laterProxies == nil {
+			m.laterProxies = map[time.Duration]string{}
+		}
+		m.laterProxies[migration.Time] = migration.Proxy
+	}
 	for _, record := range stream.Wire {
-		m.wire = addCopy(m.wire, record.Sequence, record, storedCopy{host: host, stream: stream, syncTime: record.SyncTime})
+		if record.Sequence < fence {
+			m.wire = addCopy(m.wire, record.Sequence, record, storedCopy{host: host, stream: stream, syncTime: record.SyncTime})
+		}
 	}
 	for _, record := range stream.Owners {
-		m.owners = addCopy(m.owners, record.Sequence, record, storedCopy{host: host, stream: stream, syncTime: record.SyncTime})
+		if record.Sequence < fence {
+			m.owners = addCopy(m.owners, record.Sequence, record, storedCopy{host: host, stream: stream, syncTime: record.SyncTime})
+		}
 	}
-	m.replyEnds = append(m.replyEnds, stream.ReplyEnds...)
+	for _, sequence := range stream.ReplyEnds {
+		if sequence < fence {
+			m.replyEnds = append(m.replyEnds, sequence)
+		}
+	}
 	slices.Sort(m.replyEnds)
 	m.replyEnds = slices.Compact(m.replyEnds)
 }

@@ -104,10 +104,11 @@ func joinEvidence(evidence *Evidence) []*session {
 			}
 		}
 	}
+	takeovers := indexTakeovers(evidence)
 	for _, host := range evidence.Hosts {
 		for _, stream := range host.Streams {
 			if t := tracesByID[stream.SessionID]; t != nil {
-				t.log.addStream(host, stream)
+				t.log.addStream(host, stream, takeovers.findFence(stream))
 			}
 		}
 	}

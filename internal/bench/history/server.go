@@ -46,15 +46,21 @@ type Upload struct {
 	ServiceTime time.Duration
 }
 
-// LogStream is what one capture node stored about one connection.
+// LogStream is what one capture node stored about one connection from one proxy.
 type LogStream struct {
 	Machine string
 	// IsErased reports that an injected fault later erased this copy.
 	IsErased  bool
 	SessionID [16]byte
+	// WriterEpoch rises when another proxy takes the connection over.
+	WriterEpoch uint16
+	// FirstSequence is the lowest sequence number among all the stored records.
+	FirstSequence uint64
 	// Connect is nil if another node holds the connection's first record.
 	Connect *Connect
-	Wire    WireRecords
+	// Migrations names each later proxy, without a Flow.
+	Migrations []Connect
+	Wire       WireRecords
 	// ReplyEnds holds the sequence numbers of the outputs that end an exchange.
 	ReplyEnds []uint64
 	Owners    []OwnerRecord

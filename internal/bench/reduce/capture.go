@@ -1,6 +1,7 @@
 package reduce
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -23,22 +24,33 @@ type CaptureDisk struct {
 	IsErased bool `json:"is_erased,omitempty"`
 }
 
+type streamKey struct {
+	sessionID   record.SessionID
+	writerEpoch uint16
+}
+
+func compareKeys(a, b streamKey) int {
+	return cmp.Or(a.sessionID.Compare(b.sessionID), cmp.Compare(a.writerEpoch, b.writerEpoch))
+}
+
 // ReduceCapture writes the selected streams of disk to output. A stream whose
 // connect record is on other nodes has no known address, so isNeeded decides.
 func (r *Reducer) ReduceCapture(ctx context.Context, disk CaptureDisk, isNeeded func(sessionID [16]byte) bool, output func(*history.LogStream)) error {
-	streams := map[record.SessionID]*history.LogStream{}
+	streams := map[streamKey]*history.LogStream{}
 	err := reader.ScanDirectory(ctx, disk.Directory, record.Filter{}, func(stored record.Record, syncTime time.Time) error {
-		if streams[stored.Session] == nil {
-			streams[stored.Session] = &history.LogStream{Machine: disk.Machine, IsErased: disk.IsErased, SessionID: stored.Session}
+		key := streamKey{sessionID: stored.Session, writerEpoch: stored.Epoch}
+		if streams[key] == nil {
+			streams[key] = &history.LogStream{Machine: disk.Machine, IsErased: disk.IsErased, SessionID: stored.Session, WriterEpoch: stored.Epoch, FirstSequence: stored.Sequence}
 		}
-		return r.addRecord(streams[stored.Session], stored, r.getOffset(syncTime))
+		streams[key].FirstSequence = min(streams[key].FirstSequence, stored.Sequence)
+		return r.addRecord(streams[key], stored, r.getOffset(syncTime))
 	})
 	if err != nil {
 		return fmt.Errorf("scan capture directory %s: %w", disk.Directory, err)
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(streams), record.SessionID.Compare) {
-		stream := streams[id]
-		if (stream.Connect == nil && isNeeded(id)) || (stream.Connect != nil && r.isSelected(stream.Connect.Flow, stream.Connect.Time)) {
+	for _, key := range slices.SortedFunc(maps.Keys(streams), compareKeys) {
+		stream := streams[key]
+		if (stream.Connect == nil && isNeeded(key.sessionID)) || (stream.Connect != nil && r.isSelected(stream.Connect.Flow, stream.Connect.Time)) {
 			output(stream)
 		}
 	}
@@ -66,6 +78,8 @@ func (r *Reducer) addRecord(stream *history.LogStream, stored record.Record, syn
 		switch details := details.(type) {
 		case event.Connect:
 			stream.Connect = &history.Connect{Flow: history.Flow{Source: details.Source, Target: details.Target}, Time: r.getOffset(stored.Time), Proxy: details.Proxy}
+		case event.Migration:
+			stream.Migrations = append(stream.Migrations, history.Connect{Time: r.getOffset(stored.Time), Proxy: details.To})
 		case event.Attach:
 			stream.Owners = append(stream.Owners, history.OwnerRecord{
 				Sequence: stored.Sequence, LegNumber: details.Leg, Decoy: details.Decoy, Tier: details.Tier, SyncTime: syncTime, AppendTime: r.getOffset(stored.Time),

@@ -33,7 +33,8 @@ var allowedRoles = map[transport.Operation][]pki.Role{
 	transport.OperationAdopt:  {pki.RoleCapture},
 	transport.OperationAudit:  {pki.RoleCapture},
 
-	transport.OperationAcceptLoss: {pki.RoleOperator},
+	transport.OperationAcceptLoss:    {pki.RoleOperator},
+	transport.OperationLastPositions: {pki.RoleProxy},
 }
 
 func listClientRoles() []pki.Role { return slices.Concat(slices.Collect(maps.Values(allowedRoles))...) }
@@ -85,6 +86,9 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	_, role := pki.GetPeer(conn.ConnectionState())
 	if err := n.checkRequest(request, role); err != nil {
 		return err
+	}
+	if request.Operation == transport.OperationLastPositions {
+		return n.serveLastPositions(ctx, conn, request.Batches)
 	}
 	if role != pki.RoleOperator && role != pki.RoleAnalyst {
 		n.auditor.observeRequest(request)

@@ -50,6 +50,9 @@ func (r *Reader) readSorted(ctx context.Context, filter record.Filter, visit fun
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
+		if next.Session == current.Session && next.Epoch < current.Epoch {
+			continue
+		}
 		if current.Copies == nil || next.Session != current.Session || next.Sequence != current.Sequence {
 			if current.Copies != nil {
 				if err := visit(current); err != nil {

@@ -35,7 +35,7 @@ type item struct {
 }
 
 func compareItems(a, b item) int {
-	if order := cmp.Or(a.Session.Compare(b.Session), cmp.Compare(a.Sequence, b.Sequence)); order != 0 {
+	if order := cmp.Or(a.Session.Compare(b.Session), cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(b.Epoch, a.Epoch)); order != 0 {
 		return order
 	}
 	return cmp.Or(cmp.Compare(a.nodeIndex, b.nodeIndex), a.syncTime.Compare(b.syncTime))

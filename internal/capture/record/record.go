@@ -93,10 +93,21 @@ type Record struct {
 	Session SessionID
 	// Sequence numbers the records of a session consecutively from 1.
 	Sequence uint64
+	// Epoch is that of the session's owner, and is stored in the high bits of
+	// Sequence. From the first record of an epoch on, those of lower ones are void:
+	// a proxy that has lost a session may still write them.
+	Epoch uint16
 	// Time is when the record was appended, by the writer's clock.
 	Time    time.Time
 	Type    Type
 	Payload []byte
+}
+
+const sequenceBitCount = 48
+
+// PackPosition returns a number that orders the records of all owners of a session.
+func PackPosition(epoch uint16, sequence uint64) uint64 {
+	return uint64(epoch)<<sequenceBitCount | sequence
 }
 
 // DecodeMessage decodes an Input or Output record. The result aliases Payload.
@@ -108,7 +119,7 @@ func (r Record) DecodeMessage() (protocol.Message, error) {
 // entry.Payload followed by suffix, which saves a caller from joining the two.
 func Append(buffer []byte, entry Record, suffix ...byte) []byte {
 	buffer = append(buffer, entry.Session[:]...)
-	buffer = binary.LittleEndian.AppendUint64(buffer, entry.Sequence)
+	buffer = binary.LittleEndian.AppendUint64(buffer, PackPosition(entry.Epoch, entry.Sequence))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(entry.Time.UnixNano()))
 	buffer = append(buffer, byte(entry.Type))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(entry.Payload)+len(suffix)))
@@ -127,7 +138,8 @@ func Decode(encoded []byte) (entry Record, rest []byte, err error) {
 	}
 	return Record{
 		Session:  SessionID(encoded),
-		Sequence: binary.LittleEndian.Uint64(encoded[16:]),
+		Sequence: binary.LittleEndian.Uint64(encoded[16:]) & (1<<sequenceBitCount - 1),
+		Epoch:    binary.LittleEndian.Uint16(encoded[22:]),
 		Time:     time.Unix(0, int64(binary.LittleEndian.Uint64(encoded[24:]))),
 		Type:     Type(encoded[32]),
 		Payload:  encoded[HeaderSize:end:end],

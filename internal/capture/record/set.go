@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 )
@@ -27,6 +28,9 @@ func findInterval(intervals []interval, number uint64) int {
 
 // Add inserts id.
 func (s *BatchSet) Add(id BatchID) { s.addInterval(id.Series, interval{id.Number, id.Number + 1}) }
+
+// AddSeries inserts all batches of series.
+func (s *BatchSet) AddSeries(series uint64) { s.addInterval(series, interval{0, math.MaxInt64}) }
 
 // AddSet inserts all members of other.
 func (s *BatchSet) AddSet(other BatchSet) {

@@ -49,6 +49,9 @@ const (
 	OperationRetire Operation = "retire"
 	// OperationAdopt makes the node serve archived segments and is answered by a Status.
 	OperationAdopt Operation = "adopt"
+	// OperationLastPositions is answered by a map from each session in the Batches to
+	// its highest record.PackPosition there.
+	OperationLastPositions Operation = "last-positions"
 	// OperationAudit makes the node look for lost batches and is answered by a Status.
 	OperationAudit Operation = "audit"
 	// OperationAcceptLoss ends the node's reports of the batches that are lost so far,

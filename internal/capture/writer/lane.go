@@ -58,6 +58,9 @@ type lane struct {
 	links         map[string]*link
 	nextIDs       map[[replica.CopyCount]string]record.BatchID
 	durableIDs    record.BatchSet
+	// The lane has used seriesCount consecutive series from firstSeries on.
+	firstSeries uint64
+	seriesCount atomic.Uint64
 }
 
 func newLane(ctx context.Context, writer *Writer, id record.Lane) *lane {
@@ -70,6 +73,8 @@ func newLane(ctx context.Context, writer *Writer, id record.Lane) *lane {
 		events:  make(chan linkEvent, linkEventLimit),
 		links:   make(map[string]*link),
 		nextIDs: make(map[[replica.CopyCount]string]record.BatchID),
+
+		firstSeries: rand.Uint64(),
 	}
 	l.tracker = replica.NewTracker(l, replica.Options{Machine: writer.machine, IsInteractive: id == record.Interactive})
 	return l
@@ -199,7 +204,7 @@ func computeSpacing(id record.Lane, latency time.Duration) time.Duration {
 func (l *lane) Seal(sealed *batch, nodes [replica.CopyCount]string) {
 	id, ok := l.nextIDs[nodes]
 	if !ok {
-		id.Series = rand.Uint64()
+		id.Series = l.firstSeries + l.seriesCount.Add(1) - 1
 	}
 	sealed.data.Seal(id)
 	id.Number++

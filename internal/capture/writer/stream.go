@@ -25,6 +25,7 @@ const (
 type Stream struct {
 	writer *Writer
 	id     record.SessionID
+	epoch  uint16
 
 	// mutex guards the rest. It is taken before a lane's mutex.
 	mutex        sync.Mutex
@@ -121,7 +122,7 @@ func (s *Stream) appendLocked(recordType record.Type, payload, suffix []byte) {
 	s.pendingBytes += size
 	s.writer.backlogBytes.Add(int64(size))
 	s.writer.throttle.addUsage(s.source, size, now)
-	entry := record.Record{Session: s.id, Sequence: s.lastSequence, Time: now, Type: recordType, Payload: payload}
+	entry := record.Record{Session: s.id, Sequence: s.lastSequence, Epoch: s.epoch, Time: now, Type: recordType, Payload: payload}
 	target := s.writer.lanes[s.selectLaneLocked(recordType, size, now)].appendRecord(s, entry, suffix)
 	if index := s.findPendingLocked(target); index >= 0 {
 		s.pending[index].byteCount += size

@@ -26,6 +26,10 @@ type Sessions struct {
 	// LeaseGracePeriod is how long a slot waits for a proxy, agent or decoy host
 	// that is paused or cut off. It takes effect when a proxy or agent starts.
 	LeaseGracePeriod time.Duration `yaml:"lease_grace_period,omitempty"`
+	// DisableTakeover stops the checkpoints from which a proxy continues a lost
+	// one's sessions. It saves a few percent of a proxy's CPU time, and all of those
+	// sessions are reset instead. Set it only to measure that; see journal/takeover.md.
+	DisableTakeover bool `yaml:"disable_takeover,omitempty"`
 	// AckGate takes effect when a proxy starts.
 	AckGate GateMode `yaml:"ack_gate,omitempty"`
 	// PacketSplice forwards the segments of handed-off plaintext sessions instead

@@ -56,3 +56,10 @@ func (t Table) ApplyShares(shares map[string]int) Table {
 	}
 	return t
 }
+
+// IsOverloaded reports whether the proxy name should give established sessions
+// away. That takes enough others to tell an outlier from noise.
+func (t Table) IsOverloaded(name string, shares map[string]int) bool {
+	const minProxyCount = 4
+	return len(t.Proxies) >= minProxyCount && cmp.Or(shares[name], fullShare) <= fullShare/4
+}

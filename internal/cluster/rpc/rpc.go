@@ -126,6 +126,16 @@ func NewClient(config *tls.Config) *Client {
 	return &Client{scheme: "https", transport: &http.Transport{DialTLSContext: dialer.DialContext, IdleConnTimeout: idleTimeout / 2}}
 }
 
+// ConnectionLimit is the number of concurrent calls of a pooled client to one server.
+const ConnectionLimit = 8
+
+// NewPooledClient is NewClient for bursts of short calls, which share a few connections.
+func NewPooledClient(config *tls.Config) *Client {
+	client := NewClient(config)
+	client.transport.MaxConnsPerHost, client.transport.MaxIdleConnsPerHost = ConnectionLimit, ConnectionLimit
+	return client
+}
+
 // NewLocalClient returns a client that gets a Unix socket from dial for each
 // call, whatever its address.
 func NewLocalClient(dial func() (net.Conn, error)) *Client {

@@ -242,6 +242,9 @@ func (c *Conn) Close() error {
 	if !c.isClosed {
 		c.isClosed = true
 		c.wakeReaderLocked()
+		if c.freeze.saved == nil {
+			c.flow.state.dropSegments(0)
+		}
 		if !c.isDetached.Load() && c.freeze.saved == nil {
 			_ = rawtcp.Control(c.raw, c.completeLogLocked) // A failed socket acknowledges nothing more.
 		}

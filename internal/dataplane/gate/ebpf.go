@@ -31,12 +31,14 @@ const (
 // memory, so that advancing a watermark needs no system call.
 type sharedState struct {
 	// The process writes these fields.
-	watermark, firstSendSequence, windowScale atomic.Uint32
+	watermark, firstSendSequence, windowScale, droppedFlags atomic.Uint32
 	// releasedSerial equals reportedSerial when no reported ACK is waiting.
 	releasedSerial atomic.Uint32
 
 	// The program writes these fields. The last three describe what it passed.
 	reportedSerial, sentAck, sentEnd, sentTimestamp atomic.Uint32
+	// The kernel aligns elements to 8 bytes.
+	_ uint32
 }
 
 // flowKey is a tuple as the program builds it: IPv4 addresses are mapped, and
@@ -241,6 +243,10 @@ type bpfFlow struct {
 
 func (f bpfFlow) publishWatermark(watermark uint32) {
 	f.filter.states[f.index].watermark.Store(watermark)
+}
+
+func (f bpfFlow) dropSegments(flags rawtcp.Flags) {
+	f.filter.states[f.index].droppedFlags.Store(uint32(flags))
 }
 
 func (f bpfFlow) freeState() { f.filter.freeIndexes = append(f.filter.freeIndexes, f.index) }

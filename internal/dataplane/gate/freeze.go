@@ -99,6 +99,25 @@ func (c *Conn) SaveState() (state State, err error) {
 	return state, err
 }
 
+// CopyState is SaveState for a connection that continues, and has sent all its
+// output. From then on, the peer does not notice if the process ends before Close.
+func (c *Conn) CopyState() (state State, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed || c.loggedCount > c.readCount {
+		return state, ErrUnconsumed
+	}
+	state.Unread = c.freeze.unread
+	err = rawtcp.Control(c.raw, func(fd int) (err error) {
+		state.State, err = rawtcp.CopyState(fd, c.flow.tuple, c.flow.firstReceiveSequence+uint32(c.loggedCount))
+		return err
+	})
+	if err == nil {
+		c.flow.state.dropSegments(rawtcp.FIN | rawtcp.RST)
+	}
+	return state, err
+}
+
 func (c *Conn) drainSocketLocked(fd int) error {
 	buffer := netio.GetBuffer()
 	defer buffer.Release()

@@ -47,6 +47,8 @@ type flowFilter interface {
 	publishWatermark(watermark uint32)
 	// releaseSegment sends a segment that the watermark covers.
 	releaseSegment(held heldSegment)
+	// dropSegments drops those with any of flags, even after the process has ended.
+	dropSegments(flags rawtcp.Flags)
 	// freeState is the last call.
 	freeState()
 }

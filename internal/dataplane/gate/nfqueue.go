@@ -17,9 +17,10 @@ func openQueueFilter(report func(heldSegment)) (filter, error) {
 
 func (q queueFilter) addFlow(*flow, rawtcp.Parameters) (flowFilter, error) { return q, nil }
 
-func (queueFilter) removeTuple(rawtcp.Tuple) {}
-func (queueFilter) publishWatermark(uint32)  {}
-func (queueFilter) freeState()               {}
+func (queueFilter) removeTuple(rawtcp.Tuple)  {}
+func (queueFilter) publishWatermark(uint32)   {}
+func (queueFilter) dropSegments(rawtcp.Flags) {}
+func (queueFilter) freeState()                {}
 
 func (queueFilter) discardSegment(held heldSegment) { held.verdict.Drop() }
 

@@ -50,6 +50,7 @@ const (
 	stateWatermark         = int16(unsafe.Offsetof(sharedState{}.watermark))
 	stateFirstSendSequence = int16(unsafe.Offsetof(sharedState{}.firstSendSequence))
 	stateWindowScale       = int16(unsafe.Offsetof(sharedState{}.windowScale))
+	stateDroppedFlags      = int16(unsafe.Offsetof(sharedState{}.droppedFlags))
 	stateReleasedSerial    = int16(unsafe.Offsetof(sharedState{}.releasedSerial))
 	stateReportedSerial    = int16(unsafe.Offsetof(sharedState{}.reportedSerial))
 	stateSentAck           = int16(unsafe.Offsetof(sharedState{}.sentAck))
@@ -64,6 +65,7 @@ const verdictPass, verdictDrop = 0, 2
 //
 //	SYN                          pass; forget an older flow with this tuple
 //	unknown flow                 report and drop, except a closed port's reset
+//	one of the droppedFlags      drop, also without the ACK flag
 //	pure ACK                     report and drop, if it is above the watermark
 //	                             or an earlier report is still waiting
 //	other, above the watermark   report; pass with the watermark as its ACK
@@ -80,7 +82,7 @@ func emitFieldLoad(register asm.Register, offset int16, size asm.Size) asm.Instr
 	return asm.Instructions{asm.LoadMem(register, asm.RFP, stackTCP+offset, size), asm.HostTo(asm.BE, register, size)}
 }
 
-// emitFlagJump jumps to label if the segment has any of flags. It overwrites R0.
+// emitFlagJump jumps to label if the segment has any of flags. It loads them all into R0.
 func emitFlagJump(flags rawtcp.Flags, label string) asm.Instructions {
 	return asm.Instructions{asm.LoadMem(asm.R0, asm.RFP, stackTCP+tcpFlags, asm.Byte), asm.JSet.Imm(asm.R0, int32(flags), label)}
 }
@@ -162,7 +164,7 @@ func emitTCPParser() asm.Instructions {
 		asm.Instructions{asm.Mov.Reg(asm.R2, tcpOffsetRegister), asm.Mov.Imm(asm.R4, tcpOptions)},
 		emitFrameLoad(stackTCP, "drop"),
 		emitStackCopy(stackKey+32, stackTCP, 4),
-		emitFlagJump(rawtcp.ACK, "lookup"),
+		emitFlagJump(rawtcp.ACK|rawtcp.RST, "lookup"),
 		asm.Instructions{asm.Ja.Label("pass")})
 }
 
@@ -179,7 +181,9 @@ func emitFlowLookup(indexes, states *ebpf.Map) asm.Instructions {
 			asm.Mov.Reg(stateRegister, asm.R0),
 		},
 		emitFlagJump(rawtcp.SYN, "known_syn"),
-		asm.Instructions{asm.Ja.Label("decide")},
+		asm.Instructions{asm.LoadMem(asm.R1, stateRegister, stateDroppedFlags, asm.Word), asm.JSet.Reg(asm.R0, asm.R1, "drop")},
+		emitFlagJump(rawtcp.ACK, "decide"),
+		asm.Instructions{asm.Ja.Label("pass")},
 
 		emitBlock("known_syn", emitFieldLoad(asm.R1, tcpSequence, asm.Word)),
 		asm.Instructions{
@@ -195,7 +199,9 @@ func emitFlowLookup(indexes, states *ebpf.Map) asm.Instructions {
 		asm.Instructions{
 			asm.Mov.Imm(verdictRegister, verdictDrop),
 			asm.Ja.Label("report"),
-			asm.LoadMem(asm.R0, asm.RFP, stackTCP+tcpSequence, asm.Word).WithSymbol("unknown_reset"),
+			asm.And.Imm(asm.R0, int32(rawtcp.ACK)).WithSymbol("unknown_reset"),
+			asm.JEq.Imm(asm.R0, 0, "pass"),
+			asm.LoadMem(asm.R0, asm.RFP, stackTCP+tcpSequence, asm.Word),
 			asm.JEq.Imm(asm.R0, 0, "pass"),
 			asm.Ja.Label("drop"),
 		})

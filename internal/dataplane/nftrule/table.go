@@ -117,3 +117,20 @@ func (t *Table) addAnonymousSet(set nftables.Set, elements []nftables.SetElement
 	t.err = errors.Join(t.err, t.conn.AddSet(&set, elements))
 	return &set
 }
+
+// AddSet adds a named set, whose elements outlast ReplaceRules.
+func (t *Table) AddSet(set *nftables.Set) *nftables.Set {
+	set.Table = t.table
+	t.err = errors.Join(t.err, t.conn.AddSet(set, nil))
+	return set
+}
+
+// SwapKeys adds a key to a named set, and then removes one if it is present.
+func (t *Table) SwapKeys(set *nftables.Set, added, removed []byte) error {
+	set.Table = t.table
+	elements := []nftables.SetElement{{Key: added}, {Key: removed}}
+	if err := errors.Join(t.conn.SetAddElements(set, elements), t.conn.SetDeleteElements(set, elements[1:]), t.conn.Flush()); err != nil {
+		return fmt.Errorf("change nftables set %s: %w", set.Name, err)
+	}
+	return nil
+}

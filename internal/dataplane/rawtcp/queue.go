@@ -32,6 +32,13 @@ func Enqueue(number uint16) nftrule.Clause {
 	return nftrule.Clause{&expr.Target{Name: "NFQUEUE", Info: &info}}
 }
 
+// EnqueueIfOpen is Enqueue, but accepts packets while no process has the queue open.
+func EnqueueIfOpen(number uint16) nftrule.Clause {
+	const queueCount, bypassFlag, revision = 1, 1, 2
+	info, _ := binary.Append(nil, binary.NativeEndian, [4]uint16{number, queueCount, bypassFlag}) // The type has a fixed size.
+	return nftrule.Clause{&expr.Target{Name: "NFQUEUE", Rev: revision, Info: (*xt.Unknown)(&info)}}
+}
+
 // Queue receives TCP packets from netfilter.
 type Queue struct {
 	conn   *nfqueue.Nfqueue
@@ -47,6 +54,11 @@ type Verdict struct {
 
 // Accept lets the packet continue.
 func (v Verdict) Accept() { _ = v.conn.SetVerdict(v.id, nfqueue.NfAccept) }
+
+// Repeat gives the packet mark, and passes it to the same base chain again.
+func (v Verdict) Repeat(mark uint32) {
+	_ = v.conn.SetVerdictWithOption(v.id, nfqueue.NfRepeat, nfqueue.WithMark(mark))
+}
 
 // Drop discards the packet.
 func (v Verdict) Drop() { _ = v.conn.SetVerdict(v.id, nfqueue.NfDrop) }

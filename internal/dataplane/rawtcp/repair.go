@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -78,6 +80,23 @@ func AcceptInput(fd int) error {
 // it sends no new data, and no FIN when it is closed. The peer must
 // retransmit what follows receiveSequence.
 func SaveState(fd int, tuple Tuple, receiveSequence uint32) (State, error) {
+	return readState(fd, tuple, receiveSequence, true)
+}
+
+// CopyState is SaveState for a socket that continues. It needs no DropInput, and
+// fails if the socket has unsent data.
+func CopyState(fd int, tuple Tuple, receiveSequence uint32) (State, error) {
+	unsentSize, err := unix.IoctlGetUint32(fd, unix.SIOCOUTQNSD)
+	if unsentSize > 0 || err != nil {
+		return State{}, errors.Join(errors.New("the socket has unsent data"), err)
+	}
+	state, err := readState(fd, tuple, receiveSequence, false)
+	return state, errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP))
+}
+
+var peekBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func readState(fd int, tuple Tuple, receiveSequence uint32, stopsSending bool) (State, error) {
 	s := repairSocket{fd: fd}
 	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
 	state := State{Tuple: tuple, ReceiveSequence: receiveSequence, PeerMSS: int(s.getOption(unix.TCP_MAXSEG)), Timestamp: s.getOption(unix.TCP_TIMESTAMP), Time: time.Now()}
@@ -87,9 +106,11 @@ func SaveState(fd int, tuple Tuple, receiveSequence uint32) (State, error) {
 		s.addError(unix.TCP_REPAIR_WINDOW, errno)
 	}
 	// A send window of zero keeps the pacing timer from sending what counts as unsent.
-	closedWindow := state.window
-	closedWindow.sendSize = 0
-	s.setWindow(closedWindow)
+	if stopsSending {
+		closedWindow := state.window
+		closedWindow.sendSize = 0
+		s.setWindow(closedWindow)
+	}
 	unsentSize, unsentErr := unix.IoctlGetUint32(fd, unix.SIOCOUTQNSD)
 	queuedSize, queuedErr := unix.IoctlGetUint32(fd, unix.SIOCOUTQ)
 	state.SendSequence = s.getSequence(sendQueue) - queuedSize
@@ -97,7 +118,10 @@ func SaveState(fd int, tuple Tuple, receiveSequence uint32) (State, error) {
 	if queuedSize > 0 {
 		// The first buffer may start with acknowledged bytes.
 		const maxBufferSize = 512 << 10
-		buffer := make([]byte, queuedSize+maxBufferSize)
+		pooled := peekBuffers.Get().(*[]byte)
+		defer peekBuffers.Put(pooled)
+		*pooled = slices.Grow(*pooled, len(queued)+maxBufferSize)
+		buffer := (*pooled)[:cap(*pooled)]
 		length, _, err := unix.Recvfrom(fd, buffer, unix.MSG_PEEK|unix.MSG_DONTWAIT)
 		if err != nil || length < len(queued) {
 			return State{}, errors.Join(fmt.Errorf("read %d bytes of the send queue, expected %d", length, len(queued)), err)

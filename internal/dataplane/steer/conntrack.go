@@ -15,7 +15,8 @@ import (
 // is 65,536 entries on a machine with 4 GiB.
 const minConntrackLimit = 1 << 20
 
-// tuneConntrack must follow a rule that makes the kernel load its module.
+// tuneConntrack must follow a rule that makes the kernel load its module. It
+// also writes the other sysctls.
 func (t *tunnel) tuneConntrack() error {
 	maps.Copy(t.sysctls, map[string]string{
 		// The proxy's TCP stack judges sequence numbers, as a real host's would.
@@ -30,7 +31,7 @@ func (t *tunnel) tuneConntrack() error {
 		// Both values are read-only outside the machine's initial network namespace.
 		err := namespace.WriteSysctls(map[string]string{"netfilter/nf_conntrack_buckets": size, "netfilter/nf_conntrack_max": size})
 		if err != nil {
-			slog.Info("keeping the size of the conntrack table", "limit", limit, "cause", err)
+			slog.Debug("keeping the size of the conntrack table", "limit", limit, "cause", err)
 		}
 	}
 	return namespace.RestoreSysctls(t.sysctls)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -29,6 +30,11 @@ import (
 // ReplyRoute leads from a proxy to attackers.
 var ReplyRoute = rawtcp.Route{Device: TunnelName, Mark: ReplyMark}
 
+// GetRouteThrough is ReplyRoute for a flow whose packets come from the switch at address.
+func GetRouteThrough(address netip.Addr) rawtcp.Route {
+	return rawtcp.Route{Device: TunnelName, Mark: peer{address}.getMark()}
+}
+
 // Endpoint is a proxy's end of the tunnels. It accepts the connections to all
 // services, and each one's LocalAddr is the public address that the attacker
 // contacted. IPv4 addresses may be IPv4-mapped.
@@ -37,7 +43,8 @@ type Endpoint struct {
 
 	probeSocket *net.UDPConn
 	// contactTime is when a switch last confirmed that it receives probe replies.
-	contactTime atomic.Pointer[time.Time]
+	contactTime  atomic.Pointer[time.Time]
+	isOverloaded atomic.Bool
 
 	mutex  sync.Mutex
 	tunnel *tunnel // nil after Close
@@ -159,7 +166,7 @@ func (e *Endpoint) RestoreKernelState() error {
 	if e.tunnel == nil {
 		return net.ErrClosed
 	}
-	return e.tunnel.restoreKernelState()
+	return errors.Join(e.tunnel.table.RestoreRules(), e.tunnel.restoreRoutes())
 }
 
 // addReturnPathRules sends replies to the switch that sent the flow's latest
@@ -173,7 +180,12 @@ func (e *Endpoint) addReturnPathRules(prerouting nftrule.Chain, switches []peer)
 	prerouting.AddRule(matchTunnelInput, loadSenderAddress, table.MapValue(nftables.TypeEtherAddr, nftables.TypeMark, marks), storeFlowMark)
 	output := table.AddChain(nftables.Chain{Name: "output", Type: nftables.ChainTypeRoute, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityMangle})
 	isSet := nftrule.Clause{&expr.Cmp{Op: expr.CmpOpNeq, Register: nftrule.Register, Data: make([]byte, 4)}}
-	output.AddRule(nftrule.MatchMeta(expr.MetaKeyMARK, ReplyMark), loadFlowMark, isSet, storePacketMark)
+	output.AddRule(nftrule.MatchMeta(expr.MetaKeyMARK, ReplyMark), loadFlowMark, isSet, storePacketMark, nftrule.Accept)
+	// A socket that came from another proxy has the mark of its switch, from which
+	// it has not received a packet yet.
+	matchPeerMark := slices.Concat(loadPacketMark, maskRegister(nftrule.Register, ^uint32(tunnelIDMask), 0), nftrule.MatchValue(encodeNumber(peerMarkPrefix)...))
+	output.AddRule(matchPeerMark, loadFlowMark, isSet, storePacketMark, nftrule.Accept)
+	output.AddRule(matchPeerMark, loadPacketMark, storeFlowMark)
 }
 
 // addDeliveryRules gives open ports to the listener and resets closed ones. The

@@ -12,8 +12,8 @@ func (s *flowSwitch) registerMetrics(m *monitor.Monitor) {
 	m.AddGaugeSet("switch_proxies", "Proxies by the result of this switch's probes.", "health", s.countProxies)
 	RegisterConntrackMetrics(m, pki.RoleSwitch)
 	m.SetReadinessCheck(func() error {
-		if err := s.kernelErr.Load(); err != nil {
-			return *err
+		if err := errors.Join(s.ruleErr.Get(), s.routeErr.Get()); err != nil {
+			return err
 		}
 		if s.countProxies()[string(flowtable.Ready)] == 0 {
 			return errors.New("no proxy is ready")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink/nl"
@@ -25,12 +26,14 @@ const epochShift = 24
 
 // The calls with which proxies move a flow.
 var (
-	// FindSuccessor returns the proxy of the flow's bucket. Another switch would
-	// steer the flow there too, and so is the cancel request of a database session.
+	// FindSuccessor returns the proxy of the flow's bucket if that is available, since
+	// the cancel request of a database session is steered there.
 	FindSuccessor = rpc.Method[Flow, flowtable.Proxy]{Path: "/v1/successor", Roles: []pki.Role{pki.RoleProxy}}
 	// ClaimFlow makes the caller the owner, unless the flow has that epoch or a
 	// later one. It reports whether the caller is the owner then.
 	ClaimFlow = rpc.Method[Claim, bool]{Path: "/v1/claim", Roles: []pki.Role{pki.RoleProxy}}
+	// AnnounceClaims repeats claims on a switch that may have carried the flows earlier.
+	AnnounceClaims = rpc.Method[[]Claim, struct{}]{Path: "/v1/announce", Roles: []pki.Role{pki.RoleProxy}}
 )
 
 // Claim is the request of ClaimFlow.
@@ -57,11 +60,15 @@ func (s *flowSwitch) findSuccessor(_ context.Context, caller string, flow Flow) 
 	if installed == nil || installed.buckets == nil {
 		return flowtable.Proxy{}, errors.New("the switch has no proxy")
 	}
-	successor := installed.buckets[computeBucket(installed.table.Services, flow)]
-	if successor.Name == caller || successor.Drained || installed.health[successor.Name] != flowtable.Ready {
-		return flowtable.Proxy{}, errors.New("the switch has no other proxy that is ready")
+	bucket := computeBucket(installed.table.Services, flow)
+	for distance := range flowtable.BucketCount {
+		next := installed.buckets[(bucket+distance)%flowtable.BucketCount]
+		isAvailable := !next.Drained && installed.health[next.Name] == flowtable.Ready && !installed.table.IsOverloaded(next.Name, installed.shares)
+		if isAvailable && next.Name != caller {
+			return next, nil
+		}
 	}
-	return successor, nil
+	return flowtable.Proxy{}, errors.New("the switch has no other proxy that is ready")
 }
 
 func (s *flowSwitch) claimFlow(_ context.Context, caller string, claim Claim) (bool, error) {
@@ -70,14 +77,24 @@ func (s *flowSwitch) claimFlow(_ context.Context, caller string, claim Claim) (b
 		return false, err
 	}
 	claimed := peer{proxy.Address.Addr()}.getMark() + claim.Epoch<<epochShift
-	s.claimMutex.Lock()
-	defer s.claimMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	current, err := readFlowMark(claim.Flow)
 	if err != nil || int8(claimed>>epochShift-current>>epochShift) <= 0 {
 		return current == claimed, err
 	}
+	if err := s.tunnel.table.SwapKeys(buildFormerOwners(), buildOwnerKey(current, claim.Flow), buildOwnerKey(claimed, claim.Flow)); err != nil {
+		return false, err
+	}
 	_, err = callConntrack(nl.IPCTNL_MSG_CT_NEW, claim.Flow, claimed)
 	return err == nil, err
+}
+
+func (s *flowSwitch) acceptClaims(ctx context.Context, caller string, claims []Claim) (struct{}, error) {
+	for _, claim := range claims {
+		_, _ = s.claimFlow(ctx, caller, claim) // Most flows are unknown here.
+	}
+	return struct{}{}, nil
 }
 
 func readFlowMark(flow Flow) (uint32, error) {
@@ -93,6 +110,13 @@ func readFlowMark(flow Flow) (uint32, error) {
 	}
 	return 0, err
 }
+
+// getConntrackSockets keeps its socket, since closing one after an nftables
+// transaction waits for an RCU grace period.
+var getConntrackSockets = sync.OnceValues(func() (map[int]*nl.SocketHandle, error) {
+	socket, err := nl.Subscribe(unix.NETLINK_NETFILTER)
+	return map[int]*nl.SocketHandle{unix.NETLINK_NETFILTER: {Socket: socket}}, err
+})
 
 // callConntrack applies operation to the entry of flow, with mark unless that is 0.
 // Package netlink can only list the whole table, or replace all of an entry.
@@ -120,7 +144,12 @@ func callConntrack(operation int, flow Flow, mark uint32) ([][]byte, error) {
 			entry.Uint32(nl.CTA_MARK, mark)
 		}
 	})
+	sockets, err := getConntrackSockets()
+	if err != nil {
+		return nil, err
+	}
 	request := nl.NewNetlinkRequest(int(message.Header.Type), unix.NLM_F_ACK)
+	request.Sockets = sockets
 	request.AddRawData(message.Data)
 	replies, err := request.Execute(unix.NETLINK_NETFILTER, 0)
 	if err != nil {

@@ -15,13 +15,20 @@ import (
 // Probes and their replies are datagrams inside the tunnel, so they depend on the
 // same devices, routes and filters as attackers' packets.
 //
-//	probe: version u8 | 1 if the switch receives the replies u8
+//	probe: version u8 | flags u8
 //	reply: version u8 | flowtable.Status
 const (
 	probePort    = 0x5c00
 	probeVersion = 1
 	// contactTimeout is how long a proxy that no switch reaches still reports that it is ready.
 	contactTimeout = 2 * time.Second
+)
+
+// The flags of a probe.
+const (
+	// flagAnswered means that the switch receives the replies.
+	flagAnswered = 1 << iota
+	flagOverloaded
 )
 
 func listenInTunnel(network, address string) (net.PacketConn, error) {
@@ -49,13 +56,17 @@ func (e *Endpoint) ServeProbes(ctx context.Context, getStatus func() flowtable.S
 		if length != len(probe) || probe[0] != probeVersion {
 			continue
 		}
-		if probe[1] == 1 {
+		e.isOverloaded.Store(probe[1]&flagOverloaded != 0)
+		if probe[1]&flagAnswered != 0 {
 			e.contactTime.Store(new(time.Now()))
 		}
 		reply, _ := binary.Append([]byte{probeVersion}, binary.BigEndian, getStatus()) // The type has a fixed size.
 		_, _ = e.probeSocket.WriteToUDPAddrPort(reply, sender)                         // The switch notices a loss.
 	}
 }
+
+// IsOverloaded reports whether the latest probe asked the proxy to give sessions away.
+func (e *Endpoint) IsOverloaded() bool { return e.isOverloaded.Load() }
 
 // CheckContact returns an error unless packets cross the tunnel in both directions.
 func (e *Endpoint) CheckContact() error {

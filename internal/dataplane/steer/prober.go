@@ -106,7 +106,7 @@ type observation struct {
 
 // runTick advances the detector and sends its packets. It ignores the errors of
 // sends, which the detector sees as silence.
-func (p *prober) runTick(state control.State) observation {
+func (p *prober) runTick(state control.State, shares map[string]int) observation {
 	switches := state.Deployment.Switches
 	ownIndex := slices.IndexFunc(switches, func(other config.Switch) bool { return other.Name == p.node.Name })
 	p.mutex.Lock()
@@ -121,7 +121,10 @@ func (p *prober) runTick(state control.State) observation {
 	for _, proxy := range actions.Probes {
 		probe := []byte{probeVersion, 0}
 		if health[proxy.Name] == flowtable.Ready || health[proxy.Name] == flowtable.Unready {
-			probe[1] = 1
+			probe[1] = flagAnswered
+		}
+		if state.Table.IsOverloaded(proxy.Name, shares) {
+			probe[1] |= flagOverloaded
 		}
 		sendToProxy(p.probes, proxy, probe, &net.UDPAddr{IP: getPeer(proxy).getGateway(unix.AF_INET), Port: probePort})
 	}

@@ -5,9 +5,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
@@ -19,6 +21,7 @@ const (
 	challengeInterval = 550 * time.Millisecond
 	challengeCount    = 4
 	reportInterval    = 200 * time.Millisecond
+	takeoverTimeout   = 20 * time.Second
 	reportTimeout     = 2 * time.Second
 )
 
@@ -26,27 +29,47 @@ const (
 var (
 	// RecordLoss asks another proxy to close the lost one's sessions in the capture log.
 	RecordLoss = rpc.Method[Loss, struct{}]{Path: "/v1/record-loss", Roles: []pki.Role{pki.RoleSwitch}}
+	// TakeOver asks a backup of the lost proxy to claim the flows whose sessions it
+	// can continue, and returns those.
+	TakeOver = rpc.Method[Loss, []Flow]{Path: "/v1/take-over", Roles: []pki.Role{pki.RoleSwitch}}
 	// AbortFlows tells a proxy that has returned which flows it has lost.
-	AbortFlows = rpc.Method[[]Flow, struct{}]{Path: "/v1/abort-flows", Roles: []pki.Role{pki.RoleSwitch}}
+	AbortFlows = rpc.Method[Loss, struct{}]{Path: "/v1/abort-flows", Roles: []pki.Role{pki.RoleSwitch}}
 )
 
 // Loss says when a switch gave up the flows of a proxy.
 type Loss struct {
 	Proxy string    `json:"proxy"`
 	Time  time.Time `json:"time"`
+	Flows []Flow    `json:"flows,omitempty"`
+	// TakenFlows have another owner, and are not among Flows.
+	TakenFlows []Flow `json:"taken_flows,omitempty"`
 }
 
-// handleLoss ends the flows that a lost proxy had. The installed rules must
-// reflect its health.
+// NewFlowSet returns the set of flows.
+func NewFlowSet(flows []Flow) map[Flow]bool {
+	set := make(map[Flow]bool, len(flows))
+	for _, flow := range flows {
+		set[flow] = true
+	}
+	return set
+}
+
+// handleLoss offers the flows of a lost proxy to its backups, and resets the rest.
+// The installed rules must fence it.
 func (s *flowSwitch) handleLoss(ctx context.Context, lost flowtable.Proxy) {
-	loss, isDead := Loss{Proxy: lost.Name, Time: time.Now()}, s.getHealth(lost) == flowtable.Dead
-	flowsByMark, err := listOpenFlows()
-	flows := flowsByMark[getPeer(lost).getMark()]
-	if len(flows) == 0 && err == nil {
+	loss, isDead := Loss{Proxy: lost.Name, Time: time.Now(), Flows: listFlowsOf(lost)}, s.getHealth(lost) == flowtable.Dead
+	if len(loss.Flows) == 0 {
+		s.liftFence(lost)
 		return
 	}
-	slog.Warn("resetting the flows of a lost proxy", "proxy", lost.Name, "count", len(flows), "error", err)
-	go s.challengeFlows(ctx, lost, flows)
+	if isDead && !s.getState().Deployment.Sessions.DisableTakeover {
+		loss.TakenFlows = s.offerFlows(ctx, loss)
+		isTaken := NewFlowSet(loss.TakenFlows)
+		loss.Flows = slices.DeleteFunc(loss.Flows, func(flow Flow) bool { return isTaken[flow] })
+	}
+	s.liftFence(lost)
+	slog.Warn("resetting the flows of a lost proxy", "proxy", lost.Name, "count", len(loss.Flows), "taken_count", len(loss.TakenFlows))
+	go s.challengeFlows(ctx, lost, loss.Flows)
 	// A new incarnation records its predecessor's loss itself.
 	if !isDead {
 		return
@@ -55,10 +78,49 @@ func (s *flowSwitch) handleLoss(ctx context.Context, lost flowtable.Proxy) {
 		sleep.For(ctx, reportInterval)
 	}
 	for sleep.For(ctx, reportInterval) && s.getHealth(lost) != "" {
-		if s.getHealth(lost) != flowtable.Dead && callProxy(ctx, s.client, AbortFlows, lost, flows) == nil {
+		if s.getHealth(lost) != flowtable.Dead && callProxy(ctx, s.client, AbortFlows, lost, loss) == nil {
 			return
 		}
 	}
+}
+
+// offerFlows asks all backups at once, since some may be lost too. Only one has
+// the current checkpoints.
+func (s *flowSwitch) offerFlows(ctx context.Context, loss Loss) (taken []Flow) {
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, backup := range flowtable.ListBackups(s.getState().Deployment.Proxies, loss.Proxy) {
+		calls.Go(func() {
+			flows, err := s.callBackup(ctx, backup, loss)
+			if err != nil {
+				slog.Warn("a backup did not take sessions over", "backup", backup.Name, "error", err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			taken = append(taken, flows...)
+		})
+	}
+	calls.Wait()
+	return taken
+}
+
+// callBackup prefers a slow takeover to resets, as long as the backup shows signs of life.
+func (s *flowSwitch) callBackup(ctx context.Context, backup config.Proxy, loss Loss) ([]Flow, error) {
+	ctx, cancel := context.WithTimeout(ctx, takeoverTimeout)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for answerTime := time.Now(); time.Since(answerTime) < reportTimeout && ctx.Err() == nil; sleep.For(ctx, flowtable.ProbeInterval) {
+			switch s.installed.Load().health[backup.Name] {
+			case flowtable.Dead:
+				return
+			case flowtable.Ready, flowtable.Unready:
+				answerTime = time.Now()
+			default:
+			}
+		}
+	}()
+	return TakeOver.Call(ctx, s.client, backup.Address.String(), loss)
 }
 
 func (s *flowSwitch) getHealth(proxy flowtable.Proxy) flowtable.Health {
@@ -83,9 +145,8 @@ func callProxy[Request any](ctx context.Context, client *rpc.Client, method rpc.
 // whatever its number, and passes stateful firewalls.
 func (s *flowSwitch) challengeFlows(ctx context.Context, lost flowtable.Proxy, flows []Flow) {
 	for range challengeCount {
-		isChallenged := make(map[Flow]bool, len(flows))
+		isChallenged := NewFlowSet(flows)
 		for _, flow := range flows {
-			isChallenged[flow] = true
 			// A failed send is repeated like a lost one.
 			_ = s.uplink.Send(rawtcp.Segment{
 				Tuple:   rawtcp.Tuple{Source: flow.Target, Destination: flow.Source},
@@ -93,10 +154,26 @@ func (s *flowSwitch) challengeFlows(ctx context.Context, lost flowtable.Proxy, f
 				Flags:   rawtcp.SYN | rawtcp.ACK, Sequence: rand.Uint32(), Ack: rand.Uint32(),
 			})
 		}
-		if !sleep.For(ctx, challengeInterval) {
+		if len(flows) == 0 || !sleep.For(ctx, challengeInterval) {
 			return
 		}
-		flowsByMark, _ := listOpenFlows() // The first listing has reported any error.
-		flows = slices.DeleteFunc(flowsByMark[getPeer(lost).getMark()], func(flow Flow) bool { return !isChallenged[flow] })
+		flows = slices.DeleteFunc(listFlowsOf(lost), func(flow Flow) bool { return !isChallenged[flow] })
 	}
+}
+
+func listFlowsOf(proxy flowtable.Proxy) []Flow {
+	flowsByMark, err := listOpenFlows()
+	if err != nil {
+		slog.Error("cannot read the conntrack table", "error", err)
+	}
+	return flowsByMark[getPeer(proxy).getMark()]
+}
+
+// liftFence leaves a failure to the next tick.
+func (s *flowSwitch) liftFence(proxy flowtable.Proxy) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, installed := slices.Index(s.fencedProxies, proxy), s.installed.Load()
+	s.fencedProxies = slices.Delete(s.fencedProxies, index, index+1)
+	s.ruleErr.Set(s.reconcileRules(installed.table, installed.health, installed.shares))
 }

@@ -17,13 +17,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
-	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/dataplane/rawtcp"
 )
 
@@ -31,19 +31,24 @@ import (
 const shareInterval = 2 * time.Second
 
 // flowSwitch keeps the kernel's rules equal to the flow table and the probes.
-// tunnel and prober belong to the goroutine in followTable.
 type flowSwitch struct {
-	node     config.Switch
-	tunnel   *tunnel
-	prober   *prober
-	uplink   *rawtcp.Sender
-	client   *rpc.Client
-	getState func() control.State
-	// claimMutex makes reading and writing a flow's mark one step.
-	claimMutex sync.Mutex
-	installed  atomic.Pointer[installation]
-	// kernelErr is set while the kernel's state is not the intended one.
-	kernelErr atomic.Pointer[error]
+	node              config.Switch
+	tunnel            *tunnel
+	prober            *prober
+	uplink            *rawtcp.Sender
+	client            *rpc.Client
+	getState          func() control.State
+	installed         atomic.Pointer[installation]
+	ruleErr, routeErr KernelError
+	// routeMutex guards all of tunnel but its table.
+	routeMutex sync.Mutex
+
+	// mutex guards the tunnel's table, the flows' marks and the fields below.
+	mutex     sync.Mutex
+	shares    map[string]int
+	shareTime time.Time
+	// fencedProxies are lost, and their flows wait for a takeover.
+	fencedProxies []flowtable.Proxy
 	// routedProxies is the input from which the kernel's routes were built.
 	routedProxies []peer
 }
@@ -53,6 +58,7 @@ type installation struct {
 	table                flowtable.Table
 	health               map[string]flowtable.Health
 	shares               map[string]int
+	fencedProxies        []peer
 	buckets, loadBuckets []flowtable.Proxy
 }
 
@@ -80,60 +86,68 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 		return err
 	}
 	defer s.uplink.Close()
+	queue, err := s.startLocator(ctx)
+	if err != nil {
+		return err
+	}
+	defer queue.Close()
 	s.registerMetrics(metrics)
 
 	mux := http.NewServeMux()
 	GetFlows.Handle(mux, s.getFlows)
 	FindSuccessor.Handle(mux, s.findSuccessor)
 	ClaimFlow.Handle(mux, s.claimFlow)
+	AnnounceClaims.Handle(mux, s.acceptClaims)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return rpc.Serve(ctx, listener, mux) })
-	group.Go(func() error { return s.followTable(ctx, getState) })
+	group.Go(func() error { return s.followTable(ctx) })
+	group.Go(func() error { s.maintainRoutes(ctx); return nil })
 	return group.Wait()
 }
 
 // followTable returns an error only if the first installation fails. Later
 // failures leave the previous rules in place and are retried.
-func (s *flowSwitch) followTable(ctx context.Context, getState func() control.State) error {
-	var losses []flowtable.Proxy
-	var shares map[string]int
-	var shareTime, restoreTime time.Time
+func (s *flowSwitch) followTable(ctx context.Context) error {
 	for ticks := time.Tick(flowtable.ProbeInterval); ctx.Err() == nil; <-ticks {
-		state := getState()
-		routeErr := s.reconcileRoutes(state.Table)
-		observed := s.prober.runTick(state)
-		if time.Since(shareTime) >= shareInterval {
-			shares, shareTime = state.Table.ComputeShares(observed.health, observed.statuses), time.Now()
+		if err := s.runTick(ctx); err != nil {
+			return err
 		}
-		err := errors.Join(routeErr, s.reconcileRules(state.Table, observed.health, shares))
-		losses = append(losses, observed.losses...)
-		if s.installed.Load() == nil {
-			if err != nil {
-				return err
-			}
-			continue
-		}
-		if time.Since(restoreTime) >= RestoreInterval-flowtable.ProbeInterval || s.kernelErr.Load() != nil {
-			err, restoreTime = errors.Join(err, s.tunnel.restoreKernelState(), s.checkUplink()), time.Now()
-		}
-		s.setKernelError(err)
-		for _, lost := range losses {
-			go s.handleLoss(ctx, lost)
-		}
-		losses = nil
 	}
 	return nil
 }
 
-func (s *flowSwitch) setKernelError(err error) {
-	if err == nil {
-		s.kernelErr.Store(nil)
-		return
+func (s *flowSwitch) runTick(ctx context.Context) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state, wasInstalled := s.getState(), s.installed.Load() != nil
+	routeErr := s.reconcileRoutes(state.Table)
+	observed := s.prober.runTick(state, s.shares)
+	if time.Since(s.shareTime) >= shareInterval {
+		s.shares, s.shareTime = state.Table.ComputeShares(observed.health, observed.statuses), time.Now()
 	}
-	if s.kernelErr.Load() == nil {
-		slog.Error("the kernel cannot steer flows", "error", err)
+	s.fencedProxies = append(s.fencedProxies, observed.losses...)
+	err := errors.Join(routeErr, s.reconcileRules(state.Table, observed.health, s.shares))
+	if s.installed.Load() == nil {
+		return err
 	}
-	s.kernelErr.Store(&err)
+	s.ruleErr.Set(errors.Join(err, s.tunnel.table.RestoreRules()))
+	if !wasInstalled {
+		observed.losses = s.fencedProxies
+	}
+	for _, lost := range observed.losses {
+		go s.handleLoss(ctx, lost)
+	}
+	return nil
+}
+
+// maintainRoutes runs apart from the probes, since it waits for the kernel's
+// global routing lock.
+func (s *flowSwitch) maintainRoutes(ctx context.Context) {
+	for sleep.For(ctx, RestoreInterval) {
+		s.routeMutex.Lock()
+		s.routeErr.Set(errors.Join(s.tunnel.restoreRoutes(), s.checkUplink()))
+		s.routeMutex.Unlock()
+	}
 }
 
 func (s *flowSwitch) checkUplink() error {
@@ -150,6 +164,8 @@ func (s *flowSwitch) reconcileRoutes(table flowtable.Table) error {
 		return nil
 	}
 	s.routedProxies = proxies
+	s.routeMutex.Lock()
+	defer s.routeMutex.Unlock()
 	return s.tunnel.installRoutes(buildSwitchRoutes(s.tunnel, proxies))
 }
 
@@ -169,12 +185,12 @@ func (s *flowSwitch) reconcileRules(table flowtable.Table, health map[string]flo
 		// The rules of an earlier process are better than a guess.
 		return nil
 	}
-	next := &installation{table: table, health: health, shares: shares}
+	next := &installation{table: table, health: health, shares: shares, fencedProxies: listPeers(s.fencedProxies)}
 	switch {
 	case previous == nil || previous.table.Version != table.Version || !maps.Equal(previous.health, health):
 		next.buckets = table.AssignBuckets(health)
 		slog.Info("installing the flow table", "version", table.Version, "health", health)
-	case maps.Equal(previous.shares, shares):
+	case maps.Equal(previous.shares, shares) && slices.Equal(previous.fencedProxies, next.fencedProxies):
 		return nil
 	default:
 		next.buckets = previous.buckets
@@ -182,25 +198,29 @@ func (s *flowSwitch) reconcileRules(table flowtable.Table, health map[string]flo
 	if len(shares) > 0 {
 		next.loadBuckets = table.ApplyShares(shares).AssignBuckets(health)
 	}
-	isDead := func(proxy flowtable.Proxy) bool { return health[proxy.Name] == flowtable.Dead }
+	isDead := func(proxy flowtable.Proxy) bool {
+		return health[proxy.Name] == flowtable.Dead && !slices.Contains(next.fencedProxies, getPeer(proxy))
+	}
 	rules := switchRules{
-		uplink: s.node.Uplink, services: table.Services, buckets: next.buckets, loadBuckets: next.loadBuckets,
-		proxies: listPeers(table.Proxies), liveProxies: listPeers(slices.DeleteFunc(slices.Clone(table.Proxies), isDead)),
+		hasOtherSwitches: table.SwitchCount > 1, uplink: s.node.Uplink, services: table.Services, buckets: next.buckets, loadBuckets: next.loadBuckets,
+		fencedProxies: next.fencedProxies, proxies: listPeers(table.Proxies), liveProxies: listPeers(slices.DeleteFunc(slices.Clone(table.Proxies), isDead)),
 	}
 	if err := rules.installRules(s.tunnel); err != nil {
 		return err
 	}
-	if previous == nil {
-		if err := s.tunnel.tuneConntrack(); err != nil {
+	if previous == nil || previous.table.Version.Settings != table.Version.Settings {
+		if err := s.enableForwarding(table.Services); err != nil {
 			return err
 		}
 	}
 	s.installed.Store(next)
-	return s.enableForwarding(table.Services)
+	return nil
 }
 
 // enableForwarding must follow the rules that restrict forwarding.
 func (s *flowSwitch) enableForwarding(services []config.Service) error {
+	s.routeMutex.Lock()
+	defer s.routeMutex.Unlock()
 	sysctls := s.tunnel.sysctls
 	sysctls["ipv4/ip_default_ttl"] = strconv.Itoa(forwardedHopLimit)
 	for _, device := range []string{TunnelName, s.node.Uplink} {
@@ -210,5 +230,5 @@ func (s *flowSwitch) enableForwarding(services []config.Service) error {
 		sysctls["ipv6/conf/all/forwarding"] = "1"
 		sysctls["ipv6/conf/"+s.node.Uplink+"/hop_limit"] = strconv.Itoa(forwardedHopLimit)
 	}
-	return namespace.RestoreSysctls(sysctls)
+	return s.tunnel.tuneConntrack()
 }

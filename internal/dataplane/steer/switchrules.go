@@ -20,13 +20,16 @@ const hashSeed = 0xdec05b1c
 
 // switchRules is everything that determines a switch's kernel rules.
 type switchRules struct {
-	uplink   string
-	services []config.Service
-	proxies  []peer
+	uplink           string
+	hasOtherSwitches bool
+	services         []config.Service
+	proxies          []peer
 	// liveProxies keep their established flows.
 	liveProxies []peer
-	// buckets is equal on all switches, so it also finds the proxy of a flow that
-	// comes from another switch, and that of a database session to be canceled.
+	// fencedProxies can send nothing to attackers.
+	fencedProxies []peer
+	// buckets is equal on all switches, so it also finds the proxy of a database
+	// session that is to be canceled.
 	buckets []flowtable.Proxy
 	// loadBuckets takes the other new flows. It is nil while the load is even.
 	loadBuckets []flowtable.Proxy
@@ -54,6 +57,7 @@ func (r switchRules) installRules(tunnel *tunnel) error {
 		tunnel.bypassConntrack()
 		r.addForwardingRules(table)
 		r.addEchoRules(table)
+		addFenceRules(table)
 	})
 }
 
@@ -75,18 +79,21 @@ func buildSwitchRoutes(tunnel *tunnel, proxies []peer) routing.State {
 // loadOwnerMark loads the mark of the flow's proxy into register. The high byte
 // of the conntrack mark varies with the owner epoch.
 func loadOwnerMark(register uint32) nftrule.Clause {
-	return nftrule.Clause{&expr.Ct{Key: expr.CtKeyMARK, Register: register}, &expr.Bitwise{
-		SourceRegister: register, DestRegister: register, Len: 4,
-		Mask: binary.NativeEndian.AppendUint32(nil, tunnelIDMask), Xor: binary.NativeEndian.AppendUint32(nil, peerMarkPrefix),
-	}}
+	return append(nftrule.Clause{&expr.Ct{Key: expr.CtKeyMARK, Register: register}}, maskRegister(register, tunnelIDMask, peerMarkPrefix)...)
 }
+
+func maskRegister(register, mask, addedBits uint32) nftrule.Clause {
+	return nftrule.Clause{&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 4, Mask: encodeNumber(mask), Xor: encodeNumber(addedBits)}}
+}
+
+func encodeNumber(number uint32) []byte { return binary.NativeEndian.AppendUint32(nil, number) }
 
 // addAssignmentChain adds a chain that pins a flow to the proxy of the bucket in
 // the packet's mark.
 func addAssignmentChain(table *nftrule.Table, name string, buckets []flowtable.Proxy) nftrule.Chain {
 	marks := make([]nftables.SetElement, len(buckets))
 	for bucket, proxy := range buckets {
-		marks[bucket] = nftables.SetElement{Key: binary.NativeEndian.AppendUint32(nil, uint32(bucket)), Val: getPeer(proxy).encodeMark()}
+		marks[bucket] = nftables.SetElement{Key: encodeNumber(uint32(bucket)), Val: getPeer(proxy).encodeMark()}
 	}
 	assign := table.AddChain(nftables.Chain{Name: name})
 	assign.AddRule(loadPacketMark, table.MapValue(nftables.TypeMark, nftables.TypeMark, marks), storeFlowMark, loadFlowMark, storePacketMark, nftrule.Accept)
@@ -115,8 +122,20 @@ func (r switchRules) addSteeringRules(table *nftrule.Table, steer nftrule.Chain)
 	}
 	// A flow is pinned once its proxy has answered. Until then each
 	// retransmitted SYN is hashed again.
-	steer.AddRule(nftrule.MatchState(expr.CtStateBitESTABLISHED|expr.CtStateBitRELATED),
-		loadOwnerMark(nftrule.Register), table.MatchSet(nftables.TypeMark, liveMarks), loadOwnerMark(nftrule.Register), storePacketMark, nftrule.Accept)
+	for _, isPinned := range []nftrule.Clause{nftrule.MatchState(expr.CtStateBitESTABLISHED | expr.CtStateBitRELATED), matchSYN(false)} {
+		steer.AddRule(isPinned, loadOwnerMark(nftrule.Register), table.MatchSet(nftables.TypeMark, liveMarks),
+			loadOwnerMark(nftrule.Register), storePacketMark, nftrule.Accept)
+	}
+	steer.AddRule(matchSYN(true), nftrule.Accept)
+	locate := table.AddChain(nftables.Chain{Name: "locate"})
+	if r.hasOtherSwitches {
+		addLocatingRules(locate)
+	}
+	// The other packets leave steer without a mark, and reach the next base chain.
+	unassigned := table.AddChain(nftables.Chain{Name: "unassigned"})
+	priority := nftables.ChainPriorityRef(*nftables.ChainPriorityFilter + 1)
+	table.AddChain(nftables.Chain{Name: "assignment", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: priority}).
+		AddRule(nftrule.MatchMeta(expr.MetaKeyMARK, 0), nftrule.MatchInput(r.uplink), nftrule.GoTo(unassigned))
 
 	assign := addAssignmentChain(table, "assign", r.buckets)
 	hashFlow := table.AddChain(nftables.Chain{Name: "hash_flow"})
@@ -139,10 +158,11 @@ func (r switchRules) addSteeringRules(table *nftrule.Table, steer nftrule.Chain)
 		matchService := append(nftrule.MatchDestinationRange(service.Addresses.First, service.Addresses.Last), matchTCP...)
 		for port, protocol := range service.Ports {
 			if flowtable.HashesAddressesOnly(protocol) {
-				steer.AddRule(matchService, nftrule.MatchDestinationPort(port), nftrule.GoTo(hashAddresses))
+				unassigned.AddRule(matchService, nftrule.MatchDestinationPort(port), nftrule.GoTo(hashAddresses))
 			}
 		}
-		steer.AddRule(matchService, nftrule.GoTo(hashFlow))
+		steer.AddRule(matchService, nftrule.GoTo(locate))
+		unassigned.AddRule(matchService, nftrule.GoTo(hashFlow))
 	}
 }
 
@@ -164,8 +184,11 @@ func hashToBucket(fields []expr.Payload) nftrule.Clause {
 // addForwardingRules is the second layer of containment. A packet may leave
 // only as the reply to an attacker's flow, and only from that flow's proxy.
 func (r switchRules) addForwardingRules(table *nftrule.Table) {
-	var owners [][]byte
+	owners := [][]byte{make([]byte, 12)} // A set cannot be empty.
 	for _, proxy := range r.proxies {
+		if slices.Contains(r.fencedProxies, proxy) {
+			continue
+		}
 		// Each part of a concatenation is padded to a multiple of 4 bytes.
 		owners = append(owners, slices.Concat(proxy.getHardwareAddress(), []byte{0, 0}, proxy.encodeMark()))
 	}

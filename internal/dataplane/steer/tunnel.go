@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/nftables"
@@ -66,17 +67,17 @@ var (
 	loadFlowMark      = nftrule.LoadConntrack(expr.CtKeyMARK)
 	storeFlowMark     = nftrule.Clause{&expr.Ct{Key: expr.CtKeyMARK, SourceRegister: true, Register: nftrule.Register}}
 	loadSenderAddress = nftrule.LoadPayload(expr.PayloadBaseLLHeader, 6, 6)
+	loadTCPFlags      = nftrule.LoadPayload(expr.PayloadBaseTransportHeader, 13, 1)
 	sendReset         = nftrule.Clause{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}}
 )
 
 // matchSYN matches the TCP segments whose SYN flag equals isSet.
 func matchSYN(isSet bool) nftrule.Clause {
-	const flagsOffset = 13
 	operator := expr.CmpOpEq
 	if isSet {
 		operator = expr.CmpOpNeq
 	}
-	return slices.Concat(matchTCP, nftrule.LoadPayload(expr.PayloadBaseTransportHeader, flagsOffset, 1), nftrule.Clause{
+	return slices.Concat(matchTCP, loadTCPFlags, nftrule.Clause{
 		&expr.Bitwise{SourceRegister: nftrule.Register, DestRegister: nftrule.Register, Len: 1, Mask: []byte{byte(rawtcp.SYN)}, Xor: []byte{0}},
 		&expr.Cmp{Op: operator, Register: nftrule.Register, Data: []byte{0}},
 	})
@@ -91,8 +92,11 @@ func (p peer) getMark() uint32 { return peerMarkPrefix | config.GetTunnelID(p.ad
 
 func (p peer) encodeMark() []byte { return binary.NativeEndian.AppendUint32(nil, p.getMark()) }
 
-func (p peer) getHardwareAddress() net.HardwareAddr {
-	return binary.BigEndian.AppendUint32([]byte{0x02, 0}, p.getMark())
+func (p peer) getHardwareAddress() net.HardwareAddr { return convertMarkToAddress(p.getMark()) }
+
+// convertMarkToAddress also takes a flow's conntrack mark.
+func convertMarkToAddress(mark uint32) net.HardwareAddr {
+	return binary.BigEndian.AppendUint32([]byte{0x02, 0}, mark&tunnelIDMask|peerMarkPrefix)
 }
 
 // getGateway returns the key of the peer's neighbor entry.
@@ -118,7 +122,7 @@ type tunnel struct {
 	port      uint16
 	mtu       int
 	table     *nftrule.Table
-	// routes and sysctls are what restoreKernelState maintains.
+	// routes and sysctls are what restoreRoutes maintains.
 	routes  routing.State
 	sysctls map[string]string
 }
@@ -273,12 +277,31 @@ func (t *tunnel) applyRoutes() (added []string, err error) {
 	return added, errors.Join(deviceErr, err)
 }
 
-// restoreKernelState reinstalls whatever another program has changed or removed.
-func (t *tunnel) restoreKernelState() error {
-	tableErr := t.table.RestoreRules()
+// restoreRoutes reinstalls whatever another program has changed or removed.
+func (t *tunnel) restoreRoutes() error {
 	added, err := t.applyRoutes()
 	if len(added) > 0 && err == nil {
 		slog.Error("restored routing state that another program had removed", "count", len(added), "first", added[0])
 	}
-	return errors.Join(tableErr, err)
+	return err
+}
+
+// KernelError holds the reason why the kernel's state cannot be restored, if any.
+// It is safe for concurrent use.
+type KernelError struct{ current atomic.Pointer[error] }
+
+// Set logs the first of consecutive errors.
+func (e *KernelError) Set(err error) {
+	if err != nil && e.Get() == nil {
+		slog.Error("the kernel cannot carry sessions", "error", err)
+	}
+	e.current.Store(&err)
+}
+
+// Get returns the argument of the last Set.
+func (e *KernelError) Get() error {
+	if err := e.current.Load(); err != nil {
+		return *err
+	}
+	return nil
 }

@@ -1,0 +1,129 @@
+package steer
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/nftables/expr"
+
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/dataplane/nftrule"
+	"decoysplice/internal/dataplane/rawtcp"
+)
+
+// An upstream router can move a flow to another switch at any time: when a switch
+// fails, or when an IPv6 client changes its flow label after a timeout. The flow's
+// bucket need not name its proxy, so the switch holds the packet and asks them all.
+const (
+	locateQueueNumber = 0x5c02
+	// Past these limits on packets, a flow goes to the proxy of its bucket.
+	locateRate, locateBurst = 2000, 20000
+	locateTimeout           = 250 * time.Millisecond
+	// locateCallInterval spaces the rounds, so that a scan with ACKs causes at most
+	// 500 calls a second in a cluster of any size.
+	locateCallInterval = 2 * time.Millisecond
+	// unownedMark is the result for a flow that no proxy has.
+	unownedMark = 0x5cffffff
+)
+
+// LocateFlows returns the claims of a proxy on those flows that it has.
+var LocateFlows = rpc.Method[[]Flow, []Claim]{Path: "/v1/locate", Roles: []pki.Role{pki.RoleSwitch}}
+
+type heldPacket struct {
+	flow    Flow
+	verdict rawtcp.Verdict
+}
+
+// addLocatingRules applies to segments whose flow has no live owner. They pass
+// the rules again with the result as their mark.
+func addLocatingRules(chain nftrule.Chain) {
+	chain.AddRule(nftrule.MatchAnyBit(loadTCPFlags, []byte{byte(rawtcp.SYN | rawtcp.RST)}), nftrule.Accept)
+	chain.AddRule(nftrule.MatchMeta(expr.MetaKeyMARK, unownedMark), nftrule.SetMark(0), nftrule.Accept)
+	chain.AddRule(nftrule.MatchAnyBit(loadFlowMark, encodeNumber(tunnelIDMask)), nftrule.Accept) // Its owner is dead.
+	chain.AddRule(nftrule.MatchAnyBit(loadPacketMark, encodeNumber(tunnelIDMask)),
+		loadPacketMark, storeFlowMark, loadOwnerMark(nftrule.Register), storePacketMark, nftrule.Accept)
+	chain.AddRule(nftrule.Clause{&expr.Limit{Type: expr.LimitTypePkts, Rate: locateRate, Unit: expr.LimitTimeSecond, Burst: locateBurst}},
+		rawtcp.EnqueueIfOpen(locateQueueNumber))
+}
+
+// startLocator serves the rules of addLocatingRules until ctx ends.
+func (s *flowSwitch) startLocator(ctx context.Context) (*rawtcp.Queue, error) {
+	packets := make(chan heldPacket, locateBurst)
+	go func() {
+		for ctx.Err() == nil {
+			select {
+			case <-ctx.Done():
+			case first := <-packets:
+				round := []heldPacket{first}
+				for range len(packets) {
+					round = append(round, <-packets)
+				}
+				s.locatePackets(ctx, round)
+			}
+		}
+	}()
+	return rawtcp.OpenQueue(locateQueueNumber, math.MaxUint16, func(segment rawtcp.Segment, verdict rawtcp.Verdict) {
+		select {
+		case packets <- heldPacket{Flow{Source: segment.Source, Target: segment.Destination}, verdict}:
+		default:
+			verdict.Drop()
+		}
+	})
+}
+
+func (s *flowSwitch) locatePackets(ctx context.Context, packets []heldPacket) {
+	flows := map[Flow]bool{}
+	for _, held := range packets {
+		flows[held.flow] = true
+	}
+	marks, isComplete := s.findOwnerMarks(ctx, slices.Collect(maps.Keys(flows)))
+	for _, held := range packets {
+		switch mark, isOwned := marks[held.flow]; {
+		case isOwned:
+			held.verdict.Repeat(mark)
+		case isComplete:
+			held.verdict.Repeat(unownedMark)
+		default: // Its proxy may be the one that did not answer.
+			held.verdict.Drop()
+		}
+	}
+	sleep.For(ctx, time.Duration(len(s.getState().Table.Proxies))*locateCallInterval)
+}
+
+func (s *flowSwitch) findOwnerMarks(ctx context.Context, flows []Flow) (marks map[Flow]uint32, isComplete bool) {
+	installed := s.installed.Load()
+	if installed == nil {
+		return nil, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	epochs := map[Flow]uint32{}
+	marks, isComplete = map[Flow]uint32{}, true
+	for _, proxy := range installed.table.Proxies {
+		if installed.health[proxy.Name] == flowtable.Dead {
+			continue
+		}
+		calls.Go(func() {
+			claims, err := LocateFlows.Call(ctx, s.client, proxy.Address.String(), flows)
+			mutex.Lock()
+			defer mutex.Unlock()
+			isComplete = isComplete && err == nil
+			for _, claim := range claims {
+				if claim.Epoch >= epochs[claim.Flow] {
+					marks[claim.Flow], epochs[claim.Flow] = getPeer(proxy).getMark()+claim.Epoch<<epochShift, claim.Epoch
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return marks, isComplete
+}

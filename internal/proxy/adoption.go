@@ -1,0 +1,187 @@
+package proxy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"decoysplice/internal/base/snapshot"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/proxy/transcript"
+)
+
+// adoptionTimeout bounds the wait for the decoys of a migrating session.
+const adoptionTimeout = time.Second
+
+var errFlowClaimed = errors.New("another proxy has claimed the flow")
+
+// adoptSession completes a migration. After an error, the old owner continues.
+func (s *server) adoptSession(ownerName string, stored *replica, switchAddress netip.AddrPort) error {
+	var state checkpoint
+	err := snapshot.Decode(stored.checkpoint, &state)
+	if !s.isReady() || s.moves.isDrained.Load() {
+		err = fmt.Errorf("%s accepts no sessions", s.node.Name)
+	}
+	if err != nil {
+		return errors.Join(err, stored.transcript.Close())
+	}
+	r, err := s.restoreSession(&state, stored.transcript, switchAddress)
+	if err != nil {
+		return err
+	}
+	legs := r.resumeLegs(state.legs, getLeaseEpoch(state.epoch), adoptionTimeout)
+	for _, resumed := range legs {
+		err = errors.Join(err, resumed.err)
+	}
+	if err == nil {
+		err = r.becomeOwner(ownerName, switchAddress)
+	}
+	if err != nil {
+		releaseLeases(legs)
+		r.discardSession()
+		return err
+	}
+	s.moves.adoptions.Increment("drain")
+	s.moves.sessions.Go(func() { r.runAdoptedSession(func() []resumedLeg { return legs }) })
+	return nil
+}
+
+// releaseLeases leaves the decoys' sessions to the next owner.
+func releaseLeases(legs []resumedLeg) {
+	for _, resumed := range legs {
+		if resumed.lease != nil {
+			_, _ = resumed.lease.Suspend() // A lease that has failed needs no next owner.
+			resumed.lease.Close()
+		}
+	}
+}
+
+// restoreSession returns a frozen session, which has had no effect outside the
+// process. It takes charge of history, even after an error.
+func (s *server) restoreSession(state *checkpoint, history *transcript.Transcript, switchAddress netip.AddrPort) (*relay, error) {
+	c, err := s.restoreConnection(state, switchAddress)
+	if err != nil {
+		return nil, errors.Join(err, history.Close())
+	}
+	r := buildRelay(c, history)
+	r.owner.epoch, r.owner.phase, r.splice.isEnabled = state.epoch, ownerInDoubt, false
+	for _, suspended := range state.legs {
+		r.legs[suspended.id] = &leg{id: suspended.id, cancelOpen: func() {}}
+	}
+	var restored conversation
+	externals := r.listExternals()
+	err = errors.Join(snapshot.Decode(state.conversation, &restored, externals...), s.admission.admitOccupant(c, c.settings.deployment.Sessions))
+	if err == nil {
+		err = snapshot.Decode(state.attacker, &r.attacker, externals...)
+	}
+	if err != nil {
+		r.attacker = nil
+		r.discardSession()
+		return nil, err
+	}
+	r.initializeOutbox(&r.outbox, r.attacker, r.handleDelivered)
+	r.machine, r.policy.giveaways, r.plaintext.unmatched, r.visit.slot = restored.machine, restored.giveaways, restored.plaintext, restored.visitSlot
+	if restored.hasToken {
+		r.visit.phase = visitHolding
+	}
+	return r, nil
+}
+
+func (s *server) restoreConnection(state *checkpoint, switchAddress netip.AddrPort) (*connection, error) {
+	current, binding := s.settings.Load(), state.binding
+	if current.findPersona(binding.Persona) == nil || current.adapters[binding.Protocol] == nil {
+		return nil, fmt.Errorf("the inventory no longer has persona %q or protocol %q", binding.Persona, binding.Protocol)
+	}
+	if state.hasVisit != (current.deployment.ReturnTTL > 0) {
+		return nil, errors.New("return_ttl has changed to or from 0 since the session began")
+	}
+	sessionID, idErr := record.Parse(binding.SessionID)
+	identity, err := s.identities.Get(current.findPersona(binding.Persona), binding.Target.Addr())
+	if err := errors.Join(idErr, err); err != nil {
+		return nil, err
+	}
+	socket, err := state.socket.RestoreSocket(steer.GetRouteThrough(switchAddress.Addr()), steer.KeepAlive)
+	if err != nil {
+		return nil, err
+	}
+	position := state.log
+	position.Epoch = uint16(state.epoch)
+	c := s.newConnection(s.moves.ctx, current, socket, binding, s.capture.ResumeStream(sessionID, binding.Source.Addr(), position))
+	c.identity = identity
+	if c.socket.Conn, err = s.gate.Restore(socket, state.socket, &c.socket); err != nil {
+		c.releaseLog()
+		return nil, errors.Join(err, socket.Close())
+	}
+	return c, nil
+}
+
+// discardSession undoes restoreSession.
+func (r *relay) discardSession() {
+	r.hasMoved.Store(true)
+	r.socket.Close()
+	if r.attacker != nil {
+		r.attacker.Close()
+	}
+	r.server.admission.releaseOccupant(r.connection)
+	r.timer.Stop()
+	r.transcript.Close()
+	r.releaseLog()
+}
+
+// becomeOwner is the commit point of a move.
+func (r *relay) becomeOwner(previousName string, switchAddress netip.AddrPort) error {
+	isOwner, err := r.claimFlow(r.socket.ctx, switchAddress)
+	if !isOwner {
+		return cmp.Or(err, errFlowClaimed)
+	}
+	r.server.announceClaim(steer.Claim{Flow: r.getFlow(), Epoch: r.owner.epoch})
+	r.Record(event.Migration{From: previousName, To: r.server.node.Name, Epoch: r.owner.epoch})
+	r.thawSocket()
+	return nil
+}
+
+// announceClaim tells all switches soon, in one call each for many claims.
+func (s *server) announceClaim(claim steer.Claim) {
+	const delay = 20 * time.Millisecond
+	s.moves.mutex.Lock()
+	defer s.moves.mutex.Unlock()
+	s.moves.claims = append(s.moves.claims, claim)
+	if len(s.moves.claims) > 1 {
+		return
+	}
+	time.AfterFunc(delay, func() {
+		s.moves.mutex.Lock()
+		claims := s.moves.claims
+		s.moves.claims = nil
+		s.moves.mutex.Unlock()
+		for _, node := range s.settings.Load().deployment.Switches {
+			// A failure matters only to a flow that returns to that switch.
+			go func() { _, _ = callNode(s.moves.ctx, s.moves.switches, steer.AnnounceClaims, node.Address, claims) }()
+		}
+	})
+}
+
+// runAdoptedSession is runSession for a session that is past its handshake.
+func (r *relay) runAdoptedSession(resumeLegs func() []resumedLeg) {
+	c, s := r.connection, r.server
+	defer c.releaseLog()
+	reason := "panic"
+	defer func() { c.Record(event.Close{Reason: reason}) }()
+	defer r.recoverPanic()
+	defer c.socket.Close()
+	defer s.admission.releaseOccupant(c)
+	defer c.flushPlaintext()
+	c.joinVisit()
+	defer c.leaveVisit()
+	if c.visit.phase == visitHolding {
+		c.resumeVisit()
+	}
+	c.relay.Store(r)
+	defer c.trackConnection(s.moves.ctx)()
+	r.continueSession(resumeLegs())
+	reason = c.runRelay(r)
+}

@@ -1,0 +1,271 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/base/snapshot"
+	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/dataplane/gate"
+	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/protocol"
+)
+
+const (
+	drainInterval = 100 * time.Millisecond
+	// drainRetryInterval follows a round in which a successor or switch has failed.
+	drainRetryInterval = 2 * time.Second
+	// restTimeout bounds how long a frozen session waits for its messages to settle.
+	restTimeout      = 25 * time.Millisecond
+	restPollInterval = 200 * time.Microsecond
+	// moveTimeout bounds each call of a migration.
+	moveTimeout = 3 * time.Second
+	// transcriptChunkSize is what one call carries, and so bounds what a frozen
+	// session has left to copy.
+	transcriptChunkSize = 1 << 20
+)
+
+// migrateSessions moves sessions to other proxies while this one is drained or
+// overloaded, until ctx ends.
+func (s *server) migrateSessions(ctx context.Context) {
+	var load shedder
+	for sleep.For(ctx, drainInterval) {
+		isDrained := s.moves.isDrained.Load()
+		quota := load.computeQuota(s.admission.countConnections(), isDrained, s.steering.endpoint.IsOverloaded())
+		var failure atomic.Pointer[error]
+		var migrations errgroup.Group
+		migrations.SetLimit(rpc.ConnectionLimit)
+		for _, value := range s.relays.Range {
+			r := value.(*relay)
+			if quota == 0 {
+				break
+			}
+			// A database session must stay where its cancel requests arrive.
+			if !isDrained && flowtable.HashesAddressesOnly(r.binding.Protocol) {
+				continue
+			}
+			quota--
+			migrations.Go(func() error {
+				err := r.migrateSession(ctx)
+				if err != nil && !errors.Is(err, snapshot.ErrBusy) && !errors.Is(err, gate.ErrClosing) {
+					failure.Store(&err)
+				}
+				return nil
+			})
+		}
+		_ = migrations.Wait() // No goroutine returns an error.
+		if err := failure.Load(); err != nil {
+			slog.Warn("a session stays on this proxy for now", "cause", *err)
+			sleep.For(ctx, drainRetryInterval)
+		}
+	}
+}
+
+// migration is one attempt to move a session. It is decided by the first claim
+// of its epoch that reaches the switch, and until then it can be undone.
+type migration struct {
+	*relay
+	switchAddress, successor netip.AddrPort
+	feed                     replicaFeed
+	copiedSize               int64
+	legs                     []suspendedLeg
+}
+
+func (r *relay) migrateSession(ctx context.Context) error {
+	defer r.recoverPanic()
+	node, err := steer.FindSwitch(r.server.settings.Load().deployment.Switches, r.getFlow())
+	if err != nil {
+		return err
+	}
+	successor, err := callNode(ctx, r.server.moves.switches, steer.FindSuccessor, node.Address, r.getFlow())
+	if err != nil {
+		return err
+	}
+	m := &migration{relay: r, switchAddress: node.Address, successor: successor.Address, feed: replicaFeed{id: rand.Uint64()}}
+	if err := m.copyTranscript(ctx); err != nil {
+		return err
+	}
+	r.owner.injections.Lock()
+	defer r.owner.injections.Unlock()
+	if err := m.freezeSession(); err != nil {
+		return err
+	}
+	previousEpoch := r.owner.epoch
+	if err := m.transferSession(ctx); err != nil {
+		r.thawSocket()
+		r.continueSession(r.resumeLegs(m.legs, getLeaseEpoch(r.owner.epoch)+1, r.settings.deployment.Sessions.LeaseGracePeriod))
+		if r.owner.epoch != previousEpoch {
+			// The switch compares only the low byte of an epoch, so it must not fall behind.
+			_, claimErr := callNode(ctx, r.server.moves.switches, steer.ClaimFlow, node.Address, steer.Claim{Flow: r.getFlow(), Epoch: r.owner.epoch})
+			err = errors.Join(err, claimErr)
+		}
+		return fmt.Errorf("move session %s to %s: %w", r.binding.SessionID, successor.Name, err)
+	}
+	r.dropSession()
+	return nil
+}
+
+// getLeaseEpoch leaves the odd numbers to an owner that takes its leases back.
+func getLeaseEpoch(ownerEpoch uint32) uint32 { return 2 * ownerEpoch }
+
+func callNode[Request, Response any](ctx context.Context, client *rpc.Client, method rpc.Method[Request, Response], address netip.AddrPort, request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
+	defer cancel()
+	return method.Call(ctx, client, address.String(), request)
+}
+
+// dropSession ends a session that has another owner, without a record.
+func (c *connection) dropSession() {
+	c.hasMoved.Store(true)
+	c.abortSession(errors.New("moved"))
+}
+
+// copyTranscript sends all but the last chunk while the session runs.
+func (m *migration) copyTranscript(ctx context.Context) error {
+	for previousRemainder := int64(math.MaxInt64); ; {
+		m.mutex.Lock()
+		remainder := m.transcript.Size() - m.copiedSize
+		if remainder <= transcriptChunkSize || m.closeReason != "" {
+			m.mutex.Unlock()
+			return nil
+		}
+		update, err := m.buildUpdateLocked(&m.copiedSize, m.copiedSize+transcriptChunkSize)
+		m.mutex.Unlock()
+		if remainder > previousRemainder {
+			return fmt.Errorf("%w: the transcript grows faster than it is copied", snapshot.ErrBusy)
+		}
+		if err == nil {
+			err = m.feed.sendBatch(ctx, m.server.moves.proxies, m.successor, replicaBatch{updates: []replicaUpdate{update}})
+		}
+		if err != nil {
+			return err
+		}
+		previousRemainder = remainder
+	}
+}
+
+func (m *migration) freezeSession() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.owner.phase != ownerRunning || m.closeReason != "" {
+		return snapshot.ErrBusy
+	}
+	if err := m.socket.Freeze(); err != nil {
+		return err
+	}
+	m.owner.phase = ownerFrozen
+	if freezer, ok := m.attacker.(protocol.Freezer); ok {
+		freezer.SetFrozen(true)
+	}
+	return nil
+}
+
+// transferSession returns nil if the successor owns the session.
+func (m *migration) transferSession(ctx context.Context) error {
+	batch, lastSequence, err := m.buildLastBatch()
+	if err != nil {
+		return err
+	}
+	logContext, cancel := context.WithTimeout(ctx, moveTimeout)
+	defer cancel()
+	if err := m.socket.log.WaitDurable(logContext, lastSequence); err != nil {
+		return err
+	}
+	err = m.feed.sendBatch(ctx, m.server.moves.proxies, m.successor, batch)
+	if !errors.Is(err, rpc.ErrUnavailable) {
+		return err
+	}
+	isOwner, claimErr := m.claimFlow(ctx, m.switchAddress)
+	if claimErr != nil {
+		// Dropping the session is safe under either outcome.
+		slog.Error("the owner of a session is unknown", "session", m.binding.SessionID, "error", claimErr)
+	}
+	if isOwner {
+		return err
+	}
+	return nil
+}
+
+// claimFlow repeats the claim of the session's epoch until it has an answer.
+func (r *relay) claimFlow(ctx context.Context, switchAddress netip.AddrPort) (isOwner bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, r.settings.deployment.Sessions.LeaseGracePeriod)
+	defer cancel()
+	for {
+		isOwner, err = callNode(ctx, r.server.moves.switches, steer.ClaimFlow, switchAddress, steer.Claim{Flow: r.getFlow(), Epoch: r.owner.epoch})
+		if !errors.Is(err, rpc.ErrUnavailable) || !sleep.For(ctx, drainInterval) {
+			return isOwner, err
+		}
+	}
+}
+
+func (m *migration) buildLastBatch() (batch replicaBatch, lastSequence uint64, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.waitUntilLocked(m.canSuspendLocked) {
+		return batch, 0, fmt.Errorf("%w: the session did not come to rest", snapshot.ErrBusy)
+	}
+	// An adapter that is busy shows here, before the legs are touched.
+	if _, err := snapshot.Encode(&m.attacker, m.listExternals()...); err != nil {
+		return batch, 0, err
+	}
+	m.owner.epoch++
+	m.legs, err = m.suspendLegsLocked()
+	if !m.waitUntilLocked(m.hasSettledLegsLocked) || err != nil || len(m.legs) != len(m.relay.legs) {
+		return batch, 0, errors.Join(snapshot.ErrBusy, err)
+	}
+	state, err := m.buildCheckpointLocked()
+	if err != nil {
+		return batch, 0, err
+	}
+	m.owner.phase = ownerInDoubt
+	update, transcriptErr := m.buildUpdateLocked(&m.copiedSize, math.MaxInt64)
+	state.socket, err = m.socket.SaveState()
+	if err := errors.Join(err, transcriptErr); err != nil {
+		return batch, 0, err
+	}
+	state.legs, state.log = m.legs, m.socket.log.GetPosition()
+	update.checkpoint, err = snapshot.Encode(state)
+	return replicaBatch{updates: []replicaUpdate{update}, adoptionSwitch: m.switchAddress}, state.log.LastSequence, err
+}
+
+func (m *migration) waitUntilLocked(isDone func() bool) bool {
+	for deadline := time.Now().Add(restTimeout); !isDone(); {
+		if time.Now().After(deadline) {
+			return false
+		}
+		m.mutex.Unlock()
+		time.Sleep(restPollInterval)
+		m.mutex.Lock()
+	}
+	return true
+}
+
+func (m *migration) canSuspendLocked() bool {
+	for _, l := range m.relay.legs {
+		if l.lease == nil {
+			return false
+		}
+	}
+	return m.isAtRestLocked()
+}
+
+// hasSettledLegsLocked reports whether the goroutines of the suspended legs have
+// told the machine all that they read and wrote.
+func (m *migration) hasSettledLegsLocked() bool {
+	return !slices.ContainsFunc(m.legs, func(suspended suspendedLeg) bool {
+		l := m.relay.legs[suspended.id]
+		return l != nil && (l.outputCount != suspended.token.OutputCount || !l.outbox.isEmpty())
+	})
+}

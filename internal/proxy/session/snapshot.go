@@ -1,0 +1,22 @@
+package session
+
+// A Machine is plain data apart from its Options, so package snapshot can move it
+// to another proxy between any two calls.
+
+// GetPrimary reports false during a failover.
+func (m *Machine) GetPrimary() (id LegID, found bool) {
+	if m.primary == nil {
+		return 0, false
+	}
+	return m.primary.id, true
+}
+
+// IsAnswered reports whether no input awaits its reply.
+func (m *Machine) IsAnswered() bool { return m.isAnswered() && m.inputs.size == 0 }
+
+// HandleTranscriptLoss reports that the machine has moved without its transcript.
+func (m *Machine) HandleTranscriptLoss() {
+	if m.pinCause == "" {
+		m.pinSession("the transcript was lost with the session's proxy")
+	}
+}

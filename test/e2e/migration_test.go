@@ -1,0 +1,244 @@
+package e2e
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/lab"
+)
+
+const migrationRules = `{version: 1, hold_timeout_ms: 60000, escalate: {smtp: [trigger], modbus: ['^10'], s7comm: ['^05.*7e57$']},
+  risky: {ssh: ['wc -l']}, giveaway: [cowrie]}`
+
+// movingClient is a countingClient that starts on the cheap tier.
+type movingClient struct {
+	*countingClient
+	trigger string
+	count   int
+}
+
+func (g *target) startPipedClient(command *exec.Cmd) *countingClient {
+	stdin, stdinErr := command.StdinPipe()
+	stdout, stdoutErr := command.StdoutPipe()
+	testenv.RequireNoError(g.t, errors.Join(stdinErr, stdoutErr))
+	command.Stderr = command.Stdout
+	g.startCommand(command)
+	return &countingClient{target: g, stdin: stdin, stdout: bufio.NewReader(stdout)}
+}
+
+func (c *cluster) startMovingClients(t *testing.T) (clients []*movingClient) {
+	start := func(g *target, command *exec.Cmd, setup, increment, trigger string) {
+		client := &movingClient{countingClient: g.startPipedClient(command), trigger: trigger}
+		client.increment, clients = increment, append(clients, client)
+		client.sendLine(setup)
+	}
+	newCommand := func(program string, arguments ...string) *exec.Cmd {
+		return c.Command(lab.AttackerNamespace, append([]string{testenv.RequireProgram(t, program)}, arguments...)...)
+	}
+	// The name from mktemp and the PID must stay valid.
+	ssh := c.takeTarget(t, "ssh")
+	start(ssh, ssh.newSSHCommand("ssh", "-T", "-C", "-o", "RekeyLimit=256", "target", "bash"),
+		"d=$(mktemp -d); sleep 600 &", "kill -0 $! && echo >> $d/n; echo $(cat $d/n | wc -l) $d $!", "factor 91 > /dev/null")
+	const create, insert = "CREATE TEMPORARY TABLE t (id int, body text);", "INSERT INTO t VALUES (1, 'a'); SELECT count(*) FROM t;"
+	const createTable = "CREATE TABLE c AS SELECT 1 n;"
+	postgres, mysql := c.takeTarget(t, "postgres"), c.takeTarget(t, "mysql")
+	start(postgres, newCommand("psql", "-XAtq", fmt.Sprintf("postgres://%s:%s@%s/%s?sslmode=require", postgres.User, postgres.Password, postgres.Address, postgres.Database)),
+		create, insert, createTable)
+	start(mysql, newCommand("mariadb", "--no-defaults", "-BNnC", "--ssl", "--skip-reconnect", "-h"+mysql.Address.String(), "-u"+mysql.User, "-p"+mysql.Password, mysql.Database),
+		create, insert, createTable)
+	smtp, modbus, s7comm := c.takeTarget(t, "smtp"), c.takeTarget(t, "modbus"), c.takeTarget(t, "s7comm")
+	start(smtp, newCommand("python3", "testdata/counter.py", "smtp", smtp.Address6.String()), "", "count", "escalate")
+	start(modbus, newCommand("python3", "testdata/counter.py", "modbus", modbus.Address.String()), "", "count", "escalate")
+	start(s7comm, newCommand("node", "testdata/s7_counter.js", s7comm.Address.String(), fmt.Sprint(s7comm.Port)), "", "count", "escalate")
+	return clients
+}
+
+// incrementAround sends one increment before action and one after it.
+func incrementAround(clients []*movingClient, cause string, action func()) {
+	for _, step := range []func(){action, func() {}} {
+		for _, client := range clients {
+			client.sendLine(client.increment)
+		}
+		step()
+	}
+	for _, client := range clients {
+		for range 2 {
+			client.count++
+			client.expectCount(cause, client.count)
+		}
+	}
+}
+
+func escalateClients(clients []*movingClient) {
+	for _, client := range clients {
+		client.sendLine(client.trigger)
+	}
+}
+
+// startMovingCluster returns one client of each protocol on each tier, all on proxy-1.
+func startMovingCluster(t *testing.T, options lab.Options) (*cluster, []*movingClient) {
+	testenv.RequireRoot(t)
+	_, err := os.Stat("testdata/node_modules/nodes7")
+	testenv.Require(t, err == nil, "the test needs nodeS7")
+	options.Rules, options.ReturnTTL = []byte(migrationRules), time.Hour
+	options.CheapCounts = map[string]int{"ssh": 6, "postgres": 3, "mysql": 3, "smtp": 3, "modbus": 3, "s7comm": 3}
+	c := startCluster(t, options)
+	t.Cleanup(func() {
+		if t.Failed() {
+			listing, _ := exec.Command(c.Binary, "sessions", "list", "--json", "--dir", c.Directory).CombinedOutput()
+			t.Logf("the sessions are:\n%s", listing)
+		}
+	})
+	setDrains := func(flags ...string) {
+		for index := 2; index <= options.ProxyCount; index++ {
+			c.RunCLI(t, append([]string{"drain", fmt.Sprint("proxy-", index)}, flags...)...)
+		}
+	}
+	setDrains("--wait")
+	escalated := c.startMovingClients(t)
+	clients := append(c.startMovingClients(t), escalated...)
+	incrementAround(clients, "a handoff", func() { escalateClients(escalated) })
+	setDrains("--undo")
+	return c, clients
+}
+
+func (c *cluster) readGauge(t *testing.T, nodeName, metricName string) int {
+	value, err := monitor.SumGauge(c.RunCLI(t, "metrics", nodeName), metricName)
+	testenv.RequireNoError(t, err)
+	return int(value)
+}
+
+// expectWholeSessions requires that no client has reconnected, and that each log has no gap.
+func (c *cluster) expectWholeSessions(t *testing.T, sessionCount, minFullCount int) {
+	var listing string
+	testenv.WaitUntil(t, "all handoffs are listed", func() bool {
+		listing = string(c.RunCLI(t, "sessions", "list", "--json"))
+		return strings.Count(listing, "\n") == sessionCount && strings.Count(listing, `"tier":"full"`) >= minFullCount
+	})
+	for line := range strings.Lines(listing) {
+		var session loggedSession
+		testenv.RequireNoError(t, json.Unmarshal([]byte(line), &session))
+		if shown := string(c.RunCLI(t, "sessions", "show", session.ID)); strings.Contains(shown, "gap: ") || !strings.Contains(shown, "proxy-2") {
+			t.Errorf("session %s has a gap, or does not name its second proxy:\n%.3000s", session.ID, shown)
+		}
+	}
+}
+
+func TestDrainMovesEverySession(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []config.GateMode{config.GateEBPF, config.GateNFQueue} {
+		t.Run(string(mode), func(t *testing.T) {
+			t.Parallel()
+			c, clients := startMovingCluster(t, lab.Options{SwitchCount: 2, ProxyCount: 2, Sessions: config.Sessions{AckGate: mode}})
+			finishTransfers := c.startTransfers(t)
+			for round, name := range []string{"proxy-1", "proxy-2", "proxy-1"} {
+				incrementAround(clients, "a drain of "+name, func() {
+					if round == 2 {
+						escalateClients(clients[:len(clients)/2])
+					}
+					c.RunCLI(t, "drain", name, "--wait")
+					testenv.WaitUntil(t, name+" has no session", func() bool { return c.readGauge(t, name, "sessions_active") == 0 })
+					testenv.RequireNoError(t, c.Restart(name))
+				})
+				c.RunCLI(t, "health", name, "--wait", "1m")
+				c.RunCLI(t, "drain", name, "--undo")
+			}
+			c.expectWholeSessions(t, len(clients)+4, len(clients)+2)
+			finishTransfers()
+		})
+	}
+}
+
+// startTransfers starts two cheap sessions that are never idle, and two escalated
+// ones that are blocked on full buffers. The result completes and checks them.
+func (c *cluster) startTransfers(t *testing.T) (finish func()) {
+	const size = 24 << 20
+	data, path := make([]byte, size), filepath.Join(t.TempDir(), "data")
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // It cannot fail.
+	testenv.RequireNoError(t, os.WriteFile(path, data, 0o600))
+	digest := fmt.Sprintf("%x", sha256.Sum256(data))
+	startSSH := func(program string, arguments ...string) *countingClient {
+		g := c.takeTarget(t, "ssh")
+		return g.startPipedClient(g.newSSHCommand(program, arguments...))
+	}
+	readRest := func(client *countingClient) string {
+		output, err := io.ReadAll(client.stdout)
+		testenv.RequireNoError(t, err)
+		return string(output)
+	}
+	download := startSSH("ssh", "target", "factor 91; seq 2000000")
+	upload := startSSH("ssh", "target", fmt.Sprint("factor 91; until [ -e /tmp/go ]; do sleep 0.2; done; head -c ", size, " | sha256sum"))
+	for _, client := range []*countingClient{download, upload} {
+		line, _ := client.stdout.ReadString('\n')
+		expectEqual(t, line, "91: 7 13\n")
+	}
+	go func() { _, _ = upload.stdin.Write(data) }() // The digest shows a failure.
+	sftp := startSSH("sftp", "-l", "32000", "target")
+	sftp.sendLine("put " + path + " /tmp/data")
+	modbus := c.takeTarget(t, "modbus")
+	pollCommand := c.Command(lab.AttackerNamespace, testenv.RequireProgram(t, "mbpoll"), "-l", "20", "-o", "10", modbus.Address.String())
+	poller := modbus.startPipedClient(pollCommand)
+	modbus.expectSession("cheap", "none")
+	sftp.expectSession("cheap", "none")
+	return func() {
+		var expected bytes.Buffer
+		for number := range 2000000 {
+			fmt.Fprintln(&expected, number+1)
+		}
+		if received := readRest(download); received != expected.String() {
+			t.Errorf("the download has %d bytes and ends with %q, expected %d", len(received), received[max(len(received)-200, 0):], expected.Len())
+		}
+		upload.run(upload.newSSHCommand("ssh", "target", "touch /tmp/go"), nil)
+		expectContains(t, readRest(upload), digest)
+		sftp.sendLine("bye")
+		t.Log(readRest(sftp))
+		expectContains(t, sftp.run(sftp.newSSHCommand("ssh", "target", "sha256sum /tmp/data"), nil), digest)
+		testenv.RequireNoError(t, pollCommand.Process.Signal(os.Interrupt))
+		expectContains(t, readRest(poller), " 0 errors")
+	}
+}
+
+func TestIdleSessionsSurviveTheLossOfThreeProxiesInARow(t *testing.T) {
+	t.Parallel()
+	c, clients := startMovingCluster(t, lab.Options{SwitchCount: 2, ProxyCount: 3, AgentCount: 3, Steering: config.Steering{EvictionTimeout: 3 * time.Second}})
+	// The machine of proxy-3 has a copy of the log and cheap decoys, and no full machine.
+	machine := []string{"proxy-3", "capture-3", "agent-3"}
+	for _, fault := range []struct {
+		nodes      []string
+		begin, end lab.Action
+	}{{[]string{"proxy-1"}, "kill", "restart"}, {[]string{"proxy-2"}, "pause", "resume"}, {machine, "partition", "heal"}} {
+		name := fault.nodes[0]
+		applyAction := func(action lab.Action) {
+			for _, node := range fault.nodes {
+				testenv.RequireNoError(t, c.InjectFault(action, node))
+			}
+		}
+		testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readGauge(t, name, "sessions_checkpointed") == len(clients) })
+		applyAction(fault.begin)
+		start := time.Now()
+		incrementAround(clients, fmt.Sprint(fault.begin, " ", name), func() {})
+		t.Logf("%s: all clients had two replies after %s", fault.begin, time.Since(start).Round(time.Millisecond))
+		incrementAround(clients, fmt.Sprint(fault.end, " ", name), func() {
+			applyAction(fault.end)
+			c.RunCLI(t, "health", "--wait", "1m")
+			testenv.WaitUntil(t, name+" has no session", func() bool { return c.readGauge(t, name, "sessions_active") == 0 })
+		})
+	}
+	incrementAround(clients, "the last handoff", func() { escalateClients(clients[:len(clients)/2]) })
+	c.expectWholeSessions(t, len(clients), len(clients))
+}

@@ -1,0 +1,140 @@
+package faults_test
+
+import (
+	"bytes"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
+)
+
+func (c *cluster) readGauge(nodeName, metricName string) int {
+	value, err := monitor.SumGauge(c.RunCLI(c.t, "metrics", nodeName), metricName)
+	testenv.RequireNoError(c.t, err)
+	return int(value)
+}
+
+// startOnFirstProxy starts count sessions on each tier.
+func (c *cluster) startOnFirstProxy(count int) []*client {
+	c.RunCLI(c.t, "drain", "proxy-2", "--wait")
+	defer c.RunCLI(c.t, "drain", "proxy-2", "--undo")
+	return append(c.startSessions(count, sender)["proxy-1"], c.startSessions(count, sender, trigger)["proxy-1"]...)
+}
+
+// keepBusy repeats exchanges whose replies change if one is lost or repeated. The
+// result stops that, and returns the number of sessions that were disconnected.
+func keepBusy(t *testing.T, clients []*client, interval time.Duration) (stop func() int) {
+	var load errgroup.Group
+	var isStopped atomic.Bool
+	var disconnectCount atomic.Int64
+	for _, busy := range clients {
+		load.Go(func() (err error) {
+			for isLast := false; err == nil && !isLast; time.Sleep(interval) {
+				isLast = isStopped.Load()
+				err = busy.runExchanges(reset, sender, recipient)
+			}
+			if isDisconnect(err) {
+				disconnectCount.Add(1)
+				return nil
+			}
+			return err
+		})
+	}
+	return func() int {
+		isStopped.Store(true)
+		testenv.RequireNoError(t, load.Wait())
+		return int(disconnectCount.Load())
+	}
+}
+
+func TestKilledProxyLosesOnlyBusySessions(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{FullSessionLimit: 1100})
+	idle := c.startOnFirstProxy(1000)
+	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readGauge("proxy-1", "sessions_checkpointed") == len(idle) })
+	busy := c.startOnFirstProxy(10)
+	stopLoad := keepBusy(t, busy, 40*time.Millisecond)
+	time.Sleep(300 * time.Millisecond)
+	start := time.Now()
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	for _, waiting := range idle {
+		testenv.RequireNoError(t, waiting.sendCommand(recipient))
+	}
+	for _, waiting := range idle {
+		testenv.RequireNoError(t, waiting.readReply(recipient))
+	}
+	t.Logf("%d sessions had a reply after %s", len(idle), time.Since(start).Round(time.Millisecond))
+	t.Logf("%d of %d busy sessions were reset", stopLoad(), len(busy))
+	runConcurrently(t, len(idle), func(index int) error { return idle[index].runExchanges(trigger, recipient) })
+	c.checkHistories(append(idle, busy...)...)
+}
+
+// The build never tells the backup that a checkpoint is out of date.
+func TestOutdatedCheckpointIsNotResumed(t *testing.T) {
+	t.Parallel()
+	const anchor = "position.LastSequence != replicated.lastSequence"
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/replication.go", Old: anchor, New: anchor + " && !hadCheckpoint"},
+		labtest.Replacement{File: "internal/proxy/replication.go", Old: ">= heartbeatInterval", New: ">= time.Hour"})
+	c := startCluster(t, "smtp", lab.Options{Binary: binary})
+	clients := c.startOnFirstProxy(5)
+	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readGauge("proxy-1", "sessions_checkpointed") == len(clients) })
+	runConcurrently(t, len(clients), func(index int) error { return clients[index].runExchanges(reset) })
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	requireDisconnects(t, clients)
+	c.checkHistories(clients...)
+	testenv.WaitUntil(t, "the log has closed all sessions", func() bool {
+		return bytes.Count(c.RunCLI(t, "sessions", "list", "--json"), []byte(`"end_time"`)) == len(clients)
+	})
+}
+
+// The successor fails at each step of an adoption, before and after its claim.
+func TestInterruptedMigrationLeavesOneOwner(t *testing.T) {
+	t.Parallel()
+	const file = "internal/proxy/adoption.go"
+	binary := labtest.Build(t,
+		labtest.Replacement{File: file, Old: "if !s.isReady()", New: "if state.epoch%8 == 1 || !s.isReady()"},
+		labtest.Replacement{File: file, Old: "err = r.becomeOwner(ownerName, switchAddress)", New: `
+			if state.epoch%8 == 3 { time.Sleep(2 * moveTimeout) }
+			if err = errFlowClaimed; state.epoch%8 != 2 { err = r.becomeOwner(ownerName, switchAddress) }
+			if state.epoch%8 == 4 { defer time.Sleep(2 * moveTimeout) }`},
+		labtest.Replacement{File: "internal/proxy/migration.go", Old: "moveTimeout = 3 *", New: "moveTimeout = 1 *"},
+		labtest.Replacement{File: "internal/proxy/migration.go", Old: "drainRetryInterval = 2 *", New: "drainRetryInterval = 0 *"})
+	c := startCluster(t, "smtp", lab.Options{Binary: binary})
+	clients := c.startOnFirstProxy(4)
+	stopLoad := keepBusy(t, clients, 300*time.Millisecond)
+	c.RunCLI(t, "drain", "proxy-1", "--wait")
+	testenv.WaitUntil(t, "the old owner has dropped its sessions", func() bool { return c.readGauge("proxy-1", "sessions_active") == 0 })
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	if count := stopLoad(); count > 0 {
+		t.Fatalf("%d sessions were disconnected", count)
+	}
+	runConcurrently(t, len(clients), func(index int) error { return clients[index].runExchanges(trigger, recipient) })
+	c.checkHistories(clients...)
+}
+
+func TestOverloadedProxyGivesItsSessionsAway(t *testing.T) {
+	t.Parallel()
+	// A proxy reports full load while it has a file for crash points, and none otherwise.
+	const anchor = "func (s *server) getProbeStatus() flowtable.Status {"
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/steering.go", Old: "package proxy", New: `package proxy; import testos "os"`},
+		labtest.Replacement{File: "internal/proxy/steering.go", Old: anchor, New: anchor + `
+			status := flowtable.Status{Incarnation: 1, IsReady: s.isReady()}
+			if _, err := testos.Stat(s.node.Directory + "/` + crashPointFileName + `"); err == nil { status.LoadPercent = 100 }
+			if true { return status }`})
+	c := startCluster(t, "smtp", lab.Options{Binary: binary, ProxyCount: 4})
+	clients := c.startSessions(60, sender, trigger)["proxy-1"]
+	testenv.RequireNoError(t, os.WriteFile(c.getCrashPointPath("proxy-1"), nil, 0o600))
+	stopLoad := keepBusy(t, clients, 100*time.Millisecond)
+	testenv.WaitUntil(t, "the proxy has no session", func() bool { return c.readGauge("proxy-1", "sessions_active") == 0 })
+	if count := stopLoad(); count > 0 || len(clients) == 0 {
+		t.Fatalf("%d of %d sessions were disconnected", count, len(clients))
+	}
+	c.checkHistories(clients...)
+}
