@@ -27,10 +27,12 @@ type Activity struct {
 	SessionID record.SessionID
 	// Sequence is 0 for a File.
 	Sequence uint64
-	Time     time.Time
-	Event    event.Event
-	Command  string
-	File     *upload.File
+	// Epoch is as in record.Record.
+	Epoch   uint16
+	Time    time.Time
+	Event   event.Event
+	Command string
+	File    *upload.File
 }
 
 // chunk is a part of the log.
@@ -71,7 +73,7 @@ func (x *Index) readChunk(ctx context.Context, cursor *reader.Cursor, scope reco
 
 // decodeActivity skips what this version cannot decode, such as a newer event.
 func decodeActivity(entry record.Record) (Activity, bool) {
-	activity := Activity{SessionID: entry.Session, Sequence: entry.Sequence, Time: entry.Time.UTC()}
+	activity := Activity{SessionID: entry.Session, Sequence: entry.Sequence, Epoch: entry.Epoch, Time: entry.Time.UTC()}
 	if entry.Type == record.Input {
 		input, err := entry.DecodeMessage()
 		activity.Command = input.Command

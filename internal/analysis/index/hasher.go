@@ -145,7 +145,8 @@ func (h *hasher) recoverSessions(ctx context.Context, ids []record.SessionID) er
 	for _, id := range ids {
 		shard := h.findShard(id)
 		shard.discardBuffers(shard.streams[id])
-		shard.openStream(id).hasUpload = true
+		s := shard.openStream(id)
+		s.hasUpload, s.isOrdered = true, true
 	}
 	err := h.index.log.Read(ctx, record.Filter{Sessions: ids, Projection: record.ProjectUploads}, func(entry reader.Entry) error {
 		h.queueRecord(entry.Record)
@@ -159,8 +160,12 @@ func (h *hasher) recoverSessions(ctx context.Context, ids []record.SessionID) er
 		return err
 	}
 	for _, id := range ids {
-		switch s := h.findShard(id).streams[id]; {
-		case s == nil:
+		s := h.findShard(id).streams[id]
+		if s == nil {
+			continue
+		}
+		s.isOrdered = false
+		switch {
 		case err != nil:
 			s.needsRecovery = true
 		case s.hasExpiredGap(startTime) || startTime.Sub(s.progressTime) > idleTimeout:

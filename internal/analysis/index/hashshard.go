@@ -39,13 +39,17 @@ type stream struct {
 	extractor upload.Extractor
 	// lastSequence is the last record that extractor has processed.
 	lastSequence uint64
-	reordered    map[uint64]record.Record
+	// epoch is the highest of the records that have arrived.
+	epoch     uint16
+	reordered map[uint64]record.Record
 	// progressTime is the time of record lastSequence, or of the record that opened a gap.
 	progressTime time.Time
 	// hasUpload is true if the session is in the open_uploads table.
 	hasUpload bool
 	// needsRecovery is true if a record that the stream lacks will not arrive again.
 	needsRecovery bool
+	// isOrdered is true while the records come from a recovery.
+	isOrdered bool
 }
 
 // sweepStreams releases idle streams, and returns the sessions to recover.
@@ -86,6 +90,12 @@ func (h *hashShard) addRecord(entry record.Record) {
 	if startsUpload {
 		s.hasUpload, h.openChanges[entry.Session] = true, true
 	}
+	if entry.Epoch != s.epoch && !s.isOrdered && (s.lastSequence > 0 || len(s.reordered) > 0) {
+		// Only an ordered read can tell which records of the earlier owner are void.
+		h.discardBuffers(s)
+		s.needsRecovery = true
+	}
+	s.epoch = max(s.epoch, entry.Epoch)
 	_, isDuplicate := s.reordered[entry.Sequence]
 	switch {
 	case isDuplicate || entry.Sequence <= s.lastSequence || s.needsRecovery:

@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"decoysplice/internal/protocol/event"
@@ -43,8 +44,7 @@ func (l proxyLosses) applyToSession(t *transaction, state *sessionState) (terms 
 		return []term{newTerm(termClosed, "")}
 	}
 	if state.ProxyLost {
-		state.EndTime, state.ProxyLost = time.Time{}, false
-		t.removeTerm(state.number, newTerm(termClosed, ""))
+		t.reopenSession(state)
 	}
 	return nil
 }
@@ -59,6 +59,27 @@ func (l proxyLosses) closeLostSessions(t *transaction) {
 		}
 	})
 	postings.savePostings(t)
+}
+
+// applyEpoch returns activities without the close of a proxy that has lost the session
+// to another, and undoes such a close if it has arrived first.
+func (t *transaction) applyEpoch(state *sessionState, activities []Activity) []Activity {
+	previousEpoch := state.Epoch
+	for _, activity := range activities {
+		state.Epoch = max(state.Epoch, activity.Epoch)
+	}
+	if state.Epoch > previousEpoch && !state.EndTime.IsZero() {
+		t.reopenSession(state)
+	}
+	return slices.DeleteFunc(activities, func(activity Activity) bool {
+		_, isClose := activity.Event.(event.Close)
+		return isClose && activity.Epoch < state.Epoch
+	})
+}
+
+func (t *transaction) reopenSession(state *sessionState) {
+	state.EndTime, state.ProxyLost = time.Time{}, false
+	t.removeTerm(state.number, newTerm(termClosed, ""))
 }
 
 func (t *transaction) removeTerm(sessionNumber int64, removed term) {

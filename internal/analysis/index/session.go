@@ -65,6 +65,8 @@ type sessionState struct {
 	// LastTime is that of the latest activity, and MigrationTime that of the move to Proxy.
 	LastTime      time.Time `json:"last_time,omitzero"`
 	MigrationTime time.Time `json:"migration_time,omitzero"`
+	// Epoch is the highest of the session's records.
+	Epoch uint16 `json:"epoch,omitempty"`
 
 	number int64
 }

@@ -76,7 +76,7 @@ func (t *transaction) applyActivities(activities []Activity) {
 
 // applyToSession returns the terms that the session gains from activities.
 func (t *transaction) applyToSession(state *sessionState, activities []Activity, commands commandBuffer) (terms []term) {
-	for _, activity := range activities {
+	for _, activity := range t.applyEpoch(state, activities) {
 		if activity.Time.After(state.LastTime) {
 			state.LastTime = activity.Time
 		}
