@@ -22,6 +22,7 @@ func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool
 		Tier:           tier,
 		Binding:        binding,
 		Speculative:    speculative,
+		Slot:           (*relay)(e).takeLegSlotLocked(tier),
 		HasWrites:      tier == protocol.Full && e.machine != nil && e.machine.HasUnsavedWrites(),
 		Detachable:     tier == protocol.Full && e.isDetachable(),
 		PrefersWholeVM: tier == protocol.Full && e.machine != nil && e.machine.PrefersWholeVM(),

@@ -49,6 +49,9 @@ type visitState struct {
 	phase  visitPhase
 	// slot is the slot that the session has published.
 	slot visit.Slot
+	// sharedSlot is the latest slot of which the machine was told. nextLegSlot is
+	// where its next full leg opens, so that only one replay ever runs there.
+	sharedSlot, nextLegSlot visit.Slot
 	// lease is that of the first leg, if the session starts in the visit's slot. It is immutable.
 	lease *pool.Lease
 	// queryCount gives the legs of account queries negative numbers.
@@ -160,14 +163,32 @@ func (c *connection) handleVisitChange() {
 	defer r.recoverPanic()
 	r.step(func(now time.Duration) {
 		status := r.visit.member.GetStatus()
-		if status.IsShared && status.Slot == r.visit.slot {
+		switch {
+		case !status.HasSlot() || status.Slot == r.visit.sharedSlot:
+		case status.Slot == r.visit.slot && status.IsShared:
+			r.visit.sharedSlot = status.Slot
 			r.machine.MarkShared()
+			r.machine.Yield(now, visitTrigger)
+		case status.Slot != r.visit.slot && r.machine.IsReadOnly():
+			// The visit had no slot when its connections began to overlap.
+			r.visit.sharedSlot, r.visit.nextLegSlot = status.Slot, status.Slot
+			r.machine.MarkShared()
+			r.machine.RestartHandoff(now, visitTrigger)
 		}
 		if status.IsContended && r.visit.phase == visitHolding {
 			r.visit.phase = visitYielding
 			r.machine.Yield(now, visitTrigger)
 		}
 	})
+}
+
+// takeLegSlotLocked returns the zero Slot if a leg of tier needs a new one.
+func (r *relay) takeLegSlotLocked(tier protocol.Tier) (slot visit.Slot) {
+	if tier == protocol.Full && r.visit.nextLegSlot != slot {
+		slot, r.visit.nextLegSlot = r.visit.nextLegSlot, slot
+		r.visit.member.MarkShared()
+	}
+	return slot
 }
 
 func (e *effects) RetainLeg(id session.LegID) {

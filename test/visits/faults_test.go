@@ -1,6 +1,9 @@
 package visits
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,4 +47,33 @@ func TestVisitsSurviveTheirOwnersAndProxies(t *testing.T) {
 	t.Log("a visit whose slot is destroyed starts over")
 	testenv.RequireNoError(t, v.Kill("agent-1"))
 	expectInEachVisit("cat /tmp/f", "cat: /tmp/f: No such file or directory")
+}
+
+func TestConnectionsUniteOnceASlotIsFree(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: 1, CheapCounts: map[string]int{"ssh": 3}})
+	v := c.newVisitor(t, "ssh")
+	occupant := v.withSource(1).openClient()
+	occupant.expectLine(trigger, triggerReply)
+	first := v.openClient()
+	first.expectLine("cd /tmp; pwd", "/tmp")
+	second := v.openClient()
+	second.expectLine("pwd", "/root")
+	occupant.logOut()
+	v.waitUntilLogged(1, `"source":"`+occupant.source.String(), `"end_time"`)
+
+	second.expectLine("echo content > /tmp/f; "+trigger, triggerReply)
+	v.waitUntilLogged(3, `"tier":"full"`)
+	first.expectLine("cat f", "content")
+}
+
+// waitUntilLogged waits for count lines of `sessions list --json` that have all of texts.
+func (v visitor) waitUntilLogged(count int, texts ...string) {
+	testenv.WaitUntil(v.t, fmt.Sprint(count, " sessions have ", texts), func() bool {
+		lines := strings.Split(string(v.RunCLI(v.t, "sessions", "list", "--json")), "\n")
+		for _, text := range texts {
+			lines = slices.DeleteFunc(lines, func(line string) bool { return !strings.Contains(line, text) })
+		}
+		return len(lines) == count
+	})
 }

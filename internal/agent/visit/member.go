@@ -81,6 +81,9 @@ func (m *Member) ReplaceSlot(previous, next Slot) {
 // Hold asks for the token without waiting, for a session that already runs on the cheap tier.
 func (m *Member) Hold() { m.update(func() { m.intent = intentHold }) }
 
+// MarkShared reports that the member uses the slot of another.
+func (m *Member) MarkShared() { m.update(func() { m.record.IsShared = m.record.HasSlot() }) }
+
 // Release passes the token on.
 func (m *Member) Release() { m.update(func() { m.intent = intentNone }) }
 

@@ -4,8 +4,8 @@
 // An emulator's state is private to a connection, so at most one connection of
 // a visit runs on the cheap tier: the holder of the visit's token. When another
 // connection asks for the token, the holder hands off to a new slot, publishes
-// it and releases the token. All others then attach to that slot. Nothing is
-// replayed into a slot that has been published, so a failed replay cannot
+// it and releases the token. All others then attach to that slot. No session
+// that has written is replayed into another's slot, so a failed replay cannot
 // change a visit's state.
 //
 // A visit's owners are the first two reachable agents in its rendezvous order.

@@ -10,8 +10,8 @@ import (
 // visitState is what a session shares with other connections of its attacker.
 type visitState struct {
 	// isUnsaved is set while the cheap decoy has changes that no retained slot has.
-	isUnsaved            bool
-	isYielding, isShared bool
+	isUnsaved                        bool
+	hasWritten, isYielding, isShared bool
 }
 
 // startVisit runs before the first primary is opened.
@@ -25,6 +25,18 @@ func (m *Machine) startVisit() {
 func (m *Machine) Yield(now time.Duration, trigger *rules.Trigger) {
 	m.visit.isYielding = true
 	m.Escalate(now, trigger)
+}
+
+// IsReadOnly reports whether the session is cheap and can be replayed without
+// changing a slot.
+func (m *Machine) IsReadOnly() bool {
+	return m.tier == protocol.Cheap && m.isHandoffPossible() && !m.visit.hasWritten && !m.speculation.hasUnsupported && !m.handoff.phase.isHolding()
+}
+
+// RestartHandoff is Yield with new full followers.
+func (m *Machine) RestartHandoff(now time.Duration, trigger *rules.Trigger) {
+	m.releaseFollowers(func(l *leg) bool { return l.tier == protocol.Full })
+	m.Yield(now, trigger)
 }
 
 // MarkShared reports that another connection uses the session's slot.
@@ -47,7 +59,7 @@ func (m *Machine) HasUnsavedWrites() bool { return m.visit.isUnsaved }
 // observeChange is given each delivered output.
 func (m *Machine) observeChange(output protocol.Message) {
 	if output.Has(protocol.Persistent) && m.options.Retention && m.tier == protocol.Cheap {
-		m.visit.isUnsaved = true
+		m.visit.isUnsaved, m.visit.hasWritten = true, true
 	}
 }
 
