@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,10 +24,6 @@ import (
 	"decoysplice/internal/proxy/pool"
 	"decoysplice/internal/proxy/session"
 )
-
-// visitTimeout bounds the wait for another connection's handoff, and the wait
-// for a silent agent that has the visit's slot.
-const visitTimeout = 30 * time.Second
 
 // visitTrigger hands off a session whose visit has a second connection.
 var visitTrigger = &rules.Trigger{Rule: "visit", HoldTimeout: rules.DefaultHoldTimeout}
@@ -50,18 +47,23 @@ type visitState struct {
 	// slot is the slot that the session has published.
 	slot visit.Slot
 	// sharedSlot is the latest slot of which the machine was told. nextLegSlot is
-	// where its next full leg opens, so that only one replay ever runs there.
+	// where its last full leg opens.
 	sharedSlot, nextLegSlot visit.Slot
 	// lease is that of the first leg, if the session starts in the visit's slot. It is immutable.
 	lease *pool.Lease
 	// queryCount gives the legs of account queries negative numbers.
 	queryCount int
 	// copiers runs copyWrites, which needs the transcript.
-	copiers sync.WaitGroup
+	copiers   sync.WaitGroup
+	copyCount atomic.Int32
 }
 
 func (s *server) dialVisitOwner(ctx context.Context, agentName string, binding protocol.Binding) (protocol.Conn, error) {
-	return s.decoys.OpenOnAgent(ctx, agentName, link.OpenRequest{Binding: binding, JoinsVisit: true, Replaceable: true})
+	leg, err := s.decoys.OpenOnAgent(ctx, agentName, link.OpenRequest{Binding: binding, JoinsVisit: true, Replaceable: true})
+	if errors.Is(err, pool.ErrUnreachable) {
+		return nil, visit.ErrOwnerSilent
+	}
+	return leg, err
 }
 
 func (s *server) setVisitOwners(deployment *config.Deployment) {
@@ -70,6 +72,13 @@ func (s *server) setVisitOwners(deployment *config.Deployment) {
 		names = append(names, agent.Name)
 	}
 	s.visits.SetAgents(names, deployment.ReturnTTL)
+}
+
+// getVisitTimeout bounds the wait for a silent agent, and for another connection
+// that is saving its writes.
+func (c *connection) getVisitTimeout() time.Duration {
+	const closeAndCopyTime = 20 * time.Second
+	return c.settings.deployment.Sessions.LeaseGracePeriod + closeAndCopyTime
 }
 
 // sharesMachine is false for SMTP, whose connections cannot read each other's writes.
@@ -117,7 +126,7 @@ func (c *connection) leaveVisit() {
 // acquires the token that lets the session start on the cheap tier.
 func (c *connection) enterVisit() error {
 	for c.sharesMachine() {
-		ctx, cancel := context.WithTimeout(c.socket.ctx, visitTimeout)
+		ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 		record := c.visit.member.Enter(ctx)
 		cancel()
 		if !record.HasSlot() {
@@ -143,7 +152,7 @@ func (c *connection) resumeVisit() {
 
 // openInSlot removes request.Slot from the visit if it no longer exists.
 func (c *connection) openInSlot(request pool.Request, legNumber int) (*pool.Lease, error) {
-	ctx, cancel := context.WithTimeout(c.socket.ctx, visitTimeout)
+	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 	defer cancel()
 	request.Binding = c.binding
 	request.Binding.Leg = legNumber
@@ -163,17 +172,10 @@ func (c *connection) handleVisitChange() {
 	defer r.recoverPanic()
 	r.step(func(now time.Duration) {
 		status := r.visit.member.GetStatus()
-		switch {
-		case !status.HasSlot() || status.Slot == r.visit.sharedSlot:
-		case status.Slot == r.visit.slot && status.IsShared:
-			r.visit.sharedSlot = status.Slot
-			r.machine.MarkShared()
-			r.machine.Yield(now, visitTrigger)
-		case status.Slot != r.visit.slot && r.machine.IsReadOnly():
-			// The visit had no slot when its connections began to overlap.
+		isOwnSlot := status.Slot == r.visit.slot
+		if status.HasSlot() && status.Slot != r.visit.sharedSlot && (status.IsShared || !isOwnSlot) {
 			r.visit.sharedSlot, r.visit.nextLegSlot = status.Slot, status.Slot
-			r.machine.MarkShared()
-			r.machine.RestartHandoff(now, visitTrigger)
+			r.machine.FollowVisit(now, visitTrigger, isOwnSlot)
 		}
 		if status.IsContended && r.visit.phase == visitHolding {
 			r.visit.phase = visitYielding
@@ -224,7 +226,7 @@ func (r *relay) advanceVisitLocked() {
 		return
 	case r.closeReason != "", v.phase != visitReleased && r.machine.GetTier() == protocol.Full:
 	case v.phase == visitYielding && !r.machine.IsHandoffPending():
-		r.Record(event.Refusal{Request: "visit", Detail: "the session stays on its decoy, apart from the visit's other connections"})
+		r.Record(event.Refusal{Request: "visit", Detail: "the session was not handed off for the visit's next connection"})
 	default:
 		return
 	}

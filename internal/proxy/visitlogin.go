@@ -24,7 +24,7 @@ func (c *connection) ChoosePassword(user, password string) (isAccepted bool) {
 	default:
 		c.visit.member = visit.NewClient(nil).Join(c.binding, func() {})
 	}
-	ctx, cancel := context.WithTimeout(c.socket.ctx, visitTimeout)
+	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 	defer cancel()
 	c.visit.member.ReadRecord(ctx)
 	return c.visit.member.TryPassword(user, password, account.Attempt)
@@ -36,7 +36,7 @@ func (c *connection) QueryAccount(query protocol.AccountQuery) (account protocol
 	if !c.sharesMachine() {
 		return account
 	}
-	ctx, cancel := context.WithTimeout(c.socket.ctx, visitTimeout)
+	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 	defer cancel()
 	record, isLocked := c.visit.member.ReadRecord(ctx)
 	// An emulator can hold a new key, whereas a change of a password escalates.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"decoysplice/internal/base/backoff"
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
@@ -16,7 +18,6 @@ import (
 const (
 	// copyLegNumber is above the number of any leg of the state machine.
 	copyLegNumber = 1 << 20
-	copyTimeout   = 20 * time.Second
 	// scriptTimeout bounds the wait for a last line, which may never have finished.
 	scriptTimeout = 5 * time.Second
 	// pendingReplyLimit exceeds the open exchanges of a session.
@@ -29,22 +30,37 @@ const (
 func (r *relay) copyWrites(endOffset int64) {
 	defer r.recoverPanic()
 	defer r.visit.member.Release()
-	ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), r.settings.deployment.Sessions.LeaseGracePeriod+scriptTimeout)
 	defer cancel()
-	binding := r.binding
-	binding.Leg = copyLegNumber + int(endOffset)
-	lease, err := r.server.decoys.Open(ctx, pool.Request{Tier: protocol.Full, Binding: binding, Speculative: true, HasWrites: true})
-	if err == nil {
-		context.AfterFunc(ctx, func() { lease.Close() })
-		err = r.repeatInputs(ctx, lease, endOffset)
+	request := pool.Request{Tier: protocol.Full, Binding: r.binding, Speculative: true, HasWrites: true, EncodeHostKeys: r.encodeHostKeys}
+	retry, err := backoff.Backoff{Minimum: 50 * time.Millisecond, Maximum: 2 * time.Second}, pool.ErrUnavailable
+	for r.server.decoys.HasCandidates(request) && ctx.Err() == nil {
+		request.Binding.Leg = copyLegNumber + int(r.visit.copyCount.Add(1))
+		err = r.copyToNewSlot(ctx, request, endOffset)
+		if err == nil {
+			return
+		}
+		sleep.For(ctx, retry.RecordFailure())
 	}
+	r.Record(event.Refusal{Request: "visit", Detail: "the session's writes were not saved: " + err.Error()})
+}
+
+func (r *relay) copyToNewSlot(ctx context.Context, request pool.Request, endOffset int64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	lease, err := r.server.decoys.Open(ctx, request)
 	if err != nil {
-		r.Record(event.Refusal{Request: "visit", Detail: "the session's writes were not saved: " + err.Error()})
-		return
+		return err
+	}
+	context.AfterFunc(ctx, func() { lease.Close() })
+	lease.Claim(func() {})
+	if err := r.repeatInputs(ctx, lease, endOffset); err != nil {
+		return err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.publishSlotLocked(lease, binding.Leg)
+	r.publishSlotLocked(lease, request.Binding.Leg)
+	return nil
 }
 
 // findStopOffsets returns the offset of each channel's first command that failed

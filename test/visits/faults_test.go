@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,12 +29,16 @@ func TestVisitsSurviveTheirOwnersAndProxies(t *testing.T) {
 		expectInEachVisit("cat /tmp/f", "content")
 	}
 
-	t.Log("a silent agent keeps its slots")
-	testenv.RequireNoError(t, v.Pause("agent-1"))
-	resumed := make(chan error, 1)
-	time.AfterFunc(3*time.Second, func() { resumed <- v.Resume("agent-1") })
+	t.Log("silent agents keep their visits and slots")
+	waitForResume := v.pauseNodes(4*time.Second, "agent-1", "agent-2")
 	expectInEachVisit("cat /tmp/f", "content")
-	testenv.RequireNoError(t, <-resumed)
+	waitForResume()
+
+	t.Log("a write waits for a silent full machine")
+	waitForResume = v.pauseNodes(12*time.Second, "full-host-1")
+	v.withSource(50).expectOnce("echo late > /tmp/f", "")
+	v.withSource(50).expectOnce("cat /tmp/f", "late")
+	waitForResume()
 
 	t.Log("proxies hold no state of a visit")
 	for _, name := range []string{"proxy-1", "proxy-2"} {
@@ -49,6 +54,21 @@ func TestVisitsSurviveTheirOwnersAndProxies(t *testing.T) {
 	expectInEachVisit("cat /tmp/f", "cat: /tmp/f: No such file or directory")
 }
 
+func (v visitor) pauseNodes(duration time.Duration, names ...string) (waitForResume func()) {
+	var resumers sync.WaitGroup
+	for _, name := range names {
+		testenv.RequireNoError(v.t, v.Pause(name))
+		resumers.Go(func() {
+			time.Sleep(duration)
+			if err := v.Resume(name); err != nil {
+				v.t.Error(err)
+			}
+		})
+	}
+	v.t.Cleanup(resumers.Wait)
+	return resumers.Wait
+}
+
 func TestConnectionsUniteOnceASlotIsFree(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: 1, CheapCounts: map[string]int{"ssh": 3}})
@@ -60,20 +80,19 @@ func TestConnectionsUniteOnceASlotIsFree(t *testing.T) {
 	second := v.openClient()
 	second.expectLine("pwd", "/root")
 	occupant.logOut()
-	v.waitUntilLogged(1, `"source":"`+occupant.source.String(), `"end_time"`)
+	v.waitUntilLogged(`"source":"`+occupant.source.String(), `"end_time"`)
 
 	second.expectLine("echo content > /tmp/f; "+trigger, triggerReply)
-	v.waitUntilLogged(3, `"tier":"full"`)
 	first.expectLine("cat f", "content")
 }
 
-// waitUntilLogged waits for count lines of `sessions list --json` that have all of texts.
-func (v visitor) waitUntilLogged(count int, texts ...string) {
-	testenv.WaitUntil(v.t, fmt.Sprint(count, " sessions have ", texts), func() bool {
+// waitUntilLogged waits for a line of `sessions list --json` that has all of texts.
+func (v visitor) waitUntilLogged(texts ...string) {
+	testenv.WaitUntil(v.t, fmt.Sprint("a session has ", texts), func() bool {
 		lines := strings.Split(string(v.RunCLI(v.t, "sessions", "list", "--json")), "\n")
 		for _, text := range texts {
 			lines = slices.DeleteFunc(lines, func(line string) bool { return !strings.Contains(line, text) })
 		}
-		return len(lines) == count
+		return len(lines) > 0
 	})
 }

@@ -92,8 +92,8 @@ func checkIrreproducibleSession(v visitor) {
 	shell := v.openClient()
 	shell.runLine(irreproducibleLine)
 	shell.expectLine("echo content >> /tmp/f; echo written", "written")
-	v.expectOnce("cat /tmp/f", "content")
-	shell.expectLine("cat /tmp/f", "content")
+	v.expectOnce("cat /tmp/f; echo changed > /tmp/f", "content")
+	expectContains(v.t, shell.runLine("cat /tmp/f"), "closed by remote host") // instead of the stale content
 
 	v = v.withSource(1)
 	v.runOnce(irreproducibleLine + "; echo content >> /tmp/f")

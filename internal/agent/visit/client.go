@@ -3,6 +3,7 @@ package visit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,11 @@ const (
 	candidateCount = 4
 )
 
-// DialFunc returns the result of Directory.Join on the named agent.
+// ErrOwnerSilent reports that an agent cannot be reached, but may still have its visits.
+var ErrOwnerSilent = errors.New("the visit's owner is silent")
+
+// DialFunc returns the result of Directory.Join on the named agent. An error other
+// than ErrOwnerSilent means that the agent has lost its visits.
 type DialFunc func(ctx context.Context, agentName string, binding protocol.Binding) (protocol.Conn, error)
 
 // Client finds the owners of visits for a proxy. It is safe for concurrent use.

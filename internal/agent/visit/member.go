@@ -138,10 +138,18 @@ func (m *Member) findBlockingOwnerLocked() int {
 	return len(m.owners)
 }
 
-// hasAnswerLocked is false while only a silent owner could know the visit.
+// hasAnswerLocked is false while only silent owners could know the visit.
 func (m *Member) hasAnswerLocked() bool {
-	return slices.ContainsFunc(m.owners, (*ownerLink).isCurrent) ||
-		!slices.ContainsFunc(m.owners, func(owner *ownerLink) bool { return !owner.hasFailed })
+	silentCount := 0
+	for _, owner := range m.owners {
+		switch {
+		case owner.isCurrent():
+			return silentCount < ownerCount
+		case !owner.hasExited:
+			silentCount++
+		}
+	}
+	return silentCount == 0
 }
 
 // joinOwnersLocked adds links until ownerCount agents of each inventory are available.

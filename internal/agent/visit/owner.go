@@ -2,6 +2,7 @@ package visit
 
 import (
 	"encoding/json"
+	"errors"
 	"time"
 
 	"decoysplice/internal/base/backoff"
@@ -28,6 +29,8 @@ type ownerLink struct {
 	// silenceTimer runs while a view is outstanding.
 	silenceTimer        *time.Timer
 	hasFailed, isSilent bool
+	// hasExited is set if the latest failure proves that the owner has lost the visit.
+	hasExited bool
 }
 
 func startOwnerLinkLocked(m *Member, agent candidate) *ownerLink {
@@ -65,7 +68,7 @@ func (o *ownerLink) setIntent(next intent) {
 func (o *ownerLink) maintainMembership() {
 	m := o.member
 	defer o.silenceTimer.Stop()
-	retry := backoff.Backoff{Minimum: 250 * time.Millisecond, Maximum: 5 * time.Second}
+	retry := backoff.Backoff{Minimum: 250 * time.Millisecond, Maximum: time.Second}
 	for {
 		conn, err := m.client.dial(m.ctx, o.name, m.binding)
 		if err == nil {
@@ -75,6 +78,7 @@ func (o *ownerLink) maintainMembership() {
 		}
 		m.update(func() {
 			o.conn, o.view, o.hasFailed = nil, nil, true
+			o.hasExited = err != nil && !errors.Is(err, ErrOwnerSilent)
 			m.joinOwnersLocked()
 		})
 		if !sleep.For(m.ctx, retry.RecordFailure()) {

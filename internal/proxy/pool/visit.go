@@ -50,3 +50,10 @@ func (p *Pool) acceptsSessions(decoyName string) bool {
 	defer p.mutex.Unlock()
 	return p.members[decoyName] != nil && !p.members[decoyName].Drained
 }
+
+// HasCandidates reports whether the inventory has a decoy for request, available or not.
+func (p *Pool) HasCandidates(request Request) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.listCandidatesLocked(request)) > 0
+}

@@ -66,7 +66,8 @@ func (m *Machine) beginHold(phase handoffPhase, trigger *rules.Trigger, command 
 }
 
 func (m *Machine) isHandoffPossible() bool {
-	return m.pinCause == "" && len(m.handoff.divergedDecoys) < fullDivergenceLimit && m.handoff.phase != phaseFailed
+	return m.pinCause == "" && len(m.handoff.divergedDecoys) < fullDivergenceLimit && m.handoff.phase != phaseFailed &&
+		(!m.visit.isStale || m.findRole(roleTarget) != nil)
 }
 
 func (m *Machine) advanceHandoff() {
@@ -112,7 +113,7 @@ func (m *Machine) getHoldExtension() time.Duration {
 func (m *Machine) manageTargets() {
 	h := &m.handoff
 	switch leader, last := m.rankFollowers(roleTarget); {
-	case m.closeReason != "":
+	case m.closeReason != "" || m.visit.isStale:
 	case last != leader && !h.phase.isHolding() && m.isCaughtUp(leader) && !m.isSuspect(leader):
 		m.closeLeg(last)
 	case leader != nil:

@@ -78,6 +78,10 @@ func (m *Machine) dispatchInputs() {
 			return
 		}
 		m.changed = true
+		if m.isStaleCommand(head.message) {
+			m.blockStaleCommand()
+			return
+		}
 		if m.tier == protocol.Cheap && !head.isClassified {
 			m.classifyInput(head)
 			continue

@@ -12,6 +12,11 @@ type visitState struct {
 	// isUnsaved is set while the cheap decoy has changes that no retained slot has.
 	isUnsaved                        bool
 	hasWritten, isYielding, isShared bool
+	// isStale limits the session to the one target that is in the visit's slot.
+	isStale bool
+	// lastHold is the trigger of the hold that a stale session has left.
+	lastHold    *rules.Trigger
+	retainedLeg LegID
 }
 
 // startVisit runs before the first primary is opened.
@@ -27,20 +32,39 @@ func (m *Machine) Yield(now time.Duration, trigger *rules.Trigger) {
 	m.Escalate(now, trigger)
 }
 
-// IsReadOnly reports whether the session is cheap and can be replayed without
-// changing a slot.
-func (m *Machine) IsReadOnly() bool {
-	return m.tier == protocol.Cheap && m.isHandoffPossible() && !m.visit.hasWritten && !m.speculation.hasUnsupported && !m.handoff.phase.isHolding()
-}
-
-// RestartHandoff is Yield with new full followers.
-func (m *Machine) RestartHandoff(now time.Duration, trigger *rules.Trigger) {
-	m.releaseFollowers(func(l *leg) bool { return l.tier == protocol.Full })
+// FollowVisit reports that other connections use the visit's slot, so that a cheap
+// primary's state is stale. isOwnSlot says whether this session has retained it.
+// The session moves there, or else closes at its next command. A full leg that
+// this call opens must be in that slot.
+func (m *Machine) FollowVisit(now time.Duration, trigger *rules.Trigger, isOwnSlot bool) {
+	m.now = now
+	m.MarkShared()
+	if m.tier == protocol.Full || m.closeReason != "" {
+		return
+	}
+	m.releaseFollowers(func(l *leg) bool { return l.tier == protocol.Full && (!isOwnSlot || l.id != m.visit.retainedLeg) })
+	// Only a replay without writes leaves the slot unchanged if it fails.
+	if !isOwnSlot && !m.visit.hasWritten && !m.speculation.hasUnsupported && m.isHandoffPossible() {
+		m.openFollower(roleTarget)
+	}
+	m.visit.isStale, m.visit.lastHold = true, trigger
 	m.Yield(now, trigger)
 }
 
-// MarkShared reports that another connection uses the session's slot.
-func (m *Machine) MarkShared() { m.visit.isShared = true }
+// isStaleCommand reports whether the cheap primary must not be sent input.
+func (m *Machine) isStaleCommand(input protocol.Message) bool {
+	return m.visit.isStale && m.tier == protocol.Cheap && isTimed(input) && !isKeystroke(input)
+}
+
+// blockStaleCommand waits once for a late handoff.
+func (m *Machine) blockStaleCommand() {
+	if m.visit.lastHold == nil || !m.IsHandoffPending() {
+		m.beginClose("visit: no replay can move the session to its visit's slot")
+		return
+	}
+	m.beginHold(phaseHoldingTrigger, m.visit.lastHold, "", m.options.UnsupportedTimeout)
+	m.visit.lastHold = nil
+}
 
 // GetTier returns the tier of the primary.
 func (m *Machine) GetTier() protocol.Tier { return m.tier }
@@ -80,7 +104,7 @@ func (m *Machine) retainSlot(l *leg) {
 	if m.options.Retention {
 		m.effects.RetainLeg(l.id)
 	}
-	m.visit.isUnsaved = false
+	m.visit.isUnsaved, m.visit.retainedLeg = false, l.id
 }
 
 func (m *Machine) hasWorkAfterClose() bool {
@@ -90,3 +114,6 @@ func (m *Machine) hasWorkAfterClose() bool {
 // isSlotPrivate reports whether no other connection can have changed the slot
 // of the full primary.
 func (m *Machine) isSlotPrivate() bool { return !m.visit.isShared }
+
+// MarkShared forbids the replay of a lost slot, which another connection has used.
+func (m *Machine) MarkShared() { m.visit.isShared = true }
