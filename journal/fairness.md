@@ -1,0 +1,44 @@
+# Fairness among sources
+
+## Problem
+
+On cf83a1b, one source could hold every slot or connection, relay attempts erased escalated visits' files, and an overload
+slowed established shells without refusing anybody. Fixed quotas do not fit: one source brings a ninth of the peak, and 92% of
+`storm-skew`.
+
+## Slots and connections
+
+One rule, in `base/fairshare`, applies only at a limit: a client yields when its idle time, multiplied by its source's excess
+over the requester, reaches three minutes. With 200 slots that is a second; with one, three minutes. A source with over half
+yields at once. Plain max-min fairness was rejected on paper: in `storm-exhausted`, it would close active sessions of a source
+that is ahead by chance.
+
+A claim does not mean an escalation, since a follower that saves writes is claimed too. Ranking by claims let 32 sessions that
+never escalated erase all four escalated visits in `TestScarceSlotsAreShared`. The retain request now carries the rank.
+
+Default lab on 32 shared cores at a load average of 100 to 220, one run each:
+
+| Case | `return_ttl` 10m | `return_ttl` 0 |
+|---|---|---|
+| One source opens 330 sessions that escalate and idle; handoffs of others | 53 of 53 | 53 of 53 |
+| Then three sources open 6,000 silent connections each; SSH handoffs of others | 50 of 50 | 48 of 50 |
+| Modbus reads of others meanwhile | 50 of 50 | 50 of 50 |
+
+## Overload
+
+The signal is the time to open an emulator, which passes the queues of proxy, agent and host.
+
+The first controller, after CoDel, required the fastest open of 100 ms to exceed 30 ms, and began at 160 connections a second
+per core. With 4,000 clients that ran `ls -l /etc`, the cluster collapsed all the same, and the timed shell did not finish 200
+commands in three minutes. The shipped one requires most opens to exceed 20 ms, begins at half the rate, and recovers more
+slowly. It was measured only with the lighter `uname -a`.
+
+`BenchmarkShellDuringOverload`: lab and 4,000 clients on 4 of 32 cores, which other jobs shared (load average 57 to 163).
+Alternating runs, times in ms:
+
+| Pacing of new connections | p50 | p95 | Maximum | Refused |
+|---|---|---|---|---|
+| On | 18, 31, 75 | 77, 97, 265 | 311, 173, 842 | 2,075, 1,451, 2,259 |
+| Off | 75, 95, 254 | 314, 508, 881 | 541, 961, 2,054 | 0 |
+
+Admission cannot help if sessions that are already established become busy.
