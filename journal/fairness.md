@@ -21,7 +21,7 @@ Default lab on 32 shared cores at a load average of 100 to 220, one run each:
 | Case | `return_ttl` 10m | `return_ttl` 0 |
 |---|---|---|
 | One source opens 330 sessions that escalate and idle; handoffs of others | 53 of 53 | 53 of 53 |
-| Then three sources open 6,000 silent connections each; SSH handoffs of others | 50 of 50 | 48 of 50 |
+| Then three sources open 6,000 silent connections each; SSH handoffs of others | 50 of 50 | 48 of 50 (cause not found); 50 of 50 in a second run at a load of 60 |
 | Modbus reads of others meanwhile | 50 of 50 | 50 of 50 |
 
 ## Overload
