@@ -190,7 +190,7 @@ scripts:
     handoff: forbidden
     steps:
       - login: valid
-      - {exec: 'echo $RANDOM$RANDOM$RANDOM | cat > /tmp/{{session_id}}; sha256sum /tmp/{{session_id}}', expect: '^(?P<digest>\w+) '}
+      - {exec: 'echo $((RANDOM*32768+RANDOM)) | cat > /tmp/{{session_id}}; sha256sum /tmp/{{session_id}}', expect: '^(?P<digest>\w+) '}
       - {exec: 'echo factor 91', escalate: true, expect: '^factor 91$'}
       - {exec: 'sha256sum /tmp/{{session_id}}', expect: '^{{digest}} '}
   ssh_one_machine_differs:

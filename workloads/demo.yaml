@@ -44,6 +44,6 @@ scripts:
     handoff: forbidden
     steps:
       - login: valid
-      - {exec: 'echo $RANDOM$RANDOM$RANDOM | cat > /tmp/key; sha256sum /tmp/key', expect: '^(?P<digest>\w{64}) '}
+      - {exec: 'echo $((RANDOM*32768+RANDOM)) | cat > /tmp/key; sha256sum /tmp/key', expect: '^(?P<digest>\w{64}) '}
       - {exec: 'chmod +x /tmp/key', escalate: true}
       - {exec: 'sha256sum /tmp/key', expect: '^{{digest}} '}

@@ -61,7 +61,8 @@ const (
 	Opaque
 	// Unsupported marks the first output of an emulator's reply to an input that
 	// it cannot answer as the full machine would. That reply is the real server's
-	// failure for lack of resources, and the input has had no effect.
+	// failure for lack of resources, and the input has had no effect, unless the
+	// reply is true as it stands: echo, a greeting or the digest of a volatile value.
 	Unsupported
 	// Persistent marks an emulator's output for an input that changed state
 	// which a later connection would see on a real host, such as a file.

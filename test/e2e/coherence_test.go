@@ -85,7 +85,7 @@ func checkTypeAhead(g *target) {
 }
 
 func checkDivergenceInScript(g *target) {
-	g.runScript("echo $RANDOM$RANDOM$RANDOM | sha256sum", "echo chmod +x a", "echo chmod +x b", "")
+	g.runScript("echo $((RANDOM*32768+RANDOM)) | sha256sum", "echo chmod +x a", "echo chmod +x b", "")
 	details := string(g.RunCLI(g.t, "sessions", "show", g.expectSession("cheap", "aborted").ID))
 	if !strings.Contains(details, "+++ actual") || strings.Contains(details, "hold timeout") {
 		g.t.Errorf("expected a divergence with its diff:\n%s", details)

@@ -92,7 +92,7 @@ func checkUnsupportedInput(g *target) {
 
 func checkDerivedRandomData(g *target) {
 	run := g.openExecSession()
-	digest := run("echo $RANDOM$RANDOM$RANDOM | cat > /tmp/key; sha256sum /tmp/key")
+	digest := run("echo $((RANDOM*32768+RANDOM)) | cat > /tmp/key; sha256sum /tmp/key")
 	run("chmod +x /tmp/key")
 	g.expectSession("cheap", "aborted")
 	expectEqual(g.t, run("sha256sum /tmp/key"), digest)

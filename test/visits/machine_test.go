@@ -10,7 +10,7 @@ import (
 )
 
 // irreproducibleLine gives a different reply on every decoy.
-const irreproducibleLine = "echo $RANDOM$RANDOM$RANDOM | sha256sum"
+const irreproducibleLine = "echo $((RANDOM*32768+RANDOM)) | sha256sum"
 
 // runChecks runs each check in parallel on its own address of one lab.
 func runChecks(t *testing.T, options lab.Options, checks map[string]map[string]func(visitor)) {

@@ -85,7 +85,7 @@ func (c *channel) runLoginShell(p *kernel.Process, isFirst bool) int {
 		mode = c.terminal.selectMode()
 	}
 	key := profile.FormatShellKey(p.Account.UID == 0, mode)
-	p.RequireExactDisplay(!p.Profile.IsUnsupported(key))
+	p.EscalateUnless(!p.Profile.IsUnsupported(key))
 	if !isFirst {
 		key += profile.SuffixRepeated
 	}
@@ -126,7 +126,7 @@ func (c *channel) handleInput(input protocol.Message) {
 			c.terminal.resize(size)
 		}
 	case input.Kind == shell.KindSignal && shell.IsDeliveredSignal(string(input.Data)):
-		c.session.system.RequireExactDisplay(c.terminal == nil) // an interactive shell handles signals
+		c.session.system.EscalateUnless(c.terminal == nil) // an interactive shell handles signals
 		c.session.system.SignalGroup(c.process.GroupID, string(input.Data))
 	}
 }

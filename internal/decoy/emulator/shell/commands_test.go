@@ -116,10 +116,20 @@ func TestUnsupportedInputIsFlaggedOnTheFirstOutput(t *testing.T) {
 	}
 }
 
-func TestStoredTimesAndJobsArePersistent(t *testing.T) {
+func TestStoredClockEscalates(t *testing.T) {
 	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
 	client.StartTerminal("dumb", 80)
-	for line, expected := range map[string]bool{"date; A=$$": false, "A=$(date)": true, "sleep 400 &": true} {
+	for line, expected := range map[string]bool{"date > /dev/null; echo $(date)": false, "A=$(date)": true, "date +%s > /tmp/d": true} {
+		if actual := client.TypeLine(line).Has(protocol.Unsupported); actual != expected {
+			t.Errorf("%q: Unsupported is %t, expected %t", line, actual, expected)
+		}
+	}
+}
+
+func TestStoredGaugesAndJobsArePersistent(t *testing.T) {
+	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
+	client.StartTerminal("dumb", 80)
+	for line, expected := range map[string]bool{"date; A=$$": false, "A=$(free)": true, "sleep 400 &": true} {
 		if actual := client.TypeLine(line).Has(protocol.Persistent); actual != expected {
 			t.Errorf("%q: Persistent is %t, expected %t", line, actual, expected)
 		}
@@ -137,9 +147,18 @@ func TestFileChangesArePersistent(t *testing.T) {
 
 func TestDerivedDataHasNoFields(t *testing.T) {
 	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
-	for _, command := range []string{"date | sha256sum", "echo $RANDOM | wc -c", "echo $((RANDOM+1))", "mktemp | base64", "cut -d- -f1 /proc/sys/kernel/random/uuid"} {
+	for _, command := range []string{"echo $RANDOM | wc -c", "echo $((RANDOM+1))", "mktemp | base64", "cut -d- -f1 /proc/sys/kernel/random/uuid"} {
 		if output := client.RunCommand(command)[0]; len(output.Data) == 0 || len(output.Fields) > 0 || output.Has(protocol.Unsupported) {
 			t.Errorf("%q: output %+v, expected plain data", command, output)
+		}
+	}
+}
+
+func TestDigestOfVolatileValueEscalatesButIsAnswered(t *testing.T) {
+	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
+	for _, command := range []string{"date +%s | sha256sum", "echo $RANDOM | md5sum", "base64 /proc/uptime"} {
+		if reply := client.RunCommand(command); !reply[0].Has(protocol.Unsupported) || reply.GetText(shell.KindExitStatus) != "0" || len(reply[0].Fields) > 0 {
+			t.Errorf("%q: reply %+v, expected an Unsupported success without fields", command, reply)
 		}
 	}
 }

@@ -179,3 +179,29 @@ func BenchmarkIdleTerminal(b *testing.B) {
 	}
 	b.ReportMetric(float64(measureHeap()-initialSize)/float64(b.N), "bytes/session")
 }
+
+// BenchmarkSession runs the three kinds of session that dominate the peak workload.
+func BenchmarkSession(b *testing.B) {
+	const survey = `uname -a;whoami;grep -c ^processor /proc/cpuinfo;free -m | grep Mem | awk '{print $2, $3}';lscpu | grep -i model;` +
+		`ls -lh $(which ls);crontab -l;w;df -h | head -n 2;cat /proc/mounts | head -n 3;echo Y2hlY2s= | base64 -d;uptime;mktemp -d`
+	for name, run := range map[string]func(*probe.Client){
+		"one command": func(c *probe.Client) { c.RunCommand("uname -s -v -n -r -m") },
+		"upload":      func(c *probe.Client) { uploadFile(c, "/tmp/f", 64) },
+		"survey": func(c *probe.Client) {
+			for command := range strings.SplitSeq(survey, ";") {
+				c.RunCommand(command)
+			}
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			open := getFixture(b).emulator.Open
+			b.ReportAllocs()
+			for b.Loop() {
+				client, err := probe.Open(b.Context(), open, newBinding("root"))
+				testenv.RequireNoError(b, err)
+				run(client)
+				testenv.RequireNoError(b, client.Close())
+			}
+		})
+	}
+}

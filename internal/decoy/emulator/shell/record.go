@@ -61,8 +61,7 @@ func (r *recorder) recordOutputs() {
 	}
 	// Bots read this program to find the architecture.
 	r.recordCommand(profile.PrefixBinaryFile+"/usr/bin/echo", "base64 -w 0 /usr/bin/echo")
-	// These are recorded only if they hold no secret: no password hash, and no change from the default.
-	r.recordCommand(profile.PrefixFile+"/etc/shadow", `! grep -qv '^[^:]*:[*!]\{1,2\}:' /etc/shadow && cat /etc/shadow`)
+	// Only the default file is known to hold no secret.
 	r.recordCommand(profile.PrefixFile+"/root/.bashrc", "cmp -s /root/.bashrc /usr/share/base-files/dot.bashrc && cat /root/.bashrc")
 	commands := append(slices.Clone(RecordedCommands), profile.MountCommand)
 	for _, letter := range programs.UnameOptions {

@@ -44,7 +44,7 @@ func newTerminal(c *channel) *terminal {
 	}
 	t.editor.IsDumb = request.Term == "dumb" || !slices.Contains(system.Profile.ListLines(profile.KeyTerminalTypes), request.Term)
 	t.editor.IsXterm = strings.HasPrefix(request.Term, "xterm")
-	system.RequireExactDisplay(hasDefaultModes(request.Modes))
+	system.EscalateUnless(hasDefaultModes(request.Modes))
 	return t
 }
 
@@ -98,7 +98,7 @@ func (t *terminal) readLine(prompt text.Text) (string, error) {
 		}
 		var result readline.Result
 		result, t.unreadKeys = t.editor.Feed(t.unreadKeys)
-		p.RequireExactDisplay(!result.IsApproximate)
+		p.EscalateUnless(!result.IsApproximate)
 		c.writeStream(p, shell.KindData, protocol.Opaque, text.New(result.Echo))
 		c.writeStream(p, shell.KindData, 0, text.New(result.Trailer))
 		switch result.Outcome {
@@ -157,7 +157,7 @@ func (t *terminal) applyCanonicalKey(key byte) (echo string) {
 			t.partialLine, echo = t.partialLine[:len(t.partialLine)-1], "\b \b"
 		}
 	default:
-		system.RequireExactDisplay(key >= ' ' || key == '\t')
+		system.EscalateUnless(key >= ' ' || key == '\t')
 		if echo = string([]byte{key}); len(t.partialLine) < lineSizeLimit {
 			t.partialLine = append(t.partialLine, key)
 		}
@@ -172,7 +172,7 @@ func (t *terminal) resize(size shell.Size) {
 	}
 	if c.setup.Terminal.Size, t.ColumnCount = size, getColumnCount(size); t.isEditing {
 		result := t.editor.Resize(t.ColumnCount)
-		c.session.system.RequireExactDisplay(!result.IsApproximate)
+		c.session.system.EscalateUnless(!result.IsApproximate)
 		c.queueStream(shell.KindData, 0, text.New(result.Echo))
 	}
 }

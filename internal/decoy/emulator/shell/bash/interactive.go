@@ -36,7 +36,7 @@ func RunInteractive(p *kernel.Process, environment []string, mode string, readLi
 		case errors.Is(err, ErrInterrupted):
 			s.status = statusInterrupted
 		case err != nil:
-			s.RequireExactDisplay(source == "")
+			s.EscalateUnless(source == "")
 			s.runExit("exit", nil)
 		default:
 			s.runInputCommand(source)
@@ -87,7 +87,7 @@ func (s *interpreter) expandPrompt() text.Text {
 	for _, match := range promptElement.FindAllStringSubmatchIndex(template, -1) {
 		prompt.AppendString(template[end:match[0]])
 		if end = match[1]; match[2] >= 0 {
-			s.RequireExactDisplay(s.variables[template[match[2]:match[3]]].value.Data == "")
+			s.EscalateUnless(s.variables[template[match[2]:match[3]]].value.Data == "")
 		} else if prompt.Len() < kernel.StepCost {
 			prompt.Append(s.expandPromptEscape(template[match[0]:end]))
 		}
@@ -123,7 +123,7 @@ func (s *interpreter) expandPromptEscape(escape string) text.Text {
 	case `\[`, `\]`:
 		value = ""
 	default:
-		s.RequireExactDisplay(false)
+		s.EscalateUnless(false)
 	}
 	return text.New(value)
 }

@@ -38,7 +38,7 @@ var (
 // buildEnvironment returns the variables of a shell that sshd starts in mode.
 func buildEnvironment(p *kernel.Process, mode string, client []string) []text.Text {
 	recorded, isRecorded := p.Render(profile.PrefixEnvironment + profile.FormatShellKey(p.Account.UID == 0, mode))
-	p.RequireExactDisplay(isRecorded)
+	p.EscalateUnless(isRecorded)
 	source, target := p.Binding.Source, p.Binding.Target
 	session := []string{
 		"USER=" + p.Account.Name, "LOGNAME=" + p.Account.Name, "HOME=" + p.Account.Home,
@@ -111,8 +111,8 @@ func (s *interpreter) storeVariable(name string, stored variable) {
 		return
 	}
 	s.variables[strings.Clone(name)] = stored
-	if s.SurvivesRefusal() && stored.value.DependsOnTime() {
-		s.MarkPersistent() // so that a slot repeats the command now, and stores the same value
+	if s.SurvivesRefusal() {
+		s.ReportStoredValue(stored.value)
 	}
 }
 
@@ -128,13 +128,22 @@ func (s *interpreter) listEnvironment(programPath text.Text) []text.Text {
 		hash.Write([]byte(name))
 		return hash.Sum32() % bucketCount
 	}
-	names := s.listExportedNames()
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(computeBucket(a), computeBucket(b)) })
-	var environment []text.Text
-	for _, name := range names {
-		if exported := s.variables[name]; !exported.isUnset && s.SpendBudget(exported.value.EstimateMemory()) {
-			environment = append(environment, text.Concat(text.New(name+"="), exported.value))
+	type entry struct {
+		bucket uint32
+		pair   text.Text
+	}
+	entries := make([]entry, 0, len(s.variables))
+	for name, stored := range s.variables {
+		if stored.isExported && !stored.isUnset && s.SpendBudget(stored.value.EstimateMemory()) {
+			entries = append(entries, entry{computeBucket(name), text.Join([]text.Text{text.New(name), stored.value}, "=")})
 		}
+	}
+	slices.SortFunc(entries, func(a, b entry) int {
+		return cmp.Or(cmp.Compare(a.bucket, b.bucket), strings.Compare(a.pair.Data, b.pair.Data))
+	})
+	environment := make([]text.Text, 0, len(entries)+1)
+	for _, exported := range entries {
+		environment = append(environment, exported.pair)
 	}
 	return append(environment, text.Format("_=%s", programPath))
 }

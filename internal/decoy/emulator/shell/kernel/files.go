@@ -38,7 +38,12 @@ func (f DiskFile) Read(p *Process) (text.Text, error) {
 	return data, err
 }
 
-func (f DiskFile) Write(_ *Process, data text.Text) error { return f.File.Write(data) }
+func (f DiskFile) Write(p *Process, data text.Text) error {
+	if f.Node.HasType(vfs.TypeRegular) {
+		p.ReportStoredValue(data)
+	}
+	return f.File.Write(data)
+}
 
 // Open opens path relative to the working directory.
 func (p *Process) Open(path text.Text, flags int, mode uint32) (DiskFile, error) {

@@ -3,6 +3,7 @@ package kernel
 import (
 	"slices"
 
+	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/protocol"
 )
 
@@ -65,9 +66,9 @@ func (s *System) RequireSupport(isSupported bool) {
 // CheckSupport calls MarkUnsupported if the persona lists input as not reproduced.
 func (s *System) CheckSupport(input string) { s.RequireSupport(!s.Profile.IsUnsupported(input)) }
 
-// RequireExactDisplay escalates unless isExact is true, but refuses nothing. It
-// is for a greeting, a prompt or echo, which report no result.
-func (s *System) RequireExactDisplay(isExact bool) {
+// EscalateUnless escalates unless isExact is true, but refuses nothing. It
+// is for output that is true although the full machine's may differ, such as echo.
+func (s *System) EscalateUnless(isExact bool) {
 	if !isExact {
 		s.owner.AddReplyFlags(protocol.Unsupported)
 	}
@@ -77,6 +78,15 @@ func (s *System) RequireExactDisplay(isExact bool) {
 func (s *System) MarkPersistent() {
 	if s.owner != nil {
 		s.owner.AddReplyFlags(protocol.Persistent)
+	}
+}
+
+// ReportStoredValue must follow the storing of value for later commands. A replay
+// would store a later clock, so that escalates. For a gauge, the replay starts at once.
+func (s *System) ReportStoredValue(value text.Text) {
+	s.EscalateUnless(!value.HasField(text.Date, text.Epoch, text.Seconds, text.TimeOfDay, text.Timestamp, text.Uptime))
+	if value.DependsOnTime() {
+		s.MarkPersistent()
 	}
 }
 

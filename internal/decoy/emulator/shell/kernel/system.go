@@ -114,7 +114,7 @@ func (s *System) Render(key string) (value text.Text, ok bool) {
 // FindHomeDirectory returns the directory in which a channel's program starts.
 func (s *System) FindHomeDirectory() *vfs.Node {
 	home, err := s.FileSystem.Stat(s.FileSystem.Root, s.Account.Home+"/.")
-	s.RequireExactDisplay(err == nil) // sshd prints a warning
+	s.EscalateUnless(err == nil) // sshd prints a warning
 	return cmp.Or(home, s.FileSystem.Root)
 }
 

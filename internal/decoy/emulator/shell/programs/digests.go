@@ -16,6 +16,12 @@ import (
 // The programs in this file print no fields. A hash, a length or an encoding of a
 // volatile value must be equal on the full machine, or the handoff is refused.
 
+// escalateIfVolatile hands the session off before it sees a digest that no replay
+// could reproduce. If that fails, the emulator's own result is still right.
+func escalateIfVolatile(p *kernel.Process, data text.Text) {
+	p.EscalateUnless(!data.HasField(text.Random) && !data.DependsOnTime())
+}
+
 // summarizeInput passes what it reads to visit. If visit is nil, it uses the
 // summary of a file that was too large to store.
 func summarizeInput(input *kernel.Reader, visit func(data string)) *vfs.Summary {
@@ -24,7 +30,11 @@ func summarizeInput(input *kernel.Reader, visit func(data string)) *vfs.Summary 
 	}
 	summary := vfs.NewSummary()
 	for chunk := range input.Chunks {
-		if summary.Append(chunk); visit != nil {
+		if input.Process.GetName() != "wc" { // a count rarely depends on the value
+			escalateIfVolatile(input.Process, chunk)
+		}
+		summary.Append(chunk)
+		if visit != nil {
 			visit(chunk.Data)
 		}
 	}
@@ -40,14 +50,13 @@ func runSHA256Sum(c *invocation) {
 	})
 }
 
-// runDigest refuses a volatile input, so that it cannot prevent a handoff.
 func runDigest(newHash func() hash.Hash) func(*invocation) {
 	return func(c *invocation) {
 		c.readInputs(c.reportFileError, func(name text.Text, input *kernel.Reader) {
 			c.RequireSupport(!strings.ContainsAny(name.Data, "\\\r\n"))
 			digest := newHash()
 			for chunk := range input.Chunks {
-				c.RequireSupport(len(chunk.Fields) == 0)
+				escalateIfVolatile(c.Process, chunk)
 				digest.Write(chunk.GetBytes())
 			}
 			if input.Err == nil {
@@ -167,6 +176,7 @@ func (c *invocation) encodeBase64(input *kernel.Reader) {
 	}
 	pending := ""
 	for chunk := range input.Chunks {
+		escalateIfVolatile(c.Process, chunk)
 		pending += chunk.Data
 		size := len(pending) - len(pending)%3
 		printEncoded(pending[:size])

@@ -66,6 +66,8 @@ func translatePattern(pattern string, isExtended bool) (expression string, isExa
 			return "", false
 		case isRepetition(token) && (startsBranch || previous == "^" || isRepetition(previous) || strings.Contains(token, `\`)):
 			return "", false
+		case isRepetition(token) && previous == ")" && (slices.Contains(tokens[2:index], "^") || slices.Contains(tokens[:index], "$")):
+			return "", false // glibc misses matches of an anchor in a repeated group
 		case token[0] == '\\' && !strings.ContainsAny(token[1:2], `sSwWb.[]*^$\(){}|+?/-:=" `):
 			return "", false
 		case token[0] == '[':

@@ -115,7 +115,10 @@ func (s *Server) writeFile(r *request) reply {
 	if err != nil {
 		return newStatus(err)
 	}
-	return newStatus(file.WriteAt(r.readInt64(), text.Borrow(r.ReadBytes())))
+	const minRetainedSize = 16 << 10
+	offset, data := r.readInt64(), r.ReadBytes()
+	file.RetainsWrites = len(data) >= minRetainedSize && r.Len() == 0 && offset == file.Node.Size
+	return newStatus(file.WriteAt(offset, text.Borrow(data)))
 }
 
 func (s *Server) openDirectory(r *request) reply {

@@ -159,6 +159,11 @@ func Join(parts []Text, separator string) Text {
 		return parts[0]
 	}
 	var joined Builder
+	size := 0
+	for _, part := range parts {
+		size += part.Len() + len(separator)
+	}
+	joined.data.Grow(size)
 	for index, part := range parts {
 		if index > 0 {
 			joined.AppendString(separator)
@@ -197,4 +202,9 @@ func (t Text) DependsOnTime() bool {
 	return slices.ContainsFunc(t.Fields, func(field protocol.Field) bool {
 		return !slices.Contains([]string{PID, Random, TempName, UUID}, field.Type)
 	})
+}
+
+// HasField reports whether t has a field of one of fieldTypes.
+func (t Text) HasField(fieldTypes ...string) bool {
+	return slices.ContainsFunc(t.Fields, func(field protocol.Field) bool { return slices.Contains(fieldTypes, field.Type) })
 }

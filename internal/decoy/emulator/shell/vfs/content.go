@@ -114,11 +114,11 @@ func (c *content) dropChunks(q *quota, offset int64) {
 	c.chunks = slices.Clone(c.chunks[:index])
 }
 
-// appendData adds data to a file of fileSize bytes.
+// appendData adds data, which it retains, to a file of fileSize bytes.
 func (c *content) appendData(q *quota, fileSize int64, data text.Text) {
 	if c.getStoredSize() == fileSize {
 		if q.reserve(data.EstimateMemory()) {
-			c.chunks = append(c.chunks, chunk{fileSize, data.Clone()})
+			c.chunks = append(c.chunks, chunk{fileSize, data})
 			return
 		}
 		c.summary = NewSummary()

@@ -18,6 +18,8 @@ const (
 // File is an open file description.
 type File struct {
 	Node *Node
+	// RetainsWrites omits the copy of written data. Its buffer must then be little larger than it is.
+	RetainsWrites bool
 
 	fileSystem *FileSystem
 	flags      int
@@ -147,6 +149,9 @@ func (f *File) WriteAt(offset int64, data text.Text) error {
 }
 
 func (f *File) appendData(data text.Text) {
+	if !f.RetainsWrites {
+		data = data.Clone()
+	}
 	if data.Data != "" && !f.Node.isRemoved {
 		f.Node.content.appendData(&f.fileSystem.quota, f.Node.Size, data)
 	}

@@ -202,7 +202,7 @@ func SplitPath(path text.Text) (directory, name text.Text) {
 
 // JoinPath returns the path of name in directory.
 func JoinPath(directory, name text.Text) text.Text {
-	return text.Format("%s/%s", directory.TrimRight("/"), name)
+	return text.Join([]text.Text{directory.TrimRight("/"), name}, "/")
 }
 
 // DescribeError returns the text of strerror(3) for an error of this package.
