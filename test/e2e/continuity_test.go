@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"strings"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
@@ -14,8 +15,10 @@ import (
 func TestValuesContinueAcrossHandoff(t *testing.T) {
 	testenv.Require(t, os.Geteuid() == 0, "only root can mount the modelled files of /proc")
 	tests := map[string]func(*target){
-		"a UUID in a file": checkUUIDInFile,
-		"load and memory":  checkGaugesContinue,
+		"a UUID in a file":      checkUUIDInFile,
+		"SFTP listings":         checkListingsAllowHandoff,
+		"arithmetic on a gauge": checkGaugeArithmetic,
+		"load and memory":       checkGaugesContinue,
 	}
 	runWithEachServer(t, lab.Options{CheapCounts: map[string]int{"ssh": max(len(tests), 3)}}, func(t *testing.T, c *cluster) {
 		for name, check := range tests {
@@ -53,4 +56,19 @@ func checkGaugesContinue(g *target) {
 	if after.idleTime < before.idleTime || math.Abs(after.idleTime-expectedIdleTime) > 10 || math.Abs(after.load-before.load) > 0.05 || math.Abs(after.usedMiB-before.usedMiB) > 12 {
 		g.t.Errorf("the gauges went from %+v to %+v at the handoff", before, after)
 	}
+}
+
+func checkListingsAllowHandoff(g *target) {
+	for _, directory := range []string{"/root", "/", "/etc", "/var", "/run", "/dev", "/tmp"} {
+		master := g.openMaster()
+		g.run(g.newSSHCommand("sftp", master, "-b", "-", "target"), strings.NewReader("ls -la "+directory+"\n"))
+		g.expectOutput(g.newSSHCommand("ssh", master, "target", "factor 91 # after "+directory), "", "^91: 7 13")
+	}
+}
+
+func checkGaugeArithmetic(g *target) {
+	run := g.openExecSession()
+	run("echo $(($(grep MemAvailable /proc/meminfo | awk '{print $2}') / 4))")
+	g.expectSession("cheap", "none")
+	expectEqual(g.t, run("factor 91"), "91: 7 13")
 }

@@ -48,12 +48,8 @@ func (s *sessionShare) addSession(session fieldSession, hasOutcome bool) {
 	}
 }
 
-func (s *sessionShare) logShare(t *testing.T, outcome string) {
-	t.Logf("%d of %d sessions (%.1f%% by weight) %s: %s", len(s.ids), s.totalCount, 100*s.weight/s.totalWeight, outcome, s.ids)
-}
-
 func (s *sessionShare) expectAtMost(t *testing.T, limit float64, outcome string) {
-	s.logShare(t, outcome)
+	t.Logf("%d of %d sessions (%.1f%% by weight) %s: %s", len(s.ids), s.totalCount, 100*s.weight/s.totalWeight, outcome, s.ids)
 	if s.totalCount == 0 || s.weight > limit*s.totalWeight {
 		t.Errorf("more than %.0f%% of the sessions %s", 100*limit, outcome)
 	}
@@ -96,7 +92,7 @@ func TestFieldSessionsEscalateOnlyWhenTheyAct(t *testing.T) {
 	}
 	leftEarly.expectAtMost(t, 0.1, "left the emulator during reconnaissance")
 	stranded.expectAtMost(t, 0.01, "escalated but reached no full machine")
-	surprised.logShare(t, "got an unexpected or changed reply")
+	surprised.expectAtMost(t, 0.05, "got an unexpected or changed reply")
 	if t.Failed() {
 		t.Logf("%s", c.RunCLI(t, "sessions", "aborts"))
 	}

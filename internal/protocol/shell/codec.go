@@ -12,8 +12,9 @@ import (
 const (
 	// ValueHandle is a file or directory handle in hexadecimal.
 	ValueHandle = "sftp_handle"
-	// ValueTime is an access or modification time in Unix seconds.
-	ValueTime = "sftp_time"
+	// ValueTime is a modification time in Unix seconds, and ValueAccessTime an access time.
+	ValueTime       = "sftp_time"
+	ValueAccessTime = "sftp_access_time"
 	// ValueLongName is a directory entry in the format of "ls -l".
 	ValueLongName = "sftp_long_name"
 )

@@ -149,7 +149,7 @@ func (p *sftpPacket) readAttributes(flags uint32) {
 		p.permissions = p.readUint32()
 	}
 	if flags&hasTimes != 0 {
-		p.readValue(ValueTime, 4)
+		p.readValue(ValueAccessTime, 4)
 		p.readValue(ValueTime, 4)
 	}
 	if flags&hasExtensions != 0 {
@@ -164,7 +164,7 @@ func (p *sftpPacket) readAttributes(flags uint32) {
 func (v sftpValue) formatText(packet []byte) []byte {
 	data := packet[v.start:v.end:v.end]
 	switch v.name {
-	case ValueTime:
+	case ValueTime, ValueAccessTime:
 		return strconv.AppendUint(nil, uint64(binary.BigEndian.Uint32(data)), 10)
 	case ValueHandle:
 		return hex.AppendEncode(nil, data)
@@ -177,7 +177,7 @@ func (v sftpValue) formatText(packet []byte) []byte {
 // v.start, and repairs the length of a string.
 func (v sftpValue) appendReplacement(prefix, text []byte) []byte {
 	switch v.name {
-	case ValueTime:
+	case ValueTime, ValueAccessTime:
 		seconds, err := strconv.ParseUint(string(text), 10, 32)
 		if err != nil {
 			seconds = 0

@@ -37,7 +37,9 @@ rules:
   # SFTP.
   - {value: sftp_handle, type: sftp_handle}
   - {value: sftp_time, type: file_epoch}
-  - {value: sftp_long_name, fields: ['^{mode} .*? \d+ {file_time} ']}
+  # Any program's read can change an access time. The link count of /proc counts processes.
+  - {value: sftp_access_time, type: gauge}
+  - {value: sftp_long_name, fields: ['^{mode} .*? \d+ {file_time} ', '^dr-xr-xr-x +{gauge} .* proc$']}
 
   # The login message has no command. The working directory shows in the prompt.
   - fields: ['^Last login: {date} from ']

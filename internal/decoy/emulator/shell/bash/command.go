@@ -26,6 +26,9 @@ func (s *interpreter) runSimpleCommand(call *syntax.CallExpr, redirections []*sy
 	if call.Args[0].Lit() == arguments[0].Data {
 		arguments = s.expandAliases(arguments)
 	}
+	if s.isDash {
+		s.checkDashCommand(arguments)
+	}
 	if builtin := s.findBuiltin(arguments[0].Data); builtin != nil {
 		if permanent := s.variables; len(call.Assigns) > 0 {
 			s.RequireSupport(arguments[0].Data == "echo") // others may read or set variables
@@ -114,7 +117,7 @@ func (s *interpreter) executeProgram(arguments []text.Text) int {
 	case !node.IsRecorded():
 		return s.runNestedShell([]text.Text{path})
 	case name == "bash" || name == "sh" || name == "dash":
-		s.RequireSupport(name == "bash")
+		s.RequireSupport(name == "bash" || node.Name.Data == "dash" && len(arguments) == 3)
 		return s.runNestedShell(arguments[1:])
 	case name == "echo" || name == "true" || name == "false":
 		s.RequireSupport(!slices.ContainsFunc(arguments, func(argument text.Text) bool { return strings.ContainsAny(argument.Data, `\-`) }))
@@ -130,7 +133,7 @@ const MissingCommand = "no-such-command"
 // runNestedShell runs a command string, a script or stdin in a new shell.
 func (s *interpreter) runNestedShell(arguments []text.Text) int {
 	nested := newInterpreter(s.Process, s.Environment)
-	nested.depth = s.depth
+	nested.depth, nested.isDash = s.depth, s.GetName() != "bash"
 	switch {
 	case len(arguments) == 0 || len(arguments) == 1 && arguments[0].Data == "-s":
 		s.RequireSupport(!s.IsTerminal(kernel.Stdin))

@@ -2,6 +2,7 @@ package bash
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -200,6 +201,7 @@ func (s *interpreter) applyOperator(name string, value text.Text, operation *syn
 }
 
 func (s *interpreter) getParameter(name string) text.Text {
+	s.RequireSupport(!s.isDash || slices.Contains(dashVariables, name) || name != strings.ToUpper(name))
 	switch name {
 	case "?":
 		return text.New(strconv.Itoa(s.status))

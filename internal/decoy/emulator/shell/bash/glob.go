@@ -17,7 +17,7 @@ func (s *interpreter) compileGlob(glob string) func(string) bool {
 	const globSizeLimit = 256
 	expression, err := pattern.Regexp(glob[:min(len(glob), globSizeLimit)], pattern.EntireString)
 	compiled, compileErr := regexp.Compile(expression)
-	s.RequireSupport(err == nil && compileErr == nil && len(glob) < globSizeLimit && text.IsPrintable(glob))
+	s.RequireSupport(!s.isDash && err == nil && compileErr == nil && len(glob) < globSizeLimit && text.IsPrintable(glob))
 	return func(value string) bool {
 		s.RequireSupport(text.IsPrintable(value) || !strings.ContainsAny(glob, "?["))
 		return s.SpendBudget(kernel.StepCost/16+len(glob)*len(value)) && compiled.MatchString(value)

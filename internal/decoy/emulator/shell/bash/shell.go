@@ -60,7 +60,7 @@ type interpreter struct {
 	// substitutionStatus is that of the current command's last substitution.
 	substitutionStatus int
 
-	isInteractive bool
+	isDash, isInteractive bool
 	// hasJobControl is true in an interactive shell, but not in its subshells.
 	hasJobControl bool
 	isInterrupted bool
@@ -137,7 +137,11 @@ func (s *interpreter) parseSource(source string) (*syntax.File, error) {
 	if punctuationCount > punctuationLimit || len(source) > kernel.ValueSizeLimit || !s.SpendBudget(costPerByte*len(source)) {
 		return nil, errTooComplex
 	}
-	return syntax.NewParser().Parse(strings.NewReader(source), "")
+	language := syntax.LangBash
+	if s.isDash {
+		language = syntax.LangPOSIX
+	}
+	return syntax.NewParser(syntax.Variant(language)).Parse(strings.NewReader(source), "")
 }
 
 // needsMoreInput reports whether source, which ends with a newline, is unfinished.
@@ -178,6 +182,7 @@ func (s *interpreter) fork(files [3]kernel.File, main func(*interpreter)) *kerne
 
 // fail prints a diagnostic and returns status.
 func (s *interpreter) fail(status int, format string, arguments ...any) int {
+	s.RequireSupport(!s.isDash)
 	prefix := text.Format("%s: line %d", s.name, s.lineNumber)
 	if s.isInteractive {
 		prefix = text.New(s.name)

@@ -286,6 +286,9 @@ func (a *awkProgram) parseOperand() awkExpression {
 	case awkLiteral.MatchString(token):
 		return func() awkValue { return a.newNumber(parseLeadingDecimal(token)) }
 	}
+	if token == "FNR" && len(a.operands) <= 1 {
+		token = "NR"
+	}
 	a.RequireSupport(isAwkVariable(token) || token == "NR" || token == "NF")
 	return func() awkValue {
 		value, isSet := a.variables[token]

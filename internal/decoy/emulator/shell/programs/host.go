@@ -93,8 +93,17 @@ func runPrintenv(c *invocation) {
 	}
 }
 
-func runClear(c *invocation) {
-	_, isRecorded := PrintRecordedReply(c.Process, []text.Text{text.New("env"), text.Format("TERM=%s", c.Getenv("TERM")), text.New("clear")})
+func runClear(c *invocation) { c.printReplyOf("env TERM=" + c.Getenv("TERM").Data + " clear") }
+
+// runTop has only the failure without a terminal.
+func runTop(c *invocation) {
+	c.RequireSupport(c.Terminal == nil && c.Arguments[0].Data == "top")
+	c.printReplyOf("env -u TERM top")
+}
+
+func (c *invocation) printReplyOf(commandLine string) {
+	var isRecorded bool
+	c.status, isRecorded = PrintRecordedReply(c.Process, text.New(commandLine).SplitWords())
 	c.RequireSupport(isRecorded && len(c.operands) == 0)
 }
 

@@ -67,6 +67,7 @@ var programsByName = map[string]program{
 	"sort":      {"nru", runSort},
 	"tail":      {"n:", runTail},
 	"tee":       {"a", runTee},
+	"top":       {"", runTop},
 	"touch":     {"", runTouch},
 	"tr":        {"ds", runTr},
 	"tty":       {"", runTty},

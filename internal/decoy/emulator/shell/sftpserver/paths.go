@@ -48,6 +48,7 @@ func (r *request) readAttributes(defaultMode uint32) attributes {
 }
 
 func (s *Server) appendAttributes(body wire.Buffer, node *vfs.Node) wire.Buffer {
+	s.RequireSupport(!node.HasVolatileSize())
 	seconds := uint32(s.GetModTime(node).Unix())
 	body = binary.BigEndian.AppendUint64(body.AppendUint32(hasSize|hasOwner|hasMode|hasTimes), uint64(node.Size))
 	return body.AppendUint32(uint32(node.UID)).AppendUint32(uint32(node.GID)).AppendUint32(node.Mode).

@@ -98,6 +98,11 @@ func (t Text) narrowField(field protocol.Field) protocol.Field {
 		if match := timeOfDayPattern.FindStringIndex(value); match != nil {
 			return protocol.Field{Offset: field.Offset + match[0], Length: match[1] - match[0], Type: TimeOfDay}
 		}
+	case Uptime:
+		if _, rest, hasDays := strings.Cut(value, ","); hasDays {
+			length := len(strings.TrimLeft(rest, " "))
+			field.Offset, field.Length = field.Offset+field.Length-length, length
+		}
 	case Seconds, Gauge:
 		if length := strings.IndexAny(value, ".%"); length > 0 {
 			field.Length = length
@@ -176,9 +181,14 @@ func Join(parts []Text, separator string) Text {
 // Concat concatenates parts.
 func Concat(parts ...Text) Text { return Join(parts, "") }
 
-// IsInsideField reports whether cutting t at offset would split a field.
+// IsInsideField reports whether cutting t at offset would split a field. The days of an uptime may be cut off.
 func (t Text) IsInsideField(offset int) bool {
-	return slices.ContainsFunc(t.Fields, func(field protocol.Field) bool { return field.Offset < offset && offset < field.Offset+field.Length })
+	return slices.ContainsFunc(t.Fields, func(field protocol.Field) bool {
+		if field.Type == Uptime {
+			field = t.narrowField(field)
+		}
+		return field.Offset < offset && offset < field.Offset+field.Length
+	})
 }
 
 // DeriveNumber returns number, a result of arithmetic on operands. It is a gauge

@@ -72,6 +72,9 @@ type Node struct {
 // AddRecorded adds child to a recorded tree, in the order of readdir(3).
 func (n *Node) AddRecorded(child *Node) {
 	child.sequence = -len(n.children)
+	if replaced := n.children[child.Name.Data]; replaced != nil {
+		child.sequence = replaced.sequence
+	}
 	n.setChild(child.Name.Data, child)
 }
 
