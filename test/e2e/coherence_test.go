@@ -25,7 +25,11 @@ func TestScriptsAndSlowCommands(t *testing.T) {
 		"a script keeps its state and its ordering": checkHandoffInScript,
 	}
 	injectFile := filepath.Join(t.TempDir(), "inject.yaml")
-	const injection = "version: 1\ninject: [{name: giveaway, role: cheap, match: '/proc/version', decoy_share: 0.5, find: Linux, replace: svr04}]\n"
+	const injection = `version: 1
+inject:
+  - {name: some_decoys, role: cheap, match: /proc/version, decoy_share: 0.5, find: Linux, replace: svr04}
+  - {name: all_decoys, role: cheap, match: lscpu, find: Architecture, replace: svr04}
+`
 	testenv.RequireNoError(t, os.WriteFile(injectFile, []byte(injection), 0o644))
 	c := startCluster(t, lab.Options{
 		CheapCounts: map[string]int{"ssh": len(tests)}, ReturnTTL: time.Hour, StandIn: lab.StandIn{InjectFile: injectFile},
@@ -54,6 +58,12 @@ func checkSlowCommand(g *target) {
 }
 
 func checkVoteInScript(g *target) {
+	// Only a vote on the third line's reply can find that no ballot is clean.
+	g.runScript("echo a", "sleep 0.2", "lscpu", "")
+	details := string(g.RunCLI(g.t, "sessions", "show", g.waitForClosedSession()))
+	if !strings.Contains(details, "giveaway") || strings.Contains(details, " clean") {
+		g.t.Errorf("expected a vote with only giveaways:\n%s", details)
+	}
 	for _, lines := range [][]string{{"cat /proc/version", "echo b", ""}, {"cat /proc/version |", "head", ""}, {"cat /proc/version"}} {
 		for range 4 { // half of the primaries have the giveaway
 			output := g.runScript(append([]string{"echo a", "sleep 0.2"}, lines...)...)

@@ -87,9 +87,13 @@ func (c *testClient) closeSockets() {
 }
 
 func startClient(t *testing.T, address string) *testClient {
+	return startClientWithGracePeriod(t, address, time.Minute)
+}
+
+func startClientWithGracePeriod(t *testing.T, address string, gracePeriod time.Duration) *testClient {
 	c := &testClient{address: address}
 	var err error
-	c.Client, err = connectClient(t.Context(), c.dialServer, time.Minute)
+	c.Client, err = connectClient(t.Context(), c.dialServer, gracePeriod)
 	testenv.RequireNoError(t, err)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = c.serveIncarnation(c) })

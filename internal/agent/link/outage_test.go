@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"strconv"
 	"sync"
 	"testing"
@@ -98,6 +99,27 @@ func TestOnlyAReplaceableLegFailsInAnOutage(t *testing.T) {
 			t.Errorf("the sessions got %d inputs, expected 5", count)
 		}
 	})
+}
+
+// io.EOF would make a lost decoy look like one that has ended its session.
+func TestOutagePastTheGracePeriodFreesTheSessionAndIsNotEOF(t *testing.T) {
+	server := startEchoServer(t)
+	client := startClientWithGracePeriod(t, server.address, time.Second)
+	leg := openLeg(t, client, OpenRequest{})
+	client.isPartitioned.Store(true)
+	for socket := range client.sockets.Range {
+		_ = socket.(*net.TCPConn).CloseWrite() // The end of one lane closes the other.
+	}
+	_, err := leg.Read()
+	if err == nil || errors.Is(err, io.EOF) {
+		t.Errorf("an expired leg gave the error %v, expected a failure", err)
+	}
+	server.waitUntilIdle(t)
+	client.isPartitioned.Store(false)
+	_, err = client.Open(t.Context(), OpenRequest{})
+	if err == nil {
+		t.Error("an expired incarnation opened a leg")
+	}
 }
 
 func TestControlFramesArriveOnceAcrossResets(t *testing.T) {

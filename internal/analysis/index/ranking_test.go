@@ -53,9 +53,14 @@ func TestRankingAgreesWithAScan(t *testing.T) {
 	}))
 }
 
-func TestRankingMarksTheDigestOfALongValue(t *testing.T) {
-	x := indexActivities(t, []Activity{{Sequence: 1, Event: event.Connect{}}, {Sequence: 2, Event: event.Login{Credential: strings.Repeat("k", 32)}}})
-	if ranking, err := x.RankValues(t.Context(), Filter{}, "password", 1); err != nil || len(ranking.Values) != 1 || ranking.Values[0].IsDigest {
-		t.Errorf("the ranking is %+v, expected one digest; error %v", ranking, err)
+func TestRankingShowsADigestOnlyPastTheTextLimit(t *testing.T) {
+	longest := strings.Repeat("k", maxLongTextSize)
+	for password, isDigest := range map[string]bool{longest[:32]: false, longest: false, longest + "k": true} {
+		x := indexActivities(t, []Activity{{Sequence: 1, Event: event.Connect{}}, {Sequence: 2, Event: event.Login{Credential: password}}})
+		ranking, err := x.RankValues(t.Context(), Filter{}, "password", 1)
+		testenv.RequireNoError(t, err)
+		if len(ranking.Values) != 1 || ranking.Values[0].IsDigest != isDigest || (ranking.Values[0].Value == password) == isDigest {
+			t.Errorf("the ranking of %d bytes is %+v, expected one value with IsDigest %t", len(password), ranking, isDigest)
+		}
 	}
 }
