@@ -35,6 +35,8 @@ type Options struct {
 	Firewall Firewall
 	// RecordEgress receives rate-limited events concurrently. It must not block.
 	RecordEgress func(event.Egress)
+	// RecordActivity, if not nil, is called concurrently. While it blocks, the host waits.
+	RecordActivity func(event.Activity)
 }
 
 // Agent serves the decoy hosts of one config.Agent.

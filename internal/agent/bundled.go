@@ -51,12 +51,23 @@ func (b *bundledBackend) HandleConnect(client *link.Client) {
 }
 
 func (b *bundledBackend) HandleFrame(frame link.Frame) error {
-	if frame.Type == link.FrameUtilization {
+	switch frame.Type {
+	case link.FrameActivity:
+		return b.host.activity.reportActivity(frame.Payload)
+	case link.FrameRelease:
+		b.table.updateHosts(func() { b.host.owesReports = b.host.owesReports && b.host.phase != phaseResetting })
+		return nil
+	case link.FrameUtilization:
 		var percent int
 		err := frame.Decode(link.FrameUtilization, &percent)
 		b.table.setUtilization(b.host, percent)
 		return err
+	default:
+		return b.reportEgress(frame)
 	}
+}
+
+func (b *bundledBackend) reportEgress(frame link.Frame) error {
 	var attempt event.Egress
 	if err := frame.Decode(link.FrameEgress, &attempt); err != nil {
 		return err
@@ -130,6 +141,9 @@ func (b *bundledBackend) openLeg(held *lease, request link.OpenRequest) (protoco
 	}
 	if err != nil {
 		return nil, err
+	}
+	if b.host.IsSingleSlot() && !request.Returning {
+		b.table.updateHosts(func() { b.host.owesReports = b.host.isServingLocked() })
 	}
 	return leg, nil
 }

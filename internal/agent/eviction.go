@@ -51,19 +51,23 @@ const (
 type evictionSearch struct {
 	requester *slot
 	now       time.Time
-	// hasExcessMinors is set if minor slots take a quarter of the decoy.
+	// hasExcessMinors is set if minor slots take a quarter of the decoy, or of the whole machines.
 	hasExcessMinors bool
 }
 
 // findVictimLocked returns the eligible slot of members that yields to requester first, or nil.
 func findVictimLocked(requester *slot, members []*decoyState, isEligible func(*slot) bool) (victim *slot) {
 	member, minorCount := requester.decoy, 0
-	for other := range member.sampleSlots {
+	minorLimit, counted := member.getSlotLimit()/4, members
+	if member.host.IsSingleSlot() {
+		minorLimit, counted = max(member.usage.slotLimit/4, 2), member.usage.members
+	}
+	for other := range sampleAllSlots(counted) {
 		if other.state != slotSpeculative && other.isMinor() {
 			minorCount++
 		}
 	}
-	search := evictionSearch{requester: requester, now: time.Now(), hasExcessMinors: minorCount >= member.getSlotLimit()/4}
+	search := evictionSearch{requester: requester, now: time.Now(), hasExcessMinors: minorCount >= minorLimit}
 	bestRank, bestWeight := rankProtected, time.Duration(0)
 	for other := range sampleAllSlots(members) {
 		rank := search.rankSlot(other)

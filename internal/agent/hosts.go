@@ -52,6 +52,7 @@ func haveEqualSettings(first, second config.DecoyHost) bool {
 func (a *Agent) newHost(settings config.DecoyHost) (host *hostState, err error) {
 	host = newHostState(settings)
 	host.egress = newEgressReporter(a.table, host, a.options.RecordEgress)
+	host.activity = newActivityReporter(a.table, host, a.options.RecordActivity)
 	if host.External == nil {
 		host.backend = &bundledBackend{table: a.table, host: host, gracePeriod: a.options.GracePeriod, openTimeout: bundledOpenTimeout}
 		return host, nil

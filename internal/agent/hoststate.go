@@ -25,22 +25,27 @@ const (
 
 type hostState struct {
 	config.DecoyHost
-	decoys  []*decoyState
-	backend backend
-	egress  *egressReporter
+	decoys   []*decoyState
+	backend  backend
+	egress   *egressReporter
+	activity *activityReporter
 
 	// The table's mutex guards the remaining fields.
 	contained, ready bool
 	phase            hostPhase
 	cpuPercent       int
 	speed            speedEstimate
-	resetCount       int
+	sessions         sessionSet
+	// owesReports is set from the open of a whole machine's slot until it has confirmed the release.
+	owesReports bool
+	resetCount  int
 	// lastSessionID is that of the latest lease.
 	lastSessionID string
 }
 
 func newHostState(settings config.DecoyHost) *hostState {
 	host := &hostState{DecoyHost: settings, speed: speedEstimate{pendingOpens: map[*lease]time.Time{}}}
+	host.sessions.leaseCounts = map[string]int{}
 	if host.IsVM() {
 		host.phase = phaseOffline
 	}
@@ -134,7 +139,7 @@ func (l *leaseTable) setOffline(host *hostState) {
 // completeReset puts a clean host into service.
 func (l *leaseTable) completeReset(host *hostState) {
 	l.updateHosts(func() {
-		host.phase = phaseServing
+		host.phase, host.owesReports = phaseServing, false
 		host.resetCount++
 		for waiting := range host.decoys[0].slots {
 			host.lastSessionID = waiting.name.SessionID

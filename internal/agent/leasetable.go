@@ -74,6 +74,8 @@ type slot struct {
 	destroy context.CancelFunc
 	leases  map[*lease]struct{}
 	state   slotState
+	// sessionIDs has an entry for each lease that a full slot has had.
+	sessionIDs []string
 	// hasOnlyWrites is set while the slot saves a cheap session's writes, and no
 	// session has escalated or returned to it.
 	hasOnlyWrites bool
@@ -139,6 +141,9 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 	granted.ctx, granted.cancel = context.WithCancelCause(ctx)
 	granted.markActive()
 	target.leases[granted] = struct{}{}
+	if member.Tier == protocol.Full {
+		member.host.sessions.addLease(target, request.Binding.SessionID)
+	}
 	if member.host.phase != phaseResetting { // until then, the previous visit's programs may run
 		member.host.lastSessionID = request.Binding.SessionID
 	}
@@ -191,6 +196,7 @@ func (l *leaseTable) removeSlotLocked(target *slot, cause error) {
 	}
 	target.destroy()
 	host := target.decoy.host
+	host.sessions.endSlot(target)
 	if host.IsSingleSlot() {
 		host.phase = max(host.phase, phaseResetting)
 	}

@@ -60,7 +60,7 @@ func (l *leaseTable) resetAheadOfDemandLocked(requester *slot) {
 	reserveCount := min((totalCount+2)/4+len(usage.demand.leaseTimes)-1, totalCount-1)
 	for ; requester.state != slotSpeculative && freeCount < reserveCount; freeCount++ {
 		victim := findVictimLocked(requester, usage.members, func(other *slot) bool {
-			return !other.decoy.isDrained && (other.state == slotSpeculative || other.state == slotIdle)
+			return other != requester && !other.decoy.isDrained && (other.state == slotSpeculative || other.state == slotIdle)
 		})
 		if victim == nil {
 			return

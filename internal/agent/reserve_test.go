@@ -102,6 +102,22 @@ func TestOnlyWholeMachineKeepsItsVisitUntilAnotherWaitsForTheReset(t *testing.T)
 	})
 }
 
+func TestReserveResetsTheOlderVisitAndNotAFreshUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startWholeMachines(t, 2)
+		older, request := leaseCleanMachine(t, l, 1, false), newRequest(2)
+		l.retainSlot(older, true)
+		l.releaseLease(older)
+		request.Decoy, request.Speculative, request.HasWrites = "1", true, true
+		upload := grantLease(t, l, request)
+		l.retainSlot(upload, false)
+		l.releaseLease(upload)
+		if older.slot.ctx.Err() == nil || upload.slot.ctx.Err() != nil {
+			t.Errorf("the older visit has the error %v and the upload %v, expected only the former to end", older.slot.ctx.Err(), upload.slot.ctx.Err())
+		}
+	})
+}
+
 func TestWholeMachineCountsAsOneLease(t *testing.T) {
 	l := newReadyLeaseTable(0, &config.External{Services: map[string]config.ExternalService{"raw": {}}})
 	grantLease(t, l, newRequest(1))

@@ -20,6 +20,8 @@ const (
 	// A lifetime is shortened at random by up to 1/lifetimeSpreadDivisor, so that
 	// machines that started together do not drain together.
 	lifetimeSpreadDivisor = 4
+	// lastReportsTimeout is how long the reset after a visit waits for its files.
+	lastReportsTimeout = 10 * time.Second
 	// startWarningInterval spaces the log entries of a host that is slow to start.
 	startWarningInterval = 15 * time.Second
 )
@@ -93,7 +95,19 @@ func (s *vmSupervisor) runCycle(ctx context.Context, reportStart func()) error {
 	reportStart()
 	slog.Info("virtual machine is in service", "host", s.host.Name, "reset_duration", time.Since(startTime).Round(time.Millisecond))
 	defer startWorker(ctx, func(ctx context.Context) { cancel(s.drainWhenDue(ctx)) })()
-	return s.serveVisits(ctx)
+	if err := s.serveVisits(ctx); err != nil {
+		return err
+	}
+	s.waitForLastReports(ctx)
+	return nil
+}
+
+func (s *vmSupervisor) waitForLastReports(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lastReportsTimeout)
+	defer cancel()
+	if err := s.table.waitUntil(ctx, func() bool { return !s.host.owesReports || !s.host.ready }); err != nil {
+		slog.Warn("virtual machine is reset before it has reported its last files", "host", s.host.Name, "cause", err)
+	}
 }
 
 func (s *vmSupervisor) resetMachine(ctx context.Context) (running context.Context, err error) {

@@ -55,13 +55,14 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 	log := openEgressLog(member, process)
 	defer log.close()
 	server, err := agent.New(agent.Options{
-		Hosts:        self.Hosts,
-		Directory:    process.node.Directory,
-		ReturnTTL:    process.deployment.ReturnTTL,
-		GracePeriod:  process.deployment.Sessions.LeaseGracePeriod,
-		Adapters:     adapters.New(process.deployment.Protocols),
-		Firewall:     firewall,
-		RecordEgress: log.appendEvent,
+		Hosts:          self.Hosts,
+		Directory:      process.node.Directory,
+		ReturnTTL:      process.deployment.ReturnTTL,
+		GracePeriod:    process.deployment.Sessions.LeaseGracePeriod,
+		Adapters:       adapters.New(process.deployment.Protocols),
+		Firewall:       firewall,
+		RecordActivity: (&activityLog{egressLog: log}).appendActivity,
+		RecordEgress:   log.appendEvent,
 	})
 	if err != nil {
 		return err

@@ -15,6 +15,8 @@ import (
 	"decoysplice/internal/analysis/export"
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
+	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/protocol"
 )
 
 func newExportCommand() *cobra.Command {
@@ -146,7 +148,7 @@ func newExportPcapngCommand() *cobra.Command {
 func newExportFilesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "files [ID...] --output DIRECTORY", Args: cobra.ArbitraryArgs,
-		Short: "Save the uploads of the named or matching sessions by SHA-256, and print a JSON line for each",
+		Short: "Save the uploaded and written files of the named or matching sessions by SHA-256, and print a JSON line for each",
 	}
 	filters := addFilterFlags(command)
 	outputDirectory := command.Flags().StringP("output", "o", "", "`directory` for the files")
@@ -157,10 +159,16 @@ func newExportFilesCommand() *cobra.Command {
 			return err
 		}
 		return visitSessions(func(summary index.Summary) error {
-			if hashed, err := log.ListFiles(ctx, summary.ID); err != nil || len(hashed) == 0 && len(arguments) == 0 {
-				return err
+			hashed, err := log.ListFiles(ctx, summary.ID)
+			var files []upload.File
+			session, onlyHash := log.openSession(summary), strings.ToLower(filters.getFileHash())
+			if err == nil && (len(hashed) > 0 || len(arguments) > 0) {
+				files, err = export.SaveFiles(ctx, *outputDirectory, session, onlyHash)
 			}
-			files, err := export.SaveFiles(ctx, *outputDirectory, log.openSession(summary), strings.ToLower(filters.getFileHash()))
+			if summary.Tier == string(protocol.Full) || len(arguments) > 0 || onlyHash != "" {
+				written, writtenErr := export.SaveWrittenFiles(ctx, *outputDirectory, session, onlyHash, hashed)
+				files, err = append(files, written...), cmp.Or(err, writtenErr)
+			}
 			for _, file := range files {
 				log.progress.clearLine()
 				err = cmp.Or(sanitize.WriteJSON(command.OutOrStdout(), file), err)

@@ -161,6 +161,8 @@ type Binding struct {
 	Login     Login     `json:"login"`
 	// Seed is random for each session.
 	Seed uint64 `json:"seed"`
+	// IsReplacement is set if the session already had a full machine as its primary.
+	IsReplacement bool `json:"replacement,omitempty"`
 	// HostKeys is set only for a whole machine.
 	HostKeys *HostKeys `json:"host_keys,omitempty"`
 }

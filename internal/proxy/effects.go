@@ -17,6 +17,7 @@ type effects relay
 func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool, exclude []string) {
 	binding := e.binding
 	binding.Leg = int(id)
+	binding.IsReplacement = e.machine != nil && e.machine.GetTier() == protocol.Full
 	ctx, cancel := context.WithCancel(context.Background())
 	e.legs[id] = &leg{id: id, cancelOpen: cancel, request: pool.Request{
 		Tier:           tier,

@@ -112,7 +112,8 @@ func (a *analysis) checkEgressEvents(t *testing.T) {
 	g.run(g.newSSHCommand("ssh", "target", fmt.Sprintf("for n in $(seq 40); do curl -s http://h$n.example.test/loop; done; curl -s http://files.example.test/range[1-%d]", urlCount)), nil)
 	id := g.waitForClosedSession()
 	testenv.WaitUntil(t, "the last request is logged", func() bool { return strings.Contains(g.readTranscript(id), fmt.Sprint("/range", urlCount)) })
-	expectCount(t, g.readTranscript(id), ".example.test/loop\n", 40)
+	expectCount(t, g.readTranscript(id), "GET http://h", 40)
+	expectCount(t, g.readTranscript(id), ": curl -s http://h", 40)
 	expectCount(t, string(g.RunCLI(t, "egress")), "GET http://files.example.test/range", urlCount)
 }
 

@@ -35,7 +35,12 @@ func testWholeMachines(t *testing.T, persona []byte) {
 	t.Run("requested by a rule", c.testRootOverKernel)
 	t.Run("requested by an analyst", c.testManualRequest)
 	c.RunCLI(t, "drain", "vm-1")
+	// Only the scan before the reset finds a file that stays open.
+	c.newAttacker(t).expectReply(trigger+"; sleep 3; (echo unfinished; exec sleep 1d) > /tmp/open 2>&1 &", triggerReply)
 	t.Run("identity", c.testIdentity)
+	t.Run("recording", func(t *testing.T) {
+		expectContains(t, string(c.RunCLI(t, "export", "cowrie")), `"destfile":"/tmp/open"`, `"arguments":["modprobe","veth"]`)
+	})
 	for index := range *sessionCount {
 		t.Run(fmt.Sprint("varied session ", index), func(t *testing.T) { runVariedSession(c.newAttacker(t), index) })
 	}

@@ -47,7 +47,7 @@ func (c *Control) Send(frameType FrameType, value any) { c.SendWithin(0, frameTy
 
 // SendWithin is Send for a frame that may wait up to delay for another frame's packet.
 func (c *Control) SendWithin(delay time.Duration, frameType FrameType, value any) {
-	payload, err := json.Marshal(value)
+	payload, err := encodePayload(value)
 	if err != nil {
 		c.cancel(fmt.Errorf("encode link frame of type %d: %w", frameType, err))
 		return
@@ -64,6 +64,13 @@ func (c *Control) SendWithin(delay time.Duration, frameType FrameType, value any
 	} else {
 		used.wakeSender()
 	}
+}
+
+func encodePayload(value any) ([]byte, error) {
+	if payload, isRaw := value.(RawPayload); isRaw {
+		return payload, nil
+	}
+	return json.Marshal(value)
 }
 
 func (c *Control) receiveFrame(frame laneFrame) {

@@ -70,11 +70,14 @@ const (
 	// FrameStatus carries a JSON Status from an agent to a proxy.
 	FrameStatus
 	// FrameRelease carries the JSON id of a slot that a decoy host must destroy.
+	// A whole machine sends it back after the last FrameActivity of that slot.
 	FrameRelease
 	// FrameEgress carries a JSON event.Egress from a decoy host to its agent.
 	FrameEgress
 	// FrameUtilization carries the JSON Load.CPUPercent of a decoy host to its agent.
 	FrameUtilization
+	// FrameActivity carries an event.Activity from a decoy host to its agent, encoded as in the capture log.
+	FrameActivity
 )
 
 // Flags in the type byte of a frame on a lane.
@@ -86,6 +89,12 @@ const (
 )
 
 func (t FrameType) isSequenced() bool { return t >= frameOpen }
+
+// MaxActivitySize bounds the payload of FrameActivity.
+const MaxActivitySize = maxPayloadSize - channelHeaderSize
+
+// RawPayload is a value that Control sends as it is, and not as JSON.
+type RawPayload []byte
 
 // Frame is one unit of the link protocol.
 type Frame struct {

@@ -83,6 +83,13 @@ func convertEvent(item index.FeedItem) []jsonObject {
 		if details.Request == "direct-tcpip" {
 			return []jsonObject{convertForwarding(details.Detail), convertOwnEvent(details)}
 		}
+	case event.FileChange:
+		if details.SHA256 != "" && details.Size > 0 { // as Cowrie reports a redirection into a file
+			return []jsonObject{{
+				"eventid": "cowrie.session.file_download", "destfile": details.Path, "shasum": details.SHA256, "outfile": details.SHA256,
+				"size": details.Size, "mode": details.Mode, "deleted": details.IsDeleted,
+			}}
+		}
 	case event.Close:
 		fields := jsonObject{"eventid": "cowrie.session.closed", "reason": details.Reason}
 		if startTime := item.Session.StartTime; !startTime.IsZero() {
@@ -100,8 +107,8 @@ func convertOwnEvent(details event.Event) (fields jsonObject) {
 	if attempt, ok := details.(event.Egress); ok {
 		fields["egress_protocol"] = attempt.Protocol
 		delete(fields, "protocol")
-		delete(fields, "session_id")
 	}
+	delete(fields, "session_id")
 	return fields
 }
 

@@ -79,12 +79,17 @@ func decodeActivity(entry record.Record) (Activity, bool) {
 		activity.Command = input.Command
 		return activity, err == nil && input.Command != ""
 	}
+	if name, _ := entry.SplitEvent(); name == (event.FileData{}).EventName() {
+		return activity, false
+	}
 	var err error
 	activity.Event, err = entry.DecodeEvent()
 	switch details := activity.Event.(type) {
 	case event.Egress:
 		activity.SessionID, _ = entry.FindSubject()
 		return activity, !details.Replay
+	case event.Activity:
+		activity.SessionID, _ = entry.FindSubject()
 	case event.Command:
 		activity.Event, activity.Command = nil, details.Text
 	case event.Plaintext:

@@ -66,7 +66,7 @@ var Criteria = []Criterion{
 	{"password", "tried this `password` or public key; with --user, in the same attempt", matchCredential(termPassword)},
 	{"command", "sent a command that contains this `text`, in any letter case", matchCommand},
 	{"whole-command", "sent this `command`, as listed by \"sessions top command\"", matchWholeCommand},
-	{"file-hash", "uploaded a file with this `SHA-256`", matchFileHash},
+	{"file-hash", "uploaded or wrote a file with this `SHA-256`", matchFileHash},
 	{"outcome", "with this handoff `outcome`: none, committed or aborted", matchChoice(map[string][]condition{
 		HandoffNone:      {excludeTerm(termHandoff, HandoffCommitted), excludeTerm(termHandoff, HandoffAborted)},
 		HandoffCommitted: {requireTerm(termHandoff, HandoffCommitted)},

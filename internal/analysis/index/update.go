@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"decoysplice/internal/capture/reader"
@@ -74,9 +75,31 @@ func (t *transaction) applyActivities(activities []Activity) {
 	}
 }
 
+// indexMachineActivity makes programs searchable as commands are, and files as uploads are.
+func indexMachineActivity(state *sessionState, activity event.Activity, commands commandBuffer) []term {
+	switch details := activity.(type) {
+	case event.Program:
+		words := append([]string{details.Path}, details.Arguments[min(1, len(details.Arguments)):]...)
+		commands.addCommand(state.number, normalizeCommand(strings.Join(words, " ")))
+	case event.FileChange:
+		if details.SHA256 != "" {
+			return []term{newTerm(termFile, details.SHA256)}
+		}
+	}
+	return nil
+}
+
 // applyToSession returns the terms that the session gains from activities.
 func (t *transaction) applyToSession(state *sessionState, activities []Activity, commands commandBuffer) (terms []term) {
-	for _, activity := range t.applyEpoch(state, activities) {
+	var ownActivities []Activity // an agent's stream has no epochs
+	for _, activity := range activities {
+		if inside, isInside := activity.Event.(event.Activity); isInside {
+			terms = append(terms, indexMachineActivity(state, inside, commands)...)
+		} else {
+			ownActivities = append(ownActivities, activity)
+		}
+	}
+	for _, activity := range t.applyEpoch(state, ownActivities) {
 		if activity.Time.After(state.LastTime) {
 			state.LastTime = activity.Time
 		}

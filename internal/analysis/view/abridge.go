@@ -29,7 +29,8 @@ type abridger struct {
 
 func (a *abridger) addItem(item Item) error {
 	isData := slices.Contains([]string{dissect.KindOutput, dissect.KindData, dissect.KindDecoded, dissect.KindResult, KindUnparsed}, item.Kind)
-	if item.Kind != a.kind {
+	// A full machine reports its programs in the middle of their output.
+	if item.Kind != a.kind && !item.isActivity {
 		if err := a.reportOmission(); err != nil {
 			return err
 		}

@@ -42,6 +42,8 @@ func DescribeEvent(details event.Event) string {
 		return describeVote(details)
 	case event.Egress:
 		return describeEgress(details)
+	case event.Activity:
+		return describeActivity(details)
 	case event.Close:
 		return "closed: " + details.Reason
 	case event.Migration:

@@ -44,9 +44,10 @@ type Item struct {
 	Time time.Time `json:"time"`
 	dissect.Part
 	// Diff is empty if it equals the last one that an item had.
-	Diff  string       `json:"diff,omitempty"`
-	File  *upload.File `json:"file,omitempty"`
-	Login *event.Login `json:"login,omitempty"`
+	Diff       string       `json:"diff,omitempty"`
+	File       *upload.File `json:"file,omitempty"`
+	Login      *event.Login `json:"login,omitempty"`
+	isActivity bool
 }
 
 func newItem(itemTime time.Time, kind, text string) Item {
@@ -105,7 +106,7 @@ func (s Session) ReadTimeline(ctx context.Context, visit func(Item) error) error
 	}
 	t.addDownload()
 	if omittedCount > 0 {
-		t.addItem(newItem(egress[len(egress)-1].Time, KindOmission, fmt.Sprintf("%d more egress events are not shown; `sessions show --full` prints them", omittedCount)))
+		t.addItem(newItem(egress[len(egress)-1].Time, KindOmission, fmt.Sprintf("%d more events of full machines are not shown; `sessions show --full` prints them", omittedCount)))
 	}
 	if t.err != nil {
 		return t.err
@@ -114,14 +115,23 @@ func (s Session) ReadTimeline(ctx context.Context, visit func(Item) error) error
 }
 
 func (s Session) readEgress(ctx context.Context) (egress []record.Record, omittedCount int, err error) {
-	err = s.Log.Read(ctx, record.Filter{Sessions: []record.SessionID{s.ID}, BySubject: true, Types: []record.Type{record.Event}}, func(entry reader.Entry) error {
-		details, _ := entry.DecodeEvent() // Only valid events have a subject.
+	seenFiles := map[[2]string]bool{}
+	err = s.ReadAgentEvents(ctx, func(entry record.Record, details event.Event) error {
+		// A machine that replaces another one finds the same files.
+		if change, isChange := details.(event.FileChange); isChange {
+			key := [2]string{change.Path, fmt.Sprint(change.SHA256, change.Size)}
+			if seenFiles[key] {
+				return nil
+			}
+			seenFiles[key] = true
+		}
+		_, isContent := details.(event.FileData)
 		switch attempt, _ := details.(event.Egress); {
-		case attempt.Replay:
+		case attempt.Replay || isContent:
 		case s.IsAbridged && len(egress) == maxEgressCount:
 			omittedCount++
 		default:
-			egress = append(egress, entry.Record)
+			egress = append(egress, entry)
 		}
 		return nil
 	})
@@ -195,6 +205,8 @@ func (t *timeline) addEvent(entry record.Record) {
 	}
 	item := newItem(entry.Time, details.EventName(), DescribeEvent(details))
 	switch details := details.(type) {
+	case event.Activity:
+		item.isActivity = true
 	case event.HandoffAbort:
 		item.Diff = details.Diff
 	case event.Divergence:

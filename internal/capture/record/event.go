@@ -32,6 +32,10 @@ var eventDecoders = map[string]func([]byte) (event.Event, error){
 	event.Migration{}.EventName():    decodeEventAs[event.Migration],
 	event.Vote{}.EventName():         decodeEventAs[event.Vote],
 	event.Egress{}.EventName():       decodeEventAs[event.Egress],
+	event.Program{}.EventName():      decodeEventAs[event.Program],
+	event.FileChange{}.EventName():   decodeEventAs[event.FileChange],
+	event.FileData{}.EventName():     decodeEventAs[event.FileData],
+	event.ActivityLoss{}.EventName(): decodeEventAs[event.ActivityLoss],
 }
 
 func decodeEventAs[T event.Event](encoded []byte) (event.Event, error) {
@@ -72,14 +76,21 @@ func (r Record) DecodeEvent() (event.Event, error) {
 	return decode(encoded)
 }
 
-// FindSubject returns the session that an event.Egress is about. Agents log
-// those in streams of their own, because a stream has only one writer.
+// subjectPrefix starts the JSON of an event.Activity, and of an event.Egress that has a session.
+const subjectPrefix = `{"session_id":"`
+
+// FindSubject returns the session that an event.Egress or event.Activity is about.
+// Agents log those in streams of their own, because a stream has only one writer.
 func (r Record) FindSubject() (SessionID, bool) {
-	if r.Type != Event || !bytes.HasPrefix(r.Payload, []byte(event.Egress{}.EventName())) {
+	if r.Type != Event {
 		return SessionID{}, false
 	}
-	details, _ := r.DecodeEvent() // A malformed event has no subject.
-	egress, _ := details.(event.Egress)
-	id, err := Parse(egress.SessionID)
+	_, encoded := r.SplitEvent()
+	rest, hasSubject := bytes.CutPrefix(encoded, []byte(subjectPrefix))
+	if !hasSubject {
+		return SessionID{}, false
+	}
+	text, _, _ := bytes.Cut(rest, []byte(`"`))
+	id, err := Parse(string(text))
 	return id, err == nil
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/protocol"
 )
@@ -41,6 +42,8 @@ type Options struct {
 	Limits Limits
 	// OwnsKernel is as in sandbox.Options.
 	OwnsKernel bool
+	// NewDestination, if not nil, takes the programs and files of each claimed slot.
+	NewDestination func(sessionID string) audit.Destination
 	// Network is optional. Without it, a sandbox can reach only itself.
 	Network Network
 }

@@ -12,6 +12,7 @@ import (
 
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/sandbox"
+	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/decoy/sandbox/image"
 	"decoysplice/internal/decoy/sandbox/layout"
 	"decoysplice/internal/protocol"
@@ -27,8 +28,9 @@ const shellPoolLimit, serverPoolLimit = 128, 16
 
 // sandboxService supplies slots that are sandboxes.
 type sandboxService struct {
-	options sandbox.Options
-	network Network
+	options        sandbox.Options
+	network        Network
+	newDestination func(sessionID string) audit.Destination
 	// daemon is nil if the guest serves the shell itself.
 	daemon *installedDaemon
 	pool   *warmPool[*sandboxSlot]
@@ -44,6 +46,7 @@ func startSandboxService(options Options, server *daemon, adapter protocol.Adapt
 	}
 	base.Preload()
 	s := &sandboxService{options: sandbox.Options{Layers: []*sandbox.Layer{base}, Limits: options.Limits, User: "root", OwnsKernel: options.OwnsKernel}, network: options.Network}
+	s.newDestination = options.NewDestination
 	s.options.Layout, err = layout.New(base.Files)
 	if err != nil {
 		return nil, err
@@ -134,6 +137,12 @@ func (s *sandboxService) acquireSandbox(ctx context.Context, binding protocol.Bi
 		slot.Close()
 		return nil, fmt.Errorf("bind slot: %w", err)
 	}
+	if s.newDestination != nil {
+		slot.recording.destination = new(s.newDestination(binding.SessionID))
+	}
+	if claimed == nil {
+		slot.publishRecording()
+	}
 	return slot, nil
 }
 
@@ -160,6 +169,7 @@ type sandboxSlot struct {
 	namespace    *os.File
 	attachment   Attachment
 	hasInterface atomic.Bool
+	recording    recording
 	closeOnce    sync.Once
 }
 
@@ -212,6 +222,7 @@ func (s *sandboxSlot) Probe(ctx context.Context) error { return s.sandbox.Probe(
 func (s *sandboxSlot) Close() (err error) {
 	s.closeOnce.Do(func() {
 		err = s.sandbox.Close()
+		defer s.finishRecording()
 		if s.attachment != nil {
 			err = errors.Join(err, s.attachment.Close())
 		}

@@ -70,6 +70,7 @@ func (s *speculativeSlot) Claim() error {
 	slot, err := s.ensureSlot(s.ctx)
 	if err == nil {
 		slot.sandbox.SetYielding(false)
+		slot.publishRecording()
 	}
 	return err
 }
@@ -160,8 +161,9 @@ type lazyShellConn struct {
 	opened  chan struct{}
 	conn    protocol.Conn // set before opened is closed
 
-	hasGreeted bool               // owned by Read
-	deferred   []protocol.Message // owned by Write
+	sandboxSlot *sandboxSlot       // owned by Write
+	hasGreeted  bool               // owned by Read
+	deferred    []protocol.Message // owned by Write
 }
 
 func (c *lazyShellConn) Read() (protocol.Message, error) {
@@ -187,6 +189,9 @@ func (c *lazyShellConn) Write(inputs ...protocol.Message) error {
 	if c.conn == nil {
 		c.deferred = append(c.deferred, inputs...)
 		return nil
+	}
+	if c.slot.hasUnsafeInput.Load() { // it may run a program before the claim arrives
+		c.sandboxSlot.startRecording()
 	}
 	return c.conn.Write(inputs...)
 }
@@ -221,7 +226,7 @@ func (c *lazyShellConn) openSession() error {
 	if _, err := conn.Read(); err != nil {
 		return fmt.Errorf("read the greeting: %w", err)
 	}
-	c.conn = conn
+	c.conn, c.sandboxSlot = conn, slot
 	close(c.opened)
 	return conn.Write(c.deferred...)
 }

@@ -28,12 +28,16 @@ func (record SlotNetwork) Attach(namespace *os.File) (full.Attachment, error) {
 
 // queueEvent attributes attempt. While the agent does not read, it is only counted.
 func (h *Host) queueEvent(decoyName string, attempt event.Egress) {
+	h.eventLimiter.Report(h.attributeEvent(decoyName, attempt))
+}
+
+func (h *Host) attributeEvent(decoyName string, attempt event.Egress) event.Egress {
 	attempt.Decoy = decoyName
 	if latest, ok := h.latestSessions.Load(attempt.SessionID); ok {
 		attempt.SessionID = latest.(string)
 	}
 	attempt.Replay = h.replays.IsReplay(attempt)
-	h.eventLimiter.Report(attempt)
+	return attempt
 }
 
 func (h *Host) offerEvent(attempt event.Egress) (isQueued bool) {

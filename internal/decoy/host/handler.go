@@ -119,6 +119,7 @@ func (a *agentHandler) registerSlot(incarnation context.Context, slot decoy.Slot
 			slog.Warn("slot was not destroyed cleanly", "decoy", request.Decoy, "error", err)
 		}
 		a.host.latestSessions.Delete(request.Binding.SessionID)
+		a.confirmRelease(request.SlotID)
 	})
 }
 
@@ -135,6 +136,14 @@ func (a *agentHandler) HandleFrame(frame link.Frame) error {
 	}
 	if slot := a.findSlot(id); slot != nil {
 		slot.release()
+	} else {
+		a.confirmRelease(id)
 	}
 	return nil
+}
+
+func (a *agentHandler) confirmRelease(slotID uint64) {
+	if a.host.isWhole {
+		a.host.activities.addFrame(link.FrameRelease, slotID)
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/decoy/standin"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
@@ -29,11 +30,14 @@ const eventQueueLimit = 8192
 
 // Host runs many emulated decoys or full machines.
 type Host struct {
-	adapters map[string]protocol.Adapter
-	standIn  *standin.StandIn
-	members  map[string]*member
-	watchdog watchdog
-	events   chan event.Egress
+	adapters   map[string]protocol.Adapter
+	standIn    *standin.StandIn
+	members    map[string]*member
+	watchdog   watchdog
+	activities *activityQueue
+	// isWhole makes the host confirm each release, for which the reset waits.
+	isWhole bool
+	events  chan event.Egress
 	// latestSessions maps the id of the session that acquired a slot to the id
 	// of the latest session that returned to it.
 	latestSessions sync.Map
@@ -55,10 +59,12 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 		return nil, err
 	}
 	h := &Host{
-		adapters: adapters.New(deployment.Protocols),
-		standIn:  standIn,
-		members:  map[string]*member{},
-		events:   make(chan event.Egress, eventQueueLimit),
+		adapters:   adapters.New(deployment.Protocols),
+		standIn:    standIn,
+		activities: newActivityQueue(),
+		isWhole:    settings.IsSingleSlot(),
+		members:    map[string]*member{},
+		events:     make(chan event.Egress, eventQueueLimit),
 	}
 	h.eventLimiter = egress.NewLimiter(rate.Inf, 0, h.offerEvent)
 	positions, emulators := numberDecoys(deployment), newEmulatorCache(deployment.Personas)
@@ -79,6 +85,7 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 					Limits:         computeSlotLimits(settings),
 					ImagePath:      settings.Image,
 					CacheDirectory: settings.Directory,
+					NewDestination: func(sessionID string) audit.Destination { return h.newDestination(entry.Name, sessionID) },
 					Network:        SlotNetwork(func(attempt event.Egress) { h.queueEvent(entry.Name, attempt) }),
 				})
 			}
@@ -116,10 +123,12 @@ func numberDecoys(deployment *config.Deployment) map[string]standin.Decoy {
 func (h *Host) Serve(ctx context.Context, listener net.Listener) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	h.activities.stopped = ctx.Done()
 	workers.Go(func() { h.watchdog.checkSessions(ctx) })
 	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
 		workers.Go(func() { h.sendEvents(ctx, control) })
 		if h.hasFullMachine() {
+			workers.Go(func() { h.activities.sendFrames(ctx, control) })
 			workers.Go(func() { sendUtilization(ctx, control) })
 		}
 		return &agentHandler{ctx: ctx, host: h, workers: &workers}

@@ -27,6 +27,8 @@ func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) err
 	if stdout == nil {
 		stdout = stderr
 	}
+	s.scriptCount.Add(1)
+	defer s.scriptCount.Add(-1)
 	account := s.resolveAccount(command.User)
 	child, err := s.startProcess(&control.Start{
 		Arguments:     []string{"bash", "-ec", "exec </dev/null; " + command.Script},

@@ -14,10 +14,12 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/fairshare"
+	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/decoy/sandbox/intercept"
 	"decoysplice/internal/decoy/sandbox/layout"
@@ -79,6 +81,12 @@ type Sandbox struct {
 	// source is nil before Bind.
 	source      atomic.Pointer[netip.Addr]
 	lastSession atomic.Pointer[session]
+	// scriptCount counts the calls of Run that are in progress.
+	scriptCount atomic.Int32
+	// Bind sets these for StartRecording.
+	isReplacement bool
+	bindTime      time.Time
+	identityFiles []control.File
 }
 
 func newSandbox(running *instance, conn *controlConn) *Sandbox {
@@ -233,6 +241,7 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 		return fmt.Errorf("format the host keys: %w", err)
 	}
 	request.Files = append(request.Files, hostKeys...)
+	s.bindTime, s.identityFiles, s.isReplacement = audit.GetFileClock(), request.Files, binding.IsReplacement
 	if !binding.BootTime.IsZero() {
 		request.BootTime = int(binding.BootTime.UnixNano())
 	}

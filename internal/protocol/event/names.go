@@ -47,3 +47,15 @@ func (Command) EventName() string { return "command" }
 
 // EventName implements Event.
 func (Plaintext) EventName() string { return "plaintext" }
+
+// EventName implements Event.
+func (Program) EventName() string { return "program" }
+
+// EventName implements Event.
+func (FileChange) EventName() string { return "file_change" }
+
+// EventName implements Event.
+func (FileData) EventName() string { return "file_data" }
+
+// EventName implements Event.
+func (ActivityLoss) EventName() string { return "activity_loss" }

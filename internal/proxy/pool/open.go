@@ -7,11 +7,15 @@ import (
 	"time"
 
 	"decoysplice/internal/agent/link"
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/protocol"
 )
 
 // attemptLimit is the number of decoys that one Open tries.
 const attemptLimit = 4
+
+// An escalated session waits for a whole machine no longer than an unsupported input is held.
+const wholeMachineTimeout, wholeMachineRetryInterval = 5 * time.Second, 100 * time.Millisecond
 
 // attempt is one request to one decoy.
 type attempt struct {
@@ -22,8 +26,8 @@ type attempt struct {
 	overdue chan struct{}
 }
 
-// Open leases a session on the least loaded decoy that accepts it. It does not
-// wait for a slot to become free. ctx applies only to the call. Unless ctx
+// Open leases a session on the least loaded decoy that accepts it. It waits
+// for a whole machine to become free, but not for a slot. ctx applies only to the call. Unless ctx
 // ends, an error wraps ErrUnavailable.
 func (p *Pool) Open(ctx context.Context, request Request) (*Lease, error) {
 	if request.Decoy != "" {
@@ -31,6 +35,23 @@ func (p *Pool) Open(ctx context.Context, request Request) (*Lease, error) {
 			return client.Open(ctx, converted)
 		})
 	}
+	for deadline := time.Now().Add(wholeMachineTimeout); ; {
+		lease, err := p.tryDecoys(ctx, request)
+		if err == nil || ctx.Err() != nil || request.Speculative || time.Now().After(deadline) || !p.hasOnlyWholeMachines(request) {
+			return lease, err
+		}
+		sleep.For(ctx, wholeMachineRetryInterval)
+	}
+}
+
+func (p *Pool) hasOnlyWholeMachines(request Request) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	candidates := p.listCandidatesLocked(request)
+	return len(candidates) > 0 && !slices.ContainsFunc(candidates, candidate.hasSlots)
+}
+
+func (p *Pool) tryDecoys(ctx context.Context, request Request) (*Lease, error) {
 	results, returned := make(chan *attempt), make(chan struct{})
 	defer close(returned)
 	request.Exclude = slices.Clip(request.Exclude)

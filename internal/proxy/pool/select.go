@@ -34,6 +34,8 @@ type candidate struct {
 	isPreferred bool
 }
 
+func (m candidate) hasSlots() bool { return !m.host.IsSingleSlot() }
+
 // The cost of a decoy's load is its occupancy, plus utilizationWeight times the
 // CPU utilization of its machine, in units of loadScale. A machine of half the
 // speed then gets 0.6 times the slots. The occupancy is current, which keeps all
@@ -98,7 +100,7 @@ func (p *Pool) selectMemberLocked(request Request) *member {
 	var bestCost, tieCount int
 	now, failedNames := time.Now(), p.failures[request.Binding.SessionID]
 	candidates := p.listCandidatesLocked(request)
-	needsSlot := !request.PrefersWholeVM && slices.ContainsFunc(candidates, func(option candidate) bool { return !option.host.IsSingleSlot() })
+	needsSlot := !request.PrefersWholeVM && slices.ContainsFunc(candidates, candidate.hasSlots)
 	for _, option := range candidates {
 		if !option.available || slices.Contains(request.Exclude, option.Name) || needsSlot && option.host.IsSingleSlot() {
 			continue

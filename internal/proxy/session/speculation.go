@@ -126,7 +126,8 @@ func (m *Machine) observeEmulation() {
 // getReplayFlags returns what full follower l is told about input, the entry at its offset.
 func (m *Machine) getReplayFlags(l *leg, input protocol.Message) (flags protocol.Flags) {
 	s := &m.speculation
-	if l.replay.offset < s.executedEnd {
+	// A failed primary may never have received the inputs after its last reply.
+	if l.replay.offset < s.executedEnd && (m.tier == protocol.Cheap || l.replay.offset < m.repliedOffset) {
 		flags = protocol.Repeated
 	}
 	if l.lease != leaseSpeculative || m.primary == nil || !m.primary.reportsBoundaries {

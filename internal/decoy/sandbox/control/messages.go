@@ -30,6 +30,7 @@ const (
 	codeReset
 	codeAddProcesses
 	codeSetHostname
+	codeOpenUpperLayer
 )
 
 var requestConstructors = [...]func() Request{
@@ -47,6 +48,7 @@ var requestConstructors = [...]func() Request{
 	codeReset:            func() Request { return new(Reset) },
 	codeAddProcesses:     func() Request { return new(AddProcesses) },
 	codeSetHostname:      func() Request { return new(SetHostname) },
+	codeOpenUpperLayer:   func() Request { return new(OpenUpperLayer) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the
@@ -161,6 +163,11 @@ func (r *AddProcesses) listFields() (requestCode, []any) { return codeAddProcess
 type SetHostname struct{ Name string }
 
 func (r *SetHostname) listFields() (requestCode, []any) { return codeSetHostname, []any{&r.Name} }
+
+// OpenUpperLayer is answered with the upper directory of the root's overlay.
+type OpenUpperLayer struct{}
+
+func (*OpenUpperLayer) listFields() (requestCode, []any) { return codeOpenUpperLayer, nil }
 
 // EnsureAccount creates an account unless it exists. It is answered with Reply.Account.
 type EnsureAccount struct{ Name string }

@@ -95,6 +95,9 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		err = g.addProcesses(request.Files)
 	case *control.SetHostname:
 		err = setHostname(request.Name)
+	case *control.OpenUpperLayer:
+		reply.Descriptors = make([]int, 1)
+		reply.Descriptors[0], err = unix.FcntlInt(uintptr(g.root.upper), unix.F_DUPFD_CLOEXEC, 3)
 	case *control.Bind:
 		err = g.bindIdentity(request)
 	case *control.EnsureAccount:

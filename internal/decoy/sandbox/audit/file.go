@@ -1,0 +1,212 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"decoysplice/internal/protocol/event"
+)
+
+const (
+	// The limits of one recording. versionLimit applies to each path.
+	fileLimit, contentLimit, versionLimit = 2000, 64 << 20, 8
+	// openFileLimit bounds the written files that are kept open until they are read.
+	openFileLimit = 128
+	// Before a recording starts, only an upload can write more than emulatedSizeLimit.
+	emulatedSizeLimit = 256 << 10
+	// Files above smallFileSize also count toward hostContentLimiter.
+	smallFileSize = 64 << 10
+	chunkSize     = 32 << 10
+	// maxScannedPathLength bounds the depth of a scan, whose cost grows with its square.
+	maxScannedPathLength = 512
+)
+
+// hostContentLimiter bounds the CPU time and log space of all recordings.
+var hostContentLimiter = rate.NewLimiter(1<<20, 256<<20)
+
+// ignoredPath matches what logins and the slots' own servers write.
+var ignoredPath = regexp.MustCompile(`^/(run/utmp|var/log/(wtmp|lastlog|postgresql/.*\.log)|var/spool/postfix/.*|` +
+	`var/lib/postgresql/\d+/main/((base|global|pg_\w+)/.*|postmaster.pid)|var/lib/mysql/((ib|aria_log|ddl_recovery)[^/]*|.*\.(ibd|frm|opt|M[AY][DI])))$`)
+
+// fileVersion is a file whose content has been read, unless change has an Omission.
+type fileVersion struct {
+	change     event.FileChange
+	content    []byte
+	changeTime unix.StatxTimestamp
+}
+
+// pathHistory describes the latest recorded version of a path.
+type pathHistory struct {
+	hash         string
+	changeTime   unix.StatxTimestamp
+	versionCount int
+}
+
+func computeHash(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
+
+// addWrite keeps file open, so that it can be read even if it is deleted. The scans find the others.
+func (r *Recorder) addWrite(file *os.File, status *unix.Statx_t) {
+	origin, isReplay := r.options.GetOrigin()
+	if isReplay && r.options.IsReplacement {
+		r.replayedTime.Store(convertTime(status.Ctime).UnixNano())
+	}
+	isRelevant := !isReplay && status.Mode&unix.S_IFMT == unix.S_IFREG && !ignoredPath.MatchString(getPath(file))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	defer r.wakeWorker()
+	switch _, isPending := r.written[getFileID(status)]; {
+	case !isRelevant || isPending || r.written == nil:
+	case status.Size > event.MaxFileSize: // an open file would keep its space after its deletion
+		r.preserveLocked(writtenFile{file, origin})
+	case len(r.written) == openFileLimit:
+		r.needsScan = true
+	default:
+		r.written[getFileID(status)] = writtenFile{file, origin}
+		return
+	}
+	file.Close()
+}
+
+// preserveExecutableLocked reads a new file before it runs, since it may overwrite itself.
+func (r *Recorder) preserveExecutableLocked(id fileID) {
+	if pending, isPending := r.written[id]; isPending {
+		r.preserveLocked(pending)
+	}
+}
+
+func (r *Recorder) preserveLocked(written writtenFile) {
+	size := 0
+	for _, version := range r.preserved {
+		size += len(version.content)
+	}
+	if size <= event.MaxFileSize && len(r.preserved) < openFileLimit {
+		r.preserved = append(r.preserved, r.readVersion(written, getPath(written.File)))
+	}
+}
+
+func (r *Recorder) readVersion(file writtenFile, path string) fileVersion {
+	status := getStatus(file.File)
+	version := fileVersion{changeTime: status.Ctime, change: event.FileChange{
+		Origin: file.origin, Path: path, Size: int64(status.Size), Mode: fmt.Sprintf("%04o", status.Mode&^unix.S_IFMT), IsDeleted: status.Nlink == 0,
+		Omission: r.reserveContent(status),
+	}}
+	if version.change.Omission == "" {
+		version.content, _ = io.ReadAll(io.NewSectionReader(file, 0, version.change.Size)) // the file may have shrunk
+		version.change.Size = int64(len(version.content))
+	}
+	return version
+}
+
+// reserveContent returns why the content of a file may not be read, or "".
+func (r *Recorder) reserveContent(status *unix.Statx_t) (omission string) {
+	modTime := convertTime(status.Mtime)
+	switch {
+	case status.Size > event.MaxFileSize:
+		return "the file is too large"
+	case status.Size > emulatedSizeLimit && modTime.After(r.options.BindTime) && modTime.Before(r.startTime):
+		return "it was uploaded before the handoff"
+	case status.Size <= smallFileSize:
+		return ""
+	}
+	totalSize := r.contentSize.Add(status.Size)
+	if totalSize > contentLimit {
+		return "the visit has reached its limit"
+	}
+	isAllowed := hostContentLimiter.AllowN(time.Now(), int(status.Size))
+	if !isAllowed {
+		return "the host has reached its limit"
+	}
+	return ""
+}
+
+func convertTime(timestamp unix.StatxTimestamp) time.Time {
+	return time.Unix(timestamp.Sec, int64(timestamp.Nsec))
+}
+
+// scanTree records the changed files of one writable directory, which appears at prefix.
+func (r *Recorder) scanTree(directory *os.File, prefix string, isFinal bool) {
+	root, err := os.OpenRoot(fmt.Sprint("/proc/self/fd/", directory.Fd()))
+	if err != nil {
+		return
+	}
+	defer root.Close()
+	origin, _ := r.options.GetOrigin()
+	_ = fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, _ error) error { // files vanish at any time
+		if len(name) > maxScannedPathLength {
+			return fs.SkipDir
+		}
+		if entry == nil || !entry.Type().IsRegular() || ignoredPath.MatchString(path.Join(prefix, name)) {
+			return nil
+		}
+		file, err := root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOATIME|unix.O_NOCTTY, 0)
+		if err == nil && convertTime(getStatus(file).Ctime).UnixNano() > r.replayedTime.Load() {
+			r.recordFile(writtenFile{file, origin}, path.Join(prefix, name), isFinal)
+		}
+		file.Close()
+		return nil
+	})
+}
+
+func (r *Recorder) recordFile(file writtenFile, path string, isFinal bool) {
+	status, previous := getStatus(file.File), r.history[path]
+	switch {
+	case status.Mode&unix.S_IFMT != unix.S_IFREG || status.Ctime == previous.changeTime || convertTime(status.Ctime).Before(r.options.BindTime):
+	case previous.versionCount >= versionLimit && !isFinal:
+	case r.fileCount >= fileLimit:
+		r.countLostFile()
+	default:
+		r.reportVersion(r.readVersion(file, path))
+	}
+}
+
+func (r *Recorder) reportVersion(version fileVersion) {
+	change, previous := version.change, r.history[version.change.Path]
+	current := pathHistory{hash: fmt.Sprint(change.Size), changeTime: version.changeTime, versionCount: previous.versionCount}
+	if change.Omission == "" {
+		change.SHA256 = computeHash(version.content)
+		current.hash = change.SHA256
+	}
+	switch {
+	case current.hash == previous.hash:
+	case r.fileCount >= fileLimit:
+		r.countLostFile()
+		return
+	default:
+		current.versionCount++
+		r.fileCount++
+		r.reportContent(change, version.content)
+	}
+	r.history[change.Path] = current
+}
+
+func (r *Recorder) reportContent(change event.FileChange, content []byte) {
+	offset := 0
+	for chunk := range slices.Chunk(content, chunkSize) {
+		isAccepted := r.options.Report(event.FileData{Origin: change.Origin, SHA256: change.SHA256, Offset: offset, Data: chunk})
+		if !isAccepted {
+			change.SHA256, change.Omission = "", "the agent did not take it"
+			break
+		}
+		offset += len(chunk)
+	}
+	isAccepted := r.options.Report(change)
+	if !isAccepted {
+		r.countLostFile()
+	}
+}
+
+func (r *Recorder) countLostFile() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.loss.FileCount++
+}

@@ -1,0 +1,236 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"decoysplice/internal/protocol/event"
+)
+
+const (
+	// settleDelay merges the versions of a file that is written in many steps.
+	settleDelay = time.Second
+	// deliveryDelay lets the watcher pass on the last writes of a sandbox that has ended.
+	deliveryDelay = 20 * time.Millisecond
+)
+
+// tmpfsPaths are the writable mounts besides the root. Every close of /dev/null would
+// be an event, so the first is only scanned.
+var tmpfsPaths = []string{"dev", "run", "dev/shm"}
+
+// Options describes a sandbox and the destination of its events. All functions are called concurrently.
+type Options struct {
+	// PID is that of the sandbox's process 1 on the host.
+	PID int
+	// Files that are older than BindTime, or have the content in InitialFiles, are not the visit's.
+	BindTime     time.Time
+	InitialFiles map[string]string
+	// IsReplacement tells that another machine has reported the files of a replay.
+	IsReplacement bool
+	// OpenUpperLayer returns the directory that holds the changes to the root.
+	OpenUpperLayer func() (*os.File, error)
+	// IsRunningScript reports whether the programs in the session of process 1 are the machine's own.
+	IsRunningScript func() bool
+	Destination
+}
+
+// Destination takes the events of one slot.
+type Destination struct {
+	// GetOrigin returns the session that acts now, and whether another machine has run its input.
+	GetOrigin func() (origin event.Origin, isReplay bool)
+	// Report may block for a bounded time.
+	Report func(event.Activity) (isAccepted bool)
+}
+
+type writtenFile struct {
+	*os.File
+	origin event.Origin
+}
+
+// Recorder records one sandbox. It is safe for concurrent use.
+type Recorder struct {
+	options        Options
+	watcher        *watcher
+	startTime      time.Time
+	mounts         map[string]*os.File
+	openUpperLayer func() (*os.File, error)
+	programLimiter *rate.Limiter
+	contentSize    atomic.Uint64
+	// replayedTime is the Unix time in nanoseconds of a replacement's latest replayed write.
+	replayedTime atomic.Int64
+	wakeups      chan struct{}
+	// ctx ends when the sandbox has.
+	ctx         context.Context
+	cancel      context.CancelFunc
+	publishOnce sync.Once
+	worker      sync.WaitGroup
+
+	// The worker owns these fields.
+	history   map[string]pathHistory
+	fileCount int
+
+	mutex       sync.Mutex
+	recentCalls map[int]systemCall // by thread id
+	programs    []event.Program
+	written     map[fileID]writtenFile // nil after Close
+	preserved   []fileVersion
+	needsScan   bool
+	loss        event.ActivityLoss
+}
+
+// Start records from now on, but reports nothing before Publish.
+func Start(options Options) (*Recorder, error) {
+	shared, err := getWatcher()
+	if err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(fmt.Sprintf("/proc/%d/root", options.PID))
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	r := &Recorder{
+		options: options, watcher: shared, startTime: GetFileClock(), mounts: map[string]*os.File{}, openUpperLayer: sync.OnceValues(options.OpenUpperLayer),
+		programLimiter: rate.NewLimiter(programRate, programBurst), wakeups: make(chan struct{}, 1), needsScan: true,
+		history: map[string]pathHistory{}, recentCalls: map[int]systemCall{}, written: map[fileID]writtenFile{},
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	for _, name := range append([]string{"."}, tmpfsPaths...) {
+		if err := r.addMount(root, name); err != nil {
+			r.Close()
+			return nil, fmt.Errorf("watch the mount %q: %w", name, err)
+		}
+	}
+	return r, nil
+}
+
+// GetFileClock returns the time that a file gets now, which lags by up to a timer tick.
+func GetFileClock() time.Time {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now) // the clock always exists
+	return time.Unix(now.Unix())
+}
+
+func (r *Recorder) addMount(root *os.Root, name string) error {
+	directory, err := root.Open(name)
+	if err != nil {
+		return err
+	}
+	r.mounts[name] = directory
+	return r.watcher.watchMount(directory, r, name != tmpfsPaths[0])
+}
+
+// Publish reports what has been recorded and all that follows.
+func (r *Recorder) Publish() {
+	r.publishOnce.Do(func() { r.worker.Go(r.reportUntilClosed) })
+}
+
+func (r *Recorder) wakeWorker() {
+	select {
+	case r.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (r *Recorder) reportUntilClosed() {
+	if upper, err := r.openUpperLayer(); err == nil {
+		defer upper.Close()
+	}
+	for path, content := range r.options.InitialFiles {
+		r.history[path] = pathHistory{hash: computeHash([]byte(content))}
+	}
+	for settled := time.After(settleDelay); r.ctx.Err() == nil; r.reportPrograms() {
+		select {
+		case <-r.ctx.Done():
+		case <-r.wakeups:
+			if settled == nil {
+				settled = time.After(settleDelay)
+			}
+		case <-settled:
+			settled = nil
+			r.reportFiles(false)
+		}
+	}
+	time.Sleep(deliveryDelay)
+	r.reportPrograms()
+	r.reportFiles(true)
+}
+
+func (r *Recorder) reportPrograms() {
+	r.mutex.Lock()
+	programs, lostCount := r.programs, 0
+	r.programs = nil
+	r.mutex.Unlock()
+	for _, program := range programs {
+		isAccepted := r.options.Report(program)
+		if !isAccepted {
+			lostCount++
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.loss.ProgramCount += lostCount
+}
+
+func (r *Recorder) reportFiles(isFinal bool) {
+	r.mutex.Lock()
+	preserved, written, needsScan := r.preserved, r.written, r.needsScan || isFinal
+	r.preserved, r.written, r.needsScan = nil, map[fileID]writtenFile{}, false
+	r.mutex.Unlock()
+	for _, version := range preserved {
+		r.reportVersion(version)
+	}
+	for _, file := range written {
+		r.recordFile(file, getPath(file.File), isFinal)
+		file.Close()
+	}
+	if needsScan {
+		r.scanMounts(isFinal)
+	}
+	r.reportLoss()
+}
+
+// scanMounts finds the files from before Start, and those that are still open or were renamed.
+func (r *Recorder) scanMounts(isFinal bool) {
+	if upper, err := r.openUpperLayer(); err == nil {
+		r.scanTree(upper, "/", isFinal)
+	}
+	for _, name := range tmpfsPaths {
+		r.scanTree(r.mounts[name], "/"+name, isFinal)
+	}
+}
+
+func (r *Recorder) reportLoss() {
+	r.mutex.Lock()
+	loss := r.loss
+	r.loss = event.ActivityLoss{}
+	r.mutex.Unlock()
+	if loss != (event.ActivityLoss{}) {
+		loss.Origin, _ = r.options.GetOrigin()
+		r.options.Report(loss)
+	}
+}
+
+// Close follows the exit of the sandbox. It returns when a published recording is complete.
+func (r *Recorder) Close() {
+	r.publishOnce.Do(func() {})
+	r.cancel()
+	r.worker.Wait()
+	for _, directory := range r.mounts {
+		r.watcher.recorders.CompareAndDelete(getStatus(directory).Mnt_id, r)
+		directory.Close()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, file := range r.written {
+		file.Close()
+	}
+	r.written = nil
+}

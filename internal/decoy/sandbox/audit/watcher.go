@@ -1,0 +1,110 @@
+// Package audit records the programs that run in a sandbox and the files that they
+// write. It watches the sandbox's mounts with fanotify, from outside, and so costs
+// nothing until a recording starts. It needs the host's root.
+package audit
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// watcher is shared by all recorders, because a user can have only 128 fanotify groups.
+// Programs have their own group, so that none waits behind another sandbox's writes.
+type watcher struct {
+	programGroup, writeGroup int
+	recorders                sync.Map // mount id to *Recorder
+}
+
+var getWatcher = sync.OnceValues(func() (*watcher, error) {
+	const flags = unix.FAN_CLOEXEC | unix.FAN_UNLIMITED_MARKS
+	const fileFlags = unix.O_RDONLY | unix.O_NONBLOCK | unix.O_NOATIME | unix.O_CLOEXEC
+	var w watcher
+	var programErr, writeErr error
+	// The process limits bound the queue of programs.
+	w.programGroup, programErr = unix.FanotifyInit(flags|unix.FAN_CLASS_CONTENT|unix.FAN_REPORT_TID|unix.FAN_UNLIMITED_QUEUE, fileFlags)
+	w.writeGroup, writeErr = unix.FanotifyInit(flags|unix.FAN_CLASS_NOTIF, fileFlags)
+	if err := errors.Join(programErr, writeErr); err != nil {
+		return nil, fmt.Errorf("create the fanotify groups: %w", err)
+	}
+	go readEvents(w.programGroup, func(file *os.File, threadID int) { go w.handleProgram(file, threadID) })
+	go readEvents(w.writeGroup, w.handleWrite)
+	return &w, nil
+})
+
+// readEvents never returns. handle closes the file.
+func readEvents(group int, handle func(file *os.File, threadID int)) {
+	const batchSize = 64
+	buffer := make([]byte, batchSize*unix.FAN_EVENT_METADATA_LEN)
+	for {
+		size, _ := unix.Read(group, buffer) // an error discards the event whose file cannot be opened
+		for offset := 0; offset < size; offset += unix.FAN_EVENT_METADATA_LEN {
+			var metadata unix.FanotifyEventMetadata
+			_, _ = binary.Decode(buffer[offset:], binary.NativeEndian, &metadata) // the kernel returns whole events
+			if metadata.Fd >= 0 {
+				handle(os.NewFile(uintptr(metadata.Fd), "event"), int(metadata.Pid))
+			}
+		}
+	}
+}
+
+// handleProgram runs while the thread waits in execve.
+func (w *watcher) handleProgram(executable *os.File, threadID int) {
+	defer executable.Close()
+	if recorder, status := w.findRecorder(executable); recorder != nil {
+		recorder.addProgram(executable, getFileID(status), threadID)
+	}
+	response, _ := binary.Append(nil, binary.NativeEndian, unix.FanotifyResponse{Fd: int32(executable.Fd()), Response: unix.FAN_ALLOW})
+	_, _ = unix.Write(w.programGroup, response) // fails only if the thread was killed
+}
+
+func (w *watcher) handleWrite(file *os.File, _ int) {
+	recorder, status := w.findRecorder(file)
+	if recorder == nil {
+		file.Close()
+		return
+	}
+	recorder.addWrite(file, status)
+}
+
+func (w *watcher) findRecorder(file *os.File) (*Recorder, *unix.Statx_t) {
+	status := getStatus(file)
+	value, _ := w.recorders.Load(status.Mnt_id)
+	recorder, _ := value.(*Recorder)
+	return recorder, status
+}
+
+// watchMount lasts as long as the mount of directory does.
+func (w *watcher) watchMount(directory *os.File, recorder *Recorder, watchesWrites bool) error {
+	w.recorders.Store(getStatus(directory).Mnt_id, recorder)
+	err := unix.FanotifyMark(w.programGroup, unix.FAN_MARK_ADD|unix.FAN_MARK_MOUNT, unix.FAN_OPEN_EXEC_PERM, int(directory.Fd()), "")
+	if err != nil || !watchesWrites {
+		return err
+	}
+	return unix.FanotifyMark(w.writeGroup, unix.FAN_MARK_ADD|unix.FAN_MARK_MOUNT, unix.FAN_CLOSE_WRITE, int(directory.Fd()), "")
+}
+
+// getStatus returns zeros after an error, which describe no mount and no regular file.
+func getStatus(file *os.File) *unix.Statx_t {
+	var status unix.Statx_t
+	_ = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID, &status)
+	return &status
+}
+
+type fileID struct{ mount, inode uint64 }
+
+func getFileID(status *unix.Statx_t) fileID { return fileID{mount: status.Mnt_id, inode: status.Ino} }
+
+// getPath returns the path of file in its own mount namespace.
+func getPath(file *os.File) string {
+	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", file.Fd()))
+	if err != nil {
+		return "(path too long)"
+	}
+	return strings.TrimSuffix(path, " (deleted)")
+}

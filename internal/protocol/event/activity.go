@@ -1,0 +1,60 @@
+package event
+
+// Origin names the session that caused an event inside a full machine. An agent
+// logs such events in its own stream.
+type Origin struct {
+	SessionID string `json:"session_id"`
+	Decoy     string `json:"decoy"`
+}
+
+// GetOrigin implements Activity.
+func (o Origin) GetOrigin() Origin { return o }
+
+// Activity is an event that a full machine reports. Its content is untrusted.
+type Activity interface {
+	Event
+	GetOrigin() Origin
+}
+
+// Program is the start of a program.
+type Program struct {
+	Origin
+	// Path is that of the executable or script, with links resolved.
+	Path      string   `json:"path"`
+	Arguments []string `json:"arguments"`
+	Directory string   `json:"directory"`
+	// IsTruncated is set if Arguments lacks its end.
+	IsTruncated bool `json:"truncated,omitempty"`
+}
+
+// FileChange is one version of a regular file that was created or changed.
+type FileChange struct {
+	Origin
+	Path string `json:"path"`
+	Size int64  `json:"size"`
+	// Mode holds the permission bits, in octal.
+	Mode string `json:"mode"`
+	// SHA256 names the FileData events that precede this one. If it is empty, Omission says why.
+	SHA256   string `json:"sha256,omitempty"`
+	Omission string `json:"omission,omitempty"`
+	// IsDeleted is set if the file was already deleted when it was read.
+	IsDeleted bool `json:"deleted,omitempty"`
+}
+
+// FileData is a part of the content of a FileChange.
+type FileData struct {
+	Origin
+	SHA256 string `json:"sha256"`
+	Offset int    `json:"offset"`
+	Data   []byte `json:"data"`
+}
+
+// ActivityLoss counts what a limit has kept out of the log.
+type ActivityLoss struct {
+	Origin
+	ProgramCount int `json:"program_count,omitempty"`
+	FileCount    int `json:"file_count,omitempty"`
+}
+
+// MaxFileSize is the size of the largest file whose content is recorded.
+const MaxFileSize = 16 << 20
