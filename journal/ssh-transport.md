@@ -82,3 +82,22 @@ The attacker has already seen the echo of `kill 4312` when Enter reveals the lin
 erased and retyped, and that echo must be hidden, while the echo of the original keys may still be in transit.
 Counting bytes cannot work, since readline adds characters at the right margin. The retype therefore starts with a
 printable character that is in neither the line nor the prompt, and output is discarded from its echo to Enter's.
+
+## Throughput of the adapter
+
+Ranges of three interleaved runs on one core of an AMD EPYC guest with AVX-512, whose 32 cores were fully loaded by
+other work. Each figure **includes the same test client** and loopback TCP, and no decoy or capture.
+
+
+    go test ./internal/protocol/ssh -run '^$' -bench 'Exchange|Upload|Login' -cpu 1
+    go test ./internal/protocol/ssh -run '^$' -bench IdleMemory -benchtime 1000x
+    go test ./internal/protocol/ssh/packet -run '^$' -bench . -cpu 1
+
+| Work | Adapter | `x/crypto/ssh` server | Cipher alone |
+|---|---|---|---|
+| Upload, ChaCha20-Poly1305 (Gbps) | 2.4-3.4 | 1.5-1.8 | 12.9-14.2 |
+| Upload, AES-128-GCM (Gbps) | 4.2-5.3 | 3.1-4.4 | 17.9-26.8 |
+| Upload, AES-128-CTR with HMAC-SHA2-256 (Gbps) | 2.5-3.2 | 2.1-2.8 | 6.7-9.3 |
+| Exchange of 64 and 256 bytes, ChaCha20 (µs) | 24.0-24.5 | 23.9-25.6 | |
+| Connect, log in and start a program (ms) | 0.61-0.75 | 0.74-1.01 | |
+| Idle session, heap and stacks (KiB) | 14.6 | 34.4 | |

@@ -54,3 +54,18 @@ Comparing learned templates also showed that the total in the last BDAT reply co
 ## Fuzzing
 
 The 12 targets of the verifier and of the SMTP, Modbus, S7comm and generic packages ran for ten minutes each on one core, with no failure. Two of them compare an emulator with its independent server. The split-token code and the last field rules were added after those runs began.
+
+## Cost
+
+`go test -bench . ./internal/protocol/verify`, one run on one core of a shared 32-core AMD EPYC VM:
+
+| Operation | Result |
+|---|---|
+| Identical reply | 2.6 µs |
+| `uptime` | 23 µs |
+| `ps aux` with 3 rows | 60 µs |
+| Translating output, with a PID, a random number and a name mapped | 252 MB/s |
+
+## SMTP against Postfix
+
+`go test ./internal/decoy/emulator/smtp` (as root) compares 600 generated sessions with Debian's Postfix 3.7.11. The built-in server equals it in all 9,856 replies. The emulator equals it in 4,407, and flags the other 501.
