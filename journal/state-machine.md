@@ -35,7 +35,8 @@ line made 3,000 lines take 16.6 s instead of 0.3 s, so a long script now sends u
 Against an operator's sshd, lines that differ count as a divergence once the follower has stalled.
 
 A wrong guess: boundaries alone did not stop the leak. Voters opened at the risky line and were still replaying `sleep 1` at the
-deadline; 33% of such votes reached three decoys. They now start when the line is queued: 34 of 34 in `workloads/visits.yaml`.
+deadline; 33% of such votes reached three decoys. They now start when the line is queued: no giveaway left in three runs of
+`workloads/visits.yaml`. Of their votes 100%, 71% and 85% reached three decoys: a script that ends with a clean reply closes voters that are 5 ms behind.
 Type-ahead in a terminal had the same fault. Holding keys would show as missing echo, so it escalates.
 
 **The vote's deadline is strict.** A late timer, or the 10 ms extension after a stall, let a voter win with a reply that came after
@@ -45,4 +46,4 @@ the deadline. Replies now carry their arrival time. The cost: a stalled proxy fa
 
 A new profile disables two decoys and requires that the session neither stalls for 5 s, closes, nor gets a failure. Full machines have
 jobs that no reply shows, and slots that other connections use. Timers can be late: without that, 3,000 schedules did not find the
-deadline mutant. All 17 mutants are found, and 300,000 schedules have no violation.
+deadline mutant. All 17 mutants are found, and a million schedules have no violation.

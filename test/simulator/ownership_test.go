@@ -20,7 +20,10 @@ type ownership struct {
 	abortCause string
 	// These are set by delivered output.
 	hasHiddenState, isEmulated bool
-	isSlotShared               bool
+	// waitTime is the start of the last series of holds with no reply between them.
+	waitTime     time.Duration
+	isWaiting    bool
+	isSlotShared bool
 	// hasObstacle is set once a handoff has met more than a short delay.
 	hasObstacle bool
 	// closedEarly is a replaced owner that was closed before the commit was
@@ -46,6 +49,9 @@ func (c *checker) checkEvent(details event.Event, sequence int) {
 		c.owner.history.ownerSequence = sequence
 		c.owner.instance.detectHang()
 	case event.HandoffBegin:
+		if !c.isWaiting {
+			c.waitTime, c.isWaiting = c.now, true
+		}
 		c.escalated, c.holding, c.holdTime = true, true, c.now
 	case event.HandoffAbort:
 		if !c.holding || c.profile == faultFree {
@@ -54,7 +60,7 @@ func (c *checker) checkEvent(details event.Event, sequence int) {
 		cause, _, _ := strings.Cut(details.Cause, ":")
 		c.coverage["abort: "+cause]++
 		c.holding, c.abortCause = false, cause
-		c.hasObstacle = c.hasObstacle || cause != "hold timeout" || c.now >= c.holdTime+unsupportedTimeout
+		c.hasObstacle = c.hasObstacle || cause != "hold timeout" || c.now >= c.waitTime+unsupportedTimeout
 	case event.Refusal:
 		c.hasObstacle = true
 	case event.Vote:

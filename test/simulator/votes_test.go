@@ -45,8 +45,7 @@ func (c *checker) hasReplyBoundaries(channel uint32) bool {
 		return !terminal.hasTypeAhead
 	}
 	sender := c.attacker.channelClients[channel]
-	isInterrupt := func(input protocol.Message) bool { return input.Channel == channel && input.Kind == protocol.KindRaw }
-	return sender.mode != modePipe || !sender.pipelined || c.decoys[fullCount].greetingFlags == protocol.Script && !slices.ContainsFunc(c.inputs, isInterrupt)
+	return sender.mode != modePipe || !sender.pipelined || c.decoys[fullCount].greetingFlags == protocol.Script
 }
 
 func (c *checker) checkVote(details event.Vote) {

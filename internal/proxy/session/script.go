@@ -43,7 +43,7 @@ type script struct {
 	riskyCount int
 	// batchCount counts the lines that were sent since the last boundary was requested.
 	batchCount int
-	// isInterrupted is set once a signal or a close waits for a line.
+	// isInterrupted is set once a close waits for a line.
 	isInterrupted bool
 	// isRisky is set from a risky line until there is output, which the last line
 	// of a compound command produces.
@@ -119,7 +119,9 @@ func (m *Machine) takeInput() (input protocol.Message, found bool) {
 		}
 		input = popMessage(&queue.messages)
 		s := m.findScript(input.Channel)
-		if s == nil || s.phase != scriptRunning {
+		// A signal is not ordered with stdin. A close is, since the lines before it still run.
+		isControl := !input.Has(protocol.Script) && input.Kind != protocol.KindRaw
+		if s == nil || s.phase != scriptRunning || isControl && (len(input.Data) > 0 || len(s.waiting) == 0) {
 			return input, true
 		}
 		s.waiting, hasWaiting = append(s.waiting, input), true
@@ -127,7 +129,7 @@ func (m *Machine) takeInput() (input protocol.Message, found bool) {
 			s.riskyCount, m.changed = len(s.waiting), true
 			m.voters.activateVoters()
 		}
-		if !input.Has(protocol.Script) {
+		if isControl {
 			s.isInterrupted, m.changed = true, true
 		}
 	}

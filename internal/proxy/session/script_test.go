@@ -45,13 +45,14 @@ func TestVoteJudgesReplyOfItsOwnLine(t *testing.T) {
 	h.expectEffects()
 }
 
-func TestSlowLineDelaysNoOtherChannelAndNoClose(t *testing.T) {
+func TestSlowLineDelaysNoOtherChannelSignalOrClose(t *testing.T) {
 	h := startTestScript(t, "slow", "next")
-	h.sendInput("close", protocol.Continue)
+	h.sendInput("TERM", protocol.Continue)
+	h.sendInput("", protocol.Continue)
 	h.machine.HandleInput(protocol.Message{Channel: 1, Kind: protocol.FirstKind, Data: []byte("other")})
-	h.expectEffects("send 0 other")
+	h.expectEffects("send 0 TERM", "send 0 other")
 	h.advanceClock(typeAheadTimeout)
-	h.expectEffects("send 0 next\n", "send 0 close")
+	h.expectEffects("send 0 next\n", "send 0 ")
 }
 
 func TestLineThatDiffersIsDivergence(t *testing.T) {
