@@ -52,6 +52,8 @@ func runDecoyHost(command *cobra.Command, configPath, name string) error {
 	// A full machine blocks in many system calls, each of which keeps a processor.
 	if !slices.ContainsFunc(settings.Decoys, func(hosted config.Decoy) bool { return hosted.Tier == protocol.Full }) {
 		go processors.AdaptCount(command.Context())
+	} else {
+		raiseSessionPriority()
 	}
 	server, err := host.New(deployment, settings)
 	if err != nil {

@@ -22,6 +22,17 @@ func reserveHeapHeadroom() (release func()) {
 	return func() { runtime.KeepAlive(ballast) }
 }
 
+// raiseSessionPriority lets the process run ahead of sandboxes, each of which has
+// a session and so a scheduler group of its own. It needs CAP_SYS_NICE, and leaves
+// the session of a terminal alone.
+func raiseSessionPriority() {
+	if terminal, err := os.Open("/dev/tty"); err == nil {
+		terminal.Close()
+		return
+	}
+	_ = os.WriteFile("/proc/self/autogroup", []byte("-10"), 0) // The kernel may lack autogroups.
+}
+
 // relaxTimers lets the kernel delay the process's timers. While any thread is in
 // a disk sync, the runtime's monitor thread otherwise wakes every 20 µs.
 func relaxTimers() {
