@@ -3,14 +3,13 @@ package proxy
 import (
 	"context"
 	"errors"
-	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
-
+	"decoysplice/internal/base/cpuload"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/writer"
@@ -48,25 +47,7 @@ func (s *server) checkSteering() error {
 // measureCPU follows the whole machine, since the proxy's capture node and cheap
 // decoys may run there too.
 func (s *server) measureCPU(ctx context.Context) {
-	// The last seconds count most. Their sum is about the length of a short session.
-	const interval, decay = time.Second, 0.75
-	var previous procfs.CPUStat
-	var busySeconds, idleSeconds float64
-	proc, _ := procfs.NewDefaultFS() // Stat reports a missing file system.
-	for ; ctx.Err() == nil; sleep.For(ctx, interval) {
-		stat, err := proc.Stat()
-		if err != nil {
-			slog.Warn("steering ignores this machine's CPU load", "error", err)
-			return
-		}
-		current := stat.CPUTotal
-		if previous != (procfs.CPUStat{}) {
-			busySeconds = decay*busySeconds + sumBusySeconds(current) - sumBusySeconds(previous)
-			idleSeconds = decay*idleSeconds + current.Idle + current.Iowait - previous.Idle - previous.Iowait
-			s.steering.cpuPercent.Store(int32(100 * busySeconds / max(busySeconds+idleSeconds, 1)))
-		}
-		previous = current
-	}
+	cpuload.Watch(ctx, func(percent int) { s.steering.cpuPercent.Store(int32(percent)) })
 }
 
 func (s *server) measureLogLatency(ctx context.Context) {
@@ -87,16 +68,12 @@ func (s *server) measureLogLatency(ctx context.Context) {
 	}
 }
 
-func sumBusySeconds(cpu procfs.CPUStat) float64 {
-	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-}
-
 func (s *server) getProbeStatus() flowtable.Status {
 	connectionPercent := 100 * s.admission.countConnections() / s.settings.Load().deployment.Sessions.ConnectionLimit
 	return flowtable.Status{
 		Incarnation: uint64(s.startTime.UnixNano()),
 		IsReady:     s.isReady() && s.steering.kernelErr.Get() == nil,
-		LoadPercent: uint8(min(max(int(s.steering.cpuPercent.Load()), connectionPercent), 100)),
+		LoadPercent: uint8(min(max(int(s.steering.cpuPercent.Load()), connectionPercent), math.MaxUint8)),
 		LogLatency:  time.Duration(s.steering.logLatency.Load()),
 	}
 }

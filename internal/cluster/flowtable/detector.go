@@ -22,7 +22,8 @@ type Status struct {
 	// Incarnation is nonzero, and differs between the processes of a proxy.
 	Incarnation uint64
 	IsReady     bool
-	// LoadPercent is the use of the proxy's scarcest resource.
+	// LoadPercent is the use of the proxy's scarcest resource. Stolen CPU time
+	// raises it past 100.
 	LoadPercent uint8
 	// LogLatency is the recent mean time to make an input durable, or 0 if the
 	// proxy has had too few inputs to measure it.
