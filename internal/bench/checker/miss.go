@@ -19,8 +19,10 @@ type MissedHandoff struct {
 	// the Node.Machine that runs it.
 	FullMachine string `json:"full_machine,omitempty"`
 	FullHost    string `json:"full_host,omitempty"`
-	Cause       string `json:"cause"`
-	Detail      string `json:"detail,omitempty"`
+	// GeneratorIndex identifies the attacker's host.
+	GeneratorIndex *int   `json:"generator_index,omitempty"`
+	Cause          string `json:"cause"`
+	Detail         string `json:"detail,omitempty"`
 	// AddedDelayMS is absent if the step had no reply.
 	AddedDelayMS float64 `json:"added_delay_ms,omitempty"`
 	// Split is nil unless a full machine answered and all clock offsets are known.
@@ -56,6 +58,7 @@ func (c *checker) addMissedHandoff(s *session, miss *history.Failure) {
 			missed.FullMachine, missed.Split = trigger.owner.Decoy, c.splitDelay(t, trigger)
 		}
 	}
+	missed.GeneratorIndex = s.host.GeneratorIndex
 	missed.FullHost = c.findNode(missed.FullMachine).Machine
 	c.report.MissedHandoffs = append(c.report.MissedHandoffs, missed)
 }

@@ -7,12 +7,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"time"
+	"unsafe"
 
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
-	"github.com/mdlayher/socket"
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
@@ -23,8 +22,8 @@ const (
 	snapshotLength    = 128
 	receiveBufferSize = 8 << 20
 	exampleLimit      = 3
-	// drainInterval is how long an observer that is stopping waits for a packet.
-	drainInterval = 100 * time.Millisecond
+	// pollInterval lets packets queue. A wakeup for each would delay the attackers.
+	pollInterval = 5 * time.Millisecond
 )
 
 // Inspector judges packets.
@@ -37,7 +36,7 @@ type Inspector struct {
 
 // Observer receives from all interfaces of the namespace in which it was opened.
 type Observer struct {
-	conn      *socket.Conn
+	fd        int
 	inspector Inspector
 }
 
@@ -47,16 +46,25 @@ func Open(inspector Inspector) (*Observer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("assemble packet filter: %w", err)
 	}
-	conn, err := socket.Socket(unix.AF_PACKET, unix.SOCK_DGRAM, 0, "packet", nil)
+	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open packet socket: %w", err)
 	}
 	// The socket receives nothing until Bind, so no packet bypasses the filter.
 	allInterfaces := &unix.SockaddrLinklayer{Protocol: swapNetworkOrder(unix.ETH_P_ALL)}
-	if err := cmp.Or(conn.SetBPF(filter), conn.SetReadBuffer(receiveBufferSize), conn.Bind(allInterfaces)); err != nil {
-		return nil, errors.Join(fmt.Errorf("configure packet socket: %w", err), conn.Close())
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: (*unix.SockFilter)(unsafe.Pointer(&filter[0]))}
+	if err := cmp.Or(unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program), enlargeQueue(fd), unix.Bind(fd, allInterfaces)); err != nil {
+		return nil, errors.Join(fmt.Errorf("configure packet socket: %w", err), unix.Close(fd))
 	}
-	return &Observer{conn: conn, inspector: inspector}, nil
+	return &Observer{fd: fd, inspector: inspector}, nil
+}
+
+// enlargeQueue passes the system's limit only as root.
+func enlargeQueue(fd int) error {
+	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, receiveBufferSize) == nil {
+		return nil
+	}
+	return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferSize)
 }
 
 func swapNetworkOrder(value uint16) uint16 {
@@ -66,16 +74,18 @@ func swapNetworkOrder(value uint16) uint16 {
 // Run inspects incoming packets until ctx is done and the queue is empty, and
 // then closes the observer.
 func (o *Observer) Run(ctx context.Context) (findings history.PacketFindings, err error) {
-	defer o.conn.Close()
-	defer context.AfterFunc(ctx, func() {
-		_ = o.conn.SetReadDeadline(time.Now().Add(drainInterval)) // It fails only after Run has returned.
-	})()
+	defer unix.Close(o.fd)
 	buffer := make([]byte, snapshotLength)
-	for {
-		length, sender, err := o.conn.Recvfrom(context.Background(), buffer, 0)
-		if errors.Is(err, os.ErrDeadlineExceeded) {
+	for isStopping := false; ; {
+		length, sender, err := unix.Recvfrom(o.fd, buffer, 0)
+		switch isEmpty := errors.Is(err, unix.EAGAIN); {
+		case isEmpty && isStopping:
 			return findings, nil
-		} else if err != nil {
+		case isEmpty:
+			isStopping = ctx.Err() != nil
+			time.Sleep(pollInterval)
+			continue
+		case err != nil:
 			return findings, fmt.Errorf("read packet: %w", err)
 		}
 		link := sender.(*unix.SockaddrLinklayer)
