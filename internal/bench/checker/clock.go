@@ -81,7 +81,10 @@ func (m *clockModel) observeTrace(t *trace) {
 	}
 	for _, l := range t.legs {
 		for index := range min(len(l.Commands), len(t.commands)) {
-			observe(l.host, t.commands[index].SendTime, l.Commands[index].InputTime)
+			// A journal lists pipelined commands in the order of their replies.
+			if l.Commands[index].Text == t.commands[index].Command {
+				observe(l.host, t.commands[index].SendTime, l.Commands[index].InputTime)
+			}
 		}
 	}
 	for _, exchange := range t.Exchanges {
