@@ -52,18 +52,18 @@ func (s *server) measureCPU(ctx context.Context) {
 
 func (s *server) measureLogLatency(ctx context.Context) {
 	// minimumCount is the smallest sample on which steering relies.
-	const interval, decay, minimumCount = time.Second, 0.75, 50
+	const interval, decay, minimumCount = time.Second, 0.9, 100
 	var previous writer.Statistics
-	var latencySum, count float64
+	var squareSum, count float64
 	for sleep.For(ctx, interval) {
 		current := s.capture.GetStatistics()
-		latencySum = decay*latencySum + float64(current.InteractiveLatencySum-previous.InteractiveLatencySum)
+		squareSum = decay*squareSum + float64(current.SquaredLatencySum-previous.SquaredLatencySum)
 		count = decay*count + float64(current.InteractiveCount-previous.InteractiveCount)
 		previous = current
 		if count < minimumCount {
 			s.steering.logLatency.Store(0)
 		} else {
-			s.steering.logLatency.Store(int64(latencySum / count))
+			s.steering.logLatency.Store(int64(math.Sqrt(squareSum/count) * float64(time.Microsecond)))
 		}
 	}
 }

@@ -28,6 +28,8 @@ const (
 	bulkFlushSpacing = 4 * time.Millisecond
 	// maxSpacingFactor limits how far latency raises either spacing.
 	maxSpacingFactor = 4
+	// maxLatencySample keeps one pause from dominating Statistics.SquaredLatencySum.
+	maxLatencySample = 50 * time.Millisecond
 	// maxInFlightBytes limits the batches in flight, and so the socket queues.
 	maxInFlightBytes = 4 << 20
 	linkEventLimit   = 64
@@ -222,7 +224,8 @@ func (l *lane) Complete(durable *batch) {
 	l.durableIDs.Add(durable.data.ID())
 	if l.id == record.Interactive {
 		l.writer.interactiveCount.Add(1)
-		l.writer.interactiveLatencySum.Add(int64(time.Since(durable.submitTime)))
+		latency := min(time.Since(durable.submitTime), maxLatencySample).Microseconds()
+		l.writer.squaredLatencySum.Add(latency * latency)
 	}
 	l.writer.reportDurable(len(durable.data))
 	for _, stream := range durable.streams {

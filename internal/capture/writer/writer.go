@@ -12,7 +12,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/replica"
@@ -57,7 +56,7 @@ type Writer struct {
 	goroutines sync.WaitGroup
 
 	backlogBytes, durableBytes, sentBytes, batchCount atomic.Int64
-	interactiveCount, interactiveLatencySum           atomic.Int64
+	interactiveCount, squaredLatencySum               atomic.Int64
 	// progress, if not nil, is closed when the next batch becomes durable.
 	progress atomic.Pointer[chan struct{}]
 }
@@ -70,10 +69,10 @@ type Statistics struct {
 	BatchCount, DurableBytes int64
 	// SentBytes counts all copies. It is twice DurableBytes if nothing was resent.
 	SentBytes int64
-	// InteractiveLatencySum is the total time from submission to durability of
-	// InteractiveCount interactive batches.
-	InteractiveLatencySum time.Duration
-	InteractiveCount      int64
+	// SquaredLatencySum adds up the squared microseconds from submission to
+	// durability of InteractiveCount interactive batches.
+	SquaredLatencySum int64
+	InteractiveCount  int64
 }
 
 // New returns a writer that connects to its nodes in the background.
@@ -114,8 +113,8 @@ func (w *Writer) GetStatistics() Statistics {
 		DurableBytes: w.durableBytes.Load(),
 		SentBytes:    w.sentBytes.Load(),
 
-		InteractiveLatencySum: time.Duration(w.interactiveLatencySum.Load()),
-		InteractiveCount:      w.interactiveCount.Load(),
+		SquaredLatencySum: w.squaredLatencySum.Load(),
+		InteractiveCount:  w.interactiveCount.Load(),
 	}
 }
 

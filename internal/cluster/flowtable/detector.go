@@ -25,8 +25,8 @@ type Status struct {
 	// LoadPercent is the use of the proxy's scarcest resource. Stolen CPU time
 	// raises it past 100.
 	LoadPercent uint8
-	// LogLatency is the recent mean time to make an input durable, or 0 if the
-	// proxy has had too few inputs to measure it.
+	// LogLatency is the root mean square of the recent times to make an input
+	// durable, or 0 if the proxy has had too few inputs to measure it.
 	LogLatency time.Duration
 }
 

@@ -18,7 +18,7 @@ const (
 	// A latency above maximumProbeTimeout is an outage, and is no sample.
 	minimumProbeTimeout, maximumProbeTimeout = 10 * time.Millisecond, time.Second
 	// roundTripInterval spaces the probes of a host that is in use and answers.
-	roundTripInterval = 2 * time.Second
+	roundTripInterval = 150 * time.Millisecond
 	// An unanswered open gets a competitor after a delay within these bounds.
 	minimumHedgeDelay, maximumHedgeDelay = 8 * time.Millisecond, 100 * time.Millisecond
 	// A host is slow if its opens take slowFactor times as long as is typical, plus
@@ -59,6 +59,7 @@ type hostHealth struct {
 	slowEndTime atomic.Pointer[time.Time]
 	// meanRoundTrip repeats roundTrip.mean.
 	meanRoundTrip atomic.Int64
+	tail          tailEstimate
 
 	mutex     sync.Mutex
 	roundTrip latencyEstimate
@@ -163,6 +164,7 @@ func (h *hostHealth) measureRoundTrip() {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.tail.addSample(time.Now(), latency)
 	h.roundTrip.addSample(time.Now(), latency, probeWindowSize)
 	h.meanRoundTrip.Store(int64(h.roundTrip.mean))
 }

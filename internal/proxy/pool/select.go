@@ -42,9 +42,13 @@ func (m candidate) hasSlots() bool { return !m.host.IsSingleSlot() }
 // proxies from choosing the same machine while the utilization lags.
 const loadScale, utilizationWeight = 1 << 20, 2
 
+// Each tailUnit of a host's tail latency costs as much as a full occupancy, up
+// to maximumTail.
+const tailUnit, maximumTail = 6 * time.Millisecond, 24 * time.Millisecond
+
 // Penalties in ascending order. Each outweighs any load and all lower ones.
 const (
-	penaltySlowHost = 4 * loadScale << iota
+	penaltySlowHost = 8 * loadScale << iota
 	// A cheap decoy on the proxy's machine costs no packet on the network.
 	penaltyRemote
 	penaltyFailedBefore
@@ -146,6 +150,7 @@ func (m candidate) computeCost(now time.Time, request *Request, excluded []*memb
 	sessionCount := max(m.load.SessionCount+m.openCount, 0)
 	cost := min(loadScale, loadScale*(sessionWeight*sessionCount+m.load.IdleCount)/(sessionWeight*limit))
 	cost += utilizationWeight * loadScale * m.load.CPUPercent / 100
+	cost += int(loadScale * min(m.host.health.tail.computeLatency(now), maximumTail) / tailUnit)
 	if !m.isPreferred {
 		cost += preferenceMargin
 	}
