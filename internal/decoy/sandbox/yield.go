@@ -40,13 +40,15 @@ func (s *Sandbox) SetYielding(isYielding bool) {
 // other tasks leave, shared by nice, unless nice is 0. Without root it cannot be
 // undone, and has no effect across autogroups.
 func (s *Sandbox) setNice(nice int) {
-	policy := uint32(unix.SCHED_NORMAL)
-	if nice != 0 {
-		policy = unix.SCHED_IDLE
-	}
 	s.updateScheduling(func(threadID int, attributes *unix.SchedAttr) {
 		if threadID != s.process.Pid {
-			attributes.Policy, attributes.Runtime = policy, 0
+			attributes.Policy, attributes.Runtime = unix.SCHED_NORMAL, 0
+			if nice != 0 {
+				// Across autogroups, only the slice lets others preempt, and SCHED_IDLE keeps the one that it finds.
+				attributes.Runtime = uint64(yieldingTimeSlice)
+				_ = unix.SchedSetAttr(threadID, attributes, 0)
+				attributes.Policy = unix.SCHED_IDLE
+			}
 			_ = os.WriteFile("/proc/"+strconv.Itoa(threadID)+"/autogroup", []byte(strconv.Itoa(nice)), 0) // the kernel may lack autogroups
 		}
 	})
