@@ -134,14 +134,20 @@ func (r *relay) discardSession() {
 
 // becomeOwner is the commit point of a move.
 func (r *relay) becomeOwner(previousName string, switchAddress netip.AddrPort) error {
-	isOwner, err := r.claimFlow(r.socket.ctx, switchAddress)
-	if !isOwner {
+	isOwner, err := r.server.claimFlows(r.socket.ctx, switchAddress, []steer.Claim{r.getClaim()})
+	if !isOwner[r.getFlow()] {
 		return cmp.Or(err, errFlowClaimed)
 	}
-	r.server.announceClaim(steer.Claim{Flow: r.getFlow(), Epoch: r.owner.epoch})
+	r.startOwnership(previousName)
+	return nil
+}
+
+func (r *relay) startOwnership(previousName string) {
+	if len(r.settings.deployment.Switches) > 1 {
+		r.server.announceClaim(r.getClaim())
+	}
 	r.Record(event.Migration{From: previousName, To: r.server.node.Name, Epoch: r.owner.epoch})
 	r.thawSocket()
-	return nil
 }
 
 // announceClaim tells all switches soon, in one call each for many claims.
@@ -160,7 +166,7 @@ func (s *server) announceClaim(claim steer.Claim) {
 		s.moves.mutex.Unlock()
 		for _, node := range s.settings.Load().deployment.Switches {
 			// A failure matters only to a flow that returns to that switch.
-			go func() { _, _ = callNode(s.moves.ctx, s.moves.switches, steer.AnnounceClaims, node.Address, claims) }()
+			go func() { _, _ = callNode(s.moves.ctx, s.moves.switches, steer.ClaimFlows, node.Address, claims) }()
 		}
 	})
 }

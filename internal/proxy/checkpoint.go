@@ -38,6 +38,7 @@ type ownership struct {
 	pendingCommitCount int
 	// isInputBlocked is set while the attacker's reader waits for the input queue.
 	isInputBlocked bool
+	externals      []*snapshot.Externals
 	// injections is locked from before a migration's checkpoint until its outcome.
 	injections sync.RWMutex
 }
@@ -76,12 +77,16 @@ type suspendedLeg struct {
 }
 
 func (r *relay) listExternals() []*snapshot.Externals {
+	if r.owner.externals != nil {
+		return r.owner.externals
+	}
 	externals := protocol.NameExternals(&r.socket, r.connection)
 	externals.Add("adapter", r.adapter)
 	externals.Add("effects", (*effects)(r))
 	externals.Add("policy", r.policy)
 	externals.Add("transcript", r.transcript)
-	return []*snapshot.Externals{externals, r.settings.catalogExternals}
+	r.owner.externals = []*snapshot.Externals{externals, r.settings.catalogExternals}
+	return r.owner.externals
 }
 
 // wakeMachine is a step without an event. Unlike one with an event, it does not

@@ -139,7 +139,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 func (c *connection) runRelay(r *relay) (reason string) {
 	c.relay.Store(r)
 	c.handleVisitChange()
-	c.server.relays.Store(c.binding.SessionID, r)
+	c.server.addRelay(r)
 	defer c.server.relays.Delete(c.binding.SessionID)
 	return r.run()
 }

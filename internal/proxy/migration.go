@@ -108,8 +108,7 @@ func (r *relay) migrateSession(ctx context.Context) error {
 		r.continueSession(r.resumeLegs(m.legs, getLeaseEpoch(r.owner.epoch)+1, r.settings.deployment.Sessions.LeaseGracePeriod))
 		if r.owner.epoch != previousEpoch {
 			// The switch compares only the low byte of an epoch, so it must not fall behind.
-			_, claimErr := callNode(ctx, r.server.moves.switches, steer.ClaimFlow, node.Address, steer.Claim{Flow: r.getFlow(), Epoch: r.owner.epoch})
-			err = errors.Join(err, claimErr)
+			r.server.announceClaim(r.getClaim())
 		}
 		return fmt.Errorf("move session %s to %s: %w", r.binding.SessionID, successor.Name, err)
 	}
@@ -132,6 +131,13 @@ func (c *connection) dropSession() {
 	c.abortSession(errors.New("moved"))
 }
 
+func (m *migration) sendBatch(ctx context.Context, batch replicaBatch) error {
+	return m.feed.sendBatch(batch, func(encoded []byte) error {
+		_, err := callNode(ctx, m.server.moves.proxies, migrateReplica, m.successor, encoded)
+		return err
+	})
+}
+
 // copyTranscript sends all but the last chunk while the session runs.
 func (m *migration) copyTranscript(ctx context.Context) error {
 	for previousRemainder := int64(math.MaxInt64); ; {
@@ -147,7 +153,7 @@ func (m *migration) copyTranscript(ctx context.Context) error {
 			return fmt.Errorf("%w: the transcript grows faster than it is copied", snapshot.ErrBusy)
 		}
 		if err == nil {
-			err = m.feed.sendBatch(ctx, m.server.moves.proxies, m.successor, replicaBatch{updates: []replicaUpdate{update}})
+			err = m.sendBatch(ctx, replicaBatch{updates: []replicaUpdate{update}})
 		}
 		if err != nil {
 			return err
@@ -183,30 +189,33 @@ func (m *migration) transferSession(ctx context.Context) error {
 	if err := m.socket.log.WaitDurable(logContext, lastSequence); err != nil {
 		return err
 	}
-	err = m.feed.sendBatch(ctx, m.server.moves.proxies, m.successor, batch)
+	err = m.sendBatch(ctx, batch)
 	if !errors.Is(err, rpc.ErrUnavailable) {
 		return err
 	}
-	isOwner, claimErr := m.claimFlow(ctx, m.switchAddress)
+	isOwner, claimErr := m.server.claimFlows(ctx, m.switchAddress, []steer.Claim{m.getClaim()})
 	if claimErr != nil {
 		// Dropping the session is safe under either outcome.
 		slog.Error("the owner of a session is unknown", "session", m.binding.SessionID, "error", claimErr)
 	}
-	if isOwner {
+	if isOwner[m.getFlow()] {
 		return err
 	}
 	return nil
 }
 
-// claimFlow repeats the claim of the session's epoch until it has an answer.
-func (r *relay) claimFlow(ctx context.Context, switchAddress netip.AddrPort) (isOwner bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, r.settings.deployment.Sessions.LeaseGracePeriod)
+func (r *relay) getClaim() steer.Claim { return steer.Claim{Flow: r.getFlow(), Epoch: r.owner.epoch} }
+
+// claimFlows repeats claims until it has an answer.
+func (s *server) claimFlows(ctx context.Context, switchAddress netip.AddrPort, claims []steer.Claim) (isOwner map[steer.Flow]bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, s.settings.Load().deployment.Sessions.LeaseGracePeriod)
 	defer cancel()
 	for {
-		isOwner, err = callNode(ctx, r.server.moves.switches, steer.ClaimFlow, switchAddress, steer.Claim{Flow: r.getFlow(), Epoch: r.owner.epoch})
-		if !errors.Is(err, rpc.ErrUnavailable) || !sleep.For(ctx, drainInterval) {
-			return isOwner, err
+		owned, err := callNode(ctx, s.moves.switches, steer.ClaimFlows, switchAddress, claims)
+		if !errors.Is(err, rpc.ErrUnavailable) || ctx.Err() != nil {
+			return steer.NewFlowSet(owned), err
 		}
+		sleep.For(ctx, drainInterval)
 	}
 }
 

@@ -10,9 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
 	"decoysplice/internal/base/snapshot"
+	"decoysplice/internal/capture/record"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
@@ -20,8 +19,11 @@ import (
 	"decoysplice/internal/proxy/transcript"
 )
 
-// updateReplicas carries a compressed snapshot of a replicaBatch.
-var updateReplicas = rpc.Method[[]byte, struct{}]{Path: "/v1/replicas", Roles: []pki.Role{pki.RoleProxy}}
+// Both carry snapshots of a replicaBatch.
+var (
+	migrateReplica = rpc.Method[[]byte, struct{}]{Path: "/v1/migrate", Roles: []pki.Role{pki.RoleProxy}}
+	backUpReplicas = rpc.Stream{Path: "/v1/checkpoints", Roles: []pki.Role{pki.RoleProxy}}
+)
 
 // moves holds what a proxy needs to give sessions away and to take them.
 type moves struct {
@@ -36,6 +38,8 @@ type moves struct {
 	mutex sync.Mutex
 	// sets is keyed by the id of the replicaFeed.
 	sets map[uint64]*replicaSet
+	// newRelays, unless it is nil, collects the sessions that the replicator has not seen.
+	newRelays []*relay
 	// claims are not announced yet.
 	claims []steer.Claim
 }
@@ -50,9 +54,9 @@ type replicaFeed struct {
 type replicaBatch struct {
 	feed    replicaFeed
 	updates []replicaUpdate
-	// uncheckedBatches, if set, is an encoded record.BatchSet. It holds all records
+	// uncheckedBatches, unless it is empty, holds all records
 	// that may have outdated a checkpoint of the set.
-	uncheckedBatches []byte
+	uncheckedBatches record.BatchSet
 	// adoptionSwitch is set in the last batch of a migration.
 	adoptionSwitch netip.AddrPort
 }
@@ -73,7 +77,7 @@ type replicaSet struct {
 	ownerName        string
 	batchCount       int
 	updateTime       time.Time
-	uncheckedBatches []byte
+	uncheckedBatches record.BatchSet
 	replicas         map[string]*replica
 	expiry           *time.Timer
 }
@@ -90,20 +94,23 @@ func (s *server) startMoves(ctx context.Context, credentials *pki.Credentials, m
 	s.moves.switches = rpc.NewPooledClient(credentials.ClientConfig(pki.RoleSwitch))
 	s.moves.adoptions = m.NewCounterSet("sessions_adopted_total", "Sessions that came from another proxy.", "cause", "drain", "takeover")
 	m.AddGauge("sessions_checkpointed", "Sessions that a backup proxy could continue now.", func() float64 { return float64(s.moves.checkpointCount.Load()) })
-	updateReplicas.Handle(mux, s.receiveBatch)
+	backUpReplicas.Handle(mux, s.receiveBatch)
+	migrateReplica.Handle(mux, func(_ context.Context, caller string, encoded []byte) (struct{}, error) {
+		return struct{}{}, s.receiveBatch(caller, encoded)
+	})
 	steer.TakeOver.Handle(mux, s.takeOverSessions)
 	go s.migrateSessions(ctx)
 	go s.replicateSessions(ctx)
 }
 
-func (f *replicaFeed) sendBatch(ctx context.Context, client *rpc.Client, address netip.AddrPort, batch replicaBatch) error {
+func (f *replicaFeed) sendBatch(batch replicaBatch, send func(encoded []byte) error) error {
 	batch.feed = *f
 	f.batchCount++
 	encoded, err := snapshot.Encode(&batch)
-	if err == nil {
-		_, err = callNode(ctx, client, updateReplicas, address, s2.Encode(nil, encoded))
+	if err != nil {
+		return err
 	}
-	return err
+	return send(encoded)
 }
 
 // buildUpdateLocked advances offset over the transcript's entries that start before endOffset.
@@ -123,17 +130,16 @@ func (r *relay) buildUpdateLocked(offset *int64, endOffset int64) (update replic
 	return update, err
 }
 
-func (s *server) receiveBatch(_ context.Context, caller string, compressed []byte) (struct{}, error) {
+func (s *server) receiveBatch(caller string, encoded []byte) error {
 	var batch replicaBatch
-	encoded, err := s2.Decode(nil, compressed)
-	if err := errors.Join(err, snapshot.Decode(encoded, &batch)); err != nil {
-		return struct{}{}, err
+	if err := snapshot.Decode(encoded, &batch); err != nil {
+		return err
 	}
 	adopted, err := s.storeBatch(caller, batch)
 	if adopted != nil {
 		err = s.adoptSession(caller, adopted, batch.adoptionSwitch)
 	}
-	return struct{}{}, err
+	return err
 }
 
 // storeBatch returns the replica whose migration batch completes, if any.
@@ -157,7 +163,7 @@ func (s *server) storeBatch(ownerName string, batch replicaBatch) (*replica, err
 			return nil, err
 		}
 	}
-	if batch.uncheckedBatches != nil {
+	if !batch.uncheckedBatches.IsEmpty() {
 		set.uncheckedBatches = batch.uncheckedBatches
 	}
 	if !batch.adoptionSwitch.IsValid() {

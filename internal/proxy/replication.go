@@ -2,26 +2,28 @@ package proxy
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/base/snapshot"
+	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/proxy/pool"
 )
 
 const (
 	// sweepInterval is the period at which changed sessions get a checkpoint.
-	sweepInterval = 20 * time.Millisecond
-	// sweepCheckpointLimit bounds the CPU time of a sweep to about a twentieth of its interval.
+	sweepInterval = 40 * time.Millisecond
+	// sweepCheckpointLimit bounds the CPU time of a sweep to about 3% of its interval.
 	sweepCheckpointLimit = 24
 	// sessionCheckpointRate is a session's limit per second, and its burst.
 	sessionCheckpointRate = 10
@@ -39,9 +41,8 @@ const (
 // waits for it: the capture log shows the backup which ones are out of date.
 type replicator struct {
 	server        *server
-	backup        netip.AddrPort
 	feed          replicaFeed
-	sessions      map[*relay]*replicatedSession
+	sessions      []replicatedSession
 	heartbeatTime time.Time
 	// validCount counts the sessions with hasCheckpoint.
 	validCount int64
@@ -49,87 +50,140 @@ type replicator struct {
 
 // replicatedSession is what the backup has of one session.
 type replicatedSession struct {
-	// lastSequence is that of the session's log at changeTime.
-	lastSequence          uint64
-	changeTime, sweepTime time.Time
-	hasCheckpoint         bool
-	copiedSize            int64
-	limiter               *rate.Limiter
+	relay *relay
+	log   *writer.Stream
+	// lastSequence is that of log at changeTime.
+	lastSequence  uint64
+	changeTime    time.Time
+	hasCheckpoint bool
+	copiedSize    int64
+	limiter       *rate.Limiter
+}
+
+// addRelay makes the session visible to operators and to the replicator.
+func (s *server) addRelay(r *relay) {
+	s.moves.mutex.Lock()
+	defer s.moves.mutex.Unlock()
+	s.relays.Store(r.binding.SessionID, r)
+	if s.moves.newRelays != nil {
+		s.moves.newRelays = append(s.moves.newRelays, r)
+	}
+}
+
+func (s *server) markAllRelaysNew() {
+	s.moves.mutex.Lock()
+	defer s.moves.mutex.Unlock()
+	s.moves.newRelays = []*relay{}
+	for _, r := range s.relays.Range {
+		s.moves.newRelays = append(s.moves.newRelays, r.(*relay))
+	}
+}
+
+func (m *moves) swapNewRelays(next []*relay) (added []*relay) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	added, m.newRelays = m.newRelays, next
+	return added
+}
+
+func (s *server) listBackups() []config.Proxy {
+	deployment := s.settings.Load().deployment
+	if deployment.Sessions.DisableTakeover {
+		return nil
+	}
+	return flowtable.ListBackups(deployment.Proxies, s.node.Name)
 }
 
 // replicateSessions runs until ctx ends. It tries the next backup after an error.
 func (s *server) replicateSessions(ctx context.Context) {
-	p := &replicator{}
-	for failureCount := 0; sleep.For(ctx, sweepInterval); {
-		s.moves.checkpointCount.Store(p.validCount)
-		current := s.settings.Load()
-		backups := flowtable.ListBackups(current.deployment.Proxies, s.node.Name)
-		if len(backups) == 0 || current.deployment.Sessions.DisableTakeover {
-			p = &replicator{}
-			sleep.For(ctx, time.Second)
+	for failureCount := 0; ctx.Err() == nil; sleep.For(ctx, heartbeatInterval) {
+		backups := s.listBackups()
+		if len(backups) == 0 {
 			continue
 		}
-		if backup := backups[failureCount%len(backups)].Address; backup != p.backup {
-			p = &replicator{server: s, backup: backup, feed: replicaFeed{id: rand.Uint64()}, sessions: map[*relay]*replicatedSession{}}
+		backup, p := backups[failureCount%len(backups)], &replicator{server: s, feed: replicaFeed{id: rand.Uint64()}}
+		err := p.feedBackup(ctx, backup)
+		if err != nil && p.feed.batchCount > 0 {
+			slog.Warn("the backup proxy takes no checkpoints", "backup", backup.Name, "error", err)
 		}
-		if err := p.sweepSessions(ctx); err != nil {
-			if p.feed.batchCount > 1 && ctx.Err() == nil {
-				slog.Warn("the backup proxy takes no checkpoints", "backup", p.backup, "error", err)
-			}
-			p, failureCount = &replicator{}, failureCount+1
-			sleep.For(ctx, heartbeatInterval)
-		}
+		failureCount++
 	}
 }
 
-func (p *replicator) sweepSessions(ctx context.Context) (err error) {
-	var batch replicaBatch
-	now, checkpointCount := time.Now(), 0
+// feedBackup returns nil when backup has left the inventory, or ctx has ended.
+func (p *replicator) feedBackup(ctx context.Context, backup config.Proxy) error {
+	s := p.server
+	var stream *rpc.StreamWriter
+	send := func(encoded []byte) (err error) {
+		if stream == nil {
+			stream, err = backUpReplicas.Open(ctx, s.moves.proxies, backup.Address.String())
+		}
+		if err != nil {
+			return err
+		}
+		return stream.Send(encoded)
+	}
+	s.markAllRelaysNew()
+	defer func() {
+		s.moves.swapNewRelays(nil)
+		s.moves.checkpointCount.Store(0)
+		if stream != nil {
+			stream.Close()
+		}
+	}()
+	for ticks := time.Tick(sweepInterval); ctx.Err() == nil && slices.Contains(s.listBackups(), backup); <-ticks {
+		batch := p.sweepSessions()
+		if batch.updates == nil && batch.uncheckedBatches.IsEmpty() {
+			continue
+		}
+		if err := p.feed.sendBatch(batch, send); err != nil {
+			return err
+		}
+		s.moves.checkpointCount.Store(p.validCount)
+	}
+	return nil
+}
+
+func (p *replicator) sweepSessions() (batch replicaBatch) {
+	for _, r := range p.server.moves.swapNewRelays([]*relay{}) {
+		p.sessions = append(p.sessions, replicatedSession{relay: r, log: r.socket.log, limiter: rate.NewLimiter(sessionCheckpointRate, sessionCheckpointRate)})
+	}
+	now, allowedCount := time.Now(), sweepCheckpointLimit
 	if now.Sub(p.heartbeatTime) >= heartbeatInterval && len(p.sessions) > 0 {
 		// This precedes the sweep, which therefore sees the records of all other batches.
-		batch.uncheckedBatches, err = json.Marshal(p.server.capture.ListUnfinishedBatches())
-		p.heartbeatTime = now
-	}
-	for _, value := range p.server.relays.Range {
-		r := value.(*relay)
-		if p.sessions[r] == nil {
-			p.sessions[r] = &replicatedSession{limiter: rate.NewLimiter(sessionCheckpointRate, sessionCheckpointRate)}
-		}
-		p.sessions[r].sweepTime = now
+		batch.uncheckedBatches, p.heartbeatTime = p.server.capture.ListUnfinishedBatches(), now
 	}
 	p.validCount = 0
-	for r, replicated := range p.sessions {
-		position, hadCheckpoint := r.socket.log.GetPosition(), replicated.hasCheckpoint
+	for index := range p.sessions {
+		replicated := &p.sessions[index]
+		position, hadCheckpoint := replicated.log.GetPosition(), replicated.hasCheckpoint
 		if position.LastSequence != replicated.lastSequence {
 			replicated.lastSequence, replicated.changeTime, replicated.hasCheckpoint = position.LastSequence, now, false
 		}
-		update := replicaUpdate{sessionID: r.binding.SessionID, startsOver: replicated.sweepTime != now}
-		switch {
-		case update.startsOver:
-			delete(p.sessions, r)
-		case !replicated.hasCheckpoint && position.IsDurable && checkpointCount < sweepCheckpointLimit && replicated.limiter.TokensAt(now) >= 1:
-			update = r.tryCheckpoint(replicated, now)
+		update := replicaUpdate{startsOver: position.IsClosed}
+		if !replicated.hasCheckpoint && position.IsDurable && !position.IsClosed && allowedCount > 0 && replicated.limiter.TokensAt(now) >= 1 {
+			update = replicated.relay.tryCheckpoint(replicated, now)
 		}
 		if update.checkpoint != nil {
 			replicated.hasCheckpoint = true
-			checkpointCount++
-		}
-		if replicated.hasCheckpoint {
-			p.validCount++
+			allowedCount--
 		}
 		if update.checkpoint != nil || update.startsOver || hadCheckpoint != replicated.hasCheckpoint {
+			update.sessionID = replicated.relay.binding.SessionID
 			batch.updates = append(batch.updates, update)
 		}
+		if position.IsClosed {
+			replicated.relay = nil
+		} else if replicated.hasCheckpoint {
+			p.validCount++
+		}
 	}
-	if err != nil || batch.updates == nil && batch.uncheckedBatches == nil {
-		return err
-	}
-	return p.feed.sendBatch(ctx, p.server.moves.proxies, p.backup, batch)
+	p.sessions = slices.DeleteFunc(p.sessions, func(replicated replicatedSession) bool { return replicated.relay == nil })
+	return batch
 }
 
 // tryCheckpoint returns an update without a checkpoint unless the session is at rest.
 func (r *relay) tryCheckpoint(replicated *replicatedSession, now time.Time) (update replicaUpdate) {
-	update.sessionID = r.binding.SessionID
 	defer r.recoverPanic()
 	isIdle := r.socket.writeMutex.TryLock()
 	if !isIdle {

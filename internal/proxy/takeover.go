@@ -1,11 +1,12 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	// takeoverEpochStep passes the epochs of migrations that the lost proxy tried
 	// after a checkpoint.
 	takeoverEpochStep = 32
+	// claimGroupSize is the number of flows in one call to the switch.
+	claimGroupSize = 64
 	// cheapResumeTimeout is the wait for a cheap primary, which may have been lost
 	// with its proxy's machine, before another decoy replays the transcript.
 	cheapResumeTimeout = 300 * time.Millisecond
@@ -35,46 +38,40 @@ var errOutdated = errors.New("the session has changed since its checkpoint")
 func (s *server) takeOverSessions(ctx context.Context, caller string, loss steer.Loss) (taken []steer.Flow, _ error) {
 	deployment := s.settings.Load().deployment
 	node, err := config.Find(deployment.Switches, caller)
-	replicas, encodedBatches := s.moves.takeReplicas(loss)
-	var batches record.BatchSet
+	replicas, batches := s.moves.takeReplicas(loss)
 	var positions map[record.SessionID]uint64
 	if len(replicas) == 0 {
 		return nil, err
 	}
-	if err = errors.Join(err, json.Unmarshal(encodedBatches, &batches)); err == nil {
+	if err == nil {
 		positions, err = s.capture.FindLastPositions(ctx, deployment.Captures, batches)
 	}
 	var mutex sync.Mutex
-	var sessions errgroup.Group
-	sessions.SetLimit(2 * rpc.ConnectionLimit)
-	for _, stored := range replicas {
-		sessions.Go(func() error {
-			// Once ctx has ended, the switch resets the flows.
-			if err := errors.Join(err, ctx.Err()); err != nil {
-				return errors.Join(err, stored.transcript.Close())
-			}
-			if err := s.takeOverSession(loss.Proxy, stored, positions, node.Address); err != nil {
-				return err
-			}
+	var groups errgroup.Group
+	groups.SetLimit(rpc.ConnectionLimit)
+	t := takeover{server: s, ownerName: loss.Proxy, switchAddress: node.Address, positions: positions, logErr: err}
+	for group := range slices.Chunk(replicas, claimGroupSize) {
+		groups.Go(func() error {
+			flows, err := t.takeOverGroup(ctx, group)
 			mutex.Lock()
 			defer mutex.Unlock()
-			taken = append(taken, stored.flow)
-			return nil
+			taken = append(taken, flows...)
+			return err
 		})
 	}
-	firstErr := sessions.Wait()
+	firstErr := groups.Wait()
 	slog.Warn("took over the sessions of a lost proxy", "proxy", loss.Proxy, "flow_count", len(loss.Flows),
 		"checkpoint_count", len(replicas), "taken_count", len(taken), "duration", time.Since(loss.Time), "first_error", firstErr)
 	return taken, nil
 }
 
 // takeReplicas removes the checkpoints of loss.Flows from the lost proxy's latest set.
-func (m *moves) takeReplicas(loss steer.Loss) (taken []*replica, uncheckedBatches []byte) {
+func (m *moves) takeReplicas(loss steer.Loss) (taken []*replica, uncheckedBatches record.BatchSet) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	latest := &replicaSet{}
 	for _, set := range m.sets {
-		if set.ownerName == loss.Proxy && set.uncheckedBatches != nil && set.updateTime.After(latest.updateTime) {
+		if set.ownerName == loss.Proxy && !set.uncheckedBatches.IsEmpty() && set.updateTime.After(latest.updateTime) {
 			latest = set
 		}
 	}
@@ -89,36 +86,63 @@ func (m *moves) takeReplicas(loss steer.Loss) (taken []*replica, uncheckedBatche
 	return taken, latest.uncheckedBatches
 }
 
-func (s *server) takeOverSession(ownerName string, stored *replica, positions map[record.SessionID]uint64, switchAddress netip.AddrPort) error {
-	var state checkpoint
-	decodeErr := snapshot.Decode(stored.checkpoint, &state)
+type takeover struct {
+	*server
+	ownerName     string
+	switchAddress netip.AddrPort
+	// positions and logErr are the results of writer.FindLastPositions.
+	positions map[record.SessionID]uint64
+	logErr    error
+}
+
+func (t *takeover) takeOverGroup(ctx context.Context, group []*replica) (taken []steer.Flow, firstErr error) {
+	var claims []steer.Claim
+	states := map[*relay]*checkpoint{}
+	for _, stored := range group {
+		r, state, err := t.restoreReplica(ctx, stored)
+		firstErr = cmp.Or(firstErr, err)
+		if err == nil {
+			claims, states[r] = append(claims, r.getClaim()), state
+		}
+	}
+	isOwner, err := t.claimFlows(t.moves.ctx, t.switchAddress, claims)
+	for r, state := range states {
+		if isOwner[r.getFlow()] {
+			taken = append(taken, r.getFlow())
+			t.startSession(r, state)
+		} else {
+			r.discardSession()
+		}
+	}
+	return taken, cmp.Or(err, firstErr)
+}
+
+func (t *takeover) restoreReplica(ctx context.Context, stored *replica) (*relay, *checkpoint, error) {
+	state := &checkpoint{}
+	decodeErr := snapshot.Decode(stored.checkpoint, state)
 	sessionID, err := record.Parse(state.binding.SessionID)
-	if positions[sessionID] > record.PackPosition(state.log.Epoch, state.log.LastSequence) {
+	if t.positions[sessionID] > record.PackPosition(state.log.Epoch, state.log.LastSequence) {
 		err = errOutdated
 	}
-	if err := errors.Join(decodeErr, err); err != nil {
-		return errors.Join(err, stored.transcript.Close())
+	// Once ctx has ended, the switch resets the flows.
+	if err := errors.Join(t.logErr, ctx.Err(), decodeErr, err); err != nil {
+		return nil, nil, errors.Join(err, stored.transcript.Close())
 	}
 	state.epoch += takeoverEpochStep
-	r, err := s.restoreSession(&state, stored.transcript, switchAddress)
-	if err != nil {
-		return err
-	}
+	r, err := t.restoreSession(state, stored.transcript, t.switchAddress)
+	return r, state, err
+}
+
+func (t *takeover) startSession(r *relay, state *checkpoint) {
+	r.startOwnership(t.ownerName)
 	timeout := r.settings.deployment.Sessions.LeaseGracePeriod
-	hasTranscript := r.transcript.Size() == state.transcriptSize
-	if hasTranscript && r.machine.GetTier() == protocol.Cheap {
+	if r.transcript.Size() != state.transcriptSize {
+		r.machine.HandleTranscriptLoss()
+	} else if r.machine.GetTier() == protocol.Cheap {
 		timeout = cheapResumeTimeout
 	}
-	if err := r.becomeOwner(ownerName, switchAddress); err != nil {
-		r.discardSession()
-		return err
-	}
-	if !hasTranscript {
-		r.machine.HandleTranscriptLoss()
-	}
-	s.moves.adoptions.Increment("takeover")
-	s.moves.sessions.Go(func() {
+	t.moves.adoptions.Increment("takeover")
+	t.moves.sessions.Go(func() {
 		r.runAdoptedSession(func() []resumedLeg { return r.resumeLegs(state.legs, getLeaseEpoch(state.epoch), timeout) })
 	})
-	return nil
 }

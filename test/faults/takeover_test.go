@@ -15,8 +15,8 @@ import (
 	"decoysplice/internal/lab/labtest"
 )
 
-func (c *cluster) readGauge(nodeName, metricName string) int {
-	value, err := monitor.SumGauge(c.RunCLI(c.t, "metrics", nodeName), metricName)
+func (c *cluster) readFirstProxyGauge(metricName string) int {
+	value, err := monitor.SumGauge(c.RunCLI(c.t, "metrics", "proxy-1"), metricName)
 	testenv.RequireNoError(c.t, err)
 	return int(value)
 }
@@ -58,7 +58,7 @@ func TestKilledProxyLosesOnlyBusySessions(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "smtp", lab.Options{FullSessionLimit: 1100})
 	idle := c.startOnFirstProxy(1000)
-	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readGauge("proxy-1", "sessions_checkpointed") == len(idle) })
+	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readFirstProxyGauge("sessions_checkpointed") == len(idle) })
 	busy := c.startOnFirstProxy(10)
 	stopLoad := keepBusy(t, busy, 40*time.Millisecond)
 	time.Sleep(300 * time.Millisecond)
@@ -84,7 +84,7 @@ func TestOutdatedCheckpointIsNotResumed(t *testing.T) {
 		labtest.Replacement{File: "internal/proxy/replication.go", Old: ">= heartbeatInterval", New: ">= time.Hour"})
 	c := startCluster(t, "smtp", lab.Options{Binary: binary})
 	clients := c.startOnFirstProxy(5)
-	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readGauge("proxy-1", "sessions_checkpointed") == len(clients) })
+	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readFirstProxyGauge("sessions_checkpointed") == len(clients) })
 	runConcurrently(t, len(clients), func(index int) error { return clients[index].runExchanges(reset) })
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	requireDisconnects(t, clients)
@@ -110,7 +110,7 @@ func TestInterruptedMigrationLeavesOneOwner(t *testing.T) {
 	clients := c.startOnFirstProxy(4)
 	stopLoad := keepBusy(t, clients, 300*time.Millisecond)
 	c.RunCLI(t, "drain", "proxy-1", "--wait")
-	testenv.WaitUntil(t, "the old owner has dropped its sessions", func() bool { return c.readGauge("proxy-1", "sessions_active") == 0 })
+	testenv.WaitUntil(t, "the old owner has dropped its sessions", func() bool { return c.readFirstProxyGauge("sessions_active") == 0 })
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	if count := stopLoad(); count > 0 {
 		t.Fatalf("%d sessions were disconnected", count)
@@ -132,7 +132,7 @@ func TestOverloadedProxyGivesItsSessionsAway(t *testing.T) {
 	clients := c.startSessions(60, sender, trigger)["proxy-1"]
 	testenv.RequireNoError(t, os.WriteFile(c.getCrashPointPath("proxy-1"), nil, 0o600))
 	stopLoad := keepBusy(t, clients, 100*time.Millisecond)
-	testenv.WaitUntil(t, "the proxy has no session", func() bool { return c.readGauge("proxy-1", "sessions_active") == 0 })
+	testenv.WaitUntil(t, "the proxy has no session", func() bool { return c.readFirstProxyGauge("sessions_active") == 0 })
 	if count := stopLoad(); count > 0 || len(clients) == 0 {
 		t.Fatalf("%d of %d sessions were disconnected", count, len(clients))
 	}

@@ -3,23 +3,22 @@ package snapshot
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"reflect"
+	"unsafe"
 )
 
 type decoder struct {
 	input     []byte
 	externals []*Externals
 	pointers  []reflect.Value
-	hasLayout map[*layout]bool
 	restorers []Restorer
 }
 
 // Decode stores a result of Encode in the target of the pointer root.
 func Decode(encoded []byte, root any, externals ...*Externals) (err error) {
 	defer recoverFailure(&err)
-	d := decoder{input: encoded, externals: externals, hasLayout: map[*layout]bool{}}
-	d.decodeValue(reflect.ValueOf(root).Elem())
+	d := decoder{input: encoded, externals: externals}
+	d.decodeValues(reflect.ValueOf(root).UnsafePointer(), reflect.TypeOf(root).Elem(), 1)
 	if len(d.input) > 0 {
 		failf("the snapshot has %d extra bytes", len(d.input))
 	}
@@ -54,76 +53,59 @@ func (d *decoder) readBytes(size uint64) []byte {
 
 func (d *decoder) readString() string { return string(d.readBytes(d.readUint())) }
 
-func (d *decoder) decodeValue(value reflect.Value) {
-	switch kind := value.Kind(); {
-	case value.CanInt():
-		value.SetInt(int64(d.readUint()))
-	case value.CanUint():
-		value.SetUint(d.readUint())
-	case value.CanFloat():
-		value.SetFloat(math.Float64frombits(d.readUint()))
-	case kind == reflect.String:
-		value.SetString(d.readString())
-	case kind == reflect.Struct:
-		d.decodeStruct(value)
-	case kind == reflect.Array:
-		d.decodeElements(value)
-	case kind == reflect.Bool:
-		value.SetBool(d.readUint() == tagValue)
-	case kind == reflect.Slice:
-		d.decodeSlice(value)
-	default:
-		decoded := d.decodeReference(value.Type())
-		if !decoded.Type().AssignableTo(value.Type()) {
-			failf("the snapshot has a value of type %s, expected %s", decoded.Type(), value.Type())
+func (d *decoder) decodeValues(first unsafe.Pointer, valueType reflect.Type, count int) {
+	layout, size, fingerprint := getLayout(valueType), valueType.Size(), d.readUint()
+	if fingerprint != layout.fingerprint {
+		failf("the snapshot is from a build in which type %s has other fields", valueType)
+	}
+	if layout.isPlain(size) {
+		d.decodePart(first, &part{size: uintptr(count) * size})
+		return
+	}
+	for index := range uintptr(count) {
+		for partIndex := range layout.parts {
+			current := &layout.parts[partIndex]
+			d.decodePart(unsafe.Add(first, index*size+current.offset), current)
 		}
-		value.Set(decoded)
+	}
+}
+
+func (d *decoder) decodePart(address unsafe.Pointer, current *part) {
+	switch current.kind {
+	case partPlain:
+		copy(unsafe.Slice((*byte)(address), current.size), d.readBytes(uint64(current.size)))
+	case partString:
+		*(*string)(address) = d.readString()
+	case partText:
+		requireNoError(reflect.NewAt(current.valueType, address).Interface().(textCodec).UnmarshalText(d.readBytes(d.readUint())))
+	case partSlice:
+		reflect.NewAt(current.valueType, address).Elem().Set(d.decodeSlice(current.valueType))
+	case partReference:
+		decoded := d.decodeReference(current.valueType)
+		if !decoded.Type().AssignableTo(current.valueType) {
+			failf("the snapshot has a value of type %s, expected %s", decoded.Type(), current.valueType)
+		}
+		reflect.NewAt(current.valueType, address).Elem().Set(decoded)
 	}
 }
 
 func (d *decoder) decodeNew(valueType reflect.Type) reflect.Value {
-	value := reflect.New(valueType).Elem()
-	d.decodeValue(value)
-	return value
+	pointer := reflect.New(valueType)
+	d.decodeValues(pointer.UnsafePointer(), valueType, 1)
+	return pointer.Elem()
 }
 
-func (d *decoder) decodeSlice(value reflect.Value) {
+func (d *decoder) decodeSlice(sliceType reflect.Type) reflect.Value {
 	header := d.readUint()
 	if header == tagNil {
-		value.SetZero()
-		return
+		return reflect.Zero(sliceType)
 	}
 	length := d.checkCount(header - 1)
-	value.Set(reflect.MakeSlice(value.Type(), length, length))
-	d.decodeElements(value)
-}
-
-func (d *decoder) decodeElements(value reflect.Value) {
-	if value.Type().Elem().Kind() == reflect.Uint8 {
-		copy(value.Bytes(), d.readBytes(uint64(value.Len())))
-		return
+	slice := reflect.MakeSlice(sliceType, length, length)
+	if length > 0 {
+		d.decodeValues(slice.UnsafePointer(), sliceType.Elem(), length)
 	}
-	for index := range value.Len() {
-		d.decodeValue(value.Index(index))
-	}
-}
-
-func (d *decoder) decodeStruct(value reflect.Value) {
-	layout := getLayout(value.Type())
-	if layout.isText {
-		requireNoError(value.Addr().Interface().(textCodec).UnmarshalText(d.readBytes(d.readUint())))
-		return
-	}
-	if !d.hasLayout[layout] {
-		d.hasLayout[layout] = true
-		fingerprint := d.readUint()
-		if fingerprint != layout.fingerprint {
-			failf("the snapshot is from a build in which type %s has other fields", value.Type())
-		}
-	}
-	for index := range layout.fields {
-		d.decodeValue(accessField(value, &layout.fields[index]))
-	}
+	return slice
 }
 
 func (d *decoder) decodeReference(valueType reflect.Type) reflect.Value {
@@ -160,7 +142,7 @@ func (d *decoder) decodeReference(valueType reflect.Type) reflect.Value {
 func (d *decoder) decodePointer(pointerType reflect.Type) reflect.Value {
 	pointer := reflect.New(pointerType.Elem())
 	d.pointers = append(d.pointers, pointer)
-	d.decodeValue(pointer.Elem())
+	d.decodeValues(pointer.UnsafePointer(), pointerType.Elem(), 1)
 	if restorer, ok := pointer.Interface().(Restorer); ok {
 		d.restorers = append(d.restorers, restorer)
 	}

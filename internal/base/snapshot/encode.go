@@ -1,24 +1,31 @@
 package snapshot
 
 import (
+	"bytes"
 	"encoding/binary"
-	"math"
 	"reflect"
+	"sync"
+	"unsafe"
 )
 
 type encoder struct {
 	output    []byte
 	externals []*Externals
 	pointers  map[reference]int
-	hasLayout map[*layout]bool
+	text      []byte
 }
+
+var encoders = sync.Pool{New: func() any { return &encoder{pointers: map[reference]int{}} }}
 
 // Encode serializes the target of the pointer root. Nothing may change it meanwhile.
 func Encode(root any, externals ...*Externals) (encoded []byte, err error) {
 	defer recoverFailure(&err)
-	e := encoder{externals: externals, pointers: map[reference]int{}, hasLayout: map[*layout]bool{}}
-	e.encodeValue(reflect.ValueOf(root).Elem())
-	return e.output, nil
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	defer clear(e.pointers)
+	e.output, e.externals = e.output[:0], externals
+	e.encodeTarget(reflect.ValueOf(root))
+	return bytes.Clone(e.output), nil
 }
 
 func (e *encoder) appendUint(number uint64) { e.output = binary.AppendUvarint(e.output, number) }
@@ -28,64 +35,55 @@ func (e *encoder) appendString(text string) {
 	e.output = append(e.output, text...)
 }
 
-// encodeValue requires an addressable value.
-func (e *encoder) encodeValue(value reflect.Value) {
-	switch kind := value.Kind(); {
-	case value.CanInt():
-		e.appendUint(uint64(value.Int()))
-	case value.CanUint():
-		e.appendUint(value.Uint())
-	case value.CanFloat():
-		e.appendUint(math.Float64bits(value.Float()))
-	case kind == reflect.String:
-		e.appendString(value.String())
-	case kind == reflect.Struct:
-		e.encodeStruct(value)
-	case kind == reflect.Array:
-		e.encodeElements(value)
-	case value.IsZero():
-		e.appendUint(tagNil)
-	case kind == reflect.Bool:
-		e.appendUint(tagValue)
-	case kind == reflect.Slice:
-		e.appendUint(uint64(value.Len()) + 1)
-		e.encodeElements(value)
-	default:
-		e.encodeReference(value)
+// encodeValues encodes count consecutive values.
+func (e *encoder) encodeValues(first unsafe.Pointer, valueType reflect.Type, count int) {
+	layout, size := getLayout(valueType), valueType.Size()
+	e.appendUint(layout.fingerprint)
+	if layout.isPlain(size) {
+		e.output = append(e.output, unsafe.Slice((*byte)(first), count*int(size))...)
+		return
 	}
+	for index := range uintptr(count) {
+		for partIndex := range layout.parts {
+			current := &layout.parts[partIndex]
+			e.encodePart(unsafe.Add(first, index*size+current.offset), current)
+		}
+	}
+}
+
+func (e *encoder) encodePart(address unsafe.Pointer, current *part) {
+	switch {
+	case current.kind == partPlain:
+		e.output = append(e.output, unsafe.Slice((*byte)(address), current.size)...)
+	case current.kind == partString:
+		e.appendString(*(*string)(address))
+	case current.kind == partText:
+		var err error
+		e.text, err = reflect.NewAt(current.valueType, address).Interface().(textCodec).AppendText(e.text[:0])
+		requireNoError(err)
+		e.appendUint(uint64(len(e.text)))
+		e.output = append(e.output, e.text...)
+	case *(*unsafe.Pointer)(address) == nil: // The first word of each remaining kind shows that.
+		e.appendUint(tagNil)
+	case current.kind == partSlice:
+		header := *(*[]struct{})(address)
+		e.appendUint(uint64(len(header)) + 1)
+		if len(header) > 0 {
+			e.encodeValues(*(*unsafe.Pointer)(address), current.valueType.Elem(), len(header))
+		}
+	default:
+		e.encodeReference(reflect.NewAt(current.valueType, address).Elem())
+	}
+}
+
+func (e *encoder) encodeTarget(pointer reflect.Value) {
+	e.encodeValues(pointer.UnsafePointer(), pointer.Type().Elem(), 1)
 }
 
 func (e *encoder) encodeCopy(value reflect.Value) {
-	addressable := reflect.New(value.Type()).Elem()
-	addressable.Set(value)
-	e.encodeValue(addressable)
-}
-
-func (e *encoder) encodeElements(value reflect.Value) {
-	if value.Type().Elem().Kind() == reflect.Uint8 {
-		e.output = append(e.output, value.Bytes()...)
-		return
-	}
-	for index := range value.Len() {
-		e.encodeValue(value.Index(index))
-	}
-}
-
-func (e *encoder) encodeStruct(value reflect.Value) {
-	layout := getLayout(value.Type())
-	if layout.isText {
-		text, err := value.Addr().Interface().(textCodec).MarshalText()
-		requireNoError(err)
-		e.appendString(string(text))
-		return
-	}
-	if !e.hasLayout[layout] {
-		e.hasLayout[layout] = true
-		e.appendUint(layout.fingerprint)
-	}
-	for index := range layout.fields {
-		e.encodeValue(accessField(value, &layout.fields[index]))
-	}
+	pointer := reflect.New(value.Type())
+	pointer.Elem().Set(value)
+	e.encodeTarget(pointer)
 }
 
 func (e *encoder) findExternal(value reflect.Value) (name string) {
@@ -137,8 +135,8 @@ func (e *encoder) encodePointer(pointer reflect.Value) {
 	e.pointers[getReference(pointer)] = len(e.pointers)
 	e.appendUint(tagValue)
 	if preparer, ok := pointer.Interface().(Preparer); ok {
-		requireNoError(preparer.PrepareSnapshot(func() { e.encodeValue(pointer.Elem()) }))
+		requireNoError(preparer.PrepareSnapshot(func() { e.encodeTarget(pointer) }))
 	} else {
-		e.encodeValue(pointer.Elem())
+		e.encodeTarget(pointer)
 	}
 }

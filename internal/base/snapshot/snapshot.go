@@ -9,16 +9,13 @@
 //   - A pointer must not lead into another value of the graph.
 //
 // The encoding holds a fingerprint of each struct's fields. A build whose
-// structs differ refuses it.
+// structs or architecture differ refuses it.
 package snapshot
 
 import (
-	"encoding"
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"reflect"
-	"sync"
 	"unsafe"
 )
 
@@ -81,42 +78,6 @@ const (
 	tagRepeated
 	tagError
 )
-
-// layout is what both directions derive from a struct type.
-type layout struct {
-	fields      []reflect.StructField
-	fingerprint uint64
-	// isText is set for a type such as time.Time, whose fields are specific to a process.
-	isText bool
-}
-
-type textCodec interface {
-	encoding.TextMarshaler
-	encoding.TextUnmarshaler
-}
-
-var layouts sync.Map
-
-func getLayout(structType reflect.Type) *layout {
-	if cached, ok := layouts.Load(structType); ok {
-		return cached.(*layout)
-	}
-	derived, hash := &layout{isText: reflect.PointerTo(structType).Implements(reflect.TypeFor[textCodec]())}, fnv.New32a()
-	for field := range structType.Fields() {
-		if field.Tag.Get("snapshot") != "-" && field.Type.PkgPath() != "sync" {
-			derived.fields = append(derived.fields, field)
-			fmt.Fprintln(hash, field.Name, field.Type, field.Type.Kind())
-		}
-	}
-	derived.fingerprint = uint64(hash.Sum32())
-	layouts.Store(structType, derived)
-	return derived
-}
-
-// accessField returns a field of an addressable struct as if it were exported.
-func accessField(value reflect.Value, field *reflect.StructField) reflect.Value {
-	return reflect.NewAt(field.Type, unsafe.Add(value.Addr().UnsafePointer(), field.Offset)).Elem()
-}
 
 // failure carries an error up the recursion, as in encoding/gob.
 type failure struct{ error }

@@ -12,7 +12,7 @@ import (
 )
 
 // spareSeriesCount exceeds the pairs of nodes that a lane starts to use in a second.
-const spareSeriesCount = 32
+const spareSeriesCount = 16
 
 // ListUnfinishedBatches returns the batches that hold the writer's records that are
 // not durable yet, and those of the near future.

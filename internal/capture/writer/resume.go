@@ -12,6 +12,7 @@ type Position struct {
 	Epoch        uint16
 	// IsDurable is set if all records up to LastSequence are.
 	IsDurable bool
+	IsClosed  bool
 	window    wireWindow
 }
 
@@ -19,7 +20,7 @@ type Position struct {
 func (s *Stream) GetPosition() Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	position := Position{LastSequence: s.lastSequence, Epoch: s.epoch, IsDurable: len(s.pending) == 0, window: s.window}
+	position := Position{LastSequence: s.lastSequence, Epoch: s.epoch, IsDurable: len(s.pending) == 0, IsClosed: s.source == nil, window: s.window}
 	// An input that began in these bytes is stored whole, and not as a reference.
 	position.window.data, position.window.buffer = nil, nil
 	return position

@@ -97,11 +97,7 @@ func (c Chain) AddRule(clauses ...Clause) {
 // MatchSet matches if Register holds one of keys. The result belongs to exactly
 // one rule.
 func (t *Table) MatchSet(keyType nftables.SetDatatype, keys [][]byte) Clause {
-	elements := make([]nftables.SetElement, len(keys))
-	for index, key := range keys {
-		elements[index].Key = key
-	}
-	set := t.addAnonymousSet(nftables.Set{KeyType: keyType}, elements)
+	set := t.addAnonymousSet(nftables.Set{KeyType: keyType}, convertKeys(keys))
 	return Clause{&expr.Lookup{SourceRegister: Register, SetName: set.Name, SetID: set.ID}}
 }
 
@@ -125,12 +121,20 @@ func (t *Table) AddSet(set *nftables.Set) *nftables.Set {
 	return set
 }
 
-// SwapKeys adds a key to a named set, and then removes one if it is present.
-func (t *Table) SwapKeys(set *nftables.Set, added, removed []byte) error {
+// SwapKeys adds keys to a named set, and then removes others if they are present.
+func (t *Table) SwapKeys(set *nftables.Set, added, removed [][]byte) error {
 	set.Table = t.table
-	elements := []nftables.SetElement{{Key: added}, {Key: removed}}
-	if err := errors.Join(t.conn.SetAddElements(set, elements), t.conn.SetDeleteElements(set, elements[1:]), t.conn.Flush()); err != nil {
+	elements := convertKeys(slices.Concat(added, removed))
+	if err := errors.Join(t.conn.SetAddElements(set, elements), t.conn.SetDeleteElements(set, elements[len(added):]), t.conn.Flush()); err != nil {
 		return fmt.Errorf("change nftables set %s: %w", set.Name, err)
 	}
 	return nil
+}
+
+func convertKeys(keys [][]byte) []nftables.SetElement {
+	elements := make([]nftables.SetElement, len(keys))
+	for index, key := range keys {
+		elements[index].Key = key
+	}
+	return elements
 }

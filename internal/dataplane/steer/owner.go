@@ -29,14 +29,12 @@ var (
 	// FindSuccessor returns the proxy of the flow's bucket if that is available, since
 	// the cancel request of a database session is steered there.
 	FindSuccessor = rpc.Method[Flow, flowtable.Proxy]{Path: "/v1/successor", Roles: []pki.Role{pki.RoleProxy}}
-	// ClaimFlow makes the caller the owner, unless the flow has that epoch or a
-	// later one. It reports whether the caller is the owner then.
-	ClaimFlow = rpc.Method[Claim, bool]{Path: "/v1/claim", Roles: []pki.Role{pki.RoleProxy}}
-	// AnnounceClaims repeats claims on a switch that may have carried the flows earlier.
-	AnnounceClaims = rpc.Method[[]Claim, struct{}]{Path: "/v1/announce", Roles: []pki.Role{pki.RoleProxy}}
+	// ClaimFlows makes the caller the owner of each flow, unless that has the claim's
+	// epoch or a later one. It returns those of which the caller is the owner then.
+	ClaimFlows = rpc.Method[[]Claim, []Flow]{Path: "/v1/claim", Roles: []pki.Role{pki.RoleProxy}}
 )
 
-// Claim is the request of ClaimFlow.
+// Claim is an element of the request of ClaimFlows.
 type Claim struct {
 	Flow  Flow   `json:"flow"`
 	Epoch uint32 `json:"epoch"`
@@ -71,30 +69,39 @@ func (s *flowSwitch) findSuccessor(_ context.Context, caller string, flow Flow) 
 	return flowtable.Proxy{}, errors.New("the switch has no other proxy that is ready")
 }
 
-func (s *flowSwitch) claimFlow(_ context.Context, caller string, claim Claim) (bool, error) {
+func (s *flowSwitch) claimFlows(_ context.Context, caller string, claims []Claim) (owned []Flow, _ error) {
 	proxy, err := config.Find(s.getState().Deployment.Proxies, caller)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	claimed := peer{proxy.Address.Addr()}.getMark() + claim.Epoch<<epochShift
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current, err := readFlowMark(claim.Flow)
-	if err != nil || int8(claimed>>epochShift-current>>epochShift) <= 0 {
-		return current == claimed, err
-	}
-	if err := s.tunnel.table.SwapKeys(buildFormerOwners(), buildOwnerKey(current, claim.Flow), buildOwnerKey(claimed, claim.Flow)); err != nil {
-		return false, err
-	}
-	_, err = callConntrack(nl.IPCTNL_MSG_CT_NEW, claim.Flow, claimed)
-	return err == nil, err
-}
-
-func (s *flowSwitch) acceptClaims(ctx context.Context, caller string, claims []Claim) (struct{}, error) {
+	var formerKeys, newKeys [][]byte
+	newMarks := map[Flow]uint32{}
 	for _, claim := range claims {
-		_, _ = s.claimFlow(ctx, caller, claim) // Most flows are unknown here.
+		claimed := peer{proxy.Address.Addr()}.getMark() + claim.Epoch<<epochShift
+		current, err := readFlowMark(claim.Flow)
+		switch {
+		case err != nil: // The switch does not have the flow.
+		case current == claimed:
+			owned = append(owned, claim.Flow)
+		case int8(claimed>>epochShift-current>>epochShift) > 0:
+			newMarks[claim.Flow] = claimed
+			formerKeys, newKeys = append(formerKeys, buildOwnerKey(current, claim.Flow)), append(newKeys, buildOwnerKey(claimed, claim.Flow))
+		}
 	}
-	return struct{}{}, nil
+	if len(newMarks) == 0 {
+		return owned, nil
+	}
+	if err := s.tunnel.table.SwapKeys(buildFormerOwners(), formerKeys, newKeys); err != nil {
+		return nil, err
+	}
+	for flow, mark := range newMarks {
+		if _, err := callConntrack(nl.IPCTNL_MSG_CT_NEW, flow, mark); err == nil {
+			owned = append(owned, flow)
+		}
+	}
+	return owned, nil
 }
 
 func readFlowMark(flow Flow) (uint32, error) {

@@ -66,7 +66,7 @@ type installation struct {
 // cluster state. Traffic continues on the last rules afterwards.
 func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credentials, getState func() control.State, metrics *monitor.Monitor) error {
 	// Listening first keeps a second process from touching the kernel state.
-	listener, err := tls.Listen("tcp", node.Address.String(), credentials.ServerConfig(slices.Concat(GetFlows.Roles, ClaimFlow.Roles)...))
+	listener, err := tls.Listen("tcp", node.Address.String(), credentials.ServerConfig(slices.Concat(GetFlows.Roles, ClaimFlows.Roles)...))
 	if err != nil {
 		return fmt.Errorf("listen for calls: %w", err)
 	}
@@ -96,8 +96,7 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 	mux := http.NewServeMux()
 	GetFlows.Handle(mux, s.getFlows)
 	FindSuccessor.Handle(mux, s.findSuccessor)
-	ClaimFlow.Handle(mux, s.claimFlow)
-	AnnounceClaims.Handle(mux, s.acceptClaims)
+	ClaimFlows.Handle(mux, s.claimFlows)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return rpc.Serve(ctx, listener, mux) })
 	group.Go(func() error { return s.followTable(ctx) })
