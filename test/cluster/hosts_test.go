@@ -88,5 +88,5 @@ func TestLabSpansSeveralHosts(t *testing.T) {
 
 	// The second host still receives, but now sends from an unlisted address.
 	requireScript(t, hosts[1], "ip address add 10.9.0.66/24 dev eth0; ip route replace 10.9.0.0/24 dev eth0 src 10.9.0.66")
-	waitForHealth(t, first, "proxy-1", flowtable.Silent)
+	waitForHealth(t, first, "proxy-1", flowtable.Dead)
 }

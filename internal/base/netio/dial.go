@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,4 +32,17 @@ func Listen(address netip.AddrPort) (net.Listener, error) {
 	settings := net.ListenConfig{Control: disablePacing}
 	settings.SetMultipathTCP(false)
 	return settings.Listen(context.Background(), "tcp", address.String())
+}
+
+// SetAckTimeout makes conn fail when its peer leaves output unacknowledged for timeout.
+func SetAckTimeout(conn *net.TCPConn, timeout time.Duration) error {
+	socket, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var optionErr error
+	err = socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+	return errors.Join(err, optionErr)
 }

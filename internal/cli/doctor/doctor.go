@@ -41,7 +41,7 @@ var checks = []check{
 	{name: "open files", roles: "all", run: checkFileLimit},
 	{name: "VXLAN", roles: "switch, proxy", run: isolateCheck(addTunnel)},
 	{name: "TPROXY", roles: "proxy", run: isolateCheck(addTransparentProxyRule)},
-	{name: "NFQUEUE", roles: "proxy", run: isolateCheck(addQueueRule)},
+	{name: "NFQUEUE", roles: "switch, proxy", run: isolateCheck(addQueueRule)},
 	{name: "NFLOG", roles: "agent", run: isolateCheck(bindPacketLog)},
 	{name: "host containment", roles: "agent", run: checkFirewall},
 	{name: "slot containment", roles: "decoy", run: checkSlot},

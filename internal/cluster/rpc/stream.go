@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,10 +13,12 @@ import (
 	"slices"
 	"time"
 
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/cluster/pki"
 )
 
-const streamWriteTimeout = time.Second
+// streamWriteTimeout ends a stream whose server neither reads nor acknowledges.
+const streamWriteTimeout = 2 * time.Second
 
 // Stream defines a one-way sequence of messages, for which a call each would cost
 // too much. A request upgrades its connection, and each message is then: length u32 | bytes.
@@ -69,7 +72,9 @@ func (s Stream) Open(ctx context.Context, client *Client, address string) (*Stre
 	if err != nil {
 		return nil, err
 	}
-	if _, err := fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\n\r\n", s.Path, address); err != nil {
+	_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\n\r\n", s.Path, address)
+	err = errors.Join(err, netio.SetAckTimeout(conn.(*tls.Conn).NetConn().(*net.TCPConn), streamWriteTimeout))
+	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return &StreamWriter{conn: conn}, nil
