@@ -53,7 +53,7 @@ func TestOnlyAHostThatAnswersNothingIsSilent(t *testing.T) {
 					d.observeRequest()
 					time.Sleep(c.replyLatency)
 					d.observeResponse()
-					time.Sleep(time.Second)
+					time.Sleep(roundTripInterval / 2)
 				}
 				if d.probeCount.Load() != c.expectedProbeCount || d.suspicionCount.Load() != c.expectedSuspicionCount || d.isSilent.Load() {
 					t.Errorf("%d probes, %d suspicions and isSilent %t, expected %d, %d and false",
