@@ -122,7 +122,7 @@ func TestForegroundLabEndsWithItsParent(t *testing.T) {
 func TestInitCreatesDeploymentAndOverwritesNothing(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, 65534)
-	u.runCommand(0, "pki: 13\n", "init", "site")
+	u.runCommand(0, "pki: 17\n", "init", "site")
 	u.runCommand(0, "pki: 0\n", "init", "site")
 	u.runCommand(1, "persona learn", "config", "check", "--dir", "site")
 	u.runCommand(1, "would be overwritten", "lab", "up", "--dir", "site")

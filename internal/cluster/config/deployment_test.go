@@ -41,7 +41,7 @@ protocols: {echo: {request: {type: line}, reply: {type: line}}}
 func TestParseAppliesDefaults(t *testing.T) {
 	d := parseExample(t, string(ExampleFile))
 	actual := []any{d.ReturnTTL, d.PKIDirectory, d.Personas["debian"], d.Captures[0].Directory, d.Captures[0].Machine, d.Controllers[0].PeerPort}
-	expected := []any{10 * time.Minute, "/etc/decoysplice/pki", "/etc/decoysplice/debian.yaml", "/etc/decoysplice/data/capture-1", "10.10.0.11", uint16(7401)}
+	expected := []any{10 * time.Minute, "/etc/decoysplice/pki", "/etc/decoysplice/debian.yaml", "/etc/decoysplice/data/capture-1", "10.10.0.31", uint16(7401)}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("defaults = %v, expected %v", actual, expected)
 	}
@@ -78,7 +78,7 @@ func TestParseReportsLineOfEachMistake(t *testing.T) {
 		{"10.10.0.32:7430", "0.0.0.0:7430", "needs an address"},
 		{"10.10.0.32:7430", "10.10.0.32", "ip:port"},
 		{"10.10.0.32:7430", "203.0.113.5:7430", "among the public addresses"},
-		{"10.10.0.12:7410", "10.10.0.12:7400", `already used by node "controller-2"`},
+		{"10.10.0.32:7410", "10.10.0.12:7400", `already used by node "controller-2"`},
 		{"weight: 1", "weight: -1", "weight is -1"},
 		{", uplink: eth1", "", `uplink is ""`},
 	} {

@@ -64,7 +64,7 @@ func TestInvalidChangesAreRejected(t *testing.T) {
 		"keeps 0 of 3 controllers":   {Inventory: []byte(strings.ReplaceAll(string(config.ExampleFile), ":7400", ":7300"))},
 		"expected at most 1048576":   {Rules: make([]byte, maxSettingsSize)},
 		"no proxy or decoy":          {Drain: map[string]bool{"capture-1": true}},
-		"all proxies would be drain": {Drain: map[string]bool{"proxy-1": true, "proxy-2": true}},
+		"all proxies would be drain": {Drain: map[string]bool{"proxy-1": true, "proxy-2": true, "proxy-3": true}},
 	} {
 		if _, err := change.BuildSettings(state.Settings, state.Deployment, time.Now()); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("error = %v, expected %q", err, cause)
