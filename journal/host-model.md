@@ -33,4 +33,5 @@ only for their form. The emulator also moved a directory that was recorded twice
 ## SQL
 
 `SELECT uuid()` stores nothing on the server, so mapping its result only did harm: `left('UUID', 8)` gave the
-server's digits. It is no longer mapped. PostgreSQL's backend gets the emulator's PID through `ns_last_pid`.
+server's digits. It is no longer mapped. PostgreSQL's backend gets the emulator's PID through `ns_last_pid`, and
+MariaDB's connection the id of the greeting through its variable `global_thread_id`.

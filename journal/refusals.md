@@ -27,6 +27,8 @@ A delivered refusal makes any later handoff impossible, since a full machine wou
 - **Every flagged reply can be refused.** A prompt, a redraw or a greeting reports no result, and refusing one would
   close a working session. Those escalate and are otherwise delivered. The same path serves `date | sha256sum` and
   `date > f`, which are true on the emulator but cannot be replayed.
+- **An unknown SMTP user is a guess.** Refusing it broke `VRFY NAME` in the coverage workload. The learner now probes
+  Debian's accounts, and any other name escalates but is otherwise reported as unknown.
 - **The emulator flags all that it gets wrong.** A containment test found `echo > /dev/tcp/HOST/PORT` answered with
   `No such file or directory`.
 

@@ -43,6 +43,7 @@ func TestMariaDB(t *testing.T) {
 			c.sendText("SET @token = '" + uuid + "';")
 			checkOpenTransaction(g, c)
 			c.expectLines("SELECT id, @token, @token = '"+uuid+"' FROM information_schema.processlist WHERE id = "+id, id+"\t"+uuid+"\t1")
+			c.expectLines("SELECT connection_id() * 10", id+"0")
 			c.expectLines("SELECT left(@token, 8)", uuid[:8])
 			checkLargeFrames(c)
 		},

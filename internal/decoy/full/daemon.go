@@ -146,9 +146,9 @@ func (d *installedDaemon) start(ctx context.Context, box *sandbox.Sandbox) error
 	return nil
 }
 
-func (d *installedDaemon) bind(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding) error {
+func (d *installedDaemon) bind(ctx context.Context, box *sandbox.Sandbox) error {
 	if d.bindScript == "" {
-		return d.setIdentityVariables(box, binding)
+		return nil
 	}
 	return box.Run(ctx, d.buildCommand(d.bindScript), nil)
 }
@@ -176,6 +176,9 @@ func (d *installedDaemon) openSession(ctx context.Context, box *sandbox.Sandbox,
 		if err := box.Run(ctx, d.buildCommand(d.loginScript, "LOGIN_USER="+server.User), nil); err != nil {
 			return nil, fmt.Errorf("create login %q: %w", server.User, err)
 		}
+	}
+	if err := d.setIdentityVariables(box, binding); err != nil {
+		return nil, err
 	}
 	if d.port == postgresDaemon.port {
 		if err := box.SetNextPID(shell.PlanServerPID(binding)); err != nil {

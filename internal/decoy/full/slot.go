@@ -196,7 +196,7 @@ func (s *sandboxSlot) bindIdentity(ctx context.Context, binding protocol.Binding
 	if err := s.sandbox.Bind(binding, prepareNetwork); err != nil || s.daemon == nil {
 		return err
 	}
-	return s.daemon.bind(ctx, s.sandbox, binding)
+	return s.daemon.bind(ctx, s.sandbox)
 }
 
 func (s *sandboxSlot) addInterface() {

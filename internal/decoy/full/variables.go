@@ -9,6 +9,7 @@ import (
 
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/mysql"
 )
 
 // serverStartDelay is the time from a host's boot to the start of its database.
@@ -18,6 +19,7 @@ const serverStartDelay = 4217 * time.Millisecond
 // from its host at its start, which precedes the binding.
 var identityVariables = map[string]func(protocol.Binding) []byte{
 	"glob_hostname":     func(binding protocol.Binding) []byte { return []byte(binding.Hostname + "\x00") },
+	"global_thread_id":  encodeLastConnectionID,
 	"server_start_time": encodeMariaDBStartTime,
 	"flush_status_time": encodeMariaDBStartTime,
 	"PgStartTime":       encodePostgresStartTime,
@@ -26,6 +28,12 @@ var identityVariables = map[string]func(protocol.Binding) []byte{
 
 func encodeMariaDBStartTime(binding protocol.Binding) []byte {
 	return binary.NativeEndian.AppendUint64(nil, uint64(binding.BootTime.Add(serverStartDelay).Unix()))
+}
+
+// encodeLastConnectionID gives the next connection the id that the attacker was sent.
+func encodeLastConnectionID(binding protocol.Binding) []byte {
+	const minConnectionID = 100 // above those of the server's own threads
+	return binary.NativeEndian.AppendUint64(nil, max(mysql.ParseSessionOptions(binding.Login).ConnectionID, minConnectionID)-1)
 }
 
 func encodePostgresStartTime(binding protocol.Binding) []byte {

@@ -107,8 +107,9 @@ class SSHVisit:
             return self.run_command(text, step.get("stdin", "").encode())
         if self.session["mode"].startswith("pty"):
             return self.type_line(self.shell, step)
-        self.shell.sendall(f"{text}\necho end-of-step\n".encode())
-        return self.read_until(self.shell, "end-of-step\n")
+        self.shell.sendall(f"{text}\necho end-of-step; echo end-of-step >&2\n".encode())
+        # The order of stdout and stderr varies.
+        return "".join(sorted(self.read_until(self.shell, "(?s)end-of-step\n.*end-of-step\n").replace("end-of-step\n", "").splitlines(True)))
 
 
 class PostgresVisit:

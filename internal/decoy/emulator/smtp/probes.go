@@ -27,7 +27,8 @@ const (
 
 // probedUsers lists the names that are recorded for each domain whose reply
 // depends on the user. The first is the one that every mail server accepts.
-var probedUsers = []string{"postmaster", "root", "admin", "test", "info", "user"}
+var probedUsers = strings.Fields(`postmaster root admin test info user mailer-daemon double-bounce daemon bin sys sync games man lp mail news
+	uucp proxy www-data backup list irc nobody sshd postfix postgres mysql`)
 
 // dialog is the inputs of one connection.
 type dialog []protocol.Message

@@ -49,8 +49,8 @@ func (s *session) classifyRecipient(verb, path string) answer {
 	case !s.hasClass(result.class):
 		result.class = formatRecipientClass(verb, wildcard, domain)
 		// Where the reply depends on the user, only the probed users are known.
-		result.unsupported = s.hasClass(formatRecipientClass(verb, probedUsers[0], domain))
+		result.isUnprobedUser = s.hasClass(formatRecipientClass(verb, probedUsers[0], domain))
 	}
-	result.unsupported = result.unsupported || !plainAddress.MatchString(address)
+	result.unsupported = !plainAddress.MatchString(address)
 	return result
 }

@@ -34,6 +34,8 @@ type answer struct {
 	argument, address string
 	// unsupported is true if no probe represents the input.
 	unsupported bool
+	// isUnprobedUser escalates the reply to an unknown user, in case the full machine has that account.
+	isUnprobedUser bool
 }
 
 type session struct {
@@ -94,6 +96,9 @@ func (s *session) refuseInput(input protocol.Message, result answer) protocol.Me
 
 func (s *session) renderReply(result answer) protocol.Message {
 	reply := protocol.Message{Kind: smtp.KindReply, Flags: protocol.End}
+	if result.isUnprobedUser {
+		reply.Flags |= protocol.Unsupported
+	}
 	template, position := strings.ReplaceAll(s.templates[result.class]+"\n", "\n", "\r\n"), 0
 	for _, match := range placeholder.FindAllStringIndex(template, -1) {
 		reply.Data = append(reply.Data, template[position:match[0]]...)
