@@ -38,3 +38,6 @@ Paramiko sends its close right behind the last request. The emulator has finishe
 not, so their last messages differed. Ignoring those messages in the verifier would hide a command that `SIGPIPE`
 ended halfway. Instead every decoy defers a close for 1 s or 256 KiB, which leaves a race only for a command that
 takes about that long. The first version failed behind OpenSSH, which answers a close only when the program exits.
+
+Ctrl-C had the same race: sent right behind the keys of a line, it makes the terminal discard them before their echo.
+19 of 20 such replays diverged, and none of 100 once it waited 50 ms after the last key.

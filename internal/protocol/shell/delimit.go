@@ -14,6 +14,8 @@ import (
 const (
 	// promptTimeout is how long output must pause after an ambiguous prompt.
 	promptTimeout = 200 * time.Millisecond
+	// interruptDelay is the least time from a key to Ctrl-C.
+	interruptDelay = 50 * time.Millisecond
 	// readAheadCount is the number of messages that are read before Read asks.
 	readAheadCount = 4
 	// maxMergeSize is the size from which a message is not extended.
@@ -31,6 +33,7 @@ type delimiter struct {
 	timer     *time.Timer       // wakes Read
 	closed    chan struct{}
 	closeOnce sync.Once
+	keyTime   time.Time // owned by Write
 
 	mutex     sync.Mutex
 	terminals map[uint32]*terminal
@@ -183,8 +186,25 @@ func (d *delimiter) scheduleTimerLocked() {
 	}
 }
 
+// Write delays Ctrl-C, which discards the keys that the shell has not read and
+// misses a program that has not started. Only a replay sends it that early.
 func (d *delimiter) Write(inputs ...protocol.Message) error {
-	return d.conn.Write(d.processInputs(inputs)...)
+	start := 0
+	for index, input := range inputs {
+		if !input.Has(protocol.Interactive) {
+			continue
+		}
+		if bytes.HasPrefix(input.Data, []byte("\x03")) {
+			if err := d.conn.Write(d.processInputs(inputs[start:index])...); err != nil {
+				return err
+			}
+			start = index
+			time.Sleep(interruptDelay - time.Since(d.keyTime))
+		} else {
+			d.keyTime = time.Now()
+		}
+	}
+	return d.conn.Write(d.processInputs(inputs[start:])...)
 }
 
 func (d *delimiter) processInputs(inputs []protocol.Message) []protocol.Message {

@@ -119,3 +119,13 @@ func TestClearingTheScreenMatchesSandbox(t *testing.T) {
 	pair.expectExact(startTerminal("xterm-256color", 80))
 	pair.typeKeys("cle|\f|ar|\r")
 }
+
+func TestInterruptDoesNotOvertakeKeysInAReplay(t *testing.T) {
+	pair := openPair(t, "root")
+	pair.expectExact(startTerminal("xterm", 80))
+	pair.expectExact("", func(c *probe.Client) probe.Reply {
+		c.SendKeys("cat /etc/sha")
+		c.SendKeys("\x03")
+		return c.ReadExchange()
+	})
+}

@@ -120,7 +120,7 @@ func TestTerminalBoundaries(t *testing.T) {
 			s.submitLine("4312", "987654")
 			s.expectExchange("4312", "^\r\n987654\r\n.*# $")
 		},
-		"background job": func(s terminalSession) { s.runCommand("true & wait", `(?s)Done.*# $`) },
+		"background job": func(s terminalSession) { s.runCommand("sleep 0.3 & wait", `(?s)Done.*# $`) },
 		"long line": func(s terminalSession) {
 			s.submitLine("echo "+strings.Repeat("a", 300), "echo "+strings.Repeat("b", 300))
 			s.expectExchange("[^b]*\r\n", "^b{300}\r\n.*# $")
