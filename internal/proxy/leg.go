@@ -98,7 +98,7 @@ func (r *relay) readLeg(ctx context.Context, l *leg) {
 
 // readOutputs appends the outputs that have arrived, up to the capacity of outputs.
 func (r *relay) readOutputs(ctx context.Context, l *leg, outputs []protocol.Message) ([]protocol.Message, error) {
-	err := r.socket.log.WaitCapacity(ctx)
+	err := r.socket.log.WaitOutputCapacity(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -175,4 +175,6 @@ func (l spliceLog) WaitDurable(ctx context.Context, barrier uint64) error {
 	return l.socket.log.WaitDurable(ctx, barrier)
 }
 
-func (l spliceLog) WaitCapacity(ctx context.Context) error { return l.socket.log.WaitCapacity(ctx) }
+func (l spliceLog) WaitCapacity(ctx context.Context) error {
+	return l.socket.log.WaitOutputCapacity(ctx)
+}

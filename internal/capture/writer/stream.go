@@ -43,6 +43,9 @@ type Stream struct {
 	// source is nil before a Connect event and after Close.
 	source *source
 	window wireWindow
+
+	unchargedOutputBytes int
+	outputResumeTime     time.Time
 }
 
 type pendingBatch struct {
@@ -122,6 +125,9 @@ func (s *Stream) appendLocked(recordType record.Type, payload, suffix []byte) {
 	s.pendingBytes += size
 	s.writer.backlogBytes.Add(int64(size))
 	s.writer.throttle.addUsage(s.source, size, now)
+	if recordType == record.Output {
+		s.chargeOutputLocked(size, now)
+	}
 	entry := record.Record{Session: s.id, Sequence: s.lastSequence, Epoch: s.epoch, Time: now, Type: recordType, Payload: payload}
 	target := s.writer.lanes[s.selectLaneLocked(recordType, size, now)].appendRecord(s, entry, suffix)
 	if index := s.findPendingLocked(target); index >= 0 {

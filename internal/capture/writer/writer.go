@@ -55,6 +55,8 @@ type Writer struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
+	outputLimiter outputLimiter
+
 	backlogBytes, durableBytes, sentBytes, batchCount atomic.Int64
 	interactiveCount, squaredLatencySum               atomic.Int64
 	// progress, if not nil, is closed when the next batch becomes durable.
