@@ -78,6 +78,7 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 	}
 	defer watcher.Close()
 	sink, err := sinkhole.Listen(sinkhole.Options{
+		Directory:       process.deployment.SinkholeDirectory,
 		PortOffset:      contain.SinkholePortOffset,
 		ConnectionLimit: sinkholeConnectionLimit,
 		Report:          server.ReportSinkholed,

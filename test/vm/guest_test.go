@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"decoysplice/internal/base/testenv"
@@ -26,6 +27,7 @@ func TestGuests(t *testing.T) {
 	testenv.RequireRoot(t)
 	testenv.RequireProgram(t, "qemu-system-x86_64")
 	directory := t.TempDir()
+	testenv.RequireNoError(t, os.CopyFS(directory, fstest.MapFS{"sinkhole/_/a.txt": {Data: []byte("supplied")}}))
 	t.Run("lab up", func(t *testing.T) {
 		c := runLabUp(t, directory, "--vms", "2", "--cheap", "ssh=3")
 		t.Run("handoff", c.testHandoff)
@@ -71,6 +73,7 @@ func (c *cluster) testHandoff(t *testing.T) {
 	expectEqual(t, shell.typeLine("grep btime /proc/stat"), bootTime)
 	expectEqual(t, shell.typeLine("test -f /boot/vmlinuz-$(uname -r) && echo own kernel"), "own kernel")
 	expectCurrentTime(t, func() string { return shell.typeLine("date +%s") })
+	expectEqual(t, shell.typeLine("curl -s example.test/a.txt; echo"), "supplied")
 	if name := visitor.waitForFullMachine(); !strings.HasPrefix(name, "vm-") {
 		t.Errorf("the session is on %s, expected a guest", name)
 	}

@@ -145,7 +145,7 @@ func createSlotNamespace(t testing.TB) *os.File {
 func TestSlotAttemptsAreReported(t *testing.T) {
 	var events eventSet
 	file := createSlotNamespace(t)
-	slot, err := contain.AttachSlot(file, func(attempt event.Egress) { events.addEvent(attempt.SessionID, attempt) })
+	slot, err := contain.AttachSlot(file, "", func(attempt event.Egress) { events.addEvent(attempt.SessionID, attempt) })
 	testenv.RequireNoError(t, err)
 	defer slot.Close()
 	testenv.RequireNoError(t, slot.Bind(protocol.Binding{SessionID: "session"}))
@@ -181,7 +181,7 @@ func BenchmarkSlotNetwork(b *testing.B) {
 			b.StopTimer()
 			file := createSlotNamespace(b)
 			b.StartTimer()
-			slot, err := contain.AttachSlot(file, nil)
+			slot, err := contain.AttachSlot(file, "", nil)
 			testenv.RequireNoError(b, err)
 			b.Cleanup(func() { slot.Close() })
 		}

@@ -18,7 +18,7 @@ func TestEveryPacketOfAFloodIsCounted(t *testing.T) {
 	const packetCount = 5000
 	var reportedCount atomic.Int64
 	file, floodEnded := createSlotNamespace(t), make(chan struct{})
-	slot, err := contain.AttachSlot(file, func(attempt event.Egress) {
+	slot, err := contain.AttachSlot(file, "", func(attempt event.Egress) {
 		<-floodEnded // The observer's buffer overflows meanwhile.
 		reportedCount.Add(1 + int64(attempt.SuppressedCount))
 	})

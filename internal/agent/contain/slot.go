@@ -77,7 +77,7 @@ type Slot struct {
 // AttachSlot prepares a network namespace that has only a loopback interface.
 // record receives the rate-limited attempts that follow Bind, concurrently. file
 // must stay open until Close.
-func AttachSlot(file *os.File, record func(event.Egress)) (*Slot, error) {
+func AttachSlot(file *os.File, sinkholeDirectory string, record func(event.Egress)) (*Slot, error) {
 	slot := &Slot{namespace: file, events: egress.NewLimiter(slotEventRate, slotEventBurst, egress.AcceptAll(record)), record: record}
 	err := namespace.Run(file, func() (err error) {
 		if err := addLocalDefaultRoutes(); err != nil {
@@ -87,6 +87,7 @@ func AttachSlot(file *os.File, record func(event.Egress)) (*Slot, error) {
 			return err
 		}
 		slot.sinkhole, err = sinkhole.Listen(sinkhole.Options{
+			Directory:         sinkholeDirectory,
 			ConnectionLimit:   slotConnectionLimit,
 			SkipUsedPorts:     true,
 			RequestsPerSecond: slotRequestRate,

@@ -76,7 +76,7 @@ func (s *Server) answerDatagrams(conn *net.UDPConn, service Service) {
 	}
 }
 
-func serveDNS(input io.Reader, output io.Writer, report func(detail string)) {
+func serveDNS(input io.Reader, output io.Writer, _ string, report func(detail string)) {
 	for {
 		var length uint16
 		if binary.Read(input, binary.BigEndian, &length) != nil || length > querySizeLimit {

@@ -40,7 +40,7 @@ type Service struct {
 	Port      uint16
 	name      string
 	// serve answers one TCP connection, and passes each request to report.
-	serve func(input io.Reader, output io.Writer, report func(detail string))
+	serve func(input io.Reader, output io.Writer, directory string, report func(detail string))
 	// requests is set in a running service.
 	requests *rate.Limiter
 }
@@ -55,6 +55,8 @@ var Services = []Service{
 
 // Options configures a Server.
 type Options struct {
+	// Directory holds the bodies of HTTP responses as HOST/PATH. It need not exist.
+	Directory string
 	// PortOffset is added to the port of each service.
 	PortOffset uint16
 	// ConnectionLimit is the limit on concurrent connections to each service.
@@ -167,7 +169,7 @@ func (s *Server) serveConnection(conn *net.TCPConn, service Service) {
 		return
 	}
 	source, destination := conn.RemoteAddr().(*net.TCPAddr).AddrPort(), getOriginalDestination(conn)
-	service.serve(io.LimitReader(conn, inputSizeLimit), conn, func(detail string) {
+	service.serve(io.LimitReader(conn, inputSizeLimit), conn, s.options.Directory, func(detail string) {
 		s.reportRequest(service, source, destination, detail)
 	})
 }

@@ -47,7 +47,7 @@ var streamCases = []struct {
 func serveStream(name, input string, seed uint64, output io.Writer) (details []string) {
 	for _, service := range Services {
 		if service.name == name && service.serve != nil {
-			service.serve(protocoltest.NewSocket([]byte(input), seed), output, func(detail string) { details = append(details, detail) })
+			service.serve(protocoltest.NewSocket([]byte(input), seed), output, "", func(detail string) { details = append(details, detail) })
 		}
 	}
 	return details
@@ -84,7 +84,7 @@ func TestPanicEndsOnlyItsConnection(t *testing.T) {
 		t.Fatal(err)
 	}
 	server := &Server{options: Options{ConnectionLimit: 1}, ctx: t.Context()}
-	service := Service{serve: func(_ io.Reader, output io.Writer, _ func(string)) {
+	service := Service{serve: func(_ io.Reader, output io.Writer, _ string, _ func(string)) {
 		_, _ = io.WriteString(output, "greeting")
 		panic("injected")
 	}}

@@ -11,7 +11,7 @@ const commandSizeLimit = 1024
 
 // serveSMTP accepts and discards all mail. It reports the connection, and each
 // recipient with its sender.
-func serveSMTP(input io.Reader, output io.Writer, report func(detail string)) {
+func serveSMTP(input io.Reader, output io.Writer, _ string, report func(detail string)) {
 	report("")
 	reader := bufio.NewReaderSize(input, commandSizeLimit)
 	sendReply := func(reply string) bool {

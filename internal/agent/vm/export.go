@@ -27,7 +27,7 @@ func ExportGuests(ctx context.Context, hosts []config.DecoyHost, directory strin
 	err = errors.Join(err, os.MkdirAll(directory, 0o755),
 		replaceFile(filepath.Join(directory, kernelFileName), newCopier(boot.Kernel)),
 		replaceFile(filepath.Join(directory, diskFileName), newCopier(boot.Disk)),
-		replaceFile(filepath.Join(directory, initrdFileName), func(output io.Writer) error { return writeInitrd(output, boot) }))
+		replaceFile(filepath.Join(directory, initrdFileName), func(output io.Writer) error { return writeInitrd(output, boot, hosts[0].SinkholeDirectory) }))
 	for _, host := range hosts {
 		path := filepath.Join(directory, host.VM.Libvirt.Domain+".xml")
 		definition, marshalErr := buildDomain(host, directory).Marshal()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -25,6 +26,8 @@ const (
 	GuestCommand = "guest"
 	// ModuleDirectory holds kernel modules, whose names give the order of loading.
 	ModuleDirectory = "/modules"
+	// SinkholeDirectory is a copy of the deployment's.
+	SinkholeDirectory = "/sinkhole"
 	// A guest prints BootMessage when process 1 starts, and ReadyMessage when it listens.
 	BootMessage  = "guest: kernel is running"
 	ReadyMessage = "guest: accepting connections"
@@ -59,7 +62,7 @@ func getHardwareAddress(host config.DecoyHost) net.HardwareAddr {
 
 // writeInitrd writes the initial file system, whose process 1 is this executable.
 // An agent and its guests therefore have the same version.
-func writeInitrd(output io.Writer, boot image.Boot) error {
+func writeInitrd(output io.Writer, boot image.Boot, sinkholeDirectory string) error {
 	if err := checkExecutable(); err != nil {
 		return err
 	}
@@ -70,7 +73,26 @@ func writeInitrd(output io.Writer, boot image.Boot) error {
 	for _, path := range boot.Modules {
 		err = errors.Join(err, addFile(archive, filepath.Join(ModuleDirectory, filepath.Base(path)), path))
 	}
-	return errors.Join(err, archive.Close())
+	return errors.Join(err, addSinkholeFiles(archive, sinkholeDirectory), archive.Close())
+}
+
+// addSinkholeFiles copies directory, if it exists, to SinkholeDirectory.
+func addSinkholeFiles(archive *cpio.Writer, directory string) error {
+	return fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, err error) error {
+		sourcePath, guestPath := filepath.Join(directory, name), filepath.Join(SinkholeDirectory, name)
+		switch {
+		case entry == nil || err == nil && entry.IsDir():
+			return archive.WriteHeader(&cpio.Header{Name: guestPath, Mode: cpio.TypeDir | 0o755})
+		case err != nil:
+			return err
+		case entry.Type() != fs.ModeSymlink:
+			return addFile(archive, guestPath, sourcePath)
+		}
+		target, err := os.Readlink(sourcePath)
+		err = errors.Join(err, archive.WriteHeader(&cpio.Header{Name: guestPath, Mode: cpio.TypeSymlink | 0o777, Size: int64(len(target))}))
+		_, writeErr := io.WriteString(archive, target)
+		return errors.Join(err, writeErr)
+	})
 }
 
 func checkExecutable() error {

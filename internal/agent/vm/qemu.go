@@ -117,7 +117,7 @@ func (m *qemuMachine) createSnapshot(ctx context.Context) (_ *os.File, err error
 	if err != nil {
 		return nil, err
 	}
-	initrd, err := m.createUnlinkedFile(func(file *os.File) error { return writeInitrd(file, m.boot) })
+	initrd, err := m.createUnlinkedFile(func(file *os.File) error { return writeInitrd(file, m.boot, m.host.SinkholeDirectory) })
 	if err != nil {
 		return nil, err
 	}

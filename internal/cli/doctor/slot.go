@@ -29,7 +29,7 @@ func checkSlot(ctx context.Context) (string, error) {
 	machine, err := full.New(full.Options{
 		Protocols:     []string{"ssh"},
 		WarmSlotCount: 1,
-		Network:       host.SlotNetwork(func(event.Egress) { recorded.Store(true) }),
+		Network:       host.SlotNetwork{Record: func(event.Egress) { recorded.Store(true) }},
 	})
 	if err != nil {
 		return "", err

@@ -49,6 +49,8 @@ type DecoyHost struct {
 	// Directory caches the unpacked image and the database templates. The default is
 	// in the user's cache directory.
 	Directory string `yaml:"directory,omitempty"`
+	// SinkholeDirectory is that of the deployment.
+	SinkholeDirectory string `yaml:"-"`
 	// Real makes full machines run OpenSSH and Postfix.
 	Real bool `yaml:"real,omitempty"`
 	// InjectFile and JournalDirectory configure the stand-ins of a benchmark.
@@ -209,6 +211,7 @@ func (h *DecoyHost) validate(v validator) {
 		v.selectPath("address").reportf("decoy host %q needs an IPv4 address", h.Name)
 	}
 	v.resolvePaths(&h.Image, &h.Directory, &h.InjectFile, &h.JournalDirectory)
+	h.SinkholeDirectory = v.deployment.SinkholeDirectory
 	switch {
 	case len(h.Decoys) == 0:
 		v.selectPath("decoys").reportf("decoys has 0 entries, expected at least 1")

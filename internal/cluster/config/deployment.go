@@ -31,6 +31,8 @@ type Deployment struct {
 	Version           int    `yaml:"version"`
 	PKIDirectory      string `yaml:"pki_directory,omitempty"`
 	IdentityDirectory string `yaml:"identity_directory,omitempty"`
+	// SinkholeDirectory holds the files that decoys can download.
+	SinkholeDirectory string `yaml:"sinkhole_directory,omitempty"`
 	// Rules is the path of the rules file, or empty for the shipped rules.
 	Rules string `yaml:"rules,omitempty"`
 	// Fields holds the paths of additional volatile field declarations.
@@ -90,6 +92,7 @@ func decodeSource(name string, source []byte) (*Deployment, error) {
 	deployment := &Deployment{
 		PKIDirectory:      "pki",
 		IdentityDirectory: "identities",
+		SinkholeDirectory: "sinkhole",
 		ReturnTTL:         10 * time.Minute,
 		Steering:          defaultSteering,
 	}
@@ -120,7 +123,7 @@ func (d *Deployment) validate(v validator) {
 	if d.ReturnTTL < 0 {
 		v.selectPath("return_ttl").reportf("return_ttl is %s, expected at least 0s", d.ReturnTTL)
 	}
-	v.resolvePaths(&d.PKIDirectory, &d.IdentityDirectory, &d.Rules)
+	v.resolvePaths(&d.PKIDirectory, &d.IdentityDirectory, &d.SinkholeDirectory, &d.Rules)
 	for index := range d.Fields {
 		v.resolvePaths(&d.Fields[index])
 	}

@@ -13,13 +13,17 @@ import (
 	"decoysplice/internal/protocol/event"
 )
 
-// SlotNetwork is the full.Network that passes each slot's attempts to the
-// function.
-type SlotNetwork func(event.Egress)
+// SlotNetwork is the full.Network of contained slots.
+type SlotNetwork struct {
+	// SinkholeDirectory is as in sinkhole.Options.
+	SinkholeDirectory string
+	// Record receives each slot's attempts.
+	Record func(event.Egress)
+}
 
 // Attach implements full.Network.
-func (record SlotNetwork) Attach(namespace *os.File) (full.Attachment, error) {
-	slot, err := contain.AttachSlot(namespace, record)
+func (n SlotNetwork) Attach(namespace *os.File) (full.Attachment, error) {
+	slot, err := contain.AttachSlot(namespace, n.SinkholeDirectory, n.Record)
 	if err != nil {
 		return nil, err
 	}

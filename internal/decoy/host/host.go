@@ -86,7 +86,10 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 					ImagePath:      settings.Image,
 					CacheDirectory: settings.Directory,
 					NewDestination: func(sessionID string) audit.Destination { return h.newDestination(entry.Name, sessionID) },
-					Network:        SlotNetwork(func(attempt event.Egress) { h.queueEvent(entry.Name, attempt) }),
+					Network: SlotNetwork{
+						SinkholeDirectory: settings.SinkholeDirectory,
+						Record:            func(attempt event.Egress) { h.queueEvent(entry.Name, attempt) },
+					},
 				})
 			}
 			if err != nil {

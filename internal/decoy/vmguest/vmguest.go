@@ -26,14 +26,20 @@ func Run(ctx context.Context, encodedSettings string) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(loadModules(), switchRoot(), raiseLimits(), configureNetwork(settings.Address))
+	// switchRoot hides the initial file system.
+	sinkholeFiles, err := os.OpenRoot(vm.SinkholeDirectory)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(loadModules(), switchRoot(), raiseLimits(), configureNetwork(settings.Address),
+		os.CopyFS(vm.SinkholeDirectory, sinkholeFiles.FS()), sinkholeFiles.Close())
 	if settings.IsSingleSlot() {
 		err = errors.Join(err, enableModuleLoading())
 	}
 	if err != nil {
 		return err
 	}
-	settings.Image, settings.Directory = diskPath, "/cache"
+	settings.Image, settings.Directory, settings.SinkholeDirectory = diskPath, "/cache", vm.SinkholeDirectory
 	server, err := host.New(&config.Deployment{Agents: []config.Agent{{Hosts: []config.DecoyHost{settings}}}}, settings)
 	if err != nil {
 		return err

@@ -24,7 +24,7 @@ func LearnLocal(ctx context.Context, options Options) (*persona.Persona, error) 
 		Real:           options.Real,
 		CacheDirectory: options.CacheDirectory,
 		WarmSlotCount:  1,
-		Network:        host.SlotNetwork(func(event.Egress) {}),
+		Network:        host.SlotNetwork{Record: func(event.Egress) {}},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start the sandbox machine: %w", err)

@@ -38,7 +38,7 @@ type fixture struct {
 var (
 	shared        fixture
 	createMachine = sync.OnceValue(func() (err error) {
-		shared.machine, err = full.New(full.Options{Protocols: []string{"ssh"}, WarmSlotCount: 2, Network: host.SlotNetwork(func(event.Egress) {})})
+		shared.machine, err = full.New(full.Options{Protocols: []string{"ssh"}, WarmSlotCount: 2, Network: host.SlotNetwork{Record: func(event.Egress) {}}})
 		return err
 	})
 	learnPersona = sync.OnceValue(func() (err error) {
