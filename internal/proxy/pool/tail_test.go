@@ -13,7 +13,9 @@ func TestRareStallsOutweighALowerMedianUntilTheyAge(t *testing.T) {
 		return candidate{member: &member{host: &host{agent: newAgentLink(p, config.Agent{}), health: newHostHealth(nil)}}}
 	}
 	steady, stalling := newCandidate(), newCandidate()
-	computeExcess := func() int { return stalling.computeCost(now, &Request{}, nil) - steady.computeCost(now, &Request{}, nil) }
+	computeExcess := func() int {
+		return stalling.computeCost(now, &Request{}, nil) - steady.computeCost(now, &Request{}, nil)
+	}
 	for index := range 2000 {
 		now = now.Add(roundTripInterval)
 		steady.host.health.tail.addSample(now, 4*time.Millisecond)
