@@ -44,7 +44,6 @@ func (c *checker) checkStall(sender *client) {
 
 // checkFailure permits an emulator's failure only if no full machine could answer in time.
 func (c *checker) checkFailure(output protocol.Message) {
-	c.isWaiting = c.isWaiting && (c.holding || output.Has(protocol.Opaque))
 	c.isEmulated = c.isEmulated || string(output.Data) == emulatedText
 	if !output.Has(protocol.Unsupported) {
 		return

@@ -20,9 +20,8 @@ type ownership struct {
 	abortCause string
 	// These are set by delivered output.
 	hasHiddenState, isEmulated bool
-	// waitTime is the start of the last series of holds with no reply between them.
-	waitTime     time.Duration
-	isWaiting    bool
+	// heldDuration is the length of the last aborted hold, which counts toward the wait of its input.
+	heldDuration time.Duration
 	isSlotShared bool
 	// hasObstacle is set once a handoff has met more than a short delay.
 	hasObstacle bool
@@ -49,9 +48,6 @@ func (c *checker) checkEvent(details event.Event, sequence int) {
 		c.owner.history.ownerSequence = sequence
 		c.owner.instance.detectHang()
 	case event.HandoffBegin:
-		if !c.isWaiting {
-			c.waitTime, c.isWaiting = c.now, true
-		}
 		c.escalated, c.holding, c.holdTime = true, true, c.now
 	case event.HandoffAbort:
 		if !c.holding || c.profile == faultFree {
@@ -60,7 +56,8 @@ func (c *checker) checkEvent(details event.Event, sequence int) {
 		cause, _, _ := strings.Cut(details.Cause, ":")
 		c.coverage["abort: "+cause]++
 		c.holding, c.abortCause = false, cause
-		c.hasObstacle = c.hasObstacle || cause != "hold timeout" || c.now >= c.waitTime+unsupportedTimeout
+		c.hasObstacle = c.hasObstacle || cause != "hold timeout" || c.now-c.holdTime+c.heldDuration >= unsupportedTimeout
+		c.heldDuration = c.now - c.holdTime
 	case event.Refusal:
 		c.hasObstacle = true
 	case event.Vote:

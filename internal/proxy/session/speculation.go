@@ -85,8 +85,9 @@ func (m *Machine) needsReplay() bool {
 func (m *Machine) addReplayTime(input protocol.Message, latency time.Duration) {
 	s := &m.speculation
 	cost := time.Duration(len(input.Data)) * replayTimePerByte
-	// Keystrokes and file transfers are replayed without waiting for each reply.
-	if isTimed(input) && !isKeystroke(input) && !input.Has(protocol.Opaque) {
+	// Keystrokes, file transfers and batches of lines are replayed without waiting for each reply.
+	script := m.findScript(input.Channel)
+	if isTimed(input) && !isKeystroke(input) && !input.Has(protocol.Opaque) && (script == nil || script.batchCount == 0) {
 		// A latency includes the network only once it has been observed through this proxy.
 		cost += max(latency, m.policy.GetRoundTrip()+minimumReplayTime)
 	}
