@@ -31,6 +31,10 @@ func (r *Reducer) ReduceJournal(path string, host *history.Host, output *history
 	legs := map[uint64]*openLeg{}
 	finishLeg := func(number uint64) {
 		if leg := legs[number]; r.isSelected(leg.Flow, leg.ConnectTime) {
+			// Pipelined commands are journaled as they end. LastLines is keyed by the index of a command.
+			if leg.LastLines == nil {
+				slices.SortStableFunc(leg.Commands, func(a, b history.Command) int { return cmp.Compare(a.InputTime, b.InputTime) })
+			}
 			output.Append(&leg.Leg)
 		}
 		delete(legs, number)
