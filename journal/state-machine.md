@@ -31,7 +31,8 @@ fast commands, but the log could then name a slot that was evicted; that was not
 
 **Scripts on stdin.** An idle timer is no boundary, and a marker command would be read by `cat` or `read`. Linux has no event for a
 process that starts to wait on a pipe, so the sandbox polls `/proc/PID/syscall`, only during a replay. A paced round trip for each
-line made 3,000 lines take 16.6 s instead of 0.3 s, so a long script now sends up to 64 ordinary lines as one exchange. A full primary gets all lines at once, because a program that waits in `poll` would never report a boundary.
+line made 3,000 lines take 16.6 s instead of 0.3 s, so a long script now sends up to 64 ordinary lines as one exchange. It takes 0.9 to 1.3 s,
+beside 0.5 to 0.6 s for the previous release at a load average of 120; the rest is the wait for the follower. A full primary gets all lines at once, because a program that waits in `poll` would never report a boundary.
 Against an operator's sshd, lines that differ count as a divergence once the follower has stalled.
 
 A wrong guess: boundaries alone did not stop the leak. Voters opened at the risky line and were still replaying `sleep 1` at the
@@ -46,4 +47,4 @@ the deadline. Replies now carry their arrival time. The cost: a stalled proxy fa
 
 A new profile disables two decoys and requires that the session neither stalls for 5 s, closes, nor gets a failure. Full machines have
 jobs that no reply shows, and slots that other connections use. Timers can be late: without that, 3,000 schedules did not find the
-deadline mutant. All 17 mutants are found, and a million schedules have no violation.
+deadline mutant. All 17 mutants are found, and 300,000 schedules have no violation.

@@ -86,6 +86,9 @@ const (
 	// another input, and the greeting of such an emulator. A replay on one need
 	// not wait for that reply.
 	Immediate
+	// Approximate accompanies Unsupported if the input took effect and the reply
+	// is true, although a full machine's would be better.
+	Approximate
 )
 
 // Message is one unit of input or output. Its slices are immutable once the
@@ -110,6 +113,9 @@ const MaxDataSize = 1 << 20
 
 // Has reports whether the message has any of flags.
 func (m Message) Has(flags Flags) bool { return m.Flags&flags != 0 }
+
+// IsRefusal reports whether the output m says that its input failed with no effect.
+func (m Message) IsRefusal() bool { return m.Has(Unsupported) && !m.Has(Approximate) }
 
 // ExpectsBoundary reports whether the input m is a complete line of a Script.
 func (m Message) ExpectsBoundary() bool {

@@ -72,7 +72,7 @@ func (r *relay) findStopOffsets(endOffset int64) (map[uint32]int64, error) {
 		case stopOffsets[channel] > 0:
 		case entry.Message.Has(protocol.Submit):
 			submitOffsets[channel] = offset
-		case entry.Message.Has(protocol.Unsupported):
+		case entry.Message.IsRefusal():
 			stopOffsets[channel] = submitOffsets[channel]
 		}
 		return nil

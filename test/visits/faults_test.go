@@ -36,7 +36,7 @@ func TestVisitsSurviveTheirOwnersAndProxies(t *testing.T) {
 
 	t.Log("a write waits for a silent full machine")
 	waitForResume = v.pauseNodes(12*time.Second, "full-host-1")
-	v.withSource(50).expectOnce("echo late > /tmp/f", "")
+	v.withSource(50).expectOnce("echo late > /tmp/f; date > /tmp/d", "")
 	v.withSource(50).expectOnce("cat /tmp/f", "late")
 	waitForResume()
 

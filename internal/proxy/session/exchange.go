@@ -188,7 +188,7 @@ func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
 
 	m.observeChange(output)
 	m.observeScriptOutput(output)
-	if output.Has(protocol.Unsupported) && x.unsupported && m.handoff.phase == phaseLate {
+	if output.IsRefusal() && x.unsupported && m.handoff.phase == phaseLate {
 		m.failHandoff() // a full machine would run the input that has just failed
 	}
 	// Verification needs the command of a whole reply and of a partial one.

@@ -236,3 +236,14 @@ func TestHoldFollowsTheSpeedOfASlowMachine(t *testing.T) {
 	h.advanceClock(rules.DefaultHoldTimeout)
 	h.expectEffects("abort hold timeout", "send 0 trigger")
 }
+
+func TestHandoffCompletesAfterApproximateReply(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.submitCommand("date")
+	h.sendOutput(0, "ok", protocol.Unsupported|protocol.Approximate|protocol.End)
+	h.advanceClock(time.Minute)
+	h.expectEffects("send 0 date", "open 1 full", "abort hold timeout", "deliver ok")
+	h.openLeg(1)
+	h.sendReply(1, "ok")
+	h.expectEffects("send 1 date", "commit decoy1 handoff")
+}

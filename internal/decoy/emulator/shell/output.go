@@ -95,7 +95,11 @@ func (c *channel) AddReplyFlags(flags protocol.Flags) {
 	reply := c.listUnreadReply()
 	for index := range reply {
 		if reply[index].Channel == c.number {
+			isRefusal := reply[index].IsRefusal() || flags == protocol.Unsupported
 			reply[index].Flags |= flags
+			if isRefusal {
+				reply[index].Flags &^= protocol.Approximate
+			}
 			return
 		}
 	}

@@ -70,7 +70,7 @@ func (s *System) CheckSupport(input string) { s.RequireSupport(!s.Profile.IsUnsu
 // is for output that is true although the full machine's may differ, such as echo.
 func (s *System) EscalateUnless(isExact bool) {
 	if !isExact {
-		s.owner.AddReplyFlags(protocol.Unsupported)
+		s.owner.AddReplyFlags(protocol.Unsupported | protocol.Approximate)
 	}
 }
 
