@@ -3,21 +3,44 @@ package checker
 import (
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 
 	"decoysplice/internal/bench/history"
 	"decoysplice/internal/bench/workload"
 )
 
+type visitKey struct {
+	source netip.Addr
+	target netip.AddrPort
+}
+
+func (t *trace) getVisitKey() visitKey { return visitKey{t.Flow.Source.Addr(), t.Flow.Target} }
+
+// findSharedVisits marks the visits of which several connections reached a decoy.
+func (c *checker) findSharedVisits() map[visitKey]bool {
+	isShared := map[visitKey]bool{}
+	for _, s := range c.sessions {
+		for _, t := range s.traces {
+			if c.workload.HasVisits() && len(t.legs) > 0 {
+				_, isKnown := isShared[t.getVisitKey()]
+				isShared[t.getVisitKey()] = isKnown || len(s.traces) > 1
+			}
+		}
+	}
+	return isShared
+}
+
 // checkValidity decides whether the run measured what its workload describes.
 func (c *checker) checkValidity() {
 	c.checkLoad()
 	c.checkCompleteness()
+	sharedVisits := c.findSharedVisits()
 	for _, s := range c.sessions {
 		t := s.getMainTrace()
 		for _, command := range t.commands {
 			// A visit gets its full machine as soon as it has a second connection.
-			if command.step.Escalate || c.workload.HasVisits() && len(s.traces) > 1 {
+			if command.step.Escalate || sharedVisits[t.getVisitKey()] {
 				break
 			}
 			if !command.step.Risky && command.isAnsweredByFull() {

@@ -103,6 +103,9 @@ type BulkLoad struct {
 	TransferMbps float64 `yaml:"transfer_mbps"`
 }
 
+// With defaultSources and a return_ttl_s, each session has a source of its own.
+var defaultSources = Sources{Count: 1}
+
 // Sources sets the number and the popularity of attacker addresses.
 type Sources struct {
 	Count int     `yaml:"count"`
@@ -187,7 +190,7 @@ func Load(path string, overrides Overrides) (*Workload, error) {
 
 // Parse is Load for the contents of the file called name.
 func Parse(name string, data []byte, overrides Overrides) (*Workload, error) {
-	w := &Workload{RiskySendShare: 1, Sources: Sources{Count: 1}}
+	w := &Workload{RiskySendShare: 1, Sources: defaultSources}
 	if err := yamlfile.Decode(name, data, w); err != nil {
 		return nil, err
 	}
