@@ -43,3 +43,26 @@ func TestSlotIsACompleteServer(t *testing.T) {
 	run = c.takeTarget(t, "ssh").openExecSession()
 	expectEqual(t, run("factor 91; /bin/true && ! test -e /bin/a && ! id bob 2>/dev/null && echo unchanged"), "91: 7 13\nunchanged")
 }
+
+func TestAddressesDifferInDaemonPIDsAndFileTimes(t *testing.T) {
+	const addressCount = 4
+	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"ssh": addressCount}})
+	outputs := map[string]map[string]bool{"ps -e | grep cron": {}, "ss -tlnp | grep sshd": {}, "ls -la /root": {}}
+	for range addressCount {
+		run, before := c.takeTarget(t, "ssh").openExecSession(), map[string]string{}
+		for command := range outputs {
+			before[command] = run(command)
+			outputs[command][before[command]] = true
+		}
+		expectEqual(t, run("factor 91"), "91: 7 13")
+		for command := range outputs {
+			expectEqual(t, run(command), before[command])
+		}
+		expectEqual(t, run("systemctl show -p MainPID --value ssh"), run("pgrep -x sshd"))
+	}
+	for command, distinct := range outputs {
+		if len(distinct) == 1 {
+			t.Errorf("%s printed %v on all addresses", command, distinct)
+		}
+	}
+}

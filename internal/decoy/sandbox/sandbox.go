@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/fairshare"
+	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/decoy/sandbox/intercept"
@@ -228,7 +229,7 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 	s.interceptor.Bind(binding)
 	s.interceptor.SetHooks(intercept.Hooks{
 		PrepareNetwork:   prepareNetwork,
-		PrepareProcesses: s.addSyntheticProcesses,
+		PrepareProcesses: func() { s.addSyntheticProcesses(hostmodel.NewHost(binding)) },
 		ReadKernelLog:    func() string { return layout.FormatKernelLog(binding) },
 		SetHostname: func(name string) error {
 			_, err := s.call(s.ctx, &control.SetHostname{Name: name}, 0)
@@ -254,8 +255,8 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 }
 
 // addSyntheticProcesses runs on demand, because each costs a task and a mount.
-func (s *Sandbox) addSyntheticProcesses() {
-	_, err := s.call(s.ctx, &control.AddProcesses{Files: s.options.Layout.ListProcesses(s.sshdSockets)}, 0)
+func (s *Sandbox) addSyntheticProcesses(host hostmodel.Host) {
+	_, err := s.call(s.ctx, &control.AddProcesses{Files: s.options.Layout.ListProcesses(host, s.sshdSockets)}, 0)
 	if errors.As(err, new(requestError)) {
 		slog.Warn("slot has an incomplete process table", "error", err)
 	}

@@ -52,6 +52,7 @@ func (r *recorder) readOutput(command string) string {
 }
 
 func (r *recorder) recordOutputs() {
+	r.recordCommand(profile.KeyCronProcess, "pgrep -lox cron")
 	// A file is stored under the target of its links, except in /proc.
 	script := `for f in %s; do [ -r $f ] || continue; case $f in /proc/*) echo $f;; *) realpath $f;; esac; cat $f; printf '\0'; done`
 	for file := range strings.SplitSeq(r.readOutput(fmt.Sprintf(script, strings.Join(recordedFiles, " "))), "\x00") {

@@ -90,7 +90,10 @@ func (l *Layout) ResolveAccount(name string) control.Account {
 }
 
 // GetFileTime returns the time to which the delays of files are added.
-func (l *Layout) GetFileTime(protocol.Binding) time.Time {
+func (l *Layout) GetFileTime(binding protocol.Binding) time.Time {
+	if !binding.BootTime.IsZero() {
+		return binding.BootTime
+	}
 	return l.installTime.Add(-installDelay * time.Second)
 }
 

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/decoy/sandbox/hardware"
 )
@@ -27,13 +28,16 @@ type process struct {
 
 var initProcess = process{1, "systemd", "/usr/lib/systemd/systemd", "/sbin/init", "", "root", 4, 167684, 12236}
 
-// The image's systemctl has the same PIDs.
+// cronPID is the base of the PIDs in daemons, which each address shifts. The image's
+// systemctl has the same table.
+const cronPID = 468
+
 var daemons = []process{
 	{214, "systemd-journal", "/usr/lib/systemd/systemd-journald", "/lib/systemd/systemd-journald", "systemd-journald", "root", 41, 49456, 16820},
 	{241, "systemd-udevd", "/usr/bin/udevadm", "/lib/systemd/systemd-udevd", "systemd-udevd", "root", 48, 26204, 6124},
 	{389, "systemd-timesyn", "/usr/lib/systemd/systemd-timesyncd", "/lib/systemd/systemd-timesyncd", "systemd-timesyncd", "systemd-timesync", 62, 90104, 6668},
 	{412, "dhclient", "/usr/sbin/dhclient", "dhclient -4 -v -i -pf /run/dhclient.eth0.pid -lf /var/lib/dhcp/dhclient.eth0.leases -I -df /var/lib/dhcp/dhclient6.eth0.leases eth0", "ifup@eth0", "root", 69, 5872, 3528},
-	{468, "cron", "/usr/sbin/cron", "/usr/sbin/cron -f", "cron", "root", 77, 6612, 2672},
+	{cronPID, "cron", "/usr/sbin/cron", "/usr/sbin/cron -f", "cron", "root", 77, 6612, 2672},
 	{469, "dbus-daemon", "/usr/bin/dbus-daemon", "/usr/bin/dbus-daemon --system --address=systemd: --nofork --nopidfile --systemd-activation --syslog-only", "dbus", "messagebus", 78, 9128, 4856},
 	{473, "systemd-logind", "/usr/lib/systemd/systemd-logind", "/lib/systemd/systemd-logind", "systemd-logind", "root", 80, 17028, 7844},
 	{502, "agetty", "/usr/sbin/agetty", `/sbin/agetty -o -p -- \u --noclear - linux`, "system-getty.slice/getty@tty1", "root", 88, 5876, 1040},
@@ -65,8 +69,11 @@ func listKernelThreads() (threads []process) {
 
 // ListProcesses returns the files of each synthetic process but process 1.
 // sshdSockets holds the inodes of sshd's listeners, and is empty if sshd is real.
-func (l *Layout) ListProcesses(sshdSockets []uint64) (processes []control.File) {
+func (l *Layout) ListProcesses(host hostmodel.Host, sshdSockets []uint64) (processes []control.File) {
 	for _, p := range slices.Concat(listKernelThreads(), daemons) {
+		if p.executable != "" {
+			p.pid += host.DeriveCronPID() - cronPID
+		}
 		files := l.describeProcess(p)
 		if p.name == "sshd" {
 			if len(sshdSockets) == 0 {

@@ -22,7 +22,7 @@ var memoryUseKiB = map[string][2]int{"bash": {4204, 3200}, "ps": {8120, 4320}, "
 // ListProcessStatuses returns the process table as p sees it, oldest first.
 func (p *Process) ListProcessStatuses() []ProcessStatus {
 	var statuses []ProcessStatus
-	for _, daemon := range p.Profile.Daemons {
+	for _, daemon := range p.Profile.ListDaemons(p.Identity.Host) {
 		statuses = append(statuses, ProcessStatus{daemon, text.New(daemon.CommandLine)})
 	}
 	serverPID := 1

@@ -29,7 +29,10 @@ func NewIdentity(binding protocol.Binding) Identity {
 	return Identity{hostmodel.NewHost(binding), binding.Target.Addr().Unmap()}
 }
 
-var placeholderNames = []string{"hostname", "boot_id", "compact_boot_id", "machine_id", "address", "gateway", "network", "broadcast", "mac", "gateway_mac", "link_local"}
+var placeholderNames = []string{
+	"hostname", "boot_id", "compact_boot_id", "machine_id", "address", "gateway", "network", "broadcast", "mac", "gateway_mac", "link_local",
+	"cron_process",
+}
 
 // getValue returns "" if the identity has no value called name. The network is
 // recorded with an IPv4 address, so an IPv6 address has no network values.
@@ -43,6 +46,9 @@ func (i Identity) getValue(name string) string {
 		return strings.ReplaceAll(i.GetBootID(), "-", "")
 	case "machine_id":
 		return i.GetMachineID()
+	// The PID includes its context, because the number alone could occur by chance.
+	case "cron_process":
+		return fmt.Sprint(i.DeriveCronPID(), " cron")
 	}
 	if !i.address.Is4() {
 		return ""

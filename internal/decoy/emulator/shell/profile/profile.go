@@ -23,6 +23,8 @@ const (
 	KeyTerminalTypes = "terminal_types"
 	// KeyUser is set if the machine logs every session in as this user.
 	KeyUser = "fixed_user"
+	// KeyCronProcess is a placeholder if the daemons' PIDs are those of package hostmodel.
+	KeyCronProcess = "cron_process"
 	// KeyModelCPUCount is the machine's number of CPUs. It is set only if the machine
 	// shows the values of package hostmodel, which then replace the recorded load and memory use.
 	KeyModelCPUCount = "model_cpu_count"

@@ -109,6 +109,21 @@ func (p *Profile) parseAccounts() error {
 		}))
 }
 
+// ListDaemons returns Daemons with the PIDs that they have on host.
+func (p *Profile) ListDaemons(host hostmodel.Host) []Daemon {
+	cronIndex := slices.IndexFunc(p.Daemons, func(daemon Daemon) bool { return daemon.Name == "cron" })
+	if cronIndex < 0 || !strings.HasPrefix(p.values[KeyCronProcess].Data, "{{"+KeyCronProcess) {
+		return p.Daemons
+	}
+	daemons := slices.Clone(p.Daemons)
+	for index, daemon := range daemons {
+		if daemon.PID >= hostmodel.FirstDaemonPID && daemon.PID < hostmodel.DaemonPIDLimit {
+			daemons[index].PID += host.DeriveCronPID() - p.Daemons[cronIndex].PID
+		}
+	}
+	return daemons
+}
+
 func (p *Profile) parseDaemons() error {
 	const sessionAgeLimit = 10 * time.Second
 	lines := p.ListLines(KeyProcesses)

@@ -2,6 +2,8 @@
 files=/usr/lib/systemd/systemd-unit-files
 state=/run/systemd/units
 declare -A daemons=([cron]=468 [dbus]=469 [getty@tty1]=502 [ssh]=517 [systemd-journald]=214 [systemd-logind]=473 [systemd-timesyncd]=389 [systemd-udevd]=241)
+base=$(pgrep -ox cron)
+for name in "${!daemons[@]}"; do daemons[$name]=$((${daemons[$name]} + ${base:-468} - 468)); done
 finished=' ifupdown-pre kmod-static-nodes networking systemd-journal-flush systemd-modules-load systemd-random-seed systemd-remount-fs systemd-sysctl systemd-sysusers systemd-tmpfiles-setup systemd-udev-trigger systemd-update-utmp systemd-user-sessions '
 
 case ${0##*/} in
