@@ -24,6 +24,18 @@ The last row also ran in `storm-burst` at scale 0.35, shortened to its larger bu
 
 The rate followed the time for which the vCPUs waited for the hypervisor (54, 9 and 21 s in the three pairs), and Modbus sessions, which have no sandbox, missed too. So pinning saves CPU, but has no demonstrated effect on the rate.
 
+## All changes together
+
+Commits cf83a1b and e1797ff ran alternately on the idle VM. Other roles changed between them too.
+
+| | cf83a1b | e1797ff |
+|---|---|---|
+| `peak.yaml` at scale 0.1 for 25 s, without burst and fault: CPU seconds of full hosts | 132 (the hypervisor was busy), 91, 86 | 80, 72, 70 |
+| Its full-machine cost | 9.9, 9.0, 9.0 | 10.0, 9.8, 9.8 |
+| The shortened `storm-burst` at 0.35, unnoticed % | Not run | 96.6, 98.8, 99.4 |
+
+So full hosts use a fifth less CPU, not half. Profiles of a busy host had suggested 40%, because there the kernel's locks were contended. Most of the rest is two `execve` calls for each replayed command, at about 2 ms each on this VM. Only fewer replays, or a bash that forks from a snapshot taken after its dynamic linking, would reduce that.
+
 ## Not kept
 
 - A static bash saved 0.36 ms of 2.1 in one comparison and nothing in a second, and `ldd` would show it.

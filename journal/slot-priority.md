@@ -21,3 +21,5 @@ A time slice (`sched_setattr`, Linux 6.12) is inherited and unprivileged. It cha
 The scan for the memory limit also sums CPU time. A slot that exceeds a token bucket has its threads set to `SCHED_IDLE` and their autogroups to nice 19. Stopping them would be a true quota, but shows in `ps` and to job control. The bucket permits 10 s of a whole core, more than the replay of 2,000 lines needs. The effect on other slots' latency was not measured.
 
 That bucket never fired for 35 busy slots on four cores, because each got a ninth of a core. The monitor now also counts the slots that are runnable at every poll for half a second. When they outnumber half the cores, each is demoted, with a nice value from 10 to 19 that grows with its source's number of busy slots. A cgroup for each source would be exact, but the test machines bind the CPU controller to version 1, so the version 2 code that deployments need could not be tested.
+
+Beside 36 busy loops on four cores of an idle VM, a pipeline took 74, 52 and 51 ms before, and 33, 31 and 33 after (`BenchmarkExecBesideBusySlots`). `SCHED_IDLE` does not preempt across autogroups, so demoted threads also get the long slice: on a busy VM, that took 22 and 18 ms to 13 and 12.

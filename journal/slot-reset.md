@@ -10,10 +10,11 @@ At peak some 200 followers a second take a sandbox, and nine in ten are never pr
 |---|---|
 | New mount and PID namespaces in a kept user and network namespace | Not built: it keeps `pivot_root` and 30 mounts for each slot |
 | A new overlay for each session | Not built: it takes the mount lock, waits for RCU at each unmount, and starts with cold dentries |
-| `MS_MOVE` and `chroot` in place of `pivot_root` | Rejected: the host's mounts would stay in the namespace |
 | **Sweep the upper layer, then compare with the state after boot** | Chosen. A follower with one command costs 9.3 ms of CPU instead of 24.5 (`BenchmarkFollower`, one run). It creates no mount or process, and only a time namespace. |
 
-In the same profile afterwards, guests fell from 6,498 samples to 2,212, and MariaDB from 892 to 80. `pivot_root` remains for the slots that are destroyed: escalated ones, PostgreSQL, and those that ran `ps`.
+In the same profile afterwards, guests fell from 6,498 samples to 2,212, and MariaDB from 892 to 80.
+
+Escalated slots, PostgreSQL and followers that ran `ps` are still destroyed, and their `pivot_root` kept 2.5% of the samples. `MS_MOVE` and `chroot` had been rejected because the host's mounts would stay below the new root. So the launcher now pivots once, into a tmpfs with only a `hidepid` procfs and a read-only sysfs, and each guest covers its copy of that. No path leads below a covered root, and programs cannot unmount. A start and destruction fell from 24.3, 22.2 and 22.2 ms of CPU to 19.2, 19.5 and 16.5, on a busy host. Rootless guests still pivot.
 
 ## Review: shell slots
 
@@ -55,7 +56,7 @@ The server keeps running. Every packet must be `COM_QUIT`, `COM_PING` or one sta
 | Freed heap | It may hold old statements. Reading it needs native code in the server, whose account cannot write the plugin directory. Rootless slots, where it can, are not reused. **A memory-disclosure bug in MariaDB would expose it.** |
 | Status counters and connection ids | They continue, as on a server with other clients. |
 
-PostgreSQL is never reused. A temporary table leaves its name in dead catalog rows and the WAL, shared memory keeps the last query and client address, and a superuser can read both with `COPY ... PROGRAM`. Its starts are now about an eighth of the full hosts' CPU.
+PostgreSQL is never reused. A temporary table leaves its name in dead catalog rows and the WAL, shared memory keeps the last query and client address, and a superuser can read both with `COPY ... PROGRAM`. Its starts had 13 to 20% of the samples afterwards. Restoring its catalog caches from the template, in place of two warm-up connections, cut 12 slots' CPU from 1258, 1194 and 1076 ms to 1008, 997 and 903, and made an open 2 ms slower (7 instead of 5).
 
 ## The reserve
 

@@ -169,21 +169,27 @@ func TestInterceptedPrograms(t *testing.T) {
 	expectMatch(t, <-network.calls+<-network.calls, "^bind .*\nclose ")
 }
 
-// runTestsAsUser runs a copy of the test binary with a single user id.
-func runTestsAsUser(t *testing.T, hostID, innerID int, arguments ...string) (string, error) {
+func createDirectoryOf(t *testing.T, hostID int) string {
 	t.Helper()
-	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
 	directory, err := os.MkdirTemp("", "machine-test")
 	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(directory) })
+	testenv.RequireNoError(t, os.Chown(directory, hostID, hostID))
+	return directory
+}
+
+// runTestsAsUser runs a copy of the test binary with a single user id.
+func runTestsAsUser(t *testing.T, hostID, innerID int, cacheDirectory string, arguments ...string) (string, error) {
+	t.Helper()
+	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
+	directory := createDirectoryOf(t, hostID)
 	executable, err := os.Executable()
 	testenv.RequireNoError(t, err)
 	// A descriptor open for writing here could leak into a concurrent fork.
 	testenv.RequireNoError(t, exec.Command("cp", executable, directory+"/machine.test").Run())
-	testenv.RequireNoError(t, os.Chown(directory, hostID, hostID))
 
 	command := exec.CommandContext(t.Context(), directory+"/machine.test", arguments...)
-	command.Dir, command.Env = directory, append(os.Environ(), "TMPDIR="+directory, "XDG_CACHE_HOME="+filepath.Join(os.TempDir(), fmt.Sprint("decoysplice-test-cache-", hostID)))
+	command.Dir, command.Env = directory, append(os.Environ(), "TMPDIR="+directory, "XDG_CACHE_HOME="+cacheDirectory)
 	idMap := []syscall.SysProcIDMap{{ContainerID: innerID, HostID: hostID, Size: 1}}
 	command.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags: unix.CLONE_NEWUSER, UidMappings: idMap, GidMappings: idMap, GidMappingsEnableSetgroups: true,
@@ -195,10 +201,12 @@ func runTestsAsUser(t *testing.T, hostID, innerID int, arguments ...string) (str
 
 func TestRootlessMachinePassesTheSameTests(t *testing.T) {
 	const hostID = 54321
+	testenv.Require(t, sandbox.HasIDRanges(), "the test needs root")
+	cacheDirectory := createDirectoryOf(t, hostID) // so that the image is unpacked once
 	for name, innerID := range map[string]int{"mapped to root": 0, "mapped to itself": hostID} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if output, err := runTestsAsUser(t, hostID, innerID, "-test.skip=^TestRootless|^TestReal|^TestBusySlot"); err != nil {
+			if output, err := runTestsAsUser(t, hostID, innerID, cacheDirectory, "-test.skip=^TestRootless|^TestReal|^TestBusySlot"); err != nil {
 				t.Errorf("%v:\n%s", err, output)
 			}
 		})
@@ -206,7 +214,7 @@ func TestRootlessMachinePassesTheSameTests(t *testing.T) {
 }
 
 func TestRootlessMachineRefusesToMapHostRoot(t *testing.T) {
-	output, _ := runTestsAsUser(t, 0, 0, "-test.run=^TestSCPUpload$")
+	output, _ := runTestsAsUser(t, 0, 0, t.TempDir(), "-test.run=^TestSCPUpload$")
 	expectMatch(t, output, "maps the host's root")
 }
 

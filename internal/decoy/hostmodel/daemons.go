@@ -1,7 +1,10 @@
 package hostmodel
 
 // A slot's synthetic daemons have PIDs in [FirstDaemonPID, DaemonPIDLimit).
-const FirstDaemonPID, DaemonPIDLimit = 200, 700
+const (
+	FirstDaemonPID = 200
+	DaemonPIDLimit = 700
+)
 
 // DeriveCronPID returns the PID of cron. Each other daemon is at a constant distance from it.
 func (h Host) DeriveCronPID() int { return int(h.DeriveNumber("cron PID", 460, 640)) }
