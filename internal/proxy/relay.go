@@ -122,8 +122,7 @@ func (r *relay) run() string {
 	if r.drainTimer != nil {
 		r.drainTimer.Stop()
 	}
-	r.waitForCopies()
-	r.transcript.Close()
+	r.releaseTranscript()
 	return r.closeReason
 }
 
@@ -213,6 +212,7 @@ func (r *relay) submitLoggedInput(input protocol.Message, sequence uint64) {
 	}
 	r.step(func(time.Duration) {
 		r.splice.inputSize += uint64(len(input.Data))
+		r.announceWriteLocked(input)
 		r.machine.HandleInput(input)
 	})
 }

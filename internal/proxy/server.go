@@ -43,6 +43,8 @@ type server struct {
 	startTime time.Time
 	started   atomic.Bool
 	settings  atomic.Pointer[settings]
+	// detachedCopyCount counts the closed sessions whose writes wait for a slot.
+	detachedCopyCount atomic.Int32
 	// spillBudget counts the spill files of all transcripts.
 	spillBudget transcript.Budget
 	// waitingCount counts the connections in waitUntilServing.

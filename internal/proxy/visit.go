@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -37,13 +35,20 @@ const (
 	visitHolding
 	// visitYielding hands the session off for a connection that waits.
 	visitYielding
+	// visitCopying suspends the session while copyWrites runs.
+	visitCopying
 )
 
 // visitState connects a session to its visit. Once the relay exists, its mutex
 // guards the fields other than member.
 type visitState struct {
-	member *visit.Member // nil if the connection is its own visit
-	phase  visitPhase
+	member                     *visit.Member // nil if the connection is its own visit
+	phase                      visitPhase
+	isAcquiring, hasRetryTimer bool
+	// yieldStartTime is when the latest connection began to wait for the token.
+	yieldStartTime time.Time
+	// slotVersion is the visit.Record.Version of the slot that a full primary uses.
+	slotVersion int
 	// slot is the slot that the session has published.
 	slot visit.Slot
 	// sharedSlot is the latest slot of which the machine was told. nextLegSlot is
@@ -53,9 +58,7 @@ type visitState struct {
 	lease *pool.Lease
 	// queryCount gives the legs of account queries negative numbers.
 	queryCount int
-	// copiers runs copyWrites, which needs the transcript.
-	copiers   sync.WaitGroup
-	copyCount atomic.Int32
+	copier     copierState
 }
 
 func (s *server) dialVisitOwner(ctx context.Context, agentName string, binding protocol.Binding) (protocol.Conn, error) {
@@ -117,7 +120,7 @@ func (c *connection) joinVisit() {
 }
 
 func (c *connection) leaveVisit() {
-	if c.visit.member != nil {
+	if c.visit.member != nil && !c.visit.copier.isDetached {
 		c.visit.member.Leave()
 	}
 }
@@ -127,13 +130,17 @@ func (c *connection) leaveVisit() {
 func (c *connection) enterVisit() error {
 	for c.sharesMachine() {
 		ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
-		record := c.visit.member.Enter(ctx)
+		record, err := c.visit.member.Enter(ctx)
 		cancel()
+		if err != nil {
+			c.server.metrics.rejections.Increment("decoy")
+			return err
+		}
 		if !record.HasSlot() {
 			c.visit.phase = visitHolding
 			return nil
 		}
-		var err error
+		c.visit.slotVersion = record.Version
 		c.visit.lease, err = c.openInSlot(pool.Request{Slot: record.Slot, Detachable: c.isDetachable()}, 0)
 		if !errors.Is(err, visit.ErrSlotGone) {
 			return err
@@ -164,26 +171,6 @@ func (c *connection) openInSlot(request pool.Request, legNumber int) (*pool.Leas
 	return lease, err
 }
 
-func (c *connection) handleVisitChange() {
-	r := c.relay.Load()
-	if r == nil || !c.sharesMachine() {
-		return
-	}
-	defer r.recoverPanic()
-	r.step(func(now time.Duration) {
-		status := r.visit.member.GetStatus()
-		isOwnSlot := status.Slot == r.visit.slot
-		if status.HasSlot() && status.Slot != r.visit.sharedSlot && (status.IsShared || !isOwnSlot) {
-			r.visit.sharedSlot, r.visit.nextLegSlot = status.Slot, status.Slot
-			r.machine.FollowVisit(now, visitTrigger, isOwnSlot)
-		}
-		if status.IsContended && r.visit.phase == visitHolding {
-			r.visit.phase = visitYielding
-			r.machine.Yield(now, visitTrigger)
-		}
-	})
-}
-
 // takeLegSlotLocked returns the zero Slot if a leg of tier needs a new one.
 func (r *relay) takeLegSlotLocked(tier protocol.Tier) (slot visit.Slot) {
 	if tier == protocol.Full && r.visit.nextLegSlot != slot {
@@ -207,7 +194,7 @@ func (r *relay) publishSlotLocked(lease *pool.Lease, legNumber int) {
 	next := visit.Slot{Decoy: lease.Decoy(), SessionID: r.binding.SessionID, Leg: legNumber}
 	if next != r.visit.slot && r.canPublishLocked() {
 		r.visit.member.ReplaceSlot(r.visit.slot, next)
-		r.visit.slot = next
+		r.visit.slot, r.visit.slotVersion = next, r.visit.member.GetStatus().Version
 	}
 	switch {
 	case next != r.visit.slot:
@@ -215,25 +202,5 @@ func (r *relay) publishSlotLocked(lease *pool.Lease, legNumber int) {
 		lease.RetainEscalated()
 	default:
 		lease.Retain()
-	}
-}
-
-// advanceVisitLocked follows each step of the machine.
-func (r *relay) advanceVisitLocked() {
-	v := &r.visit
-	switch {
-	case !r.sharesMachine():
-		return
-	case r.closeReason != "", v.phase != visitReleased && r.machine.GetTier() == protocol.Full:
-	case v.phase == visitYielding && !r.machine.IsHandoffPending():
-		r.Record(event.Refusal{Request: "visit", Detail: "the session was not handed off for the visit's next connection"})
-	default:
-		return
-	}
-	v.phase = visitReleased
-	if endOffset := r.transcript.Size(); r.machine.HasUnsavedWrites() && r.canPublishLocked() {
-		v.copiers.Go(func() { r.copyWrites(endOffset) })
-	} else {
-		v.member.Release()
 	}
 }

@@ -27,7 +27,7 @@ func (c *connection) ChoosePassword(user, password string) (isAccepted bool) {
 	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 	defer cancel()
 	c.visit.member.ReadRecord(ctx)
-	return c.visit.member.TryPassword(user, password, account.Attempt)
+	return c.visit.member.TryPassword(ctx, user, password, account.Attempt)
 }
 
 // QueryAccount implements protocol.Authenticator. If the slot cannot answer, the
@@ -41,7 +41,7 @@ func (c *connection) QueryAccount(query protocol.AccountQuery) (account protocol
 	record, isLocked := c.visit.member.ReadRecord(ctx)
 	// An emulator can hold a new key, whereas a change of a password escalates.
 	if isLocked && query.NeedsKeys {
-		record = c.visit.member.Enter(ctx)
+		record, _ = c.visit.member.Enter(ctx) // After an error, record has no slot.
 		c.visit.member.Release()
 	}
 	if !record.HasSlot() {

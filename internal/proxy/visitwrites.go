@@ -6,62 +6,18 @@ import (
 	"slices"
 	"time"
 
-	"decoysplice/internal/base/backoff"
-	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/proxy/pool"
 	"decoysplice/internal/proxy/transcript"
 )
 
 const (
-	// copyLegNumber is above the number of any leg of the state machine.
-	copyLegNumber = 1 << 20
 	// scriptTimeout bounds the wait for a last line, which may never have finished.
 	scriptTimeout = 5 * time.Second
 	// pendingReplyLimit exceeds the open exchanges of a session.
 	pendingReplyLimit = 2048
 )
-
-// copyWrites gives the visit a slot with the writes of a cheap session that no
-// follower has reproduced. It repeats the first endOffset bytes of the transcript
-// without verification, so this slot never answers the session itself.
-func (r *relay) copyWrites(endOffset int64) {
-	defer r.recoverPanic()
-	defer r.visit.member.Release()
-	ctx, cancel := context.WithTimeout(context.Background(), r.settings.deployment.Sessions.LeaseGracePeriod+scriptTimeout)
-	defer cancel()
-	request := pool.Request{Tier: protocol.Full, Binding: r.binding, Speculative: true, HasWrites: true, EncodeHostKeys: r.encodeHostKeys}
-	retry, err := backoff.Backoff{Minimum: 50 * time.Millisecond, Maximum: 2 * time.Second}, pool.ErrUnavailable
-	for r.server.decoys.HasCandidates(request) && ctx.Err() == nil {
-		request.Binding.Leg = copyLegNumber + int(r.visit.copyCount.Add(1))
-		err = r.copyToNewSlot(ctx, request, endOffset)
-		if err == nil {
-			return
-		}
-		sleep.For(ctx, retry.RecordFailure())
-	}
-	r.Record(event.Refusal{Request: "visit", Detail: "the session's writes were not saved: " + err.Error()})
-}
-
-func (r *relay) copyToNewSlot(ctx context.Context, request pool.Request, endOffset int64) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	lease, err := r.server.decoys.Open(ctx, request)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { lease.Close() })
-	lease.Claim(func() {})
-	if err := r.repeatInputs(ctx, lease, endOffset); err != nil {
-		return err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.publishSlotLocked(lease, request.Binding.Leg)
-	return nil
-}
 
 // findStopOffsets returns the offset of each channel's first command that failed
 // for want of a full machine. That command must have no effect.
@@ -86,10 +42,15 @@ func (r *relay) repeatInputs(ctx context.Context, lease *pool.Lease, endOffset i
 		return err
 	}
 	replyEnds, openScripts := make(chan error, pendingReplyLimit), map[uint32]bool{}
-	go r.readReplyEnds(ctx, lease, replyEnds)
+	comparison := &copyComparison{protocolName: r.binding.Protocol, channels: map[uint32]*copiedChannel{}}
+	go r.readReplyEnds(ctx, lease, comparison, replyEnds)
 	err = r.scanTranscript(endOffset, func(offset int64, entry transcript.Entry) error {
-		switch message, stopOffset := entry.Message, stopOffsets[entry.Message.Channel]; {
-		case stopOffset > 0 && offset >= stopOffset:
+		message, stopOffset := entry.Message, stopOffsets[entry.Message.Channel]
+		if stopOffset > 0 && offset >= stopOffset {
+			return nil
+		}
+		comparison.addEntry(entry, time.Since(r.binding.StartTime)-entry.Time)
+		switch {
 		case entry.Direction == protocol.Input:
 			if r.binding.Protocol == "ssh" && message.Has(protocol.Submit) && message.Has(protocol.Continue) {
 				openScripts[message.Channel] = true
@@ -102,10 +63,13 @@ func (r *relay) repeatInputs(ctx context.Context, lease *pool.Lease, endOffset i
 		}
 		return nil
 	})
+	if err == nil {
+		err = finishScripts(lease, openScripts, replyEnds)
+	}
 	if err != nil {
 		return err
 	}
-	return finishScripts(lease, openScripts, replyEnds)
+	return comparison.compareChannels(r.policy.NewVerifier())
 }
 
 // finishScripts ends the stdin of shells, whose lines have no reply end of their own.
@@ -132,10 +96,12 @@ func (r *relay) endsReply(output protocol.Message) bool {
 	return output.Has(protocol.End) && !isScriptBoundary || r.binding.Protocol == "ssh" && output.Kind == shell.KindEOF
 }
 
-func (r *relay) readReplyEnds(ctx context.Context, lease *pool.Lease, replyEnds chan<- error) {
+func (r *relay) readReplyEnds(ctx context.Context, lease *pool.Lease, comparison *copyComparison, replyEnds chan<- error) {
 	defer close(replyEnds)
 	for ctx.Err() == nil {
-		if output, err := lease.Read(); err != nil || r.endsReply(output) {
+		output, err := lease.Read()
+		comparison.addActual(output)
+		if err != nil || r.endsReply(output) {
 			select {
 			case replyEnds <- err:
 			case <-ctx.Done():
@@ -160,10 +126,4 @@ func (r *relay) scanTranscript(endOffset int64, handle func(offset int64, entry 
 		offset = nextOffset
 	}
 	return nil
-}
-
-// waitForCopies follows the last step of the machine, which may still hold the mutex.
-func (r *relay) waitForCopies() {
-	r.step(func(time.Duration) {})
-	r.visit.copiers.Wait()
 }

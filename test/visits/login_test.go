@@ -1,10 +1,12 @@
 package visits
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
@@ -111,6 +113,17 @@ func TestPersonaAcceptsAnyPassword(t *testing.T) {
 		output := v.withSource(attempt.sourceIndex).withLogin(attempt.user, attempt.password).runOnce("id -un")
 		if (output == attempt.user) != attempt.isAccepted || strings.Contains(output, sshRefusal) == attempt.isAccepted {
 			t.Errorf("%+v has the output %q", attempt, output)
+		}
+	}
+	for sourceIndex := 30; sourceIndex < 36; sourceIndex++ {
+		// The paused owners answer all connections at once.
+		waitForResume := v.pauseNodes(400*time.Millisecond, "agent-1", "agent-2")
+		resultCounts := runInParallel(8, func(index int) string {
+			return v.withSource(sourceIndex).withLogin("root", fmt.Sprint("guess", index)).runOnce("id -un")
+		})
+		waitForResume()
+		if resultCounts["root"] != 1 {
+			t.Errorf("simultaneous guesses have the results %v, expected one login", resultCounts)
 		}
 	}
 }

@@ -93,7 +93,7 @@ func checkIrreproducibleSession(v visitor) {
 	shell.runLine(irreproducibleLine)
 	shell.expectLine("echo content >> /tmp/f; echo written", "written")
 	v.expectOnce("cat /tmp/f; echo changed > /tmp/f", "content")
-	expectContains(v.t, shell.runLine("cat /tmp/f"), "closed by remote host") // instead of the stale content
+	expectClosed(v.t, shell.runLine("cat /tmp/f")) // instead of the stale content
 
 	v = v.withSource(1)
 	v.runOnce(irreproducibleLine + "; echo content >> /tmp/f")

@@ -120,6 +120,9 @@ func (c *memberConn) applyRequestLocked(next request) {
 	e := c.entry
 	previousRecord, wasHeld := e.record, e.holder != nil
 	c.sequence, e.record = next.Sequence, mergeRecords(e.record, next.Record)
+	if next.Guess != nil {
+		e.record.Attempts, _ = judgeGuess(e.record.Attempts, *next.Guess)
+	}
 	e.applyIntent(c, next.Intent)
 	c.changed.Signal()
 	if e.holder != nil {

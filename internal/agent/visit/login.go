@@ -32,27 +32,57 @@ func mergeAttempts(sorted, added []Attempt) []Attempt {
 	return merged
 }
 
-// TryPassword accepts the attemptNumber-th distinct password of user. Each
-// password keeps its first result, and none is accepted after that one.
-func (m *Member) TryPassword(user, password string, attemptNumber int) (isAccepted bool) {
-	next := Attempt{User: user, Digest: xxhash.Sum64String(password)}
-	m.update(func() {
-		count, isChosen := 0, false
-		for _, earlier := range m.record.Attempts {
-			if compareAttempts(earlier, next) == 0 {
-				next = earlier
-				return
-			}
-			if earlier.User == user {
-				count, isChosen = count+1, isChosen || earlier.IsAccepted
-			}
+// guess is an Attempt without a result.
+type guess struct {
+	Attempt
+	// AcceptedNumber says which distinct password of the user is accepted, counted from 1.
+	AcceptedNumber int `json:"accepted_number"`
+}
+
+// judgeGuess does not modify attempts. Each password keeps its first result, and
+// none is accepted or stored after an accepted one.
+func judgeGuess(attempts []Attempt, next guess) (updated []Attempt, isAccepted bool) {
+	count, isChosen := 0, false
+	for _, earlier := range attempts {
+		if compareAttempts(earlier, next.Attempt) == 0 {
+			return attempts, earlier.IsAccepted
 		}
-		if !isChosen {
-			next.IsAccepted = count+1 >= attemptNumber
-			m.record.Attempts = mergeAttempts(m.record.Attempts, []Attempt{next})
+		if earlier.User == next.User {
+			count, isChosen = count+1, isChosen || earlier.IsAccepted
 		}
-	})
-	return next.IsAccepted
+	}
+	if isChosen {
+		return attempts, false
+	}
+	next.IsAccepted = count+1 >= next.AcceptedNumber
+	return mergeAttempts(attempts, []Attempt{next.Attempt}), next.IsAccepted
+}
+
+// TryPassword accepts the attemptNumber-th distinct password of user. The first
+// available owner judges it, which orders the guesses of all connections.
+func (m *Member) TryPassword(ctx context.Context, user, password string, attemptNumber int) (isAccepted bool) {
+	next := guess{Attempt: Attempt{User: user, Digest: xxhash.Sum64String(password)}, AcceptedNumber: attemptNumber}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isJudged := func() bool {
+		updated, _ := judgeGuess(m.record.Attempts, next)
+		return len(updated) == len(m.record.Attempts)
+	}
+	for ctx.Err() == nil && !isJudged() {
+		index := slices.IndexFunc(m.owners, func(owner *ownerLink) bool { return !owner.isUnavailable() })
+		if index < 0 {
+			break
+		}
+		owner := m.owners[index]
+		owner.guess = &next
+		owner.sequence++
+		m.synchronizeLocked()
+		m.waitUntilLocked(ctx, func() bool { return isJudged() || owner.isUnavailable() })
+		owner.guess = nil
+	}
+	m.record.Attempts, isAccepted = judgeGuess(m.record.Attempts, next)
+	m.synchronizeLocked()
+	return isAccepted
 }
 
 // ReadRecord waits until the owners have answered or ctx ends. isLocked reports
@@ -62,5 +92,5 @@ func (m *Member) ReadRecord(ctx context.Context) (record Record, isLocked bool) 
 	defer m.mutex.Unlock()
 	isPending := func(owner *ownerLink) bool { return owner.view == nil && !owner.isUnavailable() }
 	m.waitUntilLocked(ctx, func() bool { return m.hasAnswerLocked() && !slices.ContainsFunc(m.owners, isPending) })
-	return m.record, slices.ContainsFunc(m.owners, func(owner *ownerLink) bool { return owner.view != nil && owner.view.IsLocked })
+	return m.record, slices.ContainsFunc(m.owners, (*ownerLink).isLocked)
 }

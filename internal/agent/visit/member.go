@@ -31,6 +31,8 @@ type Status struct {
 	Record
 	// IsContended is set while the member holds the token and another asks for it.
 	IsContended bool
+	// IsLocked is set while another member holds the token of a split visit.
+	IsLocked bool
 }
 
 // GetStatus does no I/O.
@@ -40,21 +42,25 @@ func (m *Member) GetStatus() Status {
 	return m.status
 }
 
-// Enter blocks until no other connection of the visit is on the cheap tier, or
-// until ctx ends. If the result has a slot, the session must attach to it.
-// Otherwise the member holds the token until Release.
-func (m *Member) Enter(ctx context.Context) Record {
+// Enter blocks until no other connection of the visit holds the token, and returns
+// ErrLocked if one does when ctx ends. If the result has a slot, the session must
+// attach to it. Otherwise the member holds the token until Release.
+func (m *Member) Enter(ctx context.Context) (Record, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.intent = intentAcquire
 	m.synchronizeLocked()
 	m.waitUntilLocked(ctx, func() bool { return m.findBlockingOwnerLocked() == len(m.owners) && m.hasAnswerLocked() })
+	defer m.synchronizeLocked()
+	if ctx.Err() != nil && slices.ContainsFunc(m.owners, (*ownerLink).isLocked) {
+		m.intent = intentNone
+		return Record{}, ErrLocked
+	}
 	m.intent = intentHold
 	if m.record.HasSlot() {
 		m.intent, m.record.IsShared = intentNone, true
 	}
-	m.synchronizeLocked()
-	return m.record
+	return m.record, nil
 }
 
 func (m *Member) waitUntilLocked(ctx context.Context, isDone func() bool) {
@@ -84,6 +90,22 @@ func (m *Member) Hold() { m.update(func() { m.intent = intentHold }) }
 // MarkShared reports that the member uses the slot of another.
 func (m *Member) MarkShared() { m.update(func() { m.record.IsShared = m.record.HasSlot() }) }
 
+// MarkSplit precedes the Release of a member that stays on the cheap tier.
+func (m *Member) MarkSplit() { m.update(func() { m.record.IsSplit = true }) }
+
+// MarkWritten reports that the member may change the state of a split visit.
+func (m *Member) MarkWritten() {
+	m.update(func() { m.record.Writer = mergeWriters(m.record.Writer, m.binding.SessionID) })
+}
+
+// WithdrawSlot is Hold for a member with a write that the visit's slot lacks.
+func (m *Member) WithdrawSlot() {
+	m.update(func() {
+		m.record.Version++
+		m.intent, m.record.Slot, m.record.IsShared, m.record.MinimumVersion = intentHold, Slot{}, false, m.record.Version
+	})
+}
+
 // Release passes the token on.
 func (m *Member) Release() { m.update(func() { m.intent = intentNone }) }
 
@@ -103,7 +125,7 @@ func (m *Member) update(change func()) {
 
 // synchronizeLocked propagates a change to the owners, to Enter and to handleChange.
 func (m *Member) synchronizeLocked() {
-	status := Status{Record: m.record}
+	status := Status{Record: m.record, IsLocked: m.record.IsSplit && slices.ContainsFunc(m.owners, (*ownerLink).isLocked)}
 	blockingIndex := m.findBlockingOwnerLocked()
 	for index, owner := range m.owners {
 		isContended := owner.isCurrent() && owner.view.IsContended
@@ -120,7 +142,7 @@ func (m *Member) synchronizeLocked() {
 		owner.startWriterLocked()
 	}
 	m.changed.Broadcast()
-	if (!status.isEqual(m.status.Record) || status.IsContended != m.status.IsContended) && m.ctx.Err() == nil {
+	if (!status.isEqual(m.status.Record) || status.IsContended != m.status.IsContended || status.IsLocked != m.status.IsLocked) && m.ctx.Err() == nil {
 		m.status = status
 		go m.handleChange()
 	}

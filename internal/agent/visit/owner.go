@@ -24,6 +24,7 @@ type ownerLink struct {
 	// latest change to intentNone.
 	sequence, releaseSequence int
 	intent                    intent
+	guess                     *guess // set until the owner has judged it
 	sentRequest               request
 	hasWriter                 bool
 	// silenceTimer runs while a view is outstanding.
@@ -46,6 +47,8 @@ func startOwnerLinkLocked(m *Member, agent candidate) *ownerLink {
 }
 
 func (o *ownerLink) isUnavailable() bool { return o.hasFailed || o.isSilent }
+
+func (o *ownerLink) isLocked() bool { return o.view != nil && o.view.IsLocked }
 
 // isCurrent reports whether the view follows the latest release of the token.
 func (o *ownerLink) isCurrent() bool { return o.view != nil && o.view.Sequence >= o.releaseSequence }
@@ -122,7 +125,7 @@ func (o *ownerLink) writeRequests() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for o.conn != nil && o.hasUnsentChange() {
-		conn, next := o.conn, request{Sequence: o.sequence, Intent: o.intent, Record: m.record}
+		conn, next := o.conn, request{Sequence: o.sequence, Intent: o.intent, Record: m.record, Guess: o.guess}
 		o.sentRequest = next
 		o.silenceTimer.Reset(answerTimeout)
 		m.mutex.Unlock()

@@ -8,6 +8,11 @@
 // that has written is replayed into another's slot, so a failed replay cannot
 // change a visit's state.
 //
+// A holder that cannot be handed off keeps the token until its writes are in a
+// slot. It then stays on the cheap tier, which makes the visit split. There it
+// runs a command only with the token, or while no other connection has changed
+// the visit's slot.
+//
 // A visit's owners are the first two reachable agents in its rendezvous order.
 // Each keeps a token and a Record in its Directory. A connection is a Member at
 // both, and acquires their tokens in that order. Owners never talk to each
@@ -26,6 +31,9 @@ import (
 
 // ErrSlotGone reports that a visit's slot has been destroyed.
 var ErrSlotGone = errors.New("the visit's slot no longer exists")
+
+// ErrLocked reports that another connection has writes that are in no slot.
+var ErrLocked = errors.New("the writes of another connection are in no slot")
 
 // Key identifies a visit.
 type Key struct {
@@ -52,13 +60,32 @@ type Record struct {
 	Slot    Slot `json:"slot,omitzero"`
 	// IsShared is set once a second connection uses Slot.
 	IsShared bool `json:"shared,omitempty"`
+	// IsSplit is set once a connection has stayed on the cheap tier without the token.
+	IsSplit bool `json:"split,omitempty"`
+	// Writer is the session that may have written since then, or severalWriters.
+	Writer string `json:"writer,omitempty"`
+	// A slot of a Version below MinimumVersion lacks a write of the cheap tier.
+	MinimumVersion int `json:"minimum_version,omitempty"`
 	// Attempts is sorted and immutable.
 	Attempts []Attempt `json:"attempts,omitempty"`
 }
 
 func (r Record) isEqual(other Record) bool {
-	return r.Version == other.Version && r.Slot == other.Slot && r.IsShared == other.IsShared && slices.Equal(r.Attempts, other.Attempts)
+	return r.Version == other.Version && r.Slot == other.Slot && r.IsShared == other.IsShared && r.IsSplit == other.IsSplit &&
+		r.Writer == other.Writer && r.MinimumVersion == other.MinimumVersion && slices.Equal(r.Attempts, other.Attempts)
 }
+
+const severalWriters = "*"
+
+func mergeWriters(a, b string) string {
+	if a != "" && b != "" && a != b {
+		return severalWriters
+	}
+	return cmp.Or(a, b)
+}
+
+// HasOtherWriter reports whether a session other than sessionID may have written in a split visit.
+func (r Record) HasOtherWriter(sessionID string) bool { return r.Writer != "" && r.Writer != sessionID }
 
 // HasSlot reports whether the visit has a slot.
 func (r Record) HasSlot() bool { return r.Slot != Slot{} }
@@ -69,6 +96,7 @@ func mergeRecords(a, b Record) Record {
 		a, b = b, a
 	}
 	a.IsShared = a.IsShared || b.IsShared && a.Slot == b.Slot
+	a.IsSplit, a.Writer, a.MinimumVersion = a.IsSplit || b.IsSplit, mergeWriters(a.Writer, b.Writer), max(a.MinimumVersion, b.MinimumVersion)
 	a.Attempts = mergeAttempts(a.Attempts, b.Attempts)
 	return a
 }
@@ -92,6 +120,7 @@ type request struct {
 	Sequence int    `json:"sequence"`
 	Intent   intent `json:"intent"`
 	Record   Record `json:"record,omitzero"`
+	Guess    *guess `json:"guess,omitempty"`
 }
 
 // view is an owner's state after the member's request with Sequence.

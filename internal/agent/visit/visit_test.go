@@ -116,7 +116,8 @@ func (c *testCluster) publishSlot(sourceIndex int) {
 func (c *testCluster) expectSlot(t *testing.T, sourceIndex int, expected Slot) {
 	t.Helper()
 	m := c.joinVisit(sourceIndex)
-	if actual := m.Enter(t.Context()).Slot; actual != expected {
+	record, _ := m.Enter(t.Context()) // It fails only after the test.
+	if actual := record.Slot; actual != expected {
 		t.Errorf("source %d has the slot %v, expected %v", sourceIndex, actual, expected)
 	}
 	m.Leave()
@@ -134,7 +135,7 @@ func (c *testCluster) runConnection(t *testing.T, sessionID string, cheapCount *
 		return Slot{}
 	}
 	startTime := time.Now()
-	record := m.Enter(t.Context())
+	record, _ := m.Enter(t.Context()) // It fails only after the test.
 	if time.Since(startTime) > time.Second {
 		t.Errorf("Enter took %s", time.Since(startTime))
 	}
@@ -240,7 +241,7 @@ func TestPasswordsKeepTheirResultsAfterTheVisit(t *testing.T) {
 		for index, password := range []string{"a", "a", "b", "c", "d", "a", "c"} {
 			m := c.joinVisit(0)
 			m.ReadRecord(t.Context())
-			if isAccepted := m.TryPassword("root", password, 3); isAccepted != (password == "c") {
+			if isAccepted := m.TryPassword(t.Context(), "root", password, 3); isAccepted != (password == "c") {
 				t.Errorf("the result of attempt %d is %t", index, isAccepted)
 			}
 			m.Leave()

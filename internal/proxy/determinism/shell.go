@@ -24,6 +24,8 @@ var (
 	volatileReaders = strings.Fields("df du free last ls lscpu netstat ps ss stat uptime w who")
 	// writers make the changes that their arguments and input determine.
 	writers = strings.Fields("cd chmod chown cp ln mkdir mktemp mv printf rm rmdir tee touch unset")
+	// shellWriters are the writers that change only their own shell.
+	shellWriters = strings.Fields("cd printf unset")
 	// restrictedCommands matches the harmless forms of other programs.
 	restrictedCommands = regexp.MustCompile(`^(hostname|env|date( \+\S+)?|crontab -l|awk '\{ ?print[ $0-9,]*\}'|(ba)?sh( -[is])?|scp( -[dprv])* -[ft]( --)? [\w./~-]+)$`)
 	// volatilePath matches a reference to the kernel's files. stablePaths are equal on every machine.
@@ -56,21 +58,28 @@ func isDeterministicShellInput(input protocol.Message) bool {
 type lineEffects struct {
 	line                                       string
 	isUnknown, isVolatile, namesHook, isWriter bool
+	// writesFile excludes the writers that change only their own shell.
+	writesFile bool
 }
 
 // isDeterministicLine accepts a line of known programs that does not both read
 // a volatile value and change state.
 func isDeterministicLine(line string) bool {
+	effects := inspectLine(line)
+	return !effects.isUnknown && (!effects.isWriter || !effects.isVolatile && !effects.namesHook)
+}
+
+func inspectLine(line string) lineEffects {
 	if len(line) > lineSizeLimit {
-		return false
+		return lineEffects{isUnknown: true}
 	}
 	file, err := syntax.NewParser().Parse(strings.NewReader(line), "")
 	if err != nil {
-		return false
+		return lineEffects{isUnknown: true}
 	}
 	effects := lineEffects{line: line}
 	syntax.Walk(file, effects.inspectNode)
-	return !effects.isUnknown && (!effects.isWriter || !effects.isVolatile && !effects.namesHook)
+	return effects
 }
 
 func (e *lineEffects) getSource(first, last syntax.Node) string {
@@ -90,7 +99,8 @@ func (e *lineEffects) inspectNode(node syntax.Node) bool {
 	case *syntax.Redirect:
 		target := node.Word.Lit()
 		isDuplicate := node.Op == syntax.DplOut && (target == "1" || target == "2")
-		e.isWriter = e.isWriter || node.Op != syntax.RdrIn && target != "/dev/null" && !isDuplicate
+		e.writesFile = e.writesFile || node.Op != syntax.RdrIn && target != "/dev/null" && !isDuplicate
+		e.isWriter = e.isWriter || e.writesFile
 	case *syntax.Assign:
 		e.isWriter, e.isUnknown = true, e.isUnknown || node.Name == nil || hookVariable.MatchString(node.Name.Value)
 	case *syntax.ParamExp:
@@ -123,9 +133,10 @@ func (e *lineEffects) inspectProgram(arguments []*syntax.Word) {
 	case slices.Contains(volatileReaders, name):
 		e.isVolatile = true
 	case slices.Contains(writers, name):
-		e.isWriter = true
+		e.isWriter, e.writesFile = true, e.writesFile || !slices.Contains(shellWriters, name)
 	case restrictedCommands.MatchString(e.getSource(arguments[0], arguments[len(arguments)-1])):
 		e.isWriter, e.isVolatile = e.isWriter || name == "scp", e.isVolatile || name == "date"
+		e.writesFile = e.writesFile || name == "scp" && !slices.ContainsFunc(arguments[:len(arguments)-1], func(word *syntax.Word) bool { return word.Lit() == "-f" })
 		// Only a channel's own shell has its stdin reported as commands.
 		e.isUnknown = e.isUnknown || strings.HasSuffix(name, "sh") && !restrictedCommands.MatchString(e.line)
 	default:

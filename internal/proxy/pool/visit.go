@@ -51,9 +51,14 @@ func (p *Pool) acceptsSessions(decoyName string) bool {
 	return p.members[decoyName] != nil && !p.members[decoyName].Drained
 }
 
-// HasCandidates reports whether the inventory has a decoy for request, available or not.
+// HasCandidates reports whether the inventory has a decoy for request, even a drained or unavailable one.
 func (p *Pool) HasCandidates(request Request) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return len(p.listCandidatesLocked(request)) > 0
+	for _, target := range p.members {
+		if target.Tier == request.Tier && target.Persona == request.Binding.Persona && target.host.ServesProtocol(target.Decoy, request.Binding.Protocol) {
+			return true
+		}
+	}
+	return false
 }

@@ -110,6 +110,10 @@ func (m *Machine) deliverOutputs() {
 				m.exchanges = append(m.exchanges, x)
 			}
 			output := c.actual.messages[0]
+			if output.Has(protocol.Persistent) && m.isBlockedByVisit() {
+				m.resolveVisitBlock()
+				break
+			}
 			if m.tier == protocol.Cheap {
 				m.inspectOutput(x, output)
 			}

@@ -72,7 +72,7 @@ func (m *Machine) isHandoffPossible() bool {
 
 func (m *Machine) advanceHandoff() {
 	h := &m.handoff
-	if m.tier == protocol.Full {
+	if m.tier == protocol.Full || m.isSuspended() {
 		return
 	}
 	m.advanceReservation()
@@ -168,6 +168,7 @@ func (m *Machine) hasAlternative(target *leg) bool {
 
 func (m *Machine) commitHandoff(target *leg) {
 	m.setPhase(phaseCommitted)
+	m.visit.isOutdated = false
 	m.speculation.executedEnd = m.options.Transcript.Size()
 	m.promoteFollower(target, event.CauseHandoff, roleRetired)
 	m.releaseFollowers((*leg).isFollower)

@@ -77,11 +77,11 @@ func (m *Machine) dispatchInputs() {
 			m.scheduleWakeup(dispatchTime)
 			return
 		}
-		m.changed = true
-		if m.isStaleCommand(head.message) {
-			m.blockStaleCommand()
+		if m.isBlockedByVisit() && isTimed(head.message) && !isKeystroke(head.message) {
+			m.resolveVisitBlock()
 			return
 		}
+		m.changed = true
 		if m.tier == protocol.Cheap && !head.isClassified {
 			m.classifyInput(head)
 			continue

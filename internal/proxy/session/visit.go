@@ -14,6 +14,10 @@ type visitState struct {
 	hasWritten, isYielding, isShared bool
 	// isStale limits the session to the one target that is in the visit's slot.
 	isStale bool
+	// isOutdated is set once the primary lacks a write of another connection.
+	isOutdated bool
+	// needsToken is set while a message waits because of lacksToken.
+	lacksToken, needsToken bool
 	// lastHold is the trigger of the hold that a stale session has left.
 	lastHold    *rules.Trigger
 	retainedLeg LegID
@@ -34,8 +38,8 @@ func (m *Machine) Yield(now time.Duration, trigger *rules.Trigger) {
 
 // FollowVisit reports that other connections use the visit's slot, so that a cheap
 // primary's state is stale. isOwnSlot says whether this session has retained it.
-// The session moves there, or else closes at its next command. A full leg that
-// this call opens must be in that slot.
+// The session moves there if it can. A full leg that this call opens must be in
+// that slot.
 func (m *Machine) FollowVisit(now time.Duration, trigger *rules.Trigger, isOwnSlot bool) {
 	m.now = now
 	m.MarkShared()
@@ -51,19 +55,71 @@ func (m *Machine) FollowVisit(now time.Duration, trigger *rules.Trigger, isOwnSl
 	m.Yield(now, trigger)
 }
 
-// isStaleCommand reports whether the cheap primary must not be sent input.
-func (m *Machine) isStaleCommand(input protocol.Message) bool {
-	return m.visit.isStale && m.tier == protocol.Cheap && isTimed(input) && !isKeystroke(input)
+// UnfollowVisit reports that the slot of FollowVisit is no longer the visit's.
+func (m *Machine) UnfollowVisit() {
+	if m.visit.isStale && m.tier == protocol.Cheap {
+		m.releaseFullFollowers()
+		m.visit.isStale, m.visit.isUnsaved = false, m.visit.hasWritten
+	}
 }
 
-// blockStaleCommand waits once for a late handoff.
-func (m *Machine) blockStaleCommand() {
-	if m.visit.lastHold == nil || !m.IsHandoffPending() {
-		m.beginClose("visit: no replay can move the session to its visit's slot")
-		return
+// MarkOutdated reports a write of another connection that the primary lacks. A
+// session that cannot move to the visit's slot closes at its next command.
+func (m *Machine) MarkOutdated() { m.visit.isOutdated = true }
+
+// SetVisitToken says whether the session holds its visit's token. Without it or
+// FollowVisit, commands, writes and handoffs of the cheap tier wait.
+func (m *Machine) SetVisitToken(isHeld bool) {
+	m.visit.lacksToken, m.visit.needsToken = !isHeld, false
+	if m.isSuspended() {
+		m.releaseFullFollowers()
 	}
-	m.beginHold(phaseHoldingTrigger, m.visit.lastHold, "", m.options.UnsupportedTimeout)
-	m.visit.lastHold = nil
+}
+
+// NeedsVisitToken reports whether the attacker waits for SetVisitToken.
+func (m *Machine) NeedsVisitToken() bool {
+	return m.isSuspended() && (m.visit.needsToken || m.handoff.phase.isHolding())
+}
+
+// MarkSaved reports that the caller has copied the session's writes to a slot.
+func (m *Machine) MarkSaved() { m.visit.isUnsaved = false }
+
+// IsReplayable reports whether a handoff lacks nothing but a slot.
+func (m *Machine) IsReplayable() bool {
+	return m.isHandoffPossible() && len(m.handoff.divergedDecoys) == 0
+}
+
+func (m *Machine) releaseFullFollowers() {
+	m.releaseFollowers(func(l *leg) bool { return l.isFollower() && l.tier == protocol.Full })
+}
+
+func (m *Machine) isSuspended() bool {
+	return m.visit.lacksToken && !m.visit.isStale && m.tier == protocol.Cheap
+}
+
+// isBlockedByVisit reports whether the primary must neither be sent a command nor
+// acknowledge a write.
+func (m *Machine) isBlockedByVisit() bool {
+	if m.tier == protocol.Full || m.visit.isStale {
+		return m.visit.isOutdated || m.IsHandoffPending()
+	}
+	return m.visit.lacksToken
+}
+
+// resolveVisitBlock asks for the token, or waits once for a late handoff.
+func (m *Machine) resolveVisitBlock() {
+	switch {
+	case m.isSuspended():
+		m.visit.needsToken = true
+	case m.handoff.phase.isHolding():
+	case m.visit.lastHold != nil && m.IsHandoffPending():
+		m.beginHold(phaseHoldingTrigger, m.visit.lastHold, "", m.options.UnsupportedTimeout)
+		m.visit.lastHold = nil
+	case m.visit.isOutdated:
+		m.beginClose("visit: another connection has written, and no replay can move the session to its machine")
+	default:
+		m.releaseFullFollowers()
+	}
 }
 
 // GetTier returns the tier of the primary.

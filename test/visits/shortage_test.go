@@ -1,0 +1,104 @@
+package visits
+
+import (
+	"fmt"
+	"regexp"
+	"sync"
+	"testing"
+	"time"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/lab"
+)
+
+// closeMessage is what ssh prints if it reads or writes after the server's close.
+var closeMessage = regexp.MustCompile(`^(Connection to \S+ closed by remote host|Read from remote host|client_loop: send disconnect)`)
+
+func expectClosed(t testing.TB, output string) {
+	t.Helper()
+	if !closeMessage.MatchString(output) {
+		t.Fatalf("output is %q, expected a closed connection", output)
+	}
+}
+
+func TestWritesSurviveASlotShortage(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{
+		AgentCount: 1, FullCount: 1, Sessions: config.Sessions{LeaseGracePeriod: 2 * time.Second}, CheapCounts: map[string]int{"ssh": 3, "modbus": 3},
+	})
+	v, modbus := c.newVisitor(t, "ssh"), c.newVisitor(t, "modbus")
+	departed := v.withSource(1)
+	c.RunCLI(t, "drain", "full-1")
+	sourceIndex := 10
+	testenv.WaitUntil(t, "no slot is available", func() bool {
+		sourceIndex++
+		return v.withSource(sourceIndex).runOnce(trigger) != triggerReply
+	})
+
+	t.Log("overlapping connections that only read need no slot")
+	reader, writer := v.openClient(), v.openClient()
+	for index := range 3 {
+		reader.expectLine(fmt.Sprint("echo ", index), fmt.Sprint(index))
+		writer.expectLine(fmt.Sprint("echo ", index), fmt.Sprint(index))
+	}
+
+	t.Log("a connection that would miss a write is refused, and the writer continues")
+	writer.expectLine("echo content > /tmp/f; cat /tmp/f", "content")
+	departed.expectOnce("echo $RANDOM > /tmp/r; echo content > /tmp/f; cat /tmp/f", "content")
+	socket := modbus.dial(1)[0]
+	modbus.exchangeFrame(socket, "000100000006010600000007")
+	socket.Close()
+	var refusals sync.WaitGroup
+	outputs := make([]string, 2)
+	for index, refused := range []visitor{v, departed} {
+		refusals.Go(func() { outputs[index] = refused.runOnce("cat /tmp/f") })
+	}
+	writer.expectLine("echo changed > /tmp/f; cat /tmp/f", "changed")
+	refusals.Wait()
+	for _, output := range outputs {
+		expectClosed(t, output)
+	}
+
+	t.Log("the writes reach a slot long after the grace period")
+	c.RunCLI(t, "drain", "full-1", "--undo")
+	reader.expectLine("cat /tmp/f", "changed")
+	writer.expectLine(trigger, triggerReply)
+	departed.expectOnce("cat /tmp/f", "content")
+	expectContains(t, modbus.runMbpoll(), "[1]: \t7")
+}
+
+func TestIrreproducibleConnections(t *testing.T) {
+	t.Parallel()
+	runChecks(t, lab.Options{Sessions: config.Sessions{LeaseGracePeriod: 5 * time.Second}}, map[string]map[string]func(visitor){"ssh": {
+		"another connection reads": checkReadsCloseNothing,
+		"a stored random value":    checkStoredValueIsNeverReplaced,
+	}})
+}
+
+func checkReadsCloseNothing(v visitor) {
+	shell := v.openClient()
+	shell.runLine(irreproducibleLine)
+	for _, content := range []string{"first", "second"} {
+		shell.expectLine("echo "+content+" > /tmp/f; echo written", "written")
+		v.expectOnce("cd /tmp; cat f", content)
+		path := v.writeLocalFile("")
+		expectEqual(v.t, runCommand(v.newSSHCommand("scp", "target:/tmp/f", path), ""), "")
+		expectEqual(v.t, runCommand(v.newCommand("cat", path), ""), content)
+		shell.expectLine("cat /tmp/f", content)
+	}
+	reader := v.openClient()
+	reader.expectLine("cat /tmp/f", "second")
+	shell.expectLine("echo third > /tmp/f; echo written", "written")
+	v.expectOnce("cat /tmp/f", "third")
+	expectClosed(v.t, reader.runLine("cat /tmp/f")) // instead of the stale content
+}
+
+func checkStoredValueIsNeverReplaced(v visitor) {
+	shell := v.openClient()
+	digest := shell.runLine(irreproducibleLine + " > /tmp/f; cat /tmp/f")
+	if output := v.runOnce("cat /tmp/f"); output != digest {
+		expectClosed(v.t, output)
+	}
+	shell.expectLine("cat /tmp/f", digest)
+}
