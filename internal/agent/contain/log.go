@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
+	"unsafe"
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"decoysplice/internal/protocol/event"
 )
@@ -17,6 +20,7 @@ const (
 	nflogMessageConfig = unix.NFNL_SUBSYS_ULOG<<8 | 1
 	nflogConfigCommand = 1
 	nflogConfigMode    = 2
+	nflogConfigBatch   = 5
 	nflogCommandBind   = 1
 	nflogCopyPacket    = 2
 	nflogInputIndex    = 4
@@ -35,26 +39,57 @@ func WatchBlocked(report func(interfaceName string, attempt event.Egress)) (io.C
 	if err := bindLogGroup(conn); err != nil {
 		return nil, errors.Join(fmt.Errorf("bind nflog group %d: %w", logGroup, err), conn.Close())
 	}
-	go func() {
-		for messages, err := conn.Receive(); err == nil; messages, err = conn.Receive() {
-			for _, message := range messages {
-				if index, summary, ok := decodeLogMessage(message.Data); ok && summary.isAttempt() {
-					report(getInterfaceName(conn, index), summary.buildEvent())
-				}
-			}
-		}
-	}()
+	go readBlocked(conn, report)
 	return conn, nil
 }
 
+// readBlocked examines at most logRate packets a second. The kernel drops the rest
+// at the socket's buffer, and they are counted for the interface that fills it.
+func readBlocked(conn *netlink.Conn, report func(interfaceName string, attempt event.Egress)) {
+	const logRate = 2000
+	limiter, reportedDropCount := rate.NewLimiter(logRate, logRate), uint32(0)
+	for messages, err := conn.Receive(); err == nil; messages, err = conn.Receive() {
+		for _, message := range messages {
+			index, summary, ok := decodeLogMessage(message.Data)
+			if ok && summary.isAttempt() {
+				report(getInterfaceName(conn, index), summary.buildEvent())
+			}
+			dropCount, err := readDropCount(conn)
+			if ok && err == nil && dropCount != reportedDropCount {
+				report(getInterfaceName(conn, index), buildOverflowEvent(dropCount-reportedDropCount))
+				reportedDropCount = dropCount
+			}
+			time.Sleep(limiter.Reserve().Delay())
+		}
+	}
+}
+
+func readDropCount(conn *netlink.Conn) (uint32, error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var counters [unix.SK_MEMINFO_VARS]uint32
+	controlErr := raw.Control(func(fd uintptr) {
+		size := uint32(unsafe.Sizeof(counters))
+		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&counters)), uintptr(unsafe.Pointer(&size)), 0)
+		if errno != 0 {
+			err = errno
+		}
+	})
+	return counters[unix.SK_MEMINFO_DROPS], errors.Join(controlErr, err)
+}
+
 func bindLogGroup(conn *netlink.Conn) error {
-	// An overrun of the socket's buffer then loses events without an error.
-	if err := conn.SetOption(netlink.NoENOBUFS, true); err != nil {
+	// An overrun of the socket's buffer is then only counted.
+	const bufferSize = 2 << 20
+	if err := errors.Join(conn.SetOption(netlink.NoENOBUFS, true), conn.SetReadBuffer(bufferSize)); err != nil {
 		return err
 	}
 	attributes, err := netlink.MarshalAttributes([]netlink.Attribute{
 		{Type: nflogConfigCommand, Data: []byte{nflogCommandBind}},
 		{Type: nflogConfigMode, Data: append(binary.BigEndian.AppendUint32(nil, snapshotLength), nflogCopyPacket, 0)},
+		{Type: nflogConfigBatch, Data: binary.BigEndian.AppendUint32(nil, 1)}, // so that a drop is one packet
 	})
 	if err != nil {
 		return err

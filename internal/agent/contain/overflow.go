@@ -18,8 +18,12 @@ func (s *Slot) reportOverflow() {
 	if err != nil || statistics.Drops == 0 {
 		return
 	}
-	s.reportAttempt(event.Egress{
+	s.reportAttempt(buildOverflowEvent(statistics.Drops), s.events.Report)
+}
+
+func buildOverflowEvent(dropCount uint32) event.Egress {
+	return event.Egress{
 		Action: egress.Blocked, Protocol: "ip", Destination: "unknown", Detail: "sent too fast to be examined, and possibly local",
-		SuppressedCount: int(statistics.Drops) - 1,
-	}, s.events.Report)
+		SuppressedCount: int(dropCount) - 1,
+	}
 }

@@ -24,10 +24,8 @@ const (
 	// SinkholePortOffset is added to a service's port by the redirection to the
 	// agent's sinkhole.
 	SinkholePortOffset = 10000
-	// logGroup is the nflog group of blocked packets. The kernel logs at most
-	// logRate of them per second.
+	// logGroup is the nflog group of blocked packets.
 	logGroup = 4453
-	logRate  = 2000
 	// sinkholeFlowRate is the limit on new sinkhole flows per second. It keeps
 	// decoys from filling the connection tracking table, which legs also need.
 	sinkholeFlowRate = 200
@@ -46,10 +44,7 @@ var (
 // the kernel send an ICMP error, which quotes the packet, to a spoofed source.
 func addRules(table *nftrule.Table) {
 	blocked := table.AddChain(nftables.Chain{Name: "blocked"})
-	blocked.AddRule(nftrule.Clause{
-		&expr.Limit{Type: expr.LimitTypePkts, Rate: logRate, Unit: expr.LimitTimeSecond, Burst: logRate},
-		&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: logGroup},
-	})
+	blocked.AddRule(nftrule.Clause{&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: logGroup}})
 	blocked.AddRule(nftrule.Drop)
 	block := nftrule.GoTo(blocked)
 	addHeaderRules(table, block)
