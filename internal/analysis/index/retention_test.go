@@ -1,11 +1,13 @@
 package index
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/capture/record"
 )
 
 func TestRetentionDeletesBlocksWithoutRecentActivity(t *testing.T) {
@@ -22,17 +24,33 @@ func TestRetentionDeletesBlocksWithoutRecentActivity(t *testing.T) {
 		t.applyActivities([]Activity{{SessionID: activeID, Sequence: 99, Time: now, Command: "id"}})
 		t.saveFiles([]upload.File{{Session: activities[0].SessionID, Time: trafficStart}})
 	}))
-	testenv.RequireNoError(t, x.deleteExpired(t.Context(), now))
+	isLogged := func(context.Context, []record.SessionID) bool { return false }
+	testenv.RequireNoError(t, x.deleteExpired(t.Context(), now, isLogged))
 	if found := searchIndex(t, x, "", Page{Limit: 9}); len(found) != 1 || found[0].ID != activeID {
 		t.Fatalf("%d sessions remain, expected only %s", len(found), activeID)
 	}
 
-	testenv.RequireNoError(t, x.deleteExpired(t.Context(), now.Add(2*time.Hour)))
+	testenv.RequireNoError(t, x.deleteExpired(t.Context(), now.Add(2*time.Hour), isLogged))
 	for _, table := range []string{"sessions", "blocks", "postings", "command_groups", "counters", "aborts", "files"} {
 		var rowCount int
 		testenv.RequireNoError(t, x.runRead(t.Context(), func(t *transaction) { t.scanRow(`SELECT count(*) FROM `+table, nil, &rowCount) }))
 		if rowCount > 0 {
 			t.Errorf("table %s has %d rows, expected 0", table, rowCount)
 		}
+	}
+}
+
+func TestClockJumpDeletesNoLoggedSession(t *testing.T) {
+	session := startMailSession(t)
+	session.sendCommand("NOOP")
+	x := openIndex(t, t.TempDir(), session.cluster.NewReader())
+	x.Retention = time.Hour
+	testenv.RequireNoError(t, x.Update(t.Context()))
+	testenv.RequireNoError(t, x.deleteExpired(t.Context(), time.Now().AddDate(1, 0, 0), x.isLogged))
+	if found := searchIndex(t, x, "", Page{Limit: 9}); len(found) != 1 {
+		t.Errorf("%d sessions remain, expected 1", len(found))
+	}
+	if x.isLogged(t.Context(), []record.SessionID{record.NewSessionID()}) {
+		t.Error("a session without records counts as logged")
 	}
 }

@@ -18,7 +18,7 @@ import (
 func (x *Index) Update(ctx context.Context) error {
 	startTime := time.Now()
 	var current chunk
-	err := x.deleteExpired(ctx, startTime)
+	err := x.deleteExpired(ctx, startTime, x.isLogged)
 	for err == nil && !current.isLast {
 		err = x.runWrite(ctx, func(t *transaction) {
 			var cursor reader.Cursor

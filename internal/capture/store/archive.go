@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -241,7 +240,11 @@ func (s *Store) adoptSegment(ctx context.Context, policy Policy, directory strin
 	if err != nil {
 		return err
 	}
-	if policy.hasExpired(index.EndTime, time.Now()) {
+	now, err := s.readRetentionClock(policy)
+	if err != nil {
+		return err
+	}
+	if policy.hasExpired(index.EndTime, now) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.expired.AddSet(index.CollectBatches())

@@ -40,12 +40,17 @@ func loadExpired(directory fs.FS) (record.BatchSet, error) {
 // expireSegments deletes the segments that are older than policy.Retention. With
 // an archive it deletes only evicted ones, whose copy the archive has confirmed.
 func (s *Store) expireSegments(policy Policy) error {
+	now, clockErr := s.readRetentionClock(policy)
+	return errors.Join(clockErr, s.deleteExpired(policy, now))
+}
+
+func (s *Store) deleteExpired(policy Policy, now time.Time) error {
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
 	deleted := make(map[*storedSegment]bool)
 	var batches record.BatchSet
 	for stored, snapshot := range s.snapshotSegments() {
-		if snapshot.sealed && policy.hasExpired(snapshot.endTime, time.Now()) && (policy.Archive == nil || snapshot.archiveDirectory != "") {
+		if snapshot.sealed && policy.hasExpired(snapshot.endTime, now) && (policy.Archive == nil || snapshot.archiveDirectory != "") {
 			deleted[stored] = true
 			batches.AddSet(snapshot.batches)
 		}

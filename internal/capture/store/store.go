@@ -33,6 +33,7 @@ type Options struct {
 
 // Store is a node's collection of segments. It is safe for concurrent use.
 type Store struct {
+	clock      retentionClock
 	options    Options
 	files      segment.Source
 	policy     atomic.Pointer[Policy]

@@ -1,0 +1,33 @@
+package integration
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"testing"
+	"time"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/capture/segment"
+	"decoysplice/internal/cluster/config"
+)
+
+func TestClockJumpExpiresNothing(t *testing.T) {
+	cluster := startSealingCluster(t, "a", "b")
+	attacker, jumping := writeSealedSession(t, cluster), cluster.Nodes[0]
+	jumping.Stop()
+	// To the node, its wall clock is a year ahead after the restart. It saves no trailing zeros.
+	savedClock := segment.EncodeChecksummed(time.Now().AddDate(-1, 0, 0).Truncate(time.Second).Format("2006-01-02T15:04:05.000Z07:00"))
+	file, err := jumping.Volume.Create("clock")
+	testenv.RequireNoError(t, err)
+	_, err = file.WriteAt(savedClock, 0)
+	testenv.RequireNoError(t, errors.Join(err, file.Close()))
+	jumping.Start()
+	setStorage(config.Storage{Retention: time.Nanosecond}, jumping)
+	testenv.WaitUntil(t, "a pass has saved the clock", func() bool {
+		current, err := fs.ReadFile(jumping.Volume, "clock")
+		return err == nil && !bytes.Equal(current, savedClock)
+	})
+	restartNodes(jumping) // The stop waits for that pass.
+	attacker.requireTwoCopies(t, cluster.NewReader())
+}
