@@ -28,7 +28,7 @@ const nullQuery = "SELECT 1 AS id, 'a' AS x, NULL AS y UNION ALL SELECT 2, NULL,
 
 func TestEvidence(t *testing.T) {
 	a := &analysis{cluster: startCluster(t, lab.Options{
-		CaptureCount: 3, ReturnTTL: time.Hour, CheapCounts: map[string]int{"ssh": 14, "smtp": 4, "postgres": 5, "mysql": 5, "modbus": 4, "s7comm": 3},
+		CaptureCount: 3, ReturnTTL: time.Hour, CheapCounts: map[string]int{"ssh": 15, "smtp": 5, "postgres": 5, "mysql": 5, "modbus": 4, "s7comm": 3},
 	})}
 	t.Run("sessions", func(t *testing.T) {
 		for name, check := range map[string]func(*testing.T){
@@ -37,6 +37,8 @@ func TestEvidence(t *testing.T) {
 			"industrial requests": a.checkIndustrialRequests, "long output": a.checkLongOutput, "cowrie fields": a.checkCowrieFields, "webhook": a.checkWebhook,
 			"egress of overlapping connections": a.checkEgressOfOverlappingConnections,
 			"egress before a silence":           a.checkEgressBeforeSilence,
+			"mail attachment":                   a.checkMailAttachment,
+			"forwarded data":                    a.checkForwardedData,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -90,6 +90,10 @@ func convertEvent(item index.FeedItem) []jsonObject {
 				"size": details.Size, "mode": details.Mode, "deleted": details.IsDeleted,
 			}}
 		}
+	case event.ForwardedData:
+		fields := convertForwarding(details.Destination)
+		fields["eventid"], fields["id"], fields["data"] = "cowrie.direct-tcpip.data", details.Channel, details.Data
+		return []jsonObject{fields}
 	case event.Close:
 		fields := jsonObject{"eventid": "cowrie.session.closed", "reason": details.Reason}
 		if startTime := item.Session.StartTime; !startTime.IsZero() {

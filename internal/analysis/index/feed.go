@@ -19,13 +19,13 @@ const (
 )
 
 // Position is how far a consumer has read the activity of the whole log. Its
-// zero value is the start. It survives a rebuild of the index, after which only
-// files are repeated.
+// zero value is the start. It survives a rebuild of the index.
 type Position struct {
 	Cursor reader.Cursor `json:"cursor"`
 	// FilePosition is the last row read from the files table of Generation.
-	Generation   string `json:"generation"`
-	FilePosition int64  `json:"file_position"`
+	Generation   string      `json:"generation"`
+	FilePosition int64       `json:"file_position"`
+	Files        fileHistory `json:"files,omitzero"`
 }
 
 // FeedItem is an activity with the current state of its session.
@@ -99,7 +99,7 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 	}
 	var files []Activity
 	if err == nil {
-		err = x.runRead(ctx, func(t *transaction) { files = t.readNewFiles(&page.Next, *scope) })
+		err = x.runRead(ctx, func(t *transaction) { files, page.IsLast = t.readNewFiles(&page.Next, *scope) })
 	}
 	if err == nil {
 		err = x.Update(ctx)
@@ -107,28 +107,33 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 	if err != nil {
 		return FeedPage{}, err
 	}
-	page.IsLast = current.isLast && len(files) < maxFilePageSize
+	page.IsLast = page.IsLast && current.isLast
 	err = x.runRead(ctx, func(t *transaction) { page.Items = t.selectItems(filter, append(current.activities, files...)) })
 	slices.SortStableFunc(page.Items, func(a, b FeedItem) int { return a.Time.Compare(b.Time) })
 	return page, err
 }
 
-func (t *transaction) readNewFiles(position *Position, scope record.Scope) (activities []Activity) {
+func (t *transaction) readNewFiles(position *Position, scope record.Scope) (activities []Activity, isLast bool) {
 	previousGeneration := position.Generation
 	if t.loadState(generationKey, &position.Generation); position.Generation != previousGeneration {
-		position.FilePosition = 0
+		position.FilePosition, position.Files.IsRereading = 0, true
 	}
 	// The unary plus keeps SQLite from using the index on id, which would need a sort.
 	files, lastPosition := t.scanFiles(`SELECT position, file FROM files WHERE position > ?1 AND +id >= ?2 AND (+id < ?3 OR ?3 = zeroblob(16))
 		ORDER BY position LIMIT ?4`, position.FilePosition, scope.Start[:], scope.End[:], maxFilePageSize)
-	if len(files) < maxFilePageSize {
+	isLast = len(files) < maxFilePageSize
+	files = position.Files.selectUnread(files)
+	if isLast {
+		var hashTime time.Time
+		t.loadState(uploadTimeKey, &hashTime)
+		position.Files.markEnd(hashTime)
 		lastPosition = t.getFilePosition()
 	}
 	position.FilePosition = max(position.FilePosition, lastPosition)
 	for _, file := range files {
 		activities = append(activities, Activity{SessionID: file.Session, Time: file.Time, File: &file})
 	}
-	return activities
+	return activities, isLast
 }
 
 func (t *transaction) selectItems(filter Filter, activities []Activity) (items []FeedItem) {

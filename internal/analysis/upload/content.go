@@ -36,13 +36,21 @@ func (e *Extractor) newContent(method, name string) *content {
 	return &content{extractor: e, gapCount: e.gapCount, file: File{Method: method, Name: strings.Clone(name[:min(len(name), maxNameSize)])}}
 }
 
+func (e *Extractor) assignNumber(method string) int {
+	if method == MethodAttachment {
+		e.attachmentCount++
+		return firstAttachmentNumber + e.attachmentCount - 1
+	}
+	e.fileCount++
+	return e.fileCount - 1
+}
+
 func (c *content) appendData(data []byte) {
 	if len(data) == 0 {
 		return
 	}
 	if c.digest == nil {
-		c.file.Number = c.extractor.fileCount
-		c.extractor.fileCount++
+		c.file.Number = c.extractor.assignNumber(c.file.Method)
 		c.digest = sha256.New()
 		c.output = c.digest
 		if c.extractor.OpenContent != nil {

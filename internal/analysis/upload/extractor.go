@@ -21,12 +21,15 @@ const (
 	MethodSCP   = "scp"
 	MethodStdin = "stdin"
 	MethodMail  = "mail"
+	// MethodAttachment is a decoded part of a MethodMail file.
+	MethodAttachment = "attachment"
 )
 
 // File describes one upload. Empty files are not reported.
 type File struct {
 	Session record.SessionID `json:"session"`
 	// Number counts the session's files from 0, in the order of their first bytes.
+	// Attachments are counted separately, from firstAttachmentNumber.
 	Number int `json:"number"`
 	// Time is that of the record that ended the upload.
 	Time   time.Time `json:"time"`
@@ -48,10 +51,10 @@ type Extractor struct {
 	// ReportFile is called when a file has ended.
 	ReportFile func(File)
 
-	protocolName string
-	session      record.SessionID
-	recordTime   time.Time
-	fileCount    int
+	protocolName               string
+	session                    record.SessionID
+	recordTime                 time.Time
+	fileCount, attachmentCount int
 	// gapCount counts the runs of missing records up to lastSequence.
 	lastSequence uint64
 	gapCount     int

@@ -11,8 +11,9 @@ const mailName = "message.eml"
 
 // mailDecoder takes each message as a file, without the framing of DATA or BDAT.
 type mailDecoder struct {
-	extractor *Extractor
-	current   *content
+	extractor   *Extractor
+	current     *content
+	attachments attachmentDecoder
 	// isChunked and isLastChunk describe the latest command.
 	isChunked, isLastChunk bool
 	isInsideLine           bool
@@ -36,9 +37,10 @@ func (d *mailDecoder) addInput(input protocol.Message) {
 	}
 	if d.current == nil {
 		d.current = d.extractor.newContent(MethodMail, mailName)
+		d.attachments.extractor = d.extractor
 	}
 	if d.isChunked {
-		d.current.appendData(input.Data)
+		d.appendData(input.Data)
 	} else {
 		d.removeDotStuffing(input.Data)
 	}
@@ -59,19 +61,25 @@ func (d *mailDecoder) removeDotStuffing(data []byte) {
 			return
 		default:
 			for ; d.returnCount > 0; d.returnCount-- {
-				d.current.appendData([]byte("\r"))
+				d.appendData([]byte("\r"))
 			}
 			if size = bytes.Index(data, []byte("\n.")) + 1; size == 0 {
 				size = len(data)
 			}
-			d.current.appendData(data[:size])
+			d.appendData(data[:size])
 			d.isInsideLine, d.isAfterDot = data[size-1] != '\n', false
 		}
 		data = data[size:]
 	}
 }
 
+func (d *mailDecoder) appendData(data []byte) {
+	d.current.appendData(data)
+	d.attachments.addData(data)
+}
+
 func (d *mailDecoder) finishFile(isComplete bool) {
+	d.attachments.finishMessage(isComplete)
 	d.current.finishUpload(isComplete)
 	*d = mailDecoder{extractor: d.extractor}
 }

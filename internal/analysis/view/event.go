@@ -44,6 +44,8 @@ func DescribeEvent(details event.Event) string {
 		return describeEgress(details)
 	case event.Activity:
 		return describeActivity(details)
+	case event.ForwardedData:
+		return fmt.Sprintf("sent %d bytes for %s", len(details.Data), details.Destination)
 	case event.Close:
 		return "closed: " + details.Reason
 	case event.Migration:

@@ -32,6 +32,9 @@ type channel struct {
 	Mode              stdinMode
 	Stdin             stdinState
 
+	// Destination is that of a forwarded connection. ReportedSize counts its input in events.
+	Destination  string
+	ReportedSize int
 	// IsConnecting is true until the open of a forwarded connection is answered.
 	IsConnecting                                 bool
 	HasInputEOF, IsOutputClosed, IsCloseReceived bool

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/ssh/wire"
 )
@@ -31,7 +32,8 @@ func (c *serverConn) openForward(opened *channel, fields *wire.Reader) error {
 	if err := fields.CheckEnd(); err != nil {
 		return err
 	}
-	c.recordRefusal("direct-tcpip", fmt.Sprintf("%s:%d", host, port))
+	opened.Destination = fmt.Sprintf("%s:%d", host, port)
+	c.recordRefusal("direct-tcpip", opened.Destination)
 	switch {
 	case max(port, originPort) > math.MaxUint16:
 		c.sendOpenFailure(opened, openProhibited, "open failed")
@@ -46,6 +48,15 @@ func (c *serverConn) openForward(opened *channel, fields *wire.Reader) error {
 		c.queueInput(opened, protocol.Message{Kind: shell.KindForward, Data: []byte(net.JoinHostPort(host, fmt.Sprint(port)))})
 	}
 	return nil
+}
+
+// reportForwardedData covers the start of a channel. The log has all of it as inputs.
+func (c *serverConn) reportForwardedData(channel *channel, data []byte) {
+	const maxReportedSize = 64 << 10
+	if channel.ReportedSize < maxReportedSize {
+		channel.ReportedSize += len(channel.Destination) + len(data)
+		c.host.Record(event.ForwardedData{Destination: channel.Destination, Channel: channel.Number, Data: string(data)})
+	}
 }
 
 // finishForwardOpen answers the open of channel, if output is the decoy's result.

@@ -100,6 +100,9 @@ func (c *serverConn) splitStdin(channel *channel, data []byte) (rest []byte) {
 		return c.splitKeys(channel, data, protocol.Interactive)
 	case modeSFTP:
 		return c.splitSFTP(channel, data)
+	case modeForward:
+		c.reportForwardedData(channel, data)
+		fallthrough
 	default:
 		c.queueData(channel, protocol.Continue|protocol.Opaque, bytes.Clone(data), "")
 		return nil

@@ -1,0 +1,58 @@
+package index
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"decoysplice/internal/analysis/upload"
+)
+
+const (
+	// maxHashDelay bounds the time from a file's last record to a read of the log
+	// that has it. A partial file can take idleTimeout longer.
+	maxHashDelay = 10 * gapTimeout
+	// maxRecentFileCount bounds the size of a Position.
+	maxRecentFileCount = 50_000
+)
+
+// fileHistory identifies the files that a consumer has read, independently of an index.
+type fileHistory struct {
+	// ReadTime is a Unix time. The consumer has read every file that was due before it.
+	ReadTime int64 `json:"read_time,omitempty"`
+	// Recent maps a digest of each other file that it has read to its due time.
+	Recent map[uint64]int64 `json:"recent,omitempty"`
+	// IsRereading is set until the consumer has reached the end of a rebuilt index.
+	IsRereading bool `json:"rereading,omitempty"`
+}
+
+// selectUnread adds files to the history, without modifying a copy of it.
+func (h *fileHistory) selectUnread(files []upload.File) (unread []upload.File) {
+	recent := make(map[uint64]int64, len(h.Recent))
+	maps.Copy(recent, h.Recent)
+	h.Recent = recent
+	for _, file := range files {
+		digest, dueTime := xxhash.Sum64(fmt.Appendln(nil, file.Session, file.Number, file.SHA256, file.Partial)), file.Time.Add(maxHashDelay)
+		if file.Partial {
+			dueTime = dueTime.Add(idleTimeout)
+		}
+		if h.IsRereading && (dueTime.Unix() < h.ReadTime || recent[digest] != 0) {
+			continue
+		}
+		unread = append(unread, file)
+		if len(recent) < maxRecentFileCount {
+			recent[digest] = dueTime.Unix()
+		}
+	}
+	return unread
+}
+
+// markEnd follows selectUnread for the last files of an index that had read the log at hashTime.
+func (h *fileHistory) markEnd(hashTime time.Time) {
+	if hashTime.Unix() >= h.ReadTime {
+		h.ReadTime, h.IsRereading = hashTime.Unix(), false
+		maps.DeleteFunc(h.Recent, func(_ uint64, dueTime int64) bool { return dueTime < h.ReadTime })
+	}
+}

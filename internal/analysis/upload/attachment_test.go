@@ -1,0 +1,61 @@
+package upload
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestAttachmentsAreDecodedAtAnyChunkSize(t *testing.T) {
+	message := strings.ReplaceAll(`Content-Type: multipart/mixed;
+ boundary=outer
+
+--outer
+
+text that is no attachment
+--outer
+Content-Type: message/rfc822
+
+Content-Type: multipart/mixed; boundary=inner
+
+--inner
+Content-Disposition: attachment; filename="=?utf-8?q?=C3=BC?="
+Content-Transfer-Encoding: BASE64
+
+Zmlyc
+3Q=
+--inner--
+--outer
+Content-Type: text/plain; name=b
+Content-Transfer-Encoding: quoted-printable
+
+sec=
+ond=3D
+
+--outer
+Content-Type: application/pdf
+
+--outer-
+cut`, "\n", "\r\n")
+	expected := []string{`ü "first" false`, `b "second=\r\n" false`, `application/pdf "--outer-\r\ncut" true`}
+	for chunkSize := 1; chunkSize <= len(message); chunkSize++ {
+		var content bytes.Buffer
+		var actual []string
+		decoder := attachmentDecoder{extractor: &Extractor{
+			OpenContent: func(int) io.Writer { return &content },
+			ReportFile: func(file File) {
+				actual = append(actual, fmt.Sprintf("%s %q %t", file.Name, content.Next(content.Len()), file.Partial))
+			},
+		}}
+		for chunk := range slices.Chunk([]byte(message), chunkSize) {
+			decoder.addData(chunk)
+		}
+		decoder.finishMessage(false)
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("chunks of %d bytes give %q, expected %q", chunkSize, actual, expected)
+		}
+	}
+}
