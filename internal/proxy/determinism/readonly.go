@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"mvdan.cc/sh/v3/syntax"
+
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
@@ -35,9 +37,13 @@ func StoresVolatileValue(protocolName string, input protocol.Message) bool {
 	if protocolName != "ssh" || !input.Has(protocol.Submit) || input.Kind == shell.KindSFTP {
 		return false
 	}
-	effects := inspectLine(input.Command)
-	if effects.line != input.Command { // It is too long, or a part of a compound command.
+	file := parseLine(input.Command)
+	if file == nil { // It is too long, or a part of a compound command.
 		return strings.ContainsAny(input.Command, "$`")
 	}
-	return (effects.isWriter || effects.isUnknown) && (effects.isVolatile || strings.Contains(input.Command, "random"))
+	return slices.ContainsFunc(file.Stmts, func(statement *syntax.Stmt) bool {
+		effects := lineEffects{line: input.Command}
+		syntax.Walk(statement, effects.inspectNode)
+		return (effects.isWriter || effects.isUnknown) && (effects.isVolatile || strings.Contains(effects.getSource(statement, statement), "random"))
+	})
 }

@@ -69,12 +69,21 @@ func isDeterministicLine(line string) bool {
 	return !effects.isUnknown && (!effects.isWriter || !effects.isVolatile && !effects.namesHook)
 }
 
-func inspectLine(line string) lineEffects {
+// parseLine returns nil for a line that is malformed or exceeds lineSizeLimit.
+func parseLine(line string) *syntax.File {
 	if len(line) > lineSizeLimit {
-		return lineEffects{isUnknown: true}
+		return nil
 	}
 	file, err := syntax.NewParser().Parse(strings.NewReader(line), "")
 	if err != nil {
+		return nil
+	}
+	return file
+}
+
+func inspectLine(line string) lineEffects {
+	file := parseLine(line)
+	if file == nil {
 		return lineEffects{isUnknown: true}
 	}
 	effects := lineEffects{line: line}
