@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -21,7 +22,7 @@ func newDrainCommand() *cobra.Command {
 	}
 	flags := addDeploymentFlags(command)
 	undo := command.Flags().Bool("undo", false, "send new sessions to it again")
-	wait := command.Flags().Bool("wait", false, "return when the proxy or agent has no session left")
+	wait := command.Flags().Bool("wait", false, "return when the proxy or agent has no session or visit left")
 	command.MarkFlagsMutuallyExclusive("undo", "wait")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		cluster, err := flags.connectToCluster()
@@ -90,8 +91,10 @@ func (c monitorClient) waitForNoLeases(command *cobra.Command) error {
 			return err
 		}
 		leaseCount, err := monitor.SumGauge(metrics, "leases_active")
+		idleCount, idleErr := monitor.SumGauge(metrics, "slots_idle")
+		leaseCount, err = leaseCount+idleCount, cmp.Or(err, idleErr)
 		if err == nil && leaseCount != previousCount {
-			fmt.Fprintf(command.OutOrStdout(), "Leases on %s: %.0f\n", c.node.Name, leaseCount)
+			fmt.Fprintf(command.OutOrStdout(), "Leases and idle visits on %s: %.0f\n", c.node.Name, leaseCount)
 		}
 		if previousCount = leaseCount; err != nil || leaseCount == 0 {
 			return err

@@ -28,13 +28,17 @@ func TestWritesSurviveASlotShortage(t *testing.T) {
 		AgentCount: 1, FullCount: 1, Sessions: config.Sessions{LeaseGracePeriod: 2 * time.Second}, CheapCounts: map[string]int{"ssh": 3, "modbus": 3},
 	})
 	v, modbus := c.newVisitor(t, "ssh"), c.newVisitor(t, "modbus")
-	departed := v.withSource(1)
+	departed, returning := v.withSource(1), v.withSource(2)
+	returning.expectOnce("echo content > /tmp/f; "+trigger, triggerReply)
 	c.RunCLI(t, "drain", "full-1")
 	sourceIndex := 10
 	testenv.WaitUntil(t, "no slot is available", func() bool {
 		sourceIndex++
 		return v.withSource(sourceIndex).runOnce(trigger) != triggerReply
 	})
+
+	t.Log("a drained decoy keeps its visits")
+	returning.expectOnce("cat /tmp/f", "content")
 
 	t.Log("overlapping connections that only read need no slot")
 	reader, writer := v.openClient(), v.openClient()

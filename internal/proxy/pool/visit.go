@@ -14,13 +14,14 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// OpenInSlot leases a further session in request.Slot. It waits until ctx ends
+// OpenInSlot leases a further session in request.Slot, also on a drained decoy.
+// It waits until ctx ends
 // for an agent or a host that is silent. An error wraps visit.ErrSlotGone if the
-// slot is destroyed, is drained, or was still silent at the deadline of ctx.
+// slot is destroyed, or was still silent at the deadline of ctx.
 func (p *Pool) OpenInSlot(ctx context.Context, request Request) (*Lease, error) {
 	request.Tier, request.Decoy = protocol.Full, request.Slot.Decoy
 	retry := backoff.Backoff{Minimum: 20 * time.Millisecond, Maximum: time.Second}
-	for p.acceptsSessions(request.Decoy) {
+	for p.hasDecoy(request.Decoy) {
 		lease, err := p.Open(ctx, request)
 		switch {
 		case err == nil:
@@ -37,7 +38,7 @@ func (p *Pool) OpenInSlot(ctx context.Context, request Request) (*Lease, error) 
 			return nil, fmt.Errorf("%w: %w", visit.ErrSlotGone, err)
 		}
 	}
-	return nil, fmt.Errorf("%w: the decoy is drained or removed", visit.ErrSlotGone)
+	return nil, fmt.Errorf("%w: the decoy is removed", visit.ErrSlotGone)
 }
 
 // isRefusal compares texts, since a refusal crosses the link as its text.
@@ -45,10 +46,10 @@ func isRefusal(err, reason error) bool {
 	return errors.Is(err, link.ErrRefused) && strings.Contains(err.Error(), reason.Error())
 }
 
-func (p *Pool) acceptsSessions(decoyName string) bool {
+func (p *Pool) hasDecoy(decoyName string) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.members[decoyName] != nil && !p.members[decoyName].Drained
+	return p.members[decoyName] != nil
 }
 
 // HasCandidates reports whether the inventory has a decoy for request, even a drained or unavailable one.
