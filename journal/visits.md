@@ -45,6 +45,27 @@ After an inventory change, members also join the previous owners for `return_ttl
 - Waiting for a Modbus client's first byte with `MSG_PEEK` hung 3 of about 1,700 connections: the ACK gate sets
   `SO_PEEK_OFF` on the same socket. `SIOCINQ` hung none of 4,900.
 
+## When the first connection cannot move
+
+At first it released the token and kept its emulator, so connections missed each other's writes without an error.
+
+| Option | Cost |
+|---|---|
+| Refuse the second login (on paper) | Closes overlapping readers whenever slots run out; they worked on cf83a1b. |
+| Fail every write that has no slot (on paper) | Breaks lone connections, which need none. |
+| **The token passes with each command; a writer keeps it until its writes have a slot** | Readers pay a round trip and a failed handoff at each change of turn. Connections beside a writer wait, then close. |
+
+A copy is compared only on channels with output after a statement that may store a volatile value: comparing all would refuse
+every session that needs a copy. Judging whole lines refused `echo $RANDOM | sha256sum; echo a > f`, so it judges statements.
+Reading the emulator's files instead of repeating its inputs would be exact with no refusal, and was not built.
+
+A write is announced beside its input, not before it. Two writes on an emulator and a slot within that delay can both be
+acknowledged; the slot's connection then closes and its write is lost. Unknown commands count as writes.
+
+The first test used a drain to remove all slots, and failed: a drained pool looked like a deployment without full machines.
+With these changes absent, `workloads/visits.yaml` had 75 of 75 unnoticed handoffs at a load average of 45; an earlier 81%
+did not recur.
+
 ## Logins
 
 The proxy asks the slot for one account. An ordinary administrator's session would need no new call, but fails once the
@@ -52,5 +73,5 @@ attacker changes that account's password, so a script runs in the slot instead. 
 chooses its cost. PostgreSQL's stored SCRAM secret suffices to verify a login. For MariaDB, the stored hash and the client's
 response yield the password's SHA-1, with which the leg logs in.
 
-`any_password` is refused for challenge logins, which reveal no password to remember. Two different passwords that arrive
-within one round trip to the owners can both be accepted; both then stay valid.
+`any_password` is refused for challenge logins, which reveal no password to remember. Each proxy first judged guesses itself, so
+two within one round trip were both accepted. A veto by either owner could refuse both, so the first owner judges.
