@@ -107,7 +107,7 @@ func (c *testCluster) joinVisit(sourceIndex int) *Member {
 
 func (c *testCluster) publishSlot(sourceIndex int) {
 	m := c.joinVisit(sourceIndex)
-	m.Enter(context.Background())
+	_, _ = m.Enter(context.Background()) // It has no timeout.
 	m.ReplaceSlot(Slot{}, testSlot)
 	m.Leave()
 	time.Sleep(time.Second)
@@ -222,7 +222,7 @@ func TestOnlyConnectionNeitherWaitsNorSendsARequest(t *testing.T) {
 		m := c.joinVisit(0)
 		time.Sleep(10 * time.Millisecond) // the handshake
 		startTime := time.Now()
-		m.Enter(t.Context())
+		_, _ = m.Enter(t.Context()) // It has no timeout.
 		delay := time.Since(startTime)
 		m.Leave()
 		time.Sleep(time.Second)
