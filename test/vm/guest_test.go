@@ -36,9 +36,18 @@ func TestGuests(t *testing.T) {
 	})
 	persona, err := os.ReadFile(cmp.Or(*personaPath, filepath.Join(directory, "lab-persona.yaml")))
 	testenv.RequireNoError(t, err)
-	t.Run("whole machines", func(t *testing.T) { testWholeMachines(t, persona) })
-	t.Run("operator's guest", func(t *testing.T) { testOperatorGuest(t, persona) })
-	t.Run("containment and life cycle", func(t *testing.T) { testHostileGuest(t, persona) })
+	t.Run("whole machines", func(t *testing.T) {
+		t.Parallel()
+		testWholeMachines(t, persona)
+	})
+	t.Run("operator's guest", func(t *testing.T) {
+		t.Parallel()
+		testOperatorGuest(t, persona)
+	})
+	t.Run("containment and life cycle", func(t *testing.T) {
+		t.Parallel()
+		testHostileGuest(t, persona)
+	})
 }
 
 func runLabUp(t *testing.T, directory string, flags ...string) *cluster {

@@ -25,13 +25,14 @@ const (
 	kvmBootTimeout = 15 * time.Second
 )
 
-// accelerator holds the values of QEMU's options -accel and -cpu.
-type accelerator struct{ name, cpuModel string }
+// accelerator holds the values of QEMU's options -accel and -cpu, and a prefix for -append.
+type accelerator struct{ name, cpuModel, kernelArguments string }
 
 var (
 	kvmAccelerator = accelerator{name: "kvm", cpuModel: "host"}
 	// With this model the kernel needs no page table isolation, which is slow to emulate.
-	softwareAccelerator = accelerator{name: "tcg", cpuModel: "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt"}
+	// With random addresses, QEMU would translate each library again for each process.
+	softwareAccelerator = accelerator{name: "tcg", cpuModel: "qemu64,+ssse3,+sse4.1,+sse4.2,+popcnt", kernelArguments: "norandmaps mitigations=off init_on_alloc=0 "}
 )
 
 // qemuMachine boots the bundled guest once and saves its memory before any session.
@@ -153,7 +154,7 @@ func (m *qemuMachine) startKernel(ctx context.Context, initrd *os.File) (*qemuPr
 	defer command.closeFiles()
 	command.addArguments(
 		"-initrd", getDescriptorPath(command.passPath(getDescriptorPath(initrd.Fd()))),
-		"-append", formatKernelArguments(m.host))
+		"-append", m.accelerator.kernelArguments+formatKernelArguments(m.host))
 	command.addMonitor()
 	process, err := command.start(m.host.Name)
 	if err != nil {
