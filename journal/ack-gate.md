@@ -34,7 +34,23 @@ then adds 1.
 
 ## Cost
 
-docs/packet-layer.md has one series and the hardware. Another ran at a load average
+The figures below come from `sudo go test ./test/packet -run '^$' -bench Modes -benchtime 1x`:
+median and range of three alternating runs. The machine was a 32-core AMD EPYC VM
+with Linux 7.3, **shared with other work at a load average of 33 to 78**, so only
+the ratios of CPU time are informative. CPU time is the proxy's, and includes the
+lab's forwarding of the packets that it sends.
+
+| | No filter | eBPF | NFQUEUE | eBPF, packet splice |
+|---|---|---|---|---|
+| CPU µs per exchange, at 800/s | 767 (634-772) | 819 (629-838) | 989 (806-1,025) | 1,066 (1,002-1,230) |
+| Exchange p50, ms | 2.6 (2.0-6.6) | 2.3 (2.2-2.9) | 3.9 (2.2-10.5) | 3.6 (1.9-7.5) |
+| Exchange p99, ms | 15 (9.0-244) | 9.9 (7.4-18) | 18 (11-639) | 47 (6.7-70) |
+| CPU ms per short SMTP session | 5.1 (4.0-5.3) | 5.6 (5.1-6.6) | 8.4 (6.8-8.8) | not spliced |
+| CPU s per Gbit, SMTP upload | 1.9 (1.4-2.3) | 2.4 (2.2-2.8) | 2.8 (2.3-3.2) | 4.9 (3.8-5.6) |
+| Gbps of that one session | 0.40 (0.22-0.42) | 0.33 (0.27-0.34) | 0.25 (0.16-0.40) | 0.26 (0.16-0.34) |
+| CPU s per Gbit, pipelined Modbus reads | 15 (12-15) | 14 (12-17) | 14 (14-18) | 33 (27-37) |
+
+Another series ran at a load average
 above 200. Medians of proxy CPU time, relative to no filter:
 
 | | eBPF, load 33-78 | eBPF, load 200+ | NFQUEUE, load 33-78 | NFQUEUE, load 200+ |

@@ -31,7 +31,7 @@ and deliver another in an overlapping retransmission.
 ## Comparison
 
 Proxy CPU time of the packet splice relative to the stream splice, both with the
-eBPF gate. These are medians of three runs; docs/packet-layer.md has the hardware.
+eBPF gate. These are medians of three runs; [the gate's entry](ack-gate.md#cost) has the hardware.
 
 | Traffic | Load average 33-78 | Load average 200+ |
 |---|---|---|

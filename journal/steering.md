@@ -38,6 +38,16 @@ proxies are silent, they all keep getting flows.
 From the fault until `flows` shows the new rules, including that command's start-up: SIGKILL 244, 246 and 257 ms;
 SIGSTOP 514, 522 and 523 ms (means of 10).
 
+Those figures are from the first probes, TLS calls from every switch to every proxy. They proved only that a process was
+up, and with 100 of each they would cost a node 1,000 calls a second. A probe is now a UDP datagram through the tunnel and
+the proxy's rules. Three switches monitor each proxy, each switch probes one more in rotation, and a monitor that sees a
+change makes the others probe at once. A simulation of 100 by 100 needs at most 40 probes a second on any node.
+
+An ICMP echo beside an unanswered probe separates a paused process, whose kernel replies, from a lost machine. That one
+is dead after 1.2 s, unless no other proxy answers either. The price: a longer partition ends the sessions that cannot be
+[taken over](takeover.md). A client that only reads got its reset 155 to 187 ms after a kill, and 1.49 s after the loss
+of the machine. The switch does not know the sequence numbers, so it sends a SYN-ACK and resets the challenge ACK.
+
 The controllers' membership only breaks ties. It is stale while they are down, and a proxy that restarts then must still get
 flows.
 

@@ -2,7 +2,9 @@ package faults_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,7 +62,7 @@ func TestKilledProxyLosesOnlyBusySessions(t *testing.T) {
 	idle := c.startOnFirstProxy(1000)
 	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readFirstProxyGauge("sessions_checkpointed") == len(idle) })
 	busy := c.startOnFirstProxy(10)
-	stopLoad := keepBusy(t, busy, 40*time.Millisecond)
+	stopLoad := keepBusy(t, busy, 200*time.Millisecond)
 	time.Sleep(300 * time.Millisecond)
 	start := time.Now()
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
@@ -74,6 +76,41 @@ func TestKilledProxyLosesOnlyBusySessions(t *testing.T) {
 	t.Logf("%d of %d busy sessions were reset", stopLoad(), len(busy))
 	runConcurrently(t, len(idle), func(index int) error { return idle[index].runExchanges(trigger, recipient) })
 	c.checkHistories(append(idle, busy...)...)
+}
+
+func TestDrainKeepsBusySessionsAmong2000(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{FullSessionLimit: 1100})
+	clients := c.startOnFirstProxy(1000)
+	busy := clients[950:1050]
+	// measureDelays returns the longest exchange of each busy session during action, sorted.
+	measureDelays := func(action func()) []time.Duration {
+		var load errgroup.Group
+		var isStopped atomic.Bool
+		delays := make([]time.Duration, len(busy))
+		for index := range busy {
+			load.Go(func() (err error) {
+				time.Sleep(time.Duration(index) * 2 * time.Millisecond)
+				for ; err == nil && !isStopped.Load(); time.Sleep(200 * time.Millisecond) {
+					start := time.Now()
+					err = busy[index].runExchanges(reset)
+					delays[index] = max(delays[index], time.Since(start))
+				}
+				return errors.Join(err, busy[index].runExchanges(sender))
+			})
+		}
+		action()
+		isStopped.Store(true)
+		testenv.RequireNoError(t, load.Wait())
+		slices.Sort(delays)
+		return delays
+	}
+	before, start := measureDelays(func() { time.Sleep(2 * time.Second) }), time.Now()
+	during := measureDelays(func() { c.RunCLI(t, "drain", "proxy-1", "--wait") })
+	t.Logf("the drain took %s; a session's longest exchange had p50 %s and p99 %s, against %s and %s before", time.Since(start), during[49], during[98], before[49], before[98])
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	runConcurrently(t, len(clients), func(index int) error { return clients[index].runExchanges(recipient) })
+	c.checkHistories(clients...)
 }
 
 // The build never tells the backup that a checkpoint is out of date.

@@ -68,15 +68,19 @@ func checkHeaders(t *testing.T, packets trace, c *client, lockstepSize int, isLo
 			addSequenceAnomalies(anomalies, previous, packet)
 			orderedCount++
 		}
-		for name, isPresent := range anomalies {
-			if isPresent {
-				t.Fatalf("anomaly in %s:\nprevious %v\n current %v", name, previous, packet)
-			}
-		}
+		requireNoAnomaly(t, anomalies, previous, packet)
 		previous = packet
 	}
 	if first == nil || !isLossy && orderedCount < 200 {
 		t.Fatalf("tshark shows %d segments in lockstep, expected at least 200", orderedCount)
+	}
+}
+
+func requireNoAnomaly(t *testing.T, anomalies map[string]bool, previous, packet dissection) {
+	for name, isPresent := range anomalies {
+		if isPresent {
+			t.Fatalf("anomaly in %s:\nprevious %v\n current %v", name, previous, packet)
+		}
 	}
 }
 

@@ -37,11 +37,15 @@ const (
 var gateModes = []config.GateMode{config.GateEBPF, config.GateNFQueue}
 
 func startLab(t testing.TB, sessions config.Sessions, replacements ...labtest.Replacement) *labtest.Lab {
+	return startProxies(t, 1, sessions, replacements...)
+}
+
+func startProxies(t testing.TB, proxyCount int, sessions config.Sessions, replacements ...labtest.Replacement) *labtest.Lab {
 	testenv.RequireRoot(t)
 	sessions.DisablePacing = true
 	return labtest.Start(t, lab.Options{
 		Binary: labtest.Build(t, replacements...), Sessions: sessions, Rules: []byte(testRules),
-		ProxyCount: 1, AgentCount: 1, FullCount: 1, CaptureCount: 2, CheapCounts: map[string]int{"smtp": 1, "modbus": 1, "s7comm": 1},
+		ProxyCount: proxyCount, AgentCount: 1, FullCount: 1, CaptureCount: 2, CheapCounts: map[string]int{"smtp": 1, "modbus": 1, "s7comm": 1},
 	})
 }
 
