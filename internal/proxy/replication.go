@@ -42,6 +42,7 @@ const (
 type replicator struct {
 	server        *server
 	feed          replicaFeed
+	stream        *rpc.StreamWriter
 	sessions      []replicatedSession
 	heartbeatTime time.Time
 	// validCount counts the sessions with hasCheckpoint.
@@ -103,7 +104,7 @@ func (s *server) replicateSessions(ctx context.Context) {
 		}
 		backup, p := backups[failureCount%len(backups)], &replicator{server: s, feed: replicaFeed{id: rand.Uint64()}}
 		err := p.feedBackup(ctx, backup)
-		if err != nil && p.feed.batchCount > 0 {
+		if err != nil && p.stream != nil {
 			slog.Warn("the backup proxy takes no checkpoints", "backup", backup.Name, "error", err)
 		}
 		failureCount++
@@ -113,22 +114,21 @@ func (s *server) replicateSessions(ctx context.Context) {
 // feedBackup returns nil when backup has left the inventory, or ctx has ended.
 func (p *replicator) feedBackup(ctx context.Context, backup config.Proxy) error {
 	s := p.server
-	var stream *rpc.StreamWriter
 	send := func(encoded []byte) (err error) {
-		if stream == nil {
-			stream, err = backUpReplicas.Open(ctx, s.moves.proxies, backup.Address.String())
+		if p.stream == nil {
+			p.stream, err = backUpReplicas.Open(ctx, s.moves.proxies, backup.Address.String())
 		}
 		if err != nil {
 			return err
 		}
-		return stream.Send(encoded)
+		return p.stream.Send(encoded)
 	}
 	s.markAllRelaysNew()
 	defer func() {
 		s.moves.swapNewRelays(nil)
 		s.moves.checkpointCount.Store(0)
-		if stream != nil {
-			stream.Close()
+		if p.stream != nil {
+			p.stream.Close()
 		}
 	}()
 	for ticks := time.Tick(sweepInterval); ctx.Err() == nil && slices.Contains(s.listBackups(), backup); <-ticks {
