@@ -43,11 +43,13 @@ Single runs on a shared 32-core AMD EPYC VM, at load averages of 35 to 175.
 |---|---|
 | Twelve idle stock clients, until each has two replies | Kill: 0.43 to 0.66 s. Lost machine: 1.9 to 2.3 s. Pause: `eviction_timeout` plus 0.7 s. |
 | Kill with 2,000 idle SMTP sessions, half on slots | All continue; the last reply came after 1.8 s, and after 1.1 s with claims in groups of 64. |
-| `peak.yaml` at scale 0.03, two kills and a partition | 75%, 86% and 76% of the proxy's flows were taken over, counting those before login. No violation. |
 | Drain of 2,000 sessions, 100 with five exchanges a second; three runs | 2.9 to 4.6 s, none lost. A busy session's longest exchange: p50 12 to 23 ms (7 to 12 without a drain), p99 215 to 224 ms. |
 | Share of the proxies' CPU time, at 0.3 cores each | 20% at first. 13% with block copies in the codec and a stream instead of calls. 12% with sweeps every 40 ms instead of 20. |
 
-The goals were 99% of logged-in sessions, 1 s after a kill, 50 ms for a drain and 10% of CPU time. None is shown to be met.
+At the whole peak on VMs with 224 cores, the takeover after a kill took 0.4 s, with no violation. Of 46 sampled sessions
+on that proxy, 10 failed; those listed in the report had not logged in.
+
+The goals were 99% of logged-in sessions, 1 s after a kill, 50 ms for a drain and 10% of CPU time. The last two are missed, and the first two are not shown.
 A segment that arrives during a move is dropped, and the drain's p99 matches the client's retransmission timeout.
 
 ## What went wrong
@@ -66,4 +68,5 @@ A segment that arrives during a move is dropped, and the drain's p99 matches the
 - The successor's first segment is a window probe with a new IP ID or flow label and no timestamp echo. TTL, timestamps and
   content continue (`TestSegmentsContinueAcrossADrainAndAKill`).
 - The successor does not wait for the repair of log copies that were lost with the machine.
+- If the agent of a slot is silent during a takeover, the session closes after about 3 s, not after the grace period.
 - The simulator does not model moves; only lab tests and the checker cover them.

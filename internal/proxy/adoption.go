@@ -84,7 +84,8 @@ func (s *server) restoreSession(state *checkpoint, history *transcript.Transcrip
 		return nil, err
 	}
 	r.initializeOutbox(&r.outbox, r.attacker, r.handleDelivered)
-	r.machine, r.policy.giveaways, r.plaintext.unmatched, r.visit.slot = restored.machine, restored.giveaways, restored.plaintext, restored.visitSlot
+	r.machine, r.policy.giveaways, r.plaintext.unmatched = restored.machine, restored.giveaways, restored.plaintext
+	r.visit.slot, r.visit.slotVersion = restored.visitSlot, restored.slotVersion
 	if restored.hasToken {
 		r.visit.phase = visitHolding
 	}

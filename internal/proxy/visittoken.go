@@ -35,6 +35,9 @@ func (c *connection) handleVisitChange() {
 
 func (r *relay) followSlotLocked(now time.Duration, status visit.Status) {
 	v, record, isCheap := &r.visit, status.Record, r.machine.GetTier() == protocol.Cheap
+	if record.Slot.SessionID == r.binding.SessionID {
+		v.slot = record.Slot // A lost proxy may have published it after the session's checkpoint.
+	}
 	switch isOwnSlot := record.Slot == v.slot; {
 	case record.Slot == v.sharedSlot:
 	case !record.HasSlot():

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -102,6 +103,10 @@ func startMovingCluster(t *testing.T, options lab.Options) (*cluster, []*movingC
 		if t.Failed() {
 			listing, _ := exec.Command(c.Binary, "sessions", "list", "--json", "--dir", c.Directory).CombinedOutput()
 			t.Logf("the sessions are:\n%s", listing)
+			for _, ended := range regexp.MustCompile(`"id":"(\w+)".*"end_time"`).FindAllSubmatch(listing, 2) {
+				transcript, _ := exec.Command(c.Binary, "sessions", "show", string(ended[1]), "--dir", c.Directory).CombinedOutput()
+				t.Logf("a session has ended:\n%s", transcript)
+			}
 		}
 	})
 	setDrains := func(flags ...string) {
