@@ -220,7 +220,7 @@ func (c *cluster) startTransfers(t *testing.T) (finish func()) {
 
 func TestIdleSessionsSurviveTheLossOfThreeProxiesInARow(t *testing.T) {
 	t.Parallel()
-	c, clients := startMovingCluster(t, lab.Options{SwitchCount: 2, ProxyCount: 3, AgentCount: 3, Steering: config.Steering{EvictionTimeout: 3 * time.Second}})
+	c, clients := startMovingCluster(t, lab.Options{SwitchCount: 2, ProxyCount: 3, AgentCount: 3, FullCount: 2, Steering: config.Steering{EvictionTimeout: 3 * time.Second}})
 	// The machine of proxy-3 has a copy of the log and cheap decoys, and no full machine.
 	machine := []string{"proxy-3", "capture-3", "agent-3"}
 	for _, fault := range []struct {
