@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/base/snapshot"
@@ -41,9 +42,13 @@ const (
 // overloaded, until ctx ends.
 func (s *server) migrateSessions(ctx context.Context) {
 	var load shedder
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for sleep.For(ctx, drainInterval) {
 		isDrained := s.moves.isDrained.Load()
 		quota := load.computeQuota(s.admission.countConnections(), isDrained, s.steering.endpoint.IsOverloaded())
+		if quota > 0 && !isDrained {
+			warnings.Do(func() { slog.Warn("moving sessions to other proxies because of overload") })
+		}
 		var failure atomic.Pointer[error]
 		var migrations errgroup.Group
 		migrations.SetLimit(rpc.ConnectionLimit)
