@@ -54,9 +54,9 @@ test-requirements: guest
 test-unit: test-requirements
 	$(GO_TEST) ./cmd/... ./internal/...
 
-# GOFLAGS also applies to the executables that these tests build.
+# GOFLAGS also applies to the executables that these tests build. The slowest packages start first.
 test-lab: test-requirements guest
-	GOFLAGS="$$(go env GOFLAGS) -tags=embedguest" $(GO_TEST) ./test/...
+	GOFLAGS="$$(go env GOFLAGS) -tags=embedguest" $(GO_TEST) ./test/vm ./test/e2e ./test/...
 
 test-race: test-requirements
 	CGO_ENABLED=1 $(GO_TEST) -race $(RACE_PACKAGES)
