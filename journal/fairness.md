@@ -21,8 +21,13 @@ Default lab on 32 shared cores at a load average of 100 to 220, one run each:
 | Case | `return_ttl` 10m | `return_ttl` 0 |
 |---|---|---|
 | One source opens 330 sessions that escalate and idle; handoffs of others | 53 of 53 | 53 of 53 |
-| Then three sources open 6,000 silent connections each; SSH handoffs of others | 50 of 50 | 48 of 50 (cause not found); 50 of 50 in a second run at a load of 60 |
+| Then three sources open 6,000 silent connections each; SSH handoffs of others | 50 of 50 | 48 of 50; 50 of 50 in a second run at a load of 60 |
 | Modbus reads of others meanwhile | 50 of 50 | 50 of 50 |
+
+Such failures recurred in bursts of 50 handoffs: 66 and 38 of 300 at load averages of 140 to 210, then none of 400 at about
+120, with or without the silent connections. All 38 that were traced had logged in and passed the 5 s hold. In later samples,
+the full host's blocked threads were mostly in `rtnl_newlink`, `register_nexthop_notifier` and `inet_rtm_newroute`. The likely
+cause is that new slots wait for the kernel's one RTNL lock, which other labs on the machine shared. No failing run was sampled.
 
 ## Overload
 

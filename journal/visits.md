@@ -63,8 +63,9 @@ A write is announced beside its input, not before it. Two writes on an emulator 
 acknowledged; the slot's connection then closes and its write is lost. Unknown commands count as writes.
 
 The first test used a drain to remove all slots, and failed: a drained pool looked like a deployment without full machines.
-With these changes absent, `workloads/visits.yaml` had 75 of 75 unnoticed handoffs at a load average of 45; an earlier 81%
-did not recur.
+With these changes absent, `workloads/visits.yaml` had 75 of 75 unnoticed handoffs at a load average of 45. With them it had
+71 of 76 at 119, and 69 of 69 at 86. The five misses took 22 to 37 ms, mostly on the way to the full machine, within 2 s of a
+killed full host's restart. An earlier 81% did not recur.
 
 ## Logins
 

@@ -69,10 +69,11 @@ func isAcceptedAlgorithm(key xssh.PublicKey, algorithm string) bool {
 	return algorithm == key.Type() && algorithm != "ssh-dss"
 }
 
-func findAuthorizedKey(authorizedKeys string, blob []byte) (lineIndex int) {
+// findAuthorizedKey skips lines with options unless ignoresOptions, since the proxy applies none.
+func findAuthorizedKey(authorizedKeys string, blob []byte, ignoresOptions bool) (lineIndex int) {
 	return slices.IndexFunc(strings.Split(authorizedKeys, "\n"), func(line string) bool {
-		key, _, _, _, err := xssh.ParseAuthorizedKey([]byte(line))
-		return err == nil && bytes.Equal(key.Marshal(), blob)
+		key, _, options, _, err := xssh.ParseAuthorizedKey([]byte(line))
+		return err == nil && (ignoresOptions || len(options) == 0) && bytes.Equal(key.Marshal(), blob)
 	})
 }
 
@@ -82,9 +83,9 @@ func (a *authenticator) authorizeKey(blob []byte) bool {
 	if a.storedKeys == nil {
 		a.storedKeys = new(protocol.QueryAccount(a.host, protocol.AccountQuery{User: a.user, NeedsKeys: true}))
 	}
-	index := findAuthorizedKey(a.storedKeys.AuthorizedKeys, blob)
+	index := findAuthorizedKey(a.storedKeys.AuthorizedKeys, blob, false)
 	if index < 0 {
-		index = findAuthorizedKey(a.host.Persona().Services[protocolName]["authorized_keys."+a.user], blob)
+		index = findAuthorizedKey(a.host.Persona().Services[protocolName]["authorized_keys."+a.user], blob, true)
 	}
 	if index < 0 || a.service != connectionService {
 		return false
