@@ -18,7 +18,7 @@ import (
 
 const (
 	// Version is the version of the protocol.
-	Version = 1
+	Version = 2
 	// HeartbeatInterval is how often an idle node repeats its last Ack.
 	HeartbeatInterval = time.Second
 	// ackTimeout is the silence after which an append connection is abandoned.

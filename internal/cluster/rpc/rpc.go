@@ -1,5 +1,4 @@
-// Package rpc carries control calls as JSON over HTTP POST. Paths start with
-// the version of the call's format, as in /v1/status.
+// Package rpc carries control calls as JSON over HTTP POST.
 package rpc
 
 import (
@@ -77,7 +76,7 @@ func (m Method[Request, Response]) authorizeCaller(request *http.Request) (strin
 	if !slices.Contains(m.Roles, role) {
 		return "", fmt.Errorf("%q has role %q, but %s requires one of %q", name, role, m.Path, m.Roles)
 	}
-	return name, nil
+	return name, checkVersion(request.Header)
 }
 
 // Call calls the server at address.
@@ -90,6 +89,7 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *Client, add
 	if err != nil {
 		return response, err
 	}
+	httpRequest.Header.Set(versionHeader, version)
 	httpResponse, err := client.transport.RoundTrip(httpRequest)
 	if err != nil {
 		return response, unavailableError{err}
@@ -97,6 +97,9 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *Client, add
 	defer httpResponse.Body.Close()
 	if body, err = io.ReadAll(io.LimitReader(httpResponse.Body, maxBodySize)); err != nil {
 		return response, unavailableError{err}
+	}
+	if err := checkVersion(httpResponse.Header); err != nil && client.scheme == "https" {
+		return response, err
 	}
 	switch httpResponse.StatusCode {
 	case http.StatusOK:
@@ -151,7 +154,10 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 // Serve answers calls on listener until ctx ends, and closes it.
 func Serve(ctx context.Context, listener net.Listener, mux *http.ServeMux) error {
 	server := &http.Server{
-		Handler:           mux,
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set(versionHeader, version)
+			mux.ServeHTTP(writer, request)
+		}),
 		ReadHeaderTimeout: readTimeout,
 		IdleTimeout:       idleTimeout,
 		BaseContext:       func(net.Listener) context.Context { return ctx },

@@ -72,7 +72,7 @@ func (s Stream) Open(ctx context.Context, client *Client, address string) (*Stre
 	if err != nil {
 		return nil, err
 	}
-	_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\n\r\n", s.Path, address)
+	_, err = fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\n%s: %s\r\n\r\n", s.Path, address, versionHeader, version)
 	err = errors.Join(err, netio.SetAckTimeout(conn.(*tls.Conn).NetConn().(*net.TCPConn), streamWriteTimeout))
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
