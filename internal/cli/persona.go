@@ -40,6 +40,7 @@ the machine is reached through its running agent. With neither, it is a sandbox 
 	flags := command.Flags()
 	outputPath := flags.String("output", "", "persona file to write; its base name is the persona's name")
 	accounts := flags.StringArray("account", nil, "login that attackers may use, as PROTOCOL:USER:PASSWORD (repeatable)")
+	isUpdate := flags.Bool("update", false, "keep the accounts and login settings of the existing output file")
 	keyPath := flags.String("key", "", "private key file for the ssh URL")
 	failureDelay := flags.Duration("failed-login-delay", 2*time.Second, "mean delay of a failed SSH login, unless it is measured")
 	isVerbose := flags.Bool("verbose", false, "list every checked input, with the diff of each divergence")
@@ -64,10 +65,17 @@ the machine is reached through its running agent. With neither, it is a sandbox 
 		if err != nil {
 			return err
 		}
+		previous := &persona.Persona{}
+		if *isUpdate {
+			if previous, err = persona.Load(*outputPath); err != nil {
+				return err
+			}
+		}
 		learned, err := learnMachine(command.Context(), endpoints, *configPath, *decoyName, options)
 		if err != nil {
 			return err
 		}
+		learned.InheritSettings(previous)
 		return learned.Save(*outputPath)
 	}
 	return command

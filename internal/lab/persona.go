@@ -23,6 +23,7 @@ import (
 	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/persona"
+	"decoysplice/internal/persona/check"
 	"decoysplice/internal/persona/learn"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
@@ -73,12 +74,13 @@ func LearnPersona(ctx context.Context, directory, hostName string) error {
 		return err
 	}
 	learned, err := learnHost(ctx, deployment, host, learn.Options{
-		Name: personaName, Accounts: merged.Accounts, Overrides: personaOverrides,
+		Name: personaName, Accounts: merged.Accounts,
 		ReportStep: func(step string) { slog.Info(step, "host", hostName) },
 	})
 	if err != nil {
 		return err
 	}
+	learned.InheritSettings(merged)
 	for protocol := range learned.Latencies {
 		merged.Services[protocol] = learned.Services[protocol]
 	}
@@ -145,11 +147,19 @@ func (s *supervisor) getPersona(context.Context, string, struct{}) ([]byte, erro
 }
 
 // obtainPersona learns the persona on the host of the first full machine, and
-// fetches it from there on the others.
+// fetches it from there on the others. An outdated one keeps only its accounts and settings.
 func (s *supervisor) obtainPersona(ctx context.Context) error {
 	path := filepath.Join(s.directory, personaFileName)
+	initial := persona.Persona{Version: persona.Version, Name: personaName, Accounts: listAccounts(s.plan.Services), Services: personaOverrides}
 	if fileExists(path) {
-		return nil
+		existing, err := persona.Load(path)
+		if err != nil || check.ValidateVersion(s.deployment, personaName, existing) == nil {
+			return err
+		}
+		if err := existing.Save(fmt.Sprintf("%s.v%d", path, existing.Version)); err != nil {
+			return err
+		}
+		initial.Accounts, initial.Services = existing.Accounts, existing.Services
 	}
 	sources := s.listPersonaSources()
 	if len(sources) > 0 && sources[0].HostIndex != s.hostIndex {
@@ -162,7 +172,6 @@ func (s *supervisor) obtainPersona(ctx context.Context) error {
 		})
 	}
 	partialPath := filepath.Join(s.directory, partialPersonaFileName)
-	initial := persona.Persona{Version: persona.Version, Name: personaName, Accounts: listAccounts(s.plan.Services), Services: personaOverrides}
 	if err := initial.Save(partialPath); err != nil {
 		return err
 	}

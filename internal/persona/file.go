@@ -10,8 +10,8 @@ import (
 	"decoysplice/internal/base/yamlfile"
 )
 
-// Version is the version of the persona file format.
-const Version = 1
+// Version is the version of the persona file format. Earlier versions are read too.
+const Version = 2
 
 // Load reads the persona file at path.
 func Load(path string) (*Persona, error) {
@@ -35,8 +35,8 @@ func Parse(name string, data []byte) (*Persona, error) {
 }
 
 func (p *Persona) validate() error {
-	if p.Version != Version {
-		return fmt.Errorf("persona version is %d, expected %d", p.Version, Version)
+	if p.Version < 1 || p.Version > Version {
+		return fmt.Errorf("persona version is %d, expected 1 to %d", p.Version, Version)
 	}
 	for index, account := range p.Accounts {
 		if err := p.validateAccount(account); err != nil {

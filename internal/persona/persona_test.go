@@ -30,7 +30,7 @@ func TestLoadReturnsWhatSaveWrote(t *testing.T) {
 
 func TestParseNamesTheMistake(t *testing.T) {
 	for file, expected := range map[string]string{
-		"version: 2":                                     "version is 2, expected 1",
+		"version: 3":                                     "version is 3, expected 1 to 2",
 		"version: 1\nlogins: []":                         "web.yaml:2",
 		"version: 1\naccounts: [{user: root}]":           "accounts[0]",
 		"version: 1\nlatencies_us: {ssh: {login: [-5]}}": "latencies_us.ssh.login",

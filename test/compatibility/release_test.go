@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/netip"
 	"os"
+	"os/exec"
 	"reflect"
 	"slices"
 	"strings"
@@ -25,6 +26,7 @@ import (
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/cli"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/lab/labtest"
 	"decoysplice/internal/persona"
 )
 
@@ -170,8 +172,20 @@ func TestEventExportResumesAtItsCheckpoint(t *testing.T) {
 	requireObjects(t, readFile(t, "cowrie.json"), "expected/cowrie.jsonl")
 }
 
-func TestConfigurationRulesAndPersonaAreValid(t *testing.T) {
+func TestConfigurationAndRulesAreValidOnceThePersonaIsUpdated(t *testing.T) {
+	testenv.RequireRoot(t)
+	binary := labtest.Build(t)
 	extractRelease(t)
+	previous := editPersona(t)
+	output, err := exec.CommandContext(t.Context(), binary, "config", "check").CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "persona learn --update") {
+		t.Fatalf("config check returned %v and printed %q, expected the upgrade step", err, output)
+	}
+	update := exec.CommandContext(t.Context(), binary, "persona", "learn", "--update", "--output", personaPath, "--timing-rounds", "3")
+	if output, err = update.CombinedOutput(); err != nil {
+		t.Fatalf("persona learn: %v\n%s", err, output)
+	}
+	requireUpdatedPersona(t, previous)
 	runCommand(t, "config check")
 	t.Chdir("site")
 	runCommand(t, "config check")
@@ -179,7 +193,7 @@ func TestConfigurationRulesAndPersonaAreValid(t *testing.T) {
 
 func TestPublicIdentityIsUnchanged(t *testing.T) {
 	extractRelease(t)
-	host, err := persona.Load("lab-persona.yaml")
+	host, err := persona.Load(personaPath)
 	testenv.RequireNoError(t, err)
 	identities, err := persona.OpenIdentities("identities")
 	testenv.RequireNoError(t, err)

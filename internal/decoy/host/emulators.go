@@ -8,12 +8,13 @@ import (
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/emulator/emulators"
 	"decoysplice/internal/persona"
+	"decoysplice/internal/persona/check"
 )
 
 // emulatorCache shares one emulator among the decoys of a persona and protocol.
 // It is safe for concurrent use.
 type emulatorCache struct {
-	paths map[string]string // by persona name
+	deployment *config.Deployment
 
 	mutex     sync.Mutex
 	personas  map[string]*persona.Persona
@@ -22,8 +23,8 @@ type emulatorCache struct {
 
 type emulatorKey struct{ persona, protocol string }
 
-func newEmulatorCache(personaPaths map[string]string) *emulatorCache {
-	return &emulatorCache{paths: personaPaths, personas: map[string]*persona.Persona{}, emulators: map[emulatorKey]decoy.Emulator{}}
+func newEmulatorCache(deployment *config.Deployment) *emulatorCache {
+	return &emulatorCache{deployment: deployment, personas: map[string]*persona.Persona{}, emulators: map[emulatorKey]decoy.Emulator{}}
 }
 
 // getEmulators returns the emulators of a cheap decoy, by protocol. The default
@@ -32,11 +33,14 @@ func (c *emulatorCache) getEmulators(settings config.Decoy) (selected map[string
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.personas[settings.Persona] == nil {
-		if c.personas[settings.Persona], err = persona.Load(c.paths[settings.Persona]); err != nil {
+		if c.personas[settings.Persona], err = persona.Load(c.deployment.Personas[settings.Persona]); err != nil {
 			return nil, err
 		}
 	}
 	profile, protocols := c.personas[settings.Persona], settings.Protocols
+	if err := check.ValidateVersion(c.deployment, settings.Persona, profile); err != nil {
+		return nil, err
+	}
 	if len(protocols) == 0 {
 		for name := range profile.Services {
 			if _, ok := emulators.Find(name); ok {

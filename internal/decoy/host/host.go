@@ -67,7 +67,7 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 		events:     make(chan event.Egress, eventQueueLimit),
 	}
 	h.eventLimiter = egress.NewLimiter(rate.Inf, 0, h.offerEvent)
-	positions, emulators := numberDecoys(deployment), newEmulatorCache(deployment.Personas)
+	positions, emulators := numberDecoys(deployment), newEmulatorCache(deployment)
 	var starts errgroup.Group
 	for _, entry := range settings.Decoys {
 		added := &member{Decoy: positions[entry.Name]}

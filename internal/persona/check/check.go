@@ -27,7 +27,7 @@ var valuePatterns = map[string]map[string]string{
 		"version": "", "auth_methods": "", "authorized_keys.": "", "max_startups": "", "login_grace_time": "", "max_auth_tries": "", "max_sessions": "",
 		"tree": "", "processes": "", "terminal_types": "", "fixed_user": "", "model_cpu_count": "", "unsupported": "", "sftp_version": "", "sftp_limits": "",
 		"file ": "", "output ": "", "terminal_output ": "", "environment ": "", "greeting ": "", "prompt ": "", "aliases ": "",
-		"binary_file ": "", "reply ": "", "root_reply ": "", "user_reply ": "",
+		"cron_process": "", "binary_file ": "", "reply ": "", "root_reply ": "", "user_reply ": "",
 	},
 	"postgres": {
 		"authentication": "scram-sha-256|md5|password", "tls": "on|off", "login_timeout": `\d{1,9}`,
@@ -53,7 +53,7 @@ func ValidateFile(deployment *config.Deployment, personaName string) error {
 	if err != nil {
 		return err
 	}
-	var failures []error
+	failures := []error{ValidateVersion(deployment, personaName, parsed)}
 	report := func(position []any, format string, arguments ...any) {
 		failures = append(failures, yamlfile.Locate(path, source).At(position...).Errorf(format, arguments...))
 	}

@@ -32,8 +32,6 @@ type Options struct {
 	Accounts []persona.Account
 	// Protocols lists the protocols to probe. Those without an emulator are skipped.
 	Protocols []string
-	// Overrides replaces values of Persona.Services.
-	Overrides map[string]map[string]string
 	// TimingRoundCount is how often each shell command is timed, at least 3.
 	// TimingInterval is the idle time between two commands.
 	TimingRoundCount int
@@ -76,12 +74,6 @@ func Learn(ctx context.Context, open Opener, options Options) (*persona.Persona,
 		if learned.Services[s.Protocol], learned.Latencies[s.Protocol] = s.values, s.latencies; options.Report != nil {
 			options.Report(s.ServiceReport)
 		}
-	}
-	for name, overrides := range options.Overrides {
-		if learned.Services[name] == nil {
-			learned.Services[name] = map[string]string{}
-		}
-		maps.Copy(learned.Services[name], overrides)
 	}
 	return learned, nil
 }

@@ -32,8 +32,8 @@ func openSandbox(t testing.TB) Opener {
 func TestLearnedPersonaReproducesTheSandbox(t *testing.T) {
 	reports := map[string]ServiceReport{}
 	learned, err := Learn(t.Context(), openSandbox(t), Options{
-		Protocols: []string{"ssh", "modbus", "raw"}, Overrides: map[string]map[string]string{"ssh": {"max_startups": "7"}},
-		Report: func(report ServiceReport) { reports[report.Protocol] = report },
+		Protocols: []string{"ssh", "modbus", "raw"},
+		Report:    func(report ServiceReport) { reports[report.Protocol] = report },
 	})
 	testenv.RequireNoError(t, err)
 	for _, check := range slices.Concat(reports["ssh"].Checks, reports["modbus"].Checks) {
@@ -49,8 +49,8 @@ func TestLearnedPersonaReproducesTheSandbox(t *testing.T) {
 			t.Errorf("class %q has the samples %v", class, samples)
 		}
 	}
-	if learned.Latencies["ssh"]["failed_login"] != nil || len(learned.Latencies["modbus"]) == 0 || learned.Hostname != "" || learned.Services["ssh"]["max_startups"] != "7" {
-		t.Errorf("unexpected latencies %v, host name %q or override", learned.Latencies, learned.Hostname)
+	if learned.Latencies["ssh"]["failed_login"] != nil || len(learned.Latencies["modbus"]) == 0 || learned.Hostname != "" {
+		t.Errorf("unexpected latencies %v or host name %q", learned.Latencies, learned.Hostname)
 	}
 }
 
