@@ -29,6 +29,7 @@ func TestScriptsAndSlowCommands(t *testing.T) {
 inject:
   - {name: some_decoys, role: cheap, match: /proc/version, decoy_share: 0.5, find: Linux, replace: svr04}
   - {name: all_decoys, role: cheap, match: lscpu, find: Architecture, replace: svr04}
+  - {name: all_machines, role: full, match: differing, find: '42', replace: '43'}
 `
 	testenv.RequireNoError(t, os.WriteFile(injectFile, []byte(injection), 0o644))
 	c := startCluster(t, lab.Options{
@@ -95,7 +96,7 @@ func checkTypeAhead(g *target) {
 }
 
 func checkDivergenceInScript(g *target) {
-	g.runScript("echo $((RANDOM*32768+RANDOM)) | sha256sum", "echo chmod +x a", "echo chmod +x b", "")
+	g.runScript("echo differing $((6*7))", "echo chmod +x a", "echo chmod +x b", "")
 	details := string(g.RunCLI(g.t, "sessions", "show", g.expectSession("cheap", "aborted").ID))
 	if !strings.Contains(details, "+++ actual") || strings.Contains(details, "hold timeout") {
 		g.t.Errorf("expected a divergence with its diff:\n%s", details)

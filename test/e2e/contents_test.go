@@ -91,8 +91,8 @@ func checkIdentifierBlocksHandoff(f fileTransfer) {
 	hasRealHost := func(agent config.Agent) bool {
 		return slices.ContainsFunc(agent.Hosts, func(host config.DecoyHost) bool { return host.Real })
 	}
-	// Behind OpenSSH the PID differs, and without root the UUID does.
-	if os.Geteuid() == 0 && !slices.ContainsFunc(deployment.Agents, hasRealHost) {
+	// Behind OpenSSH the PID differs.
+	if !slices.ContainsFunc(deployment.Agents, hasRealHost) {
 		f.expectSession("full", "committed")
 		f.expectFile("/tmp/script", script)
 		return

@@ -18,11 +18,12 @@ func TestUnsupportedInputFailsForLackOfResources(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, lab.Options{
 		CheapCounts: map[string]int{"ssh": 3, "postgres": 3, "mysql": 3, "smtp": 3},
-		Rules:       []byte("version: 1\nescalate_unsupported: false\n"),
+		Rules:       []byte("version: 1\nescalate_unsupported: false\nhold_timeout_ms: 60000\nescalate: {ssh: [chmod]}\n"),
 	})
 	for protocol, check := range map[string]func(*target){"ssh": checkShellRefusals, "postgres": checkPostgresRefusals, "mysql": checkMySQLRefusals, "smtp": checkSMTPRefusals} {
 		t.Run(protocol, func(t *testing.T) { check(c.takeTarget(t, protocol)) })
 	}
+	t.Run("derived random data blocks a handoff", func(t *testing.T) { checkDerivedRandomData(c.takeTarget(t, "ssh")) })
 }
 
 // expectOutput runs command, and matches pattern against its output followed by its exit status.
@@ -36,6 +37,14 @@ func (g *target) expectOutput(command *exec.Cmd, stdin, pattern string) {
 	if !regexp.MustCompile(pattern).Match(output.Bytes()) {
 		g.t.Errorf("%s printed %.500q, expected a match of %s", command, &output, pattern)
 	}
+}
+
+func checkDerivedRandomData(g *target) {
+	run := g.openExecSession()
+	digest := run("echo $((RANDOM*32768+RANDOM)) | cat > /tmp/key; sha256sum /tmp/key")
+	run("chmod +x /tmp/key")
+	g.expectSession("cheap", "aborted")
+	expectEqual(g.t, run("sha256sum /tmp/key"), digest)
 }
 
 func checkShellRefusals(g *target) {

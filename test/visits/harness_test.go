@@ -42,6 +42,9 @@ func startCluster(t testing.TB, options lab.Options) *cluster {
 	t.Helper()
 	options.ReturnTTL = 10 * time.Minute
 	options.Rules = regexp.MustCompile(`hold_timeout_ms: \d+`).ReplaceAll(rules.DefaultFile, []byte("hold_timeout_ms: 60000"))
+	const injection = "version: 1\ninject: [{name: digit, role: full, match: irreproducible, find: irreproducible-42, replace: irreproducible-43}]\n"
+	options.StandIn.InjectFile = filepath.Join(t.TempDir(), "inject.yaml")
+	testenv.RequireNoError(t, os.WriteFile(options.StandIn.InjectFile, []byte(injection), 0o644))
 	running := labtest.Start(t, options)
 	status, err := running.Status()
 	testenv.RequireNoError(t, err)

@@ -9,8 +9,8 @@ import (
 	"decoysplice/internal/lab"
 )
 
-// irreproducibleLine gives a different reply on every decoy.
-const irreproducibleLine = "echo $((RANDOM*32768+RANDOM)) | sha256sum"
+// irreproducibleLine gives a different reply on every full machine, through startCluster's injection.
+const irreproducibleLine = "echo irreproducible-$((6*7))"
 
 // runChecks runs each check in parallel on its own address of one lab.
 func runChecks(t *testing.T, options lab.Options, checks map[string]map[string]func(visitor)) {

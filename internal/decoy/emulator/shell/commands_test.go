@@ -147,7 +147,7 @@ func TestFileChangesArePersistent(t *testing.T) {
 
 func TestDerivedDataHasNoFields(t *testing.T) {
 	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
-	for _, command := range []string{"echo $RANDOM | wc -c", "echo $((RANDOM+1))", "mktemp | base64", "cut -d- -f1 /proc/sys/kernel/random/uuid"} {
+	for _, command := range []string{"R=$RANDOM; echo $R | wc -c", "echo $((RANDOM+1))", "mktemp | base64", "cut -d- -f1 /proc/sys/kernel/random/uuid"} {
 		if output := client.RunCommand(command)[0]; len(output.Data) == 0 || len(output.Fields) > 0 || output.Has(protocol.Unsupported) {
 			t.Errorf("%q: output %+v, expected plain data", command, output)
 		}

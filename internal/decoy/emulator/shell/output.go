@@ -43,6 +43,9 @@ func (c *channel) writeStream(p *kernel.Process, kind protocol.Kind, flags proto
 // queueStream extends the last unread message where it can.
 func (c *channel) queueStream(kind protocol.Kind, flags protocol.Flags, data text.Text) {
 	s := c.session
+	if data.HasField(text.Fragment) {
+		c.AddReplyFlags(protocol.Unsupported | protocol.Approximate)
+	}
 	for data.Data != "" {
 		piece := data.Slice(0, measureMessage(data))
 		data = data.SliceFrom(piece.Len())
@@ -56,7 +59,9 @@ func (c *channel) queueStream(kind protocol.Kind, flags protocol.Flags, data tex
 		last := c.findLastOutput()
 		for _, field := range piece.Fields {
 			field.Offset += len(last.Data)
-			last.Fields = append(last.Fields, field)
+			if field.Type != text.Fragment {
+				last.Fields = append(last.Fields, field)
+			}
 		}
 		last.Data, s.outputSize = append(last.Data, piece.Data...), s.outputSize+piece.Len()
 	}

@@ -17,11 +17,15 @@ func (s *interpreter) expandArithmetic(expression syntax.ArithmExpr) text.Text {
 	if !isOperand {
 		var operands []text.Text
 		number := s.evaluateExpression(expression, &operands)
-		result, _ := text.DeriveNumber(strconv.FormatInt(number, 10), operands...)
+		result, isReproducible := text.DeriveNumber(strconv.FormatInt(number, 10), operands...)
+		if !isReproducible {
+			s.EscalateIfTimeDependent(operands...)
+		}
 		return result
 	}
 	operand := s.expandOperand(word)
 	if result := text.Format("%d", s.parseInteger(operand.Data)); result.Data != operand.Data {
+		s.EscalateIfTimeDependent(operand)
 		return result
 	}
 	return operand

@@ -133,6 +133,8 @@ const MissingCommand = "no-such-command"
 // runNestedShell runs a command string, a script or stdin in a new shell.
 func (s *interpreter) runNestedShell(arguments []text.Text) int {
 	nested := newInterpreter(s.Process, s.Environment)
+	nested.reseedRandom()
+	s.EscalateIfTimeDependent(s.Arguments...)
 	nested.depth, nested.isDash = s.depth, s.GetName() != "bash"
 	switch {
 	case len(arguments) == 0 || len(arguments) == 1 && arguments[0].Data == "-s":

@@ -77,6 +77,8 @@ var integerOrders = map[string][]int{"-eq": {0}, "-ne": {-1, 1}, "-lt": {-1}, "-
 
 func (s *interpreter) compareOperands(left text.Text, operator string, right text.Text) bool {
 	if operator == "=" || operator == "==" || operator == "!=" {
+		s.EscalateIfMatchVaries(left, right.Data, func(value string) bool { return value == right.Data })
+		s.EscalateIfMatchVaries(right, left.Data, func(value string) bool { return value == left.Data })
 		return (left.Data == right.Data) == (operator != "!=")
 	}
 	first, second := s.parseDecimal(left.Data), s.parseDecimal(right.Data)
@@ -128,19 +130,25 @@ func (s *interpreter) evaluateBinaryTest(expression *syntax.BinaryTest) bool {
 	case "||":
 		return s.evaluateTest(expression.X) || s.evaluateTest(expression.Y)
 	case "=", "==", "!=":
-		value := s.expandValue(left)
-		return s.compileGlob(s.expandGlob(right))(value.Data) == (operator != "!=")
+		return s.matchGlob(s.expandValue(left), right) == (operator != "!=")
 	default:
 		return s.compareOperands(s.expandValue(left), operator, s.expandValue(right))
 	}
+}
+
+func (s *interpreter) matchGlob(value text.Text, word *syntax.Word) bool {
+	glob := s.expandGlob(word)
+	isMatch := s.compileGlob(glob)
+	s.EscalateIfMatchVaries(value, glob, isMatch)
+	return isMatch(value.Data)
 }
 
 func (s *interpreter) runCase(clause *syntax.CaseClause) {
 	value := s.expandValue(clause.Word)
 	for _, item := range clause.Items {
 		for _, glob := range item.Patterns {
-			isMatch := s.compileGlob(s.expandGlob(glob))
-			if isMatch(value.Data) {
+			isMatch := s.matchGlob(value, glob)
+			if isMatch {
 				s.RequireSupport(item.Op == syntax.Break)
 				if len(item.Stmts) == 0 {
 					s.status = 0

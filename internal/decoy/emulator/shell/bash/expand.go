@@ -216,6 +216,7 @@ func (s *interpreter) getParameter(name string) text.Text {
 	case "#":
 		return text.New("0")
 	case "RANDOM":
+		s.EscalateUnless(!s.random.isSeededByClock)
 		return text.NewField(text.Random, strconv.Itoa(s.random.drawValue()))
 	}
 	stored, exists := s.variables[name]
@@ -240,6 +241,7 @@ func (s *interpreter) substituteCommand(substitution *syntax.CmdSubst) text.Text
 	s.saveState()
 	s.substitutionStatus = s.status
 	value := output.Build()
+	s.EscalateUnless(!value.HasField(text.Fragment))
 	if strings.Contains(value.Data, "\x00") {
 		s.fail(0, "warning: command substitution: ignored null byte in input")
 		value = value.ReplaceAll("\x00", "")

@@ -1,10 +1,21 @@
 package bash
 
+import "math/rand/v2"
+
 // randomSequence produces the values of $RANDOM that bash 5.1 and later produce
 // after an assignment of the seed. A shell is seeded with its PID, so a full
 // machine whose bashrc has RANDOM=$$ draws equal numbers. Translation cannot
 // replace that: a 15-bit number is not recognizable in arbitrary output.
-type randomSequence struct{ seed, previous int }
+type randomSequence struct {
+	seed, previous int
+	// isSeededByClock is true in a subshell and in a shell that reads no bashrc.
+	isSeededByClock bool
+}
+
+// reseedRandom gives s a sequence that no full machine reproduces.
+func (s *interpreter) reseedRandom() {
+	s.random = randomSequence{seed: rand.New(s.Random).IntN(1 << 30), isSeededByClock: true}
+}
 
 func (r *randomSequence) drawValue() int {
 	const randomRange = 1 << 15

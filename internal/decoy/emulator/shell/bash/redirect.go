@@ -61,6 +61,7 @@ func (s *interpreter) applyRedirection(redirection *syntax.Redirect) (status int
 		_, isDiskFile := s.Files[descriptor].(kernel.DiskFile) // bash would open it again
 		s.RequireSupport(!isDiskFile)
 	case opensFile:
+		s.EscalateIfTimeDependent(target)
 		file, err := s.Open(target, flags, 0o666)
 		if err != nil {
 			return s.fail(1, "%s: %s", target, vfs.DescribeError(err))

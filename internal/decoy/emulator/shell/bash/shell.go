@@ -6,7 +6,6 @@ package bash
 import (
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"strings"
 	"unicode"
 
@@ -172,7 +171,7 @@ func (s *interpreter) fork(files [3]kernel.File, main func(*interpreter)) *kerne
 	child := *s
 	child.variables, child.jobs, child.hasJobControl = maps.Clone(s.variables), nil, false
 	child.loopDepth = 0
-	child.random = randomSequence{seed: rand.New(s.Random).IntN(1 << 30)} // bash seeds a subshell from the clock
+	child.reseedRandom()
 	return s.Fork(files, func(p *kernel.Process) int {
 		child.Process = p
 		main(&child)

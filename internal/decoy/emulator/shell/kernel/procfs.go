@@ -16,6 +16,7 @@ func (s *System) ReadRecorded(path string) (content text.Text, ok bool) {
 	case "/dev/null":
 		return text.Text{}, true
 	case "/proc/sys/kernel/random/uuid":
+		s.EscalateUnless(s.Profile.ModelCPUCount > 0) // otherwise the machine has UUIDs of its own
 		undo.SaveValue(&s.Changes, &s.uuidCount)
 		s.uuidCount++
 		return text.Format("%s\n", text.NewField(text.UUID, hostmodel.DeriveSessionUUID(s.Binding.Seed, s.uuidCount-1))), true

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"slices"
+	"strings"
 
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/protocol"
@@ -74,6 +75,18 @@ func (s *System) EscalateUnless(isExact bool) {
 	}
 }
 
+// EscalateIfTimeDependent must accompany a use of values whose result has no field.
+// The session then moves before it sees a result that no replay could reproduce.
+func (s *System) EscalateIfTimeDependent(values ...text.Text) {
+	s.EscalateUnless(!slices.ContainsFunc(values, text.Text.DependsOnTime))
+}
+
+// EscalateIfMatchVaries must accompany a call of isMatch, which compares value with
+// pattern. A replay could take the other branch if pattern tells digits apart.
+func (s *System) EscalateIfMatchVaries(value text.Text, pattern string, isMatch func(string) bool) {
+	s.EscalateUnless(!strings.ContainsAny(pattern, "0123456789") || !value.HasField(text.Fragment) && value.HasStableMatch(isMatch))
+}
+
 // MarkPersistent reports that the current input changed state that outlasts its reply.
 func (s *System) MarkPersistent() {
 	if s.owner != nil {
@@ -82,9 +95,10 @@ func (s *System) MarkPersistent() {
 }
 
 // ReportStoredValue must follow the storing of value for later commands. A replay
-// would store a later clock, so that escalates. For a gauge, the replay starts at once.
+// would store a later clock or gauge, so those escalate. If the rules forbid that,
+// the replay at least starts at once.
 func (s *System) ReportStoredValue(value text.Text) {
-	s.EscalateUnless(!value.HasField(text.Date, text.Epoch, text.Seconds, text.TimeOfDay, text.Timestamp, text.Uptime))
+	s.EscalateIfTimeDependent(value)
 	if value.DependsOnTime() {
 		s.MarkPersistent()
 	}

@@ -24,14 +24,16 @@ func escalateIfVolatile(p *kernel.Process, data text.Text) {
 
 // summarizeInput passes what it reads to visit. If visit is nil, it uses the
 // summary of a file that was too large to store.
-func summarizeInput(input *kernel.Reader, visit func(data string)) *vfs.Summary {
+func (c *invocation) summarizeInput(input *kernel.Reader, visit func(data string)) *vfs.Summary {
 	if file, ok := input.File.(kernel.DiskFile); ok && visit == nil && file.GetSummary() != nil {
 		return file.GetSummary()
 	}
 	summary := vfs.NewSummary()
 	for chunk := range input.Chunks {
-		if input.Process.GetName() != "wc" { // a count rarely depends on the value
-			escalateIfVolatile(input.Process, chunk)
+		if c.GetName() != "wc" {
+			escalateIfVolatile(c.Process, chunk)
+		} else if len(c.options) == 0 || c.hasOption("c") {
+			c.EscalateIfTimeDependent(chunk)
 		}
 		summary.Append(chunk)
 		if visit != nil {
@@ -44,7 +46,7 @@ func summarizeInput(input *kernel.Reader, visit func(data string)) *vfs.Summary 
 func runSHA256Sum(c *invocation) {
 	c.readInputs(c.reportFileError, func(name text.Text, input *kernel.Reader) {
 		c.RequireSupport(!strings.ContainsAny(name.Data, "\\\r\n"))
-		if summary := summarizeInput(input, nil); input.Err == nil {
+		if summary := c.summarizeInput(input, nil); input.Err == nil {
 			c.PrintFormat("%x  %s\n", summary.Digest.Sum(nil), name)
 		}
 	})
@@ -123,7 +125,7 @@ func (c *invocation) countInput(input *kernel.Reader, countsWords bool) map[rune
 			c.RequireSupport(!c.HasMultibyteLocale() || !strings.ContainsFunc(data, func(character rune) bool { return character > '~' }))
 		}
 	}
-	summary := summarizeInput(input, visit)
+	summary := c.summarizeInput(input, visit)
 	return map[rune]int64{'l': summary.LineCount, 'w': wordCount, 'c': summary.Size}
 }
 
@@ -193,6 +195,7 @@ func (c *invocation) decodeBase64(input *kernel.Reader) (isValid bool) {
 	pending := ""
 	isValid = true
 	for chunk := range input.Chunks {
+		escalateIfVolatile(c.Process, chunk)
 		var decoded []byte
 		for pending += strings.ReplaceAll(chunk.Data, "\n", ""); isValid && len(pending) >= groupSize; pending = pending[groupSize:] {
 			decoded, isValid = appendDecodedGroup(decoded, pending[:groupSize])

@@ -87,6 +87,9 @@ var programsByName = map[string]program{
 func Run(p *kernel.Process) int {
 	commandLine := text.Join(append([]text.Text{text.New(p.GetName())}, p.Arguments[1:]...), " ").Data
 	p.CheckSupport(commandLine)
+	if p.GetName() != "awk" { // its variables keep their fields
+		p.EscalateIfTimeDependent(p.Arguments...)
+	}
 	if status, isRecorded := PrintRecordedReply(p, p.Arguments); isRecorded {
 		return status
 	}

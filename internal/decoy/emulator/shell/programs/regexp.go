@@ -88,6 +88,7 @@ func (c *invocation) findMatches(pattern *regexp.Regexp, line text.Text, limit i
 	if !c.SpendBudget(line.Len() * (1 + len(pattern.String()))) {
 		return nil
 	}
+	c.EscalateIfMatchVaries(line, pattern.String(), pattern.MatchString)
 	return pattern.FindAllStringSubmatchIndex(line.Data, limit)
 }
 

@@ -32,6 +32,10 @@ const (
 	UUID            = "uuid"
 )
 
+// Fragment is the type of a part of a value that depends on time. No replay can be
+// verified against one, so it never leaves the emulator.
+const Fragment = "fragment"
+
 // Text is an immutable string. Its Fields are sorted and do not overlap.
 type Text struct {
 	Data   string
@@ -74,9 +78,9 @@ func (t Text) Slice(start, end int) Text {
 			break
 		}
 		if field.Offset < start || field.Offset+field.Length > end {
-			field = t.narrowField(field)
+			field = t.cutField(field, start, end)
 		}
-		if field.Offset >= start && field.Offset+field.Length <= end {
+		if field.Length > 0 {
 			field.Offset -= start
 			result.Fields = append(result.Fields, field)
 		}
@@ -84,17 +88,39 @@ func (t Text) Slice(start, end int) Text {
 	return result
 }
 
+// cutField returns what remains of field in [start, end), which covers only a part
+// of it. The result is empty if a replay reproduces that part exactly.
+func (t Text) cutField(field protocol.Field, start, end int) protocol.Field {
+	if !isTimeDependent(field) {
+		return protocol.Field{}
+	}
+	narrowed := t.narrowField(field)
+	field = t.findVaryingPart(field)
+	start, end = max(start, field.Offset), min(end, field.Offset+field.Length)
+	if start == narrowed.Offset && end-start == narrowed.Length {
+		return narrowed
+	}
+	return protocol.Field{Offset: start, Length: max(end-start, 0), Type: Fragment}
+}
+
+// findVaryingPart leaves out the date of a clock, but not the fraction of a number.
+func (t Text) findVaryingPart(field protocol.Field) protocol.Field {
+	if field.Type == Seconds || field.Type == Gauge {
+		return field
+	}
+	return t.narrowField(field)
+}
+
 // SliceFrom returns the bytes from start on.
 func (t Text) SliceFrom(start int) Text { return t.Slice(start, t.Len()) }
 
 var timeOfDayPattern = regexp.MustCompile(`\d\d:\d\d(:\d\d)?`)
 
-// narrowField returns the part of field that is a typed value by itself. Any
-// other part of a field is derived data, which must be compared exactly.
+// narrowField returns the part of field that is a typed value by itself.
 func (t Text) narrowField(field protocol.Field) protocol.Field {
 	value := t.Data[field.Offset:][:field.Length]
 	switch field.Type {
-	case Date, FileTime:
+	case Date, FileTime, Timestamp:
 		if match := timeOfDayPattern.FindStringIndex(value); match != nil {
 			return protocol.Field{Offset: field.Offset + match[0], Length: match[1] - match[0], Type: TimeOfDay}
 		}
@@ -208,10 +234,37 @@ func DeriveNumber(number string, operands ...Text) (result Text, isReproducible 
 }
 
 // DependsOnTime reports whether a later run would produce another value at some field.
-func (t Text) DependsOnTime() bool {
-	return slices.ContainsFunc(t.Fields, func(field protocol.Field) bool {
-		return !slices.Contains([]string{PID, Random, TempName, UUID}, field.Type)
-	})
+func (t Text) DependsOnTime() bool { return slices.ContainsFunc(t.Fields, isTimeDependent) }
+
+func isTimeDependent(field protocol.Field) bool {
+	return !slices.Contains([]string{PID, Random, StoredTimestamp, TempName, UUID}, field.Type)
+}
+
+// HasStableMatch reports whether isMatch keeps its result when the digits that
+// depend on time all become 0, all become 1, and so on.
+func (t Text) HasStableMatch(isMatch func(string) bool) bool {
+	if !t.DependsOnTime() {
+		return true
+	}
+	var digitOffsets []int
+	for _, field := range t.Fields {
+		field = t.findVaryingPart(field)
+		for offset := field.Offset; offset < field.Offset+field.Length && isTimeDependent(field); offset++ {
+			if t.Data[offset] >= '0' && t.Data[offset] <= '9' {
+				digitOffsets = append(digitOffsets, offset)
+			}
+		}
+	}
+	expected, variant := isMatch(t.Data), []byte(t.Data)
+	for digit := byte('0'); digit <= '9'; digit++ {
+		for _, offset := range digitOffsets {
+			variant[offset] = digit
+		}
+		if isMatch(string(variant)) != expected {
+			return false
+		}
+	}
+	return true
 }
 
 // HasField reports whether t has a field of one of fieldTypes.
