@@ -80,6 +80,7 @@ type guest struct {
 	// fileTime is that of the latest control.Bind.
 	fileTime int64
 	baseline baseline
+	cron     cronState
 }
 
 func (g *guest) handleRequest(request control.Request, descriptors []int) (reply control.Reply, err error) {

@@ -74,6 +74,7 @@ func (g *guest) killPrograms() error {
 			}
 			clear(g.children)
 			clear(g.loginPIDs)
+			g.cron.isStarted = false
 			return nil
 		case err != nil && !errors.Is(err, unix.EINTR):
 			return os.NewSyscallError("wait4", err)

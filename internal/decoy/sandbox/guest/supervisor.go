@@ -29,7 +29,8 @@ func (g *guest) run() {
 		for _, running := range g.children {
 			descriptors = append(descriptors, unix.PollFd{Fd: int32(running.pidDescriptor), Events: unix.POLLIN})
 		}
-		_, _ = unix.Ppoll(descriptors, nil, nil) // the SIGCHLD of an orphan interrupts it
+		timeout := unix.NsecToTimespec(g.startCronIfNeeded().Nanoseconds())
+		_, _ = unix.Ppoll(descriptors, &timeout, nil) // the SIGCHLD of an orphan interrupts it
 		if descriptors[0].Revents != 0 {
 			control.ServeRequest(g.handleRequest)
 		}
