@@ -41,3 +41,18 @@ takes about that long. The first version failed behind OpenSSH, which answers a 
 
 Ctrl-C had the same race: sent right behind the keys of a line, it makes the terminal discard them before their echo.
 19 of 20 such replays diverged, and none of 100 once it waited 50 ms after the last key.
+
+## Leaving a refused input out of the replay
+
+This was reasoned through and not built. The refused input changed no file, so skipping it looks safe. But the promoted
+machine would never have been verified against the error that the attacker read, and the exchange is more than that error:
+
+- In a terminal, the line is in readline's history, `$?` is 254, and the prompt after it belongs to the same reply.
+- In a script on stdin, it advances the line number of later diagnostics.
+- In PostgreSQL, the error aborts an open transaction, so a replay without it would commit rows that were rolled back.
+- A command whose earlier output was read keeps the effects up to that point.
+
+A skip leaves each of these wrong with no later reply to reveal it. Making the machine fail for real would satisfy the
+invariant, but bash takes 15 s over a failed fork, and `ls -t` and `echo {a,b}` are refused alike although only one forks.
+An exec channel that was refused before any output is the one case with almost no state (it advances the PID plan). It would
+still be the only unverified exchange in a replay, and such a client's next connection gets a handoff of its own.

@@ -33,12 +33,10 @@ func TestSSHHandoff(t *testing.T) {
 func checkStateSurvives(g *target, run runCommand) {
 	kernel := run("uname -a")
 	directory := run("mktemp -d") + "/"
-	directory += run("name=$(" + readUUID + "); mkdir " + directory + "$name; echo $name")
+	directory += run("name=$(mktemp -u XXXXXXXXXX); mkdir " + directory + "$name; echo $name")
 	_, pid, _ := strings.Cut(run("sleep 300 >/dev/null 2>&1 & echo pid=$!"), "pid=")
 	run("echo 'seq -s, 1 3' > " + directory + "/run")
-	if os.Geteuid() == 0 { // without root, the UUID escalates
-		g.expectSession("cheap", "none")
-	}
+	g.expectSession("cheap", "none")
 
 	expectEqual(g.t, run(fmt.Sprintf("chmod +x %s/run && %[1]s/run", directory)), "1,2,3")
 	g.expectSession("full", "committed")
@@ -51,7 +49,7 @@ func checkStateSurvives(g *target, run runCommand) {
 func checkTerminalStateSurvives(g *target) {
 	run := g.openTerminalSession()
 	run("mkdir -p /tmp/work && cd /tmp/work")
-	token := run("export TOKEN=$(cat /proc/sys/kernel/random/uuid); echo $TOKEN")
+	token := run("export TOKEN=$(mktemp -u); echo $TOKEN")
 	checkStateSurvives(g, run)
 	expectEqual(g.t, run("pwd; printenv TOKEN"), "/tmp/work\n"+token)
 }

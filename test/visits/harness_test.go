@@ -41,7 +41,10 @@ type cluster struct {
 func startCluster(t testing.TB, options lab.Options) *cluster {
 	t.Helper()
 	options.ReturnTTL = 10 * time.Minute
-	options.Rules = regexp.MustCompile(`hold_timeout_ms: \d+`).ReplaceAll(rules.DefaultFile, []byte("hold_timeout_ms: 60000"))
+	if options.Rules == nil {
+		options.Rules = rules.DefaultFile
+	}
+	options.Rules = regexp.MustCompile(`hold_timeout_ms: \d+`).ReplaceAll(options.Rules, []byte("hold_timeout_ms: 60000"))
 	const injection = "version: 1\ninject: [{name: digit, role: full, match: irreproducible, find: irreproducible-42, replace: irreproducible-43}]\n"
 	options.StandIn.InjectFile = filepath.Join(t.TempDir(), "inject.yaml")
 	testenv.RequireNoError(t, os.WriteFile(options.StandIn.InjectFile, []byte(injection), 0o644))

@@ -1,6 +1,7 @@
 package visits
 
 import (
+	"bytes"
 	"fmt"
 	"regexp"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/lab"
 )
 
@@ -74,7 +76,9 @@ func TestWritesSurviveASlotShortage(t *testing.T) {
 
 func TestIrreproducibleConnections(t *testing.T) {
 	t.Parallel()
-	runChecks(t, lab.Options{Sessions: config.Sessions{LeaseGracePeriod: 5 * time.Second}}, map[string]map[string]func(visitor){"ssh": {
+	// The shipped rules escalate before the emulator can store a random value.
+	rulesFile := bytes.Replace(rules.DefaultFile, []byte("escalate_unsupported: true"), []byte("escalate_unsupported: false"), 1)
+	runChecks(t, lab.Options{Rules: rulesFile, Sessions: config.Sessions{LeaseGracePeriod: 5 * time.Second}}, map[string]map[string]func(visitor){"ssh": {
 		"another connection reads": checkReadsCloseNothing,
 		"a stored random value":    checkStoredValueIsNeverReplaced,
 	}})
@@ -100,7 +104,7 @@ func checkReadsCloseNothing(v visitor) {
 
 func checkStoredValueIsNeverReplaced(v visitor) {
 	shell := v.openClient()
-	digest := shell.runLine(irreproducibleLine + " > /tmp/f; cat /tmp/f")
+	digest := shell.runLine("echo $((RANDOM*32768+RANDOM)) | sha256sum > /tmp/f; cat /tmp/f")
 	if output := v.runOnce("cat /tmp/f"); output != digest {
 		expectClosed(v.t, output)
 	}
