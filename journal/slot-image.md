@@ -39,3 +39,10 @@ Imitation ships. Kernel threads need it in either design.
 ## Database identity
 
 A server starts before its slot has an address, so `@@hostname` was `localhost` and its uptime a few seconds. Starting it at the binding would add 100 ms to the handoff. Both servers export the variables that hold these values, and the machine now overwrites them through `/proc/PID/mem`.
+
+## Cron
+
+`crontab` accepted jobs that never ran. The guest now looks for a changed job file two seconds before each minute, and
+then starts the image's cron. Starting it at boot would let the image's own jobs take PIDs from a replay, and starting it
+on a matching command would miss a binary that writes the file. Covering its directory in `/proc` would hide the second
+daemon, but also exempt a program that the attacker can replace from the memory and CPU limits. None of those was built.

@@ -33,7 +33,7 @@ func TestSSHHandoff(t *testing.T) {
 func checkStateSurvives(g *target, run runCommand) {
 	kernel := run("uname -a")
 	directory := run("mktemp -d") + "/"
-	directory += run("name=$(mktemp -u XXXXXXXXXX); mkdir " + directory + "$name; echo $name")
+	directory += run("name=$(mktemp | cut -d/ -f3); mkdir " + directory + "$name; echo $name")
 	_, pid, _ := strings.Cut(run("sleep 300 >/dev/null 2>&1 & echo pid=$!"), "pid=")
 	run("echo 'seq -s, 1 3' > " + directory + "/run")
 	g.expectSession("cheap", "none")
@@ -49,7 +49,7 @@ func checkStateSurvives(g *target, run runCommand) {
 func checkTerminalStateSurvives(g *target) {
 	run := g.openTerminalSession()
 	run("mkdir -p /tmp/work && cd /tmp/work")
-	token := run("export TOKEN=$(mktemp -u); echo $TOKEN")
+	token := run("export TOKEN=$(mktemp); echo $TOKEN")
 	checkStateSurvives(g, run)
 	expectEqual(g.t, run("pwd; printenv TOKEN"), "/tmp/work\n"+token)
 }
