@@ -1,6 +1,7 @@
 package shell_test
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -52,4 +53,11 @@ free | grep -c '[0-9]'; df / | awk '{print $5}' | cut -d% -f1; [ "$(date +%s)" !
 		}
 		return client.RunCommand(command)
 	})
+}
+
+func TestUUIDIsEqualAsRootAndOtherwiseEscalates(t *testing.T) {
+	isSupported := openPair(t, "root").compare(runCommand("sha256sum < /proc/sys/kernel/random/uuid"))
+	if expected := os.Geteuid() == 0; isSupported != expected {
+		t.Errorf("isSupported is %t, expected %t", isSupported, expected)
+	}
 }
