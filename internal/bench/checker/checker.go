@@ -110,6 +110,7 @@ func (c *checker) checkSession(s *session) {
 	// Only sampled connections and those of escalating sessions have server records.
 	traces := slices.DeleteFunc(slices.Clone(s.traces), func(t *trace) bool { return t != s.getMainTrace() && !c.manifest.IsSampled(t.Flow) })
 	for _, t := range traces {
+		c.report.Checked.MigrationCount += len(t.log.laterProxies)
 		c.attributeFaults(t)
 		c.checkDurability(t)
 		c.checkOwnership(t)

@@ -41,13 +41,30 @@ func (c *checker) checkDurability(t *trace) {
 			}
 		}
 	}
-	var loggedSize int64
+	c.checkAcknowledgedSize(t)
+}
+
+// checkAcknowledgedSize checks that the bytes that TCP acknowledged reached two
+// machines, whether or not a reply followed.
+func (c *checker) checkAcknowledgedSize(t *trace) {
+	var loggedSize, unprovenSize int64
+	var unprovenSequence uint64
 	for _, piece := range t.log.wire {
-		if c.findDurableTime(t, t.CloseTime, piece.copies) != neverDurable {
+		switch {
+		case c.findDurableTime(t, t.CloseTime, piece.copies) != neverDurable:
 			loggedSize += piece.record.Size
+		case c.isCopyUnproven(t, t.CloseTime, t.CloseTime, piece.copies):
+			unprovenSize, unprovenSequence = unprovenSize+piece.record.Size, piece.sequence
 		}
 	}
-	c.report.Capture.UnloggedAcknowledgedBytes += max(t.AcknowledgedSize-loggedSize, 0)
+	missingSize := max(t.AcknowledgedSize-loggedSize, 0)
+	c.report.Capture.UnloggedAcknowledgedBytes += missingSize
+	switch {
+	case missingSize > unprovenSize:
+		c.addViolation(t, PromiseCapture, "acknowledged input never reached two machines", "%d of %d bytes", missingSize, t.AcknowledgedSize)
+	case missingSize > 0:
+		c.addUnprovenCopy(t, unprovenSequence)
+	}
 }
 
 // checkCopies reports whether piece, which precedes the reply to exchange, kept the promise.

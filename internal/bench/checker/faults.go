@@ -167,6 +167,9 @@ func (c *checker) attributeFaults(t *trace) {
 	}
 	if lastFault != nil && t.session.Failure != nil {
 		lastFault.FailedSessionCount++
+		if t.session.Failure.Cause == history.CauseTimeout {
+			lastFault.TimeoutCount++
+		}
 	}
 }
 

@@ -86,6 +86,7 @@ type CheckedCounts struct {
 	VoteCount           int `json:"vote_count"`
 	StateReadCount      int `json:"state_read_count"`
 	SegmentCount        int `json:"segment_count"`
+	MigrationCount      int `json:"migration_count"`
 	// UndecidedVoteCount counts the votes that were correct only if a delivery was
 	// slow or lost, under congestion or after a fault of the session's proxy or decoy.
 	UndecidedVoteCount int `json:"undecided_vote_count"`
@@ -137,6 +138,8 @@ type FaultReport struct {
 	FailedSessionCount  int    `json:"failed_session_count"`
 	PendingHandoffCount int    `json:"pending_handoff_count"`
 	OtherSessions       Impact `json:"other_sessions"`
+	// TimeoutCount counts the failed sessions that got neither a reply nor a reset.
+	TimeoutCount int `json:"timeout_count"`
 
 	roles  map[string]bool
 	decoys []string

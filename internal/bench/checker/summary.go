@@ -72,13 +72,13 @@ func (r *Report) writeFaults(table io.Writer) {
 		return fmt.Sprintf("%d\t%.1f\t%.1f\t%.1f%% of %d",
 			impact.FailedSessionCount, impact.AddedDelay.P99MS, impact.AddedDelay.MaxMS, 100*impact.UnnoticedRate, impact.EscalationCount)
 	}
-	fmt.Fprintln(table, "\nFault\tseconds\tsessions there\tfailed\tin a handoff\tothers: failed\tadded ms, p99\tmax\tunnoticed handoffs")
+	fmt.Fprintln(table, "\nFault\tseconds\tsessions there\tfailed\ttimed out\tin a handoff\tothers: failed\tadded ms, p99\tmax\tunnoticed handoffs")
 	for _, fault := range r.Faults {
-		fmt.Fprintf(table, "  %s %.40s\t%.1f to %.1f\t%d\t%d\t%d\t%s\n",
+		fmt.Fprintf(table, "  %s %.40s\t%.1f to %.1f\t%d\t%d\t%d\t%d\t%s\n",
 			fault.Action, cmp.Or(strings.Join(fault.Nodes, ","), fault.Role), fault.StartSeconds, max(fault.EndSeconds, fault.RestartSeconds),
-			fault.SessionCount, fault.FailedSessionCount, fault.PendingHandoffCount, strings.TrimSpace(formatImpact(&fault.OtherSessions)+" "+fault.Note))
+			fault.SessionCount, fault.FailedSessionCount, fault.TimeoutCount, fault.PendingHandoffCount, strings.TrimSpace(formatImpact(&fault.OtherSessions)+" "+fault.Note))
 	}
-	fmt.Fprintf(table, "  between faults\t\t\t\t\t%s\n", formatImpact(r.BetweenFaults))
+	fmt.Fprintf(table, "  between faults\t\t\t\t\t\t%s\n", formatImpact(r.BetweenFaults))
 }
 
 func (r *Report) writeResources(table io.Writer) {
@@ -100,8 +100,8 @@ func (r *Report) writeTotals(table io.Writer) {
 	fmt.Fprintf(table, "  unnoticed handoffs\t%.2f%% of %d (%.2f%% at 150 ms, %.2f%% at 1 s), %d more on a node with a fault\n",
 		100*r.UnnoticedRate, r.EscalationCount, 100*r.UnnoticedRate150ms, 100*r.UnnoticedRate1s, r.FaultedCount)
 	fmt.Fprintf(table, "  false handoffs\t%d of %d\n", r.FalseHandoffCount, r.Checked.HandoffCount)
-	fmt.Fprintf(table, "  promise violations\t%d in %d logged exchanges, %d replies, %d votes and %d reads of state\n",
-		r.PromiseViolationCount, r.Checked.LoggedExchangeCount, r.Checked.ReplyCount, r.Checked.VoteCount, r.Checked.StateReadCount)
+	fmt.Fprintf(table, "  promise violations\t%d in %d logged exchanges, %d replies, %d votes, %d reads of state and %d migrations\n",
+		r.PromiseViolationCount, r.Checked.LoggedExchangeCount, r.Checked.ReplyCount, r.Checked.VoteCount, r.Checked.StateReadCount, r.Checked.MigrationCount)
 	fmt.Fprintf(table, "  without evidence\t%d replies of killed decoys, %d votes under congestion or after a fault, %d copies on destroyed machines\n",
 		r.Checked.UnjournaledReplyCount, r.Checked.UndecidedVoteCount, r.Checked.UnprovenCopyCount)
 	fmt.Fprintf(table, "  capture log\t%d acknowledged bytes not logged, %d records with one copy\n", r.Capture.UnloggedAcknowledgedBytes, r.Capture.UnderReplicatedRecordCount)
