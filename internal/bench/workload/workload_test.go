@@ -76,16 +76,18 @@ func TestShardsPartitionTheSessions(t *testing.T) {
 	}
 }
 
-func TestEachVisitHasItsOwnSource(t *testing.T) {
+func TestEachVisitHasItsOwnSourceUnlessSourcesAreGiven(t *testing.T) {
 	w := loadPeak(t, Overrides{Scale: 0.1})
 	w.ReturnTTLSeconds = 1
-	plans, _ := NewPlanner(w).NewSchedule(AllSessions).TakeDue(time.Minute, 0)
-	isUsed := map[int]bool{}
-	for _, plan := range plans {
-		isUsed[plan.SourceRank] = true
-	}
-	if len(plans) < 2000 || len(isUsed) != len(plans) {
-		t.Errorf("%d sessions have %d sources, expected at least 2000 with one each", len(plans), len(isUsed))
+	for _, w.Sources = range []Sources{w.Sources, defaultSources} {
+		plans, _ := NewPlanner(w).NewSchedule(AllSessions).TakeDue(time.Minute, 0)
+		isUsed := map[int]bool{}
+		for _, plan := range plans {
+			isUsed[plan.SourceRank] = true
+		}
+		if len(plans) < 2000 || (len(isUsed) == len(plans)) != (w.Sources == defaultSources) {
+			t.Errorf("with sources %+v, %d sessions have %d sources", w.Sources, len(plans), len(isUsed))
+		}
 	}
 }
 
