@@ -58,6 +58,8 @@ A segment that arrives during a move is dropped, and the drain's p99 matches the
   new owner's mark. A set now drops it earlier.
 - A Linux client changes its IPv6 flow label after a timeout, which can move the flow to a switch that never saw the claim.
   Such a switch now asks the proxies.
+- A former owner's closed socket waited for the ACK of its fenced FIN. It kept the tuple, so the session could neither return
+  nor be reset there. Checkpointed sockets now have a linger time of 0, and a returning proxy destroys such orphans.
 - Closing a netfilter socket waits for an RCU grace period, which made each claim slow.
 - A limit of 2 s for a whole takeover reset every session on a loaded machine. The switch now waits 20 s while the backup answers.
 

@@ -133,6 +133,7 @@ func callNode[Request, Response any](ctx context.Context, client *rpc.Client, me
 // dropSession ends a session that has another owner, without a record.
 func (c *connection) dropSession() {
 	c.hasMoved.Store(true)
+	c.socket.Abandon()
 	c.abortSession(errors.New("moved"))
 }
 

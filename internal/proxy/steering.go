@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/flowtable"
+	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/protocol/event"
 )
@@ -97,10 +99,20 @@ func (s *server) abortFlows(_ context.Context, _ string, loss steer.Loss) (struc
 	for key := range s.connections.Range {
 		switch c := key.(*connection); {
 		case isTaken[c.getFlow()]:
+			c.socket.Abandon()
 			go c.dropSession()
 		case isReset[c.getFlow()]:
 			go c.abortSession(errors.New("proxy lost"))
 		}
+	}
+	// Some sessions have closed already, because their leases were fenced.
+	tuples := map[rawtcp.Tuple]bool{}
+	for flow := range isTaken {
+		tuples[rawtcp.Tuple{Source: flow.Target, Destination: flow.Source}] = true
+	}
+	err := rawtcp.DestroyOrphans(tuples)
+	if err != nil {
+		slog.Warn("cannot free the sockets of sessions that have moved", "error", err)
 	}
 	return struct{}{}, nil
 }

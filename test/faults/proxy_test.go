@@ -227,7 +227,10 @@ func TestReturningProxyIsFenced(t *testing.T) {
 		t.Run(string(fault), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, "smtp", lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: 1, Sessions: shortGracePeriod, Steering: config.Steering{LossTimeout: time.Minute}})
+			// A partition would not cut the Unix socket between proxy-1 and the agent.
+			c.RunCLI(t, "drain", "proxy-1", "--wait")
 			stale := c.startSession(sender, trigger)
+			c.RunCLI(t, "drain", "proxy-1", "--undo")
 			proxyName, start := c.findSession(stale).proxy, time.Now()
 			testenv.RequireNoError(t, c.InjectFault(fault, proxyName))
 			c.waitForEmptyDecoys()

@@ -3,6 +3,7 @@ package faults_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -17,8 +18,8 @@ import (
 	"decoysplice/internal/lab/labtest"
 )
 
-func (c *cluster) readFirstProxyGauge(metricName string) int {
-	value, err := monitor.SumGauge(c.RunCLI(c.t, "metrics", "proxy-1"), metricName)
+func (c *cluster) readProxyGauge(proxyName, metricName string) int {
+	value, err := monitor.SumGauge(c.RunCLI(c.t, "metrics", proxyName), metricName)
 	testenv.RequireNoError(c.t, err)
 	return int(value)
 }
@@ -60,7 +61,7 @@ func TestKilledProxyLosesOnlyBusySessions(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "smtp", lab.Options{FullSessionLimit: 1100})
 	idle := c.startOnFirstProxy(1000)
-	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readFirstProxyGauge("sessions_checkpointed") == len(idle) })
+	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readProxyGauge("proxy-1", "sessions_checkpointed") == len(idle) })
 	busy := c.startOnFirstProxy(10)
 	stopLoad := keepBusy(t, busy, 200*time.Millisecond)
 	time.Sleep(300 * time.Millisecond)
@@ -121,7 +122,7 @@ func TestOutdatedCheckpointIsNotResumed(t *testing.T) {
 		labtest.Replacement{File: "internal/proxy/replication.go", Old: ">= heartbeatInterval", New: ">= time.Hour"})
 	c := startCluster(t, "smtp", lab.Options{Binary: binary})
 	clients := c.startOnFirstProxy(5)
-	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readFirstProxyGauge("sessions_checkpointed") == len(clients) })
+	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readProxyGauge("proxy-1", "sessions_checkpointed") == len(clients) })
 	runConcurrently(t, len(clients), func(index int) error { return clients[index].runExchanges(reset) })
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	requireDisconnects(t, clients)
@@ -147,7 +148,7 @@ func TestInterruptedMigrationLeavesOneOwner(t *testing.T) {
 	clients := c.startOnFirstProxy(4)
 	stopLoad := keepBusy(t, clients, 300*time.Millisecond)
 	c.RunCLI(t, "drain", "proxy-1", "--wait")
-	testenv.WaitUntil(t, "the old owner has dropped its sessions", func() bool { return c.readFirstProxyGauge("sessions_active") == 0 })
+	testenv.WaitUntil(t, "the old owner has dropped its sessions", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	if count := stopLoad(); count > 0 {
 		t.Fatalf("%d sessions were disconnected", count)
@@ -169,9 +170,27 @@ func TestOverloadedProxyGivesItsSessionsAway(t *testing.T) {
 	clients := c.startSessions(60, sender, trigger)["proxy-1"]
 	testenv.RequireNoError(t, os.WriteFile(c.getCrashPointPath("proxy-1"), nil, 0o600))
 	stopLoad := keepBusy(t, clients, 100*time.Millisecond)
-	testenv.WaitUntil(t, "the proxy has no session", func() bool { return c.readFirstProxyGauge("sessions_active") == 0 })
+	testenv.WaitUntil(t, "the proxy has no session", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
 	if count := stopLoad(); count > 0 || len(clients) == 0 {
 		t.Fatalf("%d of %d sessions were disconnected", count, len(clients))
+	}
+	c.checkHistories(clients...)
+}
+
+// A socket that a former owner has left behind must not keep the tuple.
+func TestSessionsReturnToAFormerOwner(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{})
+	clients := c.startOnFirstProxy(4)
+	for index, fault := range [][2]lab.Action{{"partition", "heal"}, {"kill", "restart"}, {"kill", "restart"}} {
+		owner := fmt.Sprint("proxy-", 1+index%2)
+		testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readProxyGauge(owner, "sessions_checkpointed") == len(clients) })
+		time.Sleep(3 * time.Second) // The gauge may count those on a stream that is about to time out.
+		testenv.RequireNoError(t, c.InjectFault(fault[0], owner))
+		runConcurrently(t, len(clients), func(index int) error { return clients[index].runExchanges(recipient) })
+		testenv.RequireNoError(t, c.InjectFault(fault[1], owner))
+		c.RunCLI(t, "health", owner, "--wait", "1m")
+		testenv.WaitUntil(t, owner+" has no session", func() bool { return c.readProxyGauge(owner, "sessions_active") == 0 })
 	}
 	c.checkHistories(clients...)
 }

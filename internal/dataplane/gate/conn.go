@@ -57,7 +57,10 @@ type Conn struct {
 	// isComplete is set when the log has all bytes that can ever be acknowledged.
 	isComplete bool
 	isClosed   bool
-	freeze     freezeState
+	// isSilenced is set while a close would send nothing and leave no socket.
+	// isAbandoned makes that final.
+	isSilenced, isAbandoned bool
+	freeze                  freezeState
 }
 
 // Attach gates socket, which must not have been read or written. Until then,
@@ -242,10 +245,14 @@ func (c *Conn) Close() error {
 	if !c.isClosed {
 		c.isClosed = true
 		c.wakeReaderLocked()
-		if c.freeze.saved == nil {
+		isOwner := c.freeze.saved == nil && !c.isAbandoned
+		if isOwner {
 			c.flow.state.dropSegments(0)
 		}
-		if !c.isDetached.Load() && c.freeze.saved == nil {
+		if isOwner && c.isSilenced && !c.resetsOnClose.Load() {
+			_ = c.socket.SetLinger(-1) // It fails only for a closed socket.
+		}
+		if isOwner && !c.isDetached.Load() {
 			_ = rawtcp.Control(c.raw, c.completeLogLocked) // A failed socket acknowledges nothing more.
 		}
 		c.log.AppendWire(nil, func() { c.gate.retireFlow(c.flow) })

@@ -113,9 +113,26 @@ func (c *Conn) CopyState() (state State, err error) {
 		return err
 	})
 	if err == nil {
-		c.flow.state.dropSegments(rawtcp.FIN | rawtcp.RST)
+		c.silenceCloseLocked()
 	}
 	return state, err
+}
+
+// silenceCloseLocked also frees the tuple at once, since the connection may return.
+func (c *Conn) silenceCloseLocked() {
+	if !c.isSilenced && !c.isClosed {
+		c.isSilenced = true
+		c.flow.state.dropSegments(rawtcp.FIN | rawtcp.RST)
+		_ = c.socket.SetLinger(0) // It fails only for a closed socket.
+	}
+}
+
+// Abandon precedes the Close of a connection that continues on another gate.
+func (c *Conn) Abandon() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.silenceCloseLocked()
+	c.isAbandoned = true
 }
 
 func (c *Conn) drainSocketLocked(fd int) error {
