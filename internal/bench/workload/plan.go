@@ -133,7 +133,7 @@ func (p *Planner) drawPlan(stream Stream, number int, startTime time.Duration) *
 		PayloadSeed: p.deriveSeed(stream, number, sequencePayload),
 		random:      random,
 	}
-	if p.workload.HasVisits() && p.workload.Sources == defaultSources {
+	if p.workload.hasPrivateSources() {
 		plan.SourceRank = (number*int(streamCount) + int(stream)) % visitSourceCount
 	}
 	loopIndex := 0

@@ -227,7 +227,9 @@ func (w *Workload) applyScale(scale float64) {
 	}
 	w.Sessions.scaleValues(scale)
 	w.Bulk.Mbps.scaleValues(scale)
-	w.Sources.Count = max(scaleCount(w.Sources.Count), 1)
+	if !w.hasPrivateSources() {
+		w.Sources.Count = max(scaleCount(w.Sources.Count), 1)
+	}
 	w.Decoys.Full = max(scaleCount(w.Decoys.Full), minimumFullCount)
 	for protocol, count := range w.Decoys.Cheap {
 		w.Decoys.Cheap[protocol] = max(scaleCount(count), minimumCheapCount)
@@ -246,6 +248,8 @@ func (w *Workload) selectProtocols(protocols []string) {
 
 // HasVisits reports whether the connections of one source share their state.
 func (w *Workload) HasVisits() bool { return w.ReturnTTLSeconds > 0 }
+
+func (w *Workload) hasPrivateSources() bool { return w.HasVisits() && w.Sources == defaultSources }
 
 // ListScriptNames returns the keys of Scripts in ascending order.
 func (w *Workload) ListScriptNames() []string { return slices.Sorted(maps.Keys(w.Scripts)) }
