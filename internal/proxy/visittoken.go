@@ -38,6 +38,9 @@ func (r *relay) followSlotLocked(now time.Duration, status visit.Status) {
 	if record.Slot.SessionID == r.binding.SessionID {
 		v.slot = record.Slot // A lost proxy may have published it after the session's checkpoint.
 	}
+	if !isCheap && record.Version > v.slotVersion && record.Slot != v.slot {
+		r.machine.MarkShared() // The visit has started over without the session's slot.
+	}
 	switch isOwnSlot := record.Slot == v.slot; {
 	case record.Slot == v.sharedSlot:
 	case !record.HasSlot():

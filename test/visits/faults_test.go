@@ -96,3 +96,20 @@ func (v visitor) waitUntilLogged(texts ...string) {
 		return len(lines) > 0
 	})
 }
+
+func TestFailoverDoesNotSplitAVisitThatStartedOver(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	first, bystander := v.openClient(), v.withSource(1).openClient()
+	first.expectLine(trigger, triggerReply)
+	bystander.expectLine(trigger, triggerReply)
+	testenv.RequireNoError(t, v.Kill("full-host-1"))
+	v.expectOnce("echo content > /tmp/f", "")
+	reply := make(chan string)
+	go func() { reply <- first.runLine("cat /tmp/f") }()
+	testenv.RequireNoError(t, v.Restart("full-host-1"))
+
+	expectClosed(t, <-reply)
+	v.expectOnce("cat /tmp/f", "content")
+	bystander.expectLine("pwd", "/root")
+}

@@ -94,6 +94,11 @@ func (m *Machine) advanceFailover() {
 	if m.primary != nil {
 		return
 	}
+	f := &m.failover
+	if m.tier == protocol.Full && !f.isFirst && !m.isSlotPrivate() {
+		m.beginClose(f.cause + "; no replay can restore the slot")
+		return
+	}
 	for _, l := range m.legs {
 		if l.role != roleReplacement {
 			continue
@@ -104,7 +109,6 @@ func (m *Machine) advanceFailover() {
 			return
 		}
 	}
-	f := &m.failover
 	f.retry.nextTime = min(f.retry.nextTime, m.now+max(failoverRetryLimit, (m.now-m.inputs.activityTime)/16))
 	m.scheduleWakeup(f.deadline)
 	mayOpen := m.isReproducible() && f.lostCount < failureLimit
