@@ -7,7 +7,7 @@ section: net
 maintainer: decoysplice maintainers
 description: Honeynet front door that moves live sessions from cheap decoys to full machines
 depends: [systemd]
-suggests: [mmdebstrap]
+recommends: [mmdebstrap, openssh-client]
 contents:
   - {src: "${STAGING_DIRECTORY}/usr", dst: /usr, type: tree, expand: true}
 scripts:

@@ -5,6 +5,7 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"decoysplice/internal/dataplane/nftrule"
 	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/decoy/sandbox/image"
 	"decoysplice/internal/protocol/adapters"
 	"decoysplice/internal/protocol/event"
 )
@@ -57,7 +59,9 @@ func Run(ctx context.Context, output io.Writer) error {
 		detail, err := current.run(ctx)
 		cancel()
 		verdict := "ok"
-		if err != nil {
+		if errors.Is(err, errNoImage) {
+			verdict, detail = "skip", err.Error()
+		} else if err != nil {
 			verdict, detail = "FAIL", err.Error()
 			failureCount++
 		}
@@ -81,6 +85,9 @@ func checkFileLimit(context.Context) (string, error) {
 }
 
 func listMachineProtocols(context.Context) (string, error) {
+	if image.NeedsBuild() {
+		return "", errNoImage
+	}
 	return "serves " + strings.Join(full.ListAvailableProtocols(adapters.New(nil)), ", "), nil
 }
 

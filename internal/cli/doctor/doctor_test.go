@@ -25,3 +25,12 @@ func TestMissingHeaderRulesAreDetected(t *testing.T) {
 		t.Errorf("doctor returned error %v and did not report the leak", err)
 	}
 }
+
+func TestMachineWithoutImageSkipsSlotChecks(t *testing.T) {
+	testenv.RequireRoot(t)
+	const script = `mount -t tmpfs tmpfs /var/cache && DECOYSPLICE_IMAGE= "$0" doctor`
+	output, err := exec.CommandContext(t.Context(), "unshare", "--mount", "--net", "sh", "-c", script, labtest.Build(t)).CombinedOutput()
+	if err != nil || !regexp.MustCompile(`skip +slot containment .*decoysplice image`).Match(output) {
+		t.Errorf("doctor returned error %v, expected success and a skipped slot check:\n%s", err, output)
+	}
+}

@@ -12,11 +12,15 @@ import (
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/decoy/host"
+	"decoysplice/internal/decoy/sandbox/image"
 	"decoysplice/internal/persona/learn"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 )
+
+// errNoImage skips a check, since only full hosts need the image and its build takes minutes.
+var errNoImage = errors.New("this machine has no slot image: on a full host, copy it or run `decoysplice image`")
 
 // slotScript sends its request only after it has seen that the slot has no
 // interface but loopback, so even a broken sandbox reaches no real network.
@@ -25,6 +29,9 @@ printf 'GET /doctor HTTP/1.1\r\nHost: example.test\r\n\r\n' >&3 && head -n 1 <&3
 
 // checkSlot makes an HTTP request as root inside a sandbox.
 func checkSlot(ctx context.Context) (string, error) {
+	if image.NeedsBuild() {
+		return "", errNoImage
+	}
 	var recorded atomic.Bool
 	machine, err := full.New(full.Options{
 		Protocols:     []string{"ssh"},

@@ -39,7 +39,21 @@ func Locate(ctx context.Context, path string) (string, error) {
 		}
 		return filepath.Abs(path)
 	}
-	path = filepath.Join(systemDirectory, defaultName)
+	path, err := getDefaultPath()
+	if err != nil {
+		return "", err
+	}
+	return path, createOnce(path, func(partialPath string) error { return buildArchive(ctx, partialPath) })
+}
+
+// NeedsBuild reports whether Locate, given no path, would build the default image.
+func NeedsBuild() bool {
+	path, err := getDefaultPath()
+	return os.Getenv(PathVariable) == "" && err == nil && unix.Access(path, unix.F_OK) != nil
+}
+
+func getDefaultPath() (string, error) {
+	path := filepath.Join(systemDirectory, defaultName)
 	if unix.Access(path, unix.R_OK) == nil {
 		return path, nil
 	}
@@ -50,7 +64,7 @@ func Locate(ctx context.Context, path string) (string, error) {
 		}
 		path = filepath.Join(directory, defaultName)
 	}
-	return path, createOnce(path, func(partialPath string) error { return buildArchive(ctx, partialPath) })
+	return path, nil
 }
 
 func getUserDirectory() (string, error) {
