@@ -10,6 +10,9 @@ touch /var/log/lastlog
 (umask 077 && echo "$key" >/run/key)
 ssh-keygen -y -f /run/key >/run/authorized_keys
 hostname operator-vm
+# Without this entry, hostname -f waits for DNS.
+echo 127.0.1.1 operator-vm | cat /etc/hosts - >/run/hosts
+mount --bind /run/hosts /etc/hosts
 cd /
 exec /usr/sbin/sshd -D -e -f /dev/null -h /run/key -p "$1" -o AuthorizedKeysFile=/run/authorized_keys \
 	-o PasswordAuthentication=no -o PrintLastLog=no -o 'Subsystem=sftp /usr/lib/openssh/sftp-server'
