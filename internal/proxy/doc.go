@@ -1,22 +1,24 @@
 // Package proxy terminates attackers' connections and performs the effects of
 // each session's state machine. It holds no durable state.
 //
-// An exchange passes these stages:
+// server.serveConnection admits a connection, and connection.runSession has its
+// adapter finish the handshake. Each exchange then passes these stages:
 //
 //  1. The session's goroutine reads through capturedConn, which logs the wire
 //     bytes, and the adapter parses them (relay.readAttacker).
 //  2. The message is appended to the log, which raises the write barrier, and is
-//     reported to the machine without waiting for the sync (relay.step).
+//     reported to the machine without waiting for the sync (relay.submitLoggedInput).
 //  3. The machine's effects write it to the primary's lease, or queue it in that
-//     leg's outbox. Followers get it from the transcript.
+//     leg's outbox (effects.Send). Followers get it from the transcript.
 //  4. A worker reads the decoy's output and reports it (relay.readLeg).
 //  5. The machine releases the output after its vote, hold, commit and paced time.
-//     It is logged, and queued in the attacker's outbox.
+//     It is logged, and queued in the attacker's outbox (effects.Deliver).
 //  6. The outbox's writer has the adapter encode it. capturedConn.Write waits
 //     until the barrier is durable on two machines.
 //
 // Each event of a session, timers included, is one step under relay.mutex. No
-// step waits for the network. The lock order is:
+// step waits for the network, but events wait while a migration's outcome is
+// unknown (ownerInDoubt). The lock order is:
 //
 //  1. relay.mutex
 //  2. An adapter's mutex (FlowController.Consume), or a lease's
@@ -24,4 +26,7 @@
 //
 // capturedConn.writeMutex is held during the wait for the barrier, so never with
 // relay.mutex. Callbacks of the log and of leases step in a new goroutine.
+//
+// The visit*.go files share a machine among connections. checkpoint.go, replica*.go,
+// migration.go, takeover.go and adoption.go move a session to another proxy.
 package proxy

@@ -1,4 +1,4 @@
-// Package full is the stand-in full machine. It gives each session a slot of
+// Package full is the bundled full machine. It gives each session a slot of
 // real software that was started in advance. Afterwards it destroys the slot, or resets
 // one that only replayed emulated input.
 package full

@@ -57,6 +57,6 @@ func startService(name string, options Options) (service, error) {
 	case builtinServers[name] != nil:
 		return builtinService{adapter: adapter, newServer: builtinServers[name]}, nil
 	default:
-		return nil, fmt.Errorf("%w: the stand-in full machine has no server for %q", ErrUnavailable, name)
+		return nil, fmt.Errorf("%w: the bundled full machine has no server for %q", ErrUnavailable, name)
 	}
 }

@@ -1,4 +1,4 @@
-// Package modbus is the Modbus TCP device of the stand-in full machine. It
+// Package modbus is the Modbus TCP device of the bundled full machine. It
 // shares no parsing or reply logic with the emulator.
 package modbus
 

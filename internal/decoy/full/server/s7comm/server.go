@@ -1,4 +1,4 @@
-// Package s7comm is the S7-400 controller of the stand-in full machine. It
+// Package s7comm is the S7-400 controller of the bundled full machine. It
 // shares no parsing or reply logic with the emulator.
 package s7comm
 

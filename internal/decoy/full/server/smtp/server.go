@@ -1,4 +1,4 @@
-// Package smtp is the mail server of the stand-in full machine. It speaks the
+// Package smtp is the mail server of the bundled full machine. It speaks the
 // wire protocol and replies as Debian 12's Postfix does when it relays for
 // example.test and has SASL enabled. All mail is discarded.
 //
