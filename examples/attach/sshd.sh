@@ -11,8 +11,10 @@ touch /var/log/lastlog
 ssh-keygen -y -f /run/key >/run/authorized_keys
 hostname operator-vm
 # Without this entry, hostname -f waits for DNS.
-echo 127.0.1.1 operator-vm | cat /etc/hosts - >/run/hosts
-mount --bind /run/hosts /etc/hosts
+if [ -e /etc/hosts ]; then
+	echo 127.0.1.1 operator-vm | cat /etc/hosts - >/run/hosts
+	mount --bind /run/hosts /etc/hosts
+fi
 cd /
 exec /usr/sbin/sshd -D -e -f /dev/null -h /run/key -p "$1" -o AuthorizedKeysFile=/run/authorized_keys \
 	-o PasswordAuthentication=no -o PrintLastLog=no -o 'Subsystem=sftp /usr/lib/openssh/sftp-server'

@@ -40,8 +40,9 @@ func Locate(ctx context.Context, path string) (string, error) {
 		return filepath.Abs(path)
 	}
 	path, err := getDefaultPath()
-	if err != nil {
-		return "", err
+	// Other users can read root's image, but cannot take its lock.
+	if err != nil || unix.Access(path, unix.R_OK) == nil {
+		return path, err
 	}
 	return path, createOnce(path, func(partialPath string) error { return buildArchive(ctx, partialPath) })
 }
