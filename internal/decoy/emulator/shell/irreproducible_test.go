@@ -1,12 +1,15 @@
 package shell_test
 
 import (
-	"os"
+	"maps"
 	"strings"
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
+	emulator "decoysplice/internal/decoy/emulator/shell"
 	"decoysplice/internal/decoy/emulator/shell/probe"
+	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/protocol"
 )
 
@@ -55,9 +58,17 @@ free | grep -c '[0-9]'; df / | awk '{print $5}' | cut -d% -f1; [ "$(date +%s)" !
 	})
 }
 
-func TestUUIDIsEqualAsRootAndOtherwiseEscalates(t *testing.T) {
-	isSupported := openPair(t, "root").compare(runCommand("sha256sum < /proc/sys/kernel/random/uuid"))
-	if expected := os.Geteuid() == 0; isSupported != expected {
-		t.Errorf("isSupported is %t, expected %t", isSupported, expected)
+func TestUUIDEscalatesUnlessTheMachineDerivesIt(t *testing.T) {
+	const command = "sha256sum < /proc/sys/kernel/random/uuid"
+	testenv.RequireRoot(t)
+	openPair(t, "root").expectExact(runCommand(command))
+
+	rootless := *getFixture(t).persona
+	rootless.Services = map[string]map[string]string{"ssh": maps.Clone(rootless.Services["ssh"])}
+	delete(rootless.Services["ssh"], profile.KeyModelCPUCount)
+	cheap, err := emulator.New(&rootless)
+	testenv.RequireNoError(t, err)
+	if reply := openClient(t, cheap.Open, newBinding("root")).RunCommand(command); !reply.Has(protocol.Approximate) {
+		t.Errorf("reply %+v, expected Unsupported and Approximate", reply)
 	}
 }
