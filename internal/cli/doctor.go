@@ -10,6 +10,7 @@ import (
 
 	"decoysplice/internal/cli/doctor"
 	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/decoy/sandbox/image"
 )
 
 func newDoctorCommand() *cobra.Command {
@@ -18,8 +19,10 @@ func newDoctorCommand() *cobra.Command {
 		Short: "Check this machine's kernel features and prove containment",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := full.PrepareDefaultImage(command.Context()); err != nil {
-				fmt.Fprintln(command.ErrOrStderr(), err) // only the check of a slot fails
+			if !image.NeedsBuild() {
+				if err := full.PrepareDefaultImage(command.Context()); err != nil {
+					fmt.Fprintln(command.ErrOrStderr(), err) // only the check of a slot fails
+				}
 			}
 			if os.Geteuid() != 0 {
 				return runDoctorInUserNamespace(command)

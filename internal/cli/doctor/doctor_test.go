@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"bytes"
 	"os/exec"
 	"regexp"
 	"testing"
@@ -30,7 +31,7 @@ func TestMachineWithoutImageSkipsSlotChecks(t *testing.T) {
 	testenv.RequireRoot(t)
 	const script = `mount -t tmpfs tmpfs /var/cache && DECOYSPLICE_IMAGE= "$0" doctor`
 	output, err := exec.CommandContext(t.Context(), "unshare", "--mount", "--net", "sh", "-c", script, labtest.Build(t)).CombinedOutput()
-	if err != nil || !regexp.MustCompile(`skip +slot containment .*decoysplice image`).Match(output) {
-		t.Errorf("doctor returned error %v, expected success and a skipped slot check:\n%s", err, output)
+	if err != nil || bytes.Contains(output, []byte("building")) || !regexp.MustCompile(`skip +slot containment .*decoysplice image`).Match(output) {
+		t.Errorf("doctor returned error %v, expected success, no build and a skipped slot check:\n%s", err, output)
 	}
 }
