@@ -38,6 +38,7 @@ type analysis struct {
 }
 
 func TestAnalysis(t *testing.T) {
+	t.Parallel()
 	injectFile := filepath.Join(t.TempDir(), "inject.yaml")
 	if err := os.WriteFile(injectFile, []byte(analysisInjection), 0o644); err != nil {
 		t.Fatal(err)

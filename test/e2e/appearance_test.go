@@ -9,6 +9,7 @@ import (
 
 // Each command is the first of its slot, because eth0 is added on demand.
 func TestSlotLooksLikeAServer(t *testing.T) {
+	t.Parallel()
 	patterns := map[string]string{
 		"mount | head -n 99":                                  `(?m)^/dev/vda1 on / type ext4 `,
 		"hostname -I":                                         `^100\.64\.0\.\d+`,

@@ -38,6 +38,7 @@ func startClusterWithSSHHost(t *testing.T, fileName string) *cluster {
 }
 
 func TestOperatorsHostIsSlot(t *testing.T) {
+	t.Parallel()
 	c := startClusterWithSSHHost(t, "full-ssh.yaml")
 	t.Run("handoff", func(t *testing.T) {
 		g := c.takeTarget(t, "ssh")
@@ -58,6 +59,7 @@ func TestOperatorsHostIsSlot(t *testing.T) {
 }
 
 func TestFailedHostCommandIsReportedWithItsOutput(t *testing.T) {
+	t.Parallel()
 	testenv.RequireRoot(t)
 	attachment := loadAttachment(t, "full-ssh.yaml")
 	attachment.Hosts[0].Command = []string{"sh", "-c", "echo no disk image; exit 3"}
@@ -75,6 +77,7 @@ func TestFailedHostCommandIsReportedWithItsOutput(t *testing.T) {
 }
 
 func TestThirdPartyServerIsCheapDecoy(t *testing.T) {
+	t.Parallel()
 	g := startClusterWithSSHHost(t, "cheap-ssh.yaml").takeTarget(t, "ssh")
 	run := g.openExecSession()
 	directory, pid := run("mktemp -d"), run("sleep 300 >/dev/null 2>&1 & echo $!")
@@ -95,6 +98,7 @@ func (g *target) runRedisCommands(commands ...string) string {
 }
 
 func TestGenericAndRawProtocols(t *testing.T) {
+	t.Parallel()
 	testenv.RequireProgram(t, "redis-server")
 	const script = `EVAL "return redis.call('llen', 'items') + 40" 0`
 	c := startCluster(t, lab.Options{

@@ -13,6 +13,7 @@ import (
 )
 
 func TestNoReplyWithOneCaptureNode(t *testing.T) {
+	t.Parallel()
 	testenv.RequireRoot(t)
 	g := startCluster(t, lab.Options{CheapCounts: map[string]int{"smtp": 3}}).takeTarget(t, "smtp")
 	socket, err := g.Dial(netip.AddrPortFrom(g.Address, g.Port))

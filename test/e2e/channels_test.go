@@ -8,6 +8,7 @@ import (
 )
 
 func TestSSHChannelsBehaveAsWithSSHD(t *testing.T) {
+	t.Parallel()
 	tests := map[string]func(*target){
 		"a close that overtakes the exit": func(g *target) {
 			g.runParamiko("early_close", "")

@@ -35,6 +35,7 @@ func (g *target) runParamiko(caseName, firstCommand string) {
 // TestSSHClientCases repeats what has broken other SSH proxies, in a session
 // that starts on a cheap decoy and in one that has been handed off.
 func TestSSHClientCases(t *testing.T) {
+	t.Parallel()
 	openSSHCases := map[string]func(g *target, master string){
 		"exit status": checkExitStatus,
 		"half-close":  checkHalfClose,

@@ -45,6 +45,7 @@ type recordedConsole struct {
 }
 
 func TestConsolePages(t *testing.T) {
+	t.Parallel()
 	c := &recordedConsole{browser: startBrowser(t), captures: capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b"}})}
 	c.writer = c.captures.NewWriter("proxy-1")
 	for number := range generatedSessionCount {

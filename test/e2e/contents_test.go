@@ -63,6 +63,7 @@ func createIdentifiers(run runCommand) (script, unrelatedText string) {
 }
 
 func TestFileContentsAreNeverTranslated(t *testing.T) {
+	t.Parallel()
 	methods := []string{"sftp", "scp", "stdin"}
 	tests := map[string]func(fileTransfer){
 		"only a differing identifier blocks the handoff": checkIdentifierBlocksHandoff,

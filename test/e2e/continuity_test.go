@@ -13,6 +13,7 @@ import (
 )
 
 func TestValuesContinueAcrossHandoff(t *testing.T) {
+	t.Parallel()
 	testenv.Require(t, os.Geteuid() == 0, "only root can mount the modelled files of /proc")
 	tests := map[string]func(*target){
 		"a UUID in a file":      checkUUIDInFile,

@@ -27,6 +27,7 @@ import (
 const nullQuery = "SELECT 1 AS id, 'a' AS x, NULL AS y UNION ALL SELECT 2, NULL, 'b'"
 
 func TestEvidence(t *testing.T) {
+	t.Parallel()
 	a := &analysis{cluster: startCluster(t, lab.Options{
 		CaptureCount: 3, ReturnTTL: time.Hour, CheapCounts: map[string]int{"ssh": 15, "smtp": 5, "postgres": 5, "mysql": 5, "modbus": 4, "s7comm": 3},
 	})}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestSSHHandoff(t *testing.T) {
+	t.Parallel()
 	tests := map[string]func(*target){
 		"exec channels keep their state": func(g *target) { checkStateSurvives(g, g.openExecSession()) },
 		"a pty keeps its state":          checkTerminalStateSurvives,
@@ -96,6 +97,7 @@ func checkReturningAttacker(g *target) {
 }
 
 func TestFollowerThatDiffersInOneDigitIsNeverPromoted(t *testing.T) {
+	t.Parallel()
 	injectFile := filepath.Join(t.TempDir(), "inject.yaml")
 	const injection = "version: 1\ninject: [{name: digit, role: full, match: '^echo', find: '42', replace: '43'}]\n"
 	if err := os.WriteFile(injectFile, []byte(injection), 0o644); err != nil {

@@ -31,6 +31,7 @@ func expectContains(t *testing.T, actual, expected string) {
 }
 
 func TestSMTPClients(t *testing.T) {
+	t.Parallel()
 	runWithEachServer(t, lab.Options{CheapCounts: map[string]int{"smtp": 5}}, func(t *testing.T, c *cluster) {
 		for _, option := range []string{"--pipeline", "--tls"} {
 			t.Run("swaks "+option, func(t *testing.T) {
@@ -61,6 +62,7 @@ func checkMail(g *target, firstRecipient, tier, handoff string) {
 }
 
 func TestIndustrialClients(t *testing.T) {
+	t.Parallel()
 	// The S7 rule matches the second write alone, so that the first is replayed.
 	const rules = "{version: 1, hold_timeout_ms: 60000, escalate: {modbus: ['^10'], s7comm: ['^05.*7e57$']}}"
 	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"modbus": 3, "s7comm": 3}, Rules: []byte(rules), ReturnTTL: time.Hour})

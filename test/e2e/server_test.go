@@ -8,6 +8,7 @@ import (
 )
 
 func TestSlotIsACompleteServer(t *testing.T) {
+	t.Parallel()
 	const unit = `printf '[Service]\nExecStart=/bin/sleep 777\n[Install]\nWantedBy=multi-user.target\n' >/etc/systemd/system/a.service`
 	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"ssh": 3}})
 	run := c.takeTarget(t, "ssh").openExecSession()
@@ -45,6 +46,7 @@ func TestSlotIsACompleteServer(t *testing.T) {
 }
 
 func TestAddressesDifferInDaemonPIDsAndFileTimes(t *testing.T) {
+	t.Parallel()
 	const addressCount = 4
 	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"ssh": addressCount}})
 	outputs := map[string]map[string]bool{"ps -e | grep cron": {}, "ss -tlnp | grep sshd": {}, "ls -la /root": {}}

@@ -66,6 +66,7 @@ func (g *target) expectUploadStoredOnce(expected []byte) {
 }
 
 func TestUploadIsStoredOnce(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"ssh": 4, "smtp": 1}})
 	path, _ := writeRandomFile(t, 9_000_000)
 	content, err := os.ReadFile(path)
