@@ -154,7 +154,12 @@ func (s *Scheduler) fireTimers() {
 // runCallback tracks the median lateness by fixed steps, which outliers do not affect.
 func (s *Scheduler) runCallback(callback func(), deadline time.Time) {
 	const step = 2 * time.Microsecond
-	s.lateness.Add(int64(step) * int64(cmp.Compare(time.Since(deadline), s.GetLateness())))
+	sample, median := time.Since(deadline), s.GetLateness()
+	change := step * time.Duration(cmp.Compare(sample, median))
+	if median > 4*sample+100*step {
+		change = -median / 2 // An overload has ended, and steps would take thousands of timers.
+	}
+	s.lateness.Store(int64(median + change))
 	callback()
 }
 
