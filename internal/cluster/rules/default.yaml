@@ -7,7 +7,11 @@ escalate_unsupported: true
 escalate:
   ssh:
     # A download is expected to take time, so it may wait longer for the replay.
-    - {name: download, pattern: '\b(wget|curl|tftp|ftpget)\s', hold_timeout_ms: 2000}
+    - name: download
+      pattern: '\b(wget|curl|tftp|ftpget)\s'
+      # A search for these programs that names no host.
+      except: '\A[^.:]*\b(which|type|command -v|for \w+ in) [^.:]*\z'
+      hold_timeout_ms: 2000
     - {name: make executable, pattern: '\bchmod\s+(-\w+\s+)*([ugoa]*[+=][rw]*x|[0-7]?[1357][0-7]{2}\b)'}
     - {name: run a file, pattern: '(^|[;&|(]\s*|\bnohup\s+|\b(ba|da)?sh\s+)(\./|/tmp/|/var/tmp/|/dev/shm/)\S'}
   smtp:

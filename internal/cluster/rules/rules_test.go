@@ -26,6 +26,8 @@ func TestDefaultEscalationRules(t *testing.T) {
 		"./a":                                 "run a file",
 		"true && sh /tmp/a":                   "run a file",
 		"chmod 644 a":                         "",
+		"which wget curl":                     "",
+		"which wget && wget 192.0.2.1/a":      "download",
 		"cat /tmp/a":                          "",
 		"uname -a":                            "",
 	} {

@@ -12,8 +12,8 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/vfs"
 )
 
-var otherBuiltins = strings.Fields(`. alias bg bind builtin caller compgen complete compopt declare dirs disown enable eval exec
-	export fc fg getopts hash help jobs let local mapfile popd pushd read readarray readonly return set shift shopt source suspend
+var otherBuiltins = strings.Fields(`alias bg bind builtin caller compgen complete compopt declare dirs disown enable eval exec
+	export fc fg getopts hash help jobs let local mapfile popd pushd read readarray readonly return set shift shopt suspend
 	times trap typeset ulimit umask unalias wait`)
 
 // findBuiltin returns nil if name is not a builtin.
@@ -22,6 +22,8 @@ func (s *interpreter) findBuiltin(name string) func(arguments []text.Text) int {
 		return func(arguments []text.Text) int { return run(name, arguments) }
 	}
 	switch name {
+	case ".", "source":
+		return s.readAssignments
 	case "break", "continue":
 		return bindName(s.runLoopJump)
 	case "cd":

@@ -17,8 +17,10 @@ func (c *invocation) parseArguments(supported string) {
 			c.operands, rest = append(c.operands, rest...), nil
 		case argument.Len() < 2 || argument.Data[0] != '-', name == "chmod" && argument.Data != "-R":
 			c.operands = append(c.operands, argument)
-		case argument.Data == "--color=auto" && (name == "ls" || name == "grep"):
+		case argument.Data == "--color=auto" && (name == "ls" || name == "grep"), argument.Data == "--color" && strings.HasSuffix(name, "grep"):
 			c.usesColor = c.GetOutputWidth() > 0 && c.Getenv("TERM").Data != "dumb"
+		case argument.Data == "--color=never" && (name == "ls" || name == "grep"):
+			c.usesColor = false
 		case (name == "head" || name == "tail" || name == "last") && len(rest) == len(c.Arguments)-2 && isDecimal(argument.Data[1:]):
 			c.RequireSupport(name == "head" || len(rest) <= 1)
 			c.options['n'] = []text.Text{argument.SliceFrom(1)}

@@ -70,9 +70,36 @@ func runDf(c *invocation) {
 			widths[index] = max(widths[index], row[index].Len())
 		}
 	}
-	for _, row := range rows {
-		c.PrintFormat("%-*s %*s %*s %*s %*s %s\n", widths[0], row[0], widths[1], row[1], widths[2], row[2], widths[3], row[3], widths[4], row[4], row[5])
+	typeCells := c.formatMountTypes(mounts)
+	for index, row := range rows {
+		c.PrintFormat("%-*s %s%*s %*s %*s %*s %s\n", widths[0], row[0], typeCells[index], widths[1], row[1], widths[2], row[2], widths[3], row[3], widths[4], row[4], row[5])
 	}
+}
+
+// formatMountTypes returns the padded column of -T, with its header, or empty cells.
+func (c *invocation) formatMountTypes(mounts []profile.Mount) []string {
+	cells := make([]string, len(mounts)+1)
+	if !c.hasOption("T") {
+		return cells
+	}
+	table, _ := c.ReadRecorded("/proc/mounts") // without it, no type is found
+	typesByPath := map[string]string{}
+	for line := range strings.Lines(table.Data) {
+		if columns := strings.Fields(line); len(columns) > 2 {
+			typesByPath[columns[1]] = columns[2]
+		}
+	}
+	cells[0] = "Type"
+	width := len(cells[0])
+	for index, mount := range mounts {
+		cells[index+1] = typesByPath[mount.Path]
+		c.RequireSupport(cells[index+1] != "")
+		width = max(width, len(cells[index+1]))
+	}
+	for index, cell := range cells {
+		cells[index] = fmt.Sprintf("%-*s ", width, cell)
+	}
+	return cells
 }
 
 func (c *invocation) selectMounts() (mounts []profile.Mount) {
