@@ -35,4 +35,4 @@ diverged: `date +%S`, which now escalates. Another exceeded the hold because its
 **Not solved.** `$RANDOM` is seeded from the clock without a system call, so the seed remains in a file that `bash.bashrc`
 sources. `df`, `findmnt` and the `mount` of a user other than root make no rare call before they read the real `mountinfo`.
 
-**Later.** With [an image](slot-image.md), libmount and `df` are patched there and the `prctl` row is gone. The filter also passes the calls that [forbid a reset](slot-reset.md), and the machine answers `statfs`, `syslog`, `sched_getaffinity`, `sethostname` and `FS_IOC_SETFLAGS` itself. `syslog` never continues into the kernel.
+**Later.** With [an image](slot-image.md), libmount and `df` are patched there and the `prctl` row is gone. The filter also passes the calls that [forbid a reset](slot-reset.md), and the machine answers `statfs`, `syslog`, `sched_getaffinity`, `sethostname` and the ioctls on inode flags itself. `syslog` never continues into the kernel.

@@ -23,6 +23,7 @@ func TestSlotIsACompleteServer(t *testing.T) {
 		{"useradd -m bob; printf 'a\\na\\n' | passwd bob; su bob -c id", `(?s)updated successfully.*uid=1000\(bob\)`},
 		{"systemctl status ssh", `(?s)Active: active \(running\).*Main PID: \d+ \(sshd\)`},
 		{unit + "; systemctl enable --now a; systemctl is-active a; for i in {1..100}; do pgrep -x sleep && break; done", `(?s)^Created symlink .*\nactive\n\d+$`},
+		{"service cron reload; systemctl disable b", `^Reloading .* cron\.\nFailed to disable unit: Unit file b\.service does not exist\.$`},
 		// Processes, sockets and history.
 		{"ps aux", `(?s)/sbin/init\n.* \[kthreadd\]\n.* \[kswapd0\]\n.*sshd: /usr/sbin/sshd -D`},
 		{"ss -tlnp", `0\.0\.0\.0:22 .*"sshd"`},
@@ -33,6 +34,7 @@ func TestSlotIsACompleteServer(t *testing.T) {
 		{"df -hT /", `/dev/vda1 +ext4 +40G`},
 		{"ls -la / | awk 'NR > 1 { print $3 }' | sort -u", `^root$`},
 		{"touch a; chattr +i a; rm a; chattr -i a; rm a; ls", `^rm: cannot remove 'a': Operation not permitted$`},
+		{"touch b; chattr +a b; lsattr b; chattr -a b; su bob -c 'chattr -ia ~'; rm b", `^-----a--------e------- b$`},
 		{"dmesg", `^\[ +0\.000000\] Linux version `},
 		{"cp /bin/true /bin/a && a && rm /bin/true && echo ok", `^ok$`},
 		{"hostnamectl set-hostname other; hostname; systemd-detect-virt --container", `^other\nnone$`},

@@ -54,9 +54,9 @@ func checkAddedKey(v visitor) {
 
 func checkChangedPassword(v visitor) {
 	testenv.RequireRoot(v.t) // for a second user id
-	v.expectOnce("useradd -m eve && printf 'root:changed\\neve:created\\n' | chpasswd", "")
+	v.expectOnce("useradd -m -G sudo eve && printf 'root:changed\\neve:created\\n' | chpasswd", "")
 	v.withLogin("root", "changed").expectOnce("id -un", "root")
-	v.withLogin("eve", "created").expectOnce("id -un", "eve")
+	v.withLogin("eve", "created").expectOnce("id -Gn", "eve sudo")
 	for _, refused := range []visitor{v, v.withLogin("eve", "changed"), v.withSource(1).withLogin("root", "changed")} {
 		expectContains(v.t, refused.runOnce("id -un"), sshRefusal)
 	}

@@ -95,6 +95,8 @@ func buildEnvironment(binding protocol.Binding, account control.Account) []strin
 		"PATH=" + searchPath,
 		"SHELL=/bin/bash",
 		"MOTD_SHOWN=pam",
+		"XDG_SESSION_TYPE=tty",
+		"XDG_SESSION_CLASS=user",
 		fmt.Sprintf("SSH_CLIENT=%s %d", source, binding.Target.Port()),
 		fmt.Sprintf("SSH_CONNECTION=%s %s %d", source, binding.Target.Addr().Unmap(), binding.Target.Port()),
 	}

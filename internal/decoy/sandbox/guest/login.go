@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -31,6 +33,25 @@ func (g *guest) ensureAccount(name string) (control.Account, error) {
 		err = os.Lchown(account.Home, account.UID, account.GID)
 	}
 	return account, err
+}
+
+// listGroupIDs returns the groups of a login. Those of root grant nothing, so they are not read.
+func listGroupIDs(account control.Account) []uint32 {
+	ids := []uint32{uint32(account.GID)}
+	if account.UID == 0 {
+		return ids
+	}
+	for line := range strings.Lines(readUntrusted("/etc/group")) {
+		fields := strings.Split(strings.TrimSpace(line), ":")
+		if len(fields) != 4 || !slices.Contains(strings.Split(fields[3], ","), account.Name) {
+			continue
+		}
+		id, err := strconv.ParseUint(fields[2], 10, 16)
+		if err == nil && !slices.Contains(ids, uint32(id)) {
+			ids = append(ids, uint32(id))
+		}
+	}
+	return ids
 }
 
 // buildLoginMessage returns what pam_motd prints on Debian.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -150,7 +151,8 @@ func (w *stateWalker) visitDirectory(parent int, name, filePath string, device u
 	defer unix.Close(directory)
 	// A file system that lacks attributes or flags gives the same failure each time.
 	attributeSize, _ := unix.Flistxattr(directory, nil)
-	flags, _ := unix.IoctlGetUint32(directory, unix.FS_IOC_GETFLAGS)
+	var flags uint32
+	_, _, _ = unix.Syscall6(unix.SYS_IOCTL, uintptr(directory), unix.FS_IOC_GETFLAGS, uintptr(unsafe.Pointer(&flags)), exemptionMark, 0, 0)
 	w.appendNumbers(uint64(attributeSize), uint64(flags))
 	if isMountPoint { // this counts removed files that are still open
 		var usage unix.Statfs_t

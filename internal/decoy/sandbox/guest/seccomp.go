@@ -34,8 +34,8 @@ var deniedSystemCalls = []struct {
 // namespace confines. AF_VSOCK, for one, would reach the hypervisor.
 var interceptedSocketFamilies = []uint32{unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK, unix.AF_PACKET}
 
-// exemptionMark, as a third argument, spares sethostname the interception. The
-// kernel still refuses it to every process but the guest.
+// exemptionMark, as an additional argument, spares sethostname and ioctl the
+// interception. The kernel still checks the caller's capabilities.
 const exemptionMark = 0x686f7374
 
 // interceptedCall matches a system call by the low 32 bits of one argument.
@@ -48,6 +48,7 @@ func listInterceptedCalls(architecture uint32) []interceptedCall {
 	calls := []interceptedCall{
 		{unix.SYS_OPENAT, 2, unix.O_RDWR | unix.O_CREAT | unix.O_EXCL},
 		{unix.SYS_MKDIRAT, 2, 0o700},
+		{unix.SYS_IOCTL, 1, unix.FS_IOC_GETFLAGS},
 		{unix.SYS_IOCTL, 1, unix.FS_IOC_SETFLAGS},
 	}
 	if architecture == unix.AUDIT_ARCH_X86_64 {
@@ -122,6 +123,8 @@ func buildSeccompFilter(architecture, interceptAction uint32, ownsKernel bool) [
 	for _, number := range []uint32{unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET, unix.SYS_SCHED_GETAFFINITY} {
 		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 1), intercept)
 	}
+	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_IOCTL, 0, 4),
+		load(firstArgumentOffset+3*argumentSize), jump(unix.BPF_JEQ, exemptionMark, 0, 1), allow, load(numberOffset))
 	for _, call := range listInterceptedCalls(architecture) {
 		filter = append(filter, jump(unix.BPF_JEQ, call.number, 0, 4),
 			load(firstArgumentOffset+argumentSize*call.argumentIndex), jump(unix.BPF_JEQ, call.argument, 0, 1), intercept, load(numberOffset))

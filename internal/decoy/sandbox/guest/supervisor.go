@@ -84,8 +84,7 @@ func (g *guest) startProcess(request *control.Start, stdio []int) {
 		attributes.Dir = "/"
 	}
 	if !g.singleID {
-		gid := uint32(account.GID)
-		attributes.Sys.Credential = &syscall.Credential{Uid: uint32(account.UID), Gid: gid, Groups: []uint32{gid}}
+		attributes.Sys.Credential = &syscall.Credential{Uid: uint32(account.UID), Gid: uint32(account.GID), Groups: listGroupIDs(account)}
 	}
 	g.kernel.raiseLastPID(request.LastPID)
 	pid, err := forkExec(control.Shell, request.Arguments, attributes)

@@ -3,7 +3,6 @@ package intercept
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"path"
 	"unsafe"
 
@@ -65,41 +64,6 @@ func (p *process) openEntry(name string) (int, error) {
 	}
 	defer directory.Close()
 	return unix.Openat(int(directory.Fd()), name, unix.O_PATH|unix.O_CLOEXEC, 0)
-}
-
-// setInodeFlags answers FS_IOC_SETFLAGS, whose immutable and append-only flags need
-// a capability of the host. It changes only those two, only for the sandbox's root,
-// and only in the sandbox's overlay, whose lower layers are read-only.
-func (h *Handler) setInodeFlags(caller *process, arguments [6]uint64) response {
-	const immutableAndAppend, extents = 0x10 | 0x20, 0x80000 // only the lower layer has extents
-	requested := caller.readMemory(int64(arguments[2]), 4)
-	if caller.getUserID() != h.RootHostID || len(requested) != 4 {
-		return continueResponse
-	}
-	handle, err := caller.openEntry(fmt.Sprint("fd/", uint32(arguments[0])))
-	if err != nil {
-		return continueResponse
-	}
-	defer unix.Close(handle)
-	var status unix.Stat_t
-	var fileSystem unix.Statfs_t
-	err = errors.Join(unix.Fstat(handle, &status), unix.Fstatfs(handle, &fileSystem))
-	fileType := status.Mode & unix.S_IFMT
-	if err != nil || fileSystem.Type != unix.OVERLAYFS_SUPER_MAGIC || fileType != unix.S_IFREG && fileType != unix.S_IFDIR {
-		return continueResponse
-	}
-	file, err := unix.Open(fmt.Sprint("/proc/self/fd/", handle), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return continueResponse
-	}
-	defer unix.Close(file)
-	flags, err := unix.IoctlGetUint32(file, unix.FS_IOC_GETFLAGS)
-	changedFlags := (flags ^ binary.NativeEndian.Uint32(requested)) & immutableAndAppend
-	if err != nil || changedFlags == 0 {
-		return continueResponse
-	}
-	h.hasLastingState.Store(true)
-	return newErrorResponse(unix.IoctlSetPointerInt(file, unix.FS_IOC_SETFLAGS, int((flags^changedFlags)&^extents)))
 }
 
 // describeFileSystem answers statfs(2) on the sandbox's overlay as for a disk that

@@ -214,7 +214,7 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 	case call.number == unix.SYS_SETHOSTNAME:
 		return h.setHostname(caller, call.arguments)
 	case call.number == unix.SYS_IOCTL:
-		return h.setInodeFlags(caller, call.arguments)
+		return h.answerInodeFlags(caller, call.arguments)
 	case call.number == unix.SYS_OPENAT && call.arguments[2]&unix.O_DIRECTORY != 0:
 		// w lists /proc, but shows only the processes of terminals.
 		if path.Clean(caller.readPath(call.arguments[1])) == "/proc" && caller.getName() != "w" {

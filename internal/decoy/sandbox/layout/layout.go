@@ -29,6 +29,7 @@ const shadowGID, utmpGID = 42, 43
 const hostsFormat = `127.0.0.1	localhost
 127.0.1.1	%s
 
+# The following lines are desirable for IPv6 capable hosts
 ::1     localhost ip6-localhost ip6-loopback
 ff02::1 ip6-allnodes
 ff02::2 ip6-allrouters

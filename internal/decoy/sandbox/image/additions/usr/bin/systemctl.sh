@@ -40,7 +40,7 @@ load_unit() {
 	[[ $name == sshd ]] && name=ssh
 	unit=$name
 	[[ $unit == *.@(timer|socket|target|path|mount) ]] || unit+=.service
-	for candidate in {/lib,/etc}/systemd/system/{"${unit/@*./@.}","$unit"}; do
+	for candidate in {/lib,/usr/local/lib,/run,/etc}/systemd/system/{"${unit/@*./@.}","$unit"}; do
 		[[ -f $candidate ]] && path=$candidate
 	done
 	if [[ -f $state/$unit ]]; then
@@ -141,7 +141,8 @@ status)
 show)
 	for operand; do
 		load_unit "$operand" && load=loaded || load=not-found
-		for line in "MainPID=${pid:-0}" "Id=$unit" "Description=$(read_setting Description)" LoadState=$load ActiveState=$active SubState=$sub "FragmentPath=$path"; do
+		[[ $(read_setting ExecReload) ]] && can_reload=yes || can_reload=no
+		for line in "MainPID=${pid:-0}" "Id=$unit" "Description=$(read_setting Description)" LoadState=$load ActiveState=$active SubState=$sub CanReload=$can_reload "FragmentPath=$path"; do
 			[[ -z $properties || $properties, == *",${line%%=*},"* ]] || continue
 			[[ $value_only ]] && echo "${line#*=}" || echo "$line"
 		done
@@ -160,6 +161,11 @@ start | stop | kill | restart | reload | try-restart | reload-or-restart | force
 		[[ $verb == @(start|restart|reload-or-restart) ]] && start_unit
 	done ;;
 *)
+	for operand; do
+		[[ $verb == @(enable|disable) && $operand != */* ]] && ! load_unit "$operand" || continue
+		echo "Failed to $verb unit: Unit file $unit does not exist." >&2
+		exit 1
+	done
 	for index in "${!arguments[@]}"; do [[ ${arguments[index]} == --now ]] && unset 'arguments[index]'; done
 	(SYSTEMD_OFFLINE=1 exec -a systemctl $files "${arguments[@]}") || exit
 	[[ $now && $verb == enable ]] && exec "$0" start "$@"
