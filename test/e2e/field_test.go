@@ -8,15 +8,29 @@ import (
 	"maps"
 	"net/netip"
 	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
 )
 
-var fieldSessionPath = flag.String("field-sessions", "testdata/field_sessions.jsonl", "model-written sessions in the shape of published honeypot logs")
+var (
+	fieldSessionPaths = flag.String("field-sessions", "testdata/field_sessions.jsonl,testdata/more_field_sessions.jsonl",
+		"files of model-written sessions in the shape of published honeypot logs")
+	fieldPlayer    = []string{"/usr/bin/python3", "testdata/field_sessions.py"}
+	fieldDownloads = fstest.MapFS{"sinkhole/_/get.sh": {Data: []byte("#!/bin/sh\necho downloaded\n")}}
+)
+
+// fieldResult is what fieldPlayer reports for a session.
+type fieldResult struct {
+	// Replies has an element for each completed step.
+	Replies, Surprises []string
+}
 
 // fieldSession is a line of that file. field_sessions.py interprets its steps.
 type fieldSession struct {
@@ -60,11 +74,14 @@ func TestFieldSessionsEscalateOnlyWhenTheyAct(t *testing.T) {
 	t.Parallel()
 	testenv.Require(t, os.Geteuid() == 0, "without root, slots do not follow the host model")
 	t.Parallel()
+	var wholeSessions []fieldSession
+	for path := range strings.SplitSeq(*fieldSessionPaths, ",") {
+		wholeSessions = append(wholeSessions, readJSONLines[fieldSession](t, path)...)
+	}
+	references := loadReferenceReplies(t, wholeSessions)
 	var sessions []fieldSession
 	addressCounts := map[string]int{}
-	for line := range bytes.Lines(readFile(t, *fieldSessionPath)) {
-		var whole fieldSession
-		testenv.RequireNoError(t, json.Unmarshal(line, &whole))
+	for _, whole := range wholeSessions {
 		prefix := whole
 		if end := slices.IndexFunc(whole.Steps, func(step map[string]any) bool { return step["phase"] != "observe" }); end >= 0 {
 			prefix.Steps = whole.Steps[:end]
@@ -76,9 +93,10 @@ func TestFieldSessionsEscalateOnlyWhenTheyAct(t *testing.T) {
 		}
 	}
 	c := startCluster(t, lab.Options{CheapCounts: addressCounts, ReturnTTL: time.Hour})
-	surprises := c.playFieldSessions(t, sessions)
+	testenv.RequireNoError(t, os.CopyFS(c.Directory, fieldDownloads))
+	results := c.playFieldSessions(t, sessions)
 	outcomes := c.readVisitOutcomes(t)
-	var leftEarly, stranded, surprised sessionShare
+	var leftEarly, stranded, surprised, unclean sessionShare
 	for index := 0; index < len(sessions); index += 2 {
 		prefix, whole := sessions[index], sessions[index+1]
 		prefixOutcome, outcome := outcomes[[2]netip.Addr{prefix.Source, prefix.Address}], outcomes[[2]netip.Addr{whole.Source, whole.Address}]
@@ -86,21 +104,25 @@ func TestFieldSessionsEscalateOnlyWhenTheyAct(t *testing.T) {
 		if !maps.Equal(outcome, map[string]bool{"cheap none": true}) {
 			stranded.addSession(whole, outcome == nil || outcome["cheap aborted"])
 		}
-		surprised.addSession(whole, len(surprises[index+1]) > 0)
-		for _, surprise := range surprises[index+1] {
-			t.Logf("%s: %s", whole.ID, surprise)
+		result := results[index+1]
+		findings := append(listFormDifferences(whole, result.Replies, references[whole.ID]), result.Surprises...)
+		surprised.addSession(whole, len(result.Surprises) > 0)
+		unclean.addSession(whole, len(findings) > 0)
+		for _, finding := range findings {
+			t.Logf("%s: %s", whole.ID, finding)
 		}
 	}
 	leftEarly.expectAtMost(t, 0.1, "left the emulator during reconnaissance")
 	stranded.expectAtMost(t, 0.01, "escalated but reached no full machine")
 	surprised.expectAtMost(t, 0.05, "got an unexpected or changed reply")
+	unclean.expectAtMost(t, 0.05, "got such a reply, or one whose form differs from the reference's")
 	if t.Failed() {
 		t.Logf("%s", c.RunCLI(t, "sessions", "aborts"))
 	}
 }
 
-// playFieldSessions makes each session a visit of its own, and returns its surprises.
-func (c *cluster) playFieldSessions(t *testing.T, sessions []fieldSession) (surprises [][]string) {
+// playFieldSessions makes each session a visit of its own, and returns its result.
+func (c *cluster) playFieldSessions(t *testing.T, sessions []fieldSession) []fieldResult {
 	defaultSource := netip.MustParseAddr("198.18.0.1")
 	source := defaultSource
 	for index := range sessions {
@@ -112,14 +134,26 @@ func (c *cluster) playFieldSessions(t *testing.T, sessions []fieldSession) (surp
 		}
 		session.User, session.Password, session.Address = cmp.Or(session.User, service.User), service.Password, service.Address
 	}
+	return runFieldPlayer(t, c.Command(lab.AttackerNamespace, fieldPlayer...), sessions)
+}
+
+func readJSONLines[T any](t *testing.T, path string) (values []T) {
+	for line := range bytes.Lines(readFile(t, path)) {
+		var value T
+		testenv.RequireNoError(t, json.Unmarshal(line, &value))
+		values = append(values, value)
+	}
+	return values
+}
+
+func runFieldPlayer(t *testing.T, command *exec.Cmd, sessions []fieldSession) (results []fieldResult) {
 	plan, err := json.Marshal(sessions)
 	testenv.RequireNoError(t, err)
-	command := c.Command(lab.AttackerNamespace, "/usr/bin/python3", "testdata/field_sessions.py")
 	command.Stdin, command.Stderr = bytes.NewReader(plan), t.Output()
 	output, err := command.Output()
 	testenv.RequireNoError(t, err)
-	testenv.RequireNoError(t, json.Unmarshal(output, &surprises))
-	return surprises
+	testenv.RequireNoError(t, json.Unmarshal(output, &results))
+	return results
 }
 
 // readVisitOutcomes returns the set of "TIER HANDOFF" of the connections from each source to each address.

@@ -1,4 +1,4 @@
-"""Plays the sessions of a JSON list on stdin, and prints a JSON list with the surprises of each."""
+"""Plays the sessions of a JSON list on stdin, and prints a JSON list with the replies and surprises of each."""
 
 import concurrent.futures
 import io
@@ -76,10 +76,13 @@ class SSHVisit:
 
     def run_command(self, command: str, stdin: bytes) -> str:
         with self.open_channel() as channel:
+            channel.set_combine_stderr(False)
             channel.exec_command(command)
             channel.sendall(stdin)
             channel.shutdown_write()
-            return channel.makefile("rb").read().decode("latin-1")
+            output: str = (channel.makefile("rb").read() + channel.makefile_stderr("rb").read()).decode("latin-1")
+            status = channel.recv_exit_status()
+            return f"{output}\nexit status {status}" if status else output
 
     def type_line(self, shell: paramiko.Channel, step: Record) -> str:
         for keys in re.findall(r"<[\w-]+>|.[^<]*", step["input"]):
@@ -125,7 +128,10 @@ class PostgresVisit:
 
     def run_step(self, step: Record) -> str:
         cursor = self.client.cursor()
-        cursor.execute(step["input"])
+        try:
+            cursor.execute(step["input"])
+        except (psycopg2.Error, pymysql.Error) as error:
+            return f"ERROR {error}"
         return "\n".join("\t".join(map(str, row)) for row in cursor.fetchall()) if cursor.description else "OK"
 
 
@@ -146,12 +152,12 @@ class SMTPVisit:
 
 def is_same_answer(command: str, first: str, second: str) -> bool:
     """Ignores the numbers that change on a real server too."""
-    pattern = r" *\d[\d.]* *" if re.search(r"\b(w|ps|uptime|loadavg|ifconfig)\b", command) else r"line \d+|\d+ root root +0 .* proc"
+    pattern = r" *(\d[\d.]*s?|\?) *" if re.search(r"\b(w|ps|uptime|loadavg|ifconfig)\b", command) else r"line \d+|\d+ root root +0 .* proc"
     return re.sub(pattern, "", first) == re.sub(pattern, "", second)
 
 
-def play_session(session: Record) -> list[str]:
-    """Returns each failed expectation, each repeated step whose answer changed, and any error."""
+def play_session(session: Record) -> Record:
+    """A surprise is a failed expectation, a repeated step whose answer changed, or an error."""
     surprises: list[str] = []
     outputs: list[str] = []
     try:
@@ -169,7 +175,7 @@ def play_session(session: Record) -> list[str]:
         visit.client.close()
     except Exception as error:
         surprises.append(f"step {len(outputs)} raised {error!r}")
-    return surprises
+    return {"replies": outputs, "surprises": surprises}
 
 
 def main() -> None:
