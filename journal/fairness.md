@@ -47,3 +47,10 @@ Alternating runs, times in ms:
 | Off | 75, 95, 254 | 314, 508, 881 | 541, 961, 2,054 | 0 |
 
 Admission cannot help if sessions that are already established become busy.
+
+## Endless output
+
+`yes` made a proxy log 190 MiB/s until the disks were nearly full. A fixed rate for every source would slow ordinary downloads,
+and a limit on input would slow the peak's uploads. So only output counts, against an allowance of 512 MiB for each source that
+outlives its connections. On a busy 32-core VM, the allowance took 7.4 s and the next 16 MiB took 4.1 s. A source has one
+allowance on each proxy.

@@ -97,3 +97,16 @@ So replays that are 1.5 times slower than the persona's latencies, with 10 ms ad
 until 5 s after the last of them. The threshold follows a lasting slowdown, doubling in 20 minutes. In virtual time, the median draw is
 160 ms in an overload and 4 ms a minute later. `timing.yaml` at scale 0.4, once beside the previous release on a busy 32-core VM, gave
 cheap against full KS statistics of 0.11 and 0.07, and the release 0.13 and 0.09; all four were inconclusive.
+
+## The classifier at a higher rate
+
+One run each of `timing.yaml` at scale 2 for 110 and 100 s, on an idle 32-core AMD EPYC VM. Both miss the limit of 0.6.
+
+| Condition | AUC, with 95% bounds | Cheap against full, KS |
+|---|---|---|
+| Steady load | 0.650, 0.629 to 0.671 | 0.05 and 0.07 |
+| From 14 s after 20 s at 14 times the load | 0.777, 0.760 to 0.794 | 0.29 |
+
+The cause of the first is unknown. In the second, some 900 sessions of the overload were still live, and a tenth of the cheap
+replies took under half of a full machine's time. One cause was found by reading: each draw is reduced by the timers' median lateness,
+which fell by only 2 µs a timer. It now halves while it is far above the samples. That change has a unit test, but was not measured.
