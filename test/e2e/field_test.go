@@ -71,7 +71,6 @@ func (s *sessionShare) expectAtMost(t *testing.T, limit float64, outcome string)
 
 // Each session is played twice: up to the end of its reconnaissance, and whole.
 func TestFieldSessionsEscalateOnlyWhenTheyAct(t *testing.T) {
-	t.Parallel()
 	testenv.Require(t, os.Geteuid() == 0, "without root, slots do not follow the host model")
 	t.Parallel()
 	var wholeSessions []fieldSession
