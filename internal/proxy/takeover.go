@@ -135,6 +135,7 @@ func (t *takeover) restoreReplica(ctx context.Context, stored *replica) (*relay,
 
 func (t *takeover) startSession(r *relay, state *checkpoint) {
 	r.startOwnership(t.ownerName)
+	r.machine.HandleTakeover()
 	timeout := r.settings.deployment.Sessions.LeaseGracePeriod
 	if r.transcript.Size() != state.transcriptSize {
 		r.machine.HandleTranscriptLoss()

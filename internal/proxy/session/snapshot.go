@@ -20,3 +20,9 @@ func (m *Machine) HandleTranscriptLoss() {
 		m.pinSession("the transcript was lost with the session's proxy")
 	}
 }
+
+// takeoverLegIDStep exceeds the legs that a lost proxy opened after its checkpoint.
+const takeoverLegIDStep = 1024
+
+// HandleTakeover keeps leg ids unique, since they name leases and slots on the decoys.
+func (m *Machine) HandleTakeover() { m.nextLegID += takeoverLegIDStep }
