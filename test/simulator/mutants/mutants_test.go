@@ -76,7 +76,7 @@ var mutants = []struct {
 	},
 	{
 		name: "replay of a slot that another connection used", invariant: "no state is rolled back",
-		replacement: labtest.Replacement{File: "internal/proxy/session/failover.go", Old: "!m.isSlotPrivate()", New: "false"},
+		replacement: labtest.Replacement{File: "internal/proxy/session/visit.go", Old: "return !m.visit.isShared", New: "return true"},
 	},
 	{
 		name: "pipelined input is not translated", invariant: "identifiers stay valid",
