@@ -112,7 +112,11 @@ func (e evictionSearch) weighSlot(other *slot) time.Duration {
 	if other.state < slotClaimed {
 		return time.Duration(other.id) // the newest has the least replay work to lose
 	}
-	return other.decoy.usage.WeighIdleTime(e.now.Sub(time.Unix(0, other.activityTime.Load())), other.source, e.requester.source)
+	idleTime := e.now.Sub(time.Unix(0, other.activityTime.Load()))
+	if other.state == slotIdle {
+		return idleTime // weighting would reset a busy source's visit between two of its connections
+	}
+	return other.decoy.usage.WeighIdleTime(idleTime, other.source, e.requester.source)
 }
 
 func (e evictionSearch) rankSlot(other *slot) evictionRank {

@@ -51,6 +51,8 @@ const (
 	penaltySlowHost = 8 * loadScale << iota
 	// A cheap decoy on the proxy's machine costs no packet on the network.
 	penaltyRemote
+	// A further session would leave departed visits less than a quarter of the decoy.
+	penaltyRetention
 	penaltyFailedBefore
 	penaltySharedMachine
 	penaltySharedAgent
@@ -155,6 +157,10 @@ func (m candidate) computeCost(now time.Time, request *Request, excluded []*memb
 		cost += preferenceMargin
 	}
 	cost |= healthPenalties[m.host.health.getState(now)]
+	if m.load.IdleCount > 0 && sessionCount >= limit-limit/4 {
+		// Occupancy replaces all lower costs, or the fastest decoy would fill to its limit.
+		cost = cost&^(penaltyRetention-1) | penaltyRetention | min(loadScale, loadScale*sessionCount/limit)
+	}
 	if m.Tier == protocol.Cheap && !m.host.agent.isLocal() {
 		cost |= penaltyRemote
 	}

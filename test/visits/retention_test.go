@@ -1,0 +1,74 @@
+package visits
+
+import (
+	"testing"
+	"time"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/lab"
+)
+
+// occupySlots keeps count escalated connections open, each from a source of its own.
+func (v visitor) occupySlots(count int) {
+	for index := range count {
+		v.withSource(100+index).openClient().expectLine(trigger, triggerReply)
+	}
+}
+
+func TestOldestDepartedVisitIsResetFirst(t *testing.T) {
+	t.Parallel()
+	const slotCount, connectionCount = 8, 5
+	c := startCluster(t, lab.Options{ProxyCount: 1, AgentCount: 1, FullCount: 1, FullSessionLimit: slotCount, CheapCounts: map[string]int{"ssh": 1 + connectionCount}})
+	newer := c.newVisitor(t, "ssh")
+	older := newer.withSource(1)
+	for range connectionCount { // from the source of newer
+		c.newVisitor(t, "ssh").openClient().expectLine(trigger, triggerReply)
+	}
+	for _, v := range []visitor{older, newer} {
+		v.expectOnce("echo content > /tmp/f; "+trigger, triggerReply)
+		time.Sleep(time.Second)
+	}
+	newer.occupySlots(slotCount - connectionCount - 1)
+	newer.expectOnce("cat /tmp/f", "content")
+	expectContains(t, older.runOnce("cat /tmp/f"), "No such file")
+}
+
+func TestDepartedVisitSurvivesWhileASlowerDecoyHasFreeSlots(t *testing.T) {
+	t.Parallel()
+	const slotCount = 24
+	// The proxy takes no latency sample from a pause of outageDuration.
+	const outageDuration, stallDuration = 1200 * time.Millisecond, 150 * time.Millisecond
+	c := startCluster(t, lab.Options{ProxyCount: 1, AgentCount: 2, FullCount: 2, FullSessionLimit: slotCount, CheapCounts: map[string]int{"ssh": 3}})
+	departed := c.newVisitor(t, "ssh")
+	runWhilePaused := func(node string, duration time.Duration, run func()) {
+		testenv.RequireNoError(t, c.Pause(node))
+		run()
+		time.Sleep(duration)
+		testenv.RequireNoError(t, c.Resume(node))
+	}
+	var shell *client
+	runWhilePaused("full-host-2", outageDuration, func() {
+		shell = departed.withSource(1).openClient()
+		shell.expectLine(trigger, triggerReply)
+	})
+	runWhilePaused("full-host-1", outageDuration, func() { departed.expectOnce("echo content > /tmp/f; "+trigger, triggerReply) })
+
+	t.Log("stalls raise the tail latency of full-host-1, so that the proxy prefers full-host-2")
+	for range 10 {
+		reply := make(chan string, 1)
+		runWhilePaused("full-host-1", stallDuration, func() {
+			go func() { reply <- shell.runLine("echo resumed") }()
+		})
+		expectEqual(t, <-reply, "resumed")
+	}
+	departed.occupySlots(slotCount)
+
+	t.Log("a copy of writes can evict, unlike the speculative followers of those connections")
+	for index := range 3 {
+		writer := departed.withSource(200 + index).openClient()
+		writer.runLine(irreproducibleLine)
+		writer.expectLine("echo copied > /tmp/f; echo written", "written")
+		writer.expectOnce("cat /tmp/f", "copied")
+	}
+	departed.expectOnce("cat /tmp/f", "content")
+}
