@@ -67,6 +67,38 @@ With these changes absent, `workloads/visits.yaml` had 75 of 75 unnoticed handof
 71 of 76 at 119, and 69 of 69 at 86. The five misses took 22 to 37 ms, mostly on the way to the full machine, within 2 s of a
 killed full host's restart. An earlier 81% did not recur.
 
+## A load run of twice `return_ttl`
+
+`workloads/field.yaml` at scale 0.1 for 21 minutes, on separate VMs, on a3bdc94, with six full decoys of 100 slots on two machines.
+One run:
+
+| Figure | Value |
+|---|---|
+| Unnoticed handoffs, of 2,005 | 80.6% (target 99%); 98.35% at 150 ms; 99.95% at 1 s |
+| Network floor, p50 and p99 | 4.6 and 15.3 ms |
+| Promise violations | 1, in 95 reads of state |
+| Idle SSH sessions closed without a fault | 4, among 185,537 sessions |
+| Slots with a connection, sampled every 40 s | about 450 of 600 |
+| Visits reset for lack of slots | 11,310 |
+
+The violation and the four closes were evictions. From about second 140 to 260, one machine's decoys had 86 to 100 slots in use
+and the other's 53 to 66. In selection, tail latency, CPU utilization and the slow-host penalty each outweigh the whole range of
+occupancy; the run did not record which of them applied.
+
+- The lost upload had been saved in a slot, which was reset 0.3 s after its close and 0.14 s before the next login. Its decoy had
+  93 slots in use. Visits that had left earlier outlived it: idle time was multiplied by the source's excess of slots, and
+  unescalated visits go first. The log does not tell these two apart.
+- The four sessions had idled for at least 30 s on decoys with 100 of 100 slots in use, and yielded by the fairness rule while the
+  other machine had about 120 slots without a connection. An agent does not know of other decoys' capacity.
+
+Now a decoy that has departed visits and three quarters in use ranks last, by occupancy alone, and departed visits of one rank go
+oldest first. With `return_ttl` 0 neither applies. The costs are more handoffs on a slower machine, and that a source with
+under half of an agent's slots can age out others' visits. The run was not repeated.
+
+Two problems remain. This workload needs far more slots than it has: in 28 resets around second 480, visits had been kept for 2 to
+26 s of their 600. And a request that reaches a decoy at its limit, through an old load report or because other hosts are overdue,
+still closes an idle client there. A refusal until the proxy has tried the other decoys would prevent that, and was not built.
+
 ## Logins
 
 The proxy asks the slot for one account. An ordinary administrator's session would need no new call, but fails once the
