@@ -308,3 +308,60 @@ On `d63f34e`, 120 further local faults (seed 7201) and a million schedules had n
 On `cfc17f5`, `go test ./test/simulator -v -schedules 1000000` found no violation with 1.2 million faults. The fuzz targets
 ran for ten minutes each before release 0.1.0, without a failing input.
 
+
+## After local log copies, takeover and visits
+
+Someone who wrote none of these features repeated the check, and then wrote the fixes below, except the one for orphaned
+sockets. Those have had no second reader. All runs were paced. Local ones shared the 32-core VM. `peak.yaml` ran on 11 VMs
+with 56 cores and 15% escalations a minute, and `visits.yaml` on 7 VMs with 14 cores. There, faults hit whole front machines
+and full hosts: power losses (also of all front machines), partitions, pauses of up to 36 s, and kills. No switch failed.
+
+| Workload, scale, seed or VMs | Product | Faults | Logged exchanges | Handoffs | Migrations | Violations |
+|---|---|---|---|---|---|---|
+| `peak`, 0.02, 8001 * | `176ffaa` | 48 | 17,506 | 34 | Not counted | 0 |
+| `visits`, 1, 8002 | `176ffaa` | 48 | 2,562 | 331 | Not counted | 0 |
+| `peak`, 0.02 | `176ffaa` | 7 drains, 7 rule flushes | 16,891 | 84 | Not counted | 0 |
+| `visits`, 1 | `176ffaa` | Drains | 1,913 | 246 | Not counted | 0 |
+| `visits`, 1, 8002 | `f098d10` | 48 | 2,595 | 346 | 36 | 1 (a) |
+| `peak`, 0.1, VMs | `3f599e3` | 11 | 160,121 | 749 | 1,456 | 0 |
+| `visits`, 1.5, VMs | `3f599e3` | 8 | 5,797 | 44 | 49 | 207 (b) |
+| `visits`, 1.5, 8003 | `90b5f9a` | 72 | 4,720 | 626 | 80 | 2 (c) |
+| `peak`, 0.02, 8001 * | `fb7b740` | 48 | 18,195 | 33 | 958 | 2 (d) |
+| `peak`, 0.1, VMs, 51 s late * | `fb7b740` | 7 | 134,421 | 754 | 830 | 0 |
+| `visits`, 1.5, VMs, 56 s late | `fb7b740` | 5 | 5,845 | 709 | 36 | 1 (e) |
+| `visits`, 1, 8002 | `237783a` | 48 | 2,588 | 346 | 33 | 0 |
+| `peak`, 0.1, VMs * | `237783a` | 9 | 156,307 | 688 | 898 | 1 (f) |
+| `visits`, 1.5, VMs | `237783a` | 7 | 5,949 | 772 | 50 | 0 |
+| `peak`, 0.02, 8001 | `894138c` with the reset fix below | 48 | 17,974 | 37 | 963 | 0 |
+
+An asterisk marks a run that fell short of its stated load. No run lost an acknowledged byte, let a packet escape, had a false
+handoff or an undecided vote, or ended with one copy of a record. A lost acknowledged byte used to be only counted, and is now a violation.
+
+| | Raw records | Verdict |
+|---|---|---|
+| a | A shell's slot was killed. A second connection began a new machine and wrote a file, while the shell replayed into a private slot and missed it | Product. The shell now closes (`TestFailoverDoesNotSplitAVisitThatStartedOver`) |
+| b | All sessions had two sources. Each time, another session of that visit wrote the same path in between | Generator: it scaled the default source count. Fixed |
+| c | The write reached a retained slot, whose host or agent was killed about 0.2 s after the logout | A real loss, within the documented limit that such a visit starts over. The checker stays strict |
+| d | One decoy had two legs with one number: the lost proxy's and its successor's. The second had all 29 commands | Product, without a wrong reply. A takeover now skips 1,024 numbers |
+| e | The agent logged the reset of that slot for scarcity 0.3 s after the logout, in the burst of overdue sessions | A real loss, by the documented eviction order |
+| f | "Malformed output": the log has the shell's exit signal `KILL` as its host died, and the client's answer 5 ms later. Its next write failed without sending a byte | Generator: it calls a write to a closed terminal a protocol error. Not fixed |
+
+### Sessions that hung instead of being reset
+
+The checker exempts a lost proxy's sessions, so it hid these. Each fault now reports `timeout_count`.
+
+- A former owner's orphaned sockets kept their tuples. With seed 8001, 25 clients hung, and 2 after that fix.
+- A former owner's gate, and the switch's fence, drop its resets even after the later owner has died. **On `237783a` this hung
+  14 SSH clients** after one partition, and all had changed proxy before. The commit "Let a former owner reset the flows of a lost
+  proxy" fixes it, and left no such hang with seed 8001; it has not run on VMs. I first blamed only the fence, and my first
+  test killed the proxy and passed without any fix. It needs a partition.
+
+### Open findings
+
+- The simulator passed 150,000 schedules on `176ffaa`. On `237783a`, seed 6178988 of 200,000 others **closes a session that could go on**.
+  After two decoy crashes, one partition of the proxy ends three leases at once. Each is promoted in turn, which reaches the limit of five failures.
+- A paused front machine keeps its flows for 30 s. In a pause of 13 s, 93 of its 523 clients timed out.
+- One lost machine's takeover saved 58 to 78% of its flows. While a second capture machine is paused or catching up, it rightly saves none.
+- Some flows get a segment without the timestamp option when their proxy is lost. The switch's challenge is such a segment.
+- With an MTU of 40,000, 346 connections of the late run saw an MSS of 20,480 instead of 19,974. Not diagnosed.
+- Under faults, only 55 to 85% of the risky script lines of `visits.yaml` reached three decoys. The cases that I read had a decoy host or agent down.
