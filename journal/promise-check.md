@@ -332,7 +332,7 @@ and full hosts: power losses (also of all front machines), partitions, pauses of
 | `visits`, 1, 8002 | `237783a` | 48 | 2,588 | 346 | 33 | 0 |
 | `peak`, 0.1, VMs * | `237783a` | 9 | 156,307 | 688 | 898 | 1 (f) |
 | `visits`, 1.5, VMs | `237783a` | 7 | 5,949 | 772 | 50 | 0 |
-| `peak`, 0.02, 8001 | `894138c` with the reset fix below | 48 | 17,974 | 37 | 963 | 0 |
+| `peak`, 0.02, 8001 * | `894138c` with the reset fix below | 48 | 17,974 | 37 | 963 | 0 |
 
 An asterisk marks a run that fell short of its stated load. No run lost an acknowledged byte, let a packet escape, had a false
 handoff or an undecided vote, or ended with one copy of a record. A lost acknowledged byte used to be only counted, and is now a violation.
@@ -361,7 +361,7 @@ The checker exempts a lost proxy's sessions, so it hid these. Each fault now rep
 - The simulator passed 150,000 schedules on `176ffaa`. On `237783a`, seed 6178988 of 200,000 others **closes a session that could go on**.
   After two decoy crashes, one partition of the proxy ends three leases at once. Each is promoted in turn, which reaches the limit of five failures.
 - A paused front machine keeps its flows for 30 s. In a pause of 13 s, 93 of its 523 clients timed out.
-- One lost machine's takeover saved 58 to 78% of its flows. While a second capture machine is paused or catching up, it rightly saves none.
+- One lost machine's takeover saved 58 to 77% of its flows. While a second capture machine is paused or catching up, it rightly saves none.
 - Some flows get a segment without the timestamp option when their proxy is lost. The switch's challenge is such a segment.
 - With an MTU of 40,000, 346 connections of the late run saw an MSS of 20,480 instead of 19,974. Not diagnosed.
 - Under faults, only 55 to 85% of the risky script lines of `visits.yaml` reached three decoys. The cases that I read had a decoy host or agent down.
