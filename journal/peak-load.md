@@ -3,7 +3,7 @@
 ## Problem
 
 `peak.yaml` at scale 1 should give 99.5% unnoticed handoffs and 5 ms of added delay at p99. Release 0.1.0 gave
-23.7, 29.6 and 27.7%, and 143 to 228 ms, on 58 VMs. [Performance](../docs/performance.md#peak-load) has the current runs.
+23.7, 29.6 and 27.7%, and 143 to 228 ms, on 58 VMs. [Figures of cf83a1b](performance-of-cf83a1b.md#peak-load) has the runs after this work.
 
 ## Getting a valid run
 
