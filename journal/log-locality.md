@@ -96,3 +96,17 @@ saturated before slots were reused. The last three mixed full hosts of 4 and 8 c
 | 4 | A voter was sent a terminal's keys before its prompt, so its journal filed each reply one command late. Terminals are replayed in lockstep again. |
 | 6 late syncs | A voter's journal listed two pipelined commands in the order of their replies. The checker paired them with the wrong inputs, which moved a clock offset by 75 ms. With matching commands only, the same evidence has none. |
 | 38, same run | The lab started 40 s late, and the reducer keeps only connections within 30 s of their schedule. The three sessions examined were 32 to 37 s late. Their records were dropped, so they are unchecked. |
+
+## More cores do not remove the tail
+
+| Whole peak, unpaced | Commit | Unnoticed | Note |
+|---|---|---|---|
+| 440 cores | 2f98b4e | 99.49% of 4,935 | Invalid: an attacker's VM was lost with its evidence |
+| 440 cores | 2f98b4e | 99.49% of 5,123 | 26 misses, where 25 pass |
+| 504 cores | fb7b740 | 99.20% of 5,125 | 41 misses on 23 proxies; three proxies had a p99 over 130 ms |
+
+Two other attempts were aborted, for a lost VM and a late start. The 504-core run first showed 8,613 violations, because
+nine hosts' evidence had been left out of the merge; with it there are none.
+
+The misses that remain are spread over proxies and full hosts, and most of those examined took 20 to 40 ms. The floor's
+own p99 is 15 ms. Not built: sending a trigger to two full hosts, which would hide one machine's stall.
