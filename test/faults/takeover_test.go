@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
@@ -192,5 +193,17 @@ func TestSessionsReturnToAFormerOwner(t *testing.T) {
 		c.RunCLI(t, "health", owner, "--wait", "1m")
 		testenv.WaitUntil(t, owner+" has no session", func() bool { return c.readProxyGauge(owner, "sessions_active") == 0 })
 	}
+	c.checkHistories(clients...)
+}
+
+// The switch drops a former owner's resets only while the flow has a later owner.
+func TestFormerOwnerResetsTheSessionsOfALostProxy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{Sessions: config.Sessions{DisableTakeover: true}})
+	clients := c.startOnFirstProxy(4)
+	c.RunCLI(t, "drain", "proxy-1", "--wait")
+	c.RunCLI(t, "drain", "proxy-1", "--undo")
+	testenv.RequireNoError(t, c.Partition("proxy-2"))
+	requireDisconnects(t, clients)
 	c.checkHistories(clients...)
 }

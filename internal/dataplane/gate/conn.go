@@ -248,6 +248,9 @@ func (c *Conn) Close() error {
 		isOwner := c.freeze.saved == nil && !c.isAbandoned
 		if isOwner {
 			c.flow.state.dropSegments(0)
+		} else {
+			// Only the close is silent. If the next owner is lost, this kernel may have to reset the peer.
+			defer c.flow.state.dropSegments(0)
 		}
 		if isOwner && c.isSilenced && !c.resetsOnClose.Load() {
 			_ = c.socket.SetLinger(-1) // It fails only for a closed socket.

@@ -145,6 +145,7 @@ func callProxy[Request any](ctx context.Context, client *rpc.Client, method rpc.
 // whatever its number, and passes stateful firewalls.
 func (s *flowSwitch) challengeFlows(ctx context.Context, lost flowtable.Proxy, flows []Flow) {
 	for range challengeCount {
+		s.allowResets(flows)
 		isChallenged := NewFlowSet(flows)
 		for _, flow := range flows {
 			// A failed send is repeated like a lost one.
@@ -158,6 +159,27 @@ func (s *flowSwitch) challengeFlows(ctx context.Context, lost flowtable.Proxy, f
 			return
 		}
 		flows = slices.DeleteFunc(listFlowsOf(lost), func(flow Flow) bool { return !isChallenged[flow] })
+	}
+}
+
+// allowResets passes the resets of the proxies that now get flows, which may be
+// their former owners.
+func (s *flowSwitch) allowResets(flows []Flow) {
+	const keysPerTransaction = 512
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	installed := s.installed.Load()
+	if len(installed.buckets) == 0 {
+		return
+	}
+	var keys [][]byte
+	for _, flow := range flows {
+		keys = append(keys, buildOwnerKey(getPeer(installed.buckets[computeBucket(installed.table.Services, flow)]).getMark(), flow))
+	}
+	for group := range slices.Chunk(keys, keysPerTransaction) {
+		if err := s.tunnel.table.SwapKeys(buildFormerOwners(), nil, group); err != nil {
+			slog.Error("some flows of a lost proxy may get no reset", "error", err)
+		}
 	}
 }
 
