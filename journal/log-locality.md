@@ -99,11 +99,12 @@ saturated before slots were reused. The last three mixed full hosts of 4 and 8 c
 
 ## More cores do not remove the tail
 
-| Whole peak, unpaced | Commit | Unnoticed | Note |
+| Whole peak, unpaced unless stated | Commit | Unnoticed | Note |
 |---|---|---|---|
 | 440 cores | 2f98b4e | 99.49% of 4,935 | Invalid: an attacker's VM was lost with its evidence |
 | 440 cores | 2f98b4e | 99.49% of 5,123 | 26 misses, where 25 pass |
 | 504 cores | fb7b740 | 99.20% of 5,125 | 41 misses on 23 proxies; three proxies had a p99 over 130 ms |
+| 224 cores, paced | 237783a | 98.82% of 5,090 | The lab was ready 22 s into the warm-up |
 
 Two other attempts were aborted, for a lost VM and a late start. The 504-core run first showed 8,613 violations, because
 nine hosts' evidence had been left out of the merge; with it there are none.
