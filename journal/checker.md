@@ -111,3 +111,9 @@ of the SSH, SMTP and Modbus scripts of `peak.yaml` at scale 0.05 (74 handoffs, s
 By handoff count that extrapolates to about 70 MB at scale 1, before the sample. The true figure
 should be lower, because few addresses at scale 0.05 make other sessions look like escalating
 ones. It has not been measured.
+
+## A stalled machine can skip a short run
+
+`TestBrokenBuildsFail` failed once beside the benchmark of 60 stand-ins, at a load average over 90. A run on one host
+fixes its start time 1 s ahead, and then starts its child processes. That took about 9 s, so the 6 s workload was over. The report
+said "invalid", with no exchanges. Not done yet: choose the start time after the children are ready.
