@@ -117,6 +117,9 @@ func (m *Machine) deliverOutputs() {
 			if m.tier == protocol.Cheap {
 				m.inspectOutput(x, output)
 			}
+			if !m.admitOutput(output) {
+				break
+			}
 			if releaseTime := m.getReleaseTime(x, output); m.now < releaseTime {
 				m.scheduleWakeup(releaseTime)
 				break

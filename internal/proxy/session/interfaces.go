@@ -137,6 +137,8 @@ type Options struct {
 	Returning bool
 	// Retention keeps a slot that holds the attacker's changes.
 	Retention bool
+	// Visit, if not nil, applies with Retention.
+	Visit VisitRecord
 	// Reservation permits a full follower before the first input.
 	Reservation bool
 	// Pacing delays a cheap decoy's replies to the full machine's latency.
