@@ -85,7 +85,7 @@ func checkLongScript(g *target) {
 }
 
 func checkTypeAhead(g *target) {
-	output := g.run(g.newSSHCommand("ssh", "-tt", "target"), strings.NewReader("sleep 1\ncat /proc/version\nfactor 91\nexit\n"))
+	output := g.run(g.newSSHCommand("ssh", "-tt", "target"), strings.NewReader("head -n 1\na\ncat /proc/version\nfactor 91\nexit\n"))
 	if !strings.Contains(output, "Linux version") || !strings.Contains(output, "91: 7 13") {
 		g.t.Errorf("the lines that were typed during a command printed %q", output)
 	}

@@ -99,7 +99,7 @@ func TestBackgroundJobsMatchSandbox(t *testing.T) {
 	}
 	repeatUntil("ps -p $! -o comm=; kill -0 $!; echo $?", "sleep\r\n")
 	pair.expectExact(typeLine("sleep 2   >/dev/null 2>&1 & cd /tmp"))
-	repeatUntil("sleep 0.2", "Done")
+	repeatUntil("sleep 0", "Done")
 }
 
 func TestUnsupportedInputIsFlaggedOnTheFirstOutput(t *testing.T) {

@@ -1,6 +1,17 @@
 package shell
 
-import "context"
+import (
+	"context"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/protocol"
+)
+
+// probedConn exposes the Probe method of a session that Conn wraps.
+type probedConn struct {
+	protocol.Conn
+	decoy.Prober
+}
 
 // Probe implements decoy.Prober. A command that waits does not hold the mutex.
 func (s *session) Probe(context.Context) error {

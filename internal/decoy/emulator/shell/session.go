@@ -68,7 +68,7 @@ func (e emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 	})
 	s.queueOutput(shell.NewGreeting())
 	s.markImmediate(0, 0)
-	return shell.DeferCloses(s), nil
+	return probedConn{shell.DeferCloses(s), s}, nil
 }
 
 func (s *session) Write(inputs ...protocol.Message) error {

@@ -35,6 +35,7 @@ func (s *interpreter) startJob(statement *syntax.Stmt) {
 	processes := s.startPipeline(s.listStages(statement), files)
 	s.createGroup(processes)
 	last := processes[len(processes)-1]
+	last.IsJob = true
 	if s.status, s.backgroundPID = 0, last.PID; s.hasJobControl {
 		number := 1
 		if len(s.jobs) > 0 {

@@ -21,6 +21,9 @@ const (
 	inputBudget = 512 << 20
 	// StepCost is the charge for a command, or for a file that a program visits.
 	StepCost = 16 << 10
+	// sleepTimeLimit bounds the time for which sleeps delay the replies of one
+	// session, because each replay takes that time again.
+	sleepTimeLimit = 200 * time.Millisecond
 )
 
 // Process is an emulated process.
@@ -39,6 +42,8 @@ type Process struct {
 	Terminal *Terminal
 	// GroupID is the process group.
 	GroupID int
+	// IsJob is true if the parent does not wait for the process.
+	IsJob bool
 
 	// Status is the value of $? once HasExited is true.
 	Status    int
@@ -158,11 +163,28 @@ func (p *Process) WaitForExit(child *Process) int {
 	return child.Status
 }
 
-// Sleep blocks for duration.
+// Sleep blocks for duration. Past sleepTimeLimit it first escalates, so that a
+// full machine runs the command from its start.
 func (p *Process) Sleep(duration time.Duration) {
+	if p.delaysReply() {
+		p.EscalateUnless(duration <= sleepTimeLimit-p.sleepTime)
+		p.sleepTime = min(p.sleepTime+duration, sleepTimeLimit)
+	}
 	start := time.Now()
 	defer time.AfterFunc(duration, p.wake).Stop()
 	p.WaitUntil(func() bool { return time.Since(start) >= duration })
+}
+
+// delaysReply reports whether a parent waits for p, or a reader for the end of its output.
+func (p *Process) delaysReply() bool {
+	return !p.IsJob || slices.ContainsFunc([]int{Stdin, Stdout, Stderr}, func(descriptor int) bool {
+		switch p.Files[descriptor].(type) {
+		case DiskFile, *Queue:
+			return false
+		default:
+			return !p.IsTerminal(descriptor)
+		}
+	})
 }
 
 // IsAlive reports whether the process was not killed, and its command not refused.

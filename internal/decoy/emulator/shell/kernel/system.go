@@ -47,6 +47,8 @@ type System struct {
 	firstPID, lastPID int
 	// budget is the work that is left for the current input, in bytes.
 	budget int
+	// sleepTime is the used part of sleepTimeLimit.
+	sleepTime time.Duration
 }
 
 // NewSystem returns the host that binding describes. When a timer expires, it

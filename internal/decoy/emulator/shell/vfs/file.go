@@ -140,6 +140,7 @@ func (f *File) WriteAt(offset int64, data text.Text) error {
 		}
 	}
 	f.fileSystem.saveNode(node)
+	f.fileSystem.environment.MarkPersistent()
 	overlap := int(min(node.Size-offset, int64(data.Len())))
 	if overlap > 0 {
 		node.content.overwriteData(&f.fileSystem.quota, f.fileSystem.changes, offset, data.Data[:overlap])
@@ -185,6 +186,7 @@ func (f *File) Truncate(size int64) error {
 		stored.summary = nil
 		f.setSize(size)
 	}
+	f.fileSystem.environment.MarkPersistent()
 	return nil
 }
 
