@@ -12,8 +12,10 @@ func IsDeterministic(protocolName string, input protocol.Message) bool {
 	case "ssh":
 		return isDeterministicShellInput(input)
 	case "postgres", "mysql":
-		return isDeterministicSQL(input.Command)
-	case "smtp", "modbus", "s7comm": // their state is an envelope, or the values that were written
+		return isDescribedByCommand(protocolName, input) && isDeterministicSQL(input.Command)
+	case "s7comm":
+		return s7Reader.MatchString(input.Command) || !s7UserData.MatchString(input.Command)
+	case "smtp", "modbus": // their state is an envelope, or the values that were written
 		return true
 	default:
 		return false

@@ -42,3 +42,10 @@ func TestInterruptsAndUnknownProtocols(t *testing.T) {
 	}
 	checkCommands(t, "telnet", false, "id")
 }
+
+func TestHiddenVolatileValues(t *testing.T) {
+	checkCommands(t, "ssh", false, "printf '%(%s)T' -1 > /tmp/f", `printf "$format" -1 > /tmp/f`, "mktemp --suffix=.sh | tee /tmp/f", "ln -s $A$B /tmp/p",
+		"cp $A$B/uptime /tmp/u", "cat < $A > /tmp/u", `cp $'/pro\x63/uptime' /tmp/u`, "cd /pro?", "cd $A", "cat {/dev/null,/proc/uptime} > /tmp/u")
+	checkCommands(t, "s7comm", false, "0001120411470200")
+	checkCommands(t, "s7comm", true, "0001120411470100", "0501")
+}

@@ -10,24 +10,44 @@ import (
 	"decoysplice/internal/protocol/shell"
 )
 
+// compoundContexts are the prefixes and suffixes that complete one line of a compound command.
+var compoundContexts = [][2]string{
+	{"", ""}, {"", "\n:\nfi"}, {"", "\nthen :\nfi"}, {"if :\n", "\n:\nfi"}, {"if :; then :\n", "\n:\nfi"}, {"if :; then :\n", ""},
+	{"", "\n:\ndone"}, {"", "\ndo :\ndone"}, {"while :\n", "\n:\ndone"}, {"while :; do :\n", ""},
+}
+
 // IsReadOnly reports whether input is known to change nothing that another
-// connection can read.
+// connection can read, whatever the state of the machine.
 func IsReadOnly(protocolName string, input protocol.Message) bool {
 	switch {
+	case input.Kind < protocol.FirstKind && !input.Has(protocol.Submit):
+		return input.Kind != protocol.KindRaw
+	case protocolName == "postgres" || protocolName == "mysql":
+		return isDescribedByCommand(protocolName, input) && (!input.Has(protocol.Submit) || isReadOnlySQL(input.Command))
 	case protocolName == "ssh" && input.Kind == shell.KindSFTP:
 		return shell.IsSFTPReadOnly(input.Data)
 	case !input.Has(protocol.Submit):
-		return input.Kind != protocol.KindRaw
+		return true
 	case protocolName == "ssh":
-		effects := inspectLine(input.Command)
-		return input.Kind == shell.KindSubsystem || !effects.isUnknown && !effects.writesFile
-	case protocolName == "postgres" || protocolName == "mysql":
-		return isDeterministicSQL(input.Command) && !slices.ContainsFunc(strings.Split(strings.ToLower(input.Command), ";"), func(statement string) bool {
-			return !sqlReader.MatchString(statement) || sqlStore.MatchString(statement)
-		})
+		return input.Kind == shell.KindSubsystem || isReadOnlyLine(input.Command)
+	case protocolName == "modbus":
+		return modbusReader.MatchString(input.Command)
 	default:
-		return false
+		return protocolName == "s7comm" && s7Reader.MatchString(input.Command)
 	}
+}
+
+func isReadOnlyLine(line string) bool {
+	continuesPipeline := strings.HasSuffix(strings.TrimSpace(line), "|") // The next line may be "sh".
+	return !continuesPipeline && slices.ContainsFunc(compoundContexts, func(context [2]string) bool {
+		completed := context[0] + line + context[1]
+		file := parseLine(completed)
+		if file == nil {
+			return false
+		}
+		effects := inspectSyntax(completed, file)
+		return !effects.isUnknown && !effects.writesFile
+	})
 }
 
 // StoresVolatileValue reports whether input, which an emulator has answered, may
@@ -42,8 +62,7 @@ func StoresVolatileValue(protocolName string, input protocol.Message) bool {
 		return strings.ContainsAny(input.Command, "$`")
 	}
 	return slices.ContainsFunc(file.Stmts, func(statement *syntax.Stmt) bool {
-		effects := lineEffects{line: input.Command}
-		syntax.Walk(statement, effects.inspectNode)
+		effects := inspectSyntax(input.Command, statement)
 		return (effects.isWriter || effects.isUnknown) && (effects.isVolatile || strings.Contains(effects.getSource(statement, statement), "random"))
 	})
 }

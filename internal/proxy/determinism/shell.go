@@ -2,9 +2,7 @@ package determinism
 
 import (
 	"bytes"
-	"path"
 	"regexp"
-	"slices"
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
@@ -17,25 +15,16 @@ import (
 const lineSizeLimit = 8192
 
 var (
-	// pureReaders change nothing, and print what their arguments and input determine.
-	pureReaders = strings.Fields(`: [ base64 basename cat cut dirname echo exit false grep head id md5sum nproc pwd
-		seq sha1sum sha256sum sleep tail test tr true uname wc which whoami factor`)
-	// volatileReaders change nothing, and print clocks, gauges or process tables.
-	volatileReaders = strings.Fields("df du free last ls lscpu netstat ps ss stat uptime w who")
-	// writers make the changes that their arguments and input determine.
-	writers = strings.Fields("cd chmod chown cp ln mkdir mktemp mv printf rm rmdir tee touch unset")
-	// shellWriters are the writers that change only their own shell.
-	shellWriters = strings.Fields("cd printf unset")
-	// restrictedCommands matches the harmless forms of other programs.
-	restrictedCommands = regexp.MustCompile(`^(hostname|env|date( \+\S+)?|crontab -l|awk '\{ ?print[ $0-9,]*\}'|(ba)?sh( -[is])?|scp( -[dprv])* -[ft]( --)? [\w./~-]+)$`)
-	// volatilePath matches a reference to the kernel's files. stablePaths are equal on every machine.
-	volatilePath = regexp.MustCompile(`\b(proc|sys|dev)\b|[*?[{].*/`)
-	stablePaths  = []string{"/dev/null", "/proc/sys/kernel/random/uuid", "/proc/cpuinfo", "/proc/version"}
+	// volatilePath matches a reference to the kernel's files. stablePathRemover removes those that are equal on every machine.
+	volatilePath      = regexp.MustCompile(`\b(proc|sys|dev)\b|[*?[{].*/`)
+	stablePathRemover = strings.NewReplacer("/dev/null", "", "/proc/sys/kernel/random/uuid", "", "/proc/cpuinfo", "", "/proc/version", "")
 	// volatileVariable matches the variables that bash itself changes.
 	volatileVariable = regexp.MustCompile(`^(S?RANDOM|SECONDS|EPOCH\w+|BASHPID|PPID|[$!_])$`)
 	// hookVariable matches the variables that make later commands run other code.
 	hookVariable = regexp.MustCompile(`^(PATH|PROMPT_COMMAND|PS\d|BASH_\w+|ENV|LD_\w+)$`)
-	// hookPath matches the files that do so.
+	// systemSearchPath matches the assignments to PATH that do not.
+	systemSearchPath = regexp.MustCompile(`^PATH="?((\$PATH|(/usr(/local)?)?/s?bin)\b:?)+\b"?$`)
+	// hookPath matches the files that make later commands run other code.
 	hookPath = regexp.MustCompile(`bashrc|profile|ld\.so|\b(s?bin|lib\w*)\b`)
 )
 
@@ -44,7 +33,7 @@ func isDeterministicShellInput(input protocol.Message) bool {
 	case input.Kind == shell.KindSignal:
 		return false
 	case input.Kind == shell.KindSFTP:
-		return !hookPath.MatchString(input.Command)
+		return !hookPath.MatchString(input.Command) && !strings.HasPrefix(input.Command, "sftp symlink")
 	case input.Has(protocol.Submit):
 		return isDeterministicLine(input.Command)
 	case input.Has(protocol.Interactive): // interrupts, completion and history
@@ -60,13 +49,21 @@ type lineEffects struct {
 	isUnknown, isVolatile, namesHook, isWriter bool
 	// writesFile excludes the writers that change only their own shell.
 	writesFile bool
+	// isUnbounded is set by a loop or a background job, whose progress no reply shows.
+	isUnbounded bool
+	// hasUnknownSource is set if the line may read a volatile value that it does not name.
+	hasUnknownSource bool
 }
 
 // isDeterministicLine accepts a line of known programs that does not both read
 // a volatile value and change state.
 func isDeterministicLine(line string) bool {
-	effects := inspectLine(line)
-	return !effects.isUnknown && (!effects.isWriter || !effects.isVolatile && !effects.namesHook)
+	file := parseLine(line)
+	if file == nil {
+		return false
+	}
+	effects := inspectSyntax(line, file)
+	return !effects.isUnknown && !effects.isUnbounded && (!effects.isWriter || !effects.isVolatile && !effects.hasUnknownSource && !effects.namesHook)
 }
 
 // parseLine returns nil for a line that is malformed or exceeds lineSizeLimit.
@@ -81,13 +78,9 @@ func parseLine(line string) *syntax.File {
 	return file
 }
 
-func inspectLine(line string) lineEffects {
-	file := parseLine(line)
-	if file == nil {
-		return lineEffects{isUnknown: true}
-	}
+func inspectSyntax(line string, node syntax.Node) lineEffects {
 	effects := lineEffects{line: line}
-	syntax.Walk(file, effects.inspectNode)
+	syntax.Walk(node, effects.inspectNode)
 	return effects
 }
 
@@ -100,55 +93,39 @@ var quoteRemover = strings.NewReplacer(`"`, "", `'`, "", `\`, "")
 func (e *lineEffects) inspectNode(node syntax.Node) bool {
 	switch node := node.(type) {
 	case nil, *syntax.File, *syntax.BinaryCmd, *syntax.Subshell, *syntax.Block, *syntax.IfClause, *syntax.CmdSubst, *syntax.Lit,
-		*syntax.SglQuoted, *syntax.DblQuoted, *syntax.ArithmExp, *syntax.ParenArithm, *syntax.DeclClause:
+		*syntax.SglQuoted, *syntax.DblQuoted, *syntax.ArithmExp, *syntax.ParenArithm, *syntax.DeclClause,
+		*syntax.CaseClause, *syntax.CaseItem, *syntax.TestClause, *syntax.BinaryTest, *syntax.UnaryTest, *syntax.ParenTest:
 	case *syntax.BinaryArithm:
 		e.isWriter = e.isWriter || strings.HasSuffix(node.Op.String(), "=")
 	case *syntax.Stmt:
-		e.isUnknown = e.isUnknown || node.Background || node.Coprocess
+		e.isUnbounded = e.isUnbounded || node.Background || node.Coprocess
+	case *syntax.ForClause, *syntax.WhileClause, *syntax.CStyleLoop:
+		e.isUnbounded = true
+	case *syntax.WordIter:
+		e.isUnknown = e.isUnknown || hookVariable.MatchString(node.Name.Value)
+	case *syntax.UnaryArithm:
+		e.isWriter = true
 	case *syntax.Redirect:
 		target := node.Word.Lit()
-		isDuplicate := node.Op == syntax.DplOut && (target == "1" || target == "2")
-		e.writesFile = e.writesFile || node.Op != syntax.RdrIn && target != "/dev/null" && !isDuplicate
+		isDuplicate := node.Op == syntax.DplOut && (target == "1" || target == "2" || target == "-")
+		e.hasUnknownSource = e.hasUnknownSource || node.Op == syntax.RdrIn && hasExpansion(node.Word.Parts)
+		e.writesFile = e.writesFile || node.Op != syntax.RdrIn && node.Op != syntax.WordHdoc && target != "/dev/null" && !isDuplicate
 		e.isWriter = e.isWriter || e.writesFile
 	case *syntax.Assign:
-		e.isWriter, e.isUnknown = true, e.isUnknown || node.Name == nil || hookVariable.MatchString(node.Name.Value)
+		e.isWriter = true
+		e.isUnknown = e.isUnknown || node.Name == nil || hookVariable.MatchString(node.Name.Value) && !systemSearchPath.MatchString(e.getSource(node, node))
 	case *syntax.ParamExp:
 		e.isWriter = e.isWriter || node.Exp != nil
 		e.isVolatile = e.isVolatile || node.Excl || node.Param == nil || volatileVariable.MatchString(node.Param.Value)
 	case *syntax.Word:
 		word := quoteRemover.Replace(e.getSource(node, node))
 		e.isVolatile = e.isVolatile || volatileVariable.MatchString(word)
-		if !slices.ContainsFunc(stablePaths, func(stable string) bool { return strings.Contains(word, stable) }) {
-			e.isVolatile, e.namesHook = e.isVolatile || volatilePath.MatchString(word), e.namesHook || hookPath.MatchString(word)
-		}
+		word = stablePathRemover.Replace(word)
+		e.isVolatile, e.namesHook = e.isVolatile || volatilePath.MatchString(word), e.namesHook || hookPath.MatchString(word)
 	case *syntax.CallExpr:
 		e.inspectProgram(node.Args)
 	default:
 		e.isUnknown = true
 	}
 	return true
-}
-
-func (e *lineEffects) inspectProgram(arguments []*syntax.Word) {
-	if len(arguments) == 0 {
-		return
-	}
-	name := arguments[0].Lit()
-	if directory := path.Dir(name); directory == "/bin" || directory == "/usr/bin" {
-		name = path.Base(name)
-	}
-	switch {
-	case slices.Contains(pureReaders, name):
-	case slices.Contains(volatileReaders, name):
-		e.isVolatile = true
-	case slices.Contains(writers, name):
-		e.isWriter, e.writesFile = true, e.writesFile || !slices.Contains(shellWriters, name)
-	case restrictedCommands.MatchString(e.getSource(arguments[0], arguments[len(arguments)-1])):
-		e.isWriter, e.isVolatile = e.isWriter || name == "scp", e.isVolatile || name == "date"
-		e.writesFile = e.writesFile || name == "scp" && !slices.ContainsFunc(arguments[:len(arguments)-1], func(word *syntax.Word) bool { return word.Lit() == "-f" })
-		// Only a channel's own shell has its stdin reported as commands.
-		e.isUnknown = e.isUnknown || strings.HasSuffix(name, "sh") && !restrictedCommands.MatchString(e.line)
-	default:
-		e.isUnknown = true
-	}
 }

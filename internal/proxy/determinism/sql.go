@@ -4,7 +4,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/mysql"
+	"decoysplice/internal/protocol/postgres"
+	"decoysplice/internal/protocol/sqlwire"
 )
+
+const mysqlCommandStatistics, mysqlCommandSetOption = 0x09, 0x1b
 
 var (
 	// sqlQuoted matches a string or a quoted name. Their other forms contain one of sqlUnknownText.
@@ -13,36 +20,75 @@ var (
 	sqlReader      = regexp.MustCompile(`^\s*($|(select|show|describe|begin|start|commit|rollback|use)\b)`)
 	sqlWriter      = regexp.MustCompile(`^\s*(select|insert|update|delete|set|drop|truncate|create (temp(orary)? )?(table|index|database|schema))\b`)
 	sqlStore       = regexp.MustCompile(`\binto\b|:=`)
+	// sqlLeadingComment matches the comment with which a driver names itself. MySQL runs one that has a "!".
+	sqlLeadingComment = regexp.MustCompile(`^/\*[^*!]*[^*!/]\*/`)
+	// sqlSessionWriter matches statements that change only their session, unless they match sqlServerScope.
+	sqlSessionWriter = regexp.MustCompile(`^\s*(set|reset|discard|deallocate|savepoint|release|end|abort|create temp(orary)? table)\b`)
+	sqlServerScope   = regexp.MustCompile(`\b(global|persist\w*|password|default role|statement|master|slave|replica|query cache|next value)\b`)
 	// sqlVolatile also matches the types that turn a parameter or a default into a clock value.
 	sqlVolatile = regexp.MustCompile(`@@|\b(now|today|tomorrow|yesterday|current_\w+|local(time\w*)|utc_\w+|\w*time(stamp)?(tz)?|date|` +
-		`\w*uuid\w*|rand(om)?|connection_id|tablesample|pg_\w+|\w+_schema)\b`)
+		`\w*uuid\w*|rand(om)?|connection_id|tablesample|inet_\w+|pg_\w+|\w+_schema)\b`)
 	// sqlCall matches a name before a parenthesis, and the keyword that makes it a table's.
 	sqlCall = regexp.MustCompile("\\b(into |table |exists )?([\\w.]+)[\"`]?\\s*\\(")
 	// pureCalls change nothing. sqlVolatile matches those whose result varies.
 	pureCalls = strings.Fields(`values in and or not where select from as key varchar char int decimal numeric count sum min max
 		upper lower length concat coalesce version database current_database user now uuid gen_random_uuid rand random
-		connection_id pg_backend_pid`)
+		connection_id pg_backend_pid current_user current_schema current_setting schema session_user system_user
+		inet_server_addr inet_server_port inet_client_addr pg_is_in_recovery pg_postmaster_start_time`)
+	knownMySQLCommands = []uint64{
+		mysql.CommandQuit, mysql.CommandInitDatabase, mysql.CommandQuery, mysql.CommandFieldList, mysqlCommandStatistics, mysql.CommandProcessInfo,
+		mysql.CommandPing, mysql.CommandChangeUser, mysql.CommandPrepare, mysql.CommandExecute, mysql.CommandSendLongData, mysql.CommandCloseStatement,
+		mysql.CommandResetStatement, mysqlCommandSetOption, mysql.CommandFetch, mysql.CommandResetConnection, mysql.CommandBulkExecute,
+	}
 )
+
+// isDescribedByCommand reports whether input runs nothing but its Command. That of a
+// fragmented frame is only a prefix, and some requests have none.
+func isDescribedByCommand(protocolName string, input protocol.Message) bool {
+	switch {
+	case input.Kind == sqlwire.KindFirstFragment:
+		return false
+	case protocolName == "postgres" && input.Kind == postgres.KindFrame:
+		frameType, _ := postgres.OpenFrame(input.Data)
+		return frameType != postgres.TypeFunctionCall
+	case protocolName == "mysql" && input.Kind == mysql.KindCommand:
+		return slices.Contains(knownMySQLCommands, mysql.OpenPacket(input.Data).ReadUint(1))
+	default:
+		return true
+	}
+}
 
 // isDeterministicSQL accepts statements that only read, or that write no volatile value.
 func isDeterministicSQL(command string) bool {
-	command = strings.Join(strings.Fields(strings.ToLower(command)), " ")
+	return matchesAllStatements(command, func(statement string) bool {
+		return isReadingStatement(statement) || sqlWriter.MatchString(statement) && !sqlVolatile.MatchString(statement)
+	})
+}
+
+// isReadOnlySQL accepts statements that change at most their own session.
+func isReadOnlySQL(command string) bool {
+	return matchesAllStatements(command, func(statement string) bool {
+		return isReadingStatement(statement) || sqlSessionWriter.MatchString(statement) && !sqlServerScope.MatchString(statement)
+	})
+}
+
+func isReadingStatement(statement string) bool {
+	return sqlReader.MatchString(statement) && !sqlStore.MatchString(statement)
+}
+
+// matchesAllStatements is false if command has text or a call that is not known.
+func matchesAllStatements(command string, isMatch func(statement string) bool) bool {
+	command = sqlLeadingComment.ReplaceAllString(strings.Join(strings.Fields(strings.ToLower(command)), " "), "")
 	if sqlUnknownText.MatchString(command) {
 		return false
 	}
 	// Quoted text keeps its words, since 'now' is a clock value, and loses its punctuation.
 	command = sqlQuoted.ReplaceAllStringFunc(command, strings.NewReplacer(";", " ", "(", " ").Replace)
-	return !slices.ContainsFunc(strings.Split(command, ";"), isUnknownStatement)
+	return !slices.ContainsFunc(strings.Split(command, ";"), func(statement string) bool { return hasUnknownCall(statement) || !isMatch(statement) })
 }
 
-func isUnknownStatement(statement string) bool {
-	for _, call := range sqlCall.FindAllStringSubmatch(statement, -1) {
-		if call[1] == "" && !slices.Contains(pureCalls, call[2]) {
-			return true
-		}
-	}
-	if sqlReader.MatchString(statement) && !sqlStore.MatchString(statement) {
-		return false
-	}
-	return !sqlWriter.MatchString(statement) || sqlVolatile.MatchString(statement)
+func hasUnknownCall(statement string) bool {
+	return slices.ContainsFunc(sqlCall.FindAllStringSubmatch(statement, -1), func(call []string) bool {
+		return call[1] == "" && !slices.Contains(pureCalls, strings.TrimPrefix(call[2], "pg_catalog."))
+	})
 }
