@@ -102,7 +102,8 @@ type Message struct {
 	Flags   Flags
 	// Data has at most MaxDataSize bytes; adapters split longer frames.
 	Data []byte
-	// Command is the text that rules match. It is set on Submit inputs.
+	// Command is the text that rules match. It is set on Submit inputs. On the
+	// refusal of a shell command it is a result of DescribeRefusal, or empty.
 	Command string
 	// Fields lists the volatile ranges of Data that an emulator reports.
 	Fields []Field

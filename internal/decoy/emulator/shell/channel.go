@@ -24,6 +24,7 @@ type channel struct {
 	// isRefused is set if a refusal ended the program.
 	isRefused bool
 	shellName string
+	command   kernel.Command
 
 	// process is nil until the program starts. terminal and sftp are optional.
 	process        *kernel.Process
@@ -53,6 +54,7 @@ func (c *channel) startProgram(request protocol.Message) {
 	}
 	switch command := string(request.Data); request.Kind {
 	case shell.KindExec:
+		system.BeginCommand(command)
 		c.process.Arguments = []text.Text{text.New("bash"), text.New("-c"), text.New(command)}
 		system.Start(c.process, func(p *kernel.Process) int { return bash.RunCommand(p, c.setup.Environment, command) })
 	case shell.KindShell:

@@ -1,8 +1,10 @@
 package shell
 
 import (
+	"slices"
 	"strings"
 
+	"decoysplice/internal/decoy/emulator/shell/kernel"
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
@@ -25,16 +27,29 @@ func (s *session) keepOutput() {
 // KeepOutput implements kernel.Owner.
 func (c *channel) KeepOutput() { c.session.keepOutput() }
 
+// GetCommand implements kernel.Owner.
+func (c *channel) GetCommand() *kernel.Command { return &c.command }
+
+// flagRefusal starts a new reply, since one message can describe only one refusal.
+func (c *channel) flagRefusal(description string) {
+	c.AddReplyFlags(protocol.Unsupported)
+	s, reply := c.session, c.listUnreadReply()
+	if index := slices.IndexFunc(reply, func(output protocol.Message) bool { return output.Channel == c.number }); index >= 0 {
+		reply[index].Command, s.outputSize = description, s.outputSize+len(description)
+	}
+	c.replyIndex = s.readCount + len(s.output)
+}
+
 // Refuse implements kernel.Owner with the failure of bash at the process limit,
 // or that of sftp-server for a system call that lacks resources.
-func (c *channel) Refuse() {
+func (c *channel) Refuse(description string) {
 	s := c.session
 	clear(s.output[s.checkpoint.messageCount:])
 	s.output, s.outputSize = s.output[:s.checkpoint.messageCount], s.checkpoint.size
 	if len(s.output) > 0 {
 		s.output[len(s.output)-1] = s.checkpoint.lastMessage
 	}
-	defer c.AddReplyFlags(protocol.Unsupported)
+	defer c.flagRefusal(description)
 	if c.sftp != nil {
 		s.queueOutput(shell.NewSFTPReply(c.number, c.sftp.FormatFailure()))
 		return

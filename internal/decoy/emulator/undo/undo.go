@@ -9,6 +9,8 @@ type Log struct {
 	inverses []func()
 	// saved holds the keys that SaveOnce has seen.
 	saved map[any]struct{}
+	// CommitCount counts the calls of Commit and Rollback.
+	CommitCount int
 }
 
 // Add makes Rollback call inverse.
@@ -53,7 +55,7 @@ func SetEntry[Key comparable, Value any](l *Log, entries map[Key]Value, key Key,
 }
 
 // Commit makes the changes permanent.
-func (l *Log) Commit() { *l = Log{} }
+func (l *Log) Commit() { *l = Log{CommitCount: l.CommitCount + 1} }
 
 // Rollback reverts the changes, newest first.
 func (l *Log) Rollback() {

@@ -32,28 +32,29 @@ func RunInteractive(p *kernel.Process, environment []string, mode string, readLi
 	s.ServeCommands()
 	for s.isInterrupted = false; s.canContinue(); s.isInterrupted = false {
 		s.reportFinishedJobs()
-		switch source, err := s.readCommand(readLine); {
+		switch command, err := s.readCommand(readLine); {
 		case errors.Is(err, ErrInterrupted):
 			s.status = statusInterrupted
 		case err != nil:
-			s.EscalateUnless(source == "")
+			s.EscalateUnless(command.source.Len() == 0)
 			s.runExit("exit", nil)
 		default:
-			s.runInputCommand(source)
+			s.runInputCommand(command)
 		}
 	}
 	return s.status
 }
 
-func (s *interpreter) readCommand(readLine LineReader) (source string, err error) {
-	for prompt := s.expandPrompt(); source == "" || s.needsMoreInput(source); prompt = text.New("> ") {
+func (s *interpreter) readCommand(readLine LineReader) (*pendingCommand, error) {
+	command, isComplete := &pendingCommand{}, false
+	for prompt := s.expandPrompt(); !isComplete; prompt = text.New("> ") {
 		line, err := readLine(prompt)
 		if err != nil {
-			return source, err
+			return command, err
 		}
-		source += line + "\n"
+		isComplete = s.addLine(command, line+"\n")
 	}
-	return source, nil
+	return command, nil
 }
 
 // hasHistoryExpansion reports whether bash would treat a "!" in source as an event.

@@ -68,6 +68,8 @@ type interpreter struct {
 	source                 string
 	lineOffset, lineNumber int
 	depth, loopDepth       int
+	// cutPoints belongs to the command that the channel's own shell runs.
+	cutPoints map[*syntax.Stmt]bool
 }
 
 // RunCommand is bash -c. environment holds the variables that the client sent.
@@ -85,29 +87,32 @@ func RunLogin(p *kernel.Process, environment []string) int {
 
 func (s *interpreter) runScript(script kernel.File) int {
 	s.ServeCommands()
-	pending := ""
+	pending := &pendingCommand{}
 	for line := range (&kernel.Reader{Process: s.Process, File: script}).Lines {
-		if pending += line.Data; s.needsMoreInput(pending) {
+		isComplete := s.addLine(pending, line.Data)
+		if !isComplete {
 			continue
 		}
 		s.runInputCommand(pending)
 		if s.isExiting {
 			return s.status
 		}
-		s.lineOffset, pending = s.lineOffset+strings.Count(pending, "\n"), ""
+		s.lineOffset, pending = s.lineOffset+strings.Count(pending.source.String(), "\n"), &pendingCommand{}
 	}
 	s.runInputCommand(pending)
 	return s.status
 }
 
-// runInputCommand runs source, which the shell has read from stdin.
-func (s *interpreter) runInputCommand(source string) {
-	isRefused := s.RunCommand(func() {
+// runInputCommand runs what the shell has read from stdin. The shell exits if
+// command has no known end, since its remaining lines must not run by themselves.
+func (s *interpreter) runInputCommand(command *pendingCommand) {
+	source := command.source.String()
+	isRefused := s.RunCommand(strings.TrimSuffix(source, "\n"), func() {
 		s.RequireSupport(!s.isInteractive || !hasHistoryExpansion(source))
 		s.runSource(source, false)
 	})
 	if isRefused {
-		s.status = StatusForkFailure
+		s.status, s.isExiting = StatusForkFailure, s.isExiting || command.isCutShort
 	}
 }
 
@@ -143,13 +148,6 @@ func (s *interpreter) parseSource(source string) (*syntax.File, error) {
 	return syntax.NewParser(syntax.Variant(language)).Parse(strings.NewReader(source), "")
 }
 
-// needsMoreInput reports whether source, which ends with a newline, is unfinished.
-func (s *interpreter) needsMoreInput(source string) bool {
-	line := strings.TrimSuffix(source, "\n")
-	_, err := s.parseSource(source)
-	return syntax.IsIncomplete(err) || len(source) < kernel.ValueSizeLimit && (len(line)-len(strings.TrimRight(line, `\`)))%2 == 1
-}
-
 // runSource runs complete commands. With isLast, the final one may replace the shell.
 func (s *interpreter) runSource(source string, isLast bool) {
 	// The parser skips these two characters, and bash does not.
@@ -161,6 +159,10 @@ func (s *interpreter) runSource(source string, isLast bool) {
 		return
 	}
 	s.source = source
+	if s.Parent == nil && s.IsRunningCommand(source) {
+		s.cutPoints = map[*syntax.Stmt]bool{}
+		addCutPoints(s.cutPoints, file.Stmts...)
+	}
 	s.runList(file.Stmts, isLast)
 }
 

@@ -56,6 +56,7 @@ func (s *interpreter) runStatement(statement *syntax.Stmt, at position) {
 	if !s.SpendBudget(kernel.StepCost) || !s.canContinue() {
 		return
 	}
+	s.reportStatement(statement)
 	s.saveState()
 	if statement.Negated || at == atListEnd && len(statement.Redirs) > 0 {
 		at = inList

@@ -24,8 +24,10 @@ type Owner interface {
 	AddReplyFlags(flags protocol.Flags)
 	// KeepOutput excludes the output so far from a later Refuse.
 	KeepOutput()
-	// Refuse replaces the output since KeepOutput with an Unsupported failure.
-	Refuse()
+	// GetCommand returns the owner's record of its running command.
+	GetCommand() *Command
+	// Refuse replaces the output since KeepOutput with an Unsupported failure, whose Command is description.
+	Refuse(description string)
 }
 
 // SetOwner attributes the following changes and new processes to owner.
@@ -51,6 +53,9 @@ func (s *System) MarkUnsupported() {
 	}
 	s.isRefusing = true
 	for _, p := range s.processes {
+		if p.owner == s.owner && p.isReady == nil && p.belongsToEarlierJob() {
+			s.owner.GetCommand().isRunning = false // The refusal may be the job's.
+		}
 		if p.owner == s.owner && !p.readsCommands && !p.outlivesCommand {
 			p.Kill("KILL")
 		}
@@ -91,6 +96,7 @@ func (s *System) EscalateIfMatchVaries(value text.Text, pattern string, isMatch 
 func (s *System) MarkPersistent() {
 	if s.owner != nil {
 		s.owner.AddReplyFlags(protocol.Persistent)
+		s.owner.GetCommand().hasChanges = true
 	}
 }
 
@@ -106,9 +112,10 @@ func (s *System) ReportStoredValue(value text.Text) {
 
 func (s *System) finishRefusal() {
 	const promptBudget = 1 << 20
+	description := s.describeRefusal()
 	s.Changes.Rollback()
 	s.isRefusing, s.budget = false, max(s.budget, promptBudget)
-	s.owner.Refuse()
+	s.owner.Refuse(description)
 	s.Commit()
 }
 
@@ -118,14 +125,15 @@ func (p *Process) ServeCommands() { p.readsCommands = p.Parent == nil }
 // SurvivesRefusal reports whether ServeCommands has taken effect.
 func (p *Process) SurvivesRefusal() bool { return p.readsCommands }
 
-// RunCommand calls run as one command. If p has not called ServeCommands, a
+// RunCommand calls run as the command source. If p has not called ServeCommands, a
 // refusal instead applies to the command that started p.
-func (p *Process) RunCommand(run func()) (isRefused bool) {
+func (p *Process) RunCommand(source string, run func()) (isRefused bool) {
 	if !p.readsCommands || !p.IsAlive() {
 		run()
 		return false
 	}
 	p.Commit()
+	p.BeginCommand(source)
 	p.isInCommand = true
 	run()
 	// A background job may have yet to find that it is unsupported.
@@ -138,5 +146,6 @@ func (p *Process) RunCommand(run func()) (isRefused bool) {
 		other.outlivesCommand = other.outlivesCommand || other.owner == p.owner
 	}
 	p.Commit()
+	*p.owner.GetCommand() = Command{}
 	return isRefused
 }
