@@ -48,7 +48,7 @@ func (l *Lab) InjectFault(action Action, node string) error {
 // Kill sends SIGKILL and returns when the process has exited.
 func (l *Lab) Kill(node string) error { return l.InjectFault(actionKill, node) }
 
-// Pause sends SIGSTOP.
+// Pause sends SIGSTOP and returns when the process has stopped.
 func (l *Lab) Pause(node string) error { return l.InjectFault(actionPause, node) }
 
 // Resume sends SIGCONT.
@@ -92,7 +92,7 @@ func (s *supervisor) applyAction(action Action, node Node) error {
 		child.killProcess()
 		return nil
 	case actionPause:
-		return child.sendSignal(unix.SIGSTOP)
+		return child.pauseProcess()
 	case actionResume:
 		return child.sendSignal(unix.SIGCONT)
 	case actionRestart:

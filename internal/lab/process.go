@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -158,6 +159,22 @@ func (p *process) sendSignal(number unix.Signal) error {
 		return errors.New("the process is not running")
 	}
 	return unix.Kill(-p.pid, number)
+}
+
+// pauseProcess returns when all threads have stopped. The wait is bounded, since a
+// thread in vfork neither runs nor stops while its child is stopped.
+func (p *process) pauseProcess() error {
+	const timeout, pollInterval = 2 * time.Second, time.Millisecond
+	if err := p.sendSignal(unix.SIGSTOP); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		var info unix.Siginfo
+		if err := unix.Waitid(unix.P_PID, p.pid, &info, unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT, nil); err != nil || info.Signo != 0 {
+			return err
+		}
+	}
+	return nil
 }
 
 // killProcess returns when the process has exited.

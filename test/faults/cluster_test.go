@@ -90,7 +90,7 @@ func dialFromNamespace(source *os.File, target netip.AddrPort, timeout time.Dura
 }
 
 func (c *cluster) dialService(timeout time.Duration) (net.Conn, error) {
-	conn, err := dialFromNamespace(c.attacker, netip.AddrPortFrom(c.service.Address, c.service.Port), timeout)
+	conn, err := c.DialFrom(c.attacker, netip.AddrPortFrom(c.service.Address, c.service.Port), timeout)
 	if err == nil {
 		c.t.Cleanup(func() { conn.Close() })
 	}

@@ -91,6 +91,9 @@ func TestFailedPrimaryIsReplacedWithoutReset(t *testing.T) {
 				lines = append(lines, line)
 				owner, start := c.findSession(conn).getOwner(), time.Now()
 				testenv.RequireNoError(t, injectFault(c, c.findHost(owner.Decoy)))
+				if name == "agent killed" { // The shortcut to the old primary works until either end reads the agent's EOF.
+					testenv.WaitUntil(t, "another decoy has a commit", func() bool { return c.findSession(conn).getOwner().Decoy != owner.Decoy })
+				}
 				if content := getOutput("cat " + path); content != strings.Join(lines, "\n") {
 					t.Fatalf("%s holds %q after the failure of %s, expected the lines %q", path, content, owner.Decoy, lines)
 				}

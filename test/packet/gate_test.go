@@ -50,14 +50,21 @@ func TestEarlyAcksAreDetectedWithoutGate(t *testing.T) {
 	t.Parallel()
 	running := startLab(t, config.Sessions{AckGate: config.GateNFQueue}, gateOff)
 	for name, runTraffic := range trafficPatterns {
-		packets, c, log := runTracedSession(t, running, false, runTraffic)
-		earlyCount, totalCount := countEarlyAcks(t, packets, c, log)
-		t.Logf("%s: %d of %d ACKs are early", name, earlyCount, totalCount)
-		if earlyCount == 0 {
-			t.Fail()
+		sessionCount, earlySum := 1, 0
+		if name == "echo" { // Replies carry nearly all ACKs of such a session, so it has about one early ACK.
+			sessionCount = 3
 		}
-		if name == "echo" { // These are the kernel's own headers, the reference for a splice.
-			checkHeaders(t, packets, c, c.sent.Len(), false)
+		for range sessionCount {
+			packets, c, log := runTracedSession(t, running, false, runTraffic)
+			earlyCount, totalCount := countEarlyAcks(t, packets, c, log)
+			t.Logf("%s: %d of %d ACKs are early", name, earlyCount, totalCount)
+			earlySum += earlyCount
+			if name == "echo" { // These are the kernel's own headers, the reference for a splice.
+				checkHeaders(t, packets, c, c.sent.Len(), false)
+			}
+		}
+		if earlySum == 0 {
+			t.Errorf("%s: no ACK is early", name)
 		}
 	}
 }

@@ -29,7 +29,8 @@ func (d dissection) getNumber(field string) int64 {
 
 func dissectConnection(t testing.TB, packets trace, c *client) (dissections []dissection) {
 	fields := append(append([]string{}, constantFields...), varyingFields...)
-	arguments := []string{"-n", "-r", packets.path, "--disable-protocol", "smtp", "-Y", fmt.Sprint("tcp.port == ", c.getSource().Port()), "-T", "fields"}
+	// The echo dissector accepts any payload. Without one for port 25, tshark selects one by the source port.
+	arguments := []string{"-n", "-r", packets.path, "-d", "tcp.port==25,echo", "-Y", fmt.Sprint("tcp.port == ", c.getSource().Port()), "-T", "fields"}
 	for _, field := range fields {
 		arguments = append(arguments, "-e", field)
 	}

@@ -25,10 +25,7 @@ func TestPacketSplice(t *testing.T) {
 		t.Run(string(mode), func(t *testing.T) {
 			t.Parallel()
 			running := startLab(t, config.Sessions{AckGate: mode, PacketSplice: true})
-			t.Run("IPv4", func(t *testing.T) { checkSplicedSession(t, running, false, false) })
-			t.Run("IPv6", func(t *testing.T) { checkSplicedSession(t, running, true, false) })
-			t.Run("lossy", func(t *testing.T) { checkSplicedSession(t, running, false, true) })
-			t.Run("modbus", func(t *testing.T) { checkSplicedModbus(t, running) })
+			// These read the whole log many times, so they precede the uploads.
 			t.Run("eligibility", func(t *testing.T) {
 				for name, check := range map[string]func(*testing.T, *labtest.Lab){
 					"STARTTLS": checkTLS, "s7comm": checkSplicedS7, "translation": checkTranslatedSession, "concurrent input": checkConcurrentInput,
@@ -39,6 +36,10 @@ func TestPacketSplice(t *testing.T) {
 					})
 				}
 			})
+			t.Run("IPv4", func(t *testing.T) { checkSplicedSession(t, running, false, false) })
+			t.Run("IPv6", func(t *testing.T) { checkSplicedSession(t, running, true, false) })
+			t.Run("lossy", func(t *testing.T) { checkSplicedSession(t, running, false, true) })
+			t.Run("modbus", func(t *testing.T) { checkSplicedModbus(t, running) })
 			t.Run("paused capture node", func(t *testing.T) { checkPausedCaptureNode(t, running, dialSpliced(t, running, false)) })
 			// Either fault makes the lab unusable.
 			killedName := map[config.GateMode]string{config.GateEBPF: proxyName, config.GateNFQueue: "agent-1"}[mode]

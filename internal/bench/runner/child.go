@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"decoysplice/internal/bench/attacker"
 	"decoysplice/internal/bench/history"
@@ -43,10 +44,10 @@ type childMessage struct {
 }
 
 // child is a running child process. It stops when its input is closed, and so
-// also when its parent dies.
+// also when its parent dies. A worker reads the start time from there once it is ready.
 type child struct {
 	pid    int
-	input  io.Closer
+	input  io.WriteCloser
 	exited chan struct{}
 	err    error // valid once exited is closed
 }
@@ -114,9 +115,12 @@ func RunChild(ctx context.Context, argument string, input io.Reader, output io.W
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	startTimes := make(chan time.Time, 1)
 	go func() {
-		defer cancel()
-		_, _ = io.Copy(io.Discard, input) // Any end of the input means stop.
+		defer cancel() // Any end of the input means stop.
+		for decoder, startTime := json.NewDecoder(input), (time.Time{}); decoder.Decode(&startTime) == nil; {
+			startTimes <- startTime
+		}
 	}()
 	var mutex sync.Mutex
 	send := func(message childMessage) {
@@ -132,10 +136,10 @@ func RunChild(ctx context.Context, argument string, input io.Reader, output io.W
 	if task.Shard == nil {
 		return observePackets(ctx, task.Namespace, &manifest, send)
 	}
-	return generateSessions(ctx, task, &manifest, send)
+	return generateSessions(ctx, task, &manifest, startTimes, send)
 }
 
-func generateSessions(ctx context.Context, task childTask, manifest *history.Manifest, send func(childMessage)) error {
+func generateSessions(ctx context.Context, task childTask, manifest *history.Manifest, startTimes <-chan time.Time, send func(childMessage)) error {
 	w, err := loadWorkload(task.Directory, manifest.Settings)
 	if err != nil {
 		return err
@@ -155,7 +159,11 @@ func generateSessions(ctx context.Context, task childTask, manifest *history.Man
 		ReportEscalation: func(flow history.Flow, isPending bool) { send(childMessage{Escalation: &flow, IsPending: isPending}) },
 	}
 	send(childMessage{})
-	generator.Run(ctx)
+	select {
+	case manifest.StartTime = <-startTimes:
+		generator.Run(ctx)
+	case <-ctx.Done():
+	}
 	err = sessions.Close()
 	<-ctx.Done() // The parent takes a last sample of this process's CPU time.
 	return err

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -28,7 +29,7 @@ const (
 	// sessionsPerWorker keeps a worker process far below 20,000 open files, and
 	// its garbage collection short.
 	sessionsPerWorker = 2500
-	// startDelay is the time that child processes get before a run on one host.
+	// startDelay is the time that the ready workers of a run on one host get to read the start time.
 	startDelay = time.Second
 	// logFlushDelay lets the proxies log the last bytes of closed sessions.
 	logFlushDelay    = time.Second
@@ -108,13 +109,6 @@ func RunHost(ctx context.Context, options HostOptions) (err error) {
 func (r *hostRun) getPath(name string) string { return filepath.Join(r.Directory, name) }
 
 func (r *hostRun) runWorkload(ctx context.Context) error {
-	if r.StartTime.IsZero() {
-		r.StartTime = time.Now().Add(startDelay)
-	} else if lateness := time.Since(r.StartTime); lateness > r.workload.GetWindow().End && !r.isRestart {
-		return fmt.Errorf("the run that starts at %s is over", r.StartTime)
-	} else if lateness > 0 && !r.isRestart {
-		slog.Warn("the lab became ready after the start time; overdue sessions start now", "lateness", lateness)
-	}
 	if !r.isRestart {
 		if err := r.writeManifest(); err != nil {
 			return err
@@ -131,6 +125,9 @@ func (r *hostRun) runWorkload(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := r.startClock(); err != nil {
+		return err
+	}
 	window := r.workload.GetWindow()
 	slog.Info("running the workload", "name", r.workload.Name, "warmup", window.Start, "duration", window.End-window.Start, "workers", len(r.workers))
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -145,6 +142,22 @@ func (r *hostRun) runWorkload(ctx context.Context) error {
 		return err
 	}
 	return r.runAt(ctx, r.getStopOffset(), func() error { return nil })
+}
+
+// startClock sends StartTime to the workers, which must be ready. It chooses one if that is zero.
+func (r *hostRun) startClock() (err error) {
+	if r.StartTime.IsZero() {
+		r.StartTime = time.Now().Add(startDelay)
+		err = r.saveManifest()
+	} else if lateness := time.Since(r.StartTime); lateness > r.workload.GetWindow().End && !r.isRestart {
+		return fmt.Errorf("the run that starts at %s is over", r.StartTime)
+	} else if lateness > 0 && !r.isRestart {
+		slog.Warn("the lab became ready after the start time; overdue sessions start now", "lateness", lateness)
+	}
+	for _, worker := range r.workers {
+		err = errors.Join(err, json.NewEncoder(worker.input).Encode(r.observed.Manifest.StartTime))
+	}
+	return err
 }
 
 // runAt calls action at offset from the start of the run, unless ctx is done first.
@@ -187,7 +200,7 @@ func (r *hostRun) writeManifest() error {
 		return err
 	}
 	manifest := &r.observed.Manifest
-	manifest.StartTime, manifest.FirstSource, manifest.Services = r.StartTime.UTC(), lab.SourcePrefix.Addr().Next(), map[string][]history.Service{}
+	manifest.FirstSource, manifest.Services = lab.SourcePrefix.Addr().Next(), map[string][]history.Service{}
 	for _, service := range status.Services {
 		manifest.Services[service.Protocol] = append(manifest.Services[service.Protocol], history.Service{
 			Address: netip.AddrPortFrom(service.Address, service.Port), User: service.User, Password: service.Password, Database: service.Database,
@@ -215,7 +228,12 @@ func (r *hostRun) writeManifest() error {
 	if index := slices.Index(generatorHosts, r.HostIndex); index >= 0 {
 		r.observed.GeneratorIndex = &index
 	}
-	return errors.Join(history.WriteJSON(r.getPath(manifestFileName), manifest), r.saveObservations())
+	return r.saveManifest()
+}
+
+func (r *hostRun) saveManifest() error {
+	r.observed.Manifest.StartTime = r.StartTime.UTC()
+	return errors.Join(history.WriteJSON(r.getPath(manifestFileName), &r.observed.Manifest), r.saveObservations())
 }
 
 func describeNode(node lab.Node, all []lab.Node) history.Node {

@@ -116,7 +116,7 @@ func (n *testNetwork) startProxy(file *os.File, node config.Node) (endpoint *End
 			go func() {
 				defer conn.Close()
 				fmt.Fprintln(conn, node.Name, conn.RemoteAddr(), conn.LocalAddr())
-				_, _ = io.Copy(conn, conn)
+				_, _ = io.Copy(struct{ io.Writer }{conn}, struct{ io.Reader }{conn}) // splice(2) would hold a pipe per connection.
 			}()
 		}
 	}()
@@ -166,6 +166,9 @@ func (n *testNetwork) connectToProxy(target string) (conn net.Conn, proxyName st
 
 func exchangeBytes(conn net.Conn) error {
 	buffer := make([]byte, 4000)
+	if err := conn.SetDeadline(time.Now().Add(time.Minute)); err != nil {
+		return err
+	}
 	if _, err := conn.Write(buffer); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +21,8 @@ type Lab struct {
 	*lab.Lab
 	// Binary is the executable that the nodes run.
 	Binary string
+
+	dialCount atomic.Uint32
 }
 
 // Start starts a lab. Directory defaults to a temporary one and Binary to
@@ -91,14 +94,23 @@ func (l *Lab) RunCLI(t testing.TB, arguments ...string) []byte {
 }
 
 // Dial opens a TCP connection from the attacker's namespace. It needs root.
-func (l *Lab) Dial(target netip.AddrPort) (conn net.Conn, err error) {
+func (l *Lab) Dial(target netip.AddrPort) (net.Conn, error) {
 	attacker, err := l.OpenNamespace(lab.AttackerNamespace)
 	if err != nil {
 		return nil, err
 	}
 	defer attacker.Close()
-	err = namespace.Run(attacker, func() (err error) {
-		conn, err = net.DialTimeout("tcp", target.String(), time.Minute)
+	return l.DialFrom(attacker, target, time.Minute)
+}
+
+// DialFrom opens a TCP connection from the namespace source. Tests identify a session
+// by its source port, so that comes from a counter: the kernel can repeat a recent one.
+func (l *Lab) DialFrom(source *os.File, target netip.AddrPort, timeout time.Duration) (conn net.Conn, err error) {
+	const firstPort, firstEphemeralPort = 4096, 32768
+	port := firstPort + l.dialCount.Add(1)%(firstEphemeralPort-firstPort)
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{Port: int(port)}, Timeout: timeout}
+	err = namespace.Run(source, func() (err error) {
+		conn, err = dialer.Dial("tcp", target.String())
 		return err
 	})
 	return conn, err
