@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/dataplane/steer"
@@ -40,34 +42,53 @@ func newDrainCommand() *cobra.Command {
 		if node.Role == pki.RoleAgent {
 			return monitorClient{node: node, credentials: cluster.credentials}.waitForNoLeases(command)
 		}
-		return cluster.waitUntilDrained(command, name)
+		return cluster.waitUntilDrained(command, monitorClient{node: node, credentials: cluster.credentials})
 	}
 	return command
 }
 
-func (c *clusterClient) waitUntilDrained(command *cobra.Command, name string) error {
+// waitUntilDrained asks the proxy for its sessions. A switch lacks idle flows after
+// a reboot, and keeps those that have ended through another switch.
+func (c *clusterClient) waitUntilDrained(command *cobra.Command, proxy monitorClient) error {
 	// Each poll makes the switches read their whole conntrack table.
 	const pollInterval = 500 * time.Millisecond
-	for previousCount := -1; ; time.Sleep(pollInterval) {
+	for previousCount := -1.0; ; time.Sleep(pollInterval) {
 		reports, err := c.collectFlows(command.Context(), steer.FlowsRequest{})
 		if err != nil {
 			return err
 		}
-		flowCount, bucketCount := 0, 0
+		bucketCount, isDead := 0, true
 		for _, report := range reports {
-			for _, proxy := range report.Proxies {
-				if proxy.Name == name {
-					flowCount, bucketCount = flowCount+proxy.FlowCount, bucketCount+proxy.BucketCount
+			for _, reported := range report.Proxies {
+				if reported.Name == proxy.node.Name {
+					bucketCount, isDead = bucketCount+reported.BucketCount, isDead && reported.Health == flowtable.Dead
 				}
 			}
 		}
-		if flowCount != previousCount {
-			fmt.Fprintf(command.OutOrStdout(), "Connections on %s: %d\n", name, flowCount)
+		var sessionCount float64
+		if !isDead {
+			if sessionCount, err = proxy.sumGauges(command.Context(), "sessions_active"); err != nil {
+				// The proxy answers again, or the switches declare it dead.
+				fmt.Fprintf(command.ErrOrStderr(), "Waiting for %s: %v\n", proxy.node.Name, err)
+				continue
+			}
 		}
-		if previousCount = flowCount; flowCount == 0 && bucketCount == 0 {
+		if sessionCount != previousCount {
+			fmt.Fprintf(command.OutOrStdout(), "Connections on %s: %.0f\n", proxy.node.Name, sessionCount)
+		}
+		if previousCount = sessionCount; sessionCount == 0 && bucketCount == 0 {
 			return nil
 		}
 	}
+}
+
+func (c monitorClient) sumGauges(ctx context.Context, names ...string) (sum float64, _ error) {
+	metrics, err := c.fetchPath(ctx, "/metrics", 0)
+	for _, name := range names {
+		value, valueErr := monitor.SumGauge(metrics, name)
+		sum, err = sum+value, cmp.Or(err, valueErr)
+	}
+	return sum, err
 }
 
 func buildDrainChange(deployment *config.Deployment, name string, drained bool) control.Change {
@@ -86,13 +107,7 @@ func buildDrainChange(deployment *config.Deployment, name string, drained bool) 
 
 func (c monitorClient) waitForNoLeases(command *cobra.Command) error {
 	for previousCount := -1.0; ; time.Sleep(time.Second) {
-		metrics, err := c.fetchPath(command.Context(), "/metrics", 0)
-		if err != nil {
-			return err
-		}
-		leaseCount, err := monitor.SumGauge(metrics, "leases_active")
-		idleCount, idleErr := monitor.SumGauge(metrics, "slots_idle")
-		leaseCount, err = leaseCount+idleCount, cmp.Or(err, idleErr)
+		leaseCount, err := c.sumGauges(command.Context(), "leases_active", "slots_idle")
 		if err == nil && leaseCount != previousCount {
 			fmt.Fprintf(command.OutOrStdout(), "Leases and idle visits on %s: %.0f\n", c.node.Name, leaseCount)
 		}

@@ -151,11 +151,12 @@ func (r *relay) startOwnership(previousName string) {
 	r.thawSocket()
 }
 
-// announceClaim tells all switches soon, in one call each for many claims.
+// announceClaim soon tells all switches that have the flow, in one call each for many claims.
 func (s *server) announceClaim(claim steer.Claim) {
 	const delay = 20 * time.Millisecond
 	s.moves.mutex.Lock()
 	defer s.moves.mutex.Unlock()
+	claim.CreatesEntry = false
 	s.moves.claims = append(s.moves.claims, claim)
 	if len(s.moves.claims) > 1 {
 		return
@@ -166,8 +167,8 @@ func (s *server) announceClaim(claim steer.Claim) {
 		s.moves.claims = nil
 		s.moves.mutex.Unlock()
 		for _, node := range s.settings.Load().deployment.Switches {
-			// A failure matters only to a flow that returns to that switch.
-			go func() { _, _ = callNode(s.moves.ctx, s.moves.switches, steer.ClaimFlows, node.Address, claims) }()
+			// A switch that stays unreachable asks the proxies when it returns.
+			go func() { _, _ = s.claimFlows(s.moves.ctx, node.Address, claims) }()
 		}
 	})
 }

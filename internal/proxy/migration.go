@@ -210,7 +210,9 @@ func (m *migration) transferSession(ctx context.Context) error {
 	return nil
 }
 
-func (r *relay) getClaim() steer.Claim { return steer.Claim{Flow: r.getFlow(), Epoch: r.owner.epoch} }
+func (r *relay) getClaim() steer.Claim {
+	return steer.Claim{Flow: r.getFlow(), Epoch: r.owner.epoch, CreatesEntry: true}
+}
 
 // claimFlows repeats claims until it has an answer.
 func (s *server) claimFlows(ctx context.Context, switchAddress netip.AddrPort, claims []steer.Claim) (isOwner map[steer.Flow]bool, _ error) {

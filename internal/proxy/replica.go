@@ -80,6 +80,8 @@ type replicaSet struct {
 	uncheckedBatches record.BatchSet
 	replicas         map[string]*replica
 	expiry           *time.Timer
+	// takeovers holds the one that has removed each flow's replica.
+	takeovers map[steer.Flow]*takeover
 }
 
 type replica struct {
@@ -101,6 +103,7 @@ func (s *server) startMoves(ctx context.Context, credentials *pki.Credentials, m
 	steer.TakeOver.Handle(mux, s.takeOverSessions)
 	go s.migrateSessions(ctx)
 	go s.replicateSessions(ctx)
+	go s.maintainReturnPaths(ctx)
 }
 
 func (f *replicaFeed) sendBatch(batch replicaBatch, send func(encoded []byte) error) error {
@@ -150,7 +153,8 @@ func (s *server) storeBatch(ownerName string, batch replicaBatch) (*replica, err
 	// A set must outlast the silence after which a switch gives its owner up.
 	lifetime := s.settings.Load().deployment.Steering.EvictionTimeout + 2*moveTimeout
 	if set == nil {
-		set = &replicaSet{ownerName: ownerName, replicas: map[string]*replica{}, expiry: time.AfterFunc(lifetime, func() { s.moves.removeSet(id) })}
+		set = &replicaSet{ownerName: ownerName, replicas: map[string]*replica{}, takeovers: map[steer.Flow]*takeover{}}
+		set.expiry = time.AfterFunc(lifetime, func() { s.moves.removeSet(id) })
 		s.moves.sets[id] = set
 	}
 	if set.batchCount != batch.feed.batchCount {

@@ -3,10 +3,12 @@ package proxy
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -82,10 +84,15 @@ func (s *server) getProbeStatus() flowtable.Status {
 
 func (s *server) handleSwitchCalls(mux *http.ServeMux) {
 	steer.RecordLoss.Handle(mux, func(ctx context.Context, _ string, loss steer.Loss) (struct{}, error) {
+		if !loss.HasExited && s.inspectOwner(ctx, "", loss).HasContact {
+			return struct{}{}, fmt.Errorf("a switch still reaches %s", loss.Proxy)
+		}
 		return struct{}{}, s.recordLoss(ctx, loss)
 	})
 	steer.AbortFlows.Handle(mux, s.abortFlows)
 	steer.LocateFlows.Handle(mux, s.locateFlows)
+	steer.FindSockets.Handle(mux, s.findSockets)
+	inspectFlows.Handle(mux, s.inspectFlows)
 }
 
 func (s *server) recordLoss(ctx context.Context, loss steer.Loss) error {
@@ -94,21 +101,21 @@ func (s *server) recordLoss(ctx context.Context, loss steer.Loss) error {
 	return stream.WaitDurable(ctx, stream.AppendEvent(event.ProxyLoss{Proxy: loss.Proxy, Before: loss.Time}))
 }
 
-func (s *server) abortFlows(_ context.Context, _ string, loss steer.Loss) (struct{}, error) {
+func (s *server) abortFlows(_ context.Context, caller string, loss steer.Loss) (struct{}, error) {
 	isReset, isTaken := steer.NewFlowSet(loss.Flows), steer.NewFlowSet(loss.TakenFlows)
 	for key := range s.connections.Range {
 		switch c := key.(*connection); {
 		case isTaken[c.getFlow()]:
 			c.socket.Abandon()
 			go c.dropSession()
-		case isReset[c.getFlow()]:
+		case isReset[c.getFlow()] && !s.isOnOtherSwitch(c.getFlow(), caller):
 			go c.abortSession(errors.New("proxy lost"))
 		}
 	}
 	// Some sessions have closed already, because their leases were fenced.
 	tuples := map[rawtcp.Tuple]bool{}
 	for flow := range isTaken {
-		tuples[rawtcp.Tuple{Source: flow.Target, Destination: flow.Source}] = true
+		tuples[flow.GetTuple()] = true
 	}
 	err := rawtcp.DestroyOrphans(tuples)
 	if err != nil {
@@ -121,20 +128,31 @@ func (s *server) locateFlows(_ context.Context, _ string, flows []steer.Flow) (c
 	isRequested := steer.NewFlowSet(flows)
 	for key := range s.connections.Range {
 		if c := key.(*connection); isRequested[c.getFlow()] {
-			claims = append(claims, steer.Claim{Flow: c.getFlow(), Epoch: c.getOwnerEpoch()})
+			epoch, _ := c.getOwnerEpoch()
+			claims = append(claims, steer.Claim{Flow: c.getFlow(), Epoch: epoch})
 		}
 	}
 	return claims, nil
 }
 
-func (c *connection) getOwnerEpoch() uint32 {
+// findSockets includes the connections that are not accepted yet, and closed ones with output left.
+func (s *server) findSockets(_ context.Context, _ string, flows []steer.Flow) ([]steer.Flow, error) {
+	isOpen, err := rawtcp.ListOpenTuples()
+	for key := range s.connections.Range { // A packet-spliced session does not use its socket.
+		isOpen[key.(*connection).getFlow().GetTuple()] = true
+	}
+	return slices.DeleteFunc(flows, func(flow steer.Flow) bool { return !isOpen[flow.GetTuple()] }), err
+}
+
+// getOwnerEpoch also reports whether no move is under way. A claim would decide that move.
+func (c *connection) getOwnerEpoch() (epoch uint32, isRunning bool) {
 	r := c.relay.Load()
 	if r == nil {
-		return 0
+		return 0, true
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.owner.epoch
+	return r.owner.epoch, r.owner.phase == ownerRunning
 }
 
 // waitForTakeover gives the switches time to notice the end of an earlier process.

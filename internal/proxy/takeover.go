@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -33,104 +34,218 @@ const (
 
 var errOutdated = errors.New("the session has changed since its checkpoint")
 
-// takeOverSessions continues the sessions of a proxy that the calling switch has
-// fenced, if they have not changed since their checkpoints. It returns their flows.
-func (s *server) takeOverSessions(ctx context.Context, caller string, loss steer.Loss) (taken []steer.Flow, _ error) {
-	deployment := s.settings.Load().deployment
-	node, err := config.Find(deployment.Switches, caller)
-	replicas, batches := s.moves.takeReplicas(loss)
-	var positions map[record.SessionID]uint64
-	if len(replicas) == 0 {
-		return nil, err
-	}
-	if err == nil {
-		positions, err = s.capture.FindLastPositions(ctx, deployment.Captures, batches)
-	}
-	var mutex sync.Mutex
-	var groups errgroup.Group
-	groups.SetLimit(rpc.ConnectionLimit)
-	t := takeover{server: s, ownerName: loss.Proxy, switchAddress: node.Address, positions: positions, logErr: err}
-	for group := range slices.Chunk(replicas, claimGroupSize) {
-		groups.Go(func() error {
-			flows, err := t.takeOverGroup(ctx, group)
-			mutex.Lock()
-			defer mutex.Unlock()
-			taken = append(taken, flows...)
-			return err
-		})
-	}
-	firstErr := groups.Wait()
-	slog.Warn("took over the sessions of a lost proxy", "proxy", loss.Proxy, "flow_count", len(loss.Flows),
-		"checkpoint_count", len(replicas), "taken_count", len(taken), "duration", time.Since(loss.Time), "first_error", firstErr)
-	return taken, nil
-}
-
-// takeReplicas removes the checkpoints of loss.Flows from the lost proxy's latest set.
-func (m *moves) takeReplicas(loss steer.Loss) (taken []*replica, uncheckedBatches record.BatchSet) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	latest := &replicaSet{}
-	for _, set := range m.sets {
-		if set.ownerName == loss.Proxy && !set.uncheckedBatches.IsEmpty() && set.updateTime.After(latest.updateTime) {
-			latest = set
-		}
-	}
-	isLost := steer.NewFlowSet(loss.Flows)
-	for sessionID, stored := range latest.replicas {
-		if isLost[stored.flow] && stored.checkpoint != nil {
-			taken = append(taken, stored)
-			delete(latest.replicas, sessionID)
-			latest.batchCount = -1 // An owner that returns must start over.
-		}
-	}
-	return taken, latest.uncheckedBatches
-}
-
+// takeover is the work of one call from a switch.
 type takeover struct {
 	*server
 	ownerName     string
 	switchAddress netip.AddrPort
-	// positions and logErr are the results of writer.FindLastPositions.
-	positions map[record.SessionID]uint64
-	logErr    error
+	// uncheckedBatches holds all records that may have outdated a checkpoint.
+	uncheckedBatches record.BatchSet
+	// candidates are restored and frozen.
+	candidates map[*relay]*checkpoint
+	firstErr   error
+	// claims has those of the started sessions once done is closed.
+	claims map[steer.Flow]steer.Claim
+	done   chan struct{}
 }
 
-func (t *takeover) takeOverGroup(ctx context.Context, group []*replica) (taken []steer.Flow, firstErr error) {
+// takeOverSessions continues the sessions of a proxy that the calling switch has
+// fenced, if they have not changed since their checkpoints. It returns their flows.
+func (s *server) takeOverSessions(ctx context.Context, caller string, loss steer.Loss) ([]steer.Flow, error) {
+	switches := s.settings.Load().deployment.Switches
+	node, err := config.Find(switches, caller)
+	if err != nil {
+		return nil, err
+	}
+	// A process that still runs can acknowledge input through any switch that has not fenced it.
+	var unfenced []config.Switch
+	if !loss.HasExited {
+		unfenced = slices.DeleteFunc(slices.Clone(switches), func(other config.Switch) bool { return other.Name == caller })
+	}
+	isLost := steer.NewFlowSet(loss.Flows)
+	if len(unfenced) > 0 && s.moves.isReceivingFrom(loss.Proxy) {
+		for _, flow := range s.inspectOwner(ctx, caller, loss).ServedFlows {
+			delete(isLost, flow)
+		}
+	}
+	t := &takeover{server: s, ownerName: loss.Proxy, switchAddress: node.Address, candidates: map[*relay]*checkpoint{}, claims: map[steer.Flow]steer.Claim{}, done: make(chan struct{})}
+	replicas, concurrent := s.moves.takeReplicas(t, isLost)
+	if len(replicas) > 0 {
+		t.resumeReplicas(ctx, replicas, unfenced)
+		slog.Warn("took over the sessions of a lost proxy", "proxy", loss.Proxy, "flow_count", len(loss.Flows),
+			"checkpoint_count", len(replicas), "taken_count", len(t.claims), "duration", time.Since(loss.Time), "first_error", t.firstErr)
+	}
+	close(t.done)
+	return slices.AppendSeq(t.repeatClaims(concurrent), maps.Keys(t.claims)), nil
+}
+
+func (m *moves) findLatestSetLocked(ownerName string) *replicaSet {
+	latest := &replicaSet{}
+	for _, set := range m.sets {
+		if set.ownerName == ownerName && !set.uncheckedBatches.IsEmpty() && set.updateTime.After(latest.updateTime) {
+			latest = set
+		}
+	}
+	return latest
+}
+
+// isReceivingFrom reports whether the heartbeats of ownerName arrive.
+func (m *moves) isReceivingFrom(ownerName string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return time.Since(m.findLatestSetLocked(ownerName).updateTime) < 4*heartbeatInterval
+}
+
+// takeReplicas gives t the checkpoints of the lost flows from their owner's latest set.
+// It also returns those flows whose checkpoints another switch's call has taken.
+func (m *moves) takeReplicas(t *takeover, isLost map[steer.Flow]bool) (taken []*replica, concurrent map[steer.Flow]*takeover) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	latest := m.findLatestSetLocked(t.ownerName)
+	t.uncheckedBatches, concurrent = latest.uncheckedBatches, maps.Clone(latest.takeovers)
+	maps.DeleteFunc(concurrent, func(flow steer.Flow, _ *takeover) bool { return !isLost[flow] })
+	for sessionID, stored := range latest.replicas {
+		if isLost[stored.flow] && stored.checkpoint != nil {
+			taken, latest.takeovers[stored.flow] = append(taken, stored), t
+			delete(latest.replicas, sessionID)
+			latest.batchCount = -1 // An owner that returns must start over.
+		}
+	}
+	return taken, concurrent
+}
+
+// repeatClaims keeps the calling switch from resetting the flows that concurrent calls save.
+func (t *takeover) repeatClaims(concurrent map[steer.Flow]*takeover) []steer.Flow {
 	var claims []steer.Claim
-	states := map[*relay]*checkpoint{}
-	for _, stored := range group {
-		r, state, err := t.restoreReplica(ctx, stored)
-		firstErr = cmp.Or(firstErr, err)
-		if err == nil {
-			claims, states[r] = append(claims, r.getClaim()), state
+	for flow, other := range concurrent {
+		<-other.done
+		if claim, isTaken := other.claims[flow]; isTaken {
+			claims = append(claims, claim)
 		}
 	}
-	isOwner, err := t.claimFlows(t.moves.ctx, t.switchAddress, claims)
-	for r, state := range states {
-		if isOwner[r.getFlow()] {
-			taken = append(taken, r.getFlow())
-			t.startSession(r, state)
-		} else {
-			r.discardSession()
-		}
-	}
-	return taken, cmp.Or(err, firstErr)
+	isOwner, _ := claimInGroups(t.moves.ctx, claims, t.claimOnCaller) // The switch resets the others.
+	return slices.Collect(maps.Keys(isOwner))
 }
 
-func (t *takeover) restoreReplica(ctx context.Context, stored *replica) (*relay, *checkpoint, error) {
-	state := &checkpoint{}
-	decodeErr := snapshot.Decode(stored.checkpoint, state)
-	sessionID, err := record.Parse(state.binding.SessionID)
-	if t.positions[sessionID] > record.PackPosition(state.log.Epoch, state.log.LastSequence) {
-		err = errOutdated
+func (t *takeover) resumeReplicas(ctx context.Context, replicas []*replica, unfenced []config.Switch) {
+	t.restoreReplicas(ctx, replicas)
+	if len(unfenced) > 0 && len(t.candidates) > 0 {
+		t.fenceOwner(ctx, unfenced)
+		// Only now is the log certain to have all input that the owner has acknowledged.
+		checkPosition := t.readPositions(ctx)
+		t.filterCandidates(func(_ *relay, state *checkpoint) error { return checkPosition(state) })
 	}
-	// Once ctx has ended, the switch resets the flows.
-	if err := errors.Join(t.logErr, ctx.Err(), decodeErr, err); err != nil {
-		return nil, nil, errors.Join(err, stored.transcript.Close())
+	isOwner, err := claimInGroups(t.moves.ctx, t.listClaims(), t.claimOnCaller)
+	t.keepOwned(isOwner, err)
+	for r, state := range t.candidates {
+		t.claims[r.getFlow()] = r.getClaim()
+		t.startSession(r, state)
 	}
-	state.epoch += takeoverEpochStep
-	r, err := t.restoreSession(state, stored.transcript, t.switchAddress)
-	return r, state, err
+}
+
+// readPositions reads the log. The result fails for a checkpoint that cannot be resumed.
+func (t *takeover) readPositions(ctx context.Context) (checkPosition func(*checkpoint) error) {
+	positions, logErr := t.capture.FindLastPositions(ctx, t.settings.Load().deployment.Captures, t.uncheckedBatches)
+	return func(state *checkpoint) error {
+		sessionID, err := record.Parse(state.binding.SessionID)
+		if positions[sessionID] > record.PackPosition(state.log.Epoch, state.log.LastSequence) {
+			err = errOutdated
+		}
+		// Once ctx has ended, the switch resets the flows.
+		return errors.Join(logErr, ctx.Err(), err)
+	}
+}
+
+func (t *takeover) restoreReplicas(ctx context.Context, replicas []*replica) {
+	checkPosition := t.readPositions(ctx)
+	var mutex sync.Mutex
+	var restores errgroup.Group
+	restores.SetLimit(rpc.ConnectionLimit)
+	for _, stored := range replicas {
+		restores.Go(func() error {
+			state := &checkpoint{}
+			if err := errors.Join(snapshot.Decode(stored.checkpoint, state), checkPosition(state)); err != nil {
+				return errors.Join(err, stored.transcript.Close())
+			}
+			state.epoch += takeoverEpochStep
+			r, err := t.restoreSession(state, stored.transcript, t.switchAddress)
+			if err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				t.candidates[r] = state
+			}
+			return err
+		})
+	}
+	t.firstErr = restores.Wait()
+}
+
+// fenceOwner keeps the candidates whose claim all of switches grant.
+func (t *takeover) fenceOwner(ctx context.Context, switches []config.Switch) {
+	claims, results := t.listClaims(), make([]map[steer.Flow]bool, len(switches))
+	calls, ctx := errgroup.WithContext(ctx)
+	for index, node := range switches {
+		calls.Go(func() (err error) {
+			results[index], err = claimInGroups(ctx, claims, func(ctx context.Context, group []steer.Claim) (map[steer.Flow]bool, error) {
+				owned, err := callNode(ctx, t.moves.switches, steer.ClaimFlows, node.Address, group)
+				return steer.NewFlowSet(owned), err
+			})
+			return err
+		})
+	}
+	err := calls.Wait()
+	for _, isOwner := range results {
+		t.keepOwned(isOwner, err)
+	}
+}
+
+func (t *takeover) claimOnCaller(ctx context.Context, claims []steer.Claim) (map[steer.Flow]bool, error) {
+	return t.claimFlows(ctx, t.switchAddress, claims)
+}
+
+// claimInGroups returns the granted flows also after an error.
+func claimInGroups(ctx context.Context, claims []steer.Claim, claimGroup func(context.Context, []steer.Claim) (map[steer.Flow]bool, error)) (map[steer.Flow]bool, error) {
+	var mutex sync.Mutex
+	isOwner := map[steer.Flow]bool{}
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(rpc.ConnectionLimit)
+	for group := range slices.Chunk(claims, claimGroupSize) {
+		calls.Go(func() error {
+			granted, err := claimGroup(ctx, group)
+			mutex.Lock()
+			defer mutex.Unlock()
+			maps.Copy(isOwner, granted)
+			return err
+		})
+	}
+	return isOwner, calls.Wait()
+}
+
+func (t *takeover) listClaims() (claims []steer.Claim) {
+	for r := range t.candidates {
+		claims = append(claims, r.getClaim())
+	}
+	return claims
+}
+
+func (t *takeover) keepOwned(isOwner map[steer.Flow]bool, claimErr error) {
+	t.filterCandidates(func(r *relay, _ *checkpoint) error {
+		if isOwner[r.getFlow()] {
+			return nil
+		}
+		return cmp.Or(claimErr, errFlowClaimed)
+	})
+}
+
+// filterCandidates discards those for which check fails.
+func (t *takeover) filterCandidates(check func(*relay, *checkpoint) error) {
+	for r, state := range t.candidates {
+		if err := check(r, state); err != nil {
+			t.firstErr = cmp.Or(t.firstErr, err)
+			r.discardSession()
+			delete(t.candidates, r)
+		}
+	}
 }
 
 func (t *takeover) startSession(r *relay, state *checkpoint) {

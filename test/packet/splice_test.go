@@ -194,3 +194,18 @@ func checkKilledNode(t *testing.T, running *labtest.Lab, node string) {
 		t.Errorf("the client read %q and %v, expected only the end of the connection", output, err)
 	}
 }
+
+// A checkpoint makes the gate drop the FIN of the proxy's socket.
+func TestSplicedSessionWithACheckpointGetsItsFIN(t *testing.T) {
+	t.Parallel()
+	running := startProxies(t, 2, config.Sessions{PacketSplice: true})
+	running.RunCLI(t, "drain", "proxy-2", "--wait")
+	c := dialService(t, running, "smtp", false)
+	testenv.WaitUntil(t, "the session has a checkpoint", func() bool {
+		return bytes.Contains(running.RunCLI(t, "metrics", proxyName), []byte("sessions_checkpointed 1\n"))
+	})
+	c.runCommand(t, trigger, 250)
+	waitForEvent(t, running, c, "splice")
+	c.endSession(t)
+	requireCompleteLog(t, c, waitForEvent(t, running, c, "close"))
+}

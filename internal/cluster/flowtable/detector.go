@@ -30,6 +30,9 @@ type Status struct {
 	LogLatency time.Duration
 }
 
+// IsAnswering reports whether the proxy's process replies to probes.
+func (h Health) IsAnswering() bool { return h == Ready || h == Unready }
+
 // Detector is one switch's failure detector. It has no socket or clock. Time
 // passes in ticks, so a switch that was itself paused does not blame its proxies.
 //
@@ -55,6 +58,8 @@ type proxyState struct {
 	isProbeDue bool
 	// isLost is set until the next tick after the end of an incarnation.
 	isLost bool
+	// hasExited is set with isLost if the process is certain to have ended.
+	hasExited bool
 	// silence counts while awaitsReply is set. kernelSilence is its last part, in
 	// which other proxies answered and not even this one's kernel did.
 	silence, kernelSilence time.Duration
@@ -66,8 +71,9 @@ type Actions struct {
 	Probes, Echoes []Proxy
 	// Hints go to all other switches.
 	Hints []Proxy
-	// Losses lists the proxies whose flows have no process any more.
-	Losses []Proxy
+	// Losses lists the proxies that lose their flows. Exits lists those among them
+	// whose process has ended. The others may still serve through another switch.
+	Losses, Exits []Proxy
 }
 
 // isMonitor reports whether a switch probes a proxy in every tick.
@@ -100,13 +106,16 @@ func (d *Detector) Tick(proxies []Proxy, switchIndex, switchCount int, steering 
 		if state.isLost {
 			actions.Losses = append(actions.Losses, proxy)
 		}
+		if state.isLost && state.hasExited {
+			actions.Exits = append(actions.Exits, proxy)
+		}
 		state.isHinted = state.isHinted && (state.isProbeDue || state.awaitsReply || state.health == Dead)
 		isInRotation := index == (d.tickCount+switchIndex*len(proxies)/switchCount)%len(proxies)
 		if state.awaitsReply || state.isProbeDue || isInRotation || isMonitored {
 			actions.Probes = append(actions.Probes, proxy)
 			state.awaitsReply = state.health != Dead
 		}
-		state.hintedHealth, state.isLost, state.isProbeDue = state.health, false, false
+		state.hintedHealth, state.isLost, state.hasExited, state.isProbeDue = state.health, false, false, false
 	}
 	d.hasContact = false
 	return actions
@@ -139,7 +148,7 @@ func (d *Detector) HandleStatus(name string, status Status) {
 	d.hasContact = true
 	hasRestarted := state.status.Incarnation != 0 && state.status.Incarnation != status.Incarnation
 	state.status, state.health, state.isLost = status, Unready, state.isLost || hasRestarted
-	state.awaitsReply, state.silence, state.kernelSilence = false, 0, 0
+	state.awaitsReply, state.silence, state.kernelSilence, state.hasExited = false, 0, 0, state.hasExited || hasRestarted
 	if status.IsReady {
 		state.health = Ready
 	}
@@ -155,7 +164,7 @@ func (d *Detector) HandleEcho(name string) {
 // HandleRefusal reports that a proxy's kernel has no process for probes.
 func (d *Detector) HandleRefusal(name string) {
 	if state := d.proxies[name]; state != nil {
-		d.hasContact = true
+		d.hasContact, state.hasExited = true, true
 		state.becomeDead()
 	}
 }

@@ -31,10 +31,9 @@ func (v Version) String() string { return fmt.Sprintf("%d.%d", v.Settings, v.Mem
 
 // Table says which addresses are steered, and to which proxies.
 type Table struct {
-	Version     Version          `json:"version"`
-	Services    []config.Service `json:"services"`
-	Proxies     []Proxy          `json:"proxies"`
-	SwitchCount int              `json:"switch_count"`
+	Version  Version          `json:"version"`
+	Services []config.Service `json:"services"`
+	Proxies  []Proxy          `json:"proxies"`
 }
 
 // Proxy is one destination of flows.
@@ -51,7 +50,7 @@ type Proxy struct {
 // Compile returns the table for deployment, with a zero version. drained and
 // registered hold node names.
 func Compile(deployment *config.Deployment, drained, registered []string) Table {
-	table := Table{Services: deployment.Services, SwitchCount: len(deployment.Switches)}
+	table := Table{Services: deployment.Services}
 	for _, proxy := range deployment.Proxies {
 		table.Proxies = append(table.Proxies, Proxy{
 			Name:       proxy.Name,

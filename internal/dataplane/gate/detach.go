@@ -26,6 +26,7 @@ func (c *Conn) Detach(consumedCount uint64, takeOver func(*net.TCPConn) error) e
 		return err
 	}
 	c.isDetached.Store(true)
+	c.flow.state.dropSegments(0)      // No other gate can continue the connection, so its FIN or RST must pass.
 	_ = c.SetReadDeadline(time.Now()) // It wakes Read, and fails only after Close.
 	return nil
 }

@@ -10,32 +10,64 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const (
+	closingStates = 1<<unix.BPF_TCP_FIN_WAIT1 | 1<<unix.BPF_TCP_CLOSING | 1<<unix.BPF_TCP_LAST_ACK
+	openStates    = closingStates | 1<<unix.BPF_TCP_SYN_RECV | 1<<unix.BPF_TCP_ESTABLISHED | 1<<unix.BPF_TCP_CLOSE_WAIT | 1<<unix.BPF_TCP_FIN_WAIT2
+)
+
+type kernelSocket struct {
+	tuple    Tuple
+	family   byte
+	id       []byte
+	isOrphan bool
+}
+
 // DestroyOrphans ends the sockets of tuples that are closed, but whose FIN is not
 // acknowledged. They would keep their tuple, and answer with old sequence numbers.
-func DestroyOrphans(tuples map[Tuple]bool) (err error) {
-	// The offsets are those of struct inet_diag_msg.
-	const idOffset, idEnd, inodeOffset = 4, 52, 68
-	for family, addressSize := range map[byte]int{unix.AF_INET: 4, unix.AF_INET6: 16} {
-		sockets, listErr := callSocketDiagnostics(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP, family, make([]byte, idEnd-idOffset))
-		err = errors.Join(err, listErr)
-		for _, socket := range sockets {
-			id := socket[idOffset:idEnd]
-			readEndpoint := func(portOffset, addressOffset int) netip.AddrPort {
-				address, _ := netip.AddrFromSlice(id[addressOffset:][:addressSize])
-				return netip.AddrPortFrom(address.Unmap(), binary.BigEndian.Uint16(id[portOffset:]))
-			}
-			if binary.NativeEndian.Uint32(socket[inodeOffset:]) == 0 && tuples[Tuple{Source: readEndpoint(0, 4), Destination: readEndpoint(2, 20)}] {
-				_, destroyErr := callSocketDiagnostics(unix.SOCK_DESTROY, unix.NLM_F_ACK, family, id)
-				err = errors.Join(err, destroyErr)
-			}
+func DestroyOrphans(tuples map[Tuple]bool) error {
+	sockets, err := listSockets(closingStates)
+	for _, socket := range sockets {
+		if socket.isOrphan && tuples[socket.tuple] {
+			_, destroyErr := callSocketDiagnostics(unix.SOCK_DESTROY, unix.NLM_F_ACK, socket.family, closingStates, socket.id)
+			err = errors.Join(err, destroyErr)
 		}
 	}
 	return err
 }
 
+// ListOpenTuples returns the connections that the kernel has, with or without a process.
+func ListOpenTuples() (map[Tuple]bool, error) {
+	sockets, err := listSockets(openStates)
+	tuples := make(map[Tuple]bool, len(sockets))
+	for _, socket := range sockets {
+		tuples[socket.tuple] = true
+	}
+	return tuples, err
+}
+
+func listSockets(states uint32) (sockets []kernelSocket, err error) {
+	// The offsets are those of struct inet_diag_msg.
+	const idOffset, idEnd, inodeOffset = 4, 52, 68
+	for family, addressSize := range map[byte]int{unix.AF_INET: 4, unix.AF_INET6: 16} {
+		messages, listErr := callSocketDiagnostics(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP, family, states, make([]byte, idEnd-idOffset))
+		err = errors.Join(err, listErr)
+		for _, message := range messages {
+			id := message[idOffset:idEnd]
+			readEndpoint := func(portOffset, addressOffset int) netip.AddrPort {
+				address, _ := netip.AddrFromSlice(id[addressOffset:][:addressSize])
+				return netip.AddrPortFrom(address.Unmap(), binary.BigEndian.Uint16(id[portOffset:]))
+			}
+			sockets = append(sockets, kernelSocket{
+				tuple: Tuple{Source: readEndpoint(0, 4), Destination: readEndpoint(2, 20)}, family: family, id: id,
+				isOrphan: binary.NativeEndian.Uint32(message[inodeOffset:]) == 0,
+			})
+		}
+	}
+	return sockets, err
+}
+
 // callSocketDiagnostics sends a struct inet_diag_req_v2.
-func callSocketDiagnostics(operation, flags int, family byte, socketID []byte) ([][]byte, error) {
-	const states = 1<<unix.BPF_TCP_FIN_WAIT1 | 1<<unix.BPF_TCP_CLOSING | 1<<unix.BPF_TCP_LAST_ACK
+func callSocketDiagnostics(operation, flags int, family byte, states uint32, socketID []byte) ([][]byte, error) {
 	request := nl.NewNetlinkRequest(operation, flags)
 	request.AddRawData(append(binary.NativeEndian.AppendUint32([]byte{family, unix.IPPROTO_TCP, 0, 0}, states), socketID...))
 	replies, err := request.Execute(unix.NETLINK_SOCK_DIAG, 0)

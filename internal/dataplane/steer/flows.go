@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/dataplane/rawtcp"
 )
 
 // GetFlows asks a switch what it has installed.
@@ -50,12 +51,15 @@ type Flow struct {
 	Target netip.AddrPort `json:"target"`
 }
 
+// GetTuple returns the tuple of the proxy's socket.
+func (f Flow) GetTuple() rawtcp.Tuple { return rawtcp.Tuple{Source: f.Target, Destination: f.Source} }
+
 func (s *flowSwitch) getFlows(_ context.Context, _ string, request FlowsRequest) (FlowsReport, error) {
 	installed := s.installed.Load()
 	if installed == nil {
 		return FlowsReport{}, fmt.Errorf("%w: the switch has not installed a table yet", rpc.ErrUnavailable)
 	}
-	flowsByMark, err := listOpenFlows()
+	flowsByMark, err := listOpenFlows(nl.TCP_CONNTRACK_NONE)
 	if err != nil {
 		return FlowsReport{}, fmt.Errorf("%w: read the conntrack table: %w", rpc.ErrUnavailable, err)
 	}
@@ -78,15 +82,16 @@ func (s *flowSwitch) getFlows(_ context.Context, _ string, request FlowsRequest)
 	return report, nil
 }
 
-func listOpenFlows() (map[uint32][]Flow, error) {
+// listOpenFlows omits the entries whose TCP state precedes firstState.
+func listOpenFlows(firstState uint8) (map[uint32][]Flow, error) {
 	entries, err := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_UNSPEC)
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return nil, err
 	}
 	flowsByMark := map[uint32][]Flow{}
 	for _, entry := range entries {
-		if tcp, ok := entry.ProtoInfo.(*netlink.ProtoInfoTCP); ok && tcp.State < nl.TCP_CONNTRACK_LAST_ACK {
-			tuple, mark := entry.Forward, entry.Mark&tunnelIDMask|peerMarkPrefix
+		if tcp, ok := entry.ProtoInfo.(*netlink.ProtoInfoTCP); ok && tcp.State >= firstState && tcp.State < nl.TCP_CONNTRACK_LAST_ACK {
+			tuple, mark := entry.Forward, getOwnerMark(entry.Mark)
 			flowsByMark[mark] = append(flowsByMark[mark], Flow{joinAddress(tuple.SrcIP, tuple.SrcPort), joinAddress(tuple.DstIP, tuple.DstPort)})
 		}
 	}

@@ -19,8 +19,9 @@ import (
 )
 
 // An upstream router can move a flow to another switch at any time: when a switch
-// fails, or when an IPv6 client changes its flow label after a timeout. The flow's
-// bucket need not name its proxy, so the switch holds the packet and asks them all.
+// fails, or when an IPv6 client changes its flow label after a timeout. A switch that
+// has rebooted knows no flow either. The flow's bucket need not name its proxy, so the
+// switch holds the packet and asks them all.
 const (
 	locateQueueNumber = 0x5c02
 	// Past these limits on packets, a flow goes to the proxy of its bucket.

@@ -99,9 +99,9 @@ func (p *prober) handleICMP(proxyName string, packet []byte) {
 
 // observation is the result of one tick.
 type observation struct {
-	health   map[string]flowtable.Health
-	statuses map[string]flowtable.Status
-	losses   []flowtable.Proxy
+	health        map[string]flowtable.Health
+	statuses      map[string]flowtable.Status
+	losses, exits []flowtable.Proxy
 }
 
 // runTick advances the detector and sends its packets. It ignores the errors of
@@ -120,7 +120,7 @@ func (p *prober) runTick(state control.State, shares map[string]int) observation
 
 	for _, proxy := range actions.Probes {
 		probe := []byte{probeVersion, 0}
-		if health[proxy.Name] == flowtable.Ready || health[proxy.Name] == flowtable.Unready {
+		if health[proxy.Name].IsAnswering() {
 			probe[1] = flagAnswered
 		}
 		if state.Table.IsOverloaded(proxy.Name, shares) {
@@ -139,7 +139,7 @@ func (p *prober) runTick(state control.State, shares map[string]int) observation
 			}
 		}
 	}
-	return observation{health: health, statuses: statuses, losses: actions.Losses}
+	return observation{health: health, statuses: statuses, losses: actions.Losses, exits: actions.Exits}
 }
 
 func sendToProxy(socket net.PacketConn, proxy flowtable.Proxy, packet []byte, address net.Addr) {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vishvananda/netlink/nl"
+
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
@@ -28,6 +30,7 @@ const (
 // The calls with which a switch reports a lost proxy.
 var (
 	// RecordLoss asks another proxy to close the lost one's sessions in the capture log.
+	// It fails while that one serves through another switch.
 	RecordLoss = rpc.Method[Loss, struct{}]{Path: "/v1/record-loss", Roles: []pki.Role{pki.RoleSwitch}}
 	// TakeOver asks a backup of the lost proxy to claim the flows whose sessions it
 	// can continue, and returns those.
@@ -43,6 +46,9 @@ type Loss struct {
 	Flows []Flow    `json:"flows,omitempty"`
 	// TakenFlows have another owner, and are not among Flows.
 	TakenFlows []Flow `json:"taken_flows,omitempty"`
+	// HasExited is set if the proxy's process has ended. Otherwise only this switch
+	// is known to have lost it.
+	HasExited bool `json:"has_exited,omitempty"`
 }
 
 // NewFlowSet returns the set of flows.
@@ -56,32 +62,43 @@ func NewFlowSet(flows []Flow) map[Flow]bool {
 
 // handleLoss offers the flows of a lost proxy to its backups, and resets the rest.
 // The installed rules must fence it.
-func (s *flowSwitch) handleLoss(ctx context.Context, lost flowtable.Proxy) {
-	loss, isDead := Loss{Proxy: lost.Name, Time: time.Now(), Flows: listFlowsOf(lost)}, s.getHealth(lost) == flowtable.Dead
-	if len(loss.Flows) == 0 {
-		s.liftFence(lost)
-		return
-	}
-	if isDead && !s.getState().Deployment.Sessions.DisableTakeover {
+func (s *flowSwitch) handleLoss(ctx context.Context, lost flowtable.Proxy, hasExited bool) {
+	loss, isDead := Loss{Proxy: lost.Name, Time: time.Now(), Flows: listFlowsOf(lost), HasExited: hasExited}, s.getHealth(lost) == flowtable.Dead
+	if isDead && len(loss.Flows) > 0 && !s.getState().Deployment.Sessions.DisableTakeover {
 		loss.TakenFlows = s.offerFlows(ctx, loss)
-		isTaken := NewFlowSet(loss.TakenFlows)
-		loss.Flows = slices.DeleteFunc(loss.Flows, func(flow Flow) bool { return isTaken[flow] })
+		loss.Flows = subtractFlows(loss.Flows, loss.TakenFlows)
 	}
 	s.liftFence(lost)
-	slog.Warn("resetting the flows of a lost proxy", "proxy", lost.Name, "count", len(loss.Flows), "taken_count", len(loss.TakenFlows))
-	go s.challengeFlows(ctx, lost, loss.Flows)
+	if len(loss.Flows)+len(loss.TakenFlows) > 0 {
+		slog.Warn("resetting the flows of a lost proxy", "proxy", lost.Name, "count", len(loss.Flows), "taken_count", len(loss.TakenFlows))
+		go s.challengeFlows(ctx, lost, loss.Flows)
+	}
 	// A new incarnation records its predecessor's loss itself.
-	if !isDead {
-		return
+	if isDead {
+		s.reportLoss(ctx, lost, loss)
 	}
-	for s.getHealth(lost) == flowtable.Dead && !s.recordLoss(ctx, loss) && ctx.Err() == nil {
-		sleep.For(ctx, reportInterval)
-	}
-	for sleep.For(ctx, reportInterval) && s.getHealth(lost) != "" {
-		if s.getHealth(lost) != flowtable.Dead && callProxy(ctx, s.client, AbortFlows, lost, loss) == nil {
+}
+
+// reportLoss closes the sessions of lost in the log, and in its process if that returns.
+func (s *flowSwitch) reportLoss(ctx context.Context, lost flowtable.Proxy, loss Loss) {
+	isRecorded := false
+	for ; ctx.Err() == nil && s.getHealth(lost) != ""; sleep.For(ctx, reportInterval) {
+		if s.getHealth(lost) == flowtable.Dead {
+			isRecorded = isRecorded || s.recordLoss(ctx, Loss{Proxy: loss.Proxy, Time: loss.Time, HasExited: loss.HasExited})
+			continue
+		}
+		if !isRecorded { // A session continues if neither the log nor its client has seen it end.
+			loss.Flows = subtractFlows(loss.Flows, listFlowsOf(lost))
+		}
+		if callProxy(ctx, s.client, AbortFlows, lost, loss) == nil {
 			return
 		}
 	}
+}
+
+func subtractFlows(flows, removed []Flow) []Flow {
+	isRemoved := NewFlowSet(removed)
+	return slices.DeleteFunc(slices.Clone(flows), func(flow Flow) bool { return isRemoved[flow] })
 }
 
 // offerFlows asks all backups at once, since some may be lost too. Only one has
@@ -139,26 +156,34 @@ func callProxy[Request any](ctx context.Context, client *rpc.Client, method rpc.
 	return err
 }
 
-// challengeFlows makes clients that only read send a segment, which a live proxy
-// answers with a reset. The switch cannot send that reset, since it does not
-// know the exact sequence number (RFC 5961). A repeated SYN-ACK gets a reply
-// whatever its number, and passes stateful firewalls.
+// challengeFlows leaves the flows that stay open to reconcileFlows.
 func (s *flowSwitch) challengeFlows(ctx context.Context, lost flowtable.Proxy, flows []Flow) {
+	defer s.requestReconciliation()
 	for range challengeCount {
-		s.allowResets(flows)
-		isChallenged := NewFlowSet(flows)
-		for _, flow := range flows {
-			// A failed send is repeated like a lost one.
-			_ = s.uplink.Send(rawtcp.Segment{
-				Tuple:   rawtcp.Tuple{Source: flow.Target, Destination: flow.Source},
-				Network: rawtcp.Network{HopLimit: forwardedHopLimit},
-				Flags:   rawtcp.SYN | rawtcp.ACK, Sequence: rand.Uint32(), Ack: rand.Uint32(),
-			})
-		}
+		s.sendChallenges(flows)
 		if len(flows) == 0 || !sleep.For(ctx, challengeInterval) {
 			return
 		}
+		isChallenged := NewFlowSet(flows)
 		flows = slices.DeleteFunc(listFlowsOf(lost), func(flow Flow) bool { return !isChallenged[flow] })
+	}
+	if len(flows) > 0 {
+		slog.Warn("some flows of a lost proxy are still open", "proxy", lost.Name, "count", len(flows))
+	}
+}
+
+// sendChallenges makes clients that only read send a segment, which a live proxy
+// answers with a reset. The switch cannot send that reset, since it does not
+// know the exact sequence number (RFC 5961). A repeated SYN-ACK gets a reply
+// whatever its number, and passes stateful firewalls.
+func (s *flowSwitch) sendChallenges(flows []Flow) {
+	s.allowResets(flows)
+	for _, flow := range flows {
+		// A failed send is repeated like a lost one.
+		_ = s.uplink.Send(rawtcp.Segment{
+			Tuple: flow.GetTuple(), Network: rawtcp.Network{HopLimit: forwardedHopLimit},
+			Flags: rawtcp.SYN | rawtcp.ACK, Sequence: rand.Uint32(), Ack: rand.Uint32(),
+		})
 	}
 }
 
@@ -184,7 +209,7 @@ func (s *flowSwitch) allowResets(flows []Flow) {
 }
 
 func listFlowsOf(proxy flowtable.Proxy) []Flow {
-	flowsByMark, err := listOpenFlows()
+	flowsByMark, err := listOpenFlows(nl.TCP_CONNTRACK_NONE)
 	if err != nil {
 		slog.Error("cannot read the conntrack table", "error", err)
 	}

@@ -40,6 +40,8 @@ type flowSwitch struct {
 	getState          func() control.State
 	installed         atomic.Pointer[installation]
 	ruleErr, routeErr KernelError
+	// reconcileRequests has room for one request.
+	reconcileRequests chan struct{}
 	// routeMutex guards all of tunnel but its table.
 	routeMutex sync.Mutex
 
@@ -78,6 +80,7 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 	defer tunnel.close()
 	s := &flowSwitch{node: node, tunnel: tunnel, getState: getState, client: rpc.NewClient(credentials.ClientConfig(pki.RoleProxy))}
 	defer s.client.Close()
+	s.reconcileRequests = make(chan struct{}, 1)
 	if s.prober, err = startProber(node.Node, tunnel); err != nil {
 		return err
 	}
@@ -97,10 +100,20 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 	GetFlows.Handle(mux, s.getFlows)
 	FindSuccessor.Handle(mux, s.findSuccessor)
 	ClaimFlows.Handle(mux, s.claimFlows)
+	CarryFlows.Handle(mux, func(ctx context.Context, caller string, claims []Claim) ([]Flow, error) {
+		if err := errors.Join(s.ruleErr.Get(), s.routeErr.Get()); err != nil {
+			return nil, err
+		}
+		if installed := s.installed.Load(); installed == nil || !installed.health[caller].IsAnswering() {
+			return nil, fmt.Errorf("%s does not answer through the tunnel", caller)
+		}
+		return s.claimFlows(ctx, caller, claims)
+	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return rpc.Serve(ctx, listener, mux) })
 	group.Go(func() error { return s.followTable(ctx) })
 	group.Go(func() error { s.maintainRoutes(ctx); return nil })
+	group.Go(func() error { s.reconcileFlows(ctx); return nil })
 	return group.Wait()
 }
 
@@ -134,7 +147,7 @@ func (s *flowSwitch) runTick(ctx context.Context) error {
 		observed.losses = s.fencedProxies
 	}
 	for _, lost := range observed.losses {
-		go s.handleLoss(ctx, lost)
+		go s.handleLoss(ctx, lost, slices.Contains(observed.exits, lost))
 	}
 	return nil
 }
@@ -201,7 +214,7 @@ func (s *flowSwitch) reconcileRules(table flowtable.Table, health map[string]flo
 		return health[proxy.Name] == flowtable.Dead && !slices.Contains(next.fencedProxies, getPeer(proxy))
 	}
 	rules := switchRules{
-		hasOtherSwitches: table.SwitchCount > 1, uplink: s.node.Uplink, services: table.Services, buckets: next.buckets, loadBuckets: next.loadBuckets,
+		uplink: s.node.Uplink, services: table.Services, buckets: next.buckets, loadBuckets: next.loadBuckets,
 		fencedProxies: next.fencedProxies, proxies: listPeers(table.Proxies), liveProxies: listPeers(slices.DeleteFunc(slices.Clone(table.Proxies), isDead)),
 	}
 	if err := rules.installRules(s.tunnel); err != nil {
@@ -213,6 +226,11 @@ func (s *flowSwitch) reconcileRules(table flowtable.Table, health map[string]flo
 		}
 	}
 	s.installed.Store(next)
+	for name, current := range health {
+		if current.IsAnswering() && (previous == nil || !previous.health[name].IsAnswering()) {
+			s.requestReconciliation()
+		}
+	}
 	return nil
 }
 

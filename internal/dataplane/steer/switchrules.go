@@ -20,10 +20,9 @@ const hashSeed = 0xdec05b1c
 
 // switchRules is everything that determines a switch's kernel rules.
 type switchRules struct {
-	uplink           string
-	hasOtherSwitches bool
-	services         []config.Service
-	proxies          []peer
+	uplink   string
+	services []config.Service
+	proxies  []peer
 	// liveProxies keep their established flows.
 	liveProxies []peer
 	// fencedProxies can send nothing to attackers.
@@ -128,9 +127,7 @@ func (r switchRules) addSteeringRules(table *nftrule.Table, steer nftrule.Chain)
 	}
 	steer.AddRule(matchSYN(true), nftrule.Accept)
 	locate := table.AddChain(nftables.Chain{Name: "locate"})
-	if r.hasOtherSwitches {
-		addLocatingRules(locate)
-	}
+	addLocatingRules(locate)
 	// The other packets leave steer without a mark, and reach the next base chain.
 	unassigned := table.AddChain(nftables.Chain{Name: "unassigned"})
 	priority := nftables.ChainPriorityRef(*nftables.ChainPriorityFilter + 1)

@@ -96,7 +96,7 @@ func (p peer) getHardwareAddress() net.HardwareAddr { return convertMarkToAddres
 
 // convertMarkToAddress also takes a flow's conntrack mark.
 func convertMarkToAddress(mark uint32) net.HardwareAddr {
-	return binary.BigEndian.AppendUint32([]byte{0x02, 0}, mark&tunnelIDMask|peerMarkPrefix)
+	return binary.BigEndian.AppendUint32([]byte{0x02, 0}, getOwnerMark(mark))
 }
 
 // getGateway returns the key of the peer's neighbor entry.

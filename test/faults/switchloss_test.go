@@ -1,0 +1,220 @@
+package faults_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/vishvananda/netlink"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/dataplane/namespace"
+	"decoysplice/internal/lab"
+)
+
+// routeThroughSwitch makes the upstream router send all IPv4 flows to one switch.
+func (c *cluster) routeThroughSwitch(switchNumber int) {
+	c.runScript(lab.InternetNamespace, fmt.Sprint("ip route replace 100.64.0.0/16 via 10.202.0.", 2+4*switchNumber))
+}
+
+// dropPackets drops the packets that match expression at a hook of a namespace, until heal is called.
+func (c *cluster) dropPackets(namespaceName, hook, expression string) (heal func()) {
+	c.runScript(namespaceName, fmt.Sprintf("nft 'table inet partition { chain filter { type filter hook %s priority 0; %s drop; }; }'", hook, expression))
+	return func() { c.runScript(namespaceName, "nft delete table inet partition") }
+}
+
+// cutPath drops the packets from sender to receiver.
+func (c *cluster) cutPath(sender, receiver string) (heal func()) {
+	node, _ := c.deployment.FindNode(sender)
+	return c.dropPackets(receiver, "input", fmt.Sprint("ip saddr ", node.Address.Addr()))
+}
+
+// waitForHealth returns when switchCount switches report health for proxyName.
+func (c *cluster) waitForHealth(proxyName, health string, switchCount int) {
+	pattern := regexp.MustCompile(`(?m)^` + proxyName + ` .* ` + health)
+	testenv.WaitUntil(c.t, fmt.Sprint(proxyName, " is ", health, " on ", switchCount, " switches"), func() bool {
+		return len(pattern.FindAll(c.RunCLI(c.t, "flows"), -1)) == switchCount
+	})
+}
+
+// startSilentClients starts sessions on proxy-1 whose clients send no keepalive,
+// and returns when each has a checkpoint.
+func (c *cluster) startSilentClients(count int) []*client {
+	clients := c.startOnFirstProxy(count)
+	for _, started := range clients {
+		testenv.RequireNoError(c.t, started.Conn.(*net.TCPConn).SetKeepAlive(false))
+	}
+	c.waitForCheckpoints(len(clients))
+	return clients
+}
+
+func (c *cluster) waitForCheckpoints(count int) {
+	testenv.WaitUntil(c.t, "all sessions have a checkpoint", func() bool { return c.readProxyGauge("proxy-1", "sessions_checkpointed") == count })
+}
+
+func (c *cluster) rebootSwitch(name string) {
+	testenv.RequireNoError(c.t, c.Kill(name))
+	testenv.RequireNoError(c.t, namespace.Run(c.openNamespace(name), func() error { return netlink.ConntrackTableFlush(netlink.ConntrackTable) }))
+	testenv.RequireNoError(c.t, c.Restart(name))
+	c.RunCLI(c.t, "health", name, "--wait", "1m")
+}
+
+func (c *cluster) countEndedSessions() int {
+	return bytes.Count(c.RunCLI(c.t, "sessions", "list", "--json"), []byte(`"end_time"`))
+}
+
+func requireReplies(t *testing.T, clients []*client) {
+	t.Helper()
+	runConcurrently(t, len(clients), func(index int) error { return clients[index].runExchanges(recipient) })
+}
+
+// requireOutputAfter runs fault while each client waits for the reply to an
+// acknowledged command, so that only the proxy has anything to send.
+func (c *cluster) requireOutputAfter(clients []*client, fault func()) {
+	heal := c.dropPackets(lab.AttackerNamespace, "input", "tcp flags psh")
+	for _, waiting := range clients {
+		testenv.RequireNoError(c.t, waiting.sendCommand(recipient))
+	}
+	testenv.WaitUntil(c.t, "all commands are acknowledged", func() bool {
+		return !regexp.MustCompile(`unacked:`).MatchString(c.runScript(lab.AttackerNamespace, "ss --tcp --info --numeric"))
+	})
+	fault()
+	heal()
+	runConcurrently(c.t, len(clients), func(index int) error { return clients[index].readReply(recipient) })
+}
+
+func TestPartialPartitionLeavesOneOwner(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2})
+	c.routeThroughSwitch(1)
+	clients := c.startSilentClients(10)
+	c.routeThroughSwitch(2)
+	requireReplies(t, clients)
+	c.waitForCheckpoints(len(clients))
+
+	// A switch that no longer carries the flows must not move or end them.
+	stopLoad, heal := keepBusy(t, clients[:10], 100*time.Millisecond), c.cutPath("proxy-1", "switch-1")
+	c.waitForHealth("proxy-1", "dead", 1)
+	heal()
+	c.waitForHealth("proxy-1", "ready", 2)
+	requireReplies(t, clients[10:])
+	if lostCount, endedCount, movedCount := stopLoad(), c.countEndedSessions(), c.readProxyGauge("proxy-2", "sessions_active"); lostCount+endedCount+movedCount > 0 {
+		t.Fatalf("%d sessions were disconnected, %d are listed as ended and %d have moved, expected none", lostCount, endedCount, movedCount)
+	}
+
+	// The backup can neither ask the owner nor fence it on the switch whose kernel carries the flows.
+	c.waitForCheckpoints(len(clients))
+	testenv.RequireNoError(t, c.Kill("switch-2"))
+	c.cutPath("proxy-1", "proxy-2")
+	c.cutPath("proxy-1", "switch-1")
+	c.waitForLogLine("proxy-2", "took over the sessions of a lost proxy")
+	if movedCount := c.readProxyGauge("proxy-2", "sessions_active"); movedCount > 0 {
+		t.Errorf("%d sessions run on the backup too", movedCount)
+	}
+	keepBusy(t, clients, 0)()
+	c.checkHistories(clients...)
+}
+
+func (c *cluster) waitForLogLine(nodeName, text string) {
+	testenv.WaitUntil(c.t, fmt.Sprintf("%s logs %q", nodeName, text), func() bool {
+		content, _ := os.ReadFile(filepath.Join(c.Directory, lab.LogDirectoryName, nodeName+".log"))
+		return bytes.Contains(content, []byte(text))
+	})
+}
+
+func TestFlowsSurviveASwitchThatMissesAMove(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2})
+	c.routeThroughSwitch(1)
+	clients := c.startSilentClients(4)
+	c.requireOutputAfter(clients, func() {
+		testenv.RequireNoError(t, errors.Join(c.Partition("switch-1"), c.Kill("switch-1")))
+		c.routeThroughSwitch(2)
+	})
+
+	c.RunCLI(t, "drain", "proxy-1")
+	testenv.WaitUntil(t, "all sessions have moved", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
+	testenv.RequireNoError(t, errors.Join(c.Heal("switch-1"), c.Restart("switch-1")))
+	c.RunCLI(t, "health", "switch-1", "--wait", "1m")
+	testenv.WaitUntil(t, "no switch sends a flow to its former owner", func() bool {
+		return !regexp.MustCompile(`:25 +proxy-1`).Match(c.RunCLI(t, "flows", "--connections"))
+	})
+	c.routeThroughSwitch(1)
+	requireReplies(t, clients)
+	c.checkHistories(clients...)
+
+	// switch-2 does not see these flows end.
+	for _, finished := range clients {
+		finished.Close()
+	}
+	testenv.WaitUntil(t, "all sessions have ended", func() bool { return c.countEndedSessions() == len(clients) })
+	c.RunCLI(t, "drain", "proxy-1", "--undo")
+	c.RunCLI(t, "drain", "proxy-2", "--wait")
+}
+
+func TestFlowsSurviveTheRebootAndIsolationOfTheOnlySwitch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{Steering: config.Steering{EvictionTimeout: 5 * time.Second}})
+	// About half of these flows are not on the proxy of their bucket.
+	clients := c.startSilentClients(10)
+	c.rebootSwitch("switch-1")
+	requireReplies(t, clients)
+	c.requireOutputAfter(clients, func() { c.rebootSwitch("switch-1") })
+
+	testenv.RequireNoError(t, c.Partition("switch-1"))
+	c.waitForLogLine("switch-1", "flows of a lost proxy are still open")
+	testenv.RequireNoError(t, c.Heal("switch-1"))
+	c.waitForHealth("proxy-1", "ready", 1)
+	requireReplies(t, clients)
+
+	c.rebootSwitch("switch-1")
+	c.RunCLI(t, "drain", "proxy-1", "--wait")
+	if count := c.readProxyGauge("proxy-2", "sessions_active"); count != len(clients) {
+		t.Fatalf("%d of %d sessions have moved when the drain returns", count, len(clients))
+	}
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	requireReplies(t, clients)
+	c.checkHistories(clients...)
+}
+
+func TestReadingClientsAreResetAfterRecovery(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{})
+
+	// No process of the switch sees the proxy restart.
+	clients := c.startSilentClients(3)
+	testenv.RequireNoError(t, errors.Join(c.Kill("switch-1"), c.Restart("proxy-1")))
+	c.waitForService()
+	testenv.RequireNoError(t, c.Restart("switch-1"))
+	requireDisconnects(t, clients)
+
+	// No proxy can answer the first challenges.
+	c.RunCLI(t, "health", "--wait", "1m")
+	clients = c.startSilentClients(3)
+	heal := c.dropPackets(lab.AttackerNamespace, "input", "")
+	testenv.RequireNoError(t, errors.Join(c.Kill("proxy-2"), c.Kill("proxy-1")))
+	c.waitForLogLine("switch-1", "flows of a lost proxy are still open")
+	heal()
+	testenv.RequireNoError(t, c.Restart("proxy-2"))
+	requireDisconnects(t, clients)
+}
+
+func TestLossOfAProxyWithoutFlowsIsLogged(t *testing.T) {
+	t.Parallel()
+	// Without checkpoints, the kernel closes each connection of a killed proxy at once.
+	c := startCluster(t, "smtp", lab.Options{Sessions: config.Sessions{DisableTakeover: true}})
+	clients := c.startOnFirstProxy(1)
+	testenv.RequireNoError(t, errors.Join(c.Pause("switch-1"), c.Kill("proxy-1")))
+	for _, lost := range clients {
+		testenv.RequireNoError(t, errors.Join(lost.Conn.(*net.TCPConn).SetLinger(0), lost.Close()))
+	}
+	testenv.RequireNoError(t, c.Resume("switch-1"))
+	testenv.WaitUntil(t, "the log has closed all sessions", func() bool { return c.countEndedSessions() == len(clients) })
+}
