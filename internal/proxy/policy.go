@@ -6,11 +6,13 @@ import (
 
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/verify"
 	"decoysplice/internal/proxy/determinism"
 	"decoysplice/internal/proxy/forecast"
 	"decoysplice/internal/proxy/pace"
 	"decoysplice/internal/proxy/pool"
+	"decoysplice/internal/proxy/refusal"
 	"decoysplice/internal/proxy/session"
 )
 
@@ -59,6 +61,29 @@ func (p *policy) ObserveEscalation() { p.forecast.ObserveEscalation() }
 
 func (p *policy) IsDeterministic(input protocol.Message) bool {
 	return determinism.IsDeterministic(p.binding.Protocol, input)
+}
+
+func (p *policy) IsReadOnly(input protocol.Message) bool {
+	return determinism.IsReadOnly(p.binding.Protocol, input)
+}
+
+func (p *policy) StoresVolatileValue(input protocol.Message) bool {
+	return determinism.StoresVolatileValue(p.binding.Protocol, input)
+}
+
+func (p *policy) BuildSubstitutes(refused []protocol.Message, output protocol.Message) []protocol.Message {
+	return refusal.BuildSubstitutes(p.binding.Protocol, refused, output)
+}
+
+func (p *policy) IsSubstituteError(output protocol.Message) bool {
+	return refusal.IsSubstituteError(p.binding.Protocol, output)
+}
+
+func (p *policy) GetEOFKind() protocol.Kind {
+	if p.binding.Protocol == "ssh" {
+		return shell.KindEOF
+	}
+	return protocol.KindNone
 }
 
 func (p *policy) GetRoundTrip() time.Duration {

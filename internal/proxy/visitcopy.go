@@ -11,6 +11,7 @@ import (
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/proxy/pool"
+	"decoysplice/internal/proxy/session"
 )
 
 const (
@@ -18,14 +19,16 @@ const (
 	copyLegNumber = 1 << 20
 	// detachedCopyLimit bounds the transcripts that a proxy keeps for closed sessions.
 	detachedCopyLimit = 4096
+	// attachedCopyTimeout is how long a closed session waits for its copy, beyond the lease grace period.
+	attachedCopyTimeout = 5 * time.Second
 )
 
 // copierState belongs to copyWrites, of which a session runs one at a time.
 type copierState struct {
 	// done is nil before the first copy.
-	done         chan struct{}
-	cancel       context.CancelFunc
-	attemptCount int
+	done                     chan struct{}
+	cancel                   context.CancelFunc
+	attemptCount, stallCount int
 	// err is the result of the latest attempt.
 	err error
 	// isDetached is set if the copy outlives the session, and ends the visit's membership.
@@ -40,7 +43,7 @@ func (r *relay) buildCopyRequest() pool.Request {
 }
 
 func (r *relay) startCopyLocked() {
-	ctx, cancel := context.WithTimeout(context.Background(), r.settings.deployment.ReturnTTL)
+	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	r.visit.phase, r.visit.copier.done, r.visit.copier.cancel = visitCopying, done, cancel
 	go func() {
@@ -53,24 +56,24 @@ func (r *relay) startCopyLocked() {
 
 // copyWrites gives the visit a slot with the writes of a cheap session that no
 // follower has reproduced. That slot never answers the session itself. An open
-// session makes one attempt. A closed one keeps the token until ctx ends.
+// session makes one attempt. A closed one keeps the token until the visit ends.
 func (r *relay) copyWrites(ctx context.Context) {
 	copier, retry := &r.visit.copier, backoff.Backoff{Minimum: 50 * time.Millisecond, Maximum: 30 * time.Second}
-	for {
-		if !errors.Is(copier.err, errCopyDiffers) {
+	for demandTime := time.Now(); ; {
+		if !errors.Is(copier.err, session.ErrIrreproducible) {
 			copier.err = r.copyToNewSlot(ctx)
 		}
-		mustRetry := r.finishCopyAttempt(copier.err)
+		if r.visit.member.GetStatus().IsContended {
+			demandTime = time.Now()
+		}
+		hasExpired := ctx.Err() != nil || time.Since(demandTime) > r.settings.deployment.ReturnTTL
+		mustRetry := r.finishCopyAttempt(copier.err, hasExpired || errors.Is(copier.err, session.ErrIrreproducible))
 		if !mustRetry {
 			return
 		}
 		for retryTime := time.Now().Add(retry.RecordFailure()); time.Now().Before(retryTime); {
 			sleep.For(ctx, min(time.Until(retryTime), yieldInterval))
-			if ctx.Err() != nil {
-				slog.Warn("a visit ended before its writes had a slot", "session", r.binding.SessionID, "error", copier.err)
-				return
-			}
-			if r.visit.member.GetStatus().IsContended {
+			if ctx.Err() != nil || r.visit.member.GetStatus().IsContended || r.server.moves.isDrained.Load() {
 				break
 			}
 		}
@@ -79,72 +82,105 @@ func (r *relay) copyWrites(ctx context.Context) {
 
 // copyToNewSlot does nothing in a deployment without a full machine for the session.
 func (r *relay) copyToNewSlot(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, r.getVisitTimeout())
-	defer cancel()
 	request := r.buildCopyRequest()
 	if !r.server.decoys.HasCandidates(request) {
 		return nil
 	}
+	r.mutex.Lock()
+	err := r.machine.CheckCopy()
 	r.visit.copier.attemptCount++
-	request.Binding.Leg = copyLegNumber + r.visit.copier.attemptCount
-	lease, err := r.server.decoys.Open(ctx, request)
+	request.Binding.Leg = copyLegNumber*(1+int(r.owner.epoch)) + r.visit.copier.attemptCount
+	r.mutex.Unlock()
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, func() { lease.Close() })
-	lease.Claim(func() {})
-	endOffset, isUnsaved := r.suspendCommands()
-	if !isUnsaved { // A follower was faster.
-		return nil
+	openContext, cancel := context.WithTimeout(ctx, r.getVisitTimeout())
+	defer cancel()
+	lease, err := r.server.decoys.Open(openContext, request)
+	if err != nil {
+		return err
 	}
-	if err := r.repeatInputs(ctx, lease, endOffset); err != nil {
+	defer lease.Close()
+	lease.Claim(func() {})
+	replay, err := r.beginCopy(lease.Decoy())
+	if replay == nil {
+		return err
+	}
+	if err := r.runCopy(ctx, replay, lease); err != nil {
+		if errors.Is(err, session.ErrCopyStalled) {
+			r.visit.copier.stallCount++
+		}
 		return err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if err := r.machine.MarkCopied(replay); err != nil {
+		return err
+	}
 	r.publishSlotLocked(lease, request.Binding.Leg)
 	return nil
 }
 
-// suspendCommands returns an offset in the transcript after which no write is acknowledged.
-func (r *relay) suspendCommands() (endOffset int64, isUnsaved bool) {
+// beginCopy makes the session acknowledge no further write. It returns no copy if a follower was faster.
+func (r *relay) beginCopy(decoyName string) (*session.Copy, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.machine.SetVisitToken(false)
-	return r.transcript.Size(), r.machine.HasUnsavedWrites()
+	if !r.machine.HasUnsavedWrites() {
+		return nil, nil
+	}
+	// A command may be far slower in a slot than on the emulator.
+	stallTimeout := r.getVisitTimeout() * time.Duration(1+r.visit.copier.stallCount)
+	return r.machine.NewCopy(time.Since(r.binding.StartTime), decoyName, stallTimeout)
 }
 
-func (r *relay) finishCopyAttempt(err error) (mustRetry bool) {
+// finishCopyAttempt leaves the visit of a closed session without a slot if isFinal is set with an error.
+func (r *relay) finishCopyAttempt(err error, isFinal bool) (mustRetry bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.closeReason != "" {
-		if err == nil {
-			r.visit.member.Release()
+	switch {
+	case r.closeReason != "" && err != nil && (!isFinal || r.hasMoved.Load()):
+		return !r.hasMoved.Load()
+	case r.closeReason != "":
+		if err != nil {
+			slog.Warn("a visit's writes have reached no slot", "session", r.binding.SessionID, "error", err)
 		}
-		return err != nil && !r.hasMoved.Load()
-	}
-	if err == nil {
+		r.visit.member.Release()
+	case err == nil:
 		r.machine.MarkSaved()
 		r.splitVisitLocked()
-		return false
+	default:
+		r.visit.phase = visitHolding
+		r.machine.SetVisitToken(true)
+		r.scheduleYieldLocked()
+		go r.wakeMachine()
 	}
-	r.visit.phase = visitHolding
-	r.machine.SetVisitToken(true)
-	r.scheduleYieldLocked()
-	go r.wakeMachine()
 	return false
+}
+
+// saveAbortedSession starts the copy of a session that has ended without a last step of its machine.
+func (r *relay) saveAbortedSession() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.sharesMachine() && !r.hasMoved.Load() && r.machine.HasUnsavedWrites() {
+		r.machine.HandleAbort(r.closeReason)
+		r.advanceVisitLocked()
+	}
 }
 
 // releaseTranscript ends a session. A copy that takes long continues without it.
 func (r *relay) releaseTranscript() {
-	r.step(func(time.Duration) {}) // The machine's last step may still hold the mutex.
+	r.saveAbortedSession()
 	copier := &r.visit.copier
 	if copier.done != nil {
 		select {
 		case <-copier.done:
-		case <-time.After(r.settings.deployment.Sessions.LeaseGracePeriod + scriptTimeout):
+		case <-time.After(r.settings.deployment.Sessions.LeaseGracePeriod + attachedCopyTimeout):
 			r.Record(event.Refusal{Request: "visit", Detail: "the session's writes are in no slot yet"})
 			copier.isDetached = true
+			if r.server.detachedCopyCount.Add(1) > detachedCopyLimit {
+				copier.cancel()
+			}
 			go r.waitForDetachedCopy()
 			return
 		}
@@ -153,11 +189,7 @@ func (r *relay) releaseTranscript() {
 }
 
 func (r *relay) waitForDetachedCopy() {
-	copyCount := r.server.detachedCopyCount.Add(1)
 	defer r.server.detachedCopyCount.Add(-1)
-	if copyCount > detachedCopyLimit {
-		r.visit.copier.cancel()
-	}
 	<-r.visit.copier.done
 	r.transcript.Close()
 	r.visit.member.Leave()

@@ -105,6 +105,8 @@ type instance struct {
 	leg                      *leg
 	inputs, outputs          *link
 	evictable, stopped, hung bool
+	// hasSubstitute is set while the input is one of policy.BuildSubstitutes.
+	hasSubstitute bool
 	// checksum covers all commands and uploads, and appears in each reply.
 	checksum uint32
 	files    []string
@@ -137,6 +139,7 @@ func (i *instance) detectHang() {
 
 func (i *instance) handleInput(input protocol.Message) {
 	c := i.channels[input.Channel]
+	i.hasSubstitute = input.Has(protocol.Unsupported)
 	switch {
 	case i.stopped || input.Kind == protocol.KindRaw || input.Has(protocol.OutOfBand):
 	case input.Kind == protocol.KindCloseWrite:
@@ -200,7 +203,10 @@ func (i *instance) runCommand(c *decoyChannel, command string) {
 	case program == programWrite && isCheap:
 		i.emitOutput(c, protocol.Message{Flags: protocol.Persistent})
 	case (program == programUnsupported || program == programJob) && isCheap:
-		i.emitText(c, []byte("out of resources\n"), protocol.Unsupported)
+		i.emitOutput(c, protocol.Message{Flags: protocol.Unsupported, Command: command})
+		fallthrough
+	case i.hasSubstitute:
+		i.emitText(c, []byte("out of resources\n"), 0)
 	case program == programJob:
 		i.emitText(c, []byte(jobText), 0)
 	case program == programSleep:

@@ -92,6 +92,23 @@ func (policy) IsDeterministic(input protocol.Message) bool {
 	return !strings.HasPrefix(input.Command, programJob)
 }
 
+func (policy) IsReadOnly(protocol.Message) bool { return true }
+
+func (policy) StoresVolatileValue(protocol.Message) bool { return false }
+
+// BuildSubstitutes sets the Unsupported flag, at which a full machine refuses too.
+func (policy) BuildSubstitutes(refused []protocol.Message, _ protocol.Message) []protocol.Message {
+	if !strings.HasPrefix(refused[0].Command, programUnsupported) {
+		return nil
+	}
+	refused[0].Flags |= protocol.Unsupported
+	return refused
+}
+
+func (policy) IsSubstituteError(protocol.Message) bool { return false }
+
+func (policy) GetEOFKind() protocol.Kind { return protocol.KindNone }
+
 func (policy) GetHoldExtension(string) time.Duration { return 0 }
 
 func (p policy) GetRoundTrip() time.Duration { return p.drawDuration(3 * time.Millisecond) }

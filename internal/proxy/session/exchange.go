@@ -14,6 +14,11 @@ type exchange struct {
 	// unsolicited exchanges were opened by output and have no input yet.
 	unsolicited bool
 	interactive bool
+	// inputOffset is that of the first input in the transcript, if hasInput is set, and submitOffset that of the last command.
+	inputOffset, submitOffset int64
+	hasInput                  bool
+	// ambiguousCommands lists the refused commands of which x has another, equal line.
+	ambiguousCommands []string
 	// submitted is false for a terminal line that is still being typed.
 	submitted bool
 	// readsTerminal is set once type-ahead has stopped waiting for the prompt.
@@ -24,9 +29,9 @@ type exchange struct {
 	submitTime    time.Duration
 	// answered is set by the first output that follows the submit.
 	answered bool
-	// escalated is set once the reply has triggered an escalation, and
-	// unsupported once its Unsupported flag has.
-	escalated, unsupported bool
+	// escalated is set once the reply has triggered an escalation,
+	// unsupported once its Unsupported flag has, and isRefused once a refusal has.
+	escalated, unsupported, isRefused bool
 	// heldDuration is how long an aborted handoff held the input.
 	heldDuration time.Duration
 	pacedInput   protocol.Message
@@ -72,7 +77,7 @@ func (m *Machine) joinExchange(input protocol.Message) *exchange {
 	if !isKeystroke(input) {
 		m.inputs.hasTypeAhead = m.inputs.hasTypeAhead || x.interactive && x.submitted
 		x.submitted, x.submitTime, x.answered = true, m.now, false
-		x.command, x.commandStored = input.Command, false
+		x.command, x.commandStored, x.submitOffset = input.Command, false, m.options.Transcript.Size()
 	}
 	return x
 }
@@ -110,6 +115,10 @@ func (m *Machine) deliverOutputs() {
 				m.exchanges = append(m.exchanges, x)
 			}
 			output := c.actual.messages[0]
+			if output.Has(protocol.Persistent) && m.mustRejectWrite() {
+				m.beginClose("visit: no slot can get a further write: " + m.pinCause)
+				return
+			}
 			if output.Has(protocol.Persistent) && m.isBlockedByVisit() {
 				m.resolveVisitBlock()
 				break
@@ -122,6 +131,9 @@ func (m *Machine) deliverOutputs() {
 			}
 			if releaseTime := m.getReleaseTime(x, output); m.now < releaseTime {
 				m.scheduleWakeup(releaseTime)
+				break
+			}
+			if output.IsRefusal() && !m.admitRefusal(x) {
 				break
 			}
 			c.actual.dropMessages(1)
@@ -145,7 +157,7 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 		}
 	}
 	isUnsupported := output.Has(protocol.Unsupported)
-	if x.unsupported || !isUnsupported && (x.escalated || x.vote != nil && !x.isEcho(output)) {
+	if x.unsupported && (x.isRefused || !output.IsRefusal()) || !isUnsupported && (x.escalated || x.vote != nil && !x.isEcho(output)) {
 		return
 	}
 	trigger := m.policy.InspectOutput(output)
@@ -156,7 +168,7 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 	if trigger == nil {
 		return
 	}
-	x.escalated, x.unsupported = true, isUnsupported
+	x.escalated, x.unsupported, x.isRefused = true, isUnsupported, output.IsRefusal()
 	phase, timeout := phaseHoldingTrigger, time.Duration(0)
 	if isUnsupported {
 		phase, timeout = phaseHoldingFailure, m.options.UnsupportedTimeout-x.heldDuration
@@ -195,9 +207,13 @@ func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
 
 	m.observeChange(output)
 	m.observeScriptOutput(output)
-	if output.IsRefusal() && x.unsupported && m.handoff.phase == phaseLate {
-		m.failHandoff() // a full machine would run the input that has just failed
+	if output.IsRefusal() {
+		m.observeRefusal(x, output)
 	}
+	if output.Has(protocol.End) && len(x.ambiguousCommands) > 0 {
+		m.markUnrepeatable()
+	}
+	m.recordHalfClose(output.Channel)
 	// Verification needs the command of a whole reply and of a partial one.
 	output.Command = ""
 	if x.submitted && (!x.commandStored || output.Has(protocol.End)) {

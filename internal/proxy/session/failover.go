@@ -36,7 +36,7 @@ type failoverState struct {
 	promotionTime   time.Duration
 	contest         contest
 	// lostCount counts the replacements from firstLegID on that failed after they
-	// had reached a decoy. Earlier ones were voters, and may share the primary's fault.
+	// had reached a decoy. Earlier ones may share the fault of the last failure.
 	lostCount  int
 	firstLegID LegID
 	// isFirst is set if the failed primary never reached a decoy.
@@ -44,14 +44,14 @@ type failoverState struct {
 }
 
 func (m *Machine) beginFailover(err error) {
-	f := &m.failover
-	f.isFirst, f.firstLegID, f.contest = !m.primary.isOpen(), m.nextLegID, contest{startTime: m.now}
+	f, failed := &m.failover, m.primary
+	f.isFirst, f.firstLegID, f.contest = !failed.isOpen(), m.nextLegID, contest{startTime: m.now}
 	m.primary = nil
 	switch {
 	case !f.isFirst:
 		f.cause, f.deadline = "decoy failed: "+err.Error(), m.now+failoverTimeout
 		m.changeRoles(roleVoter, roleReplacement)
-		m.countFailure()
+		m.countFailure(failed)
 		if m.tier == protocol.Full && !m.isStateDetermined() {
 			m.beginClose(f.cause + "; no replay can restore the slot")
 		}
@@ -69,19 +69,31 @@ func (m *Machine) isStateDetermined() bool {
 		return false
 	}
 	// An input that no reply has followed need not have run yet.
-	for offset := int64(0); offset < m.repliedOffset; {
-		entry, nextOffset, err := m.options.Transcript.Read(offset)
-		if err != nil || entry.Direction == protocol.Input && !m.policy.IsDeterministic(entry.Message) {
-			return false
+	openCounts, writers := map[uint32]int{}, map[uint32]bool{}
+	return m.scanTranscript(0, m.repliedOffset, func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+		number := message.Channel
+		openCounts[number] = countOpenExchanges(openCounts[number], direction, message)
+		if openCounts[number] == 0 {
+			delete(writers, number)
 		}
-		offset = nextOffset
-	}
-	return true
+		if direction == protocol.Output {
+			return true
+		}
+		if !m.policy.IsReadOnly(message) {
+			writers[number] = true
+		}
+		// The order of writes is unknown if their exchanges overlap.
+		return len(writers) <= 1 && m.policy.IsDeterministic(message)
+	})
 }
 
-// countFailure ends a session whose input appears to crash every decoy.
-func (m *Machine) countFailure() {
-	m.failureCount++
+// countFailure ends a session whose input appears to crash every decoy. A leg that
+// existed at the last counted failure may have ended by the same fault, as in a partition.
+func (m *Machine) countFailure(failed *leg) {
+	if failed.id >= m.firstIndependentLegID {
+		m.failureCount++
+		m.firstIndependentLegID = m.nextLegID
+	}
 	if m.isAnswered() && m.now-m.failover.promotionTime > stableDuration {
 		m.failureCount = 0
 	} else if m.failureCount == failureLimit {
@@ -104,7 +116,7 @@ func (m *Machine) advanceFailover() {
 			continue
 		}
 		m.verifyOpenExchanges(l)
-		if m.isSynchronized(l) {
+		if m.isSynchronized(l) && m.waitForOpenExchanges(l) {
 			m.commitFailover(l)
 			return
 		}

@@ -119,3 +119,28 @@ func TestSessionWithoutPrimaryRetriesAtABoundedInterval(t *testing.T) {
 		h.expectEffects(fmt.Sprint("close ", id), fmt.Sprintf("open %d cheap", id+1))
 	}
 }
+
+func TestFailureOfPrimaryAndVotersCountsOnce(t *testing.T) {
+	h := beginTestVote(t, Options{})
+	for faultIndex := range failureLimit {
+		if h.machine.finished {
+			t.Fatalf("the session closed after %d faults, expected %d", faultIndex, failureLimit)
+		}
+		h.advanceClock(failoverRetryLimit)
+		for range 2 { // a replacement, and then its voters
+			for _, l := range h.machine.legs {
+				if !l.isOpen() {
+					h.openLeg(l.id)
+				}
+			}
+			h.advanceClock(0)
+		}
+		for h.machine.primary != nil && !h.machine.finished {
+			h.machine.HandleLegClosed(h.now, h.machine.primary.id, errDecoyCrashed)
+			h.advanceClock(0)
+		}
+	}
+	if !h.machine.finished {
+		t.Errorf("the session is open after %d faults without output", failureLimit)
+	}
+}

@@ -23,11 +23,17 @@ type handoffState struct {
 	divergedDecoys []string
 	lastDivergence event.Divergence
 	prefersWholeVM bool
+	// isTranscriptFull is set once transcriptTrigger has applied.
+	isTranscriptFull bool
 }
 
 // Escalate starts a handoff that no input has triggered.
 func (m *Machine) Escalate(now time.Duration, trigger *rules.Trigger) {
 	m.now = now
+	if m.handoff.phase == phaseFailed && m.closeReason == "" && !m.visit.isYielding {
+		m.effects.Record(event.HandoffBegin{Rule: trigger.Rule})
+		m.effects.Record(event.HandoffAbort{Cause: m.describeObstacle()})
+	}
 	m.beginHold(phaseHoldingTrigger, trigger, "", 0)
 }
 
@@ -66,7 +72,7 @@ func (m *Machine) beginHold(phase handoffPhase, trigger *rules.Trigger, command 
 }
 
 func (m *Machine) isHandoffPossible() bool {
-	return m.pinCause == "" && len(m.handoff.divergedDecoys) < fullDivergenceLimit && m.handoff.phase != phaseFailed &&
+	return m.pinCause == "" && len(m.handoff.divergedDecoys) < fullDivergenceLimit && m.handoff.phase != phaseFailed && !m.refusals.isUnrepeatable &&
 		(!m.visit.isStale || m.findRole(roleTarget) != nil)
 }
 
@@ -75,6 +81,7 @@ func (m *Machine) advanceHandoff() {
 	if m.tier == protocol.Full || m.isSuspended() {
 		return
 	}
+	m.escalateBeforePin()
 	m.advanceReservation()
 	for _, l := range m.legs {
 		if l.role == roleTarget && l.isOpen() {
@@ -87,10 +94,8 @@ func (m *Machine) advanceHandoff() {
 		m.manageTargets()
 	case h.phase == phaseLate:
 		m.failHandoff()
-	case h.phase.isHolding() && m.pinCause != "":
-		m.abortHandoff("pinned: " + m.pinCause)
 	case h.phase.isHolding():
-		m.abortHandoff("divergence")
+		m.abortHandoff(m.describeObstacle())
 	}
 	if h.phase.isHolding() {
 		deadline := h.holdDeadline + m.getHoldExtension()
@@ -98,6 +103,18 @@ func (m *Machine) advanceHandoff() {
 		if m.now >= deadline {
 			m.abortHandoff("hold timeout")
 		}
+	}
+}
+
+// describeObstacle returns why isHandoffPossible is false.
+func (m *Machine) describeObstacle() string {
+	switch {
+	case m.pinCause != "":
+		return "pinned: " + m.pinCause
+	case m.refusals.isUnrepeatable:
+		return "pinned: " + causeUnrepeatable
+	default:
+		return "divergence"
 	}
 }
 
@@ -134,15 +151,18 @@ func (m *Machine) advanceTarget(target *leg) {
 	// to match that reply too.
 	isDue := m.closeReason == "" && (phase.isHolding() || phase == phaseLate && (m.isAnswered() || m.visit.isYielding))
 	if !isDue {
-		m.saveChanges(target)
+		if m.visit.isUnsaved && m.isCaughtUp(target) && m.waitUntilSaved(target) {
+			m.saveChanges(target)
+		}
 		return
 	}
 	m.verifyOpenExchanges(target)
 	switch {
 	case !m.isSynchronized(target) || m.isSuspect(target) && m.hasAlternative(target):
+	case !m.waitForOpenExchanges(target):
 	case target.lease == leaseClaimed:
 		m.commitHandoff(target)
-	case m.inputs.head.isTrigger && !target.hasHeadInput:
+	case m.inputs.head.isTrigger && !target.hasHeadInput && !m.visit.isStale:
 		// The trigger travels with the claim, so that the acknowledgement and the
 		// commit overlap the time that the full machine takes to answer it.
 		trigger := m.inputs.head.message

@@ -40,6 +40,7 @@ type harness struct {
 	greetingFlags      protocol.Flags
 	suspects           []string
 	holdExtension      time.Duration
+	eofKind            protocol.Kind
 }
 
 // newHarness returns a session whose primary, leg 0, has sent its greeting.
@@ -194,6 +195,26 @@ func (h *harness) GetHoldExtension(string) time.Duration { return h.holdExtensio
 func (h *harness) GetRoundTrip() time.Duration { return h.roundTrip }
 
 func (h *harness) IsDeterministic(input protocol.Message) bool { return input.Command != "job" }
+
+func (h *harness) IsReadOnly(input protocol.Message) bool {
+	return !strings.HasPrefix(input.Command, "write")
+}
+
+func (h *harness) StoresVolatileValue(input protocol.Message) bool {
+	return input.Command == "write clock"
+}
+
+func (h *harness) BuildSubstitutes(refused []protocol.Message, _ protocol.Message) []protocol.Message {
+	if refused[0].Command != "substitutable" {
+		return nil
+	}
+	refused[0].Data = []byte("substitute")
+	return refused
+}
+
+func (h *harness) IsSubstituteError(protocol.Message) bool { return false }
+
+func (h *harness) GetEOFKind() protocol.Kind { return h.eofKind }
 
 func (h *harness) IsSuspect(decoyName string) bool { return slices.Contains(h.suspects, decoyName) }
 

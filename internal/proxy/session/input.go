@@ -29,6 +29,9 @@ type inputQueue struct {
 	activityTime time.Duration
 	halfClosed   bool
 	hasRaw       bool
+	// closedChannels lists those whose EOF is in the transcript because of hasSentHalfClose.
+	hasSentHalfClose bool
+	closedChannels   []uint32
 	// hasTypeAhead is set once a line was sent before its prompt or boundary.
 	// The reply to such a line has no exchange.
 	hasTypeAhead bool
@@ -163,10 +166,16 @@ func (m *Machine) dispatchInput(head *headInput) {
 	m.inputs.hasRaw = m.inputs.hasRaw || input.Kind == protocol.KindRaw
 	if input.Kind == protocol.KindCloseWrite {
 		m.sendToLeg(m.primary, input)
-		m.inputs.halfClosed = true
+		m.inputs.halfClosed, m.inputs.hasSentHalfClose = true, true
+		for _, x := range m.exchanges {
+			m.recordHalfClose(x.channel)
+		}
 		return
 	}
 	x := m.joinExchange(input)
+	if x != nil && !x.hasInput {
+		x.inputOffset, x.hasInput = m.options.Transcript.Size(), true
+	}
 	m.sendInput(m.primary, input, len(m.exchanges) == 1)
 	m.appendEntry(protocol.Input, input)
 	if m.tier == protocol.Full {

@@ -94,6 +94,18 @@ type Policy interface {
 	// IsDeterministic reports whether input is known to leave the same state on
 	// any full machine at any time.
 	IsDeterministic(input protocol.Message) bool
+	// IsReadOnly reports whether input is known to change nothing that another
+	// connection can read, whatever the state of the machine.
+	IsReadOnly(input protocol.Message) bool
+	// StoresVolatileValue reports whether input may store a clock, a gauge or a random value.
+	StoresVolatileValue(input protocol.Message) bool
+	// BuildSubstitutes returns, for each of refused, an input with which a full machine
+	// fails as the emulator did in refusal. It returns nil if there are none.
+	BuildSubstitutes(refused []protocol.Message, refusal protocol.Message) []protocol.Message
+	// IsSubstituteError reports whether a full machine's output stands for the refusal.
+	IsSubstituteError(output protocol.Message) bool
+	// GetEOFKind returns the kind of the input that ends a channel's stdin, or KindNone.
+	GetEOFKind() protocol.Kind
 	// GetRoundTrip returns the measured round trip to the full machines. For virtual
 	// machines it is at least the time of a command.
 	GetRoundTrip() time.Duration
@@ -123,6 +135,8 @@ type Transcript interface {
 	Append(entry transcript.Entry) error
 	Read(offset int64) (entry transcript.Entry, nextOffset int64, err error)
 	Size() int64
+	// IsHalfFull reports whether Append would fail before Size has doubled.
+	IsHalfFull() bool
 	// StaysInMemory reports whether Read needs no I/O for offset, also after the next Append.
 	StaysInMemory(offset int64) bool
 }

@@ -26,7 +26,10 @@ type leg struct {
 	// hasHeadInput is set if the leg was sent the session's next input ahead of the transcript.
 	hasHeadInput bool
 	// ended is set when the decoy has closed. Its queued output is still valid.
-	ended bool
+	ended       bool
+	hasDiverged bool
+	// isCopy is set for the follower of a Copy.
+	isCopy bool
 	// successorEpoch is the epoch of the commit that replaced a former primary.
 	successorEpoch uint32
 	// verifier is nil for a first primary, which has nothing to translate.
@@ -127,7 +130,7 @@ func (m *Machine) openPrimary() {
 }
 
 func (m *Machine) openFollower(role legRole) {
-	l := &leg{role: role, tier: m.tier, verifier: m.policy.NewVerifier(), replay: replayState{progressTime: m.now}}
+	l := &leg{role: role, tier: m.tier, verifier: m.policy.NewVerifier(), replay: replayState{progressTime: m.now, entryTime: m.now}}
 	if role == roleReserved || role == roleTarget {
 		l.tier = protocol.Full
 		if m.handoff.phase == phaseNone {
@@ -147,6 +150,7 @@ func (m *Machine) closeLegs(match func(*leg) bool) {
 	var remaining []*leg
 	for _, l := range m.legs {
 		if match(l) {
+			m.observeLegEnd(l)
 			l.setRole(roleClosed)
 			m.effects.CloseLeg(l.id)
 		} else {
@@ -191,6 +195,7 @@ func (m *Machine) failLeg(l *leg, err error) {
 	default:
 		if role == roleReplacement && l.id >= m.failover.firstLegID && l.isOpen() {
 			m.failover.lostCount++
+			m.failover.firstLegID = m.nextLegID
 		}
 		m.failover.retry.recordFailure(m.now)
 	}

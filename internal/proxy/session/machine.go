@@ -22,7 +22,7 @@ const (
 	// deferralLimit bounds how long followers wait for a write to the attacker.
 	deferralLimit = 20 * time.Millisecond
 	// closeTimeout bounds the wait for replies after the attacker's half-close,
-	// and for a follower that must catch up before its slot is retained.
+	// and for the progress of a follower that must catch up before its slot is retained.
 	closeTimeout = 10 * time.Second
 )
 
@@ -58,8 +58,15 @@ type Machine struct {
 	voters      voterState
 	failover    failoverState
 	visit       visitState
+	refusals    refusalState
+	// slotOffset is the getSentOffset of the last follower or copy in the visit's slot.
+	slotOffset int64
+	// unfinishedWrites lists the channels whose commands may write after the close.
+	unfinishedWrites []uint32
 	// failureCount counts the primaries that failed since the last delivered output.
 	failureCount int
+	// firstIndependentLegID is the first leg that was opened after the last counted failure.
+	firstIndependentLegID LegID
 
 	// closeReason is set once the conversation is over.
 	closeReason   string
@@ -181,6 +188,11 @@ func (m *Machine) HandleDisconnect(now time.Duration, reason string) {
 	m.beginClose(reason)
 }
 
+// HandleAbort reports that the caller has closed all legs itself. Only a Copy may follow.
+func (m *Machine) HandleAbort(reason string) {
+	m.closeReason, m.finished, m.legs = reason, true, nil
+}
+
 // IsOutputQueueFull reports whether the caller must stop reading from leg id.
 func (m *Machine) IsOutputQueueFull(id LegID) bool {
 	l := m.findLeg(id)
@@ -214,6 +226,18 @@ func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Mes
 	}
 }
 
+// scanTranscript reports whether it could read all entries between two offsets, and accept returned true for each.
+func (m *Machine) scanTranscript(startOffset, endOffset int64, accept func(offset int64, direction protocol.Direction, message protocol.Message) bool) bool {
+	for offset := startOffset; offset < endOffset; {
+		entry, nextOffset, err := m.options.Transcript.Read(offset)
+		if err != nil || !accept(offset, entry.Direction, entry.Message) {
+			return false
+		}
+		offset = nextOffset
+	}
+	return true
+}
+
 // pinSession keeps the session on its primary for good.
 func (m *Machine) pinSession(cause string) {
 	m.pinCause = cause
@@ -230,6 +254,7 @@ func (m *Machine) beginClose(reason string) {
 	if m.handoff.phase.isHolding() {
 		m.abortHandoff(reason)
 	}
+	m.saveRunningCommands()
 }
 
 func (m *Machine) advanceClose() {
@@ -244,8 +269,8 @@ func (m *Machine) advanceClose() {
 	if m.closeReason == "" {
 		return
 	}
-	if m.hasWorkAfterClose() && m.now < m.closeDeadline {
-		m.scheduleWakeup(m.closeDeadline)
+	if deadline := m.getCloseDeadline(); m.hasWorkAfterClose() && m.now < deadline {
+		m.scheduleWakeup(deadline)
 		return
 	}
 	m.closeLegs(func(*leg) bool { return true })

@@ -35,7 +35,12 @@ func (m *Machine) isSuspect(l *leg) bool {
 
 // getStallTime returns when l will have made no progress for timeout.
 func (l *leg) getStallTime(timeout time.Duration) time.Duration {
-	return l.replay.progressTime + l.replay.primaryLatency + timeout
+	return max(l.replay.progressTime+l.replay.primaryLatency, l.replay.dueTime) + timeout
+}
+
+// getReplayDeadline is getStallTime without output as progress, since a program may print for ever.
+func (l *leg) getReplayDeadline(timeout time.Duration) time.Duration {
+	return max(l.replay.entryTime+l.replay.primaryLatency, l.replay.dueTime) + timeout
 }
 
 // rankFollowers returns the followers in role that are the most and the least

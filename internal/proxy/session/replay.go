@@ -29,6 +29,10 @@ type replayState struct {
 	replayedTime time.Duration
 	// progressTime is when the follower last took an entry or produced output.
 	progressTime time.Duration
+	// entryTime is when it last took an entry, and dueTime is when a wait in timing.go is expected to end.
+	entryTime, dueTime time.Duration
+	channels           []channelProgress
+	maximumLag         time.Duration
 	// inputTime is when the primary was sent the last replayed input, and
 	// primaryLatency how much later it produced the last expected output.
 	inputTime, primaryLatency time.Duration
@@ -89,6 +93,7 @@ func (m *Machine) replayTranscript(l *leg) {
 			break
 		}
 		l.replay.offset, l.replay.replayedTime, l.replay.progressTime, l.replay.mismatch = nextOffset, entry.Debt, m.now, nil
+		l.replay.entryTime = m.now
 	}
 	if l.ended && (l.getQueuedSize() == 0 || l.replay.isAwaiting()) {
 		m.failLeg(l, errFollowerEnded)
@@ -102,6 +107,11 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		if !m.delimitsScripts(l) {
 			message = restoreBoundary(message)
 		}
+		entry.Message = message
+		l.trackOutput(entry)
+		if isBlank(message) {
+			return true
+		}
 		c := l.ensureChannel(message.Channel)
 		c.expected.pushMessage(message)
 		c.expectedTime, l.replay.primaryLatency = entry.Time, entry.Time-l.replay.inputTime
@@ -114,9 +124,13 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	if message.Has(protocol.Script) && !l.hasGreeted || l.isVoter() && m.isResting(l) {
 		return false
 	}
+	isReached := m.waitForProgress(l, entry)
+	if !isReached {
+		return false
+	}
 	if message.Has(protocol.Submit) {
 		isLearned := m.learnIdentifiers(l, message)
-		if !isLearned {
+		if !isLearned && !l.isCopy {
 			return false
 		}
 	}
@@ -135,6 +149,8 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 			l.replay.transfer.batchEnd = m.options.Transcript.Size()
 		}
 	}
+	m.trackInput(l, entry)
+	message = m.getReplayedInput(l, message)
 	if l.tier == protocol.Full {
 		message.Flags |= m.getReplayFlags(l, message)
 	}
@@ -228,6 +244,7 @@ func (m *Machine) compareMessages(l *leg, c *channel, expected, actual []protoco
 	if c.expected.endCount > 0 {
 		deliveryTime = l.replay.awaited[0].deliveryTime
 	}
+	actual = m.convertSubstituteError(l, expected, actual)
 	return l.verifier.Compare(verify.Exchange{Command: c.getCommand(), Expected: expected, Actual: actual, Lag: m.now - deliveryTime})
 }
 
@@ -257,6 +274,7 @@ func (m *Machine) dropDivergedFollower(l *leg, found *mismatch) {
 	c, divergence := found.channel, found.divergence
 	details := event.Divergence{Decoy: l.decoy, Command: c.getCommand(), Diff: strings.TrimPrefix(divergence.Reason+"\n"+divergence.Diff, "\n")}
 	m.effects.Record(details)
+	l.hasDiverged = true
 	m.releaseFollower(l)
 	if l.tier != m.tier {
 		m.handoff.divergedDecoys = append(m.handoff.divergedDecoys, l.decoy)

@@ -169,6 +169,7 @@ func (m *Machine) beginScriptLine(head *headInput) {
 		s.batchCount++
 	}
 	if input.ExpectsBoundary() {
+		m.speculation.batchThrottleTime = max(m.speculation.batchThrottleTime, m.now+time.Duration(s.batchCount)*batchedLineTimeout)
 		s.phase, s.submitTime, s.batchCount = scriptRunning, m.now, 0
 	}
 }

@@ -14,10 +14,12 @@ func (m *Machine) GetPrimary() (id LegID, found bool) {
 // IsAnswered reports whether no input awaits its reply.
 func (m *Machine) IsAnswered() bool { return m.isAnswered() && m.inputs.size == 0 }
 
+const causeTranscriptLoss = "the transcript was lost with the session's proxy"
+
 // HandleTranscriptLoss reports that the machine has moved without its transcript.
 func (m *Machine) HandleTranscriptLoss() {
 	if m.pinCause == "" {
-		m.pinSession("the transcript was lost with the session's proxy")
+		m.pinSession(causeTranscriptLoss)
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	throttleDebt = 8 * time.Millisecond
 	// throttleFactor bounds the slowdown of a session whose follower is behind.
 	throttleFactor = 3
+	// batchedLineTimeout replaces that bound for each line of a batch, whose latency no probe measures.
+	batchedLineTimeout = 50 * time.Millisecond
 )
 
 // speculationState decides how far a full follower runs ahead of an escalation.
@@ -33,7 +35,7 @@ type speculationState struct {
 	estimatedReplayTime time.Duration
 	// throttleTime is the latest time until which the next input may wait for
 	// the follower.
-	throttleTime time.Duration
+	throttleTime, batchThrottleTime time.Duration
 	// isBenign is the forecast for the last input, if that was a command.
 	isBenign bool
 	// isTransferring is set if the last input was a file access, or the data of a running command.
@@ -85,9 +87,8 @@ func (m *Machine) needsReplay() bool {
 func (m *Machine) addReplayTime(input protocol.Message, latency time.Duration) {
 	s := &m.speculation
 	cost := time.Duration(len(input.Data)) * replayTimePerByte
-	// Keystrokes, file transfers and batches of lines are replayed without waiting for each reply.
-	script := m.findScript(input.Channel)
-	if isTimed(input) && !isKeystroke(input) && !input.Has(protocol.Opaque) && (script == nil || script.batchCount == 0) {
+	// Keystrokes and file transfers are replayed without waiting for each reply.
+	if isTimed(input) && !isKeystroke(input) && !input.Has(protocol.Opaque) {
 		// A latency includes the network only once it has been observed through this proxy.
 		cost += max(latency, m.policy.GetRoundTrip()+minimumReplayTime)
 	}
@@ -105,11 +106,17 @@ func (m *Machine) addReplayTime(input protocol.Message, latency time.Duration) {
 func (m *Machine) getThrottleTime(input protocol.Message) time.Duration {
 	s := &m.speculation
 	target, _ := m.rankFollowers(roleTarget)
+	if script := m.findScript(input.Channel); script != nil && script.batchCount > 0 {
+		return 0
+	}
 	if len(input.Data) == 0 || target == nil || m.isCaughtUp(target) || target.replay.transfer.isBatching ||
 		s.estimatedReplayTime-target.replay.replayedTime <= throttleDebt {
 		return 0
 	}
-	return s.throttleTime
+	if m.isSuspect(target) {
+		return s.throttleTime
+	}
+	return max(s.throttleTime, s.batchThrottleTime)
 }
 
 // observeEmulation advances emulatedEnd as soon as a reply has arrived, so that

@@ -26,12 +26,18 @@ func (t *Transcript) SetBudget(budget *Budget, totalLimit int64) {
 	t.share = budgetShare{budget: budget, limit: totalLimit}
 }
 
+func (s *budgetShare) canGrowTo(size int64) bool {
+	return s.budget == nil || s.isWithinLimit(size, s.budget.GetUsedSize()+size-s.size)
+}
+
+func (s *budgetShare) isWithinLimit(size, usedSize int64) bool { return size <= s.limit-usedSize }
+
 func (s *budgetShare) growTo(size int64) error {
 	if s.budget == nil {
 		return nil
 	}
 	usedSize := s.budget.usedSize.Add(size - s.size)
-	if size > s.limit-usedSize {
+	if !s.isWithinLimit(size, usedSize) {
 		s.budget.usedSize.Add(s.size - size)
 		return fmt.Errorf("%d bytes exceed this session's share of transcript_total_mib, of which %d MiB are in use", size, usedSize>>20)
 	}

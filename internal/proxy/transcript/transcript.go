@@ -76,6 +76,11 @@ func New(directory string, sizeLimit int64) *Transcript {
 // Size returns the offset after the last entry.
 func (t *Transcript) Size() int64 { return t.size }
 
+// IsHalfFull reports whether twice the current size would exceed a limit.
+func (t *Transcript) IsHalfFull() bool {
+	return 2*t.size > t.sizeLimit || t.size >= tailLimit/2 && !t.share.canGrowTo(2*t.size)
+}
+
 // StaysInMemory reports whether the entry at offset is in memory after the next Append.
 func (t *Transcript) StaysInMemory(offset int64) bool {
 	return offset >= t.spilledSize && !t.isTailFull()

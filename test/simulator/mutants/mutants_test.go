@@ -48,7 +48,7 @@ var mutants = []struct {
 	},
 	{
 		name: "replay of a slot with hidden state", invariant: "no state is rolled back",
-		replacement: labtest.Replacement{File: "internal/proxy/session/failover.go", Old: "!m.policy.IsDeterministic(entry.Message)", New: "false"},
+		replacement: labtest.Replacement{File: "internal/proxy/session/failover.go", Old: "m.policy.IsDeterministic(message)", New: "true"},
 	},
 	{
 		name: "slow primary is replaced", invariant: "no state is rolled back",

@@ -1,0 +1,98 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"decoysplice/internal/protocol"
+)
+
+const testStallTimeout = 50 * time.Second
+
+// copiedExchange is a command with its reply on the emulator and in the slot.
+type copiedExchange struct {
+	command, emulated, actual string
+	flags                     protocol.Flags
+	duration                  time.Duration
+}
+
+func (x copiedExchange) buildReply(text string) (reply []protocol.Message) {
+	for piece := range slices.Chunk([]byte(text), 32<<10) {
+		reply = append(reply, protocol.Message{Kind: protocol.FirstKind, Flags: x.flags, Data: piece})
+	}
+	return append(reply, protocol.EndMarker(0))
+}
+
+// runTestCopy returns the inputs that the slot gets. It does not answer an exchange whose actual is empty.
+func runTestCopy(t *testing.T, exchanges ...copiedExchange) (sent []string, err error) {
+	t.Helper()
+	h := newHarness(t, Options{})
+	for _, x := range exchanges {
+		h.sendOnChannel(0, x.command, protocol.Submit)
+		h.advanceClock(x.duration)
+		for _, output := range x.buildReply(x.emulated) {
+			h.machine.HandleOutput(h.now, 0, output)
+			h.advanceClock(time.Second)
+			h.machine.HandleDelivered(h.machine.undeliveredSize)
+		}
+	}
+	replay, err := h.machine.NewCopy(h.now, "slot", testStallTimeout)
+	if err != nil {
+		return nil, err
+	}
+	for outputs := []protocol.Message{protocol.EndMarker(0)}; ; {
+		inputs, deadline, err := replay.Advance(h.now)
+		if err != nil || deadline == Never {
+			return sent, err
+		}
+		replay.HandleSent(inputs)
+		switch {
+		case len(inputs) > 0:
+			x := exchanges[len(sent)]
+			sent, h.now = append(sent, string(inputs[0].Data)), h.now+x.duration
+			if x.actual != "" {
+				outputs = x.buildReply(x.actual)
+			}
+		case len(outputs) > 0:
+			replay.HandleOutput(h.now, popMessage(&outputs))
+		default:
+			h.now = deadline
+		}
+	}
+}
+
+func TestCopyHasTheSessionsStateOrFails(t *testing.T) {
+	write := copiedExchange{command: "write", emulated: "ok", actual: "ok", flags: protocol.Persistent}
+	difference := copiedExchange{command: "read", emulated: "1", actual: "2", flags: protocol.Stream}
+	longText := string(bytes.Repeat([]byte("x"), 3*followerQueueLimit))
+	for name, test := range map[string]struct {
+		exchanges   []copiedExchange
+		expected    []string
+		expectedErr error
+	}{
+		"other text":      {exchanges: []copiedExchange{write, difference, write}, expected: []string{"write", "read", "write"}},
+		"other long text": {exchanges: []copiedExchange{{"read", "1" + longText, "2" + longText, protocol.Stream, 0}, write}, expected: []string{"read", "write"}},
+		"slow command":    {exchanges: []copiedExchange{{"sleep", "ok", "ok", 0, time.Hour}, write}, expected: []string{"sleep", "write"}},
+		"refusal":         {exchanges: []copiedExchange{{"substitutable", "no", "no", protocol.Unsupported, 0}, write}, expected: []string{"substitute", "write"}},
+		"no substitute":   {exchanges: []copiedExchange{{"unknown", "no", "ok", protocol.Unsupported, 0}, write}, expectedErr: ErrIrreproducible},
+		"failed write":    {exchanges: []copiedExchange{{"write", "ok", "disk full", protocol.Persistent, 0}}, expectedErr: ErrIrreproducible},
+		"stored clock":    {exchanges: []copiedExchange{{"write clock", "ok", "ok", protocol.Persistent, 0}, difference}, expectedErr: ErrIrreproducible},
+		"hung slot":       {exchanges: []copiedExchange{{"write", "ok", "", protocol.Persistent, 0}}, expectedErr: ErrCopyStalled},
+	} {
+		sent, err := runTestCopy(t, test.exchanges...)
+		if !errors.Is(err, test.expectedErr) || err == nil && !slices.Equal(sent, test.expected) {
+			t.Errorf("%s: the copy sent %q with the error %v, expected %q and %v", name, sent, err, test.expected, test.expectedErr)
+		}
+	}
+}
+
+func TestPinnedTranscriptIsNeverCopied(t *testing.T) {
+	h := newHarness(t, Options{Retention: true})
+	h.machine.HandleTranscriptLoss()
+	if _, err := h.machine.NewCopy(h.now, "slot", testStallTimeout); !errors.Is(err, ErrIrreproducible) {
+		t.Errorf("NewCopy returned %v, expected ErrIrreproducible", err)
+	}
+}

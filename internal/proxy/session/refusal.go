@@ -1,0 +1,149 @@
+package session
+
+import (
+	"slices"
+	"strings"
+
+	"decoysplice/internal/protocol"
+)
+
+// The attacker was told that a refused input had no effect. A full machine is
+// therefore sent a substitute that fails too, and whose reply is verified.
+
+// substituteSizeLimit bounds the substitutes of a session.
+const substituteSizeLimit = 1 << 20
+
+type refusalState struct {
+	// substitutes holds inputs by the transcript offset of those that they replace.
+	substitutes map[int64]protocol.Message
+	size        int
+	// isUnrepeatable is set by a refusal that has no substitute. No full machine can reach the session's state then.
+	isUnrepeatable bool
+}
+
+const causeUnrepeatable = "no replay can repeat an earlier refusal"
+
+// refusedInputs are the inputs of one refusal, with their offsets in the transcript.
+type refusedInputs struct {
+	offsets []int64
+	inputs  []protocol.Message
+}
+
+// admitRefusal precedes the delivery of a refusal in x. If the visit's slot has been
+// sent the input, the refusal counts as a write, so that another slot replaces that
+// one. A slot that other connections use cannot be replaced, so the session closes.
+func (m *Machine) admitRefusal(x *exchange) (isAdmitted bool) {
+	if m.tier == protocol.Full || m.getSlotOffset() <= x.submitOffset {
+		return true
+	}
+	if !m.mayReplaceSlot() {
+		m.beginClose("visit: its machine has run an input that the emulator refuses")
+		return false
+	}
+	m.visit.isUnsaved = true
+	return m.admitOutput(protocol.Message{Flags: protocol.Persistent})
+}
+
+// observeRefusal is given each delivered refusal.
+func (m *Machine) observeRefusal(x *exchange, refusal protocol.Message) {
+	r := &m.refusals
+	if m.tier == protocol.Full || m.pinCause != "" || r.isUnrepeatable {
+		return
+	}
+	var substitutes []protocol.Message
+	refused := m.selectRefusedInputs(x, refusal.Command)
+	if len(refused.inputs) > 0 && r.size < substituteSizeLimit {
+		substitutes = m.policy.BuildSubstitutes(refused.inputs, refusal)
+	}
+	if substitutes == nil {
+		m.markUnrepeatable()
+		return
+	}
+	if r.substitutes == nil {
+		r.substitutes = map[int64]protocol.Message{}
+	}
+	for index, substitute := range substitutes {
+		r.substitutes[refused.offsets[index]], r.size = substitute, r.size+substitute.Size()
+	}
+	m.releaseFollowers(func(l *leg) bool {
+		return l.tier == protocol.Full && l.isFollower() && l.getSentOffset() > refused.offsets[0]
+	})
+}
+
+func (m *Machine) markUnrepeatable() {
+	m.refusals.isUnrepeatable = true
+	m.releaseFullFollowers()
+}
+
+// selectRefusedInputs returns the first input of x, or else the lines of the shell
+// command that description names.
+func (m *Machine) selectRefusedInputs(x *exchange, description string) refusedInputs {
+	if !x.hasInput {
+		return refusedInputs{}
+	}
+	if description == "" {
+		entry, _, err := m.options.Transcript.Read(x.inputOffset)
+		if err != nil {
+			return refusedInputs{}
+		}
+		return refusedInputs{[]int64{x.inputOffset}, []protocol.Message{entry.Message}}
+	}
+	completed, rest := protocol.SplitRefusal(description)
+	command := completed + rest
+	matches := m.findCommand(x.channel, x.inputOffset, command)
+	if len(matches) == 0 { // The command began in an earlier exchange.
+		matches = m.findCommand(x.channel, 0, command)
+		matches = matches[max(len(matches)-1, 0):]
+	}
+	// Equal lines of one batch cannot be told apart, so all of them must be refused.
+	x.ambiguousCommands = slices.DeleteFunc(x.ambiguousCommands, func(other string) bool { return other == command })
+	if len(matches) > 1 {
+		x.ambiguousCommands = append(x.ambiguousCommands, command)
+	}
+	if len(matches) == 0 {
+		return refusedInputs{}
+	}
+	return matches[0]
+}
+
+// findCommand returns each run of a channel's lines, from startOffset on, that forms
+// command and has no substitute.
+func (m *Machine) findCommand(channelNumber uint32, startOffset int64, command string) (matches []refusedInputs) {
+	var window refusedInputs
+	lines := strings.Split(command, "\n")
+	isComplete := m.scanTranscript(startOffset, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, input protocol.Message) bool {
+		if _, isReplaced := m.refusals.substitutes[offset]; isReplaced || direction != protocol.Input || input.Channel != channelNumber || !input.Has(protocol.Submit) {
+			return true
+		}
+		start := max(len(window.inputs)+1-len(lines), 0)
+		if input.Command == command { // An exec request has all lines in one input.
+			start = len(window.inputs)
+		}
+		window = refusedInputs{append(window.offsets[start:], offset), append(window.inputs[start:], input)}
+		if input.Command == command || slices.EqualFunc(window.inputs, lines, func(line protocol.Message, text string) bool { return line.Command == text }) {
+			matches, window = append(matches, window), refusedInputs{}
+		}
+		return true
+	})
+	if !isComplete {
+		return nil
+	}
+	return matches
+}
+
+// getReplayedInput returns what l is sent for input, the entry at its offset.
+func (m *Machine) getReplayedInput(l *leg, input protocol.Message) protocol.Message {
+	if substitute, found := m.refusals.substitutes[l.replay.offset]; found && l.tier == protocol.Full {
+		return substitute
+	}
+	return input
+}
+
+// convertSubstituteError returns actual with the refusal in place of the error of its substitute.
+func (m *Machine) convertSubstituteError(l *leg, expected, actual []protocol.Message) []protocol.Message {
+	if l.tier == protocol.Full && len(expected) > 0 && len(actual) > 0 && expected[0].IsRefusal() && m.policy.IsSubstituteError(actual[0]) {
+		actual = slices.Clone(actual)
+		actual[0].Data = expected[0].Data
+	}
+	return actual
+}

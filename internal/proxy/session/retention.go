@@ -1,0 +1,126 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"decoysplice/internal/cluster/rules"
+	"decoysplice/internal/protocol"
+)
+
+// This file keeps the visit's slot equal to the state of a cheap primary.
+
+// transcriptTrigger hands off a session before it is pinned, after which no slot could get its writes.
+var transcriptTrigger = &rules.Trigger{Rule: "transcript limit", HoldTimeout: rules.DefaultHoldTimeout}
+
+func (m *Machine) escalateBeforePin() {
+	if m.options.Retention && !m.handoff.isTranscriptFull && m.pinCause == "" && m.options.Transcript.IsHalfFull() {
+		m.handoff.isTranscriptFull, m.visit.isYielding = true, true
+		m.beginHold(phaseHoldingTrigger, transcriptTrigger, "", 0)
+	}
+}
+
+// mayReplaceSlot reports whether a replay of the session has all writes of its visit.
+func (m *Machine) mayReplaceSlot() bool {
+	v := &m.visit
+	return m.options.Retention && m.tier == protocol.Cheap && m.pinCause == "" && !v.lacksToken && !v.isStale && !v.isOutdated
+}
+
+// mustRejectWrite reports whether a further write would reach no slot, and cost the
+// visit the state that it has.
+func (m *Machine) mustRejectWrite() bool {
+	return m.options.Retention && m.tier == protocol.Cheap && m.pinCause != "" && !m.visit.isUnsaved && (m.visit.hasWritten || m.pinCause == causeTranscriptLoss)
+}
+
+func (m *Machine) isInVisitSlot(l *leg) bool {
+	return m.options.Retention && m.tier == protocol.Cheap && l.tier == protocol.Full && (l.id == m.visit.retainedLeg || m.visit.isStale)
+}
+
+// getSentOffset returns the offset before which l has been sent the transcript's inputs.
+func (l *leg) getSentOffset() int64 {
+	if l.hasHeadInput {
+		return int64(Never)
+	}
+	return l.replay.offset
+}
+
+// getSlotOffset is getSentOffset for the visit's slot.
+func (m *Machine) getSlotOffset() int64 {
+	if index := slices.IndexFunc(m.legs, m.isInVisitSlot); index >= 0 {
+		return m.legs[index].getSentOffset()
+	}
+	return m.slotOffset
+}
+
+// observeLegEnd precedes the close of l. Without its follower, a retained slot may be gone or expire.
+func (m *Machine) observeLegEnd(l *leg) {
+	if !m.isInVisitSlot(l) {
+		return
+	}
+	m.slotOffset = min(l.getSentOffset(), m.options.Transcript.Size()+1)
+	if m.closeReason == "" && !l.hasDiverged && !m.refusals.isUnrepeatable && m.mayReplaceSlot() {
+		m.visit.isUnsaved = m.visit.isUnsaved || m.visit.hasWritten
+	}
+}
+
+// hasUndeliveredWrite reports whether the primary has a write that the transcript will get.
+func (m *Machine) hasUndeliveredWrite() bool {
+	return m.closeReason == "" && m.primary != nil && slices.ContainsFunc(m.primary.channels, func(c *channel) bool {
+		return !c.actual.isEmpty() && c.actual.messages[0].Has(protocol.Persistent|protocol.Unsupported)
+	})
+}
+
+// saveRunningCommands runs at the close. A command outlives its connection, so one that may write needs a slot.
+func (m *Machine) saveRunningCommands() {
+	for _, x := range m.exchanges {
+		if !x.submitted || x != m.findOldestExchange(x.channel) || !m.mayReplaceSlot() {
+			continue
+		}
+		if !m.isReadOnlyFrom(x.inputOffset, func(input protocol.Message) bool { return input.Channel == x.channel }) {
+			m.visit.isUnsaved, m.visit.hasWritten = true, true
+			m.unfinishedWrites = append(m.unfinishedWrites, x.channel)
+		}
+	}
+}
+
+// waitUntilSaved reports whether l, which is caught up, can lose its lease without losing a write.
+func (m *Machine) waitUntilSaved(l *leg) (isSaved bool) {
+	for index := range l.replay.channels {
+		if p := &l.replay.channels[index]; !p.write.isSet && slices.Contains(m.unfinishedWrites, p.number) {
+			p.write = milestone{isSet: true, time: p.inputTime, lag: p.inputLag} // The command must have started.
+		}
+	}
+	return m.waitForOpenExchanges(l) && !m.hasUndeliveredWrite()
+}
+
+// getCloseDeadline keeps a follower that still makes progress, since a copy would start over.
+func (m *Machine) getCloseDeadline() time.Duration {
+	if leader, _ := m.rankFollowers(roleTarget); leader != nil {
+		return max(m.closeDeadline, leader.getReplayDeadline(closeTimeout))
+	}
+	return m.closeDeadline
+}
+
+// recordHalfClose gives followers the effect that a half-close has had on a channel.
+// The half-close itself would end their leases before their slots are retained.
+func (m *Machine) recordHalfClose(channelNumber uint32) {
+	queue := &m.inputs
+	if !queue.hasSentHalfClose || slices.Contains(queue.closedChannels, channelNumber) {
+		return
+	}
+	if kind := m.policy.GetEOFKind(); kind != protocol.KindNone {
+		queue.closedChannels = append(queue.closedChannels, channelNumber)
+		m.appendEntry(protocol.Input, protocol.Message{Channel: channelNumber, Kind: kind, Flags: protocol.Continue})
+	}
+}
+
+// isTranscriptReadOnly reports whether a replay leaves a slot unchanged, whatever its state.
+func (m *Machine) isTranscriptReadOnly() bool {
+	return m.isReadOnlyFrom(0, func(protocol.Message) bool { return true })
+}
+
+func (m *Machine) isReadOnlyFrom(startOffset int64, isSelected func(input protocol.Message) bool) bool {
+	return m.scanTranscript(startOffset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+		return direction != protocol.Input || !isSelected(message) || m.policy.IsReadOnly(message)
+	})
+}

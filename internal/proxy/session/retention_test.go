@@ -1,0 +1,107 @@
+package session
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/proxy/transcript"
+)
+
+// newSavedHarness returns a cheap session whose one write is in the retained slot of leg 1.
+func newSavedHarness(t *testing.T) *harness {
+	t.Helper()
+	h := newHarness(t, Options{Retention: true, UnsupportedTimeout: time.Second})
+	h.sendOnChannel(0, "write", protocol.Submit)
+	h.printOnChannel(0, 0, "ok", protocol.End|protocol.Persistent)
+	h.expectEffects("send 0 write", "deliver ok", "open 1 full")
+	h.replayFirstWrite(1)
+	h.expectEffects("claim 1", "send 1 write", "retain 1")
+	return h
+}
+
+func (h *harness) replayFirstWrite(id LegID) {
+	h.openLeg(id)
+	h.advanceClock(0)
+	h.acknowledgeClaim(id)
+	h.sendReply(id, "ok")
+}
+
+func TestLostRetainedFollowerIsReplaced(t *testing.T) {
+	h := newSavedHarness(t)
+	h.machine.HandleLegClosed(h.now, 1, errDecoyCrashed)
+	h.expectEffects("close 1", "open 2 full")
+	h.replayFirstWrite(2)
+	h.expectEffects("claim 2", "send 2 write", "retain 2")
+}
+
+func TestSlotThatRanARefusedInputIsReplaced(t *testing.T) {
+	h := newSavedHarness(t)
+	h.overloaded = true
+	h.sendOnChannel(0, "substitutable", protocol.Submit)
+	h.printOnChannel(0, 0, "a ", 0)
+	h.printOnChannel(0, 0, "failure", protocol.End|protocol.Unsupported)
+	h.advanceClock(time.Second)
+	h.expectEffects("send 0 substitutable", "send 1 substitutable", "deliver a ", "open 2 full", "abort hold timeout", "deliver failure", "close 1")
+	h.replayFirstWrite(2)
+	h.expectEffects("send 2 write", "send 2 substitute")
+	h.sendReply(2, "a failure")
+	h.expectEffects("retain 2", "commit decoy2 handoff")
+}
+
+func TestSessionWithoutTranscriptConfirmsNoFurtherWrite(t *testing.T) {
+	h := newSavedHarness(t)
+	h.machine.HandleTranscriptLoss()
+	h.expectEffects("close 1")
+	h.runExchange("read", "content")
+	h.sendOnChannel(0, "write", protocol.Submit)
+	h.printOnChannel(0, 0, "ok", protocol.End|protocol.Persistent)
+	h.expectEffects("send 0 write", "close 0", "finish visit: no slot can get a further write: "+causeTranscriptLoss)
+	if h.machine.HasUnsavedWrites() {
+		t.Error("the retained slot is to be replaced")
+	}
+}
+
+func TestVisitIsHandedOffBeforeItsTranscriptIsFull(t *testing.T) {
+	h := newHarness(t, Options{Retention: true, Transcript: transcript.New(t.TempDir(), 10_000)})
+	h.sendOnChannel(0, strings.Repeat("x", 3000), protocol.Submit)
+	h.expectEffects("send 0 "+strings.Repeat("x", 20), "open 1 full")
+}
+
+func TestCommandThatOutlivesItsConnectionGetsASlot(t *testing.T) {
+	h := newSavedHarness(t)
+	h.sendOnChannel(1, "write late", protocol.Submit)
+	h.machine.HandleDisconnect(h.now, "reset")
+	h.advanceClock(longMargin - 1)
+	h.expectEffects("send 0 write late", "send 1 write late")
+	h.advanceClock(1)
+	h.expectEffects("retain 1", "close 0", "close 1", "finish reset")
+}
+
+func TestFollowerGetsTheHalfCloseAndOutlastsTheCloseTimeout(t *testing.T) {
+	h := newHarness(t, Options{Retention: true})
+	h.eofKind = protocol.FirstKind + 1
+	h.sendOnChannel(1, "write stdin", protocol.Submit)
+	h.advanceClock(time.Minute)
+	h.printOnChannel(0, 1, "", protocol.Persistent)
+	h.machine.HandleInput(protocol.Message{Kind: protocol.KindCloseWrite, Flags: protocol.Continue})
+	h.advanceClock(0)
+	h.printOnChannel(0, 1, "ok", protocol.End)
+	h.expectEffects("send 0 write stdin", "deliver ", "open 1 full", "send 0 ", "deliver ok")
+	h.openLeg(1)
+	h.advanceClock(time.Minute)
+	h.expectEffects("claim 1", "send 1 write stdin", "send 1 ")
+	h.printOnChannel(1, 1, "ok", protocol.End)
+	h.expectEffects("retain 1", "close 0", "close 1", "finish attacker closed")
+}
+
+func TestImpossibleEscalationIsLoggedWithItsCause(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.sendOnChannel(0, "unknown", protocol.Submit)
+	h.printOnChannel(0, 0, "failure", protocol.End|protocol.Unsupported)
+	h.advanceClock(time.Second)
+	h.effects = nil
+	h.machine.Escalate(h.now, testTrigger)
+	h.expectEffects("abort pinned: " + causeUnrepeatable)
+}

@@ -1,0 +1,197 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/proxy/transcript"
+)
+
+// A replay omits idle time, so an input could overtake a command that is still
+// running. A follower therefore gets an input only once it has printed what the
+// primary had printed by then, and has had the time for the writes that it had made.
+
+const (
+	// Output that follows its channel's last input by over shortMargin is attributed to a timer.
+	// The margins are how much slower than the primary a follower may be.
+	shortMargin = 100 * time.Millisecond
+	longMargin  = 2 * time.Second
+)
+
+// channelProgress is how far the open exchanges of a channel had run at a follower's offset.
+type channelProgress struct {
+	number    uint32
+	openCount int
+	// A lag is how much later than the primary the follower was sent an input.
+	commandLag, inputLag time.Duration
+	inputTime            time.Duration
+	text, write          milestone
+	// keyTime keeps Ctrl-C from reaching a shell between a text and the start of its next program.
+	keyTime time.Duration
+	// isBuffered is set once text has failed to arrive, as from a program that buffers it.
+	isBuffered bool
+	// hasUndelimitedLines is set by a script's boundary that the follower does not report.
+	hasUndelimitedLines bool
+}
+
+// milestone is an output of the primary at time, which is due on the follower lag later.
+type milestone struct {
+	isSet, isDelayed bool
+	time, lag        time.Duration
+}
+
+func (r *replayState) ensureProgress(channelNumber uint32) *channelProgress {
+	index := slices.IndexFunc(r.channels, func(p channelProgress) bool { return p.number == channelNumber })
+	if index < 0 {
+		// Output without an exchange comes from a job that any earlier input may have started.
+		index, r.channels = len(r.channels), append(r.channels, channelProgress{number: channelNumber, commandLag: r.maximumLag, inputLag: r.maximumLag})
+	}
+	return &r.channels[index]
+}
+
+// countOpenExchanges returns the exchanges with an input that a channel has after message, if it had count.
+func countOpenExchanges(count int, direction protocol.Direction, message protocol.Message) int {
+	switch {
+	case direction == protocol.Output && message.Has(protocol.End):
+		return max(count-1, 0)
+	case direction == protocol.Input && (!message.Has(protocol.Continue|protocol.Interactive) || count == 0 && isTimed(message)):
+		return count + 1
+	default:
+		return count
+	}
+}
+
+// trackInput is given each entry that l is sent.
+func (m *Machine) trackInput(l *leg, entry transcript.Entry) {
+	input, lag := entry.Message, m.now-entry.Time
+	l.replay.maximumLag = max(l.replay.maximumLag, lag)
+	p := l.replay.ensureProgress(input.Channel)
+	p.inputTime, p.inputLag = entry.Time, lag
+	if isTimed(input) && (p.openCount == 0 || !input.Has(protocol.Interactive)) {
+		p.commandLag = lag
+	}
+	p.openCount = countOpenExchanges(p.openCount, protocol.Input, input)
+	l.replay.dropIdleChannels()
+}
+
+// trackOutput is given each entry that l has to produce.
+func (l *leg) trackOutput(entry transcript.Entry) {
+	output := entry.Message
+	p := l.replay.ensureProgress(output.Channel)
+	reached := milestone{isSet: true, time: entry.Time, lag: p.inputLag}
+	if entry.Time-p.inputTime > shortMargin {
+		reached.isDelayed, reached.lag = true, max(p.commandLag, p.inputLag)
+	}
+	if output.Has(protocol.Persistent) && (reached.isDelayed || !l.isSynchronous) {
+		p.write = reached
+	}
+	if output.Has(protocol.Stream) && !output.Has(protocol.Opaque) && p.openCount > 0 && !p.isBuffered {
+		p.text = reached
+	}
+	p.hasUndelimitedLines = p.hasUndelimitedLines || output.Has(protocol.Script) && !output.Has(protocol.End)
+	if output.Has(protocol.End) {
+		p.text, p.write, p.isBuffered = milestone{}, milestone{}, false
+	}
+	p.openCount = countOpenExchanges(p.openCount, protocol.Output, output)
+	l.replay.dropIdleChannels()
+}
+
+func (r *replayState) dropIdleChannels() {
+	r.channels = slices.DeleteFunc(r.channels, func(p channelProgress) bool { return p.openCount == 0 && !p.write.isSet })
+}
+
+// waitForProgress reports whether l has reached the primary's progress at entry, an input.
+func (m *Machine) waitForProgress(l *leg, entry transcript.Entry) (isReached bool) {
+	input := entry.Message
+	isBulk := input.Has(protocol.Opaque) && !input.Has(protocol.Interactive) || input.Kind == m.policy.GetEOFKind()
+	for index := range l.replay.channels {
+		p := &l.replay.channels[index]
+		isOwn := p.number == input.Channel
+		if p.text.isSet && (isOwn || input.Has(protocol.Submit)) && !m.waitForText(l, p, isTimed(input)) {
+			return false
+		}
+		if isOwn && input.Has(protocol.Interactive) && !m.waitUntil(l, p.keyTime) {
+			return false
+		}
+		// A channel serves its requests and the lines of its script in order.
+		isQueued := isBulk || isOwn && isTimed(input) && !input.Has(protocol.Interactive)
+		if (p.write.isDelayed || !isQueued) && !m.waitForWrite(l, p, entry.Time) {
+			return false
+		}
+	}
+	return true
+}
+
+// waitForOpenExchanges reports whether l has had the time for the writes of running commands.
+func (m *Machine) waitForOpenExchanges(l *leg) (isReached bool) {
+	waitStart := Never
+	if m.handoff.phase.isHolding() {
+		waitStart = m.handoff.holdStart
+		if head := m.inputs.head; head.isSet && !m.waitForProgress(l, transcript.Entry{Time: waitStart, Message: head.message}) {
+			return false
+		}
+	}
+	for index := range l.replay.channels {
+		if !m.waitForWrite(l, &l.replay.channels[index], waitStart) {
+			return false
+		}
+	}
+	return true
+}
+
+// getMargin is long if no attacker waits, or if a timer has made the replay slow anyway.
+func (m *Machine) getMargin(reached milestone) time.Duration {
+	if reached.isDelayed || m.closeReason != "" {
+		return longMargin
+	}
+	return shortMargin
+}
+
+func (m *Machine) waitForText(l *leg, p *channelProgress, isCommand bool) (isReached bool) {
+	if !l.ensureChannel(p.number).hasDeliveredText() {
+		dueTime := p.text.time + p.text.lag
+		deadline := dueTime + m.getMargin(p.text)
+		if isCommand {
+			deadline = dueTime + longMargin
+		}
+		if m.now < deadline {
+			l.replay.dueTime = max(l.replay.dueTime, dueTime)
+			m.scheduleWakeup(deadline)
+			return false
+		}
+		p.isBuffered = true
+	}
+	if p.text = (milestone{}); !l.isSynchronous {
+		p.keyTime = l.ensureChannel(p.number).arrivalTime + m.getMargin(milestone{})/2
+	}
+	return true
+}
+
+// waitForWrite precedes what happened at eventTime on the primary. No output shows
+// the write, so it waits for a margin, but never longer than the primary did.
+func (m *Machine) waitForWrite(l *leg, p *channelProgress, eventTime time.Duration) (isReached bool) {
+	if !p.write.isSet {
+		return true
+	}
+	dueTime := p.write.lag + min(max(eventTime, p.write.time), p.write.time+m.getMargin(p.write))
+	c := l.ensureChannel(p.number)
+	return c.actual.endCount > c.expected.endCount || m.waitUntil(l, dueTime)
+}
+
+func (m *Machine) waitUntil(l *leg, dueTime time.Duration) (isReached bool) {
+	l.replay.dueTime = max(l.replay.dueTime, dueTime)
+	m.scheduleWakeup(dueTime)
+	return m.now >= dueTime
+}
+
+// hasDeliveredText reports whether the follower has printed as much as the attacker
+// received in c's open exchange. Typed fields may differ in length.
+func (c *channel) hasDeliveredText() bool {
+	if c.actual.endCount > c.expected.endCount || c.actual.dataSize >= c.expected.dataSize {
+		return true
+	}
+	counts := c.countExpectedLines()
+	_, _, isComplete := c.actual.splitLines(counts)
+	return len(counts) > 0 && isComplete
+}
