@@ -95,7 +95,7 @@ func (m *Machine) replayTranscript(l *leg) {
 		l.replay.offset, l.replay.replayedTime, l.replay.progressTime, l.replay.mismatch = nextOffset, entry.Debt, m.now, nil
 		l.replay.entryTime = m.now
 	}
-	if l.ended && (l.getQueuedSize() == 0 || l.replay.isAwaiting()) {
+	if l.ended && l.isFollower() && (l.getQueuedSize() == 0 || l.replay.isAwaiting()) {
 		m.failLeg(l, errFollowerEnded)
 	}
 }
@@ -122,6 +122,10 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		return true
 	}
 	if message.Has(protocol.Script) && !l.hasGreeted || l.isVoter() && m.isResting(l) {
+		return false
+	}
+	if !m.mayReplay(l, message) {
+		m.releaseFollower(l)
 		return false
 	}
 	isReached := m.waitForProgress(l, entry)

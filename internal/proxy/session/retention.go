@@ -76,7 +76,7 @@ func (m *Machine) saveRunningCommands() {
 		if !x.submitted || x != m.findOldestExchange(x.channel) || !m.mayReplaceSlot() {
 			continue
 		}
-		if !m.isReadOnlyFrom(x.inputOffset, func(input protocol.Message) bool { return input.Channel == x.channel }) {
+		if !m.isReadOnly(x) {
 			m.visit.isUnsaved, m.visit.hasWritten = true, true
 			m.unfinishedWrites = append(m.unfinishedWrites, x.channel)
 		}
@@ -114,13 +114,15 @@ func (m *Machine) recordHalfClose(channelNumber uint32) {
 	}
 }
 
-// isTranscriptReadOnly reports whether a replay leaves a slot unchanged, whatever its state.
-func (m *Machine) isTranscriptReadOnly() bool {
-	return m.isReadOnlyFrom(0, func(protocol.Message) bool { return true })
+// mayReplay reports whether l may be sent input. An input that changed nothing on the
+// emulator can do so in the slot of other connections, whose state is different.
+func (m *Machine) mayReplay(l *leg, input protocol.Message) bool {
+	return !m.visit.isStale || l.role != roleTarget || l.id == m.visit.retainedLeg || m.policy.IsReadOnly(input)
 }
 
-func (m *Machine) isReadOnlyFrom(startOffset int64, isSelected func(input protocol.Message) bool) bool {
-	return m.scanTranscript(startOffset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
-		return direction != protocol.Input || !isSelected(message) || m.policy.IsReadOnly(message)
+// isReadOnly reports whether x and the later exchanges of its channel are.
+func (m *Machine) isReadOnly(x *exchange) bool {
+	return m.scanTranscript(x.inputOffset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+		return direction != protocol.Input || message.Channel != x.channel || m.policy.IsReadOnly(message)
 	})
 }

@@ -105,3 +105,14 @@ func TestImpossibleEscalationIsLoggedWithItsCause(t *testing.T) {
 	h.machine.Escalate(h.now, testTrigger)
 	h.expectEffects("abort pinned: " + causeUnrepeatable)
 }
+
+func TestReplayInASharedSlotSendsOnlyReadOnlyInputs(t *testing.T) {
+	for command, expected := range map[string][]string{"read": {"claim 1", "send 1 read"}, "write if it exists": {"claim 1", "close 1", "abort divergence"}} {
+		h := newHarness(t, Options{Retention: true})
+		h.runExchange(command, "no such file")
+		h.machine.FollowVisit(h.now, testTrigger, false)
+		h.expectEffects("open 1 full")
+		h.openLeg(1)
+		h.expectEffects(expected...)
+	}
+}
