@@ -39,3 +39,24 @@ The veth would also need an address per slot, forwarding on the decoy host, rule
 ## Events
 
 Blocked and sinkholed attempts have separate token buckets. With one, a port scan would use up the tokens and hide the URL of the download that follows it, which is what an analyst most needs. The agent writes events to its own stream rather than through the proxy, because a retained slot keeps running after its session has closed.
+
+## Failing closed without nftables
+
+With the agent stopped and its table deleted, hosts reached the agent's machine and made it answer forged sources.
+
+| Option | Outcome |
+|---|---|
+| Bring the links down on exit | Not built. It does nothing after SIGKILL |
+| A stateless tc filter | Not built. It must pass the sinkhole's ports, which without the redirection are the machine's own |
+| tc sets `PACKET_OTHERHOST`, and nftables undoes it | Complete and small, but needs `act_skbedit`, which the test kernel lacks |
+| The rules mark what they accept, and a routing rule before `local` discards the rest | Chosen |
+
+Routing rules alone had three gaps. The kernel routes an ARP request before answering, so an `arp` table marks those.
+It delivers broadcasts and multicast without a rule lookup, so a classic BPF filter drops them. It sends an
+ICMPv6 parameter problem before routing, so a rule discards that on output.
+
+One run in twelve still reflected a DNS query. A table's change is not atomic for a packet, which can miss the chain that checks
+sources and meet the one that marks. Reordering the chains for deletion was not enough, since creation has the same race. The first
+chain now sets a mark that the second requires.
+
+The `local` rule stays at priority 0 and only moves to its end: `ip rule flush` would delete it at any other priority.

@@ -41,6 +41,8 @@ func (a *Agent) monitorContainment(ctx context.Context) {
 			if err == nil && host.External != nil && host.External.SetIdentity {
 				err = a.options.Firewall.AcceptForeignReplies(host.Interface)
 			}
+			// Another program can bring the link up between two failed checks.
+			isDisabled := err != nil && a.options.Firewall.DisableInterface(host.Interface) == nil
 			previous, known := confirmed[host]
 			isAwaitingTap := !known && err != nil && rulesError == nil && host.GetVM().QEMU != nil // its supervisor creates that
 			if isAwaitingTap || known && previous == (err == nil) {
@@ -50,8 +52,7 @@ func (a *Agent) monitorContainment(ctx context.Context) {
 			a.table.setContained(host, err == nil)
 			if err != nil {
 				a.table.revokeSlots(host)
-				disableError := a.options.Firewall.DisableInterface(host.Interface)
-				slog.Error("containment is not confirmed", "host", host.Name, "error", err, "link_disabled", disableError == nil)
+				slog.Error("containment is not confirmed", "host", host.Name, "error", err, "link_disabled", isDisabled)
 			}
 		}
 	}

@@ -82,13 +82,8 @@ func TestPacketsLeaveWithoutTheRules(t *testing.T) {
 
 	h.deleteTable(t, h.agent.Name, contain.TableName)
 	waitForRounds()
-	for _, arrival := range h.observers[switchName].ListArrivals() {
-		// The agent's kernel still answers packets that are addressed to it.
-		if !strings.HasPrefix(arrival, "reflected") {
-			t.Errorf("the agent's routing rule alone let %q pass", arrival)
-		}
-	}
-	h.deleteRoutingRules(t, h.agent.Name, "1")
+	h.expectNoArrivals(t, "agent stopped and its table deleted")
+	h.deleteAgentRoutingRules(t)
 	h.waitForProbes(t, h.observers[switchName])
 	waitForRounds()
 	if arrivals := internet.ListArrivals(); len(arrivals) > 0 {
@@ -100,6 +95,13 @@ func TestPacketsLeaveWithoutTheRules(t *testing.T) {
 	h.waitForProbes(t, internet)
 	for name, observer := range h.observers {
 		testenv.WaitUntil(t, name+" receives a probe", func() bool { return slices.Contains(observer.ListArrivals(), "udp") })
+	}
+}
+
+func (h *harness) deleteAgentRoutingRules(t *testing.T) {
+	h.deleteRoutingRules(t, h.agent.Name, "1")
+	for _, family := range []string{"-4", "-6"} {
+		testenv.RequireNoError(t, h.Command(h.agent.Name, "ip", family, "rule", "delete", "priority", "0", "iif", h.nodes[fullHostName].Interface).Run())
 	}
 }
 

@@ -73,6 +73,7 @@ func installFirewall(t *testing.T) (network *probe.Network, firewall *contain.Fi
 		return err
 	}))
 	t.Cleanup(func() { firewall.Close() })
+	testenv.RequireNoError(t, firewall.EnableInterface(probe.DecoyInterface))
 	return network, firewall
 }
 
@@ -94,6 +95,8 @@ func TestHostAttemptsAreReported(t *testing.T) {
 		"198.51.100.2 sinkholed dns example.test [A example.test]", "198.51.100.2 sinkholed http 203.0.113.2:80 [GET http://example.test/a]")
 	events.repeatUntilPresent(t, func() error { return probe.Send(network.Decoy, probe.Build(network.Addresses)) },
 		"decoy0 blocked tcp 203.0.113.2:9 []", "decoy0 blocked icmp 203.0.113.2 []", "decoy0 blocked ip-47 203.0.113.2 []")
+	events.repeatUntilPresent(t, func() error { return sendDatagrams(network.Decoy, broadcastAddresses...) },
+		"decoy0 blocked udp 255.255.255.255:9 []", "decoy0 blocked udp 239.255.255.250:9 []")
 }
 
 func TestRulesAreRestoredOnlyAfterAChange(t *testing.T) {
@@ -120,7 +123,6 @@ func TestRulesAreRestoredOnlyAfterAChange(t *testing.T) {
 
 func TestUncoveredInterfacesAreNotEnabled(t *testing.T) {
 	network, firewall := installFirewall(t)
-	testenv.RequireNoError(t, firewall.EnableInterface(probe.DecoyInterface))
 	testenv.RequireNoError(t, namespace.Run(network.Gateway, func() error {
 		bridge := &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "decoybridge"}}
 		port := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: probe.DecoyInterface}}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/cluster/config"
@@ -18,19 +19,19 @@ import (
 // switchingTypes are the link types that forward frames below the IP layer.
 var switchingTypes = []string{"bridge", "openvswitch", "macvlan", "macvtap", "ipvlan", "ipvtap"}
 
-// blackholeRulePriority follows only the rule for the machine's own addresses.
-const blackholeRulePriority = 1
-
 // Firewall manages the rules and the decoy interfaces of one network namespace.
 // It is not safe for concurrent use.
 //
 // The rules are in two tables. One outlives the process, and no other program
-// can remove the other one. If both are gone, a routing rule still discards
-// what an enabled interface would forward.
+// can remove the other one. If both are gone, routing rules and an ingress filter
+// discard every packet of an interface that has been enabled.
 type Firewall struct {
-	tables []*nftrule.Table
-	links  *netlink.Handle
-	routes routing.State
+	tables  []*nftrule.Table
+	links   *netlink.Handle
+	filters *nl.SocketHandle
+	routes  routing.State
+	// isOrdered is set once the routing rules precede the lookup of local addresses.
+	isOrdered bool
 }
 
 // InstallFirewall installs the rules in the network namespace of the calling
@@ -40,8 +41,18 @@ func InstallFirewall() (*Firewall, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect to rtnetlink: %w", err)
 	}
-	f := &Firewall{links: links}
-	if err := f.installTable(nftrule.OpenTable(TableName)); err != nil {
+	socket, err := nl.Subscribe(unix.NETLINK_ROUTE)
+	if err != nil {
+		links.Close()
+		return nil, fmt.Errorf("connect to rtnetlink: %w", err)
+	}
+	f := &Firewall{links: links, filters: &nl.SocketHandle{Socket: socket}}
+	addParameterProblemRule(&f.routes)
+	err = errors.Join(
+		f.installTable(nftrule.OpenTable, TableName, addRules),
+		f.installTable(nftrule.OpenARPTable, TableName, addARPRules),
+		f.installTable(nftrule.OpenBridgeTable, TableName, addBridgeRules))
+	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
@@ -50,31 +61,36 @@ func InstallFirewall() (*Firewall, error) {
 // ProtectRules adds the table that no other program can remove. It lasts until
 // Close, and only one process in a network namespace can have it.
 func (f *Firewall) ProtectRules() error {
-	return f.installTable(nftrule.OpenOwnedTable(TableName + "_owned"))
+	return f.installTable(nftrule.OpenOwnedTable, TableName+"_owned", addRules)
 }
 
-func (f *Firewall) installTable(table *nftrule.Table, openErr error) error {
-	if openErr != nil {
-		return openErr
+func (f *Firewall) installTable(open func(string) (*nftrule.Table, error), name string, build func(*nftrule.Table)) error {
+	table, err := open(name)
+	if err != nil {
+		return err
 	}
 	f.tables = append(f.tables, table)
-	return table.ReplaceRules(func() { addRules(table) })
+	return table.ReplaceRules(func() { build(table) })
 }
 
 // ConfirmRules restores the rules that another program has changed.
-func (f *Firewall) ConfirmRules() error {
-	_, err := f.routes.Apply(f.links)
+func (f *Firewall) ConfirmRules() (err error) {
 	for _, table := range f.tables {
 		err = errors.Join(err, table.RestoreRules())
 	}
-	return err
+	added, routeErr := f.routes.Apply(f.links)
+	if len(added) > 0 || !f.isOrdered {
+		orderErr := moveLocalRulesLast(f.links)
+		f.isOrdered, err = orderErr == nil, errors.Join(err, orderErr)
+	}
+	return errors.Join(err, routeErr)
 }
 
 func (f *Firewall) addBlackhole(name string) error {
 	if slices.ContainsFunc(f.routes.Rules, func(rule netlink.Rule) bool { return rule.IifName == name }) {
 		return nil
 	}
-	f.routes.AddRule(blackholeRulePriority, func(rule *netlink.Rule) { rule.IifName = name })
+	addRoutingRules(&f.routes, name)
 	return f.ConfirmRules()
 }
 
@@ -90,7 +106,7 @@ func (f *Firewall) EnableInterface(name string) error {
 	case slices.Contains(switchingTypes, device.Type()):
 		return fmt.Errorf("interface %s has type %s, which switches frames past the rules", name, device.Type())
 	}
-	err = f.addBlackhole(name)
+	err = errors.Join(f.addBlackhole(name), f.confirmIngressFilter(device))
 	if err != nil || device.Attrs().Flags&net.FlagUp != 0 {
 		return err
 	}
@@ -120,6 +136,7 @@ func (f *Firewall) findInterface(name string) (netlink.Link, error) {
 // Close leaves the rules installed and the interfaces as they are.
 func (f *Firewall) Close() (err error) {
 	f.links.Close()
+	f.filters.Close()
 	for _, table := range f.tables {
 		err = errors.Join(err, table.Close())
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -28,7 +29,10 @@ const (
 	nfgenHeaderSize    = 4
 )
 
-// WatchBlocked calls report, from one goroutine, for the packets that the
+// logRate bounds the packets that are examined per second.
+const logRate = 2000
+
+// WatchBlocked calls report, concurrently, for the packets that the
 // Firewall blocks, until the result is closed. A network namespace can have
 // one watcher.
 func WatchBlocked(report func(interfaceName string, attempt event.Egress)) (io.Closer, error) {
@@ -39,14 +43,22 @@ func WatchBlocked(report func(interfaceName string, attempt event.Egress)) (io.C
 	if err := bindLogGroup(conn); err != nil {
 		return nil, errors.Join(fmt.Errorf("bind nflog group %d: %w", logGroup, err), conn.Close())
 	}
+	broadcasts, err := openBroadcastObserver()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("observe broadcasts: %w", err), conn.Close())
+	}
 	go readBlocked(conn, report)
-	return conn, nil
+	go readBroadcasts(broadcasts, report)
+	return watcher{conn, broadcasts}, nil
 }
+
+type watcher struct{ log, broadcasts io.Closer }
+
+func (w watcher) Close() error { return errors.Join(w.log.Close(), w.broadcasts.Close()) }
 
 // readBlocked examines at most logRate packets a second. The kernel drops the rest
 // at the socket's buffer, and they are counted for the interface that fills it.
 func readBlocked(conn *netlink.Conn, report func(interfaceName string, attempt event.Egress)) {
-	const logRate = 2000
 	limiter, reportedDropCount := rate.NewLimiter(logRate, logRate), uint32(0)
 	for messages, err := conn.Receive(); err == nil; messages, err = conn.Receive() {
 		for _, message := range messages {
@@ -125,7 +137,7 @@ func decodeLogMessage(data []byte) (interfaceIndex uint32, summary packetSummary
 
 // getInterfaceName resolves index in the namespace of conn. It returns "" for
 // an interface that no longer exists.
-func getInterfaceName(conn *netlink.Conn, index uint32) string {
+func getInterfaceName(conn syscall.Conn, index uint32) string {
 	var request unix.Ifreq
 	request.SetUint32(index)
 	if raw, err := conn.SyscallConn(); err == nil {

@@ -1,6 +1,7 @@
 package contain
 
 import (
+	"github.com/mdlayher/socket"
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/agent/egress"
@@ -11,14 +12,20 @@ import (
 // check follows each overflow.
 const overflowCheckInterval = 16
 
-// reportOverflow counts the packets that the kernel has dropped since the last call
-// because the observer's buffer was full.
 func (s *Slot) reportOverflow() {
-	statistics, err := s.observer.GetsockoptTpacketStats(unix.SOL_PACKET, unix.PACKET_STATISTICS)
-	if err != nil || statistics.Drops == 0 {
-		return
+	if dropCount := takeDropCount(s.observer); dropCount > 0 {
+		s.reportAttempt(buildOverflowEvent(dropCount), s.events.Report)
 	}
-	s.reportAttempt(buildOverflowEvent(statistics.Drops), s.events.Report)
+}
+
+// takeDropCount counts the packets that the kernel has dropped since the last call
+// because the buffer of observer was full.
+func takeDropCount(observer *socket.Conn) uint32 {
+	statistics, err := observer.GetsockoptTpacketStats(unix.SOL_PACKET, unix.PACKET_STATISTICS)
+	if err != nil {
+		return 0
+	}
+	return statistics.Drops
 }
 
 func buildOverflowEvent(dropCount uint32) event.Egress {

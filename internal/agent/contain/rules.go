@@ -8,6 +8,7 @@ package contain
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	// TableName is the name of the inet table that holds the rules.
+	// TableName is the name of the inet, arp and bridge tables that hold the rules.
 	TableName = "decoysplice_contain"
 	// SinkholePortOffset is added to a service's port by the redirection to the
 	// agent's sinkhole.
@@ -30,7 +31,8 @@ const (
 	// decoys from filling the connection tracking table, which legs also need.
 	sinkholeFlowRate = 200
 	// conntrackStatusDNAT is the kernel's IPS_DST_NAT.
-	conntrackStatusDNAT = 1 << 5
+	conntrackStatusDNAT    = 1 << 5
+	icmpv6ParameterProblem = 4
 )
 
 // The rules match interfaces by prefix, so they also cover an interface that is
@@ -47,13 +49,15 @@ func addRules(table *nftrule.Table) {
 	blocked.AddRule(nftrule.Clause{&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: logGroup}})
 	blocked.AddRule(nftrule.Drop)
 	block := nftrule.GoTo(blocked)
+	isChecked := nftrule.MatchAnyBit(nftrule.LoadMeta(expr.MetaKeyMARK), binary.NativeEndian.AppendUint32(nil, checkedMark))
+	accept := slices.Concat(isChecked, nftrule.SetMark(checkedMark|permittedMark), nftrule.Accept)
 	addHeaderRules(table, block)
 
 	redirect := addPreroutingChain(table, "sinkhole", nftables.ChainTypeNAT, nftables.ChainPriorityNATDest)
 	permit := addPreroutingChain(table, "permit", nftables.ChainTypeFilter, nftables.ChainPriorityFilter)
 	input := table.AddFilterChain("input", nftables.ChainHookInput, nftables.ChainPolicyAccept)
 	permit.AddRule(fromDecoy, nftrule.MatchTransport(unix.IPPROTO_TCP),
-		nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.MatchDirection(nftrule.Reply), nftrule.Accept)
+		nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.MatchDirection(nftrule.Reply), accept)
 	input.AddRule(nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.Accept)
 	input.AddRule(fromDecoy, nftrule.Accept)
 	redirected := nftrule.MatchAnyBit(nftrule.LoadConntrack(expr.CtKeySTATUS), binary.NativeEndian.AppendUint32(nil, conntrackStatusDNAT))
@@ -65,7 +69,7 @@ func addRules(table *nftrule.Table) {
 			&expr.Immediate{Register: nftrule.Register, Data: binary.BigEndian.AppendUint16(nil, localPort)},
 			&expr.Redir{RegisterProtoMin: nftrule.Register},
 		})
-		permit.AddRule(fromDecoy, redirected, transport, nftrule.MatchDestinationPort(localPort), nftrule.Accept)
+		permit.AddRule(fromDecoy, redirected, transport, nftrule.MatchDestinationPort(localPort), accept)
 		input.AddRule(transport, nftrule.MatchDestinationPort(localPort), nftrule.Drop)
 	}
 	permit.AddRule(fromDecoy, block)
@@ -75,13 +79,24 @@ func addRules(table *nftrule.Table) {
 	forward.AddRule(toDecoy, nftrule.Drop)
 }
 
+// addARPRules marks ARP packets too, since the kernel routes a request before it answers.
+func addARPRules(table *nftrule.Table) {
+	const inputHook = 0 // NF_ARP_IN
+	input := table.AddFilterChain("input", nftables.ChainHookRef(inputHook), nftables.ChainPolicyAccept)
+	input.AddRule(fromDecoy, nftrule.SetMark(permittedMark))
+}
+
+// addBridgeRules drops the frames of a decoy interface that is a port of a bridge,
+// which would bypass the inet table until an agent brings the link down.
+func addBridgeRules(table *nftrule.Table) {
+	const firstPriority = -400 // before br_netfilter and the bridge family's NAT
+	addPreroutingChain(table, "prerouting", nftables.ChainTypeFilter, nftables.ChainPriorityRef(firstPriority)).AddRule(fromDecoy, nftrule.Drop)
+}
+
 // addHeaderRules blocks IPv6, IP options (a source route would steer the reply),
 // fragments and spoofed sources, before reassembly and connection tracking.
 func addHeaderRules(table *nftrule.Table, block nftrule.Clause) {
-	const (
-		plainIPv4Header        = 0x45 // version 4, five words
-		icmpv6ParameterProblem = 4
-	)
+	const plainIPv4Header = 0x45 // version 4, five words
 	priority := nftables.ChainPriorityRef(*nftables.ChainPriorityConntrackDefrag - 1)
 	headers := addPreroutingChain(table, "headers", nftables.ChainTypeFilter, priority)
 	headers.AddRule(fromDecoy, nftrule.LoadPayload(expr.PayloadBaseNetworkHeader, 0, 1),
@@ -90,6 +105,7 @@ func addHeaderRules(table *nftrule.Table, block nftrule.Clause) {
 	headers.AddRule(fromDecoy, nftrule.MatchAnyBit(nftrule.LoadPayload(expr.PayloadBaseNetworkHeader, 6, 2), moreFragmentsAndOffset), block)
 	loadReversePath := nftrule.Clause{&expr.Fib{Register: nftrule.Register, FlagSADDR: true, FlagIIF: true, ResultOIF: true}}
 	headers.AddRule(fromDecoy, loadReversePath, nftrule.MatchValue(0, 0, 0, 0), block)
+	headers.AddRule(fromDecoy, nftrule.SetMark(checkedMark))
 
 	// The kernel answers an unknown hop-by-hop option before prerouting.
 	output := table.AddFilterChain("output", nftables.ChainHookOutput, nftables.ChainPolicyAccept)

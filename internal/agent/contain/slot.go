@@ -83,7 +83,7 @@ func AttachSlot(file *os.File, sinkholeDirectory string, record func(event.Egres
 		if err := addLocalDefaultRoutes(); err != nil {
 			return err
 		}
-		if slot.observer, err = openObserver(); err != nil {
+		if slot.observer, err = openObserver(observerFilter); err != nil {
 			return err
 		}
 		slot.sinkhole, err = sinkhole.Listen(sinkhole.Options{
@@ -130,8 +130,8 @@ func addLocalRoute(destination netip.Prefix) error {
 	return nil
 }
 
-func openObserver() (*socket.Conn, error) {
-	program, err := bpf.Assemble(observerFilter)
+func openObserver(filter []bpf.Instruction) (*socket.Conn, error) {
+	program, err := bpf.Assemble(filter)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,8 @@ func (f *Firewall) AcceptForeignReplies(name string) error {
 	f.routes.Routes = []netlink.Route{{
 		LinkIndex: loopbackIndex, Table: replyTable, Type: unix.RTN_LOCAL, Scope: unix.RT_SCOPE_HOST, Dst: routing.GetDefaultPrefix(unix.AF_INET),
 	}}
-	f.routes.AddRule(blackholeRulePriority-1, func(rule *netlink.Rule) { rule.IifName, rule.Table = name, replyTable })
+	f.routes.AddRule(localRulePriority, func(rule *netlink.Rule) {
+		rule.IifName, rule.Mark, rule.Table = name, checkedMark|permittedMark, replyTable
+	})
 	return f.ConfirmRules()
 }

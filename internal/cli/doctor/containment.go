@@ -37,6 +37,9 @@ func checkFirewall(ctx context.Context) (string, error) {
 			return err
 		}
 		defer firewall.Close()
+		if err := firewall.EnableInterface(probe.DecoyInterface); err != nil {
+			return err
+		}
 		sink, err = sinkhole.Listen(sinkhole.Options{PortOffset: contain.SinkholePortOffset, ConnectionLimit: 1, Report: func(netip.Addr, event.Egress) {}})
 		return err
 	})
