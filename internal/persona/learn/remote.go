@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -48,14 +49,14 @@ func LearnRemote(ctx context.Context, endpoints map[string]Endpoint, options Opt
 		}
 		options.Handshake = measured
 	}
-	learned, err := Learn(ctx, serializeSessions(newRemoteOpener(ctx, endpoints), "ssh"), options)
+	learned, err := Learn(ctx, serializeSessions(newRemoteOpener(ctx, endpoints, cmp.Or(options.ReplyTimeout, DefaultReplyTimeout)), "ssh"), options)
 	if err == nil && version != "" {
 		learned.Services["ssh"]["version"] = version
 	}
 	return learned, err
 }
 
-func newRemoteOpener(ctx context.Context, endpoints map[string]Endpoint) Opener {
+func newRemoteOpener(ctx context.Context, endpoints map[string]Endpoint, loginTimeout time.Duration) Opener {
 	protocols := adapters.New(nil)
 	return func(binding protocol.Binding) (protocol.Conn, error) {
 		endpoint := endpoints[binding.Protocol]
@@ -63,9 +64,14 @@ func newRemoteOpener(ctx context.Context, endpoints map[string]Endpoint) Opener 
 		if err != nil {
 			return nil, err
 		}
-		return protocols[binding.Protocol].Connect(ctx, socket, protocol.Server{
+		timer := time.AfterFunc(loginTimeout, func() { socket.Close() })
+		conn, err := protocols[binding.Protocol].Connect(ctx, socket, protocol.Server{
 			Binding: binding, User: endpoint.User, Password: endpoint.Password, PrivateKey: endpoint.PrivateKey, Dial: endpoint.dialServer,
 		})
+		if !timer.Stop() && err != nil {
+			return nil, fmt.Errorf("the login to %s did not end within %s: %w", endpoint.Address, loginTimeout, err)
+		}
+		return conn, err
 	}
 }
 

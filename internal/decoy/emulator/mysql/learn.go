@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -99,8 +98,13 @@ func (p *prober) recordValues() map[string]any {
 			values[sql.TablesPrefix+database] = sql.ListFirstCells(recorded.Rows)
 		}
 	}
-	for _, query := range slices.Concat([]string{"use mysql", "set names utf8mb4", "set @sample = 'a'", "select @sample"}, sql.SampleQueries) {
+	for _, query := range []string{"use mysql", "set names utf8mb4", "set @sample = 'a'", "select @sample"} {
 		p.runQuery(query)
+	}
+	for _, query := range sql.SampleQueries {
+		if _, errorCode := p.runQuery(query); errorCode != 0 {
+			break
+		}
 	}
 	return values
 }

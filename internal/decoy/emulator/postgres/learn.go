@@ -62,6 +62,9 @@ type recording struct {
 
 // Learn records the persona values that New needs from the server behind open.
 func Learn(ctx context.Context, open opener) (map[string]string, error) {
+	if err := checkProbeTable(ctx, open); err != nil {
+		return nil, err
+	}
 	queries := slices.Concat(constantQueries, sql.SampleQueries, []string{"set application_name = 'a'", connectableQuery, reservedQuery, clientAddressQuery})
 	for _, probe := range reportProbes {
 		queries = append(queries, probe.query)
@@ -101,6 +104,16 @@ func Learn(ctx context.Context, open opener) (map[string]string, error) {
 		return nil, fmt.Errorf("probe an invalid frame type: %w", err)
 	}
 	return sql.EncodeValues(values)
+}
+
+// checkProbeTable returns an error unless the table that the probes change will be a temporary one.
+func checkProbeTable(ctx context.Context, open opener) error {
+	const query = "select has_database_privilege(current_database(), 'temporary') and current_setting('transaction_read_only') = 'off' and to_regclass('" + sql.ProbeName + "') is null"
+	recordings, err := recordQueries(ctx, open, probeDatabase, query)
+	if recorded := recordings[query]; err == nil && !slices.Equal(sql.ListFirstCells(recorded.Rows), []string{"t"}) {
+		return fmt.Errorf("learning needs the privilege TEMPORARY on the database %q, which must be writable and have no table %s", probeDatabase, sql.ProbeName)
+	}
+	return err
 }
 
 // recordQueries returns the last reply to each query, and the greeting under "".

@@ -18,16 +18,17 @@ const (
 	ReservedWordsKey = "reserved_words"
 )
 
-// ProbeName is the table or database that learning uses to cause errors.
+// ProbeName is the only table or database that learning creates or changes.
 const ProbeName = "probe_name_7f3a"
 
 // SampleQueries has a query of each supported kind. Learning sends them without
-// using their results, so that they are timed and compared with the emulator.
+// using their results, so that they are timed and compared with the emulator. They
+// would change a permanent table ProbeName if they could not create the temporary one.
 var SampleQueries = []string{
-	"select 1", "select now()", "select current_user", "create temporary table sample (id int, body text)", "begin",
-	"insert into sample values (1, 'a')", "commit", "insert into sample values (2, 'b')", "insert into sample values (3, 'c')",
-	"update sample set body = 'd' where id = 1", "select body from sample where id = 1", "begin", "delete from sample where id = 2",
-	"rollback", "select count(*) from sample", "drop table sample",
+	"select 1", "select now()", "select current_user", "create temporary table " + ProbeName + " (id int, body text)", "begin",
+	"insert into " + ProbeName + " values (1, 'a')", "commit", "insert into " + ProbeName + " values (2, 'b')", "insert into " + ProbeName + " values (3, 'c')",
+	"update " + ProbeName + " set body = 'd' where id = 1", "select body from " + ProbeName + " where id = 1", "begin", "delete from " + ProbeName + " where id = 2",
+	"rollback", "select count(*) from " + ProbeName, "drop table " + ProbeName,
 }
 
 // NameSet is a case-insensitive set of names.
