@@ -62,12 +62,20 @@ func (m libvirtMachine) restartDomain(client *libvirt.Libvirt, domain libvirt.Do
 	if err := definition.Unmarshal(description); err != nil {
 		return err
 	}
-	if err := m.checkDevices(&definition); err != nil {
+	if err := checkDomain(&definition, m.interfaceName, nil); err != nil {
 		return err
 	}
 	isActive, err := client.DomainIsActive(domain)
 	if err == nil && isActive != 0 {
 		err = client.DomainDestroy(domain)
+	}
+	if err != nil {
+		return err
+	}
+	// The domain would resume from a managed save image instead of booting.
+	isSaved, err := client.DomainHasManagedSaveImage(domain, 0)
+	if err == nil && isSaved != 0 {
+		err = client.DomainManagedSaveRemove(domain, 0)
 	}
 	if err != nil {
 		return err
@@ -88,27 +96,10 @@ func (m libvirtMachine) revertDomain(client *libvirt.Libvirt, domain libvirt.Dom
 	if err := definition.Unmarshal(description); err != nil {
 		return err
 	}
-	if err := m.checkDevices(definition.Domain); err != nil {
+	if err := checkDomain(definition.Domain, m.interfaceName, definition.Disks); err != nil {
 		return err
 	}
 	return client.DomainRevertToSnapshot(snapshot, uint32(libvirt.DomainSnapshotRevertRunning|libvirt.DomainSnapshotRevertForce))
-}
-
-// checkDevices refuses a domain that would bypass the agent's rules or keep an attacker's files.
-func (m libvirtMachine) checkDevices(definition *libvirtxml.Domain) error {
-	if definition == nil || definition.Devices == nil || len(definition.Devices.Interfaces) != 1 {
-		return fmt.Errorf("expected exactly 1 network interface, the tap %s", m.interfaceName)
-	}
-	link := definition.Devices.Interfaces[0]
-	if link.Source == nil || link.Source.Ethernet == nil || link.Target == nil || link.Target.Dev != m.interfaceName {
-		return fmt.Errorf("the network interface would bypass containment, expected <interface type='ethernet'> with <target dev='%s'/>", m.interfaceName)
-	}
-	for _, disk := range definition.Devices.Disks {
-		if m.settings.Snapshot == "" && disk.ReadOnly == nil && disk.Transient == nil {
-			return fmt.Errorf("disk %s would keep an attacker's files: name a snapshot, or make the disk <readonly/> or <transient/>", disk.Target.Dev)
-		}
-	}
-	return nil
 }
 
 // Close leaves the domain running. The containment rules outlive the agent.

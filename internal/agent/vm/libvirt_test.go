@@ -54,6 +54,22 @@ func TestLibvirtResetsOnlyDomainsThatAreContainedAndForget(t *testing.T) {
 		"second-interface": {snapshot: "clean", expectedError: "exactly 1 network interface", edit: func(devices *libvirtxml.DomainDeviceList) {
 			devices.Interfaces = append(devices.Interfaces, libvirtxml.DomainInterface{Source: devices.Interfaces[0].Source})
 		}},
+		"managed-save": {edit: func(*libvirtxml.DomainDeviceList) {}},
+		"disk-outside-snapshot": {snapshot: "clean", expectedError: "disk vda would keep", edit: func(devices *libvirtxml.DomainDeviceList) {
+			devices.Disks[0].ReadOnly, devices.Disks[0].Snapshot = nil, "no"
+		}},
+		"filesystem": {expectedError: "<filesystem> would keep", edit: func(devices *libvirtxml.DomainDeviceList) {
+			devices.Filesystems = []libvirtxml.DomainFilesystem{{
+				Source: &libvirtxml.DomainFilesystemSource{Mount: &libvirtxml.DomainFilesystemSourceMount{Dir: "/shared"}}, Target: &libvirtxml.DomainFilesystemTarget{Dir: "shared"},
+			}}
+		}},
+		"hostdev": {expectedError: "<hostdev>", edit: func(devices *libvirtxml.DomainDeviceList) {
+			source := &libvirtxml.DomainHostdevSubsysPCISource{Address: &libvirtxml.DomainAddressPCI{Bus: new(uint(3))}}
+			devices.Hostdevs = []libvirtxml.DomainHostdev{{SubsysPCI: &libvirtxml.DomainHostdevSubsysPCI{Source: source}}}
+		}},
+		"tcp-serial": {expectedError: "character device", edit: func(devices *libvirtxml.DomainDeviceList) {
+			devices.Serials[0].Source = &libvirtxml.DomainChardevSource{TCP: &libvirtxml.DomainChardevSourceTCP{Mode: "connect", Host: "127.0.0.1", Service: "9"}}
+		}},
 		"bridge": {expectedError: "bypass containment", edit: func(devices *libvirtxml.DomainDeviceList) {
 			devices.Interfaces[0] = libvirtxml.DomainInterface{Source: &libvirtxml.DomainInterfaceSource{Bridge: &libvirtxml.DomainInterfaceSourceBridge{Bridge: "br0"}}}
 		}},
@@ -72,6 +88,9 @@ func TestLibvirtResetsOnlyDomainsThatAreContainedAndForget(t *testing.T) {
 			_, err = client.DomainSnapshotCreateXML(domain, "<domainsnapshot><name>clean</name></domainsnapshot>", 0)
 			testenv.RequireNoError(t, err)
 			testenv.RequireNoError(t, client.DomainSetMemory(domain, 1<<20)) // the state that a reset must undo
+			if name == "managed-save" {
+				testenv.RequireNoError(t, client.DomainManagedSave(domain, 0))
+			}
 
 			machine, err := Open(host, "")
 			testenv.RequireNoError(t, err)
@@ -83,6 +102,12 @@ func TestLibvirtResetsOnlyDomainsThatAreContainedAndForget(t *testing.T) {
 				return
 			}
 			testenv.RequireNoError(t, resetErr)
+			if _, reason, err := client.DomainGetState(domain, 0); err != nil || reason == int32(libvirt.DomainRunningRestored) {
+				t.Errorf("the domain was restored from its saved memory (error %v)", err)
+			}
+			if isSaved, err := client.DomainHasManagedSaveImage(domain, 0); err != nil || isSaved != 0 {
+				t.Errorf("the domain has kept its saved memory (error %v)", err)
+			}
 			state, _, memoryKiB, _, _, err := client.DomainGetInfo(domain)
 			if err != nil || state != uint8(libvirt.DomainRunning) || memoryKiB != 2<<20 {
 				t.Errorf("the domain has the state %d and %d KiB (error %v), expected it to run with 2 GiB", state, memoryKiB, err)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"syscall"
 
 	"decoysplice/internal/cluster/config"
 )
@@ -40,7 +41,12 @@ type commandMachine struct{ arguments []string }
 func (m commandMachine) Reset(ctx context.Context) (context.Context, error) {
 	command := exec.CommandContext(ctx, m.arguments[0], m.arguments[1:]...)
 	command.Stdout, command.Stderr = os.Stderr, os.Stderr
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := command.Run(); err != nil {
+		if command.Process != nil {
+			// A child of a failed command could reset the machine during a later visit.
+			_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // The group may be empty.
+		}
 		return nil, fmt.Errorf("reset_command %q: %w", m.arguments, err)
 	}
 	return context.Background(), nil
