@@ -53,4 +53,13 @@ func TestPackageHasWorkingExecutableAndRestrictedUnits(t *testing.T) {
 			runProgram(t, "systemd-analyze", "security", "--offline=yes", "--threshold=30", "--root", root, unit)
 		}
 	}
+
+	// Drop-ins apply in the order of their names, whichever directory they are in.
+	runProgram(t, "install", "-D", "-m", "644", "-t", root+"/etc/systemd/system/decoysplice-agent@.service.d", root+"/usr/share/doc/decoysplice/examples/vm/agent-qemu.conf")
+	settings := runProgram(t, "env", "SYSTEMD_LOG_LEVEL=debug", "systemd-analyze", "verify", "--man=no", "--root", root, "decoysplice-agent@node-1.service")
+	for _, expected := range []string{"PrivateDevices: no", "MemoryDenyWriteExecute: no", "OOMPolicy: continue"} {
+		if !strings.Contains(settings, expected) {
+			t.Errorf("the agent's unit with agent-qemu.conf lacks %q", expected)
+		}
+	}
 }
