@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"decoysplice/internal/base/atomicfile"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rules"
@@ -69,5 +70,5 @@ func createMissingFile(command *cobra.Command, path string, content []byte) erro
 		return err
 	}
 	fmt.Fprintln(command.OutOrStdout(), "Creating", path)
-	return os.WriteFile(path, content, 0o644)
+	return atomicfile.Create(path, content, 0o644)
 }

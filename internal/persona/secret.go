@@ -65,15 +65,10 @@ func createSecret(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := atomicfile.CreateDirectories(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	candidatePath := path + "." + rand.Text()
-	defer os.Remove(candidatePath)
-	if err := atomicfile.Write(candidatePath, data, 0o600); err != nil {
-		return err
-	}
-	if err := os.Link(candidatePath, path); err != nil {
+	if err := atomicfile.Create(path, data, 0o600); err != nil {
 		return err
 	}
 	slog.Info("created an identity secret; every proxy needs the same file", "path", path)

@@ -11,6 +11,30 @@ import (
 
 // Write replaces the file at path with data and syncs it and its directory.
 func Write(path string, data []byte, mode fs.FileMode) error {
+	return publishFile(path, data, mode, os.Rename)
+}
+
+// Create is Write for a new file. It fails with fs.ErrExist if path exists.
+func Create(path string, data []byte, mode fs.FileMode) error {
+	return publishFile(path, data, mode, os.Link)
+}
+
+// CreateDirectories is os.MkdirAll, but syncs the parent of each directory that it creates.
+func CreateDirectories(path string, mode fs.FileMode) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || filepath.Dir(path) == path {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := CreateDirectories(parent, mode); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return syncDirectory(parent)
+}
+
+func publishFile(path string, data []byte, mode fs.FileMode, publish func(temporaryPath, path string) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
@@ -20,10 +44,14 @@ func Write(path string, data []byte, mode fs.FileMode) error {
 	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := publish(file.Name(), path); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	return syncDirectory(filepath.Dir(path))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"decoysplice/internal/base/testenv"
 )
 
 func issueInto(t *testing.T, directory string, roles map[string]Role) int {
@@ -45,5 +47,35 @@ func TestLoadRejectsMisplacedFiles(t *testing.T) {
 		if _, err := Load(own, "b"); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("error = %v, expected %q", err, cause)
 		}
+	}
+}
+
+func TestIssueMissingOverwritesNoKey(t *testing.T) {
+	roles := map[string]Role{"a": RoleProxy}
+	for name, isRefused := range map[string]bool{AuthorityName: true, "a": false} {
+		directory := t.TempDir()
+		issueInto(t, directory, roles)
+		files := GetFiles(directory, name)
+		expected, err := os.ReadFile(files.Key)
+		testenv.RequireNoError(t, errors.Join(err, os.Remove(files.Certificate)))
+		_, err = IssueMissing(directory, roles)
+		if actual, _ := os.ReadFile(files.Key); string(actual) != string(expected) || (err != nil) != isRefused {
+			t.Errorf("without the certificate of %q: error %v, key kept: %t", name, err, string(actual) == string(expected))
+		}
+		if _, err := Load(directory, "a"); (err != nil) != isRefused {
+			t.Errorf("without the certificate of %q: Load gives error %v", name, err)
+		}
+	}
+}
+
+func TestAuthorityIsNotReplacedBesideItsCertificates(t *testing.T) {
+	directory, roles := t.TempDir(), map[string]Role{"a": RoleProxy}
+	issueInto(t, directory, roles)
+	files := GetFiles(directory, AuthorityName)
+	testenv.RequireNoError(t, os.Remove(files.Key))
+	issueInto(t, directory, roles)
+	testenv.RequireNoError(t, os.Remove(files.Certificate))
+	if _, err := IssueMissing(directory, roles); err == nil {
+		t.Error("a second authority was created")
 	}
 }
