@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"reflect"
 	"slices"
 
 	"decoysplice/internal/cluster/config"
@@ -19,7 +18,7 @@ func (a *Agent) SetHosts(inventory []config.DecoyHost) error {
 	current := a.table.listHosts()
 	var hosts []*hostState
 	for _, settings := range inventory {
-		index := slices.IndexFunc(current, func(host *hostState) bool { return haveEqualSettings(host.DecoyHost, settings) })
+		index := slices.IndexFunc(current, func(host *hostState) bool { return host.IsEquivalent(settings) })
 		if index >= 0 {
 			hosts = append(hosts, current[index])
 			continue
@@ -37,16 +36,6 @@ func (a *Agent) SetHosts(inventory []config.DecoyHost) error {
 	default:
 	}
 	return nil
-}
-
-// haveEqualSettings ignores Decoy.Drained, which keeps a host's sessions.
-func haveEqualSettings(first, second config.DecoyHost) bool {
-	hasEqualDecoys := slices.EqualFunc(first.Decoys, second.Decoys, func(a, b config.Decoy) bool {
-		a.Drained = b.Drained
-		return reflect.DeepEqual(a, b)
-	})
-	first.Decoys = second.Decoys
-	return hasEqualDecoys && reflect.DeepEqual(first, second)
 }
 
 func (a *Agent) newHost(settings config.DecoyHost) (host *hostState, err error) {

@@ -60,7 +60,9 @@ func (q QEMU) ApplyDefaults() QEMU {
 }
 
 // ParseURI returns URI or its default.
-func (l Libvirt) ParseURI() (*url.URL, error) { return url.Parse(cmp.Or(l.URI, "qemu:///system")) }
+func (l Libvirt) ParseURI() (*url.URL, error) { return url.Parse(l.getURI()) }
+
+func (l Libvirt) getURI() string { return cmp.Or(l.URI, "qemu:///system") }
 
 // IsVM reports whether the agent resets the host.
 func (h DecoyHost) IsVM() bool { return h.VM != nil || h.IsSingleSlot() }
