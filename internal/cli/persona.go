@@ -40,13 +40,13 @@ the machine is reached through its running agent. With neither, it is a sandbox 
 	flags := command.Flags()
 	outputPath := flags.String("output", "", "persona file to write; its base name is the persona's name")
 	accounts := flags.StringArray("account", nil, "login that attackers may use, as PROTOCOL:USER:PASSWORD (repeatable)")
-	isUpdate := flags.Bool("update", false, "keep the accounts and login settings of the existing output file")
+	isUpdate := flags.Bool("update", false, "keep the accounts, the settings and the other protocols of the existing output file")
 	keyPath := flags.String("key", "", "private key file for the ssh URL")
 	failureDelay := flags.Duration("failed-login-delay", 2*time.Second, "mean delay of a failed SSH login, unless it is measured")
 	isVerbose := flags.Bool("verbose", false, "list every checked input, with the diff of each divergence")
 	decoyName := flags.String("decoy", "", "`name` of a full machine in the deployment file; needs the operator's certificate")
 	configPath := flags.String("config", config.FileName, "deployment `file` for --decoy")
-	flags.DurationVar(&options.ReplyTimeout, "reply-timeout", learn.DefaultReplyTimeout, "how long the machine may be silent within a reply")
+	flags.DurationVar(&options.ReplyTimeout, "reply-timeout", learn.DefaultReplyTimeout, "how long the machine may be silent within a login or a reply")
 	flags.StringSliceVar(&options.Protocols, "protocols", nil, "protocols to learn without URLs (default all)")
 	flags.BoolVar(&options.Real, "real", false, "run OpenSSH and Postfix in the sandbox")
 	flags.IntVar(&options.TimingRoundCount, "timing-rounds", 12, "how often each command and login is timed")
@@ -71,11 +71,13 @@ the machine is reached through its running agent. With neither, it is a sandbox 
 				return err
 			}
 		}
+		options.Accounts = previous.MergeAccounts(options.Accounts)
 		learned, err := learnMachine(command.Context(), endpoints, *configPath, *decoyName, options)
 		if err != nil {
 			return err
 		}
 		learned.InheritSettings(previous)
+		learned.InheritServices(previous)
 		return learned.Save(*outputPath)
 	}
 	return command

@@ -86,7 +86,7 @@ func LearnPersona(ctx context.Context, directory, hostName string) error {
 	}
 	maps.Copy(learned.Latencies, merged.Latencies)
 	merged.Latencies = learned.Latencies
-	merged.Hostname, merged.BootTime = cmp.Or(merged.Hostname, learned.Hostname), cmp.Or(merged.BootTime, learned.BootTime)
+	merged.Hostname, merged.BootTime = learned.Hostname, learned.BootTime
 	return merged.Save(path)
 }
 
@@ -160,6 +160,7 @@ func (s *supervisor) obtainPersona(ctx context.Context) error {
 			return err
 		}
 		initial.Accounts, initial.Services = existing.Accounts, existing.Services
+		initial.Hostname, initial.BootTime = existing.Hostname, existing.BootTime
 	}
 	sources := s.listPersonaSources()
 	if len(sources) > 0 && sources[0].HostIndex != s.hostIndex {
