@@ -3,6 +3,7 @@ package persona
 import (
 	"fmt"
 	"os"
+	"sync"
 
 	"go.yaml.in/yaml/v4"
 
@@ -31,7 +32,24 @@ func Parse(name string, data []byte) (*Persona, error) {
 	if err := p.validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
+	if err := p.checkEmptyPasswords(name, data); err != nil {
+		return nil, err
+	}
 	return &p, nil
+}
+
+// checkEmptyPasswords keeps an unquoted password such as null or #secret from becoming the empty one.
+func (p *Persona) checkEmptyPasswords(name string, data []byte) error {
+	locateRoot := sync.OnceValue(func() yamlfile.Position { return yamlfile.Locate(name, data) })
+	for index, account := range p.Accounts {
+		if account.Password != "" || account.AnyPassword {
+			continue
+		}
+		if position := locateRoot().At("accounts", index, "password"); position.IsUnquoted() {
+			return position.Errorf("the password of %q is read as empty: put it in quotes, or write '' if it is empty", account.User)
+		}
+	}
+	return nil
 }
 
 func (p *Persona) validate() error {

@@ -12,14 +12,21 @@ import (
 )
 
 // Decode decodes the single document in data into out. Unknown and duplicate
-// keys are errors, and fields that data omits keep their values. A byte order
-// mark and CRLF line ends are ignored. name appears in error messages.
+// keys and custom tags are errors, and fields that data omits keep their values.
+// A byte order mark and CRLF line ends are ignored. name appears in error messages.
 func Decode(name string, data []byte, out any) error {
 	text := NormalizeText(data)
 	if len(bytes.TrimSpace(text)) == 0 {
 		return fmt.Errorf("%s:1: the file is empty", name)
 	}
-	err := yaml.Load(text, out, yaml.WithKnownFields())
+	var document yaml.Node
+	err := yaml.Load(text, &document)
+	if err == nil {
+		if err := findAmbiguities(name, &document); err != nil {
+			return err
+		}
+		err = document.Load(out, yaml.WithKnownFields())
+	}
 	if err == nil {
 		return nil
 	}
@@ -106,6 +113,11 @@ func (p Position) findChild(element any) Position {
 		}
 	}
 	return p
+}
+
+// IsUnquoted reports whether the file has the value, and without quotes.
+func (p Position) IsUnquoted() bool {
+	return p.node != nil && p.node.Kind == yaml.ScalarNode && p.node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0
 }
 
 // Errorf returns an error that starts with the file name and line of p.

@@ -19,6 +19,10 @@ func TestDecodeReportsFileLineAndCause(t *testing.T) {
 		"text: a\ntimeout: soon\n":       "f.yaml:2: cannot",
 		"items:\n  - id: 1\n  - id: x\n": `f.yaml:3: "x" is a string, expected a number`,
 		"text: a\n\ttimeout: 1s\n":       "f.yaml:2: found",
+		"items: []\ntext: !QAZ2wsx\n":    `f.yaml:2: "!QAZ2wsx" is read as a YAML tag`,
+		"text: !!admin word\n":           `f.yaml:1: "!!admin" is read as a YAML tag`,
+		"text: &amp1\n":                  `f.yaml:1: "&amp1" is read as a YAML anchor`,
+		"text: a\n022: ssh\n":            "f.yaml:2: the key 022 is read as an octal number",
 		"":                               "f.yaml:1: the file is empty",
 		"text: a\n---\ntext: b\n":        "f.yaml:",
 	} {
