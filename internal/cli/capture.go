@@ -126,7 +126,7 @@ func newCaptureRetireCommand() *cobra.Command {
 }
 
 func retireCaptureNode(command *cobra.Command, credentials *pki.Credentials, retiring config.Node) error {
-	ctx, request := command.Context(), transport.Request{Operation: transport.OperationRetire}
+	ctx, request := command.Context(), transport.Request{Operation: transport.OperationRetire, KeepsWritable: true}
 	for reportedCount := uint64(0); ; {
 		status, err := transport.RequestStatus(ctx, credentials.ClientConfig(pki.RoleCapture), retiring, request)
 		switch {

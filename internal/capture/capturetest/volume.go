@@ -2,11 +2,14 @@ package capturetest
 
 import (
 	"bytes"
+	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing/fstest"
 
@@ -30,6 +33,9 @@ type Volume struct {
 	freeBytes int64
 	syncErr   error
 	syncCount int
+	openErr   error
+	// badReadCount is the number of reads of segments that will fail.
+	badReadCount atomic.Int64
 }
 
 type file struct {
@@ -47,6 +53,9 @@ func NewVolume() *Volume { return &Volume{files: make(map[string]*file), freeByt
 func (v *Volume) Open(name string) (fs.File, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if v.openErr != nil {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: v.openErr}
+	}
 	snapshot := fstest.MapFS{}
 	for fileName, stored := range v.files {
 		snapshot[fileName] = &fstest.MapFile{}
@@ -54,7 +63,33 @@ func (v *Volume) Open(name string) (fs.File, error) {
 			snapshot[fileName].Data = bytes.Clone(stored.data)
 		}
 	}
-	return snapshot.Open(name)
+	opened, err := snapshot.Open(name)
+	if err != nil || !strings.HasSuffix(name, ".segment") {
+		return opened, err
+	}
+	return segmentFile{opened, v}, nil
+}
+
+type segmentFile struct {
+	fs.File
+	volume *Volume
+}
+
+func (f segmentFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if len(buffer) > sectorSize && f.volume.badReadCount.Add(-1) >= 0 {
+		return 0, syscall.EIO
+	}
+	return f.File.(io.ReaderAt).ReadAt(buffer, offset)
+}
+
+// FailReads makes the next readCount reads of more than a sector of a segment fail.
+func (v *Volume) FailReads(readCount int64) { v.badReadCount.Store(readCount) }
+
+// SetOpenError makes Open fail with err, unless it is nil.
+func (v *Volume) SetOpenError(err error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.openErr = err
 }
 
 // Create implements store.Volume.
@@ -103,6 +138,9 @@ func (v *Volume) Remove(name string) error {
 	if v.files[name] == nil {
 		return fs.ErrNotExist
 	}
+	if v.freeBytes == 0 && strings.HasSuffix(name, ".segment") {
+		v.freeBytes = int64(len(v.files[name].data))
+	}
 	delete(v.files, name)
 	return nil
 }
@@ -114,7 +152,8 @@ func (v *Volume) GetSpace() (free, total int64, err error) {
 	return v.freeBytes, VolumeSize, nil
 }
 
-// SetFreeBytes sets the free space that the volume reports.
+// SetFreeBytes sets the free space that the volume reports. At 0, writes fail until
+// a segment is removed.
 func (v *Volume) SetFreeBytes(freeBytes int64) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -178,6 +217,9 @@ func (v *Volume) SimulatePowerLoss(random *rand.Rand) *Volume {
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	f.volume.mutex.Lock()
 	defer f.volume.mutex.Unlock()
+	if f.volume.freeBytes == 0 {
+		return 0, syscall.ENOSPC
+	}
 	f.data = append(f.data, make([]byte, max(int(offset)+len(data)-len(f.data), 0))...)
 	f.dirtyOffset = min(f.dirtyOffset, int(offset))
 	return copy(f.data[offset:], data), nil

@@ -97,17 +97,22 @@ func TestExpiredBatchesAreNotReportedAsLost(t *testing.T) {
 	}
 }
 
+// waitForObjects returns the names of the objects of member, once it has uploaded all sealed segments.
+func waitForObjects(t *testing.T, bucket *archive.Bucket, member *capturetest.Node) (names []string) {
+	testenv.WaitUntil(t, "all segments are archived", func() bool {
+		indexes, _ := fs.Glob(member.Volume, "*.index")
+		names, _ = bucket.ListDirectory(t.Context(), member.Name)
+		return len(names) == 2*len(indexes)
+	})
+	return names
+}
+
 // overwriteArchive replaces each object with that suffix by zeros of the same length.
 func overwriteArchive(t *testing.T, settings config.Archive, suffix string, nodes ...*capturetest.Node) {
 	bucket, err := archive.Open(settings)
 	testenv.RequireNoError(t, err)
 	for _, member := range nodes {
-		var names []string
-		testenv.WaitUntil(t, "all segments are archived", func() bool {
-			indexes, _ := fs.Glob(member.Volume, "*.index")
-			names, _ = bucket.ListDirectory(t.Context(), member.Name)
-			return len(names) == 2*len(indexes)
-		})
+		names := waitForObjects(t, bucket, member)
 		for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) }) {
 			size, err := bucket.GetSize(t.Context(), member.Name+"/"+name)
 			testenv.RequireNoError(t, errors.Join(err, bucket.WriteObject(t.Context(), member.Name+"/"+name, make([]byte, size))))

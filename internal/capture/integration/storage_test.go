@@ -79,8 +79,9 @@ func TestCompressedSegmentsReadBackAfterPowerLoss(t *testing.T) {
 	for _, member := range cluster.Nodes {
 		member.CutPower(rand.New(rand.NewPCG(1, 1)))
 	}
+	cluster.Nodes = cluster.Nodes[:1]
 	first.Start()
-	if count := attacker.countMachines(t, reader.NewLive(cluster.NewAnalystTLS(), cluster.ListCaptures()[:1])); count != 1 {
+	if count := attacker.countMachines(t, cluster.NewReader()); count != 1 {
 		t.Errorf("the session is whole on %d machines, expected 1", count)
 	}
 }
@@ -188,5 +189,22 @@ func TestArchivedSegmentOutlivesItsNodeAndTheOtherCopy(t *testing.T) {
 	evicting.Stop()
 	if attacker.countMachines(t, cluster.NewReader()) == 0 {
 		t.Error("the session is not whole while the node that archived it is down")
+	}
+}
+
+func TestFullVolumeStillEvictsAndExpires(t *testing.T) {
+	bucket := capturetest.StartBucket(t, nil)
+	for name, storage := range map[string]config.Storage{"archive": {Archive: &bucket.Settings}, "retention": {Retention: time.Nanosecond}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startSealingCluster(t, "a", "b")
+			attacker, full := writeSealedSession(t, cluster), cluster.Nodes[0]
+			full.Volume.SetFreeBytes(0)
+			setStorage(storage, full)
+			waitForNoLocalSegments(t, full)
+			restartNodes(full)
+			if count, expected := attacker.countMachines(t, cluster.NewReader()), map[string]int{"archive": 2, "retention": 1}[name]; count != expected {
+				t.Errorf("the session is on %d machines, expected %d", count, expected)
+			}
+		})
 	}
 }

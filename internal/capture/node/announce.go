@@ -10,32 +10,49 @@ import (
 	"decoysplice/internal/capture/transport"
 )
 
-// announceBatches names the node's new batches to peers on CopyCount other machines.
-// One of those holds no copy, so its manifest outlives the loss of both.
+// announcer keeps peers on CopyCount other machines informed about a growing set of batches.
+type announcer struct {
+	node      *Node
+	operation transport.Operation
+	// announced holds the batches that the peers with these incarnations have received.
+	announced    record.BatchSet
+	incarnations []uint64
+}
+
+// announceBatches names the node's new and released batches to its peers. One of those
+// holds no copy, so its manifest outlives the loss or the removal of both holders.
 func (n *Node) announceBatches(ctx context.Context) {
-	var announced record.BatchSet
-	var incarnations []uint64
+	stored, released := announcer{node: n, operation: transport.OperationStatus}, announcer{node: n, operation: transport.OperationRelease}
 	for sleep.For(ctx, 2*n.options.RepairInterval) {
-		inventory := n.store.GetInventory()
-		current := n.sendAnnouncement(ctx, inventory.Subtract(announced))
-		if announced.IsEmpty() || slices.Equal(current, incarnations) {
-			announced = inventory
-		} else {
-			announced = record.BatchSet{}
+		stored.sendChanges(ctx, n.store.GetInventory())
+		if batches := n.listReleased(); !batches.IsEmpty() {
+			released.sendChanges(ctx, batches)
 		}
-		incarnations = current
 	}
 }
 
-// sendAnnouncement returns the incarnations of the peers that have received batches.
-func (n *Node) sendAnnouncement(ctx context.Context, batches record.BatchSet) (incarnations []uint64) {
-	machines := []string{n.options.Self.Machine}
-	for _, peer := range n.listPeers() {
+// sendChanges returns the number of machines that are known to have received all of batches.
+func (a *announcer) sendChanges(ctx context.Context, batches record.BatchSet) (machineCount int) {
+	previous := a.incarnations
+	a.incarnations = a.sendAnnouncement(ctx, batches.Subtract(a.announced))
+	if !a.announced.IsEmpty() && !slices.Equal(a.incarnations, previous) {
+		a.announced = record.BatchSet{}
+		return 0
+	}
+	a.announced = batches
+	return len(a.incarnations)
+}
+
+// sendAnnouncement returns the incarnations of the peers that have received batches and
+// are not retiring.
+func (a *announcer) sendAnnouncement(ctx context.Context, batches record.BatchSet) (incarnations []uint64) {
+	machines := []string{a.node.options.Self.Machine}
+	for _, peer := range a.node.listPeers() {
 		if len(incarnations) == replica.CopyCount || slices.Contains(machines, peer.Machine) {
 			continue
 		}
-		status, err := transport.RequestStatus(ctx, n.clientTLS, peer, transport.Request{Operation: transport.OperationStatus, Batches: batches})
-		if err == nil {
+		status, err := transport.RequestStatus(ctx, a.node.clientTLS, peer, transport.Request{Operation: a.operation, Batches: batches})
+		if err == nil && !status.Retiring && !status.HasFailedDisk {
 			machines, incarnations = append(machines, peer.Machine), append(incarnations, status.Incarnation)
 		}
 	}

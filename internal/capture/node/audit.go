@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -28,6 +29,10 @@ const manifestSaveIntervalCount = 5
 type auditor struct {
 	// requests holds a token while an audit is due.
 	requests chan struct{}
+	// auditMutex is held during an audit, and guards isComplete, the result of the last one.
+	auditMutex   sync.Mutex
+	isComplete   bool
+	startedCount atomic.Uint64
 	// saveMutex orders the saves. It is taken before mutex.
 	saveMutex sync.Mutex
 	mutex     sync.Mutex
@@ -35,12 +40,7 @@ type auditor struct {
 	isSaved   bool
 }
 
-func (a *auditor) requestAudit() {
-	select {
-	case a.requests <- struct{}{}:
-	default:
-	}
-}
+func (a *auditor) requestAudit() { sendWakeup(a.requests) }
 
 func (a *auditor) updateManifest(update func(*store.Manifest)) {
 	a.mutex.Lock()
@@ -80,8 +80,25 @@ func (n *Node) selectReleased(batches record.BatchSet) record.BatchSet {
 	return released
 }
 
+func (n *Node) listReleased() record.BatchSet {
+	released := n.store.ListExpired()
+	n.auditor.mutex.Lock()
+	defer n.auditor.mutex.Unlock()
+	released.AddSet(n.auditor.manifest.Released)
+	return released
+}
+
+func (n *Node) releaseBatches(batches record.BatchSet) error {
+	if batches.IsEmpty() {
+		return nil
+	}
+	n.auditor.updateManifest(func(manifest *store.Manifest) { manifest.Released.AddSet(batches) })
+	return n.saveManifest()
+}
+
 func (n *Node) acceptLoss() error {
 	n.auditor.updateManifest(func(manifest *store.Manifest) { manifest.Released.AddSet(manifest.Lost) })
+	n.auditor.requestAudit()
 	return n.saveManifest()
 }
 
@@ -114,7 +131,8 @@ func (n *Node) saveManifestPeriodically(ctx context.Context) {
 	}
 }
 
-// runAudits repeats a requested audit until it has a result.
+// runAudits repeats a requested audit until it has a result, and while batches are
+// lost, because a copy may become readable again.
 func (n *Node) runAudits(ctx context.Context) {
 	var retry <-chan time.Time
 	for {
@@ -125,15 +143,28 @@ func (n *Node) runAudits(ctx context.Context) {
 		case <-retry:
 		}
 		retry = nil
-		isComplete := n.auditBatches()
-		if !isComplete {
+		if !n.auditBatches() || n.auditor.countLost() > 0 {
 			retry = time.After(n.options.RepairInterval)
 		}
 	}
 }
 
-// auditBatches has no result if a batch is missing while a node cannot list all that it holds.
+// auditBatches returns after an audit that started after the call. That has no result if
+// a batch is missing while a node cannot list all that it holds.
 func (n *Node) auditBatches() (isComplete bool) {
+	a := &n.auditor
+	startedCount := a.startedCount.Load()
+	a.auditMutex.Lock()
+	defer a.auditMutex.Unlock()
+	if a.startedCount.CompareAndSwap(startedCount, startedCount+1) {
+		a.isComplete = n.findLostBatches()
+	}
+	return a.isComplete
+}
+
+func (n *Node) findLostBatches() (isComplete bool) {
+	damaged := n.store.ListDamaged()
+	n.auditor.updateManifest(func(manifest *store.Manifest) { manifest.Expected.AddSet(damaged) })
 	missing := n.auditor.listExpected()
 	isComplete = n.hasAdoptedArchive()
 	released := n.store.SelectExpired(missing)
@@ -148,15 +179,15 @@ func (n *Node) auditBatches() (isComplete bool) {
 			released.AddSet(reply.Released)
 		}
 	}
-	if !isComplete && !missing.IsEmpty() {
-		return false
-	}
-	if missing.Len() > n.auditor.countLost() {
+	n.store.SetReplaced(damaged.Subtract(missing))
+	if isComplete && missing.Len() > n.auditor.countLost() {
 		slog.Error("batches have lost all their copies", "batch_count", missing.Len())
 	}
 	n.auditor.updateManifest(func(manifest *store.Manifest) {
 		manifest.Released.AddSet(released)
-		manifest.Lost = missing
+		if manifest.Lost = manifest.Lost.Intersect(missing); isComplete {
+			manifest.Lost = missing
+		}
 	})
-	return true
+	return isComplete || missing.IsEmpty()
 }

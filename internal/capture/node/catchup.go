@@ -20,7 +20,7 @@ import (
 // readers no longer count as missing.
 func (n *Node) trackCatchUp(ctx context.Context) {
 	for running := true; running; running = sleep.For(ctx, n.options.RepairInterval) {
-		if lossCount := n.countLosses(); !n.getStatus().CaughtUp && n.hasAdoptedArchive() && n.awaitCleanPasses(ctx) {
+		if lossCount := n.countLosses(); !n.getStatus().CaughtUp && n.hasAdoptedArchive() && n.awaitCleanPasses(ctx) && n.auditBatches() {
 			n.caughtUpLossCount.Store(&lossCount)
 			slog.Info("caught up with the other capture nodes")
 		}
@@ -57,6 +57,10 @@ func (n *Node) awaitCleanPasses(ctx context.Context) bool {
 		for _, reply := range n.statuses.CollectStatuses(waiting, record.BatchSet{}) {
 			if reply.Err != nil {
 				unreachable = append(unreachable, reply.Node.Name)
+				continue
+			}
+			if reply.IsAdopting { // Its repair passes do not cover its archived batches yet.
+				delete(firstSeen, reply.Node)
 				continue
 			}
 			if firstSeen[reply.Node].Incarnation != reply.Incarnation {

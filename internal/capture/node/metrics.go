@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 
 	"decoysplice/internal/capture/record"
@@ -20,7 +21,7 @@ func (n *Node) RegisterMetrics(m *monitor.Monitor) {
 	m.AddCounter("storage_corrupt_batches_total", "Batches found damaged.", func() float64 { return float64(n.store.GetStatus().CorruptCount) })
 	m.AddCounter("storage_failures_total", "Failed passes of compression, archiving or retention.", func() float64 { return float64(n.storageFailureCount.Load()) })
 	m.SetReadinessCheck(func() error {
-		if err := transport.NewLossError(n.auditor.countLost()); err != nil {
+		if err := errors.Join(n.store.CheckVolume(), transport.NewLossError(n.auditor.countLost())); err != nil {
 			return err
 		}
 		if status := n.getStatus(); !status.CaughtUp {

@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/replica"
 	"decoysplice/internal/capture/store"
 	"decoysplice/internal/capture/transport"
@@ -57,6 +56,12 @@ type Node struct {
 	storage             atomic.Pointer[storageSettings]
 	adopted             atomic.Pointer[assignment]
 	storageFailureCount atomic.Uint64
+	// failedAdoption holds the settings of the last adoption if that has failed.
+	failedAdoption atomic.Pointer[storageSettings]
+	// These hold a token while a pass is due before its interval ends.
+	adoptionRequests, scrubRequests chan struct{}
+	censusWarnings                  rate.Sometimes
+	pendingRetirementCount          atomic.Int32
 
 	// removalCount counts the calls of SetNodes that removed a node.
 	removalCount atomic.Uint64
@@ -90,12 +95,15 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		options:     options,
-		store:       opened,
-		serverTLS:   options.Credentials.ServerConfig(listClientRoles()...),
-		clientTLS:   options.Credentials.ClientConfig(pki.RoleCapture),
-		incarnation: rand.Uint64(),
-		auditor:     auditor{requests: make(chan struct{}, 1), manifest: manifest, isSaved: true},
+		options:          options,
+		store:            opened,
+		serverTLS:        options.Credentials.ServerConfig(listClientRoles()...),
+		clientTLS:        options.Credentials.ClientConfig(pki.RoleCapture),
+		censusWarnings:   rate.Sometimes{Interval: warningInterval},
+		adoptionRequests: make(chan struct{}, 1),
+		scrubRequests:    make(chan struct{}, 1),
+		incarnation:      rand.Uint64(),
+		auditor:          auditor{requests: make(chan struct{}, 1), manifest: manifest, isSaved: true},
 	}
 	n.auditor.manifest.Expected.AddSet(opened.GetInventory())
 	n.auditor.requestAudit()
@@ -113,6 +121,7 @@ func (n *Node) SetNodes(nodes []config.Capture) {
 		n.removalCount.Add(1)
 		n.auditor.requestAudit()
 	}
+	sendWakeup(n.adoptionRequests)
 }
 
 // Serve runs the node on listener until ctx ends, and then closes both.
@@ -127,6 +136,9 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	goroutines.Go(func() { n.runAudits(ctx) })
 	goroutines.Go(func() { n.saveManifestPeriodically(ctx) })
 	goroutines.Go(func() { n.scrubPeriodically(ctx) })
+	goroutines.Go(func() { n.recheckDamagedPeriodically(ctx) })
+	goroutines.Go(func() { n.checkSegmentsPeriodically(ctx) })
+	goroutines.Go(func() { n.probeVolumePeriodically(ctx) })
 	goroutines.Go(func() { n.maintainPeriodically(ctx) })
 	goroutines.Go(func() { n.adoptArchivePeriodically(ctx) })
 	goroutines.Go(func() { n.warnAboutSpace(ctx) })
@@ -138,11 +150,14 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 }
 
 func (n *Node) getStatus() transport.Status {
+	isRetirementPending := n.pendingRetirementCount.Load() > 0 // It ends after Retiring is set.
 	stored, caughtUpLossCount := n.store.GetStatus(), n.caughtUpLossCount.Load()
 	return transport.Status{
 		Incarnation:          n.incarnation,
 		CaughtUp:             caughtUpLossCount != nil && *caughtUpLossCount == n.countLosses() && n.hasAdoptedArchive(),
 		IsAdopting:           !n.hasAdoptedArchive(),
+		HasFailedDisk:        n.store.CheckVolume() != nil,
+		IsRetirementPending:  isRetirementPending,
 		LostCount:            n.auditor.countLost(),
 		Retiring:             stored.Retiring,
 		Drained:              n.drained.Load(),
@@ -159,11 +174,21 @@ func (n *Node) getStatus() transport.Status {
 
 func (n *Node) listPeers() []config.Node { return n.ring.Load().ListPeers(n.options.Self.Name) }
 
-func (n *Node) scrubPeriodically(ctx context.Context) {
-	throttle := newThrottle(ctx, cmp.Or(n.options.Self.ScrubMiBPerSecond, defaultScrubMiBPerSecond))
-	for running := true; running; running = sleep.For(ctx, n.options.ScrubInterval) {
-		n.store.Scrub(ctx, throttle)
+func sendWakeup(requests chan<- struct{}) {
+	select {
+	case requests <- struct{}{}:
+	default:
 	}
+}
+
+// awaitWakeup waits for a token or for timeout. It returns false if ctx has ended.
+func awaitWakeup(ctx context.Context, requests <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-requests:
+	case <-time.After(timeout):
+	}
+	return ctx.Err() == nil
 }
 
 // newThrottle returns a function that blocks to keep the bytes that it is

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -28,6 +29,8 @@ type repairer struct {
 	recent      record.BatchSet
 	unconfirmed record.BatchSet
 	witnesses   map[config.Node]*witness
+	// releases names the released batches of a retiring node to the remaining ones.
+	releases announcer
 }
 
 // witness is a node on another machine that has confirmed copies. They stay
@@ -39,7 +42,7 @@ type witness struct {
 }
 
 func newRepairer(node *Node) *repairer {
-	return &repairer{node: node, witnesses: make(map[config.Node]*witness)}
+	return &repairer{node: node, witnesses: make(map[config.Node]*witness), releases: announcer{node: node, operation: transport.OperationRelease}}
 }
 
 func (r *repairer) run(ctx context.Context) {
@@ -57,10 +60,11 @@ func (r *repairer) runPass(ctx context.Context) {
 
 	var result census
 	var clean bool
-	if n.store.GetStatus().Retiring {
+	if isRetiring := n.store.GetStatus().Retiring; isRetiring || n.store.CheckVolume() != nil {
 		result = n.takeCensus(peers, n.store.SelectServed(n.store.GetInventory()), nil, true)
 		clean = result.missing.IsEmpty()
-		n.drained.Store(clean)
+		released := n.listReleased()
+		n.drained.Store(isRetiring && clean && (released.IsEmpty() || r.releases.sendChanges(ctx, released) > 0))
 	} else {
 		peers = slices.DeleteFunc(peers, func(peer config.Node) bool { return peer.Machine == n.options.Self.Machine })
 		// The witnesses usually hold the new batches too, so one request serves both purposes.
@@ -101,7 +105,7 @@ func (r *repairer) checkWitnesses(replies []transport.StatusReply, peers []confi
 		known, listed := r.witnesses[reply.Node], slices.Contains(peers, reply.Node)
 		switch {
 		case known == nil:
-		case listed && reply.Err == nil && reply.Incarnation == known.incarnation && reply.CorruptCount == known.corruptCount:
+		case listed && reply.Err == nil && !reply.HasFailedDisk && reply.Incarnation == known.incarnation && reply.CorruptCount == known.corruptCount:
 			known.contactTime = time.Now()
 		case listed && reply.Err != nil && time.Since(known.contactTime) < outageIntervalCount*r.node.options.RepairInterval:
 			reachable = false
@@ -137,7 +141,7 @@ type census struct {
 
 // takeCensus asks peers, a few at a time, until all batches are accounted for,
 // unless the replies in known already account for them. If retiring is true,
-// copies on retiring nodes, the local ones too, do not count.
+// copies on retiring nodes, the local ones too, do not count. Those on a failed disk never do.
 func (n *Node) takeCensus(peers []config.Node, batches record.BatchSet, known []transport.StatusReply, retiring bool) census {
 	result := census{heldByMachine: make(map[string]record.BatchSet), missing: batches}
 	if !retiring {
@@ -145,7 +149,9 @@ func (n *Node) takeCensus(peers []config.Node, batches record.BatchSet, known []
 	}
 	addReplies := func(replies []transport.StatusReply) {
 		for _, reply := range replies {
-			if reply.Err == nil && slices.Contains(peers, reply.Node) && (!retiring || !reply.Retiring) {
+			if reply.Err != nil {
+				n.censusWarnings.Do(func() { slog.Warn("a peer's copies cannot be counted", "peer", reply.Node.Name, "error", reply.Err) })
+			} else if !reply.HasFailedDisk && slices.Contains(peers, reply.Node) && (!retiring || !reply.Retiring) {
 				result.addReply(reply)
 			}
 		}

@@ -55,11 +55,13 @@ func (n *Node) requestAdoption(ctx context.Context, target config.Node, batches 
 	if batches.IsEmpty() {
 		return nil
 	}
-	request := transport.Request{Operation: transport.OperationAdopt}
-	request.Segments, request.Batches = n.store.LocateEvicted(batches, maxAdoptionCount)
-	status, err := transport.RequestStatus(ctx, n.clientTLS, target, request)
-	if err == nil && status.Held.Len() < request.Batches.Len() {
-		return fmt.Errorf("the target adopted %d batches, expected %d", status.Held.Len(), request.Batches.Len())
+	locations, located := n.store.LocateEvicted(batches, maxAdoptionCount)
+	status, err := transport.RequestStatus(ctx, n.clientTLS, target, transport.Request{Operation: transport.OperationAdopt, Segments: locations})
+	if err == nil {
+		status, err = transport.RequestStatus(ctx, n.clientTLS, target, transport.Request{Operation: transport.OperationStatus, Batches: located})
+	}
+	if err == nil && status.Held.Len() < located.Len() {
+		return fmt.Errorf("the target adopted %d batches, expected %d", status.Held.Len(), located.Len())
 	}
 	return err
 }

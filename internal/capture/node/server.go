@@ -2,19 +2,18 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"net"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/cluster/pki"
 )
@@ -33,6 +32,7 @@ var allowedRoles = map[transport.Operation][]pki.Role{
 	transport.OperationAdopt:  {pki.RoleCapture},
 	transport.OperationAudit:  {pki.RoleCapture},
 
+	transport.OperationRelease:       {pki.RoleCapture},
 	transport.OperationAcceptLoss:    {pki.RoleOperator},
 	transport.OperationLastPositions: {pki.RoleProxy},
 }
@@ -76,7 +76,7 @@ func (n *Node) serveConnection(ctx context.Context, socket net.Conn) error {
 		if err != nil {
 			conn.SendError(err)
 		}
-		if err != nil || request.Operation != transport.OperationStatus {
+		if err != nil || request.Operation != transport.OperationStatus && request.Operation != transport.OperationRelease {
 			return err
 		}
 	}
@@ -97,7 +97,16 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	case transport.OperationAppend:
 		return n.serveAppend(ctx, conn, request.Lane)
 	case transport.OperationScan:
-		return n.serveScan(ctx, conn, request.Query)
+		return n.serveScan(ctx, conn, request)
+	case transport.OperationStatus:
+		if request.AwaitsAudit && !n.auditBatches() {
+			return errors.New("some batches are on none of the capture nodes that the node can reach")
+		}
+	case transport.OperationRelease:
+		if err := n.releaseBatches(request.Batches); err != nil {
+			return err
+		}
+		request.Batches = record.BatchSet{}
 	case transport.OperationAdopt:
 		if err := n.store.AdoptSegments(ctx, request.Segments); err != nil {
 			return err
@@ -107,14 +116,14 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 			return err
 		}
 	case transport.OperationRetire:
-		if err := n.store.Retire(); err != nil {
+		if err := n.startRetirement(request.KeepsWritable); err != nil {
 			return err
 		}
 	}
 	// CorruptCount is read before Held, so a loss in between shows in the next status.
 	status := n.getStatus()
 	status.Held, status.Released = n.store.SelectHeld(request.Batches), n.selectReleased(request.Batches)
-	return conn.SendJSON(status)
+	return conn.SendStatus(request, status)
 }
 
 func (n *Node) checkRequest(request transport.Request, role pki.Role) error {
@@ -130,26 +139,4 @@ func (n *Node) checkRequest(request transport.Request, role pki.Role) error {
 		return fmt.Errorf("lane is %d, expected less than %d", request.Lane, record.LaneCount)
 	}
 	return nil
-}
-
-func (n *Node) serveScan(ctx context.Context, conn *transport.Conn, query segment.Query) error {
-	before := n.getStatus()
-	err := n.store.Scan(ctx, query, segment.Visitor{
-		VisitEntry: func(entry segment.Entry) error {
-			return conn.WriteFrame(transport.KindEntry, entry.EncodeHeader(), entry.Batch)
-		},
-		VisitProgress: func(covered record.BatchSet) error { return conn.SendJSON(covered) },
-	})
-	if err != nil {
-		return err
-	}
-	if lostCount := n.auditor.countLost(); lostCount > 0 {
-		if err := conn.WriteFrame(transport.KindLoss, strconv.AppendUint(nil, lostCount, 10)); err != nil {
-			return err
-		}
-	}
-	if !before.CaughtUp || n.store.GetStatus().CorruptCount != before.CorruptCount {
-		return conn.SendFrame(transport.KindPartialEnd, []byte(n.describeCatchUp()))
-	}
-	return conn.SendFrame(transport.KindEnd, nil)
 }

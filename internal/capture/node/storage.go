@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -19,6 +20,12 @@ import (
 // warningInterval separates the log entries about a lasting condition.
 const warningInterval = 5 * time.Minute
 
+const (
+	// adoptionTimeout is how long a scan waits for an adoption that has not failed.
+	adoptionTimeout      = 5 * time.Second
+	adoptionPollInterval = 10 * time.Millisecond
+)
+
 // storageSettings is one immutable version of config.Storage.
 type storageSettings struct {
 	policy       store.Policy
@@ -28,8 +35,9 @@ type storageSettings struct {
 
 // assignment determines which archive directories a node serves.
 type assignment struct {
-	archive config.Archive
-	peers   []config.Node
+	archive      config.Archive
+	peers        []config.Node
+	removalCount uint64
 }
 
 // SetStorage replaces the storage settings. On an error the previous ones remain.
@@ -47,6 +55,7 @@ func (n *Node) SetStorage(storage config.Storage) error {
 	}
 	n.store.SetPolicy(next.policy)
 	n.storage.Store(next)
+	sendWakeup(n.adoptionRequests)
 	return nil
 }
 
@@ -83,20 +92,38 @@ func (n *Node) hasAdoptedArchive() bool {
 		adopted != nil && adopted.archive == settings.archive && slices.Equal(adopted.peers, n.listPeers())
 }
 
+// awaitAdoption returns an error if a scan may omit archived segments that no other node serves.
+func (n *Node) awaitAdoption(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, adoptionTimeout)
+	defer cancel()
+	for !n.hasAdoptedArchive() {
+		// Only the removal of a node leaves a directory without an owner.
+		if adopted := n.adopted.Load(); adopted != nil && adopted.archive == n.storage.Load().archive && adopted.removalCount == n.removalCount.Load() {
+			return nil
+		}
+		if n.failedAdoption.Load() == n.storage.Load() || !sleep.For(ctx, adoptionPollInterval) {
+			return errors.New("the node has not read the archive's indexes")
+		}
+	}
+	return nil
+}
+
 func (n *Node) adoptArchivePeriodically(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: warningInterval}
-	for running := true; running; running = sleep.For(ctx, n.options.StorageInterval) {
+	for running := true; running; running = awaitWakeup(ctx, n.adoptionRequests, n.options.StorageInterval) {
 		settings := n.storage.Load()
 		if settings == nil || settings.policy.Archive == nil || n.hasAdoptedArchive() {
 			continue
 		}
-		current := &assignment{archive: settings.archive, peers: n.listPeers()}
+		current := &assignment{archive: settings.archive, removalCount: n.removalCount.Load(), peers: n.listPeers()}
 		err := n.store.AdoptArchived(ctx, settings.policy, func(directory string) bool {
 			return selectOwner(directory, append(slices.Clone(current.peers), n.options.Self.Node)) == n.options.Self.Name
 		})
 		if err == nil {
 			n.adopted.Store(current)
+			n.failedAdoption.Store(nil)
 		} else if ctx.Err() == nil {
+			n.failedAdoption.Store(settings)
 			n.storageFailureCount.Add(1)
 			warnings.Do(func() { slog.Error("the archive's indexes cannot be read", "error", err) })
 		}

@@ -1,42 +1,49 @@
 package reader
 
 import (
-	"errors"
-	"io/fs"
 	"os"
-	"slices"
 	"sync"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/capture/store"
 	"decoysplice/internal/capture/transport"
+	"decoysplice/internal/cluster/config"
 )
 
 // CheckLoss returns an error that wraps transport.ErrLost if the latest read of all
 // nodes found batches with no copy left. Reads do not return that error themselves:
 // unlike ErrIncomplete, it is no reason to wait and read again.
-func (r *Reader) CheckLoss() error { return transport.NewLossError(r.lostCount.Load()) }
+func (r *Reader) CheckLoss() error {
+	return transport.NewLossError(max(r.lostCount.Load(), r.damagedCount.Load()))
+}
 
-// lossCheck counts the lost batches during one scan of all nodes. Running nodes
-// report a count. For directories, it compares their manifests with their segments.
+// lossCheck counts the lost batches during one scan of all nodes. Running nodes report a
+// count. For directories, it compares their manifests and indexes with their segments.
 type lossCheck struct {
-	mutex          sync.Mutex
-	reportedCount  uint64
-	expected, seen record.BatchSet
+	// directories is empty for running nodes.
+	directories []config.Capture
+
+	mutex                   sync.Mutex
+	reportedCount           uint64
+	expected, damaged, seen record.BatchSet
 }
 
 // startLossCheck reads the manifests first, because the nodes may be running.
-func (r *Reader) startLossCheck() *lossCheck {
-	var expected, released record.BatchSet
-	for _, node := range r.nodes {
-		if r.isOffline {
-			manifest, _ := store.LoadManifest(os.DirFS(node.Directory)) // The scan reports an unreadable directory.
-			expected.AddSet(manifest.Expected)
-			released.AddSet(manifest.Released)
-		}
+func (r *Reader) startLossCheck(nodes []config.Capture) *lossCheck {
+	if !r.isOffline {
+		return &lossCheck{}
 	}
-	return &lossCheck{expected: expected.Subtract(released)}
+	return &lossCheck{directories: nodes, expected: mergeManifests(nodes).Expected}
+}
+
+func mergeManifests(nodes []config.Capture) (merged store.Manifest) {
+	for _, node := range nodes {
+		manifest, _ := store.LoadManifest(os.DirFS(node.Directory)) // The scan reports an unreadable directory.
+		merged.Expected.AddSet(manifest.Expected)
+		merged.Released.AddSet(manifest.Released)
+	}
+	return merged
 }
 
 // wrapVisitor returns visitor with the callbacks of the check.
@@ -47,21 +54,26 @@ func (c *lossCheck) wrapVisitor(visitor segment.Visitor) segment.Visitor {
 		defer c.mutex.Unlock()
 		c.reportedCount = max(c.reportedCount, lostCount)
 	}
-	if !c.expected.IsEmpty() {
+	if len(c.directories) > 0 {
+		wrapped.VisitDamage = func(batches record.BatchSet) { c.addBatches(&c.damaged, batches) }
 		wrapped.VisitProgress = func(covered record.BatchSet) error {
-			c.mutex.Lock()
-			c.seen.AddSet(covered)
-			c.mutex.Unlock()
+			c.addBatches(&c.seen, covered)
 			return visitor.ReportProgress(covered)
 		}
 	}
 	return wrapped
 }
 
-// countLost follows the scans. A node that failed may hold the unseen batches.
-func (c *lossCheck) countLost(nodeErrors []error) uint64 {
-	if slices.ContainsFunc(nodeErrors, func(err error) bool { return err != nil && !errors.Is(err, fs.ErrNotExist) }) {
-		return c.reportedCount
-	}
-	return max(c.reportedCount, c.expected.Subtract(c.seen).Len())
+func (c *lossCheck) addBatches(target *record.BatchSet, batches record.BatchSet) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	target.AddSet(batches)
+}
+
+// countUnseen follows the scans. It counts the batches that a manifest or an index lists and
+// no directory has yielded, and those of them that an index lists.
+func (c *lossCheck) countUnseen(query segment.Query) (unseenCount, damagedCount uint64) {
+	damaged := c.damaged.Subtract(query.Exclude)
+	unseen := c.expected.Union(damaged).Subtract(c.seen).Subtract(mergeManifests(c.directories).Released)
+	return unseen.Len(), unseen.Intersect(damaged).Len()
 }

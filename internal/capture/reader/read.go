@@ -7,6 +7,7 @@ import (
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
+	"decoysplice/internal/cluster/config"
 )
 
 // Entry is a record with all of its copies.
@@ -38,10 +39,15 @@ func (r *Reader) Read(ctx context.Context, filter record.Filter, visit func(Entr
 }
 
 func (r *Reader) readSorted(ctx context.Context, filter record.Filter, visit func(Entry) error) error {
-	sorted := &sorter{bufferSize: r.sortBufferSize}
+	var nodes []config.Capture
+	var sorted sorter
 	defer sorted.close()
-	// Entry.Copies needs the answer of every node.
-	scanErr := r.scanNodes(ctx, r.repeatQuery(segment.Query{Filter: filter}), 0, sorted.addEntry, nil)
+	scanErr := r.readCurrentNodes(func(current []config.Capture) error {
+		sorted.close()
+		nodes, sorted = current, sorter{bufferSize: r.sortBufferSize}
+		// Entry.Copies needs the answer of every node.
+		return r.scanAllNodes(ctx, nodes, segment.Query{Filter: filter}, 0, sorted.addEntry, nil)
+	})
 	if scanErr != nil && !errors.Is(scanErr, ErrIncomplete) {
 		return scanErr
 	}
@@ -65,7 +71,7 @@ func (r *Reader) readSorted(ctx context.Context, filter record.Filter, visit fun
 				current.MissingCount = countMissing(previous, next.Record)
 			}
 		}
-		node := r.nodes[next.nodeIndex]
+		node := nodes[next.nodeIndex]
 		if len(current.Copies) == 0 || current.Copies[len(current.Copies)-1].Node != node.Name {
 			current.Copies = append(current.Copies, Copy{Node: node.Name, Machine: node.Machine, SyncTime: next.syncTime, Estimated: next.estimated})
 		}

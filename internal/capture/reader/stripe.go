@@ -6,15 +6,16 @@ import (
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
+	"decoysplice/internal/cluster/config"
 )
 
 // readStriped lists the batches after cursor, and then fetches each from only one
 // of its nodes. visitEntry must add them to cursor. isFinished is false if a node
 // did not deliver its share, which another may hold.
-func (r *Reader) readStriped(ctx context.Context, cursor *Cursor, filter record.Filter, visitEntry func(int, segment.Entry) error) (isFinished bool, err error) {
+func (r *Reader) readStriped(ctx context.Context, nodes []config.Capture, cursor *Cursor, filter record.Filter, visitEntry func(int, segment.Entry) error) (isFinished bool, err error) {
 	listing := segment.Query{Filter: filter, Exclude: cursor.processed.Clone(), ListsOnly: true}
-	holdings := make([]record.BatchSet, len(r.nodes))
-	listErr := r.scanNodes(ctx, r.repeatQuery(listing), r.silenceTimeout, visitEntry, func(nodeIndex int, covered record.BatchSet) {
+	holdings := make([]record.BatchSet, len(nodes))
+	listErr := r.scanAllNodes(ctx, nodes, listing, r.silenceTimeout, visitEntry, func(nodeIndex int, covered record.BatchSet) {
 		holdings[nodeIndex].AddSet(covered.Subtract(listing.Exclude))
 	})
 	if listErr != nil && !errors.Is(listErr, ErrIncomplete) {
@@ -24,7 +25,7 @@ func (r *Reader) readStriped(ctx context.Context, cursor *Cursor, filter record.
 	if listed.IsEmpty() {
 		return true, listErr
 	}
-	if err := r.scanNodes(ctx, queries, 0, visitEntry, nil); err != nil && !errors.Is(err, ErrIncomplete) {
+	if _, err := r.scanNodes(ctx, nodes, queries, 0, visitEntry, nil); err != nil {
 		return true, err
 	}
 	return listed.Subtract(cursor.processed).IsEmpty(), listErr

@@ -8,6 +8,7 @@ import (
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
+	"decoysplice/internal/cluster/config"
 )
 
 const cursorVersion = 1
@@ -64,11 +65,13 @@ func (r *Reader) ReadTail(ctx context.Context, cursor *Cursor, filter record.Fil
 		cursor.processed.Add(entry.Batch.ID())
 		return nil
 	}
-	if filter.KeepsAllRecords() {
-		if isFinished, err := r.readStriped(ctx, cursor, filter, visitEntry); isFinished {
-			return err
+	return r.readCurrentNodes(func(nodes []config.Capture) error {
+		if filter.KeepsAllRecords() {
+			if isFinished, err := r.readStriped(ctx, nodes, cursor, filter, visitEntry); isFinished {
+				return err
+			}
 		}
-	}
-	query := segment.Query{Filter: filter, Exclude: cursor.processed.Clone()}
-	return r.scanNodes(ctx, r.repeatQuery(query), r.silenceTimeout, visitEntry, func(_ int, covered record.BatchSet) { cursor.processed.AddSet(covered) })
+		query := segment.Query{Filter: filter, Exclude: cursor.processed.Clone()}
+		return r.scanAllNodes(ctx, nodes, query, r.silenceTimeout, visitEntry, func(_ int, covered record.BatchSet) { cursor.processed.AddSet(covered) })
+	})
 }

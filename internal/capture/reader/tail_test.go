@@ -31,7 +31,7 @@ func TestTailFetchesOneCopyUnlessItsNodeFails(t *testing.T) {
 	}
 	for _, failingName := range []string{"", "a", "b"} {
 		var sentCount atomic.Int64
-		log := &Reader{scanNode: func(ctx context.Context, node config.Node, query segment.Query, visitor segment.Visitor) error {
+		log := &Reader{scanNode: func(ctx context.Context, node config.Node, query segment.Query, visitor segment.Visitor, _ func([]config.Node)) error {
 			visitEntry := visitor.VisitEntry
 			visitor.VisitEntry = func(entry segment.Entry) error {
 				if sentCount.Add(1); node.Name == failingName {
@@ -42,9 +42,11 @@ func TestTailFetchesOneCopyUnlessItsNodeFails(t *testing.T) {
 			_, err := segment.Scan(ctx, segment.NewMemorySource(contents[node.Name]), id, nil, query, visitor)
 			return err
 		}}
+		var nodes []config.Capture
 		for name := range contents {
-			log.nodes = append(log.nodes, config.Capture{Node: config.Node{Name: name, Machine: name}})
+			nodes = append(nodes, config.Capture{Node: config.Node{Name: name, Machine: name}})
 		}
+		log.nodes.Store(&nodes)
 		visitedCount := 0
 		err := log.ReadTail(t.Context(), &Cursor{}, record.Filter{}, func([]record.Record) error { visitedCount++; return nil })
 		if expected := seriesLength * len(placements); err != nil || visitedCount != expected || failingName == "" && sentCount.Load() != int64(expected) {
@@ -58,7 +60,7 @@ func TestTailSkipsASilentMachineOnlyIfAllOthersAnswer(t *testing.T) {
 	for _, secondErr := range []error{nil, transport.ErrCatchingUp, io.ErrUnexpectedEOF} {
 		synctest.Test(t, func(t *testing.T) {
 			log := NewLive(nil, []config.Capture{{Node: config.Node{Machine: "a"}}, {Node: config.Node{Machine: "b"}}, {Node: config.Node{Machine: "silent"}}})
-			log.scanNode = func(ctx context.Context, node config.Node, _ segment.Query, _ segment.Visitor) error {
+			log.scanNode = func(ctx context.Context, node config.Node, _ segment.Query, _ segment.Visitor, _ func([]config.Node)) error {
 				if node.Machine != "silent" {
 					return map[string]error{"b": secondErr}[node.Machine]
 				}

@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -35,8 +36,19 @@ func (s *BatchSet) AddSeries(series uint64) { s.addInterval(series, interval{0, 
 // AddSet inserts all members of other.
 func (s *BatchSet) AddSet(other BatchSet) {
 	for series, intervals := range other.series {
+		// The later intervals are detached and merged, because each insertion would move them.
+		var later []interval
+		if index := findInterval(s.series[series], intervals[0].Start); len(intervals) > 1 && index < len(s.series[series]) {
+			later, s.series[series] = slices.Clone(s.series[series][index:]), s.series[series][:index]
+		}
 		for _, added := range intervals {
+			for ; len(later) > 0 && later[0].Start <= added.Start; later = later[1:] {
+				s.addInterval(series, later[0])
+			}
 			s.addInterval(series, added)
+		}
+		for _, detached := range later {
+			s.addInterval(series, detached)
 		}
 	}
 }
@@ -49,6 +61,10 @@ func (s *BatchSet) addInterval(series uint64, added interval) {
 		s.series = make(map[uint64][]interval)
 	}
 	intervals := s.series[series]
+	if len(intervals) == 0 || intervals[len(intervals)-1].End < added.Start {
+		s.series[series] = append(intervals, added)
+		return
+	}
 	first := sort.Search(len(intervals), func(index int) bool { return intervals[index].End >= added.Start })
 	last := first
 	for ; last < len(intervals) && intervals[last].Start <= added.End; last++ {
@@ -80,9 +96,36 @@ func (s BatchSet) Len() uint64 {
 
 // Clone returns an independent copy.
 func (s BatchSet) Clone() BatchSet {
-	var result BatchSet
-	result.AddSet(s)
+	result := BatchSet{series: maps.Clone(s.series)}
+	for series, intervals := range s.series {
+		result.series[series] = slices.Clone(intervals)
+	}
 	return result
+}
+
+// Union returns a new set of the members of both sets.
+func (s BatchSet) Union(other BatchSet) BatchSet {
+	result := s.Clone()
+	result.AddSet(other)
+	return result
+}
+
+// ContainsAll reports whether each member of other is a member.
+func (s BatchSet) ContainsAll(other BatchSet) bool { return other.Subtract(s).IsEmpty() }
+
+// SplitPages partitions the set into at least one set of at most rangeLimit ranges each.
+func (s BatchSet) SplitPages(rangeLimit int) []BatchSet {
+	pages, rangeCount := []BatchSet{{}}, 0
+	for series, intervals := range s.series {
+		for _, current := range intervals {
+			if rangeCount == rangeLimit {
+				pages, rangeCount = append(pages, BatchSet{}), 0
+			}
+			pages[len(pages)-1].addInterval(series, current)
+			rangeCount++
+		}
+	}
+	return pages
 }
 
 // Subtract returns a new set of the members that are not in other.
@@ -113,6 +156,6 @@ func (s *BatchSet) UnmarshalJSON(encoded []byte) error {
 	if err := json.Unmarshal(encoded, &decoded.series); err != nil {
 		return fmt.Errorf("%w: batch set: %w", ErrMalformed, err)
 	}
-	*s = decoded.Clone() // Clone restores the invariant of series for any input.
+	*s = BatchSet{}.Union(decoded) // Union restores the invariant of series for any input.
 	return nil
 }

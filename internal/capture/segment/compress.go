@@ -1,7 +1,9 @@
 package segment
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -29,6 +31,8 @@ const (
 	// A segment whose samples keep more than maxCompressedPercent is left as it is.
 	maxCompressedPercent = 85
 )
+
+var errInvalidTable = errors.New("the seek table is invalid")
 
 // The constructors fail only for invalid options.
 var (
@@ -85,16 +89,34 @@ type compressedFile struct {
 	cachedIndex int64
 }
 
-// decompressFile returns the original content of file, which is file itself
-// unless it has a valid table.
+// decompressFile returns the original content of file, which is file itself unless
+// it is compressed. Zeros fill the last chunk.
 func (id ID) decompressFile(file *io.SectionReader) (*io.SectionReader, error) {
+	offsets, err := id.readTable(file)
+	if errors.Is(err, errInvalidTable) {
+		offsets, err = id.findFrames(file)
+	}
+	if err != nil || offsets == nil {
+		return file, err
+	}
+	return io.NewSectionReader(&compressedFile{file: file, offsets: offsets}, 0, int64(len(offsets)-1)*chunkSize), nil
+}
+
+// HasDamagedTable reports whether a read of content must search it for Zstandard frames.
+func (id ID) HasDamagedTable(content []byte) bool {
+	_, err := id.readTable(io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))))
+	return err != nil
+}
+
+// readTable returns compressedFile.offsets, or nil if file is not compressed.
+func (id ID) readTable(file *io.SectionReader) ([]int64, error) {
 	if file.Size() < tableHeaderSize+footerSize {
-		return file, nil
+		return nil, nil
 	}
 	// The end of an uncompressed file can be an attacker's payload, but not its start.
 	buffer := make([]byte, footerSize)
 	if err := ReadBlocks(file, buffer, 0); err != nil || binary.LittleEndian.Uint64(buffer) == id.Marker {
-		return file, err
+		return nil, err
 	}
 	if err := ReadBlocks(file, buffer, file.Size()-footerSize); err != nil {
 		return nil, err
@@ -102,20 +124,21 @@ func (id ID) decompressFile(file *io.SectionReader) (*io.SectionReader, error) {
 	tableSize := int64(binary.LittleEndian.Uint32(buffer)) * tableEntrySize
 	tableOffset := file.Size() - footerSize - tableSize
 	if binary.LittleEndian.Uint32(buffer[5:]) != footerMagic || tableOffset < tableHeaderSize {
-		return file, nil
+		return nil, errInvalidTable
 	}
 	table := make([]byte, tableSize)
 	if err := ReadBlocks(file, table, tableOffset); err != nil {
 		return nil, err
 	}
-	compressed := &compressedFile{file: file, offsets: []int64{0}}
-	var end, originalSize int64
+	offsets, end := []int64{0}, int64(0)
 	for entry := range slices.Chunk(table, tableEntrySize) {
-		end = min(end+int64(binary.LittleEndian.Uint32(entry)), tableOffset)
-		originalSize += int64(min(binary.LittleEndian.Uint32(entry[4:]), chunkSize))
-		compressed.offsets = append(compressed.offsets, end)
+		end += int64(binary.LittleEndian.Uint32(entry))
+		offsets = append(offsets, end)
 	}
-	return io.NewSectionReader(compressed, 0, originalSize), nil
+	if end != tableOffset-tableHeaderSize {
+		return nil, errInvalidTable
+	}
+	return offsets, nil
 }
 
 // ReadAt yields zeros for a damaged chunk, so that it counts as any other damage.

@@ -52,3 +52,32 @@ func FuzzScanCompressed(f *testing.F) {
 		_, _ = BuildIndex(NewMemorySource(content), testID, func(int) error { return nil })
 	})
 }
+
+func TestDamagedSeekTableLosesNoFrame(t *testing.T) {
+	const groupCount, payloadSize = 50, 64 << 10
+	original, _ := buildSegment(groupCount, bytes.Repeat([]byte("ls\r\n"), payloadSize/4))
+	index, _ := BuildIndex(NewMemorySource(original), testID, func(int) error { return nil })
+	compressed := Compress(original)
+	tableOffset := len(compressed) - footerSize - (len(original)/chunkSize+1)*tableEntrySize - tableHeaderSize
+	for offset := tableOffset; offset < len(compressed); offset++ {
+		inverted := bytes.Clone(compressed)
+		inverted[offset] ^= 0xff
+		for name, damaged := range map[string][]byte{"inverted": inverted, "truncated": compressed[:offset]} {
+			if numbers, intact := scanNumbers(t, damaged, index, Query{}); !intact || len(numbers) != groupCount {
+				t.Errorf("%s at offset %d: read %d of %d batches", name, offset, len(numbers), groupCount)
+			}
+		}
+	}
+	compressed[0] ^= 0xff
+	if numbers, _ := scanNumbers(t, compressed[:tableOffset], index, Query{}); len(numbers) < groupCount-chunkSize/payloadSize-1 {
+		t.Errorf("without the table and the first chunk, read %d of %d batches", len(numbers), groupCount)
+	}
+}
+
+func TestZstandardPayloadDoesNotHideAnUncompressedSegment(t *testing.T) {
+	original, _ := buildSegment(5, Compress([]byte("uploaded archive")))
+	original[0] ^= 0xff
+	if numbers, _ := scanNumbers(t, original, nil, Query{}); len(numbers) != 5 {
+		t.Errorf("read %d batches, expected 5", len(numbers))
+	}
+}

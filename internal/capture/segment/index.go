@@ -23,6 +23,8 @@ type Index struct {
 	EndTime time.Time `json:"end_time,omitzero"`
 	// ArchiveDirectory, unless empty, is where the archive holds the segment.
 	ArchiveDirectory string `json:"archive_directory,omitempty"`
+	// Damaged holds the batches that the segment once had, and that could not be read.
+	Damaged record.BatchSet `json:"damaged,omitzero"`
 }
 
 // Extent summarizes the whole group commits between two offsets.
@@ -59,7 +61,7 @@ func (x *Index) Clone() *Index {
 		extents[last].Batches = extents[last].Batches.Clone()
 		extents[last].Sessions = maps.Clone(extents[last].Sessions)
 	}
-	return &Index{Extents: extents, EndTime: x.EndTime}
+	return &Index{Extents: extents, EndTime: x.EndTime, Damaged: x.Damaged}
 }
 
 // CollectBatches returns a new set of the segment's batches.
@@ -69,6 +71,13 @@ func (x *Index) CollectBatches() record.BatchSet {
 		batches.AddSet(extent.Batches)
 	}
 	return batches
+}
+
+// Locates reports whether x has the batches of each extent of other at the same offsets.
+func (x *Index) Locates(other *Index) bool {
+	return slices.EqualFunc(x.Extents, other.Extents, func(a, b Extent) bool {
+		return a.Start <= b.Start && a.End >= b.End && a.Batches.ContainsAll(b.Batches)
+	})
 }
 
 // SessionRange bounds the sessions of a segment. Identifiers sort by start time,

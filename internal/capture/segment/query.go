@@ -35,6 +35,16 @@ type Visitor struct {
 	VisitProgress func(covered record.BatchSet) error
 	// VisitLoss, if not nil, receives the number of batches that have no copy on any node.
 	VisitLoss func(lostCount uint64)
+	// VisitDamage, if not nil, receives the batches of a segment that is not fully readable.
+	// VisitProgress receives those that were read.
+	VisitDamage func(batches record.BatchSet)
+}
+
+// ReportDamage calls VisitDamage if it is set.
+func (v Visitor) ReportDamage(batches record.BatchSet) {
+	if v.VisitDamage != nil {
+		v.VisitDamage(batches)
+	}
 }
 
 // ReportProgress calls VisitProgress if it is set.

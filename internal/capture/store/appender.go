@@ -34,10 +34,11 @@ const (
 
 // appender commits the batches of one lane to that lane's own segments.
 type appender struct {
-	store   *Store
-	lane    record.Lane
-	queue   chan request
-	failure atomic.Pointer[writeFailure]
+	store        *Store
+	lane         record.Lane
+	queue        chan request
+	sealRequests chan *storedSegment
+	failure      atomic.Pointer[writeFailure]
 
 	// The goroutine of run owns the rest.
 	active     *activeSegment
@@ -66,7 +67,7 @@ type activeSegment struct {
 }
 
 func newAppender(store *Store, lane record.Lane) *appender {
-	return &appender{store: store, lane: lane, queue: make(chan request, queueLimit), groupLimit: minGroupLimit, syncOverhead: time.Second}
+	return &appender{store: store, lane: lane, queue: make(chan request, queueLimit), sealRequests: make(chan *storedSegment), groupLimit: minGroupLimit, syncOverhead: time.Second}
 }
 
 // Append queues batch, and blocks while the queue is full. Unless it returns an
@@ -93,6 +94,10 @@ func (a *appender) run(ctx context.Context) {
 			return
 		case <-expiry:
 			a.sealSegment()
+		case stored := <-a.sealRequests:
+			if a.active != nil && a.active.storedSegment == stored {
+				a.sealSegment()
+			}
 		case first := <-a.queue:
 			a.drainQueue(ctx, first)
 		}
@@ -213,7 +218,7 @@ func (a *appender) publishGroup(group []request, start int64) error {
 func (a *appender) createSegment() error {
 	s := a.store
 	s.mutex.Lock()
-	stored := &storedSegment{id: segment.ID{Number: s.nextNumber, Marker: rand.Uint64()}, index: &segment.Index{}}
+	stored := &storedSegment{id: segment.ID{Number: s.nextNumber, Marker: rand.Uint64()}, index: &segment.Index{}, writer: a, sealedSignal: make(chan struct{})}
 	s.nextNumber++
 	s.mutex.Unlock()
 	file, err := s.options.Volume.Create(stored.id.FileName())
@@ -238,6 +243,7 @@ func (a *appender) sealSegment() {
 	}
 	a.active = nil
 	s.goroutines.Go(func() {
+		defer close(active.sealedSignal)
 		// Everything but the last sync frame is already durable.
 		if err := errors.Join(active.file.Close(), s.options.Volume.Sync(active.id.FileName())); err != nil {
 			slog.Warn("segment was not closed cleanly", "segment", active.id.FileName(), "error", err)
@@ -250,4 +256,20 @@ func (a *appender) sealSegment() {
 		s.mutex.Unlock()
 		s.saveIndex(active.storedSegment, index)
 	})
+}
+
+// requestSeal returns when the segment is sealed.
+func (s *storedSegment) requestSeal(ctx context.Context) error {
+	if s.writer == nil {
+		return nil
+	}
+	for requests := s.writer.sealRequests; ; requests = nil {
+		select {
+		case requests <- s:
+		case <-s.sealedSignal:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 }

@@ -54,41 +54,6 @@ func newArchiveSource(ctx context.Context, archive Archive, directory string) se
 	}
 }
 
-// uploadSegment writes the index last, so an index implies its segment.
-func (s *Store) uploadSegment(ctx context.Context, archive Archive, id segment.ID, content []byte, index *segment.Index) error {
-	if err := archive.WriteObject(ctx, path.Join(s.options.Node, id.FileName()), content); err != nil {
-		return err
-	}
-	return archive.WriteObject(ctx, path.Join(s.options.Node, id.IndexFileName()), index.Encode())
-}
-
-// confirmUpload asks archive whether it holds the local file of stored and its index.
-// With readsBack, it also downloads both, and requires each batch with its checksum.
-func (s *Store) confirmUpload(ctx context.Context, archive Archive, stored *storedSegment, readsBack bool) (bool, error) {
-	local, err := fs.Stat(s.options.Volume, stored.id.FileName())
-	if err != nil {
-		return false, err
-	}
-	location := segment.Location{Directory: s.options.Node, ID: stored.id}
-	size, err := archive.GetSize(ctx, path.Join(location.Directory, location.ID.FileName()))
-	isIntact := err == nil && size == local.Size()
-	readers := []func(context.Context, Archive, segment.Location) (*segment.Index, error){readArchivedIndex}
-	if readsBack {
-		readers = append(readers, buildArchivedIndex)
-	}
-	for _, readIndex := range readers {
-		if isIntact {
-			var index *segment.Index
-			index, err = readIndex(ctx, archive, location)
-			isIntact = err == nil && s.snapshotSegment(stored).batches.Subtract(index.CollectBatches()).IsEmpty()
-		}
-	}
-	if isObjectDamaged(err) {
-		return false, nil
-	}
-	return isIntact, err
-}
-
 // isObjectDamaged distinguishes a missing or corrupt object from a failed request.
 func isObjectDamaged(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, record.ErrMalformed)
@@ -118,39 +83,15 @@ func readArchivedIndex(ctx context.Context, archive Archive, location segment.Lo
 	return index, nil
 }
 
-// buildArchivedIndex lists the intact batches of an archived segment.
-func buildArchivedIndex(ctx context.Context, archive Archive, location segment.Location) (*segment.Index, error) {
+// downloadSegment returns an archived segment and the index of its intact batches. Both
+// are empty if the object is missing.
+func downloadSegment(ctx context.Context, archive Archive, location segment.Location) ([]byte, *segment.Index, error) {
 	content, err := readObject(ctx, archive, path.Join(location.Directory, location.ID.FileName()))
-	if err != nil {
-		return nil, err
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
 	}
-	index, err := segment.BuildIndex(segment.NewMemorySource(content), location.ID, func(int) error { return nil })
-	if err != nil || len(index.Extents) == 0 {
-		return nil, errors.Join(fmt.Errorf("%w: archived segment %s", record.ErrMalformed, location.ID.FileName()), err)
-	}
-	return index, nil
-}
-
-// evictSegment removes the file of an archived segment. Its index stays, and so do
-// its batches in the inventory.
-func (s *Store) evictSegment(stored *storedSegment) error {
-	s.indexMutex.Lock()
-	defer s.indexMutex.Unlock()
-	index, err := s.loadIndex(s.snapshotSegment(stored))
-	if err != nil {
-		return err
-	}
-	index = index.Clone()
-	index.ArchiveDirectory = s.options.Node
-	if err := replaceFile(s.options.Volume, stored.id.IndexFileName(), index.Encode()); err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	stored.archiveDirectory, stored.index = index.ArchiveDirectory, nil
-	s.resizeSegmentLocked(stored, 0)
-	s.evicted.AddSet(stored.batches)
-	s.mutex.Unlock()
-	return s.options.Volume.Remove(stored.id.FileName())
+	index, err := segment.BuildIndex(segment.NewMemorySource(content), location.ID, skipThrottle)
+	return content, index, err
 }
 
 // AdoptArchived adds the archived segments that the store does not know, from the
@@ -167,7 +108,7 @@ func (s *Store) AdoptArchived(ctx context.Context, policy Policy, isAssigned fun
 		names, listErr := policy.Archive.ListDirectory(ctx, directory)
 		var locations []segment.Location
 		for _, name := range names {
-			if id := segment.ParseID(name); id.IndexFileName() == name {
+			if id := segment.ParseID(name); id.IndexFileName() == name || id.FileName() == name {
 				locations = append(locations, segment.Location{Directory: directory, ID: id})
 			}
 		}
@@ -208,19 +149,35 @@ func (s *Store) AdoptSegments(ctx context.Context, locations []segment.Location)
 }
 
 func (s *Store) adoptUnknown(ctx context.Context, policy Policy, locations []segment.Location) error {
-	known := make(map[segment.ID]bool)
-	for _, snapshot := range s.snapshotSegments() {
-		known[snapshot.id] = true
+	known, visited := make(map[segment.ID]*storedSegment), make(map[segment.ID]bool)
+	for stored := range s.snapshotSegments() {
+		known[stored.id] = stored
 	}
 	var adoptions errgroup.Group
 	adoptions.SetLimit(adoptionConcurrency)
 	for _, location := range locations {
-		if !known[location.ID] {
-			known[location.ID] = true
+		switch stored := known[location.ID]; {
+		case visited[location.ID]:
+		case stored == nil:
 			adoptions.Go(func() error { return s.adoptSegment(ctx, policy, location.Directory, location.ID) })
+		case location.Directory == s.options.Node && !s.snapshotSegment(stored).uploaded:
+			adoptions.Go(func() error { return s.adoptLongerVersion(ctx, policy.Archive, stored, location) })
 		}
+		visited[location.ID] = true
 	}
 	return adoptions.Wait()
+}
+
+// adoptLongerVersion replaces a local segment whose object has more batches, as after the
+// restoration of a backup in which the segment was open.
+func (s *Store) adoptLongerVersion(ctx context.Context, archive Archive, stored *storedSegment, location segment.Location) error {
+	index, err := readArchivedIndex(ctx, archive, location)
+	if !isObjectDamaged(err) && (err != nil || s.snapshotSegment(stored).batches.ContainsAll(index.CollectBatches())) {
+		return err
+	}
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	return s.archiveSegment(ctx, archive, stored, false, skipThrottle)
 }
 
 func (s *Store) adoptSegment(ctx context.Context, policy Policy, directory string, id segment.ID) error {
@@ -229,12 +186,12 @@ func (s *Store) adoptSegment(ctx context.Context, policy Policy, directory strin
 	if isObjectDamaged(err) {
 		// One at a time, because the whole segment is in memory.
 		s.rebuildMutex.Lock()
-		index, err = buildArchivedIndex(ctx, policy.Archive, location)
+		_, index, err = downloadSegment(ctx, policy.Archive, location)
 		s.rebuildMutex.Unlock()
 	}
-	if isObjectDamaged(err) {
+	if err == nil && len(index.Extents) == 0 {
 		// Repair restores the other copies of its batches, and the audit reports those that have none.
-		slog.Error("an archived segment and its index are damaged", "directory", directory, "segment", id.FileName(), "error", err)
+		slog.Error("an archived segment and its index are damaged", "directory", directory, "segment", id.FileName())
 		return nil
 	}
 	if err != nil {

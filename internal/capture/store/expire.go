@@ -52,7 +52,7 @@ func (s *Store) deleteExpired(policy Policy, now time.Time) error {
 	for stored, snapshot := range s.snapshotSegments() {
 		if snapshot.sealed && policy.hasExpired(snapshot.endTime, now) && (policy.Archive == nil || snapshot.archiveDirectory != "") {
 			deleted[stored] = true
-			batches.AddSet(snapshot.batches)
+			batches.AddSet(snapshot.batches.Union(snapshot.damaged))
 		}
 	}
 	if len(deleted) == 0 {
@@ -61,7 +61,16 @@ func (s *Store) deleteExpired(policy Policy, now time.Time) error {
 	s.mutex.Lock()
 	batches.AddSet(s.expired)
 	s.mutex.Unlock()
-	if err := replaceFile(s.options.Volume, expiryFileName, segment.EncodeChecksummed(expiryFile{Version: expiryFileVersion, Batches: batches})); err != nil {
+	encoded := segment.EncodeChecksummed(expiryFile{Version: expiryFileVersion, Batches: batches})
+	err := replaceFile(s.options.Volume, expiryFileName, encoded)
+	if isOutOfSpace(err) {
+		// After a crash, the indexes make the segments expire again.
+		for stored := range deleted {
+			_ = s.options.Volume.Remove(stored.id.FileName()) // The second removal reports a failure.
+		}
+		err = errors.Join(s.options.Volume.Sync("."), replaceFile(s.options.Volume, expiryFileName, encoded))
+	}
+	if err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -69,7 +78,7 @@ func (s *Store) deleteExpired(policy Policy, now time.Time) error {
 	s.inventory, s.evicted = s.inventory.Subtract(batches), s.evicted.Subtract(batches)
 	s.segments = slices.DeleteFunc(slices.Clone(s.segments), func(stored *storedSegment) bool { return deleted[stored] })
 	for stored := range deleted {
-		stored.batches = record.BatchSet{}
+		stored.batches, stored.damaged, stored.deleted = record.BatchSet{}, record.BatchSet{}, true
 		s.resizeSegmentLocked(stored, 0)
 	}
 	s.mutex.Unlock()

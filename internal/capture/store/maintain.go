@@ -35,7 +35,11 @@ func (p Policy) hasExpired(endTime, now time.Time) bool {
 }
 
 // SetPolicy replaces the policy.
-func (s *Store) SetPolicy(policy Policy) { s.policy.Store(&policy) }
+func (s *Store) SetPolicy(policy Policy) {
+	s.policy.Store(&policy)
+	// The new archive may have the objects that the previous one lacked.
+	s.selectSegments(func(stored *storedSegment) bool { stored.recheckCount = 0; return false })
+}
 
 // IsSpaceLow reports whether free space is below Policy.WarningFreePercent.
 func (s *Store) IsSpaceLow() bool {
@@ -71,33 +75,28 @@ func (s *Store) Maintain(ctx context.Context, throttle func(byteCount int) error
 	return errors.Join(expiryErr, workers.Wait())
 }
 
-func (s *Store) maintainSegment(ctx context.Context, policy Policy, stored *storedSegment, throttle func(int) error) (err error) {
+func (s *Store) maintainSegment(ctx context.Context, policy Policy, stored *storedSegment, throttle func(int) error) error {
+	s.uploadMutex.RLock()
+	defer s.uploadMutex.RUnlock()
 	snapshot := s.snapshotSegment(stored)
-	defer func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		stored.uploaded, stored.compacted = snapshot.uploaded, snapshot.compacted
-	}()
 	// A failed compression, as on a full disk, must not prevent the eviction.
-	var compressionErr error
-	if !snapshot.compacted {
-		compressionErr = s.compressSegment(stored, throttle)
-		snapshot.compacted = compressionErr == nil
-	}
-	if policy.Archive == nil {
-		return compressionErr
+	var err error
+	// Compression would make transient damage permanent.
+	if !snapshot.compacted && snapshot.isSealedLocally() && snapshot.damaged.IsEmpty() {
+		err = s.compressSegment(ctx, stored, snapshot, throttle)
+		s.mutex.Lock()
+		stored.compacted = err == nil
+		s.mutex.Unlock()
 	}
 	isEvictable := time.Since(snapshot.endTime) > policy.LocalRetention || policy.hasExpired(snapshot.endTime, time.Now()) || s.IsSpaceLow()
-	if !snapshot.uploaded || isEvictable {
-		err = s.ensureUploaded(ctx, policy.Archive, stored, isEvictable, throttle)
-		if snapshot.uploaded = err == nil; snapshot.uploaded && isEvictable {
-			err = s.evictSegment(stored)
-		}
+	isEvictable = isEvictable && s.isReplaced(snapshot.damaged) && !snapshot.batches.IsEmpty()
+	if policy.Archive != nil && (!snapshot.uploaded || isEvictable) {
+		err = errors.Join(err, s.archiveSegment(ctx, policy.Archive, stored, isEvictable, throttle))
 	}
-	return errors.Join(compressionErr, err)
+	return err
 }
 
-func (s *Store) compressSegment(stored *storedSegment, throttle func(int) error) error {
+func (s *Store) compressSegment(ctx context.Context, stored *storedSegment, snapshot storedSegment, throttle func(int) error) error {
 	var isCompressible bool
 	err := s.files(stored.id, func(file *io.SectionReader) (err error) {
 		isCompressible, err = segment.IsCompressible(file)
@@ -111,7 +110,7 @@ func (s *Store) compressSegment(stored *storedSegment, throttle func(int) error)
 		return err
 	}
 	content = segment.Compress(content)
-	if _, err := s.verifyContent(stored, content, throttle); err != nil {
+	if _, err := s.verifyContent(ctx, stored, snapshot, content, throttle); err != nil {
 		return err
 	}
 	if current := s.space.Load(); current.freeBytes-maintenanceConcurrency*int64(len(content)) < current.reserveBytes {
@@ -124,29 +123,6 @@ func (s *Store) compressSegment(stored *storedSegment, throttle func(int) error)
 	defer s.mutex.Unlock()
 	s.resizeSegmentLocked(stored, int64(len(content)))
 	return nil
-}
-
-// ensureUploaded returns nil only after archive has confirmed its copy. readsBack is
-// as in confirmUpload.
-func (s *Store) ensureUploaded(ctx context.Context, archive Archive, stored *storedSegment, readsBack bool, throttle func(int) error) error {
-	if confirmed, err := s.confirmUpload(ctx, archive, stored, readsBack); confirmed || err != nil {
-		return err
-	}
-	content, err := s.readSegment(stored.id, throttle)
-	if err != nil {
-		return err
-	}
-	index, err := s.verifyContent(stored, content, throttle)
-	if err != nil {
-		return err
-	}
-	if err := s.uploadSegment(ctx, archive, stored.id, content, index); err != nil {
-		return err
-	}
-	if confirmed, err := s.confirmUpload(ctx, archive, stored, readsBack); confirmed || err != nil {
-		return err
-	}
-	return fmt.Errorf("the archive accepted %d bytes but does not hold them", len(content))
 }
 
 func (s *Store) readSegment(id segment.ID, throttle func(int) error) (content []byte, err error) {
@@ -164,14 +140,14 @@ func (s *Store) readSegment(id segment.ID, throttle func(int) error) (content []
 }
 
 // verifyContent checks that content, which is about to replace the file of stored,
-// yields all of its batches. Damage is handled as in Scrub.
-func (s *Store) verifyContent(stored *storedSegment, content []byte, throttle func(int) error) (*segment.Index, error) {
-	index, err := segment.BuildIndex(segment.NewMemorySource(content), stored.id, func(int) error { return nil })
+// yields all batches of snapshot. Damage is handled as in Scrub.
+func (s *Store) verifyContent(ctx context.Context, stored *storedSegment, snapshot storedSegment, content []byte, throttle func(int) error) (*segment.Index, error) {
+	index, err := segment.BuildIndex(segment.NewMemorySource(content), stored.id, skipThrottle)
 	if err != nil {
 		return nil, err
 	}
-	if lost := s.snapshotSegment(stored).batches.Subtract(index.CollectBatches()); !lost.IsEmpty() {
-		return nil, errors.Join(fmt.Errorf("%d batches are damaged", lost.Len()), s.scrubSegment(stored, throttle))
+	if lost := snapshot.batches.Subtract(index.CollectBatches()); !lost.IsEmpty() {
+		return nil, errors.Join(fmt.Errorf("%d batches are damaged", lost.Len()), s.scrubSegment(ctx, stored, snapshot.revision, throttle))
 	}
 	return index, nil
 }

@@ -59,3 +59,10 @@ func (s *Store) SelectExpired(batches record.BatchSet) record.BatchSet {
 	defer s.mutex.Unlock()
 	return batches.Intersect(s.expired)
 }
+
+// ListExpired returns the batches that retention has deleted.
+func (s *Store) ListExpired() record.BatchSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.expired.Clone()
+}

@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
-	"log/slog"
-	"math/rand/v2"
 	"slices"
 
 	"decoysplice/internal/capture/record"
@@ -41,35 +38,36 @@ func (s *Store) snapshotSegment(stored *storedSegment) storedSegment {
 	return snapshot
 }
 
-// Scan runs query on all batches that were synced before the call. Damage that
-// it meets in a sealed segment is handled as in Scrub. Damage in an open one, or
-// a failure of the archive, is reported as an error after the scan.
+// Scan runs query on all batches that were synced before the call. Damage that it
+// meets is handled as in Scrub. If it omits a batch that remains in the inventory, as
+// after a failure of the archive, it returns an error after the scan.
 func (s *Store) Scan(ctx context.Context, query segment.Query, visitor segment.Visitor) error {
-	var damage error
+	var omission error
 	isArchiveDown := false
 	for stored, snapshot := range s.snapshotSegments() {
 		if isArchiveDown && snapshot.archiveDirectory != "" {
 			continue
 		}
-		intact, err := s.scanSegment(ctx, stored, snapshot, query, visitor)
-		if errors.Is(err, errArchiveRead) {
-			damage, isArchiveDown = err, !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, record.ErrMalformed)
-			continue
+		intact, err := s.scanSegment(ctx, snapshot, query, visitor)
+		if err == nil && !intact {
+			// The second scan delivers what a transient error or an eviction has hidden.
+			if err = s.scrubSegment(ctx, stored, snapshot.revision, func(int) error { return ctx.Err() }); err == nil {
+				intact, err = s.scanSegment(ctx, s.snapshotSegment(stored), query, visitor)
+			}
 		}
-		if err == nil && !intact && snapshot.sealed {
-			err = s.scrubSegment(stored, func(int) error { return ctx.Err() })
-		}
-		if err != nil {
+		switch {
+		case errors.Is(err, errArchiveRead):
+			omission, isArchiveDown = err, true
+		case err != nil:
 			return err
-		}
-		if !intact && !snapshot.sealed {
-			damage = fmt.Errorf("open segment %s is damaged", stored.id.FileName())
+		case !intact:
+			omission = fmt.Errorf("reads of segment %s fail intermittently", stored.id.FileName())
 		}
 	}
-	return damage
+	return omission
 }
 
-func (s *Store) scanSegment(ctx context.Context, stored *storedSegment, snapshot storedSegment, query segment.Query, visitor segment.Visitor) (intact bool, err error) {
+func (s *Store) scanSegment(ctx context.Context, snapshot storedSegment, query segment.Query, visitor segment.Visitor) (intact bool, err error) {
 	lacksSessions := snapshot.sealed && len(query.Sessions) > 0 && !slices.ContainsFunc(query.Sessions, snapshot.sessions.Contains)
 	if lacksSessions || !query.SelectsAny(snapshot.batches) {
 		return true, nil
@@ -77,79 +75,21 @@ func (s *Store) scanSegment(ctx context.Context, stored *storedSegment, snapshot
 	if snapshot.sealed && !snapshot.sessions.OverlapsScope(query.Scope) {
 		return true, visitor.ReportProgress(snapshot.batches)
 	}
-	index, _ := s.loadIndex(snapshot) // Without it the whole file is read.
+	index, _ := s.loadIndex(snapshot)
+	if index == nil {
+		return false, nil
+	}
+	source := s.files
 	if snapshot.archiveDirectory != "" {
-		intact, err = segment.Scan(ctx, newArchiveSource(ctx, s.policy.Load().Archive, snapshot.archiveDirectory), snapshot.id, index, query, visitor)
-		if err == nil && !intact {
-			err = fmt.Errorf("%w: %s: %w", errArchiveRead, snapshot.id.FileName(), record.ErrMalformed)
-		}
-		return intact, err
+		source = newArchiveSource(ctx, s.policy.Load().Archive, snapshot.archiveDirectory)
 	}
-	intact, err = segment.Scan(ctx, s.files, snapshot.id, index, query, visitor)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return intact && index != nil, err
+	var visitorErr error
+	intact, err = segment.Scan(ctx, source, snapshot.id, index, query, segment.Visitor{
+		VisitEntry:    func(entry segment.Entry) error { visitorErr = visitor.VisitEntry(entry); return visitorErr },
+		VisitProgress: func(covered record.BatchSet) error { visitorErr = visitor.ReportProgress(covered); return visitorErr },
+	})
+	if visitorErr == nil && isUnreadable(err) {
+		return false, nil
 	}
-	if current := s.snapshotSegment(stored); current.archiveDirectory != "" {
-		return s.scanSegment(ctx, stored, current, query, visitor)
-	}
-	return false, nil
-}
-
-// Scrub verifies each sealed segment on the disk, calling throttle with the
-// length of each batch. Damaged batches leave the inventory, so that the nodes
-// with their other copies replicate them again.
-func (s *Store) Scrub(ctx context.Context, throttle func(byteCount int) error) {
-	s.mutex.Lock()
-	segments := s.segments
-	s.mutex.Unlock()
-	// A pass can take days. A random order lets restarts neglect no segment.
-	for _, index := range rand.Perm(len(segments)) {
-		stored := segments[index]
-		if snapshot := s.snapshotSegment(stored); !snapshot.isSealedLocally() {
-			continue
-		}
-		err := s.scrubSegment(stored, throttle)
-		if ctx.Err() != nil {
-			return
-		}
-		if err != nil {
-			slog.Error("segment cannot be scrubbed", "segment", stored.id.FileName(), "error", err)
-		}
-	}
-}
-
-func (s *Store) scrubSegment(stored *storedSegment, throttle func(byteCount int) error) error {
-	index, err := s.buildIndex(stored.id, throttle)
-	if errors.Is(err, fs.ErrNotExist) {
-		index, err = &segment.Index{}, nil
-	}
-	if err != nil {
-		return err
-	}
-	intact := index.CollectBatches()
-	s.indexMutex.Lock()
-	defer s.indexMutex.Unlock()
-	_, indexErr := segment.LoadIndex(s.options.Volume, stored.id)
-	s.mutex.Lock()
-	lost := stored.batches.Subtract(intact)
-	// Maintain may have removed the file meanwhile.
-	if !stored.isSealedLocally() || lost.IsEmpty() && indexErr == nil {
-		s.mutex.Unlock()
-		return nil
-	}
-	stored.index, stored.batches = index, intact
-	s.inventory = s.inventory.Subtract(lost)
-	s.corruptCount += lost.Len()
-	s.mutex.Unlock()
-	slog.Error("segment or its index is damaged", "segment", stored.id.FileName(), "lost_batch_count", lost.Len())
-	s.saveIndex(stored, index)
-	// A batch that was resent may have an intact copy in another segment.
-	for _, snapshot := range s.snapshotSegments() {
-		duplicates := lost.Intersect(snapshot.batches)
-		s.mutex.Lock()
-		s.inventory.AddSet(duplicates)
-		s.added.AddSet(duplicates)
-		s.mutex.Unlock()
-	}
-	return nil
+	return intact, err
 }

@@ -33,20 +33,26 @@ type Options struct {
 
 // Store is a node's collection of segments. It is safe for concurrent use.
 type Store struct {
-	clock      retentionClock
-	options    Options
-	files      segment.Source
-	policy     atomic.Pointer[Policy]
-	appenders  [record.LaneCount]*appender
-	space      atomic.Pointer[space]
-	retiring   atomic.Bool
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	clock     retentionClock
+	options   Options
+	files     segment.Source
+	policy    atomic.Pointer[Policy]
+	appenders [record.LaneCount]*appender
+	space     atomic.Pointer[space]
+	retiring  atomic.Bool
+	probe     volumeProbe
+	// checkedCount is the position of CheckSegments in the local segments.
+	checkedCount int
+	cancel       context.CancelFunc
+	goroutines   sync.WaitGroup
 
 	// adoptionMutex keeps a segment from being adopted twice.
 	adoptionMutex sync.Mutex
 	// rebuildMutex is held while an archived segment is indexed again.
 	rebuildMutex sync.Mutex
+	// uploadMutex is shared by the workers of Maintain, and excludes them from a
+	// segment that an adoption archives.
+	uploadMutex sync.RWMutex
 	// indexMutex serializes the changes of index files. It is taken before mutex.
 	indexMutex sync.Mutex
 	mutex      sync.Mutex
@@ -58,8 +64,10 @@ type Store struct {
 	// evicted holds those that are only in the archive, and expired those that
 	// retention has deleted.
 	evicted, expired record.BatchSet
-	storedBytes      int64
-	corruptCount     uint64
+	// replaced holds the damaged batches that need no recovery.
+	replaced     record.BatchSet
+	storedBytes  int64
+	corruptCount uint64
 }
 
 type storedSegment struct {
@@ -78,14 +86,27 @@ type storedSegment struct {
 	compacted, uploaded bool
 	// archiveDirectory is set when the local file is evicted.
 	archiveDirectory string
+	// deleted is true once retention has removed the segment.
+	deleted bool
+	// damaged is as in segment.Index, and is replaced as batches is.
+	damaged record.BatchSet
+	// revision counts the replacements of batches.
+	revision uint64
+	// recheckCount counts the calls of RecheckDamaged since the segment was damaged.
+	recheckCount uint64
+	// writer is the segment's appender, which closes sealedSignal. Both are nil
+	// for a recovered segment.
+	writer       *appender
+	sealedSignal chan struct{}
 }
 
 func (s *storedSegment) markSealed(index *segment.Index) {
 	s.sealed, s.batches, s.sessions, s.endTime = true, index.CollectBatches(), index.FindSessionRange(), index.EndTime
+	s.damaged = index.Damaged
 }
 
 func (s *storedSegment) isSealedLocally() bool {
-	return s.sealed && s.archiveDirectory == "" && !s.batches.IsEmpty()
+	return s.sealed && s.archiveDirectory == "" && (!s.batches.IsEmpty() || !s.damaged.IsEmpty())
 }
 
 // Status holds a store's counters.
@@ -131,16 +152,22 @@ func (s *Store) recoverSegments() error {
 	}
 	for _, id := range indexOnlyIDs {
 		// AdoptArchived replaces an index that is damaged.
-		if index, err := segment.LoadIndex(s.options.Volume, id); err == nil && index.ArchiveDirectory != "" {
-			s.addSealedSegment(&storedSegment{id: id, archiveDirectory: index.ArchiveDirectory, uploaded: true}, index)
+		index, err := segment.LoadIndex(s.options.Volume, id)
+		if err != nil {
+			continue
 		}
+		stored := &storedSegment{id: id, archiveDirectory: index.ArchiveDirectory, uploaded: index.ArchiveDirectory != ""}
+		if !stored.uploaded {
+			index = &segment.Index{EndTime: index.EndTime, Damaged: index.Damaged.Union(index.CollectBatches())}
+			stored.index = index
+		}
+		s.addSealedSegment(stored, index)
 	}
 	for _, id := range ids {
 		if err := s.recoverSegment(id); err != nil {
 			return fmt.Errorf("recover segment %s: %w", id.FileName(), err)
 		}
 	}
-	s.added = s.inventory.Clone()
 	return s.options.Volume.Sync(".")
 }
 
@@ -151,8 +178,9 @@ func (s *Store) recoverSegment(id segment.ID) error {
 	}
 	stored := &storedSegment{id: id, size: info.Size()}
 	index, err := segment.LoadIndex(s.options.Volume, id)
-	if err != nil || index.EndTime.IsZero() {
-		if index, err = s.buildIndex(id, func(int) error { return nil }); err != nil {
+	// After an interrupted eviction, the index describes the object.
+	if err != nil || index.EndTime.IsZero() || index.ArchiveDirectory != "" {
+		if index, err = s.buildIndex(id); err != nil {
 			return err
 		}
 		stored.index = index
@@ -167,11 +195,17 @@ func (s *Store) addSealedSegment(stored *storedSegment, index *segment.Index) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.segments = append(s.segments, stored)
-	if s.inventory.AddSet(stored.batches); stored.archiveDirectory != "" {
-		s.evicted.AddSet(stored.batches)
-	}
+	s.addBatchesLocked(stored)
 	s.storedBytes += stored.size
 	s.nextNumber = max(s.nextNumber, stored.id.Number+1)
+}
+
+func (s *Store) addBatchesLocked(stored *storedSegment) {
+	s.inventory.AddSet(stored.batches)
+	s.added.AddSet(stored.batches)
+	if stored.archiveDirectory != "" {
+		s.evicted.AddSet(stored.batches)
+	}
 }
 
 func (s *Store) resizeSegmentLocked(stored *storedSegment, size int64) {
@@ -188,12 +222,14 @@ func (s *Store) loadIndex(snapshot storedSegment) (*segment.Index, error) {
 
 // buildIndex syncs first, because a killed process can leave complete frames
 // that are only in the page cache.
-func (s *Store) buildIndex(id segment.ID, throttle func(byteCount int) error) (*segment.Index, error) {
+func (s *Store) buildIndex(id segment.ID) (*segment.Index, error) {
 	if err := s.options.Volume.Sync(id.FileName()); err != nil {
 		return nil, err
 	}
-	return segment.BuildIndex(s.files, id, throttle)
+	return segment.BuildIndex(s.files, id, skipThrottle)
 }
+
+func skipThrottle(int) error { return nil }
 
 // saveIndex moves the index of a sealed segment from memory to its file.
 func (s *Store) saveIndex(stored *storedSegment, index *segment.Index) {
@@ -236,7 +272,7 @@ func (s *Store) SelectEvicted(batches record.BatchSet) record.BatchSet {
 	return batches.Intersect(s.evicted)
 }
 
-// TakeAddedBatches returns the batches recovered or synced since the last call.
+// TakeAddedBatches returns the batches recovered, adopted or synced since the last call.
 func (s *Store) TakeAddedBatches() record.BatchSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -30,7 +31,7 @@ type Volume interface {
 type File interface {
 	io.WriterAt
 	io.Closer
-	// Sync makes the data and the size durable.
+	// Sync makes the data and the size durable. It fails if the file has been removed.
 	Sync() error
 }
 
@@ -84,6 +85,11 @@ type dataFile struct{ *os.File }
 func (f dataFile) Sync() error {
 	if err := unix.Fdatasync(int(f.Fd())); err != nil {
 		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+	}
+	// Unlike fstat, this reads no timestamp, which would make the next write update the inode.
+	var status unix.Statx_t
+	if err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &status); err != nil || status.Nlink == 0 {
+		return &fs.PathError{Op: "statx", Path: f.Name(), Err: cmp.Or(err, fs.ErrNotExist)}
 	}
 	return nil
 }

@@ -43,6 +43,8 @@ const (
 	KindPartialEnd
 	// KindLoss precedes the end of a scan, and carries a Status.LostCount above 0 in decimal.
 	KindLoss
+	// KindNodes starts a scan, and carries all capture nodes as JSON.
+	KindNodes
 )
 
 // Conn is a framed connection. One goroutine may read while another writes.

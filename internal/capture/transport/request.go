@@ -14,6 +14,7 @@ import (
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 )
 
 const (
@@ -27,6 +28,8 @@ const (
 	connectTimeout = 3 * time.Second
 	scanTimeout    = 30 * time.Second
 	ackSize        = 9
+	// PageRangeLimit bounds the ranges of a batch set in one frame, to about 2 MiB.
+	PageRangeLimit = 32 << 10
 )
 
 // ErrCatchingUp ends a scan that returned all that its node has, but whose
@@ -57,6 +60,9 @@ const (
 	// OperationAcceptLoss ends the node's reports of the batches that are lost so far,
 	// and is answered by a Status.
 	OperationAcceptLoss Operation = "accept-loss"
+	// OperationRelease names Batches that need no copy any more, and is answered by a
+	// Status. Another Request may follow.
+	OperationRelease Operation = "release"
 )
 
 // Request is the first frame of a connection.
@@ -76,6 +82,14 @@ type Request struct {
 	Batches record.BatchSet `json:"batches,omitzero"`
 	// Segments applies to OperationAdopt.
 	Segments []segment.Location `json:"segments,omitempty"`
+	// AcceptsPages lets the node split its Status, as in Status.HasMore.
+	AcceptsPages bool `json:"accepts_pages,omitempty"`
+	// ListsNodes makes an OperationScan start with a KindNodes frame.
+	ListsNodes bool `json:"lists_nodes,omitempty"`
+	// AwaitsAudit makes an OperationStatus look for lost batches before it answers.
+	AwaitsAudit bool `json:"awaits_audit,omitempty"`
+	// KeepsWritable makes an OperationRetire fail unless enough other machines accept writes.
+	KeepsWritable bool `json:"keeps_writable,omitempty"`
 }
 
 // Ack is a cumulative acknowledgement, encoded as count u64 | pressure u8.
@@ -120,7 +134,7 @@ func Dial(ctx context.Context, tlsConfig *tls.Config, node config.Node, request 
 	if err != nil {
 		return nil, err
 	}
-	conn, err := completeHandshake(ctx, socket, tlsConfig, tls.Client)
+	conn, err := completeHandshake(ctx, socket, tlsConfig, pki.NewClientConn)
 	if err != nil {
 		return nil, err
 	}
@@ -151,9 +165,10 @@ func OpenAppend(ctx context.Context, tlsConfig *tls.Config, node config.Node, la
 	return conn, ack, nil
 }
 
-// Scan runs query on node and passes the results to visitor.
-func Scan(ctx context.Context, tlsConfig *tls.Config, node config.Node, query segment.Query, visitor segment.Visitor) error {
-	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationScan, Query: query})
+// Scan runs query on node and passes the results to visitor. visitNodes, unless it is nil,
+// receives the capture nodes that node knows.
+func Scan(ctx context.Context, tlsConfig *tls.Config, node config.Node, query segment.Query, visitor segment.Visitor, visitNodes func([]config.Node)) error {
+	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationScan, Query: query, ListsNodes: visitNodes != nil})
 	if err != nil {
 		return err
 	}
@@ -167,14 +182,21 @@ func Scan(ctx context.Context, tlsConfig *tls.Config, node config.Node, query se
 		if kind == KindPartialEnd {
 			return fmt.Errorf("%w: %s", ErrCatchingUp, body)
 		}
-		if err := visitFrame(kind, body, visitor); err != nil {
+		if err := visitFrame(kind, body, visitor, visitNodes); err != nil {
 			return err
 		}
 	}
 }
 
-func visitFrame(kind Kind, body []byte, visitor segment.Visitor) error {
+func visitFrame(kind Kind, body []byte, visitor segment.Visitor, visitNodes func([]config.Node)) error {
 	switch kind {
+	case KindNodes:
+		var nodes []config.Node
+		err := json.Unmarshal(body, &nodes)
+		if err == nil && visitNodes != nil {
+			visitNodes(nodes)
+		}
+		return err
 	case KindEntry:
 		entry, err := segment.DecodeEntry(body)
 		if err != nil {

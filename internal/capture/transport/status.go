@@ -40,6 +40,12 @@ type Status struct {
 	IsAdopting bool `json:"is_adopting,omitempty"`
 	// LostCount is the number of batches that the node knows to have no copy left.
 	LostCount uint64 `json:"lost_count,omitempty"`
+	// HasFailedDisk is true while the disk fails writes or hangs. Its copies do not count then.
+	HasFailedDisk bool `json:"has_failed_disk,omitempty"`
+	// IsRetirementPending is true while the node checks Request.KeepsWritable.
+	IsRetirementPending bool `json:"is_retirement_pending,omitempty"`
+	// HasMore is true if another Status follows, with more of Held and Released.
+	HasMore bool `json:"has_more,omitempty"`
 }
 
 // ErrLost reports records that have lost all their copies.
@@ -58,6 +64,8 @@ func (s Status) DescribeState() string {
 	switch {
 	case s.Drained:
 		return "drained"
+	case s.HasFailedDisk:
+		return "disk failed"
 	case s.Retiring:
 		return "retiring"
 	case s.Pressure == math.MaxUint8:

@@ -30,29 +30,56 @@ type StatusReply struct {
 
 // RequestStatus sends a request that is answered by a Status.
 func RequestStatus(ctx context.Context, tlsConfig *tls.Config, node config.Node, request Request) (Status, error) {
-	conn, status, err := dialForStatus(ctx, tlsConfig, node, request)
+	conn, status, err := NewStatusClient(ctx, tlsConfig).requestStatus(node, request)
 	if err == nil {
 		conn.Close()
 	}
 	return status, err
 }
 
-func dialForStatus(ctx context.Context, tlsConfig *tls.Config, node config.Node, request Request) (*Conn, Status, error) {
-	conn, err := Dial(ctx, tlsConfig, node, request)
-	if err != nil {
-		return nil, Status{}, err
+// SendStatus answers request.
+func (c *Conn) SendStatus(request Request, status Status) error {
+	if !request.AcceptsPages {
+		return c.SendJSON(status)
 	}
-	status, err := conn.readStatus(statusTimeout)
-	return conn, status, err
+	held, released := status.Held.SplitPages(PageRangeLimit), status.Released.SplitPages(PageRangeLimit)
+	pageCount := max(len(held), len(released))
+	held, released = append(held, make([]record.BatchSet, pageCount)...), append(released, make([]record.BatchSet, pageCount)...)
+	for index := range pageCount {
+		status.Held, status.Released, status.HasMore = held[index], released[index], index < pageCount-1
+		if err := c.SendJSON(status); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// readStatus closes the connection after an error.
+// readStatus closes the connection after an error. timeout applies to each page.
 func (c *Conn) readStatus(timeout time.Duration) (status Status, err error) {
 	c.SetReadTimeout(timeout)
-	if err = c.ReadJSON(&status); err != nil {
+	for err = c.ReadJSON(&status); err == nil && status.HasMore; {
+		var page Status
+		c.SetReadTimeout(timeout)
+		err = c.ReadJSON(&page)
+		status.addPage(page)
+	}
+	if err != nil {
 		c.Close()
 	}
 	return status, err
+}
+
+// addPage keeps the first page's counters, so that a loss between pages shows in the next status.
+func (s *Status) addPage(page Status) {
+	s.Held.AddSet(page.Held)
+	s.Released.AddSet(page.Released)
+	s.HasMore = page.HasMore
+}
+
+func (c *Conn) exchangeStatus(node config.Node, request Request, timeout time.Duration) (Status, error) {
+	_ = c.socket.SetWriteDeadline(time.Now().Add(timeout))
+	_ = c.sendRequest(node, request) // The read reports a failed connection.
+	return c.readStatus(timeout)
 }
 
 // StatusClient reuses connections, since a TLS handshake costs far more than a
@@ -91,18 +118,38 @@ func (c *StatusClient) CollectStatuses(nodes []config.Node, batches record.Batch
 	return replies
 }
 
+// requestStatus repeats request for each page of its Batches.
 func (c *StatusClient) requestStatus(node config.Node, request Request) (*Conn, Status, error) {
+	pages := request.Batches.SplitPages(PageRangeLimit)
+	request.Batches, request.AcceptsPages = pages[0], true
+	conn, status, err := c.requestFirstPage(node, request)
+	for index := 1; err == nil && index < len(pages); index++ {
+		var page Status
+		request.Batches = pages[index]
+		page, err = conn.exchangeStatus(node, request, statusTimeout)
+		status.addPage(page)
+	}
+	if err != nil {
+		return nil, Status{}, err
+	}
+	return conn, status, nil
+}
+
+func (c *StatusClient) requestFirstPage(node config.Node, request Request) (*Conn, Status, error) {
 	if idle, ok := c.idle.LoadAndDelete(node); ok {
 		conn := idle.(*idleConn).Conn
-		_ = conn.socket.SetWriteDeadline(time.Now().Add(connectTimeout))
-		_ = conn.sendRequest(node, request) // The read reports a failed connection.
 		// A node that has restarted gets a new connection. A silent one does not.
-		status, err := conn.readStatus(connectTimeout)
+		status, err := conn.exchangeStatus(node, request, connectTimeout)
 		if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 			return conn, status, err
 		}
 	}
-	return dialForStatus(c.ctx, c.tls, node, request)
+	conn, err := Dial(c.ctx, c.tls, node, request)
+	if err != nil {
+		return nil, Status{}, err
+	}
+	status, err := conn.readStatus(statusTimeout)
+	return conn, status, err
 }
 
 func (c *StatusClient) keepIdle(node config.Node, conn *Conn) {

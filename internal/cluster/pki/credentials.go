@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -138,7 +139,7 @@ func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {
 		DynamicRecordSizingDisabled: true,
 	}
 	shared.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		config, client := shared.Clone(), &acceptedClient{socket: hello.Conn}
+		config, client := shared.Clone(), &connectedPeer{socket: hello.Conn}
 		// Unlike VerifyPeerCertificate, this also runs on resumed sessions.
 		config.VerifyConnection = func(state tls.ConnectionState) error {
 			name, role := GetPeer(state)
@@ -155,16 +156,35 @@ func (c *Credentials) ServerConfig(allowed ...Role) *tls.Config {
 	return shared
 }
 
-// ClientConfig returns a configuration that accepts only servers of one role.
+// ClientConfig returns a configuration that accepts only servers of one role. A connection
+// that outlasts one request must be made by NewClientConn.
 func (c *Credentials) ClientConfig(server Role) *tls.Config {
+	newVerifier := func(peer *connectedPeer) func(tls.ConnectionState) error {
+		return func(state tls.ConnectionState) error { return c.revoked.checkPeer(state, peer) }
+	}
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{c.certificate},
 		RootCAs:                     c.roots,
 		DynamicRecordSizingDisabled: true,
 		ServerName:                  server.ServerName(),
-		VerifyConnection:            func(state tls.ConnectionState) error { return c.revoked.checkPeer(state, nil) },
+		VerifyConnection:            newVerifier(nil),
+		// crypto/tls gives a client's callbacks no socket. Only NewClientConn calls this one.
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			return &tls.Config{VerifyConnection: newVerifier(&connectedPeer{socket: hello.Conn})}, nil
+		},
 	}
+}
+
+// NewClientConn is tls.Client. If config is a ClientConfig, the revocation of the server's
+// certificate closes socket.
+func NewClientConn(socket net.Conn, config *tls.Config) *tls.Conn {
+	if config != nil && config.GetConfigForClient != nil {
+		bound, _ := config.GetConfigForClient(&tls.ClientHelloInfo{Conn: socket}) // It never fails.
+		config = config.Clone()
+		config.VerifyConnection = bound.VerifyConnection
+	}
+	return tls.Client(socket, config)
 }
 
 // GetPeer returns the identity of the other side of a connection. Both results

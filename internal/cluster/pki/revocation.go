@@ -97,11 +97,11 @@ func Revoke(directory, name string, role Role) (Revocations, error) {
 type revocationList struct {
 	mutex       sync.Mutex
 	revocations Revocations
-	// clients holds the accepted connections. The tls.Conn of each keeps it alive.
-	clients map[weak.Pointer[acceptedClient]]bool
+	// peers holds the accepted and the dialed connections. The tls.Conn of each keeps it alive.
+	peers map[weak.Pointer[connectedPeer]]bool
 }
 
-type acceptedClient struct {
+type connectedPeer struct {
 	socket      net.Conn
 	certificate *x509.Certificate
 }
@@ -114,36 +114,36 @@ func (c *Credentials) ListRevocations() Revocations {
 }
 
 // AddRevocations refuses the revoked certificates from now on, and closes the
-// connections that were accepted with one.
+// connections whose peer has one.
 func (c *Credentials) AddRevocations(added Revocations) {
 	l := &c.revoked
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.revocations = l.revocations.Merge(added)
-	for pointer := range l.clients {
-		if client := pointer.Value(); client != nil && l.revocations.checkCertificate(client.certificate) != nil {
-			_ = client.socket.Close() // It may be closed already.
+	for pointer := range l.peers {
+		if peer := pointer.Value(); peer != nil && l.revocations.checkCertificate(peer.certificate) != nil {
+			_ = peer.socket.Close() // It may be closed already.
 		}
 	}
 }
 
-// checkPeer fails for a revoked certificate. It follows client, unless that is nil.
-func (l *revocationList) checkPeer(state tls.ConnectionState, client *acceptedClient) error {
+// checkPeer fails for a revoked certificate. It follows peer, unless that is nil.
+func (l *revocationList) checkPeer(state tls.ConnectionState, peer *connectedPeer) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if client != nil {
-		client.certificate = state.PeerCertificates[0]
-		if l.clients == nil {
-			l.clients = make(map[weak.Pointer[acceptedClient]]bool)
+	if peer != nil {
+		peer.certificate = state.PeerCertificates[0]
+		if l.peers == nil {
+			l.peers = make(map[weak.Pointer[connectedPeer]]bool)
 		}
-		l.clients[weak.Make(client)] = true
-		runtime.AddCleanup(client, l.removeClient, weak.Make(client))
+		l.peers[weak.Make(peer)] = true
+		runtime.AddCleanup(peer, l.removePeer, weak.Make(peer))
 	}
 	return l.revocations.checkCertificate(state.PeerCertificates[0])
 }
 
-func (l *revocationList) removeClient(pointer weak.Pointer[acceptedClient]) {
+func (l *revocationList) removePeer(pointer weak.Pointer[connectedPeer]) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	delete(l.clients, pointer)
+	delete(l.peers, pointer)
 }

@@ -125,8 +125,21 @@ type Client struct {
 
 // NewClient returns a client for TLS servers.
 func NewClient(config *tls.Config) *Client {
-	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: config}
-	return &Client{scheme: "https", transport: &http.Transport{DialTLSContext: dialer.DialContext, IdleConnTimeout: idleTimeout / 2}}
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		conn := pki.NewClientConn(socket, config)
+		if err := conn.HandshakeContext(ctx); err != nil {
+			socket.Close()
+			return nil, err
+		}
+		return conn, nil
+	}
+	return &Client{scheme: "https", transport: &http.Transport{DialTLSContext: dial, IdleConnTimeout: idleTimeout / 2}}
 }
 
 // ConnectionLimit is the number of concurrent calls of a pooled client to one server.

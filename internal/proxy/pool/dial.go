@@ -2,7 +2,6 @@ package pool
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"decoysplice/internal/base/backoff"
 	"decoysplice/internal/base/netio"
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/pki"
 )
 
 func (a *agentLink) isLocal() bool { return a.node.Machine == a.pool.options.Machine }
@@ -27,7 +27,7 @@ func (a *agentLink) dialAgent(ctx context.Context, needsTCP bool) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(netio.Wrap(socket), a.pool.options.TLS)
+	conn := pki.NewClientConn(netio.Wrap(socket), a.pool.options.TLS)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		socket.Close()
 		return nil, err
