@@ -10,13 +10,16 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"decoysplice/internal/capture/store"
 	"decoysplice/internal/cluster/config"
 )
 
@@ -28,7 +31,9 @@ const (
 
 // Bucket implements store.Archive.
 type Bucket struct {
-	client   *minio.Client
+	// client is replaced if the service redirects to the bucket's region.
+	client   atomic.Pointer[minio.Client]
+	keys     *credentials.Credentials
 	settings config.Archive
 }
 
@@ -43,12 +48,18 @@ func Open(settings config.Archive) (*Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("archive credentials %s: %w", settings.CredentialsFile, err)
 	}
-	scheme, host, _ := strings.Cut(settings.Endpoint, "://")
-	client, err := minio.New(host, &minio.Options{Creds: keys, Secure: scheme == "https", Region: settings.Region, MaxRetries: attemptCount})
+	b := &Bucket{keys: keys, settings: settings}
+	return b, b.setRegion(settings.Region)
+}
+
+func (b *Bucket) setRegion(region string) error {
+	scheme, host, _ := strings.Cut(b.settings.Endpoint, "://")
+	client, err := minio.New(host, &minio.Options{Creds: b.keys, Secure: scheme == "https", Region: region, MaxRetries: attemptCount})
 	if err != nil {
-		return nil, fmt.Errorf("archive endpoint %s: %w", settings.Endpoint, err)
+		return fmt.Errorf("archive endpoint %s: %w", b.settings.Endpoint, err)
 	}
-	return &Bucket{client: client, settings: settings}, nil
+	b.client.Store(client)
+	return nil
 }
 
 func (b *Bucket) getKey(name string) string { return path.Join(b.settings.Prefix, name) }
@@ -57,8 +68,16 @@ func (b *Bucket) wrapError(operation, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	response := minio.ToErrorResponse(err)
+	// Without the permission to read the bucket's location, the client assumes us-east-1.
+	if response.StatusCode == http.StatusMovedPermanently && response.Region != "" && b.settings.Region == "" {
+		err = errors.Join(err, b.setRegion(response.Region))
+	}
+	switch response.Code {
+	case minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case "InvalidObjectState":
+		err = store.ErrNotRestored
 	}
 	return &fs.PathError{Op: operation, Path: "s3://" + path.Join(b.settings.Bucket, b.getKey(name)), Err: err}
 }
@@ -68,7 +87,7 @@ func (b *Bucket) WriteObject(ctx context.Context, name string, data []byte) erro
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	_, err := b.client.PutObject(ctx, b.settings.Bucket, b.getKey(name), bytes.NewReader(data), int64(len(data)), options)
+	_, err := b.client.Load().PutObject(ctx, b.settings.Bucket, b.getKey(name), bytes.NewReader(data), int64(len(data)), options)
 	return b.wrapError("write", name, err)
 }
 
@@ -76,7 +95,7 @@ func (b *Bucket) WriteObject(ctx context.Context, name string, data []byte) erro
 func (b *Bucket) GetSize(ctx context.Context, name string) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	info, err := b.client.StatObject(ctx, b.settings.Bucket, b.getKey(name), minio.StatObjectOptions{})
+	info, err := b.client.Load().StatObject(ctx, b.settings.Bucket, b.getKey(name), minio.StatObjectOptions{})
 	return info.Size, b.wrapError("stat", name, err)
 }
 
@@ -91,7 +110,7 @@ func (b *Bucket) ReadRange(ctx context.Context, name string, buffer []byte, offs
 	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
 		return b.wrapError("read", name, err)
 	}
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.settings.Bucket, b.getKey(name), options)
+	body, _, _, err := minio.Core{Client: b.client.Load()}.GetObject(ctx, b.settings.Bucket, b.getKey(name), options)
 	if err == nil {
 		defer body.Close()
 		_, err = io.ReadFull(body, buffer)
@@ -111,7 +130,7 @@ func (b *Bucket) ListDirectory(ctx context.Context, directory string) (names []s
 	pageTimer := time.AfterFunc(attemptCount*requestTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer pageTimer.Stop()
 	options := minio.ListObjectsOptions{Prefix: strings.TrimPrefix(b.getKey(directory)+"/", "/")}
-	for object := range b.client.ListObjectsIter(ctx, b.settings.Bucket, options) {
+	for object := range b.client.Load().ListObjectsIter(ctx, b.settings.Bucket, options) {
 		if object.Err != nil {
 			return nil, b.wrapError("list", directory, object.Err)
 		}

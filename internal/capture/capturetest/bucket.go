@@ -1,13 +1,16 @@
 package capturetest
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -24,6 +27,8 @@ type Bucket struct {
 	RefusesRequests atomic.Bool
 	// DropsWrites acknowledges uploads without storing them.
 	DropsWrites atomic.Bool
+	// ErrorCodes maps the base name of an object to the S3 error that its downloads get.
+	ErrorCodes sync.Map
 	// FailureCount counts the refused and dropped requests.
 	FailureCount atomic.Int64
 }
@@ -41,7 +46,10 @@ func StartBucket(t testing.TB, listener net.Listener) *Bucket {
 	}
 	service := gofakes3.New(backend).Server()
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch {
+		switch code, hasCode := bucket.ErrorCodes.Load(path.Base(request.URL.Path)); {
+		case hasCode && request.Method == http.MethodGet:
+			writer.WriteHeader(http.StatusForbidden)
+			fmt.Fprintf(writer, "<Error><Code>%s</Code></Error>", code)
 		case bucket.RefusesRequests.Load() || !strings.Contains(request.Header.Get("Authorization"), "test-id"):
 			bucket.FailureCount.Add(1)
 			writer.WriteHeader(http.StatusForbidden)

@@ -179,6 +179,16 @@ func (n *Node) Stop() {
 	n.serving.Wait()
 }
 
+// StopNodes stops nodes together, so that none repairs the copies of another.
+func StopNodes(nodes ...*Node) {
+	for _, member := range nodes {
+		member.cancel()
+	}
+	for _, member := range nodes {
+		member.Stop()
+	}
+}
+
 // CutPower stops the node and discards part of its unsynced data.
 func (n *Node) CutPower(random *rand.Rand) {
 	survivor := n.Volume.SimulatePowerLoss(random)

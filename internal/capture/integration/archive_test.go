@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"decoysplice/internal/capture/capturetest"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/cluster/config"
 )
 
@@ -144,4 +146,48 @@ func TestOfflineReadOfEvictedRecordsIsIncomplete(t *testing.T) {
 		}
 		removeFiles(t, "*", second)
 	}
+}
+
+// failDownloads makes those of the current segments of nodes, and of their indexes, fail with code.
+func failDownloads(bucket *capturetest.Bucket, code string, nodes ...*capturetest.Node) {
+	for _, member := range nodes {
+		names, _ := fs.Glob(member.Volume, "*.index")
+		for _, name := range names {
+			bucket.ErrorCodes.Store(name, code)
+			bucket.ErrorCodes.Store(strings.TrimSuffix(name, ".index"), code)
+		}
+	}
+}
+
+func TestObjectsThatALifecycleRuleDeletedDuringDowntimeHaveExpired(t *testing.T) {
+	bucket, cluster := capturetest.StartBucket(t, nil), startCluster(t, fastRepair, "a", "b")
+	openSession(cluster.NewWriter("proxy")).writeExchanges(t, 5)
+	uploadSegments(t, bucket, 0, cluster.Nodes...)
+	for _, member := range cluster.Nodes {
+		file, _ := member.Volume.Create("clock")
+		_, err := file.WriteAt(segment.EncodeChecksummed(time.Now().Add(-72*time.Hour)), 0)
+		testenv.RequireNoError(t, err)
+	}
+	setStorage(config.Storage{Archive: &bucket.Settings, Retention: time.Nanosecond}, cluster.Nodes...)
+	failDownloads(bucket, "NoSuchKey", cluster.Nodes...)
+	if isLossReported(t, cluster) {
+		t.Error("expired batches are reported as lost")
+	}
+}
+
+func TestObjectInAnOfflineStorageClassHidesNoOther(t *testing.T) {
+	bucket, cluster := capturetest.StartBucket(t, nil), startCluster(t, fastRepair, "a", "b")
+	w := cluster.NewWriter("proxy")
+	openSession(w).writeExchanges(t, 1)
+	uploadSegments(t, bucket, 0, cluster.Nodes...)
+	failDownloads(bucket, "InvalidObjectState", cluster.Nodes...)
+	openSession(w).writeExchanges(t, 2)
+	uploadSegments(t, bucket, 0, cluster.Nodes...)
+	recordCount := 0
+	err := cluster.NewReader().Read(t.Context(), record.Filter{}, func(reader.Entry) error { recordCount++; return nil })
+	if !errors.Is(err, reader.ErrIncomplete) || recordCount != 4 {
+		t.Errorf("read %d records with error %v, expected 4 with %v", recordCount, err, reader.ErrIncomplete)
+	}
+	eraseDisks(cluster.Nodes...)
+	cluster.Nodes[0].WaitForCatchUp()
 }

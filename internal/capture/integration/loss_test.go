@@ -19,8 +19,8 @@ import (
 )
 
 func eraseDisks(nodes ...*capturetest.Node) {
+	capturetest.StopNodes(nodes...)
 	for _, member := range nodes {
-		member.Stop()
 		member.Volume = capturetest.NewVolume()
 	}
 	for _, member := range nodes {

@@ -1,18 +1,21 @@
 package integration
 
 import (
-	"math"
+	"net"
+	"net/netip"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
-	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/capture/writer"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/pki/pkitest"
 )
 
 func TestRunningReadersFollowAddedAndRemovedNodes(t *testing.T) {
@@ -51,21 +54,34 @@ func TestRevokedNodeReceivesNoMoreRecords(t *testing.T) {
 	attacker.requireNotDurable(t, attacker.appendRecord(keystrokeSize))
 }
 
-func TestStatusCarriesASetThatExceedsOneFrame(t *testing.T) {
-	cluster := startCluster(t, noRepair, "a")
-	const rangeCount = 1_200_000 // 58 bytes each, so more than 64 MiB
-	var fragmented record.BatchSet
-	for index := range uint64(rangeCount) {
-		fragmented.Add(record.BatchID{Number: math.MaxUint64 - 2*rangeCount + 2*index})
-	}
-	member := cluster.Nodes[0]
-	member.Stop()
-	file, _ := member.Volume.Create(segment.ID{}.IndexFileName())
-	_, err := file.WriteAt((&segment.Index{ArchiveDirectory: member.Name, Extents: []segment.Extent{{Batches: fragmented}}}).Encode(), 0)
+func TestLargeSetIsRequestedInPages(t *testing.T) {
+	authority := pkitest.New(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testenv.RequireNoError(t, err)
-	member.Start()
-	status, err := transport.RequestStatus(t.Context(), cluster.NewAnalystTLS(), member.Node, transport.Request{Operation: transport.OperationStatus, Batches: fragmented})
-	if err != nil || status.Held.Len() != rangeCount {
-		t.Errorf("the node holds %d batches, expected %d; error %v", status.Held.Len(), rangeCount, err)
+	defer listener.Close()
+	var fragmented record.BatchSet
+	for index := range uint64(transport.PageRangeLimit + 1) {
+		fragmented.Add(record.BatchID{Number: 2 * index})
+	}
+	var client sync.WaitGroup
+	defer client.Wait()
+	clientTLS := authority.Issue("client", pki.RoleCapture).ClientConfig(pki.RoleCapture)
+	client.Go(func() {
+		server := config.Node{Address: netip.MustParseAddrPort(listener.Addr().String())}
+		status, err := transport.RequestStatus(t.Context(), clientTLS, server, transport.Request{Operation: transport.OperationStatus, Batches: fragmented})
+		if err != nil || status.Held.Len() != fragmented.Len() {
+			t.Errorf("%d batches are held, expected %d; error %v", status.Held.Len(), fragmented.Len(), err)
+		}
+	})
+	socket, err := listener.Accept()
+	testenv.RequireNoError(t, err)
+	conn, err := transport.Accept(t.Context(), socket, authority.Issue("server", pki.RoleCapture).ServerConfig(pki.RoleCapture))
+	testenv.RequireNoError(t, err)
+	defer conn.Close()
+	for request := (transport.Request{}); conn.ReadJSON(&request) == nil; {
+		if rangeCount := request.Batches.Len(); rangeCount > transport.PageRangeLimit {
+			t.Errorf("a request has %d ranges, expected at most %d", rangeCount, transport.PageRangeLimit)
+		}
+		testenv.RequireNoError(t, conn.SendJSON(transport.Status{Held: request.Batches}))
 	}
 }

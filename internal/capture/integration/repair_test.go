@@ -118,8 +118,7 @@ func TestRemovalBeforeRepairDoesNotHideMissingRecords(t *testing.T) {
 	cluster := startCluster(t, fastRepair, "a", "b")
 	openSession(cluster.NewWriter("proxy")).writeExchanges(t, 10)
 	cluster.AddNode("c").WaitForCatchUp()
-	cluster.Nodes[0].Stop()
-	cluster.Nodes[1].Stop()
+	capturetest.StopNodes(cluster.Nodes[:2]...)
 	cluster.Nodes = cluster.Nodes[1:]
 	cluster.AnnounceNodes()
 	if err := readWholeLog(t, cluster); !errors.Is(err, reader.ErrIncomplete) {

@@ -59,8 +59,8 @@ func TestBatchesThatExpiredOnRemovedNodesAreNotLost(t *testing.T) {
 	}
 }
 
-func TestNodeWithAFragmentedInventoryDrains(t *testing.T) {
-	cluster := startCluster(t, fastRepair, "a")
+func TestFragmentedInventoryIsReportedInPages(t *testing.T) {
+	cluster := startCluster(t, noRepair, "a")
 	tlsConfig, first := cluster.Authority.Issue("proxy", pki.RoleProxy).ClientConfig(pki.RoleCapture), cluster.Nodes[0]
 	conn, ack, err := transport.OpenAppend(t.Context(), tlsConfig, first.Node, record.Bulk, record.BatchSet{})
 	testenv.RequireNoError(t, err)
@@ -81,9 +81,10 @@ func TestNodeWithAFragmentedInventoryDrains(t *testing.T) {
 	if err != nil || status.Held.Len() != batchCount {
 		t.Fatalf("the node holds %d batches, expected %d; error %v", status.Held.Len(), batchCount, err)
 	}
-	second, third := cluster.AddNode("b"), cluster.AddNode("c")
-	testenv.WaitUntil(t, "the node is drained", func() bool { return first.RequestStatus(transport.OperationRetire).Drained })
-	if count := min(countBatches(second), countBatches(third)); count != batchCount {
-		t.Errorf("a remaining node has %d batches, expected %d", count, batchCount)
+	paged, err := transport.Dial(t.Context(), cluster.NewAnalystTLS(), first.Node, transport.Request{Operation: transport.OperationStatus, Batches: series, AcceptsPages: true})
+	testenv.RequireNoError(t, err)
+	defer paged.Close()
+	if err := paged.ReadJSON(&status); err != nil || status.Held.Len() != transport.PageRangeLimit {
+		t.Errorf("the first page has %d ranges, expected %d; error %v", status.Held.Len(), transport.PageRangeLimit, err)
 	}
 }

@@ -75,3 +75,20 @@ func (r *Reader) ReadTail(ctx context.Context, cursor *Cursor, filter record.Fil
 		return r.scanAllNodes(ctx, nodes, query, r.silenceTimeout, visitEntry, func(_ int, covered record.BatchSet) { cursor.processed.AddSet(covered) })
 	})
 }
+
+// ReadProcessed calls visit as ReadTail does, but for the batches that are in cursor.
+func (r *Reader) ReadProcessed(ctx context.Context, cursor Cursor, filter record.Filter, visit func([]record.Record)) error {
+	var visited record.BatchSet
+	return r.readCurrentNodes(func(nodes []config.Capture) error {
+		if cursor.processed.IsEmpty() {
+			return nil
+		}
+		return r.scanAllNodes(ctx, nodes, segment.Query{Filter: filter, Include: cursor.processed}, r.silenceTimeout, func(_ int, entry segment.Entry) error {
+			if !visited.Contains(entry.Batch.ID()) {
+				visited.Add(entry.Batch.ID())
+				visit(slices.Collect(entry.Batch.Records()))
+			}
+			return nil
+		}, nil)
+	})
+}

@@ -29,6 +29,9 @@ type Archive interface {
 	ListDirectory(ctx context.Context, directory string) ([]string, error)
 }
 
+// ErrNotRestored reports an object whose storage class cannot be read without a restore.
+var ErrNotRestored = errors.New("the object's storage class needs a restore")
+
 var errArchiveRead = errors.New("an archived segment cannot be read")
 
 type readAtFunc func(buffer []byte, offset int64) (int, error)
@@ -161,7 +164,12 @@ func (s *Store) adoptUnknown(ctx context.Context, policy Policy, locations []seg
 		case stored == nil:
 			adoptions.Go(func() error { return s.adoptSegment(ctx, policy, location.Directory, location.ID) })
 		case location.Directory == s.options.Node && !s.snapshotSegment(stored).uploaded:
-			adoptions.Go(func() error { return s.adoptLongerVersion(ctx, policy.Archive, stored, location) })
+			adoptions.Go(func() error {
+				if err := s.adoptLongerVersion(ctx, policy.Archive, stored, location); !errors.Is(err, ErrNotRestored) {
+					return err
+				}
+				return nil // Maintain reports the object.
+			})
 		}
 		visited[location.ID] = true
 	}
@@ -189,9 +197,9 @@ func (s *Store) adoptSegment(ctx context.Context, policy Policy, directory strin
 		_, index, err = downloadSegment(ctx, policy.Archive, location)
 		s.rebuildMutex.Unlock()
 	}
-	if err == nil && len(index.Extents) == 0 {
+	if err == nil && len(index.Extents) == 0 || errors.Is(err, ErrNotRestored) {
 		// Repair restores the other copies of its batches, and the audit reports those that have none.
-		slog.Error("an archived segment and its index are damaged", "directory", directory, "segment", id.FileName())
+		slog.Error("an archived segment and its index are unreadable", "directory", directory, "segment", id.FileName(), "error", err)
 		return nil
 	}
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"time"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
@@ -41,16 +40,18 @@ func loadExpired(directory fs.FS) (record.BatchSet, error) {
 // an archive it deletes only evicted ones, whose copy the archive has confirmed.
 func (s *Store) expireSegments(policy Policy) error {
 	now, clockErr := s.readRetentionClock(policy)
-	return errors.Join(clockErr, s.deleteExpired(policy, now))
+	return errors.Join(clockErr, s.deleteExpired(func(snapshot storedSegment) bool {
+		return snapshot.sealed && policy.hasExpired(snapshot.endTime, now) && (policy.Archive == nil || snapshot.archiveDirectory != "")
+	}))
 }
 
-func (s *Store) deleteExpired(policy Policy, now time.Time) error {
+func (s *Store) deleteExpired(isExpired func(storedSegment) bool) error {
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
 	deleted := make(map[*storedSegment]bool)
 	var batches record.BatchSet
 	for stored, snapshot := range s.snapshotSegments() {
-		if snapshot.sealed && policy.hasExpired(snapshot.endTime, now) && (policy.Archive == nil || snapshot.archiveDirectory != "") {
+		if isExpired(snapshot) {
 			deleted[stored] = true
 			batches.AddSet(snapshot.batches.Union(snapshot.damaged))
 		}
@@ -90,6 +91,6 @@ func (s *Store) deleteExpired(policy Policy, now time.Time) error {
 			}
 		}
 	}
-	slog.Info("deleted expired segments", "segment_count", len(deleted), "retention", policy.Retention)
+	slog.Info("deleted expired segments", "segment_count", len(deleted), "retention", s.policy.Load().Retention)
 	return errors.Join(failures...)
 }

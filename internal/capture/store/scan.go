@@ -57,7 +57,7 @@ func (s *Store) Scan(ctx context.Context, query segment.Query, visitor segment.V
 		}
 		switch {
 		case errors.Is(err, errArchiveRead):
-			omission, isArchiveDown = err, true
+			omission, isArchiveDown = err, !errors.Is(err, ErrNotRestored)
 		case err != nil:
 			return err
 		case !intact:

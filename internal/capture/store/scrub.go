@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
@@ -113,6 +114,10 @@ func (s *Store) scrubSegment(ctx context.Context, stored *storedSegment, revisio
 	index, size, err := s.indexReadable(ctx, snapshot, throttle)
 	if err != nil {
 		return err
+	}
+	// A lifecycle rule follows the wall clock, which is ahead of the retention clock after downtime.
+	if snapshot.archiveDirectory != "" && len(index.Extents) == 0 && s.policy.Load().hasExpired(snapshot.endTime, time.Now()) {
+		return s.deleteExpired(func(other storedSegment) bool { return other.id == stored.id })
 	}
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
