@@ -52,6 +52,9 @@ func newExportCowrieCommand() *cobra.Command {
 		}
 		defer file.Close()
 		return log.readFeed(ctx, filter, file.GetPosition(), *follow, func(page index.FeedPage) error {
+			if err := file.FollowRotation(); err != nil {
+				return err
+			}
 			if err := log.writeItems(file, page.Items, export.WriteCowrieEvent); err != nil || len(page.Items) == 0 && *follow {
 				return err
 			}

@@ -38,7 +38,7 @@ func (l *indexedLog) readFeed(ctx context.Context, filter index.Filter, position
 			continue
 		}
 		if err == nil {
-			err = visit(page)
+			err = l.HashDuring(ctx, func() error { return visit(page) })
 		}
 		if err != nil || page.IsLast && !follow {
 			return err

@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +17,7 @@ import (
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
+	"decoysplice/internal/protocol/adapters"
 )
 
 // indexedLog is a capture log with its index.
@@ -73,6 +76,7 @@ func (f *indexFlags) openIndexedLog() (*indexedLog, error) {
 		return nil, err
 	}
 	opened.Retention = deployment.Storage.Retention
+	opened.Protocols = slices.Sorted(maps.Keys(adapters.New(deployment.Protocols)))
 	return &indexedLog{Index: opened, flags: f.logFlags, log: log}, nil
 }
 

@@ -22,6 +22,7 @@ func newSessionsTailCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		filter.SkipsEarlierActivity = true
 		position, err := log.findEndPosition(ctx)
 		if err != nil {
 			return err

@@ -30,9 +30,17 @@ import (
 	"decoysplice/internal/persona"
 )
 
+const firstRelease = "0.1.0"
+
+func runForEachRelease(t *testing.T, check func(t *testing.T, release string)) {
+	for _, release := range []string{firstRelease, "cf83a1b"} {
+		t.Run(release, func(t *testing.T) { check(t, release) })
+	}
+}
+
 // extractRelease makes a copy of the release's files the working directory.
-func extractRelease(t *testing.T) {
-	files, err := zip.OpenReader("testdata/0.1.0.zip")
+func extractRelease(t *testing.T, release string) {
+	files, err := zip.OpenReader("testdata/" + release + ".zip")
 	testenv.RequireNoError(t, err)
 	defer files.Close()
 	t.Chdir(t.TempDir())
@@ -123,14 +131,14 @@ func startNodes(t *testing.T, pattern string, storage config.Storage) *capturete
 }
 
 func TestSegmentsReadOffline(t *testing.T) {
-	extractRelease(t)
+	extractRelease(t, firstRelease)
 	deployment, err := config.Load(config.FileName)
 	testenv.RequireNoError(t, err)
 	waitForAllRecords(t, reader.NewOffline(deployment.Captures))
 }
 
 func TestNodesServeSegmentsAndFindNoDamage(t *testing.T) {
-	extractRelease(t)
+	extractRelease(t, firstRelease)
 	cluster := startNodes(t, "data/capture-*", config.Storage{})
 	waitForAllRecords(t, cluster.NewReader())
 	for _, node := range cluster.Nodes {
@@ -143,7 +151,7 @@ func TestNodesServeSegmentsAndFindNoDamage(t *testing.T) {
 func TestNodesServeTheArchive(t *testing.T) {
 	for name, pattern := range map[string]string{"after eviction": "evicted/capture-*", "with empty disks": ""} {
 		t.Run(name, func(t *testing.T) {
-			extractRelease(t)
+			extractRelease(t, firstRelease)
 			settings := capturetest.StartBucket(t, nil).Settings
 			bucket, err := archive.Open(settings)
 			testenv.RequireNoError(t, err)
@@ -156,8 +164,10 @@ func TestNodesServeTheArchive(t *testing.T) {
 	}
 }
 
-func TestIndexContinuesAndRebuilds(t *testing.T) {
-	extractRelease(t)
+func TestIndexContinuesAndRebuilds(t *testing.T) { runForEachRelease(t, checkIndex) }
+
+func checkIndex(t *testing.T, release string) {
+	extractRelease(t, release)
 	for _, update := range []string{"sessions index", "sessions index --rebuild"} {
 		runCommand(t, update)
 		requireObjects(t, runCommand(t, "sessions list --json"), "expected/sessions.jsonl")
@@ -167,7 +177,7 @@ func TestIndexContinuesAndRebuilds(t *testing.T) {
 }
 
 func TestEventExportResumesAtItsCheckpoint(t *testing.T) {
-	extractRelease(t)
+	extractRelease(t, firstRelease)
 	runCommand(t, "export cowrie --output cowrie.json")
 	requireObjects(t, readFile(t, "cowrie.json"), "expected/cowrie.jsonl")
 }
@@ -175,7 +185,7 @@ func TestEventExportResumesAtItsCheckpoint(t *testing.T) {
 func TestConfigurationAndRulesAreValidOnceThePersonaIsUpdated(t *testing.T) {
 	testenv.RequireRoot(t)
 	binary := labtest.Build(t)
-	extractRelease(t)
+	extractRelease(t, firstRelease)
 	previous := editPersona(t)
 	output, err := exec.CommandContext(t.Context(), binary, "config", "check").CombinedOutput()
 	if err == nil || !strings.Contains(string(output), "persona learn --update") {
@@ -192,7 +202,7 @@ func TestConfigurationAndRulesAreValidOnceThePersonaIsUpdated(t *testing.T) {
 }
 
 func TestPublicIdentityIsUnchanged(t *testing.T) {
-	extractRelease(t)
+	extractRelease(t, firstRelease)
 	host, err := persona.Load(personaPath)
 	testenv.RequireNoError(t, err)
 	identities, err := persona.OpenIdentities("identities")
@@ -208,4 +218,16 @@ func TestPublicIdentityIsUnchanged(t *testing.T) {
 	if expected := readFile(t, "expected/identity.txt"); actual != expected {
 		t.Errorf("the host name and key fingerprints are:\n%sexpected:\n%s", actual, expected)
 	}
+}
+
+func TestNodesServeAllRecordsOfTheSecondRelease(t *testing.T) {
+	extractRelease(t, "cf83a1b")
+	deployment, err := config.Load(config.FileName)
+	testenv.RequireNoError(t, err)
+	records, err := listRecords(t, reader.NewOffline(deployment.Captures))
+	if err != nil || records == "" {
+		t.Fatalf("the offline read returned %d bytes and %v", len(records), err)
+	}
+	testenv.RequireNoError(t, os.WriteFile("expected/records.txt", []byte(records), 0o600))
+	waitForAllRecords(t, startNodes(t, "data/capture-*", config.Storage{}).NewReader())
 }

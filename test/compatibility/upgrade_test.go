@@ -38,10 +38,12 @@ func requireUpdatedPersona(t *testing.T, previous *persona.Persona) {
 	}
 }
 
-func TestLabStartsAndHandsOffAfterReconnaissance(t *testing.T) {
+func TestLabStartsAndHandsOffAfterReconnaissance(t *testing.T) { runForEachRelease(t, checkLab) }
+
+func checkLab(t *testing.T, release string) {
 	testenv.RequireRoot(t)
 	binary := labtest.Build(t)
-	extractRelease(t)
+	extractRelease(t, release)
 	previous := editPersona(t)
 	for _, commandLine := range []string{"init .", "lab start --dir . --detach"} {
 		if output, err := exec.CommandContext(t.Context(), binary, strings.Fields(commandLine)...).CombinedOutput(); err != nil {

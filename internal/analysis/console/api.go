@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"decoysplice/internal/analysis/index"
@@ -79,9 +81,23 @@ func escapeSummary(summary index.Summary) index.Summary {
 	return summary
 }
 
+func (s *server) parseFilter(request *http.Request) (index.Filter, error) {
+	var names []string
+	for _, criterion := range index.Criteria {
+		names = append(names, criterion.Name)
+	}
+	for name := range request.URL.Query() {
+		if name != "after" && !slices.Contains(names, name) {
+			return index.Filter{}, fmt.Errorf("the filter is %.80q, expected one of %s", name, strings.Join(names, ", "))
+		}
+	}
+	filter, err := index.ParseFilter(request.URL.Query())
+	return filter, cmp.Or(err, s.Index.CheckProtocols(request.Context(), filter))
+}
+
 func (s *server) rankValues(request *http.Request) (any, error) {
 	field, freshness := request.PathValue("field"), s.Index.GetFreshness()
-	filter, err := index.ParseFilter(request.URL.Query())
+	filter, err := s.parseFilter(request)
 	if err := cmp.Or(err, index.CheckRankedField(field)); err != nil {
 		return nil, requestError{err}
 	}
@@ -91,12 +107,12 @@ func (s *server) rankValues(request *http.Request) (any, error) {
 		criterion, value := ranked.FormatCriterion(field)
 		values = append(values, map[string]any{"criterion": criterion, "value": value, "session_count": ranked.SessionCount})
 	}
-	return map[string]any{"session_count": ranking.SessionCount, "values": values, "freshness": freshness}, err
+	return map[string]any{"session_count": ranking.SessionCount, "values": values, "is_pruned": ranking.IsPruned, "freshness": freshness}, err
 }
 
 func (s *server) searchSessions(request *http.Request) (any, error) {
 	page, freshness := index.Page{Limit: searchPageSize + 1, NewestFirst: true}, s.Index.GetFreshness()
-	filter, err := index.ParseFilter(request.URL.Query())
+	filter, err := s.parseFilter(request)
 	if after := request.URL.Query().Get("after"); err == nil && after != "" {
 		err = page.After.UnmarshalText([]byte(after))
 	}

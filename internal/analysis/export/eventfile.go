@@ -4,8 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"os"
+	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,10 +25,12 @@ const (
 
 // checkpoint says that the first Size bytes of the file with Inode end at Position.
 type checkpoint struct {
-	Version  int            `json:"version"`
-	Inode    uint64         `json:"inode"`
-	Size     int64          `json:"size"`
-	Position index.Position `json:"position"`
+	Version int    `json:"version"`
+	Inode   uint64 `json:"inode"`
+	// BirthTime tells the file from a later one with its inode. It is 0 if unknown.
+	BirthTime int64          `json:"birth_time,omitempty"`
+	Size      int64          `json:"size"`
+	Position  index.Position `json:"position"`
 }
 
 // EventFile is a log of events that can be continued after a crash with no gap
@@ -74,16 +80,55 @@ func (f *EventFile) restoreCheckpoint() error {
 	if f.last.Version != checkpointVersion {
 		return fmt.Errorf("version is %d, expected %d", f.last.Version, checkpointVersion)
 	}
-	var info unix.Stat_t
-	if err := unix.Fstat(int(f.file.Fd()), &info); err != nil {
+	if err := f.truncateUnsaved(); err != nil {
 		return err
 	}
-	if info.Ino == f.last.Inode && info.Size > f.last.Size {
-		if err := f.file.Truncate(f.last.Size); err != nil {
-			return err
+	return f.SaveCheckpoint(f.last.Position)
+}
+
+// truncateUnsaved removes what follows the checkpoint from its file, which a rotation
+// may have moved within the directory or to a subdirectory.
+func (f *EventFile) truncateUnsaved() error {
+	directory := filepath.Dir(f.path)
+	siblings, _ := fs.Glob(os.DirFS(directory), "*") // The patterns are valid.
+	nested, _ := fs.Glob(os.DirFS(directory), "*/*")
+	for _, name := range append(siblings, nested...) {
+		path := filepath.Join(directory, name)
+		found, err := describeFile(unix.AT_FDCWD, path)
+		if err != nil || found.Inode != f.last.Inode || found.Size <= f.last.Size {
+			continue
+		}
+		if name == filepath.Base(f.path) || found.BirthTime != 0 && found.BirthTime == f.last.BirthTime || f.last.BirthTime == 0 && hasEventAt(path, f.last.Size) {
+			return truncateFile(path, f.last.Size)
 		}
 	}
-	return f.SaveCheckpoint(f.last.Position)
+	return nil
+}
+
+func hasEventAt(path string, offset int64) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var fields jsonObject
+	return json.NewDecoder(io.NewSectionReader(file, offset, math.MaxInt64)).Decode(&fields) == nil && fields["eventid"] != nil
+}
+
+func truncateFile(path string, size int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(size), file.Sync(), file.Close())
+}
+
+// describeFile returns a checkpoint at the end of the file at path, or of descriptor if path is empty.
+func describeFile(descriptor int, path string) (checkpoint, error) {
+	var status unix.Statx_t
+	err := unix.Statx(descriptor, path, unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_SIZE|unix.STATX_BTIME, &status)
+	birthTime := time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
+	return checkpoint{Version: checkpointVersion, Inode: status.Ino, BirthTime: birthTime, Size: int64(status.Size)}, err
 }
 
 // GetPosition returns the position of the last checkpoint.
@@ -92,18 +137,35 @@ func (f *EventFile) GetPosition() index.Position { return f.last.Position }
 // Write implements io.Writer.
 func (f *EventFile) Write(data []byte) (int, error) { return f.file.Write(data) }
 
+// FollowRotation makes later writes go to a new file if the current one has been renamed.
+// All earlier writes must have a checkpoint.
+func (f *EventFile) FollowRotation() error {
+	if !f.isRotated() {
+		return nil
+	}
+	return f.SaveCheckpoint(f.last.Position)
+}
+
+func (f *EventFile) isRotated() bool {
+	opened, openedErr := f.file.Stat()
+	named, err := os.Stat(f.path)
+	return openedErr != nil || err != nil || !os.SameFile(opened, named)
+}
+
 // SaveCheckpoint syncs the file, and records that it has all events before
 // position. If the file has been rotated, later writes go to a new one.
 func (f *EventFile) SaveCheckpoint(position index.Position) error {
-	var opened, named unix.Stat_t
-	err := errors.Join(f.file.Sync(), unix.Fstat(int(f.file.Fd()), &opened))
-	if err == nil && (unix.Stat(f.path, &named) != nil || named.Ino != opened.Ino) {
-		err = errors.Join(f.reopenFile(), unix.Fstat(int(f.file.Fd()), &opened))
+	err := f.file.Sync()
+	if err == nil && f.isRotated() {
+		err = f.reopenFile()
+	}
+	if err == nil {
+		f.last, err = describeFile(int(f.file.Fd()), "")
 	}
 	if err != nil {
 		return err
 	}
-	f.last = checkpoint{Version: checkpointVersion, Inode: opened.Ino, Size: opened.Size, Position: position}
+	f.last.Position = position
 	encoded, err := json.Marshal(f.last)
 	if err != nil {
 		return err

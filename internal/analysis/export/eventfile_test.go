@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/base/testenv"
 )
 
 func TestEventFileResumesAfterACrashAndARotation(t *testing.T) {
@@ -37,6 +38,22 @@ func TestEventFileResumesAfterACrashAndARotation(t *testing.T) {
 	for suffix, expected := range map[string]string{".1": "1\n2\n", "": "3\nunsaved"} {
 		if content, err := os.ReadFile(path + suffix); string(content) != expected {
 			t.Errorf("file %q has %q, expected %q; error %v", suffix, content, expected, err)
+		}
+	}
+}
+
+func TestRotationAfterACrashKeepsNoUnsavedEvent(t *testing.T) {
+	const line = `{"eventid":"cowrie.session.connect"}` + "\n"
+	for _, rotatedName := range []string{"events.json.1", "old/events.json"} {
+		t.Chdir(t.TempDir())
+		file, err := OpenEventFile("events.json")
+		testenv.RequireNoError(t, err)
+		writeLine := func() error { _, err := io.WriteString(file, line); return err }
+		testenv.RequireNoError(t, errors.Join(writeLine(), file.SaveCheckpoint(index.Position{}), writeLine(), file.Close(), os.Mkdir("old", 0o700), os.Rename("events.json", rotatedName)))
+		file, err = OpenEventFile("events.json")
+		testenv.RequireNoError(t, err)
+		if content, err := os.ReadFile(rotatedName); errors.Join(err, file.Close()) != nil || string(content) != line {
+			t.Errorf("%s has %q, expected one line; error %v", rotatedName, content, err)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/gopacket/gopacket/layers"
 	"github.com/gopacket/gopacket/pcapgo"
 
@@ -48,6 +49,9 @@ func (w *PacketWriter) WriteSession(ctx context.Context, session view.Session) e
 		}
 		if connect, ok := details.(event.Connect); ok {
 			flow = &tcpFlow{file: w.file, source: connect.Source, target: connect.Target, time: entry.Time}
+			// Analyzers tell connections with the same ports apart by their initial sequence numbers.
+			hash := xxhash.Sum64(session.ID[:])
+			flow.nextSequences = [2]uint32{uint32(hash), uint32(hash >> 32)}
 			return cmp.Or(flow.addComment("synthesized from session "+session.ID.String()), flow.writeHandshake())
 		}
 		if flow == nil {

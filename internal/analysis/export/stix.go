@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -21,16 +20,14 @@ const (
 	maxIndicatorCount = 250_000
 	// maxSightingCount is the limit of STIX 2.1 on a sighting's count.
 	maxSightingCount = 999_999_999
-	maxURLSize       = 2048
 )
 
 var (
 	// stixNamespace makes identifiers deterministic, so that importing an
 	// export twice creates no duplicates.
 	stixNamespace = uuid.MustParse("6d1c0b0e-5f3a-4c57-9a41-d3c0f5911ce0")
-	// urlPattern admits no quote or backslash, so a match cannot end the string
-	// literal of a STIX pattern. It also ends at a shell's operators.
-	urlPattern = regexp.MustCompile(`\b(?:https?|ftp|tftp)://[\w\[](?:[\w.~:/?#\[\]@!+,=%-]|&\w+=)*`)
+	// literalEscaper keeps a value from ending the string literal of a STIX pattern.
+	literalEscaper = strings.NewReplacer(`\`, `\\`, `'`, `\'`)
 )
 
 // Bundle collects STIX 2.1 indicators: attackers' addresses, the URLs in their
@@ -66,25 +63,11 @@ func (b *Bundle) AddItem(item index.FeedItem) error {
 	return nil
 }
 
-// FindURLs returns the URLs in a command or a sinkholed request.
-func FindURLs(item index.FeedItem) (urls []string) {
-	text := item.Command
-	if attempt, ok := item.Event.(event.Egress); ok {
-		text = attempt.Detail
-	}
-	if strings.Contains(text, "://") {
-		for _, url := range urlPattern.FindAllString(text, -1) {
-			urls = append(urls, url[:min(len(url), maxURLSize)])
-		}
-	}
-	return urls
-}
-
 func (b *Bundle) addSighting(sightingTime time.Time, label, objectPath, value string) {
 	if b.byPattern == nil {
 		b.byPattern = make(map[string]*indicator)
 	}
-	pattern := fmt.Sprintf("[%s = '%s']", objectPath, value)
+	pattern := fmt.Sprintf("[%s = '%s']", objectPath, literalEscaper.Replace(value))
 	current := b.byPattern[pattern]
 	switch {
 	case current == nil:

@@ -86,7 +86,9 @@ func (f *tcpFlow) writeSegment(direction protocol.Direction, header layers.TCP, 
 		sender, receiver = receiver, sender
 	}
 	header.SrcPort, header.DstPort, header.Window = layers.TCPPort(sender.Port()), layers.TCPPort(receiver.Port()), windowSize
-	header.Seq, header.Ack = f.nextSequences[direction], f.nextSequences[1-direction]
+	if header.Seq = f.nextSequences[direction]; header.ACK {
+		header.Ack = f.nextSequences[1-direction]
+	}
 	if f.nextSequences[direction] += uint32(len(payload)); header.SYN || header.FIN {
 		f.nextSequences[direction]++
 	}

@@ -1,8 +1,10 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"decoysplice/internal/analysis/upload"
@@ -48,8 +50,7 @@ type chunk struct {
 func (x *Index) readChunk(ctx context.Context, cursor *reader.Cursor, scope record.Scope) (chunk, error) {
 	var result chunk
 	var size int
-	filter := record.Filter{Scope: scope, Types: []record.Type{record.Input, record.Event}, Projection: record.ProjectActivity}
-	err := x.log.ReadTail(ctx, cursor, filter, func(records []record.Record) error {
+	err := x.log.ReadTail(ctx, cursor, newActivityFilter(scope), func(records []record.Record) error {
 		if size >= maxChunkSize {
 			return errChunkFull
 		}
@@ -69,6 +70,24 @@ func (x *Index) readChunk(ctx context.Context, cursor *reader.Cursor, scope reco
 		return result, err
 	}
 	return result, nil
+}
+
+// readProcessed returns the events and commands of the sessions ids that are in cursor.
+func (x *Index) readProcessed(ctx context.Context, cursor reader.Cursor, ids []record.SessionID) (activities []Activity, err error) {
+	for group := range slices.Chunk(slices.SortedFunc(slices.Values(ids), record.SessionID.Compare), maxScopeSize) {
+		err = cmp.Or(err, x.log.ReadProcessed(ctx, cursor, newActivityFilter(record.Scope{Members: group}), func(records []record.Record) {
+			for _, entry := range records {
+				if activity, ok := decodeActivity(entry); ok {
+					activities = append(activities, activity)
+				}
+			}
+		}))
+	}
+	return activities, err
+}
+
+func newActivityFilter(scope record.Scope) record.Filter {
+	return record.Filter{Scope: scope, Types: []record.Type{record.Input, record.Event}, Projection: record.ProjectActivity}
 }
 
 // decodeActivity skips what this version cannot decode, such as a newer event.

@@ -80,6 +80,33 @@ func (t *transaction) appendCommands(block int64, added offsetLists) {
 	}
 }
 
+// removeCommand removes all occurrences of a normalized command from a session.
+func (t *transaction) removeCommand(sessionNumber int64, removed string) {
+	var trigrams memberSet
+	trigrams.addTrigrams([]byte(removed))
+	session, groups := offsetLists{}, make(map[int64][]byte)
+	session.addSession(removed, sessionNumber)
+	var row int64
+	var encoded []byte
+	t.scanRows(`SELECT rowid, commands FROM command_groups WHERE block = ? AND contains_members(trigrams, ?)`,
+		[]any{sessionNumber / blockSize, trigrams.encodeMembers()}, []any{&row, &encoded}, func() {
+			var rewritten []byte
+			for command, offsets := range decodeCommandGroup(encoded) {
+				if string(command) == removed {
+					elements := slices.Collect(slices.Chunk(offsets, len(session[removed])))
+					offsets = slices.Concat(slices.DeleteFunc(elements, func(offset []byte) bool { return bytes.Equal(offset, session[removed]) })...)
+				}
+				rewritten = appendField(appendField(rewritten, command), offsets)
+			}
+			if len(rewritten) < len(encoded) {
+				groups[row] = rewritten
+			}
+		})
+	for row, rewritten := range groups {
+		t.executeQuery(`UPDATE command_groups SET commands = ? WHERE rowid = ?`, rewritten, row)
+	}
+}
+
 func appendField(buffer, field []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
 }

@@ -53,16 +53,16 @@ func (b counterBuffer) addCount(countTime time.Time, name string, count int64) {
 	b[counterKey{time: countTime.Unix() / fineResolution * fineResolution, name: name}] += count
 }
 
-func (b counterBuffer) countActivity(activity Activity) {
+func (b counterBuffer) countActivity(activity Activity, count int64) {
 	switch details := activity.Event.(type) {
 	case nil:
-		b.addCount(activity.Time, "commands", 1)
+		b.addCount(activity.Time, "commands", count)
 	case event.Connect:
-		b.addCount(activity.Time, "sessions", 1)
+		b.addCount(activity.Time, "sessions", count)
 	case event.Login:
-		b.addCount(activity.Time, "logins", 1)
+		b.addCount(activity.Time, "logins", count)
 	case event.Egress:
-		b.addCount(activity.Time, "egress_"+details.Action, 1+int64(details.SuppressedCount))
+		b.addCount(activity.Time, "egress_"+details.Action, count*(1+int64(details.SuppressedCount)))
 	case event.Vote:
 		name := "votes_clean"
 		if details.Fallback {
@@ -70,28 +70,24 @@ func (b counterBuffer) countActivity(activity Activity) {
 		} else if slices.ContainsFunc(details.Ballots, func(ballot event.Ballot) bool { return ballot.Verdict == "giveaway" }) {
 			name = "votes_giveaway"
 		}
-		b.addCount(activity.Time, name, 1)
+		b.addCount(activity.Time, name, count)
 	}
 }
 
 // countHandoff adds count to the counters of the session's outcome and stall.
 func (b counterBuffer) countHandoff(state *sessionState, count int64) {
-	if state.HoldStart.IsZero() || state.HoldEnd.IsZero() {
+	if len(state.HoldStarts) == 0 || len(state.HoldEnds) == 0 {
 		return
 	}
-	microseconds := max(state.HoldEnd.Sub(state.HoldStart).Microseconds(), 1)
-	bucket := int(math.Ceil(stallBucketsPerOctave * math.Log2(float64(microseconds))))
-	b.addCount(state.HoldStart, stallPrefix+strconv.Itoa(bucket), count)
-	b.addCount(state.HoldStart, "handoffs_"+state.Handoff, count)
-	b.countHandoffQuality(state, count)
-}
-
-func (b counterBuffer) countHandoffQuality(state *sessionState, count int64) {
-	if state.Handoff == HandoffCommitted && state.AbortSequence == 0 && state.HoldEnd.Sub(state.HoldStart) <= event.MaxUnnoticedStall {
-		b.addCount(state.HoldStart, "handoffs_within_20ms", count)
+	startTime, stall := state.HoldStarts[0], state.sumHolds()
+	bucket := int(math.Ceil(stallBucketsPerOctave * math.Log2(float64(max(stall.Microseconds(), 1)))))
+	b.addCount(startTime, stallPrefix+strconv.Itoa(bucket), count)
+	b.addCount(startTime, "handoffs_"+state.Handoff, count)
+	if state.Handoff == HandoffCommitted && state.AbortSequence == 0 && stall <= event.MaxUnnoticedStall {
+		b.addCount(startTime, "handoffs_within_20ms", count)
 	}
-	if !state.EndTime.IsZero() && !state.ProxyLost && state.EndTime.Sub(state.HoldEnd) <= event.DepartureWindow {
-		b.addCount(state.HoldStart, "handoff_departures", count)
+	if !state.EndTime.IsZero() && !state.ProxyLost && state.EndTime.Sub(state.HoldEnds[len(state.HoldEnds)-1]) <= event.DepartureWindow {
+		b.addCount(startTime, "handoff_departures", count)
 	}
 }
 

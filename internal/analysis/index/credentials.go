@@ -44,35 +44,57 @@ func (t *transaction) resolveDigest(value fieldValue) fieldValue {
 	return fieldValue{text: string(text)}
 }
 
+// textDigest is the SHA-256 of a user name or a credential.
+type textDigest [sha256.Size]byte
+
+func hashText(text string) textDigest { return sha256.Sum256([]byte(text)) }
+
+// newDigestTerm takes termUser or termPassword.
+func newDigestTerm(kind termKind, digest textDigest) term {
+	return term(append([]byte{byte(termDigest), byte(kind)}, digest[:]...))
+}
+
+func newCredentialsTerm(user, password textDigest) term {
+	return newTerm(termCredentials, string(user[:])+string(password[:]))
+}
+
+// listLoginTerms returns the texts for rankings, and the digests for filters.
+func listLoginTerms(user, password string) []term {
+	userDigest, passwordDigest := hashText(user), hashText(password)
+	return []term{
+		newTerm(termUser, user), newTerm(termPassword, password),
+		newDigestTerm(termUser, userDigest), newDigestTerm(termPassword, passwordDigest), newCredentialsTerm(userDigest, passwordDigest),
+	}
+}
+
 // matchCredential takes termUser or termPassword. The first user name and the first
 // password of a filter must be of the same attempt.
 func matchCredential(kind termKind) func(*Filter, string) error {
 	return func(f *Filter, value string) error {
-		if digest, ok := parseDigest(value); ok {
-			f.addTerm(term(string(rune(kind)) + string(digest)))
-			return nil
+		digest := hashText(sanitize.Unescape(value))
+		if parsed, ok := parseDigest(value); ok {
+			digest = textDigest(parsed)
 		}
-		text := sanitize.Unescape(value)
-		f.addTerm(newTerm(kind, text))
-		if pair, ok := f.findPairTerm(kind, text); ok {
+		f.addTerm(newDigestTerm(kind, digest))
+		if pair, ok := f.findPairTerm(kind, digest); ok {
 			f.addTerm(pair)
 		}
 		if kind == termUser {
-			f.user = cmp.Or(f.user, &text)
+			f.user = cmp.Or(f.user, &digest)
 		} else {
-			f.password = cmp.Or(f.password, &text)
+			f.password = cmp.Or(f.password, &digest)
 		}
 		return nil
 	}
 }
 
-// findPairTerm returns the attempt that the filter would require after gaining text.
-func (f *Filter) findPairTerm(kind termKind, text string) (pair term, ok bool) {
+// findPairTerm returns the attempt that the filter would require after gaining digest.
+func (f *Filter) findPairTerm(kind termKind, digest textDigest) (pair term, ok bool) {
 	switch {
 	case kind == termUser && f.user == nil && f.password != nil:
-		return newCredentialsTerm(text, *f.password), true
+		return newCredentialsTerm(digest, *f.password), true
 	case kind == termPassword && f.password == nil && f.user != nil:
-		return newCredentialsTerm(*f.user, text), true
+		return newCredentialsTerm(*f.user, digest), true
 	}
 	return "", false
 }
@@ -80,21 +102,22 @@ func (f *Filter) findPairTerm(kind termKind, text string) (pair term, ok bool) {
 // scanCredentials counts a value in the sessions that the filter would select with it.
 func scanCredentials(kind termKind) fieldScanner {
 	return func(m *matcher, block int64, visit func(fieldValue, memberSet)) {
-		_, needsPair := m.findPairTerm(kind, "")
+		_, needsPair := m.findPairTerm(kind, textDigest{})
 		scanTerms(kind, decodeText)(m, block, func(value fieldValue, members memberSet) {
 			if needsPair {
-				members = m.findPairMembers(block, kind, m.transaction.resolveDigest(value), members)
+				members = m.findPairMembers(block, kind, value)
 			}
 			visit(value, members)
 		})
 	}
 }
 
-func (m *matcher) findPairMembers(block int64, kind termKind, value fieldValue, unpaired memberSet) (members memberSet) {
-	if value.isDigest {
-		return unpaired
+func (m *matcher) findPairMembers(block int64, kind termKind, value fieldValue) (members memberSet) {
+	digest := hashText(value.text)
+	if parsed, _ := parseDigest(value.text); value.isDigest {
+		digest = textDigest(parsed)
 	}
-	pair, _ := m.findPairTerm(kind, value.text)
+	pair, _ := m.findPairTerm(kind, digest)
 	var encoded []byte
 	m.transaction.scanRow(`SELECT members FROM postings WHERE block = ? AND term = ?`, []any{block, []byte(pair)}, &encoded)
 	members.addEncoded(encoded)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,16 +18,19 @@ import (
 	"decoysplice/internal/protocol/smtp"
 )
 
-func TestRecordsOfAFencedOwnerAreVoid(t *testing.T) {
+// startRawLog returns an index, and a function that logs an event, an input or a command and updates the index.
+func startRawLog(t *testing.T) (*Index, func(epoch uint16, sequence uint64, content any)) {
 	cluster, id := capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b"}}), record.NewSessionID()
 	x := openIndex(t, t.TempDir(), cluster.NewReader())
 	tlsConfig := cluster.Authority.Issue("proxy-1", pki.RoleProxy).ClientConfig(pki.RoleCapture)
 	conn, ack, err := transport.OpenAppend(t.Context(), tlsConfig, cluster.Nodes[0].Node, record.Interactive, record.BatchSet{})
 	testenv.RequireNoError(t, err)
-	defer conn.Close()
-	// appendAndIndex takes an event or an input.
-	appendAndIndex := func(epoch uint16, sequence uint64, content any) {
+	t.Cleanup(conn.Close)
+	return x, func(epoch uint16, sequence uint64, content any) {
 		entry := record.Record{Session: id, Epoch: epoch, Sequence: sequence, Time: time.Now(), Type: record.Event}
+		if command, ok := content.(string); ok {
+			content = smtp.NewCommand([]byte(command))
+		}
 		if input, ok := content.(protocol.Message); ok {
 			entry.Type, entry.Payload = record.Input, protocol.AppendMessage(nil, input)
 		} else {
@@ -39,6 +43,39 @@ func TestRecordsOfAFencedOwnerAreVoid(t *testing.T) {
 		}
 		testenv.RequireNoError(t, errors.Join(err, x.Update(t.Context()), x.UpdateFiles(t.Context())))
 	}
+}
+
+func TestVoidRecordsAreInNoViewWhateverTheirOrder(t *testing.T) {
+	for _, isVoidFirst := range []bool{true, false} {
+		x, appendAndIndex := startRawLog(t)
+		appendAndIndex(0, 1, event.Connect{Protocol: smtp.Name})
+		appendAndIndex(0, 2, "first")
+		steps := []func(){func() {
+			appendAndIndex(1, 3, event.Migration{To: "proxy-2"})
+			appendAndIndex(1, 4, "second")
+		}, func() {
+			for index, content := range []any{"second", "void", "first", event.HandoffBegin{}, event.Commit{Decoy: "full-1", Tier: "full", Cause: event.CauseHandoff}, event.Close{}} {
+				appendAndIndex(0, 3+uint64(index), content)
+			}
+		}}
+		if isVoidFirst {
+			slices.Reverse(steps)
+		}
+		steps[0]()
+		steps[1]()
+		found := searchIndex(t, x, "command=first&command=second&state=open&tier=cheap&outcome=none", Page{Limit: 2})
+		if len(found) != 1 || found[0].CommandCount != 2 || found[0].Decoy != "" || len(searchIndex(t, x, "command=void", Page{Limit: 2})) > 0 {
+			t.Errorf("void first %t: found %+v, expected one session with only the valid records", isVoidFirst, found)
+		}
+		if totals := getTotals(t, x, time.Now()); totals["commands"] != 2 || totals["sessions"] != 1 || totals["handoffs_committed"] != 0 {
+			t.Errorf("void first %t: the totals are %v", isVoidFirst, totals)
+		}
+		requireFeed(t, x, "", &Position{}, "connect", "first", "migration", "second")
+	}
+}
+
+func TestRecordsOfAFencedOwnerAreVoid(t *testing.T) {
+	x, appendAndIndex := startRawLog(t)
 	newBody := func(text string, flags protocol.Flags) protocol.Message {
 		return protocol.Message{Kind: smtp.KindBody, Flags: flags | protocol.Opaque, Data: []byte(text)}
 	}

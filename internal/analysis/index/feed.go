@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -23,9 +24,13 @@ const (
 type Position struct {
 	Cursor reader.Cursor `json:"cursor"`
 	// FilePosition is the last row read from the files table of Generation.
-	Generation   string      `json:"generation"`
-	FilePosition int64       `json:"file_position"`
-	Files        fileHistory `json:"files,omitzero"`
+	Generation   string `json:"generation"`
+	FilePosition int64  `json:"file_position"`
+	// FileToken is that of the row at FilePosition.
+	FileToken string      `json:"file_token,omitempty"`
+	Files     fileHistory `json:"files,omitzero"`
+	Losses    lossHistory `json:"losses,omitzero"`
+	Selection selection   `json:"selection,omitzero"`
 }
 
 // FeedItem is an activity with the current state of its session.
@@ -33,6 +38,10 @@ type FeedItem struct {
 	Activity
 	// Session has only default values if the index has no such session.
 	Session *Summary
+
+	sessionNumber int64
+	// closeTime is as in sessionState.getCloseTime.
+	closeTime int64
 }
 
 // FeedPage is the result of ReadFeed.
@@ -50,14 +59,20 @@ func (x *Index) GetPosition(ctx context.Context) (position Position, err error) 
 	err = x.runRead(ctx, func(t *transaction) {
 		t.loadState(activityCursorKey, &position.Cursor)
 		t.loadState(generationKey, &position.Generation)
-		position.FilePosition = t.getFilePosition()
+		t.setFilePosition(&position, math.MaxInt64)
+		position.Losses.Times = t.loadLosses().Times
+		var hashTime time.Time
+		t.loadState(uploadTimeKey, &hashTime)
+		recent, _ := t.scanFiles(`SELECT position, file FROM files ORDER BY position DESC LIMIT ?`, maxRecentFileCount)
+		position.Files.selectUnread(recent)
+		position.Files.markEnd(hashTime)
 	})
 	return position, err
 }
 
-func (t *transaction) getFilePosition() (position int64) {
-	t.scanRow(`SELECT coalesce(max(position), 0) FROM files`, nil, &position)
-	return position
+// setFilePosition moves position to the last row up to limit.
+func (t *transaction) setFilePosition(position *Position, limit int64) {
+	t.scanRow(`SELECT position, token FROM files WHERE position <= ? ORDER BY position DESC LIMIT 1`, []any{limit}, &position.FilePosition, &position.FileToken)
 }
 
 // NarrowFilter updates the index and returns a filter with which ReadFeed reads only
@@ -85,16 +100,18 @@ func (x *Index) NarrowFilter(ctx context.Context, filter Filter) (Filter, error)
 	return filter, err
 }
 
-// ReadFeed updates the index, and returns activity after position in the
-// sessions that filter selects at that moment. After an error, the call can be
-// repeated with the same position.
+// ReadFeed updates the index, and returns activity after position in the sessions that
+// filter selects at that moment. When it first selects a session, it also returns the
+// earlier activity. After an error, the call can be repeated with the same position.
 func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) (FeedPage, error) {
 	page := FeedPage{Next: position}
 	page.Next.Cursor = position.Cursor.Clone()
 	scope := cmp.Or(filter.matches, &record.Scope{Start: filter.startID, End: filter.endID})
+	var logTime time.Time
+	timeErr := x.runRead(ctx, func(t *transaction) { logTime = t.getLogTime() })
 	current, err := x.readChunk(ctx, &page.Next.Cursor, *scope)
 	// The updates follow the read, so that the index knows the session of each item.
-	if err = cmp.Or(err, current.incomplete); err == nil {
+	if err = cmp.Or(timeErr, err, current.incomplete); err == nil {
 		err = x.UpdateFiles(ctx)
 	}
 	var files []Activity
@@ -108,51 +125,77 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 		return FeedPage{}, err
 	}
 	page.IsLast = page.IsLast && current.isLast
-	err = x.runRead(ctx, func(t *transaction) { page.Items = t.selectItems(filter, append(current.activities, files...)) })
+	var newIDs []record.SessionID
+	err = x.runRead(ctx, func(t *transaction) {
+		activities := append(position.Losses.dropRepeatedCloses(current.activities), files...)
+		if page.IsLast {
+			activities = append(activities, page.Next.Losses.closeSessions(t, x.settledLosses.Load())...)
+		}
+		items := t.describeActivities(activities)
+		page.Items = t.selectItems(filter, items)
+		if filter.needsSelection() {
+			newIDs = page.Next.Selection.addItems(t, filter, items, page.Items)
+		}
+	})
+	if err == nil && len(newIDs) > 0 {
+		err = x.addEarlierItems(ctx, &page, position.Cursor, newIDs)
+	}
+	if page.IsLast && filter.needsSelection() {
+		page.Next.Selection.advanceHorizon(slices.MinFunc([]time.Time{logTime, *x.filesTime.Load()}, time.Time.Compare))
+	}
 	slices.SortStableFunc(page.Items, func(a, b FeedItem) int { return a.Time.Compare(b.Time) })
 	return page, err
 }
 
 func (t *transaction) readNewFiles(position *Position, scope record.Scope) (activities []Activity, isLast bool) {
 	previousGeneration := position.Generation
-	if t.loadState(generationKey, &position.Generation); position.Generation != previousGeneration {
+	hasRow := position.FilePosition == 0 || t.scanRow(`SELECT 1 FROM files WHERE position = ? AND token = ?`, []any{position.FilePosition, position.FileToken}, new(int))
+	if t.loadState(generationKey, &position.Generation); position.Generation != previousGeneration || !hasRow {
+		position.Files.PreviousGeneration, position.Files.PreviousPosition = previousGeneration, position.FilePosition
 		position.FilePosition, position.Files.IsRereading = 0, true
 	}
 	// The unary plus keeps SQLite from using the index on id, which would need a sort.
 	files, lastPosition := t.scanFiles(`SELECT position, file FROM files WHERE position > ?1 AND +id >= ?2 AND (+id < ?3 OR ?3 = zeroblob(16))
-		ORDER BY position LIMIT ?4`, position.FilePosition, scope.Start[:], scope.End[:], maxFilePageSize)
+		AND NOT EXISTS (SELECT 1 FROM outdated_files AS old WHERE (old.id, old.file_number, generation) = (files.id, files.file_number, ?5) AND old.position <= ?6)
+		ORDER BY position LIMIT ?4`, position.FilePosition, scope.Start[:], scope.End[:], maxFilePageSize, position.Files.PreviousGeneration, position.Files.PreviousPosition)
 	isLast = len(files) < maxFilePageSize
 	files = position.Files.selectUnread(files)
 	if isLast {
 		var hashTime time.Time
 		t.loadState(uploadTimeKey, &hashTime)
 		position.Files.markEnd(hashTime)
-		lastPosition = t.getFilePosition()
+		lastPosition = math.MaxInt64
 	}
-	position.FilePosition = max(position.FilePosition, lastPosition)
+	t.setFilePosition(position, lastPosition)
 	for _, file := range files {
 		activities = append(activities, Activity{SessionID: file.Session, Time: file.Time, File: &file})
 	}
 	return activities, isLast
 }
 
-func (t *transaction) selectItems(filter Filter, activities []Activity) (items []FeedItem) {
-	sessions := make(map[record.SessionID]*Summary)
-	isActive, activeBlocks := make(map[int64]bool), make(map[int64]bool)
+// describeActivities omits void records, and those that are no activity of a session.
+func (t *transaction) describeActivities(activities []Activity) (items []FeedItem) {
+	states := make(map[record.SessionID]*sessionState)
 	for _, activity := range activities {
-		if _, isLoss := activity.Event.(event.ProxyLoss); isLoss {
-			continue // It is no activity of a session.
+		if states[activity.SessionID] == nil {
+			state, _ := t.findSession(activity.SessionID)
+			states[activity.SessionID] = &state
 		}
-		if sessions[activity.SessionID] == nil {
-			state, found := t.findSession(activity.SessionID)
-			if sessions[activity.SessionID] = &state.Summary; found {
-				isActive[state.number], activeBlocks[state.number/blockSize] = true, true
-			}
+		state := states[activity.SessionID]
+		if _, isLoss := activity.Event.(event.ProxyLoss); !isLoss && !state.isVoid(activity) {
+			items = append(items, FeedItem{Activity: activity, Session: &state.Summary, sessionNumber: state.number, closeTime: state.getCloseTime()})
 		}
-		items = append(items, FeedItem{Activity: activity, Session: sessions[activity.SessionID]})
 	}
+	return items
+}
+
+func (t *transaction) selectItems(filter Filter, items []FeedItem) []FeedItem {
 	if filter.IsEmpty() {
 		return items
+	}
+	isActive, activeBlocks := make(map[int64]bool), make(map[int64]bool)
+	for _, item := range items {
+		isActive[item.sessionNumber], activeBlocks[item.sessionNumber/blockSize] = true, true
 	}
 	m, isSelected := newMatcher(t, filter), make(map[record.SessionID]bool)
 	for block := range activeBlocks {
@@ -161,5 +204,5 @@ func (t *transaction) selectItems(filter Filter, activities []Activity) (items [
 			isSelected[id] = true
 		}
 	}
-	return slices.DeleteFunc(items, func(item FeedItem) bool { return !isSelected[item.SessionID] })
+	return slices.DeleteFunc(slices.Clone(items), func(item FeedItem) bool { return !isSelected[item.SessionID] })
 }

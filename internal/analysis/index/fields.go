@@ -24,7 +24,7 @@ var fieldScanners = map[string]fieldScanner{
 	"source": scanTerms(termSource, decodeAddress), "target": scanTerms(termTarget, decodeAddress),
 	"port": scanTerms(termPort, decodeText), "protocol": scanTerms(termProtocol, decodeText),
 	"user": scanCredentials(termUser), "password": scanCredentials(termPassword),
-	"command": scanCommands, "file-hash": scanFileHashes,
+	"command": scanCommands, "file-hash": scanTerms(termFile, decodeFileHash),
 }
 
 // ListRankedFields returns the fields that RankValues accepts.
@@ -78,14 +78,8 @@ func scanCommands(m *matcher, block int64, visit func(fieldValue, memberSet)) {
 	commands.visitValues(visit)
 }
 
-func scanFileHashes(m *matcher, block int64, visit func(fieldValue, memberSet)) {
-	var hash string
-	var number int64
-	hashes := offsetLists{}
-	m.transaction.scanRows(`SELECT file ->> 'sha256', number FROM blocks CROSS JOIN files ON files.id BETWEEN first_id AND last_id
-		CROSS JOIN sessions USING (id) WHERE block = ?1 AND number / ?2 = ?1`,
-		[]any{block, blockSize}, []any{&hash, &number}, func() { hashes.addSession(hash, number) })
-	hashes.visitValues(visit)
+func decodeFileHash(stored []byte) (fieldValue, bool) {
+	return fieldValue{text: hex.EncodeToString(stored)}, len(stored) == sha256.Size
 }
 
 func (l offsetLists) visitValues(visit func(fieldValue, memberSet)) {

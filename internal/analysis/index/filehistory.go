@@ -26,6 +26,9 @@ type fileHistory struct {
 	Recent map[uint64]int64 `json:"recent,omitempty"`
 	// IsRereading is set until the consumer has reached the end of a rebuilt index.
 	IsRereading bool `json:"rereading,omitempty"`
+	// PreviousGeneration and PreviousPosition are those of the Position before the last rebuild.
+	PreviousGeneration string `json:"previous_generation,omitempty"`
+	PreviousPosition   int64  `json:"previous_position,omitempty"`
 }
 
 // selectUnread adds files to the history, without modifying a copy of it.

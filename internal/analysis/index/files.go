@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +36,20 @@ func (x *Index) AwaitFiles(ctx context.Context) error {
 		}
 	}
 	return fmt.Errorf("%w: another process is still hashing the uploads in %s", reader.ErrIncomplete, x.directory)
+}
+
+// HashDuring keeps hashing while action blocks, because other processes may wait for this one.
+func (x *Index) HashDuring(ctx context.Context, action func() error) error {
+	var hashing sync.WaitGroup
+	defer hashing.Wait()
+	blocked, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hashing.Go(func() {
+		for sleep.For(blocked, PollInterval) {
+			_ = x.UpdateFiles(ctx) // The caller's next update reports a lasting failure.
+		}
+	})
+	return action()
 }
 
 func (x *Index) hashUploads(ctx context.Context) error {
@@ -69,12 +84,21 @@ func (x *Index) closeHasher() {
 // saveFiles is idempotent, because a session may be extracted again.
 func (t *transaction) saveFiles(files []upload.File) {
 	postings := postingBuffer{}
+	var replaced []upload.File
 	for _, file := range files {
+		previous, _ := t.scanFiles(`SELECT position, file FROM files WHERE id = ? AND file_number = ? AND file ->> 'sha256' != ?`, file.Session[:], file.Number, file.SHA256)
+		replaced = append(replaced, previous...)
 		t.executeQuery(`INSERT OR REPLACE INTO files (id, file_number, file) SELECT ?1, ?2, ?3
 			WHERE NOT EXISTS (SELECT 1 FROM files WHERE id = ?1 AND file_number = ?2 AND file ->> 'sha256' = ?3 ->> 'sha256' AND file ->> 'partial' IS ?3 ->> 'partial')`, file.Session[:], file.Number, t.encodeJSON(file))
-		t.updateSession(file.Session, file.Time, func(state *sessionState) { postings.addTerms(state.number, newTerm(termFile, file.SHA256)) })
+		t.updateSession(file.Session, file.Time, func(state *sessionState) { postings.addTerms(state.number, newFileTerm(file.SHA256)) })
 	}
 	postings.savePostings(t)
+	for _, file := range replaced {
+		if !t.scanRow(`SELECT 1 FROM files WHERE id = ? AND file ->> 'sha256' = ? LIMIT 1`, []any{file.Session[:], file.SHA256}, new(int)) {
+			state, _ := t.findSession(file.Session)
+			t.removeTerm(state.number, newFileTerm(file.SHA256))
+		}
+	}
 }
 
 // scanFiles runs a query for the columns position and file.
@@ -90,8 +114,11 @@ func (t *transaction) scanFiles(query string, arguments ...any) (files []upload.
 
 // ListFiles returns the hashed uploads of the session id.
 func (x *Index) ListFiles(ctx context.Context, id record.SessionID) (files []upload.File, err error) {
-	err = x.runRead(ctx, func(t *transaction) {
-		files, _ = t.scanFiles(`SELECT position, file FROM files WHERE id = ? ORDER BY file_number`, id[:])
-	})
+	err = x.runRead(ctx, func(t *transaction) { files = t.listFiles(id) })
 	return files, err
+}
+
+func (t *transaction) listFiles(id record.SessionID) []upload.File {
+	files, _ := t.scanFiles(`SELECT position, file FROM files WHERE id = ? ORDER BY file_number`, id[:])
+	return files
 }

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -21,12 +23,15 @@ import (
 // Filter selects the sessions that meet all of its criteria. Its zero value
 // selects every session.
 type Filter struct {
+	// SkipsEarlierActivity makes ReadFeed return a session only from when it is selected.
+	SkipsEarlierActivity bool
+
 	// Selected identifiers are at least startID, and below endID unless it is zero.
 	startID, endID          record.SessionID
 	conditions              []condition
 	commands, wholeCommands []string
-	// user and password are the first values of those criteria.
-	user, password *string
+	// user and password are the digests of the first values of those criteria.
+	user, password *textDigest
 	// matches is set by NarrowFilter, and holds all selected sessions.
 	matches *record.Scope
 }
@@ -183,7 +188,8 @@ func matchFileHash(f *Filter, value string) error {
 	if digest, err := hex.DecodeString(value); err != nil || len(digest) != sha256.Size {
 		return errors.New("expected 64 hexadecimal digits")
 	}
-	return matchText(termFile)(f, value)
+	f.addTerm(newFileTerm(value))
+	return nil
 }
 
 func matchCommand(f *Filter, value string) error {
@@ -195,5 +201,22 @@ func matchCommand(f *Filter, value string) error {
 
 func matchWholeCommand(f *Filter, value string) error {
 	f.wholeCommands = append(f.wholeCommands, normalizeCommand(sanitize.Unescape(value)))
+	return nil
+}
+
+// CheckProtocols returns an error if filter names a protocol that is neither in Protocols nor in the index.
+func (x *Index) CheckProtocols(ctx context.Context, filter Filter) (err error) {
+	for _, current := range filter.conditions {
+		name, isIndexed := string(current.first[1:]), false
+		if termKind(current.first[0]) != termProtocol || slices.Contains(x.Protocols, name) {
+			continue
+		}
+		err = x.runRead(ctx, func(t *transaction) {
+			isIndexed = t.scanRow(`SELECT 1 FROM blocks CROSS JOIN postings USING (block) WHERE term = ? LIMIT 1`, []any{[]byte(current.first)}, new(int))
+		})
+		if !isIndexed {
+			return cmp.Or(err, fmt.Errorf("protocol %.80q: expected one of %s", name, strings.Join(x.Protocols, ", ")))
+		}
+	}
 	return nil
 }

@@ -47,7 +47,7 @@ type hasher struct {
 }
 
 func openHasher(ctx context.Context, x *Index) (*hasher, error) {
-	lock, err := acquireLock(x.directory, "hasher", unix.LOCK_EX|unix.LOCK_NB)
+	lock, err := acquireLock(x.directory, "hasher-"+version, unix.LOCK_EX|unix.LOCK_NB)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +71,45 @@ func openHasher(ctx context.Context, x *Index) (*hasher, error) {
 }
 
 func (h *hasher) processLog(ctx context.Context) error {
+	// Only a read that follows a loss has all records of its sessions.
+	for {
+		losses := h.index.settledLosses.Load()
+		if err := h.readLog(ctx); err != nil {
+			return err
+		}
+		hasOpenUploads, err := h.finishLostSessions(ctx, losses)
+		if err = cmp.Or(err, h.saveChanges(ctx)); err == nil && hasOpenUploads {
+			err = h.index.Update(ctx)
+		}
+		if err != nil || !hasOpenUploads || losses == h.index.settledLosses.Load() {
+			return err
+		}
+	}
+}
+
+// finishLostSessions ends the uploads of the sessions that losses have ended.
+func (h *hasher) finishLostSessions(ctx context.Context, losses *proxyLosses) (hasOpenUploads bool, err error) {
+	err = h.index.runRead(ctx, func(t *transaction) {
+		for _, shard := range h.shards {
+			for id, s := range shard.streams {
+				if s.hasUpload && s.checkedLosses != losses {
+					state, found := t.findSession(id)
+					if state.ProxyLost && losses.coversSession(&state) {
+						shard.finishStream(id, s)
+						continue
+					}
+					if found {
+						s.checkedLosses = losses
+					}
+				}
+				hasOpenUploads = hasOpenUploads || s.hasUpload
+			}
+		}
+	})
+	return hasOpenUploads, err
+}
+
+func (h *hasher) readLog(ctx context.Context) error {
 	startTime := time.Now()
 	readErr := h.index.log.ReadTail(ctx, &h.cursor, record.Filter{Projection: record.ProjectUploads}, func(records []record.Record) error {
 		for _, entry := range records {
@@ -93,7 +132,7 @@ func (h *hasher) processLog(ctx context.Context) error {
 			return err
 		}
 	}
-	return h.saveChanges(ctx)
+	return nil
 }
 
 // getShardIndex uses a byte of the random part of id.

@@ -50,6 +50,8 @@ type stream struct {
 	needsRecovery bool
 	// isOrdered is true while the records come from a recovery.
 	isOrdered bool
+	// checkedLosses is the last value of Index.settledLosses that has not ended the session.
+	checkedLosses *proxyLosses
 }
 
 // sweepStreams releases idle streams, and returns the sessions to recover.

@@ -28,8 +28,9 @@ import (
 )
 
 const (
-	// databaseName carries the format version, so that a new format is rebuilt.
-	databaseName = "index-v3.sqlite"
+	// version changes with the format, and with each fix of what is stored. The index is then rebuilt.
+	version      = "v4"
+	databaseName = "index-" + version + ".sqlite"
 	// pragmas let a power loss undo the last transactions, together with their cursor.
 	pragmas = "_pragma=busy_timeout(120000)&_pragma=page_size(8192)&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_size(-32768)"
 	// maxConnectionCount bounds concurrent queries and their caches.
@@ -49,6 +50,8 @@ type Index struct {
 	ReportProgress func(recordCount int)
 	// Retention, unless zero, is that of the log. It is set before the first update.
 	Retention time.Duration
+	// Protocols names those of the deployment.
+	Protocols []string
 
 	log       *reader.Reader
 	database  *sql.DB
@@ -58,6 +61,8 @@ type Index struct {
 	freshness atomic.Pointer[Freshness]
 	// filesTime is as Freshness.Time, for UpdateFiles.
 	filesTime atomic.Pointer[time.Time]
+	// settledLosses holds the losses after which no takeover is pending.
+	settledLosses atomic.Pointer[proxyLosses]
 
 	hasherMutex sync.Mutex
 	hasher      *hasher
@@ -78,32 +83,28 @@ func Open(directory string, log *reader.Reader) (*Index, error) {
 	x := &Index{log: log, directory: directory}
 	x.freshness.Store(&Freshness{})
 	x.filesTime.Store(&time.Time{})
+	x.settledLosses.Store(&proxyLosses{})
 	// SQLite does not wait for another process that is enabling WAL mode.
 	lock, err := acquireLock(directory, "schema", unix.LOCK_EX)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
-	if err := x.openFiles(); errors.Is(err, errInUse) {
-		return nil, err
-	} else if err != nil {
+	if err := x.openFiles(); err != nil {
 		return nil, fmt.Errorf("open the index in %s (`decoysplice sessions index --rebuild` replaces a damaged one): %w", directory, err)
 	}
 	return x, nil
 }
 
 func (x *Index) openFiles() (err error) {
-	if err = renameVersion2(x.directory); err != nil {
-		return err
-	}
-	if x.usageLock, err = acquireLock(x.directory, "usage", unix.LOCK_SH); err != nil {
-		return err
-	}
 	if x.database, err = openDatabase(filepath.Join(x.directory, databaseName)); err != nil {
-		return errors.Join(err, x.usageLock.Close())
+		return err
 	}
-	if err = errors.Join(x.convertVersion2(context.Background()), x.addHandoffQuality(context.Background())); err != nil {
-		return errors.Join(err, x.Close())
+	if err = x.replaceOutdated(); err == nil {
+		x.usageLock, err = acquireLock(x.directory, "usage", unix.LOCK_SH)
+	}
+	if err != nil {
+		return errors.Join(err, x.database.Close())
 	}
 	return nil
 }
@@ -144,12 +145,21 @@ func lockExclusively(directory string) (*os.File, error) {
 
 // Remove deletes the index in directory, unless a process has it open.
 func Remove(directory string) error {
+	lock, err := acquireLock(directory, "schema", unix.LOCK_EX)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return removeDatabases(directory, append([]string{databaseName}, outdatedDatabaseNames...))
+}
+
+func removeDatabases(directory string, names []string) error {
 	lock, err := lockExclusively(directory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	for _, name := range []string{version2DatabaseName, databaseName} {
+	for _, name := range names {
 		for _, suffix := range []string{"-wal", "-shm", ""} {
 			if err := os.RemoveAll(filepath.Join(directory, name+suffix)); err != nil {
 				return err

@@ -2,46 +2,74 @@ package index
 
 import (
 	"cmp"
-	"slices"
+	"context"
+	"maps"
 	"time"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/protocol/event"
 )
 
-// proxyLossKeyPrefix and a proxy's name are the key of its latest event.ProxyLoss.Before.
-const proxyLossKeyPrefix = "proxy_loss:"
+// lossSettleDelay exceeds the time from an event.ProxyLoss until the migrations of the
+// sessions that were taken over are durable.
+const lossSettleDelay = 2 * time.Second
 
-// proxyLosses caches those times during a transaction.
-type proxyLosses map[string]time.Time
+// proxyLosses summarizes the event.ProxyLoss records.
+type proxyLosses struct {
+	// Times maps the name of a proxy to its latest event.ProxyLoss.Before.
+	Times map[string]time.Time `json:"times"`
+	// RecordTime is that of the latest record that has changed Times.
+	RecordTime time.Time `json:"record_time"`
+}
 
-func (l proxyLosses) getLossTime(t *transaction, proxy string) time.Time {
-	lossTime, isCached := l[proxy]
-	if !isCached {
-		t.loadState(proxyLossKeyPrefix+proxy, &lossTime)
-		l[proxy] = lossTime
-	}
-	return lossTime
+func (t *transaction) loadLosses() *proxyLosses {
+	losses := &proxyLosses{Times: make(map[string]time.Time)}
+	t.loadState(proxyLossesKey, losses)
+	return losses
 }
 
 // addLoss reports whether loss can end further sessions.
-func (l proxyLosses) addLoss(t *transaction, loss event.ProxyLoss) (isNew bool) {
-	isNew = loss.Before.After(l.getLossTime(t, loss.Proxy))
-	if isNew {
-		l[loss.Proxy] = loss.Before
-		t.saveState(proxyLossKeyPrefix+loss.Proxy, loss.Before)
+func (l *proxyLosses) addLoss(loss event.ProxyLoss, recordTime time.Time) (isNew bool) {
+	if !loss.Before.After(l.Times[loss.Proxy]) {
+		return false
 	}
-	return isNew
+	if l.Times[loss.Proxy] = loss.Before; recordTime.After(l.RecordTime) {
+		l.RecordTime = recordTime
+	}
+	return true
+}
+
+// coversSession reports whether a loss follows the session's arrival at its last proxy.
+func (l *proxyLosses) coversSession(state *sessionState) bool {
+	return cmp.Or(state.MigrationTime, state.StartTime).Before(l.Times[state.Proxy])
+}
+
+// settleLosses reads the log again after a new loss, and then adds that to settledLosses.
+func (x *Index) settleLosses(ctx context.Context) error {
+	var losses *proxyLosses
+	err := x.runRead(ctx, func(t *transaction) { losses = t.loadLosses() })
+	if err != nil || maps.EqualFunc(losses.Times, x.settledLosses.Load().Times, time.Time.Equal) {
+		return err
+	}
+	sleep.For(ctx, lossSettleDelay-max(time.Since(losses.RecordTime), 0))
+	if err = x.applyLog(ctx); err == nil {
+		x.settledLosses.Store(losses)
+	}
+	return err
 }
 
 // applyToSession ends a session without a close if its proxy is lost. It opens the
 // session again if a migration turns out to have saved it.
-func (l proxyLosses) applyToSession(t *transaction, state *sessionState) (terms []term) {
+func (l *proxyLosses) applyToSession(t *transaction, state *sessionState) (terms []term) {
 	if state.StartTime.IsZero() || !state.EndTime.IsZero() && !state.ProxyLost {
 		return nil
 	}
-	if cmp.Or(state.MigrationTime, state.StartTime).Before(l.getLossTime(t, state.Proxy)) {
+	if l.coversSession(state) {
+		if !state.ProxyLost {
+			state.LossRecordTime = l.RecordTime
+		}
 		state.EndTime, state.ProxyLost = cmp.Or(state.LastTime, state.StartTime), true
-		return []term{newTerm(termClosed, "")}
+		return []term{newTerm(termClosed, ""), newTerm(termLostProxy, state.Proxy)}
 	}
 	if state.ProxyLost {
 		t.reopenSession(state)
@@ -50,7 +78,7 @@ func (l proxyLosses) applyToSession(t *transaction, state *sessionState) (terms 
 }
 
 // closeLostSessions applies the losses to all open sessions.
-func (l proxyLosses) closeLostSessions(t *transaction) {
+func (l *proxyLosses) closeLostSessions(t *transaction) {
 	postings := postingBuffer{}
 	t.visitSessions(Filter{conditions: []condition{excludeTerm(termClosed, "")}}, func(state sessionState) {
 		postings.addTerms(state.number, l.applyToSession(t, &state)...)
@@ -59,22 +87,6 @@ func (l proxyLosses) closeLostSessions(t *transaction) {
 		}
 	})
 	postings.savePostings(t)
-}
-
-// applyEpoch returns activities without the close of a proxy that has lost the session
-// to another, and undoes such a close if it has arrived first.
-func (t *transaction) applyEpoch(state *sessionState, activities []Activity) []Activity {
-	previousEpoch := state.Epoch
-	for _, activity := range activities {
-		state.Epoch = max(state.Epoch, activity.Epoch)
-	}
-	if state.Epoch > previousEpoch && !state.EndTime.IsZero() {
-		t.reopenSession(state)
-	}
-	return slices.DeleteFunc(activities, func(activity Activity) bool {
-		_, isClose := activity.Event.(event.Close)
-		return isClose && activity.Epoch < state.Epoch
-	})
 }
 
 func (t *transaction) reopenSession(state *sessionState) {

@@ -22,6 +22,8 @@ type Ranking struct {
 	// SessionCount is the number of sessions that the filter selects.
 	SessionCount int           `json:"session_count"`
 	Values       []RankedValue `json:"values"`
+	// IsPruned is true if the distinct values exceeded the memory limit, so rare ones may be missing.
+	IsPruned bool `json:"is_pruned,omitempty"`
 }
 
 // RankedValue is a value with the number of selected sessions that have it.
@@ -63,17 +65,17 @@ func (x *Index) RankValues(ctx context.Context, filter Filter, field string, lim
 }
 
 func (t *transaction) rankValues(filter Filter, scanField fieldScanner, maxSize int) Ranking {
-	counts, size, isPruned := make(map[fieldValue]int), 0, false
+	counts, size := make(map[fieldValue]int), 0
 	ranking := Ranking{Values: []RankedValue{}}
 	ranking.SessionCount = t.countValues(filter, scanField, func(value fieldValue, count int) {
 		if counts[value] += count; counts[value] == count {
 			size += rankedValueOverhead + len(value.text)
 		}
 		if size > maxSize {
-			size, isPruned = pruneCounts(counts, size, maxSize/2), true
+			size, ranking.IsPruned = pruneCounts(counts, size, maxSize/2), true
 		}
 	})
-	if isPruned {
+	if ranking.IsPruned {
 		survivors := maps.Clone(counts)
 		clear(counts)
 		t.countValues(filter, scanField, func(value fieldValue, count int) {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -14,15 +15,16 @@ import (
 func TestRankingAgreesWithAScan(t *testing.T) {
 	references, _, shuffled := generateTraffic(blockSize + 2000)
 	x := indexActivities(t, shuffled)
+	getFileHash := func(r reference) string { return fmt.Sprintf("%x", hashText(r.Protocol)) }
 	var files []upload.File
 	for _, session := range references {
-		files = append(files, upload.File{Session: session.id, SHA256: session.Protocol}, upload.File{Session: session.id, Number: 1, SHA256: session.Protocol})
+		files = append(files, upload.File{Session: session.id, SHA256: getFileHash(session)}, upload.File{Session: session.id, Number: 1, SHA256: getFileHash(session)})
 	}
 	testenv.RequireNoError(t, x.runWrite(t.Context(), func(tx *transaction) { tx.saveFiles(files) }))
 	for field, listValues := range map[string]func(reference) []string{
 		"source":    func(r reference) []string { return []string{r.Source.Addr().String()} },
 		"protocol":  func(r reference) []string { return []string{r.Protocol} },
-		"file-hash": func(r reference) []string { return []string{r.Protocol} },
+		"file-hash": func(r reference) []string { return []string{getFileHash(r)} },
 		"command":   func(r reference) []string { return slices.Compact(slices.Sorted(slices.Values(r.commands))) },
 	} {
 		for _, query := range []string{"", "since=2027-01-01 02:10&until=2027-01-01T02:20:00Z", "command=%&outcome=none"} {
@@ -46,7 +48,11 @@ func TestRankingAgreesWithAScan(t *testing.T) {
 		}
 	}
 	testenv.RequireNoError(t, x.runRead(t.Context(), func(tx *transaction) {
-		whole, pruned := tx.rankValues(Filter{}, scanCommands, maxRankingSize).Values, tx.rankValues(Filter{}, scanCommands, 4096).Values
+		wholeRanking, prunedRanking := tx.rankValues(Filter{}, scanCommands, maxRankingSize), tx.rankValues(Filter{}, scanCommands, 4096)
+		if wholeRanking.IsPruned || !prunedRanking.IsPruned {
+			t.Errorf("IsPruned is %t below the memory limit and %t above it", wholeRanking.IsPruned, prunedRanking.IsPruned)
+		}
+		whole, pruned := wholeRanking.Values, prunedRanking.Values
 		if len(pruned) > 4096/rankedValueOverhead || !slices.Equal(pruned[:6], whole[:6]) {
 			t.Errorf("at its memory limit the ranking is %v, expected it to start with %v", pruned, whole[:6])
 		}

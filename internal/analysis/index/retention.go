@@ -54,6 +54,7 @@ func (x *Index) isLogged(ctx context.Context, ids []record.SessionID) bool {
 func (t *transaction) deleteBlock(block int64) {
 	for _, statement := range []string{
 		`DELETE FROM files WHERE id IN (SELECT id FROM sessions WHERE number >= ? AND number < ?)`,
+		`DELETE FROM outdated_files WHERE id IN (SELECT id FROM sessions WHERE number >= ? AND number < ?)`,
 		`DELETE FROM aborts WHERE id IN (SELECT id FROM sessions WHERE number >= ? AND number < ?)`,
 		`DELETE FROM sessions WHERE number >= ? AND number < ?`,
 	} {

@@ -22,7 +22,9 @@ CREATE TABLE IF NOT EXISTS counters (resolution INTEGER, time INTEGER, name TEXT
 CREATE TABLE IF NOT EXISTS aborts (id BLOB PRIMARY KEY, time INTEGER, persona TEXT, protocol TEXT, cause TEXT, program TEXT, command TEXT, diff TEXT);
 CREATE INDEX IF NOT EXISTS aborts_by_time ON aborts (time);
 
-CREATE TABLE IF NOT EXISTS files (position INTEGER PRIMARY KEY AUTOINCREMENT, id BLOB, file_number INTEGER, file TEXT NOT NULL, UNIQUE (id, file_number));
+-- The token tells a row from one that had its position before a power loss or a restore.
+CREATE TABLE IF NOT EXISTS files (position INTEGER PRIMARY KEY AUTOINCREMENT, id BLOB, file_number INTEGER, file TEXT NOT NULL,
+    token TEXT NOT NULL DEFAULT (hex(randomblob(8))), UNIQUE (id, file_number));
 
 -- Sessions with upload data before the upload cursor, whose end has not been processed.
 CREATE TABLE IF NOT EXISTS open_uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;
@@ -30,3 +32,6 @@ CREATE TABLE IF NOT EXISTS open_uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;
 -- The user names and credentials that a term holds as a digest, with their newest block.
 CREATE TABLE IF NOT EXISTS long_texts (digest BLOB PRIMARY KEY, block INTEGER NOT NULL, text BLOB NOT NULL);
 CREATE INDEX IF NOT EXISTS long_texts_by_block ON long_texts (block);
+
+-- The positions that files had in the index of an earlier release, to which checkpoints may refer.
+CREATE TABLE IF NOT EXISTS outdated_files (id BLOB, file_number INTEGER, generation TEXT, position INTEGER NOT NULL, PRIMARY KEY (id, file_number, generation)) WITHOUT ROWID;

@@ -16,6 +16,9 @@ const listPageSize = 2 * blockSize
 // ErrNotFound reports a session that is not in the index.
 var ErrNotFound = errors.New("no such session")
 
+// ErrAmbiguous reports a prefix of several sessions.
+var ErrAmbiguous = errors.New("ambiguous")
+
 // Page selects a part of the result of a search.
 type Page struct {
 	// Limit is the greatest number of sessions. It must be positive.
@@ -150,7 +153,7 @@ func (x *Index) FindSession(ctx context.Context, prefix string) (Summary, error)
 	case len(matches) == 0:
 		return Summary{}, fmt.Errorf("%w: %s", ErrNotFound, prefix)
 	case len(matches) > 1:
-		return Summary{}, fmt.Errorf("prefix %s is ambiguous: it matches %s and %s", prefix, matches[0].ID, matches[1].ID)
+		return Summary{}, fmt.Errorf("prefix %s is %w: it matches %s and %s", prefix, ErrAmbiguous, matches[0].ID, matches[1].ID)
 	}
 	return matches[0], nil
 }

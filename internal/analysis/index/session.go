@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -45,6 +46,8 @@ type Summary struct {
 	LoginCount   int    `json:"login_count,omitempty"`
 	CommandCount int    `json:"command_count,omitempty"`
 	FirstCommand string `json:"first_command,omitempty"`
+	// LastSequence is that of the session's last command or event.
+	LastSequence uint64 `json:"-"`
 }
 
 // sessionState is a row of the sessions table. Applying a session's records in
@@ -57,25 +60,34 @@ type sessionState struct {
 	UserSequence    uint64 `json:"user_sequence,omitempty"`
 	CommandSequence uint64 `json:"command_sequence,omitempty"`
 	AbortSequence   uint64 `json:"abort_sequence,omitempty"`
-	// The first escalation held the session from HoldStart to HoldEnd.
-	HoldStart time.Time `json:"hold_start,omitzero"`
-	HoldEnd   time.Time `json:"hold_end,omitzero"`
+	// HighestSequence stores Summary.LastSequence.
+	HighestSequence uint64 `json:"last_sequence,omitempty"`
+	// HoldStarts and HoldEnds have the ascending times of the escalations and of their outcomes.
+	HoldStarts []time.Time `json:"hold_starts,omitempty"`
+	HoldEnds   []time.Time `json:"hold_ends,omitempty"`
 	// AbortCause is the whole cause in the aborts table's row.
 	AbortCause string `json:"abort_cause,omitempty"`
 	// LastTime is that of the latest activity, and MigrationTime that of the move to Proxy.
 	LastTime      time.Time `json:"last_time,omitzero"`
 	MigrationTime time.Time `json:"migration_time,omitzero"`
-	// Epoch is the highest of the session's records.
-	Epoch uint16 `json:"epoch,omitempty"`
+	// LossRecordTime is the value of proxyLosses.RecordTime at which ProxyLost was set.
+	LossRecordTime time.Time `json:"loss_record_time,omitzero"`
+	// EpochStarts holds the lowest sequence of each epoch above 0.
+	EpochStarts map[uint16]uint64 `json:"epoch_starts,omitempty"`
 
 	number int64
 }
 
+func newSessionState(id record.SessionID) sessionState {
+	return sessionState{Summary: Summary{ID: id, Tier: string(protocol.Cheap), Handoff: HandoffNone}}
+}
+
 func (t *transaction) findSession(id record.SessionID) (state sessionState, found bool) {
-	state.Summary = Summary{ID: id, Tier: string(protocol.Cheap), Handoff: HandoffNone}
+	state = newSessionState(id)
 	var encoded []byte
 	found = t.scanRow(`SELECT number, state FROM sessions WHERE id = ?`, []any{id[:]}, &state.number, &encoded) &&
 		t.checkError(exactjson.Unmarshal(encoded, &state))
+	state.LastSequence = state.HighestSequence
 	return state, found
 }
 
@@ -120,7 +132,7 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 		terms = append(terms, newTerm(termConnected, ""), newTerm(termProtocol, s.Protocol), newTerm(termPort, strconv.Itoa(int(s.Target.Port()))))
 	case event.Login:
 		s.LoginCount++
-		terms = []term{newTerm(termUser, details.User), newTerm(termPassword, details.Credential), newCredentialsTerm(details.User, details.Credential)}
+		terms = listLoginTerms(details.User, details.Credential)
 		if details.Success && activity.Sequence > s.UserSequence {
 			s.User, s.UserSequence = truncateText(details.User, maxSummaryTextSize), activity.Sequence
 			terms = append(terms, newTerm(termLoggedIn, ""))
@@ -128,12 +140,12 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 	case event.Attach:
 		terms = s.setPrimary(activity.Sequence, details.Decoy, details.Tier)
 	case event.HandoffBegin:
-		keepEarliest(&s.HoldStart, activity.Time)
+		insertTime(&s.HoldStarts, activity.Time)
 	case event.Commit:
 		terms = s.setPrimary(activity.Sequence, details.Decoy, details.Tier)
 		if details.Cause == event.CauseHandoff {
 			s.Handoff = HandoffCommitted
-			keepEarliest(&s.HoldEnd, activity.Time)
+			insertTime(&s.HoldEnds, activity.Time)
 			terms = append(terms, newTerm(termHandoff, HandoffCommitted))
 		}
 	case event.HandoffAbort:
@@ -141,7 +153,7 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 			s.Handoff = HandoffAborted
 		}
 		s.AbortSequence = max(s.AbortSequence, activity.Sequence)
-		keepEarliest(&s.HoldEnd, activity.Time)
+		insertTime(&s.HoldEnds, activity.Time)
 		terms = []term{newTerm(termHandoff, HandoffAborted)}
 	case event.Migration:
 		if activity.Time.After(s.MigrationTime) {
@@ -161,8 +173,30 @@ func (s *sessionState) setPrimary(sequence uint64, name, tier string) []term {
 	return []term{newTerm(termTier, tier)}
 }
 
-func keepEarliest(earliest *time.Time, candidate time.Time) {
-	if earliest.IsZero() || candidate.Before(*earliest) {
-		*earliest = candidate
+// insertTime keeps the earliest maxHoldCount times.
+func insertTime(times *[]time.Time, added time.Time) {
+	const maxHoldCount = 256
+	index, _ := slices.BinarySearchFunc(*times, added, time.Time.Compare)
+	*times = slices.Insert(*times, index, added)[:min(len(*times)+1, maxHoldCount)]
+}
+
+// sumHolds returns the time for which the finished escalations have held the session.
+func (s *sessionState) sumHolds() (total time.Duration) {
+	var previousEnd time.Time
+	for _, start := range s.HoldStarts {
+		// An outcome at the start's own time ends this hold, unless it has ended the previous one.
+		index := slices.IndexFunc(s.HoldEnds, func(end time.Time) bool { return !end.Before(start) && end.After(previousEnd) })
+		if index >= 0 && !start.Before(previousEnd) {
+			total, previousEnd = total+s.HoldEnds[index].Sub(start), s.HoldEnds[index]
+		}
 	}
+	return total
+}
+
+// getCloseTime returns the Unix time of the record that has ended the session, or 0.
+func (s *sessionState) getCloseTime() int64 {
+	if s.ProxyLost {
+		return s.LossRecordTime.Unix()
+	}
+	return max(s.EndTime.Unix(), 0)
 }

@@ -87,19 +87,59 @@ func TestSearchFindsTheEndOfALongCommand(t *testing.T) {
 	}
 }
 
-func TestHandoffQualityIsCountedOnceAndAddedToAnOldIndex(t *testing.T) {
+func TestHandoffQualityIsCountedOnce(t *testing.T) {
 	x, commit := openIndex(t, t.TempDir(), reader.NewOffline(nil)), event.Commit{Cause: event.CauseHandoff}
 	staying := newSession(trafficStart, event.HandoffBegin{}, commit, event.Close{})
 	staying[3].Time = trafficStart.Add(2 * event.DepartureWindow)
 	applyInOrder(t, x, slices.Concat(staying, newSession(trafficStart, event.HandoffBegin{}, "a", "b", commit),
 		newSession(trafficStart, event.HandoffBegin{}, event.HandoffAbort{}, event.Close{}))...)
-	for _, stage := range []string{"the update", "the upgrade"} {
-		statistics, err := x.GetStatistics(t.Context(), trafficStart.Add(time.Minute), time.Hour)
-		if values := statistics.Total.Values; err != nil || values["handoffs_within_20ms"] != 1 || values["handoff_departures"] != 1 {
-			t.Errorf("after %s the totals are %v, expected one fast handoff and one departure; error %v", stage, values, err)
+	if values := getTotals(t, x, trafficStart); values["handoffs_within_20ms"] != 1 || values["handoff_departures"] != 1 {
+		t.Errorf("the totals are %v, expected one fast handoff and one departure", values)
+	}
+}
+
+func getTotals(t *testing.T, x *Index, activityTime time.Time) map[string]float64 {
+	statistics, err := x.GetStatistics(t.Context(), activityTime.Add(time.Minute), time.Hour)
+	testenv.RequireNoError(t, err)
+	return statistics.Total.Values
+}
+
+func TestStallIncludesEveryHold(t *testing.T) {
+	x := openIndex(t, t.TempDir(), reader.NewOffline(nil))
+	activities := newSession(trafficStart, event.HandoffBegin{}, event.HandoffAbort{}, event.HandoffBegin{}, event.HandoffAbort{}, event.Commit{Cause: event.CauseHandoff})
+	for index, seconds := range []time.Duration{0, 1, 3, 4, 7, 30} {
+		activities[index].Time = trafficStart.Add(seconds * time.Second)
+	}
+	slices.Reverse(activities)
+	applyInOrder(t, x, activities...)
+	if stall := getTotals(t, x, trafficStart)["stall_p99_ms"]; stall < 5000 || stall > 5500 {
+		t.Errorf("the stall is %.0f ms, expected the bucket of 5000", stall)
+	}
+}
+
+func TestDigestsSelectAsTheirTextsDo(t *testing.T) {
+	x, long := openIndex(t, t.TempDir(), reader.NewOffline(nil)), strings.Repeat("x", 40)
+	applyInOrder(t, x, newSession(trafficStart, event.Login{User: "alice", Credential: long}, event.Login{User: "bob", Credential: "short"})...)
+	listForms := func(text string) []string {
+		return []string{text, fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(text)))}
+	}
+	for attempt, expected := range map[[2]string]int{{"alice", long}: 1, {"bob", "short"}: 1, {"bob", long}: 0, {"alice", "short"}: 0} {
+		for _, user := range listForms(attempt[0]) {
+			for _, password := range listForms(attempt[1]) {
+				if count := len(searchIndex(t, x, "user="+user+"&password="+password, Page{Limit: 2})); count != expected {
+					t.Errorf("%s with %s selects %d sessions, expected %d", user, password, count, expected)
+				}
+			}
 		}
-		_, err = x.database.Exec(`DELETE FROM counters; DELETE FROM state WHERE key = 'counter_version'`)
-		testenv.RequireNoError(t, errors.Join(err, x.addHandoffQuality(t.Context()), x.addHandoffQuality(t.Context())))
+	}
+}
+
+func TestWrittenFilesAreRanked(t *testing.T) {
+	x, written := openIndex(t, t.TempDir(), reader.NewOffline(nil)), event.FileChange{SHA256: strings.Repeat("ab", sha256.Size)}
+	applyInOrder(t, x, slices.Concat(newSession(trafficStart, written), newSession(trafficStart, written))...)
+	ranking, err := x.RankValues(t.Context(), Filter{}, "file-hash", 9)
+	if expected := []RankedValue{{Value: written.SHA256, SessionCount: 2}}; err != nil || !slices.Equal(ranking.Values, expected) {
+		t.Errorf("the ranking is %v, expected %v; error %v", ranking.Values, expected, err)
 	}
 }
 

@@ -3,14 +3,14 @@ package index
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/hex"
 	"maps"
 	"net/netip"
 	"slices"
-	"strconv"
 )
 
 // A term is a property that a session has or lacks: a termKind and a value.
-// Sessions only gain terms, so the order in which records arrive does not matter.
+// The order in which records arrive does not matter.
 type term string
 
 // termKind values are stored.
@@ -26,11 +26,12 @@ const (
 	termUser
 	termPassword
 	termCredentials
-	termTrigram // Only version 2 has these.
 	termFile
 	termTier
 	termHandoff
 	termLoggedIn
+	termDigest
+	termLostProxy
 )
 
 func newTerm(kind termKind, value string) term {
@@ -41,8 +42,10 @@ func newTerm(kind termKind, value string) term {
 	return term(string(rune(kind)) + value)
 }
 
-func newCredentialsTerm(user, password string) term {
-	return newTerm(termCredentials, strconv.Quote(user)+password)
+// newFileTerm takes a SHA-256 in hexadecimal.
+func newFileTerm(hash string) term {
+	digest, _ := hex.DecodeString(hash) // An invalid claim of a decoy matches no filter.
+	return term(string(rune(termFile)) + string(digest[:min(len(digest), sha256.Size)]))
 }
 
 // newPrefixTerm returns the term of the addresses that share byteCount bytes with address.

@@ -7,13 +7,14 @@ import (
 	"fmt"
 
 	"decoysplice/internal/base/exactjson"
+	"decoysplice/internal/capture/record"
 )
 
 // Keys of the state table.
 const (
 	generationKey     = "generation"
 	activityCursorKey = "activity_cursor"
-	counterVersionKey = "counter_version"
+	proxyLossesKey    = "proxy_losses"
 	// uploadTimeKey holds the start of the hasher's last pass over the whole log.
 	uploadTimeKey   = "upload_time"
 	uploadCursorKey = "upload_cursor"
@@ -27,6 +28,8 @@ type transaction struct {
 	err        error
 	// activityTimes holds lower bounds on the activity_time of blocks, to skip writes.
 	activityTimes map[int64]int64
+	// readProcessed returns the activities of sessions that earlier transactions have received.
+	readProcessed func([]record.SessionID) ([]Activity, error)
 }
 
 func (x *Index) runRead(ctx context.Context, action func(*transaction)) error {

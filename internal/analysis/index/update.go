@@ -17,20 +17,14 @@ import (
 // After reader.ErrIncomplete, the index holds all that could be read.
 func (x *Index) Update(ctx context.Context) error {
 	startTime := time.Now()
-	var current chunk
 	err := x.deleteExpired(ctx, startTime, x.isLogged)
-	for err == nil && !current.isLast {
-		err = x.runWrite(ctx, func(t *transaction) {
-			var cursor reader.Cursor
-			var readErr error
-			t.loadState(activityCursorKey, &cursor)
-			if current, readErr = x.readChunk(ctx, &cursor, record.Scope{}); t.checkError(readErr) {
-				t.applyActivities(current.activities)
-				t.saveState(activityCursorKey, cursor)
-			}
-		})
+	if err == nil {
+		err = x.applyLog(ctx)
 	}
-	if err = cmp.Or(err, current.incomplete); err != nil {
+	if err == nil {
+		err = x.settleLosses(ctx)
+	}
+	if err != nil {
 		x.freshness.Store(&Freshness{Time: x.GetFreshness().Time, Failure: err.Error()})
 		return err
 	}
@@ -42,35 +36,92 @@ func (x *Index) Update(ctx context.Context) error {
 	return nil
 }
 
-func (t *transaction) applyActivities(activities []Activity) {
-	postings, commands, counters := postingBuffer{}, commandBuffer{}, counterBuffer{}
+func (x *Index) applyLog(ctx context.Context) (err error) {
+	var current chunk
+	for err == nil && !current.isLast {
+		err = x.runWrite(ctx, func(t *transaction) {
+			var cursor reader.Cursor
+			var readErr error
+			t.loadState(activityCursorKey, &cursor)
+			previous := cursor.Clone()
+			t.readProcessed = func(ids []record.SessionID) ([]Activity, error) { return x.readProcessed(ctx, previous, ids) }
+			if current, readErr = x.readChunk(ctx, &cursor, record.Scope{}); t.checkError(readErr) {
+				t.applyActivities(current.activities)
+				t.saveState(activityCursorKey, cursor)
+			}
+		})
+	}
+	return cmp.Or(err, current.incomplete)
+}
+
+// groupBySession omits the activities that change no session. That of an event.Egress is a decoy's claim.
+func groupBySession(activities []Activity) map[record.SessionID][]Activity {
 	bySession := make(map[record.SessionID][]Activity)
-	losses, hasNewLoss := proxyLosses{}, false
 	for _, activity := range activities {
-		counters.countActivity(activity)
-		switch details := activity.Event.(type) {
-		case event.Egress: // Its session is a decoy's claim, so it creates no row.
-		case event.ProxyLoss:
-			isNew := losses.addLoss(t, details)
-			hasNewLoss = hasNewLoss || isNew
+		switch activity.Event.(type) {
+		case event.Egress, event.ProxyLoss:
 		default:
 			bySession[activity.SessionID] = append(bySession[activity.SessionID], activity)
 		}
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(bySession), record.SessionID.Compare) {
+	return bySession
+}
+
+func (t *transaction) applyActivities(activities []Activity) {
+	postings, commands, counters := postingBuffer{}, commandBuffer{}, counterBuffer{}
+	losses, hasNewLoss := t.loadLosses(), false
+	for _, activity := range activities {
+		switch details := activity.Event.(type) {
+		case event.Egress:
+			counters.countActivity(activity, 1)
+		case event.ProxyLoss:
+			hasNewLoss = losses.addLoss(details, activity.Time) || hasNewLoss
+		}
+	}
+	bySession := groupBySession(activities)
+	// processed holds a session's earlier activities, if they have to be applied again.
+	applySession := func(id record.SessionID, processed []Activity, isReset bool) (needsReset bool) {
 		latest := slices.MaxFunc(bySession[id], func(a, b Activity) int { return a.Time.Compare(b.Time) })
 		t.updateSession(id, latest.Time, func(state *sessionState) {
+			if isReset {
+				t.resetSession(state, processed, counters)
+			}
+			added, previousStarts := slices.Concat(processed, bySession[id]), maps.Clone(state.EpochStarts)
+			if needsReset = state.addEpochs(added); needsReset {
+				state.EpochStarts = previousStarts
+				return
+			}
+			added = t.dropVoid(state, added, isReset)
+			for _, activity := range added {
+				counters.countActivity(activity, 1)
+			}
 			// A late commit changes an outcome that has already been counted.
 			counters.countHandoff(state, -1)
-			postings.addTerms(state.number, t.applyToSession(state, bySession[id], commands)...)
+			postings.addTerms(state.number, t.applyToSession(state, added, commands)...)
 			postings.addTerms(state.number, losses.applyToSession(t, state)...)
 			counters.countHandoff(state, 1)
 		})
+		return needsReset
+	}
+	var resetIDs []record.SessionID
+	for _, id := range slices.SortedFunc(maps.Keys(bySession), record.SessionID.Compare) {
+		if applySession(id, nil, false) {
+			resetIDs = append(resetIDs, id)
+		}
+	}
+	for group := range slices.Chunk(resetIDs, recoveryGroupSize) {
+		processed, err := t.readProcessed(group)
+		t.checkError(err)
+		processedBySession := groupBySession(processed)
+		for _, id := range group {
+			applySession(id, processedBySession[id], true)
+		}
 	}
 	postings.savePostings(t)
 	commands.saveCommands(t)
 	counters.saveCounters(t)
 	if hasNewLoss {
+		t.saveState(proxyLossesKey, losses)
 		losses.closeLostSessions(t)
 	}
 }
@@ -83,7 +134,7 @@ func indexMachineActivity(state *sessionState, activity event.Activity, commands
 		commands.addCommand(state.number, normalizeCommand(strings.Join(words, " ")))
 	case event.FileChange:
 		if details.SHA256 != "" {
-			return []term{newTerm(termFile, details.SHA256)}
+			return []term{newFileTerm(details.SHA256)}
 		}
 	}
 	return nil
@@ -91,15 +142,12 @@ func indexMachineActivity(state *sessionState, activity event.Activity, commands
 
 // applyToSession returns the terms that the session gains from activities.
 func (t *transaction) applyToSession(state *sessionState, activities []Activity, commands commandBuffer) (terms []term) {
-	var ownActivities []Activity // an agent's stream has no epochs
 	for _, activity := range activities {
 		if inside, isInside := activity.Event.(event.Activity); isInside {
 			terms = append(terms, indexMachineActivity(state, inside, commands)...)
-		} else {
-			ownActivities = append(ownActivities, activity)
+			continue
 		}
-	}
-	for _, activity := range t.applyEpoch(state, ownActivities) {
+		state.HighestSequence = max(state.HighestSequence, activity.Sequence)
 		if activity.Time.After(state.LastTime) {
 			state.LastTime = activity.Time
 		}

@@ -47,8 +47,8 @@ function createFigures(totals, nodes) {
   const formatShare = (count) => formatNumber(handoffCount ? Math.floor(1000 * count / handoffCount) / 10 : undefined, "%");
   return createElement("div", { class: "figures" },
     createFigure("Live sessions", formatNumber(nodes.reduce((sum, node) => sum + node.session_count, 0)), `${formatNumber(sessions)} in this period`),
-    createFigure("Handoffs committed", formatShare(handoffs_committed), `${handoffs_committed} of ${handoffCount} escalations`),
-    createFigure("Handoffs within 20 ms", formatShare(handoffs_within_20ms), `${handoffs_within_20ms} of ${handoffCount} escalations`),
+    createFigure("Handoffs committed", formatShare(handoffs_committed), `${handoffs_committed} of ${handoffCount} escalated sessions`),
+    createFigure("Handoffs within 20 ms", formatShare(handoffs_within_20ms), `${handoffs_within_20ms} of ${handoffCount} escalated sessions`),
     createFigure("Left after a handoff", formatNumber(handoff_departures), `${formatShare(handoff_departures)} within 2 s`),
     createFigure("Handoff stall, p99", formatNumber(totals.stall_p99_ms, " ms"), `median ${formatNumber(totals.stall_p50_ms, " ms")}`),
     createFigure("Votes", formatNumber(votes_clean + votes_giveaway + votes_fallback), `${formatNumber(votes_giveaway)} caught a giveaway`),

@@ -1,0 +1,69 @@
+package export
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/protocol/event"
+)
+
+// maxURLSize is the limit of common servers on a request line. A longer URL is omitted.
+const maxURLSize = 8192
+
+var (
+	urlStart = regexp.MustCompile(`\b(?i:https?|ftp|tftp)://[\w\[]`)
+	// unquotedURL ends at a shell's operators, and includes escaped characters.
+	unquotedURL = regexp.MustCompile(`^(?:[\w.~:/?#\[\]@!+,=%*^\x{80}-\x{10ffff}-]|&[\w.%\[\]-]+=|\\[&;()?=!#$])*`)
+)
+
+// FindURLs returns the URLs in a command or a sinkholed request. Bytes other than
+// printable ASCII are percent-encoded.
+func FindURLs(item index.FeedItem) (urls []string) {
+	text := item.Command
+	attempt, isEgress := item.Event.(event.Egress)
+	if isEgress {
+		text = attempt.Detail
+	}
+	for strings.Contains(text, "://") {
+		match := urlStart.FindStringIndex(text)
+		if match == nil {
+			break
+		}
+		url, size := text[match[0]:], len(text)-match[0]
+		if attempt.Protocol != "http" {
+			url, size = cutURL(text[:match[0]], url)
+		}
+		if text = text[match[0]+size:]; size <= maxURLSize {
+			urls = append(urls, encodeUnprintable(url))
+		}
+	}
+	return urls
+}
+
+// cutURL returns the URL at the start of text, which follows prefix in a command, and its length there.
+func cutURL(prefix, text string) (url string, size int) {
+	for _, quote := range []string{`\"`, `\'`, `"`, `'`} {
+		if !strings.HasSuffix(prefix, quote) {
+			continue
+		}
+		if quoted, _, isClosed := strings.Cut(text[:min(len(text), maxURLSize+len(quote))], quote); isClosed && !strings.ContainsAny(quoted, " \t\r\n") {
+			return quoted, len(quoted)
+		}
+	}
+	unquoted := unquotedURL.FindString(text)
+	return strings.ReplaceAll(unquoted, `\`, ""), len(unquoted)
+}
+
+func encodeUnprintable(url string) string {
+	var encoded []byte
+	for _, character := range []byte(url) {
+		if character <= ' ' || character > '~' {
+			encoded = fmt.Appendf(encoded, "%%%02X", character)
+		} else {
+			encoded = append(encoded, character)
+		}
+	}
+	return string(encoded)
+}

@@ -1,0 +1,34 @@
+package export
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/protocol/event"
+)
+
+func TestURLsAreFoundWhole(t *testing.T) {
+	for command, expected := range map[string][]string{
+		`wget 'http://a/b?k=1&os-type=x86' "http://a/invoice(1).sh";id`: {"http://a/b?k=1&os-type=x86", "http://a/invoice(1).sh"},
+		`curl http://a/b|sh;wget http://a/c;(ftp://a/d)&id`:             {"http://a/b", "http://a/c", "ftp://a/d"},
+		`sh -c "wget \"http://a/b;v=2\"" http://a/b\&c`:                 {"http://a/b;v=2", "http://a/b&c"},
+		`echo 'http://a/b; http://a/ü' ://`:                             {"http://a/b", "http://a/%C3%BC"},
+	} {
+		if actual := FindURLs(index.FeedItem{Activity: index.Activity{Command: command}}); !slices.Equal(actual, expected) {
+			t.Errorf("%s has %q, expected %q", command, actual, expected)
+		}
+	}
+}
+
+func TestSinkholedURLIsOneSTIXLiteral(t *testing.T) {
+	var bundle Bundle
+	var output strings.Builder
+	testenv.RequireNoError(t, bundle.AddItem(index.FeedItem{Activity: index.Activity{Event: event.Egress{Protocol: "http", Detail: `GET http://a/b;c('\)`}}}))
+	testenv.RequireNoError(t, bundle.WriteJSON(&output))
+	if expected := `"[url:value = 'http://a/b;c(\\'\\\\)']"`; !strings.Contains(output.String(), expected) {
+		t.Errorf("the bundle lacks %s:\n%s", expected, &output)
+	}
+}

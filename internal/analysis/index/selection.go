@@ -1,0 +1,94 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/capture/record"
+)
+
+// selectionGracePeriod is the time after a session's end in which a late record can make it match.
+const selectionGracePeriod = 4 * gapTimeout
+
+// selection identifies the sessions whose earlier activity a consumer with a filter has read.
+type selection struct {
+	// Horizon is a Unix time. Sessions that ended before it no longer start to match.
+	Horizon int64 `json:"horizon,omitempty"`
+	// EndTimes maps the other selected sessions to the Unix time of their end, or to 0.
+	// It is replaced, never modified.
+	EndTimes map[record.SessionID]int64 `json:"end_times,omitempty"`
+}
+
+// needsSelection reports whether a feed can select a session after it has passed its start.
+func (f Filter) needsSelection() bool {
+	isMutable := func(current condition) bool {
+		return !slices.Contains([]termKind{termProtocol, termSource, termTarget, termPort}, termKind(current.first[0]))
+	}
+	return f.matches == nil && !f.SkipsEarlierActivity && (len(f.commands)+len(f.wholeCommands) > 0 || slices.ContainsFunc(f.conditions, isMutable))
+}
+
+// getLogTime returns the time of the latest indexed activity, by the proxies' clocks.
+func (t *transaction) getLogTime() time.Time {
+	var seconds int64
+	t.scanRow(`SELECT coalesce(max(activity_time), 1) FROM blocks`, nil, &seconds)
+	return time.Unix(min(seconds, time.Now().Unix()), 0)
+}
+
+// addItems returns the sessions that are selected for the first time. selected is the subset
+// of items that filter selects.
+func (s *selection) addItems(t *transaction, filter Filter, items, selected []FeedItem) (newIDs []record.SessionID) {
+	endTimes := make(map[record.SessionID]int64, len(s.EndTimes))
+	maps.Copy(endTimes, s.EndTimes)
+	isNew := s.Horizon == 0
+	if isNew { // The consumer starts here for the sessions that already match.
+		s.Horizon = t.getLogTime().Unix()
+		filter.conditions = append(slices.Clone(filter.conditions), excludeTerm(termClosed, ""))
+		t.visitSessions(filter, func(state sessionState) { endTimes[state.ID] = 0 })
+	}
+	for _, item := range selected {
+		if _, isKnown := endTimes[item.SessionID]; !isKnown && (item.closeTime == 0 || item.closeTime >= s.Horizon) {
+			if endTimes[item.SessionID] = 0; !isNew {
+				newIDs = append(newIDs, item.SessionID)
+			}
+		}
+	}
+	for _, item := range items {
+		if _, isKnown := endTimes[item.SessionID]; isKnown {
+			endTimes[item.SessionID] = item.closeTime
+		}
+	}
+	s.EndTimes = endTimes
+	return newIDs
+}
+
+// advanceHorizon follows addItems for a page that has all activity up to readTime.
+func (s *selection) advanceHorizon(readTime time.Time) {
+	s.Horizon = max(s.Horizon, readTime.Add(-selectionGracePeriod).Unix())
+	maps.DeleteFunc(s.EndTimes, func(_ record.SessionID, endTime int64) bool { return endTime != 0 && endTime < s.Horizon })
+}
+
+// addEarlierItems adds the activity of the sessions ids that precedes page. cursor is that of its start.
+func (x *Index) addEarlierItems(ctx context.Context, page *FeedPage, cursor reader.Cursor, ids []record.SessionID) error {
+	activities, err := x.readProcessed(ctx, cursor, ids)
+	pageFiles := make(map[record.SessionID][]int)
+	for _, item := range page.Items {
+		if item.File != nil {
+			pageFiles[item.SessionID] = append(pageFiles[item.SessionID], item.File.Number)
+		}
+	}
+	return cmp.Or(err, x.runRead(ctx, func(t *transaction) {
+		for _, id := range ids {
+			files, _ := t.scanFiles(`SELECT position, file FROM files WHERE id = ? AND +position <= ?`, id[:], page.Next.FilePosition)
+			for _, file := range files {
+				if !slices.Contains(pageFiles[id], file.Number) {
+					activities = append(activities, Activity{SessionID: id, Time: file.Time, File: &file})
+				}
+			}
+		}
+		page.Items = append(t.describeActivities(activities), page.Items...)
+	}))
+}

@@ -1,0 +1,10 @@
+# analysis-12: STIX and the webhook published truncated URLs
+
+State: fixed
+
+Found by an independent tester (a model), as analysis-12. None of four valid URLs was exported.
+
+- **Cause:** A pattern for unquoted shell text was applied to everything.
+- **Fix:** A sinkholed request's URL is taken whole, and a quoted one up to its quote. STIX literals are escaped.
+- **Cost:** A URL above 8 KiB is omitted, and no longer cut at 2 KiB.
+- **Test:** `TestURLsAreFoundWhole`, `TestSinkholedURLIsOneSTIXLiteral`.
