@@ -40,12 +40,16 @@ func writeOnFirstNodes(t *testing.T) *capturetest.Cluster {
 	w := cluster.NewWriter("proxy")
 	openSession(w).writeExchanges(t, 5)
 	w.Close()
+	addInformedNode(t, cluster)
+	return cluster
+}
+
+func addInformedNode(t *testing.T, cluster *capturetest.Cluster) {
 	batchCount, third := cluster.Nodes[0].RequestStatus(transport.OperationStatus).BatchCount, cluster.AddNode("c")
 	testenv.WaitUntil(t, "the third node has saved all batches in its manifest", func() bool {
 		manifest, _ := store.LoadManifest(third.Volume)
 		return manifest.Expected.Len() == batchCount
 	})
-	return cluster
 }
 
 func TestLossOfBothCopiesIsReportedUntilAccepted(t *testing.T) {

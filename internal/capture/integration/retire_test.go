@@ -41,10 +41,11 @@ func TestRetirementsLeaveTwoWritableMachines(t *testing.T) {
 }
 
 func TestBatchesThatExpiredOnRemovedNodesAreNotLost(t *testing.T) {
-	cluster := writeOnFirstNodes(t)
+	cluster := startSealingCluster(t, "a", "b")
+	writeSealedSession(t, cluster)
+	addInformedNode(t, cluster)
 	cluster.AddNode("d").WaitForCatchUp()
 	retiring := cluster.Nodes[:2]
-	restartNodes(retiring...)
 	setStorage(config.Storage{Retention: time.Nanosecond}, retiring...)
 	waitForNoLocalSegments(t, retiring...)
 	for _, member := range retiring {
