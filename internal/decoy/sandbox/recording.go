@@ -22,6 +22,7 @@ func (s *Sandbox) StartRecording(destination audit.Destination) (*audit.Recorder
 	}
 	return audit.Start(audit.Options{
 		PID: s.process.Pid, BindTime: s.bindTime, InitialFiles: initialFiles, IsReplacement: s.isReplacement, Destination: destination,
+		GetRestoreTime: s.lateReplay.restoreTime.Load,
 		OpenUpperLayer: s.openUpperLayer, IsRunningScript: func() bool { return s.scriptCount.Load() > 0 },
 	})
 }

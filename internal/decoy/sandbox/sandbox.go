@@ -84,6 +84,7 @@ type Sandbox struct {
 	lastSession atomic.Pointer[session]
 	// scriptCount counts the calls of Run that are in progress.
 	scriptCount atomic.Int32
+	lateReplay  lateReplay
 	// Bind sets these for StartRecording.
 	isReplacement bool
 	bindTime      time.Time
@@ -243,6 +244,7 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 	}
 	request.Files = append(request.Files, hostKeys...)
 	s.bindTime, s.identityFiles, s.isReplacement = audit.GetFileClock(), request.Files, binding.IsReplacement
+	s.lateReplay.endTime.Store(0)
 	if !binding.BootTime.IsZero() {
 		request.BootTime = int(binding.BootTime.UnixNano())
 	}

@@ -156,6 +156,9 @@ func (s *session) closeAfterChannels() {
 }
 
 func (s *session) handleInput(input protocol.Message) error {
+	if err := s.sandbox.restoreFileTimes(input, s.binding.StartTime); err != nil {
+		return err
+	}
 	s.sandbox.interceptor.InspectInput(input)
 	current, exists := s.channels[input.Channel]
 	isOpen := exists && current.ctx.Err() == nil
@@ -186,6 +189,7 @@ func (s *session) handleInput(input protocol.Message) error {
 
 // send drops messages once the session has ended, and never leaves a gap.
 func (s *session) send(messages ...protocol.Message) {
+	s.sandbox.lateReplay.extendInterval()
 	for _, message := range messages {
 		if s.ctx.Err() != nil {
 			return

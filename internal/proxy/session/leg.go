@@ -216,7 +216,9 @@ func (m *Machine) sendInput(l *leg, input protocol.Message, isIsolated bool) {
 
 func (m *Machine) sendToLeg(l *leg, input protocol.Message) {
 	if l.verifier != nil {
+		fields := input.Fields
 		input = l.verifier.TranslateInput(input)
+		input.Fields = fields
 	}
 	l.unsentSize += input.Size()
 	m.effects.Send(l.id, input)

@@ -17,6 +17,9 @@ import (
 // byte for byte, so that the reply need not be buffered whole.
 const typedComparisonLimit = 1 << 20
 
+// reportedLag is the lag from which a follower is told when an input first ran, for the times of its files.
+const reportedLag = 500 * time.Millisecond
+
 var errFollowerEnded = errors.New("the decoy closed the connection during replay")
 
 // replayState is a follower's position in the transcript.
@@ -155,6 +158,9 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	}
 	m.trackInput(l, entry)
 	message = m.getReplayedInput(l, message)
+	if m.now-entry.Time > reportedLag {
+		protocol.SetOriginalTime(&message, entry.Time)
+	}
 	if l.tier == protocol.Full {
 		message.Flags |= m.getReplayFlags(l, message)
 	}

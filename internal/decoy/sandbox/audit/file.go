@@ -149,7 +149,7 @@ func (r *Recorder) scanTree(directory *os.File, prefix string, isFinal bool) {
 			return nil
 		}
 		file, err := root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOATIME|unix.O_NOCTTY, 0)
-		if err == nil && convertTime(getStatus(file).Ctime).UnixNano() > r.replayedTime.Load() {
+		if err == nil && convertTime(getStatus(file).Ctime).UnixNano() > r.getReplayedTime() {
 			r.recordFile(writtenFile{file, origin}, path.Join(prefix, name), isFinal)
 		}
 		file.Close()
@@ -209,4 +209,12 @@ func (r *Recorder) countLostFile() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.loss.FileCount++
+}
+
+// getReplayedTime includes the restoring of file times, which changes the change time.
+func (r *Recorder) getReplayedTime() int64 {
+	if r.options.IsReplacement {
+		return max(r.replayedTime.Load(), r.options.GetRestoreTime())
+	}
+	return r.replayedTime.Load()
 }

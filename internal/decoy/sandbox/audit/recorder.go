@@ -34,6 +34,8 @@ type Options struct {
 	InitialFiles map[string]string
 	// IsReplacement tells that another machine has reported the files of a replay.
 	IsReplacement bool
+	// GetRestoreTime returns the Unix time in nanoseconds at which replayed files last got their original times.
+	GetRestoreTime func() int64
 	// OpenUpperLayer returns the directory that holds the changes to the root.
 	OpenUpperLayer func() (*os.File, error)
 	// IsRunningScript reports whether the programs in the session of process 1 are the machine's own.

@@ -31,6 +31,7 @@ const (
 	codeAddProcesses
 	codeSetHostname
 	codeOpenUpperLayer
+	codeRestoreFileTimes
 )
 
 var requestConstructors = [...]func() Request{
@@ -49,6 +50,7 @@ var requestConstructors = [...]func() Request{
 	codeAddProcesses:     func() Request { return new(AddProcesses) },
 	codeSetHostname:      func() Request { return new(SetHostname) },
 	codeOpenUpperLayer:   func() Request { return new(OpenUpperLayer) },
+	codeRestoreFileTimes: func() Request { return new(RestoreFileTimes) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the
@@ -252,4 +254,12 @@ type Reply struct {
 
 func (r *Reply) listFields() []any {
 	return []any{&r.PID, &r.TerminalIndex, &r.SocketCount, &r.Account, &r.Text, &r.Error}
+}
+
+// RestoreFileTimes moves the file times from StartTime to EndTime back, so that StartTime
+// becomes OriginalStartTime and none exceeds OriginalEndTime. All are Unix nanoseconds.
+type RestoreFileTimes struct{ StartTime, EndTime, OriginalStartTime, OriginalEndTime int }
+
+func (r *RestoreFileTimes) listFields() (requestCode, []any) {
+	return codeRestoreFileTimes, []any{&r.StartTime, &r.EndTime, &r.OriginalStartTime, &r.OriginalEndTime}
 }

@@ -99,6 +99,8 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 	case *control.OpenUpperLayer:
 		reply.Descriptors = make([]int, 1)
 		reply.Descriptors[0], err = unix.FcntlInt(uintptr(g.root.upper), unix.F_DUPFD_CLOEXEC, 3)
+	case *control.RestoreFileTimes:
+		g.restoreFileTimes(request)
 	case *control.Bind:
 		err = g.bindIdentity(request)
 	case *control.EnsureAccount:
