@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -17,6 +18,9 @@ func main() {
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "decoybench:", err)
+		if errors.Is(err, cli.ErrInvalidRun) {
+			os.Exit(2)
+		}
 		os.Exit(1)
 	}
 }

@@ -18,11 +18,11 @@ import (
 
 const workloadPath = "testdata/promises.yaml"
 
-func buildBench(t *testing.T) string {
+func buildBench(t *testing.T, replacements ...labtest.Replacement) string {
 	t.Helper()
 	testenv.RequireRoot(t)
 	path := filepath.Join(t.TempDir(), "decoybench")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "decoysplice/cmd/decoybench").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", labtest.WriteOverlay(t, replacements), "-o", path, "decoysplice/cmd/decoybench").CombinedOutput(); err != nil {
 		t.Fatalf("build decoybench: %v\n%s", err, output)
 	}
 	return path
@@ -33,16 +33,28 @@ func buildBench(t *testing.T) string {
 func runBench(t *testing.T, bench string, arguments ...string) (report checker.Report, encoded []byte) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "report.json")
-	output, runErr := exec.Command(bench, append(arguments, "--report", path)...).CombinedOutput()
+	command := exec.Command(bench, append(arguments, "--report", path)...)
+	output, runErr := command.CombinedOutput()
 	t.Logf("%s", output)
 	if err := history.ReadJSON(path, &report); err != nil {
 		t.Fatalf("decoybench ended with %v and no report: %v", runErr, err)
 	}
-	if (runErr != nil) != (report.PromiseViolationCount > 0) {
-		t.Errorf("decoybench ended with %v after %d violations", runErr, report.PromiseViolationCount)
-	}
+	requireExitStatus(t, command, report)
 	encoded, _ = os.ReadFile(path)
 	return report, encoded
+}
+
+func requireExitStatus(t *testing.T, finished *exec.Cmd, report checker.Report) {
+	t.Helper()
+	expected := 0
+	if report.PromiseViolationCount > 0 {
+		expected = 1
+	} else if len(report.InvalidReasons) > 0 {
+		expected = 2
+	}
+	if actual := finished.ProcessState.ExitCode(); actual != expected {
+		t.Errorf("decoybench exited with %d after %d violations, expected %d", actual, report.PromiseViolationCount, expected)
+	}
 }
 
 func requireCleanReport(t *testing.T, report checker.Report) {
@@ -101,6 +113,14 @@ func TestBrokenBuildsFail(t *testing.T) {
 				File: "internal/proxy/session/replay.go",
 				Old:  "if divergence == nil {\n\t\tc.actual.dropMessages(",
 				New:  "if divergence = nil; divergence == nil {\n\t\tc.actual.dropMessages(",
+			},
+		},
+		"change an exit status": {
+			expectedPromise: checker.PromiseStream,
+			replacement: labtest.Replacement{
+				File: "internal/proxy/effects.go",
+				Old:  "Deliver(output protocol.Message) {",
+				New:  `Deliver(output protocol.Message) { if string(output.Data) == "0" && !output.Has(protocol.Stream) { output.Data = []byte("1") }`,
 			},
 		},
 		"duplicate a byte at the splice": {

@@ -24,10 +24,10 @@ func TestBenchmarkRunsWithoutRoot(t *testing.T) {
 		"run", filepath.Base(workloadPath), "--hold-timeout=30s", "--report=report.json")
 	command.Dir, command.Env = directory, append(os.Environ(), "HOME="+directory, "TMPDIR="+directory)
 	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: userID, Gid: userID}}
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("decoybench ended with %v:\n%s", err, output)
-	}
+	output, err := command.CombinedOutput()
+	t.Logf("decoybench ended with %v:\n%s", err, output)
 	var report checker.Report
 	testenv.RequireNoError(t, history.ReadJSON(filepath.Join(directory, "report.json"), &report))
+	requireExitStatus(t, command, report)
 	requireCleanReport(t, report)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -73,6 +74,8 @@ func (s *session) classifyError(err error) string {
 	case errors.Is(failure, os.ErrDeadlineExceeded):
 		return history.CauseTimeout
 	case failure != nil:
+		return history.CauseReset
+	case errors.Is(err, io.EOF) && s.wire.checkOpen() == nil: // the server closed an SSH channel
 		return history.CauseReset
 	default:
 		return history.CauseProtocol

@@ -68,6 +68,23 @@ func serveReplies(t *testing.T, replies []string) netip.AddrPort {
 	return address
 }
 
+// runFirstSession runs the first escalating session of the workload source against address.
+func runFirstSession(t *testing.T, source, protocolName string, address netip.AddrPort) (*workload.Workload, *history.Session) {
+	t.Helper()
+	w, err := workload.Parse("test", []byte(source), workload.Overrides{Scale: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	services := map[string][]history.Service{protocolName: {{Address: address}}}
+	generator := &Generator{
+		Workload:         w,
+		Manifest:         &history.Manifest{FirstSource: netip.MustParseAddr("127.0.0.1"), Services: services},
+		ReportEscalation: func(history.Flow, bool) {},
+		startTime:        time.Now(),
+	}
+	return w, runSession(t.Context(), generator, workload.NewPlanner(w).ListEscalating(workload.AllSessions)[0])
+}
+
 func TestSessionClassifiesWhatItObserves(t *testing.T) {
 	for expectedCause, replies := range map[string][]string{
 		"":                    {"250-first\r\n250 a.b", "252 a.b"},
@@ -81,18 +98,7 @@ func TestSessionClassifiesWhatItObserves(t *testing.T) {
 		if expectedCause == history.CauseTimeout {
 			source = strings.Replace(source, "60000", "1000", 1)
 		}
-		w, err := workload.Parse("mail", []byte(source), workload.Overrides{Scale: 1})
-		if err != nil {
-			t.Fatal(err)
-		}
-		services := map[string][]history.Service{workload.SMTP: {{Address: serveReplies(t, replies)}}}
-		generator := &Generator{
-			Workload:         w,
-			Manifest:         &history.Manifest{FirstSource: netip.MustParseAddr("127.0.0.1"), Services: services},
-			ReportEscalation: func(history.Flow, bool) {},
-			startTime:        time.Now(),
-		}
-		record := runSession(t.Context(), generator, workload.NewPlanner(w).ListEscalating(workload.AllSessions)[0])
+		w, record := runFirstSession(t, source, workload.SMTP, serveReplies(t, replies))
 		var failure history.Failure
 		if record.Failure != nil {
 			failure = *record.Failure

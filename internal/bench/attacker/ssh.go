@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net"
 	"strings"
@@ -48,11 +49,11 @@ func (c *sshClient) runAction(ctx context.Context, action workload.Action, comma
 	case step.Login != "":
 		return "", c.attemptLogin()
 	case step.Exec != "":
-		return c.runExchange(history.KindCommand, command, func() (string, error) { return c.executeCommand(command, "") })
+		return c.runCommand(command, command, "")
 	case step.Script != "":
 		// A decoy journals a script as its last line.
 		lastLine := command[strings.LastIndexByte(command, '\n')+1:]
-		return c.runExchange(history.KindCommand, lastLine, func() (string, error) { return c.executeCommand("bash", command+"\n") })
+		return c.runCommand(lastLine, "bash", command+"\n")
 	case step.Upload != nil:
 		return "", c.uploadFile(ctx, command, action.PayloadSize)
 	}
@@ -134,19 +135,26 @@ func (c *sshClient) checkHostKey(_ string, _ net.Addr, key ssh.PublicKey) error 
 	return nil
 }
 
-// openChannel opens a session channel. The returned Go channel is closed when
-// the server has closed it.
-func (c *sshClient) openChannel() (ssh.Channel, <-chan struct{}, error) {
+// openChannel opens a session channel. The returned Go channel gets its exit status,
+// or "" if there is none, when the server has closed it.
+func (c *sshClient) openChannel() (ssh.Channel, <-chan string, error) {
 	channel, requests, err := c.conn.OpenChannel("session", nil)
 	if _, isRefusal := errors.AsType[*ssh.OpenChannelError](err); isRefusal {
 		return nil, nil, flagError{cause: history.CauseRefused, error: err}
 	} else if err != nil {
 		return nil, nil, err
 	}
-	closed := make(chan struct{})
+	closed := make(chan string, 1)
 	go func() {
-		defer close(closed)
-		ssh.DiscardRequests(requests)
+		exitStatus := ""
+		for request := range requests {
+			var payload struct{ Status uint32 }
+			if request.Type == "exit-status" && ssh.Unmarshal(request.Payload, &payload) == nil {
+				exitStatus = fmt.Sprint(payload.Status)
+			}
+			_ = request.Reply(false, nil) // A failed connection shows in the next read.
+		}
+		closed <- exitStatus
 	}()
 	return channel, closed, nil
 }
@@ -159,7 +167,15 @@ func sendRequest(channel ssh.Channel, name string, payload []byte) error {
 	return err
 }
 
-func (c *sshClient) executeCommand(command, stdin string) (string, error) {
+// runCommand records an exchange whose command is label.
+func (c *sshClient) runCommand(label, command, stdin string) (string, error) {
+	var exitStatus string
+	output, err := c.runExchange(history.KindCommand, label, func() (string, error) { return c.executeCommand(command, stdin, &exitStatus) })
+	c.connection.Exchanges[len(c.connection.Exchanges)-1].ExitStatus = exitStatus
+	return output, err
+}
+
+func (c *sshClient) executeCommand(command, stdin string, exitStatus *string) (string, error) {
 	channel, closed, err := c.openChannel()
 	if err != nil {
 		return "", err
@@ -180,15 +196,16 @@ func (c *sshClient) executeCommand(command, stdin string) (string, error) {
 	if size, _ := io.CopyN(&output, io.MultiReader(channel, channel.Stderr()), maxReplySize); size == maxReplySize {
 		return "", newFlagError(history.CauseGenerator, "the reply exceeds %d bytes", maxReplySize)
 	}
-	<-closed
+	*exitStatus = <-closed
 	return output.String(), c.wire.checkOpen()
 }
 
 func (c *sshClient) uploadFile(ctx context.Context, path string, size int64) error {
 	var files *sftp.Client
+	checksum := crc32.NewIEEE()
 	if _, err := c.runExchange(history.KindTransfer, "", func() (_ string, err error) {
 		if files, err = c.startSFTP(); err == nil {
-			err = c.writeFile(files, path, newPayloadReader(ctx, c.session, size))
+			err = c.writeFile(files, path, io.TeeReader(newPayloadReader(ctx, c.session, size), checksum))
 		}
 		if err != nil && !errors.Is(err, errRunEnded) && c.wire.checkOpen() == nil {
 			return "", flagError{cause: history.CauseRefused, error: err}
@@ -197,7 +214,8 @@ func (c *sshClient) uploadFile(ctx context.Context, path string, size int64) err
 	}); err != nil {
 		return err
 	}
-	c.connection.Exchanges[len(c.connection.Exchanges)-1].PayloadSize = size
+	transfer := &c.connection.Exchanges[len(c.connection.Exchanges)-1]
+	transfer.PayloadSize, transfer.PayloadChecksum = size, checksum.Sum32()
 	// Closing the channel is a round trip of its own, after the transfer's reply.
 	_, err := c.runExchange(history.KindSetup, "", func() (string, error) {
 		c.wire.pinNextWrite()

@@ -57,9 +57,6 @@ func (t *terminal) readUntil(isComplete func(output []byte) bool) (string, error
 	for !isComplete(output) {
 		count, err := t.channel.Read(buffer)
 		if err != nil {
-			if t.wire.checkOpen() == nil {
-				err = newFlagError(history.CauseReset, "the server closed the terminal")
-			}
 			return string(output), fmt.Errorf("after output %.200q: %w", output, err)
 		}
 		t.wire.markFirstByte()

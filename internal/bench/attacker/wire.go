@@ -195,5 +195,10 @@ func describeTraits(info *unix.TCPInfo) string {
 	// unix.TCPInfo omits the bit field after tcpi_options, whose low four bits
 	// are tcpi_snd_wscale.
 	windowScale := *(*uint8)(unsafe.Add(unsafe.Pointer(&info.Options), 1)) & 0xf
-	return fmt.Sprintf("options=%#x mss=%d window_scale=%d", info.Options, info.Snd_mss, windowScale)
+	// Linux limits tcpi_snd_mss to half of the largest window, which the greeting can raise.
+	mss := fmt.Sprint(info.Snd_mss)
+	if 2*info.Snd_mss+1 >= info.Snd_wnd {
+		mss = "window-limited"
+	}
+	return fmt.Sprintf("options=%#x mss=%s window_scale=%d", info.Options, mss, windowScale)
 }

@@ -115,6 +115,7 @@ func (c *checker) checkSession(s *session) {
 		c.checkDurability(t)
 		c.checkOwnership(t)
 		c.checkState(t)
+		c.checkLiveness(t)
 		c.checkVotes(t)
 		c.checkTraits(t)
 		c.checkContents(t)

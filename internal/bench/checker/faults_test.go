@@ -129,6 +129,8 @@ func TestUploadIsRequiredFromItsLastOwnerOn(t *testing.T) {
 	}
 	runVerdictTests(t, []verdictTest{
 		{name: "the replaced primary lacks it", edit: addUpload("b", "full"), expectedRate: 1},
+		{name: "the full machine has other bytes", expectedCause: "without a matching replay", expectedViolationCount: 1, expectedFalseHandoffCount: 1,
+			edit: func(f *fixture) { addUpload("b", "full")(f); f.legs["full"].Uploads[0].Checksum++ }},
 		{name: "the acknowledging primary lacks it", edit: addUpload("a", "full"), expectedCause: "without a matching replay", expectedViolationCount: 1},
 	})
 }

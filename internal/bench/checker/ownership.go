@@ -153,6 +153,8 @@ func (t *trace) findDivergence(l *leg, commandCount int) string {
 			return fmt.Sprintf("command %d is %.80q, but it received %.80q", index+1, sent.Command, l.Commands[index].Text)
 		case !state.matchReplay(t.commands[:index+1], l.Commands[index].Output):
 			return describeDifference(sent, l.Commands[index].Output)
+		case l.compareExitStatus(sent) != "":
+			return l.compareExitStatus(sent)
 		}
 	}
 	return ""
@@ -169,9 +171,11 @@ func (t *trace) findMissingUpload(l *leg, ownerIndex int) string {
 		if exchange.PayloadSize == 0 || t.log.countOwnersAt(&exchange) > ownerIndex+1 || l.isTruncatedAt(commandCount) {
 			continue
 		}
-		index := slices.IndexFunc(uploads, func(upload history.Upload) bool { return upload.Size >= exchange.PayloadSize })
+		index := slices.IndexFunc(uploads, func(upload history.Upload) bool {
+			return upload.Size >= exchange.PayloadSize && upload.Checksum == exchange.PayloadChecksum
+		})
 		if index < 0 {
-			return fmt.Sprintf("it never received an upload of %d bytes", exchange.PayloadSize)
+			return fmt.Sprintf("it never received an upload of %d bytes with the checksum %08x", exchange.PayloadSize, exchange.PayloadChecksum)
 		}
 		uploads = uploads[index+1:]
 	}
@@ -191,11 +195,22 @@ func (c *checker) checkReply(t *trace, command *command, owner *leg) bool {
 			command.Command, owner.Decoy, owner.Commands[command.index].Text)
 	case !t.matchReply(command, owner):
 		c.addViolation(t, PromiseStream, "a reply differs from the owning decoy's", "decoy %s: %s", owner.Decoy, describeDifference(command, owner.Commands[command.index].Output))
+	case owner.compareExitStatus(command) != "":
+		c.addViolation(t, PromiseStream, "an exit status differs from the owning decoy's", "decoy %s: %s", owner.Decoy, owner.compareExitStatus(command))
 	default:
 		owner.comparison.matchedCount = max(owner.comparison.matchedCount, command.index+1)
 		return true
 	}
 	return false
+}
+
+// compareExitStatus describes how the exit status of sent differs on l, or returns "".
+// A line in a terminal has none.
+func (l *leg) compareExitStatus(sent *command) string {
+	if actual := l.Commands[sent.index].ExitStatus; sent.step.Shell == "" && actual != sent.ExitStatus {
+		return fmt.Sprintf("for %.80q the client saw the exit status %q and the decoy sent %q", sent.Command, sent.ExitStatus, actual)
+	}
+	return ""
 }
 
 // matchReply compares the reply to command with owner's. In a split reply, the

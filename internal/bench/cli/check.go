@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -10,6 +11,9 @@ import (
 	"decoysplice/internal/bench/checker"
 	"decoysplice/internal/bench/history"
 )
+
+// ErrInvalidRun is the result of a run that broke no promise, but does not count.
+var ErrInvalidRun = errors.New("the run is invalid")
 
 // checkFlags holds the flags of the checker.
 type checkFlags struct {
@@ -46,6 +50,9 @@ func (c *checkFlags) checkRun(root string, output io.Writer) error {
 	}
 	if names := report.ListGrowingResources(); err == nil && len(names) > 0 {
 		err = fmt.Errorf("the resources %q grow", names)
+	}
+	if err == nil && len(report.InvalidReasons) > 0 {
+		err = ErrInvalidRun
 	}
 	return err
 }

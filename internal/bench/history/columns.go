@@ -38,6 +38,7 @@ var commandColumns = []column[Command]{
 	newNumberColumn(func(row *Command) *time.Duration { return &row.InputTime }, TimeResolution, relative),
 	newNumberColumn(func(row *Command) *time.Duration { return &row.ServiceTime }, TimeResolution, absolute),
 	newNumberColumn(func(row *Command) *time.Duration { return &row.InjectedDelay }, TimeResolution, absolute),
+	makeOptional(newTextColumn(func(row *Command) *string { return &row.ExitStatus })),
 }
 
 var wireColumns = []column[WireRecord]{

@@ -30,8 +30,10 @@ type LastLine struct {
 type Command struct {
 	Text string
 	// Output has the form of Exchange.Output.
-	Output    string
-	InputTime time.Duration
+	Output string
+	// ExitStatus is that of an SSH command, in decimal.
+	ExitStatus string
+	InputTime  time.Duration
 	// ServiceTime is at least TimeResolution, or zero if the reply did not complete.
 	ServiceTime time.Duration
 	// InjectedDelay is a part of ServiceTime, and is set even if that is zero.
@@ -42,6 +44,8 @@ type Command struct {
 type Upload struct {
 	// Size includes the packet headers.
 	Size int64
+	// Checksum is the CRC-32 (IEEE) of the written data.
+	Checksum uint32
 	// ServiceTime is that of the last packet.
 	ServiceTime time.Duration
 }

@@ -102,8 +102,11 @@ type Exchange struct {
 	// after the echo including the prompt, reply lines, the non-empty cells and
 	// messages of an SQL result separated by LF, or a PDU in hexadecimal.
 	Output string
-	// PayloadSize is the length of a completed upload.
-	PayloadSize int64
+	// ExitStatus is that of an SSH command, in decimal.
+	ExitStatus string
+	// PayloadSize and PayloadChecksum (CRC-32, IEEE) describe a completed upload.
+	PayloadSize     int64
+	PayloadChecksum uint32
 	// IsUnexpected reports that the step's expect pattern did not match.
 	IsUnexpected bool
 	// SendTime is when the last input byte was written.

@@ -80,12 +80,15 @@ func (l *openLeg) addExchange(exchange *journal.Exchange, inputTime time.Duratio
 	if len(l.Uploads) > 0 && exchange.Channel == l.uploadChannel && exchange.ServiceTime > 0 {
 		upload := &l.Uploads[len(l.Uploads)-1]
 		upload.Size += int64(exchange.InputSize)
-		upload.ServiceTime = exchange.ServiceTime
+		upload.ServiceTime, upload.Checksum = exchange.ServiceTime, cmp.Or(exchange.UploadChecksum, upload.Checksum)
 	}
 	if !exchange.IsCommand || strings.HasPrefix(exchange.Command, sftpCommandPrefix) {
 		return false
 	}
-	command := history.Command{Text: exchange.Command, Output: joinReply(l.protocol, exchange.Reply), InputTime: inputTime, InjectedDelay: exchange.InjectedDelay}
+	command := history.Command{
+		Text: exchange.Command, Output: joinReply(l.protocol, exchange.Reply), ExitStatus: exchange.ExitStatus,
+		InputTime: inputTime, InjectedDelay: exchange.InjectedDelay,
+	}
 	if exchange.ServiceTime > 0 {
 		command.ServiceTime = max(exchange.ServiceTime, history.TimeResolution)
 	}

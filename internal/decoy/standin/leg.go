@@ -2,6 +2,8 @@ package standin
 
 import (
 	"bytes"
+	"cmp"
+	"hash/crc32"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"decoysplice/internal/base/hrtimer"
 	"decoysplice/internal/decoy/standin/journal"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 )
 
 // Preparer is a connection that acquires its resources at an input. That time is
@@ -35,6 +38,8 @@ type leg struct {
 	// channels holds the open exchanges, oldest first. The backpressure of conn
 	// bounds their number.
 	channels map[uint32][]*exchange
+	// uploadChecksums is keyed by channel. It is nil unless the protocol is SSH.
+	uploadChecksums map[uint32]uint32
 }
 
 type exchange struct {
@@ -92,7 +97,7 @@ func (l *leg) recordInput(input protocol.Message) time.Duration {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	open := l.channels[input.Channel]
+	open, uploadChecksum := l.channels[input.Channel], l.updateUploadChecksum(input)
 	canJoin := len(open) > 0 && !open[len(open)-1].isGreeting
 	if input.Has(protocol.Continue) && !canJoin {
 		return 0
@@ -102,7 +107,7 @@ func (l *leg) recordInput(input protocol.Message) time.Duration {
 		l.channels[input.Channel] = open
 	}
 	current := open[len(open)-1]
-	current.InputSize += len(input.Data)
+	current.InputSize, current.UploadChecksum = current.InputSize+len(input.Data), cmp.Or(uploadChecksum, current.UploadChecksum)
 	// Input that trails a command, such as the end of stdin, queues behind the
 	// injected delay and must not restart the service time.
 	if !current.IsCommand {
@@ -116,6 +121,21 @@ func (l *leg) recordInput(input protocol.Message) time.Duration {
 	}
 	current.IsCommand, current.Command = true, input.Command
 	return l.drawInjections(current)
+}
+
+// updateUploadChecksum returns 0 unless input is an SFTP write that is journaled.
+func (l *leg) updateUploadChecksum(input protocol.Message) uint32 {
+	switch {
+	case l.uploadChecksums == nil || l.journal == nil:
+	case input.Kind == shell.KindClose:
+		delete(l.uploadChecksums, input.Channel)
+	case input.Kind == shell.KindSFTP:
+		if operation := shell.ParseSFTPOperation(input.Data); operation.Action == shell.SFTPWrite {
+			l.uploadChecksums[input.Channel] = crc32.Update(l.uploadChecksums[input.Channel], crc32.IEEETable, operation.Data)
+			return l.uploadChecksums[input.Channel]
+		}
+	}
+	return 0
 }
 
 func (l *leg) drawInjections(command *exchange) (delay time.Duration) {
@@ -145,6 +165,9 @@ func (l *leg) Read() (protocol.Message, error) {
 		return output, nil
 	}
 	oldest := open[0]
+	if isSSH := l.uploadChecksums != nil; isSSH && output.Kind == shell.KindExitStatus {
+		oldest.ExitStatus = string(output.Data)
+	}
 	if output.Kind != protocol.KindNone && !output.Has(protocol.Opaque) {
 		output = oldest.recordOutput(l.codec, output)
 	}

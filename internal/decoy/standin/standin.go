@@ -102,6 +102,9 @@ func (s *StandIn) Wrap(conn protocol.Conn, target Decoy, binding protocol.Bindin
 		channels:  map[uint32][]*exchange{0: {{isGreeting: true}}},
 		closed:    make(chan struct{}),
 	}
+	if binding.Protocol == "ssh" {
+		wrapped.uploadChecksums = map[uint32]uint32{}
+	}
 	for _, injection := range s.injections {
 		if injection.appliesTo(target) {
 			wrapped.injections = append(wrapped.injections, injection)

@@ -75,6 +75,11 @@ type Exchange struct {
 	// Reply holds the reply's text values, after injection and without terminal
 	// echo. The pieces of a byte stream are one value.
 	Reply []Text `json:"reply,omitempty"`
+	// ExitStatus is that of an SSH command, in decimal.
+	ExitStatus string `json:"exit_status,omitempty"`
+	// UploadChecksum is set for an SFTP write. It is the CRC-32 (IEEE) of the data
+	// of the channel's writes up to this one.
+	UploadChecksum uint32 `json:"upload_checksum,omitempty"`
 }
 
 // Text is one text value of a reply.

@@ -1,0 +1,11 @@
+package checker
+
+import "testing"
+
+func TestExitStatusesAreCompared(t *testing.T) {
+	runVerdictTests(t, []verdictTest{
+		{name: "the owner's", edit: func(f *fixture) { f.exchanges[triggerIndex].ExitStatus = "1" }, expectedCause: "exit status differs", expectedViolationCount: 1},
+		{name: "a replayed one", edit: func(f *fixture) { f.legs["full"].Commands[pidIndex].ExitStatus = "1" },
+			expectedCause: "without a matching replay", expectedViolationCount: 1, expectedFalseHandoffCount: 1},
+	})
+}
