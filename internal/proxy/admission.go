@@ -36,7 +36,8 @@ type admission struct {
 }
 
 // admitOccupant counts added, unless it exceeds a limit and no connection yields to it.
-func (a *admission) admitOccupant(added occupant, limits config.Sessions) error {
+// None does without mayEvict.
+func (a *admission) admitOccupant(added occupant, limits config.Sessions, mayEvict bool) error {
 	source := added.getSourceKey()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -45,7 +46,7 @@ func (a *admission) admitOccupant(added occupant, limits config.Sessions) error 
 	}
 	if len(a.occupants) >= limits.ConnectionLimit {
 		victim := a.findVictimLocked(source, limits.ConnectionLimit)
-		if victim == nil {
+		if victim == nil || !mayEvict {
 			return fmt.Errorf("connection_limit of %d reached", limits.ConnectionLimit)
 		}
 		a.removeLocked(victim)
@@ -103,7 +104,7 @@ func (c *connection) admitConnection() (cause string, err error) {
 	if err := c.server.intake.waitForTurn(c.socket.ctx, c.getSourceKey()); err != nil {
 		return "overload", err
 	}
-	return "limit", c.server.admission.admitOccupant(c, c.settings.deployment.Sessions)
+	return "limit", c.server.admission.admitOccupant(c, c.settings.deployment.Sessions, true)
 }
 
 func (c *connection) getSourceKey() netip.Addr {

@@ -29,7 +29,7 @@ func (s *server) adoptSession(ownerName string, stored *replica, switchAddress n
 	if err != nil {
 		return errors.Join(err, stored.transcript.Close())
 	}
-	r, err := s.restoreSession(&state, stored.transcript, switchAddress)
+	r, err := s.restoreSession(&state, stored.transcript, switchAddress, false) // Without room, it can stay with its owner.
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func releaseLeases(legs []resumedLeg) {
 
 // restoreSession returns a frozen session, which has had no effect outside the
 // process. It takes charge of history, even after an error.
-func (s *server) restoreSession(state *checkpoint, history *transcript.Transcript, switchAddress netip.AddrPort) (*relay, error) {
+func (s *server) restoreSession(state *checkpoint, history *transcript.Transcript, switchAddress netip.AddrPort, mayEvict bool) (*relay, error) {
 	c, err := s.restoreConnection(state, switchAddress)
 	if err != nil {
 		return nil, errors.Join(err, history.Close())
@@ -74,7 +74,7 @@ func (s *server) restoreSession(state *checkpoint, history *transcript.Transcrip
 	}
 	var restored conversation
 	externals := r.listExternals()
-	err = errors.Join(snapshot.Decode(state.conversation, &restored, externals...), s.admission.admitOccupant(c, c.settings.deployment.Sessions))
+	err = errors.Join(snapshot.Decode(state.conversation, &restored, externals...), s.admission.admitOccupant(c, c.settings.deployment.Sessions, mayEvict))
 	if err == nil {
 		err = snapshot.Decode(state.attacker, &r.attacker, externals...)
 	}

@@ -9,7 +9,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +38,8 @@ const (
 	transcriptChunkSize = 1 << 20
 )
 
+var errUnmovable = errors.New("the protocol's state cannot move")
+
 // migrateSessions moves sessions to other proxies while this one is drained or
 // overloaded, until ctx ends.
 func (s *server) migrateSessions(ctx context.Context) {
@@ -49,33 +51,59 @@ func (s *server) migrateSessions(ctx context.Context) {
 		if quota > 0 && !isDrained {
 			warnings.Do(func() { slog.Warn("moving sessions to other proxies because of overload") })
 		}
-		var failure atomic.Pointer[error]
+		if quota == 0 {
+			continue
+		}
+		unmovableErr, err := s.migrateRelays(ctx, s.listMigrationCandidates(isDrained), quota)
+		if err != nil {
+			slog.Warn("a session stays on this proxy for now", "cause", err)
+			sleep.For(ctx, drainRetryInterval)
+		} else if unmovableErr != nil && isDrained {
+			warnings.Do(func() { slog.Warn("a session stays on this proxy", "cause", unmovableErr) })
+		}
+	}
+}
+
+// listMigrationCandidates has a random order, so that no session is always tried first.
+func (s *server) listMigrationCandidates(isDrained bool) (candidates []*relay) {
+	for _, value := range s.relays.Range {
+		// A database session must stay where its cancel requests arrive.
+		if r := value.(*relay); isDrained || !flowtable.HashesAddressesOnly(r.binding.Protocol) {
+			candidates = append(candidates, r)
+		}
+	}
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	return candidates
+}
+
+// migrateRelays moves up to quota of candidates. One that cannot move because of its
+// own state does not count. failure is that of a successor or switch.
+func (s *server) migrateRelays(ctx context.Context, candidates []*relay, quota int) (unmovableErr, failure error) {
+	var mutex sync.Mutex
+	for quota > 0 && len(candidates) > 0 && failure == nil {
+		count := min(quota, len(candidates))
+		quota -= count
 		var migrations errgroup.Group
 		migrations.SetLimit(rpc.ConnectionLimit)
-		for _, value := range s.relays.Range {
-			r := value.(*relay)
-			if quota == 0 {
-				break
-			}
-			// A database session must stay where its cancel requests arrive.
-			if !isDrained && flowtable.HashesAddressesOnly(r.binding.Protocol) {
-				continue
-			}
-			quota--
+		for _, r := range candidates[:count] {
 			migrations.Go(func() error {
 				err := r.migrateSession(ctx)
-				if err != nil && !errors.Is(err, snapshot.ErrBusy) && !errors.Is(err, gate.ErrClosing) {
-					failure.Store(&err)
+				mutex.Lock()
+				defer mutex.Unlock()
+				switch {
+				case errors.Is(err, snapshot.ErrBusy), errors.Is(err, gate.ErrClosing):
+				case errors.Is(err, errUnmovable):
+					unmovableErr = err
+				default:
+					return err
 				}
+				quota++
 				return nil
 			})
 		}
-		_ = migrations.Wait() // No goroutine returns an error.
-		if err := failure.Load(); err != nil {
-			slog.Warn("a session stays on this proxy for now", "cause", *err)
-			sleep.For(ctx, drainRetryInterval)
-		}
+		candidates, failure = candidates[count:], migrations.Wait()
 	}
+	return unmovableErr, failure
 }
 
 // migration is one attempt to move a session. It is decided by the first claim
@@ -235,7 +263,7 @@ func (m *migration) buildLastBatch() (batch replicaBatch, lastSequence uint64, e
 	}
 	// An adapter that is busy shows here, before the legs are touched.
 	if _, err := snapshot.Encode(&m.attacker, m.listExternals()...); err != nil {
-		return batch, 0, err
+		return batch, 0, fmt.Errorf("%w: %w", errUnmovable, err)
 	}
 	m.owner.epoch++
 	m.legs, err = m.suspendLegsLocked()

@@ -168,7 +168,7 @@ func (t *takeover) restoreReplicas(ctx context.Context, replicas []*replica) {
 				return errors.Join(err, stored.transcript.Close())
 			}
 			state.epoch += takeoverEpochStep
-			r, err := t.restoreSession(state, stored.transcript, t.switchAddress)
+			r, err := t.restoreSession(state, stored.transcript, t.switchAddress, true)
 			if err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()

@@ -6,7 +6,7 @@ The project had recorded that `TestBrokenBuildsFail` skips its workload on a sta
 
 | Cause | Fix |
 |---|---|
-| A run's clock started before its workers were ready | They get the start time on their standard input |
+| A run's clock started before its workers were ready | They get the start time on their standard input. `TestRunStartsAfterSlowWorkersAreReady` delays them |
 | Tests identified a session by a source port that the kernel can repeat | Ports come from a counter |
 | tshark chose a dissector by the source port | Port 25 is dissected as echo |
 | The shortcut outlives a killed agent, so the old primary could answer | The test waits for the commit |

@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -169,9 +170,15 @@ func TestOverloadedProxyGivesItsSessionsAway(t *testing.T) {
 			if true { return status }`})
 	c := startCluster(t, "smtp", lab.Options{Binary: binary, ProxyCount: 4})
 	clients := c.startSessions(60, sender, trigger)["proxy-1"]
+	// Sessions with a CBC suite cannot move, and must not keep the others.
+	unmovable := c.startSessions(60, exchange{"STARTTLS", "220 2.0.0 Ready to start TLS"})["proxy-1"]
+	for _, staying := range unmovable {
+		secured := tls.Client(staying.Conn, &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA}})
+		testenv.RequireNoError(t, secured.Handshake())
+	}
 	testenv.RequireNoError(t, os.WriteFile(c.getCrashPointPath("proxy-1"), nil, 0o600))
 	stopLoad := keepBusy(t, clients, 100*time.Millisecond)
-	testenv.WaitUntil(t, "the proxy has no session", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
+	testenv.WaitUntil(t, "the proxy has no movable session", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == len(unmovable) })
 	if count := stopLoad(); count > 0 || len(clients) == 0 {
 		t.Fatalf("%d of %d sessions were disconnected", count, len(clients))
 	}
