@@ -51,7 +51,10 @@ func (d *attachmentDecoder) addData(data []byte) {
 
 func (d *attachmentDecoder) addLine(line []byte) {
 	text := string(bytes.TrimRight(line, " \t\r\n"))
-	depth := slices.IndexFunc(d.delimiters, func(delimiter string) bool { return text == delimiter || text == delimiter+"--" })
+	depth := slices.IndexFunc(d.delimiters, func(delimiter string) bool {
+		suffix, hasPrefix := strings.CutPrefix(text, delimiter)
+		return hasPrefix && (suffix == "" || suffix == "--")
+	})
 	switch {
 	case depth >= 0:
 		d.finishPart(true)

@@ -59,3 +59,15 @@ cut`, "\n", "\r\n")
 		}
 	}
 }
+
+func TestCostOfALineIsIndependentOfTheBoundaries(t *testing.T) {
+	var decoder attachmentDecoder
+	for depth := range 40 {
+		boundary := fmt.Sprint(strings.Repeat("b", 50_000), depth)
+		decoder.addData([]byte("Content-Type: multipart/mixed; boundary=" + boundary + "\r\n\r\n--" + boundary + "\r\n"))
+	}
+	line := []byte("\r\n")
+	if count := testing.AllocsPerRun(100, func() { decoder.addData(line) }); count > 1 || len(decoder.delimiters) != 40 {
+		t.Errorf("an empty line within %d multiparts takes %.0f allocations, expected at most 1 within 40", len(decoder.delimiters), count)
+	}
+}

@@ -36,7 +36,7 @@ func (s Session) ReadRecords(ctx context.Context, visit func(reader.Entry) error
 
 // Entry is a record with the attacker's bytes that no other record shows.
 type Entry struct {
-	// Entry has only a Time if Unparsed follows the session's last record.
+	// Entry has only a Time if Unparsed is one piece of much data, or follows the session's last record.
 	reader.Entry
 	// Unparsed holds the decrypted bytes before this record that are in no input and
 	// no login: another protocol's request, an unfinished line, or ignored data.
@@ -47,23 +47,30 @@ type Entry struct {
 
 // ReadEntries is ReadRecords with the bytes that only wire records hold.
 func (s Session) ReadEntries(ctx context.Context, visit func(Entry) error) error {
+	var piece Entry
+	var visitErr error
+	visitPiece := func(unparsed []byte) error {
+		if piece.Unparsed = unparsed; visitErr == nil && len(unparsed) > 0 {
+			visitErr = cmp.Or(visit(piece), ctx.Err())
+		}
+		return visitErr
+	}
 	var finder unparsedFinder = &cleartextFinder{protocolName: s.Protocol}
 	if s.isSSH() {
-		finder = newSSHFinder()
+		finder = newSSHFinder(visitPiece)
 	}
-	var last Entry
-	var visitErr error
 	err := s.ReadRecords(ctx, func(stored reader.Entry) error {
 		entry := Entry{Entry: stored}
-		addUnparsed(finder, &entry)
-		last.Time, visitErr = stored.Time, visit(entry)
+		piece.Time = stored.Time
+		if addUnparsed(finder, &entry); visitErr == nil {
+			visitErr = visit(entry)
+		}
 		return visitErr
 	})
-	last.Unparsed = finder.takeRest()
-	if visitErr != nil || len(last.Unparsed) == 0 {
+	if visitErr != nil {
 		return err
 	}
-	return cmp.Or(visit(last), err)
+	return cmp.Or(visitPiece(finder.takeRest()), err)
 }
 
 // DescribeGap is empty unless records are missing before the entry.

@@ -18,6 +18,9 @@ const maxChannelStreamCount = 256
 // channel data that reached no program.
 type sshFinder struct {
 	decrypter *ssh.InputDecrypter
+	// visitExcess takes unparsed data as soon as it exceeds maxUnmatchedSize, because a
+	// few compressed packets can hold any amount. After an error, no more is decrypted.
+	visitExcess func(unparsed []byte) error
 	// cleartext holds the wire bytes until there are keys.
 	cleartext          []byte
 	hasClient, hasKeys bool
@@ -36,7 +39,9 @@ type channelStream struct {
 	channel *uint32
 }
 
-func newSSHFinder() *sshFinder { return &sshFinder{decrypter: ssh.NewInputDecrypter()} }
+func newSSHFinder(visitExcess func([]byte) error) *sshFinder {
+	return &sshFinder{decrypter: ssh.NewInputDecrypter(), visitExcess: visitExcess}
+}
 
 func (f *sshFinder) addWire(data []byte) []byte {
 	if !f.hasKeys && len(f.cleartext) < maxUnmatchedSize {
@@ -49,7 +54,7 @@ func (f *sshFinder) addWire(data []byte) []byte {
 	for hasPacket := true; hasPacket && f.decrypter.GetBufferedSize() > maxUnmatchedSize; {
 		hasPacket = f.decryptPacket()
 	}
-	return f.takeExcess()
+	return nil
 }
 
 func (f *sshFinder) addEvent(details event.Event) []byte {
@@ -69,16 +74,15 @@ func (f *sshFinder) addInput(input protocol.Message) (unparsed []byte, isRewritt
 			if (stream.channel == nil || *stream.channel == input.Channel) && stream.HasPrefix(input.Data) {
 				stream.MatchMessage(input.Data)
 				stream.channel, f.unmatchedSize = &input.Channel, f.unmatchedSize-len(input.Data)
-				return unparsed, false
+				return nil, false
 			}
 		}
-		unparsed = append(unparsed, f.takeExcess()...)
 	}
-	return unparsed, false
+	return nil, false
 }
 
 func (f *sshFinder) decryptPacket() (hasPacket bool) {
-	if f.hasFailed {
+	if f.flushExcess(); f.hasFailed {
 		return false
 	}
 	payload, err := f.decrypter.ReadPayload()
@@ -116,11 +120,10 @@ func (f *sshFinder) appendData(stream *channelStream, data []byte) {
 	f.unmatchedSize += len(data)
 }
 
-func (f *sshFinder) takeExcess() []byte {
-	if f.unmatchedSize <= maxUnmatchedSize && len(f.streams) <= maxChannelStreamCount {
-		return nil
+func (f *sshFinder) flushExcess() {
+	if f.unmatchedSize > maxUnmatchedSize || len(f.streams) > maxChannelStreamCount {
+		f.hasFailed = f.visitExcess(f.takeStreams()) != nil || f.hasFailed
 	}
-	return f.takeStreams()
 }
 
 func (f *sshFinder) takeStreams() (unparsed []byte) {
