@@ -127,7 +127,7 @@ func (m *Machine) advanceFailover() {
 	switch hasReplacement := m.findRole(roleReplacement) != nil; {
 	case m.now >= f.deadline || !mayOpen && !hasReplacement:
 		m.beginClose(f.cause)
-	case !mayOpen:
+	case !mayOpen, m.escalateAfterCrashes():
 	case hasReplacement:
 		m.applyProgressRule(&f.contest, roleReplacement, true)
 	case m.now < f.retry.nextTime:
