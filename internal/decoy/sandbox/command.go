@@ -3,7 +3,6 @@ package sandbox
 import (
 	"context"
 	"fmt"
-	"io"
 	"os"
 
 	"decoysplice/internal/decoy/sandbox/control"
@@ -19,7 +18,8 @@ type Command struct {
 // Run runs command to completion. Its stdout goes to the file stdout, if that
 // is not nil. The error for a failed command quotes its other output.
 func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) error {
-	stderr, err := createMemoryFile("stderr")
+	const maxStderrSize = 64 << 10
+	stderr, err := createOutputFile("stderr", maxStderrSize)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) err
 	}
 	if err != nil {
 		const maxQuotedSize = 2048
-		output, _ := io.ReadAll(io.NewSectionReader(stderr, 0, maxQuotedSize))
+		output, _ := readOutputFile(stderr, maxQuotedSize)
 		return fmt.Errorf("%w, with output %q", err, output)
 	}
 	return nil
@@ -49,15 +49,18 @@ func (s *Sandbox) Run(ctx context.Context, command Command, stdout *os.File) err
 
 // ReadOutput runs command and returns at most sizeLimit bytes of its stdout.
 func (s *Sandbox) ReadOutput(ctx context.Context, command Command, sizeLimit int64) ([]byte, error) {
-	stdout, err := createMemoryFile("stdout")
+	const maxWriteSize = 128 << 10 // a write that does not fit may fail as a whole
+	stdout, err := createOutputFile("stdout", sizeLimit+maxWriteSize)
 	if err != nil {
 		return nil, err
 	}
 	defer stdout.Close()
-	if err := s.Run(ctx, command, stdout); err != nil {
-		return nil, err
+	runErr := s.Run(ctx, command, stdout)
+	output, err := readOutputFile(stdout, sizeLimit)
+	if runErr != nil && int64(len(output)) < sizeLimit { // a write past sizeLimit fails the command
+		return nil, runErr
 	}
-	return io.ReadAll(io.NewSectionReader(stdout, 0, sizeLimit))
+	return output, err
 }
 
 func (s *Sandbox) waitForSuccess(ctx context.Context, child *process) error {

@@ -3,6 +3,8 @@ package sandbox
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -66,4 +68,30 @@ func createMemoryFile(name string) (*os.File, error) {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
 	return os.NewFile(uintptr(descriptor), name), nil
+}
+
+// createOutputFile returns a memory file for a program of the sandbox, whose quotas do
+// not cover it. It holds sizeLimit zero bytes and cannot grow.
+func createOutputFile(name string, sizeLimit int64) (*os.File, error) {
+	file, err := createMemoryFile(name)
+	if err != nil {
+		return nil, err
+	}
+	if err = file.Truncate(sizeLimit); err == nil {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_GROW)
+	}
+	if err != nil {
+		file.Close()
+		return nil, fmt.Errorf("limit %s to %d bytes: %w", name, sizeLimit, err)
+	}
+	return file, nil
+}
+
+// readOutputFile returns up to sizeLimit bytes of what was written to file.
+func readOutputFile(file *os.File, sizeLimit int64) ([]byte, error) {
+	size, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.NewSectionReader(file, 0, min(size, sizeLimit)))
 }

@@ -2,8 +2,6 @@ package sandbox
 
 import (
 	"context"
-	"fmt"
-	"io"
 	"net/netip"
 	"os"
 	"strings"
@@ -98,18 +96,12 @@ func (s *Sandbox) resolveHost(ctx context.Context, host string) (netip.Addr, err
 	if address, err := netip.ParseAddr(host); err == nil {
 		return address.Unmap(), nil
 	}
-	output, err := createMemoryFile("addresses")
+	const maxOutputSize = 4096
+	output, err := s.ReadOutput(ctx, Command{Script: `getent ahostsv4 -- "$HOST"`, Environment: []string{"HOST=" + host}, User: "root"}, maxOutputSize)
 	if err != nil {
 		return netip.Addr{}, err
 	}
-	defer output.Close()
-	if err := s.Run(ctx, Command{Script: `getent ahostsv4 -- "$HOST"`, Environment: []string{"HOST=" + host}, User: "root"}, output); err != nil {
-		return netip.Addr{}, err
-	}
-	var address string
-	if _, err := fmt.Fscan(io.NewSectionReader(output, 0, int64(len("255.255.255.255"))), &address); err != nil {
-		return netip.Addr{}, err
-	}
+	address, _, _ := strings.Cut(string(output), " ")
 	return netip.ParseAddr(address)
 }
 
