@@ -8,6 +8,9 @@ import (
 	"decoysplice/internal/protocol"
 )
 
+// ProbeHostname is the host name of a learner's binding that sets none.
+const ProbeHostname = "persona-probe"
+
 // RunProbe sends inputs in lockstep on a new connection of a protocol with one
 // channel. It returns the data of the greeting and of the reply to each Submit.
 func RunProbe(ctx context.Context, open func(protocol.Binding) (protocol.Conn, error), binding protocol.Binding, inputs ...protocol.Message) ([][]byte, error) {

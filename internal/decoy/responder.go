@@ -69,6 +69,11 @@ func (c *responderConn) Write(inputs ...protocol.Message) error {
 		if c.done {
 			return nil
 		}
+		select {
+		case <-c.closed:
+			return net.ErrClosed
+		default:
+		}
 		var reply []protocol.Message
 		if c.done = input.Kind == protocol.KindCloseWrite; !c.done {
 			reply, c.done = c.responder.Respond(input)

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/emulator/emulators"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
@@ -118,7 +119,7 @@ func (s *service) completeBinding(binding protocol.Binding) protocol.Binding {
 	binding.SessionID = cmp.Or(binding.SessionID, fmt.Sprintf("learn-%016x", rand.Uint64()))
 	binding.Source = cmp.Or(binding.Source, netip.MustParseAddrPort("198.51.100.7:40123"))
 	binding.Target = cmp.Or(binding.Target, netip.MustParseAddrPort("203.0.113.9:22"))
-	binding.Hostname = cmp.Or(binding.Hostname, "persona-probe")
+	binding.Hostname = cmp.Or(binding.Hostname, decoy.ProbeHostname)
 	binding.StartTime = cmp.Or(binding.StartTime, time.Now())
 	binding.BootTime = cmp.Or(binding.BootTime, binding.StartTime.Add(-30*24*time.Hour).Truncate(time.Second))
 	index := slices.IndexFunc(s.options.Accounts, func(account persona.Account) bool { return account.Protocol == s.Protocol })

@@ -25,7 +25,9 @@ const (
 	CapabilityFoundRows        Capabilities = 1 << 1
 	capabilityDatabase         Capabilities = 1 << 3
 	capabilityCompress         Capabilities = 1 << 5
+	CapabilityIgnoreSpace      Capabilities = 1 << 8
 	capabilityProtocol41       Capabilities = 1 << 9
+	CapabilityInteractive      Capabilities = 1 << 10
 	capabilitySSL              Capabilities = 1 << 11
 	capabilitySecureConnection Capabilities = 1 << 15
 	CapabilityMultiStatements  Capabilities = 1 << 16

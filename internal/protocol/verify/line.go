@@ -124,7 +124,7 @@ func (c *comparison) checkField(valueType *fieldType, expected, actual []byte) e
 	case valueType.Check == checkClock:
 		c.mapStoredTime(valueType, expected, actual)
 		return valueType.checkClocks(string(expected), string(actual), c.lags)
-	case valueType.isIdentifier() && !c.selected.isTransient():
+	case valueType.isIdentifier() && !c.selected.isTransient(valueType):
 		return c.identifiers.addPair(identifierPair{valueType, string(expected), string(actual)})
 	}
 	return nil

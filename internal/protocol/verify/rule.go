@@ -96,8 +96,11 @@ func (s ruleSet) hasUnorderedLines(valueName string) bool {
 	return slices.ContainsFunc(s, func(r *rule) bool { return r.unorderedLines && r.valueName == valueName })
 }
 
-func (s ruleSet) isTransient() bool {
-	return slices.ContainsFunc(s, func(r *rule) bool { return r.transient })
+// isTransient reports whether a transient rule has a field of valueType.
+func (s ruleSet) isTransient(valueType *fieldType) bool {
+	return slices.ContainsFunc(s, func(r *rule) bool {
+		return r.transient && slices.ContainsFunc(r.patterns, func(p *pattern) bool { return p.hasAnyType([]*fieldType{valueType}) })
+	})
 }
 
 func (s ruleSet) storesStdin() bool {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/emulator/sql"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
@@ -67,10 +68,31 @@ func TestEmulatorMatchesTheServer(t *testing.T) {
 		}
 		pair.ExpectUnsupported(mysql.NewQuery("SELECT count(*) FROM db"))
 	})
+	t.Run("capabilities and character sets", func(t *testing.T) {
+		pair := openPair(t, newBinding(mysql.SessionOptions{Collation: utf8mb4Collation, Capabilities: mysql.CapabilityIgnoreSpace | mysql.CapabilityInteractive}))
+		pair.ExpectMatch(mysql.NewQuery("SELECT @@wait_timeout; CREATE TEMPORARY TABLE t (body text); INSERT INTO t VALUES ('é'); SET @v = 'é'; SET NAMES latin1"))
+		for _, query := range []string{
+			"SELECT @@sql_mode", "SELECT @@SESSION.sql_mode", "SHOW VARIABLES", "SELECT * FROM t", "SELECT @v", "SELECT uuid(), 1", "/* insert */ SELECT uuid()",
+		} {
+			pair.ExpectUnsupported(mysql.NewQuery(query))
+		}
+	})
 	openForSeed := func(t *testing.T, seed int) *sqltest.Pair {
 		return openPair(t, newBinding(optionSets[seed%len(optionSets)]))
 	}
 	sqltest.CompareGeneratedQueries(t, openForSeed, mysql.NewQuery, "SET autocommit = 0", "SET autocommit = 1", "SET @v# = 'a#'", "SELECT @v#")
+}
+
+func TestShowVariablesHasTheHostnameOfTheBinding(t *testing.T) {
+	recorded := result{Columns: []mysql.Column{userColumn, userColumn}, Rows: [][]*string{{new("hostname"), new(decoy.ProbeHostname)}}}
+	cheap := &emulator{replies: map[string]result{sessionVariablesQuery: recorded, globalVariablesQuery: recorded}, tables: map[string]sql.NameSet{sqltest.Database: {}}}
+	binding := newBinding(optionSets[0])
+	binding.Hostname = "db-07"
+	conn := sqltest.OpenSession(t, cheap.Open, binding)
+	sqltest.RunExchange(t, conn)
+	for _, query := range []string{sessionVariablesQuery, globalVariablesQuery} {
+		sqltest.ExpectText(t, adapter, sqltest.RunExchange(t, conn, mysql.NewQuery(query)), "hostname db-07")
+	}
 }
 
 func checkQueries(_ *testing.T, pair *sqltest.Pair) {

@@ -66,6 +66,8 @@ func (s *session) evaluateConstant(statement *sql.Statement) (result, bool) {
 	}
 	name := statement.SelectList
 	switch {
+	case strings.HasPrefix(name, "@@") && s.isChangedByCapability(strings.ToLower(name[strings.LastIndexAny(name, "@.")+1:])):
+		return result{}, false
 	case statement.Kind == sql.SelectLiteral:
 		return evaluateLiteral(statement.Value)
 	case strings.ContainsAny(name, " \t\r\n/"):
@@ -90,7 +92,9 @@ func (s *session) evaluateConstant(statement *sql.Statement) (result, bool) {
 	case "select connection_id ( )":
 		return newScalar(connectionIDColumn, name, new(strconv.FormatUint(s.ConnectionID, 10)))
 	case "select uuid ( )":
-		return newScalar(uuidColumn, name, new(s.generateUUID()))
+		if statement.IsBareCall() {
+			return newScalar(uuidColumn, name, new(s.generateUUID()))
+		}
 	case "select now ( )":
 		return newScalar(nowColumn, name, new(time.Now().In(time.FixedZone("", s.utcOffset)).Format(time.DateTime)))
 	case "show tables":

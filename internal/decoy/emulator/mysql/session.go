@@ -113,10 +113,14 @@ func (s *session) handleCommand(payload *sqlwire.Cursor) (outputs []protocol.Mes
 	return s.finishExchange(), false
 }
 
+func (s *session) needsConversion(text string) bool {
+	maxRune := maxRunes[characterSizes[s.Collation]]
+	return strings.ContainsFunc(text, func(r rune) bool { return r > maxRune })
+}
+
 // parseQuery returns nil if the server would convert or split query differently.
 func (s *session) parseQuery(query string) []*sql.Statement {
-	maxRune := maxRunes[characterSizes[s.Collation]]
-	if strings.ContainsFunc(query, func(r rune) bool { return r > maxRune }) || emptyStatementPattern.MatchString(query) {
+	if s.needsConversion(query) || emptyStatementPattern.MatchString(query) {
 		return nil
 	}
 	return s.dialect.Parse(query)

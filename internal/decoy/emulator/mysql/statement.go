@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"decoysplice/internal/decoy/emulator/sql"
@@ -33,7 +34,18 @@ func encodeStateChange(changeType byte, texts ...string) []byte {
 	return append([]byte{changeType}, mysql.EncodeStrings(string(mysql.EncodeStrings(texts...)))...)
 }
 
+// executeStatement refuses a result that the server would convert to the connection's character set.
 func (s *session) executeStatement(statement *sql.Statement) (result, error) {
+	outcome, err := s.computeResult(statement)
+	for _, row := range outcome.Rows {
+		if slices.ContainsFunc(row, func(cell *string) bool { return cell != nil && s.needsConversion(*cell) }) {
+			return result{}, sql.ErrUnsupported
+		}
+	}
+	return outcome, err
+}
+
+func (s *session) computeResult(statement *sql.Statement) (result, error) {
 	if outcome, isConstant := s.evaluateConstant(statement); isConstant {
 		return outcome, nil
 	}

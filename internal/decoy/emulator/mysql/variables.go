@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/protocol/mysql"
 )
 
@@ -29,7 +30,11 @@ func (s *session) showVariables(scope, namePattern string) (result, bool) {
 	if isGlobal {
 		query = globalVariablesQuery
 	}
+	const workPerComparison = 8
 	outcome, isExact := s.replies[query]
+	if !s.store.SpendWork(workPerComparison * len(outcome.Rows) * (len(namePattern) + 1)) {
+		return result{}, false
+	}
 	selector := regexp.MustCompile("(?i)^" + strings.NewReplacer("%", ".*", "_", ".").Replace(cmp.Or(namePattern, "%")) + "$")
 	recordedRows := outcome.Rows
 	outcome.Rows = nil
@@ -39,6 +44,9 @@ func (s *session) showVariables(scope, namePattern string) (result, bool) {
 		}
 		if value, isSessionState := s.getSessionVariable(*row[0]); isSessionState && !isGlobal {
 			row, isExact = []*string{row[0], &value}, isExact && value != ""
+		}
+		if *row[0] == "hostname" && row[1] != nil && *row[1] == decoy.ProbeHostname {
+			row = []*string{row[0], &s.binding.Hostname}
 		}
 		outcome.Rows = append(outcome.Rows, row)
 	}
@@ -66,7 +74,27 @@ func (s *session) getSessionVariable(name string) (value string, isSessionState 
 	case "timestamp":
 		value = fmt.Sprintf("%.6f", float64(time.Now().UnixMicro())/1e6)
 	default:
-		return "", false
+		return "", s.isChangedByCapability(name)
 	}
 	return value, true
+}
+
+// isChangedByCapability reports whether the client's handshake makes a session variable differ from the recorded one.
+func (s *session) isChangedByCapability(name string) bool {
+	switch name {
+	case "sql_mode":
+		return s.Capabilities.Has(mysql.CapabilityIgnoreSpace)
+	case "wait_timeout":
+		return s.Capabilities.Has(mysql.CapabilityInteractive) && s.getRecordedVariable(name) != s.getRecordedVariable("interactive_timeout")
+	}
+	return false
+}
+
+func (s *session) getRecordedVariable(name string) string {
+	for _, row := range s.replies[sessionVariablesQuery].Rows {
+		if len(row) == 2 && row[0] != nil && row[1] != nil && *row[0] == name {
+			return *row[1]
+		}
+	}
+	return ""
 }

@@ -57,6 +57,7 @@ func TestEmulatorMatchesTheServer(t *testing.T) {
 	}
 	for name, check := range map[string]func(*testing.T, *sqltest.Pair){
 		"simple queries": checkSimpleQueries, "extended queries": checkExtendedQueries, "unsupported": checkUnsupported, "identifiers": checkIdentifiers,
+		"volatile results": checkVolatileResults,
 	} {
 		t.Run(name, func(t *testing.T) { check(t, openPair(t, sqltest.NewBinding(nil))) })
 	}
@@ -102,6 +103,18 @@ func checkUnsupported(t *testing.T, pair *sqltest.Pair) {
 		pair.ExpectUnsupported(parseInputs(t, postgres.NewQuery(query).Data)...)
 	}
 	pair.ExpectUnsupported(parseInputs(t, encodeParse("", "SELECT $1"), encodeExecution("", 0, "a"))...)
+}
+
+func checkVolatileResults(t *testing.T, pair *sqltest.Pair) {
+	for _, query := range []string{"SELECT gen_random_uuid(), 1", "/* insert */ SELECT gen_random_uuid()", "SELECT gen_random_uuid(); SELECT 1", "SELECT now(); BEGIN"} {
+		pair.ExpectUnsupported(postgres.NewQuery(query))
+	}
+	execution := encodeExecution("", 0)
+	withoutSync := execution[:len(execution)-len(postgres.EncodeFrame(postgres.TypeSync))]
+	pair.ExpectUnsupported(parseInputs(t, encodeParse("", "SELECT gen_random_uuid()"), withoutSync, encodeParse("", "SELECT 1"), execution)...)
+	pair.ExpectUnsupported(parseInputs(t, encodeParse("", "SELECT now()"), withoutSync, postgres.EncodeFrame(postgres.TypeFlush), postgres.EncodeFrame(postgres.TypeSync))...)
+	pair.ExpectMatch(postgres.NewQuery("BEGIN"))
+	pair.ExpectUnsupported(postgres.NewQuery("SELECT now()"))
 }
 
 func checkIdentifiers(t *testing.T, pair *sqltest.Pair) {

@@ -41,10 +41,12 @@ func (s *session) handleExtendedFrame(frameType byte, payload *sqlwire.Cursor) e
 		handle = s.closeObject
 	case postgres.TypeExecute:
 		handle = s.executePortal
+	case postgres.TypeFlush: // it gets here only after a volatile result
+		return sql.ErrUnsupported
 	default:
 		return nil // The server ignores COPY frames outside a COPY.
 	}
-	if s.status == statusFailed || !handle(payload) {
+	if s.status == statusFailed || s.hasVolatileResult && frameType != postgres.TypeClose || !handle(payload) {
 		return sql.ErrUnsupported
 	}
 	return nil

@@ -31,6 +31,9 @@ type transaction struct {
 	status byte
 	// transactionTime is zero between transactions.
 	transactionTime time.Time
+	// hasVolatileResult is set once a result has shown a UUID or transactionTime. The
+	// transaction must then end with its exchange, whose last statement selects the verifier's rules.
+	hasVolatileResult bool
 }
 
 type session struct {
@@ -86,7 +89,7 @@ func (s *session) handleFrame(frameType byte, payload *sqlwire.Cursor) []protoco
 			s.sendError(sql.ErrUnsupported)
 		}
 		s.finishExchange()
-	case s.isSkipping || frameType == postgres.TypeFlush:
+	case s.isSkipping || frameType == postgres.TypeFlush && !s.hasVolatileResult:
 	case frameType == postgres.TypeQuery:
 		if err := s.runQuery(payload); err != nil {
 			s.sendError(err)
@@ -108,7 +111,7 @@ func (s *session) handleFrame(frameType byte, payload *sqlwire.Cursor) []protoco
 
 func (s *session) runQuery(payload *sqlwire.Cursor) error {
 	query := payload.ReadString()
-	if !payload.IsComplete() {
+	if !payload.IsComplete() || s.hasVolatileResult {
 		return sql.ErrUnsupported
 	}
 	delete(s.statements, "")
@@ -166,7 +169,7 @@ func (s *session) sendError(err error) {
 
 func (s *session) finishTransaction() {
 	s.store.Commit()
-	s.status, s.transactionTime = statusIdle, time.Time{}
+	s.transaction = transaction{status: statusIdle}
 	clear(s.portals)
 }
 

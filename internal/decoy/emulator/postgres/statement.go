@@ -3,6 +3,7 @@ package postgres
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -34,6 +35,10 @@ func newScalar(name string, typeOID int, cell *string) result {
 	return result{Columns: []postgres.Column{newColumn(name, typeOID)}, Rows: [][]*string{{cell}}, Tag: "SELECT 1"}
 }
 
+func isVolatileColumn(column postgres.Column) bool {
+	return column.TypeOID == postgres.OIDTimestampTZ || column.TypeOID == postgres.OIDUUID
+}
+
 // executeStatement runs one statement of query. A query with several statements
 // is an implicit transaction block.
 func (s *session) executeStatement(query string, statement *sql.Statement, inImplicitBlock bool) (result, error) {
@@ -43,13 +48,14 @@ func (s *session) executeStatement(query string, statement *sql.Statement, inImp
 	}
 	outcome, isConstant := s.evaluateConstant(statement)
 	switch {
-	case s.output.IsFull():
+	case s.output.IsFull(), statement.Kind == sql.Begin && s.hasVolatileResult:
 		return result{}, sql.ErrUnsupported
 	case statement.Kind == sql.Commit || statement.Kind == sql.Rollback:
 		return s.endBlock(statement.Kind, inImplicitBlock), nil
 	case s.status == statusFailed:
 		return result{}, s.reports[reportFailedTransaction]
 	case isConstant:
+		s.hasVolatileResult = s.hasVolatileResult || slices.ContainsFunc(outcome.Columns, isVolatileColumn)
 		return outcome, nil
 	case statement.Kind == sql.Begin:
 		if s.status == statusInBlock {
@@ -110,9 +116,9 @@ func (s *session) evaluateConstant(statement *sql.Statement) (result, bool) {
 	case "select pg_backend_pid ( )":
 		return newScalar(name, postgres.OIDInt4, new(strconv.Itoa(s.pid))), true
 	case "select gen_random_uuid ( )":
-		return newScalar(name, postgres.OIDUUID, new(uuid.NewString())), true
-	case "select now ( )", "select current_timestamp":
-		return newScalar(name, postgres.OIDTimestampTZ, new(s.transactionTime.UTC().Format(timestampLayout))), s.printsUTC()
+		return newScalar(name, postgres.OIDUUID, new(uuid.NewString())), statement.IsBareCall()
+	case "select now ( )", "select current_timestamp": // a replay could not restore the time of an open block
+		return newScalar(name, postgres.OIDTimestampTZ, new(s.transactionTime.UTC().Format(timestampLayout))), s.printsUTC() && s.status == statusIdle
 	}
 	recorded, found := s.replies[statement.Key]
 	return recorded, found

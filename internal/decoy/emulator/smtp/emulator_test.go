@@ -166,3 +166,18 @@ func FuzzSession(f *testing.F) {
 		}}.ReadMessages(t, stream, 0)
 	})
 }
+
+func TestRepeatedParameterIsUnsupported(t *testing.T) {
+	current := &session{emulator: newEmulator(t, nil), binding: protocoltest.Binding}
+	for _, step := range []struct {
+		line      string
+		isRefused bool
+	}{
+		{"EHLO client", false}, {"MAIL FROM:<a@b> ENVID=a envid=a", true}, {"MAIL FROM:<a@b> ENVID=a RET=FULL", false},
+		{"RCPT TO:<root> NOTIFY=NEVER NOTIFY=NEVER", true}, {"RCPT TO:<root> NOTIFY=NEVER", false},
+	} {
+		if replies, _ := current.Respond(dialog{}.addCommands(step.line)[0]); replies[0].IsRefusal() != step.isRefused {
+			t.Errorf("%q got %q, expected IsRefusal to be %t", step.line, replies[0].Data, step.isRefused)
+		}
+	}
+}

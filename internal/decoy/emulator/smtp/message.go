@@ -65,6 +65,15 @@ func refuseParameter(parameter string, addressUnsupported bool) answer {
 	return answer{class: "unknown_parameter", argument: parameter, unsupported: addressUnsupported || knownParameter.MatchString(parameter)}
 }
 
+func hasRepeatedParameter(parameters []string) bool {
+	names := map[string]bool{}
+	for _, parameter := range parameters {
+		name, _, _ := strings.Cut(strings.ToUpper(parameter), "=")
+		names[name] = true
+	}
+	return len(names) < len(parameters)
+}
+
 func (s *session) classifyMail(arguments []string) answer {
 	path, parameters, ok := cutPath(arguments, "FROM:")
 	switch {
@@ -78,7 +87,7 @@ func (s *session) classifyMail(arguments []string) answer {
 		return answer{class: "mail_syntax"}
 	}
 	address := trimBrackets(path)
-	result := answer{class: "mail", address: address, unsupported: address != "" && !plainAddress.MatchString(address)}
+	result := answer{class: "mail", address: address, unsupported: address != "" && !plainAddress.MatchString(address) || hasRepeatedParameter(parameters)}
 	for _, parameter := range parameters {
 		match := mailParameter.FindStringSubmatch(parameter)
 		if match == nil {
@@ -108,6 +117,7 @@ func (s *session) classifyRcpt(arguments []string) answer {
 		return answer{class: "rcpt_empty"}
 	}
 	result := s.classifyRecipient("rcpt", path)
+	result.unsupported = result.unsupported || hasRepeatedParameter(parameters)
 	for _, parameter := range parameters {
 		if !rcptParameter.MatchString(parameter) {
 			return refuseParameter(parameter, result.unsupported)

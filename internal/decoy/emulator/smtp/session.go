@@ -97,7 +97,7 @@ func (s *session) refuseInput(input protocol.Message, result answer) protocol.Me
 func (s *session) renderReply(result answer) protocol.Message {
 	reply := protocol.Message{Kind: smtp.KindReply, Flags: protocol.End}
 	if result.isUnprobedUser {
-		reply.Flags |= protocol.Unsupported
+		reply.Flags |= protocol.Unsupported | protocol.Approximate
 	}
 	template, position := strings.ReplaceAll(s.templates[result.class]+"\n", "\n", "\r\n"), 0
 	for _, match := range placeholder.FindAllStringIndex(template, -1) {

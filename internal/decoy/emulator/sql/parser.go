@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -67,7 +68,16 @@ type Statement struct {
 	Rows [][]Token
 	// FilterName is empty if the statement has no "WHERE name = integer".
 	FilterName, FilterValue string
+
+	// query is all the text that the client sent with the statement.
+	query string
 }
+
+var bareCall = regexp.MustCompile(`^\s{0,32}\w+\s{1,32}\w+\(\)[\s;]{0,32}$`)
+
+// IsBareCall reports whether the whole query is one call, such as "SELECT uuid()". Only
+// then can the verifier tell from the text that the server keeps no copy of the result.
+func (s *Statement) IsBareCall() bool { return bareCall.MatchString(s.query) }
 
 // UsesTable reports whether Store.Execute runs the statement.
 func (s *Statement) UsesTable() bool { return s.Kind >= CreateTable }
@@ -98,13 +108,16 @@ func (d *Dialect) Parse(query string) []*Statement {
 
 // SplitSelectList returns a SELECT for each expression of a SELECT without a table that has several.
 func (d *Dialect) SplitSelectList(statement *Statement) (parts []*Statement) {
-	expressions := strings.Split(statement.SelectList, ",")
+	expressions := strings.SplitN(statement.SelectList, ",", maxColumnCount+1)
 	if len(expressions) == 1 || len(expressions) > maxColumnCount || strings.ContainsAny(statement.SelectList, "'\"/-") ||
 		slices.ContainsFunc(strings.Fields(statement.Key), func(word string) bool { return word == "from" || word == "limit" }) {
 		return nil
 	}
 	for _, expression := range expressions {
 		parts = append(parts, d.Parse("select "+expression)...)
+	}
+	for _, part := range parts {
+		part.query = statement.query
 	}
 	return parts
 }
@@ -114,7 +127,7 @@ func (t Token) matches(text string) bool {
 }
 
 func (d *Dialect) parseStatement(query string, tokens []Token) *Statement {
-	p := &parser{Dialect: d, Statement: Statement{Tokens: tokens}}
+	p := &parser{Dialect: d, Statement: Statement{Tokens: tokens, query: query}}
 	if tokens[len(tokens)-1].Type == invalid {
 		return &p.Statement
 	}

@@ -18,6 +18,10 @@ const (
 	MaxTextSize = 65535
 	// cellOverhead approximates the memory of a cell beside its text.
 	cellOverhead = 64
+	// undoOverhead approximates the undo entries for one changed row.
+	undoOverhead = 192
+	// maxInputWork bounds the rows that one input examines.
+	maxInputWork = 4 << 20
 	// orderedHeapSize is the written size up to which PostgreSQL's first page
 	// has free space, so that no pruning reorders the rows.
 	orderedHeapSize = 7000
@@ -73,6 +77,7 @@ type Store struct {
 	createdCount int
 	writtenSize  int
 	undoLog      []func()
+	inputWork    int
 }
 
 // NewStore returns an empty store.
@@ -83,6 +88,7 @@ func NewStore(dialect *Dialect) *Store {
 // BeginInput makes InputChanges return to the current state.
 func (s *Store) BeginInput() {
 	createdCount, writtenSize, undoLog := s.createdCount, s.writtenSize, s.undoLog
+	s.inputWork = 0
 	s.InputChanges.Commit()
 	s.InputChanges.Add(func() { s.createdCount, s.writtenSize, s.undoLog = createdCount, writtenSize, undoLog })
 }
@@ -94,6 +100,12 @@ func (s *Store) HasCreatedTable() bool { return s.createdCount > 0 }
 func (s *Store) Reserve(size int) bool {
 	s.writtenSize = min(s.writtenSize+size+cellOverhead, maxWrittenSize)
 	return s.writtenSize < maxWrittenSize
+}
+
+// SpendWork charges the current input for examining rowCount rows, and reports whether it may.
+func (s *Store) SpendWork(rowCount int) bool {
+	s.inputWork += rowCount
+	return s.inputWork <= maxInputWork
 }
 
 // ReserveStatement is Reserve for the parsed form of query.
@@ -126,6 +138,9 @@ func (s *Store) Execute(statement *Statement) (Result, error) {
 		return result, err
 	}
 	t := s.tables[statement.Table.Text]
+	if statement.Kind != Insert && !s.SpendWork(len(t.rows)) {
+		return result, ErrUnsupported
+	}
 	switch statement.Kind {
 	case DropTable:
 		s.replaceTable(statement.Table.Text, nil)
@@ -280,6 +295,9 @@ func (s *Store) insertRows(t *table, rows [][]Token) error {
 
 func (s *Store) modifyRows(t *table, statement *Statement, result *Result) error {
 	indexes := t.findRows(statement)
+	if !s.Reserve(undoOverhead * len(indexes)) {
+		return ErrUnsupported
+	}
 	result.MatchedCount, result.ChangedCount = len(indexes), len(indexes)
 	versions := make([][]Token, len(indexes))
 	if column, value := t.findColumn(statement.Name.Text), statement.Value; statement.Kind == Update {

@@ -37,3 +37,26 @@ func TestRowOrderOfALargeHeapIsUnsupported(t *testing.T) {
 		t.Errorf("two rows returned %v, expected ErrUnsupported", err)
 	}
 }
+
+func TestOneInputHasBoundedUndoEntriesAndScans(t *testing.T) {
+	const rowCount, statementCount = 20_000, 500
+	for _, statement := range []string{"delete from t", "select count(*) from t"} {
+		store := NewStore(&Dialect{})
+		_, err := runQuery(store, "create temporary table t (id int)")
+		for count := 0; err == nil && count < rowCount; count++ {
+			_, err = runQuery(store, "insert into t values (1)")
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		store.Commit()
+		store.BeginInput()
+		for count := 0; err == nil && count < statementCount; count++ {
+			_, err = runQuery(store, statement)
+			store.Rollback()
+		}
+		if !errors.Is(err, ErrUnsupported) {
+			t.Errorf("%d times %q returned %v, expected ErrUnsupported", statementCount, statement, err)
+		}
+	}
+}

@@ -3,6 +3,8 @@ protocol: mysql
 types:
   connection_id: {check: identifier, pattern: '\d+', range: [1, 4294967295]}
   statement_id: {check: identifier, pattern: '\d+', range: [1, 4294967294]}
+definitions:
+  write: '(?i)\b(?:insert|replace|update|create|into|set)\b|:='
 rules:
   - {value: nonce, type: nonce}
   # The attacker is not sent a decoy's greeting, so its id is not mapped.
@@ -21,11 +23,11 @@ rules:
     command: '(?i)\buuid\s*\('
     fields: ['^{uuid}$']
   # The server keeps no copy of this value, so the attacker's needs no translation.
-  - {keywords: [uuid], command: '(?i)^\s*select\s+uuid\s*\(\s*\)[\s;]*$', transient: true, fields: ['^{uuid}$']}
+  - {keywords: [uuid], command: '(?i)\buuid\s*\(', except: '{write}', transient: true, fields: ['^{uuid}$']}
   # A random value that is stored or seeded must be equal.
   - keywords: [rand]
     command: '(?i)\brand\s*\(\s*\)'
-    except: '(?i)\b(?:insert|replace|update|create|into|set)\b|:='
+    except: '{write}'
     fields: ['^{random_fraction}$']
   - keywords: [processlist]
     fields: ['^[\w.:-]+:{client_port}$']

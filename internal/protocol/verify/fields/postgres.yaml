@@ -56,7 +56,7 @@ rules:
   - keywords: [gen_random_uuid, uuid_generate_v4]
     fields: ['^{uuid}$']
   # The server keeps no copy of this value, so the attacker's needs no translation.
-  - {keywords: [gen_random_uuid], command: '(?i)^\s*select\s+gen_random_uuid\s*\(\s*\)[\s;]*$', transient: true, fields: ['^{uuid}$']}
+  - {keywords: [gen_random_uuid, uuid_generate_v4], except: '{write}', transient: true, fields: ['^{uuid}$']}
   - keywords: [random]
     command: '(?i)\brandom\s*\('
     except: '{write}'
