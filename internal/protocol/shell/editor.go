@@ -27,8 +27,8 @@ const (
 const (
 	// MaxLineSize is the limit on an edited line. Further bytes are dropped.
 	MaxLineSize = 256 << 10
-	// maxHistorySize is the limit on the total length of the recallable lines.
-	maxHistorySize  = 8 << 10
+	// MaxHistorySize is the limit on the total length of the recallable lines.
+	MaxHistorySize  = 8 << 10
 	maxSequenceSize = 16
 )
 
@@ -84,6 +84,12 @@ func (e *LineEditor) Feed(key byte) (line string, submitted bool) {
 		e.applyKey(key)
 	}
 	return "", false
+}
+
+// IsSlowKey reports whether Feed may scan or copy a long text for key. A caller
+// that holds a lock should then feed one such key at a time.
+func (e *LineEditor) IsSlowKey(key byte) bool {
+	return key < ' ' && !e.InPaste && len(e.Line)+len(e.Killed)+len(e.Draft) > MaxHistorySize
 }
 
 func (e *LineEditor) applyKey(key byte) {
@@ -210,7 +216,7 @@ func (e *LineEditor) appendHistory(line string) {
 		return
 	}
 	e.History = append(e.History, line)
-	for e.HistorySize += len(line); e.HistorySize > maxHistorySize; e.History = e.History[1:] {
+	for e.HistorySize += len(line); e.HistorySize > MaxHistorySize; e.History = e.History[1:] {
 		e.HistorySize -= len(e.History[0])
 		e.History[0] = ""
 	}

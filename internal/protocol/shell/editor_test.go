@@ -41,7 +41,7 @@ func FuzzLineEditor(f *testing.F) {
 		var editor LineEditor
 		for _, key := range keys {
 			editor.Feed(key)
-			if len(editor.Line) > MaxLineSize || editor.Cursor > len(editor.Line) || editor.HistorySize > maxHistorySize {
+			if len(editor.Line) > MaxLineSize || editor.Cursor > len(editor.Line) || editor.HistorySize > MaxHistorySize {
 				t.Fatalf("line of %d bytes, cursor %d, history of %d bytes", len(editor.Line), editor.Cursor, editor.HistorySize)
 			}
 		}

@@ -134,7 +134,7 @@ func (c *serverConn) submitLine(channel *channel) {
 
 func (c *serverConn) splitKeys(channel *channel, data []byte, flags protocol.Flags) (rest []byte) {
 	for index, key := range data {
-		if index > 0 && (key == '\r' || key == '\n') {
+		if index > 0 && (key == '\r' || key == '\n' || channel.Stdin.Editor.IsSlowKey(key)) {
 			data, rest = data[:index], data[index:]
 			break
 		}

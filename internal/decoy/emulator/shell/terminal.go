@@ -20,9 +20,9 @@ import (
 // the kernel's canonical mode.
 type terminal struct {
 	kernel.Terminal
-	channel   *channel
-	editor    readline.Editor
-	isEditing bool
+	channel               *channel
+	editor                readline.Editor
+	isEditing, hasHistory bool
 	// unreadKeys were taken from stdin at an earlier prompt.
 	unreadKeys string
 	// partialLine is the line that canonical mode has not delivered yet.
@@ -43,6 +43,7 @@ func newTerminal(c *channel) *terminal {
 		c.setup.Environment = append(c.setup.Environment, "TERM="+request.Term)
 	}
 	t.editor.IsDumb = request.Term == "dumb" || !slices.Contains(system.Profile.ListLines(profile.KeyTerminalTypes), request.Term)
+	t.editor.HasUnknownHistory = system.HasSavedHistory
 	t.editor.IsXterm = strings.HasPrefix(request.Term, "xterm")
 	system.EscalateUnless(hasDefaultModes(request.Modes))
 	return t
@@ -85,6 +86,7 @@ func (t *terminal) Write(p *kernel.Process, data text.Text) error {
 func (t *terminal) readLine(prompt text.Text) (string, error) {
 	c, p := t.channel, t.channel.process
 	t.editor.ColumnCount, t.editor.IsMultibyte = t.ColumnCount, p.HasMultibyteLocale()
+	t.editor.HasUnknownHistory = t.editor.HasUnknownHistory || prompt.Data == bash.ContinuationPrompt // bash joins the lines
 	c.writeStream(p, shell.KindData, 0, t.editor.Start(prompt))
 	c.endExchange()
 	t.isEditing = true
@@ -103,6 +105,7 @@ func (t *terminal) readLine(prompt text.Text) (string, error) {
 		c.writeStream(p, shell.KindData, 0, text.New(result.Trailer))
 		switch result.Outcome {
 		case readline.Accepted:
+			t.hasHistory = t.hasHistory || result.Line != ""
 			return cmp.Or(t.translatedLine, result.Line), nil
 		case readline.Interrupted:
 			return "", bash.ErrInterrupted
@@ -180,6 +183,9 @@ func (t *terminal) resize(size shell.Size) {
 // hangUp kills a shell that has not exited, and its jobs with it.
 func (t *terminal) hangUp() {
 	t.IsClosed = true
+	if t.hasHistory {
+		t.channel.session.system.ReportSavedHistory()
+	}
 	for _, p := range t.channel.session.system.ListProcesses() {
 		if p.Terminal == &t.Terminal && !t.channel.process.HasExited {
 			p.Kill("HUP")

@@ -6,7 +6,9 @@ import "slices"
 // Log holds the inverse of each change since the last Commit or Rollback. The
 // zero value is ready for use.
 type Log struct {
-	inverses []func()
+	// MemorySize estimates what the log keeps alive. A caller adds the size of large saved data.
+	MemorySize int
+	inverses   []func()
 	// saved holds the keys that SaveOnce has seen.
 	saved map[any]struct{}
 	// CommitCount counts the calls of Commit and Rollback.
@@ -14,7 +16,10 @@ type Log struct {
 }
 
 // Add makes Rollback call inverse.
-func (l *Log) Add(inverse func()) { l.inverses = append(l.inverses, inverse) }
+func (l *Log) Add(inverse func()) {
+	const entrySize = 256
+	l.inverses, l.MemorySize = append(l.inverses, inverse), l.MemorySize+entrySize
+}
 
 // SaveOnce adds the result of snapshot, unless the log already has one for key.
 func (l *Log) SaveOnce(key any, snapshot func() (restore func())) {

@@ -41,6 +41,9 @@ func (s *interpreter) expandOperand(word *syntax.Word) text.Text {
 
 // parseInteger returns 0 for anything but a decimal, octal or hexadecimal constant.
 func (s *interpreter) parseInteger(value string) int64 {
+	if !s.SpendBudget(len(value)) {
+		return 0
+	}
 	number, err := strconv.ParseInt(cmp.Or(strings.TrimSpace(value), "0"), 0, 64)
 	if err != nil || strings.ContainsAny(value, "_oO") || strings.Contains(strings.ToLower(value), "0b") {
 		s.MarkUnsupported()
@@ -51,6 +54,11 @@ func (s *interpreter) parseInteger(value string) int64 {
 
 // evaluateExpression appends the values that it reads to operands.
 func (s *interpreter) evaluateExpression(expression syntax.ArithmExpr, operands *[]text.Text) int64 {
+	s.depth++
+	defer func() { s.depth-- }()
+	if s.RequireSupport(s.depth <= nestingLimit); !s.IsAlive() {
+		return 0
+	}
 	switch expression := expression.(type) {
 	case *syntax.Word:
 		operand := s.expandOperand(expression)

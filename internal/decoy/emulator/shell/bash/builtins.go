@@ -113,6 +113,10 @@ func (s *interpreter) runCd(arguments []text.Text) int {
 
 // resolveLogicalPath treats ".." as removing the component before it.
 func (s *interpreter) resolveLogicalPath(target text.Text) (path text.Text, directory *vfs.Node, err error) {
+	if target.Len() > vfs.PathSizeLimit {
+		s.MarkUnsupported()
+		return path, nil, syscall.ENAMETOOLONG
+	}
 	if path = s.logicalPath; strings.HasPrefix(target.Data, "/") {
 		path = text.New("/")
 	}

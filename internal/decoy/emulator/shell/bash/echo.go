@@ -14,11 +14,12 @@ var (
 )
 
 func (s *interpreter) runEcho(arguments []text.Text) int {
-	options := ""
-	for ; len(arguments) > 0 && echoOptions.MatchString(arguments[0].Data); arguments = arguments[1:] {
-		options += arguments[0].Data
+	optionCount := 0
+	for optionCount < len(arguments) && echoOptions.MatchString(arguments[optionCount].Data) {
+		optionCount++
 	}
-	output, isCutOff := text.Join(arguments, " "), false
+	options := text.Concat(arguments[:optionCount]...).Data
+	output, isCutOff := text.Join(arguments[optionCount:], " "), false
 	if strings.LastIndexByte(options, 'e') > strings.LastIndexByte(options, 'E') {
 		output, isCutOff = s.interpretEscapes(output)
 	}
@@ -29,9 +30,18 @@ func (s *interpreter) runEcho(arguments []text.Text) int {
 	return 0
 }
 
+// spendOnEscapes charges for a search of the escapes in value.
+func (s *interpreter) spendOnEscapes(value text.Text) (isAlive bool) {
+	const escapeCost = 1024
+	return s.SpendBudget(escapeCost * strings.Count(value.Data, `\`))
+}
+
 // interpretEscapes follows echo -e. isCutOff is true if \c ended the output.
 func (s *interpreter) interpretEscapes(value text.Text) (result text.Text, isCutOff bool) {
 	const letters, characters = `abeEfnrtv\`, "\a\b\x1b\x1b\f\n\r\t\v\\"
+	if !s.spendOnEscapes(value) {
+		return text.Text{}, true
+	}
 	var output text.Builder
 	end := 0
 	for _, match := range echoEscape.FindAllStringIndex(value.Data, -1) {

@@ -112,7 +112,9 @@ func (e *expansion) expandPart(part syntax.WordPart, isQuoted bool) {
 }
 
 func (e *expansion) appendText(value text.Text) {
-	if e.size += value.EstimateMemory(); e.size > 2*kernel.ValueSizeLimit || !e.shell.SpendBudget(value.EstimateMemory()) {
+	size := value.EstimateMemory()
+	// The command may keep a second copy, such as its output.
+	if e.size += size; e.size > 2*kernel.ValueSizeLimit || !e.shell.SpendBudget(size) || !e.shell.ReserveMemory(2*size) {
 		e.shell.MarkUnsupported()
 		return
 	}
@@ -126,7 +128,8 @@ func (e *expansion) appendValue(value text.Text, isQuoted bool) {
 		e.appendText(value)
 		return
 	}
-	if value.Data == "" || !e.shell.SpendBudget(value.EstimateMemory()) {
+	const splitCostPerByte = 16
+	if value.Data == "" || !e.shell.SpendBudget(splitCostPerByte*value.EstimateMemory()) {
 		return
 	}
 	for index, word := range value.SplitWords() {

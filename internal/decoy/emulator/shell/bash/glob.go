@@ -10,17 +10,21 @@ import (
 
 	"decoysplice/internal/decoy/emulator/shell/kernel"
 	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/decoy/emulator/shell/vfs"
 )
+
+// matchCountLimit bounds the paths that one pattern matches.
+const matchCountLimit = 32768
 
 // compileGlob returns a matcher of whole strings.
 func (s *interpreter) compileGlob(glob string) func(string) bool {
-	const globSizeLimit = 256
+	const globSizeLimit, costPerComparison = 256, 8
 	expression, err := pattern.Regexp(glob[:min(len(glob), globSizeLimit)], pattern.EntireString)
 	compiled, compileErr := regexp.Compile(expression)
 	s.RequireSupport(!s.isDash && err == nil && compileErr == nil && len(glob) < globSizeLimit && text.IsPrintable(glob))
 	return func(value string) bool {
 		s.RequireSupport(text.IsPrintable(value) || !strings.ContainsAny(glob, "?["))
-		return s.SpendBudget(kernel.StepCost/16+len(glob)*len(value)) && compiled.MatchString(value)
+		return s.SpendBudget(kernel.StepCost/16+costPerComparison*len(glob)*len(value)) && compiled.MatchString(value)
 	}
 }
 
@@ -48,13 +52,15 @@ func (e *expansion) formatGlob() string {
 // expandPathnames returns the sorted paths that match glob, whose literal form is argument.
 func (s *interpreter) expandPathnames(argument text.Text, glob string) []text.Text {
 	s.RequirePOSIXLocale("LC_COLLATE")
-	s.RequireSupport(!strings.Contains(glob, "//"))
+	if s.RequireSupport(!strings.Contains(glob, "//") && argument.Len() <= vfs.PathSizeLimit); !s.IsAlive() {
+		return nil
+	}
 	paths, names := []text.Text{{}}, argument.Split("/")
 	for index, component := range strings.Split(glob, "/") {
 		var extended []text.Text
 		for _, path := range paths {
 			prefix := text.Concat(path, text.New("/"[:min(index, 1)]))
-			switch {
+			switch s.RequireSupport(len(extended) <= matchCountLimit); {
 			case !s.SpendBudget(kernel.StepCost + prefix.Len()):
 				return nil
 			case pattern.HasMeta(component, 0):

@@ -11,6 +11,9 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/vfs"
 )
 
+// ContinuationPrompt is PS2.
+const ContinuationPrompt = "> "
+
 // ErrInterrupted reports Ctrl-C at a prompt.
 var ErrInterrupted = errors.New("interrupted")
 
@@ -47,7 +50,7 @@ func RunInteractive(p *kernel.Process, environment []string, mode string, readLi
 
 func (s *interpreter) readCommand(readLine LineReader) (*pendingCommand, error) {
 	command, isComplete := &pendingCommand{}, false
-	for prompt := s.expandPrompt(); !isComplete; prompt = text.New("> ") {
+	for prompt := s.expandPrompt(); !isComplete; prompt = text.New(ContinuationPrompt) {
 		line, err := readLine(prompt)
 		if err != nil {
 			return command, err
@@ -57,7 +60,7 @@ func (s *interpreter) readCommand(readLine LineReader) (*pendingCommand, error) 
 	return command, nil
 }
 
-// hasHistoryExpansion reports whether bash would treat a "!" in source as an event.
+// hasHistoryExpansion reports whether bash would treat a "!" or a leading "^" in source as an event.
 func hasHistoryExpansion(source string) bool {
 	var quote, previous byte
 	for index := 0; index < len(source)-1; index++ {
@@ -74,7 +77,7 @@ func hasHistoryExpansion(source string) bool {
 		}
 		previous = source[index]
 	}
-	return false
+	return strings.HasPrefix(source, "^")
 }
 
 // promptElement matches an escape, or a conditional expansion like Debian's for chroots.

@@ -43,7 +43,7 @@ func (s *interpreter) runPrintf(arguments []text.Text) int {
 
 // interpretCEscapes reads the escapes of a format or of $'...'.
 func (s *interpreter) interpretCEscapes(value text.Text) text.Text {
-	s.RequireSupport(!slices.Contains(printfEscape.FindAllString(value.Data, -1), `\`))
+	s.RequireSupport(s.spendOnEscapes(value) && !slices.Contains(printfEscape.FindAllString(value.Data, -1), `\`))
 	value, _ = s.interpretEscapes(value)
 	return value
 }

@@ -46,7 +46,12 @@ func (s *interpreter) applyRedirection(redirection *syntax.Redirect) (status int
 	} else if redirection.Op.String()[0] == '<' {
 		descriptor = kernel.Stdin
 	}
-	targets := s.expandWords([]*syntax.Word{redirection.Word})
+	var targets []text.Text
+	if redirection.Op == syntax.WordHdoc {
+		targets = []text.Text{s.expandValue(redirection.Word)}
+	} else {
+		targets = s.expandWords([]*syntax.Word{redirection.Word})
+	}
 	if len(targets) != 1 {
 		return s.fail(1, "%s: ambiguous redirect", s.getSourceText(redirection.Word))
 	}

@@ -130,15 +130,21 @@ func (s *interpreter) saveState() {
 
 var errTooComplex = errors.New("the command exceeds the parser's limits")
 
-func (s *interpreter) parseSource(source string) (*syntax.File, error) {
-	const costPerByte = 32
-	punctuationCount := 0
+// countPunctuation bounds the nodes of the syntax tree. Four slashes count as one,
+// because paths and base64 have many, and only a division makes a node of one.
+func countPunctuation(source string) int {
+	count := strings.Count(source, "/") / 4
 	for _, character := range source {
 		if !unicode.IsLetter(character) && !unicode.IsDigit(character) && character != '/' && character != '\\' {
-			punctuationCount++
+			count++
 		}
 	}
-	if punctuationCount > punctuationLimit || len(source) > kernel.ValueSizeLimit || !s.SpendBudget(costPerByte*len(source)) {
+	return count
+}
+
+func (s *interpreter) parseSource(source string) (*syntax.File, error) {
+	const costPerByte = 32
+	if !s.SpendBudget(len(source)) || len(source) > kernel.ValueSizeLimit || countPunctuation(source) > punctuationLimit || !s.SpendBudget(costPerByte*len(source)) {
 		return nil, errTooComplex
 	}
 	language := syntax.LangBash
@@ -158,6 +164,9 @@ func (s *interpreter) runSource(source string, isLast bool) {
 		s.MarkUnsupported()
 		return
 	}
+	const nodeSize = 256
+	defer func(memorySize int) { s.MemorySize = memorySize }(s.MemorySize)
+	s.ReserveMemory(2*len(source) + nodeSize*countPunctuation(source))
 	s.source = source
 	if s.Parent == nil && s.IsRunningCommand(source) {
 		s.cutPoints = map[*syntax.Stmt]bool{}

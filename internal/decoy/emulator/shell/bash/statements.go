@@ -48,7 +48,7 @@ func (s *interpreter) runList(statements []*syntax.Stmt, isLast bool) {
 
 func (s *interpreter) runStatement(statement *syntax.Stmt, at position) {
 	s.depth++
-	defer func() { s.depth-- }()
+	defer func(memorySize int) { s.depth, s.MemorySize = s.depth-1, memorySize }(s.MemorySize)
 	if s.depth > nestingLimit {
 		s.MarkUnsupported()
 		return
@@ -67,7 +67,7 @@ func (s *interpreter) runStatement(statement *syntax.Stmt, at position) {
 	} else {
 		s.runRedirected(statement.Redirs, func() { s.runCompound(statement.Cmd, at) })
 	}
-	if statement.Negated {
+	if statement.Negated && !s.isExiting {
 		s.status = 1 - min(s.status, 1)
 	}
 }

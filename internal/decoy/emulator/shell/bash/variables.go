@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"maps"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -32,7 +33,8 @@ var (
 	// internalVariable matches names that bash sets and the emulator does not.
 	internalVariable = regexp.MustCompile(`^(_|BASH\w*|COMP_\w+|COLUMNS|DIRSTACK|EPOCH\w+|GROUPS|HIST\w+|(HOST|MACH|OS)TYPE|IFS|LINENO|LINES|MAILCHECK|OPT(ERR|IND)|PIPESTATUS|PPID|PS\d|S?RANDOM|SECONDS|SHELLOPTS)$`)
 	// controlVariable matches names that change the behavior of bash or a program.
-	controlVariable = regexp.MustCompile(`^(_|BASH\w*|CDPATH|COLUMNS|E?UID|IFS|LANG\w*|L[CD]_\w+|POSIXLY_CORRECT|PPID|PROMPT_\w+|PS\d|PS_\w+|S?RANDOM|SHELLOPTS|TERM|TMOUT|\w*BLOCK_SIZE|(TIME|QUOTING)_STYLE)$`)
+	controlVariable = regexp.MustCompile(`^(_|BASH\w*|CDPATH|COLUMNS|DIRSTACK|EPOCH\w+|E?UID|(EXEC|GLOB)IGNORE|FUNCNAME|GROUPS|HISTCMD|IFS|IGNOREEOF|LANG\w*|L[CD]_\w+|` +
+		`LINENO|PIPESTATUS|POSIXLY_CORRECT|PPID|PROMPT_\w+|PS\d|PS_\w+|S?RANDOM|SECONDS|SHELLOPTS|TERM|TMOUT|\w*BLOCK_SIZE|(TIME|QUOTING)_STYLE)$`)
 )
 
 // buildEnvironment returns the variables of a shell that sshd starts in mode.
@@ -63,18 +65,31 @@ func newInterpreter(p *kernel.Process, environment []text.Text) *interpreter {
 		variables: map[string]variable{"HOSTNAME": {value: text.New(p.Binding.Hostname)}, "TERM": {value: text.New("dumb")}, "UID": uid, "EUID": uid},
 	}
 	for _, pair := range environment {
-		if name, _, ok := strings.Cut(pair.Data, "="); ok {
+		if name, _, ok := strings.Cut(pair.Data, "="); ok && name != "_" {
 			s.variables[name] = variable{value: pair.SliceFrom(len(name) + 1), isExported: true}
 		}
 	}
 	level, _ := strconv.Atoi(s.variables["SHLVL"].value.Data) // zero if it is unset
 	s.variables["SHLVL"] = variable{value: text.New(strconv.Itoa(level + 1)), isExported: true}
-	s.variables["PWD"] = variable{value: s.logicalPath, isExported: true}
-	s.variables["OLDPWD"] = variable{isExported: true, isUnset: true}
+	s.inheritDirectories()
 	if locale := s.variables["LC_ALL"].value; locale.Data != "" && !p.HasLocale(locale.Data) {
 		p.WriteStream(kernel.Stderr, text.Format("%s: warning: setlocale: LC_ALL: cannot change locale (%s)\n", s.name, locale))
 	}
 	return s
+}
+
+// inheritDirectories keeps the environment's PWD and OLDPWD if they are valid.
+func (s *interpreter) inheritDirectories() {
+	if inherited := s.variables["PWD"].value; path.IsAbs(inherited.Data) {
+		if directory, _ := s.Stat(inherited.Data); directory == s.Directory {
+			s.RequireSupport(path.Clean(inherited.Data) == inherited.Data)
+			s.logicalPath = inherited
+		}
+	}
+	s.variables["PWD"] = variable{value: s.logicalPath, isExported: true}
+	if previous, err := s.Stat(s.variables["OLDPWD"].value.Data); err != nil || !previous.IsDirectory() {
+		s.variables["OLDPWD"] = variable{isExported: true, isUnset: true}
+	}
 }
 
 func (s *interpreter) setVariable(name string, value text.Text) {
@@ -106,11 +121,11 @@ func (s *interpreter) storeVariable(name string, stored variable) {
 	for otherName, other := range s.variables {
 		size += len(otherName) + other.value.EstimateMemory()
 	}
-	if !s.SpendBudget(size) || size > variableSizeLimit || len(s.variables) >= variableCountLimit {
+	if !s.SpendBudget(size) || size > variableSizeLimit || len(s.variables) >= variableCountLimit || !s.HasMemory(size-s.VariableSize) {
 		s.MarkUnsupported()
 		return
 	}
-	s.variables[strings.Clone(name)] = stored
+	s.variables[strings.Clone(name)], s.VariableSize = stored, size
 	if s.SurvivesRefusal() {
 		s.ReportStoredValue(stored.value)
 	}
@@ -134,7 +149,7 @@ func (s *interpreter) listEnvironment(programPath text.Text) []text.Text {
 	}
 	entries := make([]entry, 0, len(s.variables))
 	for name, stored := range s.variables {
-		if stored.isExported && !stored.isUnset && s.SpendBudget(stored.value.EstimateMemory()) {
+		if stored.isExported && !stored.isUnset && s.SpendBudget(len(name)+stored.value.EstimateMemory()) {
 			entries = append(entries, entry{computeBucket(name), text.Join([]text.Text{text.New(name), stored.value}, "=")})
 		}
 	}
@@ -142,8 +157,10 @@ func (s *interpreter) listEnvironment(programPath text.Text) []text.Text {
 		return cmp.Or(cmp.Compare(a.bucket, b.bucket), strings.Compare(a.pair.Data, b.pair.Data))
 	})
 	environment := make([]text.Text, 0, len(entries)+1)
+	size := s.VariableSize // a nested shell keeps these variables alive
 	for _, exported := range entries {
-		environment = append(environment, exported.pair)
+		environment, size = append(environment, exported.pair), size+2*exported.pair.EstimateMemory()
 	}
+	s.ReserveMemory(size)
 	return append(environment, text.Format("_=%s", programPath))
 }

@@ -28,7 +28,10 @@ type File interface {
 }
 
 // DiskFile is a File in the file system.
-type DiskFile struct{ *vfs.File }
+type DiskFile struct {
+	*vfs.File
+	*readPosition
+}
 
 func (f DiskFile) Read(p *Process) (text.Text, error) {
 	data, err := f.File.Read()
@@ -48,7 +51,7 @@ func (f DiskFile) Write(p *Process, data text.Text) error {
 // Open opens path relative to the working directory.
 func (p *Process) Open(path text.Text, flags int, mode uint32) (DiskFile, error) {
 	file, err := p.FileSystem.Open(p.Directory, path, flags, mode)
-	return DiskFile{file}, err
+	return DiskFile{file, new(readPosition)}, err
 }
 
 // Stat resolves path relative to the working directory.
@@ -82,6 +85,8 @@ type Queue struct {
 
 	chunks            []text.Text
 	size, readerCount int
+	isPipe            bool
+	readPosition
 }
 
 // Push appends data. An empty text makes one Read report the end of the stream.
@@ -127,17 +132,19 @@ type pipeWriter struct {
 // NewPipe returns the ends of a pipe. Each is open while a process has it as a
 // standard stream; the read end also while owner, which may be nil, is alive.
 func (s *System) NewPipe(owner *Process) (reader, writer File) {
-	queue := &Queue{IsFinished: func() bool { return !s.IsOpen(writer) }}
+	queue := &Queue{IsFinished: func() bool { return !s.IsOpen(writer) }, isPipe: true}
 	return queue, &pipeWriter{queue, func() bool { return owner != nil && !owner.HasExited || s.IsOpen(queue) }}
 }
 
 func (w *pipeWriter) Read(*Process) (text.Text, error) { return text.Text{}, syscall.EBADF }
 
 func (w *pipeWriter) Write(p *Process, data text.Text) error {
-	if p.WaitUntil(func() bool { return !w.queue.IsFull() || !w.hasReader() }) && w.hasReader() {
-		w.queue.Push(data)
-	} else {
+	if !p.WaitUntil(func() bool { return !w.queue.IsFull() || !w.hasReader() }) || !w.hasReader() {
 		p.Kill("PIPE")
+	} else if p.HasMemory(data.EstimateMemory()) {
+		w.queue.Push(data.Clone())
+	} else {
+		p.Abort()
 	}
 	return nil
 }
@@ -174,22 +181,41 @@ func (p *Process) GetOutputWidth() int {
 	return p.Terminal.ColumnCount
 }
 
+// readPosition is part of a File that several programs may read in turn.
+type readPosition struct{ lastReader *Reader }
+
+// changeReader refuses to continue after a Reader that took more than it used. A
+// real program may have left those bytes to the next one, or sought back.
+func (position *readPosition) changeReader(next *Reader) {
+	last := position.lastReader
+	next.Process.RequireSupport(last == nil || last == next || !last.HasReadAhead && last.offset == last.buffer.Len())
+	position.lastReader = next
+}
+
 // Reader buffers a File.
 type Reader struct {
 	Process *Process
 	File    File
 	// Err is the error that ended the stream, if any.
 	Err error
+	// HasReadAhead is set by a program that did not use all that it was given.
+	HasReadAhead bool
 
 	buffer text.Text
 	offset int
+	// capacity is the memory that is reserved for a line or a chunk, and its copy.
+	capacity int
 }
 
 // Peek returns the unread part of the buffer, after filling an empty one.
 func (r *Reader) Peek() string {
 	if r.offset == r.buffer.Len() {
+		if shared, ok := r.File.(interface{ changeReader(*Reader) }); ok {
+			shared.changeReader(r)
+		}
 		r.buffer, r.Err = r.File.Read(r.Process)
 		r.offset = 0
+		r.Process.GrowBuffer(&r.capacity, 2*r.buffer.EstimateMemory())
 	}
 	return r.buffer.Data[r.offset:]
 }
@@ -213,6 +239,7 @@ func (r *Reader) ReadLine() text.Text {
 		if line.Append(r.ReadSome(ValueSizeLimit)); line.Len() > ValueSizeLimit {
 			r.Process.Abort()
 		}
+		r.Process.GrowBuffer(&r.capacity, 2*line.Len())
 	}
 	return line.Build()
 }

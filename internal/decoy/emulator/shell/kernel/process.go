@@ -17,10 +17,6 @@ import (
 
 const (
 	processCountLimit = 128
-	// inputBudget bounds the work that one input causes, in bytes processed.
-	inputBudget = 512 << 20
-	// StepCost is the charge for a command, or for a file that a program visits.
-	StepCost = 16 << 10
 	// sleepTimeLimit bounds the time for which sleeps delay the replies of one
 	// session, because each replay takes that time again.
 	sleepTimeLimit = 200 * time.Millisecond
@@ -44,6 +40,9 @@ type Process struct {
 	GroupID int
 	// IsJob is true if the parent does not wait for the process.
 	IsJob bool
+	// MemorySize is the sum of ReserveMemory, less what the process has freed.
+	// VariableSize is the memory of its shell's variables.
+	MemorySize, VariableSize int
 
 	// Status is the value of $? once HasExited is true.
 	Status    int
@@ -69,15 +68,14 @@ func (s *System) RaiseLastPID(pid int) {
 	s.firstPID, s.lastPID = cmp.Or(s.firstPID, pid), max(s.lastPID, pid)
 }
 
-// ResetBudget grants the work for a new input.
-func (s *System) ResetBudget() { s.budget = inputBudget }
-
 // ListProcesses returns the session's live processes in the order of their PIDs.
 func (s *System) ListProcesses() []*Process { return slices.Clone(s.processes) }
 
 // Start adds p to the process table. A later Run calls main.
 func (s *System) Start(p *Process, main func(*Process) int) *Process {
 	s.lastPID++
+	s.startCount++
+	s.EscalateUnless(s.startCount <= startCountLimit)
 	p.System, p.PID, p.StartTime, p.heldFiles, p.owner = s, s.lastPID, time.Now(), p.Files, s.owner
 	if p.GroupID == 0 {
 		p.GroupID = p.PID
@@ -102,6 +100,7 @@ func (s *System) Start(p *Process, main func(*Process) int) *Process {
 
 func (p *Process) recordExit(status int) {
 	p.Status, p.HasExited = status&0xff, true
+	p.Arguments, p.Environment, p.resume, p.yield = nil, nil, nil, nil // a child may still refer to p
 	if p.Signal != "" {
 		p.Status = 128 + int(unix.SignalNum("SIG"+p.Signal))
 	}
@@ -110,6 +109,8 @@ func (p *Process) recordExit(status int) {
 
 // Run resumes processes until all of them wait.
 func (s *System) Run() {
+	s.runTime, s.stepTime = 0, time.Now()
+	defer s.HasMemory(0) // returns the shared memory that was freed
 	for hasProgress := true; hasProgress; {
 		hasProgress = false
 		for _, p := range s.ListProcesses() {
@@ -130,7 +131,7 @@ func (p *Process) isRunnable() bool { return p.isReady == nil || !p.IsAlive() ||
 
 // Fork starts a child that has files as its standard streams.
 func (p *Process) Fork(files [3]File, main func(*Process) int) *Process {
-	child := &Process{Parent: p, Arguments: p.Arguments, Files: files, Directory: p.Directory, Terminal: p.Terminal, GroupID: p.GroupID}
+	child := &Process{Parent: p, Arguments: p.Arguments, Files: files, Directory: p.Directory, Terminal: p.Terminal, GroupID: p.GroupID, VariableSize: p.VariableSize}
 	return p.Start(child, main)
 }
 
@@ -205,23 +206,6 @@ func (s *System) SignalGroup(groupID int, signal string) {
 		if p.GroupID == groupID {
 			p.Kill(signal)
 		}
-	}
-}
-
-// SpendBudget charges cost, kills the process if the budget is exhausted, and
-// reports whether it is alive.
-func (p *Process) SpendBudget(cost int) bool {
-	if p.budget -= cost; p.budget < 0 {
-		p.Abort()
-	}
-	return p.IsAlive()
-}
-
-// Abort ends a command that exceeds a limit of the emulator.
-func (p *Process) Abort() {
-	p.MarkUnsupported()
-	if !p.isInCommand {
-		p.Kill("KILL")
 	}
 }
 

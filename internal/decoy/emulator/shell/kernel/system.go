@@ -27,6 +27,7 @@ type System struct {
 	Identity          profile.Identity
 	FileSystem        *vfs.FileSystem
 	HasOpenedTerminal bool
+	HasSavedHistory   bool
 	// Account is the user of every process.
 	Account profile.Account
 	// Random has the same sequence on all emulators of a session, so that votes
@@ -45,8 +46,7 @@ type System struct {
 	uuidCount         uint64
 	processes         []*Process
 	firstPID, lastPID int
-	// budget is the work that is left for the current input, in bytes.
-	budget int
+	usage
 	// sleepTime is the used part of sleepTimeLimit.
 	sleepTime time.Duration
 }
@@ -102,6 +102,7 @@ func (s *System) createAccount(name string) {
 // Close ends all processes and frees the file system.
 func (s *System) Close() {
 	defer s.FileSystem.Close()
+	defer s.resizeSharedMemory(0)
 	for len(s.processes) > 0 {
 		s.processes[0].Kill("KILL")
 		s.processes[0].resume()
@@ -118,6 +119,15 @@ func (s *System) FindHomeDirectory() *vfs.Node {
 	home, err := s.FileSystem.Stat(s.FileSystem.Root, s.Account.Home+"/.")
 	s.EscalateUnless(err == nil) // sshd prints a warning
 	return cmp.Or(home, s.FileSystem.Root)
+}
+
+// ReportSavedHistory follows the end of a shell that writes .bash_history. The
+// emulator lacks that file, so it no longer knows the entries of the home directory.
+func (s *System) ReportSavedHistory() {
+	s.HasSavedHistory = true
+	if home, err := s.FileSystem.Stat(s.FileSystem.Root, s.Account.Home); err == nil {
+		home.UnknownName = ".bash_history"
+	}
 }
 
 // GetUserName returns the name of uid, or else the number.

@@ -40,6 +40,8 @@ type awkProgram struct {
 	separator string
 	// jump is next or exit while the rest of the rules is skipped.
 	jump string
+	// recordCapacity and variableCapacity are the memory reserved for columns and variables.
+	recordCapacity, variableCapacity int
 }
 
 var awkNumber = regexp.MustCompile(`^[ \t]*([-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)[ \t]*`)
@@ -85,6 +87,13 @@ func (a *awkProgram) getColumn(index int) text.Text {
 	return a.columns[index]
 }
 
+func (a *awkProgram) setVariable(name string, value awkValue) {
+	if a.GrowBuffer(&a.variableCapacity, len(a.variables)*value.EstimateMemory()) {
+		value.Text = value.Clone()
+		a.variables[name] = value
+	}
+}
+
 func runAwk(c *invocation) {
 	operands := c.listOperands("?")
 	a := &awkProgram{invocation: c, source: operands[0].Data, separator: strings.Replace(c.getOption('F', " "), `\t`, "\t", 1)}
@@ -109,7 +118,11 @@ func runAwk(c *invocation) {
 }
 
 func (a *awkProgram) readRecords(_ text.Text, input *kernel.Reader) {
+	const memoryPerByte = 64 // each byte may separate a column
 	for line := range input.Lines {
+		if !a.GrowBuffer(&a.recordCapacity, memoryPerByte*line.Len()) {
+			return
+		}
 		record := line.TrimRight("\n")
 		fields := record.SplitWords()
 		if a.separator != " " && record.Data != "" {

@@ -139,7 +139,7 @@ func (a *awkProgram) parseAssignment() func() {
 	if len(operator) == 2 {
 		value = a.combineNumbers(operator[:1], previous, value)
 	}
-	return func() { a.variables[name] = value() }
+	return func() { a.setVariable(name, value()) }
 }
 
 func (a *awkProgram) parsePrint(keyword string) func() {

@@ -39,6 +39,7 @@ func (c *invocation) visitChildren(path text.Text, directory *vfs.Node, visit fu
 		c.MarkUnsupported()
 		return
 	}
+	c.RequireSupport(!directory.HasUnknownOrder || c.GetName() == "rm" || c.GetName() == "chmod")
 	for _, child := range children {
 		if c.SpendBudget(kernel.StepCost) {
 			visit(vfs.JoinPath(path, child.Name), child)

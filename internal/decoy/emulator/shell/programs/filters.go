@@ -72,7 +72,7 @@ func runTail(c *invocation) {
 	}
 	c.readSections(func(input *kernel.Reader) {
 		var retained []text.Text
-		lineNumber, retainedSize := 0, 0
+		lineNumber, retainedSize, capacity := 0, 0, 0
 		for line := range input.Lines {
 			if lineNumber++; countsFromStart {
 				if lineNumber >= count {
@@ -81,6 +81,7 @@ func runTail(c *invocation) {
 				continue
 			}
 			retained, retainedSize = append(retained, line), retainedSize+line.EstimateMemory()
+			c.GrowBuffer(&capacity, 2*retainedSize)
 			for len(retained) > count || retainedSize > retainedSizeLimit {
 				c.RequireSupport(len(retained) > count)
 				retained, retainedSize = retained[1:], retainedSize-retained[0].EstimateMemory()

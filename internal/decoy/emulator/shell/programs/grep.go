@@ -13,7 +13,7 @@ const grepOptions = "EFce:him:noqsvw"
 
 var basicOperator = regexp.MustCompile(`[.[*^$\\]`)
 
-func (c *invocation) compileGrepPattern(sources []text.Text) *regexp.Regexp {
+func (c *invocation) compileGrepPattern(sources []text.Text) compiledPattern {
 	isExtended, isFixed := c.hasOption("E") || c.GetName() == "egrep", c.hasOption("F") || c.GetName() == "fgrep"
 	c.RequireSupport(!isExtended || !isFixed)
 	var branches []string
@@ -42,7 +42,7 @@ func runGrep(c *invocation) {
 	pattern := c.compileGrepPattern(sources)
 	if c.hasOption("w") {
 		c.RequireSupport(plainWords.MatchString(pattern.String()))
-		pattern = regexp.MustCompile(plainWords.ReplaceAllString(pattern.String(), `$1\b(?:$2)\b`))
+		pattern = c.compileExpression(plainWords.ReplaceAllString(pattern.String(), `$1\b(?:$2)\b`))
 	}
 	if c.GetName() != "grep" { // egrep and fgrep are scripts that execute grep
 		c.Arguments = slices.Concat([]text.Text{text.New("grep"), text.New("-" + strings.ToUpper(c.GetName()[:1]))}, c.Arguments[1:])
@@ -64,7 +64,7 @@ func (c *invocation) reportGrepError(name text.Text, err error) {
 	}
 }
 
-func (c *invocation) searchInput(name text.Text, input *kernel.Reader, pattern *regexp.Regexp) (matchCount int) {
+func (c *invocation) searchInput(name text.Text, input *kernel.Reader, pattern compiledPattern) (matchCount int) {
 	var prefix text.Text
 	if name.Data == "-" {
 		name = text.New("(standard input)")
@@ -101,7 +101,7 @@ func (c *invocation) searchInput(name text.Text, input *kernel.Reader, pattern *
 	return matchCount
 }
 
-func (c *invocation) printMatches(prefix, line text.Text, pattern *regexp.Regexp) {
+func (c *invocation) printMatches(prefix, line text.Text, pattern compiledPattern) {
 	var matches [][]int
 	if c.usesColor || c.hasOption("o") {
 		matches = c.findMatches(pattern, line, -1)

@@ -125,6 +125,10 @@ func runEnv(c *invocation) {
 // SearchPath returns the path of the first executable called name in directories,
 // a value of PATH.
 func SearchPath(p *kernel.Process, directories, name text.Text) (path text.Text, ok bool) {
+	if max(directories.Len(), name.Len()) > vfs.PathSizeLimit {
+		p.MarkUnsupported()
+		return name, false
+	}
 	for _, directory := range directories.Split(":") {
 		if directory.Data == "" {
 			directory = text.New(".")

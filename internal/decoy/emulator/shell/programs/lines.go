@@ -20,6 +20,7 @@ func (c *invocation) readAllLines(input *kernel.Reader) (lines []text.Text) {
 	for line := range input.Lines {
 		lines, size = append(lines, line), size+line.EstimateMemory()
 		c.RequireSupport(size <= 4*kernel.ValueSizeLimit)
+		c.ReserveMemory(2 * line.EstimateMemory())
 	}
 	return lines
 }
@@ -103,7 +104,7 @@ func (c *invocation) newStdinReader() *kernel.Reader {
 // runXargs runs only echo, with which scripts trim spaces.
 func runXargs(c *invocation) {
 	input := text.Concat(c.readAllLines(c.newStdinReader())...)
-	output := text.Join(input.SplitWords(), " ")
+	output := text.Join(input.Slice(0, min(input.Len(), kernel.StepCost)).SplitWords(), " ")
 	c.RequireSupport(text.Join(c.listOperands("echo"), " ").Data == "echo" && input.Len() < kernel.StepCost &&
 		text.IsPrintable(output.Data) && !strings.ContainsAny(output.Data, `'"\`) && !strings.HasPrefix(output.Data, "-"))
 	c.WaitForExit(c.Fork(c.Files, func(echo *kernel.Process) int {
@@ -156,7 +157,9 @@ func runTr(c *invocation) {
 		return string(converted)
 	}
 	for chunk := range c.newStdinReader().Chunks {
-		c.SpendBudget(16 * chunk.Len())
+		if !c.SpendBudget((16 + (len(source)+len(target))/2) * chunk.Len()) {
+			return
+		}
 		var output text.Builder
 		end := 0
 		for _, field := range chunk.Fields {

@@ -25,6 +25,10 @@ type PrintfArgument struct {
 // ExpandFormat applies the conversions %s, %d, %i and %f of printf(3).
 func ExpandFormat(p *kernel.Process, format text.Text, takeArgument func(verb string) PrintfArgument) text.Text {
 	var output text.Builder
+	const conversionCost = 2048
+	if !p.SpendBudget(conversionCost * strings.Count(format.Data, "%")) {
+		return text.Text{}
+	}
 	end := 0
 	for _, position := range printfConversion.FindAllStringIndex(format.Data, -1) {
 		output.Append(format.Slice(end, position[0]))

@@ -2,6 +2,7 @@ package programs
 
 import (
 	"regexp"
+	"regexp/syntax"
 	"slices"
 	"strings"
 	"unicode"
@@ -9,20 +10,32 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/text"
 )
 
-// patternSizeLimit bounds the cost of matching one byte.
-const patternSizeLimit = 1024
+const (
+	patternSizeLimit = 1024
+	// instructionCountLimit bounds a compiled pattern, in which each counted repetition is expanded.
+	instructionCountLimit = 4096
+	groupCountLimit       = 32
+	// The charges for each instruction: to compile and keep it, and to run it on one byte.
+	instructionSize, instructionCost = 256, 8
+)
+
+// compiledPattern is a pattern with its charge for each byte that it searches.
+type compiledPattern struct {
+	*regexp.Regexp
+	byteCost int
+}
 
 var (
 	// patternToken matches a bracket expression, an interval, an escape or a character.
 	patternToken = regexp.MustCompile(`\[\^?\]?(?:\[:[a-z]+:\]|[^\]])*\]|\\?\{\d{1,2}(?:,\d{0,2})?\\?\}|\\.|.`)
 	// unusualBracket matches a collating element, an equivalence class, and a class that lacks its outer brackets.
 	unusualBracket = regexp.MustCompile(`.\[[.=]|^\[:.*:\]$|\[:(?:word|ascii):\]`)
-	matchNothing   = regexp.MustCompile(`$.`)
+	matchNothing   = compiledPattern{regexp.MustCompile(`$.`), 1}
 )
 
 // compilePattern compiles a basic or extended POSIX expression with GNU's
 // extensions. It refuses back-references and whatever POSIX leaves undefined.
-func (c *invocation) compilePattern(pattern string, isExtended, ignoresCase bool) *regexp.Regexp {
+func (c *invocation) compilePattern(pattern string, isExtended, ignoresCase bool) compiledPattern {
 	expression, isExact := "", len(pattern) <= patternSizeLimit && text.IsPrintable(strings.ReplaceAll(pattern, "\t", " "))
 	if isExact {
 		expression, isExact = translatePattern(pattern, isExtended)
@@ -30,13 +43,42 @@ func (c *invocation) compilePattern(pattern string, isExtended, ignoresCase bool
 	if ignoresCase {
 		expression = "(?i)" + expression
 	}
-	compiled, err := regexp.Compile(expression)
-	if err != nil || !isExact {
+	c.RequireSupport(isExact)
+	return c.compileExpression(expression)
+}
+
+// compileExpression takes the syntax of package regexp.
+func (c *invocation) compileExpression(expression string) compiledPattern {
+	tree, err := syntax.Parse(expression, syntax.Perl)
+	if err != nil {
 		c.MarkUnsupported()
 		return matchNothing
 	}
-	compiled.Longest()
+	count := countInstructions(tree)
+	c.RequireSupport(count <= instructionCountLimit && tree.MaxCap() <= groupCountLimit)
+	if !c.SpendBudget(count*instructionSize) || !c.ReserveMemory(count*instructionSize) {
+		return matchNothing
+	}
+	compiled := compiledPattern{regexp.MustCompile(expression), count * instructionCost}
+	if compiled.Longest(); tree.Op == syntax.OpLiteral && tree.Flags&syntax.FoldCase == 0 {
+		compiled.byteCost = instructionCost
+	}
 	return compiled
+}
+
+// countInstructions estimates the size of the program for tree without building it.
+func countInstructions(tree *syntax.Regexp) int {
+	count := 1
+	if tree.Op == syntax.OpLiteral {
+		count = len(tree.Rune)
+	}
+	for _, child := range tree.Sub {
+		count += countInstructions(child)
+	}
+	if tree.Op == syntax.OpRepeat {
+		count *= max(tree.Min, tree.Max, 1)
+	}
+	return min(count, instructionCountLimit+1)
 }
 
 // convertToExtended exchanges the literal and the special form of an operator.
@@ -81,15 +123,23 @@ func translatePattern(pattern string, isExtended bool) (expression string, isExa
 }
 
 // findMatches returns up to limit matches in line, or all for -1, with their groups.
-func (c *invocation) findMatches(pattern *regexp.Regexp, line text.Text, limit int) [][]int {
+func (c *invocation) findMatches(pattern compiledPattern, line text.Text, limit int) [][]int {
 	// Outside ASCII, a class or a case-insensitive match depends on the locale.
 	isASCII := !strings.ContainsFunc(line.Data, func(character rune) bool { return character > unicode.MaxASCII })
 	c.RequireSupport(!strings.Contains(line.Data, "\x00") && (isASCII || limit == 1 && !strings.ContainsAny(pattern.String(), `[\`)))
-	if !c.SpendBudget(line.Len() * (1 + len(pattern.String()))) {
+	searchCost := (line.Len() + 1) * pattern.byteCost
+	c.EscalateIfMatchVaries(line, pattern.String(), func(variant string) bool { return c.SpendBudget(searchCost) && pattern.MatchString(variant) })
+	// The search for each match can read to the end of the line.
+	searchLimit := max(c.GetBudget(), 0) / searchCost
+	if limit < 0 {
+		limit = searchLimit + 1
+	}
+	if !c.IsAlive() {
 		return nil
 	}
-	c.EscalateIfMatchVaries(line, pattern.String(), pattern.MatchString)
-	return pattern.FindAllStringSubmatchIndex(line.Data, limit)
+	matches := pattern.FindAllStringSubmatchIndex(line.Data, min(limit, searchLimit))
+	c.SpendBudget(min(len(matches)+1, limit) * searchCost)
+	return matches
 }
 
 // sliceWhole refuses to cut a volatile value, whose parts no replay would reproduce.

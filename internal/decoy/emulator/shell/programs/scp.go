@@ -13,7 +13,11 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/vfs"
 )
 
-const scpSuccess = "\x00"
+const (
+	scpSuccess = "\x00"
+	// scpDepthLimit bounds the nesting of received directories.
+	scpDepthLimit = 64
+)
 
 // scpHeader matches the record that announces a file or a directory.
 var scpHeader = regexp.MustCompile(`^([CD])([0-7]{4}) (\d{1,18}) ([^/\n]+)\n$`)
@@ -22,10 +26,11 @@ var scpHeader = regexp.MustCompile(`^([CD])([0-7]{4}) (\d{1,18}) ([^/\n]+)\n$`)
 type scpPeer struct {
 	*invocation
 	input *kernel.Reader
+	depth int
 }
 
 func runScp(c *invocation) {
-	peer := scpPeer{c, c.newStdinReader()}
+	peer := scpPeer{invocation: c, input: c.newStdinReader()}
 	switch {
 	case c.hasOption("t") && len(c.operands) == 1:
 		if _, err := c.Stat(c.operands[0].Data + "/"); err != nil && c.hasOption("d") {
@@ -73,10 +78,10 @@ func (s scpPeer) receiveEntries(target text.Text) {
 		case line.Data == "E\n":
 			s.Print(text.New(scpSuccess))
 			return
-		case header == nil || header[4] == "." || header[4] == ".." || header[1] == "D" && !s.hasOption("r"):
+		case header == nil || header[4] == "." || header[4] == ".." || header[1] == "D" && (!s.hasOption("r") || s.depth == scpDepthLimit):
 			s.MarkUnsupported()
 			return
-		default:
+		case s.SpendBudget(kernel.StepCost):
 			s.receiveEntry(target, header, modTime)
 			modTime = time.Time{}
 		}
@@ -114,13 +119,14 @@ func (s scpPeer) receiveDirectory(path text.Text, mode uint32) (*vfs.Node, error
 	}
 	if err == nil {
 		s.RequireSupport(s.FileSystem.CheckAccess(node, vfs.Write|vfs.Execute) == nil)
+		s.depth++
 		s.receiveEntries(path)
 	}
 	return node, err
 }
 
 func (s scpPeer) receiveFile(path text.Text, mode uint32, size int) (*vfs.Node, error) {
-	file, err := s.Open(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode|0o200)
+	file, err := s.Open(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return nil, err
 	}

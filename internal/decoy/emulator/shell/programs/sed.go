@@ -18,7 +18,7 @@ type sedCommand struct {
 	address sedAddress
 	// name is d, p, q or s. The other fields are for s.
 	name               byte
-	pattern            *regexp.Regexp
+	pattern            compiledPattern
 	replacement, flags string
 }
 
@@ -43,7 +43,7 @@ func (c *invocation) cutDelimited(script string, delimiter byte) (part, rest str
 	return "", ""
 }
 
-func (c *invocation) cutSedPattern(script string, delimiter byte) (pattern *regexp.Regexp, rest string) {
+func (c *invocation) cutSedPattern(script string, delimiter byte) (pattern compiledPattern, rest string) {
 	source, rest := c.cutDelimited(script, delimiter)
 	c.RequireSupport(source != "" && !strings.Contains(source, `\n`) && !strings.Contains(source, `\\t`))
 	return c.compilePattern(strings.ReplaceAll(source, `\t`, "\t"), c.hasOption("Er"), false), rest
@@ -145,6 +145,7 @@ func runSed(c *invocation) {
 		lines := c.readAllLines(input)
 		for index, line := range lines {
 			if hasQuit := c.editLine(commands, line, index+1, index == len(lines)-1); hasQuit {
+				input.HasReadAhead = true
 				return
 			}
 		}
@@ -174,7 +175,7 @@ func (c *invocation) editLine(commands []sedCommand, original text.Text, lineNum
 			line, isPrinted = c.substitute(command, line)
 			isPrinted = isPrinted && strings.Contains(command.flags, "p")
 		}
-		if isPrinted && c.SpendBudget(patternSizeLimit*line.Len()/16) {
+		if isPrinted && c.SpendBudget(patternSizeLimit*line.Len()/16) && c.ReserveMemory(2*line.Len()) {
 			printed = append(printed, line)
 		}
 	}

@@ -47,10 +47,13 @@ type Editor struct {
 	// IsXterm is false for a terminal whose editing sequences may differ from xterm's.
 	IsXterm     bool
 	ColumnCount int
+	// HasUnknownHistory is true if bash's history may differ from the lines that the editor recalls.
+	HasUnknownHistory bool
 
-	line      shell.LineEditor
-	isPasting bool
-	display   display
+	line          shell.LineEditor
+	isPasting     bool
+	submittedSize int
+	display       display
 }
 
 // Start begins a line and returns the bytes that show prompt.
@@ -81,7 +84,7 @@ func (e *Editor) Resize(columnCount int) Result {
 	}
 	prompt := strings.TrimPrefix(e.Start(text.New(old.rawPrompt)).Data, enablePaste)
 	e.display.redraw(string(e.line.Line), e.line.Cursor)
-	return Result{Echo: erase + prompt + e.display.takeOutput(), IsApproximate: old.isMultiRow || e.display.isMultiRow}
+	return Result{Echo: erase + prompt + e.display.takeOutput(), IsApproximate: old.isMultiRow || e.display.isMultiRow || !e.IsXterm && !e.IsDumb}
 }
 
 var (
@@ -90,6 +93,7 @@ var (
 	escapeKey         = regexp.MustCompile(`^\x1b(?:[\[O][\d;]{0,12})?[@-~\x7f]`)
 	// ringingKey rings the bell if it has no effect, and silentKey does not.
 	ringingKey = regexp.MustCompile(`^(?:[\x02\x04\x06\x08\x0e\x10\x15\x17\x7f]|\x1b[\[O][A-D]|\x1b\[3~)$`)
+	historyKey = regexp.MustCompile(`^(?:\x10|\x1b[\[O]A)$`)
 	silentKey  = regexp.MustCompile(`^(?:[\x01\x05\x0b]|\x1b(?:[bf]|[\[O][HF]))$`)
 )
 
@@ -102,7 +106,7 @@ func (e *Editor) Feed(keys string) (result Result, rest string) {
 	}
 	result = e.applyKey(keys[:size])
 	result.Echo = e.display.takeOutput() + result.Echo
-	result.IsApproximate = result.IsApproximate || e.display.isApproximate ||
+	result.IsApproximate = result.IsApproximate || e.display.isApproximate || e.HasUnknownHistory && historyKey.MatchString(keys[:size]) ||
 		!e.IsXterm && (strings.Contains(result.Echo, "\x1b") || keys[:size] == deleteKey)
 	if e.display.isApproximate = false; e.IsDumb {
 		result.Trailer = pasteMarkRemover.Replace(result.Trailer)
@@ -112,13 +116,19 @@ func (e *Editor) Feed(keys string) (result Result, rest string) {
 
 func (e *Editor) applyKey(key string) Result {
 	oldLine, oldCursor := string(e.line.Line), e.line.Cursor
+	oldDepth, oldHistory := e.line.HistoryDepth, e.line.History
+	// readline keeps the edits of a recalled line that is left without being run.
+	isEditedEntry := oldDepth > 0 && oldLine != oldHistory[len(oldHistory)-oldDepth]
 	for _, character := range []byte(key) {
 		if line, isSubmitted := e.line.Feed(character); isSubmitted {
+			e.submittedSize += len(line)
+			e.HasUnknownHistory = e.HasUnknownHistory || e.submittedSize > shell.MaxHistorySize
 			e.display.finishLine()
 			return Result{Outcome: Accepted, Echo: "\r\n", Trailer: disablePaste, Line: line}
 		}
 	}
 	line, cursor := string(e.line.Line), e.line.Cursor
+	e.HasUnknownHistory = e.HasUnknownHistory || isEditedEntry && e.line.HistoryDepth != oldDepth
 	switch {
 	case key == "\x03":
 		e.isPasting = false
@@ -139,6 +149,8 @@ func (e *Editor) applyKey(key string) Result {
 	case key == "\t": // there is no completion
 		e.line.Feed('\b')
 		return Result{Echo: "\a", IsApproximate: true}
+	case len(oldHistory) == 0 && historyKey.MatchString(key):
+		return Result{IsApproximate: e.display.highlightSize > 0}
 	case line == oldLine && cursor == oldCursor && ringingKey.MatchString(key):
 		return Result{Echo: "\a", IsApproximate: e.display.highlightSize > 0}
 	case (key == "\x7f" || key == "\b") && cursor == len(line):

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"syscall"
 
 	"decoysplice/internal/decoy/emulator/shell/text"
@@ -18,6 +17,7 @@ const (
 	readSizeLimit    = 255 << 10
 	// entriesPerReply is the limit of sftp-server on one reply to a directory read.
 	entriesPerReply = 100
+	entryMemorySize = 32
 )
 
 var errInvalidHandle = errors.New("invalid handle")
@@ -26,6 +26,8 @@ var errInvalidHandle = errors.New("invalid handle")
 type handle struct {
 	file    *vfs.File
 	entries []directoryEntry
+	// memorySize is what entries took at the start.
+	memorySize int
 }
 
 type directoryEntry struct {
@@ -33,18 +35,24 @@ type directoryEntry struct {
 	node *vfs.Node
 }
 
-// addHandle uses the lowest free number.
+// addHandle reuses the number that was freed last.
 func (s *Server) addHandle(opened *handle) reply {
-	index := slices.Index(s.handles, nil)
-	if index < 0 && len(s.handles) == handleCountLimit {
+	if len(s.freeIndexes) == 0 && len(s.handles) == handleCountLimit || !s.HasMemory(opened.memorySize) {
 		s.MarkUnsupported()
 		return newStatus(syscall.EMFILE)
-	} else if index < 0 {
-		index, s.handles = len(s.handles), append(s.handles, nil)
+	} else if len(s.freeIndexes) == 0 {
+		s.freeIndexes, s.handles = []int{len(s.handles)}, append(s.handles, nil)
 	}
-	s.handles[index] = opened
-	s.Changes.Add(func() { s.handles[index] = nil })
+	index := s.freeIndexes[len(s.freeIndexes)-1]
+	s.handles[index], s.freeIndexes = opened, s.freeIndexes[:len(s.freeIndexes)-1]
+	s.MemorySize += opened.memorySize
+	s.Changes.Add(func() { s.removeHandle(index) })
 	return reply{typeHandle, wire.Buffer{}.AppendUint32(4).AppendUint32(uint32(index))}
+}
+
+func (s *Server) removeHandle(index int) {
+	s.MemorySize -= s.handles[index].memorySize
+	s.handles[index], s.freeIndexes = nil, append(s.freeIndexes, index)
 }
 
 func (s *Server) readHandle(r *request) (index int, err error) {
@@ -77,7 +85,7 @@ func (s *Server) closeHandle(r *request) reply {
 	if err != nil {
 		return newStatus(syscall.ENOENT)
 	}
-	s.handles[index] = nil
+	s.removeHandle(index)
 	return newStatus(nil)
 }
 
@@ -107,6 +115,7 @@ func (s *Server) readFile(r *request) reply {
 	} else if data.Data == "" {
 		return newStatus(io.EOF)
 	}
+	s.EscalateIfTimeDependent(data) // file contents have no fields
 	return reply{typeData, wire.Buffer{}.AppendText(data.Data)}
 }
 
@@ -130,12 +139,12 @@ func (s *Server) openDirectory(r *request) reply {
 	if err != nil {
 		return newStatus(err)
 	}
-	s.RequireSupport(directory.IsOnTmpfs()) // other file systems list in hash order
+	s.RequireSupport(directory.IsOnTmpfs() && !directory.HasUnknownOrder) // other file systems list in hash order
 	entries := []directoryEntry{{".", directory}, {"..", directory.GetParent()}}
 	for _, child := range children {
 		entries = append(entries, directoryEntry{child.Name.Data, child})
 	}
-	return s.addHandle(&handle{entries: entries})
+	return s.addHandle(&handle{entries: entries, memorySize: entryMemorySize * len(entries)})
 }
 
 func (s *Server) readDirectory(r *request) reply {

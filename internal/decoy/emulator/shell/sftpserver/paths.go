@@ -65,25 +65,27 @@ func (s *Server) describeNode(node *vfs.Node, err error) reply {
 func (s *Server) setPathAttributes(r *request) reply {
 	node, err := s.Stat(r.ReadText())
 	if err == nil {
-		err = s.applyAttributes(node, r.readAttributes(0))
+		err = s.applyAttributes(node, nil, r.readAttributes(0))
 	}
 	return newStatus(err)
 }
 
 func (s *Server) setHandleAttributes(r *request) reply {
-	node, err := s.findOpenNode(r)
+	file, err := s.findOpenFile(r)
 	if err == nil {
-		err = s.applyAttributes(node, r.readAttributes(0))
+		err = s.applyAttributes(file.Node, file, r.readAttributes(0))
 	}
 	return newStatus(err)
 }
 
-// applyAttributes tries every change and returns the last error.
-func (s *Server) applyAttributes(node *vfs.Node, block attributes) (err error) {
+// applyAttributes tries every change and returns the last error. file is nil unless node is open.
+func (s *Server) applyAttributes(node *vfs.Node, file *vfs.File, block attributes) (err error) {
 	s.RequireSupport(block.flags&hasOwner == 0)
 	if block.flags&hasSize != 0 {
-		var file *vfs.File
-		if file, err = s.FileSystem.Open(s.Directory, node.GetPath(), os.O_WRONLY, 0); err == nil {
+		if file == nil {
+			file, err = s.FileSystem.Open(s.Directory, node.GetPath(), os.O_WRONLY, 0)
+		}
+		if err == nil {
 			err = file.Truncate(block.size)
 		}
 	}

@@ -59,7 +59,8 @@ const HeaderSize = 9
 type Server struct {
 	*kernel.Process
 	// handles has nil for an unused number.
-	handles []*handle
+	handles     []*handle
+	freeIndexes []int
 	// requestID is that of the latest request.
 	requestID uint32
 }

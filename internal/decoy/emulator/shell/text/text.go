@@ -181,7 +181,16 @@ func (t Text) ReplaceAll(old, replacement string) Text {
 	if len(t.Fields) == 0 {
 		return New(strings.ReplaceAll(t.Data, old, replacement))
 	}
-	return Join(t.Split(old), replacement)
+	var replaced Builder
+	start := 0
+	for part := range strings.SplitSeq(t.Data, old) {
+		if start > 0 {
+			replaced.AppendString(replacement)
+		}
+		replaced.Append(t.Slice(start, start+len(part)))
+		start += len(part) + len(old)
+	}
+	return replaced.Build()
 }
 
 // Join concatenates parts with separator between them.

@@ -138,6 +138,7 @@ func (c *content) overwriteData(q *quota, changes *undo.Log, offset int64, data 
 	for index := c.findChunk(offset); index < len(c.chunks) && data != ""; index++ {
 		stored := &c.chunks[index]
 		undo.SaveValue(changes, stored)
+		changes.MemorySize += stored.Len()
 		buffer := []byte(stored.Data)
 		size := copy(buffer[offset-stored.offset:], data)
 		replacement := text.New(string(buffer))

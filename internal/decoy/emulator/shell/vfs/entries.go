@@ -51,7 +51,7 @@ func (f *FileSystem) Create(start *Node, path text.Text, mode uint32) (*Node, er
 		return nil, syscall.EISDIR
 	case target.node != nil:
 		return nil, syscall.EEXIST
-	case f.createdCount >= createdNodeLimit:
+	case f.createdCount >= findMount(target.directory).nodeCountLimit:
 		f.environment.MarkUnsupported()
 		return nil, syscall.ENOSPC
 	}
@@ -162,6 +162,9 @@ func (f *FileSystem) Rename(start *Node, oldPath, newPath text.Text) error {
 	switch err := cmp.Or(sourceErr, targetErr); {
 	case err != nil:
 		return err
+	case findMount(source.directory) != findMount(target.directory):
+		f.environment.MarkUnsupported()
+		return syscall.EXDEV
 	case source.isDot() || target.isDot():
 		return syscall.EBUSY
 	case source.node == nil:
@@ -185,6 +188,7 @@ func (f *FileSystem) Rename(start *Node, oldPath, newPath text.Text) error {
 		if err := f.Remove(target.node); err != nil {
 			return err
 		}
+		target.directory.HasUnknownOrder = true
 	}
 	f.detachNode(source.node)
 	f.attachNode(source.node, target)

@@ -24,6 +24,8 @@ type File struct {
 	fileSystem *FileSystem
 	flags      int
 	offset     int64
+	// sizeLimit is that of the mount. All files of the session count toward it.
+	sizeLimit int64
 	// snapshot holds what a recorded file contained when it was opened.
 	snapshot text.Text
 }
@@ -162,6 +164,12 @@ func (f *File) appendData(data text.Text) {
 func (f *File) setSize(size int64) {
 	blockCount := (size + pageSize - 1) / pageSize * blocksPerPage
 	f.fileSystem.usedBlocks += blockCount - f.Node.BlockCount
+	if f.sizeLimit == 0 {
+		f.sizeLimit = findMount(f.Node.GetParent()).sizeLimit
+	}
+	if size > f.Node.Size && f.fileSystem.GetUsedKiB()<<10 > f.sizeLimit {
+		f.fileSystem.environment.MarkUnsupported()
+	}
 	f.Node.Size, f.Node.BlockCount, f.Node.ModTime = size, blockCount, time.Now()
 }
 

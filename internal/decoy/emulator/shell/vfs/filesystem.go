@@ -20,9 +20,11 @@ const (
 // Umask is the file mode creation mask of every process.
 const Umask = 0o022
 
+// PathSizeLimit is the length of the longest path that can be resolved.
+const PathSizeLimit = 4095
+
 const (
 	nameSizeLimit     = 255
-	pathSizeLimit     = 4095
 	symlinkDepthLimit = 8
 )
 
@@ -121,7 +123,7 @@ func (f *FileSystem) resolvePath(node *Node, path string, followsLast bool, dept
 	switch {
 	case path == "":
 		return nil, syscall.ENOENT
-	case len(path) > pathSizeLimit:
+	case len(path) > PathSizeLimit:
 		return nil, syscall.ENAMETOOLONG
 	case depth > symlinkDepthLimit:
 		return nil, syscall.ELOOP
@@ -157,6 +159,8 @@ func (f *FileSystem) lookUp(directory *Node, name string) (*Node, error) {
 		return directory, nil
 	case name == "..":
 		return directory.GetParent(), nil
+	case name == directory.UnknownName:
+		f.environment.MarkUnsupported()
 	}
 	if child := directory.findChild(name); child != nil {
 		return child, nil
@@ -175,7 +179,7 @@ func (f *FileSystem) ReadDirectory(directory *Node) ([]*Node, error) {
 	if err := f.CheckAccess(directory, Read); err != nil {
 		return nil, err
 	}
-	if !directory.IsListed {
+	if !directory.IsListed || directory.UnknownName != "" {
 		f.environment.MarkUnsupported()
 	}
 	directory.recordAccess()

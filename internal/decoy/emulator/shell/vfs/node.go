@@ -54,6 +54,10 @@ type Node struct {
 	IsReadOnly bool
 	// IsListed is true for a directory whose entries are all known.
 	IsListed bool
+	// UnknownName, if not empty, is an entry that only the full machine has or knows.
+	UnknownName string
+	// HasUnknownOrder is true once a rename has replaced an entry, whose position then depends on the kernel.
+	HasUnknownOrder bool
 
 	parent *Node
 	// bootSeconds is the Unix time of the session's boot.
@@ -166,7 +170,7 @@ func (n *Node) Contains(other *Node) bool {
 // to be resolved loses its first components.
 func (n *Node) GetPath() text.Text {
 	var names []text.Text
-	for size := 0; n.parent != nil && size <= pathSizeLimit; n = n.parent {
+	for size := 0; n.parent != nil && size <= PathSizeLimit; n = n.parent {
 		names, size = append(names, n.Name), size+n.Name.Len()+1
 	}
 	slices.Reverse(names)

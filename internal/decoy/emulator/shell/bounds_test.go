@@ -1,0 +1,79 @@
+package shell_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+)
+
+// formatDoubling returns commands that give the variable x 2**count copies of value.
+func formatDoubling(value string, count int) string {
+	return "x='" + value + "'; " + strings.Repeat(`x="$x$x"; `, count)
+}
+
+func TestDeepOrSlowCommandIsRefused(t *testing.T) {
+	name := strings.Repeat("d", 250)
+	longestPath := "/tmp/" + strings.Repeat(name+"/../", 16)
+	longestPath += strings.Repeat("/", 4095-len(longestPath))
+	for name, command := range map[string]string{
+		"scp nesting":        "mkdir /tmp/" + name + "; " + formatDoubling("D0755 0 a\n", 12) + `echo -n "$x" | scp -r -t ` + longestPath,
+		"division chain":     "echo $((1" + strings.Repeat("/1", 20_000) + "))",
+		"counted repetition": "echo a | grep -E '((" + strings.Repeat("a?", 490) + "){99}){10}b'",
+		"slow pattern":       formatDoubling("abcdefgh", 17) + `echo "$x" | cut -c2- | grep -ciE '(.*[a-z]){80}@'`,
+		"quadratic matching": formatDoubling("a", 14) + `echo $x | grep -oE 'a*b|a' | wc -l`,
+		"large set of tr":    formatDoubling("\t\t\t\t\t\t\t", 15) + `echo "$x" | tr -d '` + strings.Repeat("0-Z", 300) + "' | wc -c",
+		"long PATH":          formatDoubling(":", 18) + "PATH=/usr/bin$x; missing",
+	} {
+		t.Run(name, func(t *testing.T) {
+			client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
+			if reply := client.RunCommand(command); len(reply) == 0 || !reply[0].IsRefusal() {
+				t.Errorf("the reply %.200q is no refusal", reply.GetText(shell.KindData))
+			}
+		})
+	}
+}
+
+func TestWaitingCommandsHoldBoundedMemory(t *testing.T) {
+	const sessionCount, heapLimit = 16, 400 << 20
+	largeValue := formatDoubling("abcdefg", 17)
+	for name, command := range map[string]string{
+		"patterns":     "p='(a?a?a?a?a?a?a?a?a?a?){99}b'; cat" + strings.Repeat(` | sed -E "/$p/p;/$p/p;/$p/p;/$p/p;/$p/p;/$p/p"`, 100),
+		"nested loops": largeValue + strings.Repeat(`for i in a "a$x"; do `, 50) + "cat" + strings.Repeat("; done", 50),
+		"pipes":        largeValue + "cat" + strings.Repeat(` | { head -n 1 <&2; echo "a$x"; } 2<&0 < /dev/null <<< "b$x"`, 40),
+		"awk columns":  formatDoubling("a ", 17) + `{ echo "$x"; cat; }` + strings.Repeat(" | awk 1", 10) + " > /dev/null",
+	} {
+		t.Run(name, func(t *testing.T) {
+			open, initialSize := getFixture(t).emulator.Open, measureHeap()
+			for range sessionCount {
+				openClient(t, open, newBinding("root")).Start(shell.KindExec, command)
+			}
+			if size := measureHeap(); size > initialSize+heapLimit {
+				t.Errorf("%d sessions hold %d MiB, expected at most %d", sessionCount, (size-initialSize)>>20, heapLimit>>20)
+			}
+			if reply := openClient(t, open, newBinding("root")).RunCommand("id | grep -c root"); reply.GetText(shell.KindData) != "1\n" {
+				t.Errorf("another session got %+v", reply)
+			}
+		})
+	}
+}
+
+func TestFinishedCommandsReturnTheirMemory(t *testing.T) {
+	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
+	client.StartTerminal("dumb", 500)
+	client.TypeLine(formatDoubling("abcdefg", 16))
+	for index := range 100 {
+		if client.TypeLine(fmt.Sprintf(`: "$x"; echo "$x" %d | sort | wc -c`, index)).Has(protocol.Unsupported) {
+			t.Fatalf("command %d is unsupported", index)
+		}
+	}
+}
+
+func TestCommandThatStartsThousandsOfProgramsEscalates(t *testing.T) {
+	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
+	if !client.RunCommand(formatDoubling("a ", 11) + "for i in $x; do id; done > /dev/null").Has(protocol.Approximate) {
+		t.Error("the reply lacks Approximate, so a later hold would wait for the whole replay")
+	}
+}
