@@ -114,8 +114,8 @@ func (e *effects) ObserveLatency(id session.LegID, input protocol.Message, laten
 	}
 	if isLive {
 		e.getPacing().ObserveLive(e.binding.Protocol, input, latency)
-	} else {
-		e.profile.latency.Observe(time.Now(), e.binding.Protocol, input, latency)
+	} else if now := time.Now(); e.profile.latency.AdmitsLatency(now, e.binding.Source.Addr(), e.binding.Protocol, input, latency) {
+		e.profile.latency.Observe(now, e.binding.Protocol, input, latency)
 	}
 }
 

@@ -129,6 +129,9 @@ func cutCommand(line string) (command, operator, rest string) {
 		case character == '\'' || character == '"':
 			quote = character
 		case character == '#' && previous == ' ':
+			if _, rest, hasNextLine := strings.Cut(line[index:], "\n"); hasNextLine {
+				return line[:index], "\n", rest
+			}
 			return line[:index], "", ""
 		case strings.IndexByte(";&|)\n", character) >= 0 && previous != '>':
 			end := index + 1

@@ -29,8 +29,9 @@ type Models struct {
 	// recorded holds only the persona's latencies, and never changes.
 	recorded, normal *Model
 
-	mutex sync.Mutex
-	loads map[string]*load // by protocol
+	mutex    sync.Mutex
+	loads    map[string]*load // by protocol
+	outliers outlierFilter
 }
 
 // load describes the full machines of one protocol. Its slowdowns are
@@ -70,12 +71,17 @@ func (m *Models) Observe(now time.Time, protocolName string, input protocol.Mess
 	if !isRepresentative(groupName, terms, input) {
 		return
 	}
+	slowdown := math.Log2(m.computeLatencyRatio(key{protocolName, groupName}, terms, latency))
+	m.addSlowdown(now, protocolName, slowdown).Observe(protocolName, input, latency)
+}
+
+// computeLatencyRatio divides latency by the one that the persona predicts.
+func (m *Models) computeLatencyRatio(groupKey key, terms []string, latency time.Duration) float64 {
 	expected := float64(latencyOffset)
-	if g := m.recorded.groups[key{protocolName, groupName}]; g != nil {
+	if g := m.recorded.groups[groupKey]; g != nil {
 		expected += g.predictLatency(terms)
 	}
-	slowdown := math.Log2(float64(min(latency, LatencyLimit)+latencyOffset) / expected)
-	m.addSlowdown(now, protocolName, slowdown).Observe(protocolName, input, latency)
+	return float64(min(latency, LatencyLimit)+latencyOffset) / expected
 }
 
 // addSlowdown returns the model that the observation belongs to.
