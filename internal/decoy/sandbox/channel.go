@@ -63,7 +63,15 @@ func newChannel(s *session, number uint32, setup shell.Setup) *channel {
 
 // start runs the program that request names. An error ends the session.
 func (c *channel) start(request protocol.Message, lastPID int) error {
-	if request.Kind == shell.KindForward {
+	isReserved := getChannelBudget().reserveChannel(c.ctx, c.session.sandbox.getSource())
+	switch {
+	case !isReserved && request.Kind == shell.KindForward:
+		c.end(c.newMessage(shell.KindForwardResult, describeErrno(unix.EMFILE)))
+		return nil
+	case !isReserved:
+		c.endWithError(requestError("/bin/bash: " + describeErrno(unix.EMFILE)))
+		return nil
+	case request.Kind == shell.KindForward:
 		c.session.running.Go(func() { c.runForward(request.Data) })
 		return nil
 	}
@@ -73,6 +81,7 @@ func (c *channel) start(request protocol.Message, lastPID int) error {
 			c.endWithError(err)
 			return nil
 		}
+		c.cancel()
 		c.closeFiles()
 		return err
 	}

@@ -134,7 +134,7 @@ func computeNice(sourceBusyCount int) int {
 	return min(firstNice+int(math.Round(math.Log(float64(max(sourceBusyCount, 1)))/math.Log(1.25))), lastNice)
 }
 
-func (s *monitoredSandbox) getSource() netip.Addr {
+func (s *Sandbox) getSource() netip.Addr {
 	if source := s.source.Load(); source != nil {
 		return *source
 	}
@@ -169,6 +169,7 @@ func (s *monitoredSandbox) scanProcesses(now time.Time, freeBytes uint64) {
 
 // killLargestProcesses spares the smallest processes that fit in the memory limit.
 func (s *Sandbox) killLargestProcesses(usages []processUsage) {
+	s.procDirectory.divideSharedPages(usages, s.options.Limits.MemoryBytes)
 	slices.SortFunc(usages, func(a, b processUsage) int { return cmp.Compare(a.memoryBytes, b.memoryBytes) })
 	var totalBytes uint64
 	for _, usage := range usages {

@@ -106,9 +106,34 @@ func (p procDirectory) measureMemory(pid string) uint64 {
 }
 
 func (p procDirectory) readMemorySize(threadDirectory string) uint64 {
+	return p.sumSizes(threadDirectory+"/status", "RssAnon", "RssShmem", "VmPTE")
+}
+
+// divideSharedPages counts a page that several processes map only once, if usages
+// otherwise exceed limitBytes. That walks page tables, so it has a limit of its own.
+func (p procDirectory) divideSharedPages(usages []processUsage, limitBytes uint64) {
+	const maxMappedRatio = 16
+	var mappedBytes uint64
+	for _, usage := range usages {
+		mappedBytes += usage.memoryBytes
+	}
+	if mappedBytes <= limitBytes || mappedBytes > maxMappedRatio*limitBytes {
+		return
+	}
+	for index, usage := range usages {
+		if size := p.sumSizes(usage.pid+"/smaps_rollup", "Pss_Anon", "Pss_Shmem"); size > 0 {
+			usages[index].memoryBytes = size + p.sumSizes(usage.pid+"/status", "VmPTE")
+		} else { // the process, or its main thread, has exited
+			usages[index].memoryBytes = p.measureMemory(usage.pid)
+		}
+	}
+}
+
+// sumSizes returns the bytes that the lines called names have in the file at path.
+func (p procDirectory) sumSizes(path string, names ...string) uint64 {
 	var totalKiB uint64
-	for line := range strings.Lines(p.readFile(threadDirectory + "/status")) {
-		if name, value, _ := strings.Cut(line, ":"); name == "RssAnon" || name == "RssShmem" || name == "VmPTE" {
+	for line := range strings.Lines(p.readFile(path)) {
+		if name, value, _ := strings.Cut(line, ":"); slices.Contains(names, name) {
 			sizeKiB, _ := strconv.ParseUint(strings.Trim(value, " \t\nkB"), 10, 64)
 			totalKiB += sizeKiB
 		}

@@ -2,6 +2,7 @@ package guest
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"path"
 
 	"golang.org/x/sys/unix"
@@ -21,8 +22,9 @@ func coverProcFiles(mounts map[string]int) error {
 	if err := attachTree(tree, stagingDirectory); err != nil {
 		return err
 	}
+	suffix := fmt.Sprintf(".%x", rand.Uint64())
 	for _, target := range []string{"proc/loadavg", "proc/meminfo", "proc/stat", "proc/uptime", "proc/sys/kernel/random/uuid"} {
-		if err := unix.Mount(path.Join(stagingDirectory, path.Base(target)), target, "", unix.MS_BIND, ""); err != nil {
+		if err := unix.Mount(path.Join(stagingDirectory, path.Base(target)+suffix), target, "", unix.MS_BIND, ""); err != nil {
 			return fmt.Errorf("cover %s: %w", target, err)
 		}
 	}

@@ -97,7 +97,21 @@ func createOnce(path string, create func(partialPath string) error) error {
 	if err := create(partialPath); err != nil {
 		return errors.Join(fmt.Errorf("create %s: %w", path, err), os.RemoveAll(partialPath))
 	}
+	// Otherwise a power loss could keep the name and lose the contents. If it loses the name, create runs again.
+	if err := syncFileSystem(partialPath); err != nil {
+		return err
+	}
 	return os.Rename(partialPath, path)
+}
+
+// syncFileSystem makes the file or the tree at path durable. A test replaces it.
+var syncFileSystem = func(path string) error {
+	file, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(file.Fd())))
 }
 
 // Cache is a directory of layers, which processes can share.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// firstFileNode is the node id of fileNames[0].
+	// firstFileNode is the lowest node id of fileNames[0]. The ids of one file differ by multiples of len(fileNames).
 	firstFileNode = fuse.FUSE_ROOT_ID + 1
 	// cacheTimeout keeps path lookups in the kernel. Names and attributes never change.
 	cacheTimeout = 365 * 24 * time.Hour
@@ -26,10 +27,10 @@ const (
 
 type fileSystem struct {
 	fuse.RawFileSystem
-	machineMemory hostmodel.Memory
-	cpuCount      int
-	unboundView   view
-	lastHandle    atomic.Uint64
+	machineMemory           hostmodel.Memory
+	cpuCount                int
+	unboundView             view
+	lastHandle, lookupCount atomic.Uint64
 
 	mutex sync.Mutex
 	// snapshots holds, by file handle, the contents at the last read from offset 0.
@@ -68,22 +69,27 @@ func newFileSystem() (*fileSystem, error) {
 	}, err
 }
 
+func getFileIndex(node uint64) uint64 { return (node - firstFileNode) % uint64(len(fileNames)) }
+
 func describeNode(node uint64) fuse.Attr {
-	attributes := fuse.Attr{Ino: node, Mode: unix.S_IFREG | 0o444, Nlink: 1, Blksize: 1024}
+	attributes := fuse.Attr{Ino: firstFileNode + getFileIndex(node), Mode: unix.S_IFREG | 0o444, Nlink: 1, Blksize: 1024}
 	if node == fuse.FUSE_ROOT_ID {
-		attributes.Mode = unix.S_IFDIR | 0o555
+		attributes.Ino, attributes.Mode = node, unix.S_IFDIR|0o555
 	}
 	now := time.Now()
 	attributes.SetTimes(&now, &now, &now)
 	return attributes
 }
 
+// Lookup ignores a suffix after a dot. Each sandbox uses its own, and so gets inodes
+// whose locks and inotify events reach no other.
 func (f *fileSystem) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	name, _, _ = strings.Cut(name, ".")
 	index := slices.Index(fileNames, name)
 	if index < 0 {
 		return fuse.ENOENT
 	}
-	out.NodeId = uint64(firstFileNode + index)
+	out.NodeId = uint64(firstFileNode+index) + f.lookupCount.Add(1)*uint64(len(fileNames))
 	out.Attr = describeNode(out.NodeId)
 	out.SetEntryTimeout(cacheTimeout)
 	out.SetAttrTimeout(cacheTimeout)
@@ -113,7 +119,7 @@ func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fu
 	content, exists := f.snapshots[in.Fh]
 	f.mutex.Unlock()
 	if !exists || in.Offset == 0 {
-		content = f.formatFile(fileNames[in.NodeId-firstFileNode], int(in.Pid))
+		content = f.formatFile(fileNames[getFileIndex(in.NodeId)], int(in.Pid))
 		f.mutex.Lock()
 		if exists || len(f.snapshots) < snapshotCountLimit {
 			f.snapshots[in.Fh] = content
