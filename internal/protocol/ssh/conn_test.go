@@ -38,6 +38,7 @@ func TestScriptIsSplitIntoLinesAtAnySplit(t *testing.T) {
 func TestShellCommandPattern(t *testing.T) {
 	for command, expected := range map[string]bool{
 		"sh": true, "/usr/bin/env bash -l": true, "sudo bash -s -- a": true, "/bin/busybox ash": true,
+		"cd /tmp && bash": true, "bash 2>&1": true, "LANG=C bash -s": true, "umask 077; cd /; sh >/dev/null 2>&1": true, "cat > f && bash": false, "bash < f": false,
 		"sh file": false, "bash -c cat": false, "ssh": false, "cat > sh": false, "scp -t /tmp": false,
 	} {
 		if actual := shellCommand.MatchString(command); actual != expected {

@@ -21,9 +21,11 @@ const (
 	maxSetupValueSize = 1024
 )
 
-// shellCommand matches a command that reads shell commands from stdin.
-var shellCommand = regexp.MustCompile(
-	`^\s*((exec|sudo|(/\w+)*/?(env|busybox))\s+)*((/\w+)*/)?(ba|da|a|z|k)?sh(\s+(-[eilux]+|--login|--noprofile|--norc))*(\s+-[eilux]*s(\s.*)?)?\s*$`)
+// shellCommand matches a command that reads shell commands from stdin: commands that read
+// no input, a shell with its wrappers and options, and redirections of its output.
+var shellCommand = regexp.MustCompile(`^\s*(((cd|export|mkdir|set|ulimit|umask|unset)\s|\w+=)[^;&|(\x60]*(&&|;)\s*)*` +
+	`((exec|sudo|\w+=[^\s;&|(\x60]*|(/\w+)*/?(env|busybox))\s+)*((/\w+)*/)?(ba|da|a|z|k)?sh(\s+(-[eilux]+|--login|--noprofile|--norc))*` +
+	`(\s+-[eilux]*s(\s.*)?)?(\s*[12&]?>[>&]?\s*[\w/.-]+)*\s*$`)
 
 func (c *serverConn) handleChannelRequest(fields *wire.Reader) error {
 	localID, name, needsReply := fields.ReadUint32(), fields.ReadText(), fields.ReadBool()

@@ -32,21 +32,22 @@ type fieldFile struct {
 }
 
 type ruleDeclaration struct {
-	Keywords       []string          `yaml:"keywords"`
-	Command        string            `yaml:"command"`
-	Except         string            `yaml:"except"`
-	Value          string            `yaml:"value"`
-	Type           string            `yaml:"type"`
-	Fields         []string          `yaml:"fields"`
-	References     []string          `yaml:"references"`
-	Input          []string          `yaml:"input"`
-	UnorderedRows  string            `yaml:"unordered_rows"`
-	UnorderedLines bool              `yaml:"unordered_lines"`
-	AutoWidth      bool              `yaml:"auto_width"`
-	RightAligned   bool              `yaml:"right_aligned"`
-	Transient      bool              `yaml:"transient"`
-	StoresStdin    bool              `yaml:"stores_stdin"`
-	Stores         map[string]string `yaml:"stores"`
+	Keywords        []string          `yaml:"keywords"`
+	Command         string            `yaml:"command"`
+	Except          string            `yaml:"except"`
+	ExceptVariables string            `yaml:"except_variables"`
+	Value           string            `yaml:"value"`
+	Type            string            `yaml:"type"`
+	Fields          []string          `yaml:"fields"`
+	References      []string          `yaml:"references"`
+	Input           []string          `yaml:"input"`
+	UnorderedRows   string            `yaml:"unordered_rows"`
+	UnorderedLines  bool              `yaml:"unordered_lines"`
+	AutoWidth       bool              `yaml:"auto_width"`
+	RightAligned    bool              `yaml:"right_aligned"`
+	Transient       bool              `yaml:"transient"`
+	StoresStdin     bool              `yaml:"stores_stdin"`
+	Stores          map[string]string `yaml:"stores"`
 }
 
 // sourceFile is a decoded field file with its text, for locating errors.
@@ -202,6 +203,7 @@ func compileRule(declaration ruleDeclaration, definitions map[string]string, typ
 	}
 	compiled.command = compileOptional(declaration.Command)
 	compiled.except = compileOptional(declaration.Except)
+	compiled.exceptVariables = compileOptional(declaration.ExceptVariables)
 	compiled.unorderedRows = compileOptional(declaration.UnorderedRows)
 	addPatterns(roleField, declaration.Fields)
 	addPatterns(roleReference, declaration.References)

@@ -39,6 +39,7 @@ func (v *Verifier) getChannelRules(channel uint32) ruleSet {
 // trackCommand records the rules for the output of input. Pipelined commands
 // share the union of their rules until all have been answered.
 func (v *Verifier) trackCommand(input protocol.Message) {
+	v.trackAssignments(input.Command)
 	if v.channels == nil {
 		v.channels = map[uint32]channelContext{}
 	}

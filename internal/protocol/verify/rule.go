@@ -9,9 +9,9 @@ import (
 
 // rule is a compiled ruleDeclaration.
 type rule struct {
-	keywords        []string
-	command, except *regexp.Regexp
-	valueName       string
+	keywords                         []string
+	command, except, exceptVariables *regexp.Regexp
+	valueName                        string
 	// valueType is set if the whole value is one field.
 	valueType      *fieldType
 	patterns       []*pattern
@@ -76,7 +76,7 @@ func (v *Verifier) selectRules(command string) ruleSet {
 	lowercaseCommand := strings.ToLower(command)
 	for _, candidates := range [...]ruleSet{v.rules.conditional, v.carriers} {
 		for _, candidate := range candidates {
-			if candidate.matchesCommand(command, lowercaseCommand) {
+			if candidate.matchesCommand(v.omitExceptedVariables(candidate, command), lowercaseCommand) {
 				selected = append(selected, candidate)
 			}
 		}

@@ -166,3 +166,17 @@ func TestStoredTimeSurvivesHandoff(t *testing.T) {
 		}
 	}
 }
+
+func TestComputedVariableIsNotTranslated(t *testing.T) {
+	current := newTranslatingLeg(t)
+	for _, step := range []replyCase{
+		{"i=49999; while [ $i -lt 50001 ]; do echo $i; i=$((i+1)); done", "49999\n50000\n", "49999\n50000\n"},
+		{"s=$(wc -c < f)", "", ""},
+		{"echo $s", "50000\n", "50000\n"},
+		{"s=$!; echo $s", "4312\n", "50000\n"},
+	} {
+		if actual := current.translateReply(step.command, step.actual); actual != step.expected {
+			t.Errorf("%q: the attacker sees %q, expected %q", step.command, actual, step.expected)
+		}
+	}
+}

@@ -38,8 +38,10 @@ type Verifier struct {
 	identifiers  identifierMap
 	lags         lagRange
 	carriers     []*rule
-	channels     map[uint32]channelContext
-	uploads      map[uint32]upload
+	// assignments holds the source text of the value that each shell variable was last given.
+	assignments map[string]string
+	channels    map[uint32]channelContext
+	uploads     map[uint32]upload
 	// uploadDivergence is set once an upload names an identifier that differs on the decoy.
 	uploadDivergence *Divergence
 }

@@ -32,6 +32,7 @@ type channel struct {
 	sftp           *sftpserver.Server
 	stdin          kernel.Queue
 	hasInputEOF    bool
+	hasOpaqueInput bool
 	owesBoundary   bool
 	isStdoutClosed bool
 }
@@ -99,6 +100,9 @@ func (c *channel) runLoginShell(p *kernel.Process, isFirst bool) int {
 	return bash.RunInteractive(p, c.setup.Environment, mode, c.terminal.readLine)
 }
 
+// HasOpaqueInput implements kernel.Owner.
+func (c *channel) HasOpaqueInput() bool { return c.hasOpaqueInput }
+
 // isInputFull accepts a nil channel.
 func (c *channel) isInputFull() bool { return c != nil && c.stdin.IsFull() }
 
@@ -121,7 +125,7 @@ func (c *channel) handleInput(input protocol.Message) {
 		c.terminal.receiveKeys(string(input.Data))
 	case input.Kind == shell.KindData && len(input.Data) > 0 && c.sftp == nil:
 		c.stdin.Push(text.Borrow(input.Data))
-		c.owesBoundary = input.ExpectsBoundary()
+		c.owesBoundary, c.hasOpaqueInput = input.ExpectsBoundary(), input.Has(protocol.Opaque)
 	case input.Kind == shell.KindResize && c.terminal != nil:
 		var size shell.Size
 		if json.Unmarshal(input.Data, &size) == nil {

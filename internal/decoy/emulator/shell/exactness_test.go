@@ -107,3 +107,14 @@ func TestUnknownTerminalStateEscalates(t *testing.T) {
 		}
 	}
 }
+
+func TestShellThatReadsOpaqueStdinEscalates(t *testing.T) {
+	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
+	for command, expected := range map[string]bool{"id; bash": true, "cat | bash": true, "cat": false} {
+		client.Start(shell.KindExec, command)
+		client.Send(protocol.Message{Kind: shell.KindData, Flags: protocol.Continue | protocol.Stream | protocol.Opaque, Data: []byte("cat /proc/version\n")})
+		if actual := client.Finish().Has(protocol.Approximate); actual != expected {
+			t.Errorf("%q: Approximate is %t, expected %t", command, actual, expected)
+		}
+	}
+}

@@ -236,6 +236,7 @@ rules:
   - keywords: [$]
     command: '\b(?:echo|printf)\b[^;|&]*\$\{?[A-Za-z_]'
     except: '\b(?:seq|shuf)\b|\{\d+\.\.\d+\}|\bfor *\(\('
+    except_variables: '^"?\$\(\(|^"?\$\{#|\b(?:wc|expr|stat|du|nproc|p?grep -c)\b[^|]*$'
     references: ['\b{pid}\b', '{random}\b']
   - keywords: [$$, $!]
     references: ['/[\w./-]*?{pid}\b']

@@ -89,6 +89,7 @@ func (s *interpreter) runScript(script kernel.File) int {
 	s.ServeCommands()
 	pending := &pendingCommand{}
 	for line := range (&kernel.Reader{Process: s.Process, File: script}).Lines {
+		s.EscalateIfInputIsOpaque()
 		isComplete := s.addLine(pending, line.Data)
 		if !isComplete {
 			continue

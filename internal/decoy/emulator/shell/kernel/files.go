@@ -139,11 +139,12 @@ func (s *System) NewPipe(owner *Process) (reader, writer File) {
 func (w *pipeWriter) Read(*Process) (text.Text, error) { return text.Text{}, syscall.EBADF }
 
 func (w *pipeWriter) Write(p *Process, data text.Text) error {
-	if !p.WaitUntil(func() bool { return !w.queue.IsFull() || !w.hasReader() }) || !w.hasReader() {
+	switch isAlive := p.WaitUntil(func() bool { return !w.queue.IsFull() || !w.hasReader() }); {
+	case !isAlive || !w.hasReader():
 		p.Kill("PIPE")
-	} else if p.HasMemory(data.EstimateMemory()) {
+	case p.HasMemory(data.EstimateMemory()):
 		w.queue.Push(data.Clone())
-	} else {
+	default:
 		p.Abort()
 	}
 	return nil

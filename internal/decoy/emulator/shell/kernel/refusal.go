@@ -24,6 +24,8 @@ type Owner interface {
 	AddReplyFlags(flags protocol.Flags)
 	// KeepOutput excludes the output so far from a later Refuse.
 	KeepOutput()
+	// HasOpaqueInput reports whether the owner has received stdin that no rule has seen.
+	HasOpaqueInput() bool
 	// GetCommand returns the owner's record of its running command.
 	GetCommand() *Command
 	// Refuse replaces the output since KeepOutput with an Unsupported failure, whose Command is description.
@@ -91,6 +93,9 @@ func (s *System) EscalateIfTimeDependent(values ...text.Text) {
 func (s *System) EscalateIfMatchVaries(value text.Text, pattern string, isMatch func(string) bool) {
 	s.EscalateUnless(!strings.ContainsAny(pattern, "0123456789") || !value.HasField(text.Fragment) && value.HasStableMatch(isMatch))
 }
+
+// EscalateIfInputIsOpaque must precede running a line of stdin, whose reply no vote could then judge.
+func (s *System) EscalateIfInputIsOpaque() { s.EscalateUnless(!s.owner.HasOpaqueInput()) }
 
 // MarkPersistent reports that the current input changed state that outlasts its reply.
 func (s *System) MarkPersistent() {
