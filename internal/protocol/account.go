@@ -19,6 +19,14 @@ type AccountQuery struct {
 	NeedsKeys bool `json:"needs_keys,omitempty"`
 }
 
+// Special values of StoredAccount.PasswordHash.
+const (
+	// LockedPasswordHash matches no password.
+	LockedPasswordHash = "!"
+	// EmptyPasswordHash matches only an empty MySQL password.
+	EmptyPasswordHash = "-"
+)
+
 // StoredAccount is the untrusted answer to an AccountQuery.
 type StoredAccount struct {
 	// PasswordHash is empty unless the visit has set the user's password. The

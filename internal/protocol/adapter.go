@@ -78,6 +78,8 @@ type Server struct {
 	Binding  Binding
 	User     string
 	Password string
+	// HasAttackerAccount is true if User is the attacker's own account, which only the attacker can have locked.
+	HasAttackerAccount bool
 	// PrivateKey is a PEM-encoded SSH key. It is optional.
 	PrivateKey []byte
 	// Dial opens another connection to the same server, for a query cancel.
@@ -130,6 +132,11 @@ type Host interface {
 type Replica interface {
 	// GetProxyIndex returns the index of this proxy, and the number of proxies.
 	GetProxyIndex() (index, count int)
+}
+
+// VisitHost is a Host that may give all connections of one source the same server.
+type VisitHost interface {
+	SharesServer() bool
 }
 
 // Login is the outcome of the attacker's handshake.

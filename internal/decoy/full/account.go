@@ -32,8 +32,13 @@ func (s *sandboxSlot) ReadAccount(ctx context.Context, binding protocol.Binding,
 	if server.accountScript == "" {
 		return protocol.StoredAccount{}, nil
 	}
-	output, err := s.sandbox.ReadOutput(ctx, server.buildCommand(server.accountScript, "LOGIN_USER="+query.User, "INITIAL_HASH="+layout.DerivePasswordHash(binding),
-		"SOURCE="+binding.Source.Addr().String(), "PASSWORD_HEX="+hex.EncodeToString(query.Password), fmt.Sprint("NEEDS_KEYS=", query.NeedsKeys)), maxAccountSize)
+	output, err := s.runLoginScript(ctx, server, server.accountScript, "LOGIN_USER="+query.User, "INITIAL_HASH="+layout.DerivePasswordHash(binding),
+		"SOURCE="+binding.Source.Addr().String(), "PASSWORD_HEX="+hex.EncodeToString(query.Password), fmt.Sprint("NEEDS_KEYS=", query.NeedsKeys),
+		fmt.Sprint("HAS_EXISTED=", query.User == server.defaultLogin || s.hasLoggedIn(query.User)))
+	if err != nil && ctx.Err() == nil && server.clientScript != "" && s.Probe(ctx) == nil {
+		// The visit has removed every account that can read the others, so the persona's are unlikely to remain.
+		return protocol.StoredAccount{PasswordHash: protocol.LockedPasswordHash}, nil
+	}
 	firstLine, rest, _ := strings.Cut(string(output), "\n")
 	if query.NeedsKeys {
 		return protocol.StoredAccount{HomeDirectory: firstLine, AuthorizedKeys: rest}, err

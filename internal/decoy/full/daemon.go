@@ -1,7 +1,6 @@
 package full
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"debug/elf"
@@ -19,7 +18,6 @@ import (
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/shell"
 )
 
 // daemon describes a server of the image that runs inside a sandbox. Its
@@ -36,6 +34,8 @@ type daemon struct {
 	// bindScript is optional. It runs once the sandbox has its host name and
 	// boot time. After both scripts the server accepts connections.
 	bindScript string
+	// clientScript is set for a database. It defines run_sql for the other scripts.
+	clientScript string
 	// loginScript is optional. It creates the login LOGIN_USER, and is not run
 	// for defaultLogin.
 	loginScript  string
@@ -53,12 +53,12 @@ var scripts embed.FS
 var (
 	postgresDaemon = daemon{
 		debianPackage: "postgresql", programPattern: "/usr/lib/postgresql/*/bin/postgres", user: "postgres", port: 5432,
-		templateScript: "postgres-template.sh", startScript: "postgres-start.sh",
+		templateScript: "postgres-template.sh", startScript: "postgres-start.sh", clientScript: "postgres-client.sh",
 		accountScript: "postgres-account.sh", loginScript: "postgres-login.sh", defaultLogin: "postgres",
 	}
 	mariaDBDaemon = daemon{
 		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
-		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh",
+		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh", clientScript: "mariadb-client.sh",
 		accountScript: "mariadb-account.sh", loginScript: "mariadb-login.sh", defaultLogin: "root", isResettableInput: isStatelessMySQLInput,
 	}
 	openSSHDaemon = daemon{
@@ -132,11 +132,15 @@ func generateLoginKey() (authorizedKey, privateKey []byte, err error) {
 
 // buildCommand returns the command that runs the embedded script scriptName.
 func (d *installedDaemon) buildCommand(scriptName string, variables ...string) sandbox.Command {
-	script, err := scripts.ReadFile("scripts/" + scriptName)
-	if err != nil {
+	return sandbox.Command{Script: readScript(d.clientScript) + readScript(scriptName), Environment: slices.Concat(d.environment, variables), User: d.user}
+}
+
+func readScript(name string) string {
+	script, err := scripts.ReadFile("scripts/" + name)
+	if err != nil && name != "" {
 		panic(err) // script names are constants
 	}
-	return sandbox.Command{Script: string(script), Environment: slices.Concat(d.environment, variables), User: d.user}
+	return string(script)
 }
 
 func (d *installedDaemon) start(ctx context.Context, box *sandbox.Sandbox) error {
@@ -161,33 +165,4 @@ func (d *installedDaemon) dial(ctx context.Context, box *sandbox.Sandbox, bindin
 		err = socket.SetLinger(0)
 	}
 	return conn, err
-}
-
-// openSession needs no password: the proxy has authenticated the attacker, and
-// nothing outside the sandbox can reach the server.
-func (d *installedDaemon) openSession(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding) (protocol.Conn, error) {
-	server := protocol.Server{
-		Binding:    binding,
-		User:       cmp.Or(binding.Login.User, d.defaultLogin),
-		PrivateKey: d.privateKey,
-		Dial:       func(ctx context.Context) (net.Conn, error) { return d.dial(ctx, box, binding) },
-	}
-	if d.loginScript != "" && server.User != d.defaultLogin && binding.Login.PasswordDigest == nil {
-		if err := box.Run(ctx, d.buildCommand(d.loginScript, "LOGIN_USER="+server.User), nil); err != nil {
-			return nil, fmt.Errorf("create login %q: %w", server.User, err)
-		}
-	}
-	if err := d.setIdentityVariables(box, binding); err != nil {
-		return nil, err
-	}
-	if d.port == postgresDaemon.port {
-		if err := box.SetNextPID(shell.PlanServerPID(binding)); err != nil {
-			return nil, err
-		}
-	}
-	conn, err := server.Dial(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %w", d.program, err)
-	}
-	return connectAdapter(ctx, d.adapter, conn, server)
 }

@@ -15,6 +15,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/wire"
 )
 
 // driverAdapter connects with a public database driver, so that these tests do
@@ -69,7 +70,7 @@ func openDatabase(t *testing.T, machine *Machine, binding protocol.Binding) driv
 	conn, err := acquireSlot(t, machine, binding).Open(t.Context(), binding)
 	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { conn.Close() })
-	return conn.(driverConn)
+	return conn.(wire.ServerConn).Conn.(driverConn)
 }
 
 func TestPostgresSlots(t *testing.T) {

@@ -170,6 +170,7 @@ type sandboxSlot struct {
 	attachment   Attachment
 	hasInterface atomic.Bool
 	recording    recording
+	logins       loginState
 	closeOnce    sync.Once
 }
 
@@ -206,9 +207,14 @@ func (s *sandboxSlot) addInterface() {
 	}
 }
 
-func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
+func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (_ protocol.Conn, err error) {
+	defer func() {
+		if err == nil {
+			s.logins.users.Store(binding.Login.User, nil)
+		}
+	}()
 	if s.daemon != nil {
-		return s.daemon.openSession(ctx, s.sandbox, binding)
+		return s.openServerSession(ctx, binding)
 	}
 	conn, err := s.sandbox.OpenShell(ctx, binding)
 	if err != nil {

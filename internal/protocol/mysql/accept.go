@@ -43,6 +43,8 @@ type acceptor struct {
 	options  SessionOptions
 	// passwordDigest is as in protocol.Login.
 	passwordDigest []byte
+	// storedHash is protocol.StoredAccount.PasswordHash at the login.
+	storedHash string
 }
 
 // Accept implements protocol.Adapter.

@@ -53,7 +53,7 @@ func newAttackerConn(a *acceptor, user string) *attackerConn {
 }
 
 func (c *attackerConn) getSessionKey(connectionID uint64) sessionKey {
-	return sessionKey{sqlwire.GetIP(c.transport.RemoteAddr()), c.transport.LocalAddr().String(), connectionID}
+	return sessionKey{sqlwire.GetIP(c.transport.RemoteAddr()), c.transport.LocalAddr().String(), connectionID, c.user}
 }
 
 func (c *attackerConn) Read() (protocol.Message, error) {
@@ -140,9 +140,12 @@ func classifyCommand(input *protocol.Message, statements sqlwire.Cache[uint64, s
 	}
 }
 
-// routeKill reports whether command is a KILL of another session, and passes
-// it to that session's current decoy.
+// routeKill reports whether command is a KILL of the same user's session on another
+// server, and passes it to that session's current decoy. A shared server decides by itself.
 func (c *attackerConn) routeKill(command string) bool {
+	if host, ok := c.host.(protocol.VisitHost); ok && host.SharesServer() {
+		return false
+	}
 	match := killPattern.FindStringSubmatch(command)
 	if match == nil {
 		return false
@@ -158,7 +161,7 @@ func (c *attackerConn) routeKill(command string) bool {
 // checkUserChange records the login of COM_CHANGE_USER. It returns the payload
 // of an error, unless the session's own user has logged in again.
 func (c *attackerConn) checkUserChange(offered credentials) []byte {
-	offered.plugin = c.greeting.Plugin
+	offered.plugin = c.getPlugin()
 	attempt := c.checkResponse(offered)
 	if attempt.Success && offered.user != c.user {
 		attempt.Success = false

@@ -69,21 +69,15 @@ func (a *acceptor) authenticate(offered credentials) (err error) {
 	if plugin != nativePlugin && plugin != cachingPlugin {
 		return fmt.Errorf("the persona's %s %q is not %s or %s", PluginKey, plugin, nativePlugin, cachingPlugin)
 	}
-	storedHash := protocol.QueryAccount(a.host, protocol.AccountQuery{User: offered.user}).PasswordHash
-	if storedHash != "" {
-		plugin = nativePlugin
-	}
-	if offered.plugin != plugin {
+	a.storedHash = protocol.QueryAccount(a.host, protocol.AccountQuery{User: offered.user}).PasswordHash
+	if plugin = a.getPlugin(); offered.plugin != plugin {
 		offered.plugin = plugin
 		if offered.response, err = a.requestPayload([]byte{MarkerEOF}, terminateString(plugin), a.greeting.Scramble[:], []byte{0}); err != nil {
 			return err
 		}
 	}
 	attempt := a.checkResponse(offered)
-	if storedHash != "" {
-		a.passwordDigest = recoverDigest(storedHash, offered.response, a.greeting.Scramble)
-		attempt.Success = a.passwordDigest != nil
-	}
+	a.passwordDigest = recoverDigest(a.storedHash, offered.response, a.greeting.Scramble)
 	switch {
 	case len(offered.response) == 0:
 	case plugin == cachingPlugin && attempt.Success:
@@ -112,9 +106,27 @@ func (a *acceptor) checkResponse(offered credentials) event.Login {
 	return event.Login{
 		Method: offered.plugin, User: offered.sentUser,
 		Credential: fmt.Sprintf("scramble=%x,response=%.64x", a.greeting.Scramble, offered.response),
-		Success: slices.ContainsFunc(a.host.Persona().ListPasswords(Name, offered.user), func(password string) bool {
+		Success:    a.isResponseValid(offered),
+	}
+}
+
+func (a *acceptor) getPlugin() string {
+	if a.storedHash != "" {
+		return nativePlugin
+	}
+	return a.greeting.Plugin
+}
+
+func (a *acceptor) isResponseValid(offered credentials) bool {
+	switch a.storedHash {
+	case "":
+		return slices.ContainsFunc(a.host.Persona().ListPasswords(Name, offered.user), func(password string) bool {
 			return bytes.Equal(offered.response, computeResponse(offered.plugin, password, a.greeting.Scramble))
-		}),
+		})
+	case protocol.EmptyPasswordHash:
+		return len(offered.response) == 0
+	default:
+		return recoverDigest(a.storedHash, offered.response, a.greeting.Scramble) != nil
 	}
 }
 

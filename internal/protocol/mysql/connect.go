@@ -23,6 +23,7 @@ type serverConn struct {
 	tracker   *tracker
 	idSwap    idSwap
 	canceller sqlwire.Canceller
+	isKilled  bool
 	// unread is the rest of the greeting exchange.
 	unread      []protocol.Message
 	userChanged chan struct{}
@@ -37,7 +38,7 @@ type serverConn struct {
 }
 
 // Connect implements protocol.Adapter. An error about the attacker's database
-// is the greeting; any other failure of the login is an error of Connect.
+// or account is the greeting; any other failure of the login is an error of Connect.
 func (Adapter) Connect(ctx context.Context, socket net.Conn, server protocol.Server) (protocol.Conn, error) {
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	options := ParseSessionOptions(server.Binding.Login)
@@ -45,7 +46,7 @@ func (Adapter) Connect(ctx context.Context, socket net.Conn, server protocol.Ser
 	kind := KindLoginOK
 	if err == nil {
 		err = checkResult(login.result)
-		if refusal, ok := errors.AsType[ServerError](err); ok && refusal.State == databaseErrorState {
+		if refusal, ok := errors.AsType[ServerError](err); ok && (refusal.State == databaseErrorState || server.HasAttackerAccount) {
 			kind, err = KindError, nil
 		}
 	}
@@ -65,7 +66,7 @@ func (Adapter) Connect(ctx context.Context, socket net.Conn, server protocol.Ser
 		clientLogin: login,
 		socket:      socket,
 		tracker:     newTracker(login.reader, login.capabilities),
-		idSwap:      newIDSwap(options.ConnectionID, login.greeting.ConnectionID),
+		idSwap:      newIDSwap(closed, server.Binding, socket.RemoteAddr(), login.greeting.ConnectionID),
 		unread: []protocol.Message{
 			{Kind: KindGreeting, Data: EncodePacket(0, login.greeting.EncodePayload())},
 			{Kind: kind, Flags: protocol.End, Data: EncodePacket(LoginSequenceID, OpenPacket(login.result).Data)},
@@ -93,15 +94,15 @@ func (c *serverConn) Read() (protocol.Message, error) {
 }
 
 func (c *serverConn) Write(inputs ...protocol.Message) error {
+	return c.canceller.WriteInOrder(inputs, c.writeCommands, c.sendKill)
+}
+
+func (c *serverConn) writeCommands(inputs []protocol.Message) error {
+	if c.isKilled {
+		return nil
+	}
 	translated := make([]protocol.Message, 0, len(inputs))
 	for _, input := range inputs {
-		// A KILL follows the inputs that were submitted before it.
-		switch input.Kind {
-		case sqlwire.KindCancel:
-			defer c.sendKill("QUERY")
-		case KindKill:
-			defer c.sendKill("CONNECTION")
-		}
 		if mentionsConnectionID(input.Command) {
 			input = c.idSwap.swapIDs(protocol.Input, input)
 		}
@@ -158,8 +159,14 @@ func (c *serverConn) renumberOutput(output protocol.Message) {
 	}
 }
 
-func (c *serverConn) sendKill(scope string) {
-	c.canceller.Start(c.server, func(socket net.Conn) error {
+// sendKill ends the connection for KindKill even if the server refuses the second login.
+func (c *serverConn) sendKill(kind protocol.Kind) {
+	scope := "QUERY"
+	if kind == KindKill {
+		scope, c.isKilled = "CONNECTION", true
+		defer func() { _ = wire.WriteMessages(c.socket, []protocol.Message{{Kind: protocol.KindCloseWrite}}) }() // Read reports the close.
+	}
+	c.canceller.SendCancel(c.server, func(socket net.Conn) error {
 		login, err := logIn(socket, c.server, "", SessionOptions{Capabilities: c.capabilities &^ capabilityCompress})
 		if err != nil {
 			return err

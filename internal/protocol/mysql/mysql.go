@@ -102,6 +102,7 @@ type sessionKey struct {
 	source       netip.Addr
 	target       string
 	connectionID uint64
+	user         string
 }
 
 // sessions is shared by all adapters of the process, so that KILL reaches a

@@ -174,10 +174,11 @@ func (c *serverConn) Read() (protocol.Message, error) {
 }
 
 func (c *serverConn) Write(inputs ...protocol.Message) error {
+	return c.canceller.WriteInOrder(inputs, c.writeFrames, c.cancelQuery)
+}
+
+func (c *serverConn) writeFrames(inputs []protocol.Message) error {
 	for _, input := range inputs {
-		if input.Kind == sqlwire.KindCancel {
-			defer c.cancelQuery() // It follows the inputs that were submitted before it.
-		}
 		if err := c.tracker.trackInput(input); err != nil {
 			return err
 		}
@@ -185,10 +186,13 @@ func (c *serverConn) Write(inputs ...protocol.Message) error {
 	return wire.WriteMessages(c.transport, inputs)
 }
 
-func (c *serverConn) cancelQuery() {
-	if keyData := c.keyData.Load(); keyData != nil {
-		c.canceller.Start(c.server, func(socket net.Conn) error {
+func (c *serverConn) cancelQuery(protocol.Kind) {
+	if keyData := c.keyData.Load(); keyData != nil && c.tracker.hasRequests() {
+		c.canceller.SendCancel(c.server, func(socket net.Conn) error {
 			_, err := socket.Write(encodeStartupPacket(cancelRequestCode, *keyData))
+			if err == nil {
+				_, err = io.Copy(io.Discard, socket) // The server closes once it has signalled its backend.
+			}
 			return err
 		})
 	}

@@ -43,6 +43,12 @@ func newTracker() *tracker {
 	return &tracker{seed: maphash.MakeSeed(), classes: sqlwire.Cache[uint64, []byte]{}}
 }
 
+func (t *tracker) hasRequests() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.requests) > 0
+}
+
 func (t *tracker) trackInput(input protocol.Message) error {
 	if input.Kind != KindFrame && input.Kind != sqlwire.KindFirstFragment {
 		return nil

@@ -5,15 +5,20 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/protocol"
 )
 
-// cancelTimeout bounds the connection that delivers a cancel to a server.
-const cancelTimeout = 10 * time.Second
+const (
+	// cancelTimeout bounds the connection that delivers a cancel to a server.
+	cancelTimeout = 10 * time.Second
+	// startDelay is the time that a server gets to start a statement, since it ignores an
+	// earlier cancel. After a hold, the two arrive together.
+	startDelay = 25 * time.Millisecond
+)
 
 // Registry finds the live session that a cancel names. The zero value is empty.
 type Registry[Key comparable] struct{ hosts sync.Map }
@@ -41,26 +46,44 @@ func GetIP(endpoint net.Addr) netip.Addr {
 	return tcpAddress.AddrPort().Addr().Unmap()
 }
 
-// Canceller delivers cancels to a server, on at most one connection at a time.
-type Canceller struct{ isBusy atomic.Bool }
+// Canceller orders the cancels of one connection with its other inputs.
+type Canceller struct{ writeTime time.Time }
 
-// Start runs send on a new connection to server, in the background. It does
-// nothing while an earlier cancel is in progress.
-func (c *Canceller) Start(server protocol.Server, send func(net.Conn) error) {
-	if server.Dial == nil || !c.isBusy.CompareAndSwap(false, true) {
+// WriteInOrder passes inputs to write, except that each OutOfBand one goes to cancel.
+// That must return only once the server has acted, so that it affects no later input.
+func (c *Canceller) WriteInOrder(inputs []protocol.Message, write func([]protocol.Message) error, cancel func(protocol.Kind)) error {
+	for len(inputs) > 0 {
+		count := slices.IndexFunc(inputs, func(input protocol.Message) bool { return input.Has(protocol.OutOfBand) })
+		if count == 0 {
+			cancel(inputs[0].Kind)
+			inputs = inputs[1:]
+			continue
+		}
+		if count < 0 {
+			count = len(inputs)
+		}
+		if err := write(inputs[:count]); err != nil {
+			return err
+		}
+		c.writeTime, inputs = time.Now(), inputs[count:]
+	}
+	return nil
+}
+
+// SendCancel runs send on a new connection to server.
+func (c *Canceller) SendCancel(server protocol.Server, send func(net.Conn) error) {
+	if server.Dial == nil {
 		return
 	}
-	go func() {
-		defer c.isBusy.Store(false)
-		ctx, cancel := context.WithTimeout(context.Background(), cancelTimeout)
-		defer cancel()
-		socket, err := server.Dial(ctx)
-		if err == nil {
-			context.AfterFunc(ctx, func() { socket.Close() })
-			err = send(socket)
-		}
-		if err != nil {
-			slog.Warn("query cancel failed", "session", server.Binding.SessionID, "error", err)
-		}
-	}()
+	time.Sleep(startDelay - time.Since(c.writeTime))
+	ctx, cancel := context.WithTimeout(context.Background(), cancelTimeout)
+	defer cancel()
+	socket, err := server.Dial(ctx)
+	if err == nil {
+		context.AfterFunc(ctx, func() { socket.Close() })
+		err = send(socket)
+	}
+	if err != nil {
+		slog.Warn("query cancel failed", "session", server.Binding.SessionID, "error", err)
+	}
 }

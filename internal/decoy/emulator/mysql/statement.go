@@ -68,7 +68,7 @@ func (s *session) computeResult(statement *sql.Statement) (result, error) {
 	case verb == "use" && len(tokens) == 2 && tokens[1].Type == sql.Word && !s.dialect.ReservedWords.Contains(tokens[1].Text):
 		return s.selectDatabase(strings.Clone(tokens[1].Text))
 	case verb == "kill":
-		// The proxy has already answered a KILL of a live session.
+		// A visit with a second connection has left the emulator, and without visits the proxy has answered a KILL of a live session.
 		if match := killPattern.FindStringSubmatch(statement.Key); match != nil && match[1] != fmt.Sprint(s.ConnectionID) {
 			return result{}, mysql.ServerError{Code: 1094, State: "HY000", Message: "Unknown thread id: " + match[1]}
 		}

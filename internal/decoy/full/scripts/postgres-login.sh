@@ -1,4 +1,2 @@
-"${PROGRAM%/*}/psql" --no-psqlrc --set=ON_ERROR_STOP=1 --set=name="$LOGIN_USER" <<'END'
-SELECT format('CREATE ROLE %I LOGIN SUPERUSER', :'name')
-WHERE NOT EXISTS (SELECT FROM pg_roles WHERE rolname = :'name') \gexec
-END
+run_sql "SELECT format('CREATE ROLE %I LOGIN SUPERUSER PASSWORD %L', :'name', $(select_initial_secret))
+WHERE NOT EXISTS (SELECT FROM pg_roles WHERE rolname = :'name') \gexec"

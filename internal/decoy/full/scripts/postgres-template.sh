@@ -21,6 +21,7 @@ data=/var/lib/postgresql/${version##*/}/main
 		"$PROGRAM" --single -D "$data" -c exit_on_error=on $database <<<'VACUUM ANALYZE'
 	done
 	"$bin/pg_ctl" start --pgdata="$data" --options='-c autovacuum=off'
+	LOGIN_USER=postgres run_sql "SELECT format('ALTER ROLE postgres PASSWORD %L', $(select_initial_secret)) \gexec"
 	"$bin/psql" --command='SELECT 1' --command='\connect scratch' postgres
 	mkdir "$data/../.cache"
 	(cd "$data" && cp --parents global/pg_internal.init base/*/pg_internal.init ../.cache)

@@ -7,9 +7,11 @@ if $NEEDS_KEYS; then
 	done </etc/passwd
 else
 	while IFS=: read -r name hash _; do
-		if [[ $name == "$LOGIN_USER" && $hash != '*' && $hash != "$INITIAL_HASH" ]]; then
+		if [[ $name == "$LOGIN_USER" ]]; then
+			[[ $hash != "$INITIAL_HASH" && ($hash != '*' || $name == root) ]] || exit 0
 			printf '%s\n' "${hash:-!}"
 			exec perl -e 'print "valid" if $ARGV[0] && crypt(pack("H*", $ENV{PASSWORD_HEX}), $ARGV[0]) eq $ARGV[0]' -- "$hash"
 		fi
 	done </etc/shadow
+	if $HAS_EXISTED; then echo '!'; fi
 fi

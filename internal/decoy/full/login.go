@@ -1,0 +1,88 @@
+package full
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/protocol/wire"
+)
+
+// closeProbeTimeout bounds the probe of a slot whose server has closed a connection.
+const closeProbeTimeout = 10 * time.Second
+
+// loginState belongs to one slot.
+type loginState struct {
+	// mutex keeps other connections, including those of scripts, from taking
+	// the connection id or the PID that a database session has prepared.
+	mutex sync.RWMutex
+	// users has the names that have logged in. If one no longer exists, the visit has removed it.
+	users sync.Map
+}
+
+func (s *sandboxSlot) hasLoggedIn(user string) bool {
+	_, found := s.logins.users.Load(user)
+	return found
+}
+
+// runLoginScript runs the account script or the login script of server.
+func (s *sandboxSlot) runLoginScript(ctx context.Context, server *installedDaemon, scriptName string, variables ...string) ([]byte, error) {
+	if server.clientScript != "" {
+		s.logins.mutex.RLock()
+		defer s.logins.mutex.RUnlock()
+	}
+	return s.sandbox.ReadOutput(ctx, server.buildCommand(scriptName, variables...), maxAccountSize)
+}
+
+// openServerSession needs no password: the proxy has authenticated the attacker, and
+// nothing outside the sandbox can reach the server.
+func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
+	d := s.daemon
+	server := protocol.Server{
+		Binding:            binding,
+		User:               cmp.Or(binding.Login.User, d.defaultLogin),
+		HasAttackerAccount: true,
+		PrivateKey:         d.privateKey,
+		Dial:               func(ctx context.Context) (net.Conn, error) { return d.dial(ctx, s.sandbox, binding) },
+	}
+	if d.loginScript != "" && server.User != d.defaultLogin && binding.Login.PasswordDigest == nil && !s.hasLoggedIn(server.User) {
+		if _, err := s.runLoginScript(ctx, d, d.loginScript, "LOGIN_USER="+server.User); err != nil {
+			return nil, fmt.Errorf("create login %q: %w", server.User, err)
+		}
+	}
+	conn, err := s.connectServer(ctx, server)
+	if err != nil {
+		return nil, err
+	}
+	return wire.ServerConn{Conn: conn, Probe: func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), closeProbeTimeout)
+		defer cancel()
+		return s.Probe(ctx)
+	}}, nil
+}
+
+func (s *sandboxSlot) connectServer(ctx context.Context, server protocol.Server) (protocol.Conn, error) {
+	d := s.daemon
+	if d.clientScript != "" {
+		s.logins.mutex.Lock()
+		defer s.logins.mutex.Unlock()
+	}
+	if err := d.setIdentityVariables(s.sandbox, server.Binding); err != nil {
+		return nil, err
+	}
+	if d.port == postgresDaemon.port {
+		if err := s.sandbox.SetNextPID(shell.PlanServerPID(server.Binding)); err != nil {
+			return nil, err
+		}
+	}
+	conn, err := server.Dial(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", d.program, err)
+	}
+	return connectAdapter(ctx, d.adapter, conn, server)
+}

@@ -1,0 +1,15 @@
+# The visit may have removed a database, or the rights of a role.
+run_sql() {
+	for user in postgres "$LOGIN_USER"; do
+		for database in postgres template1 scratch; do
+			"${PROGRAM%/*}/psql" --no-psqlrc --no-align --tuples-only --set=ON_ERROR_STOP=1 --set=name="$LOGIN_USER" \
+				--username="$user" --dbname=$database <<<"$1" && return
+		done
+	done
+	return 1
+}
+# A role that stands for one of the persona's accounts has a secret of no known password,
+# whose salt is the digest of its keys.
+format_initial_secret() { echo "'SCRAM-SHA-256\$4096:' || encode(decode(md5($1), 'hex'), 'base64') || '\$' || $1"; }
+derive_key() { echo "encode(sha256(('$1' || system_identifier || md5(:'name'))::bytea), 'base64')"; }
+select_initial_secret() { echo "(SELECT $(format_initial_secret "$(derive_key stored) || ':' || $(derive_key server)") FROM pg_control_system())"; }

@@ -1,0 +1,4 @@
+package proxy
+
+// SharesServer implements protocol.VisitHost.
+func (c *connection) SharesServer() bool { return c.sharesMachine() }
