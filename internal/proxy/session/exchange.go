@@ -23,7 +23,9 @@ type exchange struct {
 	submitted bool
 	// readsTerminal is set once type-ahead has stopped waiting for the prompt.
 	readsTerminal bool
-	command       string
+	// isContinued is set while the output ends with a continuation prompt.
+	isContinued bool
+	command     string
 	// commandStored is set once a transcript entry of the reply holds command.
 	commandStored bool
 	submitTime    time.Duration
@@ -207,6 +209,7 @@ func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
 
 	m.observeChange(output)
 	m.observeScriptOutput(output)
+	m.observeTerminalOutput(x, output)
 	if output.IsRefusal() {
 		m.observeRefusal(x, output)
 	}

@@ -25,6 +25,10 @@ type inputQueue struct {
 	// outOfBand holds at most one input of each kind. They wait while the query
 	// that they cancel is held, or is being replayed after a failure.
 	outOfBand []protocol.Message
+	// isOutOfBandFirst is set if all queued inputs arrived after those of outOfBand.
+	isOutOfBandFirst bool
+	// riskyTerminals lists the channels whose unfinished command has a risky line.
+	riskyTerminals []uint32
 	// activityTime is the time of the last dispatched input or delivered output.
 	activityTime time.Duration
 	halfClosed   bool
@@ -58,6 +62,7 @@ func (m *Machine) HandleInput(input protocol.Message) {
 	switch {
 	case m.closeReason != "":
 	case !input.Has(protocol.OutOfBand):
+		m.inputs.isOutOfBandFirst = len(m.inputs.outOfBand) > 0 && (m.inputs.isOutOfBandFirst || m.inputs.size == 0)
 		m.inputs.messages = append(m.inputs.messages, input)
 		m.inputs.size += input.Size()
 	case !slices.ContainsFunc(m.inputs.outOfBand, func(queued protocol.Message) bool { return queued.Kind == input.Kind }):
@@ -71,6 +76,9 @@ func (m *Machine) GetQueuedInputSize() int { return m.inputs.size }
 
 // dispatchInputs sends queued inputs to the primary, in the order of each channel.
 func (m *Machine) dispatchInputs() {
+	if m.inputs.isOutOfBandFirst {
+		m.dispatchOutOfBandInputs()
+	}
 	head := &m.inputs.head
 	for m.isAcceptingInput() && m.primary.unsentSize < sendWindow {
 		if !head.isSet {
@@ -119,13 +127,17 @@ func (m *Machine) classifyInput(head *headInput) {
 }
 
 func (m *Machine) dispatchOutOfBandInputs() {
-	if !m.isAcceptingInput() {
+	if !m.isAcceptingInput() || len(m.inputs.outOfBand) == 0 {
+		return
+	}
+	// An emulator has nothing to cancel, but its reply may yet move the query to a full machine.
+	if m.tier == protocol.Cheap && m.primary.isSynchronous && !m.isAnswered() && !m.inputs.isOutOfBandFirst {
 		return
 	}
 	for _, input := range m.inputs.outOfBand {
 		m.sendToLeg(m.primary, input)
 	}
-	m.inputs.outOfBand = nil
+	m.inputs.outOfBand, m.inputs.isOutOfBandFirst = nil, false
 }
 
 // getDispatchTime returns when the primary may be sent head, or Never if that
@@ -189,7 +201,7 @@ func (m *Machine) dispatchInput(head *headInput) {
 	}
 	m.addReplayTime(input, latency)
 	m.voters.bulkSize += len(input.Data)
-	if head.isRisky && x != nil {
+	if m.extendRiskyCommand(input, head.isRisky) && x != nil {
 		m.beginVote(x)
 	}
 }

@@ -1,0 +1,35 @@
+package session
+
+import (
+	"bytes"
+	"slices"
+
+	"decoysplice/internal/protocol"
+)
+
+// continuationPrompt is PS2. The output of the lines before it follows a later line.
+const continuationPrompt = "> "
+
+// extendRiskyCommand reports whether input isRisky, or continues a terminal's command that is.
+func (m *Machine) extendRiskyCommand(input protocol.Message, isRisky bool) bool {
+	if !input.Has(protocol.Interactive) || !input.Has(protocol.Submit) {
+		return isRisky
+	}
+	if slices.Contains(m.inputs.riskyTerminals, input.Channel) {
+		return true
+	}
+	if isRisky {
+		m.inputs.riskyTerminals = append(m.inputs.riskyTerminals, input.Channel)
+	}
+	return isRisky
+}
+
+// observeTerminalOutput is given each delivered output.
+func (m *Machine) observeTerminalOutput(x *exchange, output protocol.Message) {
+	if len(output.Data) > 0 {
+		x.isContinued = bytes.HasSuffix(output.Data, []byte(continuationPrompt))
+	}
+	if output.Has(protocol.End) && !x.isContinued {
+		m.inputs.riskyTerminals = slices.DeleteFunc(m.inputs.riskyTerminals, func(number uint32) bool { return number == x.channel })
+	}
+}
