@@ -16,8 +16,8 @@ import (
 
 const idFunction = "connection_id"
 
-// idPattern matches text that ends with a connection id.
-var idPattern = regexp.MustCompile(`(?i)(?:\bkill(?:\s+(?:hard|soft))?(?:\s+(?:query|connection))?\s+|` +
+// idPattern matches text that ends with a connection id, or else a string, so that its contents are skipped.
+var idPattern = regexp.MustCompile(`(?is)'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|(?:\bkill(?:\s+(?:hard|soft))?(?:\s+(?:query|connection))?\s+|` +
 	`(?:\bconnection_id\(\)|\bprocesslist\s+where\s+id)\s*(?:=|<>|!=)\s*|^Unknown thread id: )\d+`)
 
 // wordPattern splits the result of an expression such as concat(user(), connection_id()).
@@ -80,6 +80,9 @@ func (s idSwap) swapIDs(direction protocol.Direction, message protocol.Message) 
 	swapped := Adapter{}.Rewrite(direction, message, func(value protocol.Value) []byte {
 		if value.Name == valueConnectionID {
 			return wordPattern.ReplaceAllFunc(value.Data, func(word []byte) []byte { return s.swapID(direction, word) })
+		}
+		if direction == protocol.Output && message.Kind != KindError {
+			return value.Data // a cell
 		}
 		return idPattern.ReplaceAllFunc(value.Data, func(match []byte) []byte {
 			size := len(bytes.TrimRight(match, "0123456789"))

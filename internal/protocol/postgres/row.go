@@ -112,10 +112,11 @@ const (
 
 // classifyColumns returns nil if no column holds an identifier.
 func classifyColumns(columns []Column, pidAlias string) []columnClass {
+	const firstUserOID = 16384
 	classes := make([]columnClass, len(columns))
 	for index, column := range columns {
 		switch {
-		case column.Name == pidFunction || column.Name == "pid" || pidAlias != "" && strings.EqualFold(column.Name, pidAlias):
+		case column.TableOID < firstUserOID && (column.Name == pidFunction || column.Name == "pid" || pidAlias != "" && strings.EqualFold(column.Name, pidAlias)):
 			classes[index] = classBackendPID
 		case column.TypeOID == OIDObjectID:
 			classes[index] = classOID

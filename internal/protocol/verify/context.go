@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -24,6 +25,8 @@ type channelContext struct {
 	split     splitToken
 	// hasStdinEnded is set once a key has ended the terminal input of command.
 	hasStdinEnded bool
+	// hasBinaryOutput is set once the output is evidently no text, such as an archive with checksums.
+	hasBinaryOutput bool
 }
 
 func (v *Verifier) getChannelRules(channel uint32) ruleSet {
@@ -63,6 +66,11 @@ func (v *Verifier) trackCommand(input protocol.Message) {
 }
 
 func (v *Verifier) trackOutput(output protocol.Message) {
+	const binaryPadding = "\x00\x00\x00\x00\x00\x00\x00\x00" // single zeros also separate names
+	if context, isKnown := v.channels[output.Channel]; isKnown && output.Has(protocol.Stream) && v.HasTranslation() && bytes.Contains(output.Data, []byte(binaryPadding)) {
+		context.hasBinaryOutput = true
+		v.channels[output.Channel] = context
+	}
 	if !output.Has(protocol.End) {
 		return
 	}

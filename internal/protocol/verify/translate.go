@@ -49,7 +49,7 @@ func (v *Verifier) TranslateInput(input protocol.Message) protocol.Message {
 // knows. It must see every output of the leg once, in order.
 func (v *Verifier) TranslateOutput(output protocol.Message) protocol.Message {
 	v.trackOutput(output)
-	if !v.canTranslate(output) {
+	if !v.canTranslate(output) || v.channels[output.Channel].hasBinaryOutput {
 		return output
 	}
 	current := translation{identifiers: &v.identifiers, direction: protocol.Output, selected: v.getChannelRules(output.Channel)}

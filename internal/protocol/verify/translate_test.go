@@ -180,3 +180,26 @@ func TestComputedVariableIsNotTranslated(t *testing.T) {
 		}
 	}
 }
+
+func TestArchiveIsNotTranslated(t *testing.T) {
+	current, header := newTranslatingLeg(t), "tmp/tmp.BBBBBBBBBB/"+strings.Repeat("\x00", 81)
+	if actual := current.translateReply("tar cf - /tmp", header); actual != header {
+		t.Errorf("the header became %.30q", actual)
+	}
+	if actual := current.translateReply("find /tmp -print0", "/tmp\x00/tmp/tmp.BBBBBBBBBB\x00"); !strings.Contains(actual, "AAAAAAAAAA") {
+		t.Errorf("the names %q are not translated", actual)
+	}
+}
+
+func TestPostgresOperandIsTranslatedOnlyWithASystemObject(t *testing.T) {
+	current := &leg{Verifier: getCatalog(t).NewVerifier("postgres", shell.Codec{}), t: t}
+	current.requireMatch("", "<pid:4312> <oid:16391>", "50000 16386")
+	for query, isTranslated := range map[string]bool{
+		"delete from products where pid = 4312": false, "delete from orders where oid = 16391": false,
+		"select * from pg_stat_activity where pid = 4312": true, "select * from pg_class where oid = 16391": true,
+	} {
+		if actual := current.translateCommand(query).Command; (actual != query) != isTranslated {
+			t.Errorf("%q became %q", query, actual)
+		}
+	}
+}

@@ -116,6 +116,7 @@ func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 	// A binding without a user gets the full machine's default.
 	const userSetting = "session_authorization"
 	s.login.User = cmp.Or(login.User, s.settings[userSetting])
+	s.roleOffset = countCreatedRoles(s.login.User) - countCreatedRoles(s.settings[userSetting])
 	s.settings[userSetting] = s.login.User
 	parameters := maps.Clone(login.Parameters)
 	delete(parameters, sqlwire.TLSKey)
@@ -129,6 +130,14 @@ func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 	s.sendFrame(postgres.EncodeFrame(postgres.TypeBackendKeyData, postgres.EncodeInt(s.pid, 4), postgres.EncodeInt(int(binding.Seed>>32), 4)))
 	s.finishExchange()
 	return decoy.NewConn(s, s.output.Flush()...), nil
+}
+
+// countCreatedRoles returns the number of roles that a slot creates for a login of user.
+func countCreatedRoles(user string) int {
+	if user == "postgres" {
+		return 0
+	}
+	return 1
 }
 
 func (e *emulator) hasDatabase(name string) bool {

@@ -85,9 +85,10 @@ func Learn(ctx context.Context, open opener) (map[string]string, error) {
 		if recorded.report == nil {
 			return nil, fmt.Errorf("the query %q caused no error or warning", probe.query)
 		}
-		if values[reportPrefix+probe.name] = recorded.report; len(recorded.Columns) > 0 {
-			values[firstOIDKey] = recorded.Columns[0].TableOID
-		}
+		values[reportPrefix+probe.name] = recorded.report
+	}
+	if values[firstOIDKey], err = recordFirstOID(ctx, open); err != nil {
+		return nil, err
 	}
 	for _, database := range sql.ListFirstCells(recordings[connectableQuery].Rows) {
 		tables, err := recordQueries(ctx, open, database, tablesQuery)
@@ -114,6 +115,18 @@ func checkProbeTable(ctx context.Context, open opener) error {
 		return fmt.Errorf("learning needs the privilege TEMPORARY on the database %q, which must be writable and have no table %s", probeDatabase, sql.ProbeName)
 	}
 	return err
+}
+
+// recordFirstOID returns the OID of the first temporary table of a new session.
+func recordFirstOID(ctx context.Context, open opener) (int, error) {
+	recordings, err := recordQueries(ctx, open, probeDatabase, createQuery, selectQuery)
+	if err != nil {
+		return 0, err
+	}
+	if len(recordings[selectQuery].Columns) == 0 {
+		return 0, fmt.Errorf("the query %q returned no column", selectQuery)
+	}
+	return recordings[selectQuery].Columns[0].TableOID, nil
 }
 
 // recordQueries returns the last reply to each query, and the greeting under "".

@@ -41,8 +41,10 @@ type session struct {
 	login          protocol.Login
 	source, target netip.AddrPort
 	pid            int
-	store          *sql.Store
-	output         sql.Output
+	// roleOffset is the number of OIDs that the login takes beyond those of the learner's.
+	roleOffset int
+	store      *sql.Store
+	output     sql.Output
 
 	// settings and reportedSettings have lowercase names.
 	settings, reportedSettings map[string]string

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// oidsPerTable counts a table, its two types, its TOAST table and that index.
-	oidsPerTable    = 5
 	inetOID         = 869
 	timestampLayout = "2006-01-02 15:04:05.999999-07"
 )
@@ -156,7 +154,7 @@ func (s *session) convertResult(statement *sql.Statement, stored sql.Result) res
 		if selected.Type == sql.Integer {
 			column = newColumn(selected.Name, postgres.OIDInt4)
 		}
-		column.TableOID, column.Number = s.firstOID+oidsPerTable*stored.TableIndex, selected.Index+1
+		column.TableOID, column.Number = s.firstOID+s.roleOffset+stored.TableOffset, selected.Index+1
 		outcome.Columns = append(outcome.Columns, column)
 	}
 	return outcome

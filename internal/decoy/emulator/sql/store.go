@@ -45,9 +45,9 @@ type Column struct {
 
 // Result is the outcome of a statement on a table.
 type Result struct {
-	// TableIndex counts the tables that the session created before this one.
-	TableIndex int
-	Columns    []Column
+	// TableOffset counts the objects that the session created before this table.
+	TableOffset int
+	Columns     []Column
 	// Rows has nil for NULL.
 	Rows [][]*string
 	// MatchedCount counts the rows that were inserted or passed the filter.
@@ -57,7 +57,7 @@ type Result struct {
 }
 
 type table struct {
-	index   int
+	offset  int
 	columns []Column
 	// rows has nil in the position of a deleted row.
 	rows        [][]Token
@@ -169,7 +169,7 @@ func (s *Store) Describe(statement *Statement) (Result, error) {
 	case t == nil || !t.acceptsValues(statement):
 		return Result{}, ErrUnsupported
 	}
-	result := Result{TableIndex: t.index}
+	result := Result{TableOffset: t.offset}
 	if statement.Kind == SelectRows && statement.Columns == nil {
 		result.Columns = t.columns
 	}
@@ -184,7 +184,7 @@ func (s *Store) Describe(statement *Statement) (Result, error) {
 }
 
 func (s *Store) createTable(statement *Statement) error {
-	t := &table{index: s.createdCount}
+	t := &table{offset: s.createdCount}
 	for index, column := range statement.Columns {
 		if t.findColumn(column.Name) >= 0 || !s.Reserve(2*maxNameSize) {
 			return ErrUnsupported
@@ -194,7 +194,11 @@ func (s *Store) createTable(statement *Statement) error {
 	if s.tables[statement.Table.Text] != nil {
 		return ErrDuplicateTable
 	}
-	s.createdCount++
+	// As in PostgreSQL, a table has two types, and for text a TOAST table with an index.
+	s.createdCount += 3
+	if slices.ContainsFunc(t.columns, func(column Column) bool { return column.Type == String }) {
+		s.createdCount += 2
+	}
 	s.replaceTable(statement.Table.Text, t)
 	return nil
 }

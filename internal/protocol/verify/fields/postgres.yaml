@@ -7,6 +7,8 @@ types:
   wal_location: {check: shape, pattern: '[0-9A-F]{1,8}/[0-9A-F]{1,8}'}
 definitions:
   comparison: '\s*(?:=|<>|!=|\bin\s*\()\s*''?'
+  # A user's own table can have a column called pid or oid.
+  system_object: '(?i:\bpg_\w)'
   pid_operand: '(?:\bpid|\bpg_backend_pid\s*\(\s*\))'
   pid_function: '\bpg_(?:cancel_backend|terminate_backend|blocking_pids|stat_get_activity)\s*\(\s*''?'
   oid_operand: '\b(?:l?oid|\w*relid|\w*typid|objid)'
@@ -19,6 +21,7 @@ rules:
   - {value: backend_pid, type: pid}
   - {value: oid, type: oid}
   - keywords: [pid, pids, backend, activity]
+    command: '{system_object}'
     input:
       - '(?i){pid_function}{pid}\b'
       - '(?i){pid_operand}{comparison}{pid...}\b'
@@ -27,13 +30,13 @@ rules:
   # A cell that is only a PID has already been translated as a backend_pid.
   - keywords: [pg_backend_pid]
     references: ['[^\w.]{pid}\b', '^{pid}[^\w.]']
-  - command: '(?i){oid_function}|{oid_operand}|::reg'
+  - command: '(?i){oid_function}|{system_object}|::reg|\bloid\b'
     input:
       - '(?i){oid_function}{oid}\b'
       - '(?i){oid_operand}{comparison}{oid...}\b'
       - '(?i)\b{oid}''?::(?:pg_catalog\.)?(?:oid|reg[a-z]+)\b'
-  - {keywords: [$1], command: '(?i)(?:{pid_function}|{pid_operand}{comparison})\$', value: parameter, type: pid}
-  - {keywords: [$1], command: '(?i)(?:{oid_function}|{oid_operand}{comparison})\$|\$\d+::oid\b', value: parameter, type: oid}
+  - {keywords: [$1], command: '(?is)(?:{pid_function}|(?:{system_object}.*\bpid|pg_backend_pid\s*\(\s*\)){comparison})\$', value: parameter, type: pid}
+  - {keywords: [$1], command: '(?is)(?:{oid_function}|{system_object}.*{oid_operand}{comparison})\$|\$\d+::oid\b', value: parameter, type: oid}
 
   # These times are constant for one server, so they identify it.
   - except: '(?i)pg_postmaster_start_time|pg_conf_load_time|pg_control_|pg_stat_file|stats_reset'
