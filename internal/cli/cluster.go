@@ -60,7 +60,7 @@ func (c *clusterClient) applyChange(command *cobra.Command, change control.Chang
 		}
 		var pending []string
 		for name, report := range status.Members {
-			if report.SettingsVersion < version {
+			if report.SettingsVersion < version || report.SettingsVersion > status.Settings.Version {
 				pending = append(pending, name)
 			} else if report.Failure != "" {
 				return fmt.Errorf("version %d is stored, but %s cannot use it: %q", version, name, report.Failure)

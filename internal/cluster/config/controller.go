@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 )
 
 // Controller is a member of the control plane.
@@ -16,6 +17,17 @@ type Controller struct {
 // PeerAddress returns where the other controllers reach this one's etcd.
 func (c Controller) PeerAddress() netip.AddrPort {
 	return netip.AddrPortFrom(c.Address.Addr(), c.PeerPort)
+}
+
+// MergeControllers returns preferred, followed by the controllers of others that have another address.
+func MergeControllers(preferred, others []Controller) []Controller {
+	merged := slices.Clone(preferred)
+	for _, other := range others {
+		if !slices.ContainsFunc(preferred, func(node Controller) bool { return node.Address == other.Address }) {
+			merged = append(merged, other)
+		}
+	}
+	return merged
 }
 
 func (c *Controller) validate(v validator) {

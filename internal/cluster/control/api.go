@@ -14,6 +14,8 @@ var (
 	// Poll renews the caller's membership and returns what is newer than its
 	// report. It waits up to PollInterval for a change.
 	Poll = rpc.Method[Report, Update]{Path: "/v1/poll", Roles: []pki.Role{pki.RoleSwitch, pki.RoleProxy, pki.RoleCapture, pki.RoleAgent}}
+	// RestoreSettings returns the caller's settings to controllers that have lost them.
+	RestoreSettings = rpc.Method[SignedSettings, struct{}]{Path: "/v1/restore", Roles: Poll.Roles}
 	// ApplyChange validates a change, stores it and returns its version.
 	ApplyChange = rpc.Method[Change, int64]{Path: "/v1/apply", Roles: []pki.Role{pki.RoleOperator}}
 	// GetStatus returns the state on which a majority of controllers agrees.
@@ -26,6 +28,9 @@ type Report struct {
 	TableVersion    flowtable.Version `json:"table_version"`
 	// Failure says why the node cannot use those settings.
 	Failure string `json:"failure,omitempty"`
+	// LineageID is that of those settings, and IsSigned is true if the node has their signature.
+	LineageID string `json:"lineage_id,omitempty"`
+	IsSigned  bool   `json:"is_signed,omitempty"`
 }
 
 // MaxFailureLength is the number of bytes of Report.Failure that is stored.
@@ -38,6 +43,10 @@ type Update struct {
 	// CompiledInventory spares each node the parsing of Settings.Inventory.
 	CompiledInventory []byte           `json:"compiled_inventory,omitempty"`
 	Table             *flowtable.Table `json:"table,omitempty"`
+	// Signature is that of Settings, or else of the reported settings.
+	Signature *pki.Signature `json:"signature,omitempty"`
+	// NeedsRestore asks for a call of RestoreSettings.
+	NeedsRestore bool `json:"needs_restore,omitempty"`
 }
 
 // Status is the state of the control plane.

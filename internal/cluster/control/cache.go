@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"decoysplice/internal/base/atomicfile"
+	"decoysplice/internal/cluster/pki"
 )
 
 // CacheFileName names the file in a node's directory that holds its last state.
@@ -18,10 +19,14 @@ const cacheFormatVersion = 1
 type cacheFile struct {
 	FormatVersion int `json:"format_version"`
 	Update
+	// Revocations is State.knownRevocations.
+	Revocations pki.Revocations `json:"revocations,omitempty"`
 }
 
 func saveState(path string, state State) error {
-	content, err := json.Marshal(cacheFile{FormatVersion: cacheFormatVersion, Update: Update{Settings: &state.Settings, Table: &state.Table}})
+	content, err := json.Marshal(cacheFile{
+		FormatVersion: cacheFormatVersion, Update: Update{Settings: &state.Settings, Table: &state.Table, Signature: state.signature}, Revocations: state.knownRevocations,
+	})
 	if err != nil {
 		return err
 	}
@@ -44,5 +49,6 @@ func restoreState(path string, fallback State) (State, error) {
 	if cache.FormatVersion != cacheFormatVersion {
 		return fallback, fmt.Errorf("format_version is %d, expected %d", cache.FormatVersion, cacheFormatVersion)
 	}
+	fallback.knownRevocations = cache.Revocations
 	return fallback.applyUpdate(cache.Update)
 }

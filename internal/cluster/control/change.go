@@ -13,6 +13,8 @@ import (
 // maxSettingsSize keeps the encoded settings within etcd's request limit.
 const maxSettingsSize = 1 << 20
 
+var errNoActiveProxy = errors.New("all proxies would be drained, expected at least 1 for new flows")
+
 // Change modifies the settings. Empty fields change nothing.
 type Change struct {
 	Inventory []byte `json:"inventory,omitempty"`
@@ -54,6 +56,7 @@ func (c Change) BuildSettings(current Settings, previous *config.Deployment, now
 	if err := errors.Join(filesErr, validateRules("rules", next.Rules, deployment), validateControllerChange(previous, deployment)); err != nil {
 		return Settings{}, err
 	}
+	next.Lineage = current.Lineage.addChange(c, deployment)
 	next.Drained, err = c.listDrained(current.Drained, deployment)
 	return next, err
 }
@@ -61,27 +64,35 @@ func (c Change) BuildSettings(current Settings, previous *config.Deployment, now
 // validateControllerChange keeps a mistaken inventory from removing the etcd
 // members that hold the cluster's state.
 func validateControllerChange(previous, next *config.Deployment) error {
-	keptCount := 0
-	for _, node := range previous.Controllers {
-		if successor, err := config.Find(next.Controllers, node.Name); err == nil && successor.Address == node.Address && successor.PeerPort == node.PeerPort {
-			keptCount++
-		}
-	}
-	if 2*keptCount <= len(previous.Controllers) {
+	if keptCount := countKeptControllers(previous, next); 2*keptCount <= len(previous.Controllers) {
 		return fmt.Errorf("the inventory keeps %d of %d controllers at their addresses, expected a majority", keptCount, len(previous.Controllers))
 	}
 	return nil
 }
 
-// listDrained applies c.Drain and forgets the names that have left the inventory.
-func (c Change) listDrained(previous []string, deployment *config.Deployment) ([]string, error) {
-	var names []string
+func countKeptControllers(previous, next *config.Deployment) (keptCount int) {
+	for _, node := range previous.Controllers {
+		if successor, err := config.Find(next.Controllers, node.Name); err == nil && successor.Address == node.Address && successor.PeerPort == node.PeerPort {
+			keptCount++
+		}
+	}
+	return keptCount
+}
+
+// listDrainableNames returns the names of the proxies, and then those of the decoys.
+func listDrainableNames(deployment *config.Deployment) (names []string) {
 	for _, proxy := range deployment.Proxies {
 		names = append(names, proxy.Name)
 	}
 	for decoy := range deployment.AllDecoys() {
 		names = append(names, decoy.Name)
 	}
+	return names
+}
+
+// listDrained applies c.Drain and forgets the names that have left the inventory.
+func (c Change) listDrained(previous []string, deployment *config.Deployment) ([]string, error) {
+	names := listDrainableNames(deployment)
 	for name := range c.Drain {
 		if !slices.Contains(names, name) {
 			return nil, fmt.Errorf("the inventory has no proxy or decoy with the name %q", name)
@@ -94,7 +105,7 @@ func (c Change) listDrained(previous []string, deployment *config.Deployment) ([
 		return !slices.Contains(previous, name)
 	}
 	if !slices.ContainsFunc(names[:len(deployment.Proxies)], isActive) {
-		return nil, errors.New("all proxies would be drained, expected at least 1 for new flows")
+		return nil, errNoActiveProxy
 	}
 	return slices.Sorted(slices.Values(slices.DeleteFunc(names, isActive))), nil
 }

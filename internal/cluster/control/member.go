@@ -3,9 +3,11 @@ package control
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +17,7 @@ import (
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
 )
 
 const (
@@ -28,12 +31,19 @@ type State struct {
 	Deployment *config.Deployment
 	// Table follows the controllers only on switches.
 	Table flowtable.Table
+
+	// signature is a controller's signature of Settings, or nil.
+	signature *pki.Signature
+	// knownRevocations holds those of all settings that the node has ever received.
+	knownRevocations pki.Revocations
 }
 
 // Member keeps a node registered and its state current. The state never goes
 // back to an older version, not even across a restart.
 type Member struct {
 	cachePath string
+	// local is the node's own deployment file.
+	local     *config.Deployment
 	state     atomic.Pointer[State]
 	rejection atomic.Pointer[Report]
 
@@ -45,18 +55,20 @@ type Member struct {
 // that the node received, or else that of its own files. The member follows the
 // controllers until ctx ends.
 func Join(ctx context.Context, deployment *config.Deployment, credentials *pki.Credentials, node config.Node) (*Member, error) {
-	settings, err := ReadSettings(deployment)
+	member := &Member{cachePath: filepath.Join(node.Directory, CacheFileName), local: deployment}
+	local := State{Settings: Settings{Inventory: compressBytes(deployment.Source)}, Deployment: deployment, Table: flowtable.Compile(deployment, nil, nil)}
+	state, err := restoreState(member.cachePath, local)
 	if err != nil {
-		return nil, err
-	}
-	member := &Member{cachePath: filepath.Join(node.Directory, CacheFileName)}
-	state := State{Settings: settings, Deployment: deployment, Table: flowtable.Compile(deployment, nil, nil)}
-	if state, err = restoreState(member.cachePath, state); err != nil {
 		slog.Warn("ignoring the cached cluster state", "path", member.cachePath, "error", err)
 	}
+	if state.Version == 0 {
+		if state.Settings, err = ReadSettings(deployment); err != nil {
+			return nil, err
+		}
+	}
 	member.state.Store(&state)
-	member.Watch(func(state State) { credentials.AddRevocations(state.Revocations) })
-	go member.followControllers(ctx, NewClient(deployment.Controllers, credentials))
+	member.Watch(func(state State) { credentials.AddRevocations(state.knownRevocations) })
+	go member.followControllers(ctx, NewClient(config.MergeControllers(state.Deployment.Controllers, deployment.Controllers), credentials))
 	return member, nil
 }
 
@@ -116,27 +128,48 @@ func (m *Member) pollOnce(ctx context.Context, client *Client) error {
 	if err != nil {
 		return err
 	}
+	if update.NeedsRestore {
+		return m.returnSettings(ctx, client, current)
+	}
 	next, err := current.applyUpdate(update)
-	if err != nil || next.getReport() == current.getReport() {
+	isNewer := next.Version != current.Version || next.Table.Version != current.Table.Version
+	if err != nil || !isNewer && reflect.DeepEqual(next.signature, current.signature) {
 		return err
 	}
 	// A full disk must not keep a node on old rules.
 	if err := saveState(m.cachePath, next); err != nil {
 		slog.Warn("cannot cache the cluster state", "path", m.cachePath, "error", err)
 	}
-	client.controllers = next.Deployment.Controllers
+	client.controllers = config.MergeControllers(next.Deployment.Controllers, m.local.Controllers)
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state.Store(&next)
+	if !isNewer {
+		return nil
+	}
 	for _, watcher := range m.watchers {
 		watcher(next)
 	}
 	return nil
 }
 
+// returnSettings forgets a signature that the controllers refuse, after which they do not ask again.
+func (m *Member) returnSettings(ctx context.Context, client *Client, current State) error {
+	if current.signature == nil {
+		return errors.New("the controllers ask for settings that have no signature")
+	}
+	_, err := Call(ctx, client, RestoreSettings, SignedSettings{Settings: current.Settings, Signature: *current.signature})
+	if err != nil && !errors.Is(err, rpc.ErrUnavailable) {
+		slog.Error("the controllers refuse to restore the cached settings", "version", current.Version, "error", err)
+		current.signature = nil
+		m.state.Store(&current)
+	}
+	return err
+}
+
 func (s State) getReport() Report {
-	return Report{SettingsVersion: s.Version, TableVersion: s.Table.Version}
+	return Report{SettingsVersion: s.Version, TableVersion: s.Table.Version, LineageID: s.Lineage.ID, IsSigned: s.signature != nil}
 }
 
 // applyUpdate takes the parts of update that are newer than s. On an error it
@@ -148,9 +181,14 @@ func (s State) applyUpdate(update Update) (State, error) {
 			if err != nil {
 				return s, err
 			}
+			// Tunnels keep their port until all ends restart, so only the local file changes it.
+			deployment.Steering.TunnelPort = s.Deployment.Steering.TunnelPort
 			s.Deployment = deployment
 		}
-		s.Settings = *update.Settings
+		s.Settings, s.signature = *update.Settings, update.Signature
+		s.knownRevocations = s.knownRevocations.Merge(s.Revocations)
+	} else if update.Settings == nil && update.Signature != nil {
+		s.signature = update.Signature
 	}
 	if update.Table != nil && update.Table.Version.After(s.Table.Version) {
 		s.Table = *update.Table

@@ -30,6 +30,7 @@ type Settings struct {
 	Drained []string `json:"drained,omitempty"`
 	// Revocations only grows.
 	Revocations pki.Revocations `json:"revocations,omitempty"`
+	Lineage     Lineage         `json:"lineage,omitzero"`
 }
 
 // ReadSettings returns the settings in the local files, validated.

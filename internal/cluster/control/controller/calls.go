@@ -20,6 +20,10 @@ import (
 const leaseTTL = 4 * control.PollInterval
 
 func (s *store) answerPoll(ctx context.Context, caller string, report control.Report) (control.Update, error) {
+	// This precedes the check of the caller, whom an outdated inventory may lack.
+	if report.IsSigned && s.getSnapshot().settings.Lacks(report.LineageID, report.SettingsVersion) {
+		return control.Update{NeedsRestore: true}, nil
+	}
 	role, ok := s.getSnapshot().roles[caller]
 	if !ok {
 		return control.Update{}, fmt.Errorf("node %q is not in the cluster's inventory: add it with `decoysplice config apply`", caller)
@@ -36,10 +40,13 @@ func (s *store) answerPoll(ctx context.Context, caller string, report control.Re
 		if current.settings.Version > report.SettingsVersion {
 			update.Settings, update.CompiledInventory = &current.settings, current.compiledInventory
 		}
+		if update.Settings != nil || current.settings.Version == report.SettingsVersion && current.settings.Lineage.ID == report.LineageID {
+			update.Signature = current.signature
+		}
 		if role == pki.RoleSwitch && current.table.Version.After(report.TableVersion) {
 			update.Table = &current.table
 		}
-		if update.Settings != nil || update.Table != nil || ctx.Err() != nil {
+		if update.Settings != nil || update.Table != nil || update.Signature != nil && !report.IsSigned || ctx.Err() != nil {
 			return update, nil
 		}
 		select {
@@ -96,6 +103,9 @@ func (s *store) applyChange(ctx context.Context, caller string, change control.C
 			return 0, markUnavailable("read the cluster state", err)
 		}
 		next, err := change.BuildSettings(current.settings, current.deployment, time.Now())
+		if err == nil {
+			err = current.overtakeMembers(&next)
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -109,5 +119,47 @@ func (s *store) applyChange(ctx context.Context, caller string, change control.C
 		slog.Info("applied a change", "caller", caller, "version", next.Version,
 			"inventory", change.Inventory != nil, "rules", change.Rules != nil, "drain", change.Drain)
 		return next.Version, s.versions.confirmVersion(ctx, current.deployment.Controllers, next.Version)
+	}
+}
+
+// overtakeMembers covers members whose settings the controllers have lost and cannot restore,
+// as after a new authority. next gets a newer version, but not with the controllers' first inventory.
+func (s *snapshot) overtakeMembers(next *control.Settings) error {
+	// maxVersionLead keeps a false report from exhausting the versions.
+	const maxVersionLead = 100 * 365 * 24 * time.Hour
+	for name, member := range s.members {
+		version := member.report.SettingsVersion
+		if version <= s.settings.Version || version > time.Now().Add(maxVersionLead).Unix() {
+			continue
+		}
+		if lineage := next.Lineage; lineage.ID != "" && lineage.RestoredVersion == 0 && !lineage.HasInventory {
+			return fmt.Errorf("%s has settings version %d, which the controllers have lost and cannot restore: run `decoysplice config apply` first", name, version)
+		}
+		next.Version = max(next.Version, version+1)
+	}
+	return nil
+}
+
+func (s *store) restoreSettings(ctx context.Context, caller string, lost control.SignedSettings) (response struct{}, err error) {
+	if err := lost.VerifySignature(s.credentials); err != nil {
+		return response, fmt.Errorf("the settings have no valid signature of a controller: %w", err)
+	}
+	for {
+		current, err := s.readLatestSnapshot(ctx)
+		if err != nil {
+			return response, markUnavailable("read the cluster state", err)
+		}
+		if !current.settings.Lacks(lost.Settings.Lineage.ID, lost.Settings.Version) {
+			return response, nil
+		}
+		next, err := current.settings.RestoreFrom(lost.Settings, current.deployment, time.Now())
+		if err != nil {
+			return response, err
+		}
+		if err := s.replaceValue(ctx, settingsKey, current.settingsRevision, next); err == nil {
+			slog.Warn("restored the settings from a node's cache", "caller", caller, "cached_version", lost.Settings.Version, "version", next.Version)
+		} else if !errors.Is(err, errConflict) {
+			return response, markUnavailable("store the settings", err)
+		}
 	}
 }

@@ -8,6 +8,7 @@ package controller
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -40,29 +41,26 @@ type controller struct {
 	node        config.Controller
 	deployment  *config.Deployment
 	credentials *pki.Credentials
-	// initialSettings is stored if etcd holds none.
-	initialSettings control.Settings
-	peerClient      *rpc.Client
-	store           atomic.Pointer[store] // nil while etcd is not ready
-	isVoting        atomic.Bool
-	trustsDisk      bool
+	peerClient  *rpc.Client
+	store       atomic.Pointer[store] // nil while etcd is not ready
+	isVoting    atomic.Bool
+	trustsDisk  bool
 }
 
 // Run runs the controller node until ctx ends. trustsDisk lets it vote with its own
 // data although another controller, which may have newer data, does not answer.
 func Run(ctx context.Context, deployment *config.Deployment, node config.Controller, credentials *pki.Credentials, metrics *monitor.Monitor, trustsDisk bool) error {
-	settings, err := control.ReadSettings(deployment)
-	if err != nil {
+	c := &controller{node: node, credentials: credentials, trustsDisk: trustsDisk, deployment: deployment, peerClient: rpc.NewClient(credentials.ClientConfig(pki.RoleController))}
+	defer c.peerClient.Close()
+	if _, err := c.readInitialSettings(); err != nil && !c.hasData() {
 		return err
 	}
-	settings.Version = 1
+	credentials.AddRevocations(c.loadPeerRecord().Revocations)
 	roles := slices.Concat(control.Poll.Roles, control.GetStatus.Roles, requestAdmission.Roles)
 	listener, err := tls.Listen("tcp", node.Address.String(), credentials.ServerConfig(roles...))
 	if err != nil {
 		return fmt.Errorf("listen for calls: %w", err)
 	}
-	c := &controller{node: node, credentials: credentials, trustsDisk: trustsDisk, deployment: deployment, initialSettings: settings, peerClient: rpc.NewClient(credentials.ClientConfig(pki.RoleController))}
-	defer c.peerClient.Close()
 	metrics.SetReadinessCheck(c.checkReadiness)
 	metrics.AddFlag("controller_leader", "1 if this controller leads.", func() bool {
 		current := c.store.Load()
@@ -73,6 +71,7 @@ func Run(ctx context.Context, deployment *config.Deployment, node config.Control
 	requestAdmission.Handle(mux, c.admitPeer)
 	getDiskState.Handle(mux, c.readDiskState)
 	handleWhenReady(c, mux, control.Poll, (*store).answerPoll)
+	handleWhenReady(c, mux, control.RestoreSettings, (*store).restoreSettings)
 	handleWhenReady(c, mux, control.ApplyChange, (*store).applyChange)
 	handleWhenReady(c, mux, control.GetStatus, (*store).getStatus)
 	group, ctx := errgroup.WithContext(ctx)
@@ -87,6 +86,13 @@ func Run(ctx context.Context, deployment *config.Deployment, node config.Control
 		return nil
 	})
 	return group.Wait()
+}
+
+// readInitialSettings returns the settings that are stored if etcd holds none.
+func (c *controller) readInitialSettings() (control.Settings, error) {
+	settings, err := control.ReadSettings(c.deployment)
+	settings.Version, settings.Lineage.ID = 1, rand.Text()
+	return settings, err
 }
 
 func (c *controller) checkReadiness() error {
@@ -138,12 +144,10 @@ func (c *controller) runMember(ctx context.Context) error {
 			return nil
 		case <-etcd.Server.ReadyNotify():
 		}
-		current := newStore(client, etcd.Server, c.deployment.Path, c)
-		if err := current.initialize(ctx, c.initialSettings); err != nil {
+		current := newStore(client, etcd.Server, c.deployment.Path, c, c.credentials)
+		if err := current.initialize(ctx, c.readInitialSettings); err != nil {
 			return fmt.Errorf("initialize the store: %w", err)
 		}
-		c.credentials.AddRevocations(current.getSnapshot().settings.Revocations)
-		go current.followRevocations(ctx, c.credentials)
 		c.store.Store(current)
 		defer c.store.Store(nil)
 		slog.Info("controller is ready")

@@ -84,7 +84,7 @@ func (c *controller) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 
 // askPeers returns no members and no error if no other controller has data.
 func (c *controller) askPeers(ctx context.Context) (members []string, err error) {
-	for _, peer := range c.deployment.Controllers {
+	for _, peer := range c.listKnownControllers() {
 		if peer.Name == c.node.Name {
 			continue
 		}
@@ -119,7 +119,7 @@ func (c *controller) buildEtcdConfig() *embed.Config {
 	// The strict check refuses changes for 5 s after any peer connects. Ours only
 	// add learners and remove members that are not running.
 	etcdConfig.StrictReconfigCheck = false
-	etcdConfig.MaxLearners = len(c.deployment.Controllers)
+	etcdConfig.MaxLearners = len(c.listKnownControllers())
 	etcdConfig.AutoCompactionMode, etcdConfig.AutoCompactionRetention = embed.CompactorModePeriodic, "10m"
 	// etcd logs each join and each stop as errors with stack traces. Failures that
 	// matter reach the log as the errors of our own calls.

@@ -76,9 +76,10 @@ func (c *controller) checkDiskAgainstPeers(ctx context.Context) (err error) {
 	defer func() { c.isVoting.Store(err == nil) }()
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	states, ownIndex := make([]diskState, len(c.deployment.Controllers)), 0
+	voters := c.listVoters()
+	states, ownIndex := make([]diskState, len(voters)), 0
 	var calls errgroup.Group
-	for index, peer := range c.deployment.Controllers {
+	for index, peer := range voters {
 		if peer.Name == c.node.Name {
 			ownIndex = index
 		}

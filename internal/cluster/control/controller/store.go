@@ -33,16 +33,18 @@ const (
 
 // store serves calls from a decoded copy of etcd's content.
 type store struct {
-	client     *clientv3.Client
-	server     *etcdserver.EtcdServer
-	configPath string
-	versions   versionRecorder
-	snapshot   atomic.Pointer[snapshot]
+	client      *clientv3.Client
+	server      *etcdserver.EtcdServer
+	configPath  string
+	versions    versionRecorder
+	credentials *pki.Credentials
+	snapshot    atomic.Pointer[snapshot]
 }
 
 // versionRecorder keeps the versions that recovery.go describes.
 type versionRecorder interface {
 	saveVersion(version int64) error
+	savePeerRecord(current *snapshot) error
 	confirmVersion(ctx context.Context, controllers []config.Controller, version int64) error
 }
 
@@ -51,6 +53,7 @@ type snapshot struct {
 	revision          int64
 	settings          control.Settings
 	settingsRevision  int64
+	signature         *pki.Signature
 	compiledInventory []byte
 	deployment        *config.Deployment
 	roles             map[string]pki.Role
@@ -69,23 +72,30 @@ type registration struct {
 	lease  clientv3.LeaseID
 }
 
-func newStore(client *clientv3.Client, server *etcdserver.EtcdServer, configPath string, versions versionRecorder) *store {
-	s := &store{client: client, server: server, configPath: configPath, versions: versions}
+func newStore(client *clientv3.Client, server *etcdserver.EtcdServer, configPath string, versions versionRecorder, credentials *pki.Credentials) *store {
+	s := &store{client: client, server: server, configPath: configPath, versions: versions, credentials: credentials}
 	s.snapshot.Store(&snapshot{members: map[string]registration{}, superseded: make(chan struct{}), updated: make(chan struct{})})
 	return s
 }
 
 func (s *store) getSnapshot() *snapshot { return s.snapshot.Load() }
 
-// initialize waits until the member votes, stores settings unless etcd has
-// some, and reads the first snapshot.
-func (s *store) initialize(ctx context.Context, settings control.Settings) error {
+// initialize waits until the member votes, stores the result of readSettings unless
+// etcd has settings, and reads the first snapshot.
+func (s *store) initialize(ctx context.Context, readSettings func() (control.Settings, error)) error {
 	for s.server.IsLearner() {
 		if !sleep.For(ctx, retryInterval/10) {
 			return ctx.Err()
 		}
 	}
-	if err := s.replaceValue(ctx, settingsKey, 0, settings); err != nil && !errors.Is(err, errConflict) {
+	stored, err := s.client.Get(ctx, settingsKey, clientv3.WithCountOnly())
+	if err == nil && stored.Count == 0 {
+		var settings control.Settings
+		if settings, err = readSettings(); err == nil {
+			err = s.replaceValue(ctx, settingsKey, 0, settings)
+		}
+	}
+	if err != nil && !errors.Is(err, errConflict) {
 		return err
 	}
 	response, err := s.client.Get(ctx, keyPrefix, clientv3.WithPrefix())
@@ -122,7 +132,10 @@ func (s *store) publishSnapshot(revision int64, entries []*mvccpb.KeyValue) erro
 		}
 	}
 	if next.settings.Version != previous.settings.Version {
-		if err := s.versions.saveVersion(next.settings.Version); err != nil {
+		s.credentials.AddRevocations(next.settings.Revocations)
+		var signErr error
+		next.signature, signErr = next.settings.SignWith(s.credentials)
+		if err := errors.Join(signErr, s.versions.savePeerRecord(&next), s.versions.saveVersion(next.settings.Version)); err != nil {
 			return err
 		}
 	}
@@ -240,15 +253,4 @@ func (s *store) compileTable(ctx context.Context, current *snapshot) error {
 		table.Version.Membership = previous.Version.Membership + 1
 	}
 	return s.replaceValue(ctx, tableKey, current.tableRevision, table)
-}
-
-func (s *store) followRevocations(ctx context.Context, credentials *pki.Credentials) {
-	for ctx.Err() == nil {
-		current := s.getSnapshot()
-		credentials.AddRevocations(current.settings.Revocations)
-		select {
-		case <-current.updated:
-		case <-ctx.Done():
-		}
-	}
 }

@@ -1,0 +1,107 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
+)
+
+// Controllers that have lost their disks get the settings back from the nodes' caches.
+// A node can return at any time, also after an operator's change, so the settings record
+// which parts an operator has set since the loss. The other parts come from the newest
+// copy. Controllers sign what they distribute, so a node cannot forge a copy.
+
+// Lineage describes the settings since controllers last started without data. It is
+// zero if an earlier release started them.
+type Lineage struct {
+	// ID is random.
+	ID string `json:"id,omitempty"`
+	// RestoredVersion is the newest version of another lineage that has been restored.
+	RestoredVersion int64 `json:"restored_version,omitempty"`
+	// The remaining fields accumulate the changes of this lineage.
+	HasInventory bool            `json:"has_inventory,omitempty"`
+	HasRules     bool            `json:"has_rules,omitempty"`
+	Drain        map[string]bool `json:"drain,omitempty"`
+}
+
+func (l Lineage) addChange(change Change, deployment *config.Deployment) Lineage {
+	if l.ID == "" {
+		return l
+	}
+	l.HasInventory, l.HasRules = l.HasInventory || change.Inventory != nil, l.HasRules || change.Rules != nil
+	l.Drain = selectDrains(l.Drain, deployment)
+	maps.Copy(l.Drain, change.Drain)
+	return l
+}
+
+// selectDrains returns the entries of drain whose names are in deployment.
+func selectDrains(drain map[string]bool, deployment *config.Deployment) map[string]bool {
+	selected := map[string]bool{}
+	for _, name := range listDrainableNames(deployment) {
+		if isDrained, ok := drain[name]; ok {
+			selected[name] = isDrained
+		}
+	}
+	return selected
+}
+
+// SignedSettings is a node's copy of the settings.
+type SignedSettings struct {
+	Settings  Settings      `json:"settings"`
+	Signature pki.Signature `json:"signature"`
+}
+
+// SignWith returns a controller's signature of s.
+func (s Settings) SignWith(credentials *pki.Credentials) (*pki.Signature, error) {
+	encoded, err := json.Marshal(s)
+	return credentials.SignMessage(encoded), err
+}
+
+// VerifySignature returns nil if a controller has signed the settings.
+func (s SignedSettings) VerifySignature(credentials *pki.Credentials) error {
+	encoded, err := json.Marshal(s.Settings)
+	return errors.Join(err, credentials.VerifyMessage(encoded, s.Signature, pki.RoleController))
+}
+
+// Lacks reports whether the given settings hold changes that s has lost.
+func (s Settings) Lacks(lineageID string, version int64) bool {
+	if s.Lineage.ID == "" || s.Lineage.ID == lineageID {
+		return version > s.Version
+	}
+	return version > s.Lineage.RestoredVersion
+}
+
+// RestoreFrom returns the successor of s, whose parsed inventory is current, with the
+// changes in lost. It keeps the inventory of s if that of lost would remove a controller.
+func (s Settings) RestoreFrom(lost Settings, current *config.Deployment, now time.Time) (Settings, error) {
+	deployment, err := lost.ParseInventory(current.Path)
+	if err != nil {
+		return Settings{}, err
+	}
+	next, own := lost, Lineage{}
+	if s.Lineage.ID != "" && s.Lineage.ID != lost.Lineage.ID {
+		own, next.Lineage = s.Lineage, s.Lineage
+		next.Lineage.RestoredVersion = lost.Version
+	}
+	next.Version, next.Revocations = max(s.Version+1, lost.Version+1, now.Unix()), s.Revocations.Merge(lost.Revocations)
+	if own.HasInventory || countKeptControllers(current, deployment) < len(current.Controllers) {
+		next.Inventory, next.Files, deployment = s.Inventory, s.Files, current
+	}
+	if own.HasRules || validateRules("rules", next.Rules, deployment) != nil {
+		next.Rules = s.Rules
+	}
+	drain := selectDrains(own.Drain, deployment)
+	next.Drained, err = Change{Drain: drain}.listDrained(lost.Drained, deployment)
+	if errors.Is(err, errNoActiveProxy) {
+		for _, proxy := range deployment.Proxies {
+			drain[proxy.Name] = slices.Contains(s.Drained, proxy.Name)
+		}
+		next.Drained, err = Change{Drain: drain}.listDrained(lost.Drained, deployment)
+	}
+	return next, err
+}
