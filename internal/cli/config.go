@@ -90,7 +90,17 @@ func newConfigApplyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return cluster.applyChange(command, control.Change{Inventory: cluster.deployment.Source, Files: files, Revocations: cluster.credentials.ListRevocations()})
+		status, err := control.Call(command.Context(), cluster.controllers, control.GetStatus, struct{}{})
+		if err != nil {
+			return err
+		}
+		err = cluster.applyChange(command, control.Change{Inventory: cluster.deployment.Source, Files: files, Revocations: cluster.credentials.ListRevocations()})
+		if previous, parseErr := status.Settings.ParseInventory(cluster.deployment.Path); err == nil && parseErr == nil {
+			for _, restart := range cluster.deployment.ListPendingRestarts(previous) {
+				fmt.Fprintf(command.OutOrStdout(), "The key %s is read at start: copy the file to %s, and restart them.\n", restart.Key, strings.Join(restart.Names, ", "))
+			}
+		}
+		return err
 	}
 	return command
 }

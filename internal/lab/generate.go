@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,6 +39,8 @@ const (
 // keys of an earlier lab in the directory. For several hosts it also computes the
 // RSA keys, which each host would otherwise compute again.
 func Generate(ctx context.Context, options Options) error {
+	earlierCaptures := listEarlierCaptures(filepath.Join(options.Directory, config.FileName))
+	options.CaptureCount = cmp.Or(options.CaptureCount, max(options.applyDefaults().CaptureCount, countCaptures(earlierCaptures)))
 	options = options.applyDefaults()
 	if err := options.validate(); err != nil {
 		return err
@@ -62,6 +65,9 @@ func Generate(ctx context.Context, options Options) error {
 		return err
 	}
 	deployment, err := config.Parse(configPath, source)
+	if err == nil {
+		err = checkLogIsKept(earlierCaptures, deployment, len(options.Hosts) > 1)
+	}
 	if err != nil {
 		return err
 	}

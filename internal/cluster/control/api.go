@@ -4,6 +4,8 @@
 package control
 
 import (
+	"net/netip"
+
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
@@ -31,6 +33,9 @@ type Report struct {
 	// LineageID is that of those settings, and IsSigned is true if the node has their signature.
 	LineageID string `json:"lineage_id,omitempty"`
 	IsSigned  bool   `json:"is_signed,omitempty"`
+	// Address and Machine are those with which the node has started.
+	Address netip.AddrPort `json:"address,omitzero"`
+	Machine string         `json:"machine,omitempty"`
 }
 
 // MaxFailureLength is the number of bytes of Report.Failure that is stored.

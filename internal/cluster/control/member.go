@@ -42,7 +42,8 @@ type State struct {
 // back to an older version, not even across a restart.
 type Member struct {
 	cachePath string
-	// local is the node's own deployment file.
+	// local is the node's own deployment file, and node is its entry there.
+	node      config.Node
 	local     *config.Deployment
 	state     atomic.Pointer[State]
 	rejection atomic.Pointer[Report]
@@ -55,7 +56,7 @@ type Member struct {
 // that the node received, or else that of its own files. The member follows the
 // controllers until ctx ends.
 func Join(ctx context.Context, deployment *config.Deployment, credentials *pki.Credentials, node config.Node) (*Member, error) {
-	member := &Member{cachePath: filepath.Join(node.Directory, CacheFileName), local: deployment}
+	member := &Member{cachePath: filepath.Join(node.Directory, CacheFileName), local: deployment, node: node}
 	local := State{Settings: Settings{Inventory: compressBytes(deployment.Source)}, Deployment: deployment, Table: flowtable.Compile(deployment, nil, nil)}
 	state, err := restoreState(member.cachePath, local)
 	if err != nil {
@@ -123,7 +124,7 @@ func (m *Member) followControllers(ctx context.Context, client *Client) {
 func (m *Member) pollOnce(ctx context.Context, client *Client) error {
 	current := m.GetState()
 	report := current.getReport()
-	report.Failure = m.getFailure(current)
+	report.Failure, report.Address, report.Machine = m.getFailure(current), m.node.Address, m.node.Machine
 	update, err := Call(ctx, client, Poll, report)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/lease"
 
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/pki"
 )
@@ -104,7 +105,7 @@ func (s *store) applyChange(ctx context.Context, caller string, change control.C
 		}
 		next, err := change.BuildSettings(current.settings, current.deployment, time.Now())
 		if err == nil {
-			err = current.overtakeMembers(&next)
+			err = errors.Join(current.overtakeMembers(&next), current.checkRunningNodes(change.Inventory))
 		}
 		if err != nil {
 			return 0, err
@@ -120,6 +121,31 @@ func (s *store) applyChange(ctx context.Context, caller string, change control.C
 			"inventory", change.Inventory != nil, "rules", change.Rules != nil, "drain", change.Drain)
 		return next.Version, s.versions.confirmVersion(ctx, current.deployment.Controllers, next.Version)
 	}
+}
+
+// checkRunningNodes refuses an inventory by which the others would no longer reach a node.
+func (s *snapshot) checkRunningNodes(inventory []byte) error {
+	if inventory == nil {
+		return nil
+	}
+	next, err := config.Parse(s.deployment.Path, inventory)
+	if err != nil {
+		return err
+	}
+	const advice = "change one node at a time, and restart it with the new file before `config apply`"
+	for _, node := range next.ListNodes() {
+		previous, isListed := s.deployment.FindNode(node.Name)
+		switch report := s.members[node.Name].report; {
+		case !isListed:
+		case node.Address != previous.Address:
+			if report.Address == previous.Address {
+				return fmt.Errorf("the address of %s is %s, but it is running at %s: %s", node.Name, node.Address, report.Address, advice)
+			}
+		case node.Role == pki.RoleCapture && node.Machine != previous.Machine && node.Machine != report.Machine:
+			return fmt.Errorf("the machine of %s is %q, but it has not started with that label: %s", node.Name, node.Machine, advice)
+		}
+	}
+	return nil
 }
 
 // overtakeMembers covers members whose settings the controllers have lost and cannot restore,
