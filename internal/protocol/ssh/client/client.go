@@ -4,6 +4,7 @@ package client
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -158,6 +159,11 @@ func (c *clientConn) sendInput(input protocol.Message) error {
 
 func (c *clientConn) openChannel(start protocol.Message) error {
 	stream, requests, err := c.client.OpenChannel("session", nil)
+	if _, isRefused := errors.AsType[*ssh.OpenChannelError](err); isRefused {
+		delete(c.setups, start.Channel)
+		c.closeRefusedChannel(start)
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -176,6 +182,15 @@ func (c *clientConn) openChannel(start protocol.Message) error {
 	opened.startProgram(c.setups[start.Channel])
 	delete(c.setups, start.Channel)
 	return nil
+}
+
+// closeRefusedChannel ends a channel that the proxy has confirmed and the server has refused.
+func (c *clientConn) closeRefusedChannel(start protocol.Message) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if refused := (&channel{conn: c, start: start}); c.channels != nil {
+		c.receivers.Go(func() { refused.emitOutput(protocol.Message{Kind: shell.KindClose, Flags: protocol.End}) })
+	}
 }
 
 func (c *clientConn) removeChannel(number uint32) {
