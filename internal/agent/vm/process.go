@@ -20,8 +20,10 @@ import (
 type qemuCommand struct {
 	command    *exec.Cmd
 	ownedFiles []*os.File
-	monitor    *qmp.SocketMonitor
-	err        error
+	// readableFiles holds those that the process opens again by their paths.
+	readableFiles []*os.File
+	monitor       *qmp.SocketMonitor
+	err           error
 }
 
 func newQEMUCommand() *qemuCommand {
@@ -63,6 +65,7 @@ func (c *qemuCommand) passFile(file *os.File) uintptr {
 func (c *qemuCommand) passPath(path string) uintptr {
 	file, err := os.Open(path)
 	c.ownedFiles, c.err = append(c.ownedFiles, file), errors.Join(c.err, err)
+	c.readableFiles = append(c.readableFiles, file)
 	return c.passFile(file)
 }
 
@@ -92,9 +95,14 @@ func (c *qemuCommand) start(hostName string) (*qemuProcess, error) {
 	output, started := newConsole(hostName), make(chan error)
 	c.command.Stdout, c.command.Stderr = output, output
 	go func() {
-		// The kernel sends Pdeathsig when the parent thread exits.
+		// The kernel sends Pdeathsig when the parent thread exits. The thread stays
+		// locked, so that its restriction ends with it.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		if err := restrictThread(c.command.Path, c.readableFiles); err != nil {
+			started <- err
+			reportExit(err)
+			return
+		}
 		started <- c.command.Start()
 		_ = c.command.Wait() // ProcessState has the result
 		reportExit(fmt.Errorf("QEMU has ended (%s) after the output %q", c.command.ProcessState, output.getTail()))

@@ -1,0 +1,11 @@
+# journal-24: QEMU can read the key of an agent that is not root
+
+State: fixed
+
+Found by a review of the project's records (a model), as journal-24.
+
+- **Cause:** without a range of user ids, QEMU keeps the agent's.
+- **Fix:** it starts under Landlock, with read access to its installation, `/proc`, `/sys` and the files that it is passed.
+- **Remaining:** a kernel without Landlock gets only a warning, as for the proxy.
+- **Cost:** QEMU's libraries and firmware must be under `/usr` or its own prefix.
+- **Test:** `TestQEMUReadsOnlyTheFilesThatItIsPassed`.
