@@ -26,7 +26,8 @@ func (o Options) replacesFullMachines(protocolName string) bool {
 func (p *planner) addGuests() {
 	for index := range p.options.VMCount + p.options.WholeVMCount {
 		member := config.Decoy{Name: formatName("vm", index), Tier: protocol.Full, Persona: personaName, Protocols: []string{guestProtocol}}
-		settings := config.VM{QEMU: new(config.QEMU{}.ApplyDefaults()), Whole: index >= p.options.VMCount, StartTimeout: p.options.StartTimeout}
+		settings := config.VM{Whole: index >= p.options.VMCount, StartTimeout: p.options.StartTimeout}
+		settings.QEMU = new(settings.GetGuestSize())
 		if !settings.Whole {
 			member.SessionLimit = p.options.FullSessionLimit
 		}

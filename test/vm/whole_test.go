@@ -53,6 +53,8 @@ func (c *cluster) testRootOverKernel(t *testing.T) {
 		visitor := c.newAttacker(t)
 		visitor.expectReply("grep -c ^veth /proc/modules; modprobe veth && mount -t tmpfs none /mnt && sysctl -w kernel.panic=7 && grep -c ^veth /proc/modules",
 			"0\nkernel.panic = 7\n1")
+		// 2.5 GiB of the memory that the machine reports.
+		visitor.expectReply("sysctl -qw vm.nr_hugepages=1280; cat /proc/sys/vm/nr_hugepages", "1280")
 		randomValues[visitor.runLine("head -c 16 /dev/urandom | base64")] = true
 	}
 	if len(randomValues) != visitCount {

@@ -62,7 +62,7 @@ func newCopier(sourcePath string) func(io.Writer) error {
 }
 
 func buildDomain(host config.DecoyHost, directory string) *libvirtxml.Domain {
-	size := config.QEMU{}.ApplyDefaults()
+	size := host.VM.GetGuestSize()
 	return &libvirtxml.Domain{
 		Type: "kvm", Name: host.VM.Libvirt.Domain, OnReboot: "destroy",
 		Memory:   &libvirtxml.DomainMemory{Value: uint(size.MemoryMiB), Unit: "MiB"},

@@ -170,7 +170,7 @@ func (m *qemuMachine) startKernel(ctx context.Context, initrd *os.File) (*qemuPr
 // buildCommand returns the hardware, which a snapshot needs unchanged. The tap is
 // the only device that leads out of the guest, apart from the console.
 func (m *qemuMachine) buildCommand() *qemuCommand {
-	size, command := m.host.VM.QEMU.ApplyDefaults(), newQEMUCommand()
+	size, command := m.host.VM.GetGuestSize(), newQEMUCommand()
 	command.addArguments(
 		"-name", m.host.Name, "-machine", "pc", "-accel", m.accelerator.name, "-cpu", m.accelerator.cpuModel,
 		"-smp", strconv.Itoa(size.CPUCount), "-m", strconv.Itoa(size.MemoryMiB),

@@ -19,7 +19,7 @@ func (h DecoyHost) buildCanonicalForm() DecoyHost {
 		settings.ResetCommand = append([]string(nil), settings.ResetCommand...)
 		settings.Whole = h.IsSingleSlot()
 		if settings.QEMU != nil {
-			settings.QEMU = new(settings.QEMU.ApplyDefaults())
+			settings.QEMU = new(settings.GetGuestSize())
 		}
 		if settings.Libvirt != nil {
 			settings.Libvirt = new(*settings.Libvirt)

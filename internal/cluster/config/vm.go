@@ -17,6 +17,8 @@ const (
 	defaultCPUCount     = 2
 	defaultMemoryMiB    = 2048
 	minMemoryMiB        = 512
+	// defaultWholeMemoryMiB is the size that the guest reports, all of which its visitor can use.
+	defaultWholeMemoryMiB = 8192
 	// guestPrefixLength is that of the link between an agent and a bundled guest.
 	guestPrefixLength = 30
 )
@@ -54,9 +56,16 @@ type Libvirt struct {
 	Snapshot string `yaml:"snapshot,omitempty"`
 }
 
-// ApplyDefaults returns q without zero values.
-func (q QEMU) ApplyDefaults() QEMU {
-	return QEMU{CPUCount: cmp.Or(q.CPUCount, defaultCPUCount), MemoryMiB: cmp.Or(q.MemoryMiB, defaultMemoryMiB)}
+// GetGuestSize returns QEMU with its defaults, which also apply to an exported domain.
+func (v VM) GetGuestSize() QEMU {
+	size := QEMU{CPUCount: defaultCPUCount, MemoryMiB: defaultMemoryMiB}
+	if v.Whole {
+		size.MemoryMiB = defaultWholeMemoryMiB
+	}
+	if v.QEMU == nil {
+		return size
+	}
+	return QEMU{CPUCount: cmp.Or(v.QEMU.CPUCount, size.CPUCount), MemoryMiB: cmp.Or(v.QEMU.MemoryMiB, size.MemoryMiB)}
 }
 
 // ParseURI returns URI or its default.
@@ -130,7 +139,7 @@ func (l Libvirt) validate(v validator) {
 }
 
 func (h *DecoyHost) validateQEMU(v validator) {
-	size := h.VM.QEMU.ApplyDefaults()
+	size := h.VM.GetGuestSize()
 	if size.CPUCount < 1 {
 		v.selectPath("cpus").reportf("cpus is %d, expected at least 1", size.CPUCount)
 	}
