@@ -68,7 +68,7 @@ func newCertificatesRevokeCommand() *cobra.Command {
 		role, files := cluster.deployment.ListCertificateRoles()[name], pki.GetFiles(cluster.deployment.PKIDirectory, name)
 		_, statErr := os.Stat(files.Certificate)
 		switch {
-		case role == pki.RoleController || name == pki.AuthorityName:
+		case name == pki.AuthorityName:
 			return fmt.Errorf("the key of %q controls the revocations themselves; replace the whole directory %s", name, cluster.deployment.PKIDirectory)
 		case role == "" && statErr != nil:
 			return fmt.Errorf("%q is no user or node of %s, and has no certificate: %w", name, cluster.deployment.Path, statErr)

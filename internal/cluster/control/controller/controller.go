@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -43,6 +44,8 @@ type controller struct {
 	credentials *pki.Credentials
 	peerClient  *rpc.Client
 	store       atomic.Pointer[store] // nil while etcd is not ready
+	// etcdAddress is that of etcd's own peer listener, or nil while etcd does not run.
+	etcdAddress atomic.Pointer[string]
 	isVoting    atomic.Bool
 	trustsDisk  bool
 }
@@ -61,6 +64,10 @@ func Run(ctx context.Context, deployment *config.Deployment, node config.Control
 	if err != nil {
 		return fmt.Errorf("listen for calls: %w", err)
 	}
+	peerListener, err := net.Listen("tcp", node.PeerAddress().String())
+	if err != nil {
+		return errors.Join(fmt.Errorf("listen on the peer_port: %w", err), listener.Close())
+	}
 	metrics.SetReadinessCheck(c.checkReadiness)
 	metrics.AddFlag("controller_leader", "1 if this controller leads.", func() bool {
 		current := c.store.Load()
@@ -76,6 +83,7 @@ func Run(ctx context.Context, deployment *config.Deployment, node config.Control
 	handleWhenReady(c, mux, control.GetStatus, (*store).getStatus)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return rpc.Serve(ctx, listener, mux) })
+	group.Go(func() error { c.servePeers(ctx, peerListener); return nil })
 	group.Go(func() error {
 		for ctx.Err() == nil {
 			if err := c.runMember(ctx); err != nil && ctx.Err() == nil {
@@ -124,6 +132,8 @@ func (c *controller) runMember(ctx context.Context) error {
 	defer etcd.Close()
 	// A graceful stop would wait seconds for a successor that may be stopping too.
 	defer etcd.Server.HardStop()
+	c.etcdAddress.Store(new(etcd.Peers[0].Addr().String()))
+	defer c.etcdAddress.Store(nil)
 	client := v3client.New(etcd.Server)
 	defer client.Close()
 

@@ -101,10 +101,9 @@ func (c *controller) askPeers(ctx context.Context) (members []string, err error)
 
 func (c *controller) buildEtcdConfig() *embed.Config {
 	files := pki.GetFiles(c.deployment.PKIDirectory, c.node.Name)
-	peerURLs := []url.URL{*getPeerURL(c.node)}
 	etcdConfig := embed.NewConfig()
 	etcdConfig.Name, etcdConfig.Dir = c.node.Name, c.getDataDirectory()
-	etcdConfig.ListenPeerUrls, etcdConfig.AdvertisePeerUrls = peerURLs, peerURLs
+	etcdConfig.ListenPeerUrls, etcdConfig.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: "127.0.0.1:0"}}, []url.URL{*getPeerURL(c.node)}
 	etcdConfig.ListenClientUrls, etcdConfig.AdvertiseClientUrls = nil, nil
 	etcdConfig.InitialCluster = etcdConfig.InitialClusterFromName(c.node.Name)
 	etcdConfig.PeerTLSInfo = transport.TLSInfo{
