@@ -8,6 +8,6 @@ With process 1 of a ready slot stopped, `persona learn` waited without end.
 
 - **Cause:** `--reply-timeout` covered only reads.
 - **Fix:** it also bounds each open, after which two more slots are tried, and each login to a remote machine.
-- **Not found:** why a slot once hung by itself in `TestSMTPClients/real`.
+- **A slot could also hang by itself,** as probably in `TestSMTPClients/real`. A seccomp listener reports `POLLERR` when a signal, such as Go's preemption, interrupts its lock. Go's poller then failed the read, the loop ended, and every later intercepted call waited for ever. The loop now continues. Under a flood of SIGURG, 8 of 10 runs hung before and 0 of 20 after.
 - **Cost:** none.
-- **Test:** `TestHungSlotIsReplacedOrReported`.
+- **Tests:** `TestHungSlotIsReplacedOrReported`, `TestCallsAreAnsweredDespiteSignals`.

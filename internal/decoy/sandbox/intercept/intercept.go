@@ -133,22 +133,32 @@ func (h *Handler) Start(ctx context.Context, descriptor int) error {
 	return nil
 }
 
+// serveListener tolerates POLLERR, which the kernel reports if a signal interrupts its
+// wait for the listener's lock.
 func (h *Handler) serveListener(listener *os.File) {
-	if raw, err := listener.SyscallConn(); err == nil {
+	raw, err := listener.SyscallConn()
+	for err == nil {
 		_ = raw.Read(func(descriptor uintptr) (isDone bool) {
-			for hasNotification(descriptor) {
+			for waitForNotification(descriptor, 0) {
 				h.answerNotification(raw, descriptor)
 			}
 			return false
 		})
+		// After POLLERR, Go's poller refuses the descriptor until its next event.
+		err = raw.Control(func(descriptor uintptr) {
+			const timeoutMilliseconds = 100
+			if waitForNotification(descriptor, timeoutMilliseconds) {
+				h.answerNotification(raw, descriptor)
+			}
+		})
 	}
 }
 
-// hasNotification is needed because receiving one ignores O_NONBLOCK.
-func hasNotification(listener uintptr) bool {
+// waitForNotification is needed because receiving one ignores O_NONBLOCK.
+func waitForNotification(listener uintptr, timeoutMilliseconds int) bool {
 	entries := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
 	for {
-		if _, err := unix.Poll(entries, 0); err != unix.EINTR {
+		if _, err := unix.Poll(entries, timeoutMilliseconds); err != unix.EINTR && entries[0].Revents != unix.POLLERR {
 			return entries[0].Revents&unix.POLLIN != 0
 		}
 	}
