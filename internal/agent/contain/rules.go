@@ -27,9 +27,9 @@ const (
 	SinkholePortOffset = 10000
 	// logGroup is the nflog group of blocked packets.
 	logGroup = 4453
-	// sinkholeFlowRate is the limit on new sinkhole flows per second. It keeps
-	// decoys from filling the connection tracking table, which legs also need.
-	sinkholeFlowRate = 200
+	// sinkholeFlowRate is the limit on new sinkhole flows per second, and sinkholeFlowLimit on
+	// open ones. They keep decoys from filling the connection tracking table, which legs also need.
+	sinkholeFlowRate, sinkholeFlowLimit = 200, 16384
 	// conntrackStatusDNAT is the kernel's IPS_DST_NAT.
 	conntrackStatusDNAT    = 1 << 5
 	icmpv6ParameterProblem = 4
@@ -44,7 +44,9 @@ var (
 
 // addRules decides on each decoy packet before routing. A later drop would let
 // the kernel send an ICMP error, which quotes the packet, to a spoofed source.
-func addRules(table *nftrule.Table) {
+func addRules(table *nftrule.Table) { addLimitedRules(table, sinkholeFlowLimit) }
+
+func addLimitedRules(table *nftrule.Table, flowLimit uint32) {
 	blocked := table.AddChain(nftables.Chain{Name: "blocked"})
 	blocked.AddRule(nftrule.Clause{&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: logGroup}})
 	blocked.AddRule(nftrule.Drop)
@@ -63,6 +65,8 @@ func addRules(table *nftrule.Table) {
 	redirected := nftrule.MatchAnyBit(nftrule.LoadConntrack(expr.CtKeySTATUS), binary.NativeEndian.AppendUint32(nil, conntrackStatusDNAT))
 	overFlowRate := &expr.Limit{Type: expr.LimitTypePkts, Over: true, Rate: sinkholeFlowRate, Unit: expr.LimitTimeSecond, Burst: sinkholeFlowRate}
 	permit.AddRule(fromDecoy, redirected, nftrule.MatchState(expr.CtStateBitNEW), nftrule.Clause{overFlowRate}, block)
+	overFlowLimit := &expr.Connlimit{Count: flowLimit, Flags: expr.NFT_CONNLIMIT_F_INV}
+	permit.AddRule(fromDecoy, redirected, nftrule.MatchState(expr.CtStateBitNEW), nftrule.Clause{overFlowLimit}, block)
 	for _, service := range sinkhole.Services {
 		transport, localPort := nftrule.MatchTransport(service.Transport), service.Port+SinkholePortOffset
 		redirect.AddRule(fromDecoy, transport, nftrule.MatchDestinationPort(service.Port), nftrule.Clause{

@@ -1,0 +1,4 @@
+package contain
+
+// AddLimitedRules lets a test reach the flow limit in less than a minute.
+var AddLimitedRules = addLimitedRules
