@@ -1,4 +1,4 @@
-# Only the full host permits EVAL.
+# Only the full host permits EVAL. SAVE cannot write to /proc, so no keys outlive a reset.
 version: 1
 protocols:
   redis:
@@ -7,13 +7,13 @@ protocols:
 hosts:
   - name: redis-cheap
     tier: cheap
-    command: [redis-server, --protected-mode, "no", --save, "", --user, default, "on", nopass, "~*", +@all, -eval]
+    command: [redis-server, --protected-mode, "no", --save, "", --dir, /proc, --user, default, "on", nopass, "~*", +@all, -eval]
     services: {redis: {port: 6379}}
   - name: redis-full
     tier: full
-    command: [redis-server, --protected-mode, "no", --save, ""]
+    command: [redis-server, --protected-mode, "no", --save, "", --dir, /proc]
     services: {redis: {port: 6379}}
   - name: unknown-server
     tier: cheap
-    command: [redis-server, --protected-mode, "no", --save, "", --port, "7000"]
+    command: [redis-server, --protected-mode, "no", --save, "", --dir, /proc, --port, "7000"]
     services: {raw: {port: 7000}}

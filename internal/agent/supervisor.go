@@ -94,7 +94,11 @@ func (s *vmSupervisor) runCycle(ctx context.Context, reportStart func()) error {
 	s.table.completeReset(s.host)
 	reportStart()
 	slog.Info("virtual machine is in service", "host", s.host.Name, "reset_duration", time.Since(startTime).Round(time.Millisecond))
-	defer startWorker(ctx, func(ctx context.Context) { cancel(s.drainWhenDue(ctx)) })()
+	defer startWorker(ctx, func(ctx context.Context) {
+		if cause := s.drainWhenDue(ctx); ctx.Err() == nil {
+			cancel(cause)
+		}
+	})()
 	if err := s.serveVisits(ctx); err != nil {
 		return err
 	}
