@@ -17,6 +17,7 @@ import (
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
@@ -24,7 +25,7 @@ import (
 // Options configures an Agent.
 type Options struct {
 	Hosts []config.DecoyHost
-	// Directory holds the snapshots of guests.
+	// Directory holds the visits' records and the snapshots of guests.
 	Directory string
 	// ReturnTTL is how long a retained slot outlives its last session.
 	ReturnTTL time.Duration
@@ -71,6 +72,9 @@ func New(options Options) (*Agent, error) {
 
 // Serve answers the proxies that authenticate with settings, until ctx ends.
 func (a *Agent) Serve(ctx context.Context, remote net.Listener, local *net.UnixListener, settings *tls.Config) {
+	if a.options.Directory != "" {
+		defer a.visits.OpenStore(a.options.Directory)()
+	}
 	var monitors sync.WaitGroup
 	defer monitors.Wait()
 	monitors.Go(func() { a.monitorContainment(ctx) })
@@ -87,9 +91,12 @@ type proxyHandler struct{ agent *Agent }
 
 func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (session protocol.Conn, err error) {
 	if request.JoinsVisit {
-		return h.agent.visits.Join(visit.NewKey(request.Binding)), nil
+		return h.agent.visits.Join(request.Binding), nil
 	}
 	table := h.agent.table
+	if request.SlotAction != "" {
+		return decoy.NewClosingConn(protocol.Message{}), table.changeSlot(request)
+	}
 	held, err := table.grantLease(ctx, request)
 	if err != nil {
 		return nil, err
@@ -100,6 +107,9 @@ func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (sessi
 		}
 	}()
 	conn, err := table.openSession(held, request)
+	if link.IsRefusal(err, visit.ErrSlotGone) {
+		table.removeDeadSlot(held)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +178,12 @@ func (c *leasedConn) Claim() bool {
 	return isLive
 }
 
-func (c *leasedConn) Retain(isEscalated bool) { c.table.retainSlot(c.lease, isEscalated) }
+func (c *leasedConn) Retain(isEscalated bool) {
+	c.table.retainSlot(c.lease, isEscalated)
+	if leg := c.GetLeg(); leg != nil && c.lease.slot.decoy.host.keepsSlots() {
+		leg.Retain() // lets the slot outlive this process
+	}
+}
 
 func (c *leasedConn) Close() error {
 	c.replay.Close()

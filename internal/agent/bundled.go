@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"decoysplice/internal/agent/link"
@@ -47,7 +48,7 @@ func (b *bundledBackend) monitorHost(ctx context.Context) {
 func (b *bundledBackend) HandleConnect(client *link.Client) {
 	slog.Info("decoy host connected", "host", b.host.Name)
 	b.client.Store(client)
-	b.table.setReady(b.host, true)
+	b.table.updateHosts(func() { b.host.ready, b.host.owesSlotList = true, b.host.keepsSlots() })
 }
 
 func (b *bundledBackend) HandleFrame(frame link.Frame) error {
@@ -58,13 +59,32 @@ func (b *bundledBackend) HandleFrame(frame link.Frame) error {
 		b.table.updateHosts(func() { b.host.owesReports = b.host.owesReports && b.host.phase != phaseResetting })
 		return nil
 	case link.FrameUtilization:
-		var percent int
-		err := frame.Decode(link.FrameUtilization, &percent)
-		b.table.setUtilization(b.host, percent)
+		var reported link.Utilization
+		err := frame.Decode(link.FrameUtilization, &reported)
+		b.table.setUtilization(b.host, reported)
 		return err
+	case link.FrameRetainedSlots:
+		return b.adoptSlots(frame)
 	default:
 		return b.reportEgress(frame)
 	}
+}
+
+func (b *bundledBackend) adoptSlots(frame link.Frame) error {
+	var reported []link.RetainedSlot
+	if err := frame.Decode(link.FrameRetainedSlots, &reported); err != nil {
+		return err
+	}
+	client := b.client.Load()
+	for index, adopted := range b.table.adoptSlots(b.host, reported) {
+		release := func() { client.Send(link.FrameRelease, reported[index].ID) }
+		if adopted == nil {
+			release()
+		} else {
+			context.AfterFunc(adopted.ctx, release)
+		}
+	}
+	return nil
 }
 
 func (b *bundledBackend) reportEgress(frame link.Frame) error {
@@ -85,8 +105,10 @@ func (b *bundledBackend) HandleOutage(cause error) {
 	b.table.setReady(b.host, cause == nil)
 }
 
-// HandleDisconnect forgets the host's slots, which end with the incarnation.
+// HandleDisconnect forgets the host's slots. Unless its process has exited, it lists
+// the retained ones to the next incarnation.
 func (b *bundledBackend) HandleDisconnect(cause error) {
+	b.table.updateHosts(func() { b.host.owesSlotList = b.host.keepsSlots() && !errors.Is(cause, syscall.ECONNREFUSED) })
 	if b.client.Swap(nil) == nil {
 		return
 	}
@@ -129,7 +151,7 @@ func (b *bundledBackend) openLeg(held *lease, request link.OpenRequest) (protoco
 	if client == nil {
 		return nil, errRevoked
 	}
-	request.SlotID = held.slot.id
+	request.SlotID, request.ReturnTTL = held.slot.id, b.table.getReturnTTL()
 	if b.host.IsVM() {
 		request.Refresh = &link.Refresh{Time: time.Now(), Entropy: rand.Text()}
 	}

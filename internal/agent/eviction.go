@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"time"
 
+	"decoysplice/internal/agent/link"
 	"decoysplice/internal/base/fairshare"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/modbus"
@@ -38,6 +39,7 @@ type evictionRank int
 
 const (
 	rankSpeculative evictionRank = iota
+	rankIdleUnwritten
 	rankIdleOfDominantSource
 	rankConnectedOfDominantSource
 	rankIdleExcessMinor
@@ -125,6 +127,8 @@ func (e evictionSearch) rankSlot(other *slot) evictionRank {
 	switch {
 	case other.state == slotSpeculative:
 		return rankSpeculative
+	case other.isIdleAndUnwritten():
+		return rankIdleUnwritten
 	case usage.isDominant(requester.source) && !isOwn:
 		return rankProtected
 	case other.state == slotIdle:
@@ -153,42 +157,36 @@ func (e evictionSearch) rankIdleSlot(other *slot) evictionRank {
 	}
 }
 
+// isIdleAndUnwritten reports whether an eviction would only make the slot's visit start over.
+func (s *slot) isIdleAndUnwritten() bool { return s.state == slotIdle && s.isReplaceable }
+
 // freeCapacityLocked evicts a slot if the decoy has no capacity for requester.
-func (l *leaseTable) freeCapacityLocked(requester *slot) error {
+func (l *leaseTable) freeCapacityLocked(requester *slot, request link.OpenRequest) error {
 	if err := checkReserveLocked(requester); err != nil {
 		return err
 	}
-	limit := requester.decoy.getSlotLimit()
-	if len(requester.decoy.slots) < limit {
+	member := requester.decoy
+	isBelowLimit := len(member.slots)-member.stateCounts[slotIdle] < member.getSlotLimit()
+	if isBelowLimit && len(member.slots) < member.getRetentionLimitLocked() {
 		return nil
 	}
+	var victim *slot
 	if requester.state != slotSpeculative {
-		if victim := findVictimLocked(requester, []*decoyState{requester.decoy}, func(*slot) bool { return true }); victim != nil {
-			l.evictSlotLocked(victim)
-			return nil
-		}
+		victim = findVictimLocked(requester, []*decoyState{member}, func(other *slot) bool {
+			// If the failover fails, the visit still needs its slot.
+			isReplaced := request.Binding.IsReplacement && other.isRetained && other.key == requester.key
+			return !isReplaced && (isBelowLimit || other.state != slotIdle)
+		})
 	}
-	return fmt.Errorf("session limit %d is reached", limit)
-}
-
-// restoreReserveLocked resets an idle slot if requester has left less than a
-// quarter of the decoy to speculation, which cannot evict. Without followers,
-// long sessions would miss their handoffs. Idle slots keep a quarter too.
-func (l *leaseTable) restoreReserveLocked(requester *slot) {
-	member := requester.decoy
-	if member.host.IsSingleSlot() {
-		l.resetAheadOfDemandLocked(requester)
-		l.notifyLocked()
-		return
+	switch {
+	case victim == nil:
+		return fmt.Errorf("session limit %d is reached", member.getSlotLimit())
+	case victim.state != slotSpeculative && request.Protection == link.ProtectVisits,
+		victim.state == slotClaimed && request.Protection == link.ProtectConnections:
+		return link.ErrNeedsEviction
 	}
-	limit := member.getSlotLimit()
-	reserveCount := limit - len(member.slots) + member.stateCounts[slotSpeculative]
-	if requester.state == slotSpeculative || reserveCount >= limit/4 || member.stateCounts[slotIdle] <= limit/4 {
-		return
-	}
-	if victim := findVictimLocked(requester, []*decoyState{member}, func(other *slot) bool { return other.state == slotIdle }); victim != nil {
-		l.evictSlotLocked(victim)
-	}
+	l.evictSlotLocked(victim)
+	return nil
 }
 
 // evictSlotLocked ends a claimed lease with io.EOF, so that its session closes

@@ -8,7 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"decoysplice/internal/agent/link"
 	"decoysplice/internal/base/fairshare"
+	"decoysplice/internal/base/testenv"
 )
 
 // leaveIdleSlot runs a connection whose slot is retained.
@@ -46,9 +48,8 @@ func TestEvictionOrder(t *testing.T) {
 		if count := countSpeculativeGrants(t, l); count != 0 {
 			t.Fatalf("speculation evicted %d slots", count)
 		}
-		// The second request also resets an idle slot, to restore the reserve.
 		order := []*slot{newerFollower, olderFollower, olderIdle, newerIdle, saving}
-		for requestIndex, evictedCount := range []int{1, 3, 3, 4, 5} {
+		for requestIndex, evictedCount := range []int{1, 2, 3, 4, 5} {
 			grantLease(t, l, newRequest(10+requestIndex))
 			for index, target := range order {
 				if isEvicted := target.ctx.Err() != nil; isEvicted != (index < evictedCount) {
@@ -71,11 +72,8 @@ func TestMinorVisitsDoNotEraseEscalatedOnes(t *testing.T) {
 					slots = append(slots, leaveIdleSlot(t, l, index, protocolName, isEscalated))
 				}
 			}
-			if count := countSpeculativeGrants(t, l); count != 10 {
-				t.Errorf("%s: %d slots are left for speculation, expected 10", protocolName, count)
-			}
 			for index, target := range slots {
-				if isKept := target.ctx.Err() == nil; isKept != (index < 20 || index >= 240) {
+				if isKept := target.ctx.Err() == nil; isKept != (index < 20 || index >= 230) {
 					t.Errorf("%s: the retention of slot %d is %t", protocolName, index, isKept)
 				}
 			}
@@ -109,4 +107,73 @@ func TestConnectedSessionsYieldByShareAndIdleTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDepartedVisitsExceedTheLimitWhileTheHostHasResources(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sessionLimit = 4
+		l := newReadyLeaseTable(sessionLimit, nil)
+		l.setUtilization(l.hosts[0], link.Utilization{HasSpareResources: true})
+		oldest := leaveIdleSlot(t, l, 0, "ssh", true)
+		for index := range 5 * sessionLimit {
+			leaveIdleSlot(t, l, 1+index, "ssh", true)
+		}
+		if oldest.ctx.Err() != nil {
+			t.Fatal("a visit was reset although its host has spare resources")
+		}
+		l.setUtilization(l.hosts[0], link.Utilization{})
+		if leaveIdleSlot(t, l, 100, "ssh", true); oldest.ctx.Err() == nil || len(l.fullSlots) != 5*sessionLimit+1 {
+			t.Errorf("the decoy has %d slots, expected the newest to replace the oldest", len(l.fullSlots))
+		}
+		l.setUtilization(l.hosts[0], link.Utilization{HasSpareResources: true})
+		if count := countSpeculativeGrants(t, l); count != sessionLimit {
+			t.Errorf("speculation got %d slots, expected %d", count, sessionLimit)
+		}
+	})
+}
+
+func changeSlot(t *testing.T, l *leaseTable, sourceIndex int, target *slot, action link.SlotAction) {
+	request := newRequest(sourceIndex)
+	request.Slot, request.SlotAction = target.name, action
+	testenv.RequireNoError(t, l.changeSlot(request))
+}
+
+func TestVisitWithoutWritesIsEvictedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newReadyLeaseTable(2, nil)
+		written, unwritten := leaveIdleSlot(t, l, 1, "raw", true), leaveIdleSlot(t, l, 2, "raw", true)
+		changeSlot(t, l, 1, written, link.SlotRenew)
+		changeSlot(t, l, 1, written, link.SlotRenewUnwritten) // a delayed request
+		time.Sleep(time.Second)
+		changeSlot(t, l, 2, unwritten, link.SlotRenewUnwritten)
+		if grantLease(t, l, newRequest(3)); written.ctx.Err() != nil {
+			t.Error("the visit with writes was evicted")
+		}
+	})
+}
+
+func TestFailoverDoesNotEvictItsOwnVisit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, request := newReadyLeaseTable(1, nil), newRequest(1)
+		retained := leaveIdleSlot(t, l, 1, "raw", true)
+		request.Binding.Leg, request.Binding.IsReplacement = 1, true
+		if _, err := l.grantLease(t.Context(), request); err == nil || retained.ctx.Err() != nil {
+			t.Error("the replacement has evicted its visit's slot")
+		}
+	})
+}
+
+func TestOldestDepartedVisitIsResetFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, request := newReadyLeaseTable(8, nil), newRequest(2)
+		for request.Binding.Leg = 1; request.Binding.Leg <= 5; request.Binding.Leg++ {
+			grantLease(t, l, request)
+		}
+		older, newer := leaveIdleSlot(t, l, 1, "ssh", true), leaveIdleSlot(t, l, 2, "ssh", true)
+		grantLease(t, l, newRequest(100))
+		grantLease(t, l, newRequest(101))
+		if older.ctx.Err() == nil || newer.ctx.Err() != nil {
+			t.Errorf("the older visit has the error %v and that of the busy source %v, expected only the former to end", older.ctx.Err(), newer.ctx.Err())
+		}
+	})
 }

@@ -31,11 +31,14 @@ type hostState struct {
 	activity *activityReporter
 
 	// The table's mutex guards the remaining fields.
-	contained, ready bool
-	phase            hostPhase
-	cpuPercent       int
-	speed            speedEstimate
-	sessions         sessionSet
+	contained, ready  bool
+	phase             hostPhase
+	cpuPercent        int
+	hasSpareResources bool
+	// owesSlotList is set while the host may have retained slots that the table lacks.
+	owesSlotList bool
+	speed        speedEstimate
+	sessions     sessionSet
 	// owesReports is set from the open of a whole machine's slot until it has confirmed the release.
 	owesReports bool
 	resetCount  int
@@ -46,6 +49,7 @@ type hostState struct {
 func newHostState(settings config.DecoyHost) *hostState {
 	host := &hostState{DecoyHost: settings, speed: speedEstimate{pendingOpens: map[*lease]time.Time{}}}
 	host.sessions.leaseCounts = map[string]int{}
+	host.owesSlotList = host.keepsSlots()
 	if host.IsVM() {
 		host.phase = phaseOffline
 	}
@@ -54,6 +58,9 @@ func newHostState(settings config.DecoyHost) *hostState {
 	}
 	return host
 }
+
+// keepsSlots reports whether retained slots outlive the host's link. A virtual machine is reset instead.
+func (h *hostState) keepsSlots() bool { return h.External == nil && !h.IsVM() }
 
 // isServingLocked reports whether a session can be opened now.
 func (h *hostState) isServingLocked() bool { return h.contained && h.ready && h.phase <= phaseDraining }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -34,8 +35,8 @@ type leaseTable struct {
 	usages    map[string]*poolUsage
 	// fullSlots has every slot of a full machine, because a visit's next
 	// connection can arrive through another proxy before retainSlot.
-	fullSlots  map[visit.Slot]*slot
-	retained   map[visit.Key]*slot
+	fullSlots map[visit.Slot]*slot
+	// lastSlotID starts at a random value, since hosts keep the slots of earlier processes.
 	lastSlotID uint64
 	// changed is closed and replaced when availability changes.
 	changed chan struct{}
@@ -79,6 +80,9 @@ type slot struct {
 	// hasOnlyWrites is set while the slot saves a cheap session's writes, and no
 	// session has escalated or returned to it.
 	hasOnlyWrites bool
+	isRetained    bool
+	// isWritten and isReplaceable repeat what proxies have reported about the visit. Both can be unset.
+	isWritten, isReplaceable bool
 	// activityTime is the Unix time in nanoseconds of the latest use.
 	activityTime atomic.Int64
 	expiry       *time.Timer // set while the slot is idle
@@ -96,11 +100,11 @@ func (held *lease) markActive() { held.slot.activityTime.Store(time.Now().UnixNa
 
 func newLeaseTable(returnTTL time.Duration) *leaseTable {
 	return &leaseTable{
-		returnTTL: returnTTL,
-		usages:    map[string]*poolUsage{},
-		fullSlots: map[visit.Slot]*slot{},
-		retained:  map[visit.Key]*slot{},
-		changed:   make(chan struct{}),
+		returnTTL:  returnTTL,
+		usages:     map[string]*poolUsage{},
+		fullSlots:  map[visit.Slot]*slot{},
+		lastSlotID: rand.Uint64N(1 << 62),
+		changed:    make(chan struct{}),
 	}
 }
 
@@ -112,30 +116,31 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	member := l.decoys[request.Decoy]
-	target := l.fullSlots[request.Slot]
+	target, slotErr := l.findSlotLocked(request)
 	switch {
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
-	case request.Returning && (target == nil || target.decoy != member || target.key != visit.NewKey(request.Binding)):
-		return nil, visit.ErrSlotGone
+	case request.Returning && slotErr != nil:
+		return nil, slotErr
 	case member == nil:
 		return nil, fmt.Errorf("unknown decoy %q", request.Decoy)
 	case !member.host.ServesProtocol(member.Decoy, request.Binding.Protocol):
 		return nil, fmt.Errorf("protocol %q is not served", request.Binding.Protocol)
 	case !member.host.contained:
-		return nil, fmt.Errorf("containment of host %s is not confirmed", member.host.Name)
+		return nil, fmt.Errorf("containment of host %s is not confirmed: %w", member.host.Name, link.ErrHostNotReady)
 	case !member.host.isAvailableLocked():
 		return nil, fmt.Errorf("%s: %w", member.host.Name, link.ErrHostNotReady)
 	}
 	if request.Returning {
-		target.hasOnlyWrites = false
+		target.hasOnlyWrites, target.isReplaceable = false, false
 		target.setStateLocked(slotClaimed)
 	} else {
 		target = newSlot(member, request)
-		if err := l.freeCapacityLocked(target); err != nil {
+		if err := l.freeCapacityLocked(target, request); err != nil {
 			return nil, err
 		}
-		l.addSlotLocked(target)
+		l.lastSlotID++
+		l.addSlotLocked(target, l.lastSlotID)
 	}
 	granted := &lease{slot: target}
 	granted.ctx, granted.cancel = context.WithCancelCause(ctx)
@@ -150,13 +155,12 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 	return granted, nil
 }
 
+func buildSlot(member *decoyState, name visit.Slot, key visit.Key) *slot {
+	return &slot{name: name, decoy: member, key: key, source: fairshare.GetSourceKey(key.Source), leases: map[*lease]struct{}{}}
+}
+
 func newSlot(member *decoyState, request link.OpenRequest) *slot {
-	binding := request.Binding
-	created := &slot{
-		name:  visit.Slot{Decoy: member.Name, SessionID: binding.SessionID, Leg: binding.Leg},
-		decoy: member, key: visit.NewKey(binding), source: fairshare.GetSourceKey(binding.Source.Addr()),
-		leases: map[*lease]struct{}{},
-	}
+	created := buildSlot(member, request.GetNewSlotName(), visit.NewKey(request.Binding))
 	switch {
 	case !request.Speculative:
 		created.state = slotClaimed
@@ -166,9 +170,8 @@ func newSlot(member *decoyState, request link.OpenRequest) *slot {
 	return created
 }
 
-func (l *leaseTable) addSlotLocked(created *slot) {
-	l.lastSlotID++
-	created.id = l.lastSlotID
+func (l *leaseTable) addSlotLocked(created *slot, id uint64) {
+	created.id = id
 	created.ctx, created.destroy = context.WithCancel(context.Background())
 	created.decoy.slots[created] = struct{}{}
 	created.addToCountsLocked(1)
@@ -191,9 +194,6 @@ func (l *leaseTable) removeSlotLocked(target *slot, cause error) {
 	target.addToCountsLocked(-1)
 	delete(target.decoy.slots, target)
 	delete(l.fullSlots, target.name)
-	if l.retained[target.key] == target {
-		delete(l.retained, target.key)
-	}
 	target.destroy()
 	host := target.decoy.host
 	host.sessions.endSlot(target)
@@ -232,26 +232,6 @@ func (l *leaseTable) claimLease(held *lease) bool {
 	return true
 }
 
-// retainSlot keeps the lease's slot for returnTTL after its last lease.
-func (l *leaseTable) retainSlot(held *lease, isEscalated bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	target := held.slot
-	previous := l.retained[target.key]
-	if l.returnTTL <= 0 || target.decoy.Tier != protocol.Full || held.ctx.Err() != nil {
-		return
-	}
-	if isEscalated || previous != target {
-		target.hasOnlyWrites = !isEscalated
-	}
-	if previous != nil && previous.state == slotIdle {
-		l.removeSlotLocked(previous, nil)
-	}
-	l.retained[target.key] = target
-	target.setStateLocked(max(target.state, slotSaving))
-	l.restoreReserveLocked(target)
-}
-
 func (l *leaseTable) releaseLease(held *lease) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -263,33 +243,10 @@ func (l *leaseTable) releaseLease(held *lease) {
 	held.cancel(errReleased)
 	switch {
 	case len(target.leases) > 0:
-	case l.retained[target.key] == target:
-		held.markActive()
-		target.setStateLocked(slotIdle)
+	case target.isRetained:
 		l.startExpiryLocked(target)
-		if target.decoy.host.IsSingleSlot() {
-			l.restoreReserveLocked(target)
-		}
+		l.restoreReserveLocked(target)
 	default:
 		l.removeSlotLocked(target, nil)
-	}
-}
-
-func (l *leaseTable) startExpiryLocked(target *slot) {
-	var timer *time.Timer
-	timer = time.AfterFunc(l.returnTTL, func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if target.expiry == timer {
-			l.removeSlotLocked(target, nil)
-		}
-	})
-	target.expiry = timer
-}
-
-func (s *slot) stopExpiryLocked() {
-	if s.expiry != nil {
-		s.expiry.Stop()
-		s.expiry = nil
 	}
 }

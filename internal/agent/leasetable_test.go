@@ -62,7 +62,8 @@ func TestReturnTTLCountsFromTheLastSession(t *testing.T) {
 func TestZeroReturnTTLRetainsNothing(t *testing.T) {
 	l := newReadyLeaseTable(1, nil)
 	l.returnTTL = 0
-	if l.retainSlot(grantLease(t, l, newRequest(1)), true); len(l.retained) != 0 {
+	held := grantLease(t, l, newRequest(1))
+	if l.retainSlot(held, true); held.slot.isRetained {
 		t.Error("the slot was retained")
 	}
 }
@@ -123,4 +124,18 @@ func checkLeases(t *testing.T, seed uint64, leases []*lease, claimed map[*lease]
 	if len(liveSlots) > slotLimit {
 		t.Fatalf("seed %d: %d slots exceed %d", seed, len(liveSlots), slotLimit)
 	}
+}
+
+func TestLateRetentionDestroysNoOtherSlotOfTheVisit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, request := newReadyLeaseTable(2, nil), newRequest(1)
+		request.Binding.Leg = 1
+		stale, current := grantLease(t, l, request), leaveIdleSlot(t, l, 1, "raw", true)
+		l.retainSlot(stale, true)
+		l.releaseLease(stale)
+		changeSlot(t, l, 1, stale.slot, link.SlotDiscard)
+		if current.ctx.Err() != nil || stale.slot.ctx.Err() == nil {
+			t.Errorf("the current slot has the error %v and the stale one %v, expected only the latter to end", current.ctx.Err(), stale.slot.ctx.Err())
+		}
+	})
 }

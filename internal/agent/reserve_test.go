@@ -102,7 +102,7 @@ func TestOnlyWholeMachineKeepsItsVisitUntilAnotherWaitsForTheReset(t *testing.T)
 	})
 }
 
-func TestReserveResetsTheOlderVisitAndNotAFreshUpload(t *testing.T) {
+func TestReserveResetsNoWrittenVisitWithoutDemand(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startWholeMachines(t, 2)
 		older, request := leaseCleanMachine(t, l, 1, false), newRequest(2)
@@ -112,8 +112,8 @@ func TestReserveResetsTheOlderVisitAndNotAFreshUpload(t *testing.T) {
 		upload := grantLease(t, l, request)
 		l.retainSlot(upload, false)
 		l.releaseLease(upload)
-		if older.slot.ctx.Err() == nil || upload.slot.ctx.Err() != nil {
-			t.Errorf("the older visit has the error %v and the upload %v, expected only the former to end", older.slot.ctx.Err(), upload.slot.ctx.Err())
+		if older.slot.ctx.Err() != nil || upload.slot.ctx.Err() != nil {
+			t.Errorf("the older visit has the error %v and the upload %v, expected neither to end", older.slot.ctx.Err(), upload.slot.ctx.Err())
 		}
 	})
 }

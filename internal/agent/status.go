@@ -47,16 +47,17 @@ func (l *leaseTable) buildStatus() (link.Status, <-chan struct{}) {
 }
 
 // setUtilization takes the untrusted report of a host.
-func (l *leaseTable) setUtilization(host *hostState, percent int) {
+func (l *leaseTable) setUtilization(host *hostState, reported link.Utilization) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	host.cpuPercent = min(max(percent, 0), 100)
+	host.cpuPercent, host.hasSpareResources = min(max(reported.CPUPercent, 0), 100), reported.HasSpareResources
 }
 
 func (d *decoyState) getLoadLocked() link.Load {
 	idleCount := d.stateCounts[slotIdle]
 	return link.Load{
 		SessionCount: len(d.slots) - idleCount, ClaimedCount: d.stateCounts[slotClaimed], IdleCount: idleCount,
-		CPUPercent: d.host.cpuPercent, Speed: d.host.speed.getSpeed(), IsResetDue: d.host.phase != phaseServing,
+		ExtraSlotCount: d.getRetentionLimitLocked() - d.getSlotLimit(),
+		CPUPercent:     d.host.cpuPercent, Speed: d.host.speed.getSpeed(), IsResetDue: d.host.phase != phaseServing,
 	}
 }

@@ -1,9 +1,14 @@
 package cli
 
 import (
+	"net/http"
+
 	"github.com/spf13/cobra"
 
+	"decoysplice/internal/agent/visit"
+	"decoysplice/internal/agent/witness"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/dataplane/steer"
 )
@@ -18,6 +23,10 @@ func newSwitchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return steer.RunSwitch(command.Context(), node, process.credentials, member.GetState, process.monitor)
+		visits, mux := visit.NewDirectory(member.GetState().Deployment.ReturnTTL), http.NewServeMux()
+		defer visits.OpenStore(node.Directory)()
+		member.Watch(func(state control.State) { visits.SetReturnTTL(state.Deployment.ReturnTTL) })
+		witness.Handle(command.Context(), mux, visits)
+		return steer.RunSwitch(command.Context(), node, process.credentials, member.GetState, process.monitor, mux)
 	})
 }

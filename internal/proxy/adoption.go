@@ -85,7 +85,7 @@ func (s *server) restoreSession(state *checkpoint, history *transcript.Transcrip
 	}
 	r.initializeOutbox(&r.outbox, r.attacker, r.handleDelivered)
 	r.machine, r.policy.giveaways, r.plaintext.unmatched = restored.machine, restored.giveaways, restored.plaintext
-	r.visit.slot, r.visit.slotVersion = restored.visitSlot, restored.slotVersion
+	r.visit.slot = restored.visitSlot
 	if restored.hasToken {
 		r.visit.phase = visitHolding
 	}
@@ -185,9 +185,7 @@ func (r *relay) runAdoptedSession(resumeLegs func() []resumedLeg) {
 	defer c.flushPlaintext()
 	c.joinVisit()
 	defer c.leaveVisit()
-	if c.visit.phase == visitHolding {
-		c.resumeVisit()
-	}
+	r.resumeVisit()
 	c.relay.Store(r)
 	defer c.trackConnection(s.moves.ctx)()
 	r.continueSession(resumeLegs())

@@ -60,12 +60,11 @@ type checkpoint struct {
 
 // conversation is the state above the attacker's protocol.
 type conversation struct {
-	machine     *session.Machine
-	giveaways   rules.Filter
-	plaintext   wire.UnmatchedBuffer
-	visitSlot   visit.Slot
-	slotVersion int
-	hasToken    bool
+	machine   *session.Machine
+	giveaways rules.Filter
+	plaintext wire.UnmatchedBuffer
+	visitSlot visit.Slot
+	hasToken  bool
 }
 
 // suspendedLeg has a zero token if it cannot be resumed.
@@ -109,6 +108,9 @@ func (r *relay) isAtRestLocked() bool {
 			return false
 		}
 	}
+	if r.sharesMachine() && r.visit.member.GetStatus().IsPending {
+		return false
+	}
 	return r.closeReason == "" && r.outbox.isEmpty() && r.owner.pendingCommitCount == 0 && (r.owner.isInputBlocked || r.socket.IsAwaitingInput())
 }
 
@@ -122,7 +124,7 @@ func (r *relay) buildCheckpointLocked() (*checkpoint, error) {
 	built.attacker, attackerErr = snapshot.Encode(&r.attacker, externals...)
 	built.conversation, conversationErr = snapshot.Encode(&conversation{
 		machine: r.machine, giveaways: r.policy.giveaways, plaintext: r.plaintext.unmatched,
-		visitSlot: r.visit.slot, slotVersion: r.visit.slotVersion, hasToken: r.visit.phase != visitReleased,
+		visitSlot: r.visit.slot, hasToken: r.visit.phase != visitReleased,
 	}, externals...)
 	return built, errors.Join(attackerErr, conversationErr)
 }

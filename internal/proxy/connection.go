@@ -119,13 +119,16 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 
 	defer c.flushPlaintext()
 	defer c.countDeparture()
+	c.joinVisit()
+	defer c.leaveVisit()
 	if err := c.waitForFirstRequest(); err != nil {
 		return "handshake: " + err.Error()
 	}
-	c.joinVisit()
-	defer c.leaveVisit()
 	attacker, login, err := c.adapter.Accept(c.socket.ctx, &c.socket, c)
-	if err != nil {
+	switch {
+	case err != nil && c.visit.loginErr != nil:
+		return "visit: " + c.visit.loginErr.Error()
+	case err != nil:
 		return "handshake: " + err.Error()
 	}
 	c.binding.Login = login

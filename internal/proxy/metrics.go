@@ -23,7 +23,7 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 	latencyBounds := []float64{0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.025, 0.05, 0.1, 0.25, 1, 5}
 	s.metrics = metrics{
 		sessions:     m.NewCounterSet("sessions_total", "Attacker connections.", "protocol", s.settings.Load().deployment.ListProtocols()...),
-		rejections:   m.NewCounterSet("sessions_failed_total", "Connections that the proxy refused or lost by its own fault.", "cause", "limit", "overload", "evicted", "decoy", "capture", "panic"),
+		rejections:   m.NewCounterSet("sessions_failed_total", "Connections that the proxy refused or lost by its own fault.", "cause", "limit", "overload", "evicted", "decoy", "visit", "capture", "panic"),
 		handoffs:     m.NewCounterSet("handoffs_total", "Escalations by their first outcome.", "outcome", "committed", "aborted"),
 		aborts:       m.NewCounterSet("handoff_aborts_total", "Aborted handoffs.", "cause", "divergence", "hold timeout", "no slot", "pinned", "attacker"),
 		commits:      m.NewCounterSet("commits_total", "Changes of a session's primary decoy.", "cause", event.CauseHandoff, event.CauseVote, event.CauseFailover),
@@ -33,6 +33,7 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 		handoffStall: m.NewHistogram("handoff_stall_seconds", "Time from an escalation to its first outcome.", latencyBounds...),
 		captureWait:  m.NewHistogram("capture_wait_seconds", "Time for which a write to an attacker waited for the capture log.", latencyBounds...),
 	}
+	m.AddGauge("visit_copies_pending", "Closed sessions whose writes wait for a slot.", func() float64 { return float64(s.detachedCopyCount.Load()) })
 	m.AddGauge("sessions_active", "Live attacker connections.", func() float64 { return float64(s.admission.countConnections()) })
 	m.AddGauge("transcript_spill_bytes", "Size of the sessions' spill files.", func() float64 { return float64(s.spillBudget.GetUsedSize()) })
 	m.AddFlag("decoys_available", "1 if every kind of decoy has an available member.", s.decoys.Ready)

@@ -99,6 +99,7 @@ func newRelay(c *connection, attacker protocol.Conn) *relay {
 		Transcript:         r.transcript,
 		Returning:          c.visit.lease != nil,
 		Retention:          c.sharesMachine(),
+		Visit:              (*effects)(r),
 		Pacing:             !deployment.Sessions.DisablePacing,
 		Reservation:        c.settings.allowsReservation,
 		UnsupportedTimeout: getUnsupportedTimeout(c.binding.Protocol),

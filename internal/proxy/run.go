@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/base/hrtimer"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/config"
@@ -80,7 +79,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	defer s.closeCapture()
 	s.decoys = pool.New(pool.Options{Machine: node.Machine, GracePeriod: state.Deployment.Sessions.LeaseGracePeriod, TLS: credentials.ClientConfig(pki.RoleAgent)})
 	defer s.decoys.Close()
-	s.visits = visit.NewClient(s.dialVisitOwner)
+	s.startVisits(ctx, credentials)
 	s.registerMetrics(nodeMonitor)
 
 	group, ctx := errgroup.WithContext(ctx)

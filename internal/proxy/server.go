@@ -8,7 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"decoysplice/internal/agent/visit"
+	"decoysplice/internal/agent/witness"
 	"decoysplice/internal/base/hrtimer"
 	"decoysplice/internal/base/netio"
 	"decoysplice/internal/base/workers"
@@ -24,15 +27,17 @@ import (
 
 // server holds what the sessions of one proxy incarnation share.
 type server struct {
-	node       config.Node
-	capture    *writer.Writer
-	gate       *gate.Gate
-	steering   steering
-	splicer    *splice.Splicer // nil unless the packet splice is enabled
-	decoys     *pool.Pool
-	visits     *visit.Client
-	identities *persona.Identities
-	scheduler  *hrtimer.Scheduler
+	node          config.Node
+	capture       *writer.Writer
+	gate          *gate.Gate
+	steering      steering
+	splicer       *splice.Splicer // nil unless the packet splice is enabled
+	decoys        *pool.Pool
+	visits        *visit.Client
+	witnesses     *witness.Client
+	visitWarnings rate.Sometimes
+	identities    *persona.Identities
+	scheduler     *hrtimer.Scheduler
 	// workers has at most one queued task for each leg and each outbox.
 	workers   workers.Pool
 	moves     moves

@@ -6,13 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/agent/visit"
+	"decoysplice/internal/agent/witness"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -25,6 +28,8 @@ import (
 
 // visitTrigger hands off a session whose visit has a second connection.
 var visitTrigger = &rules.Trigger{Rule: "visit", HoldTimeout: rules.DefaultHoldTimeout}
+
+var errSlotRemoved = errors.New("the visit continues without its slot")
 
 // visitPhase is a session's use of its visit's token.
 type visitPhase int
@@ -40,17 +45,20 @@ const (
 )
 
 // visitState connects a session to its visit. Once the relay exists, its mutex
-// guards the fields other than member.
+// guards the fields other than member and renewer.
 type visitState struct {
 	member                     *visit.Member // nil if the connection is its own visit
 	phase                      visitPhase
 	isAcquiring, hasRetryTimer bool
 	// yieldStartTime is when the latest connection began to wait for the token.
 	yieldStartTime time.Time
-	// slotVersion is the visit.Record.Version of the slot that a full primary uses.
-	slotVersion int
-	// slot is the slot that the session has published.
+	// slot is that of a full primary, or else of the latest retained follower.
 	slot visit.Slot
+	// mayHaveWritten is set if a full machine may answer an input that is not read-only.
+	mayHaveWritten bool
+	// hasLapsed is set if the session may have run a command without knowing the visit's state.
+	hasLapsed bool
+	renewer   slotRenewer
 	// sharedSlot is the latest slot of which the machine was told. nextLegSlot is
 	// where its last full leg opens.
 	sharedSlot, nextLegSlot visit.Slot
@@ -58,23 +66,32 @@ type visitState struct {
 	lease *pool.Lease
 	// queryCount gives the legs of account queries negative numbers.
 	queryCount int
-	copier     copierState
+	// loginErr is why the visit has closed the connection during its handshake.
+	loginErr error
+	copier   copierState
 }
 
-func (s *server) dialVisitOwner(ctx context.Context, agentName string, binding protocol.Binding) (protocol.Conn, error) {
-	leg, err := s.decoys.OpenOnAgent(ctx, agentName, link.OpenRequest{Binding: binding, JoinsVisit: true, Replaceable: true})
-	if errors.Is(err, pool.ErrUnreachable) {
-		return nil, visit.ErrOwnerSilent
+func (s *server) startVisits(ctx context.Context, credentials *pki.Credentials) {
+	s.visits, s.visitWarnings.Interval = visit.NewClient(s.dialVisitOwner), 10*time.Second
+	s.visits.IsInInventory = func(name string) bool {
+		_, found := s.settings.Load().deployment.FindNode(name)
+		return found
 	}
-	return leg, err
+	s.witnesses = witness.NewClient(ctx, credentials.ClientConfig(pki.RoleSwitch), s.settings.Load().deployment.Sessions.LeaseGracePeriod)
+}
+
+func (s *server) dialVisitOwner(ctx context.Context, ownerName string, binding protocol.Binding) (protocol.Conn, error) {
+	request := link.OpenRequest{Binding: binding, JoinsVisit: true, Replaceable: true}
+	for _, node := range s.settings.Load().deployment.Switches {
+		if node.Name == ownerName {
+			return s.witnesses.Open(ctx, node.Address, request)
+		}
+	}
+	return s.decoys.OpenOnAgent(ctx, ownerName, request)
 }
 
 func (s *server) setVisitOwners(deployment *config.Deployment) {
-	var names []string
-	for _, agent := range deployment.Agents {
-		names = append(names, agent.Name)
-	}
-	s.visits.SetAgents(names, deployment.ReturnTTL)
+	s.visits.SetOwners(witness.ListOwners(deployment), deployment.ReturnTTL)
 }
 
 // getVisitTimeout bounds the wait for a silent agent, and for another connection
@@ -115,7 +132,12 @@ func (c *connection) waitForFirstRequest() error {
 // joinVisit contacts the visit's owners without waiting for them.
 func (c *connection) joinVisit() {
 	if c.sharesMachine() {
-		c.visit.member = c.server.visits.Join(c.binding, c.handleVisitChange)
+		c.visit.member = c.server.visits.Join(c.binding, func(member *visit.Member) {
+			if member.GetStatus().HasSlot() {
+				c.wakeRenewer(member)
+			}
+			c.handleVisitChange()
+		})
 	}
 }
 
@@ -128,79 +150,114 @@ func (c *connection) leaveVisit() {
 // enterVisit follows the login. It opens a lease in the visit's slot, or else
 // acquires the token that lets the session start on the cheap tier.
 func (c *connection) enterVisit() error {
-	for c.sharesMachine() {
-		ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
-		record, err := c.visit.member.Enter(ctx)
-		cancel()
+	for c.sharesMachine() && c.visit.loginErr == nil {
+		state, err := c.waitForTurn()
 		if err != nil {
-			c.server.metrics.rejections.Increment("decoy")
 			return err
 		}
-		if !record.HasSlot() {
+		if !state.HasSlot() {
 			c.visit.phase = visitHolding
 			return nil
 		}
-		c.visit.slotVersion = record.Version
-		c.visit.lease, err = c.openInSlot(pool.Request{Slot: record.Slot, Detachable: c.isDetachable()}, 0)
-		if !errors.Is(err, visit.ErrSlotGone) {
+		c.visit.lease, err = c.openInSlot(state, pool.Request{Detachable: c.isDetachable()}, 0)
+		if err == nil {
+			c.visit.slot = state.Slot
+			c.visit.member.KeepVisit()
+			c.visit.member.MarkShared(state.Slot)
+		}
+		if !errors.Is(err, errSlotRemoved) {
 			return err
 		}
 	}
-	return nil
+	return c.visit.loginErr
 }
 
-// resumeVisit replaces enterVisit for a cheap session that another proxy began.
-func (c *connection) resumeVisit() {
-	if c.sharesMachine() {
-		c.visit.phase = visitHolding
-		c.visit.member.Hold()
-	}
-}
-
-// openInSlot removes request.Slot from the visit if it no longer exists.
-func (c *connection) openInSlot(request pool.Request, legNumber int) (*pool.Lease, error) {
+// waitForTurn is visit.Member.Enter.
+func (c *connection) waitForTurn() (visit.State, error) {
 	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 	defer cancel()
-	request.Binding = c.binding
+	state, err := c.visit.member.Enter(ctx)
+	if err != nil {
+		c.reportVisitRefusal(err)
+	}
+	return state, err
+}
+
+func (c *connection) reportVisitRefusal(cause error) {
+	if c.socket.ctx.Err() != nil {
+		return
+	}
+	c.server.metrics.rejections.Increment("visit")
+	c.server.visitWarnings.Do(func() {
+		slog.Warn("refusing a connection of a visit", "source", c.binding.Source, "target", c.binding.Target, "cause", cause)
+	})
+}
+
+// resumeVisit replaces enterVisit for a session that another proxy began. That
+// proxy may have published another slot after the session's checkpoint.
+func (r *relay) resumeVisit() {
+	if !r.sharesMachine() {
+		return
+	}
+	v := &r.visit
+	v.hasLapsed, v.mayHaveWritten = true, !r.machine.IsAnswered()
+	switch {
+	case r.machine.GetTier() == protocol.Cheap:
+		v.member.Fence(r.owner.epoch)
+	case v.slot.SessionID == r.binding.SessionID:
+		v.member.Fence(r.owner.epoch)
+		v.member.PublishSlot(v.slot)
+	default:
+		v.member.KeepVisit()
+	}
+	if v.phase == visitHolding {
+		v.member.Hold()
+	}
+}
+
+// openInSlot returns errSlotRemoved if the visit can continue without state.Slot.
+func (c *connection) openInSlot(state visit.State, request pool.Request, legNumber int) (*pool.Lease, error) {
+	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
+	defer cancel()
+	request.Binding, request.Slot, request.HasWrites = c.binding, state.Slot, state.IsWritten()
 	request.Binding.Leg = legNumber
 	lease, err := c.server.decoys.OpenInSlot(ctx, request)
-	if errors.Is(err, visit.ErrSlotGone) {
-		c.Record(event.Refusal{Request: "visit", Detail: fmt.Sprintf("session %s on decoy %s: %v", request.Slot.SessionID, request.Slot.Decoy, err)})
-		c.visit.member.ReplaceSlot(request.Slot, visit.Slot{})
+	isDestroyed := errors.Is(err, visit.ErrSlotGone)
+	if !isDestroyed && !errors.Is(err, pool.ErrSlotUnreachable) {
+		return lease, err
 	}
-	return lease, err
+	c.Record(event.Refusal{Request: "visit", Detail: fmt.Sprintf("session %s on decoy %s: %v", state.Slot.SessionID, state.Slot.Decoy, err)})
+	if isRecoverable := c.visit.member.RemoveSlot(state.Slot, isDestroyed); isRecoverable {
+		return nil, errSlotRemoved
+	}
+	c.reportVisitRefusal(visit.ErrLost)
+	return nil, visit.ErrLost
 }
 
 // takeLegSlotLocked returns the zero Slot if a leg of tier needs a new one.
 func (r *relay) takeLegSlotLocked(tier protocol.Tier) (slot visit.Slot) {
 	if tier == protocol.Full && r.visit.nextLegSlot != slot {
 		slot, r.visit.nextLegSlot = r.visit.nextLegSlot, slot
-		r.visit.member.MarkShared()
+		r.visit.member.MarkShared(slot)
 	}
 	return slot
 }
 
 func (e *effects) RetainLeg(id session.LegID) {
-	(*relay)(e).publishSlotLocked(e.legs[id].lease, int(id))
-}
-
-// canPublishLocked is false if the visit's other connections use another slot.
-func (r *relay) canPublishLocked() bool {
-	status := r.visit.member.GetStatus()
-	return !status.HasSlot() || status.Slot == r.visit.slot && !status.IsShared
-}
-
-func (r *relay) publishSlotLocked(lease *pool.Lease, legNumber int) {
-	next := visit.Slot{Decoy: lease.Decoy(), SessionID: r.binding.SessionID, Leg: legNumber}
-	if next != r.visit.slot && r.canPublishLocked() {
-		r.visit.member.ReplaceSlot(r.visit.slot, next)
-		r.visit.slot, r.visit.slotVersion = next, r.visit.member.GetStatus().Version
+	l := e.legs[id]
+	if e.visit.slot = l.request.Slot; l.request.Slot == (visit.Slot{}) {
+		e.visit.slot = (*relay)(e).publishSlotLocked(l.lease, int(id))
 	}
-	switch {
-	case next != r.visit.slot:
-	case r.machine.IsEscalated():
+}
+
+// publishSlotLocked offers the visit a slot that has all of the session's writes.
+func (r *relay) publishSlotLocked(lease *pool.Lease, legNumber int) visit.Slot {
+	if r.machine.IsEscalated() {
 		lease.RetainEscalated()
-	default:
+	} else {
 		lease.Retain()
 	}
+	published := visit.Slot{Decoy: lease.Decoy(), SessionID: r.binding.SessionID, Leg: legNumber}
+	r.visit.member.PublishSlot(published)
+	return published
 }

@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"decoysplice/internal/agent/visit"
@@ -20,49 +21,78 @@ func (c *connection) ChoosePassword(user, password string) (isAccepted bool) {
 	switch {
 	case c.visit.member != nil:
 	case c.settings.deployment.ReturnTTL > 0: // SMTP needs its visit only for this.
-		c.visit.member = c.server.visits.Join(c.binding, func() {})
+		c.visit.member = c.server.visits.Join(c.binding, func(*visit.Member) {})
 	default:
-		c.visit.member = visit.NewClient(nil).Join(c.binding, func() {})
+		c.visit.member = visit.NewClient(nil).Join(c.binding, func(*visit.Member) {})
 	}
 	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 	defer cancel()
-	c.visit.member.ReadRecord(ctx)
+	if _, _, err := c.visit.member.ReadState(ctx); err != nil {
+		c.reportVisitRefusal(err)
+		c.refuseLogin(err)
+		return false
+	}
 	return c.visit.member.TryPassword(ctx, user, password, account.Attempt)
 }
 
-// QueryAccount implements protocol.Authenticator. If the slot cannot answer, the
-// persona's accounts apply.
+// refuseLogin closes the connection before its client gets a verdict, as a crash would.
+func (c *connection) refuseLogin(cause error) {
+	c.visit.loginErr = cause
+	c.socket.Close()
+}
+
+// QueryAccount implements protocol.Authenticator.
 func (c *connection) QueryAccount(query protocol.AccountQuery) (account protocol.StoredAccount) {
-	if !c.sharesMachine() {
-		return account
-	}
-	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
-	defer cancel()
-	record, isLocked := c.visit.member.ReadRecord(ctx)
-	// An emulator can hold a new key, whereas a change of a password escalates.
-	if isLocked && query.NeedsKeys {
-		record, _ = c.visit.member.Enter(ctx) // After an error, record has no slot.
-		c.visit.member.Release()
-	}
-	if !record.HasSlot() {
-		return account
-	}
-	if err := c.readAccount(ctx, pool.Request{Slot: record.Slot, AccountQuery: &query}, &account); err != nil {
-		c.Record(event.Refusal{Request: "account query", Detail: err.Error()})
+	for mustWait := false; c.sharesMachine() && c.visit.loginErr == nil; mustWait = true {
+		// An emulator can hold a new key, whereas a change of a password escalates.
+		state, err := c.findAccountSlot(mustWait || query.NeedsKeys)
+		if err != nil {
+			c.refuseLogin(err)
+		}
+		if !state.HasSlot() {
+			break
+		}
+		switch account, err = c.readAccount(state, query); {
+		case errors.Is(err, errSlotRemoved):
+			continue
+		case errors.Is(err, visit.ErrLost):
+			c.refuseLogin(err)
+		case err != nil:
+			c.Record(event.Refusal{Request: "account query", Detail: err.Error()})
+		}
+		break
 	}
 	return account
 }
 
-func (c *connection) readAccount(ctx context.Context, request pool.Request, account *protocol.StoredAccount) error {
-	c.visit.queryCount++
-	lease, err := c.openInSlot(request, -c.visit.queryCount)
+// findAccountSlot returns a state without a slot if the persona's accounts apply. With
+// mustWait, it first waits until the writes of other connections are in a slot.
+func (c *connection) findAccountSlot(mustWait bool) (visit.State, error) {
+	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
+	defer cancel()
+	state, isLocked, err := c.visit.member.ReadState(ctx)
 	if err != nil {
-		return err
+		c.reportVisitRefusal(err)
 	}
+	if isLost := !isLocked && state.IsWritten() && !state.HasSlot(); isLost || isLocked && mustWait {
+		defer c.visit.member.Release()
+		return c.waitForTurn()
+	}
+	return state, err
+}
+
+func (c *connection) readAccount(state visit.State, query protocol.AccountQuery) (account protocol.StoredAccount, _ error) {
+	c.visit.queryCount++
+	lease, err := c.openInSlot(state, pool.Request{AccountQuery: &query}, -c.visit.queryCount)
+	if err != nil {
+		return account, err
+	}
+	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
+	defer cancel()
 	context.AfterFunc(ctx, func() { lease.Close() })
 	answer, err := lease.Read()
-	if err != nil {
-		return err
+	if err == nil {
+		err = json.Unmarshal(answer.Data, &account)
 	}
-	return json.Unmarshal(answer.Data, account)
+	return account, err
 }

@@ -1,13 +1,11 @@
 package proxy
 
 import (
-	"context"
 	"time"
 
 	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
-	"decoysplice/internal/proxy/determinism"
 )
 
 const (
@@ -23,6 +21,10 @@ func (c *connection) handleVisitChange() {
 		return
 	}
 	defer r.recoverPanic()
+	if r.visit.member.GetStatus().IsFenced {
+		r.dropSession()
+		return
+	}
 	r.step(func(now time.Duration) {
 		status := r.visit.member.GetStatus()
 		r.followSlotLocked(now, status)
@@ -34,26 +36,20 @@ func (c *connection) handleVisitChange() {
 }
 
 func (r *relay) followSlotLocked(now time.Duration, status visit.Status) {
-	v, record, isCheap := &r.visit, status.Record, r.machine.GetTier() == protocol.Cheap
-	if record.Slot.SessionID == r.binding.SessionID {
-		v.slot = record.Slot // A lost proxy may have published it after the session's checkpoint.
+	v, isCheap := &r.visit, r.machine.GetTier() == protocol.Cheap
+	if !isCheap && !status.CanPublish(r.binding.SessionID) {
+		r.machine.MarkShared()
 	}
-	if !isCheap && record.Version > v.slotVersion && record.Slot != v.slot {
-		r.machine.MarkShared() // The visit has started over without the session's slot.
-	}
-	switch isOwnSlot := record.Slot == v.slot; {
-	case record.Slot == v.sharedSlot:
-	case !record.HasSlot():
+	switch isOwnSlot := status.Slot.SessionID == r.binding.SessionID; {
+	case status.Slot == v.sharedSlot:
+	case !status.HasSlot():
 		r.unfollowSlotLocked()
-	case isCheap && status.IsLocked: // The slot may lack a write of the holder.
-	case record.IsShared || !isOwnSlot:
-		v.sharedSlot, v.nextLegSlot = record.Slot, record.Slot
+	case isCheap && status.IsLocked: // Sharing the slot would make the holder leave its emulator.
+	case status.IsShared || !isOwnSlot:
+		v.sharedSlot, v.nextLegSlot = status.Slot, status.Slot
 		r.machine.FollowVisit(now, visitTrigger, isOwnSlot)
-		if isCheap {
-			v.slotVersion = record.Version
-		}
 	}
-	if isCheap && record.HasOtherWriter(r.binding.SessionID) || !isCheap && v.slotVersion > 0 && v.slotVersion < record.MinimumVersion {
+	if r.isOutdatedLocked(status.State) && (isCheap || status.HasQuorum) {
 		r.machine.MarkOutdated()
 	}
 }
@@ -61,13 +57,6 @@ func (r *relay) followSlotLocked(now time.Duration, status visit.Status) {
 func (r *relay) unfollowSlotLocked() {
 	r.visit.sharedSlot, r.visit.nextLegSlot = visit.Slot{}, visit.Slot{}
 	r.machine.UnfollowVisit()
-}
-
-// announceWriteLocked precedes each input of the machine.
-func (r *relay) announceWriteLocked(input protocol.Message) {
-	if r.sharesMachine() && r.visit.member.GetStatus().IsSplit && !determinism.IsReadOnly(r.binding.Protocol, input) {
-		r.visit.member.MarkWritten()
-	}
 }
 
 // yieldTokenLocked starts a handoff, and repeats that while a connection waits.
@@ -100,10 +89,13 @@ func (r *relay) advanceVisitLocked() {
 		return
 	}
 	v, isClosed := &r.visit, r.closeReason != ""
-	if r.machine.HasUnsavedWrites() && !r.machine.IsHandoffPending() && (v.phase == visitReleased || v.sharedSlot != visit.Slot{}) {
-		v.member.WithdrawSlot()
-		v.phase = max(v.phase, visitHolding)
-		r.unfollowSlotLocked()
+	switch {
+	case !r.machine.HasUnsavedWrites() || r.machine.IsHandoffPending():
+	case !v.member.GetStatus().CanPublish(r.binding.SessionID):
+		r.machine.MarkSaved() // The other connections use a slot that has the confirmed writes.
+	case v.phase == visitReleased && !v.isAcquiring:
+		v.phase = visitHolding
+		v.member.Hold()
 	}
 	switch isUnsaved := r.machine.HasUnsavedWrites(); {
 	case v.phase == visitCopying:
@@ -112,7 +104,8 @@ func (r *relay) advanceVisitLocked() {
 	case isClosed, v.phase != visitReleased && r.machine.GetTier() == protocol.Full:
 		v.phase = visitReleased
 		v.member.Release()
-	case r.machine.NeedsVisitToken() && !v.isAcquiring:
+	case v.isAcquiring:
+	case r.machine.NeedsVisitToken():
 		v.isAcquiring = true
 		go r.acquireToken()
 	case v.phase != visitYielding, r.machine.IsHandoffPending() && (isUnsaved || time.Since(v.yieldStartTime) < lateYieldTimeout):
@@ -139,19 +132,21 @@ func (r *relay) splitVisitLocked() {
 
 func (r *relay) acquireToken() {
 	defer r.recoverPanic()
-	ctx, cancel := context.WithTimeout(r.socket.ctx, r.getVisitTimeout())
-	defer cancel()
-	record, err := r.visit.member.Enter(ctx)
+	record, err := r.waitForTurn()
+	if record.HasSlot() {
+		r.visit.member.MarkShared(record.Slot)
+	}
 	r.step(func(now time.Duration) {
 		r.visit.isAcquiring = false
 		r.followSlotLocked(now, r.visit.member.GetStatus())
 		switch {
 		case err != nil:
-			r.server.metrics.rejections.Increment("decoy")
 			r.machine.HandleDisconnect(now, "visit: "+err.Error())
 		case !record.HasSlot():
 			r.visit.phase = visitHolding
 			r.machine.SetVisitToken(true)
+		default:
+			r.visit.phase = visitReleased
 		}
 	})
 	r.handleVisitChange() // after the step that has used the token

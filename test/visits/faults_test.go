@@ -12,6 +12,9 @@ import (
 	"decoysplice/internal/lab"
 )
 
+// closedLogin is the result of runOnce if the server closes before its verdict on a password.
+const closedLogin = "exit status 255"
+
 func TestVisitsSurviveTheirOwnersAndProxies(t *testing.T) {
 	t.Parallel()
 	// The only full machine is on agent-1. With 12 visits, every agent owns some.
@@ -49,9 +52,19 @@ func TestVisitsSurviveTheirOwnersAndProxies(t *testing.T) {
 	})
 	expectInEachVisit("cat /tmp/f", "content")
 
-	t.Log("a visit whose slot is destroyed starts over")
-	testenv.RequireNoError(t, v.Kill("agent-1"))
-	expectInEachVisit("cat /tmp/f", "cat: /tmp/f: No such file or directory")
+	t.Log("slots and records outlive all agents")
+	for _, name := range []string{"agent-1", "agent-2", "agent-3"} {
+		testenv.RequireNoError(t, v.Restart(name))
+	}
+	expectInEachVisit("cat /tmp/f", "content")
+
+	t.Log("a visit whose slot is destroyed starts over only if it has not written")
+	v.withSource(60).expectOnce(trigger, triggerReply)
+	testenv.RequireNoError(t, v.Kill("full-host-1"))
+	for index := range 12 {
+		v.withSource(index).expectOnce("cat /tmp/f", closedLogin)
+	}
+	v.withSource(60).expectOnce("echo served", "served")
 }
 
 func (v visitor) pauseNodes(duration time.Duration, names ...string) (waitForResume func()) {

@@ -15,22 +15,14 @@ func (v visitor) occupySlots(count int) {
 	}
 }
 
-func TestOldestDepartedVisitIsResetFirst(t *testing.T) {
+func TestNoDepartedVisitIsResetWhileASlotIsFree(t *testing.T) {
 	t.Parallel()
-	const slotCount, connectionCount = 8, 5
-	c := startCluster(t, lab.Options{ProxyCount: 1, AgentCount: 1, FullCount: 1, FullSessionLimit: slotCount, CheapCounts: map[string]int{"ssh": 1 + connectionCount}})
-	newer := c.newVisitor(t, "ssh")
-	older := newer.withSource(1)
-	for range connectionCount { // from the source of newer
-		c.newVisitor(t, "ssh").openClient().expectLine(trigger, triggerReply)
+	const slotCount = 8
+	v := startCluster(t, lab.Options{FullCount: 2, FullSessionLimit: slotCount / 2, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	for index := range slotCount {
+		v.withSource(index).expectOnce("echo content > /tmp/f; "+trigger, triggerReply)
 	}
-	for _, v := range []visitor{older, newer} {
-		v.expectOnce("echo content > /tmp/f; "+trigger, triggerReply)
-		time.Sleep(time.Second)
-	}
-	newer.occupySlots(slotCount - connectionCount - 1)
-	newer.expectOnce("cat /tmp/f", "content")
-	expectContains(t, older.runOnce("cat /tmp/f"), "No such file")
+	expectInParallel(t, slotCount, "content", func(index int) string { return v.withSource(index).runOnce("cat /tmp/f") })
 }
 
 func TestDepartedVisitSurvivesWhileASlowerDecoyHasFreeSlots(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -27,6 +28,12 @@ var ErrRefused = errors.New("session refused")
 // lost its state. After other errors of a client, it may only be unreachable.
 func IsFinal(err error) bool {
 	return errors.Is(err, ErrRefused) || errors.Is(err, errExpired) || errors.Is(err, syscall.ECONNREFUSED)
+}
+
+// IsRefusal reports whether the server has refused a request for reason, which
+// crosses the link as its text.
+func IsRefusal(err, reason error) bool {
+	return errors.Is(err, ErrRefused) && strings.Contains(err.Error(), reason.Error())
 }
 
 // Observer receives the events of Maintain. Only HandleFrame and HandleOutage

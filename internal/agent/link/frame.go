@@ -26,7 +26,7 @@ import (
 )
 
 // Version is the version of the link protocol and of the message encoding.
-const Version = 3
+const Version = 4
 
 // FrameType identifies the payload of a frame.
 type FrameType uint8
@@ -74,10 +74,12 @@ const (
 	FrameRelease
 	// FrameEgress carries a JSON event.Egress from a decoy host to its agent.
 	FrameEgress
-	// FrameUtilization carries the JSON Load.CPUPercent of a decoy host to its agent.
+	// FrameUtilization carries the JSON Utilization of a decoy host to its agent.
 	FrameUtilization
 	// FrameActivity carries an event.Activity from a decoy host to its agent, encoded as in the capture log.
 	FrameActivity
+	// FrameRetainedSlots carries a JSON array of RetainedSlot from a decoy host to a new incarnation of its agent.
+	FrameRetainedSlots
 )
 
 // Flags in the type byte of a frame on a lane.

@@ -11,12 +11,26 @@ import (
 // ErrHostNotReady is the reason for a refusal while the decoy's host does not answer.
 var ErrHostNotReady = errors.New("the host is not ready")
 
+// ErrNeedsEviction is the reason for a refusal that a lower Protection would avoid.
+var ErrNeedsEviction = errors.New("only an eviction would free a slot")
+
+// Protection limits what a request may evict.
+type Protection int
+
+// Each value includes the lower ones.
+const (
+	ProtectNothing Protection = iota
+	ProtectConnections
+	ProtectVisits
+)
+
 // OpenRequest asks for a session on a decoy.
 type OpenRequest struct {
 	Decoy   string           `json:"decoy"`
 	Binding protocol.Binding `json:"binding,omitzero"`
 	// Speculative permits eviction until the leg is claimed.
-	Speculative bool `json:"speculative,omitempty"`
+	Speculative bool       `json:"speculative,omitempty"`
+	Protection  Protection `json:"protection,omitempty"`
 	// Returning asks for an existing slot instead of a new one.
 	Returning bool `json:"returning,omitempty"`
 	// Slot is that slot.
@@ -27,6 +41,8 @@ type OpenRequest struct {
 	HasWrites bool `json:"has_writes,omitempty"`
 	// JoinsVisit asks for a membership in the visit of Binding instead of a session.
 	JoinsVisit bool `json:"joins_visit,omitempty"`
+	// SlotAction asks for no session, but a change of Slot.
+	SlotAction SlotAction `json:"slot_action,omitempty"`
 	// Probe asks only for a refusal, once the host of Decoy has answered.
 	Probe bool `json:"probe,omitempty"`
 	// Detachable permits Leg.Detach, at the cost of a dial.
@@ -45,14 +61,47 @@ type OpenRequest struct {
 	channelID uint64
 	// SlotID is assigned by the agent for its request to the decoy host.
 	SlotID uint64 `json:"slot_id,omitempty"`
+	// ReturnTTL tells the decoy host how long the slot, once retained, outlives its agent.
+	ReturnTTL time.Duration `json:"return_ttl,omitempty"`
 	// Refresh is set by the agent in its request to a virtual machine.
 	Refresh *Refresh `json:"refresh,omitempty"`
+}
+
+// SlotAction changes a retained slot that has no lease.
+type SlotAction string
+
+const (
+	// SlotRenew restarts the slot's expiry.
+	SlotRenew SlotAction = "renew"
+	// SlotRenewUnwritten also reports that the visit can start over on another machine.
+	SlotRenewUnwritten SlotAction = "renew_unwritten"
+	// SlotDiscard destroys a slot that its visit has replaced.
+	SlotDiscard SlotAction = "discard"
+)
+
+// RetainedSlot describes a slot to an agent that has not created it.
+type RetainedSlot struct {
+	ID   uint64     `json:"id"`
+	Name visit.Slot `json:"name"`
+	Key  visit.Key  `json:"key"`
+}
+
+// Utilization is a decoy host's report to its agent.
+type Utilization struct {
+	CPUPercent int `json:"cpu"`
+	// HasSpareResources lets departed visits exceed the session limits of the host's decoys.
+	HasSpareResources bool `json:"spare_resources,omitempty"`
 }
 
 // Refresh is what a machine lacks after it has been reverted to a snapshot.
 type Refresh struct {
 	Time    time.Time `json:"time"`
 	Entropy string    `json:"entropy"`
+}
+
+// GetNewSlotName returns the name of the slot that the request creates unless it is Returning.
+func (r OpenRequest) GetNewSlotName() visit.Slot {
+	return visit.Slot{Decoy: r.Decoy, SessionID: r.Binding.SessionID, Leg: r.Binding.Leg}
 }
 
 // isDeferrable reports whether no attacker waits for the leg until it is claimed.
@@ -72,6 +121,8 @@ type Load struct {
 	ClaimedCount int `json:"claimed,omitempty"`
 	// IdleCount counts the retained slots that have no session.
 	IdleCount int `json:"idle,omitempty"`
+	// ExtraSlotCount is the number of slots beyond the session limit that idle ones may take.
+	ExtraSlotCount int `json:"extra_slots,omitempty"`
 	// CPUPercent is the recent utilization of the machine of a bundled full decoy.
 	CPUPercent int `json:"cpu,omitempty"`
 	// Speed is measured only for a virtual machine.

@@ -56,6 +56,12 @@ func Serve(ctx context.Context, listener net.Listener, accept AcceptFunc) {
 	netio.ServeConnections(ctx, listener, s.serveAuthenticated)
 }
 
+// NewConnHandler is Serve for connections that another server has accepted. The
+// result returns when its connection has ended.
+func NewConnHandler(ctx context.Context, accept AcceptFunc) func(net.Conn) {
+	return newServer(ctx, accept).serveAuthenticated
+}
+
 func newServer(ctx context.Context, accept AcceptFunc) *server {
 	return &server{ctx: ctx, accept: accept, legs: map[uint64]*serverLeg{}, legsByName: map[legName]*serverLeg{}}
 }

@@ -99,7 +99,7 @@ func (i *incarnation) openLeg(source *connection, frame laneFrame) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.legs[l.id] = l
-	if !request.Probe && !request.Lookup {
+	if !request.Probe && !request.Lookup && request.SlotAction == "" {
 		s.legsByName[name] = l
 	}
 	s.workers.Go(func() {

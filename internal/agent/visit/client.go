@@ -3,7 +3,7 @@ package visit
 import (
 	"cmp"
 	"context"
-	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,78 +14,93 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-const (
-	// ownerCount makes a visit survive the loss or the restart of one owner.
-	ownerCount = 2
-	// candidateCount bounds the agents that a member tries.
-	candidateCount = 4
-)
+// ownerCount makes a visit survive the loss, the pause or the isolation of one owner.
+const ownerCount = 3
 
-// ErrOwnerSilent reports that an agent cannot be reached, but may still have its visits.
-var ErrOwnerSilent = errors.New("the visit's owner is silent")
-
-// DialFunc returns the result of Directory.Join on the named agent. An error other
-// than ErrOwnerSilent means that the agent has lost its visits.
-type DialFunc func(ctx context.Context, agentName string, binding protocol.Binding) (protocol.Conn, error)
+// DialFunc returns the result of Directory.Join on the named node.
+type DialFunc func(ctx context.Context, ownerName string, binding protocol.Binding) (protocol.Conn, error)
 
 // Client finds the owners of visits for a proxy. It is safe for concurrent use.
 type Client struct {
-	dial DialFunc
+	// IsInInventory reports false for a node that the operator has removed. It may be replaced before the first Join.
+	IsInInventory func(ownerName string) bool
+
+	dial    DialFunc
+	getTime func() time.Time
 	// inventories lists the current inventory last.
-	inventories atomic.Pointer[[]inventory]
+	inventories atomic.Pointer[[]*inventory]
 	members     sync.Map // each *Member is a key
 }
 
+// Owners names the nodes that own the visits of one inventory.
+type Owners struct {
+	Agents []string
+	// Witness is the third owner of two agents.
+	Witness string
+}
+
+func (o Owners) isEqual(other Owners) bool {
+	return slices.Equal(o.Agents, other.Agents) && o.Witness == other.Witness
+}
+
 type inventory struct {
-	agentNames []string
+	Owners
 	// expiryTime is zero for the current inventory.
 	expiryTime time.Time
 }
 
-// candidate is an agent in the rendezvous order of one visit.
+// candidate is an owner in the rendezvous order of one visit.
 type candidate struct {
 	name   string
 	weight uint64
 }
 
-func compareCandidates(a, b candidate) int { return cmp.Compare(a.weight, b.weight) }
+func compareCandidates(a, b candidate) int {
+	return cmp.Or(cmp.Compare(a.weight, b.weight), cmp.Compare(a.name, b.name))
+}
 
-// NewClient returns a client with no agents.
+// NewClient returns a client with no owners.
 func NewClient(dial DialFunc) *Client {
-	c := &Client{dial: dial}
-	c.inventories.Store(&[]inventory{{}})
+	c := &Client{IsInInventory: func(string) bool { return true }, dial: dial, getTime: time.Now}
+	c.inventories.Store(&[]*inventory{{}})
 	return c
 }
 
-// SetAgents replaces the inventory. For returnTTL, members also join the owners
-// of the previous one, which know the visits that are between connections.
-// Calls must not overlap.
-func (c *Client) SetAgents(agentNames []string, returnTTL time.Duration) {
-	inventories := slices.Clone(*c.inventories.Load())
-	current := &inventories[len(inventories)-1]
-	if slices.Equal(current.agentNames, agentNames) {
-		return
+// SetOwners replaces the inventory. For retention, members also need a majority of the
+// previous one and of each of former, which know the visits that are between
+// connections. Calls must not overlap.
+func (c *Client) SetOwners(next Owners, retention time.Duration, former ...Owners) {
+	inventories := slices.DeleteFunc(slices.Clone(*c.inventories.Load()), (*inventory).isExpired)
+	former = append(slices.Clip(former), inventories[len(inventories)-1].Owners)
+	inventories = inventories[:len(inventories)-1]
+	for _, owners := range former {
+		if !owners.isEqual(next) {
+			inventories = slices.DeleteFunc(inventories, func(listed *inventory) bool { return listed.isEqual(owners) })
+			inventories = append(inventories, &inventory{Owners: owners, expiryTime: time.Now().Add(retention)})
+		}
 	}
-	current.expiryTime = time.Now().Add(returnTTL)
-	inventories = append(slices.DeleteFunc(inventories, inventory.isExpired), inventory{agentNames: agentNames})
+	inventories = append(inventories, &inventory{Owners: next})
 	c.inventories.Store(&inventories)
 	for member := range c.members.Range {
 		m := member.(*Member)
-		m.update(m.joinOwnersLocked)
+		m.update(m.setInventoriesLocked)
 	}
 }
 
-func (i inventory) isExpired() bool { return !i.expiryTime.IsZero() && time.Now().After(i.expiryTime) }
+func (i *inventory) isExpired() bool { return !i.expiryTime.IsZero() && time.Now().After(i.expiryTime) }
 
-// rankAgents returns the first candidateCount agents in the order of key.
-func (i inventory) rankAgents(key Key) []candidate {
+// rankOwners returns the owners of key in their order.
+func (i *inventory) rankOwners(key Key) []candidate {
 	prefix := append(key.Target.AppendTo(append(key.Source.AppendTo(make([]byte, 0, 256)), 0)), key.Protocol...)
-	ranked := make([]candidate, 0, candidateCount+1)
-	for _, name := range i.agentNames {
+	ranked := make([]candidate, 0, ownerCount+1)
+	if i.Witness != "" {
+		ranked = append(ranked, candidate{name: i.Witness, weight: math.MaxUint64})
+	}
+	for _, name := range i.Agents {
 		next := candidate{name: name, weight: xxhash.Sum64(append(prefix, name...))}
 		index, _ := slices.BinarySearchFunc(ranked, next, compareCandidates)
 		ranked = slices.Insert(ranked, index, next)
-		ranked = ranked[:min(len(ranked), candidateCount)]
+		ranked = ranked[:min(len(ranked), ownerCount)]
 	}
 	return ranked
 }
@@ -93,11 +108,11 @@ func (i inventory) rankAgents(key Key) []candidate {
 // Join makes a connection a member of its visit, without blocking. The caller
 // must call Leave. handleChange is called in a new goroutine after a change of
 // the member's Status.
-func (c *Client) Join(binding protocol.Binding, handleChange func()) *Member {
-	m := &Member{client: c, binding: binding, handleChange: handleChange}
+func (c *Client) Join(binding protocol.Binding, handleChange func(*Member)) *Member {
+	m := &Member{client: c, binding: binding, session: sessionEpoch{SessionID: binding.SessionID}, handleChange: handleChange}
 	m.changed.L = &m.mutex
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	c.members.Store(m, nil)
-	m.update(m.joinOwnersLocked)
+	m.update(m.setInventoriesLocked)
 	return m
 }

@@ -19,59 +19,77 @@ const (
 	passwordEntryLimit = 200_000
 )
 
-// Directory holds the visits that an agent owns. It is safe for concurrent use.
+// Directory holds the visits that a node owns. It is safe for concurrent use.
 type Directory struct {
-	returnTTL time.Duration
 	// mutex also guards all entries and memberConns.
-	mutex   sync.Mutex
-	entries map[Key]*entry
+	mutex     sync.Mutex
+	returnTTL time.Duration
+	entries   map[Key]*entry
+	store     *store // nil unless OpenStore has succeeded
 }
 
 // entry is one visit.
 type entry struct {
 	key     Key
 	record  Record
+	promise ballot
 	members map[*memberConn]struct{}
-	holder  *memberConn
-	waiters []*memberConn // oldest first
-	expiry  *time.Timer   // set while there is no member
+	// memberCounts has the session id as its key.
+	memberCounts map[string]int
+	// keeperCount counts the members with request.KeepsVisit.
+	keeperCount int
+	holder      *memberConn
+	waiters     []*memberConn // oldest first
+	// expiry ends the state while no member keeps it, and then the passwords.
+	expiry     *time.Timer
+	expiryTime time.Time
 }
 
 // memberConn is the owner's end of a membership.
 type memberConn struct {
-	directory *Directory
-	entry     *entry
-	changed   sync.Cond
-	sequence  int
-	sentView  *view
-	isClosed  bool
+	sessionEpoch
+	directory            *Directory
+	entry                *entry
+	changed              sync.Cond
+	sequence             int
+	intent               intent
+	sentView             *view
+	keepsVisit, isClosed bool
 }
 
-// NewDirectory returns a directory that keeps a visit for returnTTL after its
-// last member has left.
+// NewDirectory returns a directory that keeps a visit for returnTTL after the last
+// member that has called KeepVisit has left.
 func NewDirectory(returnTTL time.Duration) *Directory {
 	return &Directory{returnTTL: returnTTL, entries: map[Key]*entry{}}
 }
 
-// Join adds a member to a visit until the result is closed.
-func (d *Directory) Join(key Key) protocol.Conn {
+// SetReturnTTL applies to the visits that are left from now on.
+func (d *Directory) SetReturnTTL(returnTTL time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	e := d.entries[key]
-	if e == nil {
-		e = &entry{key: key, members: map[*memberConn]struct{}{}}
-		d.entries[key] = e
+	d.returnTTL = returnTTL
+}
+
+func (d *Directory) ensureEntryLocked(key Key) *entry {
+	if d.entries[key] == nil {
+		d.entries[key] = &entry{key: key, members: map[*memberConn]struct{}{}, memberCounts: map[string]int{}}
 	}
-	if e.expiry != nil {
-		e.expiry.Stop()
-		e.expiry = nil
-	}
-	c := &memberConn{directory: d, entry: e}
+	return d.entries[key]
+}
+
+// Join adds the session of binding to its visit until the result is closed.
+func (d *Directory) Join(binding protocol.Binding) protocol.Conn {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	e := d.ensureEntryLocked(NewKey(binding))
+	c := &memberConn{sessionEpoch: sessionEpoch{SessionID: binding.SessionID}, directory: d, entry: e}
 	c.changed.L = &d.mutex
 	if len(e.members) == 0 && !e.record.HasSlot() {
 		e.holder = c
 	}
 	e.members[c] = struct{}{}
+	e.memberCounts[c.SessionID]++
+	d.updateExpiryLocked(e)
 	return c
 }
 
@@ -82,6 +100,15 @@ func (d *Directory) CountVisits() int {
 	return len(d.entries)
 }
 
+func (e *entry) isWriterConnected() bool {
+	return e.record.IsWritten() && e.memberCounts[e.record.Writer] > 0
+}
+
+// awaitsWriter reports whether a member other than c may yet publish the visit's writes.
+func (e *entry) awaitsWriter(c *memberConn) bool {
+	return !e.record.HasSlot() && e.isWriterConnected() && c.SessionID != e.record.Writer
+}
+
 // Read blocks until the member's view differs from the previous one.
 func (c *memberConn) Read() (protocol.Message, error) {
 	c.directory.mutex.Lock()
@@ -89,8 +116,8 @@ func (c *memberConn) Read() (protocol.Message, error) {
 	for e := c.entry; !c.isClosed; c.changed.Wait() {
 		hasToken := e.holder == c
 		current := view{
-			Sequence: c.sequence, Record: e.record,
-			HasToken: hasToken, IsContended: hasToken && len(e.waiters) > 0, IsLocked: !hasToken && e.holder != nil,
+			Sequence: c.sequence, Promise: e.promise, Record: e.record, IsWriterConnected: e.isWriterConnected(),
+			HasToken: hasToken, IsContended: hasToken && len(e.waiters) > 0, IsLocked: !hasToken && (e.holder != nil || e.awaitsWriter(c)),
 		}
 		if !reflect.DeepEqual(c.sentView, &current) {
 			c.sentView = &current
@@ -117,41 +144,78 @@ func (c *memberConn) Write(messages ...protocol.Message) error {
 }
 
 func (c *memberConn) applyRequestLocked(next request) {
-	e := c.entry
+	d, e := c.directory, c.entry
 	previousRecord, wasHeld := e.record, e.holder != nil
-	c.sequence, e.record = next.Sequence, mergeRecords(e.record, next.Record)
+	if e.promise.isAbove(next.Record.Ballot) {
+		next.Record = next.Record.withoutState()
+	}
+	e.record = mergeRecords(e.record, next.Record)
+	e.promise = getHigherBallot(e.promise, getHigherBallot(e.record.Ballot, next.Promise))
 	if next.Guess != nil {
 		e.record.Attempts, _ = judgeGuess(e.record.Attempts, *next.Guess)
 	}
+	c.Epoch = next.Epoch
+	if next.ReleaseSequence > c.sequence {
+		e.applyIntent(c, intentNone)
+	}
+	c.sequence = next.Sequence
 	e.applyIntent(c, next.Intent)
+	c.setKeeping(next.KeepsVisit)
+	d.updateExpiryLocked(e)
+	if e.record.Ballot != previousRecord.Ballot {
+		d.store.markChanged(e.key)
+	}
 	c.changed.Signal()
 	if e.holder != nil {
 		e.holder.changed.Signal()
 	}
-	if !e.record.isEqual(previousRecord) || wasHeld != (e.holder != nil) {
-		for member := range e.members {
-			member.changed.Signal()
-		}
+	if !e.record.isEqual(previousRecord) || wasHeld != (e.holder != nil) || c.SessionID == e.record.Writer {
+		e.signalMembers()
+	}
+}
+
+func (c *memberConn) setKeeping(keepsVisit bool) {
+	switch {
+	case keepsVisit && !c.keepsVisit:
+		c.entry.keeperCount++
+	case !keepsVisit && c.keepsVisit:
+		c.entry.keeperCount--
+	}
+	c.keepsVisit = keepsVisit
+}
+
+func (e *entry) signalMembers() {
+	for member := range e.members {
+		member.changed.Signal()
 	}
 }
 
 func (e *entry) applyIntent(c *memberConn, next intent) {
-	switch {
-	case next == intentNone && e.holder == c:
+	c.intent = next
+	if next == intentNone && e.holder == c {
 		e.holder = nil
-	case next == intentHold && e.holder == nil:
-		e.holder = c
 	}
-	index, isWaiting := slices.Index(e.waiters, c), next >= intentAcquire && e.holder != c
-	switch {
-	case isWaiting && index < 0:
+	if next >= intentAcquire && e.holder != c && !slices.Contains(e.waiters, c) {
 		e.waiters = append(e.waiters, c)
-	case !isWaiting && index >= 0:
-		e.waiters = slices.Delete(e.waiters, index, index+1)
 	}
-	// With a slot the token stays free, so that all waiters attach at once.
-	if e.holder == nil && !e.record.HasSlot() && len(e.waiters) > 0 {
-		e.holder, e.waiters = e.waiters[0], e.waiters[1:]
+	e.grantToken()
+}
+
+// grantToken prefers a session that already runs on the cheap tier. Otherwise, with
+// a slot the token stays free, so that all waiters attach at once.
+func (e *entry) grantToken() {
+	e.waiters = slices.DeleteFunc(e.waiters, func(c *memberConn) bool { return c.intent < intentAcquire || e.record.isFenced(c.sessionEpoch) })
+	if e.holder != nil && !e.record.isFenced(e.holder.sessionEpoch) {
+		return
+	}
+	e.holder = nil
+	index := slices.IndexFunc(e.waiters, func(c *memberConn) bool { return c.intent == intentHold })
+	if index < 0 && !e.record.HasSlot() {
+		index = slices.IndexFunc(e.waiters, func(c *memberConn) bool { return !e.awaitsWriter(c) })
+	}
+	if index >= 0 {
+		e.holder = e.waiters[index]
+		e.waiters = slices.Delete(e.waiters, index, index+1)
 	}
 }
 
@@ -164,30 +228,68 @@ func (c *memberConn) Close() error {
 	}
 	c.isClosed = true
 	delete(e.members, c)
-	c.applyRequestLocked(request{Intent: intentNone})
-	switch {
-	case len(e.members) > 0:
-	case e.record.isEqual(Record{}):
-		delete(d.entries, e.key)
-	default:
-		d.startExpiryLocked(e, d.returnTTL)
+	if e.memberCounts[c.SessionID]--; e.memberCounts[c.SessionID] == 0 {
+		delete(e.memberCounts, c.SessionID)
 	}
+	c.applyRequestLocked(request{Intent: intentNone})
 	return nil
 }
 
+// updateExpiryLocked ignores refused members, or a source that retries would be
+// excluded for good.
+func (d *Directory) updateExpiryLocked(e *entry) {
+	switch {
+	case e.record.hasState() && e.keeperCount == 0:
+		d.startExpiryLocked(e, d.returnTTL)
+	case len(e.members) > 0:
+		d.stopExpiryLocked(e)
+	case len(e.record.Attempts) == 0:
+		delete(d.entries, e.key)
+	case len(d.entries) > passwordEntryLimit:
+		d.startExpiryLocked(e, d.returnTTL)
+	default:
+		d.startExpiryLocked(e, d.returnTTL+passwordTTL)
+	}
+}
+
+func (d *Directory) stopExpiryLocked(e *entry) {
+	if e.expiry == nil {
+		return
+	}
+	e.expiry.Stop()
+	e.expiry = nil
+	if e.record.hasState() {
+		d.store.markChanged(e.key)
+	}
+}
+
+// startExpiryLocked leaves a running timer unchanged.
 func (d *Directory) startExpiryLocked(e *entry, timeout time.Duration) {
+	if e.expiry != nil {
+		return
+	}
 	var timer *time.Timer
 	timer = time.AfterFunc(timeout, func() {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		switch {
-		case e.expiry != timer:
-		case timeout < passwordTTL && len(e.record.Attempts) > 0 && len(d.entries) <= passwordEntryLimit:
-			e.record = Record{Attempts: e.record.Attempts}
-			d.startExpiryLocked(e, passwordTTL)
-		default:
-			delete(d.entries, e.key)
+		if e.expiry == timer {
+			d.expireEntryLocked(e)
 		}
 	})
-	e.expiry = timer
+	e.expiry, e.expiryTime = timer, time.Now().Add(timeout)
+	if e.record.hasState() {
+		d.store.markChanged(e.key)
+	}
+}
+
+func (d *Directory) expireEntryLocked(e *entry) {
+	d.stopExpiryLocked(e)
+	if !e.record.hasState() {
+		delete(d.entries, e.key)
+		return
+	}
+	e.record = e.record.withoutState()
+	e.grantToken()
+	e.signalMembers()
+	d.updateExpiryLocked(e)
 }

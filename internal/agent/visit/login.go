@@ -69,7 +69,7 @@ func (m *Member) TryPassword(ctx context.Context, user, password string, attempt
 		return len(updated) == len(m.record.Attempts)
 	}
 	for ctx.Err() == nil && !isJudged() {
-		index := slices.IndexFunc(m.owners, func(owner *ownerLink) bool { return !owner.isUnavailable() })
+		index := slices.IndexFunc(m.owners, (*ownerLink).isAvailable)
 		if index < 0 {
 			break
 		}
@@ -77,7 +77,7 @@ func (m *Member) TryPassword(ctx context.Context, user, password string, attempt
 		owner.guess = &next
 		owner.sequence++
 		m.synchronizeLocked()
-		m.waitUntilLocked(ctx, func() bool { return isJudged() || owner.isUnavailable() })
+		m.waitUntilLocked(ctx, func() bool { return isJudged() || !owner.isAvailable() })
 		owner.guess = nil
 	}
 	m.record.Attempts, isAccepted = judgeGuess(m.record.Attempts, next)
@@ -85,12 +85,14 @@ func (m *Member) TryPassword(ctx context.Context, user, password string, attempt
 	return isAccepted
 }
 
-// ReadRecord waits until the owners have answered or ctx ends. isLocked reports
-// that another connection may have writes that the record's slot lacks.
-func (m *Member) ReadRecord(ctx context.Context) (record Record, isLocked bool) {
+// ReadState waits for a majority of the owners, and returns ErrNoQuorum if ctx ends
+// first. isLocked reports that another connection may have writes that are in no slot.
+func (m *Member) ReadState(ctx context.Context) (state State, isLocked bool, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	isPending := func(owner *ownerLink) bool { return owner.view == nil && !owner.isUnavailable() }
-	m.waitUntilLocked(ctx, func() bool { return m.hasAnswerLocked() && !slices.ContainsFunc(m.owners, isPending) })
-	return m.record, slices.ContainsFunc(m.owners, (*ownerLink).isLocked)
+	m.waitUntilLocked(ctx, func() bool { return m.status.HasQuorum })
+	if !m.status.HasQuorum {
+		return State{}, false, ErrNoQuorum
+	}
+	return m.status.State, slices.ContainsFunc(m.owners, (*ownerLink).isLocked), nil
 }

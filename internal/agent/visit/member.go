@@ -4,31 +4,50 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"decoysplice/internal/protocol"
 )
 
-// Member is one connection of a visit. It is safe for concurrent use.
+// leaveTimeout bounds the wait for the last changes of a member that has left.
+const leaveTimeout = time.Minute
+
+// Member is one connection of a visit. It is safe for concurrent use. Its methods
+// that change the State do not block, and have no effect if their conditions no
+// longer hold at the owners.
 type Member struct {
 	client       *Client
 	binding      protocol.Binding
-	handleChange func()
-	// ctx ends with Leave.
+	handleChange func(*Member)
+	// ctx ends with the membership.
 	ctx    context.Context
 	cancel context.CancelFunc
 
 	// mutex also guards the ownerLinks.
-	mutex   sync.Mutex
-	changed sync.Cond
-	owners  []*ownerLink // in rendezvous order
-	intent  intent
-	record  Record
-	status  Status
+	mutex    sync.Mutex
+	changed  sync.Cond
+	session  sessionEpoch
+	owners   []*ownerLink // in rendezvous order
+	groups   []ownerGroup
+	intent   intent
+	record   Record
+	proposal proposal
+	status   Status
+	// owesRelease is set while a release of the token waits for the pending changes.
+	owesRelease                         bool
+	keepsVisit, needsAllOwners, hasLeft bool
 }
 
 // Status is what a member knows about its visit.
 type Status struct {
-	Record
+	// State includes the member's pending changes.
+	State
+	// IsPending is set until a majority of the owners has decided on those.
+	IsPending bool
+	// HasQuorum is set while a majority reports the changes of other members.
+	HasQuorum bool
+	// IsFenced is set once the session has moved to another proxy.
+	IsFenced bool
 	// IsContended is set while the member holds the token and another asks for it.
 	IsContended bool
 	// IsLocked is set while another member holds the token of a split visit.
@@ -43,24 +62,30 @@ func (m *Member) GetStatus() Status {
 }
 
 // Enter blocks until no other connection of the visit holds the token, and returns
-// ErrLocked if one does when ctx ends. If the result has a slot, the session must
-// attach to it. Otherwise the member holds the token until Release.
-func (m *Member) Enter(ctx context.Context) (Record, error) {
+// ErrLocked or ErrNoQuorum if ctx ends first. If the result has a slot, the session
+// must attach to it. Otherwise the member keeps the visit, and holds the token
+// until Release.
+func (m *Member) Enter(ctx context.Context) (State, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.intent = intentAcquire
 	m.synchronizeLocked()
-	m.waitUntilLocked(ctx, func() bool { return m.findBlockingOwnerLocked() == len(m.owners) && m.hasAnswerLocked() })
+	hasQuorum := func() bool { return !m.proposal.isPending() && m.hasQuorumLocked((*ownerLink).isPassed) }
+	m.waitUntilLocked(ctx, func() bool { return m.findBlockingOwnerLocked() == len(m.owners) && hasQuorum() })
 	defer m.synchronizeLocked()
-	if ctx.Err() != nil && slices.ContainsFunc(m.owners, (*ownerLink).isLocked) {
-		m.intent = intentNone
-		return Record{}, ErrLocked
+	m.intent = intentNone
+	switch {
+	case ctx.Err() != nil && slices.ContainsFunc(m.owners, (*ownerLink).isLocked):
+		return State{}, ErrLocked
+	case !hasQuorum():
+		return State{}, ErrNoQuorum
+	case m.record.HasSlot():
+	case m.record.HasOtherWriter(m.session.SessionID):
+		return State{}, ErrLost
+	default:
+		m.intent, m.keepsVisit = intentHold, true
 	}
-	m.intent = intentHold
-	if m.record.HasSlot() {
-		m.intent, m.record.IsShared = intentNone, true
-	}
-	return m.record, nil
+	return m.record.State, nil
 }
 
 func (m *Member) waitUntilLocked(ctx context.Context, isDone func() bool) {
@@ -73,48 +98,108 @@ func (m *Member) waitUntilLocked(ctx context.Context, isDone func() bool) {
 	}
 }
 
-// ReplaceSlot makes next the visit's slot if that is previous or none. Either
-// can be the zero Slot.
-func (m *Member) ReplaceSlot(previous, next Slot) {
+// KeepVisit keeps the visit from expiring until Leave. A connection calls it once
+// it knows that the visit's machine exists.
+func (m *Member) KeepVisit() { m.update(func() { m.keepsVisit = true }) }
+
+// Fence keeps the visit, and ends the effect of the session's owners below epoch on it.
+func (m *Member) Fence(epoch uint32) {
 	m.update(func() {
-		if m.record.Slot != next && (m.record.Slot == previous || !m.record.HasSlot()) {
-			m.record.Version++
-			m.record.Slot, m.record.IsShared = next, false
+		m.session.Epoch, m.keepsVisit = epoch, true
+		m.proposeLocked(func(state *State) { state.addMove(m.session) })
+	})
+}
+
+// CanPublish is false if another session has written, or uses the visit's slot.
+func (s State) CanPublish(sessionID string) bool {
+	return !s.HasOtherWriter(sessionID) && (!s.HasSlot() || s.Slot.SessionID == sessionID && !s.IsShared)
+}
+
+// PublishSlot makes next, which has all of the session's writes, the visit's slot if
+// State.CanPublish permits that.
+func (m *Member) PublishSlot(next Slot) {
+	m.propose(func(state *State) {
+		if state.CanPublish(m.session.SessionID) {
+			state.Slot = next
 		}
 	})
 }
 
-// Hold asks for the token without waiting, for a session that already runs on the cheap tier.
-func (m *Member) Hold() { m.update(func() { m.intent = intentHold }) }
-
-// MarkShared reports that the member uses the slot of another.
-func (m *Member) MarkShared() { m.update(func() { m.record.IsShared = m.record.HasSlot() }) }
-
-// MarkSplit precedes the Release of a member that stays on the cheap tier.
-func (m *Member) MarkSplit() { m.update(func() { m.record.IsSplit = true }) }
-
-// MarkWritten reports that the member may change the state of a split visit.
-func (m *Member) MarkWritten() {
-	m.update(func() { m.record.Writer = mergeWriters(m.record.Writer, m.binding.SessionID) })
+// RemoveSlot reports that previous cannot be used. It reports false, and changes
+// nothing, if the visit can neither start over nor expect another slot of its writer.
+func (m *Member) RemoveSlot(previous Slot, isDestroyed bool) (isRecoverable bool) {
+	m.update(func() {
+		isReplaceable := isDestroyed && slices.ContainsFunc(m.owners, func(owner *ownerLink) bool { return owner.view != nil && owner.view.IsWriterConnected })
+		if isRecoverable = isReplaceable || m.record.Slot != previous || !m.record.IsWritten(); !isRecoverable {
+			return
+		}
+		m.proposeLocked(func(state *State) {
+			if state.Slot == previous && (isDestroyed || !state.IsWritten()) {
+				state.Slot, state.IsShared = Slot{}, false
+			}
+		})
+	})
+	return isRecoverable
 }
 
-// WithdrawSlot is Hold for a member with a write that the visit's slot lacks.
-func (m *Member) WithdrawSlot() {
-	m.update(func() {
-		m.record.Version++
-		m.intent, m.record.Slot, m.record.IsShared, m.record.MinimumVersion = intentHold, Slot{}, false, m.record.Version
+// Hold asks for the token without waiting, for a session that already runs on the cheap tier.
+func (m *Member) Hold() { m.update(m.holdLocked) }
+
+func (m *Member) holdLocked() { m.intent, m.owesRelease = intentHold, false }
+
+// MarkShared reports that used is no longer private to the session that has published it.
+func (m *Member) MarkShared(used Slot) {
+	m.propose(func(state *State) { state.IsShared = state.IsShared || state.Slot == used })
+}
+
+// MarkSplit precedes the Release of a member that stays on the cheap tier.
+func (m *Member) MarkSplit() { m.propose(func(state *State) { state.IsSplit = true }) }
+
+// MarkWritten makes the session a writer if used is the visit's slot.
+func (m *Member) MarkWritten(used Slot) {
+	m.propose(func(state *State) {
+		switch {
+		case state.Slot != used:
+		case state.HasOtherWriter(m.session.SessionID):
+			state.Writer = severalWriters
+		default:
+			state.Writer = m.session.SessionID
+		}
 	})
 }
 
-// Release passes the token on.
-func (m *Member) Release() { m.update(func() { m.intent = intentNone }) }
+// WithdrawSlot is Hold for a session with a write that no slot has. Unless another
+// has written, it makes the session the writer of a visit without a slot.
+func (m *Member) WithdrawSlot() {
+	m.update(func() {
+		m.holdLocked()
+		m.proposeLocked(func(state *State) {
+			if !state.HasOtherWriter(m.session.SessionID) {
+				state.Writer, state.Slot, state.IsShared = m.session.SessionID, Slot{}, false
+			}
+		})
+	})
+}
 
-// Leave ends the membership once the owners have been sent the last change. It
-// does not block.
+// Release passes the token on, after the pending changes.
+func (m *Member) Release() { m.update(func() { m.intent, m.owesRelease = intentNone, true }) }
+
+// Leave ends the membership after the pending changes. It does not block.
 func (m *Member) Leave() {
 	m.client.members.Delete(m)
-	m.update(m.cancel)
+	m.update(func() {
+		m.hasLeft = true
+		if m.proposal.isPending() {
+			time.AfterFunc(leaveTimeout, func() { m.update(m.cancel) })
+		}
+	})
 }
+
+// Done returns a channel that is closed at the end of the membership.
+func (m *Member) Done() <-chan struct{} { return m.ctx.Done() }
+
+// GetBinding returns the argument of Client.Join.
+func (m *Member) GetBinding() protocol.Binding { return m.binding }
 
 func (m *Member) update(change func()) {
 	m.mutex.Lock()
@@ -125,26 +210,61 @@ func (m *Member) update(change func()) {
 
 // synchronizeLocked propagates a change to the owners, to Enter and to handleChange.
 func (m *Member) synchronizeLocked() {
-	status := Status{Record: m.record, IsLocked: m.record.IsSplit && slices.ContainsFunc(m.owners, (*ownerLink).isLocked)}
+	m.mergeViewsLocked()
+	m.advanceProposalLocked()
+	if m.hasLeft && !m.proposal.isPending() {
+		m.cancel()
+	}
+	m.sendIntentsLocked()
+	status := Status{
+		State: m.predictStateLocked(), IsPending: m.proposal.isPending(), IsFenced: m.record.isFenced(m.session),
+		HasQuorum:   m.hasQuorumLocked((*ownerLink).isAvailable),
+		IsContended: m.intent == intentHold && slices.ContainsFunc(m.owners, (*ownerLink).isContended),
+		IsLocked:    m.record.IsSplit && slices.ContainsFunc(m.owners, (*ownerLink).isLocked),
+	}
+	for _, owner := range m.owners {
+		owner.startWriterLocked()
+	}
+	m.changed.Broadcast()
+	if status != m.status && !m.hasLeft {
+		go m.handleChange(m)
+	}
+	m.status = status
+}
+
+// mergeViewsLocked lets a member that does not keep the visit see its expiry.
+func (m *Member) mergeViewsLocked() {
+	if !m.keepsVisit && m.proposal.phase != phaseAccepting {
+		m.record = m.record.withoutState()
+	}
+	for _, owner := range m.owners {
+		if owner.view != nil && !m.record.isEqual(owner.view.Record) {
+			m.record = mergeRecords(m.record, owner.view.Record)
+		}
+	}
+}
+
+func (m *Member) sendIntentsLocked() {
+	if m.owesRelease {
+		if m.proposal.isPending() {
+			return
+		}
+		m.owesRelease = false
+		for _, owner := range m.owners {
+			owner.setIntent(intentNone)
+		}
+	}
 	blockingIndex := m.findBlockingOwnerLocked()
 	for index, owner := range m.owners {
-		isContended := owner.isCurrent() && owner.view.IsContended
 		switch {
 		case m.intent == intentReserve, m.intent == intentAcquire && index > blockingIndex:
 			// Keeping a token that was not acquired in order could deadlock.
-			if isContended {
+			if owner.isContended() {
 				owner.setIntent(intentNone)
 			}
 		default:
 			owner.setIntent(m.intent)
 		}
-		status.IsContended = status.IsContended || isContended && m.intent == intentHold
-		owner.startWriterLocked()
-	}
-	m.changed.Broadcast()
-	if (!status.isEqual(m.status.Record) || status.IsContended != m.status.IsContended || status.IsLocked != m.status.IsLocked) && m.ctx.Err() == nil {
-		m.status = status
-		go m.handleChange()
 	}
 }
 
@@ -152,48 +272,9 @@ func (m *Member) synchronizeLocked() {
 // must wait, or len(m.owners).
 func (m *Member) findBlockingOwnerLocked() int {
 	for index, owner := range m.owners {
-		isPassed := owner.isCurrent() && (owner.view.HasToken || m.record.HasSlot() && owner.view.Record.Slot == m.record.Slot && !owner.view.IsLocked)
-		if !isPassed && !owner.isUnavailable() {
+		if owner.isAvailable() && !owner.isPassed() {
 			return index
 		}
 	}
 	return len(m.owners)
-}
-
-// hasAnswerLocked is false while only silent owners could know the visit.
-func (m *Member) hasAnswerLocked() bool {
-	silentCount := 0
-	for _, owner := range m.owners {
-		switch {
-		case owner.isCurrent():
-			return silentCount < ownerCount
-		case !owner.hasExited:
-			silentCount++
-		}
-	}
-	return silentCount == 0
-}
-
-// joinOwnersLocked adds links until ownerCount agents of each inventory are available.
-func (m *Member) joinOwnersLocked() {
-	for _, agents := range *m.client.inventories.Load() {
-		if agents.isExpired() || m.ctx.Err() != nil {
-			continue
-		}
-		availableCount := 0
-		for _, agent := range agents.rankAgents(NewKey(m.binding)) {
-			if availableCount == ownerCount {
-				break
-			}
-			index, found := slices.BinarySearchFunc(m.owners, agent, func(owner *ownerLink, agent candidate) int {
-				return compareCandidates(owner.candidate, agent)
-			})
-			if !found {
-				m.owners = slices.Insert(m.owners, index, startOwnerLinkLocked(m, agent))
-			}
-			if !m.owners[index].isUnavailable() {
-				availableCount++
-			}
-		}
-	}
 }

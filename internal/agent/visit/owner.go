@@ -2,7 +2,7 @@ package visit
 
 import (
 	"encoding/json"
-	"errors"
+	"slices"
 	"time"
 
 	"decoysplice/internal/base/backoff"
@@ -20,8 +20,7 @@ type ownerLink struct {
 	// conn and view are nil between attempts.
 	conn protocol.Conn
 	view *view
-	// sequence counts the changes of intent. releaseSequence is that of the
-	// latest change to intentNone.
+	// sequence numbers the requests. releaseSequence is that of the latest change to intentNone.
 	sequence, releaseSequence int
 	intent                    intent
 	guess                     *guess // set until the owner has judged it
@@ -30,8 +29,6 @@ type ownerLink struct {
 	// silenceTimer runs while a view is outstanding.
 	silenceTimer        *time.Timer
 	hasFailed, isSilent bool
-	// hasExited is set if the latest failure proves that the owner has lost the visit.
-	hasExited bool
 }
 
 func startOwnerLinkLocked(m *Member, agent candidate) *ownerLink {
@@ -46,9 +43,16 @@ func startOwnerLinkLocked(m *Member, agent candidate) *ownerLink {
 	return o
 }
 
-func (o *ownerLink) isUnavailable() bool { return o.hasFailed || o.isSilent }
+func (o *ownerLink) isAvailable() bool { return !o.hasFailed && !o.isSilent }
 
-func (o *ownerLink) isLocked() bool { return o.view != nil && o.view.IsLocked }
+func (o *ownerLink) isLocked() bool { return o.isAvailable() && o.view != nil && o.view.IsLocked }
+
+func (o *ownerLink) isContended() bool { return o.isCurrent() && o.view.IsContended }
+
+// isPassed reports whether the owner lets the member enter the visit.
+func (o *ownerLink) isPassed() bool {
+	return o.isAvailable() && o.isCurrent() && (o.view.HasToken || o.member.record.HasSlot() && !o.view.IsLocked)
+}
 
 // isCurrent reports whether the view follows the latest release of the token.
 func (o *ownerLink) isCurrent() bool { return o.view != nil && o.view.Sequence >= o.releaseSequence }
@@ -81,7 +85,6 @@ func (o *ownerLink) maintainMembership() {
 		}
 		m.update(func() {
 			o.conn, o.view, o.hasFailed = nil, nil, true
-			o.hasExited = err != nil && !errors.Is(err, ErrOwnerSilent)
 			m.joinOwnersLocked()
 		})
 		if !sleep.For(m.ctx, retry.RecordFailure()) {
@@ -104,13 +107,29 @@ func (o *ownerLink) readViews(conn protocol.Conn) {
 		m.update(func() {
 			o.view, o.hasFailed, o.isSilent = &next, false, false
 			o.sentRequest.Record = mergeRecords(o.sentRequest.Record, next.Record)
-			m.record = mergeRecords(m.record, next.Record)
 		})
 	}
 }
 
+// buildRequest lets only a member that keeps the visit carry its state to an owner
+// that has none, since the visit may have expired there.
+func (o *ownerLink) buildRequest() request {
+	m := o.member
+	next := request{
+		Sequence: o.sequence, ReleaseSequence: o.releaseSequence, Intent: o.intent, Epoch: m.session.Epoch,
+		KeepsVisit: m.keepsVisit && m.record.hasState(), Promise: m.proposal.ballot, Record: m.record, Guess: o.guess,
+	}
+	hasOlderState := o.view != nil && o.view.Record.hasState()
+	if !m.keepsVisit && !hasOlderState && m.proposal.phase != phaseAccepting {
+		next.Record = m.record.withoutState()
+	}
+	return next
+}
+
 func (o *ownerLink) hasUnsentChange() bool {
-	return o.sequence != o.sentRequest.Sequence || !o.member.record.isEqual(o.sentRequest.Record)
+	next, sent := o.buildRequest(), &o.sentRequest
+	return next.Sequence != sent.Sequence || next.KeepsVisit != sent.KeepsVisit || next.Promise != sent.Promise ||
+		next.Record.Ballot.isAbove(sent.Record.Ballot) || !slices.Equal(next.Record.Attempts, sent.Record.Attempts)
 }
 
 func (o *ownerLink) startWriterLocked() {
@@ -125,7 +144,8 @@ func (o *ownerLink) writeRequests() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for o.conn != nil && o.hasUnsentChange() {
-		conn, next := o.conn, request{Sequence: o.sequence, Intent: o.intent, Record: m.record, Guess: o.guess}
+		o.sequence++
+		conn, next := o.conn, o.buildRequest()
 		o.sentRequest = next
 		o.silenceTimer.Reset(answerTimeout)
 		m.mutex.Unlock()

@@ -1,22 +1,25 @@
 // Package visit lets the connections of one visit agree on one machine, through
 // any proxies.
 //
-// An emulator's state is private to a connection, so at most one connection of
-// a visit runs on the cheap tier: the holder of the visit's token. When another
-// connection asks for the token, the holder hands off to a new slot, publishes
-// it and releases the token. All others then attach to that slot. No session
-// that has written is replayed into another's slot, so a failed replay cannot
-// change a visit's state.
+// A visit's State names its slot and its writer, under one invariant: the slot
+// has every write that an attacker has been confirmed. A session therefore
+// changes the State before it confirms a write, and a visit with a writer and no
+// slot serves no other connection.
+//
+// The State is a compare-and-swap register (CASPaxos) on the first three agents
+// in the visit's rendezvous order, its owners. Two agents have a witness as their
+// third. A connection is a Member at two owners, and at all while one is slow.
+// Owners never talk to each other: members carry the newest Record to an owner
+// that lacks it.
+//
+// The token keeps connections from competing for that register. An emulator's
+// state is private to a connection, so only the holder runs on the cheap tier.
+// When another connection asks for the token, the holder hands off to a new slot,
+// publishes it and releases the token. All others then attach to that slot.
 //
 // A holder that cannot be handed off keeps the token until its writes are in a
 // slot. It then stays on the cheap tier, which makes the visit split. There it
-// runs a command only with the token, or while no other connection has changed
-// the visit's slot.
-//
-// A visit's owners are the first two reachable agents in its rendezvous order.
-// Each keeps a token and a Record in its Directory. A connection is a Member at
-// both, and acquires their tokens in that order. Owners never talk to each
-// other: members carry the newest Record to an owner that lacks it.
+// runs a command only with the token, or while no other connection has written.
 package visit
 
 import (
@@ -34,6 +37,12 @@ var ErrSlotGone = errors.New("the visit's slot no longer exists")
 
 // ErrLocked reports that another connection has writes that are in no slot.
 var ErrLocked = errors.New("the writes of another connection are in no slot")
+
+// ErrLost reports that no machine has the confirmed writes of a visit.
+var ErrLost = errors.New("the machine with the visit's writes is lost")
+
+// ErrNoQuorum reports that the visit's state is unknown.
+var ErrNoQuorum = errors.New("no majority of the visit's owners answers")
 
 // Key identifies a visit.
 type Key struct {
@@ -53,50 +62,96 @@ type Slot struct {
 	Leg       int    `json:"leg"`
 }
 
-// Record is the state of a visit. Copies converge in any order of merging.
-type Record struct {
-	// Version increases with each change of Slot.
-	Version int  `json:"version,omitempty"`
-	Slot    Slot `json:"slot,omitzero"`
+// State is what the connections of a visit agree on.
+type State struct {
+	Slot Slot `json:"slot,omitzero"`
 	// IsShared is set once a second connection uses Slot.
 	IsShared bool `json:"shared,omitempty"`
 	// IsSplit is set once a connection has stayed on the cheap tier without the token.
 	IsSplit bool `json:"split,omitempty"`
-	// Writer is the session that may have written since then, or severalWriters.
+	// Writer is the session that may have written, or severalWriters.
 	Writer string `json:"writer,omitempty"`
-	// A slot of a Version below MinimumVersion lacks a write of the cheap tier.
-	MinimumVersion int `json:"minimum_version,omitempty"`
-	// Attempts is sorted and immutable.
-	Attempts []Attempt `json:"attempts,omitempty"`
+	// Moves lists the sessions that last changed their proxy, the latest first.
+	Moves [8]sessionEpoch `json:"moves,omitzero"`
 }
 
-func (r Record) isEqual(other Record) bool {
-	return r.Version == other.Version && r.Slot == other.Slot && r.IsShared == other.IsShared && r.IsSplit == other.IsSplit &&
-		r.Writer == other.Writer && r.MinimumVersion == other.MinimumVersion && slices.Equal(r.Attempts, other.Attempts)
+// sessionEpoch identifies one proxy's ownership of a session.
+type sessionEpoch struct {
+	SessionID string `json:"session_id,omitempty"`
+	Epoch     uint32 `json:"epoch,omitempty"`
 }
 
 const severalWriters = "*"
 
-func mergeWriters(a, b string) string {
-	if a != "" && b != "" && a != b {
-		return severalWriters
-	}
-	return cmp.Or(a, b)
+// HasSlot reports whether the visit has a slot.
+func (s State) HasSlot() bool { return s.Slot != Slot{} }
+
+// IsWritten reports whether any session may have written.
+func (s State) IsWritten() bool { return s.Writer != "" }
+
+// HasWriter reports whether the state covers writes of sessionID.
+func (s State) HasWriter(sessionID string) bool {
+	return s.Writer == sessionID || s.Writer == severalWriters
 }
 
-// HasOtherWriter reports whether a session other than sessionID may have written in a split visit.
-func (r Record) HasOtherWriter(sessionID string) bool { return r.Writer != "" && r.Writer != sessionID }
+// HasOtherWriter reports whether a session other than sessionID may have written.
+func (s State) HasOtherWriter(sessionID string) bool { return s.IsWritten() && s.Writer != sessionID }
 
-// HasSlot reports whether the visit has a slot.
-func (r Record) HasSlot() bool { return r.Slot != Slot{} }
+// isFenced reports whether the session has moved to a later owner.
+func (s State) isFenced(owner sessionEpoch) bool {
+	return slices.ContainsFunc(s.Moves[:], func(move sessionEpoch) bool { return move.SessionID == owner.SessionID && move.Epoch > owner.Epoch })
+}
+
+func (s *State) addMove(owner sessionEpoch) {
+	index := slices.IndexFunc(s.Moves[:], func(move sessionEpoch) bool { return move.SessionID == owner.SessionID })
+	if index < 0 {
+		index = len(s.Moves) - 1
+	}
+	copy(s.Moves[1:], s.Moves[:index])
+	s.Moves[0] = owner
+}
+
+// ballot orders the proposals of a State.
+type ballot struct {
+	// Number exceeds those that its proposer has seen. It is also at least the Unix
+	// time in milliseconds, which matters only against an earlier, expired visit.
+	Number   int64  `json:"number"`
+	Proposer uint64 `json:"proposer"`
+	// Step counts the proposals that have used one promise.
+	Step int `json:"step,omitempty"`
+}
+
+func (b ballot) isAbove(other ballot) bool {
+	return cmp.Or(cmp.Compare(b.Number, other.Number), cmp.Compare(b.Proposer, other.Proposer), cmp.Compare(b.Step, other.Step)) > 0
+}
+
+func getHigherBallot(a, b ballot) ballot {
+	if b.isAbove(a) {
+		return b
+	}
+	return a
+}
+
+// Record is what an owner stores. Copies converge in any order of merging.
+type Record struct {
+	State
+	Ballot ballot `json:"ballot,omitzero"`
+	// Attempts is sorted and immutable.
+	Attempts []Attempt `json:"attempts,omitempty"`
+}
+
+func (r Record) hasState() bool { return r.Ballot != ballot{} }
+
+func (r Record) withoutState() Record { return Record{Attempts: r.Attempts} }
+
+func (r Record) isEqual(other Record) bool {
+	return r.Ballot == other.Ballot && slices.Equal(r.Attempts, other.Attempts)
+}
 
 func mergeRecords(a, b Record) Record {
-	order := cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Slot.SessionID, b.Slot.SessionID))
-	if order < 0 {
+	if b.Ballot.isAbove(a.Ballot) {
 		a, b = b, a
 	}
-	a.IsShared = a.IsShared || b.IsShared && a.Slot == b.Slot
-	a.IsSplit, a.Writer, a.MinimumVersion = a.IsSplit || b.IsSplit, mergeWriters(a.Writer, b.Writer), max(a.MinimumVersion, b.MinimumVersion)
 	a.Attempts = mergeAttempts(a.Attempts, b.Attempts)
 	return a
 }
@@ -117,21 +172,31 @@ const (
 
 // request is the state of a member. Each one replaces the previous one.
 type request struct {
-	Sequence int    `json:"sequence"`
-	Intent   intent `json:"intent"`
-	Record   Record `json:"record,omitzero"`
-	Guess    *guess `json:"guess,omitempty"`
+	Sequence int `json:"sequence"`
+	// ReleaseSequence is that of the latest intentNone, which may not have been sent.
+	ReleaseSequence int    `json:"release_sequence,omitempty"`
+	Intent          intent `json:"intent"`
+	Epoch           uint32 `json:"epoch,omitempty"`
+	// KeepsVisit suspends the expiry of the visit.
+	KeepsVisit bool `json:"keeps_visit,omitempty"`
+	// Promise asks the owner to accept no lower ballot.
+	Promise ballot `json:"promise,omitzero"`
+	Record  Record `json:"record,omitzero"`
+	Guess   *guess `json:"guess,omitempty"`
 }
 
 // view is an owner's state after the member's request with Sequence.
 type view struct {
 	Sequence int    `json:"sequence,omitempty"`
+	Promise  ballot `json:"promise,omitzero"`
 	Record   Record `json:"record,omitzero"`
 	HasToken bool   `json:"token,omitempty"`
 	// IsContended tells the holder that another member asks for the token.
 	IsContended bool `json:"contended,omitempty"`
-	// IsLocked is set while another member holds the token.
+	// IsLocked is set while another member holds the token, or may yet publish its writes.
 	IsLocked bool `json:"locked,omitempty"`
+	// IsWriterConnected is set while the visit's only writer is a member.
+	IsWriterConnected bool `json:"writer_connected,omitempty"`
 }
 
 func encodeMessage(value any) (protocol.Message, error) {

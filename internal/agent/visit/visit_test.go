@@ -63,7 +63,7 @@ func (c *testCluster) growInventory(agentCount int) {
 		}
 	}
 	c.mutex.Unlock()
-	c.SetAgents(names, returnTTL)
+	c.SetOwners(Owners{Agents: names}, returnTTL)
 }
 
 func (c *testCluster) dialAgent(ctx context.Context, name string, binding protocol.Binding) (protocol.Conn, error) {
@@ -77,7 +77,7 @@ func (c *testCluster) dialAgent(ctx context.Context, name string, binding protoc
 	if c.directories[name] == nil {
 		return nil, errors.New("connection refused")
 	}
-	conn := c.directories[name].Join(NewKey(binding))
+	conn := c.directories[name].Join(binding)
 	c.conns[name] = append(c.conns[name], conn)
 	return delayedConn{conn, &c.requestCount}, nil
 }
@@ -94,7 +94,7 @@ func (c *testCluster) replaceAgent(name string, next *Directory) {
 
 func (c *testCluster) getOwner(rank int) string {
 	inventories := *c.inventories.Load()
-	return inventories[len(inventories)-1].rankAgents(NewKey(newBinding(0)))[rank].name
+	return inventories[len(inventories)-1].rankOwners(NewKey(newBinding(0)))[rank].name
 }
 
 func newBinding(sourceIndex int) protocol.Binding {
@@ -102,13 +102,19 @@ func newBinding(sourceIndex int) protocol.Binding {
 }
 
 func (c *testCluster) joinVisit(sourceIndex int) *Member {
-	return c.Join(newBinding(sourceIndex), func() {})
+	return joinSession(c.Client, sourceIndex, fmt.Sprint(rand.Uint64()))
+}
+
+func joinSession(client *Client, sourceIndex int, sessionID string) *Member {
+	binding := newBinding(sourceIndex)
+	binding.SessionID = sessionID
+	return client.Join(binding, func(*Member) {})
 }
 
 func (c *testCluster) publishSlot(sourceIndex int) {
 	m := c.joinVisit(sourceIndex)
 	_, _ = m.Enter(context.Background()) // It has no timeout.
-	m.ReplaceSlot(Slot{}, testSlot)
+	m.PublishSlot(testSlot)
 	m.Leave()
 	time.Sleep(time.Second)
 }
@@ -120,6 +126,7 @@ func (c *testCluster) expectSlot(t *testing.T, sourceIndex int, expected Slot) {
 	if actual := record.Slot; actual != expected {
 		t.Errorf("source %d has the slot %v, expected %v", sourceIndex, actual, expected)
 	}
+	m.KeepVisit()
 	m.Leave()
 	time.Sleep(time.Second)
 }
@@ -152,7 +159,7 @@ func (c *testCluster) runConnection(t *testing.T, sessionID string, cheapCount *
 	var created Slot
 	if rand.N(3) == 0 {
 		created = Slot{Decoy: "full-1", SessionID: sessionID}
-		m.ReplaceSlot(Slot{}, created)
+		m.PublishSlot(created)
 	}
 	time.Sleep(rand.N(15 * time.Millisecond))
 	return created
@@ -199,12 +206,16 @@ func TestIdleVisitSurvivesChangesOfItsOwners(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := newTestCluster(4)
-				secondOwner := c.getOwner(1)
+				firstOwner, secondOwner := c.getOwner(0), c.getOwner(1)
 				c.publishSlot(0)
 				synctest.Wait()
 				change(c)
 				c.expectSlot(t, 0, testSlot)
-				// That connection has restored the second copy.
+				// That connection has restored the second copy. A majority needs the first owner again.
+				if name == "kill" {
+					c.replaceAgent(firstOwner, NewDirectory(returnTTL))
+				}
+				c.pausedAgent = ""
 				c.replaceAgent(secondOwner, nil)
 				time.Sleep(returnTTL - time.Minute)
 				c.expectSlot(t, 0, testSlot)
@@ -226,7 +237,7 @@ func TestOnlyConnectionNeitherWaitsNorSendsARequest(t *testing.T) {
 		delay := time.Since(startTime)
 		m.Leave()
 		time.Sleep(time.Second)
-		if delay != 0 || c.requestCount.Load() != 0 || len(c.conns) != ownerCount {
+		if delay != 0 || c.requestCount.Load() != 0 || len(c.conns) != 2 {
 			t.Errorf("Enter took %s, with %d requests to %d agents", delay, c.requestCount.Load(), len(c.conns))
 		}
 		if count := c.directories[c.getOwner(0)].CountVisits(); count != 0 {
@@ -240,7 +251,7 @@ func TestPasswordsKeepTheirResultsAfterTheVisit(t *testing.T) {
 		c := newTestCluster(3)
 		for index, password := range []string{"a", "a", "b", "c", "d", "a", "c"} {
 			m := c.joinVisit(0)
-			m.ReadRecord(t.Context())
+			_, _, _ = m.ReadState(t.Context()) // It has no timeout.
 			if isAccepted := m.TryPassword(t.Context(), "root", password, 3); isAccepted != (password == "c") {
 				t.Errorf("the result of attempt %d is %t", index, isAccepted)
 			}

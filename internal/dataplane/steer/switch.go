@@ -65,8 +65,8 @@ type installation struct {
 }
 
 // RunSwitch runs the switch node until ctx ends. getState returns the current
-// cluster state. Traffic continues on the last rules afterwards.
-func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credentials, getState func() control.State, metrics *monitor.Monitor) error {
+// cluster state, and mux may have further calls. Traffic continues on the last rules afterwards.
+func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credentials, getState func() control.State, metrics *monitor.Monitor, mux *http.ServeMux) error {
 	// Listening first keeps a second process from touching the kernel state.
 	listener, err := tls.Listen("tcp", node.Address.String(), credentials.ServerConfig(slices.Concat(GetFlows.Roles, ClaimFlows.Roles)...))
 	if err != nil {
@@ -96,7 +96,6 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 	defer queue.Close()
 	s.registerMetrics(metrics)
 
-	mux := http.NewServeMux()
 	GetFlows.Handle(mux, s.getFlows)
 	FindSuccessor.Handle(mux, s.findSuccessor)
 	ClaimFlows.Handle(mux, s.claimFlows)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"decoysplice/internal/agent/link"
+	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/protocol"
@@ -17,8 +18,7 @@ import (
 // openTimeout limits the start of a slot and of its session.
 const openTimeout = 30 * time.Second
 
-// agentHandler serves one incarnation of the agent. Its slots end with it,
-// because the next incarnation does not know them. It implements link.Handler.
+// agentHandler serves one incarnation of the agent. It implements link.Handler.
 type agentHandler struct {
 	ctx     context.Context // ends with the incarnation
 	host    *Host
@@ -26,15 +26,10 @@ type agentHandler struct {
 	slots   sync.Map // slot id to *leasedSlot
 }
 
-type leasedSlot struct {
-	decoy.Slot
-	firstSessionID string
-	release        context.CancelFunc
-}
-
 func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn protocol.Conn, err error) {
 	target, binding := a.host.members[request.Decoy], request.Binding
 	var slot decoy.Slot
+	defer func() { err = a.checkFailedSlot(ctx, request, err) }()
 	switch {
 	case target == nil:
 		err = fmt.Errorf("unknown decoy %q", request.Decoy)
@@ -43,7 +38,7 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 	case target.machine != nil:
 		openContext, cancel := context.WithTimeout(ctx, openTimeout)
 		defer cancel()
-		if slot, err = a.resolveSlot(openContext, a.ctx, target.machine, request); err == nil {
+		if slot, err = a.resolveSlot(openContext, target.machine, request); err == nil {
 			conn, err = slot.Open(openContext, binding)
 			conn = a.attributeEgress(conn, request)
 		}
@@ -58,30 +53,32 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 	subject := cmp.Or[any](slot, conn)
 	conn = a.host.standIn.Wrap(conn, target.Decoy, binding, a.host.adapters[binding.Protocol])
 	conn = a.host.watchdog.watchSession(conn, target.Tier, subject, func(cause error) { a.abortHungSession(ctx, request, cause) })
-	if speculative, ok := slot.(decoy.SpeculativeSlot); ok && !request.Returning {
-		conn = speculativeConn{Conn: conn, slot: speculative}
+	if leased := a.findSlot(request.SlotID); leased != nil && !request.Returning {
+		conn = leasedConn{Conn: conn, host: a.host, slot: leased}
 	}
 	return conn, nil
 }
 
-// speculativeConn implements link.LeasedConn.
-type speculativeConn struct {
+// leasedConn is the first session of a slot. It implements link.LeasedConn.
+type leasedConn struct {
 	protocol.Conn
-	slot decoy.SpeculativeSlot
+	host *Host
+	slot *leasedSlot
 }
 
-func (c speculativeConn) Claim() bool {
-	err := c.slot.Claim()
-	if err != nil {
+func (c leasedConn) Claim() bool {
+	speculative, ok := c.slot.Slot.(decoy.SpeculativeSlot)
+	if ok && speculative.Claim() != nil {
 		c.Close()
+		return false
 	}
-	return err == nil
+	return true
 }
 
-func (speculativeConn) Retain(bool) {}
+func (c leasedConn) Retain(bool) { c.host.retainSlot(c.slot) }
 
 // resolveSlot returns the existing slot of a returning session, or else a new one.
-func (a *agentHandler) resolveSlot(ctx, incarnation context.Context, machine *full.Machine, request link.OpenRequest) (decoy.Slot, error) {
+func (a *agentHandler) resolveSlot(ctx context.Context, machine *full.Machine, request link.OpenRequest) (decoy.Slot, error) {
 	if request.Returning {
 		slot := a.findSlot(request.SlotID)
 		if slot == nil {
@@ -103,14 +100,16 @@ func (a *agentHandler) resolveSlot(ctx, incarnation context.Context, machine *fu
 	if err != nil {
 		return nil, err
 	}
-	a.registerSlot(incarnation, slot, request)
+	a.registerSlot(slot, request)
 	return slot, nil
 }
 
-// registerSlot keeps slot until its release or the end of the incarnation.
-func (a *agentHandler) registerSlot(incarnation context.Context, slot decoy.Slot, request link.OpenRequest) {
-	lifetime, release := context.WithCancel(incarnation)
-	a.slots.Store(request.SlotID, &leasedSlot{Slot: slot, firstSessionID: request.Binding.SessionID, release: release})
+func (a *agentHandler) registerSlot(slot decoy.Slot, request link.OpenRequest) {
+	lifetime, release := context.WithCancel(context.Background())
+	a.addSlot(&leasedSlot{
+		Slot: slot, firstSessionID: request.Binding.SessionID, returnTTL: request.ReturnTTL, lifetime: lifetime, release: release,
+		description: link.RetainedSlot{ID: request.SlotID, Name: request.GetNewSlotName(), Key: visit.NewKey(request.Binding)},
+	})
 	a.workers.Add(1)
 	context.AfterFunc(lifetime, func() {
 		defer a.workers.Done()

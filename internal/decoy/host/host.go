@@ -41,8 +41,10 @@ type Host struct {
 	// latestSessions maps the id of the session that acquired a slot to the id
 	// of the latest session that returned to it.
 	latestSessions sync.Map
-	replays        egress.ReplayTracker
-	eventLimiter   *egress.Limiter
+	// retainedSlots has each *leasedSlot that can outlive its agent as a key.
+	retainedSlots sync.Map
+	replays       egress.ReplayTracker
+	eventLimiter  *egress.Limiter
 }
 
 // member is one decoy. It has either emulators or a machine.
@@ -129,13 +131,16 @@ func (h *Host) Serve(ctx context.Context, listener net.Listener) {
 	h.activities.stopped = ctx.Done()
 	workers.Go(func() { h.watchdog.checkSessions(ctx) })
 	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
+		handler := &agentHandler{ctx: ctx, host: h, workers: &workers}
 		workers.Go(func() { h.sendEvents(ctx, control) })
 		if h.hasFullMachine() {
+			workers.Go(func() { control.Send(link.FrameRetainedSlots, handler.adoptRetainedSlots()) })
 			workers.Go(func() { h.activities.sendFrames(ctx, control) })
 			workers.Go(func() { sendUtilization(ctx, control) })
 		}
-		return &agentHandler{ctx: ctx, host: h, workers: &workers}
+		return handler
 	})
+	h.releaseRetainedSlots()
 }
 
 // Close stops the machines and completes the stand-ins' journal.

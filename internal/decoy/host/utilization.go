@@ -12,14 +12,16 @@ const idlePercent = 25
 
 // sendUtilization lets proxies give a slow or busy machine fewer slots.
 func sendUtilization(ctx context.Context, control *link.Control) {
-	reported := 0
-	cpuload.Watch(ctx, func(percent int) {
-		percent = min(max(percent, idlePercent), 100)
-		if percent != reported {
-			reported = percent
-			control.SendWithin(cpuload.Interval, link.FrameUtilization, percent)
+	var reported link.Utilization
+	report := func(percent int) {
+		current := link.Utilization{CPUPercent: min(max(percent, idlePercent), 100), HasSpareResources: hasSpareResources()}
+		if current != reported {
+			reported = current
+			control.SendWithin(cpuload.Interval, link.FrameUtilization, current)
 		}
-	})
+	}
+	report(0)
+	cpuload.Watch(ctx, report)
 }
 
 func (h *Host) hasFullMachine() bool {

@@ -36,7 +36,7 @@ func (p *Pool) Open(ctx context.Context, request Request) (*Lease, error) {
 		})
 	}
 	for deadline := time.Now().Add(wholeMachineTimeout); ; {
-		lease, err := p.tryDecoys(ctx, request)
+		lease, err := p.tryEvictions(ctx, request)
 		if err == nil || ctx.Err() != nil || request.Speculative || time.Now().After(deadline) || !p.hasOnlyWholeMachines(request) {
 			return lease, err
 		}
@@ -77,8 +77,14 @@ func (p *Pool) tryDecoys(ctx context.Context, request Request) (*Lease, error) {
 				return result.lease, nil
 			}
 			pendingCount--
-			failure = fmt.Errorf("%w: decoy %s: %w", ErrUnavailable, result.target.Name, result.err)
+			if !link.IsRefusal(failure, link.ErrNeedsEviction) {
+				failure = fmt.Errorf("%w: decoy %s: %w", ErrUnavailable, result.target.Name, result.err)
+			}
 		case <-overdue:
+		case <-time.After(referenceHold / 2): // The pending hosts may have become silent.
+			if request.protection != link.ProtectNothing && p.needsEviction(request, failure) {
+				return nil, failure
+			}
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
@@ -109,6 +115,9 @@ func (p *Pool) startAttempt(request Request, pendingCount int, results chan<- *a
 	target := p.selectMemberLocked(request)
 	if target == nil {
 		return nil
+	}
+	if p.isCompetitorLocked(request) {
+		request.protection = link.ProtectVisits
 	}
 	p.latestHosts[target.Tier].Store(target.host.health)
 	client := target.host.agent.client

@@ -66,6 +66,8 @@ type Request struct {
 	// HandleSuspicion, if not nil, is called in a new goroutine after the result
 	// of Pool.IsSuspect has changed for the leased decoy.
 	HandleSuspicion func()
+
+	protection link.Protection
 }
 
 func (r Request) getClass() class {
@@ -83,6 +85,7 @@ func (r Request) convertFor(target *member) link.OpenRequest {
 		Epoch:        r.Epoch,
 		Replaceable:  target.Tier == protocol.Cheap,
 		Speculative:  r.Speculative,
+		Protection:   r.protection,
 		Returning:    r.Slot != visit.Slot{},
 		Slot:         r.Slot,
 		AccountQuery: r.AccountQuery,

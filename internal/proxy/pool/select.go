@@ -51,8 +51,6 @@ const (
 	penaltySlowHost = 8 * loadScale << iota
 	// A cheap decoy on the proxy's machine costs no packet on the network.
 	penaltyRemote
-	// A further session would leave departed visits less than a quarter of the decoy.
-	penaltyRetention
 	penaltyFailedBefore
 	penaltySharedMachine
 	penaltySharedAgent
@@ -62,6 +60,8 @@ const (
 	penaltySecondLeg
 	penaltyThirdLeg
 	penaltyResetDue
+	// The decoy would reset a departed visit, or else a slot that is in use.
+	penaltyIdleEviction
 	penaltyEviction
 	penaltySharedKernel
 	penaltyOverdueHost
@@ -108,7 +108,7 @@ func (p *Pool) selectMemberLocked(request Request) *member {
 	candidates := p.listCandidatesLocked(request)
 	needsSlot := !request.PrefersWholeVM && slices.ContainsFunc(candidates, candidate.hasSlots)
 	for _, option := range candidates {
-		if !option.available || slices.Contains(request.Exclude, option.Name) || needsSlot && option.host.IsSingleSlot() {
+		if !option.available || slices.Contains(request.Exclude, option.Name) || needsSlot && !option.hasSlots() || request.needsWholeVM() && option.hasSlots() {
 			continue
 		}
 		cost := option.computeCost(now, &request, excluded)
@@ -157,10 +157,6 @@ func (m candidate) computeCost(now time.Time, request *Request, excluded []*memb
 		cost += preferenceMargin
 	}
 	cost |= healthPenalties[m.host.health.getState(now)]
-	if m.load.IdleCount > 0 && sessionCount >= limit-limit/4 {
-		// Occupancy replaces all lower costs, or the fastest decoy would fill to its limit.
-		cost = cost&^(penaltyRetention-1) | penaltyRetention | min(loadScale, loadScale*sessionCount/limit)
-	}
 	if m.Tier == protocol.Cheap && !m.host.agent.isLocal() {
 		cost |= penaltyRemote
 	}
@@ -170,7 +166,10 @@ func (m candidate) computeCost(now time.Time, request *Request, excluded []*memb
 	if m.load.IsResetDue {
 		cost |= penaltyResetDue
 	}
-	if sessionCount >= limit || m.host.IsSingleSlot() && m.load.IdleCount > 0 {
+	if sessionCount+m.load.IdleCount >= limit+m.load.ExtraSlotCount {
+		cost |= penaltyIdleEviction
+	}
+	if sessionCount >= limit {
 		cost |= penaltyEviction
 	}
 	if m.load.ClaimedCount >= limit || request.Speculative && m.load.SessionCount >= limit {

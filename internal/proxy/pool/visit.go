@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"decoysplice/internal/agent/link"
@@ -14,48 +13,66 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// OpenInSlot leases a further session in request.Slot, also on a drained decoy.
-// It waits until ctx ends
-// for an agent or a host that is silent. An error wraps visit.ErrSlotGone if the
-// slot is destroyed, or was still silent at the deadline of ctx.
+// ErrSlotUnreachable reports that a visit's slot may still exist, but does not answer.
+var ErrSlotUnreachable = errors.New("the visit's slot is unreachable")
+
+// OpenInSlot leases a further session in request.Slot, also on a drained decoy. It
+// waits until ctx ends for an agent or a host that is silent, and with
+// request.HasWrites also for an agent that restarts. An error wraps
+// visit.ErrSlotGone or ErrSlotUnreachable unless the slot has refused the session.
 func (p *Pool) OpenInSlot(ctx context.Context, request Request) (*Lease, error) {
 	request.Tier, request.Decoy = protocol.Full, request.Slot.Decoy
 	retry := backoff.Backoff{Minimum: 20 * time.Millisecond, Maximum: time.Second}
-	for p.hasDecoy(request.Decoy) {
+	for p.findAgent(request.Decoy) != nil {
 		lease, err := p.Open(ctx, request)
-		switch {
+		switch isSilent := errors.Is(err, ErrUnreachable) || link.IsRefusal(err, link.ErrHostNotReady); {
 		case err == nil:
 			return lease, nil
-		case isRefusal(err, visit.ErrSlotGone):
+		case link.IsRefusal(err, visit.ErrSlotGone):
 			return nil, visit.ErrSlotGone
-		case errors.Is(ctx.Err(), context.Canceled):
+		case errors.Is(ctx.Err(), context.Canceled), !isSilent && errors.Is(err, link.ErrRefused):
 			return nil, err
-		case ctx.Err() == nil && (errors.Is(err, ErrUnreachable) || isRefusal(err, link.ErrHostNotReady)):
+		case ctx.Err() == nil && (isSilent || request.HasWrites):
 			sleep.For(ctx, retry.RecordFailure())
-		case ctx.Err() == nil && errors.Is(err, link.ErrRefused):
-			return nil, err // by the server in the slot
 		default:
-			return nil, fmt.Errorf("%w: %w", visit.ErrSlotGone, err)
+			return nil, fmt.Errorf("%w: %w", ErrSlotUnreachable, err)
 		}
 	}
 	return nil, fmt.Errorf("%w: the decoy is removed", visit.ErrSlotGone)
 }
 
-// isRefusal compares texts, since a refusal crosses the link as its text.
-func isRefusal(err, reason error) bool {
-	return errors.Is(err, link.ErrRefused) && strings.Contains(err.Error(), reason.Error())
+// ChangeSlot returns visit.ErrSlotGone if the slot's agent knows that it is destroyed.
+func (p *Pool) ChangeSlot(ctx context.Context, binding protocol.Binding, slot visit.Slot, action link.SlotAction) error {
+	agent := p.findAgent(slot.Decoy)
+	if agent == nil {
+		return fmt.Errorf("%w: the inventory has no decoy %q", ErrUnavailable, slot.Decoy)
+	}
+	leg, err := p.OpenOnAgent(ctx, agent.node.Name, link.OpenRequest{Decoy: slot.Decoy, Binding: binding, Slot: slot, SlotAction: action, Replaceable: true})
+	switch {
+	case err == nil:
+		leg.Close()
+	case link.IsRefusal(err, visit.ErrSlotGone):
+		return visit.ErrSlotGone
+	}
+	return err
 }
 
-func (p *Pool) hasDecoy(decoyName string) bool {
+func (p *Pool) findAgent(decoyName string) *agentLink {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.members[decoyName] != nil
+	if target := p.members[decoyName]; target != nil {
+		return target.host.agent
+	}
+	return nil
 }
 
 // HasCandidates reports whether the inventory has a decoy for request, even a drained or unavailable one.
 func (p *Pool) HasCandidates(request Request) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if len(p.listCandidatesLocked(request)) > 0 {
+		return true
+	}
 	for _, target := range p.members {
 		if target.Tier == request.Tier && target.Persona == request.Binding.Persona && target.host.ServesProtocol(target.Decoy, request.Binding.Protocol) {
 			return true

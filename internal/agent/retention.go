@@ -1,0 +1,136 @@
+package agent
+
+import (
+	"fmt"
+	"time"
+
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/agent/visit"
+	"decoysplice/internal/protocol"
+)
+
+// retentionFactor is the multiple of its session limit up to which a decoy keeps the
+// slots of departed visits, while its host has spare resources.
+const retentionFactor = 10
+
+// getRetentionLimitLocked bounds all slots of the decoy. Its slot limit bounds those with a lease.
+func (d *decoyState) getRetentionLimitLocked() int {
+	if d.host.hasSpareResources && d.Tier == protocol.Full && !d.host.IsSingleSlot() {
+		return retentionFactor * d.getSlotLimit()
+	}
+	return d.getSlotLimit()
+}
+
+// findSlotLocked returns request.Slot.
+func (l *leaseTable) findSlotLocked(request link.OpenRequest) (*slot, error) {
+	switch member, target := l.decoys[request.Decoy], l.fullSlots[request.Slot]; {
+	case target != nil && target.decoy == member && target.key == visit.NewKey(request.Binding):
+		return target, nil
+	case target == nil && member != nil && member.host.owesSlotList:
+		return nil, fmt.Errorf("%s: %w", member.host.Name, link.ErrHostNotReady)
+	default:
+		return nil, visit.ErrSlotGone
+	}
+}
+
+// retainSlot keeps the lease's slot for returnTTL after its last lease. Only the
+// visit's owners know which of its retained slots is current.
+func (l *leaseTable) retainSlot(held *lease, isEscalated bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	target := held.slot
+	if l.returnTTL <= 0 || target.decoy.Tier != protocol.Full || held.ctx.Err() != nil {
+		return
+	}
+	if isEscalated || !target.isRetained {
+		target.hasOnlyWrites = !isEscalated
+	}
+	target.isRetained = true
+	target.setStateLocked(max(target.state, slotSaving))
+	l.restoreReserveLocked(target)
+}
+
+// changeSlot applies request.SlotAction.
+func (l *leaseTable) changeSlot(request link.OpenRequest) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	target, err := l.findSlotLocked(request)
+	if err != nil {
+		return err
+	}
+	target.isWritten = target.isWritten || request.SlotAction == link.SlotRenew
+	target.isReplaceable = !target.isWritten && request.SlotAction == link.SlotRenewUnwritten
+	switch {
+	case target.state != slotIdle:
+	case request.SlotAction == link.SlotDiscard:
+		l.removeSlotLocked(target, nil)
+	default:
+		l.startExpiryLocked(target)
+	}
+	return nil
+}
+
+// startExpiryLocked makes target idle.
+func (l *leaseTable) startExpiryLocked(target *slot) {
+	target.setStateLocked(slotIdle)
+	target.activityTime.Store(time.Now().UnixNano())
+	var timer *time.Timer
+	timer = time.AfterFunc(l.returnTTL, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if target.expiry == timer {
+			l.removeSlotLocked(target, nil)
+		}
+	})
+	target.expiry = timer
+}
+
+func (s *slot) stopExpiryLocked() {
+	if s.expiry != nil {
+		s.expiry.Stop()
+		s.expiry = nil
+	}
+}
+
+// adoptSlots takes the untrusted list of the slots that host has kept for an earlier
+// incarnation of its link. The result has nil for each one that is refused.
+func (l *leaseTable) adoptSlots(host *hostState, reported []link.RetainedSlot) []*slot {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	host.owesSlotList = false
+	adopted := make([]*slot, len(reported))
+	for index, entry := range reported {
+		member := l.decoys[entry.Name.Decoy]
+		if member == nil || member.host != host || member.Tier != protocol.Full || host.IsVM() ||
+			l.fullSlots[entry.Name] != nil || len(member.slots) >= retentionFactor*member.getSlotLimit() {
+			continue
+		}
+		created := buildSlot(member, entry.Name, entry.Key)
+		created.isRetained, created.state, adopted[index] = true, slotIdle, created
+		l.addSlotLocked(created, entry.ID)
+		l.startExpiryLocked(created)
+		host.sessions.addLease(created, entry.Name.SessionID)
+	}
+	return adopted
+}
+
+// removeDeadSlot follows the report of a host that it has lost the lease's slot.
+func (l *leaseTable) removeDeadSlot(held *lease) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if held.slot.ctx.Err() == nil {
+		l.removeSlotLocked(held.slot, errRevoked)
+	}
+}
+
+func (l *leaseTable) getReturnTTL() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.returnTTL
+}
+
+// SetReturnTTL applies to the visits whose last connection ends from now on.
+func (a *Agent) SetReturnTTL(returnTTL time.Duration) {
+	a.visits.SetReturnTTL(returnTTL)
+	a.table.updateHosts(func() { a.table.returnTTL = returnTTL })
+}

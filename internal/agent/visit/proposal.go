@@ -1,0 +1,125 @@
+package visit
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// hedgeDelay is how long a change waits for two owners before the member joins the third.
+	hedgeDelay = 50 * time.Millisecond
+	// The random delay after a conflict doubles from conflictDelay, conflictLimit times at most.
+	conflictDelay, conflictLimit = time.Millisecond, 8
+)
+
+type proposalPhase int
+
+const (
+	phaseIdle proposalPhase = iota
+	phasePreparing
+	phaseAccepting
+	phaseDelayed
+)
+
+// proposal takes a member's changes to a majority of its owners.
+type proposal struct {
+	// changes lists those that are not committed, oldest first. Each can run several times.
+	changes []func(*State)
+	// batchSize is the number of changes in the state that has ballot.
+	batchSize     int
+	phase         proposalPhase
+	ballot        ballot
+	conflictCount int
+	hedgeTimer    *time.Timer
+}
+
+func (p *proposal) isPending() bool { return len(p.changes) > 0 }
+
+// proposeLocked applies change to the latest state, unless the session has moved on.
+func (m *Member) proposeLocked(change func(*State)) {
+	p := &m.proposal
+	if !p.isPending() {
+		p.hedgeTimer = time.AfterFunc(hedgeDelay, func() {
+			m.update(func() {
+				m.needsAllOwners = true
+				m.joinOwnersLocked()
+			})
+		})
+	}
+	p.changes = append(p.changes, change)
+}
+
+func (m *Member) propose(change func(*State)) { m.update(func() { m.proposeLocked(change) }) }
+
+// predictStateLocked returns the state after the pending changes, if no other member is faster.
+func (m *Member) predictStateLocked() State {
+	state := m.record.State
+	if !state.isFenced(m.session) {
+		for _, change := range m.proposal.changes {
+			change(&state)
+		}
+	}
+	return state
+}
+
+func (m *Member) advanceProposalLocked() {
+	p := &m.proposal
+	for p.isPending() {
+		isCommitted := m.hasQuorumLocked(func(owner *ownerLink) bool { return owner.view.Record.Ballot == m.record.Ballot })
+		highest := m.findHighestBallotLocked()
+		switch {
+		case isCommitted && p.phase == phaseAccepting && m.record.Ballot == p.ballot:
+			p.commitChanges(p.batchSize)
+		case isCommitted && m.predictStateLocked() == m.record.State:
+			p.commitChanges(len(p.changes))
+		case p.phase == phaseDelayed:
+			return
+		case p.phase == phaseIdle && m.record.hasState() && m.record.Ballot == p.ballot && highest == p.ballot:
+			p.ballot.Step++ // The owners' promise still holds.
+			m.sendBatchLocked()
+		case p.phase == phaseIdle:
+			p.phase, p.ballot = phasePreparing, ballot{Number: max(highest.Number+1, m.client.getTime().UnixMilli()), Proposer: rand.Uint64()}
+		case highest.isAbove(p.ballot):
+			m.delayProposalLocked()
+		case p.phase == phasePreparing && m.hasQuorumLocked(func(owner *ownerLink) bool { return owner.view.Promise == p.ballot }):
+			m.sendBatchLocked()
+		default:
+			return
+		}
+	}
+}
+
+func (m *Member) findHighestBallotLocked() ballot {
+	highest := getHigherBallot(m.record.Ballot, m.proposal.ballot)
+	for _, owner := range m.owners {
+		if owner.view != nil {
+			highest = getHigherBallot(highest, owner.view.Promise)
+		}
+	}
+	return highest
+}
+
+func (m *Member) sendBatchLocked() {
+	p := &m.proposal
+	m.record.State, m.record.Ballot = m.predictStateLocked(), p.ballot
+	p.phase, p.batchSize = phaseAccepting, len(p.changes)
+}
+
+func (p *proposal) commitChanges(count int) {
+	p.changes, p.phase, p.conflictCount = p.changes[count:], phaseIdle, 0
+	if !p.isPending() {
+		p.hedgeTimer.Stop()
+	}
+}
+
+func (m *Member) delayProposalLocked() {
+	p := &m.proposal
+	p.phase, p.conflictCount = phaseDelayed, min(p.conflictCount+1, conflictLimit)
+	time.AfterFunc(rand.N(conflictDelay<<p.conflictCount), func() {
+		m.update(func() {
+			if p.phase == phaseDelayed {
+				p.phase = phaseIdle
+			}
+		})
+	})
+}

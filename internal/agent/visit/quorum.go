@@ -1,0 +1,71 @@
+package visit
+
+import "slices"
+
+// ownerGroup holds the owners of one visit in one inventory, apart from those
+// that the operator has since removed.
+type ownerGroup struct {
+	inventory  *inventory
+	candidates []candidate
+}
+
+// setInventoriesLocked joins the owners of the client's current inventories.
+func (m *Member) setInventoriesLocked() {
+	m.groups = m.groups[:0]
+	for _, agents := range *m.client.inventories.Load() {
+		if agents.isExpired() {
+			continue
+		}
+		candidates := slices.DeleteFunc(agents.rankOwners(NewKey(m.binding)), func(owner candidate) bool {
+			return !agents.expiryTime.IsZero() && !m.client.IsInInventory(owner.name)
+		})
+		m.groups = append(m.groups, ownerGroup{inventory: agents, candidates: candidates})
+	}
+	m.joinOwnersLocked()
+}
+
+func (m *Member) findOwnerLocked(agent candidate) (index int, found bool) {
+	return slices.BinarySearchFunc(m.owners, agent, func(owner *ownerLink, agent candidate) int { return compareCandidates(owner.candidate, agent) })
+}
+
+// joinOwnersLocked adds links until a majority of each group is available.
+func (m *Member) joinOwnersLocked() {
+	for _, group := range m.groups {
+		if group.inventory.isExpired() || m.ctx.Err() != nil {
+			continue
+		}
+		availableCount := 0
+		for _, agent := range group.candidates {
+			if group.isMajority(availableCount) && !m.needsAllOwners {
+				break
+			}
+			index, found := m.findOwnerLocked(agent)
+			if !found {
+				m.owners = slices.Insert(m.owners, index, startOwnerLinkLocked(m, agent))
+			}
+			if m.owners[index].isAvailable() {
+				availableCount++
+			}
+		}
+	}
+}
+
+func (g ownerGroup) isMajority(count int) bool {
+	return 2*count > len(g.candidates) || len(g.candidates) == 0
+}
+
+// hasQuorumLocked reports whether a majority of each group has a view and satisfies isCounted.
+func (m *Member) hasQuorumLocked(isCounted func(*ownerLink) bool) bool {
+	for _, group := range m.groups {
+		count := 0
+		for _, agent := range group.candidates {
+			if index, found := m.findOwnerLocked(agent); found && m.owners[index].view != nil && isCounted(m.owners[index]) {
+				count++
+			}
+		}
+		if !group.isMajority(count) && !group.inventory.isExpired() {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,179 @@
+package visit
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"decoysplice/internal/base/sleep"
+)
+
+const (
+	storeFileName = "visits.db"
+	// saveInterval spaces the syncs of a store, which may share its disk with the capture log.
+	saveInterval = 50 * time.Millisecond
+	// saveRetryInterval follows an error.
+	saveRetryInterval = 5 * time.Second
+	// renewalInterval is the period in which visits with connections get a new expiry time.
+	renewalInterval = 30 * time.Second
+)
+
+var bucketName = []byte("visits")
+
+// store lets a Directory outlive its process. No reply waits for it, since a
+// second owner has each change. The directory's mutex guards changedKeys.
+type store struct {
+	database    *bbolt.DB
+	changedKeys map[Key]struct{}
+	changed     chan struct{}
+}
+
+type storedEntry struct {
+	Key        Key       `json:"key"`
+	Record     Record    `json:"record"`
+	ExpiryTime time.Time `json:"expiry_time"`
+}
+
+// OpenStore loads the visits that are saved in nodeDirectory, and saves all changes
+// there until closeStore is called. It must precede Join. If the file cannot be
+// used, the visits rely on their other owners after a restart.
+func (d *Directory) OpenStore(nodeDirectory string) (closeStore func()) {
+	path := filepath.Join(nodeDirectory, storeFileName)
+	if err := d.loadStore(path); err != nil {
+		slog.Error("visits are kept only in memory", "path", path, "error", err)
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var saver sync.WaitGroup
+	saver.Go(func() { d.saveChanges(ctx) })
+	return func() {
+		cancel()
+		saver.Wait()
+	}
+}
+
+func (d *Directory) loadStore(path string) error {
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second})
+	if err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.store = &store{database: database, changedKeys: map[Key]struct{}{}, changed: make(chan struct{}, 1)}
+	err = database.Update(func(transaction *bbolt.Tx) error {
+		bucket, err := transaction.CreateBucketIfNotExists(bucketName)
+		if err != nil {
+			return err
+		}
+		return bucket.ForEach(d.loadEntryLocked)
+	})
+	if err != nil {
+		d.store = nil
+		return errors.Join(err, database.Close())
+	}
+	return nil
+}
+
+func (d *Directory) loadEntryLocked(_, encoded []byte) error {
+	var stored storedEntry
+	if err := json.Unmarshal(encoded, &stored); err != nil {
+		return err
+	}
+	e := d.ensureEntryLocked(stored.Key)
+	e.record, e.promise = stored.Record, stored.Record.Ballot
+	d.startExpiryLocked(e, min(time.Until(stored.ExpiryTime), d.returnTTL))
+	return nil
+}
+
+// markChanged accepts a nil store.
+func (s *store) markChanged(key Key) {
+	if s == nil {
+		return
+	}
+	s.changedKeys[key] = struct{}{}
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (d *Directory) saveChanges(ctx context.Context) {
+	defer d.store.database.Close()
+	renewals := time.NewTicker(renewalInterval)
+	defer renewals.Stop()
+	for isRunning := true; isRunning; sleep.For(ctx, saveInterval) {
+		select {
+		case <-d.store.changed:
+		case <-renewals.C:
+			d.markKeptVisits()
+		case <-ctx.Done():
+			isRunning = false
+		}
+		changes := d.takeChanges()
+		if len(changes) == 0 {
+			continue
+		}
+		if err := d.store.database.Update(func(transaction *bbolt.Tx) error { return writeEntries(transaction.Bucket(bucketName), changes) }); err != nil {
+			slog.Error("changed visits were not saved", "path", d.store.database.Path(), "error", err)
+			d.restoreChanges(changes)
+			sleep.For(ctx, saveRetryInterval)
+		}
+	}
+}
+
+func (d *Directory) markKeptVisits() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for key, e := range d.entries {
+		if e.keeperCount > 0 && e.record.hasState() {
+			d.store.markChanged(key)
+		}
+	}
+}
+
+// takeChanges returns an entry without a record for each visit that has ended.
+func (d *Directory) takeChanges() (changes []storedEntry) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for key := range d.store.changedKeys {
+		stored := storedEntry{Key: key}
+		switch e := d.entries[key]; {
+		case e == nil:
+		case e.expiry != nil:
+			stored.Record, stored.ExpiryTime = e.record, e.expiryTime
+		default:
+			stored.Record, stored.ExpiryTime = e.record, time.Now().Add(renewalInterval+d.returnTTL)
+		}
+		changes = append(changes, stored)
+	}
+	clear(d.store.changedKeys)
+	return changes
+}
+
+func (d *Directory) restoreChanges(changes []storedEntry) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, stored := range changes {
+		d.store.markChanged(stored.Key)
+	}
+}
+
+func writeEntries(bucket *bbolt.Bucket, changes []storedEntry) (err error) {
+	for _, stored := range changes {
+		name := fmt.Append(nil, stored.Key)
+		if !stored.Record.hasState() {
+			err = errors.Join(err, bucket.Delete(name))
+			continue
+		}
+		encoded, encodeErr := json.Marshal(stored)
+		err = errors.Join(err, encodeErr, bucket.Put(name, encoded))
+	}
+	return err
+}

@@ -1,0 +1,113 @@
+// Package witness makes a switch the third owner of visits in a deployment with
+// two agents. Without one, a proxy could not tell a failed agent from an agent
+// that serves the same visit beyond a partition.
+package witness
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/agent/visit"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/protocol"
+)
+
+var linkTunnel = rpc.Tunnel{Path: "/visits", Roles: []pki.Role{pki.RoleProxy}}
+
+// ListOwners prefers a witness that shares no machine with an agent.
+func ListOwners(deployment *config.Deployment) (owners visit.Owners) {
+	var machines []string
+	for _, agent := range deployment.Agents {
+		owners.Agents, machines = append(owners.Agents, agent.Name), append(machines, agent.Machine)
+	}
+	if len(owners.Agents) == 2 && len(deployment.Switches) > 0 {
+		index := slices.IndexFunc(deployment.Switches, func(node config.Switch) bool { return !slices.Contains(machines, node.Machine) })
+		owners.Witness = deployment.Switches[max(index, 0)].Name
+	}
+	return owners
+}
+
+// Handle serves directory on mux until ctx ends.
+func Handle(ctx context.Context, mux *http.ServeMux, directory *visit.Directory) {
+	linkTunnel.Handle(mux, link.NewConnHandler(ctx, func(context.Context, *link.Control) link.Handler { return proxyHandler{directory} }))
+}
+
+// proxyHandler implements link.Handler.
+type proxyHandler struct{ directory *visit.Directory }
+
+func (h proxyHandler) Open(_ context.Context, request link.OpenRequest) (protocol.Conn, error) {
+	return h.directory.Join(request.Binding), nil
+}
+
+func (proxyHandler) HandleFrame(frame link.Frame) error { return rejectFrame(frame) }
+
+func rejectFrame(frame link.Frame) error {
+	return fmt.Errorf("unexpected control frame type %d on a witness's link", frame.Type)
+}
+
+// Client keeps a proxy's links to witnesses. It is safe for concurrent use.
+type Client struct {
+	ctx         context.Context
+	calls       *rpc.Client
+	gracePeriod time.Duration
+	links       sync.Map // netip.AddrPort to *witnessLink
+}
+
+// NewClient returns a client whose links end with ctx.
+func NewClient(ctx context.Context, settings *tls.Config, gracePeriod time.Duration) *Client {
+	return &Client{ctx: ctx, calls: rpc.NewClient(settings), gracePeriod: gracePeriod}
+}
+
+// Open connects to the switch at address if necessary. ctx applies only to the call.
+func (c *Client) Open(ctx context.Context, address netip.AddrPort, request link.OpenRequest) (*link.Leg, error) {
+	created := &witnessLink{}
+	created.dialed, created.markDialed = context.WithCancel(context.Background())
+	stored, exists := c.links.LoadOrStore(address, created)
+	if !exists {
+		dial := func(ctx context.Context, _ bool) (net.Conn, error) {
+			return linkTunnel.Open(ctx, c.calls, address.String())
+		}
+		go link.Maintain(c.ctx, dial, c.gracePeriod, created)
+	}
+	current := stored.(*witnessLink)
+	select {
+	case <-current.dialed.Done():
+	case <-ctx.Done():
+	}
+	client := current.client.Load()
+	if client == nil {
+		return nil, errors.New("the witness is unreachable")
+	}
+	return client.Open(ctx, request)
+}
+
+// witnessLink implements link.Observer.
+type witnessLink struct {
+	client atomic.Pointer[link.Client] // nil between incarnations
+	// dialed ends with the result of the first dial.
+	dialed     context.Context
+	markDialed context.CancelFunc
+}
+
+func (l *witnessLink) HandleConnect(client *link.Client) {
+	l.client.Store(client)
+	l.markDialed()
+}
+
+func (l *witnessLink) HandleDisconnect(error) { l.HandleConnect(nil) }
+
+func (*witnessLink) HandleFrame(frame link.Frame) error { return rejectFrame(frame) }
+
+func (*witnessLink) HandleOutage(error) {}

@@ -1,0 +1,73 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/agent/visit"
+)
+
+// renewalsPerTTL is the number of renewals of a slot within return_ttl.
+const renewalsPerTTL = 4
+
+// slotRenewer keeps a visit's slot from expiring under a connection that has no lease in it.
+type slotRenewer struct {
+	start   sync.Once
+	changed chan struct{}
+}
+
+func (c *connection) wakeRenewer(member *visit.Member) {
+	renewer := &c.visit.renewer
+	renewer.start.Do(func() {
+		renewer.changed = make(chan struct{}, 1)
+		go c.renewSlots(member)
+	})
+	select {
+	case renewer.changed <- struct{}{}:
+	default:
+	}
+}
+
+// renewSlots ends with a renewal, so that the slot lasts as long as the visit's record.
+func (c *connection) renewSlots(member *visit.Member) {
+	renewals := time.NewTicker(max(c.settings.deployment.ReturnTTL/renewalsPerTTL, time.Millisecond))
+	defer renewals.Stop()
+	var previous visit.State
+	for isMember := true; isMember; {
+		isDue := true
+		select {
+		case <-c.visit.renewer.changed:
+			isDue = false
+		case <-renewals.C:
+		case <-member.Done():
+			isMember = false
+		}
+		status := member.GetStatus()
+		if !status.HasSlot() || status.IsFenced || !isDue && (status.IsPending || status.Slot == previous.Slot && status.IsWritten() == previous.IsWritten()) {
+			continue
+		}
+		action := link.SlotRenewUnwritten
+		if status.IsWritten() {
+			action = link.SlotRenew
+		}
+		switch err := c.changeSlot(member, status.Slot, action); {
+		case err == nil:
+			member.KeepVisit()
+		case errors.Is(err, visit.ErrSlotGone) && isMember:
+			member.RemoveSlot(status.Slot, true)
+		}
+		if isOwn := previous.Slot.SessionID == c.binding.SessionID; isOwn && previous.Slot != status.Slot && !status.IsPending {
+			_ = c.changeSlot(member, previous.Slot, link.SlotDiscard) // Otherwise it expires.
+		}
+		previous = status.State
+	}
+}
+
+func (c *connection) changeSlot(member *visit.Member, slot visit.Slot, action link.SlotAction) error {
+	ctx, cancel := context.WithTimeout(context.Background(), c.getVisitTimeout())
+	defer cancel()
+	return c.server.decoys.ChangeSlot(ctx, member.GetBinding(), slot, action)
+}
