@@ -1,6 +1,8 @@
 package full
 
 import (
+	"slices"
+	"sync"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
@@ -8,6 +10,49 @@ import (
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/protocol/event"
 )
+
+func TestFilesAreRecordedWhenTheyRunAndKeepTheirMountPoint(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	var mutex sync.Mutex
+	var paths []string
+	reportPath := func(activity event.Activity) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if change, ok := activity.(event.FileChange); ok {
+			paths = append(paths, change.Path)
+		}
+		return true
+	}
+	machine, binding := startMachine(t, Options{NewDestination: func(string) audit.Destination {
+		return audit.Destination{GetOrigin: func() (event.Origin, bool) { return event.Origin{}, false }, Report: reportPath}
+	}}), newBinding("ssh", "root")
+	slot, err := machine.Acquire(t.Context(), binding)
+	testenv.RequireNoError(t, err)
+	client, expected := openShell(t, slot, binding), []string{"/dev/a", "/dev/shm/b", "/run/c", "/tmp/d"}
+	const versionLimit = 8
+	for index := range versionLimit {
+		client.runCommand("echo '#!/bin/true' >> /tmp/d")
+		expected = append(expected, "/tmp/d")
+		testenv.WaitUntil(t, "the version is reported", func() bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			return len(paths) > index
+		})
+	}
+	// The report of /dev/a shows that the recorder has dropped the further version.
+	client.runCommand("echo >> /tmp/d; echo a > /dev/a; rm /dev/a")
+	testenv.WaitUntil(t, "/dev/a is reported", func() bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return slices.Contains(paths, "/dev/a")
+	})
+	client.runCommand("chmod +x /tmp/d; /tmp/d; rm /tmp/d; echo b > /dev/shm/b; echo c > /run/c")
+	slot.Close()
+	if slices.Sort(paths); !slices.Equal(paths, expected) {
+		t.Errorf("the recorded files are %q, expected %q", paths, expected)
+	}
+}
 
 // BenchmarkRecording covers the life of a slot like an escalated one of the peak: 16
 // commands, which start 32 programs, and one file.

@@ -9,6 +9,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -60,7 +61,7 @@ func (r *Recorder) addWrite(file *os.File, status *unix.Statx_t) {
 	if isReplay && r.options.IsReplacement {
 		r.replayedTime.Store(convertTime(status.Ctime).UnixNano())
 	}
-	isRelevant := !isReplay && status.Mode&unix.S_IFMT == unix.S_IFREG && !ignoredPath.MatchString(getPath(file))
+	isRelevant := !isReplay && status.Mode&unix.S_IFMT == unix.S_IFREG && !ignoredPath.MatchString(r.getPath(file))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	defer r.wakeWorker()
@@ -77,25 +78,52 @@ func (r *Recorder) addWrite(file *os.File, status *unix.Statx_t) {
 	file.Close()
 }
 
-// preserveExecutableLocked reads a new file before it runs, since it may overwrite itself.
-func (r *Recorder) preserveExecutableLocked(id fileID) {
-	if pending, isPending := r.written[id]; isPending {
-		r.preserveLocked(pending)
+// versionCache remembers recent versions that have been read. It is safe for concurrent use.
+type versionCache struct {
+	mutex       sync.Mutex
+	changeTimes map[fileID]unix.StatxTimestamp
+}
+
+func (c *versionCache) addVersion(status *unix.Statx_t) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.changeTimes == nil || len(c.changeTimes) > fileLimit {
+		c.changeTimes = make(map[fileID]unix.StatxTimestamp)
+	}
+	c.changeTimes[getFileID(status)] = status.Ctime
+}
+
+func (c *versionCache) hasVersion(status *unix.Statx_t) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.changeTimes[getFileID(status)] == status.Ctime
+}
+
+// preserveExecutableLocked reads a new file before it runs, since it may overwrite or delete itself.
+func (r *Recorder) preserveExecutableLocked(executable writtenFile) {
+	status := getStatus(executable.File)
+	changeTime := convertTime(status.Ctime)
+	_, isPending := r.written[getFileID(status)]
+	isUnread := !changeTime.Before(r.options.BindTime) && changeTime.UnixNano() > r.getReplayedTime() && !r.readVersions.hasVersion(status)
+	if (isPending || isUnread) && !r.preserveLocked(executable) && !isPending {
+		r.loss.FileCount++
 	}
 }
 
-func (r *Recorder) preserveLocked(written writtenFile) {
+func (r *Recorder) preserveLocked(written writtenFile) (hasCapacity bool) {
 	size := 0
 	for _, version := range r.preserved {
 		size += len(version.content)
 	}
-	if size <= event.MaxFileSize && len(r.preserved) < openFileLimit {
-		r.preserved = append(r.preserved, r.readVersion(written, getPath(written.File)))
+	if hasCapacity = size <= event.MaxFileSize && len(r.preserved) < openFileLimit; hasCapacity {
+		r.preserved = append(r.preserved, r.readVersion(written, r.getPath(written.File)))
 	}
+	return hasCapacity
 }
 
 func (r *Recorder) readVersion(file writtenFile, path string) fileVersion {
 	status := getStatus(file.File)
+	r.readVersions.addVersion(status)
 	version := fileVersion{changeTime: status.Ctime, change: event.FileChange{
 		Origin: file.origin, Path: path, Size: int64(status.Size), Mode: fmt.Sprintf("%04o", status.Mode&^unix.S_IFMT), IsDeleted: status.Nlink == 0,
 		Omission: r.reserveContent(status),

@@ -43,7 +43,7 @@ func readSystemCall(directory string) (call systemCall) {
 	return call
 }
 
-func (r *Recorder) addProgram(executable *os.File, id fileID, threadID int) {
+func (r *Recorder) addProgram(executable *os.File, threadID int) {
 	origin, isReplay := r.options.GetOrigin()
 	if isReplay {
 		return
@@ -62,7 +62,7 @@ func (r *Recorder) addProgram(executable *os.File, id fileID, threadID int) {
 	case unix.SYS_EXECVEAT:
 		program.Arguments, program.IsTruncated = readArguments(directory, call.third)
 	}
-	r.queueProgram(program, id)
+	r.queueProgram(program, executable)
 }
 
 // registerCall reports false for the later events of a call, which are its interpreters.
@@ -77,7 +77,7 @@ func (r *Recorder) registerCall(threadID int, call systemCall) (isNew bool) {
 	return !exists || previous != call
 }
 
-func (r *Recorder) queueProgram(program event.Program, id fileID) {
+func (r *Recorder) queueProgram(program event.Program, executable *os.File) {
 	size := len(program.Path) + len(program.Directory) + pointerSize*len(program.Arguments)
 	for _, argument := range program.Arguments {
 		size += len(argument)
@@ -90,7 +90,7 @@ func (r *Recorder) queueProgram(program event.Program, id fileID) {
 	} else {
 		r.loss.ProgramCount++
 	}
-	r.preserveExecutableLocked(id)
+	r.preserveExecutableLocked(writtenFile{executable, program.Origin})
 	r.wakeWorker()
 }
 

@@ -2,8 +2,11 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +24,7 @@ const (
 	deliveryDelay = 20 * time.Millisecond
 )
 
-// tmpfsPaths are the writable mounts besides the root. Every close of /dev/null would
-// be an event, so the first is only scanned.
+// tmpfsPaths are the writable mounts besides the root.
 var tmpfsPaths = []string{"dev", "run", "dev/shm"}
 
 // Options describes a sandbox and the destination of its events. All functions are called concurrently.
@@ -62,6 +64,8 @@ type Recorder struct {
 	watcher        *watcher
 	startTime      time.Time
 	mounts         map[string]*os.File
+	mountPoints    sync.Map // mount id to path
+	readVersions   versionCache
 	openUpperLayer func() (*os.File, error)
 	programLimiter *rate.Limiter
 	contentSize    atomic.Uint64
@@ -126,7 +130,19 @@ func (r *Recorder) addMount(root *os.Root, name string) error {
 		return err
 	}
 	r.mounts[name] = directory
-	return r.watcher.watchMount(directory, r, name != tmpfsPaths[0])
+	r.mountPoints.Store(getStatus(directory).Mnt_id, path.Join("/", name))
+	return errors.Join(r.watcher.ignoreDevices(directory), r.watcher.watchMount(directory, r))
+}
+
+// getPath adds the mount point, which the kernel omits once the sandbox has ended.
+func (r *Recorder) getPath(file *os.File) string {
+	value, _ := r.mountPoints.Load(getStatus(file).Mnt_id)
+	mountPoint, _ := value.(string)
+	reported := getPath(file)
+	if len(mountPoint) <= 1 || !strings.HasPrefix(reported, "/") || strings.HasPrefix(reported, mountPoint+"/") {
+		return reported
+	}
+	return mountPoint + reported
 }
 
 // Publish reports what has been recorded and all that follows.
@@ -190,7 +206,7 @@ func (r *Recorder) reportFiles(isFinal bool) {
 		r.reportVersion(version)
 	}
 	for _, file := range written {
-		r.recordFile(file, getPath(file.File), isFinal)
+		r.recordFile(file, r.getPath(file.File), isFinal)
 		file.Close()
 	}
 	if needsScan {

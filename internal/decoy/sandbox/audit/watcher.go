@@ -56,8 +56,8 @@ func readEvents(group int, handle func(file *os.File, threadID int)) {
 // handleProgram runs while the thread waits in execve.
 func (w *watcher) handleProgram(executable *os.File, threadID int) {
 	defer executable.Close()
-	if recorder, status := w.findRecorder(executable); recorder != nil {
-		recorder.addProgram(executable, getFileID(status), threadID)
+	if recorder, _ := w.findRecorder(executable); recorder != nil {
+		recorder.addProgram(executable, threadID)
 	}
 	response, _ := binary.Append(nil, binary.NativeEndian, unix.FanotifyResponse{Fd: int32(executable.Fd()), Response: unix.FAN_ALLOW})
 	_, _ = unix.Write(w.programGroup, response) // fails only if the thread was killed
@@ -79,11 +79,23 @@ func (w *watcher) findRecorder(file *os.File) (*Recorder, *unix.Statx_t) {
 	return recorder, status
 }
 
+// ignoreDevices keeps each close of /dev/null from being an event.
+func (w *watcher) ignoreDevices(directory *os.File) error {
+	const flags = unix.FAN_MARK_ADD | unix.FAN_MARK_IGNORED_MASK | unix.FAN_MARK_IGNORED_SURV_MODIFY | unix.FAN_MARK_DONT_FOLLOW
+	entries, err := directory.ReadDir(-1)
+	for _, entry := range entries {
+		if entry.Type()&os.ModeDevice != 0 {
+			_ = unix.FanotifyMark(w.writeGroup, flags, unix.FAN_CLOSE_WRITE, int(directory.Fd()), entry.Name()) // addWrite drops its events otherwise
+		}
+	}
+	return err
+}
+
 // watchMount lasts as long as the mount of directory does.
-func (w *watcher) watchMount(directory *os.File, recorder *Recorder, watchesWrites bool) error {
+func (w *watcher) watchMount(directory *os.File, recorder *Recorder) error {
 	w.recorders.Store(getStatus(directory).Mnt_id, recorder)
 	err := unix.FanotifyMark(w.programGroup, unix.FAN_MARK_ADD|unix.FAN_MARK_MOUNT, unix.FAN_OPEN_EXEC_PERM, int(directory.Fd()), "")
-	if err != nil || !watchesWrites {
+	if err != nil {
 		return err
 	}
 	return unix.FanotifyMark(w.writeGroup, unix.FAN_MARK_ADD|unix.FAN_MARK_MOUNT, unix.FAN_CLOSE_WRITE, int(directory.Fd()), "")
