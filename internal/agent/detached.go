@@ -11,6 +11,7 @@ import (
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/smtp"
 )
 
 // linuxKeepAlive replaces Go's short intervals, which the attacker would see.
@@ -29,7 +30,8 @@ func (c *leasedConn) AcceptDetached(conn net.Conn, setup link.DetachSetup, sendE
 	if err != nil {
 		return nil, err
 	}
-	return commandRecorder{Conn: attacker, host: host}, attacker.Write(protocol.EndMarker(0)) // The proxy has sent the greeting.
+	_, isSMTP := c.adapter.(smtp.Adapter)
+	return commandRecorder{Conn: attacker, host: host, recordsMessages: isSMTP}, attacker.Write(protocol.EndMarker(0)) // The proxy has sent the greeting.
 }
 
 // commandRecorder makes the commands of a spliced session searchable. The proxy
@@ -37,14 +39,32 @@ func (c *leasedConn) AcceptDetached(conn net.Conn, setup link.DetachSetup, sendE
 type commandRecorder struct {
 	protocol.Conn
 	host protocol.Host
+	// recordsMessages is true for a protocol that has uploads or can start TLS.
+	recordsMessages bool
 }
 
 func (c commandRecorder) Read() (protocol.Message, error) {
 	input, err := c.Conn.Read()
+	if err == nil {
+		c.recordMessage(input, false)
+	}
 	if err == nil && input.Command != "" {
 		c.host.Record(event.Command{Text: input.Command})
 	}
 	return input, err
+}
+
+func (c commandRecorder) Write(outputs ...protocol.Message) error {
+	for _, output := range outputs {
+		c.recordMessage(output, true)
+	}
+	return c.Conn.Write(outputs...)
+}
+
+func (c commandRecorder) recordMessage(message protocol.Message, isOutput bool) {
+	if c.recordsMessages && len(message.Data) > 0 {
+		c.host.Record(event.Message{IsOutput: isOutput, Payload: protocol.AppendMessage(nil, message)})
+	}
 }
 
 // detachedHost implements protocol.Host with what the proxy has sent.

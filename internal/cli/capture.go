@@ -54,7 +54,11 @@ func runCapture(command *cobra.Command, process roleProcess) error {
 	}
 	member.Watch(func(state control.State) {
 		server.SetNodes(state.Deployment.Captures)
-		if err := server.SetStorage(state.Deployment.Storage); err != nil {
+		storage := state.Deployment.Storage
+		if state.Version == 0 { // The local file may be outdated, so only the controllers make records expire.
+			storage.Retention = 0
+		}
+		if err := server.SetStorage(storage); err != nil {
 			member.RejectState(state, err)
 		}
 	})

@@ -16,6 +16,7 @@ import (
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/analysis/view"
 	"decoysplice/internal/protocol"
 )
 
@@ -51,6 +52,9 @@ func newExportCowrieCommand() *cobra.Command {
 			return err
 		}
 		defer file.Close()
+		if err := file.BindFilter(filters.getValues().Encode()); err != nil {
+			return err
+		}
 		return log.readFeed(ctx, filter, file.GetPosition(), *follow, func(page index.FeedPage) error {
 			if err := file.FollowRotation(); err != nil {
 				return err
@@ -169,7 +173,7 @@ func newExportFilesCommand() *cobra.Command {
 				files, err = export.SaveFiles(ctx, *outputDirectory, session, onlyHash)
 			}
 			if summary.Tier == string(protocol.Full) || len(arguments) > 0 || onlyHash != "" {
-				written, writtenErr := export.SaveWrittenFiles(ctx, *outputDirectory, session, onlyHash, hashed)
+				written, writtenErr := export.SaveWrittenFiles(ctx, *outputDirectory, session, onlyHash, files)
 				files, err = append(files, written...), cmp.Or(err, writtenErr)
 			}
 			for _, file := range files {
@@ -216,7 +220,11 @@ func (l *indexedLog) selectSessions(ctx context.Context, filters filterFlags, pr
 	return func(visit func(index.Summary) error) error {
 		visitWithProgress := func(summary index.Summary) error {
 			defer l.progress.addCount(1, "sessions exported")
-			return l.deferIncomplete(visit(summary))
+			err := l.deferIncomplete(visit(summary))
+			if len(named) == 0 && errors.Is(err, view.ErrNoRecord) {
+				return nil // The index outlives expired records. A loss is reported separately.
+			}
+			return err
 		}
 		if len(named) == 0 {
 			return l.ListSessions(ctx, filter, visitWithProgress)

@@ -64,10 +64,18 @@ func (l *indexedLog) writeItems(output io.Writer, items []index.FeedItem, writeI
 	return buffered.Flush()
 }
 
-// findEndPosition returns the position after all that is in the log now.
+// findEndPosition waits for a complete read, and returns the position after it.
 func (l *indexedLog) findEndPosition(ctx context.Context) (index.Position, error) {
-	if err := l.catchUp(ctx, true); err != nil {
-		return index.Position{}, err
+	warnings := rate.Sometimes{First: 1}
+	for running := true; running; running = sleep.For(ctx, index.PollInterval) {
+		l.incomplete = nil
+		if err := l.catchUp(ctx, true); err != nil {
+			return index.Position{}, err
+		}
+		if l.incomplete == nil {
+			return l.GetPosition(ctx)
+		}
+		warnings.Do(func() { slog.Warn("waiting for the capture nodes", "error", l.incomplete) })
 	}
-	return l.GetPosition(ctx)
+	return index.Position{}, context.Cause(ctx)
 }

@@ -22,10 +22,18 @@ func addFilterFlags(command *cobra.Command) filterFlags {
 	return filterFlags{set: command.Flags()}
 }
 
-func (f filterFlags) parseFilter() (index.Filter, error) {
+func (f filterFlags) getValues() url.Values {
 	values := url.Values{}
-	f.set.Visit(func(flag *pflag.Flag) { values.Set(flag.Name, flag.Value.String()) })
-	filter, err := index.ParseFilter(values)
+	for _, criterion := range index.Criteria {
+		if flag := f.set.Lookup(criterion.Name); flag.Changed {
+			values.Set(flag.Name, flag.Value.String())
+		}
+	}
+	return values
+}
+
+func (f filterFlags) parseFilter() (index.Filter, error) {
+	filter, err := index.ParseFilter(f.getValues())
 	if err != nil {
 		return filter, fmt.Errorf("--%w", err)
 	}

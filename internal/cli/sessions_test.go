@@ -26,7 +26,8 @@ agents: [{name: agent-1, address: "127.0.0.4:1"}]
 captures:
 `
 
-func TestSessionsCommandsReadTheLog(t *testing.T) {
+// startLog returns a cluster and the path of its deployment file.
+func startLog(t *testing.T) (*capturetest.Cluster, string) {
 	cluster := capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b"}, OnDisk: true})
 	source, configPath := deploymentWithoutCaptures, filepath.Join(t.TempDir(), config.FileName)
 	for _, node := range cluster.Nodes {
@@ -35,6 +36,11 @@ func TestSessionsCommandsReadTheLog(t *testing.T) {
 	if err := os.WriteFile(configPath, []byte(source), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	return cluster, configPath
+}
+
+func TestSessionsCommandsReadTheLog(t *testing.T) {
+	cluster, configPath := startLog(t)
 	id := record.NewSessionID()
 	stream := cluster.NewWriter("proxy-1").OpenStream(id)
 	stream.AppendEvent(event.Connect{Protocol: "ssh"})

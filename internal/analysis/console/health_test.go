@@ -45,3 +45,10 @@ func TestServiceStateFollowsTheMissingRole(t *testing.T) {
 		}
 	}
 }
+
+func TestDeadSwitchProcessIsNoCertainOutage(t *testing.T) {
+	nodes := []Node{{Role: "switch", State: NodeDown}, {Role: "proxy", State: NodeUnready}, {State: NodeUp, Pools: []Pool{{protocol.Cheap, "web", "ssh"}}}}
+	if actual, expected := assessService(nodes).Headline, "Attackers may not be served"; actual != expected {
+		t.Errorf("the headline is %q, expected %q", actual, expected)
+	}
+}

@@ -64,10 +64,11 @@ func assessService(nodes []Node) service {
 		return service{State: "unknown", Headline: "No node answers the console"}
 	}
 	var causes []string
-	if countNodes(pki.RoleProxy, NodeUp, NodeOutdated) == 0 {
+	hasSwitch := countNodes(pki.RoleSwitch, NodeUp, NodeOutdated) > 0
+	// Without the probes of a switch, a proxy is not ready even if it serves attackers.
+	if countNodes(pki.RoleProxy, NodeUp, NodeOutdated) == 0 && (hasSwitch || countNodes(pki.RoleProxy, NodeUnready) == 0) {
 		causes = append(causes, "No proxy is ready.")
 	}
-	hasSwitch := countNodes(pki.RoleSwitch, NodeUp, NodeOutdated) > 0
 	if !hasSwitch && countNodes(pki.RoleSwitch, NodeDown) == 0 {
 		causes = append(causes, "No switch is ready.")
 	}

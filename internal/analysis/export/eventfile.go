@@ -31,6 +31,8 @@ type checkpoint struct {
 	BirthTime int64          `json:"birth_time,omitempty"`
 	Size      int64          `json:"size"`
 	Position  index.Position `json:"position"`
+	// Filter is nil unless BindFilter has been called.
+	Filter *string `json:"filter,omitempty"`
 }
 
 // EventFile is a log of events that can be continued after a crash with no gap
@@ -131,6 +133,16 @@ func describeFile(descriptor int, path string) (checkpoint, error) {
 	return checkpoint{Version: checkpointVersion, Inode: status.Ino, BirthTime: birthTime, Size: int64(status.Size)}, err
 }
 
+// BindFilter fails if the checkpoint was made with another filter, whose position has
+// passed events that this one selects.
+func (f *EventFile) BindFilter(filter string) error {
+	if f.last.Filter != nil && *f.last.Filter != filter {
+		return fmt.Errorf("%s%s has the filters %q, expected %q; use another file, or delete both", f.path, CheckpointSuffix, *f.last.Filter, filter)
+	}
+	f.last.Filter = &filter
+	return nil
+}
+
 // GetPosition returns the position of the last checkpoint.
 func (f *EventFile) GetPosition() index.Position { return f.last.Position }
 
@@ -155,7 +167,7 @@ func (f *EventFile) isRotated() bool {
 // SaveCheckpoint syncs the file, and records that it has all events before
 // position. If the file has been rotated, later writes go to a new one.
 func (f *EventFile) SaveCheckpoint(position index.Position) error {
-	err := f.file.Sync()
+	err, filter := f.file.Sync(), f.last.Filter
 	if err == nil && f.isRotated() {
 		err = f.reopenFile()
 	}
@@ -165,7 +177,7 @@ func (f *EventFile) SaveCheckpoint(position index.Position) error {
 	if err != nil {
 		return err
 	}
-	f.last.Position = position
+	f.last.Position, f.last.Filter = position, filter
 	encoded, err := json.Marshal(f.last)
 	if err != nil {
 		return err

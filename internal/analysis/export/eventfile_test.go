@@ -57,3 +57,21 @@ func TestRotationAfterACrashKeepsNoUnsavedEvent(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleFileFollowsARotationAndKeepsItsFilter(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "events.json")
+	file, err := OpenEventFile(path)
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, errors.Join(file.BindFilter("port=22"), os.Remove(path), file.FollowRotation()))
+	_, err = io.WriteString(file, "line")
+	testenv.RequireNoError(t, errors.Join(err, file.SaveCheckpoint(index.Position{}), file.Close()))
+	if content, err := os.ReadFile(path); string(content) != "line" {
+		t.Errorf("the new file has %q; error %v", content, err)
+	}
+	file, err = OpenEventFile(path)
+	testenv.RequireNoError(t, err)
+	defer file.Close()
+	if file.BindFilter("") == nil || file.BindFilter("port=22") != nil {
+		t.Error("expected only the checkpoint's filter to be accepted")
+	}
+}

@@ -98,7 +98,7 @@ func decodeActivity(entry record.Record) (Activity, bool) {
 		activity.Command = input.Command
 		return activity, err == nil && input.Command != ""
 	}
-	if name, _ := entry.SplitEvent(); name == (event.FileData{}).EventName() {
+	if name, _ := entry.SplitEvent(); name == (event.FileData{}).EventName() || name == (event.Message{}).EventName() {
 		return activity, false
 	}
 	var err error

@@ -182,7 +182,7 @@ func (t *transaction) describeActivities(activities []Activity) (items []FeedIte
 			states[activity.SessionID] = &state
 		}
 		state := states[activity.SessionID]
-		if _, isLoss := activity.Event.(event.ProxyLoss); !isLoss && !state.isVoid(activity) {
+		if _, isLoss := activity.Event.(event.ProxyLoss); !isLoss && !state.isVoid(activity) && !state.IsDiscarded(activity.Event, activity.Time) {
 			items = append(items, FeedItem{Activity: activity, Session: &state.Summary, sessionNumber: state.number, closeTime: state.getCloseTime()})
 		}
 	}

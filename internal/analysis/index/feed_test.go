@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -98,4 +100,27 @@ func TestFeedOmitsNoFileAfterTheIndexIsRolledBack(t *testing.T) {
 	requireFeed(t, openIndex(t, directory, session.cluster.NewReader()), "", &position, "connect", "connect", "BDAT 0 LAST", "file of 1, partial false")
 	sendMail(0, "bb")
 	requireFeed(t, openIndex(t, backup, session.cluster.NewReader()), "", &position, "connect", "BDAT 0 LAST", "file of 2, partial false")
+}
+
+func TestEventsOfADiscardedMachineAreOmittedUnlessItBecomesPrimary(t *testing.T) {
+	session, id := startMailSession(t), record.NewSessionID()
+	x, stream, agent := openIndex(t, t.TempDir(), session.cluster.NewReader()), session.writer.OpenStream(id), session.writer.OpenStream(record.NewSessionID())
+	stream.AppendEvent(event.Connect{Protocol: "Custom"})
+	stream.AppendEvent(event.Discard{Decoy: "full-1"})
+	for _, decoy := range []string{"full-1", "full-2"} {
+		agent.AppendEvent(event.Program{Origin: event.Origin{SessionID: id.String(), Decoy: decoy}})
+	}
+	testenv.RequireNoError(t, session.writer.Flush(t.Context()))
+	requireFeed(t, x, "protocol=Custom", &Position{}, "connect", "discard", "program")
+	testenv.RequireNoError(t, stream.WaitDurable(t.Context(), stream.AppendEvent(event.Commit{Decoy: "full-1", Tier: "full"})))
+	requireFeed(t, x, "protocol=custom", &Position{}, "connect", "discard", "program", "program", "commit")
+}
+
+func TestSessionWhoseStartHasExpiredIsFoundWithItsMail(t *testing.T) {
+	session := startMailSession(t)
+	session.Stream = session.writer.ResumeStream(record.GetFirstSessionID(time.Now().Add(-time.Hour)), netip.Addr{}, writer.Position{LastSequence: 9})
+	session.sendCommand("BDAT 4")
+	session.sendMail("text")
+	x := openIndex(t, t.TempDir(), session.cluster.NewReader())
+	requireFeed(t, x, "command=bdat", &Position{}, "BDAT 4", "BDAT 0 LAST", "file of 4, partial false")
 }

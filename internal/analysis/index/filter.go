@@ -208,7 +208,8 @@ func matchWholeCommand(f *Filter, value string) error {
 func (x *Index) CheckProtocols(ctx context.Context, filter Filter) (err error) {
 	for _, current := range filter.conditions {
 		name, isIndexed := string(current.first[1:]), false
-		if termKind(current.first[0]) != termProtocol || slices.Contains(x.Protocols, name) {
+		isNamed := func(known string) bool { return newTerm(termProtocol, strings.ToLower(known)) == current.first }
+		if termKind(current.first[0]) != termProtocol || slices.ContainsFunc(x.Protocols, isNamed) {
 			continue
 		}
 		err = x.runRead(ctx, func(t *transaction) {

@@ -72,6 +72,13 @@ func (s *stream) hasExpiredGap(now time.Time) bool {
 	return len(s.reordered) > 0 && now.Sub(s.progressTime) > gapTimeout
 }
 
+// isGapFinal reports whether the records that a complete read lacks before next have expired or are lost.
+func (s *stream) isGapFinal(next record.Record) bool {
+	// A session's first records are durable within a batch's delay, or its peer gets no reply.
+	const maxStartDelay = time.Second
+	return time.Since(next.Time) > gapTimeout || s.lastSequence == 0 && next.Time.Sub(next.Session.GetStartTime()) > maxStartDelay
+}
+
 func (h *hashShard) openStream(id record.SessionID) *stream {
 	s := &stream{reordered: map[uint64]record.Record{}}
 	s.extractor.ReportFile = func(file upload.File) { h.files = append(h.files, file) }
@@ -101,7 +108,7 @@ func (h *hashShard) addRecord(entry record.Record) {
 	_, isDuplicate := s.reordered[entry.Sequence]
 	switch {
 	case isDuplicate || entry.Sequence <= s.lastSequence || s.needsRecovery:
-	case entry.Sequence == s.lastSequence+1:
+	case entry.Sequence == s.lastSequence+1 || s.isOrdered && len(s.reordered) == 0 && s.isGapFinal(entry):
 		h.advanceStream(s, entry)
 	case h.bufferedBytes >= h.bufferLimit:
 		h.discardBuffers(s)

@@ -14,7 +14,7 @@ type matcher struct {
 }
 
 func newMatcher(t *transaction, filter Filter) *matcher {
-	// A stream without a Connect event is not a session, or not yet.
+	// A row that only a decoy's claim has created is not a session.
 	filter.conditions = append(slices.Clone(filter.conditions), requireTerm(termConnected, ""))
 	if filter.endID == (record.SessionID{}) {
 		filter.endID = record.SessionID(bytes.Repeat([]byte{0xff}, len(filter.endID)))

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -48,6 +49,9 @@ type Summary struct {
 	FirstCommand string `json:"first_command,omitempty"`
 	// LastSequence is that of the session's last command or event.
 	LastSequence uint64 `json:"-"`
+
+	// decoys is nil unless one has been discarded.
+	decoys *decoyHistory
 }
 
 // sessionState is a row of the sessions table. Applying a session's records in
@@ -71,7 +75,8 @@ type sessionState struct {
 	LastTime      time.Time `json:"last_time,omitzero"`
 	MigrationTime time.Time `json:"migration_time,omitzero"`
 	// LossRecordTime is the value of proxyLosses.RecordTime at which ProxyLost was set.
-	LossRecordTime time.Time `json:"loss_record_time,omitzero"`
+	LossRecordTime time.Time    `json:"loss_record_time,omitzero"`
+	Decoys         decoyHistory `json:"decoys,omitzero"`
 	// EpochStarts holds the lowest sequence of each epoch above 0.
 	EpochStarts map[uint16]uint64 `json:"epoch_starts,omitempty"`
 
@@ -88,6 +93,9 @@ func (t *transaction) findSession(id record.SessionID) (state sessionState, foun
 	found = t.scanRow(`SELECT number, state FROM sessions WHERE id = ?`, []any{id[:]}, &state.number, &encoded) &&
 		t.checkError(exactjson.Unmarshal(encoded, &state))
 	state.LastSequence = state.HighestSequence
+	if len(state.Decoys.DiscardTimes) > 0 {
+		state.decoys = new(state.Decoys)
+	}
 	return state, found
 }
 
@@ -129,7 +137,7 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 		s.Protocol, s.Persona, s.Proxy = details.Protocol, details.Persona, cmp.Or(s.Proxy, details.Proxy)
 		s.Source, s.Target, s.StartTime = details.Source, details.Target, activity.Time
 		terms = append(listAddressTerms(termSource, s.Source.Addr()), listAddressTerms(termTarget, s.Target.Addr())...)
-		terms = append(terms, newTerm(termConnected, ""), newTerm(termProtocol, s.Protocol), newTerm(termPort, strconv.Itoa(int(s.Target.Port()))))
+		terms = append(terms, newTerm(termProtocol, strings.ToLower(s.Protocol)), newTerm(termPort, strconv.Itoa(int(s.Target.Port()))))
 	case event.Login:
 		s.LoginCount++
 		terms = listLoginTerms(details.User, details.Credential)
@@ -155,6 +163,8 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 		s.AbortSequence = max(s.AbortSequence, activity.Sequence)
 		insertTime(&s.HoldEnds, activity.Time)
 		terms = []term{newTerm(termHandoff, HandoffAborted)}
+	case event.Discard:
+		s.Decoys.addDiscard(details.Decoy, activity.Time)
 	case event.Migration:
 		if activity.Time.After(s.MigrationTime) {
 			s.Proxy, s.MigrationTime = details.To, activity.Time
@@ -167,6 +177,9 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 }
 
 func (s *sessionState) setPrimary(sequence uint64, name, tier string) []term {
+	if tier == string(protocol.Full) && !slices.Contains(s.Decoys.FullPrimaries, name) {
+		s.Decoys.FullPrimaries = append(s.Decoys.FullPrimaries, name)
+	}
 	if sequence > s.DecoySequence {
 		s.Decoy, s.Tier, s.DecoySequence = name, tier, sequence
 	}

@@ -147,6 +147,9 @@ func (t *transaction) applyToSession(state *sessionState, activities []Activity,
 			terms = append(terms, indexMachineActivity(state, inside, commands)...)
 			continue
 		}
+		if state.StartTime.IsZero() { // The connect event may follow, or have expired.
+			state.StartTime, terms = state.ID.GetStartTime(), append(terms, newTerm(termConnected, ""))
+		}
 		state.HighestSequence = max(state.HighestSequence, activity.Sequence)
 		if activity.Time.After(state.LastTime) {
 			state.LastTime = activity.Time

@@ -1,14 +1,12 @@
 package upload
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/base64"
 	"io"
 	"mime"
 	"mime/quotedprintable"
-	"net/textproto"
 	"slices"
 	"strings"
 )
@@ -27,7 +25,10 @@ const (
 type attachmentDecoder struct {
 	extractor *Extractor
 	// delimiters has those of the enclosing multiparts, outermost first.
-	delimiters   []string
+	delimiters []string
+	// isDigest has an element for each of delimiters.
+	isDigest     []bool
+	isDigestPart bool
 	line, header []byte
 	isInBody     bool
 	current      *content
@@ -59,6 +60,7 @@ func (d *attachmentDecoder) addLine(line []byte) {
 	case depth >= 0:
 		d.finishPart(true)
 		d.delimiters, d.isInBody = d.delimiters[:depth+1], text != d.delimiters[depth]
+		d.isDigestPart = d.isDigest[depth]
 	case d.current != nil:
 		d.decodeLine(line)
 	case d.isInBody:
@@ -71,14 +73,19 @@ func (d *attachmentDecoder) addLine(line []byte) {
 
 // beginBody uses what can be parsed of a malformed header.
 func (d *attachmentDecoder) beginBody() {
-	header, _ := textproto.NewReader(bufio.NewReader(bytes.NewReader(append(d.header, '\n')))).ReadMIMEHeader()
-	mediaType, parameters, _ := mime.ParseMediaType(header.Get("Content-Type"))
-	disposition, dispositionParameters, _ := mime.ParseMediaType(header.Get("Content-Disposition"))
+	header := string(d.header)
+	mediaType, parameters := parseField(header, "Content-Type")
+	disposition, dispositionParameters := parseField(header, "Content-Disposition")
+	d.encoding, _ = parseField(header, "Content-Transfer-Encoding")
+	if mediaType == "" && d.isDigestPart {
+		mediaType = "message/rfc822"
+	}
 	name := cmp.Or(dispositionParameters["filename"], parameters["name"])
-	d.header, d.isInBody, d.encoding = nil, true, strings.ToLower(header.Get("Content-Transfer-Encoding"))
+	d.header, d.isInBody, d.isDigestPart = nil, true, false
 	switch {
 	case strings.HasPrefix(mediaType, "multipart/") && len(d.delimiters) < maxNestingDepth:
-		d.delimiters = append(d.delimiters, "--"+parameters["boundary"])
+		d.isDigest = append(d.isDigest[:len(d.delimiters)], mediaType == "multipart/digest")
+		d.delimiters = append(d.delimiters, "--"+strings.TrimRight(parameters["boundary"], " \t"))
 	case mediaType == "message/rfc822" && d.encoding != "base64":
 		d.isInBody = false
 	case name != "" || disposition == "attachment" || mediaType != "" && !strings.HasPrefix(mediaType, "text/"):

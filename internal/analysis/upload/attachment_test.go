@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"decoysplice/internal/protocol"
 )
 
 func TestAttachmentsAreDecodedAtAnyChunkSize(t *testing.T) {
@@ -69,5 +71,21 @@ func TestCostOfALineIsIndependentOfTheBoundaries(t *testing.T) {
 	line := []byte("\r\n")
 	if count := testing.AllocsPerRun(100, func() { decoder.addData(line) }); count > 1 || len(decoder.delimiters) != 40 {
 		t.Errorf("an empty line within %d multiparts takes %.0f allocations, expected at most 1 within 40", len(decoder.delimiters), count)
+	}
+}
+
+func TestAttachmentsAreFoundUnderUnusualHeaders(t *testing.T) {
+	const plain = "Content-Type: multipart/mixed; boundary=\"B\"\r\n"
+	const body = "\r\n--B\r\nContent-Disposition: attachment; filename*=utf-8''a%3Bb\r\nContent-Transfer-Encoding: base64 (x)\r\n\r\nYWJj\r\n--B--\r\n.\r\n"
+	for _, header := range []string{
+		"Content-Type: (a (b\\))) multipart/mixed; boundary=\"B\" (generated)\r\n",
+		"Content-Type: multipart/digest; boundary=D\r\n\r\n--D\r\n\r\n" + plain,
+		"Subject: \x1b$B$\"\x1b(B\r\n" + plain,
+		"content-type : multipart/related; type=text/html; broken; boundary=B; boundary=C\r\n",
+		"From a@b.test Fri Jan 8 2027\r\n" + plain,
+	} {
+		if files := extractFiles(t, "smtp", []protocol.Message{newBody(header + body)}); files[0] != "attachment a;b partial=false abc" {
+			t.Errorf("the files after %q are %q", header, files)
+		}
 	}
 }

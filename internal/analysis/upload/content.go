@@ -28,7 +28,9 @@ type content struct {
 	// digest and output are nil until the first byte.
 	digest hash.Hash
 	output io.Writer
-	// reordered holds, by offset, the writes beyond file.Size.
+	// nextOffset is the end of the highest write that has been appended.
+	nextOffset uint64
+	// reordered holds, by offset, the writes beyond nextOffset.
 	reordered map[uint64][]byte
 }
 
@@ -64,24 +66,42 @@ func (c *content) appendData(data []byte) {
 // writeAt restores the order of concurrent writes. A write that cannot be
 // ordered is appended, so that no byte is lost, and makes the file partial.
 func (c *content) writeAt(data []byte, offset uint64) {
-	size := uint64(c.file.Size)
-	if offset > size && c.reordered[offset] == nil && c.extractor.reorderedBytes < maxReorderedBytes {
+	switch {
+	case len(data) == 0:
+	case offset > c.nextOffset && c.reordered[offset] == nil:
 		if c.reordered == nil {
 			c.reordered = make(map[uint64][]byte)
 		}
 		c.reordered[offset] = bytes.Clone(data)
-		c.extractor.reorderedBytes += len(data) + reorderOverhead
-		return
+		if c.extractor.reorderedBytes += len(data) + reorderOverhead; c.extractor.reorderedBytes > maxReorderedBytes {
+			// The lowest hole will not be filled, as in a resumed upload.
+			c.appendLowest(maxReorderedBytes / 2)
+		}
+	default:
+		c.appendWrite(data, offset)
 	}
-	c.file.Partial = c.file.Partial || offset != size
+	for c.reordered[c.nextOffset] != nil {
+		c.appendReordered(c.nextOffset)
+	}
+}
+
+func (c *content) appendWrite(data []byte, offset uint64) {
+	c.file.Partial = c.file.Partial || offset != c.nextOffset
+	c.nextOffset = max(c.nextOffset, offset+uint64(len(data)))
 	c.appendData(data)
-	for c.reordered[uint64(c.file.Size)] != nil {
-		c.appendReordered(uint64(c.file.Size))
+}
+
+// appendLowest appends waiting writes in order, until those of all files have at most remainingBytes.
+func (c *content) appendLowest(remainingBytes int) {
+	for _, offset := range slices.Sorted(maps.Keys(c.reordered)) {
+		if c.extractor.reorderedBytes > remainingBytes {
+			c.appendReordered(offset)
+		}
 	}
 }
 
 func (c *content) appendReordered(offset uint64) {
-	c.appendData(c.reordered[offset])
+	c.appendWrite(c.reordered[offset], offset)
 	c.extractor.reorderedBytes -= len(c.reordered[offset]) + reorderOverhead
 	delete(c.reordered, offset)
 }
@@ -92,9 +112,7 @@ func (c *content) finishUpload(isComplete bool) {
 		return
 	}
 	c.file.Partial = c.file.Partial || !isComplete || len(c.reordered) > 0 || c.gapCount != c.extractor.gapCount
-	for _, offset := range slices.Sorted(maps.Keys(c.reordered)) {
-		c.appendReordered(offset)
-	}
+	c.appendLowest(0)
 	if c.digest != nil {
 		c.file.Session, c.file.Time = c.extractor.session, c.extractor.recordTime
 		c.file.SHA256 = hex.EncodeToString(c.digest.Sum(nil))

@@ -3,9 +3,11 @@
 package upload
 
 import (
+	"encoding/json"
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"decoysplice/internal/capture/record"
@@ -60,7 +62,9 @@ type Extractor struct {
 	gapCount     int
 	// reorderedBytes is the memory of all writes that wait for an earlier offset.
 	reorderedBytes int
-	channels       map[uint32]decoder
+	// hasTerminal is that of the setup which directly precedes the start of a program.
+	hasTerminal bool
+	channels    map[uint32]decoder
 }
 
 // decoder follows the uploads of one channel.
@@ -73,7 +77,7 @@ type decoder interface {
 // IsCandidate reports whether entry may be part of an upload. Every session
 // that has a file has such a record.
 func IsCandidate(entry record.Record) bool {
-	if entry.Type != record.Input {
+	if entry = entry.UnwrapMessage(); entry.Type != record.Input {
 		return entry.Type == record.InputReference
 	}
 	input, _ := entry.DecodeMessage() // A malformed message is empty.
@@ -82,7 +86,7 @@ func IsCandidate(entry record.Record) bool {
 
 // AddRecord processes the session's next record, and does not retain its payload.
 func (e *Extractor) AddRecord(entry record.Record) {
-	if entry.Sequence > e.lastSequence+1 {
+	if entry = entry.UnwrapMessage(); entry.Sequence > e.lastSequence+1 {
 		e.gapCount++
 	}
 	e.session, e.recordTime, e.lastSequence = entry.Session, entry.Time.UTC(), entry.Sequence
@@ -98,6 +102,12 @@ func (e *Extractor) AddRecord(entry record.Record) {
 	if err != nil {
 		return
 	}
+	// The connect event may have expired.
+	if e.protocolName == "" && message.Kind == smtp.KindCommand {
+		if verb, _ := smtp.SplitCommand(message.Data); verb == "DATA" || verb == "BDAT" {
+			e.protocolName = smtp.Name
+		}
+	}
 	current := e.channels[message.Channel]
 	switch {
 	case current == nil && entry.Type == record.Input:
@@ -109,7 +119,7 @@ func (e *Extractor) AddRecord(entry record.Record) {
 	case entry.Type == record.Input:
 		current.addInput(message)
 	default:
-		if sftp, ok := current.(*sftpDecoder); ok {
+		if sftp, ok := current.(interface{ addOutput(protocol.Message) }); ok {
 			sftp.addOutput(message)
 		}
 	}
@@ -124,11 +134,13 @@ func (e *Extractor) openChannel(input protocol.Message) {
 	case e.protocolName != "ssh":
 		return
 	case input.Kind == shell.KindSubsystem:
-		opened = newSFTPDecoder(e)
-	case input.Kind == shell.KindExec && scpSinkCommand.MatchString(input.Command):
-		opened = newSCPDecoder(e, input.Command)
+		opened, e.hasTerminal = newSFTPDecoder(e), false
+	case input.Kind == shell.KindSetup:
+		var setup shell.Setup
+		e.hasTerminal = json.Unmarshal(input.Data, &setup) == nil && setup.Terminal != nil
+		return
 	case input.Kind == shell.KindExec || input.Kind == shell.KindShell:
-		opened = &stdinDecoder{extractor: e, command: input.Command}
+		opened, e.hasTerminal = e.newProgramDecoder(input.Command), false
 	default:
 		return
 	}
@@ -136,6 +148,16 @@ func (e *Extractor) openChannel(input protocol.Message) {
 		e.channels = make(map[uint32]decoder)
 	}
 	e.channels[input.Channel] = opened
+}
+
+func (e *Extractor) newProgramDecoder(command string) decoder {
+	if target, found := findSCPTarget(command); found {
+		return &scpDecoder{extractor: e, target: target}
+	}
+	if sftpServerCommand.MatchString(command) {
+		return &sftpStreamDecoder{sftpDecoder: newSFTPDecoder(e)}
+	}
+	return &stdinDecoder{extractor: e, command: command, isCanonical: e.hasTerminal && !strings.Contains(command, "stty")}
 }
 
 // Finish reports the files that are still open as partial.

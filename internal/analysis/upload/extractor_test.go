@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"decoysplice/internal/capture/record"
@@ -66,6 +67,10 @@ func newCommand(kind protocol.Kind, command string) protocol.Message {
 	return protocol.Message{Kind: kind, Flags: protocol.Submit, Command: command}
 }
 
+func newScriptLine(line string) protocol.Message {
+	return protocol.Message{Kind: shell.KindData, Flags: protocol.Submit | protocol.Script, Data: []byte(line), Command: strings.TrimSuffix(line, "\n")}
+}
+
 func newStdin(data string) protocol.Message {
 	return protocol.Message{Kind: shell.KindData, Flags: protocol.Stream | protocol.Opaque, Data: []byte(data)}
 }
@@ -119,6 +124,23 @@ var extractionCases = map[string]struct {
 		newCommand(shell.KindData, "cat <<'END' > c"), newCommand(shell.KindData, "one"), newCommand(shell.KindData, ""), newCommand(shell.KindData, "END"),
 		newCommand(shell.KindData, "cd; cat >>d"), newCommand(shell.KindData, "two"), newStdin("\x04"), newCommand(shell.KindData, "id"),
 	}, []string{"stdin c partial=false one\n\n", "stdin d partial=false two\n"}},
+	"script with a split line and no last line ending": {"ssh", []protocol.Message{
+		startShell, newScriptLine("cat > a <<-END\n"), newScriptLine("\tlong"), newScriptLine("END\n"), newScriptLine("\tEND\n"), newScriptLine("id\n"),
+		newScriptLine("cat > b\n"), newScriptLine("\x7fELF"), endOfFile,
+	}, []string{"stdin a partial=false longEND\n", "stdin b partial=false \x7fELF"}},
+	"unfinished typed line": {"ssh", []protocol.Message{
+		startShell, newCommand(shell.KindData, "cat > a"), newStdin("onx\x7fe\x04\x04id"),
+	}, []string{"stdin a partial=false one"}},
+	"standard input through a terminal": {"ssh", []protocol.Message{
+		{Kind: shell.KindSetup, Data: []byte(`{"terminal": {}}`)}, newCommand(shell.KindExec, "cat > a"), newStdin("one\rtwo\x04\x04ignored"), endOfFile,
+	}, []string{"stdin a partial=false one\ntwo"}},
+	"scp with quotes and spaces": {"ssh", []protocol.Message{
+		newCommand(shell.KindExec, `sh -c "scp  '-t' /tmp/a"`), newStdin("C0644 1 a\nx\x00"),
+	}, []string{"scp /tmp/a partial=false x"}},
+	"SFTP server as a command": {"ssh", []protocol.Message{
+		newCommand(shell.KindExec, "sudo /usr/lib/openssh/sftp-server"), newStdin(string(openFile.Data)), fileOpened,
+		newStdin(string(newSFTP(sftpWrite, "h", 0, "ab").Data) + string(closeFile.Data)),
+	}, []string{"sftp /tmp/a partial=false ab"}},
 	"mail": {"smtp", []protocol.Message{
 		smtp.NewCommand([]byte("DATA\r\n")), newBody("..a\r\n.\rb\r\nc.\r\n.\r\n"),
 		smtp.NewCommand([]byte("BDAT 3\r\n")), newBody(".\r\n"), smtp.NewCommand([]byte("BDAT 2 LAST\r\n")), newBody("de"),
@@ -133,6 +155,18 @@ func TestFilesAreExtractedAtAnySplit(t *testing.T) {
 				t.Fatalf("%s, seed %d: files are %q, expected %q", name, seed, actual, testCase.expected)
 			}
 		}
+	}
+}
+
+func TestResumedUploadKeepsItsOrder(t *testing.T) {
+	const writeSize = 128 << 10
+	messages, expected := []protocol.Message{startSFTP, openFile, fileOpened}, []byte("sftp /tmp/a partial=true ")
+	for index := range uint32(2 * maxReorderedBytes / writeSize) {
+		data := bytes.Repeat([]byte{byte(index)}, writeSize)
+		messages, expected = append(messages, newSFTP(sftpWrite, "h", (1+index)*writeSize, string(data))), append(expected, data...)
+	}
+	if !slices.Equal(extractFiles(t, "ssh", append(messages, closeFile)), []string{string(expected)}) {
+		t.Error("the file differs from the bytes that were sent")
 	}
 }
 

@@ -5,13 +5,14 @@ import (
 	"path"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
 
 var (
-	scpSinkCommand = regexp.MustCompile(`(?:^|[\s;&/])scp(?: -\w+)* -\w*t\w*(?: -[\w-]+)* +(.*)`)
+	scpSinkCommand = regexp.MustCompile(`(?:^|[\s;&|(/])scp(?:\s+-\w+)*\s+-\w*t\w*(?:\s+-[\w-]+)*\s+(.*)`)
 	scpFileHeader  = regexp.MustCompile(`^C[0-7]{4} (\d{1,18}) (.*)`)
 )
 
@@ -25,8 +26,16 @@ type scpDecoder struct {
 	remainingBytes int64
 }
 
-func newSCPDecoder(extractor *Extractor, command string) *scpDecoder {
-	return &scpDecoder{extractor: extractor, target: scpSinkCommand.FindStringSubmatch(command)[1]}
+// quoteRemover turns the words of a command, and of a shell that it starts, into plain text.
+var quoteRemover = strings.NewReplacer(`'`, "", `"`, "", `\`, "")
+
+// findSCPTarget reports whether command receives files by scp, and where it stores them.
+func findSCPTarget(command string) (target string, found bool) {
+	match := scpSinkCommand.FindStringSubmatch(quoteRemover.Replace(command))
+	if match == nil {
+		return "", false
+	}
+	return match[1], true
 }
 
 func (d *scpDecoder) addInput(input protocol.Message) {

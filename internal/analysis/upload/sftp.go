@@ -2,6 +2,7 @@ package upload
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 
 	"decoysplice/internal/protocol"
@@ -61,5 +62,32 @@ func (d *sftpDecoder) addOutput(output protocol.Message) {
 func (d *sftpDecoder) interrupt() {
 	for _, handle := range slices.Sorted(maps.Keys(d.filesByHandle)) {
 		d.filesByHandle[handle].finishUpload(false)
+	}
+}
+
+// sftpServerCommand matches the commands with which clients start SFTP without the subsystem.
+var sftpServerCommand = regexp.MustCompile(`(?:^|[;&|]|(?:sudo|exec|-c|then)\s)\s*['"]?[\w./-]*(?:sftp-server|internal-sftp)\b`)
+
+// sftpStreamDecoder is an sftpDecoder for a channel whose messages are not whole packets.
+type sftpStreamDecoder struct {
+	*sftpDecoder
+	framer shell.SFTPFramer
+	err    error
+}
+
+func (d *sftpStreamDecoder) addInput(input protocol.Message) {
+	for data := input.Data; len(data) > 0 && input.Kind == shell.KindData && d.err == nil; {
+		var packet []byte
+		if packet, data, d.err = d.framer.CutPacket(data); packet != nil {
+			d.sftpDecoder.addInput(protocol.Message{Data: packet})
+		}
+	}
+}
+
+// addOutput only names files. It frames each message by itself, because long ones may be omitted.
+func (d *sftpStreamDecoder) addOutput(output protocol.Message) {
+	var framer shell.SFTPFramer
+	for packet, rest, _ := framer.CutPacket(output.Data); packet != nil; packet, rest, _ = framer.CutPacket(rest) {
+		d.sftpDecoder.addOutput(protocol.Message{Data: packet})
 	}
 }

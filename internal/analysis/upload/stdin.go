@@ -9,7 +9,7 @@ import (
 	"decoysplice/internal/protocol/shell"
 )
 
-const interruptKey, endOfFileKey = "\x03", "\x04"
+const interruptKey, endOfFileKey = 0x03, 0x04
 
 var (
 	// destinationPath finds the file to which a command writes its standard input.
@@ -33,6 +33,13 @@ type stdinDecoder struct {
 	// isTyped is true if current is made of lines. They end at delimiter, unless it is empty.
 	isTyped   bool
 	delimiter string
+	// stripsTabs is true for the operator <<-.
+	stripsTabs, isInsideLine bool
+	// isCanonical is true if a terminal interprets the standard input of command.
+	isCanonical bool
+	// editor has the unfinished line of a terminal, of which flushedSize bytes are in current.
+	editor      shell.LineEditor
+	flushedSize int
 }
 
 func (d *stdinDecoder) addInput(input protocol.Message) {
@@ -48,23 +55,74 @@ func (d *stdinDecoder) addInput(input protocol.Message) {
 		if isTypedUpload(input.Command) {
 			d.current, d.isTyped = d.openFile(input.Command), true
 			d.delimiter = findWord(heredocDelimiter, input.Command, "")
+			d.stripsTabs = strings.HasPrefix(heredocDelimiter.FindString(input.Command), "<<-")
 		}
 	case d.command != "" && input.Has(protocol.Opaque):
 		if d.current == nil {
 			d.current = d.openFile(d.command)
 		}
-		d.current.appendData(input.Data)
+		d.addProgramInput(input.Data)
+	}
+}
+
+func (d *stdinDecoder) addProgramInput(data []byte) {
+	if !d.isCanonical {
+		d.current.appendData(data)
+		return
+	}
+	for hasKey := true; hasKey; {
+		var text []byte
+		text, data, hasKey = bytes.Cut(data, []byte{endOfFileKey})
+		if d.appendText(bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))); hasKey && !d.isInsideLine {
+			d.finishFile(true)
+			d.command = ""
+			return
+		}
+		d.isInsideLine = d.isInsideLine && !hasKey
 	}
 }
 
 func (d *stdinDecoder) addTypedInput(input protocol.Message) {
 	switch {
-	case input.Has(protocol.Submit) && d.delimiter != "" && input.Command == d.delimiter:
-		d.finishFile(true)
+	case input.Has(protocol.Submit) && len(input.Data) > 0 && string(bytes.TrimSuffix(input.Data, []byte("\n"))) == input.Command: // not an edited line
+		d.addLine(input.Data)
 	case input.Has(protocol.Submit):
-		d.current.appendData([]byte(input.Command + "\n"))
-	case bytes.ContainsAny(input.Data, interruptKey+endOfFileKey):
-		d.finishFile(bytes.ContainsAny(input.Data, endOfFileKey))
+		d.addLine([]byte(input.Command[min(d.flushedSize, len(input.Command)):] + "\n"))
+		d.editor, d.flushedSize = shell.LineEditor{}, 0
+	default:
+		for index := 0; index < len(input.Data) && d.isTyped; index++ {
+			d.addKey(input.Data[index])
+		}
+	}
+}
+
+// addLine also takes a part of a long line, and a last line without a line ending.
+func (d *stdinDecoder) addLine(line []byte) {
+	if d.stripsTabs && !d.isInsideLine {
+		line = bytes.TrimLeft(line, "\t")
+	}
+	if d.delimiter != "" && !d.isInsideLine && string(bytes.TrimSuffix(line, []byte("\n"))) == d.delimiter {
+		d.finishFile(true)
+		return
+	}
+	d.appendText(line)
+}
+
+func (d *stdinDecoder) addKey(key byte) {
+	switch {
+	case key == endOfFileKey && len(d.editor.Line) > d.flushedSize:
+		d.appendText(d.editor.Line[d.flushedSize:])
+		d.flushedSize = len(d.editor.Line)
+	case key == endOfFileKey || key == interruptKey:
+		d.finishFile(key == endOfFileKey)
+	default:
+		d.editor.Feed(key)
+	}
+}
+
+func (d *stdinDecoder) appendText(text []byte) {
+	if d.current.appendData(text); len(text) > 0 {
+		d.isInsideLine = text[len(text)-1] != '\n'
 	}
 }
 
@@ -74,7 +132,7 @@ func (d *stdinDecoder) openFile(command string) *content {
 
 func (d *stdinDecoder) finishFile(isComplete bool) {
 	d.current.finishUpload(isComplete)
-	d.current, d.isTyped = nil, false
+	*d = stdinDecoder{extractor: d.extractor, command: d.command}
 }
 
 func (d *stdinDecoder) interrupt() { d.finishFile(false) }

@@ -15,6 +15,9 @@ import (
 func (s Session) ReadAgentEvents(ctx context.Context, visit func(record.Record, event.Event) error) error {
 	return s.Log.Read(ctx, record.Filter{Sessions: []record.SessionID{s.ID}, BySubject: true, Types: []record.Type{record.Event}}, func(entry reader.Entry) error {
 		details, _ := entry.DecodeEvent() // An agent logs only valid events.
+		if s.IsDiscarded != nil && s.IsDiscarded(details, entry.Time) {
+			return nil
+		}
 		return visit(entry.Record, details)
 	})
 }

@@ -52,9 +52,11 @@ func DescribeEvent(details event.Event) string {
 		return fmt.Sprintf("moved from %s to %s", details.From, details.To)
 	case event.ProxyLoss:
 		return fmt.Sprintf("the sessions that %s had before %s have ended", details.Proxy, details.Before.UTC().Format(time.DateTime))
+	case event.Discard:
+		return "discarded full decoy " + details.Decoy
 	case event.Splice:
 		return "packet splice started"
-	case event.Secret, event.Plaintext, event.Command:
+	case event.Secret, event.Plaintext, event.Command, event.Message:
 		return ""
 	default:
 		return fmt.Sprintf("%s %+v", details.EventName(), details)

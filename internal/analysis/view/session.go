@@ -7,9 +7,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol/event"
 )
 
 // Session refers to one session of a log.
@@ -19,17 +21,28 @@ type Session struct {
 	Protocol string
 	// IsAbridged shortens long data in the timeline, and a long recording. Each omission is marked.
 	IsAbridged bool
+	// LastSequence, unless zero, is that of a record which the log is known to have had.
+	LastSequence uint64
+	// IsDiscarded, unless nil, selects the agents' events that are omitted.
+	IsDiscarded func(event.Event, time.Time) bool
 }
 
-// ReadRecords calls visit for each record of the session, in order.
+// ErrNoRecord reports a session whose records have all expired or been lost.
+var ErrNoRecord = errors.New("the capture log has no record")
+
+// ReadRecords calls visit for each record of the session, in order. If the last ones are
+// missing, a final entry without a type counts them.
 func (s Session) ReadRecords(ctx context.Context, visit func(reader.Entry) error) error {
-	found := false
+	var last *record.Record
 	err := s.Log.Read(ctx, record.Filter{Sessions: []record.SessionID{s.ID}}, func(entry reader.Entry) error {
-		found = true
+		last = &entry.Record
 		return visit(entry)
 	})
-	if !found {
-		return errors.Join(fmt.Errorf("the capture log has no record of session %s", s.ID), err)
+	if last == nil {
+		return errors.Join(fmt.Errorf("%w of session %s", ErrNoRecord, s.ID), err)
+	}
+	if err == nil && last.Sequence < s.LastSequence {
+		return visit(reader.Entry{Record: record.Record{Session: s.ID, Sequence: s.LastSequence + 1, Time: last.Time}, MissingCount: s.LastSequence - last.Sequence})
 	}
 	return err
 }
@@ -43,6 +56,8 @@ type Entry struct {
 	Unparsed []byte
 	// IsRewritten marks an input whose bytes, as the attacker sent them, were Unparsed.
 	IsRewritten bool
+	// CiphertextSize counts the bytes after a packet splice whose plaintext the log lacks.
+	CiphertextSize int
 }
 
 // ReadEntries is ReadRecords with the bytes that only wire records hold.
@@ -59,10 +74,12 @@ func (s Session) ReadEntries(ctx context.Context, visit func(Entry) error) error
 	if s.isSSH() {
 		finder = newSSHFinder(visitPiece)
 	}
+	var splice spliceFilter
 	err := s.ReadRecords(ctx, func(stored reader.Entry) error {
 		entry := Entry{Entry: stored}
 		piece.Time = stored.Time
 		if addUnparsed(finder, &entry); visitErr == nil {
+			entry.Record = splice.filterRecord(entry.Record)
 			visitErr = visit(entry)
 		}
 		return visitErr
@@ -70,11 +87,17 @@ func (s Session) ReadEntries(ctx context.Context, visit func(Entry) error) error
 	if visitErr != nil {
 		return err
 	}
+	if splice.hiddenBytes > 0 {
+		err = cmp.Or(visit(Entry{Entry: piece.Entry, CiphertextSize: splice.hiddenBytes}), err)
+	}
 	return cmp.Or(visitPiece(finder.takeRest()), err)
 }
 
-// DescribeGap is empty unless records are missing before the entry.
+// DescribeGap is empty unless records or plaintext are missing before the entry.
 func (e Entry) DescribeGap() string {
+	if e.CiphertextSize > 0 {
+		return fmt.Sprintf("%d encrypted bytes after the packet splice are not shown", e.CiphertextSize)
+	}
 	if e.MissingCount == 0 {
 		return ""
 	}

@@ -66,7 +66,6 @@ type timeline struct {
 	keys map[uint32][]byte
 	// isEncrypted is true once TLS has begun, which makes raw messages unreadable.
 	isEncrypted bool
-	isSpliced   bool
 	// downloadedBytes counts the opaque output since the last item.
 	downloadedBytes int
 	downloadTime    time.Time
@@ -152,7 +151,6 @@ func (t *timeline) addEntry(entry Entry) {
 	switch message, err := entry.DecodeMessage(); {
 	case err != nil:
 		t.addItem(newItem(entry.Time, KindGap, err.Error()))
-	case t.isSpliced && t.isEncrypted:
 	case entry.Type == record.Input:
 		t.addInput(message)
 	case message.Has(protocol.Opaque):
@@ -215,8 +213,6 @@ func (t *timeline) addEvent(entry record.Record) {
 		item.Login = &details
 	case event.Secret:
 		t.isEncrypted = true
-	case event.Splice:
-		t.isSpliced = true
 	case event.Command:
 		if t.isEncrypted {
 			item = newItem(entry.Time, dissect.KindInput, details.Text)

@@ -191,3 +191,15 @@ func TestObjectInAnOfflineStorageClassHidesNoOther(t *testing.T) {
 	eraseDisks(cluster.Nodes...)
 	cluster.Nodes[0].WaitForCatchUp()
 }
+
+func TestLongerRetentionAdoptsTheSegmentsThatWereLeftOut(t *testing.T) {
+	bucket, cluster := capturetest.StartBucket(t, nil), startCluster(t, fastRepair, "a", "b")
+	attacker := openSession(cluster.NewWriter("proxy"))
+	attacker.writeExchanges(t, 5)
+	uploadSegments(t, bucket, 0, cluster.Nodes...)
+	setStorage(config.Storage{Archive: &bucket.Settings, Retention: time.Nanosecond}, cluster.Nodes...)
+	eraseDisks(cluster.Nodes...)
+	cluster.Nodes[0].WaitForCatchUp()
+	setStorage(config.Storage{Archive: &bucket.Settings, Retention: time.Hour}, cluster.Nodes...)
+	attacker.waitForTwoCopies(t, cluster.NewReader())
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/capture/capturetest"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/transport"
@@ -84,4 +85,17 @@ func TestLargeSetIsRequestedInPages(t *testing.T) {
 		}
 		testenv.RequireNoError(t, conn.SendJSON(transport.Status{Held: request.Batches}))
 	}
+}
+
+func TestRemovalOfTheRepairLimitNeedsNoRestart(t *testing.T) {
+	t.Parallel()
+	cluster := capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b"}, MaintenanceInterval: fastRepair, RepairMiBPerSecond: 1, OnDisk: true})
+	attacker := openSession(cluster.NewWriter("proxy"))
+	for range 70 { // At the limit, the repair would exceed the timeout below.
+		attacker.requireDurable(t, attacker.appendRecord(1<<20))
+	}
+	cluster.Nodes[0].RepairMiBPerSecond = 0
+	added := cluster.AddNode("c")
+	cluster.Nodes[1].Stop()
+	testenv.WaitUntil(t, "the repair is complete", func() bool { return countBatches(added) == countBatches(cluster.Nodes[0]) })
 }

@@ -24,6 +24,9 @@ func (n *Node) RegisterMetrics(m *monitor.Monitor) {
 		if err := errors.Join(n.store.CheckVolume(), transport.NewLossError(n.auditor.countLost())); err != nil {
 			return err
 		}
+		if err := n.storageErr.Load(); err != nil && n.storage.Load() == nil {
+			return fmt.Errorf("the node has no valid storage settings: %w", *err)
+		}
 		if status := n.getStatus(); !status.CaughtUp {
 			return fmt.Errorf("the node is %s: %s", status.DescribeState(), n.describeCatchUp())
 		}

@@ -56,6 +56,10 @@ type Node struct {
 	storage             atomic.Pointer[storageSettings]
 	adopted             atomic.Pointer[assignment]
 	storageFailureCount atomic.Uint64
+	// storageErr is the last error of SetStorage.
+	storageErr atomic.Pointer[error]
+	// limits is the node's own entry in the latest list.
+	limits atomic.Pointer[config.Capture]
 	// failedAdoption holds the settings of the last adoption if that has failed.
 	failedAdoption atomic.Pointer[storageSettings]
 	// These hold a token while a pass is due before its interval ends.
@@ -107,12 +111,17 @@ func Open(options Options) (*Node, error) {
 	}
 	n.auditor.manifest.Expected.AddSet(opened.GetInventory())
 	n.auditor.requestAudit()
+	n.limits.Store(&options.Self)
 	n.SetNodes(options.Nodes)
 	return n, nil
 }
 
-// SetNodes replaces the list of all capture nodes.
+// SetNodes replaces the list of all capture nodes, and the node's own limits.
 func (n *Node) SetNodes(nodes []config.Capture) {
+	if self, err := config.Find(nodes, n.options.Self.Name); err == nil {
+		n.limits.Store(&self)
+		n.store.SetSlowdownFreeBytes(int64(self.SlowdownFreeMiB) << 20)
+	}
 	ring := replica.NewRing(nodes)
 	isRemoved := func(previous config.Node) bool {
 		return !slices.ContainsFunc(ring, func(listed config.Node) bool { return listed.Name == previous.Name })
@@ -192,10 +201,11 @@ func awaitWakeup(ctx context.Context, requests <-chan struct{}, timeout time.Dur
 }
 
 // newThrottle returns a function that blocks to keep the bytes that it is
-// told about within mibPerSecond.
-func newThrottle(ctx context.Context, mibPerSecond uint32) func(byteCount int) error {
-	limiter := rate.NewLimiter(rate.Limit(int64(mibPerSecond)<<20), throttleBurst)
+// told about within the current result of getMiBPerSecond.
+func newThrottle(ctx context.Context, getMiBPerSecond func() uint32) func(byteCount int) error {
+	limiter := rate.NewLimiter(rate.Inf, throttleBurst)
 	return func(byteCount int) error {
+		limiter.SetLimit(rate.Limit(int64(getMiBPerSecond()) << 20))
 		for ; byteCount > 0; byteCount -= throttleBurst {
 			if err := limiter.WaitN(ctx, min(byteCount, throttleBurst)); err != nil {
 				return err

@@ -87,7 +87,7 @@ func (n *Node) copyBatches(ctx context.Context, target config.Node, batches reco
 		}
 		return err
 	}
-	throttle := newThrottle(ctx, cmp.Or(n.options.Self.RepairMiBPerSecond, math.MaxUint32))
+	throttle := newThrottle(ctx, func() uint32 { return cmp.Or(n.limits.Load().RepairMiBPerSecond, math.MaxUint32) })
 	window, roundBytes, roundStart := newCopyWindow(), 0, time.Now()
 	err = n.store.Scan(ctx, segment.Query{Include: batches}, segment.Visitor{VisitEntry: func(entry segment.Entry) error {
 		if sentCount > 0 && time.Now().After(deadline) {

@@ -12,7 +12,7 @@ import (
 const probeIntervalCount = 5
 
 func (n *Node) newScrubThrottle(ctx context.Context) func(byteCount int) error {
-	return newThrottle(ctx, cmp.Or(n.options.Self.ScrubMiBPerSecond, defaultScrubMiBPerSecond))
+	return newThrottle(ctx, func() uint32 { return cmp.Or(n.limits.Load().ScrubMiBPerSecond, defaultScrubMiBPerSecond) })
 }
 
 func (n *Node) scrubPeriodically(ctx context.Context) {

@@ -38,6 +38,13 @@ type assignment struct {
 	archive      config.Archive
 	peers        []config.Node
 	removalCount uint64
+	// retention is the age from which segments were left out, or 0.
+	retention time.Duration
+}
+
+func (a *assignment) coversSettings(settings *storageSettings) bool {
+	retention := settings.policy.Retention
+	return a != nil && a.archive == settings.archive && (a.retention == 0 || retention > 0 && retention <= a.retention)
 }
 
 // SetStorage replaces the storage settings. On an error the previous ones remain.
@@ -49,6 +56,7 @@ func (n *Node) SetStorage(storage config.Storage) error {
 	if storage.Archive != nil {
 		bucket, err := archive.Open(*storage.Archive)
 		if err != nil {
+			n.storageErr.Store(&err)
 			return err
 		}
 		next.archive, next.policy.Archive, next.policy.LocalRetention = *storage.Archive, bucket, storage.Archive.LocalRetention
@@ -66,7 +74,7 @@ func (n *Node) maintainPeriodically(ctx context.Context) {
 		if settings == nil {
 			continue
 		}
-		if err := n.store.Maintain(ctx, newThrottle(ctx, settings.mibPerSecond)); err != nil && ctx.Err() == nil {
+		if err := n.store.Maintain(ctx, newThrottle(ctx, func() uint32 { return settings.mibPerSecond })); err != nil && ctx.Err() == nil {
 			n.storageFailureCount.Add(1)
 			warnings.Do(func() { slog.Error("sealed segments cannot be maintained", "error", err) })
 		}
@@ -89,7 +97,7 @@ func (n *Node) warnAboutSpace(ctx context.Context) {
 func (n *Node) hasAdoptedArchive() bool {
 	settings, adopted := n.storage.Load(), n.adopted.Load()
 	return settings == nil || settings.policy.Archive == nil ||
-		adopted != nil && adopted.archive == settings.archive && slices.Equal(adopted.peers, n.listPeers())
+		adopted.coversSettings(settings) && slices.Equal(adopted.peers, n.listPeers())
 }
 
 // awaitAdoption returns an error if a scan may omit archived segments that no other node serves.
@@ -98,7 +106,7 @@ func (n *Node) awaitAdoption(ctx context.Context) error {
 	defer cancel()
 	for !n.hasAdoptedArchive() {
 		// Only the removal of a node leaves a directory without an owner.
-		if adopted := n.adopted.Load(); adopted != nil && adopted.archive == n.storage.Load().archive && adopted.removalCount == n.removalCount.Load() {
+		if adopted := n.adopted.Load(); adopted.coversSettings(n.storage.Load()) && adopted.removalCount == n.removalCount.Load() {
 			return nil
 		}
 		if n.failedAdoption.Load() == n.storage.Load() || !sleep.For(ctx, adoptionPollInterval) {
@@ -115,7 +123,7 @@ func (n *Node) adoptArchivePeriodically(ctx context.Context) {
 		if settings == nil || settings.policy.Archive == nil || n.hasAdoptedArchive() {
 			continue
 		}
-		current := &assignment{archive: settings.archive, removalCount: n.removalCount.Load(), peers: n.listPeers()}
+		current := &assignment{archive: settings.archive, retention: settings.policy.Retention, removalCount: n.removalCount.Load(), peers: n.listPeers()}
 		err := n.store.AdoptArchived(ctx, settings.policy, func(directory string) bool {
 			return selectOwner(directory, append(slices.Clone(current.peers), n.options.Self.Node)) == n.options.Self.Name
 		})

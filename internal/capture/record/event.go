@@ -27,6 +27,8 @@ var eventDecoders = map[string]func([]byte) (event.Event, error){
 	event.Divergence{}.EventName():    decodeEventAs[event.Divergence],
 	event.Splice{}.EventName():        decodeEventAs[event.Splice],
 	event.Command{}.EventName():       decodeEventAs[event.Command],
+	event.Message{}.EventName():       decodeEventAs[event.Message],
+	event.Discard{}.EventName():       decodeEventAs[event.Discard],
 	event.Plaintext{}.EventName():     decodeEventAs[event.Plaintext],
 	event.ProxyLoss{}.EventName():     decodeEventAs[event.ProxyLoss],
 	event.Migration{}.EventName():     decodeEventAs[event.Migration],
@@ -94,4 +96,20 @@ func (r Record) FindSubject() (SessionID, bool) {
 	text, _, _ := bytes.Cut(rest, []byte(`"`))
 	id, err := Parse(string(text))
 	return id, err == nil
+}
+
+// UnwrapMessage returns the Input or Output in an event.Message, and any other record unchanged.
+func (r Record) UnwrapMessage() Record {
+	if r.Type != Event {
+		return r
+	}
+	if name, _ := r.SplitEvent(); name == (event.Message{}).EventName() {
+		details, _ := r.DecodeEvent() // A malformed event stays an event.
+		if message, ok := details.(event.Message); ok {
+			if r.Type, r.Payload = Input, message.Payload; message.IsOutput {
+				r.Type = Output
+			}
+		}
+	}
+	return r
 }

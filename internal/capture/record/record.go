@@ -47,6 +47,11 @@ func GetFirstSessionID(startTime time.Time) (id SessionID) {
 	return id
 }
 
+// GetStartTime returns the time at which id was created.
+func (id SessionID) GetStartTime() time.Time {
+	return time.UnixMilli(int64(binary.BigEndian.Uint64(id[:]) >> 16)).UTC()
+}
+
 // Parse is the inverse of SessionID.String.
 func Parse(text string) (SessionID, error) {
 	decoded, err := hex.DecodeString(text)

@@ -57,13 +57,16 @@ func (s *Store) CheckWritable(lane record.Lane) error {
 // GetPressure returns 0 while space is ample, rising to 255 when the bulk lane stops.
 func (s *Store) GetPressure() uint8 { return s.space.Load().pressure }
 
+// SetSlowdownFreeBytes replaces Options.SlowdownFreeBytes.
+func (s *Store) SetSlowdownFreeBytes(byteCount int64) { s.slowdownFreeBytes.Store(byteCount) }
+
 func (s *Store) measureSpace() error {
 	free, total, err := s.options.Volume.GetSpace()
 	if err != nil {
 		return err
 	}
 	reserve := min(total/100, maxReserveBytes)
-	slowdown := cmp.Or(s.options.SlowdownFreeBytes, min(total/5, maxDefaultSlowdownBytes))
+	slowdown := cmp.Or(s.slowdownFreeBytes.Load(), min(total/5, maxDefaultSlowdownBytes))
 	fraction := float64(slowdown-free) / float64(max(slowdown-2*reserve, 1))
 	s.space.Store(&space{freeBytes: free, totalBytes: total, reserveBytes: reserve, pressure: uint8(math.MaxUint8 * min(max(fraction, 0), 1))})
 	return nil

@@ -220,6 +220,11 @@ func (s *Store) adoptSegment(ctx context.Context, policy Policy, directory strin
 	if err := writeFile(s.options.Volume, id.IndexFileName(), index.Encode()); err != nil {
 		return err
 	}
+	s.mutex.Lock()
+	if batches := index.CollectBatches(); !batches.Intersect(s.expired).IsEmpty() { // The retention has grown.
+		s.expired = s.expired.Subtract(batches)
+	}
+	s.mutex.Unlock()
 	s.addSealedSegment(&storedSegment{id: id, archiveDirectory: directory, uploaded: true}, index)
 	return nil
 }

@@ -33,14 +33,15 @@ type Options struct {
 
 // Store is a node's collection of segments. It is safe for concurrent use.
 type Store struct {
-	clock     retentionClock
-	options   Options
-	files     segment.Source
-	policy    atomic.Pointer[Policy]
-	appenders [record.LaneCount]*appender
-	space     atomic.Pointer[space]
-	retiring  atomic.Bool
-	probe     volumeProbe
+	clock             retentionClock
+	options           Options
+	files             segment.Source
+	policy            atomic.Pointer[Policy]
+	appenders         [record.LaneCount]*appender
+	space             atomic.Pointer[space]
+	retiring          atomic.Bool
+	slowdownFreeBytes atomic.Int64
+	probe             volumeProbe
 	// checkedCount is the position of CheckSegments in the local segments.
 	checkedCount int
 	cancel       context.CancelFunc
@@ -122,6 +123,7 @@ type Status struct {
 func Open(options Options) (*Store, error) {
 	s := &Store{options: options, files: segment.NewDirectorySource(options.Volume)}
 	s.SetPolicy(Policy{})
+	s.SetSlowdownFreeBytes(options.SlowdownFreeBytes)
 	var expiryErr error
 	s.expired, expiryErr = loadExpired(options.Volume)
 	if err := errors.Join(removeTemporaryFiles(options.Volume), s.recoverSegments(), expiryErr, s.loadRetirement(), s.measureSpace()); err != nil {

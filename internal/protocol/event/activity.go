@@ -58,3 +58,12 @@ type ActivityLoss struct {
 
 // MaxFileSize is the size of the largest file whose content is recorded.
 const MaxFileSize = 16 << 20
+
+// Discard reports that a handoff has committed to another full machine than Decoy, which has
+// received the same inputs. What Decoy reports about them is a duplicate.
+type Discard struct {
+	Decoy string `json:"decoy"`
+}
+
+// EventName implements Event.
+func (Discard) EventName() string { return "discard" }

@@ -21,6 +21,9 @@ func (m *Machine) promoteFollower(follower *leg, cause string, oldRole legRole) 
 			old.verifier = m.policy.NewVerifier()
 		}
 	}
+	if cause == event.CauseHandoff {
+		m.recordDiscards(follower)
+	}
 	follower.setRole(rolePrimary)
 	m.primary, m.tier, m.changed = follower, follower.tier, true
 	m.epoch++
@@ -34,6 +37,15 @@ func (m *Machine) promoteFollower(follower *leg, cause string, oldRole legRole) 
 	})
 	if cause != event.CauseVote {
 		m.failover = failoverState{promotionTime: m.now}
+	}
+}
+
+// recordDiscards tells readers to ignore the programs, files and egress of the competitors of winner.
+func (m *Machine) recordDiscards(winner *leg) {
+	for _, l := range m.legs {
+		if l.role == roleTarget && l.isOpen() && l.decoy != winner.decoy {
+			m.effects.Record(event.Discard{Decoy: l.decoy})
+		}
 	}
 }
 
