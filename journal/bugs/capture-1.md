@@ -7,4 +7,5 @@ Found by an independent tester (a model), as capture-1. With a volume that retur
 - **Cause:** Only a missing file or a bad block counted as damage, and nothing touched an idle disk.
 - **Fix:** Any file error removes the segment's batches from the inventory. Nodes open 256 segments a second and probe the volume every 5 s. A failed or hung disk fails readiness, and no census counts its copies; what it can still read remains a source for repair.
 - **Cost:** One small sync every 5 s. A short outage of a disk leaves third copies.
-- **Test:** `TestCopiesOnAFailedDiskAreReplicated`.
+- **Also:** one unreadable segment or manifest no longer prevents a start.
+- **Test:** `TestUnreadableFilesDoNotPreventAStart`, `TestCopiesOnAFailedDiskAreReplicated`.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"syscall"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
@@ -34,7 +35,7 @@ type manifestFile struct {
 // batches as released. Other nodes have manifests too, so a damaged file counts as empty.
 func LoadManifest(directory fs.FS) (Manifest, error) {
 	encoded, err := fs.ReadFile(directory, manifestFileName)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return Manifest{}, err
 	}
 	var file manifestFile

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"decoysplice/internal/capture/record"
@@ -182,7 +183,10 @@ func (s *Store) recoverSegment(id segment.ID) error {
 	index, err := segment.LoadIndex(s.options.Volume, id)
 	// After an interrupted eviction, the index describes the object.
 	if err != nil || index.EndTime.IsZero() || index.ArchiveDirectory != "" {
-		if index, err = s.buildIndex(id); err != nil {
+		if index, err = s.buildIndex(id); errors.Is(err, syscall.EIO) {
+			slog.Error("segment cannot be read until a scrub succeeds", "segment", id.FileName(), "error", err)
+			index = &segment.Index{}
+		} else if err != nil {
 			return err
 		}
 		stored.index = index

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"runtime"
 	"syscall"
@@ -152,5 +153,28 @@ func TestBulkIsRefusedBeforeKeystrokes(t *testing.T) {
 	}
 	if err := <-startAppend(t, target, record.Interactive, 1, 100); err != nil {
 		t.Errorf("interactive error is %v", err)
+	}
+}
+
+// unreadableFiles is a volume whose directory works, and whose existing files do not.
+type unreadableFiles struct{ store.Volume }
+
+func (v unreadableFiles) Stat(name string) (fs.FileInfo, error) { return fs.Stat(v.Volume, name) }
+
+func (v unreadableFiles) Open(name string) (fs.File, error) {
+	if _, err := v.Stat(name); err == nil && name != "." {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EIO}
+	}
+	return v.Volume.Open(name)
+}
+
+func TestUnreadableFilesDoNotPreventAStart(t *testing.T) {
+	volume := capturetest.NewVolume()
+	first := openStore(t, volume)
+	testenv.RequireNoError(t, errors.Join(<-startAppend(t, first, record.Bulk, 0, 100), first.SaveManifest(store.Manifest{})))
+	_, err := store.LoadManifest(unreadableFiles{volume})
+	testenv.RequireNoError(t, err)
+	if during, after := openStore(t, unreadableFiles{volume}).GetInventory().Len(), openStore(t, volume).GetInventory().Len(); during != 0 || after != 1 {
+		t.Errorf("the store has %d batches during the fault and %d after it, expected 0 and 1", during, after)
 	}
 }

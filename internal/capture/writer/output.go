@@ -19,6 +19,8 @@ const (
 	// outputChargeSize is how much output a stream logs between charges, so that
 	// an interactive stream takes no shared lock and does not wait.
 	outputChargeSize = 128 << 10
+	// Each input exempts the output of a small reply, which grows with the time since the last input.
+	minReplySize, maxReplySize, replySizePerSecond = 512, 16 << 10, 16 << 10
 	// excessIdleTimeout is how long an idle source keeps its share of the excess rate.
 	excessIdleTimeout      = time.Second
 	allowanceSweepInterval = time.Minute
@@ -68,6 +70,13 @@ func (s *Stream) chargeOutputLocked(byteCount int, now time.Time) {
 		s.outputResumeTime = s.writer.outputLimiter.chargeSource(s.source.address, s.unchargedOutputBytes, now)
 		s.unchargedOutputBytes = 0
 	}
+}
+
+// exemptReplyLocked keeps small replies from adding up to a charge, which would wait
+// behind the source's downloads.
+func (s *Stream) exemptReplyLocked(now time.Time) {
+	replySize := min(max(now.Sub(s.inputTime).Seconds()*replySizePerSecond, minReplySize), maxReplySize)
+	s.unchargedOutputBytes, s.inputTime = max(s.unchargedOutputBytes-int(replySize), 0), now
 }
 
 // WaitOutputCapacity is WaitCapacity before a read from the decoy. It also slows

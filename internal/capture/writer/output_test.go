@@ -5,6 +5,10 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 func TestExcessOutputIsSharedBySourceAndNotByStream(t *testing.T) {
@@ -40,5 +44,25 @@ func TestExcessOutputIsSharedBySourceAndNotByStream(t *testing.T) {
 	limiter.chargeSource(single, outputChargeSize, now.Add(24*time.Hour))
 	if len(limiter.allowances) != 1 {
 		t.Errorf("%d allowances remain after a day, expected 1", len(limiter.allowances))
+	}
+}
+
+func TestSmallRepliesOfAThrottledSourceDoNotWait(t *testing.T) {
+	w, address := New(Options{}), netip.MustParseAddrPort("192.0.2.1:4000")
+	defer w.Close()
+	w.outputLimiter.chargeSource(address.Addr(), outputAllowance, time.Now())
+	w.outputLimiter.allowances[address.Addr()].SetBurst(0)
+	stream := w.OpenStream(record.NewSessionID())
+	stream.AppendEvent(event.Connect{Source: address})
+	for _, hasInput := range []bool{true, false} {
+		for range 2 * outputChargeSize / 256 {
+			if hasInput {
+				stream.AppendMessage(protocol.Input, protocol.Message{Data: []byte("poll")})
+			}
+			stream.AppendMessage(protocol.Output, protocol.Message{Data: make([]byte, 256)})
+		}
+		if stream.outputResumeTime.IsZero() != hasInput {
+			t.Errorf("with input %t, the output resumes at %s", hasInput, stream.outputResumeTime)
+		}
 	}
 }

@@ -46,6 +46,7 @@ type Stream struct {
 
 	unchargedOutputBytes int
 	outputResumeTime     time.Time
+	inputTime            time.Time
 }
 
 type pendingBatch struct {
@@ -127,6 +128,9 @@ func (s *Stream) appendLocked(recordType record.Type, payload, suffix []byte) {
 	s.writer.throttle.addUsage(s.source, size, now)
 	if recordType == record.Output {
 		s.chargeOutputLocked(size, now)
+	}
+	if recordType == record.Input {
+		s.exemptReplyLocked(now)
 	}
 	entry := record.Record{Session: s.id, Sequence: s.lastSequence, Epoch: s.epoch, Time: now, Type: recordType, Payload: payload}
 	target := s.writer.lanes[s.selectLaneLocked(recordType, size, now)].appendRecord(s, entry, suffix)

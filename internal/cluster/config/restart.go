@@ -55,12 +55,6 @@ func (d *Deployment) ListPendingRestarts(previous *Deployment) (restarts []Pendi
 		earlier := findEarlier(previous.Agents, node)
 		addNames("socket", node.Socket != earlier.Socket && node.Address == earlier.Address, node.Name)
 	}
-	for _, node := range d.Captures {
-		earlier := findEarlier(previous.Captures, node)
-		addNames("repair_mib_per_second", node.RepairMiBPerSecond != earlier.RepairMiBPerSecond, node.Name)
-		addNames("scrub_mib_per_second", node.ScrubMiBPerSecond != earlier.ScrubMiBPerSecond, node.Name)
-		addNames("slowdown_free_mib", node.SlowdownFreeMiB != earlier.SlowdownFreeMiB, node.Name)
-	}
 	for _, node := range d.Controllers {
 		earlier := findEarlier(previous.Controllers, node)
 		addNames("address", node.Address != earlier.Address, node.Name)
