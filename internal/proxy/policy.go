@@ -79,11 +79,15 @@ func (p *policy) IsSubstituteError(output protocol.Message) bool {
 	return refusal.IsSubstituteError(p.binding.Protocol, output)
 }
 
-func (p *policy) GetEOFKind() protocol.Kind {
+func (p *policy) GetJobDuration(input protocol.Message) time.Duration {
+	return determinism.GetJobDuration(p.binding.Protocol, input)
+}
+
+func (p *policy) GetChannelKinds() session.ChannelKinds {
 	if p.binding.Protocol == "ssh" {
-		return shell.KindEOF
+		return session.ChannelKinds{Open: shell.KindSetup, EOF: shell.KindEOF, Close: shell.KindClose}
 	}
-	return protocol.KindNone
+	return session.ChannelKinds{}
 }
 
 func (p *policy) GetRoundTrip() time.Duration {

@@ -204,6 +204,7 @@ func (c *checker) checkStep(deadline time.Duration) {
 	if deadline <= c.now {
 		c.reportf(invariantTermination, "the deadline %s is not in the future", deadline)
 	}
+	c.observeVoteDeadlines()
 	c.checkOwnership(deadline)
 }
 

@@ -107,7 +107,9 @@ func (policy) BuildSubstitutes(refused []protocol.Message, _ protocol.Message) [
 
 func (policy) IsSubstituteError(protocol.Message) bool { return false }
 
-func (policy) GetEOFKind() protocol.Kind { return protocol.KindNone }
+func (policy) GetChannelKinds() session.ChannelKinds { return session.ChannelKinds{} }
+
+func (policy) GetJobDuration(protocol.Message) time.Duration { return 0 }
 
 func (policy) GetHoldExtension(string) time.Duration { return 0 }
 

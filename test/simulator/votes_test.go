@@ -15,7 +15,9 @@ import (
 type voteHistory struct {
 	channel  uint32
 	deadline time.Duration
-	winner   *leg // nil until the vote is decided
+	// noticeTime is that of the proxy's first step from the deadline on.
+	noticeTime time.Duration
+	winner     *leg // nil until the vote is decided
 	// mayHaveGiveaway is set by a fallback, and by a decision on the prefix of a
 	// streaming reply.
 	mayHaveGiveaway bool
@@ -35,6 +37,14 @@ func getSerialNumber(command string) string { return strings.Fields(command)[1] 
 func (c *checker) observeRiskyInput(input protocol.Message) {
 	if c.owner.tier == protocol.Cheap && strings.HasPrefix(input.Command, programRisky) {
 		c.votes[getSerialNumber(input.Command)] = &voteHistory{channel: input.Channel, deadline: c.now + voteTimeout}
+	}
+}
+
+func (c *checker) observeVoteDeadlines() {
+	for _, vote := range c.votes {
+		if vote.noticeTime == 0 && c.now >= vote.deadline {
+			vote.noticeTime = c.now
+		}
 	}
 }
 
@@ -60,12 +70,19 @@ func (c *checker) checkVote(details event.Vote) {
 	mayBeClean := func(l *leg) bool {
 		return l.tier == protocol.Cheap && !l.closed && l.history.successorSequence == 0 && !hasGiveaway(l)
 	}
+	// A proxy that has stalled across the deadline reads its sockets before it sends a giveaway.
+	const stallThreshold, readTimeout = 2 * time.Millisecond, 10 * time.Millisecond
+	c.observeVoteDeadlines()
+	readDeadline := vote.deadline
+	if vote.noticeTime > vote.deadline+stallThreshold && hasGiveaway(c.owner) {
+		readDeadline = vote.noticeTime + readTimeout
+	}
 	switch {
 	case vote.winner != nil && !vote.winner.ended:
 		c.reportf(invariantVote, "%q is decided twice", details.Command)
 	case !details.Fallback && hasGiveaway(winner):
 		c.reportf(invariantVote, "the winner has a giveaway: %+v", details)
-	case winner != c.owner && vote.winner == nil && winner.history.lastOutputs[vote.channel].time > vote.deadline:
+	case winner != c.owner && vote.winner == nil && winner.history.lastOutputs[vote.channel].time > readDeadline:
 		c.reportf(invariantVote, "a voter's reply wins after the deadline %s: %+v", vote.deadline, details)
 	case details.Fallback && winner != c.owner:
 		c.reportf(invariantVote, "the fallback is not the primary's reply: %+v", details)
@@ -78,9 +95,8 @@ func (c *checker) checkVote(details event.Vote) {
 	}
 	undelivered := winner.history.produced[vote.channel][0][len(c.delivered[vote.channel][0]):]
 	// A prefix may win only if the vote has waited for the end of its reply.
-	const streamTimeout = 10 * time.Millisecond
 	isStreaming := bytes.IndexByte(undelivered, endByte) < 0 && !winner.history.lastOutputs[vote.channel].isBoundary
-	if duration := c.now - (vote.deadline - voteTimeout); isStreaming && !details.Fallback && duration < streamTimeout {
+	if duration := c.now - (vote.deadline - voteTimeout); isStreaming && !details.Fallback && duration < voteTimeout {
 		c.reportf(invariantVote, "an unfinished reply won after %s: %+v", duration, details)
 	}
 	vote.winner, vote.mayHaveGiveaway = winner, details.Fallback || isStreaming

@@ -2,6 +2,7 @@ package determinism
 
 import (
 	"testing"
+	"time"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
@@ -45,7 +46,15 @@ func TestInterruptsAndUnknownProtocols(t *testing.T) {
 
 func TestHiddenVolatileValues(t *testing.T) {
 	checkCommands(t, "ssh", false, "printf '%(%s)T' -1 > /tmp/f", `printf "$format" -1 > /tmp/f`, "mktemp --suffix=.sh | tee /tmp/f", "ln -s $A$B /tmp/p",
-		"cp $A$B/uptime /tmp/u", "cat < $A > /tmp/u", `cp $'/pro\x63/uptime' /tmp/u`, "cd /pro?", "cd $A", "cat {/dev/null,/proc/uptime} > /tmp/u")
+		"cp $A$B/uptime /tmp/u", "cat < $A > /tmp/u", `cp $'/pro\x63/uptime' /tmp/u`, "cd /pro?", "sleep 4; echo a > /tmp/f; sleep 100", "cd $A", "cat {/dev/null,/proc/uptime} > /tmp/u")
 	checkCommands(t, "s7comm", false, "0001120411470200")
 	checkCommands(t, "s7comm", true, "0001120411470100", "0501")
+}
+
+func TestJobDurations(t *testing.T) {
+	for command, expected := range map[string]time.Duration{"sleep 1 &": time.Second, "sleep 1& sleep 2.5 >/dev/null 2>&1 & id": 2500 * time.Millisecond, "sleep 1 && id": 0} {
+		if actual := GetJobDuration("ssh", protocol.Message{Command: command}); actual != expected {
+			t.Errorf("GetJobDuration(%q) is %s, expected %s", command, actual, expected)
+		}
+	}
 }

@@ -12,7 +12,7 @@ import (
 var (
 	// pureReaders change nothing, and print what their arguments and input determine.
 	pureReaders = strings.Fields(`: [ arch base64 basename break cat clear continue cut dirname echo egrep exit factor false fgrep getent
-		grep groups head id logout md5sum nproc pwd seq sha1sum sha256sum sleep tail test tr true type uname wc which whoami`)
+		grep groups head id logout md5sum nproc pwd seq sha1sum sha256sum tail test tr true type uname wc which whoami`)
 	// volatileReaders change nothing, and print clocks, gauges or process tables.
 	volatileReaders = strings.Fields("df du free jobs last ls lsblk lscpu lspci netstat pgrep pidof printenv ps ss stat tty uptime w wait who")
 	// writers make the changes that their arguments and input determine.
@@ -49,11 +49,14 @@ func (e *lineEffects) inspectProgram(arguments []*syntax.Word) {
 	e.isVolatile = e.isVolatile || volatileForms.MatchString(unquoted)
 	e.hasUnknownSource = e.hasUnknownSource || hidesPath || name == "printf" && len(arguments) > 1 && hasExpansion(arguments[1].Parts)
 	switch {
+	case name == "sleep":
+		e.hasSlept, e.isUnbounded = true, e.isUnbounded || e.writesLate
 	case slices.Contains(pureReaders, name):
 	case slices.Contains(volatileReaders, name):
 		e.isVolatile = true
 	case slices.Contains(writers, name):
-		e.isWriter, e.writesFile = true, e.writesFile || !slices.Contains(shellWriters, name)
+		e.isWriter = true
+		e.addFileWrite(!slices.Contains(shellWriters, name))
 		e.isUnknown = e.isUnknown || strings.HasPrefix(unquoted, "printf -v") // It may set a hookVariable.
 	case restrictedCommands.MatchString(e.getSource(arguments[0], arguments[len(arguments)-1])):
 		e.isWriter, e.isVolatile = e.isWriter || name == "scp", e.isVolatile || name == "date"

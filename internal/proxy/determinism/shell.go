@@ -49,8 +49,10 @@ type lineEffects struct {
 	isUnknown, isVolatile, namesHook, isWriter bool
 	// writesFile excludes the writers that change only their own shell.
 	writesFile bool
-	// isUnbounded is set by a loop or a background job, whose progress no reply shows.
+	// isUnbounded is set by a loop, a background job or a write between two sleeps, whose progress no reply shows.
 	isUnbounded bool
+	// hasSlept and writesLate are set by a sleep, and by a write after it.
+	hasSlept, writesLate bool
 	// hasUnknownSource is set if the line may read a volatile value that it does not name.
 	hasUnknownSource bool
 }
@@ -84,6 +86,12 @@ func inspectSyntax(line string, node syntax.Node) lineEffects {
 	return effects
 }
 
+func (e *lineEffects) addFileWrite(isWrite bool) {
+	if isWrite {
+		e.isWriter, e.writesFile, e.writesLate = true, true, e.hasSlept
+	}
+}
+
 func (e *lineEffects) getSource(first, last syntax.Node) string {
 	return e.line[first.Pos().Offset():min(int(last.End().Offset()), len(e.line))]
 }
@@ -109,8 +117,7 @@ func (e *lineEffects) inspectNode(node syntax.Node) bool {
 		target := node.Word.Lit()
 		isDuplicate := node.Op == syntax.DplOut && (target == "1" || target == "2" || target == "-")
 		e.hasUnknownSource = e.hasUnknownSource || node.Op == syntax.RdrIn && hasExpansion(node.Word.Parts)
-		e.writesFile = e.writesFile || node.Op != syntax.RdrIn && node.Op != syntax.WordHdoc && target != "/dev/null" && !isDuplicate
-		e.isWriter = e.isWriter || e.writesFile
+		e.addFileWrite(node.Op != syntax.RdrIn && node.Op != syntax.WordHdoc && target != "/dev/null" && !isDuplicate)
 	case *syntax.Assign:
 		e.isWriter = true
 		e.isUnknown = e.isUnknown || node.Name == nil || hookVariable.MatchString(node.Name.Value) && !systemSearchPath.MatchString(e.getSource(node, node))

@@ -144,7 +144,7 @@ func (c *Copy) endScripts() (isDone bool) {
 			continue
 		}
 		if !c.hasEndedScripts {
-			m.sendToLeg(l, protocol.Message{Channel: p.number, Kind: m.policy.GetEOFKind(), Flags: protocol.Continue})
+			m.sendToLeg(l, protocol.Message{Channel: p.number, Kind: m.policy.GetChannelKinds().EOF, Flags: protocol.Continue})
 		}
 		isDone = isDone && l.ensureChannel(p.number).actual.endCount > 0
 	}

@@ -7,11 +7,12 @@ import "decoysplice/internal/protocol"
 const cheapFailureLimit = 2
 
 // escalateAfterCrashes keeps such an input from the other cheap hosts, whose sessions
-// it would end too, by moving it to a slot of its own. It reports whether the failover
-// must wait for that handoff.
+// it would end too, by moving it to a slot of its own. It does the same for a session
+// that no emulator reproduces. It reports whether the failover must wait for that handoff.
 func (m *Machine) escalateAfterCrashes() (isWaiting bool) {
 	startTime := m.failover.deadline - failoverTimeout
-	if m.tier == protocol.Full || m.failureCount+m.failover.lostCount < cheapFailureLimit || m.now >= startTime+m.options.UnsupportedTimeout {
+	hasEmulator := m.failureCount+m.failover.lostCount < cheapFailureLimit && m.isReproducible()
+	if m.tier == protocol.Full || hasEmulator || !m.isHandoffPossible() || m.now >= startTime+m.options.UnsupportedTimeout {
 		return false
 	}
 	target, hasTried := m.findRole(roleTarget), m.handoff.phase != phaseNone && m.handoff.holdStart >= startTime

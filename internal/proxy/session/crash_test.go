@@ -34,3 +34,10 @@ func TestFailoverContinuesIfNoFullMachineIsFree(t *testing.T) {
 	h.machine.HandleLegClosed(h.now, 2, errDecoyCrashed)
 	h.expectEffects("close 2", "abort no slot: crash", "open 3 full", "open 4 cheap")
 }
+
+func TestImpossibleHandoffIsNotRepeatedAfterCrashes(t *testing.T) {
+	h := crashTwoEmulators(t)
+	h.machine.HandleLegOpened(2, "decoy2")
+	h.machine.handoff.divergedDecoys = make([]string, fullDivergenceLimit)
+	h.expectEffects("abort divergence", "open 3 cheap", "close 2")
+}

@@ -105,44 +105,57 @@ func (m *Machine) deliverOutputs() {
 	if m.primary == nil || m.durableEpoch < m.epoch {
 		return
 	}
-	for _, c := range m.primary.channels {
-		for !c.actual.isEmpty() && m.undeliveredSize < sendWindow {
-			x := m.findOldestExchange(c.number)
-			if x == nil {
-				if len(m.exchanges) >= pipelineLimit+channelLimit {
-					m.beginClose("the decoy has output on too many channels")
-					return
-				}
-				x = &exchange{channel: c.number, unsolicited: true}
-				m.exchanges = append(m.exchanges, x)
-			}
-			output := c.actual.messages[0]
-			if output.Has(protocol.Persistent) && m.mustRejectWrite() {
-				m.beginClose("visit: no slot can get a further write: " + m.pinCause)
-				return
-			}
-			if output.Has(protocol.Persistent) && m.isBlockedByVisit() {
-				m.resolveVisitBlock()
-				break
-			}
-			if m.tier == protocol.Cheap {
-				m.inspectOutput(x, output)
-			}
-			if !m.admitOutput(output) {
-				break
-			}
-			if releaseTime := m.getReleaseTime(x, output); m.now < releaseTime {
-				m.scheduleWakeup(releaseTime)
-				break
-			}
-			if output.IsRefusal() && !m.admitRefusal(x) {
-				break
-			}
-			c.actual.dropMessages(1)
-			x.elected = x.elected && !c.actual.isEmpty()
-			m.deliverOutput(x, output)
+	// Channels take turns, or bulk output on one would starve the others.
+	channels := m.primary.channels
+	for blockedCount := 0; blockedCount < len(channels) && m.undeliveredSize < sendWindow && m.closeReason == ""; m.deliveryIndex++ {
+		m.deliveryIndex %= len(channels)
+		blockedCount++
+		if c := channels[m.deliveryIndex]; !c.actual.isEmpty() && m.deliverNextOutput(c) {
+			blockedCount = 0
 		}
 	}
+	if m.undeliveredSize < sendWindow {
+		m.deliveryIndex = 0
+	}
+}
+
+// deliverNextOutput delivers the oldest output of c, unless that has to wait.
+func (m *Machine) deliverNextOutput(c *channel) (isDelivered bool) {
+	x := m.findOldestExchange(c.number)
+	if x == nil {
+		if len(m.exchanges) >= pipelineLimit+channelLimit {
+			m.beginClose("the decoy has output on too many channels")
+			return false
+		}
+		x = &exchange{channel: c.number, unsolicited: true}
+		m.exchanges = append(m.exchanges, x)
+	}
+	output := c.actual.messages[0]
+	if output.Has(protocol.Persistent) && m.mustRejectWrite() {
+		m.beginClose("visit: no slot can get a further write: " + m.pinCause)
+		return false
+	}
+	if output.Has(protocol.Persistent) && m.isBlockedByVisit() {
+		m.resolveVisitBlock()
+		return false
+	}
+	if m.tier == protocol.Cheap {
+		m.inspectOutput(x, output)
+	}
+	if !m.admitOutput(output) {
+		return false
+	}
+	if releaseTime := m.getReleaseTime(x, output); m.now < releaseTime {
+		m.scheduleWakeup(releaseTime)
+		return false
+	}
+	if output.IsRefusal() && !m.admitRefusal(x) {
+		return false
+	}
+	c.actual.dropMessages(1)
+	x.elected = x.elected && !c.actual.isEmpty()
+	m.deliverOutput(x, output)
+	return true
 }
 
 func (x *exchange) isEcho(output protocol.Message) bool {
@@ -230,4 +243,5 @@ func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
 		index := slices.Index(m.exchanges, x)
 		m.exchanges = slices.Delete(m.exchanges, index, index+1)
 	}
+	m.observeChannelEnd(output)
 }

@@ -68,9 +68,8 @@ func (m *Machine) isStateDetermined() bool {
 	if !m.isSlotPrivate() || m.pinCause != "" {
 		return false
 	}
-	// An input that no reply has followed need not have run yet.
 	openCounts, writers := map[uint32]int{}, map[uint32]bool{}
-	return m.scanTranscript(0, m.repliedOffset, func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+	return m.scanTranscript(0, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
 		number := message.Channel
 		openCounts[number] = countOpenExchanges(openCounts[number], direction, message)
 		if openCounts[number] == 0 {
@@ -79,11 +78,13 @@ func (m *Machine) isStateDetermined() bool {
 		if direction == protocol.Output {
 			return true
 		}
-		if !m.policy.IsReadOnly(message) {
+		// An input that no reply has followed need not have run yet, but a script's line needs no reply.
+		isAnswered := offset < m.repliedOffset
+		if (isAnswered || message.Has(protocol.Continue)) && !m.policy.IsReadOnly(message) {
 			writers[number] = true
 		}
 		// The order of writes is unknown if their exchanges overlap.
-		return len(writers) <= 1 && m.policy.IsDeterministic(message)
+		return len(writers) <= 1 && (!isAnswered || m.policy.IsDeterministic(message))
 	})
 }
 
@@ -125,7 +126,7 @@ func (m *Machine) advanceFailover() {
 	m.scheduleWakeup(f.deadline)
 	mayOpen := m.isReproducible() && f.lostCount < failureLimit
 	switch hasReplacement := m.findRole(roleReplacement) != nil; {
-	case m.now >= f.deadline || !mayOpen && !hasReplacement:
+	case m.now >= f.deadline || !mayOpen && !hasReplacement && !m.escalateAfterCrashes():
 		m.beginClose(f.cause)
 	case !mayOpen, m.escalateAfterCrashes():
 	case hasReplacement:

@@ -30,7 +30,7 @@ type handoffState struct {
 // Escalate starts a handoff that no input has triggered.
 func (m *Machine) Escalate(now time.Duration, trigger *rules.Trigger) {
 	m.now = now
-	if m.handoff.phase == phaseFailed && m.closeReason == "" && !m.visit.isYielding {
+	if m.handoff.phase == phaseFailed && m.closeReason == "" {
 		m.effects.Record(event.HandoffBegin{Rule: trigger.Rule})
 		m.effects.Record(event.HandoffAbort{Cause: m.describeObstacle()})
 	}

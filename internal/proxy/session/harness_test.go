@@ -40,7 +40,7 @@ type harness struct {
 	greetingFlags      protocol.Flags
 	suspects           []string
 	holdExtension      time.Duration
-	eofKind            protocol.Kind
+	channelKinds       ChannelKinds
 }
 
 // newHarness returns a session whose primary, leg 0, has sent its greeting.
@@ -214,7 +214,12 @@ func (h *harness) BuildSubstitutes(refused []protocol.Message, _ protocol.Messag
 
 func (h *harness) IsSubstituteError(protocol.Message) bool { return false }
 
-func (h *harness) GetEOFKind() protocol.Kind { return h.eofKind }
+func (h *harness) GetChannelKinds() ChannelKinds { return h.channelKinds }
+
+func (h *harness) GetJobDuration(input protocol.Message) time.Duration {
+	duration, _ := time.ParseDuration(strings.TrimPrefix(input.Command, "job "))
+	return duration
+}
 
 func (h *harness) IsSuspect(decoyName string) bool { return slices.Contains(h.suspects, decoyName) }
 

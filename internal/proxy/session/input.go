@@ -174,6 +174,7 @@ func (m *Machine) dispatchInput(head *headInput) {
 		m.beginScriptLine(head)
 	}
 	input := head.message
+	m.trackChannel(&input)
 	m.inputs.activityTime = m.now
 	m.inputs.hasRaw = m.inputs.hasRaw || input.Kind == protocol.KindRaw
 	if input.Kind == protocol.KindCloseWrite {

@@ -104,8 +104,9 @@ type Policy interface {
 	BuildSubstitutes(refused []protocol.Message, refusal protocol.Message) []protocol.Message
 	// IsSubstituteError reports whether a full machine's output stands for the refusal.
 	IsSubstituteError(output protocol.Message) bool
-	// GetEOFKind returns the kind of the input that ends a channel's stdin, or KindNone.
-	GetEOFKind() protocol.Kind
+	// GetJobDuration returns how long the longest background job of input runs, if that is known.
+	GetJobDuration(input protocol.Message) time.Duration
+	GetChannelKinds() ChannelKinds
 	// GetRoundTrip returns the measured round trip to the full machines. For virtual
 	// machines it is at least the time of a command.
 	GetRoundTrip() time.Duration

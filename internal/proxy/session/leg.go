@@ -45,8 +45,8 @@ type channel struct {
 	number uint32
 	// actual is the leg's output that is neither delivered nor verified.
 	actual replyQueue
-	// arrivalTime is when the last message in actual arrived.
-	arrivalTime time.Duration
+	// arrivalTime is when the last message in actual arrived, and writeTime when the last Persistent one did.
+	arrivalTime, writeTime time.Duration
 	// expected is the delivered output of the exchange that is verified next.
 	expected replyQueue
 	// expectedTime is the delivery time of the last message in expected.

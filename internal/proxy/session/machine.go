@@ -52,6 +52,9 @@ type Machine struct {
 	inputs          inputQueue
 	exchanges       []*exchange // open, oldest first
 	undeliveredSize int
+	liveChannels    []uint32
+	// deliveryIndex is that of the primary's channel whose output is delivered next.
+	deliveryIndex int
 
 	handoff     handoffState
 	speculation speculationState
@@ -88,6 +91,7 @@ func New(options Options) *Machine {
 // which it must be called again if no event arrives.
 func (m *Machine) Advance(now time.Duration) time.Duration {
 	m.now = now
+	m.observeVoteDeadlines(now)
 	undeliveredSize := m.undeliveredSize
 	for m.changed = true; m.changed && !m.finished; {
 		m.changed, m.deadline = false, Never
@@ -150,12 +154,16 @@ func (m *Machine) HandleOutput(now time.Duration, id LegID, output protocol.Mess
 		m.failLeg(l, fmt.Errorf("the decoy has output on %d channels", len(l.channels)))
 		return
 	}
+	m.observeVoteDeadlines(now)
 	output, l.replay.progressTime = l.convertBoundary(output), now
 	m.speculation.hasUnsupported = m.speculation.hasUnsupported || output.Has(protocol.Unsupported)
 	m.finishProbe(now, l, output)
 	c := l.ensureChannel(output.Channel)
 	c.actual.pushMessage(output)
 	c.arrivalTime = now
+	if output.Has(protocol.Persistent) {
+		c.writeTime = now
+	}
 }
 
 // HandleLegClosed reports the end of leg id. The error io.EOF means that the
@@ -199,7 +207,7 @@ func (m *Machine) IsOutputQueueFull(id LegID) bool {
 	if l == nil {
 		return false
 	}
-	if l == m.primary {
+	if l == m.primary && !m.isVoting() {
 		return l.getQueuedSize() >= 2*sendWindow
 	}
 	return l.getQueuedSize() >= followerQueueLimit
@@ -214,10 +222,14 @@ func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Mes
 		m.pinSession("the session has data that its adapter cannot parse")
 		return
 	}
+	entryTime := m.now
+	if message.Has(protocol.Persistent) && !message.Has(protocol.End) {
+		entryTime = m.primary.ensureChannel(message.Channel).writeTime // A replay need not repeat a hold or a vote.
+	}
 	err := m.options.Transcript.Append(transcript.Entry{
 		Direction: direction,
 		Isolated:  len(m.exchanges) == 1,
-		Time:      m.now,
+		Time:      entryTime,
 		Debt:      m.speculation.estimatedReplayTime,
 		Message:   message,
 	})

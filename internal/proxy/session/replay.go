@@ -34,8 +34,10 @@ type replayState struct {
 	progressTime time.Duration
 	// entryTime is when it last took an entry, and dueTime is when a wait in timing.go is expected to end.
 	entryTime, dueTime time.Duration
-	channels           []channelProgress
-	maximumLag         time.Duration
+	// jobs holds the ends of background jobs, which only a replay after a divergence waits for.
+	jobs       []milestone
+	channels   []channelProgress
+	maximumLag time.Duration
 	// inputTime is when the primary was sent the last replayed input, and
 	// primaryLatency how much later it produced the last expected output.
 	inputTime, primaryLatency time.Duration
@@ -117,7 +119,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		}
 		c := l.ensureChannel(message.Channel)
 		c.expected.pushMessage(message)
-		c.expectedTime, l.replay.primaryLatency = entry.Time, entry.Time-l.replay.inputTime
+		c.expectedTime, l.replay.primaryLatency = entry.Time, max(entry.Time-l.replay.inputTime, 0)
 		c.hasNewText = !message.Has(protocol.End) && (c.hasNewText || len(message.Data) > 0 && !message.Has(protocol.Opaque))
 		if message.Has(protocol.End) || c.expected.size > typedComparisonLimit {
 			l.replay.awaited = append(l.replay.awaited, awaitedReply{channel: c, deliveryTime: entry.Time, isImmediate: message.Has(protocol.Immediate)})

@@ -108,7 +108,7 @@ func (m *Machine) recordHalfClose(channelNumber uint32) {
 	if !queue.hasSentHalfClose || slices.Contains(queue.closedChannels, channelNumber) {
 		return
 	}
-	if kind := m.policy.GetEOFKind(); kind != protocol.KindNone {
+	if kind := m.policy.GetChannelKinds().EOF; kind != protocol.KindNone {
 		queue.closedChannels = append(queue.closedChannels, channelNumber)
 		m.appendEntry(protocol.Input, protocol.Message{Channel: channelNumber, Kind: kind, Flags: protocol.Continue})
 	}

@@ -81,7 +81,7 @@ func TestCommandThatOutlivesItsConnectionGetsASlot(t *testing.T) {
 
 func TestFollowerGetsTheHalfCloseAndOutlastsTheCloseTimeout(t *testing.T) {
 	h := newHarness(t, Options{Retention: true})
-	h.eofKind = protocol.FirstKind + 1
+	h.channelKinds.EOF = protocol.FirstKind + 1
 	h.sendOnChannel(1, "write stdin", protocol.Submit)
 	h.advanceClock(time.Minute)
 	h.printOnChannel(0, 1, "", protocol.Persistent)
@@ -114,5 +114,16 @@ func TestReplayInASharedSlotSendsOnlyReadOnlyInputs(t *testing.T) {
 		h.expectEffects("open 1 full")
 		h.openLeg(1)
 		h.expectEffects(expected...)
+	}
+}
+
+func TestSessionThatPassesTheTokenOnDoesNotAskForIt(t *testing.T) {
+	h := newHarness(t, Options{Retention: true})
+	h.machine.Yield(h.now, testTrigger)
+	h.expectEffects("open 1 full")
+	h.machine.SetVisitToken(false)
+	h.expectEffects("close 1", "abort hold timeout")
+	if h.machine.NeedsVisitToken() {
+		t.Error("the idle session needs the token")
 	}
 }

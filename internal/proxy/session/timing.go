@@ -66,6 +66,11 @@ func countOpenExchanges(count int, direction protocol.Direction, message protoco
 func (m *Machine) trackInput(l *leg, entry transcript.Entry) {
 	input, lag := entry.Message, m.now-entry.Time
 	l.replay.maximumLag = max(l.replay.maximumLag, lag)
+	if !l.isVoter() && (m.failover.divergenceCount > 0 || len(m.handoff.divergedDecoys) > 0) {
+		if duration := m.policy.GetJobDuration(input); duration > 0 {
+			l.replay.jobs = append(l.replay.jobs, milestone{time: entry.Time + duration, lag: lag})
+		}
+	}
 	p := l.replay.ensureProgress(input.Channel)
 	p.inputTime, p.inputLag = entry.Time, lag
 	if isTimed(input) && (p.openCount == 0 || !input.Has(protocol.Interactive)) {
@@ -103,8 +108,13 @@ func (r *replayState) dropIdleChannels() {
 
 // waitForProgress reports whether l has reached the primary's progress at entry, an input.
 func (m *Machine) waitForProgress(l *leg, entry transcript.Entry) (isReached bool) {
+	for _, end := range l.replay.jobs {
+		if end.time < entry.Time && !m.waitUntil(l, end.time+end.lag+shortMargin) {
+			return false
+		}
+	}
 	input := entry.Message
-	isBulk := input.Has(protocol.Opaque) && !input.Has(protocol.Interactive) || input.Kind == m.policy.GetEOFKind()
+	isBulk := input.Has(protocol.Opaque) && !input.Has(protocol.Interactive) || input.Kind == m.policy.GetChannelKinds().EOF
 	for index := range l.replay.channels {
 		p := &l.replay.channels[index]
 		isOwn := p.number == input.Channel

@@ -88,3 +88,22 @@ func TestLostSlotWithOverlappingWritersIsNotReplayed(t *testing.T) {
 		h.expectEffects("close 1", expected)
 	}
 }
+
+func TestReplayAfterADivergenceWaitsForFinishedJobs(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.runExchange("job 1s", "started")
+	h.advanceClock(time.Minute)
+	h.runExchange("jobs", "done")
+	h.machine.HandleLegClosed(h.now, 0, errDecoyCrashed)
+	h.expectEffects("close 0", "open 1 cheap")
+	h.openLeg(1)
+	h.sendReply(1, "started")
+	h.sendReply(1, "running")
+	h.expectEffects("send 1 job 1s", "send 1 jobs", "close 1", "open 2 cheap")
+	h.openLeg(2)
+	h.sendReply(2, "started")
+	h.advanceClock(time.Second)
+	h.expectEffects("send 2 job 1s")
+	h.advanceClock(shortMargin)
+	h.expectEffects("send 2 jobs")
+}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"decoysplice/internal/cluster/rules"
@@ -32,8 +33,8 @@ func (m *Machine) startVisit() {
 
 // Yield starts a handoff for another connection of the visit, which waits for it.
 func (m *Machine) Yield(now time.Duration, trigger *rules.Trigger) {
-	m.visit.isYielding = true
-	m.Escalate(now, trigger)
+	m.now, m.visit.isYielding = now, true
+	m.beginHold(phaseHoldingTrigger, trigger, "", 0)
 }
 
 // FollowVisit reports that other connections use the visit's slot, so that a cheap
@@ -48,7 +49,7 @@ func (m *Machine) FollowVisit(now time.Duration, trigger *rules.Trigger, isOwnSl
 	}
 	m.releaseFollowers(func(l *leg) bool { return l.tier == protocol.Full && (!isOwnSlot || l.id != m.visit.retainedLeg) })
 	// Only a replay without writes leaves the slot unchanged if it fails.
-	if !isOwnSlot && !m.visit.hasWritten && !m.speculation.hasUnsupported && m.isHandoffPossible() {
+	if !isOwnSlot && !m.visit.hasWritten && m.isHandoffPossible() {
 		m.openFollower(roleTarget)
 	}
 	m.visit.isStale, m.visit.lastHold = true, trigger
@@ -71,8 +72,14 @@ func (m *Machine) MarkOutdated() { m.visit.isOutdated = true }
 // FollowVisit, commands, writes and handoffs of the cheap tier wait.
 func (m *Machine) SetVisitToken(isHeld bool) {
 	m.visit.lacksToken, m.visit.needsToken = !isHeld, false
-	if m.isSuspended() {
-		m.releaseFullFollowers()
+	if !m.isSuspended() {
+		return
+	}
+	m.releaseFullFollowers()
+	// A hold for another connection would ask for the token that it has just passed on.
+	isOwnHold := m.inputs.head.isTrigger || slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.escalated && !x.unsupported })
+	if m.handoff.phase == phaseHoldingTrigger && !isOwnHold {
+		m.abortHandoff("hold timeout")
 	}
 }
 

@@ -10,10 +10,11 @@ import (
 
 const (
 	// ballotSizeLimit is the length of the prefix on which a long reply is judged.
-	ballotSizeLimit = sendWindow
-	// streamTimeout is how long a vote waits for the end of a reply that has
-	// begun, before it judges the prefix.
-	streamTimeout = 10 * time.Millisecond
+	ballotSizeLimit = followerQueueLimit
+	// A proxy that notices a deadline over stallThreshold late has stalled. It
+	// then has readTimeout to read the replies that were waiting in its sockets.
+	stallThreshold = 2 * time.Millisecond
+	readTimeout    = 10 * time.Millisecond
 	// loggedReplyLimit bounds the text of a losing reply in a vote event.
 	loggedReplyLimit = 16 << 10
 )
@@ -31,8 +32,17 @@ type vote struct {
 	deadline, fallbackDelay time.Duration
 	// rejected lists the legs whose reply has a giveaway.
 	rejected []LegID
-	// streamDeadlines has an entry for each leg whose reply has begun.
-	streamDeadlines map[LegID]time.Duration
+	// readDeadline is zero until the deadline has been noticed, and later than it after a stall.
+	readDeadline time.Duration
+	// judgments keeps long replies from being judged in each step.
+	judgments map[LegID]judgment
+}
+
+// judgment is the result of Policy.JudgeReply for a queue of size bytes.
+type judgment struct {
+	size int
+	text []byte
+	rule string
 }
 
 // ballot is the state of one leg's reply.
@@ -45,7 +55,7 @@ type ballot struct {
 
 func (m *Machine) beginVote(x *exchange) {
 	timeout, fallbackDelay := m.policy.DrawVoteTimeout()
-	x.vote = &vote{deadline: m.now + timeout, fallbackDelay: fallbackDelay, streamDeadlines: map[LegID]time.Duration{}}
+	x.vote = &vote{deadline: m.now + timeout, fallbackDelay: fallbackDelay, judgments: map[LegID]judgment{}}
 	x.elected = false
 	m.voters.activateVoters()
 	m.extendHorizon()
@@ -67,8 +77,24 @@ func (m *Machine) hasElectedReply() bool {
 	return slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.elected })
 }
 
+// observeVoteDeadlines precedes each event.
+func (m *Machine) observeVoteDeadlines(now time.Duration) {
+	for _, x := range m.exchanges {
+		switch v := x.vote; {
+		case v == nil || v.readDeadline != 0 || now < v.deadline:
+		case now > v.deadline+stallThreshold:
+			v.readDeadline = now + readTimeout
+		default:
+			v.readDeadline = v.deadline
+		}
+	}
+}
+
 func (m *Machine) decideVotes() {
 	for _, x := range m.exchanges {
+		if x.vote != nil {
+			m.scheduleWakeup(x.vote.deadline)
+		}
 		if x.vote == nil || m.primary == nil || x != m.findOldestExchange(x.channel) || m.hasElectedReply() {
 			continue
 		}
@@ -81,12 +107,16 @@ func (m *Machine) decideVotes() {
 }
 
 // decideVote takes the first clean reply, preferring the primary's. It falls
-// back to the primary at the deadline, or once every reply has a giveaway.
+// back to the primary at the deadline, or once all of three or more replies have a giveaway.
 func (m *Machine) decideVote(x *exchange) {
-	ballots := []ballot{m.castBallot(x, m.primary)}
+	ballots := []ballot{m.castBallot(x, m.primary, Never)}
+	arrivalDeadline := x.vote.deadline
+	if ballots[0].verdict == verdictGiveaway {
+		arrivalDeadline = max(arrivalDeadline, x.vote.readDeadline)
+	}
 	for _, l := range m.legs {
 		if l.isVoter() {
-			ballots = append(ballots, m.castBallot(x, l))
+			ballots = append(ballots, m.castBallot(x, l, arrivalDeadline))
 		}
 	}
 	var winner *leg
@@ -105,9 +135,12 @@ func (m *Machine) decideVote(x *exchange) {
 	}
 	fallback := winner == nil
 	if fallback {
+		if len(x.vote.rejected) <= voterCount && m.isReproducible() {
+			pendingCount++ // A further decoy may become available.
+		}
 		if pendingCount > 0 {
-			if m.now < x.vote.deadline {
-				m.scheduleWakeup(x.vote.deadline)
+			if deadline := max(x.vote.deadline, x.vote.readDeadline); m.now < deadline {
+				m.scheduleWakeup(deadline)
 				return
 			}
 			x.releaseTime = max(x.releaseTime, m.now+x.vote.fallbackDelay)
@@ -125,7 +158,7 @@ func (m *Machine) decideVote(x *exchange) {
 	}
 }
 
-func (m *Machine) castBallot(x *exchange, l *leg) ballot {
+func (m *Machine) castBallot(x *exchange, l *leg, arrivalDeadline time.Duration) ballot {
 	late := ballot{leg: l, verdict: verdictLate}
 	if l.isVoter() {
 		m.verifyOpenExchanges(l)
@@ -133,26 +166,25 @@ func (m *Machine) castBallot(x *exchange, l *leg) ballot {
 	c := l.ensureChannel(x.channel)
 	queue := &c.actual
 	// The timer can be late, so a voter's reply is checked against the deadline itself.
-	if queue.isEmpty() || l.isVoter() && (!m.isSynchronized(l) || c.arrivalTime > x.vote.deadline) {
+	if queue.isEmpty() || l.isVoter() && (!m.isSynchronized(l) || c.arrivalTime > arrivalDeadline) {
 		return late
 	}
-	text, rule := m.policy.JudgeReply(queue.getFirstReply())
-	if rule != "" {
-		return ballot{leg: l, verdict: verdictGiveaway, rule: rule, text: text}
-	}
-	if queue.endCount == 0 && queue.size < ballotSizeLimit {
-		if len(bytes.TrimSpace(text)) == 0 {
-			return late
-		}
-		if _, begun := x.vote.streamDeadlines[l.id]; !begun {
-			x.vote.streamDeadlines[l.id] = m.now + streamTimeout
-		}
-		if streamDeadline := x.vote.streamDeadlines[l.id]; m.now < streamDeadline {
-			m.scheduleWakeup(streamDeadline)
-			return late
+	// An unfinished reply is judged on its prefix only at the deadline.
+	isFinal := queue.endCount > 0 || l.getQueuedSize() >= ballotSizeLimit || m.now >= max(x.vote.deadline, x.vote.readDeadline)
+	judged := x.vote.judgments[l.id]
+	if judged.size != queue.size && (isFinal || queue.size <= partialComparisonLimit) {
+		judged.text, judged.rule = m.policy.JudgeReply(queue.getFirstReply())
+		if judged.size = queue.size; judged.size > partialComparisonLimit || judged.rule != "" {
+			x.vote.judgments[l.id] = judged
 		}
 	}
-	return ballot{leg: l, verdict: verdictClean, text: text}
+	switch {
+	case judged.rule != "":
+		return ballot{leg: l, verdict: verdictGiveaway, rule: judged.rule, text: judged.text}
+	case !isFinal || queue.endCount == 0 && queue.size < ballotSizeLimit && len(bytes.TrimSpace(judged.text)) == 0:
+		return late
+	}
+	return ballot{leg: l, verdict: verdictClean, text: judged.text}
 }
 
 func describeVote(command string, winner *leg, fallback bool, ballots []ballot) event.Vote {

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,9 +110,58 @@ func TestVoterWinsOnlyWithReplyThatArrivedByDeadline(t *testing.T) {
 func TestStreamingReplyIsJudgedOnPrefix(t *testing.T) {
 	h := beginTestVote(t, Options{})
 	h.sendOutput(0, "tick", 0)
+	h.overloaded = true
+	h.advanceClock(testVoteTimeout - 1)
 	h.expectEffects()
-	h.advanceClock(streamTimeout)
+	h.advanceClock(1)
 	h.expectEffects("deliver tick")
+}
+
+func TestVoteJudgesAllOfAReplyThatEndsByDeadline(t *testing.T) {
+	for _, prefix := range []string{"text", strings.Repeat("text", 1<<18)} {
+		h := beginTestVote(t, Options{})
+		for id := range LegID(3) {
+			h.sendOutput(id, prefix, 0)
+		}
+		h.advanceClock(testVoteTimeout / 2)
+		if h.machine.IsOutputQueueFull(0) {
+			t.Fatalf("the primary cannot finish a reply of %d bytes", len(prefix))
+		}
+		h.sendReply(0, "giveaway")
+		h.sendReply(2, "clean")
+		h.expectEffects("commit decoy2 vote", "open 3 cheap")
+	}
+}
+
+func TestStalledProxyReadsWaitingRepliesBeforeItSendsAGiveaway(t *testing.T) {
+	h := beginTestVote(t, Options{})
+	h.overloaded = true
+	h.sendReply(0, "giveaway")
+	h.now = 2 * testVoteTimeout
+	h.expectEffects()
+	h.now += readTimeout / 2
+	h.sendReply(1, "clean")
+	h.expectEffects("commit decoy1 vote", "open 3 cheap")
+}
+
+func TestVoteWithoutVotersWaitsForADecoyToReturn(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.submitCommand("risky")
+	h.advanceClock(0)
+	h.sendReply(0, "giveaway")
+	for ; h.now < testVoteTimeout-2*voterRetryLimit; h.advanceClock(time.Millisecond) {
+		for _, l := range h.machine.legs[1:] {
+			h.machine.HandleLegClosed(h.now, l.id, errDecoyCrashed)
+		}
+	}
+	h.advanceClock(voterRetryLimit)
+	id := h.machine.nextLegID - 1
+	h.openLeg(id)
+	h.sendReply(id, "clean")
+	h.advanceClock(0)
+	if slices.Contains(h.effects, "deliver giveaway") || h.machine.primary.id != id {
+		t.Errorf("the effects are %q, expected leg %d to win", h.effects, id)
+	}
 }
 
 func TestIdleVotersAreNotStragglers(t *testing.T) {

@@ -18,6 +18,8 @@ const (
 	voterLimit = 8
 	// voterOpenLimit bounds the voters opened between two risky inputs.
 	voterOpenLimit = 16
+	// voterRetryLimit bounds the backoff of opening voters during a vote.
+	voterRetryLimit = 20 * time.Millisecond
 	// voterIdleTimeout is the idle time after which voters are released.
 	voterIdleTimeout = time.Minute
 	// voterBulkLimit is the input size, since the last risky input, above which
@@ -119,6 +121,9 @@ func (m *Machine) manageVoters() {
 		} else if l.isVoter() && m.owesOutput(l) {
 			m.scheduleWakeup(l.getStallTime(cheapStallTimeout))
 		}
+	}
+	if isVoting {
+		m.failover.retry.nextTime = min(m.failover.retry.nextTime, m.now+voterRetryLimit)
 	}
 	counts := m.countVoters()
 	hasEnoughDecoys := m.countVotingDecoys() > voterCount

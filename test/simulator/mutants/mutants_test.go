@@ -36,7 +36,7 @@ var mutants = []struct {
 	},
 	{
 		name: "prefix judged without waiting", invariant: "the rules choose the reply of a vote",
-		replacement: labtest.Replacement{File: "internal/proxy/session/vote.go", Old: "m.now + streamTimeout", New: "m.now"},
+		replacement: labtest.Replacement{File: "internal/proxy/session/vote.go", Old: "isFinal := ", New: "isFinal := true || "},
 	},
 	{
 		name: "earlier commit closes a later primary", invariant: "the old primary is closed after the commit",
@@ -68,7 +68,7 @@ var mutants = []struct {
 	},
 	{
 		name: "voter wins after the deadline", invariant: "the rules choose the reply of a vote",
-		replacement: labtest.Replacement{File: "internal/proxy/session/vote.go", Old: "c.arrivalTime > x.vote.deadline", New: "false"},
+		replacement: labtest.Replacement{File: "internal/proxy/session/vote.go", Old: "c.arrivalTime > arrivalDeadline", New: "false"},
 	},
 	{
 		name: "script without boundaries", invariant: "the rules choose the reply of a vote",

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/emulator/shell/kernel"
@@ -164,6 +165,10 @@ func (s *session) handleInput(input protocol.Message) {
 		s.system.RaiseLastPID(s.plan.Advance())
 	}
 	s.system.ResetBudget()
+	s.system.FileSystem.ReplayLag = 0
+	if originalTime, isReplayed := protocol.GetOriginalTime(input); isReplayed {
+		s.system.FileSystem.ReplayLag = time.Since(s.system.Binding.StartTime) - originalTime
+	}
 	switch c := s.channels[input.Channel]; {
 	case input.Kind == protocol.KindCloseWrite:
 		s.isHalfClosed = true

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 
 	"decoysplice/internal/decoy/emulator/shell/kernel"
 	"decoysplice/internal/decoy/emulator/shell/text"
@@ -87,7 +86,7 @@ func runTouch(c *invocation) {
 		_, openErr := c.Open(path, os.O_WRONLY|os.O_CREATE, 0o666)
 		node, err := c.Stat(path.Data)
 		if err == nil {
-			err = c.FileSystem.SetTimes(node, time.Now(), time.Now())
+			err = c.FileSystem.SetTimes(node, c.FileSystem.GetTime(), c.FileSystem.GetTime())
 		}
 		if err != nil && openErr != nil && !errors.Is(openErr, syscall.EISDIR) {
 			c.failWithError(1, openErr, "cannot touch %s", c.quoteName(path))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"strings"
 	"syscall"
-	"time"
 
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/emulator/undo"
@@ -41,7 +40,7 @@ func (f *FileSystem) findEntry(start *Node, path text.Text) (entry, error) {
 
 // Create adds an empty file or directory. It does not apply Umask to mode.
 func (f *FileSystem) Create(start *Node, path text.Text, mode uint32) (*Node, error) {
-	node := &Node{Mode: mode, UID: f.UID, GID: f.GID, LinkCount: 1, ModTime: time.Now(), IsListed: true, content: &content{}}
+	node := &Node{Mode: mode, UID: f.UID, GID: f.GID, LinkCount: 1, ModTime: f.GetTime(), IsListed: true, content: &content{}}
 	node.AccessTime = node.ModTime
 	target, err := f.findEntry(start, path)
 	switch {
@@ -105,7 +104,7 @@ func (f *FileSystem) detachNode(node *Node) {
 
 func (f *FileSystem) updateParent(node *Node, entryDelta int) {
 	directory := node.parent
-	directory.ModTime = time.Now()
+	directory.ModTime = f.GetTime()
 	if node.IsDirectory() && !directory.isMerged() {
 		directory.LinkCount += entryDelta
 	}

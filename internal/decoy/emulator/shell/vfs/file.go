@@ -5,7 +5,6 @@ import (
 	"os"
 	"strings"
 	"syscall"
-	"time"
 
 	"decoysplice/internal/decoy/emulator/shell/text"
 )
@@ -170,7 +169,7 @@ func (f *File) setSize(size int64) {
 	if size > f.Node.Size && f.fileSystem.GetUsedKiB()<<10 > f.sizeLimit {
 		f.fileSystem.environment.MarkUnsupported()
 	}
-	f.Node.Size, f.Node.BlockCount, f.Node.ModTime = size, blockCount, time.Now()
+	f.Node.Size, f.Node.BlockCount, f.Node.ModTime = size, blockCount, f.fileSystem.GetTime()
 }
 
 // Truncate is ftruncate(2).

@@ -40,7 +40,9 @@ type Environment interface {
 
 // FileSystem is not safe for concurrent use. Its errors are syscall.Errno values.
 type FileSystem struct {
-	Root *Node
+	// ReplayLag is how much earlier the latest input first ran.
+	ReplayLag time.Duration
+	Root      *Node
 	// UID and GID are the credentials of all operations.
 	UID, GID int
 
@@ -223,3 +225,6 @@ func (f *FileSystem) reportChange(node *Node) {
 		f.environment.MarkUnsupported()
 	}
 }
+
+// GetTime returns the time that a changed file gets.
+func (f *FileSystem) GetTime() time.Time { return time.Now().Add(-f.ReplayLag) }

@@ -1,0 +1,51 @@
+package shell_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"decoysplice/internal/persona/learn"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+)
+
+// replayingConn sets the original time of each input.
+type replayingConn struct {
+	protocol.Conn
+	originalTime time.Duration
+}
+
+func (c *replayingConn) Write(inputs ...protocol.Message) error {
+	for index := range inputs {
+		if c.originalTime > 0 {
+			protocol.SetOriginalTime(&inputs[index], c.originalTime)
+		}
+	}
+	return c.Conn.Write(inputs...)
+}
+
+func TestReplayedFilesHaveTheirOriginalTimes(t *testing.T) {
+	f, binding := getFixture(t), newBinding("root")
+	binding.StartTime = time.Now().Add(-time.Hour).Truncate(time.Minute)
+	for name, open := range map[string]learn.Opener{"emulator": f.emulator.Open, "slot": learn.NewMachineOpener(t.Context(), f.machine)} {
+		conn := &replayingConn{}
+		client := openClient(t, func(binding protocol.Binding) (_ protocol.Conn, err error) {
+			conn.Conn, err = open(binding)
+			return conn, err
+		}, binding)
+		commands := []string{"echo text >", "touch", "mkdir"}
+		for index, command := range commands {
+			conn.originalTime += time.Minute
+			client.RunCommand(fmt.Sprint(command, " /tmp/", index))
+		}
+		conn.originalTime = 0
+		for index, command := range commands {
+			expected := binding.StartTime.Add(time.Duration(index+1) * time.Minute).UTC().Format("Jan _2 15:04")
+			if actual := client.RunCommand(fmt.Sprint("ls -ld /tmp/", index)).GetText(shell.KindData); !strings.Contains(actual, expected) {
+				t.Errorf("%s: the file of %q is listed as %q, expected the time %s", name, command, actual, expected)
+			}
+		}
+	}
+}

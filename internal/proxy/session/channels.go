@@ -1,0 +1,35 @@
+package session
+
+import (
+	"slices"
+
+	"decoysplice/internal/protocol"
+)
+
+// ChannelKinds are the input that opens a channel, the one that ends its stdin, and
+// the output that closes it. They are KindNone in a protocol with one channel.
+type ChannelKinds struct{ Open, EOF, Close protocol.Kind }
+
+// trackChannel is given each input before its dispatch. A decoy ignores input for a
+// channel that it has closed, so that input must open no exchange.
+func (m *Machine) trackChannel(input *protocol.Message) {
+	switch kinds := m.policy.GetChannelKinds(); {
+	case kinds.Open == protocol.KindNone || input.Channel == 0:
+	case input.Kind == kinds.Open:
+		m.liveChannels = append(m.liveChannels, input.Channel)
+	case !slices.Contains(m.liveChannels, input.Channel):
+		input.Flags |= protocol.Continue
+	}
+}
+
+// observeChannelEnd is given each delivered output. A close also ends the pipelined exchanges of its channel.
+func (m *Machine) observeChannelEnd(output protocol.Message) {
+	if m.isChannelEnd(output) {
+		m.liveChannels = slices.DeleteFunc(m.liveChannels, func(number uint32) bool { return number == output.Channel })
+		m.exchanges = slices.DeleteFunc(m.exchanges, func(x *exchange) bool { return x.channel == output.Channel })
+	}
+}
+
+func (m *Machine) isChannelEnd(output protocol.Message) bool {
+	return output.Has(protocol.End) && output.Kind != protocol.KindNone && output.Kind == m.policy.GetChannelKinds().Close
+}

@@ -1,0 +1,40 @@
+package session
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/protocol"
+)
+
+func TestBulkOutputStarvesNoOtherChannel(t *testing.T) {
+	h := newFullHarness(t, Options{}, "download")
+	h.sendOnChannel(1, "id", protocol.Submit)
+	for range 10 {
+		h.printOnChannel(1, 0, strings.Repeat("x", sendWindow), 0)
+	}
+	h.printOnChannel(1, 1, "root", protocol.End)
+	for range 2 {
+		h.machine.HandleDelivered(h.machine.undeliveredSize)
+		h.advanceClock(0)
+	}
+	if !slices.Contains(h.effects, "deliver root") {
+		t.Errorf("the effects are %q, expected the second channel's reply", h.effects)
+	}
+}
+
+func TestClosedChannelKeepsNoExchange(t *testing.T) {
+	h := newFullHarness(t, Options{}, "id")
+	h.sendReply(1, "root")
+	h.channelKinds = ChannelKinds{Open: protocol.FirstKind + 1, Close: protocol.FirstKind + 2}
+	h.machine.HandleInput(protocol.Message{Channel: 1, Kind: h.channelKinds.Open, Flags: protocol.Continue})
+	for range 3 * pipelineLimit {
+		h.sendOnChannel(1, "read", 0)
+	}
+	h.machine.HandleOutput(h.now, 1, protocol.Message{Channel: 1, Kind: h.channelKinds.Close, Flags: protocol.End})
+	h.advanceClock(0)
+	if !h.machine.IsAnswered() {
+		t.Errorf("%d exchanges are open, and %d bytes of input wait", len(h.machine.exchanges), h.machine.GetQueuedInputSize())
+	}
+}
