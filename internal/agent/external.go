@@ -40,6 +40,9 @@ type externalBackend struct {
 	silenceTimeout time.Duration
 	// loginKey is the result of the latest setIdentity.
 	loginKey atomic.Pointer[[]byte]
+	// bootDeadline is set from a reset until the first connection, if a service has no
+	// port that monitorHost could wait for.
+	bootDeadline atomic.Pointer[time.Time]
 	// dialFailures tells monitorHost that a port is closed.
 	dialFailures chan struct{}
 }
@@ -71,7 +74,23 @@ func newExternalBackend(table *leaseTable, host *hostState, options Options) (*e
 	return b, nil
 }
 
+// isBooting reports whether no session has reached the machine since its reset, and
+// start_timeout has not passed. A further reset would only restart its boot.
+func (h *hostState) isBooting() bool {
+	external, ok := h.backend.(*externalBackend)
+	if !ok {
+		return false
+	}
+	deadline := external.bootDeadline.Load()
+	return deadline != nil && time.Now().Before(*deadline)
+}
+
 func (b *externalBackend) monitorHost(ctx context.Context) {
+	for _, service := range b.host.External.Services {
+		if service.Port == 0 {
+			b.bootDeadline.Store(new(time.Now().Add(b.host.GetVM().StartTimeout)))
+		}
+	}
 	for ctx.Err() == nil {
 		for _, service := range b.host.External.Services {
 			b.waitForPort(ctx, service.Port)
@@ -178,6 +197,10 @@ func (b *externalBackend) connectService(ctx context.Context, binding protocol.B
 	conn, err := dial(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errPortClosed, err)
+	}
+	// A slot that was removed before this store has caused no reset, and has ended ctx.
+	if b.bootDeadline.Store(nil); ctx.Err() != nil {
+		return nil, errors.Join(context.Cause(ctx), conn.Close())
 	}
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	server.Binding, server.Dial = binding, dial

@@ -197,7 +197,7 @@ func (l *leaseTable) removeSlotLocked(target *slot, cause error) {
 	target.destroy()
 	host := target.decoy.host
 	host.sessions.endSlot(target)
-	if host.IsSingleSlot() {
+	if host.IsSingleSlot() && !host.isBooting() {
 		host.phase = max(host.phase, phaseResetting)
 	}
 	if !host.isServingLocked() || host.phase == phaseDraining {
