@@ -9,4 +9,4 @@ After `virsh managedsave`, the next visitor would get the previous attacker's me
 - **Cause:** `DomainCreate` restores such an image.
 - **Fix:** the reset removes the image first. The flag that forces a boot would do the same, but libvirt's test driver is not known to take it.
 - **Cost:** none.
-- **Test:** `TestLibvirtResetsOnlyDomainsThatAreContainedAndForget/managed-save`, on the test driver.
+- **Test:** `TestManagedSaveImageIsRemovedBeforeTheBoot` checks the calls. A first test of the domain's state passed without the fix, because the test driver never resumes.

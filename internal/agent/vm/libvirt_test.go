@@ -54,7 +54,6 @@ func TestLibvirtResetsOnlyDomainsThatAreContainedAndForget(t *testing.T) {
 		"second-interface": {snapshot: "clean", expectedError: "exactly 1 network interface", edit: func(devices *libvirtxml.DomainDeviceList) {
 			devices.Interfaces = append(devices.Interfaces, libvirtxml.DomainInterface{Source: devices.Interfaces[0].Source})
 		}},
-		"managed-save": {edit: func(*libvirtxml.DomainDeviceList) {}},
 		"disk-outside-snapshot": {snapshot: "clean", expectedError: "disk vda would keep", edit: func(devices *libvirtxml.DomainDeviceList) {
 			devices.Disks[0].ReadOnly, devices.Disks[0].Snapshot = nil, "no"
 		}},
@@ -88,9 +87,6 @@ func TestLibvirtResetsOnlyDomainsThatAreContainedAndForget(t *testing.T) {
 			_, err = client.DomainSnapshotCreateXML(domain, "<domainsnapshot><name>clean</name></domainsnapshot>", 0)
 			testenv.RequireNoError(t, err)
 			testenv.RequireNoError(t, client.DomainSetMemory(domain, 1<<20)) // the state that a reset must undo
-			if name == "managed-save" {
-				testenv.RequireNoError(t, client.DomainManagedSave(domain, 0))
-			}
 
 			machine, err := Open(host, "")
 			testenv.RequireNoError(t, err)
@@ -102,12 +98,6 @@ func TestLibvirtResetsOnlyDomainsThatAreContainedAndForget(t *testing.T) {
 				return
 			}
 			testenv.RequireNoError(t, resetErr)
-			if _, reason, err := client.DomainGetState(domain, 0); err != nil || reason == int32(libvirt.DomainRunningRestored) {
-				t.Errorf("the domain was restored from its saved memory (error %v)", err)
-			}
-			if isSaved, err := client.DomainHasManagedSaveImage(domain, 0); err != nil || isSaved != 0 {
-				t.Errorf("the domain has kept its saved memory (error %v)", err)
-			}
 			state, _, memoryKiB, _, _, err := client.DomainGetInfo(domain)
 			if err != nil || state != uint8(libvirt.DomainRunning) || memoryKiB != 2<<20 {
 				t.Errorf("the domain has the state %d and %d KiB (error %v), expected it to run with 2 GiB", state, memoryKiB, err)
