@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -41,6 +42,15 @@ func OpenIdentities(directory string) (*Identities, error) {
 		return nil, err
 	}
 	return &Identities{secret: loaded, primeDirectory: filepath.Join(directory, "primes"), cache: map[identityKey]*Identity{}}, nil
+}
+
+// OpenExistingIdentities is OpenIdentities for a proxy, whose own secret would give
+// each address a second set of host keys.
+func OpenExistingIdentities(directory string) (*Identities, error) {
+	if _, err := os.Stat(filepath.Join(directory, SecretFileName)); err != nil {
+		return nil, fmt.Errorf("copy the identity secret from another proxy, or from where `decoysplice init` ran: %w", err)
+	}
+	return OpenIdentities(directory)
 }
 
 // Get returns the identity of address. It does not compute RSA keys.

@@ -143,3 +143,14 @@ func BenchmarkIdentity(b *testing.B) {
 		})
 	}
 }
+
+func TestProxyCreatesNoSecret(t *testing.T) {
+	directory := t.TempDir()
+	if _, err := OpenExistingIdentities(directory); err == nil {
+		t.Error("a directory without a secret was opened")
+	}
+	_, createErr := OpenIdentities(directory)
+	if _, err := OpenExistingIdentities(directory); createErr != nil || err != nil {
+		t.Error(createErr, err)
+	}
+}

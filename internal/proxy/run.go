@@ -38,7 +38,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	}
 	s := &server{node: node, startTime: time.Now()}
 	s.settings.Store(initial)
-	if s.identities, err = persona.OpenIdentities(state.Deployment.IdentityDirectory); err != nil {
+	if s.identities, err = persona.OpenExistingIdentities(state.Deployment.IdentityDirectory); err != nil {
 		return err
 	}
 	if s.scheduler, err = hrtimer.NewScheduler(); err != nil {
