@@ -19,13 +19,16 @@ const cacheFormatVersion = 1
 type cacheFile struct {
 	FormatVersion int `json:"format_version"`
 	Update
+	// Accepted is State.accepted.
+	Accepted *Settings `json:"accepted,omitempty"`
 	// Revocations is State.knownRevocations.
 	Revocations pki.Revocations `json:"revocations,omitempty"`
 }
 
 func saveState(path string, state State) error {
 	content, err := json.Marshal(cacheFile{
-		FormatVersion: cacheFormatVersion, Update: Update{Settings: &state.Settings, Table: &state.Table, Signature: state.signature}, Revocations: state.knownRevocations,
+		FormatVersion: cacheFormatVersion, Update: Update{Settings: &state.Settings, Table: &state.Table, Signature: state.signature},
+		Accepted: state.accepted, Revocations: state.knownRevocations,
 	})
 	if err != nil {
 		return err
@@ -49,6 +52,6 @@ func restoreState(path string, fallback State) (State, error) {
 	if cache.FormatVersion != cacheFormatVersion {
 		return fallback, fmt.Errorf("format_version is %d, expected %d", cache.FormatVersion, cacheFormatVersion)
 	}
-	fallback.knownRevocations = cache.Revocations
+	fallback.accepted, fallback.knownRevocations = cache.Accepted, cache.Revocations
 	return fallback.applyUpdate(cache.Update)
 }

@@ -3,7 +3,6 @@ package control
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"decoysplice/internal/cluster/config"
@@ -13,15 +12,13 @@ import (
 // maxSettingsSize keeps the encoded settings within etcd's request limit.
 const maxSettingsSize = 1 << 20
 
-var errNoActiveProxy = errors.New("all proxies would be drained, expected at least 1 for new flows")
-
 // Change modifies the settings. Empty fields change nothing.
 type Change struct {
 	Inventory []byte `json:"inventory,omitempty"`
 	Rules     []byte `json:"rules,omitempty"`
 	// Files is the result of PackFiles. It applies together with Inventory.
 	Files []byte `json:"files,omitempty"`
-	// Drain maps names of proxies and decoys to their new drained state.
+	// Drain maps names of proxies, agents and decoys to their new drained state.
 	Drain map[string]bool `json:"drain,omitempty"`
 	// Revocations is merged with those of the settings.
 	Revocations pki.Revocations `json:"revocations,omitempty"`
@@ -57,7 +54,7 @@ func (c Change) BuildSettings(current Settings, previous *config.Deployment, now
 		return Settings{}, err
 	}
 	next.Lineage = current.Lineage.addChange(c, deployment)
-	next.Drained, err = c.listDrained(current.Drained, deployment)
+	err = next.setDrains(current.listDrainRequests(), c.Drain, deployment)
 	return next, err
 }
 
@@ -77,35 +74,4 @@ func countKeptControllers(previous, next *config.Deployment) (keptCount int) {
 		}
 	}
 	return keptCount
-}
-
-// listDrainableNames returns the names of the proxies, and then those of the decoys.
-func listDrainableNames(deployment *config.Deployment) (names []string) {
-	for _, proxy := range deployment.Proxies {
-		names = append(names, proxy.Name)
-	}
-	for decoy := range deployment.AllDecoys() {
-		names = append(names, decoy.Name)
-	}
-	return names
-}
-
-// listDrained applies c.Drain and forgets the names that have left the inventory.
-func (c Change) listDrained(previous []string, deployment *config.Deployment) ([]string, error) {
-	names := listDrainableNames(deployment)
-	for name := range c.Drain {
-		if !slices.Contains(names, name) {
-			return nil, fmt.Errorf("the inventory has no proxy or decoy with the name %q", name)
-		}
-	}
-	isActive := func(name string) bool {
-		if drained, ok := c.Drain[name]; ok {
-			return !drained
-		}
-		return !slices.Contains(previous, name)
-	}
-	if !slices.ContainsFunc(names[:len(deployment.Proxies)], isActive) {
-		return nil, errNoActiveProxy
-	}
-	return slices.Sorted(slices.Values(slices.DeleteFunc(names, isActive))), nil
 }

@@ -34,6 +34,8 @@ type State struct {
 
 	// signature is a controller's signature of Settings, or nil.
 	signature *pki.Signature
+	// accepted holds the last earlier settings that no watcher rejected, or nil.
+	accepted *Settings
 	// knownRevocations holds those of all settings that the node has ever received.
 	knownRevocations pki.Revocations
 }
@@ -78,12 +80,23 @@ func (m *Member) GetState() State { return *m.state.Load() }
 
 // Watch calls watcher with the current state before it returns, and then with
 // each later state, in order. A version is reported as applied when all
-// watchers have returned.
+// watchers have returned. If watcher rejects the current state, it gets the last
+// accepted one and then the current one again, as before the node's restart.
 func (m *Member) Watch(watcher func(State)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.watchers = append(m.watchers, watcher)
-	watcher(m.GetState())
+	current, earlierRejection := m.GetState(), m.rejection.Load()
+	watcher(current)
+	if m.rejection.Load() == earlierRejection || current.accepted == nil {
+		return
+	}
+	fallback := current
+	fallback.Version = -1
+	if fallback, err := fallback.applyUpdate(Update{Settings: current.accepted}); err == nil {
+		watcher(fallback)
+		watcher(current)
+	}
 }
 
 // RejectState tells the operator that a watcher could not apply state.
@@ -137,6 +150,9 @@ func (m *Member) pollOnce(ctx context.Context, client *Client) error {
 	if err != nil || !isNewer && reflect.DeepEqual(next.signature, current.signature) {
 		return err
 	}
+	if next.Version != current.Version && m.getFailure(current) == "" {
+		next.accepted = new(current.Settings)
+	}
 	// A full disk must not keep a node on old rules.
 	if err := saveState(m.cachePath, next); err != nil {
 		slog.Warn("cannot cache the cluster state", "path", m.cachePath, "error", err)
@@ -182,8 +198,8 @@ func (s State) applyUpdate(update Update) (State, error) {
 			if err != nil {
 				return s, err
 			}
-			// Tunnels keep their port until all ends restart, so only the local file changes it.
-			deployment.Steering.TunnelPort = s.Deployment.Steering.TunnelPort
+			// Only the local file changes the keys that would break the node's next start.
+			deployment.Steering.TunnelPort, deployment.IdentityDirectory = s.Deployment.Steering.TunnelPort, s.Deployment.IdentityDirectory
 			s.Deployment = deployment
 		}
 		s.Settings, s.signature = *update.Settings, update.Signature

@@ -96,12 +96,12 @@ func (s Settings) RestoreFrom(lost Settings, current *config.Deployment, now tim
 		next.Rules = s.Rules
 	}
 	drain := selectDrains(own.Drain, deployment)
-	next.Drained, err = Change{Drain: drain}.listDrained(lost.Drained, deployment)
+	err = next.setDrains(lost.listDrainRequests(), drain, deployment)
 	if errors.Is(err, errNoActiveProxy) {
 		for _, proxy := range deployment.Proxies {
 			drain[proxy.Name] = slices.Contains(s.Drained, proxy.Name)
 		}
-		next.Drained, err = Change{Drain: drain}.listDrained(lost.Drained, deployment)
+		err = next.setDrains(lost.listDrainRequests(), drain, deployment)
 	}
 	return next, err
 }

@@ -28,6 +28,9 @@ type Settings struct {
 	Files []byte `json:"files,omitempty"`
 	// Drained holds the sorted names of the drained proxies and decoys.
 	Drained []string `json:"drained,omitempty"`
+	// DrainRequests holds the names that operators have drained, if those include an
+	// agent. Drained has that agent's decoys instead.
+	DrainRequests []string `json:"drain_requests,omitempty"`
 	// Revocations only grows.
 	Revocations pki.Revocations `json:"revocations,omitempty"`
 	Lineage     Lineage         `json:"lineage,omitzero"`

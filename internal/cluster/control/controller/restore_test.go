@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,5 +137,29 @@ func TestNodesRestartOnTheirCachesAndLocalTunnelPort(t *testing.T) {
 	c.startControllers(0, 1, 2)
 	if state := c.joinNode("switch-1").GetState(); state.Version != version || state.Deployment.Steering.TunnelPort != c.deployment.Steering.TunnelPort {
 		t.Errorf("version = %d, tunnel_port = %d, expected %d and that of the local file", state.Version, state.Deployment.Steering.TunnelPort, version)
+	}
+}
+
+func TestRestartedNodeKeepsItsLastAcceptedSettings(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, string(config.ExampleFile))
+	expected := c.applyRules("accepted")
+	startNode := func() (*control.Member, *atomic.Bool) {
+		member, hasAccepted := c.joinNode("capture-1"), new(atomic.Bool)
+		member.Watch(func(state control.State) {
+			if bytes.Contains(state.Rules, []byte("[rejected")) {
+				member.RejectState(state, os.ErrInvalid)
+			} else {
+				hasAccepted.Store(bytes.Equal(state.Rules, expected))
+			}
+		})
+		return member, hasAccepted
+	}
+	member, _ := startNode()
+	c.waitForRules(member, expected)
+	c.waitForRules(member, c.applyRules("rejected1"))
+	c.waitForRules(member, c.applyRules("rejected2"))
+	if _, hasAccepted := startNode(); !hasAccepted.Load() {
+		t.Error("the restarted node lacks the settings that it last accepted")
 	}
 }

@@ -1,0 +1,86 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"decoysplice/internal/cluster/config"
+)
+
+var errNoActiveProxy = errors.New("all proxies would be drained, expected at least 1 for new flows")
+
+func listDecoyNames(agent config.Agent) (names []string) {
+	for _, host := range agent.Hosts {
+		for _, decoy := range host.Decoys {
+			names = append(names, decoy.Name)
+		}
+	}
+	return names
+}
+
+func listDrainableNames(deployment *config.Deployment) (names []string) {
+	for _, proxy := range deployment.Proxies {
+		names = append(names, proxy.Name)
+	}
+	for _, agent := range deployment.Agents {
+		names = append(append(names, agent.Name), listDecoyNames(agent)...)
+	}
+	return names
+}
+
+func (s Settings) listDrainRequests() []string {
+	if s.DrainRequests != nil {
+		return s.DrainRequests
+	}
+	return s.Drained
+}
+
+// setDrains applies changes to the earlier requests, and forgets the names that have left deployment.
+func (s *Settings) setDrains(requests []string, changes map[string]bool, deployment *config.Deployment) error {
+	names := listDrainableNames(deployment)
+	for name := range changes {
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("the inventory has no proxy or decoy, and no agent, with the name %q", name)
+		}
+	}
+	isUndone := func(name string) bool {
+		isDrained, isChanged := changes[name]
+		return isChanged && !isDrained
+	}
+	for _, agent := range deployment.Agents {
+		requests = regroupRequests(requests, agent, isUndone)
+	}
+	isActive := func(name string) bool { return !changes[name] && (isUndone(name) || !slices.Contains(requests, name)) }
+	if !slices.ContainsFunc(deployment.Proxies, func(proxy config.Proxy) bool { return isActive(proxy.Name) }) {
+		return errNoActiveProxy
+	}
+	requested := slices.Sorted(slices.Values(slices.DeleteFunc(names, isActive)))
+	s.Drained, s.DrainRequests = requested, nil
+	for _, agent := range deployment.Agents {
+		if slices.Contains(requested, agent.Name) {
+			s.Drained, s.DrainRequests = expandAgent(s.Drained, agent), requested
+		}
+	}
+	return nil
+}
+
+// regroupRequests lets an undo name one decoy of a drained agent, or an agent whose
+// decoys were all drained by their own names.
+func regroupRequests(requests []string, agent config.Agent, isUndone func(string) bool) []string {
+	decoys, isAgentDrained := listDecoyNames(agent), slices.Contains(requests, agent.Name)
+	others := slices.DeleteFunc(slices.Clone(requests), func(name string) bool { return slices.Contains(decoys, name) })
+	switch {
+	case isAgentDrained && !isUndone(agent.Name) && slices.ContainsFunc(decoys, isUndone):
+		return expandAgent(requests, agent)
+	case !isAgentDrained && isUndone(agent.Name) && len(requests)-len(others) == len(decoys):
+		return others
+	}
+	return requests
+}
+
+// expandAgent returns names, sorted, with the decoys of agent in its place.
+func expandAgent(names []string, agent config.Agent) []string {
+	expanded := slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, listDecoyNames(agent)))))
+	return slices.DeleteFunc(expanded, func(name string) bool { return name == agent.Name })
+}
