@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,9 +46,14 @@ func newCertificatesListCommand() *cobra.Command {
 	return command
 }
 
-// warnAboutExpiry covers the certificates of users, which no node holds.
-func warnAboutExpiry(command *cobra.Command, flags *deploymentFlags) {
+// warnAboutExpiry covers the certificates on this machine, and those that nodes have presented.
+func warnAboutExpiry(command *cobra.Command, flags *deploymentFlags, presented []*x509.Certificate) {
 	certificates, err := flags.listCertificates()
+	for _, certificate := range presented {
+		if certificate != nil && !slices.ContainsFunc(certificates, certificate.Equal) {
+			certificates = append(certificates, certificate)
+		}
+	}
 	for _, certificate := range certificates {
 		err = errors.Join(err, pki.CheckExpiry(certificate))
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/monitor"
 )
 
 const maxConcurrentHealthChecks = 64
@@ -24,10 +26,14 @@ func newHealthCommand() *cobra.Command {
 			return err
 		}
 		deadline, failures := time.Now().Add(*timeout), make([]error, len(clients))
+		certificates := make([]*x509.Certificate, len(clients))
 		var checks errgroup.Group
 		checks.SetLimit(maxConcurrentHealthChecks)
 		for index, client := range clients {
-			checks.Go(func() error { failures[index] = client.waitUntilReady(command.Context(), deadline); return nil })
+			checks.Go(func() error {
+				certificates[index], failures[index] = client.waitUntilReady(command.Context(), deadline)
+				return nil
+			})
 		}
 		_ = checks.Wait() // No goroutine returns an error.
 		for index, client := range clients {
@@ -35,16 +41,19 @@ func newHealthCommand() *cobra.Command {
 				_, failures[index] = fmt.Fprintln(command.OutOrStdout(), client.node.Name, "is ready")
 			}
 		}
-		warnAboutExpiry(command, flags)
+		warnAboutExpiry(command, flags, certificates)
 		return errors.Join(failures...)
 	}
 	return command
 }
 
-func (c monitorClient) waitUntilReady(ctx context.Context, deadline time.Time) error {
+// waitUntilReady also returns the node's certificate, if it has answered.
+func (c monitorClient) waitUntilReady(ctx context.Context, deadline time.Time) (*x509.Certificate, error) {
 	for {
-		if _, err := c.fetchPath(ctx, "/readyz", 0); err == nil || time.Now().After(deadline) || !sleep.For(ctx, clusterPollInterval) {
-			return err
+		callContext, cancel := context.WithTimeout(ctx, monitorCallTimeout)
+		certificate, err := monitor.CheckReadiness(callContext, c.credentials, c.node)
+		if cancel(); err == nil || time.Now().After(deadline) || !sleep.For(ctx, clusterPollInterval) {
+			return certificate, err
 		}
 	}
 }

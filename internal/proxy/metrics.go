@@ -46,7 +46,7 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 		case !s.isReady():
 			return errors.New("waiting for decoys")
 		}
-		return s.checkSteering()
+		return errors.Join(s.checkServices(), s.checkSteering())
 	})
 }
 

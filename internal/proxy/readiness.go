@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"decoysplice/internal/base/sleep"
@@ -26,6 +27,19 @@ const (
 // isReady reports whether the proxy accepts new sessions.
 func (s *server) isReady() bool {
 	return s.hasStarted() && s.decoys.IsConnected() && s.capture.Available()
+}
+
+// checkServices reports a service on which no session can start. Switches ignore
+// that, since the proxy still serves the others.
+func (s *server) checkServices() error {
+	for _, service := range s.settings.Load().deployment.Services {
+		for port, protocolName := range service.Ports {
+			if !s.decoys.CanStartSession(service.Persona, protocolName) {
+				return fmt.Errorf("no cheap %s decoy of the persona %q is available for port %d", protocolName, service.Persona, port)
+			}
+		}
+	}
+	return nil
 }
 
 // hasStarted waits for all pools only at start-up, so that an outage of one pool

@@ -3,10 +3,14 @@ package monitor
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -42,6 +46,18 @@ func Fetch(ctx context.Context, credentials *pki.Credentials, node config.Node, 
 	client := NewClient(credentials, node.Role)
 	client.transport.DisableKeepAlives = true
 	return client.Fetch(ctx, node, path)
+}
+
+// CheckReadiness fetches "/readyz". It also returns the node's certificate, if the handshake succeeded.
+func CheckReadiness(ctx context.Context, credentials *pki.Credentials, node config.Node) (*x509.Certificate, error) {
+	var certificate atomic.Pointer[x509.Certificate]
+	trace := &httptrace.ClientTrace{TLSHandshakeDone: func(state tls.ConnectionState, err error) {
+		if err == nil {
+			certificate.Store(state.PeerCertificates[0])
+		}
+	}}
+	_, err := Fetch(httptrace.WithClientTrace(ctx, trace), credentials, node, "/readyz")
+	return certificate.Load(), err
 }
 
 // Fetch returns the body at path, such as "/metrics", from the monitor of node.

@@ -147,7 +147,7 @@ func (p *Pool) SetAgents(inventory []config.Agent, proxyIndex, proxyCount int) {
 	for _, settings := range inventory {
 		// An agent that only left the subset keeps its link while it has leases.
 		agent := removed[settings.Name]
-		if agent != nil && agent.node == settings.Node {
+		if agent != nil && agent.node.Address == settings.Address {
 			delete(removed, settings.Name)
 		} else {
 			agent = newAgentLink(p, settings)
@@ -214,18 +214,6 @@ func (p *Pool) GetRoundTrip(tier protocol.Tier) time.Duration {
 		return health.getRoundTrip()
 	}
 	return 0
-}
-
-// IsConnected reports whether any agent has an available decoy.
-func (p *Pool) IsConnected() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, agent := range p.agents {
-		if agent.isPermanent && !agent.hasOutage && len(agent.loads) > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // Close ends all leases and links.

@@ -1,6 +1,10 @@
 package pool
 
-import "decoysplice/internal/protocol"
+import (
+	"slices"
+
+	"decoysplice/internal/protocol"
+)
 
 // Ready reports whether every decoy that is not drained has an available decoy
 // of the same tier, persona and protocols.
@@ -28,4 +32,24 @@ func (p *Pool) hasAvailableDecoys(cheapCount int) bool {
 		}
 	}
 	return len(configuredCounts) > 0
+}
+
+// IsConnected reports whether any cheap decoy can start a session.
+func (p *Pool) IsConnected() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, target := range p.members {
+		if target.Tier == protocol.Cheap && target.available && !target.Drained && target.host.agent.isPermanent {
+			return true
+		}
+	}
+	return false
+}
+
+// CanStartSession reports whether a cheap decoy of the persona and protocol is available.
+func (p *Pool) CanStartSession(personaName, protocolName string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	candidates := p.listCandidatesLocked(Request{Tier: protocol.Cheap, Binding: protocol.Binding{Persona: personaName, Protocol: protocolName}})
+	return slices.ContainsFunc(candidates, func(option candidate) bool { return option.available })
 }
