@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/monitor"
@@ -36,7 +35,7 @@ func newDrainCommand() *cobra.Command {
 		if *wait && node.Role != pki.RoleProxy && node.Role != pki.RoleAgent {
 			return fmt.Errorf("--wait needs a proxy or an agent, and %q is neither", name)
 		}
-		if err := cluster.applyChange(command, buildDrainChange(cluster.deployment, name, !*undo)); err != nil || !*wait {
+		if err := cluster.applyChange(command, control.Change{Drain: map[string]bool{name: !*undo}}); err != nil || !*wait {
 			return err
 		}
 		if node.Role == pki.RoleAgent {
@@ -89,20 +88,6 @@ func (c monitorClient) sumGauges(ctx context.Context, names ...string) (sum floa
 		sum, err = sum+value, cmp.Or(err, valueErr)
 	}
 	return sum, err
-}
-
-func buildDrainChange(deployment *config.Deployment, name string, drained bool) control.Change {
-	agent, err := config.Find(deployment.Agents, name)
-	if err != nil {
-		return control.Change{Drain: map[string]bool{name: drained}}
-	}
-	change := control.Change{Drain: map[string]bool{}}
-	for _, host := range agent.Hosts {
-		for _, decoy := range host.Decoys {
-			change.Drain[decoy.Name] = drained
-		}
-	}
-	return change
 }
 
 func (c monitorClient) waitForNoLeases(command *cobra.Command) error {
