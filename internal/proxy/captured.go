@@ -12,6 +12,7 @@ import (
 	"decoysplice/internal/base/netio"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/dataplane/gate"
+	"decoysplice/internal/protocol"
 )
 
 // capturedConn is the attacker's socket under the output commit rule: nothing
@@ -45,6 +46,12 @@ func (c *capturedConn) raiseBarrier(sequence uint64) {
 			return
 		}
 	}
+}
+
+// appendOutput makes later writes wait for the record of output, so that a proxy's
+// crash cannot leave the attacker with a reply that the log lacks.
+func (c *capturedConn) appendOutput(output protocol.Message) {
+	c.raiseBarrier(c.log.AppendMessage(protocol.Output, output))
 }
 
 func (c *capturedConn) waitForCapacity() error {

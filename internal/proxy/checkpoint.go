@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/agent/visit"
@@ -41,6 +42,8 @@ type ownership struct {
 	externals      []*snapshot.Externals
 	// injections is locked from before a migration's checkpoint until its outcome.
 	injections sync.RWMutex
+	// hasNewEpoch tells the replicator that a move has failed. It needs no mutex.
+	hasNewEpoch atomic.Bool
 }
 
 // checkpoint is all that another proxy needs, besides the transcript, to

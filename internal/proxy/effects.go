@@ -71,7 +71,7 @@ func (e *effects) Send(id session.LegID, input protocol.Message) {
 }
 
 func (e *effects) Deliver(output protocol.Message) {
-	e.socket.log.AppendMessage(protocol.Output, output)
+	e.socket.appendOutput(output)
 	(*relay)(e).enqueueLocked(&e.outbox, output)
 }
 

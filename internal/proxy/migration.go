@@ -142,6 +142,7 @@ func (r *relay) migrateSession(ctx context.Context) error {
 		if r.owner.epoch != previousEpoch {
 			// The switch compares only the low byte of an epoch, so it must not fall behind.
 			r.server.announceClaim(r.getClaim())
+			r.owner.hasNewEpoch.Store(true)
 		}
 		return fmt.Errorf("move session %s to %s: %w", r.binding.SessionID, successor.Name, err)
 	}

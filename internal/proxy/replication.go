@@ -160,6 +160,9 @@ func (p *replicator) sweepSessions() (batch replicaBatch) {
 		if position.LastSequence != replicated.lastSequence {
 			replicated.lastSequence, replicated.changeTime, replicated.hasCheckpoint = position.LastSequence, now, false
 		}
+		if replicated.relay.owner.hasNewEpoch.CompareAndSwap(true, false) { // A takeover's claim must pass it.
+			replicated.hasCheckpoint = false
+		}
 		update := replicaUpdate{startsOver: position.IsClosed}
 		if !replicated.hasCheckpoint && position.IsDurable && !position.IsClosed && allowedCount > 0 && replicated.limiter.TokensAt(now) >= 1 {
 			update = replicated.relay.tryCheckpoint(replicated, now)
@@ -254,6 +257,6 @@ func (r *relay) copyStateLocked(lastSequence uint64) (state *checkpoint, err err
 // checkpoint. Its absence from the log then proves that nothing was sent.
 func (c *capturedConn) outdateCheckpointLocked() {
 	if c.checkpointSequence != 0 && c.barrier.Load() <= c.checkpointSequence {
-		c.raiseBarrier(c.log.AppendMessage(protocol.Output, protocol.Message{}))
+		c.appendOutput(protocol.Message{})
 	}
 }

@@ -165,7 +165,7 @@ func (l spliceLog) AppendInput(data []byte) {
 }
 
 func (l spliceLog) AppendOutput(data []byte) {
-	l.socket.log.AppendMessage(protocol.Output, protocol.Message{Kind: protocol.KindRaw, Data: data})
+	l.socket.appendOutput(protocol.Message{Kind: protocol.KindRaw, Data: data})
 }
 
 func (l spliceLog) EndInput()          { l.socket.AppendDetached(nil, true) }

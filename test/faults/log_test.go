@@ -114,8 +114,8 @@ func compareHistory(history *client, logged *loggedSession) (problem string) {
 		return "the log names no owner"
 	case !strings.HasPrefix(logged.wire, answeredInput.String()):
 		return "answered input is not on two machines"
-	case !strings.HasPrefix(history.received, logged.output) && !strings.HasPrefix(logged.output, history.received):
-		return "the logged output differs"
+	case !strings.HasPrefix(logged.output, history.received):
+		return "received output is not on two machines"
 	case slices.Contains(history.answered, trigger) && logged.getOwner().Tier != string(protocol.Full):
 		return "a full machine answered without a commit"
 	case slices.Contains(history.answered, risky) && !slices.ContainsFunc(logged.owners, isClean):

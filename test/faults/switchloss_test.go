@@ -123,10 +123,13 @@ func TestPartialPartitionLeavesOneOwner(t *testing.T) {
 }
 
 func (c *cluster) waitForLogLine(nodeName, text string) {
-	testenv.WaitUntil(c.t, fmt.Sprintf("%s logs %q", nodeName, text), func() bool {
-		content, _ := os.ReadFile(filepath.Join(c.Directory, lab.LogDirectoryName, nodeName+".log"))
-		return bytes.Contains(content, []byte(text))
-	})
+	testenv.WaitUntil(c.t, fmt.Sprintf("%s logs %q", nodeName, text), func() bool { return c.countLogLines(nodeName, text) > 0 })
+}
+
+func (c *cluster) countLogLines(nodeName, text string) int {
+	content, err := os.ReadFile(filepath.Join(c.Directory, lab.LogDirectoryName, nodeName+".log"))
+	testenv.RequireNoError(c.t, err)
+	return bytes.Count(content, []byte(text))
 }
 
 func TestFlowsSurviveASwitchThatMissesAMove(t *testing.T) {

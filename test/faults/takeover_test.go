@@ -214,3 +214,19 @@ func TestFormerOwnerResetsTheSessionsOfALostProxy(t *testing.T) {
 	requireDisconnects(t, clients)
 	c.checkHistories(clients...)
 }
+
+func TestTakeoverAfterManyFailedMoves(t *testing.T) {
+	t.Parallel()
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/adoption.go", Old: "if !s.isReady()", New: "if state.epoch > 0 || !s.isReady()"},
+		labtest.Replacement{File: "internal/proxy/migration.go", Old: "drainRetryInterval = 2 *", New: "drainRetryInterval = 0 *"})
+	c := startCluster(t, "smtp", lab.Options{Binary: binary})
+	clients := c.startSilentClients(1)
+	c.RunCLI(t, "drain", "proxy-1")
+	testenv.WaitUntil(t, "40 moves have failed", func() bool { return c.countLogLines("proxy-1", "a session stays on this proxy") >= 40 })
+	c.RunCLI(t, "drain", "proxy-1", "--undo")
+	// These sessions start after the last attempt.
+	clients = append(clients, c.startOnFirstProxy(1)...)
+	c.waitForCheckpoints(len(clients))
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	requireReplies(t, clients[:2])
+}

@@ -102,7 +102,11 @@ func TestOnlyAKillExcusesALaterConnectionFromEarlierWrites(t *testing.T) {
 		}
 	}
 	runVerdictTests(t, []verdictTest{
-		{name: "kill", edit: returnAfter(workload.FaultKill)},
+		{name: "kill", edit: returnAfter(workload.FaultKill), expectedCause: lostStateCause, expectedViolationCount: 1},
+		{name: "refusal after a kill", edit: func(f *fixture) {
+			returnAfter(workload.FaultKill)(f)
+			f.session.Connections[1].Exchanges, f.session.Failure = nil, &history.Failure{Cause: history.CauseReset}
+		}},
 		{name: "pause", edit: returnAfter(workload.FaultPause), expectedCause: lostStateCause, expectedViolationCount: 1},
 	})
 }

@@ -16,16 +16,15 @@ var resourceError = regexp.MustCompile(`(?im)Resource temporarily unavailable|ou
 // A journal cannot show that, because a replay matches although it lacks a
 // background job's or another connection's writes. So the script reads them back.
 func (c *checker) checkState(t *trace) {
+	if t.session.Failure != nil && c.hasLostOtherMachine(t, t.CloseTime) {
+		t.session.isFaulted = true
+	}
 	for _, command := range t.commands {
 		if !command.IsAnswered() || !command.step.ReadsState && !t.hasLeftFullMachine(command) {
 			continue
 		}
 		c.report.Checked.StateReadCount++
-		switch {
-		case !command.IsUnexpected || t.session.hasResourceError():
-		case c.hasLostOtherMachine(t, t.getEndTime(command.Exchange)):
-			t.session.isFaulted = true
-		default:
+		if command.IsUnexpected && !t.session.hasResourceError() {
 			c.addViolation(t, PromiseStream, "state was lost or rolled back in "+t.session.Script,
 				"reply %.120q to %.80q does not match %q", command.Output, command.Command, command.step.Expect)
 		}
@@ -53,7 +52,7 @@ func (s *session) hasResourceError() bool {
 
 // hasLostOtherMachine reports whether, by offset, a fault killed a full machine
 // that served another connection of t's session but never t. No server can keep
-// those writes, and t itself has seen nothing that they contradict.
+// those writes, so t may be refused.
 func (c *checker) hasLostOtherMachine(t *trace, offset time.Duration) bool {
 	return c.findFault(func(fault *FaultReport) bool {
 		wasOnKilledMachine := func(other *trace) bool {

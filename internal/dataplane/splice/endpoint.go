@@ -27,7 +27,6 @@ type endpoint struct {
 	socket     syscall.RawConn
 	tuple      rawtcp.Tuple // towards the peer
 	parameters rawtcp.Parameters
-	log        Log
 	probes     chan rawtcp.Segment
 	received   chan *receivedSegment
 	queuedSize atomic.Int64
@@ -41,16 +40,14 @@ type endpoint struct {
 type receivedSegment struct {
 	rawtcp.Segment
 	verdict rawtcp.Verdict
-	// barrier is the result of Log.GetBarrier on arrival.
-	barrier uint64
 }
 
-func (s *Splicer) newEndpoint(conn *net.TCPConn, log Log) (*endpoint, error) {
+func (s *Splicer) newEndpoint(conn *net.TCPConn) (*endpoint, error) {
 	socket, err := conn.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	e := &endpoint{splicer: s, socket: socket, tuple: rawtcp.GetTuple(conn), log: log}
+	e := &endpoint{splicer: s, socket: socket, tuple: rawtcp.GetTuple(conn)}
 	return e, rawtcp.Control(socket, func(fd int) (err error) {
 		e.parameters, err = rawtcp.GetParameters(fd)
 		return err
@@ -144,7 +141,7 @@ func (e *endpoint) receiveSegment(segment rawtcp.Segment, verdict rawtcp.Verdict
 			segment.TruncatedSize, segment.Flags = 0, segment.Flags&^rawtcp.FIN
 		}
 		e.queuedSize.Add(int64(len(segment.Payload)))
-		e.received <- &receivedSegment{Segment: segment, verdict: verdict, barrier: e.log.GetBarrier()}
+		e.received <- &receivedSegment{Segment: segment, verdict: verdict}
 		if !e.isFrozen {
 			return
 		}

@@ -105,36 +105,48 @@ func (s *Splice) forwardDirection(ctx context.Context, from, to *peer, handleClo
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		case received := <-from.received:
-			from.queuedSize.Add(-int64(len(received.Payload)))
-			err = s.forwardSegment(ctx, from, to, received, handleClosed)
+			err = s.forwardSegments(ctx, from, to, received, handleClosed)
 		}
 	}
 	return err
 }
 
-// forwardSegment logs input before the decoy gets it. A segment from the decoy
-// waits until all input that it can answer or acknowledge is durable.
-func (s *Splice) forwardSegment(ctx context.Context, from, to *peer, received *receivedSegment, handleClosed func()) error {
+// forwardSegments takes first and the segments that are queued behind it. It logs input
+// before the decoy gets it. Segments from the decoy wait until they are durable,
+// with all input that they can answer or acknowledge.
+func (s *Splice) forwardSegments(ctx context.Context, from, to *peer, first *receivedSegment, handleClosed func()) (endErr error) {
+	batch := []*receivedSegment{first}
+	for range len(from.received) {
+		batch = append(batch, <-from.received)
+	}
+	var outputs []rawtcp.Segment
+	for _, received := range batch {
+		from.queuedSize.Add(-int64(len(received.Payload)))
+		if len(received.Payload) > 0 {
+			if err := s.log.WaitCapacity(ctx); err != nil {
+				return err
+			}
+		}
+		output, err := s.translateSegment(from, to, received.Segment)
+		outputs = append(outputs, output)
+		if errors.Is(err, ErrClosed) {
+			defer handleClosed()
+		} else if endErr = err; err != nil {
+			break
+		}
+	}
 	if from == s.decoy {
-		if err := s.log.WaitDurable(ctx, received.barrier); err != nil {
+		if err := s.log.WaitDurable(ctx, s.log.GetBarrier()); err != nil {
 			return err
 		}
 	}
-	if len(received.Payload) > 0 {
-		if err := s.log.WaitCapacity(ctx); err != nil {
-			return err
-		}
-	}
-	output, err := s.translateSegment(from, to, received.Segment)
-	if ctx.Err() != nil { // The log of a closed session has ignored the segment.
+	if ctx.Err() != nil { // The log of a closed session has ignored the segments.
 		return context.Cause(ctx)
 	}
-	to.sendSegment(output)
-	if errors.Is(err, ErrClosed) {
-		handleClosed()
-		return nil
+	for _, output := range outputs {
+		to.sendSegment(output)
 	}
-	return err
+	return endErr
 }
 
 // translateSegment logs and rewrites input. The error, if any, says how the

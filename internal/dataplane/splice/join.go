@@ -25,7 +25,7 @@ type Log interface {
 	AppendOutput(data []byte)
 	// EndInput reports the attacker's FIN. It may be called repeatedly.
 	EndInput()
-	// GetBarrier identifies all input so far, for WaitDurable.
+	// GetBarrier identifies all input and output so far, for WaitDurable.
 	GetBarrier() uint64
 	WaitDurable(ctx context.Context, barrier uint64) error
 	// WaitCapacity blocks while the session may not append more.
@@ -38,8 +38,8 @@ type Log interface {
 // decoyConn idle. After an error, attackerConn works as before. Otherwise the
 // caller must call Forward, and close both connections afterwards.
 func (s *Splicer) Join(attackerConn, decoyConn *net.TCPConn, log Log, prepareDecoy func() error) (*Splice, error) {
-	attacker, attackerErr := s.newEndpoint(attackerConn, log)
-	decoy, decoyErr := s.newEndpoint(decoyConn, log)
+	attacker, attackerErr := s.newEndpoint(attackerConn)
+	decoy, decoyErr := s.newEndpoint(decoyConn)
 	if err := errors.Join(attackerErr, decoyErr); err != nil {
 		return nil, err
 	}
