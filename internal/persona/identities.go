@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +24,8 @@ const identityCacheLimit = 1 << 16
 type Identities struct {
 	secret         secret
 	primeDirectory string
+	// isCold is set during WarmAtStart.
+	isCold atomic.Bool
 
 	mutex sync.Mutex
 	cache map[identityKey]*Identity

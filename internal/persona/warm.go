@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/netip"
+	"os"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -26,6 +28,34 @@ func (i *Identities) Warm(ctx context.Context, services []Service, coreCount int
 	}
 	return workers.Wait()
 }
+
+// coldKeyLimit is the number of missing RSA keys that sessions can compute without
+// exhausting a proxy's processors.
+const coldKeyLimit = 128
+
+// WarmAtStart starts Warm on half of the cores if more than coldKeyLimit keys are missing.
+func (i *Identities) WarmAtStart(ctx context.Context, services []Service) {
+	type key struct {
+		address netip.Addr
+		isSSH   bool
+	}
+	keys := map[key]bool{}
+	for _, service := range services {
+		keys[key{service.Address, service.Protocol == "ssh"}] = true
+	}
+	primes, _ := os.ReadDir(i.primeDirectory) // A missing directory has none.
+	if len(keys)-len(primes)/2 <= coldKeyLimit {
+		return
+	}
+	i.isCold.Store(true)
+	go func() {
+		defer i.isCold.Store(false)
+		_ = i.Warm(ctx, services, (runtime.NumCPU()+1)/2) // The caller's own Warm reports the same error.
+	}()
+}
+
+// IsCold reports whether WarmAtStart is still computing keys.
+func (i *Identities) IsCold() bool { return i.isCold.Load() }
 
 func (i *Identities) warmService(ctx context.Context, service Service) error {
 	if err := ctx.Err(); err != nil {

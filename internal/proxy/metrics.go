@@ -43,6 +43,8 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 		switch {
 		case !s.capture.Available():
 			return errors.New("fewer than 2 capture machines accept writes")
+		case s.identities.IsCold():
+			return errors.New("computing the RSA host keys")
 		case !s.isReady():
 			return errors.New("waiting for decoys")
 		}

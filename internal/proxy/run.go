@@ -41,6 +41,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	if s.identities, err = persona.OpenExistingIdentities(state.Deployment.IdentityDirectory); err != nil {
 		return err
 	}
+	s.identities.WarmAtStart(ctx, initial.deployment.ListKeyedServices(initial.findPersona))
 	if s.scheduler, err = hrtimer.NewScheduler(); err != nil {
 		return err
 	}
