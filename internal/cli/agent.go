@@ -92,15 +92,17 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 	return nil
 }
 
-// applyAgentSettings keeps the hosts of an agent that next does not list.
+// applyAgentSettings keeps the hosts of an agent that next does not list. It applies
+// all that it can, so that an agent that needs a restart can still be drained.
 func applyAgentSettings(server *agent.Agent, name string, initial, next *config.Deployment) error {
+	server.SetReturnTTL(next.ReturnTTL)
+	if settings, err := config.Find(next.Agents, name); err == nil {
+		if err := server.SetHosts(settings.Hosts); err != nil {
+			return err
+		}
+	}
 	if err := checkAgentSettings(initial, next); err != nil {
 		return fmt.Errorf("%w: update its deployment file and restart it", err)
-	}
-	for _, settings := range next.Agents {
-		if settings.Name == name {
-			return server.SetHosts(settings.Hosts)
-		}
 	}
 	return nil
 }
@@ -108,9 +110,6 @@ func applyAgentSettings(server *agent.Agent, name string, initial, next *config.
 // checkAgentSettings returns an error if next changes what an agent read from
 // initial when it started.
 func checkAgentSettings(initial, next *config.Deployment) error {
-	if next.ReturnTTL != initial.ReturnTTL {
-		return fmt.Errorf("the agent's return_ttl changed from %s to %s", initial.ReturnTTL, next.ReturnTTL)
-	}
 	for name, framing := range initial.Protocols {
 		if current, ok := next.Protocols[name]; ok && current != framing {
 			return fmt.Errorf("the agent's protocol %q changed", name)

@@ -23,7 +23,7 @@ func TestAgentRejectsSettingsThatNeedRestart(t *testing.T) {
 		"new protocol":  {change: func(d *config.Deployment) { d.Protocols["other"] = generic.Framing{Greeting: true} }},
 		"host":          {change: func(d *config.Deployment) { d.Agents[0].Hosts[0].Port++ }},
 		"framing":       {change: func(d *config.Deployment) { d.Protocols["custom"] = generic.Framing{Greeting: true} }, isRejected: true},
-		"return_ttl":    {change: func(d *config.Deployment) { d.ReturnTTL++ }, isRejected: true},
+		"return_ttl":    {change: func(d *config.Deployment) { d.ReturnTTL++ }},
 	} {
 		initial, next := parseExample(), parseExample()
 		current.change(next)

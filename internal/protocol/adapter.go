@@ -170,6 +170,8 @@ type Binding struct {
 	Seed uint64 `json:"seed"`
 	// IsReplacement is set if the session already had a full machine as its primary.
 	IsReplacement bool `json:"replacement,omitempty"`
+	// EarlierLogins is set if a new machine must show earlier connections of the visit.
+	EarlierLogins *EarlierLogins `json:"earlier_logins,omitempty"`
 	// HostKeys is set only for a whole machine.
 	HostKeys *HostKeys `json:"host_keys,omitempty"`
 }

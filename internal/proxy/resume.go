@@ -8,9 +8,12 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/proxy/pool"
+	"decoysplice/internal/proxy/session"
 )
 
 var errLegLost = errors.New("the leg was lost with the session's proxy")
@@ -60,11 +63,22 @@ func (r *relay) resumeLease(ctx context.Context, suspended suspendedLeg, leaseEp
 	request := r.addCallbacks(suspended.request)
 	request.Detachable = false
 	lease, err := r.server.decoys.Resume(ctx, request, suspended.token, leaseEpoch)
+	for errors.Is(err, pool.ErrUnreachable) && !errors.Is(err, link.ErrEpochUsed) && r.isFullPrimary(suspended.id) && sleep.For(ctx, drainInterval) {
+		lease, err = r.server.decoys.Resume(ctx, request, suspended.token, leaseEpoch)
+	}
 	if err == nil && lease.GetInputCount() != suspended.token.InputCount {
 		err = fmt.Errorf("the decoy has received %d inputs, expected %d", lease.GetInputCount(), suspended.token.InputCount)
 		return nil, errors.Join(err, lease.Close())
 	}
 	return lease, err
+}
+
+// isFullPrimary reports whether the session needs leg id, and so waits for a silent agent.
+func (r *relay) isFullPrimary(id session.LegID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	primaryID, found := r.machine.GetPrimary()
+	return found && primaryID == id && r.machine.GetTier() == protocol.Full
 }
 
 // continueSession makes the machine run again, with legs in place of those that

@@ -141,9 +141,16 @@ func (c *connection) joinVisit() {
 	}
 }
 
+// leaveVisit keeps the token of a session that has moved until its successor has
+// had the time to take it. A waiting login would otherwise get it in between.
 func (c *connection) leaveVisit() {
-	if c.visit.member != nil && !c.visit.copier.isDetached {
-		c.visit.member.Leave()
+	const successorTimeout = 10 * time.Second
+	switch member := c.visit.member; {
+	case member == nil || c.visit.copier.isDetached:
+	case c.hasMoved.Load() && !member.GetStatus().IsFenced:
+		time.AfterFunc(successorTimeout, member.Leave)
+	default:
+		member.Leave()
 	}
 }
 
@@ -156,6 +163,9 @@ func (c *connection) enterVisit() error {
 			return err
 		}
 		if !state.HasSlot() {
+			if state.Logins != (protocol.EarlierLogins{}) {
+				c.binding.EarlierLogins = new(state.Logins)
+			}
 			c.visit.phase = visitHolding
 			return nil
 		}

@@ -43,6 +43,7 @@ func (r *relay) announceWriteLocked(input protocol.Message) {
 	if !r.sharesMachine() {
 		return
 	}
+	r.observeLoginLocked(input)
 	v, isFull := &r.visit, r.machine.GetTier() == protocol.Full
 	if !isFull && r.machine.IsAnswered() {
 		v.mayHaveWritten = false

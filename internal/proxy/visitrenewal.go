@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -33,7 +34,7 @@ func (c *connection) wakeRenewer(member *visit.Member) {
 
 // renewSlots ends with a renewal, so that the slot lasts as long as the visit's record.
 func (c *connection) renewSlots(member *visit.Member) {
-	renewals := time.NewTicker(max(c.settings.deployment.ReturnTTL/renewalsPerTTL, time.Millisecond))
+	renewals := time.NewTicker(c.getRenewalInterval())
 	defer renewals.Stop()
 	var previous visit.State
 	for isMember := true; isMember; {
@@ -49,6 +50,7 @@ func (c *connection) renewSlots(member *visit.Member) {
 		if !status.HasSlot() || status.IsFenced || !isDue && (status.IsPending || status.Slot == previous.Slot && status.IsWritten() == previous.IsWritten()) {
 			continue
 		}
+		renewals.Reset(c.getRenewalInterval())
 		action := link.SlotRenewUnwritten
 		if status.IsWritten() {
 			action = link.SlotRenew
@@ -70,4 +72,10 @@ func (c *connection) changeSlot(member *visit.Member, slot visit.Slot, action li
 	ctx, cancel := context.WithTimeout(context.Background(), c.getVisitTimeout())
 	defer cancel()
 	return c.server.decoys.ChangeSlot(ctx, member.GetBinding(), slot, action)
+}
+
+// getRenewalInterval follows a change of return_ttl, as the agents do.
+func (c *connection) getRenewalInterval() time.Duration {
+	const minimum = 100 * time.Millisecond
+	return max(cmp.Or(c.server.settings.Load().deployment.ReturnTTL, c.settings.deployment.ReturnTTL)/renewalsPerTTL, minimum)
 }

@@ -102,6 +102,9 @@ func (r *relay) advanceVisitLocked() {
 	case isClosed && isUnsaved:
 		r.startCopyLocked()
 	case isClosed, v.phase != visitReleased && r.machine.GetTier() == protocol.Full:
+		if isClosed && r.machine.GetTier() == protocol.Cheap {
+			r.recordLogin(false)
+		}
 		v.phase = visitReleased
 		v.member.Release()
 	case v.isAcquiring:

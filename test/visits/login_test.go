@@ -15,7 +15,7 @@ import (
 
 const sshRefusal = "Permission denied"
 
-var sshLoginChecks = map[string]func(visitor){"key": checkAddedKey, "password": checkChangedPassword}
+var sshLoginChecks = map[string]func(visitor){"earlier login": checkEarlierLoginRemains, "settings": checkLoginSurvivesNewSettings, "key": checkAddedKey, "password": checkChangedPassword}
 
 func TestVisitLogsInWithItsOwnCredentials(t *testing.T) {
 	t.Parallel()
@@ -50,6 +50,27 @@ func checkAddedKey(v visitor) {
 
 	v.withSource(1).openClient().expectLine(addKey, "added")
 	expectEqual(v.t, runWithKey(v.withSource(1), "id -un"), "root")
+}
+
+func checkEarlierLoginRemains(v visitor) {
+	testenv.RequireRoot(v.t) // for a second user id
+	countRecords := "last | grep -c 'pts/0 *" + v.source.String() + " '"
+	runOnTerminal := func(v visitor) string { return runCommand(v.newSSHCommand("ssh", "-qtt", "target"), "exit\n") }
+	runOnTerminal(v)
+	v.expectOnce(countRecords, "1")
+	admin := v.withLogin("admin", v.Password)
+	account := admin.runOnce("id")
+	runOnTerminal(admin)
+	v.expectOnce("id admin; "+countRecords, account+"\n2")
+}
+
+func checkLoginSurvivesNewSettings(v visitor) {
+	const settings = "PermitRootLogin yes"
+	v.expectOnce("rm -f /etc/ssh/authorized_keys; "+trigger, triggerReply)
+	// sshd rewrites its pid file once it listens again.
+	v.expectOnce("mkdir -p /etc/ssh; echo "+settings+" > /etc/ssh/sshd_config; if [ -e /etc/ssh/sshd_config.d/keys.conf ]; then "+
+		"pid=$(cat /run/sshd.pid); rm /run/sshd.pid; kill -HUP $pid; until [ -s /run/sshd.pid ]; do sleep 0.01; done; fi", "")
+	v.expectOnce("cat /etc/ssh/sshd_config", settings)
 }
 
 func checkChangedPassword(v visitor) {

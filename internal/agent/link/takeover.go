@@ -19,6 +19,10 @@ var ErrSuspended = errors.New("the leg is suspended")
 // has an owner with an epoch at least as high.
 var ErrFenced = errors.New("another owner has taken the leg over")
 
+// ErrEpochUsed is wrapped by the error of a Resume that may have reached the server,
+// and so must not be repeated with the same epoch.
+var ErrEpochUsed = errors.New("the takeover has failed")
+
 // Position tells where the next owner of a leg continues. Message number n of
 // either direction has sequence number n+1, after the open or the accept.
 type Position struct {
@@ -121,7 +125,7 @@ func (c *Client) Resume(ctx context.Context, request OpenRequest, position Posit
 		return leg.err
 	})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrEpochUsed, err)
 	}
 	if position.IsClaimed {
 		leg.Claim(nil)

@@ -152,6 +152,11 @@ func (m *Member) MarkShared(used Slot) {
 	m.propose(func(state *State) { state.IsShared = state.IsShared || state.Slot == used })
 }
 
+// RecordLogin lets a later machine of the visit show login.
+func (m *Member) RecordLogin(login protocol.EarlierLogin) {
+	m.propose(func(state *State) { state.Logins.Update(login) })
+}
+
 // MarkSplit precedes the Release of a member that stays on the cheap tier.
 func (m *Member) MarkSplit() { m.propose(func(state *State) { state.IsSplit = true }) }
 

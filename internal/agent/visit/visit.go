@@ -70,7 +70,8 @@ type State struct {
 	// IsSplit is set once a connection has stayed on the cheap tier without the token.
 	IsSplit bool `json:"split,omitempty"`
 	// Writer is the session that may have written, or severalWriters.
-	Writer string `json:"writer,omitempty"`
+	Writer string                 `json:"writer,omitempty"`
+	Logins protocol.EarlierLogins `json:"logins,omitzero"`
 	// Moves lists the sessions that last changed their proxy, the latest first.
 	Moves [8]sessionEpoch `json:"moves,omitzero"`
 }

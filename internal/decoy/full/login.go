@@ -50,12 +50,17 @@ func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Bi
 		PrivateKey:         d.privateKey,
 		Dial:               func(ctx context.Context) (net.Conn, error) { return d.dial(ctx, s.sandbox, binding) },
 	}
-	if d.loginScript != "" && server.User != d.defaultLogin && binding.Login.PasswordDigest == nil && !s.hasLoggedIn(server.User) {
-		if _, err := s.runLoginScript(ctx, d, d.loginScript, "LOGIN_USER="+server.User); err != nil {
-			return nil, fmt.Errorf("create login %q: %w", server.User, err)
+	for _, user := range append(binding.EarlierLogins.ListAccounts(), server.User) {
+		if d.loginScript != "" && user != d.defaultLogin && binding.Login.PasswordDigest == nil && !s.hasLoggedIn(user) {
+			if _, err := s.runLoginScript(ctx, d, d.loginScript, "LOGIN_USER="+user); err != nil {
+				return nil, fmt.Errorf("create login %q: %w", user, err)
+			}
 		}
 	}
 	conn, err := s.connectServer(ctx, server)
+	if d.daemon == &openSSHDaemon && err != nil && s.restoreLoginKey(ctx) == nil {
+		conn, err = s.connectServer(ctx, server)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +69,13 @@ func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Bi
 		defer cancel()
 		return s.Probe(ctx)
 	}}, nil
+}
+
+// restoreLoginKey fails if the visit has stopped sshd.
+func (s *sandboxSlot) restoreLoginKey(ctx context.Context) error {
+	s.logins.mutex.Lock()
+	defer s.logins.mutex.Unlock()
+	return s.sandbox.Run(ctx, s.daemon.buildCommand("sshd-repair.sh"), nil)
 }
 
 func (s *sandboxSlot) connectServer(ctx context.Context, server protocol.Server) (protocol.Conn, error) {

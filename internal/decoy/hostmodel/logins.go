@@ -5,18 +5,21 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"decoysplice/internal/protocol"
 )
 
-// PastLogin is a finished session of root on pts/0.
+// PastLogin is a finished session on pts/0.
 type PastLogin struct {
-	Source             string
+	User, Source       string
 	PID                int
 	StartTime, EndTime time.Time
 }
 
 // ListPastLogins returns an administrator's sessions from a private network, in
-// the first two days after the boot, oldest first.
-func (h Host) ListPastLogins() []PastLogin {
+// the first two days after the boot, and then the earlier terminals of binding's visit.
+func ListPastLogins(binding protocol.Binding) []PastLogin {
+	h := NewHost(binding)
 	const loginCount, maxIntervalSeconds, maxDurationSeconds = 3, 14 * 3600, 3000
 	random := rand.New(rand.NewChaCha8(sha256.Sum256([]byte("logins " + h.Name))))
 	source := fmt.Sprintf("10.%d.%d.%d", random.IntN(32), random.IntN(8), 2+random.IntN(250))
@@ -26,7 +29,13 @@ func (h Host) ListPastLogins() []PastLogin {
 		startTime := endTime.Add(time.Duration(60+random.IntN(maxIntervalSeconds)) * time.Second)
 		pid := 1000*(index+1) + random.IntN(1000)
 		endTime = startTime.Add(time.Duration(60+random.IntN(maxDurationSeconds)) * time.Second)
-		logins = append(logins, PastLogin{source, pid, startTime, endTime})
+		logins = append(logins, PastLogin{"root", source, pid, startTime, endTime})
+	}
+	for _, login := range binding.EarlierLogins.List() {
+		if login.HasTerminal {
+			pid := 1000*(len(logins)+1) + random.IntN(1000)
+			logins = append(logins, PastLogin{login.User, binding.Source.Addr().Unmap().String(), pid, time.UnixMilli(login.StartTime), time.UnixMilli(login.EndTime)})
+		}
 	}
 	return logins
 }

@@ -53,6 +53,11 @@ type session struct {
 // OpenShell logs in as binding.Login.User and returns a connection that speaks
 // the messages of package shell. Prompts are not delimited.
 func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
+	for _, user := range binding.EarlierLogins.ListAccounts() {
+		if _, err := s.ensureAccount(ctx, user); err != nil {
+			return nil, err
+		}
+	}
 	account, err := s.ensureAccount(ctx, binding.Login.User)
 	if err != nil {
 		return nil, err

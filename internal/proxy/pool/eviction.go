@@ -13,7 +13,8 @@ import (
 func (p *Pool) tryEvictions(ctx context.Context, request Request) (*Lease, error) {
 	for request.protection = link.ProtectVisits; ; request.protection-- {
 		lease, err := p.tryDecoys(ctx, request)
-		if err == nil || ctx.Err() != nil || request.protection == link.ProtectNothing || !request.needsWholeVM() && !p.needsEviction(request, err) {
+		mayRetry := request.needsWholeVM() || p.needsEviction(request, err) && !p.followsDivergence(request)
+		if err == nil || ctx.Err() != nil || request.protection == link.ProtectNothing || !mayRetry {
 			return lease, err
 		}
 	}
@@ -32,11 +33,21 @@ func (p *Pool) needsEviction(request Request, failure error) bool {
 	return !p.isCompetitorLocked(request)
 }
 
-// isCompetitorLocked reports whether the session has or awaits another slot on a host
-// that answers or is being reset. A second one is not worth a visit's writes.
+// followsDivergence reports whether a replay that saves no write has failed on a working
+// machine. It rarely succeeds on another, and so is not worth a visit's writes.
+func (p *Pool) followsDivergence(request Request) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return request.Tier == protocol.Full && !request.HasWrites && !request.Binding.IsReplacement && slices.ContainsFunc(request.Exclude, p.isWorkingMachineLocked)
+}
+
+// isCompetitorLocked reports whether the session has or awaits another slot on a working machine.
 func (p *Pool) isCompetitorLocked(request Request) bool {
-	return request.Tier == protocol.Full && slices.ContainsFunc(p.placements[request.Binding.SessionID], func(name string) bool {
-		other := p.members[name]
-		return other != nil && other.Tier == protocol.Full && other.available && (other.load.IsResetDue || !other.host.health.isSilent.Load())
-	})
+	return request.Tier == protocol.Full && slices.ContainsFunc(p.placements[request.Binding.SessionID], p.isWorkingMachineLocked)
+}
+
+// isWorkingMachineLocked reports whether decoyName is a full machine that answers or is being reset.
+func (p *Pool) isWorkingMachineLocked(decoyName string) bool {
+	target := p.members[decoyName]
+	return target != nil && target.Tier == protocol.Full && target.available && (target.load.IsResetDue || !target.host.health.isSilent.Load())
 }

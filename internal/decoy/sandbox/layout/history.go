@@ -32,8 +32,8 @@ func encodeBootRecords(binding protocol.Binding) string {
 
 func encodePastLogins(binding protocol.Binding) string {
 	var records []byte
-	for _, past := range hostmodel.NewHost(binding).ListPastLogins() {
-		login := control.LoginRecord{Type: control.RecordLogin, PID: past.PID, Line: "pts/0", User: "root", Host: past.Source, Time: int(past.StartTime.Unix())}
+	for _, past := range hostmodel.ListPastLogins(binding) {
+		login := control.LoginRecord{Type: control.RecordLogin, PID: past.PID, Line: "pts/0", User: past.User, Host: past.Source, Time: int(past.StartTime.Unix())}
 		logout := control.LoginRecord{Type: control.RecordLogout, PID: login.PID, Line: login.Line, Time: int(past.EndTime.Unix())}
 		records = append(append(records, login.Encode()...), logout.Encode()...)
 	}

@@ -42,6 +42,8 @@ type clientConn struct {
 	closeOnce sync.Once
 	// isTruncated is set if the connection ended before one of its channels.
 	isTruncated atomic.Bool
+	// isHalfClosed is set if the attacker has caused that end.
+	isHalfClosed atomic.Bool
 
 	setups map[uint32]shell.Setup // owned by Write
 
@@ -113,7 +115,7 @@ func (c *clientConn) Read() (protocol.Message, error) {
 		switch {
 		case ok:
 			return output, nil
-		case c.isTruncated.Load():
+		case c.isTruncated.Load() && !c.isHalfClosed.Load():
 			return output, fmt.Errorf("the SSH server left a channel open: %w", io.ErrUnexpectedEOF)
 		default:
 			return output, io.EOF
@@ -137,6 +139,7 @@ func (c *clientConn) Write(inputs ...protocol.Message) error {
 func (c *clientConn) sendInput(input protocol.Message) error {
 	switch input.Kind {
 	case protocol.KindCloseWrite:
+		c.isHalfClosed.Store(true)
 		return c.client.Close() // sshd, too, exits when its input ends.
 	case shell.KindSetup:
 		var setup shell.Setup

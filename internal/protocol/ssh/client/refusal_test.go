@@ -13,7 +13,7 @@ import (
 	"decoysplice/internal/protocol/shell"
 )
 
-func TestRefusedChannelsAreClosed(t *testing.T) {
+func connectToMockServer(t *testing.T, answer func(ssh.NewChannel)) protocol.Conn {
 	signer, err := ssh.NewSignerFromKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	testenv.RequireNoError(t, err)
 	settings := &ssh.ServerConfig{NoClientAuth: true}
@@ -24,17 +24,24 @@ func TestRefusedChannelsAreClosed(t *testing.T) {
 			return err
 		}
 		for request := range channels {
-			_ = request.Reject(ssh.ConnectionFailed, "open failed") // An error also ends the loop.
+			answer(request)
 		}
 		return nil
 	}))
 	testenv.RequireNoError(t, err)
 	conn, err := Connect(socket, protocol.Server{User: "root"})
 	testenv.RequireNoError(t, err)
-	defer conn.Close()
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func TestRefusedChannelsAreClosed(t *testing.T) {
+	conn := connectToMockServer(t, func(request ssh.NewChannel) {
+		_ = request.Reject(ssh.ConnectionFailed, "open failed") // An error also ends the connection.
+	})
 	testenv.RequireNoError(t, conn.Write(
 		protocol.Message{Channel: 1, Kind: shell.KindExec, Flags: protocol.Submit}, protocol.Message{Channel: 2, Kind: shell.KindExec, Flags: protocol.Submit}))
-	_, err = conn.Read() // the greeting
+	_, err := conn.Read() // the greeting
 	testenv.RequireNoError(t, err)
 	for range 2 {
 		if output, err := conn.Read(); output.Kind != shell.KindClose || !output.Has(protocol.End) {

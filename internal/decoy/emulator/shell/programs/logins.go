@@ -9,6 +9,7 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/kernel"
 	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/decoy/hostmodel"
 )
 
 func runWho(c *invocation) {
@@ -53,9 +54,9 @@ func runLast(c *invocation) {
 	addLine := func(user, terminal, source string, startTime time.Time, end string) {
 		lines = append(lines, fmt.Sprintf("%-8.8s %-12.12s %-16.16s %s %s\n", user, terminal, source, c.ToLocalTime(startTime).Format("Mon Jan _2 15:04"), end))
 	}
-	for _, login := range slices.Backward(c.Identity.ListPastLogins()) {
+	for _, login := range slices.Backward(hostmodel.ListPastLogins(c.Binding)) {
 		duration := time.Time{}.Add(login.EndTime.Sub(login.StartTime))
-		addLine("root", "pts/0", login.Source, login.StartTime, c.ToLocalTime(login.EndTime).Format("- 15:04")+duration.Format("  (15:04)"))
+		addLine(login.User, "pts/0", login.Source, login.StartTime, c.ToLocalTime(login.EndTime).Format("- 15:04")+duration.Format("  (15:04)"))
 	}
 	addLine("reboot", "system boot", c.Profile.GetString(profile.PrefixOutput+"uname -r"), c.Binding.BootTime, "  still running")
 	if limit := c.parseCount(c.getOption('n', "0")); limit > 0 {
