@@ -14,22 +14,22 @@ import (
 
 func TestVisitsWithTwoAgentsAndAWitness(t *testing.T) {
 	t.Parallel()
-	// The only full machine is on agent-1.
+	// The only full machine is on agent-2.
 	c := startCluster(t, lab.Options{FullCount: 1, CheapCounts: map[string]int{"ssh": 6, "modbus": 3}})
 	v, modbus := c.newVisitor(t, "ssh"), c.newVisitor(t, "modbus")
 
 	t.Log("the witness replaces a silent agent")
-	testenv.RequireNoError(t, c.Pause("agent-2"))
+	testenv.RequireNoError(t, c.Pause("agent-1"))
 	v.expectOnce("echo content > /tmp/f", "")
 	v.expectOnce("cat /tmp/f", "content")
-	testenv.RequireNoError(t, c.Resume("agent-2"))
+	testenv.RequireNoError(t, c.Resume("agent-1"))
 
 	t.Log("a drain waits for the silent agent of a slot")
 	c.RunCLI(t, "drain", "proxy-2", "--wait")
 	shell := v.openClient()
 	shell.expectLine("cat /tmp/f", "content")
 	c.RunCLI(t, "drain", "proxy-2", "--undo")
-	waitForResume := v.pauseNodes(8*time.Second, "agent-1")
+	waitForResume := v.pauseNodes(8*time.Second, "agent-2")
 	c.RunCLI(t, "drain", "proxy-1", "--wait")
 	waitForResume()
 	shell.expectLine("cat /tmp/f", "content")

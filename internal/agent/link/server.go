@@ -56,8 +56,7 @@ func Serve(ctx context.Context, listener net.Listener, accept AcceptFunc) {
 	netio.ServeConnections(ctx, listener, s.serveAuthenticated)
 }
 
-// NewConnHandler is Serve for connections that another server has accepted. The
-// result returns when its connection has ended.
+// NewConnHandler is Serve for connections that another server has accepted.
 func NewConnHandler(ctx context.Context, accept AcceptFunc) func(net.Conn) {
 	return newServer(ctx, accept).serveAuthenticated
 }

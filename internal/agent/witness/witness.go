@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
@@ -106,7 +107,12 @@ func (l *witnessLink) HandleConnect(client *link.Client) {
 	l.markDialed()
 }
 
-func (l *witnessLink) HandleDisconnect(error) { l.HandleConnect(nil) }
+func (l *witnessLink) HandleDisconnect(cause error) {
+	if l.client.Swap(nil) != nil || l.dialed.Err() == nil {
+		slog.Warn("the witness of visits is unreachable", "cause", cause)
+	}
+	l.markDialed()
+}
 
 func (*witnessLink) HandleFrame(frame link.Frame) error { return rejectFrame(frame) }
 

@@ -18,7 +18,7 @@ type Tunnel struct {
 	Roles []pki.Role
 }
 
-// Handle registers serve, after which the connection is closed.
+// Handle registers serve, which must close the connection.
 func (t Tunnel) Handle(mux *http.ServeMux, serve func(net.Conn)) {
 	mux.HandleFunc("POST "+t.Path, func(writer http.ResponseWriter, request *http.Request) {
 		if _, err := Method[struct{}, struct{}](t).authorizeCaller(request); err != nil {
@@ -30,10 +30,8 @@ func (t Tunnel) Handle(mux *http.ServeMux, serve func(net.Conn)) {
 		if err != nil {
 			return
 		}
-		defer conn.Close()
-		if _, err := io.WriteString(conn, tunnelResponse); err == nil {
-			serve(conn)
-		}
+		_, _ = io.WriteString(conn, tunnelResponse) // An error also fails the next read.
+		serve(conn)
 	})
 }
 
