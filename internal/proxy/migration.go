@@ -17,11 +17,13 @@ import (
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/base/snapshot"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 )
 
 const (
@@ -230,7 +232,8 @@ func (m *migration) transferSession(ctx context.Context) error {
 	}
 	isOwner, claimErr := m.server.claimFlows(ctx, m.switchAddress, []steer.Claim{m.getClaim()})
 	if claimErr != nil {
-		// Dropping the session is safe under either outcome.
+		// Dropping the session is safe under either outcome. A successor's records void this one.
+		m.Record(event.Close{Reason: "the switch did not confirm a move"})
 		slog.Error("the owner of a session is unknown", "session", m.binding.SessionID, "error", claimErr)
 	}
 	if isOwner[m.getFlow()] {
@@ -243,13 +246,18 @@ func (r *relay) getClaim() steer.Claim {
 	return steer.Claim{Flow: r.getFlow(), Epoch: r.owner.epoch, CreatesEntry: true}
 }
 
-// claimFlows repeats claims until it has an answer.
+// claimFlows repeats claims until it has an answer. It gives up only if another
+// switch may carry the flows by then, whose clients must not wait for this one.
 func (s *server) claimFlows(ctx context.Context, switchAddress netip.AddrPort, claims []steer.Claim) (isOwner map[steer.Flow]bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, s.settings.Load().deployment.Sessions.LeaseGracePeriod)
-	defer cancel()
+	if deployment := s.settings.Load().deployment; len(deployment.Switches) > 1 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, deployment.Sessions.LeaseGracePeriod)
+		defer cancel()
+	}
 	for {
 		owned, err := callNode(ctx, s.moves.switches, steer.ClaimFlows, switchAddress, claims)
-		if !errors.Is(err, rpc.ErrUnavailable) || ctx.Err() != nil {
+		isListed := slices.ContainsFunc(s.settings.Load().deployment.Switches, func(node config.Switch) bool { return node.Address == switchAddress })
+		if !errors.Is(err, rpc.ErrUnavailable) || ctx.Err() != nil || !isListed {
 			return steer.NewFlowSet(owned), err
 		}
 		sleep.For(ctx, drainInterval)

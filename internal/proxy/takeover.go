@@ -135,7 +135,7 @@ func (t *takeover) resumeReplicas(ctx context.Context, replicas []*replica, unfe
 		checkPosition := t.readPositions(ctx)
 		t.filterCandidates(func(_ *relay, state *checkpoint) error { return checkPosition(state) })
 	}
-	isOwner, err := claimInGroups(t.moves.ctx, t.listClaims(), t.claimOnCaller)
+	isOwner, err := claimInGroups(ctx, t.listClaims(t.ownerName), t.claimOnCaller)
 	t.keepOwned(isOwner, err)
 	for r, state := range t.candidates {
 		t.claims[r.getFlow()] = r.getClaim()
@@ -182,7 +182,7 @@ func (t *takeover) restoreReplicas(ctx context.Context, replicas []*replica) {
 
 // fenceOwner keeps the candidates whose claim all of switches grant.
 func (t *takeover) fenceOwner(ctx context.Context, switches []config.Switch) {
-	claims, results := t.listClaims(), make([]map[steer.Flow]bool, len(switches))
+	claims, results := t.listClaims(""), make([]map[steer.Flow]bool, len(switches))
 	calls, ctx := errgroup.WithContext(ctx)
 	for index, node := range switches {
 		calls.Go(func() (err error) {
@@ -221,9 +221,11 @@ func claimInGroups(ctx context.Context, claims []steer.Claim, claimGroup func(co
 	return isOwner, calls.Wait()
 }
 
-func (t *takeover) listClaims() (claims []steer.Claim) {
+func (t *takeover) listClaims(lostProxy string) (claims []steer.Claim) {
 	for r := range t.candidates {
-		claims = append(claims, r.getClaim())
+		claim := r.getClaim()
+		claim.LostProxy = lostProxy
+		claims = append(claims, claim)
 	}
 	return claims
 }

@@ -12,6 +12,9 @@ the backup had read the log, and the backup's records voided those.
 a missing entry, so a later route change cannot reach the former owner. If the owner's heartbeats still arrive, the backup first asks it
 which flows another switch carries, and leaves those alone. No loss is recorded for a proxy that another switch reaches.
 
+**The same mistake elsewhere.** A backup repeated its claim for 30 s, so a restarted switch, which has no fence, could grant it after the owner had
+resumed. A takeover's claim now needs the fence (`TestTakeoverClaimNeedsTheFence`). This was found by reading.
+
 **Not chosen.** Naming the switch in the checkpoint is unsafe alone, since a route can change after it. A fence at the capture nodes needs no switch,
 but a batch mixes sessions, and the fence would have to survive a node's restart.
 

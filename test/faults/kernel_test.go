@@ -73,7 +73,10 @@ func TestRemovedKernelStateIsRestored(t *testing.T) {
 				for _, node := range []string{"switch-1", "proxy-1"} {
 					t.Log(node, script)
 					c.runScript(node, script)
-					testenv.RequireNoError(t, session.runExchanges(recipient))
+					if err := session.runExchanges(recipient); err != nil {
+						const listSockets = "ss --tcp --numeric --info --options sport = :25 or dport = :25"
+						t.Fatalf("%v\nlog: %+v\n%s%s", err, c.findSession(session), c.runScript(lab.AttackerNamespace, listSockets), c.runScript("proxy-1", listSockets))
+					}
 					testenv.WaitUntil(t, "a new connection is served", func() bool { return c.probeService(500 * time.Millisecond) })
 				}
 			}

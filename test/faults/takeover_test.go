@@ -230,3 +230,18 @@ func TestTakeoverAfterManyFailedMoves(t *testing.T) {
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	requireReplies(t, clients[:2])
 }
+
+func TestMoveOutlastsAnOutageOfTheOnlySwitch(t *testing.T) {
+	t.Parallel()
+	const anchor, gracePeriod = "err = r.becomeOwner(ownerName, switchAddress)", 3 * time.Second
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/adoption.go", Old: anchor, New: `println("before the claim"); time.Sleep(moveTimeout / 2); ` + anchor})
+	c := startCluster(t, "smtp", lab.Options{Binary: binary, Sessions: config.Sessions{LeaseGracePeriod: gracePeriod}})
+	clients := c.startOnFirstProxy(1)
+	c.RunCLI(t, "drain", "proxy-1")
+	c.waitForLogLine("proxy-2", "before the claim")
+	testenv.RequireNoError(t, c.Kill("switch-1"))
+	time.Sleep(3 * gracePeriod) // This is the outage.
+	testenv.RequireNoError(t, c.Restart("switch-1"))
+	requireReplies(t, clients)
+	c.checkHistories(clients...)
+}

@@ -40,6 +40,9 @@ type Claim struct {
 	Epoch uint32 `json:"epoch"`
 	// CreatesEntry makes the claim succeed on a switch that does not have the flow.
 	CreatesEntry bool `json:"creates_entry,omitempty"`
+	// LostProxy, in a takeover, makes the claim fail unless the switch still fences
+	// that proxy. Otherwise it may have acknowledged more input.
+	LostProxy string `json:"lost_proxy,omitempty"`
 }
 
 // FindSwitch returns the switch that sent this proxy the latest packet of flow.
@@ -94,11 +97,12 @@ func (s *flowSwitch) applyClaims(ownerMark uint32, claims []Claim) (owned []Flow
 		claimed := ownerMark + claim.Epoch<<epochShift
 		current, err := readFlowMark(claim.Flow)
 		switch {
+		case err == nil && current == claimed:
+			owned = append(owned, claim.Flow)
+		case claim.LostProxy != "" && !slices.ContainsFunc(s.fencedProxies, func(fenced flowtable.Proxy) bool { return fenced.Name == claim.LostProxy }):
 		case errors.Is(err, unix.ENOENT) && claim.CreatesEntry && createEntry(claim.Flow, claimed) == nil:
 			newMarks[claim.Flow], newKeys = claimed, append(newKeys, buildOwnerKey(claimed, claim.Flow))
 		case err != nil: // The switch does not have the flow.
-		case current == claimed:
-			owned = append(owned, claim.Flow)
 		case int8(claimed>>epochShift-current>>epochShift) > 0:
 			newMarks[claim.Flow] = claimed
 			formerKeys, newKeys = append(formerKeys, buildOwnerKey(current, claim.Flow)), append(newKeys, buildOwnerKey(claimed, claim.Flow))
