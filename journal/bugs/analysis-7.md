@@ -6,5 +6,6 @@ Found by an independent tester (a model), as analysis-7. It showed in `/dev`, an
 
 - **Cause:** `/dev` was only scanned, and only pending files were read before they ran.
 - **Fix:** `/dev` is watched except for its devices. Any executable whose current version has not been read is read at `execve`.
+- **Also:** scans skipped directories whose names are not UTF-8, and the siblings of a long path.
 - **Cost:** One `statx` for each program, and a mark for each device when a recording starts.
 - **Test:** `TestFilesAreRecordedWhenTheyRunAndKeepTheirMountPoint`.

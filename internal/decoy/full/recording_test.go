@@ -29,7 +29,7 @@ func TestFilesAreRecordedWhenTheyRunAndKeepTheirMountPoint(t *testing.T) {
 	}}), newBinding("ssh", "root")
 	slot, err := machine.Acquire(t.Context(), binding)
 	testenv.RequireNoError(t, err)
-	client, expected := openShell(t, slot, binding), []string{"/dev/a", "/dev/shm/b", "/run/c", "/tmp/d"}
+	client, expected := openShell(t, slot, binding), []string{"/dev/a", "/dev/shm/b", "/run/c", "/run/\xff/c", "/tmp/d"}
 	const versionLimit = 8
 	for index := range versionLimit {
 		client.runCommand("echo '#!/bin/true' >> /tmp/d")
@@ -48,6 +48,8 @@ func TestFilesAreRecordedWhenTheyRunAndKeepTheirMountPoint(t *testing.T) {
 		return slices.Contains(paths, "/dev/a")
 	})
 	client.runCommand("chmod +x /tmp/d; /tmp/d; rm /tmp/d; echo b > /dev/shm/b; echo c > /run/c")
+	// Only a scan finds a file that is never closed after a write under this name.
+	client.runCommand(`mkdir $'/run/\xff'; ln /run/c $'/run/\xff/c'`)
 	slot.Close()
 	if slices.Sort(paths); !slices.Equal(paths, expected) {
 		t.Errorf("the recorded files are %q, expected %q", paths, expected)

@@ -9,6 +9,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -168,21 +169,32 @@ func (r *Recorder) scanTree(directory *os.File, prefix string, isFinal bool) {
 		return
 	}
 	defer root.Close()
+	r.scanDirectory(root, ".", prefix, isFinal)
+}
+
+// scanDirectory ignores errors, because files vanish at any time. Unlike fs.WalkDir, it
+// accepts names that are not UTF-8.
+func (r *Recorder) scanDirectory(root *os.Root, directoryName, prefix string, isFinal bool) {
+	directory, err := root.OpenFile(directoryName, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return
+	}
+	entries, _ := directory.ReadDir(-1)
+	directory.Close()
+	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
 	origin, _ := r.options.GetOrigin()
-	_ = fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, _ error) error { // files vanish at any time
-		if len(name) > maxScannedPathLength {
-			return fs.SkipDir
+	for _, entry := range entries {
+		switch name := path.Join(directoryName, entry.Name()); {
+		case entry.IsDir() && len(name) <= maxScannedPathLength:
+			r.scanDirectory(root, name, prefix, isFinal)
+		case entry.Type().IsRegular() && !ignoredPath.MatchString(path.Join(prefix, name)):
+			file, err := root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOATIME|unix.O_NOCTTY, 0)
+			if err == nil && convertTime(getStatus(file).Ctime).UnixNano() > r.getReplayedTime() {
+				r.recordFile(writtenFile{file, origin}, path.Join(prefix, name), isFinal)
+			}
+			file.Close()
 		}
-		if entry == nil || !entry.Type().IsRegular() || ignoredPath.MatchString(path.Join(prefix, name)) {
-			return nil
-		}
-		file, err := root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOATIME|unix.O_NOCTTY, 0)
-		if err == nil && convertTime(getStatus(file).Ctime).UnixNano() > r.getReplayedTime() {
-			r.recordFile(writtenFile{file, origin}, path.Join(prefix, name), isFinal)
-		}
-		file.Close()
-		return nil
-	})
+	}
 }
 
 func (r *Recorder) recordFile(file writtenFile, path string, isFinal bool) {
