@@ -67,6 +67,12 @@ func (p *policy) IsReadOnly(input protocol.Message) bool {
 	return determinism.IsReadOnly(p.binding.Protocol, input)
 }
 
+// HidesWrites is false for a generic protocol, in which every request would count as a write and occupy a full host.
+func (p *policy) HidesWrites(decoyName string) bool {
+	_, isGeneric := p.settings.deployment.Protocols[p.binding.Protocol]
+	return !isGeneric && p.server.settings.Load().externalDecoys[decoyName]
+}
+
 func (p *policy) StoresVolatileValue(input protocol.Message) bool {
 	return determinism.StoresVolatileValue(p.binding.Protocol, input)
 }

@@ -26,6 +26,7 @@ type settings struct {
 	adapters          map[string]protocol.Adapter
 	profiles          map[string]profile
 	allowsReservation bool
+	externalDecoys    map[string]bool
 }
 
 // profile is a persona with the latencies that have been observed for it.
@@ -40,6 +41,12 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 	deployment := state.Deployment
 	loaded := &settings{deployment: deployment, adapters: adapters.New(deployment.Protocols), profiles: map[string]profile{}}
 	loaded.allowsReservation = allowsReservation(deployment)
+	loaded.externalDecoys = map[string]bool{}
+	for _, host := range deployment.ListDecoyHosts() {
+		for _, decoy := range host.Decoys {
+			loaded.externalDecoys[decoy.Name] = host.External != nil
+		}
+	}
 	var err error
 	if loaded.rules, err = rules.Parse("rules", state.Rules); err != nil {
 		return nil, err

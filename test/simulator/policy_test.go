@@ -105,6 +105,8 @@ func (policy) BuildSubstitutes(refused []protocol.Message, _ protocol.Message) [
 	return refused
 }
 
+func (policy) HidesWrites(string) bool { return false }
+
 func (policy) IsSubstituteError(protocol.Message) bool { return false }
 
 func (policy) GetChannelKinds() session.ChannelKinds { return session.ChannelKinds{} }

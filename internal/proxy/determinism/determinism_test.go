@@ -47,6 +47,7 @@ func TestInterruptsAndUnknownProtocols(t *testing.T) {
 func TestHiddenVolatileValues(t *testing.T) {
 	checkCommands(t, "ssh", false, "printf '%(%s)T' -1 > /tmp/f", `printf "$format" -1 > /tmp/f`, "mktemp --suffix=.sh | tee /tmp/f", "ln -s $A$B /tmp/p",
 		"cp $A$B/uptime /tmp/u", "cat < $A > /tmp/u", `cp $'/pro\x63/uptime' /tmp/u`, "cd /pro?", "sleep 4; echo a > /tmp/f; sleep 100", "cd $A", "cat {/dev/null,/proc/uptime} > /tmp/u")
+	checkCommands(t, "mysql", false, "CREATE TABLE t (a int) WITH SYSTEM VERSIONING")
 	checkCommands(t, "s7comm", false, "0001120411470200")
 	checkCommands(t, "s7comm", true, "0001120411470100", "0501")
 }

@@ -27,7 +27,7 @@ var (
 	sqlServerScope   = regexp.MustCompile(`\b(global|persist\w*|password|default role|statement|master|slave|replica|query cache|next value)\b`)
 	// sqlVolatile also matches the types that turn a parameter or a default into a clock value.
 	sqlVolatile = regexp.MustCompile(`@@|\b(now|today|tomorrow|yesterday|current_\w+|local(time\w*)|utc_\w+|\w*time(stamp)?(tz)?|date|` +
-		`\w*uuid\w*|rand(om)?|connection_id|tablesample|inet_\w+|pg_\w+|\w+_schema)\b`)
+		`\w*uuid\w*|rand(om)?|connection_id|tablesample|versioning|inet_\w+|pg_\w+|\w+_schema)\b`)
 	// sqlCall matches a name before a parenthesis, and the keyword that makes it a table's.
 	sqlCall = regexp.MustCompile("\\b(into |table |exists )?([\\w.]+)[\"`]?\\s*\\(")
 	// pureCalls change nothing. sqlVolatile matches those whose result varies.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"decoysplice/internal/protocol"
 )
@@ -37,4 +38,16 @@ func TestClosedChannelKeepsNoExchange(t *testing.T) {
 	if !h.machine.IsAnswered() {
 		t.Errorf("%d exchanges are open, and %d bytes of input wait", len(h.machine.exchanges), h.machine.GetQueuedInputSize())
 	}
+}
+
+func TestHalfCloseWaitsForASlowReplyAndASlowReader(t *testing.T) {
+	h := newFullHarness(t, Options{}, "query")
+	h.machine.HandleDelivered(h.machine.undeliveredSize)
+	h.machine.HandleInput(protocol.Message{Kind: protocol.KindCloseWrite, Flags: protocol.Continue})
+	h.advanceClock(time.Minute)
+	h.printOnChannel(1, 0, strings.Repeat("x", sendWindow), 0)
+	h.printOnChannel(1, 0, "rest", protocol.End)
+	h.advanceClock(time.Minute)
+	h.machine.HandleDelivered(h.machine.undeliveredSize)
+	h.expectEffects("send 1 ", "deliver "+strings.Repeat("x", 20), "deliver rest", "close 1", "finish attacker closed")
 }

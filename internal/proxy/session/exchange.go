@@ -17,6 +17,10 @@ type exchange struct {
 	// inputOffset is that of the first input in the transcript, if hasInput is set, and submitOffset that of the last command.
 	inputOffset, submitOffset int64
 	hasInput                  bool
+	// maySleep is set from an Approximate output until a refusal.
+	maySleep bool
+	// hasHiddenWrite is set by an input that may write on a third-party decoy.
+	hasHiddenWrite bool
 	// ambiguousCommands lists the refused commands of which x has another, equal line.
 	ambiguousCommands []string
 	// submitted is false for a terminal line that is still being typed.
@@ -130,6 +134,7 @@ func (m *Machine) deliverNextOutput(c *channel) (isDelivered bool) {
 		x = &exchange{channel: c.number, unsolicited: true}
 		m.exchanges = append(m.exchanges, x)
 	}
+	m.flagHiddenWrite(x, c)
 	output := c.actual.messages[0]
 	if output.Has(protocol.Persistent) && m.mustRejectWrite() {
 		m.beginClose("visit: no slot can get a further write: " + m.pinCause)
@@ -172,6 +177,7 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 		}
 	}
 	isUnsupported := output.Has(protocol.Unsupported)
+	x.maySleep = output.Has(protocol.Approximate) || x.maySleep && !isUnsupported
 	if x.unsupported && (x.isRefused || !output.IsRefusal()) || !isUnsupported && (x.escalated || x.vote != nil && !x.isEcho(output)) {
 		return
 	}

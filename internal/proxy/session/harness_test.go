@@ -40,6 +40,7 @@ type harness struct {
 	greetingFlags      protocol.Flags
 	suspects           []string
 	holdExtension      time.Duration
+	hidesWrites        bool
 	channelKinds       ChannelKinds
 }
 
@@ -211,6 +212,8 @@ func (h *harness) BuildSubstitutes(refused []protocol.Message, _ protocol.Messag
 	refused[0].Data = []byte("substitute")
 	return refused
 }
+
+func (h *harness) HidesWrites(string) bool { return h.hidesWrites }
 
 func (h *harness) IsSubstituteError(protocol.Message) bool { return false }
 

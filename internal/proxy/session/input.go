@@ -178,7 +178,7 @@ func (m *Machine) dispatchInput(head *headInput) {
 	m.inputs.activityTime = m.now
 	m.inputs.hasRaw = m.inputs.hasRaw || input.Kind == protocol.KindRaw
 	if input.Kind == protocol.KindCloseWrite {
-		m.sendToLeg(m.primary, input)
+		m.sendHalfClose()
 		m.inputs.halfClosed, m.inputs.hasSentHalfClose = true, true
 		for _, x := range m.exchanges {
 			m.recordHalfClose(x.channel)
@@ -195,6 +195,9 @@ func (m *Machine) dispatchInput(head *headInput) {
 		m.speculation.executedEnd = m.options.Transcript.Size()
 		return
 	}
+	if x != nil && m.options.Retention && m.policy.HidesWrites(m.primary.decoy) && !m.policy.IsReadOnly(input) {
+		x.hasHiddenWrite = true
+	}
 	var latency time.Duration
 	if x != nil && isTimed(input) {
 		latency = m.policy.DrawLatency(input)
@@ -205,4 +208,9 @@ func (m *Machine) dispatchInput(head *headInput) {
 	if m.extendRiskyCommand(input, head.isRisky) && x != nil {
 		m.beginVote(x)
 	}
+}
+
+func (m *Machine) sendHalfClose() {
+	m.primary.hasHalfClose = true
+	m.sendToLeg(m.primary, protocol.Message{Kind: protocol.KindCloseWrite, Flags: protocol.Continue})
 }

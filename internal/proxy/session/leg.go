@@ -26,8 +26,9 @@ type leg struct {
 	// hasHeadInput is set if the leg was sent the session's next input ahead of the transcript.
 	hasHeadInput bool
 	// ended is set when the decoy has closed. Its queued output is still valid.
-	ended       bool
-	hasDiverged bool
+	ended        bool
+	hasDiverged  bool
+	hasHalfClose bool
 	// isCopy is set for the follower of a Copy.
 	isCopy bool
 	// successorEpoch is the epoch of the commit that replaced a former primary.

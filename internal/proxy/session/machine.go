@@ -21,9 +21,11 @@ const (
 	sendWindow = 256 << 10
 	// deferralLimit bounds how long followers wait for a write to the attacker.
 	deferralLimit = 20 * time.Millisecond
-	// closeTimeout bounds the wait for replies after the attacker's half-close,
+	// closeTimeout bounds the wait for further output after the attacker's half-close,
 	// and for the progress of a follower that must catch up before its slot is retained.
 	closeTimeout = 10 * time.Second
+	// replyTimeout replaces it while a reply is known to be outstanding.
+	replyTimeout = 30 * time.Minute
 )
 
 // Machine is the state of one session. It is not safe for concurrent use. The
@@ -273,10 +275,10 @@ func (m *Machine) advanceClose() {
 	switch {
 	case m.primary != nil && m.primary.ended && m.primary.getQueuedSize() == 0:
 		m.beginClose("decoy closed")
-	case m.inputs.halfClosed && (m.isAnswered() && m.inputs.size == 0 && !m.inputs.hasTypeAhead || m.now >= m.inputs.activityTime+closeTimeout):
+	case m.inputs.halfClosed && (m.isAnswered() && m.inputs.size == 0 && !m.inputs.hasTypeAhead || m.now >= m.getHalfCloseDeadline()):
 		m.beginClose("attacker closed")
 	case m.inputs.halfClosed:
-		m.scheduleWakeup(m.inputs.activityTime + closeTimeout)
+		m.scheduleWakeup(m.getHalfCloseDeadline())
 	}
 	if m.closeReason == "" {
 		return
@@ -288,6 +290,15 @@ func (m *Machine) advanceClose() {
 	m.closeLegs(func(*leg) bool { return true })
 	m.finished = true
 	m.effects.Finish(m.closeReason)
+}
+
+// getHalfCloseDeadline does not wait for the commands of channels, since sshd ends a connection at its half-close.
+func (m *Machine) getHalfCloseDeadline() time.Duration {
+	awaitsReply := m.inputs.size > 0 || slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted && x.channel == 0 })
+	if m.undeliveredSize > 0 || awaitsReply && len(m.liveChannels) == 0 {
+		return m.inputs.activityTime + replyTimeout
+	}
+	return m.inputs.activityTime + closeTimeout
 }
 
 // isAnswered reports whether no reply is outstanding. A half-typed line has

@@ -26,6 +26,9 @@ func (m *Machine) promoteFollower(follower *leg, cause string, oldRole legRole) 
 	}
 	follower.setRole(rolePrimary)
 	m.primary, m.tier, m.changed = follower, follower.tier, true
+	if m.inputs.hasSentHalfClose && !follower.hasHalfClose {
+		m.sendHalfClose()
+	}
 	m.epoch++
 	m.effects.Commit(event.Commit{
 		Epoch:         m.epoch,

@@ -26,6 +26,18 @@ func (m *Machine) mayReplaceSlot() bool {
 	return m.options.Retention && m.tier == protocol.Cheap && m.pinCause == "" && !v.lacksToken && !v.isStale && !v.isOutdated
 }
 
+// flagHiddenWrite sets Persistent on the next output of c if the decoy cannot report a
+// write: it is a third party's, or a sleeping command outlives its channel.
+func (m *Machine) flagHiddenWrite(x *exchange, c *channel) {
+	output := &c.actual.messages[0]
+	if !m.options.Retention || m.tier == protocol.Full || output.Has(protocol.Persistent) || x.isEcho(*output) || x.vote != nil {
+		return
+	}
+	if x.hasHiddenWrite || x.maySleep && m.isChannelEnd(*output) && !m.isReadOnly(x) {
+		output.Flags, c.writeTime = output.Flags|protocol.Persistent, c.arrivalTime
+	}
+}
+
 // mustRejectWrite reports whether a further write would reach no slot, and cost the
 // visit the state that it has.
 func (m *Machine) mustRejectWrite() bool {
@@ -122,7 +134,7 @@ func (m *Machine) mayReplay(l *leg, input protocol.Message) bool {
 
 // isReadOnly reports whether x and the later exchanges of its channel are.
 func (m *Machine) isReadOnly(x *exchange) bool {
-	return m.scanTranscript(x.inputOffset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+	return m.pinCause == "" && m.scanTranscript(x.inputOffset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
 		return direction != protocol.Input || message.Channel != x.channel || m.policy.IsReadOnly(message)
 	})
 }

@@ -127,3 +127,21 @@ func TestSessionThatPassesTheTokenOnDoesNotAskForIt(t *testing.T) {
 		t.Error("the idle session needs the token")
 	}
 }
+
+func TestWritesThatADecoyCannotReportAreSaved(t *testing.T) {
+	for command, expected := range map[string]bool{"write": true, "read": false} {
+		thirdParty := newHarness(t, Options{Retention: true})
+		thirdParty.hidesWrites = true
+		thirdParty.sendOnChannel(0, command, protocol.Submit)
+		thirdParty.printOnChannel(0, 0, "ok", protocol.End)
+
+		closed := newHarness(t, Options{Retention: true})
+		closed.ignoresUnsupported, closed.channelKinds.Close = true, protocol.FirstKind
+		closed.sendOnChannel(1, command, protocol.Submit)
+		closed.printOnChannel(0, 1, "", protocol.Unsupported|protocol.Approximate)
+		closed.printOnChannel(0, 1, "close", protocol.End)
+		if first, second := thirdParty.machine.HasUnsavedWrites(), closed.machine.HasUnsavedWrites(); first != expected || second != expected {
+			t.Errorf("%q is unsaved: %t on a third-party decoy and %t after its channel, expected %t", command, first, second, expected)
+		}
+	}
+}
