@@ -177,3 +177,20 @@ func TestOldestDepartedVisitIsResetFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestProtectionLimitsAnEviction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newReadyLeaseTable(1, nil)
+		leaveIdleSlot(t, l, 0, "raw", true)
+		for index, protection := range []link.Protection{link.ProtectVisits, link.ProtectConnections} {
+			request := newRequest(1 + index)
+			request.Protection = protection
+			if _, err := l.grantLease(t.Context(), request); !errors.Is(err, link.ErrNeedsEviction) {
+				t.Errorf("protection %d gives the error %v, expected %v", protection, err, link.ErrNeedsEviction)
+			}
+			request.Protection--
+			grantLease(t, l, request)
+			time.Sleep(fairshare.IdleBudget)
+		}
+	})
+}

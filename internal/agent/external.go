@@ -153,8 +153,8 @@ func (b *externalBackend) openSession(held *lease, request link.OpenRequest) (pr
 	defer cancel()
 	session, err := b.prepareAndConnect(ctx, request)
 	hasFixedPort := b.host.External.Services[request.Binding.Protocol].Port != 0
-	// The attacker of a returning session may have stopped the service.
-	if errors.Is(err, errPortClosed) && held.ctx.Err() == nil && hasFixedPort && !request.Returning {
+	// A connection of the visit may have stopped the service, and can start it again.
+	if errors.Is(err, errPortClosed) && held.ctx.Err() == nil && hasFixedPort && b.table.isOnlyLease(held) {
 		select {
 		case b.dialFailures <- struct{}{}:
 		default:

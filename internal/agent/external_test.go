@@ -95,6 +95,21 @@ func TestVirtualMachineIsResetBetweenAttackers(t *testing.T) {
 	expectResetCount(3)
 }
 
+func TestDeadMachineOfADepartedVisitIsReset(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	testenv.RequireNoError(t, err)
+	handler, request := startExternal(t, protocol.Full, "raw", config.ExternalService{Port: listener.Addr().(*net.TCPAddr).AddrPort().Port()}, "true"), newRequest(1)
+	first := waitForSession(t, handler, request).(*leasedConn)
+	first.Retain(true)
+	first.Close()
+	listener.Close()
+	request.Returning, request.Slot = true, first.lease.slot.name
+	testenv.WaitUntil(t, "the slot is gone", func() bool {
+		_, err := handler.Open(t.Context(), request)
+		return err != nil && first.lease.slot.ctx.Err() != nil
+	})
+}
+
 func TestFailedResetKeepsTheMachineOutOfService(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "repaired")
 	handler := startExternal(t, protocol.Full, "raw", config.ExternalService{Port: startEchoServer(t).Port()}, "sh", "-c", `test -e "$0" || ! touch "$0.failed"`, path)

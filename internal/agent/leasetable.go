@@ -175,7 +175,8 @@ func (l *leaseTable) addSlotLocked(created *slot, id uint64) {
 	created.ctx, created.destroy = context.WithCancel(context.Background())
 	created.decoy.slots[created] = struct{}{}
 	created.addToCountsLocked(1)
-	if created.decoy.Tier == protocol.Full {
+	// An open that its proxy has abandoned and repeated has the same name.
+	if other := l.fullSlots[created.name]; created.decoy.Tier == protocol.Full && (other == nil || !other.isRetained) {
 		l.fullSlots[created.name] = created
 	}
 	if created.decoy.host.IsSingleSlot() {
@@ -193,7 +194,9 @@ func (l *leaseTable) removeSlotLocked(target *slot, cause error) {
 	target.stopExpiryLocked()
 	target.addToCountsLocked(-1)
 	delete(target.decoy.slots, target)
-	delete(l.fullSlots, target.name)
+	if l.fullSlots[target.name] == target {
+		delete(l.fullSlots, target.name)
+	}
 	target.destroy()
 	host := target.decoy.host
 	host.sessions.endSlot(target)

@@ -45,7 +45,7 @@ func (l *leaseTable) retainSlot(held *lease, isEscalated bool) {
 	if isEscalated || !target.isRetained {
 		target.hasOnlyWrites = !isEscalated
 	}
-	target.isRetained = true
+	target.isRetained, l.fullSlots[target.name] = true, target
 	target.setStateLocked(max(target.state, slotSaving))
 	l.restoreReserveLocked(target)
 }
@@ -133,4 +133,10 @@ func (l *leaseTable) getReturnTTL() time.Duration {
 func (a *Agent) SetReturnTTL(returnTTL time.Duration) {
 	a.visits.SetReturnTTL(returnTTL)
 	a.table.updateHosts(func() { a.table.returnTTL = returnTTL })
+}
+
+func (l *leaseTable) isOnlyLease(held *lease) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(held.slot.leases) == 1
 }

@@ -134,7 +134,7 @@ func (s *server) applyState(ctx context.Context, state control.State, endpoint *
 	s.capture.SetNodes(state.Deployment.Captures)
 	proxyIndex, proxyCount := loaded.findProxyIndex(s.node.Name)
 	s.decoys.SetAgents(state.Deployment.Agents, proxyIndex, proxyCount)
-	s.setVisitOwners(state.Deployment)
+	s.setVisitOwners(state)
 	go func() {
 		if err := s.identities.Warm(ctx, loaded.deployment.ListKeyedServices(loaded.findPersona), 1); err != nil && ctx.Err() == nil {
 			slog.Error("host keys were not prepared", "error", err)

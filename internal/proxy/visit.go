@@ -14,7 +14,7 @@ import (
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/agent/witness"
-	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
@@ -90,8 +90,8 @@ func (s *server) dialVisitOwner(ctx context.Context, ownerName string, binding p
 	return s.decoys.OpenOnAgent(ctx, ownerName, request)
 }
 
-func (s *server) setVisitOwners(deployment *config.Deployment) {
-	s.visits.SetOwners(witness.ListOwners(deployment), deployment.ReturnTTL)
+func (s *server) setVisitOwners(state control.State) {
+	s.visits.SetOwners(state.Deployment.ListVisitOwners(), state.Deployment.ReturnTTL, state.ListFormerOwners(time.Now())...)
 }
 
 // getVisitTimeout bounds the wait for a silent agent, and for another connection

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
 )
 
@@ -33,15 +34,7 @@ type Client struct {
 }
 
 // Owners names the nodes that own the visits of one inventory.
-type Owners struct {
-	Agents []string
-	// Witness is the third owner of two agents.
-	Witness string
-}
-
-func (o Owners) isEqual(other Owners) bool {
-	return slices.Equal(o.Agents, other.Agents) && o.Witness == other.Witness
-}
+type Owners = config.VisitOwners
 
 type inventory struct {
 	Owners
@@ -74,8 +67,8 @@ func (c *Client) SetOwners(next Owners, retention time.Duration, former ...Owner
 	former = append(slices.Clip(former), inventories[len(inventories)-1].Owners)
 	inventories = inventories[:len(inventories)-1]
 	for _, owners := range former {
-		if !owners.isEqual(next) {
-			inventories = slices.DeleteFunc(inventories, func(listed *inventory) bool { return listed.isEqual(owners) })
+		if !owners.IsEqual(next) {
+			inventories = slices.DeleteFunc(inventories, func(listed *inventory) bool { return listed.IsEqual(owners) })
 			inventories = append(inventories, &inventory{Owners: owners, expiryTime: time.Now().Add(retention)})
 		}
 	}

@@ -274,3 +274,34 @@ func TestVisitSurvivesARestartOfAllOwners(t *testing.T) {
 		c.expectSlot(t, 0, Slot{})
 	})
 }
+
+func TestRacingWritesOfASplitVisitHaveOneWinner(t *testing.T) {
+	for range 200 {
+		synctest.Test(t, func(t *testing.T) {
+			proxies := startProxies(2)
+			cheap := proxies[0].startWriter(t)
+			cheap.Release()
+			full, _, _ := proxies[1].enterVisit("full")
+			full.MarkWritten(testSlot)
+			time.Sleep(rand.N(3 * time.Millisecond))
+			cheap.WithdrawSlot()
+			if cheapStatus, fullStatus := waitForDecision(cheap), waitForDecision(full); cheapStatus.HasSlot() != fullStatus.HasWriter("full") {
+				t.Errorf("the emulator has the status %+v and the slot %+v, expected one recorded write", cheapStatus, fullStatus)
+			}
+			leaveVisit(cheap, full)
+		})
+	}
+}
+
+func TestLoginWaitsForAConnectedWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startProxies(1)[0]
+		writer := p.startWriter(t)
+		writer.WithdrawSlot()
+		writer.Release()
+		waitForDecision(writer)
+		time.AfterFunc(time.Second, func() { writer.PublishSlot(testSlot) })
+		p.expectLogin(t, testSlot, nil)
+		leaveVisit(writer)
+	})
+}

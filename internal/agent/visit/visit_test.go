@@ -201,7 +201,14 @@ func TestIdleVisitSurvivesChangesOfItsOwners(t *testing.T) {
 		"kill":    func(c *testCluster) { c.replaceAgent(c.getOwner(0), nil) },
 		"restart": func(c *testCluster) { c.replaceAgent(c.getOwner(0), NewDirectory(returnTTL)) },
 		"pause":   func(c *testCluster) { c.pausedAgent = c.getOwner(0) },
-		"growth":  func(c *testCluster) { c.growInventory(500) },
+		"new proxy": func(c *testCluster) {
+			former := (*c.inventories.Load())[1].Owners
+			c.growInventory(500)
+			next := (*c.inventories.Load())[2].Owners
+			c.Client = NewClient(c.dialAgent)
+			c.SetOwners(next, returnTTL, former)
+		},
+		"growth": func(c *testCluster) { c.growInventory(500) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -12,33 +12,18 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/agent/visit"
-	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/protocol"
 )
 
 var linkTunnel = rpc.Tunnel{Path: "/visits", Roles: []pki.Role{pki.RoleProxy}}
-
-// ListOwners prefers a witness that shares no machine with an agent.
-func ListOwners(deployment *config.Deployment) (owners visit.Owners) {
-	var machines []string
-	for _, agent := range deployment.Agents {
-		owners.Agents, machines = append(owners.Agents, agent.Name), append(machines, agent.Machine)
-	}
-	if len(owners.Agents) == 2 && len(deployment.Switches) > 0 {
-		index := slices.IndexFunc(deployment.Switches, func(node config.Switch) bool { return !slices.Contains(machines, node.Machine) })
-		owners.Witness = deployment.Switches[max(index, 0)].Name
-	}
-	return owners
-}
 
 // Handle serves directory on mux until ctx ends.
 func Handle(ctx context.Context, mux *http.ServeMux, directory *visit.Directory) {

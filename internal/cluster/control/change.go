@@ -53,6 +53,7 @@ func (c Change) BuildSettings(current Settings, previous *config.Deployment, now
 	if err := errors.Join(filesErr, validateRules("rules", next.Rules, deployment), validateControllerChange(previous, deployment)); err != nil {
 		return Settings{}, err
 	}
+	next.FormerOwners = current.extendFormerOwners(previous, deployment, now)
 	next.Lineage = current.Lineage.addChange(c, deployment)
 	err = next.setDrains(current.listDrainRequests(), c.Drain, deployment)
 	return next, err

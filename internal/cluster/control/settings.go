@@ -32,8 +32,9 @@ type Settings struct {
 	// agent. Drained has that agent's decoys instead.
 	DrainRequests []string `json:"drain_requests,omitempty"`
 	// Revocations only grows.
-	Revocations pki.Revocations `json:"revocations,omitempty"`
-	Lineage     Lineage         `json:"lineage,omitzero"`
+	Revocations  pki.Revocations `json:"revocations,omitempty"`
+	FormerOwners []FormerOwners  `json:"former_owners,omitempty"`
+	Lineage      Lineage         `json:"lineage,omitzero"`
 }
 
 // ReadSettings returns the settings in the local files, validated.

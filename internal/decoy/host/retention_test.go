@@ -1,0 +1,64 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"decoysplice/internal/agent/link"
+	"decoysplice/internal/agent/visit"
+	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/protocol"
+)
+
+// refusingSlot opens no session.
+type refusingSlot struct{ probeErr error }
+
+func (refusingSlot) Open(context.Context, protocol.Binding) (protocol.Conn, error) {
+	return nil, errors.New("connection refused")
+}
+
+func (s refusingSlot) Probe(context.Context) error { return s.probeErr }
+
+func (refusingSlot) Close() error { return nil }
+
+func TestRetainedSlotWaitsForTheNextIncarnation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, workers := &Host{}, new(sync.WaitGroup)
+		ctx, endFirst := context.WithCancel(t.Context())
+		first := &agentHandler{ctx: ctx, host: h, workers: workers}
+		for id := range uint64(2) {
+			first.registerSlot(refusingSlot{}, link.OpenRequest{SlotID: id, ReturnTTL: time.Minute})
+		}
+		h.retainSlot(first.findSlot(1))
+		endFirst()
+		time.Sleep(time.Minute - time.Second)
+
+		ctx, endSecond := context.WithCancel(t.Context())
+		second := &agentHandler{ctx: ctx, host: h, workers: workers}
+		adopted := second.adoptRetainedSlots()
+		time.Sleep(time.Hour)
+		if len(adopted) != 1 || second.findSlot(1) == nil {
+			t.Errorf("the next incarnation has adopted %v, expected slot 1 to last", adopted)
+		}
+		endSecond()
+		endTime := time.Now()
+		if workers.Wait(); time.Since(endTime) != time.Minute {
+			t.Errorf("the slot outlived its agent by %s, expected its return_ttl", time.Since(endTime))
+		}
+	})
+}
+
+func TestOnlyADeadSlotIsReportedAsGone(t *testing.T) {
+	handler := &agentHandler{ctx: t.Context(), host: &Host{members: map[string]*member{"full": {machine: &full.Machine{}}}}, workers: new(sync.WaitGroup)}
+	for id, probeErr := range []error{nil, errors.New("the guest has exited")} {
+		request := link.OpenRequest{Decoy: "full", SlotID: uint64(id), Returning: true}
+		handler.registerSlot(refusingSlot{probeErr}, request)
+		if _, err := handler.Open(t.Context(), request); errors.Is(err, visit.ErrSlotGone) != (probeErr != nil) {
+			t.Errorf("the error is %v for a slot whose probe returns %v", err, probeErr)
+		}
+	}
+}
