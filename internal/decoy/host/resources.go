@@ -3,6 +3,7 @@ package host
 import (
 	"fmt"
 	"os"
+	"path"
 
 	"github.com/prometheus/procfs"
 )
@@ -12,7 +13,7 @@ import (
 const spareResourcePercent = 70
 
 func hasSpareResources() bool {
-	return max(readMemoryPercent(), readTaskPercent(), readDescriptorPercent()) < spareResourcePercent
+	return max(readMemoryPercent(), readCgroupPercent(), readTaskPercent(), readDescriptorPercent()) < spareResourcePercent
 }
 
 // readMemoryPercent, like the other readers, returns 100 if the value is unknown.
@@ -30,10 +31,6 @@ func readMemoryPercent() int {
 
 // readTaskPercent returns the share of the kernel's process ids in use. An idle sandbox has about 30.
 func readTaskPercent() int {
-	scanFile := func(path, format string, values ...any) {
-		content, _ := os.ReadFile(path)
-		_, _ = fmt.Sscanf(string(content), format, values...) // An error leaves the values at 0.
-	}
 	var load float64
 	var runningCount, taskCount, idLimit, taskLimit int
 	scanFile("/proc/loadavg", "%f %f %f %d/%d", &load, &load, &load, &runningCount, &taskCount)
@@ -53,4 +50,26 @@ func readDescriptorPercent() int {
 		return 100
 	}
 	return int(100 * uint64(count) / limits.OpenFiles)
+}
+
+// readCgroupPercent covers the limits of a container or a service, and returns 0 if there are none.
+func readCgroupPercent() (percent int) {
+	const root = "/sys/fs/cgroup"
+	var group string
+	scanFile("/proc/self/cgroup", "0::%s", &group)
+	for directory := path.Join(root, group); len(directory) >= len(root); directory = path.Dir(directory) {
+		for _, controller := range []string{"/memory", "/pids"} {
+			var current, limit int
+			scanFile(directory+controller+".current", "%d", &current)
+			if scanFile(directory+controller+".max", "%d", &limit); limit > 0 {
+				percent = max(percent, 100*current/limit)
+			}
+		}
+	}
+	return percent
+}
+
+func scanFile(name, format string, values ...any) {
+	content, _ := os.ReadFile(name)
+	_, _ = fmt.Sscanf(string(content), format, values...) // An error leaves the values at 0.
 }
