@@ -67,6 +67,13 @@ func (p *policy) IsReadOnly(input protocol.Message) bool {
 	return determinism.IsReadOnly(p.binding.Protocol, input)
 }
 
+func (p *policy) ListPaths(input protocol.Message) []string {
+	if p.binding.Protocol != "ssh" {
+		return nil
+	}
+	return determinism.ListPaths(input)
+}
+
 // HidesWrites is false for a generic protocol, in which every request would count as a write and occupy a full host.
 func (p *policy) HidesWrites(decoyName string) bool {
 	_, isGeneric := p.settings.deployment.Protocols[p.binding.Protocol]

@@ -107,6 +107,8 @@ func (policy) BuildSubstitutes(refused []protocol.Message, _ protocol.Message) [
 
 func (policy) HidesWrites(string) bool { return false }
 
+func (policy) ListPaths(protocol.Message) []string { return nil }
+
 func (policy) IsSubstituteError(protocol.Message) bool { return false }
 
 func (policy) GetChannelKinds() session.ChannelKinds { return session.ChannelKinds{} }

@@ -1,6 +1,7 @@
 package determinism
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -56,6 +57,18 @@ func TestJobDurations(t *testing.T) {
 	for command, expected := range map[string]time.Duration{"sleep 1 &": time.Second, "sleep 1& sleep 2.5 >/dev/null 2>&1 & id": 2500 * time.Millisecond, "sleep 1 && id": 0} {
 		if actual := GetJobDuration("ssh", protocol.Message{Command: command}); actual != expected {
 			t.Errorf("GetJobDuration(%q) is %s, expected %s", command, actual, expected)
+		}
+	}
+}
+
+func TestNamedPaths(t *testing.T) {
+	for command, expected := range map[string]string{"echo $a >> f 2>&1": "f", "cp -r a 'b' 2>/dev/null": "a b", "rm $a *.c": "/ /", "sftp chmod 644 /f": "/f", "sftp rename a b": "a b"} {
+		input := protocol.Message{Command: command}
+		if strings.HasPrefix(command, "sftp") {
+			input.Kind = shell.KindSFTP
+		}
+		if actual := strings.Join(ListPaths(input), " "); actual != expected {
+			t.Errorf("ListPaths(%q) is %q, expected %q", command, actual, expected)
 		}
 	}
 }

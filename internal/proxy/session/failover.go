@@ -68,23 +68,19 @@ func (m *Machine) isStateDetermined() bool {
 	if !m.isSlotPrivate() || m.pinCause != "" {
 		return false
 	}
-	openCounts, writers := map[uint32]int{}, map[uint32]bool{}
+	order := writeOrder{}
 	return m.scanTranscript(0, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
-		number := message.Channel
-		openCounts[number] = countOpenExchanges(openCounts[number], direction, message)
-		if openCounts[number] == 0 {
-			delete(writers, number)
-		}
+		order.trackExchanges(direction, message)
 		if direction == protocol.Output {
+			if m.isChannelEnd(message) {
+				delete(order, message.Channel)
+			}
 			return true
 		}
 		// An input that no reply has followed need not have run yet, but a script's line needs no reply.
 		isAnswered := offset < m.repliedOffset
-		if (isAnswered || message.Has(protocol.Continue)) && !m.policy.IsReadOnly(message) {
-			writers[number] = true
-		}
-		// The order of writes is unknown if their exchanges overlap.
-		return len(writers) <= 1 && (!isAnswered || m.policy.IsDeterministic(message))
+		isOrdered := !isAnswered && !message.Has(protocol.Continue) || m.policy.IsReadOnly(message) || order.addWrite(message.Channel, m.policy.ListPaths(message))
+		return isOrdered && (!isAnswered || m.policy.IsDeterministic(message))
 	})
 }
 

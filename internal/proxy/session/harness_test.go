@@ -215,6 +215,10 @@ func (h *harness) BuildSubstitutes(refused []protocol.Message, _ protocol.Messag
 
 func (h *harness) HidesWrites(string) bool { return h.hidesWrites }
 
+func (h *harness) ListPaths(input protocol.Message) []string {
+	return strings.Fields(input.Command)[1:]
+}
+
 func (h *harness) IsSubstituteError(protocol.Message) bool { return false }
 
 func (h *harness) GetChannelKinds() ChannelKinds { return h.channelKinds }

@@ -97,6 +97,8 @@ type Policy interface {
 	// IsReadOnly reports whether input is known to change nothing that another
 	// connection can read, whatever the state of the machine.
 	IsReadOnly(input protocol.Message) bool
+	// ListPaths returns the files that input names, with "/" for any that it computes.
+	ListPaths(input protocol.Message) []string
 	// HidesWrites reports whether only IsReadOnly tells the writes on the cheap decoy decoyName apart.
 	HidesWrites(decoyName string) bool
 	// StoresVolatileValue reports whether input may store a clock, a gauge or a random value.

@@ -78,14 +78,18 @@ func TestReplayedInputFollowsTheTextBeforeIt(t *testing.T) {
 }
 
 func TestLostSlotWithOverlappingWritersIsNotReplayed(t *testing.T) {
-	for flags, expected := range map[protocol.Flags]string{protocol.End: "open 2 full", 0: "finish decoy failed: crash; no replay can restore the slot"} {
-		h := newFullHarness(t, Options{}, "write first")
-		h.printOnChannel(1, 0, "ok", flags)
-		h.sendOnChannel(1, "write second", protocol.Submit)
+	const replayed, closed = "open 2 full", "finish decoy failed: crash; no replay can restore the slot"
+	for _, test := range []struct {
+		firstFlags           protocol.Flags
+		secondPath, expected string
+	}{{protocol.End, "/tmp/d/f", replayed}, {0, "/tmp/d/g", replayed}, {0, "/tmp/d/f", closed}, {0, "f", closed}, {0, "/tmp/d", closed}, {0, "/", closed}} {
+		h := newFullHarness(t, Options{}, "write /tmp/d/f")
+		h.printOnChannel(1, 0, "ok", test.firstFlags)
+		h.sendOnChannel(1, "write "+test.secondPath, protocol.Submit)
 		h.printOnChannel(1, 1, "ok", protocol.End)
 		h.effects = nil
 		h.machine.HandleLegClosed(h.now, 1, errDecoyCrashed)
-		h.expectEffects("close 1", expected)
+		h.expectEffects("close 1", test.expected)
 	}
 }
 
