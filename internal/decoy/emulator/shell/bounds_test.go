@@ -71,9 +71,9 @@ func TestFinishedCommandsReturnTheirMemory(t *testing.T) {
 	}
 }
 
-func TestCommandThatStartsThousandsOfProgramsEscalates(t *testing.T) {
+func TestCommandThatStartsHundredsOfProgramsEscalates(t *testing.T) {
 	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
-	if !client.RunCommand(formatDoubling("a ", 11) + "for i in $x; do id; done > /dev/null").Has(protocol.Approximate) {
+	if !client.RunCommand(formatDoubling("a ", 9) + "for i in $x; do id; done > /dev/null").Has(protocol.Approximate) {
 		t.Error("the reply lacks Approximate, so a later hold would wait for the whole replay")
 	}
 }

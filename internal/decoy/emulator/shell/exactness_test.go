@@ -12,7 +12,7 @@ func TestHereStringsAndNestedShellsMatchSandbox(t *testing.T) {
 	pair := openPair(t, "root")
 	for _, command := range []string{
 		"x='a  b'; cat <<< $x", "awk '{print $1}' <<< $(uname -a)", "cat <<< $missing", "cat <<< /etc/host*", "cat <<< ~", "! exit 3",
-		"cd /bin; sh -c pwd", "cd /bin; cd /tmp; bash -c 'cd -'", "cd /tmp; PWD=/etc OLDPWD=/missing bash -c 'pwd; cd -'", "echo 'env | grep ^_=' | bash -s",
+		"cd /bin; sh -c pwd", "cd /bin; cd /tmp; bash -c 'cd -'", "cd /tmp; PWD=/etc OLDPWD=/missing bash -c 'pwd; cd -'", "echo 'printenv _' | bash -s",
 	} {
 		pair.expectExact(runCommand(command))
 	}
@@ -22,7 +22,7 @@ func TestResultThatDependsOnUnmodeledStateIsRefused(t *testing.T) {
 	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
 	for _, command := range []string{
 		"{ head -n 1; sort; } < /etc/passwd", "{ grep -m1 root; cat; } < /etc/passwd", "{ sed 1q; cat; } < /etc/passwd", "echo ab | { head -c 1; cat; }",
-		`printf 'cat > /tmp/b\ndata\n' | bash`, "SECONDS=100; echo $SECONDS", "GLOBIGNORE=/etc/hosts; echo /etc/host*",
+		`printf 'cat > /tmp/b\ndata\n' | bash`, "echo env | bash -s", "SECONDS=100; echo $SECONDS", "GLOBIGNORE=/etc/hosts; echo /etc/host*",
 	} {
 		expectRefusal(t, command, client.RunCommand(command))
 	}

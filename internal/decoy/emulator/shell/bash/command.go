@@ -119,6 +119,8 @@ func (s *interpreter) executeProgram(arguments []text.Text) int {
 	case name == "bash" || name == "sh" || name == "dash":
 		s.RequireSupport(name == "bash" || node.Name.Data == "dash" && len(arguments) == 3)
 		return s.runNestedShell(arguments[1:])
+	case (name == "env" || name == "printenv") && len(arguments) == 1:
+		s.RequireSupport(!s.isNested) // the position of an inherited _ depends on when bash last rebuilt its environment
 	case name == "echo" || name == "true" || name == "false":
 		s.RequireSupport(!slices.ContainsFunc(arguments, func(argument text.Text) bool { return strings.ContainsAny(argument.Data, `\-`) }))
 		return s.findBuiltin(name)(arguments[1:])
@@ -135,7 +137,7 @@ func (s *interpreter) runNestedShell(arguments []text.Text) int {
 	nested := newInterpreter(s.Process, s.Environment)
 	nested.reseedRandom()
 	s.EscalateIfTimeDependent(s.Arguments...)
-	nested.depth, nested.isDash = s.depth, s.GetName() != "bash"
+	nested.depth, nested.isDash, nested.isNested = s.depth, s.GetName() != "bash", true
 	switch {
 	case len(arguments) == 0 || len(arguments) == 1 && arguments[0].Data == "-s":
 		s.RequireSupport(!s.IsTerminal(kernel.Stdin))

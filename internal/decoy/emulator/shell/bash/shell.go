@@ -59,7 +59,7 @@ type interpreter struct {
 	// substitutionStatus is that of the current command's last substitution.
 	substitutionStatus int
 
-	isDash, isInteractive bool
+	isDash, isInteractive, isNested bool
 	// hasJobControl is true in an interactive shell, but not in its subshells.
 	hasJobControl bool
 	isInterrupted bool
