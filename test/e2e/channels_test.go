@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"decoysplice/internal/lab"
@@ -16,6 +17,8 @@ func TestSSHChannelsBehaveAsWithSSHD(t *testing.T) {
 		},
 		"a client that stops reading": checkClosedStdoutEndsProgram,
 		"an oversized command":        func(g *target) { g.runParamiko("oversized_command", "") },
+		"stdin after a close":         func(g *target) { g.runParamiko("stdin_after_close", "") },
+		"unread stdin":                checkUnreadStdin,
 		"local forwarding":            checkLocalForwarding,
 		"remote forwarding":           checkRemoteForwarding,
 	}
@@ -30,6 +33,16 @@ func TestSSHChannelsBehaveAsWithSSHD(t *testing.T) {
 func checkClosedStdoutEndsProgram(g *target) {
 	const script = `{ { timeout 30 ssh -F /dev/null "$1" "$2" 'yes; exit $?' </dev/ptmx; echo $? >&2; } | head -1; } 2>&1`
 	expectEqual(g.t, g.run(g.Command(lab.AttackerNamespace, "sh", "-c", script, "sh", g.openMaster(), g.Address.String()), nil), "y\n141")
+}
+
+// checkUnreadStdin starts the reader of a FIFO once its writer has used up the channel's window.
+func checkUnreadStdin(g *target) {
+	const script = `mkfifo "$3"; { head -c 4500000 /dev/zero; echo > "$3"; head -c 25500000 /dev/zero; } | timeout 60 ssh -F /dev/null "$1" "$2" 'cat > /tmp/fifo' &
+		timeout 60 cat "$3" > /dev/null; timeout 60 ssh -F /dev/null "$1" "$2" 'wc -c < /tmp/fifo' < /dev/null`
+	master := g.openMaster()
+	g.shareMaster(master)("mkfifo /tmp/fifo")
+	command := g.Command(lab.AttackerNamespace, "sh", "-c", script, "sh", master, g.Address.String(), filepath.Join(g.t.TempDir(), "sent"))
+	expectEqual(g.t, g.run(command, nil), "30000000")
 }
 
 func checkLocalForwarding(g *target) {

@@ -46,14 +46,14 @@ type channel struct {
 	startTime             time.Time
 	terminal              *terminal
 	stdin, stdout, stderr *os.File
-	input                 *inputQueue
+	input                 *shell.InputQueue
 	isDownload            bool
 
 	// activeReadCount counts the reads of output whose data may not have been sent.
 	activeReadCount atomic.Int32
 	cancelBoundary  context.CancelFunc
 	// forwardInput is set once a KindForward channel has connected.
-	forwardInput atomic.Pointer[inputQueue]
+	forwardInput atomic.Pointer[shell.InputQueue]
 }
 
 func newChannel(s *session, number uint32, setup shell.Setup) *channel {
@@ -90,7 +90,7 @@ func (c *channel) start(request protocol.Message, lastPID int) error {
 		useDescriptor(c.stdin, func(descriptor int) { _, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETPIPE_SZ, sftpPipeSize) })
 		c.send(protocol.EndMarker(c.number))
 	}
-	c.input = newInputQueue(c.stdin)
+	c.input = c.newInputQueue(c.stdin, func() { c.stdin.Close() })
 	c.session.running.Go(func() {
 		defer context.AfterFunc(c.session.ctx, func() { c.end() })()
 		c.relayOutput(request.Kind == shell.KindSubsystem)
@@ -196,10 +196,10 @@ func (c *channel) handleInput(input protocol.Message) {
 		if c.terminal != nil && input.Command == "w" {
 			time.Sleep(clockTick - time.Since(c.startTime))
 		}
-		c.input.push(input.Data)
+		c.input.Push(input.Data)
 		c.watchBoundary(input)
 	case input.Kind == shell.KindEOF && c.terminal == nil: // a pty has no half-close
-		c.input.closeAfterPending()
+		c.input.PushEOF()
 	case input.Kind == shell.KindResize && c.terminal != nil:
 		var size shell.Size
 		if json.Unmarshal(input.Data, &size) == nil {
@@ -347,7 +347,11 @@ func (c *channel) closeFiles() {
 	if c.terminal != nil {
 		c.postRequest(&control.LogOut{TerminalIndex: c.terminal.index}) // before the index can be reused
 	}
-	for _, file := range []*os.File{c.stdin, c.stdout, c.stderr} {
-		file.Close()
+	c.stdout.Close()
+	c.stderr.Close()
+	if c.input != nil {
+		c.input.Close(c.session.ctx)
+	} else {
+		c.stdin.Close()
 	}
 }

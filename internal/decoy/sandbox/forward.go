@@ -24,12 +24,10 @@ func (c *channel) runForward(target []byte) {
 	}
 	inputEnded, markInputEnded := context.WithCancel(c.ctx)
 	defer markInputEnded()
-	input := newInputQueue(socket)
-	input.closeStdin = func() {
+	c.forwardInput.Store(c.newInputQueue(socket, func() {
 		useDescriptor(socket, func(descriptor int) { _ = unix.Shutdown(descriptor, unix.SHUT_WR) }) // the peer may have reset it
 		markInputEnded()
-	}
-	c.forwardInput.Store(input)
+	}))
 	c.send(c.newMessage(shell.KindForwardResult, ""))
 	c.readChunks(socket, func(data []byte) {
 		c.send(protocol.Message{Channel: c.number, Kind: shell.KindData, Flags: protocol.Stream | protocol.Opaque, Data: data})
@@ -43,9 +41,9 @@ func (c *channel) handleForwardInput(input protocol.Message) {
 	switch queue := c.forwardInput.Load(); {
 	case queue == nil:
 	case input.Kind == shell.KindData:
-		queue.push(input.Data)
+		queue.Push(input.Data)
 	case input.Kind == shell.KindEOF:
-		queue.closeAfterPending()
+		queue.PushEOF()
 	}
 }
 
@@ -68,7 +66,13 @@ func (c *channel) connectForward(host string, port uint16) (_ *os.File, failure 
 		return nil, describeErrno(unix.ECONNREFUSED)
 	}
 	socket := os.NewFile(uintptr(reply.Descriptors[0]), "forwarded socket")
-	context.AfterFunc(c.ctx, func() { socket.Close() })
+	context.AfterFunc(c.ctx, func() {
+		if queue := c.forwardInput.Load(); queue != nil {
+			queue.Close(c.session.ctx)
+		} else {
+			socket.Close()
+		}
+	})
 	if errno := waitForConnection(socket); errno != 0 {
 		return nil, describeErrno(errno)
 	}

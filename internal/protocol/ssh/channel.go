@@ -46,6 +46,8 @@ type channel struct {
 	InputWindow int
 	// ConsumedSize is the part of the used input window that may be granted again.
 	ConsumedSize int
+	// pauseTimer is not nil while the decoy has asked for no grants.
+	pauseTimer *time.Timer `snapshot:"-"`
 
 	OutputWindow, OutputPacketSize int
 	// Backlog is the output that waits for the window or for a key exchange.

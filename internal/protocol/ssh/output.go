@@ -32,6 +32,10 @@ func (c *serverConn) Write(messages ...protocol.Message) error {
 		if channel == nil {
 			continue
 		}
+		if isPaused, ok := shell.ParseInputPause(message); ok {
+			c.pauseInput(channel, isPaused)
+			continue
+		}
 		if message.Has(protocol.End) {
 			channel.OpenExchangeCount = max(channel.OpenExchangeCount-1, 0)
 		}

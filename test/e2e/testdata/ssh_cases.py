@@ -44,6 +44,15 @@ def check_early_close(client: paramiko.SSHClient) -> None:
     assert run_command(client, "chmod +x /tmp/run; /tmp/run") == b"91: 7 13\n"
 
 
+def check_stdin_after_close(client: paramiko.SSHClient) -> None:
+    run_command(client, "mkfifo /tmp/size")
+    stdin, _, _ = client.exec_command("(while echo; do sleep 0.05; done); wc -c > /tmp/size")
+    stdin.write(b"a" * 500_000)
+    stdin.close()
+    stdin.channel.close()
+    assert run_command(client, "timeout 60 cat /tmp/size") == b"500000\n"
+
+
 def check_oversized_command(client: paramiko.SSHClient) -> None:
     _, stdout, stderr = client.exec_command("echo " + "a" * 250_000)
     assert stderr.read() == b"/bin/bash: Argument list too long\n"

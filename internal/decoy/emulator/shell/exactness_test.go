@@ -42,8 +42,10 @@ func TestDownloadOfAGaugeEscalates(t *testing.T) {
 	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
 	client.StartSFTP()
 	client.RequestSFTP(encodeRequest(sftpOpen, "/proc/meminfo", readFlags, 0))
-	if reply := client.RequestSFTP(encodeRequest(sftpRead, firstHandle, int64(0), 32768)); !reply[0].Has(protocol.Approximate) {
-		t.Errorf("the reply has the flags %#x, expected Approximate", reply[0].Flags)
+	for _, request := range [][]byte{encodeRequest(sftpStat, "/proc/meminfo"), encodeRequest(sftpRead, firstHandle, int64(0), 32768)} {
+		if reply := client.RequestSFTP(request); !reply[0].Has(protocol.Approximate) {
+			t.Errorf("the reply to %q has the flags %#x, expected Approximate", request, reply[0].Flags)
+		}
 	}
 }
 

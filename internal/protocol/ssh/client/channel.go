@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"io"
 	"strconv"
@@ -26,6 +27,7 @@ type channel struct {
 	conn   *clientConn
 	stream ssh.Channel
 	start  protocol.Message
+	input  *shell.InputQueue
 
 	outputMutex sync.Mutex
 	hasEnded    bool
@@ -39,7 +41,15 @@ func (c *channel) sendRequest(name string, fields wire.Buffer) {
 	_, _ = c.stream.SendRequest(name, false, fields)
 }
 
+func (c *channel) createInputQueue(hasTerminal bool) {
+	c.input = shell.NewInputQueue(c.stream, func() { _ = c.stream.CloseWrite() })
+	if !hasTerminal {
+		c.input.ReportPause = func(isPaused bool) { c.emitOutput(shell.NewInputPause(c.start.Channel, isPaused)) }
+	}
+}
+
 func (c *channel) startProgram(setup shell.Setup) {
+	c.createInputQueue(setup.Terminal != nil)
 	if terminal := setup.Terminal; terminal != nil {
 		c.sendRequest("pty-req", encodeSize(wire.Buffer{}.AppendText(terminal.Term), terminal.Size).AppendBytes(terminal.Modes))
 	}
@@ -63,9 +73,9 @@ func (c *channel) startProgram(setup shell.Setup) {
 func (c *channel) sendInput(input protocol.Message) {
 	switch input.Kind {
 	case shell.KindData, shell.KindSFTP:
-		_, _ = c.stream.Write(input.Data)
+		c.input.Push(input.Data)
 	case shell.KindEOF:
-		_ = c.stream.CloseWrite()
+		c.input.PushEOF()
 	case shell.KindSignal:
 		c.sendRequest("signal", wire.Buffer{}.AppendBytes(input.Data))
 	case shell.KindResize:
@@ -87,7 +97,7 @@ func (c *channel) answerClose() {
 	if c.conn.channels != nil {
 		c.conn.receivers.Go(func() {
 			c.emitOutput(protocol.Message{Kind: shell.KindClose, Flags: protocol.End})
-			c.stream.Close()
+			c.input.Close(context.Background()) // writes fail once the connection has ended
 		})
 	}
 }

@@ -38,6 +38,7 @@ func (c *channel) runForward() {
 		return
 	}
 	c.stream = stream
+	c.createInputQueue(false)
 	c.conn.mutex.Lock()
 	if c.conn.channels != nil {
 		c.conn.channels[c.start.Channel] = c

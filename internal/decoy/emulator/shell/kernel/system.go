@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"decoysplice/internal/decoy/emulator/shell/profile"
@@ -165,6 +166,8 @@ func (s *System) ToLocalTime(instant time.Time) time.Time {
 
 // GetModTime returns the modification time of node in the machine's time zone.
 func (s *System) GetModTime(node *vfs.Node) time.Time {
+	// An unrecorded time in /proc is that of the first lookup, which may precede the session.
+	s.EscalateUnless(!node.ModTime.IsZero() || !strings.HasPrefix(node.GetPath().Data, "/proc/"))
 	return s.ToLocalTime(cmp.Or(node.ModTime, s.Binding.StartTime))
 }
 
