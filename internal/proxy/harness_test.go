@@ -157,15 +157,20 @@ type testAttacker struct {
 }
 
 func (p *testProxy) startSession() *testAttacker {
+	return p.startWrappedSession(func(a *testAttacker) protocol.Conn { return a })
+}
+
+func (p *testProxy) startWrappedSession(wrap func(*testAttacker) protocol.Conn) *testAttacker {
 	sessionID := record.NewSessionID()
 	c := &connection{
 		server: p.server, settings: p.settings.Load(), adapter: adapters.New(nil)["ssh"], profile: profile{latency: pace.NewModels(&persona.Persona{})},
 		binding: protocol.Binding{SessionID: sessionID.String(), Protocol: "ssh", StartTime: time.Now()},
 	}
 	c.socket.ctx, c.socket.log, c.socket.waitSeconds = p.t.Context(), p.capture.OpenStream(sessionID), p.metrics.captureWait
+	c.socket.capacityContext = c.socket.ctx
 	a := &testAttacker{p.t, &c.socket, make(chan protocol.Message), make(chan protocol.Message, 1000), make(chan string, 1)}
 	go func() {
-		reason := newRelay(c, a).run()
+		reason := newRelay(c, wrap(a)).run()
 		c.socket.log.Close()
 		a.closeReason <- reason
 	}()

@@ -185,6 +185,8 @@ func (r *relay) readAttacker() {
 		r.waitForInputCapacity()
 		if runSize += input.Size(); runSize >= yieldSize {
 			runSize = 0
+			// An adapter can expand one read into many inputs. Its next read reports an error.
+			_ = r.socket.waitForCapacity()
 			runtime.Gosched()
 		}
 	}

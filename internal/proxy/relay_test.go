@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,6 +53,38 @@ func TestReplyWaitsForSecondCopy(t *testing.T) {
 	}
 	p.captures.Nodes[1].Start()
 	a.expectReply("2")
+	a.endSession()
+}
+
+// windowedAttacker has the long input queue of SSH. Like a line editor that yanks,
+// it produces inputs without reading the socket.
+type windowedAttacker struct{ *testAttacker }
+
+func (windowedAttacker) Consume(protocol.Message) {}
+
+func TestDecodedInputWaitsForTheLog(t *testing.T) {
+	const inputCount, backlogLimit = 64, 8 << 20
+	p := startTestProxy(t)
+	a := p.startWrappedSession(func(a *testAttacker) protocol.Conn { return windowedAttacker{a} })
+	a.runCommand("id", "1")
+	p.captures.Nodes[1].Stop()
+	var sentCount atomic.Int64
+	go func() {
+		for range inputCount {
+			a.inputs <- protocol.Message{Kind: shell.KindData, Flags: protocol.Opaque, Data: make([]byte, 256<<10)}
+			sentCount.Add(1)
+		}
+	}()
+	testenv.WaitUntil(t, "the reader waits or has read everything", func() bool {
+		return a.socket.capacityWait.addTick() > 0 || sentCount.Load() == inputCount
+	})
+	if size := p.capture.GetStatistics().BacklogBytes; size > backlogLimit {
+		t.Errorf("the backlog has %d bytes, expected at most %d", size, backlogLimit)
+	}
+	p.captures.Nodes[1].Start()
+	for index := range inputCount {
+		a.expectReply(fmt.Sprint(index + 2))
+	}
 	a.endSession()
 }
 
