@@ -32,10 +32,8 @@ type message struct {
 	chunkFailed  bool
 	// chunkAnswer is sent when the current BDAT chunk ends.
 	chunkAnswer answer
-	// hasBareLineFeed and lastByte describe the chunks so far.
-	hasBareLineFeed bool
-	lastByte        byte
-	isLastChunk     bool
+	body        bodyScanner
+	isLastChunk bool
 }
 
 func (s *session) getSizeLimit() int64 {
@@ -161,13 +159,14 @@ func (s *session) classifyData(arguments []string) answer {
 }
 
 func (s *session) classifyBody(input protocol.Message) answer {
-	if s.message.usesChunks {
-		return s.classifyChunk(input)
+	if s.message.body.scanData(input.Data); !s.message.usesChunks {
+		s.message.size += int64(len(input.Data))
 	}
-	s.message.size += int64(len(input.Data))
 	switch {
 	case !input.Has(protocol.Submit):
 		return answer{}
+	case s.message.usesChunks:
+		return s.endChunk()
 	case s.message.size > s.getSizeLimit():
 		return s.endMessage(answer{class: "data_too_large"})
 	}
@@ -175,6 +174,9 @@ func (s *session) classifyBody(input protocol.Message) answer {
 }
 
 func (s *session) endMessage(result answer) answer {
+	if m := &s.message; !m.chunkFailed {
+		result.isApproximate = m.body.hopCount > safeHopCount || m.body.isSizeAmbiguous(m.size, s.getSizeLimit(), m.recipientCount)
+	}
 	s.message = message{}
 	if s.isPositive(result.class) {
 		s.errorCount, s.junkCommandCount = 0, 0
@@ -197,7 +199,8 @@ func (s *session) classifyBdat(arguments []string) answer {
 	case size > s.getSizeLimit()-s.message.size:
 		result.class = "bdat_too_large"
 	case isLast:
-		result = answer{class: "bdat_last", argument: strconv.FormatInt(s.message.size+size, 10)}
+		s.message.size += size
+		result = answer{class: "bdat_last", argument: strconv.FormatInt(s.message.size, 10)}
 	default:
 		result.class = "bdat"
 		s.message.size += size
@@ -210,23 +213,12 @@ func (s *session) classifyBdat(arguments []string) answer {
 	return answer{}
 }
 
-func (s *session) classifyChunk(input protocol.Message) answer {
-	for _, character := range input.Data {
-		s.message.hasBareLineFeed = s.message.hasBareLineFeed || character == '\n' && s.message.lastByte != '\r'
-		s.message.lastByte = character
-	}
-	if !input.Has(protocol.Submit) {
-		return answer{}
-	}
-	return s.endChunk()
-}
-
 func (s *session) endChunk() answer {
 	result := s.message.chunkAnswer
 	if !s.message.isLastChunk {
 		return result
 	}
 	// Postfix reports the total size after it has repaired line endings.
-	result.unsupported = result.class == "bdat_last" && (s.message.hasBareLineFeed || s.message.lastByte != '\n')
+	result.unsupported = result.class == "bdat_last" && s.message.body.hasRepairedLines()
 	return s.endMessage(result)
 }

@@ -179,3 +179,29 @@ func TestRepliesEqualPostfix(t *testing.T) {
 		})
 	}
 }
+
+func TestVerdictOnABodyEqualsPostfixOrEscalates(t *testing.T) {
+	postfix := startPostfix(t)
+	catalog, err := verify.LoadCatalog()
+	testenv.RequireNoError(t, err)
+	_, _, rcpt := listEnvelopeSteps()
+	for index, test := range []struct {
+		command, body string
+		isEscalated   bool
+	}{
+		{"DATA", strings.Repeat("Received: from a\r\n", 60) + "\r\n", true},
+		{"DATA", strings.Repeat("Received: from a\r\n", safeHopCount) + "\r\n", false},
+		{"DATA", strings.Repeat(strings.Repeat("a", 78)+"\r\n", 127_999), true},
+		{"DATA", strings.Repeat(strings.Repeat("a", 78)+"\r\n", 50_000), false},
+		{"DATA", strings.Repeat("..\r\n", 2_600_000), true},
+		{"BDAT 5002 LAST", strings.Repeat("a", 5000) + "\r\n", true},
+		{"BDAT 2048 LAST", strings.Repeat("a", 2046) + "\r\n", false},
+		{"BDAT 4 LAST", "a\r\r\n", true},
+	} {
+		current := startDifferentialSession(t, catalog, postfix, newEmulator(t, nil).Open)
+		current.sendInputs(rcpt.addBody(test.command, test.body))
+		if current.closeConns(); current.unsupported != test.isEscalated {
+			t.Errorf("body %d: Unsupported is %t, expected %t", index, current.unsupported, test.isEscalated)
+		}
+	}
+}

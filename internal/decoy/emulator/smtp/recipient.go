@@ -49,7 +49,7 @@ func (s *session) classifyRecipient(verb, path string) answer {
 	case !s.hasClass(result.class):
 		result.class = formatRecipientClass(verb, wildcard, domain)
 		// Where the reply depends on the user, only the probed users are known.
-		result.isUnprobedUser = s.hasClass(formatRecipientClass(verb, probedUsers[0], domain))
+		result.isApproximate = s.hasClass(formatRecipientClass(verb, probedUsers[0], domain))
 	}
 	result.unsupported = !plainAddress.MatchString(address)
 	return result

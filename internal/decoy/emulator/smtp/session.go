@@ -34,8 +34,8 @@ type answer struct {
 	argument, address string
 	// unsupported is true if no probe represents the input.
 	unsupported bool
-	// isUnprobedUser escalates the reply to an unknown user, in case the full machine has that account.
-	isUnprobedUser bool
+	// isApproximate escalates a reply that is plausible, but may not be that of the full machine.
+	isApproximate bool
 }
 
 type session struct {
@@ -96,7 +96,7 @@ func (s *session) refuseInput(input protocol.Message, result answer) protocol.Me
 
 func (s *session) renderReply(result answer) protocol.Message {
 	reply := protocol.Message{Kind: smtp.KindReply, Flags: protocol.End}
-	if result.isUnprobedUser {
+	if result.isApproximate {
 		reply.Flags |= protocol.Unsupported | protocol.Approximate
 	}
 	template, position := strings.ReplaceAll(s.templates[result.class]+"\n", "\n", "\r\n"), 0
