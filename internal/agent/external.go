@@ -190,10 +190,8 @@ func (b *externalBackend) prepareAndConnect(ctx context.Context, request link.Op
 }
 
 func (b *externalBackend) connectService(ctx context.Context, binding protocol.Binding, server protocol.Server) (protocol.Conn, error) {
-	service := b.host.External.Services[binding.Protocol]
-	dial := func(ctx context.Context) (net.Conn, error) {
-		return b.dialPort(ctx, binding.Source, cmp.Or(service.Port, binding.Target.Port()))
-	}
+	port := cmp.Or(b.host.External.Services[binding.Protocol].Port, binding.Target.Port())
+	dial := func(ctx context.Context) (net.Conn, error) { return b.dialPort(ctx, binding.Source, port) }
 	conn, err := dial(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errPortClosed, err)
@@ -209,5 +207,5 @@ func (b *externalBackend) connectService(ctx context.Context, binding protocol.B
 		conn.Close()
 		return nil, fmt.Errorf("connect to %s on host %s: %w", binding.Protocol, b.host.Name, err)
 	}
-	return session, nil
+	return b.watchServerClose(session, port), nil
 }

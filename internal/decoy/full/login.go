@@ -64,7 +64,7 @@ func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Bi
 	if err != nil {
 		return nil, err
 	}
-	return wire.ServerConn{Conn: conn, Probe: func() error {
+	return wire.ServerConn{Conn: conn, Probe: func(error) error {
 		ctx, cancel := context.WithTimeout(context.Background(), closeProbeTimeout)
 		defer cancel()
 		return s.Probe(ctx)

@@ -13,8 +13,8 @@ import (
 // socket cannot: a live server may reset its connection, and a dead one's kernel closes it.
 type ServerConn struct {
 	protocol.Conn
-	// Probe returns an error if the server has failed.
-	Probe func() error
+	// Probe returns an error if the server has failed. cause is the error of Conn.
+	Probe func(cause error) error
 }
 
 func isReset(err error) bool {
@@ -27,7 +27,7 @@ func (c ServerConn) Read() (protocol.Message, error) {
 	if !isReset(err) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 		return output, err
 	}
-	if err := c.Probe(); err != nil {
+	if err := c.Probe(err); err != nil {
 		return output, fmt.Errorf("the server has failed: %s", err.Error()) // it must not wrap io.EOF
 	}
 	return output, io.EOF
