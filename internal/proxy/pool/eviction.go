@@ -41,9 +41,11 @@ func (p *Pool) followsDivergence(request Request) bool {
 	return request.Tier == protocol.Full && !request.HasWrites && !request.Binding.IsReplacement && slices.ContainsFunc(request.Exclude, p.isWorkingMachineLocked)
 }
 
-// isCompetitorLocked reports whether the session has or awaits another slot on a working machine.
+// isCompetitorLocked reports whether the session has or awaits another working machine of the requested kind.
 func (p *Pool) isCompetitorLocked(request Request) bool {
-	return request.Tier == protocol.Full && slices.ContainsFunc(p.placements[request.Binding.SessionID], p.isWorkingMachineLocked)
+	return request.Tier == protocol.Full && slices.ContainsFunc(p.placements[request.Binding.SessionID], func(name string) bool {
+		return p.isWorkingMachineLocked(name) && (!request.PrefersWholeVM || p.members[name].host.IsSingleSlot())
+	})
 }
 
 // isWorkingMachineLocked reports whether decoyName is a full machine that answers or is being reset.

@@ -112,12 +112,12 @@ func (m *member) computeHedgeDelayLocked(request Request) time.Duration {
 func (p *Pool) startAttempt(request Request, pendingCount int, results chan<- *attempt, returned <-chan struct{}) *attempt {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.isCompetitorLocked(request) {
+		request.protection = link.ProtectVisits
+	}
 	target := p.selectMemberLocked(request)
 	if target == nil {
 		return nil
-	}
-	if p.isCompetitorLocked(request) {
-		request.protection = link.ProtectVisits
 	}
 	p.latestHosts[target.Tier].Store(target.host.health)
 	client := target.host.agent.client
