@@ -63,7 +63,7 @@ func (m *Machine) NewCopy(now time.Duration, decoyName string, stallTimeout time
 	c.machine = &Machine{
 		options: options, effects: copyEffects{copy: c}, policy: m.policy, tier: protocol.Cheap, legs: []*leg{c.follower}, closeReason: "copy",
 		speculation: speculationState{executedEnd: m.speculation.executedEnd}, refusals: refusalState{substitutes: maps.Clone(m.refusals.substitutes)},
-		unfinishedWrites: m.unfinishedWrites,
+		unfinishedWrites: m.unfinishedWrites, concurrentOffsets: m.concurrentOffsets,
 	}
 	return c, nil
 }

@@ -66,6 +66,8 @@ type Machine struct {
 	refusals    refusalState
 	// slotOffset is the getSentOffset of the last follower or copy in the visit's slot.
 	slotOffset int64
+	// concurrentOffsets lists the commands that slept at the same time as an earlier one.
+	concurrentOffsets []int64
 	// unfinishedWrites lists the channels whose commands may write after the close.
 	unfinishedWrites []uint32
 	// failureCount counts the primaries that failed since the last delivered output.

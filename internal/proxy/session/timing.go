@@ -27,6 +27,7 @@ type channelProgress struct {
 	commandLag, inputLag time.Duration
 	inputTime            time.Duration
 	text, write          milestone
+	maySleep             bool
 	// keyTime keeps Ctrl-C from reaching a shell between a text and the start of its next program.
 	keyTime time.Duration
 	// isBuffered is set once text has failed to arrive, as from a program that buffers it.
@@ -62,6 +63,30 @@ func countOpenExchanges(count int, direction protocol.Direction, message protoco
 	}
 }
 
+// observeSleep is given an exchange whose command has begun to sleep on the emulator.
+// The writes of two such commands keep their order only if their starts keep their distance.
+func (m *Machine) observeSleep(x *exchange) {
+	isSleepingWriter := func(other *exchange) bool {
+		return other.maySleep && other.submitted && !m.policy.IsReadOnly(other.pacedInput)
+	}
+	if x.submitted && slices.ContainsFunc(m.exchanges, isSleepingWriter) && !m.policy.IsReadOnly(x.pacedInput) {
+		index, _ := slices.BinarySearch(m.concurrentOffsets, x.submitOffset)
+		m.concurrentOffsets = slices.Insert(slices.Clip(m.concurrentOffsets), index, x.submitOffset)
+	}
+}
+
+// hasUnrecordedLateWrite reports whether a sleeping command has made a write, as during a
+// hold, that must enter the transcript before the next input.
+func (m *Machine) hasUnrecordedLateWrite() bool {
+	if m.tier == protocol.Full || !m.speculation.hasUnsupported || m.undeliveredSize >= sendWindow {
+		return false
+	}
+	return slices.ContainsFunc(m.primary.channels, func(c *channel) bool {
+		x := m.findOldestExchange(c.number)
+		return x != nil && x.maySleep && slices.ContainsFunc(c.actual.messages, func(output protocol.Message) bool { return output.Has(protocol.Persistent) })
+	})
+}
+
 // trackInput is given each entry that l is sent.
 func (m *Machine) trackInput(l *leg, entry transcript.Entry) {
 	input, lag := entry.Message, m.now-entry.Time
@@ -95,8 +120,9 @@ func (l *leg) trackOutput(entry transcript.Entry) {
 		p.text = reached
 	}
 	p.hasUndelimitedLines = p.hasUndelimitedLines || output.Has(protocol.Script) && !output.Has(protocol.End)
+	p.maySleep = p.maySleep || output.Has(protocol.Approximate)
 	if output.Has(protocol.End) {
-		p.text, p.write, p.isBuffered = milestone{}, milestone{}, false
+		p.text, p.write, p.isBuffered, p.maySleep = milestone{}, milestone{}, false, false
 	}
 	p.openCount = countOpenExchanges(p.openCount, protocol.Output, output)
 	l.replay.dropIdleChannels()
@@ -113,10 +139,14 @@ func (m *Machine) waitForProgress(l *leg, entry transcript.Entry) (isReached boo
 			return false
 		}
 	}
+	_, isConcurrent := slices.BinarySearch(m.concurrentOffsets, l.replay.offset)
 	input := entry.Message
 	isBulk := input.Has(protocol.Opaque) && !input.Has(protocol.Interactive) || input.Kind == m.policy.GetChannelKinds().EOF
 	for index := range l.replay.channels {
 		p := &l.replay.channels[index]
+		if isConcurrent && p.maySleep && !m.waitUntil(l, entry.Time+p.commandLag) {
+			return false
+		}
 		isOwn := p.number == input.Channel
 		if p.text.isSet && (isOwn || input.Has(protocol.Submit)) && !m.waitForText(l, p, isTimed(input)) {
 			return false
