@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/agent/egress"
@@ -45,6 +46,8 @@ type Agent struct {
 	options Options
 	table   *leaseTable
 	visits  *visit.Directory
+	// adapters starts as options.Adapters.
+	adapters atomic.Pointer[map[string]protocol.Adapter]
 	// inventoryMutex serializes SetHosts, which signals inventoryChanges.
 	inventoryMutex   sync.Mutex
 	inventoryChanges chan struct{}
@@ -67,6 +70,7 @@ func New(options Options) (*Agent, error) {
 		visits:           visit.NewDirectory(options.ReturnTTL),
 		inventoryChanges: make(chan struct{}, 1),
 	}
+	a.SetAdapters(options.Adapters)
 	return a, a.SetHosts(options.Hosts)
 }
 
@@ -115,7 +119,7 @@ func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (sessi
 	}
 	context.AfterFunc(held.ctx, func() { closeSession(conn, context.Cause(held.ctx)) })
 	replay := held.slot.decoy.host.egress.replays.OpenLeg(request.Decoy, request.Binding.SessionID)
-	return &leasedConn{replay: replay, conn: conn, table: table, lease: held, adapter: h.agent.options.Adapters[request.Binding.Protocol]}, nil
+	return &leasedConn{replay: replay, conn: conn, table: table, lease: held, adapter: (*h.agent.adapters.Load())[request.Binding.Protocol]}, nil
 }
 
 // ForwardProbe implements link.ProbeForwarder. An external host has no link, so

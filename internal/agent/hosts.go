@@ -7,7 +7,11 @@ import (
 	"slices"
 
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/protocol"
 )
+
+// SetAdapters replaces Options.Adapters for the hosts that start later.
+func (a *Agent) SetAdapters(adapters map[string]protocol.Adapter) { a.adapters.Store(&adapters) }
 
 // SetHosts starts the hosts that are new and stops those that are gone. A host
 // whose settings changed is replaced, which ends its sessions. Other hosts are
@@ -46,7 +50,9 @@ func (a *Agent) newHost(settings config.DecoyHost) (host *hostState, err error) 
 		host.backend = &bundledBackend{table: a.table, host: host, gracePeriod: a.options.GracePeriod, openTimeout: bundledOpenTimeout}
 		return host, nil
 	}
-	host.backend, err = newExternalBackend(a.table, host, a.options)
+	options := a.options
+	options.Adapters = *a.adapters.Load()
+	host.backend, err = newExternalBackend(a.table, host, options)
 	return host, err
 }
 

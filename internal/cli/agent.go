@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"maps"
 
 	"github.com/spf13/cobra"
 
@@ -67,8 +68,9 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 	if err != nil {
 		return err
 	}
+	initial := new(*process.deployment)
 	member.Watch(func(state control.State) {
-		if err := applyAgentSettings(server, self.Name, process.deployment, state.Deployment); err != nil {
+		if err := applyAgentSettings(server, self.Name, initial, state.Deployment); err != nil {
 			member.RejectState(state, err)
 		}
 	})
@@ -94,8 +96,13 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 
 // applyAgentSettings keeps the hosts of an agent that next does not list. It applies
 // all that it can, so that an agent that needs a restart can still be drained.
+// It adds the new protocols of next to initial.
 func applyAgentSettings(server *agent.Agent, name string, initial, next *config.Deployment) error {
 	server.SetReturnTTL(next.ReturnTTL)
+	framings := maps.Collect(maps.All(next.Protocols))
+	maps.Copy(framings, initial.Protocols)
+	initial.Protocols = framings
+	server.SetAdapters(adapters.New(framings))
 	if settings, err := config.Find(next.Agents, name); err == nil {
 		if err := server.SetHosts(settings.Hosts); err != nil {
 			return err

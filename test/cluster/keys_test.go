@@ -44,7 +44,7 @@ var keyChanges = []keyChange{
 	{"sinkhole_directory", "downloads", needsRestart},
 	{"rules", "same/lab-rules.yaml", applied},
 	{"fields", "[]", applied},
-	{"return_ttl", "600s", applied},
+	{"return_ttl", "11m", applied},
 	{"personas.other", "lab-persona.yaml", applied},
 	{"protocols", "{echo: {request: {type: line}, reply: {type: line}}}", applied},
 	{"services.+", "{addresses: 203.0.113.200, persona: lab, ports: {2222: ssh}}", applied},
@@ -83,7 +83,7 @@ var keyChanges = []keyChange{
 	{"agents.hosts.vm", "{libvirt: {uri: 'test+unix:///default?socket=absent.sock', domain: a, snapshot: b}}", applied},
 	{"agents.hosts.vm", "{reset_command: ['true']}", applied},
 	{"agents.hosts.+", strings.NewReplacer("spare", "external", "99", "98").Replace(spareHost) +
-		"external: {services: {ssh: {port: 22, user: a, password: b, private_key_file: credentials}}, reset_command: ['true'], set_identity: false}}", applied},
+		"external: {services: {ssh: {port: 22, user: a, password: b, private_key_file: credentials}, echo: {port: 7}}, reset_command: ['true'], set_identity: false}}", applied},
 	{"controllers.metrics_port", "9100", needsRestart},
 	{"controllers.+", "{name: added, address: '10.99.1.1:7400', peer_port: 7399}", applied},
 }
