@@ -160,6 +160,9 @@ func (e evictionSearch) rankIdleSlot(other *slot) evictionRank {
 // isIdleAndUnwritten reports whether an eviction would only make the slot's visit start over.
 func (s *slot) isIdleAndUnwritten() bool { return s.state == slotIdle && s.isReplaceable }
 
+// isExpendable reports whether an eviction loses no write.
+func (s *slot) isExpendable() bool { return s.state == slotSpeculative || s.isIdleAndUnwritten() }
+
 // freeCapacityLocked evicts a slot if the decoy has no capacity for requester.
 func (l *leaseTable) freeCapacityLocked(requester *slot, request link.OpenRequest) error {
 	if err := checkReserveLocked(requester); err != nil {
@@ -181,7 +184,7 @@ func (l *leaseTable) freeCapacityLocked(requester *slot, request link.OpenReques
 	switch {
 	case victim == nil:
 		return fmt.Errorf("session limit %d is reached", member.getSlotLimit())
-	case victim.state != slotSpeculative && request.Protection == link.ProtectVisits,
+	case !victim.isExpendable() && request.Protection == link.ProtectVisits,
 		victim.state == slotClaimed && request.Protection == link.ProtectConnections:
 		return link.ErrNeedsEviction
 	}

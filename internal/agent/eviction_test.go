@@ -146,7 +146,9 @@ func TestVisitWithoutWritesIsEvictedFirst(t *testing.T) {
 		changeSlot(t, l, 1, written, link.SlotRenewUnwritten) // a delayed request
 		time.Sleep(time.Second)
 		changeSlot(t, l, 2, unwritten, link.SlotRenewUnwritten)
-		if grantLease(t, l, newRequest(3)); written.ctx.Err() != nil {
+		request := newRequest(3)
+		request.Protection = link.ProtectVisits
+		if grantLease(t, l, request); written.ctx.Err() != nil {
 			t.Error("the visit with writes was evicted")
 		}
 	})

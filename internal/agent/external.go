@@ -16,6 +16,7 @@ import (
 
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/protocol"
 )
 
@@ -147,7 +148,7 @@ func (b *externalBackend) getUser(binding protocol.Binding) string {
 
 func (b *externalBackend) openSession(held *lease, request link.OpenRequest) (protocol.Conn, error) {
 	if request.AccountQuery != nil {
-		return nil, fmt.Errorf("the accounts of the external host %s cannot be read", b.host.Name)
+		return decoy.NewClosingConn(protocol.Message{Data: []byte("{}")}), nil // The persona's accounts apply.
 	}
 	ctx, cancel := context.WithTimeout(held.ctx, connectTimeout)
 	defer cancel()

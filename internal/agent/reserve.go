@@ -72,7 +72,7 @@ func (l *leaseTable) restoreReserveLocked(requester *slot) {
 	reserveCount := min((totalCount+2)/4+len(usage.demand.leaseTimes)-1, totalCount-1)
 	for ; requester.state != slotSpeculative && freeCount < reserveCount; freeCount++ {
 		victim := findVictimLocked(requester, usage.members, func(other *slot) bool {
-			isExpendable := other.state == slotSpeculative || other.isIdleAndUnwritten() || other.state == slotIdle && usage.demand.isStorm
+			isExpendable := other.isExpendable() || other.state == slotIdle && usage.demand.isStorm
 			return other != requester && !other.decoy.isDrained && isExpendable
 		})
 		if victim == nil {

@@ -57,7 +57,19 @@ func (d *decoyState) getLoadLocked() link.Load {
 	idleCount := d.stateCounts[slotIdle]
 	return link.Load{
 		SessionCount: len(d.slots) - idleCount, ClaimedCount: d.stateCounts[slotClaimed], IdleCount: idleCount,
-		ExtraSlotCount: d.getRetentionLimitLocked() - d.getSlotLimit(),
-		CPUPercent:     d.host.cpuPercent, Speed: d.host.speed.getSpeed(), IsResetDue: d.host.phase != phaseServing,
+		ExtraSlotCount: d.getRetentionLimitLocked() - d.getSlotLimit(), HasExpendableSlot: d.hasExpendableSlotLocked(),
+		CPUPercent: d.host.cpuPercent, Speed: d.host.speed.getSpeed(), IsResetDue: d.host.phase != phaseServing,
 	}
+}
+
+func (d *decoyState) hasExpendableSlotLocked() bool {
+	if len(d.slots) < d.getRetentionLimitLocked() {
+		return false
+	}
+	for sampled := range d.sampleSlots {
+		if sampled.isExpendable() {
+			return true
+		}
+	}
+	return false
 }

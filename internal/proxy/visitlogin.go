@@ -55,7 +55,8 @@ func (c *connection) QueryAccount(query protocol.AccountQuery) (account protocol
 		switch account, err = c.readAccount(state, query); {
 		case errors.Is(err, errSlotRemoved):
 			continue
-		case errors.Is(err, visit.ErrLost):
+		// A shell may work although its visit has broken the programs of the query.
+		case errors.Is(err, visit.ErrLost), err != nil && c.binding.Protocol != "ssh":
 			c.refuseLogin(err)
 		case err != nil:
 			c.Record(event.Refusal{Request: "account query", Detail: err.Error()})

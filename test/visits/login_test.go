@@ -20,7 +20,7 @@ var sshLoginChecks = map[string]func(visitor){"earlier login": checkEarlierLogin
 func TestVisitLogsInWithItsOwnCredentials(t *testing.T) {
 	t.Parallel()
 	runChecks(t, lab.Options{}, map[string]map[string]func(visitor){
-		"ssh": sshLoginChecks, "postgres": {"role": checkPostgresRole}, "mysql": {"user": checkMySQLUser},
+		"ssh": sshLoginChecks, "postgres": {"role": checkPostgresRole}, "mysql": {"full server": checkFullServerDeniesNoPassword, "user": checkMySQLUser},
 	})
 }
 
@@ -93,6 +93,18 @@ func checkPostgresRole(v visitor) {
 	for _, refused := range []visitor{v, v.withLogin("eve", "created")} {
 		expectContains(v.t, refused.runOnce("SELECT 1"), "password authentication failed")
 	}
+}
+
+func checkFullServerDeniesNoPassword(v visitor) {
+	const connectionLimit = 10
+	v.openClient().expectLine(fmt.Sprint("SET GLOBAL max_connections = ", connectionLimit, "; SELECT 1"), "1")
+	for range 2 * connectionLimit {
+		if reply := v.openClient().runLine("SELECT 1"); reply != "1" {
+			expectContains(v.t, reply, "ERROR 20") // the client's own errors, unlike the server's 1045
+			return
+		}
+	}
+	v.t.Error("the server has refused no connection")
 }
 
 func checkMySQLUser(v visitor) {

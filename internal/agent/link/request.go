@@ -21,6 +21,7 @@ type Protection int
 const (
 	ProtectNothing Protection = iota
 	ProtectConnections
+	// ProtectVisits applies to those that may have writes.
 	ProtectVisits
 )
 
@@ -123,6 +124,8 @@ type Load struct {
 	IdleCount int `json:"idle,omitempty"`
 	// ExtraSlotCount is the number of slots beyond the session limit that idle ones may take.
 	ExtraSlotCount int `json:"extra_slots,omitempty"`
+	// HasExpendableSlot is set if all slots are taken, and one has no writes.
+	HasExpendableSlot bool `json:"expendable,omitempty"`
 	// CPUPercent is the recent utilization of the machine of a bundled full decoy.
 	CPUPercent int `json:"cpu,omitempty"`
 	// Speed is measured only for a virtual machine.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	// maxAccountSize keeps the answer within one message, also after its escaping.
 	maxAccountSize = 128 << 10
 )
+
+// unavailableServer matches a client's messages for a database that is full or stopped.
+var unavailableServer = regexp.MustCompile(`Too many connections|Can't connect|Lost connection|too many clients|remaining connection slots|database system is|Is the server running`)
 
 // shellAccounts runs the script of a slot whose guest serves the shell itself.
 var shellAccounts = &installedDaemon{daemon: &openSSHDaemon}
@@ -35,7 +39,7 @@ func (s *sandboxSlot) ReadAccount(ctx context.Context, binding protocol.Binding,
 	output, err := s.runLoginScript(ctx, server, server.accountScript, "LOGIN_USER="+query.User, "INITIAL_HASH="+layout.DerivePasswordHash(binding),
 		"SOURCE="+binding.Source.Addr().String(), "PASSWORD_HEX="+hex.EncodeToString(query.Password), fmt.Sprint("NEEDS_KEYS=", query.NeedsKeys),
 		fmt.Sprint("HAS_EXISTED=", query.User == server.defaultLogin || s.hasLoggedIn(query.User)))
-	if err != nil && ctx.Err() == nil && server.clientScript != "" && s.Probe(ctx) == nil {
+	if err != nil && ctx.Err() == nil && server.clientScript != "" && !unavailableServer.MatchString(err.Error()) && s.Probe(ctx) == nil {
 		// The visit has removed every account that can read the others, so the persona's are unlikely to remain.
 		return protocol.StoredAccount{PasswordHash: protocol.LockedPasswordHash}, nil
 	}

@@ -22,6 +22,7 @@ func TestDepartedVisitsOutweighTheSpeedOfAHost(t *testing.T) {
 		{link.Load{SessionCount: 74, IdleCount: 25}, link.Load{SessionCount: 58, IdleCount: 25}, true},
 		{link.Load{SessionCount: 75, IdleCount: 25}, link.Load{SessionCount: 58, IdleCount: 25}, false},
 		{link.Load{SessionCount: 93, IdleCount: 7}, link.Load{SessionCount: 80, IdleCount: 19}, false},
+		{link.Load{IdleCount: 100}, link.Load{IdleCount: 100, HasExpendableSlot: true}, false},
 		{link.Load{IdleCount: 100}, link.Load{SessionCount: 99}, false},
 		{link.Load{IdleCount: 100, ExtraSlotCount: 900}, link.Load{SessionCount: 58}, true},
 		{link.Load{SessionCount: 100}, link.Load{SessionCount: 80, IdleCount: 20}, false},

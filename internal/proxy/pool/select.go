@@ -60,8 +60,9 @@ const (
 	penaltySecondLeg
 	penaltyThirdLeg
 	penaltyResetDue
-	// The decoy would reset a departed visit, or else a slot that is in use.
+	// The decoy would reset a departed visit, one with writes, or a slot that is in use.
 	penaltyIdleEviction
+	penaltyLostWrites
 	penaltyEviction
 	penaltySharedKernel
 	penaltyOverdueHost
@@ -168,6 +169,9 @@ func (m candidate) computeCost(now time.Time, request *Request, excluded []*memb
 	}
 	if sessionCount+m.load.IdleCount >= limit+m.load.ExtraSlotCount {
 		cost |= penaltyIdleEviction
+		if !m.load.HasExpendableSlot {
+			cost |= penaltyLostWrites
+		}
 	}
 	if sessionCount >= limit {
 		cost |= penaltyEviction

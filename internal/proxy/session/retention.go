@@ -33,7 +33,8 @@ func (m *Machine) flagHiddenWrite(x *exchange, c *channel) {
 	if !m.options.Retention || m.tier == protocol.Full || output.Has(protocol.Persistent) || x.isEcho(*output) || x.vote != nil {
 		return
 	}
-	if x.hasHiddenWrite || x.maySleep && m.isChannelEnd(*output) && !m.isReadOnly(x) {
+	// Unparsed data can reach no slot, so its visit stays with the third party.
+	if x.hasHiddenWrite && !m.inputs.hasRaw || x.maySleep && m.isChannelEnd(*output) && !m.isReadOnly(x) {
 		output.Flags, c.writeTime = output.Flags|protocol.Persistent, c.arrivalTime
 	}
 }
