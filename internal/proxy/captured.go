@@ -30,8 +30,10 @@ type capturedConn struct {
 	capacityWait, barrierWait waitCounter
 	// writeMutex keeps concurrent writes from interleaving.
 	writeMutex sync.Mutex
-	// checkpointSequence is that of the last record in the latest checkpoint. writeMutex guards it.
+	// checkpointSequence is that of the last record in the latest checkpoint, which was
+	// for the proxy checkpointBackup. writeMutex guards both.
 	checkpointSequence uint64
+	checkpointBackup   string
 	// barrier is the sequence number that must be durable before a write.
 	barrier atomic.Uint64
 	// wireSequence is that of the latest wire record. gate.Conn serializes its use.

@@ -36,6 +36,9 @@ type connection struct {
 	plaintext      plaintextTracker
 	handoffEndTime atomic.Pointer[time.Time]
 	visit          visitState
+	// arrivalTime is when this proxy accepted or adopted the connection.
+	arrivalTime time.Time
+	isProbing   atomic.Bool
 	// hasMoved is set if another proxy owns the session and its log.
 	hasMoved atomic.Bool
 	// relay is set once the handshake is over.
@@ -69,6 +72,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 // newConnection returns a connection without a gate. The caller must call releaseLog.
 func (s *server) newConnection(ctx context.Context, current *settings, socket *net.TCPConn, binding protocol.Binding, log *writer.Stream) *connection {
 	c := &connection{server: s, tcp: socket, settings: current, binding: binding, profile: current.profiles[binding.Persona], adapter: current.adapters[binding.Protocol]}
+	c.arrivalTime = time.Now()
 	c.socket.log, c.socket.waitSeconds = log, s.metrics.captureWait
 	c.socket.ctx, c.socket.cancel = context.WithCancelCause(ctx)
 	c.socket.capacityContext, c.socket.cancelCapacityWait = context.WithCancelCause(c.socket.ctx)
@@ -86,6 +90,7 @@ func (c *connection) trackConnection(ctx context.Context) (untrack func()) {
 	stop := context.AfterFunc(ctx, func() { c.abortSession(errors.New("proxy stopped")) })
 	c.server.connections.Store(c, nil)
 	return func() {
+		c.trackClosedSocket()
 		c.server.connections.Delete(c)
 		stop()
 	}

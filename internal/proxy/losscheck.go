@@ -2,20 +2,28 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/dataplane/steer"
 )
 
-// inspectionTimeout bounds the wait for a proxy that a switch has lost.
+// inspectionTimeout bounds the wait for a proxy that a switch has lost, and for the other switches.
 const inspectionTimeout = time.Second
 
 // inspectFlows asks such a proxy what it serves through other switches. It only avoids
-// needless takeovers and false records: the safety of a takeover does not depend on it.
+// needless takeovers: the safety of one does not depend on it.
 var inspectFlows = rpc.Method[inspectionRequest, inspection]{Path: "/v1/inspect-flows", Roles: []pki.Role{pki.RoleProxy}}
 
 type inspectionRequest struct {
@@ -24,8 +32,6 @@ type inspectionRequest struct {
 }
 
 type inspection struct {
-	// HasContact is set if any switch reaches the proxy.
-	HasContact bool `json:"has_contact"`
 	// ServedFlows are the requested flows that another switch carries.
 	ServedFlows []steer.Flow `json:"served_flows"`
 }
@@ -42,11 +48,53 @@ func (s *server) inspectOwner(ctx context.Context, switchName string, loss steer
 
 func (s *server) inspectFlows(_ context.Context, _ string, request inspectionRequest) (inspection, error) {
 	served := slices.DeleteFunc(request.Flows, func(flow steer.Flow) bool { return !s.isOnOtherSwitch(flow, request.Switch) })
-	return inspection{HasContact: s.steering.endpoint.CheckContact() == nil, ServedFlows: served}, nil
+	return inspection{ServedFlows: served}, nil
 }
 
 // isOnOtherSwitch reports whether the latest packet of flow did not come through switchName.
 func (s *server) isOnOtherSwitch(flow steer.Flow, switchName string) bool {
 	node, err := steer.FindSwitch(s.settings.Load().deployment.Switches, flow)
 	return err == nil && node.Name != switchName
+}
+
+// isLiveOnAnySwitch ignores the switches that do not answer.
+func (s *server) isLiveOnAnySwitch(ctx context.Context, proxyName string) bool {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	var isLive atomic.Bool
+	var calls sync.WaitGroup
+	for _, node := range s.settings.Load().deployment.Switches {
+		calls.Go(func() {
+			if health, err := steer.GetHealth.Call(ctx, s.moves.switches, node.Address.String(), proxyName); err == nil && health != flowtable.Dead {
+				isLive.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return isLive.Load()
+}
+
+// probeClient sends keepalives until the client answers. One that was reset answers
+// with a reset, which ends the session.
+func (c *connection) probeClient() {
+	const pollInterval = 250 * time.Millisecond
+	raw, err := c.tcp.SyscallConn()
+	if err != nil || c.isProbing.Swap(true) {
+		return
+	}
+	defer c.isProbing.Store(false)
+	swapIdleTime := func(seconds int) (previous int) {
+		_ = rawtcp.Control(raw, func(fd int) (err error) { // An error means a closed socket.
+			previous, err = unix.GetsockoptInt(fd, unix.SOL_TCP, unix.TCP_KEEPIDLE)
+			return errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_KEEPIDLE, seconds))
+		})
+		return previous
+	}
+	startTime := time.Now()
+	defer swapIdleTime(swapIdleTime(1))
+	for sleep.For(c.socket.ctx, pollInterval) {
+		if time.Duration(c.getTCPInfo().Last_ack_recv)*time.Millisecond <= time.Since(startTime) {
+			return
+		}
+	}
 }

@@ -41,6 +41,7 @@ const (
 // waits for it: the capture log shows the backup which ones are out of date.
 type replicator struct {
 	server        *server
+	backupName    string
 	feed          replicaFeed
 	stream        *rpc.StreamWriter
 	sessions      []replicatedSession
@@ -102,7 +103,8 @@ func (s *server) replicateSessions(ctx context.Context) {
 		if len(backups) == 0 {
 			continue
 		}
-		backup, p := backups[failureCount%len(backups)], &replicator{server: s, feed: replicaFeed{id: rand.Uint64()}}
+		backup := backups[failureCount%len(backups)]
+		p := &replicator{server: s, backupName: backup.Name, feed: replicaFeed{id: rand.Uint64()}}
 		err := p.feedBackup(ctx, backup)
 		if err != nil && p.stream != nil {
 			slog.Warn("the backup proxy takes no checkpoints", "backup", backup.Name, "error", err)
@@ -153,6 +155,9 @@ func (p *replicator) sweepSessions() (batch replicaBatch) {
 		// This precedes the sweep, which therefore sees the records of all other batches.
 		batch.uncheckedBatches, p.heartbeatTime = p.server.capture.ListUnfinishedBatches(), now
 	}
+	if p.stream == nil { // The first heartbeat shows whether the backup is there.
+		allowedCount = 0
+	}
 	p.validCount = 0
 	for index := range p.sessions {
 		replicated := &p.sessions[index]
@@ -165,7 +170,7 @@ func (p *replicator) sweepSessions() (batch replicaBatch) {
 		}
 		update := replicaUpdate{startsOver: position.IsClosed}
 		if !replicated.hasCheckpoint && position.IsDurable && !position.IsClosed && allowedCount > 0 && replicated.limiter.TokensAt(now) >= 1 {
-			update = replicated.relay.tryCheckpoint(replicated, now)
+			update = replicated.relay.tryCheckpoint(replicated, p.backupName, now)
 		}
 		if update.checkpoint != nil {
 			replicated.hasCheckpoint = true
@@ -186,7 +191,7 @@ func (p *replicator) sweepSessions() (batch replicaBatch) {
 }
 
 // tryCheckpoint returns an update without a checkpoint unless the session is at rest.
-func (r *relay) tryCheckpoint(replicated *replicatedSession, now time.Time) (update replicaUpdate) {
+func (r *relay) tryCheckpoint(replicated *replicatedSession, backupName string, now time.Time) (update replicaUpdate) {
 	defer r.recoverPanic()
 	isIdle := r.socket.writeMutex.TryLock()
 	if !isIdle {
@@ -195,6 +200,11 @@ func (r *relay) tryCheckpoint(replicated *replicatedSession, now time.Time) (upd
 	defer r.socket.writeMutex.Unlock()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.socket.checkpointBackup != backupName && r.socket.checkpointSequence == replicated.lastSequence {
+		// Two backups must never both have a checkpoint that the log confirms.
+		r.socket.outdateCheckpointLocked()
+		return update
+	}
 	copiedSize, endOffset := replicated.copiedSize, r.transcript.Size()
 	if endOffset > replicatedTranscriptLimit || r.machine.GetTier() == protocol.Full {
 		copiedSize, endOffset = 0, 0
@@ -214,7 +224,7 @@ func (r *relay) tryCheckpoint(replicated *replicatedSession, now time.Time) (upd
 		return update
 	}
 	complete.startsOver, replicated.copiedSize = copiedSize < replicated.copiedSize, copiedSize
-	r.socket.checkpointSequence = replicated.lastSequence
+	r.socket.checkpointSequence, r.socket.checkpointBackup = replicated.lastSequence, backupName
 	return complete
 }
 

@@ -3,12 +3,14 @@ package proxy
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/dataplane/steer"
 )
 
@@ -30,23 +32,52 @@ func (s *server) maintainReturnPaths(ctx context.Context) {
 	for sleep.For(ctx, returnPathInterval) {
 		var claims []steer.Claim
 		counts := map[steer.Flow]uint8{}
-		for key := range s.connections.Range {
-			c := key.(*connection)
-			info := c.getTCPInfo()
-			count := max(info.Retransmits, info.Probes)
-			if count < unansweredSegmentLimit {
-				continue
-			}
-			if epoch, isRunning := c.getOwnerEpoch(); isRunning {
-				if counts[c.getFlow()] = count; count != carriedCounts[c.getFlow()] {
-					claims = append(claims, steer.Claim{Flow: c.getFlow(), Epoch: epoch, CreatesEntry: true})
-				}
+		for claim, count := range s.listStalledFlows() {
+			if counts[claim.Flow] = count; count != carriedCounts[claim.Flow] {
+				claims = append(claims, claim)
 			}
 		}
 		for _, flow := range s.selectSwitches(ctx, claims) {
 			delete(counts, flow)
 		}
 		carriedCounts = counts
+	}
+}
+
+// listStalledFlows returns the number of unanswered segments of each flow that has reached the limit.
+func (s *server) listStalledFlows() map[steer.Claim]uint8 {
+	counts := map[steer.Claim]uint8{}
+	for key := range s.connections.Range {
+		c := key.(*connection)
+		info := c.getTCPInfo()
+		if count := max(info.Retransmits, info.Probes); count >= unansweredSegmentLimit {
+			if epoch, isRunning := c.getOwnerEpoch(); isRunning {
+				counts[steer.Claim{Flow: c.getFlow(), Epoch: epoch, CreatesEntry: true}] = count
+			}
+		}
+	}
+	closedClaims := maps.Collect(s.steering.closedClaims.Range)
+	if len(closedClaims) == 0 {
+		return counts
+	}
+	closingCounts, err := rawtcp.ListClosingTuples()
+	if err != nil {
+		slog.Debug("cannot list the closing sockets", "error", err)
+	}
+	for flow, claim := range closedClaims {
+		if count, isClosing := closingCounts[flow.(steer.Flow).GetTuple()]; !isClosing {
+			s.steering.closedClaims.Delete(flow)
+		} else if count >= unansweredSegmentLimit {
+			counts[claim.(steer.Claim)] = count
+		}
+	}
+	return counts
+}
+
+// trackClosedSocket follows the end of a session, whose last output may still need a path.
+func (c *connection) trackClosedSocket() {
+	if epoch, isRunning := c.getOwnerEpoch(); isRunning && !c.hasMoved.Load() {
+		c.server.steering.closedClaims.Store(c.getFlow(), steer.Claim{Flow: c.getFlow(), Epoch: epoch, CreatesEntry: true})
 	}
 }
 

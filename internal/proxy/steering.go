@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,9 @@ type steering struct {
 	kernelErr  steer.KernelError
 	cpuPercent atomic.Int32
 	logLatency atomic.Int64
+	// closedClaims maps the steer.Flow of a closed connection to its steer.Claim, until
+	// the kernel has delivered its output.
+	closedClaims sync.Map
 }
 
 // maintainKernelState restores what other programs remove, until ctx ends.
@@ -84,7 +88,7 @@ func (s *server) getProbeStatus() flowtable.Status {
 
 func (s *server) handleSwitchCalls(mux *http.ServeMux) {
 	steer.RecordLoss.Handle(mux, func(ctx context.Context, _ string, loss steer.Loss) (struct{}, error) {
-		if !loss.HasExited && s.inspectOwner(ctx, "", loss).HasContact {
+		if !loss.HasExited && s.isLiveOnAnySwitch(ctx, loss.Proxy) {
 			return struct{}{}, fmt.Errorf("a switch still reaches %s", loss.Proxy)
 		}
 		return struct{}{}, s.recordLoss(ctx, loss)
@@ -103,15 +107,21 @@ func (s *server) recordLoss(ctx context.Context, loss steer.Loss) error {
 
 func (s *server) abortFlows(_ context.Context, caller string, loss steer.Loss) (struct{}, error) {
 	isReset, isTaken := steer.NewFlowSet(loss.Flows), steer.NewFlowSet(loss.TakenFlows)
+	lossTime := time.Now().Add(-loss.Age)
 	for key := range s.connections.Range {
 		switch c := key.(*connection); {
+		case c.arrivalTime.After(lossTime):
+			delete(isTaken, c.getFlow())
 		case isTaken[c.getFlow()]:
 			c.socket.Abandon()
 			go c.dropSession()
-		case isReset[c.getFlow()] && !s.isOnOtherSwitch(c.getFlow(), caller):
+		case s.isOnOtherSwitch(c.getFlow(), caller): // The flow may have moved to caller, which reset it.
+			go c.probeClient()
+		case isReset[c.getFlow()]:
 			go c.abortSession(errors.New("proxy lost"))
 		}
 	}
+	slog.Info("a switch had lost this proxy", "switch", caller, "age", loss.Age, "reset_count", len(loss.Flows), "taken_count", len(loss.TakenFlows))
 	// Some sessions have closed already, because their leases were fenced.
 	tuples := map[rawtcp.Tuple]bool{}
 	for flow := range isTaken {

@@ -10,6 +10,8 @@ Found by an independent tester (a model), as takeover-5: 6 of 6 clients got noth
 switches, and changes the return path only if the present switch does not confirm. Watching probes instead would miss a failed uplink,
 and would move healthy flows whenever a switch's process restarts.
 
-**Cost.** One `getsockopt` for each connection every 500 ms, and one call to each switch for each further retransmission.
+The first version missed sockets that were closed with output left, which record-3 showed. Those are now listed with `sock_diag`.
+
+**Cost.** One `getsockopt` for each connection and one such listing every 500 ms, and one call to each switch for each further retransmission.
 
 **Tests.** `TestFlowsSurviveASwitchThatMissesAMove`, `TestFlowsSurviveTheRebootAndIsolationOfTheOnlySwitch`.

@@ -6,8 +6,8 @@ Found by an independent tester (a model), as takeover-9.
 
 **Cause.** The kernel closed the sockets before the switch listed the flows, and a loss without flows was not recorded.
 
-**Fix.** Every loss of a dead proxy is recorded, unless it answers and another switch reaches it.
+**Fix.** Every loss of a dead proxy is recorded, unless another switch reaches it.
 
-**Cost.** One record for each switch when a proxy stops. The record of a lost machine follows up to 1 s later than before.
+**Cost.** One record for each switch when a proxy stops.
 
 **Test.** `TestLossOfAProxyWithoutFlowsIsLogged`.

@@ -77,17 +77,17 @@ func requireReplies(t *testing.T, clients []*client) {
 
 // requireOutputAfter runs fault while each client waits for the reply to an
 // acknowledged command, so that only the proxy has anything to send.
-func (c *cluster) requireOutputAfter(clients []*client, fault func()) {
+func (c *cluster) requireOutputAfter(clients []*client, x exchange, fault func()) {
 	heal := c.dropPackets(lab.AttackerNamespace, "input", "tcp flags psh")
 	for _, waiting := range clients {
-		testenv.RequireNoError(c.t, waiting.sendCommand(recipient))
+		testenv.RequireNoError(c.t, waiting.sendCommand(x))
 	}
 	testenv.WaitUntil(c.t, "all commands are acknowledged", func() bool {
 		return !regexp.MustCompile(`unacked:`).MatchString(c.runScript(lab.AttackerNamespace, "ss --tcp --info --numeric"))
 	})
 	fault()
 	heal()
-	runConcurrently(c.t, len(clients), func(index int) error { return clients[index].readReply(recipient) })
+	runConcurrently(c.t, len(clients), func(index int) error { return clients[index].readReply(x) })
 }
 
 func TestPartialPartitionLeavesOneOwner(t *testing.T) {
@@ -137,7 +137,7 @@ func TestFlowsSurviveASwitchThatMissesAMove(t *testing.T) {
 	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2})
 	c.routeThroughSwitch(1)
 	clients := c.startSilentClients(4)
-	c.requireOutputAfter(clients, func() {
+	c.requireOutputAfter(clients, recipient, func() {
 		testenv.RequireNoError(t, errors.Join(c.Partition("switch-1"), c.Kill("switch-1")))
 		c.routeThroughSwitch(2)
 	})
@@ -169,7 +169,7 @@ func TestFlowsSurviveTheRebootAndIsolationOfTheOnlySwitch(t *testing.T) {
 	clients := c.startSilentClients(10)
 	c.rebootSwitch("switch-1")
 	requireReplies(t, clients)
-	c.requireOutputAfter(clients, func() { c.rebootSwitch("switch-1") })
+	c.requireOutputAfter(clients, recipient, func() { c.rebootSwitch("switch-1") })
 
 	testenv.RequireNoError(t, c.Partition("switch-1"))
 	c.waitForLogLine("switch-1", "flows of a lost proxy are still open")
@@ -185,6 +185,9 @@ func TestFlowsSurviveTheRebootAndIsolationOfTheOnlySwitch(t *testing.T) {
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	requireReplies(t, clients)
 	c.checkHistories(clients...)
+
+	// The last output of a closed session needs a path too.
+	c.requireOutputAfter(clients, exchange{"QUIT", "221 2.0.0 Bye"}, func() { c.rebootSwitch("switch-1") })
 }
 
 func TestReadingClientsAreResetAfterRecovery(t *testing.T) {

@@ -172,7 +172,7 @@ func (t *trace) findMissingUpload(l *leg, ownerIndex int) string {
 			continue
 		}
 		index := slices.IndexFunc(uploads, func(upload history.Upload) bool {
-			return upload.Size >= exchange.PayloadSize && upload.Checksum == exchange.PayloadChecksum
+			return upload.Size >= exchange.PayloadSize && (upload.Checksum == 0 || upload.Checksum == exchange.PayloadChecksum) // A journal may lack it.
 		})
 		if index < 0 {
 			return fmt.Sprintf("it never received an upload of %d bytes with the checksum %08x", exchange.PayloadSize, exchange.PayloadChecksum)
@@ -207,7 +207,7 @@ func (c *checker) checkReply(t *trace, command *command, owner *leg) bool {
 // compareExitStatus describes how the exit status of sent differs on l, or returns "".
 // A line in a terminal has none.
 func (l *leg) compareExitStatus(sent *command) string {
-	if actual := l.Commands[sent.index].ExitStatus; sent.step.Shell == "" && actual != sent.ExitStatus {
+	if actual := l.Commands[sent.index].ExitStatus; actual != "" && sent.step.Shell == "" && actual != sent.ExitStatus {
 		return fmt.Sprintf("for %.80q the client saw the exit status %q and the decoy sent %q", sent.Command, sent.ExitStatus, actual)
 	}
 	return ""

@@ -20,6 +20,8 @@ type kernelSocket struct {
 	family   byte
 	id       []byte
 	isOrphan bool
+	// unansweredCount counts consecutive retransmissions or window probes.
+	unansweredCount uint8
 }
 
 // DestroyOrphans ends the sockets of tuples that are closed, but whose FIN is not
@@ -45,9 +47,20 @@ func ListOpenTuples() (map[Tuple]bool, error) {
 	return tuples, err
 }
 
+// ListClosingTuples returns the connections whose FIN is not acknowledged, each with
+// its number of consecutive retransmissions or window probes.
+func ListClosingTuples() (map[Tuple]uint8, error) {
+	sockets, err := listSockets(closingStates)
+	counts := make(map[Tuple]uint8, len(sockets))
+	for _, socket := range sockets {
+		counts[socket.tuple] = socket.unansweredCount
+	}
+	return counts, err
+}
+
 func listSockets(states uint32) (sockets []kernelSocket, err error) {
 	// The offsets are those of struct inet_diag_msg.
-	const idOffset, idEnd, inodeOffset = 4, 52, 68
+	const retransmitsOffset, idOffset, idEnd, inodeOffset = 3, 4, 52, 68
 	for family, addressSize := range map[byte]int{unix.AF_INET: 4, unix.AF_INET6: 16} {
 		messages, listErr := callSocketDiagnostics(unix.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP, family, states, make([]byte, idEnd-idOffset))
 		err = errors.Join(err, listErr)
@@ -59,7 +72,7 @@ func listSockets(states uint32) (sockets []kernelSocket, err error) {
 			}
 			sockets = append(sockets, kernelSocket{
 				tuple: Tuple{Source: readEndpoint(0, 4), Destination: readEndpoint(2, 20)}, family: family, id: id,
-				isOrphan: binary.NativeEndian.Uint32(message[inodeOffset:]) == 0,
+				isOrphan: binary.NativeEndian.Uint32(message[inodeOffset:]) == 0, unansweredCount: message[retransmitsOffset],
 			})
 		}
 	}

@@ -45,11 +45,12 @@ type heldPacket struct {
 // addLocatingRules applies to segments whose flow has no live owner. They pass
 // the rules again with the result as their mark.
 func addLocatingRules(chain nftrule.Chain) {
-	chain.AddRule(nftrule.MatchAnyBit(loadTCPFlags, []byte{byte(rawtcp.SYN | rawtcp.RST)}), nftrule.Accept)
+	chain.AddRule(nftrule.MatchAnyBit(loadTCPFlags, []byte{byte(rawtcp.SYN)}), nftrule.Accept)
 	chain.AddRule(nftrule.MatchMeta(expr.MetaKeyMARK, unownedMark), nftrule.SetMark(0), nftrule.Accept)
 	chain.AddRule(nftrule.MatchAnyBit(loadFlowMark, encodeNumber(tunnelIDMask)), nftrule.Accept) // Its owner is dead.
+	// A reset gets no entry, so the owner's mark must not come from there.
 	chain.AddRule(nftrule.MatchAnyBit(loadPacketMark, encodeNumber(tunnelIDMask)),
-		loadPacketMark, storeFlowMark, loadOwnerMark(nftrule.Register), storePacketMark, nftrule.Accept)
+		loadPacketMark, storeFlowMark, maskRegister(nftrule.Register, tunnelIDMask, peerMarkPrefix), storePacketMark, nftrule.Accept)
 	chain.AddRule(nftrule.Clause{&expr.Limit{Type: expr.LimitTypePkts, Rate: locateRate, Unit: expr.LimitTimeSecond, Burst: locateBurst}},
 		rawtcp.EnqueueIfOpen(locateQueueNumber))
 }

@@ -39,6 +39,9 @@ var (
 	AbortFlows = rpc.Method[Loss, struct{}]{Path: "/v1/abort-flows", Roles: []pki.Role{pki.RoleSwitch}}
 )
 
+// GetHealth asks a switch for its view of a proxy.
+var GetHealth = rpc.Method[string, flowtable.Health]{Path: "/v1/proxy-health", Roles: []pki.Role{pki.RoleProxy}}
+
 // Loss says when a switch gave up the flows of a proxy.
 type Loss struct {
 	Proxy string    `json:"proxy"`
@@ -49,6 +52,8 @@ type Loss struct {
 	// HasExited is set if the proxy's process has ended. Otherwise only this switch
 	// is known to have lost it.
 	HasExited bool `json:"has_exited,omitempty"`
+	// Age is the time since the loss. It concerns no session that has arrived meanwhile.
+	Age time.Duration `json:"age,omitempty"`
 }
 
 // NewFlowSet returns the set of flows.
@@ -90,7 +95,7 @@ func (s *flowSwitch) reportLoss(ctx context.Context, lost flowtable.Proxy, loss 
 		if !isRecorded { // A session continues if neither the log nor its client has seen it end.
 			loss.Flows = subtractFlows(loss.Flows, listFlowsOf(lost))
 		}
-		if callProxy(ctx, s.client, AbortFlows, lost, loss) == nil {
+		if loss.Age = time.Since(loss.Time); callProxy(ctx, s.client, AbortFlows, lost, loss) == nil {
 			return
 		}
 	}

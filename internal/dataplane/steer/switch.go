@@ -99,6 +99,12 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 	GetFlows.Handle(mux, s.getFlows)
 	FindSuccessor.Handle(mux, s.findSuccessor)
 	ClaimFlows.Handle(mux, s.claimFlows)
+	GetHealth.Handle(mux, func(_ context.Context, _, proxyName string) (flowtable.Health, error) {
+		if installed := s.installed.Load(); installed != nil {
+			return installed.health[proxyName], nil
+		}
+		return flowtable.Unknown, nil
+	})
 	CarryFlows.Handle(mux, func(ctx context.Context, caller string, claims []Claim) ([]Flow, error) {
 		if err := errors.Join(s.ruleErr.Get(), s.routeErr.Get()); err != nil {
 			return nil, err

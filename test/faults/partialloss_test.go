@@ -1,0 +1,63 @@
+package faults_test
+
+import (
+	"errors"
+	"testing"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/lab"
+)
+
+func TestOnlyResetSessionsEndInAPartialPartition(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2})
+	c.routeThroughSwitch(2)
+	clients := c.startSilentClients(3)
+	peer, _ := c.deployment.FindNode("proxy-2")
+	unused, _ := c.deployment.FindNode("switch-1")
+	heal := c.dropPackets("proxy-1", "input", "ip saddr { "+peer.Address.Addr().String()+", "+unused.Address.Addr().String()+" }")
+	c.waitForHealth("proxy-1", "dead", 1)
+	c.routeThroughSwitch(1)
+	lost, kept := clients[:2], clients[2:]
+	for _, sending := range lost {
+		testenv.RequireNoError(t, sending.sendCommand(recipient))
+	}
+	requireDisconnects(t, lost)
+	heal()
+	testenv.WaitUntil(t, "the reset sessions have ended", func() bool {
+		return c.readProxyGauge("proxy-1", "sessions_active") == len(kept) && c.countEndedSessions() == len(lost)
+	})
+	requireReplies(t, kept)
+}
+
+func TestLateReportOfALossSparesReturnedSessions(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2})
+	c.routeThroughSwitch(1)
+	clients := c.startSilentClients(2)
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	requireReplies(t, clients)
+	c.waitForLogLine("switch-1", "resetting the flows of a lost proxy")
+	testenv.RequireNoError(t, errors.Join(c.Pause("switch-1"), c.Restart("proxy-1")))
+	c.routeThroughSwitch(2)
+	c.RunCLI(t, "health", "proxy-1", "--wait", "1m")
+	requireReplies(t, clients)
+	c.RunCLI(t, "drain", "proxy-2")
+	testenv.WaitUntil(t, "all sessions have returned", func() bool { return c.readProxyGauge("proxy-2", "sessions_active") == 0 })
+	testenv.RequireNoError(t, c.Resume("switch-1"))
+	c.waitForLogLine("proxy-1", "taken_count=4")
+	requireReplies(t, clients)
+}
+
+func TestFormerBackupResumesNoSession(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{ProxyCount: 3})
+	c.RunCLI(t, "drain", "proxy-3", "--wait")
+	clients := c.startSilentClients(2)
+	c.cutPath("proxy-1", "proxy-2")
+	c.waitForLogLine("proxy-1", "the backup proxy takes no checkpoints")
+	c.waitForCheckpoints(len(clients))
+	// Only the former backup can answer the switch.
+	testenv.RequireNoError(t, errors.Join(c.Pause("proxy-3"), c.Kill("proxy-1")))
+	c.waitForLogLine("proxy-2", "checkpoint_count=4 taken_count=0")
+}
