@@ -132,12 +132,25 @@ func TestMySQLAccountsAreThoseOfTheVisit(t *testing.T) {
 	expectHashes(t, v.slot, v.binding, map[string]string{"root": "!"})
 }
 
+func TestMySQLAccountsOutliveTheirTable(t *testing.T) {
+	v := startDatabaseVisit(t, mysql.Name)
+	conn, _, _ := v.connectAs("root")
+	v.expectReply(conn, "CREATE USER added@'%' IDENTIFIED BY 'a'; SET GLOBAL sql_select_limit = 0, sql_mode = 'ORACLE,NO_BACKSLASH_ESCAPES,EMPTY_STRING_IS_NULL'", "")
+	expected := map[string]string{"root": "", "added": `\*\w{40}`, "un'used": ""}
+	expectHashes(t, v.slot, v.binding, expected)
+	v.expectReply(conn, "DROP DATABASE mysql", "")
+	expectHashes(t, v.slot, v.binding, expected)
+}
+
 func TestPostgresRolesAreThoseOfTheVisit(t *testing.T) {
 	v := startDatabaseVisit(t, postgres.Name)
 	v.connectAs("web")
 	conn, _, _ := v.connectAs("postgres")
+	v.expectReply(conn, `CREATE ROLE app; ALTER ROLE ALL SET role = app; ALTER ROLE ALL SET statement_timeout = 1;
+		ALTER ROLE postgres SET default_transaction_read_only = on`, "")
+	v.connectAs("later")
 	expectHashes(t, v.slot, v.binding, map[string]string{"postgres": "", "web": "", "unused": ""})
-	v.expectReply(conn, "CREATE ROLE added LOGIN SUPERUSER PASSWORD 'a'; ALTER ROLE postgres PASSWORD NULL", "")
+	v.expectReply(conn, "ALTER ROLE ALL RESET ALL; CREATE ROLE added LOGIN SUPERUSER PASSWORD 'a'; ALTER ROLE postgres PASSWORD NULL", "")
 	v.expectReply(conn, "DROP DATABASE postgres", "")
 	expectHashes(t, v.slot, v.binding, map[string]string{"postgres": "!", "added": "SCRAM.*", "web": ""})
 	v.expectReply(conn, "ALTER ROLE postgres NOLOGIN", "")

@@ -25,7 +25,6 @@ func TestSharedPagesCountOnceTowardTheMemoryLimit(t *testing.T) {
 }
 
 func TestLockOnAProcFileStaysInItsSlot(t *testing.T) {
-	testenv.RequireRoot(t)
 	machine := startMachine(t, Options{})
 	holder, other := logIn(t, machine, "root"), logIn(t, machine, "root")
 	holder.expectOutput("exec 3</proc/uptime; flock 3; sleep 600 &>/dev/null & flock -n /proc/uptime true; echo $?", "1\n")

@@ -1,3 +1,6 @@
+# These override the defaults that the visit has given a role or a database.
+export PGOPTIONS='--role=none --search_path=pg_catalog --statement_timeout=0 --idle_session_timeout=0
+	--default_transaction_read_only=off --session_preload_libraries= --local_preload_libraries='
 # The visit may have removed a database, or the rights of a role.
 run_sql() {
 	for user in postgres "$LOGIN_USER"; do
