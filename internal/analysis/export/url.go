@@ -15,7 +15,7 @@ const maxURLSize = 8192
 var (
 	urlStart = regexp.MustCompile(`\b(?i:https?|ftp|tftp)://[\w\[]`)
 	// unquotedURL ends at a shell's operators, and includes escaped characters.
-	unquotedURL = regexp.MustCompile(`^(?:[\w.~:/?#\[\]@!+,=%*^\x{80}-\x{10ffff}-]|&[\w.%\[\]-]+=|\\[&;()?=!#$])*`)
+	unquotedURL = regexp.MustCompile(`^(?:[\w.~:/?#\[\]@!+,=%*^\x{80}-\x{10ffff}-]|\\&\w|(?:&|\\;)[\w.%\[\]-]+\\?=|\\[()?=!#])*`)
 )
 
 // FindURLs returns the URLs in a command or a sinkholed request. Bytes other than
@@ -49,7 +49,8 @@ func cutURL(prefix, text string) (url string, size int) {
 			continue
 		}
 		if quoted, _, isClosed := strings.Cut(text[:min(len(text), maxURLSize+len(quote))], quote); isClosed && !strings.ContainsAny(quoted, " \t\r\n") {
-			return quoted, len(quoted)
+			url, _, _ = strings.Cut(quoted, `\`) // An escape sequence, as for printf, ends it.
+			return url, len(url)
 		}
 	}
 	unquoted := unquotedURL.FindString(text)

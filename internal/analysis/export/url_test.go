@@ -15,6 +15,7 @@ func TestURLsAreFoundWhole(t *testing.T) {
 		`wget 'http://a/b?k=1&os-type=x86' "http://a/invoice(1).sh";id`: {"http://a/b?k=1&os-type=x86", "http://a/invoice(1).sh"},
 		`curl http://a/b|sh;wget http://a/c;(ftp://a/d)&id`:             {"http://a/b", "http://a/c", "ftp://a/d"},
 		`sh -c "wget \"http://a/b;v=2\"" http://a/b\&c`:                 {"http://a/b;v=2", "http://a/b&c"},
+		`printf "http://a/x\n"; echo wget http://c/x\;chmod +x x`:       {"http://a/x", "http://c/x"},
 		`echo 'http://a/b; http://a/ü' ://`:                             {"http://a/b", "http://a/%C3%BC"},
 	} {
 		if actual := FindURLs(index.FeedItem{Activity: index.Activity{Command: command}}); !slices.Equal(actual, expected) {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"decoysplice/internal/capture/record"
@@ -62,9 +61,9 @@ type Extractor struct {
 	gapCount     int
 	// reorderedBytes is the memory of all writes that wait for an earlier offset.
 	reorderedBytes int
-	// hasTerminal is that of the setup which directly precedes the start of a program.
-	hasTerminal bool
-	channels    map[uint32]decoder
+	// terminal is that of the setup which directly precedes the start of a program.
+	terminal *shell.Terminal
+	channels map[uint32]decoder
 }
 
 // decoder follows the uploads of one channel.
@@ -134,13 +133,14 @@ func (e *Extractor) openChannel(input protocol.Message) {
 	case e.protocolName != "ssh":
 		return
 	case input.Kind == shell.KindSubsystem:
-		opened, e.hasTerminal = newSFTPDecoder(e), false
+		opened, e.terminal = newSFTPDecoder(e), nil
 	case input.Kind == shell.KindSetup:
 		var setup shell.Setup
-		e.hasTerminal = json.Unmarshal(input.Data, &setup) == nil && setup.Terminal != nil
+		_ = json.Unmarshal(input.Data, &setup) // A malformed setup has no terminal.
+		e.terminal = setup.Terminal
 		return
 	case input.Kind == shell.KindExec || input.Kind == shell.KindShell:
-		opened, e.hasTerminal = e.newProgramDecoder(input.Command), false
+		opened, e.terminal = newProgramDecoder(e, input.Command, e.terminal), nil
 	default:
 		return
 	}
@@ -148,16 +148,6 @@ func (e *Extractor) openChannel(input protocol.Message) {
 		e.channels = make(map[uint32]decoder)
 	}
 	e.channels[input.Channel] = opened
-}
-
-func (e *Extractor) newProgramDecoder(command string) decoder {
-	if target, found := findSCPTarget(command); found {
-		return &scpDecoder{extractor: e, target: target}
-	}
-	if sftpServerCommand.MatchString(command) {
-		return &sftpStreamDecoder{sftpDecoder: newSFTPDecoder(e)}
-	}
-	return &stdinDecoder{extractor: e, command: command, isCanonical: e.hasTerminal && !strings.Contains(command, "stty")}
 }
 
 // Finish reports the files that are still open as partial.

@@ -132,13 +132,19 @@ var extractionCases = map[string]struct {
 		startShell, newCommand(shell.KindData, "cat > a"), newStdin("onx\x7fe\x04\x04id"),
 	}, []string{"stdin a partial=false one"}},
 	"standard input through a terminal": {"ssh", []protocol.Message{
-		{Kind: shell.KindSetup, Data: []byte(`{"terminal": {}}`)}, newCommand(shell.KindExec, "cat > a"), newStdin("one\rtwo\x04\x04ignored"), endOfFile,
-	}, []string{"stdin a partial=false one\ntwo"}},
+		{Kind: shell.KindSetup, Data: []byte(`{"terminal": {}}`)}, newCommand(shell.KindExec, "cat > a; cat > b"), newStdin("one\rtwo\x04\x04next\n\x04"), endOfFile,
+	}, []string{"stdin a partial=false one\ntwo", "stdin b partial=false next\n"}},
+	"standard input through a raw terminal": {"ssh", []protocol.Message{
+		{Kind: shell.KindSetup, Data: []byte(`{"terminal": {"modes": "JAAAAAAzAAAAAAA="}}`)}, newCommand(shell.KindExec, "cat > a"), newStdin("\r\n\x04x"), endOfFile,
+	}, []string{"stdin a partial=false \r\n\x04x"}},
+	"command that only mentions transfer programs": {"ssh", []protocol.Message{
+		newCommand(shell.KindExec, "cat > a; ps | egrep 'sshd|sftp-server|scp -t x'"), newStdin("#!/bin/sh"), endOfFile,
+	}, []string{"stdin a partial=false #!/bin/sh"}},
 	"scp with quotes and spaces": {"ssh", []protocol.Message{
 		newCommand(shell.KindExec, `sh -c "scp  '-t' /tmp/a"`), newStdin("C0644 1 a\nx\x00"),
 	}, []string{"scp /tmp/a partial=false x"}},
 	"SFTP server as a command": {"ssh", []protocol.Message{
-		newCommand(shell.KindExec, "sudo /usr/lib/openssh/sftp-server"), newStdin(string(openFile.Data)), fileOpened,
+		newCommand(shell.KindExec, "sudo /usr/lib/openssh/sftp-server"), newStdin("\x00\x00\x00\x05\x01\x00\x00\x00\x03" + string(openFile.Data)), fileOpened,
 		newStdin(string(newSFTP(sftpWrite, "h", 0, "ab").Data) + string(closeFile.Data)),
 	}, []string{"sftp /tmp/a partial=false ab"}},
 	"mail": {"smtp", []protocol.Message{

@@ -2,7 +2,6 @@ package upload
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 
 	"decoysplice/internal/protocol"
@@ -64,9 +63,6 @@ func (d *sftpDecoder) interrupt() {
 		d.filesByHandle[handle].finishUpload(false)
 	}
 }
-
-// sftpServerCommand matches the commands with which clients start SFTP without the subsystem.
-var sftpServerCommand = regexp.MustCompile(`(?:^|[;&|]|(?:sudo|exec|-c|then)\s)\s*['"]?[\w./-]*(?:sftp-server|internal-sftp)\b`)
 
 // sftpStreamDecoder is an sftpDecoder for a channel whose messages are not whole packets.
 type sftpStreamDecoder struct {

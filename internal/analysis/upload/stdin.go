@@ -29,14 +29,16 @@ func isTypedUpload(command string) bool {
 type stdinDecoder struct {
 	extractor *Extractor
 	command   string
-	current   *content
+	// commandOffset is the end of the last destination in command that has got a file.
+	commandOffset int
+	current       *content
 	// isTyped is true if current is made of lines. They end at delimiter, unless it is empty.
 	isTyped   bool
 	delimiter string
 	// stripsTabs is true for the operator <<-.
 	stripsTabs, isInsideLine bool
-	// isCanonical is true if a terminal interprets the standard input of command.
-	isCanonical bool
+	// These are the modes ICANON and ICRNL of the terminal of command.
+	isCanonical, translatesReturn bool
 	// editor has the unfinished line of a terminal, of which flushedSize bytes are in current.
 	editor      shell.LineEditor
 	flushedSize int
@@ -58,28 +60,39 @@ func (d *stdinDecoder) addInput(input protocol.Message) {
 			d.stripsTabs = strings.HasPrefix(heredocDelimiter.FindString(input.Command), "<<-")
 		}
 	case d.command != "" && input.Has(protocol.Opaque):
-		if d.current == nil {
-			d.current = d.openFile(d.command)
-		}
 		d.addProgramInput(input.Data)
 	}
 }
 
 func (d *stdinDecoder) addProgramInput(data []byte) {
-	if !d.isCanonical {
-		d.current.appendData(data)
-		return
+	if d.translatesReturn {
+		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
 	}
-	for hasKey := true; hasKey; {
-		var text []byte
-		text, data, hasKey = bytes.Cut(data, []byte{endOfFileKey})
-		if d.appendText(bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))); hasKey && !d.isInsideLine {
-			d.finishFile(true)
-			d.command = ""
-			return
+	for len(data) > 0 {
+		text, rest, hasKey := data, []byte(nil), false
+		if d.isCanonical {
+			text, rest, hasKey = bytes.Cut(data, []byte{endOfFileKey})
 		}
-		d.isInsideLine = d.isInsideLine && !hasKey
+		if d.current == nil && len(text) > 0 {
+			d.current = d.openNextFile()
+		}
+		if d.appendText(text); hasKey && !d.isInsideLine {
+			d.finishFile(true)
+		}
+		data, d.isInsideLine = rest, d.isInsideLine && !hasKey
 	}
+}
+
+// openNextFile takes all input that follows the command's last destination as one file.
+func (d *stdinDecoder) openNextFile() *content {
+	rest := d.command[d.commandOffset:]
+	match := destinationPath.FindStringIndex(rest)
+	if match == nil {
+		d.isCanonical, d.commandOffset = d.isCanonical && d.commandOffset == 0, len(d.command)
+		return d.extractor.newContent(MethodStdin, d.command)
+	}
+	d.commandOffset += match[1]
+	return d.openFile(rest)
 }
 
 func (d *stdinDecoder) addTypedInput(input protocol.Message) {
@@ -132,7 +145,7 @@ func (d *stdinDecoder) openFile(command string) *content {
 
 func (d *stdinDecoder) finishFile(isComplete bool) {
 	d.current.finishUpload(isComplete)
-	*d = stdinDecoder{extractor: d.extractor, command: d.command}
+	d.current, d.isTyped, d.isInsideLine, d.editor, d.flushedSize = nil, false, false, shell.LineEditor{}, 0
 }
 
 func (d *stdinDecoder) interrupt() { d.finishFile(false) }
