@@ -134,6 +134,23 @@ var refusedWrites = map[string]func(m *multiplexer){
 	},
 }
 
+// divergentWrites are like refusedWrites, but print what no replay does, so that only a copy can save them.
+var divergentWrites = map[string]func(m *multiplexer){
+	"a refused job":              typeRefusedKeys(trigger + " &\r"),
+	"a refused line typed ahead": typeRefusedKeys("sleep 2\rrm /tmp/f; " + trigger + "\r"),
+	"a refused edited line":      typeRefusedKeys("m /tmp/f; " + trigger + "\x01r\r"),
+	"a refusal in a subshell":    typeRefusedKeys("(echo started; sleep 0.05; rm /tmp/f; " + trigger + ")\r"),
+}
+
+func typeRefusedKeys(keys string) func(m *multiplexer) {
+	return func(m *multiplexer) {
+		terminal := m.openChannel("")
+		terminal.exchangeText("echo new > /tmp/f\r", "~# ")
+		terminal.exchangeText(keys, forkFailure)
+		terminal.exchangeText("", "~# ")
+	}
+}
+
 // endings end a connection during an outage, and return the check that follows the outage.
 var endings = map[string]func(m *multiplexer) (check func()){
 	"close": func(m *multiplexer) func() { m.socket.Close(); return func() {} },
@@ -154,6 +171,9 @@ func runWrites(t *testing.T, v visitor, sourceIndex int, endOutage func(), write
 	for _, group := range writes {
 		for name, write := range group {
 			for endingName, end := range endings {
+				if endingName == "handoff" && divergentWrites[name] != nil {
+					continue
+				}
 				sourceIndex++
 				v := v.withSource(sourceIndex)
 				written.Add(1)
@@ -199,7 +219,7 @@ func TestReplayKeepsTheOrderAndTheRefusalsOfWrites(t *testing.T) {
 	}
 	socket.Close()
 	t.Run("no slots", func(t *testing.T) {
-		runWrites(t, v, 50, func() { c.RunCLI(t, "drain", "full-1", "--undo") }, timedWrites, refusedWrites)
+		runWrites(t, v, 50, func() { c.RunCLI(t, "drain", "full-1", "--undo") }, timedWrites, refusedWrites, divergentWrites)
 	})
 	expectEqual(t, modbus.exchangeFrame(modbus.dial(1)[0], "000100000006010300000002"), "0001000000070103040000004d")
 }

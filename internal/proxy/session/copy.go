@@ -62,7 +62,7 @@ func (m *Machine) NewCopy(now time.Duration, decoyName string, stallTimeout time
 	}
 	c.machine = &Machine{
 		options: options, effects: copyEffects{copy: c}, policy: m.policy, tier: protocol.Cheap, legs: []*leg{c.follower}, closeReason: "copy",
-		speculation: speculationState{executedEnd: m.speculation.executedEnd}, refusals: refusalState{substitutes: maps.Clone(m.refusals.substitutes)},
+		speculation: speculationState{executedEnd: m.speculation.executedEnd}, refusals: refusalState{substitutes: maps.Clone(m.refusals.substitutes), completedParts: m.refusals.completedParts},
 		unfinishedWrites: m.unfinishedWrites, concurrentOffsets: m.concurrentOffsets,
 	}
 	return c, nil
@@ -190,9 +190,13 @@ type copyEffects struct {
 func (copyEffects) CloseLeg(LegID) {}
 
 func (e copyEffects) Send(_ LegID, input protocol.Message) {
-	c := e.copy
 	input.Data = slices.Clone(input.Data) // The transcript may recycle it.
-	c.inputs, c.hasVolatileState = append(c.inputs, input), c.hasVolatileState || c.machine.policy.StoresVolatileValue(input)
+	c, m := e.copy, e.copy.machine
+	c.inputs = append(c.inputs, input)
+	if _, isSubstitute := m.refusals.substitutes[c.follower.replay.offset]; isSubstitute {
+		input.Command = m.refusals.completedParts[c.follower.replay.offset] + ":"
+	}
+	c.hasVolatileState = c.hasVolatileState || m.policy.StoresVolatileValue(input)
 }
 
 func (e copyEffects) Record(details event.Event) {
@@ -210,6 +214,9 @@ type copyVerifier struct {
 
 func (v copyVerifier) Compare(exchange verify.Exchange) *verify.Divergence {
 	divergence := v.Verifier.Compare(exchange)
+	if slices.ContainsFunc(exchange.Expected, protocol.Message.IsRefusal) {
+		return nil // A substitute lacks the text of the statement that was refused.
+	}
 	if divergence == nil || v.copy.hasVolatileState {
 		return divergence
 	}

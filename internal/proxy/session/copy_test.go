@@ -73,14 +73,15 @@ func TestCopyHasTheSessionsStateOrFails(t *testing.T) {
 		expected    []string
 		expectedErr error
 	}{
-		"other text":      {exchanges: []copiedExchange{write, difference, write}, expected: []string{"write", "read", "write"}},
-		"other long text": {exchanges: []copiedExchange{{"read", "1" + longText, "2" + longText, protocol.Stream, 0}, write}, expected: []string{"read", "write"}},
-		"slow command":    {exchanges: []copiedExchange{{"sleep", "ok", "ok", 0, time.Hour}, write}, expected: []string{"sleep", "write"}},
-		"refusal":         {exchanges: []copiedExchange{{"substitutable", "no", "no", protocol.Unsupported, 0}, write}, expected: []string{"substitute", "write"}},
-		"no substitute":   {exchanges: []copiedExchange{{"unknown", "no", "ok", protocol.Unsupported, 0}, write}, expectedErr: ErrIrreproducible},
-		"failed write":    {exchanges: []copiedExchange{{"write", "ok", "disk full", protocol.Persistent, 0}}, expectedErr: ErrIrreproducible},
-		"stored clock":    {exchanges: []copiedExchange{{"write clock", "ok", "ok", protocol.Persistent, 0}, difference}, expectedErr: ErrIrreproducible},
-		"hung slot":       {exchanges: []copiedExchange{{"write", "ok", "", protocol.Persistent, 0}}, expectedErr: ErrCopyStalled},
+		"other text":                 {exchanges: []copiedExchange{write, difference, write}, expected: []string{"write", "read", "write"}},
+		"other long text":            {exchanges: []copiedExchange{{"read", "1" + longText, "2" + longText, protocol.Stream, 0}, write}, expected: []string{"read", "write"}},
+		"slow command":               {exchanges: []copiedExchange{{"sleep", "ok", "ok", 0, time.Hour}, write}, expected: []string{"sleep", "write"}},
+		"refusal":                    {exchanges: []copiedExchange{{"substitutable", "no", "no", protocol.Unsupported, 0}, write}, expected: []string{"substitute", "write"}},
+		"other text after a refusal": {exchanges: []copiedExchange{{"substitutable", "a, no", "no", protocol.Unsupported, 0}, difference}, expected: []string{"substitute", "read"}},
+		"no substitute":              {exchanges: []copiedExchange{{"unknown", "no", "ok", protocol.Unsupported, 0}, write}, expectedErr: ErrIrreproducible},
+		"failed write":               {exchanges: []copiedExchange{{"write", "ok", "disk full", protocol.Persistent, 0}}, expectedErr: ErrIrreproducible},
+		"stored clock":               {exchanges: []copiedExchange{{"write clock", "ok", "ok", protocol.Persistent, 0}, difference}, expectedErr: ErrIrreproducible},
+		"hung slot":                  {exchanges: []copiedExchange{{"write", "ok", "", protocol.Persistent, 0}}, expectedErr: ErrCopyStalled},
 	} {
 		sent, err := runTestCopy(t, test.exchanges...)
 		if !errors.Is(err, test.expectedErr) || err == nil && !slices.Equal(sent, test.expected) {

@@ -202,7 +202,7 @@ func (h *harness) IsReadOnly(input protocol.Message) bool {
 }
 
 func (h *harness) StoresVolatileValue(input protocol.Message) bool {
-	return input.Command == "write clock"
+	return input.Command == "write clock" || input.Command == "substitutable"
 }
 
 func (h *harness) BuildSubstitutes(refused []protocol.Message, _ protocol.Message) []protocol.Message {

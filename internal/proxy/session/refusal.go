@@ -17,6 +17,8 @@ type refusalState struct {
 	// substitutes holds inputs by the transcript offset of those that they replace.
 	substitutes map[int64]protocol.Message
 	size        int
+	// completedParts holds what the substitutes still run of their commands.
+	completedParts map[int64]string
 	// isUnrepeatable is set by a refusal that has no substitute. No full machine can reach the session's state then.
 	isUnrepeatable bool
 }
@@ -60,8 +62,9 @@ func (m *Machine) observeRefusal(x *exchange, refusal protocol.Message) {
 		return
 	}
 	if r.substitutes == nil {
-		r.substitutes = map[int64]protocol.Message{}
+		r.substitutes, r.completedParts = map[int64]protocol.Message{}, map[int64]string{}
 	}
+	r.completedParts[refused.offsets[0]], _ = protocol.SplitRefusal(refusal.Command)
 	for index, substitute := range substitutes {
 		r.substitutes[refused.offsets[index]], r.size = substitute, r.size+substitute.Size()
 	}
@@ -78,20 +81,20 @@ func (m *Machine) markUnrepeatable() {
 // selectRefusedInputs returns the first input of x, or else the lines of the shell
 // command that description names.
 func (m *Machine) selectRefusedInputs(x *exchange, description string) refusedInputs {
-	if !x.hasInput {
-		return refusedInputs{}
-	}
 	if description == "" {
 		entry, _, err := m.options.Transcript.Read(x.inputOffset)
-		if err != nil {
+		if err != nil || !x.hasInput {
 			return refusedInputs{}
 		}
 		return refusedInputs{[]int64{x.inputOffset}, []protocol.Message{entry.Message}}
 	}
 	completed, rest := protocol.SplitRefusal(description)
 	command := completed + rest
-	matches := m.findCommand(x.channel, x.inputOffset, command)
-	if len(matches) == 0 { // The command began in an earlier exchange.
+	var matches []refusedInputs
+	if x.hasInput {
+		matches = m.findCommand(x.channel, x.inputOffset, command)
+	}
+	if len(matches) == 0 { // The command began, or was typed ahead, in an earlier exchange.
 		matches = m.findCommand(x.channel, 0, command)
 		matches = matches[max(len(matches)-1, 0):]
 	}

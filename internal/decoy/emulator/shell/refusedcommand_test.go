@@ -23,6 +23,7 @@ func TestRefusalNamesThePartThatTookEffect(t *testing.T) {
 	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
 	for _, parts := range [][2]string{
 		{"", "echo a > /tmp/f; factor 91"},
+		{"", "(echo ok; sleep 0.01; rm /tmp/f; touch /tmp/h; factor 91)"},
 		{"echo a >> /tmp/f; echo ok; sleep 0.01; ", "echo b >> /tmp/f; factor 91"},
 		{"touch /tmp/f && echo ok && sleep 0.01 && ", "factor 91"},
 		{"for i in 1 2; do echo $i | tee /tmp/f; sleep 0.001; done; ", "factor 91"},

@@ -17,6 +17,14 @@ type Command struct {
 	commitCount int
 	// hasChanges is set once the current statement has changed a file, or may have changed its shell.
 	hasChanges bool
+	// changeCommitCount is that of Changes when hasChanges was set.
+	changeCommitCount int
+}
+
+func (s *System) markStatementChange() {
+	if c := s.owner.GetCommand(); !c.hasChanges {
+		c.hasChanges, c.changeCommitCount = true, s.Changes.CommitCount
+	}
 }
 
 // BeginCommand reports that the owner starts to run source.
@@ -45,14 +53,14 @@ func (s *System) BeginStatement(offset int, mayChangeShell bool) {
 		s.Commit()
 		c.completedLength, c.commitCount = offset, s.Changes.CommitCount
 	}
-	c.hasChanges = mayChangeShell
+	c.hasChanges, c.changeCommitCount = mayChangeShell, s.Changes.CommitCount
 }
 
 // describeRefusal precedes the rollback. Its result is empty if no prefix of the
 // command has the effects that remain, or if the refusal is that of an earlier job.
 func (s *System) describeRefusal() string {
 	c := s.owner.GetCommand()
-	isInStatement := c.hasChanges && c.commitCount != s.Changes.CommitCount
+	isInStatement := c.hasChanges && c.changeCommitCount != s.Changes.CommitCount
 	if !c.isRunning || isInStatement || len(c.source) >= protocol.MaxDataSize {
 		return ""
 	}

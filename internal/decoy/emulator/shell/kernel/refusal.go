@@ -101,7 +101,7 @@ func (s *System) EscalateIfInputIsOpaque() { s.EscalateUnless(!s.owner.HasOpaque
 func (s *System) MarkPersistent() {
 	if s.owner != nil {
 		s.owner.AddReplyFlags(protocol.Persistent)
-		s.owner.GetCommand().hasChanges = true
+		s.markStatementChange()
 	}
 }
 
