@@ -55,7 +55,7 @@ func checkAddedKey(v visitor) {
 func checkEarlierLoginRemains(v visitor) {
 	testenv.RequireRoot(v.t) // for a second user id
 	countRecords := "last | grep -c 'pts/0 *" + v.source.String() + " '"
-	runOnTerminal := func(v visitor) string { return runCommand(v.newSSHCommand("ssh", "-qtt", "target"), "exit\n") }
+	runOnTerminal := func(v visitor) { runCommand(v.newSSHCommand("ssh", "-qtt", "target"), "exit\n") }
 	runOnTerminal(v)
 	v.expectOnce(countRecords, "1")
 	admin := v.withLogin("admin", v.Password)
