@@ -155,7 +155,13 @@ func (c *controller) runMember(ctx context.Context) error {
 		case <-etcd.Server.ReadyNotify():
 		}
 		current := newStore(client, etcd.Server, c.deployment.Path, c, c.credentials)
-		if err := current.initialize(ctx, c.readInitialSettings); err != nil {
+		// A read fails if the leader changes, and a new voter's restart could cost the majority.
+		const retryLimit = 10
+		err := current.initialize(ctx, c.readInitialSettings)
+		for retryCount := 0; err != nil && retryCount < retryLimit && sleep.For(ctx, retryInterval); retryCount++ {
+			err = current.initialize(ctx, c.readInitialSettings)
+		}
+		if err != nil {
 			return fmt.Errorf("initialize the store: %w", err)
 		}
 		c.store.Store(current)
