@@ -160,7 +160,6 @@ func TestPostgresRolesAreThoseOfTheVisit(t *testing.T) {
 }
 
 func TestRemovedShellAccountsAreLocked(t *testing.T) {
-	testenv.RequireRoot(t)
 	binding := newBinding("ssh", "root")
 	slot := acquireSlot(t, startMachine(t, Options{}), binding).(*sandboxSlot)
 	openShell(t, slot, newBinding("ssh", "admin"))
