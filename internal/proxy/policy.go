@@ -84,6 +84,10 @@ func (p *policy) StoresVolatileValue(input protocol.Message) bool {
 	return determinism.StoresVolatileValue(p.binding.Protocol, input)
 }
 
+func (p *policy) PrintsOnlyStoredValues(command string) bool {
+	return determinism.PrintsOnlyStoredValues(command)
+}
+
 func (p *policy) BuildSubstitutes(refused []protocol.Message, output protocol.Message) []protocol.Message {
 	return refusal.BuildSubstitutes(p.binding.Protocol, refused, output)
 }

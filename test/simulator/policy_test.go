@@ -109,6 +109,8 @@ func (policy) HidesWrites(string) bool { return false }
 
 func (policy) ListPaths(protocol.Message) []string { return nil }
 
+func (policy) PrintsOnlyStoredValues(string) bool { return false }
+
 func (policy) IsSubstituteError(protocol.Message) bool { return false }
 
 func (policy) GetChannelKinds() session.ChannelKinds { return session.ChannelKinds{} }

@@ -200,18 +200,22 @@ func runWrites(t *testing.T, v visitor, sourceIndex int, endOutage func(), write
 	endOutage()
 }
 
+func (v visitor) drainFullMachine() {
+	v.RunCLI(v.t, "drain", "full-1")
+	sourceIndex := 100
+	testenv.WaitUntil(v.t, "no slot is available", func() bool {
+		sourceIndex++
+		return v.withSource(sourceIndex).runOnce(trigger) != triggerReply
+	})
+}
+
 func TestReplayKeepsTheOrderAndTheRefusalsOfWrites(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3, "modbus": 1}})
 	v, modbus := c.newVisitor(t, "ssh"), c.newVisitor(t, "modbus")
 	t.Run("free slots", func(t *testing.T) { runWrites(t, v, 0, func() {}, timedWrites) })
 
-	c.RunCLI(t, "drain", "full-1")
-	sourceIndex := 100
-	testenv.WaitUntil(t, "no slot is available", func() bool {
-		sourceIndex++
-		return v.withSource(sourceIndex).runOnce(trigger) != triggerReply
-	})
+	v.drainFullMachine()
 	// A refused mask write of register 0 is pipelined with a write of register 1.
 	socket := modbus.dial(1)[0]
 	for replies := modbus.exchangeFrame(socket, "000100000008011600000000beef"+"00020000000601060001004d"); !strings.HasSuffix(replies, "0001004d"); {

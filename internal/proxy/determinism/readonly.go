@@ -66,3 +66,13 @@ func StoresVolatileValue(protocolName string, input protocol.Message) bool {
 		return (effects.isWriter || effects.isUnknown) && (effects.isVolatile || strings.Contains(effects.getSource(statement, statement), "random"))
 	})
 }
+
+// PrintsOnlyStoredValues reports whether any volatile value that the shell command
+// prints is also in a file or a variable.
+func PrintsOnlyStoredValues(command string) bool {
+	file := parseLine(command)
+	return file != nil && len(file.Stmts) > 0 && !slices.ContainsFunc(file.Stmts, func(statement *syntax.Stmt) bool {
+		effects := inspectSyntax(command, statement)
+		return effects.isUnknown || effects.isVolatile && !effects.isWriter
+	})
+}

@@ -217,6 +217,10 @@ func (v copyVerifier) Compare(exchange verify.Exchange) *verify.Divergence {
 	if slices.ContainsFunc(exchange.Expected, protocol.Message.IsRefusal) {
 		return nil // A substitute lacks the text of the statement that was refused.
 	}
+	// Typed fields may differ for a follower, which translates them. No later connection could.
+	if v.copy.hasVolatileState && v.copy.machine.policy.PrintsOnlyStoredValues(exchange.Command) && !maps.Equal(joinStreams(exchange.Expected), joinStreams(exchange.Actual)) {
+		return &verify.Divergence{Reason: "a stored value differs"}
+	}
 	if divergence == nil || v.copy.hasVolatileState {
 		return divergence
 	}
@@ -230,4 +234,15 @@ func (v copyVerifier) Compare(exchange verify.Exchange) *verify.Divergence {
 // listStatuses returns the messages of reply other than text, such as an exit status.
 func listStatuses(reply []protocol.Message) []protocol.Message {
 	return slices.DeleteFunc(slices.Clone(reply), func(output protocol.Message) bool { return output.Has(protocol.Stream) || len(output.Data) == 0 })
+}
+
+// joinStreams returns the text of reply by kind, without echo.
+func joinStreams(reply []protocol.Message) map[protocol.Kind]string {
+	streams := map[protocol.Kind]string{}
+	for _, output := range reply {
+		if output.Has(protocol.Stream) && !output.Has(protocol.Opaque) && len(output.Data) > 0 {
+			streams[output.Kind] += string(output.Data)
+		}
+	}
+	return streams
 }

@@ -67,6 +67,7 @@ func runTestCopy(t *testing.T, exchanges ...copiedExchange) (sent []string, err 
 func TestCopyHasTheSessionsStateOrFails(t *testing.T) {
 	write := copiedExchange{command: "write", emulated: "ok", actual: "ok", flags: protocol.Persistent}
 	difference := copiedExchange{command: "read", emulated: "1", actual: "2", flags: protocol.Stream}
+	storeClock := copiedExchange{command: "write clock", emulated: "ok", actual: "ok", flags: protocol.Persistent}
 	longText := string(bytes.Repeat([]byte("x"), 3*followerQueueLimit))
 	for name, test := range map[string]struct {
 		exchanges   []copiedExchange
@@ -80,7 +81,9 @@ func TestCopyHasTheSessionsStateOrFails(t *testing.T) {
 		"other text after a refusal": {exchanges: []copiedExchange{{"substitutable", "a, no", "no", protocol.Unsupported, 0}, difference}, expected: []string{"substitute", "read"}},
 		"no substitute":              {exchanges: []copiedExchange{{"unknown", "no", "ok", protocol.Unsupported, 0}, write}, expectedErr: ErrIrreproducible},
 		"failed write":               {exchanges: []copiedExchange{{"write", "ok", "disk full", protocol.Persistent, 0}}, expectedErr: ErrIrreproducible},
-		"stored clock":               {exchanges: []copiedExchange{{"write clock", "ok", "ok", protocol.Persistent, 0}, difference}, expectedErr: ErrIrreproducible},
+		"stored clock":               {exchanges: []copiedExchange{storeClock, difference}, expectedErr: ErrIrreproducible},
+		"stored typed field":         {exchanges: []copiedExchange{storeClock, {"read", "clock 1", "clock 2", protocol.Stream, 0}}, expectedErr: ErrIrreproducible},
+		"current clock":              {exchanges: []copiedExchange{storeClock, {"date", "clock 1", "clock 2", protocol.Stream, 0}}, expected: []string{"write clock", "date"}},
 		"hung slot":                  {exchanges: []copiedExchange{{"write", "ok", "", protocol.Persistent, 0}}, expectedErr: ErrCopyStalled},
 	} {
 		sent, err := runTestCopy(t, test.exchanges...)

@@ -219,6 +219,8 @@ func (h *harness) ListPaths(input protocol.Message) []string {
 	return strings.Fields(input.Command)[1:]
 }
 
+func (h *harness) PrintsOnlyStoredValues(command string) bool { return command == "read" }
+
 func (h *harness) IsSubstituteError(protocol.Message) bool { return false }
 
 func (h *harness) GetChannelKinds() ChannelKinds { return h.channelKinds }
@@ -240,7 +242,7 @@ func (exactVerifier) TranslateInput(m protocol.Message) protocol.Message  { retu
 func (exactVerifier) TranslateOutput(m protocol.Message) protocol.Message { return m }
 
 func (exactVerifier) Compare(exchange verify.Exchange) *verify.Divergence {
-	if expected, actual := joinData(exchange.Expected), joinData(exchange.Actual); !bytes.Equal(expected, actual) {
+	if expected, actual := joinData(exchange.Expected), joinData(exchange.Actual); !bytes.Equal(expected, actual) && !bytes.HasPrefix(expected, []byte("clock ")) {
 		return &verify.Divergence{Diff: fmt.Sprintf(" -%.20s +%.20s", expected, actual)}
 	}
 	return nil

@@ -103,6 +103,8 @@ type Policy interface {
 	HidesWrites(decoyName string) bool
 	// StoresVolatileValue reports whether input may store a clock, a gauge or a random value.
 	StoresVolatileValue(input protocol.Message) bool
+	// PrintsOnlyStoredValues reports whether any such value in the reply to command is a stored one.
+	PrintsOnlyStoredValues(command string) bool
 	// BuildSubstitutes returns, for each of refused, an input with which a full machine
 	// fails as the emulator did in refusal. It returns nil if there are none.
 	BuildSubstitutes(refused []protocol.Message, refusal protocol.Message) []protocol.Message

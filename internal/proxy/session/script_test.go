@@ -89,3 +89,17 @@ func TestLongScriptWaitsOnlyAroundRiskyLine(t *testing.T) {
 	h.sendBoundary(0)
 	h.expectEffects("deliver ", "send 0 risky\n")
 }
+
+func TestLongScriptWaitsForItsTarget(t *testing.T) {
+	h := startTestScript(t, slices.Repeat([]string{"line"}, 10*batchLineLimit)...)
+	h.machine.options.FollowerDebt = time.Nanosecond
+	h.advanceClock(0)
+	h.openLeg(1)
+	for range 2 {
+		h.sendBoundary(0)
+		h.advanceClock(time.Second)
+	}
+	if sent := slices.DeleteFunc(h.effects, func(effect string) bool { return effect != "send 0 line\n" }); len(sent) != batchLineLimit {
+		t.Errorf("the primary is %d lines ahead of its target, expected one batch of %d", len(sent), batchLineLimit)
+	}
+}

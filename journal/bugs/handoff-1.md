@@ -1,0 +1,19 @@
+# handoff-1: a replay repeats an old write after a newer one
+
+State: fixed
+
+Found by an independent tester (a model), as handoff-1. `sleep 2; echo old > f; sleep 60` overwrote another channel's later write after a
+handoff or a failover. Ctrl-C also overtook writes (handoff-2, visits-16) and output (handoff-10).
+
+**Cause.** A replay ordered an input only after the exchanges that had ended before it.
+
+**Fix.** An input or a promotion waits until the follower has printed what preceded it, and has had the time of each silent write plus a
+margin. Commands that slept at the same time keep their distance. A lost slot with such an overlap is not replayed (handoff-16). My first
+version took delivery times, so it replayed the delay of votes, which the simulator found. A model with a file then failed about 300 of
+5,000 seeds, for concurrent sleeps and for a held write that was recorded after a later input.
+
+**Cost.** A late replay takes as long as the sleeps in it. The margins are a heuristic: a slot that is over 100 ms slower on a silent write
+(2 s after a sleep) can still reorder it. This needs a session that found no slot, or a program that blocks on stdin.
+
+**Test.** `TestReplayKeepsTheOrderAndTheRefusalsOfWrites`, `TestReturningReaderSeesEveryConfirmedWriteInOrder`,
+`TestReplayGivesASilentWriteItsTime`, `TestPromotionWaitsForASilentWrite`, `TestReplayedInputFollowsTheTextBeforeIt`.

@@ -1,0 +1,13 @@
+# revisit-2: a copy changes a value that the attacker has read back
+
+State: fixed
+
+Found by an independent tester (a model), as revisit-2. `date +%s > f; cat f` during a drain gave the next connection another number.
+
+**Cause.** The copy used the follower's verifier, which accepts a difference in a typed field.
+
+**Fix.** After a volatile value is stored, a command that reads no clock or gauge itself must print the same bytes.
+
+**Cost.** The visit is refused instead (journal-4). A late handoff of the open session still accepts such a field.
+
+**Test.** `TestCopyHasTheSessionsStateOrFails`.

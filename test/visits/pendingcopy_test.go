@@ -1,0 +1,54 @@
+package visits
+
+import (
+	"bufio"
+	"os/exec"
+	"testing"
+	"time"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/lab"
+)
+
+func TestCopiesOfTwoOwnersUseDifferentSlots(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
+	v := c.newVisitor(t, "ssh")
+	c.RunCLI(t, "drain", "proxy-2", "--wait")
+	shell := v.openClient()
+	shell.runLine(irreproducibleLine)
+	shell.expectLine("echo first >> /tmp/f; echo written", "written")
+	v.expectOnce("cat /tmp/f", "first")
+	c.RunCLI(t, "drain", "proxy-2", "--undo")
+	c.RunCLI(t, "drain", "proxy-1", "--wait")
+	shell.expectLine("echo second >> /tmp/f; echo written", "written")
+	shell.logOut()
+	v.expectOnce("cat /tmp/f", "first\nsecond")
+}
+
+func TestDrainWaitsForWritesThatHaveNoSlot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}, Sessions: config.Sessions{LeaseGracePeriod: 5 * time.Second}})
+	v := c.newVisitor(t, "ssh")
+	c.RunCLI(t, "drain", "proxy-2", "--wait")
+	v.drainFullMachine()
+	v.expectOnce("echo content > /tmp/f", "")
+	testenv.WaitUntil(t, "the copy has outlived its session", func() bool {
+		return len(c.RunCLI(t, "sessions", "list", "--json", "--state=closed", "--source", v.source.String())) > 0
+	})
+	c.RunCLI(t, "drain", "proxy-2", "--undo")
+	drain := exec.CommandContext(t.Context(), c.Binary, "drain", "proxy-1", "--wait", "--dir", c.Directory)
+	output, err := drain.StdoutPipe()
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, drain.Start())
+	lines := bufio.NewScanner(output)
+	for lines.Text() != "Connections on proxy-1: 1" {
+		if !lines.Scan() {
+			t.Fatal("the drain ended while a write had no slot")
+		}
+	}
+	c.RunCLI(t, "drain", "full-1", "--undo")
+	testenv.RequireNoError(t, drain.Wait())
+	v.expectOnce("cat /tmp/f", "content")
+}
