@@ -7,4 +7,4 @@ State: fixed
 - **Cause:** the successor waited for a token that was never passed on, and writes were recorded only in a split visit.
 - **Fix:** the successor's epoch ends the former owner's token, and a session on an emulator gets a free token even if the visit has a slot. Every visit records its writer, and no session can withdraw or replace a slot in which another has written.
 - **Cost:** two round trips for each moved session.
-- **Test:** `TestSuccessorFencesTheFormerOwnerAndTakesItsToken`, `TestRacingWritesOfASplitVisitHaveOneWinner`.
+- **Test:** `TestVisitsWithTwoAgentsAndAWitness`, `TestSuccessorFencesTheFormerOwnerAndTakesItsToken`, `TestRacingWritesOfASplitVisitHaveOneWinner`.

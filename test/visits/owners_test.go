@@ -9,6 +9,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
 )
 
@@ -33,6 +34,26 @@ func TestVisitsWithTwoAgentsAndAWitness(t *testing.T) {
 	c.RunCLI(t, "drain", "proxy-1", "--wait")
 	waitForResume()
 	shell.expectLine("cat /tmp/f", "content")
+
+	t.Log("a session that was taken over neither misses nor erases the write of another")
+	moved := v.withSource(2).openClient()
+	moved.expectLine("echo 1 >> /tmp/f; echo written", "written")
+	c.RunCLI(t, "drain", "proxy-1", "--undo")
+	testenv.WaitUntil(t, "both sessions have a checkpoint", func() bool {
+		count, err := monitor.SumGauge(c.RunCLI(t, "metrics", "proxy-2"), "sessions_checkpointed")
+		return err == nil && count == 2
+	})
+	testenv.RequireNoError(t, c.Kill("proxy-2"))
+	moved.expectLine("cat /tmp/f", "1")
+	moved.expectOnce("echo 2 >> /tmp/f", "")
+	expected := "1\n2\n3"
+	if reply := moved.runLine("echo 3 >> /tmp/f; wc -l < /tmp/f"); reply != "3" {
+		expectClosed(t, reply)
+		expected = "1\n2"
+	}
+	moved.expectOnce("cat /tmp/f", expected)
+	testenv.RequireNoError(t, c.Restart("proxy-2"))
+	c.RunCLI(t, "health", "--wait", "1m")
 
 	t.Log("a new return_ttl applies at once, and does not run under a silent connection")
 	const returnTTL = 4 * time.Second
