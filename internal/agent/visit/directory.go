@@ -33,7 +33,9 @@ type entry struct {
 	key     Key
 	record  Record
 	promise ballot
-	members map[*memberConn]struct{}
+	// loggedBallot is that of the latest record that would survive a crash.
+	loggedBallot ballot
+	members      map[*memberConn]struct{}
 	// memberCounts has the session id as its key.
 	memberCounts map[string]int
 	// keeperCount counts the members with request.KeepsVisit.
@@ -121,6 +123,7 @@ func (c *memberConn) Read() (protocol.Message, error) {
 		}
 		if !reflect.DeepEqual(c.sentView, &current) {
 			c.sentView = &current
+			c.directory.logRecordLocked(e)
 			return encodeMessage(current)
 		}
 	}

@@ -194,9 +194,16 @@ func (m *Member) Leave() {
 	m.client.members.Delete(m)
 	m.update(func() {
 		m.hasLeft = true
-		if m.proposal.isPending() {
+		if m.hasUnsavedChangesLocked() {
 			time.AfterFunc(leaveTimeout, func() { m.update(m.cancel) })
 		}
+	})
+}
+
+// hasUnsavedChangesLocked reports whether an available owner lacks the member's last change.
+func (m *Member) hasUnsavedChangesLocked() bool {
+	return m.proposal.isPending() || m.needsAllOwners && slices.ContainsFunc(m.owners, func(owner *ownerLink) bool {
+		return owner.isAvailable() && (!owner.isAcknowledged() || owner.hasUnsentChange())
 	})
 }
 
@@ -217,7 +224,7 @@ func (m *Member) update(change func()) {
 func (m *Member) synchronizeLocked() {
 	m.mergeViewsLocked()
 	m.advanceProposalLocked()
-	if m.hasLeft && !m.proposal.isPending() {
+	if m.hasLeft && !m.hasUnsavedChangesLocked() {
 		m.cancel()
 	}
 	m.sendIntentsLocked()

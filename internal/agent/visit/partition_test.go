@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -304,4 +306,45 @@ func TestLoginWaitsForAConnectedWriter(t *testing.T) {
 		p.expectLogin(t, testSlot, nil)
 		leaveVisit(writer)
 	})
+}
+
+func TestConfirmedChangeSurvivesACrashOfTheOnlyOwner(t *testing.T) {
+	path, crashPath := t.TempDir(), t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(1)
+		defer c.directories["agent-0"].OpenStore(path)()
+		m := c.joinVisit(0)
+		_, _ = m.Enter(t.Context()) // It has no timeout.
+		m.WithdrawSlot()
+		waitForDecision(m)
+		m.PublishSlot(testSlot)
+		waitForDecision(m)
+		synctest.Wait()
+		testenv.RequireNoError(t, os.CopyFS(crashPath, os.DirFS(path)))
+		leaveVisit(m)
+		restarted := NewDirectory(returnTTL)
+		defer restarted.OpenStore(crashPath)()
+		c.replaceAgent("agent-0", restarted)
+		c.expectSlot(t, 0, testSlot)
+	})
+}
+
+func TestVisitSurvivesAFailedOwnerBesideAnErasedOrRemovedOne(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(4)
+			first, second := c.getOwner(0), c.getOwner(1)
+			c.publishSlot(0)
+			c.replaceAgent(first, NewDirectory(returnTTL))
+			if isRemoved {
+				c.IsInInventory = func(name string) bool { return name != first }
+				c.SetOwners(Owners{Agents: slices.DeleteFunc(slices.Sorted(maps.Keys(c.directories)), func(name string) bool { return name == first })}, returnTTL)
+			}
+			c.replaceAgent(second, nil)
+			startTime := time.Now()
+			if c.expectSlot(t, 0, testSlot); time.Since(startTime) > time.Minute {
+				t.Errorf("the login took %s", time.Since(startTime))
+			}
+		})
+	}
 }

@@ -5,12 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// hedgeDelay is how long a change waits for two owners before the member joins the third.
-	hedgeDelay = 50 * time.Millisecond
-	// The random delay after a conflict doubles from conflictDelay, conflictLimit times at most.
-	conflictDelay, conflictLimit = time.Millisecond, 8
-)
+// The random delay after a conflict doubles from conflictDelay, conflictLimit times at most.
+const conflictDelay, conflictLimit = time.Millisecond, 8
 
 type proposalPhase int
 
@@ -30,23 +26,13 @@ type proposal struct {
 	phase         proposalPhase
 	ballot        ballot
 	conflictCount int
-	hedgeTimer    *time.Timer
 }
 
 func (p *proposal) isPending() bool { return len(p.changes) > 0 }
 
 // proposeLocked applies change to the latest state, unless the session has moved on.
 func (m *Member) proposeLocked(change func(*State)) {
-	p := &m.proposal
-	if !p.isPending() {
-		p.hedgeTimer = time.AfterFunc(hedgeDelay, func() {
-			m.update(func() {
-				m.needsAllOwners = true
-				m.joinOwnersLocked()
-			})
-		})
-	}
-	p.changes = append(p.changes, change)
+	m.proposal.changes = append(m.proposal.changes, change)
 }
 
 func (m *Member) propose(change func(*State)) { m.update(func() { m.proposeLocked(change) }) }
@@ -78,6 +64,8 @@ func (m *Member) advanceProposalLocked() {
 			p.ballot.Step++ // The owners' promise still holds.
 			m.sendBatchLocked()
 		case p.phase == phaseIdle:
+			m.needsAllOwners = true
+			m.joinOwnersLocked()
 			p.phase, p.ballot = phasePreparing, ballot{Number: max(highest.Number+1, m.client.getTime().UnixMilli()), Proposer: rand.Uint64()}
 		case highest.isAbove(p.ballot):
 			m.delayProposalLocked()
@@ -107,9 +95,6 @@ func (m *Member) sendBatchLocked() {
 
 func (p *proposal) commitChanges(count int) {
 	p.changes, p.phase, p.conflictCount = p.changes[count:], phaseIdle, 0
-	if !p.isPending() {
-		p.hedgeTimer.Stop()
-	}
 }
 
 func (m *Member) delayProposalLocked() {

@@ -7,6 +7,8 @@ import "slices"
 type ownerGroup struct {
 	inventory  *inventory
 	candidates []candidate
+	// isReduced is set if an owner was removed. All available ones then replace a majority.
+	isReduced bool
 }
 
 // setInventoriesLocked joins the owners of the client's current inventories.
@@ -16,10 +18,11 @@ func (m *Member) setInventoriesLocked() {
 		if agents.isExpired() {
 			continue
 		}
-		candidates := slices.DeleteFunc(agents.rankOwners(NewKey(m.binding)), func(owner candidate) bool {
+		ranked := agents.rankOwners(NewKey(m.binding))
+		candidates := slices.DeleteFunc(ranked, func(owner candidate) bool {
 			return !agents.expiryTime.IsZero() && !m.client.IsInInventory(owner.name)
 		})
-		m.groups = append(m.groups, ownerGroup{inventory: agents, candidates: candidates})
+		m.groups = append(m.groups, ownerGroup{inventory: agents, candidates: candidates, isReduced: len(candidates) < len(ranked)})
 	}
 	m.joinOwnersLocked()
 }
@@ -57,13 +60,18 @@ func (g ownerGroup) isMajority(count int) bool {
 // hasQuorumLocked reports whether a majority of each group has a view and satisfies isCounted.
 func (m *Member) hasQuorumLocked(isCounted func(*ownerLink) bool) bool {
 	for _, group := range m.groups {
-		count := 0
+		count, unavailableCount := 0, 0
 		for _, agent := range group.candidates {
-			if index, found := m.findOwnerLocked(agent); found && m.owners[index].view != nil && isCounted(m.owners[index]) {
+			switch index, found := m.findOwnerLocked(agent); {
+			case !found:
+			case m.owners[index].view != nil && isCounted(m.owners[index]):
 				count++
+			case !m.owners[index].isAvailable():
+				unavailableCount++
 			}
 		}
-		if !group.isMajority(count) && !group.inventory.isExpired() {
+		hasAllAvailable := group.isReduced && count > 0 && count+unavailableCount == len(group.candidates)
+		if !group.isMajority(count) && !hasAllAvailable && !group.inventory.isExpired() {
 			return false
 		}
 	}

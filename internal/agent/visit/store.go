@@ -18,7 +18,7 @@ import (
 const (
 	storeFileName = "visits.db"
 	// saveInterval spaces the syncs of a store, which may share its disk with the capture log.
-	saveInterval = 50 * time.Millisecond
+	saveInterval = 200 * time.Millisecond
 	// saveRetryInterval follows an error.
 	saveRetryInterval = 5 * time.Second
 	// renewalInterval is the period in which visits with connections get a new expiry time.
@@ -27,10 +27,11 @@ const (
 
 var bucketName = []byte("visits")
 
-// store lets a Directory outlive its process. No reply waits for it, since a
-// second owner has each change. The directory's mutex guards changedKeys.
+// store lets a Directory outlive its process. No reply waits for its syncs, since
+// other owners have each change. The directory's mutex guards changedKeys.
 type store struct {
 	database    *bbolt.DB
+	log         changeLog
 	changedKeys map[Key]struct{}
 	changed     chan struct{}
 }
@@ -72,8 +73,16 @@ func (d *Directory) loadStore(path string) error {
 		if err != nil {
 			return err
 		}
-		return bucket.ForEach(d.loadEntryLocked)
+		return bucket.ForEach(func(_, encoded []byte) error {
+			var stored storedEntry
+			err := json.Unmarshal(encoded, &stored)
+			d.loadEntryLocked(stored)
+			return err
+		})
 	})
+	if err == nil {
+		err = d.store.log.open(path, d.loadEntryLocked)
+	}
 	if err != nil {
 		d.store = nil
 		return errors.Join(err, database.Close())
@@ -81,15 +90,24 @@ func (d *Directory) loadStore(path string) error {
 	return nil
 }
 
-func (d *Directory) loadEntryLocked(_, encoded []byte) error {
-	var stored storedEntry
-	if err := json.Unmarshal(encoded, &stored); err != nil {
-		return err
+func (d *Directory) loadEntryLocked(stored storedEntry) {
+	if e := d.ensureEntryLocked(stored.Key); stored.Record.Ballot.isAbove(e.record.Ballot) {
+		e.record, e.promise, e.loggedBallot = stored.Record, stored.Record.Ballot, stored.Record.Ballot
+		d.stopExpiryLocked(e)
+		d.startExpiryLocked(e, min(time.Until(stored.ExpiryTime), d.returnTTL))
 	}
-	e := d.ensureEntryLocked(stored.Key)
-	e.record, e.promise = stored.Record, stored.Record.Ballot
-	d.startExpiryLocked(e, min(time.Until(stored.ExpiryTime), d.returnTTL))
-	return nil
+}
+
+// logRecordLocked precedes the report of e's record to a member. It releases the mutex meanwhile.
+func (d *Directory) logRecordLocked(e *entry) {
+	if d.store == nil || !e.record.Ballot.isAbove(e.loggedBallot) {
+		return
+	}
+	stored := storedEntry{Key: e.key, Record: e.record, ExpiryTime: time.Now().Add(d.returnTTL)}
+	d.mutex.Unlock()
+	_ = d.store.log.appendEntry(stored) // saveChanges reports a disk that fails.
+	d.mutex.Lock()
+	e.loggedBallot = getHigherBallot(e.loggedBallot, stored.Record.Ballot)
 }
 
 // markChanged accepts a nil store.
@@ -106,6 +124,7 @@ func (s *store) markChanged(key Key) {
 
 func (d *Directory) saveChanges(ctx context.Context) {
 	defer d.store.database.Close()
+	defer func() { _ = d.store.log.close() }() // The database has its entries.
 	renewals := time.NewTicker(renewalInterval)
 	defer renewals.Stop()
 	for isRunning := true; isRunning; sleep.For(ctx, saveInterval) {
@@ -116,11 +135,15 @@ func (d *Directory) saveChanges(ctx context.Context) {
 		case <-ctx.Done():
 			isRunning = false
 		}
-		changes := d.takeChanges()
+		savedLog, changes := d.store.log.rotate(), d.takeChanges()
 		if len(changes) == 0 {
 			continue
 		}
-		if err := d.store.database.Update(func(transaction *bbolt.Tx) error { return writeEntries(transaction.Bucket(bucketName), changes) }); err != nil {
+		err := d.store.database.Update(func(transaction *bbolt.Tx) error { return writeEntries(transaction.Bucket(bucketName), changes) })
+		if err == nil {
+			err = savedLog.Truncate(0)
+		}
+		if err != nil {
 			slog.Error("changed visits were not saved", "path", d.store.database.Path(), "error", err)
 			d.restoreChanges(changes)
 			sleep.For(ctx, saveRetryInterval)

@@ -8,7 +8,8 @@
 //
 // The State is a compare-and-swap register (CASPaxos) on the first three agents
 // in the visit's rendezvous order, its owners. Two agents have a witness as their
-// third. A connection is a Member at two owners, and at all while one is slow.
+// third. A connection is a Member at two owners, and at all if one is slow or once
+// it changes the State. The third copy covers an owner that loses its disk.
 // Owners never talk to each other: members carry the newest Record to an owner
 // that lacks it.
 //

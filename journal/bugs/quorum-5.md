@@ -1,0 +1,10 @@
+# quorum-5: after an agent was removed, one failure stopped every visit
+
+State: fixed
+
+- **Found by:** an independent tester (a model), as quorum-5.
+- **How it showed:** for `return_ttl`, no login succeeded while one of the two remaining agents was down.
+- **Cause:** the majority of the former three owners needed both that were left.
+- **Fix:** of former owners that have lost a member, all that are available suffice. The current owners still need a majority.
+- **Cost:** none.
+- **Test:** `TestVisitSurvivesAFailedOwnerBesideAnErasedOrRemovedOne`.
