@@ -89,3 +89,9 @@ func TestAttachmentsAreFoundUnderUnusualHeaders(t *testing.T) {
 		}
 	}
 }
+
+func TestParenthesesInsideAnUnquotedNameAreNoComment(t *testing.T) {
+	if _, parameters := parseField("Content-Type: a/b; name=a(1).pdf (comment)", "Content-Type"); parameters["name"] != "a(1).pdf" {
+		t.Errorf("the parameters are %q", parameters)
+	}
+}

@@ -46,7 +46,7 @@ func parseField(header, name string) (token string, parameters map[string]string
 // the semicolons outside quotes.
 func splitElements(value string) (elements []string) {
 	var element []byte
-	commentDepth, isQuoted, isEscaped := 0, false, false
+	commentDepth, isQuoted, isEscaped, isName := 0, false, false, false
 	for _, character := range []byte(value) {
 		switch {
 		case isEscaped || character == '\\':
@@ -54,13 +54,16 @@ func splitElements(value string) (elements []string) {
 		case character == '"' && commentDepth == 0:
 			isQuoted = !isQuoted
 		case isQuoted:
+		case character == '=' && commentDepth == 0:
+			isName = isName || strings.EqualFold(string(element[max(len(element)-len("name"), 0):]), "name")
+		case character == '(' && isName && !strings.ContainsRune(" \t\"", rune(element[len(element)-1])): // as in a(1).pdf
 		case character == '(':
 			commentDepth++
 		case character == ')' && commentDepth > 0:
 			commentDepth--
 			continue
 		case character == ';' && commentDepth == 0:
-			elements, element = append(elements, string(element)), element[:0]
+			elements, element, isName = append(elements, string(element)), element[:0], false
 			continue
 		}
 		if commentDepth == 0 {

@@ -165,6 +165,7 @@ func (n *Node) getStatus() transport.Status {
 		Incarnation:          n.incarnation,
 		CaughtUp:             caughtUpLossCount != nil && *caughtUpLossCount == n.countLosses() && n.hasAdoptedArchive(),
 		IsAdopting:           !n.hasAdoptedArchive(),
+		RecoveryAge:          n.store.GetRecoveryAge(),
 		HasFailedDisk:        n.store.CheckVolume() != nil,
 		IsRetirementPending:  isRetirementPending,
 		LostCount:            n.auditor.countLost(),

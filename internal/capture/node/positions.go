@@ -13,7 +13,8 @@ func (n *Node) serveLastPositions(ctx context.Context, conn *transport.Conn, bat
 	if batches.IsEmpty() {
 		return errors.New("the request names no batch")
 	}
-	if !n.getStatus().CaughtUp {
+	before := n.getStatus()
+	if !before.CaughtUp {
 		return transport.ErrCatchingUp
 	}
 	positions := map[record.SessionID]uint64{}
@@ -25,6 +26,9 @@ func (n *Node) serveLastPositions(ctx context.Context, conn *transport.Conn, bat
 	}})
 	if err != nil {
 		return err
+	}
+	if n.store.GetStatus().CorruptCount != before.CorruptCount {
+		return transport.ErrCatchingUp
 	}
 	return conn.SendJSON(positions)
 }

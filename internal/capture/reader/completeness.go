@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"time"
 
 	"decoysplice/internal/capture/replica"
 	"decoysplice/internal/capture/segment"
@@ -14,20 +15,21 @@ import (
 	"decoysplice/internal/cluster/config"
 )
 
-// maxAttemptCount bounds the reads that one call makes while the list of nodes changes.
+// maxAttemptCount bounds the reads that one call makes while the nodes change.
 const maxAttemptCount = 3
 
-var errNodesChanged = fmt.Errorf("%w: the list of capture nodes is changing", ErrIncomplete)
+var errNodesChanged = fmt.Errorf("%w: the capture nodes or their readable batches are changing", ErrIncomplete)
 
 // scanResult describes the scans of several nodes. Its slices have an element for each node.
 type scanResult struct {
+	startTime  time.Time
 	nodeErrors []error
 	// nodeLists holds the capture nodes that each has listed.
 	nodeLists [][]config.Node
 	losses    *lossCheck
 }
 
-// readCurrentNodes calls read again if it has found nodes that it did not read.
+// readCurrentNodes calls read again if it has found nodes or batches that it did not read.
 func (r *Reader) readCurrentNodes(read func(nodes []config.Capture) error) (err error) {
 	for range maxAttemptCount {
 		if err = read(*r.nodes.Load()); !errors.Is(err, errNodesChanged) {
@@ -84,7 +86,7 @@ func (r *Reader) checkCompleteness(ctx context.Context, nodes []config.Capture, 
 		lostCount = unseenCount
 	case !isComplete && isAllRead:
 		// Two nodes may have lost the same batches since the last audits.
-		auditedCount, err := r.auditNodes(ctx, members)
+		auditedCount, err := r.auditNodes(ctx, members, result.startTime)
 		lostCount, isComplete, causes = max(lostCount, auditedCount), err == nil, append(causes, err)
 	}
 	if r.lostCount.Store(lostCount); isComplete {
@@ -93,13 +95,19 @@ func (r *Reader) checkCompleteness(ctx context.Context, nodes []config.Capture, 
 	return fmt.Errorf("%w:\n%w", ErrIncomplete, errors.Join(causes...))
 }
 
-func (r *Reader) auditNodes(ctx context.Context, nodes []config.Capture) (lostCount uint64, err error) {
+// auditNodes fails with errNodesChanged if a scan that began at startTime may have skipped
+// a batch that the audit finds.
+func (r *Reader) auditNodes(ctx context.Context, nodes []config.Capture, startTime time.Time) (lostCount uint64, err error) {
 	counts, failures := make([]uint64, len(nodes)), make([]error, len(nodes))
 	var audits sync.WaitGroup
 	for index, node := range nodes {
 		audits.Go(func() {
-			if counts[index], failures[index] = r.auditNode(ctx, node.Node); failures[index] != nil {
-				failures[index] = fmt.Errorf("audit by capture node %q: %w", node.Name, failures[index])
+			status, err := r.auditNode(ctx, node.Node)
+			if status.RecoveryAge > 0 && status.RecoveryAge <= time.Since(startTime) {
+				err = errNodesChanged
+			}
+			if counts[index] = status.LostCount; err != nil {
+				failures[index] = fmt.Errorf("audit by capture node %q: %w", node.Name, err)
 			}
 		})
 	}

@@ -28,8 +28,8 @@ type Reader struct {
 	nodes atomic.Pointer[[]config.Capture]
 	// scanNode is as transport.Scan.
 	scanNode func(context.Context, config.Node, segment.Query, segment.Visitor, func([]config.Node)) error
-	// auditNode returns the number of lost batches that a new audit by the node finds.
-	auditNode      func(context.Context, config.Node) (uint64, error)
+	// auditNode returns the node's status after a new audit.
+	auditNode      func(context.Context, config.Node) (transport.Status, error)
 	sortBufferSize int
 	// silenceTimeout is as in stragglers, or 0 to wait for every node.
 	silenceTimeout time.Duration
@@ -54,9 +54,8 @@ func NewLive(tlsConfig *tls.Config, nodes []config.Capture) *Reader {
 	r.scanNode = func(ctx context.Context, node config.Node, query segment.Query, visitor segment.Visitor, visitNodes func([]config.Node)) error {
 		return transport.Scan(ctx, tlsConfig, node, query, visitor, visitNodes)
 	}
-	r.auditNode = func(ctx context.Context, node config.Node) (uint64, error) {
-		status, err := transport.RequestStatus(ctx, tlsConfig, node, transport.Request{Operation: transport.OperationStatus, AwaitsAudit: true})
-		return status.LostCount, err
+	r.auditNode = func(ctx context.Context, node config.Node) (transport.Status, error) {
+		return transport.RequestStatus(ctx, tlsConfig, node, transport.Request{Operation: transport.OperationStatus, AwaitsAudit: true})
 	}
 	r.nodes.Store(&nodes)
 	return r
@@ -99,7 +98,7 @@ func (r *Reader) scanNodes(ctx context.Context, nodes []config.Capture, queries 
 		}
 		return ctx.Err()
 	}
-	result := &scanResult{nodeErrors: make([]error, len(nodes)), nodeLists: make([][]config.Node, len(nodes)), losses: r.startLossCheck(nodes)}
+	result := &scanResult{startTime: time.Now(), nodeErrors: make([]error, len(nodes)), nodeLists: make([][]config.Node, len(nodes)), losses: r.startLossCheck(nodes)}
 	stragglers := newStragglers(nodes, silenceTimeout)
 	var scans sync.WaitGroup
 	for index, query := range queries {

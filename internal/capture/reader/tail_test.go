@@ -83,3 +83,23 @@ func TestTailSkipsASilentMachineOnlyIfAllOthersAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestReadIsRepeatedIfDamagedBatchesReturnBeforeTheAudit(t *testing.T) {
+	for recoveryCount, expected := range map[int32]error{1: nil, maxAttemptCount: ErrIncomplete} {
+		var scanCount atomic.Int32
+		log := NewLive(nil, []config.Capture{{Node: config.Node{Machine: "a"}}, {Node: config.Node{Machine: "b"}}})
+		log.scanNode = func(context.Context, config.Node, segment.Query, segment.Visitor, func([]config.Node)) error {
+			scanCount.Add(1)
+			return transport.ErrCatchingUp
+		}
+		log.auditNode = func(context.Context, config.Node) (transport.Status, error) {
+			if scanCount.Load() <= 2*recoveryCount {
+				return transport.Status{RecoveryAge: time.Nanosecond}, nil
+			}
+			return transport.Status{RecoveryAge: time.Hour}, nil
+		}
+		if err := log.Read(t.Context(), record.Filter{}, nil); !errors.Is(err, expected) || scanCount.Load() < 4 {
+			t.Errorf("%d recoveries gave %d scans and %v, expected a repetition and %v", recoveryCount, scanCount.Load(), err, expected)
+		}
+	}
+}

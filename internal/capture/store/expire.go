@@ -41,7 +41,8 @@ func loadExpired(directory fs.FS) (record.BatchSet, error) {
 func (s *Store) expireSegments(policy Policy) error {
 	now, clockErr := s.readRetentionClock(policy)
 	return errors.Join(clockErr, s.deleteExpired(func(snapshot storedSegment) bool {
-		return snapshot.sealed && policy.hasExpired(snapshot.endTime, now) && (policy.Archive == nil || snapshot.archiveDirectory != "")
+		return snapshot.sealed && policy.hasExpired(snapshot.endTime, now) &&
+			(policy.Archive == nil || snapshot.archiveDirectory != "" || snapshot.batches.IsEmpty() && s.isReplaced(snapshot.damaged))
 	}))
 }
 

@@ -171,6 +171,9 @@ func (s *Store) replaceIndex(stored *storedSegment, index *segment.Index, archiv
 	stored.markSealed(index)
 	stored.index, stored.archiveDirectory, stored.uploaded = index, archiveDirectory, archiveDirectory != ""
 	stored.revision++
+	if !previous.batches.ContainsAll(intact) {
+		s.recoveryTime = time.Now()
+	}
 	if !lost.IsEmpty() {
 		slog.Error("segment is damaged", "segment", stored.id.FileName(), "lost_batch_count", lost.Len())
 		s.inventory, s.evicted = s.inventory.Subtract(lost.Subtract(duplicates)), s.evicted.Subtract(lost.Subtract(evictedDuplicates))
@@ -212,4 +215,14 @@ func (s *Store) SetReplaced(batches record.BatchSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replaced = batches
+}
+
+// GetRecoveryAge returns the time since a sealed segment last gained readable batches, or 0.
+func (s *Store) GetRecoveryAge() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.recoveryTime.IsZero() {
+		return 0
+	}
+	return max(time.Since(s.recoveryTime), 1)
 }

@@ -67,8 +67,10 @@ type Store struct {
 	// retention has deleted.
 	evicted, expired record.BatchSet
 	// replaced holds the damaged batches that need no recovery.
-	replaced     record.BatchSet
-	storedBytes  int64
+	replaced    record.BatchSet
+	storedBytes int64
+	// recoveryTime is when a segment last gained readable batches.
+	recoveryTime time.Time
 	corruptCount uint64
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"decoysplice/internal/capture/record"
 )
@@ -44,6 +45,8 @@ type Status struct {
 	HasFailedDisk bool `json:"has_failed_disk,omitempty"`
 	// IsRetirementPending is true while the node checks Request.KeepsWritable.
 	IsRetirementPending bool `json:"is_retirement_pending,omitempty"`
+	// RecoveryAge is the time since a damaged batch last became readable again, or 0.
+	RecoveryAge time.Duration `json:"recovery_age,omitempty"`
 	// HasMore is true if another Status follows, with more of Held and Released.
 	HasMore bool `json:"has_more,omitempty"`
 }
