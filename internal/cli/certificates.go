@@ -62,6 +62,15 @@ func warnAboutExpiry(command *cobra.Command, flags *deploymentFlags, presented [
 	}
 }
 
+// checkRemainingControllers requires a majority without name, or all others where there can be none.
+func checkRemainingControllers(name string, available []string, totalCount int) error {
+	others := slices.DeleteFunc(available, func(other string) bool { return other == name })
+	if neededCount := min(totalCount/2+1, totalCount-1); len(others) < neededCount {
+		return fmt.Errorf("without %s, %d controllers are available, expected %d: first restart the others with their current certificates", name, len(others), neededCount)
+	}
+	return nil
+}
+
 func newCertificatesRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke NAME", Short: "Revoke all certificates of a user or a node, and issue a new one (needs ca.key)", Args: cobra.ExactArgs(1)}
 	flags := addDeploymentFlags(command)
@@ -76,6 +85,11 @@ func newCertificatesRevokeCommand() *cobra.Command {
 		switch {
 		case name == pki.AuthorityName:
 			return fmt.Errorf("the key of %q controls the revocations themselves; replace the whole directory %s", name, cluster.deployment.PKIDirectory)
+		case role == pki.RoleController:
+			available := control.ListAvailableControllers(command.Context(), cluster.deployment.Controllers, cluster.credentials)
+			if err := checkRemainingControllers(name, available, len(cluster.deployment.Controllers)); err != nil {
+				return err
+			}
 		case role == "" && statErr != nil:
 			return fmt.Errorf("%q is no user or node of %s, and has no certificate: %w", name, cluster.deployment.Path, statErr)
 		}

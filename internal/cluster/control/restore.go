@@ -1,8 +1,10 @@
 package control
 
 import (
+	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -27,6 +29,27 @@ type Lineage struct {
 	HasInventory bool            `json:"has_inventory,omitempty"`
 	HasRules     bool            `json:"has_rules,omitempty"`
 	Drain        map[string]bool `json:"drain,omitempty"`
+	// Authors holds, by name, the NotBefore of the oldest certificate that has made one.
+	Authors map[string]time.Time `json:"authors,omitempty"`
+}
+
+// AddAuthor returns l with a change by certificate.
+func (l Lineage) AddAuthor(certificate *x509.Certificate) Lineage {
+	name := certificate.Subject.CommonName
+	if oldest, ok := l.Authors[name]; l.ID != "" && (!ok || certificate.NotBefore.Before(oldest)) {
+		l.Authors = maps.Collect(maps.All(l.Authors))
+		l.Authors[name] = certificate.NotBefore
+	}
+	return l
+}
+
+func (l Lineage) hasRevokedAuthor(revocations pki.Revocations) bool {
+	for name, notBefore := range l.Authors {
+		if notBefore.Before(revocations[name]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (l Lineage) addChange(change Change, deployment *config.Deployment) Lineage {
@@ -77,7 +100,7 @@ func (s Settings) Lacks(lineageID string, version int64) bool {
 }
 
 // RestoreFrom returns the successor of s, whose parsed inventory is current, with the
-// changes in lost. It keeps the inventory of s if that of lost would remove a controller.
+// changes in lost. It keeps the inventory of s if that of lost lacks most of the controllers.
 func (s Settings) RestoreFrom(lost Settings, current *config.Deployment, now time.Time) (Settings, error) {
 	deployment, err := lost.ParseInventory(current.Path)
 	if err != nil {
@@ -85,11 +108,15 @@ func (s Settings) RestoreFrom(lost Settings, current *config.Deployment, now tim
 	}
 	next, own := lost, Lineage{}
 	if s.Lineage.ID != "" && s.Lineage.ID != lost.Lineage.ID {
-		own, next.Lineage = s.Lineage, s.Lineage
+		if own = s.Lineage; own.hasRevokedAuthor(lost.Revocations) {
+			slog.Error("discarding all changes since the controllers lost their data, because a revoked certificate made one")
+			own, s.Revocations = Lineage{ID: own.ID}, nil
+		}
+		next.Lineage = own
 		next.Lineage.RestoredVersion = lost.Version
 	}
 	next.Version, next.Revocations = max(s.Version+1, lost.Version+1, now.Unix()), s.Revocations.Merge(lost.Revocations)
-	if own.HasInventory || countKeptControllers(current, deployment) < len(current.Controllers) {
+	if own.HasInventory || validateControllerChange(current, deployment) != nil {
 		next.Inventory, next.Files, deployment = s.Inventory, s.Files, current
 	}
 	if own.HasRules || validateRules("rules", next.Rules, deployment) != nil {

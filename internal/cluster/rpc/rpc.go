@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ func (m Method[Request, Response]) Handle(mux *http.ServeMux, handler func(ctx c
 			http.Error(writer, "decode the request: "+err.Error(), http.StatusBadRequest)
 			return
 		}
-		response, err := handler(httpRequest.Context(), caller, request)
+		response, err := handler(context.WithValue(httpRequest.Context(), connectionStateKey{}, httpRequest.TLS), caller, request)
 		switch {
 		case errors.Is(err, ErrUnavailable):
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
@@ -63,6 +64,16 @@ func (m Method[Request, Response]) Handle(mux *http.ServeMux, handler func(ctx c
 			_ = json.NewEncoder(writer).Encode(response)
 		}
 	})
+}
+
+type connectionStateKey struct{}
+
+// GetCallerCertificate takes the context of a Method's handler. It returns nil on a Unix socket.
+func GetCallerCertificate(ctx context.Context) *x509.Certificate {
+	if state, _ := ctx.Value(connectionStateKey{}).(*tls.ConnectionState); state != nil {
+		return state.PeerCertificates[0]
+	}
+	return nil
 }
 
 func (m Method[Request, Response]) authorizeCaller(request *http.Request) (string, error) {

@@ -15,6 +15,7 @@ import (
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
 )
 
 // leaseTTL lets a node time out on one controller and reach the next.
@@ -110,6 +111,7 @@ func (s *store) applyChange(ctx context.Context, caller string, change control.C
 		if err != nil {
 			return 0, err
 		}
+		next.Lineage = next.Lineage.AddAuthor(rpc.GetCallerCertificate(ctx))
 		err = s.replaceValue(ctx, settingsKey, current.settingsRevision, next)
 		if errors.Is(err, errConflict) {
 			continue

@@ -163,3 +163,28 @@ func TestRestartedNodeKeepsItsLastAcceptedSettings(t *testing.T) {
 		t.Error("the restarted node lacks the settings that it last accepted")
 	}
 }
+
+func TestRestoreDiscardsTheChangesOfARevokedOperator(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, string(config.ExampleFile))
+	stolen := control.NewClient(c.deployment.Controllers, c.loadCredentials(config.OperatorName))
+	defer stolen.Close()
+	revocations, err := pki.Revoke(c.deployment.PKIDirectory, config.OperatorName, pki.RoleOperator)
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, os.Remove(filepath.Join(c.deployment.PKIDirectory, "revoked.json")))
+	// The inventory also lacks one of the controllers that will start again.
+	inventory := regexp.MustCompile(`.*name: controller-3.*\n`).ReplaceAll(c.deployment.Source, nil)
+	c.cacheVersion("switch-1", c.storeChange(control.Change{Inventory: inventory, Revocations: revocations}))
+	expected := c.waitForStatus(0).Settings
+	c.eraseControllers()
+	c.startControllers(0, 1, 2)
+	testenv.WaitUntil(t, "the stolen key makes a change", func() bool {
+		_, err := control.Call(t.Context(), stolen, control.ApplyChange, control.Change{Rules: []byte("version: 1\n"), Drain: map[string]bool{"proxy-1": true}})
+		return err == nil
+	})
+	c.joinNode("switch-1")
+	testenv.WaitUntil(t, "the settings are restored", func() bool { return c.waitForStatus(0).Settings.Lineage.RestoredVersion > 0 })
+	if actual := c.waitForStatus(0).Settings; len(actual.Drained) > 0 || !bytes.Equal(actual.Rules, expected.Rules) || !bytes.Equal(actual.Inventory, expected.Inventory) {
+		t.Errorf("drained = %q, rules = %.20q, inventory restored: %t", actual.Drained, actual.Rules, bytes.Equal(actual.Inventory, expected.Inventory))
+	}
+}
