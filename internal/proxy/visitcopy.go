@@ -91,7 +91,9 @@ func (r *relay) copyToNewSlot(ctx context.Context) error {
 	r.visit.copier.attemptCount++
 	request.Binding.Leg = copyLegNumber*(1+int(r.owner.epoch)) + r.visit.copier.attemptCount
 	r.mutex.Unlock()
-	if err != nil {
+	if err != nil && r.visit.member.GetStatus().HasSlot() {
+		return nil // Each write withdraws the slot, so a lost proxy has published this one after the last.
+	} else if err != nil {
 		return err
 	}
 	openContext, cancel := context.WithTimeout(ctx, r.getVisitTimeout())

@@ -9,4 +9,5 @@ Found by a model that read the project's journal. It followed a delivered giveaw
 **Attempts.** A full machine is now tried as well. Accepting a replacement that differs would break the promise of one coherent server, and
 the promise of failover excludes such sessions. Neither trigger was run again.
 
-**Test.** None.
+**Test.**
+`TestKnownIssuesOfFailover` expects the failure.

@@ -10,3 +10,4 @@ Found by a model that read the project's journal. The simulator excludes it, and
 such as seed 3172. The session closes, and no reply is wrong.
 
 **Test.** The simulator without `isReproducible` in `mayEndEarly`.
+`TestKnownIssuesOfFailover` expects the failure.

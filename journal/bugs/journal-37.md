@@ -10,3 +10,4 @@ Found by a model that read the project's journal. The simulator generates it onl
 The session stays on its decoy, as promised.
 
 **Test.** The simulator with downloads on pipes in every profile.
+`TestKnownIssuesOfFailover` expects the failure.

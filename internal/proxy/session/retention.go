@@ -42,7 +42,9 @@ func (m *Machine) flagHiddenWrite(x *exchange, c *channel) {
 // mustRejectWrite reports whether a further write would reach no slot, and cost the
 // visit the state that it has.
 func (m *Machine) mustRejectWrite() bool {
-	return m.options.Retention && m.tier == protocol.Cheap && m.pinCause != "" && !m.visit.isUnsaved && (m.visit.hasWritten || m.pinCause == causeTranscriptLoss)
+	// A lost proxy may have retained a slot after the session's checkpoint.
+	mayHaveSlot := m.visit.hasWritten && !m.visit.isUnsaved || m.pinCause == causeTranscriptLoss
+	return m.options.Retention && m.tier == protocol.Cheap && m.pinCause != "" && mayHaveSlot
 }
 
 func (m *Machine) isInVisitSlot(l *leg) bool {

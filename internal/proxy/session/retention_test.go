@@ -145,3 +145,14 @@ func TestWritesThatADecoyCannotReportAreSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckpointThatPrecedesTheRetentionConfirmsNoFurtherWrite(t *testing.T) {
+	h := newHarness(t, Options{Retention: true})
+	for range 2 {
+		h.effects = nil
+		h.sendOnChannel(0, "write", protocol.Submit)
+		h.printOnChannel(0, 0, "ok", protocol.End|protocol.Persistent)
+		h.machine.HandleTranscriptLoss()
+	}
+	h.expectEffects("send 0 write", "close 0", "finish visit: no slot can get a further write: "+causeTranscriptLoss)
+}
