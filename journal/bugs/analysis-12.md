@@ -6,5 +6,5 @@ Found by an independent tester (a model), as analysis-12. None of four valid URL
 
 - **Cause:** A pattern for unquoted shell text was applied to everything.
 - **Fix:** A sinkholed request's URL is taken whole, and a quoted one up to its quote. STIX literals are escaped.
-- **Cost:** A URL above 8 KiB is omitted, and no longer cut at 2 KiB.
+- **Cost:** A notification marks a URL above 8 KiB as truncated. STIX has it whole.
 - **Test:** `TestURLsAreFoundWhole`, `TestSinkholedURLIsOneSTIXLiteral`.

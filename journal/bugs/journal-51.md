@@ -12,3 +12,5 @@ Found by a reader of the project's records (a model), as journal-51. It lists se
 | A concurrent reader of the Cowrie file can see lines twice after a crash | Unchanged. The file itself has each event once, which is the promise. |
 | `top` can omit a rare value past half a million | Open. The result now says so (`Ranking.IsPruned`). |
 | The index can list expired sessions | Open. Exports skip them since [tools-2](tools-2.md). |
+
+`TestKnownIssueOfTheEgressOfAReplayedBackgroundJob` shows the first open limit.

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// maxIndicatorCount bounds the memory of a Bundle.
+	// maxIndicatorCount and maxPatternBytes bound the memory of a Bundle.
 	maxIndicatorCount = 250_000
+	maxPatternBytes   = 512 << 20
 	// maxSightingCount is the limit of STIX 2.1 on a sighting's count.
 	maxSightingCount = 999_999_999
 )
@@ -33,7 +34,8 @@ var (
 // Bundle collects STIX 2.1 indicators: attackers' addresses, the URLs in their
 // commands and sinkholed requests, and the hashes of their files. Its zero value is empty.
 type Bundle struct {
-	byPattern map[string]*indicator
+	byPattern    map[string]*indicator
+	patternBytes int
 }
 
 type indicator struct {
@@ -57,8 +59,8 @@ func (b *Bundle) AddItem(item index.FeedItem) error {
 	if item.File != nil && !item.File.Partial {
 		b.addSighting(item.Time, "Uploaded file", "file:hashes.'SHA-256'", item.File.SHA256)
 	}
-	if len(b.byPattern) > maxIndicatorCount {
-		return fmt.Errorf("the bundle exceeds %d indicators; select fewer sessions", maxIndicatorCount)
+	if len(b.byPattern) > maxIndicatorCount || b.patternBytes > maxPatternBytes {
+		return fmt.Errorf("the bundle exceeds %d indicators or %d MiB; select fewer sessions", maxIndicatorCount, maxPatternBytes>>20)
 	}
 	return nil
 }
@@ -73,6 +75,7 @@ func (b *Bundle) addSighting(sightingTime time.Time, label, objectPath, value st
 	case current == nil:
 		current = &indicator{name: label + " " + value, firstTime: sightingTime, lastTime: sightingTime}
 		b.byPattern[pattern] = current
+		b.patternBytes += len(pattern)
 	case sightingTime.Before(current.firstTime):
 		current.firstTime = sightingTime
 	case sightingTime.After(current.lastTime):

@@ -9,9 +9,6 @@ import (
 	"decoysplice/internal/protocol/event"
 )
 
-// maxURLSize is the limit of common servers on a request line. A longer URL is omitted.
-const maxURLSize = 8192
-
 var (
 	urlStart = regexp.MustCompile(`\b(?i:https?|ftp|tftp)://[\w\[]`)
 	// unquotedURL ends at a shell's operators, and includes escaped characters.
@@ -35,9 +32,7 @@ func FindURLs(item index.FeedItem) (urls []string) {
 		if attempt.Protocol != "http" {
 			url, size = cutURL(text[:match[0]], url)
 		}
-		if text = text[match[0]+size:]; size <= maxURLSize {
-			urls = append(urls, encodeUnprintable(url))
-		}
+		text, urls = text[match[0]+size:], append(urls, encodeUnprintable(url))
 	}
 	return urls
 }
@@ -48,7 +43,7 @@ func cutURL(prefix, text string) (url string, size int) {
 		if !strings.HasSuffix(prefix, quote) {
 			continue
 		}
-		if quoted, _, isClosed := strings.Cut(text[:min(len(text), maxURLSize+len(quote))], quote); isClosed && !strings.ContainsAny(quoted, " \t\r\n") {
+		if quoted, _, isClosed := strings.Cut(text, quote); isClosed && !strings.ContainsAny(quoted, " \t\r\n") {
 			url, _, _ = strings.Cut(quoted, `\`) // An escape sequence, as for printf, ends it.
 			return url, len(url)
 		}

@@ -24,6 +24,13 @@ func TestURLsAreFoundWhole(t *testing.T) {
 	}
 }
 
+func TestLongURLIsFoundWhole(t *testing.T) {
+	url := "http://a/" + strings.Repeat("x", 100_000)
+	if !slices.Equal(FindURLs(index.FeedItem{Activity: index.Activity{Command: "wget " + url}}), []string{url}) {
+		t.Error("the URL is missing or truncated")
+	}
+}
+
 func TestSinkholedURLIsOneSTIXLiteral(t *testing.T) {
 	var bundle Bundle
 	var output strings.Builder

@@ -13,22 +13,23 @@ import (
 	"decoysplice/internal/protocol/event"
 )
 
-// maxCommandSize keeps a request within the limits of common receivers.
-const maxCommandSize = 2048
+// These sizes keep a request within the limits of common receivers.
+const maxCommandSize, maxURLSize = 2048, 8192
 
 // notification is one element of a request's "events".
 type notification struct {
 	// ID is the same if a notification is delivered again.
-	ID       string           `json:"id"`
-	Type     string           `json:"type"`
-	Time     time.Time        `json:"time"`
-	Session  record.SessionID `json:"session,omitzero"`
-	Protocol string           `json:"protocol,omitempty"`
-	Source   netip.AddrPort   `json:"source,omitzero"`
-	Target   netip.AddrPort   `json:"target,omitzero"`
-	Rule     string           `json:"rule,omitempty"`
-	Command  string           `json:"command,omitempty"`
-	URL      string           `json:"url,omitempty"`
+	ID          string           `json:"id"`
+	Type        string           `json:"type"`
+	Time        time.Time        `json:"time"`
+	Session     record.SessionID `json:"session,omitzero"`
+	Protocol    string           `json:"protocol,omitempty"`
+	Source      netip.AddrPort   `json:"source,omitzero"`
+	Target      netip.AddrPort   `json:"target,omitzero"`
+	Rule        string           `json:"rule,omitempty"`
+	Command     string           `json:"command,omitempty"`
+	URL         string           `json:"url,omitempty"`
+	IsTruncated bool             `json:"truncated,omitempty"`
 }
 
 func newNotification(item index.FeedItem, notificationType, id string) notification {
@@ -46,7 +47,7 @@ func newEscalation(item index.FeedItem, begin event.HandoffBegin) notification {
 
 func newDownload(item index.FeedItem, url string, hash uint64) notification {
 	created := newNotification(item, "url", fmt.Sprintf("url-%016x", hash))
-	created.URL = url
+	created.URL, created.IsTruncated = url[:min(len(url), maxURLSize)], len(url) > maxURLSize
 	return created
 }
 
