@@ -16,7 +16,7 @@ func (e *effects) AdmitOutput(isWrite bool) bool {
 	switch {
 	case status.IsFenced:
 		return false
-	case !status.HasQuorum && (!isFull || status.IsSplit):
+	case !status.HasQuorum && (!isFull || status.IsSplit || status.Slot != v.slot):
 		v.hasLapsed = true
 		return false
 	case v.hasLapsed && r.isOutdatedLocked(status.State):
@@ -100,7 +100,7 @@ func (r *relay) scheduleConflictLocked() {
 			status := r.visit.member.GetStatus()
 			r.followSlotLocked(now, status)
 			isInSlot := r.machine.GetTier() == protocol.Full && status.Slot == r.visit.slot
-			if !isInSlot && !r.machine.IsHandoffPending() {
+			if status.HasQuorum && !isInSlot && !r.machine.IsHandoffPending() {
 				r.server.metrics.rejections.Increment("visit")
 				r.machine.HandleDisconnect(now, "visit: the session's decoy is no longer the visit's machine")
 			}
