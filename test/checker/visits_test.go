@@ -3,14 +3,23 @@ package checker_test
 import (
 	"testing"
 
-	"decoysplice/internal/lab/labtest"
+	"decoysplice/internal/bench/history"
+	"decoysplice/internal/bench/workload"
 )
 
-func TestVisitsKeepTheirStateUnderFaultsWithShippedSettings(t *testing.T) {
+func TestVisitsKeepTheirStateThroughFaults(t *testing.T) {
 	t.Parallel()
-	report, _ := runBench(t, buildBench(t), "run", "testdata/visits.yaml", "--binary", labtest.Build(t))
-	if report.PromiseViolationCount != 0 || report.Capture.UnloggedAcknowledgedBytes != 0 || report.Checked.StateReadCount == 0 {
-		t.Errorf("%d violations and %d unlogged bytes after the checks %+v, expected none after some reads of state",
-			report.PromiseViolationCount, report.Capture.UnloggedAcknowledgedBytes, report.Checked)
+	report := runVisits(t)
+	requireCleanReport(t, report)
+	if report.Checked.StateReadCount == 0 || report.FailureCounts[history.CauseGenerator] != 0 {
+		t.Errorf("state was read %d times and the failures are %v, expected reads and no generator failure", report.Checked.StateReadCount, report.FailureCounts)
+	}
+	for _, fault := range report.Faults {
+		if fault.SessionCount == 0 {
+			t.Errorf("no session was on the nodes of fault %+v", fault.Fault)
+		}
+		if fault.Action == workload.FaultPause && 2*fault.FailedSessionCount > fault.SessionCount {
+			t.Errorf("%d of %d sessions failed after the pause of their proxy, expected most to reattach their slots", fault.FailedSessionCount, fault.SessionCount)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"decoysplice/internal/bench/history"
 	"decoysplice/internal/bench/workload"
 )
 
@@ -16,7 +17,7 @@ var resourceError = regexp.MustCompile(`(?im)Resource temporarily unavailable|ou
 // A journal cannot show that, because a replay matches although it lacks a
 // background job's or another connection's writes. So the script reads them back.
 func (c *checker) checkState(t *trace) {
-	if t.session.Failure != nil && c.hasLostOtherMachine(t, t.CloseTime) {
+	if failure := t.session.Failure; failure != nil && failure.Cause == history.CauseReset && c.hasLostOtherMachine(t, t.CloseTime) {
 		t.session.isFaulted = true
 	}
 	for _, command := range t.commands {
