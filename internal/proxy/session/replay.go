@@ -205,7 +205,9 @@ func (m *Machine) verifyAwaited(l *leg, c *channel) (bool, *verify.Divergence) {
 		}
 		return divergence == nil, divergence
 	case c.expected.endCount == 0:
-		c.trimExpected()
+		if c.trimExpected(); c.trimFlushedOutput() {
+			return true, nil
+		}
 	}
 	if !c.expected.isEmpty() && (c.actual.endCount > 0 || c.actual.size >= followerQueueLimit) {
 		return false, &verify.Divergence{Diff: fmt.Sprintf("replies longer than %d bytes differ", typedComparisonLimit)}
@@ -222,6 +224,22 @@ func (c *channel) trimExpected() {
 	if isPrefix {
 		c.dropExpected()
 	}
+}
+
+// trimFlushedOutput discards the matching start of a long open reply, and reports whether
+// the rest is short. A filter may buffer that rest until it gets its next input.
+func (c *channel) trimFlushedOutput() bool {
+	const bufferedSize = typedComparisonLimit / 2
+	if c.expected.size > typedComparisonLimit {
+		count := len(c.expected.messages)
+		for size := 0; size < bufferedSize; size += c.expected.messages[count].Size() {
+			count--
+		}
+		if flushed := newReplyQueue(c.expected.messages[:count]); c.actual.trimPrefix(&flushed) {
+			c.expected.dropMessages(count)
+		}
+	}
+	return c.expected.size <= typedComparisonLimit
 }
 
 func (c *channel) dropExpected() {

@@ -1,0 +1,34 @@
+package session
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"decoysplice/internal/protocol"
+)
+
+func TestReplayContinuesPastOutputThatAFilterHasBuffered(t *testing.T) {
+	chunk := strings.Repeat("x", 32<<10)
+	h := newHarness(t, Options{})
+	h.sendOnChannel(0, "filter", protocol.Submit)
+	for range typedComparisonLimit / len(chunk) {
+		h.printOnChannel(0, 0, chunk, 0)
+		h.machine.HandleDelivered(h.machine.undeliveredSize)
+	}
+	h.sendOnChannel(0, "more stdin", protocol.Continue|protocol.Opaque)
+	h.machine.HandleLegClosed(h.now, 0, errDecoyCrashed)
+	h.advanceClock(0)
+	id := h.machine.nextLegID - 1
+	h.openLeg(id)
+	h.printOnChannel(id, 0, strings.Repeat("x", typedComparisonLimit-100), 0)
+	if h.advanceClock(time.Second); !h.machine.isCaughtUp(h.machine.findLeg(id)) {
+		t.Fatal("the follower lacks the input that flushes its last 100 bytes")
+	}
+	if h.machine.primary != nil {
+		t.Fatal("the follower was promoted without its last 100 bytes")
+	}
+	if h.printOnChannel(id, 0, chunk[:100], 0); h.machine.primary == nil {
+		t.Error("the follower was not promoted")
+	}
+}
