@@ -15,6 +15,10 @@ func TestSSHChannelsBehaveAsWithSSHD(t *testing.T) {
 			g.runParamiko("early_close", "")
 			g.expectSession("full", "committed")
 		},
+		"a half-close on an emulator": func(g *target) {
+			expectEqual(g.t, g.shareMaster(g.openMaster())("sleep 0.15; echo done"), "done")
+			g.expectSession("cheap", "none")
+		},
 		"a client that stops reading": checkClosedStdoutEndsProgram,
 		"an oversized command":        func(g *target) { g.runParamiko("oversized_command", "") },
 		"stdin after a close":         func(g *target) { g.runParamiko("stdin_after_close", "") },
