@@ -25,6 +25,19 @@ func TestNoDepartedVisitIsResetWhileASlotIsFree(t *testing.T) {
 	expectInParallel(t, slotCount, "content", func(index int) string { return v.withSource(index).runOnce("cat /tmp/f") })
 }
 
+func TestEvictedVisitIsRefused(t *testing.T) {
+	t.Parallel()
+	const sessionLimit, retentionLimit = 2, 20
+	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: sessionLimit, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	for index := range retentionLimit + 1 {
+		writer := v.withSource(index)
+		writer.expectOnce("echo content > /tmp/f; "+trigger, triggerReply)
+		writer.waitUntilLogged(`"source":"`+writer.source.String()+":", `"end_time"`)
+	}
+	v.expectOnce("cat /tmp/f", closedLogin)
+	v.withSource(retentionLimit).expectOnce("cat /tmp/f", "content")
+}
+
 func TestDepartedVisitSurvivesWhileASlowerDecoyHasFreeSlots(t *testing.T) {
 	t.Parallel()
 	const slotCount = 24
