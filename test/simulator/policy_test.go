@@ -92,7 +92,9 @@ func (policy) IsDeterministic(input protocol.Message) bool {
 	return !strings.HasPrefix(input.Command, programJob)
 }
 
-func (policy) IsReadOnly(protocol.Message) bool { return true }
+func (policy) IsReadOnly(input protocol.Message) bool {
+	return !strings.HasPrefix(input.Command, programWrite)
+}
 
 func (policy) StoresVolatileValue(protocol.Message) bool { return false }
 
