@@ -11,3 +11,4 @@ Found by an independent tester (a model), as record-1. 5 of 12 visits lost all f
 **Cost.** None.
 
 **Test.** `TestCopiesOfTwoOwnersUseDifferentSlots`.
+It passes without this change too, probably because the agent's retention of slots changed meanwhile. The tester's script passes.
