@@ -25,6 +25,8 @@ const (
 	sweepInterval = 40 * time.Millisecond
 	// sweepCheckpointLimit bounds the CPU time of a sweep to about 3% of its interval.
 	sweepCheckpointLimit = 24
+	// sweepSizeLimit ends the checkpoints of a sweep, so that its batch fits in a message.
+	sweepSizeLimit = 2 << 20
 	// sessionCheckpointRate is a session's limit per second, and its burst.
 	sessionCheckpointRate = 10
 	// heartbeatInterval bounds the part of the log that a takeover searches.
@@ -159,6 +161,7 @@ func (p *replicator) sweepSessions() (batch replicaBatch) {
 		allowedCount = 0
 	}
 	p.validCount = 0
+	batchSize, nextIndex := 0, 0
 	for index := range p.sessions {
 		replicated := &p.sessions[index]
 		position, hadCheckpoint := replicated.log.GetPosition(), replicated.hasCheckpoint
@@ -169,12 +172,12 @@ func (p *replicator) sweepSessions() (batch replicaBatch) {
 			replicated.hasCheckpoint = false
 		}
 		update := replicaUpdate{startsOver: position.IsClosed}
-		if !replicated.hasCheckpoint && position.IsDurable && !position.IsClosed && allowedCount > 0 && replicated.limiter.TokensAt(now) >= 1 {
+		if !replicated.hasCheckpoint && position.IsDurable && !position.IsClosed && allowedCount > 0 && batchSize < sweepSizeLimit && replicated.limiter.TokensAt(now) >= 1 {
 			update = replicated.relay.tryCheckpoint(replicated, p.backupName, now)
 		}
 		if update.checkpoint != nil {
 			replicated.hasCheckpoint = true
-			allowedCount--
+			allowedCount, batchSize, nextIndex = allowedCount-1, batchSize+len(update.checkpoint)+len(update.entries), index+1
 		}
 		if update.checkpoint != nil || update.startsOver || hadCheckpoint != replicated.hasCheckpoint {
 			update.sessionID = replicated.relay.binding.SessionID
@@ -185,6 +188,9 @@ func (p *replicator) sweepSessions() (batch replicaBatch) {
 		} else if replicated.hasCheckpoint {
 			p.validCount++
 		}
+	}
+	if nextIndex > 0 && (allowedCount == 0 || batchSize >= sweepSizeLimit) { // The others are first in the next sweep.
+		p.sessions = slices.Concat(p.sessions[nextIndex:], p.sessions[:nextIndex])
 	}
 	p.sessions = slices.DeleteFunc(p.sessions, func(replicated replicatedSession) bool { return replicated.relay == nil })
 	return batch
@@ -206,7 +212,7 @@ func (r *relay) tryCheckpoint(replicated *replicatedSession, backupName string, 
 		return update
 	}
 	copiedSize, endOffset := replicated.copiedSize, r.transcript.Size()
-	if endOffset > replicatedTranscriptLimit || r.machine.GetTier() == protocol.Full {
+	if endOffset > replicatedTranscriptLimit {
 		copiedSize, endOffset = 0, 0
 	}
 	isWasteful := now.Sub(replicated.changeTime) < quietTime && (!r.machine.IsAnswered() || endOffset-copiedSize > quietCopySize)

@@ -12,4 +12,4 @@ Found by an independent tester (a model), as record-3. After `shutdown(SHUT_WR)`
 
 **Test.** `TestHalfCloseWaitsForASlowReplyAndASlowReader`.
 
-After this fix, the script still failed in some runs: the proxy wrote the reply, and the client never received it. That is a fault of the packet layer.
+After this fix, the script still failed in some runs: the proxy wrote the reply, and the client never received it. The switch's entry had probably expired, and nothing restored it for a closed socket. The fix of [takeover-5](takeover-5.md) now covers those, and the script passes.

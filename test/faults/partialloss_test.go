@@ -15,8 +15,8 @@ func TestOnlyResetSessionsEndInAPartialPartition(t *testing.T) {
 	clients := c.startSilentClients(3)
 	peer, _ := c.deployment.FindNode("proxy-2")
 	unused, _ := c.deployment.FindNode("switch-1")
-	heal := c.dropPackets("proxy-1", "input", "ip saddr { "+peer.Address.Addr().String()+", "+unused.Address.Addr().String()+" }")
-	c.waitForHealth("proxy-1", "dead", 1)
+	heal := c.dropPackets("proxy-1", "ip saddr { "+peer.Address.Addr().String()+", "+unused.Address.Addr().String()+" }")
+	c.waitForFirstProxy("dead", 1)
 	c.routeThroughSwitch(1)
 	lost, kept := clients[:2], clients[2:]
 	for _, sending := range lost {
@@ -54,7 +54,7 @@ func TestFormerBackupResumesNoSession(t *testing.T) {
 	c := startCluster(t, "smtp", lab.Options{ProxyCount: 3})
 	c.RunCLI(t, "drain", "proxy-3", "--wait")
 	clients := c.startSilentClients(2)
-	c.cutPath("proxy-1", "proxy-2")
+	c.cutPathFromFirstProxy("proxy-2")
 	c.waitForLogLine("proxy-1", "the backup proxy takes no checkpoints")
 	c.waitForCheckpoints(len(clients))
 	// Only the former backup can answer the switch.

@@ -24,20 +24,20 @@ func (c *cluster) routeThroughSwitch(switchNumber int) {
 	c.runScript(lab.InternetNamespace, fmt.Sprint("ip route replace 100.64.0.0/16 via 10.202.0.", 2+4*switchNumber))
 }
 
-// dropPackets drops the packets that match expression at a hook of a namespace, until heal is called.
-func (c *cluster) dropPackets(namespaceName, hook, expression string) (heal func()) {
-	c.runScript(namespaceName, fmt.Sprintf("nft 'table inet partition { chain filter { type filter hook %s priority 0; %s drop; }; }'", hook, expression))
+// dropPackets drops the incoming packets of a namespace that match expression, until heal is called.
+func (c *cluster) dropPackets(namespaceName, expression string) (heal func()) {
+	c.runScript(namespaceName, fmt.Sprintf("nft 'table inet partition { chain filter { type filter hook input priority 0; %s drop; }; }'", expression))
 	return func() { c.runScript(namespaceName, "nft delete table inet partition") }
 }
 
-// cutPath drops the packets from sender to receiver.
-func (c *cluster) cutPath(sender, receiver string) (heal func()) {
-	node, _ := c.deployment.FindNode(sender)
-	return c.dropPackets(receiver, "input", fmt.Sprint("ip saddr ", node.Address.Addr()))
+func (c *cluster) cutPathFromFirstProxy(receiver string) (heal func()) {
+	node, _ := c.deployment.FindNode("proxy-1")
+	return c.dropPackets(receiver, fmt.Sprint("ip saddr ", node.Address.Addr()))
 }
 
-// waitForHealth returns when switchCount switches report health for proxyName.
-func (c *cluster) waitForHealth(proxyName, health string, switchCount int) {
+// waitForFirstProxy returns when switchCount switches report health for it.
+func (c *cluster) waitForFirstProxy(health string, switchCount int) {
+	const proxyName = "proxy-1"
 	pattern := regexp.MustCompile(`(?m)^` + proxyName + ` .* ` + health)
 	testenv.WaitUntil(c.t, fmt.Sprint(proxyName, " is ", health, " on ", switchCount, " switches"), func() bool {
 		return len(pattern.FindAll(c.RunCLI(c.t, "flows"), -1)) == switchCount
@@ -59,7 +59,8 @@ func (c *cluster) waitForCheckpoints(count int) {
 	testenv.WaitUntil(c.t, "all sessions have a checkpoint", func() bool { return c.readProxyGauge("proxy-1", "sessions_checkpointed") == count })
 }
 
-func (c *cluster) rebootSwitch(name string) {
+func (c *cluster) rebootSwitch() {
+	const name = "switch-1"
 	testenv.RequireNoError(c.t, c.Kill(name))
 	testenv.RequireNoError(c.t, namespace.Run(c.openNamespace(name), func() error { return netlink.ConntrackTableFlush(netlink.ConntrackTable) }))
 	testenv.RequireNoError(c.t, c.Restart(name))
@@ -78,7 +79,7 @@ func requireReplies(t *testing.T, clients []*client) {
 // requireOutputAfter runs fault while each client waits for the reply to an
 // acknowledged command, so that only the proxy has anything to send.
 func (c *cluster) requireOutputAfter(clients []*client, x exchange, fault func()) {
-	heal := c.dropPackets(lab.AttackerNamespace, "input", "tcp flags psh")
+	heal := c.dropPackets(lab.AttackerNamespace, "tcp flags psh")
 	for _, waiting := range clients {
 		testenv.RequireNoError(c.t, waiting.sendCommand(x))
 	}
@@ -100,10 +101,10 @@ func TestPartialPartitionLeavesOneOwner(t *testing.T) {
 	c.waitForCheckpoints(len(clients))
 
 	// A switch that no longer carries the flows must not move or end them.
-	stopLoad, heal := keepBusy(t, clients[:10], 100*time.Millisecond), c.cutPath("proxy-1", "switch-1")
-	c.waitForHealth("proxy-1", "dead", 1)
+	stopLoad, heal := keepBusy(t, clients[:10], 100*time.Millisecond), c.cutPathFromFirstProxy("switch-1")
+	c.waitForFirstProxy("dead", 1)
 	heal()
-	c.waitForHealth("proxy-1", "ready", 2)
+	c.waitForFirstProxy("ready", 2)
 	requireReplies(t, clients[10:])
 	if lostCount, endedCount, movedCount := stopLoad(), c.countEndedSessions(), c.readProxyGauge("proxy-2", "sessions_active"); lostCount+endedCount+movedCount > 0 {
 		t.Fatalf("%d sessions were disconnected, %d are listed as ended and %d have moved, expected none", lostCount, endedCount, movedCount)
@@ -112,8 +113,8 @@ func TestPartialPartitionLeavesOneOwner(t *testing.T) {
 	// The backup can neither ask the owner nor fence it on the switch whose kernel carries the flows.
 	c.waitForCheckpoints(len(clients))
 	testenv.RequireNoError(t, c.Kill("switch-2"))
-	c.cutPath("proxy-1", "proxy-2")
-	c.cutPath("proxy-1", "switch-1")
+	c.cutPathFromFirstProxy("proxy-2")
+	c.cutPathFromFirstProxy("switch-1")
 	c.waitForLogLine("proxy-2", "took over the sessions of a lost proxy")
 	if movedCount := c.readProxyGauge("proxy-2", "sessions_active"); movedCount > 0 {
 		t.Errorf("%d sessions run on the backup too", movedCount)
@@ -167,17 +168,17 @@ func TestFlowsSurviveTheRebootAndIsolationOfTheOnlySwitch(t *testing.T) {
 	c := startCluster(t, "smtp", lab.Options{Steering: config.Steering{EvictionTimeout: 5 * time.Second}})
 	// About half of these flows are not on the proxy of their bucket.
 	clients := c.startSilentClients(10)
-	c.rebootSwitch("switch-1")
+	c.rebootSwitch()
 	requireReplies(t, clients)
-	c.requireOutputAfter(clients, recipient, func() { c.rebootSwitch("switch-1") })
+	c.requireOutputAfter(clients, recipient, c.rebootSwitch)
 
 	testenv.RequireNoError(t, c.Partition("switch-1"))
 	c.waitForLogLine("switch-1", "flows of a lost proxy are still open")
 	testenv.RequireNoError(t, c.Heal("switch-1"))
-	c.waitForHealth("proxy-1", "ready", 1)
+	c.waitForFirstProxy("ready", 1)
 	requireReplies(t, clients)
 
-	c.rebootSwitch("switch-1")
+	c.rebootSwitch()
 	c.RunCLI(t, "drain", "proxy-1", "--wait")
 	if count := c.readProxyGauge("proxy-2", "sessions_active"); count != len(clients) {
 		t.Fatalf("%d of %d sessions have moved when the drain returns", count, len(clients))
@@ -187,7 +188,7 @@ func TestFlowsSurviveTheRebootAndIsolationOfTheOnlySwitch(t *testing.T) {
 	c.checkHistories(clients...)
 
 	// The last output of a closed session needs a path too.
-	c.requireOutputAfter(clients, exchange{"QUIT", "221 2.0.0 Bye"}, func() { c.rebootSwitch("switch-1") })
+	c.requireOutputAfter(clients, exchange{"QUIT", "221 2.0.0 Bye"}, c.rebootSwitch)
 }
 
 func TestReadingClientsAreResetAfterRecovery(t *testing.T) {
@@ -204,7 +205,7 @@ func TestReadingClientsAreResetAfterRecovery(t *testing.T) {
 	// No proxy can answer the first challenges.
 	c.RunCLI(t, "health", "--wait", "1m")
 	clients = c.startSilentClients(3)
-	heal := c.dropPackets(lab.AttackerNamespace, "input", "")
+	heal := c.dropPackets(lab.AttackerNamespace, "")
 	testenv.RequireNoError(t, errors.Join(c.Kill("proxy-2"), c.Kill("proxy-1")))
 	c.waitForLogLine("switch-1", "flows of a lost proxy are still open")
 	heal()
