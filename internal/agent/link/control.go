@@ -41,6 +41,9 @@ func (c *Control) expire(cause error) {
 	c.cancel(fmt.Errorf("no connection for %s: %w", c.gracePeriod, cause))
 }
 
+// GetConnectionContext returns a context that ends with the latest connection.
+func (c *Control) GetConnectionContext() context.Context { return c.connection.Load().ctx }
+
 // Send writes value as a JSON frame. It blocks while the peer does not read, at
 // most until the incarnation ends.
 func (c *Control) Send(frameType FrameType, value any) { c.SendWithin(0, frameType, value) }

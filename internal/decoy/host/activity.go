@@ -52,15 +52,11 @@ func (q *activityQueue) addFrame(frameType link.FrameType, value any) (isQueued 
 }
 
 func (q *activityQueue) sendFrames(ctx context.Context, control *link.Control) {
-	for {
+	q.isStalled.Store(false)
+	forwardQueue(ctx, control, q.frames, func(frame queuedFrame) {
+		control.SendWithin(activityDelay, frame.frameType, frame.value)
 		q.isStalled.Store(false)
-		select {
-		case frame := <-q.frames:
-			control.SendWithin(activityDelay, frame.frameType, frame.value)
-		case <-ctx.Done():
-			return
-		}
-	}
+	})
 }
 
 // newDestination attributes the events of a slot as its egress is.

@@ -87,12 +87,5 @@ func (c attributedConn) Close() error {
 }
 
 func (h *Host) sendEvents(ctx context.Context, control *link.Control) {
-	for {
-		select {
-		case attempt := <-h.events:
-			control.Send(link.FrameEgress, attempt)
-		case <-ctx.Done():
-			return
-		}
-	}
+	forwardQueue(ctx, control, h.events, func(attempt event.Egress) { control.Send(link.FrameEgress, attempt) })
 }
