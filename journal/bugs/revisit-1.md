@@ -14,3 +14,5 @@ substitutes.
 **Cost.** None.
 
 **Test.** `TestReplayKeepsTheOrderAndTheRefusalsOfWrites`.
+
+The first version read an empty transcript for a refused greeting, which ended that session. CI found it; `TestRefusedGreetingIsDelivered` covers it.

@@ -81,9 +81,12 @@ func (m *Machine) markUnrepeatable() {
 // selectRefusedInputs returns the first input of x, or else the lines of the shell
 // command that description names.
 func (m *Machine) selectRefusedInputs(x *exchange, description string) refusedInputs {
+	if description == "" && !x.hasInput {
+		return refusedInputs{}
+	}
 	if description == "" {
 		entry, _, err := m.options.Transcript.Read(x.inputOffset)
-		if err != nil || !x.hasInput {
+		if err != nil {
 			return refusedInputs{}
 		}
 		return refusedInputs{[]int64{x.inputOffset}, []protocol.Message{entry.Message}}

@@ -156,3 +156,11 @@ func TestCheckpointThatPrecedesTheRetentionConfirmsNoFurtherWrite(t *testing.T) 
 	}
 	h.expectEffects("send 0 write", "close 0", "finish visit: no slot can get a further write: "+causeTranscriptLoss)
 }
+
+func TestRefusedGreetingIsDelivered(t *testing.T) {
+	h := &harness{t: t, ignoresUnsupported: true}
+	h.machine = New(Options{Effects: h, Policy: h, Transcript: transcript.New(t.TempDir(), 1<<30), FollowerDebt: time.Hour})
+	h.machine.HandleLegOpened(0, "decoy0")
+	h.sendOutput(0, "too many clients", protocol.End|protocol.Unsupported)
+	h.expectEffects("open 0 cheap", "deliver too many clients")
+}
