@@ -14,7 +14,7 @@ TEST_JOBS ?= $(shell expr 2 + $$(nproc) / 16)
 GO_TEST := go test -timeout 40m -p $(TEST_JOBS) -parallel $(TEST_JOBS)
 RACE_PACKAGES := $(patsubst %,./internal/%/...,agent base/hrtimer capture/store capture/writer cluster/control dataplane proxy)
 
-.PHONY: guest build install deb demo test test-requirements test-unit test-lab test-race lint fuzz clean
+.PHONY: guest build install deb demo test test-requirements test-unit test-lab test-race test-known-issues lint fuzz clean
 
 guest:
 	go build -trimpath -tags '' -buildvcs=false -ldflags '-s -w' -o $(GUEST) ./internal/decoy/sandbox/standalone
@@ -60,6 +60,10 @@ test-lab: test-requirements guest
 
 test-race: test-requirements
 	CGO_ENABLED=1 $(GO_TEST) -race $(RACE_PACKAGES)
+
+# Needs root. Each script is expected to show its bug.
+test-known-issues: build test-requirements
+	test/knownissues/run.py
 
 # The *.sh files run under bash -e, so a failed cd (SC2164) ends them.
 lint: guest

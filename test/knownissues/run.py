@@ -29,8 +29,9 @@ def check_script(issue_id: str, path: pathlib.Path) -> bool:
     """Prints the result, and returns whether the bug has shown."""
     for _ in range(ATTEMPT_LIMIT):
         result = subprocess.run([path], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace")
-        if result.returncode == BUG_STATUS:
-            last_line = result.stdout.strip().rpartition("\n")[2]
+        last_line = result.stdout.strip().rpartition("\n")[2]
+        # An uncaught exception has the same status, but prints no verdict.
+        if result.returncode == BUG_STATUS and "expected" in last_line.lower():
             print(f"expected failure: {issue_id}: {last_line[:200]}", flush=True)
             return True
     problem = "no longer shows its bug; remove it and its README entry" if result.returncode == 0 else "could not judge"
@@ -52,7 +53,7 @@ def main() -> int:
     with concurrent.futures.ThreadPoolExecutor(max(len(os.sched_getaffinity(0)) // CORES_PER_LAB, 1)) as executor:
         results = list(executor.map(lambda issue_id: check_script(issue_id, scripts[issue_id]), issue_ids))
     print(f"{sum(results)} of {len(results)} known issues show")
-    return 0 if all(results) else 1
+    return 0 if results and all(results) else 1
 
 
 if __name__ == "__main__":

@@ -1,0 +1,285 @@
+# Bugs
+
+Each bug that was known at 151484b or found since, with its state. A file names its finder, cause, fix, cost and test, and what remains of it.
+The finds are model-labelled. [A second reader](changed-tests.md) checked the tests that the fixes changed.
+
+## Open
+
+| Bug | Title | Also |
+|---|---|---|
+| [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
+| [analysis-11](bugs/analysis-11.md) | a filtered Cowrie file lacked the start of each session |  |
+| [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
+| [journal-4](bugs/journal-4.md) | confirmed writes can fail to reach any slot |  |
+| [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
+| [journal-8](bugs/journal-8.md) | a hung database server is not detected |  |
+| [journal-9](bugs/journal-9.md) | sessions stall for 30 s when a full host is paused or loses power |  |
+| [journal-16](bugs/journal-16.md) | a failover closes a session that no decoy reproduces |  |
+| [journal-17](bugs/journal-17.md) | a failover closes a session after type-ahead |  |
+| [journal-18](bugs/journal-18.md) | a second silent capture machine prevents a takeover |  |
+| [journal-20](bugs/journal-20.md) | after a takeover, a session with over 1 MiB is never handed off |  |
+| [journal-21](bugs/journal-21.md) | a successor replies before lost copies are repaired |  |
+| [journal-26](bugs/journal-26.md) | socket buffers exceed a slot's memory limit |  |
+| [journal-28](bugs/journal-28.md) | some state passes between visits |  |
+| [journal-31](bugs/journal-31.md) | an uploaded script misses an earlier temporary directory |  |
+| [journal-32](bugs/journal-32.md) | a substring shows the machine's own name |  |
+| [journal-33](bugs/journal-33.md) | a handoff changes an access time |  |
+| [journal-35](bugs/journal-35.md) | an unread SSH channel is truncated and killed |  |
+| [journal-36](bugs/journal-36.md) | a filtered clock prevents every handoff |  |
+| [journal-37](bugs/journal-37.md) | a script with an identifier and over 1 MiB of output is not handed off |  |
+| [journal-38](bugs/journal-38.md) | full hosts with different kernels make handoffs fail |  |
+| [journal-40](bugs/journal-40.md) | evidence other than input can be lost |  |
+| [journal-41](bugs/journal-41.md) | a SACK block acknowledges bytes that are not logged |  |
+| [journal-42](bugs/journal-42.md) | raising a decoy's `session_limit` ends its sessions |  |
+| [journal-45](bugs/journal-45.md) | established sessions that become busy stall others |  |
+| [journal-46](bugs/journal-46.md) | undiagnosed timeouts at peak load |  |
+| [journal-50](bugs/journal-50.md) | valid actions fail or do nothing |  |
+| [journal-51](bugs/journal-51.md) | analysts' results can be wrong or incomplete |  |
+| [journal-52](bugs/journal-52.md) | root cannot raise `ulimit -n` |  |
+| [journal-54](bugs/journal-54.md) | the vote check leaves doubtful votes undecided |  |
+| [journal-55](bugs/journal-55.md) | blind spots of the checker |  |
+| [journal-56](bugs/journal-56.md) | the suites switch shipped defaults off |  |
+| [journal-57](bugs/journal-57.md) | tests were narrowed |  |
+| [journal-59](bugs/journal-59.md) | the reducer drops connections that are far behind schedule |  |
+| [journal-61](bugs/journal-61.md) | some deployments were never tested |  |
+| [journal-62](bugs/journal-62.md) | evidence is old or partial |  |
+| [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
+| [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
+| [owners-4](bugs/owners-4.md) | while a switch is down, a lost proxy machine's idle sessions are reset |  |
+| [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
+| [quorum-3](bugs/quorum-3.md) | with two agents, the loss of one and of the witness stops every visit |  |
+| [record-4](bugs/record-4.md) | a silent Modbus or S7comm connection cannot move |  |
+| [record-10](bugs/record-10.md) | a switch that dies during a drain costs the sessions being moved |  |
+
+## No promise broken, or no fix possible
+
+| Bug | Title | Also |
+|---|---|---|
+| [journal-22](bugs/journal-22.md) | records are lost with both of their disks |  |
+| [journal-27](bugs/journal-27.md) | bundled sandboxes share their host's kernel |  |
+| [journal-29](bugs/journal-29.md) | root on a whole VM can read its host keys and evade recording |  |
+| [journal-30](bugs/journal-30.md) | trusted parts have wide powers |  |
+| [journal-39](bugs/journal-39.md) | whole VMs cannot carry a storm |  |
+| [journal-44](bugs/journal-44.md) | with fewer than two capture machines, nothing is answered |  |
+| [journal-47](bugs/journal-47.md) | a capture node that restarts beside a dead one waits for an operator |  |
+| [journal-49](bugs/journal-49.md) | a packet-spliced session ends with its decoy, agent or proxy |  |
+
+## Fixed
+
+| Bug | Title | Also |
+|---|---|---|
+| [added-protocol](bugs/added-protocol.md) | an agent rejects the host of a newly added generic protocol |  |
+| [analysis-1](bugs/analysis-1.md) | a webhook's outage stopped every other export |  |
+| [analysis-2](bugs/analysis-2.md) | a former owner's void records were exported and indexed | takeover-13 |
+| [analysis-4](bugs/analysis-4.md) | a resumed SFTP upload was saved out of order |  |
+| [analysis-5](bugs/analysis-5.md) | a file sent to `cat > FILE` got other bytes |  |
+| [analysis-6](bugs/analysis-6.md) | an upload that ended with its proxy was missing for 15 minutes |  |
+| [analysis-7](bugs/analysis-7.md) | files that were written, run and deleted were not recorded |  |
+| [analysis-8](bugs/analysis-8.md) | attachments were omitted for valid or common headers |  |
+| [analysis-9](bugs/analysis-9.md) | pcapng merged sessions with the same source port |  |
+| [analysis-10](bugs/analysis-10.md) | digest filters returned the wrong sessions |  |
+| [analysis-12](bugs/analysis-12.md) | STIX and the webhook published truncated URLs |  |
+| [analysis-13](bugs/analysis-13.md) | one mail stops all connectors |  |
+| [analysis-14](bugs/analysis-14.md) | a compressed SSH session makes its transcript allocate gigabytes |  |
+| [analysis-15](bugs/analysis-15.md) | scp's framing was saved as the file |  |
+| [analysis-16](bugs/analysis-16.md) | a machine that lost a handoff still reported its programs | console-5 |
+| [analysis-17](bugs/analysis-17.md) | files of a slot's last second got false paths |  |
+| [analysis-18](bugs/analysis-18.md) | `top file-hash` omitted written files | console-4 |
+| [analysis-19](bugs/analysis-19.md) | sessions of a lost proxy never closed in the Cowrie export |  |
+| [analysis-20](bugs/analysis-20.md) | mail inside TLS after a packet splice was in no view |  |
+| [capture-1](bugs/capture-1.md) | copies on a failed disk were never repaired |  |
+| [capture-2](bugs/capture-2.md) | an old disk overwrote complete archived segments |  |
+| [capture-3](bugs/capture-3.md) | nodes that had not read the archive counted as having answered |  |
+| [capture-4](bugs/capture-4.md) | adopted segments got no second holder |  |
+| [capture-5](bugs/capture-5.md) | running readers missed added capture nodes | operator-6 |
+| [capture-6](bugs/capture-6.md) | the read that found both copies damaged exited with 0 |  |
+| [capture-7](bugs/capture-7.md) | a deleted open segment kept acknowledging writes |  |
+| [capture-8](bugs/capture-8.md) | one byte of the seek table lost a whole segment |  |
+| [capture-9](bugs/capture-9.md) | offline reads omitted unavailable records with status 0 |  |
+| [capture-10](bugs/capture-10.md) | a fragmented inventory stopped repair |  |
+| [capture-11](bugs/capture-11.md) | a transient read error gave a short result or a lasting loss |  |
+| [capture-12](bugs/capture-12.md) | a full volume prevented eviction |  |
+| [capture-13](bugs/capture-13.md) | batches that expired on removed nodes were reported as lost |  |
+| [capture-14](bugs/capture-14.md) | the lost end of a session was not marked |  |
+| [capture-15](bugs/capture-15.md) | a second `capture retire` stopped all replies | operator-20 |
+| [capture-16](bugs/capture-16.md) | archived records counted as lost |  |
+| [clients-1](bugs/clients-1.md) | a committed row holds another UUID than the client inserted | clients-14 |
+| [clients-2](bugs/clients-2.md) | KILL returns OK whatever the server does | clients-3, clients-11 |
+| [clients-4](bugs/clients-4.md) | a completed cancel aborts the next statement | journal-34 |
+| [clients-5](bugs/clients-5.md) | the MySQL emulator ignores session state | clients-6, clients-9 |
+| [clients-7](bugs/clients-7.md) | after a handoff, returned OIDs do not name the committed objects |  |
+| [clients-8](bugs/clients-8.md) | now() changes inside one PostgreSQL transaction |  |
+| [clients-10](bugs/clients-10.md) | a transaction that the server rolled back runs again and commits | visits-11 |
+| [clients-12](bugs/clients-12.md) | logins ignore what a visit did to its accounts | clients-15, visits-6, visits-10 |
+| [clients-13](bugs/clients-13.md) | a failover changes a row of a large statement |  |
+| [clients-16](bugs/clients-16.md) | a failover rolls an S7 clock back |  |
+| [clients-18](bugs/clients-18.md) | a refused Modbus write takes effect |  |
+| [clients-19](bugs/clients-19.md) | the SMTP emulator accepts repeated parameters |  |
+| [console-1](bugs/console-1.md) | the overview understated handoff stalls |  |
+| [console-2](bugs/console-2.md) | a dead switch process was shown as a certain outage |  |
+| [console-3](bugs/console-3.md) | an escalation leaves no trace |  |
+| [console-6](bugs/console-6.md) | mistakes in a console address were not named |  |
+| [guards-1](bugs/guards-1.md) | an upload on stdin vanished if its command mentioned sftp-server or scp |  |
+| [guards-2](bugs/guards-2.md) | stdin through a terminal was altered and truncated |  |
+| [guards-3](bugs/guards-3.md) | URL indicators included the shell text after them |  |
+| [guards-4](bugs/guards-4.md) | a role's default settings locked its visit out |  |
+| [guards-5](bugs/guards-5.md) | erased controllers keep a revoked operator's change |  |
+| [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
+| [handoff-2](bugs/handoff-2.md) | Ctrl-C undoes the finished part of a command |  |
+| [handoff-3](bugs/handoff-3.md) | after `sleep 8`, unsupported commands fail for good | visits-7 |
+| [handoff-4](bugs/handoff-4.md) | unread stdin closes the connection |  |
+| [handoff-5](bugs/handoff-5.md) | unread stdin on one channel blocks the others |  |
+| [handoff-6](bugs/handoff-6.md) | bulk output starves other channels |  |
+| [handoff-7](bugs/handoff-7.md) | a command that is running at the disconnect never takes effect | protocols-8, protocols-11 |
+| [handoff-8](bugs/handoff-8.md) | the shell emulator invents results | handoff-14 |
+| [handoff-9](bugs/handoff-9.md) | a long script outruns its follower |  |
+| [handoff-10](bugs/handoff-10.md) | Ctrl-C on a command that prints prevents the handoff |  |
+| [handoff-11](bugs/handoff-11.md) | the end of an SFTP channel hangs the connection |  |
+| [handoff-12](bugs/handoff-12.md) | a failover after a finished job closes the session |  |
+| [handoff-13](bugs/handoff-13.md) | a refused command takes effect in the visit's slot |  |
+| [handoff-15](bugs/handoff-15.md) | plain use of a terminal prevents every handoff |  |
+| [handoff-16](bugs/handoff-16.md) | a failover reorders writes and changes stored values |  |
+| [handoff-17](bugs/handoff-17.md) | on a terminal, a multi-line risky command delivers its giveaway |  |
+| [handoff-18](bugs/handoff-18.md) | rules see no stdin line of `cd /tmp && bash` |  |
+| [handoff-19](bugs/handoff-19.md) | with `--real`, a counter is translated as a PID |  |
+| [handoff-20](bugs/handoff-20.md) | two plain scp transfers prevent every handoff |  |
+| [handoff-21](bugs/handoff-21.md) | the body of a refused here-document runs as commands |  |
+| [history-1](bugs/history-1.md) | a copy reorders writes |  |
+| [history-4](bugs/history-4.md) | clients hang if their proxy restarts while the switch's process is down |  |
+| [history-6](bugs/history-6.md) | a returning proxy made the agent destroy a moved session's slot |  |
+| [history-8](bugs/history-8.md) | clients hang if no proxy answers in the 2.2 s after their proxy's death |  |
+| [history-9](bugs/history-9.md) | drain --wait returns while writes exist only in that proxy |  |
+| [history-10](bugs/history-10.md) | a copy cuts a slow script short |  |
+| [journal-3](bugs/journal-3.md) | two acknowledged writes of a split visit raced |  |
+| [journal-5](bugs/journal-5.md) | a lost slot is replayed into other state |  |
+| [journal-6](bugs/journal-6.md) | one partition closes a session |  |
+| [journal-10](bugs/journal-10.md) | clients that had changed proxy hung instead of being reset |  |
+| [journal-11](bugs/journal-11.md) | one refusal prevents every later handoff |  |
+| [journal-12](bugs/journal-12.md) | an idle session was closed while other decoys had room |  |
+| [journal-13](bugs/journal-13.md) | a stalled proxy sends a giveaway |  |
+| [journal-15](bugs/journal-15.md) | a vote without voters sends the giveaway at once |  |
+| [journal-24](bugs/journal-24.md) | QEMU can read the key of an agent that is not root |  |
+| [journal-25](bugs/journal-25.md) | a stolen controller certificate cannot be revoked |  |
+| [journal-48](bugs/journal-48.md) | handshakes time out on a proxy that is computing its RSA keys |  |
+| [journal-53](bugs/journal-53.md) | a hang fails no run of the checker |  |
+| [journal-58](bugs/journal-58.md) | the generator reports a write to a closed terminal as malformed output |  |
+| [journal-60](bugs/journal-60.md) | tests that fail now and then |  |
+| [journal-70](bugs/journal-70.md) | events are silently lost for 30 s after an agent's restart |  |
+| [known-1](bugs/known-1.md) | a visit silently started over after a restart or the loss of its slot | journal-2 |
+| [known-2](bugs/known-2.md) | departed visits were reset although slots were free |  |
+| [known-3](bugs/known-3.md) | a file gets the modification time of its replay |  |
+| [known-4](bugs/known-4.md) | a giveaway after a reply's first 10 ms is delivered | journal-14 |
+| [machines-0](bugs/machines-0.md) | with its table deleted, a stopped agent's machine reflects a decoy's bytes | journal-23 |
+| [machines-1](bugs/machines-1.md) | a bridged link is brought down only once |  |
+| [machines-2](bugs/machines-2.md) | with the default `port`, an external machine is reset for ever |  |
+| [machines-3](bugs/machines-3.md) | `persona learn` changes and drops the machine's own table `sample` |  |
+| [machines-4](bugs/machines-4.md) | libvirt domains that keep files or have another network device are accepted |  |
+| [machines-5](bugs/machines-5.md) | a disconnect during a command cost a visit its files on a real sshd |  |
+| [machines-6](bugs/machines-6.md) | one escalation reset four whole machines |  |
+| [machines-7](bugs/machines-7.md) | a command whose channel the real sshd refuses never ends |  |
+| [machines-8](bugs/machines-8.md) | a dead external machine with a retained visit was not reset |  |
+| [machines-9](bugs/machines-9.md) | a whole guest reports 8 GB but has 2 GiB |  |
+| [machines-10](bugs/machines-10.md) | a visit that replaced sshd's settings could not log in again |  |
+| [machines-11](bugs/machines-11.md) | a slot whose process 1 had died locked its visit out |  |
+| [machines-12](bugs/machines-12.md) | the learner has no timeout while it opens a slot |  |
+| [operator-1](bugs/operator-1.md) | any `drain` destroys the slots of hosts that have `protocols: []` |  |
+| [operator-2](bugs/operator-2.md) | a new `sinkhole_directory` destroys every slot |  |
+| [operator-3](bugs/operator-3.md) | an agent's `metrics_port` resets the sessions on its full machines |  |
+| [operator-4](bugs/operator-4.md) | new `machine` labels of capture nodes stop all replies |  |
+| [operator-5](bugs/operator-5.md) | a refused change of `return_ttl` was stored and used |  |
+| [operator-7](bugs/operator-7.md) | the documented restore of controllers loses settings | operator-8, operator-9, operator-16 |
+| [operator-10](bugs/operator-10.md) | `persona learn --update` drops a login setting and accounts |  |
+| [operator-11](bugs/operator-11.md) | `init` overwrites `ca.key` |  |
+| [operator-12](bugs/operator-12.md) | the upgrade changes an address's host name and boot time |  |
+| [operator-13](bugs/operator-13.md) | added agents made returning visitors lose their files |  |
+| [operator-14](bugs/operator-14.md) | controllers wait without end for a controller that was removed |  |
+| [operator-15](bugs/operator-15.md) | a revoked capture node kept receiving records |  |
+| [operator-17](bugs/operator-17.md) | `health` passes while no session is served |  |
+| [operator-18](bugs/operator-18.md) | `lab up` with fewer capture nodes makes part of the log unreadable |  |
+| [operator-19](bugs/operator-19.md) | `password: !QAZ2wsx` becomes the empty password |  |
+| [operator-21](bugs/operator-21.md) | `tunnel_port` is read from the cache, so a later restart cuts all traffic |  |
+| [operator-22](bugs/operator-22.md) | a rejected rules file keeps nodes from restarting |  |
+| [owners-1](bugs/owners-1.md) | two backups resume one session, each on another switch |  |
+| [owners-2](bugs/owners-2.md) | a returning switch drops sessions that have moved back |  |
+| [owners-3](bugs/owners-3.md) | live sessions are closed with `proxy_lost` |  |
+| [owners-5](bugs/owners-5.md) | a read skipped batches that were only briefly unreadable |  |
+| [owners-6](bugs/owners-6.md) | sessions that a switch resets in a partial partition stay open |  |
+| [protocols-1](bugs/protocols-1.md) | confirmed SFTP uploads are empty or swapped at the next login |  |
+| [protocols-2](bugs/protocols-2.md) | the emulator confirms changes that a slot refuses | protocols-3 |
+| [protocols-5](bugs/protocols-5.md) | translation changes a user's data | protocols-6, protocols-7 |
+| [protocols-9](bugs/protocols-9.md) | a channel's close discarded unread stdin |  |
+| [protocols-10](bugs/protocols-10.md) | a failover rewrites a versioned table's history |  |
+| [protocols-12](bugs/protocols-12.md) | the SMTP emulator judged some messages differently from Postfix |  |
+| [quorum-1](bugs/quorum-1.md) | a crash of the only agent gave the latest visits a fresh machine |  |
+| [quorum-2](bugs/quorum-2.md) | an erased owner and the empty third outvoted a visit's record |  |
+| [quorum-4](bugs/quorum-4.md) | after a filter with a large stdin and stdout, no handoff succeeded |  |
+| [quorum-5](bugs/quorum-5.md) | after an agent was removed, one failure stopped every visit |  |
+| [record-1](bugs/record-1.md) | the second copy after a drain erases the visit |  |
+| [record-2](bugs/record-2.md) | the sessions of a killed external decoy closed instead of failing over |  |
+| [record-3](bugs/record-3.md) | a half-close truncates slow replies |  |
+| [record-5](bugs/record-5.md) | a few sessions that cannot move stop all overload shedding |  |
+| [record-6](bugs/record-6.md) | a drain evicts the successor's sessions at `connection_limit` |  |
+| [record-7](bugs/record-7.md) | a drain passed a visit's token to a waiting login |  |
+| [record-8](bugs/record-8.md) | after 32 failed moves, a takeover resets idle sessions |  |
+| [record-9](bugs/record-9.md) | a throttled source's small replies waited behind its downloads |  |
+| [revisit-1](bugs/revisit-1.md) | a refused terminal line makes the visit lose its writes | revisit-3 |
+| [revisit-2](bugs/revisit-2.md) | a copy changes a value that the attacker has read back |  |
+| [revisit-4](bugs/revisit-4.md) | a full SQL server reported the right password as wrong |  |
+| [revisit-5](bugs/revisit-5.md) | a written visit was evicted while another decoy kept unwritten ones |  |
+| [spec-1](bugs/spec-1.md) | a checkpoint could refer to index rows that a power loss had undone |  |
+| [spec-2](bugs/spec-2.md) | a reset resumes a libvirt domain from its managed save image |  |
+| [spec-4](bugs/spec-4.md) | the QEMU drop-in is overridden by the hardening drop-in |  |
+| [spec-5](bugs/spec-5.md) | objects that a lifecycle rule deleted during downtime failed reads |  |
+| [spec-6](bugs/spec-6.md) | a decoy can fill the agent's connection tracking table |  |
+| [spec-7](bugs/spec-7.md) | one OOM-killed QEMU stops the agent and all its guests |  |
+| [spec-8](bugs/spec-8.md) | children of a timed-out `reset_command` keep running |  |
+| [spec-9](bugs/spec-9.md) | one object in an offline storage class hid all later ones |  |
+| [spec-10](bugs/spec-10.md) | a power loss leaves an empty kernel in the image cache |  |
+| [spec-11](bugs/spec-11.md) | the bucket's region was not discovered without `GetBucketLocation` |  |
+| [spec-12](bugs/spec-12.md) | a power loss can remove a new identity secret |  |
+| [stress-1](bugs/stress-1.md) | one `scp -r -t` crashes every cheap host |  |
+| [stress-2](bugs/stress-2.md) | one SQL query exhausts the memory of every cheap host |  |
+| [stress-3](bugs/stress-3.md) | a shell command exhausts memory or runs on after its session | handoff-22, stress-4 |
+| [stress-5](bugs/stress-5.md) | one client slows the cheap replies of all others |  |
+| [stress-6](bugs/stress-6.md) | one visit's forwards use up a full host's descriptors |  |
+| [stress-7](bugs/stress-7.md) | yanked lines grow the log's backlog without bound |  |
+| [stress-8](bugs/stress-8.md) | a slot holds host memory through the output of the host's scripts |  |
+| [stress-9](bugs/stress-9.md) | long typed lines stop all checkpoints of a proxy |  |
+| [takeover-1](bugs/takeover-1.md) | a copy of a lost transcript replaces the visit's slot | history-2, visits-15 |
+| [takeover-2](bugs/takeover-2.md) | a switch that returns from a partition ends healthy sessions |  |
+| [takeover-3](bugs/takeover-3.md) | a partitioned former owner rolled a visit back |  |
+| [takeover-4](bugs/takeover-4.md) | a handed-off session that was taken over has no failover |  |
+| [takeover-5](bugs/takeover-5.md) | after the loss of a switch, clients that wait for output hang |  |
+| [takeover-6](bugs/takeover-6.md) | after a takeover, a cheap session missed another connection's write and erased it | history-5, visits-9 |
+| [takeover-8](bugs/takeover-8.md) | a move closed the sessions of a briefly silent agent | history-7, journal-19 |
+| [takeover-9](bugs/takeover-9.md) | a killed proxy's busy sessions stay open in the log |  |
+| [takeover-10](bugs/takeover-10.md) | a switch that missed a move sends the flow to its former owner |  |
+| [takeover-11](bugs/takeover-11.md) | after a switch's reboot, `drain --wait` returns with sessions left | journal-43, spec-3 |
+| [takeover-12](bugs/takeover-12.md) | a packet-spliced session never gets the server's FIN |  |
+| [takeover-14](bugs/takeover-14.md) | an upload is truncated if its follower is replaced |  |
+| [takeover-15](bugs/takeover-15.md) | with two switches a flow gets two owners, and answered commands leave the log |  |
+| [tools-1](bugs/tools-1.md) | after two idle rotations, a page went to a deleted file |  |
+| [tools-2](bugs/tools-2.md) | exports stopped at the first expired session |  |
+| [tools-3](bugs/tools-3.md) | a checkpoint was reused with another filter |  |
+| [tools-4](bugs/tools-4.md) | a node that rejected settings loses the previous ones at its restart |  |
+| [tools-5](bugs/tools-5.md) | an agent's drain is only that of its decoys at the time | tools-6 |
+| [tools-7](bugs/tools-7.md) | `health` does not warn about a node's expiring certificate |  |
+| [tools-8](bugs/tools-8.md) | `config apply` ignored a capture node's limits |  |
+| [tools-9](bugs/tools-9.md) | a proxy without an identity secret invents one |  |
+| [tools-10](bugs/tools-10.md) | a replaced node applied its local file's retention to the archive |  |
+| [tools-11](bugs/tools-11.md) | a session whose start had expired was in no search |  |
+| [tools-12](bugs/tools-12.md) | `--protocol` never matched a name with a capital letter |  |
+| [tools-13](bugs/tools-13.md) | `export files ID` listed an upload twice |  |
+| [tools-14](bugs/tools-14.md) | a new webhook replayed the log after an outage |  |
+| [visits-1](bugs/visits-1.md) | writes after a refused input are dropped | clients-17, history-3 |
+| [visits-2](bugs/visits-2.md) | a disconnect during stdin locks the visit out |  |
+| [visits-3](bugs/visits-3.md) | an idle connection starved its visit's next login |  |
+| [visits-4](bugs/visits-4.md) | an old command runs again in the visit's live slot | clients-20, history-11, record-11 |
+| [visits-5](bugs/visits-5.md) | a slow transcript never reaches a slot | history-12 |
+| [visits-8](bugs/visits-8.md) | processes are killed in a slot that uses 100 MB |  |
+| [visits-12](bugs/visits-12.md) | a lock on `/proc/uptime` is shared by all visits of a host |  |
+| [visits-13](bugs/visits-13.md) | a visit's slot expired under an open connection | takeover-7 |
+| [visits-14](bugs/visits-14.md) | an earlier connection's account and login record were missing |  |
+| [visits-16](bugs/visits-16.md) | a copy sends Ctrl-C too early |  |
+| [visits-partition](bugs/visits-partition.md) | a partition gave one visit two machines |  |
+| [visits-moved-close](bugs/visits-moved-close.md) | a moved session closed before its visit's owners had answered |  |
