@@ -15,3 +15,5 @@ follower instead was not built.
 
 **Test.** `TestPinnedTranscriptIsNeverCopied`, `TestSessionWithoutTranscriptConfirmsNoFurtherWrite`,
 `TestVisitIsHandedOffBeforeItsTranscriptIsFull`.
+
+At first such a session also closed at a refusal, because it compared offsets of two transcripts (`TestSessionWithoutTranscriptDeliversARefusal`).

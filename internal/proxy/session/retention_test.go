@@ -164,3 +164,12 @@ func TestRefusedGreetingIsDelivered(t *testing.T) {
 	h.sendOutput(0, "too many clients", protocol.End|protocol.Unsupported)
 	h.expectEffects("open 0 cheap", "deliver too many clients")
 }
+
+func TestSessionWithoutTranscriptDeliversARefusal(t *testing.T) {
+	h := newSavedHarness(t)
+	h.machine.options.Transcript = transcript.New(t.TempDir(), 1<<30)
+	h.machine.HandleTranscriptLoss()
+	h.sendOnChannel(0, "unknown", protocol.Submit)
+	h.printOnChannel(0, 0, "failure", protocol.End|protocol.Unsupported)
+	h.expectEffects("close 1", "send 0 unknown", "abort pinned: "+causeTranscriptLoss, "deliver failure")
+}

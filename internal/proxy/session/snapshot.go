@@ -21,6 +21,7 @@ func (m *Machine) HandleTranscriptLoss() {
 	if m.pinCause == "" {
 		m.pinSession(causeTranscriptLoss)
 	}
+	m.slotOffset = 0 // It is an offset in the lost transcript.
 }
 
 // takeoverLegIDStep exceeds the legs that a lost proxy opened after its checkpoint.
