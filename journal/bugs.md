@@ -47,6 +47,7 @@ The finds are model-labelled. [A second reader](changed-tests.md) checked the te
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [owners-4](bugs/owners-4.md) | while a switch is down, a lost proxy machine's idle sessions are reset |  |
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
+| [protocols-7](bugs/protocols-7.md) | a `tar` download names a temporary directory from before the handoff |  |
 | [quorum-3](bugs/quorum-3.md) | with two agents, the loss of one and of the witness stops every visit |  |
 | [record-4](bugs/record-4.md) | a silent Modbus or S7comm connection cannot move |  |
 | [record-10](bugs/record-10.md) | a switch that dies during a drain costs the sessions being moved |  |
@@ -206,7 +207,7 @@ The finds are model-labelled. [A second reader](changed-tests.md) checked the te
 | [owners-6](bugs/owners-6.md) | sessions that a switch resets in a partial partition stay open |  |
 | [protocols-1](bugs/protocols-1.md) | confirmed SFTP uploads are empty or swapped at the next login |  |
 | [protocols-2](bugs/protocols-2.md) | the emulator confirms changes that a slot refuses | protocols-3 |
-| [protocols-5](bugs/protocols-5.md) | translation changes a user's data | protocols-6, protocols-7 |
+| [protocols-5](bugs/protocols-5.md) | translation changes a user's data | protocols-6 |
 | [protocols-9](bugs/protocols-9.md) | a channel's close discarded unread stdin |  |
 | [protocols-10](bugs/protocols-10.md) | a failover rewrites a versioned table's history |  |
 | [protocols-12](bugs/protocols-12.md) | the SMTP emulator judged some messages differently from Postfix |  |

@@ -19,3 +19,6 @@ No assertion was removed. The two tests with several hosts still assume that the
 **The six failures of an unreleased revision.** Its CI log shows capture nodes that refuse appends with 509 MB free, in
 `TestStockClientsContinueOnAnotherProxy`, whose clients of every protocol then failed. A full disk would also explain its three packet tests and its test of large transcripts, which all upload megabytes,
 but their output was not kept. `TestBusyProxyGetsFewerNewFlowsAndKeepsItsOwn` got 28 of 400 flows, where that revision expected 44 with a standard deviation of 6.
+
+**One failure is unexplained.** At a load average of 80, `TestRemovedKernelStateIsRestored/ebpf` once got no reply for 60 s after the proxy's tunnel device was deleted.
+It did not recur in 13 runs, nor in 300 s of repeated deletions. The test now prints both sockets and the session's log when that happens.
