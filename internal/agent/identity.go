@@ -26,7 +26,7 @@ var identityScript string
 
 // identityPrologue takes the time. Its function rewrite applies a sed script and keeps the file's time.
 const identityPrologue = `set -e
-date -s @%d >/dev/null
+date -s @%.3f >/dev/null
 rewrite() { touch -r "$1" /run/.time; sed -i "$2" "$1"; touch -r /run/.time "$1"; rm /run/.time; }
 `
 
@@ -84,7 +84,7 @@ func formatHostKeys(binding protocol.Binding) ([]control.File, error) {
 
 func (b *externalBackend) buildIdentityScript(binding protocol.Binding, hostKeys []control.File) string {
 	var script strings.Builder
-	fmt.Fprintf(&script, identityPrologue, time.Now().Round(time.Second).Unix())
+	fmt.Fprintf(&script, identityPrologue, float64(time.Now().UnixMilli())/1000)
 	for _, file := range hostKeys {
 		fmt.Fprintf(&script, "printf %%s %s >%[2]s; chmod %o %[2]s\n", quoteWord(file.Content), file.Path, file.Mode&0o777)
 	}

@@ -1,3 +1,4 @@
+: "${name:?}"
 # An account that stands for one of the persona's has no password and no password_last_changed.
 hash=$(run_sql "SELECT CASE
 		WHEN JSON_VALUE(priv, '$.authentication_string') <> '' THEN JSON_VALUE(priv, '$.authentication_string')
@@ -11,7 +12,7 @@ hash=$(run_sql "SELECT CASE
 	# The server keeps the accounts of a dropped table in memory.
 	run_sql 'DO 0' || exit
 	if definition=$(run_sql "SHOW CREATE USER $name@'%'"); then
-		[[ $definition =~ \*[0-9A-F]{40} ]] && hash=$BASH_REMATCH || hash=initial
+		[[ $definition =~ \*[0-9A-F]{40} ]] && hash=${BASH_REMATCH[0]} || hash=initial
 	fi
 }
 if [[ -z $hash ]] && $HAS_EXISTED; then

@@ -1,3 +1,4 @@
+: "${name:?}"
 run_sql "DELIMITER //
 IF NOT EXISTS (SELECT 1 FROM mysql.global_priv WHERE user = $name AND host <> 'localhost') THEN
 	CREATE USER $name@'%';
