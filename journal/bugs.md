@@ -3,6 +3,25 @@
 Each bug that was known at 151484b or found since, with its state. A file names its finder, cause, fix, cost and test, and what remains of it.
 The finds are model-labelled. [A second reader](changed-tests.md) checked the tests that the fixes changed.
 
+## Cost of the fixes together
+
+Three alternating runs each on an otherwise idle 32-core AMD EPYC VM, each with its own commit's `decoybench`. No run had a violation, a flagged session
+or a reset without a fault. In the second run of e0a69d0, the generator took 39% more CPU time too, so the host was probably slower.
+
+| `decoybench run` | Figure | 151484b | e0a69d0 |
+|---|---|---|---|
+| `workloads/peak.yaml --scale 0.05 --warmup 35s --duration 45s --pacing=false` | Added delay at p50, ms | 1.27, 1.57, 1.15 | 1.94, 3.09, 1.99 |
+| | The same at p99 | 4.14, 4.64, 3.83 | 4.59, 8.38, 4.78 |
+| | A vote at p95, ms | 7.9, 8.6, 7.6 | 9.2, 12.8, 9.0 |
+| | Unnoticed handoffs, of 32 | 32, 32, 32 | 32, 32, 32 |
+| | CPU seconds of proxies | 54.6, 65.9, 43.7 | 59.2, 86.5, 58.8 |
+| | CPU seconds of capture nodes | 45.3, 50.9, 40.5 | 50.9, 65.2, 50.9 |
+| `workloads/visits.yaml --scale 2` | Unnoticed handoffs, % of about 147 | 98.7, 99.3, 97.3 | 98.7, 95.9, 98.7 |
+| | A vote at p95, ms | 7.2, 11.4, 5.7 | 60.1, 16.8, 16.3 |
+| | CPU seconds of proxies, agents and switches | 13.7, 14.2, 9.5 | 17.1, 21.4, 18.7 |
+
+The whole peak was not run.
+
 ## Open
 
 | Bug | Title | Also |
@@ -125,6 +144,7 @@ The finds are model-labelled. [A second reader](changed-tests.md) checked the te
 | [guards-3](bugs/guards-3.md) | URL indicators included the shell text after them |  |
 | [guards-4](bugs/guards-4.md) | a role's default settings locked its visit out |  |
 | [guards-5](bugs/guards-5.md) | erased controllers keep a revoked operator's change |  |
+| [guest-clock](bugs/guest-clock.md) | an external machine's clock can be ahead |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [handoff-2](bugs/handoff-2.md) | Ctrl-C undoes the finished part of a command |  |
 | [handoff-3](bugs/handoff-3.md) | after `sleep 8`, unsupported commands fail for good | visits-7 |
