@@ -10,6 +10,8 @@ import (
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/proxy/transcript"
 )
@@ -22,7 +24,7 @@ var errFlowClaimed = errors.New("another proxy has claimed the flow")
 // adoptSession completes a migration. After an error, the old owner continues.
 func (s *server) adoptSession(ownerName string, stored *replica, switchAddress netip.AddrPort) error {
 	var state checkpoint
-	err := snapshot.Decode(stored.checkpoint, &state)
+	err := errors.Join(stored.transcriptErr, snapshot.Decode(stored.checkpoint, &state))
 	if !s.isReady() || s.moves.isDrained.Load() {
 		err = fmt.Errorf("%s accepts no sessions", s.node.Name)
 	}
@@ -83,25 +85,30 @@ func (s *server) restoreSession(state *checkpoint, history *transcript.Transcrip
 		r.discardSession()
 		return nil, err
 	}
-	r.initializeOutbox(&r.outbox, r.attacker, r.handleDelivered)
+	r.initializeOutbox(&r.outbox, backedUpConn{r.attacker, r}, r.handleDelivered)
 	r.machine, r.policy.giveaways, r.plaintext.unmatched = restored.machine, restored.giveaways, restored.plaintext
-	r.visit.slot = restored.visitSlot
+	r.visit.slot, r.visit.backup.position = restored.visitSlot, restored.backup
 	if restored.hasToken {
 		r.visit.phase = visitHolding
 	}
 	return r, nil
 }
 
-func (s *server) restoreConnection(state *checkpoint, switchAddress netip.AddrPort) (*connection, error) {
-	current, binding := s.settings.Load(), state.binding
+// findIdentity fails if current cannot serve the session of binding.
+func (s *server) findIdentity(current *settings, binding protocol.Binding) (*persona.Identity, error) {
 	if current.findPersona(binding.Persona) == nil || current.adapters[binding.Protocol] == nil {
 		return nil, fmt.Errorf("the inventory no longer has persona %q or protocol %q", binding.Persona, binding.Protocol)
 	}
+	return s.identities.Get(current.findPersona(binding.Persona), binding.Target.Addr())
+}
+
+func (s *server) restoreConnection(state *checkpoint, switchAddress netip.AddrPort) (*connection, error) {
+	current, binding := s.settings.Load(), state.binding
 	if state.hasVisit != (current.deployment.ReturnTTL > 0) {
 		return nil, errors.New("return_ttl has changed to or from 0 since the session began")
 	}
 	sessionID, idErr := record.Parse(binding.SessionID)
-	identity, err := s.identities.Get(current.findPersona(binding.Persona), binding.Target.Addr())
+	identity, err := s.findIdentity(current, binding)
 	if err := errors.Join(idErr, err); err != nil {
 		return nil, err
 	}

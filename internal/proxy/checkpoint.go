@@ -67,6 +67,7 @@ type conversation struct {
 	giveaways rules.Filter
 	plaintext wire.UnmatchedBuffer
 	visitSlot visit.Slot
+	backup    backupPosition
 	hasToken  bool
 }
 
@@ -127,7 +128,7 @@ func (r *relay) buildCheckpointLocked() (*checkpoint, error) {
 	built.attacker, attackerErr = snapshot.Encode(&r.attacker, externals...)
 	built.conversation, conversationErr = snapshot.Encode(&conversation{
 		machine: r.machine, giveaways: r.policy.giveaways, plaintext: r.plaintext.unmatched,
-		visitSlot: r.visit.slot, hasToken: r.visit.phase != visitReleased,
+		visitSlot: r.visit.slot, backup: r.visit.backup.position, hasToken: r.visit.phase != visitReleased,
 	}, externals...)
 	return built, errors.Join(attackerErr, conversationErr)
 }

@@ -1,5 +1,5 @@
 // Package proxy terminates attackers' connections and performs the effects of
-// each session's state machine. It holds no durable state.
+// each session's state machine. Its only stored state is the backups of transcripts.
 //
 // server.serveConnection admits a connection, and connection.runSession has its
 // adapter finish the handshake. Each exchange then passes these stages:

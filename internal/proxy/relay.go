@@ -92,7 +92,7 @@ func newRelay(c *connection, attacker protocol.Conn) *relay {
 	deployment := c.settings.deployment
 	r := buildRelay(c, c.server.newTranscript())
 	r.attacker = attacker
-	r.initializeOutbox(&r.outbox, attacker, r.handleDelivered)
+	r.initializeOutbox(&r.outbox, backedUpConn{attacker, r}, r.handleDelivered)
 	options := session.Options{
 		Effects:            (*effects)(r),
 		Policy:             r.policy,
@@ -272,8 +272,10 @@ func (r *relay) abort(reason string) {
 	}
 	r.progress.Broadcast()
 	r.mutex.Unlock()
-	r.socket.Close()
-	r.closeAttacker()
+	if r.closeAttacker != nil { // A session from a backup has no attacker.
+		r.socket.Close()
+		r.closeAttacker()
+	}
 }
 
 // recoverPanic is deferred by every goroutine of the session.

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -85,9 +84,10 @@ type replicaSet struct {
 }
 
 type replica struct {
-	flow       steer.Flow
-	transcript *transcript.Transcript
-	checkpoint []byte
+	flow          steer.Flow
+	transcript    *transcript.Transcript
+	transcriptErr error
+	checkpoint    []byte
 }
 
 func (s *server) startMoves(ctx context.Context, credentials *pki.Credentials, mux *http.ServeMux, m *monitor.Monitor) {
@@ -116,17 +116,22 @@ func (f *replicaFeed) sendBatch(batch replicaBatch, send func(encoded []byte) er
 	return send(encoded)
 }
 
-// buildUpdateLocked advances offset over the transcript's entries that start before endOffset.
-func (r *relay) buildUpdateLocked(offset *int64, endOffset int64) (update replicaUpdate, err error) {
-	update = replicaUpdate{sessionID: r.binding.SessionID, flow: r.getFlow()}
-	var entries []transcript.Entry
+// readEntriesLocked advances offset over the transcript's entries that start before endOffset.
+func (r *relay) readEntriesLocked(offset *int64, endOffset int64) (entries []transcript.Entry, _ error) {
 	for *offset < min(endOffset, r.transcript.Size()) {
 		entry, nextOffset, err := r.transcript.Read(*offset)
 		if err != nil {
-			return update, err
+			return nil, err
 		}
 		entries, *offset = append(entries, entry), nextOffset
 	}
+	return entries, nil
+}
+
+// buildUpdateLocked returns the result of readEntriesLocked as an update.
+func (r *relay) buildUpdateLocked(offset *int64, endOffset int64) (replicaUpdate, error) {
+	update := replicaUpdate{sessionID: r.binding.SessionID, flow: r.getFlow()}
+	entries, err := r.readEntriesLocked(offset, endOffset)
 	if entries != nil {
 		update.entries, err = snapshot.Encode(&entries)
 	}
@@ -197,7 +202,10 @@ func (s *server) applyUpdateLocked(set *replicaSet, update replicaUpdate) (err e
 		err = snapshot.Decode(update.entries, &entries)
 	}
 	for _, entry := range entries {
-		err = errors.Join(err, stored.transcript.Append(entry))
+		// Past this proxy's limits, only the session's own transcript is incomplete.
+		if stored.transcriptErr == nil {
+			stored.transcriptErr = stored.transcript.Append(entry)
+		}
 	}
 	stored.checkpoint = update.checkpoint
 	return err

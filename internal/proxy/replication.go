@@ -35,7 +35,7 @@ const (
 	// one inside an exchange, or one after more than quietCopySize of transcript.
 	quietTime     = 200 * time.Millisecond
 	quietCopySize = 32 << 10
-	// replicatedTranscriptLimit keeps uploads from crossing the network once more.
+	// replicatedTranscriptLimit keeps uploads to a full machine from crossing the network once more.
 	replicatedTranscriptLimit = 1 << 20
 )
 
@@ -175,11 +175,12 @@ func (p *replicator) sweepSessions() (batch replicaBatch) {
 		if !replicated.hasCheckpoint && position.IsDurable && !position.IsClosed && allowedCount > 0 && batchSize < sweepSizeLimit && replicated.limiter.TokensAt(now) >= 1 {
 			update = replicated.relay.tryCheckpoint(replicated, p.backupName, now)
 		}
-		if update.checkpoint != nil {
-			replicated.hasCheckpoint = true
+		hasData := update.checkpoint != nil || update.entries != nil
+		if hasData {
+			replicated.hasCheckpoint = update.checkpoint != nil
 			allowedCount, batchSize, nextIndex = allowedCount-1, batchSize+len(update.checkpoint)+len(update.entries), index+1
 		}
-		if update.checkpoint != nil || update.startsOver || hadCheckpoint != replicated.hasCheckpoint {
+		if hasData || update.startsOver || hadCheckpoint != replicated.hasCheckpoint {
 			update.sessionID = replicated.relay.binding.SessionID
 			batch.updates = append(batch.updates, update)
 		}
@@ -197,6 +198,7 @@ func (p *replicator) sweepSessions() (batch replicaBatch) {
 }
 
 // tryCheckpoint returns an update without a checkpoint unless the session is at rest.
+// A cheap session needs its transcript for a handoff, so a long one is first sent in chunks.
 func (r *relay) tryCheckpoint(replicated *replicatedSession, backupName string, now time.Time) (update replicaUpdate) {
 	defer r.recoverPanic()
 	isIdle := r.socket.writeMutex.TryLock()
@@ -212,11 +214,18 @@ func (r *relay) tryCheckpoint(replicated *replicatedSession, backupName string, 
 		return update
 	}
 	copiedSize, endOffset := replicated.copiedSize, r.transcript.Size()
-	if endOffset > replicatedTranscriptLimit {
+	if endOffset > replicatedTranscriptLimit && (r.machine.GetTier() == protocol.Full || r.machine.IsPinned()) {
 		copiedSize, endOffset = 0, 0
 	}
 	isWasteful := now.Sub(replicated.changeTime) < quietTime && (!r.machine.IsAnswered() || endOffset-copiedSize > quietCopySize)
 	if isWasteful || r.owner.phase != ownerRunning {
+		return update
+	}
+	if endOffset-copiedSize > transcriptChunkSize {
+		chunk, err := r.buildUpdateLocked(&copiedSize, copiedSize+transcriptChunkSize)
+		if err == nil {
+			update, replicated.copiedSize = chunk, copiedSize
+		}
 		return update
 	}
 	replicated.limiter.AllowN(now, 1)

@@ -91,6 +91,9 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	})
 	mux := s.newOperatorMux()
 	s.handleSwitchCalls(mux)
+	if err := s.startBackups(ctx, credentials, mux, nodeMonitor); err != nil {
+		return err
+	}
 	s.startMoves(ctx, credentials, mux, nodeMonitor)
 	group.Go(func() error { return rpc.Serve(ctx, callListener, mux) })
 	group.Go(func() error { s.maintainKernelState(ctx); return nil })

@@ -41,6 +41,7 @@ type server struct {
 	// workers has at most one queued task for each leg and each outbox.
 	workers   workers.Pool
 	moves     moves
+	backups   backups
 	admission admission
 	intake    intake
 	forecasts forecast.Table

@@ -69,6 +69,7 @@ type visitState struct {
 	// loginErr is why the visit has closed the connection during its handshake.
 	loginErr error
 	copier   copierState
+	backup   backupState
 }
 
 func (s *server) startVisits(ctx context.Context, credentials *pki.Credentials) {
@@ -186,7 +187,7 @@ func (c *connection) enterVisit() error {
 func (c *connection) waitForTurn() (visit.State, error) {
 	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 	defer cancel()
-	state, err := c.visit.member.Enter(ctx)
+	state, err := c.enterOrRestore(ctx)
 	if err != nil {
 		c.reportVisitRefusal(err)
 	}

@@ -12,6 +12,14 @@ import (
 // AdmitOutput implements session.VisitRecord.
 func (e *effects) AdmitOutput(isWrite bool) bool {
 	r := (*relay)(e)
+	isAdmitted := r.admitOutputLocked(isWrite)
+	if isAdmitted {
+		r.markBackupDueLocked()
+	}
+	return isAdmitted
+}
+
+func (r *relay) admitOutputLocked(isWrite bool) bool {
 	v, status, isFull := &r.visit, r.visit.member.GetStatus(), r.machine.GetTier() == protocol.Full
 	switch {
 	case status.IsFenced:
@@ -29,6 +37,9 @@ func (e *effects) AdmitOutput(isWrite bool) bool {
 	}
 	if !isFull && !r.server.decoys.HasCandidates(pool.Request{Tier: protocol.Full, Binding: r.binding}) {
 		return true // Without a full machine, no write outlives its connection.
+	}
+	if !isFull && !r.isWriteRecordedLocked(status.State) && !r.prepareBackupLocked() {
+		return false
 	}
 	status = r.recordWriteLocked()
 	if !status.IsPending && !r.isWriteRecordedLocked(status.State) {
@@ -63,8 +74,8 @@ func (r *relay) recordWriteLocked() visit.Status {
 		return status
 	case r.machine.GetTier() == protocol.Cheap:
 		if !status.HasOtherWriter(sessionID) {
-			v.member.WithdrawSlot()
-			v.phase = max(v.phase, visitHolding)
+			v.member.WithdrawSlot(v.backup.position.Backup)
+			v.phase, v.backup.phase = max(v.phase, visitHolding), backupIdle
 		}
 	case status.Slot == v.slot:
 		v.member.MarkWritten(v.slot)

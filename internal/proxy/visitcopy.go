@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/base/backoff"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/protocol"
@@ -17,7 +18,8 @@ import (
 const (
 	// copyLegNumber is above the number of any leg of the state machine.
 	copyLegNumber = 1 << 20
-	// detachedCopyLimit bounds the transcripts that a proxy keeps for closed sessions.
+	// detachedCopyLimit bounds the closed sessions whose copies wait for a slot. The
+	// writes of further ones stay in their backups until a connection needs them.
 	detachedCopyLimit = 4096
 	// attachedCopyTimeout is how long a closed session waits for its copy, beyond the lease grace period.
 	attachedCopyTimeout = 5 * time.Second
@@ -144,10 +146,14 @@ func (r *relay) finishCopyAttempt(err error, isFinal bool) (mustRetry bool) {
 	case r.closeReason != "" && err != nil && (!isFinal || r.hasMoved.Load()):
 		return !r.hasMoved.Load()
 	case r.closeReason != "":
-		if err != nil {
+		if errors.Is(err, session.ErrIrreproducible) {
+			r.visit.member.ReplaceBackup(visit.Backup{})
+		}
+		if err != nil && !r.visit.member.GetStatus().HasBackup() {
 			slog.Warn("a visit's writes have reached no slot", "session", r.binding.SessionID, "error", err)
 		}
 		r.visit.member.Release()
+		r.releaseBackupLocked()
 	case err == nil:
 		r.machine.MarkSaved()
 		r.splitVisitLocked()

@@ -107,6 +107,7 @@ func (r *relay) advanceVisitLocked() {
 		}
 		v.phase = visitReleased
 		v.member.Release()
+		r.releaseBackupLocked()
 	case v.isAcquiring:
 	case r.machine.NeedsVisitToken():
 		v.isAcquiring = true

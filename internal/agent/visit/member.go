@@ -105,9 +105,23 @@ func (m *Member) KeepVisit() { m.update(func() { m.keepsVisit = true }) }
 // Fence keeps the visit, and ends the effect of the session's owners below epoch on it.
 func (m *Member) Fence(epoch uint32) {
 	m.update(func() {
-		m.session.Epoch, m.keepsVisit = epoch, true
-		m.proposeLocked(func(state *State) { state.addMove(m.session) })
+		m.keepsVisit = true
+		m.fenceLocked(epoch)
 	})
+}
+
+// TakeOverWrites is Fence and Hold for a proxy that may fail to restore the session's
+// writes, and so does not keep the visit yet.
+func (m *Member) TakeOverWrites(epoch uint32) {
+	m.update(func() {
+		m.holdLocked()
+		m.fenceLocked(epoch)
+	})
+}
+
+func (m *Member) fenceLocked(epoch uint32) {
+	m.session.Epoch = epoch
+	m.proposeLocked(func(state *State) { state.addMove(m.session) })
 }
 
 // CanPublish is false if another session has written, or uses the visit's slot.
@@ -120,7 +134,7 @@ func (s State) CanPublish(sessionID string) bool {
 func (m *Member) PublishSlot(next Slot) {
 	m.propose(func(state *State) {
 		if state.CanPublish(m.session.SessionID) {
-			state.Slot = next
+			state.Slot, state.Backup = next, Backup{}
 		}
 	})
 }
@@ -174,13 +188,14 @@ func (m *Member) MarkWritten(used Slot) {
 }
 
 // WithdrawSlot is Hold for a session with a write that no slot has. Unless another
-// has written, it makes the session the writer of a visit without a slot.
-func (m *Member) WithdrawSlot() {
+// has written, it makes the session the writer of a visit without a slot. backup,
+// unless it is zero, has the session's replies so far.
+func (m *Member) WithdrawSlot(backup Backup) {
 	m.update(func() {
 		m.holdLocked()
 		m.proposeLocked(func(state *State) {
 			if !state.HasOtherWriter(m.session.SessionID) {
-				state.Writer, state.Slot, state.IsShared = m.session.SessionID, Slot{}, false
+				state.Writer, state.Slot, state.IsShared, state.Backup = m.session.SessionID, Slot{}, false, backup
 			}
 		})
 	})

@@ -102,7 +102,7 @@ func waitForDecision(m *Member) Status {
 func (p *testProxy) startWriter(t *testing.T) *Member {
 	m, _, err := p.enterVisit(testSlot.SessionID)
 	testenv.RequireNoError(t, err)
-	m.WithdrawSlot()
+	m.WithdrawSlot(Backup{})
 	m.PublishSlot(testSlot)
 	waitForDecision(m)
 	return m
@@ -134,7 +134,7 @@ func (h *writeHistory) runWriter(t *testing.T, p *testProxy, sessionID string) {
 		m.MarkShared(state.Slot)
 		m.MarkWritten(state.Slot)
 	} else {
-		m.WithdrawSlot()
+		m.WithdrawSlot(Backup{})
 	}
 	if status := waitForDecision(m); status.IsPending || status.Slot != state.Slot || !status.HasWriter(sessionID) {
 		return
@@ -186,7 +186,7 @@ func TestMinorityCannotReplaceConfirmedWrites(t *testing.T) {
 		isolated, _, _ := proxies[0].enterVisit("isolated")
 		proxies[0].cutLinks("agent-1", "witness")
 		proxies[1].cutLinks("agent-0")
-		isolated.WithdrawSlot()
+		isolated.WithdrawSlot(Backup{})
 		isolated.PublishSlot(Slot{Decoy: "full-2", SessionID: "isolated"})
 		writer := proxies[1].startWriter(t)
 		if !waitForDecision(isolated).IsPending || writer.GetStatus().IsPending {
@@ -209,7 +209,7 @@ func TestSuccessorFencesTheFormerOwnerAndTakesItsToken(t *testing.T) {
 		successor.Fence(32)
 		successor.Hold()
 		waitForDecision(successor)
-		former.WithdrawSlot()
+		former.WithdrawSlot(Backup{})
 		former.PublishSlot(Slot{Decoy: "full-2", SessionID: testSlot.SessionID})
 		if status := waitForDecision(former); !status.IsFenced || status.Slot != testSlot {
 			t.Errorf("the former owner has the status %+v, expected a fence and %v", status, testSlot)
@@ -225,7 +225,7 @@ func TestLostVisitIsRefusedUntilItExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := startProxies(1)[0]
 		writer := p.startWriter(t)
-		writer.WithdrawSlot()
+		writer.WithdrawSlot(Backup{})
 		leaveVisit(writer)
 		silent := joinSession(p.Client, 0, "silent")
 		for endTime := time.Now().Add(returnTTL - time.Minute); time.Now().Before(endTime); time.Sleep(30 * time.Second) {
@@ -286,7 +286,7 @@ func TestRacingWritesOfASplitVisitHaveOneWinner(t *testing.T) {
 			full, _, _ := proxies[1].enterVisit("full")
 			full.MarkWritten(testSlot)
 			time.Sleep(rand.N(3 * time.Millisecond))
-			cheap.WithdrawSlot()
+			cheap.WithdrawSlot(Backup{})
 			if cheapStatus, fullStatus := waitForDecision(cheap), waitForDecision(full); cheapStatus.HasSlot() != fullStatus.HasWriter("full") {
 				t.Errorf("the emulator has the status %+v and the slot %+v, expected one recorded write", cheapStatus, fullStatus)
 			}
@@ -299,7 +299,7 @@ func TestLoginWaitsForAConnectedWriter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := startProxies(1)[0]
 		writer := p.startWriter(t)
-		writer.WithdrawSlot()
+		writer.WithdrawSlot(Backup{})
 		writer.Release()
 		waitForDecision(writer)
 		time.AfterFunc(time.Second, func() { writer.PublishSlot(testSlot) })
@@ -315,7 +315,7 @@ func TestConfirmedChangeSurvivesACrashOfTheOnlyOwner(t *testing.T) {
 		defer c.directories["agent-0"].OpenStore(path)()
 		m := c.joinVisit(0)
 		_, _ = m.Enter(t.Context()) // It has no timeout.
-		m.WithdrawSlot()
+		m.WithdrawSlot(Backup{})
 		waitForDecision(m)
 		m.PublishSlot(testSlot)
 		waitForDecision(m)

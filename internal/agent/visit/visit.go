@@ -4,7 +4,8 @@
 // A visit's State names its slot and its writer, under one invariant: the slot
 // has every write that an attacker has been confirmed. A session therefore
 // changes the State before it confirms a write, and a visit with a writer and no
-// slot serves no other connection.
+// slot serves no other connection. It names a Backup instead, from which a slot can
+// be restored if the writer's proxy is lost.
 //
 // The State is a compare-and-swap register (CASPaxos) on the first three agents
 // in the visit's rendezvous order, its owners. Two agents have a witness as their
@@ -73,6 +74,8 @@ type State struct {
 	// Writer is the session that may have written, or severalWriters.
 	Writer string                 `json:"writer,omitempty"`
 	Logins protocol.EarlierLogins `json:"logins,omitzero"`
+	// Backup, which is set only without a Slot, has every reply that Writer has sent.
+	Backup Backup `json:"backup,omitzero"`
 	// Moves lists the sessions that last changed their proxy, the latest first.
 	Moves [8]sessionEpoch `json:"moves,omitzero"`
 }

@@ -49,7 +49,7 @@ func (m Method[Request, Response]) Handle(mux *http.ServeMux, handler func(ctx c
 			return
 		}
 		var request Request
-		if err := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxBodySize)).Decode(&request); err != nil {
+		if err := decodeRequest(http.MaxBytesReader(writer, httpRequest.Body, maxBodySize), &request); err != nil {
 			http.Error(writer, "decode the request: "+err.Error(), http.StatusBadRequest)
 			return
 		}
@@ -64,6 +64,24 @@ func (m Method[Request, Response]) Handle(mux *http.ServeMux, handler func(ctx c
 			_ = json.NewEncoder(writer).Encode(response)
 		}
 	})
+}
+
+// RawRequest is a request that is sent as it is, since JSON would cost too much for bulk data.
+type RawRequest []byte
+
+func encodeRequest(request any) ([]byte, error) {
+	if raw, isRaw := request.(RawRequest); isRaw {
+		return raw, nil
+	}
+	return json.Marshal(request)
+}
+
+func decodeRequest(body io.Reader, request any) (err error) {
+	if raw, isRaw := request.(*RawRequest); isRaw {
+		*raw, err = io.ReadAll(body)
+		return err
+	}
+	return json.NewDecoder(body).Decode(request)
 }
 
 type connectionStateKey struct{}
@@ -92,7 +110,7 @@ func (m Method[Request, Response]) authorizeCaller(request *http.Request) (strin
 
 // Call calls the server at address.
 func (m Method[Request, Response]) Call(ctx context.Context, client *Client, address string, request Request) (response Response, err error) {
-	body, err := json.Marshal(request)
+	body, err := encodeRequest(request)
 	if err != nil {
 		return response, err
 	}

@@ -14,6 +14,9 @@ func (m *Machine) GetPrimary() (id LegID, found bool) {
 // IsAnswered reports whether no input awaits its reply.
 func (m *Machine) IsAnswered() bool { return m.isAnswered() && m.inputs.size == 0 }
 
+// IsPinned reports whether the transcript is incomplete, and so of no use.
+func (m *Machine) IsPinned() bool { return m.pinCause != "" }
+
 const causeTranscriptLoss = "the transcript was lost with the session's proxy"
 
 // HandleTranscriptLoss reports that the machine has moved without its transcript.

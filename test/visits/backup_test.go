@@ -1,0 +1,78 @@
+package visits
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/lab"
+)
+
+func (v visitor) waitForGauge(node, name string, expected float64) {
+	v.t.Helper()
+	testenv.WaitUntil(v.t, fmt.Sprint(name, " of ", node, " is ", expected), func() bool {
+		value, err := monitor.SumGauge(v.RunCLI(v.t, "metrics", node), name)
+		return err == nil && float64(value) == expected
+	})
+}
+
+func TestWritesWithoutASlotSurviveTheirProxy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3, "modbus": 1}})
+	v, modbus := c.newVisitor(t, "ssh"), c.newVisitor(t, "modbus")
+	busy, alone := v.withSource(1), v.withSource(2)
+	c.RunCLI(t, "drain", "proxy-2", "--wait")
+	v.withSource(3).expectOnce("echo content > /tmp/f", "")
+	v.waitForGauge("proxy-2", "transcript_backup_bytes", 0)
+	v.drainFullMachine()
+
+	t.Log("a proxy is lost for good")
+	v.uploadWithSFTP(strings.Repeat("x", 3<<20), "/tmp/upload")
+	shell := busy.openClient()
+	shell.expectLine("echo first >> /tmp/f; echo written", "written")
+	for reply := shell.runLine(trigger + " >> /tmp/f\necho second >> /tmp/f; echo written"); reply != "written\n"; reply, _ = shell.output.ReadString('\n') {
+		expectContains(t, reply, "fork")
+	}
+	shell.logOut()
+	socket := modbus.dial(1)[0]
+	modbus.exchangeFrame(socket, "000100000006010600000007")
+	socket.Close()
+	c.RunCLI(t, "drain", "proxy-2", "--undo")
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+
+	t.Log("the only remaining proxy restarts")
+	testenv.WaitUntil(t, "proxy-2 serves", func() bool {
+		return runInParallel(8, func(index int) string { return v.withSource(20 + index).runOnce("echo up") })["up"] == 8
+	})
+	alone.expectOnce("echo content > /tmp/f", "")
+	testenv.RequireNoError(t, c.Kill("proxy-2"))
+	testenv.RequireNoError(t, c.Restart("proxy-2"))
+	c.RunCLI(t, "drain", "full-1", "--undo")
+	testenv.WaitUntil(t, "proxy-2 serves again", func() bool { return v.withSource(30).runOnce("echo up") == "up" })
+
+	v.expectOnce("wc -c < /tmp/upload", fmt.Sprint(3<<20+1))
+	busy.expectOnce("cat /tmp/f", "first\nsecond")
+	alone.expectOnce("cat /tmp/f", "content")
+	expectContains(t, modbus.runMbpoll(), "[1]: \t7")
+	v.waitForGauge("proxy-2", "transcript_backup_bytes", 0)
+}
+
+func TestLongTranscriptIsHandedOffAfterATakeover(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
+	v := c.newVisitor(t, "ssh")
+	c.RunCLI(t, "drain", "proxy-2", "--wait")
+	shell := v.openClient()
+	const lineSize, lineCount = 30_000, 100
+	for range lineCount {
+		shell.expectLine("echo "+strings.Repeat("x", lineSize-1)+" >> /tmp/f; echo written", "written")
+	}
+	c.RunCLI(t, "drain", "proxy-2", "--undo")
+	v.waitForGauge("proxy-1", "sessions_checkpointed", 1)
+	v.waitUntilLogged(`"tier":"cheap"`)
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
+	shell.expectLine(trigger, triggerReply)
+	shell.expectLine("wc -c < /tmp/f", fmt.Sprint(lineSize*lineCount))
+}
