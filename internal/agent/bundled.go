@@ -65,6 +65,11 @@ func (b *bundledBackend) HandleFrame(frame link.Frame) error {
 		return err
 	case link.FrameRetainedSlots:
 		return b.adoptSlots(frame)
+	case link.FrameSuspend:
+		var slotID uint64
+		err := frame.Decode(link.FrameSuspend, &slotID)
+		b.table.undoSuspension(b.host, slotID)
+		return err
 	default:
 		return b.reportEgress(frame)
 	}
@@ -85,6 +90,12 @@ func (b *bundledBackend) adoptSlots(frame link.Frame) error {
 		}
 	}
 	return nil
+}
+
+func (b *bundledBackend) requestSuspension(slotID uint64) {
+	if client := b.client.Load(); client != nil {
+		client.Send(link.FrameSuspend, slotID)
+	}
 }
 
 func (b *bundledBackend) reportEgress(frame link.Frame) error {

@@ -40,6 +40,7 @@ type evictionRank int
 const (
 	rankSpeculative evictionRank = iota
 	rankIdleUnwritten
+	rankSuspendable
 	rankIdleOfDominantSource
 	rankConnectedOfDominantSource
 	rankIdleExcessMinor
@@ -129,6 +130,8 @@ func (e evictionSearch) rankSlot(other *slot) evictionRank {
 		return rankSpeculative
 	case other.isIdleAndUnwritten():
 		return rankIdleUnwritten
+	case other.maySuspend():
+		return rankSuspendable
 	case usage.isDominant(requester.source) && !isOwn:
 		return rankProtected
 	case other.state == slotIdle:
@@ -192,9 +195,19 @@ func (l *leaseTable) freeCapacityLocked(requester *slot, request link.OpenReques
 	return nil
 }
 
-// evictSlotLocked ends a claimed lease with io.EOF, so that its session closes
-// as after a server's idle timeout and does not move to another slot.
+// evictSlotLocked repeats a suspension that has failed, since the slot's programs may have exited.
 func (l *leaseTable) evictSlotLocked(victim *slot) {
+	if !victim.isSuspensionAllowed() {
+		l.resetSlotLocked(victim)
+		return
+	}
+	victim.setSuspendedLocked(true)
+	go victim.decoy.host.requestSuspension(victim.id)
+}
+
+// resetSlotLocked ends a claimed lease with io.EOF, so that its session closes
+// as after a server's idle timeout and does not move to another slot.
+func (l *leaseTable) resetSlotLocked(victim *slot) {
 	cause := errEvicted
 	if victim.state >= slotClaimed {
 		cause = io.EOF

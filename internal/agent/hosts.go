@@ -47,7 +47,8 @@ func (a *Agent) newHost(settings config.DecoyHost) (host *hostState, err error) 
 	host.egress = newEgressReporter(a.table, host, a.options.RecordEgress)
 	host.activity = newActivityReporter(a.table, host, a.options.RecordActivity)
 	if host.External == nil {
-		host.backend = &bundledBackend{table: a.table, host: host, gracePeriod: a.options.GracePeriod, openTimeout: bundledOpenTimeout}
+		bundled := &bundledBackend{table: a.table, host: host, gracePeriod: a.options.GracePeriod, openTimeout: bundledOpenTimeout}
+		host.backend, host.requestSuspension = bundled, bundled.requestSuspension
 		return host, nil
 	}
 	options := a.options

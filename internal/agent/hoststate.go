@@ -29,12 +29,16 @@ type hostState struct {
 	backend  backend
 	egress   *egressReporter
 	activity *activityReporter
+	// requestSuspension sends link.FrameSuspend. It is nil for an external host.
+	requestSuspension func(slotID uint64)
 
 	// The table's mutex guards the remaining fields.
 	contained, ready  bool
 	phase             hostPhase
 	cpuPercent        int
 	hasSpareResources bool
+	canSuspend        bool
+	suspendedSlots    map[uint64]*slot // by id
 	// owesSlotList is set while the host may have retained slots that the table lacks.
 	owesSlotList bool
 	speed        speedEstimate
@@ -47,7 +51,7 @@ type hostState struct {
 }
 
 func newHostState(settings config.DecoyHost) *hostState {
-	host := &hostState{DecoyHost: settings, speed: speedEstimate{pendingOpens: map[*lease]time.Time{}}}
+	host := &hostState{DecoyHost: settings, suspendedSlots: map[uint64]*slot{}, speed: speedEstimate{pendingOpens: map[*lease]time.Time{}}}
 	host.sessions.leaseCounts = map[string]int{}
 	host.owesSlotList = host.keepsSlots()
 	if host.IsVM() {
@@ -72,7 +76,7 @@ func (h *hostState) isAvailableLocked() bool {
 
 // hasVisitsLocked reports whether a reset would lose state that no replay restores.
 func (h *hostState) hasVisitsLocked() bool {
-	return slices.ContainsFunc(h.decoys, func(member *decoyState) bool { return len(member.slots) > member.stateCounts[slotSpeculative] })
+	return len(h.suspendedSlots) > 0 || slices.ContainsFunc(h.decoys, func(member *decoyState) bool { return len(member.slots) > member.stateCounts[slotSpeculative] })
 }
 
 // setHosts replaces the inventory, and revokes the slots of the hosts that leave it.
@@ -191,6 +195,9 @@ func (l *leaseTable) revokeOpenedSlots(host *hostState) {
 }
 
 func (l *leaseTable) revokeSlotsLocked(host *hostState) {
+	for _, target := range host.suspendedSlots {
+		l.removeSlotLocked(target, errRevoked)
+	}
 	for _, member := range host.decoys {
 		for target := range member.slots {
 			l.removeSlotLocked(target, errRevoked)

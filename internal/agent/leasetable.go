@@ -44,11 +44,12 @@ type leaseTable struct {
 
 type decoyState struct {
 	config.Decoy
-	host        *hostState
-	usage       *poolUsage
-	isDrained   bool
-	slots       map[*slot]struct{}
-	stateCounts [slotIdle + 1]int
+	host           *hostState
+	usage          *poolUsage
+	isDrained      bool
+	slots          map[*slot]struct{}
+	stateCounts    [slotIdle + 1]int
+	suspendedCount int
 }
 
 type slotState int
@@ -83,6 +84,10 @@ type slot struct {
 	isRetained    bool
 	// isWritten and isReplaceable repeat what proxies have reported about the visit. Both can be unset.
 	isWritten, isReplaceable bool
+	// isSuspended is set while the slot is in the suspendedSlots of its host, and not in the slots of its decoy.
+	isSuspended bool
+	// hasFailedSuspension is cleared by each lease.
+	hasFailedSuspension bool
 	// activityTime is the Unix time in nanoseconds of the latest use.
 	activityTime atomic.Int64
 	expiry       *time.Timer // set while the slot is idle
@@ -132,7 +137,10 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 		return nil, fmt.Errorf("%s: %w", member.host.Name, link.ErrHostNotReady)
 	}
 	if request.Returning {
-		target.hasOnlyWrites, target.isReplaceable = false, false
+		if target.isSuspended && !l.resumeSlotLocked(target) {
+			return nil, fmt.Errorf("decoy %s has no capacity for a suspended slot: %w", member.Name, link.ErrHostNotReady)
+		}
+		target.hasOnlyWrites, target.isReplaceable, target.hasFailedSuspension = false, false, false
 		target.setStateLocked(slotClaimed)
 	} else {
 		target = newSlot(member, request)
@@ -194,6 +202,7 @@ func (l *leaseTable) removeSlotLocked(target *slot, cause error) {
 	target.stopExpiryLocked()
 	target.addToCountsLocked(-1)
 	delete(target.decoy.slots, target)
+	delete(target.decoy.host.suspendedSlots, target.id)
 	if l.fullSlots[target.name] == target {
 		delete(l.fullSlots, target.name)
 	}
@@ -209,6 +218,10 @@ func (l *leaseTable) removeSlotLocked(target *slot, cause error) {
 }
 
 func (s *slot) addToCountsLocked(delta int) {
+	if s.isSuspended {
+		s.decoy.suspendedCount += delta
+		return
+	}
 	s.decoy.stateCounts[s.state] += delta
 	if s.state != slotSpeculative {
 		s.decoy.usage.AddUnits(s.source, delta)

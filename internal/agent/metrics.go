@@ -40,7 +40,8 @@ func (a *Agent) RegisterMetrics(m *monitor.Monitor) {
 	addTierSum("leases_active", "Open leases, speculative ones included.", func(member *decoyState) int { return member.getLoadLocked().SessionCount })
 	addTierSum("leases_claimed", "Leases that cannot be evicted.", func(member *decoyState) int { return member.getLoadLocked().ClaimedCount })
 	addTierSum("leases_limit", "Sum of the decoys' session limits.", func(member *decoyState) int { return member.getSlotLimit() })
-	addTierSum("slots_idle", "Slots that are kept for a visit with no connection.", func(member *decoyState) int { return member.stateCounts[slotIdle] })
+	addTierSum("slots_idle", "Slots that are kept for a visit with no connection, in memory or on disk.", func(member *decoyState) int { return member.stateCounts[slotIdle] + member.suspendedCount })
+	addTierSum("slots_suspended", "Idle slots that are on their host's disk.", func(member *decoyState) int { return member.suspendedCount })
 	addHostFlag("host_draining", "1 if the virtual machine waits for its visits to end before a reset.", func(host *hostState) bool { return host.phase == phaseDraining })
 	addHostFlag("host_clean", "1 if the whole virtual machine is ready for a visit.", func(host *hostState) bool {
 		return host.IsSingleSlot() && host.isServingLocked() && len(host.decoys[0].slots) == 0

@@ -13,7 +13,10 @@ import (
 // slots of departed visits, while its host has spare resources.
 const retentionFactor = 10
 
-// getRetentionLimitLocked bounds all slots of the decoy. Its slot limit bounds those with a lease.
+// adoptedSlotLimit does not depend on the session limit, which may have been higher before.
+const adoptedSlotLimit = 2 * suspendedSlotLimit
+
+// getRetentionLimitLocked bounds the slots of the decoy that are not suspended. Its slot limit bounds those with a lease.
 func (d *decoyState) getRetentionLimitLocked() int {
 	if d.host.hasSpareResources && d.Tier == protocol.Full && !d.host.IsSingleSlot() {
 		return retentionFactor * d.getSlotLimit()
@@ -97,18 +100,19 @@ func (s *slot) stopExpiryLocked() {
 func (l *leaseTable) adoptSlots(host *hostState, reported []link.RetainedSlot) []*slot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	host.owesSlotList = false
+	host.owesSlotList = len(reported) == link.RetainedSlotBatchSize
 	adopted := make([]*slot, len(reported))
 	for index, entry := range reported {
 		member := l.decoys[entry.Name.Decoy]
 		if member == nil || member.host != host || member.Tier != protocol.Full || host.IsVM() ||
-			l.fullSlots[entry.Name] != nil || len(member.slots) >= retentionFactor*member.getSlotLimit() {
+			l.fullSlots[entry.Name] != nil || host.suspendedSlots[entry.ID] != nil || len(member.slots)+len(host.suspendedSlots) >= adoptedSlotLimit {
 			continue
 		}
 		created := buildSlot(member, entry.Name, entry.Key)
 		created.isRetained, created.state, adopted[index] = true, slotIdle, created
 		l.addSlotLocked(created, entry.ID)
 		l.startExpiryLocked(created)
+		created.setSuspendedLocked(entry.IsSuspended)
 		host.sessions.addLease(created, entry.Name.SessionID)
 	}
 	return adopted

@@ -51,6 +51,7 @@ func (l *leaseTable) setUtilization(host *hostState, reported link.Utilization) 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	host.cpuPercent, host.hasSpareResources = min(max(reported.CPUPercent, 0), 100), reported.HasSpareResources
+	host.canSuspend = reported.CanSuspend && !host.IsSingleSlot()
 }
 
 func (d *decoyState) getLoadLocked() link.Load {
@@ -67,7 +68,7 @@ func (d *decoyState) hasExpendableSlotLocked() bool {
 		return false
 	}
 	for sampled := range d.sampleSlots {
-		if sampled.isExpendable() {
+		if sampled.isExpendable() || sampled.maySuspend() {
 			return true
 		}
 	}

@@ -4,6 +4,8 @@ package decoy
 
 import (
 	"context"
+	"errors"
+	"io"
 
 	"decoysplice/internal/protocol"
 )
@@ -41,4 +43,17 @@ type AccountReader interface {
 type SpeculativeSlot interface {
 	// Claim returns when the slot has its resources. It is safe for concurrent use.
 	Claim() error
+}
+
+// ErrSlotBusy reports that a slot still runs a session's programs or statements.
+var ErrSlotBusy = errors.New("the slot is busy")
+
+// StoreFunc stores the output of write, or fails and stores nothing.
+type StoreFunc func(write func(archive io.Writer) error) error
+
+// SavableSlot is a Slot that its machine can restore from an archive.
+type SavableSlot interface {
+	// Save needs a slot without sessions, and fails if that has state which no archive
+	// holds. After a success, the slot can only be closed. After an error, it works as before.
+	Save(ctx context.Context, store StoreFunc) error
 }

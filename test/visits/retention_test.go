@@ -25,15 +25,17 @@ func TestNoDepartedVisitIsResetWhileASlotIsFree(t *testing.T) {
 	expectInParallel(t, slotCount, "content", func(index int) string { return v.withSource(index).runOnce("cat /tmp/f") })
 }
 
+// Only a visit with a running program can lose its slot, and only to others like it.
 func TestEvictedVisitIsRefused(t *testing.T) {
 	t.Parallel()
 	const sessionLimit, retentionLimit = 2, 20
 	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: sessionLimit, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
 	for index := range retentionLimit + 1 {
 		writer := v.withSource(index)
-		writer.expectOnce("echo content > /tmp/f; "+trigger, triggerReply)
+		writer.expectOnce("echo content > /tmp/f; "+startDaemon+trigger, triggerReply)
 		writer.waitUntilLogged(`"source":"`+writer.source.String()+":", `"end_time"`)
 	}
+	v.waitForNodeLog("agent-1", "slots are scarce")
 	v.expectOnce("cat /tmp/f", closedLogin)
 	v.withSource(retentionLimit).expectOnce("cat /tmp/f", "content")
 }

@@ -79,7 +79,11 @@ const (
 	// FrameActivity carries an event.Activity from a decoy host to its agent, encoded as in the capture log.
 	FrameActivity
 	// FrameRetainedSlots carries a JSON array of RetainedSlot from a decoy host to a new incarnation of its agent.
+	// Another one follows an array of RetainedSlotBatchSize.
 	FrameRetainedSlots
+	// FrameSuspend carries the JSON id of an idle slot that a decoy host is to move to its disk,
+	// until a session returns to it. The host sends it back if the slot stays in memory.
+	FrameSuspend
 )
 
 // Flags in the type byte of a frame on a lane.

@@ -80,11 +80,16 @@ const (
 	SlotDiscard SlotAction = "discard"
 )
 
+// RetainedSlotBatchSize keeps FrameRetainedSlots within the size of a frame.
+const RetainedSlotBatchSize = 2048
+
 // RetainedSlot describes a slot to an agent that has not created it.
 type RetainedSlot struct {
 	ID   uint64     `json:"id"`
 	Name visit.Slot `json:"name"`
 	Key  visit.Key  `json:"key"`
+	// IsSuspended is set if the slot is on disk.
+	IsSuspended bool `json:"suspended,omitempty"`
 }
 
 // Utilization is a decoy host's report to its agent.
@@ -92,6 +97,8 @@ type Utilization struct {
 	CPUPercent int `json:"cpu"`
 	// HasSpareResources lets departed visits exceed the session limits of the host's decoys.
 	HasSpareResources bool `json:"spare_resources,omitempty"`
+	// CanSuspend is set if the host accepts FrameSuspend.
+	CanSuspend bool `json:"suspends,omitempty"`
 }
 
 // Refresh is what a machine lacks after it has been reverted to a snapshot.
@@ -124,7 +131,7 @@ type Load struct {
 	IdleCount int `json:"idle,omitempty"`
 	// ExtraSlotCount is the number of slots beyond the session limit that idle ones may take.
 	ExtraSlotCount int `json:"extra_slots,omitempty"`
-	// HasExpendableSlot is set if all slots are taken, and one has no writes.
+	// HasExpendableSlot is set if all slots are taken, and one can yield without losing writes.
 	HasExpendableSlot bool `json:"expendable,omitempty"`
 	// CPUPercent is the recent utilization of the machine of a bundled full decoy.
 	CPUPercent int `json:"cpu,omitempty"`

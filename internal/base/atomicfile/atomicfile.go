@@ -31,7 +31,7 @@ func CreateDirectories(path string, mode fs.FileMode) error {
 	if err := os.MkdirAll(path, mode); err != nil {
 		return err
 	}
-	return syncDirectory(parent)
+	return SyncDirectory(parent)
 }
 
 func publishFile(path string, data []byte, mode fs.FileMode, publish func(temporaryPath, path string) error) error {
@@ -47,10 +47,11 @@ func publishFile(path string, data []byte, mode fs.FileMode, publish func(tempor
 	if err := publish(file.Name(), path); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(path))
+	return SyncDirectory(filepath.Dir(path))
 }
 
-func syncDirectory(path string) error {
+// SyncDirectory makes the creations and removals in the directory at path durable.
+func SyncDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err

@@ -1,8 +1,10 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -49,6 +51,8 @@ type DecoyHost struct {
 	// Directory caches the unpacked image and the database templates. The default is
 	// in the user's cache directory.
 	Directory string `yaml:"directory,omitempty"`
+	// SlotDirectory holds suspended slots. It is below Directory, or else beside the deployment file.
+	SlotDirectory string `yaml:"-"`
 	// SinkholeDirectory is that of the deployment.
 	SinkholeDirectory string `yaml:"-"`
 	// Real makes full machines run OpenSSH and Postfix.
@@ -210,7 +214,8 @@ func (h *DecoyHost) validate(v validator) {
 	if !h.Address.Is4() {
 		v.selectPath("address").reportf("decoy host %q needs an IPv4 address", h.Name)
 	}
-	v.resolvePaths(&h.Image, &h.Directory, &h.InjectFile, &h.JournalDirectory)
+	h.SlotDirectory = filepath.Join(cmp.Or(h.Directory, "data"), h.Name, "slots")
+	v.resolvePaths(&h.Image, &h.Directory, &h.SlotDirectory, &h.InjectFile, &h.JournalDirectory)
 	h.SinkholeDirectory = v.deployment.SinkholeDirectory
 	switch {
 	case len(h.Decoys) == 0:

@@ -31,7 +31,7 @@ func (h DecoyHost) buildCanonicalForm() DecoyHost {
 		h.External = new(*h.External)
 		h.External.ResetCommand = nil // h.VM has it
 	}
-	h.SinkholeDirectory = ""
+	h.SinkholeDirectory, h.SlotDirectory = "", ""
 	h.Decoys = slices.SortedFunc(slices.Values(h.Decoys), func(a, b Decoy) int { return strings.Compare(a.Name, b.Name) })
 	for index := range h.Decoys {
 		member := &h.Decoys[index]

@@ -26,8 +26,12 @@ type builtinService struct {
 }
 
 func (s builtinService) Acquire(_ context.Context, binding protocol.Binding) (decoy.Slot, error) {
+	return s.newSlot(binding), nil
+}
+
+func (s builtinService) newSlot(binding protocol.Binding) *builtinSlot {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &builtinSlot{adapter: s.adapter, server: s.newServer(binding), ctx: ctx, cancel: cancel}, nil
+	return &builtinSlot{adapter: s.adapter, server: s.newServer(binding), ctx: ctx, cancel: cancel}
 }
 
 func (s builtinService) acquireSpeculative(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {

@@ -6,15 +6,18 @@ import (
 	"debug/elf"
 	"embed"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net"
 	"net/netip"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/crypto/ssh"
 
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/protocol"
@@ -34,6 +37,9 @@ type daemon struct {
 	// bindScript is optional. It runs once the sandbox has its host name and
 	// boot time. After both scripts the server accepts connections.
 	bindScript string
+	// stopScript is empty if the slot cannot be saved. It stops the server, or else prints
+	// why a restart would be noticed. resumeScript undoes it.
+	stopScript, resumeScript string
 	// clientScript is set for a database. It defines run_sql for the other scripts.
 	clientScript string
 	// loginScript is optional. It creates the login LOGIN_USER, and is not run
@@ -55,15 +61,18 @@ var (
 		debianPackage: "postgresql", programPattern: "/usr/lib/postgresql/*/bin/postgres", user: "postgres", port: 5432,
 		templateScript: "postgres-template.sh", startScript: "postgres-start.sh", clientScript: "postgres-client.sh",
 		accountScript: "postgres-account.sh", loginScript: "postgres-login.sh", defaultLogin: "postgres",
+		stopScript: "postgres-stop.sh", resumeScript: "postgres-resume.sh",
 	}
 	mariaDBDaemon = daemon{
 		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
 		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh", clientScript: "mariadb-client.sh",
 		accountScript: "mariadb-account.sh", loginScript: "mariadb-login.sh", defaultLogin: "root", isResettableInput: isStatelessMySQLInput,
+		stopScript: "mariadb-stop.sh", resumeScript: "mariadb-start.sh",
 	}
 	openSSHDaemon = daemon{
 		debianPackage: "openssh-server", programPattern: "/usr/sbin/sshd", user: "root", port: 22,
 		startScript: "sshd-start.sh", bindScript: "sshd-bind.sh", accountScript: "sshd-account.sh", loginScript: "sshd-login.sh", defaultLogin: "root",
+		stopScript: "sshd-stop.sh", resumeScript: "sshd-bind.sh",
 	}
 	// The sinkhole listens on port 25 of every sandbox.
 	postfixDaemon = daemon{
@@ -155,6 +164,27 @@ func (d *installedDaemon) bind(ctx context.Context, box *sandbox.Sandbox) error 
 		return nil
 	}
 	return box.Run(ctx, d.buildCommand(d.bindScript), nil)
+}
+
+// stop leaves the server running if it fails.
+func (d *installedDaemon) stop(ctx context.Context, box *sandbox.Sandbox) error {
+	const maxReasonSize = 256
+	if d.stopScript == "" {
+		return errors.ErrUnsupported
+	}
+	output, err := box.ReadOutput(ctx, d.buildCommand(d.stopScript), maxReasonSize)
+	switch reason := strings.TrimSpace(string(output)); reason {
+	case "":
+		return err
+	case "busy":
+		return decoy.ErrSlotBusy
+	default:
+		return fmt.Errorf("%s cannot be restarted: %q", d.program, reason)
+	}
+}
+
+func (d *installedDaemon) resume(ctx context.Context, box *sandbox.Sandbox) error {
+	return box.Run(ctx, d.buildCommand(d.resumeScript), nil)
 }
 
 // dial connects to the server, which sees the attacker's address as its peer.

@@ -4,6 +4,7 @@
 package full
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -78,6 +79,7 @@ var ErrUnavailable = errors.New("protocol unavailable")
 type service interface {
 	decoy.Machine
 	acquireSpeculative(ctx context.Context, binding protocol.Binding) (decoy.Slot, error)
+	restoreSlot(ctx context.Context, binding protocol.Binding, archive *bufio.Reader) (decoy.Slot, error)
 	close()
 }
 
@@ -145,6 +147,16 @@ func (m *Machine) AcquireSpeculative(ctx context.Context, binding protocol.Bindi
 		return nil, err
 	}
 	return found.acquireSpeculative(ctx, binding)
+}
+
+// Restore returns a slot with the state that decoy.SavableSlot has written to archive.
+// binding is the one with which the saved slot was acquired.
+func (m *Machine) Restore(ctx context.Context, binding protocol.Binding, archive *bufio.Reader) (decoy.Slot, error) {
+	found, err := m.findService(binding.Protocol)
+	if err != nil {
+		return nil, err
+	}
+	return found.restoreSlot(ctx, binding, archive)
 }
 
 func (m *Machine) findService(name string) (service, error) {

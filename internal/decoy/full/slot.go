@@ -137,13 +137,17 @@ func (s *sandboxService) acquireSandbox(ctx context.Context, binding protocol.Bi
 		slot.Close()
 		return nil, fmt.Errorf("bind slot: %w", err)
 	}
-	if s.newDestination != nil {
-		slot.recording.destination = new(s.newDestination(binding.SessionID))
-	}
+	s.setDestination(slot, binding)
 	if claimed == nil {
 		slot.publishRecording()
 	}
 	return slot, nil
+}
+
+func (s *sandboxService) setDestination(slot *sandboxSlot, binding protocol.Binding) {
+	if s.newDestination != nil {
+		slot.recording.destination = new(s.newDestination(binding.SessionID))
+	}
 }
 
 func (s *sandboxService) takeSlot(ctx context.Context, user string, claimed <-chan struct{}) (*sandboxSlot, error) {
@@ -201,7 +205,9 @@ func (s *sandboxSlot) bindIdentity(ctx context.Context, binding protocol.Binding
 }
 
 func (s *sandboxSlot) addInterface() {
-	s.hasInterface.Store(true)
+	if s.hasInterface.Swap(true) {
+		return
+	}
 	if err := s.attachment.AddInterface(); err != nil {
 		slog.Warn("slot has no complete eth0", "error", err)
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 
 	"decoysplice/internal/agent/link"
-	"decoysplice/internal/decoy"
 	"decoysplice/internal/protocol"
 )
 
@@ -18,11 +17,7 @@ func (a *agentHandler) answerAccountQuery(ctx context.Context, request link.Open
 	if slot == nil {
 		return nil, fmt.Errorf("slot %d does not exist", request.SlotID)
 	}
-	reader, ok := slot.Slot.(decoy.AccountReader)
-	if !ok {
-		return nil, fmt.Errorf("slot %d has no accounts", request.SlotID)
-	}
-	account, err := reader.ReadAccount(ctx, request.Binding, *request.AccountQuery)
+	account, err := slot.ReadAccount(ctx, request.Binding, *request.AccountQuery)
 	if err != nil {
 		return nil, err
 	}

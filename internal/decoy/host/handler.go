@@ -22,6 +22,7 @@ const openTimeout = 30 * time.Second
 type agentHandler struct {
 	ctx     context.Context // ends with the incarnation
 	host    *Host
+	control *link.Control
 	workers *sync.WaitGroup
 	slots   sync.Map // slot id to *leasedSlot
 }
@@ -67,7 +68,7 @@ type leasedConn struct {
 }
 
 func (c leasedConn) Claim() bool {
-	speculative, ok := c.slot.Slot.(decoy.SpeculativeSlot)
+	speculative, ok := c.slot.getResident().(decoy.SpeculativeSlot)
 	if ok && speculative.Claim() != nil {
 		c.Close()
 		return false
@@ -85,7 +86,7 @@ func (a *agentHandler) resolveSlot(ctx context.Context, machine *full.Machine, r
 			return nil, fmt.Errorf("slot %d does not exist", request.SlotID)
 		}
 		a.host.latestSessions.Store(slot.firstSessionID, request.Binding.SessionID)
-		return slot.Slot, nil
+		return slot, nil
 	}
 	if request.Refresh != nil {
 		if err := applyRefresh(*request.Refresh); err != nil {
@@ -100,26 +101,15 @@ func (a *agentHandler) resolveSlot(ctx context.Context, machine *full.Machine, r
 	if err != nil {
 		return nil, err
 	}
-	a.registerSlot(slot, request)
-	return slot, nil
+	return a.registerSlot(slot, request), nil
 }
 
-func (a *agentHandler) registerSlot(slot decoy.Slot, request link.OpenRequest) {
-	lifetime, release := context.WithCancel(context.Background())
-	a.addSlot(&leasedSlot{
-		Slot: slot, firstSessionID: request.Binding.SessionID, returnTTL: request.ReturnTTL, lifetime: lifetime, release: release,
-		description: link.RetainedSlot{ID: request.SlotID, Name: request.GetNewSlotName(), Key: visit.NewKey(request.Binding)},
-	})
-	a.workers.Add(1)
-	context.AfterFunc(lifetime, func() {
-		defer a.workers.Done()
-		a.slots.Delete(request.SlotID)
-		if err := slot.Close(); err != nil {
-			slog.Warn("slot was not destroyed cleanly", "decoy", request.Decoy, "error", err)
-		}
-		a.host.latestSessions.Delete(request.Binding.SessionID)
-		a.confirmRelease(request.SlotID)
-	})
+func (a *agentHandler) registerSlot(resident decoy.Slot, request link.OpenRequest) *leasedSlot {
+	description := link.RetainedSlot{ID: request.SlotID, Name: request.GetNewSlotName(), Key: visit.NewKey(request.Binding)}
+	slot := a.host.newLeasedSlot(archiveHeader{Description: description, Binding: request.Binding, ReturnTTL: request.ReturnTTL}, a.workers)
+	slot.resident = resident
+	a.addSlot(slot)
+	return slot
 }
 
 func (a *agentHandler) findSlot(id uint64) *leasedSlot {
@@ -130,19 +120,26 @@ func (a *agentHandler) findSlot(id uint64) *leasedSlot {
 
 func (a *agentHandler) HandleFrame(frame link.Frame) error {
 	var id uint64
+	if frame.Type == link.FrameSuspend {
+		err := frame.Decode(link.FrameSuspend, &id)
+		if slot := a.findSlot(id); err == nil && slot != nil {
+			a.workers.Go(func() { a.suspendSlot(slot) })
+		}
+		return err
+	}
 	if err := frame.Decode(link.FrameRelease, &id); err != nil {
 		return err
 	}
 	if slot := a.findSlot(id); slot != nil {
 		slot.release()
 	} else {
-		a.confirmRelease(id)
+		a.host.confirmRelease(id)
 	}
 	return nil
 }
 
-func (a *agentHandler) confirmRelease(slotID uint64) {
-	if a.host.isWhole {
-		a.host.activities.addFrame(link.FrameRelease, slotID)
+func (h *Host) confirmRelease(slotID uint64) {
+	if h.isWhole {
+		h.activities.addFrame(link.FrameRelease, slotID)
 	}
 }

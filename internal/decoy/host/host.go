@@ -15,6 +15,7 @@ import (
 
 	"decoysplice/internal/agent/egress"
 	"decoysplice/internal/agent/link"
+	"decoysplice/internal/base/filelock"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/full"
@@ -43,8 +44,11 @@ type Host struct {
 	latestSessions sync.Map
 	// retainedSlots has each *leasedSlot that can outlive its agent as a key.
 	retainedSlots sync.Map
-	replays       egress.ReplayTracker
-	eventLimiter  *egress.Limiter
+	// store is nil if the host suspends no slot. savedSlots holds its archives from New until Serve.
+	store        *slotStore
+	savedSlots   map[string]archiveHeader
+	replays      egress.ReplayTracker
+	eventLimiter *egress.Limiter
 }
 
 // member is one decoy. It has either emulators or a machine.
@@ -100,10 +104,23 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 			return nil
 		})
 	}
-	if err := starts.Wait(); err != nil {
+	if err = starts.Wait(); err == nil && h.hasFullMachine() && !h.isWhole && settings.SlotDirectory != "" {
+		err = h.openStore(settings.SlotDirectory)
+	}
+	if err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	return h, nil
+}
+
+func (h *Host) openStore(directory string) (err error) {
+	if h.store, err = openSlotStore(directory); err == nil {
+		h.savedSlots, err = h.store.loadHeaders()
+	}
+	if err != nil {
+		return fmt.Errorf(`open the saved slots, whose parent the host's key "directory" sets: %w`, err)
+	}
+	return nil
 }
 
 // numberDecoys returns each decoy's position in its tier, by name.
@@ -124,27 +141,31 @@ func numberDecoys(deployment *config.Deployment) map[string]standin.Decoy {
 }
 
 // Serve answers the agent until ctx ends, and returns when all slots have been
-// destroyed.
+// saved or destroyed.
 func (h *Host) Serve(ctx context.Context, listener net.Listener) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	h.activities.stopped = ctx.Done()
+	h.retainSavedSlots(&workers)
 	workers.Go(func() { h.watchdog.checkSessions(ctx) })
 	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
-		handler := &agentHandler{ctx: ctx, host: h, workers: &workers}
+		handler := &agentHandler{ctx: ctx, host: h, control: control, workers: &workers}
 		workers.Go(func() { h.sendEvents(ctx, control) })
 		if h.hasFullMachine() {
-			workers.Go(func() { control.Send(link.FrameRetainedSlots, handler.adoptRetainedSlots()) })
+			workers.Go(handler.sendRetainedSlots)
 			workers.Go(func() { h.activities.sendFrames(ctx, control) })
-			workers.Go(func() { sendUtilization(ctx, control) })
+			workers.Go(func() { h.sendUtilization(ctx, control) })
 		}
 		return handler
 	})
-	h.releaseRetainedSlots()
+	h.saveRetainedSlots()
 }
 
 // Close stops the machines and completes the stand-ins' journal.
 func (h *Host) Close() error {
+	if h.store != nil {
+		defer filelock.Release(h.store.lock)
+	}
 	var closes errgroup.Group
 	closes.Go(h.standIn.Close)
 	for _, target := range h.members {

@@ -1,24 +1,25 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/agent/visit"
-	"decoysplice/internal/decoy"
 )
 
 // leasedSlot lasts until its release, or until no incarnation of the agent knows it.
 // A retained slot then waits returnTTL for the next incarnation.
 type leasedSlot struct {
-	decoy.Slot
-	description    link.RetainedSlot
+	suspendableSlot
 	firstSessionID string
-	returnTTL      time.Duration
 	// lifetime ends with release.
 	lifetime context.Context
 	release  context.CancelFunc
@@ -27,6 +28,25 @@ type leasedSlot struct {
 	isRetained       bool
 	incarnationCount int
 	expiry           *time.Timer
+}
+
+// newLeasedSlot returns a slot without state, which counts in workers until it has been destroyed.
+func (h *Host) newLeasedSlot(header archiveHeader, workers *sync.WaitGroup) *leasedSlot {
+	slot := &leasedSlot{suspendableSlot: suspendableSlot{header: header, store: h.store}, firstSessionID: header.Binding.SessionID}
+	if owner := h.members[header.Description.Name.Decoy]; owner != nil {
+		slot.machine = owner.machine
+	}
+	slot.lifetime, slot.release = context.WithCancel(context.Background())
+	workers.Add(1)
+	context.AfterFunc(slot.lifetime, func() {
+		defer workers.Done()
+		if err := slot.Close(); err != nil {
+			slog.Warn("slot was not destroyed cleanly", "decoy", header.Description.Name.Decoy, "error", err)
+		}
+		h.latestSessions.Delete(slot.firstSessionID)
+		h.confirmRelease(header.Description.ID)
+	})
+	return slot
 }
 
 func (h *Host) retainSlot(slot *leasedSlot) {
@@ -46,11 +66,11 @@ func (a *agentHandler) addSlot(slot *leasedSlot) {
 	if slot.incarnationCount++; slot.expiry != nil {
 		slot.expiry.Stop()
 	}
-	a.slots.Store(slot.description.ID, slot)
+	a.slots.Store(slot.header.Description.ID, slot)
 	stop := context.AfterFunc(a.ctx, slot.removeIncarnation)
 	context.AfterFunc(slot.lifetime, func() {
 		stop()
-		a.slots.Delete(slot.description.ID)
+		a.slots.Delete(slot.header.Description.ID)
 	})
 }
 
@@ -60,7 +80,7 @@ func (s *leasedSlot) removeIncarnation() {
 	switch s.incarnationCount--; {
 	case s.incarnationCount > 0:
 	case s.isRetained:
-		s.expiry = time.AfterFunc(s.returnTTL, s.release)
+		s.expiry = time.AfterFunc(s.header.ReturnTTL, s.release)
 	default:
 		s.release()
 	}
@@ -71,16 +91,60 @@ func (a *agentHandler) adoptRetainedSlots() (adopted []link.RetainedSlot) {
 	for key := range a.host.retainedSlots.Range {
 		slot := key.(*leasedSlot)
 		a.addSlot(slot)
-		adopted = append(adopted, slot.description)
+		description := slot.header.Description
+		description.IsSuspended = slot.isSuspended.Load()
+		adopted = append(adopted, description)
 		a.host.latestSessions.Delete(slot.firstSessionID) // The new agent knows no other session.
 	}
 	return adopted
 }
 
-func (h *Host) releaseRetainedSlots() {
-	for key := range h.retainedSlots.Range {
-		key.(*leasedSlot).release()
+func (a *agentHandler) sendRetainedSlots() {
+	remaining := a.adoptRetainedSlots()
+	for ; len(remaining) >= link.RetainedSlotBatchSize; remaining = remaining[link.RetainedSlotBatchSize:] {
+		a.control.Send(link.FrameRetainedSlots, remaining[:link.RetainedSlotBatchSize])
 	}
+	a.control.Send(link.FrameRetainedSlots, remaining)
+}
+
+func (a *agentHandler) suspendSlot(slot *leasedSlot) {
+	if err := slot.suspend(); err != nil {
+		slog.Info("a visit's slot stays in memory", "session", slot.firstSessionID, "reason", err)
+		a.control.Send(link.FrameSuspend, slot.header.Description.ID)
+	}
+}
+
+// retainSavedSlots takes over the slots that the host's previous process has suspended.
+func (h *Host) retainSavedSlots(workers *sync.WaitGroup) {
+	for path, header := range h.savedSlots {
+		slot := h.newLeasedSlot(header, workers)
+		slot.archivePath, slot.expiry = path, time.AfterFunc(header.ReturnTTL, slot.release)
+		slot.isSuspended.Store(true)
+		if h.retainSlot(slot); slot.machine == nil { // its decoy has been removed
+			slot.release()
+		}
+	}
+	h.savedSlots = nil
+}
+
+// saveRetainedSlots leaves the visits to the host's next process.
+func (h *Host) saveRetainedSlots() {
+	const concurrency = 64 // most of the time is spent waiting for programs to exit
+	var saves errgroup.Group
+	saves.SetLimit(concurrency)
+	for key := range h.retainedSlots.Range {
+		slot := key.(*leasedSlot)
+		saves.Go(func() error {
+			defer slot.release()
+			if err := slot.suspend(); err != nil {
+				slog.Warn("a visit's slot ends with its host", "session", slot.firstSessionID, "reason", err)
+			} else {
+				slot.detachArchive()
+			}
+			return nil
+		})
+	}
+	_ = saves.Wait() // errors are logged
 }
 
 // checkFailedSlot returns openErr. If a visit's slot has died, and has not merely
@@ -93,13 +157,9 @@ func (a *agentHandler) checkFailedSlot(ctx context.Context, request link.OpenReq
 	if slot == nil {
 		return visit.ErrSlotGone
 	}
-	prober, ok := slot.Slot.(decoy.Prober)
-	if !ok {
-		return openErr
-	}
 	ctx, cancel := context.WithTimeout(slot.lifetime, openTimeout/2)
 	defer cancel()
-	if err := prober.Probe(ctx); err != nil {
+	if err := cmp.Or(slot.Probe(ctx), slot.lifetime.Err()); err != nil {
 		slot.release()
 		return fmt.Errorf("%w: %w", visit.ErrSlotGone, errors.Join(err, openErr))
 	}

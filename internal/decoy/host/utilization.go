@@ -11,10 +11,10 @@ import (
 const idlePercent = 25
 
 // sendUtilization lets proxies give a slow or busy machine fewer slots.
-func sendUtilization(ctx context.Context, control *link.Control) {
+func (h *Host) sendUtilization(ctx context.Context, control *link.Control) {
 	var reported link.Utilization
 	report := func(percent int) {
-		current := link.Utilization{CPUPercent: min(max(percent, idlePercent), 100), HasSpareResources: hasSpareResources()}
+		current := link.Utilization{CPUPercent: min(max(percent, idlePercent), 100), HasSpareResources: hasSpareResources(), CanSuspend: h.store != nil}
 		if current != reported {
 			reported = current
 			control.SendWithin(cpuload.Interval, link.FrameUtilization, current)

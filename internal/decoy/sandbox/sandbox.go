@@ -79,6 +79,7 @@ type Sandbox struct {
 	cancel context.CancelCauseFunc
 
 	hasStartedProcess atomic.Bool
+	isRestored        bool
 	// source is nil before Bind.
 	source      atomic.Pointer[netip.Addr]
 	lastSession atomic.Pointer[session]
@@ -99,6 +100,11 @@ func newSandbox(running *instance, conn *controlConn) *Sandbox {
 
 // Start returns a booted sandbox whose only network interface is loopback.
 func Start(ctx context.Context, options Options) (*Sandbox, error) {
+	return startGuest(ctx, options, nil)
+}
+
+// startGuest restores the files in archive, unless that is nil.
+func startGuest(ctx context.Context, options Options, archive *os.File) (*Sandbox, error) {
 	launch, err := allocateIDs(options.Layout.ResolveAccount(options.User))
 	if err != nil {
 		return nil, err
@@ -122,14 +128,14 @@ func Start(ctx context.Context, options Options) (*Sandbox, error) {
 	if launch.Account.UID != 0 {
 		sandbox.interceptor.RootHostID = -1
 	}
-	if err := sandbox.boot(ctx, reportExit); err != nil {
+	if err := sandbox.boot(ctx, reportExit, archive); err != nil {
 		sandbox.Close()
 		return nil, fmt.Errorf("boot sandbox: %w", err)
 	}
 	return sandbox, nil
 }
 
-func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc) error {
+func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc, archive *os.File) error {
 	// A host that runs out of memory must kill sandbox processes first.
 	if err := os.WriteFile(s.getProcPath("oom_score_adj"), []byte("1000"), 0); err != nil {
 		return err
@@ -157,6 +163,9 @@ func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc) 
 	}
 	if err != nil {
 		return err
+	}
+	if archive != nil {
+		boot.IsRestored, boot.Skeleton, descriptors = true, removeArchivedFiles(boot.Skeleton), append(descriptors, int(archive.Fd()))
 	}
 	reply, err := s.control.call(ctx, boot, descriptors...)
 	if err != nil {
@@ -242,7 +251,9 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 	if err != nil {
 		return fmt.Errorf("format the host keys: %w", err)
 	}
-	request.Files = append(request.Files, hostKeys...)
+	if request.Files = append(request.Files, hostKeys...); s.isRestored {
+		request.Files = removeArchivedFiles(request.Files)
+	}
 	s.bindTime, s.identityFiles, s.isReplacement = audit.GetFileClock(), request.Files, binding.IsReplacement
 	s.lateReplay.endTime.Store(0)
 	if !binding.BootTime.IsZero() {

@@ -40,6 +40,7 @@ func Run(ctx context.Context, encodedSettings string) error {
 		return err
 	}
 	settings.Image, settings.Directory, settings.SinkholeDirectory = diskPath, "/cache", vm.SinkholeDirectory
+	settings.SlotDirectory = "/slots"
 	server, err := host.New(&config.Deployment{Agents: []config.Agent{{Hosts: []config.DecoyHost{settings}}}}, settings)
 	if err != nil {
 		return err

@@ -32,6 +32,8 @@ const (
 	codeSetHostname
 	codeOpenUpperLayer
 	codeRestoreFileTimes
+	codeSave
+	codeReadKernelState
 )
 
 var requestConstructors = [...]func() Request{
@@ -51,6 +53,8 @@ var requestConstructors = [...]func() Request{
 	codeSetHostname:      func() Request { return new(SetHostname) },
 	codeOpenUpperLayer:   func() Request { return new(OpenUpperLayer) },
 	codeRestoreFileTimes: func() Request { return new(RestoreFileTimes) },
+	codeSave:             func() Request { return new(Save) },
+	codeReadKernelState:  func() Request { return new(ReadKernelState) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the
@@ -97,7 +101,8 @@ var Devices = []struct {
 }{{"full", 1, 7}, {"null", 1, 3}, {"random", 1, 8}, {"tty", 5, 0}, {"urandom", 1, 9}, {"zero", 1, 5}}
 
 // Boot is the first request to a guest. It carries a pipe for Exit records, and a
-// detached mount for each of MountPoints. It is answered with the directory /proc,
+// detached mount for each of MountPoints, and with IsRestored a pipe with the output of
+// an earlier Save. It is answered with the directory /proc,
 // Reply.SocketCount listeners on port 22 and, if there is one, the seccomp listener.
 type Boot struct {
 	// Layers holds the host's paths of the root's lower layers, the top one first.
@@ -113,11 +118,12 @@ type Boot struct {
 	SingleID bool
 	// OwnsKernel leaves out the restrictions of a shared kernel.
 	OwnsKernel bool
+	IsRestored bool
 }
 
 func (r *Boot) listFields() (requestCode, []any) {
 	return codeBoot, []any{
-		&r.Layers, &r.MountPoints, &r.Skeleton, &r.ListensForSSH, &r.SingleID, &r.OwnsKernel,
+		&r.Layers, &r.MountPoints, &r.Skeleton, &r.ListensForSSH, &r.SingleID, &r.OwnsKernel, &r.IsRestored,
 		&r.Limits.DiskBytes, &r.Limits.MemoryBytes, &r.Limits.ProcessCount, &r.Limits.CPUPercent,
 	}
 }
@@ -155,6 +161,17 @@ func (r *Bind) listFields() (requestCode, []any) {
 type Reset struct{}
 
 func (*Reset) listFields() (requestCode, []any) { return codeReset, nil }
+
+// Save carries a pipe, to which the guest writes all files that are not in its layers.
+// It fails if the sandbox has other state.
+type Save struct{}
+
+func (*Save) listFields() (requestCode, []any) { return codeSave, nil }
+
+// ReadKernelState is answered with the last PID in Reply.PID and the host name in Reply.Text.
+type ReadKernelState struct{}
+
+func (*ReadKernelState) listFields() (requestCode, []any) { return codeReadKernelState, nil }
 
 // AddProcesses creates synthetic processes from the files of their directories.
 type AddProcesses struct{ Files []File }

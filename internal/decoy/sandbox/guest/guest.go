@@ -11,8 +11,10 @@
 package guest
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"runtime"
@@ -92,6 +94,10 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		return buildBootReply(*request)
 	case *control.Reset:
 		err = g.reset()
+	case *control.Save:
+		err = g.save(descriptors[0])
+	case *control.ReadKernelState:
+		reply.PID, reply.Text = g.kernel.readLastPID(), unix.ByteSliceToString(getSystemName().Nodename[:])
 	case *control.AddProcesses:
 		err = g.addProcesses(request.Files)
 	case *control.SetHostname:
@@ -142,7 +148,16 @@ func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 	for index, mountPoint := range boot.MountPoints {
 		mounts[mountPoint] = descriptors[1+index]
 	}
-	if err := g.buildRoot(boot, mounts); err != nil {
+	var archive io.Reader
+	if boot.IsRestored {
+		pipe, err := duplicateFile(descriptors[len(descriptors)-1])
+		if err != nil {
+			return err
+		}
+		defer pipe.Close()
+		archive = bufio.NewReaderSize(pipe, archiveBufferSize)
+	}
+	if err := g.buildRoot(boot, mounts, archive); err != nil {
 		return err
 	}
 	if err := g.mountProc(boot); err != nil {

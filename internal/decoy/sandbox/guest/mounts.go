@@ -3,6 +3,7 @@ package guest
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 
@@ -49,13 +50,14 @@ type rootDescriptors struct {
 }
 
 // buildRoot assembles the new root, except for /proc, and makes it the working
-// directory. mounts holds the mounts that the machine has prepared.
-func (g *guest) buildRoot(boot control.Boot, mounts map[string]int) error {
+// directory. mounts holds the mounts that the machine has prepared. archive is nil
+// unless the sandbox is restored.
+func (g *guest) buildRoot(boot control.Boot, mounts map[string]int, archive io.Reader) error {
 	unix.Umask(0o022)
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return fmt.Errorf("make mounts private: %w", err)
 	}
-	if err := mountOverlay(boot, mounts); err != nil {
+	if err := g.mountOverlay(boot, mounts, archive); err != nil {
 		return err
 	}
 	if err := mountDevices(mounts); err != nil {
@@ -87,11 +89,18 @@ func (g *guest) buildRoot(boot control.Boot, mounts map[string]int) error {
 	if err := g.createFiles(boot.Skeleton); err != nil {
 		return err
 	}
+	if archive != nil {
+		for _, name := range archivedMounts {
+			if err := g.restoreTree(archive, name); err != nil {
+				return err
+			}
+		}
+	}
 	return g.mountSys()
 }
 
 // mountOverlay makes a writable overlay of boot.Layers the working directory.
-func mountOverlay(boot control.Boot, mounts map[string]int) (err error) {
+func (g *guest) mountOverlay(boot control.Boot, mounts map[string]int, archive io.Reader) (err error) {
 	const stagingDirectory = "/tmp"
 	for _, layer := range boot.Layers {
 		if _, isPrepared := mounts[layer]; isPrepared {
@@ -117,8 +126,15 @@ func mountOverlay(boot control.Boot, mounts map[string]int) (err error) {
 		err = errors.Join(err, os.Mkdir(name, 0o755), attachReadOnly(mounts[layer], name))
 	}
 	options := "userxattr,xino=off,upperdir=upper,workdir=work,lowerdir=" + strings.Join(names, ":")
-	return errors.Join(err, os.Mkdir("upper", 0o755), os.Mkdir("work", 0o755),
-		fileSystem{"/dev/vda1", "root", "overlay", unix.MS_NODEV, options}.mount(), os.Chdir("root"))
+	overlay := fileSystem{"/dev/vda1", "root", "overlay", unix.MS_NODEV, options}
+	if err = errors.Join(err, os.Mkdir("upper", 0o755), os.Mkdir("work", 0o755)); archive == nil {
+		return errors.Join(err, overlay.mount(), os.Chdir("root"))
+	}
+	// An overlay becomes read-only if its upper layer is full when it is mounted.
+	setQuota := func(sizeBytes uint64) error {
+		return os.NewSyscallError("remount", unix.Mount("", ".", "", unix.MS_REMOUNT|staging.flags, formatTmpfsOptions("755", sizeBytes)))
+	}
+	return errors.Join(err, setQuota(2*boot.Limits.DiskBytes), g.restoreTree(archive, "upper"), overlay.mount(), setQuota(boot.Limits.DiskBytes), os.Chdir("root"))
 }
 
 // mountSys binds each entry of sysfs into a synthetic directory, because the owner

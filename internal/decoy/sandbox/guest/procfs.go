@@ -128,13 +128,16 @@ func (k kernelControls) setLastPID(pid int) {
 	_, _ = unix.Pwrite(k.lastPID, strconv.AppendInt(nil, int64(pid), 10), 0)
 }
 
-func (k kernelControls) raiseLastPID(pid int) {
+// readLastPID returns 0 after an error.
+func (k kernelControls) readLastPID() int {
 	var text [16]byte
-	size, err := unix.Pread(k.lastPID, text[:], 0)
-	if err != nil {
-		return
-	}
-	if current, err := strconv.Atoi(string(bytes.TrimSpace(text[:size]))); err == nil && current < pid {
+	size, _ := unix.Pread(k.lastPID, text[:], 0)
+	pid, _ := strconv.Atoi(string(bytes.TrimSpace(text[:max(size, 0)])))
+	return pid
+}
+
+func (k kernelControls) raiseLastPID(pid int) {
+	if k.readLastPID() < pid {
 		k.setLastPID(pid)
 	}
 }

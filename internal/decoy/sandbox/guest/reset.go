@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -152,7 +151,7 @@ func (w *stateWalker) visitDirectory(parent int, name, filePath string, device u
 	// A file system that lacks attributes or flags gives the same failure each time.
 	attributeSize, _ := unix.Flistxattr(directory, nil)
 	var flags uint32
-	_, _, _ = unix.Syscall6(unix.SYS_IOCTL, uintptr(directory), unix.FS_IOC_GETFLAGS, uintptr(unsafe.Pointer(&flags)), exemptionMark, 0, 0)
+	_ = accessInodeFlags(directory, unix.FS_IOC_GETFLAGS, &flags)
 	w.appendNumbers(uint64(attributeSize), uint64(flags))
 	if isMountPoint { // this counts removed files that are still open
 		var usage unix.Statfs_t

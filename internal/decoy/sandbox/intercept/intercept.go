@@ -57,7 +57,7 @@ type Handler struct {
 	// RootHostID is the host's id for the sandbox's root, or -1. It is set before Start.
 	RootHostID int
 
-	isListening, hasLastingState atomic.Bool
+	isListening, hasLastingState, hasMessageQueues atomic.Bool
 
 	namesMutex sync.Mutex
 	tempNames  *shell.TempNames // nil before Bind
@@ -85,6 +85,9 @@ func (h *Handler) SetHooks(hooks Hooks) {
 // HasLastingState reports whether the sandbox may have kernel state that outlives its
 // processes and files: network state, IPC objects or synthetic processes.
 func (h *Handler) HasLastingState() bool { return h.hasLastingState.Load() || !h.isListening.Load() }
+
+// HasMessageQueues reports whether a program has opened a POSIX message queue.
+func (h *Handler) HasMessageQueues() bool { return h.hasMessageQueues.Load() }
 
 // processReference matches a command that may name a daemon without listing /proc.
 var processReference = regexp.MustCompile(`/proc/?($|[\s;&|$*\[]|[2-9]|1\d)|\b(fuser|killall|lsof|netstat|pidof|pstree|service|ss|systemctl)\b|\bkill( -\w+)? \d{3}\b`)
@@ -202,6 +205,7 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 		}
 		return continueResponse
 	case unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET:
+		h.hasMessageQueues.CompareAndSwap(false, call.number == unix.SYS_MQ_OPEN)
 		h.hasLastingState.Store(true)
 		return continueResponse
 	}

@@ -1,0 +1,56 @@
+package agent
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"decoysplice/internal/agent/link"
+)
+
+func TestSlotsThatCannotBeSuspendedAreEvictedLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sessionLimit = 8
+		l := newReadyLeaseTable(sessionLimit, nil)
+		host, requests, isBusy := l.hosts[0], make(chan uint64, 1), map[uint64]bool{}
+		host.requestSuspension = func(id uint64) { requests <- id }
+		l.setUtilization(host, link.Utilization{CanSuspend: true})
+		var slots []*slot
+		expectLosses := func(expectedCount int) {
+			t.Helper()
+			for synctest.Wait(); len(requests) > 0; synctest.Wait() {
+				if id := <-requests; isBusy[id] {
+					l.undoSuspension(host, id)
+				}
+			}
+			for index, target := range slots {
+				if isLost := target.ctx.Err() != nil; isLost != (index < expectedCount) || len(host.decoys[0].slots) > sessionLimit {
+					t.Fatalf("the loss of slot %d of %d is %t, with %d in memory", index, len(slots), isLost, len(host.decoys[0].slots))
+				}
+			}
+		}
+		addVisits := func(count int, hasPrograms bool, expectedLossCount int) {
+			t.Helper()
+			for range count {
+				added := leaveIdleSlot(t, l, len(slots), "raw", true)
+				slots, isBusy[added.id] = append(slots, added), hasPrograms
+				expectLosses(expectedLossCount)
+			}
+		}
+		addVisits(4, true, 0)
+		addVisits(100, false, 0)
+		for index, target := range slots {
+			request := newRequest(index)
+			request.Returning, request.Slot = true, target.name
+			l.releaseLease(grantLease(t, l, request))
+			time.Sleep(time.Millisecond)
+			expectLosses(0)
+		}
+		addVisits(4, true, 0)
+		addVisits(1, true, 1)
+		time.Sleep(returnTTL)
+		if expectLosses(len(slots)); host.hasVisitsLocked() || host.decoys[0].suspendedCount != 0 {
+			t.Error("suspended slots remain after return_ttl")
+		}
+	})
+}

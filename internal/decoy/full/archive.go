@@ -1,0 +1,190 @@
+package full
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path"
+	"slices"
+
+	"decoysplice/internal/base/exactjson"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/sandbox"
+	"decoysplice/internal/protocol"
+)
+
+// sandboxHeader is the first line of the archive of a sandboxed slot. Its files follow.
+type sandboxHeader struct {
+	Layers       []layerVersion      `json:"layers"`
+	Users        []string            `json:"users"`
+	HasInterface bool                `json:"interface"`
+	Kernel       sandbox.KernelState `json:"kernel"`
+}
+
+// layerVersion tells a layer from one that was made again at its path.
+type layerVersion struct {
+	Path             string `json:"path"`
+	ModificationTime int64  `json:"time"`
+}
+
+func describeLayer(layerPath string) (layerVersion, error) {
+	status, err := os.Stat(layerPath)
+	if err != nil {
+		return layerVersion{}, err
+	}
+	return layerVersion{layerPath, status.ModTime().UnixNano()}, nil
+}
+
+// Save implements decoy.SavableSlot. It shuts a server down, since a recovery from a
+// crash would empty unlogged tables and advance sequences.
+func (s *sandboxSlot) Save(ctx context.Context, store decoy.StoreFunc) (err error) {
+	server := s.daemon
+	if slices.ContainsFunc(s.sandbox.ListProgramNames(), func(name string) bool { return server == nil || name != path.Base(server.program) }) {
+		return decoy.ErrSlotBusy
+	}
+	header, err := s.encodeHeader(ctx)
+	if err != nil {
+		return err
+	}
+	if server != nil {
+		if err := server.stop(ctx, s.sandbox); err != nil {
+			return err
+		}
+		defer func() {
+			if err != nil {
+				err = errors.Join(err, server.resume(ctx, s.sandbox))
+			}
+		}()
+	}
+	return store(func(archive io.Writer) error {
+		if _, err := archive.Write(append(header, '\n')); err != nil {
+			return err
+		}
+		return s.sandbox.Save(ctx, archive)
+	})
+}
+
+func (s *sandboxSlot) encodeHeader(ctx context.Context) ([]byte, error) {
+	kernel, err := s.sandbox.ReadKernelState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	header := sandboxHeader{HasInterface: s.hasInterface.Load(), Kernel: kernel}
+	for user := range s.logins.users.Range {
+		header.Users = append(header.Users, user.(string))
+	}
+	for _, layer := range s.sandbox.ListLayers() {
+		version, err := describeLayer(layer.GetPath())
+		if err != nil {
+			return nil, err
+		}
+		header.Layers = append(header.Layers, version)
+	}
+	return exactjson.Marshal(header)
+}
+
+// Save implements decoy.SavableSlot.
+func (s *speculativeSlot) Save(ctx context.Context, store decoy.StoreFunc) error {
+	s.hasUnsafeInput.Store(true) // a slot whose server has stopped cannot be reused
+	slot, err := s.ensureSlot(ctx)
+	if err != nil {
+		return err
+	}
+	return slot.Save(ctx, store)
+}
+
+// restoreSlot uses the layers of the saved slot, even if the machine now has another image.
+func (s *sandboxService) restoreSlot(ctx context.Context, binding protocol.Binding, archive *bufio.Reader) (decoy.Slot, error) {
+	var header sandboxHeader
+	line, err := archive.ReadBytes('\n')
+	if err := cmp.Or(err, exactjson.Unmarshal(line, &header)); err != nil {
+		return nil, err
+	}
+	options := s.options
+	if s.daemon == nil {
+		options.User = binding.Login.User
+	}
+	if options.Layers, err = openSavedLayers(header.Layers); err != nil {
+		return nil, err
+	}
+	box, err := sandbox.Restore(ctx, options, archive)
+	if err != nil {
+		return nil, err
+	}
+	slot := &sandboxSlot{sandbox: box, daemon: s.daemon}
+	if err := s.resumeSlot(ctx, slot, binding, header); err != nil {
+		return nil, errors.Join(err, slot.Close())
+	}
+	return slot, nil
+}
+
+func openSavedLayers(versions []layerVersion) (layers []*sandbox.Layer, err error) {
+	for _, expected := range versions {
+		if actual, _ := describeLayer(expected.Path); actual != expected {
+			return nil, fmt.Errorf("the layer %s has been removed or replaced", expected.Path)
+		}
+		layer, err := sandbox.OpenLayer(expected.Path)
+		if err != nil {
+			return nil, err
+		}
+		layers = append(layers, layer)
+	}
+	return layers, nil
+}
+
+// resumeSlot starts the server before the network, whose sinkhole would take its port.
+func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, binding protocol.Binding, header sandboxHeader) error {
+	if s.daemon != nil && s.daemon.bindScript == "" {
+		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.resumeScript), nil); err != nil {
+			return fmt.Errorf("start %s: %w", s.daemon.program, err)
+		}
+	}
+	if s.network != nil {
+		if err := slot.attachNetwork(s.network); err != nil {
+			return err
+		}
+	}
+	binding.Seed = rand.Uint64() // the original one would repeat the kernel's UUIDs
+	if err := slot.bindIdentity(ctx, binding); err != nil {
+		return err
+	}
+	if header.HasInterface && slot.attachment != nil {
+		slot.addInterface()
+	}
+	for _, user := range header.Users {
+		slot.logins.users.Store(user, nil)
+	}
+	s.setDestination(slot, binding)
+	slot.publishRecording()
+	return slot.sandbox.SetKernelState(ctx, header.Kernel)
+}
+
+// Save implements decoy.SavableSlot.
+func (s *builtinSlot) Save(_ context.Context, store decoy.StoreFunc) error {
+	server, ok := s.server.(encoding.BinaryMarshaler)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	return store(func(archive io.Writer) error {
+		state, err := server.MarshalBinary()
+		if err == nil {
+			_, err = archive.Write(state)
+		}
+		return err
+	})
+}
+
+func (s builtinService) restoreSlot(_ context.Context, binding protocol.Binding, archive *bufio.Reader) (decoy.Slot, error) {
+	slot := s.newSlot(binding)
+	state, err := io.ReadAll(archive)
+	if err := cmp.Or(err, slot.server.(encoding.BinaryUnmarshaler).UnmarshalBinary(state)); err != nil {
+		return nil, errors.Join(err, slot.Close())
+	}
+	return slot, nil
+}

@@ -1,0 +1,141 @@
+package full
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/adapters"
+	"decoysplice/internal/protocol/wire"
+)
+
+// saveIdleSlot waits for the end of the slot's programs.
+func saveIdleSlot(t *testing.T, slot decoy.Slot, store decoy.StoreFunc) (err error) {
+	t.Helper()
+	testenv.WaitUntil(t, "the slot is idle", func() bool {
+		err = slot.(decoy.SavableSlot).Save(t.Context(), store)
+		return !errors.Is(err, decoy.ErrSlotBusy)
+	})
+	return err
+}
+
+func discardArchive(write func(io.Writer) error) error { return write(io.Discard) }
+
+// saveAndRestore begins with a Save whose output fails.
+func saveAndRestore(t *testing.T, machine *Machine, slot decoy.Slot, binding protocol.Binding) decoy.Slot {
+	t.Helper()
+	_, closed := io.Pipe()
+	closed.Close()
+	if err := saveIdleSlot(t, slot, func(write func(io.Writer) error) error { return write(bufio.NewWriter(closed)) }); !errors.Is(err, io.ErrClosedPipe) {
+		t.Fatalf("Save returned %v, expected the error of its output", err)
+	}
+	var archive bytes.Buffer
+	testenv.RequireNoError(t, saveIdleSlot(t, slot, func(write func(io.Writer) error) error { return write(&archive) }))
+	testenv.RequireNoError(t, slot.Close())
+	restored, err := machine.Restore(t.Context(), binding, bufio.NewReader(&archive))
+	testenv.RequireNoError(t, err)
+	t.Cleanup(func() { restored.Close() })
+	return restored
+}
+
+func checkRestoredShell(t *testing.T, machine *Machine, user string) {
+	// Some of these need root, or several user ids.
+	const changes = `cd /tmp; echo text > plain; ln plain hard; ln -s /absent soft; mkfifo pipe; echo 1 > $'\xff\n'; cp /bin/true setuid
+		chown 12:34 setuid; chmod 4711 setuid; truncate -s 1T sparse; echo end >> sparse; fallocate -l 1M allocated; touch -d '1950-01-02 03:04:05.678' old
+		perl -MIO::Socket::UNIX -e 'IO::Socket::UNIX->new(Local => "socket")'; mkdir -p a/b; echo secret > a/b/c; chmod 0 a/b/c a/b; chmod 2750 a
+		echo shared > /dev/shm/s; echo lock > /run/lock/l; echo hidden > /dev/.h; echo 1 > locked; chattr +i locked; chattr +d old; echo 1 >> ~/.profile
+		rm -r /etc/hosts /usr/bin/yes /usr/share/base-files /run/udev /dev/core; mkdir /usr/share/base-files; echo 1 >> /etc/motd; hostname changed`
+	const listing = `cd /tmp; find . ~ /dev /run /etc/{hosts,motd,passwd} /usr/bin/yes /usr/share/base-files ! -type c ! -name sshd.pid ! -name motd.dynamic ! -name run ! -name pts \
+		-printf '%p %M %U %G %n %b %T@ %l\n'; cat hard /dev/shm/s /run/lock/l /dev/.h /etc/motd; tail -c 4 sparse; ls -l sparse; lsattr locked old
+		: >> locked; hostname; grep btime /proc/stat; df --output=used /`
+	binding := newBinding("ssh", user)
+	slot := acquireSlot(t, machine, binding)
+	client := openShell(t, slot, binding)
+	client.runCommand(changes)
+	expected, uuid := client.runCommand(listing), client.runCommand("cat /proc/sys/kernel/random/uuid")
+	expectMatch(t, expected, `(?s)/hard .* 2 .*text\nshared\n.*end\n`)
+	for range 2 {
+		client.conn.Close()
+		slot = saveAndRestore(t, machine, slot, binding)
+		client = openShell(t, slot, binding)
+		client.expectOutput(listing, expected)
+	}
+	client.expectOutput("grep -c "+strings.TrimSpace(uuid)+" /proc/sys/kernel/random/uuid", "0\n")
+}
+
+func TestRestoredShellHasItsFiles(t *testing.T) {
+	machine := startMachine(t, Options{})
+	checkRestoredShell(t, machine, "root")
+	checkRestoredShell(t, machine, "admin")
+}
+
+func TestRealOpenSSHIsRestored(t *testing.T) {
+	checkRestoredShell(t, startRealMachine(t, "ssh", adapters.New(nil)["ssh"]), "root")
+}
+
+func TestSlotWithAFullDiskIsRestored(t *testing.T) {
+	machine, binding := startMachine(t, Options{Limits: Limits{DiskBytes: 4 << 20}}), newBinding("ssh", "root")
+	slot := acquireSlot(t, machine, binding)
+	client := openShell(t, slot, binding)
+	expectMatch(t, client.runCommand("cd /tmp; cat /dev/zero > large; touch {1..300}"), "No space")
+	client = openShell(t, saveAndRestore(t, machine, slot, binding), binding)
+	expectMatch(t, client.runCommand("touch /tmp/new; rm /tmp/large && echo removed"), "(?s)removed.*No space")
+}
+
+func TestShellWithStateOutsideItsFilesIsNotSaved(t *testing.T) {
+	machine, binding := startMachine(t, Options{}), newBinding("ssh", "root")
+	for reason, command := range map[string]string{"busy": "sleep 999 &>/dev/null &", "cron": "echo '* * * * * root date' > /etc/cron.d/job", "shm": "ipcmk -M 1"} {
+		slot := acquireSlot(t, machine, binding)
+		client := openShell(t, slot, binding)
+		client.runCommand(command)
+		expectMatch(t, fmt.Sprint(slot.(decoy.SavableSlot).Save(t.Context(), discardArchive)), reason)
+		client.expectOutput("pwd", "/root\n")
+	}
+}
+
+// runQueries returns the results of one connection.
+func runQueries(t *testing.T, slot decoy.Slot, binding protocol.Binding, queries ...string) (results string) {
+	t.Helper()
+	conn, err := slot.Open(t.Context(), binding)
+	testenv.RequireNoError(t, err)
+	defer conn.Close()
+	for _, query := range queries {
+		results += conn.(wire.ServerConn).Conn.(driverConn).queryText(query)
+	}
+	return results
+}
+
+func TestRestoredDatabaseHasItsRows(t *testing.T) {
+	for _, c := range []struct {
+		protocol, user, creation string
+		// volatileChanges holds statements that a restart would lose or apply, each with its reversal.
+		volatileChanges [][2]string
+	}{
+		{"postgres", "postgres", "CREATE UNLOGGED TABLE t (id serial, v int)", [][2]string{{"ALTER SYSTEM SET port = 1", "SELECT ''"}}},
+		{"mysql", "root", "CREATE TABLE t (id serial, v int)", [][2]string{
+			{"CREATE TABLE m ENGINE=MEMORY SELECT 1", "DROP TABLE m"}, {"SET GLOBAL max_connections = 77", "DO 0"},
+		}},
+	} {
+		t.Run(c.protocol, func(t *testing.T) {
+			machine, binding := startMachine(t, newDatabaseOptions(t, c.protocol)), newBinding(c.protocol, c.user)
+			slot := acquireSlot(t, machine, binding)
+			expectMatch(t, runQueries(t, slot, binding, c.creation, "INSERT INTO t (v) VALUES (10)"), "^$")
+			slot = saveAndRestore(t, machine, slot, binding)
+			expectMatch(t, runQueries(t, slot, binding, "INSERT INTO t (v) VALUES (100)", "SELECT sum(id * v) FROM t"), "^210$")
+			for _, change := range c.volatileChanges {
+				expectMatch(t, runQueries(t, slot, binding, change[0]), "^$")
+				if saveIdleSlot(t, slot, discardArchive) == nil {
+					t.Fatalf("the slot was saved after %q", change[0])
+				}
+				expectMatch(t, runQueries(t, slot, binding, change[1]), "^$")
+			}
+		})
+	}
+}

@@ -1,0 +1,102 @@
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/decoy/sandbox/audit"
+	"decoysplice/internal/decoy/sandbox/control"
+)
+
+// KernelState is what a saved sandbox had besides its files.
+type KernelState struct {
+	Hostname string `json:"hostname"`
+	LastPID  int    `json:"last_pid"`
+}
+
+// ReadKernelState is the inverse of SetKernelState.
+func (s *Sandbox) ReadKernelState(ctx context.Context) (KernelState, error) {
+	reply, err := s.call(ctx, &control.ReadKernelState{}, 0)
+	return KernelState{Hostname: reply.Text, LastPID: reply.PID}, err
+}
+
+// ListLayers returns Options.Layers.
+func (s *Sandbox) ListLayers() []*Layer { return s.options.Layers }
+
+// ListProgramNames returns the command name of each process but the guest.
+func (s *Sandbox) ListProgramNames() (names []string) {
+	for _, usage := range s.procDirectory.listUsages() {
+		names = append(names, strings.TrimSuffix(s.procDirectory.readFile(usage.pid+"/comm"), "\n"))
+	}
+	return names
+}
+
+// Save writes the files that differ from the layers to archive. It fails if the sandbox
+// has programs, cron jobs or IPC objects. No program may be started meanwhile. The end of
+// ctx ends the sandbox, and an error of archive does not.
+func (s *Sandbox) Save(ctx context.Context, archive io.Writer) error {
+	if s.interceptor.HasMessageQueues() {
+		return errors.New("the sandbox may have message queues")
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	var copying errgroup.Group
+	copying.Go(func() error {
+		defer reader.Close()
+		_, err := io.Copy(archive, reader)
+		return err
+	})
+	_, err = s.control.call(ctx, &control.Save{}, int(writer.Fd()))
+	writer.Close()
+	return cmp.Or(copying.Wait(), err)
+}
+
+// Restore is Start for the result of a Save with the same layers. Bind keeps its files.
+func Restore(ctx context.Context, options Options, archive io.Reader) (*Sandbox, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	var copying errgroup.Group
+	copying.Go(func() error {
+		defer writer.Close()
+		_, err := io.Copy(writer, archive)
+		return err
+	})
+	restored, err := startGuest(ctx, options, reader)
+	reader.Close()
+	if copyErr := copying.Wait(); err == nil && copyErr != nil {
+		err = errors.Join(fmt.Errorf("read the archive: %w", copyErr), restored.Close())
+	}
+	if err != nil {
+		return nil, err
+	}
+	restored.isRestored = true
+	// A recording reports each file that is not older than the next Bind.
+	for endTime := time.Now(); !audit.GetFileClock().After(endTime); {
+		time.Sleep(time.Millisecond)
+	}
+	return restored, nil
+}
+
+// SetKernelState follows the Bind of a restored sandbox.
+func (s *Sandbox) SetKernelState(ctx context.Context, state KernelState) error {
+	_, err := s.call(ctx, &control.SetHostname{Name: state.Hostname}, 0)
+	return errors.Join(err, s.SetNextPID(state.LastPID+1))
+}
+
+func removeArchivedFiles(files []control.File) []control.File {
+	return slices.DeleteFunc(files, func(file control.File) bool { return path.IsAbs(file.Path) && file.Path != control.TerminalDirectory })
+}

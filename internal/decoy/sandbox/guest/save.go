@@ -1,0 +1,221 @@
+package guest
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/sandbox/control"
+)
+
+const archiveBufferSize = 64 << 10
+
+// archivedMounts follow the upper layer in an archive. They are relative to the root.
+var archivedMounts = []string{"dev", "run"}
+
+// extent precedes each run of data of a regular file in an archive. The last one is empty.
+type extent struct{ Offset, Size int64 }
+
+// save answers control.Save. No program runs meanwhile, so paths can be trusted.
+func (g *guest) save(pipe int) (err error) {
+	if err := g.checkIdle(); err != nil {
+		return err
+	}
+	output, err := duplicateFile(pipe)
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	defer func() { err = errors.Join(err, os.Chdir("/")) }()
+	var terminals unix.Stat_t
+	if err := unix.Stat(control.TerminalDirectory, &terminals); err != nil {
+		return os.NewSyscallError("stat", err)
+	}
+	w := archiveWriter{terminalDevice: terminals.Dev, output: bufio.NewWriterSize(output, archiveBufferSize), linkedPaths: map[[2]uint64]string{}}
+	err = w.writeTree(g.root.upper, ".")
+	for _, name := range archivedMounts {
+		err = errors.Join(err, w.writeTree(unix.AT_FDCWD, "/"+name))
+	}
+	if err == nil && w.deviceCount != len(control.Devices) {
+		err = errors.New("a device node has been removed")
+	}
+	return errors.Join(err, w.output.Flush())
+}
+
+// checkIdle fails if the sandbox has state that is in no file.
+func (g *guest) checkIdle() error {
+	g.reapChildren()
+	if err := unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil); !errors.Is(err, unix.ECHILD) {
+		return errors.New("a program is running")
+	}
+	if slices.ContainsFunc(cronPaths, g.isInUpperLayer) {
+		return errors.New("cron has jobs")
+	}
+	for _, name := range []string{"/proc/sysvipc/msg", "/proc/sysvipc/sem", "/proc/sysvipc/shm"} {
+		table, _ := os.ReadFile(name) // the kernel may lack System V IPC
+		if strings.Count(string(table), "\n") > 1 {
+			return fmt.Errorf("%s lists objects", name)
+		}
+	}
+	return nil
+}
+
+func duplicateFile(descriptor int) (*os.File, error) {
+	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 3)
+	return os.NewFile(uintptr(duplicate), "archive"), os.NewSyscallError("fcntl", err)
+}
+
+// enterDirectory exists because the calls for extended attributes take no directory descriptor.
+func enterDirectory(parent int, name string) error {
+	directory, err := unix.Openat(parent, name, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open %s: %w", name, err)
+	}
+	defer unix.Close(directory)
+	return os.NewSyscallError("fchdir", unix.Fchdir(directory))
+}
+
+type archiveWriter struct {
+	output *bufio.Writer
+	// linkedPaths holds the first path of each file with hard links, by device and inode.
+	linkedPaths map[[2]uint64]string
+	deviceCount int
+	// terminalDevice is the file system of control.TerminalDirectory, which is left out.
+	terminalDevice uint64
+}
+
+func (w *archiveWriter) writeTree(parent int, name string) error {
+	if err := enterDirectory(parent, name); err != nil {
+		return err
+	}
+	return errors.Join(w.writeFile("."), control.WriteArchiveEntry(w.output, control.ArchiveEntry{}))
+}
+
+func (w *archiveWriter) writeFile(name string) (err error) {
+	var status unix.Stat_t
+	if err := unix.Lstat(name, &status); err != nil {
+		return fmt.Errorf("stat %.200q: %w", name, err)
+	}
+	fileType, id := status.Mode&unix.S_IFMT, [2]uint64{status.Dev, status.Ino}
+	if status.Dev == w.terminalDevice {
+		return nil
+	}
+	if fileType == unix.S_IFCHR && status.Rdev != 0 { // 0 is a whiteout
+		if w.deviceCount++; !isInitialDevice(name, status.Rdev) {
+			return fmt.Errorf("the device node %.200q cannot be created again", name)
+		}
+	}
+	if target := w.linkedPaths[id]; target != "" {
+		return control.WriteArchiveEntry(w.output, control.ArchiveEntry{Path: name, Target: target})
+	}
+	if status.Nlink > 1 && fileType != unix.S_IFDIR {
+		w.linkedPaths[id] = name
+	}
+	entry := control.ArchiveEntry{
+		Path: name, Mode: int(status.Mode), UID: int(status.Uid), GID: int(status.Gid), Size: int(status.Size), IsAllocated: status.Blocks*512 >= status.Size,
+		Times: [4]int{int(status.Atim.Sec), int(status.Atim.Nsec), int(status.Mtim.Sec), int(status.Mtim.Nsec)},
+	}
+	if entry.Attributes, err = readAttributes(name); err != nil {
+		return fmt.Errorf("read the attributes of %.200q: %w", name, err)
+	}
+	switch fileType {
+	case unix.S_IFDIR, unix.S_IFREG:
+		return w.writeContents(entry)
+	case unix.S_IFLNK:
+		entry.Target, err = os.Readlink(name)
+	}
+	return errors.Join(err, control.WriteArchiveEntry(w.output, entry))
+}
+
+func isInitialDevice(name string, number uint64) bool {
+	for _, device := range control.Devices {
+		if device.Name == name {
+			return number == unix.Mkdev(device.Major, device.Minor)
+		}
+	}
+	return false
+}
+
+// writeContents writes the entry of a directory or a regular file, and what that holds.
+func (w *archiveWriter) writeContents(entry control.ArchiveEntry) error {
+	file, err := os.OpenFile(entry.Path, os.O_RDONLY|unix.O_NOATIME, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var flags uint32
+	_ = accessInodeFlags(int(file.Fd()), unix.FS_IOC_GETFLAGS, &flags) // tmpfs may lack them
+	entry.Flags, entry.IsPartial = int(flags), entry.Mode&unix.S_IFMT == unix.S_IFDIR
+	if err := control.WriteArchiveEntry(w.output, entry); err != nil {
+		return err
+	}
+	if !entry.IsPartial {
+		return w.writeExtents(file)
+	}
+	names, err := file.Readdirnames(0)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	for _, name := range slices.Backward(names) { // tmpfs lists the newest first
+		if err := w.writeFile(path.Join(entry.Path, name)); err != nil {
+			return err
+		}
+	}
+	entry.IsPartial = false
+	return control.WriteArchiveEntry(w.output, entry)
+}
+
+func (w *archiveWriter) writeExtents(file *os.File) error {
+	for end := int64(0); ; {
+		start, err := file.Seek(end, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) {
+			return binary.Write(w.output, binary.LittleEndian, extent{})
+		}
+		if err == nil {
+			end, err = file.Seek(start, unix.SEEK_HOLE)
+		}
+		if err := errors.Join(err, binary.Write(w.output, binary.LittleEndian, extent{start, end - start})); err != nil {
+			return err
+		}
+		if _, err := io.CopyN(w.output, io.NewSectionReader(file, start, end-start), end-start); err != nil {
+			return err
+		}
+	}
+}
+
+// accessInodeFlags passes exemptionMark, so that the call is not intercepted.
+func accessInodeFlags(descriptor int, request uintptr, flags *uint32) error {
+	if _, _, errno := unix.Syscall6(unix.SYS_IOCTL, uintptr(descriptor), request, uintptr(unsafe.Pointer(flags)), exemptionMark, 0, 0); errno != 0 {
+		return os.NewSyscallError("ioctl", errno)
+	}
+	return nil
+}
+
+// attributeBuffer has the kernel's maximum size of a value and of a list of names.
+var attributeBuffer [64 << 10]byte
+
+// readAttributes leaves out the labels of the host's security module.
+func readAttributes(name string) (attributes []string, err error) {
+	size, err := unix.Llistxattr(name, attributeBuffer[:])
+	if err != nil {
+		return nil, err
+	}
+	for key := range strings.SplitSeq(string(attributeBuffer[:size]), "\x00") {
+		if strings.HasPrefix(key, "user.") || strings.HasPrefix(key, "system.") || key == "security.capability" {
+			if size, err = unix.Lgetxattr(name, key, attributeBuffer[:]); err != nil {
+				return nil, err
+			}
+			attributes = append(attributes, key, string(attributeBuffer[:size]))
+		}
+	}
+	return attributes, nil
+}

@@ -1,0 +1,89 @@
+package visits
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/lab"
+)
+
+const startDaemon = "nohup sleep 999 &>/dev/null & "
+
+func (v visitor) waitForNodeLog(node, text string) {
+	v.t.Helper()
+	testenv.WaitUntil(v.t, node+" has logged "+text, func() bool {
+		log, _ := os.ReadFile(filepath.Join(v.Directory, lab.LogDirectoryName, node+".log"))
+		return strings.Contains(string(log), text)
+	})
+}
+
+func (v visitor) terminateNode(name string) {
+	status, err := v.Status()
+	testenv.RequireNoError(v.t, err)
+	for _, node := range status.Nodes {
+		if node.Name == name {
+			testenv.RequireNoError(v.t, unix.Kill(node.PID, unix.SIGTERM))
+			testenv.WaitUntil(v.t, name+" has exited", func() bool { return unix.Kill(node.PID, 0) != nil })
+		}
+	}
+}
+
+func TestVisitsSurviveEvictionAndARestartOfTheirHost(t *testing.T) {
+	t.Parallel()
+	const sessionLimit, retentionLimit = 2, 20
+	c := startCluster(t, lab.Options{
+		AgentCount: 1, FullCount: 1, FullSessionLimit: sessionLimit, CheapCounts: map[string]int{"ssh": 3, "postgres": 1, "mysql": 1, "modbus": 1},
+	})
+	v, modbus := c.newVisitor(t, "ssh"), c.newVisitor(t, "modbus")
+	databases := []visitor{c.newVisitor(t, "postgres"), c.newVisitor(t, "mysql")}
+	daemon := v.withSource(200)
+	daemon.expectOnce(startDaemon+trigger, triggerReply)
+	v.expectOnce("echo root:replaced | chpasswd; rm /etc/motd", "")
+	for _, database := range databases {
+		database.expectOnce("CREATE TABLE t (v int); INSERT INTO t VALUES (7)", "")
+	}
+	socket := modbus.dial(1)[0]
+	modbus.exchangeFrame(socket, "000100000006010600000007")
+	socket.Close()
+	for index := 1; index <= retentionLimit+2; index++ {
+		v.withSource(index).expectOnce(fmt.Sprintf("echo %d > /tmp/f; %s", index, trigger), triggerReply)
+	}
+	expectWrites := func() {
+		t.Helper()
+		v.withLogin("root", "replaced").expectOnce("test -e /etc/motd || echo removed", "removed")
+		for _, database := range databases {
+			database.expectOnce("SELECT v FROM t", "7")
+		}
+		expectContains(t, modbus.runMbpoll(), "[1]: \t7")
+		for _, index := range []int{1, retentionLimit} {
+			v.withSource(index).expectOnce("cat /tmp/f", fmt.Sprint(index))
+		}
+	}
+	expectWrites()
+	daemon.expectOnce("pgrep -c sleep", "1")
+
+	connected := v.withSource(2).openClient()
+	value := connected.runLine("head -c 9 /dev/urandom | base64 | tee /tmp/f")
+	v.terminateNode("full-host-1")
+	v.withSource(1).expectOnce("cat /tmp/f", closedLogin)
+	restartHost := func(savedIndex int) {
+		testenv.RequireNoError(t, c.Restart("full-host-1"))
+		testenv.WaitUntil(t, "the host serves a saved visit", func() bool { return v.withSource(savedIndex).runOnce("pwd") == "/root" })
+	}
+	restartHost(4)
+	expectWrites()
+	v.withSource(2).expectOnce("cat /tmp/f", value)
+	daemon.expectOnce("pgrep -c sleep", closedLogin)
+
+	t.Log("a crash loses the slots in memory, and rolls none back")
+	v.withSource(1).expectOnce("echo newer > /tmp/f", "")
+	restartHost(5)
+	v.withSource(1).expectOnce("cat /tmp/f", closedLogin)
+	v.withSource(3).expectOnce("cat /tmp/f", "3")
+}
