@@ -71,7 +71,7 @@ from zlib's, which a client that logs in and inspects them can see; equality wou
 All channels share one ordered link to the decoy, so a closed window on one must block all, grow without bound, or
 lose something. Blocking is right while no other channel expects output. Otherwise output is buffered up to 16 MiB,
 and then a channel that has taken nothing for 5 s ends with `KILL`. Credits per channel on the link would remove
-that last case; I did not build them.
+that last case; they have since [replaced this design](bugs/journal-35.md).
 
 Review found a related hole: a client may ask for one-byte packets, which multiplies a backlog by 36 when it is
 encoded. Batches now stop at 2 MiB.

@@ -45,6 +45,9 @@ type FlowController interface {
 	// be granted again. It is called once per input, concurrently with Read and
 	// Write, and must not block.
 	Consume(input Message)
+	// HasBacklog reports whether written output of channel waits for the attacker's
+	// window. The caller must then stop that channel's output. It does not block.
+	HasBacklog(channel uint32) bool
 }
 
 // Adapter implements one protocol. It is safe for concurrent use.
@@ -170,6 +173,8 @@ type Binding struct {
 	Seed uint64 `json:"seed"`
 	// IsReplacement is set if the session already had a full machine as its primary.
 	IsReplacement bool `json:"replacement,omitempty"`
+	// GrantsCredits is set if the reader of the connection answers NewCredit. Otherwise a decoy requests none.
+	GrantsCredits bool `json:"grants_credits,omitempty"`
 	// EarlierLogins is set if a new machine must show earlier connections of the visit.
 	EarlierLogins *EarlierLogins `json:"earlier_logins,omitempty"`
 	// HostKeys is set only for a whole machine.

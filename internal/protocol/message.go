@@ -25,6 +25,8 @@ const (
 	// KindCloseWrite is the input that reports the attacker's TCP half-close.
 	// The decoy answers the earlier inputs and then closes the connection.
 	KindCloseWrite
+	// KindCredit is the kind of NewCredit.
+	KindCredit
 	// FirstKind is the lowest protocol-specific kind.
 	FirstKind Kind = 8
 )
@@ -89,6 +91,8 @@ const (
 	// Approximate accompanies Unsupported if the input took effect and the reply
 	// is true, although a full machine's would be better.
 	Approximate
+	// Flush marks a Continue input after which the client may wait for the output so far.
+	Flush
 )
 
 // Message is one unit of input or output. Its slices are immutable once the

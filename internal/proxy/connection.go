@@ -61,7 +61,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	sessionID := record.NewSessionID()
 	c := s.newConnection(ctx, current, socket, protocol.Binding{
 		SessionID: sessionID.String(), Protocol: protocolName, Persona: personaName,
-		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(),
+		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(), GrantsCredits: true,
 	}, s.capture.OpenStream(sessionID))
 	defer c.releaseLog()
 	s.metrics.sessions.Increment(protocolName)

@@ -81,6 +81,18 @@ func (e *effects) Consume(input protocol.Message) {
 	}
 }
 
+func (e *effects) HasBacklog(channelNumber uint32) bool {
+	controller, ok := e.attacker.(protocol.FlowController)
+	return ok && controller.HasBacklog(channelNumber)
+}
+
+// HandleBacklogSent implements protocol.BacklogObserver.
+func (c *connection) HandleBacklogSent() {
+	if r := c.relay.Load(); r != nil {
+		go r.wakeMachine()
+	}
+}
+
 func (e *effects) Record(details event.Event) {
 	(*relay)(e).countEvent(details)
 	sequence := e.socket.log.AppendEvent(details)

@@ -60,6 +60,7 @@ func TestReplyWaitsForSecondCopy(t *testing.T) {
 // it produces inputs without reading the socket.
 type windowedAttacker struct{ *testAttacker }
 
+func (windowedAttacker) HasBacklog(uint32) bool   { return false }
 func (windowedAttacker) Consume(protocol.Message) {}
 
 func TestDecodedInputWaitsForTheLog(t *testing.T) {

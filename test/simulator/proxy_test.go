@@ -254,6 +254,8 @@ func (p *proxy) Deliver(output protocol.Message) {
 	})
 }
 
+func (p *proxy) HasBacklog(uint32) bool { return false }
+
 func (p *proxy) Consume(input protocol.Message) { p.checker.checkConsume(input) }
 
 func (p *proxy) Record(details event.Event) {

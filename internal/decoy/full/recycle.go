@@ -22,7 +22,7 @@ const resetTimeout = 2 * time.Second
 // isResettableInput reports whether a slot that has run input may be reused.
 func (s *sandboxService) isResettableInput(input protocol.Message) bool {
 	if s.daemon == nil {
-		return input.Has(protocol.Emulated) || input.Kind == shell.KindClose || input.Kind == protocol.KindCloseWrite
+		return input.Has(protocol.Emulated) || input.Kind == shell.KindClose || input.Kind == protocol.KindCloseWrite || input.IsFlowControl()
 	}
 	return s.daemon.isResettableInput(input)
 }

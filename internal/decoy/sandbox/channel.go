@@ -187,7 +187,7 @@ func (c *channel) openPTY(program *control.Start) ([3]int, error) {
 func (c *channel) handleInput(input protocol.Message) {
 	switch {
 	case input.Kind == shell.KindClose:
-		c.end()
+		c.handleClose()
 	case c.process == nil:
 		c.handleForwardInput(input)
 	case input.Kind == shell.KindCloseOutput && c.terminal == nil:
@@ -349,9 +349,5 @@ func (c *channel) closeFiles() {
 	}
 	c.stdout.Close()
 	c.stderr.Close()
-	if c.input != nil {
-		c.input.Close(c.session.ctx)
-	} else {
-		c.stdin.Close()
-	}
+	c.stdin.Close()
 }

@@ -58,6 +58,7 @@ func (c *channel) readChunks(source *os.File, consume func(data []byte)) {
 	for raw.Read(readAvailable) == nil && len(chunk) > 0 {
 		consume(chunk)
 		c.activeReadCount.Add(-1)
+		c.session.credits.WaitForCredit(c.ctx, c.number)
 	}
 }
 

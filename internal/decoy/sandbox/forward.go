@@ -66,13 +66,7 @@ func (c *channel) connectForward(host string, port uint16) (_ *os.File, failure 
 		return nil, describeErrno(unix.ECONNREFUSED)
 	}
 	socket := os.NewFile(uintptr(reply.Descriptors[0]), "forwarded socket")
-	context.AfterFunc(c.ctx, func() {
-		if queue := c.forwardInput.Load(); queue != nil {
-			queue.Close(c.session.ctx)
-		} else {
-			socket.Close()
-		}
-	})
+	context.AfterFunc(c.ctx, func() { socket.Close() })
 	if errno := waitForConnection(socket); errno != 0 {
 		return nil, describeErrno(errno)
 	}

@@ -36,6 +36,7 @@ type session struct {
 	account     control.Account
 	environment []string
 	outputs     chan protocol.Message
+	credits     *shell.OutputCredits
 	// The cause of ctx is the final result of Read.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -69,6 +70,7 @@ func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (prot
 		account:     account,
 		environment: buildEnvironment(binding, account),
 		outputs:     make(chan protocol.Message, outputQueueLimit),
+		credits:     shell.NewOutputCredits(binding),
 		plan:        shell.NewPIDPlan(binding),
 		channels:    map[uint32]*channel{},
 	}
@@ -128,6 +130,8 @@ func (s *session) Write(inputs ...protocol.Message) error {
 		switch {
 		case s.ctx.Err() != nil:
 			return net.ErrClosed
+		case input.Kind == protocol.KindCredit:
+			s.credits.AddCredit(input.Channel)
 		case s.isHalfClosed:
 		case input.Kind == protocol.KindCloseWrite:
 			s.isHalfClosed = true
@@ -196,12 +200,19 @@ func (s *session) handleInput(input protocol.Message) error {
 func (s *session) send(messages ...protocol.Message) {
 	s.sandbox.lateReplay.extendInterval()
 	for _, message := range messages {
-		if s.ctx.Err() != nil {
-			return
+		if s.credits.ChargeOutput(message) {
+			s.queueOutput(protocol.NewCredit(message.Channel))
 		}
-		select {
-		case s.outputs <- message:
-		case <-s.ctx.Done():
-		}
+		s.queueOutput(message)
+	}
+}
+
+func (s *session) queueOutput(message protocol.Message) {
+	if s.ctx.Err() != nil {
+		return
+	}
+	select {
+	case s.outputs <- message:
+	case <-s.ctx.Done():
 	}
 }

@@ -113,6 +113,8 @@ func (d *delimiter) takeReady() (message protocol.Message, ok bool) {
 func (d *delimiter) mergeAvailable(message protocol.Message) protocol.Message {
 	for message.Flags == protocol.Stream && d.lookahead == nil && len(d.received) > 0 {
 		switch next := <-d.received; {
+		case next.IsFlowControl():
+			d.processOutput(next)
 		case next.Channel != message.Channel || next.Kind != message.Kind || next.Flags != message.Flags:
 			d.lookahead = &next
 		case max(len(message.Data), len(next.Data)) < maxMergeSize:
@@ -144,7 +146,7 @@ func (d *delimiter) processOutput(message protocol.Message) {
 	defer d.scheduleTimerLocked()
 	terminal := d.terminals[message.Channel]
 	switch {
-	case terminal == nil:
+	case terminal == nil || message.IsFlowControl():
 		d.ready = append(d.ready, message)
 	case message.Kind == KindData:
 		terminal.processOutput(message.Data)

@@ -1,55 +1,51 @@
 package shell
 
 import (
-	"context"
 	"io"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
-	// inputWindowSize is the receive window of sshd. Past it, a program that does not
-	// read delays the other channels of its connection, but only for stallTimeout.
-	inputWindowSize = 2 << 20
-	stallTimeout    = 200 * time.Millisecond
-	// pausedQueueSize also holds what is in transit when the channel's input is paused.
-	pausedQueueSize = 12 << 20
+	// pauseSize is the unread input at which a channel is paused, until half of it is read.
+	pauseSize = 3 << 20
+	// MaxUnreadInputSize is that at which a decoy takes no input on any channel. Only a
+	// replay, which ignores pauses, exceeds pauseSize by more than a window and what is in transit.
+	MaxUnreadInputSize = 10 << 20
+	// stallTimeout is how long a write may delay the input of other channels.
+	stallTimeout = 200 * time.Millisecond
 	// mergeSizeLimit is the size below which queued chunks are merged, which bounds their number.
 	mergeSizeLimit = 4 << 10
 )
-
-// These bound the memory of paused and of closed channels, which no other limit covers.
-var pausedQueues, closingQueues = semaphore.NewWeighted(32), semaphore.NewWeighted(64)
 
 // InputQueue writes to a program's stdin, in the background once that is full.
 type InputQueue struct {
 	// TryWrite, if not nil, writes a prefix of data without blocking.
 	TryWrite func(data []byte) (size int)
-	// ReportPause is nil if the input is never paused.
-	ReportPause func(isPaused bool)
 
-	stdin   io.WriteCloser
-	sendEOF func()
+	stdin       io.Writer
+	credits     *OutputCredits
+	sendEOF     func()
+	reportPause func(isPaused bool)
 
 	mutex                       sync.Mutex
 	drained                     sync.Cond
 	pending                     [][]byte
 	pendingSize                 int
 	isWriting, hasEOF, isPaused bool
-	// finishClose is not nil while Close awaits the end of writing.
-	finishClose func()
+	// hasStalled is set once a write has exceeded stallTimeout.
+	hasStalled bool
 }
 
-// NewInputQueue returns a queue that ends the input by calling sendEOF.
-func NewInputQueue(stdin io.WriteCloser, sendEOF func()) *InputQueue {
-	q := &InputQueue{stdin: stdin, sendEOF: sendEOF}
+// NewInputQueue returns a queue that ends the input by calling sendEOF, and calls
+// reportPause to send protocol.NewInputPause.
+func NewInputQueue(stdin io.Writer, credits *OutputCredits, sendEOF func(), reportPause func(isPaused bool)) *InputQueue {
+	q := &InputQueue{stdin: stdin, credits: credits, sendEOF: sendEOF, reportPause: reportPause}
 	q.drained.L = &q.mutex
 	return q
 }
 
-// Push may retain data. It blocks while the queue is full, until stdin closes.
+// Push may retain data. It blocks at MaxUnreadInputSize, until stdin is read or closed.
 func (q *InputQueue) Push(data []byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -68,54 +64,61 @@ func (q *InputQueue) Push(data []byte) {
 	} else {
 		q.pending = append(q.pending, data[:len(data):len(data)])
 	}
-	if q.pendingSize += len(data); q.isWriting {
+	if q.pendingSize += len(data); q.pendingSize > pauseSize && !q.isPaused {
+		q.isPaused = true
+		go q.pauseUntilRead()
+	}
+	if q.isWriting {
 		return
 	}
 	q.isWriting = true
 	go q.writePending()
-	if q.TryWrite == nil { // keeps the order among channels, unless this one stalls
-		q.waitWhile(func() bool { return q.isWriting })
+	if q.TryWrite == nil {
+		q.waitForWrite()
 	}
 }
 
 func (q *InputQueue) waitForCapacity() {
-	for q.pendingSize >= pausedQueueSize || q.pendingSize >= inputWindowSize && !q.isPaused {
-		size := q.pendingSize
-		isStalled := q.waitWhile(func() bool { return q.pendingSize == size })
-		if isStalled && !q.isPaused && q.ReportPause != nil && pausedQueues.TryAcquire(1) {
-			q.isPaused = true
-			go q.pauseUntilDrained()
-		}
+	if q.pendingSize < MaxUnreadInputSize {
+		return
+	}
+	defer q.credits.WaiveCredits()()
+	for q.pendingSize >= MaxUnreadInputSize {
+		q.drained.Wait()
 	}
 }
 
-// waitWhile returns once condition is false, or after stallTimeout.
-func (q *InputQueue) waitWhile(condition func() bool) (hasTimedOut bool) {
-	isExpired := false
+// waitForWrite keeps the order of input among channels, until this one stalls.
+func (q *InputQueue) waitForWrite() {
 	defer time.AfterFunc(stallTimeout, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		isExpired = true
+		q.hasStalled = true
 		q.drained.Broadcast()
 	}).Stop()
-	for condition() && !isExpired {
+	for q.isWriting && !q.hasStalled {
 		q.drained.Wait()
 	}
-	return condition()
 }
 
-func (q *InputQueue) pauseUntilDrained() {
-	defer pausedQueues.Release(1)
+func (q *InputQueue) pauseUntilRead() {
 	for isPaused := true; isPaused; {
-		q.ReportPause(true)
+		q.reportPause(true)
+		q.waitWhile(func() bool { return q.pendingSize > pauseSize/2 })
+		q.reportPause(false)
 		q.mutex.Lock()
-		for renewalTime := time.Now().Add(InputPauseTime / 4); isPaused && time.Now().Before(renewalTime); {
-			isPaused = q.waitWhile(func() bool { return q.pendingSize >= inputWindowSize/2 })
-		}
-		q.isPaused = isPaused
+		q.isPaused = q.pendingSize > pauseSize
+		isPaused = q.isPaused
 		q.mutex.Unlock()
 	}
-	q.ReportPause(false)
+}
+
+func (q *InputQueue) waitWhile(condition func() bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for condition() {
+		q.drained.Wait()
+	}
 }
 
 // PushEOF ends the input behind the queued data.
@@ -127,22 +130,16 @@ func (q *InputQueue) PushEOF() {
 	}
 }
 
-// Close closes stdin behind the queued data, as sshd does, or when ctx ends.
-func (q *InputQueue) Close(ctx context.Context) {
+// IsDrained reports whether all input has been written or discarded.
+func (q *InputQueue) IsDrained() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	switch {
-	case q.finishClose != nil:
-	case q.isWriting && closingQueues.TryAcquire(1):
-		ctx, q.finishClose = context.WithCancel(ctx)
-		context.AfterFunc(ctx, func() {
-			q.stdin.Close()
-			closingQueues.Release(1)
-		})
-	default:
-		q.stdin.Close()
-	}
+	return !q.isWriting
 }
+
+// WaitUntilDrained returns once IsDrained is true. sshd answers a close only then, so
+// max_sessions bounds the closed channels that hold input.
+func (q *InputQueue) WaitUntilDrained() { q.waitWhile(func() bool { return q.isWriting }) }
 
 func (q *InputQueue) writePending() {
 	q.mutex.Lock()
@@ -160,8 +157,5 @@ func (q *InputQueue) writePending() {
 	q.drained.Broadcast()
 	if q.hasEOF {
 		q.sendEOF()
-	}
-	if q.finishClose != nil {
-		q.finishClose()
 	}
 }

@@ -3,7 +3,6 @@ package ssh
 import (
 	"math"
 	"slices"
-	"time"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
@@ -40,21 +39,15 @@ type channel struct {
 	HasInputEOF, IsOutputClosed, IsCloseReceived bool
 	// IsEnded is set when the last output is queued, and IsCloseSent when it is sent.
 	IsEnded, IsCloseSent bool
-	// OpenExchangeCount is positive while the client may be waiting for output.
-	OpenExchangeCount int
 
 	InputWindow int
 	// ConsumedSize is the part of the used input window that may be granted again.
 	ConsumedSize int
-	// pauseTimer is not nil while the decoy has asked for no grants.
-	pauseTimer *time.Timer `snapshot:"-"`
 
 	OutputWindow, OutputPacketSize int
 	// Backlog is the output that waits for the window or for a key exchange.
 	Backlog     []protocol.Message
 	BacklogSize int
-	// progressTime is when Backlog last became non-empty or shrank.
-	progressTime time.Time
 }
 
 func (c *serverConn) findChannelByID(localID uint32) *channel {
@@ -140,7 +133,7 @@ func (c *serverConn) sendOpenFailure(opened *channel, reason uint32, text string
 }
 
 func (c *serverConn) canOpenSession() bool {
-	return c.countChannels(func(other *channel) bool { return !other.IsEnded && other.Mode != modeForward }) < c.MaxSessions &&
+	return c.countChannels(func(other *channel) bool { return !other.IsCloseSent && other.Mode != modeForward }) < c.MaxSessions &&
 		c.countChannels(func(other *channel) bool { return other.IsEnded }) < maxClosingCount
 }
 

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"time"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/ssh/packet"
@@ -46,12 +45,11 @@ type serverConn struct {
 	// split one message at a time, since a few keys can recall a long line.
 	stdin        []byte
 	stdinChannel *channel
-	stallTimeout time.Duration
 	isFrozen     bool
 }
 
 func newServerConn(conn net.Conn, host protocol.Host, state connectionState) *serverConn {
-	c := &serverConn{connectionState: state, stallTimeout: defaultStallTimeout}
+	c := &serverConn{connectionState: state}
 	c.conn, c.host, c.changed.L, c.refillOutput = conn, host, &c.mutex, c.sendBacklogs
 	c.input, c.output = packet.NewCleartextStream(), packet.NewCleartextStream()
 	return c

@@ -126,27 +126,27 @@ func TestInputWindowFollowsConsume(t *testing.T) {
 }
 
 func TestStalledChannelDoesNotBlockOthers(t *testing.T) {
-	const chunkSize = 64 << 10
-	for _, outputSize := range []int{maxBacklogSize / 2, 2 * maxBacklogSize} {
-		s := startSession(t)
-		s.server.stallTimeout = time.Millisecond
-		s.startProgram(0, 0, "exec", "yes")
-		s.startProgram(1, 100, "exec", "id")
-		runAsync(s.consumeInputs)
-		for range outputSize / chunkSize {
-			testenv.RequireNoError(t, s.server.Write(newMessage(shell.KindData, 0, strings.Repeat("y", chunkSize), "")))
-		}
-		testenv.RequireNoError(t, s.server.Write(newMessage(shell.KindExitStatus, 0, "0", ""), protocol.Message{Channel: 2, Kind: shell.KindData, Data: []byte("uid")}))
-		if outputSize > maxBacklogSize && !bytes.Contains(s.receiveReply(wire.ChannelRequest), []byte("KILL")) {
-			t.Error("the stalled channel did not end with a signal")
-		}
-		if fields := s.receiveReply(wire.ChannelData); !bytes.HasSuffix(fields, []byte("uid")) {
-			t.Errorf("data %.20q, expected that of the second channel", fields)
-		}
-		s.sendPackets(encode(wire.ChannelWindowAdjust, 0, outputSize))
-		for receivedSize := 0; outputSize < maxBacklogSize && receivedSize < outputSize; {
-			receivedSize += bytes.Count(s.receiveReply(wire.ChannelData), []byte("y"))
-		}
+	const chunkSize, outputSize = 64 << 10, 32 << 20
+	s := startSession(t)
+	s.startProgram(0, 0, "exec", "yes")
+	s.startProgram(1, 100, "exec", "id")
+	runAsync(s.consumeInputs)
+	for range outputSize / chunkSize {
+		testenv.RequireNoError(t, s.server.Write(newMessage(shell.KindData, 0, strings.Repeat("y", chunkSize), "")))
+	}
+	testenv.RequireNoError(t, s.server.Write(newMessage(shell.KindExitStatus, 0, "0", ""), protocol.Message{Channel: 2, Kind: shell.KindData, Data: []byte("uid")}))
+	if !s.server.HasBacklog(1) || s.server.HasBacklog(2) {
+		t.Error("expected a backlog on channel 1 only")
+	}
+	if fields := s.receiveReply(wire.ChannelData); !bytes.HasSuffix(fields, []byte("uid")) {
+		t.Errorf("data %.20q, expected that of the second channel", fields)
+	}
+	s.sendPackets(encode(wire.ChannelWindowAdjust, 0, outputSize))
+	for receivedSize := 0; receivedSize < outputSize; {
+		receivedSize += bytes.Count(s.receiveReply(wire.ChannelData), []byte("y"))
+	}
+	if fields := s.receiveReply(wire.ChannelRequest); !bytes.Equal(fields, encode(0, 0, "exit-status", false, 0)[1:]) {
+		t.Errorf("request %q, expected exit status 0", fields)
 	}
 }
 
@@ -175,7 +175,7 @@ func TestCloseUnblocksWrite(t *testing.T) {
 	s := startSession(t)
 	s.startProgram(0, 0, "exec", "yes")
 	result := runAsync(func() error {
-		return s.server.Write(newMessage(shell.KindData, 0, strings.Repeat("y", 2*usualBacklogSize), ""))
+		return s.server.Write(newMessage(shell.KindData, 0, strings.Repeat("y", maxBacklogSize), ""))
 	})
 	s.receiveReply(wire.ChannelSuccess)
 	s.server.Close()

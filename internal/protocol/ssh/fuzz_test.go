@@ -135,7 +135,7 @@ func FuzzChannels(f *testing.F) {
 			}
 			inputs = append(inputs, input)
 			server.Consume(input)
-			if echoSize += input.Size(); echoSize < usualBacklogSize/2 { // A larger backlog blocks Write.
+			if echoSize += input.Size(); echoSize < maxBacklogSize/2 { // A larger backlog blocks Write.
 				_ = server.Write(input)
 			}
 		}

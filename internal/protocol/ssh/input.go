@@ -2,7 +2,6 @@ package ssh
 
 import (
 	"bytes"
-	"time"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
@@ -54,10 +53,6 @@ func (c *serverConn) queueInput(channel *channel, input protocol.Message) {
 	input.Channel = channel.Number
 	c.Inputs = append(c.Inputs, input)
 	c.UnconsumedSize += input.Size()
-	if !input.Has(protocol.Continue) && (!input.Has(protocol.Interactive) || channel.OpenExchangeCount == 0) {
-		channel.OpenExchangeCount++
-		c.changed.Broadcast()
-	}
 }
 
 func (c *serverConn) queueControl(channel *channel, kind protocol.Kind, data []byte) {
@@ -205,31 +200,11 @@ func (c *serverConn) Consume(input protocol.Message) {
 }
 
 func (c *serverConn) releaseWindow(channel *channel, size int) (hasGranted bool) {
-	for channel.ConsumedSize += size; channel.ConsumedSize >= windowGrantSize && channel.InputWindow < windowGrantThreshold && channel.pauseTimer == nil; hasGranted = true {
+	for channel.ConsumedSize += size; channel.ConsumedSize >= windowGrantSize && channel.InputWindow < windowGrantThreshold; hasGranted = true {
 		channel.ConsumedSize -= windowGrantSize
 		c.grantWindow(channel, windowGrantSize)
 	}
 	return hasGranted
-}
-
-func (c *serverConn) pauseInput(channel *channel, isPaused bool) {
-	switch {
-	case !isPaused:
-		if channel.pauseTimer != nil {
-			channel.pauseTimer.Stop()
-		}
-		if channel.pauseTimer = nil; !channel.IsEnded && c.err == nil && c.releaseWindow(channel, 0) {
-			c.scheduleFlush()
-		}
-	case channel.pauseTimer != nil:
-		channel.pauseTimer.Reset(shell.InputPauseTime)
-	default:
-		channel.pauseTimer = time.AfterFunc(shell.InputPauseTime, func() {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.pauseInput(channel, c.isFrozen)
-		})
-	}
 }
 
 func (c *serverConn) grantWindow(channel *channel, size int) {

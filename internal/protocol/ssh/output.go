@@ -4,22 +4,15 @@ import (
 	"fmt"
 	"math"
 	"strconv"
-	"time"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/ssh/wire"
 )
 
-// A decoy's channels share one ordered connection, so blocking Write for one
-// channel's window blocks them all. Write therefore blocks early only if no other
-// channel expects output. Otherwise it buffers up to maxBacklogSize, and then
-// ends the channels whose backlog has not moved for the stall timeout.
-const (
-	usualBacklogSize    = 128 << 10
-	maxBacklogSize      = 16 << 20
-	defaultStallTimeout = 5 * time.Second
-)
+// maxBacklogSize blocks Write, and so all channels. It is above the sum of what their
+// credits permit, so that only a decoy that ignores those can reach it.
+const maxBacklogSize = 48 << 20
 
 func (c *serverConn) Write(messages ...protocol.Message) error {
 	c.mutex.Lock()
@@ -31,13 +24,6 @@ func (c *serverConn) Write(messages ...protocol.Message) error {
 		channel := c.findLiveChannel(message.Channel)
 		if channel == nil {
 			continue
-		}
-		if isPaused, ok := shell.ParseInputPause(message); ok {
-			c.pauseInput(channel, isPaused)
-			continue
-		}
-		if message.Has(protocol.End) {
-			channel.OpenExchangeCount = max(channel.OpenExchangeCount-1, 0)
 		}
 		if message.Kind == shell.KindSFTP {
 			channel.Stdin.Tracker.ObserveReply(message.Data)
@@ -55,45 +41,24 @@ func (c *serverConn) Write(messages ...protocol.Message) error {
 
 func (c *serverConn) waitForBacklog() error {
 	for c.err == nil && !c.isFrozen {
-		backlogSize, isOutputExpected := 0, false
+		backlogSize := 0
 		for _, channel := range c.Channels {
 			backlogSize += channel.BacklogSize
-			isOutputExpected = isOutputExpected || channel.OpenExchangeCount > 0 && !channel.IsEnded && len(channel.Backlog) == 0
 		}
-		switch {
-		case backlogSize <= usualBacklogSize || isOutputExpected && backlogSize <= maxBacklogSize:
-			return nil
-		case !isOutputExpected:
-			c.changed.Wait()
-		case !c.abortStalledChannels():
-			c.waitForChange(c.stallTimeout / 4)
+		if backlogSize <= maxBacklogSize {
+			break
 		}
+		c.changed.Wait()
 	}
 	return c.err
 }
 
-func (c *serverConn) waitForChange(timeout time.Duration) {
-	timer := time.AfterFunc(timeout, func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.changed.Broadcast()
-	})
-	defer timer.Stop()
-	c.changed.Wait()
-}
-
-// abortStalledChannels makes their programs appear killed. The client has then
-// received a prefix of the output, and no exit status that claims success.
-func (c *serverConn) abortStalledChannels() (hasAborted bool) {
-	for _, channel := range c.Channels {
-		if channel.BacklogSize > usualBacklogSize && time.Since(channel.progressTime) >= c.stallTimeout {
-			c.recordRefusal("output", fmt.Sprintf("channel %d did not accept %d bytes within %s", channel.Number, channel.BacklogSize, c.stallTimeout))
-			channel.Backlog, channel.BacklogSize, hasAborted = nil, 0, true
-			c.abortChannel(channel, shell.KindExitSignal, "KILL")
-			c.scheduleFlush()
-		}
-	}
-	return hasAborted
+// HasBacklog implements protocol.FlowController.
+func (c *serverConn) HasBacklog(number uint32) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	channel := c.findLiveChannel(number)
+	return channel != nil && len(channel.Backlog) > 0
 }
 
 // sendOutput sends message, or appends to the backlog what cannot be sent yet.
@@ -102,11 +67,8 @@ func (c *serverConn) sendOutput(channel *channel, message protocol.Message) {
 		// The client may never answer the close, so the large buffers are released now.
 		channel.IsEnded, channel.Stdin, channel.Setup.Environment = true, stdinState{}, nil
 	}
-	if len(channel.Backlog) == 0 {
-		if c.encodeOutput(channel, &message) {
-			return
-		}
-		channel.progressTime = time.Now()
+	if len(channel.Backlog) == 0 && c.encodeOutput(channel, &message) {
+		return
 	}
 	message = protocol.Message{Kind: message.Kind, Data: message.Data}
 	channel.Backlog = append(channel.Backlog, message)
@@ -125,9 +87,12 @@ func (c *serverConn) sendBacklogs() {
 			}
 			*head, channel.Backlog = protocol.Message{}, channel.Backlog[1:]
 		}
-		if channel.BacklogSize < previousSize {
-			channel.progressTime = time.Now()
-			c.changed.Broadcast()
+		if channel.BacklogSize == previousSize {
+			continue
+		}
+		c.changed.Broadcast()
+		if observer, ok := c.host.(protocol.BacklogObserver); ok && len(channel.Backlog) == 0 {
+			observer.HandleBacklogSent()
 		}
 	}
 	c.removeClosedChannels()

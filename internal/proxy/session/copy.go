@@ -99,6 +99,7 @@ func (c *Copy) Advance(now time.Duration) (inputs []protocol.Message, deadline t
 	m.now, m.deadline = now, Never
 	m.replayTranscript(l)
 	isDone := l.isFollower() && m.isCaughtUp(l) && c.finishOpenExchanges() && l.unsentSize == 0
+	m.grantCredits()
 	stallTime := l.getReplayDeadline(c.stallTimeout)
 	inputs, c.inputs = c.inputs, nil
 	switch {

@@ -22,6 +22,8 @@ type inputQueue struct {
 	size     int
 	head     headInput
 	scripts  []*script
+	// blockedChannels holds inputs that precede the others of their channels.
+	blockedChannels []*blockedChannel
 	// outOfBand holds at most one input of each kind. They wait while the query
 	// that they cancel is held, or is being replayed after a failure.
 	outOfBand []protocol.Message
@@ -82,7 +84,7 @@ func (m *Machine) dispatchInputs() {
 	head := &m.inputs.head
 	for m.isAcceptingInput() && m.primary.unsentSize < sendWindow {
 		if !head.isSet {
-			head.message, head.isSet = m.takeInput()
+			head.message, head.isSet = m.takeUnblockedInput()
 		}
 		if dispatchTime := m.getDispatchTime(head); m.now < dispatchTime {
 			m.scheduleWakeup(dispatchTime)

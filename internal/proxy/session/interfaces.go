@@ -49,6 +49,9 @@ type Effects interface {
 	Deliver(output protocol.Message)
 	// Consume reports that input has left the machine's queue.
 	Consume(input protocol.Message)
+	// HasBacklog reports whether delivered output of a channel waits for the attacker's
+	// window. The caller calls Advance after the result has become false.
+	HasBacklog(channelNumber uint32) bool
 	// Record appends details to the capture log.
 	Record(details event.Event)
 	// Commit appends a promotion to the capture log. The caller reports its

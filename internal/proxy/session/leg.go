@@ -37,6 +37,7 @@ type leg struct {
 	verifier   Verifier
 	channels   []*channel
 	unsentSize int
+	flow       flowState
 	replay     replayState
 	probe      latencyProbe
 }

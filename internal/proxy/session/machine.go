@@ -125,6 +125,7 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 	if m.finished {
 		return Never
 	}
+	m.grantCredits()
 	return m.deadline
 }
 
@@ -151,7 +152,7 @@ func (m *Machine) HandleLegOpened(id LegID, decoyName string) {
 // HandleOutput reports output that leg id produced at now.
 func (m *Machine) HandleOutput(now time.Duration, id LegID, output protocol.Message) {
 	l := m.findLeg(id)
-	if l == nil || l.role == roleRetired {
+	if l == nil || l.role == roleRetired || m.handleFlowControl(l, output) {
 		return
 	}
 	if len(l.channels) >= channelLimit {

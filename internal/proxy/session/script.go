@@ -104,7 +104,7 @@ func (m *Machine) advanceScripts() {
 
 // takeInput removes the oldest input that does not wait for a line of a script.
 func (m *Machine) takeInput() (input protocol.Message, found bool) {
-	queue, hasWaiting := &m.inputs, false
+	queue, hasWaiting := &m.inputs, len(m.inputs.blockedChannels) > 0
 	for _, s := range queue.scripts {
 		if len(s.waiting) > 0 && s.phase != scriptRunning {
 			s.riskyCount = max(s.riskyCount-1, 0)

@@ -35,6 +35,9 @@ type channel struct {
 	hasOpaqueInput bool
 	owesBoundary   bool
 	isStdoutClosed bool
+	isInputPaused  bool
+	// deferred holds the SFTP inputs that wait until the replies to earlier ones have been sent.
+	deferred messageQueue
 }
 
 func (c *channel) startProgram(request protocol.Message) {
@@ -102,9 +105,6 @@ func (c *channel) runLoginShell(p *kernel.Process, isFirst bool) int {
 
 // HasOpaqueInput implements kernel.Owner.
 func (c *channel) HasOpaqueInput() bool { return c.hasOpaqueInput }
-
-// isInputFull accepts a nil channel.
-func (c *channel) isInputFull() bool { return c != nil && c.stdin.IsFull() }
 
 func (c *channel) handleInput(input protocol.Message) {
 	switch {

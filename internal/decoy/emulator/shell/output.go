@@ -30,9 +30,9 @@ func (o outputStream) Write(p *kernel.Process, data text.Text) error {
 	return nil
 }
 
-// writeStream blocks p while the session's output is full.
+// writeStream blocks p while the output of the session or of the channel is full.
 func (c *channel) writeStream(p *kernel.Process, kind protocol.Kind, flags protocol.Flags, data text.Text) {
-	p.WaitUntil(func() bool { return !c.session.isOutputFull() || c.hasEnded })
+	p.WaitUntil(func() bool { return !c.session.isOutputFull() && !c.isOutputFull() || c.hasEnded })
 	if c.hasEnded || c.isStdoutClosed && kind == shell.KindData {
 		p.Kill("PIPE")
 	} else if p.IsAlive() {

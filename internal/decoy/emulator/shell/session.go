@@ -52,15 +52,22 @@ type session struct {
 
 	output     []protocol.Message
 	outputSize int
-	// readCount is the number of messages that Read has returned.
+	// readCount is the number of messages that have left output.
 	readCount  int
 	checkpoint outputCheckpoint
 	// hasVisibleOutput is set if the current call of advance has queued more than flags.
 	hasVisibleOutput bool
+
+	credits *shell.OutputCredits
+	// withheld holds the messages that have left output and wait for a credit of their channel.
+	withheld map[uint32]*messageQueue
+	// ready holds those that Read returns next.
+	ready messageQueue
 }
 
 func (e emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 	s := &session{plan: shell.NewPIDPlan(binding), channels: map[uint32]*channel{}}
+	s.credits, s.withheld = shell.NewOutputCredits(binding), map[uint32]*messageQueue{}
 	s.changed = sync.NewCond(&s.mutex)
 	s.system = kernel.NewSystem(e.profile, binding, func() {
 		s.mutex.Lock()
@@ -76,8 +83,14 @@ func (s *session) Write(inputs ...protocol.Message) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, input := range inputs {
-		for s.err == nil && (s.isOutputFull() || input.Kind == shell.KindData && s.channels[input.Channel].isInputFull()) {
-			s.changed.Wait()
+		if input.Kind == protocol.KindCredit {
+			s.credits.AddCredit(input.Channel)
+			s.changed.Broadcast()
+			continue
+		}
+		s.waitForCapacity(input)
+		if c := s.channels[input.Channel]; s.err != nil || s.isHalfClosed || c != nil && c.deferInput(input) {
+			continue
 		}
 		outputCount := len(s.output)
 		s.advance(&input)
@@ -100,22 +113,20 @@ func (s *session) markImmediate(channelNumber uint32, startIndex int) {
 func (s *session) Read() (protocol.Message, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for s.err == nil && len(s.output) == 0 {
-		if s.isHalfClosed && len(s.channels) == 0 {
+	for s.err == nil {
+		switch {
+		case len(s.ready.messages) > 0:
+			return s.ready.popMessage(), nil
+		case s.releaseWithheldOutput():
+		case len(s.output) > 0:
+			s.takeOutput()
+		case s.isHalfClosed && len(s.channels) == 0 && len(s.withheld) == 0:
 			return protocol.Message{}, io.EOF
+		default:
+			s.changed.Wait()
 		}
-		s.changed.Wait()
 	}
-	if s.err != nil {
-		return protocol.Message{}, s.err
-	}
-	wasFull, message := s.isOutputFull(), s.output[0]
-	s.output[0] = protocol.Message{}
-	s.output, s.outputSize, s.readCount = s.output[1:], s.outputSize-message.Size(), s.readCount+1
-	if wasFull && !s.isOutputFull() {
-		s.advance(nil)
-	}
-	return message, nil
+	return protocol.Message{}, s.err
 }
 
 func (s *session) Close() error {
@@ -145,11 +156,12 @@ func (s *session) advance(input *protocol.Message) {
 	defer s.recoverFromPanic()
 	s.keepOutput()
 	s.hasVisibleOutput = false
-	if input != nil && !s.isHalfClosed {
+	if input != nil {
 		s.handleInput(*input)
 	}
 	s.system.Run()
 	for _, c := range s.channels {
+		c.reportPause()
 		c.reportBoundary()
 		c.endIfFinished()
 	}

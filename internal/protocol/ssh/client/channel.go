@@ -41,15 +41,13 @@ func (c *channel) sendRequest(name string, fields wire.Buffer) {
 	_, _ = c.stream.SendRequest(name, false, fields)
 }
 
-func (c *channel) createInputQueue(hasTerminal bool) {
-	c.input = shell.NewInputQueue(c.stream, func() { _ = c.stream.CloseWrite() })
-	if !hasTerminal {
-		c.input.ReportPause = func(isPaused bool) { c.emitOutput(shell.NewInputPause(c.start.Channel, isPaused)) }
-	}
+func (c *channel) createInputQueue() {
+	c.input = shell.NewInputQueue(c.stream, c.conn.credits, func() { _ = c.stream.CloseWrite() },
+		func(isPaused bool) { c.emitOutput(protocol.NewInputPause(c.start.Channel, isPaused)) })
 }
 
 func (c *channel) startProgram(setup shell.Setup) {
-	c.createInputQueue(setup.Terminal != nil)
+	c.createInputQueue()
 	if terminal := setup.Terminal; terminal != nil {
 		c.sendRequest("pty-req", encodeSize(wire.Buffer{}.AppendText(terminal.Term), terminal.Size).AppendBytes(terminal.Modes))
 	}
@@ -96,8 +94,9 @@ func (c *channel) answerClose() {
 	defer c.conn.mutex.Unlock()
 	if c.conn.channels != nil {
 		c.conn.receivers.Go(func() {
+			c.input.WaitUntilDrained() // writes fail once the connection has ended
 			c.emitOutput(protocol.Message{Kind: shell.KindClose, Flags: protocol.End})
-			c.input.Close(context.Background()) // writes fail once the connection has ended
+			c.stream.Close()
 		})
 	}
 }
@@ -109,10 +108,18 @@ func (c *channel) emitOutput(output protocol.Message) {
 		return
 	}
 	output.Channel, c.hasEnded = c.start.Channel, output.Kind == shell.KindClose
-	select {
-	case c.conn.outputs <- output:
-	case <-c.conn.closed:
+	if c.conn.credits.ChargeOutput(output) {
+		c.conn.queueOutput(protocol.NewCredit(output.Channel))
 	}
+	c.conn.queueOutput(output)
+}
+
+// markTruncated ends the output without KindClose.
+func (c *channel) markTruncated() {
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
+	c.hasEnded = true
+	c.conn.isTruncated.Store(true)
 }
 
 // receiveOutput reports the end of the channel in the order that package shell
@@ -145,7 +152,7 @@ func (c *channel) receiveOutput(requests <-chan *ssh.Request) {
 		c.emitOutput(protocol.Message{Kind: shell.KindEOF})
 	}
 	if requestReader.Wait(); isTruncated() {
-		c.conn.isTruncated.Store(true)
+		c.markTruncated()
 		return
 	}
 	if exit != nil {
@@ -169,14 +176,14 @@ func receiveExit(requests <-chan *ssh.Request) (exit *protocol.Message) {
 }
 
 func (c *channel) relayStream(stream io.Reader, kind protocol.Kind, flags protocol.Flags) {
-	readChunks(stream, func(data []byte) {
+	c.readChunks(stream, func(data []byte) {
 		c.emitOutput(protocol.Message{Kind: kind, Flags: flags | protocol.Stream, Data: bytes.Clone(data)})
 	})
 }
 
 func (c *channel) relaySFTP() {
 	var framer shell.SFTPFramer
-	readChunks(c.stream, func(data []byte) {
+	c.readChunks(c.stream, func(data []byte) {
 		for len(data) > 0 {
 			packet, rest, err := framer.CutPacket(data)
 			if data = rest; err != nil {
@@ -189,8 +196,9 @@ func (c *channel) relaySFTP() {
 }
 
 // readChunks reads stream to its end, with a buffer that grows while it fills.
-func readChunks(stream io.Reader, handle func([]byte)) {
+func (c *channel) readChunks(stream io.Reader, handle func([]byte)) {
 	for buffer := make([]byte, initialReadSize); ; {
+		c.conn.credits.WaitForCredit(context.Background(), c.start.Channel) // rejectChannels ends the wait
 		count, err := stream.Read(buffer)
 		if count > 0 {
 			handle(buffer[:count])

@@ -37,6 +37,7 @@ type clientConn struct {
 	client ssh.Conn
 	socket *watchedConn
 
+	credits   *shell.OutputCredits
 	outputs   chan protocol.Message // closed by rejectChannels
 	closed    chan struct{}
 	closeOnce sync.Once
@@ -60,6 +61,7 @@ func Connect(conn net.Conn, server protocol.Server) (protocol.Conn, error) {
 	}
 	c := &clientConn{
 		socket:   &watchedConn{Conn: conn},
+		credits:  shell.NewOutputCredits(server.Binding),
 		outputs:  make(chan protocol.Message, 1),
 		closed:   make(chan struct{}),
 		setups:   make(map[uint32]shell.Setup),
@@ -105,8 +107,16 @@ func (c *clientConn) rejectChannels(opened <-chan ssh.NewChannel) {
 	c.mutex.Lock()
 	c.channels = nil
 	c.mutex.Unlock()
+	defer c.credits.WaiveCredits()()
 	c.receivers.Wait()
 	close(c.outputs)
+}
+
+func (c *clientConn) queueOutput(output protocol.Message) {
+	select {
+	case c.outputs <- output:
+	case <-c.closed:
+	}
 }
 
 func (c *clientConn) Read() (protocol.Message, error) {
@@ -141,6 +151,9 @@ func (c *clientConn) sendInput(input protocol.Message) error {
 	case protocol.KindCloseWrite:
 		c.isHalfClosed.Store(true)
 		return c.client.Close() // sshd, too, exits when its input ends.
+	case protocol.KindCredit:
+		c.credits.AddCredit(input.Channel)
+		return nil
 	case shell.KindSetup:
 		var setup shell.Setup
 		err := json.Unmarshal(input.Data, &setup)

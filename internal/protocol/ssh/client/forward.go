@@ -38,7 +38,7 @@ func (c *channel) runForward() {
 		return
 	}
 	c.stream = stream
-	c.createInputQueue(false)
+	c.createInputQueue()
 	c.conn.mutex.Lock()
 	if c.conn.channels != nil {
 		c.conn.channels[c.start.Channel] = c

@@ -109,6 +109,9 @@ func (q *Queue) Pop() (data text.Text, ok bool) {
 // IsFull reports whether a writer must wait.
 func (q *Queue) IsFull() bool { return q.size >= ValueSizeLimit }
 
+// GetSize returns the memory of the unread data.
+func (q *Queue) GetSize() int { return q.size }
+
 // IsAwaited reports whether a process is blocked on the empty queue.
 func (q *Queue) IsAwaited() bool { return q.readerCount > 0 && len(q.chunks) == 0 }
 

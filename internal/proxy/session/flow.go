@@ -1,0 +1,121 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+
+	"decoysplice/internal/protocol"
+)
+
+// channelPipelineLimit bounds the open exchanges of one of several channels.
+const channelPipelineLimit = 64
+
+// flowState is the flow control of one leg's channels.
+type flowState struct {
+	// creditRequests has the channel of each request that is not granted yet.
+	creditRequests []uint32
+	pausedChannels []uint32
+}
+
+// blockedChannel holds the inputs that the primary cannot take, so that they delay no other channel.
+type blockedChannel struct {
+	number uint32
+	inputs []protocol.Message
+}
+
+// handleFlowControl reports whether output is for flow control only.
+func (m *Machine) handleFlowControl(l *leg, output protocol.Message) (isHandled bool) {
+	f := &l.flow
+	switch isHandled = output.IsFlowControl(); {
+	case output.Kind == protocol.KindCredit:
+		f.creditRequests = append(f.creditRequests, output.Channel)
+	case isHandled && !output.Has(protocol.Continue):
+		f.pausedChannels = append(f.pausedChannels, output.Channel)
+	case isHandled || len(f.pausedChannels) > 0 && m.isChannelEnd(output):
+		f.pausedChannels = slices.DeleteFunc(f.pausedChannels, func(number uint32) bool { return number == output.Channel })
+	}
+	if count := len(f.creditRequests) + len(f.pausedChannels); count > 3*channelLimit {
+		m.failLeg(l, fmt.Errorf("the decoy has %d credit requests and paused channels", count))
+	}
+	return isHandled
+}
+
+// grantCredits stops only those channels of the primary whose output waits for the attacker.
+// IsOutputQueueFull bounds all other output.
+func (m *Machine) grantCredits() {
+	const unsentSizeLimit = 4 * protocol.MaxDataSize // Other inputs alone cannot reach it.
+	for _, l := range m.legs {
+		l.flow.creditRequests = slices.DeleteFunc(l.flow.creditRequests, func(number uint32) (isGranted bool) {
+			if isGranted = l.role != roleRetired && l.unsentSize < unsentSizeLimit && (l != m.primary || !m.isOutputBlocked(number)); isGranted {
+				m.sendToLeg(l, protocol.NewCredit(number))
+			}
+			return isGranted
+		})
+	}
+}
+
+func (m *Machine) isOutputBlocked(channelNumber uint32) bool {
+	return m.undeliveredSize >= sendWindow && !m.primary.ensureChannel(channelNumber).actual.isEmpty() || m.effects.HasBacklog(channelNumber)
+}
+
+// takeUnblockedInput is takeInput for the channels on which the primary can take input.
+func (m *Machine) takeUnblockedInput() (input protocol.Message, found bool) {
+	queue := &m.inputs
+	for index, blocked := range queue.blockedChannels {
+		// A close must reach a program that never reads. The window bounds the input before it.
+		isClosed := blocked.inputs[len(blocked.inputs)-1].Kind == m.policy.GetChannelKinds().Close
+		if next := blocked.inputs[0]; !m.isPipelineFull(next) && (isClosed || !m.isInputPaused(next)) {
+			if len(blocked.inputs) == 1 {
+				queue.blockedChannels = slices.Delete(queue.blockedChannels, index, index+1)
+			}
+			return popMessage(&blocked.inputs), true
+		}
+	}
+	for {
+		if input, found = m.takeInput(); !found || !m.blockInput(input) {
+			return input, found
+		}
+	}
+}
+
+// blockInput adds input to blockedChannels if it has to wait.
+func (m *Machine) blockInput(input protocol.Message) (isBlocked bool) {
+	queue := &m.inputs
+	index := slices.IndexFunc(queue.blockedChannels, func(blocked *blockedChannel) bool { return blocked.number == input.Channel })
+	if index < 0 && !m.isPipelineFull(input) && !m.isInputPaused(input) {
+		return false
+	}
+	// A signal or a resize is not ordered with stdin.
+	if kinds := m.policy.GetChannelKinds(); input.Flags == protocol.Continue && input.Kind != kinds.EOF && input.Kind != kinds.Close {
+		return false
+	}
+	if index < 0 {
+		index, queue.blockedChannels = len(queue.blockedChannels), append(queue.blockedChannels, &blockedChannel{number: input.Channel})
+	}
+	queue.blockedChannels[index].inputs = append(queue.blockedChannels[index].inputs, input)
+	m.changed = true
+	return true
+}
+
+// isInputPaused ignores the pause of a script that is sent one line at a time.
+func (m *Machine) isInputPaused(input protocol.Message) bool {
+	if input.Channel == 0 || !slices.Contains(m.primary.flow.pausedChannels, input.Channel) {
+		return false
+	}
+	s := m.findScript(input.Channel)
+	return s == nil || s.phase == scriptUndelimited
+}
+
+// isPipelineFull keeps half of pipelineLimit for the channels that have no open exchange.
+func (m *Machine) isPipelineFull(input protocol.Message) bool {
+	if input.Channel == 0 || input.Has(protocol.Continue|protocol.Interactive) || len(m.exchanges) < channelPipelineLimit {
+		return false
+	}
+	openCount := 0
+	for _, x := range m.exchanges {
+		if x.channel == input.Channel && !x.unsolicited {
+			openCount++
+		}
+	}
+	return openCount >= channelPipelineLimit || openCount > 0 && len(m.exchanges) >= pipelineLimit/2
+}
