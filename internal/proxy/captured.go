@@ -36,7 +36,7 @@ type capturedConn struct {
 	checkpointBackup   string
 	// barrier is the sequence number that must be durable before a write.
 	barrier atomic.Uint64
-	// wireSequence is that of the latest wire record. gate.Conn serializes its use.
+	// wireSequence is that of the latest wire or segment record. gate.Conn serializes its use.
 	wireSequence uint64
 	waitSeconds  prometheus.Observer
 }
@@ -117,6 +117,18 @@ func (c *capturedConn) AppendWire(data []byte, handleDurable func()) {
 	}
 	c.log.WatchDurable(c.wireSequence, handleDurable)
 }
+
+// AppendSegment implements gate.Log.
+func (c *capturedConn) AppendSegment(offset int32, data []byte) {
+	c.wireSequence = c.log.AppendSegment(offset, data)
+	c.raiseBarrier(c.wireSequence)
+}
+
+// WaitCapacity implements gate.Log.
+func (c *capturedConn) WaitCapacity() error { return c.log.WaitCapacity(c.ctx) }
+
+// WaitDurable implements gate.Log.
+func (c *capturedConn) WaitDurable() error { return c.log.WaitDurable(c.ctx, c.barrier.Load()) }
 
 // StartFlush implements gate.Log.
 func (c *capturedConn) StartFlush() { c.log.StartFlush() }

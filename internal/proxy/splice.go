@@ -11,6 +11,7 @@ import (
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/dataplane/gate"
+	"decoysplice/internal/dataplane/rawtcp"
 	"decoysplice/internal/dataplane/splice"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -163,6 +164,8 @@ func (l spliceLog) AppendInput(data []byte) {
 	l.socket.log.AppendMessage(protocol.Input, protocol.Message{Kind: protocol.KindRaw, Data: data})
 	l.socket.AppendDetached(data, false)
 }
+
+func (l spliceLog) AppendSegment(segment rawtcp.Segment) { l.socket.AppendDetachedSegment(segment) }
 
 func (l spliceLog) AppendOutput(data []byte) {
 	l.socket.appendOutput(protocol.Message{Kind: protocol.KindRaw, Data: data})

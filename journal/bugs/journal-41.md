@@ -1,9 +1,21 @@
-# journal-41: a SACK block acknowledges bytes that are not logged
+# journal-41: a SACK block acknowledged bytes that were not logged
 
-State: open
+State: fixed
 
-The project had recorded this limit. An independent tester (a model) reproduced it, as journal-41.
+The project had recorded this limit. An independent tester (a model) reproduced it, as journal-41: after one lost segment, the next had a SACK and no copy.
 
-The gate holds only cumulative ACKs. No reply depends on such bytes, and the sender keeps them. A fix must log out-of-order segments, since a server without SACK would be a giveaway.
+**Cause.** The gate held only cumulative ACKs, and no system call reads a socket's out-of-order queue.
 
-No fix has been attempted. `test/knownissues/journal/41_sack_precedes_log.py` is expected to fail.
+**Fix.** Such a segment waits in an NFQUEUE until it is durable as a record of the new type 6. An ingress eBPF program compares each segment
+with the socket's `rcv_nxt`, so that ordered input stays in the kernel. Segments that precede the accept are copied, and logged before
+the first ACK if they are still out of order. A packet splice logs them before it forwards them.
+
+**Rejected, by reasoning.** A server without SACK is a giveaway. Removing only the blocks leaves a Linux sender waiting for its retransmission timeout.
+
+**Failed attempt.** With the queue after the splice's chain, a queued segment reached a socket that had just been spliced, and the session ended.
+
+**Cost.** A SACK comes one sync later, and those bytes are logged twice. With `ack_gate: nfqueue` or a packet splice, input passes through one more queue.
+
+**Remains.** If another program deletes only the gate's nftables table under the eBPF filter, SACK blocks are not gated until the proxy has restored it.
+
+**Test.** `TestGate` and `TestPacketSplice` check every SACK block against the log. Without the fix, eight of their cases failed.

@@ -93,6 +93,7 @@ type sessionLog struct {
 	events              []event.Event
 	// prefixes lists the durable prefixes of wire, shortest first.
 	prefixes []durablePrefix
+	segments []loggedSegment
 }
 
 type durablePrefix struct {
@@ -132,6 +133,11 @@ func (l *sessionLog) addEntry(t testing.TB, entry reader.Entry, details event.Ev
 		l.wire.Write(entry.Payload)
 		times := []time.Time{l.prefixes[len(l.prefixes)-1].time, entry.Copies[0].SyncTime, entry.Copies[1].SyncTime}
 		l.prefixes = append(l.prefixes, durablePrefix{size: l.wire.Len(), time: slices.MaxFunc(times, time.Time.Compare)})
+	case record.Segment:
+		offset, data, err := entry.DecodeSegment()
+		testenv.RequireNoError(t, err)
+		durableTime := slices.MaxFunc([]time.Time{entry.Copies[0].SyncTime, entry.Copies[1].SyncTime}, time.Time.Compare)
+		l.segments = append(l.segments, loggedSegment{start: l.wire.Len() + int(offset), data: bytes.Clone(data), durableTime: durableTime})
 	default:
 		message, err := entry.DecodeMessage()
 		testenv.RequireNoError(t, err)
@@ -176,7 +182,7 @@ func countEarlyAcks(t testing.TB, packets trace, c *client, log *sessionLog) (ea
 func requireNoEarlyAck(t testing.TB, packets trace, c *client, log *sessionLog) {
 	t.Helper()
 	earlyCount, totalCount := countEarlyAcks(t, packets, c, log)
-	t.Logf("%d of %d ACKs are early", earlyCount, totalCount)
+	t.Logf("%d of %d ACKs are early, and none of %d SACK blocks", earlyCount, totalCount, checkSACKBlocks(t, packets, c, log))
 	if earlyCount > 0 || totalCount == 0 {
 		t.Fail()
 	}

@@ -38,6 +38,14 @@ func TestGate(t *testing.T) {
 					checkGatedSession(t, running, false, runTraffic)
 				})
 			}
+			for name, useIPv6 := range map[string]bool{"IPv4": false, "IPv6": true} {
+				t.Run("lost segment/"+name, func(t *testing.T) {
+					checkGatedSession(t, running, useIPv6, func(c *client, t testing.TB) { c.runReorderedCommands(t, running) })
+				})
+			}
+			if mode == config.GateEBPF { // With the other filter, a paused proxy completes no handshake.
+				t.Run("lost segment/before the accept", func(t *testing.T) { checkLossBeforeAccept(t, running) })
+			}
 			t.Run("paused capture node", func(t *testing.T) { checkPausedCaptureNode(t, running, dialService(t, running, "smtp", false)) })
 			t.Run("reused tuple", func(t *testing.T) { checkReusedTuple(t, running) })
 			t.Run("backpressure", func(t *testing.T) { checkBackpressure(t, running) })

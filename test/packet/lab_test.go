@@ -51,14 +51,19 @@ func startProxies(t testing.TB, proxyCount int, sessions config.Sessions, replac
 
 // injectLoss drops 1% of the packets in each direction until the test ends.
 func injectLoss(t testing.TB, running *labtest.Lab) {
+	t.Cleanup(dropPackets(t, running, "numgen random mod 100 0"))
+}
+
+// dropPackets drops those that match the nftables expression, until the result is called.
+func dropPackets(t testing.TB, running *labtest.Lab, expression string) (stopDropping func()) {
 	testenv.RequireProgram(t, "nft")
 	runNft := func(script string) {
 		if output, err := running.Command(lab.InternetNamespace, "nft", script).CombinedOutput(); err != nil {
 			t.Errorf("nft %s: %v\n%s", script, err, output)
 		}
 	}
-	runNft("table inet loss { chain forward { type filter hook forward priority 0; numgen random mod 100 0 drop; }; }")
-	t.Cleanup(func() { runNft("delete table inet loss") })
+	runNft("table inet loss { chain forward { type filter hook forward priority 0; " + expression + " drop; }; }")
+	return func() { runNft("delete table inet loss") }
 }
 
 // client is an attacker's connection that keeps both of its streams.

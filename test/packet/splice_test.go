@@ -63,6 +63,9 @@ func checkSplicedSession(t *testing.T, running *labtest.Lab, useIPv6, isLossy bo
 	c := dialSpliced(t, running, useIPv6)
 	c.runEcho(t)
 	lockstepSize := c.sent.Len()
+	if !isLossy {
+		c.runReorderedCommands(t, running)
+	}
 	c.runUpload(t)
 	c.runDuplex(t)
 	c.endSession(t)

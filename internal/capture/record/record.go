@@ -91,6 +91,9 @@ const (
 	// InputReference replaces an Input whose data is in the Wire records. It
 	// holds a Reference.
 	InputReference
+	// Segment holds bytes from the attacker that arrived out of order, after the result
+	// of EncodeSegmentPrefix. A Wire record repeats them once the earlier ones have arrived.
+	Segment
 )
 
 // Record is one entry of a session's log.

@@ -76,6 +76,15 @@ func (s *Stream) AppendWire(data []byte) uint64 {
 	return s.lastSequence
 }
 
+// AppendSegment appends the payload of one out-of-order TCP segment. offset is its
+// position relative to the end of the wire bytes.
+func (s *Stream) AppendSegment(offset int32, data []byte) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.appendLocked(record.Segment, record.EncodeSegmentPrefix(offset), data)
+	return s.lastSequence
+}
+
 // AppendMessage appends an input or a delivered output. A large input that
 // repeats cleartext wire bytes is stored as a reference to them.
 func (s *Stream) AppendMessage(direction protocol.Direction, message protocol.Message) uint64 {

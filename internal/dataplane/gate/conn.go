@@ -27,6 +27,13 @@ type Log interface {
 	StartFlush()
 	// WaitMemory blocks while the log cannot buffer more bytes.
 	WaitMemory() error
+	// AppendSegment appends a copy of an out-of-order segment's payload, without
+	// blocking. offset is its position relative to the end of the data of AppendWire.
+	AppendSegment(offset int32, data []byte)
+	// WaitCapacity is WaitMemory for bytes that no receive window bounds.
+	WaitCapacity() error
+	// WaitDurable blocks until all appended bytes are durable.
+	WaitDurable() error
 }
 
 // Conn is a gated connection. It appends each received byte to its Log exactly
@@ -49,6 +56,7 @@ type Conn struct {
 	// wasEmpty is set if the last read found no data. Changing it takes both the
 	// socket's read lock and the mutex.
 	wasEmpty bool
+	delayed  delayedInput
 
 	// mutex makes taking bytes from the socket and logging them one step.
 	mutex sync.Mutex
@@ -68,12 +76,27 @@ type Conn struct {
 func (g *Gate) Attach(socket *net.TCPConn, log Log) (*Conn, error) {
 	c, err := g.newConn(socket, log)
 	if err == nil {
-		err = g.registerSocket(c.raw, c.flow)
+		err = c.registerFlow()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("gate the connection from %s: %w", socket.RemoteAddr(), err)
 	}
 	return c, nil
+}
+
+// registerFlow holds the mutex, so that no watermark advances before the early segments are logged.
+func (c *Conn) registerFlow() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	err := c.gate.registerSocket(c.flow)
+	if err == nil && len(c.flow.earlySegments) > 0 {
+		for _, segment := range c.flow.earlySegments {
+			c.appendSegmentLocked(segment)
+		}
+		c.appendLocked(nil, false)
+	}
+	c.flow.earlySegments = nil
+	return err
 }
 
 func (g *Gate) newConn(socket *net.TCPConn, log Log) (*Conn, error) {
@@ -82,21 +105,25 @@ func (g *Gate) newConn(socket *net.TCPConn, log Log) (*Conn, error) {
 		return nil, err
 	}
 	c := &Conn{Conn: netio.Wrap(socket).(*netio.Conn), socket: socket, raw: raw, gate: g, log: log}
-	c.flow = &flow{tuple: rawtcp.GetTuple(socket), notifyHeld: c.handleHeldAck}
+	c.flow = &flow{tuple: rawtcp.GetTuple(socket), socket: raw, conn: c, notifyHeld: c.handleHeldAck}
 	return c, nil
 }
 
 // Reject closes a socket that was not attached, and acknowledges none of its bytes.
 func (g *Gate) Reject(socket *net.TCPConn) {
 	defer socket.Close()
-	f := &flow{tuple: rawtcp.GetTuple(socket)}
-	if raw, err := socket.SyscallConn(); err == nil && g.registerSocket(raw, f) == nil {
+	raw, err := socket.SyscallConn()
+	if f := (&flow{tuple: rawtcp.GetTuple(socket), socket: raw}); err == nil && g.registerSocket(f) == nil {
+		if len(f.earlySegments) > 0 {
+			_ = socket.SetLinger(0) // A reset has no SACK block. The call fails only for a closed socket.
+		}
+		f.earlySegments = nil
 		g.retireFlow(f)
 	}
 }
 
-func (g *Gate) registerSocket(raw syscall.RawConn, f *flow) error {
-	return rawtcp.Control(raw, func(fd int) error {
+func (g *Gate) registerSocket(f *flow) error {
+	return rawtcp.Control(f.socket, func(fd int) error {
 		parameters, err := rawtcp.GetParameters(fd)
 		if err = errors.Join(err, inlineUrgentData(fd)); err != nil {
 			return err

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net"
 	"time"
+
+	"decoysplice/internal/dataplane/rawtcp"
 )
 
 var (
@@ -38,5 +40,14 @@ func (c *Conn) AppendDetached(data []byte, isLast bool) {
 	defer c.mutex.Unlock()
 	if !c.isClosed {
 		c.appendLocked(data, isLast)
+	}
+}
+
+// AppendDetachedSegment logs an out-of-order segment of a detached connection.
+func (c *Conn) AppendDetachedSegment(segment rawtcp.Segment) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed {
+		c.appendSegmentLocked(segment)
 	}
 }

@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/ringbuf"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -28,17 +30,15 @@ const (
 )
 
 // sharedState is a flow's element of an array that the process maps into its
-// memory, so that advancing a watermark needs no system call.
+// memory, so that advancing a watermark needs no system call. Its size must be a multiple of 8.
 type sharedState struct {
 	// The process writes these fields.
-	watermark, firstSendSequence, windowScale, droppedFlags atomic.Uint32
+	watermark, firstSendSequence, windowScale, droppedFlags, divertsInput atomic.Uint32
 	// releasedSerial equals reportedSerial when no reported ACK is waiting.
 	releasedSerial atomic.Uint32
 
 	// The program writes these fields. The last three describe what it passed.
 	reportedSerial, sentAck, sentEnd, sentTimestamp atomic.Uint32
-	// The kernel aligns elements to 8 bytes.
-	_ uint32
 }
 
 // flowKey is a tuple as the program builds it: IPv4 addresses are mapped, and
@@ -64,12 +64,13 @@ type bpfFilter struct {
 	freeIndexes []uint32
 	usedCount   uint32
 	sender      *rawtcp.Sender
-	program     *ebpf.Program
-	resources   []io.Closer
+	// programs has the filter of each direction of the device.
+	programs  map[uint32]*ebpf.Program
+	resources []io.Closer
 }
 
 func openBPFFilter(route rawtcp.Route, report func(heldSegment)) (_ filter, err error) {
-	b := &bpfFilter{}
+	b := &bpfFilter{programs: map[uint32]*ebpf.Program{}}
 	defer func() {
 		if err != nil {
 			b.Close()
@@ -110,13 +111,17 @@ func openBPFFilter(route rawtcp.Route, report func(heldSegment)) (_ filter, err 
 	}
 	// Closing ring waits for readReports, which must not outlive the mapping of reader.
 	b.resources = append(b.resources, ring, reader)
-	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: "ack_gate", Type: ebpf.SchedCLS, Instructions: buildProgram(b.indexes, states, reports)})
-	if err != nil {
-		return nil, err
-	}
-	b.program, b.resources = program, append(b.resources, program)
-	if err := attachProgram(route.Device, program); err != nil {
-		return nil, fmt.Errorf("attach a tc filter to %s: %w", route.Device, err)
+	for direction, instructions := range map[uint32]asm.Instructions{
+		netlink.HANDLE_MIN_EGRESS: buildProgram(b.indexes, states, reports), netlink.HANDLE_MIN_INGRESS: buildIngressProgram(b.indexes, states),
+	} {
+		program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: "ack_gate", Type: ebpf.SchedCLS, Instructions: instructions})
+		if err != nil {
+			return nil, err
+		}
+		b.programs[direction], b.resources = program, append(b.resources, program)
+		if err := attachProgram(route.Device, direction, program); err != nil {
+			return nil, fmt.Errorf("attach a tc filter to %s: %w", route.Device, err)
+		}
 	}
 	go readReports(ring, reader, report)
 	return b, nil
@@ -127,7 +132,7 @@ func newClassifierQdisc(link netlink.Link) netlink.Qdisc {
 }
 
 // attachProgram uses a clsact filter. A tcx link would end with the process.
-func attachProgram(device string, program *ebpf.Program) error {
+func attachProgram(device string, direction uint32, program *ebpf.Program) error {
 	link, err := netlink.LinkByName(device)
 	if err != nil {
 		return err
@@ -136,7 +141,7 @@ func attachProgram(device string, program *ebpf.Program) error {
 		return err
 	}
 	return netlink.FilterReplace(&netlink.BpfFilter{
-		FilterAttrs: netlink.FilterAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_MIN_EGRESS, Handle: 1, Priority: 1, Protocol: unix.ETH_P_ALL},
+		FilterAttrs: netlink.FilterAttrs{LinkIndex: link.Attrs().Index, Parent: direction, Handle: 1, Priority: 1, Protocol: unix.ETH_P_ALL},
 		Fd:          program.FD(), Name: tableName, DirectAction: true,
 	})
 }
@@ -146,14 +151,18 @@ func (b *bpfFilter) restoreAttachment(device string) error {
 	if err != nil {
 		return err
 	}
-	filters, err := netlink.FilterList(link, netlink.HANDLE_MIN_EGRESS)
-	for _, attached := range filters {
-		if classifier, ok := attached.(*netlink.BpfFilter); ok && classifier.Name == tableName {
-			return nil
+	for direction, program := range b.programs {
+		if filters, listErr := netlink.FilterList(link, direction); !slices.ContainsFunc(filters, isGateFilter) {
+			slog.Error("another program removed the ACK gate's tc filter; restoring it", "device", device, "error", listErr)
+			err = errors.Join(err, attachProgram(device, direction, program))
 		}
 	}
-	slog.Error("another program removed the ACK gate's tc filter; restoring it", "device", device, "error", err)
-	return attachProgram(device, b.program)
+	return err
+}
+
+func isGateFilter(attached netlink.Filter) bool {
+	classifier, ok := attached.(*netlink.BpfFilter)
+	return ok && classifier.Name == tableName
 }
 
 func detachProgram(device string) error {
@@ -212,7 +221,7 @@ func (b *bpfFilter) addFlow(f *flow, parameters rawtcp.Parameters) (flowFilter, 
 	}
 	state := &b.states[added.index]
 	*state = sharedState{}
-	state.watermark.Store(f.firstReceiveSequence)
+	state.watermark.Store(f.watermark.Load())
 	state.sentAck.Store(f.firstReceiveSequence)
 	state.firstSendSequence.Store(f.firstSendSequence)
 	state.sentEnd.Store(f.firstSendSequence)
@@ -247,6 +256,14 @@ func (f bpfFlow) publishWatermark(watermark uint32) {
 
 func (f bpfFlow) dropSegments(flags rawtcp.Flags) {
 	f.filter.states[f.index].droppedFlags.Store(uint32(flags))
+}
+
+func (f bpfFlow) divertInput(isDiverted bool) {
+	var flag uint32
+	if isDiverted {
+		flag = 1
+	}
+	f.filter.states[f.index].divertsInput.Store(flag)
 }
 
 func (f bpfFlow) freeState() { f.filter.freeIndexes = append(f.filter.freeIndexes, f.index) }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"decoysplice/internal/dataplane/rawtcp"
 )
@@ -18,6 +19,11 @@ type flow struct {
 	firstSendSequence, firstReceiveSequence uint32
 	filter                                  filter
 	releases                                *releaseQueue
+	socket                                  syscall.RawConn
+	// conn is nil for a rejected or closed connection. The gate's mutex guards it.
+	conn *Conn
+	// earlySegments arrived out of order before the accept.
+	earlySegments []rawtcp.Segment
 	// dataWatermark follows the last durable byte. watermark also covers the
 	// peer's FIN once no more bytes can arrive.
 	dataWatermark, watermark atomic.Uint32
@@ -130,6 +136,14 @@ func (f *flow) finalizeWatermark() {
 	if slices.ContainsFunc(f.held, func(held heldSegment) bool { return held.Has(rawtcp.RST) }) {
 		f.releaseLocked()
 		f.releaseResetLocked()
+	}
+}
+
+func (f *flow) divertInput(isDiverted bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.state != nil {
+		f.state.divertInput(isDiverted)
 	}
 }
 

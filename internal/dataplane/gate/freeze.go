@@ -189,5 +189,8 @@ func (g *Gate) Restore(socket *net.TCPConn, state State, log Log) (*Conn, error)
 	if err := errors.Join(c.Freeze(), rawtcp.Control(c.raw, inlineUrgentData)); err != nil {
 		return nil, err
 	}
+	g.mutex.Lock()
+	g.earlyInput.takeSegments(c.flow.tuple) // They did not reach this socket.
+	g.mutex.Unlock()
 	return c, g.addFlow(c.flow, state.Parameters)
 }

@@ -1,4 +1,4 @@
-// Package gate keeps a proxy's cumulative TCP ACKs from covering a byte that is
+// Package gate keeps a proxy's TCP ACKs and SACK blocks from covering a byte that is
 // not durable in the capture log.
 //
 // Each connection has a watermark: the sequence number after its last durable
@@ -16,7 +16,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/nftrule"
@@ -49,6 +52,8 @@ type flowFilter interface {
 	releaseSegment(held heldSegment)
 	// dropSegments drops those with any of flags, even after the process has ended.
 	dropSegments(flags rawtcp.Flags)
+	// divertInput makes all received payload go through the input queue.
+	divertInput(isDiverted bool)
 	// freeState is the last call.
 	freeState()
 }
@@ -68,6 +73,9 @@ type Gate struct {
 	resets   *rawtcp.Sender
 	releases releaseQueue
 	rounds   *roundLimiter
+	input    *rawtcp.Queue
+	// delayedSize is the sum of delayedInput.size.
+	delayedSize atomic.Int64
 
 	mutex  sync.Mutex
 	filter filter
@@ -77,6 +85,7 @@ type Gate struct {
 	// unattached holds the latest ACK of connections that are not yet accepted,
 	// in a newer and an older generation.
 	unattached [2]map[rawtcp.Tuple]heldSegment
+	earlyInput earlyInput
 }
 
 func newGate() *Gate {
@@ -118,6 +127,9 @@ func Open(mode config.GateMode, route rawtcp.Route) (*Gate, error) {
 	if g.resets, err = rawtcp.OpenSender(route); err != nil {
 		return nil, errors.Join(err, g.filter.Close(), g.rounds.Close(), g.table.Close())
 	}
+	if g.input, err = rawtcp.OpenQueue(inputQueueNumber, math.MaxUint16, g.handleInput); err != nil {
+		return nil, errors.Join(err, g.filter.Close(), g.rounds.Close(), g.table.Close(), g.resets.Close())
+	}
 	if err := g.selectFilter(); err != nil {
 		return nil, errors.Join(fmt.Errorf("install the %s ACK gate on %s: %w", g.mode, route.Device, err), g.Close())
 	}
@@ -129,7 +141,7 @@ func (g *Gate) GetMode() config.GateMode { return g.mode }
 
 // Close leaves the filter installed, and no watermark advances again.
 func (g *Gate) Close() error {
-	return errors.Join(g.filter.Close(), g.rounds.Close(), g.table.Close(), g.resets.Close())
+	return errors.Join(g.input.Close(), g.filter.Close(), g.rounds.Close(), g.table.Close(), g.resets.Close())
 }
 
 func (g *Gate) handleSegment(held heldSegment) {
@@ -192,12 +204,17 @@ func (g *Gate) takeUnattachedLocked(tuple rawtcp.Tuple) (heldSegment, bool) {
 	return heldSegment{}, false
 }
 
-// addFlow registers f, with the ACK that the kernel sent before the accept.
+// addFlow registers f, with the ACK that the kernel sent before the accept. If it
+// sets f.earlySegments, no ACK is released before the first advanceWatermark.
 func (g *Gate) addFlow(f *flow, parameters rawtcp.Parameters) (err error) {
 	f.watermark.Store(f.firstReceiveSequence)
 	f.dataWatermark.Store(f.firstReceiveSequence)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	f.earlySegments = slices.DeleteFunc(g.earlyInput.takeSegments(f.tuple), func(segment rawtcp.Segment) bool { return !f.isOutOfOrder(segment) })
+	if len(f.earlySegments) > 0 {
+		f.watermark.Store(f.firstReceiveSequence - 1)
+	}
 	if f.state, err = g.filter.addFlow(f, parameters); err != nil {
 		return err
 	}
@@ -215,6 +232,7 @@ func (g *Gate) retireFlow(f *flow) {
 	f.finalizeWatermark()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	f.conn = nil
 	if g.closed = append(g.closed, f); len(g.closed) > closedFlowLimit {
 		oldest := g.closed[0]
 		g.closed[0], g.closed = nil, g.closed[1:]

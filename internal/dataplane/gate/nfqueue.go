@@ -20,6 +20,7 @@ func (q queueFilter) addFlow(*flow, rawtcp.Parameters) (flowFilter, error) { ret
 func (queueFilter) removeTuple(rawtcp.Tuple)  {}
 func (queueFilter) publishWatermark(uint32)   {}
 func (queueFilter) dropSegments(rawtcp.Flags) {}
+func (queueFilter) divertInput(bool)          {}
 func (queueFilter) freeState()                {}
 
 func (queueFilter) discardSegment(held heldSegment) { held.verdict.Drop() }

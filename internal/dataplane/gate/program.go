@@ -70,7 +70,8 @@ const verdictPass, verdictDrop = 0, 2
 //	                             or an earlier report is still waiting
 //	other, above the watermark   report; pass with the watermark as its ACK
 func buildProgram(indexes, states, reports *ebpf.Map) asm.Instructions {
-	return slices.Concat(emitNetworkParser(), emitTCPParser(), emitFlowLookup(indexes, states), emitDecision(), emitClamp(), emitSentRecord(), emitExits(reports))
+	clearMark := asm.Instructions{asm.Mov.Imm(asm.R0, 0), asm.StoreMem(asm.R1, contextMark, asm.R0, asm.Word)}
+	return slices.Concat(clearMark, emitNetworkParser(), emitTCPParser(), emitFlowLookup(indexes, states), emitDecision(), emitClamp(), emitSentRecord(), emitExits(reports))
 }
 
 func emitStackAddress(register asm.Register, offset int32) asm.Instructions {
@@ -115,10 +116,9 @@ func encodeEtherType(etherType uint16) int32 {
 	return int32(binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, etherType)))
 }
 
-// emitNetworkParser clears the mark, and fills stackPacket, the key's addresses
-// and tcpOffsetRegister.
+// emitNetworkParser fills stackPacket, the key's addresses and tcpOffsetRegister.
 func emitNetworkParser() asm.Instructions {
-	entry := asm.Instructions{asm.Mov.Reg(contextRegister, asm.R1), asm.Mov.Imm(asm.R0, 0), asm.StoreMem(contextRegister, contextMark, asm.R0, asm.Word)}
+	entry := asm.Instructions{asm.Mov.Reg(contextRegister, asm.R1), asm.Mov.Imm(asm.R0, 0)}
 	for offset := int16(stackKey); offset < 0; offset += 8 {
 		entry = append(entry, asm.StoreMem(asm.RFP, offset, asm.R0, asm.DWord))
 	}
@@ -168,18 +168,21 @@ func emitTCPParser() asm.Instructions {
 		asm.Instructions{asm.Ja.Label("pass")})
 }
 
+// emitStateLookup sets stateRegister, or jumps to unknownLabel.
+func emitStateLookup(indexes, states *ebpf.Map, unknownLabel string) asm.Instructions {
+	return append(emitKeyCall(asm.FnMapLookupElem, indexes),
+		asm.JEq.Imm(asm.R0, 0, unknownLabel),
+		asm.Mov.Reg(asm.R2, asm.R0),
+		asm.LoadMapPtr(asm.R1, states.FD()),
+		asm.FnMapLookupElem.Call(),
+		asm.JEq.Imm(asm.R0, 0, "drop"),
+		asm.Mov.Reg(stateRegister, asm.R0))
+}
+
 // emitFlowLookup sets stateRegister, and handles SYNs and unknown flows.
 func emitFlowLookup(indexes, states *ebpf.Map) asm.Instructions {
 	return emitBlock("lookup",
-		emitKeyCall(asm.FnMapLookupElem, indexes),
-		asm.Instructions{
-			asm.JEq.Imm(asm.R0, 0, "unknown"),
-			asm.Mov.Reg(asm.R2, asm.R0),
-			asm.LoadMapPtr(asm.R1, states.FD()),
-			asm.FnMapLookupElem.Call(),
-			asm.JEq.Imm(asm.R0, 0, "drop"),
-			asm.Mov.Reg(stateRegister, asm.R0),
-		},
+		emitStateLookup(indexes, states, "unknown"),
 		emitFlagJump(rawtcp.SYN, "known_syn"),
 		asm.Instructions{asm.LoadMem(asm.R1, stateRegister, stateDroppedFlags, asm.Word), asm.JSet.Reg(asm.R0, asm.R1, "drop")},
 		emitFlagJump(rawtcp.ACK, "decide"),
@@ -351,9 +354,15 @@ func emitExits(reports *ebpf.Map) asm.Instructions {
 			asm.FnRingbufOutput.Call(),
 			asm.Mov.Reg(asm.R0, verdictRegister),
 			asm.Return(),
-			asm.Mov.Imm(asm.R0, verdictPass).WithSymbol("pass"),
-			asm.Return(),
-			asm.Mov.Imm(asm.R0, verdictDrop).WithSymbol("drop"),
-			asm.Return(),
-		})
+		},
+		emitVerdicts())
+}
+
+func emitVerdicts() asm.Instructions {
+	return asm.Instructions{
+		asm.Mov.Imm(asm.R0, verdictPass).WithSymbol("pass"),
+		asm.Return(),
+		asm.Mov.Imm(asm.R0, verdictDrop).WithSymbol("drop"),
+		asm.Return(),
+	}
 }

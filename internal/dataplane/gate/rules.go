@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/cluster/config"
@@ -30,16 +31,25 @@ func installVerdict(device string, verdict nftrule.Clause) error {
 		return err
 	}
 	defer table.Close()
-	return installRules(table, device, verdict)
+	return table.ReplaceRules(func() { addOutputRules(table, device, verdict) })
 }
 
-// installRules makes table the filter that clears the mark, unless verdict is nil.
-func installRules(table *nftrule.Table, device string, verdict nftrule.Clause) error {
-	return table.ReplaceRules(func() {
-		chain := table.AddFilterChain("postrouting", nftables.ChainHookPostrouting, nftables.ChainPolicyAccept)
-		if verdict != nil {
-			chain.AddRule(nftrule.MatchOutput(device), nftrule.SetMark(0), nftrule.MatchTransport(unix.IPPROTO_TCP), verdict)
-		}
+// addOutputRules makes table the filter that clears the mark, unless verdict is nil.
+func addOutputRules(table *nftrule.Table, device string, verdict nftrule.Clause) {
+	chain := table.AddFilterChain("postrouting", nftables.ChainHookPostrouting, nftables.ChainPolicyAccept)
+	if verdict != nil {
+		chain.AddRule(nftrule.MatchOutput(device), nftrule.SetMark(0), nftrule.MatchTransport(unix.IPPROTO_TCP), verdict)
+	}
+}
+
+func (g *Gate) installRules(outputVerdict nftrule.Clause) error {
+	return g.table.ReplaceRules(func() {
+		addOutputRules(g.table, g.device, outputVerdict)
+		// A packet splice that begins while a segment is queued must still divert it, so its chain comes later.
+		input := g.table.AddChain(nftables.Chain{Name: "input", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityMangle})
+		input.AddRule(nftrule.MatchMeta(expr.MetaKeyPRIORITY, orderedPriority), nftrule.Accept)
+		matchACK := nftrule.MatchAnyBit(nftrule.LoadPayload(expr.PayloadBaseTransportHeader, tcpFlags, 1), []byte{byte(rawtcp.ACK)})
+		input.AddRule(nftrule.MatchInput(g.device), nftrule.MatchTransport(unix.IPPROTO_TCP), matchACK, rawtcp.Enqueue(inputQueueNumber))
 	})
 }
 
@@ -49,9 +59,9 @@ func (g *Gate) selectFilter() error {
 		return err
 	}
 	if g.mode == config.GateEBPF {
-		return installRules(g.table, g.device, nil)
+		return g.installRules(nil)
 	}
-	if err := installRules(g.table, g.device, rawtcp.Enqueue(queueNumber)); err != nil {
+	if err := g.installRules(rawtcp.Enqueue(queueNumber)); err != nil {
 		return err
 	}
 	return detachProgram(g.device)

@@ -161,6 +161,9 @@ func (s *Splice) translateSegment(from, to *peer, input rawtcp.Segment) (rawtcp.
 	for _, data := range from.stream.addSegment(&input) {
 		appendData(data)
 	}
+	if from == s.attacker && len(input.Payload) > 0 && rawtcp.IsAfter(input.Sequence, from.stream.next) {
+		s.log.AppendSegment(input) // The decoy will report it in a SACK block.
+	}
 	if from == s.attacker && from.stream.isComplete() {
 		s.log.EndInput()
 	}

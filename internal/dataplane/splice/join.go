@@ -23,6 +23,8 @@ type Log interface {
 	// Like EndInput and GetBarrier, they do not block.
 	AppendInput(data []byte)
 	AppendOutput(data []byte)
+	// AppendSegment copies input that arrived out of order, and does not block.
+	AppendSegment(segment rawtcp.Segment)
 	// EndInput reports the attacker's FIN. It may be called repeatedly.
 	EndInput()
 	// GetBarrier identifies all input and output so far, for WaitDurable.
