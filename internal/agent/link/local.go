@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/netio"
+	"decoysplice/internal/cluster/pki"
 )
 
 // A proxy reaches an agent on its own machine through a Unix socket. TLS only
@@ -31,18 +32,28 @@ type localRequest struct {
 	ShortcutHost string `json:"shortcut_host,omitempty"`
 }
 
+// localConn is a Unix socket after its request.
+type localConn struct {
+	net.Conn
+	// handshake must stay reachable: a revocation closes only the sockets of live TLS connections.
+	handshake *tls.Conn
+}
+
+// NetConn lets package netio find the socket.
+func (c *localConn) NetConn() net.Conn { return c.Conn }
+
 // DialLocal returns an authenticated socket to the agent that listens on path.
 func DialLocal(ctx context.Context, path string, settings *tls.Config) (net.Conn, error) {
 	socket, _, err := sendLocalRequest(ctx, path, settings, localRequest{})
 	return socket, err
 }
 
-// RequestShortcut returns the sockets for Client.ServeShortcut, from the agent
-// that listens on path.
+// RequestShortcut returns the sockets for Client.ServeShortcut, from the agent that
+// listens on path. It shuts them down when ctx ends or either certificate is revoked.
 func RequestShortcut(ctx context.Context, path string, settings *tls.Config, hostName string) ([]net.Conn, error) {
 	socket, conns, err := sendLocalRequest(ctx, path, settings, localRequest{ShortcutHost: hostName})
 	if err == nil {
-		socket.Close()
+		context.AfterFunc(ctx, func() { socket.Close() })
 	}
 	return conns, err
 }
@@ -52,8 +63,9 @@ func sendLocalRequest(ctx context.Context, path string, settings *tls.Config, re
 	if err != nil {
 		return nil, nil, fmt.Errorf("connect to %s: %w", path, err)
 	}
+	handshake := pki.NewClientConn(socket, settings)
 	err = runHandshake(ctx, socket, func(context.Context) (err error) {
-		if err := json.NewEncoder(tls.Client(socket, settings)).Encode(request); err != nil {
+		if err := json.NewEncoder(handshake).Encode(request); err != nil {
 			return err
 		}
 		passed, err = receiveSockets(socket)
@@ -63,7 +75,7 @@ func sendLocalRequest(ctx context.Context, path string, settings *tls.Config, re
 		closeConns(passed)
 		return nil, nil, err
 	}
-	return socket, passed, nil
+	return &localConn{Conn: netio.Wrap(socket), handshake: handshake}, passed, nil
 }
 
 func closeConns(conns []net.Conn) {
@@ -132,30 +144,48 @@ func ServeWithLocal(ctx context.Context, listener net.Listener, local LocalOptio
 	defer listeners.Wait()
 	listeners.Go(func() { netio.ServeConnections(ctx, listener, s.serveAuthenticated) })
 	netio.ServeConnections(ctx, local.Listener, func(conn net.Conn) {
-		switch request, err := local.answerRequest(ctx, conn.(*net.UnixConn)); {
-		case errors.Is(err, context.Canceled):
-		case err != nil:
+		if err := local.serveRequest(ctx, conn.(*net.UnixConn), s.serveAuthenticated); err != nil && !errors.Is(err, context.Canceled) {
 			slog.Warn("request on the local socket failed", "error", err)
-		case request.ShortcutHost == "":
-			s.serveAuthenticated(conn)
-		default:
-			conn.Close()
 		}
 	})
 }
 
-func (o LocalOptions) answerRequest(ctx context.Context, socket *net.UnixConn) (request localRequest, err error) {
-	err = runHandshake(ctx, socket, func(ctx context.Context) error {
-		var conns []net.Conn
-		err := json.NewDecoder(tls.Server(socket, o.TLS)).Decode(&request)
+func (o LocalOptions) serveRequest(ctx context.Context, socket *net.UnixConn, serveLane func(net.Conn)) error {
+	var request localRequest
+	var shortcut []net.Conn
+	conn := &localConn{Conn: netio.Wrap(socket), handshake: tls.Server(socket, o.TLS)}
+	err := runHandshake(ctx, socket, func(ctx context.Context) error {
+		err := json.NewDecoder(conn.handshake).Decode(&request)
 		if err == nil && request.ShortcutHost != "" {
-			conns, err = o.DialShortcut(ctx, request.ShortcutHost)
+			shortcut, err = o.DialShortcut(ctx, request.ShortcutHost)
 		}
 		if err != nil {
 			return err
 		}
-		defer closeConns(conns)
-		return sendSockets(socket, conns)
+		return sendSockets(socket, shortcut)
 	})
-	return request, err
+	defer closeConns(shortcut)
+	switch {
+	case err != nil:
+	case request.ShortcutHost == "":
+		serveLane(conn)
+	default:
+		superviseShortcut(ctx, conn, shortcut)
+	}
+	return err
+}
+
+// superviseShortcut shuts shortcut down, which also ends the proxy's copies of its
+// sockets, if request is closed before ctx ends.
+func superviseShortcut(ctx context.Context, request net.Conn, shortcut []net.Conn) {
+	defer request.Close()
+	keepOpen := context.AfterFunc(ctx, func() { request.Close() })
+	_, _ = request.Read(make([]byte, 1)) // A proxy sends nothing more.
+	if !keepOpen() {
+		return
+	}
+	for _, conn := range shortcut {
+		// Both calls fail if the host has reset the connection.
+		_, _ = conn.(*net.TCPConn).CloseRead(), conn.(*net.TCPConn).CloseWrite()
+	}
 }

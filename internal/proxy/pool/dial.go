@@ -66,11 +66,13 @@ func (a *agentLink) updateShortcutsLocked() {
 func (a *agentLink) maintainShortcut(ctx context.Context, client *link.Client, hostName string) {
 	retry, isLogged := backoff.Backoff{Minimum: 100 * time.Millisecond, Maximum: 10 * time.Second}, false
 	for ; ctx.Err() == nil; sleep.For(ctx, retry.RecordFailure()) {
-		conns, err := link.RequestShortcut(ctx, a.socketPath, a.pool.options.TLS, hostName)
+		attempt, endAttempt := context.WithCancel(ctx)
+		conns, err := link.RequestShortcut(attempt, a.socketPath, a.pool.options.TLS, hostName)
 		if err == nil {
 			retry.RecordSuccess()
 			isLogged, err = false, client.ServeShortcut(ctx, hostName, conns)
 		}
+		endAttempt()
 		if !isLogged && ctx.Err() == nil {
 			slog.Warn("sessions of a local decoy host pass through its agent", "host", hostName, "cause", err)
 		}
