@@ -7,10 +7,12 @@ import (
 	"crypto/elliptic"
 	"crypto/tls"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +28,8 @@ type Identities struct {
 	primeDirectory string
 	// isCold is set during WarmAtStart.
 	isCold atomic.Bool
+	// searchTokens has an element for each running search for a prime.
+	searchTokens chan struct{}
 
 	mutex sync.Mutex
 	cache map[identityKey]*Identity
@@ -40,20 +44,34 @@ type identityKey struct {
 
 // OpenIdentities reads the secret in directory, after creating it if it is missing.
 func OpenIdentities(directory string) (*Identities, error) {
+	return openIdentities(directory, runtime.NumCPU())
+}
+
+func openIdentities(directory string, searchLimit int) (*Identities, error) {
 	loaded, err := loadSecret(directory)
 	if err != nil {
 		return nil, err
 	}
-	return &Identities{secret: loaded, primeDirectory: filepath.Join(directory, "primes"), cache: map[identityKey]*Identity{}}, nil
+	return &Identities{
+		secret: loaded, primeDirectory: filepath.Join(directory, "primes"),
+		searchTokens: make(chan struct{}, searchLimit), cache: map[identityKey]*Identity{},
+	}, nil
 }
 
 // OpenExistingIdentities is OpenIdentities for a proxy, whose own secret would give
-// each address a second set of host keys.
+// each address a second set of host keys. Missing RSA keys take at most half of its cores.
 func OpenExistingIdentities(directory string) (*Identities, error) {
 	if _, err := os.Stat(filepath.Join(directory, SecretFileName)); err != nil {
 		return nil, fmt.Errorf("copy the identity secret from another proxy, or from where `decoysplice init` ran: %w", err)
 	}
-	return OpenIdentities(directory)
+	return openIdentities(directory, (runtime.NumCPU()+1)/2)
+}
+
+// ComputeDigest returns a text that identifies the secret and does not reveal it.
+func (i *Identities) ComputeDigest() string {
+	var digest [16]byte
+	i.secret.deriveBytes(digest[:], fmt.Sprint("digest ", i.secret.CreationTime.UnixNano()))
+	return hex.EncodeToString(digest[:])
 }
 
 // Get returns the identity of address. It does not compute RSA keys.

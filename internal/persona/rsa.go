@@ -27,6 +27,15 @@ func (k lazyRSAKey) Sign(random io.Reader, digest []byte, options crypto.SignerO
 	return k.get().Sign(random, digest, options)
 }
 
+// IsRSAKey reports the type of an element of Identity.HostKeys without computing it.
+func IsRSAKey(signer crypto.Signer) bool {
+	switch signer.(type) {
+	case lazyRSAKey, *rsa.PrivateKey:
+		return true
+	}
+	return false
+}
+
 // GetPrivateKey returns an element of Identity.HostKeys as a type of the standard library.
 func GetPrivateKey(signer crypto.Signer) crypto.PrivateKey {
 	if lazy, isLazy := signer.(lazyRSAKey); isLazy {
@@ -73,7 +82,9 @@ func (i *Identities) loadPrime(label string, size int) *big.Int {
 	start[0] |= 0xc0
 	start[size/2] &^= 1
 	start[size-1] |= 1
+	i.searchTokens <- struct{}{}
 	prime := findNextPrime(new(big.Int).SetBytes(start))
+	<-i.searchTokens
 
 	err := os.MkdirAll(i.primeDirectory, 0o700)
 	if err == nil {

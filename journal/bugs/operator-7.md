@@ -9,6 +9,6 @@ After erased controllers, a revoked certificate worked again (operator-7), `rule
 - **Cause:** new controllers started from their first files, and any change made those the newest settings.
 - **Fix:** controllers sign the settings, and nodes return their cached copy to controllers that lack it. The settings record what operators have set since the loss, and all else comes from the newest copy, in any order of arrival. Nodes also keep every revocation that they have seen. Where no signature is valid, only `config apply` may come first, and it overtakes the reported versions.
 - **Rejected:** unsigned copies would let a proxy that attackers control set the retention. Waiting for the nodes before the first change fails whenever they are down.
-- **Remaining:** until the first node has polled, about a second, erased controllers know only the revocations in their `pki/revoked.json`; see guards-5.
+- **Remaining:** see [access-1](access-1.md).
 - **Cost:** about 700 bytes in each poll's reply. Settings and caches have new optional fields.
 - **Tests:** `TestErasedControllersRestoreTheNewestCachedSettings`, `TestNodeCannotForgeSettings`, `TestSettingsOfAnEarlierAuthorityAreOvertaken`.

@@ -4,11 +4,13 @@
 package control
 
 import (
+	"fmt"
 	"net/netip"
 
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/persona"
 )
 
 // The calls of a controller.
@@ -36,6 +38,25 @@ type Report struct {
 	// Address and Machine are those with which the node has started.
 	Address netip.AddrPort `json:"address,omitzero"`
 	Machine string         `json:"machine,omitempty"`
+	// IdentityDigest identifies a proxy's identity secret.
+	IdentityDigest string `json:"identity_digest,omitempty"`
+	// IdentityConflict is that of the node's last Update.
+	IdentityConflict IdentityConflict `json:"identity_conflict,omitzero"`
+}
+
+// IdentityConflict is zero if a proxy has the identity secret of most registered proxies.
+// Among equally many, the earliest registration decides.
+type IdentityConflict struct {
+	// Peer names a proxy with that secret.
+	Peer string `json:"peer,omitempty"`
+}
+
+// Check returns an error that describes c, unless c is zero.
+func (c IdentityConflict) Check() error {
+	if c.Peer == "" {
+		return nil
+	}
+	return fmt.Errorf("the identity secret differs from that of %s, and so do all host keys: restart with the same %s", c.Peer, persona.SecretFileName)
 }
 
 // MaxFailureLength is the number of bytes of Report.Failure that is stored.
@@ -51,7 +72,8 @@ type Update struct {
 	// Signature is that of Settings, or else of the reported settings.
 	Signature *pki.Signature `json:"signature,omitempty"`
 	// NeedsRestore asks for a call of RestoreSettings.
-	NeedsRestore bool `json:"needs_restore,omitempty"`
+	NeedsRestore     bool             `json:"needs_restore,omitempty"`
+	IdentityConflict IdentityConflict `json:"identity_conflict,omitzero"`
 }
 
 // Status is the state of the control plane.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -18,11 +19,13 @@ import (
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/persona"
 )
 
 const (
 	minRetryInterval = 100 * time.Millisecond
-	maxRetryInterval = time.Second
+	// MaxRetryInterval is the longest pause of a node after a failed Poll.
+	MaxRetryInterval = time.Second
 )
 
 // State is a node's view of the cluster. It is immutable.
@@ -49,6 +52,11 @@ type Member struct {
 	local     *config.Deployment
 	state     atomic.Pointer[State]
 	rejection atomic.Pointer[Report]
+	// refusal says why the last offered settings were not taken. Only pollOnce uses it.
+	refusal string
+	// identityDigest is Report.IdentityDigest.
+	identityDigest   string
+	identityConflict atomic.Pointer[IdentityConflict]
 
 	mutex    sync.Mutex // serializes the calls of watchers
 	watchers []func(State)
@@ -69,6 +77,13 @@ func Join(ctx context.Context, deployment *config.Deployment, credentials *pki.C
 			return nil, err
 		}
 	}
+	if node.Role == pki.RoleProxy {
+		// The proxy itself reports a secret that cannot be read.
+		if identities, err := persona.OpenExistingIdentities(deployment.IdentityDirectory); err == nil {
+			member.identityDigest = identities.ComputeDigest()
+		}
+	}
+	member.identityConflict.Store(&IdentityConflict{})
 	member.state.Store(&state)
 	member.Watch(func(state State) { credentials.AddRevocations(state.knownRevocations) })
 	go member.followControllers(ctx, NewClient(config.MergeControllers(state.Deployment.Controllers, deployment.Controllers), credentials))
@@ -77,6 +92,9 @@ func Join(ctx context.Context, deployment *config.Deployment, credentials *pki.C
 
 // GetState returns the current state.
 func (m *Member) GetState() State { return *m.state.Load() }
+
+// GetIdentityConflict returns the controllers' last comparison of the proxies' identity secrets.
+func (m *Member) GetIdentityConflict() IdentityConflict { return *m.identityConflict.Load() }
 
 // Watch calls watcher with the current state before it returns, and then with
 // each later state, in order. A version is reported as applied when all
@@ -129,7 +147,7 @@ func (m *Member) followControllers(ctx context.Context, client *Client) {
 		case retryInterval == 0:
 			slog.Warn("continuing on the last cluster state", "version", m.GetState().Version, "error", err)
 		}
-		retryInterval = min(max(2*retryInterval, minRetryInterval), maxRetryInterval)
+		retryInterval = min(max(2*retryInterval, minRetryInterval), MaxRetryInterval)
 		sleep.For(ctx, retryInterval/2+rand.N(retryInterval/2))
 	}
 }
@@ -137,7 +155,8 @@ func (m *Member) followControllers(ctx context.Context, client *Client) {
 func (m *Member) pollOnce(ctx context.Context, client *Client) error {
 	current := m.GetState()
 	report := current.getReport()
-	report.Failure, report.Address, report.Machine = m.getFailure(current), m.node.Address, m.node.Machine
+	report.Failure, report.Address, report.Machine = cmp.Or(m.refusal, m.getFailure(current)), m.node.Address, m.node.Machine
+	report.IdentityDigest, report.IdentityConflict = m.identityDigest, m.GetIdentityConflict()
 	update, err := Call(ctx, client, Poll, report)
 	if err != nil {
 		return err
@@ -145,6 +164,12 @@ func (m *Member) pollOnce(ctx context.Context, client *Client) error {
 	if update.NeedsRestore {
 		return m.returnSettings(ctx, client, current)
 	}
+	m.identityConflict.Store(new(update.IdentityConflict))
+	if offered := update.Settings; offered != nil && offered.Lineage.ID != current.Lineage.ID && offered.Lineage.hasRevokedAuthor(current.knownRevocations) {
+		m.refusal = "a revoked certificate has changed the settings since the controllers lost their data: erase the controllers again"
+		return errors.New(m.refusal)
+	}
+	m.refusal = ""
 	next, err := current.applyUpdate(update)
 	isNewer := next.Version != current.Version || next.Table.Version != current.Table.Version
 	if err != nil || !isNewer && reflect.DeepEqual(next.signature, current.signature) {

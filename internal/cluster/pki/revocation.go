@@ -113,6 +113,13 @@ func (c *Credentials) ListRevocations() Revocations {
 	return c.revoked.revocations.Merge(Revocations{c.Name: c.certificate.Leaf.NotBefore})
 }
 
+// CheckRevocation fails if certificate is revoked.
+func (c *Credentials) CheckRevocation(certificate *x509.Certificate) error {
+	c.revoked.mutex.Lock()
+	defer c.revoked.mutex.Unlock()
+	return c.revoked.revocations.checkCertificate(certificate)
+}
+
 // AddRevocations refuses the revoked certificates from now on, and closes the
 // connections whose peer has one.
 func (c *Credentials) AddRevocations(added Revocations) {

@@ -35,9 +35,7 @@ func (c *Credentials) VerifyMessage(message []byte, signature Signature, role Ro
 	if _, err := certificate.Verify(x509.VerifyOptions{Roots: c.roots, DNSName: role.ServerName(), CurrentTime: certificate.NotAfter}); err != nil {
 		return fmt.Errorf("verify the signer's certificate: %w", err)
 	}
-	c.revoked.mutex.Lock()
-	defer c.revoked.mutex.Unlock()
-	if err := c.revoked.revocations.checkCertificate(certificate); err != nil {
+	if err := c.CheckRevocation(certificate); err != nil {
 		return err
 	}
 	return certificate.CheckSignature(x509.PureEd25519, append([]byte(signaturePrefix), message...), signature.Value)

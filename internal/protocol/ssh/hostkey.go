@@ -6,12 +6,12 @@ import (
 	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/rsa"
 	"fmt"
 	"slices"
 
 	xssh "golang.org/x/crypto/ssh"
 
+	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol/ssh/wire"
 )
 
@@ -24,9 +24,10 @@ const (
 var rsaAlgorithms = []string{xssh.KeyAlgoRSASHA512, xssh.KeyAlgoRSASHA256}
 
 func listSignatureAlgorithms(key crypto.Signer) []string {
-	switch public := key.Public().(type) {
-	case *rsa.PublicKey:
+	if persona.IsRSAKey(key) {
 		return rsaAlgorithms
+	}
+	switch public := key.Public().(type) {
 	case *ecdsa.PublicKey:
 		return []string{fmt.Sprintf("ecdsa-sha2-nistp%d", public.Params().BitSize)}
 	case ed25519.PublicKey:

@@ -31,6 +31,8 @@ func (s *store) answerPoll(ctx context.Context, caller string, report control.Re
 		return control.Update{}, fmt.Errorf("node %q is not in the cluster's inventory: add it with `decoysplice config apply`", caller)
 	}
 	report.Failure = strings.ToValidUTF8(report.Failure[:min(len(report.Failure), control.MaxFailureLength)], "")
+	knownConflict := report.IdentityConflict
+	report.IdentityConflict = control.IdentityConflict{}
 	if err := s.registerMember(ctx, caller, report); err != nil {
 		return control.Update{}, markUnavailable("register the node", err)
 	}
@@ -48,7 +50,10 @@ func (s *store) answerPoll(ctx context.Context, caller string, report control.Re
 		if role == pki.RoleSwitch && current.table.Version.After(report.TableVersion) {
 			update.Table = &current.table
 		}
-		if update.Settings != nil || update.Table != nil || update.Signature != nil && !report.IsSigned || ctx.Err() != nil {
+		if role == pki.RoleProxy && report.IdentityDigest != "" {
+			update.IdentityConflict = current.findIdentityConflict(caller, report.IdentityDigest)
+		}
+		if update.Settings != nil || update.Table != nil || update.IdentityConflict != knownConflict || update.Signature != nil && !report.IsSigned || ctx.Err() != nil {
 			return update, nil
 		}
 		select {

@@ -48,6 +48,8 @@ type controller struct {
 	etcdAddress atomic.Pointer[string]
 	isVoting    atomic.Bool
 	trustsDisk  bool
+	// startedEmpty is true if the process has started without data.
+	startedEmpty bool
 }
 
 // Run runs the controller node until ctx ends. trustsDisk lets it vote with its own
@@ -55,7 +57,8 @@ type controller struct {
 func Run(ctx context.Context, deployment *config.Deployment, node config.Controller, credentials *pki.Credentials, metrics *monitor.Monitor, trustsDisk bool) error {
 	c := &controller{node: node, credentials: credentials, trustsDisk: trustsDisk, deployment: deployment, peerClient: rpc.NewClient(credentials.ClientConfig(pki.RoleController))}
 	defer c.peerClient.Close()
-	if _, err := c.readInitialSettings(); err != nil && !c.hasData() {
+	c.startedEmpty = !c.hasData()
+	if _, err := c.readInitialSettings(); err != nil && c.startedEmpty {
 		return err
 	}
 	credentials.AddRevocations(c.loadPeerRecord().Revocations)
@@ -116,6 +119,11 @@ func handleWhenReady[Request, Response any](c *controller, mux *http.ServeMux, m
 		if current == nil {
 			return response, errNotReady
 		}
+		if slices.Contains(method.Roles, pki.RoleOperator) {
+			if err := current.authorizeUser(ctx); err != nil {
+				return response, err
+			}
+		}
 		ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 		defer cancel()
 		return handler(current, ctx, caller, request)
@@ -163,6 +171,9 @@ func (c *controller) runMember(ctx context.Context) error {
 		}
 		if err != nil {
 			return fmt.Errorf("initialize the store: %w", err)
+		}
+		if c.startedEmpty || current.getSnapshot().settings.Version == 1 {
+			current.restoreDeadline = time.Now().Add(restoreTimeout)
 		}
 		c.store.Store(current)
 		defer c.store.Store(nil)

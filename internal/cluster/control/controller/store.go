@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -39,6 +40,8 @@ type store struct {
 	versions    versionRecorder
 	credentials *pki.Credentials
 	snapshot    atomic.Pointer[snapshot]
+	// restoreDeadline is zero unless the nodes may have settings that etcd lacks.
+	restoreDeadline time.Time
 }
 
 // versionRecorder keeps the versions that recovery.go describes.
@@ -70,6 +73,8 @@ type snapshot struct {
 type registration struct {
 	report control.Report
 	lease  clientv3.LeaseID
+	// firstRevision orders the members by the start of their registration.
+	firstRevision int64
 }
 
 func newStore(client *clientv3.Client, server *etcdserver.EtcdServer, configPath string, versions versionRecorder, credentials *pki.Credentials) *store {
@@ -155,7 +160,7 @@ func (s *snapshot) decodeEntry(entry *mvccpb.KeyValue, configPath string) (err e
 	case isMember && len(entry.Value) == 0:
 		delete(s.members, name)
 	case isMember:
-		member := registration{lease: clientv3.LeaseID(entry.Lease)}
+		member := registration{lease: clientv3.LeaseID(entry.Lease), firstRevision: entry.CreateRevision}
 		err = json.Unmarshal(entry.Value, &member.report)
 		s.members[name] = member
 	case key == tableKey:

@@ -1,0 +1,72 @@
+package controller
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http/httptrace"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/pki"
+)
+
+func TestErasedControllersRefuseARevokedOperatorBeforeTheFirstPoll(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, string(config.ExampleFile))
+	stolen := control.NewClient(c.deployment.Controllers[:1], c.loadCredentials(config.OperatorName))
+	defer stolen.Close()
+	revocations, err := pki.Revoke(c.deployment.PKIDirectory, config.OperatorName, pki.RoleOperator)
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, os.Remove(filepath.Join(c.deployment.PKIDirectory, "revoked.json")))
+	c.storeChange(control.Change{Revocations: revocations})
+	c.waitForStatus(0)
+	cached, err := callController(c, 0, "switch-1", control.Poll, control.Report{})
+	testenv.RequireNoError(t, err)
+	c.eraseControllers()
+	for index := range c.deployment.Controllers {
+		c.launchController(index, false)
+	}
+	// A node without a cache shows that the controller serves, and must not end the wait.
+	testenv.WaitUntil(t, "the controller answers", func() bool {
+		_, err := callController(c, 0, "proxy-1", control.Poll, control.Report{})
+		return err == nil
+	})
+
+	sent, result := make(chan struct{}), make(chan error, 1)
+	trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { close(sent) }}
+	go func() {
+		_, err := control.Call(httptrace.WithClientTrace(t.Context(), trace), stolen, control.GetStatus, struct{}{})
+		result <- err
+	}()
+	<-sent
+	_, err = callController(c, 0, "switch-1", control.RestoreSettings, control.SignedSettings{Settings: *cached.Settings, Signature: *cached.Signature})
+	testenv.RequireNoError(t, err)
+	if <-result == nil {
+		t.Error("the revoked operator has read the settings")
+	}
+}
+
+func TestNodeRefusesSettingsOfAnAuthorThatItKnowsAsRevoked(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, string(config.ExampleFile))
+	c.storeChange(control.Change{Drain: map[string]bool{"proxy-1": true}})
+	// Without a signature, the node cannot give its revocation to the controllers.
+	cached := c.waitForStatus(0).Settings
+	cached.Version, cached.Lineage, cached.Revocations = 2, control.Lineage{}, pki.Revocations{config.OperatorName: time.Now()}
+	node, _ := c.deployment.FindNode("switch-1")
+	content, err := json.Marshal(map[string]any{"format_version": 1, "settings": cached})
+	testenv.RequireNoError(t, errors.Join(err, os.MkdirAll(node.Directory, 0o700), os.WriteFile(filepath.Join(node.Directory, control.CacheFileName), content, 0o600)))
+	member := c.joinNode(node.Name)
+	testenv.WaitUntil(t, "the node has judged the settings", func() bool {
+		return member.GetState().Version != cached.Version || strings.Contains(c.waitForStatus(0).Members[node.Name].Failure, "revoked certificate")
+	})
+	if version := member.GetState().Version; version != cached.Version {
+		t.Errorf("version = %d, expected %d", version, cached.Version)
+	}
+}

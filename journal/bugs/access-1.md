@@ -1,0 +1,13 @@
+# access-1: erased controllers accept a revoked operator until a node polls
+
+State: open
+
+Left by the fixes of [operator-7](operator-7.md) and [guards-5](guards-5.md), whose author (a model) recorded it.
+For about a second, the revoked key could read the settings, and make a change that a later restore undid.
+
+- **Cause:** only the nodes' caches hold the revocations then, and calls did not wait for them.
+- **Fix:** a controller that starts without data holds each call of an operator or analyst until all nodes have registered, or for 2.5 s, in which every running node polls. It then checks the certificate again. A node also refuses settings of new controllers if it knows one of their authors as revoked, and `status` shows that.
+- **Still open:** while every node that has the revocation is down or cut off, the controllers accept the key. No such node applies its changes.
+- **Why no fix is possible there:** the controllers' files, disks and messages then equal those of a first start, at which that key is valid. Refusing all calls until a node answers would not help, since a new node knows no revocation either.
+- **Cost:** the first calls after a first start or an erasure take up to 2.5 s longer if a node is down.
+- **Tests:** `TestErasedControllersRefuseARevokedOperatorBeforeTheFirstPoll`, `TestNodeRefusesSettingsOfAnAuthorThatItKnowsAsRevoked`. `TestRestoreDiscardsTheChangesOfARevokedOperator` expects the open case.
