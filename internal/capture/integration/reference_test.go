@@ -6,7 +6,9 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol"
@@ -64,5 +66,14 @@ func TestWrongReferenceIsReported(t *testing.T) {
 	s.requireDurable(t, s.AppendLocatedInput(protocol.Message{Data: buildPayload(s.id, 1, chunkSize/2)}, 1))
 	if inputs, err := s.readInputs(t, cluster.NewReader()); len(inputs) > 0 || !errors.Is(err, reader.ErrIncomplete) {
 		t.Errorf("read %d inputs with error %v, expected none and %v", len(inputs), err, reader.ErrIncomplete)
+	}
+}
+
+func TestInputOfAnOldSessionIsReadableWithoutItsStart(t *testing.T) {
+	cluster, id := startCluster(t, noRepair, "a", "b"), record.GetFirstSessionID(time.Now().Add(-record.MaxReferenceAge))
+	stream, data := cluster.NewWriter("proxy").OpenStream(id), make([]byte, chunkSize)
+	testenv.RequireNoError(t, stream.WaitDurable(t.Context(), stream.AppendLocatedInput(protocol.Message{Data: data}, 1<<20)))
+	if inputs, err := (&session{id: id}).readInputs(t, cluster.NewReader()); err != nil || len(inputs) != 1 || len(inputs[0].Data) != len(data) {
+		t.Errorf("read %d inputs with error %v, expected one of %d bytes", len(inputs), err, len(data))
 	}
 }

@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 )
 
 const (
@@ -10,6 +11,9 @@ const (
 	// MaxReadAhead bounds the wire bytes that were logged but not yet read, at any
 	// time before an InputReference. It therefore bounds a reader's memory.
 	MaxReadAhead = 6 << 20
+	// MaxReferenceAge bounds the age of a session at an InputReference. A reader resolves one
+	// from the session's start, so a retention keeps records that much longer.
+	MaxReferenceAge = 5 * time.Minute
 )
 
 // Reference locates the Data of an input in its session's data stream. For SSH

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
 )
 
@@ -31,7 +32,7 @@ type Policy struct {
 }
 
 func (p Policy) hasExpired(endTime, now time.Time) bool {
-	return p.Retention > 0 && !endTime.IsZero() && now.Sub(endTime) > p.Retention
+	return p.Retention > 0 && !endTime.IsZero() && now.Sub(endTime) > p.Retention+min(p.Retention, record.MaxReferenceAge)
 }
 
 // SetPolicy replaces the policy.

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"bytes"
+	"time"
 
 	"decoysplice/internal/base/netio"
 	"decoysplice/internal/capture/record"
@@ -40,7 +41,7 @@ func (s *Stream) AppendLocatedInput(input protocol.Message, offset uint64) uint6
 
 func (s *Stream) appendInputLocked(input protocol.Message, offset uint64, isLocated bool) uint64 {
 	var scratch [256]byte
-	if isLocated && isReferable(input) && !s.window.hasExceededReadAhead {
+	if isLocated && isReferable(input) && !s.window.hasExceededReadAhead && time.Since(s.id.GetStartTime()) < record.MaxReferenceAge {
 		s.appendMessageLocked(record.InputReference, record.AppendReference(scratch[:0], offset, input.Data), input)
 	} else {
 		s.appendMessageLocked(record.Input, scratch[:0], input)
