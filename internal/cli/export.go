@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -59,10 +60,11 @@ func newExportCowrieCommand() *cobra.Command {
 			if err := file.FollowRotation(); err != nil {
 				return err
 			}
-			if err := log.writeItems(file, page.Items, export.WriteCowrieEvent); err != nil || len(page.Items) == 0 && *follow {
+			var lines bytes.Buffer
+			if err := log.writeItems(&lines, page.Items, export.WriteCowrieEvent); err != nil || len(page.Items) == 0 && *follow {
 				return err
 			}
-			return file.SaveCheckpoint(page.Next)
+			return file.AppendPage(lines.Bytes(), page.Next)
 		})
 	})
 	return command

@@ -34,9 +34,6 @@ func newSessionsTopCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if ranking.IsPruned {
-			command.PrintErrln("warning: too many distinct values to count, so rare ones may be missing; narrow the filters")
-		}
 		if *asJSON {
 			return printJSONLines(command.OutOrStdout(), ranking.Values)
 		}

@@ -107,7 +107,7 @@ func (s *server) rankValues(request *http.Request) (any, error) {
 		criterion, value := ranked.FormatCriterion(field)
 		values = append(values, map[string]any{"criterion": criterion, "value": value, "session_count": ranked.SessionCount})
 	}
-	return map[string]any{"session_count": ranking.SessionCount, "values": values, "is_pruned": ranking.IsPruned, "freshness": freshness}, err
+	return map[string]any{"session_count": ranking.SessionCount, "values": values, "freshness": freshness}, err
 }
 
 func (s *server) searchSessions(request *http.Request) (any, error) {

@@ -102,7 +102,6 @@ interface AbortGroup {
 interface Ranking {
   session_count: number;
   values: { criterion: string; value: string; session_count: number }[];
-  is_pruned: boolean;
   freshness: Freshness;
 }
 

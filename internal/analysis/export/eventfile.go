@@ -1,6 +1,8 @@
 package export
 
 import (
+	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,28 +25,34 @@ const (
 	CheckpointSuffix = ".checkpoint"
 )
 
-// checkpoint says that the first Size bytes of the file with Inode end at Position.
-type checkpoint struct {
-	Version int    `json:"version"`
-	Inode   uint64 `json:"inode"`
+// fileEnd is the end of one file at some time.
+type fileEnd struct {
+	Inode uint64 `json:"inode"`
 	// BirthTime tells the file from a later one with its inode. It is 0 if unknown.
-	BirthTime int64          `json:"birth_time,omitempty"`
-	Size      int64          `json:"size"`
-	Position  index.Position `json:"position"`
+	BirthTime int64 `json:"birth_time,omitempty"`
+	Size      int64 `json:"size"`
+}
+
+// checkpoint says that the events up to fileEnd end at Position.
+type checkpoint struct {
+	Version int `json:"version"`
+	fileEnd
+	Position index.Position `json:"position"`
+	// Token is random.
+	Token string `json:"token,omitempty"`
 	// Filter is nil unless BindFilter has been called.
 	Filter *string `json:"filter,omitempty"`
 }
 
 // EventFile is a log of events that can be continued after a crash with no gap
-// and no duplicate. It may be rotated by renaming.
+// and no duplicate. It may be rotated by renaming, and in any way while it is closed.
 type EventFile struct {
 	path string
 	file *os.File
 	last checkpoint
 }
 
-// OpenEventFile opens or creates the file at path, and removes what was written
-// after its last checkpoint.
+// OpenEventFile opens or creates the file at path, and completes an interrupted page.
 func OpenEventFile(path string) (*EventFile, error) {
 	f := &EventFile{path: path, last: checkpoint{Version: checkpointVersion}}
 	if err := f.reopenFile(); err != nil {
@@ -57,7 +65,7 @@ func OpenEventFile(path string) (*EventFile, error) {
 }
 
 func (f *EventFile) reopenFile() error {
-	file, err := os.OpenFile(f.path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o640)
+	file, err := os.OpenFile(f.path, os.O_CREATE|os.O_WRONLY, 0o640) // sendfile refuses O_APPEND.
 	if err != nil {
 		return err
 	}
@@ -82,29 +90,38 @@ func (f *EventFile) restoreCheckpoint() error {
 	if f.last.Version != checkpointVersion {
 		return fmt.Errorf("version is %d, expected %d", f.last.Version, checkpointVersion)
 	}
-	if err := f.truncateUnsaved(); err != nil {
+	page, err := f.readPendingPage()
+	path, isFound := f.findFile(page.Start)
+	if err == nil && isFound {
+		page.writtenSize, err = countEqualBytes(path, page.Start.Size, page.lines)
+	}
+	keptSize := bytes.LastIndexByte(page.lines[:page.writtenSize], '\n') + 1
+	if err == nil && isFound {
+		err = truncateFile(path, page.Start.Size+int64(keptSize))
+	}
+	if err != nil {
 		return err
 	}
-	return f.SaveCheckpoint(f.last.Position)
+	return f.AppendPage(page.lines[keptSize:], page.Next)
 }
 
-// truncateUnsaved removes what follows the checkpoint from its file, which a rotation
+// findFile returns the path of the file that includes end, which a rotation
 // may have moved within the directory or to a subdirectory.
-func (f *EventFile) truncateUnsaved() error {
+func (f *EventFile) findFile(end fileEnd) (_ string, isFound bool) {
 	directory := filepath.Dir(f.path)
 	siblings, _ := fs.Glob(os.DirFS(directory), "*") // The patterns are valid.
 	nested, _ := fs.Glob(os.DirFS(directory), "*/*")
 	for _, name := range append(siblings, nested...) {
 		path := filepath.Join(directory, name)
 		found, err := describeFile(unix.AT_FDCWD, path)
-		if err != nil || found.Inode != f.last.Inode || found.Size <= f.last.Size {
+		if err != nil || found.Inode != end.Inode || found.Size < end.Size {
 			continue
 		}
-		if name == filepath.Base(f.path) || found.BirthTime != 0 && found.BirthTime == f.last.BirthTime || f.last.BirthTime == 0 && hasEventAt(path, f.last.Size) {
-			return truncateFile(path, f.last.Size)
+		if end.BirthTime != 0 && found.BirthTime == end.BirthTime || end.BirthTime == 0 && (name == filepath.Base(f.path) || hasEventAt(path, end.Size)) {
+			return path, true
 		}
 	}
-	return nil
+	return "", false
 }
 
 func hasEventAt(path string, offset int64) bool {
@@ -118,6 +135,9 @@ func hasEventAt(path string, offset int64) bool {
 }
 
 func truncateFile(path string, size int64) error {
+	if status, err := os.Stat(path); err != nil || status.Size() == size {
+		return err // A rotated file may be read-only.
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
@@ -125,12 +145,12 @@ func truncateFile(path string, size int64) error {
 	return errors.Join(file.Truncate(size), file.Sync(), file.Close())
 }
 
-// describeFile returns a checkpoint at the end of the file at path, or of descriptor if path is empty.
-func describeFile(descriptor int, path string) (checkpoint, error) {
+// describeFile returns the end of the file at path, or of descriptor if path is empty.
+func describeFile(descriptor int, path string) (fileEnd, error) {
 	var status unix.Statx_t
 	err := unix.Statx(descriptor, path, unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_SIZE|unix.STATX_BTIME, &status)
 	birthTime := time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
-	return checkpoint{Version: checkpointVersion, Inode: status.Ino, BirthTime: birthTime, Size: int64(status.Size)}, err
+	return fileEnd{Inode: status.Ino, BirthTime: birthTime, Size: int64(status.Size)}, err
 }
 
 // BindFilter fails if the checkpoint was made with another filter, whose position has
@@ -146,16 +166,12 @@ func (f *EventFile) BindFilter(filter string) error {
 // GetPosition returns the position of the last checkpoint.
 func (f *EventFile) GetPosition() index.Position { return f.last.Position }
 
-// Write implements io.Writer.
-func (f *EventFile) Write(data []byte) (int, error) { return f.file.Write(data) }
-
 // FollowRotation makes later writes go to a new file if the current one has been renamed.
-// All earlier writes must have a checkpoint.
 func (f *EventFile) FollowRotation() error {
 	if !f.isRotated() {
 		return nil
 	}
-	return f.SaveCheckpoint(f.last.Position)
+	return f.saveCheckpoint(f.last.Position)
 }
 
 func (f *EventFile) isRotated() bool {
@@ -164,20 +180,20 @@ func (f *EventFile) isRotated() bool {
 	return openedErr != nil || err != nil || !os.SameFile(opened, named)
 }
 
-// SaveCheckpoint syncs the file, and records that it has all events before
+// saveCheckpoint syncs the file, and records that it has all events before
 // position. If the file has been rotated, later writes go to a new one.
-func (f *EventFile) SaveCheckpoint(position index.Position) error {
-	err, filter := f.file.Sync(), f.last.Filter
+func (f *EventFile) saveCheckpoint(position index.Position) error {
+	err := f.file.Sync()
 	if err == nil && f.isRotated() {
 		err = f.reopenFile()
 	}
 	if err == nil {
-		f.last, err = describeFile(int(f.file.Fd()), "")
+		f.last.fileEnd, err = describeFile(int(f.file.Fd()), "")
 	}
 	if err != nil {
 		return err
 	}
-	f.last.Position, f.last.Filter = position, filter
+	f.last.Position, f.last.Token = position, rand.Text()
 	encoded, err := json.Marshal(f.last)
 	if err != nil {
 		return err

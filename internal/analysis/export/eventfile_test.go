@@ -14,8 +14,7 @@ import (
 func TestEventFileResumesAfterACrashAndARotation(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "events.json")
 	appendLine := func(file *EventFile, line string) error {
-		_, err := io.WriteString(file, line)
-		return errors.Join(err, file.SaveCheckpoint(index.Position{FilePosition: file.GetPosition().FilePosition + 1}))
+		return file.AppendPage([]byte(line), index.Position{FilePosition: file.GetPosition().FilePosition + 1})
 	}
 	for expectedPosition, step := range []func(*EventFile) error{
 		func(file *EventFile) error { return appendLine(file, "1\n") },
@@ -30,7 +29,7 @@ func TestEventFileResumesAfterACrashAndARotation(t *testing.T) {
 			t.Fatal("a second writer opened the file")
 		}
 		stepErr := step(file)
-		_, err = io.WriteString(file, "unsaved")
+		_, err = io.WriteString(file.file, "unsaved")
 		if err := errors.Join(stepErr, err, file.Close()); err != nil {
 			t.Fatal(err)
 		}
@@ -48,8 +47,8 @@ func TestRotationAfterACrashKeepsNoUnsavedEvent(t *testing.T) {
 		t.Chdir(t.TempDir())
 		file, err := OpenEventFile("events.json")
 		testenv.RequireNoError(t, err)
-		writeLine := func() error { _, err := io.WriteString(file, line); return err }
-		testenv.RequireNoError(t, errors.Join(writeLine(), file.SaveCheckpoint(index.Position{}), writeLine(), file.Close(), os.Mkdir("old", 0o700), os.Rename("events.json", rotatedName)))
+		writeLine := func() error { _, err := io.WriteString(file.file, line); return err }
+		testenv.RequireNoError(t, errors.Join(file.AppendPage([]byte(line), index.Position{}), writeLine(), file.Close(), os.Mkdir("old", 0o700), os.Rename("events.json", rotatedName)))
 		file, err = OpenEventFile("events.json")
 		testenv.RequireNoError(t, err)
 		if content, err := os.ReadFile(rotatedName); errors.Join(err, file.Close()) != nil || string(content) != line {
@@ -63,8 +62,7 @@ func TestIdleFileFollowsARotationAndKeepsItsFilter(t *testing.T) {
 	file, err := OpenEventFile(path)
 	testenv.RequireNoError(t, err)
 	testenv.RequireNoError(t, errors.Join(file.BindFilter("port=22"), os.Remove(path), file.FollowRotation()))
-	_, err = io.WriteString(file, "line")
-	testenv.RequireNoError(t, errors.Join(err, file.SaveCheckpoint(index.Position{}), file.Close()))
+	testenv.RequireNoError(t, errors.Join(file.AppendPage([]byte("line"), index.Position{}), file.Close()))
 	if content, err := os.ReadFile(path); string(content) != "line" {
 		t.Errorf("the new file has %q; error %v", content, err)
 	}

@@ -2,26 +2,27 @@ package export
 
 import (
 	"errors"
-	"io"
 	"os"
-	"path/filepath"
 	"testing"
 
+	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/base/testenv"
 )
 
-// The truncation is expected to fail, and this test reports when it no longer does.
-func TestKnownIssueOfARotationToAnotherDirectoryAfterACrash(t *testing.T) {
-	path, rotatedPath := filepath.Join(t.TempDir(), "events.json"), filepath.Join(t.TempDir(), "events.json")
+// The line is expected in both files, and this test reports when it no longer is.
+func TestKnownIssueOfARotationToAnotherDirectoryAfterAPowerLoss(t *testing.T) {
+	const path = "events.json"
+	t.Chdir(t.TempDir())
 	file, err := OpenEventFile(path)
 	testenv.RequireNoError(t, err)
-	_, err = io.WriteString(file, `{"eventid":"cowrie.session.connect"}`)
-	testenv.RequireNoError(t, errors.Join(err, file.Close(), os.Rename(path, rotatedPath)))
+	testenv.RequireNoError(t, errors.Join(file.writeLines([]byte("1\n"), index.Position{}), file.Close(), os.Rename(path, t.TempDir()+"/moved")))
+	pending, err := os.ReadFile(file.getPendingPath())
+	testenv.RequireNoError(t, err)
+	clear(pending[:offsetSize]) // The line has reached the disk, and the offset has not.
+	testenv.RequireNoError(t, os.WriteFile(file.getPendingPath(), pending, 0o600))
 	file, err = OpenEventFile(path)
 	testenv.RequireNoError(t, err)
-	unsaved, err := os.ReadFile(rotatedPath)
-	testenv.RequireNoError(t, errors.Join(err, file.Close()))
-	if len(unsaved) == 0 {
-		t.Error("the unsaved event is removed now; delete the known issue")
+	if repeated, err := os.ReadFile(path); errors.Join(err, file.Close()) != nil || len(repeated) == 0 {
+		t.Errorf("the line is no longer repeated, so delete the known issue; error %v", err)
 	}
 }

@@ -42,6 +42,8 @@ type FeedItem struct {
 	sessionNumber int64
 	// closeTime is as in sessionState.getCloseTime.
 	closeTime int64
+	// changeTime is the Unix time of the session's latest activity, which may follow its end.
+	changeTime int64
 }
 
 // FeedPage is the result of ReadFeed.
@@ -138,7 +140,7 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 		}
 	})
 	if err == nil && len(newIDs) > 0 {
-		err = x.addEarlierItems(ctx, &page, position.Cursor, newIDs)
+		err = x.addEarlierItems(ctx, &page, filter, position, newIDs)
 	}
 	if page.IsLast && filter.needsSelection() {
 		page.Next.Selection.advanceHorizon(slices.MinFunc([]time.Time{logTime, *x.filesTime.Load()}, time.Time.Compare))
@@ -183,7 +185,10 @@ func (t *transaction) describeActivities(activities []Activity) (items []FeedIte
 		}
 		state := states[activity.SessionID]
 		if _, isLoss := activity.Event.(event.ProxyLoss); !isLoss && !state.isVoid(activity) && !state.IsDiscarded(activity.Event, activity.Time) {
-			items = append(items, FeedItem{Activity: activity, Session: &state.Summary, sessionNumber: state.number, closeTime: state.getCloseTime()})
+			items = append(items, FeedItem{
+				Activity: activity, Session: &state.Summary, sessionNumber: state.number,
+				closeTime: state.getCloseTime(), changeTime: max(state.getCloseTime(), state.LastTime.Unix(), state.MachineTime),
+			})
 		}
 	}
 	return items

@@ -3,7 +3,7 @@ package index
 import (
 	"cmp"
 	"context"
-	"maps"
+	"hash/maphash"
 	"slices"
 	"strings"
 
@@ -22,8 +22,6 @@ type Ranking struct {
 	// SessionCount is the number of sessions that the filter selects.
 	SessionCount int           `json:"session_count"`
 	Values       []RankedValue `json:"values"`
-	// IsPruned is true if the distinct values exceeded the memory limit, so rare ones may be missing.
-	IsPruned bool `json:"is_pruned,omitempty"`
 }
 
 // RankedValue is a value with the number of selected sessions that have it.
@@ -46,16 +44,13 @@ func (v RankedValue) FormatCriterion(field string) (name, value string) {
 	return field, value
 }
 
-// RankValues returns the limit most frequent values of field in the sessions that filter
-// selects. Counts are exact. If the distinct values exceed maxRankingSize, one that was
-// rare throughout may be missing.
+// RankValues returns the limit most frequent values of field in the sessions that filter selects.
 func (x *Index) RankValues(ctx context.Context, filter Filter, field string, limit int) (ranking Ranking, err error) {
 	if err := CheckRankedField(field); err != nil {
 		return Ranking{}, err
 	}
 	err = x.runRead(ctx, func(t *transaction) {
-		ranking = t.rankValues(filter, fieldScanners[field], maxRankingSize)
-		ranking.Values = ranking.Values[:min(len(ranking.Values), limit)]
+		ranking = t.rankValues(filter, fieldScanners[field], limit, maxRankingSize)
 		for index, ranked := range ranking.Values {
 			resolved := t.resolveDigest(fieldValue{text: ranked.Value, isDigest: ranked.IsDigest})
 			ranking.Values[index].Value, ranking.Values[index].IsDigest = resolved.text, resolved.isDigest
@@ -64,46 +59,67 @@ func (x *Index) RankValues(ctx context.Context, filter Filter, field string, lim
 	return ranking, err
 }
 
-func (t *transaction) rankValues(filter Filter, scanField fieldScanner, maxSize int) Ranking {
-	counts, size := make(map[fieldValue]int), 0
-	ranking := Ranking{Values: []RankedValue{}}
-	ranking.SessionCount = t.countValues(filter, scanField, func(value fieldValue, count int) {
+// rankValues keeps about maxSize bytes of values in memory. If there are more, it ranks those that
+// survive a pruning, and unless these provably lead, all values in partitions that fit.
+func (t *transaction) rankValues(filter Filter, scanField fieldScanner, limit, maxSize int) Ranking {
+	counts, size, totalSize, maxLostCount := make(map[fieldValue]int), 0, 0, 0
+	sessionCount := t.countValues(filter, scanField, func(value fieldValue, count int) {
 		if counts[value] += count; counts[value] == count {
 			size += rankedValueOverhead + len(value.text)
+			totalSize += rankedValueOverhead + len(value.text)
 		}
 		if size > maxSize {
-			size, ranking.IsPruned = pruneCounts(counts, size, maxSize/2), true
+			var lostCount int
+			size, lostCount = pruneCounts(counts, size, maxSize/2)
+			maxLostCount += lostCount
 		}
 	})
-	if ranking.IsPruned {
-		survivors := maps.Clone(counts)
-		clear(counts)
+	countSubset := func(isMember func(fieldValue) bool) map[fieldValue]int {
+		subset := make(map[fieldValue]int)
 		t.countValues(filter, scanField, func(value fieldValue, count int) {
-			if survivors[value] > 0 {
-				counts[value] += count
+			if isMember(value) {
+				subset[value] += count
 			}
 		})
+		return subset
 	}
-	for value, count := range counts {
-		ranking.Values = append(ranking.Values, RankedValue{Value: value.text, IsDigest: value.isDigest, SessionCount: count})
+	if maxLostCount > 0 {
+		counts = countSubset(func(value fieldValue) bool { return counts[value] > 0 })
 	}
-	slices.SortFunc(ranking.Values, func(a, b RankedValue) int {
-		return cmp.Or(b.SessionCount-a.SessionCount, strings.Compare(a.Value, b.Value))
-	})
-	return ranking
+	values := mergeCounts([]RankedValue{}, counts, limit)
+	if maxLostCount > 0 && limit > 0 && (len(values) < limit || values[limit-1].SessionCount <= maxLostCount) {
+		values = values[:0]
+		seed, partitionCount := maphash.MakeSeed(), uint64(totalSize/maxSize+1)
+		for index := range partitionCount {
+			values = mergeCounts(values, countSubset(func(value fieldValue) bool { return maphash.String(seed, value.text)%partitionCount == index }), limit)
+		}
+	}
+	return Ranking{SessionCount: sessionCount, Values: values}
 }
 
-// pruneCounts deletes the rarest values until size is at most targetSize, and returns it.
-func pruneCounts(counts map[fieldValue]int, size, targetSize int) int {
+// mergeCounts returns the limit most frequent of values and counts, which are disjoint.
+func mergeCounts(values []RankedValue, counts map[fieldValue]int, limit int) []RankedValue {
+	for value, count := range counts {
+		values = append(values, RankedValue{Value: value.text, IsDigest: value.isDigest, SessionCount: count})
+	}
+	slices.SortFunc(values, func(a, b RankedValue) int {
+		return cmp.Or(b.SessionCount-a.SessionCount, strings.Compare(a.Value, b.Value))
+	})
+	return values[:min(len(values), limit)]
+}
+
+// pruneCounts deletes the rarest values until size is at most targetSize.
+func pruneCounts(counts map[fieldValue]int, size, targetSize int) (remainingSize, maxDeletedCount int) {
 	for threshold := 1; size > targetSize; threshold *= 2 {
 		for value, count := range counts {
 			if count <= threshold && size > targetSize {
 				delete(counts, value)
 				size -= rankedValueOverhead + len(value.text)
+				maxDeletedCount = max(maxDeletedCount, count)
 			}
 		}
 	}
-	return size
+	return size, maxDeletedCount
 }
 
 // countValues calls addCount for each block and value of the selected sessions, and

@@ -48,13 +48,11 @@ func TestRankingAgreesWithAScan(t *testing.T) {
 		}
 	}
 	testenv.RequireNoError(t, x.runRead(t.Context(), func(tx *transaction) {
-		wholeRanking, prunedRanking := tx.rankValues(Filter{}, scanCommands, maxRankingSize), tx.rankValues(Filter{}, scanCommands, 4096)
-		if wholeRanking.IsPruned || !prunedRanking.IsPruned {
-			t.Errorf("IsPruned is %t below the memory limit and %t above it", wholeRanking.IsPruned, prunedRanking.IsPruned)
-		}
-		whole, pruned := wholeRanking.Values, prunedRanking.Values
-		if len(pruned) > 4096/rankedValueOverhead || !slices.Equal(pruned[:6], whole[:6]) {
-			t.Errorf("at its memory limit the ranking is %v, expected it to start with %v", pruned, whole[:6])
+		for _, limit := range []int{0, 6, 40} {
+			whole, pruned := tx.rankValues(Filter{}, scanCommands, limit, maxRankingSize).Values, tx.rankValues(Filter{}, scanCommands, limit, 4096).Values
+			if !slices.Equal(pruned, whole) {
+				t.Errorf("at its memory limit the ranking is %v, expected %v", pruned, whole)
+			}
 		}
 	}))
 }

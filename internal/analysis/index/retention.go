@@ -2,6 +2,8 @@ package index
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"decoysplice/internal/capture/reader"
@@ -49,6 +51,51 @@ func (x *Index) isLogged(ctx context.Context, ids []record.SessionID) bool {
 		}
 		return nil
 	}) != nil
+}
+
+// hideExpired removes from all results the sessions that have left the log before the rest of their
+// block. Together, the processes that share the index spend a tenth of the time on that.
+func (x *Index) hideExpired(ctx context.Context, now time.Time) error {
+	const pauseFactor, maxPause = 9, time.Minute
+	startTime, limit := time.Now(), now.Add(-x.Retention)
+	candidates := make(map[record.SessionID]int64)
+	err := x.runRead(ctx, func(t *transaction) {
+		var nextTime time.Time
+		if t.loadState(expiryTimeKey, &nextTime); x.Retention == 0 || now.Before(nextTime) && nextTime.Sub(now) <= maxPause {
+			return
+		}
+		t.visitSessions(Filter{endID: record.GetFirstSessionID(limit)}, func(state sessionState) {
+			if state.LastTime.Before(limit) {
+				candidates[state.ID] = state.number
+			}
+		})
+	})
+	if err != nil || len(candidates) == 0 {
+		return err
+	}
+	for group := range slices.Chunk(slices.SortedFunc(maps.Keys(candidates), record.SessionID.Compare), maxScopeSize) {
+		readErr := x.log.ReadTail(ctx, &reader.Cursor{}, newActivityFilter(record.Scope{Members: group}), func(records []record.Record) error {
+			for _, entry := range records {
+				delete(candidates, entry.Session)
+			}
+			return nil
+		})
+		if readErr != nil {
+			clear(candidates) // The read of the new records reports the failure.
+			break
+		}
+	}
+	return x.runWrite(ctx, func(t *transaction) {
+		for id, number := range candidates {
+			if state, found := t.findSession(id); found && state.LastTime.Before(limit) {
+				t.removeTerm(number, newTerm(termConnected, ""))
+				t.executeQuery(`DELETE FROM aborts WHERE id = ?`, id[:])
+				t.executeQuery(`DELETE FROM files WHERE id = ?`, id[:])
+				t.updateSession(id, state.LastTime, func(state *sessionState) { state.IsExpired = true })
+			}
+		}
+		t.saveState(expiryTimeKey, now.Add(min((1+pauseFactor)*time.Since(startTime), maxPause)))
+	})
 }
 
 func (t *transaction) deleteBlock(block int64) {

@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -53,4 +54,25 @@ func TestClockJumpDeletesNoLoggedSession(t *testing.T) {
 	if x.isLogged(t.Context(), []record.SessionID{record.NewSessionID()}) {
 		t.Error("a session without records counts as logged")
 	}
+}
+
+func TestExpiredSessionIsNotListedBesideALoggedOne(t *testing.T) {
+	session := startMailSession(t)
+	session.sendCommand("NOOP")
+	x, startTime := openIndex(t, t.TempDir(), session.cluster.NewReader()), time.Now().Add(-2*time.Hour)
+	x.Retention = time.Hour
+	expired := Activity{SessionID: record.GetFirstSessionID(startTime), Sequence: 1, Time: startTime, Command: "id"}
+	requireCount := func(expected int) {
+		t.Helper()
+		testenv.RequireNoError(t, x.runWrite(t.Context(), func(t *transaction) { t.applyActivities([]Activity{expired}) }))
+		testenv.RequireNoError(t, errors.Join(x.applyLog(t.Context()), x.Update(t.Context())))
+		_, err := x.FindSession(t.Context(), expired.SessionID.String())
+		if found := searchIndex(t, x, "", Page{Limit: 9}); len(found) != expected || errors.Is(err, ErrNotFound) != (expected == 1) {
+			t.Errorf("%d sessions are listed, expected %d; FindSession gives error %v", len(found), expected, err)
+		}
+	}
+	requireCount(1)
+	testenv.RequireNoError(t, x.hideExpired(t.Context(), time.Now().AddDate(1, 0, 0))) // A clock jump hides no logged session.
+	expired.Sequence, expired.Time = 2, time.Now()
+	requireCount(2)
 }

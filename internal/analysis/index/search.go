@@ -142,7 +142,7 @@ func (x *Index) FindSession(ctx context.Context, prefix string) (Summary, error)
 	var matches []Summary
 	err = x.runRead(ctx, func(t *transaction) {
 		var id []byte
-		t.scanRows(`SELECT id FROM sessions WHERE id BETWEEN ? AND ? LIMIT 2`, []any{first[:], last[:]}, []any{&id}, func() {
+		t.scanRows(`SELECT id FROM sessions WHERE id BETWEEN ? AND ? AND state ->> 'is_expired' IS NULL LIMIT 2`, []any{first[:], last[:]}, []any{&id}, func() {
 			state, _ := t.findSession(record.SessionID(id))
 			matches = append(matches, state.Summary)
 		})

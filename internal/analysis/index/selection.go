@@ -7,18 +7,18 @@ import (
 	"slices"
 	"time"
 
-	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/capture/record"
 )
 
-// selectionGracePeriod is the time after a session's end in which a late record can make it match.
+// selectionGracePeriod is the longest delay between the time of a record and its arrival.
 const selectionGracePeriod = 4 * gapTimeout
 
 // selection identifies the sessions whose earlier activity a consumer with a filter has read.
 type selection struct {
-	// Horizon is a Unix time. Sessions that ended before it no longer start to match.
+	// Horizon is a Unix time. A session that ended before it has been selected if its activity before it matches.
 	Horizon int64 `json:"horizon,omitempty"`
-	// EndTimes maps the other selected sessions to the Unix time of their end, or to 0.
+	// EndTimes maps the other selected sessions to their FeedItem.changeTime, or to 0 until they end.
 	// It is replaced, never modified.
 	EndTimes map[record.SessionID]int64 `json:"end_times,omitempty"`
 }
@@ -50,7 +50,7 @@ func (s *selection) addItems(t *transaction, filter Filter, items, selected []Fe
 		t.visitSessions(filter, func(state sessionState) { endTimes[state.ID] = 0 })
 	}
 	for _, item := range selected {
-		if _, isKnown := endTimes[item.SessionID]; !isKnown && (item.closeTime == 0 || item.closeTime >= s.Horizon) {
+		if _, isKnown := endTimes[item.SessionID]; !isKnown && (item.closeTime == 0 || item.changeTime >= s.Horizon) {
 			if endTimes[item.SessionID] = 0; !isNew {
 				newIDs = append(newIDs, item.SessionID)
 			}
@@ -58,7 +58,9 @@ func (s *selection) addItems(t *transaction, filter Filter, items, selected []Fe
 	}
 	for _, item := range items {
 		if _, isKnown := endTimes[item.SessionID]; isKnown {
-			endTimes[item.SessionID] = item.closeTime
+			if endTimes[item.SessionID] = 0; item.closeTime != 0 {
+				endTimes[item.SessionID] = item.changeTime
+			}
 		}
 	}
 	s.EndTimes = endTimes
@@ -71,16 +73,17 @@ func (s *selection) advanceHorizon(readTime time.Time) {
 	maps.DeleteFunc(s.EndTimes, func(_ record.SessionID, endTime int64) bool { return endTime != 0 && endTime < s.Horizon })
 }
 
-// addEarlierItems adds the activity of the sessions ids that precedes page. cursor is that of its start.
-func (x *Index) addEarlierItems(ctx context.Context, page *FeedPage, cursor reader.Cursor, ids []record.SessionID) error {
-	activities, err := x.readProcessed(ctx, cursor, ids)
+// addEarlierItems adds the activity of the sessions ids that precedes page, which starts at position.
+func (x *Index) addEarlierItems(ctx context.Context, page *FeedPage, filter Filter, position Position, ids []record.SessionID) error {
+	activities, err := x.readProcessed(ctx, position.Cursor, ids)
 	pageFiles := make(map[record.SessionID][]int)
 	for _, item := range page.Items {
 		if item.File != nil {
 			pageFiles[item.SessionID] = append(pageFiles[item.SessionID], item.File.Number)
 		}
 	}
-	return cmp.Or(err, x.runRead(ctx, func(t *transaction) {
+	var items []FeedItem
+	err = cmp.Or(err, x.runRead(ctx, func(t *transaction) {
 		for _, id := range ids {
 			files, _ := t.scanFiles(`SELECT position, file FROM files WHERE id = ? AND +position <= ?`, id[:], page.Next.FilePosition)
 			for _, file := range files {
@@ -89,6 +92,50 @@ func (x *Index) addEarlierItems(ctx context.Context, page *FeedPage, cursor read
 				}
 			}
 		}
-		page.Items = append(t.describeActivities(activities), page.Items...)
+		items = t.describeActivities(activities)
 	}))
+	if err != nil {
+		return err
+	}
+	isRead, err := findSettledMatches(ctx, filter, items, position.Selection.Horizon)
+	page.Items = append(slices.DeleteFunc(items, func(item FeedItem) bool { return isRead[item.SessionID] }), page.Items...)
+	return err
+}
+
+// findSettledMatches returns the sessions that ended before horizon, and whose items before it match filter.
+func findSettledMatches(ctx context.Context, filter Filter, items []FeedItem, horizon int64) (map[record.SessionID]bool, error) {
+	var activities []Activity
+	var files []upload.File
+	closedIDs := make(map[record.SessionID]bool)
+	for _, item := range items {
+		switch {
+		case item.closeTime == 0 || max(item.closeTime, item.Time.Unix()) >= horizon:
+			continue
+		case item.File != nil:
+			files = append(files, *item.File)
+		default:
+			activities = append(activities, item.Activity)
+		}
+		closedIDs[item.SessionID] = true
+	}
+	isMatch := make(map[record.SessionID]bool)
+	if len(closedIDs) == 0 {
+		return isMatch, nil
+	}
+	database, err := openDatabase(":memory:")
+	if err != nil {
+		return nil, err
+	}
+	defer database.Close()
+	return isMatch, (&Index{database: database, directory: "memory"}).runWrite(ctx, func(t *transaction) {
+		t.readProcessed = func([]record.SessionID) ([]Activity, error) { return nil, nil }
+		t.applyActivities(activities)
+		t.saveFiles(files)
+		postings := postingBuffer{}
+		for id := range closedIDs { // A session of a lost proxy has no close event.
+			t.updateSession(id, time.Time{}, func(state *sessionState) { postings.addTerms(state.number, newTerm(termClosed, "")) })
+		}
+		postings.savePostings(t)
+		t.visitSessions(filter, func(state sessionState) { isMatch[state.ID] = true })
+	})
 }

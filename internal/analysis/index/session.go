@@ -79,6 +79,10 @@ type sessionState struct {
 	Decoys         decoyHistory `json:"decoys,omitzero"`
 	// EpochStarts holds the lowest sequence of each epoch above 0.
 	EpochStarts map[uint16]uint64 `json:"epoch_starts,omitempty"`
+	// MachineTime is the Unix time of the latest event.Activity.
+	MachineTime int64 `json:"machine_time,omitempty"`
+	// IsExpired is true while the log has no command or event of the session.
+	IsExpired bool `json:"is_expired,omitempty"`
 
 	number int64
 }

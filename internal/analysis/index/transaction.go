@@ -15,6 +15,8 @@ const (
 	generationKey     = "generation"
 	activityCursorKey = "activity_cursor"
 	proxyLossesKey    = "proxy_losses"
+	// expiryTimeKey holds the earliest time of the next hideExpired.
+	expiryTimeKey = "expiry_time"
 	// uploadTimeKey holds the start of the hasher's last pass over the whole log.
 	uploadTimeKey   = "upload_time"
 	uploadCursorKey = "upload_cursor"

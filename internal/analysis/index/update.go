@@ -24,6 +24,9 @@ func (x *Index) Update(ctx context.Context) error {
 	if err == nil {
 		err = x.settleLosses(ctx)
 	}
+	if err == nil {
+		err = x.hideExpired(ctx, startTime)
+	}
 	if err != nil {
 		x.freshness.Store(&Freshness{Time: x.GetFreshness().Time, Failure: err.Error()})
 		return err
@@ -144,11 +147,15 @@ func indexMachineActivity(state *sessionState, activity event.Activity, commands
 func (t *transaction) applyToSession(state *sessionState, activities []Activity, commands commandBuffer) (terms []term) {
 	for _, activity := range activities {
 		if inside, isInside := activity.Event.(event.Activity); isInside {
+			state.MachineTime = max(state.MachineTime, activity.Time.Unix())
 			terms = append(terms, indexMachineActivity(state, inside, commands)...)
 			continue
 		}
 		if state.StartTime.IsZero() { // The connect event may follow, or have expired.
 			state.StartTime, terms = state.ID.GetStartTime(), append(terms, newTerm(termConnected, ""))
+		}
+		if state.IsExpired { // An idle session has become active again.
+			state.IsExpired, terms = false, append(terms, newTerm(termConnected, ""))
 		}
 		state.HighestSequence = max(state.HighestSequence, activity.Sequence)
 		if activity.Time.After(state.LastTime) {

@@ -35,8 +35,7 @@ export async function showRankings({ root, query, signal }) {
       const ranking = await fetchJson(`top/${field}?${criteria}`, signal);
       if (!isCurrent(ranking.freshness)) worst = ranking.freshness;
       updateChildren(notices, ...createFreshnessNotices(worst));
-      const warnings = ranking.is_pruned ? [createElement("p", { class: "muted" }, "Too many distinct values to count, so rare ones may be missing. Narrow the filters.")] : [];
-      updateChildren(list, createRankingList(criteria, ranking), ...warnings);
+      updateChildren(list, createRankingList(criteria, ranking));
     }
     return isCurrent(worst);
   };
