@@ -85,6 +85,8 @@ type Server struct {
 	HasAttackerAccount bool
 	// PrivateKey is a PEM-encoded SSH key. It is optional.
 	PrivateKey []byte
+	// EnsureAccount, if not nil, creates an account of the persona before a change of the user.
+	EnsureAccount func(ctx context.Context, user string) error
 	// Dial opens another connection to the same server, for a query cancel.
 	Dial func(ctx context.Context) (net.Conn, error)
 }

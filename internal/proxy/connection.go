@@ -204,13 +204,3 @@ func (c *connection) Pace(phase persona.Phase, start time.Time) {
 		timer.Stop()
 	}
 }
-
-func (c *connection) Inject(input protocol.Message) {
-	if r := c.relay.Load(); r != nil {
-		r.owner.injections.RLock()
-		defer r.owner.injections.RUnlock()
-		if !c.hasMoved.Load() {
-			r.submitInput(input)
-		}
-	}
-}

@@ -28,6 +28,7 @@ type Escalation struct {
 func (s *server) newOperatorMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	EscalateSession.Handle(mux, s.escalateSession)
+	cancelQuery.Handle(mux, handleCancel)
 	return mux
 }
 

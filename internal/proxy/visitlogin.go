@@ -69,6 +69,9 @@ func (c *connection) QueryAccount(query protocol.AccountQuery) (account protocol
 // findAccountSlot returns a state without a slot if the persona's accounts apply. With
 // mustWait, it first waits until the writes of other connections are in a slot.
 func (c *connection) findAccountSlot(mustWait bool) (visit.State, error) {
+	if c.relay.Load() != nil { // A session that changes its user has already entered the visit.
+		return c.visit.member.GetStatus().State, nil
+	}
 	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 	defer cancel()
 	state, isLocked, err := c.visit.member.ReadState(ctx)

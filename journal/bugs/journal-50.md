@@ -2,8 +2,18 @@
 
 State: open
 
-The project had recorded this limit. An independent tester (a model) reproduced it, as journal-50.
+The project had recorded these limits. An independent tester (a model) reproduced the first two, as journal-50.
 
-An added SSH key with an option is refused, and a stopped cron is still listed.
+**Open.** A stopped cron is still listed. `test/knownissues/journal/50_valid_actions_fail.py` is expected to fail.
 
-No fix has been attempted. `test/knownissues/journal/50_valid_actions_fail.py` is expected to fail.
+**Fixed: SSH key options.** The proxy applied none, so it refused an added key that had any, and ignored those of a persona's key.
+It now parses and applies them, with sshd's debug messages. `TestKeyOptions` compares 11 option lists with a real sshd.
+A persona's key that `from` or `expiry-time` excludes is now refused.
+
+**Fixed: `COM_CHANGE_USER`.** It failed for another user, and checked the password that the session's first user had at the login.
+The proxy now asks the visit's slot for the account, and the decoy logs in as that user. This costs one account query.
+Tests: `TestChangeUserReachesAnotherAccount`, `TestChangeUserIsRelayedOnlyWithValidCredentials`.
+
+**No bug.** P98 says that an SMTP line is not relayed past 12,288 bytes, and Postfix discards that rest too, so no reply differs
+(`TestPostfixIgnoresTheRestOfALongLine`). P95 promises that `ssh -R` opens nothing, and P121 that an external host never gets
+the attacker's credentials.

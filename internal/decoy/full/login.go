@@ -39,6 +39,16 @@ func (s *sandboxSlot) runLoginScript(ctx context.Context, server *installedDaemo
 	return s.sandbox.ReadOutput(ctx, server.buildCommand(scriptName, variables...), maxAccountSize)
 }
 
+// createLogin adds an account of the persona to the server, unless it has been used before.
+func (s *sandboxSlot) createLogin(ctx context.Context, user string) error {
+	if d := s.daemon; d.loginScript != "" && user != d.defaultLogin && !s.hasLoggedIn(user) {
+		if _, err := s.runLoginScript(ctx, d, d.loginScript, "LOGIN_USER="+user); err != nil {
+			return fmt.Errorf("create login %q: %w", user, err)
+		}
+	}
+	return nil
+}
+
 // openServerSession needs no password: the proxy has authenticated the attacker, and
 // nothing outside the sandbox can reach the server.
 func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
@@ -50,11 +60,16 @@ func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Bi
 		PrivateKey:         d.privateKey,
 		Dial:               func(ctx context.Context) (net.Conn, error) { return d.dial(ctx, s.sandbox, binding) },
 	}
+	server.EnsureAccount = func(ctx context.Context, user string) error {
+		defer s.logins.users.Store(user, nil)
+		return s.createLogin(ctx, user)
+	}
 	for _, user := range append(binding.EarlierLogins.ListAccounts(), server.User) {
-		if d.loginScript != "" && user != d.defaultLogin && binding.Login.PasswordDigest == nil && !s.hasLoggedIn(user) {
-			if _, err := s.runLoginScript(ctx, d, d.loginScript, "LOGIN_USER="+user); err != nil {
-				return nil, fmt.Errorf("create login %q: %w", user, err)
-			}
+		if binding.Login.PasswordDigest != nil {
+			break
+		}
+		if err := s.createLogin(ctx, user); err != nil {
+			return nil, err
 		}
 	}
 	conn, err := s.connectServer(ctx, server)

@@ -10,7 +10,6 @@ import (
 
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/sqlwire"
 )
 
@@ -44,7 +43,7 @@ type attackerConn struct {
 
 func newAttackerConn(a *acceptor, user string) *attackerConn {
 	c := &attackerConn{acceptor: a, user: user, statements: sqlwire.Cache[uint64, string]{}}
-	c.unregister = sessions.Register(c.getSessionKey(a.options.ConnectionID), a.host)
+	c.unregister = sqlwire.RegisterSession(c.getSessionKey(a.options.ConnectionID), a.host)
 	if a.options.Capabilities.Has(capabilityCompress) {
 		c.compressor = &compressor{source: a.reader}
 		c.reader = sqlwire.NewFrameReader(c.compressor)
@@ -52,8 +51,10 @@ func newAttackerConn(a *acceptor, user string) *attackerConn {
 	return c
 }
 
-func (c *attackerConn) getSessionKey(connectionID uint64) sessionKey {
-	return sessionKey{sqlwire.GetIP(c.transport.RemoteAddr()), c.transport.LocalAddr().String(), connectionID, c.user}
+// getSessionKey includes the source, because connection ids can be guessed and one
+// attacker must not interrupt another.
+func (c *attackerConn) getSessionKey(connectionID uint64) string {
+	return fmt.Sprintf("%s %s %s %d %q", Name, sqlwire.GetIP(c.transport.RemoteAddr()), c.transport.LocalAddr(), connectionID, c.user)
 }
 
 func (c *attackerConn) Read() (protocol.Message, error) {
@@ -78,13 +79,15 @@ func (c *attackerConn) Read() (protocol.Message, error) {
 			}
 		case CommandChangeUser:
 			offered := readCredentials(payload, c.options.Capabilities&^capabilityLongAuthData|capabilityDatabase)
+			c.storedHash = protocol.QueryAccount(c.host, protocol.AccountQuery{User: offered.user}).PasswordHash
 			if refusal := c.checkUserChange(offered); refusal != nil {
 				if err := c.send(EncodePacket(1, refusal)); err != nil {
 					return input, err
 				}
 				continue
 			}
-			input.Data = encodeUserChange(offered.database, payload.ReadBytes(2))
+			digest := recoverDigest(c.storedHash, offered.response, c.greeting.Scramble)
+			input.Data = encodeUserChange(protocol.Login{User: offered.user, Database: offered.database, PasswordDigest: digest}, payload.ReadBytes(2))
 		}
 		return input, nil
 	}
@@ -155,18 +158,14 @@ func (c *attackerConn) routeKill(command string) bool {
 	if strings.EqualFold(match[1], "query") {
 		kind = sqlwire.KindCancel
 	}
-	return connectionID != c.options.ConnectionID && sessions.Inject(c.getSessionKey(connectionID), kind)
+	return connectionID != c.options.ConnectionID && sqlwire.RouteCancel(c.host, sqlwire.Cancel{Key: c.getSessionKey(connectionID), Kind: kind})
 }
 
 // checkUserChange records the login of COM_CHANGE_USER. It returns the payload
-// of an error, unless the session's own user has logged in again.
+// of an error, unless the credentials are valid.
 func (c *attackerConn) checkUserChange(offered credentials) []byte {
 	offered.plugin = c.getPlugin()
 	attempt := c.checkResponse(offered)
-	if attempt.Success && offered.user != c.user {
-		attempt.Success = false
-		c.host.Record(event.Refusal{Request: "change user", Detail: "a session is bound to its first user"})
-	}
 	if c.host.Record(attempt); attempt.Success {
 		return nil
 	}

@@ -7,9 +7,9 @@ import (
 )
 
 // encodeUserChange returns the COM_CHANGE_USER that decoys get. It has the
-// attacker's database and collation, and an empty user and password.
-func encodeUserChange(database string, collation []byte) []byte {
-	return EncodePacket(0, []byte{CommandChangeUser, 0, 0}, terminateString(database), collation)
+// PasswordDigest of login, if any, in place of the attacker's response.
+func encodeUserChange(login protocol.Login, collation []byte) []byte {
+	return EncodePacket(0, []byte{CommandChangeUser}, terminateString(login.User), EncodeStrings(string(login.PasswordDigest)), terminateString(login.Database), collation)
 }
 
 func isUserChange(input protocol.Message) bool {
@@ -20,8 +20,13 @@ func isUserChange(input protocol.Message) bool {
 // It returns once Read has finished the login, whose packets no input may precede.
 func (c *serverConn) changeUser(input protocol.Message) error {
 	payload := OpenPacket(input.Data)
-	payload.ReadBytes(3)
-	database, collation := payload.ReadString(), EncodeInt(int(payload.ReadUint(2)), 2)
+	payload.ReadBytes(1)
+	offered := readCredentials(payload, capabilitySecureConnection|capabilityDatabase)
+	database, collation := offered.database, EncodeInt(int(payload.ReadUint(2)), 2)
+	if err := c.switchAccount(offered); err != nil {
+		c.Close()
+		return err
+	}
 	response := c.computeResponse(c.greeting.Plugin)
 	input.Data = EncodePacket(0, []byte{CommandChangeUser}, terminateString(c.server.User), EncodeStrings(string(response)),
 		terminateString(database), collation, terminateString(c.greeting.Plugin))
@@ -34,6 +39,21 @@ func (c *serverConn) changeUser(input protocol.Message) error {
 	case <-c.closed.Done():
 		return net.ErrClosed
 	}
+}
+
+// switchAccount has no effect if the operator's account stands for those of all attackers.
+func (c *serverConn) switchAccount(offered credentials) error {
+	login := &c.server.Binding.Login
+	if offered.user == "" || c.server.User != login.User {
+		return nil
+	}
+	c.server.User, login.User, login.PasswordDigest = offered.user, offered.user, nil
+	if len(offered.response) > 0 {
+		login.PasswordDigest = offered.response
+	} else if c.server.EnsureAccount != nil {
+		return c.server.EnsureAccount(c.closed, offered.user)
+	}
+	return nil
 }
 
 // finishUserChange completes the login whose first packet is output, and returns

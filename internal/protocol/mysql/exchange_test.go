@@ -83,10 +83,11 @@ func parseInputs(t testing.TB, stream []byte, seed uint64) []protocol.Message {
 	return sqltest.CheckStream(t, Adapter{}, host, protocol.Input, stream, seed)
 }
 
-func TestChangeUserIsRelayedOnlyForTheSameUser(t *testing.T) {
-	for arguments, expectedCount := range map[string]int{"first\x00\x00": 1, "first\x00\x01x": 0, "second\x00\x00": 0} {
+func TestChangeUserIsRelayedOnlyWithValidCredentials(t *testing.T) {
+	for arguments, expectedCount := range map[string]int{"first\x00\x00": 1, "first\x00\x01x": 0, "second\x00\x00": 1, "second\x00\x01x": 0, "unknown\x00\x00": 0} {
 		inputs := parseInputs(t, slices.Concat(EncodePacket(1, encodeResponse("first", "", 0)), newCommand(CommandChangeUser, arguments).Data), 1)
-		if len(inputs) != expectedCount || expectedCount > 0 && !slices.Equal(inputs[0].Data, encodeUserChange("", nil)) {
+		user, _, _ := strings.Cut(arguments, "\x00")
+		if len(inputs) != expectedCount || expectedCount > 0 && !slices.Equal(inputs[0].Data, encodeUserChange(protocol.Login{User: user}, nil)) {
 			t.Errorf("arguments %q give the inputs %+v", arguments, inputs)
 		}
 	}

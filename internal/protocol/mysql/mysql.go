@@ -7,7 +7,6 @@
 package mysql
 
 import (
-	"net/netip"
 	"slices"
 
 	"decoysplice/internal/protocol"
@@ -95,19 +94,6 @@ const (
 
 // Adapter implements protocol.Adapter.
 type Adapter struct{}
-
-// sessionKey includes the source, because connection ids can be guessed and one
-// attacker must not interrupt another.
-type sessionKey struct {
-	source       netip.Addr
-	target       string
-	connectionID uint64
-	user         string
-}
-
-// sessions is shared by all adapters of the process, so that KILL reaches a
-// session that began before the configuration was reloaded.
-var sessions sqlwire.Registry[sessionKey]
 
 // EncodePacket returns the packet whose payload is the concatenation of parts.
 func EncodePacket(sequenceID byte, parts ...[]byte) []byte {

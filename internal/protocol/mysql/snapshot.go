@@ -13,7 +13,7 @@ func init() {
 
 // RestoreSnapshot implements snapshot.Restorer.
 func (c *attackerConn) RestoreSnapshot() error {
-	c.unregister = sessions.Register(c.getSessionKey(c.options.ConnectionID), c.host)
+	c.unregister = sqlwire.RegisterSession(c.getSessionKey(c.options.ConnectionID), c.host)
 	return nil
 }
 

@@ -42,7 +42,11 @@ func newInputClassifier() inputClassifier {
 
 func (c *inputClassifier) classify(input *protocol.Message) {
 	frameType, payload := OpenFrame(input.Data)
-	if frameType == TypeCopyData || endsCopy(frameType) || frameType == TypeTerminate || frameType == TypeFlush {
+	if frameType == TypeFlush {
+		input.Flags = protocol.Continue | protocol.Flush
+		return
+	}
+	if frameType == TypeCopyData || endsCopy(frameType) || frameType == TypeTerminate {
 		input.Flags = protocol.Continue
 		return
 	}
@@ -160,7 +164,7 @@ func (c *attackerConn) registerKey(keyData []byte) {
 	defer c.mutex.Unlock()
 	if c.unregister == nil {
 		c.keyData = keyData
-		c.unregister = sessions.Register(cancelKey{c.transport.LocalAddr().String(), string(keyData)}, c.host)
+		c.unregister = sqlwire.RegisterSession(formatCancelKey(c.transport, keyData), c.host)
 	}
 }
 

@@ -87,10 +87,6 @@ const (
 // Adapter implements protocol.Adapter.
 type Adapter struct{}
 
-// sessions is shared by all adapters of the process, so that a cancel reaches a
-// session that began before the configuration was reloaded.
-var sessions sqlwire.Registry[cancelKey]
-
 // EncodeFrame returns the frame whose payload is the concatenation of parts.
 func EncodeFrame(frameType byte, parts ...[]byte) []byte {
 	payload := slices.Concat(parts...)

@@ -36,8 +36,10 @@ const (
 
 var errCancelRequest = errors.New("the connection carried a cancel request")
 
-// cancelKey identifies a session by its public address and its BackendKeyData.
-type cancelKey struct{ target, keyData string }
+// formatCancelKey identifies a session by its public address and its BackendKeyData.
+func formatCancelKey(socket net.Conn, keyData []byte) string {
+	return fmt.Sprintf("%s %s %x", Name, socket.LocalAddr(), keyData)
+}
 
 // handshake is an attacker's connection up to the login.
 type handshake struct {
@@ -123,7 +125,7 @@ func (h *handshake) readStartup() (protocol.Login, error) {
 		}
 		switch code := packet.ReadUint(4); {
 		case code == cancelRequestCode:
-			found := sessions.Inject(cancelKey{h.transport.LocalAddr().String(), string(packet.ReadRest())}, sqlwire.KindCancel)
+			found := sqlwire.RouteCancel(h.host, sqlwire.Cancel{Key: formatCancelKey(h.transport, packet.ReadRest()), Kind: sqlwire.KindCancel})
 			return protocol.Login{}, fmt.Errorf("%w (session found: %t)", errCancelRequest, found)
 		case (code == sslRequestCode || code == gssRequestCode) && !h.isSecure && !slices.Contains(negotiated, code):
 			negotiated = append(negotiated, code)

@@ -78,6 +78,9 @@ func ParseForwardTarget(data []byte) (host string, port uint16) {
 	return host, uint16(number)
 }
 
+// OriginalCommandVariable is in Setup.Environment if the options of a key have replaced the command.
+const OriginalCommandVariable = "SSH_ORIGINAL_COMMAND"
+
 // Setup holds the requests that preceded the start of a channel's program.
 type Setup struct {
 	// Environment holds the accepted NAME=value pairs.

@@ -20,24 +20,51 @@ const (
 	startDelay = 25 * time.Millisecond
 )
 
-// Registry finds the live session that a cancel names. The zero value is empty.
-type Registry[Key comparable] struct{ hosts sync.Map }
+// sessionHosts maps cancel keys to a *protocol.Host. It is shared by all adapters of the
+// process, so that a cancel reaches a session that began before the configuration was reloaded.
+var sessionHosts sync.Map
 
-// Register routes key to host until the result is called. A key that is in use
+// RegisterSession routes key to host until the result is called. A key that is in use
 // keeps its session, so that a decoy cannot take over another session's key.
-func (r *Registry[Key]) Register(key Key, host protocol.Host) (unregister func()) {
-	r.hosts.LoadOrStore(key, &host)
-	return func() { r.hosts.CompareAndDelete(key, &host) }
+func RegisterSession(key string, host protocol.Host) (unregister func()) {
+	sessionHosts.LoadOrStore(key, &host)
+	return func() { sessionHosts.CompareAndDelete(key, &host) }
 }
 
-// Inject submits an OutOfBand input of kind to the session of key, and reports
-// whether that session exists.
-func (r *Registry[Key]) Inject(key Key, kind protocol.Kind) bool {
-	host, found := r.hosts.Load(key)
-	if found {
-		(*host.(*protocol.Host)).Inject(protocol.Message{Kind: kind, Flags: protocol.OutOfBand})
+// FindSession returns the host of the session with key in this process, or nil.
+func FindSession(key string) protocol.Host {
+	if host, found := sessionHosts.Load(key); found {
+		return *host.(*protocol.Host)
 	}
-	return found
+	return nil
+}
+
+// Cancel is an OutOfBand input of Kind for the session with Key, which is valid UTF-8.
+type Cancel struct {
+	Key  string        `json:"key"`
+	Kind protocol.Kind `json:"kind"`
+}
+
+// BuildInput returns the input of the canceled session.
+func (c Cancel) BuildInput() protocol.Message {
+	return protocol.Message{Kind: c.Kind, Flags: protocol.OutOfBand}
+}
+
+// CancelRouter is a protocol.Host whose sessions can move to other processes.
+type CancelRouter interface {
+	RouteCancel(cancel Cancel) (found bool)
+}
+
+// RouteCancel passes on a cancel that the connection of sender has carried.
+func RouteCancel(sender protocol.Host, cancel Cancel) (found bool) {
+	if router, ok := sender.(CancelRouter); ok {
+		return router.RouteCancel(cancel)
+	}
+	host := FindSession(cancel.Key)
+	if host != nil {
+		host.Inject(cancel.BuildInput())
+	}
+	return host != nil
 }
 
 // GetIP returns the IP address of a TCP endpoint.

@@ -35,7 +35,7 @@ func (c *serverConn) openForward(opened *channel, fields *wire.Reader) error {
 	opened.Destination = fmt.Sprintf("%s:%d", host, port)
 	c.recordRefusal("direct-tcpip", opened.Destination)
 	switch {
-	case max(port, originPort) > math.MaxUint16:
+	case max(port, originPort) > math.MaxUint16 || !c.keyOptions.permitsEndpoint(c.keyOptions.permittedDestinations, host, int(port)):
 		c.sendOpenFailure(opened, openProhibited, "open failed")
 	case len(host) > maxHostSize:
 		c.sendOpenFailure(opened, openConnectFailed, shell.UnknownHostText)
@@ -75,6 +75,14 @@ func (c *serverConn) finishForwardOpen(channel *channel, output protocol.Message
 // port, or on the Unix socket host if port is negative.
 func (c *serverConn) answerListenRequest(host string, port int) wire.Buffer {
 	const sshPort, firstUnprivilegedPort, firstEphemeralPort, ephemeralPortCount, maxPathSize = 22, 1024, 32768, 14000, 107
+	if !c.keyOptions.permitsFeature(featureForwarding) {
+		c.sendDebug(map[bool]string{false: "Server has disabled port forwarding.", true: "Server has disabled streamlocal forwarding."}[port < 0])
+		return wire.Buffer{wire.RequestFailure}
+	}
+	if port >= 0 && !c.keyOptions.permitsEndpoint(c.keyOptions.permittedListeners, host, port) {
+		c.sendDebug("port forwarding refused")
+		return wire.Buffer{wire.RequestFailure}
+	}
 	reply := wire.Buffer{wire.RequestSuccess}
 	if port == 0 {
 		port = firstEphemeralPort + rand.IntN(ephemeralPortCount) | 1 // bind(2) prefers odd ports

@@ -158,3 +158,5 @@ func TestExchangeAllocatesOnlyItsData(t *testing.T) {
 		t.Errorf("%v allocations per exchange, expected 1", count)
 	}
 }
+
+func (*scriptedConn) RemoteAddr() net.Addr { return &net.TCPAddr{} }

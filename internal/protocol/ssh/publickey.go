@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -38,7 +39,10 @@ func (a *authenticator) handlePublicKey(method string, request []byte, fields *w
 	if err := fields.CheckEnd(); isUsable && err != nil {
 		return err
 	}
-	isAuthorized := isUsable && a.authorizeKey(blob)
+	options, isAuthorized := keyOptions{}, false
+	if isUsable {
+		options, isAuthorized = a.authorizeKey(blob)
+	}
 	if isAuthorized && !isSigned {
 		a.host.Pace(persona.PhaseLoginQuery, a.requestTime)
 		a.sendPacket(a.startPacket(wire.UserAuthKeyOK).AppendText(algorithm).AppendBytes(blob))
@@ -48,6 +52,7 @@ func (a *authenticator) handlePublicKey(method string, request []byte, fields *w
 	isValid := isAuthorized && verifySignature(key, algorithm, signedData, signature)
 	a.host.Record(event.Login{Method: methodPublicKey, User: a.sentUser, Credential: formatPublicKey(blob), Success: isValid})
 	if isValid {
+		a.keyOptions = options
 		return a.sendSuccess()
 	}
 	return a.sendFailure(method, persona.PhaseLoginQuery)
@@ -69,34 +74,51 @@ func isAcceptedAlgorithm(key xssh.PublicKey, algorithm string) bool {
 	return algorithm == key.Type() && algorithm != "ssh-dss"
 }
 
-// findAuthorizedKey skips lines with options unless ignoresOptions, since the proxy applies none.
-func findAuthorizedKey(authorizedKeys string, blob []byte, ignoresOptions bool) (lineIndex int) {
-	return slices.IndexFunc(strings.Split(authorizedKeys, "\n"), func(line string) bool {
-		key, _, options, _, err := xssh.ParseAuthorizedKey([]byte(line))
-		return err == nil && (ignoresOptions || len(options) == 0) && bytes.Equal(key.Marshal(), blob)
-	})
-}
-
 // authorizeKey searches the user's keys in the visit's slot and in the persona.
-// Like sshd, it reports each match to the client after the login.
-func (a *authenticator) authorizeKey(blob []byte) bool {
+func (a *authenticator) authorizeKey(blob []byte) (options keyOptions, isAuthorized bool) {
 	if a.storedKeys == nil {
 		a.storedKeys = new(protocol.QueryAccount(a.host, protocol.AccountQuery{User: a.user, NeedsKeys: true}))
 	}
-	index := findAuthorizedKey(a.storedKeys.AuthorizedKeys, blob, false)
-	if index < 0 {
-		index = findAuthorizedKey(a.host.Persona().Services[protocolName]["authorized_keys."+a.user], blob, true)
+	if options, isAuthorized = a.findAuthorizedKey(a.storedKeys.AuthorizedKeys, blob); !isAuthorized {
+		options, isAuthorized = a.findAuthorizedKey(a.host.Persona().Services[protocolName]["authorized_keys."+a.user], blob)
 	}
-	if index < 0 || a.service != connectionService {
-		return false
-	}
+	return options, isAuthorized && a.service == connectionService
+}
+
+// findAuthorizedKey returns the options of the first line that admits the key.
+// Like sshd, it reports each line with that key or with bad options to the client after the login.
+func (a *authenticator) findAuthorizedKey(authorizedKeys string, blob []byte) (_ keyOptions, found bool) {
 	homeDirectory := "/home/" + a.user
 	if a.user == "root" {
 		homeDirectory = "/root"
 	}
-	a.debugTexts = append(a.debugTexts, fmt.Sprintf(
-		"%.256s/.ssh/authorized_keys:%d: key options: agent-forwarding port-forwarding pty user-rc x11-forwarding", cmp.Or(a.storedKeys.HomeDirectory, homeDirectory), index+1))
-	return true
+	for index, line := range strings.Split(authorizedKeys, "\n") {
+		key, _, texts, _, err := xssh.ParseAuthorizedKey([]byte(line))
+		options, optionErr := parseKeyOptions(texts)
+		if err != nil || optionErr == nil && !bytes.Equal(key.Marshal(), blob) {
+			continue
+		}
+		source, _ := netip.ParseAddrPort(a.conn.RemoteAddr().String())
+		location := fmt.Sprintf("%.256s/.ssh/authorized_keys:%d: ", cmp.Or(a.storedKeys.HomeDirectory, homeDirectory), index+1)
+		switch refusal := options.describeRefusal(source.Addr().Unmap(), a.requestTime); {
+		case optionErr != nil:
+			a.addDebugText(location + "bad key options: " + optionErr.Error())
+		case options.isAuthority:
+		case refusal != "":
+			a.addDebugText(location + refusal)
+			a.addDebugText("Refused by key options")
+		default:
+			a.addDebugText(location + options.formatSummary())
+			return options, true
+		}
+	}
+	return keyOptions{}, false
+}
+
+func (a *authenticator) addDebugText(text string) {
+	if len(a.debugTexts) < maxAttemptCount {
+		a.debugTexts = append(a.debugTexts, text)
+	}
 }
 
 func verifySignature(key xssh.PublicKey, algorithm string, data, encoded []byte) bool {

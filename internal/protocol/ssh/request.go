@@ -74,15 +74,22 @@ func (c *serverConn) applyRequest(channel *channel, name string, fields *wire.Re
 	if channel.Mode == modeUnstarted {
 		switch name {
 		case "pty-req":
+			if !c.keyOptions.permitsFeature(featureTerminal) {
+				break
+			}
 			return true, c.allocateTerminal(channel, fields)
 		case "env":
 			return c.setVariable(channel, fields)
 		case "shell", "exec", "subsystem":
 			return c.startProgram(channel, name, fields)
 		case "auth-agent-req@openssh.com":
-			isAccepted = true // but never used
+			isAccepted = c.keyOptions.permitsFeature(featureAgent) // but never used
 		case "x11-req":
-			c.sendDebug("No xauth program; cannot forward X11.")
+			if c.keyOptions.permitsFeature(featureX11) {
+				c.sendDebug("No xauth program; cannot forward X11.")
+			} else {
+				c.sendDebug("X11 forwarding disabled by key options.")
+			}
 		}
 	}
 	c.recordRefusal(name, "")
@@ -149,8 +156,7 @@ func (c *serverConn) startProgram(channel *channel, requestName string, fields *
 	if requestName != "shell" {
 		argument = fields.ReadText()
 	}
-	setup, err := json.Marshal(&channel.Setup)
-	if err := cmp.Or(fields.CheckEnd(), err); err != nil {
+	if err := fields.CheckEnd(); err != nil {
 		return false, err
 	}
 	var start protocol.Message
@@ -165,6 +171,14 @@ func (c *serverConn) startProgram(channel *channel, requestName string, fields *
 		c.recordRefusal(requestName, argument)
 		return false, nil
 	}
+	settings := channel.Setup
+	if command := c.keyOptions.command; command != nil {
+		start = forceCommand(*command, start, &settings)
+	}
+	setup, err := json.Marshal(&settings)
+	if err != nil || len(setup) > protocol.MaxDataSize {
+		return false, err
+	}
 	channel.Mode = selectStdinMode(start, channel.Setup.Terminal != nil)
 	c.queueControl(channel, shell.KindSetup, setup)
 	c.queueInput(channel, start)
@@ -173,6 +187,21 @@ func (c *serverConn) startProgram(channel *channel, requestName string, fields *
 	}
 	c.grantWindow(channel, inputWindowSize)
 	return true, nil
+}
+
+// forceCommand returns the input that runs command instead of requested.
+func forceCommand(command string, requested protocol.Message, setup *shell.Setup) protocol.Message {
+	const sftpServerPath = "/usr/lib/openssh/sftp-server"
+	switch requested.Kind {
+	case shell.KindExec:
+		setup.Environment = append(setup.Environment, shell.OriginalCommandVariable+"="+requested.Command)
+	case shell.KindSubsystem:
+		setup.Environment = append(setup.Environment, shell.OriginalCommandVariable+"="+sftpServerPath)
+	}
+	if command == sftpServerPath || command == "internal-sftp" {
+		return protocol.Message{Kind: shell.KindSubsystem, Data: []byte("sftp")}
+	}
+	return protocol.Message{Kind: shell.KindExec, Flags: protocol.Submit, Data: []byte(command), Command: command}
 }
 
 func selectStdinMode(start protocol.Message, hasTerminal bool) stdinMode {

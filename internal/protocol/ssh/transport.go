@@ -44,6 +44,8 @@ type transport struct {
 	lastSequence  uint32         // of the packet that was received last
 	exchange      *keyExchange   // nil unless a key exchange is in progress
 	deferred      wire.Buffer    // payloads, as strings, that wait for our NEWKEYS
+	// keyOptions are those of the key that has logged in.
+	keyOptions keyOptions
 }
 
 // startPacket returns a buffer to which the caller appends the fields of a

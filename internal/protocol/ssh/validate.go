@@ -19,7 +19,10 @@ func ValidateSettings(profile *persona.Persona) error {
 		}
 		for line := range strings.Lines(value) {
 			line = strings.TrimSpace(line)
-			_, _, _, _, parseErr := xssh.ParseAuthorizedKey([]byte(line))
+			_, _, options, _, parseErr := xssh.ParseAuthorizedKey([]byte(line))
+			if _, optionErr := parseKeyOptions(options); optionErr != nil {
+				err = errors.Join(err, fmt.Errorf("services.ssh.%s has the line %.40q: %w", key, line, optionErr))
+			}
 			if parseErr != nil && line != "" && line[0] != '#' {
 				err = errors.Join(err, fmt.Errorf("services.ssh.%s has the line %.40q, expected a public key", key, line))
 			}

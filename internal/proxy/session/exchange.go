@@ -46,6 +46,11 @@ type exchange struct {
 	vote                           *vote
 	// elected is set while output that has won a vote is queued on the primary.
 	elected bool
+	// isFlushed is set while the last input has protocol.Flush, so that a vote cannot wait for the End.
+	isFlushed bool
+	// hasRiskyRest is set if a risky command's output may follow its vote. A giveaway in that
+	// starts another vote. isHeadJudged is set once the next output has been inspected for one.
+	hasRiskyRest, isHeadJudged bool
 }
 
 func (m *Machine) findOldestExchange(channelNumber uint32) *exchange {
@@ -145,6 +150,7 @@ func (m *Machine) deliverNextOutput(c *channel) (isDelivered bool) {
 		return false
 	}
 	if m.tier == protocol.Cheap {
+		m.judgeRest(x, output)
 		m.inspectOutput(x, output)
 	}
 	if !m.admitOutput(output) {
@@ -158,7 +164,7 @@ func (m *Machine) deliverNextOutput(c *channel) (isDelivered bool) {
 		return false
 	}
 	c.actual.dropMessages(1)
-	x.elected = x.elected && !c.actual.isEmpty()
+	x.elected, x.isHeadJudged = x.elected && !c.actual.isEmpty(), false
 	m.deliverOutput(x, output)
 	return true
 }

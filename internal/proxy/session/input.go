@@ -209,6 +209,13 @@ func (m *Machine) dispatchInput(head *headInput) {
 	}
 	m.addReplayTime(input, latency)
 	m.voters.bulkSize += len(input.Data)
+	m.followJobs(input)
+	if x != nil {
+		x.isFlushed = input.Has(protocol.Flush)
+	}
+	if x != nil && x.hasRiskyRest {
+		m.extendHorizon()
+	}
 	if m.extendRiskyCommand(input, head.isRisky) && x != nil {
 		m.beginVote(x)
 	}

@@ -160,7 +160,8 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	}
 	m.trackInput(l, entry)
 	message = m.getReplayedInput(l, message)
-	if m.now-entry.Time > reportedLag {
+	// An emulator also runs its background jobs by that time.
+	if m.now-entry.Time > reportedLag || l.isSynchronous && m.voters.jobEndTime > 0 {
 		protocol.SetOriginalTime(&message, entry.Time)
 	}
 	if l.tier == protocol.Full {

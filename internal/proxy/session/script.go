@@ -48,6 +48,8 @@ type script struct {
 	// isRisky is set from a risky line until there is output, which the last line
 	// of a compound command produces.
 	isRisky bool
+	// hasBoundary is set after the first line, whose output includes that of the shell's start.
+	hasBoundary bool
 }
 
 func (m *Machine) findScript(channelNumber uint32) *script {
@@ -164,6 +166,9 @@ func (m *Machine) beginScriptLine(head *headInput) {
 	}
 	s.isRisky = s.isRisky || head.isRisky
 	head.isRisky = s.isRisky && input.Has(protocol.Submit)
+	if s.isRisky && !head.isRisky { // The EOF may complete the command.
+		m.findNewestExchange(input.Channel).hasRiskyRest = true
+	}
 	if m.continuesBatch(s) {
 		input.Flags &^= protocol.Script
 		s.batchCount++
@@ -185,10 +190,10 @@ func (m *Machine) observeScriptOutput(output protocol.Message) {
 	switch s := m.findScript(output.Channel); {
 	case s == nil:
 	case output.Has(protocol.Script) && s.phase == scriptRunning:
-		s.phase = scriptIdle
+		s.phase, s.hasBoundary = scriptIdle, true
 	case output.Has(protocol.End) && !output.Has(protocol.Script):
 		s.phase = scriptEnded
-	case len(output.Data) > 0:
+	case len(output.Data) > 0 && s.hasBoundary:
 		s.isRisky = false
 	}
 }

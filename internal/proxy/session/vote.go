@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -60,6 +61,18 @@ func (m *Machine) beginVote(x *exchange) {
 	m.voters.activateVoters()
 	m.extendHorizon()
 	m.failover.retry = backoff{}
+}
+
+// judgeRest is given the next output of x on a cheap decoy.
+func (m *Machine) judgeRest(x *exchange, output protocol.Message) {
+	if !x.hasRiskyRest || x.vote != nil || x.isHeadJudged {
+		return
+	}
+	x.isHeadJudged = true
+	if _, rule := m.policy.JudgeReply([]protocol.Message{output}); rule != "" {
+		m.beginVote(x)
+		m.changed = true
+	}
 }
 
 // repeatUndeliveredVotes follows the failure of a winner whose reply was queued.
@@ -149,6 +162,7 @@ func (m *Machine) decideVote(x *exchange) {
 	}
 	m.effects.Record(describeVote(x.command, winner, fallback, ballots))
 	x.vote, x.elected, m.changed = nil, !fallback, true
+	x.hasRiskyRest = (x.hasRiskyRest || x.isFlushed) && !(fallback && ballots[0].verdict == verdictGiveaway)
 	if winner != m.primary {
 		oldRole := roleRetired
 		if ballots[0].verdict == verdictLate {
@@ -170,7 +184,8 @@ func (m *Machine) castBallot(x *exchange, l *leg, arrivalDeadline time.Duration)
 		return late
 	}
 	// An unfinished reply is judged on its prefix only at the deadline.
-	isFinal := queue.endCount > 0 || l.getQueuedSize() >= ballotSizeLimit || m.now >= max(x.vote.deadline, x.vote.readDeadline)
+	isComplete := queue.endCount > 0 || x.isFlushed
+	isFinal := isComplete || l.getQueuedSize() >= ballotSizeLimit || m.now >= max(x.vote.deadline, x.vote.readDeadline)
 	judged := x.vote.judgments[l.id]
 	if judged.size != queue.size && (isFinal || queue.size <= partialComparisonLimit) {
 		judged.text, judged.rule = m.policy.JudgeReply(queue.getFirstReply())
@@ -181,7 +196,7 @@ func (m *Machine) castBallot(x *exchange, l *leg, arrivalDeadline time.Duration)
 	switch {
 	case judged.rule != "":
 		return ballot{leg: l, verdict: verdictGiveaway, rule: judged.rule, text: judged.text}
-	case !isFinal || queue.endCount == 0 && queue.size < ballotSizeLimit && len(bytes.TrimSpace(judged.text)) == 0:
+	case !isFinal || !isComplete && queue.size < ballotSizeLimit && len(bytes.TrimSpace(judged.text)) == 0:
 		return late
 	}
 	return ballot{leg: l, verdict: verdictClean, text: judged.text}

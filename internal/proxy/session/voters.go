@@ -38,6 +38,8 @@ type voterState struct {
 	// further risky input, so the rest waits for one. backlogTime estimates it.
 	horizon     int64
 	backlogTime time.Duration
+	// jobEndTime is when the last background job ends. It is 0 if there has been none.
+	jobEndTime time.Duration
 	// needsLockstep is set once a pipelined replay has met an identifier that differs.
 	needsLockstep bool
 	// bulkSize counts the input bytes since the last risky input.
@@ -70,6 +72,16 @@ func (m *Machine) followSlowCommand() {
 	if m.now >= slowTime {
 		m.addVoterReplayTime(m.options.VoterDebt)
 		m.changed = true
+	}
+}
+
+// followJobs keeps voters from resting while a background job runs, since it would end before they get input.
+func (m *Machine) followJobs(input protocol.Message) {
+	if duration := m.policy.GetJobDuration(input); duration > 0 {
+		m.voters.jobEndTime = max(m.voters.jobEndTime, m.now+duration)
+	}
+	if m.now < m.voters.jobEndTime {
+		m.extendHorizon()
 	}
 }
 

@@ -92,6 +92,7 @@ func (s *session) Write(inputs ...protocol.Message) error {
 		if c := s.channels[input.Channel]; s.err != nil || s.isHalfClosed || c != nil && c.deferInput(input) {
 			continue
 		}
+		s.setReplayLag(input)
 		outputCount := len(s.output)
 		s.advance(&input)
 		if !input.Has(protocol.Continue) {
@@ -99,6 +100,17 @@ func (s *session) Write(inputs ...protocol.Message) error {
 		}
 	}
 	return s.err
+}
+
+// setReplayLag precedes input. It ends the background jobs that had ended when that first ran.
+func (s *session) setReplayLag(input protocol.Message) {
+	previousLag, lag := s.system.FileSystem.ReplayLag, time.Duration(0)
+	if originalTime, isReplayed := protocol.GetOriginalTime(input); isReplayed {
+		lag = time.Since(s.system.Binding.StartTime) - originalTime
+	}
+	if s.system.FileSystem.ReplayLag = lag; lag < previousLag && s.programCount > 0 {
+		s.advance(nil)
+	}
 }
 
 // markImmediate flags the Ends on a channel, from the unread output at startIndex on.
@@ -177,10 +189,6 @@ func (s *session) handleInput(input protocol.Message) {
 		s.system.RaiseLastPID(s.plan.Advance())
 	}
 	s.system.ResetBudget()
-	s.system.FileSystem.ReplayLag = 0
-	if originalTime, isReplayed := protocol.GetOriginalTime(input); isReplayed {
-		s.system.FileSystem.ReplayLag = time.Since(s.system.Binding.StartTime) - originalTime
-	}
 	switch c := s.channels[input.Channel]; {
 	case input.Kind == protocol.KindCloseWrite:
 		s.isHalfClosed = true

@@ -1,7 +1,9 @@
 package shell_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy"
@@ -23,6 +25,22 @@ func TestSleepThatDelaysAReplyEscalatesAtItsStart(t *testing.T) {
 		client.Start(shell.KindExec, command)
 		if reply := readFirstOutput(client); reply.Has(protocol.Approximate) != expected {
 			t.Errorf("%q: the first output is %+v, expected Approximate to be %t", command, reply, expected)
+		}
+	}
+}
+
+func TestReplayedJobFollowsOriginalTimes(t *testing.T) {
+	binding, conn := newBinding("root"), &replayingConn{originalTime: time.Second}
+	binding.StartTime = time.Now().Add(-time.Hour)
+	client := openClient(t, func(binding protocol.Binding) (_ protocol.Conn, err error) {
+		conn.Conn, err = getFixture(t).emulator.Open(binding)
+		return conn, err
+	}, binding)
+	pid := strings.TrimSpace(client.RunCommand("sleep 600 >/dev/null 2>&1 & echo $!").GetText(shell.KindData))
+	for _, expected := range []string{"0", "1"} {
+		conn.originalTime += 7 * time.Minute
+		if actual := client.RunCommand("kill -0 " + pid).GetText(shell.KindExitStatus); actual != expected {
+			t.Errorf("kill -0 at %s has the status %q, expected %s", conn.originalTime, actual, expected)
 		}
 	}
 }

@@ -205,3 +205,23 @@ func TestVerdictOnABodyEqualsPostfixOrEscalates(t *testing.T) {
 		}
 	}
 }
+
+// The adapter relays only the first relayedSize bytes of a line.
+func TestPostfixIgnoresTheRestOfALongLine(t *testing.T) {
+	const relayedSize = 12288
+	open := startPostfix(t)
+	for _, prefix := range []string{"NOOP ", "VRFY root", "MAIL FROM:<a@example.test>"} {
+		line, replies := prefix+strings.Repeat(" ", relayedSize)+"<invalid", []string{}
+		for _, size := range []int{relayedSize, len(line)} {
+			conn := openSession(t, open)
+			testenv.RequireNoError(t, conn.Write(dialog{}.addCommands(line[:size])...))
+			_, greetingErr := conn.Read()
+			reply, err := conn.Read()
+			testenv.RequireNoError(t, errors.Join(greetingErr, err))
+			replies = append(replies, string(reply.Data))
+		}
+		if replies[0] != replies[1] {
+			t.Errorf("%q: the replies to the truncated and the whole line are %q", prefix, replies)
+		}
+	}
+}

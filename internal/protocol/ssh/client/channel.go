@@ -51,11 +51,16 @@ func (c *channel) startProgram(setup shell.Setup) {
 	if terminal := setup.Terminal; terminal != nil {
 		c.sendRequest("pty-req", encodeSize(wire.Buffer{}.AppendText(terminal.Term), terminal.Size).AppendBytes(terminal.Modes))
 	}
+	command := string(c.start.Data)
 	for _, variable := range setup.Environment {
 		name, value, _ := strings.Cut(variable, "=")
+		if name == shell.OriginalCommandVariable && c.start.Kind == shell.KindExec { // sshd does not accept it.
+			command = "export " + name + "='" + strings.ReplaceAll(value, "'", `'\''`) + "'; " + command
+			continue
+		}
 		c.sendRequest("env", wire.Buffer{}.AppendText(name).AppendText(value))
 	}
-	name, fields := "exec", wire.Buffer{}.AppendBytes(c.start.Data)
+	name, fields := "exec", wire.Buffer{}.AppendText(command)
 	switch c.start.Kind {
 	case shell.KindShell:
 		name, fields = "shell", nil

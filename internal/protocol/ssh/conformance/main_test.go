@@ -120,7 +120,7 @@ var startServers = sync.OnceValue(func() error {
 	if err := cmp.Or(netlink.LinkSetUp(loopback), createPrivateFiles()); err != nil {
 		return err
 	}
-	stockServers.settings["authorized_keys.root"] = string(xssh.MarshalAuthorizedKey(getUserKey().PublicKey()))
+	stockServers.settings["authorized_keys.root"] = formatAuthorizedKeys()
 	versions, err := exec.Command("ssh", "-V").CombinedOutput()
 	software, _, _ := bytes.Cut(versions, []byte(","))
 	for _, pair := range serverPairs {
@@ -152,7 +152,7 @@ func createPrivateFiles() error {
 		"/run/shadow":                "root:" + passwordHash + ":20000::::::\n",
 		"/etc/pam.d/sshd":            pamStack,
 		"/root/.hushlogin":           "",
-		"/root/.ssh/authorized_keys": string(xssh.MarshalAuthorizedKey(getUserKey().PublicKey())),
+		"/root/.ssh/authorized_keys": formatAuthorizedKeys(),
 	}
 	for index, key := range sshtest.GetIdentity().HostKeys {
 		block, err := xssh.MarshalPrivateKey(key, "")

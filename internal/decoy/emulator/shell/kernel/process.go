@@ -167,13 +167,21 @@ func (p *Process) WaitForExit(child *Process) int {
 // Sleep blocks for duration. Past sleepTimeLimit it first escalates, so that a
 // full machine runs the command from its start.
 func (p *Process) Sleep(duration time.Duration) {
+	// A replay omits idle time, so a background job follows the inputs' original times.
+	getTime := p.FileSystem.GetTime
 	if p.delaysReply() {
 		p.EscalateUnless(duration <= sleepTimeLimit-p.sleepTime)
-		p.sleepTime = min(p.sleepTime+duration, sleepTimeLimit)
+		p.sleepTime, getTime = min(p.sleepTime+duration, sleepTimeLimit), time.Now
 	}
-	start := time.Now()
-	defer time.AfterFunc(duration, p.wake).Stop()
-	p.WaitUntil(func() bool { return time.Since(start) >= duration })
+	endTime, timer := getTime().Add(duration), time.AfterFunc(duration, p.wake)
+	defer timer.Stop()
+	p.WaitUntil(func() bool {
+		remainder := endTime.Sub(getTime())
+		if remainder > 0 {
+			timer.Reset(remainder)
+		}
+		return remainder <= 0
+	})
 }
 
 // delaysReply reports whether a parent waits for p, or a reader for the end of its output.

@@ -1,0 +1,103 @@
+package proxy
+
+import (
+	"context"
+	"time"
+
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/sqlwire"
+)
+
+const (
+	// cancelCallTimeout bounds the wait for a silent proxy.
+	cancelCallTimeout = time.Second
+	// cancelRetryInterval is the wait for a session that is moving.
+	cancelRetryInterval = 10 * time.Millisecond
+)
+
+// cancelResult is the answer of one proxy. That of several is their maximum.
+type cancelResult int
+
+const (
+	cancelNotFound cancelResult = iota
+	// cancelUnanswered is never repeated, since a second cancel could hit a later statement.
+	cancelUnanswered
+	cancelSessionMoving
+	cancelInjected
+)
+
+var cancelQuery = rpc.Method[sqlwire.Cancel, cancelResult]{Path: "/v1/cancel", Roles: []pki.Role{pki.RoleProxy}}
+
+func handleCancel(_ context.Context, _ string, cancel sqlwire.Cancel) (cancelResult, error) {
+	return injectCancel(cancel), nil
+}
+
+func injectCancel(cancel sqlwire.Cancel) cancelResult {
+	if target, found := sqlwire.FindSession(cancel.Key).(*connection); found {
+		return target.injectInput(cancel.BuildInput())
+	}
+	return cancelNotFound
+}
+
+func (c *connection) Inject(input protocol.Message) { c.injectInput(input) }
+
+func (c *connection) injectInput(input protocol.Message) cancelResult {
+	r := c.relay.Load()
+	if r == nil || !r.owner.injections.TryRLock() {
+		return cancelSessionMoving
+	}
+	defer r.owner.injections.RUnlock()
+	if c.hasMoved.Load() {
+		return cancelSessionMoving
+	}
+	defer r.recoverPanic()
+	r.submitInput(input)
+	return cancelInjected
+}
+
+// RouteCancel implements sqlwire.CancelRouter. A cancel arrives at its session's
+// proxy, unless the session has moved or the flow table has changed.
+func (c *connection) RouteCancel(cancel sqlwire.Cancel) (found bool) {
+	// A client may close the connection right after its request.
+	ctx, stop := context.WithTimeout(context.WithoutCancel(c.socket.ctx), 2*moveTimeout)
+	defer stop()
+	for missCount := 0; ; {
+		result := injectCancel(cancel)
+		if result == cancelNotFound {
+			result = c.server.broadcastCancel(ctx, cancel)
+		}
+		switch {
+		case result == cancelNotFound && missCount == 0:
+			missCount++ // The session may have moved between two proxies' answers.
+		case result != cancelSessionMoving || !sleep.For(ctx, cancelRetryInterval):
+			return result == cancelInjected
+		}
+	}
+}
+
+func (s *server) broadcastCancel(ctx context.Context, cancel sqlwire.Cancel) (result cancelResult) {
+	ctx, stop := context.WithTimeout(ctx, cancelCallTimeout)
+	defer stop()
+	proxies, pendingCount := s.settings.Load().deployment.Proxies, 0
+	results := make(chan cancelResult, len(proxies))
+	for _, peer := range proxies {
+		if peer.Name == s.node.Name {
+			continue
+		}
+		pendingCount++
+		go func() {
+			answer, err := cancelQuery.Call(ctx, s.moves.proxies, peer.Address.String(), cancel)
+			if err != nil {
+				answer = cancelUnanswered
+			}
+			results <- answer
+		}()
+	}
+	for ; pendingCount > 0 && result != cancelInjected; pendingCount-- {
+		result = max(result, <-results)
+	}
+	return result
+}
