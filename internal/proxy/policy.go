@@ -74,10 +74,8 @@ func (p *policy) ListPaths(input protocol.Message) []string {
 	return determinism.ListPaths(input)
 }
 
-// HidesWrites is false for a generic protocol, in which every request would count as a write and occupy a full host.
 func (p *policy) HidesWrites(decoyName string) bool {
-	_, isGeneric := p.settings.deployment.Protocols[p.binding.Protocol]
-	return !isGeneric && p.server.settings.Load().externalDecoys[decoyName]
+	return p.server.settings.Load().externalDecoys[decoyName]
 }
 
 func (p *policy) StoresVolatileValue(input protocol.Message) bool {

@@ -111,6 +111,9 @@ func newRelay(c *connection, attacker protocol.Conn) *relay {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.machine = session.New(options)
+	if c.defersCopy() {
+		r.machine.DeferSaving()
+	}
 	return r
 }
 

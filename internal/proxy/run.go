@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ import (
 	"decoysplice/internal/persona"
 	"decoysplice/internal/proxy/pool"
 	"decoysplice/internal/proxy/privilege"
+	"decoysplice/internal/proxy/transcript"
 )
 
 // Run runs the proxy node until ctx ends.
@@ -75,6 +77,9 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	if err := dropPrivileges(state.Deployment, node); err != nil {
 		return err
 	}
+	if s.backups.store, err = transcript.OpenStore(filepath.Join(node.Directory, "backups")); err != nil {
+		return fmt.Errorf("open the backups of transcripts: %w", err)
+	}
 	index, count := initial.findProxyIndex(node.Name)
 	s.capture = writer.New(writer.Options{Machine: node.Machine, Position: float64(index) / float64(count), TLS: credentials.ClientConfig(pki.RoleCapture)})
 	defer s.closeCapture()
@@ -91,9 +96,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	})
 	mux := s.newOperatorMux()
 	s.handleSwitchCalls(mux)
-	if err := s.startBackups(ctx, credentials, mux, nodeMonitor); err != nil {
-		return err
-	}
+	s.startBackups(ctx, credentials, mux, nodeMonitor)
 	s.startMoves(ctx, credentials, mux, nodeMonitor)
 	group.Go(func() error { return rpc.Serve(ctx, callListener, mux) })
 	group.Go(func() error { s.maintainKernelState(ctx); return nil })

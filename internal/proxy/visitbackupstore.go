@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/base/snapshot"
-	"decoysplice/internal/capture/record"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/monitor"
@@ -26,8 +24,6 @@ const (
 	// backupTimeout is how long a reply waits for a silent proxy, which then gets no backups until it answers a probe.
 	backupTimeout       = 500 * time.Millisecond
 	backupProbeInterval = 2 * time.Second
-	// backupSweepInterval is also the idle time from which a backup is compared with its visit.
-	backupSweepInterval = time.Minute
 )
 
 var (
@@ -50,12 +46,11 @@ type backups struct {
 	silentNames sync.Map
 	// restorations maps the id of a backup to the func() error that starts its restoration once.
 	restorations sync.Map
+	// orphanCount is the number of visits that depend on the store alone. It is nil until a sweep of a drained proxy.
+	orphanCount atomic.Pointer[int]
 }
 
-func (s *server) startBackups(ctx context.Context, credentials *pki.Credentials, mux *http.ServeMux, m *monitor.Monitor) (err error) {
-	if s.backups.store, err = transcript.OpenStore(filepath.Join(s.node.Directory, "backups")); err != nil {
-		return fmt.Errorf("open the backups of transcripts: %w", err)
-	}
+func (s *server) startBackups(ctx context.Context, credentials *pki.Credentials, mux *http.ServeMux, m *monitor.Monitor) {
 	s.backups.proxies = rpc.NewPooledClient(credentials.ClientConfig(pki.RoleProxy))
 	m.AddGauge("transcript_backup_bytes", "Size of the backups of sessions that have written on an emulator.", func() float64 { return float64(s.backups.store.GetUsedSize()) })
 	changeBackup.Handle(mux, func(_ context.Context, _ string, encoded rpc.RawRequest) (struct{}, error) {
@@ -69,7 +64,6 @@ func (s *server) startBackups(ctx context.Context, credentials *pki.Credentials,
 		return struct{}{}, s.ensureRestoration(ctx, request)
 	})
 	go s.sweepBackups(ctx)
-	return nil
 }
 
 func (s *server) applyBackupChange(change backupChange) error {
@@ -131,34 +125,4 @@ func (s *server) probeBackupHolder(proxyName string) {
 	for isSilent := true; isSilent && sleep.For(s.moves.ctx, backupProbeInterval); {
 		isSilent = errors.Is(s.sendBackupChange(s.moves.ctx, proxyName, backupChange{}), rpc.ErrUnavailable)
 	}
-}
-
-// sweepBackups removes the idle backups that no visit names, until ctx ends.
-func (s *server) sweepBackups(ctx context.Context) {
-	for sleep.For(ctx, backupSweepInterval) {
-		sizes, err := s.backups.store.ListIdle(backupSweepInterval)
-		for id, size := range sizes {
-			if !s.mayNeedBackup(ctx, id) {
-				err = errors.Join(err, s.backups.store.Remove(id, size))
-			}
-		}
-		if err != nil {
-			slog.Warn("unused backups of transcripts were not removed", "error", err)
-		}
-	}
-}
-
-func (s *server) mayNeedBackup(ctx context.Context, id uint64) bool {
-	binding, err := s.readBackupBinding(id)
-	if err != nil {
-		return !errors.Is(err, errInvalidBackup)
-	}
-	binding.SessionID = record.NewSessionID().String()
-	member := s.visits.Join(binding, func(*visit.Member) {})
-	defer member.Leave()
-	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
-	defer cancel()
-	// The holder of the token may be an idle writer, which would have to send its transcript again.
-	state, isLocked, err := member.ReadState(ctx)
-	return err != nil || isLocked || state.Backup.ID == id
 }

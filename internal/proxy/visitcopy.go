@@ -8,7 +8,6 @@ import (
 
 	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/base/backoff"
-	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/proxy/pool"
@@ -25,16 +24,41 @@ const (
 	attachedCopyTimeout = 5 * time.Second
 )
 
+var errCopyDeferred = errors.New("no connection has needed the session's writes")
+
 // copierState belongs to copyWrites, of which a session runs one at a time.
 type copierState struct {
 	// done is nil before the first copy.
-	done                     chan struct{}
+	done chan struct{}
+	// contended is signalled when another connection begins to wait.
+	contended                chan struct{}
 	cancel                   context.CancelFunc
 	attemptCount, stallCount int
 	// err is the result of the latest attempt.
 	err error
 	// isDetached is set if the copy outlives the session, and ends the visit's membership.
 	isDetached bool
+}
+
+// defersCopy is true for a generic protocol. Each of its requests may write, and a
+// scanner's must not occupy a full host, so they wait for the visit's next connection.
+func (c *connection) defersCopy() bool {
+	_, isGeneric := c.settings.deployment.Protocols[c.binding.Protocol]
+	return isGeneric
+}
+
+// isCopyUrgent reports whether a connection or a drain waits for the copy.
+func (r *relay) isCopyUrgent() bool {
+	return r.visit.member.GetStatus().IsContended || r.server.moves.isDrained.Load()
+}
+
+func (r *relay) wakeCopier() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	select {
+	case r.visit.copier.contended <- struct{}{}:
+	default:
+	}
 }
 
 // buildCopyRequest can evict another slot only for a connection that waits.
@@ -48,6 +72,7 @@ func (r *relay) startCopyLocked() {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	r.visit.phase, r.visit.copier.done, r.visit.copier.cancel = visitCopying, done, cancel
+	r.visit.copier.contended = make(chan struct{}, 1)
 	go func() {
 		defer close(done)
 		defer cancel()
@@ -62,7 +87,11 @@ func (r *relay) startCopyLocked() {
 func (r *relay) copyWrites(ctx context.Context) {
 	copier, retry := &r.visit.copier, backoff.Backoff{Minimum: 50 * time.Millisecond, Maximum: 30 * time.Second}
 	for demandTime := time.Now(); ; {
-		if !errors.Is(copier.err, session.ErrIrreproducible) {
+		switch {
+		case errors.Is(copier.err, session.ErrIrreproducible):
+		case r.defersCopy() && r.visit.member.GetStatus().HasBackup() && !r.isCopyUrgent():
+			copier.err = errCopyDeferred
+		default:
 			copier.err = r.copyToNewSlot(ctx)
 		}
 		if r.visit.member.GetStatus().IsContended {
@@ -74,8 +103,12 @@ func (r *relay) copyWrites(ctx context.Context) {
 			return
 		}
 		for retryTime := time.Now().Add(retry.RecordFailure()); time.Now().Before(retryTime); {
-			sleep.For(ctx, min(time.Until(retryTime), yieldInterval))
-			if ctx.Err() != nil || r.visit.member.GetStatus().IsContended || r.server.moves.isDrained.Load() {
+			select {
+			case <-ctx.Done():
+			case <-copier.contended:
+			case <-time.After(min(time.Until(retryTime), yieldInterval)):
+			}
+			if ctx.Err() != nil || r.isCopyUrgent() {
 				break
 			}
 		}
@@ -146,10 +179,13 @@ func (r *relay) finishCopyAttempt(err error, isFinal bool) (mustRetry bool) {
 	case r.closeReason != "" && err != nil && (!isFinal || r.hasMoved.Load()):
 		return !r.hasMoved.Load()
 	case r.closeReason != "":
-		if errors.Is(err, session.ErrIrreproducible) {
+		switch status := r.visit.member.GetStatus(); {
+		case err == nil:
+		case status.HasBackup() && !errors.Is(err, session.ErrIrreproducible):
+			status.Backup.IsFinal = true
+			r.visit.member.ReplaceBackup(status.Backup)
+		default:
 			r.visit.member.ReplaceBackup(visit.Backup{})
-		}
-		if err != nil && !r.visit.member.GetStatus().HasBackup() {
 			slog.Warn("a visit's writes have reached no slot", "session", r.binding.SessionID, "error", err)
 		}
 		r.visit.member.Release()
@@ -180,20 +216,24 @@ func (r *relay) saveAbortedSession() {
 func (r *relay) releaseTranscript() {
 	r.saveAbortedSession()
 	copier := &r.visit.copier
-	if copier.done != nil {
-		select {
-		case <-copier.done:
-		case <-time.After(r.settings.deployment.Sessions.LeaseGracePeriod + attachedCopyTimeout):
-			r.Record(event.Refusal{Request: "visit", Detail: "the session's writes are in no slot yet"})
-			copier.isDetached = true
-			if r.server.detachedCopyCount.Add(1) > detachedCopyLimit {
-				copier.cancel()
-			}
-			go r.waitForDetachedCopy()
-			return
-		}
+	if copier.isDetached = copier.done != nil && (r.defersCopy() || !r.waitForAttachedCopy()); !copier.isDetached {
+		r.transcript.Close()
+		return
 	}
-	r.transcript.Close()
+	if r.server.detachedCopyCount.Add(1) > detachedCopyLimit {
+		copier.cancel()
+	}
+	go r.waitForDetachedCopy()
+}
+
+func (r *relay) waitForAttachedCopy() (isDone bool) {
+	select {
+	case <-r.visit.copier.done:
+		return true
+	case <-time.After(r.settings.deployment.Sessions.LeaseGracePeriod + attachedCopyTimeout):
+		r.Record(event.Refusal{Request: "visit", Detail: "the session's writes are in no slot yet"})
+		return false
+	}
 }
 
 func (r *relay) waitForDetachedCopy() {

@@ -31,6 +31,10 @@ type restoreRequest struct {
 	Epoch uint32 `json:"epoch"`
 }
 
+func buildRestoreRequest(lost visit.State) restoreRequest {
+	return restoreRequest{ID: lost.Backup.ID, Epoch: lost.GetEpoch(lost.Writer) + 1}
+}
+
 // enterOrRestore is visit.Member.Enter. If the visit's writer has left only a backup, it has that copied to a slot.
 func (c *connection) enterOrRestore(ctx context.Context) (visit.State, error) {
 	for hasWaited := false; ; {
@@ -40,10 +44,10 @@ func (c *connection) enterOrRestore(ctx context.Context) (visit.State, error) {
 			return state, err
 		}
 		delay := restoreDelay
-		if hasWaited {
+		if hasWaited || lost.Backup.IsFinal {
 			holder, restoreErr := config.Find(c.server.settings.Load().deployment.Proxies, lost.Backup.Proxy)
 			if restoreErr == nil {
-				_, restoreErr = callNode(ctx, c.server.moves.proxies, restoreBackup, holder.Address, restoreRequest{lost.Backup.ID, lost.GetEpoch(lost.Writer) + 1})
+				_, restoreErr = callNode(ctx, c.server.moves.proxies, restoreBackup, holder.Address, buildRestoreRequest(lost.State))
 			}
 			if restoreErr != nil && !errors.Is(restoreErr, rpc.ErrUnavailable) {
 				return state, fmt.Errorf("%w: restore its backup: %w", err, restoreErr)

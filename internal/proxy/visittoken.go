@@ -25,6 +25,9 @@ func (c *connection) handleVisitChange() {
 		r.dropSession()
 		return
 	}
+	if r.visit.member.GetStatus().IsContended {
+		r.wakeCopier()
+	}
 	r.step(func(now time.Duration) {
 		status := r.visit.member.GetStatus()
 		r.followSlotLocked(now, status)

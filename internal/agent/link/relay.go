@@ -58,9 +58,10 @@ func (l *serverLeg) relaySession(session protocol.Conn) error {
 			l.cancel(err)
 		}
 	}()
-	l.cancel(r.copyInput())
+	cause := r.copyInput()
+	_ = r.applyPendingFlags() // A Retain precedes the end of ctx, which ends an agent's lease.
+	l.cancel(cause)
 	close(inputDone)
-	_ = r.applyPendingFlags() // A Retain precedes the Close.
 	closeSession()
 	<-r.outputDone
 	return context.Cause(l.ctx)

@@ -9,6 +9,8 @@ import (
 type Backup struct {
 	Proxy string `json:"proxy"`
 	ID    uint64 `json:"id"`
+	// IsFinal is set once the session has ended, and its proxy has stopped waiting for a slot.
+	IsFinal bool `json:"final,omitempty"`
 }
 
 // HasBackup reports whether a backup has the writes that no slot has.

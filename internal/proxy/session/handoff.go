@@ -151,7 +151,7 @@ func (m *Machine) advanceTarget(target *leg) {
 	// to match that reply too.
 	isDue := m.closeReason == "" && (phase.isHolding() || phase == phaseLate && (m.isAnswered() || m.visit.isYielding))
 	if !isDue {
-		if m.visit.isUnsaved && m.isCaughtUp(target) && m.waitUntilSaved(target) {
+		if m.needsSlot() && m.isCaughtUp(target) && m.waitUntilSaved(target) {
 			m.saveChanges(target)
 		}
 		return
@@ -174,7 +174,7 @@ func (m *Machine) advanceTarget(target *leg) {
 
 // claimLeg precedes any further input to l, which the claim also gives priority.
 func (m *Machine) claimLeg(l *leg) {
-	if (m.handoff.phase.isPending() || m.visit.isUnsaved) && l.lease == leaseSpeculative {
+	if (m.handoff.phase.isPending() || m.needsSlot()) && l.lease == leaseSpeculative {
 		l.lease = leaseClaiming
 		m.effects.ClaimLeg(l.id)
 	}

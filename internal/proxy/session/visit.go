@@ -13,6 +13,8 @@ type visitState struct {
 	// isUnsaved is set while the cheap decoy has changes that no retained slot has.
 	isUnsaved                        bool
 	hasWritten, isYielding, isShared bool
+	// defersSaving is set by DeferSaving.
+	defersSaving bool
 	// isStale limits the session to the one target that is in the visit's slot.
 	isStale bool
 	// isOutdated is set once the primary lacks a write of another connection.
@@ -143,6 +145,13 @@ func (m *Machine) IsHandoffPending() bool {
 // HasUnsavedWrites reports whether a cheap primary has changes that no retained slot has.
 func (m *Machine) HasUnsavedWrites() bool { return m.visit.isUnsaved }
 
+// DeferSaving keeps unsaved writes from taking a slot before the session escalates.
+func (m *Machine) DeferSaving() { m.visit.defersSaving = true }
+
+func (m *Machine) needsSlot() bool {
+	return m.visit.isUnsaved && (!m.visit.defersSaving || m.IsEscalated())
+}
+
 // observeChange is given each delivered output.
 func (m *Machine) observeChange(output protocol.Message) {
 	if output.Has(protocol.Persistent) && m.options.Retention && m.tier == protocol.Cheap {
@@ -171,7 +180,7 @@ func (m *Machine) retainSlot(l *leg) {
 }
 
 func (m *Machine) hasWorkAfterClose() bool {
-	return m.visit.isUnsaved && m.findRole(roleTarget) != nil
+	return m.needsSlot() && m.findRole(roleTarget) != nil
 }
 
 // isSlotPrivate reports whether no other connection can have changed the slot

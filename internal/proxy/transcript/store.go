@@ -122,6 +122,9 @@ func (s *Store) Remove(id uint64, size int64) error {
 func (s *Store) ListIdle(idleTime time.Duration) (map[uint64]int64, error) {
 	sizes := map[uint64]int64{}
 	entries, err := os.ReadDir(s.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	for _, entry := range entries {
 		id, nameErr := strconv.ParseUint(entry.Name(), 10, 64)
 		if info, err := entry.Info(); errors.Join(nameErr, err) == nil && time.Since(info.ModTime()) >= idleTime {

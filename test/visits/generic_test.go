@@ -1,0 +1,48 @@
+package visits
+
+import (
+	"bufio"
+	"fmt"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/lab"
+)
+
+// runRedis returns the first line of the reply to an inline command on a connection of its own.
+func (v visitor) runRedis(command string) string {
+	socket := v.dial(1)[0]
+	defer socket.Close()
+	fmt.Fprint(socket, command, "\r\n")
+	reply, _ := bufio.NewReader(socket).ReadString('\n') // It is empty after a close.
+	return strings.TrimSpace(reply)
+}
+
+func TestGenericWritesReachASlotWhenTheVisitReturns(t *testing.T) {
+	t.Parallel()
+	testenv.RequireProgram(t, "redis-server")
+	attachment, err := lab.LoadAttachment("../../examples/attach/redis.yaml")
+	testenv.RequireNoError(t, err)
+	c := startCluster(t, lab.Options{ProxyCount: 1, CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte("{version: 1}")})
+	v := c.newVisitor(t, "redis")
+	expectEqual(t, v.runRedis("RPUSH first a"), ":1")
+
+	t.Log("scanners fill the proxy's 4,096 waiting copies, and leave the only full host free")
+	const groupCount, groupSize = 64, 64
+	expectInParallel(t, groupCount, strings.Repeat("+PONG", groupSize), func(groupIndex int) (replies string) {
+		for index := range groupSize {
+			replies += v.withSource(2 + groupIndex*groupSize + index).runRedis("PING")
+		}
+		return replies
+	})
+	v.waitForGauge("proxy-1", "visit_copies_pending", 4096)
+	late := v.withSource(1)
+	expectEqual(t, late.runRedis("RPUSH late a"), ":1")
+	v.waitForGauge("proxy-1", "sessions_active", 0)
+	v.waitForGauge("proxy-1", "visit_copies_pending", 4096)
+
+	// Only the full host permits EVAL.
+	expectEqual(t, late.runRedis(`EVAL "return 10 * redis.call('llen', 'late') + redis.call('llen', 'first')" 0`), ":10")
+	expectEqual(t, late.runRedis("RPUSH late b"), ":2")
+}
