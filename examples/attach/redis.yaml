@@ -4,6 +4,7 @@ protocols:
   redis:
     request: &frame {type: line, byte_count: '^\$(\d+)$', element_count: '^\*(\d+)$'}
     reply: *frame
+    read_only: '(?i)^(ping|info|get|keys|command|config get)( |$)'
 hosts:
   - name: redis-cheap
     tier: cheap

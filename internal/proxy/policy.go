@@ -64,7 +64,14 @@ func (p *policy) IsDeterministic(input protocol.Message) bool {
 }
 
 func (p *policy) IsReadOnly(input protocol.Message) bool {
-	return determinism.IsReadOnly(p.binding.Protocol, input)
+	return p.isReadOnly(input)
+}
+
+func (c *connection) isReadOnly(input protocol.Message) bool {
+	if pattern := c.settings.readOnlyPatterns[c.binding.Protocol]; pattern != nil && input.Has(protocol.Submit) {
+		return pattern.MatchString(input.Command)
+	}
+	return determinism.IsReadOnly(c.binding.Protocol, input)
 }
 
 func (p *policy) ListPaths(input protocol.Message) []string {

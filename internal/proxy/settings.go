@@ -2,12 +2,14 @@ package proxy
 
 import (
 	"reflect"
+	"regexp"
 	"slices"
 	"time"
 
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
@@ -27,6 +29,10 @@ type settings struct {
 	profiles          map[string]profile
 	allowsReservation bool
 	externalDecoys    map[string]bool
+	// witnessCandidates has all nodes other than agents, by name.
+	witnessCandidates map[string]config.Node
+	// readOnlyPatterns has the generic protocols with a read_only setting.
+	readOnlyPatterns map[string]*regexp.Regexp
 }
 
 // profile is a persona with the latencies that have been observed for it.
@@ -47,7 +53,22 @@ func loadSettings(state control.State, previous *settings) (*settings, error) {
 			loaded.externalDecoys[decoy.Name] = host.External != nil
 		}
 	}
+	loaded.witnessCandidates = map[string]config.Node{}
+	for _, node := range deployment.ListNodes() {
+		if node.Role != pki.RoleAgent {
+			loaded.witnessCandidates[node.Name] = node
+		}
+	}
 	var err error
+	loaded.readOnlyPatterns = map[string]*regexp.Regexp{}
+	for name, framing := range deployment.Protocols {
+		if framing.ReadOnly == "" {
+			continue
+		}
+		if loaded.readOnlyPatterns[name], err = regexp.Compile(framing.ReadOnly); err != nil {
+			return nil, err
+		}
+	}
 	if loaded.rules, err = rules.Parse("rules", state.Rules); err != nil {
 		return nil, err
 	}

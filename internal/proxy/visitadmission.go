@@ -5,7 +5,6 @@ import (
 
 	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/proxy/determinism"
 	"decoysplice/internal/proxy/pool"
 )
 
@@ -60,7 +59,7 @@ func (r *relay) announceWriteLocked(input protocol.Message) {
 		v.mayHaveWritten = false
 	}
 	// The proxy does not see the inputs that follow a packet splice.
-	v.mayHaveWritten = v.mayHaveWritten || r.isDetachable() || !determinism.IsReadOnly(r.binding.Protocol, input)
+	v.mayHaveWritten = v.mayHaveWritten || r.isDetachable() || !r.isReadOnly(input)
 	if isFull && v.mayHaveWritten && v.member.GetStatus().Slot == v.slot {
 		r.recordWriteLocked()
 	}

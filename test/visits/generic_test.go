@@ -30,9 +30,9 @@ func TestGenericWritesReachASlotWhenTheVisitReturns(t *testing.T) {
 
 	t.Log("scanners fill the proxy's 4,096 waiting copies, and leave the only full host free")
 	const groupCount, groupSize = 64, 64
-	expectInParallel(t, groupCount, strings.Repeat("+PONG", groupSize), func(groupIndex int) (replies string) {
+	expectInParallel(t, groupCount, strings.Repeat("+OK", groupSize), func(groupIndex int) (replies string) {
 		for index := range groupSize {
-			replies += v.withSource(2 + groupIndex*groupSize + index).runRedis("PING")
+			replies += v.withSource(2 + groupIndex*groupSize + index).runRedis("SELECT 0")
 		}
 		return replies
 	})
@@ -41,6 +41,11 @@ func TestGenericWritesReachASlotWhenTheVisitReturns(t *testing.T) {
 	expectEqual(t, late.runRedis("RPUSH late a"), ":1")
 	v.waitForGauge("proxy-1", "sessions_active", 0)
 	v.waitForGauge("proxy-1", "visit_copies_pending", 4096)
+
+	for range 3 {
+		expectEqual(t, v.withSource(5000).runRedis("PING"), "+PONG")
+	}
+	expectContains(t, v.withSource(5000).runRedis(`EVAL "return 1" 0`), "-NOPERM")
 
 	// Only the full host permits EVAL.
 	expectEqual(t, late.runRedis(`EVAL "return 10 * redis.call('llen', 'late') + redis.call('llen', 'first')" 0`), ":10")

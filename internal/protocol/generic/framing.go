@@ -17,6 +17,8 @@ type Framing struct {
 	Greeting bool  `yaml:"greeting,omitempty" json:"greeting,omitempty"`
 	Request  Frame `yaml:"request" json:"request"`
 	Reply    Frame `yaml:"reply" json:"reply"`
+	// ReadOnly matches the command text of requests that change nothing for a later connection.
+	ReadOnly string `yaml:"read_only,omitempty" json:"read_only,omitempty"`
 }
 
 // FrameType selects how the end of a frame is found.
@@ -69,6 +71,9 @@ func (f Framing) Validate() error {
 	}
 	if err := f.Reply.validate(); err != nil {
 		return fmt.Errorf("reply: %w", err)
+	}
+	if _, err := regexp.Compile(f.ReadOnly); err != nil {
+		return fmt.Errorf("read_only: %w", err)
 	}
 	return nil
 }
