@@ -5,10 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/agent/witness"
 	"decoysplice/internal/cluster/config"
-	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/dataplane/steer"
 )
@@ -23,10 +21,8 @@ func newSwitchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		visits, mux := visit.NewDirectory(member.GetState().Deployment.ReturnTTL), http.NewServeMux()
-		defer visits.OpenStore(node.Directory)()
-		member.Watch(func(state control.State) { visits.SetReturnTTL(state.Deployment.ReturnTTL) })
-		witness.Handle(command.Context(), mux, visits)
+		mux := http.NewServeMux()
+		defer witness.Start(command.Context(), mux, node.Directory, member)()
 		return steer.RunSwitch(command.Context(), node, process.credentials, member.GetState, process.monitor, mux)
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/agent/witness"
 	"decoysplice/internal/base/hrtimer"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/config"
@@ -96,6 +97,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	})
 	mux := s.newOperatorMux()
 	s.handleSwitchCalls(mux)
+	defer witness.Start(ctx, mux, node.Directory, member)()
 	s.startBackups(ctx, credentials, mux, nodeMonitor)
 	s.startMoves(ctx, credentials, mux, nodeMonitor)
 	group.Go(func() error { return rpc.Serve(ctx, callListener, mux) })

@@ -78,15 +78,13 @@ func (s *server) startVisits(ctx context.Context, credentials *pki.Credentials) 
 		_, found := s.settings.Load().deployment.FindNode(name)
 		return found
 	}
-	s.witnesses = witness.NewClient(ctx, credentials.ClientConfig(pki.RoleSwitch), s.settings.Load().deployment.Sessions.LeaseGracePeriod)
+	s.witnesses = witness.NewClient(ctx, credentials.ClientConfig, s.settings.Load().deployment.Sessions.LeaseGracePeriod)
 }
 
 func (s *server) dialVisitOwner(ctx context.Context, ownerName string, binding protocol.Binding) (protocol.Conn, error) {
 	request := link.OpenRequest{Binding: binding, JoinsVisit: true, Replaceable: true}
-	for _, node := range s.settings.Load().deployment.Switches {
-		if node.Name == ownerName {
-			return s.witnesses.Open(ctx, node.Address, request)
-		}
+	if node, found := s.settings.Load().witnessCandidates[ownerName]; found {
+		return s.witnesses.Open(ctx, node.Role, node.Address, request)
 	}
 	return s.decoys.OpenOnAgent(ctx, ownerName, request)
 }

@@ -8,12 +8,13 @@ import (
 	"sync"
 )
 
-// changeLog holds the changes that a store's database may still lack. It is never
-// synced, so it adds no disk wait to a reply, and survives only a crash of the process.
+// changeLog holds the changes that a store's database may still lack. An entry that is
+// not synced adds no disk wait to a reply, and survives only a crash of the process.
 type changeLog struct {
 	mutex sync.Mutex
 	// files has the current file first. The other has the changes of the running transaction.
-	files [2]*os.File
+	files    [2]*os.File
+	syncFile func(*os.File) error
 }
 
 // open passes the entries of an earlier process to load, in no particular order.
@@ -22,21 +23,31 @@ func (l *changeLog) open(pathPrefix string, load func(storedEntry)) (err error) 
 		if l.files[index], err = os.OpenFile(fmt.Sprint(pathPrefix, ".", index), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
 			return err
 		}
-		for decoder := json.NewDecoder(l.files[index]); ; {
+		var validSize int64
+		for decoder := json.NewDecoder(l.files[index]); ; validSize = decoder.InputOffset() {
 			var stored storedEntry
-			if decoder.Decode(&stored) != nil { // The last entry may be incomplete.
+			if decoder.Decode(&stored) != nil {
 				break
 			}
 			load(stored)
+		}
+		// An incomplete last entry would hide all that are appended to it.
+		if err := l.files[index].Truncate(validSize); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (l *changeLog) appendEntry(stored storedEntry) error {
+func (l *changeLog) appendEntry(stored storedEntry, needsSync bool) error {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return json.NewEncoder(l.files[0]).Encode(stored)
+	file := l.files[0]
+	err := json.NewEncoder(file).Encode(stored)
+	l.mutex.Unlock()
+	if err != nil || !needsSync {
+		return err
+	}
+	return l.syncFile(file)
 }
 
 // rotate returns the file that can be emptied once all changes so far are in the database.

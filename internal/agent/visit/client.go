@@ -15,9 +15,6 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// ownerCount makes a visit survive the loss, the pause or the isolation of one owner.
-const ownerCount = 3
-
 // DialFunc returns the result of Directory.Join on the named node.
 type DialFunc func(ctx context.Context, ownerName string, binding protocol.Binding) (protocol.Conn, error)
 
@@ -85,15 +82,16 @@ func (i *inventory) isExpired() bool { return !i.expiryTime.IsZero() && time.Now
 // rankOwners returns the owners of key in their order.
 func (i *inventory) rankOwners(key Key) []candidate {
 	prefix := append(key.Target.AppendTo(append(key.Source.AppendTo(make([]byte, 0, 256)), 0)), key.Protocol...)
-	ranked := make([]candidate, 0, ownerCount+1)
-	if i.Witness != "" {
-		ranked = append(ranked, candidate{name: i.Witness, weight: math.MaxUint64})
-	}
+	ranked := make([]candidate, 0, config.VisitAgentCount+2)
 	for _, name := range i.Agents {
 		next := candidate{name: name, weight: xxhash.Sum64(append(prefix, name...))}
 		index, _ := slices.BinarySearchFunc(ranked, next, compareCandidates)
 		ranked = slices.Insert(ranked, index, next)
-		ranked = ranked[:min(len(ranked), ownerCount)]
+		ranked = ranked[:min(len(ranked), config.VisitAgentCount)]
+	}
+	witnesses := i.ListWitnesses()
+	for index, name := range witnesses {
+		ranked = append(ranked, candidate{name: name, weight: math.MaxUint64 - uint64(len(witnesses)-index)})
 	}
 	return ranked
 }

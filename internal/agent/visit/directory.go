@@ -35,7 +35,9 @@ type entry struct {
 	promise ballot
 	// loggedBallot is that of the latest record that would survive a crash.
 	loggedBallot ballot
-	members      map[*memberConn]struct{}
+	// needsSync extends that to a loss of power.
+	needsSync bool
+	members   map[*memberConn]struct{}
 	// memberCounts has the session id as its key.
 	memberCounts map[string]int
 	// keeperCount counts the members with request.KeepsVisit.
@@ -157,7 +159,7 @@ func (c *memberConn) applyRequestLocked(next request) {
 	if next.Guess != nil {
 		e.record.Attempts, _ = judgeGuess(e.record.Attempts, *next.Guess)
 	}
-	c.Epoch = next.Epoch
+	c.Epoch, e.needsSync = next.Epoch, e.needsSync || next.NeedsSync
 	if next.ReleaseSequence > c.sequence {
 		e.applyIntent(c, intentNone)
 	}

@@ -116,7 +116,7 @@ func (o *ownerLink) readViews(conn protocol.Conn) {
 func (o *ownerLink) buildRequest() request {
 	m := o.member
 	next := request{
-		Sequence: o.sequence, ReleaseSequence: o.releaseSequence, Intent: o.intent, Epoch: m.session.Epoch,
+		Sequence: o.sequence, ReleaseSequence: o.releaseSequence, Intent: o.intent, Epoch: m.session.Epoch, NeedsSync: len(m.owners) == 1,
 		KeepsVisit: m.keepsVisit && m.record.hasState(), Promise: m.proposal.ballot, Record: m.record, Guess: o.guess,
 	}
 	hasOlderState := o.view != nil && o.view.Record.hasState()

@@ -28,6 +28,10 @@ func (m *Member) setInventoriesLocked() {
 }
 
 func (m *Member) findOwnerLocked(agent candidate) (index int, found bool) {
+	// The weight of a witness may differ between inventories.
+	if index = slices.IndexFunc(m.owners, func(owner *ownerLink) bool { return owner.name == agent.name }); index >= 0 {
+		return index, true
+	}
 	return slices.BinarySearchFunc(m.owners, agent, func(owner *ownerLink, agent candidate) int { return compareCandidates(owner.candidate, agent) })
 }
 

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"time"
 
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 
 	"decoysplice/internal/base/sleep"
 )
@@ -25,10 +28,15 @@ const (
 	renewalInterval = 30 * time.Second
 )
 
-var bucketName = []byte("visits")
+// storeVersion covers the database and the change log. A database without one has version 1.
+const storeVersion = "1"
 
-// store lets a Directory outlive its process. No reply waits for its syncs, since
-// other owners have each change. The directory's mutex guards changedKeys.
+var errDamaged = errors.New("the file is damaged")
+
+var bucketName, formatBucketName, versionKey = []byte("visits"), []byte("format"), []byte("version")
+
+// store lets a Directory outlive its process. A reply waits for a sync only if
+// no other owner has the change. The directory's mutex guards changedKeys.
 type store struct {
 	database    *bbolt.DB
 	log         changeLog
@@ -47,7 +55,17 @@ type storedEntry struct {
 // used, the visits rely on their other owners after a restart.
 func (d *Directory) OpenStore(nodeDirectory string) (closeStore func()) {
 	path := filepath.Join(nodeDirectory, storeFileName)
-	if err := d.loadStore(path); err != nil {
+	err := os.MkdirAll(nodeDirectory, 0o700)
+	if err == nil {
+		err = d.loadStore(path)
+	}
+	if errors.Is(err, errDamaged) {
+		slog.Error("replacing a damaged store of visits", "path", path, "error", err)
+		if err = os.Rename(path, path+".damaged"); err == nil {
+			err = d.loadStore(path)
+		}
+	}
+	if err != nil {
 		slog.Error("visits are kept only in memory", "path", path, "error", err)
 		return func() {}
 	}
@@ -60,15 +78,40 @@ func (d *Directory) OpenStore(nodeDirectory string) (closeStore func()) {
 	}
 }
 
+// catchDamage runs access. bbolt reports a damaged page with a panic, and a truncated file with a fault.
+func catchDamage(access func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", errDamaged, cause)
+		}
+	}()
+	if err = access(); errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) || errors.As(err, new(*json.SyntaxError)) {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return err
+}
+
+func (s *store) updateDatabase(change func(*bbolt.Tx) error) error {
+	return catchDamage(func() error { return s.database.Update(change) })
+}
+
 func (d *Directory) loadStore(path string) error {
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second})
+	var database *bbolt.DB
+	err := catchDamage(func() (err error) {
+		database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second})
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.store = &store{database: database, changedKeys: map[Key]struct{}{}, changed: make(chan struct{}, 1)}
-	err = database.Update(func(transaction *bbolt.Tx) error {
+	d.store = &store{database: database, log: changeLog{syncFile: (*os.File).Sync}, changedKeys: map[Key]struct{}{}, changed: make(chan struct{}, 1)}
+	err = d.store.updateDatabase(func(transaction *bbolt.Tx) error {
+		if err := checkStoreVersion(transaction); err != nil {
+			return err
+		}
 		bucket, err := transaction.CreateBucketIfNotExists(bucketName)
 		if err != nil {
 			return err
@@ -90,6 +133,17 @@ func (d *Directory) loadStore(path string) error {
 	return nil
 }
 
+func checkStoreVersion(transaction *bbolt.Tx) error {
+	format, err := transaction.CreateBucketIfNotExists(formatBucketName)
+	if err != nil {
+		return err
+	}
+	if version := format.Get(versionKey); version != nil && string(version) != storeVersion {
+		return fmt.Errorf("the format version is %q, expected %q", version, storeVersion)
+	}
+	return format.Put(versionKey, []byte(storeVersion))
+}
+
 func (d *Directory) loadEntryLocked(stored storedEntry) {
 	if e := d.ensureEntryLocked(stored.Key); stored.Record.Ballot.isAbove(e.record.Ballot) {
 		e.record, e.promise, e.loggedBallot = stored.Record, stored.Record.Ballot, stored.Record.Ballot
@@ -104,8 +158,9 @@ func (d *Directory) logRecordLocked(e *entry) {
 		return
 	}
 	stored := storedEntry{Key: e.key, Record: e.record, ExpiryTime: time.Now().Add(d.returnTTL)}
+	needsSync := e.needsSync
 	d.mutex.Unlock()
-	_ = d.store.log.appendEntry(stored) // saveChanges reports a disk that fails.
+	_ = d.store.log.appendEntry(stored, needsSync) // saveChanges reports a disk that fails.
 	d.mutex.Lock()
 	e.loggedBallot = getHigherBallot(e.loggedBallot, stored.Record.Ballot)
 }
@@ -139,7 +194,7 @@ func (d *Directory) saveChanges(ctx context.Context) {
 		if len(changes) == 0 {
 			continue
 		}
-		err := d.store.database.Update(func(transaction *bbolt.Tx) error { return writeEntries(transaction.Bucket(bucketName), changes) })
+		err := d.store.updateDatabase(func(transaction *bbolt.Tx) error { return writeEntries(transaction.Bucket(bucketName), changes) })
 		if err == nil {
 			err = savedLog.Truncate(0)
 		}

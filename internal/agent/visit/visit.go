@@ -8,8 +8,8 @@
 // be restored if the writer's proxy is lost.
 //
 // The State is a compare-and-swap register (CASPaxos) on the first three agents
-// in the visit's rendezvous order, its owners. Two agents have a witness as their
-// third. A connection is a Member at two owners, and at all if one is slow or once
+// in the visit's rendezvous order, its owners. Two agents have one or three
+// witnesses beside them. A connection is a Member at a majority, and at all if one is slow or once
 // it changes the State. The third copy covers an owner that loses its disk.
 // Owners never talk to each other: members carry the newest Record to an owner
 // that lacks it.
@@ -184,6 +184,8 @@ type request struct {
 	Epoch           uint32 `json:"epoch,omitempty"`
 	// KeepsVisit suspends the expiry of the visit.
 	KeepsVisit bool `json:"keeps_visit,omitempty"`
+	// NeedsSync is set if the visit has no other owner.
+	NeedsSync bool `json:"needs_sync,omitempty"`
 	// Promise asks the owner to accept no lower ballot.
 	Promise ballot `json:"promise,omitzero"`
 	Record  Record `json:"record,omitzero"`

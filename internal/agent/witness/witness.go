@@ -1,5 +1,5 @@
-// Package witness makes a switch the third owner of visits in a deployment with
-// two agents. Without one, a proxy could not tell a failed agent from an agent
+// Package witness makes a switch, proxy or controller an owner of visits in a deployment
+// with two agents. Without one, a proxy could not tell a failed agent from an agent
 // that serves the same visit beyond a partition.
 package witness
 
@@ -18,6 +18,7 @@ import (
 
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/agent/visit"
+	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/protocol"
@@ -28,6 +29,15 @@ var linkTunnel = rpc.Tunnel{Path: "/visits", Roles: []pki.Role{pki.RoleProxy}}
 // Handle serves directory on mux until ctx ends.
 func Handle(ctx context.Context, mux *http.ServeMux, directory *visit.Directory) {
 	linkTunnel.Handle(mux, link.NewConnHandler(ctx, func(context.Context, *link.Control) link.Handler { return proxyHandler{directory} }))
+}
+
+// Start is Handle for a directory that is stored in nodeDirectory, and follows the return_ttl of member.
+func Start(ctx context.Context, mux *http.ServeMux, nodeDirectory string, member *control.Member) (closeStore func()) {
+	directory := visit.NewDirectory(member.GetState().Deployment.ReturnTTL)
+	member.Watch(func(state control.State) { directory.SetReturnTTL(state.Deployment.ReturnTTL) })
+	closeStore = directory.OpenStore(nodeDirectory)
+	Handle(ctx, mux, directory)
+	return closeStore
 }
 
 // proxyHandler implements link.Handler.
@@ -46,24 +56,25 @@ func rejectFrame(frame link.Frame) error {
 // Client keeps a proxy's links to witnesses. It is safe for concurrent use.
 type Client struct {
 	ctx         context.Context
-	calls       *rpc.Client
+	getTLS      func(pki.Role) *tls.Config
 	gracePeriod time.Duration
 	links       sync.Map // netip.AddrPort to *witnessLink
 }
 
 // NewClient returns a client whose links end with ctx.
-func NewClient(ctx context.Context, settings *tls.Config, gracePeriod time.Duration) *Client {
-	return &Client{ctx: ctx, calls: rpc.NewClient(settings), gracePeriod: gracePeriod}
+func NewClient(ctx context.Context, getTLS func(pki.Role) *tls.Config, gracePeriod time.Duration) *Client {
+	return &Client{ctx: ctx, getTLS: getTLS, gracePeriod: gracePeriod}
 }
 
-// Open connects to the switch at address if necessary. ctx applies only to the call.
-func (c *Client) Open(ctx context.Context, address netip.AddrPort, request link.OpenRequest) (*link.Leg, error) {
-	created := &witnessLink{}
+// Open connects to the node at address if necessary. ctx applies only to the call.
+func (c *Client) Open(ctx context.Context, role pki.Role, address netip.AddrPort, request link.OpenRequest) (*link.Leg, error) {
+	created := &witnessLink{address: address}
 	created.dialed, created.markDialed = context.WithCancel(context.Background())
 	stored, exists := c.links.LoadOrStore(address, created)
 	if !exists {
+		calls := rpc.NewClient(c.getTLS(role))
 		dial := func(ctx context.Context, _ bool) (net.Conn, error) {
-			return linkTunnel.Open(ctx, c.calls, address.String())
+			return linkTunnel.Open(ctx, calls, address.String())
 		}
 		go link.Maintain(c.ctx, dial, c.gracePeriod, created)
 	}
@@ -81,7 +92,8 @@ func (c *Client) Open(ctx context.Context, address netip.AddrPort, request link.
 
 // witnessLink implements link.Observer.
 type witnessLink struct {
-	client atomic.Pointer[link.Client] // nil between incarnations
+	address netip.AddrPort
+	client  atomic.Pointer[link.Client] // nil between incarnations
 	// dialed ends with the result of the first dial.
 	dialed     context.Context
 	markDialed context.CancelFunc
@@ -94,7 +106,7 @@ func (l *witnessLink) HandleConnect(client *link.Client) {
 
 func (l *witnessLink) HandleDisconnect(cause error) {
 	if l.client.Swap(nil) != nil || l.dialed.Err() == nil {
-		slog.Warn("the witness of visits is unreachable", "cause", cause)
+		slog.Warn("a witness of visits is unreachable", "address", l.address, "cause", cause)
 	}
 	l.markDialed()
 }

@@ -25,11 +25,11 @@ func TestWitnessGrantsTheToken(t *testing.T) {
 	Handle(t.Context(), mux, visit.NewDirectory(time.Minute))
 	go func() { _ = rpc.Serve(t.Context(), listener, mux) }() // The client shows a failure.
 
-	witnesses := NewClient(t.Context(), authority.Issue("proxy", pki.RoleProxy).ClientConfig(pki.RoleSwitch), time.Minute)
+	witnesses := NewClient(t.Context(), authority.Issue("proxy", pki.RoleProxy).ClientConfig, time.Minute)
 	var dialCount atomic.Int64
 	visits := visit.NewClient(func(ctx context.Context, _ string, binding protocol.Binding) (protocol.Conn, error) {
 		dialCount.Add(1)
-		return witnesses.Open(ctx, listener.Addr().(*net.TCPAddr).AddrPort(), link.OpenRequest{Binding: binding})
+		return witnesses.Open(ctx, pki.RoleSwitch, listener.Addr().(*net.TCPAddr).AddrPort(), link.OpenRequest{Binding: binding})
 	})
 	visits.SetOwners(visit.Owners{Witness: "switch"}, time.Minute)
 	member := visits.Join(protocol.Binding{SessionID: "first"}, func(*visit.Member) {})

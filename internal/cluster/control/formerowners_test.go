@@ -30,3 +30,25 @@ func TestSettingsKeepTheFormerOwnersOfVisits(t *testing.T) {
 		t.Errorf("the former owners are %v after a day, expected none", listed)
 	}
 }
+
+func TestAMajorityOfAVisitsOwnersCannotBeRemovedWithinReturnTTL(t *testing.T) {
+	initial, err := config.Parse(config.FileName, config.ExampleFile)
+	testenv.RequireNoError(t, err)
+	initial.Rules = ""
+	settings, err := ReadSettings(initial)
+	testenv.RequireNoError(t, err)
+	withoutOne, now := bytes.ReplaceAll(config.ExampleFile, []byte("agent-1"), []byte("agent-8")), time.Now()
+	withoutTwo := Change{Inventory: bytes.ReplaceAll(withoutOne, []byte("agent-2"), []byte("agent-9"))}
+	if _, err := withoutTwo.BuildSettings(settings, initial, now); err == nil {
+		t.Error("two agents were removed at once")
+	}
+	settings, err = Change{Inventory: withoutOne}.BuildSettings(settings, initial, now)
+	testenv.RequireNoError(t, err)
+	reduced, err := config.Parse(config.FileName, withoutOne)
+	testenv.RequireNoError(t, err)
+	if _, err := withoutTwo.BuildSettings(settings, reduced, now.Add(initial.ReturnTTL-time.Second)); err == nil {
+		t.Error("two agents were removed within return_ttl")
+	}
+	_, err = withoutTwo.BuildSettings(settings, reduced, now.Add(initial.ReturnTTL+time.Second))
+	testenv.RequireNoError(t, err)
+}

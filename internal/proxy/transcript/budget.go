@@ -10,44 +10,51 @@ import (
 //
 // A file grows only while it is no larger than the budget that remains. The largest
 // transcripts are therefore refused first, and a few uploads cannot pin all sessions.
-type Budget struct{ usedSize atomic.Int64 }
+type Budget struct {
+	usedSize atomic.Int64
+	// unspilledSize counts the tails that stay in memory because the disk has failed.
+	unspilledSize atomic.Int64
+}
+
+const unspilledLimit = 512 << 20
 
 // GetUsedSize returns the size of all spill files.
 func (b *Budget) GetUsedSize() int64 { return b.usedSize.Load() }
 
 // budgetShare is what one transcript has taken from a Budget. Its zero value has no limit.
 type budgetShare struct {
-	budget      *Budget
+	usedSize    *atomic.Int64
 	size, limit int64
 }
 
 // SetBudget makes the transcript count against totalLimit. It must precede Append.
 func (t *Transcript) SetBudget(budget *Budget, totalLimit int64) {
-	t.share = budgetShare{budget: budget, limit: totalLimit}
+	t.share = budgetShare{usedSize: &budget.usedSize, limit: totalLimit}
+	t.memoryShare = budgetShare{usedSize: &budget.unspilledSize, limit: unspilledLimit}
 }
 
 func (s *budgetShare) canGrowTo(size int64) bool {
-	return s.budget == nil || s.isWithinLimit(size, s.budget.GetUsedSize()+size-s.size)
+	return s.usedSize == nil || s.isWithinLimit(size, s.usedSize.Load()+size-s.size)
 }
 
 func (s *budgetShare) isWithinLimit(size, usedSize int64) bool { return size <= s.limit-usedSize }
 
 func (s *budgetShare) growTo(size int64) error {
-	if s.budget == nil {
+	if s.usedSize == nil {
 		return nil
 	}
-	usedSize := s.budget.usedSize.Add(size - s.size)
+	usedSize := s.usedSize.Add(size - s.size)
 	if !s.isWithinLimit(size, usedSize) {
-		s.budget.usedSize.Add(s.size - size)
-		return fmt.Errorf("%d bytes exceed this session's share of transcript_total_mib, of which %d MiB are in use", size, usedSize>>20)
+		s.usedSize.Add(s.size - size)
+		return fmt.Errorf("%d bytes exceed this session's share of %d MiB, of which %d are in use", size, s.limit>>20, usedSize>>20)
 	}
 	s.size = size
 	return nil
 }
 
 func (s *budgetShare) releaseAll() {
-	if s.budget != nil {
-		s.budget.usedSize.Add(-s.size)
+	if s.usedSize != nil {
+		s.usedSize.Add(-s.size)
 	}
 	s.size = 0
 }

@@ -82,7 +82,7 @@ func (s *Store) Append(id uint64, offset int64, data []byte, totalLimit int64) e
 	if info.Size() != offset || info.Mode() == sealedMode {
 		return fmt.Errorf("backup %d has %d bytes and mode %v, expected %d and %v", id, info.Size(), info.Mode(), offset, writableMode)
 	}
-	share := budgetShare{budget: &s.budget, size: offset, limit: totalLimit}
+	share := budgetShare{usedSize: &s.budget.usedSize, size: offset, limit: totalLimit}
 	if err := share.growTo(offset + int64(len(data))); err != nil {
 		return err
 	}

@@ -47,10 +47,12 @@ type Transcript struct {
 	// HandleSpill, if not nil, is given each entry whose memory is no longer shared.
 	HandleSpill func(Entry)
 
-	directory string
-	sizeLimit int64
-	share     budgetShare
-	file      *os.File
+	directory          string
+	sizeLimit          int64
+	share, memoryShare budgetShare
+	// spillErr keeps all further entries in memory.
+	spillErr error
+	file     *os.File
 	// The file holds whole entries up to spilledSize, and the start of the tail up to fileSize.
 	spilledSize, fileSize, size int64
 	// tail shares the immutable data of its messages, so a follower that keeps up
@@ -78,7 +80,8 @@ func (t *Transcript) Size() int64 { return t.size }
 
 // IsHalfFull reports whether twice the current size would exceed a limit.
 func (t *Transcript) IsHalfFull() bool {
-	return 2*t.size > t.sizeLimit || t.size >= tailLimit/2 && !t.share.canGrowTo(2*t.size)
+	return 2*t.size > t.sizeLimit || t.size >= tailLimit/2 && !t.share.canGrowTo(2*t.size) ||
+		t.spillErr != nil && !t.memoryShare.canGrowTo(2*int64(t.tailSize))
 }
 
 // StaysInMemory reports whether the entry at offset is in memory after the next Append.
@@ -87,7 +90,7 @@ func (t *Transcript) StaysInMemory(offset int64) bool {
 }
 
 func (t *Transcript) isTailFull() bool {
-	return int64(t.tailSize) >= tailLimit+t.fileSize-t.spilledSize
+	return t.spillErr == nil && int64(t.tailSize) >= tailLimit+t.fileSize-t.spilledSize
 }
 
 // Append adds entry. After an error the transcript can only be closed.
@@ -96,8 +99,14 @@ func (t *Transcript) Append(entry Entry) error {
 		return t.discardFile(fmt.Errorf("transcript exceeds the limit of %d bytes", t.sizeLimit))
 	}
 	if t.isTailFull() {
-		if err := t.spillTail(); err != nil {
-			return t.discardFile(fmt.Errorf("spill transcript: %w", err))
+		if err := t.share.growTo(t.size); err != nil {
+			return t.discardFile(fmt.Errorf("spill transcript: transcript_total_mib: %w", err))
+		}
+		t.spillErr = t.spillTail()
+	}
+	if t.spillErr != nil {
+		if err := t.memoryShare.growTo(int64(t.tailSize + entry.Message.Size())); err != nil {
+			return t.discardFile(fmt.Errorf("spill transcript: %w; in memory, %w", t.spillErr, err))
 		}
 	}
 	t.size += int64(headerSize + protocol.ComputeEncodedSize(entry.Message))
@@ -121,9 +130,6 @@ func appendEntryPrefix(buffer []byte, entry Entry) []byte {
 }
 
 func (t *Transcript) spillTail() error {
-	if err := t.share.growTo(t.size); err != nil {
-		return err
-	}
 	if t.file == nil {
 		file, err := os.CreateTemp(t.directory, "transcript-")
 		if err != nil {
@@ -237,6 +243,7 @@ func (t *Transcript) readAt(buffer []byte, offset int64) error {
 // Close releases the spill file.
 func (t *Transcript) Close() error {
 	t.share.releaseAll()
+	t.memoryShare.releaseAll()
 	if t.file == nil {
 		return nil
 	}

@@ -59,6 +59,25 @@ func TestAppendRefusesEntryPastLimit(t *testing.T) {
 	}
 }
 
+func TestEntriesStayInMemoryUpToALimitIfTheDiskFails(t *testing.T) {
+	var budget Budget
+	stored, data := New(t.TempDir()+"/missing", 1<<40), make([]byte, 1<<20)
+	stored.SetBudget(&budget, 1<<40)
+	for !stored.IsHalfFull() {
+		if err := stored.Append(Entry{Message: protocol.Message{Data: data}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if entry, _, err := stored.Read(0); len(entry.Message.Data) != len(data) || stored.Size() < 100<<20 {
+		t.Errorf("the first entry of %d bytes has %d (%v)", stored.Size(), len(entry.Message.Data), err)
+	}
+	for stored.Size() <= unspilledLimit && stored.Append(Entry{Message: protocol.Message{Data: data}}) == nil {
+	}
+	if stored.Close(); stored.Size() > unspilledLimit/2 || budget.unspilledSize.Load() != 0 {
+		t.Errorf("%d bytes were in memory, and %d still count", stored.Size(), budget.unspilledSize.Load())
+	}
+}
+
 func TestSpilledMemoryCanBeOverwritten(t *testing.T) {
 	const entryCount, dataSize = 40, 33_000
 	stored, spillCount := New(t.TempDir(), 1<<30), 0

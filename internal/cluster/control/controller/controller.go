@@ -22,6 +22,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"golang.org/x/sync/errgroup"
 
+	"decoysplice/internal/agent/visit"
+	"decoysplice/internal/agent/witness"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
@@ -48,6 +50,8 @@ type controller struct {
 	etcdAddress atomic.Pointer[string]
 	isVoting    atomic.Bool
 	trustsDisk  bool
+	// visits is used if the controller is a witness.
+	visits *visit.Directory
 	// startedEmpty is true if the process has started without data.
 	startedEmpty bool
 }
@@ -78,6 +82,9 @@ func Run(ctx context.Context, deployment *config.Deployment, node config.Control
 	})
 
 	mux := http.NewServeMux()
+	c.visits = visit.NewDirectory(deployment.ReturnTTL)
+	defer c.visits.OpenStore(node.Directory)()
+	witness.Handle(ctx, mux, c.visits)
 	requestAdmission.Handle(mux, c.admitPeer)
 	getDiskState.Handle(mux, c.readDiskState)
 	handleWhenReady(c, mux, control.Poll, (*store).answerPoll)
@@ -104,6 +111,17 @@ func (c *controller) readInitialSettings() (control.Settings, error) {
 	settings, err := control.ReadSettings(c.deployment)
 	settings.Version, settings.Lineage.ID = 1, rand.Text()
 	return settings, err
+}
+
+func (c *controller) followReturnTTL(ctx context.Context, current *store) {
+	for ctx.Err() == nil {
+		latest := current.getSnapshot()
+		c.visits.SetReturnTTL(latest.deployment.ReturnTTL)
+		select {
+		case <-latest.updated:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (c *controller) checkReadiness() error {
@@ -179,6 +197,7 @@ func (c *controller) runMember(ctx context.Context) error {
 		defer c.store.Store(nil)
 		slog.Info("controller is ready")
 		group.Go(func() error { return current.followChanges(ctx) })
+		group.Go(func() error { c.followReturnTTL(ctx, current); return nil })
 		current.reconcileAsLeader(ctx)
 		return nil
 	})

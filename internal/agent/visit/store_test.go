@@ -1,0 +1,80 @@
+package visit
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+
+	"go.etcd.io/bbolt"
+
+	"decoysplice/internal/base/testenv"
+)
+
+func TestConfirmedChangeSurvivesAPowerLossOfTheOnlyOwner(t *testing.T) {
+	path, syncedPath := t.TempDir(), t.TempDir()
+	for _, suffix := range []string{".0", ".1"} { // An earlier loss has left incomplete entries.
+		testenv.RequireNoError(t, os.WriteFile(filepath.Join(path, storeFileName+suffix), []byte(`{"key":`), 0o600))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(1)
+		defer c.directories["agent-0"].OpenStore(path)()
+		c.directories["agent-0"].store.log.syncFile = func(file *os.File) error {
+			content, err := os.ReadFile(file.Name())
+			if err != nil {
+				return err
+			}
+			return os.WriteFile(filepath.Join(syncedPath, filepath.Base(file.Name())), content, 0o600)
+		}
+		c.publishSlot(0)
+		restarted := NewDirectory(returnTTL)
+		defer restarted.OpenStore(syncedPath)()
+		c.replaceAgent("agent-0", restarted)
+		c.expectSlot(t, 0, testSlot)
+	})
+}
+
+func TestDamagedStoreIsReplaced(t *testing.T) {
+	for _, size := range []int{0, 2 * os.Getpagesize()} {
+		for _, isZeroFilled := range []bool{false, true} {
+			directory := t.TempDir()
+			path := filepath.Join(directory, storeFileName)
+			NewDirectory(returnTTL).OpenStore(directory)()
+			testenv.RequireNoError(t, os.Truncate(path, int64(size)))
+			if isZeroFilled {
+				testenv.RequireNoError(t, os.Truncate(path, 1<<20))
+			}
+			restarted := NewDirectory(returnTTL)
+			if restarted.OpenStore(directory)(); restarted.store == nil {
+				t.Errorf("a store with %d intact bytes was not replaced", size)
+			}
+		}
+	}
+}
+
+func TestStoreOpensWithoutAVersionAndRefusesALaterOne(t *testing.T) {
+	path := t.TempDir()
+	updateDatabase := func(change func(*bbolt.Tx) error) {
+		database, err := bbolt.Open(filepath.Join(path, storeFileName), 0o600, nil)
+		testenv.RequireNoError(t, err)
+		defer database.Close()
+		testenv.RequireNoError(t, database.Update(change))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(1)
+		closeStore := c.directories["agent-0"].OpenStore(path)
+		c.publishSlot(0)
+		closeStore()
+		updateDatabase(func(transaction *bbolt.Tx) error { return transaction.DeleteBucket(formatBucketName) })
+		restarted := NewDirectory(returnTTL)
+		defer restarted.OpenStore(path)()
+		c.replaceAgent("agent-0", restarted)
+		c.expectSlot(t, 0, testSlot)
+	})
+	updateDatabase(func(transaction *bbolt.Tx) error {
+		return transaction.Bucket(formatBucketName).Put(versionKey, []byte("2"))
+	})
+	if NewDirectory(returnTTL).loadStore(filepath.Join(path, storeFileName)) == nil {
+		t.Error("a store of version 2 was loaded")
+	}
+}
