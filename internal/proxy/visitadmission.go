@@ -41,6 +41,13 @@ func (r *relay) admitOutputLocked(isWrite bool) bool {
 		return false
 	}
 	status = r.recordWriteLocked()
+	if !isFull && r.machine.IsPinned() && status.HasBackup() {
+		go func() {
+			defer r.recoverPanic()
+			r.step(func(now time.Duration) { r.machine.HandleDisconnect(now, "visit: its backup can get no further write") })
+		}()
+		return false
+	}
 	if !status.IsPending && !r.isWriteRecordedLocked(status.State) {
 		r.scheduleConflictLocked()
 	}

@@ -80,10 +80,11 @@ func (r *relay) takeBackupDue() (isDue bool) {
 	return isDue
 }
 
-// markBackupDueLocked precedes the delivery of an output.
+// markBackupDueLocked precedes the delivery of an output. A pinned session's backup
+// stays as it is, since the session confirms no further write.
 func (r *relay) markBackupDueLocked() {
 	b := &r.visit.backup
-	if !b.isDue && r.machine.GetTier() == protocol.Cheap {
+	if !b.isDue && r.machine.GetTier() == protocol.Cheap && (!r.machine.IsPinned() || b.phase != backupIdle) {
 		status := r.visit.member.GetStatus()
 		b.isDue = b.phase != backupIdle || status.HasBackup() && status.Writer == r.binding.SessionID
 	}

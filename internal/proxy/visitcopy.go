@@ -181,7 +181,7 @@ func (r *relay) finishCopyAttempt(err error, isFinal bool) (mustRetry bool) {
 	case r.closeReason != "":
 		switch status := r.visit.member.GetStatus(); {
 		case err == nil:
-		case status.HasBackup() && !errors.Is(err, session.ErrIrreproducible):
+		case status.HasBackup() && (!errors.Is(err, session.ErrIrreproducible) || r.machine.IsPinned()):
 			status.Backup.IsFinal = true
 			r.visit.member.ReplaceBackup(status.Backup)
 		default:

@@ -38,7 +38,9 @@ func TestWritesWithoutASlotSurviveTheirProxy(t *testing.T) {
 	shell.logOut()
 	socket := modbus.dial(1)[0]
 	modbus.exchangeFrame(socket, "000100000006010600000007")
+	fmt.Fprint(socket, "These bytes are no frame, and pin the session.")
 	socket.Close()
+	modbus.waitUntilLogged(`"protocol":"modbus"`, `"end_time"`)
 	c.RunCLI(t, "drain", "proxy-2", "--undo")
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
 

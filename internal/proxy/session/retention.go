@@ -64,6 +64,9 @@ func (m *Machine) getSlotOffset() int64 {
 	if index := slices.IndexFunc(m.legs, m.isInVisitSlot); index >= 0 {
 		return m.legs[index].getSentOffset()
 	}
+	if m.pinCause != "" && m.visit.isUnsaved {
+		return m.options.Transcript.Size() // A backup of the transcript may become the slot.
+	}
 	return m.slotOffset
 }
 
