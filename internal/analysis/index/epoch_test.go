@@ -23,7 +23,7 @@ func startRawLog(t *testing.T) (*Index, func(epoch uint16, sequence uint64, cont
 	cluster, id := capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b"}}), record.NewSessionID()
 	x := openIndex(t, t.TempDir(), cluster.NewReader())
 	tlsConfig := cluster.Authority.Issue("proxy-1", pki.RoleProxy).ClientConfig(pki.RoleCapture)
-	conn, ack, err := transport.OpenAppend(t.Context(), tlsConfig, cluster.Nodes[0].Node, record.Interactive, record.BatchSet{})
+	conn, ack, err := transport.OpenAppend(t.Context(), tlsConfig, cluster.Nodes[0].Node, record.Interactive, record.BatchSet{}, nil)
 	testenv.RequireNoError(t, err)
 	t.Cleanup(conn.Close)
 	return x, func(epoch uint16, sequence uint64, content any) {

@@ -2,6 +2,9 @@ package node
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,14 +27,22 @@ type appendSession struct {
 	receivedCount, syncedCount atomic.Uint64
 	// writeMutex is held while writing to conn, and keeps acknowledgements ascending.
 	writeMutex sync.Mutex
+	fences     *fenceTable
+	writerName string
+	// owesFences is set if a transport.KindFences frame must precede the next acknowledgement.
+	// It is read after syncedCount.
+	owesFences atomic.Bool
 }
 
-func (n *Node) serveAppend(ctx context.Context, conn *transport.Conn, lane record.Lane) error {
-	if err := n.store.CheckWritable(lane); err != nil {
+func (n *Node) serveAppend(ctx context.Context, conn *transport.Conn, writerName string, request transport.Request) error {
+	if err := n.store.CheckWritable(request.Lane); err != nil {
 		return err
 	}
 	ctx, abort := context.WithCancelCause(ctx)
-	session := &appendSession{store: n.store, conn: conn, lane: lane, abort: abort, wakeup: make(chan struct{}, 1)}
+	session := &appendSession{store: n.store, conn: conn, lane: request.Lane, abort: abort, wakeup: make(chan struct{}, 1), fences: n.fences, writerName: writerName}
+	if request.AcceptsFences {
+		defer n.fences.addSession(session)()
+	}
 	var receiver sync.WaitGroup
 	receiver.Go(func() { abort(session.receiveBatches(ctx)) })
 	err := session.sendAcks(ctx)
@@ -49,7 +60,7 @@ func (s *appendSession) receiveBatches(ctx context.Context) error {
 			buffer = new([]byte)
 		}
 		s.conn.SetReadBuffer(*buffer)
-		body, err := s.conn.ReadBody(transport.KindBatch)
+		body, err := s.readBatch()
 		if err != nil {
 			return err
 		}
@@ -66,6 +77,21 @@ func (s *appendSession) receiveBatches(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+	}
+}
+
+// readBatch also handles the confirmations of fences that precede the batch.
+func (s *appendSession) readBatch() ([]byte, error) {
+	for {
+		kind, body, err := s.conn.ReadFrame()
+		if err != nil || kind == transport.KindBatch {
+			return body, err
+		}
+		var confirmed record.Fences
+		if kind != transport.KindFences || json.Unmarshal(body, &confirmed) != nil {
+			return nil, fmt.Errorf("frame of kind %d is neither a batch nor a confirmation of fences", kind)
+		}
+		s.fences.confirmFences(s.writerName, confirmed)
 	}
 }
 
@@ -96,13 +122,21 @@ func (s *appendSession) trySendAck() bool {
 		return false
 	}
 	defer s.writeMutex.Unlock()
-	return s.conn.TrySendAck(s.getAck())
+	ack := s.getAck()
+	return !s.owesFences.Load() && s.conn.TrySendAck(ack)
 }
 
 func (s *appendSession) sendAck() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	return s.conn.SendAck(s.getAck())
+	ack := s.getAck()
+	if s.owesFences.Swap(false) {
+		encoded, err := json.Marshal(s.fences.listFences(s.writerName))
+		if err := errors.Join(err, s.conn.WriteFrame(transport.KindFences, encoded)); err != nil {
+			return err
+		}
+	}
+	return s.conn.SendAck(ack)
 }
 
 func (s *appendSession) sendAcks(ctx context.Context) error {

@@ -55,6 +55,12 @@ func (a *auditor) countLost() uint64 {
 	return a.manifest.Lost.Len()
 }
 
+func (a *auditor) getAcceptanceTime() time.Time {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.manifest.AcceptanceTime
+}
+
 func (a *auditor) listExpected() record.BatchSet {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -97,7 +103,11 @@ func (n *Node) releaseBatches(batches record.BatchSet) error {
 }
 
 func (n *Node) acceptLoss() error {
-	n.auditor.updateManifest(func(manifest *store.Manifest) { manifest.Released.AddSet(manifest.Lost) })
+	n.auditor.updateManifest(func(manifest *store.Manifest) {
+		if manifest.Released.AddSet(manifest.Lost); !manifest.Lost.IsEmpty() {
+			manifest.AcceptanceTime = time.Now()
+		}
+	})
 	n.auditor.requestAudit()
 	return n.saveManifest()
 }
@@ -112,7 +122,7 @@ func (n *Node) saveManifest() error {
 		return nil
 	}
 	snapshot := store.Manifest{Expected: a.manifest.Expected.Subtract(a.manifest.Released), Released: a.manifest.Released.Clone(), Lost: a.manifest.Lost.Clone()}
-	a.isSaved = true
+	snapshot.AcceptanceTime, a.isSaved = a.manifest.AcceptanceTime, true
 	a.mutex.Unlock()
 	err := n.store.SaveManifest(snapshot)
 	if err != nil {

@@ -51,6 +51,7 @@ type Node struct {
 	statuses             *transport.StatusClient // set by Serve
 	incarnation          uint64
 	auditor              auditor
+	fences               *fenceTable
 	ring                 atomic.Pointer[replica.Ring]
 	// storage is nil before SetStorage, and adopted before the first adoption.
 	storage             atomic.Pointer[storageSettings]
@@ -106,6 +107,7 @@ func Open(options Options) (*Node, error) {
 		censusWarnings:   rate.Sometimes{Interval: warningInterval},
 		adoptionRequests: make(chan struct{}, 1),
 		scrubRequests:    make(chan struct{}, 1),
+		fences:           newFenceTable(opened.LoadFences()),
 		incarnation:      rand.Uint64(),
 		auditor:          auditor{requests: make(chan struct{}, 1), manifest: manifest, isSaved: true},
 	}

@@ -31,7 +31,7 @@ func (n *Node) restoreCopies(ctx context.Context, result census) {
 	slices.SortStableFunc(result.replies, func(a, b transport.StatusReply) int { return cmp.Compare(a.Pressure, b.Pressure) })
 	for _, target := range result.replies {
 		batches := result.missing.Subtract(result.heldByMachine[target.Node.Machine])
-		if batches.IsEmpty() || target.Retiring || target.Pressure == math.MaxUint8 {
+		if batches.IsEmpty() || !acceptsCopies(target) {
 			continue
 		}
 		slog.Info("restoring copies", "target", target.Node.Name, "batch_count", batches.Len())
@@ -47,6 +47,10 @@ func (n *Node) restoreCopies(ctx context.Context, result census) {
 		}
 		slog.Warn("repair failed", "target", target.Node.Name, "error", err)
 	}
+}
+
+func acceptsCopies(peer transport.StatusReply) bool {
+	return !peer.Retiring && peer.Pressure < math.MaxUint8
 }
 
 // requestAdoption repairs evicted batches without moving them: the archive keeps
@@ -74,7 +78,7 @@ func (n *Node) copyBatches(ctx context.Context, target config.Node, batches reco
 	// The timeout ends a write to a target that has stopped reading.
 	ctx, cancel := context.WithTimeout(ctx, 3*maxCopyDuration)
 	defer cancel()
-	conn, ack, err := transport.OpenAppend(ctx, n.clientTLS, target, record.Bulk, record.BatchSet{})
+	conn, ack, err := transport.OpenAppend(ctx, n.clientTLS, target, record.Bulk, record.BatchSet{}, nil)
 	if err != nil {
 		return err
 	}

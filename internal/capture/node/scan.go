@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"strconv"
+	"time"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
@@ -15,6 +16,11 @@ import (
 func (n *Node) serveScan(ctx context.Context, conn *transport.Conn, request transport.Request) error {
 	if request.ListsNodes {
 		if err := n.sendNodes(conn); err != nil {
+			return err
+		}
+	}
+	if acceptanceTime := n.auditor.getAcceptanceTime(); request.ListsAcceptance && !acceptanceTime.IsZero() {
+		if err := conn.WriteFrame(transport.KindAcceptance, []byte(acceptanceTime.Format(time.RFC3339Nano))); err != nil {
 			return err
 		}
 	}

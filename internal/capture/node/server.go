@@ -35,6 +35,9 @@ var allowedRoles = map[transport.Operation][]pki.Role{
 	transport.OperationRelease:       {pki.RoleCapture},
 	transport.OperationAcceptLoss:    {pki.RoleOperator},
 	transport.OperationLastPositions: {pki.RoleProxy},
+	transport.OperationFence:         {pki.RoleProxy},
+	transport.OperationProbeWriter:   {pki.RoleProxy},
+	transport.OperationReplicate:     {pki.RoleProxy},
 }
 
 func listClientRoles() []pki.Role { return slices.Concat(slices.Collect(maps.Values(allowedRoles))...) }
@@ -83,19 +86,24 @@ func (n *Node) serveConnection(ctx context.Context, socket net.Conn) error {
 }
 
 func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request transport.Request) error {
-	_, role := pki.GetPeer(conn.ConnectionState())
+	caller, role := pki.GetPeer(conn.ConnectionState())
 	if err := n.checkRequest(request, role); err != nil {
 		return err
-	}
-	if request.Operation == transport.OperationLastPositions {
-		return n.serveLastPositions(ctx, conn, request.Batches)
 	}
 	if role != pki.RoleOperator && role != pki.RoleAnalyst {
 		n.auditor.observeRequest(request)
 	}
 	switch request.Operation {
 	case transport.OperationAppend:
-		return n.serveAppend(ctx, conn, request.Lane)
+		return n.serveAppend(ctx, conn, caller, request)
+	case transport.OperationLastPositions:
+		return n.serveLastPositions(ctx, conn, request.Batches)
+	case transport.OperationFence:
+		return n.serveFence(ctx, conn, request)
+	case transport.OperationProbeWriter:
+		return conn.SendJSON(n.fences.probeWriter(request.Writer))
+	case transport.OperationReplicate:
+		return n.serveReplication(ctx, conn, request.Query.Scope)
 	case transport.OperationScan:
 		return n.serveScan(ctx, conn, request)
 	case transport.OperationStatus:

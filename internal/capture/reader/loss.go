@@ -3,6 +3,7 @@ package reader
 import (
 	"os"
 	"sync"
+	"time"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
@@ -18,11 +19,28 @@ func (r *Reader) CheckLoss() error {
 	return transport.NewLossError(max(r.lostCount.Load(), r.damagedCount.Load()))
 }
 
+// HasAcceptedLossAfter reports whether the reads so far have found that an operator accepted
+// a loss after recordTime. Later records may then be missing without a gap or an error.
+func (r *Reader) HasAcceptedLossAfter(recordTime time.Time) bool {
+	r.acceptanceMutex.Lock()
+	defer r.acceptanceMutex.Unlock()
+	return r.acceptanceTime.After(recordTime)
+}
+
+func (r *Reader) addAcceptance(acceptanceTime time.Time) {
+	r.acceptanceMutex.Lock()
+	defer r.acceptanceMutex.Unlock()
+	if acceptanceTime.After(r.acceptanceTime) {
+		r.acceptanceTime = acceptanceTime
+	}
+}
+
 // lossCheck counts the lost batches during one scan of all nodes. Running nodes report a
 // count. For directories, it compares their manifests and indexes with their segments.
 type lossCheck struct {
 	// directories is empty for running nodes.
 	directories []config.Capture
+	reader      *Reader
 
 	mutex                   sync.Mutex
 	reportedCount           uint64
@@ -32,16 +50,17 @@ type lossCheck struct {
 // startLossCheck reads the manifests first, because the nodes may be running.
 func (r *Reader) startLossCheck(nodes []config.Capture) *lossCheck {
 	if !r.isOffline {
-		return &lossCheck{}
+		return &lossCheck{reader: r}
 	}
-	return &lossCheck{directories: nodes, expected: mergeManifests(nodes).Expected}
+	return &lossCheck{reader: r, directories: nodes, expected: r.mergeManifests(nodes).Expected}
 }
 
-func mergeManifests(nodes []config.Capture) (merged store.Manifest) {
+func (r *Reader) mergeManifests(nodes []config.Capture) (merged store.Manifest) {
 	for _, node := range nodes {
 		manifest, _ := store.LoadManifest(os.DirFS(node.Directory)) // The scan reports an unreadable directory.
 		merged.Expected.AddSet(manifest.Expected)
 		merged.Released.AddSet(manifest.Released)
+		r.addAcceptance(manifest.AcceptanceTime)
 	}
 	return merged
 }
@@ -49,6 +68,7 @@ func mergeManifests(nodes []config.Capture) (merged store.Manifest) {
 // wrapVisitor returns visitor with the callbacks of the check.
 func (c *lossCheck) wrapVisitor(visitor segment.Visitor) segment.Visitor {
 	wrapped := visitor
+	wrapped.VisitAcceptance = c.reader.addAcceptance
 	wrapped.VisitLoss = func(lostCount uint64) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -74,6 +94,6 @@ func (c *lossCheck) addBatches(target *record.BatchSet, batches record.BatchSet)
 // no directory has yielded, and those of them that an index lists.
 func (c *lossCheck) countUnseen(query segment.Query) (unseenCount, damagedCount uint64) {
 	damaged := c.damaged.Subtract(query.Exclude)
-	unseen := c.expected.Union(damaged).Subtract(c.seen).Subtract(mergeManifests(c.directories).Released)
+	unseen := c.expected.Union(damaged).Subtract(c.seen).Subtract(c.reader.mergeManifests(c.directories).Released)
 	return unseen.Len(), unseen.Intersect(damaged).Len()
 }

@@ -18,6 +18,8 @@ type Entry struct {
 	// MissingCount is the number of the session's records that are missing
 	// directly before this one. It is 0 unless the filter selects whole sessions.
 	MissingCount uint64
+	// IsEndUnknown marks an entry without a record, after which any number may be missing.
+	IsEndUnknown bool
 }
 
 // Read calls visit once for each selected record, ordered by session and then

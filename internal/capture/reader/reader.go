@@ -37,6 +37,9 @@ type Reader struct {
 	// lostCount is that of the latest read of all nodes. damagedCount is the number of batches
 	// without an intact copy in the latest offline read that met any.
 	lostCount, damagedCount atomic.Uint64
+	acceptanceMutex         sync.Mutex
+	// acceptanceTime is the latest store.Manifest.AcceptanceTime that a read has found.
+	acceptanceTime time.Time
 }
 
 // Copy describes one stored copy of a record.

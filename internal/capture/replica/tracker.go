@@ -51,6 +51,8 @@ type Options struct {
 	// IsInteractive keeps the lane on the same nodes until one is slow. Otherwise
 	// nodes take turns, which fills their disks evenly.
 	IsInteractive bool
+	// KeepsNodes keeps any lane on the same nodes.
+	KeepsNodes bool
 }
 
 // Tracker follows the batches of one lane from submission to durability.
@@ -146,7 +148,7 @@ func (t *Tracker[Batch]) Submit(batch Batch, size int, now time.Time) {
 	t.sendCopy(pending, first, now)
 	t.sendCopy(pending, second, now)
 	for _, candidate := range t.nodes {
-		candidate.isCurrent = t.options.IsInteractive && (candidate == first || candidate == second)
+		candidate.isCurrent = (t.options.IsInteractive || t.options.KeepsNodes) && (candidate == first || candidate == second)
 	}
 }
 

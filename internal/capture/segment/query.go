@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"decoysplice/internal/capture/record"
 )
@@ -35,6 +36,8 @@ type Visitor struct {
 	VisitProgress func(covered record.BatchSet) error
 	// VisitLoss, if not nil, receives the number of batches that have no copy on any node.
 	VisitLoss func(lostCount uint64)
+	// VisitAcceptance, if not nil, receives the time at which an operator last accepted a loss.
+	VisitAcceptance func(time.Time)
 	// VisitDamage, if not nil, receives the batches of a segment that is not fully readable.
 	// VisitProgress receives those that were read.
 	VisitDamage func(batches record.BatchSet)

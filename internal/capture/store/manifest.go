@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"syscall"
+	"time"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
@@ -24,6 +25,8 @@ type Manifest struct {
 	Released record.BatchSet `json:"released"`
 	// Lost holds those that no node had in the last complete audit.
 	Lost record.BatchSet `json:"lost"`
+	// AcceptanceTime is when an operator last accepted a loss.
+	AcceptanceTime time.Time `json:"acceptance_time,omitzero"`
 }
 
 type manifestFile struct {

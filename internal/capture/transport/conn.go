@@ -45,6 +45,10 @@ const (
 	KindLoss
 	// KindNodes starts a scan, and carries all capture nodes as JSON.
 	KindNodes
+	// KindFences carries record.Fences as JSON to a writer, which applies them and sends the frame back.
+	KindFences
+	// KindAcceptance precedes the entries of a scan, and carries the time of the last accepted loss in RFC 3339.
+	KindAcceptance
 )
 
 // Conn is a framed connection. One goroutine may read while another writes.
@@ -55,6 +59,8 @@ type Conn struct {
 	// The headers are fields so that they are not allocated for each frame.
 	readHeader, writeHeader [frameHeaderSize]byte
 	stopWatching            func() bool
+	// handleFences is as in OpenAppend.
+	handleFences func([]byte) error
 }
 
 // Accept completes the server's handshake on socket. The connection is closed

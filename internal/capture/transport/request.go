@@ -55,6 +55,14 @@ const (
 	// OperationLastPositions is answered by a map from each session in the Batches to
 	// its highest record.PackPosition there.
 	OperationLastPositions Operation = "last-positions"
+	// OperationFence makes the node store Fences and send them to the Writer before any further
+	// Ack. It is then answered as OperationLastPositions is.
+	OperationFence Operation = "fence"
+	// OperationProbeWriter is answered by whether the process of the Writer answers the node.
+	OperationProbeWriter Operation = "probe-writer"
+	// OperationReplicate makes the node repair its batches of the Query's scope. It is answered
+	// by whether another machine has them all.
+	OperationReplicate Operation = "replicate"
 	// OperationAudit makes the node look for lost batches and is answered by a Status.
 	OperationAudit Operation = "audit"
 	// OperationAcceptLoss ends the node's reports of the batches that are lost so far,
@@ -75,17 +83,25 @@ type Request struct {
 	Operation Operation `json:"operation"`
 	// Lane applies to OperationAppend.
 	Lane record.Lane `json:"lane,omitempty"`
-	// Query applies to OperationScan.
+	// Query applies to OperationScan and OperationReplicate.
 	Query segment.Query `json:"query,omitzero"`
 	// Batches holds the batches to look up for a Status. With OperationAppend, it holds
 	// those that the writer has made durable.
 	Batches record.BatchSet `json:"batches,omitzero"`
 	// Segments applies to OperationAdopt.
 	Segments []segment.Location `json:"segments,omitempty"`
+	// Writer is the name in the certificate of the writer that the operation is about.
+	Writer string `json:"writer,omitempty"`
+	// Fences applies to OperationFence.
+	Fences record.Fences `json:"fences,omitempty"`
+	// AcceptsFences lets the node send KindFences frames in an OperationAppend.
+	AcceptsFences bool `json:"accepts_fences,omitempty"`
 	// AcceptsPages lets the node split its Status, as in Status.HasMore.
 	AcceptsPages bool `json:"accepts_pages,omitempty"`
 	// ListsNodes makes an OperationScan start with a KindNodes frame.
 	ListsNodes bool `json:"lists_nodes,omitempty"`
+	// ListsAcceptance lets an OperationScan have a KindAcceptance frame.
+	ListsAcceptance bool `json:"lists_acceptance,omitempty"`
 	// AwaitsAudit makes an OperationStatus look for lost batches before it answers.
 	AwaitsAudit bool `json:"awaits_audit,omitempty"`
 	// KeepsWritable makes an OperationRetire fail unless enough other machines accept writes.
@@ -116,12 +132,17 @@ func (c *Conn) TrySendAck(ack Ack) bool {
 // ReadAck returns the next Ack, or an error if the node stays silent.
 func (c *Conn) ReadAck() (Ack, error) {
 	c.SetReadTimeout(ackTimeout)
-	body, err := c.ReadBody(KindAck)
+	kind, body, err := c.ReadFrame()
+	for ; err == nil && kind == KindFences && c.handleFences != nil; kind, body, err = c.ReadFrame() {
+		if err := c.handleFences(body); err != nil {
+			return Ack{}, err
+		}
+	}
 	if err != nil {
 		return Ack{}, err
 	}
-	if len(body) != ackSize {
-		return Ack{}, fmt.Errorf("acknowledgement has %d bytes, expected %d", len(body), ackSize)
+	if kind != KindAck || len(body) != ackSize {
+		return Ack{}, fmt.Errorf("frame of kind %d has %d bytes, expected an acknowledgement of %d", kind, len(body), ackSize)
 	}
 	return Ack{SyncedCount: binary.LittleEndian.Uint64(body), Pressure: body[8]}, nil
 }
@@ -151,12 +172,14 @@ func (c *Conn) sendRequest(node config.Node, request Request) error {
 }
 
 // OpenAppend returns a connection on which node accepts batches for lane, and
-// the node's first Ack. durable is as Request.Batches.
-func OpenAppend(ctx context.Context, tlsConfig *tls.Config, node config.Node, lane record.Lane, durable record.BatchSet) (*Conn, Ack, error) {
-	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationAppend, Lane: lane, Batches: durable})
+// the node's first Ack. durable is as Request.Batches. handleFences, unless it is nil, receives
+// the body of each KindFences frame before ReadAck returns the following Ack.
+func OpenAppend(ctx context.Context, tlsConfig *tls.Config, node config.Node, lane record.Lane, durable record.BatchSet, handleFences func([]byte) error) (*Conn, Ack, error) {
+	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationAppend, Lane: lane, Batches: durable, AcceptsFences: handleFences != nil})
 	if err != nil {
 		return nil, Ack{}, err
 	}
+	conn.handleFences = handleFences
 	ack, err := conn.ReadAck()
 	if err != nil {
 		conn.Close()
@@ -168,7 +191,7 @@ func OpenAppend(ctx context.Context, tlsConfig *tls.Config, node config.Node, la
 // Scan runs query on node and passes the results to visitor. visitNodes, unless it is nil,
 // receives the capture nodes that node knows.
 func Scan(ctx context.Context, tlsConfig *tls.Config, node config.Node, query segment.Query, visitor segment.Visitor, visitNodes func([]config.Node)) error {
-	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationScan, Query: query, ListsNodes: visitNodes != nil})
+	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationScan, Query: query, ListsNodes: visitNodes != nil, ListsAcceptance: visitor.VisitAcceptance != nil})
 	if err != nil {
 		return err
 	}
@@ -203,6 +226,12 @@ func visitFrame(kind Kind, body []byte, visitor segment.Visitor, visitNodes func
 			return err
 		}
 		return visitor.VisitEntry(entry)
+	case KindAcceptance:
+		acceptanceTime, err := time.Parse(time.RFC3339Nano, string(body))
+		if err == nil && visitor.VisitAcceptance != nil {
+			visitor.VisitAcceptance(acceptanceTime)
+		}
+		return err
 	case KindLoss:
 		lostCount, err := strconv.ParseUint(string(body), 10, 64)
 		if err == nil && visitor.VisitLoss != nil {

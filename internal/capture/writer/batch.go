@@ -22,6 +22,8 @@ type batch struct {
 	data                     record.Batch
 	streams                  []*Stream
 	creationTime, submitTime time.Time
+	// completion is set if the batch was queued sealed, and is closed when it is durable.
+	completion chan struct{}
 	// due is true once the batch is awaited or has been submitted.
 	due       atomic.Bool
 	submitted atomic.Bool
@@ -40,7 +42,7 @@ func (l *lane) allocateBatch() *batch {
 		allocated = &batch{lane: l}
 	}
 	allocated.data = record.NewBatch(allocated.data)
-	allocated.creationTime = time.Now()
+	allocated.creationTime, allocated.completion = time.Now(), nil
 	allocated.due.Store(false)
 	allocated.submitted.Store(false)
 	allocated.urgent.Store(false)
@@ -49,7 +51,7 @@ func (l *lane) allocateBatch() *batch {
 	return allocated
 }
 
-func (b *batch) isFull() bool { return len(b.data) >= targetBatchSize }
+func (b *batch) isFull() bool { return len(b.data) >= targetBatchSize || b.completion != nil }
 
 func (b *batch) release() {
 	if b.referenceCount.Add(-1) == 0 && cap(b.data) <= maxPooledCapacity {

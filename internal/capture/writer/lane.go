@@ -78,7 +78,7 @@ func newLane(ctx context.Context, writer *Writer, id record.Lane) *lane {
 
 		firstSeries: rand.Uint64(),
 	}
-	l.tracker = replica.NewTracker(l, replica.Options{Machine: writer.machine, IsInteractive: id == record.Interactive})
+	l.tracker = replica.NewTracker(l, replica.Options{Machine: writer.machine, IsInteractive: id == record.Interactive, KeepsNodes: writer.keepsNodes})
 	return l
 }
 
@@ -204,6 +204,9 @@ func computeSpacing(id record.Lane, latency time.Duration) time.Duration {
 
 // Seal implements replica.Effects.
 func (l *lane) Seal(sealed *batch, nodes [replica.CopyCount]string) {
+	if sealed.completion != nil {
+		return
+	}
 	id, ok := l.nextIDs[nodes]
 	if !ok {
 		id.Series = l.firstSeries + l.seriesCount.Add(1) - 1
@@ -229,7 +232,12 @@ func (l *lane) Complete(durable *batch) {
 	}
 	l.writer.reportDurable(len(durable.data))
 	for _, stream := range durable.streams {
-		stream.completeBatch(durable)
+		if !l.writer.fences.isFenced(stream) {
+			stream.completeBatch(durable)
+		}
+	}
+	if durable.completion != nil {
+		close(durable.completion)
 	}
 	durable.release()
 }

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -50,6 +51,8 @@ type connection struct {
 	wakeup chan struct{}
 	mutex  sync.Mutex
 	queue  []*batch
+	// confirmation, unless it is nil, is the body of a transport.KindFences frame to send back.
+	confirmation []byte
 	// isBacklogged is true while sendBatches, and not enqueue, writes to conn.
 	isBacklogged bool
 }
@@ -80,12 +83,19 @@ func (k *link) run(ctx context.Context) {
 func (k *link) serveConnection(ctx context.Context) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	conn, ack, err := transport.OpenAppend(ctx, k.lane.writer.tls, k.node, k.lane.id, k.lane.listDurable())
+	current := &connection{abort: abort, wakeup: make(chan struct{}, 1)}
+	conn, ack, err := transport.OpenAppend(ctx, k.lane.writer.tls, k.node, k.lane.id, k.lane.listDurable(), func(encoded []byte) error {
+		err := k.lane.writer.fences.addFences(encoded)
+		if err == nil {
+			current.confirmFences(encoded)
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	current := &connection{conn: conn, abort: abort, wakeup: make(chan struct{}, 1)}
+	current.conn = conn
 	k.lane.writer.goroutines.Go(func() { abort(current.sendBatches(ctx)) })
 	for ; err == nil; ack, err = conn.ReadAck() {
 		k.report(ctx, linkEvent{link: k, connection: current, ack: ack})
@@ -122,6 +132,13 @@ func (c *connection) enqueue(queued *batch) {
 	}
 }
 
+func (c *connection) confirmFences(encoded []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.confirmation = bytes.Clone(encoded)
+	signal(c.wakeup)
+}
+
 func (c *connection) sendBatches(ctx context.Context) error {
 	var batches []*batch
 	for {
@@ -132,7 +149,14 @@ func (c *connection) sendBatches(ctx context.Context) error {
 		}
 		c.mutex.Lock()
 		batches, c.queue, c.isBacklogged = c.queue, batches[:0], true
+		confirmation := c.confirmation
+		c.confirmation = nil
 		c.mutex.Unlock()
+		if confirmation != nil {
+			if err := c.conn.WriteFrame(transport.KindFences, confirmation); err != nil {
+				return err
+			}
+		}
 		for _, sent := range batches {
 			if err := c.conn.WriteFrame(transport.KindBatch, sent.data); err != nil {
 				return err

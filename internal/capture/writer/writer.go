@@ -39,6 +39,8 @@ type Options struct {
 	// Position, from 0 to 1, selects the subset otherwise. Writers at evenly
 	// spaced positions load all nodes equally.
 	Position float64
+	// KeepsNodes is as in replica.Options. It suits WriteBatches, whose series do not follow the nodes.
+	KeepsNodes bool
 	// TLS is a client configuration for pki.RoleCapture.
 	TLS   *tls.Config
 	Nodes []config.Capture
@@ -48,9 +50,11 @@ type Options struct {
 type Writer struct {
 	machine    string
 	position   float64
+	keepsNodes bool
 	tls        *tls.Config
 	lanes      [record.LaneCount]*lane
 	throttle   throttle
+	fences     fenceSet
 	done       <-chan struct{}
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -80,7 +84,8 @@ type Statistics struct {
 // New returns a writer that connects to its nodes in the background.
 func New(options Options) *Writer {
 	ctx, cancel := context.WithCancel(context.Background())
-	w := &Writer{machine: options.Machine, position: options.Position, tls: options.TLS, done: ctx.Done(), cancel: cancel}
+	w := &Writer{machine: options.Machine, position: options.Position, keepsNodes: options.KeepsNodes, tls: options.TLS, done: ctx.Done(), cancel: cancel}
+	w.fences.epochs = record.Fences{}
 	for id := range record.LaneCount {
 		w.lanes[id] = newLane(ctx, w, id)
 	}
