@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"log/slog"
 	"regexp"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"decoysplice/internal/agent/spool"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
 )
@@ -26,6 +28,11 @@ type sessionSet struct {
 	leaseCounts map[string]int
 	// ended lists the sessions of removed slots, the oldest first.
 	ended []endedSessions
+	// inherited holds those of earlier processes, whose slots or reports the host may still have.
+	inherited endedSessions
+	// spool, unless it is nil, has a key for each session: keyPrefix and its id.
+	spool     *spool.Spool
+	keyPrefix string
 }
 
 type endedSessions struct {
@@ -33,19 +40,47 @@ type endedSessions struct {
 	endTime time.Time
 }
 
+func (s *sessionSet) loadSaved(saved *spool.Spool, hostName string, returnTTL time.Duration) {
+	if s.spool, s.keyPrefix = saved, "session/"+hostName+"/"; saved == nil {
+		return
+	}
+	s.inherited.endTime = time.Now().Add(returnTTL)
+	for key := range saved.ListValues() {
+		if id, isOwn := strings.CutPrefix(key, s.keyPrefix); isOwn {
+			s.inherited.ids = append(s.inherited.ids, id)
+			s.leaseCounts[id]++
+		}
+	}
+}
+
+func (s *sessionSet) saveSession(id, value string) {
+	if s.spool != nil {
+		s.spool.SetValue(s.keyPrefix+id, value)
+	}
+}
+
+func (s *sessionSet) removeLeases(ids []string) {
+	for _, id := range ids {
+		if s.leaseCounts[id]--; s.leaseCounts[id] == 0 {
+			delete(s.leaseCounts, id)
+			s.saveSession(id, "")
+		}
+	}
+}
+
 func (s *sessionSet) addLease(target *slot, sessionID string) {
 	target.sessionIDs = append(target.sessionIDs, sessionID)
 	s.leaseCounts[sessionID]++
+	s.saveSession(sessionID, "leased")
 }
 
 func (s *sessionSet) endSlot(target *slot) {
 	for ; len(s.ended) > 0 && time.Since(s.ended[0].endTime) > reportingPeriod; s.ended = s.ended[1:] {
-		for _, id := range s.ended[0].ids {
-			s.leaseCounts[id]--
-			if s.leaseCounts[id] == 0 {
-				delete(s.leaseCounts, id)
-			}
-		}
+		s.removeLeases(s.ended[0].ids)
+	}
+	if time.Since(s.inherited.endTime) > reportingPeriod {
+		s.removeLeases(s.inherited.ids)
+		s.inherited.ids = nil
 	}
 	if len(target.sessionIDs) > 0 {
 		s.ended = append(s.ended, endedSessions{ids: target.sessionIDs, endTime: time.Now()})

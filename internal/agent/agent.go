@@ -16,6 +16,7 @@ import (
 
 	"decoysplice/internal/agent/egress"
 	"decoysplice/internal/agent/link"
+	"decoysplice/internal/agent/spool"
 	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/decoy"
@@ -37,8 +38,10 @@ type Options struct {
 	Firewall Firewall
 	// RecordEgress receives rate-limited events concurrently. It must not block.
 	RecordEgress func(event.Egress)
-	// RecordActivity, if not nil, is called concurrently. While it blocks, the host waits.
+	// RecordActivity, if not nil, is called concurrently. It must not block.
 	RecordActivity func(event.Activity)
+	// Spool, if not nil, is where both functions append their events.
+	Spool *spool.Spool
 }
 
 // Agent serves the decoy hosts of one config.Agent.

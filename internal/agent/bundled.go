@@ -31,9 +31,10 @@ var errOpenTimeout = errors.New("the decoy host does not answer opens")
 // bundledBackend reaches a "decoysplice decoy" process over the link protocol.
 // It implements link.Observer.
 type bundledBackend struct {
-	table  *leaseTable
-	host   *hostState
-	client atomic.Pointer[link.Client] // nil between incarnations
+	table   *leaseTable
+	host    *hostState
+	reports *reportReceiver
+	client  atomic.Pointer[link.Client] // nil between incarnations
 
 	gracePeriod    time.Duration
 	openTimeout    time.Duration
@@ -53,6 +54,12 @@ func (b *bundledBackend) HandleConnect(client *link.Client) {
 
 func (b *bundledBackend) HandleFrame(frame link.Frame) error {
 	switch frame.Type {
+	case link.FrameReport:
+		defer b.reports.acknowledgeReports(b.client.Load)
+		return b.reports.receiveReport(frame.Payload, b.HandleFrame)
+	case link.FrameReportAck:
+		b.reports.acknowledgeReports(b.client.Load)
+		return nil
 	case link.FrameActivity:
 		return b.host.activity.reportActivity(frame.Payload)
 	case link.FrameRelease:

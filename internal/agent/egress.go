@@ -1,8 +1,10 @@
 package agent
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"decoysplice/internal/agent/egress"
 	"decoysplice/internal/base/exactjson"
@@ -16,6 +18,9 @@ const (
 	hostEventRate, hostEventBurst = 200, 10_000
 	slotEventRate, slotEventBurst = 2000, 20_000
 )
+
+// sinkholeSyncTimeout bounds how long a slow disk delays a reply of the sinkhole.
+const sinkholeSyncTimeout = 250 * time.Millisecond
 
 // egressReporter attributes and rate-limits the attempts of one host.
 type egressReporter struct {
@@ -45,12 +50,18 @@ func (a *Agent) ReportBlocked(interfaceName string, attempt event.Egress) {
 	}
 }
 
-// ReportSinkholed records a request of source to the agent's sinkhole.
+// ReportSinkholed records a request of source to the agent's sinkhole. It returns when
+// the event is stored, since nobody could repeat it after a crash.
 func (a *Agent) ReportSinkholed(source netip.Addr, attempt event.Egress) {
 	for _, host := range a.table.listHosts() {
 		if host.Address == source {
 			host.egress.reportHostAttempt(attempt)
 		}
+	}
+	if a.options.Spool != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), sinkholeSyncTimeout)
+		defer cancel()
+		_ = a.options.Spool.Sync(ctx) // The event is stored later.
 	}
 }
 

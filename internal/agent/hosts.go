@@ -48,6 +48,8 @@ func (a *Agent) newHost(settings config.DecoyHost) (host *hostState, err error) 
 	host.activity = newActivityReporter(a.table, host, a.options.RecordActivity)
 	if host.External == nil {
 		bundled := &bundledBackend{table: a.table, host: host, gracePeriod: a.options.GracePeriod, openTimeout: bundledOpenTimeout}
+		bundled.reports = newReportReceiver(a.options.Spool, host.Name)
+		host.sessions.loadSaved(a.options.Spool, host.Name, a.options.ReturnTTL)
 		host.backend, host.requestSuspension = bundled, bundled.requestSuspension
 		return host, nil
 	}

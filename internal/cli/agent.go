@@ -62,7 +62,8 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 		GracePeriod:    process.deployment.Sessions.LeaseGracePeriod,
 		Adapters:       adapters.New(process.deployment.Protocols),
 		Firewall:       firewall,
-		RecordActivity: (&activityLog{egressLog: log}).appendActivity,
+		RecordActivity: newActivityLog(log.spool, spoolSizeLimit).appendActivity,
+		Spool:          log.spool,
 		RecordEgress:   log.appendEvent,
 	})
 	if err != nil {

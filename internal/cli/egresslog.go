@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -9,7 +10,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"decoysplice/internal/agent/egress"
-	"decoysplice/internal/capture/record"
+	"decoysplice/internal/agent/spool"
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/monitor"
@@ -18,26 +20,27 @@ import (
 )
 
 const (
-	// egressBacklogLimit is the size of the events that an agent keeps while
-	// the capture nodes are unreachable. Later attempts are only counted.
-	egressBacklogLimit = 16 << 20
+	// spoolSizeLimit is the size of the events that an agent keeps while
+	// the capture nodes are unreachable. Later ones are only counted.
+	spoolSizeLimit     = 512 << 20
 	egressFlushTimeout = time.Second
 )
 
 // egressLog is an agent's own stream in the capture log.
 type egressLog struct {
 	writer   *writer.Writer
-	stream   *writer.Stream
+	spool    *spool.Spool
 	attempts monitor.CounterSet
 	limiter  *egress.Limiter
 }
 
 func openEgressLog(member *control.Member, process roleProcess) egressLog {
-	output := writer.New(writer.Options{Machine: process.node.Machine, Position: rand.Float64(), TLS: process.credentials.ClientConfig(pki.RoleCapture)})
+	output := writer.New(writer.Options{Machine: process.node.Machine, Position: rand.Float64(), KeepsNodes: true, TLS: process.credentials.ClientConfig(pki.RoleCapture)})
 	member.Watch(func(state control.State) { output.SetNodes(state.Deployment.Captures) })
 	output.RegisterMetrics(process.monitor)
 	attempts := process.monitor.NewCounterSet("egress_events_total", "Logged attempts of decoys to reach other hosts.", "action", egress.Blocked, egress.Sinkholed)
-	l := egressLog{writer: output, attempts: attempts, stream: output.OpenStream(record.NewSessionID())}
+	l := egressLog{writer: output, attempts: attempts, spool: spool.Open(process.node.Directory, output)}
+	process.monitor.AddGauge("spool_bytes", "Size of the agent's events that the capture log does not have yet.", func() float64 { return float64(l.spool.GetSize()) })
 	l.limiter = egress.NewLimiter(rate.Inf, 0, l.offerEvent)
 	return l
 }
@@ -45,20 +48,22 @@ func openEgressLog(member *control.Member, process roleProcess) egressLog {
 func (l egressLog) appendEvent(attempt event.Egress) { l.limiter.Report(attempt) }
 
 func (l egressLog) offerEvent(attempt event.Egress) (isAppended bool) {
-	if l.writer.GetStatistics().BacklogBytes >= egressBacklogLimit {
-		return false
+	if isAppended = l.spool.AppendEvent(attempt, spoolSizeLimit); isAppended {
+		l.attempts.Increment(attempt.Action)
 	}
-	l.attempts.Increment(attempt.Action)
-	l.stream.AppendEvent(attempt)
-	return true
+	return isAppended
 }
 
 func (l egressLog) close() {
-	l.stream.Close()
+	const pollInterval = 10 * time.Millisecond
 	ctx, cancel := context.WithTimeout(context.Background(), egressFlushTimeout)
 	defer cancel()
-	if err := l.writer.Flush(ctx); err != nil {
-		slog.Warn("egress events were not written to the capture log", "error", err)
+	err := l.spool.Sync(ctx)
+	for l.spool.GetSize() > 0 && ctx.Err() == nil {
+		sleep.For(ctx, pollInterval)
+	}
+	if err = errors.Join(err, l.spool.Close()); err != nil || l.spool.GetSize() > 0 {
+		slog.Warn("events stay in the spool until the next start", "size", l.spool.GetSize(), "error", err)
 	}
 	l.writer.Close()
 }

@@ -84,6 +84,11 @@ const (
 	// FrameSuspend carries the JSON id of an idle slot that a decoy host is to move to its disk,
 	// until a session returns to it. The host sends it back if the slot stays in memory.
 	FrameSuspend
+	// FrameReport carries a Report from a decoy host to its agent.
+	FrameReport
+	// FrameReportAck carries the JSON ID of the latest Report that an agent has stored.
+	// A host sends it to a new incarnation to ask for one.
+	FrameReportAck
 )
 
 // Flags in the type byte of a frame on a lane.
@@ -97,7 +102,7 @@ const (
 func (t FrameType) isSequenced() bool { return t >= frameOpen }
 
 // MaxActivitySize bounds the payload of FrameActivity.
-const MaxActivitySize = maxPayloadSize - channelHeaderSize
+const MaxActivitySize = maxPayloadSize - channelHeaderSize - reportHeaderSize
 
 // RawPayload is a value that Control sends as it is, and not as JSON.
 type RawPayload []byte

@@ -15,18 +15,11 @@ const (
 	activityQueueLimit = 1024
 	// activityTimeout is how long a full queue blocks a recorder.
 	activityTimeout = 30 * time.Second
-	// activityDelay lets events share the packets of sessions.
-	activityDelay = 20 * time.Millisecond
 )
-
-type queuedFrame struct {
-	frameType link.FrameType
-	value     any
-}
 
 // activityQueue holds the frames that wait for the agent. It is safe for concurrent use.
 type activityQueue struct {
-	frames chan queuedFrame
+	frames chan link.Frame
 	// stopped is closed when the host stops serving.
 	stopped <-chan struct{}
 	// isStalled is set from a timeout until the agent reads again.
@@ -34,15 +27,15 @@ type activityQueue struct {
 }
 
 func newActivityQueue() *activityQueue {
-	return &activityQueue{frames: make(chan queuedFrame, activityQueueLimit)}
+	return &activityQueue{frames: make(chan link.Frame, activityQueueLimit)}
 }
 
-func (q *activityQueue) addFrame(frameType link.FrameType, value any) (isQueued bool) {
+func (q *activityQueue) addFrame(frameType link.FrameType, payload []byte) (isQueued bool) {
 	if q.isStalled.Load() {
 		return false
 	}
 	select {
-	case q.frames <- queuedFrame{frameType, value}:
+	case q.frames <- link.Frame{Type: frameType, Payload: payload}:
 		return true
 	case <-q.stopped:
 	case <-time.After(activityTimeout):
@@ -51,11 +44,10 @@ func (q *activityQueue) addFrame(frameType link.FrameType, value any) (isQueued 
 	return false
 }
 
-func (q *activityQueue) sendFrames(ctx context.Context, control *link.Control) {
-	q.isStalled.Store(false)
-	forwardQueue(ctx, control, q.frames, func(frame queuedFrame) {
-		control.SendWithin(activityDelay, frame.frameType, frame.value)
+func (q *activityQueue) forwardFrames(ctx context.Context, reports *reportQueue) {
+	forwardQueue(ctx, q.frames, reports, func(frame link.Frame) link.Frame {
 		q.isStalled.Store(false)
+		return frame
 	})
 }
 
@@ -68,7 +60,7 @@ func (h *Host) newDestination(decoyName, firstSessionID string) audit.Destinatio
 		},
 		Report: func(activity event.Activity) bool {
 			encoded, err := record.EncodeEvent(activity)
-			return err == nil && len(encoded) <= link.MaxActivitySize && h.activities.addFrame(link.FrameActivity, link.RawPayload(encoded))
+			return err == nil && len(encoded) <= link.MaxActivitySize && h.activities.addFrame(link.FrameActivity, encoded)
 		},
 	}
 }

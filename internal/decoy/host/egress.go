@@ -1,7 +1,7 @@
 package host
 
 import (
-	"context"
+	"encoding/json"
 	"os"
 
 	"decoysplice/internal/agent/contain"
@@ -86,6 +86,7 @@ func (c attributedConn) Close() error {
 	return c.Conn.Close()
 }
 
-func (h *Host) sendEvents(ctx context.Context, control *link.Control) {
-	forwardQueue(ctx, control, h.events, func(attempt event.Egress) { control.Send(link.FrameEgress, attempt) })
+func encodeEvent(attempt event.Egress) link.Frame {
+	payload, _ := json.Marshal(attempt) // It cannot fail for this type.
+	return link.Frame{Type: link.FrameEgress, Payload: payload}
 }

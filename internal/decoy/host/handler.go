@@ -20,11 +20,12 @@ const openTimeout = 30 * time.Second
 
 // agentHandler serves one incarnation of the agent. It implements link.Handler.
 type agentHandler struct {
-	ctx     context.Context // ends with the incarnation
-	host    *Host
-	control *link.Control
-	workers *sync.WaitGroup
-	slots   sync.Map // slot id to *leasedSlot
+	ctx         context.Context // ends with the incarnation
+	host        *Host
+	control     *link.Control
+	workers     *sync.WaitGroup
+	slots       sync.Map // slot id to *leasedSlot
+	reportStart sync.Once
 }
 
 func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn protocol.Conn, err error) {
@@ -119,6 +120,9 @@ func (a *agentHandler) findSlot(id uint64) *leasedSlot {
 }
 
 func (a *agentHandler) HandleFrame(frame link.Frame) error {
+	if frame.Type == link.FrameReportAck {
+		return a.handleReportAck(frame)
+	}
 	var id uint64
 	if frame.Type == link.FrameSuspend {
 		err := frame.Decode(link.FrameSuspend, &id)
@@ -140,6 +144,6 @@ func (a *agentHandler) HandleFrame(frame link.Frame) error {
 
 func (h *Host) confirmRelease(slotID uint64) {
 	if h.isWhole {
-		h.activities.addFrame(link.FrameRelease, slotID)
+		h.activities.addFrame(link.FrameRelease, fmt.Append(nil, slotID))
 	}
 }

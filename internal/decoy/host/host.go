@@ -36,6 +36,7 @@ type Host struct {
 	members    map[string]*member
 	watchdog   watchdog
 	activities *activityQueue
+	reports    *reportQueue
 	// isWhole makes the host confirm each release, for which the reset waits.
 	isWhole bool
 	events  chan event.Egress
@@ -68,6 +69,7 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 		adapters:   adapters.New(deployment.Protocols),
 		standIn:    standIn,
 		activities: newActivityQueue(),
+		reports:    newReportQueue(),
 		isWhole:    settings.IsSingleSlot(),
 		members:    map[string]*member{},
 		events:     make(chan event.Egress, eventQueueLimit),
@@ -148,12 +150,13 @@ func (h *Host) Serve(ctx context.Context, listener net.Listener) {
 	h.activities.stopped = ctx.Done()
 	h.retainSavedSlots(&workers)
 	workers.Go(func() { h.watchdog.checkSessions(ctx) })
+	workers.Go(func() { forwardQueue(ctx, h.events, h.reports, encodeEvent) })
+	workers.Go(func() { h.activities.forwardFrames(ctx, h.reports) })
 	link.Serve(ctx, listener, func(ctx context.Context, control *link.Control) link.Handler {
 		handler := &agentHandler{ctx: ctx, host: h, control: control, workers: &workers}
-		workers.Go(func() { h.sendEvents(ctx, control) })
+		workers.Go(func() { control.Send(link.FrameReportAck, nil) })
 		if h.hasFullMachine() {
 			workers.Go(handler.sendRetainedSlots)
-			workers.Go(func() { h.activities.sendFrames(ctx, control) })
 			workers.Go(func() { h.sendUtilization(ctx, control) })
 		}
 		return handler
