@@ -25,6 +25,15 @@ type jsonObject = map[string]any
 // no event for gets an eventid that starts with "decoysplice.". Key material is
 // never written.
 func WriteCowrieEvent(output io.Writer, item index.FeedItem) error {
+	for _, fields := range convertItem(item) {
+		if err := writeCowrieFields(output, item, fields); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func convertItem(item index.FeedItem) []jsonObject {
 	var fields jsonObject
 	switch {
 	case item.File != nil:
@@ -37,15 +46,23 @@ func WriteCowrieEvent(output io.Writer, item index.FeedItem) error {
 	case item.Event == nil:
 		fields = jsonObject{"eventid": "cowrie.command.input", "message": "CMD: " + item.Command, "input": item.Command}
 	default:
-		for _, fields := range convertEvent(item) {
+		events := convertEvent(item)
+		for _, fields := range events {
 			fields["message"] = view.DescribeEvent(item.Event)
-			if err := writeCowrieFields(output, item, fields); err != nil {
-				return err
-			}
 		}
-		return nil
+		return events
 	}
-	return writeCowrieFields(output, item, fields)
+	return []jsonObject{fields}
+}
+
+func convertRetraction(item index.FeedItem, details event.Retraction) (events []jsonObject) {
+	item.Time, item.Event, item.Command = details.Time, details.Event, details.Command
+	for _, retracted := range convertItem(item) {
+		events = append(events, jsonObject{
+			"eventid": "decoysplice.retraction", "retracted_eventid": retracted["eventid"], "retracted_timestamp": item.Time.UTC().Format(timestampLayout),
+		})
+	}
+	return events
 }
 
 func writeCowrieFields(output io.Writer, item index.FeedItem, fields jsonObject) error {
@@ -68,6 +85,8 @@ func convertEvent(item index.FeedItem) []jsonObject {
 	switch details := item.Event.(type) {
 	case event.Secret:
 		return nil
+	case event.Retraction:
+		return convertRetraction(item, details)
 	case event.Connect:
 		return []jsonObject{{"eventid": "cowrie.session.connect", "persona": details.Persona}}
 	case event.Client:

@@ -16,6 +16,9 @@ func WriteWire(ctx context.Context, output io.Writer, session view.Session) erro
 	var missingCount uint64
 	err := session.ReadRecords(ctx, func(entry reader.Entry) (err error) {
 		missingCount += entry.MissingCount
+		if entry.IsEndUnknown {
+			return fmt.Errorf("%w: the log may have lost the end of session %s", reader.ErrIncomplete, session.ID)
+		}
 		if entry.Type == record.Wire {
 			_, err = output.Write(entry.Payload)
 		}

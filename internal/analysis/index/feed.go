@@ -30,6 +30,7 @@ type Position struct {
 	FileToken string      `json:"file_token,omitempty"`
 	Files     fileHistory `json:"files,omitzero"`
 	Losses    lossHistory `json:"losses,omitzero"`
+	Voids     voidHistory `json:"voids,omitzero"`
 	Selection selection   `json:"selection,omitzero"`
 }
 
@@ -145,6 +146,9 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 	if page.IsLast && filter.needsSelection() {
 		page.Next.Selection.advanceHorizon(slices.MinFunc([]time.Time{logTime, *x.filesTime.Load()}, time.Time.Compare))
 	}
+	if err == nil {
+		err = x.addRetractions(ctx, &page, filter, position, current.activities)
+	}
 	slices.SortStableFunc(page.Items, func(a, b FeedItem) int { return a.Time.Compare(b.Time) })
 	return page, err
 }
@@ -177,14 +181,10 @@ func (t *transaction) readNewFiles(position *Position, scope record.Scope) (acti
 
 // describeActivities omits void records, and those that are no activity of a session.
 func (t *transaction) describeActivities(activities []Activity) (items []FeedItem) {
-	states := make(map[record.SessionID]*sessionState)
+	findState := t.newStateCache()
 	for _, activity := range activities {
-		if states[activity.SessionID] == nil {
-			state, _ := t.findSession(activity.SessionID)
-			states[activity.SessionID] = &state
-		}
-		state := states[activity.SessionID]
-		if _, isLoss := activity.Event.(event.ProxyLoss); !isLoss && !state.isVoid(activity) && !state.IsDiscarded(activity.Event, activity.Time) {
+		state := findState(activity.SessionID)
+		if _, isLoss := activity.Event.(event.ProxyLoss); !isLoss && !state.isOmitted(activity) {
 			items = append(items, FeedItem{
 				Activity: activity, Session: &state.Summary, sessionNumber: state.number,
 				closeTime: state.getCloseTime(), changeTime: max(state.getCloseTime(), state.LastTime.Unix(), state.MachineTime),

@@ -27,11 +27,18 @@ type lossHistory struct {
 	Closed map[record.SessionID]int64 `json:"closed,omitempty"`
 }
 
-// dropRepeatedCloses removes those of a proxy that was only paused or cut off.
+// dropRepeatedCloses removes those of a proxy that was only paused or cut off. A close
+// that accompanies a migration is the successor's, or void.
 func (h *lossHistory) dropRepeatedCloses(activities []Activity) []Activity {
-	return slices.DeleteFunc(activities, func(activity Activity) bool {
+	hasMoved := make(map[record.SessionID]bool)
+	for _, activity := range activities {
+		if _, isMigration := activity.Event.(event.Migration); isMigration {
+			hasMoved[activity.SessionID] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(activities), func(activity Activity) bool {
 		_, isClose := activity.Event.(event.Close)
-		return isClose && h.Closed[activity.SessionID] != 0
+		return isClose && h.Closed[activity.SessionID] != 0 && !hasMoved[activity.SessionID]
 	})
 }
 

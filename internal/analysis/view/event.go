@@ -54,6 +54,12 @@ func DescribeEvent(details event.Event) string {
 		return fmt.Sprintf("the sessions that %s had before %s have ended", details.Proxy, details.Before.UTC().Format(time.DateTime))
 	case event.Discard:
 		return "discarded full decoy " + details.Decoy
+	case event.Retraction:
+		text := details.Command
+		if details.Event != nil {
+			text = DescribeEvent(details.Event)
+		}
+		return addPrefix("retracted: ", text)
 	case event.Splice:
 		return "packet splice started"
 	case event.Secret, event.Plaintext, event.Command, event.Message:

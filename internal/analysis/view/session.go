@@ -34,8 +34,13 @@ var ErrNoRecord = errors.New("the capture log has no record")
 // missing, a final entry without a type counts them.
 func (s Session) ReadRecords(ctx context.Context, visit func(reader.Entry) error) error {
 	var last *record.Record
+	isClosed := false
 	err := s.Log.Read(ctx, record.Filter{Sessions: []record.SessionID{s.ID}}, func(entry reader.Entry) error {
 		last = &entry.Record
+		if entry.Type == record.Event {
+			name, _ := entry.SplitEvent()
+			isClosed = isClosed || name == event.Close{}.EventName()
+		}
 		return visit(entry)
 	})
 	if last == nil {
@@ -43,6 +48,9 @@ func (s Session) ReadRecords(ctx context.Context, visit func(reader.Entry) error
 	}
 	if err == nil && last.Sequence < s.LastSequence {
 		return visit(reader.Entry{Record: record.Record{Session: s.ID, Sequence: s.LastSequence + 1, Time: last.Time}, MissingCount: s.LastSequence - last.Sequence})
+	}
+	if err == nil && !isClosed && s.Log.HasAcceptedLossAfter(last.Time) {
+		return visit(reader.Entry{Record: record.Record{Session: s.ID, Sequence: last.Sequence + 1, Time: last.Time}, IsEndUnknown: true})
 	}
 	return err
 }
@@ -97,6 +105,9 @@ func (s Session) ReadEntries(ctx context.Context, visit func(Entry) error) error
 func (e Entry) DescribeGap() string {
 	if e.CiphertextSize > 0 {
 		return fmt.Sprintf("%d encrypted bytes after the packet splice are not shown", e.CiphertextSize)
+	}
+	if e.IsEndUnknown {
+		return "gap: later records may be missing, since the log has lost some and has no close of this session"
 	}
 	if e.MissingCount == 0 {
 		return ""

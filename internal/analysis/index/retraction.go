@@ -1,0 +1,130 @@
+package index
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol/event"
+)
+
+// maxOmittedCount bounds the size of a Position. Past it, a retraction may name an
+// activity that the consumer has not read.
+const maxOmittedCount = 2048
+
+// voidHistory identifies the void activity that needs no retraction.
+type voidHistory struct {
+	// StartTime is the Unix time up to which the index had the log at the consumer's first page.
+	StartTime int64 `json:"start_time,omitempty"`
+	// Omitted holds the hashes of the latest omitted or retracted activities. It is replaced, never modified.
+	Omitted []uint64 `json:"omitted,omitempty"`
+}
+
+// addActivity reports whether activity is new to h.
+func (h *voidHistory) addActivity(activity Activity) bool {
+	hash := xxhash.Sum64String(fmt.Sprint(activity.SessionID, activity.Sequence, activity.Time.UnixNano()))
+	if slices.Contains(h.Omitted, hash) {
+		return false
+	}
+	h.Omitted = append(h.Omitted[max(len(h.Omitted)+1-maxOmittedCount, 0):], hash)
+	return true
+}
+
+// findCauses returns each session's latest activity that can void what the consumer has read.
+func (h *voidHistory) findCauses(activities []Activity) map[record.SessionID]Activity {
+	causes := map[record.SessionID]Activity{}
+	for _, activity := range activities {
+		switch activity.Event.(type) {
+		case event.Migration, event.Discard:
+			if activity.Time.Add(maxReportDelay).Unix() >= h.StartTime && activity.Time.After(causes[activity.SessionID].Time) {
+				causes[activity.SessionID] = activity
+			}
+		}
+	}
+	return causes
+}
+
+func (s *sessionState) isOmitted(activity Activity) bool {
+	return s.isVoid(activity) || s.IsDiscarded(activity.Event, activity.Time)
+}
+
+// addRetractions adds an event.Retraction for each activity before position that one of
+// current, which are the activities of page, has voided.
+func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filter, position Position, current []Activity) error {
+	history := &page.Next.Voids
+	history.Omitted = slices.Clone(history.Omitted)
+	causes := history.findCauses(current)
+	earlier, err := x.readProcessed(ctx, position.Cursor, slices.Collect(maps.Keys(causes)))
+	if err != nil {
+		return err
+	}
+	return x.runRead(ctx, func(t *transaction) {
+		if history.StartTime == 0 {
+			history.StartTime = t.getLogTime().Unix()
+		}
+		var voided []Activity
+		findState := t.newStateCache()
+		for index, activity := range slices.Concat(earlier, current) {
+			if findState(activity.SessionID).isOmitted(activity) && history.addActivity(activity) && index < len(earlier) {
+				voided = append(voided, activity)
+			}
+		}
+		voided = append(position.Losses.dropRepeatedCloses(voided), page.Next.Losses.reopenSessions(t, causes, earlier)...)
+		var retractions []Activity
+		for _, activity := range voided {
+			details := event.Retraction{Time: activity.Time, Event: activity.Event, Command: activity.Command}
+			retractions = append(retractions, Activity{SessionID: activity.SessionID, Time: causes[activity.SessionID].Time, Event: details})
+		}
+		// A session may have matched only through its void activity.
+		items := slices.DeleteFunc(t.describeActivities(retractions), func(item FeedItem) bool {
+			_, wasSelected := position.Selection.EndTimes[item.SessionID]
+			return filter.needsSelection() && !wasSelected
+		})
+		if !filter.needsSelection() {
+			items = t.selectItems(filter, items)
+		}
+		page.Items = append(page.Items, items...)
+	})
+}
+
+// reopenSessions returns the closes of closeSessions that a late migration has proved wrong.
+func (h *lossHistory) reopenSessions(t *transaction, causes map[record.SessionID]Activity, earlier []Activity) (closes []Activity) {
+	for id, activities := range groupBySession(earlier) {
+		if _, hasMoved := causes[id].Event.(event.Migration); !hasMoved || h.Closed[id] == 0 {
+			continue
+		}
+		state, _ := t.findSession(id)
+		if state.ProxyLost {
+			continue
+		}
+		state.EndTime = time.Time{}
+		for _, activity := range activities {
+			if activity.isOwn() && activity.Time.After(state.EndTime) {
+				state.EndTime = activity.Time
+			}
+		}
+		if closes == nil {
+			h.Closed = maps.Clone(h.Closed)
+		}
+		delete(h.Closed, id)
+		closes = append(closes, Activity{SessionID: id, Time: t.findLastTime(state), Event: event.Close{Reason: ReasonProxyLost}})
+	}
+	return closes
+}
+
+// newStateCache returns findSession with a cache.
+func (t *transaction) newStateCache() func(record.SessionID) *sessionState {
+	states := make(map[record.SessionID]*sessionState)
+	return func(id record.SessionID) *sessionState {
+		if states[id] == nil {
+			state, _ := t.findSession(id)
+			states[id] = &state
+		}
+		return states[id]
+	}
+}

@@ -1,0 +1,40 @@
+package index
+
+import (
+	"testing"
+	"time"
+
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/smtp"
+)
+
+func TestFeedRetractsExactlyTheVoidActivityThatItHasReturned(t *testing.T) {
+	x, appendAndIndex := startRawLog(t)
+	var all, filtered Position
+	appendAndIndex(0, 1, event.Connect{Protocol: smtp.Name})
+	appendAndIndex(0, 2, "void")
+	requireFeed(t, x, "", &all, "connect", "void")
+	requireFeed(t, x, "command=void", &filtered, "connect", "void")
+	appendAndIndex(1, 2, event.Migration{To: "proxy-2"})
+	requireFeed(t, x, "", &all, "migration", "retraction")
+	requireFeed(t, x, "command=void", &filtered, "retraction")
+
+	appendAndIndex(0, 3, "late")
+	origin := event.Origin{SessionID: searchIndex(t, x, "", Page{Limit: 1})[0].ID.String(), Decoy: "loser"}
+	appendAndIndex(1, 3, event.Program{Origin: origin})
+	requireFeed(t, x, "", &all, "program")
+	appendAndIndex(1, 4, event.Discard{Decoy: origin.Decoy})
+	requireFeed(t, x, "", &all, "discard", "retraction")
+	requireFeed(t, x, "", &Position{}, "connect", "migration", "discard")
+}
+
+func TestFeedRetractsTheCloseOfASessionThatWasTakenOverLate(t *testing.T) {
+	x, appendAndIndex := startRawLog(t)
+	var position Position
+	appendAndIndex(0, 1, event.Connect{Protocol: smtp.Name, Proxy: "proxy-1"})
+	appendAndIndex(0, 0, event.ProxyLoss{Proxy: "proxy-1", Before: time.Now()})
+	requireFeed(t, x, "", &position, "connect", "close")
+	appendAndIndex(1, 2, event.Migration{To: "proxy-2"})
+	appendAndIndex(1, 3, event.Close{})
+	requireFeed(t, x, "", &position, "migration", "retraction", "close")
+}
