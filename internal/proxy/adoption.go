@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -142,9 +141,8 @@ func (r *relay) discardSession() {
 
 // becomeOwner is the commit point of a move.
 func (r *relay) becomeOwner(previousName string, switchAddress netip.AddrPort) error {
-	isOwner, err := r.server.claimFlows(r.socket.ctx, switchAddress, []steer.Claim{r.getClaim()})
-	if !isOwner[r.getFlow()] {
-		return cmp.Or(err, errFlowClaimed)
+	if err := r.server.claimMovingFlow(r.socket.ctx, switchAddress, r.getClaim()); err != nil {
+		return err
 	}
 	r.startOwnership(previousName)
 	return nil

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/capture/record"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/pki"
@@ -36,14 +36,58 @@ type inspection struct {
 	ServedFlows []steer.Flow `json:"served_flows"`
 }
 
-// inspectOwner returns the zero value if loss.Proxy does not answer.
-func (s *server) inspectOwner(ctx context.Context, switchName string, loss steer.Loss) (result inspection) {
+// selectLostFlows returns the flows to take over.
+func (s *server) selectLostFlows(ctx context.Context, switchName string, loss steer.Loss) map[steer.Flow]bool {
+	deployment, isLost := s.settings.Load().deployment, steer.NewFlowSet(loss.Flows)
+	replicated, uncheckedBatches := s.moves.listReplicatedFlows(loss.Proxy)
+	isRunning := !loss.HasExited && s.moves.isReceivingFrom(loss.Proxy)
+	if len(replicated) == 0 || loss.IsStalled && (isRunning || !s.canTakeOverEarly(ctx, loss.Proxy, uncheckedBatches)) {
+		return nil
+	}
+	if isRunning && len(deployment.Switches) > 1 {
+		if result, err := s.inspectOwner(ctx, switchName, loss); err == nil {
+			for _, flow := range result.ServedFlows {
+				delete(isLost, flow)
+			}
+			return isLost
+		}
+	}
+	// The switch that knew the other flows may be down, or have rebooted.
+	hasOtherFlows := slices.ContainsFunc(replicated, func(flow steer.Flow) bool { return !isLost[flow] })
+	if !hasOtherFlows {
+		return isLost
+	}
+	if !loss.HasExited {
+		probeContext, _, cancel := s.probeOwner(ctx, loss.Proxy)
+		defer cancel()
+		if loss.IsStalled || s.isLiveOnAnySwitch(probeContext, loss.Proxy) {
+			return isLost
+		}
+	}
+	return steer.NewFlowSet(replicated)
+}
+
+// canTakeOverEarly reports whether every switch finds the proxy silent, and the log can be read.
+// A takeover that fails would use up the checkpoints before the proxy is dead.
+func (s *server) canTakeOverEarly(ctx context.Context, proxyName string, uncheckedBatches record.BatchSet) bool {
+	deployment, views := s.settings.Load().deployment, s.collectHealth(ctx, proxyName)
+	if len(views) < len(deployment.Switches) || slices.ContainsFunc(views, flowtable.Health.IsAnswering) {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	if owner, err := config.Find(s.settings.Load().deployment.Proxies, loss.Proxy); err == nil {
-		result, _ = inspectFlows.Call(ctx, s.moves.proxies, owner.Address.String(), inspectionRequest{Switch: switchName, Flows: loss.Flows})
+	_, err := s.capture.FindLastPositions(ctx, deployment.Captures, uncheckedBatches)
+	return err == nil
+}
+
+func (s *server) inspectOwner(ctx context.Context, switchName string, loss steer.Loss) (inspection, error) {
+	owner, err := config.Find(s.settings.Load().deployment.Proxies, loss.Proxy)
+	if err != nil {
+		return inspection{}, err
 	}
-	return result
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	return inspectFlows.Call(ctx, s.moves.proxies, owner.Address.String(), inspectionRequest{Switch: switchName, Flows: loss.Flows})
 }
 
 func (s *server) inspectFlows(_ context.Context, _ string, request inspectionRequest) (inspection, error) {
@@ -59,19 +103,26 @@ func (s *server) isOnOtherSwitch(flow steer.Flow, switchName string) bool {
 
 // isLiveOnAnySwitch ignores the switches that do not answer.
 func (s *server) isLiveOnAnySwitch(ctx context.Context, proxyName string) bool {
+	return slices.ContainsFunc(s.collectHealth(ctx, proxyName), func(health flowtable.Health) bool { return health != flowtable.Dead })
+}
+
+// collectHealth returns the view of each switch that answers.
+func (s *server) collectHealth(ctx context.Context, proxyName string) (views []flowtable.Health) {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	var isLive atomic.Bool
+	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range s.settings.Load().deployment.Switches {
 		calls.Go(func() {
-			if health, err := steer.GetHealth.Call(ctx, s.moves.switches, node.Address.String(), proxyName); err == nil && health != flowtable.Dead {
-				isLive.Store(true)
+			if health, err := steer.GetHealth.Call(ctx, s.moves.switches, node.Address.String(), proxyName); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				views = append(views, health)
 			}
 		})
 	}
 	calls.Wait()
-	return isLive.Load()
+	return views
 }
 
 // probeClient sends keepalives until the client answers. One that was reset answers

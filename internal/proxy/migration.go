@@ -40,7 +40,12 @@ const (
 	transcriptChunkSize = 1 << 20
 )
 
-var errUnmovable = errors.New("the protocol's state cannot move")
+var (
+	errUnmovable    = errors.New("the protocol's state cannot move")
+	errOwnerUnknown = errors.New("neither the successor nor the switch has answered")
+	// errClaimAbandoned reaches the owner as text.
+	errClaimAbandoned = errors.New("the successor has abandoned a claim that the switch did not answer")
+)
 
 // migrateSessions moves sessions to other proxies while this one is drained or
 // overloaded, until ctx ends.
@@ -170,7 +175,7 @@ func (c *connection) dropSession() {
 
 func (m *migration) sendBatch(ctx context.Context, batch replicaBatch) error {
 	return m.feed.sendBatch(batch, func(encoded []byte) error {
-		_, err := callNode(ctx, m.server.moves.proxies, migrateReplica, m.successor, encoded)
+		_, err := migrateReplica.Call(ctx, m.server.moves.proxies, m.successor.String(), encoded)
 		return err
 	})
 }
@@ -190,7 +195,9 @@ func (m *migration) copyTranscript(ctx context.Context) error {
 			return fmt.Errorf("%w: the transcript grows faster than it is copied", snapshot.ErrBusy)
 		}
 		if err == nil {
-			err = m.sendBatch(ctx, replicaBatch{updates: []replicaUpdate{update}})
+			callContext, cancel := context.WithTimeout(ctx, moveTimeout)
+			err = m.sendBatch(callContext, replicaBatch{updates: []replicaUpdate{update}})
+			cancel()
 		}
 		if err != nil {
 			return err
@@ -226,18 +233,71 @@ func (m *migration) transferSession(ctx context.Context) error {
 	if err := m.socket.log.WaitDurable(logContext, lastSequence); err != nil {
 		return err
 	}
-	err = m.sendBatch(ctx, batch)
-	if !errors.Is(err, rpc.ErrUnavailable) {
-		return err
+	ctx, cancelCalls := context.WithCancel(ctx)
+	defer cancelCalls()
+	// The first to know the outcome decides: the successor or the switch.
+	outcomes, successorLoss := make(chan error, 2), make(chan struct{})
+	go func() {
+		if err := m.sendBatch(ctx, batch); errors.Is(err, rpc.ErrUnavailable) {
+			close(successorLoss)
+		} else {
+			outcomes <- err
+		}
+	}()
+	select {
+	case err = <-outcomes:
+		return m.applyOutcome(err)
+	case <-successorLoss:
+	case <-time.After(moveTimeout):
 	}
-	isOwner, claimErr := m.server.claimFlows(ctx, m.switchAddress, []steer.Claim{m.getClaim()})
-	if claimErr != nil {
+	claim := m.getClaim()
+	go func() { outcomes <- m.reclaimFlow(ctx, claim) }()
+	return m.applyOutcome(<-outcomes)
+}
+
+// reclaimFlow returns nil if the switch has granted claim to the successor first.
+func (m *migration) reclaimFlow(ctx context.Context, claim steer.Claim) error {
+	isOwner, err := m.server.claimFlows(ctx, m.switchAddress, []steer.Claim{claim})
+	if err != nil {
+		return fmt.Errorf("%w: %w", errOwnerUnknown, err)
+	}
+	if isOwner[claim.Flow] {
+		return errors.New("the successor did not answer")
+	}
+	return nil
+}
+
+// applyOutcome returns nil if this proxy must drop the session.
+func (m *migration) applyOutcome(err error) error {
+	if errors.Is(err, errOwnerUnknown) {
 		// Dropping the session is safe under either outcome. A successor's records void this one.
 		m.Record(event.Close{Reason: "the switch did not confirm a move"})
-		slog.Error("the owner of a session is unknown", "session", m.binding.SessionID, "error", claimErr)
+		slog.Error("dropping a session", "session", m.binding.SessionID, "error", err)
+		return nil
 	}
-	if isOwner[m.getFlow()] {
-		return err
+	if err != nil && err.Error() == errClaimAbandoned.Error() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.owner.epoch++ // The switch may have granted the successor's, or may still do so.
+	}
+	return err
+}
+
+// claimMovingFlow returns nil if the switch grants claim. With several switches, it soon
+// leaves the session to its owner, since another switch may carry the flow by then.
+func (s *server) claimMovingFlow(ctx context.Context, switchAddress netip.AddrPort, claim steer.Claim) error {
+	if len(s.settings.Load().deployment.Switches) > 1 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, moveTimeout)
+		defer cancel()
+	}
+	isOwner, err := s.claimFlows(ctx, switchAddress, []steer.Claim{claim})
+	if err != nil {
+		slog.Warn("abandoning a claim", "switch", switchAddress, "error", err)
+		return errClaimAbandoned
+	}
+	if !isOwner[claim.Flow] {
+		return errFlowClaimed
 	}
 	return nil
 }
@@ -289,6 +349,8 @@ func (m *migration) buildLastBatch() (batch replicaBatch, lastSequence uint64, e
 	if err := errors.Join(err, transcriptErr); err != nil {
 		return batch, 0, err
 	}
+	// A backup does not read the successor's records, so this one outdates its checkpoint.
+	m.socket.appendOutput(protocol.Message{})
 	state.legs, state.log = m.legs, m.socket.log.GetPosition()
 	update.checkpoint, err = snapshot.Encode(state)
 	return replicaBatch{updates: []replicaUpdate{update}, adoptionSwitch: m.switchAddress}, state.log.LastSequence, err

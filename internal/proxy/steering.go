@@ -97,6 +97,7 @@ func (s *server) handleSwitchCalls(mux *http.ServeMux) {
 	steer.LocateFlows.Handle(mux, s.locateFlows)
 	steer.FindSockets.Handle(mux, s.findSockets)
 	inspectFlows.Handle(mux, s.inspectFlows)
+	s.capture.SetFenceHandler(func(fences record.Fences) { go s.dropFencedSessions(fences) })
 }
 
 func (s *server) recordLoss(ctx context.Context, loss steer.Loss) error {

@@ -37,8 +37,9 @@ var errOutdated = errors.New("the session has changed since its checkpoint")
 // takeover is the work of one call from a switch.
 type takeover struct {
 	*server
-	ownerName     string
-	switchAddress netip.AddrPort
+	ownerName      string
+	hasOwnerExited bool
+	switchAddress  netip.AddrPort
 	// uncheckedBatches holds all records that may have outdated a checkpoint.
 	uncheckedBatches record.BatchSet
 	// candidates are restored and frozen.
@@ -47,6 +48,8 @@ type takeover struct {
 	// claims has those of the started sessions once done is closed.
 	claims map[steer.Flow]steer.Claim
 	done   chan struct{}
+	// resumptions counts the started sessions that lack their leases or a durable record.
+	resumptions sync.WaitGroup
 }
 
 // takeOverSessions continues the sessions of a proxy that the calling switch has
@@ -62,13 +65,8 @@ func (s *server) takeOverSessions(ctx context.Context, caller string, loss steer
 	if !loss.HasExited {
 		unfenced = slices.DeleteFunc(slices.Clone(switches), func(other config.Switch) bool { return other.Name == caller })
 	}
-	isLost := steer.NewFlowSet(loss.Flows)
-	if len(unfenced) > 0 && s.moves.isReceivingFrom(loss.Proxy) {
-		for _, flow := range s.inspectOwner(ctx, caller, loss).ServedFlows {
-			delete(isLost, flow)
-		}
-	}
-	t := &takeover{server: s, ownerName: loss.Proxy, switchAddress: node.Address, candidates: map[*relay]*checkpoint{}, claims: map[steer.Flow]steer.Claim{}, done: make(chan struct{})}
+	isLost := s.selectLostFlows(ctx, caller, loss)
+	t := &takeover{server: s, ownerName: loss.Proxy, hasOwnerExited: loss.HasExited, switchAddress: node.Address, candidates: map[*relay]*checkpoint{}, claims: map[steer.Flow]steer.Claim{}, done: make(chan struct{})}
 	replicas, concurrent := s.moves.takeReplicas(t, isLost)
 	if len(replicas) > 0 {
 		t.resumeReplicas(ctx, replicas, unfenced)
@@ -94,6 +92,21 @@ func (m *moves) isReceivingFrom(ownerName string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return time.Since(m.findLatestSetLocked(ownerName).updateTime) < 4*heartbeatInterval
+}
+
+// listReplicatedFlows returns the flows that have or had a checkpoint in the latest set of
+// ownerName, and that set's uncheckedBatches.
+func (m *moves) listReplicatedFlows(ownerName string) ([]steer.Flow, record.BatchSet) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	latest := m.findLatestSetLocked(ownerName)
+	flows := slices.Collect(maps.Keys(latest.takeovers))
+	for _, stored := range latest.replicas {
+		if stored.checkpoint != nil {
+			flows = append(flows, stored.flow)
+		}
+	}
+	return flows, latest.uncheckedBatches
 }
 
 // takeReplicas gives t the checkpoints of the lost flows from their owner's latest set.
@@ -131,40 +144,38 @@ func (t *takeover) resumeReplicas(ctx context.Context, replicas []*replica, unfe
 	t.restoreReplicas(ctx, replicas)
 	if len(unfenced) > 0 && len(t.candidates) > 0 {
 		t.fenceOwner(ctx, unfenced)
-		// Only now is the log certain to have all input that the owner has acknowledged.
-		checkPosition := t.readPositions(ctx)
-		t.filterCandidates(func(_ *relay, state *checkpoint) error { return checkPosition(state) })
 	}
 	isOwner, err := claimInGroups(ctx, t.listClaims(t.ownerName), t.claimOnCaller)
 	t.keepOwned(isOwner, err)
+	completions := t.restoreCopies()
 	for r, state := range t.candidates {
 		t.claims[r.getFlow()] = r.getClaim()
-		t.startSession(r, state)
+		t.startSession(r, state, completions[r])
+	}
+	if !t.hasOwnerExited && len(t.candidates) > 0 {
+		go t.publishFences(t.listFences())
 	}
 }
 
-// readPositions reads the log. The result fails for a checkpoint that cannot be resumed.
-func (t *takeover) readPositions(ctx context.Context) (checkPosition func(*checkpoint) error) {
-	positions, logErr := t.capture.FindLastPositions(ctx, t.settings.Load().deployment.Captures, t.uncheckedBatches)
-	return func(state *checkpoint) error {
-		sessionID, err := record.Parse(state.binding.SessionID)
-		if positions[sessionID] > record.PackPosition(state.log.Epoch, state.log.LastSequence) {
-			err = errOutdated
-		}
-		// Once ctx has ended, the switch resets the flows.
-		return errors.Join(logErr, ctx.Err(), err)
+// checkPosition fails for a checkpoint that cannot be resumed.
+func checkPosition(ctx context.Context, state *checkpoint, positions map[record.SessionID]uint64) error {
+	sessionID, err := record.Parse(state.binding.SessionID)
+	if positions[sessionID] > record.PackPosition(state.log.Epoch, state.log.LastSequence) {
+		err = errOutdated
 	}
+	// Once ctx has ended, the switch resets the flows.
+	return errors.Join(ctx.Err(), err)
 }
 
 func (t *takeover) restoreReplicas(ctx context.Context, replicas []*replica) {
-	checkPosition := t.readPositions(ctx)
+	positions, logErr := t.capture.FindLastPositions(ctx, t.settings.Load().deployment.Captures, t.uncheckedBatches)
 	var mutex sync.Mutex
 	var restores errgroup.Group
 	restores.SetLimit(rpc.ConnectionLimit)
 	for _, stored := range replicas {
 		restores.Go(func() error {
 			state := &checkpoint{}
-			if err := errors.Join(snapshot.Decode(stored.checkpoint, state), checkPosition(state)); err != nil {
+			if err := errors.Join(snapshot.Decode(stored.checkpoint, state), logErr, checkPosition(ctx, state, positions)); err != nil {
 				return errors.Join(err, stored.transcript.Close())
 			}
 			state.epoch += takeoverEpochStep
@@ -178,25 +189,6 @@ func (t *takeover) restoreReplicas(ctx context.Context, replicas []*replica) {
 		})
 	}
 	t.firstErr = restores.Wait()
-}
-
-// fenceOwner keeps the candidates whose claim all of switches grant.
-func (t *takeover) fenceOwner(ctx context.Context, switches []config.Switch) {
-	claims, results := t.listClaims(""), make([]map[steer.Flow]bool, len(switches))
-	calls, ctx := errgroup.WithContext(ctx)
-	for index, node := range switches {
-		calls.Go(func() (err error) {
-			results[index], err = claimInGroups(ctx, claims, func(ctx context.Context, group []steer.Claim) (map[steer.Flow]bool, error) {
-				owned, err := callNode(ctx, t.moves.switches, steer.ClaimFlows, node.Address, group)
-				return steer.NewFlowSet(owned), err
-			})
-			return err
-		})
-	}
-	err := calls.Wait()
-	for _, isOwner := range results {
-		t.keepOwned(isOwner, err)
-	}
 }
 
 func (t *takeover) claimOnCaller(ctx context.Context, claims []steer.Claim) (map[steer.Flow]bool, error) {
@@ -250,7 +242,7 @@ func (t *takeover) filterCandidates(check func(*relay, *checkpoint) error) {
 	}
 }
 
-func (t *takeover) startSession(r *relay, state *checkpoint) {
+func (t *takeover) startSession(r *relay, state *checkpoint, copiesRestored <-chan struct{}) {
 	r.startOwnership(t.ownerName)
 	r.machine.HandleTakeover()
 	timeout := r.settings.deployment.Sessions.LeaseGracePeriod
@@ -260,7 +252,13 @@ func (t *takeover) startSession(r *relay, state *checkpoint) {
 		timeout = cheapResumeTimeout
 	}
 	t.moves.adoptions.Increment("takeover")
+	t.resumptions.Add(1)
 	t.moves.sessions.Go(func() {
-		r.runAdoptedSession(func() []resumedLeg { return r.resumeLegs(state.legs, getLeaseEpoch(state.epoch), timeout) })
+		r.runAdoptedSession(func() []resumedLeg {
+			legs := r.resumeLegs(state.legs, getLeaseEpoch(state.epoch), timeout)
+			r.socket.log.NotifyDurable(r.socket.barrier.Load(), t.resumptions.Done)
+			r.socket.waitForCopies(copiesRestored)
+			return legs
+		})
 	})
 }

@@ -1,6 +1,6 @@
 # journal-40: evidence other than input can be lost
 
-State: open
+State: fixed
 
 The project had recorded these losses. An independent tester (a model) then found that 10 sessions of killed proxies had received 12 to 4,250 bytes that the log lacked.
 
@@ -25,7 +25,26 @@ ran three times each, alternately, on an otherwise idle 32-core AMD EPYC VM, on 
 
 The host withheld CPU time in the first run without the wait and in the second with it.
 
-## Open, not attempted
+## An agent's events: fixed
 
-An agent's crash loses its unwritten egress events. Program and file events are dropped after 10 s without capture nodes, and past the limits in
-[the manual](../../docs/recording.md). A former owner that is cut off can still commit and use decoys, although readers ignore those records.
+**Cause.** Egress, program and file events waited in the agent's memory, and a host forgot each as soon as it had sent it.
+Programs and files were dropped after 10 s without capture nodes. A restarted agent also ignored them for all sessions of a slot but its first.
+
+**Fix.** The agent syncs events to `spool.db`, as sealed batches. After a restart it sends those again under the same batch ids, which readers count once.
+A host keeps each report until the agent has stored it, in one transaction with the report's id. The sessions that a host may report on are stored too.
+The agent's own sinkhole answers after the sync. What does not fit is counted in `suppressed_count` or `activity_loss`.
+
+**Not possible.** No event can outlive the host that has yet to deliver it, or the agent's disk. The kernel's reports of packets blocked outside slots
+need a running agent, which stores them within 50 ms. None of these was confirmed to anybody.
+
+**Cost.** Up to 512 MiB of an agent's disk, and 20 commits a second. A reply of the agent's sinkhole waits for one commit, at most 250 ms.
+
+**Tests.** `TestEventsSurviveTheCrashOfAnAgentThatCannotLog`, `TestEventsAreLoggedOnceAfterRestarts`, `TestRestartedAgentGetsEveryEvent`, `TestFullSpoolCountsWhatItOmits`.
+
+## A former owner's commits: fixed
+
+**Cause.** Only switches and the decoys of resumed leases fenced it, so a proxy that reached neither could log a commit and use other decoys.
+
+**Fix.** The successor leaves [a fence](owners-4.md) on every capture node. A former owner that reaches one drops those sessions, and one that reaches none cannot commit.
+
+**Test.** `TestFencedOwnerReleasesItsDecoysAndClosesItsLog`.

@@ -1,9 +1,16 @@
 # journal-7: a paused proxy's sessions stall for 30 s
 
-State: open
+State: fixed
 
 The project had recorded this limit. An independent tester (a model) reproduced it, as journal-7.
 
-Its kernel answers, so the switch waits for `eviction_timeout`. A shorter one would reset the busy sessions of a proxy that is only slow.
+**Cause.** Its kernel answers, so the switch waited for `eviction_timeout`. A shorter one would reset the busy sessions of a proxy that is only slow.
 
-No fix has been attempted. `test/knownissues/journal/07_paused_proxy_stalls_sessions.py` is expected to fail.
+**Fix.** The two decisions are now separate. After twice `loss_timeout` (2.4 s), the switch offers the flows to the backup and resets none.
+The backup takes the idle sessions if it, and every switch, hears nothing from the proxy. The tester's client had its reply after 3.3 s.
+
+A busy session has no checkpoint. It still waits for its proxy until the eviction, as documented, since the only alternative is to reset it.
+
+**Cost.** A pause of over 2.4 s now moves sessions, which drops their followers. A session whose proxy resumes and reads input during the takeover itself may close.
+
+**Test.** `TestIdleSessionsLeaveAPausedProxyBeforeItsEviction`.

@@ -269,24 +269,26 @@ func (c *Conn) SetLinger(seconds int) error {
 // Close logs the unread bytes and closes the socket.
 func (c *Conn) Close() error {
 	c.mutex.Lock()
-	if !c.isClosed {
-		c.isClosed = true
-		c.wakeReaderLocked()
-		isOwner := c.freeze.saved == nil && !c.isAbandoned
-		if isOwner {
-			c.flow.state.dropSegments(0)
-		} else {
-			// Only the close is silent. If the next owner is lost, this kernel may have to reset the peer.
-			defer c.flow.state.dropSegments(0)
-		}
-		if isOwner && c.isSilenced && !c.resetsOnClose.Load() {
-			_ = c.socket.SetLinger(-1) // It fails only for a closed socket.
-		}
-		if isOwner && !c.isDetached.Load() {
-			_ = rawtcp.Control(c.raw, c.completeLogLocked) // A failed socket acknowledges nothing more.
-		}
-		c.log.AppendWire(nil, func() { c.gate.retireFlow(c.flow) })
+	if c.isClosed { // Only the first call knows when the socket has sent its last segment.
+		c.mutex.Unlock()
+		return net.ErrClosed
 	}
+	c.isClosed = true
+	c.wakeReaderLocked()
+	isOwner := c.freeze.saved == nil && !c.isAbandoned
+	if isOwner {
+		c.flow.state.dropSegments(0)
+	} else {
+		// Only the close is silent. If the next owner is lost, this kernel may have to reset the peer.
+		defer c.flow.state.dropSegments(0)
+	}
+	if isOwner && c.isSilenced && !c.resetsOnClose.Load() {
+		_ = c.socket.SetLinger(-1) // It fails only for a closed socket.
+	}
+	if isOwner && !c.isDetached.Load() {
+		_ = rawtcp.Control(c.raw, c.completeLogLocked) // A failed socket acknowledges nothing more.
+	}
+	c.log.AppendWire(nil, func() { c.gate.retireFlow(c.flow) })
 	c.mutex.Unlock()
 	return c.Conn.Close()
 }

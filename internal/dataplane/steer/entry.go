@@ -35,7 +35,8 @@ func writeFlowMark(flow Flow, mark uint32) error {
 // createEntry adds flow as an established connection, which passes packets in both directions.
 func createEntry(flow Flow, mark uint32) error {
 	const seenReply, assured, confirmed = 1 << 1, 1 << 2, 1 << 3 // enum ip_conntrack_status
-	const timeoutSeconds = 5 * 24 * 3600                         // The kernel's default, until the next packet.
+	// A packet restores the kernel's timeout. A switch that gets none would not see the flow end either.
+	const timeoutSeconds = 60
 	_, err := callConntrack(nl.IPCTNL_MSG_CT_NEW, unix.NLM_F_CREATE|unix.NLM_F_EXCL, flow, func(entry *netlink.AttributeEncoder) {
 		entry.Nested(nl.CTA_TUPLE_REPLY, encodeTuple(flow.Target, flow.Source))
 		entry.Uint32(nl.CTA_MARK, mark)

@@ -55,8 +55,8 @@ func addLocatingRules(chain nftrule.Chain) {
 		rawtcp.EnqueueIfOpen(locateQueueNumber))
 }
 
-// startLocator serves the rules of addLocatingRules until ctx ends.
-func (s *flowSwitch) startLocator(ctx context.Context) (*rawtcp.Queue, error) {
+// serveQueue passes the packets of a queue to decide, in rounds, until ctx ends.
+func (s *flowSwitch) serveQueue(ctx context.Context, number uint16, decide func(context.Context, []heldPacket)) (*rawtcp.Queue, error) {
 	packets := make(chan heldPacket, locateBurst)
 	go func() {
 		for ctx.Err() == nil {
@@ -67,11 +67,12 @@ func (s *flowSwitch) startLocator(ctx context.Context) (*rawtcp.Queue, error) {
 				for range len(packets) {
 					round = append(round, <-packets)
 				}
-				s.locatePackets(ctx, round)
+				decide(ctx, round)
+				sleep.For(ctx, time.Duration(len(s.getState().Table.Proxies))*locateCallInterval)
 			}
 		}
 	}()
-	return rawtcp.OpenQueue(locateQueueNumber, math.MaxUint16, func(segment rawtcp.Segment, verdict rawtcp.Verdict) {
+	return rawtcp.OpenQueue(number, math.MaxUint16, func(segment rawtcp.Segment, verdict rawtcp.Verdict) {
 		select {
 		case packets <- heldPacket{Flow{Source: segment.Source, Target: segment.Destination}, verdict}:
 		default:
@@ -80,12 +81,16 @@ func (s *flowSwitch) startLocator(ctx context.Context) (*rawtcp.Queue, error) {
 	})
 }
 
-func (s *flowSwitch) locatePackets(ctx context.Context, packets []heldPacket) {
+func listHeldFlows(packets []heldPacket) []Flow {
 	flows := map[Flow]bool{}
 	for _, held := range packets {
 		flows[held.flow] = true
 	}
-	marks, isComplete := s.findOwnerMarks(ctx, slices.Collect(maps.Keys(flows)))
+	return slices.Collect(maps.Keys(flows))
+}
+
+func (s *flowSwitch) locatePackets(ctx context.Context, packets []heldPacket) {
+	marks, isComplete := s.findOwnerMarks(ctx, listHeldFlows(packets))
 	for _, held := range packets {
 		switch mark, isOwned := marks[held.flow]; {
 		case isOwned:
@@ -96,7 +101,6 @@ func (s *flowSwitch) locatePackets(ctx context.Context, packets []heldPacket) {
 			held.verdict.Drop()
 		}
 	}
-	sleep.For(ctx, time.Duration(len(s.getState().Table.Proxies))*locateCallInterval)
 }
 
 func (s *flowSwitch) findOwnerMarks(ctx context.Context, flows []Flow) (marks map[Flow]uint32, isComplete bool) {
@@ -109,7 +113,8 @@ func (s *flowSwitch) findOwnerMarks(ctx context.Context, flows []Flow) (marks ma
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	epochs := map[Flow]uint32{}
-	marks, isComplete = map[Flow]uint32{}, true
+	// A backup may be about to claim a flow of a fenced proxy.
+	marks, isComplete = map[Flow]uint32{}, len(installed.fencedProxies) == 0
 	for _, proxy := range installed.table.Proxies {
 		if installed.health[proxy.Name] == flowtable.Dead {
 			continue

@@ -88,6 +88,12 @@ func (s *flowSwitch) claimFlows(_ context.Context, caller string, claims []Claim
 	return s.applyClaims(peer{proxy.Address.Addr()}.getMark(), claims)
 }
 
+// correctOwner applies a result of findOwnerMarks, unless the entry of flow has a later epoch.
+func (s *flowSwitch) correctOwner(flow Flow, mark uint32) error {
+	_, err := s.applyClaims(getOwnerMark(mark), []Claim{{Flow: flow, Epoch: (mark - peerMarkPrefix) >> epochShift}})
+	return err
+}
+
 func (s *flowSwitch) applyClaims(ownerMark uint32, claims []Claim) (owned []Flow, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

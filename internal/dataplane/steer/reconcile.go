@@ -113,7 +113,7 @@ func (s *flowSwitch) repairFlows(ctx context.Context, flows []Flow, previousCoun
 		var err error
 		switch roundCount := roundCounts[flow]; {
 		case isOwned && roundCount == 1:
-			_, err = s.applyClaims(getOwnerMark(mark), []Claim{{Flow: flow, Epoch: (mark - peerMarkPrefix) >> epochShift}})
+			err = s.correctOwner(flow, mark)
 		case isOwned, roundCount > unownedRoundLimit: // The flow's next packet, if any, goes to the locator.
 			err = deleteEntry(flow)
 		case roundCount > 1:

@@ -46,9 +46,10 @@ type flowSwitch struct {
 	routeMutex sync.Mutex
 
 	// mutex guards the tunnel's table, the flows' marks and the fields below.
-	mutex     sync.Mutex
-	shares    map[string]int
-	shareTime time.Time
+	mutex            sync.Mutex
+	shares           map[string]int
+	shareTime        time.Time
+	hasOtherSwitches bool
 	// fencedProxies are lost, and their flows wait for a takeover.
 	fencedProxies []flowtable.Proxy
 	// routedProxies is the input from which the kernel's routes were built.
@@ -89,11 +90,16 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 		return err
 	}
 	defer s.uplink.Close()
-	queue, err := s.startLocator(ctx)
+	queue, err := s.serveQueue(ctx, locateQueueNumber, s.locatePackets)
 	if err != nil {
 		return err
 	}
 	defer queue.Close()
+	resetQueue, err := s.serveQueue(ctx, resetQueueNumber, s.checkResets)
+	if err != nil {
+		return err
+	}
+	defer resetQueue.Close()
 	s.registerMetrics(metrics)
 
 	GetFlows.Handle(mux, s.getFlows)
@@ -125,7 +131,12 @@ func RunSwitch(ctx context.Context, node config.Switch, credentials *pki.Credent
 // followTable returns an error only if the first installation fails. Later
 // failures leave the previous rules in place and are retried.
 func (s *flowSwitch) followTable(ctx context.Context) error {
+	tickTime := time.Now()
 	for ticks := time.Tick(flowtable.ProbeInterval); ctx.Err() == nil; <-ticks {
+		if time.Since(tickTime) > reportTimeout && s.installed.Load() != nil { // It may have missed claims.
+			s.requestReconciliation()
+		}
+		tickTime = time.Now()
 		if err := s.runTick(ctx); err != nil {
 			return err
 		}
@@ -137,19 +148,26 @@ func (s *flowSwitch) runTick(ctx context.Context) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state, wasInstalled := s.getState(), s.installed.Load() != nil
+	s.hasOtherSwitches = len(state.Deployment.Switches) > 1
 	routeErr := s.reconcileRoutes(state.Table)
 	observed := s.prober.runTick(state, s.shares)
 	if time.Since(s.shareTime) >= shareInterval {
 		s.shares, s.shareTime = state.Table.ComputeShares(observed.health, observed.statuses), time.Now()
 	}
 	s.fencedProxies = append(s.fencedProxies, observed.losses...)
+	if wasInstalled {
+		s.fencedProxies = append(s.fencedProxies, observed.stalls...)
+	}
 	err := errors.Join(routeErr, s.reconcileRules(state.Table, observed.health, s.shares))
 	if s.installed.Load() == nil {
 		return err
 	}
 	s.ruleErr.Set(errors.Join(err, s.tunnel.table.RestoreRules()))
 	if !wasInstalled {
-		observed.losses = s.fencedProxies
+		observed.losses, observed.stalls = s.fencedProxies, nil
+	}
+	for _, stalled := range observed.stalls {
+		go s.handleStall(ctx, stalled)
 	}
 	for _, lost := range observed.losses {
 		go s.handleLoss(ctx, lost, slices.Contains(observed.exits, lost))
@@ -221,6 +239,7 @@ func (s *flowSwitch) reconcileRules(table flowtable.Table, health map[string]flo
 	rules := switchRules{
 		uplink: s.node.Uplink, services: table.Services, buckets: next.buckets, loadBuckets: next.loadBuckets,
 		fencedProxies: next.fencedProxies, proxies: listPeers(table.Proxies), liveProxies: listPeers(slices.DeleteFunc(slices.Clone(table.Proxies), isDead)),
+		hasOtherSwitches: s.hasOtherSwitches,
 	}
 	if err := rules.installRules(s.tunnel); err != nil {
 		return err

@@ -31,7 +31,8 @@ type switchRules struct {
 	// session that is to be canceled.
 	buckets []flowtable.Proxy
 	// loadBuckets takes the other new flows. It is nil while the load is even.
-	loadBuckets []flowtable.Proxy
+	loadBuckets      []flowtable.Proxy
+	hasOtherSwitches bool
 }
 
 func (r switchRules) installRules(tunnel *tunnel) error {
@@ -57,6 +58,9 @@ func (r switchRules) installRules(tunnel *tunnel) error {
 		r.addForwardingRules(table)
 		r.addEchoRules(table)
 		addFenceRules(table)
+		if r.hasOtherSwitches {
+			addResetRules(table)
+		}
 	})
 }
 

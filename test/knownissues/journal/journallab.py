@@ -71,17 +71,3 @@ def wait_for_checkpoint(lab: Lab, proxy_name: str) -> None:
     time.sleep(2)  # The gauge may still count a checkpoint that precedes the last command.
     if not wait_until(lambda: re.search(r"(?m)^decoysplice_sessions_checkpointed\S* 1$", lab.run_in_namespace("operator", *command)), 20):
         raise SetupError(f"{proxy_name} has no checkpoint after 20 s")
-
-
-def find_holders(lab: Lab, marker: str) -> set[str]:
-    """Returns the capture nodes whose segment files contain marker."""
-    paths = pathlib.Path(lab.directory).glob("data/capture-*/*.segment")
-    return {path.parent.name for path in paths if marker.encode() in path.read_bytes()}
-
-
-def block_packets(lab: Lab, namespace: str, hook: str, rule: str) -> None:
-    lab.run_in_namespace(namespace, "nft", f"table ip test_fault {{ chain faults {{ type filter hook {hook} priority 0; {rule}; }}; }}")
-
-
-def restore_packets(lab: Lab, namespace: str) -> None:
-    lab.run_in_namespace(namespace, "nft", "delete table ip test_fault")

@@ -1,0 +1,147 @@
+package faults_test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/segment"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
+)
+
+// requireRetransmissions sends a command on each client, and returns when each has repeated it
+// twice. It fails if a command is acknowledged or reset.
+func (c *cluster) requireRetransmissions(clients []*client) {
+	for _, sending := range clients {
+		testenv.RequireNoError(c.t, sending.sendCommand(recipient))
+	}
+	testenv.WaitUntil(c.t, "all clients retransmit", func() bool {
+		sockets := c.runScript(lab.AttackerNamespace, "ss --tcp --info --numeric")
+		if count := len(regexp.MustCompile(`unacked:`).FindAllString(sockets, -1)); count != len(clients) {
+			c.t.Fatalf("%d clients await an acknowledgement, expected %d", count, len(clients))
+		}
+		return len(regexp.MustCompile(`backoff:[2-9]`).FindAllString(sockets, -1)) == len(clients)
+	})
+}
+
+func TestSuccessorRepliesAfterEarlierRecordsHaveTwoCopies(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{})
+	clients := c.startSilentClients(5)
+	testenv.RequireNoError(t, errors.Join(c.Pause("capture-1"), c.Kill("proxy-1")))
+	requireReplies(t, clients)
+	c.deployment.Captures = slices.DeleteFunc(c.deployment.Captures, func(node config.Capture) bool { return node.Name == "capture-1" })
+	c.checkHistories(clients...)
+}
+
+func TestLostMachineIsTakenOverWhileASwitchIsStopped(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2})
+	c.routeThroughSwitch(2)
+	clients := c.startSilentClients(2)
+	c.routeThroughSwitch(1)
+	requireReplies(t, clients[1:3]) // Only the stopped switch knows the others.
+	c.waitForQuietCheckpoints(len(clients))
+	testenv.RequireNoError(t, c.Kill("switch-2"))
+	stopped, _ := c.deployment.FindNode("switch-2")
+	heal := c.dropPackets("proxy-1", "iifname eth0 ip saddr != "+stopped.Address.Addr().String())
+	c.waitForLogLine("proxy-2", "took over the sessions of a lost proxy")
+	requireReplies(t, clients)
+
+	// The former owner gets these commands through the kernel of the stopped switch, and can reach the log again.
+	c.routeThroughSwitch(2)
+	c.cutPathFromFirstProxy("switch-1")
+	heal()
+	testenv.WaitUntil(t, "the former owner has no session", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
+	c.requireRetransmissions(clients)
+	c.routeThroughSwitch(1)
+	runConcurrently(t, len(clients), func(index int) error { return clients[index].readReply(recipient) })
+	c.checkHistories(clients...)
+	if count := c.countEndedSessions(); count > 0 {
+		t.Fatalf("%d sessions are listed as ended", count)
+	}
+}
+
+// Only the capture nodes know of the takeover, whose successor writes no record.
+func TestFencedOwnerReleasesItsDecoysAndClosesItsLog(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{})
+	clients, fences := c.startOnFirstProxy(1), record.Fences{}
+	for line := range bytes.Lines(c.RunCLI(t, "sessions", "list", "--json")) {
+		var listed struct{ ID record.SessionID }
+		testenv.RequireNoError(t, json.Unmarshal(line, &listed))
+		fences[listed.ID] = 1
+	}
+	node, encoded := c.deployment.Captures[0], segment.EncodeChecksummed(map[string]record.Fences{"proxy-1": fences})
+	testenv.RequireNoError(t, errors.Join(os.WriteFile(filepath.Join(node.Directory, "fences"), encoded, 0o600), c.Restart(node.Name)))
+	c.waitForLeases(leaseCounts{})
+	testenv.WaitUntil(t, "the log has closed all sessions", func() bool { return c.countEndedSessions() == len(clients) })
+}
+
+// waitForQuietCheckpoints is waitForCheckpoints directly after an exchange, when the gauge
+// may still count the earlier checkpoints. Those of further sessions show a later sweep.
+func (c *cluster) waitForQuietCheckpoints(count int) {
+	c.waitForCheckpoints(count + len(c.startOnFirstProxy(1)))
+}
+
+func TestStoppedSwitchPassesNoResetOfAFormerOwner(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2})
+	c.routeThroughSwitch(2)
+	clients := c.startSilentClients(2)
+	testenv.RequireNoError(t, c.Pause("switch-2"))
+	c.routeThroughSwitch(1)
+	requireReplies(t, clients)
+	c.RunCLI(t, "drain", "proxy-1")
+	testenv.WaitUntil(t, "all sessions have moved", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
+	c.routeThroughSwitch(2)
+	c.requireRetransmissions(clients)
+	testenv.RequireNoError(t, c.Resume("switch-2"))
+	runConcurrently(t, len(clients), func(index int) error { return clients[index].readReply(recipient) })
+	c.checkHistories(clients...)
+}
+
+func TestMoveOutlastsTheLossOfOneOfTwoSwitches(t *testing.T) {
+	t.Parallel()
+	const anchor = "err = r.becomeOwner(ownerName, switchAddress)"
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/adoption.go", Old: anchor, New: `println("before the claim"); time.Sleep(moveTimeout / 2); ` + anchor})
+	c := startCluster(t, "smtp", lab.Options{Binary: binary, SwitchCount: 2})
+	c.routeThroughSwitch(1)
+	clients := c.startOnFirstProxy(1)
+	c.RunCLI(t, "drain", "proxy-1")
+	c.waitForLogLine("proxy-2", "before the claim")
+	testenv.RequireNoError(t, errors.Join(c.Partition("switch-1"), c.Kill("switch-1")))
+	c.routeThroughSwitch(2)
+	requireReplies(t, clients)
+	testenv.WaitUntil(t, "all sessions have moved", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
+	requireReplies(t, clients)
+	c.checkHistories(clients...)
+}
+
+func TestIdleSessionsLeaveAPausedProxyBeforeItsEviction(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{Steering: config.Steering{EvictionTimeout: time.Hour}})
+	clients := c.startSilentClients(2)
+	// A session in its TLS handshake has no checkpoint.
+	testenv.RequireNoError(t, clients[0].runExchanges(exchange{"STARTTLS", "220 2.0.0 Ready to start TLS"}))
+	idle := clients[1:]
+	c.waitForCheckpoints(len(idle))
+	testenv.RequireNoError(t, c.Pause("proxy-1"))
+	requireReplies(t, idle)
+	testenv.RequireNoError(t, c.Resume("proxy-1"))
+	testenv.RequireNoError(t, tls.Client(clients[0].Conn, &tls.Config{InsecureSkipVerify: true}).Handshake())
+	testenv.WaitUntil(t, "the former owner has dropped the moved sessions", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 1 })
+	requireReplies(t, idle)
+	c.checkHistories(idle...)
+}
