@@ -61,3 +61,5 @@ PostgreSQL is never reused. A temporary table leaves its name in dead catalog ro
 ## The reserve
 
 A lazy slot used to greet without a sandbox, so a committed handoff could wait for a start, or fail. Now only a speculative slot is lazy, and its claim returns once it has a sandbox. Speculation takes only what exceeds the reserve and otherwise waits for a start, of which two run at once. Starting at nice 10 had shown no gain and holds kernel locks for longer, so it was removed.
+
+**Later.** MariaDB is no longer reused, and a reset skips inode numbers: see [journal-28](bugs/journal-28.md).

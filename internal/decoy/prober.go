@@ -9,3 +9,9 @@ type Prober interface {
 	// command it runs. It has no effect that an attacker can see.
 	Probe(ctx context.Context) error
 }
+
+// ServerProber is a slot whose server can hang while the slot itself works.
+type ServerProber interface {
+	// ProbeServer returns nil soon unless the server is hung. The server may count it as a connection.
+	ProbeServer(ctx context.Context) error
+}

@@ -179,6 +179,8 @@ type Binding struct {
 	GrantsCredits bool `json:"grants_credits,omitempty"`
 	// EarlierLogins is set if a new machine must show earlier connections of the visit.
 	EarlierLogins *EarlierLogins `json:"earlier_logins,omitempty"`
+	// Kernel is set for SSH on a full machine, if the persona has one.
+	Kernel *Kernel `json:"kernel,omitempty"`
 	// HostKeys is set only for a whole machine.
 	HostKeys *HostKeys `json:"host_keys,omitempty"`
 }

@@ -114,6 +114,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 		return err.Error()
 	}
 	c.binding.Hostname, c.binding.BootTime = c.identity.Hostname, c.identity.BootTime
+	c.binding.Kernel = protocol.FindKernel(c.Persona(), c.binding.Protocol)
 
 	if cause, err := c.admitConnection(); err != nil {
 		c.server.metrics.rejections.Increment(cause)

@@ -1,9 +1,14 @@
-# journal-26: socket buffers exceed a slot's memory limit
+# journal-26: kernel buffers exceed a slot's memory limit
 
 State: open
 
-The project had recorded this limit. An independent tester (a model) reproduced it, as journal-26.
+Fixed for sockets and open pipes, and open for other kernel memory.
 
-Four processes held 1,280 MiB in socket pairs. The limit counts only mapped memory, since slots have no cgroup.
-
-No fix has been attempted. `test/knownissues/journal/26_socket_buffers_exceed_memory_limit.py` is expected to fail.
+- **Found by:** the project's own records. An independent tester (a model) reproduced it, as journal-26.
+- **How it showed:** four processes held 1,280 MiB in socket pairs.
+- **Cause:** the limit counted only mapped memory.
+- **Fix:** each scan adds the queues in the slot's `/proc/net`, the capacity of each Unix socket and open pipe, and 4 KiB for each descriptor. The count of Unix sockets includes closed ones whose data is unread. seccomp keeps both capacities at their defaults.
+- **Rejected:** a cgroup needs a delegated memory controller, which a rootless lab and the test machines lack. Asking each socket or pipe through `pidfd_getfd` takes locks that a program can hold.
+- **Cost:** a slot with over about 4,000 Unix sockets or 14,000 pipes loses a process even if they are empty. `SO_SNDBUF` has no effect, and `F_SETPIPE_SZ` above 64 KiB fails as for a user over quota.
+- **Open:** `/proc` shows no pipe that exists only in a message, and no size of an epoll set or an inotify queue. Only a cgroup counts those. Sockets are measured from 48, and pipes from tables of 2,048 descriptors.
+- **Test:** `TestBuffersCountTowardTheMemoryLimit`, `TestKnownIssueOfPipesInMessagesThatExceedTheMemoryLimit`.

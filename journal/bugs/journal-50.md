@@ -1,10 +1,11 @@
 # journal-50: valid actions fail or do nothing
 
-State: open
+State: fixed
 
 The project had recorded these limits. An independent tester (a model) reproduced the first two, as journal-50.
 
-**Open.** A stopped cron is still listed. `test/knownissues/journal/50_valid_actions_fail.py` is expected to fail.
+**No bug: cron.** After `systemctl stop cron`, its process is still listed and jobs still run. No promise names stopping a daemon:
+P112 promises that jobs run, P111 that imitated daemons are shown, and the manual of 151484b says that `systemctl` cannot stop cron.
 
 **Fixed: SSH key options.** The proxy applied none, so it refused an added key that had any, and ignored those of a persona's key.
 It now parses and applies them, with sshd's debug messages. `TestKeyOptions` compares 11 option lists with a real sshd.

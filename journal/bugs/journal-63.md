@@ -2,8 +2,8 @@
 
 State: open
 
-The project had recorded this limit. An independent tester (a model) reproduced it, as journal-63.
-
-With the full host paused for 5 s, both were 5 s late. No system call sets them.
-
-No fix has been attempted. `test/knownissues/journal/63_stat_shows_replay_time.py` is expected to fail.
+- **Found by:** the project's own records. An independent tester (a model) reproduced it, as journal-63.
+- **How it showed:** with the full host paused for 5 s, both were 5 s late. A slot that is restored from disk (journal-1) likewise has new ones, and new inode numbers.
+- **Cause:** Linux takes both times from the real-time clock. No system call sets them, and a time namespace does not shift that clock.
+- **Why it stays:** the only other way is to answer every `stat`, `fstat` and `statx` of a slot from outside, from a table by inode. That costs two context switches for each file of an `ls -l`, which a client can time. Answering only `statx` would make `stat` contradict `find` and `perl`.
+- **Test:** `test/knownissues/journal/63_stat_shows_replay_time.py` is expected to fail.

@@ -2,8 +2,8 @@
 
 State: open
 
-Found by an independent tester (a model), as journal-71.
-
-The change and birth times of `/etc/passwd` are the start of the slot.
-
-No fix has been attempted. `test/knownissues/journal/71_system_file_is_born_at_login.py` is expected to fail.
+- **Found by:** an independent tester (a model), as journal-71.
+- **How it showed:** the change and birth times of `/etc/passwd` are the start of the slot, which writes the files that depend on the address.
+- **Cause:** Linux takes both times from the real-time clock. No system call sets them, and a time namespace does not shift that clock.
+- **Why it stays:** the only other way is to answer every `stat`, `fstat` and `statx` of a slot from outside, from a table by inode. That costs two context switches for each file of an `ls -l`, which a client can time. Answering only `statx` would make `stat` contradict `find` and `perl`.
+- **Test:** `test/knownissues/journal/71_system_file_is_born_at_login.py` is expected to fail.

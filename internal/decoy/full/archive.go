@@ -10,7 +10,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"path"
 	"slices"
 
 	"decoysplice/internal/base/exactjson"
@@ -45,7 +44,7 @@ func describeLayer(layerPath string) (layerVersion, error) {
 // crash would empty unlogged tables and advance sequences.
 func (s *sandboxSlot) Save(ctx context.Context, store decoy.StoreFunc) (err error) {
 	server := s.daemon
-	if slices.ContainsFunc(s.sandbox.ListProgramNames(), func(name string) bool { return server == nil || name != path.Base(server.program) }) {
+	if slices.ContainsFunc(s.sandbox.ListPrograms(), s.isForeignProgram) {
 		return decoy.ErrSlotBusy
 	}
 	header, err := s.encodeHeader(ctx)

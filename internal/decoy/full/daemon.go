@@ -48,9 +48,6 @@ type daemon struct {
 	defaultLogin string
 	// accountScript is optional. It prints the credentials of LOGIN_USER for ReadAccount.
 	accountScript string
-	// isResettableInput is nil if the server is never reused. Otherwise it reports
-	// whether all effects of input end with its connection.
-	isResettableInput func(input protocol.Message) bool
 }
 
 //go:embed scripts
@@ -66,7 +63,7 @@ var (
 	mariaDBDaemon = daemon{
 		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
 		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh", clientScript: "mariadb-client.sh",
-		accountScript: "mariadb-account.sh", loginScript: "mariadb-login.sh", defaultLogin: "root", isResettableInput: isStatelessMySQLInput,
+		accountScript: "mariadb-account.sh", loginScript: "mariadb-login.sh", defaultLogin: "root",
 		stopScript: "mariadb-stop.sh", resumeScript: "mariadb-start.sh",
 	}
 	openSSHDaemon = daemon{
@@ -189,10 +186,5 @@ func (d *installedDaemon) resume(ctx context.Context, box *sandbox.Sandbox) erro
 
 // dial connects to the server, which sees the attacker's address as its peer.
 func (d *installedDaemon) dial(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding) (net.Conn, error) {
-	conn, err := box.Dial(ctx, control.Dial{Source: binding.Source, Target: netip.AddrPortFrom(binding.Target.Addr(), d.port)})
-	if socket, isTCP := conn.(*net.TCPConn); isTCP && d.isResettableInput != nil {
-		// A socket in TIME_WAIT would show this source to the slot's next session.
-		err = socket.SetLinger(0)
-	}
-	return conn, err
+	return box.Dial(ctx, control.Dial{Source: binding.Source, Target: netip.AddrPortFrom(binding.Target.Addr(), d.port)})
 }

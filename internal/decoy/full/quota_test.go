@@ -1,7 +1,10 @@
 package full
 
 import (
+	"fmt"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy/sandbox"
@@ -29,4 +32,45 @@ func TestLockOnAProcFileStaysInItsSlot(t *testing.T) {
 	holder, other := logIn(t, machine, "root"), logIn(t, machine, "root")
 	holder.expectOutput("exec 3</proc/uptime; flock 3; sleep 600 &>/dev/null & flock -n /proc/uptime true; echo $?", "1\n")
 	other.expectOutput("flock -n /proc/uptime true; echo $?", "0\n")
+}
+
+// Each program fills its buffers with more than the limit, and waits to be killed.
+func TestBuffersCountTowardTheMemoryLimit(t *testing.T) {
+	machine := startMachine(t, Options{Limits: Limits{MemoryBytes: 32 << 20}})
+	const pair, fill = `socketpair(my $w, my $r, AF_UNIX, SOCK_STREAM, 0); `, `$w->blocking(0); 1 while syswrite $w, "x" x 65536; `
+	for name, loop := range map[string]string{
+		"socket pairs":   `1 .. 200) {` + pair + fill + `push @all, $w, $r`,
+		"closed writers": `1 .. 200) {` + pair + fill + `push @all, $r`,
+		"pipes":          `1 .. 1000) { pipe(my $r, my $w); ` + fill + `push @all, $w, $r`,
+		"TCP": `1 .. 60) { $l //= IO::Socket::INET->new(Listen => 1, LocalAddr => "127.0.0.1:7777"); my $w = IO::Socket::INET->new("127.0.0.1:7777"); ` +
+			fill + `push @all, $w, scalar $l->accept`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectMatch(t, logIn(t, machine, "root").runCommand(`ulimit -n 4096; perl -MIO::Socket -e 'for (`+loop+` } sleep 30'; echo $?`), "^137\n")
+		})
+	}
+}
+
+func TestKnownIssueOfPipesInMessagesThatExceedTheMemoryLimit(t *testing.T) {
+	client := logIn(t, startMachine(t, Options{Limits: Limits{MemoryBytes: 32 << 20}}), "root")
+	// The child exceeds the limit by itself, so its death shows that a scan has run.
+	client.expectOutput(`python3 -c 'import os, socket, time
+sender, receiver = socket.socketpair()
+for _ in range(7):
+    pipes = [os.pipe() for _ in range(100)]
+    socket.send_fds(sender, [b"x"], [reader for reader, _ in pipes])
+    for reader, writer in pipes:
+        os.write(writer, bytes(65536)), os.close(writer), os.close(reader)
+if not os.fork():
+    block = b"x" * 99_000_000
+    time.sleep(600)
+print(os.wait()[1])'`, "9\n")
+}
+
+func TestRootCanRaiseTheDescriptorLimit(t *testing.T) {
+	var inherited unix.Rlimit
+	testenv.RequireNoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &inherited))
+	limit := fmt.Sprintln(min(inherited.Max, 1<<20))
+	logIn(t, startMachine(t, Options{}), "root").expectOutput("ulimit -n; ulimit -n "+limit+"ulimit -n", "1024\n"+limit)
 }

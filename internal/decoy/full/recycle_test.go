@@ -132,21 +132,26 @@ func TestNothingPassesToTheNextSessionOfMariaDB(t *testing.T) {
 	}
 	inventory := []string{
 		"SELECT @secret, @@character_set_client, @@autocommit, @@max_connections, @@hostname, user(), load_file('/etc/hostname')",
-		"SELECT host FROM information_schema.processlist", "SHOW DATABASES", "SHOW TABLES FROM scratch",
+		"SELECT host FROM information_schema.processlist", "SHOW DATABASES", "SHOW TABLES FROM scratch", "SHOW GLOBAL STATUS LIKE 'Com%'",
 	}
 	_, expected := runQueries(newBinding("mysql", "root"), inventory...)
-	for query, isStateless := range map[string]bool{
-		"SET @secret = 'a'": true, "SET NAMES latin2": true, "select @@version_comment limit 1": true, "SHOW DATABASES": true,
-		"SET GLOBAL max_connections = 77": false, "SET @@global.max_connections = 77": false, "SELECT 1; CREATE DATABASE secret": false,
-		"CREATE TEMPORARY TABLE scratch.secret (id int)": false, "SELECT 1 INTO OUTFILE '/tmp/secret'": false,
-	} {
+	for _, query := range []string{"SET @secret = 'a'", "SHOW DATABASES", "SET GLOBAL max_connections = 77", "SELECT 1 INTO OUTFILE '/tmp/secret'"} {
 		earlier, _ := runQueries(newEarlierBinding("mysql"), query)
-		// 636433C6 is the earlier source in /proc/net/tcp.
-		err := earlier.Run(t.Context(), sandbox.Command{User: "mysql", Script: "! grep -rE '636433C6|198.51.100.99' /proc/net/tcp* /var/lib/mysql /tmp"}, nil)
-		next, actual := runQueries(newBinding("mysql", "root"), inventory...)
-		isReused := isStateless && sandbox.HasIDRanges()
-		if actual != expected || (next == earlier) != isReused || isReused && err != nil {
-			t.Errorf("after %s, isReused is %t, the search for the source gave %v, and the replies are %q, expected %q", query, next == earlier, err, actual, expected)
+		if next, actual := runQueries(newBinding("mysql", "root"), inventory...); actual != expected || next == earlier {
+			t.Errorf("after %s, isReused is %t, and the replies differ (-new +actual):\n%s", query, next == earlier, cmp.Diff(expected, actual))
 		}
 	}
+}
+
+func TestInodeNumbersDoNotCountTheFilesOfAnEarlierSession(t *testing.T) {
+	var outputs []string
+	for _, command := range []string{"true", "touch /tmp/{1..9} /run/a /dev/a /dev/shm/a"} {
+		machine := startMachine(t, Options{})
+		earlier, client := openFollower(t, machine, newEarlierBinding("ssh"))
+		client.runCommand(command)
+		testenv.RequireNoError(t, earlier.Close())
+		_, client = openFollower(t, machine, newBinding("ssh", "root"))
+		outputs = append(outputs, client.runCommand("touch /{tmp,run,dev,dev/shm}/b; ls -i /{tmp,run,dev,dev/shm}/b"))
+	}
+	expectMatch(t, outputs[1], "^"+outputs[0]+"$")
 }

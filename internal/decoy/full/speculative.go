@@ -18,7 +18,7 @@ const deferredSetupLimit = 10
 
 // speculativeSlot is a slot that only replays until it is claimed. A shell takes its
 // sandbox at its first program, so a follower that replays nothing costs none. If the
-// slot is never claimed, its sandbox is reset for another session.
+// slot is never claimed, a shell's sandbox is reset for another session.
 type speculativeSlot struct {
 	service     *sandboxService
 	binding     protocol.Binding
@@ -90,32 +90,30 @@ func (s *speculativeSlot) Open(ctx context.Context, binding protocol.Binding) (p
 	if err != nil {
 		return nil, err
 	}
-	conn, err := slot.Open(ctx, binding)
-	if err != nil || s.service.daemon != nil && s.service.daemon.isResettableInput == nil || isShared {
-		return conn, err
-	}
-	context.AfterFunc(s.ctx, func() { conn.Close() })
-	return inspectedConn{conn, s}, nil
+	return slot.Open(ctx, binding)
 }
 
 // Probe succeeds while the slot has no sandbox, or waits for one.
 func (s *speculativeSlot) Probe(ctx context.Context) error {
+	if slot := s.getReadySlot(); slot != nil {
+		return slot.Probe(ctx)
+	}
+	return nil
+}
+
+func (s *speculativeSlot) getReadySlot() *sandboxSlot {
 	isLocked := s.mutex.TryLock()
 	if !isLocked {
 		return nil
 	}
-	slot := s.slot
-	s.mutex.Unlock()
-	if slot == nil {
-		return nil
-	}
-	return slot.Probe(ctx)
+	defer s.mutex.Unlock()
+	return s.slot
 }
 
 // inspectInputs fails once the slot is closed, so no input passes unnoticed by Close.
 func (s *speculativeSlot) inspectInputs(inputs []protocol.Message) error {
 	for _, input := range inputs {
-		if !s.hasUnsafeInput.Load() && !s.service.isResettableInput(input) {
+		if !s.hasUnsafeInput.Load() && !isResettableInput(input) {
 			s.hasUnsafeInput.Store(true)
 		}
 	}
@@ -136,19 +134,6 @@ func (s *speculativeSlot) Close() error {
 	default:
 		return s.service.recycleSlot(slot, s.binding)
 	}
-}
-
-// inspectedConn is a session with a server whose slot may be reset.
-type inspectedConn struct {
-	protocol.Conn
-	slot *speculativeSlot
-}
-
-func (c inspectedConn) Write(inputs ...protocol.Message) error {
-	if err := c.slot.inspectInputs(inputs); err != nil {
-		return err
-	}
-	return c.Conn.Write(inputs...)
 }
 
 // lazyShellConn supplies the empty greeting itself, and defers KindSetup inputs,

@@ -189,6 +189,14 @@ func (s *suspendableSlot) Probe(ctx context.Context) error {
 	return nil
 }
 
+// ProbeServer implements decoy.ServerProber.
+func (s *suspendableSlot) ProbeServer(ctx context.Context) error {
+	if prober, ok := s.getResident().(decoy.ServerProber); ok {
+		return prober.ProbeServer(ctx)
+	}
+	return nil
+}
+
 // detachArchive leaves the archive to the host's next process.
 func (s *suspendableSlot) detachArchive() {
 	s.mutex.Lock()

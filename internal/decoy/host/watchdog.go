@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -25,6 +26,9 @@ const (
 // probeTimeouts is far longer for a full machine, whose state no replay restores.
 var probeTimeouts = map[protocol.Tier]time.Duration{protocol.Cheap: 2 * time.Second, protocol.Full: 10 * time.Second}
 
+// errServerHung spares the slot, whose server has the visit's writes and may recover.
+var errServerHung = errors.New("the slot's server is hung")
+
 // watchdog ends the sessions of one host whose decoy is hung. A slow command is
 // never a reason. The zero value is ready for concurrent use.
 type watchdog struct {
@@ -46,6 +50,8 @@ type watchedConn struct {
 	owesOutput atomic.Bool
 	// hasProgressed is set by each output, completed Write of an emulator and answered probe.
 	hasProgressed atomic.Bool
+	// isProbingServer is set from the slot's answer to a probe until that of its server.
+	isProbingServer atomic.Bool
 	// silence is owned by the watchdog's goroutine.
 	silence time.Duration
 }
@@ -74,7 +80,7 @@ func (w *watchdog) checkSessions(ctx context.Context) {
 func (a *agentHandler) abortHungSession(ctx context.Context, request link.OpenRequest, cause error) {
 	slog.Warn("ending a hung session", "decoy", request.Decoy, "session", request.Binding.SessionID, "cause", cause)
 	link.AbortLeg(ctx, cause)
-	if slot := a.findSlot(request.SlotID); slot != nil {
+	if slot := a.findSlot(request.SlotID); slot != nil && !errors.Is(cause, errServerHung) {
 		slot.release()
 	}
 }
@@ -92,15 +98,26 @@ func (c *watchedConn) checkProgress(ctx context.Context) error {
 		return fmt.Errorf("the emulator is hung: it has taken no input for %s", c.silence)
 	case c.prober == nil:
 	case c.silence == silenceTimeout:
-		go func() {
-			if err := c.prober.Probe(ctx); err == nil {
-				c.hasProgressed.Store(true)
-			}
-		}()
-	case c.silence >= silenceTimeout+probeTimeouts[c.tier]:
+		go c.probeDecoy(ctx)
+	case c.silence < silenceTimeout+probeTimeouts[c.tier]:
+	case c.isProbingServer.Load():
+		return errServerHung
+	default:
 		return fmt.Errorf("the decoy is hung: it has answered no probe for %s", probeTimeouts[c.tier])
 	}
 	return nil
+}
+
+func (c *watchedConn) probeDecoy(ctx context.Context) {
+	c.isProbingServer.Store(false)
+	err := c.prober.Probe(ctx)
+	if server, ok := c.prober.(decoy.ServerProber); ok && err == nil {
+		c.isProbingServer.Store(true)
+		err = server.ProbeServer(ctx)
+	}
+	if err == nil {
+		c.hasProgressed.Store(true)
+	}
 }
 
 func (c *watchedConn) Read() (protocol.Message, error) {

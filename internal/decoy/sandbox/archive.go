@@ -9,7 +9,6 @@ import (
 	"os"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,14 +31,6 @@ func (s *Sandbox) ReadKernelState(ctx context.Context) (KernelState, error) {
 
 // ListLayers returns Options.Layers.
 func (s *Sandbox) ListLayers() []*Layer { return s.options.Layers }
-
-// ListProgramNames returns the command name of each process but the guest.
-func (s *Sandbox) ListProgramNames() (names []string) {
-	for _, usage := range s.procDirectory.listUsages() {
-		names = append(names, strings.TrimSuffix(s.procDirectory.readFile(usage.pid+"/comm"), "\n"))
-	}
-	return names
-}
 
 // Save writes the files that differ from the layers to archive. It fails if the sandbox
 // has programs, cron jobs or IPC objects. No program may be started meanwhile. The end of
@@ -93,8 +84,7 @@ func Restore(ctx context.Context, options Options, archive io.Reader) (*Sandbox,
 
 // SetKernelState follows the Bind of a restored sandbox.
 func (s *Sandbox) SetKernelState(ctx context.Context, state KernelState) error {
-	_, err := s.call(ctx, &control.SetHostname{Name: state.Hostname}, 0)
-	return errors.Join(err, s.SetNextPID(state.LastPID+1))
+	return errors.Join(s.setHostname(ctx, state.Hostname), s.SetNextPID(state.LastPID+1))
 }
 
 func removeArchivedFiles(files []control.File) []control.File {

@@ -170,6 +170,7 @@ func (s *monitoredSandbox) scanProcesses(now time.Time, freeBytes uint64) {
 // killLargestProcesses spares the smallest processes that fit in the memory limit.
 func (s *Sandbox) killLargestProcesses(usages []processUsage) {
 	s.procDirectory.divideSharedPages(usages, s.options.Limits.MemoryBytes)
+	s.addBufferSizes(usages)
 	slices.SortFunc(usages, func(a, b processUsage) int { return cmp.Compare(a.memoryBytes, b.memoryBytes) })
 	var totalBytes uint64
 	for _, usage := range usages {

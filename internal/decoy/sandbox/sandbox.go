@@ -235,16 +235,18 @@ func (s *Sandbox) OpenNetworkNamespace() (*os.File, error) {
 // Close or Reset. Bind does not wait for the guest: a failure there ends the sandbox.
 func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 	s.source.Store(new(fairshare.GetSourceKey(binding.Source.Addr())))
+	if s.options.OwnsKernel {
+		binding.Kernel = nil // modprobe needs the real release
+	}
+	s.interceptor.SetKernel(hostmodel.GetKernel(binding))
+	s.interceptor.NoteHostname(binding.Hostname)
 	s.procFiles.Bind(binding)
 	s.interceptor.Bind(binding)
 	s.interceptor.SetHooks(intercept.Hooks{
 		PrepareNetwork:   prepareNetwork,
 		PrepareProcesses: func() { s.addSyntheticProcesses(hostmodel.NewHost(binding)) },
 		ReadKernelLog:    func() string { return layout.FormatKernelLog(binding) },
-		SetHostname: func(name string) error {
-			_, err := s.call(s.ctx, &control.SetHostname{Name: name}, 0)
-			return err
-		},
+		SetHostname:      func(name string) error { return s.setHostname(s.ctx, name) },
 	})
 	request := &control.Bind{Hostname: binding.Hostname, LastPID: shell.NewPIDPlan(binding).Advance(), Files: s.options.Layout.ListIdentityFiles(binding)}
 	hostKeys, err := s.options.Layout.ListHostKeyFiles(binding)
@@ -265,6 +267,14 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 		_ = unix.UtimesNanoAt(directory, ".", []unix.Timespec{fileTime, fileTime}, 0) // fails without root
 	})
 	return s.control.post(request)
+}
+
+func (s *Sandbox) setHostname(ctx context.Context, name string) error {
+	_, err := s.call(ctx, &control.SetHostname{Name: name}, 0)
+	if err == nil {
+		s.interceptor.NoteHostname(name)
+	}
+	return err
 }
 
 // addSyntheticProcesses runs on demand, because each costs a task and a mount.

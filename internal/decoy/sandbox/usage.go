@@ -43,6 +43,11 @@ type processUsage struct {
 	cpuTime time.Duration
 	// isRunnable is true if any thread runs or waits for a CPU.
 	isRunnable bool
+	// isStopped is true after a signal such as SIGSTOP.
+	isStopped bool
+	name      string
+	// descriptorTableSize is at least the number of open descriptors.
+	descriptorTableSize uint64
 }
 
 func (p procDirectory) listUsages() (usages []processUsage) {
@@ -51,10 +56,27 @@ func (p procDirectory) listUsages() (usages []processUsage) {
 			continue
 		}
 		if stat := p.readFile(name + "/stat"); stat != "" {
-			usages = append(usages, processUsage{name, p.measureMemory(name), parseCPUTime(stat), p.hasRunnableThread(name, stat)})
+			usages = append(usages, processUsage{
+				pid: name, memoryBytes: p.measureMemory(name), cpuTime: parseCPUTime(stat), isRunnable: p.hasRunnableThread(name, stat),
+				isStopped: strings.HasPrefix(trimCommandName(stat), " T"), name: parseCommandName(stat), descriptorTableSize: p.sumValues(name+"/status", "FDSize"),
+			})
 		}
 	}
 	return usages
+}
+
+// Program describes a process of a sandbox.
+type Program struct {
+	Name                  string
+	IsRunnable, IsStopped bool
+}
+
+// ListPrograms returns each process but the guest.
+func (s *Sandbox) ListPrograms() (programs []Program) {
+	for _, usage := range s.procDirectory.listUsages() {
+		programs = append(programs, Program{usage.name, usage.isRunnable, usage.isStopped})
+	}
+	return programs
 }
 
 func (p procDirectory) hasRunnableThread(pid, stat string) bool {
@@ -67,6 +89,11 @@ func (p procDirectory) hasRunnableThread(pid, stat string) bool {
 }
 
 func trimCommandName(stat string) string { return stat[strings.LastIndexByte(stat, ')')+1:] }
+
+func parseCommandName(stat string) string {
+	_, name, _ := strings.Cut(strings.TrimSuffix(stat, ")"+trimCommandName(stat)), "(")
+	return name
+}
 
 func (p procDirectory) readFile(path string) string {
 	var content []byte
@@ -131,12 +158,14 @@ func (p procDirectory) divideSharedPages(usages []processUsage, limitBytes uint6
 
 // sumSizes returns the bytes that the lines called names have in the file at path.
 func (p procDirectory) sumSizes(path string, names ...string) uint64 {
-	var totalKiB uint64
+	return p.sumValues(path, names...) << 10
+}
+
+func (p procDirectory) sumValues(path string, names ...string) (total uint64) {
 	for line := range strings.Lines(p.readFile(path)) {
 		if name, value, _ := strings.Cut(line, ":"); slices.Contains(names, name) {
-			sizeKiB, _ := strconv.ParseUint(strings.Trim(value, " \t\nkB"), 10, 64)
-			totalKiB += sizeKiB
+			total += sumNumbers(10, strings.Trim(value, " \t\nkB"))
 		}
 	}
-	return totalKiB << 10
+	return total
 }

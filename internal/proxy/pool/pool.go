@@ -78,6 +78,9 @@ func (r Request) convertFor(target *member) link.OpenRequest {
 	if target.host.TakesHostKeys() && r.EncodeHostKeys != nil && r.Binding.Protocol == "ssh" {
 		r.Binding.HostKeys = r.EncodeHostKeys()
 	}
+	if target.Tier == protocol.Cheap {
+		r.Binding.Kernel = nil // its host has the persona
+	}
 	return link.OpenRequest{
 		Decoy:        target.Name,
 		Host:         target.host.Name,

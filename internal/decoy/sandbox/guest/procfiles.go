@@ -23,8 +23,12 @@ func coverProcFiles(mounts map[string]int) error {
 		return err
 	}
 	suffix := fmt.Sprintf(".%x", rand.Uint64())
-	for _, target := range []string{"proc/loadavg", "proc/meminfo", "proc/stat", "proc/uptime", "proc/sys/kernel/random/uuid"} {
-		if err := unix.Mount(path.Join(stagingDirectory, path.Base(target)+suffix), target, "", unix.MS_BIND, ""); err != nil {
+	for _, file := range [][2]string{
+		{"loadavg", "proc/loadavg"}, {"meminfo", "proc/meminfo"}, {"stat", "proc/stat"}, {"uptime", "proc/uptime"}, {"uuid", "proc/sys/kernel/random/uuid"},
+		{"banner", "proc/version"}, {"osrelease", "proc/sys/kernel/osrelease"}, {"version", "proc/sys/kernel/version"},
+	} {
+		name, target := file[0], file[1]
+		if err := unix.Mount(path.Join(stagingDirectory, name+suffix), target, "", unix.MS_BIND, ""); err != nil {
 			return fmt.Errorf("cover %s: %w", target, err)
 		}
 	}

@@ -17,13 +17,44 @@ type baseline struct {
 	// paths holds each file of the writable file systems. None has content.
 	paths       map[string]bool
 	description []byte
+	// lastInodes holds the last allocated number for each of inodeStrides.
+	lastInodes map[string]uint64
+}
+
+// inodeStrides holds the inode numbers that each session uses up on each writable file
+// system. The next session's numbers would otherwise tell how many files it has created.
+var inodeStrides = map[string]uint64{".": 64, "/dev": 8, "/dev/shm": 8, "/run": 8}
+
+// allocateInode returns 0 after an error.
+func (g *guest) allocateInode(directory string) uint64 {
+	var status unix.Stat_t
+	if file, err := unix.Openat(g.root.upper, directory, unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0); err == nil {
+		_ = unix.Fstat(file, &status)
+		unix.Close(file)
+	}
+	return status.Ino
+}
+
+func (g *guest) skipInodeNumbers() error {
+	for directory, stride := range inodeStrides {
+		g.baseline.lastInodes[directory] += stride
+		for number, expected := uint64(0), g.baseline.lastInodes[directory]; number != expected; {
+			if number = g.allocateInode(directory); number == 0 || number > expected {
+				return fmt.Errorf("more than %d inodes were allocated in %s", stride, directory)
+			}
+		}
+	}
+	return nil
 }
 
 func (g *guest) recordBaseline() (err error) {
 	if err := g.setFileTimes(g.skeleton); err != nil { // this copies its directories to the upper layer
 		return err
 	}
-	g.baseline.paths = map[string]bool{}
+	g.baseline.paths, g.baseline.lastInodes = map[string]bool{}, map[string]uint64{}
+	for directory := range inodeStrides {
+		g.baseline.lastInodes[directory] = g.allocateInode(directory)
+	}
 	g.baseline.description, err = g.describeState(func(filePath string) (isKept bool, err error) {
 		g.baseline.paths[filePath] = true
 		return true, nil
@@ -60,7 +91,7 @@ func (g *guest) reset() error {
 	if err == nil && !bytes.Equal(description, g.baseline.description) {
 		err = errors.New("the attributes of a file, or of the guest, differ from those after the boot")
 	}
-	return err
+	return errors.Join(err, g.skipInodeNumbers())
 }
 
 // killPrograms returns once the guest has no child, and so the sandbox no process.

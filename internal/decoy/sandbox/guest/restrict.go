@@ -20,7 +20,7 @@ var retainedCapabilities = []uintptr{
 func applyLimits(limits control.Limits) error {
 	for resource, limit := range map[int]unix.Rlimit{
 		unix.RLIMIT_CORE:   {},
-		unix.RLIMIT_NOFILE: {Cur: 1024, Max: 4096},
+		unix.RLIMIT_NOFILE: {Cur: 1024, Max: 1 << 20}, // descriptors count toward the memory limit
 		unix.RLIMIT_NPROC:  {Cur: limits.ProcessCount, Max: limits.ProcessCount},
 	} {
 		var inherited unix.Rlimit

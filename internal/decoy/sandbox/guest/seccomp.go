@@ -38,6 +38,9 @@ var interceptedSocketFamilies = []uint32{unix.AF_INET, unix.AF_INET6, unix.AF_NE
 // interception. The kernel still checks the caller's capabilities.
 const exemptionMark = 0x686f7374
 
+// GetPipeCapacity returns the kernel's default, which programs cannot exceed.
+func GetPipeCapacity() uint64 { return 16 * uint64(os.Getpagesize()) }
+
 // interceptedCall matches a system call by the low 32 bits of one argument.
 type interceptedCall struct{ number, argumentIndex, argument uint32 }
 
@@ -114,13 +117,20 @@ func buildSeccompFilter(architecture, interceptAction uint32, ownsKernel bool) [
 		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 4),
 			load(firstArgumentOffset), jump(unix.BPF_JSET, unix.CLONE_NEWUSER, 0, 1), deny(unix.EPERM), allow)
 	}
+	// The memory limit relies on the default capacities of pipes and Unix sockets. The
+	// kernel too accepts any SO_SNDBUF, whatever size it then applies.
+	filter = append(filter,
+		jump(unix.BPF_JEQ, unix.SYS_FCNTL, 0, 6), load(firstArgumentOffset+argumentSize), jump(unix.BPF_JEQ, unix.F_SETPIPE_SZ, 0, 3),
+		load(firstArgumentOffset+2*argumentSize), jump(unix.BPF_JGT, uint32(GetPipeCapacity()), 0, 1), deny(unix.EPERM), allow,
+		jump(unix.BPF_JEQ, unix.SYS_SETSOCKOPT, 0, 6), load(firstArgumentOffset+argumentSize), jump(unix.BPF_JEQ, unix.SOL_SOCKET, 0, 3),
+		load(firstArgumentOffset+2*argumentSize), jump(unix.BPF_JEQ, unix.SO_SNDBUF, 0, 1), deny(0), allow)
 	// The host's kernel log must stay unreadable without a listener too.
 	logAction := intercept
 	if interceptAction == unix.SECCOMP_RET_ALLOW {
 		logAction = deny(unix.EPERM)
 	}
 	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_SYSLOG, 0, 1), logAction)
-	for _, number := range []uint32{unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET, unix.SYS_SCHED_GETAFFINITY} {
+	for _, number := range []uint32{unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET, unix.SYS_SCHED_GETAFFINITY, unix.SYS_UNAME} {
 		filter = append(filter, jump(unix.BPF_JEQ, number, 0, 1), intercept)
 	}
 	filter = append(filter, jump(unix.BPF_JEQ, unix.SYS_IOCTL, 0, 4),

@@ -59,6 +59,9 @@ type Handler struct {
 
 	isListening, hasLastingState, hasMessageQueues atomic.Bool
 
+	// systemName is nil while uname(2) needs no change.
+	systemName atomic.Pointer[unix.Utsname]
+
 	namesMutex sync.Mutex
 	tempNames  *shell.TempNames // nil before Bind
 
@@ -208,6 +211,10 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 		h.hasMessageQueues.CompareAndSwap(false, call.number == unix.SYS_MQ_OPEN)
 		h.hasLastingState.Store(true)
 		return continueResponse
+	case unix.SYS_UNAME:
+		if h.systemName.Load() == nil {
+			return continueResponse
+		}
 	}
 	caller, err := openProcess(call.pid)
 	if err == nil {
@@ -223,6 +230,8 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 		return h.readKernelLog(caller, call.arguments)
 	case call.number == unix.SYS_SCHED_GETAFFINITY:
 		return caller.reportAffinity(call.arguments)
+	case call.number == unix.SYS_UNAME:
+		return h.reportSystemName(caller, call.arguments)
 	case call.number == unix.SYS_STATFS:
 		return caller.describeFileSystem(call.arguments)
 	case call.number == unix.SYS_SETHOSTNAME:

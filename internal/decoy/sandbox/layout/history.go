@@ -3,11 +3,7 @@ package layout
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"strings"
-	"sync"
-
-	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/decoy/sandbox/control"
@@ -16,16 +12,10 @@ import (
 
 const kernelCommandLine = "BOOT_IMAGE=/vmlinuz root=/dev/vda1 ro quiet"
 
-var getKernelRelease = sync.OnceValue(func() string {
-	var name unix.Utsname
-	_ = unix.Uname(&name) // fails only for an invalid address
-	return unix.ByteSliceToString(name.Release[:])
-})
-
 // encodeBootRecords returns control.BootRecordCount records.
 func encodeBootRecords(binding protocol.Binding) string {
 	bootTime := int(binding.BootTime.Unix())
-	boot := control.LoginRecord{Type: control.RecordBoot, Line: "~", User: "reboot", Host: getKernelRelease(), Time: bootTime}
+	boot := control.LoginRecord{Type: control.RecordBoot, Line: "~", User: "reboot", Host: hostmodel.GetKernel(binding).Release, Time: bootTime}
 	runLevel := control.LoginRecord{Type: control.RecordRunLevel, PID: '5', Line: "~", User: "runlevel", Host: boot.Host, Time: bootTime + startDelay}
 	return string(boot.Encode()) + string(runLevel.Encode())
 }
@@ -70,9 +60,8 @@ systemd[1]: Started systemd-journald.service - Journal Service.
 
 // FormatKernelLog returns the messages of a boot, in the format of syslog(2).
 func FormatKernelLog(binding protocol.Binding) string {
-	version, _ := os.ReadFile("/proc/version") // the line is otherwise empty
 	random := rand.New(rand.NewPCG(uint64(binding.BootTime.Unix()), 0))
-	log := fmt.Appendf(nil, "<5>[    0.000000] %s\n<6>[    0.000000] Command line: %s\n", strings.TrimSpace(string(version)), kernelCommandLine)
+	log := fmt.Appendf(nil, "<5>[    0.000000] %s\n<6>[    0.000000] Command line: %s\n", hostmodel.GetKernel(binding).Banner, kernelCommandLine)
 	microseconds := 0
 	for line := range strings.Lines(strings.Replace(kernelMessages, "HOSTNAME", binding.Hostname, 1)) {
 		log = fmt.Appendf(log, "<6>[%5d.%06d] %s", microseconds/1e6, microseconds%1e6, line)

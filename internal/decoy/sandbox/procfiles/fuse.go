@@ -14,6 +14,7 @@ import (
 
 	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/decoy/sandbox/hardware"
+	"decoysplice/internal/protocol"
 )
 
 const (
@@ -65,7 +66,7 @@ func newFileSystem() (*fileSystem, error) {
 	memory, err := hostmodel.ParseMemory(hardware.FormatMemoryInfo())
 	return &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), machineMemory: memory, cpuCount: hardware.CPUCount,
-		unboundView: view{host: hostmodel.Host{BootTime: time.Now()}, seed: rand.Uint64()}, snapshots: map[uint64]string{},
+		unboundView: view{host: hostmodel.Host{BootTime: time.Now()}, kernel: hostmodel.GetKernel(protocol.Binding{}), seed: rand.Uint64()}, snapshots: map[uint64]string{},
 	}, err
 }
 

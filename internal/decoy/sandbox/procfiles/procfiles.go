@@ -19,6 +19,7 @@ import (
 // view is what the files show to one sandbox.
 type view struct {
 	host      hostmodel.Host
+	kernel    protocol.Kernel
 	seed      uint64
 	uuidCount atomic.Uint64
 }
@@ -39,7 +40,7 @@ func Register(pid int) (Registration, error) {
 func (r Registration) Bind(binding protocol.Binding) {
 	host := hostmodel.NewHost(binding)
 	host.BootTime = cmp.Or(host.BootTime, time.Now())
-	views.Store(r.userNamespace, &view{host: host, seed: binding.Seed})
+	views.Store(r.userNamespace, &view{host: host, kernel: hostmodel.GetKernel(binding), seed: binding.Seed})
 }
 
 // Close must precede the exit of the sandbox, after which the kernel reuses the name of its namespace.
@@ -55,7 +56,7 @@ func (f *fileSystem) findView(pid int) *view {
 }
 
 // fileNames lists the files of the mount. Package guest has their paths below /proc.
-var fileNames = []string{"loadavg", "meminfo", "stat", "uptime", "uuid"}
+var fileNames = []string{"loadavg", "meminfo", "stat", "uptime", "uuid", "banner", "osrelease", "version"}
 
 // formatFile returns the contents of the file called name for the process pid.
 func (f *fileSystem) formatFile(name string, pid int) string {
@@ -71,6 +72,12 @@ func (f *fileSystem) formatFile(name string, pid int) string {
 	case "uptime":
 		uptime := now.Sub(v.host.BootTime).Seconds()
 		return fmt.Sprintf("%.2f %.2f\n", uptime, uptime*v.host.DeriveIdleRatio(f.cpuCount))
+	case "banner":
+		return v.kernel.Banner + "\n"
+	case "osrelease":
+		return v.kernel.Release + "\n"
+	case "version":
+		return v.kernel.Version + "\n"
 	default:
 		return hostmodel.DeriveSessionUUID(v.seed, v.uuidCount.Add(1)-1) + "\n"
 	}
