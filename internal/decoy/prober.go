@@ -15,3 +15,9 @@ type ServerProber interface {
 	// ProbeServer returns nil soon unless the server is hung. The server may count it as a connection.
 	ProbeServer(ctx context.Context) error
 }
+
+// Scheduled is an emulated session that shares its host's processors with others.
+type Scheduled interface {
+	// IsWaiting reports whether it waits for a processor, which is no hang.
+	IsWaiting() bool
+}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 
+	"decoysplice/internal/decoy/emulator/scheduler"
 	"decoysplice/internal/protocol"
 )
 
@@ -17,6 +18,7 @@ type Responder interface {
 
 // responderConn runs a Responder in the goroutine that calls Write.
 type responderConn struct {
+	*scheduler.Task
 	responder Responder
 	replies   chan []protocol.Message // closed by Write when the responder is done
 	unread    []protocol.Message      // owned by Read
@@ -30,6 +32,7 @@ type responderConn struct {
 func NewConn(responder Responder, greeting ...protocol.Message) protocol.Conn {
 	const queuedReplyLimit = 16
 	return &responderConn{
+		Task:      scheduler.NewTask(),
 		responder: responder,
 		replies:   make(chan []protocol.Message, queuedReplyLimit),
 		unread:    greeting,
@@ -41,7 +44,7 @@ func NewConn(responder Responder, greeting ...protocol.Message) protocol.Conn {
 func NewClosingConn(greeting ...protocol.Message) protocol.Conn {
 	replies := make(chan []protocol.Message)
 	close(replies)
-	return &responderConn{replies: replies, unread: greeting, done: true, closed: make(chan struct{})}
+	return &responderConn{Task: scheduler.NewTask(), replies: replies, unread: greeting, done: true, closed: make(chan struct{})}
 }
 
 func (c *responderConn) Read() (protocol.Message, error) {
@@ -76,7 +79,7 @@ func (c *responderConn) Write(inputs ...protocol.Message) error {
 		}
 		var reply []protocol.Message
 		if c.done = input.Kind == protocol.KindCloseWrite; !c.done {
-			reply, c.done = c.responder.Respond(input)
+			c.RunWork(func() { reply, c.done = c.responder.Respond(input) })
 		}
 		if len(reply) > 0 {
 			select {

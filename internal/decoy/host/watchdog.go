@@ -43,7 +43,9 @@ type watchedConn struct {
 	// prober may be nil. An emulator without one computes each reply within
 	// Write, and so is hung if that does not return.
 	prober decoy.Prober
-	abort  func(cause error)
+	// scheduled may be nil.
+	scheduled decoy.Scheduled
+	abort     func(cause error)
 
 	isReading, isWriting atomic.Bool
 	// owesOutput is set by an input and cleared by the end of a reply.
@@ -61,6 +63,7 @@ type watchedConn struct {
 func (w *watchdog) watchSession(conn protocol.Conn, tier protocol.Tier, subject any, abort func(error)) protocol.Conn {
 	prober, _ := subject.(decoy.Prober)
 	watched := &watchedConn{Conn: conn, watchdog: w, tier: tier, prober: prober, abort: abort}
+	watched.scheduled, _ = subject.(decoy.Scheduled)
 	w.sessions.Store(watched, nil)
 	return watched
 }
@@ -88,7 +91,7 @@ func (a *agentHandler) abortHungSession(ctx context.Context, request link.OpenRe
 // checkProgress does not count time in which nobody reads, as under backpressure.
 func (c *watchedConn) checkProgress(ctx context.Context) error {
 	c.silence += watchInterval
-	hasProgressed := c.hasProgressed.Swap(false)
+	hasProgressed := c.hasProgressed.Swap(false) || c.scheduled != nil && c.scheduled.IsWaiting()
 	isAwaited := c.isWriting.Load() || c.prober != nil && c.owesOutput.Load()
 	switch {
 	case hasProgressed || !isAwaited || !c.isReading.Load():

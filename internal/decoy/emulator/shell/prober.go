@@ -7,10 +7,11 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// probedConn exposes the Probe method of a session that Conn wraps.
+// probedConn exposes the other methods of a session that Conn wraps.
 type probedConn struct {
 	protocol.Conn
 	decoy.Prober
+	decoy.Scheduled
 }
 
 // Probe implements decoy.Prober. A command that waits does not hold the mutex.

@@ -76,7 +76,7 @@ func (e emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 	})
 	s.queueOutput(shell.NewGreeting())
 	s.markImmediate(0, 0)
-	return probedConn{shell.DeferCloses(s), s}, nil
+	return probedConn{shell.DeferCloses(s), s, s.system.Task}, nil
 }
 
 func (s *session) Write(inputs ...protocol.Message) error {
@@ -171,7 +171,7 @@ func (s *session) advance(input *protocol.Message) {
 	if input != nil {
 		s.handleInput(*input)
 	}
-	s.system.Run()
+	s.system.Task.RunWork(s.system.Run)
 	for _, c := range s.channels {
 		c.reportPause()
 		c.reportBoundary()

@@ -51,6 +51,9 @@ func (s *System) GetBudget() int { return s.budget }
 func (p *Process) SpendBudget(cost int) bool {
 	elapsed := time.Since(p.stepTime)
 	p.runTime, p.stepTime = p.runTime+min(elapsed, stepTimeLimit), p.stepTime.Add(elapsed)
+	if p.Task.Yield(p.stepTime) {
+		p.stepTime = time.Now()
+	}
 	isOverdue := p.runTime > runTimeLimit && p.IsAlive() && (p.isInCommand || !p.readsCommands)
 	if p.budget -= cost; p.budget < 0 || isOverdue {
 		p.Abort()

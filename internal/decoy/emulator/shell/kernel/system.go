@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"decoysplice/internal/decoy/emulator/scheduler"
 	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/emulator/shell/vfs"
@@ -37,6 +38,7 @@ type System struct {
 	TempNames *shell.TempNames
 	// Changes holds what a refusal reverts.
 	Changes undo.Log
+	Task    *scheduler.Task
 
 	// owner is that of the current input, or of the running process. It is nil before the first input.
 	owner      Owner
@@ -55,7 +57,7 @@ type System struct {
 // NewSystem returns the host that binding describes. When a timer expires, it
 // calls wake from another goroutine, and the caller must then call Run.
 func NewSystem(recorded *profile.Profile, binding protocol.Binding, wake func()) *System {
-	s := &System{Profile: recorded, Binding: binding, Identity: profile.NewIdentity(binding), TempNames: shell.NewTempNames(binding), wake: wake}
+	s := &System{Profile: recorded, Binding: binding, Identity: profile.NewIdentity(binding), TempNames: shell.NewTempNames(binding), Task: scheduler.NewTask(), wake: wake}
 	s.Random = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, binding.Seed)))
 	s.FileSystem = vfs.New(recorded.Root, binding.BootTime, s, &s.Changes)
 	for _, path := range recorded.HostnameFiles {
