@@ -53,6 +53,7 @@ type Agent struct {
 	adapters atomic.Pointer[map[string]protocol.Adapter]
 	// inventoryMutex serializes SetHosts, which signals inventoryChanges.
 	inventoryMutex   sync.Mutex
+	inventory        []config.DecoyHost
 	inventoryChanges chan struct{}
 }
 

@@ -78,10 +78,10 @@ func (r *egressReporter) reportHostAttempt(attempt event.Egress) {
 	r.hostEvents.Report(attempt)
 }
 
-// reportSlotAttempt takes an untrusted event, which may name only a decoy of
-// its own host.
+// reportSlotAttempt takes an untrusted event, which may name only a present or
+// former decoy of its own host.
 func (r *egressReporter) reportSlotAttempt(attempt event.Egress) error {
-	if member := r.table.findDecoy(attempt.Decoy); member == nil || member.host != r.host {
+	if _, isOwn := r.host.decoyNames.Load(attempt.Decoy); !isOwn {
 		return fmt.Errorf("host %s reported an event of decoy %.64q", r.host.Name, attempt.Decoy)
 	}
 	attempt.Detail = exactjson.DecodeText(attempt.Detail)

@@ -213,7 +213,7 @@ func (l *leaseTable) resetSlotLocked(victim *slot) {
 		cause = io.EOF
 		if victim.decoy.Tier == protocol.Full {
 			slog.Info("a visit's slot was reset because slots are scarce", "decoy", victim.decoy.Name, "session", victim.name.SessionID,
-				"source", victim.key.Source, "target", victim.key.Target, "connections", len(victim.leases))
+				"source", victim.key.Source, "target", victim.key.Target, "connections", len(victim.leases), "written", !victim.isReplaceable)
 		}
 	}
 	l.removeSlotLocked(victim, cause)

@@ -13,28 +13,38 @@ import (
 // SetAdapters replaces Options.Adapters for the hosts that start later.
 func (a *Agent) SetAdapters(adapters map[string]protocol.Adapter) { a.adapters.Store(&adapters) }
 
-// SetHosts starts the hosts that are new and stops those that are gone. A host
-// whose settings changed is replaced, which ends its sessions. Other hosts are
-// not affected. After an error nothing has changed.
+// SetHosts starts the hosts that are new and stops those that are gone. A host with
+// another link, or an external one with other settings, is replaced, which ends its
+// sessions. A virtual machine that needs a reset first drains. After an error no host
+// has been replaced.
 func (a *Agent) SetHosts(inventory []config.DecoyHost) error {
 	a.inventoryMutex.Lock()
 	defer a.inventoryMutex.Unlock()
+	return a.setHostsLocked(inventory)
+}
+
+func (a *Agent) setHostsLocked(inventory []config.DecoyHost) error {
 	current := a.table.listHosts()
 	var hosts []*hostState
+	var updates []config.DecoyHost
 	for _, settings := range inventory {
-		index := slices.IndexFunc(current, func(host *hostState) bool { return host.IsEquivalent(settings) })
-		if index >= 0 {
-			hosts = append(hosts, current[index])
+		switch index := slices.IndexFunc(current, func(host *hostState) bool { return host.Name == settings.Name }); {
+		case index < 0:
+		case current[index].replacementDelay == nil && current[index].acceptsSettings(settings):
+			hosts, updates = append(hosts, current[index]), append(updates, settings)
+			continue
+		case a.deferReplacement(current[index], settings):
+			hosts, updates = append(hosts, current[index]), append(updates, current[index].keepDecoys(settings))
 			continue
 		}
 		host, err := a.newHost(settings)
 		if err != nil {
 			return fmt.Errorf("decoy host %s: %w", settings.Name, err)
 		}
-		hosts = append(hosts, host)
+		hosts, updates = append(hosts, host), append(updates, settings)
 	}
-	a.table.setHosts(hosts)
-	a.table.setDrained(inventory)
+	a.inventory = inventory
+	a.table.setHosts(hosts, updates...)
 	select {
 	case a.inventoryChanges <- struct{}{}:
 	default:

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/base/fairshare"
@@ -24,15 +26,21 @@ const (
 )
 
 type hostState struct {
+	// DecoyHost holds the initial settings. decoys and vmSettings have the later ones.
 	config.DecoyHost
-	decoys   []*decoyState
-	backend  backend
-	egress   *egressReporter
-	activity *activityReporter
+	vmSettings atomic.Pointer[config.VM]
+	// decoyNames keeps those of removed decoys, whose slots may still report.
+	decoyNames sync.Map
+	// replacementDelay is set, under the agent's inventoryMutex, if the host drains for new settings.
+	replacementDelay context.Context
+	backend          backend
+	egress           *egressReporter
+	activity         *activityReporter
 	// requestSuspension sends link.FrameSuspend. It is nil for an external host.
 	requestSuspension func(slotID uint64)
 
 	// The table's mutex guards the remaining fields.
+	decoys            []*decoyState
 	contained, ready  bool
 	phase             hostPhase
 	cpuPercent        int
@@ -54,6 +62,7 @@ func newHostState(settings config.DecoyHost) *hostState {
 	host := &hostState{DecoyHost: settings, suspendedSlots: map[uint64]*slot{}, speed: speedEstimate{pendingOpens: map[*lease]time.Time{}}}
 	host.sessions.leaseCounts = map[string]int{}
 	host.owesSlotList = host.keepsSlots()
+	host.vmSettings.Store(new(settings.GetVM()))
 	if host.IsVM() {
 		host.phase = phaseOffline
 	}
@@ -80,7 +89,8 @@ func (h *hostState) hasVisitsLocked() bool {
 }
 
 // setHosts replaces the inventory, and revokes the slots of the hosts that leave it.
-func (l *leaseTable) setHosts(hosts []*hostState) {
+// Each of updates applies to the host with its name.
+func (l *leaseTable) setHosts(hosts []*hostState, updates ...config.DecoyHost) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, host := range l.hosts {
@@ -94,12 +104,17 @@ func (l *leaseTable) setHosts(hosts []*hostState) {
 		usage.slotLimit, usage.members = 0, nil
 	}
 	for _, host := range hosts {
+		if index := slices.IndexFunc(updates, func(settings config.DecoyHost) bool { return settings.Name == host.Name }); index >= 0 {
+			l.applySettingsLocked(host, updates[index])
+		}
 		for _, member := range host.decoys {
 			class := fmt.Sprint(member.Tier, member.Persona, member.Protocols, host.IsSingleSlot(), host.ListExternalProtocols())
 			if l.usages[class] == nil {
 				l.usages[class] = &poolUsage{Usage: fairshare.Usage{}}
 			}
-			member.usage, l.decoys[member.Name] = l.usages[class], member
+			member.setUsageLocked(l.usages[class])
+			l.decoys[member.Name] = member
+			host.decoyNames.Store(member.Name, nil)
 			member.usage.slotLimit += member.getSlotLimit()
 			member.usage.members = append(member.usage.members, member)
 		}
@@ -107,14 +122,13 @@ func (l *leaseTable) setHosts(hosts []*hostState) {
 	l.notifyLocked()
 }
 
-// setDrained takes the inventory of the latest setHosts.
-func (l *leaseTable) setDrained(inventory []config.DecoyHost) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, host := range inventory {
-		for _, settings := range host.Decoys {
-			l.decoys[settings.Name].isDrained = settings.Drained
-		}
+func (d *decoyState) setUsageLocked(usage *poolUsage) {
+	for target := range d.slots {
+		target.addToCountsLocked(-1)
+	}
+	d.usage = usage
+	for target := range d.slots {
+		target.addToCountsLocked(1)
 	}
 }
 
@@ -195,11 +209,17 @@ func (l *leaseTable) revokeOpenedSlots(host *hostState) {
 }
 
 func (l *leaseTable) revokeSlotsLocked(host *hostState) {
-	for _, target := range host.suspendedSlots {
+	for _, member := range host.decoys {
+		l.revokeDecoySlotsLocked(member)
+	}
+}
+
+func (l *leaseTable) revokeDecoySlotsLocked(member *decoyState) {
+	for target := range member.slots {
 		l.removeSlotLocked(target, errRevoked)
 	}
-	for _, member := range host.decoys {
-		for target := range member.slots {
+	for _, target := range member.host.suspendedSlots {
+		if target.decoy == member {
 			l.removeSlotLocked(target, errRevoked)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"decoysplice/internal/agent/vm"
 	"decoysplice/internal/base/backoff"
 	"decoysplice/internal/base/sleep"
-	"decoysplice/internal/cluster/config"
 )
 
 const (
@@ -33,17 +32,16 @@ var (
 
 // vmSupervisor takes one virtual machine through the values of hostPhase.
 type vmSupervisor struct {
-	table    *leaseTable
-	host     *hostState
-	options  Options
-	settings config.VM
+	table   *leaseTable
+	host    *hostState
+	options Options
 	// machine is nil until it has been opened.
 	machine    vm.Machine
 	isMeasured bool
 }
 
 func newVMSupervisor(table *leaseTable, host *hostState, options Options) *vmSupervisor {
-	return &vmSupervisor{table: table, host: host, options: options, settings: host.GetVM()}
+	return &vmSupervisor{table: table, host: host, options: options}
 }
 
 // run starts with a reset, because an earlier agent process may have left an
@@ -71,8 +69,8 @@ func (s *vmSupervisor) run(ctx context.Context) {
 func (s *vmSupervisor) runCycle(ctx context.Context, reportStart func()) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	startTime := time.Now()
-	startContext, cancelStart := context.WithTimeoutCause(ctx, s.settings.StartTimeout, fmt.Errorf("start_timeout %s has passed", s.settings.StartTimeout))
+	startTime, startTimeout := time.Now(), s.host.vmSettings.Load().StartTimeout
+	startContext, cancelStart := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("start_timeout %s has passed", startTimeout))
 	defer cancelStart()
 	running, err := s.resetMachine(startContext)
 	if err != nil {
@@ -185,18 +183,19 @@ func (s *vmSupervisor) drainWhenDue(ctx context.Context) error {
 	}
 	slog.Info("virtual machine is draining", "host", s.host.Name, "cause", cause)
 	s.table.updateHosts(func() { s.host.phase = max(s.host.phase, phaseDraining) })
-	ctx, cancel := context.WithTimeout(ctx, s.settings.DrainTimeout)
+	drainTimeout := s.host.vmSettings.Load().DrainTimeout
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	if err := s.table.waitUntil(ctx, func() bool { return !s.host.hasVisitsLocked() }); err != nil {
-		return fmt.Errorf("%w, and visits remain after drain_timeout %s", cause, s.settings.DrainTimeout)
+		return fmt.Errorf("%w, and visits remain after drain_timeout %s", cause, drainTimeout)
 	}
 	return cause
 }
 
 // waitForDrainCause does not probe a whole machine, whose attacker would see that.
 func (s *vmSupervisor) waitForDrainCause(ctx context.Context) error {
-	lifetime := s.settings.Lifetime - rand.N(s.settings.Lifetime/lifetimeSpreadDivisor)
-	ctx, cancel := context.WithTimeout(ctx, lifetime)
+	lifetime := s.host.vmSettings.Load().Lifetime
+	ctx, cancel := context.WithTimeout(ctx, lifetime-rand.N(lifetime/lifetimeSpreadDivisor))
 	defer cancel()
 	if s.host.IsSingleSlot() {
 		<-ctx.Done()

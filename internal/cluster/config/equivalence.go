@@ -4,10 +4,13 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"decoysplice/internal/protocol"
 )
 
-// IsEquivalent reports whether a host that runs with h can keep its sessions under other.
-// It ignores how the file spells the settings, Decoy.Drained and SinkholeDirectory.
+// IsEquivalent reports whether a host that runs with h needs no restart for other.
+// It ignores how the file spells the settings, SinkholeDirectory, and the limits and
+// timeouts that only the agent applies.
 func (h DecoyHost) IsEquivalent(other DecoyHost) bool {
 	return h.Name == other.Name && reflect.DeepEqual(h.buildCanonicalForm(), other.buildCanonicalForm())
 }
@@ -17,6 +20,7 @@ func (h DecoyHost) buildCanonicalForm() DecoyHost {
 	if h.IsVM() {
 		settings := h.GetVM()
 		settings.ResetCommand = append([]string(nil), settings.ResetCommand...)
+		settings.Lifetime, settings.DrainTimeout, settings.StartTimeout = 0, 0, 0
 		settings.Whole = h.IsSingleSlot()
 		if settings.QEMU != nil {
 			settings.QEMU = new(settings.GetGuestSize())
@@ -35,7 +39,10 @@ func (h DecoyHost) buildCanonicalForm() DecoyHost {
 	h.Decoys = slices.SortedFunc(slices.Values(h.Decoys), func(a, b Decoy) int { return strings.Compare(a.Name, b.Name) })
 	for index := range h.Decoys {
 		member := &h.Decoys[index]
-		member.Drained, member.SessionLimit, member.Protocols = false, h.GetSlotLimit(*member), slices.Sorted(slices.Values(member.Protocols))
+		member.Drained, member.SessionLimit, member.Protocols = false, 0, slices.Sorted(slices.Values(member.Protocols))
+		if member.Tier == protocol.Full || h.External != nil {
+			member.Persona = ""
+		}
 	}
 	return h
 }

@@ -1,0 +1,40 @@
+package visits
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/lab"
+)
+
+func replaceInFile(t *testing.T, path, text, replacement string) {
+	content, err := os.ReadFile(path)
+	testenv.RequireNoError(t, err)
+	expectContains(t, string(content), text)
+	testenv.RequireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(content), text, replacement)), 0o644))
+}
+
+func TestFullMachineFollowsItsLimitAndItsPersonasKernel(t *testing.T) {
+	t.Parallel()
+	const release = "6.1.0-99-amd64"
+	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: 7, CheapCounts: map[string]int{"ssh": 1}}).newVisitor(t, "ssh")
+	connected := v.openClient()
+	value := connected.runLine("head -c 9 /dev/urandom | base64 | tee /tmp/f")
+	deployment, err := v.LoadDeployment()
+	testenv.RequireNoError(t, err)
+	replaceInFile(t, deployment.Personas["lab"], connected.runLine("uname -r"), release)
+	replaceInFile(t, filepath.Join(v.Directory, config.FileName), "session_limit: 7", "session_limit: 50")
+	v.RunCLI(t, "config", "apply")
+	testenv.RequireNoError(t, v.Restart("cheap-host-1"))
+	sourceIndex := 0
+	testenv.WaitUntil(t, "a handoff keeps the persona's kernel", func() bool {
+		sourceIndex++
+		script := "uname -r\n" + trigger + "\nuname -r; cut -d' ' -f3 /proc/version\n"
+		return runCommand(v.withSource(sourceIndex).newClientCommand(), script) == strings.Join([]string{release, triggerReply, release, release}, "\n")
+	})
+	connected.expectLine("cat /tmp/f", value)
+}
