@@ -177,6 +177,8 @@ type Binding struct {
 	IsReplacement bool `json:"replacement,omitempty"`
 	// GrantsCredits is set if the reader of the connection answers NewCredit. Otherwise a decoy requests none.
 	GrantsCredits bool `json:"grants_credits,omitempty"`
+	// HasExternalMachines is set if the session may be handed off to a machine that ignores Seed.
+	HasExternalMachines bool `json:"has_external_machines,omitempty"`
 	// EarlierLogins is set if a new machine must show earlier connections of the visit.
 	EarlierLogins *EarlierLogins `json:"earlier_logins,omitempty"`
 	// Kernel is set for SSH on a full machine, if the persona has one.

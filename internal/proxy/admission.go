@@ -118,7 +118,7 @@ func (c *connection) measureIdleTime() time.Duration {
 	if info.Retransmits > 0 { // Retransmissions to a vanished client are no activity.
 		idleTime = time.Duration(info.Last_ack_recv) * time.Millisecond
 	}
-	if c.relay.Load() == nil {
+	if c.relay.Load() == nil || c.isDormant.Load() {
 		return handshakeIdleFactor * idleTime
 	}
 	return idleTime

@@ -190,6 +190,7 @@ func (r *relay) runAdoptedSession(resumeLegs func() []resumedLeg) {
 	defer c.flushPlaintext()
 	c.joinVisit()
 	defer c.leaveVisit()
+	c.isDormant.Store(r.machine.IsDormant())
 	r.resumeVisit()
 	c.relay.Store(r)
 	defer c.trackConnection(s.moves.ctx)()

@@ -39,6 +39,8 @@ type connection struct {
 	// arrivalTime is when this proxy accepted or adopted the connection.
 	arrivalTime time.Time
 	isProbing   atomic.Bool
+	// isDormant is set while the relay has no decoy, and has not entered its visit.
+	isDormant atomic.Bool
 	// hasMoved is set if another proxy owns the session and its log.
 	hasMoved atomic.Bool
 	// relay is set once the handshake is over.
@@ -62,6 +64,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	c := s.newConnection(ctx, current, socket, protocol.Binding{
 		SessionID: sessionID.String(), Protocol: protocolName, Persona: personaName,
 		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(), GrantsCredits: true,
+		HasExternalMachines: hasExternalMachines(current.deployment, personaName, protocolName),
 	}, s.capture.OpenStream(sessionID))
 	defer c.releaseLog()
 	s.metrics.sessions.Increment(protocolName)
@@ -127,9 +130,7 @@ func (c *connection) runSession(ctx context.Context, socket *net.TCPConn) (reaso
 	defer c.countDeparture()
 	c.joinVisit()
 	defer c.leaveVisit()
-	if err := c.waitForFirstRequest(); err != nil {
-		return "handshake: " + err.Error()
-	}
+	c.isDormant.Store(c.startsDormant())
 	attacker, login, err := c.adapter.Accept(c.socket.ctx, &c.socket, c)
 	switch {
 	case err != nil && c.visit.loginErr != nil:

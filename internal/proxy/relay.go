@@ -89,10 +89,17 @@ func buildRelay(c *connection, history *transcript.Transcript) *relay {
 }
 
 func newRelay(c *connection, attacker protocol.Conn) *relay {
-	deployment := c.settings.deployment
 	r := buildRelay(c, c.server.newTranscript())
 	r.attacker = attacker
 	r.initializeOutbox(&r.outbox, backedUpConn{attacker, r}, r.handleDelivered)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.createMachineLocked()
+	return r
+}
+
+func (r *relay) createMachineLocked() {
+	c, deployment := r.connection, r.settings.deployment
 	options := session.Options{
 		Effects:            (*effects)(r),
 		Policy:             r.policy,
@@ -108,13 +115,14 @@ func newRelay(c *connection, attacker protocol.Conn) *relay {
 	if c.settings.rules.HasRiskyRules(c.binding.Protocol) {
 		options.VoterDebt = c.settings.rules.GetVoteTimeout() / 2
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	if c.isDormant.Load() {
+		r.machine = session.NewDormant(options)
+		return
+	}
 	r.machine = session.New(options)
 	if c.defersCopy() {
 		r.machine.DeferSaving()
 	}
-	return r
 }
 
 // run relays until the session is over, and returns why it ended.
@@ -184,7 +192,14 @@ func (r *relay) readAttacker() {
 			r.step(func(now time.Duration) { r.machine.HandleDisconnect(now, "attacker: "+err.Error()) })
 			return
 		}
-		r.submitLoggedInput(input, r.logReadInput(input))
+		sequence := r.logReadInput(input)
+		if r.isDormant.Load() {
+			if err := r.activateSession(sequence); err != nil {
+				r.abort("visit: " + err.Error())
+				return
+			}
+		}
+		r.submitLoggedInput(input, sequence)
 		r.waitForInputCapacity()
 		if runSize += input.Size(); runSize >= yieldSize {
 			runSize = 0

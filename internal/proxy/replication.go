@@ -248,7 +248,7 @@ func (r *relay) tryCheckpoint(replicated *replicatedSession, backupName string, 
 func (r *relay) copyStateLocked(lastSequence uint64) (state *checkpoint, err error) {
 	id, hasPrimary := r.machine.GetPrimary()
 	primary := r.legs[id]
-	if !hasPrimary || primary == nil || primary.lease == nil || !primary.outbox.isEmpty() {
+	if !r.machine.IsDormant() && (!hasPrimary || primary == nil || primary.lease == nil || !primary.outbox.isEmpty()) {
 		return nil, snapshot.ErrBusy
 	}
 	if err := r.socket.Freeze(); err != nil {
@@ -265,6 +265,9 @@ func (r *relay) copyStateLocked(lastSequence uint64) (state *checkpoint, err err
 	state.log = r.socket.log.GetPosition()
 	if err != nil || state.log.LastSequence != lastSequence {
 		return nil, errors.Join(snapshot.ErrBusy, err)
+	}
+	if r.machine.IsDormant() {
+		return state, nil
 	}
 	primary.lease.KeepOutputFrom(primary.outputCount)
 	token := pool.Token{Decoy: primary.lease.Decoy()}

@@ -1,15 +1,11 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/agent/visit"
@@ -19,8 +15,6 @@ import (
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
-	"decoysplice/internal/protocol/modbus"
-	"decoysplice/internal/protocol/s7comm"
 	"decoysplice/internal/protocol/smtp"
 	"decoysplice/internal/proxy/pool"
 	"decoysplice/internal/proxy/session"
@@ -102,30 +96,7 @@ func (c *connection) getVisitTimeout() time.Duration {
 
 // sharesMachine is false for SMTP, whose connections cannot read each other's writes.
 func (c *connection) sharesMachine() bool {
-	return c.settings.deployment.ReturnTTL > 0 && c.binding.Protocol != smtp.Name
-}
-
-// waitForFirstRequest takes the place of a login in the industrial protocols, so
-// that a silent connection costs its visit no slot. It fails if none arrives.
-func (c *connection) waitForFirstRequest() error {
-	if !c.sharesMachine() || c.binding.Protocol != modbus.Name && c.binding.Protocol != s7comm.Name {
-		return nil
-	}
-	raw, err := c.tcp.SyscallConn()
-	if err != nil {
-		return err
-	}
-	// MSG_PEEK would share its offset with the ACK gate.
-	var length int
-	waitErr := raw.Read(func(fd uintptr) bool {
-		isOpen := c.getTCPInfo().State == unix.BPF_TCP_ESTABLISHED
-		length, err = unix.IoctlGetInt(int(fd), unix.SIOCINQ)
-		return length > 0 || err != nil || !isOpen
-	})
-	if length > 0 {
-		return nil
-	}
-	return cmp.Or(waitErr, err, io.EOF)
+	return c.settings.deployment.ReturnTTL > 0 && c.binding.Protocol != smtp.Name && !c.isDormant.Load()
 }
 
 // joinVisit contacts the visit's owners without waiting for them.

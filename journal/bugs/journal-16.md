@@ -1,13 +1,12 @@
 # journal-16: a failover closes a session that no decoy reproduces
 
-State: open
+State: no bug
 
 Found by a model that read the project's journal. It followed a delivered giveaway, or the notice of a killed job.
 
-**Cause.** A replacement must match each delivered byte. No healthy decoy prints the giveaway, and bash's notice has three positions.
+P53 continues a session "if a healthy decoy can reproduce it", and P38 lets a decoy answer only if it was verified against every delivered byte.
+No healthy decoy prints the giveaway, so continuing would break P38. Four cheap decoys and a full machine are tried first.
 
-**Attempts.** A full machine is now tried as well. Accepting a replacement that differs would break the promise of one coherent server, and
-the promise of failover excludes such sessions. Neither trigger was run again.
+The notice's position varies in a real bash. P54 says that a session closes if its slot is lost after a command that is not deterministic, as a background job is.
 
-**Test.**
-`TestKnownIssuesOfFailover` expects the failure.
+**Test.** `TestFailoverClosesASessionThatNoDecoyReproduces`.

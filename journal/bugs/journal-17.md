@@ -1,13 +1,14 @@
-# journal-17: a failover closes a session after type-ahead
+# journal-17: a failover closes a session after a script's volatile output or type-ahead
 
-State: open
+State: fixed
 
-Found by a model that read the project's journal. The simulator excludes it, and scripts with volatile output on a full machine.
+Found by a model that read the project's journal. The simulator excluded both cases.
 
-**Cause.** The position of an echo, and the command of a volatile line, are not in the transcript.
+**Script.** A full machine gets a script's lines at once, and its output was verified only with the rules of the last line. Without the exclusion,
+19 of 120,000 schedules closed. A reply that differs is now compared again with the rules of the script's last 64 KiB, and none closes.
 
-**Attempts.** Keys now wait for the text before them (handoff-1). With the exclusion removed, at least 20 of 60,000 schedules still fail,
-such as seed 3172. The session closes, and no reply is wrong.
+**Type-ahead is no bug.** The position of the echo is a race inside the lost decoy, which no input controls. P38 and P42 forbid a replacement
+whose bytes differ, and P53 applies only "if a healthy decoy can reproduce it". Making keys wait for the text before them (handoff-1) left
+at least 20 closes in 60,000 schedules.
 
-**Test.** The simulator without `isReproducible` in `mayEndEarly`.
-`TestKnownIssuesOfFailover` expects the failure.
+**Tests.** `TestReplacementIsVerifiedWithAllLinesOfAScript`, `TestSchedules`, `TestFailoverClosesASessionThatNoDecoyReproduces`.

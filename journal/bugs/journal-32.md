@@ -4,6 +4,10 @@ State: open
 
 The project had recorded this limit. An independent tester (a model) reproduced it, as journal-32.
 
-Translation replaces only whole values. The SQL and PID cases were not run.
+Translation replaces only whole values. The tester's case is fixed with [journal-31](journal-31.md): the value now comes from the machine.
 
-No fix has been attempted. `test/knownissues/journal/32_substring_shows_untranslated_name.py` is expected to fail.
+**Open.** A value is still translated if no machine is free when it is first shown, if `escalate_unsupported` is off, or if a third-party cheap decoy
+shows it. So is a SQL connection's id on an operator's server, which the greeting has shown. No translation can cover a hash or a substring.
+Refusing the command, or every later handoff, would fail sessions that work today.
+
+**Test.** `test/knownissues/journal/32_substring_shows_untranslated_name.py` is expected to fail.

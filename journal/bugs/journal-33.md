@@ -4,6 +4,15 @@ State: open
 
 The project had recorded this limit. An independent tester (a model) reproduced it, as journal-33.
 
-The verifier checks SFTP access times and gauges only for their form.
+**Cause.** The verifier checks SFTP access times only for their form, and they differed in three ways. A slot's login read the identity
+files, such as `/etc/passwd`, which are in its writable layer. The emulator updated the time of the image's files, and a slot does not.
+A replayed read had the replay's time.
 
-No fix has been attempted. `test/knownissues/journal/33_handoff_changes_access_time.py` is expected to fail.
+**Fixed for regular files.** Identity files have `FS_NOATIME_FL`, which `lsattr` does not show. The emulator keeps the access times of the image's files,
+and a replay restores those of the attacker's files. `chattr +A +d` together is now hidden from `lsattr` too. Test: `TestAccessTimesOfFilesSurviveAReplay`.
+
+**Open.** A listing changes a directory's access time only in the slot's writable layer, and the persona does not record the layers.
+New files would inherit the flag from a directory. The access times of an operator's machine are not learned.
+`test/knownissues/journal/33_handoff_changes_access_time.py` is expected to fail.
+
+Gauges, `wtmp begins` and unordered lines are typed fields, which P42 allows to differ.

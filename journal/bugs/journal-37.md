@@ -1,13 +1,13 @@
 # journal-37: a script with an identifier and over 1 MiB of output is not handed off
 
-State: open
+State: fixed
 
-Found by a model that read the project's journal. The simulator generates it only where no commit is required.
+Found by a model that read the project's journal. The simulator generated it only where no commit is required.
 
-**Cause.** A reply over 1 MiB must match byte for byte.
+**Cause.** A reply over 1 MiB, or an unfinished one over 64 KiB, had to match byte for byte.
 
-**Attempts.** With that input in all profiles, 1 of 120,000 schedules still aborts (seed 84826). A typed comparison in pieces was not built.
-The session stays on its decoy, as promised.
+**Fix.** Where its bytes differ, it is compared in pieces of whole lines, with typed fields.
 
-**Test.** The simulator with downloads on pipes in every profile.
-`TestKnownIssuesOfFailover` expects the failure.
+**Cost.** A long reply that really differs is compared more slowly.
+
+**Tests.** `TestLongReplyMayHaveTypedFields`. The simulator now has downloads on pipes in every profile; 120,000 schedules passed.

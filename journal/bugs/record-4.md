@@ -1,9 +1,13 @@
 # record-4: a silent Modbus or S7comm connection cannot move
 
-State: open
+State: fixed
 
-Found by an independent tester (a model), as record-4. It blocks `drain --wait`, and is reset with its proxy.
+Found by an independent tester (a model), as record-4. It blocked `drain --wait`, and was reset with its proxy.
 
-Such a connection waits for its first request before it has a relay, and only relays have checkpoints.
+**Cause.** Such a connection waited for its first request before it had a relay, and only relays have checkpoints.
 
-No fix has been attempted. `test/knownissues/record/04_silent_industrial_connection_never_moves.py` is expected to fail.
+**Fix.** It has a relay at once, whose dormant machine has no decoy. The first request enters the visit and replaces that machine.
+
+**Cost.** Silent connections are checkpointed. A first request that follows a checkpoint waits for one sync, so that no takeover repeats it.
+
+**Test.** `TestSilentModbusConnectionSurvivesADrainAndATakeover`.

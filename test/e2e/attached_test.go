@@ -39,7 +39,13 @@ func startClusterWithSSHHost(t *testing.T, fileName string) *cluster {
 
 func TestOperatorsHostIsSlot(t *testing.T) {
 	t.Parallel()
-	c := startClusterWithSSHHost(t, "full-ssh.yaml")
+	testenv.RequireRoot(t)
+	testenv.RequireProgram(t, "/usr/sbin/sshd")
+	c := startCluster(t, lab.Options{
+		CheapCounts: map[string]int{"ssh": 3}, Attachment: loadAttachment(t, "full-ssh.yaml"),
+		// Identifiers then come from the emulator, and are translated.
+		Rules: []byte("{version: 1, escalate_unsupported: false, hold_timeout_ms: 60000, escalate: {ssh: [chmod, factor]}}"),
+	})
 	t.Run("handoff", func(t *testing.T) {
 		g := c.takeTarget(t, "ssh")
 		run := g.openExecSession()
@@ -56,6 +62,19 @@ func TestOperatorsHostIsSlot(t *testing.T) {
 		})
 		expectEqual(t, output, "91: 7 13")
 	})
+}
+
+func TestIdentifiersComeFromTheOperatorsHost(t *testing.T) {
+	t.Parallel()
+	g := startClusterWithSSHHost(t, "full-ssh.yaml").takeTarget(t, "ssh")
+	master := g.openMaster()
+	run := g.shareMaster(master)
+	directory := run("mktemp -d")
+	expectEqual(t, run("factor 91"), "91: 7 13")
+	g.run(g.newSSHCommand("ssh", master, "target", "cat > /tmp/script"), strings.NewReader("cd "+directory+" && echo exists\n"))
+	expectEqual(t, run("bash /tmp/script"), "exists")
+	expectEqual(t, run("name="+directory+"; echo ${name: -6}"), directory[len(directory)-6:])
+	expectContains(t, run("tar cf - "+directory+" 2>/dev/null"), directory[1:])
 }
 
 func TestFailedHostCommandIsReportedWithItsOutput(t *testing.T) {

@@ -164,9 +164,7 @@ func (c *client) drawProgram() string {
 		return drawElement(c.scheduler, programTrigger, programTrigger, programUnsupported, programJob)
 	case c.profile >= recoverable && c.drawBool(0.02):
 		return programSleep
-	// A pipe is one exchange, and a long exchange cannot have volatile fields.
-	// Only the profile that requires no handoff or failover sends one.
-	case (c.mode != modePipe || c.profile == arbitrary) && c.drawBool(0.001):
+	case c.drawBool(0.001):
 		return programDownload
 	case c.transfersFiles && c.drawBool(0.7):
 		return programFileAccess

@@ -234,12 +234,8 @@ func (c *checker) checkFinalState() {
 	}
 }
 
-// isReproducible is false after type-ahead, and for a script on a full machine's
-// stdin, whose volatile fields cannot be attributed to a command.
-func (c *checker) isReproducible() bool {
-	hasScript := slices.ContainsFunc(c.attacker.channelClients, func(sender *client) bool { return sender.mode == modePipe && sender.pipelined })
-	return !c.hasTypeAhead() && (!hasScript || c.owner.tier == protocol.Cheap)
-}
+// isReproducible is false after type-ahead, whose echo has no fixed position.
+func (c *checker) isReproducible() bool { return !c.hasTypeAhead() }
 
 // mayEndEarly lists the documented limits of failover.
 func (c *checker) mayEndEarly() bool {

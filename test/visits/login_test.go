@@ -45,8 +45,8 @@ func checkAddedKey(v visitor) {
 	expectEqual(v.t, runWithKey(v, "id -un; rm ~/.ssh/authorized_keys"), "root")
 	expectContains(v.t, runWithKey(v, "id -un"), sshRefusal)
 
-	v.expectOnce(strings.Replace(addKey, "echo '", `echo 'command="echo forced" `, 1), "added")
-	expectContains(v.t, runWithKey(v, "id -un"), sshRefusal) // instead of an unrestricted login
+	v.expectOnce(strings.Replace(addKey, "echo '", `echo 'command="echo forced $SSH_ORIGINAL_COMMAND" `, 1), "added")
+	expectEqual(v.t, runWithKey(v, "id -un"), "forced id -un")
 
 	v.withSource(1).openClient().expectLine(addKey, "added")
 	expectEqual(v.t, runWithKey(v.withSource(1), "id -un"), "root")

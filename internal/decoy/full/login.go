@@ -79,6 +79,9 @@ func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Bi
 	if err != nil {
 		return nil, err
 	}
+	if d.daemon == &openSSHDaemon {
+		conn = s.sandbox.ApplyPIDPlan(conn, binding)
+	}
 	return wire.ServerConn{Conn: conn, Probe: func(error) error {
 		ctx, cancel := context.WithTimeout(context.Background(), closeProbeTimeout)
 		defer cancel()

@@ -27,11 +27,12 @@ func TestRealOpenSSHAgreesWithTheGuest(t *testing.T) {
 		for _, command := range []string{
 			"env", "id", "echo $0 $-; umask; pwd", "uname -a", "grep btime /proc/stat", "tail -n 1 /etc/passwd",
 			"stat -Lc %F /proc/self/fd/[012]", "grep -E 'Sig(Blk|Ign)|Cap' /proc/self/status", "absent-command", "ps aux | head -n 5",
+			"echo $$ $RANDOM; true & echo $!", "mktemp",
 		} {
 			client.expectOutput(command, reference.runCommand(command))
 		}
-		expected := reference.startTerminal() + reference.typeLine("env; stty -a; who | awk '{print $1, $2, $NF}'")
-		if actual := client.startTerminal() + client.typeLine("env; stty -a; who | awk '{print $1, $2, $NF}'"); actual != expected {
+		expected := reference.startTerminal() + reference.typeLine("echo $$; env; stty -a; who | awk '{print $1, $2, $NF}'")
+		if actual := client.startTerminal() + client.typeLine("echo $$; env; stty -a; who | awk '{print $1, $2, $NF}'"); actual != expected {
 			t.Errorf("terminal of %s shows %q, and under OpenSSH %q", user, actual, expected)
 		}
 		if actual, expected := logIn(t, guest, user).startTerminal(), logIn(t, openSSH, user).startTerminal(); actual != expected {

@@ -55,6 +55,8 @@ type channel struct {
 	expectedTime time.Duration
 	// hasNewText is set if the open exchange in expected may hold an identifier that is not learned.
 	hasNewText bool
+	// scriptLines is channelProgress.scriptLines at the last message in expected.
+	scriptLines []byte
 }
 
 func (l *leg) isOpen() bool { return l.decoy != "" }

@@ -79,6 +79,7 @@ type Machine struct {
 	closeReason   string
 	closeDeadline time.Duration
 	finished      bool
+	isDormant     bool
 }
 
 // New returns a machine that has asked for its first primary.
@@ -94,7 +95,10 @@ func New(options Options) *Machine {
 // Advance makes all decisions that are due at now, and returns the time at
 // which it must be called again if no event arrives.
 func (m *Machine) Advance(now time.Duration) time.Duration {
-	m.now = now
+	if m.now = now; m.isDormant {
+		m.advanceDormant()
+		return Never
+	}
 	m.observeVoteDeadlines(now)
 	undeliveredSize := m.undeliveredSize
 	for m.changed = true; m.changed && !m.finished; {

@@ -25,7 +25,37 @@ func (m *Machine) verifyPartialReply(l *leg, c *channel) {
 	if c.actual.endCount == 0 {
 		m.compareReply(l, c)
 	}
+	if c.expected.size > partialComparisonLimit && c.actual.dataSize > c.expected.dataSize-partialComparisonLimit {
+		m.verifyLeadingLines(l, c, c.expected.messages)
+		c.trimExpected()
+	}
 	m.verifyDeliveredLines(l, c)
+}
+
+// verifyLeadingLines discards the whole lines of prefix, the start of a long
+// expected reply, on both sides if they match.
+func (m *Machine) verifyLeadingLines(l *leg, c *channel, prefix []protocol.Message) {
+	counts := countLines(prefix)
+	actual, actualRest, isComplete := c.actual.splitLines(counts)
+	if len(counts) == 0 || !isComplete {
+		return
+	}
+	command := c.getCommand()
+	expected, expectedRest, _ := c.expected.splitLines(counts)
+	if divergence := m.compareMessages(l, c, expected, actual); divergence != nil {
+		l.replay.mismatch = &mismatch{c, divergence}
+		return
+	}
+	c.expected, c.actual = expectedRest, actualRest
+	c.restoreCommand(command)
+}
+
+// restoreCommand keeps the command of a reply whose start has been discarded.
+func (c *channel) restoreCommand(command string) {
+	if !c.expected.isEmpty() && len(command) <= partialComparisonLimit && c.expected.messages[0].Command == "" {
+		c.expected.messages[0].Command = command
+		c.expected.size += len(command)
+	}
 }
 
 // verifyDeliveredLines handles a follower that is ahead of the attacker. Whole
@@ -91,9 +121,13 @@ func (c *channel) countExpectedLines() lineCounts {
 	if c.expected.size > partialComparisonLimit {
 		return nil
 	}
-	hasStream := slices.ContainsFunc(c.expected.messages, func(m protocol.Message) bool { return m.Has(protocol.Stream) })
+	return countLines(c.expected.messages)
+}
+
+func countLines(messages []protocol.Message) lineCounts {
+	hasStream := slices.ContainsFunc(messages, func(m protocol.Message) bool { return m.Has(protocol.Stream) })
 	counts := lineCounts{}
-	for _, message := range c.expected.messages {
+	for _, message := range messages {
 		if count := bytes.Count(message.Data, []byte{'\n'}); message.Has(protocol.Stream) && count > 0 {
 			counts[message.Kind] += count
 		} else if !hasStream && message.Kind != protocol.KindNone {

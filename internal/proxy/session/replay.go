@@ -13,8 +13,8 @@ import (
 	"decoysplice/internal/proxy/transcript"
 )
 
-// typedComparisonLimit is the reply size above which a follower must match
-// byte for byte, so that the reply need not be buffered whole.
+// typedComparisonLimit is the reply size above which a reply is compared
+// in pieces, so that it need not be buffered whole.
 const typedComparisonLimit = 1 << 20
 
 // reportedLag is the lag from which a follower is told when an input first ran, for the times of its files.
@@ -113,12 +113,14 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 			message = restoreBoundary(message)
 		}
 		entry.Message = message
+		scriptLines := l.replay.ensureProgress(message.Channel).scriptLines
 		l.trackOutput(entry)
 		if isBlank(message) {
 			return true
 		}
 		c := l.ensureChannel(message.Channel)
 		c.expected.pushMessage(message)
+		c.scriptLines = scriptLines
 		c.expectedTime, l.replay.primaryLatency = entry.Time, max(entry.Time-l.replay.inputTime, 0)
 		c.hasNewText = !message.Has(protocol.End) && (c.hasNewText || len(message.Data) > 0 && !message.Has(protocol.Opaque))
 		if message.Has(protocol.End) || c.expected.size > typedComparisonLimit {
@@ -206,7 +208,7 @@ func (m *Machine) verifyAwaited(l *leg, c *channel) (bool, *verify.Divergence) {
 		}
 		return divergence == nil, divergence
 	case c.expected.endCount == 0:
-		if c.trimExpected(); c.trimFlushedOutput() {
+		if c.trimExpected(); m.trimFlushedOutput(l, c) {
 			return true, nil
 		}
 	}
@@ -229,7 +231,7 @@ func (c *channel) trimExpected() {
 
 // trimFlushedOutput discards the matching start of a long open reply, and reports whether
 // the rest is short. A filter may buffer that rest until it gets its next input.
-func (c *channel) trimFlushedOutput() bool {
+func (m *Machine) trimFlushedOutput(l *leg, c *channel) bool {
 	const bufferedSize = typedComparisonLimit / 2
 	if c.expected.size > typedComparisonLimit {
 		count := len(c.expected.messages)
@@ -237,7 +239,11 @@ func (c *channel) trimFlushedOutput() bool {
 			count--
 		}
 		if flushed := newReplyQueue(c.expected.messages[:count]); c.actual.trimPrefix(&flushed) {
+			command := c.getCommand()
 			c.expected.dropMessages(count)
+			c.restoreCommand(command)
+		} else {
+			m.verifyLeadingLines(l, c, flushed.messages)
 		}
 	}
 	return c.expected.size <= typedComparisonLimit
@@ -276,7 +282,13 @@ func (m *Machine) compareMessages(l *leg, c *channel, expected, actual []protoco
 		deliveryTime = l.replay.awaited[0].deliveryTime
 	}
 	actual = m.convertSubstituteError(l, expected, actual)
-	return l.verifier.Compare(verify.Exchange{Command: c.getCommand(), Expected: expected, Actual: actual, Lag: m.now - deliveryTime})
+	compared := verify.Exchange{Command: c.getCommand(), Expected: expected, Actual: actual, Lag: m.now - deliveryTime}
+	divergence := l.verifier.Compare(compared)
+	if divergence != nil && len(c.scriptLines) > 0 {
+		compared.Command = string(c.scriptLines)
+		divergence = l.verifier.Compare(compared)
+	}
+	return divergence
 }
 
 // isCaughtUp reports whether follower l has been sent every input.

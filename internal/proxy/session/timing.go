@@ -34,6 +34,8 @@ type channelProgress struct {
 	isBuffered bool
 	// hasUndelimitedLines is set by a script's boundary that the follower does not report.
 	hasUndelimitedLines bool
+	// scriptLines holds the latest lines of a script on a full machine. Output may answer any of them.
+	scriptLines []byte
 }
 
 // milestone is an output of the primary at time, which is due on the follower lag later.
@@ -98,6 +100,10 @@ func (m *Machine) trackInput(l *leg, entry transcript.Entry) {
 	}
 	p := l.replay.ensureProgress(input.Channel)
 	p.inputTime, p.inputLag = entry.Time, lag
+	if m.tier == protocol.Full && input.Has(protocol.Submit) && input.Has(protocol.Continue) && input.Has(protocol.Stream) {
+		p.scriptLines = append(append(p.scriptLines, input.Command...), '\n')
+		p.scriptLines = p.scriptLines[max(len(p.scriptLines)-partialComparisonLimit, 0):]
+	}
 	if isTimed(input) && (p.openCount == 0 || !input.Has(protocol.Interactive)) {
 		p.commandLag = lag
 	}

@@ -1,14 +1,20 @@
 #!/usr/bin/python3 -B
 """On an external machine, a substring of a variable comes from another mktemp name than the whole variable.
 
+The escalation of mktemp is turned off, which has the same effect as a lack of machines.
+
 With --control, mktemp runs after the handoff.
 """
-from journallab import SOURCE, Verdict, apply_long_hold, escalate_session, require_equal, run_external_scenario
+import pathlib
+
+from journallab import RULES, SOURCE, Verdict, escalate_session, require_equal, run_external_scenario
 from labharness import IS_CONTROL, Lab, SSHClient
 
 
 def check_substring(lab: Lab) -> Verdict:
-    apply_long_hold(lab)
+    rules_path = pathlib.Path(lab.directory, "no-escalation.yaml")
+    rules_path.write_text(RULES.replace("unsupported: true", "unsupported: false"))
+    lab.run_command("rules", "apply", str(rules_path))
     client = SSHClient(lab.get_target("ssh"), SOURCE)
     if IS_CONTROL:
         escalate_session(lab, client)

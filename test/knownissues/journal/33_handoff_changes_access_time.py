@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""A handoff is verified although an SFTP access time differs by weeks, so the time changes with no access.
+"""A handoff is verified although a listed directory's access time differs by weeks, so the time changes with no access.
 
 The client only repeats one stat request, and the operator escalates its session in between.
 With --control, the escalation precedes both requests.
@@ -20,10 +20,11 @@ def check_access_time(lab: Lab) -> Verdict:
     sftp = paramiko.SFTPClient.from_transport(client.transport)
     if IS_CONTROL:
         escalate_as_operator(lab, client)
-    first_time = sftp.stat("/etc/passwd").st_atime
+    client.run_command("ls /opt")
+    first_time = sftp.stat("/opt").st_atime
     if not IS_CONTROL:
         escalate_as_operator(lab, client)
-    second_time = sftp.stat("/etc/passwd").st_atime
+    second_time = sftp.stat("/opt").st_atime
     return first_time == second_time, f"access time {first_time}", second_time
 
 

@@ -12,8 +12,6 @@ from labharness import Lab, SetupError, SSHClient, run_scenario
 
 Verdict = tuple[bool, object, object]
 SOURCE = "198.18.1.1"
-# The replay then starts at the escalation, as it does when no slot is free for speculation.
-NO_SPECULATION = ("--follower-debt", "1h")
 RULES = "version: 1\nhold_timeout_ms: 30000\nescalate_unsupported: true\nescalate: {ssh: [escalate_now], mysql: [escalate_now]}\n"
 
 

@@ -56,7 +56,8 @@ func TestCommandsMatchSandbox(t *testing.T) {
 		t.Run(user+" stdin", func(t *testing.T) {
 			openPair(t, user).expectExact(exactCommands, func(c *probe.Client) probe.Reply {
 				c.Start(shell.KindShell, "")
-				c.SendStdin(exactCommands + "\necho 'a\nb'\nmissing\nexit\necho unreachable\n")
+				// This shell reads no bashrc, so its $RANDOM escalates.
+				c.SendStdin(strings.ReplaceAll(exactCommands, "$RANDOM", "$$") + "\necho 'a\nb'\nmissing\nexit\necho unreachable\n")
 				return c.Finish()
 			})
 		})

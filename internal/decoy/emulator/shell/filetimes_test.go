@@ -1,6 +1,7 @@
 package shell_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"testing"
@@ -47,5 +48,32 @@ func TestReplayedFilesHaveTheirOriginalTimes(t *testing.T) {
 				t.Errorf("%s: the file of %q is listed as %q, expected the time %s", name, command, actual, expected)
 			}
 		}
+	}
+}
+
+func TestAccessTimesOfFilesSurviveAReplay(t *testing.T) {
+	f, binding := getFixture(t), newBinding("root")
+	binding.StartTime = time.Now().Add(-time.Hour).Truncate(time.Minute)
+	var results [2]string
+	for index, open := range []learn.Opener{f.emulator.Open, learn.NewMachineOpener(t.Context(), f.machine)} {
+		conn := &replayingConn{}
+		client := openClient(t, func(binding protocol.Binding) (_ protocol.Conn, err error) {
+			conn.Conn, err = open(binding)
+			return conn, err
+		}, binding)
+		for _, command := range []string{"echo text > /tmp/file", "cat /tmp/file /etc/debian_version /etc/passwd"} {
+			conn.originalTime += time.Minute
+			client.RunCommand(command)
+		}
+		conn.originalTime = 0
+		client.StartSFTP()
+		client.RequestSFTP([]byte("\x00\x00\x00\x05\x01\x00\x00\x00\x03")) // SSH_FXP_INIT
+		for _, path := range []string{"/tmp/file", "/etc/debian_version", "/etc/passwd", "/root/.bashrc"} {
+			attributes := client.RequestSFTP(encodeRequest(sftpStat, path)).GetText(shell.KindSFTP)
+			results[index] += fmt.Sprintln(path, binary.BigEndian.Uint32([]byte(attributes[len(attributes)-8:]))/60)
+		}
+	}
+	if results[0] != results[1] {
+		t.Errorf("the access times in minutes are\n%son the emulator, and\n%sin the slot", results[0], results[1])
 	}
 }

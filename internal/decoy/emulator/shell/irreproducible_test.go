@@ -11,6 +11,7 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/probe"
 	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 )
 
 const irreproducibleCommands = `echo $RANDOM | cut -c1-3
@@ -26,6 +27,9 @@ cut -d. -f2 /proc/uptime
 cut -c1-3 /proc/loadavg
 cat /proc/loadavg | wc -c
 date +%s | grep -c '[05]$'
+date +%s | grep -c '12345$'
+case $(date +%T) in *:17:28) echo a;; esac
+[ $(date +%s) = 1234567890 ]
 date +%T | cut -d: -f3 | grep -c 17
 case $(date +%s) in *[02468]) echo even;; esac
 [ $(cut -d' ' -f1 /proc/loadavg) = 0.00 ]
@@ -69,6 +73,25 @@ func TestUUIDEscalatesUnlessTheMachineDerivesIt(t *testing.T) {
 	cheap, err := emulator.New(&rootless)
 	testenv.RequireNoError(t, err)
 	if reply := openClient(t, cheap.Open, newBinding("root")).RunCommand(command); !reply.Has(protocol.Approximate) {
+		t.Errorf("reply %+v, expected Unsupported and Approximate", reply)
+	}
+}
+
+func TestIdentifiersEscalateIfAMachineIsExternal(t *testing.T) {
+	for _, command := range []string{"mktemp -d", "echo $RANDOM", "echo $$ > /tmp/pid", "sleep 600 >/dev/null 2>&1 & echo $!", "ps", "cat /proc/sys/kernel/random/uuid"} {
+		binding := newBinding("root")
+		binding.HasExternalMachines = true
+		if first := openClient(t, getFixture(t).emulator.Open, binding).RunCommand(command)[0]; !first.Has(protocol.Approximate) {
+			t.Errorf("%q: the first output is %+v, expected Unsupported and Approximate", command, first)
+		}
+	}
+}
+
+func TestRandomOfALoginShellWithoutATerminalEscalates(t *testing.T) {
+	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
+	client.Start(shell.KindShell, "")
+	client.SendStdin("echo $RANDOM > /tmp/value\n")
+	if reply := client.Finish(); !reply.Has(protocol.Approximate) {
 		t.Errorf("reply %+v, expected Unsupported and Approximate", reply)
 	}
 }

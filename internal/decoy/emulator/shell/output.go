@@ -43,7 +43,7 @@ func (c *channel) writeStream(p *kernel.Process, kind protocol.Kind, flags proto
 // queueStream extends the last unread message where it can.
 func (c *channel) queueStream(kind protocol.Kind, flags protocol.Flags, data text.Text) {
 	s := c.session
-	if data.HasField(text.Fragment) {
+	if data.HasField(text.Fragment) || s.system.Binding.HasExternalMachines && data.HasField(text.PID) {
 		c.AddReplyFlags(protocol.Unsupported | protocol.Approximate)
 	}
 	for data.Data != "" {

@@ -26,13 +26,14 @@ func (g *guest) restoreFileTimes(request *control.RestoreFileTimes) {
 		if err != nil || status.Mode&unix.S_IFMT == unix.S_IFCHR {
 			return
 		}
-		if modificationTime := convertReplayTime(status.Mtim, request); modificationTime.Nsec != unix.UTIME_OMIT {
-			_ = unix.UtimesNanoAt(parent, name, []unix.Timespec{convertReplayTime(status.Atim, request), modificationTime}, unix.AT_SYMLINK_NOFOLLOW)
+		times := []unix.Timespec{convertReplayTime(status.Atim, request), convertReplayTime(status.Mtim, request)}
+		if times[0].Nsec != unix.UTIME_OMIT || times[1].Nsec != unix.UTIME_OMIT {
+			_ = unix.UtimesNanoAt(parent, name, times, unix.AT_SYMLINK_NOFOLLOW)
 		}
 		if status.Mode&unix.S_IFMT != unix.S_IFDIR || depth == maxRestoreDepth {
 			return
 		}
-		directory, err := unix.Openat(parent, name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+		directory, err := unix.Openat(parent, name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_NOATIME|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return
 		}

@@ -77,11 +77,21 @@ func (g *guest) createFiles(files []control.File) error {
 func (g *guest) setFileTimes(files []control.File) error {
 	for _, file := range files {
 		directory, path := g.locateFile(file)
+		if fileType := file.Mode & unix.S_IFMT; directory == unix.AT_FDCWD && fileType != unix.S_IFDIR && fileType != unix.S_IFLNK {
+			freezeAccessTime(path)
+		}
 		if err := setFileTime(directory, path, g.fileTime+int64(file.Delay)); err != nil && !errors.Is(err, unix.EOVERFLOW) {
 			return fmt.Errorf("set time of %s: %w", file.Path, err)
 		}
 	}
 	return nil
+}
+
+func freezeAccessTime(path string) {
+	if file, err := unix.Open(path, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0); err == nil {
+		_ = accessInodeFlags(file, unix.FS_IOC_SETFLAGS, new(uint32(control.ImageFileFlags))) // tmpfs may lack them
+		unix.Close(file)
+	}
 }
 
 func setFileTime(directory int, path string, unixSeconds int64) error {

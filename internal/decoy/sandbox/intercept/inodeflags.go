@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/sandbox/control"
 )
 
 const (
@@ -53,6 +55,9 @@ func (h *Handler) answerInodeFlags(caller *process, arguments [6]uint64) respons
 	case err != nil:
 		return continueResponse
 	case uint32(arguments[1]) == unix.FS_IOC_GETFLAGS:
+		if flags&control.ImageFileFlags == control.ImageFileFlags {
+			flags &^= control.ImageFileFlags
+		}
 		caller.writeMemory(int64(arguments[2]), binary.NativeEndian.AppendUint32(nil, flags|extentsFlag))
 		return response{}
 	case changedFlags == 0 || caller.getUserID() != h.RootHostID:

@@ -3,6 +3,7 @@ package bash
 import (
 	"cmp"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -77,8 +78,10 @@ var integerOrders = map[string][]int{"-eq": {0}, "-ne": {-1, 1}, "-lt": {-1}, "-
 
 func (s *interpreter) compareOperands(left text.Text, operator string, right text.Text) bool {
 	if operator == "=" || operator == "==" || operator == "!=" {
-		s.EscalateIfMatchVaries(left, right.Data, func(value string) bool { return value == right.Data })
-		s.EscalateIfMatchVaries(right, left.Data, func(value string) bool { return value == left.Data })
+		if left.DependsOnTime() || right.DependsOnTime() {
+			s.EscalateIfMatchVaries(left, "^"+regexp.QuoteMeta(right.Data)+"$")
+			s.EscalateIfMatchVaries(right, "^"+regexp.QuoteMeta(left.Data)+"$")
+		}
 		return (left.Data == right.Data) == (operator != "!=")
 	}
 	first, second := s.parseDecimal(left.Data), s.parseDecimal(right.Data)
@@ -139,7 +142,10 @@ func (s *interpreter) evaluateBinaryTest(expression *syntax.BinaryTest) bool {
 func (s *interpreter) matchGlob(value text.Text, word *syntax.Word) bool {
 	glob := s.expandGlob(word)
 	isMatch := s.compileGlob(glob)
-	s.EscalateIfMatchVaries(value, glob, isMatch)
+	if value.DependsOnTime() {
+		expression, _ := translateGlob(glob) // compileGlob has refused an invalid one.
+		s.EscalateIfMatchVaries(value, expression)
+	}
 	return isMatch(value.Data)
 }
 

@@ -209,9 +209,11 @@ func (s *interpreter) getParameter(name string) text.Text {
 	case "?":
 		return text.New(strconv.Itoa(s.status))
 	case "$":
+		s.EscalateForOwnIdentifier()
 		return kernel.FormatPID(s.shellPID)
 	case "!":
 		if s.backgroundPID != 0 {
+			s.EscalateForOwnIdentifier()
 			return kernel.FormatPID(s.backgroundPID)
 		}
 	case "0":
@@ -219,6 +221,7 @@ func (s *interpreter) getParameter(name string) text.Text {
 	case "#":
 		return text.New("0")
 	case "RANDOM":
+		s.EscalateForOwnIdentifier()
 		s.EscalateUnless(!s.random.isSeededByClock)
 		return text.NewField(text.Random, strconv.Itoa(s.random.drawValue()))
 	}

@@ -18,14 +18,20 @@ const matchCountLimit = 32768
 
 // compileGlob returns a matcher of whole strings.
 func (s *interpreter) compileGlob(glob string) func(string) bool {
-	const globSizeLimit, costPerComparison = 256, 8
-	expression, err := pattern.Regexp(glob[:min(len(glob), globSizeLimit)], pattern.EntireString)
+	const costPerComparison = 8
+	expression, err := translateGlob(glob)
 	compiled, compileErr := regexp.Compile(expression)
 	s.RequireSupport(!s.isDash && err == nil && compileErr == nil && len(glob) < globSizeLimit && text.IsPrintable(glob))
 	return func(value string) bool {
 		s.RequireSupport(text.IsPrintable(value) || !strings.ContainsAny(glob, "?["))
 		return s.SpendBudget(kernel.StepCost/16+costPerComparison*len(glob)*len(value)) && compiled.MatchString(value)
 	}
+}
+
+const globSizeLimit = 256
+
+func translateGlob(glob string) (expression string, _ error) {
+	return pattern.Regexp(glob[:min(len(glob), globSizeLimit)], pattern.EntireString)
 }
 
 // expandGlob expands word to a pattern, in which quoted characters are escaped.

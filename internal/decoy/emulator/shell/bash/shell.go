@@ -82,7 +82,9 @@ func RunCommand(p *kernel.Process, environment []string, source string) int {
 
 // RunLogin is a login shell that reads commands from stdin, which is no terminal.
 func RunLogin(p *kernel.Process, environment []string) int {
-	return newInterpreter(p, buildEnvironment(p, profile.ModeLogin, environment)).runScript(p.Files[kernel.Stdin])
+	s := newInterpreter(p, buildEnvironment(p, profile.ModeLogin, environment))
+	s.reseedRandom()
+	return s.runScript(p.Files[kernel.Stdin])
 }
 
 func (s *interpreter) runScript(script kernel.File) int {

@@ -17,6 +17,7 @@ func (s *System) ReadRecorded(path string) (content text.Text, ok bool) {
 		return text.Text{}, true
 	case "/proc/sys/kernel/random/uuid":
 		s.EscalateUnless(s.Profile.ModelCPUCount > 0) // otherwise the machine has UUIDs of its own
+		s.EscalateForOwnIdentifier()
 		undo.SaveValue(&s.Changes, &s.uuidCount)
 		s.uuidCount++
 		return text.Format("%s\n", text.NewField(text.UUID, hostmodel.DeriveSessionUUID(s.Binding.Seed, s.uuidCount-1))), true

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"regexp/syntax"
 	"slices"
 	"strings"
 
@@ -88,11 +89,28 @@ func (s *System) EscalateIfTimeDependent(values ...text.Text) {
 	s.EscalateUnless(!slices.ContainsFunc(values, text.Text.DependsOnTime))
 }
 
-// EscalateIfMatchVaries must accompany a call of isMatch, which compares value with
+// EscalateIfMatchVaries must accompany a search of value for the regular expression
 // pattern. A replay could take the other branch if pattern tells digits apart.
-func (s *System) EscalateIfMatchVaries(value text.Text, pattern string, isMatch func(string) bool) {
-	s.EscalateUnless(!strings.ContainsAny(pattern, "0123456789") || !value.HasField(text.Fragment) && value.HasStableMatch(isMatch))
+func (p *Process) EscalateIfMatchVaries(value text.Text, pattern string) {
+	const patternSizeLimit, costPerStep = 1024, 8
+	if !value.DependsOnTime() || !strings.ContainsAny(pattern, "0123456789") {
+		return
+	}
+	if len(pattern) > patternSizeLimit || value.HasField(text.Fragment) {
+		p.EscalateUnless(false)
+		return
+	}
+	var program *syntax.Prog
+	parsed, err := syntax.Parse(pattern, syntax.Perl)
+	if err == nil {
+		program, err = syntax.Compile(parsed.Simplify())
+	}
+	p.EscalateUnless(err == nil && p.SpendBudget(StepCost+costPerStep*len(program.Inst)*value.Len()) && value.HasStableMatch(program))
 }
+
+// EscalateForOwnIdentifier must accompany each value that only the bundled machines
+// derive as the emulator does. It then comes from the machine on which it must stay valid.
+func (s *System) EscalateForOwnIdentifier() { s.EscalateUnless(!s.Binding.HasExternalMachines) }
 
 // EscalateIfInputIsOpaque must precede running a line of stdin, whose reply no vote could then judge.
 func (s *System) EscalateIfInputIsOpaque() { s.EscalateUnless(!s.owner.HasOpaqueInput()) }

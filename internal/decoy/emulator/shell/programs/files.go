@@ -107,6 +107,7 @@ func runMktemp(c *invocation) {
 		c.fail(1, "too few X's in template %s", c.quoteForLocale(template))
 		return
 	}
+	c.EscalateForOwnIdentifier()
 	c.TempNames.FillName(name)
 	mode, kind := uint32(vfs.TypeRegular|0o600), "file"
 	if c.hasOption("d") {

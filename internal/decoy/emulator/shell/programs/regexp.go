@@ -128,7 +128,7 @@ func (c *invocation) findMatches(pattern compiledPattern, line text.Text, limit 
 	isASCII := !strings.ContainsFunc(line.Data, func(character rune) bool { return character > unicode.MaxASCII })
 	c.RequireSupport(!strings.Contains(line.Data, "\x00") && (isASCII || limit == 1 && !strings.ContainsAny(pattern.String(), `[\`)))
 	searchCost := (line.Len() + 1) * pattern.byteCost
-	c.EscalateIfMatchVaries(line, pattern.String(), func(variant string) bool { return c.SpendBudget(searchCost) && pattern.MatchString(variant) })
+	c.EscalateIfMatchVaries(line, pattern.String())
 	// The search for each match can read to the end of the line.
 	searchLimit := max(c.GetBudget(), 0) / searchCost
 	if limit < 0 {

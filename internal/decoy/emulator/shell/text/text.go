@@ -249,33 +249,6 @@ func isTimeDependent(field protocol.Field) bool {
 	return !slices.Contains([]string{PID, Random, StoredTimestamp, TempName, UUID}, field.Type)
 }
 
-// HasStableMatch reports whether isMatch keeps its result when the digits that
-// depend on time all become 0, all become 1, and so on.
-func (t Text) HasStableMatch(isMatch func(string) bool) bool {
-	if !t.DependsOnTime() {
-		return true
-	}
-	var digitOffsets []int
-	for _, field := range t.Fields {
-		field = t.findVaryingPart(field)
-		for offset := field.Offset; offset < field.Offset+field.Length && isTimeDependent(field); offset++ {
-			if t.Data[offset] >= '0' && t.Data[offset] <= '9' {
-				digitOffsets = append(digitOffsets, offset)
-			}
-		}
-	}
-	expected, variant := isMatch(t.Data), []byte(t.Data)
-	for digit := byte('0'); digit <= '9'; digit++ {
-		for _, offset := range digitOffsets {
-			variant[offset] = digit
-		}
-		if isMatch(string(variant)) != expected {
-			return false
-		}
-	}
-	return true
-}
-
 // HasField reports whether t has a field of one of fieldTypes.
 func (t Text) HasField(fieldTypes ...string) bool {
 	return slices.ContainsFunc(t.Fields, func(field protocol.Field) bool { return slices.Contains(fieldTypes, field.Type) })

@@ -85,7 +85,7 @@ func (f *File) openExisting() error {
 // file. Bytes that are no longer stored are unsupported.
 func (f *File) ReadAt(offset int64, size int) (text.Text, error) {
 	stored := f.Node.content
-	switch f.Node.recordAccess(); {
+	switch f.Node.recordAccess(f.fileSystem.GetTime()); {
 	case f.Node.IsDirectory():
 		return text.Text{}, syscall.EISDIR
 	case f.getPermissions()&Read == 0:

@@ -184,7 +184,7 @@ func (f *FileSystem) ReadDirectory(directory *Node) ([]*Node, error) {
 	if !directory.IsListed || directory.UnknownName != "" {
 		f.environment.MarkUnsupported()
 	}
-	directory.recordAccess()
+	directory.recordAccess(f.GetTime())
 	return directory.listChildren(), nil
 }
 

@@ -126,10 +126,12 @@ func (n *Node) listChildren() []*Node {
 	return children
 }
 
-// recordAccess updates the access time as the relatime mount option does.
-func (n *Node) recordAccess() {
-	if !n.IsReadOnly && !n.AccessTime.After(n.ModTime) {
-		n.AccessTime = time.Now()
+// recordAccess updates the access time as the relatime mount option does. A slot
+// keeps that of its image's regular files.
+func (n *Node) recordAccess(now time.Time) {
+	isImageFile := n.recorded != nil && n.HasType(TypeRegular) && (n.HasRelativeTimes || n.ModTime.Equal(n.recorded.ModTime))
+	if !n.IsReadOnly && !isImageFile && !n.AccessTime.After(n.ModTime) {
+		n.AccessTime = now
 	}
 }
 
