@@ -45,7 +45,8 @@ func saveAndRestore(t *testing.T, machine *Machine, slot decoy.Slot, binding pro
 	return restored
 }
 
-func checkRestoredShell(t *testing.T, machine *Machine, user string) {
+// checkRestoredShell restores on successor, as after a restart of the host.
+func checkRestoredShell(t *testing.T, machine, successor *Machine, user string) {
 	// Some of these need root, or several user ids.
 	const changes = `cd /tmp; echo text > plain; ln plain hard; ln -s /absent soft; mkfifo pipe; echo 1 > $'\xff\n'; cp /bin/true setuid
 		chown 12:34 setuid; chmod 4711 setuid; truncate -s 1T sparse; echo end >> sparse; fallocate -l 1M allocated; touch -d '1950-01-02 03:04:05.678' old
@@ -63,7 +64,7 @@ func checkRestoredShell(t *testing.T, machine *Machine, user string) {
 	expectMatch(t, expected, `(?s)/hard .* 2 .*text\nshared\n.*end\n`)
 	for range 2 {
 		client.conn.Close()
-		slot = saveAndRestore(t, machine, slot, binding)
+		slot = saveAndRestore(t, successor, slot, binding)
 		client = openShell(t, slot, binding)
 		client.expectOutput(listing, expected)
 	}
@@ -72,12 +73,13 @@ func checkRestoredShell(t *testing.T, machine *Machine, user string) {
 
 func TestRestoredShellHasItsFiles(t *testing.T) {
 	machine := startMachine(t, Options{})
-	checkRestoredShell(t, machine, "root")
-	checkRestoredShell(t, machine, "admin")
+	checkRestoredShell(t, machine, machine, "root")
+	checkRestoredShell(t, machine, machine, "admin")
 }
 
 func TestRealOpenSSHIsRestored(t *testing.T) {
-	checkRestoredShell(t, startRealMachine(t, "ssh", adapters.New(nil)["ssh"]), "root")
+	adapter := adapters.New(nil)["ssh"]
+	checkRestoredShell(t, startRealMachine(t, "ssh", adapter), startRealMachine(t, "ssh", adapter), "root")
 }
 
 func TestSlotWithAFullDiskIsRestored(t *testing.T) {
