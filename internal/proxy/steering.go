@@ -110,9 +110,12 @@ func (s *server) abortFlows(_ context.Context, caller string, loss steer.Loss) (
 	isReset, isTaken := steer.NewFlowSet(loss.Flows), steer.NewFlowSet(loss.TakenFlows)
 	lossTime := time.Now().Add(-loss.Age)
 	for key := range s.connections.Range {
-		switch c := key.(*connection); {
-		case c.arrivalTime.After(lossTime):
+		c := key.(*connection)
+		if c.arrivalTime.After(lossTime) { // The report is about an earlier connection with its tuple.
 			delete(isTaken, c.getFlow())
+			delete(isReset, c.getFlow())
+		}
+		switch {
 		case isTaken[c.getFlow()]:
 			c.socket.Abandon()
 			go c.dropSession()

@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"errors"
+	"net"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
@@ -10,13 +11,34 @@ import (
 
 func TestOnlyResetSessionsEndInAPartialPartition(t *testing.T) {
 	t.Parallel()
+	t.Run("earlier sessions", func(t *testing.T) { checkResetSessionsEnd(t, false) })
+	t.Run("later sessions", func(t *testing.T) { checkResetSessionsEnd(t, true) })
+}
+
+func checkResetSessionsEnd(t *testing.T, startsInPartition bool) {
+	t.Parallel()
 	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2})
 	c.routeThroughSwitch(2)
-	clients := c.startSilentClients(3)
+	var clients []*client
+	if startsInPartition {
+		c.RunCLI(t, "drain", "proxy-2", "--wait")
+	} else {
+		clients = c.startSilentClients(3)
+	}
 	peer, _ := c.deployment.FindNode("proxy-2")
 	unused, _ := c.deployment.FindNode("switch-1")
-	heal := c.dropPackets("proxy-1", "ip saddr { "+peer.Address.Addr().String()+", "+unused.Address.Addr().String()+" }")
+	blocked := unused.Address.Addr().String()
+	if !startsInPartition { // A takeover would save those sessions.
+		blocked += ", " + peer.Address.Addr().String()
+	}
+	heal := c.dropPackets("proxy-1", "ip saddr { "+blocked+" }")
 	c.waitForFirstProxy("dead", 1)
+	if startsInPartition {
+		clients = c.startSessions(3, sender)["proxy-1"]
+		for _, started := range clients {
+			testenv.RequireNoError(t, started.Conn.(*net.TCPConn).SetKeepAlive(false))
+		}
+	}
 	c.routeThroughSwitch(1)
 	lost, kept := clients[:2], clients[2:]
 	for _, sending := range lost {
