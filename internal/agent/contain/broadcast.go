@@ -21,8 +21,8 @@ import (
 )
 
 // The kernel delivers packets to 0.0.0.0, 255.255.255.255 and 224.0.0.0/4 without
-// consulting routing rules, so an ingress filter drops them. It precedes nftables,
-// so a packet socket reports them.
+// consulting routing rules, so an ingress filter drops them. It also drops the frames that a
+// bridge would forward, except broadcast ARP. It precedes nftables, so a packet socket reports them.
 
 // buildBroadcastFilter returns a program whose result is broadcastResult for these
 // packets, routedResult for other IP and ARP packets, and otherResult for the rest,
@@ -31,9 +31,15 @@ func buildBroadcastFilter(broadcastResult, routedResult, otherResult uint32) []b
 	const networkHeader = 1<<32 - 0x100000 // SKF_NET_OFF
 	return []bpf.Instruction{
 		bpf.LoadExtension{Num: bpf.ExtProto},
-		bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.ETH_P_ARP, SkipTrue: 7},
-		bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.ETH_P_IPV6, SkipTrue: 6},
-		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.ETH_P_IP, SkipTrue: 7},
+		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.ETH_P_ARP, SkipTrue: 2},
+		bpf.LoadExtension{Num: bpf.ExtType},
+		bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: unix.PACKET_BROADCAST, SkipTrue: 13, SkipFalse: 11},
+		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.ETH_P_IPV6, SkipTrue: 2},
+		bpf.LoadExtension{Num: bpf.ExtType},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.PACKET_HOST, SkipTrue: 8, SkipFalse: 9},
+		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.ETH_P_IP, SkipTrue: 9},
+		bpf.LoadExtension{Num: bpf.ExtType},
+		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.PACKET_HOST, SkipTrue: 6},
 		bpf.LoadAbsolute{Off: networkHeader + 16, Size: 4},
 		bpf.JumpIf{Cond: bpf.JumpEqual, Val: 0, SkipTrue: 4},
 		bpf.JumpIf{Cond: bpf.JumpEqual, Val: 0xffffffff, SkipTrue: 3},
@@ -50,7 +56,8 @@ func (f *Firewall) confirmIngressFilter(device netlink.Link) error {
 	const filterHandle, filterPriority = 0xdec0, 1
 	name, index := device.Attrs().Name, device.Attrs().Index
 	filters, _ := f.links.FilterList(device, netlink.HANDLE_MIN_INGRESS) // After an error the filter is replaced.
-	if slices.ContainsFunc(filters, func(filter netlink.Filter) bool { return filter.Attrs().Handle == filterHandle }) {
+	// A device without the group can have the filter of an earlier release.
+	if device.Attrs().Group == interfaceGroup && slices.ContainsFunc(filters, func(filter netlink.Filter) bool { return filter.Attrs().Handle == filterHandle }) {
 		return nil
 	}
 	err := f.links.QdiscAdd(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: index, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_CLSACT}})
@@ -97,7 +104,7 @@ func readBroadcasts(conn *socket.Conn, report func(interfaceName string, attempt
 		device, hasDevice := address.(*unix.SockaddrLinklayer)
 		summary, ok := summarizePacket(packet[:length])
 		// Other packets can precede the socket's filter.
-		if !hasDevice || !ok || !summary.isAttempt() || summary.destination.IsGlobalUnicast() {
+		if !hasDevice || !ok || !summary.isAttempt() || summary.destination.IsGlobalUnicast() && (device.Pkttype == unix.PACKET_HOST || device.Pkttype == unix.PACKET_OUTGOING) {
 			continue
 		}
 		if name := getInterfaceName(conn, uint32(device.Ifindex)); strings.HasPrefix(name, config.DecoyInterfacePrefix) {

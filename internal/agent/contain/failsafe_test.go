@@ -136,5 +136,9 @@ func TestBridgeForwardsNoFrameOfADecoy(t *testing.T) {
 	conn := nftables.Conn{NetNS: int(network.Gateway.Fd())}
 	conn.FlushRuleset()
 	testenv.RequireNoError(t, conn.Flush())
+	if hasCrossed() {
+		t.Errorf("%q crossed the bridge without the tables", observer.ListArrivals())
+	}
+	testenv.RequireNoError(t, namespace.Run(network.Gateway, deleteFilterAndRoutingRules))
 	testenv.WaitUntil(t, "a datagram crosses without the rules", hasCrossed)
 }

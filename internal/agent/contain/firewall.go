@@ -107,6 +107,9 @@ func (f *Firewall) EnableInterface(name string) error {
 		return fmt.Errorf("interface %s has type %s, which switches frames past the rules", name, device.Type())
 	}
 	err = errors.Join(f.addBlackhole(name), f.confirmIngressFilter(device))
+	if device.Attrs().Group != interfaceGroup {
+		err = errors.Join(err, f.links.LinkSetGroup(device, interfaceGroup))
+	}
 	if err != nil || device.Attrs().Flags&net.FlagUp != 0 {
 		return err
 	}

@@ -25,6 +25,8 @@ const (
 	// SinkholePortOffset is added to a service's port by the redirection to the
 	// agent's sinkhole.
 	SinkholePortOffset = 10000
+	// interfaceGroup is the link group of each interface that has been enabled. A renamed one keeps it.
+	interfaceGroup = 4453
 	// logGroup is the nflog group of blocked packets.
 	logGroup = 4453
 	// sinkholeFlowRate is the limit on new sinkhole flows per second, and sinkholeFlowLimit on
@@ -40,6 +42,8 @@ const (
 var (
 	fromDecoy = append(nftrule.LoadMeta(expr.MetaKeyIIFNAME), nftrule.MatchValue([]byte(config.DecoyInterfacePrefix)...)...)
 	toDecoy   = append(nftrule.LoadMeta(expr.MetaKeyOIFNAME), nftrule.MatchValue([]byte(config.DecoyInterfacePrefix)...)...)
+	// fromGroup also matches a decoy interface that has lost the prefix.
+	fromGroup = nftrule.MatchMeta(expr.MetaKeyIIFGROUP, interfaceGroup)
 )
 
 // addRules decides on each decoy packet before routing. A later drop would let
@@ -94,7 +98,9 @@ func addARPRules(table *nftrule.Table) {
 // which would bypass the inet table until an agent brings the link down.
 func addBridgeRules(table *nftrule.Table) {
 	const firstPriority = -400 // before br_netfilter and the bridge family's NAT
-	addPreroutingChain(table, "prerouting", nftables.ChainTypeFilter, nftables.ChainPriorityRef(firstPriority)).AddRule(fromDecoy, nftrule.Drop)
+	prerouting := addPreroutingChain(table, "prerouting", nftables.ChainTypeFilter, nftables.ChainPriorityRef(firstPriority))
+	prerouting.AddRule(fromDecoy, nftrule.Drop)
+	prerouting.AddRule(fromGroup, nftrule.Drop)
 }
 
 // addHeaderRules blocks IPv6, IP options (a source route would steer the reply),
@@ -109,7 +115,8 @@ func addHeaderRules(table *nftrule.Table, block nftrule.Clause) {
 	headers.AddRule(fromDecoy, nftrule.MatchAnyBit(nftrule.LoadPayload(expr.PayloadBaseNetworkHeader, 6, 2), moreFragmentsAndOffset), block)
 	loadReversePath := nftrule.Clause{&expr.Fib{Register: nftrule.Register, FlagSADDR: true, FlagIIF: true, ResultOIF: true}}
 	headers.AddRule(fromDecoy, loadReversePath, nftrule.MatchValue(0, 0, 0, 0), block)
-	headers.AddRule(fromDecoy, nftrule.SetMark(checkedMark))
+	headers.AddRule(fromDecoy, nftrule.SetMark(checkedMark), nftrule.Accept)
+	headers.AddRule(fromGroup, nftrule.Drop)
 
 	// The kernel answers an unknown hop-by-hop option before prerouting.
 	output := table.AddFilterChain("output", nftables.ChainHookOutput, nftables.ChainPolicyAccept)
