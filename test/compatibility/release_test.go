@@ -5,6 +5,7 @@ import (
 	"archive/zip"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/netip"
@@ -33,18 +34,21 @@ import (
 const firstRelease = "0.1.0"
 
 func runForEachRelease(t *testing.T, check func(t *testing.T, release string)) {
-	for _, release := range []string{firstRelease, "cf83a1b"} {
+	for _, release := range []string{firstRelease, "cf83a1b", "151484b"} {
 		t.Run(release, func(t *testing.T) { check(t, release) })
 	}
 }
 
 // extractRelease makes a copy of the release's files the working directory.
 func extractRelease(t *testing.T, release string) {
-	files, err := zip.OpenReader("testdata/" + release + ".zip")
-	testenv.RequireNoError(t, err)
-	defer files.Close()
-	t.Chdir(t.TempDir())
-	testenv.RequireNoError(t, os.CopyFS(".", files))
+	directory := t.TempDir()
+	paths, _ := fs.Glob(os.DirFS("."), "testdata/"+release+"*.zip")
+	for _, path := range paths {
+		files, err := zip.OpenReader(path)
+		testenv.RequireNoError(t, err)
+		testenv.RequireNoError(t, errors.Join(os.CopyFS(directory, files), files.Close()))
+	}
+	t.Chdir(directory)
 }
 
 func readFile(t *testing.T, path string) string {
@@ -108,7 +112,7 @@ func waitForAllRecords(t *testing.T, log *reader.Reader) {
 	t.Helper()
 	testenv.WaitUntil(t, "the log equals expected/records.txt", func() bool {
 		actual, err := listRecords(t, log)
-		return err == nil && actual == readFile(t, "expected/records.txt")
+		return err == nil && log.CheckLoss() == nil && actual == readFile(t, "expected/records.txt")
 	})
 }
 
@@ -130,28 +134,49 @@ func startNodes(t *testing.T, pattern string, storage config.Storage) *capturete
 	return cluster
 }
 
-func TestSegmentsReadOffline(t *testing.T) {
-	extractRelease(t, firstRelease)
+func TestSegmentsReadOffline(t *testing.T) { runForEachRelease(t, checkOfflineRead) }
+
+func checkOfflineRead(t *testing.T, release string) {
+	extractRelease(t, release)
 	deployment, err := config.Load(config.FileName)
 	testenv.RequireNoError(t, err)
 	waitForAllRecords(t, reader.NewOffline(deployment.Captures))
 }
 
-func TestNodesServeSegmentsAndFindNoDamage(t *testing.T) {
-	extractRelease(t, firstRelease)
+func TestNodesServeSegmentsAndFindNoDamage(t *testing.T) { runForEachRelease(t, checkNodes) }
+
+func checkNodes(t *testing.T, release string) {
+	extractRelease(t, release)
 	cluster := startNodes(t, "data/capture-*", config.Storage{})
 	waitForAllRecords(t, cluster.NewReader())
 	for _, node := range cluster.Nodes {
-		if count := node.RequestStatus(transport.OperationStatus).CorruptCount; count != 0 {
-			t.Errorf("%s reports %d corrupt batches, expected 0", node.Name, count)
+		node.WaitForCatchUp() // That includes an audit of its manifest.
+		if status := node.RequestStatus(transport.OperationStatus); status.CorruptCount+status.LostCount != 0 {
+			t.Errorf("%s reports %d corrupt and %d lost batches, expected none", node.Name, status.CorruptCount, status.LostCount)
 		}
 	}
 }
 
-func TestNodesServeTheArchive(t *testing.T) {
+func TestManifestsRevealDeletedSegments(t *testing.T) {
+	extractRelease(t, "151484b")
+	deployment, err := config.Load(config.FileName)
+	testenv.RequireNoError(t, err)
+	paths, _ := fs.Glob(os.DirFS("."), "data/capture-*/*.segment*")
+	for _, path := range paths {
+		testenv.RequireNoError(t, os.Remove(path))
+	}
+	log := reader.NewOffline(deployment.Captures)
+	if _, err := listRecords(t, log); !errors.Is(log.CheckLoss(), transport.ErrLost) {
+		t.Fatalf("the read returned %v and reported no loss", err)
+	}
+}
+
+func TestNodesServeTheArchive(t *testing.T) { runForEachRelease(t, checkArchive) }
+
+func checkArchive(t *testing.T, release string) {
 	for name, pattern := range map[string]string{"after eviction": "evicted/capture-*", "with empty disks": ""} {
 		t.Run(name, func(t *testing.T) {
-			extractRelease(t, firstRelease)
+			extractRelease(t, release)
 			settings := capturetest.StartBucket(t, nil).Settings
 			bucket, err := archive.Open(settings)
 			testenv.RequireNoError(t, err)
@@ -177,9 +202,13 @@ func checkIndex(t *testing.T, release string) {
 }
 
 func TestEventExportResumesAtItsCheckpoint(t *testing.T) {
-	extractRelease(t, firstRelease)
-	runCommand(t, "export cowrie --output cowrie.json")
-	requireObjects(t, readFile(t, "cowrie.json"), "expected/cowrie.jsonl")
+	for _, release := range []string{firstRelease, "151484b"} {
+		t.Run(release, func(t *testing.T) {
+			extractRelease(t, release)
+			runCommand(t, "export cowrie --output cowrie.json")
+			requireObjects(t, readFile(t, "cowrie.json"), "expected/cowrie.jsonl")
+		})
+	}
 }
 
 func TestConfigurationAndRulesAreValidOnceThePersonaIsUpdated(t *testing.T) {
@@ -218,16 +247,4 @@ func TestPublicIdentityIsUnchanged(t *testing.T) {
 	if expected := readFile(t, "expected/identity.txt"); actual != expected {
 		t.Errorf("the host name and key fingerprints are:\n%sexpected:\n%s", actual, expected)
 	}
-}
-
-func TestNodesServeAllRecordsOfTheSecondRelease(t *testing.T) {
-	extractRelease(t, "cf83a1b")
-	deployment, err := config.Load(config.FileName)
-	testenv.RequireNoError(t, err)
-	records, err := listRecords(t, reader.NewOffline(deployment.Captures))
-	if err != nil || records == "" {
-		t.Fatalf("the offline read returned %d bytes and %v", len(records), err)
-	}
-	testenv.RequireNoError(t, os.WriteFile("expected/records.txt", []byte(records), 0o600))
-	waitForAllRecords(t, startNodes(t, "data/capture-*", config.Storage{}).NewReader())
 }
