@@ -1,0 +1,197 @@
+package visits
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/crypto/ssh"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/lab"
+)
+
+var modelSeed = flag.Uint64("seed", 1, "seed of the operations and faults of TestVisitsMatchTheirModel")
+
+const (
+	modelGracePeriod = 3 * time.Second
+	// modelTimeout makes an operation's outcome unknown during a fault.
+	modelTimeout = 2 * time.Second
+)
+
+// modelVisit appends numbers to one file through two connections, and compares each read with its model.
+type modelVisit struct {
+	visitor
+	random  *rand.Rand
+	sockets [2]net.Conn
+	clients [2]*ssh.Client
+	// The file has all of confirmed in order, each of unanswered at most once, and nothing else.
+	confirmed, unanswered []string
+	history               []string
+	refusalCount          int
+}
+
+func (m *modelVisit) closeConnection(index int) {
+	if m.sockets[index] != nil {
+		m.sockets[index].Close()
+		m.history = append(m.history, fmt.Sprint(index, ": close"))
+	}
+	m.sockets[index], m.clients[index] = nil, nil
+}
+
+// runOnConnection logs in if necessary.
+func (m *modelVisit) runOnConnection(index int, command string, timeout time.Duration) (output string, isAnswered bool) {
+	if m.sockets[index] == nil {
+		m.sockets[index] = m.dial(1)[0]
+	}
+	defer func() {
+		if m.history = append(m.history, fmt.Sprintf("%d: %s: %q, %t", index, command, output, isAnswered)); !isAnswered {
+			m.closeConnection(index)
+		}
+	}()
+	socket := m.sockets[index]
+	defer time.AfterFunc(timeout, func() { socket.Close() }).Stop()
+	if m.clients[index] == nil {
+		conn, channels, requests, err := ssh.NewClientConn(socket, "target", &ssh.ClientConfig{
+			User: m.User, Auth: []ssh.AuthMethod{ssh.Password(m.Password)}, HostKeyCallback: ssh.InsecureIgnoreHostKey(),
+		})
+		if err != nil {
+			return "", false
+		}
+		m.clients[index] = ssh.NewClient(conn, channels, requests)
+	}
+	session, err := m.clients[index].NewSession()
+	if err != nil {
+		return "", false
+	}
+	combined, err := session.CombinedOutput(command)
+	_, hasExitStatus := err.(*ssh.ExitError) //nolint:errorlint // It is never wrapped.
+	return string(combined), err == nil || hasExitStatus
+}
+
+func (m *modelVisit) checkRead(index int, timeout time.Duration) (isAnswered bool) {
+	output, isAnswered := m.runOnConnection(index, "cat /tmp/f", timeout)
+	lines := strings.Fields(strings.TrimPrefix(output, "cat: /tmp/f: No such file or directory"))
+	for _, line := range m.unanswered {
+		if lineIndex := slices.Index(lines, line); lineIndex >= 0 {
+			lines = slices.Delete(lines, lineIndex, lineIndex+1)
+		}
+	}
+	if isAnswered && !slices.Equal(lines, m.confirmed) {
+		m.t.Errorf("%s has read %q, expected %q, after:\n%s", m.source, lines, m.confirmed, strings.Join(m.history, "\n"))
+	}
+	return isAnswered
+}
+
+func (m *modelVisit) runOperation() {
+	index, line := m.random.IntN(5)/4, fmt.Sprint(len(m.history))
+	command := "echo " + line + " >> /tmp/f"
+	switch m.random.IntN(8) {
+	case 0:
+		m.closeConnection(index)
+		return
+	case 1, 2:
+		m.checkRead(index, modelTimeout)
+		return
+	case 3:
+		command += "; " + trigger // A refusal undoes the write.
+	}
+	switch output, isAnswered := m.runOnConnection(index, command, modelTimeout); {
+	case !isAnswered:
+		m.unanswered = append(m.unanswered, line)
+	case strings.Contains(output, "fork:"):
+		m.refusalCount++
+	default:
+		m.confirmed = append(m.confirmed, line)
+	}
+}
+
+// modelRun gets new visits in each round, so that each fault meets some on emulators.
+type modelRun struct {
+	visitor
+	visits []*modelVisit
+}
+
+func (r *modelRun) runRound(name string) {
+	for range 8 {
+		r.visits = append(r.visits, &modelVisit{visitor: r.withSource(len(r.visits)), random: rand.New(rand.NewPCG(*modelSeed, uint64(len(r.visits))))})
+	}
+	runInParallel(len(r.visits), func(index int) string {
+		m := r.visits[index]
+		m.history = append(m.history, name)
+		for range 3 {
+			m.runOperation()
+		}
+		return ""
+	})
+}
+
+func (r *modelRun) restartProxy(name string) {
+	testenv.RequireNoError(r.t, r.Kill(name))
+	r.runRound("without " + name)
+	testenv.RequireNoError(r.t, r.Restart(name))
+	r.runRound("after the restart of " + name)
+}
+
+func (r *modelRun) setFullMachinesDrained(flags ...string) {
+	for _, name := range []string{"full-1", "full-2"} {
+		r.RunCLI(r.t, append([]string{"drain", name}, flags...)...)
+	}
+}
+
+// changeBlackholes leaves each proxy one of the agents, with the action "add".
+func (r *modelRun) changeBlackholes(action string) {
+	deployment, err := r.LoadDeployment()
+	testenv.RequireNoError(r.t, err)
+	for index, proxy := range deployment.Proxies {
+		testenv.RequireNoError(r.t, r.Command(proxy.Name, "ip", "route", action, "blackhole", deployment.Agents[1-index].Address.Addr().String()).Run())
+	}
+}
+
+func TestVisitsMatchTheirModel(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	c := startCluster(t, lab.Options{FullCount: 2, CheapCounts: map[string]int{"ssh": 6}, Sessions: config.Sessions{LeaseGracePeriod: modelGracePeriod}})
+	r := &modelRun{visitor: c.newVisitor(t, "ssh")}
+	faults := []func(){
+		func() { r.restartProxy("proxy-1") },
+		func() {
+			r.setFullMachinesDrained()
+			r.runRound("without slots")
+			r.runRound("still without slots")
+			r.restartProxy("proxy-2")
+			r.setFullMachinesDrained("--undo")
+		},
+		func() {
+			r.changeBlackholes("add")
+			r.runRound("in a partition")
+			r.runRound("after the grace period")
+			r.changeBlackholes("delete")
+		},
+	}
+	for _, index := range rand.New(rand.NewPCG(*modelSeed, 0)).Perm(len(faults)) {
+		r.runRound("without a fault")
+		faults[index]()
+		c.RunCLI(t, "health", "--wait", "1m")
+	}
+	runInParallel(len(r.visits), func(index int) string {
+		m := r.visits[index]
+		if m.closeConnection(0); !m.checkRead(0, time.Minute) {
+			t.Errorf("%s is refused, after:\n%s", m.source, strings.Join(m.history, "\n"))
+		}
+		return ""
+	})
+	var confirmedCount, unansweredCount, refusalCount int
+	for _, m := range r.visits {
+		confirmedCount, unansweredCount, refusalCount = confirmedCount+len(m.confirmed), unansweredCount+len(m.unanswered), refusalCount+m.refusalCount
+	}
+	if t.Logf("%d writes were confirmed, %d unanswered and %d refused", confirmedCount, unansweredCount, refusalCount); confirmedCount < len(r.visits) || refusalCount == 0 {
+		t.Error("expected a confirmed write for each visit, and a refusal")
+	}
+}
