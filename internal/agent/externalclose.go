@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/netip"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,13 +20,16 @@ const listenerCloseTime = 10 * time.Millisecond
 type externalConn struct {
 	wire.ServerConn
 	hasInputEnded atomic.Bool
+	// openCount counts the inputs, and the greeting, whose replies have not ended.
+	openCount atomic.Int64
 }
 
 func (b *externalBackend) watchServerClose(session protocol.Conn, port uint16) protocol.Conn {
 	c := &externalConn{}
+	c.openCount.Store(1)
 	c.Conn, c.Probe = session, func(cause error) error {
-		// The visit that owns a machine may have stopped the service.
-		if errors.Is(cause, io.EOF) && (c.hasInputEnded.Load() || b.host.IsVM()) {
+		// A running command may have stopped the service, and a failover would repeat it on other machines.
+		if errors.Is(cause, io.EOF) && (c.hasInputEnded.Load() || b.host.IsVM() && c.openCount.Load() > 0) {
 			return nil
 		}
 		return b.probePort(port)
@@ -35,9 +37,22 @@ func (b *externalBackend) watchServerClose(session protocol.Conn, port uint16) p
 	return c
 }
 
+func (c *externalConn) Read() (protocol.Message, error) {
+	output, err := c.ServerConn.Read()
+	if output.Has(protocol.End) && c.openCount.Load() > 0 {
+		c.openCount.Add(-1)
+	}
+	return output, err
+}
+
 func (c *externalConn) Write(inputs ...protocol.Message) error {
-	if slices.ContainsFunc(inputs, func(input protocol.Message) bool { return input.Kind == protocol.KindCloseWrite }) {
-		c.hasInputEnded.Store(true)
+	for _, input := range inputs {
+		if input.Kind == protocol.KindCloseWrite {
+			c.hasInputEnded.Store(true)
+		}
+		if input.Has(protocol.Submit) || !input.Has(protocol.Continue|protocol.Interactive|protocol.OutOfBand) && !input.IsFlowControl() {
+			c.openCount.Add(1)
+		}
 	}
 	return c.ServerConn.Write(inputs...)
 }

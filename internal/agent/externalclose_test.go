@@ -13,12 +13,13 @@ import (
 
 func TestOnlyALiveExternalServerEndsASession(t *testing.T) {
 	for name, test := range map[string]struct {
-		tier                       protocol.Tier
-		isDead, isReset, isFailure bool
+		tier                               protocol.Tier
+		isBusy, isDead, isReset, isFailure bool
 	}{
 		"a killed emulator":      {tier: protocol.Cheap, isDead: true, isFailure: true},
 		"an emulator's close":    {tier: protocol.Cheap},
-		"a stopped service":      {tier: protocol.Full, isDead: true},
+		"a stopped service":      {tier: protocol.Full, isBusy: true, isDead: true},
+		"a killed idle service":  {tier: protocol.Full, isDead: true, isFailure: true},
 		"a live service's reset": {tier: protocol.Full, isReset: true},
 		"a dead machine's reset": {tier: protocol.Full, isDead: true, isReset: true, isFailure: true},
 	} {
@@ -32,6 +33,11 @@ func TestOnlyALiveExternalServerEndsASession(t *testing.T) {
 			defer session.Close()
 			server, err := listener.AcceptTCP()
 			testenv.RequireNoError(t, err)
+			if test.isBusy {
+				testenv.RequireNoError(t, session.Write(protocol.Message{Kind: protocol.KindRaw, Flags: protocol.Submit, Data: []byte("x")}))
+				_, err = server.Read(make([]byte, 1))
+				testenv.RequireNoError(t, err)
+			}
 			if test.isReset {
 				testenv.RequireNoError(t, server.SetLinger(0))
 			}
