@@ -18,9 +18,13 @@ func NewInputPause(channel uint32, isPaused bool) Message {
 	return Message{Channel: channel, Flags: OutOfBand | Continue}
 }
 
-// IsFlowControl reports whether m is a result of NewCredit or NewInputPause.
+// NewBarrier returns the input that asks a sandbox to report when none of its programs
+// is running, and also that report. It orders a replay after writes that print nothing.
+func NewBarrier() Message { return Message{Kind: KindBarrier, Flags: OutOfBand} }
+
+// IsFlowControl reports whether m is a result of NewCredit, NewBarrier or NewInputPause.
 func (m Message) IsFlowControl() bool {
-	return m.Kind == KindCredit || m.Kind == KindNone && m.Has(OutOfBand)
+	return m.Kind == KindCredit || m.Kind == KindBarrier || m.Kind == KindNone && m.Has(OutOfBand)
 }
 
 // BacklogObserver is a Host that learns when FlowController.HasBacklog has become false.

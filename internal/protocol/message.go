@@ -27,6 +27,8 @@ const (
 	KindCloseWrite
 	// KindCredit is the kind of NewCredit.
 	KindCredit
+	// KindBarrier is the kind of NewBarrier.
+	KindBarrier
 	// FirstKind is the lowest protocol-specific kind.
 	FirstKind Kind = 8
 )
@@ -82,7 +84,8 @@ const (
 	Script
 	// Emulated marks an input to a speculative follower that the bundled shell
 	// emulator has answered completely, or that runs no program. A slot with any
-	// other input may have run the attacker's code.
+	// other input may have run the attacker's code. On a greeting, it means that
+	// the decoy answers NewBarrier.
 	Emulated
 	// Immediate marks the End of a reply that an emulator finished before it took
 	// another input, and the greeting of such an emulator. A replay on one need

@@ -103,8 +103,10 @@ func (s *server) findIdentity(current *settings, binding protocol.Binding) (*per
 
 func (s *server) restoreConnection(state *checkpoint, switchAddress netip.AddrPort) (*connection, error) {
 	current, binding := s.settings.Load(), state.binding
-	if state.hasVisit != (current.deployment.ReturnTTL > 0) {
-		return nil, errors.New("return_ttl has changed to or from 0 since the session began")
+	if (state.returnTTL > 0) != (current.deployment.ReturnTTL > 0) { // A session has a visit for all of its life, or none.
+		current = new(*current)
+		current.deployment = new(*current.deployment)
+		current.deployment.ReturnTTL = state.returnTTL
 	}
 	sessionID, idErr := record.Parse(binding.SessionID)
 	identity, err := s.findIdentity(current, binding)

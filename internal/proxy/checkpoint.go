@@ -58,7 +58,7 @@ type checkpoint struct {
 	attacker, conversation []byte
 	legs                   []suspendedLeg
 	transcriptSize         int64
-	hasVisit               bool
+	returnTTL              time.Duration
 }
 
 // conversation is the state above the attacker's protocol.
@@ -123,7 +123,7 @@ func (r *relay) buildCheckpointLocked() (*checkpoint, error) {
 	if !r.isAtRestLocked() {
 		return nil, fmt.Errorf("%w: a message is under way", snapshot.ErrBusy)
 	}
-	built, externals := &checkpoint{binding: r.binding, epoch: r.owner.epoch, transcriptSize: r.transcript.Size(), hasVisit: r.settings.deployment.ReturnTTL > 0}, r.listExternals()
+	built, externals := &checkpoint{binding: r.binding, epoch: r.owner.epoch, transcriptSize: r.transcript.Size(), returnTTL: r.settings.deployment.ReturnTTL}, r.listExternals()
 	var attackerErr, conversationErr error
 	built.attacker, attackerErr = snapshot.Encode(&r.attacker, externals...)
 	built.conversation, conversationErr = snapshot.Encode(&conversation{

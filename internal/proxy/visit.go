@@ -188,7 +188,7 @@ func (r *relay) resumeVisit() {
 		v.member.Fence(r.owner.epoch)
 		v.member.PublishSlot(v.slot)
 	default:
-		v.member.KeepVisit()
+		v.member.Resume(r.owner.epoch)
 	}
 	if v.phase == visitHolding {
 		v.member.Hold()

@@ -2,7 +2,10 @@ package visits
 
 import (
 	"bufio"
+	"bytes"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -51,4 +54,37 @@ func TestDrainWaitsForWritesThatHaveNoSlot(t *testing.T) {
 	c.RunCLI(t, "drain", "full-1", "--undo")
 	testenv.RequireNoError(t, drain.Wait())
 	v.expectOnce("cat /tmp/f", "content")
+}
+
+func TestSessionMovesAgainAfterJoiningTheSlotOfAnother(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
+	v := c.newVisitor(t, "ssh")
+	c.RunCLI(t, "drain", "proxy-2", "--wait")
+	v.drainFullMachine()
+	first := v.openClient()
+	first.expectLine("pwd", "/root")
+	c.RunCLI(t, "drain", "proxy-2", "--undo")
+	c.RunCLI(t, "drain", "proxy-1", "--wait")
+	second := v.openClient()
+	second.expectLine("pwd", "/root")
+	c.RunCLI(t, "drain", "full-1", "--undo")
+	testenv.WaitUntil(t, "a slot is available", func() bool { return v.withSource(1).runOnce(trigger) == triggerReply })
+	second.expectLine("echo content > /tmp/f; "+trigger, triggerReply)
+	first.expectLine("cat /tmp/f", "content")
+	c.RunCLI(t, "drain", "proxy-1", "--undo")
+	c.RunCLI(t, "drain", "proxy-2", "--wait")
+	first.expectLine("cat /tmp/f", "content")
+
+	t.Log("sessions also move after return_ttl has become 0")
+	path := filepath.Join(c.Directory, config.FileName)
+	settings, err := os.ReadFile(path)
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, os.WriteFile(path, bytes.Replace(settings, []byte("return_ttl: 10m0s"), []byte("return_ttl: 0s"), 1), 0o600))
+	c.RunCLI(t, "config", "apply")
+	c.RunCLI(t, "drain", "proxy-2", "--undo")
+	c.RunCLI(t, "drain", "proxy-1")
+	v.waitForGauge("proxy-1", "sessions_active", 0)
+	first.expectLine("echo changed > /tmp/f; echo written", "written")
+	second.expectLine("cat /tmp/f", "changed")
 }

@@ -102,6 +102,11 @@ func (m *Member) waitUntilLocked(ctx context.Context, isDone func() bool) {
 // it knows that the visit's machine exists.
 func (m *Member) KeepVisit() { m.update(func() { m.keepsVisit = true }) }
 
+// Resume is KeepVisit for a session that has moved, and whose former owners cannot change the visit's slot.
+func (m *Member) Resume(epoch uint32) {
+	m.update(func() { m.session.Epoch, m.keepsVisit = epoch, true })
+}
+
 // Fence keeps the visit, and ends the effect of the session's owners below epoch on it.
 func (m *Member) Fence(epoch uint32) {
 	m.update(func() {

@@ -154,7 +154,7 @@ type lazyShellConn struct {
 func (c *lazyShellConn) Read() (protocol.Message, error) {
 	if !c.hasGreeted {
 		c.hasGreeted = true
-		return shell.NewGreeting(), nil
+		return shell.NewSandboxGreeting(), nil
 	}
 	select {
 	case <-c.opened:

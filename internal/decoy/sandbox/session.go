@@ -76,7 +76,7 @@ func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (prot
 	}
 	opened.ctx, opened.cancel = context.WithCancelCause(s.ctx)
 	s.lastSession.Store(opened)
-	opened.send(shell.NewGreeting())
+	opened.send(shell.NewSandboxGreeting())
 	return opened, nil
 }
 
@@ -132,6 +132,8 @@ func (s *session) Write(inputs ...protocol.Message) error {
 			return net.ErrClosed
 		case input.Kind == protocol.KindCredit:
 			s.credits.AddCredit(input.Channel)
+		case input.Kind == protocol.KindBarrier:
+			s.handleBarrier(input)
 		case s.isHalfClosed:
 		case input.Kind == protocol.KindCloseWrite:
 			s.isHalfClosed = true

@@ -114,3 +114,8 @@ func IsDeliveredSignal(name string) bool {
 
 // NewGreeting returns the greeting of a decoy that reports the boundaries of scripts.
 func NewGreeting() protocol.Message { return protocol.Message{Flags: protocol.End | protocol.Script} }
+
+// NewSandboxGreeting is NewGreeting for a decoy that also answers protocol.NewBarrier.
+func NewSandboxGreeting() protocol.Message {
+	return protocol.Message{Flags: NewGreeting().Flags | protocol.Emulated}
+}

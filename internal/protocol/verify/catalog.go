@@ -170,7 +170,7 @@ func compileRule(declaration ruleDeclaration, definitions map[string]string, typ
 		if types[clock] == nil || types[clock].Check != checkClock || types[identifier] == nil || types[identifier].Check != checkIdentifier {
 			return nil, fmt.Errorf("stores maps %q to %q, expected a clock type and an identifier type", clock, identifier)
 		}
-		compiled.storedTypes[types[clock]] = types[identifier]
+		compiled.storedTypes[types[clock]], types[identifier].isStoredClock = types[identifier], true
 	}
 	compiled.hasIdentifier = compiled.valueType != nil && compiled.valueType.isIdentifier()
 	for _, keyword := range declaration.Keywords {

@@ -46,6 +46,8 @@ type fieldType struct {
 	carrier        *regexp.Regexp
 	// anywhere finds references to the type in the output of a carrier.
 	anywhere *pattern
+	// isStoredClock is set for a target of stores. A slot's restored files have the attacker's values.
+	isStoredClock bool
 }
 
 func compileType(name string, declaration typeDeclaration) (*fieldType, error) {

@@ -111,6 +111,9 @@ func (m *identifierMap) translate(direction protocol.Direction, valueType *field
 	if result, ok := m.pairs[direction][identifierKey{valueType, string(value)}]; ok {
 		return result, result != string(value)
 	}
+	if valueType.isStoredClock && direction == protocol.Output {
+		return "", false
+	}
 	reverse := m.pairs[protocol.Output-direction]
 	result, collides := reverse[identifierKey{valueType, string(value)}]
 	for next, ok := result, collides; ok; next, ok = reverse[identifierKey{valueType, result}] {

@@ -219,7 +219,8 @@ func (v copyVerifier) Compare(exchange verify.Exchange) *verify.Divergence {
 		return nil // A substitute lacks the text of the statement that was refused.
 	}
 	// Typed fields may differ for a follower, which translates them. No later connection could.
-	if v.copy.hasVolatileState && v.copy.machine.policy.PrintsOnlyStoredValues(exchange.Command) && !maps.Equal(joinStreams(exchange.Expected), joinStreams(exchange.Actual)) {
+	isRestored := v.copy.follower.flow.barriers.isSupported && protocol.ListStoredFiles(exchange.Expected...) != nil
+	if v.copy.hasVolatileState && !isRestored && v.copy.machine.policy.PrintsOnlyStoredValues(exchange.Command) && !hasEqualStreams(exchange) {
 		return &verify.Divergence{Reason: "a stored value differs"}
 	}
 	if divergence == nil || v.copy.hasVolatileState {
@@ -237,11 +238,18 @@ func listStatuses(reply []protocol.Message) []protocol.Message {
 	return slices.DeleteFunc(slices.Clone(reply), func(output protocol.Message) bool { return output.Has(protocol.Stream) || len(output.Data) == 0 })
 }
 
-// joinStreams returns the text of reply by kind, without echo.
-func joinStreams(reply []protocol.Message) map[protocol.Kind]string {
+// hasEqualStreams ignores echo, but also accepts text that only one decoy marks as Opaque.
+func hasEqualStreams(exchange verify.Exchange) bool {
+	return slices.ContainsFunc([]protocol.Flags{protocol.Opaque, 0}, func(omitted protocol.Flags) bool {
+		return maps.Equal(joinStreams(exchange.Expected, omitted), joinStreams(exchange.Actual, omitted))
+	})
+}
+
+// joinStreams returns the text of reply by kind, without the messages that have the flags omitted.
+func joinStreams(reply []protocol.Message, omitted protocol.Flags) map[protocol.Kind]string {
 	streams := map[protocol.Kind]string{}
 	for _, output := range reply {
-		if output.Has(protocol.Stream) && !output.Has(protocol.Opaque) && len(output.Data) > 0 {
+		if output.Has(protocol.Stream) && !output.Has(omitted) && len(output.Data) > 0 {
 			streams[output.Kind] += string(output.Data)
 		}
 	}

@@ -15,6 +15,7 @@ type flowState struct {
 	// creditRequests has the channel of each request that is not granted yet.
 	creditRequests []uint32
 	pausedChannels []uint32
+	barriers       barrierState
 }
 
 // blockedChannel holds the inputs that the primary cannot take, so that they delay no other channel.
@@ -29,6 +30,8 @@ func (m *Machine) handleFlowControl(l *leg, output protocol.Message) (isHandled 
 	switch isHandled = output.IsFlowControl(); {
 	case output.Kind == protocol.KindCredit:
 		f.creditRequests = append(f.creditRequests, output.Channel)
+	case output.Kind == protocol.KindBarrier:
+		f.barriers.answeredCount++
 	case isHandled && !output.Has(protocol.Continue):
 		f.pausedChannels = append(f.pausedChannels, output.Channel)
 	case isHandled || len(f.pausedChannels) > 0 && m.isChannelEnd(output):

@@ -114,6 +114,9 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		}
 		entry.Message = message
 		scriptLines := l.replay.ensureProgress(message.Channel).scriptLines
+		if !m.waitForSleep(l, entry) {
+			return false
+		}
 		l.trackOutput(entry)
 		if isBlank(message) {
 			return true
@@ -270,6 +273,7 @@ func (m *Machine) compareReply(l *leg, c *channel) *verify.Divergence {
 	actual := c.actual.getFirstReply()
 	divergence := m.compareMessages(l, c, c.expected.getFirstReply(), actual)
 	if divergence == nil {
+		m.restoreStoredFiles(l, c.expected.getFirstReply())
 		c.actual.dropMessages(len(actual))
 		c.dropExpected()
 	}

@@ -108,7 +108,7 @@ func (m *Machine) waitUntilSaved(l *leg) (isSaved bool) {
 			p.write = milestone{isSet: true, time: p.inputTime, lag: p.inputLag} // The command must have started.
 		}
 	}
-	return m.waitForOpenExchanges(l) && !m.hasUndeliveredWrite()
+	return m.waitForOpenExchanges(l) && !m.hasUndeliveredWrite() && l.flow.barriers.answeredCount >= l.flow.barriers.restoreNumber
 }
 
 // getCloseDeadline keeps a follower that still makes progress, since a copy would start over.

@@ -73,10 +73,12 @@ func (l *leg) convertBoundary(output protocol.Message) protocol.Message {
 	case output.Has(protocol.End):
 		if !l.hasGreeted && output.Channel == 0 {
 			l.hasGreeted, l.reportsBoundaries, l.isSynchronous = true, output.Has(protocol.Script), output.Has(protocol.Immediate)
+			l.flow.barriers.isSupported = output.Has(protocol.Emulated)
 		}
 		output.Flags &^= protocol.Script
 	case output.Has(protocol.Script):
-		output = protocol.Message{Channel: output.Channel, Flags: output.Flags | protocol.End}
+		isInData := func(field protocol.Field) bool { return field.Offset+field.Length > 0 }
+		output = protocol.Message{Channel: output.Channel, Flags: output.Flags | protocol.End, Fields: slices.DeleteFunc(slices.Clone(output.Fields), isInData)}
 	}
 	return output
 }

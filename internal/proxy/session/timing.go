@@ -42,6 +42,7 @@ type channelProgress struct {
 type milestone struct {
 	isSet, isDelayed bool
 	time, lag        time.Duration
+	barrierNumber    int
 }
 
 func (r *replayState) ensureProgress(channelNumber uint32) *channelProgress {
@@ -215,14 +216,15 @@ func (m *Machine) waitForText(l *leg, p *channelProgress, isCommand bool) (isRea
 }
 
 // waitForWrite precedes what happened at eventTime on the primary. No output shows
-// the write, so it waits for a margin, but never longer than the primary did.
+// the write, so it waits for a margin, but never longer than the primary did, and
+// then until the programs of a slot that is slower than that have blocked.
 func (m *Machine) waitForWrite(l *leg, p *channelProgress, eventTime time.Duration) (isReached bool) {
 	if !p.write.isSet {
 		return true
 	}
 	dueTime := p.write.lag + min(max(eventTime, p.write.time), p.write.time+m.getMargin(p.write))
 	c := l.ensureChannel(p.number)
-	return c.actual.endCount > c.expected.endCount || m.waitUntil(l, dueTime)
+	return c.actual.endCount > c.expected.endCount || m.waitUntil(l, dueTime) && m.waitForBarrier(l, &p.write.barrierNumber)
 }
 
 func (m *Machine) waitUntil(l *leg, dueTime time.Duration) (isReached bool) {

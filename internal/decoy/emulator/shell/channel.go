@@ -141,7 +141,7 @@ func (c *channel) handleInput(input protocol.Message) {
 func (c *channel) reportBoundary() {
 	if c.owesBoundary && c.stdin.IsAwaited() {
 		c.owesBoundary = false
-		c.session.queueOutput(protocol.Message{Channel: c.number, Flags: protocol.Script})
+		c.queueReplyEnd(protocol.Message{Channel: c.number, Flags: protocol.Script})
 	}
 }
 
@@ -164,7 +164,7 @@ func (c *channel) endIfFinished() {
 }
 
 func (c *channel) end() {
-	c.session.queueOutput(protocol.Message{Channel: c.number, Kind: shell.KindClose, Flags: protocol.End})
+	c.queueReplyEnd(protocol.Message{Channel: c.number, Kind: shell.KindClose, Flags: protocol.End})
 	c.hasEnded = true
 	delete(c.session.channels, c.number)
 	if c.terminal != nil {

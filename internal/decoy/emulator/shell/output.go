@@ -114,7 +114,13 @@ func (c *channel) AddReplyFlags(flags protocol.Flags) {
 func (c *channel) endExchange() {
 	if last := c.findLastOutput(); last != nil && !last.Has(protocol.End) {
 		last.Flags |= protocol.End
+		c.session.system.FileSystem.ReportStoredFiles(last)
 	} else if !c.hasEnded {
-		c.session.queueOutput(protocol.EndMarker(c.number))
+		c.queueReplyEnd(protocol.EndMarker(c.number))
 	}
+}
+
+func (c *channel) queueReplyEnd(output protocol.Message) {
+	c.session.system.FileSystem.ReportStoredFiles(&output)
+	c.session.queueOutput(output)
 }

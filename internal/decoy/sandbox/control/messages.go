@@ -34,6 +34,7 @@ const (
 	codeRestoreFileTimes
 	codeSave
 	codeReadKernelState
+	codeRestoreContent
 )
 
 var requestConstructors = [...]func() Request{
@@ -55,6 +56,7 @@ var requestConstructors = [...]func() Request{
 	codeRestoreFileTimes: func() Request { return new(RestoreFileTimes) },
 	codeSave:             func() Request { return new(Save) },
 	codeReadKernelState:  func() Request { return new(ReadKernelState) },
+	codeRestoreContent:   func() Request { return new(RestoreContent) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the
@@ -271,6 +273,13 @@ type Reply struct {
 
 func (r *Reply) listFields() []any {
 	return []any{&r.PID, &r.TerminalIndex, &r.SocketCount, &r.Account, &r.Text, &r.Error}
+}
+
+// RestoreContent replaces the content that a replay has written to a file, and keeps the file's times.
+type RestoreContent struct{ Path, Content string }
+
+func (r *RestoreContent) listFields() (requestCode, []any) {
+	return codeRestoreContent, []any{&r.Path, &r.Content}
 }
 
 // RestoreFileTimes moves the file times from StartTime to EndTime back, so that StartTime

@@ -107,6 +107,8 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		reply.Descriptors[0], err = unix.FcntlInt(uintptr(g.root.upper), unix.F_DUPFD_CLOEXEC, 3)
 	case *control.RestoreFileTimes:
 		g.restoreFileTimes(request)
+	case *control.RestoreContent:
+		restoreContent(request)
 	case *control.Bind:
 		err = g.bindIdentity(request)
 	case *control.EnsureAccount:

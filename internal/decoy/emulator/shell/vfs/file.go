@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -153,6 +154,9 @@ func (f *File) WriteAt(offset int64, data text.Text) error {
 func (f *File) appendData(data text.Text) {
 	if !f.RetainsWrites {
 		data = data.Clone()
+	}
+	if nodes := &f.fileSystem.volatileNodes; data.DependsOnTime() && len(*nodes) < volatileNodeLimit && !slices.Contains(*nodes, f.Node) {
+		*nodes = append(*nodes, f.Node)
 	}
 	if data.Data != "" && !f.Node.isRemoved {
 		f.Node.content.appendData(&f.fileSystem.quota, f.Node.Size, data)

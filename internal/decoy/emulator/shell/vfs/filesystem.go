@@ -49,6 +49,8 @@ type FileSystem struct {
 	environment Environment
 	changes     *undo.Log
 	quota       quota
+	// volatileNodes awaits ReportStoredFiles.
+	volatileNodes []*Node
 	counters
 }
 

@@ -1,0 +1,28 @@
+package vfs
+
+import (
+	"strings"
+
+	"decoysplice/internal/protocol"
+)
+
+// volatileNodeLimit bounds the files that one reply reports.
+const volatileNodeLimit = 64
+
+// ReportStoredFiles adds to output, which ends a reply, the files that have received a
+// clock or a gauge since the last call.
+func (f *FileSystem) ReportStoredFiles(output *protocol.Message) {
+	var totalSize int64
+	for _, node := range f.volatileNodes {
+		path := node.GetPath().Data
+		size := int64(len(path)) + node.Size + 2
+		if node.isRemoved || node.content == nil || node.Size == 0 || node.content.getStoredSize() != node.Size || totalSize+size > protocol.StoredFileSizeLimit {
+			continue
+		}
+		if stored := node.content.readRange(0, node.Size); stored.DependsOnTime() && !strings.Contains(stored.Data, "\x00") {
+			protocol.AddStoredFile(output, protocol.StoredFile{Path: path, Content: stored.Data})
+			totalSize += size
+		}
+	}
+	f.volatileNodes = nil
+}

@@ -1,0 +1,55 @@
+package sandbox
+
+import (
+	"strings"
+	"time"
+
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/protocol"
+)
+
+// barrierTimeout bounds the wait for a program that never blocks.
+const barrierTimeout = 5 * time.Second
+
+// handleBarrier writes the files of barrier before any later input runs.
+func (s *session) handleBarrier(barrier protocol.Message) {
+	for _, file := range protocol.ListStoredFiles(barrier) {
+		_, _ = s.sandbox.call(s.sandbox.ctx, &control.RestoreContent{Path: file.Path, Content: file.Content}, 0) // The guest's exit ends the session.
+	}
+	go s.answerBarrier()
+}
+
+// answerBarrier needs two equal scans in a row, since one can miss a process that a
+// later one wakes before it blocks.
+func (s *session) answerBarrier() {
+	startTime := time.Now()
+	_, _ = s.sandbox.call(s.sandbox.ctx, &control.RaiseLastPID{}, 0) // Its reply follows the start of earlier programs.
+	for previous := ""; time.Since(startTime) < barrierTimeout && s.ctx.Err() == nil; {
+		current := s.sandbox.procDirectory.describeBlockedProcesses()
+		if current == "" {
+			sleep.For(s.ctx, max(time.Since(startTime)/8, minimumBoundaryInterval))
+		} else if current == previous {
+			break
+		}
+		previous = current
+	}
+	s.send(protocol.NewBarrier())
+}
+
+// describeBlockedProcesses returns a text that changes when a process runs. It is empty
+// if one is running, or waits for the disk or for an intercepted system call.
+func (p procDirectory) describeBlockedProcesses() string {
+	var description strings.Builder
+	for _, pid := range p.listNames(".") {
+		if pid[0] < '0' || pid[0] > '9' {
+			continue
+		}
+		state, function := trimCommandName(p.readFile(pid+"/stat")), p.readFile(pid+"/wchan")
+		if strings.HasPrefix(state, " R") || strings.HasPrefix(state, " D") || strings.Contains(function, "seccomp") {
+			return ""
+		}
+		description.WriteString(pid + function + p.readFile(pid+"/schedstat"))
+	}
+	return description.String()
+}

@@ -1,0 +1,41 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"decoysplice/internal/protocol"
+)
+
+func TestSlowSlotDelaysTheInputThatFollowsASilentWrite(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.sendOnChannel(1, "write late", protocol.Submit)
+	h.printOnChannel(0, 1, "", protocol.Approximate)
+	h.advanceClock(2 * time.Second)
+	h.printOnChannel(0, 1, "", protocol.Persistent)
+	h.advanceClock(time.Second)
+	h.sendOnChannel(2, "write new", protocol.Submit)
+	h.printOnChannel(0, 2, "ok", protocol.End|protocol.Persistent)
+	h.advanceClock(time.Minute)
+	h.holdExtension = time.Hour
+	h.machine.Escalate(h.now, testTrigger)
+	h.advanceClock(0)
+	h.effects, h.greetingFlags = nil, protocol.Emulated
+	h.openLeg(1)
+	answerBarrier := func() {
+		h.machine.HandleOutput(h.now, 1, protocol.NewBarrier())
+		h.advanceClock(0)
+	}
+
+	t.Log("the slot reaches the sleep 4 s late, and needs another 4 s for the write")
+	h.advanceClock(4 * time.Second)
+	h.expectEffects("send 1 write late", "send 1 ")
+	answerBarrier()
+	h.advanceClock(3*time.Second - 1)
+	h.expectEffects()
+	h.advanceClock(1)
+	h.advanceClock(4 * time.Second)
+	h.expectEffects("send 1 ")
+	answerBarrier()
+	h.expectEffects("send 1 write new")
+}
