@@ -53,7 +53,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 	tuple := rawtcp.GetTuple(socket).Reverse()
 	source, target := tuple.Source, tuple.Destination
 	personaName, protocolName, found := current.deployment.FindService(target)
-	if !found || !s.waitUntilServing(ctx) {
+	if !found || !s.capture.AdmitsSource(source.Addr()) || !s.waitUntilServing(ctx) {
 		if found {
 			s.metrics.rejections.Increment("capture")
 		}

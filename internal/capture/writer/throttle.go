@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"maps"
 	"math"
 	"net/netip"
 	"sync"
@@ -18,18 +19,25 @@ const (
 	minSourceRate = 8 << 10
 	// sourceBurst is how far a source may run ahead of its rate.
 	sourceBurst = 2 * time.Second
+	// maxAdmissionDelay is the delay from which a source gets no new stream. Each connection can
+	// add a receive buffer to the log before its first wait.
+	maxAdmissionDelay = 10 * time.Second
+	// sourceSweepInterval is the period at which sources without streams and debt are removed.
+	sourceSweepInterval = time.Minute
 )
 
 // throttle gives all source addresses the same rate limit while the capture
 // nodes are short of space, so the heaviest sources are slowed first.
 type throttle struct {
 	// pressure is as in transport.Ack. At 0 there is no limit.
-	pressure atomic.Uint32
-	mutex    sync.Mutex
-	sources  map[netip.Addr]*source
+	pressure  atomic.Uint32
+	mutex     sync.Mutex
+	sources   map[netip.Addr]*source
+	sweepTime time.Time
 }
 
-// source is shared by the open streams of one address. throttle.mutex guards it.
+// source is shared by the open streams of one address, and outlives them until its paidTime.
+// throttle.mutex guards it.
 type source struct {
 	address     netip.Addr
 	streamCount int
@@ -54,9 +62,25 @@ func (t *throttle) acquireSource(address netip.Addr) *source {
 func (t *throttle) releaseSource(released *source) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if released.streamCount--; released.streamCount == 0 {
+	now := time.Now()
+	isUnused := func(_ netip.Addr, other *source) bool { return other.streamCount == 0 && !other.paidTime.After(now) }
+	if released.streamCount--; isUnused(released.address, released) {
 		delete(t.sources, released.address)
 	}
+	if now.Sub(t.sweepTime) >= sourceSweepInterval {
+		t.sweepTime = now
+		maps.DeleteFunc(t.sources, isUnused)
+	}
+}
+
+// AdmitsSource is false while space is low and address is far ahead of its rate limit.
+func (w *Writer) AdmitsSource(address netip.Addr) bool {
+	if w.throttle.pressure.Load() == 0 {
+		return true
+	}
+	limited := w.throttle.acquireSource(address)
+	defer w.throttle.releaseSource(limited)
+	return w.throttle.computeDelay(limited) < maxAdmissionDelay
 }
 
 func (t *throttle) addUsage(charged *source, byteCount int, now time.Time) {
