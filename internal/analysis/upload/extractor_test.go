@@ -134,6 +134,9 @@ var extractionCases = map[string]struct {
 	"standard input through a terminal": {"ssh", []protocol.Message{
 		{Kind: shell.KindSetup, Data: []byte(`{"terminal": {}}`)}, newCommand(shell.KindExec, "cat > a; cat > b"), newStdin("one\rtwo\x04\x04next\n\x04"), endOfFile,
 	}, []string{"stdin a partial=false one\ntwo", "stdin b partial=false next\n"}},
+	"keystrokes of a shell that exec has started": {"ssh", []protocol.Message{
+		{Kind: shell.KindSetup, Data: []byte(`{"terminal": {}}`)}, newCommand(shell.KindExec, "bash"), newStdin("id"), newCommand(shell.KindData, "id"),
+	}, nil},
 	"standard input through a raw terminal": {"ssh", []protocol.Message{
 		{Kind: shell.KindSetup, Data: []byte(`{"terminal": {"modes": "JAAAAAAzAAAAAAA="}}`)}, newCommand(shell.KindExec, "cat > a"), newStdin("\r\n\x04x"), endOfFile,
 	}, []string{"stdin a partial=false \r\n\x04x"}},

@@ -30,6 +30,9 @@ type programDecoder struct {
 // newProgramDecoder takes a nil terminal for a program without one.
 func newProgramDecoder(extractor *Extractor, command string, terminal *shell.Terminal) decoder {
 	const icrnlOpcode, icanonOpcode = 36, 51
+	if terminal != nil && shell.IsShellCommand(command) { // Its keystrokes are no file.
+		return &stdinDecoder{extractor: extractor}
+	}
 	stdin := &stdinDecoder{extractor: extractor, command: command}
 	if terminal != nil && !strings.Contains(command, "stty") {
 		stdin.isCanonical, stdin.translatesReturn = isModeSet(terminal, icanonOpcode), isModeSet(terminal, icrnlOpcode)

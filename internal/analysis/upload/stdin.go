@@ -52,8 +52,8 @@ func (d *stdinDecoder) addInput(input protocol.Message) {
 	case d.isTyped:
 		d.addTypedInput(input)
 	case input.Has(protocol.Submit):
-		// Only a shell has Submit inputs, so any earlier data was keystrokes.
-		d.command, d.current = "", nil
+		d.finishFile(false)
+		d.command = "" // Only a shell has Submit inputs.
 		if isTypedUpload(input.Command) {
 			d.current, d.isTyped = d.openFile(input.Command), true
 			d.delimiter = findWord(heredocDelimiter, input.Command, "")

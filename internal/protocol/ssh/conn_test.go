@@ -41,7 +41,7 @@ func TestShellCommandPattern(t *testing.T) {
 		"cd /tmp && bash": true, "bash 2>&1": true, "LANG=C bash -s": true, "umask 077; cd /; sh >/dev/null 2>&1": true, "cat > f && bash": false, "bash < f": false,
 		"sh file": false, "bash -c cat": false, "ssh": false, "cat > sh": false, "scp -t /tmp": false,
 	} {
-		if actual := shellCommand.MatchString(command); actual != expected {
+		if actual := shell.IsShellCommand(command); actual != expected {
 			t.Errorf("%q is a shell: %t, expected %t", command, actual, expected)
 		}
 	}

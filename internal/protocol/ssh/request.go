@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"regexp"
 	"strings"
 
 	"decoysplice/internal/protocol"
@@ -20,12 +19,6 @@ const (
 	// that a KindSetup message fits in protocol.MaxDataSize.
 	maxSetupValueSize = 1024
 )
-
-// shellCommand matches a command that reads shell commands from stdin: commands that read
-// no input, a shell with its wrappers and options, and redirections of its output.
-var shellCommand = regexp.MustCompile(`^\s*(((cd|export|mkdir|set|ulimit|umask|unset)\s|\w+=)[^;&|(\x60]*(&&|;)\s*)*` +
-	`((exec|sudo|\w+=[^\s;&|(\x60]*|(/\w+)*/?(env|busybox))\s+)*((/\w+)*/)?(ba|da|a|z|k)?sh(\s+(-[eilux]+|--login|--noprofile|--norc))*` +
-	`(\s+-[eilux]*s(\s.*)?)?(\s*[12&]?>[>&]?\s*[\w/.-]+)*\s*$`)
 
 func (c *serverConn) handleChannelRequest(fields *wire.Reader) error {
 	localID, name, needsReply := fields.ReadUint32(), fields.ReadText(), fields.ReadBool()
@@ -208,7 +201,7 @@ func selectStdinMode(start protocol.Message, hasTerminal bool) stdinMode {
 	switch {
 	case start.Kind == shell.KindSubsystem:
 		return modeSFTP
-	case start.Kind == shell.KindExec && !shellCommand.MatchString(start.Command):
+	case start.Kind == shell.KindExec && !shell.IsShellCommand(start.Command):
 		return modeOpaque
 	case !hasTerminal:
 		return modeLines
