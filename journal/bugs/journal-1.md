@@ -2,10 +2,14 @@
 
 State: open
 
+Fixed for visits whose state is in files, rows or registers, and open for the others.
+
 - **Found by:** the project's own records, as journal-1.
 - **How it showed:** under `field.yaml`, 11,310 visits were reset, and returning visitors got empty machines.
-- **Cause:** an idle slot counted against `session_limit` like a running session.
-- **Fix:** only slots with a lease count. A decoy keeps up to ten times its limit while its host uses under 70% of its memory, process ids and descriptors. Beyond that, visits without writes go first, and an evicted visit with writes is refused. The bound remains, so a long enough flood still loses files.
-- **Failed attempts:** saving changed files on disk was considered and not built: it loses a visit's processes, a server's memory and a controller's registers, so the restored machine would be another wrong answer.
-- **Cost:** full hosts use more memory. `field.yaml` was not run again.
-- **Test:** `TestEvictedVisitIsRefused`, `TestDepartedVisitsExceedTheLimitWhileTheHostHasResources`, `TestVisitWithoutWritesIsEvictedFirst`.
+- **Cause:** an idle slot counted against `session_limit` like a running session, and its state was only in memory.
+- **Fix:** a decoy keeps up to ten times its limit while its host has resources. Beyond that, and when it stops, the host suspends slots: it shuts the server down, and process 1 writes the overlay's upper layer, `/dev` and `/run` to an archive. The next lease boots a sandbox from that. The archive is removed, with a sync, before the slot serves, so no crash rolls a visit back.
+- **Open:** no archive holds a running program, cron's schedule or a server's settings in memory. Such a slot is evicted last, and its visit is then refused, since a machine without them would be a wrong answer. The same applies beyond the bound on disk space.
+- **Rejected:** copying a running database, whose crash recovery empties unlogged tables and advances sequences; and tar, for which Go writes no sparse files or sockets.
+- **Cost:** on a busy machine, a login and a read took 0.2 s at the median for SSH and MariaDB, with two thirds of the visits on disk. A restored slot has new inode numbers, change times and counters.
+- **Evidence:** `field.yaml` at scale 0.03 for 8 minutes, with so few descriptors that hosts had no spare resources, ended with 407 visits on disk and no violation, in only 4 reads of state. It lost 19 visits, 16 with programs and 3 with cron jobs, and 23 of their logins were refused. 180 visits that each read back a counter, with 60 slots in memory and two restarts each of the agent and the host, had no wrong read in 2,929 connections.
+- **Test:** `TestVisitsSurviveEvictionAndARestartOfTheirHost`, `TestRestoredShellHasItsFiles`, `TestRestoredDatabaseHasItsRows`, `TestSlotsThatCannotBeSuspendedAreEvictedLast`, `TestSlotStoreIsBoundedAndDetectsDamage`. `TestEvictedVisitIsRefused` shows the open case.
