@@ -16,5 +16,7 @@ if [ -e /etc/hosts ]; then
 	mount --bind /run/hosts /etc/hosts
 fi
 cd /
+# sftp-server reports this limit, which is that of systemd.
+prlimit --pid $$ --nofile=1024:
 exec /usr/sbin/sshd -D -e -f /dev/null -h /run/key -p "$1" -o AuthorizedKeysFile=/run/authorized_keys \
 	-o PasswordAuthentication=no -o PrintLastLog=no -o 'Subsystem=sftp /usr/lib/openssh/sftp-server'

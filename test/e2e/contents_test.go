@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
-	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
 )
 
@@ -55,9 +53,6 @@ const readUUID = "cat /proc/sys/kernel/random/uuid"
 // UUID and a new process, and a text in which that PID is only a number.
 func createIdentifiers(run runCommand) (script, unrelatedText string) {
 	padding := strings.Repeat("# padding\n", 10_000)
-	for range 5 { // the emulator's PIDs rise faster than those behind OpenSSH
-		run("true")
-	}
 	uuid, pid := run(readUUID), run("sleep 300 >/dev/null 2>&1 & echo $!")
 	return padding + "ls -d " + uuid + "\nkill -0 " + pid + "\n", padding + "Please wait " + pid + " ms.\n"
 }
@@ -66,7 +61,7 @@ func TestFileContentsAreNeverTranslated(t *testing.T) {
 	t.Parallel()
 	methods := []string{"sftp", "scp", "stdin"}
 	tests := map[string]func(fileTransfer){
-		"only a differing identifier blocks the handoff": checkIdentifierBlocksHandoff,
+		"equal identifiers":              checkEqualIdentifiersPermitHandoff,
 		"across a handoff":               checkContentsAcrossHandoff,
 		"a script names temporary files": checkScriptFindsTemporaryFiles,
 	}
@@ -82,22 +77,33 @@ func TestFileContentsAreNeverTranslated(t *testing.T) {
 	})
 }
 
-func checkIdentifierBlocksHandoff(f fileTransfer) {
+func TestDifferingIdentifierInAnUploadBlocksTheHandoff(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithSSHHost(t, "cheap-ssh.yaml")
+	for _, method := range []string{"sftp", "scp", "stdin"} {
+		t.Run(method, func(t *testing.T) {
+			g := c.takeTarget(t, "ssh")
+			checkIdentifierBlocksHandoff(fileTransfer{target: g, master: g.openMaster(), method: method})
+		})
+	}
+}
+
+func (f fileTransfer) uploadIdentifiersAndEscalate() (script string) {
 	run := f.shareMaster(f.master)
-	script, _ := createIdentifiers(run)
+	script, _ = createIdentifiers(run)
 	f.uploadFile("/tmp/script", script)
 	run("chmod +x /tmp/script")
-	deployment, err := f.LoadDeployment()
-	testenv.RequireNoError(f.t, err)
-	hasRealHost := func(agent config.Agent) bool {
-		return slices.ContainsFunc(agent.Hosts, func(host config.DecoyHost) bool { return host.Real })
-	}
-	// Behind OpenSSH the PID differs.
-	if !slices.ContainsFunc(deployment.Agents, hasRealHost) {
-		f.expectSession("full", "committed")
-		f.expectFile("/tmp/script", script)
-		return
-	}
+	return script
+}
+
+func checkEqualIdentifiersPermitHandoff(f fileTransfer) {
+	script := f.uploadIdentifiersAndEscalate()
+	f.expectSession("full", "committed")
+	f.expectFile("/tmp/script", script)
+}
+
+func checkIdentifierBlocksHandoff(f fileTransfer) {
+	script := f.uploadIdentifiersAndEscalate()
 	details := string(f.RunCLI(f.t, "sessions", "show", f.expectSession("cheap", "aborted").ID))
 	if expected := "an uploaded file contains an identifier"; !strings.Contains(details, expected) {
 		f.t.Errorf("the session lacks the reason %q:\n%s", expected, details)

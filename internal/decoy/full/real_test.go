@@ -25,7 +25,7 @@ func TestRealOpenSSHAgreesWithTheGuest(t *testing.T) {
 	for _, user := range []string{"root", "admin"} {
 		reference, client := logIn(t, openSSH, user), logIn(t, guest, user)
 		for _, command := range []string{
-			"env", "id", "echo $0 $-; umask; pwd", "uname -a", "grep btime /proc/stat", "tail -n 1 /etc/passwd",
+			"echo $$", "env", "id", "echo $0 $-; umask; pwd", "uname -a", "grep btime /proc/stat", "tail -n 1 /etc/passwd",
 			"stat -Lc %F /proc/self/fd/[012]", "grep -E 'Sig(Blk|Ign)|Cap' /proc/self/status", "absent-command", "ps aux | head -n 5",
 			"echo $$ $RANDOM; true & echo $!", "mktemp",
 		} {

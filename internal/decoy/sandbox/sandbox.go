@@ -248,7 +248,8 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 		ReadKernelLog:    func() string { return layout.FormatKernelLog(binding) },
 		SetHostname:      func(name string) error { return s.setHostname(s.ctx, name) },
 	})
-	request := &control.Bind{Hostname: binding.Hostname, LastPID: shell.NewPIDPlan(binding).Advance(), Files: s.options.Layout.ListIdentityFiles(binding)}
+	const loginProcessLimit = 256 // A real server and its scripts fork before the first planned PID.
+	request := &control.Bind{Hostname: binding.Hostname, LastPID: shell.NewPIDPlan(binding).Advance() - loginProcessLimit, Files: s.options.Layout.ListIdentityFiles(binding)}
 	hostKeys, err := s.options.Layout.ListHostKeyFiles(binding)
 	if err != nil {
 		return fmt.Errorf("format the host keys: %w", err)

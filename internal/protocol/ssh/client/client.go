@@ -75,6 +75,10 @@ func Connect(conn net.Conn, server protocol.Server) (protocol.Conn, error) {
 	c.outputs <- protocol.EndMarker(0)
 	go ssh.DiscardRequests(requests)
 	go c.rejectChannels(opened)
+	if server.HasAttackerAccount {
+		// A slot's sshd answers after its last fork, which must not take a planned PID.
+		_, _, _ = client.SendRequest("keepalive@openssh.com", true, nil) // Read reports a failure.
+	}
 	return shell.DelimitTerminals(c), nil
 }
 
