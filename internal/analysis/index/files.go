@@ -21,7 +21,11 @@ import (
 // process hashes, from its first call until Close; in others the call does nothing.
 func (x *Index) UpdateFiles(ctx context.Context) error {
 	var filesTime time.Time
-	err := cmp.Or(x.hashUploads(ctx), x.runRead(ctx, func(t *transaction) { t.loadState(uploadTimeKey, &filesTime) }))
+	err := x.hashUploads(ctx)
+	if errors.Is(err, errCleared) {
+		err = x.hashUploads(ctx)
+	}
+	err = cmp.Or(err, x.runRead(ctx, func(t *transaction) { t.loadState(uploadTimeKey, &filesTime) }))
 	x.filesTime.Store(&filesTime)
 	return err
 }
@@ -66,9 +70,12 @@ func (x *Index) hashUploads(ctx context.Context) error {
 	startTime := time.Now()
 	err := x.hasher.processLog(ctx)
 	if err == nil {
-		return x.runWrite(ctx, func(t *transaction) { t.saveState(uploadTimeKey, startTime) })
+		err = x.runWrite(ctx, func(t *transaction) {
+			x.hasher.checkGeneration(t)
+			t.saveState(uploadTimeKey, startTime)
+		})
 	}
-	if !errors.Is(err, reader.ErrIncomplete) {
+	if err != nil && !errors.Is(err, reader.ErrIncomplete) {
 		x.closeHasher() // The next call resumes from the stored state.
 	}
 	return err

@@ -33,10 +33,12 @@ const (
 // session. If it lacks a session's earlier records, as after a restart or at a
 // memory limit, it recovers by reading that session from its start.
 type hasher struct {
-	index  *Index
-	lock   *os.File
-	cursor reader.Cursor
-	shards [shardCount]*hashShard
+	index *Index
+	lock  *os.File
+	// cursor belongs to generation.
+	generation string
+	cursor     reader.Cursor
+	shards     [shardCount]*hashShard
 	// queues holds the records that await each shard, and queuedBytes is their size.
 	queues      [shardCount][]record.Record
 	queuedBytes int
@@ -56,6 +58,7 @@ func openHasher(ctx context.Context, x *Index) (*hasher, error) {
 		h.shards[index] = &hashShard{bufferLimit: defaultBufferLimit / shardCount, streams: map[record.SessionID]*stream{}, openChanges: map[record.SessionID]bool{}}
 	}
 	err = x.runRead(ctx, func(t *transaction) {
+		t.loadState(generationKey, &h.generation)
 		t.loadState(uploadCursorKey, &h.cursor)
 		var id []byte
 		t.scanRows(`SELECT id FROM open_uploads`, nil, []any{&id}, func() {
@@ -214,9 +217,17 @@ func (h *hasher) recoverSessions(ctx context.Context, ids []record.SessionID) er
 	return cmp.Or(h.saveChanges(ctx), err)
 }
 
+func (h *hasher) checkGeneration(t *transaction) {
+	var generation string
+	if t.loadState(generationKey, &generation); generation != h.generation {
+		t.checkError(errCleared)
+	}
+}
+
 func (h *hasher) saveChanges(ctx context.Context) error {
 	h.processQueues() // The cursor covers the queued records.
 	err := h.index.runWrite(ctx, func(t *transaction) {
+		h.checkGeneration(t)
 		for _, shard := range h.shards {
 			t.saveFiles(shard.files)
 			for id, isOpen := range shard.openChanges {

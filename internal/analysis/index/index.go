@@ -21,6 +21,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3/driver"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"decoysplice/internal/base/filelock"
 	"decoysplice/internal/base/sleep"
@@ -64,6 +65,8 @@ type Index struct {
 	// settledLosses holds the losses after which no takeover is pending.
 	settledLosses atomic.Pointer[proxyLosses]
 
+	readoptionChecks rate.Sometimes
+
 	hasherMutex sync.Mutex
 	hasher      *hasher
 }
@@ -80,7 +83,7 @@ type Freshness struct {
 
 // Open opens the index of log in directory, and creates it if necessary.
 func Open(directory string, log *reader.Reader) (*Index, error) {
-	x := &Index{log: log, directory: directory}
+	x := &Index{log: log, directory: directory, readoptionChecks: rate.Sometimes{Interval: readoptionCheckInterval}}
 	x.freshness.Store(&Freshness{})
 	x.filesTime.Store(&time.Time{})
 	x.settledLosses.Store(&proxyLosses{})

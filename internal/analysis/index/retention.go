@@ -25,7 +25,8 @@ func (x *Index) deleteExpired(ctx context.Context, now time.Time, isLogged func(
 			found := t.scanRow(`SELECT block FROM blocks WHERE activity_time < ? ORDER BY activity_time LIMIT 1`, []any{limit}, &block)
 			if !found {
 				t.executeQuery(`DELETE FROM counters WHERE resolution IN (?, ?) AND time < ?`, fineResolution, coarseResolution, limit)
-			} else if !isLogged(ctx, t.listBlockSessions(block)) {
+			} else if ids := t.listBlockSessions(block); !isLogged(ctx, ids) {
+				t.rememberExpired(ids)
 				t.deleteBlock(block)
 				isDeleted = true
 			}
@@ -88,6 +89,7 @@ func (x *Index) hideExpired(ctx context.Context, now time.Time) error {
 	return x.runWrite(ctx, func(t *transaction) {
 		for id, number := range candidates {
 			if state, found := t.findSession(id); found && state.LastTime.Before(limit) {
+				t.rememberExpired([]record.SessionID{id})
 				t.removeTerm(number, newTerm(termConnected, ""))
 				t.executeQuery(`DELETE FROM aborts WHERE id = ?`, id[:])
 				t.executeQuery(`DELETE FROM files WHERE id = ?`, id[:])

@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -75,4 +76,18 @@ func TestExpiredSessionIsNotListedBesideALoggedOne(t *testing.T) {
 	testenv.RequireNoError(t, x.hideExpired(t.Context(), time.Now().AddDate(1, 0, 0))) // A clock jump hides no logged session.
 	expired.Sequence, expired.Time = 2, time.Now()
 	requireCount(2)
+}
+
+func TestSessionThatReturnsToTheLogIsIndexedAgain(t *testing.T) {
+	session, directory := startMailSession(t), t.TempDir()
+	session.sendMail("text")
+	hashing := openIndex(t, directory, session.cluster.NewReader())
+	hashing.Retention = time.Hour
+	isLogged := func(context.Context, []record.SessionID) bool { return false }
+	testenv.RequireNoError(t, errors.Join(hashing.Update(t.Context()), hashing.UpdateFiles(t.Context()), hashing.deleteExpired(t.Context(), time.Now().AddDate(0, 0, 1), isLogged)))
+	x := openIndex(t, directory, session.cluster.NewReader())
+	testenv.RequireNoError(t, errors.Join(x.Update(t.Context()), hashing.UpdateFiles(t.Context())))
+	if found := searchIndex(t, x, fmt.Sprintf("file-hash=%x", hashText("text")), Page{Limit: 9}); len(found) != 1 || found[0].CommandCount != 1 {
+		t.Errorf("the sessions with the file are %+v, expected one with one command", found)
+	}
 }

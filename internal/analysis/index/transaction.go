@@ -16,7 +16,8 @@ const (
 	activityCursorKey = "activity_cursor"
 	proxyLossesKey    = "proxy_losses"
 	// expiryTimeKey holds the earliest time of the next hideExpired.
-	expiryTimeKey = "expiry_time"
+	expiryTimeKey     = "expiry_time"
+	expiredSessionKey = "expired_session"
 	// uploadTimeKey holds the start of the hasher's last pass over the whole log.
 	uploadTimeKey   = "upload_time"
 	uploadCursorKey = "upload_cursor"

@@ -19,6 +19,9 @@ func (x *Index) Update(ctx context.Context) error {
 	startTime := time.Now()
 	err := x.deleteExpired(ctx, startTime, x.isLogged)
 	if err == nil {
+		x.readoptionChecks.Do(func() { err = x.clearAfterReadoption(ctx) })
+	}
+	if err == nil {
 		err = x.applyLog(ctx)
 	}
 	if err == nil {
