@@ -62,6 +62,9 @@ func requireCleanReport(t *testing.T, report checker.Report) {
 	if report.PromiseViolationCount != 0 || report.FalseHandoffCount != 0 {
 		t.Errorf("%d violations and %d false handoffs, expected none", report.PromiseViolationCount, report.FalseHandoffCount)
 	}
+	if count := report.Checked.UndecidedVoteCount; count != 0 {
+		t.Errorf("%d votes are unproven, expected none", count)
+	}
 	if size := report.Capture.UnloggedAcknowledgedBytes; size != 0 {
 		t.Errorf("%d acknowledged bytes are not in the log", size)
 	}

@@ -23,11 +23,16 @@ func (a *analysis) checkConsole(t *testing.T) {
 	refusal, _ := exec.Command(a.Binary, "console", "--listen", ":0", "--config", os.DevNull).CombinedOutput()
 	expectSubstrings(t, string(refusal), "is not loopback")
 
+	baseURL, token := a.startConsole(t)
+	a.checkAuthorization(t, baseURL, token)
+	a.checkPages(t, baseURL, token)
+}
+
+func (a *analysis) startConsole(t *testing.T) (baseURL, token string) {
 	_, readOutput := a.startCLI(t, "console", "--listen", "127.0.0.1:0")
 	testenv.WaitUntil(t, "the console listens", func() bool { return consoleAddress.MatchString(readOutput()) })
 	match := consoleAddress.FindStringSubmatch(readOutput())
-	a.checkAuthorization(t, match[1], match[2])
-	a.checkPages(t, match[1], match[2])
+	return match[1], match[2]
 }
 
 func (a *analysis) checkAuthorization(t *testing.T, baseURL, token string) {

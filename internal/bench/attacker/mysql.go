@@ -13,6 +13,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 
 	"decoysplice/internal/bench/history"
+	"decoysplice/internal/decoy/standin/journal"
 )
 
 type mysqlDriver struct {
@@ -61,6 +62,10 @@ func (d *mysqlDriver) runQuery(query string) (sqlResult, error) {
 	var result sqlResult
 	rows, err := d.conn.(driver.QueryerContext).QueryContext(context.Background(), query, nil)
 	if err == nil {
+		for index, name := range rows.Columns() {
+			isNullable, _ := rows.(driver.RowsColumnTypeNullable).ColumnTypeNullable(index)
+			result.columns += journal.FormatColumn(name, isNullable)
+		}
 		result.rows, err = readMySQLRows(rows)
 	}
 	if serverErr, ok := errors.AsType[*mysql.MySQLError](err); ok {

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"decoysplice/internal/bench/history"
+	"decoysplice/internal/decoy/standin/journal"
 )
 
 // parsePostgresConfig runs once, because parsing reads files and the environment.
@@ -55,10 +56,14 @@ func (d *postgresDriver) logIn(service history.Service, password string) (bool, 
 
 func (d *postgresDriver) runQuery(query string) (sqlResult, error) {
 	d.noticeTexts = nil
-	statements, err := d.conn.Exec(context.Background(), query).ReadAll()
-	result := sqlResult{noticeTexts: d.noticeTexts}
-	for _, statement := range statements {
-		for _, cells := range statement.Rows {
+	var result sqlResult
+	statements := d.conn.Exec(context.Background(), query)
+	for statements.NextResult() {
+		statement := statements.ResultReader()
+		for _, field := range statement.FieldDescriptions() {
+			result.columns += journal.FormatColumn(field.Name, field.DataTypeOID, field.DataTypeSize, field.TypeModifier)
+		}
+		for _, cells := range statement.Read().Rows {
 			row := make([]string, len(cells))
 			for index, cell := range cells {
 				row[index] = string(cell)
@@ -66,6 +71,8 @@ func (d *postgresDriver) runQuery(query string) (sqlResult, error) {
 			result.rows = append(result.rows, row)
 		}
 	}
+	err := statements.Close()
+	result.noticeTexts = d.noticeTexts
 	if serverErr, ok := errors.AsType[*pgconn.PgError](err); ok {
 		result.errorCode, result.errorTexts = serverErr.Code, listTexts(serverErr)
 		return result, nil

@@ -21,6 +21,7 @@ type sqlDriver interface {
 // sqlResult is the reply to a query. A NULL cell is empty.
 type sqlResult struct {
 	noticeTexts []string
+	columns     string
 	rows        [][]string
 	errorCode   string
 	errorTexts  []string
@@ -72,5 +73,6 @@ func (c *sqlClient) runAction(_ context.Context, action workload.Action, query s
 		result, err = c.runQuery(query)
 		return result.formatOutput(), err
 	})
+	c.connection.Exchanges[len(c.connection.Exchanges)-1].Columns = result.columns
 	return result.formatText(), err
 }

@@ -97,10 +97,10 @@ func (t *terminal) runLine(ctx context.Context, line string) (string, error) {
 		output, err := t.sendKeys(untyped+"\r", func(output []byte) bool {
 			return hasPromptSuffix(output) && bytes.Contains(output, []byte("\r\n"))
 		})
-		if err != nil {
-			return "", err
-		}
 		echo, output, _ := strings.Cut(output, "\r\n")
+		if err != nil {
+			return output, err
+		}
 		return output, checkEcho(echo, untyped)
 	})
 	return t.cutPrompt(output), err

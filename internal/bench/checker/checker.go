@@ -110,6 +110,10 @@ func (c *checker) checkSession(s *session) {
 	// Only sampled connections and those of escalating sessions have server records.
 	traces := slices.DeleteFunc(slices.Clone(s.traces), func(t *trace) bool { return t != s.getMainTrace() && !c.manifest.IsSampled(t.Flow) })
 	for _, t := range traces {
+		if lag, isOmitted := c.isOmittedAsLate(t); isOmitted {
+			c.report.InvalidReasons.addFinding(t, "a connection opened too late for its server records to be sampled", fmt.Sprint(lag, " after its session's scheduled start"))
+			continue
+		}
 		c.report.Checked.MigrationCount += len(t.log.laterProxies)
 		c.attributeFaults(t)
 		c.checkDurability(t)

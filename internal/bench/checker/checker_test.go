@@ -184,6 +184,7 @@ func TestReplayComparison(t *testing.T) {
 		{command: "uptime", seen: " 10:59:59 up 3 days, 59 min,  0 user,  load average: 0.00", replayed: " 11:00:01 up 3 days,  1:00,  0 user,  load average: 12.10", expected: true},
 		{command: "free -m", seen: "Mem:  3900   99", replayed: "Mem:  3900  100", expected: true},
 		{command: "free -m", seen: "Mem:  3900   99", replayed: "Mem:  3900"},
+		{command: "free -m", seen: "Mem:  3900   99", replayed: "Mem:  7800   99"},
 		{command: "mktemp -d", seen: "/tmp/tmp.aaaaaaaaaa", replayed: "/tmp/tmp.bbbbbbbbbb", expected: true},
 		{command: "mktemp -d", seen: "/tmp/tmp.aaaaaaaaaa", replayed: "/var/tmp.bbbbbbbbbb"},
 		{earlier: "T=$(cat /proc/sys/kernel/random/uuid)", command: "echo $T", seen: firstUUID, replayed: secondUUID, expected: true},

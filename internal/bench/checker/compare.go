@@ -45,6 +45,8 @@ var (
 	// command writes. They pass its volatile values to later commands.
 	storageName = regexp.MustCompile(programStart + `(?:export )?(\w+)=|(?:>|\b(?:cp|mv) \S+ )\s*(?:\S*/)?([\w.-]+)`)
 	namePattern = regexp.MustCompile(`\$\w+|[\w.-]+`)
+	// memoryTotal matches the constants among the gauges of free and /proc/meminfo.
+	memoryTotal = regexp.MustCompile(`(?m)^(?:Mem|Swap)(?:Total)?: +\S+`)
 	spaceRun    = regexp.MustCompile(` +`)
 	// valuePatterns caches getValuePattern.
 	valuePatterns sync.Map
@@ -132,7 +134,8 @@ func (c *comparison) matchReplay(commands []*command, replayed string) bool {
 		c.trackStorage(commands[c.scannedCount].Command)
 	}
 	set := c.findSources(last.Command)
-	if set == 0 {
+	listTotals := func(text string) []string { return memoryTotal.FindAllString(spaceRun.ReplaceAllString(text, " "), -1) }
+	if set == 0 || !slices.Equal(listTotals(last.Output), listTotals(replayed)) {
 		return false
 	}
 	pattern := set.getValuePattern()

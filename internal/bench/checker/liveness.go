@@ -8,8 +8,13 @@ import (
 	"decoysplice/internal/bench/workload"
 )
 
-// hangTimeout is the shortest wait on a healthy cluster that counts as a hang.
-const hangTimeout = 10 * time.Second
+const (
+	// hangTimeout is the shortest wait on a healthy cluster that counts as a hang.
+	hangTimeout = 10 * time.Second
+	// greetingHangTimeout replaces it before a connection's first output: an overloaded
+	// proxy promises to refuse that connection after 10 s, which the refusal cannot precede.
+	greetingHangTimeout = 15 * time.Second
+)
 
 // checkLiveness checks that a client gets a reply or a reset once all faults have ended.
 // TCP's backoff can extend a wait by as long as the faults took of it.
@@ -25,7 +30,11 @@ func (c *checker) checkLiveness(t *trace) {
 			healthyTime = max(healthyTime, workload.ConvertSeconds(fault.EndSeconds))
 		}
 	}
-	if wait := t.CloseTime - healthyTime; !last.IsAnswered() && wait >= hangTimeout+healthyTime-last.SendTime {
+	timeout := hangTimeout
+	if t.Banner == "" && len(t.Exchanges) <= 2 && len(t.log.owners) == 0 {
+		timeout = greetingHangTimeout
+	}
+	if wait := t.CloseTime - healthyTime; !last.IsAnswered() && wait >= timeout+healthyTime-last.SendTime {
 		c.addViolation(t, PromiseStream, "a client hung on a healthy cluster", "no reply or reset for %s: %s", wait.Round(time.Millisecond), failure.Detail)
 	}
 }

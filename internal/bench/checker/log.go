@@ -21,6 +21,7 @@ type mergedLog struct {
 	wire         []replicated[history.WireRecord]
 	owners       []replicated[history.OwnerRecord]
 	replyEnds    []uint64
+	votes        []replicated[history.VoteRecord]
 	// prefixes has one element for each of wire. getPrefixes computes it.
 	prefixes []wirePrefix
 }
@@ -89,6 +90,11 @@ func (m *mergedLog) addStream(host *HostEvidence, stream *history.LogStream, fen
 			m.owners = addCopy(m.owners, record.Sequence, record, storedCopy{host: host, stream: stream, syncTime: record.SyncTime})
 		}
 	}
+	for _, record := range stream.Votes {
+		if record.Sequence < fence {
+			m.votes = addCopy(m.votes, record.Sequence, record, storedCopy{host: host, stream: stream})
+		}
+	}
 	for _, sequence := range stream.ReplyEnds {
 		if sequence < fence {
 			m.replyEnds = append(m.replyEnds, sequence)
@@ -127,18 +133,37 @@ func (m *mergedLog) findWireRecord(exchange *history.Exchange) (index int, found
 	return index, exchange.WireSize > 0 && index < len(prefixes)
 }
 
+// findVote returns the last vote between the input of exchange and the end of its reply, or the zero value.
+func (m *mergedLog) findVote(exchange *history.Exchange) (vote history.VoteRecord) {
+	start, end := m.findSequences(exchange)
+	for _, stored := range m.votes {
+		if start < stored.sequence && stored.sequence < end {
+			vote = stored.record
+		}
+	}
+	return vote
+}
+
 // countOwnersAt returns the number of owner records that precede the end of the
 // reply to exchange. The last of them names the decoy that answered.
 func (m *mergedLog) countOwnersAt(exchange *history.Exchange) int {
+	_, end := m.findSequences(exchange)
+	return sort.Search(len(m.owners), func(index int) bool { return m.owners[index].sequence > end })
+}
+
+// findSequences returns those of the last input byte of exchange and of the end of its
+// reply. Each is math.MaxUint64 if the log lacks that record.
+func (m *mergedLog) findSequences(exchange *history.Exchange) (input, replyEnd uint64) {
 	wireIndex, found := m.findWireRecord(exchange)
 	if !found {
-		return len(m.owners)
+		return math.MaxUint64, math.MaxUint64
 	}
 	// A script has one exchange open at a time, so its reply is the next to end.
 	// The exception is the first end, the greeting's, which an input can overtake.
-	endIndex, _ := slices.BinarySearch(m.replyEnds, m.wire[wireIndex].sequence)
+	input = m.wire[wireIndex].sequence
+	endIndex, _ := slices.BinarySearch(m.replyEnds, input)
 	if endIndex = max(endIndex, 1); endIndex >= len(m.replyEnds) {
-		return len(m.owners)
+		return input, math.MaxUint64
 	}
-	return sort.Search(len(m.owners), func(index int) bool { return m.owners[index].sequence > m.replyEnds[endIndex] })
+	return input, m.replyEnds[endIndex]
 }

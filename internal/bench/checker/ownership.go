@@ -37,6 +37,7 @@ func (c *checker) checkOwnership(t *trace) {
 	answeredCount := 0
 	for _, command := range t.commands {
 		if !command.IsAnswered() {
+			c.checkIncompleteReply(t, command, max(promotedCount-1, 0))
 			break
 		}
 		primary, ok := promoteUntil(t.log.countOwnersAt(command.Exchange), command.index)
@@ -149,12 +150,15 @@ func (t *trace) findDivergence(l *leg, commandCount int) string {
 			return ""
 		case !l.hasAnswered(index):
 			return fmt.Sprintf("it never answered command %d, %.80q", index+1, sent.Command)
+		case t.matchRefusal(l, index):
 		case !state.isTranslation(sent.Command, l.Commands[index].Text):
 			return fmt.Sprintf("command %d is %.80q, but it received %.80q", index+1, sent.Command, l.Commands[index].Text)
 		case !state.matchReplay(t.commands[:index+1], l.Commands[index].Output):
 			return describeDifference(sent, l.Commands[index].Output)
 		case l.compareExitStatus(sent) != "":
 			return l.compareExitStatus(sent)
+		case l.compareColumns(sent) != "":
+			return l.compareColumns(sent)
 		}
 	}
 	return ""
@@ -197,6 +201,8 @@ func (c *checker) checkReply(t *trace, command *command, owner *leg) bool {
 		c.addViolation(t, PromiseStream, "a reply differs from the owning decoy's", "decoy %s: %s", owner.Decoy, describeDifference(command, owner.Commands[command.index].Output))
 	case owner.compareExitStatus(command) != "":
 		c.addViolation(t, PromiseStream, "an exit status differs from the owning decoy's", "decoy %s: %s", owner.Decoy, owner.compareExitStatus(command))
+	case owner.compareColumns(command) != "":
+		c.addViolation(t, PromiseStream, "a result's columns differ from the owning decoy's", "decoy %s: %s", owner.Decoy, owner.compareColumns(command))
 	default:
 		owner.comparison.matchedCount = max(owner.comparison.matchedCount, command.index+1)
 		return true
@@ -209,6 +215,14 @@ func (c *checker) checkReply(t *trace, command *command, owner *leg) bool {
 func (l *leg) compareExitStatus(sent *command) string {
 	if actual := l.Commands[sent.index].ExitStatus; actual != "" && sent.step.Shell == "" && actual != sent.ExitStatus {
 		return fmt.Sprintf("for %.80q the client saw the exit status %q and the decoy sent %q", sent.Command, sent.ExitStatus, actual)
+	}
+	return ""
+}
+
+// compareColumns describes how the SQL columns of the reply to sent differ on l, or returns "".
+func (l *leg) compareColumns(sent *command) string {
+	if actual := l.Commands[sent.index].Columns; actual != "" && !l.comparison.isTranslation(sent.Columns, actual) {
+		return fmt.Sprintf("for %.80q the client saw the columns %.200q and the decoy sent %.200q", sent.Command, sent.Columns, actual)
 	}
 	return ""
 }

@@ -90,6 +90,9 @@ type CheckedCounts struct {
 	// UndecidedVoteCount counts the votes that were correct only if a delivery was
 	// slow or lost, under congestion or after a fault of the session's proxy or decoy.
 	UndecidedVoteCount int `json:"undecided_vote_count"`
+	// LateReadVoteCount counts the fallbacks under measured congestion whose record shows that
+	// the proxy read each clean reply after the deadline.
+	LateReadVoteCount int `json:"late_read_vote_count"`
 	// UnprovenCopyCount counts the records that were durable in time only if a
 	// destroyed machine without evidence held a copy. They make the run invalid.
 	UnprovenCopyCount int `json:"unproven_copy_count"`

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"time"
 
 	"decoysplice/internal/bench/history"
 	"decoysplice/internal/bench/workload"
@@ -56,6 +57,16 @@ func (c *checker) checkValidity() {
 		c.addInvalidReason("scripts were skipped: %v", c.report.SkippedScripts)
 	}
 	c.report.Valid = len(c.report.InvalidReasons) == 0
+}
+
+// isOmittedAsLate reports whether the reducer has dropped the server records of t, which
+// may have reached its proxy as much as lag after the scheduled start of its session.
+func (c *checker) isOmittedAsLate(t *trace) (lag time.Duration, isOmitted bool) {
+	if len(t.Exchanges) == 0 || t.log.sessionID != "" || len(t.legs) > 0 || c.manifest.IsSampled(t.Flow) {
+		return 0, false
+	}
+	lag = t.session.StartLag + t.getEndTime(&t.Exchanges[0]) - t.session.traces[0].OpenTime
+	return lag, lag+max(c.clocks.tolerance, hostClockSkew) > history.LateStartLimit
 }
 
 func (c *checker) addInvalidReason(format string, arguments ...any) {

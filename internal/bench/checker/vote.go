@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -140,9 +141,27 @@ func (c *checker) hasFaultBeforeReply(t *trace, command *command) bool {
 	return t.firstFault != nil && c.isDuring(t.firstFault, t.OpenTime, t.getEndTime(command.Exchange))
 }
 
+// hasLegFaultBeforeReply reports whether l had a fault between startTime and the reply to command.
+func (c *checker) hasLegFaultBeforeReply(t *trace, l *leg, command *command, startTime time.Duration) bool {
+	return c.findFault(func(fault *FaultReport) bool {
+		return c.isLegInFault(t, l, fault) && c.isDuring(fault, startTime, t.getEndTime(command.Exchange))
+	}) != nil
+}
+
+// compareReadTimes returns what vote says about the clean ballots that were complete by deadline.
+func compareReadTimes(vote history.VoteRecord, ballots []ballot, deadline time.Duration) (areAllReadLate, isAnyReadInTime bool) {
+	areAllReadLate = true
+	for _, b := range ballots {
+		if isReadInTime, isListed := vote.IsReadInTime[b.leg.Decoy]; b.isClean && b.replyDelay <= deadline {
+			areAllReadLate, isAnyReadInTime = areAllReadLate && isListed && !isReadInTime, isAnyReadInTime || isReadInTime
+		}
+	}
+	return areAllReadLate, isAnyReadInTime
+}
+
 func (c *checker) checkVote(t *trace, command *command) {
-	// The reply of a decoy with a fault may never have reached the proxy.
-	ballots := slices.DeleteFunc(c.listBallots(t, command), func(b ballot) bool { return c.isLegFaulted(t, b.leg) })
+	// The reply of a decoy with a fault during the vote may never have reached the proxy.
+	ballots := slices.DeleteFunc(c.listBallots(t, command), func(b ballot) bool { return c.hasLegFaultBeforeReply(t, b.leg, command, command.SendTime) })
 	deadline := c.getVoteDeadline()
 	hasGiveaway := c.findGiveaway(t, command, command.Output) != ""
 	delivered, _ := command.owner.findVotedInput(command)
@@ -158,14 +177,21 @@ func (c *checker) checkVote(t *trace, command *command) {
 	}
 	clean, hasClean := findCleanBallot(ballots, deadline)
 	missedClean := (hasGiveaway || isLate) && hasClean
+	_, hasUnfaultedClean := findCleanBallot(slices.DeleteFunc(slices.Clone(ballots), func(b ballot) bool { return c.hasLegFaultBeforeReply(t, b.leg, command, t.OpenTime) }), deadline)
 	isNearStep := func(b ballot) bool { return c.clocks.isNearStep(b.leg.host, command.SendTime) }
+	mayBeDelayed := hasWaited && (c.isCongested(t, command) || slices.ContainsFunc(ballots, isNearStep))
+	areAllReadLate, isAnyReadInTime := compareReadTimes(t.log.findVote(command.Exchange), ballots, deadline)
 	switch isPrimary := command.owner == command.primary; {
 	case !isPrimary && hasGiveaway:
 		c.addViolation(t, PromiseVote, "the fallback was not the primary's reply", "%.80q: decoy %s answered", command.Command, command.owner.Decoy)
 	case !missedClean && (isPrimary || !isLate):
-	case hasWaited && (c.isCongested(t, command) || slices.ContainsFunc(ballots, isNearStep)),
-		(isPrimary || !isLate) && c.hasFaultBeforeReply(t, command):
+	case mayBeDelayed && isPrimary && areAllReadLate:
+		c.report.Checked.LateReadVoteCount++
+	case mayBeDelayed && !isAnyReadInTime,
+		!isAnyReadInTime && (isPrimary || !isLate) && (c.hasFaultBeforeReply(t, command) || !hasUnfaultedClean):
 		c.report.Checked.UndecidedVoteCount++
+		c.report.InvalidReasons.addFinding(t, "a vote is unproven, because nothing shows when its replies reached the proxy",
+			fmt.Sprintf("%.80q: decoy %s answered after %s", command.Command, command.owner.Decoy, command.Latency))
 	case hasGiveaway:
 		c.addViolation(t, PromiseVote, "a giveaway was returned although a clean reply existed", "%.80q: decoy %s was clean after %s", command.Command, clean.leg.Decoy, clean.replyDelay)
 	case isPrimary:

@@ -39,6 +39,7 @@ var commandColumns = []column[Command]{
 	newNumberColumn(func(row *Command) *time.Duration { return &row.ServiceTime }, TimeResolution, absolute),
 	newNumberColumn(func(row *Command) *time.Duration { return &row.InjectedDelay }, TimeResolution, absolute),
 	makeOptional(newTextColumn(func(row *Command) *string { return &row.ExitStatus })),
+	makeOptional(newTextColumn(func(row *Command) *string { return &row.Columns })),
 }
 
 var wireColumns = []column[WireRecord]{

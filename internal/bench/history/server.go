@@ -33,7 +33,9 @@ type Command struct {
 	Output string
 	// ExitStatus is that of an SSH command, in decimal.
 	ExitStatus string
-	InputTime  time.Duration
+	// Columns is as in Exchange.
+	Columns   string
+	InputTime time.Duration
 	// ServiceTime is at least TimeResolution, or zero if the reply did not complete.
 	ServiceTime time.Duration
 	// InjectedDelay is a part of ServiceTime, and is set even if that is zero.
@@ -68,6 +70,15 @@ type LogStream struct {
 	// ReplyEnds holds the sequence numbers of the outputs that end an exchange.
 	ReplyEnds []uint64
 	Owners    []OwnerRecord
+	// Votes holds those that have a late ballot.
+	Votes []VoteRecord
+}
+
+// VoteRecord is a stored vote event.
+type VoteRecord struct {
+	Sequence uint64
+	// IsReadInTime has the decoy of each late ballot as a key.
+	IsReadInTime map[string]bool
 }
 
 // Connect identifies the connection of a LogStream.

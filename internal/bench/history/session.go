@@ -14,6 +14,10 @@ type Flow struct {
 	Target netip.AddrPort
 }
 
+// LateStartLimit is how long after the scheduled start of an escalating session a
+// connection may open, for a sampled run to keep its server records.
+const LateStartLimit = 30 * time.Second
+
 // Session is what one scripted attacker sent and received.
 type Session struct {
 	ID     string
@@ -104,6 +108,8 @@ type Exchange struct {
 	Output string
 	// ExitStatus is that of an SSH command, in decimal.
 	ExitStatus string
+	// Columns describes those of an SQL result, as a decoy's journal does.
+	Columns string
 	// PayloadSize and PayloadChecksum (CRC-32, IEEE) describe a completed upload.
 	PayloadSize     int64
 	PayloadChecksum uint32

@@ -80,6 +80,16 @@ func (r *Reducer) addRecord(stream *history.LogStream, stored record.Record, syn
 			stream.Connect = &history.Connect{Flow: history.Flow{Source: details.Source, Target: details.Target}, Time: r.getOffset(stored.Time), Proxy: details.Proxy}
 		case event.Migration:
 			stream.Migrations = append(stream.Migrations, history.Connect{Time: r.getOffset(stored.Time), Proxy: details.To})
+		case event.Vote:
+			vote := history.VoteRecord{Sequence: stored.Sequence, IsReadInTime: map[string]bool{}}
+			for _, ballot := range details.Ballots {
+				if ballot.IsReadInTime != nil {
+					vote.IsReadInTime[ballot.Decoy] = *ballot.IsReadInTime
+				}
+			}
+			if len(vote.IsReadInTime) > 0 {
+				stream.Votes = append(stream.Votes, vote)
+			}
 		case event.Attach:
 			stream.Owners = append(stream.Owners, history.OwnerRecord{
 				Sequence: stored.Sequence, LegNumber: details.Leg, Decoy: details.Decoy, Tier: details.Tier, SyncTime: syncTime, AppendTime: r.getOffset(stored.Time),

@@ -86,7 +86,7 @@ func (l *openLeg) addExchange(exchange *journal.Exchange, inputTime time.Duratio
 		return false
 	}
 	command := history.Command{
-		Text: exchange.Command, Output: joinReply(l.protocol, exchange.Reply), ExitStatus: exchange.ExitStatus,
+		Text: exchange.Command, Output: joinReply(l.protocol, exchange.Reply), ExitStatus: exchange.ExitStatus, Columns: exchange.Columns,
 		InputTime: inputTime, InjectedDelay: exchange.InjectedDelay,
 	}
 	if exchange.ServiceTime > 0 {

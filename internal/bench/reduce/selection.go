@@ -16,7 +16,7 @@ import (
 // by a proxy: clocks differ, generators lag and SYNs are retransmitted.
 const (
 	earlyStartLimit = time.Second
-	lateStartLimit  = 30 * time.Second
+	lateStartLimit  = history.LateStartLimit
 )
 
 // Reducer reduces the records of one run.

@@ -24,14 +24,15 @@ type Preparer interface {
 
 // leg is a wrapped decoy connection.
 type leg struct {
-	conn       protocol.Conn
-	codec      protocol.Codec
-	journal    *journal.Writer
-	scheduler  *hrtimer.Scheduler
-	number     uint64
-	injections []*compiledInjection
-	closed     chan struct{}
-	closeOnce  sync.Once
+	conn         protocol.Conn
+	codec        protocol.Codec
+	protocolName string
+	journal      *journal.Writer
+	scheduler    *hrtimer.Scheduler
+	number       uint64
+	injections   []*compiledInjection
+	closed       chan struct{}
+	closeOnce    sync.Once
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -167,6 +168,9 @@ func (l *leg) Read() (protocol.Message, error) {
 	oldest := open[0]
 	if isSSH := l.uploadChecksums != nil; isSSH && output.Kind == shell.KindExitStatus {
 		oldest.ExitStatus = string(output.Data)
+	}
+	if len(oldest.Columns) < journal.MaxReplySize {
+		oldest.Columns += describeColumns(l.protocolName, output)
 	}
 	if output.Kind != protocol.KindNone && !output.Has(protocol.Opaque) {
 		output = oldest.recordOutput(l.codec, output)

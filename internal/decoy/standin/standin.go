@@ -93,14 +93,15 @@ func (s *StandIn) Wrap(conn protocol.Conn, target Decoy, binding protocol.Bindin
 		return conn
 	}
 	wrapped := &leg{
-		conn:      conn,
-		codec:     codec,
-		journal:   s.journal,
-		scheduler: s.scheduler,
-		number:    s.legCount.Add(1),
-		random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		channels:  map[uint32][]*exchange{0: {{isGreeting: true}}},
-		closed:    make(chan struct{}),
+		conn:         conn,
+		codec:        codec,
+		protocolName: binding.Protocol,
+		journal:      s.journal,
+		scheduler:    s.scheduler,
+		number:       s.legCount.Add(1),
+		random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		channels:     map[uint32][]*exchange{0: {{isGreeting: true}}},
+		closed:       make(chan struct{}),
 	}
 	if binding.Protocol == "ssh" {
 		wrapped.uploadChecksums = map[uint32]uint32{}

@@ -145,6 +145,9 @@ type Ballot struct {
 	Verdict string `json:"verdict"`
 	// Rule names the giveaway rule that matched.
 	Rule string `json:"rule,omitempty"`
+	// IsReadInTime reports whether the proxy had read the end of a late ballot's reply by the
+	// deadline. It is nil for other verdicts.
+	IsReadInTime *bool `json:"read_in_time,omitempty"`
 	// Reply is the text of a losing reply.
 	Reply string `json:"reply,omitempty"`
 }

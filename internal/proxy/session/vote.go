@@ -160,7 +160,7 @@ func (m *Machine) decideVote(x *exchange) {
 		}
 		winner = m.primary
 	}
-	m.effects.Record(describeVote(x.command, winner, fallback, ballots))
+	m.effects.Record(describeVote(x, winner, fallback, ballots))
 	x.vote, x.elected, m.changed = nil, !fallback, true
 	x.hasRiskyRest = (x.hasRiskyRest || x.isFlushed) && !(fallback && ballots[0].verdict == verdictGiveaway)
 	if winner != m.primary {
@@ -202,10 +202,14 @@ func (m *Machine) castBallot(x *exchange, l *leg, arrivalDeadline time.Duration)
 	return ballot{leg: l, verdict: verdictClean, text: judged.text}
 }
 
-func describeVote(command string, winner *leg, fallback bool, ballots []ballot) event.Vote {
-	details := event.Vote{Command: command, Winner: winner.decoy, Fallback: fallback}
+func describeVote(x *exchange, winner *leg, fallback bool, ballots []ballot) event.Vote {
+	details := event.Vote{Command: x.command, Winner: winner.decoy, Fallback: fallback}
 	for _, b := range ballots {
 		entry := event.Ballot{Decoy: b.leg.decoy, Verdict: b.verdict, Rule: b.rule}
+		if b.verdict == verdictLate {
+			c := b.leg.ensureChannel(x.channel)
+			entry.IsReadInTime = new(c.actual.endCount > 0 && c.arrivalTime <= x.vote.deadline)
+		}
 		if b.leg != winner {
 			entry.Reply = string(b.text[:min(len(b.text), loggedReplyLimit)])
 		}

@@ -77,9 +77,16 @@ type Exchange struct {
 	Reply []Text `json:"reply,omitempty"`
 	// ExitStatus is that of an SSH command, in decimal.
 	ExitStatus string `json:"exit_status,omitempty"`
+	// Columns describes those of an SQL result, with one FormatColumn for each.
+	Columns string `json:"columns,omitempty"`
 	// UploadChecksum is set for an SFTP write. It is the CRC-32 (IEEE) of the data
 	// of the channel's writes up to this one.
 	UploadChecksum uint32 `json:"upload_checksum,omitempty"`
+}
+
+// FormatColumn returns one line of Exchange.Columns.
+func FormatColumn(name string, properties ...any) string {
+	return fmt.Sprintf("%q %v\n", name, properties)
 }
 
 // Text is one text value of a reply.
