@@ -40,7 +40,9 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 	s.capture.RegisterMetrics(m)
 	steer.RegisterConntrackMetrics(m, s.node.Role)
 	m.SetReadinessCheck(func() error {
-		switch {
+		switch identityErr := s.member.GetIdentityConflict().Check(); {
+		case identityErr != nil:
+			return identityErr
 		case !s.capture.Available():
 			return errors.New("fewer than 2 capture machines accept writes")
 		case s.identities.IsCold():

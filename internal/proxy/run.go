@@ -39,7 +39,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	if err != nil {
 		return err
 	}
-	s := &server{node: node, startTime: time.Now()}
+	s := &server{node: node, member: member, startTime: time.Now()}
 	s.settings.Store(initial)
 	if s.identities, err = persona.OpenExistingIdentities(state.Deployment.IdentityDirectory); err != nil {
 		return err

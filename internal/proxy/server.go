@@ -17,6 +17,7 @@ import (
 	"decoysplice/internal/base/workers"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/dataplane/gate"
 	"decoysplice/internal/dataplane/splice"
 	"decoysplice/internal/persona"
@@ -28,6 +29,7 @@ import (
 // server holds what the sessions of one proxy incarnation share.
 type server struct {
 	node          config.Node
+	member        *control.Member
 	capture       *writer.Writer
 	gate          *gate.Gate
 	steering      steering
