@@ -4,10 +4,14 @@ State: open
 
 The project had recorded these limits of `decoybench`.
 
-**Fixed.** Decoys journal exit statuses and a CRC-32 of each upload, and the checker compares both, also in replays. An invalid run exits with 2.
-Both formats gain optional fields, so stored evidence reads as before. A journaling decoy computes a CRC-32 of each upload.
+**Fixed.** The checker compares exit statuses, a CRC-32 of each upload, and SQL columns, also in replays. An incomplete reply must begin its decoy's.
+Memory totals may not differ in a replay. An invalid run exits with 2. The formats gain optional fields, so stored evidence reads as before.
 
-**Tests.** `TestExitStatusesAreCompared`, `TestUploadIsRequiredFromItsLastOwnerOn`, and `TestBrokenBuildsFail/change_an_exit_status`.
+**Two false violations, found with the shipped settings.** A replay sends a failing substitute for a refused input, which counted as a false handoff; the checker now requires that failure.
+A client that gave up after 10 s without a greeting counted as a hang, although an overloaded proxy refuses only then (385 in one run). The limit before a greeting is now 15 s.
 
-**Open, not attempted.** SQL column descriptions and incomplete replies are not compared. Any value of a volatile command's replay may differ.
-Capture nodes report their own sync times. A commit inside a reply is compared with its last byte.
+**Tests.** `TestEachDefectIsReportedByItsCause` and `TestBrokenBuildsFail` run builds that hang, lose a write, or change an upload, a column or an exit status.
+See also `TestRunThatSkipsAScriptIsInvalidWithoutAViolation`, `TestIncompleteRepliesAndColumnsAreCompared` and `TestRefusedCommandMustFailInAReplay`.
+
+**Open, not attempted.** Of a MySQL column, only the name and nullability are compared. Other numbers of a volatile command's replay may differ.
+Capture nodes report their own sync times. A commit inside a reply is compared with its last byte, since clients record no time for each byte.

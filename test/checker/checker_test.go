@@ -106,8 +106,8 @@ func TestBrokenBuildsFail(t *testing.T) {
 			expectedPromise: checker.PromiseCapture,
 			replacement: labtest.Replacement{
 				File: "internal/proxy/captured.go",
-				Old:  "c.log.WaitDurable(c.ctx, c.barrier.Load())",
-				New:  "c.ctx.Err()",
+				Old:  "err := c.log.WaitDurable(c.ctx, c.barrier.Load())",
+				New:  "err := c.ctx.Err()",
 			},
 		},
 		"skip verification": {

@@ -117,6 +117,10 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 	if err = cmp.Or(timeErr, err, current.incomplete); err == nil {
 		err = x.UpdateFiles(ctx)
 	}
+	// A session is selected by its files, and with them, so the index must have those that position has passed.
+	if err == nil && filter.needsSelection() && max(x.filesTime.Load().Unix(), 0) < position.Files.ReadTime {
+		err = x.newHashingError()
+	}
 	var files []Activity
 	if err == nil {
 		err = x.runRead(ctx, func(t *transaction) { files, page.IsLast = t.readNewFiles(&page.Next, *scope) })

@@ -37,19 +37,29 @@ func (h *fileHistory) selectUnread(files []upload.File) (unread []upload.File) {
 	maps.Copy(recent, h.Recent)
 	h.Recent = recent
 	for _, file := range files {
-		digest, dueTime := xxhash.Sum64(fmt.Appendln(nil, file.Session, file.Number, file.SHA256, file.Partial)), file.Time.Add(maxHashDelay)
-		if file.Partial {
-			dueTime = dueTime.Add(idleTimeout)
-		}
-		if h.IsRereading && (dueTime.Unix() < h.ReadTime || recent[digest] != 0) {
+		if h.IsRereading && h.hasRead(file) {
 			continue
 		}
 		unread = append(unread, file)
-		if len(recent) < maxRecentFileCount {
-			recent[digest] = dueTime.Unix()
+		if digest, dueTime := identifyFile(file); len(recent) < maxRecentFileCount {
+			recent[digest] = dueTime
 		}
 	}
 	return unread
+}
+
+func (h *fileHistory) hasRead(file upload.File) bool {
+	digest, dueTime := identifyFile(file)
+	return dueTime < h.ReadTime || h.Recent[digest] != 0
+}
+
+// identifyFile returns the key and the value of file in fileHistory.Recent.
+func identifyFile(file upload.File) (digest uint64, dueTime int64) {
+	delay := maxHashDelay
+	if file.Partial {
+		delay += idleTimeout
+	}
+	return xxhash.Sum64(fmt.Appendln(nil, file.Session, file.Number, file.SHA256, file.Partial)), file.Time.Add(delay).Unix()
 }
 
 // markEnd follows selectUnread for the last files of an index that had read the log at hashTime.

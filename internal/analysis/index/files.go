@@ -39,6 +39,10 @@ func (x *Index) AwaitFiles(ctx context.Context) error {
 			return err
 		}
 	}
+	return x.newHashingError()
+}
+
+func (x *Index) newHashingError() error {
 	return fmt.Errorf("%w: another process is still hashing the uploads in %s", reader.ErrIncomplete, x.directory)
 }
 

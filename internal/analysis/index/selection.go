@@ -85,8 +85,7 @@ func (x *Index) addEarlierItems(ctx context.Context, page *FeedPage, filter Filt
 	var items []FeedItem
 	err = cmp.Or(err, x.runRead(ctx, func(t *transaction) {
 		for _, id := range ids {
-			files, _ := t.scanFiles(`SELECT position, file FROM files WHERE id = ? AND +position <= ?`, id[:], page.Next.FilePosition)
-			for _, file := range files {
+			for _, file := range t.listPassedFiles(id, page.Next) {
 				if !slices.Contains(pageFiles[id], file.Number) {
 					activities = append(activities, Activity{SessionID: id, Time: file.Time, File: &file})
 				}
@@ -100,6 +99,16 @@ func (x *Index) addEarlierItems(ctx context.Context, page *FeedPage, filter Filt
 	isRead, err := findSettledMatches(ctx, filter, items, position.Selection.Horizon)
 	page.Items = append(slices.DeleteFunc(items, func(item FeedItem) bool { return isRead[item.SessionID] }), page.Items...)
 	return err
+}
+
+// listPassedFiles returns the files of the session id that no page after position has.
+func (t *transaction) listPassedFiles(id record.SessionID, position Position) []upload.File {
+	const query = `SELECT position, file FROM files WHERE id = ?1 AND ?2 = (+position <= ?3 OR
+		EXISTS (SELECT 1 FROM outdated_files AS old WHERE (old.id, old.file_number, generation) = (files.id, files.file_number, ?4) AND old.position <= ?5))`
+	history := position.Files
+	passed, _ := t.scanFiles(query, id[:], true, position.FilePosition, history.PreviousGeneration, history.PreviousPosition)
+	later, _ := t.scanFiles(query, id[:], false, position.FilePosition, history.PreviousGeneration, history.PreviousPosition)
+	return append(passed, slices.DeleteFunc(later, func(file upload.File) bool { return !history.IsRereading || !history.hasRead(file) })...)
 }
 
 // findSettledMatches returns the sessions that ended before horizon, and whose items before it match filter.

@@ -1,10 +1,12 @@
 package index
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
 )
@@ -27,4 +29,21 @@ func TestSessionThatMatchesLongAfterItsEndIsInTheFeedOnce(t *testing.T) {
 	runProgramLate("/usr/bin/id")
 	runProgramLate("/usr/bin/wget", "connect", "close", "program", "program")
 	runProgramLate("/usr/bin/wget", "program")
+}
+
+func TestSelectionWaitsForTheFilesOfARebuiltIndex(t *testing.T) {
+	session, directory := startMailSession(t), t.TempDir()
+	session.sendMail("text")
+	var position Position
+	requireFeed(t, openIndex(t, t.TempDir(), session.cluster.NewReader()), "command=vrfy", &position)
+	session.sendCommand("VRFY")
+	rebuilt := openIndex(t, directory, session.cluster.NewReader())
+	otherHasher, err := openHasher(t.Context(), rebuilt)
+	testenv.RequireNoError(t, err)
+	filter, _ := parseQuery("command=vrfy")
+	if page, err := rebuilt.ReadFeed(t.Context(), filter, position); !errors.Is(err, reader.ErrIncomplete) {
+		t.Errorf("before the files are hashed, the feed has %d items and the error %v, expected %v", len(page.Items), err, reader.ErrIncomplete)
+	}
+	testenv.RequireNoError(t, otherHasher.lock.Close())
+	requireFeed(t, rebuilt, "command=vrfy", &position, "connect", "BDAT 0 LAST", "file of 4, partial false", "VRFY")
 }

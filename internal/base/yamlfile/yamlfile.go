@@ -38,7 +38,7 @@ func Decode(name string, data []byte, out any) error {
 		return errors.Join(formatted...)
 	}
 	if single, ok := errors.AsType[*yaml.LoadError](err); ok {
-		return formatLoadError(name, single)
+		return fmt.Errorf("%w%s", formatLoadError(name, single), describeLineStart(text, single.Mark.Line))
 	}
 	return fmt.Errorf("%s:1: %w", name, err)
 }
@@ -62,6 +62,18 @@ func formatLoadError(name string, err *yaml.LoadError) error {
 		cause = fmt.Sprintf("%q is a string, expected a number without quotes", match[1])
 	}
 	return fmt.Errorf("%s:%d: %s", name, max(err.Mark.Line, 1), cause)
+}
+
+// misleadingStart matches a line up to a tab or a backquote that precedes its value.
+var misleadingStart = regexp.MustCompile("^[- ]*(?:\\w+:)?[\t`]")
+
+// describeLineStart quotes such a start of the line with that number. It omits the value, which may be a password.
+func describeLineStart(text []byte, lineNumber int) string {
+	lines := bytes.Split(text, []byte("\n"))
+	if start := misleadingStart.Find(lines[min(max(lineNumber, 1), len(lines))-1]); start != nil {
+		return fmt.Sprintf("; the line starts with %+q", start)
+	}
+	return ""
 }
 
 // Position refers to a value in a file, for errors found after decoding.

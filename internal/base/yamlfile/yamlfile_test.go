@@ -23,6 +23,7 @@ func TestDecodeReportsFileLineAndCause(t *testing.T) {
 		"text: !!admin word\n":           `f.yaml:1: "!!admin" is read as a YAML tag`,
 		"text: &amp1\n":                  `f.yaml:1: "&amp1" is read as a YAML anchor`,
 		"text: a\n022: ssh\n":            "f.yaml:2: the key 022 is read as an octal number",
+		"items:\n\t- id: 1\n":            `f.yaml:2: found character that cannot start any token; the line starts with "\t"`,
 		"":                               "f.yaml:1: the file is empty",
 		"text: a\n---\ntext: b\n":        "f.yaml:",
 	} {
