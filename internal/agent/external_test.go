@@ -36,7 +36,7 @@ func startExternal(t *testing.T, tier protocol.Tier, protocolName string, servic
 		Decoys:   []config.Decoy{{Name: "decoy", Tier: tier}},
 		External: &config.External{Services: map[string]config.ExternalService{protocolName: service}, ResetCommand: resetCommand},
 	}
-	a, err := New(Options{Hosts: []config.DecoyHost{settings}, ReturnTTL: returnTTL, Adapters: adapters.New(nil)})
+	a, err := New(Options{Hosts: []config.DecoyHost{settings}, Directory: t.TempDir(), ReturnTTL: returnTTL, Adapters: adapters.New(nil)})
 	testenv.RequireNoError(t, err)
 	host := a.table.hosts[0]
 	a.table.setContained(host, true)

@@ -5,10 +5,7 @@ package vm
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"os/exec"
-	"syscall"
+	"path/filepath"
 
 	"decoysplice/internal/cluster/config"
 )
@@ -31,25 +28,6 @@ func Open(host config.DecoyHost, directory string) (Machine, error) {
 	case settings.Libvirt != nil:
 		return libvirtMachine{settings: *settings.Libvirt, interfaceName: host.Interface}, nil
 	default:
-		return commandMachine{arguments: settings.ResetCommand}, nil
+		return commandMachine{arguments: settings.ResetCommand, markerPath: filepath.Join(directory, host.Name+".reset")}, nil
 	}
 }
-
-// commandMachine is reset by the operator's command.
-type commandMachine struct{ arguments []string }
-
-func (m commandMachine) Reset(ctx context.Context) (context.Context, error) {
-	command := exec.CommandContext(ctx, m.arguments[0], m.arguments[1:]...)
-	command.Stdout, command.Stderr = os.Stderr, os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := command.Run(); err != nil {
-		if command.Process != nil {
-			// A child of a failed command could reset the machine during a later visit.
-			_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // The group may be empty.
-		}
-		return nil, fmt.Errorf("reset_command %q: %w", m.arguments, err)
-	}
-	return context.Background(), nil
-}
-
-func (commandMachine) Close() error { return nil }

@@ -21,7 +21,7 @@ func (s *Sandbox) StartRecording(destination audit.Destination) (*audit.Recorder
 		initialFiles[file.Path] = file.Content
 	}
 	return audit.Start(audit.Options{
-		PID: s.process.Pid, BindTime: s.bindTime, InitialFiles: initialFiles, IsReplacement: s.isReplacement, Destination: destination,
+		PID: s.process.Pid, Source: s.getSource(), BindTime: s.bindTime, InitialFiles: initialFiles, IsReplacement: s.isReplacement, Destination: destination,
 		GetRestoreTime: s.lateReplay.restoreTime.Load,
 		OpenUpperLayer: s.openUpperLayer, IsRunningScript: func() bool { return s.scriptCount.Load() > 0 },
 	})

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-	"golang.org/x/time/rate"
 
 	"decoysplice/internal/protocol/event"
 )
@@ -26,15 +25,12 @@ const (
 	openFileLimit = 128
 	// Before a recording starts, only an upload can write more than emulatedSizeLimit.
 	emulatedSizeLimit = 256 << 10
-	// Files above smallFileSize also count toward hostContentLimiter.
+	// Files above smallFileSize also count toward hostContentBudget.
 	smallFileSize = 64 << 10
 	chunkSize     = 32 << 10
 	// maxScannedPathLength bounds the depth of a scan, whose cost grows with its square.
 	maxScannedPathLength = 512
 )
-
-// hostContentLimiter bounds the CPU time and log space of all recordings.
-var hostContentLimiter = rate.NewLimiter(1<<20, 256<<20)
 
 // ignoredPath matches what logins and the slots' own servers write.
 var ignoredPath = regexp.MustCompile(`^/(run/utmp|var/log/(wtmp|lastlog|postgresql/.*\.log)|var/spool/postfix/.*|` +
@@ -151,7 +147,7 @@ func (r *Recorder) reserveContent(status *unix.Statx_t) (omission string) {
 	if totalSize > contentLimit {
 		return "the visit has reached its limit"
 	}
-	isAllowed := hostContentLimiter.AllowN(time.Now(), int(status.Size))
+	isAllowed := hostContentBudget.reserveBytes(time.Now(), r.options.Source, int(status.Size))
 	if !isAllowed {
 		return "the host has reached its limit"
 	}

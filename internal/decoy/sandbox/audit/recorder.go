@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path"
 	"strings"
@@ -31,6 +32,8 @@ var tmpfsPaths = []string{"dev", "run", "dev/shm"}
 type Options struct {
 	// PID is that of the sandbox's process 1 on the host.
 	PID int
+	// Source is a result of fairshare.GetSourceKey.
+	Source netip.Addr
 	// Files that are older than BindTime, or have the content in InitialFiles, are not the visit's.
 	BindTime     time.Time
 	InitialFiles map[string]string
