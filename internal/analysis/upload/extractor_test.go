@@ -143,6 +143,9 @@ var extractionCases = map[string]struct {
 	"command that only mentions transfer programs": {"ssh", []protocol.Message{
 		newCommand(shell.KindExec, "cat > a; ps | egrep 'sshd|sftp-server|scp -t x'"), newStdin("#!/bin/sh"), endOfFile,
 	}, []string{"stdin a partial=false #!/bin/sh"}},
+	"scp of directories": {"ssh", []protocol.Message{
+		newCommand(shell.KindExec, "scp -r -t /tmp"), newStdin("D0755 0 kit\nD0755 0 a\nC0644 1 a\nx\x00E\nC0644 1 b\ny\x00E\nC0644 1 c\nz\x00"),
+	}, []string{"scp /tmp/kit/a/a partial=false x", "scp /tmp/kit/b partial=false y", "scp /tmp/c partial=false z"}},
 	"scp with quotes and spaces": {"ssh", []protocol.Message{
 		newCommand(shell.KindExec, `sh -c "scp  '-t' /tmp/a"`), newStdin("C0644 1 a\nx\x00"),
 	}, []string{"scp /tmp/a partial=false x"}},

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,16 +13,23 @@ import (
 )
 
 var (
-	scpSinkCommand = regexp.MustCompile(`(?:^|[\s;&|(/])scp(?:\s+-\w+)*\s+-\w*t\w*(?:\s+-[\w-]+)*\s+(.*)`)
-	scpFileHeader  = regexp.MustCompile(`^C[0-7]{4} (\d{1,18}) (.*)`)
+	scpSinkCommand     = regexp.MustCompile(`(?:^|[\s;&|(/])scp(?:\s+-\w+)*\s+-\w*t\w*(?:\s+-[\w-]+)*\s+(.*)`)
+	scpFileHeader      = regexp.MustCompile(`^C[0-7]{4} (\d{1,18}) (.*)`)
+	scpDirectoryHeader = regexp.MustCompile(`^D[0-7]{4} \d+ (.*)`)
 )
+
+// maxDirectoryCount is the number of nested directories that a name includes.
+const maxDirectoryCount = 64
 
 // scpDecoder follows the sender's side of the legacy scp protocol: header
 // lines, of which a C line precedes the file's bytes and a zero byte.
 type scpDecoder struct {
-	extractor      *Extractor
-	target         string
-	header         []byte
+	extractor *Extractor
+	target    string
+	header    []byte
+	// directories has the names of the outermost of depth open directories.
+	directories    []string
+	depth          int
 	current        *content
 	remainingBytes int64
 }
@@ -59,17 +67,32 @@ func (d *scpDecoder) readHeader(data []byte) []byte {
 	if !isComplete {
 		return nil
 	}
-	if fields := scpFileHeader.FindSubmatch(bytes.TrimLeft(d.header, "\x00")); fields != nil {
-		// The protocol does not say whether target is a directory.
-		name := d.target
-		if path.Base(name) != string(fields[2]) {
-			name = path.Join(name, string(fields[2]))
-		}
+	header := bytes.TrimLeft(d.header, "\x00")
+	if fields := scpFileHeader.FindSubmatch(header); fields != nil {
 		d.remainingBytes, _ = strconv.ParseInt(string(fields[1]), 10, 64) // 18 digits always fit.
-		d.current = d.extractor.newContent(MethodSCP, name)
+		d.current = d.extractor.newContent(MethodSCP, d.buildPath(string(fields[2])))
+	} else if fields := scpDirectoryHeader.FindSubmatch(header); fields != nil {
+		if d.depth++; d.depth <= maxDirectoryCount {
+			d.directories = append(d.directories, string(fields[1]))
+		}
+	} else if string(header) == "E" && d.depth > 0 {
+		d.depth--
+		d.directories = d.directories[:min(d.depth, len(d.directories))]
 	}
 	d.header = d.header[:0]
 	return rest
+}
+
+func (d *scpDecoder) buildPath(fileName string) string {
+	names := append(slices.Clone(d.directories), fileName)
+	// The protocol does not say whether target is an existing directory.
+	if path.Base(d.target) == names[0] {
+		names = names[1:]
+	}
+	if len(names) == 0 {
+		return d.target
+	}
+	return path.Join(d.target, path.Join(names...))
 }
 
 func (d *scpDecoder) interrupt() { d.current.finishUpload(false) }
