@@ -43,6 +43,8 @@ type connection struct {
 	isDormant atomic.Bool
 	// hasMoved is set if another proxy owns the session and its log.
 	hasMoved atomic.Bool
+	// keepsSlot makes the end of the session suspend its leases of full machines.
+	keepsSlot atomic.Bool
 	// relay is set once the handshake is over.
 	relay atomic.Pointer[relay]
 }

@@ -55,6 +55,9 @@ func (e *effects) CloseLeg(id session.LegID) {
 	delete(e.legs, id)
 	l.cancelOpen()
 	if l.lease != nil {
+		if e.keepsSlot.Load() && l.request.Tier == protocol.Full {
+			_, _ = l.lease.Suspend() // It fails if the successor has the lease already.
+		}
 		l.lease.Close()
 	}
 }

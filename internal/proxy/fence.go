@@ -112,7 +112,7 @@ func (s *server) dropFencedSessions(fences record.Fences) {
 			count++
 		}
 		go func() {
-			c.dropSession()
+			c.abandonSession()
 			c.socket.log.AbandonFenced()
 		}()
 	}

@@ -166,8 +166,14 @@ func callNode[Request, Response any](ctx context.Context, client *rpc.Client, me
 	return method.Call(ctx, client, address.String(), request)
 }
 
-// dropSession ends a session that has another owner, without a record.
+// dropSession ends a session that has another owner, without a record. That owner may
+// not have reached the slot's agent yet, so the slot waits for it for one grace period.
 func (c *connection) dropSession() {
+	c.keepsSlot.Store(true)
+	c.abandonSession()
+}
+
+func (c *connection) abandonSession() {
 	c.hasMoved.Store(true)
 	c.socket.Abandon()
 	c.abortSession(errors.New("moved"))
