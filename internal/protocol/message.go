@@ -61,7 +61,7 @@ const (
 	// concatenation, independently of their order relative to other kinds.
 	Stream
 	// Opaque marks file contents and terminal echo: data that is compared
-	// exactly, never translated and never searched for giveaways.
+	// exactly and never translated.
 	Opaque
 	// Unsupported marks the first output of an emulator's reply to an input that
 	// it cannot answer as the full machine would. That reply is the real server's

@@ -50,10 +50,10 @@ func (p *policy) InspectOutput(output protocol.Message) *rules.Trigger {
 	switch {
 	case output.Has(protocol.Unsupported):
 		return set.GetUnsupportedTrigger()
-	case output.Has(protocol.Opaque) || len(output.Data) == 0:
+	case len(output.Data) == 0:
 		return nil
 	default:
-		return p.giveaways.FindTrigger(set, func() []byte { return verify.ExtractText(p.adapter, []protocol.Message{output}) })
+		return p.giveaways.FindTrigger(set, func() []byte { return verify.ExtractTextAndContents(p.adapter, []protocol.Message{output}) })
 	}
 }
 
@@ -131,7 +131,7 @@ func getUnsupportedTimeout(protocolName string) time.Duration {
 func (p *policy) IsBenign() bool { return p.forecast.IsBenign() }
 
 func (p *policy) JudgeReply(reply []protocol.Message) ([]byte, string) {
-	text := verify.ExtractText(p.adapter, reply)
+	text := verify.ExtractTextAndContents(p.adapter, reply)
 	return text, p.giveaways.FindGiveaway(p.getRules(), text)
 }
 

@@ -33,6 +33,8 @@ type serverConn struct {
 	keyData atomic.Pointer[[]byte]
 	// markerCount is the number of EndMarkers that Read has yet to return.
 	markerCount int
+	// refusal is the error that Read has yet to return in place of the greeting.
+	refusal *protocol.Message
 }
 
 func newServerConn(socket net.Conn, source io.Reader, server protocol.Server) *serverConn {
@@ -91,7 +93,13 @@ func (c *serverConn) logIn() error {
 		}
 		frameType, payload := OpenFrame(request.Data)
 		if frameType == TypeError {
-			return ParseReport(request.Data)
+			report := ParseReport(request.Data)
+			// The server refuses what the attacker has asked for, not the operator's account.
+			if report.Code == codeInvalidAuthorization && (c.server.HasAttackerAccount || login.Parameters["replication"] != "") {
+				c.refusal = &request
+				return nil
+			}
+			return report
 		}
 		code := payload.ReadUint(4)
 		if frameType != TypeAuthentication || payload.Failed {
@@ -153,6 +161,10 @@ func (c *serverConn) readFrame() (protocol.Message, error) {
 }
 
 func (c *serverConn) Read() (protocol.Message, error) {
+	if refusal := c.refusal; refusal != nil {
+		c.refusal = nil
+		return *refusal, nil
+	}
 	if c.markerCount > 0 {
 		c.markerCount--
 		return protocol.EndMarker(0), nil

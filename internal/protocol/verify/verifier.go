@@ -71,13 +71,22 @@ func (v *Verifier) Compare(exchange Exchange) *Divergence {
 // ExtractText returns the text of a reply for giveaway rules, without Opaque
 // data. Each value ends a line, except a piece of a stream.
 func ExtractText(codec protocol.Codec, messages []protocol.Message) []byte {
+	return extractValues(codec, messages, false)
+}
+
+// ExtractTextAndContents is ExtractText with Opaque data.
+func ExtractTextAndContents(codec protocol.Codec, messages []protocol.Message) []byte {
+	return extractValues(codec, messages, true)
+}
+
+func extractValues(codec protocol.Codec, messages []protocol.Message, includesOpaque bool) []byte {
 	var text []byte
 	for _, message := range messages {
-		if message.Kind < protocol.FirstKind || message.Has(protocol.Opaque) {
+		if message.Kind < protocol.FirstKind || message.Has(protocol.Opaque) && !includesOpaque {
 			continue
 		}
 		for _, value := range listValues(codec, message) {
-			if value.Name != protocol.ValueText {
+			if value.Name != protocol.ValueText && (value.Name != protocol.ValueContent || !includesOpaque) {
 				continue
 			}
 			text = append(text, value.Data...)

@@ -49,5 +49,7 @@ func TestHalfCloseWaitsForASlowReplyAndASlowReader(t *testing.T) {
 	h.printOnChannel(1, 0, "rest", protocol.End)
 	h.advanceClock(time.Minute)
 	h.machine.HandleDelivered(h.machine.undeliveredSize)
-	h.expectEffects("send 1 ", "deliver "+strings.Repeat("x", 20), "deliver rest", "close 1", "finish attacker closed")
+	h.expectEffects("send 1 ", "deliver "+strings.Repeat("x", 20), "deliver rest")
+	h.machine.HandleDelivered(h.machine.undeliveredSize)
+	h.expectEffects("close 1", "finish attacker closed")
 }

@@ -187,7 +187,7 @@ func (m *Machine) inspectOutput(x *exchange, output protocol.Message) {
 		m.observeSleep(x)
 	}
 	x.maySleep = output.Has(protocol.Approximate) || x.maySleep && !isUnsupported
-	if x.unsupported && (x.isRefused || !output.IsRefusal()) || !isUnsupported && (x.escalated || x.vote != nil && !x.isEcho(output)) {
+	if x.unsupported && (x.isRefused || !output.IsRefusal()) || !isUnsupported && (x.escalated || x.vote != nil || x.isEcho(output)) {
 		return
 	}
 	trigger := m.policy.InspectOutput(output)

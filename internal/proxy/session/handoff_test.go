@@ -143,7 +143,9 @@ func TestDecoyCloseFollowsItsOutput(t *testing.T) {
 	h.machine.HandleLegClosed(h.now, 0, io.EOF)
 	h.expectEffects("send 0 quit")
 	h.advanceClock(testLatency)
-	h.expectEffects("deliver bye", "close 0", "finish decoy closed")
+	h.expectEffects("deliver bye")
+	h.machine.HandleDelivered(h.machine.undeliveredSize)
+	h.expectEffects("close 0", "finish decoy closed")
 }
 
 func TestChangesAreRetainedAfterAttackerLeaves(t *testing.T) {

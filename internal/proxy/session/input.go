@@ -31,6 +31,8 @@ type inputQueue struct {
 	isOutOfBandFirst bool
 	// riskyTerminals lists the channels whose unfinished command has a risky line.
 	riskyTerminals []uint32
+	// riskyTransfers lists the channels whose last command was risky, and may have opened a file.
+	riskyTransfers []uint32
 	// activityTime is the time of the last dispatched input or delivered output.
 	activityTime time.Duration
 	halfClosed   bool
@@ -216,6 +218,7 @@ func (m *Machine) dispatchInput(head *headInput) {
 	if x != nil && x.hasRiskyRest {
 		m.extendHorizon()
 	}
+	m.extendRiskyTransfer(x, input, head.isRisky)
 	if m.extendRiskyCommand(input, head.isRisky) && x != nil {
 		m.beginVote(x)
 	}

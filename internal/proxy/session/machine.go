@@ -280,9 +280,9 @@ func (m *Machine) beginClose(reason string) {
 
 func (m *Machine) advanceClose() {
 	switch {
-	case m.primary != nil && m.primary.ended && m.primary.getQueuedSize() == 0:
+	case m.primary != nil && m.primary.ended && m.primary.getQueuedSize() == 0 && m.undeliveredSize == 0:
 		m.beginClose("decoy closed")
-	case m.inputs.halfClosed && (m.isAnswered() && m.inputs.size == 0 && !m.inputs.hasTypeAhead || m.now >= m.getHalfCloseDeadline()):
+	case m.inputs.halfClosed && (m.isAnswered() && m.inputs.size+m.undeliveredSize == 0 && !m.inputs.hasTypeAhead || m.now >= m.getHalfCloseDeadline()):
 		m.beginClose("attacker closed")
 	case m.inputs.halfClosed:
 		m.scheduleWakeup(m.getHalfCloseDeadline())

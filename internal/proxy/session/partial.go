@@ -18,6 +18,9 @@ func (m *Machine) verifyPartialReply(l *leg, c *channel) {
 	if found := l.replay.mismatch; found != nil && found.channel == c {
 		l.replay.mismatch = nil
 	}
+	if c.lacksFrames(c.expected.messages) {
+		return
+	}
 	c.trimExpected()
 	if c.expected.isEmpty() || c.actual.isEmpty() {
 		return
@@ -35,6 +38,9 @@ func (m *Machine) verifyPartialReply(l *leg, c *channel) {
 // verifyLeadingLines discards the whole lines of prefix, the start of a long
 // expected reply, on both sides if they match.
 func (m *Machine) verifyLeadingLines(l *leg, c *channel, prefix []protocol.Message) {
+	if c.lacksFrames(prefix) {
+		return
+	}
 	counts := countLines(prefix)
 	actual, actualRest, isComplete := c.actual.splitLines(counts)
 	if len(counts) == 0 || !isComplete {
@@ -48,6 +54,18 @@ func (m *Machine) verifyLeadingLines(l *leg, c *channel, prefix []protocol.Messa
 	}
 	c.expected, c.actual = expectedRest, actualRest
 	c.restoreCommand(command)
+}
+
+// lacksFrames reports whether the follower has too few messages to match prefix. It
+// saves a comparison for each message of a long reply.
+func (c *channel) lacksFrames(prefix []protocol.Message) bool {
+	frameCount := 0
+	for index := range prefix {
+		if prefix[index].Kind != protocol.KindNone && !prefix[index].Has(protocol.Stream) {
+			frameCount++
+		}
+	}
+	return len(c.actual.messages) < frameCount
 }
 
 // restoreCommand keeps the command of a reply whose start has been discarded.
@@ -86,6 +104,10 @@ func (m *Machine) learnIdentifiers(l *leg, input protocol.Message) bool {
 	// A script without boundaries is one exchange, so its output is also discarded here.
 	own := l.ensureChannel(input.Channel)
 	if input.Has(protocol.Continue) && own.expected.endCount == 0 {
+		// A database server keeps the replies of a pipeline in its buffer until it gets more input.
+		if !own.expected.isEmpty() && !input.Has(protocol.Script|protocol.Stream) && !l.replay.isFlushed {
+			return true
+		}
 		m.verifyPartialReply(l, own)
 		if !own.expected.isEmpty() {
 			return false

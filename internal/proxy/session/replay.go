@@ -45,7 +45,9 @@ type replayState struct {
 	// so it is a divergence only once the follower has stalled.
 	mismatch      *mismatch
 	verifiedCount int
-	transfer      transferState
+	// isFlushed is set if the last replayed input has protocol.Flush.
+	isFlushed bool
+	transfer  transferState
 }
 
 type awaitedReply struct {
@@ -164,6 +166,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		}
 	}
 	m.trackInput(l, entry)
+	l.replay.isFlushed = message.Has(protocol.Flush)
 	message = m.getReplayedInput(l, message)
 	// An emulator also runs its background jobs by that time.
 	if m.now-entry.Time > reportedLag || l.isSynchronous && m.voters.jobEndTime > 0 {

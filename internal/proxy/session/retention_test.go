@@ -89,6 +89,7 @@ func TestFollowerGetsTheHalfCloseAndOutlastsTheCloseTimeout(t *testing.T) {
 	h.advanceClock(0)
 	h.printOnChannel(0, 1, "ok", protocol.End)
 	h.expectEffects("send 0 write stdin", "deliver ", "open 1 full", "send 0 ", "deliver ok")
+	h.machine.HandleDelivered(h.machine.undeliveredSize)
 	h.openLeg(1)
 	h.advanceClock(time.Minute)
 	h.expectEffects("claim 1", "send 1 write stdin", "send 1 ")

@@ -166,12 +166,13 @@ func (m *Machine) beginScriptLine(head *headInput) {
 		input.Flags &^= protocol.Script
 		return
 	}
+	isBatched := !head.isRisky && m.continuesBatch(s)
 	s.isRisky = s.isRisky || head.isRisky
 	head.isRisky = s.isRisky && input.Has(protocol.Submit)
 	if s.isRisky && !head.isRisky { // The EOF may complete the command.
 		m.findNewestExchange(input.Channel).hasRiskyRest = true
 	}
-	if m.continuesBatch(s) {
+	if isBatched {
 		input.Flags &^= protocol.Script
 		s.batchCount++
 	}
@@ -184,7 +185,7 @@ func (m *Machine) beginScriptLine(head *headInput) {
 // continuesBatch reports whether the next line of s joins the exchange of the current one.
 func (m *Machine) continuesBatch(s *script) bool {
 	isLong := len(s.waiting) >= batchThreshold || len(s.waiting) > 0 && s.batchCount > 0
-	return isLong && s.batchCount+1 < batchLineLimit && !s.isRisky && s.waiting[0].ExpectsBoundary() && !m.isRisky(s.waiting[0])
+	return isLong && s.batchCount+1 < batchLineLimit && s.waiting[0].ExpectsBoundary() && !m.isRisky(s.waiting[0])
 }
 
 // observeScriptOutput is given each delivered output.

@@ -162,7 +162,7 @@ func (m *Machine) decideVote(x *exchange) {
 	}
 	m.effects.Record(describeVote(x, winner, fallback, ballots))
 	x.vote, x.elected, m.changed = nil, !fallback, true
-	x.hasRiskyRest = (x.hasRiskyRest || x.isFlushed) && !(fallback && ballots[0].verdict == verdictGiveaway)
+	x.hasRiskyRest = (x.hasRiskyRest || x.isFlushed) && (!fallback || ballots[0].verdict != verdictGiveaway)
 	if winner != m.primary {
 		oldRole := roleRetired
 		if ballots[0].verdict == verdictLate {
@@ -188,7 +188,7 @@ func (m *Machine) castBallot(x *exchange, l *leg, arrivalDeadline time.Duration)
 	isFinal := isComplete || l.getQueuedSize() >= ballotSizeLimit || m.now >= max(x.vote.deadline, x.vote.readDeadline)
 	judged := x.vote.judgments[l.id]
 	if judged.size != queue.size && (isFinal || queue.size <= partialComparisonLimit) {
-		judged.text, judged.rule = m.policy.JudgeReply(queue.getFirstReply())
+		judged.text, judged.rule = m.policy.JudgeReply(x.omitEcho(queue.getFirstReply()))
 		if judged.size = queue.size; judged.size > partialComparisonLimit || judged.rule != "" {
 			x.vote.judgments[l.id] = judged
 		}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"testing"
 
 	"decoysplice/internal/protocol"
@@ -43,4 +44,25 @@ func TestFlushedPrefixIsNotDelayedAndTheRestIsVotedOn(t *testing.T) {
 	h.expectEffects("commit decoy2 vote", "open 3 cheap")
 	h.machine.HandleCommitDurable(1)
 	h.expectEffects("close 0", "deliver clean")
+}
+
+func TestLinesOfARiskyHereDocumentAreBatched(t *testing.T) {
+	h := startTestScript(t, append([]string{"risky"}, slices.Repeat([]string{"data"}, batchThreshold+1)...)...)
+	h.overloaded = true
+	h.sendBoundary(0)
+	h.expectEffects(append([]string{"deliver "}, slices.Repeat([]string{"send 0 data\n"}, batchThreshold+1)...)...)
+	h.sendOutput(0, "giveaway\n", 0)
+	h.sendBoundary(0)
+	h.expectEffects()
+}
+
+func TestContentsOfARiskyDownloadAreVotedOn(t *testing.T) {
+	h := beginTestVote(t, Options{})
+	h.overloaded = true
+	h.sendReply(0, "handle")
+	h.expectEffects("deliver handle")
+	h.sendInput("read", protocol.Opaque)
+	h.expectEffects("send 0 read")
+	h.sendOutput(0, "giveaway", protocol.Opaque|protocol.End)
+	h.expectEffects()
 }
