@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -259,7 +260,10 @@ func (p *proxy) HasBacklog(uint32) bool { return false }
 func (p *proxy) Consume(input protocol.Message) { p.checker.checkConsume(input) }
 
 func (p *proxy) Record(details event.Event) {
-	p.tracef("%T %+v", details, details)
+	if p.trace != nil {
+		encoded, _ := json.Marshal(details) // Unlike %v, it prints no addresses.
+		p.tracef("%T %s", details, encoded)
+	}
 	sequence := p.log.appendRecord()
 	if _, namesOwner := details.(event.Attach); namesOwner {
 		p.barrier = sequence
