@@ -149,6 +149,10 @@ func (r *relay) copyToNewSlot(ctx context.Context) error {
 		}
 		return err
 	}
+	lease.Retain()
+	if err := r.confirmSlot(visit.Slot{Decoy: lease.Decoy(), SessionID: r.binding.SessionID, Leg: request.Binding.Leg}); err != nil {
+		return err
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.machine.MarkCopied(replay); err != nil {
@@ -212,9 +216,40 @@ func (r *relay) saveAbortedSession() {
 	}
 }
 
+// replaceUnconfirmedSlot starts a copy unless the agent confirms the slot that a closed
+// session has published, since the request to retain it may have been lost with the link.
+func (r *relay) replaceUnconfirmedSlot() {
+	r.mutex.Lock()
+	mayCopy := r.sharesMachine() && r.visit.phase != visitCopying && r.machine.CanCopyWrites()
+	r.mutex.Unlock()
+	if !mayCopy || r.hasMoved.Load() {
+		return
+	}
+	member, sessionID := r.visit.member, r.binding.SessionID
+	status := member.GetStatus()
+	if status.Slot.SessionID != sessionID || status.Writer != sessionID {
+		return
+	}
+	err := r.confirmSlot(status.Slot)
+	if err == nil || r.server.moves.ctx.Err() != nil {
+		return
+	}
+	if errors.Is(err, visit.ErrSlotGone) {
+		member.RemoveSlot(status.Slot, true)
+		member.Hold()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if member.GetStatus().CanPublish(sessionID) {
+		r.machine.MarkUnsaved()
+		r.startCopyLocked()
+	}
+}
+
 // releaseTranscript ends a session. A copy that takes long continues without it.
 func (r *relay) releaseTranscript() {
 	r.saveAbortedSession()
+	r.replaceUnconfirmedSlot()
 	copier := &r.visit.copier
 	if copier.isDetached = copier.done != nil && (r.defersCopy() || !r.waitForAttachedCopy()); !copier.isDetached {
 		r.transcript.Close()

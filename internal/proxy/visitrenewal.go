@@ -9,6 +9,7 @@ import (
 
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/agent/visit"
+	"decoysplice/internal/base/sleep"
 )
 
 // renewalsPerTTL is the number of renewals of a slot within return_ttl.
@@ -65,6 +66,18 @@ func (c *connection) renewSlots(member *visit.Member) {
 			_ = c.changeSlot(member, previous.Slot, link.SlotDiscard) // Otherwise it expires.
 		}
 		previous = status.State
+	}
+}
+
+// confirmSlot renews a written slot. It waits for an agent that is silent or restarts, as a login does.
+func (c *connection) confirmSlot(slot visit.Slot) error {
+	ctx, cancel := context.WithTimeout(c.server.moves.ctx, c.getVisitTimeout())
+	defer cancel()
+	for {
+		err := c.server.decoys.ChangeSlot(ctx, c.binding, slot, link.SlotRenew)
+		if err == nil || errors.Is(err, visit.ErrSlotGone) || !sleep.For(ctx, heartbeatInterval) {
+			return err
+		}
 	}
 }
 

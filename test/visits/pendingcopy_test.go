@@ -3,6 +3,7 @@ package visits
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,6 +29,25 @@ func TestCopiesOfTwoOwnersUseDifferentSlots(t *testing.T) {
 	shell.expectLine("echo second >> /tmp/f; echo written", "written")
 	shell.logOut()
 	v.expectOnce("cat /tmp/f", "first\nsecond")
+	v.waitForGauge("agent-1", "leases_active", 0)
+	v.waitForGauge("agent-1", "slots_idle", 1) // Only a slot with a name of its own can be discarded.
+}
+
+func TestClosedSessionReplacesASlotThatItsAgentNeverConfirms(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, lab.Options{AgentCount: 1, ProxyCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	connection := v.openMultiplexer()
+	connection.runCommand("echo content > /tmp/f")
+	for range 20 { // The follower catches up meanwhile.
+		connection.runCommand("true")
+	}
+	testenv.RequireNoError(t, v.Pause("agent-1"))
+	testenv.RequireNoError(t, connection.socket.CloseWrite())
+	_ = connection.client.Wait() // It reports the proxy's close.
+	for _, inject := range []func(string) error{v.Kill, v.Restart} {
+		testenv.RequireNoError(t, errors.Join(inject("agent-1"), inject("full-host-1")))
+	}
+	v.expectOnce("cat /tmp/f", "content")
 }
 
 func TestDrainWaitsForWritesThatHaveNoSlot(t *testing.T) {

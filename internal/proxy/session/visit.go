@@ -93,6 +93,14 @@ func (m *Machine) NeedsVisitToken() bool {
 // MarkSaved reports that the caller has copied the session's writes to a slot.
 func (m *Machine) MarkSaved() { m.visit.isUnsaved = false }
 
+// MarkUnsaved reports that the slot with the session's writes may be lost.
+func (m *Machine) MarkUnsaved() { m.visit.isUnsaved = true }
+
+// CanCopyWrites reports whether the session has written on a cheap decoy, and a Copy can start.
+func (m *Machine) CanCopyWrites() bool {
+	return m.tier == protocol.Cheap && m.visit.hasWritten && m.CheckCopy() == nil
+}
+
 // IsReplayable reports whether a handoff lacks nothing but a slot.
 func (m *Machine) IsReplayable() bool {
 	return m.isHandoffPossible() && len(m.handoff.divergedDecoys) == 0
