@@ -12,8 +12,11 @@ margin. Commands that slept at the same time keep their distance. A lost slot wi
 version took delivery times, so it replayed the delay of votes, which the simulator found. A model with a file then failed about 300 of
 5,000 seeds, for concurrent sleeps and for a held write that was recorded after a later input.
 
-**Cost.** A late replay takes as long as the sleeps in it. The margins are a heuristic: a slot that is over 100 ms slower on a silent write
+**Cost.** A late replay takes as long as the sleeps in it. A bundled slot must also answer a barrier, once its programs have
+blocked, at the first sleep of a command and after each margin. The first version missed programs that waited for an intercepted system
+call, in 9 of 60 runs. Elsewhere the margins remain a heuristic: a machine that is over 100 ms slower on a silent write
 (2 s after a sleep) can still reorder it. This needs a session that found no slot, or a program that blocks on stdin.
 
 **Test.** `TestReplayKeepsTheOrderAndTheRefusalsOfWrites`, `TestReturningReaderSeesEveryConfirmedWriteInOrder`,
-`TestReplayGivesASilentWriteItsTime`, `TestPromotionWaitsForASilentWrite`, `TestReplayedInputFollowsTheTextBeforeIt`.
+`TestReplayGivesASilentWriteItsTime`, `TestPromotionWaitsForASilentWrite`, `TestReplayedInputFollowsTheTextBeforeIt`,
+`TestSlowSlotDelaysTheInputThatFollowsASilentWrite`, `TestBarrierFollowsTheSilentWriteOfABusyProgram`.

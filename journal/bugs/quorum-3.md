@@ -1,9 +1,15 @@
 # quorum-3: with two agents, the loss of one and of the witness stops every visit
 
-State: open
+State: fixed
 
-- **Found by:** an independent tester (a model), as quorum-3.
-- **How it showed:** with two switches, logins waited and closed while switch-1 and one agent were both down.
-- **Cause:** those are two of each visit's three owners.
-- **Why it remains:** the other agent and switch cannot tell that from a partition in which the first pair serves the same visit. A second witness gives two against two. Serving anyway would bring back visits-partition. Five owners would tolerate two failures, which two agents and two switches cannot supply.
-- **Left to try:** if every switch shares a machine with an agent, one machine's loss has this effect. A controller on a third machine could then be the witness.
+Found by an independent tester (a model), as quorum-3. With two switches, logins waited and closed while switch-1 and one agent were both down.
+
+**Cause.** Those were two of each visit's three owners.
+
+**Fix.** Proxies and one controller can be witnesses too, so two agents have five owners. A controller also serves if every switch shares
+a machine with an agent. Several controllers would break the promise that sessions continue without them.
+
+**Cost.** With two agents, a connection joins three owners instead of two, and a change goes to five. Three failed witnesses stop visits
+although both agents run.
+
+**Tests.** `TestVisitsOfTwoAgentsSurviveTheLossOfAnyTwoOwners`, `TestWitnessesAvoidTheMachinesOfOtherOwners`.

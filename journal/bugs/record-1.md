@@ -11,4 +11,5 @@ Found by an independent tester (a model), as record-1. 5 of 12 visits lost all f
 **Cost.** None.
 
 **Test.** `TestCopiesOfTwoOwnersUseDifferentSlots`.
-It passes without this change too, probably because the agent's retention of slots changed meanwhile. The tester's script passes.
+Agents now resolve a name to its latest retained slot, so without this change the
+files survive, but the first slot can never be discarded. The test fails on that.

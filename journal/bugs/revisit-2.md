@@ -8,6 +8,6 @@ Found by an independent tester (a model), as revisit-2. `date +%s > f; cat f` du
 
 **Fix.** After a volatile value is stored, a command that reads no clock or gauge itself must print the same bytes.
 
-**Cost.** The visit is refused instead (journal-4). A late handoff of the open session still accepts such a field.
+**Cost.** The visit is refused instead (journal-4), unless the file is restored ([faultrun-5](faultrun-5.md)).
 
 **Test.** `TestCopyHasTheSessionsStateOrFails`.

@@ -1,0 +1,15 @@
+# faultrun-5: a late handoff changes a stored time that was read back
+
+State: fixed
+
+Found by an independent tester (a model), as faultrun-5. After `date > f; cat f` without a free slot, `f` had the time of the replay.
+
+**Cause.** The slot ran `date` again, and the verifier accepts a later clock.
+
+**Fix.** The emulator adds each text file that has received a time or a gauge to the end of its reply. A barrier writes them to the slot
+before the next command, unless the number of lines differs. A copy of such a session now succeeds too. My first version showed the slot's epoch
+to the handed-off session, because translation swapped the two values.
+
+**Cost.** Up to 64 KiB more in the log for such a reply. Larger files, your own machines and a real sshd still get the replay's time.
+
+**Test.** `TestValuesThatWereStoredWithoutASlotKeepTheirBytes`.
