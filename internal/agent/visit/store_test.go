@@ -26,11 +26,11 @@ func TestConfirmedChangeSurvivesAPowerLossOfTheOnlyOwner(t *testing.T) {
 			}
 			return os.WriteFile(filepath.Join(syncedPath, filepath.Base(file.Name())), content, 0o600)
 		}
-		c.publishSlot(0)
+		c.publishSlot(1)
 		restarted := NewDirectory(returnTTL)
 		defer restarted.OpenStore(syncedPath)()
 		c.replaceAgent("agent-0", restarted)
-		c.expectSlot(t, 0, testSlot)
+		c.expectSlot(t, 1, testSlot)
 	})
 }
 
@@ -63,13 +63,13 @@ func TestStoreOpensWithoutAVersionAndRefusesALaterOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(1)
 		closeStore := c.directories["agent-0"].OpenStore(path)
-		c.publishSlot(0)
+		c.publishSlot(1)
 		closeStore()
 		updateDatabase(func(transaction *bbolt.Tx) error { return transaction.DeleteBucket(formatBucketName) })
 		restarted := NewDirectory(returnTTL)
 		defer restarted.OpenStore(path)()
 		c.replaceAgent("agent-0", restarted)
-		c.expectSlot(t, 0, testSlot)
+		c.expectSlot(t, 1, testSlot)
 	})
 	updateDatabase(func(transaction *bbolt.Tx) error {
 		return transaction.Bucket(formatBucketName).Put(versionKey, []byte("2"))

@@ -71,7 +71,8 @@ func TestEntriesStayInMemoryUpToALimitIfTheDiskFails(t *testing.T) {
 	if entry, _, err := stored.Read(0); len(entry.Message.Data) != len(data) || stored.Size() < 100<<20 {
 		t.Errorf("the first entry of %d bytes has %d (%v)", stored.Size(), len(entry.Message.Data), err)
 	}
-	for stored.Size() <= unspilledLimit && stored.Append(Entry{Message: protocol.Message{Data: data}}) == nil {
+	for err := error(nil); err == nil && stored.Size() <= unspilledLimit; {
+		err = stored.Append(Entry{Message: protocol.Message{Data: data}})
 	}
 	if stored.Close(); stored.Size() > unspilledLimit/2 || budget.unspilledSize.Load() != 0 {
 		t.Errorf("%d bytes were in memory, and %d still count", stored.Size(), budget.unspilledSize.Load())
