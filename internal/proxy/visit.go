@@ -10,6 +10,7 @@ import (
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/agent/witness"
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rules"
@@ -207,7 +208,8 @@ func (c *connection) openInSlot(state visit.State, request pool.Request, legNumb
 		return lease, err
 	}
 	c.Record(event.Refusal{Request: "visit", Detail: fmt.Sprintf("session %s on decoy %s: %v", state.Slot.SessionID, state.Slot.Decoy, err)})
-	if isRecoverable := c.visit.member.RemoveSlot(state.Slot, isDestroyed); isRecoverable {
+	// After an agent's restart, a writer that can replace the slot may not have joined it yet.
+	if member := c.visit.member; member.RemoveSlot(state.Slot, isDestroyed) || isDestroyed && sleep.For(ctx, restoreDelay) && member.RemoveSlot(state.Slot, true) {
 		return nil, errSlotRemoved
 	}
 	c.reportVisitRefusal(visit.ErrLost)

@@ -10,5 +10,6 @@ same request is lost if the link fails at that moment, and the proxy had then di
 **Fix.** The agent applies it first. A proxy keeps a closed session's transcript until the agent has confirmed the slot, and otherwise copies it again.
 
 **Cost.** One call at the end of a cheap session that has written. Its `close` record can wait 50 s for a failed agent.
+The refusal of a visit whose slot is destroyed comes 2 s later, in case its writer is about to rejoin a restarted owner.
 
 **Tests.** `TestRetainPrecedesTheEndOfALeaseThatIsClosedAtOnce`, `TestClosedSessionReplacesASlotThatItsAgentNeverConfirms`.

@@ -33,8 +33,8 @@ type entry struct {
 	key     Key
 	record  Record
 	promise ballot
-	// loggedBallot is that of the latest record that would survive a crash.
-	loggedBallot ballot
+	// loggedBallot and loggedPromise would survive a crash.
+	loggedBallot, loggedPromise ballot
 	// needsSync extends that to a loss of power.
 	needsSync bool
 	members   map[*memberConn]struct{}
@@ -150,7 +150,7 @@ func (c *memberConn) Write(messages ...protocol.Message) error {
 
 func (c *memberConn) applyRequestLocked(next request) {
 	d, e := c.directory, c.entry
-	previousRecord, wasHeld := e.record, e.holder != nil
+	previousRecord, previousPromise, wasHeld := e.record, e.promise, e.holder != nil
 	if e.promise.isAbove(next.Record.Ballot) {
 		next.Record = next.Record.withoutState()
 	}
@@ -167,7 +167,7 @@ func (c *memberConn) applyRequestLocked(next request) {
 	e.applyIntent(c, next.Intent)
 	c.setKeeping(next.KeepsVisit)
 	d.updateExpiryLocked(e)
-	if e.record.Ballot != previousRecord.Ballot {
+	if e.record.Ballot != previousRecord.Ballot || e.promise != previousPromise {
 		d.store.markChanged(e.key)
 	}
 	c.changed.Signal()
@@ -248,9 +248,10 @@ func (d *Directory) updateExpiryLocked(e *entry) {
 		d.startExpiryLocked(e, d.returnTTL)
 	case len(e.members) > 0:
 		d.stopExpiryLocked(e)
-	case len(e.record.Attempts) == 0:
+	case len(e.record.Attempts) == 0 && e.promise == ballot{}:
 		delete(d.entries, e.key)
-	case len(d.entries) > passwordEntryLimit:
+	// A promise binds the owner also after its proposer's connection has failed.
+	case len(e.record.Attempts) == 0, len(d.entries) > passwordEntryLimit:
 		d.startExpiryLocked(e, d.returnTTL)
 	default:
 		d.startExpiryLocked(e, d.returnTTL+passwordTTL)
@@ -289,6 +290,10 @@ func (d *Directory) startExpiryLocked(e *entry, timeout time.Duration) {
 
 func (d *Directory) expireEntryLocked(e *entry) {
 	d.stopExpiryLocked(e)
+	if len(e.members) == 0 && e.promise != (ballot{}) {
+		e.promise, e.loggedPromise, e.loggedBallot = ballot{}, ballot{}, ballot{}
+		d.store.markChanged(e.key)
+	}
 	if !e.record.hasState() {
 		delete(d.entries, e.key)
 		return

@@ -47,6 +47,7 @@ type store struct {
 type storedEntry struct {
 	Key        Key       `json:"key"`
 	Record     Record    `json:"record"`
+	Promise    ballot    `json:"promise,omitzero"`
 	ExpiryTime time.Time `json:"expiry_time"`
 }
 
@@ -145,24 +146,27 @@ func checkStoreVersion(transaction *bbolt.Tx) error {
 }
 
 func (d *Directory) loadEntryLocked(stored storedEntry) {
-	if e := d.ensureEntryLocked(stored.Key); stored.Record.Ballot.isAbove(e.record.Ballot) {
-		e.record, e.promise, e.loggedBallot = stored.Record, stored.Record.Ballot, stored.Record.Ballot
+	e := d.ensureEntryLocked(stored.Key)
+	if stored.Record.Ballot.isAbove(e.record.Ballot) {
+		e.record, e.loggedBallot = stored.Record, stored.Record.Ballot
 		d.stopExpiryLocked(e)
-		d.startExpiryLocked(e, min(time.Until(stored.ExpiryTime), d.returnTTL))
 	}
+	e.promise = getHigherBallot(e.promise, getHigherBallot(stored.Promise, stored.Record.Ballot))
+	d.store.markChanged(e.key)
+	d.startExpiryLocked(e, min(time.Until(stored.ExpiryTime), d.returnTTL))
 }
 
-// logRecordLocked precedes the report of e's record to a member. It releases the mutex meanwhile.
+// logRecordLocked precedes the report of e's record and promise to a member. It releases the mutex meanwhile.
 func (d *Directory) logRecordLocked(e *entry) {
-	if d.store == nil || !e.record.Ballot.isAbove(e.loggedBallot) {
+	if d.store == nil || !e.record.Ballot.isAbove(e.loggedBallot) && !e.promise.isAbove(e.loggedPromise) {
 		return
 	}
-	stored := storedEntry{Key: e.key, Record: e.record, ExpiryTime: time.Now().Add(d.returnTTL)}
+	stored := storedEntry{Key: e.key, Record: e.record, Promise: e.promise, ExpiryTime: time.Now().Add(d.returnTTL)}
 	needsSync := e.needsSync
 	d.mutex.Unlock()
 	_ = d.store.log.appendEntry(stored, needsSync) // saveChanges reports a disk that fails.
 	d.mutex.Lock()
-	e.loggedBallot = getHigherBallot(e.loggedBallot, stored.Record.Ballot)
+	e.loggedBallot, e.loggedPromise = getHigherBallot(e.loggedBallot, stored.Record.Ballot), getHigherBallot(e.loggedPromise, stored.Promise)
 }
 
 // markChanged accepts a nil store.
@@ -216,7 +220,7 @@ func (d *Directory) markKeptVisits() {
 	}
 }
 
-// takeChanges returns an entry without a record for each visit that has ended.
+// takeChanges returns an entry without a promise for each visit that has ended.
 func (d *Directory) takeChanges() (changes []storedEntry) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -225,9 +229,9 @@ func (d *Directory) takeChanges() (changes []storedEntry) {
 		switch e := d.entries[key]; {
 		case e == nil:
 		case e.expiry != nil:
-			stored.Record, stored.ExpiryTime = e.record, e.expiryTime
+			stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, e.expiryTime
 		default:
-			stored.Record, stored.ExpiryTime = e.record, time.Now().Add(renewalInterval+d.returnTTL)
+			stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, time.Now().Add(renewalInterval+d.returnTTL)
 		}
 		changes = append(changes, stored)
 	}
@@ -246,7 +250,7 @@ func (d *Directory) restoreChanges(changes []storedEntry) {
 func writeEntries(bucket *bbolt.Bucket, changes []storedEntry) (err error) {
 	for _, stored := range changes {
 		name := fmt.Append(nil, stored.Key)
-		if !stored.Record.hasState() {
+		if stored.Promise == (ballot{}) {
 			err = errors.Join(err, bucket.Delete(name))
 			continue
 		}

@@ -1,0 +1,42 @@
+package visit
+
+import (
+	"encoding/json"
+	"os"
+	"testing"
+
+	"go.etcd.io/bbolt"
+
+	"decoysplice/internal/base/testenv"
+)
+
+// sendRequest returns the owner's view after next, on a connection of its own.
+func sendRequest(t *testing.T, d *Directory, next request) (answer view) {
+	conn := d.Join(newBinding(0))
+	defer conn.Close()
+	message, err := encodeMessage(next)
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, conn.Write(message))
+	message, err = conn.Read()
+	testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, json.Unmarshal(message.Data, &answer))
+	return answer
+}
+
+func TestPromiseOutlivesItsConnectionAndItsOwner(t *testing.T) {
+	path, crashPath, first := t.TempDir(), t.TempDir(), NewDirectory(returnTTL)
+	closeStore := first.OpenStore(path)
+	sendRequest(t, first, request{Promise: ballot{Number: 2}})
+	first.mutex.Lock() // A save that has begun ends before this transaction starts.
+	testenv.RequireNoError(t, first.store.updateDatabase(func(*bbolt.Tx) error { return os.CopyFS(crashPath, os.DirFS(path)) }))
+	first.mutex.Unlock()
+	closeStore()
+	restarted, crashed := NewDirectory(returnTTL), NewDirectory(returnTTL)
+	defer restarted.OpenStore(path)()
+	defer crashed.OpenStore(crashPath)()
+	for name, d := range map[string]*Directory{"close": first, "restart": restarted, "crash": crashed} {
+		if sendRequest(t, d, request{Record: Record{Ballot: ballot{Number: 1}}}).Record.hasState() {
+			t.Errorf("after a %s, the owner has accepted a ballot below its promise", name)
+		}
+	}
+}
