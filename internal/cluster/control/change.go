@@ -55,7 +55,7 @@ func (c Change) BuildSettings(current Settings, previous *config.Deployment, now
 	}
 	next.FormerOwners = current.extendFormerOwners(previous, deployment, now)
 	next.Lineage = current.Lineage.addChange(c, deployment)
-	err = next.setDrains(current.listDrainRequests(), c.Drain, deployment)
+	err = next.setDrains(current, c.Drain, deployment)
 	return next, err
 }
 

@@ -36,9 +36,9 @@ func (s Settings) listDrainRequests() []string {
 	return s.Drained
 }
 
-// setDrains applies changes to the earlier requests, and forgets the names that have left deployment.
-func (s *Settings) setDrains(requests []string, changes map[string]bool, deployment *config.Deployment) error {
-	names := listDrainableNames(deployment)
+// setDrains applies changes to the drains of previous, and forgets the names that have left deployment.
+func (s *Settings) setDrains(previous Settings, changes map[string]bool, deployment *config.Deployment) error {
+	names, requests := listDrainableNames(deployment), previous.listDrainRequests()
 	for name := range changes {
 		if !slices.Contains(names, name) {
 			return fmt.Errorf("the inventory has no proxy or decoy, and no agent, with the name %q", name)
@@ -56,24 +56,27 @@ func (s *Settings) setDrains(requests []string, changes map[string]bool, deploym
 		return errNoActiveProxy
 	}
 	requested := slices.Sorted(slices.Values(slices.DeleteFunc(names, isActive)))
-	s.Drained, s.DrainRequests = requested, nil
+	s.Drained, s.DrainRequests, s.DrainExemptions = requested, nil, nil
 	for _, agent := range deployment.Agents {
-		if slices.Contains(requested, agent.Name) {
-			s.Drained, s.DrainRequests = expandAgent(s.Drained, agent), requested
+		if !slices.Contains(requested, agent.Name) {
+			continue
 		}
+		s.Drained, s.DrainRequests = expandAgent(s.Drained, agent), requested
+		for _, name := range listDecoyNames(agent) {
+			if !changes[agent.Name] && !changes[name] && (isUndone(name) || slices.Contains(previous.DrainExemptions, name)) {
+				s.DrainExemptions = append(s.DrainExemptions, name)
+			}
+		}
+		s.Drained = slices.DeleteFunc(s.Drained, func(name string) bool { return slices.Contains(s.DrainExemptions, name) })
 	}
 	return nil
 }
 
-// regroupRequests lets an undo name one decoy of a drained agent, or an agent whose
-// decoys were all drained by their own names.
+// regroupRequests lets an undo name an agent whose decoys were all drained by their own names.
 func regroupRequests(requests []string, agent config.Agent, isUndone func(string) bool) []string {
-	decoys, isAgentDrained := listDecoyNames(agent), slices.Contains(requests, agent.Name)
+	decoys := listDecoyNames(agent)
 	others := slices.DeleteFunc(slices.Clone(requests), func(name string) bool { return slices.Contains(decoys, name) })
-	switch {
-	case isAgentDrained && !isUndone(agent.Name) && slices.ContainsFunc(decoys, isUndone):
-		return expandAgent(requests, agent)
-	case !isAgentDrained && isUndone(agent.Name) && len(requests)-len(others) == len(decoys):
+	if !slices.Contains(requests, agent.Name) && isUndone(agent.Name) && len(requests)-len(others) == len(decoys) {
 		return others
 	}
 	return requests

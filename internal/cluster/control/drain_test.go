@@ -24,7 +24,10 @@ func TestDrainOfAnAgentIsIndependentOfItsDecoys(t *testing.T) {
 		{setDrain("agent-1", false), []string{"cheap-1"}},
 		{setDrain("agent-1", true), []string{"added", "cheap-1"}},
 		{setDrain("cheap-1", false), []string{"added"}},
+		{Change{}, []string{"added"}},
+		{setDrain("agent-1", false), nil},
 		// An earlier release stored an agent's drain in this form.
+		{setDrain("added", true), []string{"added"}},
 		{setDrain("cheap-1", true), []string{"added", "cheap-1"}},
 		{setDrain("agent-1", false), nil},
 	} {

@@ -123,12 +123,12 @@ func (s Settings) RestoreFrom(lost Settings, current *config.Deployment, now tim
 		next.Rules = s.Rules
 	}
 	drain := selectDrains(own.Drain, deployment)
-	err = next.setDrains(lost.listDrainRequests(), drain, deployment)
+	err = next.setDrains(lost, drain, deployment)
 	if errors.Is(err, errNoActiveProxy) {
 		for _, proxy := range deployment.Proxies {
 			drain[proxy.Name] = slices.Contains(s.Drained, proxy.Name)
 		}
-		err = next.setDrains(lost.listDrainRequests(), drain, deployment)
+		err = next.setDrains(lost, drain, deployment)
 	}
 	return next, err
 }

@@ -31,6 +31,8 @@ type Settings struct {
 	// DrainRequests holds the names that operators have drained, if those include an
 	// agent. Drained has that agent's decoys instead.
 	DrainRequests []string `json:"drain_requests,omitempty"`
+	// DrainExemptions holds the decoys of drained agents whose drain has been undone.
+	DrainExemptions []string `json:"drain_exemptions,omitempty"`
 	// Revocations only grows.
 	Revocations  pki.Revocations `json:"revocations,omitempty"`
 	FormerOwners []FormerOwners  `json:"former_owners,omitempty"`
