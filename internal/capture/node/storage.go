@@ -120,6 +120,12 @@ func (n *Node) adoptArchivePeriodically(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: warningInterval}
 	for running := true; running; running = awaitWakeup(ctx, n.adoptionRequests, n.options.StorageInterval) {
 		settings := n.storage.Load()
+		if adopted := n.adopted.Load(); settings != nil && adopted.coversSettings(settings) {
+			// A shorter retention drops segments, which a longer one must adopt again.
+			narrowed := *adopted
+			narrowed.retention = settings.policy.Retention
+			n.adopted.Store(&narrowed)
+		}
 		if settings == nil || settings.policy.Archive == nil || n.hasAdoptedArchive() {
 			continue
 		}
