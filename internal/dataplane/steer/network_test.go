@@ -34,7 +34,9 @@ func buildNode(name string, hostNumber int) config.Node {
 	return config.Node{Name: name, Address: netip.MustParseAddrPort(fmt.Sprintf("10.0.0.%d:1", hostNumber))}
 }
 
-func buildTestNetwork(t testing.TB) *testNetwork {
+func buildTestNetwork(t testing.TB) *testNetwork { return buildTestNetworkWith(t, buildNode) }
+
+func buildTestNetworkWith(t testing.TB, buildNode func(name string, hostNumber int) config.Node) *testNetwork {
 	testenv.RequireRoot(t)
 	testenv.RequireProgram(t, "ip")
 	n := &testNetwork{t: t, deployment: &config.Deployment{
@@ -47,7 +49,7 @@ func buildTestNetwork(t testing.TB) *testNetwork {
 		testenv.RequireNoError(t, err)
 		n.deployment.Services = append(n.deployment.Services, config.Service{Addresses: addresses, Ports: map[uint16]string{22: "ssh", 5432: "postgres"}})
 	}
-	n.flowSwitch = n.addNamespace("link add inside up mtu 9000 type bridge", "address add 10.0.0.1/24 dev inside")
+	n.flowSwitch = n.addNamespace("link add inside up mtu 9000 type bridge", "address add 10.0.0.1/24 dev inside", "address add fd00::1/64 dev inside nodad")
 	n.runInside(n.flowSwitch, namespace.DisableBridgeFiltering)
 	n.attacker = n.addNamespace(n.formatVeth("uplink", 1500), "address add 198.18.0.2/24 dev eth0", "address add 2001:db8:a::2/64 dev eth0",
 		"route add default via 198.18.0.1", "route add default via 2001:db8:a::1")
@@ -77,7 +79,8 @@ func (n *testNetwork) formatVeth(switchPort string, mtu int) string {
 
 func (n *testNetwork) addInsideHost(hostNumber int) *os.File {
 	port := fmt.Sprint("port", hostNumber)
-	file := n.addNamespace(n.formatVeth(port, 9000), fmt.Sprintf("address add 10.0.0.%d/24 dev eth0", hostNumber), "route add default via 10.0.0.1")
+	file := n.addNamespace(n.formatVeth(port, 9000), fmt.Sprintf("address add 10.0.0.%d/24 dev eth0", hostNumber), "route add default via 10.0.0.1",
+		fmt.Sprintf("address add fd00::%d/64 dev eth0 nodad", hostNumber))
 	n.runIP(n.flowSwitch, "link set "+port+" master inside up")
 	return file
 }
