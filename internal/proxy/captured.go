@@ -65,12 +65,23 @@ func (c *capturedConn) waitForCapacity() error {
 	return nil
 }
 
+// checkOwnership fails if a backup has taken the session during a pause of this process.
+func (c *capturedConn) checkOwnership() error {
+	if c.log.WaitWhileHeld() {
+		return context.Cause(c.ctx)
+	}
+	return nil
+}
+
 func (c *capturedConn) Read(buffer []byte) (int, error) {
 	if err := c.waitForCapacity(); err != nil {
 		return 0, err
 	}
 	length, err := c.Conn.Read(buffer)
 	c.log.ReportRead(buffer[:length])
+	if err := c.checkOwnership(); err != nil {
+		return 0, err
+	}
 	return length, err
 }
 
@@ -82,6 +93,9 @@ func (c *capturedConn) ReadBuffer() (*netio.Buffer, int, error) {
 	buffer, length, err := c.Conn.ReadBuffer()
 	if length > 0 {
 		c.log.ReportRead(buffer[:length])
+	}
+	if err := c.checkOwnership(); err != nil {
+		return nil, 0, err
 	}
 	return buffer, length, err
 }

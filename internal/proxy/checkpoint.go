@@ -42,7 +42,9 @@ type ownership struct {
 	externals      []*snapshot.Externals
 	// injections is locked from before a migration's checkpoint until its outcome.
 	injections sync.RWMutex
-	// hasNewEpoch tells the replicator that a move has failed. It needs no mutex.
+	// executedEnd is the machine's after its last step.
+	executedEnd int64
+	// hasNewEpoch tells the replicator that epoch or executedEnd has changed without a record. It needs no mutex.
 	hasNewEpoch atomic.Bool
 }
 

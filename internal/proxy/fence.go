@@ -81,7 +81,7 @@ func (c *connection) getSessionID() record.SessionID {
 }
 
 // publishFences leaves fences on every capture node, so that the former owner stops using
-// its decoys as soon as it reaches one. It closes those whose lease it still has.
+// its decoys as soon as it reaches one.
 func (t *takeover) publishFences(fences record.Fences) {
 	s, ownerName := t.server, t.ownerName
 	t.resumptions.Wait()

@@ -162,6 +162,10 @@ func (r *relay) stepLocked(report func(now time.Duration)) {
 	} else {
 		r.timer.Suspend()
 	}
+	if executedEnd := r.machine.GetExecutedEnd(); executedEnd != r.owner.executedEnd {
+		r.owner.executedEnd = executedEnd
+		r.owner.hasNewEpoch.Store(true)
+	}
 	r.advanceVisitLocked()
 	r.scheduleSpliceLocked(minSpliceDelay)
 	r.progress.Broadcast()

@@ -101,6 +101,8 @@ func (s *server) startMoves(ctx context.Context, credentials *pki.Credentials, m
 		return struct{}{}, s.receiveBatch(caller, encoded)
 	})
 	steer.TakeOver.Handle(mux, s.takeOverSessions)
+	reportReturn.Handle(mux, s.moves.handleReturn)
+	go s.monitorPauses(ctx)
 	go s.migrateSessions(ctx)
 	go s.replicateSessions(ctx)
 	go s.maintainReturnPaths(ctx)

@@ -25,6 +25,8 @@ const (
 	// takeoverEpochStep passes the epochs of migrations that the lost proxy tried
 	// after a checkpoint.
 	takeoverEpochStep = 32
+	// heartbeatTimeout is the silence after which an owner no longer counts as running.
+	heartbeatTimeout = 4 * heartbeatInterval
 	// claimGroupSize is the number of flows in one call to the switch.
 	claimGroupSize = 64
 	// cheapResumeTimeout is the wait for a cheap primary, which may have been lost
@@ -65,9 +67,13 @@ func (s *server) takeOverSessions(ctx context.Context, caller string, loss steer
 	if !loss.HasExited {
 		unfenced = slices.DeleteFunc(slices.Clone(switches), func(other config.Switch) bool { return other.Name == caller })
 	}
+	var silenceStart time.Time
+	if loss.IsStalled {
+		silenceStart = time.Now().Add(-heartbeatTimeout)
+	}
 	isLost := s.selectLostFlows(ctx, caller, loss)
 	t := &takeover{server: s, ownerName: loss.Proxy, hasOwnerExited: loss.HasExited, switchAddress: node.Address, candidates: map[*relay]*checkpoint{}, claims: map[steer.Flow]steer.Claim{}, done: make(chan struct{})}
-	replicas, concurrent := s.moves.takeReplicas(t, isLost)
+	replicas, concurrent := s.moves.takeReplicas(t, isLost, silenceStart)
 	if len(replicas) > 0 {
 		t.resumeReplicas(ctx, replicas, unfenced)
 		slog.Warn("took over the sessions of a lost proxy", "proxy", loss.Proxy, "flow_count", len(loss.Flows),
@@ -91,7 +97,7 @@ func (m *moves) findLatestSetLocked(ownerName string) *replicaSet {
 func (m *moves) isReceivingFrom(ownerName string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return time.Since(m.findLatestSetLocked(ownerName).updateTime) < 4*heartbeatInterval
+	return time.Since(m.findLatestSetLocked(ownerName).updateTime) < heartbeatTimeout
 }
 
 // listReplicatedFlows returns the flows that have or had a checkpoint in the latest set of
@@ -111,10 +117,14 @@ func (m *moves) listReplicatedFlows(ownerName string) ([]steer.Flow, record.Batc
 
 // takeReplicas gives t the checkpoints of the lost flows from their owner's latest set.
 // It also returns those flows whose checkpoints another switch's call has taken.
-func (m *moves) takeReplicas(t *takeover, isLost map[steer.Flow]bool) (taken []*replica, concurrent map[steer.Flow]*takeover) {
+// It returns nothing if silenceStart is set and the owner has sent anything since.
+func (m *moves) takeReplicas(t *takeover, isLost map[steer.Flow]bool, silenceStart time.Time) (taken []*replica, concurrent map[steer.Flow]*takeover) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	latest := m.findLatestSetLocked(t.ownerName)
+	if !silenceStart.IsZero() && latest.updateTime.After(silenceStart) {
+		return nil, nil
+	}
 	t.uncheckedBatches, concurrent = latest.uncheckedBatches, maps.Clone(latest.takeovers)
 	maps.DeleteFunc(concurrent, func(flow steer.Flow, _ *takeover) bool { return !isLost[flow] })
 	for sessionID, stored := range latest.replicas {

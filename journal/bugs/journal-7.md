@@ -11,6 +11,6 @@ The backup takes the idle sessions if it, and every switch, hears nothing from t
 
 A busy session has no checkpoint. It still waits for its proxy until the eviction, as documented, since the only alternative is to reset it.
 
-**Cost.** A pause of over 2.4 s now moves sessions, which drops their followers. A session whose proxy resumes and reads input during the takeover itself may close.
+**Cost.** A pause of over 2.4 s now moves sessions, which drops their followers. It also caused [fences-2](fences-2.md).
 
 **Test.** `TestIdleSessionsLeaveAPausedProxyBeforeItsEviction`.

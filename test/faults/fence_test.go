@@ -18,6 +18,7 @@ import (
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
+	"decoysplice/internal/protocol/event"
 )
 
 // requireRetransmissions sends a command on each client, and returns when each has repeated it
@@ -76,7 +77,7 @@ func TestLostMachineIsTakenOverWhileASwitchIsStopped(t *testing.T) {
 // Only the capture nodes know of the takeover, whose successor writes no record.
 func TestFencedOwnerReleasesItsDecoysAndClosesItsLog(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "smtp", lab.Options{})
+	c := startCluster(t, "smtp", lab.Options{Sessions: shortGracePeriod})
 	clients, fences := c.startOnFirstProxy(1), record.Fences{}
 	for line := range bytes.Lines(c.RunCLI(t, "sessions", "list", "--json")) {
 		var listed struct{ ID record.SessionID }
@@ -87,6 +88,41 @@ func TestFencedOwnerReleasesItsDecoysAndClosesItsLog(t *testing.T) {
 	testenv.RequireNoError(t, errors.Join(os.WriteFile(filepath.Join(node.Directory, "fences"), encoded, 0o600), c.Restart(node.Name)))
 	c.waitForLeases(leaseCounts{})
 	testenv.WaitUntil(t, "the log has closed all sessions", func() bool { return c.countEndedSessions() == len(clients) })
+}
+
+// The former owner learns of the takeover before the backup has the leases.
+func TestFormerOwnerLeavesThePrimaryToItsBackup(t *testing.T) {
+	t.Parallel()
+	const anchor = "legs := r.resumeLegs("
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/takeover.go", Old: anchor, New: "time.Sleep(time.Second); " + anchor})
+	c := startCluster(t, "smtp", lab.Options{Binary: binary})
+	clients := c.startSilentClients(1)
+	testenv.RequireNoError(t, c.Pause("proxy-1"))
+	c.waitForLogLine("proxy-2", "taken_count=2")
+	testenv.RequireNoError(t, c.Resume("proxy-1"))
+	requireReplies(t, clients)
+	c.requireCommits(clients[1], event.CauseHandoff)
+}
+
+func TestProxyThatResumesDuringATakeoverForwardsNoInput(t *testing.T) {
+	t.Parallel()
+	const anchor = "t.restoreReplicas(ctx, replicas)"
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/takeover.go", Old: anchor, New: anchor + `; println("after the restore"); time.Sleep(time.Second)`})
+	c := startCluster(t, "smtp", lab.Options{Binary: binary, SwitchCount: 2})
+	c.routeThroughSwitch(1)
+	clients := c.startSilentClients(1)
+	testenv.RequireNoError(t, c.Pause("proxy-1"))
+	c.waitForFirstProxy("silent", 2)
+	testenv.RequireNoError(t, errors.Join(clients[0].sendCommand(recipient), clients[1].sendCommand(recipient)))
+	c.waitForLogLine("proxy-2", "after the restore")
+	testenv.RequireNoError(t, c.Resume("proxy-1"))
+	c.waitForLogLine("proxy-2", "taken_count=")
+	if c.countLogLines("proxy-2", "taken_count=2") == 0 {
+		t.Fatal("a checkpoint was outdated after the other switch had granted its claim")
+	}
+	runConcurrently(t, len(clients), func(index int) error { return clients[index].readReply(recipient) })
+	c.requireCommits(clients[1], event.CauseHandoff)
+	c.checkHistories(clients...)
 }
 
 // waitForQuietCheckpoints is waitForCheckpoints directly after an exchange, when the gauge

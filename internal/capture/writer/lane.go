@@ -156,6 +156,9 @@ func (l *lane) advanceLocked() {
 // open batch must be flushed, or zero if only an event can make one ready.
 func (l *lane) submitBatches(now time.Time) time.Time {
 	for l.tracker.Available() {
+		if l.writer.isHeld() {
+			return now.Add(holdPollInterval)
+		}
 		ready, deadline := l.takeReadyBatch(now)
 		if ready == nil {
 			return deadline

@@ -60,6 +60,7 @@ type Writer struct {
 	goroutines sync.WaitGroup
 
 	outputLimiter outputLimiter
+	holdCondition atomic.Pointer[func() bool]
 
 	backlogBytes, durableBytes, sentBytes, batchCount atomic.Int64
 	interactiveCount, squaredLatencySum               atomic.Int64
