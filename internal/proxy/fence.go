@@ -112,7 +112,7 @@ func (s *server) dropFencedSessions(fences record.Fences) {
 			count++
 		}
 		go func() {
-			c.abandonSession()
+			c.dropSession()
 			c.socket.log.AbandonFenced()
 		}()
 	}
