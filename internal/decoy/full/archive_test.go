@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -52,10 +53,11 @@ func checkRestoredShell(t *testing.T, machine, successor *Machine, user string) 
 		chown 12:34 setuid; chmod 4711 setuid; truncate -s 1T sparse; echo end >> sparse; fallocate -l 1M allocated; touch -d '1950-01-02 03:04:05.678' old
 		perl -MIO::Socket::UNIX -e 'IO::Socket::UNIX->new(Local => "socket")'; mkdir -p a/b; echo secret > a/b/c; chmod 0 a/b/c a/b; chmod 2750 a
 		echo shared > /dev/shm/s; echo lock > /run/lock/l; echo hidden > /dev/.h; echo 1 > locked; chattr +i locked; chattr +d old; echo 1 >> ~/.profile
-		rm -r /etc/hosts /usr/bin/yes /usr/share/base-files /run/udev /dev/core; mkdir /usr/share/base-files; echo 1 >> /etc/motd; hostname changed`
-	const listing = `cd /tmp; find . ~ /dev /run /etc/{hosts,motd,passwd} /usr/bin/yes /usr/share/base-files ! -type c ! -name sshd.pid ! -name motd.dynamic ! -name run ! -name pts \
+		rm -r /etc/hosts /usr/bin/yes /usr/share/base-files /run/udev /dev/core; mkdir /usr/share/base-files; echo 1 >> /etc/motd; hostname changed
+		echo '@daily date' | crontab -; crontab -r; rm -f /etc/cron.d/* /dev/tty /dev/full; chattr -ia /etc/crontab; touch /etc/crontab; mkdir /dev/full`
+	const listing = `cd /tmp; find . ~ /dev /run /etc/{hosts,motd,passwd} /usr/bin/yes /usr/share/base-files ! -type c ! -name sshd.pid ! -name motd.dynamic ! -name run ! -uid 65534 \
 		-printf '%p %M %U %G %n %b %T@ %l\n'; cat hard /dev/shm/s /run/lock/l /dev/.h /etc/motd; tail -c 4 sparse; ls -l sparse; lsattr locked old
-		: >> locked; hostname; grep btime /proc/stat; df --output=used /`
+		: >> locked; hostname; grep btime /proc/stat; df --output=used /; ls /dev`
 	binding := newBinding("ssh", user)
 	slot := acquireSlot(t, machine, binding)
 	client := openShell(t, slot, binding)
@@ -138,6 +140,36 @@ func TestRestoredDatabaseHasItsRows(t *testing.T) {
 				}
 				expectMatch(t, runQueries(t, slot, binding, change[1]), "^$")
 			}
+		})
+	}
+}
+
+func TestDatabaseIsRestoredAfterUnusualUse(t *testing.T) {
+	for _, c := range []struct {
+		protocol, user                  string
+		changes                         []string
+		slowQuery, activityQuery, query string
+		expected                        string
+	}{
+		{
+			"postgres", "postgres", []string{"CREATE TABLE t AS SELECT 7", "COPY t TO PROGRAM 'cat; rm /var/log/postgresql/*; chmod 777 . server.key'"},
+			"SELECT pg_sleep(600)", "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'", "TABLE t", "^7$",
+		},
+		{
+			"mysql", "root", []string{"CREATE TABLE t (id serial, v int)", "INSERT INTO t (v) SELECT seq FROM seq_1_to_4"},
+			"SELECT SLEEP(600)", "SELECT count(*) FROM information_schema.PROCESSLIST WHERE state = 'User sleep'", "INSERT INTO t VALUES () RETURNING id", "^8$",
+		},
+	} {
+		t.Run(c.protocol, func(t *testing.T) {
+			machine, binding := startMachine(t, newDatabaseOptions(t, c.protocol)), newBinding(c.protocol, c.user)
+			slot := acquireSlot(t, machine, binding)
+			expectMatch(t, runQueries(t, slot, binding, c.changes...), "^$")
+			binding.Source = netip.AddrPortFrom(binding.Source.Addr(), 0)
+			slow, err := slot.Open(t.Context(), binding)
+			testenv.RequireNoError(t, err)
+			go slow.(wire.ServerConn).Conn.(driverConn).queryText(c.slowQuery)
+			testenv.WaitUntil(t, "the slow query runs", func() bool { return runQueries(t, slot, binding, c.activityQuery) == "1" })
+			expectMatch(t, runQueries(t, saveAndRestore(t, machine, slot, binding), binding, c.query), c.expected)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -16,7 +17,11 @@ var cronPaths = []string{"var/spool/cron/crontabs", "etc/crontab", "etc/cron.d",
 // that, the image's jobs would take PIDs from a replay.
 type cronState struct {
 	isStarted bool
-	checkTime time.Time
+	// pidDescriptor is valid while isStarted is set.
+	pidDescriptor int
+	checkTime     time.Time
+	// initialTable is /etc/crontab after the boot.
+	initialTable string
 }
 
 // startCronIfNeeded returns the timeout until its next check, which precedes each minute.
@@ -24,19 +29,47 @@ func (g *guest) startCronIfNeeded() time.Duration {
 	const startupTime = 2 * time.Second
 	now := time.Now()
 	if !now.Before(g.cron.checkTime) {
-		if !g.cron.isStarted && g.baseline.paths != nil && slices.ContainsFunc(cronPaths, g.isInUpperLayer) {
-			g.cron.isStarted = startCron() == nil
+		if g.baseline.paths == nil || !g.hasCronJobs() {
+			g.cron.stopDaemon()
+		} else if !g.cron.isStarted {
+			g.cron.isStarted = g.cron.startDaemon() == nil
 		}
 		g.cron.checkTime = now.Add(startupTime).Truncate(time.Minute).Add(time.Minute - startupTime)
 	}
 	return g.cron.checkTime.Sub(now)
 }
 
-func (g *guest) isInUpperLayer(path string) bool {
-	return unix.Fstatat(g.root.upper, path, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW) == nil
+// hasCronJobs ignores removed files, and a copy of the image's table.
+func (g *guest) hasCronJobs() bool {
+	getType := func(path string) uint32 {
+		status := unix.Stat_t{Mode: unix.S_IFCHR} // a missing file counts as a whiteout
+		_ = unix.Fstatat(g.root.upper, path, &status, unix.AT_SYMLINK_NOFOLLOW)
+		return status.Mode & unix.S_IFMT
+	}
+	return slices.ContainsFunc(cronPaths, func(path string) bool {
+		if fileType := getType(path); fileType != unix.S_IFDIR {
+			return fileType != unix.S_IFCHR && readUntrusted("/"+path) != g.cron.initialTable
+		}
+		descriptor, err := unix.Openat(g.root.upper, path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return true
+		}
+		directory := os.NewFile(uintptr(descriptor), path)
+		defer directory.Close()
+		names, err := directory.Readdirnames(0)
+		return err != nil || slices.ContainsFunc(names, func(name string) bool { return getType(path+"/"+name) != unix.S_IFCHR })
+	})
 }
 
-func startCron() error {
+func (c *cronState) stopDaemon() {
+	if c.isStarted {
+		_ = unix.PidfdSendSignal(c.pidDescriptor, unix.SIGKILL, nil, 0) // it may have exited
+		unix.Close(c.pidDescriptor)
+	}
+	c.isStarted = false
+}
+
+func (c *cronState) startDaemon() error {
 	// The guest's own stdin is its control socket, which no program may inherit.
 	null, err := unix.Open("/dev/null", unix.O_RDWR|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -45,11 +78,14 @@ func startCron() error {
 	defer unix.Close(null)
 	// Without crond.reboot, cron would run the @reboot jobs.
 	const script = ": >>/run/crond.reboot; exec /usr/sbin/cron -f"
-	_, err = forkExec(control.Shell, []string{"bash", "-c", script}, &syscall.ProcAttr{
+	pid, err := forkExec(control.Shell, []string{"bash", "-c", script}, &syscall.ProcAttr{
 		Dir:   "/",
 		Files: slices.Repeat([]uintptr{uintptr(null)}, 3),
 		Env:   []string{"PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"},
 		Sys:   &syscall.SysProcAttr{Setsid: true},
 	})
+	if err == nil {
+		c.pidDescriptor, _ = unix.PidfdOpen(pid, 0) // without it, the daemon runs until the sandbox ends
+	}
 	return err
 }

@@ -71,12 +71,13 @@ func restartWithHigherThreadIDs() {
 }
 
 type guest struct {
-	singleID  bool
-	kernel    kernelControls
-	root      rootDescriptors
-	exitPipe  int
-	children  map[int]child // by PID
-	loginPIDs map[int]int   // by terminal index
+	singleID   bool
+	isRestored bool
+	kernel     kernelControls
+	root       rootDescriptors
+	exitPipe   int
+	children   map[int]child // by PID
+	loginPIDs  map[int]int   // by terminal index
 	// skeleton lacks the contents of synthetic directories, whose times are not set.
 	skeleton []control.File
 	// fileTime is that of the latest control.Bind.
@@ -144,7 +145,7 @@ func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 	if g.exitPipe, err = unix.FcntlInt(uintptr(descriptors[0]), unix.F_DUPFD_CLOEXEC, 3); err != nil {
 		return os.NewSyscallError("fcntl", err)
 	}
-	g.singleID = boot.SingleID
+	g.singleID, g.isRestored = boot.SingleID, boot.IsRestored
 	g.skeleton = slices.DeleteFunc(slices.Clone(boot.Skeleton), func(file control.File) bool { return strings.IndexByte(file.Path, '/') > 0 })
 	mounts := map[string]int{}
 	for index, mountPoint := range boot.MountPoints {

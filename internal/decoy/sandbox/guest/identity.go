@@ -24,6 +24,9 @@ func (g *guest) bindIdentity(binding *control.Bind) error {
 	}
 	g.fileTime = int64(binding.FileTime)
 	err := errors.Join(g.createFiles(binding.Files), g.setFileTimes(binding.Files), g.setFileTimes(g.skeleton))
+	if g.isRestored {
+		return err
+	}
 	for _, device := range control.Devices {
 		_ = setFileTime(unix.AT_FDCWD, "/dev/"+device.Name, g.fileTime) // fails for a bound node of the host
 	}

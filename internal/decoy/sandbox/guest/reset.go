@@ -51,6 +51,7 @@ func (g *guest) recordBaseline() (err error) {
 	if err := g.setFileTimes(g.skeleton); err != nil { // this copies its directories to the upper layer
 		return err
 	}
+	g.cron.initialTable = readUntrusted("/etc/crontab")
 	g.baseline.paths, g.baseline.lastInodes = map[string]bool{}, map[string]uint64{}
 	for directory := range inodeStrides {
 		g.baseline.lastInodes[directory] = g.allocateInode(directory)
@@ -105,7 +106,7 @@ func (g *guest) killPrograms() error {
 			}
 			clear(g.children)
 			clear(g.loginPIDs)
-			g.cron.isStarted = false
+			g.cron.stopDaemon()
 			return nil
 		case err != nil && !errors.Is(err, unix.EINTR):
 			return os.NewSyscallError("wait4", err)

@@ -19,12 +19,23 @@ func (g *guest) restoreTree(archive io.Reader, directory string) error {
 	if err := os.Chdir(directory); err != nil {
 		return err
 	}
+	unlistedDevices := map[string]bool{}
+	for _, device := range control.Devices {
+		unlistedDevices[device.Name] = directory == control.DeviceMount
+	}
 	for {
 		entry, err := control.ReadArchiveEntry(archive)
 		if err != nil || entry.Path == "" {
 			return errors.Join(err, os.Chdir(".."))
 		}
-		err = createEntry(archive, entry)
+		// The root's second entry is the last.
+		for name, isUnlisted := range unlistedDevices {
+			if isUnlisted && (entry.Path == name && entry.Mode&unix.S_IFMT != unix.S_IFCHR || entry.Path == "." && !entry.IsPartial) {
+				err = errors.Join(err, unix.Unlink(name))
+			}
+		}
+		delete(unlistedDevices, entry.Path)
+		err = errors.Join(err, createEntry(archive, entry))
 		if err == nil && entry.Mode != 0 && !entry.IsPartial {
 			err = g.restoreAttributes(entry)
 		}

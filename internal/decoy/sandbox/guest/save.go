@@ -45,9 +45,6 @@ func (g *guest) save(pipe int) (err error) {
 	for _, name := range archivedMounts {
 		err = errors.Join(err, w.writeTree(unix.AT_FDCWD, "/"+name))
 	}
-	if err == nil && w.deviceCount != len(control.Devices) {
-		err = errors.New("a device node has been removed")
-	}
 	return errors.Join(err, w.output.Flush())
 }
 
@@ -57,7 +54,7 @@ func (g *guest) checkIdle() error {
 	if err := unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil); !errors.Is(err, unix.ECHILD) {
 		return errors.New("a program is running")
 	}
-	if slices.ContainsFunc(cronPaths, g.isInUpperLayer) {
+	if g.hasCronJobs() {
 		return errors.New("cron has jobs")
 	}
 	for _, name := range []string{"/proc/sysvipc/msg", "/proc/sysvipc/sem", "/proc/sysvipc/shm"} {
@@ -88,7 +85,6 @@ type archiveWriter struct {
 	output *bufio.Writer
 	// linkedPaths holds the first path of each file with hard links, by device and inode.
 	linkedPaths map[[2]uint64]string
-	deviceCount int
 	// terminalDevice is the file system of control.TerminalDirectory, which is left out.
 	terminalDevice uint64
 }
@@ -109,10 +105,8 @@ func (w *archiveWriter) writeFile(name string) (err error) {
 	if status.Dev == w.terminalDevice {
 		return nil
 	}
-	if fileType == unix.S_IFCHR && status.Rdev != 0 { // 0 is a whiteout
-		if w.deviceCount++; !isInitialDevice(name, status.Rdev) {
-			return fmt.Errorf("the device node %.200q cannot be created again", name)
-		}
+	if fileType == unix.S_IFCHR && status.Rdev != 0 && !isInitialDevice(name, status.Rdev) { // 0 is a whiteout
+		return fmt.Errorf("the device node %.200q cannot be created again", name)
 	}
 	if target := w.linkedPaths[id]; target != "" {
 		return control.WriteArchiveEntry(w.output, control.ArchiveEntry{Path: name, Target: target})
