@@ -117,6 +117,8 @@ func (s *server) restoreConnection(state *checkpoint, switchAddress netip.AddrPo
 	if err != nil {
 		return nil, err
 	}
+	// An entry from an earlier ownership would override the socket's switch. Without one, the call fails.
+	_ = steer.SetSwitch(steer.Flow{Source: binding.Source, Target: binding.Target}, switchAddress.Addr())
 	position := state.log
 	position.Epoch = uint16(state.epoch)
 	c := s.newConnection(s.moves.ctx, current, socket, binding, s.capture.ResumeStream(sessionID, binding.Source.Addr(), position))

@@ -107,7 +107,7 @@ func (s *server) selectSwitches(ctx context.Context, claims []steer.Claim) (fail
 		if len(candidates) == 0 {
 			failed = append(failed, claim.Flow)
 		} else if !slices.Contains(candidates, current) {
-			if err := steer.SetSwitch(claim.Flow, candidates[0]); err != nil {
+			if err := steer.SetSwitch(claim.Flow, candidates[0].Address.Addr()); err != nil {
 				slog.Debug("a flow stays on its switch", "error", err)
 			}
 		}

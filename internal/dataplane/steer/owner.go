@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -58,10 +59,10 @@ func FindSwitch(switches []config.Switch, flow Flow) (config.Switch, error) {
 	return switches[index], nil
 }
 
-// SetSwitch sends this proxy's segments of flow through node, until the attacker's
+// SetSwitch sends this proxy's segments of flow through the switch at address, until the attacker's
 // next packet arrives through any switch.
-func SetSwitch(flow Flow, node config.Switch) error {
-	return writeFlowMark(flow, peer{node.Address.Addr()}.getMark())
+func SetSwitch(flow Flow, address netip.Addr) error {
+	return writeFlowMark(flow, peer{address}.getMark())
 }
 
 func (s *flowSwitch) findSuccessor(_ context.Context, caller string, flow Flow) (flowtable.Proxy, error) {
