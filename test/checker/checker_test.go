@@ -114,8 +114,8 @@ func TestBrokenBuildsFail(t *testing.T) {
 			expectedPromise: checker.PromiseHandoff,
 			replacement: labtest.Replacement{
 				File: "internal/proxy/session/replay.go",
-				Old:  "if divergence == nil {\n\t\tc.actual.dropMessages(",
-				New:  "if divergence = nil; divergence == nil {\n\t\tc.actual.dropMessages(",
+				Old:  "if divergence == nil {\n\t\tm.restoreStoredFiles(",
+				New:  "if divergence = nil; divergence == nil {\n\t\tm.restoreStoredFiles(",
 			},
 		},
 		"change an exit status": {
