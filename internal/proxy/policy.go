@@ -107,7 +107,7 @@ func (p *policy) GetJobDuration(input protocol.Message) time.Duration {
 
 func (p *policy) GetChannelKinds() session.ChannelKinds {
 	if p.binding.Protocol == "ssh" {
-		return session.ChannelKinds{Open: shell.KindSetup, EOF: shell.KindEOF, Close: shell.KindClose}
+		return session.ChannelKinds{Open: shell.KindSetup, EOF: shell.KindEOF, Close: shell.KindClose, CloseOutput: shell.KindCloseOutput}
 	}
 	return session.ChannelKinds{}
 }

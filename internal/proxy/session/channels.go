@@ -8,7 +8,7 @@ import (
 
 // ChannelKinds are the input that opens a channel, the one that ends its stdin, and
 // the output that closes it. They are KindNone in a protocol with one channel.
-type ChannelKinds struct{ Open, EOF, Close protocol.Kind }
+type ChannelKinds struct{ Open, EOF, Close, CloseOutput protocol.Kind }
 
 // trackChannel is given each input before its dispatch. A decoy ignores input for a
 // channel that it has closed, so that input must open no exchange.

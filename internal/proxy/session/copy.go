@@ -34,7 +34,9 @@ type Copy struct {
 	// hasVolatileState is set once an input may have stored a clock or a random value.
 	hasVolatileState bool
 	hasEndedScripts  bool
-	err              error
+	// unreadChannels lists those whose output the attacker has closed.
+	unreadChannels map[uint32]bool
+	err            error
 }
 
 // CheckCopy returns an error that wraps ErrIrreproducible if NewCopy would.
@@ -54,7 +56,7 @@ func (m *Machine) NewCopy(now time.Duration, decoyName string, stallTimeout time
 	if err := m.CheckCopy(); err != nil {
 		return nil, err
 	}
-	c, options := &Copy{stallTimeout: stallTimeout}, m.options
+	c, options := &Copy{stallTimeout: stallTimeout, unreadChannels: map[uint32]bool{}}, m.options
 	options.Transcript = copiedTranscript{Transcript: m.options.Transcript, copy: c, size: m.options.Transcript.Size()}
 	c.follower = &leg{
 		role: roleTarget, isCopy: true, tier: protocol.Full, decoy: decoyName, verifier: copyVerifier{m.policy.NewVerifier(), c},
@@ -194,6 +196,9 @@ func (e copyEffects) Send(_ LegID, input protocol.Message) {
 	input.Data = slices.Clone(input.Data) // The transcript may recycle it.
 	c, m := e.copy, e.copy.machine
 	c.inputs = append(c.inputs, input)
+	if input.Kind != protocol.KindNone && input.Kind == m.policy.GetChannelKinds().CloseOutput {
+		c.unreadChannels[input.Channel] = true
+	}
 	if _, isSubstitute := m.refusals.substitutes[c.follower.replay.offset]; isSubstitute {
 		input.Command = m.refusals.completedParts[c.follower.replay.offset] + ":"
 	}
@@ -217,6 +222,9 @@ func (v copyVerifier) Compare(exchange verify.Exchange) *verify.Divergence {
 	divergence := v.Verifier.Compare(exchange)
 	if slices.ContainsFunc(exchange.Expected, protocol.Message.IsRefusal) {
 		return nil // A substitute lacks the text of the statement that was refused.
+	}
+	if len(exchange.Expected) > 0 && v.copy.unreadChannels[exchange.Expected[0].Channel] {
+		return nil // Whether a program gets SIGPIPE, and when, depends on its speed.
 	}
 	// Typed fields may differ for a follower, which translates them. No later connection could.
 	isRestored := v.copy.follower.flow.barriers.isSupported && protocol.ListStoredFiles(exchange.Expected...) != nil

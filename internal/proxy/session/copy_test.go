@@ -100,3 +100,31 @@ func TestPinnedTranscriptIsNeverCopied(t *testing.T) {
 		t.Errorf("NewCopy returned %v, expected ErrIrreproducible", err)
 	}
 }
+
+func TestCopyIgnoresTheStatusOfACommandWhoseOutputWasClosed(t *testing.T) {
+	const closeOutputKind = protocol.FirstKind + 1
+	h := newHarness(t, Options{})
+	h.channelKinds.CloseOutput = closeOutputKind
+	buildExit := func(status string) protocol.Message {
+		return protocol.Message{Channel: 1, Kind: protocol.FirstKind, Flags: protocol.Persistent | protocol.End, Data: []byte(status)}
+	}
+	h.sendOnChannel(1, "write", protocol.Submit)
+	h.machine.HandleInput(protocol.Message{Channel: 1, Kind: closeOutputKind, Flags: protocol.Continue})
+	h.advanceClock(0)
+	h.machine.HandleOutput(h.now, 0, buildExit("PIPE"))
+	h.advanceClock(time.Second)
+	replay, err := h.machine.NewCopy(h.now, "slot", testStallTimeout)
+	var deadline time.Duration
+	for _, output := range []protocol.Message{protocol.EndMarker(0), buildExit("0")} {
+		if err != nil {
+			break
+		}
+		var inputs []protocol.Message
+		replay.HandleOutput(h.now, output)
+		inputs, deadline, err = replay.Advance(h.now)
+		replay.HandleSent(inputs)
+	}
+	if err != nil || deadline != Never {
+		t.Errorf("the copy has the deadline %s and the error %v, expected it to finish", deadline, err)
+	}
+}
