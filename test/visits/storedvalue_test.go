@@ -13,7 +13,7 @@ func TestValuesThatWereStoredWithoutASlotKeepTheirBytes(t *testing.T) {
 	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
 	v := c.newVisitor(t, "ssh")
 	departed, uploader := v.withSource(1), v.withSource(2)
-	const store, read = "date > /tmp/f; date +%s >> /tmp/f; cp /tmp/f /tmp/g", "cat /tmp/f /tmp/g"
+	const store, read = "date > /tmp/f; date +%s >> /tmp/f; (echo $RANDOM > /tmp/r); cp /tmp/f /tmp/g", "cat /tmp/f /tmp/g /tmp/r"
 	v.drainFullMachine()
 	connection := v.openMultiplexer()
 	handedOff, copied := connection.runCommand(store+"; "+read), departed.runOnce(store+"; "+read)

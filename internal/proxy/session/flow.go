@@ -10,6 +10,9 @@ import (
 // channelPipelineLimit bounds the open exchanges of one of several channels.
 const channelPipelineLimit = 64
 
+// emulatorBufferSize is about the output that an emulator's program can write without a credit.
+const emulatorBufferSize = 2 << 20
+
 // flowState is the flow control of one leg's channels.
 type flowState struct {
 	// creditRequests has the channel of each request that is not granted yet.
@@ -43,13 +46,14 @@ func (m *Machine) handleFlowControl(l *leg, output protocol.Message) (isHandled 
 	return isHandled
 }
 
-// grantCredits stops only those channels of the primary whose output waits for the attacker.
-// IsOutputQueueFull bounds all other output.
+// grantCredits stops those channels of the primary whose output waits for the attacker, and
+// those of a follower that are ahead of its replay. IsOutputQueueFull bounds all other output.
 func (m *Machine) grantCredits() {
 	const unsentSizeLimit = 4 * protocol.MaxDataSize // Other inputs alone cannot reach it.
 	for _, l := range m.legs {
 		l.flow.creditRequests = slices.DeleteFunc(l.flow.creditRequests, func(number uint32) (isGranted bool) {
-			if isGranted = l.role != roleRetired && l.unsentSize < unsentSizeLimit && (l != m.primary || !m.isOutputBlocked(number)); isGranted {
+			isBlocked := l == m.primary && m.isOutputBlocked(number) || l.isFollower() && m.isAheadOfReplay(l, number)
+			if isGranted = l.role != roleRetired && l.unsentSize < unsentSizeLimit && !isBlocked; isGranted {
 				m.sendToLeg(l, protocol.NewCredit(number))
 			}
 			return isGranted
@@ -59,6 +63,30 @@ func (m *Machine) grantCredits() {
 
 func (m *Machine) isOutputBlocked(channelNumber uint32) bool {
 	return m.undeliveredSize >= sendWindow && !m.primary.ensureChannel(channelNumber).actual.isEmpty() || m.effects.HasBacklog(channelNumber)
+}
+
+// isAheadOfReplay reports whether a program of follower l has printed more than the
+// primary had at its offset, and nothing waits for the rest.
+func (m *Machine) isAheadOfReplay(l *leg, channelNumber uint32) bool {
+	c, x := l.ensureChannel(channelNumber), m.findOldestExchange(channelNumber)
+	isAwaited := slices.ContainsFunc(l.replay.awaited, func(reply awaitedReply) bool { return reply.channel == c })
+	if isAwaited || m.isCaughtUp(l) && (m.closeReason != "" || l.isVoter() && x != nil && x.vote != nil) {
+		return false
+	}
+	leadSize := c.actual.dataSize - c.expected.dataSize
+	if m.failover.divergenceCount > 0 || len(m.handoff.divergedDecoys) > 0 {
+		return leadSize > emulatorBufferSize // The primary's program may have run that far ahead.
+	}
+	return leadSize > 0
+}
+
+// racesWithBlockedProgram reports whether the result of the command input may depend on how far
+// a program with unread output has run. That differs between an emulator and a full machine.
+func (m *Machine) racesWithBlockedProgram(input protocol.Message) bool {
+	return slices.ContainsFunc(m.primary.flow.creditRequests, func(number uint32) bool {
+		x := m.findOldestExchange(number)
+		return number != input.Channel && x != nil && m.effects.HasBacklog(number) && (!m.policy.IsReadOnly(x.pacedInput) || !m.policy.IsReadOnly(input))
+	})
 }
 
 // takeUnblockedInput is takeInput for the channels on which the primary can take input.

@@ -124,6 +124,9 @@ func (m *Machine) classifyInput(head *headInput) {
 	if trigger == nil && m.findInterrupted(head.message) != nil {
 		trigger = m.policy.GetTypeAheadTrigger()
 	}
+	if trigger == nil && head.message.Has(protocol.Submit) && m.racesWithBlockedProgram(head.message) {
+		trigger = m.policy.InspectOutput(protocol.Message{Flags: protocol.Unsupported | protocol.Approximate})
+	}
 	head.isClassified, head.isTrigger, head.isRisky = true, trigger != nil, m.isRisky(head.message)
 	if trigger != nil {
 		m.beginHold(phaseHoldingTrigger, trigger, head.message.Command, 0)

@@ -96,6 +96,22 @@ def check_unread_output(client: paramiko.SSHClient) -> None:
         expect_output(channel, bytes(size))
 
 
+def check_handoff_after_unread_output(client: paramiko.SSHClient, copy_count: int = 14, next_command: str = "") -> None:
+    content = (b"x" * 99 + b"\n") * 9000
+    client.open_sftp().putfo(io.BytesIO(content), "/tmp/data")
+    channel = start_command(client, "cat" + " /tmp/data" * copy_count + next_command)
+    while len(channel.in_buffer) < channel.in_window_size:
+        run_command(client, "true")
+    for _ in range(30):
+        run_command(client, "cat /tmp/done; true")
+    expect_output(channel, content * copy_count)
+    assert run_command(client, "factor 91") == b"91: 7 13\n"
+
+
+def check_handoff_after_a_blocked_write(client: paramiko.SSHClient) -> None:
+    check_handoff_after_unread_output(client, 4, "; echo > /tmp/done")
+
+
 def check_unread_pipe(client: paramiko.SSHClient) -> None:
     channel, data = start_command(client, "cat"), os.urandom(24 << 20)
     fill_input_window(client, channel, data)

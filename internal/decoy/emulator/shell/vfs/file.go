@@ -155,7 +155,7 @@ func (f *File) appendData(data text.Text) {
 	if !f.RetainsWrites {
 		data = data.Clone()
 	}
-	if nodes := &f.fileSystem.volatileNodes; data.DependsOnTime() && len(*nodes) < volatileNodeLimit && !slices.Contains(*nodes, f.Node) {
+	if nodes := &f.fileSystem.volatileNodes; differsInReplay(data) && len(*nodes) < volatileNodeLimit && !slices.Contains(*nodes, f.Node) {
 		*nodes = append(*nodes, f.Node)
 	}
 	if data.Data != "" && !f.Node.isRemoved {
