@@ -9,3 +9,5 @@ Found by an independent tester (a model), as faultrun-9: with no free slot, the 
 **Fix.** It also restores those that hold `$RANDOM`, with the same cost and limits.
 
 **Test.** `TestValuesThatWereStoredWithoutASlotKeepTheirBytes`.
+
+**Failed attempt.** With only that change, a second `cat` of the file diverged, because the value was already mapped. An equal `$RANDOM` now always matches.

@@ -12,11 +12,11 @@ var backpressureCases = []string{"unread_output", "unread_pipe", "unread_termina
 
 func TestBackpressureOnAChannelBlocksNoOther(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, lab.Options{ReturnTTL: time.Minute, CheapCounts: map[string]int{"ssh": len(backpressureCases) + 5}})
+	c := startCluster(t, lab.Options{ReturnTTL: time.Minute, CheapCounts: map[string]int{"ssh": len(backpressureCases) + 6}})
 	for _, name := range append(backpressureCases, "unread_download") {
 		t.Run(name, func(t *testing.T) { c.takeTarget(t, "ssh").runParamiko(name, "perl -e 1") })
 	}
-	for _, name := range []string{"handoff_after_unread_output", "handoff_after_a_blocked_write"} {
+	for _, name := range []string{"handoff_after_unread_output", "handoff_after_a_blocked_write", "handoff_after_truncated_output"} {
 		t.Run(name, func(t *testing.T) { c.takeTarget(t, "ssh").runParamiko(name, "") })
 	}
 	for _, name := range []string{"unread_pipe", "unread_download"} {

@@ -24,8 +24,15 @@ func DeferCloses(conn protocol.Conn) protocol.Conn {
 	return &closeDeferrer{Conn: conn, channels: map[uint32]*closableChannel{}}
 }
 
+// DeferEmulatorCloses is DeferCloses for an emulator. It escalates before a close
+// truncates a long output, since no replay would stop at the same byte.
+func DeferEmulatorCloses(conn protocol.Conn) protocol.Conn {
+	return &closeDeferrer{Conn: conn, channels: map[uint32]*closableChannel{}, truncationFlags: protocol.Unsupported | protocol.Approximate}
+}
+
 type closeDeferrer struct {
 	protocol.Conn
+	truncationFlags protocol.Flags
 	// writeMutex orders the calls of Conn.Write, which timers make too.
 	writeMutex sync.Mutex
 
@@ -102,6 +109,9 @@ func (d *closeDeferrer) Read() (protocol.Message, error) {
 		return output, err
 	}
 	channel.outputSize += len(output.Data)
+	if len(channel.deferred) > 0 && channel.outputSize > closeOutputLimit/2 && !output.IsRefusal() {
+		output.Flags |= d.truncationFlags
+	}
 	channel.isAtPrompt = channel.isAtPrompt || channel.hasPrompts && output.Has(protocol.End)
 	if output.Kind == KindClose {
 		delete(d.channels, output.Channel)

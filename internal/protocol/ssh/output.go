@@ -109,7 +109,9 @@ func (c *serverConn) encodeOutput(channel *channel, message *protocol.Message) (
 	}
 	switch message.Kind {
 	case shell.KindData, shell.KindStderr, shell.KindSFTP:
-		if !channel.IsCloseReceived {
+		// After eow@openssh.com, a client grants no window. A program on a terminal gets no SIGPIPE, and must block.
+		isDiscarded := channel.IsOutputClosed && message.Kind != shell.KindStderr && channel.Setup.Terminal == nil
+		if !channel.IsCloseReceived && !isDiscarded {
 			message.Data = c.sendData(channel, message.Data, message.Kind == shell.KindStderr)
 			return len(message.Data) == 0
 		}

@@ -60,6 +60,7 @@ func (c *serverConn) applyRequest(channel *channel, name string, fields *wire.Re
 			c.queueControl(channel, shell.KindCloseOutput, nil)
 		}
 		channel.IsOutputClosed = true
+		c.sendBacklogs()
 		return false, fields.CheckEnd()
 	case keepaliveRequest:
 		return false, nil

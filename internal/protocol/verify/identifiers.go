@@ -52,7 +52,8 @@ func (m *identifierMap) hasTranslation() bool {
 func (m *identifierMap) addPair(pair identifierPair) error {
 	expectedKey, actualKey := identifierKey{pair.valueType, pair.expected}, identifierKey{pair.valueType, pair.actual}
 	if known, ok := m.pairs[protocol.Input][expectedKey]; ok {
-		if known == pair.actual {
+		// A replay restores the attacker's $RANDOM in files.
+		if known == pair.actual || pair.valueType.name == "random" && !pair.needsTranslation() {
 			return nil
 		}
 		return fmt.Errorf("%s %+q maps to %+q, not %+q", pair.valueType.name, pair.expected, known, pair.actual)

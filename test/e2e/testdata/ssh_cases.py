@@ -112,6 +112,15 @@ def check_handoff_after_a_blocked_write(client: paramiko.SSHClient) -> None:
     check_handoff_after_unread_output(client, 4, "; echo > /tmp/done")
 
 
+def check_handoff_after_truncated_output(client: paramiko.SSHClient) -> None:
+    client.open_sftp().putfo(io.BytesIO((b"x" * 99 + b"\n") * 9000), "/tmp/data")
+    with start_command(client, "cat /tmp/data;" * 8) as channel:
+        channel.recv(1)
+    while channel.transport._channels.get(channel.chanid):  # The server has not answered the close.
+        run_command(client, "true")
+    assert run_command(client, "factor 91") == b"91: 7 13\n"
+
+
 def check_unread_pipe(client: paramiko.SSHClient) -> None:
     channel, data = start_command(client, "cat"), os.urandom(24 << 20)
     fill_input_window(client, channel, data)

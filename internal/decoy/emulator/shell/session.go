@@ -76,7 +76,7 @@ func (e emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
 	})
 	s.queueOutput(shell.NewGreeting())
 	s.markImmediate(0, 0)
-	return probedConn{shell.DeferCloses(s), s, s.system.Task}, nil
+	return probedConn{shell.DeferEmulatorCloses(s), s, s.system.Task}, nil
 }
 
 func (s *session) Write(inputs ...protocol.Message) error {

@@ -85,6 +85,7 @@ func TestOpenSSHClients(t *testing.T) {
 		"script":         {`printf 'echo a\nread x\nb\necho $x' | ssh -T $options $host`, "^a\nb\n$"},
 		"keepalive":      {`ssh -o ServerAliveInterval=1 $options $host 'sleep 2.5; echo done'`, "^done\n$"},
 		"large download": {`ssh $options $host 'seq 3000000' | (sleep 1; cmp - <(seq 3000000)); echo equal`, "^equal\n$"},
+		"closed pipe":    {`timeout 60 ssh $options $host yes </dev/ptmx | (sleep 1; head -1) || test $? != 124`, "^y\n$"},
 		"scp": {`head -c 100000 /dev/urandom >data
 			for flag in -O -s; do scp $flag $options data $host:scp-$host; scp $flag $options $host:scp-$host copy$flag; cmp data copy$flag; done; echo equal`, "^equal\n$"},
 		"sftp": {`head -c 5000000 /dev/urandom >data

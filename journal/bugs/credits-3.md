@@ -1,0 +1,14 @@
+# credits-3: an aborted output or download prevents every later handoff (also credits-5)
+
+State: fixed
+
+Found by an independent tester (a model), as credits-3 and credits-5. After a close with megabytes unread, all followers diverged.
+If that command had written a file, the visit's copy failed too, and its writes were lost.
+
+**Cause.** The close truncated the output at another byte on each decoy.
+
+**Fix.** An emulator escalates at 128 KiB of output after a close or `eow@openssh.com`, before the truncation, so the full machine ends the command.
+
+**Cost.** Such sessions take a slot. As for any irreproducible result, a session stays on its emulator if none is free.
+
+**Test.** `TestBackpressureOnAChannelBlocksNoOther`.
