@@ -10,4 +10,4 @@ Found by an independent tester (a model), as faultrun-9: with no free slot, the 
 
 **Test.** `TestValuesThatWereStoredWithoutASlotKeepTheirBytes`.
 
-**Failed attempt.** With only that change, a second `cat` of the file diverged, because the value was already mapped. An equal `$RANDOM` now always matches.
+**Failed attempt.** With only that change, a second `cat` of the file diverged, because the value was already mapped. An equal `$RANDOM` now always matches, and output keeps it.

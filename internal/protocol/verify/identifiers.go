@@ -31,6 +31,10 @@ type identifierPair struct {
 
 func (p identifierPair) needsTranslation() bool { return p.expected != p.actual }
 
+// isRestoredInFiles is true for $RANDOM. A slot's variables can have its own value
+// while its restored files have the attacker's.
+func (t *fieldType) isRestoredInFiles() bool { return t.name == "random" }
+
 // identifierMap is a one-to-one map for each type. Its arrays are indexed by
 // protocol.Direction: Input leads from the attacker's values to the decoy's.
 type identifierMap struct {
@@ -52,8 +56,7 @@ func (m *identifierMap) hasTranslation() bool {
 func (m *identifierMap) addPair(pair identifierPair) error {
 	expectedKey, actualKey := identifierKey{pair.valueType, pair.expected}, identifierKey{pair.valueType, pair.actual}
 	if known, ok := m.pairs[protocol.Input][expectedKey]; ok {
-		// A replay restores the attacker's $RANDOM in files.
-		if known == pair.actual || pair.valueType.name == "random" && !pair.needsTranslation() {
+		if known == pair.actual || pair.valueType.isRestoredInFiles() && !pair.needsTranslation() {
 			return nil
 		}
 		return fmt.Errorf("%s %+q maps to %+q, not %+q", pair.valueType.name, pair.expected, known, pair.actual)
@@ -112,7 +115,8 @@ func (m *identifierMap) translate(direction protocol.Direction, valueType *field
 	if result, ok := m.pairs[direction][identifierKey{valueType, string(value)}]; ok {
 		return result, result != string(value)
 	}
-	if valueType.isStoredClock && direction == protocol.Output {
+	_, isDecoyValue := m.pairs[protocol.Output][identifierKey{valueType, string(value)}]
+	if direction == protocol.Output && (valueType.isStoredClock || valueType.isRestoredInFiles() && !isDecoyValue) {
 		return "", false
 	}
 	reverse := m.pairs[protocol.Output-direction]
