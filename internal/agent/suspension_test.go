@@ -23,6 +23,8 @@ func TestSlotsThatCannotBeSuspendedAreEvictedLast(t *testing.T) {
 					l.undoSuspension(host, id)
 				}
 			}
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
 			for index, target := range slots {
 				if isLost := target.ctx.Err() != nil; isLost != (index < expectedCount) || len(host.decoys[0].slots) > sessionLimit {
 					t.Fatalf("the loss of slot %d of %d is %t, with %d in memory", index, len(slots), isLost, len(host.decoys[0].slots))

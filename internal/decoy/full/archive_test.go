@@ -12,6 +12,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
 	"decoysplice/internal/protocol/wire"
@@ -95,7 +96,10 @@ func TestSlotWithAFullDiskIsRestored(t *testing.T) {
 
 func TestShellWithStateOutsideItsFilesIsNotSaved(t *testing.T) {
 	machine, binding := startMachine(t, Options{}), newBinding("ssh", "root")
-	for reason, command := range map[string]string{"busy": "sleep 999 &>/dev/null &", "cron": "echo '* * * * * root date' > /etc/cron.d/job", "shm": "ipcmk -M 1"} {
+	for reason, command := range map[string]string{
+		"busy": "sleep 999 &>/dev/null &", "cron": "echo '* * * * * root date' > /etc/cron.d/job", "shm": "ipcmk -M 1",
+		"too long": "name=$(printf %0200d 1); for _ in {1..25}; do mkdir $name; cd $name; done",
+	} {
 		slot := acquireSlot(t, machine, binding)
 		client := openShell(t, slot, binding)
 		client.runCommand(command)
@@ -169,6 +173,7 @@ func TestDatabaseIsRestoredAfterUnusualUse(t *testing.T) {
 			testenv.RequireNoError(t, err)
 			go slow.(wire.ServerConn).Conn.(driverConn).queryText(c.slowQuery)
 			testenv.WaitUntil(t, "the slow query runs", func() bool { return runQueries(t, slot, binding, c.activityQuery) == "1" })
+			testenv.RequireNoError(t, slot.(*sandboxSlot).sandbox.Run(t.Context(), sandbox.Command{Script: "kill -STOP -1", User: c.protocol}, nil))
 			expectMatch(t, runQueries(t, saveAndRestore(t, machine, slot, binding), binding, c.query), c.expected)
 		})
 	}
