@@ -12,7 +12,9 @@ GUEST := internal/decoy/sandbox/standalone/standalone.bin
 # processes, so the default of one per core overloads any machine.
 TEST_JOBS ?= $(shell expr 2 + $$(nproc) / 16)
 GO_TEST := go test -timeout 40m -p $(TEST_JOBS) -parallel $(TEST_JOBS)
-RACE_PACKAGES := $(patsubst %,./internal/%/...,agent base/hrtimer capture/store capture/writer cluster/control dataplane proxy)
+# capture/integration is left out: with the race detector, a busy machine misses its timeouts.
+RACE_PACKAGES := $(patsubst %,./internal/%/...,agent analysis base cluster dataplane decoy protocol proxy \
+	$(addprefix capture/,archive node reader record replica segment store writer))
 
 .PHONY: guest build install deb demo test test-requirements test-unit test-lab test-race test-known-issues lint fuzz clean
 
@@ -58,8 +60,10 @@ test-unit: test-requirements
 test-lab: test-requirements guest
 	GOFLAGS="$$(go env GOFLAGS) -tags=embedguest" $(GO_TEST) ./test/vm ./test/e2e ./test/...
 
+# A test executable with cgo cannot be the first process of a sandbox, so it embeds one.
+# The race detector empties sync.Pool at random, so only test-unit counts the allocations of an exchange.
 test-race: test-requirements
-	CGO_ENABLED=1 $(GO_TEST) -race $(RACE_PACKAGES)
+	CGO_ENABLED=1 $(GO_TEST) -race -tags embedguest -skip TestExchangeAllocatesOnlyItsData $(RACE_PACKAGES)
 
 # Needs root. Each script is expected to show its bug.
 test-known-issues: build test-requirements

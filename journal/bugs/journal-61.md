@@ -4,6 +4,6 @@ State: open
 
 The project had recorded this limit. It has no script.
 
-They include KVM, real libvirt beyond one check, other kernels, real NICs and IPv6 tunnels.
+`TestIPv6TunnelCarriesBothFamilies` now covers IPv6 tunnels, and passed at once.
 
-No fix has been attempted.
+KVM, real libvirt beyond one check, other kernels, real NICs, a WAN and clients other than Linux still need other machines.

@@ -4,6 +4,7 @@ State: open
 
 The project had recorded this limit. It has no script.
 
-The long soak precedes takeover and visits. The race run omits the protocols, decoys, analysis and capture nodes.
+**Fixed.** The race run now includes the protocols, decoys, analysis, and all capture packages but one. It found no race.
 
-No fix has been attempted.
+**Open.** `capture/integration`, which exercises the capture nodes, showed no race in two runs, but missed timeouts in both, at load averages of 50 and 140. It stays out of CI's race run.
+The long soak precedes takeover and visits.
