@@ -111,6 +111,10 @@ func decodeActivity(entry record.Record) (Activity, bool) {
 		activity.SessionID, _ = entry.FindSubject()
 	case event.Command:
 		activity.Event, activity.Command = nil, details.Text
+	case event.Close:
+		if details.Reason == "proxy lost" {
+			activity.Event = event.Close{Reason: ReasonProxyLost}
+		}
 	case event.Plaintext:
 		return activity, false
 	}

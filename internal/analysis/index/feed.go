@@ -189,6 +189,11 @@ func (t *transaction) describeActivities(activities []Activity) (items []FeedIte
 	for _, activity := range activities {
 		state := findState(activity.SessionID)
 		if _, isLoss := activity.Event.(event.ProxyLoss); !isLoss && !state.isOmitted(activity) {
+			if activity.isLateClose() {
+				ended := *state
+				ended.EndTime = cmp.Or(state.LastTime, state.StartTime)
+				activity.Time = t.findLastTime(ended)
+			}
 			items = append(items, FeedItem{
 				Activity: activity, Session: &state.Summary, sessionNumber: state.number,
 				closeTime: state.getCloseTime(), changeTime: max(state.getCloseTime(), state.LastTime.Unix(), state.MachineTime),

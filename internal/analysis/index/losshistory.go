@@ -27,6 +27,12 @@ type lossHistory struct {
 	Closed map[record.SessionID]int64 `json:"closed,omitempty"`
 }
 
+// isLateClose reports whether a lost proxy has logged the activity at its return, and so after the session's end.
+func (a Activity) isLateClose() bool {
+	details, _ := a.Event.(event.Close)
+	return details.Reason == ReasonProxyLost && a.Sequence > 0
+}
+
 // dropRepeatedCloses removes those of a proxy that was only paused or cut off. A close
 // that accompanies a migration is the successor's, or void.
 func (h *lossHistory) dropRepeatedCloses(activities []Activity) []Activity {

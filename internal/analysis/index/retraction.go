@@ -76,7 +76,11 @@ func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filte
 		}
 		voided = append(position.Losses.dropRepeatedCloses(voided), page.Next.Losses.reopenSessions(t, causes, earlier)...)
 		var retractions []Activity
+		earlierBySession := groupBySession(earlier)
 		for _, activity := range voided {
+			if activity.isLateClose() {
+				activity.Time = t.findEarlierCloseTime(activity.SessionID, earlierBySession[activity.SessionID])
+			}
 			details := event.Retraction{Time: activity.Time, Event: activity.Event, Command: activity.Command}
 			retractions = append(retractions, Activity{SessionID: activity.SessionID, Time: causes[activity.SessionID].Time, Event: details})
 		}
@@ -102,19 +106,24 @@ func (h *lossHistory) reopenSessions(t *transaction, causes map[record.SessionID
 		if state.ProxyLost {
 			continue
 		}
-		state.EndTime = time.Time{}
-		for _, activity := range activities {
-			if activity.isOwn() && activity.Time.After(state.EndTime) {
-				state.EndTime = activity.Time
-			}
-		}
 		if closes == nil {
 			h.Closed = maps.Clone(h.Closed)
 		}
 		delete(h.Closed, id)
-		closes = append(closes, Activity{SessionID: id, Time: t.findLastTime(state), Event: event.Close{Reason: ReasonProxyLost}})
+		closes = append(closes, Activity{SessionID: id, Time: t.findEarlierCloseTime(id, activities), Event: event.Close{Reason: ReasonProxyLost}})
 	}
 	return closes
+}
+
+// findEarlierCloseTime returns the time that the close of the lost session id had when activities were all of it.
+func (t *transaction) findEarlierCloseTime(id record.SessionID, activities []Activity) time.Time {
+	state := newSessionState(id)
+	for _, activity := range activities {
+		if activity.isOwn() && !activity.isLateClose() && activity.Time.After(state.EndTime) {
+			state.EndTime = activity.Time
+		}
+	}
+	return t.findLastTime(state)
 }
 
 // newStateCache returns findSession with a cache.

@@ -161,7 +161,7 @@ func (t *transaction) applyToSession(state *sessionState, activities []Activity,
 			state.IsExpired, terms = false, append(terms, newTerm(termConnected, ""))
 		}
 		state.HighestSequence = max(state.HighestSequence, activity.Sequence)
-		if activity.Time.After(state.LastTime) {
+		if activity.Time.After(state.LastTime) && !activity.isLateClose() {
 			state.LastTime = activity.Time
 		}
 		if activity.Event == nil {
