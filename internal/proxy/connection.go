@@ -79,7 +79,7 @@ func (s *server) newConnection(ctx context.Context, current *settings, socket *n
 	c := &connection{server: s, tcp: socket, settings: current, binding: binding, profile: current.profiles[binding.Persona], adapter: current.adapters[binding.Protocol]}
 	c.arrivalTime = time.Now()
 	c.socket.log, c.socket.waitSeconds = log, s.metrics.captureWait
-	c.socket.ctx, c.socket.cancel = context.WithCancelCause(ctx)
+	c.socket.ctx, c.socket.cancel = context.WithCancelCause(context.WithoutCancel(ctx)) // trackConnection ends it.
 	c.socket.capacityContext, c.socket.cancelCapacityWait = context.WithCancelCause(c.socket.ctx)
 	return c
 }
@@ -92,7 +92,10 @@ func (c *connection) releaseLog() {
 // trackConnection lets the server abort the session, as it does when ctx ends,
 // until the result is called.
 func (c *connection) trackConnection(ctx context.Context) (untrack func()) {
-	stop := context.AfterFunc(ctx, func() { c.abortSession(errors.New("proxy stopped")) })
+	stop := context.AfterFunc(ctx, func() {
+		c.confirmOwnership()
+		c.abortSession(errors.New("proxy stopped"))
+	})
 	c.server.connections.Store(c, nil)
 	return func() {
 		c.trackClosedSocket()

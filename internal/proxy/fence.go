@@ -11,8 +11,12 @@ import (
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
+
+// errProxyLost has the reason that exports give for a session without a close record.
+var errProxyLost = errors.New("proxy_lost")
 
 // fenceOwner keeps the candidates whose owner can acknowledge no more input, and has
 // acknowledged none since their checkpoints. Either all of switches drop its packets,
@@ -98,6 +102,19 @@ func (t *takeover) publishFences(fences record.Fences) {
 	}
 }
 
+// confirmOwnership silences the session's close unless one more record becomes durable. A stopped
+// switch would pass the FIN of a former owner that has not learned of its fence.
+func (c *connection) confirmOwnership() {
+	if len(c.server.settings.Load().deployment.Switches) < 2 || c.relay.Load() == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), inspectionTimeout)
+	defer cancel()
+	if c.socket.log.WaitDurable(ctx, c.socket.log.AppendMessage(protocol.Output, protocol.Message{})) != nil {
+		c.socket.Abandon()
+	}
+}
+
 // dropFencedSessions ends the sessions that another proxy has fenced.
 func (s *server) dropFencedSessions(fences record.Fences) {
 	count := 0
@@ -108,7 +125,7 @@ func (s *server) dropFencedSessions(fences record.Fences) {
 		}
 		if !c.hasMoved.Swap(true) {
 			// The takeover may have failed. Otherwise the successor's records void this one.
-			c.socket.log.AppendEvent(event.Close{Reason: "proxy lost"})
+			c.socket.log.AppendEvent(event.Close{Reason: errProxyLost.Error()})
 			count++
 		}
 		go func() {

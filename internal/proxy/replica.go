@@ -102,7 +102,7 @@ func (s *server) startMoves(ctx context.Context, credentials *pki.Credentials, m
 	})
 	steer.TakeOver.Handle(mux, s.takeOverSessions)
 	reportReturn.Handle(mux, s.moves.handleReturn)
-	go s.monitorPauses(ctx)
+	go s.monitorPauses(context.WithoutCancel(ctx)) // A signal to stop may have arrived during a pause.
 	go s.migrateSessions(ctx)
 	go s.replicateSessions(ctx)
 	go s.maintainReturnPaths(ctx)

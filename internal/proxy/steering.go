@@ -122,7 +122,7 @@ func (s *server) abortFlows(_ context.Context, caller string, loss steer.Loss) (
 		case s.isOnOtherSwitch(c.getFlow(), caller): // The flow may have moved to caller, which reset it.
 			go c.probeClient()
 		case isReset[c.getFlow()]:
-			go c.abortSession(errors.New("proxy lost"))
+			go c.abortSession(errProxyLost)
 		}
 	}
 	slog.Info("a switch had lost this proxy", "switch", caller, "age", loss.Age, "reset_count", len(loss.Flows), "taken_count", len(loss.TakenFlows))

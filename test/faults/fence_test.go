@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -123,6 +124,22 @@ func TestProxyThatResumesDuringATakeoverForwardsNoInput(t *testing.T) {
 	runConcurrently(t, len(clients), func(index int) error { return clients[index].readReply(recipient) })
 	c.requireCommits(clients[1], event.CauseHandoff)
 	c.checkHistories(clients...)
+}
+
+func TestStoppingFormerOwnerClosesNoMovedSession(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2, Steering: config.Steering{EvictionTimeout: 5 * time.Second}})
+	c.routeThroughSwitch(1)
+	clients := c.startSilentClients(4)
+	c.routeThroughSwitch(2)
+	testenv.RequireNoError(t, errors.Join(c.Kill("switch-1"), c.Pause("proxy-1")))
+	c.waitForLogLine("proxy-2", "taken_count=8")
+	owner := c.nodes[slices.IndexFunc(c.nodes, func(node lab.Node) bool { return node.Name == "proxy-1" })]
+	testenv.RequireNoError(t, errors.Join(syscall.Kill(owner.PID, syscall.SIGTERM), c.Resume(owner.Name)))
+	testenv.WaitUntil(t, "the former owner has closed its sockets", func() bool {
+		return c.runScript(owner.Name, "ss --tcp --no-header state established sport = :25") == ""
+	})
+	requireReplies(t, clients)
 }
 
 // waitForQuietCheckpoints is waitForCheckpoints directly after an exchange, when the gauge
