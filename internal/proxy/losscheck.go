@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/sleep"
-	"decoysplice/internal/capture/record"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/cluster/pki"
@@ -39,9 +38,9 @@ type inspection struct {
 // selectLostFlows returns the flows to take over.
 func (s *server) selectLostFlows(ctx context.Context, switchName string, loss steer.Loss) map[steer.Flow]bool {
 	deployment, isLost := s.settings.Load().deployment, steer.NewFlowSet(loss.Flows)
-	replicated, uncheckedBatches := s.moves.listReplicatedFlows(loss.Proxy)
+	replicated := s.moves.listReplicatedFlows(loss.Proxy)
 	isRunning := !loss.HasExited && s.moves.isReceivingFrom(loss.Proxy)
-	if len(replicated) == 0 || loss.IsStalled && (isRunning || !s.canTakeOverEarly(ctx, loss.Proxy, uncheckedBatches)) {
+	if len(replicated) == 0 {
 		return nil
 	}
 	if isRunning && len(deployment.Switches) > 1 {
@@ -60,24 +59,11 @@ func (s *server) selectLostFlows(ctx context.Context, switchName string, loss st
 	if !loss.HasExited {
 		probeContext, _, cancel := s.probeOwner(ctx, loss.Proxy)
 		defer cancel()
-		if loss.IsStalled || s.isLiveOnAnySwitch(probeContext, loss.Proxy) {
+		if s.isLiveOnAnySwitch(probeContext, loss.Proxy) {
 			return isLost
 		}
 	}
 	return steer.NewFlowSet(replicated)
-}
-
-// canTakeOverEarly reports whether every switch finds the proxy silent, and the log can be read.
-// A takeover that fails would use up the checkpoints before the proxy is dead.
-func (s *server) canTakeOverEarly(ctx context.Context, proxyName string, uncheckedBatches record.BatchSet) bool {
-	deployment, views := s.settings.Load().deployment, s.collectHealth(ctx, proxyName)
-	if len(views) < len(deployment.Switches) || slices.ContainsFunc(views, flowtable.Health.IsAnswering) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
-	defer cancel()
-	_, err := s.capture.FindLastPositions(ctx, deployment.Captures, uncheckedBatches)
-	return err == nil
 }
 
 func (s *server) inspectOwner(ctx context.Context, switchName string, loss steer.Loss) (inspection, error) {

@@ -20,8 +20,7 @@ const (
 	returnTimeout = 25 * time.Second
 )
 
-// reportReturn tells a backup that the caller runs again after a pause. The backup then
-// starts no takeover because of that pause.
+// reportReturn asks a backup what it has taken during a pause of the caller.
 var reportReturn = rpc.Method[struct{}, takeoverOutcome]{Path: "/v1/report-return", Roles: []pki.Role{pki.RoleProxy}}
 
 type takeoverOutcome struct {
@@ -84,7 +83,6 @@ func (s *server) dropTakenSessions(taken record.Fences) {
 func (m *moves) handleReturn(_ context.Context, caller string, _ struct{}) (outcome takeoverOutcome, _ error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.findLatestSetLocked(caller).updateTime = time.Now()
 	takeovers := map[*takeover]bool{}
 	for _, set := range m.sets {
 		for _, t := range set.takeovers {

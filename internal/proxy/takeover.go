@@ -67,13 +67,9 @@ func (s *server) takeOverSessions(ctx context.Context, caller string, loss steer
 	if !loss.HasExited {
 		unfenced = slices.DeleteFunc(slices.Clone(switches), func(other config.Switch) bool { return other.Name == caller })
 	}
-	var silenceStart time.Time
-	if loss.IsStalled {
-		silenceStart = time.Now().Add(-heartbeatTimeout)
-	}
 	isLost := s.selectLostFlows(ctx, caller, loss)
 	t := &takeover{server: s, ownerName: loss.Proxy, hasOwnerExited: loss.HasExited, switchAddress: node.Address, candidates: map[*relay]*checkpoint{}, claims: map[steer.Flow]steer.Claim{}, done: make(chan struct{})}
-	replicas, concurrent := s.moves.takeReplicas(t, isLost, silenceStart)
+	replicas, concurrent := s.moves.takeReplicas(t, isLost)
 	if len(replicas) > 0 {
 		t.resumeReplicas(ctx, replicas, unfenced)
 		slog.Warn("took over the sessions of a lost proxy", "proxy", loss.Proxy, "flow_count", len(loss.Flows),
@@ -100,9 +96,8 @@ func (m *moves) isReceivingFrom(ownerName string) bool {
 	return time.Since(m.findLatestSetLocked(ownerName).updateTime) < heartbeatTimeout
 }
 
-// listReplicatedFlows returns the flows that have or had a checkpoint in the latest set of
-// ownerName, and that set's uncheckedBatches.
-func (m *moves) listReplicatedFlows(ownerName string) ([]steer.Flow, record.BatchSet) {
+// listReplicatedFlows returns the flows that have or had a checkpoint in the latest set of ownerName.
+func (m *moves) listReplicatedFlows(ownerName string) []steer.Flow {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	latest := m.findLatestSetLocked(ownerName)
@@ -112,19 +107,15 @@ func (m *moves) listReplicatedFlows(ownerName string) ([]steer.Flow, record.Batc
 			flows = append(flows, stored.flow)
 		}
 	}
-	return flows, latest.uncheckedBatches
+	return flows
 }
 
 // takeReplicas gives t the checkpoints of the lost flows from their owner's latest set.
 // It also returns those flows whose checkpoints another switch's call has taken.
-// It returns nothing if silenceStart is set and the owner has sent anything since.
-func (m *moves) takeReplicas(t *takeover, isLost map[steer.Flow]bool, silenceStart time.Time) (taken []*replica, concurrent map[steer.Flow]*takeover) {
+func (m *moves) takeReplicas(t *takeover, isLost map[steer.Flow]bool) (taken []*replica, concurrent map[steer.Flow]*takeover) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	latest := m.findLatestSetLocked(t.ownerName)
-	if !silenceStart.IsZero() && latest.updateTime.After(silenceStart) {
-		return nil, nil
-	}
 	t.uncheckedBatches, concurrent = latest.uncheckedBatches, maps.Clone(latest.takeovers)
 	maps.DeleteFunc(concurrent, func(flow steer.Flow, _ *takeover) bool { return !isLost[flow] })
 	for sessionID, stored := range latest.replicas {

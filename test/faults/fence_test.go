@@ -2,7 +2,6 @@ package faults_test
 
 import (
 	"bytes"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"os"
@@ -21,6 +20,8 @@ import (
 	"decoysplice/internal/lab/labtest"
 	"decoysplice/internal/protocol/event"
 )
+
+var shortEviction = config.Steering{EvictionTimeout: 5 * time.Second}
 
 // requireRetransmissions sends a command on each client, and returns when each has repeated it
 // twice. It fails if a command is acknowledged or reset.
@@ -96,7 +97,7 @@ func TestFormerOwnerLeavesThePrimaryToItsBackup(t *testing.T) {
 	t.Parallel()
 	const anchor = "legs := r.resumeLegs("
 	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/takeover.go", Old: anchor, New: "time.Sleep(time.Second); " + anchor})
-	c := startCluster(t, "smtp", lab.Options{Binary: binary})
+	c := startCluster(t, "smtp", lab.Options{Binary: binary, Steering: shortEviction})
 	clients := c.startSilentClients(1)
 	testenv.RequireNoError(t, c.Pause("proxy-1"))
 	c.waitForLogLine("proxy-2", "taken_count=2")
@@ -109,7 +110,7 @@ func TestProxyThatResumesDuringATakeoverForwardsNoInput(t *testing.T) {
 	t.Parallel()
 	const anchor = "t.restoreReplicas(ctx, replicas)"
 	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/takeover.go", Old: anchor, New: anchor + `; println("after the restore"); time.Sleep(time.Second)`})
-	c := startCluster(t, "smtp", lab.Options{Binary: binary, SwitchCount: 2})
+	c := startCluster(t, "smtp", lab.Options{Binary: binary, SwitchCount: 2, Steering: shortEviction})
 	c.routeThroughSwitch(1)
 	clients := c.startSilentClients(1)
 	testenv.RequireNoError(t, c.Pause("proxy-1"))
@@ -128,7 +129,7 @@ func TestProxyThatResumesDuringATakeoverForwardsNoInput(t *testing.T) {
 
 func TestStoppingFormerOwnerClosesNoMovedSession(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2, Steering: config.Steering{EvictionTimeout: 5 * time.Second}})
+	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2, Steering: shortEviction})
 	c.routeThroughSwitch(1)
 	clients := c.startSilentClients(4)
 	c.routeThroughSwitch(2)
@@ -180,21 +181,4 @@ func TestMoveOutlastsTheLossOfOneOfTwoSwitches(t *testing.T) {
 	testenv.WaitUntil(t, "all sessions have moved", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
 	requireReplies(t, clients)
 	c.checkHistories(clients...)
-}
-
-func TestIdleSessionsLeaveAPausedProxyBeforeItsEviction(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, "smtp", lab.Options{Steering: config.Steering{EvictionTimeout: time.Hour}})
-	clients := c.startSilentClients(2)
-	// A session in its TLS handshake has no checkpoint.
-	testenv.RequireNoError(t, clients[0].runExchanges(exchange{"STARTTLS", "220 2.0.0 Ready to start TLS"}))
-	idle := clients[1:]
-	c.waitForCheckpoints(len(idle))
-	testenv.RequireNoError(t, c.Pause("proxy-1"))
-	requireReplies(t, idle)
-	testenv.RequireNoError(t, c.Resume("proxy-1"))
-	testenv.RequireNoError(t, tls.Client(clients[0].Conn, &tls.Config{InsecureSkipVerify: true}).Handshake())
-	testenv.WaitUntil(t, "the former owner has dropped the moved sessions", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 1 })
-	requireReplies(t, idle)
-	c.checkHistories(idle...)
 }

@@ -63,8 +63,6 @@ type proxyState struct {
 	// silence counts while awaitsReply is set. kernelSilence is its last part, in
 	// which other proxies answered and not even this one's kernel did.
 	silence, kernelSilence time.Duration
-	// isStalled is set from the report of a stall until the next status.
-	isStalled bool
 }
 
 // Actions is the result of one tick.
@@ -76,9 +74,6 @@ type Actions struct {
 	// Losses lists the proxies that lose their flows. Exits lists those among them
 	// whose process has ended. The others may still serve through another switch.
 	Losses, Exits []Proxy
-	// Stalls lists the proxies whose process has just been silent for twice the loss timeout,
-	// although their kernel answers. Their idle sessions need not wait for the eviction.
-	Stalls []Proxy
 }
 
 // isMonitor reports whether a switch probes a proxy in every tick.
@@ -103,9 +98,6 @@ func (d *Detector) Tick(proxies []Proxy, switchIndex, switchCount int, steering 
 		}
 		if state.awaitsReply {
 			actions.Echoes = append(actions.Echoes, proxy)
-		}
-		if state.health == Silent && d.hasContact && !state.isStalled && state.silence >= 2*steering.LossTimeout {
-			actions.Stalls, state.isStalled = append(actions.Stalls, proxy), true
 		}
 		isMonitored := isMonitor(index, len(proxies), switchIndex, switchCount)
 		if (isMonitored || !state.isHinted) && (state.isLost || state.health != state.hintedHealth || state.awaitsReply && state.silence == hintTimeout) {
@@ -157,7 +149,6 @@ func (d *Detector) HandleStatus(name string, status Status) {
 	hasRestarted := state.status.Incarnation != 0 && state.status.Incarnation != status.Incarnation
 	state.status, state.health, state.isLost = status, Unready, state.isLost || hasRestarted
 	state.awaitsReply, state.silence, state.kernelSilence, state.hasExited = false, 0, 0, state.hasExited || hasRestarted
-	state.isStalled = false
 	if status.IsReady {
 		state.health = Ready
 	}

@@ -52,8 +52,6 @@ type Loss struct {
 	// HasExited is set if the proxy's process has ended. Otherwise only this switch
 	// is known to have lost it.
 	HasExited bool `json:"has_exited,omitempty"`
-	// IsStalled is set if the proxy is not dead yet, and keeps the flows that no backup takes.
-	IsStalled bool `json:"is_stalled,omitempty"`
 	// Age is the time since the loss. It concerns no session that has arrived meanwhile.
 	Age time.Duration `json:"age,omitempty"`
 }
@@ -83,20 +81,6 @@ func (s *flowSwitch) handleLoss(ctx context.Context, lost flowtable.Proxy, hasEx
 	// A new incarnation records its predecessor's loss itself.
 	if isDead {
 		s.reportLoss(ctx, lost, loss)
-	}
-}
-
-// handleStall offers the flows of a silent proxy to its backups. The installed rules must fence it.
-func (s *flowSwitch) handleStall(ctx context.Context, stalled flowtable.Proxy) {
-	loss := Loss{Proxy: stalled.Name, Time: time.Now(), Flows: listFlowsOf(stalled), IsStalled: true}
-	if len(loss.Flows) > 0 && !s.getState().Deployment.Sessions.DisableTakeover {
-		loss.Flows, loss.TakenFlows = nil, s.offerFlows(ctx, loss)
-	}
-	s.liftFence(stalled)
-	for ; len(loss.TakenFlows) > 0 && ctx.Err() == nil && s.getHealth(stalled) != ""; sleep.For(ctx, reportInterval) {
-		if loss.Age = time.Since(loss.Time); s.getHealth(stalled).IsAnswering() && callProxy(ctx, s.client, AbortFlows, stalled, loss) == nil {
-			return
-		}
 	}
 }
 

@@ -155,19 +155,13 @@ func (s *flowSwitch) runTick(ctx context.Context) error {
 		s.shares, s.shareTime = state.Table.ComputeShares(observed.health, observed.statuses), time.Now()
 	}
 	s.fencedProxies = append(s.fencedProxies, observed.losses...)
-	if wasInstalled {
-		s.fencedProxies = append(s.fencedProxies, observed.stalls...)
-	}
 	err := errors.Join(routeErr, s.reconcileRules(state.Table, observed.health, s.shares))
 	if s.installed.Load() == nil {
 		return err
 	}
 	s.ruleErr.Set(errors.Join(err, s.tunnel.table.RestoreRules()))
 	if !wasInstalled {
-		observed.losses, observed.stalls = s.fencedProxies, nil
-	}
-	for _, stalled := range observed.stalls {
-		go s.handleStall(ctx, stalled)
+		observed.losses = s.fencedProxies
 	}
 	for _, lost := range observed.losses {
 		go s.handleLoss(ctx, lost, slices.Contains(observed.exits, lost))
