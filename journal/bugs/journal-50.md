@@ -8,7 +8,7 @@ The project had recorded these limits. An independent tester (a model) reproduce
 P112 promises that jobs run, P111 that imitated daemons are shown, and the manual of 151484b says that `systemctl` cannot stop cron.
 
 **Fixed: SSH key options.** The proxy applied none, so it refused an added key that had any, and ignored those of a persona's key.
-It now parses and applies them, with sshd's debug messages. `TestKeyOptions` compares 11 option lists with a real sshd.
+It now parses and applies them, with sshd's debug messages. `TestKeyOptions` compares 12 option lists with a real sshd.
 A persona's key that `from` or `expiry-time` excludes is now refused.
 
 **Fixed: `COM_CHANGE_USER`.** It failed for another user, and checked the password that the session's first user had at the login.

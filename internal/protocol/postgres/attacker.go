@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"net"
+	"slices"
 	"sync"
 
 	"decoysplice/internal/protocol"
@@ -152,11 +153,18 @@ func (c *attackerConn) Write(outputs ...protocol.Message) error {
 		}
 		data = append(data, frame...)
 	}
-	if len(data) == 0 {
-		return nil
+	// As the server's, a TLS record must fit libpq's read. Otherwise libpq polls the socket for the rest.
+	const sendBufferSize = 8192
+	writeSize := max(len(data), 1)
+	if _, isSecure := c.transport.(wire.TLSConn); isSecure {
+		writeSize = sendBufferSize
 	}
-	_, err := c.transport.Write(data)
-	return err
+	for chunk := range slices.Chunk(data, writeSize) {
+		if _, err := c.transport.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *attackerConn) registerKey(keyData []byte) {

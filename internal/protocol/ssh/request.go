@@ -192,7 +192,13 @@ func forceCommand(command string, requested protocol.Message, setup *shell.Setup
 	case shell.KindSubsystem:
 		setup.Environment = append(setup.Environment, shell.OriginalCommandVariable+"="+sftpServerPath)
 	}
-	if command == sftpServerPath || command == "internal-sftp" {
+	if arguments, isInternal := strings.CutPrefix(command+" ", "internal-sftp "); isInternal {
+		command = strings.TrimSpace(sftpServerPath + " " + arguments)
+		if requested.Kind != shell.KindSubsystem {
+			command = "echo This service allows sftp connections only.; exit 1"
+		}
+	}
+	if command == sftpServerPath {
 		return protocol.Message{Kind: shell.KindSubsystem, Data: []byte("sftp")}
 	}
 	return protocol.Message{Kind: shell.KindExec, Flags: protocol.Submit, Data: []byte(command), Command: command}

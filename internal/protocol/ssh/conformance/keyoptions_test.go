@@ -16,6 +16,7 @@ var keyOptionCases = []struct{ options, expectedPattern string }{
 	{`restrict`, "PTY allocation request failed"},
 	{`restrict,pty,verify-required,expiry-time="20990101"`, "requested terminal"},
 	{`command="echo \"forced, $SSH_ORIGINAL_COMMAND\""`, "forced, echo 'requested'"},
+	{`command="internal-sftp -d /tmp"`, "(?s)sftp connections only.*directory: /tmp"},
 	{`permitopen="127.0.0.1:8",permitlisten="localhost:4000"`, "administratively prohibited"},
 	{`permitopen="127.0.0.1:*",from="10.*,127.0.0.0/8"`, "Connection refused"},
 	{`from="127.*,!127.0.0.?"`, "Permission denied"},
@@ -47,6 +48,7 @@ options="-o LogLevel=DEBUG -o XAuthLocation=/nonexistent -i key $options"
 	DISPLAY=:0 ssh $options -Y -tt $host "echo 'requested' \$(test -t 0 && echo terminal)" || true
 	ssh $options -R 0:127.0.0.1:9 $host "echo 'requested' \$A" || true
 	ssh $options -W 127.0.0.1:9 $host || true
+	echo pwd | sftp -b - -o LogLevel=QUIET $options $host || true
 } </dev/null 2>log
 grep -E 'Remote:|failed|denied' log | sed "s/host .127.0.0.1./SOURCE/"`
 
