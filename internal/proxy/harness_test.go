@@ -170,7 +170,9 @@ func (p *testProxy) startWrappedSession(wrap func(*testAttacker) protocol.Conn) 
 	c.socket.capacityContext = c.socket.ctx
 	a := &testAttacker{p.t, &c.socket, make(chan protocol.Message), make(chan protocol.Message, 1000), make(chan string, 1)}
 	go func() {
-		reason := newRelay(c, wrap(a)).run()
+		r := newRelay(c, wrap(a))
+		p.addRelay(r)
+		reason := r.run()
 		c.socket.log.Close()
 		a.closeReason <- reason
 	}()
