@@ -5,22 +5,28 @@ The finds are model-labelled. [A second reader](changed-tests.md) checked the te
 
 ## Cost of the fixes together
 
-Three alternating runs each on an otherwise idle 32-core AMD EPYC VM, each with its own commit's `decoybench`. No run had a violation, a flagged session
-or a reset without a fault. In the second run of e0a69d0, the generator took 39% more CPU time too, so the host was probably slower.
+Three alternating runs each on an otherwise idle 32-core AMD EPYC VM, each with its own commit's `decoybench`. No run had a violation or a flagged session,
+so none was refused or closed. Two runs of 1ffecbc miss the limit of 5 ms at p99. The whole peak was not run.
 
-| `decoybench run` | Figure | 151484b | e0a69d0 |
+| `decoybench run` | Figure | 151484b | 1ffecbc |
 |---|---|---|---|
-| `workloads/peak.yaml --scale 0.05 --warmup 35s --duration 45s --pacing=false` | Added delay at p50, ms | 1.27, 1.57, 1.15 | 1.94, 3.09, 1.99 |
-| | The same at p99 | 4.14, 4.64, 3.83 | 4.59, 8.38, 4.78 |
-| | A vote at p95, ms | 7.9, 8.6, 7.6 | 9.2, 12.8, 9.0 |
-| | Unnoticed handoffs, of 32 | 32, 32, 32 | 32, 32, 32 |
-| | CPU seconds of proxies | 54.6, 65.9, 43.7 | 59.2, 86.5, 58.8 |
-| | CPU seconds of capture nodes | 45.3, 50.9, 40.5 | 50.9, 65.2, 50.9 |
-| `workloads/visits.yaml --scale 2` | Unnoticed handoffs, % of about 147 | 98.7, 99.3, 97.3 | 98.7, 95.9, 98.7 |
-| | A vote at p95, ms | 7.2, 11.4, 5.7 | 60.1, 16.8, 16.3 |
-| | CPU seconds of proxies, agents and switches | 13.7, 14.2, 9.5 | 17.1, 21.4, 18.7 |
+| `workloads/peak.yaml --scale 0.05 --warmup 35s --duration 45s --pacing=false` | Added delay at p50, ms | 1.14, 1.25, 1.15 | 1.91, 2.04, 1.93 |
+| | The same at p99 | 3.95, 3.88, 3.72 | 4.95, 5.09, 5.16 |
+| | A vote at p95, ms | 7.4, 8.6, 7.4 | 9.6, 9.7, 9.4 |
+| | Unnoticed handoffs, of 32 | 31, 31, 32 | 32, 31, 32 |
+| | CPU seconds of proxies | 41.5, 49.8, 43.5 | 54.9, 58.6, 55.6 |
+| | CPU seconds of capture nodes | 40.0, 43.4, 40.6 | 48.4, 51.5, 49.2 |
+| | CPU seconds of full hosts | 48.7, 52.7, 46.5 | 51.6, 53.7, 54.3 |
+| `workloads/votes.yaml --duration 25s` | Added delay of a vote at p95, ms | 6.4, 6.1, 7.2 | 8.7, 9.4, 8.7 |
+| | CPU seconds of full hosts | 36.8, 40.1, 43.0 | 46.5, 49.2, 45.0 |
 
-The whole peak was not run.
+Those workloads have no visits. `workloads/visits.yaml --scale 2` has, and was measured in the same way:
+
+| Figure | 151484b | e0a69d0 |
+|---|---|---|
+| Unnoticed handoffs, % of about 147 | 98.7, 99.3, 97.3 | 98.7, 95.9, 98.7 |
+| A vote at p95, ms | 7.2, 11.4, 5.7 | 60.1, 16.8, 16.3 |
+| CPU seconds of proxies, agents and switches | 13.7, 14.2, 9.5 | 17.1, 21.4, 18.7 |
 
 ## Open
 

@@ -80,6 +80,19 @@ func (c *clusterClient) applyChange(command *cobra.Command, change control.Chang
 	}
 }
 
+// listUnusedOwners names the agents that only previous has, and that report no visit.
+func (c *clusterClient) listUnusedOwners(ctx context.Context, previous *config.Deployment) (names []string) {
+	for _, agent := range previous.Agents {
+		if _, isKept := c.deployment.FindNode(agent.Name); isKept {
+			continue
+		}
+		if count, err := (monitorClient{node: agent.Node, credentials: c.credentials}).sumGauges(ctx, "visits_owned"); err == nil && count == 0 {
+			names = append(names, agent.Name)
+		}
+	}
+	return names
+}
+
 // listOutdatedSwitches names the reachable switches whose kernel has an older table.
 func (c *clusterClient) listOutdatedSwitches(ctx context.Context, version int64) (names []string) {
 	reports, _ := c.collectFlows(ctx, steer.FlowsRequest{})

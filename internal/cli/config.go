@@ -94,8 +94,12 @@ func newConfigApplyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		err = cluster.applyChange(command, control.Change{Inventory: cluster.deployment.Source, Files: files, Revocations: cluster.credentials.ListRevocations()})
-		if previous, parseErr := status.Settings.ParseInventory(cluster.deployment.Path); err == nil && parseErr == nil {
+		change := control.Change{Inventory: cluster.deployment.Source, Files: files, Revocations: cluster.credentials.ListRevocations()}
+		previous, parseErr := status.Settings.ParseInventory(cluster.deployment.Path)
+		if parseErr == nil {
+			change.UnusedOwners = cluster.listUnusedOwners(command.Context(), previous)
+		}
+		if err = cluster.applyChange(command, change); err == nil && parseErr == nil {
 			for _, restart := range cluster.deployment.ListPendingRestarts(previous) {
 				fmt.Fprintf(command.OutOrStdout(), "The key %s is read at start: copy the file to %s, and restart them.\n", restart.Key, strings.Join(restart.Names, ", "))
 			}

@@ -15,7 +15,16 @@ The project had recorded that congestion or an earlier fault excused a vote with
 
 The read time is the proxy's own, as the promise defines it, and is believed only together with the checker's measurement.
 
-`votes.yaml` on two busy cores gave 28 such fallbacks in 3,816 votes. All were read late. The five violations that an unreleased revision reported left no evidence, so they remain unexplained.
+**Under overload.** The five violations that an unreleased revision reported left no evidence, so `votes.yaml` ran again on cores that other work shared. No run had a violation.
+
+| Cores | Votes | Fallbacks although a decoy was clean in time, all read late | Unproven |
+|---|---|---|---|
+| 2 | 3,816 | 28 | 0 |
+| 3, scale 0.5, on 1ffecbc | 4,614 | 5 | 0 |
+| 3, scale 0.9, on 1ffecbc | 6,532 | 44 | 1 |
+
+The log explains the unproven one. The proxy decided 255 ms after the input, when its straggling primary had finished too, and sent that clean reply.
+Late reads are the likely cause of the five, but that cannot be shown.
 
 **Cost.** About 20 bytes for each late ballot.
 

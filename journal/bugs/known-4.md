@@ -9,6 +9,6 @@ Found by a model, as known-4 and journal-14. 8 of 20 sessions got it, although a
 **Fix.** It waits for the end of the reply until the deadline, or for 4 MiB.
 
 **Cost.** Nothing for a reply that ends within 10 ms. Another is sent at its end, or at the 120 ms deadline, and so is each risky line of a
-script on a third-party decoy. The p95 was not measured again, because the machine was overloaded.
+script on a third-party decoy. [With all other fixes](../bugs.md#cost-of-the-fixes-together), a vote's p95 is about 2 ms higher, and under 10 ms at the peak's mix.
 
 **Test.** `TestVoteJudgesAllOfAReplyThatEndsByDeadline`. The simulator now rejects a prefix that wins before the deadline.

@@ -18,6 +18,8 @@ type Change struct {
 	Rules     []byte `json:"rules,omitempty"`
 	// Files is the result of PackFiles. It applies together with Inventory.
 	Files []byte `json:"files,omitempty"`
+	// UnusedOwners names the agents that Inventory removes and that have no record of a visit.
+	UnusedOwners []string `json:"unused_owners,omitempty"`
 	// Drain maps names of proxies, agents and decoys to their new drained state.
 	Drain map[string]bool `json:"drain,omitempty"`
 	// Revocations is merged with those of the settings.
@@ -50,7 +52,7 @@ func (c Change) BuildSettings(current Settings, previous *config.Deployment, now
 		return Settings{}, fmt.Errorf("the compressed inventory and files and the rules have %d bytes, expected at most %d", size, maxSettingsSize)
 	}
 	_, filesErr := next.OpenFiles(deployment)
-	if err := errors.Join(filesErr, validateRules("rules", next.Rules, deployment), validateControllerChange(previous, deployment), current.validateOwnerChange(previous, deployment, now)); err != nil {
+	if err := errors.Join(filesErr, validateRules("rules", next.Rules, deployment), validateControllerChange(previous, deployment), current.validateOwnerChange(previous, deployment, c.UnusedOwners, now)); err != nil {
 		return Settings{}, err
 	}
 	next.FormerOwners = current.extendFormerOwners(previous, deployment, now)

@@ -32,7 +32,7 @@ func (s Settings) ListFormerOwners(now time.Time) (listed []config.VisitOwners) 
 
 // validateOwnerChange keeps a change from removing all owners that may have recorded
 // a visit's writes, after which the visit would start over on an empty machine.
-func (s Settings) validateOwnerChange(previous, next *config.Deployment, now time.Time) error {
+func (s Settings) validateOwnerChange(previous, next *config.Deployment, unusedNames []string, now time.Time) error {
 	if previous.ReturnTTL == 0 || next.ReturnTTL == 0 {
 		return nil
 	}
@@ -42,6 +42,7 @@ func (s Settings) validateOwnerChange(previous, next *config.Deployment, now tim
 	}
 	for _, owners := range append(s.ListFormerOwners(now.Add(formerOwnersMargin)), previous.ListVisitOwners()) {
 		removed := slices.DeleteFunc(slices.Concat(owners.Agents, owners.ListWitnesses()), isListedIn(next))
+		removed = slices.DeleteFunc(removed, func(name string) bool { return slices.Contains(unusedNames, name) })
 		limit := (min(len(owners.Agents), config.VisitAgentCount) + len(owners.ListWitnesses())) / 2
 		if len(removed) > limit && slices.ContainsFunc(removed, isListedIn(previous)) {
 			return fmt.Errorf("the owners of visits %q would be removed within return_ttl (%s), expected at most %d: add their successors, and remove one per return_ttl, or set return_ttl to 0s, which ends all visits",

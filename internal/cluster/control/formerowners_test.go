@@ -42,6 +42,8 @@ func TestAMajorityOfAVisitsOwnersCannotBeRemovedWithinReturnTTL(t *testing.T) {
 	if _, err := withoutTwo.BuildSettings(settings, initial, now); err == nil {
 		t.Error("two agents were removed at once")
 	}
+	_, err = Change{Inventory: withoutTwo.Inventory, UnusedOwners: []string{"agent-1", "agent-2"}}.BuildSettings(settings, initial, now)
+	testenv.RequireNoError(t, err)
 	settings, err = Change{Inventory: withoutOne}.BuildSettings(settings, initial, now)
 	testenv.RequireNoError(t, err)
 	reduced, err := config.Parse(config.FileName, withoutOne)
