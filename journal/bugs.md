@@ -20,13 +20,16 @@ so none was refused or closed. Two runs of 1ffecbc miss the limit of 5 ms at p99
 | `workloads/votes.yaml --duration 25s` | Added delay of a vote at p95, ms | 6.4, 6.1, 7.2 | 8.7, 9.4, 8.7 |
 | | CPU seconds of full hosts | 36.8, 40.1, 43.0 | 46.5, 49.2, 45.0 |
 
-Those workloads have no visits. `workloads/visits.yaml --scale 2` has, and was measured in the same way:
+Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s` has visits and faults, and was measured in the same way:
 
-| Figure | 151484b | e0a69d0 |
+| Figure | 151484b | f31c8b8 |
 |---|---|---|
-| Unnoticed handoffs, % of about 147 | 98.7, 99.3, 97.3 | 98.7, 95.9, 98.7 |
-| A vote at p95, ms | 7.2, 11.4, 5.7 | 60.1, 16.8, 16.3 |
-| CPU seconds of proxies, agents and switches | 13.7, 14.2, 9.5 | 17.1, 21.4, 18.7 |
+| Unnoticed handoffs, % of about 210 | 99.0, 99.5, 99.1 | 99.1, 99.5, 99.0 |
+| Added delay of a command at p50, ms | 1.10, 0.93, 1.03 | 2.27, 2.33, 2.27 |
+| Its maximum, ms | 8, 26, 53 | 506, 506, 508 |
+| A vote at p95, ms | 57.7, 6.1, 6.5 | 11.7, 16.9, 17.4 |
+| Sessions that the faults reset | 14, 20, 10 | 11, 7, 8 |
+| CPU seconds of proxies, agents and switches | 12.3, 12.9, 9.6 | 16.4, 16.4, 17.2 |
 
 ## Open
 

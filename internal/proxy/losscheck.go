@@ -120,15 +120,19 @@ func (c *connection) probeClient() {
 		return
 	}
 	defer c.isProbing.Store(false)
-	swapIdleTime := func(seconds int) (previous int) {
+	swapOption := func(option, value int) (previous int) {
 		_ = rawtcp.Control(raw, func(fd int) (err error) { // An error means a closed socket.
-			previous, err = unix.GetsockoptInt(fd, unix.SOL_TCP, unix.TCP_KEEPIDLE)
-			return errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_KEEPIDLE, seconds))
+			previous, err = unix.GetsockoptInt(fd, unix.SOL_TCP, option)
+			return errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_TCP, option, value))
 		})
 		return previous
 	}
 	startTime := time.Now()
-	defer swapIdleTime(swapIdleTime(1))
+	// A lost keepalive is repeated soon, and a silent client keeps about the default time.
+	const probeCount, intervalSeconds = 127, 5
+	defer swapOption(unix.TCP_KEEPCNT, swapOption(unix.TCP_KEEPCNT, probeCount))
+	defer swapOption(unix.TCP_KEEPINTVL, swapOption(unix.TCP_KEEPINTVL, intervalSeconds))
+	defer swapOption(unix.TCP_KEEPIDLE, swapOption(unix.TCP_KEEPIDLE, 1))
 	for sleep.For(c.socket.ctx, pollInterval) {
 		if time.Duration(c.getTCPInfo().Last_ack_recv)*time.Millisecond <= time.Since(startTime) {
 			return

@@ -1,6 +1,6 @@
 # faultrun-5: a late handoff changes a stored time that was read back
 
-State: fixed
+State: open
 
 Found by an independent tester (a model), as faultrun-5. After `date > f; cat f` without a free slot, `f` had the time of the replay.
 

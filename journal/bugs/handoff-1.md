@@ -1,6 +1,6 @@
 # handoff-1: a replay repeats an old write after a newer one
 
-State: fixed
+State: open
 
 Found by an independent tester (a model), as handoff-1. `sleep 2; echo old > f; sleep 60` overwrote another channel's later write after a
 handoff or a failover. Ctrl-C also overtook writes (handoff-2, visits-16) and output (handoff-10).
