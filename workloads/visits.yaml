@@ -37,6 +37,8 @@ scripts:
     weights: {escalating: 1}
     steps:
       - login: valid
+      # The first sleep exceeds vote_deadline_ms on an emulator. The second escalates.
+      - {script: "echo a\nsleep 0.2\ncat /proc/version", risky: true, expect: '\Aa\nLinux version '}
       - {script: "echo a\nsleep 1\ncat /proc/version", risky: true, expect: '\Aa\nLinux version '}
   stdin_handoff:
     protocol: ssh

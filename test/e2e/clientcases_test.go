@@ -45,7 +45,7 @@ func TestSSHClientCases(t *testing.T) {
 		"piped lines": checkPipedLines,
 	}
 	paramikoCases := []string{"late_stdin", "channel_limit", "resize", "keystroke", "rekey_and_keepalive"}
-	runWithEachServer(t, lab.Options{CheapCounts: map[string]int{"ssh": 24}}, func(t *testing.T, c *cluster) {
+	runWithEachServer(t, lab.Options{CheapCounts: map[string]int{"ssh": 25}}, func(t *testing.T, c *cluster) {
 		for phase, firstCommand := range map[string]string{"before": "whoami", "after": escalatingCommand} {
 			for name, check := range openSSHCases {
 				t.Run(name+" "+phase, func(t *testing.T) {
@@ -64,7 +64,35 @@ func TestSSHClientCases(t *testing.T) {
 			g.runParamiko("handoff", "")
 			g.expectSession("full", "committed")
 		})
+		// The sleep of checkHalfClose escalates, and this one is short enough for an emulator.
+		t.Run("half-close on an emulator", func(t *testing.T) {
+			g := c.takeTarget(t, "ssh")
+			expectEqual(t, g.run(g.newSSHCommand("ssh", "target", "sleep 0.2; echo done"), nil), "done")
+			g.waitForClosedSession()
+			g.expectSession("cheap", "none")
+		})
 		t.Run("negotiation", func(t *testing.T) { checkNegotiation(c.takeTarget(t, "ssh")) })
+	})
+}
+
+// An emulator also answers a long sleep if its escalation fails.
+func TestLongSleepOnAnEmulator(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{
+		CheapCounts: map[string]int{"ssh": 3},
+		Rules:       []byte("{version: 1, escalate_unsupported: false, vote_deadline_ms: 20000, risky: {ssh: [/proc/version]}}"),
+	})
+	t.Run("half-close", func(t *testing.T) {
+		g := c.takeTarget(t, "ssh")
+		expectEqual(t, g.run(g.newSSHCommand("ssh", "target", "sleep 1; echo done"), nil), "done")
+		g.waitForClosedSession()
+		g.expectSession("cheap", "none")
+	})
+	t.Run("late vote", func(t *testing.T) {
+		g := c.takeTarget(t, "ssh")
+		expectContains(t, g.runScript("echo a", "sleep 1", "cat /proc/version"), "a\nLinux version ")
+		expectContains(t, string(g.RunCLI(t, "sessions", "show", g.waitForClosedSession())), " clean")
+		g.expectSession("cheap", "none")
 	})
 }
 

@@ -88,6 +88,23 @@ func TestDifferingIdentifierInAnUploadBlocksTheHandoff(t *testing.T) {
 	}
 }
 
+// Bundled decoys have equal identifiers, so only a third-party decoy gives the proxy any to translate.
+func TestDifferingIdentifiersInFilesAreNeverTranslated(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	testenv.RequireProgram(t, "/usr/sbin/sshd")
+	c := startCluster(t, lab.Options{
+		CheapCounts: map[string]int{"ssh": 3}, Attachment: loadAttachment(t, "cheap-ssh.yaml"),
+		Rules: []byte("{version: 1, hold_timeout_ms: 60000, escalate: {ssh: [factor]}}"),
+	})
+	for _, method := range []string{"sftp", "scp", "stdin"} {
+		t.Run(method, func(t *testing.T) {
+			g := c.takeTarget(t, "ssh")
+			checkContentsAcrossHandoff(fileTransfer{target: g, master: g.openMaster(), method: method})
+		})
+	}
+}
+
 func (f fileTransfer) uploadIdentifiersAndEscalate() (script string) {
 	run := f.shareMaster(f.master)
 	script, _ = createIdentifiers(run)
