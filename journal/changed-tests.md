@@ -56,3 +56,30 @@ At this commit `test/knownissues/run.py` has no scripts, passes without any, and
 `TestVisitsKeepTheirStateThroughFaults` is restored unchanged, and passes. `TestEvictedVisitIsRefused` checks an evicted visitor's return.
 The checker excuses only a reset after a lost machine. The simulator's writes count as writes. The known issues have their scripts, run in CI and are in the README.
 These changes had no second reader.
+
+## Changes since aef2504
+
+A second reader (a model) that wrote none of the changes compared commit 4ec3ed9 with aef2504. Added cases and mechanical edits are omitted.
+It wrote and ran the restored cases, which had no further reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Checker: hangs | A wait for a connection's first output is a hang from 15 s, not 10 s | **Weaker.** P90 needs that only under overload. With `timeout_ms: 10000`, as in most of `workloads`, such a hang is never a violation |
+| Checker: refused inputs | A replay may have another input there, if that fails | Looser on purpose. The two errors may differ |
+| Known issue journal-50 | Script deleted | **Weaker.** Its cron case still shows, and has no test |
+| Known issues journal-8, 20, 21, 26, 28, 31, 33, 35, 36, 40 to 42, owners-4, protocols-4 and 7, quorum-3, record-4 | Go tests or narrower scripts replace them | Each old script passed once on a434b09. The Go tests omit a stopped MariaDB and a silent S7comm connection |
+| Known issues journal-45 and 52 | Go tests replace them | Narrower: no cluster, and only the host's descriptor limit. The scripts were not run again |
+| `TestFileContentsAreNeverTranslated` | PIDs behind OpenSSH are now equal, so nothing could be translated | Restored by `TestDifferingIdentifiersInFilesAreNeverTranslated`, which requires a UUID to differ |
+| `TestSSHClientCases` (half-close), `stdin_late_vote` | Both still left the emulator | Restored: each also has a sleep of 0.2 s, and `TestLongSleepOnAnEmulator` has those of 1 s |
+| `TestOperatorsHostIsSlot`, known issue journal-32 | `escalate_unsupported` is off | As strict. Another test has the shipped rules |
+| `TestEvictedVisitIsRefused`, `TestOnlyALiveExternalServerEndsASession`, `TestCommandsMatchSandbox`, `checkAddedKey`, tests of `COM_CHANGE_USER`, the throttle, closes and event files | Follow a fix | As strict, with the new tests of the former inputs |
+| `TestRootlessMachinePassesTheSameTests`, `TestRestoredShellHasItsFiles`, `make test-race` | Omit new tests, files of unmapped owners, and an allocation count | No earlier coverage is lost |
+| Checker: votes, columns, memory totals, incomplete replies; simulator | New rules and fewer exemptions | Stricter. Under congestion, the proxy's own record shows that a reply was late |
+| Checker: a late connection without server records | It is not checked, and the run is invalid | Accepted; such a run exits with 2 |
+| Compatibility, ranking, stalled channel, MariaDB reuse, agent restart, reset command, bridge and SACK tests | More or exact assertions | Stricter |
+
+| New "no bug" | Verdict |
+|---|---|
+| journal-16 | Agreed, by P38, P53 and P54. The undiagnosed close of run 7003 is not explained |
+| Parts of journal-17, 42 and 52, and of tools-11 | Agreed |
+| Part of journal-50 | No promise names stopping cron. But `systemctl` reports it inactive while `pgrep` lists it, which an attacker can notice |

@@ -100,7 +100,12 @@ func TestDifferingIdentifiersInFilesAreNeverTranslated(t *testing.T) {
 	for _, method := range []string{"sftp", "scp", "stdin"} {
 		t.Run(method, func(t *testing.T) {
 			g := c.takeTarget(t, "ssh")
-			checkContentsAcrossHandoff(fileTransfer{target: g, master: g.openMaster(), method: method})
+			master := g.openMaster()
+			checkContentsAcrossHandoff(fileTransfer{target: g, master: master, method: method})
+			// A command's UUID is translated, so it differs from the file's.
+			run := g.shareMaster(master)
+			uuid := run("sed -n 's/^ls -d //p' /tmp/script")
+			expectEqual(t, run("grep -c "+uuid+" /tmp/script; true"), "0")
 		})
 	}
 }
