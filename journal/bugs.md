@@ -35,55 +35,39 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 
 | Bug | Title | Also |
 |---|---|---|
+| [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
-| [analysis-11](bugs/analysis-11.md) | a filtered Cowrie file lacked the start of each session |  |
+| [credits-3](bugs/credits-3.md) | an aborted output or download prevents every later handoff |  |
+| [faultrun-5](bugs/faultrun-5.md) | a late handoff changes a stored time that was read back |  |
+| [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-4](bugs/journal-4.md) | confirmed writes can fail to reach any slot |  |
 | [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
-| [journal-8](bugs/journal-8.md) | a hung database server is not detected |  |
+| [journal-8](bugs/journal-8.md) | a hung server is not detected |  |
 | [journal-9](bugs/journal-9.md) | sessions stall for 30 s when a full host is paused or loses power |  |
-| [journal-16](bugs/journal-16.md) | a failover closes a session that no decoy reproduces |  |
-| [journal-17](bugs/journal-17.md) | a failover closes a session after type-ahead |  |
 | [journal-18](bugs/journal-18.md) | a second silent capture machine prevents a takeover |  |
-| [journal-20](bugs/journal-20.md) | after a takeover, a session with over 1 MiB is never handed off |  |
-| [journal-21](bugs/journal-21.md) | a successor replies before lost copies are repaired |  |
-| [journal-26](bugs/journal-26.md) | socket buffers exceed a slot's memory limit |  |
+| [journal-26](bugs/journal-26.md) | kernel buffers exceed a slot's memory limit |  |
 | [journal-28](bugs/journal-28.md) | some state passes between visits |  |
-| [journal-31](bugs/journal-31.md) | an uploaded script misses an earlier temporary directory |  |
 | [journal-32](bugs/journal-32.md) | a substring shows the machine's own name |  |
 | [journal-33](bugs/journal-33.md) | a handoff changes an access time |  |
-| [journal-35](bugs/journal-35.md) | an unread SSH channel is truncated and killed |  |
-| [journal-36](bugs/journal-36.md) | a filtered clock prevents every handoff |  |
-| [journal-37](bugs/journal-37.md) | a script with an identifier and over 1 MiB of output is not handed off |  |
-| [journal-38](bugs/journal-38.md) | full hosts with different kernels make handoffs fail |  |
-| [journal-40](bugs/journal-40.md) | evidence other than input can be lost |  |
-| [journal-41](bugs/journal-41.md) | a SACK block acknowledges bytes that are not logged |  |
-| [journal-42](bugs/journal-42.md) | raising a decoy's `session_limit` ends its sessions |  |
-| [journal-45](bugs/journal-45.md) | established sessions that become busy stall others |  |
 | [journal-46](bugs/journal-46.md) | undiagnosed timeouts at peak load |  |
 | [journal-50](bugs/journal-50.md) | valid actions fail or do nothing |  |
 | [journal-51](bugs/journal-51.md) | analysts' results can be wrong or incomplete |  |
-| [journal-52](bugs/journal-52.md) | root cannot raise `ulimit -n` |  |
-| [journal-54](bugs/journal-54.md) | the vote check leaves doubtful votes undecided |  |
 | [journal-55](bugs/journal-55.md) | blind spots of the checker |  |
-| [journal-56](bugs/journal-56.md) | the suites switch shipped defaults off |  |
-| [journal-57](bugs/journal-57.md) | tests were narrowed |  |
-| [journal-59](bugs/journal-59.md) | the reducer drops connections that are far behind schedule |  |
 | [journal-61](bugs/journal-61.md) | some deployments were never tested |  |
 | [journal-62](bugs/journal-62.md) | evidence is old or partial |  |
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
-| [owners-4](bugs/owners-4.md) | while a switch is down, a lost proxy machine's idle sessions are reset |  |
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
-| [protocols-7](bugs/protocols-7.md) | a `tar` download names a temporary directory from before the handoff |  |
-| [quorum-3](bugs/quorum-3.md) | with two agents, the loss of one and of the witness stops every visit |  |
-| [record-4](bugs/record-4.md) | a silent Modbus or S7comm connection cannot move |  |
-| [record-10](bugs/record-10.md) | a switch that dies during a drain costs the sessions being moved |  |
+| [recheck-1](bugs/recheck-1.md) | a drain soon after a route change resets sessions |  |
+| [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
+| [restore-3](bugs/restore-3.md) | a late replay renames a file whose name has a time |  |
 
 ## No promise broken, or no fix possible
 
 | Bug | Title | Also |
 |---|---|---|
+| [journal-16](bugs/journal-16.md) | a failover closes a session that no decoy reproduces |  |
 | [journal-22](bugs/journal-22.md) | records are lost with both of their disks |  |
 | [journal-27](bugs/journal-27.md) | bundled sandboxes share their host's kernel |  |
 | [journal-29](bugs/journal-29.md) | root on a whole VM can read its host keys and evade recording |  |
@@ -97,6 +81,8 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 
 | Bug | Title | Also |
 |---|---|---|
+| [access-2](bugs/access-2.md) | a revocation leaves a proxy's link to its local agent open |  |
+| [access-3](bugs/access-3.md) | proxies with different identity secrets go undetected |  |
 | [added-protocol](bugs/added-protocol.md) | an agent rejects the host of a newly added generic protocol |  |
 | [analysis-1](bugs/analysis-1.md) | a webhook's outage stopped every other export |  |
 | [analysis-2](bugs/analysis-2.md) | a former owner's void records were exported and indexed | takeover-13 |
@@ -107,6 +93,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [analysis-8](bugs/analysis-8.md) | attachments were omitted for valid or common headers |  |
 | [analysis-9](bugs/analysis-9.md) | pcapng merged sessions with the same source port |  |
 | [analysis-10](bugs/analysis-10.md) | digest filters returned the wrong sessions |  |
+| [analysis-11](bugs/analysis-11.md) | a filtered Cowrie file lacked the start of each session |  |
 | [analysis-12](bugs/analysis-12.md) | STIX and the webhook published truncated URLs |  |
 | [analysis-13](bugs/analysis-13.md) | one mail stops all connectors |  |
 | [analysis-14](bugs/analysis-14.md) | a compressed SSH session makes its transcript allocate gigabytes |  |
@@ -132,6 +119,16 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [capture-14](bugs/capture-14.md) | the lost end of a session was not marked |  |
 | [capture-15](bugs/capture-15.md) | a second `capture retire` stopped all replies | operator-20 |
 | [capture-16](bugs/capture-16.md) | archived records counted as lost |  |
+| [channels-1](bugs/channels-1.md) | a risky multi-line command on stdin delivers its giveaway |  |
+| [channels-2](bugs/channels-2.md) | PostgreSQL's Flush stalls a vote, and the rows then escape it |  |
+| [channels-3](bugs/channels-3.md) | after a finished background job, all voters diverge |  |
+| [channels-4](bugs/channels-4.md) | a long PostgreSQL pipeline spins a proxy's core |  |
+| [channels-5](bugs/channels-5.md) | each line of a risky here-document is paced and voted on |  |
+| [channels-6](bugs/channels-6.md) | a PostgreSQL replication login gets an invented error |  |
+| [channels-8](bugs/channels-8.md) | a reader that pauses for 60 s gets a truncated reply |  |
+| [channels-9](bugs/channels-9.md) | giveaway rules miss files that SFTP or scp reads |  |
+| [channels-10](bugs/channels-10.md) | one source spent a host's recording budget |  |
+| [channels-11](bugs/channels-11.md) | reconnecting reset a source's low-space rate limit |  |
 | [clients-1](bugs/clients-1.md) | a committed row holds another UUID than the client inserted | clients-14 |
 | [clients-2](bugs/clients-2.md) | KILL returns OK whatever the server does | clients-3, clients-11 |
 | [clients-4](bugs/clients-4.md) | a completed cancel aborts the next statement | journal-34 |
@@ -148,13 +145,35 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [console-2](bugs/console-2.md) | a dead switch process was shown as a certain outage |  |
 | [console-3](bugs/console-3.md) | an escalation leaves no trace |  |
 | [console-6](bugs/console-6.md) | mistakes in a console address were not named |  |
+| [credits-1](bugs/credits-1.md) | a channel that waited for its reader deadlocks every later replay |  |
+| [credits-2](bugs/credits-2.md) | a replay does not block a program that the primary blocked |  |
+| [credits-4](bugs/credits-4.md) | `ssh HOST COMMAND \| less` never ends after `q` |  |
+| [credits-5](bugs/credits-5.md) | a write whose long output is cut off loses the visit |  |
+| [credits-6](bugs/credits-6.md) | a key that forces `internal-sftp` with arguments gets no SFTP |  |
+| [credits-7](bugs/credits-7.md) | psycopg's pipeline hangs over TLS |  |
+| [faultrun-1](bugs/faultrun-1.md) | a second move resets a session in another connection's slot |  |
+| [faultrun-2](bugs/faultrun-2.md) | sessions that began in a partial partition stayed open after their reset |  |
+| [faultrun-3](bugs/faultrun-3.md) | a stored `$RANDOM` of a login shell without a terminal changes |  |
+| [faultrun-4](bugs/faultrun-4.md) | a copy rejects an scp upload after a stored volatile value |  |
+| [faultrun-6](bugs/faultrun-6.md) | a former owner closed the leases of sessions that were just taken over |  |
+| [faultrun-7](bugs/faultrun-7.md) | with a real sshd, a stored `$RANDOM` or `$$` changes |  |
+| [faultrun-8](bugs/faultrun-8.md) | an agent's decoys stay drained after every drain is undone |  |
+| [faultrun-9](bugs/faultrun-9.md) | a late handoff changes a stored `$RANDOM` |  |
+| [fences-1](bugs/fences-1.md) | a takeover repeated programs in transcripts and exports |  |
+| [fences-2](bugs/fences-2.md) | a proxy that resumed during its takeover lost sessions and an executed command |  |
+| [fences-3](bugs/fences-3.md) | a session that returned to a proxy sent through that proxy's old switch |  |
+| [fences-4](bugs/fences-4.md) | a stopping former owner closed moved sessions through a stopped switch |  |
+| [fences-5](bugs/fences-5.md) | a follower and a later export disagree on a close |  |
+| [fences-6](bugs/fences-6.md) | pauses of a proxy and an agent closed idle sessions |  |
+| [fences-7](bugs/fences-7.md) | a short pause closed a busy session and voided its command |  |
+| [follower-retraction](bugs/follower-retraction.md) | a follower kept events that a takeover or handoff voided later |  |
+| [fuzz-1](bugs/fuzz-1.md) | an export of files left a temporary file with keystrokes |  |
 | [guards-1](bugs/guards-1.md) | an upload on stdin vanished if its command mentioned sftp-server or scp |  |
 | [guards-2](bugs/guards-2.md) | stdin through a terminal was altered and truncated |  |
 | [guards-3](bugs/guards-3.md) | URL indicators included the shell text after them |  |
 | [guards-4](bugs/guards-4.md) | a role's default settings locked its visit out |  |
 | [guards-5](bugs/guards-5.md) | erased controllers keep a revoked operator's change |  |
 | [guest-clock](bugs/guest-clock.md) | an external machine's clock can be ahead |  |
-| [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [handoff-2](bugs/handoff-2.md) | Ctrl-C undoes the finished part of a command |  |
 | [handoff-3](bugs/handoff-3.md) | after `sleep 8`, unsupported commands fail for good | visits-7 |
 | [handoff-4](bugs/handoff-4.md) | unread stdin closes the connection |  |
@@ -188,17 +207,35 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [journal-12](bugs/journal-12.md) | an idle session was closed while other decoys had room |  |
 | [journal-13](bugs/journal-13.md) | a stalled proxy sends a giveaway |  |
 | [journal-15](bugs/journal-15.md) | a vote without voters sends the giveaway at once |  |
+| [journal-17](bugs/journal-17.md) | a failover closes a session after a script's volatile output or type-ahead |  |
+| [journal-20](bugs/journal-20.md) | after a takeover, a session with over 1 MiB is never handed off |  |
+| [journal-21](bugs/journal-21.md) | a successor replies before lost copies are repaired |  |
 | [journal-24](bugs/journal-24.md) | QEMU can read the key of an agent that is not root |  |
 | [journal-25](bugs/journal-25.md) | a stolen controller certificate cannot be revoked |  |
+| [journal-31](bugs/journal-31.md) | an uploaded script misses an earlier temporary directory |  |
+| [journal-35](bugs/journal-35.md) | an unread SSH channel is truncated and killed |  |
+| [journal-36](bugs/journal-36.md) | a filtered clock prevents every handoff |  |
+| [journal-37](bugs/journal-37.md) | a script with an identifier and over 1 MiB of output is not handed off |  |
+| [journal-38](bugs/journal-38.md) | full hosts with different kernels made handoffs fail |  |
+| [journal-40](bugs/journal-40.md) | evidence other than input can be lost |  |
+| [journal-41](bugs/journal-41.md) | a SACK block acknowledged bytes that were not logged |  |
+| [journal-42](bugs/journal-42.md) | raising a decoy's `session_limit` ended its sessions |  |
+| [journal-45](bugs/journal-45.md) | established sessions that became busy stalled others |  |
 | [journal-48](bugs/journal-48.md) | handshakes time out on a proxy that is computing its RSA keys |  |
+| [journal-52](bugs/journal-52.md) | root could not raise `ulimit -n` |  |
 | [journal-53](bugs/journal-53.md) | a hang fails no run of the checker |  |
+| [journal-54](bugs/journal-54.md) | the vote check leaves doubtful votes undecided |  |
+| [journal-56](bugs/journal-56.md) | the suites switch shipped defaults off |  |
+| [journal-57](bugs/journal-57.md) | tests were narrowed |  |
 | [journal-58](bugs/journal-58.md) | the generator reports a write to a closed terminal as malformed output |  |
+| [journal-59](bugs/journal-59.md) | the reducer drops connections that are far behind schedule |  |
 | [journal-60](bugs/journal-60.md) | tests that fail now and then |  |
 | [journal-70](bugs/journal-70.md) | events are silently lost for 30 s after an agent's restart |  |
 | [known-1](bugs/known-1.md) | a visit silently started over after a restart or the loss of its slot | journal-2 |
 | [known-2](bugs/known-2.md) | departed visits were reset although slots were free |  |
 | [known-3](bugs/known-3.md) | a file gets the modification time of its replay |  |
 | [known-4](bugs/known-4.md) | a giveaway after a reply's first 10 ms is delivered | journal-14 |
+| [machineloss-1](bugs/machineloss-1.md) | a returning proxy closes the slots of sessions that were taken over |  |
 | [machines-0](bugs/machines-0.md) | with its table deleted, a stopped agent's machine reflects a decoy's bytes | journal-23 |
 | [machines-1](bugs/machines-1.md) | a bridged link is brought down only once |  |
 | [machines-2](bugs/machines-2.md) | with the default `port`, an external machine is reset for ever |  |
@@ -232,30 +269,46 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [owners-1](bugs/owners-1.md) | two backups resume one session, each on another switch |  |
 | [owners-2](bugs/owners-2.md) | a returning switch drops sessions that have moved back |  |
 | [owners-3](bugs/owners-3.md) | live sessions are closed with `proxy_lost` |  |
+| [owners-4](bugs/owners-4.md) | while a switch is down, a lost proxy machine's idle sessions are reset |  |
 | [owners-5](bugs/owners-5.md) | a read skipped batches that were only briefly unreadable |  |
 | [owners-6](bugs/owners-6.md) | sessions that a switch resets in a partial partition stay open |  |
 | [protocols-1](bugs/protocols-1.md) | confirmed SFTP uploads are empty or swapped at the next login |  |
 | [protocols-2](bugs/protocols-2.md) | the emulator confirms changes that a slot refuses | protocols-3 |
 | [protocols-5](bugs/protocols-5.md) | translation changes a user's data | protocols-6 |
+| [protocols-7](bugs/protocols-7.md) | a `tar` download names a temporary directory from before the handoff |  |
 | [protocols-9](bugs/protocols-9.md) | a channel's close discarded unread stdin |  |
 | [protocols-10](bugs/protocols-10.md) | a failover rewrites a versioned table's history |  |
 | [protocols-12](bugs/protocols-12.md) | the SMTP emulator judged some messages differently from Postfix |  |
 | [quorum-1](bugs/quorum-1.md) | a crash of the only agent gave the latest visits a fresh machine |  |
 | [quorum-2](bugs/quorum-2.md) | an erased owner and the empty third outvoted a visit's record |  |
+| [quorum-3](bugs/quorum-3.md) | with two agents, the loss of one and of the witness stops every visit |  |
 | [quorum-4](bugs/quorum-4.md) | after a filter with a large stdin and stdout, no handoff succeeded |  |
 | [quorum-5](bugs/quorum-5.md) | after an agent was removed, one failure stopped every visit |  |
 | [record-1](bugs/record-1.md) | the second copy after a drain erases the visit |  |
 | [record-2](bugs/record-2.md) | the sessions of a killed external decoy closed instead of failing over |  |
 | [record-3](bugs/record-3.md) | a half-close truncates slow replies |  |
+| [record-4](bugs/record-4.md) | a silent Modbus or S7comm connection cannot move |  |
 | [record-5](bugs/record-5.md) | a few sessions that cannot move stop all overload shedding |  |
 | [record-6](bugs/record-6.md) | a drain evicts the successor's sessions at `connection_limit` |  |
 | [record-7](bugs/record-7.md) | a drain passed a visit's token to a waiting login |  |
 | [record-8](bugs/record-8.md) | after 32 failed moves, a takeover resets idle sessions |  |
 | [record-9](bugs/record-9.md) | a throttled source's small replies waited behind its downloads |  |
+| [record-10](bugs/record-10.md) | a switch that dies during a drain costs the sessions being moved |  |
+| [recovery-1](bugs/recovery-1.md) | an index omits sessions that return from the archive |  |
+| [recovery-2](bugs/recovery-2.md) | a damaged visits.db stops its node at every start |  |
+| [recovery-3](bugs/recovery-3.md) | a proxy with a failed disk confirms uploads and loses them |  |
+| [recovery-4](bugs/recovery-4.md) | a slow `reset_command` reset the machine during a later visit |  |
+| [recovery-6](bugs/recovery-6.md) | sessions cannot move after return_ttl becomes 0s |  |
+| [recovery-7](bugs/recovery-7.md) | a filtered follower omits uploads after a rebuild of the index |  |
+| [restore-1](bugs/restore-1.md) | a slot without a cron job was not suspended |  |
+| [restore-2](bugs/restore-2.md) | a suspension lost or changed a database |  |
+| [restore-4](bugs/restore-4.md) | a stop of the host during a slow query lost the database |  |
+| [restore-5](bugs/restore-5.md) | a hung database delayed its host's stop by 120 s |  |
 | [revisit-1](bugs/revisit-1.md) | a refused terminal line makes the visit lose its writes | revisit-3 |
 | [revisit-2](bugs/revisit-2.md) | a copy changes a value that the attacker has read back |  |
 | [revisit-4](bugs/revisit-4.md) | a full SQL server reported the right password as wrong |  |
 | [revisit-5](bugs/revisit-5.md) | a written visit was evicted while another decoy kept unwritten ones |  |
+| [scp-directories](bugs/scp-directories.md) | the names of `scp -r` uploads lacked their directories |  |
 | [spec-1](bugs/spec-1.md) | a checkpoint could refer to index rows that a power loss had undone |  |
 | [spec-2](bugs/spec-2.md) | a reset resumes a libvirt domain from its managed save image |  |
 | [spec-4](bugs/spec-4.md) | the QEMU drop-in is overridden by the hardening drop-in |  |
@@ -267,6 +320,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [spec-10](bugs/spec-10.md) | a power loss leaves an empty kernel in the image cache |  |
 | [spec-11](bugs/spec-11.md) | the bucket's region was not discovered without `GetBucketLocation` |  |
 | [spec-12](bugs/spec-12.md) | a power loss can remove a new identity secret |  |
+| [stopped-switch](bugs/stopped-switch.md) | a stopped switch sent a moved flow to its former owner, which reset it |  |
 | [stress-1](bugs/stress-1.md) | one `scp -r -t` crashes every cheap host |  |
 | [stress-2](bugs/stress-2.md) | one SQL query exhausts the memory of every cheap host |  |
 | [stress-3](bugs/stress-3.md) | a shell command exhausts memory or runs on after its session | handoff-22, stress-4 |
@@ -311,5 +365,8 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [visits-13](bugs/visits-13.md) | a visit's slot expired under an open connection | takeover-7 |
 | [visits-14](bugs/visits-14.md) | an earlier connection's account and login record were missing |  |
 | [visits-16](bugs/visits-16.md) | a copy sends Ctrl-C too early |  |
-| [visits-partition](bugs/visits-partition.md) | a partition gave one visit two machines |  |
 | [visits-moved-close](bugs/visits-moved-close.md) | a moved session closed before its visit's owners had answered |  |
+| [visits-partition](bugs/visits-partition.md) | a partition gave one visit two machines |  |
+| [visits-promise](bugs/visits-promise.md) | an owner forgets a promise, and a visit gets two machines |  |
+| [visits-record](bugs/visits-record.md) | a visit starts over after its record is lost |  |
+| [visits-retain](bugs/visits-retain.md) | a published slot is destroyed because its retention was lost |  |

@@ -81,7 +81,13 @@ func (p *policy) ListPaths(input protocol.Message) []string {
 	return determinism.ListPaths(input)
 }
 
+// HidesWrites is false for a generic protocol without read_only, in which every request
+// would count as a write and could evict a visit.
 func (p *policy) HidesWrites(decoyName string) bool {
+	_, isGeneric := p.settings.deployment.Protocols[p.binding.Protocol]
+	if isGeneric && p.settings.readOnlyPatterns[p.binding.Protocol] == nil {
+		return false
+	}
 	return p.server.settings.Load().externalDecoys[decoyName]
 }
 

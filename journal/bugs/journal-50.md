@@ -1,11 +1,13 @@
 # journal-50: valid actions fail or do nothing
 
-State: fixed
+State: open
 
 The project had recorded these limits. An independent tester (a model) reproduced the first two, as journal-50.
 
-**No bug: cron.** After `systemctl stop cron`, its process is still listed and jobs still run. No promise names stopping a daemon:
+**Open: cron.** After `systemctl stop cron`, its process is still listed and jobs still run. No promise names stopping a daemon:
 P112 promises that jobs run, P111 that imitated daemons are shown, and the manual of 151484b says that `systemctl` cannot stop cron.
+A second reader (a model) objected that `is-active` and `pgrep` then contradict each other. No fix has been attempted;
+`test/knownissues/journal/50_stopped_cron_is_listed.py` is expected to fail.
 
 **Fixed: SSH key options.** The proxy applied none, so it refused an added key that had any, and ignored those of a persona's key.
 It now parses and applies them, with sshd's debug messages. `TestKeyOptions` compares 12 option lists with a real sshd.

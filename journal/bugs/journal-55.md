@@ -15,3 +15,5 @@ See also `TestRunThatSkipsAScriptIsInvalidWithoutAViolation`, `TestIncompleteRep
 
 **Open, not attempted.** Of a MySQL column, only the name and nullability are compared. Other numbers of a volatile command's replay may differ.
 Capture nodes report their own sync times. A commit inside a reply is compared with its last byte, since clients record no time for each byte.
+
+**Also open.** A wait for a greeting is a hang only from 15 s, even without overload, so a workload with a timeout of 10 s flags it but reports no violation.
