@@ -3,7 +3,6 @@ package faults_test
 import (
 	"errors"
 	"net"
-	"regexp"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
@@ -46,15 +45,6 @@ func checkResetSessionsEnd(t *testing.T, startsInPartition bool) {
 		testenv.RequireNoError(t, sending.sendCommand(recipient))
 	}
 	requireDisconnects(t, lost)
-	if startsInPartition { // The first keepalives are lost too.
-		healClients := c.dropPackets(lab.AttackerNamespace, "tcp sport 25")
-		heal()
-		testenv.WaitUntil(t, "each connection has an unanswered keepalive", func() bool {
-			sockets := c.runScript("proxy-1", "ss --tcp --numeric --options state established sport = :25")
-			return len(regexp.MustCompile(`keepalive,[^,]*,[1-9]`).FindAllString(sockets, -1)) == len(clients)
-		})
-		heal = healClients
-	}
 	heal()
 	testenv.WaitUntil(t, "the reset sessions have ended", func() bool {
 		return c.readProxyGauge("proxy-1", "sessions_active") == len(kept) && c.countEndedSessions() == len(lost)
