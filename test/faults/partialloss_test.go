@@ -2,7 +2,7 @@ package faults_test
 
 import (
 	"errors"
-	"net"
+	"regexp"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
@@ -35,9 +35,7 @@ func checkResetSessionsEnd(t *testing.T, startsInPartition bool) {
 	c.waitForFirstProxy("dead", 1)
 	if startsInPartition {
 		clients = c.startSessions(3, sender)["proxy-1"]
-		for _, started := range clients {
-			testenv.RequireNoError(t, started.Conn.(*net.TCPConn).SetKeepAlive(false))
-		}
+		c.silenceClients(clients)
 	}
 	c.routeThroughSwitch(1)
 	lost, kept := clients[:2], clients[2:]
@@ -45,6 +43,15 @@ func checkResetSessionsEnd(t *testing.T, startsInPartition bool) {
 		testenv.RequireNoError(t, sending.sendCommand(recipient))
 	}
 	requireDisconnects(t, lost)
+	if startsInPartition { // The first keepalives are lost too.
+		healClients := c.dropPackets(lab.AttackerNamespace, "tcp sport 25")
+		heal()
+		testenv.WaitUntil(t, "each connection has an unanswered keepalive", func() bool {
+			sockets := c.runScript("proxy-1", "ss --tcp --numeric --options state established sport = :25")
+			return len(regexp.MustCompile(`keepalive,[^,]*,[1-9]`).FindAllString(sockets, -1)) == len(clients)
+		})
+		heal = healClients
+	}
 	heal()
 	testenv.WaitUntil(t, "the reset sessions have ended", func() bool {
 		return c.readProxyGauge("proxy-1", "sessions_active") == len(kept) && c.countEndedSessions() == len(lost)

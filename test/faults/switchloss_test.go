@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,11 +49,19 @@ func (c *cluster) waitForFirstProxy(health string, switchCount int) {
 // and returns when each has a checkpoint.
 func (c *cluster) startSilentClients(count int) []*client {
 	clients := c.startOnFirstProxy(count)
+	c.silenceClients(clients)
+	c.waitForCheckpoints(len(clients))
+	return clients
+}
+
+// silenceClients returns once clients, which are on proxy-1, will send neither a keepalive nor a delayed ACK.
+func (c *cluster) silenceClients(clients []*client) {
 	for _, started := range clients {
 		testenv.RequireNoError(c.t, started.Conn.(*net.TCPConn).SetKeepAlive(false))
 	}
-	c.waitForCheckpoints(len(clients))
-	return clients
+	testenv.WaitUntil(c.t, "all replies are acknowledged", func() bool {
+		return !strings.Contains(c.runScript("proxy-1", "ss --tcp --info --numeric src 100.64.0.0/16"), "unacked:")
+	})
 }
 
 func (c *cluster) waitForCheckpoints(count int) {
