@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -47,7 +48,15 @@ func (s *server) adoptSession(ownerName string, stored *replica, switchAddress n
 		return err
 	}
 	s.moves.adoptions.Increment("drain")
-	s.moves.sessions.Go(func() { r.runAdoptedSession(func() []resumedLeg { return legs }) })
+	tracking, endTrackingWait := context.WithCancel(context.Background())
+	s.moves.sessions.Go(func() {
+		defer endTrackingWait()
+		r.runAdoptedSession(func() []resumedLeg {
+			endTrackingWait()
+			return legs
+		})
+	})
+	<-tracking.Done() // locateFlows must find the session here before the old owner drops it.
 	return nil
 }
 

@@ -35,6 +35,8 @@ type ownership struct {
 	// the readers of the log each ignore an owner with an older one.
 	epoch uint32
 	phase ownerPhase
+	// isEpochPending is set while a successor may claim epoch.
+	isEpochPending bool
 	// pendingCommitCount counts the commits whose durability is not yet reported.
 	pendingCommitCount int
 	// isInputBlocked is set while the attacker's reader waits for the input queue.

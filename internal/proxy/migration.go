@@ -341,6 +341,7 @@ func (m *migration) buildLastBatch() (batch replicaBatch, lastSequence uint64, e
 		return batch, 0, fmt.Errorf("%w: %w", errUnmovable, err)
 	}
 	m.owner.epoch++
+	m.owner.isEpochPending = true
 	m.legs, err = m.suspendLegsLocked()
 	if !m.waitUntilLocked(m.hasSettledLegsLocked) || err != nil || len(m.legs) != len(m.relay.legs) {
 		return batch, 0, errors.Join(snapshot.ErrBusy, err)

@@ -89,7 +89,7 @@ func (r *relay) continueSession(legs []resumedLeg) {
 	for _, resumed := range legs {
 		r.installLegLocked(resumed)
 	}
-	r.owner.phase = ownerRunning
+	r.owner.phase, r.owner.isEpochPending = ownerRunning, false
 	r.splice.isEnabled = r.splice.isEnabled && len(legs) == 0
 	r.stepLocked(func(now time.Duration) {
 		for _, resumed := range legs {

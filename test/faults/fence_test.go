@@ -168,6 +168,14 @@ func TestStoppedSwitchPassesNoResetOfAFormerOwner(t *testing.T) {
 
 func TestMoveOutlastsTheLossOfOneOfTwoSwitches(t *testing.T) {
 	t.Parallel()
+	c, clients := startDelayedMove(t)
+	testenv.RequireNoError(t, errors.Join(c.Partition("switch-1"), c.Kill("switch-1")))
+	c.routeThroughSwitch(2)
+	c.requireMove(clients)
+}
+
+// startDelayedMove returns when proxy-2 is about to claim a flow of proxy-1 on switch-1.
+func startDelayedMove(t *testing.T) (*cluster, []*client) {
 	const anchor = "err = r.becomeOwner(ownerName, switchAddress)"
 	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/adoption.go", Old: anchor, New: `println("before the claim"); time.Sleep(moveTimeout / 2); ` + anchor})
 	c := startCluster(t, "smtp", lab.Options{Binary: binary, SwitchCount: 2})
@@ -175,10 +183,12 @@ func TestMoveOutlastsTheLossOfOneOfTwoSwitches(t *testing.T) {
 	clients := c.startOnFirstProxy(1)
 	c.RunCLI(t, "drain", "proxy-1")
 	c.waitForLogLine("proxy-2", "before the claim")
-	testenv.RequireNoError(t, errors.Join(c.Partition("switch-1"), c.Kill("switch-1")))
-	c.routeThroughSwitch(2)
-	requireReplies(t, clients)
-	testenv.WaitUntil(t, "all sessions have moved", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
-	requireReplies(t, clients)
+	return c, clients
+}
+
+func (c *cluster) requireMove(clients []*client) {
+	requireReplies(c.t, clients)
+	testenv.WaitUntil(c.t, "all sessions have moved", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
+	requireReplies(c.t, clients)
 	c.checkHistories(clients...)
 }

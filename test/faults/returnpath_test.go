@@ -35,3 +35,10 @@ func TestReturningSessionUsesItsCurrentSwitch(t *testing.T) {
 	heal()
 	requireReplies(t, clients)
 }
+
+func TestRouteChangeDuringAMoveResetsNoSession(t *testing.T) {
+	t.Parallel()
+	c, clients := startDelayedMove(t)
+	c.routeThroughSwitch(2) // It asks the proxies for the owner while the move is undecided.
+	c.requireMove(clients)
+}
