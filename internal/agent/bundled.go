@@ -99,9 +99,9 @@ func (b *bundledBackend) adoptSlots(frame link.Frame) error {
 	return nil
 }
 
-func (b *bundledBackend) requestSuspension(slotID uint64) {
+func (b *bundledBackend) requestSuspension(frameType link.FrameType, slotID uint64) {
 	if client := b.client.Load(); client != nil {
-		client.Send(link.FrameSuspend, slotID)
+		client.Send(frameType, slotID)
 	}
 }
 

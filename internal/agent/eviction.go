@@ -195,14 +195,18 @@ func (l *leaseTable) freeCapacityLocked(requester *slot, request link.OpenReques
 	return nil
 }
 
-// evictSlotLocked repeats a suspension that has failed, since the slot's programs may have exited.
+// evictSlotLocked forces a suspension that has failed before, since no other slot can yield.
 func (l *leaseTable) evictSlotLocked(victim *slot) {
 	if !victim.isSuspensionAllowed() {
 		l.resetSlotLocked(victim)
 		return
 	}
 	victim.setSuspendedLocked(true)
-	go victim.decoy.host.requestSuspension(victim.id)
+	frameType := link.FrameSuspend
+	if victim.hasFailedSuspension {
+		frameType = link.FrameForceSuspend
+	}
+	go victim.decoy.host.requestSuspension(frameType, victim.id)
 }
 
 // resetSlotLocked ends a claimed lease with io.EOF, so that its session closes

@@ -13,7 +13,7 @@ func TestSlotsThatCannotBeSuspendedAreEvictedLast(t *testing.T) {
 		const sessionLimit = 8
 		l := newReadyLeaseTable(sessionLimit, nil)
 		host, requests, isBusy := l.hosts[0], make(chan uint64, 1), map[uint64]bool{}
-		host.requestSuspension = func(id uint64) { requests <- id }
+		host.requestSuspension = func(_ link.FrameType, id uint64) { requests <- id }
 		l.setUtilization(host, link.Utilization{CanSuspend: true})
 		var slots []*slot
 		expectLosses := func(expectedCount int) {

@@ -43,7 +43,7 @@ func TestVisitsSurviveEvictionAndARestartOfTheirHost(t *testing.T) {
 	v, modbus := c.newVisitor(t, "ssh"), c.newVisitor(t, "modbus")
 	databases := []visitor{c.newVisitor(t, "postgres"), c.newVisitor(t, "mysql")}
 	daemon := v.withSource(200)
-	daemon.expectOnce(startDaemon+trigger, triggerReply)
+	daemon.expectOnce("echo kept > /tmp/f; "+startDaemon+trigger, triggerReply)
 	v.expectOnce("echo root:replaced | chpasswd; rm /etc/motd", "")
 	for _, database := range databases {
 		database.expectOnce("CREATE TABLE t (v int); INSERT INTO t VALUES (7)", "")
@@ -79,7 +79,7 @@ func TestVisitsSurviveEvictionAndARestartOfTheirHost(t *testing.T) {
 	restartHost(4)
 	expectWrites()
 	v.withSource(2).expectOnce("cat /tmp/f", value)
-	daemon.expectOnce("pgrep -c sleep", closedLogin)
+	daemon.expectOnce("echo $(cat /tmp/f; pgrep -c sleep; last | grep -c ^reboot)", "kept 0 2")
 
 	t.Log("a crash loses the slots in memory, and rolls none back")
 	v.withSource(1).expectOnce("echo newer > /tmp/f", "")

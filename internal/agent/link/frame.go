@@ -89,6 +89,8 @@ const (
 	// FrameReportAck carries the JSON ID of the latest Report that an agent has stored.
 	// A host sends it to a new incarnation to ask for one.
 	FrameReportAck
+	// FrameForceSuspend is FrameSuspend for a slot that must yield, even if its programs end.
+	FrameForceSuspend
 )
 
 // Flags in the type byte of a frame on a lane.

@@ -15,6 +15,8 @@ import (
 
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/decoy/sandbox/layout"
+	"decoysplice/internal/protocol"
 )
 
 // KernelState is what a saved sandbox had besides its files.
@@ -39,6 +41,25 @@ func (s *Sandbox) Save(ctx context.Context, archive io.Writer) error {
 	if s.interceptor.HasMessageQueues() {
 		return errors.New("the sandbox may have message queues")
 	}
+	return s.control.saveFiles(ctx, archive)
+}
+
+// ShutDown terminates all programs, and then is Save without its conditions.
+func (s *Sandbox) ShutDown(ctx context.Context, archive io.Writer) error {
+	if _, err := s.call(ctx, &control.ShutDown{}, 0); err != nil {
+		return err
+	}
+	return s.control.saveFiles(ctx, archive)
+}
+
+// CompleteReboot follows the Bind of a sandbox that was restored from the result of ShutDown.
+func (s *Sandbox) CompleteReboot(ctx context.Context, binding protocol.Binding) error {
+	s.startMonitoring()
+	_, err := s.call(ctx, &control.CompleteReboot{BootRecords: layout.EncodeBootRecords(binding)}, 0)
+	return err
+}
+
+func (c *controlConn) saveFiles(ctx context.Context, archive io.Writer) error {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return err
@@ -49,7 +70,7 @@ func (s *Sandbox) Save(ctx context.Context, archive io.Writer) error {
 		_, err := io.Copy(archive, reader)
 		return err
 	})
-	_, err = s.control.call(ctx, &control.Save{}, int(writer.Fd()))
+	_, err = c.call(ctx, &control.Save{}, int(writer.Fd()))
 	writer.Close()
 	return cmp.Or(copying.Wait(), err)
 }

@@ -27,7 +27,7 @@ type extent struct{ Offset, Size int64 }
 
 // save answers control.Save. No program runs meanwhile, so paths can be trusted.
 func (g *guest) save(pipe int) (err error) {
-	if err := g.checkIdle(); err != nil {
+	if err := g.checkIdle(); err != nil && !g.isShutDown {
 		return err
 	}
 	output, err := duplicateFile(pipe)
@@ -50,8 +50,7 @@ func (g *guest) save(pipe int) (err error) {
 
 // checkIdle fails if the sandbox has state that is in no file.
 func (g *guest) checkIdle() error {
-	g.reapChildren()
-	if err := unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil); !errors.Is(err, unix.ECHILD) {
+	if g.hasPrograms() {
 		return errors.New("a program is running")
 	}
 	if g.hasCronJobs() {
