@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"time"
 
 	"decoysplice/internal/protocol"
 )
@@ -56,6 +58,20 @@ type SavableSlot interface {
 	// Save needs a slot without sessions, and fails if that has state which no archive
 	// holds. After a success, the slot can only be closed. After an error, it works as before.
 	Save(ctx context.Context, store StoreFunc) error
+}
+
+// RecoveryRecord tells the host's next process about a slot in memory.
+type RecoveryRecord interface {
+	// Listen returns a SOCK_SEQPACKET socket to which that process connects. It precedes WriteState.
+	Listen() (*os.File, error)
+	// WriteState replaces the state. It fails only if an older state remains.
+	WriteState(state []byte) error
+}
+
+// RecoverableSlot is a SavableSlot that can survive a crash of its host's process.
+type RecoverableSlot interface {
+	// EnableRecovery is called once. After a crash, the slot waits up to timeout for the next process.
+	EnableRecovery(record RecoveryRecord, timeout time.Duration) error
 }
 
 // RebootableSlot is a SavableSlot that can give up the state which no archive holds.

@@ -27,7 +27,7 @@ func TestShellThatWasShutDownShowsAReboot(t *testing.T) {
 	const bootIdentity = "grep btime /proc/stat; cat /proc/sys/kernel/random/boot_id"
 	machine, binding := startMachine(t, Options{}), newBinding("ssh", "root")
 	slot := acquireSlot(t, machine, binding)
-	openShell(t, slot, binding).runCommand(`cp /proc/sys/kernel/random/boot_id /tmp/id; ipcmk -M 1; nohup sleep 999 &>/dev/null &
+	openShell(t, slot, binding).runCommand(`cat /proc/sys/kernel/random/boot_id > /tmp/id; ipcmk -M 1; nohup sleep 999 &>/dev/null &
 		echo '@reboot root echo cron > /tmp/cron' > /etc/cron.d/job
 		printf '[Service]\nExecStart=/bin/mkdir /tmp/unit\n[Install]\nWantedBy=multi-user.target\n' > /etc/systemd/system/job.service; systemctl enable job`)
 	slot = rebootSlot(t, machine, slot, binding)

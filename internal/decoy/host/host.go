@@ -119,6 +119,9 @@ func (h *Host) openStore(directory string) (err error) {
 	if h.store, err = openSlotStore(directory); err == nil {
 		h.savedSlots, err = h.store.loadHeaders()
 	}
+	if err == nil {
+		err = h.store.recoverSlots(h.savedSlots)
+	}
 	if err != nil {
 		return fmt.Errorf(`open the saved slots, whose parent the host's key "directory" sets: %w`, err)
 	}

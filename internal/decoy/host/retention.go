@@ -50,6 +50,7 @@ func (h *Host) newLeasedSlot(header archiveHeader, workers *sync.WaitGroup) *lea
 }
 
 func (h *Host) retainSlot(slot *leasedSlot) {
+	defer slot.enableRecovery()
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	if !slot.isRetained {

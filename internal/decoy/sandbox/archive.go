@@ -55,7 +55,11 @@ func (s *Sandbox) ShutDown(ctx context.Context, archive io.Writer) error {
 // CompleteReboot follows the Bind of a sandbox that was restored from the result of ShutDown.
 func (s *Sandbox) CompleteReboot(ctx context.Context, binding protocol.Binding) error {
 	s.startMonitoring()
-	_, err := s.call(ctx, &control.CompleteReboot{BootRecords: layout.EncodeBootRecords(binding)}, 0)
+	if _, err := s.call(ctx, &control.CompleteReboot{BootRecords: layout.EncodeBootRecords(binding)}, 0); err != nil {
+		return err
+	}
+	state, err := s.ReadKernelState(ctx)
+	s.interceptor.NoteHostname(state.Hostname)
 	return err
 }
 

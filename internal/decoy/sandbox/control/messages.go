@@ -37,6 +37,7 @@ const (
 	codeRestoreContent
 	codeShutDown
 	codeCompleteReboot
+	codeEnableRecovery
 )
 
 var requestConstructors = [...]func() Request{
@@ -61,6 +62,7 @@ var requestConstructors = [...]func() Request{
 	codeRestoreContent:   func() Request { return new(RestoreContent) },
 	codeShutDown:         func() Request { return new(ShutDown) },
 	codeCompleteReboot:   func() Request { return new(CompleteReboot) },
+	codeEnableRecovery:   func() Request { return new(EnableRecovery) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the
@@ -179,11 +181,20 @@ type ShutDown struct{}
 
 func (*ShutDown) listFields() (requestCode, []any) { return codeShutDown, nil }
 
-// CompleteReboot writes BootRecords to utmp and wtmp, and starts what the visit has set to run at a boot.
+// CompleteReboot writes BootRecords to utmp and wtmp, applies /etc/hostname, and
+// starts what the visit has set to run at a boot.
 type CompleteReboot struct{ BootRecords string }
 
 func (r *CompleteReboot) listFields() (requestCode, []any) {
 	return codeCompleteReboot, []any{&r.BootRecords}
+}
+
+// EnableRecovery carries a listening socket. If the control socket closes, the guest performs
+// ShutDown, and waits up to Timeout nanoseconds for a connection that replaces it.
+type EnableRecovery struct{ Timeout int }
+
+func (r *EnableRecovery) listFields() (requestCode, []any) {
+	return codeEnableRecovery, []any{&r.Timeout}
 }
 
 // ReadKernelState is answered with the last PID in Reply.PID and the host name in Reply.Text.

@@ -85,6 +85,7 @@ type guest struct {
 	fileTime int64
 	baseline baseline
 	cron     cronState
+	recovery recoveryState
 }
 
 func (g *guest) handleRequest(request control.Request, descriptors []int) (reply control.Reply, err error) {
@@ -98,6 +99,9 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		err = g.reset()
 	case *control.Save:
 		err = g.save(descriptors[0])
+	case *control.EnableRecovery:
+		g.recovery.timeout = time.Duration(request.Timeout)
+		g.recovery.listener, err = duplicateFile(descriptors[0])
 	case *control.ShutDown:
 		err = g.shutDown()
 	case *control.CompleteReboot:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -45,6 +46,9 @@ func (g *guest) completeReboot(bootRecords string) error {
 	if file, err := openUntrusted("/run/utmp", unix.O_WRONLY|unix.O_TRUNC); err == nil {
 		_, _ = file.WriteString(bootRecords)
 		file.Close()
+	}
+	if name := strings.TrimSpace(readUntrusted("/etc/hostname")); name != "" {
+		_ = setHostname(name)
 	}
 	_ = appendUntrusted("/var/log/wtmp", []byte(bootRecords))
 	_ = setFileTime(unix.AT_FDCWD, "/run/systemd/session", g.fileTime) // systemctl shows this time
