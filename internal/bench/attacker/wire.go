@@ -8,12 +8,15 @@ import (
 	"hash/crc32"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/bench/history"
 )
 
 // wirePosition is the state of a connection's sent stream after one write.
@@ -29,6 +32,8 @@ type wire struct {
 	net.Conn
 	reader *bufio.Reader // lets a client peek at the greeting before its library reads it
 	socket syscall.RawConn
+	// detectsHangs is true if the script's timeout is at least history.HangTimeout.
+	detectsHangs bool
 
 	mutex   sync.Mutex
 	written wirePosition
@@ -38,6 +43,7 @@ type wire struct {
 	pinsNextWrite bool
 	isPinned      bool
 	firstByteTime time.Time
+	hasOutput     bool
 	// failure is the first I/O error before Close.
 	failure   error
 	finalInfo *unix.TCPInfo // set by Close
@@ -67,6 +73,7 @@ func dialWire(source netip.Addr, target netip.AddrPort, timeout time.Duration) (
 	}
 	const greetingBufferSize = 512
 	w := &wire{Conn: conn, socket: socket, written: wirePosition{time: time.Now()}}
+	w.detectsHangs = timeout >= history.HangTimeout
 	w.reader = bufio.NewReaderSize(socketReader{w}, greetingBufferSize)
 	return w, nil
 }
@@ -128,12 +135,32 @@ type socketReader struct{ wire *wire }
 func (r socketReader) Read(buffer []byte) (int, error) {
 	w := r.wire
 	count, err := w.Conn.Read(buffer)
+	if w.detectsHangs && errors.Is(err, os.ErrDeadlineExceeded) && w.getFailure() == nil {
+		defer w.awaitHangTimeout()
+	}
 	w.mutex.Lock()
+	w.hasOutput = w.hasOutput || count > 0
 	if count > 0 && !w.isPinned && (w.firstByteTime.IsZero() || w.written.size > w.inputEnd.size) {
 		w.inputEnd, w.firstByteTime = w.written, time.Now()
 	}
 	w.mutex.Unlock()
 	return count, w.recordFailure(err)
+}
+
+// awaitHangTimeout follows a read that has timed out. It returns at the next byte or reset,
+// or once the silence since the end of the input is long enough to count as a hang.
+func (w *wire) awaitHangTimeout() {
+	inputEnd, _ := w.getObservations()
+	timeout := history.GreetingHangTimeout
+	w.mutex.Lock()
+	if w.hasOutput {
+		timeout = history.HangTimeout
+	}
+	w.mutex.Unlock()
+	// The session has failed already, so only the time at which these calls return matters.
+	_ = w.SetReadDeadline(inputEnd.time.Add(timeout))
+	_, _ = w.Conn.Read(make([]byte, 1))
+	_ = w.SetReadDeadline(inputEnd.time)
 }
 
 func (w *wire) recordFailure(err error) error {

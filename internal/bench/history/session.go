@@ -57,6 +57,14 @@ const (
 	CauseGenerator = "generator"
 )
 
+const (
+	// HangTimeout is the shortest wait on a healthy cluster that counts as a hang.
+	HangTimeout = 10 * time.Second
+	// GreetingHangTimeout replaces it before a connection's first output: an overloaded
+	// proxy promises to refuse that connection after 10 s, which the refusal cannot precede.
+	GreetingHangTimeout = 15 * time.Second
+)
+
 // Connection is one TCP connection of a session.
 type Connection struct {
 	Flow      Flow
