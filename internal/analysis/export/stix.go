@@ -21,6 +21,9 @@ const (
 	maxPatternBytes   = 512 << 20
 	// maxSightingCount is the limit of STIX 2.1 on a sighting's count.
 	maxSightingCount = 999_999_999
+	// indicatorCreationTime is constant, because all versions of a STIX object must have
+	// the same one, and the first sighting depends on the filters and the retention.
+	indicatorCreationTime = "1970-01-01T00:00:00.000000Z"
 )
 
 var (
@@ -84,23 +87,26 @@ func (b *Bundle) addSighting(sightingTime time.Time, label, objectPath, value st
 	current.count = min(current.count+1, maxSightingCount)
 }
 
+func newSTIXID(objectType, key string) string {
+	return objectType + "--" + uuid.NewSHA1(stixNamespace, []byte(objectType+key)).String()
+}
+
 // WriteJSON writes the bundle, with an indicator and a sighting for each value.
 func (b *Bundle) WriteJSON(output io.Writer) error {
 	var objects []jsonObject
 	for _, pattern := range slices.Sorted(maps.Keys(b.byPattern)) {
 		current := b.byPattern[pattern]
 		first, last := current.firstTime.UTC().Format(timestampLayout), current.lastTime.UTC().Format(timestampLayout)
-		// An object's creation time never changes, so it is part of the identifier.
-		newID := func(objectType string) string {
-			return objectType + "--" + uuid.NewSHA1(stixNamespace, []byte(objectType+first+pattern)).String()
-		}
+		// A sighting that starts at another time is another object, and replaces no earlier export's.
+		indicatorID := newSTIXID("indicator", pattern)
+		sightingID := newSTIXID("sighting", indicatorID+first)
 		objects = append(objects, jsonObject{
-			"type": "indicator", "spec_version": "2.1", "id": newID("indicator"), "created": first, "modified": first, "name": current.name,
+			"type": "indicator", "spec_version": "2.1", "id": indicatorID, "created": indicatorCreationTime, "modified": first, "name": current.name,
 			"description": "Observed in a honeynet session.", "indicator_types": []string{"anomalous-activity"},
 			"pattern": pattern, "pattern_type": "stix", "valid_from": first,
 		}, jsonObject{
-			"type": "sighting", "spec_version": "2.1", "id": newID("sighting"), "created": first, "modified": last,
-			"sighting_of_ref": newID("indicator"), "first_seen": first, "last_seen": last, "count": current.count,
+			"type": "sighting", "spec_version": "2.1", "id": sightingID, "created": first, "modified": last,
+			"sighting_of_ref": indicatorID, "first_seen": first, "last_seen": last, "count": current.count,
 		})
 	}
 	return sanitize.WriteJSON(output, struct {

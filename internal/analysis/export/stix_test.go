@@ -1,0 +1,37 @@
+package export
+
+import (
+	"bytes"
+	"encoding/json"
+	"testing"
+	"time"
+
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/base/testenv"
+)
+
+func TestIndicatorKeepsItsIdentityInEveryTimeRange(t *testing.T) {
+	exportDays := func(days ...int) (indicator, sighting jsonObject) {
+		var bundle Bundle
+		for _, day := range days {
+			activity := index.Activity{Time: time.Date(2026, 1, day, 0, 0, 0, 0, time.UTC), Command: "wget http://a/b"}
+			testenv.RequireNoError(t, bundle.AddItem(index.FeedItem{Activity: activity}))
+		}
+		var output bytes.Buffer
+		var decoded struct{ Objects []jsonObject }
+		testenv.RequireNoError(t, bundle.WriteJSON(&output))
+		testenv.RequireNoError(t, json.Unmarshal(output.Bytes(), &decoded))
+		return decoded.Objects[0], decoded.Objects[1]
+	}
+	first, firstSighting := exportDays(1)
+	later, laterSighting := exportDays(2)
+	if first["id"] != later["id"] || first["created"] != later["created"] || first["modified"] == later["modified"] {
+		t.Errorf("the indicators are %v and %v, expected two versions of one object", first, later)
+	}
+	if laterSighting["id"] == firstSighting["id"] || laterSighting["sighting_of_ref"] != first["id"] {
+		t.Errorf("the sightings are %v and %v, expected two of one indicator", firstSighting, laterSighting)
+	}
+	if _, extended := exportDays(1, 2); extended["id"] != firstSighting["id"] {
+		t.Errorf("the sighting is %v, expected a version of %v", extended, firstSighting)
+	}
+}
