@@ -50,3 +50,33 @@ func TestFenceSurvivesPowerLoss(t *testing.T) {
 	openSession(returned).writeExchanges(t, 1)
 	fenced.requireNotDurable(t, sequence)
 }
+
+func TestFenceSurvivesTheReplacementOfEveryDisk(t *testing.T) {
+	cluster := startCluster(t, fastRepair, "a", "b")
+	backup, id := cluster.NewWriter("backup"), record.NewSessionID()
+	for _, member := range cluster.Nodes {
+		testenv.RequireNoError(t, backup.SendFences(t.Context(), member.Node, "owner", record.Fences{id: 1}))
+	}
+	for _, member := range cluster.Nodes {
+		eraseDisks(member)
+		member.WaitForCatchUp()
+	}
+	returned := cluster.NewWriter("owner")
+	fenced := &session{Stream: returned.OpenStream(id), id: id}
+	sequence := fenced.appendRecord(keystrokeSize)
+	openSession(returned).writeExchanges(t, 1)
+	fenced.requireNotDurable(t, sequence)
+}
+
+// The fenced record is expected to become durable, and this test fails when it no longer does.
+func TestKnownIssueOfAFenceWhoseHoldersAreErasedAndStopped(t *testing.T) {
+	cluster := startCluster(t, noRepair, "a", "b")
+	backup, id := cluster.NewWriter("backup"), record.NewSessionID()
+	for _, member := range cluster.Nodes {
+		testenv.RequireNoError(t, backup.SendFences(t.Context(), member.Node, "owner", record.Fences{id: 1}))
+	}
+	cluster.Nodes[1].Stop()
+	eraseDisks(cluster.Nodes[0])
+	cluster.AddNode("c")
+	(&session{Stream: cluster.NewWriter("owner").OpenStream(id), id: id}).writeExchanges(t, 1)
+}

@@ -41,6 +41,7 @@ func (n *Node) serveAppend(ctx context.Context, conn *transport.Conn, writerName
 	ctx, abort := context.WithCancelCause(ctx)
 	session := &appendSession{store: n.store, conn: conn, lane: request.Lane, abort: abort, wakeup: make(chan struct{}, 1), fences: n.fences, writerName: writerName}
 	if request.AcceptsFences {
+		<-n.fences.recovered
 		defer n.fences.addSession(session)()
 	}
 	var receiver sync.WaitGroup

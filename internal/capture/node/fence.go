@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"sync"
 	"time"
 
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/transport"
+	"decoysplice/internal/cluster/config"
 )
 
 // probeTimeout is the silence after which a writer counts as lost.
@@ -25,10 +27,12 @@ type fenceTable struct {
 	unconfirmed map[string]record.Fences
 	probes      map[string]chan struct{}
 	sessions    map[*appendSession]bool
+	// recovered is closed at the end of recoverFences.
+	recovered chan struct{}
 }
 
 func newFenceTable(saved map[string]record.Fences) *fenceTable {
-	return &fenceTable{unconfirmed: saved, probes: map[string]chan struct{}{}, sessions: map[*appendSession]bool{}}
+	return &fenceTable{unconfirmed: saved, probes: map[string]chan struct{}{}, sessions: map[*appendSession]bool{}, recovered: make(chan struct{})}
 }
 
 // addSession must precede the session's first acknowledgement.
@@ -53,8 +57,7 @@ func (t *fenceTable) notifyWriterLocked(writerName string) {
 	}
 }
 
-// addFences returns a copy of the unconfirmed fences of all writers.
-func (t *fenceTable) addFences(writerName string, fences record.Fences) map[string]record.Fences {
+func (t *fenceTable) addFences(writerName string, fences record.Fences) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.unconfirmed[writerName] == nil {
@@ -62,9 +65,17 @@ func (t *fenceTable) addFences(writerName string, fences record.Fences) map[stri
 	}
 	t.unconfirmed[writerName].AddAll(fences)
 	t.notifyWriterLocked(writerName)
+}
+
+// listAllFences returns a copy of the unconfirmed fences of each writer that has some.
+func (t *fenceTable) listAllFences() map[string]record.Fences {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	all := map[string]record.Fences{}
 	for name, current := range t.unconfirmed {
-		all[name] = maps.Clone(current)
+		if len(current) > 0 {
+			all[name] = maps.Clone(current)
+		}
 	}
 	return all
 }
@@ -102,12 +113,43 @@ func (t *fenceTable) probeWriter(writerName string) bool {
 	}
 }
 
+func (n *Node) storeFences(byWriter map[string]record.Fences) error {
+	n.fences.saveMutex.Lock()
+	defer n.fences.saveMutex.Unlock()
+	for writerName, fences := range byWriter {
+		n.fences.addFences(writerName, fences)
+	}
+	return n.store.SaveFences(n.fences.listAllFences())
+}
+
+// copyFences stores the fences of peer, which an old or empty disk lacks.
+func (n *Node) copyFences(ctx context.Context, peer config.Node) error {
+	status, err := transport.RequestStatus(ctx, n.clientTLS, peer, transport.Request{Operation: transport.OperationStatus, ListsFences: true})
+	if err != nil || len(status.Fences) == 0 {
+		return err
+	}
+	if err := n.storeFences(status.Fences); err != nil { // They apply anyway, and the next start copies them again.
+		slog.Warn("the fences of a peer cannot be saved", "peer", peer.Name, "error", err)
+	}
+	return nil
+}
+
+// recoverFences copies the fences of the peers that answer within probeTimeout, and then
+// admits writers. The catch-up waits for those of the other peers.
+func (n *Node) recoverFences(ctx context.Context) {
+	defer close(n.fences.recovered)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var copies sync.WaitGroup
+	for _, peer := range n.listPeers() {
+		copies.Go(func() { _ = n.copyFences(ctx, peer) })
+	}
+	copies.Wait()
+}
+
 // serveFence reads the positions last, so they include each batch whose acknowledgement preceded the fences.
 func (n *Node) serveFence(ctx context.Context, conn *transport.Conn, request transport.Request) error {
-	n.fences.saveMutex.Lock()
-	err := n.store.SaveFences(n.fences.addFences(request.Writer, request.Fences))
-	n.fences.saveMutex.Unlock()
-	if err != nil {
+	if err := n.storeFences(map[string]record.Fences{request.Writer: request.Fences}); err != nil {
 		return err
 	}
 	if request.Batches.IsEmpty() {

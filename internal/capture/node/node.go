@@ -141,6 +141,7 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	n.statuses = transport.NewStatusClient(ctx, n.clientTLS)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
+	goroutines.Go(func() { n.recoverFences(ctx) })
 	goroutines.Go(func() { newRepairer(n).run(ctx) })
 	goroutines.Go(func() { n.trackCatchUp(ctx) })
 	goroutines.Go(func() { n.announceBatches(ctx) })

@@ -131,6 +131,9 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	// CorruptCount is read before Held, so a loss in between shows in the next status.
 	status := n.getStatus()
 	status.Held, status.Released = n.store.SelectHeld(request.Batches), n.selectReleased(request.Batches)
+	if request.ListsFences {
+		status.Fences = n.fences.listAllFences()
+	}
 	return conn.SendStatus(request, status)
 }
 

@@ -96,6 +96,8 @@ type Request struct {
 	Fences record.Fences `json:"fences,omitempty"`
 	// AcceptsFences lets the node send KindFences frames in an OperationAppend.
 	AcceptsFences bool `json:"accepts_fences,omitempty"`
+	// ListsFences asks for Status.Fences.
+	ListsFences bool `json:"lists_fences,omitempty"`
 	// AcceptsPages lets the node split its Status, as in Status.HasMore.
 	AcceptsPages bool `json:"accepts_pages,omitempty"`
 	// ListsNodes makes an OperationScan start with a KindNodes frame.

@@ -47,6 +47,8 @@ type Status struct {
 	IsRetirementPending bool `json:"is_retirement_pending,omitempty"`
 	// RecoveryAge is the time since a damaged batch last became readable again, or 0.
 	RecoveryAge time.Duration `json:"recovery_age,omitempty"`
+	// Fences holds the fences that each writer has not confirmed to the node.
+	Fences map[string]record.Fences `json:"fences,omitempty"`
 	// HasMore is true if another Status follows, with more of Held and Released.
 	HasMore bool `json:"has_more,omitempty"`
 }
