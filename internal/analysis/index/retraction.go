@@ -81,7 +81,7 @@ func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filte
 			if activity.isLateClose() {
 				activity.Time = t.findEarlierCloseTime(activity.SessionID, earlierBySession[activity.SessionID])
 			}
-			details := event.Retraction{Time: activity.Time, Event: activity.Event, Command: activity.Command}
+			details := event.Retraction{Time: activity.Time, Sequence: activity.Sequence, Epoch: activity.Epoch, Event: activity.Event, Command: activity.Command}
 			retractions = append(retractions, Activity{SessionID: activity.SessionID, Time: causes[activity.SessionID].Time, Event: details})
 		}
 		// A session may have matched only through its void activity.

@@ -30,6 +30,7 @@ type notification struct {
 	Command     string           `json:"command,omitempty"`
 	URL         string           `json:"url,omitempty"`
 	IsTruncated bool             `json:"truncated,omitempty"`
+	RetractedID string           `json:"retracted_id,omitempty"`
 }
 
 func newNotification(item index.FeedItem, notificationType, id string) notification {
@@ -41,8 +42,16 @@ func newNotification(item index.FeedItem, notificationType, id string) notificat
 
 func newEscalation(item index.FeedItem, begin event.HandoffBegin) notification {
 	created := newNotification(item, "escalation", fmt.Sprintf("%s-%d", item.SessionID, item.Sequence))
+	if item.Epoch > 0 { // A takeover reuses the sequence numbers of the records that it voids.
+		created.ID += fmt.Sprintf("-%d", item.Epoch)
+	}
 	created.Rule, created.Command = begin.Rule, begin.Command[:min(len(begin.Command), maxCommandSize)]
 	return created
+}
+
+func newRetraction(escalation notification) notification {
+	escalation.Type, escalation.ID, escalation.RetractedID = "retraction", "retraction-"+escalation.ID, escalation.ID
+	return escalation
 }
 
 func newDownload(item index.FeedItem, url string, hash uint64) notification {
@@ -55,16 +64,14 @@ func newDownload(item index.FeedItem, url string, hash uint64) notification {
 // honeynet, and from reading the text as a mention or as markup.
 var defanger = strings.NewReplacer("://", "[://]", ".", "[.]", "@", "[@]", "`", "'", "&", "&amp;", "<", "&lt;", ">", "&gt;")
 
+var titlesByType = map[string]string{"url": "New URL", "escalation": "Escalation", "retraction": "Retracted escalation"}
+
 // formatText returns one line of Markdown for each notification.
 func formatText(batch []notification) string {
 	var lines []string
 	for _, current := range batch {
-		title := "New URL"
-		if current.URL == "" {
-			title = "Escalation"
-		}
 		quoted := defanger.Replace(fmt.Sprintf("%.120s", sanitize.Escape(cmp.Or(current.URL, current.Command, current.Rule))))
-		lines = append(lines, fmt.Sprintf("%s in %s session %s: `%s`", title, current.Protocol, current.Session, quoted))
+		lines = append(lines, fmt.Sprintf("%s in %s session %s: `%s`", titlesByType[current.Type], current.Protocol, current.Session, quoted))
 	}
 	return strings.Join(lines, "\n")
 }

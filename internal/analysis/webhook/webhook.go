@@ -81,8 +81,14 @@ func (s *Sender) GetPosition() index.Position { return s.checkpoint.Position }
 func (s *Sender) SendPage(ctx context.Context, page index.FeedPage) error {
 	var notifications []notification
 	for _, item := range page.Items {
-		if begin, ok := item.Event.(event.HandoffBegin); ok {
-			notifications = append(notifications, newEscalation(item, begin))
+		switch details := item.Event.(type) {
+		case event.HandoffBegin:
+			notifications = append(notifications, newEscalation(item, details))
+		case event.Retraction:
+			if begin, ok := details.Event.(event.HandoffBegin); ok {
+				item.Sequence, item.Epoch = details.Sequence, details.Epoch
+				notifications = append(notifications, newRetraction(newEscalation(item, begin)))
+			}
 		}
 		for _, found := range export.FindURLs(item) {
 			if hash := xxhash.Sum64String(found); !s.isSent[hash] {

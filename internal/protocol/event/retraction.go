@@ -6,6 +6,9 @@ import "time"
 // or a command that it has read. It is derived from the log, and never stored there.
 type Retraction struct {
 	Time time.Time
+	// Sequence and Epoch are those of the void record.
+	Sequence uint64
+	Epoch    uint16
 	// Event is nil for a Command.
 	Event   Event
 	Command string
