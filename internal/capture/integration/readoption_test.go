@@ -24,3 +24,15 @@ func TestLongerRetentionAdoptsExpiredSegmentsWithoutARestart(t *testing.T) {
 	setStorage(config.Storage{Archive: &bucket.Settings, Retention: time.Hour}, cluster.Nodes...)
 	attacker.waitForTwoCopies(t, cluster.NewReader())
 }
+
+func TestLongerRetentionRestoresTheCopyThatExpiredFirst(t *testing.T) {
+	cluster := startSealingCluster(t, "a", "b")
+	attacker, first := writeSealedSession(t, cluster), cluster.Nodes[0]
+	for _, retention := range []time.Duration{time.Hour, 0} {
+		setStorage(config.Storage{Retention: time.Nanosecond}, first)
+		waitForNoLocalSegments(t, first)
+		restartNodes(first)
+		setStorage(config.Storage{Retention: retention}, first)
+		attacker.waitForTwoCopies(t, cluster.NewReader())
+	}
+}

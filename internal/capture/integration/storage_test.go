@@ -165,7 +165,12 @@ func TestRepairRestoresOnlyUnexpiredSegments(t *testing.T) {
 	first, second := cluster.Nodes[0], cluster.Nodes[1]
 	setStorage(config.Storage{Retention: time.Nanosecond}, first)
 	waitForNoLocalSegments(t, first)
-	requireNoRepair(t, config.Storage{Retention: time.Hour}, first)
+	// A full node catches up only if its peer has no copy to restore.
+	first.Volume.SetFreeBytes(0)
+	requireNoRepair(t, config.Storage{Retention: time.Nanosecond}, first)
+	first.Volume.SetFreeBytes(capturetest.VolumeSize)
+	setStorage(config.Storage{Retention: time.Hour}, first)
+	restartNodes(first)
 
 	recent := writeSealedSession(t, cluster)
 	second.Stop()

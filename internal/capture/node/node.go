@@ -165,7 +165,7 @@ func (n *Node) getStatus() transport.Status {
 	isRetirementPending := n.pendingRetirementCount.Load() > 0 // It ends after Retiring is set.
 	stored, caughtUpLossCount := n.store.GetStatus(), n.caughtUpLossCount.Load()
 	return transport.Status{
-		Incarnation:          n.incarnation,
+		Incarnation:          n.incarnation + stored.RetentionIncreaseCount,
 		CaughtUp:             caughtUpLossCount != nil && *caughtUpLossCount == n.countLosses() && n.hasAdoptedArchive(),
 		IsAdopting:           !n.hasAdoptedArchive(),
 		RecoveryAge:          n.store.GetRecoveryAge(),

@@ -213,6 +213,7 @@ func (s *Store) adoptSegment(ctx context.Context, policy Policy, directory strin
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.expired.AddSet(index.CollectBatches())
+		s.lowerExpiryRetentionLocked(policy.Retention)
 		return nil
 	}
 	// The index needs no sync: if it is lost, the next start adopts the segment again.

@@ -48,7 +48,7 @@ func LoadManifest(directory fs.FS) (Manifest, error) {
 		file = manifestFile{}
 	}
 	expired, err := loadExpired(directory)
-	file.Released.AddSet(expired)
+	file.Released.AddSet(expired.Batches)
 	return file.Manifest, err
 }
 
@@ -61,12 +61,12 @@ func (s *Store) SaveManifest(manifest Manifest) error {
 func (s *Store) SelectExpired(batches record.BatchSet) record.BatchSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return batches.Intersect(s.expired)
+	return batches.Intersect(s.expired).Union(batches.Intersect(s.restorable))
 }
 
 // ListExpired returns the batches that retention has deleted.
 func (s *Store) ListExpired() record.BatchSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.expired.Clone()
+	return s.expired.Union(s.restorable)
 }

@@ -117,7 +117,7 @@ func (s *Store) scrubSegment(ctx context.Context, stored *storedSegment, revisio
 	}
 	// A lifecycle rule follows the wall clock, which is ahead of the retention clock after downtime.
 	if snapshot.archiveDirectory != "" && len(index.Extents) == 0 && s.policy.Load().hasExpired(snapshot.endTime, time.Now()) {
-		return s.deleteExpired(func(other storedSegment) bool { return other.id == stored.id })
+		return s.deleteExpired(*s.policy.Load(), func(other storedSegment) bool { return other.id == stored.id })
 	}
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()

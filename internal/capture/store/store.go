@@ -66,6 +66,10 @@ type Store struct {
 	// evicted holds those that are only in the archive, and expired those that
 	// retention has deleted.
 	evicted, expired record.BatchSet
+	// restorable and expiryRetention are as in expiryFile.
+	restorable             record.BatchSet
+	expiryRetention        time.Duration
+	retentionIncreaseCount uint64
 	// replaced holds the damaged batches that need no recovery.
 	replaced    record.BatchSet
 	storedBytes int64
@@ -120,6 +124,8 @@ type Status struct {
 	CorruptCount                       uint64
 	StoredBytes, FreeBytes, TotalBytes int64
 	Retiring                           bool
+	// RetentionIncreaseCount rises when expired batches stop counting as held.
+	RetentionIncreaseCount uint64
 }
 
 // Open recovers the store on options.Volume.
@@ -127,8 +133,8 @@ func Open(options Options) (*Store, error) {
 	s := &Store{options: options, files: segment.NewDirectorySource(options.Volume)}
 	s.SetPolicy(Policy{})
 	s.SetSlowdownFreeBytes(options.SlowdownFreeBytes)
-	var expiryErr error
-	s.expired, expiryErr = loadExpired(options.Volume)
+	expiry, expiryErr := loadExpired(options.Volume)
+	s.expired, s.restorable, s.expiryRetention = expiry.Batches.Subtract(expiry.Restorable), expiry.Restorable, expiry.Retention
 	if err := errors.Join(removeTemporaryFiles(options.Volume), s.recoverSegments(), expiryErr, s.loadRetirement(), s.measureSpace()); err != nil {
 		return nil, err
 	}
@@ -300,5 +306,7 @@ func (s *Store) GetStatus() Status {
 		FreeBytes:    s.space.Load().freeBytes,
 		TotalBytes:   s.space.Load().totalBytes,
 		Retiring:     s.retiring.Load(),
+
+		RetentionIncreaseCount: s.retentionIncreaseCount,
 	}
 }

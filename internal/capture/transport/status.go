@@ -11,7 +11,8 @@ import (
 
 // Status describes a capture node.
 type Status struct {
-	// Incarnation is random for each start of the process.
+	// Incarnation is random for each start of the process. It also changes when a longer
+	// retention voids the copies that the node has confirmed.
 	Incarnation uint64 `json:"incarnation"`
 	// CaughtUp is true if every other node has confirmed that its batches have
 	// two copies since this node started or last found damage.
