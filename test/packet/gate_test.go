@@ -2,10 +2,12 @@ package packet_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -116,10 +118,15 @@ func checkReusedTuple(t *testing.T, running *labtest.Lab) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{Port: 2000}, Timeout: testTimeout}
 	for range 20 {
 		var conn net.Conn
-		testenv.RequireNoError(t, namespace.Run(attacker, func() (err error) {
-			conn, err = dialer.Dial("tcp", netip.AddrPortFrom(service.Address, service.Port).String())
-			return err
-		}))
+		// A child of a parallel test holds the previous socket between its fork and its exec.
+		testenv.WaitUntil(t, "the client's port is free", func() bool {
+			err = namespace.Run(attacker, func() (err error) {
+				conn, err = dialer.Dial("tcp", netip.AddrPortFrom(service.Address, service.Port).String())
+				return err
+			})
+			return !errors.Is(err, syscall.EADDRINUSE)
+		})
+		testenv.RequireNoError(t, err)
 		c := &client{conn: conn.(*net.TCPConn)}
 		testenv.RequireNoError(t, c.sendText("NOOP"))
 		testenv.WaitUntil(t, "the incomplete line is acknowledged", func() bool { return c.getTCPInfo(t).Bytes_acked > uint64(c.sent.Len()) })
