@@ -59,7 +59,6 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
-| [recheck-1](bugs/recheck-1.md) | a drain soon after a route change resets sessions |  |
 | [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
 | [restore-3](bugs/restore-3.md) | a late replay renames a file whose name has a time |  |
 
@@ -284,6 +283,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [quorum-3](bugs/quorum-3.md) | with two agents, the loss of one and of the witness stops every visit |  |
 | [quorum-4](bugs/quorum-4.md) | after a filter with a large stdin and stdout, no handoff succeeded |  |
 | [quorum-5](bugs/quorum-5.md) | after an agent was removed, one failure stopped every visit |  |
+| [recheck-1](bugs/recheck-1.md) | a drain soon after a route change reset sessions |  |
 | [record-1](bugs/record-1.md) | the second copy after a drain erases the visit |  |
 | [record-2](bugs/record-2.md) | the sessions of a killed external decoy closed instead of failing over |  |
 | [record-3](bugs/record-3.md) | a half-close truncates slow replies |  |
@@ -304,6 +304,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [restore-2](bugs/restore-2.md) | a suspension lost or changed a database |  |
 | [restore-4](bugs/restore-4.md) | a stop of the host during a slow query lost the database |  |
 | [restore-5](bugs/restore-5.md) | a hung database delayed its host's stop by 120 s |  |
+| [reused-tuple](bugs/reused-tuple.md) | `TestGate` intermittently could not bind its port |  |
 | [revisit-1](bugs/revisit-1.md) | a refused terminal line makes the visit lose its writes | revisit-3 |
 | [revisit-2](bugs/revisit-2.md) | a copy changes a value that the attacker has read back |  |
 | [revisit-4](bugs/revisit-4.md) | a full SQL server reported the right password as wrong |  |
