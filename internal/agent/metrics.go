@@ -2,8 +2,10 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 
 	"decoysplice/internal/cluster/monitor"
+	"decoysplice/internal/protocol"
 )
 
 // RegisterMetrics adds the agent's metrics and readiness check to m. They also
@@ -42,6 +44,7 @@ func (a *Agent) RegisterMetrics(m *monitor.Monitor) {
 	addTierSum("leases_limit", "Sum of the decoys' session limits.", func(member *decoyState) int { return member.getSlotLimit() })
 	addTierSum("slots_idle", "Slots that are kept for a visit with no connection, in memory or on disk.", func(member *decoyState) int { return member.stateCounts[slotIdle] + member.suspendedCount })
 	addTierSum("slots_suspended", "Idle slots that are on their host's disk.", func(member *decoyState) int { return member.suspendedCount })
+	addHostFlag("host_slots_unknown", "1 if the full host may have idle slots that it has not listed.", (*hostState).hasUnknownSlotsLocked)
 	addHostFlag("host_draining", "1 if the virtual machine waits for its visits to end before a reset.", func(host *hostState) bool { return host.phase == phaseDraining })
 	addHostFlag("host_clean", "1 if the whole virtual machine is ready for a visit.", func(host *hostState) bool {
 		return host.IsSingleSlot() && host.isServingLocked() && len(host.decoys[0].slots) == 0
@@ -50,6 +53,12 @@ func (a *Agent) RegisterMetrics(m *monitor.Monitor) {
 	addHostValue("host_command_seconds", "Recent time of a short command on the virtual machine.", func(host *hostState) float64 { return host.speed.CommandTime.Seconds() })
 	m.AddGauge("visits_owned", "Visits of which the agent is an owner.", func() float64 { return float64(a.visits.CountVisits()) })
 	m.SetReadinessCheck(l.checkHosts)
+}
+
+// hasUnknownSlotsLocked is also true for a host that has exited, since its disk may have slots.
+func (h *hostState) hasUnknownSlotsLocked() bool {
+	isFull := slices.ContainsFunc(h.decoys, func(member *decoyState) bool { return member.Tier == protocol.Full })
+	return isFull && h.keepsSlots() && (!h.ready || h.owesSlotList)
 }
 
 func (l *leaseTable) checkHosts() error {

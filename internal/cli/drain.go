@@ -81,8 +81,13 @@ func (c *clusterClient) waitUntilDrained(command *cobra.Command, proxy monitorCl
 	}
 }
 
-func (c monitorClient) sumGauges(ctx context.Context, names ...string) (sum float64, _ error) {
+func (c monitorClient) sumGauges(ctx context.Context, names ...string) (float64, error) {
 	metrics, err := c.fetchPath(ctx, "/metrics", 0)
+	sum, sumErr := sumMetrics(metrics, names...)
+	return sum, cmp.Or(err, sumErr)
+}
+
+func sumMetrics(metrics []byte, names ...string) (sum float64, err error) {
 	for _, name := range names {
 		value, valueErr := monitor.SumGauge(metrics, name)
 		sum, err = sum+value, cmp.Or(err, valueErr)
@@ -91,13 +96,22 @@ func (c monitorClient) sumGauges(ctx context.Context, names ...string) (sum floa
 }
 
 func (c monitorClient) waitForNoLeases(command *cobra.Command) error {
-	for previousCount := -1.0; ; time.Sleep(time.Second) {
-		leaseCount, err := c.sumGauges(command.Context(), "leases_active", "slots_idle")
-		if err == nil && leaseCount != previousCount {
-			fmt.Fprintf(command.OutOrStdout(), "Leases and idle visits on %s: %.0f\n", c.node.Name, leaseCount)
-		}
-		if previousCount = leaseCount; err != nil || leaseCount == 0 {
+	for previousReport := ""; ; time.Sleep(time.Second) {
+		metrics, err := c.fetchPath(command.Context(), "/metrics", 0)
+		leaseCount, sumErr := sumMetrics(metrics, "leases_active", "slots_idle")
+		if err := cmp.Or(err, sumErr); err != nil {
 			return err
+		}
+		hostCount, _ := monitor.SumGauge(metrics, "host_slots_unknown") // An agent of an earlier release lacks it.
+		report := fmt.Sprintf("Leases and idle visits on %s: %.0f\n", c.node.Name, leaseCount)
+		if hostCount > 0 {
+			report += fmt.Sprintf("Full hosts that have not listed their visits: %.0f; start them, or remove them from the deployment\n", hostCount)
+		}
+		if report != previousReport {
+			fmt.Fprint(command.OutOrStdout(), report)
+		}
+		if previousReport = report; leaseCount+hostCount == 0 {
+			return nil
 		}
 	}
 }
