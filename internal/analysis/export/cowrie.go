@@ -72,7 +72,7 @@ func writeCowrieFields(output io.Writer, item index.FeedItem, fields jsonObject)
 	}
 	if session := item.Session; session.Source.IsValid() {
 		common := jsonObject{
-			"sensor": session.Proxy, "protocol": session.Protocol,
+			"sensor": item.Proxy, "protocol": session.Protocol,
 			"src_ip": session.Source.Addr(), "src_port": session.Source.Port(), "dst_ip": session.Target.Addr(), "dst_port": session.Target.Port(),
 		}
 		maps.Copy(common, fields)

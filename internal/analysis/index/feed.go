@@ -39,6 +39,8 @@ type FeedItem struct {
 	Activity
 	// Session has only default values if the index has no such session.
 	Session *Summary
+	// Proxy had the session at the time of the activity.
+	Proxy string
 
 	sessionNumber int64
 	// closeTime is as in sessionState.getCloseTime.
@@ -195,7 +197,7 @@ func (t *transaction) describeActivities(activities []Activity) (items []FeedIte
 				activity.Time = t.findLastTime(ended)
 			}
 			items = append(items, FeedItem{
-				Activity: activity, Session: &state.Summary, sessionNumber: state.number,
+				Activity: activity, Session: &state.Summary, Proxy: state.findOwner(activity.Time), sessionNumber: state.number,
 				closeTime: state.getCloseTime(), changeTime: max(state.getCloseTime(), state.LastTime.Unix(), state.MachineTime),
 			})
 		}

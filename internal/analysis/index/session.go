@@ -77,6 +77,8 @@ type sessionState struct {
 	// LossRecordTime is the value of proxyLosses.RecordTime at which ProxyLost was set.
 	LossRecordTime time.Time    `json:"loss_record_time,omitzero"`
 	Decoys         decoyHistory `json:"decoys,omitzero"`
+	// FormerOwners is ordered by time.
+	FormerOwners []formerOwner `json:"former_owners,omitempty"`
 	// EpochStarts holds the lowest sequence of each epoch above 0.
 	EpochStarts map[uint16]uint64 `json:"epoch_starts,omitempty"`
 	// MachineTime is the Unix time of the latest event.Activity.
@@ -85,6 +87,21 @@ type sessionState struct {
 	IsExpired bool `json:"is_expired,omitempty"`
 
 	number int64
+}
+
+type formerOwner struct {
+	Proxy   string    `json:"proxy"`
+	EndTime time.Time `json:"end_time"`
+}
+
+// findOwner returns the proxy that had the session at activityTime.
+func (s *sessionState) findOwner(activityTime time.Time) string {
+	for _, owner := range s.FormerOwners {
+		if activityTime.Before(owner.EndTime) {
+			return owner.Proxy
+		}
+	}
+	return s.Proxy
 }
 
 func newSessionState(id record.SessionID) sessionState {
@@ -170,6 +187,8 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 	case event.Discard:
 		s.Decoys.addDiscard(details.Decoy, activity.Time)
 	case event.Migration:
+		s.FormerOwners = append(s.FormerOwners, formerOwner{Proxy: details.From, EndTime: activity.Time})
+		slices.SortFunc(s.FormerOwners, func(a, b formerOwner) int { return a.EndTime.Compare(b.EndTime) })
 		if activity.Time.After(s.MigrationTime) {
 			s.Proxy, s.MigrationTime = details.To, activity.Time
 		}
