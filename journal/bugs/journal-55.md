@@ -16,4 +16,5 @@ See also `TestRunThatSkipsAScriptIsInvalidWithoutAViolation`, `TestIncompleteRep
 **Open, not attempted.** Of a MySQL column, only the name and nullability are compared. Other numbers of a volatile command's replay may differ.
 Capture nodes report their own sync times. A commit inside a reply is compared with its last byte, since clients record no time for each byte.
 
-**Also open.** A wait for a greeting is a hang only from 15 s, even without overload, so a workload with a timeout of 10 s flags it but reports no violation.
+**Hangs that no client waited for.** With a timeout of 10 s, a client left before a greeting's 15 s, and just before 10 s after its last write.
+It now fails at its timeout as before, but listens until the checker's limit. Test: `TestTimedOutClientWaitsUntilTheCheckerCanReportAHang`.

@@ -11,7 +11,7 @@ the backup, which needs all machines but one. A node refuses no batch, since a b
 acknowledgement, and the writer then counts no record of those sessions as durable. So each record is either seen by the backup, or never acknowledged.
 
 The backup does this only if the owner does not answer the capture nodes either. Otherwise it may be serving through the silent switch's kernel, and keeps its sessions.
-A node whose disk is erased forgets its fences, so the guarantee needs the disks of all machines but one until the former owner has returned.
+For an erased disk, see [erased-fences](erased-fences.md).
 
 **The same mistake elsewhere.** Both were found by reading.
 
