@@ -46,6 +46,8 @@ type serverConn struct {
 	stdin        []byte
 	stdinChannel *channel
 	isFrozen     bool
+	// discardedSize is the total Size that discardOutputs was given.
+	discardedSize int
 }
 
 func newServerConn(conn net.Conn, host protocol.Host, state connectionState) *serverConn {

@@ -1,7 +1,9 @@
 package ssh
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"math"
 	"strconv"
 
@@ -14,11 +16,14 @@ import (
 // credits permit, so that only a decoy that ignores those can reach it.
 const maxBacklogSize = 48 << 20
 
+// maxDiscardedSize bounds the replies that follow the end of the client's input.
+const maxDiscardedSize = 4 * inputWindowSize
+
 func (c *serverConn) Write(messages ...protocol.Message) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err != nil {
-		return c.err
+		return c.discardOutputs(messages)
 	}
 	for _, message := range messages {
 		channel := c.findLiveChannel(message.Channel)
@@ -37,6 +42,21 @@ func (c *serverConn) Write(messages ...protocol.Message) error {
 		return err
 	}
 	return c.waitForBacklog()
+}
+
+// discardOutputs returns c.err, which ends the session, unless the client has ended its input
+// and only SFTP channels have output. Further requests may then still wait for the decoy.
+func (c *serverConn) discardOutputs(messages []protocol.Message) error {
+	hasOtherOutput := false
+	for _, message := range messages {
+		channel := c.findLiveChannel(message.Channel)
+		hasOtherOutput = hasOtherOutput || channel != nil && channel.Mode != modeSFTP
+		c.discardedSize += message.Size()
+	}
+	if !hasOtherOutput && errors.Is(c.err, io.EOF) && c.discardedSize <= maxDiscardedSize {
+		return nil
+	}
+	return c.err
 }
 
 func (c *serverConn) waitForBacklog() error {

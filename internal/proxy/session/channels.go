@@ -8,7 +8,17 @@ import (
 
 // ChannelKinds are the input that opens a channel, the one that ends its stdin, and
 // the output that closes it. They are KindNone in a protocol with one channel.
-type ChannelKinds struct{ Open, EOF, Close, CloseOutput protocol.Kind }
+// Request is an input with exactly one reply.
+type ChannelKinds struct{ Open, EOF, Close, CloseOutput, Request protocol.Kind }
+
+// overtakesRequest reports whether input would end a stdin that has an unanswered Request.
+// sftp-server exits at the end of its input, and discards the requests that it has buffered.
+func (m *Machine) overtakesRequest(input protocol.Message) bool {
+	kinds := m.policy.GetChannelKinds()
+	endsAll := input.Kind == protocol.KindCloseWrite
+	return (endsAll || input.Kind == kinds.EOF || input.Kind == kinds.Close) &&
+		slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.isRequest && (endsAll || x.channel == input.Channel) })
+}
 
 // trackChannel is given each input before its dispatch. A decoy ignores input for a
 // channel that it has closed, so that input must open no exchange.

@@ -95,7 +95,7 @@ func (m *Machine) takeUnblockedInput() (input protocol.Message, found bool) {
 	for index, blocked := range queue.blockedChannels {
 		// A close must reach a program that never reads. The window bounds the input before it.
 		isClosed := blocked.inputs[len(blocked.inputs)-1].Kind == m.policy.GetChannelKinds().Close
-		if next := blocked.inputs[0]; !m.isPipelineFull(next) && (isClosed || !m.isInputPaused(next)) {
+		if next := blocked.inputs[0]; !m.isPipelineFull(next) && !m.overtakesRequest(next) && (isClosed || !m.isInputPaused(next)) {
 			if len(blocked.inputs) == 1 {
 				queue.blockedChannels = slices.Delete(queue.blockedChannels, index, index+1)
 			}
@@ -113,7 +113,7 @@ func (m *Machine) takeUnblockedInput() (input protocol.Message, found bool) {
 func (m *Machine) blockInput(input protocol.Message) (isBlocked bool) {
 	queue := &m.inputs
 	index := slices.IndexFunc(queue.blockedChannels, func(blocked *blockedChannel) bool { return blocked.number == input.Channel })
-	if index < 0 && !m.isPipelineFull(input) && !m.isInputPaused(input) {
+	if index < 0 && !m.isPipelineFull(input) && !m.overtakesRequest(input) && !m.isInputPaused(input) {
 		return false
 	}
 	// A signal or a resize is not ordered with stdin.

@@ -117,7 +117,7 @@ func (m *Machine) takeInput() (input protocol.Message, found bool) {
 		hasWaiting = hasWaiting || len(s.waiting) > 0
 	}
 	for len(queue.messages) > 0 {
-		if hasWaiting && queue.messages[0].Kind == protocol.KindCloseWrite {
+		if next := queue.messages[0]; next.Kind == protocol.KindCloseWrite && (hasWaiting || m.overtakesRequest(next)) {
 			queue.halfClosed = true
 			break
 		}
