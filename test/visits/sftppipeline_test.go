@@ -53,3 +53,11 @@ func TestPipelinedSFTPWritesPrecedeTheEndOfInput(t *testing.T) {
 		}
 	}
 }
+
+func TestSFTPCannotRemoveADirectoryByItsDotEntry(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, lab.Options{AgentCount: 1, ProxyCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	output := runCommand(v.newSSHCommand("sftp", "-oBatchMode=no", "-b-", "target"), "mkdir /tmp/d\n-rmdir /tmp/d/.\n-rmdir /tmp/d/./\n")
+	expectContains(t, output, "Bad message")
+	v.expectOnce("ls -d /tmp/d", "/tmp/d")
+}

@@ -8,16 +8,17 @@ import (
 
 // ChannelKinds are the input that opens a channel, the one that ends its stdin, and
 // the output that closes it. They are KindNone in a protocol with one channel.
-// Request is an input with exactly one reply.
-type ChannelKinds struct{ Open, EOF, Close, CloseOutput, Request protocol.Kind }
+type ChannelKinds struct{ Open, EOF, Close, CloseOutput protocol.Kind }
 
-// overtakesRequest reports whether input would end a stdin that has an unanswered Request.
+// overtakesRequest reports whether input would end a stdin that has an unanswered request.
 // sftp-server exits at the end of its input, and discards the requests that it has buffered.
 func (m *Machine) overtakesRequest(input protocol.Message) bool {
 	kinds := m.policy.GetChannelKinds()
 	endsAll := input.Kind == protocol.KindCloseWrite
 	return (endsAll || input.Kind == kinds.EOF || input.Kind == kinds.Close) &&
-		slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.isRequest && (endsAll || x.channel == input.Channel) })
+		slices.ContainsFunc(m.exchanges, func(x *exchange) bool {
+			return !x.unsolicited && (endsAll || x.channel == input.Channel) && m.inputs.hasRequests[x.channel]
+		})
 }
 
 // trackChannel is given each input before its dispatch. A decoy ignores input for a
@@ -29,12 +30,19 @@ func (m *Machine) trackChannel(input *protocol.Message) {
 		m.liveChannels = append(m.liveChannels, input.Channel)
 	case !slices.Contains(m.liveChannels, input.Channel):
 		input.Flags |= protocol.Continue
+	case !input.Has(protocol.Continue | protocol.Stream):
+		if m.inputs.hasRequests == nil {
+			m.inputs.hasRequests = map[uint32]bool{}
+		}
+		_, isStarted := m.inputs.hasRequests[input.Channel]
+		m.inputs.hasRequests[input.Channel] = isStarted
 	}
 }
 
 // observeChannelEnd is given each delivered output. A close also ends the pipelined exchanges of its channel.
 func (m *Machine) observeChannelEnd(output protocol.Message) {
 	if m.isChannelEnd(output) {
+		delete(m.inputs.hasRequests, output.Channel)
 		m.liveChannels = slices.DeleteFunc(m.liveChannels, func(number uint32) bool { return number == output.Channel })
 		m.exchanges = slices.DeleteFunc(m.exchanges, func(x *exchange) bool { return x.channel == output.Channel })
 	}

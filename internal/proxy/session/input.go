@@ -24,6 +24,9 @@ type inputQueue struct {
 	scripts  []*script
 	// blockedChannels holds inputs that precede the others of their channels.
 	blockedChannels []*blockedChannel
+	// hasRequests has each channel whose program has started. It is true once
+	// a framed request, as in SFTP, has followed that start.
+	hasRequests map[uint32]bool
 	// outOfBand holds at most one input of each kind. They wait while the query
 	// that they cancel is held, or is being replayed after a failure.
 	outOfBand []protocol.Message

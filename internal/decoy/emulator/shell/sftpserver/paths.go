@@ -103,9 +103,15 @@ func (s *Server) findLink(r *request) (*vfs.Node, error) {
 }
 
 func (s *Server) removeEntry(r *request, isDirectory bool) reply {
-	switch node, err := s.findLink(r); {
+	path := r.readPath()
+	_, name := vfs.SplitPath(path)
+	switch node, err := s.FileSystem.Lstat(s.Directory, path.Data); {
 	case err != nil:
 		return newStatus(err)
+	case isDirectory && name.Data == "." && path.TrimRight("/").Len() > 0: // "/" has that name too.
+		return newStatus(syscall.EINVAL)
+	case isDirectory && name.Data == "..":
+		return newStatus(syscall.ENOTEMPTY)
 	case isDirectory && !node.IsDirectory():
 		return newStatus(syscall.ENOTDIR)
 	case !isDirectory && node.IsDirectory():
