@@ -3,7 +3,9 @@ package session
 import (
 	"slices"
 	"strings"
+	"time"
 
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 )
 
@@ -12,6 +14,11 @@ import (
 
 // substituteSizeLimit bounds the substitutes of a session.
 const substituteSizeLimit = 1 << 20
+
+// withholdTimeout is the time for which bash retries a fork.
+const withholdTimeout, withholdRetryInterval = 15 * time.Second, time.Second
+
+var refusalTrigger = &rules.Trigger{Rule: "unrepeatable refusal", HoldTimeout: rules.DefaultHoldTimeout}
 
 type refusalState struct {
 	// substitutes holds inputs by the transcript offset of those that they replace.
@@ -34,7 +41,11 @@ type refusedInputs struct {
 // admitRefusal precedes the delivery of a refusal in x. If the visit's slot has been
 // sent the input, the refusal counts as a write, so that another slot replaces that
 // one. A slot that other connections use cannot be replaced, so the session closes.
-func (m *Machine) admitRefusal(x *exchange) (isAdmitted bool) {
+func (m *Machine) admitRefusal(x *exchange, refusal protocol.Message) (isAdmitted bool) {
+	if m.losesWrites(x, refusal) {
+		m.withholdRefusal(x)
+		return false
+	}
 	if m.tier == protocol.Full || m.getSlotOffset() <= x.submitOffset {
 		return true
 	}
@@ -46,17 +57,51 @@ func (m *Machine) admitRefusal(x *exchange) (isAdmitted bool) {
 	return m.admitOutput(protocol.Message{Flags: protocol.Persistent})
 }
 
+// losesWrites reports whether no replay could restore the confirmed writes after the delivery of refusal.
+func (m *Machine) losesWrites(x *exchange, refusal protocol.Message) bool {
+	if !m.visit.hasWritten || m.refusals.isUnrepeatable || !m.mustSaveWrites() {
+		return false
+	}
+	if x.withholdDeadline != 0 {
+		return true
+	}
+	_, substitutes := m.buildSubstitutes(x, refusal)
+	return substitutes == nil
+}
+
+// withholdRefusal repeats the handoff of x until withholdTimeout, and then closes the
+// session. The visit's slot runs the command as one that has outlived its connection.
+func (m *Machine) withholdRefusal(x *exchange) {
+	if x.withholdDeadline == 0 {
+		x.withholdDeadline = m.now + withholdTimeout
+	}
+	if m.now >= x.withholdDeadline || !m.isHandoffPossible() {
+		m.beginClose("visit: no slot is free for an input whose refusal no replay could repeat")
+		return
+	}
+	if m.now >= x.nextHoldTime {
+		x.nextHoldTime = m.now + withholdRetryInterval
+		m.beginHold(phaseHoldingFailure, refusalTrigger, x.command, x.withholdDeadline-m.now)
+	}
+	m.scheduleWakeup(min(x.nextHoldTime, x.withholdDeadline))
+}
+
+// buildSubstitutes returns no substitutes if a replay cannot repeat refusal.
+func (m *Machine) buildSubstitutes(x *exchange, refusal protocol.Message) (refusedInputs, []protocol.Message) {
+	refused := m.selectRefusedInputs(x, refusal.Command)
+	if len(refused.inputs) == 0 || m.refusals.size >= substituteSizeLimit {
+		return refused, nil
+	}
+	return refused, m.policy.BuildSubstitutes(refused.inputs, refusal)
+}
+
 // observeRefusal is given each delivered refusal.
 func (m *Machine) observeRefusal(x *exchange, refusal protocol.Message) {
 	r := &m.refusals
 	if m.tier == protocol.Full || m.pinCause != "" || r.isUnrepeatable {
 		return
 	}
-	var substitutes []protocol.Message
-	refused := m.selectRefusedInputs(x, refusal.Command)
-	if len(refused.inputs) > 0 && r.size < substituteSizeLimit {
-		substitutes = m.policy.BuildSubstitutes(refused.inputs, refusal)
-	}
+	refused, substitutes := m.buildSubstitutes(x, refusal)
 	if substitutes == nil {
 		m.markUnrepeatable()
 		return

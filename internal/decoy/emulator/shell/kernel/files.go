@@ -44,6 +44,7 @@ func (f DiskFile) Read(p *Process) (text.Text, error) {
 func (f DiskFile) Write(p *Process, data text.Text) error {
 	if f.Node.HasType(vfs.TypeRegular) {
 		p.ReportStoredValue(data)
+		p.RequireSupport(!p.Binding.HasExternalMachines || !data.DependsOnTime()) // They answer no barrier that would restore it.
 	}
 	return f.File.Write(data)
 }

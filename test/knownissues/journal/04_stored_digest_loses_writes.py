@@ -1,12 +1,14 @@
 #!/usr/bin/python3 -B
-"""While no slot is free, a refusal inside a loop that has written keeps all of the visit's writes from a slot.
+"""While no slot is free, a stored and displayed digest of the time keeps all of the visit's writes from a slot.
 
-With --control, the same commands run without the loop.
+With --control, the digest is that of a constant.
 """
+import time
+
 from journallab import SOURCE, Verdict, require_equal, run_small_scenario, wait_until
 from labharness import IS_CONTROL, Lab, SetupError, SSHClient
 
-COMMANDS = "echo content > /tmp/f; echo written; sleep 0.05; factor 91"
+COMMANDS = f"echo content > /tmp/f; {'echo 1' if IS_CONTROL else 'date +%s'} | sha256sum > /tmp/g; cat /tmp/g"
 
 
 def check_write(lab: Lab) -> Verdict:
@@ -15,9 +17,10 @@ def check_write(lab: Lab) -> Verdict:
     if not wait_until(lambda: "fork" in SSHClient(target, next(probe_sources)).run_command("factor 91"), 20):
         raise SetupError("full-1 takes sessions 20 s after its drain")
     writer = SSHClient(target, SOURCE)
-    output = writer.run_command(COMMANDS if IS_CONTROL else f"for i in 1; do {COMMANDS}; done")
-    require_equal(output.split()[:3], ["written", "bash:", "fork:"], "the start of the reply")
+    output = writer.run_command(COMMANDS)
+    require_equal(output.split()[1:], ["-"], "the end of the reply")
     writer.close()
+    time.sleep(2)  # The clock advances.
     lab.run_command("drain", "full-1", "--undo")
     try:
         content = SSHClient(target, SOURCE).run_command("cat /tmp/f")
