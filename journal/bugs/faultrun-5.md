@@ -10,6 +10,8 @@ Found by an independent tester (a model), as faultrun-5. After `date > f; cat f`
 before the next command, unless the number of lines differs. A copy of such a session now succeeds too. My first version showed the slot's epoch
 to the handed-off session, because translation swapped the two values.
 
-**Cost.** Up to 64 KiB more in the log for such a reply. Larger files, your own machines and a real sshd still get the replay's time.
+**Cost.** Up to 64 KiB more in the log for such a reply. For larger files and your own machines, the emulator [refuses](restore-3.md) the write.
+
+**Open.** A slot with a real sshd answers no barrier, and the emulator does not know that, so it still gets the replay's time.
 
 **Test.** `TestValuesThatWereStoredWithoutASlotKeepTheirBytes`.

@@ -18,9 +18,14 @@ are 40 ms old, and exist only for idle sessions.
 with the log's sync. Uploads to an emulator cross the network once more, and take disk space on the backup. None of this is measured. A paused backup
 stalls such replies once for 500 ms. A pinned session with a backup now closes at its next write. A login waits 50 s for a holder that is down.
 
-**Still open.** While no slot is free, a refusal inside a compound command that has committed a change has no substitute, and a
-displayed random value cannot be stored again. Transferring the emulator's files is not possible, since it keeps only a digest of a
-large one. Left to try: closing the session in place of that refusal, which would keep the writes but end a session that continues today.
+**Refusals without a substitute,** as inside a loop that has written, are no longer delivered after a write. The session repeats its handoff for
+15 s, and then closes; the visit's slot runs the whole command. A session that got such a refusal before any write closes at its first.
+Both closes are new: those sessions used to continue, and lose every write.
+
+**Still open.** While no slot is free, a displayed value that derives from a clock or a random number cannot be stored again. A batch of a
+script in which only one of two equal lines is refused has no substitute either. Transferring the emulator's files is not possible, since it
+keeps only a digest of a large one. Left to try: refusing to store such a value, as for [restore-3](restore-3.md).
 
 **Tests.** `TestWritesWithoutASlotSurviveTheirProxy`, `TestGenericWritesReachASlotWhenTheVisitReturns` (past 4,096) and
-`TestVisitsMatchTheirModel`. `test/knownissues/journal/04_refusal_inside_loop_loses_writes.py` is expected to fail.
+`TestVisitsMatchTheirModel`. `TestWritesSurviveInputsThatNoReplayRepeats` and
+`TestNoWriteIsConfirmedBesideAnUnrepeatableRefusal` cover refusals. `test/knownissues/journal/04_stored_digest_loses_writes.py` is expected to fail.

@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from attachment import run_attached_check
-from labkit import IS_CONTROL, begin_visit, get_address, run_command
+from labkit import BINARY, IS_CONTROL, begin_visit, get_address, get_lab_directory, run_command
 
 FRAME = {"type": "line", "byte_count": r"^\$(\d+)$", "element_count": r"^\*(\d+)$"}
 SERVER_COMMAND = ["redis-server", "--protected-mode", "no", "--save", ""]
@@ -26,14 +26,18 @@ def run_client(commands: str) -> str:
     return subprocess.run(["redis-cli", "-h", get_address("redis")], input=commands, check=True, capture_output=True, text=True, timeout=60).stdout
 
 
+def run_drain(*flags: str) -> None:
+    run_command(BINARY, "drain", "redis-full", *flags, "--dir", get_lab_directory())
+
+
 def check_write() -> tuple[bool, str, str]:
     begin_visit()
     if not IS_CONTROL:
-        run_command("drain", "redis-full")
+        run_drain()
         time.sleep(2)  # The proxies learn of the drain.
     replies = run_client(SET_COMMAND) + run_client("PING\n")
     if not IS_CONTROL:
-        run_command("drain", "redis-full", "--undo")
+        run_drain("--undo")
         time.sleep(2)
     replies += run_client(EVAL_COMMAND)
     if replies != "OK\nPONG\n7\n":
