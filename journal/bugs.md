@@ -38,6 +38,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [credits-3](bugs/credits-3.md) | an aborted output or download prevents every later handoff |  |
+| [erased-fences](bugs/erased-fences.md) | an erased capture node forgot its fences |  |
 | [faultrun-5](bugs/faultrun-5.md) | a late handoff changes a stored time that was read back |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
@@ -60,7 +61,10 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
 | [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
+| [redis-fields](bugs/redis-fields.md) | INFO, HELLO and SMEMBERS block the handoff of a Redis session |  |
 | [restore-3](bugs/restore-3.md) | a late replay renames a file whose name has a time |  |
+| [unbounded-work](bugs/unbounded-work.md) | rekeys and a deep `cp -r` are not charged to their client |  |
+| [upgrade-1](bugs/upgrade-1.md) | a full host ignores a raised `return_ttl` for existing visits |  |
 
 ## No promise broken, or no fix possible
 
@@ -234,6 +238,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [known-2](bugs/known-2.md) | departed visits were reset although slots were free |  |
 | [known-3](bugs/known-3.md) | a file gets the modification time of its replay |  |
 | [known-4](bugs/known-4.md) | a giveaway after a reply's first 10 ms is delivered | journal-14 |
+| [ledger-1](bugs/ledger-1.md) | a Cowrie export named a session's last proxy for all its events |  |
 | [machineloss-1](bugs/machineloss-1.md) | a returning proxy closes the slots of sessions that were taken over |  |
 | [machines-0](bugs/machines-0.md) | with its table deleted, a stopped agent's machine reflects a decoy's bytes | journal-23 |
 | [machines-1](bugs/machines-1.md) | a bridged link is brought down only once |  |
@@ -304,6 +309,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [restore-2](bugs/restore-2.md) | a suspension lost or changed a database |  |
 | [restore-4](bugs/restore-4.md) | a stop of the host during a slow query lost the database |  |
 | [restore-5](bugs/restore-5.md) | a hung database delayed its host's stop by 120 s |  |
+| [retention-copy](bugs/retention-copy.md) | raising the retention left one copy |  |
 | [reused-tuple](bugs/reused-tuple.md) | `TestGate` intermittently could not bind its port |  |
 | [revisit-1](bugs/revisit-1.md) | a refused terminal line makes the visit lose its writes | revisit-3 |
 | [revisit-2](bugs/revisit-2.md) | a copy changes a value that the attacker has read back |  |
@@ -356,6 +362,10 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [tools-12](bugs/tools-12.md) | `--protocol` never matched a name with a capital letter |  |
 | [tools-13](bugs/tools-13.md) | `export files ID` listed an upload twice |  |
 | [tools-14](bugs/tools-14.md) | a new webhook replayed the log after an outage |  |
+| [transfers-1](bugs/transfers-1.md) | pipelined SFTP writes before an EOF or a FIN apply only partly |  |
+| [transfers-2](bugs/transfers-2.md) | `rmdir .` in SFTP succeeds, and the visit is lost |  |
+| [upgrade-2](bugs/upgrade-2.md) | STIX identifiers changed with `--since` |  |
+| [upgrade-3](bugs/upgrade-3.md) | `drain AGENT --wait` ignored the visits of a restarting host |  |
 | [visits-1](bugs/visits-1.md) | writes after a refused input are dropped | clients-17, history-3 |
 | [visits-2](bugs/visits-2.md) | a disconnect during stdin locks the visit out |  |
 | [visits-3](bugs/visits-3.md) | an idle connection starved its visit's next login |  |
@@ -371,3 +381,4 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [visits-promise](bugs/visits-promise.md) | an owner forgets a promise, and a visit gets two machines |  |
 | [visits-record](bugs/visits-record.md) | a visit starts over after its record is lost |  |
 | [visits-retain](bugs/visits-retain.md) | a published slot is destroyed because its retention was lost |  |
+| [webhook-retraction](bugs/webhook-retraction.md) | a webhook kept a void escalation |  |

@@ -15,3 +15,5 @@ If that command had written a file, the visit's copy failed too, and its writes 
 `test/knownissues/credits/03_truncated_output_prevents_late_handoff.py` is expected to fail.
 
 **Test.** `TestBackpressureOnAChannelBlocksNoOther`.
+
+**Unfinished attempt,** not applied: eb6d8d2. The whole suite has not run on it.

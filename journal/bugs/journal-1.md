@@ -13,3 +13,5 @@ Fixed for visits whose state is in files, rows or registers, and open for the ot
 - **Cost:** on a busy machine, a login and a read took 0.2 s at the median for SSH and MariaDB, with two thirds of the visits on disk. A restored slot has new inode numbers, change times and counters.
 - **Evidence:** `field.yaml` at scale 0.03 for 8 minutes, with so few descriptors that hosts had no spare resources, ended with 407 visits on disk and no violation, in only 4 reads of state. It lost 19 visits, 16 with programs and 3 with cron jobs, and 23 of their logins were refused. 180 visits that each read back a counter, with 60 slots in memory and two restarts each of the agent and the host, had no wrong read in 2,929 connections.
 - **Test:** `TestVisitsSurviveEvictionAndARestartOfTheirHost`, `TestRestoredShellHasItsFiles`, `TestRestoredDatabaseHasItsRows`, `TestSlotsThatCannotBeSuspendedAreEvictedLast`, `TestSlotStoreIsBoundedAndDetectsDamage`. `TestEvictedVisitIsRefused` shows the open case.
+
+**Unfinished attempt,** not applied: f8aaa7c keeps the files of such a slot and shows a reboot, and begins the recovery after a crash.

@@ -24,3 +24,5 @@ large one. Left to try: closing the session in place of that refusal, which woul
 
 **Tests.** `TestWritesWithoutASlotSurviveTheirProxy`, `TestGenericWritesReachASlotWhenTheVisitReturns` (past 4,096) and
 `TestVisitsMatchTheirModel`. `test/knownissues/journal/04_refusal_inside_loop_loses_writes.py` is expected to fail.
+
+**Unfinished attempt,** not applied: eb6d8d2. The whole suite has not run on it.

@@ -19,3 +19,5 @@ brought back machines-2 and machines-6, in which other visits lost confirmed wri
 Without a host, that connection closes after 50 s. A drain copies the waiting requests too, or waits up to `return_ttl`.
 
 **Tests.** `TestWritesThatADecoyCannotReportAreSaved`, `TestGenericWritesReachASlotWhenTheVisitReturns`.
+
+**Unfinished attempt,** not applied: eb6d8d2. The whole suite has not run on it.

@@ -11,3 +11,5 @@ No fix has been attempted. Renaming the file would break the handed-off session,
 value. Left to try: giving the replayed `date` the emulator's time, which needs a way around the vDSO.
 
 `test/knownissues/restore/03_replay_renames_file_with_time.py` is expected to fail.
+
+**Unfinished attempt,** not applied: eb6d8d2. The whole suite has not run on it.
