@@ -83,3 +83,11 @@ It wrote and ran the restored cases, which had no further reader.
 | journal-16 | Agreed, by P38, P53 and P54. The undiagnosed close of run 7003 is not explained |
 | Parts of journal-17, 42 and 52, and of tools-11 | Agreed |
 | Part of journal-50 | No promise names stopping cron. But `systemctl` reports it inactive while `pgrep` lists it, which an attacker can notice |
+
+Another reader (a model) compared these diffs, without running the tests.
+
+| Test | Verdict |
+|---|---|
+| `TestOnlyResetSessionsEndInAPartialPartition`, `startSilentClients` | Stricter. The wait for ACKs makes the clients silent, as the test assumes. The assertions remain, and keepalives are lost too |
+| `TestMoveOutlastsTheLossOfOneOfTwoSwitches` | As strict: the same steps, in helpers |
+| `checkReusedTuple` | As strict. Only `EADDRINUSE` is retried, which precedes any packet |
