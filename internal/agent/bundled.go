@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -35,6 +36,9 @@ type bundledBackend struct {
 	host    *hostState
 	reports *reportReceiver
 	client  atomic.Pointer[link.Client] // nil between incarnations
+	// returnTTLClient is the latest client whose host accepts link.FrameReturnTTL.
+	returnTTLClient atomic.Pointer[link.Client]
+	returnTTLMutex  sync.Mutex
 
 	gracePeriod    time.Duration
 	openTimeout    time.Duration
@@ -69,6 +73,9 @@ func (b *bundledBackend) HandleFrame(frame link.Frame) error {
 		var reported link.Utilization
 		err := frame.Decode(link.FrameUtilization, &reported)
 		b.table.setUtilization(b.host, reported)
+		if client := b.client.Load(); reported.AcceptsReturnTTL && b.returnTTLClient.Swap(client) != client {
+			go b.sendReturnTTL()
+		}
 		return err
 	case link.FrameRetainedSlots:
 		return b.adoptSlots(frame)
@@ -97,6 +104,15 @@ func (b *bundledBackend) adoptSlots(frame link.Frame) error {
 		}
 	}
 	return nil
+}
+
+// sendReturnTTL reads the value under a mutex, so that the host's last frame has the latest.
+func (b *bundledBackend) sendReturnTTL() {
+	b.returnTTLMutex.Lock()
+	defer b.returnTTLMutex.Unlock()
+	if client := b.returnTTLClient.Load(); client != nil {
+		client.Send(link.FrameReturnTTL, b.table.getReturnTTL())
+	}
 }
 
 func (b *bundledBackend) requestSuspension(slotID uint64) {

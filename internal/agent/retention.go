@@ -137,6 +137,11 @@ func (l *leaseTable) getReturnTTL() time.Duration {
 func (a *Agent) SetReturnTTL(returnTTL time.Duration) {
 	a.visits.SetReturnTTL(returnTTL)
 	a.table.updateHosts(func() { a.table.returnTTL = returnTTL })
+	for _, host := range a.table.listHosts() {
+		if bundled, ok := host.backend.(*bundledBackend); ok {
+			go bundled.sendReturnTTL()
+		}
+	}
 }
 
 func (l *leaseTable) isOnlyLease(held *lease) bool {

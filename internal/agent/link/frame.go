@@ -89,6 +89,8 @@ const (
 	// FrameReportAck carries the JSON ID of the latest Report that an agent has stored.
 	// A host sends it to a new incarnation to ask for one.
 	FrameReportAck
+	// FrameReturnTTL carries the agent's return_ttl, as a JSON time.Duration, to a decoy host.
+	FrameReturnTTL
 )
 
 // Flags in the type byte of a frame on a lane.

@@ -99,6 +99,8 @@ type Utilization struct {
 	HasSpareResources bool `json:"spare_resources,omitempty"`
 	// CanSuspend is set if the host accepts FrameSuspend.
 	CanSuspend bool `json:"suspends,omitempty"`
+	// AcceptsReturnTTL is set if the host accepts FrameReturnTTL.
+	AcceptsReturnTTL bool `json:"accepts_return_ttl,omitempty"`
 }
 
 // Refresh is what a machine lacks after it has been reverted to a snapshot.

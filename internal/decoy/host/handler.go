@@ -123,6 +123,14 @@ func (a *agentHandler) HandleFrame(frame link.Frame) error {
 	if frame.Type == link.FrameReportAck {
 		return a.handleReportAck(frame)
 	}
+	if frame.Type == link.FrameReturnTTL {
+		var returnTTL time.Duration
+		err := frame.Decode(link.FrameReturnTTL, &returnTTL)
+		if err == nil {
+			a.host.setReturnTTL(returnTTL)
+		}
+		return err
+	}
 	var id uint64
 	if frame.Type == link.FrameSuspend {
 		err := frame.Decode(link.FrameSuspend, &id)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -45,6 +46,8 @@ type Host struct {
 	latestSessions sync.Map
 	// retainedSlots has each *leasedSlot that can outlive its agent as a key.
 	retainedSlots sync.Map
+	// returnTTL is the time.Duration of the latest link.FrameReturnTTL.
+	returnTTL atomic.Int64
 	// store is nil if the host suspends no slot. savedSlots holds its archives from New until Serve.
 	store        *slotStore
 	savedSlots   map[string]archiveHeader
@@ -117,6 +120,7 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 
 func (h *Host) openStore(directory string) (err error) {
 	if h.store, err = openSlotStore(directory); err == nil {
+		h.returnTTL.Store(int64(h.store.loadReturnTTL()))
 		h.savedSlots, err = h.store.loadHeaders()
 	}
 	if err != nil {

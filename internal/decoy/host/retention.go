@@ -27,12 +27,13 @@ type leasedSlot struct {
 	mutex            sync.Mutex
 	isRetained       bool
 	incarnationCount int
+	returnTTL        time.Duration
 	expiry           *time.Timer
 }
 
 // newLeasedSlot returns a slot without state, which counts in workers until it has been destroyed.
 func (h *Host) newLeasedSlot(header archiveHeader, workers *sync.WaitGroup) *leasedSlot {
-	slot := &leasedSlot{suspendableSlot: suspendableSlot{header: header, store: h.store}, firstSessionID: header.Binding.SessionID}
+	slot := &leasedSlot{suspendableSlot: suspendableSlot{header: header, store: h.store}, firstSessionID: header.Binding.SessionID, returnTTL: header.ReturnTTL}
 	if owner := h.members[header.Description.Name.Decoy]; owner != nil {
 		slot.machine = owner.machine
 	}
@@ -56,6 +57,7 @@ func (h *Host) retainSlot(slot *leasedSlot) {
 		slot.isRetained = true
 		h.retainedSlots.Store(slot, nil)
 		context.AfterFunc(slot.lifetime, func() { h.retainedSlots.Delete(slot) })
+		slot.returnTTL = max(slot.returnTTL, time.Duration(h.returnTTL.Load()))
 	}
 }
 
@@ -80,7 +82,7 @@ func (s *leasedSlot) removeIncarnation() {
 	switch s.incarnationCount--; {
 	case s.incarnationCount > 0:
 	case s.isRetained:
-		s.expiry = time.AfterFunc(s.header.ReturnTTL, s.release)
+		s.expiry = time.AfterFunc(s.returnTTL, s.release)
 	default:
 		s.release()
 	}
@@ -118,9 +120,11 @@ func (a *agentHandler) suspendSlot(slot *leasedSlot) {
 func (h *Host) retainSavedSlots(workers *sync.WaitGroup) {
 	for path, header := range h.savedSlots {
 		slot := h.newLeasedSlot(header, workers)
-		slot.archivePath, slot.expiry = path, time.AfterFunc(header.ReturnTTL, slot.release)
+		slot.archivePath = path
 		slot.isSuspended.Store(true)
-		if h.retainSlot(slot); slot.machine == nil { // its decoy has been removed
+		h.retainSlot(slot)
+		slot.expiry = time.AfterFunc(slot.returnTTL, slot.release)
+		if slot.machine == nil { // its decoy has been removed
 			slot.release()
 		}
 	}

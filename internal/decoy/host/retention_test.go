@@ -3,6 +3,8 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,6 +12,8 @@ import (
 
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/agent/visit"
+	"decoysplice/internal/base/filelock"
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/protocol"
 )
@@ -49,6 +53,43 @@ func TestRetainedSlotWaitsForTheNextIncarnation(t *testing.T) {
 		if workers.Wait(); time.Since(endTime) != time.Minute {
 			t.Errorf("the slot outlived its agent by %s, expected its return_ttl", time.Since(endTime))
 		}
+	})
+}
+
+func TestRaisedReturnTTLAppliesToExistingSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const raisedTTL = 10 * time.Minute
+		directory, h, workers := t.TempDir(), &Host{members: map[string]*member{"full": {machine: &full.Machine{}}}}, new(sync.WaitGroup)
+		testenv.RequireNoError(t, h.openStore(directory))
+		ctx, endIncarnation := context.WithCancel(t.Context())
+		handler := &agentHandler{ctx: ctx, host: h, workers: workers}
+		for id := range uint64(2) {
+			handler.registerSlot(refusingSlot{}, link.OpenRequest{Decoy: "full", SlotID: id, ReturnTTL: time.Second})
+		}
+		_, err := h.store.writeArchive(handler.findSlot(0).header, func(io.Writer) error { return nil })
+		testenv.RequireNoError(t, err)
+		h.retainSlot(handler.findSlot(0))
+		testenv.RequireNoError(t, handler.HandleFrame(link.Frame{Type: link.FrameReturnTTL, Payload: fmt.Append(nil, int64(raisedTTL))}))
+		h.retainSlot(handler.findSlot(1))
+		expectRetention := func(h *Host, expectedCount int) {
+			t.Helper()
+			time.Sleep(raisedTTL - time.Second)
+			count, startTime := 0, time.Now()
+			for range h.retainedSlots.Range {
+				count++
+			}
+			if workers.Wait(); count != expectedCount || time.Since(startTime) != time.Second {
+				t.Errorf("%d slots lasted another %s, expected %d for 1s", count, time.Since(startTime), expectedCount)
+			}
+			filelock.Release(h.store.lock)
+		}
+		endIncarnation()
+		expectRetention(h, 2)
+
+		restarted := &Host{members: h.members}
+		testenv.RequireNoError(t, restarted.openStore(directory))
+		restarted.retainSavedSlots(workers)
+		expectRetention(restarted, 1)
 	})
 }
 

@@ -14,7 +14,9 @@ const idlePercent = 25
 func (h *Host) sendUtilization(ctx context.Context, control *link.Control) {
 	var reported link.Utilization
 	report := func(percent int) {
-		current := link.Utilization{CPUPercent: min(max(percent, idlePercent), 100), HasSpareResources: hasSpareResources(), CanSuspend: h.store != nil}
+		current := link.Utilization{
+			CPUPercent: min(max(percent, idlePercent), 100), HasSpareResources: hasSpareResources(), CanSuspend: h.store != nil, AcceptsReturnTTL: true,
+		}
 		if current != reported {
 			reported = current
 			control.SendWithin(cpuload.Interval, link.FrameUtilization, current)
