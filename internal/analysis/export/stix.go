@@ -94,18 +94,22 @@ func newSTIXID(objectType, key string) string {
 // WriteJSON writes the bundle, with an indicator and a sighting for each value.
 func (b *Bundle) WriteJSON(output io.Writer) error {
 	var objects []jsonObject
+	// An indicator's valid_from moves either way with the filters, so only exportTime orders its versions.
+	exportTime := time.Now().UTC().Format(timestampLayout)
 	for _, pattern := range slices.Sorted(maps.Keys(b.byPattern)) {
 		current := b.byPattern[pattern]
 		first, last := current.firstTime.UTC().Format(timestampLayout), current.lastTime.UTC().Format(timestampLayout)
 		// A sighting that starts at another time is another object, and replaces no earlier export's.
 		indicatorID := newSTIXID("indicator", pattern)
 		sightingID := newSTIXID("sighting", indicatorID+first)
+		// Of two versions of a sighting, the one with more events is the newer, also if both end at lastTime.
+		sightingVersion := current.lastTime.Add(time.Duration(current.count-1) * time.Microsecond).UTC().Format(timestampLayout)
 		objects = append(objects, jsonObject{
-			"type": "indicator", "spec_version": "2.1", "id": indicatorID, "created": indicatorCreationTime, "modified": first, "name": current.name,
+			"type": "indicator", "spec_version": "2.1", "id": indicatorID, "created": indicatorCreationTime, "modified": exportTime, "name": current.name,
 			"description": "Observed in a honeynet session.", "indicator_types": []string{"anomalous-activity"},
 			"pattern": pattern, "pattern_type": "stix", "valid_from": first,
 		}, jsonObject{
-			"type": "sighting", "spec_version": "2.1", "id": sightingID, "created": first, "modified": last,
+			"type": "sighting", "spec_version": "2.1", "id": sightingID, "created": first, "modified": sightingVersion,
 			"sighting_of_ref": indicatorID, "first_seen": first, "last_seen": last, "count": current.count,
 		})
 	}

@@ -42,6 +42,10 @@ type checkpoint struct {
 	Position index.Position `json:"position"`
 	// URLHashes is ordered by age.
 	URLHashes []uint64 `json:"url_hashes"`
+	// HasEpochIDs is false in the file of a release whose escalation IDs had no epoch.
+	HasEpochIDs bool `json:"epoch_ids"`
+	// UpgradeTime is when such a file was first opened.
+	UpgradeTime time.Time `json:"upgrade_time,omitzero"`
 }
 
 // Sender follows the feed for one endpoint.
@@ -68,6 +72,9 @@ func Open(endpoint, checkpointPath string, position index.Position) (*Sender, er
 	if s.checkpoint.Version != checkpointVersion {
 		return nil, fmt.Errorf("resume from %s: version is %d, expected %d", checkpointPath, s.checkpoint.Version, checkpointVersion)
 	}
+	if !s.checkpoint.HasEpochIDs {
+		s.checkpoint.UpgradeTime = time.Now()
+	}
 	for _, hash := range s.checkpoint.URLHashes {
 		s.isSent[hash] = true
 	}
@@ -88,6 +95,11 @@ func (s *Sender) SendPage(ctx context.Context, page index.FeedPage) error {
 			if begin, ok := details.Event.(event.HandoffBegin); ok {
 				item.Sequence, item.Epoch = details.Sequence, details.Epoch
 				notifications = append(notifications, newRetraction(newEscalation(item, begin)))
+				// Either release may have sent it. Any other escalation with the ID of epoch 0 is void too.
+				if item.Epoch > 0 && details.Time.Before(s.checkpoint.UpgradeTime) {
+					item.Epoch = 0
+					notifications = append(notifications, newRetraction(newEscalation(item, begin)))
+				}
 			}
 		}
 		for _, found := range export.FindURLs(item) {
@@ -118,7 +130,7 @@ func (s *Sender) addURLHash(hash uint64) {
 }
 
 func (s *Sender) saveCheckpoint(position index.Position) error {
-	s.checkpoint.Version, s.checkpoint.Position = checkpointVersion, position
+	s.checkpoint.Version, s.checkpoint.Position, s.checkpoint.HasEpochIDs = checkpointVersion, position, true
 	encoded, err := json.Marshal(s.checkpoint)
 	if err != nil {
 		return err
