@@ -13,7 +13,8 @@ A client that gave up after 10 s without a greeting counted as a hang, although 
 **Tests.** `TestEachDefectIsReportedByItsCause` and `TestBrokenBuildsFail` run builds that hang, lose a write, or change an upload, a column or an exit status.
 See also `TestRunThatSkipsAScriptIsInvalidWithoutAViolation`, `TestIncompleteRepliesAndColumnsAreCompared` and `TestRefusedCommandMustFailInAReplay`.
 
-**Open, not attempted.** Of a MySQL column, only the name and nullability are compared. Other numbers of a volatile command's replay may differ.
+**Open, not attempted.** Of a MySQL column, only the name and nullability are compared. Other numbers of a volatile command's replay may differ,
+which `TestKnownIssueOfConstantsInAVolatileReply` shows.
 Capture nodes report their own sync times. A commit inside a reply is compared with its last byte, since clients record no time for each byte.
 
 **Hangs that no client waited for.** With a timeout of 10 s, a client left before a greeting's 15 s, and just before 10 s after its last write.
