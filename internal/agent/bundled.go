@@ -115,9 +115,9 @@ func (b *bundledBackend) sendReturnTTL() {
 	}
 }
 
-func (b *bundledBackend) requestSuspension(slotID uint64) {
+func (b *bundledBackend) requestSuspension(frameType link.FrameType, slotID uint64) {
 	if client := b.client.Load(); client != nil {
-		client.Send(link.FrameSuspend, slotID)
+		client.Send(frameType, slotID)
 	}
 }
 

@@ -195,14 +195,27 @@ func (l *leaseTable) freeCapacityLocked(requester *slot, request link.OpenReques
 	return nil
 }
 
-// evictSlotLocked repeats a suspension that has failed, since the slot's programs may have exited.
+// evictSlotLocked keeps a visit's writes if its host can suspend. It forces a suspension that has
+// failed before, since no other slot can yield.
 func (l *leaseTable) evictSlotLocked(victim *slot) {
+	if victim.state == slotClaimed && victim.isRetained && victim.isWorthSuspending() {
+		slog.Info("a visit's connections were closed because slots are scarce", "decoy", victim.decoy.Name, "session", victim.name.SessionID,
+			"source", victim.key.Source, "target", victim.key.Target, "connections", len(victim.leases))
+		victim.endLeasesLocked(io.EOF)
+		if l.startExpiryLocked(victim); len(victim.decoy.slots) < victim.decoy.getRetentionLimitLocked() {
+			return
+		}
+	}
 	if !victim.isSuspensionAllowed() {
 		l.resetSlotLocked(victim)
 		return
 	}
 	victim.setSuspendedLocked(true)
-	go victim.decoy.host.requestSuspension(victim.id)
+	frameType := link.FrameSuspend
+	if victim.hasFailedSuspension && victim.decoy.host.canShutDown {
+		frameType = link.FrameForceSuspend
+	}
+	go victim.decoy.host.requestSuspension(frameType, victim.id)
 }
 
 // resetSlotLocked ends a claimed lease with io.EOF, so that its session closes

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"decoysplice/internal/agent/link"
 	"decoysplice/internal/base/fairshare"
 	"decoysplice/internal/cluster/config"
 )
@@ -36,8 +37,8 @@ type hostState struct {
 	backend          backend
 	egress           *egressReporter
 	activity         *activityReporter
-	// requestSuspension sends link.FrameSuspend. It is nil for an external host.
-	requestSuspension func(slotID uint64)
+	// requestSuspension sends link.FrameSuspend or link.FrameForceSuspend. It is nil for an external host.
+	requestSuspension func(frameType link.FrameType, slotID uint64)
 
 	// The table's mutex guards the remaining fields.
 	decoys            []*decoyState
@@ -46,6 +47,7 @@ type hostState struct {
 	cpuPercent        int
 	hasSpareResources bool
 	canSuspend        bool
+	canShutDown       bool
 	suspendedSlots    map[uint64]*slot // by id
 	// owesSlotList is set while the host may have retained slots that the table lacks.
 	owesSlotList bool

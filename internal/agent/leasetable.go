@@ -193,12 +193,16 @@ func (l *leaseTable) addSlotLocked(created *slot, id uint64) {
 	l.restoreReserveLocked(created)
 }
 
-// removeSlotLocked destroys target, and ends its leases with cause.
-func (l *leaseTable) removeSlotLocked(target *slot, cause error) {
-	for held := range target.leases {
+func (s *slot) endLeasesLocked(cause error) {
+	for held := range s.leases {
 		held.cancel(cause)
 	}
-	clear(target.leases)
+	clear(s.leases)
+}
+
+// removeSlotLocked destroys target, and ends its leases with cause.
+func (l *leaseTable) removeSlotLocked(target *slot, cause error) {
+	target.endLeasesLocked(cause)
 	target.stopExpiryLocked()
 	target.addToCountsLocked(-1)
 	delete(target.decoy.slots, target)

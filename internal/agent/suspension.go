@@ -9,9 +9,12 @@ const suspendedSlotLimit = 1 << 16
 // maySuspend reports whether the slot's eviction is expected to be a suspension.
 func (s *slot) maySuspend() bool { return !s.hasFailedSuspension && s.isSuspensionAllowed() }
 
-func (s *slot) isSuspensionAllowed() bool {
+func (s *slot) isSuspensionAllowed() bool { return s.state == slotIdle && s.isWorthSuspending() }
+
+// isWorthSuspending reports whether the slot may hold writes, and its host can take another archive.
+func (s *slot) isWorthSuspending() bool {
 	host := s.decoy.host
-	return s.state == slotIdle && !s.isReplaceable && host.canSuspend && len(host.suspendedSlots) < suspendedSlotLimit
+	return !s.isReplaceable && host.canSuspend && len(host.suspendedSlots) < suspendedSlotLimit
 }
 
 // setSuspendedLocked moves an idle slot out of the capacity of its decoy, or back.

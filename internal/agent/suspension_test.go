@@ -1,6 +1,10 @@
 package agent
 
 import (
+	"context"
+	"errors"
+	"io"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +17,7 @@ func TestSlotsThatCannotBeSuspendedAreEvictedLast(t *testing.T) {
 		const sessionLimit = 8
 		l := newReadyLeaseTable(sessionLimit, nil)
 		host, requests, isBusy := l.hosts[0], make(chan uint64, 1), map[uint64]bool{}
-		host.requestSuspension = func(id uint64) { requests <- id }
+		host.requestSuspension = func(_ link.FrameType, id uint64) { requests <- id }
 		l.setUtilization(host, link.Utilization{CanSuspend: true})
 		var slots []*slot
 		expectLosses := func(expectedCount int) {
@@ -53,6 +57,30 @@ func TestSlotsThatCannotBeSuspendedAreEvictedLast(t *testing.T) {
 		time.Sleep(returnTTL)
 		if expectLosses(len(slots)); host.hasVisitsLocked() || host.decoys[0].suspendedCount != 0 {
 			t.Error("suspended slots remain after return_ttl")
+		}
+	})
+}
+
+func TestConnectedVisitWithAProgramYieldsWithoutLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newReadyLeaseTable(1, nil)
+		host, frameTypes := l.hosts[0], make(chan link.FrameType, 2)
+		host.requestSuspension = func(frameType link.FrameType, id uint64) {
+			if frameTypes <- frameType; frameType == link.FrameSuspend {
+				l.undoSuspension(host, id)
+			}
+		}
+		l.setUtilization(host, link.Utilization{CanSuspend: true, CanShutDown: true})
+		connected := grantLease(t, l, newRequest(0))
+		l.retainSlot(connected, true)
+		time.Sleep(returnTTL / 2)
+		grantLease(t, l, newRequest(1))
+		synctest.Wait()
+		if cause := context.Cause(connected.ctx); !errors.Is(cause, io.EOF) || connected.slot.ctx.Err() != nil || !connected.slot.isSuspended {
+			t.Fatalf("the lease has ended with %v and its slot with %v, expected io.EOF and a suspended slot", cause, connected.slot.ctx.Err())
+		}
+		if actual := []link.FrameType{<-frameTypes, <-frameTypes}; !slices.Equal(actual, []link.FrameType{link.FrameSuspend, link.FrameForceSuspend}) {
+			t.Errorf("the host was sent %v, expected FrameSuspend and FrameForceSuspend", actual)
 		}
 	})
 }

@@ -57,3 +57,10 @@ type SavableSlot interface {
 	// holds. After a success, the slot can only be closed. After an error, it works as before.
 	Save(ctx context.Context, store StoreFunc) error
 }
+
+// RebootableSlot is a SavableSlot that can give up the state which no archive holds.
+type RebootableSlot interface {
+	// ShutDown ends the slot's programs and saves its files. The restored slot shows a
+	// reboot. Afterwards the slot can only be closed, even after an error.
+	ShutDown(ctx context.Context, store StoreFunc) error
+}

@@ -25,19 +25,23 @@ func TestNoDepartedVisitIsResetWhileASlotIsFree(t *testing.T) {
 	expectInParallel(t, slotCount, "content", func(index int) string { return v.withSource(index).runOnce("cat /tmp/f") })
 }
 
-// Only a visit with a running program can lose its slot, and only to others like it.
+// A visit with a running program yields only to others like it. It loses its files only if
+// no archive can hold them, which is the known issue journal-1.
 func TestEvictedVisitIsRefused(t *testing.T) {
 	t.Parallel()
 	const sessionLimit, retentionLimit = 2, 20
 	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: sessionLimit, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
-	for index := range retentionLimit + 1 {
+	v.expectOnce("name=$(printf %0200d 1); for _ in {1..25}; do /bin/mkdir $name; cd $name; done; cd; "+trigger, triggerReply)
+	for index := range retentionLimit + 2 {
 		writer := v.withSource(index)
 		writer.expectOnce("echo content > /tmp/f; "+startDaemon+trigger, triggerReply)
 		writer.waitUntilLogged(`"source":"`+writer.source.String()+":", `"end_time"`)
 	}
 	v.waitForNodeLog("agent-1", "slots are scarce")
 	v.expectOnce("cat /tmp/f", closedLogin)
-	v.withSource(retentionLimit).expectOnce("cat /tmp/f", "content")
+	for index := 1; index < retentionLimit+2; index += retentionLimit / 2 {
+		v.withSource(index).expectOnce("cat /tmp/f", "content")
+	}
 }
 
 func TestDepartedVisitSurvivesWhileASlowerDecoyHasFreeSlots(t *testing.T) {

@@ -43,7 +43,7 @@ func TestVisitsSurviveEvictionAndARestartOfTheirHost(t *testing.T) {
 	v, modbus := c.newVisitor(t, "ssh"), c.newVisitor(t, "modbus")
 	databases := []visitor{c.newVisitor(t, "postgres"), c.newVisitor(t, "mysql")}
 	daemon := v.withSource(200)
-	daemon.expectOnce(startDaemon+trigger, triggerReply)
+	daemon.expectOnce("echo kept > /tmp/f; "+startDaemon+trigger, triggerReply)
 	v.expectOnce("echo root:replaced | chpasswd; rm /etc/motd", "")
 	for _, database := range databases {
 		database.expectOnce("CREATE TABLE t (v int); INSERT INTO t VALUES (7)", "")
@@ -79,11 +79,27 @@ func TestVisitsSurviveEvictionAndARestartOfTheirHost(t *testing.T) {
 	restartHost(4)
 	expectWrites()
 	v.withSource(2).expectOnce("cat /tmp/f", value)
-	daemon.expectOnce("pgrep -c sleep", closedLogin)
+	daemon.expectOnce("echo $(cat /tmp/f; pgrep -c sleep; last | grep -c ^reboot)", "kept 0 2")
 
 	t.Log("a crash loses the slots in memory, and rolls none back")
 	v.withSource(1).expectOnce("echo newer > /tmp/f", "")
 	restartHost(5)
 	v.withSource(1).expectOnce("cat /tmp/f", closedLogin)
 	v.withSource(3).expectOnce("cat /tmp/f", "3")
+}
+
+func TestEvictedConnectionKeepsItsFiles(t *testing.T) {
+	t.Parallel()
+	const sessionLimit = 8
+	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, FullSessionLimit: sessionLimit, CheapCounts: map[string]int{"ssh": sessionLimit}})
+	var visitors []visitor
+	for index := range sessionLimit {
+		visitors = append(visitors, c.newVisitor(t, "ssh"))
+		visitors[index].openClient().expectLine(fmt.Sprintf("echo %d > /tmp/f; %s", index, trigger), triggerReply)
+	}
+	visitors[0].withSource(1).expectOnce(trigger, triggerReply)
+	visitors[0].waitForNodeLog("agent-1", "slots are scarce")
+	for index, v := range visitors {
+		v.expectOnce("cat /tmp/f", fmt.Sprint(index))
+	}
 }

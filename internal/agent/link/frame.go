@@ -91,6 +91,8 @@ const (
 	FrameReportAck
 	// FrameReturnTTL carries the agent's return_ttl, as a JSON time.Duration, to a decoy host.
 	FrameReturnTTL
+	// FrameForceSuspend is FrameSuspend for a slot that must yield, even if its programs end.
+	FrameForceSuspend
 )
 
 // Flags in the type byte of a frame on a lane.

@@ -99,6 +99,8 @@ type Utilization struct {
 	HasSpareResources bool `json:"spare_resources,omitempty"`
 	// CanSuspend is set if the host accepts FrameSuspend.
 	CanSuspend bool `json:"suspends,omitempty"`
+	// CanShutDown is set if it also accepts FrameForceSuspend.
+	CanShutDown bool `json:"shuts_down,omitempty"`
 	// AcceptsReturnTTL is set if the host accepts FrameReturnTTL.
 	AcceptsReturnTTL bool `json:"accepts_return_ttl,omitempty"`
 }

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"time"
 
 	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/decoy"
@@ -24,6 +25,9 @@ type sandboxHeader struct {
 	Users        []string            `json:"users"`
 	HasInterface bool                `json:"interface"`
 	Kernel       sandbox.KernelState `json:"kernel"`
+	// IsShutDown makes the restored slot show a reboot. BootTime is that of an earlier one.
+	IsShutDown bool      `json:"shut_down,omitempty"`
+	BootTime   time.Time `json:"boot_time,omitzero"`
 }
 
 // layerVersion tells a layer from one that was made again at its path.
@@ -47,7 +51,7 @@ func (s *sandboxSlot) Save(ctx context.Context, store decoy.StoreFunc) (err erro
 	if slices.ContainsFunc(s.sandbox.ListPrograms(), s.isForeignProgram) {
 		return decoy.ErrSlotBusy
 	}
-	header, err := s.encodeHeader(ctx)
+	header, err := s.encodeHeader(ctx, false)
 	if err != nil {
 		return err
 	}
@@ -61,20 +65,45 @@ func (s *sandboxSlot) Save(ctx context.Context, store decoy.StoreFunc) (err erro
 			}
 		}()
 	}
+	return storeSandbox(ctx, store, header, s.sandbox.Save)
+}
+
+// ShutDown implements decoy.RebootableSlot.
+func (s *sandboxSlot) ShutDown(ctx context.Context, store decoy.StoreFunc) error {
+	header, err := s.encodeHeader(ctx, true)
+	if err != nil {
+		return err
+	}
+	// The programs end outside of store, which admits few writers at a time.
+	if err := s.sandbox.ShutDown(ctx, s.getExitTimeout()); err != nil {
+		return err
+	}
+	return storeSandbox(ctx, store, header, s.sandbox.Save)
+}
+
+// getExitTimeout is longer for a database, whose recovery from a crash would empty unlogged tables.
+func (s *sandboxSlot) getExitTimeout() time.Duration {
+	if s.daemon != nil && s.daemon.clientScript != "" {
+		return 20 * time.Second
+	}
+	return 3 * time.Second
+}
+
+func storeSandbox(ctx context.Context, store decoy.StoreFunc, header []byte, saveFiles func(context.Context, io.Writer) error) error {
 	return store(func(archive io.Writer) error {
 		if _, err := archive.Write(append(header, '\n')); err != nil {
 			return err
 		}
-		return s.sandbox.Save(ctx, archive)
+		return saveFiles(ctx, archive)
 	})
 }
 
-func (s *sandboxSlot) encodeHeader(ctx context.Context) ([]byte, error) {
+func (s *sandboxSlot) encodeHeader(ctx context.Context, isShutDown bool) ([]byte, error) {
 	kernel, err := s.sandbox.ReadKernelState(ctx)
 	if err != nil {
 		return nil, err
 	}
-	header := sandboxHeader{HasInterface: s.hasInterface.Load(), Kernel: kernel}
+	header := sandboxHeader{HasInterface: s.hasInterface.Load(), Kernel: kernel, IsShutDown: isShutDown, BootTime: s.bootTime}
 	for user := range s.logins.users.Range {
 		header.Users = append(header.Users, user.(string))
 	}
@@ -98,6 +127,16 @@ func (s *speculativeSlot) Save(ctx context.Context, store decoy.StoreFunc) error
 	return slot.Save(ctx, store)
 }
 
+// ShutDown implements decoy.RebootableSlot.
+func (s *speculativeSlot) ShutDown(ctx context.Context, store decoy.StoreFunc) error {
+	s.hasUnsafeInput.Store(true)
+	slot, err := s.ensureSlot(ctx)
+	if err != nil {
+		return err
+	}
+	return slot.ShutDown(ctx, store)
+}
+
 // restoreSlot uses the layers of the saved slot, even if the machine now has another image.
 func (s *sandboxService) restoreSlot(ctx context.Context, binding protocol.Binding, archive *bufio.Reader) (decoy.Slot, error) {
 	var header sandboxHeader
@@ -116,7 +155,11 @@ func (s *sandboxService) restoreSlot(ctx context.Context, binding protocol.Bindi
 	if err != nil {
 		return nil, err
 	}
-	slot := &sandboxSlot{sandbox: box, daemon: s.daemon}
+	slot := &sandboxSlot{sandbox: box, daemon: s.daemon, bootTime: header.BootTime}
+	if header.IsShutDown {
+		slot.bootTime, header.Kernel.LastPID = time.Now().Add(-serverStartDelay).Truncate(time.Second), 0
+	}
+	binding = slot.applyBootTime(binding)
 	if err := s.resumeSlot(ctx, slot, binding, header); err != nil {
 		return nil, errors.Join(err, slot.Close())
 	}
@@ -161,7 +204,17 @@ func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, bind
 	}
 	s.setDestination(slot, binding)
 	slot.publishRecording()
-	return slot.sandbox.SetKernelState(ctx, header.Kernel)
+	if err := slot.sandbox.SetKernelState(ctx, header.Kernel); err != nil || !header.IsShutDown {
+		return err
+	}
+	return slot.sandbox.CompleteReboot(ctx, binding)
+}
+
+func (s *sandboxSlot) applyBootTime(binding protocol.Binding) protocol.Binding {
+	if !s.bootTime.IsZero() {
+		binding.BootTime = s.bootTime
+	}
+	return binding
 }
 
 // Save implements decoy.SavableSlot.

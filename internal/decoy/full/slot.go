@@ -176,6 +176,8 @@ type sandboxSlot struct {
 	recording    recording
 	logins       loginState
 	closeOnce    sync.Once
+	// bootTime is zero unless the slot has been rebooted.
+	bootTime time.Time
 }
 
 func (s *sandboxSlot) attachNetwork(network Network) (err error) {
@@ -214,6 +216,7 @@ func (s *sandboxSlot) addInterface() {
 }
 
 func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (_ protocol.Conn, err error) {
+	binding = s.applyBootTime(binding)
 	defer func() {
 		if err == nil {
 			s.logins.users.Store(binding.Login.User, nil)

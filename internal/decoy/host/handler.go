@@ -132,10 +132,10 @@ func (a *agentHandler) HandleFrame(frame link.Frame) error {
 		return err
 	}
 	var id uint64
-	if frame.Type == link.FrameSuspend {
-		err := frame.Decode(link.FrameSuspend, &id)
+	if frame.Type == link.FrameSuspend || frame.Type == link.FrameForceSuspend {
+		err := frame.Decode(frame.Type, &id)
 		if slot := a.findSlot(id); err == nil && slot != nil {
-			a.workers.Go(func() { a.suspendSlot(slot) })
+			a.workers.Go(func() { a.suspendSlot(slot, frame.Type == link.FrameForceSuspend) })
 		}
 		return err
 	}

@@ -109,8 +109,8 @@ func (a *agentHandler) sendRetainedSlots() {
 	a.control.Send(link.FrameRetainedSlots, remaining)
 }
 
-func (a *agentHandler) suspendSlot(slot *leasedSlot) {
-	if err := slot.suspend(); err != nil {
+func (a *agentHandler) suspendSlot(slot *leasedSlot, isForced bool) {
+	if err := slot.suspend(isForced); err != nil {
 		slog.Info("a visit's slot stays in memory", "session", slot.firstSessionID, "reason", err)
 		a.control.Send(link.FrameSuspend, slot.header.Description.ID)
 	}
@@ -140,7 +140,7 @@ func (h *Host) saveRetainedSlots() {
 		slot := key.(*leasedSlot)
 		saves.Go(func() error {
 			defer slot.release()
-			if err := slot.suspend(); err != nil {
+			if err := slot.suspend(true); err != nil {
 				slog.Warn("a visit's slot ends with its host", "session", slot.firstSessionID, "reason", err)
 			} else {
 				slot.detachArchive()

@@ -36,6 +36,8 @@ type suspendableSlot struct {
 	// useTime is the Unix time in nanoseconds at which the latest use ended.
 	useTime     atomic.Int64
 	isSuspended atomic.Bool
+	// isLost is set if the slot was shut down and could not be saved.
+	isLost atomic.Bool
 
 	// mutex is held during a move. A slot has neither resident nor archivePath once it is closed.
 	mutex       sync.Mutex
@@ -43,10 +45,20 @@ type suspendableSlot struct {
 	archivePath string
 }
 
-// suspend succeeds if the slot is on disk afterwards.
-func (s *suspendableSlot) suspend() error {
+// suspend succeeds if the slot is on disk afterwards. With isForced, a slot that has state
+// outside its files is shut down, and is lost if even that fails.
+func (s *suspendableSlot) suspend(isForced bool) error {
+	err := s.saveWhenIdle()
+	if err != nil && isForced {
+		slog.Info("shutting a visit's slot down", "session", s.header.Binding.SessionID, "reason", err)
+		return s.saveResident(true)
+	}
+	return err
+}
+
+func (s *suspendableSlot) saveWhenIdle() error {
 	for deadline := time.Now().Add(exitTimeout); ; time.Sleep(exitPollInterval) {
-		err := s.saveResident()
+		err := s.saveResident(false)
 		mayBeExiting := s.useCount.Load() > 0 || time.Since(time.Unix(0, s.useTime.Load())) < exitTimeout
 		if !errors.Is(err, decoy.ErrSlotBusy) || !mayBeExiting || time.Now().After(deadline) {
 			return err
@@ -54,7 +66,7 @@ func (s *suspendableSlot) suspend() error {
 	}
 }
 
-func (s *suspendableSlot) saveResident() error {
+func (s *suspendableSlot) saveResident(isForced bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	savable, isSavable := s.resident.(decoy.SavableSlot)
@@ -68,21 +80,27 @@ func (s *suspendableSlot) saveResident() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
 	defer cancel()
-	err := savable.Save(ctx, func(write func(io.Writer) error) (err error) {
+	save := savable.Save
+	rebootable, isRebootable := s.resident.(decoy.RebootableSlot)
+	if isForced = isForced && isRebootable; isForced {
+		save = rebootable.ShutDown
+	}
+	err := save(ctx, func(write func(io.Writer) error) (err error) {
 		if err = s.discardArchiveLocked(); err == nil {
 			s.archivePath, err = s.store.writeArchive(s.header, write)
 		}
 		return err
 	})
-	if err != nil {
+	if err != nil && !isForced {
 		return err
 	}
 	if err := s.resident.Close(); err != nil {
 		slog.Warn("slot was not destroyed cleanly", "decoy", s.header.Description.Name.Decoy, "error", err)
 	}
 	s.resident = nil
-	s.isSuspended.Store(true)
-	return nil
+	s.isSuspended.Store(err == nil)
+	s.isLost.Store(err != nil)
+	return err
 }
 
 // beginUse restores a suspended slot. After a success, the caller must call endUse.
@@ -183,6 +201,9 @@ func (s *suspendableSlot) ReadAccount(ctx context.Context, binding protocol.Bind
 
 // Probe implements decoy.Prober.
 func (s *suspendableSlot) Probe(ctx context.Context) error {
+	if s.isLost.Load() {
+		return net.ErrClosed
+	}
 	if prober, ok := s.getResident().(decoy.Prober); ok {
 		return prober.Probe(ctx)
 	}

@@ -15,7 +15,8 @@ func (h *Host) sendUtilization(ctx context.Context, control *link.Control) {
 	var reported link.Utilization
 	report := func(percent int) {
 		current := link.Utilization{
-			CPUPercent: min(max(percent, idlePercent), 100), HasSpareResources: hasSpareResources(), CanSuspend: h.store != nil, AcceptsReturnTTL: true,
+			CPUPercent: min(max(percent, idlePercent), 100), HasSpareResources: hasSpareResources(),
+			CanSuspend: h.store != nil, CanShutDown: h.store != nil, AcceptsReturnTTL: true,
 		}
 		if current != reported {
 			reported = current

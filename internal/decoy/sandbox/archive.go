@@ -15,6 +15,8 @@ import (
 
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/decoy/sandbox/layout"
+	"decoysplice/internal/protocol"
 )
 
 // KernelState is what a saved sandbox had besides its files.
@@ -36,9 +38,31 @@ func (s *Sandbox) ListLayers() []*Layer { return s.options.Layers }
 // has programs, cron jobs or IPC objects. No program may be started meanwhile. The end of
 // ctx ends the sandbox, and an error of archive does not.
 func (s *Sandbox) Save(ctx context.Context, archive io.Writer) error {
-	if s.interceptor.HasMessageQueues() {
+	if s.interceptor.HasMessageQueues() && !s.isShutDown.Load() {
 		return errors.New("the sandbox may have message queues")
 	}
+	return s.control.saveFiles(ctx, archive)
+}
+
+// ShutDown gives all programs exitTimeout to terminate. Save then has no conditions.
+func (s *Sandbox) ShutDown(ctx context.Context, exitTimeout time.Duration) error {
+	_, err := s.call(ctx, &control.ShutDown{ExitTimeout: int(exitTimeout)}, 0)
+	s.isShutDown.Store(err == nil)
+	return err
+}
+
+// CompleteReboot follows the Bind of a sandbox that was restored from a Save after ShutDown.
+func (s *Sandbox) CompleteReboot(ctx context.Context, binding protocol.Binding) error {
+	s.startMonitoring()
+	if _, err := s.call(ctx, &control.CompleteReboot{BootRecords: layout.EncodeBootRecords(binding)}, 0); err != nil {
+		return err
+	}
+	state, err := s.ReadKernelState(ctx)
+	s.interceptor.NoteHostname(state.Hostname)
+	return err
+}
+
+func (c *controlConn) saveFiles(ctx context.Context, archive io.Writer) error {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return err
@@ -49,7 +73,7 @@ func (s *Sandbox) Save(ctx context.Context, archive io.Writer) error {
 		_, err := io.Copy(archive, reader)
 		return err
 	})
-	_, err = s.control.call(ctx, &control.Save{}, int(writer.Fd()))
+	_, err = c.call(ctx, &control.Save{}, int(writer.Fd()))
 	writer.Close()
 	return cmp.Or(copying.Wait(), err)
 }

@@ -27,12 +27,15 @@ type processTable struct {
 	running sync.Map // process.id to *process
 }
 
-// startProcess sets request.ProcessID, and does not wait for the guest.
-func (s *Sandbox) startProcess(request *control.Start, stdio [3]int) (*process, error) {
-	isMonitored := s.hasStartedProcess.Swap(true)
-	if !isMonitored {
+func (s *Sandbox) startMonitoring() {
+	if isMonitored := s.hasStartedProcess.Swap(true); !isMonitored {
 		limitMonitor.addSandbox(s)
 	}
+}
+
+// startProcess sets request.ProcessID, and does not wait for the guest.
+func (s *Sandbox) startProcess(request *control.Start, stdio [3]int) (*process, error) {
+	s.startMonitoring()
 	child := &process{id: s.processes.lastID.Add(1), exit: make(chan control.Exit, 1)}
 	request.ProcessID = child.id
 	s.processes.running.Store(child.id, child)

@@ -79,6 +79,7 @@ type Sandbox struct {
 	cancel context.CancelCauseFunc
 
 	hasStartedProcess atomic.Bool
+	isShutDown        atomic.Bool
 	isRestored        bool
 	// source is nil before Bind.
 	source      atomic.Pointer[netip.Addr]

@@ -35,6 +35,8 @@ const (
 	codeSave
 	codeReadKernelState
 	codeRestoreContent
+	codeShutDown
+	codeCompleteReboot
 )
 
 var requestConstructors = [...]func() Request{
@@ -57,6 +59,8 @@ var requestConstructors = [...]func() Request{
 	codeSave:             func() Request { return new(Save) },
 	codeReadKernelState:  func() Request { return new(ReadKernelState) },
 	codeRestoreContent:   func() Request { return new(RestoreContent) },
+	codeShutDown:         func() Request { return new(ShutDown) },
+	codeCompleteReboot:   func() Request { return new(CompleteReboot) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the
@@ -165,10 +169,24 @@ type Reset struct{}
 func (*Reset) listFields() (requestCode, []any) { return codeReset, nil }
 
 // Save carries a pipe, to which the guest writes all files that are not in its layers.
-// It fails if the sandbox has other state.
+// It fails if the sandbox has other state, unless it follows ShutDown.
 type Save struct{}
 
 func (*Save) listFields() (requestCode, []any) { return codeSave, nil }
+
+// ShutDown terminates all programs, and keeps cron from starting others. It kills those
+// that remain after ExitTimeout nanoseconds.
+type ShutDown struct{ ExitTimeout int }
+
+func (r *ShutDown) listFields() (requestCode, []any) { return codeShutDown, []any{&r.ExitTimeout} }
+
+// CompleteReboot writes BootRecords to utmp and wtmp, applies /etc/hostname, and
+// starts what the visit has set to run at a boot.
+type CompleteReboot struct{ BootRecords string }
+
+func (r *CompleteReboot) listFields() (requestCode, []any) {
+	return codeCompleteReboot, []any{&r.BootRecords}
+}
 
 // ReadKernelState is answered with the last PID in Reply.PID and the host name in Reply.Text.
 type ReadKernelState struct{}

@@ -29,10 +29,10 @@ func (g *guest) startCronIfNeeded() time.Duration {
 	const startupTime = 2 * time.Second
 	now := time.Now()
 	if !now.Before(g.cron.checkTime) {
-		if g.baseline.paths == nil || !g.hasCronJobs() {
+		if g.baseline.paths == nil || g.isShutDown || !g.hasCronJobs() {
 			g.cron.stopDaemon()
 		} else if !g.cron.isStarted {
-			g.cron.isStarted = g.cron.startDaemon() == nil
+			g.cron.isStarted = g.cron.startDaemon(false) == nil
 		}
 		g.cron.checkTime = now.Add(startupTime).Truncate(time.Minute).Add(time.Minute - startupTime)
 	}
@@ -69,23 +69,32 @@ func (c *cronState) stopDaemon() {
 	c.isStarted = false
 }
 
-func (c *cronState) startDaemon() error {
+func (c *cronState) startDaemon(runsRebootJobs bool) error {
+	script := "exec /usr/sbin/cron -f"
+	if runsRebootJobs {
+		_ = unix.Unlink("/run/crond.reboot") // it is usually absent
+	} else {
+		script = ": >>/run/crond.reboot; " + script
+	}
+	pid, err := startSystemScript(script)
+	if err == nil {
+		c.pidDescriptor, _ = unix.PidfdOpen(pid, 0) // without it, the daemon runs until the sandbox ends
+	}
+	return err
+}
+
+// startSystemScript starts a script that belongs to no session.
+func startSystemScript(script string, arguments ...string) (pid int, err error) {
 	// The guest's own stdin is its control socket, which no program may inherit.
 	null, err := unix.Open("/dev/null", unix.O_RDWR|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer unix.Close(null)
-	// Without crond.reboot, cron would run the @reboot jobs.
-	const script = ": >>/run/crond.reboot; exec /usr/sbin/cron -f"
-	pid, err := forkExec(control.Shell, []string{"bash", "-c", script}, &syscall.ProcAttr{
+	return forkExec(control.Shell, append([]string{"bash", "-c", script, "bash"}, arguments...), &syscall.ProcAttr{
 		Dir:   "/",
 		Files: slices.Repeat([]uintptr{uintptr(null)}, 3),
 		Env:   []string{"PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"},
 		Sys:   &syscall.SysProcAttr{Setsid: true},
 	})
-	if err == nil {
-		c.pidDescriptor, _ = unix.PidfdOpen(pid, 0) // without it, the daemon runs until the sandbox ends
-	}
-	return err
 }

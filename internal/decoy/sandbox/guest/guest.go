@@ -73,6 +73,7 @@ func restartWithHigherThreadIDs() {
 type guest struct {
 	singleID   bool
 	isRestored bool
+	isShutDown bool
 	kernel     kernelControls
 	root       rootDescriptors
 	exitPipe   int
@@ -97,6 +98,10 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		err = g.reset()
 	case *control.Save:
 		err = g.save(descriptors[0])
+	case *control.ShutDown:
+		err = g.shutDown(time.Duration(request.ExitTimeout))
+	case *control.CompleteReboot:
+		err = g.completeReboot(request.BootRecords)
 	case *control.ReadKernelState:
 		reply.PID, reply.Text = g.kernel.readLastPID(), unix.ByteSliceToString(getSystemName().Nodename[:])
 	case *control.AddProcesses:

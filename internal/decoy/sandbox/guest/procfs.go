@@ -40,7 +40,7 @@ func (g *guest) mountProc(boot control.Boot) error {
 	if !boot.OwnsKernel {
 		err = errors.Join(err, limitIPC(boot.Limits), bindReadOnly("proc/sys", "proc/sys"))
 	}
-	return errors.Join(err, g.coverProcEntries(g.skeleton))
+	return errors.Join(err, g.coverProcEntries(g.skeleton), g.bindSynthetic(control.BootIDPath, "proc/sys/kernel/random/boot_id"))
 }
 
 // listProcEntries returns the names in /proc that files cover.

@@ -27,7 +27,7 @@ type extent struct{ Offset, Size int64 }
 
 // save answers control.Save. No program runs meanwhile, so paths can be trusted.
 func (g *guest) save(pipe int) (err error) {
-	if err := g.checkIdle(); err != nil {
+	if err := g.checkIdle(); err != nil && !g.isShutDown {
 		return err
 	}
 	output, err := duplicateFile(pipe)
@@ -41,6 +41,7 @@ func (g *guest) save(pipe int) (err error) {
 		return os.NewSyscallError("stat", err)
 	}
 	w := archiveWriter{terminalDevice: terminals.Dev, output: bufio.NewWriterSize(output, archiveBufferSize), linkedPaths: map[[2]uint64]string{}}
+	w.omitsOtherDevices = g.isShutDown
 	err = w.writeTree(g.root.upper, ".")
 	for _, name := range archivedMounts {
 		err = errors.Join(err, w.writeTree(unix.AT_FDCWD, "/"+name))
@@ -50,8 +51,7 @@ func (g *guest) save(pipe int) (err error) {
 
 // checkIdle fails if the sandbox has state that is in no file.
 func (g *guest) checkIdle() error {
-	g.reapChildren()
-	if err := unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil); !errors.Is(err, unix.ECHILD) {
+	if g.hasPrograms() {
 		return errors.New("a program is running")
 	}
 	if g.hasCronJobs() {
@@ -87,6 +87,8 @@ type archiveWriter struct {
 	linkedPaths map[[2]uint64]string
 	// terminalDevice is the file system of control.TerminalDirectory, which is left out.
 	terminalDevice uint64
+	// omitsOtherDevices drops renamed device nodes, as a reboot does.
+	omitsOtherDevices bool
 }
 
 func (w *archiveWriter) writeTree(parent int, name string) error {
@@ -106,6 +108,9 @@ func (w *archiveWriter) writeFile(name string) (err error) {
 		return nil
 	}
 	if fileType == unix.S_IFCHR && status.Rdev != 0 && !isInitialDevice(name, status.Rdev) { // 0 is a whiteout
+		if w.omitsOtherDevices {
+			return nil
+		}
 		return fmt.Errorf("the device node %.200q cannot be created again", name)
 	}
 	if target := w.linkedPaths[id]; target != "" {

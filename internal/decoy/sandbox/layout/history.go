@@ -12,8 +12,8 @@ import (
 
 const kernelCommandLine = "BOOT_IMAGE=/vmlinuz root=/dev/vda1 ro quiet"
 
-// encodeBootRecords returns control.BootRecordCount records.
-func encodeBootRecords(binding protocol.Binding) string {
+// EncodeBootRecords returns control.BootRecordCount records.
+func EncodeBootRecords(binding protocol.Binding) string {
 	bootTime := int(binding.BootTime.Unix())
 	boot := control.LoginRecord{Type: control.RecordBoot, Line: "~", User: "reboot", Host: hostmodel.GetKernel(binding).Release, Time: bootTime}
 	runLevel := control.LoginRecord{Type: control.RecordRunLevel, PID: '5', Line: "~", User: "runlevel", Host: boot.Host, Time: bootTime + startDelay}

@@ -163,8 +163,8 @@ func (l *Layout) ListIdentityFiles(binding protocol.Binding) []control.File {
 		newFile("/root/.bashrc", 0o644, installDelay, l.bashrc),
 		newFile("/root/.profile", 0o644, installDelay, l.profile),
 		newFile("/run/systemd/session", 0o644, startDelay, "RANDOM=$$\n"),
-		{Path: "/run/utmp", Mode: unix.S_IFREG | 0o664, GID: utmpGID, Delay: startDelay, Content: encodeBootRecords(binding)},
-		{Path: "/var/log/wtmp", Mode: unix.S_IFREG | 0o664, GID: utmpGID, Delay: startDelay, Content: encodeBootRecords(binding) + encodePastLogins(binding)},
+		{Path: "/run/utmp", Mode: unix.S_IFREG | 0o664, GID: utmpGID, Delay: startDelay, Content: EncodeBootRecords(binding)},
+		{Path: "/var/log/wtmp", Mode: unix.S_IFREG | 0o664, GID: utmpGID, Delay: startDelay, Content: EncodeBootRecords(binding) + encodePastLogins(binding)},
 		newFile(control.BootIDPath, 0o444, 0, host.GetBootID()+"\n"),
 	}
 }
