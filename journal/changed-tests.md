@@ -91,3 +91,22 @@ Another reader (a model) compared these diffs, without running the tests.
 | `TestOnlyResetSessionsEndInAPartialPartition`, `startSilentClients` | Stricter. The wait for ACKs makes the clients silent, as the test assumes. The assertions remain, and keepalives are lost too |
 | `TestMoveOutlastsTheLossOfOneOfTwoSwitches` | As strict: the same steps, in helpers |
 | `checkReusedTuple` | As strict. Only `EADDRINUSE` is retried, which precedes any packet |
+
+## Four replaced tests, and five fixes reverted
+
+A reader (a model) that wrote none of these ran each test named below against a reverted fix or a mutation, except where it says "by reading". The tests that it added had no further reader.
+
+| Former test | Replacement | Verdict |
+|---|---|---|
+| `TestRepairRestoresOnlyUnexpiredSegments` | Keeps the retention, on a full volume | As strict. It fails if expired batches do not count as held, and if a restart forgets them |
+| `TestHandoffQualityIsCountedOnceAndAddedToAnOldIndex` | `TestHandoffQualityIsCountedOnce` | Was weaker: nothing checked the counters after an upgrade. `TestIndexContinuesAndRebuilds` now does, for each release |
+| `TestReserveResetsTheOlderVisitAndNotAFreshUpload` | `TestReserveResetsNoWrittenVisitWithoutDemand` | Stricter, by reading: the same steps, and neither visit may end. `TestEvictionOrder` has the order under demand |
+| `TestVersion2IsNotConvertedWhileInUse` | `TestOutdatedIndexIsRemovedOnlyWhenUnused` | As strict for version 2: a used file stays, and an unused one goes. It took its names from the code, and so missed [index-version-4](bugs/index-version-4.md); corrected |
+
+| Fix | Its test without the fix | Part that no test covered, and its new test |
+|---|---|---|
+| transfers-2 | Fails | |
+| upgrade-3 | Checked only a method that the fix added | The gauge and the command: `TestAgentDrainWaitsForTheVisitsOfAStoppedHost` |
+| ledger-1 | Fails | The exported `sensor`: `TestSensorIsTheProxyAtTheTimeOfTheEvent` |
+| webhook-retraction | Fails | The index's part: `TestRetractionNamesTheSequenceAndEpochOfTheVoidRecord` |
+| A hang before the greeting | Fails | The dial that enables it: `TestClientDetectsHangsIfItsTimeoutReachesTheHangTimeout` |

@@ -7,4 +7,4 @@ Found by an independent tester (a model), as upgrade-3. It exited with 0, and th
 - **Cause:** an agent counts only the slots of connected hosts.
 - **Fix:** the command also waits until each bundled full host has listed its slots (`host_slots_unknown`).
 - **Cost:** a dead host must be started or removed first.
-- **Test:** `TestSlotsOfAFullHostAreUnknownUntilItListsThem` covers the gauge, and not the command.
+- **Tests:** `TestSlotsOfAFullHostAreUnknownUntilItListsThem`, `TestAgentDrainWaitsForTheVisitsOfAStoppedHost`.

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/archive"
 	"decoysplice/internal/capture/capturetest"
@@ -198,6 +199,21 @@ func checkIndex(t *testing.T, release string) {
 		requireObjects(t, runCommand(t, "sessions list --json"), "expected/sessions.jsonl")
 		requireObjects(t, runCommand(t, "sessions list --json --command cat"), "expected/search.jsonl")
 		requireObjects(t, runCommand(t, "export files --output "+t.TempDir()), "expected/files.jsonl")
+		checkHandoffCounters(t)
+	}
+}
+
+// checkHandoffCounters compares the index's counters with the release's sessions, which all left right after their handoff.
+func checkHandoffCounters(t *testing.T) {
+	t.Helper()
+	opened, err := index.Open("data/index", reader.NewOffline(nil))
+	testenv.RequireNoError(t, err)
+	defer opened.Close()
+	statistics, err := opened.GetStatistics(t.Context(), time.Date(2028, 1, 1, 0, 0, 0, 0, time.UTC), 2*365*24*time.Hour)
+	testenv.RequireNoError(t, err)
+	expected := float64(strings.Count(readFile(t, "expected/sessions.jsonl"), `"handoff":"committed"`))
+	if totals := statistics.Total.Values; totals["handoffs_committed"] != expected || totals["handoff_departures"] != expected {
+		t.Errorf("the totals are %v, expected %.0f committed handoffs and as many departures", totals, expected)
 	}
 }
 

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,4 +38,21 @@ func TestFeedRetractsTheCloseOfASessionThatWasTakenOverLate(t *testing.T) {
 	appendAndIndex(1, 2, event.Migration{To: "proxy-2"})
 	appendAndIndex(1, 3, event.Close{})
 	requireFeed(t, x, "", &position, "migration", "retraction", "close")
+}
+
+func TestRetractionNamesTheSequenceAndEpochOfTheVoidRecord(t *testing.T) {
+	x, appendAndIndex := startRawLog(t)
+	var position Position
+	appendAndIndex(0, 1, event.Connect{Protocol: smtp.Name})
+	appendAndIndex(1, 2, event.Migration{To: "proxy-2"})
+	appendAndIndex(1, 4, event.HandoffBegin{})
+	requireFeed(t, x, "", &position, "connect", "migration", "handoff_begin")
+	appendAndIndex(2, 3, event.Migration{To: "proxy-3"})
+	page, err := x.ReadFeed(t.Context(), Filter{}, position)
+	if err != nil || !slices.ContainsFunc(page.Items, func(item FeedItem) bool {
+		retraction, _ := item.Event.(event.Retraction)
+		return retraction.Sequence == 4 && retraction.Epoch == 1
+	}) {
+		t.Errorf("the items are %+v, expected a retraction of sequence 4 in epoch 1; error %v", page.Items, err)
+	}
 }

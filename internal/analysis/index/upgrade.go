@@ -9,7 +9,7 @@ import (
 )
 
 // outdatedDatabaseNames has those of earlier releases, newest first.
-var outdatedDatabaseNames = []string{"index-v3.sqlite", "index-v2.sqlite"}
+var outdatedDatabaseNames = []string{"index-v4.sqlite", "index-v3.sqlite", "index-v2.sqlite"}
 
 // replaceOutdated deletes the files of earlier releases, unless a process still uses the index.
 // It keeps what their consumers' positions refer to. All else is read from the log again.
@@ -41,9 +41,10 @@ func (x *Index) importFilePositions(path string) (err error) {
 			var id []byte
 			var position, number int64
 			source.loadState(generationKey, &generation)
-			source.scanRows(`SELECT id, file_number, position FROM files`, nil, []any{&id, &number, &position}, func() {
-				t.executeQuery(`INSERT OR REPLACE INTO outdated_files VALUES (?, ?, ?, ?)`, id, number, generation, position)
-			})
+			source.scanRows(`SELECT id, file_number, ?, position FROM files UNION ALL SELECT id, file_number, generation, position FROM outdated_files`,
+				[]any{generation}, []any{&id, &number, &generation, &position}, func() {
+					t.executeQuery(`INSERT OR REPLACE INTO outdated_files VALUES (?, ?, ?, ?)`, id, number, generation, position)
+				})
 		}))
 	})
 }

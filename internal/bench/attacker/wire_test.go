@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -40,5 +41,20 @@ func TestTimedOutClientWaitsUntilTheCheckerCanReportAHang(t *testing.T) {
 				t.Errorf("%s: error %v after %s, expected a timeout after %s", name, err, wait, c.expectedWait)
 			}
 		})
+	}
+}
+
+func TestClientDetectsHangsIfItsTimeoutReachesTheHangTimeout(t *testing.T) {
+	listener, err := net.Listen("tcp4", "127.0.0.1:0")
+	testenv.RequireNoError(t, err)
+	defer listener.Close()
+	target := netip.MustParseAddrPort(listener.Addr().String())
+	for timeout, expected := range map[time.Duration]bool{history.HangTimeout: true, history.HangTimeout - time.Millisecond: false} {
+		w, err := dialWire(target.Addr(), target, timeout)
+		testenv.RequireNoError(t, err)
+		testenv.RequireNoError(t, w.Conn.Close())
+		if w.detectsHangs != expected {
+			t.Errorf("with a timeout of %s, detectsHangs is %t", timeout, w.detectsHangs)
+		}
 	}
 }
