@@ -8,6 +8,7 @@ import (
 )
 
 // The attribution is expected to fail, and this test reports when it no longer does.
+// Only a third-party cheap decoy accepts such a job without an escalation.
 func TestKnownIssueOfTheEgressOfAReplayedBackgroundJob(t *testing.T) {
 	var tracker ReplayTracker
 	tracker.OpenLeg("full-1", "session").ObserveInputs([]protocol.Message{

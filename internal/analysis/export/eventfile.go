@@ -94,6 +94,8 @@ func (f *EventFile) restoreCheckpoint() error {
 	path, isFound := f.findFile(page.Start)
 	if err == nil && isFound {
 		page.writtenSize, err = countEqualBytes(path, page.Start.Size, page.lines)
+	} else if copiedSize, isCopied := f.measureRotatedCopy(page); isCopied {
+		page.writtenSize = copiedSize
 	}
 	keptSize := bytes.LastIndexByte(page.lines[:page.writtenSize], '\n') + 1
 	if err == nil && isFound {
@@ -105,19 +107,26 @@ func (f *EventFile) restoreCheckpoint() error {
 	return f.AppendPage(page.lines[keptSize:], page.Next)
 }
 
-// findFile returns the path of the file that includes end, which a rotation
-// may have moved within the directory or to a subdirectory.
-func (f *EventFile) findFile(end fileEnd) (_ string, isFound bool) {
+// listNearbyFiles returns the paths in the file's directory and its subdirectories.
+func (f *EventFile) listNearbyFiles() (paths []string) {
 	directory := filepath.Dir(f.path)
 	siblings, _ := fs.Glob(os.DirFS(directory), "*") // The patterns are valid.
 	nested, _ := fs.Glob(os.DirFS(directory), "*/*")
 	for _, name := range append(siblings, nested...) {
-		path := filepath.Join(directory, name)
+		paths = append(paths, filepath.Join(directory, name))
+	}
+	return paths
+}
+
+// findFile returns the path of the file that includes end, which a rotation
+// may have moved within the directory or to a subdirectory.
+func (f *EventFile) findFile(end fileEnd) (_ string, isFound bool) {
+	for _, path := range f.listNearbyFiles() {
 		found, err := describeFile(unix.AT_FDCWD, path)
 		if err != nil || found.Inode != end.Inode || found.Size < end.Size {
 			continue
 		}
-		if end.BirthTime != 0 && found.BirthTime == end.BirthTime || end.BirthTime == 0 && (name == filepath.Base(f.path) || hasEventAt(path, end.Size)) {
+		if end.BirthTime != 0 && found.BirthTime == end.BirthTime || end.BirthTime == 0 && (path == filepath.Clean(f.path) || hasEventAt(path, end.Size)) {
 			return path, true
 		}
 	}

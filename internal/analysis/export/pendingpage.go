@@ -117,7 +117,11 @@ func countEqualBytes(path string, offset int64, expected []byte) (count int, _ e
 		return 0, err
 	}
 	defer file.Close()
-	actual, err := io.ReadAll(io.NewSectionReader(file, offset, int64(len(expected))))
+	content, err := openContentAt(file, offset)
+	if err != nil {
+		return 0, err
+	}
+	actual, err := io.ReadAll(io.LimitReader(content, int64(len(expected))))
 	for count < len(actual) && actual[count] == expected[count] {
 		count++
 	}

@@ -1,0 +1,48 @@
+package export
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// modificationTimeSlack covers coarse timestamps, and a slow write of the pending file.
+const modificationTimeSlack = time.Minute
+
+// measureRotatedCopy returns how much of page is in a copy that a rotation has made of
+// a file that no longer exists. Only a whole line of page identifies such a copy.
+func (f *EventFile) measureRotatedCopy(page pendingPage) (writtenSize int, isFound bool) {
+	pending, err := os.Stat(f.getPendingPath())
+	if err != nil || len(page.lines) == 0 {
+		return 0, false
+	}
+	for _, path := range f.listNearbyFiles() {
+		status, err := os.Stat(path)
+		if err != nil || !status.Mode().IsRegular() || !strings.HasPrefix(filepath.Base(path), filepath.Base(f.path)) ||
+			pending.ModTime().Sub(status.ModTime()) > modificationTimeSlack {
+			continue
+		}
+		if _, err := os.Stat(path + CheckpointSuffix); err == nil {
+			continue // Another export may have the same lines.
+		}
+		if count, err := countEqualBytes(path, page.Start.Size, page.lines); err == nil {
+			writtenSize = max(writtenSize, count)
+		}
+	}
+	return writtenSize, bytes.IndexByte(page.lines[:writtenSize], '\n') >= 0
+}
+
+// openContentAt returns the content of file from offset on, which it decompresses if it is in gzip format.
+func openContentAt(file *os.File, offset int64) (io.Reader, error) {
+	decompressed, err := gzip.NewReader(file)
+	if err != nil {
+		_, err = file.Seek(offset, io.SeekStart)
+		return file, err
+	}
+	_, err = io.CopyN(io.Discard, decompressed, offset)
+	return decompressed, err
+}

@@ -1,0 +1,57 @@
+package export
+
+import (
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"os"
+	"testing"
+
+	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/base/testenv"
+)
+
+func compressText(t *testing.T, text string) []byte {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err := writer.Write([]byte(text))
+	testenv.RequireNoError(t, errors.Join(err, writer.Close()))
+	return compressed.Bytes()
+}
+
+func TestRotatedCopyShowsWhichLinesSurvivedAPowerLoss(t *testing.T) {
+	const path = "events.json"
+	for name, c := range map[string]struct {
+		files          map[string][]byte
+		isOffsetStored bool
+		expected       string
+	}{
+		"compressed":     {files: map[string][]byte{path + ".1.gz": compressText(t, "1\n2\n3\n")}},
+		"copied":         {files: map[string][]byte{path + ".1": []byte("1\n2\n3\n")}},
+		"lost line":      {files: map[string][]byte{path + ".1.gz": compressText(t, "1\n2\n3")}, isOffsetStored: true, expected: "3\n"},
+		"other events":   {files: map[string][]byte{path + ".1.gz": compressText(t, "1\n22\n")}, expected: "2\n3\n"},
+		"another export": {files: map[string][]byte{path + "2": []byte("1\n2\n3\n"), path + "2" + CheckpointSuffix: nil}, expected: "2\n3\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			file, err := OpenEventFile(path)
+			testenv.RequireNoError(t, err)
+			testenv.RequireNoError(t, errors.Join(file.AppendPage([]byte("1\n"), index.Position{}), file.writeLines([]byte("2\n3\n"), index.Position{}), file.Close()))
+			if !c.isOffsetStored {
+				pending, err := os.ReadFile(file.getPendingPath())
+				testenv.RequireNoError(t, err)
+				clear(pending[:offsetSize])
+				testenv.RequireNoError(t, os.WriteFile(file.getPendingPath(), pending, 0o600))
+			}
+			for name, content := range c.files {
+				testenv.RequireNoError(t, os.WriteFile(name, content, 0o600))
+			}
+			testenv.RequireNoError(t, os.Remove(path))
+			file, err = OpenEventFile(path)
+			testenv.RequireNoError(t, err)
+			if actual, err := os.ReadFile(path); errors.Join(err, file.Close()) != nil || string(actual) != c.expected {
+				t.Errorf("the new file has %q, expected %q; error %v", actual, c.expected, err)
+			}
+		})
+	}
+}
