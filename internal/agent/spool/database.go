@@ -1,11 +1,9 @@
 package spool
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
 	"runtime/debug"
 	"time"
 
@@ -14,9 +12,6 @@ import (
 
 	"decoysplice/internal/capture/record"
 )
-
-// readSizeLimit ends the batches of one read.
-const readSizeLimit = 1 << 20
 
 var valueBucketName = []byte("values")
 
@@ -54,32 +49,52 @@ func getBucketName(lane record.Lane) []byte { return []byte(lane.String()) }
 
 func encodeKey(key uint64) []byte { return binary.BigEndian.AppendUint64(nil, key) }
 
-// openDatabase adds the stored values to values, and returns the size of the stored batches.
-func openDatabase(path string, values map[string]string) (d database, size int64, err error) {
+// openDatabase fails without leaving the file open.
+func openDatabase(path string, isReadOnly bool) (d database, err error) {
 	err = catchCorruption(func() (err error) {
-		if d.file, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType}); err != nil {
+		options := bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType, ReadOnly: isReadOnly}
+		if d.file, err = bbolt.Open(path, 0o600, &options); err != nil || isReadOnly {
 			return err
 		}
 		return d.file.Update(func(transaction *bbolt.Tx) error {
-			err := visitBucket(transaction, valueBucketName, func(key, value []byte) { values[string(key)] = string(value) })
+			_, err := transaction.CreateBucketIfNotExists(valueBucketName)
 			for lane := range record.LaneCount {
-				err = errors.Join(err, visitBucket(transaction, getBucketName(lane), func(_, batch []byte) { size += int64(len(batch)) }))
+				_, laneErr := transaction.CreateBucketIfNotExists(getBucketName(lane))
+				err = errors.Join(err, laneErr)
 			}
 			return err
 		})
 	})
-	if err != nil && d.file != nil {
-		return database{}, 0, errors.Join(err, d.file.Close())
+	if err != nil {
+		return database{}, errors.Join(err, d.closeFile())
 	}
-	return d, size, err
+	return d, nil
 }
 
-func visitBucket(transaction *bbolt.Tx, name []byte, visit func(key, value []byte)) error {
-	bucket, err := transaction.CreateBucketIfNotExists(name)
-	if err != nil {
-		return err
+func (d database) closeFile() error {
+	if d.file == nil {
+		return nil
 	}
-	return bucket.ForEach(func(key, value []byte) error { visit(key, value); return nil })
+	return d.file.Close()
+}
+
+func (d database) viewBucket(name []byte, view func(*bbolt.Bucket) error) error {
+	return catchCorruption(func() error {
+		return d.file.View(func(transaction *bbolt.Tx) error { return view(transaction.Bucket(name)) })
+	})
+}
+
+// loadContent adds the stored values to values, and returns the size of the stored batches.
+func (d database) loadContent(values map[string]string) (size int64, err error) {
+	err = d.viewBucket(valueBucketName, func(bucket *bbolt.Bucket) error {
+		return bucket.ForEach(func(key, value []byte) error { values[string(key)] = string(value); return nil })
+	})
+	for lane := range record.LaneCount {
+		err = errors.Join(err, d.viewBucket(getBucketName(lane), func(bucket *bbolt.Bucket) error {
+			return bucket.ForEach(func(_, batch []byte) error { size += int64(len(batch)); return nil })
+		}))
+	}
+	return size, err
 }
 
 func (d database) applyChanges(changes changeSet) error {
@@ -108,31 +123,4 @@ func (c changeSet) writeTo(transaction *bbolt.Tx) (err error) {
 		}
 	}
 	return err
-}
-
-// batchGroup is a run of a lane's stored batches.
-type batchGroup struct {
-	batches []record.Batch
-	// lastKey and size include the damaged batches, which batches omits.
-	lastKey uint64
-	size    int64
-}
-
-// readBatches returns the first batches after previousKey.
-func (d database) readBatches(lane record.Lane, previousKey uint64) (group batchGroup, err error) {
-	err = catchCorruption(func() error {
-		return d.file.View(func(transaction *bbolt.Tx) error {
-			cursor := transaction.Bucket(getBucketName(lane)).Cursor()
-			for key, encoded := cursor.Seek(encodeKey(previousKey + 1)); key != nil && group.size < readSizeLimit; key, encoded = cursor.Next() {
-				group.lastKey, group.size = binary.BigEndian.Uint64(key), group.size+int64(len(encoded))
-				if batch, err := record.ParseBatch(bytes.Clone(encoded)); err == nil {
-					group.batches = append(group.batches, batch)
-				} else {
-					slog.Error("spooled events are lost", "error", err)
-				}
-			}
-			return nil
-		})
-	})
-	return group, err
 }

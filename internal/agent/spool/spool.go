@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -40,8 +39,8 @@ type Log interface {
 type Spool struct {
 	log      Log
 	database database
-	// isUnreadable sends later events to the log without storing them.
-	isUnreadable atomic.Bool
+	// While a lane's reads fail, later events go to the log without being stored.
+	isUnreadable [record.LaneCount]atomic.Bool
 	streamID     record.SessionID
 	cancel       context.CancelFunc
 	workers      sync.WaitGroup
@@ -72,7 +71,6 @@ func Open(directory string, log Log) *Spool {
 	}
 	if err := s.loadFile(filepath.Join(directory, fileName)); err != nil {
 		slog.Error("events are kept only in memory until the capture log has them", "directory", directory, "error", err)
-		s.isUnreadable.Store(true)
 	}
 	for lane := range record.LaneCount {
 		s.forwardRequests[lane] = make(chan struct{}, 1)
@@ -80,18 +78,6 @@ func Open(directory string, log Log) *Spool {
 	}
 	s.workers.Go(func() { (&committer{Spool: s, firstSeries: rand.Uint64()}).run(ctx) })
 	return s
-}
-
-// loadFile renames a file that it cannot read, and starts a new one.
-func (s *Spool) loadFile(path string) (err error) {
-	if s.database, s.size, err = openDatabase(path, s.values); !isDamage(err) {
-		return err
-	}
-	slog.Error("the spool is damaged, and its events are not logged", "path", path, "error", err)
-	if err = os.Rename(path, path+".damaged"); err == nil {
-		s.database, s.size, err = openDatabase(path, s.values)
-	}
-	return err
 }
 
 // AppendEvent adds details unless the events that the log lacks have sizeLimit bytes. It does not block.
@@ -181,10 +167,7 @@ func (s *Spool) waitForCommit(ctx context.Context, isUrgent bool) error {
 func (s *Spool) Close() error {
 	s.cancel()
 	s.workers.Wait()
-	if s.database.file == nil {
-		return nil
-	}
-	return s.database.file.Close()
+	return s.database.closeFile()
 }
 
 func sendToken(requests chan<- struct{}) {

@@ -9,8 +9,11 @@ import (
 	"decoysplice/internal/capture/record"
 )
 
-// commitInterval spaces the commits that no call of Sync waits for.
-const commitInterval = 50 * time.Millisecond
+const (
+	// commitInterval spaces the commits that no call of Sync waits for.
+	commitInterval    = 50 * time.Millisecond
+	readRetryInterval = time.Second
+)
 
 // committer moves a spool's pending changes to its disk.
 type committer struct {
@@ -60,7 +63,11 @@ func (c *committer) storeChanges(ctx context.Context, changes changeSet) error {
 		}
 	}
 	c.sealBatches(changes)
-	if !c.isUnreadable.Load() && c.saveChanges(changes) {
+	isReadable := true
+	for lane := range record.LaneCount {
+		isReadable = isReadable && !c.isUnreadable[lane].Load()
+	}
+	if isReadable && c.saveChanges(changes) {
 		for _, requests := range c.forwardRequests {
 			sendToken(requests)
 		}
@@ -70,6 +77,9 @@ func (c *committer) storeChanges(ctx context.Context, changes changeSet) error {
 		if err := c.log.WriteBatches(ctx, lane, changes.batches[lane]); err != nil {
 			return err
 		}
+	}
+	if !isReadable {
+		c.saveChanges(changeSet{values: changes.values, forwardedKeys: changes.forwardedKeys})
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -87,6 +97,9 @@ func (c *committer) sealBatches(changes changeSet) {
 }
 
 func (c *committer) saveChanges(changes changeSet) (isSaved bool) {
+	if c.database.file == nil {
+		return false
+	}
 	hadFailed := c.unsavedValues != nil
 	if hadFailed {
 		maps.Copy(c.unsavedValues, changes.values)
@@ -104,24 +117,30 @@ func (c *committer) saveChanges(changes changeSet) (isSaved bool) {
 
 // forwardBatches moves the stored batches of lane to the log until ctx ends.
 func (s *Spool) forwardBatches(ctx context.Context, lane record.Lane) {
-	for lastKey := uint64(0); ctx.Err() == nil && s.database.file != nil; {
-		group, err := s.database.readBatches(lane, lastKey)
-		switch {
-		case group.size > 0 && s.log.WriteBatches(ctx, lane, group.batches) == nil:
-			lastKey = group.lastKey
+	reader := laneReader{database: s.database, lane: lane}
+	for ctx.Err() == nil && s.database.file != nil {
+		group, err := reader.readGroup()
+		if group.size > 0 {
+			if s.log.WriteBatches(ctx, lane, group.batches) != nil {
+				return
+			}
 			s.mutex.Lock()
-			s.size, s.pending.forwardedKeys[lane] = s.size-group.size, lastKey
+			s.size, s.pending.forwardedKeys[lane] = s.size-group.size, reader.getCompleteKey()
 			s.mutex.Unlock()
 			sendToken(s.commitRequests)
-		case err != nil:
-			slog.Error("the spool cannot be read, and its events are not logged", "error", err)
-			s.isUnreadable.Store(true)
-			return
-		default:
-			select {
-			case <-ctx.Done():
-			case <-s.forwardRequests[lane]:
-			}
+			continue
+		}
+		var retry <-chan time.Time
+		if err != nil {
+			retry = time.After(readRetryInterval)
+		}
+		if wasUnreadable := s.isUnreadable[lane].Swap(err != nil); err != nil && !wasUnreadable {
+			slog.Error("some events in the spool cannot be read, and are logged once they can", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-retry:
+		case <-s.forwardRequests[lane]:
 		}
 	}
 }
