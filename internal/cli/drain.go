@@ -23,7 +23,7 @@ func newDrainCommand() *cobra.Command {
 	}
 	flags := addDeploymentFlags(command)
 	undo := command.Flags().Bool("undo", false, "send new sessions to it again")
-	wait := command.Flags().Bool("wait", false, "return when the proxy or agent has no session or visit left")
+	wait := command.Flags().Bool("wait", false, "return when the proxy or agent has no session, visit or unlogged event left")
 	command.MarkFlagsMutuallyExclusive("undo", "wait")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		cluster, err := flags.connectToCluster()
@@ -107,10 +107,14 @@ func (c monitorClient) waitForNoLeases(command *cobra.Command) error {
 		if hostCount > 0 {
 			report += fmt.Sprintf("Full hosts that have not listed their visits: %.0f; start them, or remove them from the deployment\n", hostCount)
 		}
+		spoolSize, _ := monitor.SumGauge(metrics, "spool_bytes") // An agent of an earlier release lacks it.
+		if spoolSize > 0 && leaseCount == 0 {
+			report += fmt.Sprintf("Bytes of events that the capture log does not have yet: %.0f\n", spoolSize)
+		}
 		if report != previousReport {
 			fmt.Fprint(command.OutOrStdout(), report)
 		}
-		if previousReport = report; leaseCount+hostCount == 0 {
+		if previousReport = report; leaseCount+hostCount+spoolSize == 0 {
 			return nil
 		}
 	}

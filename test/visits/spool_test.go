@@ -1,27 +1,40 @@
 package visits
 
 import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/lab"
 )
+
+func (c *cluster) disconnectAgentFromLog(t *testing.T) (reconnect func()) {
+	deployment, err := c.LoadDeployment()
+	testenv.RequireNoError(t, err)
+	for _, node := range deployment.Captures {
+		rules := fmt.Sprintf("table inet partition { chain filter { type filter hook output priority 0; ip daddr %s drop; }; }", node.Address.Addr())
+		testenv.RequireNoError(t, c.Command("agent-1", "nft", rules).Run())
+	}
+	return func() { testenv.RequireNoError(t, c.Command("agent-1", "nft", "delete table inet partition").Run()) }
+}
 
 // Some events are on the agent's disk at its crash, and the last ones only on the host.
 func TestEventsSurviveTheCrashOfAnAgentThatCannotLog(t *testing.T) {
 	testenv.RequireRoot(t)
 	c := startCluster(t, lab.Options{AgentCount: 1, CheapCounts: map[string]int{"ssh": 3}})
-	deployment, err := c.LoadDeployment()
-	testenv.RequireNoError(t, err)
 	v := c.newVisitor(t, "ssh")
 	v.expectOnce(trigger, triggerReply)
-	for _, node := range deployment.Captures {
-		rules := fmt.Sprintf("table inet partition { chain filter { type filter hook output priority 0; ip daddr %s drop; }; }", node.Address.Addr())
-		testenv.RequireNoError(t, c.Command("agent-1", "nft", rules).Run())
-	}
+	reconnect := c.disconnectAgentFromLog(t)
 	shell := v.openClient()
 	shell.expectLine("curl -s http://example.test/first; head -c 12M /dev/urandom > /tmp/large; echo done", "done")
 	testenv.WaitUntil(t, "the agent has the file", func() bool {
@@ -30,7 +43,7 @@ func TestEventsSurviveTheCrashOfAnAgentThatCannotLog(t *testing.T) {
 	})
 	shell.expectLine("curl -s http://example.test/second; echo > /tmp/last; echo done", "done")
 	testenv.RequireNoError(t, c.Kill("agent-1"))
-	testenv.RequireNoError(t, c.Command("agent-1", "nft", "delete table inet partition").Run())
+	reconnect()
 	testenv.RequireNoError(t, c.Restart("agent-1"))
 	var events string
 	testenv.WaitUntil(t, "the log has the last file", func() bool {
@@ -41,4 +54,32 @@ func TestEventsSurviveTheCrashOfAnAgentThatCannotLog(t *testing.T) {
 		`"detail":"GET http://example.test/first"`: 1, `"detail":"GET http://example.test/second"`: 1, `"path":"/usr/bin/curl"`: 2, `"destfile":"/tmp/large"`: 1,
 	})
 	expectCounts(t, string(c.RunCLI(t, "export", "files", "--output", t.TempDir())), map[string]int{`"size":12582912`: 1, `"partial":true`: 0})
+}
+
+func TestDrainOfAnAgentWaitsForItsSpool(t *testing.T) {
+	testenv.RequireRoot(t)
+	c := startCluster(t, lab.Options{AgentCount: 1, CheapCounts: map[string]int{"ssh": 3}})
+	path := filepath.Join(c.Directory, config.FileName)
+	settings, err := os.ReadFile(path)
+	testenv.RequireNoError(t, errors.Join(err, os.WriteFile(path, bytes.Replace(settings, []byte("return_ttl: 10m0s"), []byte("return_ttl: 0s"), 1), 0o600)))
+	c.RunCLI(t, "config", "apply")
+	shell := c.newVisitor(t, "ssh").openClient()
+	shell.expectLine(trigger, triggerReply)
+	reconnect := c.disconnectAgentFromLog(t)
+	shell.expectLine("curl -s http://example.test/last; echo done", "done")
+	shell.logOut()
+
+	ctx, cancel := context.WithTimeout(t.Context(), clientTimeout)
+	defer cancel()
+	drain := exec.CommandContext(ctx, c.Binary, "drain", "agent-1", "--wait", "--dir", c.Directory)
+	output, err := drain.StdoutPipe()
+	testenv.RequireNoError(t, errors.Join(err, drain.Start()))
+	for lines := bufio.NewScanner(output); !strings.HasPrefix(lines.Text(), "Bytes of events"); {
+		if t.Log(lines.Text()); !lines.Scan() {
+			t.Fatalf("the drain has ended with error %v, expected it to wait for the spool", drain.Wait())
+		}
+	}
+	reconnect()
+	testenv.RequireNoError(t, errors.Join(drain.Wait(), c.Kill("agent-1")))
+	expectCounts(t, string(c.RunCLI(t, "export", "cowrie")), map[string]int{`"detail":"GET http://example.test/last"`: 1})
 }
