@@ -14,6 +14,8 @@ import (
 type announcer struct {
 	node      *Node
 	operation transport.Operation
+	// changeIndex is as in transport.Request.
+	changeIndex uint16
 	// announced holds the batches that the peers with these incarnations have received.
 	announced    record.BatchSet
 	incarnations []uint64
@@ -22,12 +24,10 @@ type announcer struct {
 // announceBatches names the node's new and released batches to its peers. One of those
 // holds no copy, so its manifest outlives the loss or the removal of both holders.
 func (n *Node) announceBatches(ctx context.Context) {
-	stored, released := announcer{node: n, operation: transport.OperationStatus}, announcer{node: n, operation: transport.OperationRelease}
+	stored, released := announcer{node: n, operation: transport.OperationStatus}, releaseAnnouncer{}
 	for sleep.For(ctx, 2*n.options.RepairInterval) {
 		stored.sendChanges(ctx, n.store.GetInventory())
-		if batches := n.listReleased(); !batches.IsEmpty() {
-			released.sendChanges(ctx, batches)
-		}
+		released.sendReleases(ctx, n)
 	}
 }
 
@@ -51,7 +51,7 @@ func (a *announcer) sendAnnouncement(ctx context.Context, batches record.BatchSe
 		if len(incarnations) == replica.CopyCount || slices.Contains(machines, peer.Machine) {
 			continue
 		}
-		status, err := transport.RequestStatus(ctx, a.node.clientTLS, peer, transport.Request{Operation: a.operation, Batches: batches})
+		status, err := transport.RequestStatus(ctx, a.node.clientTLS, peer, transport.Request{Operation: a.operation, Batches: batches, ChangeIndex: a.changeIndex})
 		if err == nil && !status.Retiring && !status.HasFailedDisk {
 			machines, incarnations = append(machines, peer.Machine), append(incarnations, status.Incarnation)
 		}

@@ -46,7 +46,7 @@ func (a *auditor) updateManifest(update func(*store.Manifest)) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	update(&a.manifest)
-	a.manifest.Lost, a.isSaved = a.manifest.Lost.Subtract(a.manifest.Released), false
+	a.manifest.Lost, a.isSaved = a.manifest.Lost.Subtract(a.manifest.Releases.ListReleased()), false
 }
 
 func (a *auditor) countLost() uint64 {
@@ -64,7 +64,7 @@ func (a *auditor) getAcceptanceTime() time.Time {
 func (a *auditor) listExpected() record.BatchSet {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.manifest.Expected.Subtract(a.manifest.Released)
+	return a.manifest.ListExpected()
 }
 
 // observeRequest takes each request of a writer or a capture node.
@@ -78,33 +78,9 @@ func (a *auditor) observeRequest(request transport.Request) {
 	}
 }
 
-func (n *Node) selectReleased(batches record.BatchSet) record.BatchSet {
-	released := n.store.SelectExpired(batches)
-	n.auditor.mutex.Lock()
-	defer n.auditor.mutex.Unlock()
-	released.AddSet(batches.Intersect(n.auditor.manifest.Released))
-	return released
-}
-
-func (n *Node) listReleased() record.BatchSet {
-	released := n.store.ListExpired()
-	n.auditor.mutex.Lock()
-	defer n.auditor.mutex.Unlock()
-	released.AddSet(n.auditor.manifest.Released)
-	return released
-}
-
-func (n *Node) releaseBatches(batches record.BatchSet) error {
-	if batches.IsEmpty() {
-		return nil
-	}
-	n.auditor.updateManifest(func(manifest *store.Manifest) { manifest.Released.AddSet(batches) })
-	return n.saveManifest()
-}
-
 func (n *Node) acceptLoss() error {
 	n.auditor.updateManifest(func(manifest *store.Manifest) {
-		if manifest.Released.AddSet(manifest.Lost); !manifest.Lost.IsEmpty() {
+		if manifest.Releases.ReleaseBatches(manifest.Lost) {
 			manifest.AcceptanceTime = time.Now()
 		}
 	})
@@ -121,7 +97,7 @@ func (n *Node) saveManifest() error {
 		a.mutex.Unlock()
 		return nil
 	}
-	snapshot := store.Manifest{Expected: a.manifest.Expected.Subtract(a.manifest.Released), Released: a.manifest.Released.Clone(), Lost: a.manifest.Lost.Clone()}
+	snapshot := store.Manifest{Expected: a.manifest.ListExpected(), Releases: a.manifest.Releases.Clone(), Lost: a.manifest.Lost.Clone()}
 	snapshot.AcceptanceTime, a.isSaved = a.manifest.AcceptanceTime, true
 	a.mutex.Unlock()
 	err := n.store.SaveManifest(snapshot)
@@ -175,26 +151,27 @@ func (n *Node) auditBatches() (isComplete bool) {
 func (n *Node) findLostBatches() (isComplete bool) {
 	damaged := n.store.ListDamaged()
 	n.auditor.updateManifest(func(manifest *store.Manifest) { manifest.Expected.AddSet(damaged) })
+	n.releaseExpired()
 	missing := n.auditor.listExpected()
 	isComplete = n.hasAdoptedArchive()
-	released := n.store.SelectExpired(missing)
 	missing = missing.Subtract(n.store.SelectHeld(missing))
 	for wave := range slices.Chunk(n.listPeers(), 2*replica.SubsetSize) {
 		if missing.IsEmpty() {
 			break
 		}
-		for _, reply := range n.statuses.CollectStatuses(wave, missing) {
+		replies := n.statuses.CollectStatuses(wave, missing)
+		for _, reply := range replies {
 			isComplete = isComplete && reply.Err == nil && !reply.IsAdopting
-			missing = missing.Subtract(reply.Held).Subtract(reply.Released)
-			released.AddSet(reply.Released)
+			missing = missing.Subtract(reply.Held)
 		}
+		n.auditor.mergeReplies(replies)
+		missing = missing.Intersect(n.auditor.listExpected())
 	}
 	n.store.SetReplaced(damaged.Subtract(missing))
 	if isComplete && missing.Len() > n.auditor.countLost() {
 		slog.Error("batches have lost all their copies", "batch_count", missing.Len())
 	}
 	n.auditor.updateManifest(func(manifest *store.Manifest) {
-		manifest.Released.AddSet(released)
 		if manifest.Lost = manifest.Lost.Intersect(missing); isComplete {
 			manifest.Lost = missing
 		}

@@ -146,6 +146,7 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	goroutines.Go(func() { n.trackCatchUp(ctx) })
 	goroutines.Go(func() { n.announceBatches(ctx) })
 	goroutines.Go(func() { n.runAudits(ctx) })
+	goroutines.Go(func() { n.revokeReleasesPeriodically(ctx) })
 	goroutines.Go(func() { n.saveManifestPeriodically(ctx) })
 	goroutines.Go(func() { n.scrubPeriodically(ctx) })
 	goroutines.Go(func() { n.recheckDamagedPeriodically(ctx) })

@@ -30,7 +30,7 @@ type repairer struct {
 	unconfirmed record.BatchSet
 	witnesses   map[config.Node]*witness
 	// releases names the released batches of a retiring node to the remaining ones.
-	releases announcer
+	releases releaseAnnouncer
 }
 
 // witness is a node on another machine that has confirmed copies. They stay
@@ -42,7 +42,7 @@ type witness struct {
 }
 
 func newRepairer(node *Node) *repairer {
-	return &repairer{node: node, witnesses: make(map[config.Node]*witness), releases: announcer{node: node, operation: transport.OperationRelease}}
+	return &repairer{node: node, witnesses: make(map[config.Node]*witness)}
 }
 
 func (r *repairer) run(ctx context.Context) {
@@ -63,8 +63,7 @@ func (r *repairer) runPass(ctx context.Context) {
 	if isRetiring := n.store.GetStatus().Retiring; isRetiring || n.store.CheckVolume() != nil {
 		result = n.takeCensus(peers, n.store.SelectServed(n.store.GetInventory()), nil, true)
 		clean = result.missing.IsEmpty()
-		released := n.listReleased()
-		n.drained.Store(isRetiring && clean && (released.IsEmpty() || r.releases.sendChanges(ctx, released) > 0))
+		n.drained.Store(isRetiring && clean && r.releases.sendReleases(ctx, n))
 	} else {
 		peers = slices.DeleteFunc(peers, func(peer config.Node) bool { return peer.Machine == n.options.Self.Machine })
 		// The witnesses usually hold the new batches too, so one request serves both purposes.
@@ -72,6 +71,7 @@ func (r *repairer) runPass(ctx context.Context) {
 		reachable := r.checkWitnesses(replies, peers)
 		result = n.takeCensus(peers, n.store.SelectServed(r.unconfirmed), replies, false)
 		r.recordWitnesses(result)
+		n.auditor.mergeReplies(result.replies) // Announcements reach one node of each machine.
 		clean = reachable && result.missing.IsEmpty()
 	}
 	n.underReplicatedCount.Store(result.missing.Len())

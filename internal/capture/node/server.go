@@ -111,7 +111,7 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 			return errors.New("some batches are on none of the capture nodes that the node can reach")
 		}
 	case transport.OperationRelease:
-		if err := n.releaseBatches(request.Batches); err != nil {
+		if err := n.addReleaseChange(int(request.ChangeIndex), request.Batches); err != nil {
 			return err
 		}
 		request.Batches = record.BatchSet{}
@@ -130,7 +130,7 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	}
 	// CorruptCount is read before Held, so a loss in between shows in the next status.
 	status := n.getStatus()
-	status.Held, status.Released = n.store.SelectHeld(request.Batches), n.selectReleased(request.Batches)
+	n.describeBatches(&status, request.Batches)
 	if request.ListsFences {
 		status.Fences = n.fences.listAllFences()
 	}

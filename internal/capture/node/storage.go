@@ -74,6 +74,9 @@ func (n *Node) maintainPeriodically(ctx context.Context) {
 		if settings == nil {
 			continue
 		}
+		// If the retention has grown, Maintain forgets which batches expired last.
+		n.releaseExpired()
+		_ = n.saveManifest() // The periodic save reports a failure.
 		if err := n.store.Maintain(ctx, newThrottle(ctx, func() uint32 { return settings.mibPerSecond })); err != nil && ctx.Err() == nil {
 			n.storageFailureCount.Add(1)
 			warnings.Do(func() { slog.Error("sealed segments cannot be maintained", "error", err) })

@@ -52,14 +52,14 @@ func (r *Reader) startLossCheck(nodes []config.Capture) *lossCheck {
 	if !r.isOffline {
 		return &lossCheck{reader: r}
 	}
-	return &lossCheck{reader: r, directories: nodes, expected: r.mergeManifests(nodes).Expected}
+	return &lossCheck{reader: r, directories: nodes, expected: r.mergeManifests(nodes).ListExpected()}
 }
 
 func (r *Reader) mergeManifests(nodes []config.Capture) (merged store.Manifest) {
 	for _, node := range nodes {
 		manifest, _ := store.LoadManifest(os.DirFS(node.Directory)) // The scan reports an unreadable directory.
 		merged.Expected.AddSet(manifest.Expected)
-		merged.Released.AddSet(manifest.Released)
+		merged.Releases.AddHistory(manifest.Releases)
 		r.addAcceptance(manifest.AcceptanceTime)
 	}
 	return merged
@@ -94,6 +94,6 @@ func (c *lossCheck) addBatches(target *record.BatchSet, batches record.BatchSet)
 // no directory has yielded, and those of them that an index lists.
 func (c *lossCheck) countUnseen(query segment.Query) (unseenCount, damagedCount uint64) {
 	damaged := c.damaged.Subtract(query.Exclude)
-	unseen := c.expected.Union(damaged).Subtract(c.seen).Subtract(c.reader.mergeManifests(c.directories).Released)
+	unseen := c.expected.Union(damaged).Subtract(c.seen).Subtract(c.reader.mergeManifests(c.directories).Releases.ListReleased())
 	return unseen.Len(), unseen.Intersect(damaged).Len()
 }

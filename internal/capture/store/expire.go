@@ -39,6 +39,9 @@ func loadExpired(directory fs.FS) (expiryFile, error) {
 		slog.Warn("ignoring an invalid expiry file: repair may restore expired batches", "file", expiryFileName)
 		return expiryFile{}, err
 	}
+	if file.Retention == 0 { // It may have been shorter than any later one.
+		file.Restorable = file.Batches
+	}
 	return file, err
 }
 
@@ -60,13 +63,10 @@ func (s *Store) allowRestoration(policy Policy) error {
 	defer s.indexMutex.Unlock()
 	s.mutex.Lock()
 	var encoded []byte
-	if !s.expired.IsEmpty() {
-		s.lowerExpiryRetentionLocked(policy.Retention)
-		if policy.Retention == 0 || policy.Retention > s.expiryRetention {
-			s.restorable, s.expired, s.expiryRetention = s.restorable.Union(s.expired), record.BatchSet{}, 0
-			s.retentionIncreaseCount++
-			encoded = s.encodeExpiryLocked(record.BatchSet{})
-		}
+	if !s.expired.IsEmpty() && (policy.Retention == 0 || policy.Retention > s.expiryRetention) {
+		s.restorable, s.expired, s.expiryRetention = s.restorable.Union(s.expired), record.BatchSet{}, 0
+		s.retentionIncreaseCount++
+		encoded = s.encodeExpiryLocked(record.BatchSet{})
 	}
 	s.mutex.Unlock()
 	if encoded == nil {

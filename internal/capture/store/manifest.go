@@ -21,17 +21,24 @@ const (
 type Manifest struct {
 	// Expected holds the batches that a writer or a capture node has reported as stored.
 	Expected record.BatchSet `json:"expected"`
-	// Released holds those that have expired, or whose loss an operator has accepted.
-	Released record.BatchSet `json:"released"`
+	// Releases covers those that have expired, or whose loss an operator has accepted.
+	Releases record.ReleaseHistory `json:"releases,omitempty"`
 	// Lost holds those that no node had in the last complete audit.
 	Lost record.BatchSet `json:"lost"`
 	// AcceptanceTime is when an operator last accepted a loss.
 	AcceptanceTime time.Time `json:"acceptance_time,omitzero"`
 }
 
+// ListExpected returns the batches that need a copy. They include those whose release is revoked.
+func (m Manifest) ListExpected() record.BatchSet {
+	return m.Expected.Union(m.Releases.GetChange(1)).Subtract(m.Releases.ListReleased())
+}
+
 type manifestFile struct {
 	Version int `json:"version"`
 	Manifest
+	// Released is the result of Releases. Files of earlier releases have only this.
+	Released record.BatchSet `json:"released"`
 }
 
 // LoadManifest returns the manifest in a node's directory, with the node's expired
@@ -48,25 +55,30 @@ func LoadManifest(directory fs.FS) (Manifest, error) {
 		file = manifestFile{}
 	}
 	expired, err := loadExpired(directory)
-	file.Released.AddSet(expired.Batches)
+	file.Releases.AddChange(0, file.Released.Union(expired.Batches))
+	file.Releases.ReleaseBatches(expired.Batches.Subtract(expired.Restorable))
 	return file.Manifest, err
 }
 
 // SaveManifest durably replaces the manifest.
 func (s *Store) SaveManifest(manifest Manifest) error {
-	return replaceFile(s.options.Volume, manifestFileName, segment.EncodeChecksummed(manifestFile{Version: manifestFileVersion, Manifest: manifest}))
+	file := manifestFile{Version: manifestFileVersion, Manifest: manifest, Released: manifest.Releases.ListReleased()}
+	if len(manifest.Releases) == 1 {
+		file.Releases = nil // It equals Released.
+	}
+	return replaceFile(s.options.Volume, manifestFileName, segment.EncodeChecksummed(file))
 }
 
-// SelectExpired returns the members of batches that retention has deleted.
+// SelectExpired returns the members of batches that the current retention has deleted.
 func (s *Store) SelectExpired(batches record.BatchSet) record.BatchSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return batches.Intersect(s.expired).Union(batches.Intersect(s.restorable))
+	return batches.Intersect(s.expired)
 }
 
-// ListExpired returns the batches that retention has deleted.
-func (s *Store) ListExpired() record.BatchSet {
+// ListExpired returns the batches that the current retention has deleted, and those that a shorter one has.
+func (s *Store) ListExpired() (expired, restorable record.BatchSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.expired.Union(s.restorable)
+	return s.expired.Clone(), s.restorable.Clone()
 }

@@ -88,6 +88,8 @@ type Request struct {
 	// Batches holds the batches to look up for a Status. With OperationAppend, it holds
 	// those that the writer has made durable.
 	Batches record.BatchSet `json:"batches,omitzero"`
+	// ChangeIndex applies to OperationRelease, and is the element of a record.ReleaseHistory that has Batches.
+	ChangeIndex uint16 `json:"change_index,omitempty"`
 	// Segments applies to OperationAdopt.
 	Segments []segment.Location `json:"segments,omitempty"`
 	// Writer is the name in the certificate of the writer that the operation is about.

@@ -38,6 +38,10 @@ type Status struct {
 	Held record.BatchSet `json:"held,omitzero"`
 	// Released is the subset that has expired, or whose loss an operator has accepted.
 	Released record.BatchSet `json:"released,omitzero"`
+	// Releases is the history of the batches, if it says more than Released.
+	Releases record.ReleaseHistory `json:"releases,omitempty"`
+	// Expired is the subset of Held that the node's current retention has deleted.
+	Expired record.BatchSet `json:"expired,omitzero"`
 	// IsAdopting is true while Held may lack batches that are in the archive.
 	IsAdopting bool `json:"is_adopting,omitempty"`
 	// LostCount is the number of batches that the node knows to have no copy left.
@@ -50,7 +54,7 @@ type Status struct {
 	RecoveryAge time.Duration `json:"recovery_age,omitempty"`
 	// Fences holds the fences that each writer has not confirmed to the node.
 	Fences map[string]record.Fences `json:"fences,omitempty"`
-	// HasMore is true if another Status follows, with more of Held and Released.
+	// HasMore is true if another Status follows, with more of each set of batches.
 	HasMore bool `json:"has_more,omitempty"`
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,16 +43,33 @@ func (c *Conn) SendStatus(request Request, status Status) error {
 	if !request.AcceptsPages {
 		return c.SendJSON(status)
 	}
-	held, released := status.Held.SplitPages(PageRangeLimit), status.Released.SplitPages(PageRangeLimit)
-	pageCount := max(len(held), len(released))
-	held, released = append(held, make([]record.BatchSet, pageCount)...), append(released, make([]record.BatchSet, pageCount)...)
+	status.Releases = slices.Clone(status.Releases)
+	sets := status.listSets()
+	pages, pageCount := make([][]record.BatchSet, len(sets)), 0
+	for setIndex, set := range sets {
+		pages[setIndex] = set.SplitPages(PageRangeLimit)
+		pageCount = max(pageCount, len(pages[setIndex]))
+	}
 	for index := range pageCount {
-		status.Held, status.Released, status.HasMore = held[index], released[index], index < pageCount-1
+		for setIndex, set := range sets {
+			if *set = (record.BatchSet{}); index < len(pages[setIndex]) {
+				*set = pages[setIndex][index]
+			}
+		}
+		status.HasMore = index < pageCount-1
 		if err := c.SendJSON(status); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Status) listSets() []*record.BatchSet {
+	sets := []*record.BatchSet{&s.Held, &s.Released, &s.Expired}
+	for index := range s.Releases {
+		sets = append(sets, &s.Releases[index])
+	}
+	return sets
 }
 
 // readStatus closes the connection after an error. timeout applies to each page.
@@ -73,6 +91,8 @@ func (c *Conn) readStatus(timeout time.Duration) (status Status, err error) {
 func (s *Status) addPage(page Status) {
 	s.Held.AddSet(page.Held)
 	s.Released.AddSet(page.Released)
+	s.Expired.AddSet(page.Expired)
+	s.Releases.AddHistory(page.Releases)
 	s.HasMore = page.HasMore
 }
 
