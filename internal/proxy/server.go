@@ -46,6 +46,7 @@ type server struct {
 	backups   backups
 	admission admission
 	intake    intake
+	work      workLimiter
 	forecasts forecast.Table
 	metrics   metrics
 	startTime time.Time

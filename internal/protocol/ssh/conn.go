@@ -172,10 +172,15 @@ func (c *serverConn) handleGlobalRequest(fields *wire.Reader) error {
 		c.recordRefusal(name, target)
 		reply = c.answerCancelRequest(host, port)
 	case proveHostKeysRequest:
-		if proofs, err := c.proveHostKeys(fields); err != nil {
+		err := c.runLimitedWork(func() error {
+			proofs, err := c.proveHostKeys(fields)
+			if err == nil {
+				reply = append([]byte{wire.RequestSuccess}, proofs...)
+			}
+			return err
+		})
+		if err != nil {
 			c.recordRefusal(name, err.Error())
-		} else {
-			reply = append([]byte{wire.RequestSuccess}, proofs...)
 		}
 	default:
 		c.recordRefusal(name, target)

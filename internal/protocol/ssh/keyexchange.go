@@ -164,30 +164,46 @@ func (t *transport) handleClientValue(fields *wire.Reader) error {
 	if err := fields.CheckEnd(); err != nil {
 		return fmt.Errorf("client key: %w", err)
 	}
-	serverValue, secret, err := exchange.method.ComputeSecret(clientValue)
+	var reply, secret, exchangeHash []byte
+	compute := func() (err error) {
+		reply, secret, exchangeHash, err = t.computeReply(clientValue)
+		return err
+	}
+	var err error
+	if exchange.isInitial { // max_startups and the proxy's admission limit those.
+		err = compute()
+	} else {
+		err = t.runLimitedWork(compute)
+	}
 	if err != nil {
 		return err
 	}
+	t.sendPayload(reply)
+	if t.HostKeyAlgorithm = exchange.hostKeyAlgorithm; exchange.isInitial {
+		t.SessionID = exchangeHash
+		defer t.host.Pace(persona.PhaseKeyExchange, start)
+	}
+	return t.sendNewKeys(secret, exchangeHash)
+}
+
+func (t *transport) computeReply(clientValue []byte) (reply, secret, exchangeHash []byte, err error) {
+	exchange := t.exchange
+	serverValue, secret, err := exchange.method.ComputeSecret(clientValue)
+	if err != nil {
+		return nil, nil, nil, err
+	}
 	hostKey, err := t.findHostKey(exchange.hostKeyAlgorithm)
 	if err != nil {
-		return err
+		return nil, nil, nil, err
 	}
 	replyType, values := byte(wire.KexDHReply), wire.Buffer{}.AppendBytes(clientValue)
 	if exchange.groupFields != nil {
 		replyType, values = wire.KexGexReply, exchange.groupFields.AppendMPInt(clientValue)
 	}
 	publicKey := hostKey.PublicKey().Marshal()
-	exchangeHash := t.computeExchangeHash(publicKey, values.AppendBytes(serverValue), secret)
+	exchangeHash = t.computeExchangeHash(publicKey, values.AppendBytes(serverValue), secret)
 	signature, err := signData(hostKey, exchange.hostKeyAlgorithm, exchangeHash)
-	if err != nil {
-		return err
-	}
-	t.sendPacket(t.startPacket(replyType).AppendBytes(publicKey).AppendBytes(serverValue).AppendBytes(signature))
-	if t.HostKeyAlgorithm = exchange.hostKeyAlgorithm; exchange.isInitial {
-		t.SessionID = exchangeHash
-		defer t.host.Pace(persona.PhaseKeyExchange, start)
-	}
-	return t.sendNewKeys(secret, exchangeHash)
+	return wire.Buffer{replyType}.AppendBytes(publicKey).AppendBytes(serverValue).AppendBytes(signature), secret, exchangeHash, err
 }
 
 func (t *transport) computeExchangeHash(hostKey, publicValues, secret []byte) []byte {

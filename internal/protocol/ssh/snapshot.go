@@ -20,9 +20,9 @@ func (c *serverConn) SetFrozen(isFrozen bool) {
 func (c *serverConn) PrepareSnapshot(encode func()) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.err != nil || c.exchange != nil || c.isWriting || c.isFlushScheduled || len(c.unwritten) > 0 {
+	if c.err != nil || c.exchange != nil || c.hasPendingWork || c.isWriting || c.isFlushScheduled || len(c.unwritten) > 0 {
 		c.scheduleFlush()
-		return fmt.Errorf("%w: SSH key exchange or write", snapshot.ErrBusy)
+		return fmt.Errorf("%w: SSH key exchange, host key proof or write", snapshot.ErrBusy)
 	}
 	encode()
 	return nil

@@ -46,6 +46,8 @@ type transport struct {
 	deferred      wire.Buffer    // payloads, as strings, that wait for our NEWKEYS
 	// keyOptions are those of the key that has logged in.
 	keyOptions keyOptions
+	// hasPendingWork is set while runLimitedWork holds a received message.
+	hasPendingWork bool `snapshot:"-"`
 }
 
 // startPacket returns a buffer to which the caller appends the fields of a
