@@ -53,7 +53,7 @@ func (c *comparison) compareParts(header protocol.Message, expectedPart, actualP
 	text := expectedPart.annotate(c.types)
 	expected, actual := header, header
 	expected.Data, actual.Data = text.data, actualPart.joinData()
-	repaired := actual
+	repaired, isSingleValue := actual, false
 	if header.Kind >= protocol.FirstKind {
 		var divergence *Divergence
 		remaining := listValues(c.codec, expected)
@@ -68,6 +68,7 @@ func (c *comparison) compareParts(header protocol.Message, expectedPart, actualP
 			if isContent(header, value) {
 				return value.Data
 			}
+			isSingleValue = bytes.Equal(expectedData, expected.Data) && bytes.Equal(value.Data, actual.Data)
 			divergence = c.compareValues(value.Name, text.selectRange(expectedData), value.Data)
 			return expectedData
 		})
@@ -75,8 +76,13 @@ func (c *comparison) compareParts(header protocol.Message, expectedPart, actualP
 			return divergence
 		}
 	}
-	if !bytes.Equal(expected.Data, repaired.Data) {
+	switch {
+	case bytes.Equal(expected.Data, repaired.Data):
+	case !isSingleValue:
 		return newDivergence(expected.Data, actual.Data, "messages of kind %d differ outside any field", header.Kind)
+	// The codec has ignored a replacement of another length, and would ignore such a translation too.
+	case slices.ContainsFunc(c.identifiers.uncommitted, func(pair identifierPair) bool { return len(pair.expected) != len(pair.actual) }):
+		return newDivergence(expected.Data, actual.Data, "an identifier in a counted frame of kind %d differs in length", header.Kind)
 	}
 	return nil
 }
