@@ -8,6 +8,7 @@ import (
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/postgres"
 	"decoysplice/internal/protocol/sqlwire"
 )
 
@@ -100,4 +101,13 @@ func (s *server) broadcastCancel(ctx context.Context, cancel sqlwire.Cancel) (re
 		result = max(result, <-results)
 	}
 	return result
+}
+
+// FindCancel leaves out MySQL, where an interrupted statement can keep a part of its writes.
+func (p *policy) FindCancel(output protocol.Message) (cancel protocol.Message, found bool) {
+	if p.binding.Protocol == postgres.Name && output.Kind == postgres.KindFrame {
+		frameType, _ := postgres.OpenFrame(output.Data)
+		found = frameType == postgres.TypeError && postgres.ParseReport(output.Data).Message == "canceling statement due to user request"
+	}
+	return sqlwire.Cancel{Kind: sqlwire.KindCancel}.BuildInput(), found
 }

@@ -93,7 +93,7 @@ func (g *target) run(command *exec.Cmd, stdin io.Reader) string {
 }
 
 // loggedSession is one line of `sessions list --json`.
-type loggedSession struct{ ID, Protocol, Tier, Handoff, Target string }
+type loggedSession struct{ ID, Protocol, Tier, Handoff, Target, Decoy string }
 
 // expectSession waits until the capture log has a session of the target with
 // the given tier and handoff outcome.

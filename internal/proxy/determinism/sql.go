@@ -34,7 +34,7 @@ var (
 	pureCalls = strings.Fields(`values in and or not where select from as key varchar char int decimal numeric count sum min max
 		upper lower length concat coalesce version database current_database user now uuid gen_random_uuid rand random
 		connection_id pg_backend_pid current_user current_schema current_setting schema session_user system_user
-		inet_server_addr inet_server_port inet_client_addr pg_is_in_recovery pg_postmaster_start_time`)
+		inet_server_addr inet_server_port inet_client_addr pg_is_in_recovery pg_postmaster_start_time pg_sleep`)
 	knownMySQLCommands = []uint64{
 		mysql.CommandQuit, mysql.CommandInitDatabase, mysql.CommandQuery, mysql.CommandFieldList, mysqlCommandStatistics, mysql.CommandProcessInfo,
 		mysql.CommandPing, mysql.CommandChangeUser, mysql.CommandPrepare, mysql.CommandExecute, mysql.CommandSendLongData, mysql.CommandCloseStatement,

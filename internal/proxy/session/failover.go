@@ -41,6 +41,8 @@ type failoverState struct {
 	firstLegID LegID
 	// isFirst is set if the failed primary never reached a decoy.
 	isFirst bool
+	// hangOffset is the transcript's size at the last replay for detectHang. Each command gets one.
+	hangOffset int64
 }
 
 func (m *Machine) beginFailover(err error) {

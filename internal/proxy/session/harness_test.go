@@ -42,6 +42,7 @@ type harness struct {
 	holdExtension      time.Duration
 	hidesWrites        bool
 	channelKinds       ChannelKinds
+	isExternal         bool
 }
 
 // newHarness returns a session whose primary, leg 0, has sent its greeting.

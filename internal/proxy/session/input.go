@@ -32,6 +32,7 @@ type inputQueue struct {
 	outOfBand []protocol.Message
 	// isOutOfBandFirst is set if all queued inputs arrived after those of outOfBand.
 	isOutOfBandFirst bool
+	hasSentOutOfBand bool
 	// riskyTerminals lists the channels whose unfinished command has a risky line.
 	riskyTerminals []uint32
 	// riskyTransfers lists the channels whose last command was risky, and may have opened a file.
@@ -147,7 +148,7 @@ func (m *Machine) dispatchOutOfBandInputs() {
 	for _, input := range m.inputs.outOfBand {
 		m.sendToLeg(m.primary, input)
 	}
-	m.inputs.outOfBand, m.inputs.isOutOfBandFirst = nil, false
+	m.inputs.outOfBand, m.inputs.isOutOfBandFirst, m.inputs.hasSentOutOfBand = nil, false, true
 }
 
 // getDispatchTime returns when the primary may be sent head, or Never if that

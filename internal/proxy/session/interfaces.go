@@ -115,6 +115,10 @@ type Policy interface {
 	IsSubstituteError(output protocol.Message) bool
 	// GetJobDuration returns how long the longest background job of input runs, if that is known.
 	GetJobDuration(input protocol.Message) time.Duration
+	// FindCancel returns the OutOfBand input that causes output, if one does.
+	FindCancel(output protocol.Message) (cancel protocol.Message, found bool)
+	// IsExternal reports whether decoyName is on an external host.
+	IsExternal(decoyName string) bool
 	GetChannelKinds() ChannelKinds
 	// GetRoundTrip returns the measured round trip to the full machines. For virtual
 	// machines it is at least the time of a command.

@@ -40,6 +40,8 @@ type leg struct {
 	flow       flowState
 	replay     replayState
 	probe      latencyProbe
+	// canceledOffset is the replay offset at which the leg was last sent a cancel.
+	canceledOffset int64
 }
 
 // channel holds a leg's unprocessed output on one channel.
@@ -197,7 +199,7 @@ func (m *Machine) failLeg(l *leg, err error) {
 	case role == roleVoter && !l.isOpen() && m.voters.targetCount > voterCount:
 		m.voters.targetCount-- // the pool has no decoy for a spare
 	default:
-		if role == roleReplacement && l.id >= m.failover.firstLegID && l.isOpen() {
+		if role == roleReplacement && m.primary == nil && l.id >= m.failover.firstLegID && l.isOpen() {
 			m.failover.lostCount++
 			m.failover.firstLegID = m.nextLegID
 		}

@@ -107,13 +107,16 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 		// Followers verify a reply after HandleDelivered, or their number would
 		// show in its latency.
 		hasReplied := m.undeliveredSize > undeliveredSize
+		m.detectHang()
 		if !hasReplied {
 			m.replayFollowers()
+			m.replayCancels()
 		} else if len(m.legs) > 1 || m.voters.targetCount > 0 {
 			m.scheduleWakeup(m.now + deferralLimit)
 		}
 		m.advanceHandoff()
 		if m.closeReason == "" {
+			m.replaceHungPrimary()
 			m.advanceFailover()
 			m.advanceScripts()
 			if !hasReplied {

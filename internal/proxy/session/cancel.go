@@ -1,0 +1,41 @@
+package session
+
+import (
+	"slices"
+
+	"decoysplice/internal/protocol"
+)
+
+// replayCancels interrupts each statement on a follower that a cancel interrupted on the
+// primary. The reply shows which: the transcript has no cancels, since many have no effect.
+func (m *Machine) replayCancels() {
+	if !m.inputs.hasSentOutOfBand {
+		return
+	}
+	for _, l := range m.legs {
+		if !l.isFollower() || !l.replay.isAwaiting() || l.canceledOffset == l.replay.offset {
+			continue
+		}
+		c := l.replay.awaited[0].channel
+		if c.expected.endCount == 0 || c.actual.endCount > 0 {
+			continue
+		}
+		cancel, isCanceled := m.findCancel(c.expected.getFirstReply())
+		// An early cancel saves the statement's duration, but may hit an earlier statement of the same input.
+		hasDiverged := m.failover.divergenceCount > 0 || len(m.handoff.divergedDecoys) > 0
+		if isCanceled && (!hasDiverged || m.waitUntil(l, l.replay.entryTime+l.replay.primaryLatency)) {
+			l.canceledOffset = l.replay.offset
+			m.sendToLeg(l, cancel)
+		}
+	}
+}
+
+func (m *Machine) findCancel(reply []protocol.Message) (cancel protocol.Message, found bool) {
+	const tailCount = 8 // Only changed settings and the end follow the error.
+	for _, output := range slices.Backward(reply[max(len(reply)-tailCount, 0):]) {
+		if cancel, found = m.policy.FindCancel(output); found {
+			break
+		}
+	}
+	return cancel, found
+}

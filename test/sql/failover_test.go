@@ -1,0 +1,61 @@
+package sql
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/rules"
+	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
+)
+
+func TestSessionFailsOverAfterACanceledStatement(t *testing.T) {
+	t.Parallel()
+	running := labtest.Start(t, lab.Options{
+		CheapCounts: map[string]int{"postgres": 1}, FullCount: 2, ReturnTTL: time.Hour,
+		Rules: regexp.MustCompile(`hold_timeout_ms: \d+`).ReplaceAll(rules.DefaultFile, []byte("hold_timeout_ms: 60000")),
+	})
+	status, err := running.Status()
+	testenv.RequireNoError(t, err)
+	g, ctx := &target{Lab: running, Service: status.Services[0], t: t}, t.Context()
+	config, err := pgconn.ParseConfig(g.formatPostgresURL())
+	testenv.RequireNoError(t, err)
+	config.DialFunc = g.newDialer(firstSource)
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	testenv.RequireNoError(t, err)
+	defer conn.Close(ctx)
+	_, err = conn.Exec(ctx, "CREATE TABLE t (n int); INSERT INTO t VALUES (7)").ReadAll()
+	testenv.RequireNoError(t, err)
+
+	result := make(chan error, 1)
+	go func() {
+		_, err := conn.Exec(ctx, "SELECT pg_sleep(3600)").ReadAll()
+		result <- err
+	}()
+	g.expectSession("full", "committed")
+	testenv.WaitUntil(t, "the statement is canceled", func() bool {
+		testenv.RequireNoError(t, conn.CancelRequest(ctx))
+		return len(result) > 0
+	})
+	if report, _ := errors.AsType[*pgconn.PgError](<-result); report == nil || report.Code != "57014" {
+		t.Fatalf("the statement ended with %v, expected the code 57014", report)
+	}
+
+	var session struct{ Decoy string }
+	testenv.RequireNoError(t, json.Unmarshal(g.RunCLI(t, "sessions", "list", "--json", "--tier", "full"), &session))
+	index := slices.IndexFunc(status.Nodes, func(node lab.Node) bool { return slices.Contains(node.Decoys, session.Decoy) })
+	testenv.RequireNoError(t, running.InjectFault("kill", status.Nodes[index].Name))
+	results, err := conn.Exec(ctx, "SELECT n FROM t").ReadAll()
+	testenv.RequireNoError(t, err)
+	if rows := fmt.Sprintf("%s", results[0].Rows); rows != "[[7]]" {
+		t.Errorf("the rows after the failover are %s, expected [[7]]", rows)
+	}
+}
