@@ -2,12 +2,25 @@
 
 State: open
 
-Fixed for a slot's database, and open for external hosts.
+Fixed for a slot's database and for cheap external hosts, and open for full external hosts. The project had recorded it, and an
+independent tester (a model) reproduced it, as journal-8: a session whose server was stopped got no reply and no close.
 
-- **Found by:** the project's own records. An independent tester (a model) reproduced it, as journal-8.
-- **How it showed:** a session whose MariaDB was stopped got no reply and no close.
+## A slot's database
+
 - **Cause:** the watchdog probed the slot and not its server.
 - **Fix:** a database is hung while one of its processes is stopped, or while none is runnable and it answers no new connection. After 13 s the waiting session fails over or closes. The slot stays, since it has the visit's rows and the server may recover.
 - **Cost:** a query that sleeps or waits for a lock adds a connection to the server's counters every 4 s. One stopped backend also ends the visit's other sessions that wait that long.
-- **Open:** the agent sees no process of an external host. A probing connection does not reach a hung session's process, and a single-threaded server that runs a slow command would fail it, so working sessions would close. A deadlock inside a database that still accepts connections looks like a lock wait for the same reason.
-- **Test:** `TestHungDatabaseEndsItsSessionAndKeepsItsRows`, `TestKnownIssueOfAHungExternalServer`.
+- **Test:** `TestHungDatabaseEndsItsSessionAndKeepsItsRows`.
+
+## A cheap external host
+
+- **Cause:** the agent sees none of its processes. A timeout or a probing connection would also fail a slow command, a single-threaded server that runs one, and a Modbus request that no device answers.
+- **Fix:** the proxy uses a follower as the evidence. After 3 s without any reply to a command, a voter or one replacement on another decoy replays the session. The primary fails only when that follower is verified, has the whole reply, and 1 s has passed. Otherwise the follower is released after at most a minute, so no session closes.
+- **Cost:** one more replay for each command that is silent for 3 s. A hang stalls a session for about 4 s.
+- **Test:** `TestSessionLeavesAHungCheapExternalServer`, `TestHungExternalPrimaryIsReplaced`, `TestSlowExternalPrimaryIsKept`.
+
+## Open
+
+- **A full external host.** The same evidence needs a second whole machine for every `sleep 5`, and taking one resets a departed visit. That would trade a stall for lost files. `TestKnownIssueOfAHungExternalServer` shows it.
+- A cheap external host that hangs within a reply, or while no other decoy can reproduce the session.
+- A deadlock inside a database that still accepts connections looks like a lock wait.
