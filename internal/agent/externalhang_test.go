@@ -23,7 +23,7 @@ func TestKnownIssueOfAHungExternalServer(t *testing.T) {
 	})
 	request := newRequest(1)
 	request.Binding.Protocol = modbus.Name
-	conn := waitForSession(t, startExternal(t, protocol.Full, modbus.Name, config.ExternalService{Port: netip.MustParseAddrPort(address).Port()}), request)
+	conn := waitForSession(t, startExternal(t, protocol.Full, modbus.Name, config.ExternalService{Port: netip.MustParseAddrPort(address).Port()}, "true"), request)
 	defer conn.Close()
 	testenv.RequireNoError(t, conn.Write(modbus.NewRequest(1, 1, []byte{3, 0, 0, 0, 1})))
 	failures := make(chan error, 1)

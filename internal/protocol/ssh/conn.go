@@ -172,8 +172,9 @@ func (c *serverConn) handleGlobalRequest(fields *wire.Reader) error {
 		c.recordRefusal(name, target)
 		reply = c.answerCancelRequest(host, port)
 	case proveHostKeysRequest:
+		keys := *fields // A closure over fields would move those of every message to the heap.
 		err := c.runLimitedWork(func() error {
-			proofs, err := c.proveHostKeys(fields)
+			proofs, err := c.proveHostKeys(&keys)
 			if err == nil {
 				reply = append([]byte{wire.RequestSuccess}, proofs...)
 			}
