@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"time"
 
 	"decoysplice/internal/protocol"
 )
@@ -56,6 +58,23 @@ type SavableSlot interface {
 	// Save needs a slot without sessions, and fails if that has state which no archive
 	// holds. After a success, the slot can only be closed. After an error, it works as before.
 	Save(ctx context.Context, store StoreFunc) error
+}
+
+// RecoveryRecord tells the host's next process about a slot in memory.
+type RecoveryRecord interface {
+	// Listen returns a SOCK_SEQPACKET socket to which that process connects. It precedes WriteState.
+	Listen() (*os.File, error)
+	// WriteState replaces the state. It fails only if an older state remains.
+	WriteState(state []byte) error
+	// ReportFailure logs why the slot would not survive a crash.
+	ReportFailure(cause error)
+}
+
+// RecoverableSlot is a SavableSlot that can survive a crash of its host's process.
+type RecoverableSlot interface {
+	// EnableRecovery makes the slot wait up to timeout for the next process. It does not wait for
+	// a speculative slot's resources. It can be repeated with the same record.
+	EnableRecovery(record RecoveryRecord, timeout time.Duration)
 }
 
 // RebootableSlot is a SavableSlot that can give up the state which no archive holds.

@@ -81,10 +81,22 @@ func TestVisitsSurviveEvictionAndARestartOfTheirHost(t *testing.T) {
 	v.withSource(2).expectOnce("cat /tmp/f", value)
 	daemon.expectOnce("echo $(cat /tmp/f; pgrep -c sleep; last | grep -c ^reboot)", "kept 0 2")
 
-	t.Log("a crash loses the slots in memory, and rolls none back")
+	t.Log("a crash loses no slot, and rolls none back")
 	v.withSource(1).expectOnce("echo newer > /tmp/f", "")
+	daemon.expectOnce("echo newer > /tmp/f; "+startDaemon+trigger, triggerReply)
+	for _, database := range databases {
+		database.expectOnce("UPDATE t SET v = 8", "")
+	}
+	socket = modbus.dial(1)[0]
+	modbus.exchangeFrame(socket, "000100000006010600000008")
+	socket.Close()
 	restartHost(5)
-	v.withSource(1).expectOnce("cat /tmp/f", closedLogin)
+	v.withSource(1).expectOnce("cat /tmp/f", "newer")
+	daemon.expectOnce("echo $(cat /tmp/f; pgrep -c sleep; last | grep -c ^reboot)", "newer 0 3")
+	for _, database := range databases {
+		database.expectOnce("SELECT v FROM t", "8")
+	}
+	expectContains(t, modbus.runMbpoll(), "[1]: \t8")
 	v.withSource(3).expectOnce("cat /tmp/f", "3")
 }
 

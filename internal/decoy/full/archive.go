@@ -103,7 +103,11 @@ func (s *sandboxSlot) encodeHeader(ctx context.Context, isShutDown bool) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	header := sandboxHeader{HasInterface: s.hasInterface.Load(), Kernel: kernel, IsShutDown: isShutDown, BootTime: s.bootTime}
+	return s.completeHeader(sandboxHeader{Kernel: kernel, IsShutDown: isShutDown})
+}
+
+func (s *sandboxSlot) completeHeader(header sandboxHeader) ([]byte, error) {
+	header.HasInterface, header.BootTime = s.hasInterface.Load(), s.bootTime
 	for user := range s.logins.users.Range {
 		header.Users = append(header.Users, user.(string))
 	}
@@ -159,6 +163,7 @@ func (s *sandboxService) restoreSlot(ctx context.Context, binding protocol.Bindi
 	if header.IsShutDown {
 		slot.bootTime, header.Kernel.LastPID = time.Now().Add(-serverStartDelay).Truncate(time.Second), 0
 	}
+	header.Kernel.Hostname = cmp.Or(header.Kernel.Hostname, binding.Hostname)
 	binding = slot.applyBootTime(binding)
 	if err := s.resumeSlot(ctx, slot, binding, header); err != nil {
 		return nil, errors.Join(err, slot.Close())

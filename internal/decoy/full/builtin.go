@@ -41,10 +41,11 @@ func (s builtinService) acquireSpeculative(ctx context.Context, binding protocol
 func (builtinService) close() {}
 
 type builtinSlot struct {
-	adapter protocol.Adapter
-	server  builtinServer
-	ctx     context.Context // ends with the slot
-	cancel  context.CancelFunc
+	adapter  protocol.Adapter
+	server   builtinServer
+	ctx      context.Context // ends with the slot
+	cancel   context.CancelFunc
+	recovery recoveryState
 }
 
 // Open uses a socket pair, because net.Pipe has no buffer for pipelined input.
@@ -74,7 +75,7 @@ func (s *builtinSlot) serve(conn net.Conn) {
 			slog.Error("panic in a slot's server", "value", value, "stack", string(debug.Stack()))
 		}
 	}()
-	if err := s.server.Serve(conn); err != nil {
+	if err := s.server.Serve(recordedConn{conn, &s.recovery}); err != nil {
 		slog.Debug("a slot's server ended its connection", "error", err)
 	}
 }

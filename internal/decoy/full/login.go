@@ -30,6 +30,12 @@ func (s *sandboxSlot) hasLoggedIn(user string) bool {
 	return found
 }
 
+func (s *sandboxSlot) addLoginUser(user string) {
+	if _, isKnown := s.logins.users.LoadOrStore(user, nil); !isKnown {
+		_ = s.recovery.updateRecord() // the record logs a failed write
+	}
+}
+
 // runLoginScript runs the account script or the login script of server.
 func (s *sandboxSlot) runLoginScript(ctx context.Context, server *installedDaemon, scriptName string, variables ...string) ([]byte, error) {
 	if server.clientScript != "" {
@@ -61,7 +67,7 @@ func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Bi
 		Dial:               func(ctx context.Context) (net.Conn, error) { return d.dial(ctx, s.sandbox, binding) },
 	}
 	server.EnsureAccount = func(ctx context.Context, user string) error {
-		defer s.logins.users.Store(user, nil)
+		defer s.addLoginUser(user)
 		return s.createLogin(ctx, user)
 	}
 	for _, user := range append(binding.EarlierLogins.ListAccounts(), server.User) {

@@ -175,6 +175,7 @@ type sandboxSlot struct {
 	hasInterface atomic.Bool
 	recording    recording
 	logins       loginState
+	recovery     recoveryState
 	closeOnce    sync.Once
 	// bootTime is zero unless the slot has been rebooted.
 	bootTime time.Time
@@ -219,7 +220,7 @@ func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (_ pro
 	binding = s.applyBootTime(binding)
 	defer func() {
 		if err == nil {
-			s.logins.users.Store(binding.Login.User, nil)
+			s.addLoginUser(binding.Login.User)
 		}
 	}()
 	if s.daemon != nil {

@@ -29,6 +29,7 @@ type speculativeSlot struct {
 	hasSession  atomic.Bool
 	// hasUnsafeInput is set before an input that forbids a reset is written.
 	hasUnsafeInput atomic.Bool
+	recovery       deferredRecovery
 
 	mutex sync.Mutex
 	slot  *sandboxSlot
@@ -61,6 +62,7 @@ func (s *speculativeSlot) ensureSlot(ctx context.Context) (_ *sandboxSlot, err e
 	} else {
 		s.slot, err = s.service.acquireSandbox(ctx, s.binding, s.claimed)
 	}
+	s.recovery.update(func() { s.recovery.slot = s.slot })
 	return s.slot, err
 }
 

@@ -123,6 +123,9 @@ func (h *Host) openStore(directory string) (err error) {
 		h.returnTTL.Store(int64(h.store.loadReturnTTL()))
 		h.savedSlots, err = h.store.loadHeaders()
 	}
+	if err == nil {
+		err = h.store.recoverSlots(h.savedSlots)
+	}
 	if err != nil {
 		return fmt.Errorf(`open the saved slots, whose parent the host's key "directory" sets: %w`, err)
 	}

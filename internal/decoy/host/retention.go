@@ -52,13 +52,13 @@ func (h *Host) newLeasedSlot(header archiveHeader, workers *sync.WaitGroup) *lea
 
 func (h *Host) retainSlot(slot *leasedSlot) {
 	slot.mutex.Lock()
-	defer slot.mutex.Unlock()
 	if !slot.isRetained {
 		slot.isRetained = true
 		h.retainedSlots.Store(slot, nil)
 		context.AfterFunc(slot.lifetime, func() { h.retainedSlots.Delete(slot) })
-		slot.returnTTL = max(slot.returnTTL, time.Duration(h.returnTTL.Load()))
 	}
+	slot.mutex.Unlock()
+	slot.enableRecovery(slot.raiseReturnTTL(time.Duration(h.returnTTL.Load())))
 }
 
 // addSlot makes slot known to the incarnation until either ends.

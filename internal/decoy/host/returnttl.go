@@ -22,7 +22,8 @@ func (h *Host) setReturnTTL(returnTTL time.Duration) {
 		return
 	}
 	for key := range h.retainedSlots.Range {
-		key.(*leasedSlot).raiseReturnTTL(returnTTL)
+		slot := key.(*leasedSlot)
+		go slot.enableRecovery(slot.raiseReturnTTL(returnTTL)) // it waits for a move
 	}
 	if h.store == nil {
 		return
@@ -45,8 +46,9 @@ func (s *slotStore) loadReturnTTL() time.Duration {
 	return returnTTL
 }
 
-func (s *leasedSlot) raiseReturnTTL(returnTTL time.Duration) {
+func (s *leasedSlot) raiseReturnTTL(returnTTL time.Duration) (current time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.returnTTL = max(s.returnTTL, returnTTL)
+	return s.returnTTL
 }

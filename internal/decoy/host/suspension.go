@@ -43,6 +43,10 @@ type suspendableSlot struct {
 	mutex       sync.Mutex
 	resident    decoy.Slot
 	archivePath string
+	// recoveryTimeout is 0 unless the slot is to survive a crash.
+	recoveryTimeout time.Duration
+	// record is nil without resident.
+	record *recoveryRecord
 }
 
 // suspend succeeds if the slot is on disk afterwards. With isForced, a slot that has state
@@ -94,10 +98,9 @@ func (s *suspendableSlot) saveResident(isForced bool) error {
 	if err != nil && !isForced {
 		return err
 	}
-	if err := s.resident.Close(); err != nil {
+	if err := s.closeResidentLocked(); err != nil {
 		slog.Warn("slot was not destroyed cleanly", "decoy", s.header.Description.Name.Decoy, "error", err)
 	}
-	s.resident = nil
 	s.isSuspended.Store(err == nil)
 	s.isLost.Store(err != nil)
 	return err
@@ -130,6 +133,7 @@ func (s *suspendableSlot) restoreLocked() error {
 			return err
 		}
 		s.isSuspended.Store(false)
+		s.applyRecoveryLocked()
 	}
 	return s.discardArchiveLocked()
 }
@@ -229,11 +233,11 @@ func (s *suspendableSlot) Close() (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.resident != nil {
-		err = s.resident.Close()
+		err = s.closeResidentLocked()
 	}
 	if s.archivePath != "" {
 		err = errors.Join(err, s.store.removeArchive(s.archivePath))
 	}
-	s.resident, s.archivePath = nil, ""
+	s.archivePath = ""
 	return err
 }

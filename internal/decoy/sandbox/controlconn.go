@@ -61,7 +61,7 @@ func ConvertToConn(socket int) (net.Conn, error) {
 	return net.FileConn(file)
 }
 
-// close makes the peer exit.
+// close makes the peer exit, or else shut down and wait for its recovery.
 func (c *controlConn) close() { c.socket.Close() }
 
 // post sends request with copies of descriptors, and does not wait. If the

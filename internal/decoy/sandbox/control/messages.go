@@ -37,6 +37,7 @@ const (
 	codeRestoreContent
 	codeShutDown
 	codeCompleteReboot
+	codeSetRecovery
 )
 
 var requestConstructors = [...]func() Request{
@@ -61,6 +62,7 @@ var requestConstructors = [...]func() Request{
 	codeRestoreContent:   func() Request { return new(RestoreContent) },
 	codeShutDown:         func() Request { return new(ShutDown) },
 	codeCompleteReboot:   func() Request { return new(CompleteReboot) },
+	codeSetRecovery:      func() Request { return new(SetRecovery) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the
@@ -186,6 +188,15 @@ type CompleteReboot struct{ BootRecords string }
 
 func (r *CompleteReboot) listFields() (requestCode, []any) {
 	return codeCompleteReboot, []any{&r.BootRecords}
+}
+
+// SetRecovery carries a listening socket, unless it changes only the timeouts. If the control socket
+// closes, the guest performs ShutDown, and waits up to WaitTimeout nanoseconds for a connection that
+// replaces it. That can be from a later build, so the codes of this request and of Save are fixed.
+type SetRecovery struct{ ExitTimeout, WaitTimeout int }
+
+func (r *SetRecovery) listFields() (requestCode, []any) {
+	return codeSetRecovery, []any{&r.ExitTimeout, &r.WaitTimeout}
 }
 
 // ReadKernelState is answered with the last PID in Reply.PID and the host name in Reply.Text.

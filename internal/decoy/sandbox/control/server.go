@@ -23,13 +23,15 @@ type Handler func(request Request, descriptors []int) (Reply, error)
 var requestBuffer [MaxPacketSize]byte
 
 // ServeRequest answers one request on stdin, a SOCK_SEQPACKET socket. It exits
-// the process if the peer has closed, or if a posted request fails.
-func ServeRequest(handle Handler) {
+// the process if the peer has closed and reconnect returns false, or if a posted request fails.
+func ServeRequest(handle Handler, reconnect func() bool) {
 	switch err := serveRequest(handle); {
 	case err == nil:
 	// EPIPE and ECONNRESET mean that the peer closed before it read a reply.
 	case errors.Is(err, io.EOF) || errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET):
-		unix.Exit(0)
+		if !reconnect() {
+			unix.Exit(0)
+		}
 	default:
 		fmt.Fprintln(os.Stderr, "serve sandbox control socket:", err)
 		unix.Exit(1)

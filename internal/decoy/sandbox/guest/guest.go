@@ -85,6 +85,7 @@ type guest struct {
 	fileTime int64
 	baseline baseline
 	cron     cronState
+	recovery recoveryState
 }
 
 func (g *guest) handleRequest(request control.Request, descriptors []int) (reply control.Reply, err error) {
@@ -98,6 +99,8 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		err = g.reset()
 	case *control.Save:
 		err = g.save(descriptors[0])
+	case *control.SetRecovery:
+		g.recovery.applyRequest(request, descriptors)
 	case *control.ShutDown:
 		err = g.shutDown(time.Duration(request.ExitTimeout))
 	case *control.CompleteReboot:

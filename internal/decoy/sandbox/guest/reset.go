@@ -66,6 +66,7 @@ func (g *guest) recordBaseline() (err error) {
 // reset answers control.Reset. Removing a changed file of the image leaves a whiteout
 // in the upper layer, which the second pass finds.
 func (g *guest) reset() error {
+	g.recovery.closeListener()
 	if err := g.killPrograms(); err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func (g *guest) run() {
 		timeout := unix.NsecToTimespec(g.startCronIfNeeded().Nanoseconds())
 		_, _ = unix.Ppoll(descriptors, &timeout, nil) // the SIGCHLD of an orphan interrupts it
 		if descriptors[0].Revents != 0 {
-			control.ServeRequest(g.handleRequest)
+			control.ServeRequest(g.handleRequest, g.waitForNextMachine)
 		}
 		g.reapChildren()
 	}

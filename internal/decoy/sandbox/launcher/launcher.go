@@ -34,7 +34,7 @@ func init() {
 	// This covers the launcher's own monitor thread. It fails only in a cgo build.
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(guest.RuntimeTimerSlack), 0)
 	for {
-		control.ServeRequest(handleLaunch)
+		control.ServeRequest(handleLaunch, func() bool { return false })
 	}
 }
 

@@ -1,0 +1,40 @@
+package visits
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/lab"
+)
+
+func TestRealServersKeepTheirWritesThroughCrashesOfTheirHost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{Real: true, AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 1, "s7comm": 1, "postgres": 1}})
+	v, controller, database := c.newVisitor(t, "ssh"), c.newVisitor(t, "s7comm"), c.newVisitor(t, "postgres")
+	exchangeS7 := func(request string) string {
+		socket := controller.dial(1)[0]
+		defer socket.Close()
+		controller.exchangeFrame(socket, connect)
+		controller.exchangeFrame(socket, setUp)
+		return controller.exchangeFrame(socket, request)
+	}
+	database.expectOnce("CREATE UNLOGGED TABLE t (v int)", "")
+	for round := 1; round <= 2; round++ {
+		word := fmt.Sprintf("%04d", round)
+		exchangeS7(writeWord + word)
+		expectContains(t, exchangeS7(readWord), "ff040010"+word)
+		database.expectOnce(fmt.Sprintf("INSERT INTO t VALUES (%d)", round), "")
+		value := v.openClient().runLine(startDaemon + "head -c 9 /dev/urandom | base64 | tee /tmp/f")
+		testenv.WaitUntil(t, "the slots have recovery records", func() bool {
+			records, _ := filepath.Glob(filepath.Join(c.Directory, "data/full-host-1/slots/*.resident"))
+			return len(records) == 3
+		})
+		testenv.RequireNoError(t, c.Restart("full-host-1"))
+		testenv.WaitUntil(t, "the host serves the visit", func() bool { return v.runOnce("pwd") == "/root" })
+		v.expectOnce("echo $(cat /tmp/f; pgrep -c sleep; last | grep -c ^reboot)", fmt.Sprint(value, " 0 ", round+1))
+		expectContains(t, exchangeS7(readWord), "ff040010"+word)
+		database.expectOnce("SELECT count(*) FROM t", fmt.Sprint(round))
+	}
+}
