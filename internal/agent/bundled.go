@@ -79,6 +79,11 @@ func (b *bundledBackend) HandleFrame(frame link.Frame) error {
 		return err
 	case link.FrameRetainedSlots:
 		return b.adoptSlots(frame)
+	case link.FrameGeneration:
+		var reported link.RetainedSlot
+		err := frame.Decode(link.FrameGeneration, &reported)
+		b.table.recordGeneration(b.host, reported)
+		return err
 	case link.FrameSuspend:
 		var slotID uint64
 		err := frame.Decode(link.FrameSuspend, &slotID)

@@ -60,6 +60,7 @@ func (a *Agent) newHost(settings config.DecoyHost) (host *hostState, err error) 
 		bundled := &bundledBackend{table: a.table, host: host, gracePeriod: a.options.GracePeriod, openTimeout: bundledOpenTimeout}
 		bundled.reports = newReportReceiver(a.options.Spool, host.Name)
 		host.sessions.loadSaved(a.options.Spool, host.Name, a.options.ReturnTTL)
+		host.generations.loadSaved(a.options.Spool, host.Name, a.table.getReturnTTL())
 		host.backend, host.requestSuspension = bundled, bundled.requestSuspension
 		return host, nil
 	}

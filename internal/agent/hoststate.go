@@ -37,6 +37,7 @@ type hostState struct {
 	backend          backend
 	egress           *egressReporter
 	activity         *activityReporter
+	generations      generationSet
 	// requestSuspension sends link.FrameSuspend or link.FrameForceSuspend. It is nil for an external host.
 	requestSuspension func(frameType link.FrameType, slotID uint64)
 

@@ -213,6 +213,7 @@ func (l *leaseTable) removeSlotLocked(target *slot, cause error) {
 	target.destroy()
 	host := target.decoy.host
 	host.sessions.endSlot(target)
+	host.generations.startExpiry(target.id, l.returnTTL)
 	if host.IsSingleSlot() && !host.isBooting() {
 		host.phase = max(host.phase, phaseResetting)
 	}

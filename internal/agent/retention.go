@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"log/slog"
 	"time"
 
 	"decoysplice/internal/agent/link"
@@ -106,6 +107,10 @@ func (l *leaseTable) adoptSlots(host *hostState, reported []link.RetainedSlot) [
 		member := l.decoys[entry.Name.Decoy]
 		if member == nil || member.host != host || member.Tier != protocol.Full || host.IsVM() ||
 			l.fullSlots[entry.Name] != nil || host.suspendedSlots[entry.ID] != nil || len(member.slots)+len(host.suspendedSlots) >= adoptedSlotLimit {
+			continue
+		}
+		if !host.generations.advanceSlot(entry.ID, entry.Generation) {
+			slog.Warn("discarding a visit's slot from an old copy of its host's directory", "host", host.Name, "session", entry.Name.SessionID)
 			continue
 		}
 		created := buildSlot(member, entry.Name, entry.Key)

@@ -2,7 +2,10 @@ package visits
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
@@ -36,5 +39,45 @@ func TestRealServersKeepTheirWritesThroughCrashesOfTheirHost(t *testing.T) {
 		v.expectOnce("echo $(cat /tmp/f; pgrep -c sleep; last | grep -c ^reboot)", fmt.Sprint(value, " 0 ", round+1))
 		expectContains(t, exchangeS7(readWord), "ff040010"+word)
 		database.expectOnce("SELECT count(*) FROM t", fmt.Sprint(round))
+	}
+}
+
+func TestOldCopyOfAHostsDirectoryRollsNoVisitBack(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 1, "modbus": 1}})
+	v, modbus := c.newVisitor(t, "ssh"), c.newVisitor(t, "modbus")
+	unchanged, directory, backup := v.withSource(1), filepath.Join(c.Directory, "data/full-host-1/slots"), filepath.Join(c.Directory, "backup")
+	testenv.RequireNoError(t, os.Mkdir(backup, 0o700))
+	copyFiles := func(source, target, pattern string) {
+		t.Helper()
+		expectEqual(t, runCommand(exec.Command("sh", "-c", `cp "$0"/`+pattern+` "$1"`, source, target), ""), "")
+	}
+	startHost := func() {
+		testenv.RequireNoError(t, c.Restart("full-host-1"))
+		c.RunCLI(t, "health", "--wait", "1m")
+	}
+	for _, writer := range []visitor{v, unchanged} {
+		writer.expectOnce("echo first > /tmp/f; "+trigger, triggerReply)
+	}
+	v.terminateNode("full-host-1")
+	copyFiles(directory, backup, "*.slot")
+	startHost()
+	socket := modbus.dial(1)[0]
+	modbus.exchangeFrame(socket, "000100000006010600000007")
+	expectContains(t, modbus.runMbpoll(), "[1]: \t7")
+	copyFiles(directory, backup, "*.resident")
+	modbus.exchangeFrame(socket, "000100000006010600000008")
+	socket.Close()
+	expectContains(t, modbus.runMbpoll(), "[1]: \t8")
+	v.expectOnce("echo second >> /tmp/f", "")
+
+	v.terminateNode("full-host-1")
+	testenv.RequireNoError(t, os.RemoveAll(directory))
+	testenv.RequireNoError(t, os.Rename(backup, directory))
+	startHost()
+	unchanged.expectOnce("cat /tmp/f", "first")
+	v.expectOnce("cat /tmp/f", closedLogin)
+	if reply := modbus.runMbpoll(); strings.Contains(reply, "[1]: ") {
+		t.Errorf("the output is %q, expected no register", reply)
 	}
 }

@@ -93,6 +93,8 @@ const (
 	FrameReturnTTL
 	// FrameForceSuspend is FrameSuspend for a slot that must yield, even if its programs end.
 	FrameForceSuspend
+	// FrameGeneration carries a JSON RetainedSlot whose Generation has risen, to an agent that has sent FrameReturnTTL.
+	FrameGeneration
 )
 
 // Flags in the type byte of a frame on a lane.

@@ -90,6 +90,8 @@ type RetainedSlot struct {
 	Key  visit.Key  `json:"key"`
 	// IsSuspended is set if the slot is on disk.
 	IsSuspended bool `json:"suspended,omitempty"`
+	// Generation rises whenever the files that the host has stored for the slot become outdated.
+	Generation uint64 `json:"generation,omitempty"`
 }
 
 // Utilization is a decoy host's report to its agent.

@@ -20,12 +20,13 @@ const openTimeout = 30 * time.Second
 
 // agentHandler serves one incarnation of the agent. It implements link.Handler.
 type agentHandler struct {
-	ctx         context.Context // ends with the incarnation
-	host        *Host
-	control     *link.Control
-	workers     *sync.WaitGroup
-	slots       sync.Map // slot id to *leasedSlot
-	reportStart sync.Once
+	ctx             context.Context // ends with the incarnation
+	host            *Host
+	control         *link.Control
+	workers         *sync.WaitGroup
+	slots           sync.Map // slot id to *leasedSlot
+	reportStart     sync.Once
+	generationStart sync.Once
 }
 
 func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn protocol.Conn, err error) {
@@ -128,6 +129,7 @@ func (a *agentHandler) HandleFrame(frame link.Frame) error {
 		err := frame.Decode(link.FrameReturnTTL, &returnTTL)
 		if err == nil {
 			a.host.setReturnTTL(returnTTL)
+			a.generationStart.Do(func() { a.workers.Go(func() { a.host.generations.sendGenerations(a.ctx, a.control) }) })
 		}
 		return err
 	}

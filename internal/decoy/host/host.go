@@ -32,12 +32,13 @@ const eventQueueLimit = 8192
 
 // Host runs many emulated decoys or full machines.
 type Host struct {
-	adapters   map[string]protocol.Adapter
-	standIn    *standin.StandIn
-	members    map[string]*member
-	watchdog   watchdog
-	activities *activityQueue
-	reports    *reportQueue
+	adapters    map[string]protocol.Adapter
+	standIn     *standin.StandIn
+	members     map[string]*member
+	watchdog    watchdog
+	activities  *activityQueue
+	reports     *reportQueue
+	generations generationQueue
 	// isWhole makes the host confirm each release, for which the reset waits.
 	isWhole bool
 	events  chan event.Egress
@@ -69,13 +70,14 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 		return nil, err
 	}
 	h := &Host{
-		adapters:   adapters.New(deployment.Protocols),
-		standIn:    standIn,
-		activities: newActivityQueue(),
-		reports:    newReportQueue(),
-		isWhole:    settings.IsSingleSlot(),
-		members:    map[string]*member{},
-		events:     make(chan event.Egress, eventQueueLimit),
+		adapters:    adapters.New(deployment.Protocols),
+		standIn:     standIn,
+		activities:  newActivityQueue(),
+		reports:     newReportQueue(),
+		generations: generationQueue{added: make(chan struct{}, 1)},
+		isWhole:     settings.IsSingleSlot(),
+		members:     map[string]*member{},
+		events:      make(chan event.Egress, eventQueueLimit),
 	}
 	h.eventLimiter = egress.NewLimiter(rate.Inf, 0, h.offerEvent)
 	positions, emulators := numberDecoys(deployment), newEmulatorCache(deployment)
@@ -125,6 +127,9 @@ func (h *Host) openStore(directory string) (err error) {
 	}
 	if err == nil {
 		err = h.store.recoverSlots(h.savedSlots)
+	}
+	if err == nil {
+		err = h.store.removeOutdatedArchives(h.savedSlots)
 	}
 	if err != nil {
 		return fmt.Errorf(`open the saved slots, whose parent the host's key "directory" sets: %w`, err)

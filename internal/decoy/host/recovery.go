@@ -40,6 +40,8 @@ var readBootID = sync.OnceValues(func() ([]byte, error) { return os.ReadFile("/p
 // recoveryRecord implements decoy.RecoveryRecord with a file and a socket in a slotStore.
 type recoveryRecord struct {
 	pathPrefix string
+	// slot is nil for the record of an earlier process.
+	slot *suspendableSlot
 
 	mutex     sync.Mutex
 	content   recordContent
@@ -81,11 +83,14 @@ func (r *recoveryRecord) WriteState(state []byte) error {
 		return nil
 	}
 	bootID, bootErr := readBootID()
-	r.content.BootID, r.content.State = string(bootID), state
+	r.slot.generation.Add(1)
+	r.content.Header, r.content.BootID, r.content.State = r.slot.getHeader(), string(bootID), state
+	r.content.Header.Version = archiveVersion
 	encoded, err := exactjson.Marshal(r.content)
 	if err = cmp.Or(bootErr, err, os.WriteFile(r.pathPrefix+partialSuffix, encoded, 0o600)); err == nil {
 		err = os.Rename(r.pathPrefix+partialSuffix, r.pathPrefix+recordSuffix)
 	}
+	defer r.slot.generations.addSlot(r.content.Header.Description)
 	if err == nil {
 		return nil
 	}
@@ -95,7 +100,7 @@ func (r *recoveryRecord) WriteState(state []byte) error {
 
 func (r *recoveryRecord) ReportFailure(cause error) {
 	r.warning.Do(func() {
-		slog.Warn("a visit's slot would not survive a crash of its host", "session", r.content.Header.Binding.SessionID, "error", cause)
+		slog.Warn("a visit's slot would not survive a crash of its host", "session", r.slot.header.Binding.SessionID, "error", cause)
 	})
 }
 
@@ -135,8 +140,7 @@ func (s *suspendableSlot) applyRecoveryLocked() {
 		return
 	}
 	if s.record == nil {
-		s.record = &recoveryRecord{pathPrefix: filepath.Join(s.store.directory, rand.Text()), content: recordContent{Header: s.header}}
-		s.record.content.Header.Version = archiveVersion
+		s.record = &recoveryRecord{pathPrefix: filepath.Join(s.store.directory, rand.Text()), slot: s}
 	}
 	recoverable.EnableRecovery(s.record, s.recoveryTimeout)
 }
@@ -148,12 +152,9 @@ func (s *suspendableSlot) closeResidentLocked() error {
 }
 
 // recoverSlots turns the records of a crashed process into archives, which it adds to
-// headers. An archive that exists already is as new as its slot's record.
+// headers.
 func (s *slotStore) recoverSlots(headers map[string]archiveHeader) error {
-	isSaved := map[uint64]bool{}
-	for _, header := range headers {
-		isSaved[header.Description.ID] = true
-	}
+	savedGenerations := listLatestGenerations(headers)
 	var mutex sync.Mutex
 	var recoveries errgroup.Group
 	recoveries.SetLimit(writerLimit)
@@ -168,7 +169,7 @@ func (s *slotStore) recoverSlots(headers map[string]archiveHeader) error {
 			continue
 		}
 		recoveries.Go(func() error {
-			path, err := s.recoverSlot(record, isSaved)
+			path, err := s.recoverSlot(record, savedGenerations)
 			if err != nil {
 				slog.Warn("a visit's slot has ended with its host", "session", record.content.Header.Binding.SessionID, "reason", err)
 			} else if path != "" {
@@ -182,7 +183,7 @@ func (s *slotStore) recoverSlots(headers map[string]archiveHeader) error {
 	return errors.Join(err, recoveries.Wait())
 }
 
-func (s *slotStore) recoverSlot(record *recoveryRecord, isSaved map[uint64]bool) (path string, err error) {
+func (s *slotStore) recoverSlot(record *recoveryRecord, savedGenerations map[uint64]uint64) (path string, err error) {
 	content := &record.content
 	bootID, bootErr := readBootID()
 	encoded, err := os.ReadFile(record.pathPrefix + recordSuffix)
@@ -195,6 +196,7 @@ func (s *slotStore) recoverSlot(record *recoveryRecord, isSaved map[uint64]bool)
 	if content.BootID != string(bootID) {
 		return "", errors.New("the machine has been rebooted")
 	}
+	isSaved := savedGenerations[content.Header.Description.ID] >= content.Header.Description.Generation // a record has at least 1
 	var orphan *sandbox.Orphan
 	if content.HasSocket {
 		err := record.useSocketAddress(func(address *net.UnixAddr) error {
@@ -202,14 +204,14 @@ func (s *slotStore) recoverSlot(record *recoveryRecord, isSaved map[uint64]bool)
 			orphan = sandbox.NewOrphan(socket)
 			return err
 		})
-		if err != nil && !isSaved[content.Header.Description.ID] {
+		if err != nil && !isSaved {
 			return "", err
 		}
 		if err == nil {
 			defer orphan.Close()
 		}
 	}
-	if isSaved[content.Header.Description.ID] {
+	if isSaved {
 		return "", nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)

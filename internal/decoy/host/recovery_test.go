@@ -28,6 +28,11 @@ func TestRecoveryRollsNoSlotBack(t *testing.T) {
 			})
 			testenv.RequireNoError(t, err)
 		}, []string{"archived"}},
+		"earlier archive": {func(t *testing.T, store *slotStore, record *recoveryRecord) {
+			_, err := store.writeArchive(record.content.Header, func(io.Writer) error { return nil })
+			testenv.RequireNoError(t, err)
+			testenv.RequireNoError(t, record.WriteState([]byte("second")))
+		}, []string{"second"}},
 		"full disk": {func(t *testing.T, _ *slotStore, record *recoveryRecord) {
 			testenv.RequireNoError(t, os.Symlink("/dev/full", record.pathPrefix+partialSuffix))
 			testenv.RequireNoError(t, record.WriteState([]byte("second")))
@@ -43,7 +48,7 @@ func TestRecoveryRollsNoSlotBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			crashed, successor, directory := new(Host), new(Host), t.TempDir()
 			testenv.RequireNoError(t, crashed.openStore(directory))
-			record := &recoveryRecord{pathPrefix: filepath.Join(directory, "slot"), content: recordContent{Header: archiveHeader{Version: archiveVersion}}}
+			record := &recoveryRecord{pathPrefix: filepath.Join(directory, "slot"), slot: &suspendableSlot{generations: new(generationQueue)}}
 			testenv.RequireNoError(t, record.WriteState([]byte("first")))
 			c.change(t, crashed.store, record)
 			filelock.Release(crashed.store.lock)

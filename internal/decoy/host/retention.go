@@ -33,7 +33,8 @@ type leasedSlot struct {
 
 // newLeasedSlot returns a slot without state, which counts in workers until it has been destroyed.
 func (h *Host) newLeasedSlot(header archiveHeader, workers *sync.WaitGroup) *leasedSlot {
-	slot := &leasedSlot{suspendableSlot: suspendableSlot{header: header, store: h.store}, firstSessionID: header.Binding.SessionID, returnTTL: header.ReturnTTL}
+	slot := &leasedSlot{suspendableSlot: suspendableSlot{header: header, store: h.store, generations: &h.generations}, firstSessionID: header.Binding.SessionID, returnTTL: header.ReturnTTL}
+	slot.generation.Store(header.Description.Generation)
 	if owner := h.members[header.Description.Name.Decoy]; owner != nil {
 		slot.machine = owner.machine
 	}
@@ -45,6 +46,7 @@ func (h *Host) newLeasedSlot(header archiveHeader, workers *sync.WaitGroup) *lea
 			slog.Warn("slot was not destroyed cleanly", "decoy", header.Description.Name.Decoy, "error", err)
 		}
 		h.latestSessions.Delete(slot.firstSessionID)
+		h.generations.pending.Delete(header.Description.ID)
 		h.confirmRelease(header.Description.ID)
 	})
 	return slot
@@ -93,7 +95,7 @@ func (a *agentHandler) adoptRetainedSlots() (adopted []link.RetainedSlot) {
 	for key := range a.host.retainedSlots.Range {
 		slot := key.(*leasedSlot)
 		a.addSlot(slot)
-		description := slot.header.Description
+		description := slot.getHeader().Description
 		description.IsSuspended = slot.isSuspended.Load()
 		adopted = append(adopted, description)
 		a.host.latestSessions.Delete(slot.firstSessionID) // The new agent knows no other session.

@@ -28,9 +28,12 @@ const (
 
 // suspendableSlot is a decoy.Slot whose state can move to disk between its sessions.
 type suspendableSlot struct {
-	header  archiveHeader
-	machine *full.Machine
-	store   *slotStore // nil if the host saves nothing
+	header      archiveHeader
+	machine     *full.Machine
+	store       *slotStore // nil if the host saves nothing
+	generations *generationQueue
+	// generation replaces that of header.
+	generation atomic.Uint64
 	// useCount counts sessions and other calls. It rises only with the mutex held.
 	useCount atomic.Int32
 	// useTime is the Unix time in nanoseconds at which the latest use ended.
@@ -91,7 +94,7 @@ func (s *suspendableSlot) saveResident(isForced bool) error {
 	}
 	err := save(ctx, func(write func(io.Writer) error) (err error) {
 		if err = s.discardArchiveLocked(); err == nil {
-			s.archivePath, err = s.store.writeArchive(s.header, write)
+			s.archivePath, err = s.store.writeArchive(s.getHeader(), write)
 		}
 		return err
 	})
@@ -133,7 +136,9 @@ func (s *suspendableSlot) restoreLocked() error {
 			return err
 		}
 		s.isSuspended.Store(false)
+		s.generation.Add(1)
 		s.applyRecoveryLocked()
+		s.generations.addSlot(s.getHeader().Description)
 	}
 	return s.discardArchiveLocked()
 }
