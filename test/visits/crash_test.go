@@ -52,6 +52,7 @@ func TestOldCopyOfAHostsDirectoryRollsNoVisitBack(t *testing.T) {
 		t.Helper()
 		expectEqual(t, runCommand(exec.Command("sh", "-c", `cp "$0"/`+pattern+` "$1"`, source, target), ""), "")
 	}
+	stopHost := func() { v.terminateNode("full-host-1") }
 	startHost := func() {
 		testenv.RequireNoError(t, c.Restart("full-host-1"))
 		c.RunCLI(t, "health", "--wait", "1m")
@@ -59,7 +60,7 @@ func TestOldCopyOfAHostsDirectoryRollsNoVisitBack(t *testing.T) {
 	for _, writer := range []visitor{v, unchanged} {
 		writer.expectOnce("echo first > /tmp/f; "+trigger, triggerReply)
 	}
-	v.terminateNode("full-host-1")
+	stopHost()
 	copyFiles(directory, backup, "*.slot")
 	startHost()
 	socket := modbus.dial(1)[0]
@@ -71,7 +72,7 @@ func TestOldCopyOfAHostsDirectoryRollsNoVisitBack(t *testing.T) {
 	expectContains(t, modbus.runMbpoll(), "[1]: \t8")
 	v.expectOnce("echo second >> /tmp/f", "")
 
-	v.terminateNode("full-host-1")
+	stopHost()
 	testenv.RequireNoError(t, os.RemoveAll(directory))
 	testenv.RequireNoError(t, os.Rename(backup, directory))
 	startHost()

@@ -71,8 +71,9 @@ func (s *sandboxSlot) EnableRecovery(record decoy.RecoveryRecord, timeout time.D
 	var listener *os.File
 	var err error
 	if !s.recovery.hasRecord() {
-		listener, err = record.Listen()
-		defer listener.Close()
+		if listener, err = record.Listen(); err == nil {
+			defer listener.Close()
+		}
 	}
 	if err == nil {
 		err = s.sandbox.EnableRecovery(listener, s.getExitTimeout(), timeout)
