@@ -2,6 +2,7 @@ package full
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -41,6 +42,7 @@ func TestBuffersCountTowardTheMemoryLimit(t *testing.T) {
 	for name, loop := range map[string]string{
 		"socket pairs":   `1 .. 200) {` + pair + fill + `push @all, $w, $r`,
 		"closed writers": `1 .. 200) {` + pair + fill + `push @all, $r`,
+		"datagrams":      `1 .. 200) {` + strings.Replace(pair, "STREAM", "DGRAM", 1) + fill + `push @all, $w, $r`,
 		"pipes":          `1 .. 1000) { pipe(my $r, my $w); ` + fill + `push @all, $w, $r`,
 		"TCP": `1 .. 60) { $l //= IO::Socket::INET->new(Listen => 1, LocalAddr => "127.0.0.1:7777"); my $w = IO::Socket::INET->new("127.0.0.1:7777"); ` +
 			fill + `push @all, $w, scalar $l->accept`,
@@ -50,6 +52,15 @@ func TestBuffersCountTowardTheMemoryLimit(t *testing.T) {
 			expectMatch(t, logIn(t, machine, "root").runCommand(`ulimit -n 4096; perl -MIO::Socket -e 'for (`+loop+` } sleep 30'; echo $?`), "^137\n")
 		})
 	}
+}
+
+// The name excludes it from the tests without root, where a machine may be unable to enter a slot's network namespace.
+func TestBuffersOfEmptyUnixSocketsAreNotCharged(t *testing.T) {
+	client := logIn(t, startMachine(t, Options{Limits: Limits{MemoryBytes: 64 << 20}}), "root")
+	// The child exceeds the limit by itself, so its death shows that a scan has run.
+	client.expectOutput(`ulimit -n 4096; perl -MSocket -e 'for $type ((SOCK_STREAM, SOCK_DGRAM, SOCK_SEQPACKET) x 300) {
+		socketpair(my $w, my $r, AF_UNIX, $type, 0) or die; syswrite $w, "x"; push @all, $w, $r }
+		unless ($pid = fork) { @all = (); $y = "y"; $y x= 100e6; sleep 600 } waitpid $pid, 0; print $?'`, "9")
 }
 
 func TestKnownIssueOfPipesInMessagesThatExceedTheMemoryLimit(t *testing.T) {

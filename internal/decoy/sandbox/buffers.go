@@ -72,8 +72,6 @@ func listDescriptors(directory *os.File) iter.Seq[*unix.Stat_t] {
 	}
 }
 
-// measureSockets charges each Unix socket its capacity, because the kernel reports no
-// queue of one that is closed or in a message.
 func (s *Sandbox) measureSockets() (totalBytes uint64) {
 	network, err := procfs.NewFS(s.getProcPath(""))
 	if err != nil {
@@ -82,11 +80,7 @@ func (s *Sandbox) measureSockets() (totalBytes uint64) {
 	if counts, err := network.NetSockstat(); err != nil || counts.Used == nil || *counts.Used < minSocketCount {
 		return 0
 	}
-	protocols, _ := network.NetProtocols() // the sandbox may have ended
-	defaultSize, _ := os.ReadFile("/proc/sys/net/core/wmem_default")
-	const maxOverrun = 40 << 10 // of the last write to a stream
-	capacity := sumNumbers(10, strings.TrimSpace(string(defaultSize)))
-	totalBytes = uint64(protocols["UNIX-STREAM"].Sockets)*(capacity+maxOverrun) + uint64(protocols["UNIX"].Sockets)*2*capacity
+	totalBytes = s.measureUnixSockets(network)
 	for _, table := range []string{"tcp", "tcp6", "udp", "udp6", "udplite", "udplite6", "raw", "raw6", "netlink", "packet"} {
 		content, _ := os.ReadFile(s.getProcPath("net/" + table)) // the kernel may lack the protocol
 		for line := range strings.Lines(string(content)) {
