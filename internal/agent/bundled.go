@@ -144,8 +144,8 @@ func (b *bundledBackend) HandleOutage(cause error) {
 	b.table.setReady(b.host, cause == nil)
 }
 
-// HandleDisconnect forgets the host's slots. Unless its process has exited, it lists
-// the retained ones to the next incarnation.
+// HandleDisconnect forgets the host's slots. It lists the retained ones to the next
+// incarnation, which is not awaited for long if its process has exited.
 func (b *bundledBackend) HandleDisconnect(cause error) {
 	b.table.updateHosts(func() { b.host.owesSlotList = b.host.keepsSlots() && !errors.Is(cause, syscall.ECONNREFUSED) })
 	if b.client.Swap(nil) == nil {
@@ -155,6 +155,7 @@ func (b *bundledBackend) HandleDisconnect(cause error) {
 		slog.Warn("decoy host disconnected", "host", b.host.Name, "cause", cause)
 	}
 	b.table.setReady(b.host, false)
+	b.table.awaitSavedSlots(b.host)
 	b.table.revokeOpenedSlots(b.host)
 }
 

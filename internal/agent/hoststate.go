@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"decoysplice/internal/agent/link"
+	"decoysplice/internal/agent/visit"
 	"decoysplice/internal/base/fairshare"
 	"decoysplice/internal/cluster/config"
 )
@@ -52,8 +53,11 @@ type hostState struct {
 	suspendedSlots    map[uint64]*slot // by id
 	// owesSlotList is set while the host may have retained slots that the table lacks.
 	owesSlotList bool
-	speed        speedEstimate
-	sessions     sessionSet
+	// awaitedSlots has the departed visits that the host has presumably saved. Their logins wait for it until restartDeadline.
+	awaitedSlots    map[visit.Slot]bool
+	restartDeadline time.Time
+	speed           speedEstimate
+	sessions        sessionSet
 	// owesReports is set from the open of a whole machine's slot until it has confirmed the release.
 	owesReports bool
 	resetCount  int

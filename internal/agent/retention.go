@@ -25,12 +25,28 @@ func (d *decoyState) getRetentionLimitLocked() int {
 	return d.getSlotLimit()
 }
 
+// restartTimeout bounds how long logins wait for a host whose process has exited.
+const restartTimeout = 45 * time.Second
+
+// awaitSavedSlots precedes the revocation of a disconnected host's slots. It leaves out those with
+// a connection, which fails over, and those whose visit can start over.
+func (l *leaseTable) awaitSavedSlots(host *hostState) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	host.awaitedSlots, host.restartDeadline = map[visit.Slot]bool{}, time.Now().Add(restartTimeout)
+	for name, target := range l.fullSlots {
+		if target.decoy.host == host && host.canSuspend && target.state == slotIdle && !target.isReplaceable {
+			host.awaitedSlots[name] = true
+		}
+	}
+}
+
 // findSlotLocked returns request.Slot.
 func (l *leaseTable) findSlotLocked(request link.OpenRequest) (*slot, error) {
 	switch member, target := l.decoys[request.Decoy], l.fullSlots[request.Slot]; {
 	case target != nil && target.decoy == member && target.key == visit.NewKey(request.Binding):
 		return target, nil
-	case target == nil && member != nil && member.host.owesSlotList:
+	case target == nil && member != nil && (member.host.owesSlotList || member.host.awaitedSlots[request.Slot] && time.Now().Before(member.host.restartDeadline)):
 		return nil, fmt.Errorf("%s: %w", member.host.Name, link.ErrHostNotReady)
 	default:
 		return nil, visit.ErrSlotGone
@@ -101,7 +117,7 @@ func (s *slot) stopExpiryLocked() {
 func (l *leaseTable) adoptSlots(host *hostState, reported []link.RetainedSlot) []*slot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	host.owesSlotList = len(reported) == link.RetainedSlotBatchSize
+	host.owesSlotList, host.awaitedSlots = len(reported) == link.RetainedSlotBatchSize, nil
 	adopted := make([]*slot, len(reported))
 	for index, entry := range reported {
 		member := l.decoys[entry.Name.Decoy]

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"decoysplice/internal/agent/link"
+	"decoysplice/internal/agent/visit"
 )
 
 func TestSlotsThatCannotBeSuspendedAreEvictedLast(t *testing.T) {
@@ -82,5 +84,30 @@ func TestConnectedVisitWithAProgramYieldsWithoutLoss(t *testing.T) {
 		if actual := []link.FrameType{<-frameTypes, <-frameTypes}; !slices.Equal(actual, []link.FrameType{link.FrameSuspend, link.FrameForceSuspend}) {
 			t.Errorf("the host was sent %v, expected FrameSuspend and FrameForceSuspend", actual)
 		}
+	})
+}
+
+func TestDepartedVisitWaitsForTheRestartOfItsHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newReadyLeaseTable(3, nil)
+		host := l.hosts[0]
+		l.setUtilization(host, link.Utilization{CanSuspend: true})
+		written, unwritten, connected := leaveIdleSlot(t, l, 0, "raw", true), leaveIdleSlot(t, l, 1, "raw", true), grantLease(t, l, newRequest(2))
+		l.retainSlot(connected, true)
+		unwritten.isReplaceable = true
+		backend := &bundledBackend{table: l, host: host}
+		backend.client.Store(new(link.Client))
+		backend.HandleDisconnect(syscall.ECONNREFUSED)
+		expectRefusal := func(target *slot, expected error) {
+			t.Helper()
+			if _, err := l.grantLease(t.Context(), link.OpenRequest{Decoy: target.decoy.Name, Slot: target.name, Returning: true}); !errors.Is(err, expected) {
+				t.Errorf("the error for slot %v is %v, expected %v", target.name, err, expected)
+			}
+		}
+		expectRefusal(written, link.ErrHostNotReady)
+		expectRefusal(unwritten, visit.ErrSlotGone)
+		expectRefusal(connected.slot, visit.ErrSlotGone)
+		time.Sleep(restartTimeout)
+		expectRefusal(written, visit.ErrSlotGone)
 	})
 }

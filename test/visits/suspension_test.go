@@ -71,12 +71,14 @@ func TestVisitsSurviveEvictionAndARestartOfTheirHost(t *testing.T) {
 	connected := v.withSource(2).openClient()
 	value := connected.runLine("head -c 9 /dev/urandom | base64 | tee /tmp/f")
 	v.terminateNode("full-host-1")
-	v.withSource(1).expectOnce("cat /tmp/f", closedLogin)
+	earlyReply := make(chan string)
+	go func() { earlyReply <- v.withSource(1).runOnce("cat /tmp/f") }()
 	restartHost := func(savedIndex int) {
 		testenv.RequireNoError(t, c.Restart("full-host-1"))
 		testenv.WaitUntil(t, "the host serves a saved visit", func() bool { return v.withSource(savedIndex).runOnce("pwd") == "/root" })
 	}
 	restartHost(4)
+	expectEqual(t, <-earlyReply, "1")
 	expectWrites()
 	v.withSource(2).expectOnce("cat /tmp/f", value)
 	daemon.expectOnce("echo $(cat /tmp/f; pgrep -c sleep; last | grep -c ^reboot)", "kept 0 2")
