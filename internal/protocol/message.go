@@ -148,6 +148,10 @@ type Field struct {
 	Type string
 }
 
+// FragmentType is the Type of a part, a digest or an arithmetic result of a value that
+// depends on time. Package verify does not know it, and so compares its bytes exactly.
+const FragmentType = "fragment"
+
 // Direction distinguishes input from output.
 type Direction uint8
 

@@ -24,7 +24,7 @@ func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool
 		Binding:        binding,
 		Speculative:    speculative,
 		Slot:           (*relay)(e).takeLegSlotLocked(tier),
-		HasWrites:      tier == protocol.Full && e.machine != nil && e.machine.HasUnsavedWrites(),
+		HasWrites:      tier == protocol.Full && e.machine != nil && e.machine.HasUnsavedWrites() && !e.presumesWrites(),
 		Detachable:     tier == protocol.Full && e.isDetachable(),
 		PrefersWholeVM: tier == protocol.Full && e.machine != nil && e.machine.PrefersWholeVM(),
 		Exclude:        exclude,

@@ -81,11 +81,9 @@ func (p *policy) ListPaths(input protocol.Message) []string {
 	return determinism.ListPaths(input)
 }
 
-// HidesWrites is false for a generic protocol without read_only, in which every request
-// would count as a write and could evict a visit.
+// HidesWrites is false for presumed writes of a split visit, since they would close its other connections.
 func (p *policy) HidesWrites(decoyName string) bool {
-	_, isGeneric := p.settings.deployment.Protocols[p.binding.Protocol]
-	if isGeneric && p.settings.readOnlyPatterns[p.binding.Protocol] == nil {
+	if p.presumesWrites() && p.visit.member != nil && p.visit.member.GetStatus().IsSplit {
 		return false
 	}
 	return p.server.settings.Load().externalDecoys[decoyName]

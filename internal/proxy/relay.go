@@ -121,7 +121,7 @@ func (r *relay) createMachineLocked() {
 	}
 	r.machine = session.New(options)
 	if c.defersCopy() {
-		r.machine.DeferSaving()
+		r.machine.DeferSaving(c.presumesWrites())
 	}
 }
 

@@ -18,6 +18,11 @@ func (e *effects) AdmitOutput(isWrite bool) bool {
 	return isAdmitted
 }
 
+// HasFullMachines implements session.VisitRecord.
+func (e *effects) HasFullMachines() bool {
+	return e.server.decoys.HasCandidates(pool.Request{Tier: protocol.Full, Binding: e.binding})
+}
+
 func (r *relay) admitOutputLocked(isWrite bool) bool {
 	v, status, isFull := &r.visit, r.visit.member.GetStatus(), r.machine.GetTier() == protocol.Full
 	switch {
@@ -34,7 +39,7 @@ func (r *relay) admitOutputLocked(isWrite bool) bool {
 	if !isWrite && (!isFull || !v.mayHaveWritten) {
 		return true
 	}
-	if !isFull && !r.server.decoys.HasCandidates(pool.Request{Tier: protocol.Full, Binding: r.binding}) {
+	if !isFull && !(*effects)(r).HasFullMachines() {
 		return true // Without a full machine, no write outlives its connection.
 	}
 	if !isFull && !r.isWriteRecordedLocked(status.State) && !r.prepareBackupLocked() {

@@ -47,6 +47,12 @@ func (c *connection) defersCopy() bool {
 	return isGeneric
 }
 
+// presumesWrites is true for a generic protocol without read_only, whose writes cannot be
+// told from a scanner's requests. They take only a free machine, and delay no connection for one.
+func (c *connection) presumesWrites() bool {
+	return c.defersCopy() && c.settings.readOnlyPatterns[c.binding.Protocol] == nil
+}
+
 // isCopyUrgent reports whether a connection or a drain waits for the copy.
 func (r *relay) isCopyUrgent() bool {
 	return r.visit.member.GetStatus().IsContended || r.server.moves.isDrained.Load()
@@ -65,6 +71,7 @@ func (r *relay) wakeCopier() {
 func (r *relay) buildCopyRequest() pool.Request {
 	return pool.Request{
 		Tier: protocol.Full, Binding: r.binding, Speculative: !r.visit.member.GetStatus().IsContended, HasWrites: true, EncodeHostKeys: r.encodeHostKeys,
+		NeedsFreeSlot: r.presumesWrites(),
 	}
 }
 
@@ -172,6 +179,9 @@ func (r *relay) beginCopy(decoyName string) (*session.Copy, error) {
 	}
 	// A command may be far slower in a slot than on the emulator.
 	stallTimeout := r.getVisitTimeout() * time.Duration(1+r.visit.copier.stallCount)
+	if r.presumesWrites() {
+		stallTimeout = lateYieldTimeout // The connection that waits must not reach its own timeout.
+	}
 	return r.machine.NewCopy(time.Since(r.binding.StartTime), decoyName, stallTimeout)
 }
 
@@ -179,6 +189,11 @@ func (r *relay) beginCopy(decoyName string) (*session.Copy, error) {
 func (r *relay) finishCopyAttempt(err error, isFinal bool) (mustRetry bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if err != nil && !errors.Is(err, errCopyDeferred) && r.presumesWrites() && (r.visit.member.GetStatus().IsContended || errors.Is(err, session.ErrIrreproducible)) {
+		r.discardPresumedWrites(r.binding.SessionID, err)
+		r.machine.DiscardWrites()
+		err = nil
+	}
 	switch {
 	case r.closeReason != "" && err != nil && (!isFinal || r.hasMoved.Load()):
 		return !r.hasMoved.Load()
@@ -204,6 +219,14 @@ func (r *relay) finishCopyAttempt(err error, isFinal bool) (mustRetry bool) {
 		go r.wakeMachine()
 	}
 	return false
+}
+
+// discardPresumedWrites lets the visit continue on the cheap tier without the requests of the session writerID.
+func (c *connection) discardPresumedWrites(writerID string, cause error) {
+	c.visit.member.DiscardWrites(writerID)
+	c.server.visitWarnings.Do(func() {
+		slog.Warn("a visit continues without its earlier requests; set read_only to make it wait", "protocol", c.binding.Protocol, "session", writerID, "cause", cause)
+	})
 }
 
 // saveAbortedSession starts the copy of a session that has ended without a last step of its machine.

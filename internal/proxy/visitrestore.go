@@ -49,7 +49,9 @@ func (c *connection) enterOrRestore(ctx context.Context) (visit.State, error) {
 			if restoreErr == nil {
 				_, restoreErr = callNode(ctx, c.server.moves.proxies, restoreBackup, holder.Address, buildRestoreRequest(lost.State))
 			}
-			if restoreErr != nil && !errors.Is(restoreErr, rpc.ErrUnavailable) {
+			if restoreErr != nil && c.presumesWrites() {
+				c.discardPresumedWrites(lost.Writer, restoreErr)
+			} else if restoreErr != nil && !errors.Is(restoreErr, rpc.ErrUnavailable) {
 				return state, fmt.Errorf("%w: restore its backup: %w", err, restoreErr)
 			}
 			delay = drainInterval

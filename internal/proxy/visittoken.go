@@ -115,10 +115,10 @@ func (r *relay) advanceVisitLocked() {
 	case r.machine.NeedsVisitToken():
 		v.isAcquiring = true
 		go r.acquireToken()
-	case v.phase != visitYielding, r.machine.IsHandoffPending() && (isUnsaved || time.Since(v.yieldStartTime) < lateYieldTimeout):
+	case v.phase != visitYielding, r.machine.IsHandoffPending() && (isUnsaved && !r.presumesWrites() || time.Since(v.yieldStartTime) < lateYieldTimeout):
 	case !isUnsaved:
 		r.splitVisitLocked()
-	case r.machine.IsReplayable() && r.server.decoys.HasCandidates(r.buildCopyRequest()):
+	case r.machine.IsReplayable() && !r.presumesWrites() && r.server.decoys.HasCandidates(r.buildCopyRequest()):
 		v.phase = visitHolding
 	default:
 		r.startCopyLocked()

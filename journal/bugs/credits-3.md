@@ -1,6 +1,6 @@
 # credits-3: an aborted output or download prevents every later handoff (also credits-5)
 
-State: open
+State: fixed
 
 Found by an independent tester (a model), as credits-3 and credits-5. After a close with megabytes unread, all followers diverged.
 If that command had written a file, the visit's copy failed too, and its writes were lost.
@@ -9,11 +9,12 @@ If that command had written a file, the visit's copy failed too, and its writes 
 
 **Fix.** An emulator escalates at 128 KiB of output after a close or `eow@openssh.com`, before the truncation, so the full machine ends the command.
 
-**Cost.** Such sessions take a slot.
+If no slot is free, the emulator truncates the output. A later replay of that finished reply compares only what preceded the close and the next 128 KiB.
 
-**Open.** If none is free, the emulator truncates the output, and later replays and copies can still fail.
-`test/knownissues/credits/03_truncated_output_prevents_late_handoff.py` is expected to fail.
+A target can also stop before the bytes that the emulator has already sent, since each counts from its own receipt of the close. The hold then
+timed out, in 2 of 180 runs of the first test. Such a target is now promoted, and ends the reply: 0 of 300.
 
-**Test.** `TestBackpressureOnAChannelBlocksNoOther`.
+**Cost.** Such sessions take a slot. The rest of the output and the exit status are not verified. A part of the command that follows the
+truncation can have another outcome in the slot, which only a later reply shows.
 
-**Unfinished attempt,** not applied: eb6d8d2. The whole suite has not run on it.
+**Tests.** `TestBackpressureOnAChannelBlocksNoOther`, `TestWritesSurviveInputsThatNoReplayRepeats`, `TestTargetMayEndAnUnreadOutputBeforeThePrimary`.

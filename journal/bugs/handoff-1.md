@@ -14,9 +14,15 @@ version took delivery times, so it replayed the delay of votes, which the simula
 
 **Cost.** A late replay takes as long as the sleeps in it. A bundled slot must also answer a barrier, once its programs have
 blocked, at the first sleep of a command and after each margin. The first version missed programs that waited for an intercepted system
-call, in 9 of 60 runs. Elsewhere the margins remain a heuristic: a machine that is over 100 ms slower on a silent write
-(2 s after a sleep) can still reorder it. This needs a session that found no slot, or a program that blocks on stdin.
+call, in 9 of 60 runs. A slot with a real sshd answers barriers too.
+
+**Open.** On your own machines the margins remain a heuristic: one that is over 100 ms slower on a silent write (2 s after a sleep) can
+still reorder it. This needs a session that found no slot, or a program that blocks on stdin. SSH reports nothing between a silent command's
+start and its end, and no finite margin suffices. Waiting for that end would never hand off `echo > f; sleep 600`. Not tried: polling `/proc` through a
+second channel, which would put programs that the attacker never ran into that machine's process list, PIDs and logs.
+`TestKnownIssueOfASlowMachineWithoutBarriers` shows it.
 
 **Test.** `TestReplayKeepsTheOrderAndTheRefusalsOfWrites`, `TestReturningReaderSeesEveryConfirmedWriteInOrder`,
 `TestReplayGivesASilentWriteItsTime`, `TestPromotionWaitsForASilentWrite`, `TestReplayedInputFollowsTheTextBeforeIt`,
-`TestSlowSlotDelaysTheInputThatFollowsASilentWrite`, `TestBarrierFollowsTheSilentWriteOfABusyProgram`.
+`TestSlowSlotDelaysTheInputThatFollowsASilentWrite`, `TestBarrierFollowsTheSilentWriteOfABusyProgram`,
+`TestRealOpenSSHAnswersBarriers`.

@@ -18,11 +18,21 @@ are 40 ms old, and exist only for idle sessions.
 with the log's sync. Uploads to an emulator cross the network once more, and take disk space on the backup. None of this is measured. A paused backup
 stalls such replies once for 500 ms. A pinned session with a backup now closes at its next write. A login waits 50 s for a holder that is down.
 
-**Still open.** While no slot is free, a refusal inside a compound command that has committed a change has no substitute, and a
-displayed random value cannot be stored again. Transferring the emulator's files is not possible, since it keeps only a digest of a
-large one. Left to try: closing the session in place of that refusal, which would keep the writes but end a session that continues today.
+**Refusals without a substitute,** as inside a loop that has written, are no longer delivered after a write. The session repeats its handoff for
+15 s, and then closes; the visit's slot runs the whole command. A session that got such a refusal before any write closes at its first.
+Both closes are new: those sessions used to continue, and lose every write. Both need a lack of slots. My first version also closed sessions
+whose target was slow or had diverged, and those under `escalate_unsupported: false`.
+
+**Derived values.** A digest, an encoding or an arithmetic result of a time is now a fragment, like a part of one. A barrier restores its file, or the
+emulator [refuses](restore-3.md) to store it. A copy ignores the lines that show one. I rejected ignoring the whole reply, which could hide another file's difference.
+
+**Still open.** While no slot is free, a test of the time or a cut of a random number can decide what is stored and shown. The emulator cannot
+know what a branch that it skipped would write, and its files cannot be transferred, since it keeps only a digest of a large one. A refusal without a
+substitute still loses the writes of a session that has diverged, whose rules do not escalate it, or whose batch has an equal line that ran.
+The only remedy that I found is a close, of a session that works with free slots.
 
 **Tests.** `TestWritesWithoutASlotSurviveTheirProxy`, `TestGenericWritesReachASlotWhenTheVisitReturns` (past 4,096) and
-`TestVisitsMatchTheirModel`. `test/knownissues/journal/04_refusal_inside_loop_loses_writes.py` is expected to fail.
-
-**Unfinished attempt,** not applied: eb6d8d2. The whole suite has not run on it.
+`TestVisitsMatchTheirModel`. `TestWritesSurviveInputsThatNoReplayRepeats`, `TestUnrepeatableRefusalClosesNoSessionThatLacksNoSlot`,
+`TestWithheldRefusalWaitsForATargetThatMakesProgress` and
+`TestNoWriteIsConfirmedBesideAnUnrepeatableRefusal` cover refusals, and
+`TestDerivedValuesThatWereShownWithoutASlotKeepTheVisit` derived values. `test/knownissues/journal/04_branch_on_time_loses_writes.py` is expected to fail.

@@ -7,10 +7,13 @@ Found by an independent tester (a model), as protocols-4. Redis `SET`, then `EVA
 **Cause.** Only bundled emulators flag writes.
 
 **Fix.** On a third-party decoy, each input that is not known to be read-only counts as a write. Those of a generic protocol stay in the
-transcript and its [backup](journal-4.md), and are replayed only when the visit connects again. That needs the key `read_only`, which exempts requests.
+transcript and its [backup](journal-4.md), and are replayed only when the visit connects again. The key `read_only` exempts requests.
 
-**Open.** A generic protocol without that key still loses such writes, as `test/knownissues/protocols` shows.
-Left to try: keep its transcript too, but let the copy take only a free machine.
+Without that key, every request is a presumed write. Its copy takes only a free machine, and it gives no follower a higher rank.
+If the copy fails, the visit starts over, as it did before. Such a source holds its machine like any visit, and is refused after an eviction.
+
+**Open.** Without `read_only`, the write is still lost if the visit returns while no machine is free, as `test/knownissues/protocols` shows.
+The alternatives are the failed attempt below: evicting another visit, or closing the client.
 
 **Failed attempts.** Replaying them at once gave every scanner's `PING` a whole full host. Deferring them for every generic protocol (cc5d7b3)
 brought back machines-2 and machines-6, in which other visits lost confirmed writes, and closed returning clients that had worked.
@@ -18,6 +21,5 @@ brought back machines-2 and machines-6, in which other visits lost confirmed wri
 **Cost.** A source that connects twice takes a full host, and can evict a departed visit, if `read_only` is set and does not cover its requests.
 Without a host, that connection closes after 50 s. A drain copies the waiting requests too, or waits up to `return_ttl`.
 
-**Tests.** `TestWritesThatADecoyCannotReportAreSaved`, `TestGenericWritesReachASlotWhenTheVisitReturns`.
-
-**Unfinished attempt,** not applied: eb6d8d2. The whole suite has not run on it.
+**Tests.** `TestWritesThatADecoyCannotReportAreSaved`, `TestGenericWritesReachASlotWhenTheVisitReturns`,
+`TestGenericWritesWithoutReadOnlyTakeOnlyAFreeMachine`.

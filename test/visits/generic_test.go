@@ -19,6 +19,31 @@ func (v visitor) runRedis(command string) string {
 	return strings.TrimSpace(reply)
 }
 
+func TestGenericWritesWithoutReadOnlyTakeOnlyAFreeMachine(t *testing.T) {
+	t.Parallel()
+	testenv.RequireProgram(t, "redis-server")
+	attachment, err := lab.LoadAttachment("../../examples/attach/redis.yaml")
+	testenv.RequireNoError(t, err)
+	framing := attachment.Protocols["redis"]
+	framing.ReadOnly = ""
+	attachment.Protocols["redis"] = framing
+	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte("{version: 1}")})
+	v := c.newVisitor(t, "redis")
+	const read = `EVAL "return redis.call('llen', 'list')" 0` // Only the full host permits EVAL.
+	expectEqual(t, v.runRedis("RPUSH list a"), ":1")
+	expectEqual(t, v.runRedis(read), ":1")
+
+	t.Log("without a free machine, a returning scanner is served and evicts no visit")
+	scanner := v.withSource(1)
+	for range 3 {
+		expectContains(t, scanner.runRedis(read), "-NOPERM")
+		for _, name := range []string{"proxy-1", "proxy-2"} {
+			v.waitForGauge(name, "sessions_active", 0)
+		}
+	}
+	expectEqual(t, v.runRedis(read), ":1")
+}
+
 func TestGenericWritesReachASlotWhenTheVisitReturns(t *testing.T) {
 	t.Parallel()
 	testenv.RequireProgram(t, "redis-server")

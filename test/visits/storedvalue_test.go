@@ -1,6 +1,7 @@
 package visits
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -41,4 +42,45 @@ func TestValuesThatWereStoredWithoutASlotKeepTheirBytes(t *testing.T) {
 	expectEqual(t, connection.runCommand(trigger), triggerReply)
 	expectEqual(t, connection.runCommand(read), handedOff)
 	v.expectOnce(read, handedOff)
+}
+
+func TestDerivedValuesThatWereShownWithoutASlotKeepTheVisit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
+	v := c.newVisitor(t, "ssh")
+	v.drainFullMachine()
+	values := []string{
+		"date +%s | sha256sum", "date | md5sum | cut -c1-8", "date +%s | base64", "date +%s | base64 | base64 -d",
+		"date +%s | cut -c7-", "echo $(( $(date +%s) * 3 ))",
+	}
+	var shown []string
+	for index, value := range values {
+		output := v.withSource(index).runOnce(value + " > /tmp/f; echo content > /tmp/g; cat /tmp/f /tmp/g; " + value)
+		expectContains(t, output, "content")
+		shown = append(shown, output)
+	}
+	endTime := time.Now().Unix()
+	testenv.WaitUntil(t, "the clock has advanced", func() bool { return time.Now().Unix() > endTime })
+	c.RunCLI(t, "drain", "full-1", "--undo")
+	for index, value := range values {
+		if stored := v.withSource(index).runOnce("cat /tmp/f /tmp/g"); !strings.Contains(shown[index], stored) || !strings.HasSuffix(stored, "\ncontent") {
+			t.Errorf("%s: the files hold %q, expected those in %q", value, stored, shown[index])
+		}
+	}
+}
+
+func TestNoTimeIsStoredWithoutASlotForARealServer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{Real: true, AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
+	v := c.newVisitor(t, "ssh")
+	expectContains(t, v.withSource(1).runOnce("date > /tmp/f; cat /tmp/f"), "UTC")
+	v.drainFullMachine()
+	connection := v.openMultiplexer()
+	connection.runCommand("echo content > /tmp/f")
+	connection.runCommand("date >> /tmp/f")
+	expected := connection.runCommand("cat /tmp/f")
+	endTime := time.Now().Unix()
+	testenv.WaitUntil(t, "the clock has advanced", func() bool { return time.Now().Unix() > endTime })
+	c.RunCLI(t, "drain", "full-1", "--undo")
+	v.expectOnce("cat /tmp/f", expected)
 }

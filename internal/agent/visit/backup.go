@@ -35,6 +35,15 @@ func (m *Member) ReplaceBackup(next Backup) {
 	})
 }
 
+// DiscardWrites lets the visit start over if only a backup of writerID, or the member's own session, has its writes.
+func (m *Member) DiscardWrites(writerID string) {
+	m.propose(func(state *State) {
+		if state.HasBackup() && state.Writer == writerID || !state.HasSlot() && state.Writer == m.session.SessionID {
+			state.Writer, state.Backup = "", Backup{}
+		}
+	})
+}
+
 // WaitForChanges returns the state once a majority of the owners has decided on the
 // member's changes. It fails if the session has a later owner.
 func (m *Member) WaitForChanges(ctx context.Context) (State, error) {

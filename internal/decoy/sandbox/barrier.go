@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"context"
 	"strings"
 	"time"
 
@@ -17,24 +18,26 @@ func (s *session) handleBarrier(barrier protocol.Message) {
 	for _, file := range protocol.ListStoredFiles(barrier) {
 		_, _ = s.sandbox.call(s.sandbox.ctx, &control.RestoreContent{Path: file.Path, Content: file.Content}, 0) // The guest's exit ends the session.
 	}
-	go s.answerBarrier()
+	go func() {
+		s.sandbox.waitUntilBlocked(s.ctx)
+		s.send(protocol.NewBarrier())
+	}()
 }
 
-// answerBarrier needs two equal scans in a row, since one can miss a process that a
+// waitUntilBlocked needs two equal scans in a row, since one can miss a process that a
 // later one wakes before it blocks.
-func (s *session) answerBarrier() {
+func (s *Sandbox) waitUntilBlocked(ctx context.Context) {
 	startTime := time.Now()
-	_, _ = s.sandbox.call(s.sandbox.ctx, &control.RaiseLastPID{}, 0) // Its reply follows the start of earlier programs.
-	for previous := ""; time.Since(startTime) < barrierTimeout && s.ctx.Err() == nil; {
-		current := s.sandbox.procDirectory.describeBlockedProcesses()
+	_, _ = s.call(s.ctx, &control.RaiseLastPID{}, 0) // Its reply follows the start of earlier programs.
+	for previous := ""; time.Since(startTime) < barrierTimeout && ctx.Err() == nil; {
+		current := s.procDirectory.describeBlockedProcesses()
 		if current == "" {
-			sleep.For(s.ctx, max(time.Since(startTime)/8, minimumBoundaryInterval))
+			sleep.For(ctx, max(time.Since(startTime)/8, minimumBoundaryInterval))
 		} else if current == previous {
 			break
 		}
 		previous = current
 	}
-	s.send(protocol.NewBarrier())
 }
 
 // describeBlockedProcesses returns a text that changes when a process runs. It is empty

@@ -7,10 +7,10 @@ import (
 )
 
 // ApplyPIDPlan wraps a connection to the sandbox's own sshd, so that its programs get the PIDs of
-// shell.PIDPlan and the session's temporary names.
+// shell.PIDPlan and the session's temporary names. The result also answers barriers.
 func (s *Sandbox) ApplyPIDPlan(conn protocol.Conn, binding protocol.Binding) protocol.Conn {
 	s.interceptor.Bind(binding)
-	return plannedConn{Conn: conn, sandbox: s, plan: shell.NewPIDPlan(binding)}
+	return s.answerBarriers(plannedConn{Conn: conn, sandbox: s, plan: shell.NewPIDPlan(binding)})
 }
 
 type plannedConn struct {

@@ -14,7 +14,7 @@ func (p *Pool) tryEvictions(ctx context.Context, request Request) (*Lease, error
 	for request.protection = link.ProtectVisits; ; request.protection-- {
 		lease, err := p.tryDecoys(ctx, request)
 		mayRetry := request.needsWholeVM() || p.needsEviction(request, err) && !p.followsDivergence(request)
-		if err == nil || ctx.Err() != nil || request.protection == link.ProtectNothing || !mayRetry {
+		if err == nil || ctx.Err() != nil || request.NeedsFreeSlot || request.protection == link.ProtectNothing || !mayRetry {
 			return lease, err
 		}
 	}

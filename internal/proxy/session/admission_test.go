@@ -11,6 +11,8 @@ type testRecord struct{ isRecorded bool }
 
 func (r *testRecord) AdmitOutput(isWrite bool) bool { return !isWrite || r.isRecorded }
 
+func (*testRecord) HasFullMachines() bool { return true }
+
 func TestWriteIsConfirmedOnlyAfterItsRecord(t *testing.T) {
 	record := &testRecord{}
 	h := newHarness(t, Options{Retention: true, Visit: record})

@@ -49,10 +49,13 @@ func (m *Machine) waitForSleep(l *leg, entry transcript.Entry) (isReached bool) 
 	return isReached
 }
 
+// restoresFiles needs boundaries, since the file of a script's line would otherwise overwrite those of later lines.
+func (l *leg) restoresFiles() bool { return l.flow.barriers.isSupported && l.reportsBoundaries }
+
 // restoreStoredFiles follows the verification of reply, and so precedes the next command.
 func (m *Machine) restoreStoredFiles(l *leg, reply []protocol.Message) {
 	b := &l.flow.barriers
-	if !b.isSupported {
+	if !l.restoresFiles() {
 		return
 	}
 	barrier := protocol.NewBarrier()

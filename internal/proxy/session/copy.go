@@ -219,6 +219,7 @@ type copyVerifier struct {
 }
 
 func (v copyVerifier) Compare(exchange verify.Exchange) *verify.Divergence {
+	exchange.Actual = replaceFragmentLines(exchange.Expected, exchange.Actual)
 	divergence := v.Verifier.Compare(exchange)
 	if slices.ContainsFunc(exchange.Expected, protocol.Message.IsRefusal) {
 		return nil // A substitute lacks the text of the statement that was refused.
@@ -227,7 +228,7 @@ func (v copyVerifier) Compare(exchange verify.Exchange) *verify.Divergence {
 		return nil // Whether a program gets SIGPIPE, and when, depends on its speed.
 	}
 	// Typed fields may differ for a follower, which translates them. No later connection could.
-	isRestored := v.copy.follower.flow.barriers.isSupported && protocol.ListStoredFiles(exchange.Expected...) != nil
+	isRestored := v.copy.follower.restoresFiles() && protocol.ListStoredFiles(exchange.Expected...) != nil
 	if v.copy.hasVolatileState && !isRestored && v.copy.machine.policy.PrintsOnlyStoredValues(exchange.Command) && !hasEqualStreams(exchange) {
 		return &verify.Divergence{Reason: "a stored value differs"}
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type exchange struct {
 	hasHiddenWrite bool
 	// ambiguousCommands lists the refused commands of which x has another, equal line.
 	ambiguousCommands []string
+	// withholdDeadline and nextHoldTime are set by withholdRefusal.
+	withholdDeadline, nextHoldTime time.Duration
 	// submitted is false for a terminal line that is still being typed.
 	submitted bool
 	// readsTerminal is set once type-ahead has stopped waiting for the prompt.
@@ -142,7 +145,7 @@ func (m *Machine) deliverNextOutput(c *channel) (isDelivered bool) {
 	m.flagHiddenWrite(x, c)
 	output := c.actual.messages[0]
 	if output.Has(protocol.Persistent) && m.mustRejectWrite() {
-		m.beginClose("visit: no slot can get a further write: " + m.pinCause)
+		m.beginClose("visit: no slot can get a further write: " + cmp.Or(m.pinCause, causeUnrepeatable))
 		return false
 	}
 	if output.Has(protocol.Persistent) && m.isBlockedByVisit() {
@@ -160,7 +163,7 @@ func (m *Machine) deliverNextOutput(c *channel) (isDelivered bool) {
 		m.scheduleWakeup(releaseTime)
 		return false
 	}
-	if output.IsRefusal() && !m.admitRefusal(x) {
+	if output.IsRefusal() && !m.admitRefusal(x, output) {
 		return false
 	}
 	c.actual.dropMessages(1)
@@ -242,7 +245,7 @@ func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
 		m.observeRefusal(x, output)
 	}
 	if output.Has(protocol.End) && len(x.ambiguousCommands) > 0 {
-		m.markUnrepeatable()
+		m.markUnrepeatable(x)
 	}
 	m.recordHalfClose(output.Channel)
 	// Verification needs the command of a whole reply and of a partial one.

@@ -18,6 +18,7 @@ func (m *Machine) verifyPartialReply(l *leg, c *channel) {
 	if found := l.replay.mismatch; found != nil && found.channel == c {
 		l.replay.mismatch = nil
 	}
+	l.acceptEarlyEnd(c)
 	if c.lacksFrames(c.expected.messages) {
 		return
 	}

@@ -3,7 +3,9 @@ package session
 import (
 	"slices"
 	"strings"
+	"time"
 
+	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 )
 
@@ -13,6 +15,11 @@ import (
 // substituteSizeLimit bounds the substitutes of a session.
 const substituteSizeLimit = 1 << 20
 
+// withholdTimeout is the time for which bash retries a fork.
+const withholdTimeout, withholdRetryInterval = 15 * time.Second, time.Second
+
+var refusalTrigger = &rules.Trigger{Rule: "unrepeatable refusal", HoldTimeout: rules.DefaultHoldTimeout}
+
 type refusalState struct {
 	// substitutes holds inputs by the transcript offset of those that they replace.
 	substitutes map[int64]protocol.Message
@@ -21,6 +28,8 @@ type refusalState struct {
 	completedParts map[int64]string
 	// isUnrepeatable is set by a refusal that has no substitute. No full machine can reach the session's state then.
 	isUnrepeatable bool
+	// lackedSlot is set if a free slot would have prevented that refusal.
+	lackedSlot bool
 }
 
 const causeUnrepeatable = "no replay can repeat an earlier refusal"
@@ -34,7 +43,11 @@ type refusedInputs struct {
 // admitRefusal precedes the delivery of a refusal in x. If the visit's slot has been
 // sent the input, the refusal counts as a write, so that another slot replaces that
 // one. A slot that other connections use cannot be replaced, so the session closes.
-func (m *Machine) admitRefusal(x *exchange) (isAdmitted bool) {
+func (m *Machine) admitRefusal(x *exchange, refusal protocol.Message) (isAdmitted bool) {
+	if m.mustWithholdRefusal(x, refusal) {
+		m.withholdRefusal(x)
+		return false
+	}
 	if m.tier == protocol.Full || m.getSlotOffset() <= x.submitOffset {
 		return true
 	}
@@ -46,19 +59,64 @@ func (m *Machine) admitRefusal(x *exchange) (isAdmitted bool) {
 	return m.admitOutput(protocol.Message{Flags: protocol.Persistent})
 }
 
+// mustWithholdRefusal reports whether no replay could restore the confirmed writes after
+// the delivery of refusal, and a handoff can still prevent that.
+func (m *Machine) mustWithholdRefusal(x *exchange, refusal protocol.Message) bool {
+	if !m.visit.hasWritten || !m.isHandoffPossible() || !m.mustSaveWrites() {
+		return false
+	}
+	if x.withholdDeadline != 0 {
+		return true
+	}
+	_, substitutes := m.buildSubstitutes(x, refusal)
+	return substitutes == nil
+}
+
+// withholdRefusal repeats the handoff of x, and closes the session after withholdTimeout without
+// a target's progress. The visit's slot runs the command as one that has outlived its connection.
+func (m *Machine) withholdRefusal(x *exchange) {
+	if x.withholdDeadline == 0 {
+		x.withholdDeadline = m.now + withholdTimeout
+	}
+	if target := m.findOpenTarget(); target != nil && x.withholdDeadline <= m.now {
+		x.withholdDeadline = target.getReplayDeadline(withholdTimeout)
+	}
+	if m.now >= x.withholdDeadline {
+		m.beginClose("visit: no slot is free for an input whose refusal no replay could repeat")
+		return
+	}
+	if m.now >= x.nextHoldTime {
+		x.nextHoldTime = m.now + withholdRetryInterval
+		m.beginHold(phaseHoldingFailure, refusalTrigger, x.command, x.withholdDeadline-m.now)
+	}
+	m.scheduleWakeup(min(x.nextHoldTime, x.withholdDeadline))
+}
+
+func (m *Machine) findOpenTarget() *leg {
+	if leader, _ := m.rankFollowers(roleTarget); leader != nil && leader.isOpen() {
+		return leader
+	}
+	return nil
+}
+
+// buildSubstitutes returns no substitutes if a replay cannot repeat refusal.
+func (m *Machine) buildSubstitutes(x *exchange, refusal protocol.Message) (refusedInputs, []protocol.Message) {
+	refused := m.selectRefusedInputs(x, refusal.Command)
+	if len(refused.inputs) == 0 || m.refusals.size >= substituteSizeLimit {
+		return refused, nil
+	}
+	return refused, m.policy.BuildSubstitutes(refused.inputs, refusal)
+}
+
 // observeRefusal is given each delivered refusal.
 func (m *Machine) observeRefusal(x *exchange, refusal protocol.Message) {
 	r := &m.refusals
 	if m.tier == protocol.Full || m.pinCause != "" || r.isUnrepeatable {
 		return
 	}
-	var substitutes []protocol.Message
-	refused := m.selectRefusedInputs(x, refusal.Command)
-	if len(refused.inputs) > 0 && r.size < substituteSizeLimit {
-		substitutes = m.policy.BuildSubstitutes(refused.inputs, refusal)
-	}
+	refused, substitutes := m.buildSubstitutes(x, refusal)
 	if substitutes == nil {
-		m.markUnrepeatable()
+		m.markUnrepeatable(x)
 		return
 	}
 	if r.substitutes == nil {
@@ -73,7 +131,8 @@ func (m *Machine) observeRefusal(x *exchange, refusal protocol.Message) {
 	})
 }
 
-func (m *Machine) markUnrepeatable() {
+func (m *Machine) markUnrepeatable(x *exchange) {
+	m.refusals.lackedSlot = m.refusals.lackedSlot || x.isRefused && m.isHandoffPossible() && m.findOpenTarget() == nil
 	m.refusals.isUnrepeatable = true
 	m.releaseFullFollowers()
 }

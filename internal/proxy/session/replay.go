@@ -55,6 +55,7 @@ type awaitedReply struct {
 	deliveryTime time.Duration
 	// isOvertaken is set once a later command has been sent.
 	isImmediate, isOvertaken bool
+	isTruncated              bool
 }
 
 func (r *replayState) isAwaiting() bool { return len(r.awaited) > 0 }
@@ -119,6 +120,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		if !m.waitForSleep(l, entry) {
 			return false
 		}
+		message, isTruncated := m.truncateOutput(l, message)
 		l.trackOutput(entry)
 		if isBlank(message) {
 			return true
@@ -129,7 +131,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		c.expectedTime, l.replay.primaryLatency = entry.Time, max(entry.Time-l.replay.inputTime, 0)
 		c.hasNewText = !message.Has(protocol.End) && (c.hasNewText || len(message.Data) > 0 && !message.Has(protocol.Opaque))
 		if message.Has(protocol.End) || c.expected.size > typedComparisonLimit {
-			l.replay.awaited = append(l.replay.awaited, awaitedReply{channel: c, deliveryTime: entry.Time, isImmediate: message.Has(protocol.Immediate)})
+			l.replay.awaited = append(l.replay.awaited, awaitedReply{channel: c, deliveryTime: entry.Time, isImmediate: message.Has(protocol.Immediate), isTruncated: isTruncated})
 		}
 		return true
 	}
@@ -187,6 +189,10 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 func (m *Machine) verifyReplies(l *leg) *verify.Divergence {
 	for l.replay.isAwaiting() {
 		oldest := l.replay.awaited[0]
+		if oldest.isTruncated {
+			oldest.channel.dropUnreadOutput()
+		}
+		l.acceptEarlyEnd(oldest.channel)
 		verified, divergence := m.verifyAwaited(l, oldest.channel)
 		if !verified {
 			return divergence

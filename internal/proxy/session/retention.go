@@ -34,7 +34,8 @@ func (m *Machine) flagHiddenWrite(x *exchange, c *channel) {
 		return
 	}
 	// Unparsed data can reach no slot, so its visit stays with the third party.
-	if x.hasHiddenWrite && !m.inputs.hasRaw || x.maySleep && m.isChannelEnd(*output) && !m.isReadOnly(x) {
+	isExempt := m.inputs.hasRaw || m.visit.presumesWrites && m.pinCause != ""
+	if x.hasHiddenWrite && !isExempt || x.maySleep && m.isChannelEnd(*output) && !m.isReadOnly(x) {
 		output.Flags, c.writeTime = output.Flags|protocol.Persistent, c.arrivalTime
 	}
 }
@@ -42,6 +43,9 @@ func (m *Machine) flagHiddenWrite(x *exchange, c *channel) {
 // mustRejectWrite reports whether a further write would reach no slot, and cost the
 // visit the state that it has.
 func (m *Machine) mustRejectWrite() bool {
+	if m.refusals.lackedSlot && !m.visit.isUnsaved && m.mustSaveWrites() {
+		return true
+	}
 	// A lost proxy may have retained a slot after the session's checkpoint.
 	mayHaveSlot := m.visit.hasWritten && !m.visit.isUnsaved || m.pinCause == causeTranscriptLoss
 	return m.options.Retention && m.tier == protocol.Cheap && m.pinCause != "" && mayHaveSlot

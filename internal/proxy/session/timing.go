@@ -36,6 +36,7 @@ type channelProgress struct {
 	hasUndelimitedLines bool
 	// scriptLines holds the latest lines of a script on a full machine. Output may answer any of them.
 	scriptLines []byte
+	unread      unreadState
 }
 
 // milestone is an output of the primary at time, which is due on the follower lag later.
@@ -101,6 +102,7 @@ func (m *Machine) trackInput(l *leg, entry transcript.Entry) {
 	}
 	p := l.replay.ensureProgress(input.Channel)
 	p.inputTime, p.inputLag = entry.Time, lag
+	p.unread.isClosed = p.unread.isClosed || m.isReaderClose(input)
 	if m.tier == protocol.Full && input.Has(protocol.Submit) && input.Has(protocol.Continue) && input.Has(protocol.Stream) {
 		p.scriptLines = append(append(p.scriptLines, input.Command...), '\n')
 		p.scriptLines = p.scriptLines[max(len(p.scriptLines)-partialComparisonLimit, 0):]

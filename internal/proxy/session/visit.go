@@ -13,8 +13,8 @@ type visitState struct {
 	// isUnsaved is set while the cheap decoy has changes that no retained slot has.
 	isUnsaved                        bool
 	hasWritten, isYielding, isShared bool
-	// defersSaving is set by DeferSaving.
-	defersSaving bool
+	// defersSaving and presumesWrites are set by DeferSaving.
+	defersSaving, presumesWrites bool
 	// isStale limits the session to the one target that is in the visit's slot.
 	isStale bool
 	// isOutdated is set once the primary lacks a write of another connection.
@@ -154,10 +154,16 @@ func (m *Machine) IsHandoffPending() bool {
 func (m *Machine) HasUnsavedWrites() bool { return m.visit.isUnsaved }
 
 // DeferSaving keeps unsaved writes from taking a slot before the session escalates.
-func (m *Machine) DeferSaving() { m.visit.defersSaving = true }
+// With presumesWrites, only a handoff or a Copy saves them.
+func (m *Machine) DeferSaving(presumesWrites bool) {
+	m.visit.defersSaving, m.visit.presumesWrites = true, presumesWrites
+}
+
+// DiscardWrites reports that the visit continues without the session's writes.
+func (m *Machine) DiscardWrites() { m.visit.isUnsaved, m.visit.hasWritten = false, false }
 
 func (m *Machine) needsSlot() bool {
-	return m.visit.isUnsaved && (!m.visit.defersSaving || m.IsEscalated())
+	return m.visit.isUnsaved && (!m.visit.defersSaving || m.IsEscalated() && !m.visit.presumesWrites)
 }
 
 // observeChange is given each delivered output.

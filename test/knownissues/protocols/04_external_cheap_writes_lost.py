@@ -1,13 +1,14 @@
 #!/usr/bin/python3 -B
-"""A write that an external cheap decoy confirmed vanishes when a later connection of the visit escalates.
+"""Without read_only, a write on an external cheap decoy vanishes if its visit returns while no full machine is free.
 
-The hosts are those of examples/attach/redis.yaml. redis-cli runs SET, EVAL and GET, each on its own
-connection. With --control, SET and EVAL share a connection.
+The hosts are those of examples/attach/redis.yaml. redis-cli runs SET, PING, EVAL and GET, each on its own
+connection. The full machine is drained during the first two, except with --control.
 """
 import subprocess
+import time
 
 from attachment import run_attached_check
-from labkit import IS_CONTROL, begin_visit, get_address
+from labkit import BINARY, IS_CONTROL, begin_visit, get_address, get_lab_directory, run_command
 
 FRAME = {"type": "line", "byte_count": r"^\$(\d+)$", "element_count": r"^\*(\d+)$"}
 SERVER_COMMAND = ["redis-server", "--protected-mode", "no", "--save", ""]
@@ -25,11 +26,22 @@ def run_client(commands: str) -> str:
     return subprocess.run(["redis-cli", "-h", get_address("redis")], input=commands, check=True, capture_output=True, text=True, timeout=60).stdout
 
 
+def run_drain(*flags: str) -> None:
+    run_command(BINARY, "drain", "redis-full", *flags, "--dir", get_lab_directory())
+
+
 def check_write() -> tuple[bool, str, str]:
     begin_visit()
-    replies = run_client(SET_COMMAND + EVAL_COMMAND) if IS_CONTROL else run_client(SET_COMMAND) + run_client(EVAL_COMMAND)
-    if replies != "OK\n7\n":
-        raise RuntimeError(f"SET and EVAL returned {replies!r}")
+    if not IS_CONTROL:
+        run_drain()
+        time.sleep(2)  # The proxies learn of the drain.
+    replies = run_client(SET_COMMAND) + run_client("PING\n")
+    if not IS_CONTROL:
+        run_drain("--undo")
+        time.sleep(2)
+    replies += run_client(EVAL_COMMAND)
+    if replies != "OK\nPONG\n7\n":
+        raise RuntimeError(f"SET, PING and EVAL returned {replies!r}")
     value = run_client("GET key\n").strip()
     return value == "value", "'value'", repr(value)
 

@@ -34,8 +34,8 @@ date +%T | cut -d: -f3 | grep -c 17
 case $(date +%s) in *[02468]) echo even;; esac
 [ $(cut -d' ' -f1 /proc/loadavg) = 0.00 ]
 exit $(date +%s | cut -c10)
-mkdir /tmp/$(date +%s)
-echo a > /tmp/log.$(date +%s)
+ls /tmp/$(date +%s)
+cat < /tmp/log.$(date +%s)
 bash -c "echo $(date +%s)"
 free > /tmp/memory
 date +%s | cut -c9- > /tmp/seconds`

@@ -59,9 +59,7 @@ func (c *channel) queueStream(kind protocol.Kind, flags protocol.Flags, data tex
 		last := c.findLastOutput()
 		for _, field := range piece.Fields {
 			field.Offset += len(last.Data)
-			if field.Type != text.Fragment {
-				last.Fields = append(last.Fields, field)
-			}
+			last.Fields = append(last.Fields, field)
 		}
 		last.Data, s.outputSize = append(last.Data, piece.Data...), s.outputSize+piece.Len()
 	}

@@ -2,6 +2,7 @@ package bash
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,16 +20,24 @@ func (s *interpreter) expandArithmetic(expression syntax.ArithmExpr) text.Text {
 		number := s.evaluateExpression(expression, &operands)
 		result, isReproducible := text.DeriveNumber(strconv.FormatInt(number, 10), operands...)
 		if !isReproducible {
-			s.EscalateIfTimeDependent(operands...)
+			return s.markDerived(result, operands...)
 		}
 		return result
 	}
 	operand := s.expandOperand(word)
 	if result := text.Format("%d", s.parseInteger(operand.Data)); result.Data != operand.Data {
-		s.EscalateIfTimeDependent(operand)
-		return result
+		return s.markDerived(result, operand)
 	}
 	return operand
+}
+
+// markDerived escalates and returns result as a fragment if one of operands depends on the time.
+func (s *interpreter) markDerived(result text.Text, operands ...text.Text) text.Text {
+	if !slices.ContainsFunc(operands, text.Text.DependsOnTime) {
+		return result
+	}
+	s.EscalateUnless(false)
+	return text.NewField(text.Fragment, result.Data)
 }
 
 func (s *interpreter) expandOperand(word *syntax.Word) text.Text {

@@ -44,6 +44,8 @@ func (f DiskFile) Read(p *Process) (text.Text, error) {
 func (f DiskFile) Write(p *Process, data text.Text) error {
 	if f.Node.HasType(vfs.TypeRegular) {
 		p.ReportStoredValue(data)
+		isRestorable := !p.Binding.HasExternalMachines && !p.Binding.HasRealServers // Their barriers restore no file.
+		p.RequireSupport(isRestorable || !data.DependsOnTime())
 	}
 	return f.File.Write(data)
 }

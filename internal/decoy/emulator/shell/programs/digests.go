@@ -2,6 +2,7 @@ package programs
 
 import (
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"hash"
 	"strconv"
@@ -13,13 +14,23 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/vfs"
 )
 
-// The programs in this file print no fields. A hash, a length or an encoding of a
+// The programs in this file print no typed fields. A hash, a length or an encoding of a
 // volatile value must be equal on the full machine, or the handoff is refused.
 
 // escalateIfVolatile hands the session off before it sees a digest that no replay
 // could reproduce. If that fails, the emulator's own result is still right.
-func escalateIfVolatile(p *kernel.Process, data text.Text) {
-	p.EscalateUnless(!data.HasField(text.Random) && !data.DependsOnTime())
+func (c *invocation) escalateIfVolatile(data text.Text) {
+	isVolatile := data.HasField(text.Random) || data.DependsOnTime()
+	c.EscalateUnless(!isVolatile)
+	c.hasVolatileInput = c.hasVolatileInput || isVolatile
+}
+
+// markDerived returns result, which is a fragment once escalateIfVolatile has escalated.
+func (c *invocation) markDerived(result string) text.Text {
+	if c.hasVolatileInput && result != "" {
+		return text.NewField(text.Fragment, result)
+	}
+	return text.New(result)
 }
 
 // summarizeInput passes what it reads to visit. If visit is nil, it uses the
@@ -31,7 +42,7 @@ func (c *invocation) summarizeInput(input *kernel.Reader, visit func(data string
 	summary := vfs.NewSummary()
 	for chunk := range input.Chunks {
 		if c.GetName() != "wc" {
-			escalateIfVolatile(c.Process, chunk)
+			c.escalateIfVolatile(chunk)
 		} else if len(c.options) == 0 || c.hasOption("c") {
 			c.EscalateIfTimeDependent(chunk)
 		}
@@ -47,7 +58,7 @@ func runSHA256Sum(c *invocation) {
 	c.readInputs(c.reportFileError, func(name text.Text, input *kernel.Reader) {
 		c.RequireSupport(!strings.ContainsAny(name.Data, "\\\r\n"))
 		if summary := c.summarizeInput(input, nil); input.Err == nil {
-			c.PrintFormat("%x  %s\n", summary.Digest.Sum(nil), name)
+			c.PrintFormat("%s  %s\n", c.markDerived(hex.EncodeToString(summary.Digest.Sum(nil))), name)
 		}
 	})
 }
@@ -58,11 +69,11 @@ func runDigest(newHash func() hash.Hash) func(*invocation) {
 			c.RequireSupport(!strings.ContainsAny(name.Data, "\\\r\n"))
 			digest := newHash()
 			for chunk := range input.Chunks {
-				escalateIfVolatile(c.Process, chunk)
+				c.escalateIfVolatile(chunk)
 				digest.Write(chunk.GetBytes())
 			}
 			if input.Err == nil {
-				c.PrintFormat("%x  %s\n", digest.Sum(nil), name)
+				c.PrintFormat("%s  %s\n", c.markDerived(hex.EncodeToString(digest.Sum(nil))), name)
 			}
 		})
 	}
@@ -174,11 +185,11 @@ func (c *invocation) encodeBase64(input *kernel.Reader) {
 				lines, column = append(lines, '\n'), 0
 			}
 		}
-		c.Print(text.New(string(lines)))
+		c.Print(c.markDerived(string(lines)))
 	}
 	pending := ""
 	for chunk := range input.Chunks {
-		escalateIfVolatile(c.Process, chunk)
+		c.escalateIfVolatile(chunk)
 		pending += chunk.Data
 		size := len(pending) - len(pending)%3
 		printEncoded(pending[:size])
@@ -195,17 +206,17 @@ func (c *invocation) decodeBase64(input *kernel.Reader) (isValid bool) {
 	pending := ""
 	isValid = true
 	for chunk := range input.Chunks {
-		escalateIfVolatile(c.Process, chunk)
+		c.escalateIfVolatile(chunk)
 		var decoded []byte
 		for pending += strings.ReplaceAll(chunk.Data, "\n", ""); isValid && len(pending) >= groupSize; pending = pending[groupSize:] {
 			decoded, isValid = appendDecodedGroup(decoded, pending[:groupSize])
 		}
-		if c.Print(text.New(string(decoded))); !isValid {
+		if c.Print(c.markDerived(string(decoded))); !isValid {
 			return false
 		}
 	}
 	decoded, isValid := appendDecodedGroup(nil, pending)
-	c.Print(text.New(string(decoded)))
+	c.Print(c.markDerived(string(decoded)))
 	return isValid
 }
 

@@ -138,7 +138,9 @@ type invocation struct {
 	hasPrintedColor bool
 	// hasFatalError makes readInputs skip the remaining operands.
 	hasFatalError bool
-	status        int
+	// hasVolatileInput is set by escalateIfVolatile.
+	hasVolatileInput bool
+	status           int
 }
 
 // fail prints a diagnostic and sets the exit status.

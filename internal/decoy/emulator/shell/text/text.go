@@ -32,9 +32,8 @@ const (
 	UUID            = "uuid"
 )
 
-// Fragment is the type of a part of a value that depends on time. No replay can be
-// verified against one, so it never leaves the emulator.
-const Fragment = "fragment"
+// Fragment is protocol.FragmentType.
+const Fragment = protocol.FragmentType
 
 // Text is an immutable string. Its Fields are sorted and do not overlap.
 type Text struct {

@@ -86,6 +86,9 @@ func (n *Node) isMerged() bool { return n.LinkCount == 1 }
 
 func (f *FileSystem) attachNode(node *Node, target entry) {
 	f.saveEntry(node, target.directory, target.name.Data)
+	if target.name.DependsOnTime() {
+		f.environment.MarkUnsupported() // A replay would create another name.
+	}
 	f.lastSequence++
 	node.parent, node.Name, node.sequence = target.directory, target.name, f.lastSequence
 	target.directory.setChild(target.name.Data, node)

@@ -3,7 +3,6 @@ package vfs
 import (
 	"errors"
 	"os"
-	"slices"
 	"strings"
 	"syscall"
 
@@ -155,13 +154,11 @@ func (f *File) appendData(data text.Text) {
 	if !f.RetainsWrites {
 		data = data.Clone()
 	}
-	if nodes := &f.fileSystem.volatileNodes; differsInReplay(data) && len(*nodes) < volatileNodeLimit && !slices.Contains(*nodes, f.Node) {
-		*nodes = append(*nodes, f.Node)
-	}
 	if data.Data != "" && !f.Node.isRemoved {
 		f.Node.content.appendData(&f.fileSystem.quota, f.Node.Size, data)
 	}
 	f.setSize(f.Node.Size + int64(data.Len()))
+	f.fileSystem.trackVolatileContent(f.Node, data)
 }
 
 func (f *File) setSize(size int64) {

@@ -49,8 +49,6 @@ type FileSystem struct {
 	environment Environment
 	changes     *undo.Log
 	quota       quota
-	// volatileNodes awaits ReportStoredFiles.
-	volatileNodes []*Node
 	counters
 }
 
@@ -58,6 +56,9 @@ type counters struct {
 	lastSequence int
 	createdCount int
 	usedBlocks   int64
+	// volatileNodes awaits ReportStoredFiles. hasStoredTime is set if one has received a clock or a gauge.
+	volatileNodes []*Node
+	hasStoredTime bool
 }
 
 // New returns a private view of the tree at recordedRoot, which logs its changes.

@@ -1,12 +1,15 @@
 #!/usr/bin/python3 -B
-"""While no slot is free, a refusal inside a loop that has written keeps all of the visit's writes from a slot.
+"""While no slot is free, a stored and displayed result of a test of the time keeps all of the visit's writes from a slot.
 
-With --control, the same commands run without the loop.
+With --control, the test has the same result in the replay.
 """
+import time
+
 from journallab import SOURCE, Verdict, require_equal, run_small_scenario, wait_until
 from labharness import IS_CONTROL, Lab, SetupError, SSHClient
 
-COMMANDS = "echo content > /tmp/f; echo written; sleep 0.05; factor 91"
+COMMANDS = "echo content > /tmp/f; case $(date +%s) in {}) echo early;; *) echo late;; esac > /tmp/g; cat /tmp/g"
+VALID_SECONDS = 8
 
 
 def check_write(lab: Lab) -> Verdict:
@@ -15,9 +18,11 @@ def check_write(lab: Lab) -> Verdict:
     if not wait_until(lambda: "fork" in SSHClient(target, next(probe_sources)).run_command("factor 91"), 20):
         raise SetupError("full-1 takes sessions 20 s after its drain")
     writer = SSHClient(target, SOURCE)
-    output = writer.run_command(COMMANDS if IS_CONTROL else f"for i in 1; do {COMMANDS}; done")
-    require_equal(output.split()[:3], ["written", "bash:", "fork:"], "the start of the reply")
+    start_time = int(writer.run_command("date +%s"))
+    pattern = "1*" if IS_CONTROL else "|".join(str(start_time + offset) for offset in range(VALID_SECONDS))
+    require_equal(writer.run_command(COMMANDS.format(pattern)), "early", "the reply")
     writer.close()
+    time.sleep(VALID_SECONDS + 1)  # The clock advances.
     lab.run_command("drain", "full-1", "--undo")
     try:
         content = SSHClient(target, SOURCE).run_command("cat /tmp/f")

@@ -1,1 +1,0 @@
-../journal/journallab.py
