@@ -2,6 +2,7 @@ package shell_test
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -157,9 +158,10 @@ func TestDerivedDataHasNoFields(t *testing.T) {
 
 func TestDigestOfVolatileValueEscalatesButIsAnswered(t *testing.T) {
 	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
+	isTyped := func(field protocol.Field) bool { return field.Type != protocol.FragmentType }
 	for _, command := range []string{"date +%s | sha256sum", "echo $RANDOM | md5sum", "base64 /proc/uptime"} {
-		if reply := client.RunCommand(command); !reply[0].Has(protocol.Unsupported) || reply.GetText(shell.KindExitStatus) != "0" || len(reply[0].Fields) > 0 {
-			t.Errorf("%q: reply %+v, expected an Unsupported success without fields", command, reply)
+		if reply := client.RunCommand(command); !reply[0].Has(protocol.Unsupported) || reply.GetText(shell.KindExitStatus) != "0" || slices.ContainsFunc(reply[0].Fields, isTyped) {
+			t.Errorf("%q: reply %+v, expected an Unsupported success without a field that lets a replay differ", command, reply)
 		}
 	}
 }
