@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,7 +70,7 @@ func (c *channel) start(request protocol.Message, lastPID int) error {
 		c.end(c.newMessage(shell.KindForwardResult, describeErrno(unix.EMFILE)))
 		return nil
 	case !isReserved:
-		c.endWithError(requestError("/bin/bash: " + describeErrno(unix.EMFILE)))
+		c.endWithError(requestError(c.session.account.Shell + ": " + describeErrno(unix.EMFILE)))
 		return nil
 	case request.Kind == shell.KindForward:
 		c.session.running.Go(func() { c.runForward(request.Data) })
@@ -101,13 +102,16 @@ func (c *channel) start(request protocol.Message, lastPID int) error {
 func (c *channel) startProcess(request protocol.Message, lastPID int) (err error) {
 	s := c.session
 	program := &control.Start{Account: s.account, Environment: slices.Concat(c.setup.Environment, s.environment), LastPID: lastPID}
-	switch text := string(request.Data); {
+	if s.account.Shell != control.DefaultLoginShell {
+		program.Path = s.account.Shell
+	}
+	switch text, name := string(request.Data), path.Base(s.account.Shell); {
 	case request.Kind == shell.KindShell:
-		program.Arguments = []string{"-bash"}
+		program.Arguments = []string{"-" + name}
 	case request.Kind == shell.KindExec:
-		program.Arguments = []string{"bash", "-c", text}
+		program.Arguments = []string{name, "-c", text}
 	case text == "sftp":
-		program.Arguments = []string{"bash", "-c", sftpServerPath}
+		program.Arguments = []string{name, "-c", sftpServerPath}
 	default:
 		return requestError(fmt.Sprintf("subsystem %q not found", text))
 	}
@@ -250,7 +254,7 @@ func (c *channel) relayOutput(isSFTP bool) {
 	}
 	readers.Wait()
 	if exit.StartError != 0 {
-		c.endWithError(requestError("/bin/bash: " + describeErrno(exit.StartError)))
+		c.endWithError(requestError(c.session.account.Shell + ": " + describeErrno(exit.StartError)))
 		return
 	}
 	c.end(c.newMessage(shell.KindEOF, ""), c.newExitMessage(exit.Status))

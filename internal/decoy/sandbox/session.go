@@ -81,11 +81,17 @@ func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (prot
 }
 
 func (s *Sandbox) ensureAccount(ctx context.Context, name string) (control.Account, error) {
-	if name == "root" {
-		return s.resolveAccount(name), context.Cause(s.ctx)
-	}
 	reply, err := s.call(ctx, &control.EnsureAccount{Name: name}, 0)
-	return reply.Account, err
+	account, initial := reply.Account, s.resolveAccount(name)
+	if name == "root" {
+		account = initial
+		account.Shell = reply.Account.Shell
+	}
+	// The persona's logins get bash, as on the emulator, until the visit changes their shell.
+	if account.Shell == initial.Shell {
+		account.Shell = control.DefaultLoginShell
+	}
+	return account, err
 }
 
 // buildEnvironment returns the variables that sshd sets for every channel.
@@ -100,7 +106,7 @@ func buildEnvironment(binding protocol.Binding, account control.Account) []strin
 		"LOGNAME=" + account.Name,
 		"HOME=" + account.Home,
 		"PATH=" + searchPath,
-		"SHELL=/bin/bash",
+		"SHELL=" + account.Shell,
 		"MOTD_SHOWN=pam",
 		"XDG_SESSION_TYPE=tty",
 		"XDG_SESSION_CLASS=user",

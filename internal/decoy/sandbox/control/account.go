@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 )
@@ -9,15 +10,19 @@ import (
 // in the image.
 const firstUserID = 1000
 
-// Shell is the login shell of every account.
+// Shell runs scripts, and the logins of accounts without a shell of their own.
 const Shell = "/usr/bin/bash"
+
+// DefaultLoginShell is the name of Shell in /etc/passwd.
+const DefaultLoginShell = "/bin/bash"
 
 // Account is an entry of /etc/passwd.
 type Account struct {
-	Name string
-	UID  int
-	GID  int
-	Home string
+	Name  string
+	UID   int
+	GID   int
+	Home  string
+	Shell string
 }
 
 // FindAccount looks up name in the untrusted contents of a passwd file. If it
@@ -35,10 +40,11 @@ func FindAccount(passwd, name string) (account Account, exists bool) {
 		switch {
 		case uidErr != nil || gidErr != nil:
 		case fields[0] == name:
-			return Account{Name: name, UID: int(uid), GID: int(gid), Home: fields[5]}, true
+			shell := cmp.Or(strings.TrimSuffix(fields[6], "\n"), "/bin/sh")
+			return Account{Name: name, UID: int(uid), GID: int(gid), Home: fields[5], Shell: shell}, true
 		case uid < lastUserID:
 			unusedID = max(unusedID, int(uid)+1)
 		}
 	}
-	return Account{Name: name, UID: unusedID, GID: unusedID, Home: "/home/" + name}, false
+	return Account{Name: name, UID: unusedID, GID: unusedID, Home: "/home/" + name, Shell: DefaultLoginShell}, false
 }

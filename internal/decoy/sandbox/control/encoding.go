@@ -72,7 +72,7 @@ func appendFields(packet []byte, fields ...any) []byte {
 		case *netip.AddrPort:
 			packet = appendFields(packet, new(field.String()))
 		case *Account:
-			packet = appendFields(packet, &field.Name, &field.UID, &field.GID, &field.Home)
+			packet = appendFields(packet, &field.Name, &field.UID, &field.GID, &field.Home, &field.Shell)
 		default:
 			panic("control field has an unsupported type")
 		}
@@ -135,7 +135,7 @@ func (d *decoder) readFields(fields ...any) {
 		case *netip.AddrPort:
 			*field, _ = netip.ParseAddrPort(d.readString()) // only the zero value's text is invalid
 		case *Account:
-			d.readFields(&field.Name, &field.UID, &field.GID, &field.Home)
+			d.readFields(&field.Name, &field.UID, &field.GID, &field.Home, &field.Shell)
 		}
 	}
 }

@@ -235,11 +235,12 @@ type OpenTerminal struct{ UID int }
 
 func (r *OpenTerminal) listFields() (requestCode, []any) { return codeOpenTerminal, []any{&r.UID} }
 
-// Start runs Shell. It carries stdin, stdout and stderr. Its result, even a
+// Start runs Path, or else Shell. It carries stdin, stdout and stderr. Its result, even a
 // failure to start, is an Exit record.
 type Start struct {
 	// ProcessID is unique in the sandbox, and is not a PID.
 	ProcessID              uint64
+	Path                   string
 	Arguments, Environment []string
 	Account                Account
 	// LastPID is applied first, as by RaiseLastPID.
@@ -260,7 +261,7 @@ type Login struct {
 
 func (r *Start) listFields() (requestCode, []any) {
 	return codeStart, []any{
-		&r.ProcessID, &r.Arguments, &r.Environment, &r.Account, &r.LastPID, &r.SharesSession,
+		&r.ProcessID, &r.Path, &r.Arguments, &r.Environment, &r.Account, &r.LastPID, &r.SharesSession,
 		&r.Login.TerminalIndex, &r.Login.User, &r.Login.Host, &r.Login.Time,
 	}
 }

@@ -21,7 +21,7 @@ func (g *guest) ensureAccount(name string) (control.Account, error) {
 		return control.Account{}, fmt.Errorf("invalid user name %q", name)
 	}
 	account, exists := control.FindAccount(readUntrusted("/etc/passwd"), name)
-	if exists {
+	if exists || name == "root" {
 		return account, nil
 	}
 	err := errors.Join(

@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
 	"time"
@@ -87,7 +88,7 @@ func (g *guest) startProcess(request *control.Start, stdio []int) {
 		attributes.Sys.Credential = &syscall.Credential{Uid: uint32(account.UID), Gid: uint32(account.GID), Groups: listGroupIDs(account)}
 	}
 	g.kernel.raiseLastPID(request.LastPID)
-	pid, err := forkExec(control.Shell, request.Arguments, attributes)
+	pid, err := forkExec(cmp.Or(request.Path, control.Shell), request.Arguments, attributes)
 	if err != nil {
 		exit := control.Exit{ProcessID: request.ProcessID, StartError: unix.EINVAL}
 		errors.As(err, &exit.StartError)
