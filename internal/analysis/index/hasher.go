@@ -55,7 +55,10 @@ func openHasher(ctx context.Context, x *Index) (*hasher, error) {
 	}
 	h := &hasher{index: x, lock: lock}
 	for index := range h.shards {
-		h.shards[index] = &hashShard{bufferLimit: defaultBufferLimit / shardCount, streams: map[record.SessionID]*stream{}, openChanges: map[record.SessionID]bool{}}
+		h.shards[index] = &hashShard{
+			bufferLimit: defaultBufferLimit / shardCount, streams: map[record.SessionID]*stream{},
+			idleUploads: map[record.SessionID]bool{}, openChanges: map[record.SessionID]bool{},
+		}
 	}
 	err = x.runRead(ctx, func(t *transaction) {
 		t.loadState(generationKey, &h.generation)
@@ -65,6 +68,7 @@ func openHasher(ctx context.Context, x *Index) (*hasher, error) {
 			s := h.findShard(record.SessionID(id)).openStream(record.SessionID(id))
 			s.hasUpload, s.needsRecovery = true, true
 		})
+		t.scanRows(`SELECT id FROM idle_uploads`, nil, []any{&id}, func() { h.findShard(record.SessionID(id)).idleUploads[record.SessionID(id)] = true })
 	})
 	if err != nil {
 		lock.Close()
@@ -98,7 +102,7 @@ func (h *hasher) finishLostSessions(ctx context.Context, losses *proxyLosses) (h
 				if s.hasUpload && s.checkedLosses != losses {
 					state, found := t.findSession(id)
 					if state.ProxyLost && losses.coversSession(&state) {
-						shard.finishStream(id, s)
+						shard.releaseStream(id, s)
 						continue
 					}
 					if found {
@@ -211,7 +215,7 @@ func (h *hasher) recoverSessions(ctx context.Context, ids []record.SessionID) er
 		case err != nil:
 			s.needsRecovery = true
 		case s.hasExpiredGap(startTime) || startTime.Sub(s.progressTime) > idleTimeout:
-			h.findShard(id).finishStream(id, s) // Its proxy died.
+			h.findShard(id).releaseStream(id, s) // It is idle, or its proxy died.
 		}
 	}
 	return cmp.Or(h.saveChanges(ctx), err)
@@ -235,6 +239,11 @@ func (h *hasher) saveChanges(ctx context.Context) error {
 					t.executeQuery(`INSERT OR IGNORE INTO open_uploads VALUES (?)`, id[:])
 				} else {
 					t.executeQuery(`DELETE FROM open_uploads WHERE id = ?`, id[:])
+				}
+				if shard.idleUploads[id] {
+					t.executeQuery(`INSERT OR IGNORE INTO idle_uploads VALUES (?)`, id[:])
+				} else {
+					t.executeQuery(`DELETE FROM idle_uploads WHERE id = ?`, id[:])
 				}
 			}
 		}

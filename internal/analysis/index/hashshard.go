@@ -23,6 +23,8 @@ const (
 // hashShard restores the order of its sessions' records, and extracts their uploads.
 type hashShard struct {
 	streams map[record.SessionID]*stream
+	// idleUploads has the sessions of the table idle_uploads.
+	idleUploads map[record.SessionID]bool
 	// inputBuffer holds the payload of the latest restored input.
 	inputBuffer []byte
 
@@ -62,7 +64,7 @@ func (h *hashShard) sweepStreams(now time.Time) (incomplete []record.SessionID) 
 		case s.hasUpload && (isStalled || s.lastSequence == 0):
 			incomplete = append(incomplete, id)
 		case isStalled || now.Sub(s.progressTime) > idleTimeout:
-			h.finishStream(id, s)
+			h.releaseStream(id, s)
 		}
 	}
 	return incomplete
@@ -89,7 +91,7 @@ func (h *hashShard) openStream(id record.SessionID) *stream {
 // addRecord may keep the payload of entry.
 func (h *hashShard) addRecord(entry record.Record) {
 	s := h.streams[entry.Session]
-	startsUpload := (s == nil || !s.hasUpload) && upload.IsCandidate(entry)
+	startsUpload := (s == nil || !s.hasUpload) && (h.idleUploads[entry.Session] || upload.IsCandidate(entry))
 	if s == nil {
 		if len(h.streams) >= maxStreamCount && !startsUpload {
 			return
@@ -98,6 +100,7 @@ func (h *hashShard) addRecord(entry record.Record) {
 	}
 	if startsUpload {
 		s.hasUpload, h.openChanges[entry.Session] = true, true
+		delete(h.idleUploads, entry.Session)
 	}
 	if entry.Epoch != s.epoch && !s.isOrdered && (s.lastSequence > 0 || len(s.reordered) > 0) {
 		// Only an ordered read can tell which records of the earlier owner are void.
@@ -170,5 +173,12 @@ func (h *hashShard) finishStream(id record.SessionID, s *stream) {
 	delete(h.streams, id)
 	if s.hasUpload {
 		h.openChanges[id] = false
+	}
+}
+
+// releaseStream is finishStream for a session without a close. Any later record may continue its uploads.
+func (h *hashShard) releaseStream(id record.SessionID, s *stream) {
+	if h.finishStream(id, s); s.hasUpload {
+		h.idleUploads[id] = true
 	}
 }

@@ -104,6 +104,7 @@ func (t *transaction) deleteBlock(block int64) {
 	for _, statement := range []string{
 		`DELETE FROM files WHERE id IN (SELECT id FROM sessions WHERE number >= ? AND number < ?)`,
 		`DELETE FROM outdated_files WHERE id IN (SELECT id FROM sessions WHERE number >= ? AND number < ?)`,
+		`DELETE FROM idle_uploads WHERE id IN (SELECT id FROM sessions WHERE number >= ? AND number < ?)`,
 		`DELETE FROM aborts WHERE id IN (SELECT id FROM sessions WHERE number >= ? AND number < ?)`,
 		`DELETE FROM sessions WHERE number >= ? AND number < ?`,
 	} {

@@ -29,6 +29,9 @@ CREATE TABLE IF NOT EXISTS files (position INTEGER PRIMARY KEY AUTOINCREMENT, id
 -- Sessions with upload data before the upload cursor, whose end has not been processed.
 CREATE TABLE IF NOT EXISTS open_uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;
 
+-- Sessions with upload data that were released without a close. Another record opens them again.
+CREATE TABLE IF NOT EXISTS idle_uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;
+
 -- The user names and credentials that a term holds as a digest, with their newest block.
 CREATE TABLE IF NOT EXISTS long_texts (digest BLOB PRIMARY KEY, block INTEGER NOT NULL, text BLOB NOT NULL);
 CREATE INDEX IF NOT EXISTS long_texts_by_block ON long_texts (block);
