@@ -35,6 +35,8 @@ type Report struct {
 	// LineageID is that of those settings, and IsSigned is true if the node has their signature.
 	LineageID string `json:"lineage_id,omitempty"`
 	IsSigned  bool   `json:"is_signed,omitempty"`
+	// RevisionID is the last one in their History.
+	RevisionID string `json:"revision_id,omitempty"`
 	// Address and Machine are those with which the node has started.
 	Address netip.AddrPort `json:"address,omitzero"`
 	Machine string         `json:"machine,omitempty"`

@@ -211,7 +211,9 @@ func (m *Member) returnSettings(ctx context.Context, client *Client, current Sta
 }
 
 func (s State) getReport() Report {
-	return Report{SettingsVersion: s.Version, TableVersion: s.Table.Version, LineageID: s.Lineage.ID, IsSigned: s.signature != nil}
+	return Report{
+		SettingsVersion: s.Version, TableVersion: s.Table.Version, LineageID: s.Lineage.ID, RevisionID: s.History.GetLastID(), IsSigned: s.signature != nil,
+	}
 }
 
 // applyUpdate takes the parts of update that are newer than s. On an error it

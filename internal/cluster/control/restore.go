@@ -1,6 +1,7 @@
 package control
 
 import (
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
@@ -33,8 +34,8 @@ type Lineage struct {
 	Authors map[string]time.Time `json:"authors,omitempty"`
 }
 
-// AddAuthor returns l with a change by certificate.
-func (l Lineage) AddAuthor(certificate *x509.Certificate) Lineage {
+// addAuthor returns l with a change by certificate.
+func (l Lineage) addAuthor(certificate *x509.Certificate) Lineage {
 	name := certificate.Subject.CommonName
 	if oldest, ok := l.Authors[name]; l.ID != "" && (!ok || certificate.NotBefore.Before(oldest)) {
 		l.Authors = maps.Collect(maps.All(l.Authors))
@@ -92,12 +93,14 @@ func (s SignedSettings) VerifySignature(credentials *pki.Credentials) error {
 }
 
 // Lacks reports whether the given settings hold changes that s has lost.
-func (s Settings) Lacks(lineageID string, version int64) bool {
-	if s.Lineage.ID == "" || s.Lineage.ID == lineageID {
-		return version > s.Version
+func (s Settings) Lacks(lineageID, revisionID string, version int64) bool {
+	if s.continuesLineage(lineageID) {
+		return !s.getHistory().includesRevision(revisionID, version)
 	}
 	return version > s.Lineage.RestoredVersion
 }
+
+func (s Settings) continuesLineage(id string) bool { return s.Lineage.ID == "" || s.Lineage.ID == id }
 
 // RestoreFrom returns the successor of s, whose parsed inventory is current, with the
 // changes in lost. It keeps the inventory of s if that of lost lacks most of the controllers.
@@ -106,16 +109,26 @@ func (s Settings) RestoreFrom(lost Settings, current *config.Deployment, now tim
 	if err != nil {
 		return Settings{}, err
 	}
-	next, own := lost, Lineage{}
-	if s.Lineage.ID != "" && s.Lineage.ID != lost.Lineage.ID {
-		if own = s.Lineage; own.hasRevokedAuthor(lost.Revocations) {
-			slog.Error("discarding all changes since the controllers lost their data, because a revoked certificate made one")
-			own, s.Revocations = Lineage{ID: own.ID}, nil
+	next, own, isFork := lost, s.Lineage, s.continuesLineage(lost.Lineage.ID)
+	ownRevisions := s.getHistory().listRevisionsOutside(lost.getHistory())
+	if isFork {
+		own = Lineage{}.addRevisions(ownRevisions)
+	}
+	if own.hasRevokedAuthor(lost.Revocations) {
+		slog.Error("discarding all changes since the controllers lost their data, because a revoked certificate made one")
+		own, s.Revocations = Lineage{ID: own.ID}, nil
+		for index, revision := range ownRevisions {
+			ownRevisions[index].Lineage = Lineage{ID: revision.ID} // A node may have it, and must not return it.
 		}
-		next.Lineage = own
-		next.Lineage.RestoredVersion = lost.Version
 	}
 	next.Version, next.Revocations = max(s.Version+1, lost.Version+1, now.Unix()), s.Revocations.Merge(lost.Revocations)
+	restoration := Revision{Version: next.Version, Lineage: Lineage{ID: rand.Text()}}
+	if isFork {
+		next.Lineage, next.History = lost.Lineage.addRevisions(ownRevisions), lost.getHistory().addRevisions(append(ownRevisions, restoration)...)
+	} else {
+		next.Lineage, next.History = own, s.getHistory().addRevisions(restoration)
+		next.Lineage.RestoredVersion = lost.Version
+	}
 	if own.HasInventory || validateControllerChange(current, deployment) != nil {
 		next.Inventory, next.Files, deployment = s.Inventory, s.Files, current
 	}

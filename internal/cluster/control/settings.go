@@ -37,6 +37,7 @@ type Settings struct {
 	Revocations  pki.Revocations `json:"revocations,omitempty"`
 	FormerOwners []FormerOwners  `json:"former_owners,omitempty"`
 	Lineage      Lineage         `json:"lineage,omitzero"`
+	History      History         `json:"history,omitzero"`
 }
 
 // ReadSettings returns the settings in the local files, validated.

@@ -23,7 +23,7 @@ const leaseTTL = 4 * control.PollInterval
 
 func (s *store) answerPoll(ctx context.Context, caller string, report control.Report) (control.Update, error) {
 	// This precedes the check of the caller, whom an outdated inventory may lack.
-	if report.IsSigned && s.getSnapshot().settings.Lacks(report.LineageID, report.SettingsVersion) {
+	if report.IsSigned && s.getSnapshot().settings.Lacks(report.LineageID, report.RevisionID, report.SettingsVersion) {
 		return control.Update{NeedsRestore: true}, nil
 	}
 	role, ok := s.getSnapshot().roles[caller]
@@ -116,7 +116,7 @@ func (s *store) applyChange(ctx context.Context, caller string, change control.C
 		if err != nil {
 			return 0, err
 		}
-		next.Lineage = next.Lineage.AddAuthor(rpc.GetCallerCertificate(ctx))
+		next.AddRevision(current.settings, change, rpc.GetCallerCertificate(ctx))
 		err = s.replaceValue(ctx, settingsKey, current.settingsRevision, next)
 		if errors.Is(err, errConflict) {
 			continue
@@ -182,7 +182,7 @@ func (s *store) restoreSettings(ctx context.Context, caller string, lost control
 		if err != nil {
 			return response, markUnavailable("read the cluster state", err)
 		}
-		if !current.settings.Lacks(lost.Settings.Lineage.ID, lost.Settings.Version) {
+		if !current.settings.Lacks(lost.Settings.Lineage.ID, lost.Settings.History.GetLastID(), lost.Settings.Version) {
 			return response, nil
 		}
 		next, err := current.settings.RestoreFrom(lost.Settings, current.deployment, time.Now())
