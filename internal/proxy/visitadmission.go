@@ -102,7 +102,7 @@ func (r *relay) isWriteRecordedLocked(state visit.State) bool {
 	if r.machine.GetTier() == protocol.Full {
 		return state.Slot == r.visit.slot && state.HasWriter(r.binding.SessionID)
 	}
-	return !state.HasSlot() && state.Writer == r.binding.SessionID
+	return !state.HasSlot() && state.MissingSlot == visit.Slot{} && state.Writer == r.binding.SessionID
 }
 
 // isOutdatedLocked reports whether the primary may lack a write of another connection.

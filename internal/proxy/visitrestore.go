@@ -36,10 +36,15 @@ func buildRestoreRequest(lost visit.State) restoreRequest {
 }
 
 // enterOrRestore is visit.Member.Enter. If the visit's writer has left only a backup, it has that copied to a slot.
+// If it has left a missing slot that exists again, that is the visit's slot.
 func (c *connection) enterOrRestore(ctx context.Context) (visit.State, error) {
 	for hasWaited := false; ; {
 		state, err := c.visit.member.Enter(ctx)
 		lost := c.visit.member.GetStatus()
+		if errors.Is(err, visit.ErrLost) && lost.MissingSlot != (visit.Slot{}) && ctx.Err() == nil && c.confirmSlot(lost.MissingSlot) == nil {
+			c.visit.member.RestoreSlot(lost.MissingSlot)
+			continue
+		}
 		if !errors.Is(err, visit.ErrLost) || !lost.HasBackup() || ctx.Err() != nil {
 			return state, err
 		}

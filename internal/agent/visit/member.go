@@ -139,7 +139,7 @@ func (s State) CanPublish(sessionID string) bool {
 func (m *Member) PublishSlot(next Slot) {
 	m.propose(func(state *State) {
 		if state.CanPublish(m.session.SessionID) {
-			state.Slot, state.Backup = next, Backup{}
+			state.Slot, state.Backup, state.MissingSlot = next, Backup{}, Slot{}
 		}
 	})
 }
@@ -155,10 +155,22 @@ func (m *Member) RemoveSlot(previous Slot, isDestroyed bool) (isRecoverable bool
 		m.proposeLocked(func(state *State) {
 			if state.Slot == previous && (isDestroyed || !state.IsWritten()) {
 				state.Slot, state.IsShared = Slot{}, false
+				if state.IsWritten() {
+					state.MissingSlot = previous
+				}
 			}
 		})
 	})
 	return isRecoverable
+}
+
+// RestoreSlot undoes RemoveSlot, unless the writer has published or written since.
+func (m *Member) RestoreSlot(found Slot) {
+	m.propose(func(state *State) {
+		if state.MissingSlot == found {
+			state.Slot, state.MissingSlot = found, Slot{}
+		}
+	})
 }
 
 // Hold asks for the token without waiting, for a session that already runs on the cheap tier.
@@ -201,6 +213,7 @@ func (m *Member) WithdrawSlot(backup Backup) {
 		m.proposeLocked(func(state *State) {
 			if !state.HasOtherWriter(m.session.SessionID) {
 				state.Writer, state.Slot, state.IsShared, state.Backup = m.session.SessionID, Slot{}, false, backup
+				state.MissingSlot = Slot{}
 			}
 		})
 	})

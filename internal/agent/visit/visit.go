@@ -76,6 +76,9 @@ type State struct {
 	Logins protocol.EarlierLogins `json:"logins,omitzero"`
 	// Backup, which is set only without a Slot, has every reply that Writer has sent.
 	Backup Backup `json:"backup,omitzero"`
+	// MissingSlot, which is set only without a Slot, has all confirmed writes. Its
+	// agent has reported it gone, but a host that starts again may list it.
+	MissingSlot Slot `json:"missing_slot,omitzero"`
 	// Moves lists the sessions that last changed their proxy, the latest first.
 	Moves [8]sessionEpoch `json:"moves,omitzero"`
 }
