@@ -37,6 +37,8 @@ type inventory struct {
 	Owners
 	// expiryTime is zero for the current inventory.
 	expiryTime time.Time
+	// lists is nil for the current inventory.
+	lists *ballotLists
 }
 
 // candidate is an owner in the rendezvous order of one visit.
@@ -63,14 +65,27 @@ func (c *Client) SetOwners(next Owners, retention time.Duration, former ...Owner
 	inventories := slices.DeleteFunc(slices.Clone(*c.inventories.Load()), (*inventory).isExpired)
 	former = append(slices.Clip(former), inventories[len(inventories)-1].Owners)
 	inventories = inventories[:len(inventories)-1]
-	for _, owners := range former {
-		if !owners.IsEqual(next) {
-			inventories = slices.DeleteFunc(inventories, func(listed *inventory) bool { return listed.IsEqual(owners) })
-			inventories = append(inventories, &inventory{Owners: owners, expiryTime: time.Now().Add(retention)})
+	for index, owners := range former {
+		if owners.IsEqual(next) {
+			continue
 		}
+		added := &inventory{Owners: owners, expiryTime: time.Now().Add(retention), lists: &ballotLists{}}
+		if position := slices.IndexFunc(inventories, func(listed *inventory) bool { return listed.IsEqual(owners) }); position >= 0 {
+			if wasCurrent := index == len(former)-1; !wasCurrent {
+				added.lists = inventories[position].lists
+			}
+			inventories = slices.Delete(inventories, position, position+1)
+		}
+		inventories = append(inventories, added)
 	}
-	inventories = append(inventories, &inventory{Owners: next})
-	c.inventories.Store(&inventories)
+	c.inventories.Store(new(append(inventories, &inventory{Owners: next})))
+	for _, listed := range inventories {
+		c.startBallotLists(listed)
+	}
+	c.updateMembers()
+}
+
+func (c *Client) updateMembers() {
 	for member := range c.members.Range {
 		m := member.(*Member)
 		m.update(m.setInventoriesLocked)

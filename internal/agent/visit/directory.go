@@ -58,6 +58,7 @@ type memberConn struct {
 	sequence             int
 	intent               intent
 	sentView             *view
+	unsentPages          []ballotPage
 	keepsVisit, isClosed bool
 }
 
@@ -118,6 +119,11 @@ func (c *memberConn) Read() (protocol.Message, error) {
 	c.directory.mutex.Lock()
 	defer c.directory.mutex.Unlock()
 	for e := c.entry; !c.isClosed; c.changed.Wait() {
+		if len(c.unsentPages) > 0 {
+			page := c.unsentPages[0]
+			c.unsentPages = c.unsentPages[1:]
+			return encodeMessage(page)
+		}
 		hasToken := e.holder == c
 		current := view{
 			Sequence: c.sequence, Promise: e.promise, Record: e.record, IsWriterConnected: e.isWriterConnected(),
@@ -142,6 +148,9 @@ func (c *memberConn) Write(messages ...protocol.Message) error {
 		var next request
 		if err := json.Unmarshal(message.Data, &next); err != nil {
 			return err
+		}
+		if next.ListsBallots {
+			c.unsentPages = c.directory.listBallotsLocked()
 		}
 		c.applyRequestLocked(next)
 	}

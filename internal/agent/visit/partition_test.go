@@ -337,14 +337,43 @@ func TestVisitSurvivesAFailedOwnerBesideAnErasedOrRemovedOne(t *testing.T) {
 			c.publishSlot(0)
 			c.replaceAgent(first, NewDirectory(returnTTL))
 			if isRemoved {
-				c.IsInInventory = func(name string) bool { return name != first }
-				c.SetOwners(Owners{Agents: slices.DeleteFunc(slices.Sorted(maps.Keys(c.directories)), func(name string) bool { return name == first })}, returnTTL)
+				c.removeAgent(first)
+				time.Sleep(time.Second)
 			}
 			c.replaceAgent(second, nil)
 			startTime := time.Now()
 			if c.expectSlot(t, 0, testSlot); time.Since(startTime) > time.Minute {
 				t.Errorf("the login took %s", time.Since(startTime))
 			}
+		})
+	}
+}
+
+func (c *testCluster) removeAgent(removed string) {
+	c.IsInInventory = func(name string) bool { return name != removed }
+	c.SetOwners(Owners{Agents: slices.DeleteFunc(slices.Sorted(maps.Keys(c.directories)), func(name string) bool { return name == removed })}, returnTTL)
+}
+
+// Of the two owners with the record, one is removed and the other fails.
+func TestOutdatedFormerOwnerIsNoQuorum(t *testing.T) {
+	for _, failureDelay := range []time.Duration{0, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(4)
+			removed, holder, outdated := c.getOwner(0), c.getOwner(1), c.getOwner(2)
+			holderDirectory, outdatedDirectory := c.directories[holder], c.directories[outdated]
+			c.replaceAgent(outdated, nil)
+			c.publishSlot(0)
+			c.replaceAgent(outdated, outdatedDirectory)
+			c.removeAgent(removed)
+			time.Sleep(failureDelay)
+			c.replaceAgent(holder, nil)
+			if failureDelay > 0 {
+				for sourceIndex := range 20 {
+					c.expectSlot(t, 1+sourceIndex, Slot{})
+				}
+			}
+			time.AfterFunc(time.Minute, func() { c.replaceAgent(holder, holderDirectory) })
+			c.expectSlot(t, 0, testSlot)
 		})
 	}
 }

@@ -7,8 +7,8 @@ import "slices"
 type ownerGroup struct {
 	inventory  *inventory
 	candidates []candidate
-	// isReduced is set if an owner was removed. All available ones then replace a majority.
-	isReduced bool
+	// quorumSize is a majority of the original owners, or all candidates if those are fewer.
+	quorumSize int
 }
 
 // setInventoriesLocked joins the owners of the client's current inventories.
@@ -22,7 +22,7 @@ func (m *Member) setInventoriesLocked() {
 		candidates := slices.DeleteFunc(ranked, func(owner candidate) bool {
 			return !agents.expiryTime.IsZero() && !m.client.IsInInventory(owner.name)
 		})
-		m.groups = append(m.groups, ownerGroup{inventory: agents, candidates: candidates, isReduced: len(candidates) < len(ranked)})
+		m.groups = append(m.groups, ownerGroup{inventory: agents, candidates: candidates, quorumSize: min(len(ranked)/2+1, len(candidates))})
 	}
 	m.joinOwnersLocked()
 }
@@ -43,7 +43,7 @@ func (m *Member) joinOwnersLocked() {
 		}
 		availableCount := 0
 		for _, agent := range group.candidates {
-			if group.isMajority(availableCount) && !m.needsAllOwners {
+			if availableCount >= group.quorumSize && !m.needsAllOwners {
 				break
 			}
 			index, found := m.findOwnerLocked(agent)
@@ -57,25 +57,21 @@ func (m *Member) joinOwnersLocked() {
 	}
 }
 
-func (g ownerGroup) isMajority(count int) bool {
-	return 2*count > len(g.candidates) || len(g.candidates) == 0
-}
-
 // hasQuorumLocked reports whether a majority of each group has a view and satisfies isCounted.
+// An unavailable former owner counts too if its list of ballots shows that it has nothing newer.
 func (m *Member) hasQuorumLocked(isCounted func(*ownerLink) bool) bool {
 	for _, group := range m.groups {
-		count, unavailableCount := 0, 0
+		count, redundantCount := 0, 0
 		for _, agent := range group.candidates {
 			switch index, found := m.findOwnerLocked(agent); {
 			case !found:
 			case m.owners[index].view != nil && isCounted(m.owners[index]):
 				count++
-			case !m.owners[index].isAvailable():
-				unavailableCount++
+			case !m.owners[index].isAvailable() && group.inventory.lists.isOwnerRedundant(agent.name, NewKey(m.binding), m.record.Ballot):
+				redundantCount++
 			}
 		}
-		hasAllAvailable := group.isReduced && count > 0 && count+unavailableCount == len(group.candidates)
-		if !group.isMajority(count) && !hasAllAvailable && !group.inventory.isExpired() {
+		if count+redundantCount < group.quorumSize && !group.inventory.isExpired() {
 			return false
 		}
 	}

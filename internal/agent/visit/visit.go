@@ -193,6 +193,8 @@ type request struct {
 	Promise ballot `json:"promise,omitzero"`
 	Record  Record `json:"record,omitzero"`
 	Guess   *guess `json:"guess,omitempty"`
+	// ListsBallots asks for ballotPages instead of views.
+	ListsBallots bool `json:"lists_ballots,omitempty"`
 }
 
 // view is an owner's state after the member's request with Sequence.
