@@ -102,6 +102,8 @@ A reader (a model) that wrote none of these ran each test named below against a 
 | `TestHandoffQualityIsCountedOnceAndAddedToAnOldIndex` | `TestHandoffQualityIsCountedOnce` | Was weaker: nothing checked the counters after an upgrade. `TestIndexContinuesAndRebuilds` now does, for each release |
 | `TestReserveResetsTheOlderVisitAndNotAFreshUpload` | `TestReserveResetsNoWrittenVisitWithoutDemand` | Stricter, by reading: the same steps, and neither visit may end. `TestEvictionOrder` has the order under demand |
 | `TestVersion2IsNotConvertedWhileInUse` | `TestOutdatedIndexIsRemovedOnlyWhenUnused` | As strict for version 2: a used file stays, and an unused one goes. It took its names from the code, and so missed [index-version-4](bugs/index-version-4.md); corrected |
+| `TestKnownIssueOfAFenceWhoseHoldersAreErasedAndStopped` | `TestFenceAppliesWhileItsOnlyRemainingHolderIsStopped` | Requires the fix, with a stream that is older than its fence, as a proxy's is. No second reader yet |
+| `TestVisitSurvivesAFailedOwnerBesideAnErasedOrRemovedOne` | The owner fails 1 s after the removal | A failure in the same instant cannot be served safely: see [outdated-owner](bugs/outdated-owner.md), whose test has that case. No second reader yet |
 
 | Fix | Its test without the fix | Part that no test covered, and its new test |
 |---|---|---|

@@ -1,11 +1,15 @@
 package integration
 
 import (
+	"bytes"
+	"io/fs"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
+	"time"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/capture/capturetest"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/config"
@@ -68,15 +72,71 @@ func TestFenceSurvivesTheReplacementOfEveryDisk(t *testing.T) {
 	fenced.requireNotDurable(t, sequence)
 }
 
-// The fenced record is expected to become durable, and this test fails when it no longer does.
-func TestKnownIssueOfAFenceWhoseHoldersAreErasedAndStopped(t *testing.T) {
-	cluster := startCluster(t, noRepair, "a", "b")
-	backup, id := cluster.NewWriter("backup"), record.NewSessionID()
-	for _, member := range cluster.Nodes {
-		testenv.RequireNoError(t, backup.SendFences(t.Context(), member.Node, "owner", record.Fences{id: 1}))
+// The owner is cut off while its session is fenced on the first two nodes. It returns to the
+// third, which has no fence, and the first, which has lost it.
+func TestFenceAppliesWhileItsOnlyRemainingHolderIsStopped(t *testing.T) {
+	for _, name := range []string{"erased", "restored", "replaced by another node"} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, fastRepair, "a", "b", "c")
+			first, holder, uninformed := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+			first.Stop()
+			random := rand.New(rand.NewPCG(1, 1))
+			earlierVolume := first.Volume.SimulatePowerLoss(random)
+			first.CutPower(random)
+			first.Start()
+			testenv.WaitUntil(t, "the disk has a later version", func() bool {
+				earlier, _ := fs.ReadFile(earlierVolume, "version")
+				current, _ := fs.ReadFile(first.Volume, "version")
+				return !bytes.Equal(current, earlier)
+			})
+			restartNodes(first)
+			owner, backup := cluster.NewWriter("owner"), cluster.NewWriter("backup")
+			fenced, unfenced := openSession(owner), openSession(owner)
+			owner.SetNodes([]config.Capture{first.Capture, uninformed.Capture})
+			fenced.writeExchanges(t, 1)
+			owner.SetNodes(nil)
+			testenv.WaitUntil(t, "the owner is cut off", func() bool {
+				return backup.IsWriterLost(t.Context(), cluster.ListCaptures(), config.Node{Name: "owner"})
+			})
+			for _, member := range []*capturetest.Node{first, holder} {
+				testenv.RequireNoError(t, backup.SendFences(t.Context(), member.Node, "owner", record.Fences{fenced.id: 1}))
+			}
+			capturetest.StopNodes(first, holder)
+			switch name {
+			case "erased":
+				eraseDisks(first)
+			case "restored":
+				first.Volume = earlierVolume
+				first.Start()
+			default:
+				cluster.AddNode("d")
+				cluster.Nodes = cluster.Nodes[1:]
+			}
+
+			owner.SetNodes(cluster.ListCaptures())
+			fencedSequence, unfencedSequence := fenced.appendRecord(keystrokeSize), unfenced.appendRecord(keystrokeSize)
+			testenv.RequireNoError(t, owner.Flush(newContext(t, time.Minute)))
+			fenced.requireNotDurable(t, fencedSequence)
+			testenv.WaitUntil(t, "a new session is served", func() bool {
+				added := openSession(owner)
+				return added.WaitDurable(newContext(t, time.Second), added.appendRecord(keystrokeSize)) == nil
+			})
+			holder.Start()
+			unfenced.requireDurable(t, unfencedSequence)
+			fenced.requireNotDurable(t, fencedSequence)
+		})
 	}
+}
+
+func TestSessionContinuesAfterARestartBesideAStoppedNode(t *testing.T) {
+	cluster := startCluster(t, fastRepair, "a", "b", "c")
+	attacker, restarted := openSession(cluster.NewWriter("owner")), cluster.Nodes[0]
+	attacker.writeExchanges(t, 1)
 	cluster.Nodes[1].Stop()
-	eraseDisks(cluster.Nodes[0])
-	cluster.AddNode("c")
-	(&session{Stream: cluster.NewWriter("owner").OpenStream(id), id: id}).writeExchanges(t, 1)
+	for seed := range uint64(3) {
+		attacker.writeExchanges(t, 1)
+		restarted.CutPower(rand.New(rand.NewPCG(seed, 1)))
+		restarted.Start()
+	}
+	attacker.writeExchanges(t, 1)
 }

@@ -32,6 +32,9 @@ type appendSession struct {
 	// owesFences is set if a transport.KindFences frame must precede the next acknowledgement.
 	// It is read after syncedCount.
 	owesFences atomic.Bool
+	// acceptsDisk is as in transport.Request. writeMutex guards sentVersion.
+	acceptsDisk bool
+	sentVersion *store.DiskVersion
 }
 
 func (n *Node) serveAppend(ctx context.Context, conn *transport.Conn, writerName string, request transport.Request) error {
@@ -39,7 +42,7 @@ func (n *Node) serveAppend(ctx context.Context, conn *transport.Conn, writerName
 		return err
 	}
 	ctx, abort := context.WithCancelCause(ctx)
-	session := &appendSession{store: n.store, conn: conn, lane: request.Lane, abort: abort, wakeup: make(chan struct{}, 1), fences: n.fences, writerName: writerName}
+	session := &appendSession{store: n.store, conn: conn, lane: request.Lane, abort: abort, wakeup: make(chan struct{}, 1), fences: n.fences, writerName: writerName, acceptsDisk: request.AcceptsDisk}
 	if request.AcceptsFences {
 		<-n.fences.recovered
 		defer n.fences.addSession(session)()
@@ -131,13 +134,23 @@ func (s *appendSession) sendAck() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	ack := s.getAck()
+	if version := s.fences.diskVersion.Load(); s.acceptsDisk && version != s.sentVersion {
+		if err := s.writeJSON(transport.KindDisk, describeDisk(version)); err != nil {
+			return err
+		}
+		s.sentVersion = version
+	}
 	if s.owesFences.Swap(false) {
-		encoded, err := json.Marshal(s.fences.listFences(s.writerName))
-		if err := errors.Join(err, s.conn.WriteFrame(transport.KindFences, encoded)); err != nil {
+		if err := s.writeJSON(transport.KindFences, s.fences.listFences(s.writerName)); err != nil {
 			return err
 		}
 	}
 	return s.conn.SendAck(ack)
+}
+
+func (s *appendSession) writeJSON(kind transport.Kind, value any) error {
+	encoded, err := json.Marshal(value)
+	return errors.Join(err, s.conn.WriteFrame(kind, encoded))
 }
 
 func (s *appendSession) sendAcks(ctx context.Context) error {

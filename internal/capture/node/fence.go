@@ -5,9 +5,11 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/store"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/cluster/config"
 )
@@ -28,7 +30,8 @@ type fenceTable struct {
 	probes      map[string]chan struct{}
 	sessions    map[*appendSession]bool
 	// recovered is closed at the end of recoverFences.
-	recovered chan struct{}
+	recovered   chan struct{}
+	diskVersion atomic.Pointer[store.DiskVersion]
 }
 
 func newFenceTable(saved map[string]record.Fences) *fenceTable {
@@ -135,7 +138,8 @@ func (n *Node) copyFences(ctx context.Context, peer config.Node) error {
 }
 
 // recoverFences copies the fences of the peers that answer within probeTimeout, and then
-// admits writers. The catch-up waits for those of the other peers.
+// admits writers. The catch-up waits for those of the other peers, and a writer that finds
+// the disk replaced asks them itself.
 func (n *Node) recoverFences(ctx context.Context) {
 	defer close(n.fences.recovered)
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)

@@ -111,6 +111,7 @@ func Open(options Options) (*Node, error) {
 		incarnation:      rand.Uint64(),
 		auditor:          auditor{requests: make(chan struct{}, 1), manifest: manifest, isSaved: true},
 	}
+	n.fences.diskVersion.Store(new(opened.LoadDiskVersion()))
 	n.auditor.manifest.Expected.AddSet(opened.GetInventory())
 	n.auditor.requestAudit()
 	n.limits.Store(&options.Self)
@@ -142,6 +143,7 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	goroutines.Go(func() { n.recoverFences(ctx) })
+	goroutines.Go(func() { n.advanceDiskVersionPeriodically(ctx) })
 	goroutines.Go(func() { newRepairer(n).run(ctx) })
 	goroutines.Go(func() { n.trackCatchUp(ctx) })
 	goroutines.Go(func() { n.announceBatches(ctx) })

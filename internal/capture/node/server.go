@@ -36,6 +36,7 @@ var allowedRoles = map[transport.Operation][]pki.Role{
 	transport.OperationAcceptLoss:    {pki.RoleOperator},
 	transport.OperationLastPositions: {pki.RoleProxy},
 	transport.OperationFence:         {pki.RoleProxy},
+	transport.OperationListFences:    {pki.RoleProxy, pki.RoleAgent},
 	transport.OperationProbeWriter:   {pki.RoleProxy},
 	transport.OperationReplicate:     {pki.RoleProxy},
 }
@@ -100,6 +101,8 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 		return n.serveLastPositions(ctx, conn, request.Batches)
 	case transport.OperationFence:
 		return n.serveFence(ctx, conn, request)
+	case transport.OperationListFences:
+		return conn.SendJSON(n.fences.listFences(caller))
 	case transport.OperationProbeWriter:
 		return conn.SendJSON(n.fences.probeWriter(request.Writer))
 	case transport.OperationReplicate:

@@ -21,6 +21,7 @@ func (s *Store) LoadFences() map[string]record.Fences {
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("ignoring an invalid file", "file", fenceFileName, "error", err)
+		_ = s.options.Volume.Remove(versionFileName) // Writers then treat the disk as replaced.
 	}
 	return fences
 }

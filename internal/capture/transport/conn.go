@@ -49,6 +49,8 @@ const (
 	KindFences
 	// KindAcceptance precedes the entries of a scan, and carries the time of the last accepted loss in RFC 3339.
 	KindAcceptance
+	// KindDisk carries a Disk as JSON to a writer, before the first Ack and after each change.
+	KindDisk
 )
 
 // Conn is a framed connection. One goroutine may read while another writes.
@@ -59,8 +61,8 @@ type Conn struct {
 	// The headers are fields so that they are not allocated for each frame.
 	readHeader, writeHeader [frameHeaderSize]byte
 	stopWatching            func() bool
-	// handleFences is as in OpenAppend.
-	handleFences func([]byte) error
+	// handleNotice is as in OpenAppend.
+	handleNotice func(Kind, []byte) error
 }
 
 // Accept completes the server's handshake on socket. The connection is closed

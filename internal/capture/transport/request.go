@@ -58,6 +58,8 @@ const (
 	// OperationFence makes the node store Fences and send them to the Writer before any further
 	// Ack. It is then answered as OperationLastPositions is.
 	OperationFence Operation = "fence"
+	// OperationListFences is answered by the fences of the caller.
+	OperationListFences Operation = "list-fences"
 	// OperationProbeWriter is answered by whether the process of the Writer answers the node.
 	OperationProbeWriter Operation = "probe-writer"
 	// OperationReplicate makes the node repair its batches of the Query's scope. It is answered
@@ -98,6 +100,8 @@ type Request struct {
 	Fences record.Fences `json:"fences,omitempty"`
 	// AcceptsFences lets the node send KindFences frames in an OperationAppend.
 	AcceptsFences bool `json:"accepts_fences,omitempty"`
+	// AcceptsDisk lets it send KindDisk frames.
+	AcceptsDisk bool `json:"accepts_disk,omitempty"`
 	// ListsFences asks for Status.Fences.
 	ListsFences bool `json:"lists_fences,omitempty"`
 	// AcceptsPages lets the node split its Status, as in Status.HasMore.
@@ -110,6 +114,16 @@ type Request struct {
 	AwaitsAudit bool `json:"awaits_audit,omitempty"`
 	// KeepsWritable makes an OperationRetire fail unless enough other machines accept writes.
 	KeepsWritable bool `json:"keeps_writable,omitempty"`
+}
+
+// Disk is the version of a node's disk.
+type Disk struct {
+	// ID changes when the disk is replaced.
+	ID int64 `json:"id"`
+	// Counter falls only when an earlier state of the disk is restored.
+	Counter uint64 `json:"counter"`
+	// Age is the time since the disk was empty.
+	Age time.Duration `json:"age"`
 }
 
 // Ack is a cumulative acknowledgement, encoded as count u64 | pressure u8.
@@ -137,8 +151,8 @@ func (c *Conn) TrySendAck(ack Ack) bool {
 func (c *Conn) ReadAck() (Ack, error) {
 	c.SetReadTimeout(ackTimeout)
 	kind, body, err := c.ReadFrame()
-	for ; err == nil && kind == KindFences && c.handleFences != nil; kind, body, err = c.ReadFrame() {
-		if err := c.handleFences(body); err != nil {
+	for ; err == nil && (kind == KindFences || kind == KindDisk) && c.handleNotice != nil; kind, body, err = c.ReadFrame() {
+		if err := c.handleNotice(kind, body); err != nil {
 			return Ack{}, err
 		}
 	}
@@ -176,14 +190,14 @@ func (c *Conn) sendRequest(node config.Node, request Request) error {
 }
 
 // OpenAppend returns a connection on which node accepts batches for lane, and
-// the node's first Ack. durable is as Request.Batches. handleFences, unless it is nil, receives
-// the body of each KindFences frame before ReadAck returns the following Ack.
-func OpenAppend(ctx context.Context, tlsConfig *tls.Config, node config.Node, lane record.Lane, durable record.BatchSet, handleFences func([]byte) error) (*Conn, Ack, error) {
-	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationAppend, Lane: lane, Batches: durable, AcceptsFences: handleFences != nil})
+// the node's first Ack. durable is as Request.Batches. handleNotice, unless it is nil, receives
+// each KindFences and KindDisk frame before ReadAck returns the following Ack.
+func OpenAppend(ctx context.Context, tlsConfig *tls.Config, node config.Node, lane record.Lane, durable record.BatchSet, handleNotice func(Kind, []byte) error) (*Conn, Ack, error) {
+	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationAppend, Lane: lane, Batches: durable, AcceptsFences: handleNotice != nil, AcceptsDisk: handleNotice != nil})
 	if err != nil {
 		return nil, Ack{}, err
 	}
-	conn.handleFences = handleFences
+	conn.handleNotice = handleNotice
 	ack, err := conn.ReadAck()
 	if err != nil {
 		conn.Close()

@@ -29,12 +29,16 @@ func (f *fenceSet) addFences(encoded []byte) error {
 	if err := json.Unmarshal(encoded, &added); err != nil {
 		return err
 	}
+	f.applyFences(added)
+	return nil
+}
+
+func (f *fenceSet) applyFences(added record.Fences) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.epochs.AddAll(added); f.handler != nil && len(added) > 0 {
 		f.handler(added)
 	}
-	return nil
 }
 
 func (f *fenceSet) isFenced(stream *Stream) bool {

@@ -235,9 +235,7 @@ func (l *lane) Complete(durable *batch) {
 	}
 	l.writer.reportDurable(len(durable.data))
 	for _, stream := range durable.streams {
-		if !l.writer.fences.isFenced(stream) {
-			stream.completeBatch(durable)
-		}
+		l.writer.completeUnlessFenced(stream, durable)
 	}
 	if durable.completion != nil {
 		close(durable.completion)

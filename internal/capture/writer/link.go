@@ -84,7 +84,11 @@ func (k *link) serveConnection(ctx context.Context) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	current := &connection{abort: abort, wakeup: make(chan struct{}, 1)}
-	conn, ack, err := transport.OpenAppend(ctx, k.lane.writer.tls, k.node, k.lane.id, k.lane.listDurable(), func(encoded []byte) error {
+	observeDisk := k.lane.writer.recovery.startConnection(k.node)
+	conn, ack, err := transport.OpenAppend(ctx, k.lane.writer.tls, k.node, k.lane.id, k.lane.listDurable(), func(kind transport.Kind, encoded []byte) error {
+		if kind == transport.KindDisk {
+			return observeDisk(encoded)
+		}
 		err := k.lane.writer.fences.addFences(encoded)
 		if err == nil {
 			current.confirmFences(encoded)
