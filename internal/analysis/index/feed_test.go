@@ -79,7 +79,7 @@ func TestSessionOfALostProxyEndsItsUploadAndClosesOnce(t *testing.T) {
 	requireFeed(t, rebuilt, "", &Position{}, "connect", "file of 4, partial true", "close")
 	recordLoss()
 	requireFeed(t, rebuilt, "", &position)
-	testenv.RequireNoError(t, session.WaitDurable(t.Context(), session.AppendEvent(event.Close{})))
+	testenv.RequireNoError(t, session.WaitDurable(t.Context(), session.AppendEvent(event.Close{Reason: "proxy lost"})))
 	requireFeed(t, rebuilt, "", &position)
 }
 

@@ -33,6 +33,12 @@ func (a Activity) isLateClose() bool {
 	return details.Reason == ReasonProxyLost && a.Sequence > 0
 }
 
+// isCorrectedClose reports whether activity gives another reason for a close that closeSessions has returned.
+func (h *lossHistory) isCorrectedClose(activity Activity) bool {
+	_, isClose := activity.Event.(event.Close)
+	return isClose && h.Closed[activity.SessionID] != 0 && !activity.isLateClose()
+}
+
 // dropRepeatedCloses removes those of a proxy that was only paused or cut off. A close
 // that accompanies a migration is the successor's, or void.
 func (h *lossHistory) dropRepeatedCloses(activities []Activity) []Activity {
@@ -43,8 +49,7 @@ func (h *lossHistory) dropRepeatedCloses(activities []Activity) []Activity {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(activities), func(activity Activity) bool {
-		_, isClose := activity.Event.(event.Close)
-		return isClose && h.Closed[activity.SessionID] != 0 && !hasMoved[activity.SessionID]
+		return activity.isLateClose() && h.Closed[activity.SessionID] != 0 && !hasMoved[activity.SessionID]
 	})
 }
 

@@ -3,9 +3,11 @@ package index
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/smtp"
 )
 
 func TestCloseOfAReturningProxyEqualsTheDerivedOne(t *testing.T) {
@@ -18,4 +20,16 @@ func TestCloseOfAReturningProxyEqualsTheDerivedOne(t *testing.T) {
 	if len(page.Items) != 3 || index < 1 || !page.Items[2].Time.Equal(page.Items[1].Time) {
 		t.Errorf("the items are %+v, expected a close with the reason %s at the time of the command", page.Items, ReasonProxyLost)
 	}
+}
+
+func TestFeedReplacesADerivedCloseByOneWithAnotherReason(t *testing.T) {
+	x, appendAndIndex := startRawLog(t)
+	var position Position
+	appendAndIndex(0, 1, event.Connect{Protocol: smtp.Name, Proxy: "proxy-1"})
+	appendAndIndex(0, 0, event.ProxyLoss{Proxy: "proxy-1", Before: time.Now()})
+	requireFeed(t, x, "", &position, "connect", "close")
+	appendAndIndex(0, 2, event.Close{Reason: "client reset"})
+	requireFeed(t, x, "", &position, "close", "retraction")
+	requireFeed(t, x, "", &position)
+	requireFeed(t, x, "", &Position{}, "connect", "close")
 }

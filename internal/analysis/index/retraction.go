@@ -59,6 +59,11 @@ func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filte
 	history := &page.Next.Voids
 	history.Omitted = slices.Clone(history.Omitted)
 	causes := history.findCauses(current)
+	for _, activity := range current {
+		if _, hasMoved := causes[activity.SessionID].Event.(event.Migration); !hasMoved && position.Losses.isCorrectedClose(activity) {
+			causes[activity.SessionID] = activity
+		}
+	}
 	earlier, err := x.readProcessed(ctx, position.Cursor, slices.Collect(maps.Keys(causes)))
 	if err != nil {
 		return err
@@ -96,10 +101,10 @@ func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filte
 	})
 }
 
-// reopenSessions returns the closes of closeSessions that a late migration has proved wrong.
+// reopenSessions returns the closes of closeSessions that a late migration or close has proved wrong.
 func (h *lossHistory) reopenSessions(t *transaction, causes map[record.SessionID]Activity, earlier []Activity) (closes []Activity) {
 	for id, activities := range groupBySession(earlier) {
-		if _, hasMoved := causes[id].Event.(event.Migration); !hasMoved || h.Closed[id] == 0 {
+		if _, isDiscard := causes[id].Event.(event.Discard); isDiscard || h.Closed[id] == 0 {
 			continue
 		}
 		state, _ := t.findSession(id)
