@@ -16,6 +16,7 @@ import (
 
 	"decoysplice/internal/agent/egress"
 	"decoysplice/internal/agent/link"
+	"decoysplice/internal/base/cpuload"
 	"decoysplice/internal/base/filelock"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/decoy"
@@ -168,8 +169,13 @@ func (h *Host) Serve(ctx context.Context, listener net.Listener) {
 		handler := &agentHandler{ctx: ctx, host: h, control: control, workers: &workers}
 		workers.Go(func() { control.Send(link.FrameReportAck, nil) })
 		if h.hasFullMachine() {
-			workers.Go(handler.sendRetainedSlots)
-			workers.Go(func() { h.sendUtilization(ctx, control) })
+			workers.Go(func() {
+				// An agent that adopted slots before this report would evict them, and without suspension.
+				report := h.newUtilizationReporter(control)
+				report(0)
+				handler.sendRetainedSlots()
+				cpuload.Watch(ctx, report)
+			})
 		}
 		return handler
 	})

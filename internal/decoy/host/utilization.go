@@ -1,8 +1,6 @@
 package host
 
 import (
-	"context"
-
 	"decoysplice/internal/agent/link"
 	"decoysplice/internal/base/cpuload"
 )
@@ -10,10 +8,10 @@ import (
 // Below idlePercent a machine delays no session, and reports that value.
 const idlePercent = 25
 
-// sendUtilization lets proxies give a slow or busy machine fewer slots.
-func (h *Host) sendUtilization(ctx context.Context, control *link.Control) {
+// newUtilizationReporter returns a function that sends each change, which lets proxies give a slow or busy machine fewer slots.
+func (h *Host) newUtilizationReporter(control *link.Control) func(percent int) {
 	var reported link.Utilization
-	report := func(percent int) {
+	return func(percent int) {
 		current := link.Utilization{
 			CPUPercent: min(max(percent, idlePercent), 100), HasSpareResources: hasSpareResources(),
 			CanSuspend: h.store != nil, CanShutDown: h.store != nil, AcceptsReturnTTL: true,
@@ -23,8 +21,6 @@ func (h *Host) sendUtilization(ctx context.Context, control *link.Control) {
 			control.SendWithin(cpuload.Interval, link.FrameUtilization, current)
 		}
 	}
-	report(0)
-	cpuload.Watch(ctx, report)
 }
 
 func (h *Host) hasFullMachine() bool {
