@@ -6,3 +6,5 @@ import "decoysplice/internal/protocol"
 func (policy) IsExternal(string) bool { return false }
 
 func (policy) FindCancel(protocol.Message) (protocol.Message, bool) { return protocol.Message{}, false }
+
+func (policy) TrackTransactionTime(bool, protocol.Message) bool { return false }

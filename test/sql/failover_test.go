@@ -17,8 +17,8 @@ import (
 	"decoysplice/internal/lab/labtest"
 )
 
-func TestSessionFailsOverAfterACanceledStatement(t *testing.T) {
-	t.Parallel()
+// connectWithTwoFullHosts returns a PostgreSQL session that has a table t with the row 7.
+func connectWithTwoFullHosts(t *testing.T) (*target, *pgconn.PgConn) {
 	running := labtest.Start(t, lab.Options{
 		CheapCounts: map[string]int{"postgres": 1}, FullCount: 2, ReturnTTL: time.Hour,
 		Rules: regexp.MustCompile(`hold_timeout_ms: \d+`).ReplaceAll(rules.DefaultFile, []byte("hold_timeout_ms: 60000")),
@@ -31,11 +31,50 @@ func TestSessionFailsOverAfterACanceledStatement(t *testing.T) {
 	config.DialFunc = g.newDialer(firstSource)
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	testenv.RequireNoError(t, err)
-	defer conn.Close(ctx)
+	t.Cleanup(func() { conn.Conn().Close() })
 	_, err = conn.Exec(ctx, "CREATE TABLE t (n int); INSERT INTO t VALUES (7)").ReadAll()
 	testenv.RequireNoError(t, err)
+	return g, conn
+}
 
-	result := make(chan error, 1)
+func (g *target) killFullHost() {
+	g.expectSession("full", "committed")
+	status, err := g.Status()
+	testenv.RequireNoError(g.t, err)
+	var session struct{ Decoy string }
+	testenv.RequireNoError(g.t, json.Unmarshal(g.RunCLI(g.t, "sessions", "list", "--json", "--tier", "full"), &session))
+	index := slices.IndexFunc(status.Nodes, func(node lab.Node) bool { return slices.Contains(node.Decoys, session.Decoy) })
+	testenv.RequireNoError(g.t, g.InjectFault("kill", status.Nodes[index].Name))
+}
+
+func TestFailoverKeepsTheTimeOfATransaction(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		statements   []string
+		expectsClose bool
+	}{
+		"open":        {[]string{"BEGIN", "SELECT now()"}, true},
+		"ended":       {[]string{"BEGIN", "SELECT now()", "COMMIT", "BEGIN"}, false},
+		"session age": {[]string{"SELECT backend_start FROM pg_stat_activity WHERE pid = pg_backend_pid()"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g, conn := connectWithTwoFullHosts(t)
+			for _, statement := range test.statements {
+				testenv.RequireNoError(t, conn.ExecParams(t.Context(), statement, nil, nil, nil, nil).Read().Err)
+			}
+			g.killFullHost()
+			if _, err := conn.Exec(t.Context(), "SELECT now()").ReadAll(); (err != nil) != test.expectsClose {
+				t.Errorf("the next query has the error %v, expected one: %t", err, test.expectsClose)
+			}
+		})
+	}
+}
+
+func TestSessionFailsOverAfterACanceledStatement(t *testing.T) {
+	t.Parallel()
+	g, conn := connectWithTwoFullHosts(t)
+	ctx, result := t.Context(), make(chan error, 1)
 	go func() {
 		_, err := conn.Exec(ctx, "SELECT pg_sleep(3600)").ReadAll()
 		result <- err
@@ -49,10 +88,7 @@ func TestSessionFailsOverAfterACanceledStatement(t *testing.T) {
 		t.Fatalf("the statement ended with %v, expected the code 57014", report)
 	}
 
-	var session struct{ Decoy string }
-	testenv.RequireNoError(t, json.Unmarshal(g.RunCLI(t, "sessions", "list", "--json", "--tier", "full"), &session))
-	index := slices.IndexFunc(status.Nodes, func(node lab.Node) bool { return slices.Contains(node.Decoys, session.Decoy) })
-	testenv.RequireNoError(t, running.InjectFault("kill", status.Nodes[index].Name))
+	g.killFullHost()
 	results, err := conn.Exec(ctx, "SELECT n FROM t").ReadAll()
 	testenv.RequireNoError(t, err)
 	if rows := fmt.Sprintf("%s", results[0].Rows); rows != "[[7]]" {

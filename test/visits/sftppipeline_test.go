@@ -2,9 +2,12 @@ package visits
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
+	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
@@ -60,4 +63,31 @@ func TestSFTPCannotRemoveADirectoryByItsDotEntry(t *testing.T) {
 	output := runCommand(v.newSSHCommand("sftp", "-oBatchMode=no", "-b-", "target"), "mkdir /tmp/d\n-rmdir /tmp/d/.\n-rmdir /tmp/d/./\n")
 	expectContains(t, output, "Bad message")
 	v.expectOnce("ls -d /tmp/d", "/tmp/d")
+}
+
+func TestIgnoredSFTPRequestDelaysNoEOF(t *testing.T) {
+	t.Parallel()
+	const unknownType, writeCount = 23, 3
+	unknown := wire.Buffer{}.AppendBytes(wire.Buffer{unknownType}.AppendUint32(7).AppendText("."))
+	upload := encodeSFTPUpload(writeCount)
+	const initSize = 9
+	first := startCluster(t, lab.Options{AgentCount: 1, ProxyCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	for index, prelude := range []string{"true", trigger} {
+		v := first.withSource(index)
+		connection := v.openMultiplexer()
+		connection.runCommand(prelude)
+		testenv.RequireNoError(t, connection.socket.SetDeadline(time.Now().Add(time.Minute)))
+		stream, _, err := connection.client.OpenChannel("session", nil)
+		testenv.RequireNoError(t, err)
+		_, err = stream.SendRequest("subsystem", true, wire.Buffer{}.AppendText("sftp"))
+		testenv.RequireNoError(t, err)
+		_, err = stream.Write(slices.Concat(upload[:initSize], unknown, upload[initSize:], unknown))
+		testenv.RequireNoError(t, errors.Join(err, stream.CloseWrite()))
+		replies, _ := io.ReadAll(stream) // The next command fails if the connection has ended.
+		if count := bytes.Count(replies, []byte("Success")); count != writeCount || bytes.Contains(replies, []byte("Failure")) {
+			t.Errorf("the replies after %q are %q, expected %d successes", prelude, replies, writeCount)
+		}
+		expectEqual(t, connection.runCommand(trigger), triggerReply)
+		expectEqual(t, connection.runCommand("cat /tmp/f"), "xxx")
+	}
 }

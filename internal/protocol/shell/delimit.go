@@ -212,7 +212,8 @@ func (d *delimiter) Write(inputs ...protocol.Message) error {
 func (d *delimiter) processInputs(inputs []protocol.Message) []protocol.Message {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	inputs = slices.Clone(inputs)
+	// After a request that it ignores, sftp-server leaves the buffered ones until its next read.
+	inputs = slices.DeleteFunc(slices.Clone(inputs), func(input protocol.Message) bool { return input.Kind == KindSFTP && input.Has(protocol.Continue) })
 	for index, input := range inputs {
 		switch input.Kind {
 		case KindSetup:

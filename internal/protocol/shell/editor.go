@@ -210,9 +210,9 @@ func (e *LineEditor) findWordEnd() int {
 	return offset
 }
 
-// appendHistory follows Debian's HISTCONTROL=ignoreboth.
+// appendHistory follows bash without HISTCONTROL, as the bundled machines have it.
 func (e *LineEditor) appendHistory(line string) {
-	if line == "" || line[0] == ' ' || len(e.History) > 0 && e.History[len(e.History)-1] == line {
+	if line == "" {
 		return
 	}
 	e.History = append(e.History, line)

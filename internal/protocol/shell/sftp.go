@@ -11,6 +11,7 @@ import (
 
 // Packet types of SFTP version 3 (draft-ietf-secsh-filexfer-02).
 const (
+	sftpInit     = 1
 	sftpOpen     = 3
 	sftpClose    = 4
 	sftpRead     = 5

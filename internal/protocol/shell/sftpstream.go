@@ -75,6 +75,7 @@ var (
 type SFTPTracker struct {
 	PathsByRequest map[uint32]string // open requests without a reply
 	PathsByHandle  map[string]string
+	HasInit        bool
 }
 
 // NewRequest returns the input message for a packet from CutPacket.
@@ -88,6 +89,10 @@ func (t *SFTPTracker) NewRequest(channel uint32, data []byte) protocol.Message {
 	if !ok {
 		return request
 	}
+	if t.HasInit = t.HasInit || data[4] == sftpInit; t.HasInit && isIgnoredType(data[4]) {
+		request.Flags = protocol.Continue
+		return request
+	}
 	if request.Command = t.formatCommand(&packet); request.Command != "" {
 		request.Flags = protocol.Submit
 	}
@@ -98,6 +103,11 @@ func (t *SFTPTracker) NewRequest(channel uint32, data []byte) protocol.Message {
 		delete(t.PathsByHandle, packet.getString(0))
 	}
 	return request
+}
+
+// isIgnoredType reports whether sftp-server skips a request of packetType without a reply.
+func isIgnoredType(packetType byte) bool {
+	return packetType != sftpInit && packetType != sftpExtended && (packetType < sftpOpen || packetType > sftpSymlink)
 }
 
 func (t *SFTPTracker) trackOpen(requestID uint32, path string) {

@@ -28,6 +28,8 @@ var (
 	// sqlVolatile also matches the types that turn a parameter or a default into a clock value.
 	sqlVolatile = regexp.MustCompile(`@@|\b(now|today|tomorrow|yesterday|current_\w+|local(time\w*)|utc_\w+|\w*time(stamp)?(tz)?|date|` +
 		`\w*uuid\w*|rand(om)?|connection_id|tablesample|versioning|inet_\w+|pg_\w+|\w+_schema)\b`)
+	// sqlSessionTime matches a query that may show when the session began, which no replay restores.
+	sqlSessionTime = regexp.MustCompile(`\bbackend_start\b|(\bselect|[,.]) ?\*.*\bpg_stat_activity\b`)
 	// sqlCall matches a name before a parenthesis, and the keyword that makes it a table's.
 	sqlCall = regexp.MustCompile("\\b(into |table |exists )?([\\w.]+)[\"`]?\\s*\\(")
 	// pureCalls change nothing. sqlVolatile matches those whose result varies.
@@ -61,7 +63,7 @@ func isDescribedByCommand(protocolName string, input protocol.Message) bool {
 // isDeterministicSQL accepts statements that only read, or that write no volatile value.
 func isDeterministicSQL(command string) bool {
 	return matchesAllStatements(command, func(statement string) bool {
-		return isReadingStatement(statement) || sqlWriter.MatchString(statement) && !sqlVolatile.MatchString(statement)
+		return !sqlSessionTime.MatchString(statement) && (isReadingStatement(statement) || sqlWriter.MatchString(statement) && !sqlVolatile.MatchString(statement))
 	})
 }
 

@@ -70,10 +70,11 @@ func (m *Machine) isStateDetermined() bool {
 	if !m.isSlotPrivate() || m.pinCause != "" {
 		return false
 	}
-	order := writeOrder{}
-	return m.scanTranscript(0, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
+	order, hasShownTime := writeOrder{}, false
+	isDeterministic := m.scanTranscript(0, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
 		order.trackExchanges(direction, message)
 		if direction == protocol.Output {
+			hasShownTime = m.policy.TrackTransactionTime(hasShownTime, message)
 			if m.isChannelEnd(message) {
 				delete(order, message.Channel)
 			}
@@ -84,6 +85,7 @@ func (m *Machine) isStateDetermined() bool {
 		isOrdered := !isAnswered && !message.Has(protocol.Continue) || m.policy.IsReadOnly(message) || order.addWrite(message.Channel, m.policy.ListPaths(message))
 		return isOrdered && (!isAnswered || m.policy.IsDeterministic(message))
 	})
+	return isDeterministic && !hasShownTime
 }
 
 // countFailure ends a session whose input appears to crash every decoy. A leg that

@@ -117,6 +117,9 @@ type Policy interface {
 	GetJobDuration(input protocol.Message) time.Duration
 	// FindCancel returns the OutOfBand input that causes output, if one does.
 	FindCancel(output protocol.Message) (cancel protocol.Message, found bool)
+	// TrackTransactionTime is given each output of a transcript, with its previous result.
+	// It reports whether a transaction that may have shown its start time is still open.
+	TrackTransactionTime(hasShownTime bool, output protocol.Message) bool
 	// IsExternal reports whether decoyName is on an external host.
 	IsExternal(decoyName string) bool
 	GetChannelKinds() ChannelKinds

@@ -42,6 +42,7 @@ type leg struct {
 	probe      latencyProbe
 	// canceledOffset is the replay offset at which the leg was last sent a cancel.
 	canceledOffset int64
+	editing        editingState
 }
 
 // channel holds a leg's unprocessed output on one channel.
@@ -171,6 +172,7 @@ func (m *Machine) closeLeg(l *leg) { m.closeLegs(func(other *leg) bool { return 
 // releaseFollower closes l. A former primary is retired instead, if the commit
 // that replaced it is not yet durable.
 func (m *Machine) releaseFollower(l *leg) {
+	m.discardEditedSlot(l)
 	if l.successorEpoch > m.durableEpoch {
 		l.setRole(roleRetired)
 		m.changed = true
@@ -215,6 +217,9 @@ func (m *Machine) sendInput(l *leg, input protocol.Message, isIsolated bool) {
 	}
 	if !m.delimitsScripts(l) {
 		input.Flags &^= protocol.Script
+	}
+	if l.tier == protocol.Full && l.isFollower() && input.Has(protocol.Interactive) {
+		input = m.reproduceEditing(l, input)
 	}
 	m.startProbe(l, input, isIsolated)
 	m.sendToLeg(l, input)

@@ -115,6 +115,7 @@ func (c *channel) handleInput(input protocol.Message) {
 		c.hasInputEOF = true
 	case input.Kind == shell.KindCloseOutput:
 		c.isStdoutClosed = c.terminal == nil
+	case input.Kind == shell.KindSFTP && input.Has(protocol.Continue): // sftp-server ignores its type.
 	case input.Kind == shell.KindSFTP && c.sftp != nil:
 		c.session.system.Commit()
 		c.session.queueOutput(shell.NewSFTPReply(c.number, c.sftp.Respond(input.Data)))

@@ -86,7 +86,7 @@ func (t *terminal) Write(p *kernel.Process, data text.Text) error {
 func (t *terminal) readLine(prompt text.Text) (string, error) {
 	c, p := t.channel, t.channel.process
 	t.editor.ColumnCount, t.editor.IsMultibyte = t.ColumnCount, p.HasMultibyteLocale()
-	t.editor.HasUnknownHistory = t.editor.HasUnknownHistory || prompt.Data == bash.ContinuationPrompt // bash joins the lines
+	t.editor.HasUnknownHistory = t.editor.HasUnknownHistory || p.HasHistorySettings || prompt.Data == bash.ContinuationPrompt // bash joins the lines
 	c.writeStream(p, shell.KindData, 0, t.editor.Start(prompt))
 	c.endExchange()
 	t.isEditing = true

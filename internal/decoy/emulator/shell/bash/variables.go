@@ -117,6 +117,7 @@ func (s *interpreter) canAssign(name, value string) bool {
 
 func (s *interpreter) storeVariable(name string, stored variable) {
 	s.RequireSupport(s.canAssign(name, stored.value.Data))
+	s.HasHistorySettings = s.HasHistorySettings || s.isInteractive && (name == "HISTSIZE" || name == "HISTCONTROL" || name == "HISTIGNORE")
 	size := len(name) + stored.value.EstimateMemory()
 	for otherName, other := range s.variables {
 		size += len(otherName) + other.value.EstimateMemory()

@@ -30,6 +30,8 @@ type System struct {
 	FileSystem        *vfs.FileSystem
 	HasOpenedTerminal bool
 	HasSavedHistory   bool
+	// HasHistorySettings is set once an interactive shell has changed which lines it recalls.
+	HasHistorySettings bool
 	// Account is the user of every process.
 	Account profile.Account
 	// Random has the same sequence on all emulators of a session, so that votes

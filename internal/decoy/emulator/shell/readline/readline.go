@@ -19,6 +19,9 @@ const (
 	pasteEnd     = "\x1b[201~"
 )
 
+// defaultHistoryCount is bash's HISTSIZE.
+const defaultHistoryCount = 500
+
 // Outcome is the state of the line after some keys.
 type Outcome uint8
 
@@ -122,7 +125,9 @@ func (e *Editor) applyKey(key string) Result {
 	for _, character := range []byte(key) {
 		if line, isSubmitted := e.line.Feed(character); isSubmitted {
 			e.submittedSize += len(line)
-			e.HasUnknownHistory = e.HasUnknownHistory || e.submittedSize > shell.MaxHistorySize
+			// An operator's machine may have Debian's HISTCONTROL=ignoreboth, which no persona records.
+			mayBeIgnored := strings.HasPrefix(line, " ") || len(oldHistory) > 0 && oldHistory[len(oldHistory)-1] == line
+			e.HasUnknownHistory = e.HasUnknownHistory || mayBeIgnored || e.submittedSize > shell.MaxHistorySize || len(oldHistory) >= defaultHistoryCount
 			e.display.finishLine()
 			return Result{Outcome: Accepted, Echo: "\r\n", Trailer: disablePaste, Line: line}
 		}
