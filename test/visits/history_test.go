@@ -10,8 +10,8 @@ func TestNextLoginHasTheWriteOfAnEditedLine(t *testing.T) {
 	t.Parallel()
 	const up, prompt, appendLine, printFile = "\x1b[A", "~# ", "echo line >> /tmp/notes\r", "cat /tmp/notes\r"
 	cases := map[string][]string{
-		"repeated command": {appendLine, printFile, printFile, up + up + up + "\r"},
-		"leading space":    {appendLine, " " + printFile, up + up + "\r"},
+		"repeated command": {appendLine, appendLine, printFile, printFile, up + up + "\r"},
+		"leading space":    {appendLine, appendLine, " " + printFile, up + "\r"},
 		"no history":       {"HISTSIZE=0\r", appendLine, up + "\r"},
 		"ignored lines":    {"HISTCONTROL=ignoreboth\r", appendLine, printFile, printFile, up + up + up + "\r"},
 		"completion":       {appendLine, appendLine, "rm -f /tmp/no\t\r"},
