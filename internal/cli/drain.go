@@ -109,7 +109,7 @@ func (c monitorClient) waitForNoLeases(command *cobra.Command) error {
 		}
 		spoolSize, _ := monitor.SumGauge(metrics, "spool_bytes") // An agent of an earlier release lacks it.
 		if spoolSize > 0 && leaseCount == 0 {
-			report += fmt.Sprintf("Bytes of events that the capture log does not have yet: %.0f\n", spoolSize)
+			report += fmt.Sprintf("Bytes of events that the capture log does not have yet: %.0f; restart the agent if it logs that its spool cannot be read\n", spoolSize)
 		}
 		if report != previousReport {
 			fmt.Fprint(command.OutOrStdout(), report)

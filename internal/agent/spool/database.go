@@ -4,11 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"runtime/debug"
 	"time"
 
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/capture/record"
 )
@@ -51,12 +53,21 @@ func encodeKey(key uint64) []byte { return binary.BigEndian.AppendUint64(nil, ke
 
 // openDatabase fails without leaving the file open.
 func openDatabase(path string, isReadOnly bool) (d database, err error) {
+	var file *os.File
+	options := bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType, ReadOnly: isReadOnly}
+	options.OpenFile = func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
+		file, err = os.OpenFile(name, flag, mode)
+		return file, err
+	}
 	err = catchCorruption(func() (err error) {
-		options := bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType, ReadOnly: isReadOnly}
-		if d.file, err = bbolt.Open(path, 0o600, &options); err != nil || isReadOnly {
-			return err
-		}
-		return d.file.Update(func(transaction *bbolt.Tx) error {
+		d.file, err = bbolt.Open(path, 0o600, &options)
+		return err
+	})
+	if isDamage(err) && file != nil { // After a panic, the mapping that bbolt leaves would keep its lock.
+		_, _ = unix.Flock(int(file.Fd()), unix.LOCK_UN), file.Close() // Both fail if bbolt has closed it.
+	}
+	if err == nil && !isReadOnly {
+		err = d.updateFile(func(transaction *bbolt.Tx) error {
 			_, err := transaction.CreateBucketIfNotExists(valueBucketName)
 			for lane := range record.LaneCount {
 				_, laneErr := transaction.CreateBucketIfNotExists(getBucketName(lane))
@@ -64,11 +75,27 @@ func openDatabase(path string, isReadOnly bool) (d database, err error) {
 			}
 			return err
 		})
-	})
+	}
 	if err != nil {
 		return database{}, errors.Join(err, d.closeFile())
 	}
 	return d, nil
+}
+
+// updateFile replaces bbolt's Update, whose rollback reads the file, and keeps the write
+// lock if that panics too.
+func (d database) updateFile(update func(*bbolt.Tx) error) error {
+	return catchCorruption(func() error {
+		transaction, err := d.file.Begin(true)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = transaction.Rollback() }() // It fails after Commit has returned.
+		if err := update(transaction); err != nil {
+			return err
+		}
+		return transaction.Commit()
+	})
 }
 
 func (d database) closeFile() error {
@@ -98,7 +125,7 @@ func (d database) loadContent(values map[string]string) (size int64, err error) 
 }
 
 func (d database) applyChanges(changes changeSet) error {
-	return catchCorruption(func() error { return d.file.Update(changes.writeTo) })
+	return d.updateFile(changes.writeTo)
 }
 
 func (c changeSet) writeTo(transaction *bbolt.Tx) (err error) {

@@ -57,6 +57,8 @@ func (s *Spool) replaceFile(path string) error {
 	if source, openErr := openDatabase(path, true); openErr == nil {
 		_, _ = source.loadContent(s.values) // It keeps the readable values.
 		err = errors.Join(copyBatches(source, target), source.closeFile())
+	} else {
+		slog.Error("no event of the damaged spool is readable", "path", path, "error", openErr)
 	}
 	if err = errors.Join(err, target.applyChanges(changeSet{values: s.values}), target.closeFile(), os.Link(path, damagedPath)); err != nil {
 		return err

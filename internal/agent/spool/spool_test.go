@@ -177,3 +177,36 @@ func TestEventsOfAReadOnlyFileAreLogged(t *testing.T) {
 	appendEvents(t, s)
 	requireForwarded(t, s, cluster, bulkEventCount+eventCount)
 }
+
+// eraseFreelist overwrites the page that lists the free ones, which holds no event.
+func eraseFreelist(t *testing.T, directory string) {
+	const freelistOffset, transactionOffset = 48, 64
+	file, err := os.OpenFile(filepath.Join(directory, fileName), os.O_RDWR, 0)
+	testenv.RequireNoError(t, err)
+	defer file.Close()
+	pageSize := os.Getpagesize()
+	meta := make([]byte, 2*pageSize)
+	_, err = file.ReadAt(meta, 0)
+	testenv.RequireNoError(t, err)
+	if binary.NativeEndian.Uint64(meta[pageSize+transactionOffset:]) > binary.NativeEndian.Uint64(meta[transactionOffset:]) {
+		meta = meta[pageSize:]
+	}
+	_, err = file.WriteAt(make([]byte, pageSize), int64(binary.NativeEndian.Uint64(meta[freelistOffset:]))*int64(pageSize))
+	testenv.RequireNoError(t, err)
+}
+
+func TestEventsOfAFileWithADamagedFreelistAreLogged(t *testing.T) {
+	cluster, directory := capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b"}}), t.TempDir()
+	storeBulkEvents(t, directory)
+	eraseFreelist(t, directory)
+	requireForwarded(t, Open(directory, cluster.NewWriter("agent")), cluster, bulkEventCount)
+}
+
+func TestEventsAreLoggedAfterDamageToTheFreelistOfAnOpenFile(t *testing.T) {
+	cluster, directory := capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b"}}), t.TempDir()
+	s := Open(directory, cluster.NewWriter("agent"))
+	eraseFreelist(t, directory)
+	appendEvents(t, s)
+	appendEvents(t, s)
+	requireForwarded(t, s, cluster, 2*eventCount)
+}
