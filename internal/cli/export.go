@@ -44,7 +44,7 @@ func newExportCowrieCommand() *cobra.Command {
 					return err
 				}
 			}
-			return log.readFeed(ctx, filter, index.Position{}, *follow, func(page index.FeedPage) error {
+			return log.readFeed(ctx, filter, index.Position{}, feedOptions{follow: *follow, stopsAtLoss: *follow}, func(page index.FeedPage) error {
 				return log.writeItems(command.OutOrStdout(), page.Items, export.WriteCowrieEvent)
 			})
 		}
@@ -56,7 +56,7 @@ func newExportCowrieCommand() *cobra.Command {
 		if err := file.BindFilter(filters.getValues().Encode()); err != nil {
 			return err
 		}
-		return log.readFeed(ctx, filter, file.GetPosition(), *follow, func(page index.FeedPage) error {
+		return log.readFeed(ctx, filter, file.GetPosition(), feedOptions{follow: *follow, stopsAtLoss: true}, func(page index.FeedPage) error {
 			if err := file.FollowRotation(); err != nil {
 				return err
 			}
@@ -82,7 +82,7 @@ func newExportSTIXCommand() *cobra.Command {
 			return err
 		}
 		var bundle export.Bundle
-		err = log.readFeed(ctx, filter, index.Position{}, false, func(page index.FeedPage) error {
+		err = log.readFeed(ctx, filter, index.Position{}, feedOptions{}, func(page index.FeedPage) error {
 			for _, item := range page.Items {
 				if err := bundle.AddItem(item); err != nil {
 					return err

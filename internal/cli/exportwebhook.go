@@ -34,7 +34,7 @@ func newExportWebhookCommand() *cobra.Command {
 			return err
 		}
 		command.PrintErrln("Following the capture log; press Ctrl-C to stop.")
-		err = log.readFeed(ctx, filter, sender.GetPosition(), true, func(page index.FeedPage) error { return sender.SendPage(ctx, page) })
+		err = log.readFeed(ctx, filter, sender.GetPosition(), feedOptions{follow: true, stopsAtLoss: true}, func(page index.FeedPage) error { return sender.SendPage(ctx, page) })
 		if errors.Is(err, context.Canceled) {
 			return nil
 		}

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"time"
@@ -13,11 +15,20 @@ import (
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/reader"
+	"decoysplice/internal/capture/transport"
 )
 
+type feedOptions struct {
+	// follow continues until the context ends, also through outages.
+	follow bool
+	// stopsAtLoss passes no page while records are lost and may return. It is for a consumer that gets
+	// each event once, since the lost records decide how the others are selected and described.
+	stopsAtLoss bool
+}
+
 // readFeed passes the pages after position to visit, up to the end of the log.
-// If follow is true it continues until ctx ends, also through outages.
-func (l *indexedLog) readFeed(ctx context.Context, filter index.Filter, position index.Position, follow bool, visit func(index.FeedPage) error) error {
+func (l *indexedLog) readFeed(ctx context.Context, filter index.Filter, position index.Position, options feedOptions, visit func(index.FeedPage) error) error {
+	follow := options.follow
 	if !follow {
 		if err := l.AwaitFiles(ctx); err != nil {
 			return err
@@ -26,10 +37,12 @@ func (l *indexedLog) readFeed(ctx context.Context, filter index.Filter, position
 	lossWarnings := rate.Sometimes{Interval: time.Hour}
 	for isWaiting := false; !follow || ctx.Err() == nil; {
 		page, err := l.ReadFeed(ctx, filter, position)
-		if lossErr := l.log.CheckLoss(); follow && lossErr != nil {
+		if lossErr := l.log.CheckLoss(); lossErr != nil && options.stopsAtLoss {
+			err = cmp.Or(err, fmt.Errorf("the export continues after a disk's return or `decoysplice capture accept-loss`: %w", transport.ErrLost))
+		} else if lossErr != nil && follow {
 			lossWarnings.Do(func() { slog.Error("events may be missing", "error", lossErr) })
 		}
-		if follow && (ctx.Err() != nil || errors.Is(err, reader.ErrIncomplete)) {
+		if follow && (ctx.Err() != nil || errors.Is(err, reader.ErrIncomplete) || errors.Is(err, transport.ErrLost)) {
 			if !isWaiting && ctx.Err() == nil {
 				slog.Warn("waiting for the capture nodes", "error", err)
 			}

@@ -32,7 +32,7 @@ func newSessionsTailCommand() *cobra.Command {
 			writeItem = export.WriteCowrieEvent
 		}
 		command.PrintErrln("Following the capture log; press Ctrl-C to stop.")
-		return log.readFeed(ctx, filter, position, true, func(page index.FeedPage) error {
+		return log.readFeed(ctx, filter, position, feedOptions{follow: true}, func(page index.FeedPage) error {
 			return log.writeItems(command.OutOrStdout(), page.Items, writeItem)
 		})
 	})
