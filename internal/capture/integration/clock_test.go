@@ -9,6 +9,7 @@ import (
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/segment"
+	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/cluster/config"
 )
 
@@ -30,4 +31,22 @@ func TestClockJumpExpiresNothing(t *testing.T) {
 	})
 	restartNodes(jumping) // The stop waits for that pass.
 	attacker.requireTwoCopies(t, cluster.NewReader())
+}
+
+func TestRetentionAppliesAtOnceAfterATimeWithoutIt(t *testing.T) {
+	cluster := startSealingCluster(t, "a", "b")
+	first := cluster.Nodes[0]
+	first.Stop()
+	// The node last had a retention a year ago.
+	file, err := first.Volume.Create("clock")
+	testenv.RequireNoError(t, err)
+	_, err = file.WriteAt(segment.EncodeChecksummed(time.Now().AddDate(-1, 0, 0)), 0)
+	testenv.RequireNoError(t, errors.Join(err, file.Close()))
+	first.Start()
+	writeSealedSession(t, cluster)
+	originalSize := first.RequestStatus(transport.OperationStatus).StoredBytes
+	setStorage(config.Storage{}, first)
+	testenv.WaitUntil(t, "a pass has run", func() bool { return first.RequestStatus(transport.OperationStatus).StoredBytes < originalSize/4 })
+	setStorage(config.Storage{Retention: time.Nanosecond}, first)
+	waitForNoLocalSegments(t, first)
 }

@@ -24,14 +24,16 @@ type retentionClock struct {
 
 // readRetentionClock returns a valid time even with an error.
 func (s *Store) readRetentionClock(policy Policy) (time.Time, error) {
-	if policy.Retention == 0 {
-		return time.Now(), nil
-	}
 	c, volume := &s.clock, s.options.Volume
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
 	wallTime := now.Round(0)
+	if policy.Retention == 0 { // A later retention starts from the wall clock, as the first does.
+		c.readTime, c.saved = time.Time{}, time.Time{}
+		_ = volume.Remove(clockFileName) // The next call tries again.
+		return now, nil
+	}
 	if c.readTime.IsZero() {
 		c.current, c.readTime = loadClock(volume, wallTime), now
 	}
