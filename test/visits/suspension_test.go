@@ -23,7 +23,7 @@ func (v visitor) waitForNodeLog(node, text string) {
 	})
 }
 
-func (v visitor) terminateNode(name string) {
+func (v visitor) terminateNode(name string) { //nolint:unparam // it applies to any node
 	status, err := v.Status()
 	testenv.RequireNoError(v.t, err)
 	for _, node := range status.Nodes {
