@@ -103,6 +103,7 @@ func (s *interpreter) runCd(arguments []text.Text) int {
 	if err != nil {
 		return s.fail(1, "cd: %s: %s", target, vfs.DescribeError(err))
 	}
+	s.mayHaveAppendedVariable = s.mayHaveAppendedVariable || s.variables["OLDPWD"].isUnset
 	s.setVariable("OLDPWD", s.variables["PWD"].value)
 	s.setVariable("PWD", path)
 	if s.Directory, s.logicalPath = directory, path; isReturn {
@@ -174,6 +175,7 @@ func (s *interpreter) runDeclaration(clause *syntax.DeclClause) {
 			s.setVariable(name, argument.SliceFrom(len(name)+1))
 		}
 		s.exportVariable(name)
+		s.mayHaveAppendedVariable = false
 	}
 }
 

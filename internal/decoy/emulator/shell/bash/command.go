@@ -120,7 +120,8 @@ func (s *interpreter) executeProgram(arguments []text.Text) int {
 		s.RequireSupport(name == "bash" || node.Name.Data == "dash" && len(arguments) == 3)
 		return s.runNestedShell(arguments[1:])
 	case (name == "env" || name == "printenv") && len(arguments) == 1:
-		s.RequireSupport(!s.isNested) // the position of an inherited _ depends on when bash last rebuilt its environment
+		// The positions of an inherited _, and of the OLDPWD that cd adds, depend on when bash last rebuilt its environment.
+		s.RequireSupport(!s.isNested && !s.mayHaveAppendedVariable)
 	case name == "echo" || name == "true" || name == "false":
 		s.RequireSupport(!slices.ContainsFunc(arguments, func(argument text.Text) bool { return strings.ContainsAny(argument.Data, `\-`) }))
 		return s.findBuiltin(name)(arguments[1:])

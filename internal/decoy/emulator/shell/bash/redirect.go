@@ -71,6 +71,7 @@ func (s *interpreter) applyRedirection(redirection *syntax.Redirect) (status int
 		if err != nil {
 			return s.fail(1, "%s: %s", target, vfs.DescribeError(err))
 		}
+		s.RequireSupport(!file.Node.IsDirectory()) // each program words the read error differently
 		if s.Files[descriptor] = file; redirection.Op == syntax.RdrAll || redirection.Op == syntax.AppAll {
 			s.Files[kernel.Stderr] = file
 		}

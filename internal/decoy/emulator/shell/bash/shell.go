@@ -45,6 +45,8 @@ type shellState struct {
 	loopJump string
 	// hasRunProgram is true if the hash table of programs may have an entry.
 	hasRunProgram bool
+	// mayHaveAppendedVariable is true from the first cd, which can add OLDPWD after _, until an export.
+	mayHaveAppendedVariable bool
 }
 
 // interpreter is one shell or subshell.

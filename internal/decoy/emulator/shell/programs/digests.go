@@ -149,6 +149,8 @@ func (c *invocation) computeCountWidth() int {
 		node, err := c.Stat(name.Data)
 		if file, ok := c.Files[kernel.Stdin].(kernel.DiskFile); ok && name.Data == "-" {
 			node = file.Node
+		} else if name.Data == "-" {
+			node = nil
 		}
 		if node != nil && node.HasType(vfs.TypeRegular) {
 			totalSize += node.Size

@@ -64,11 +64,16 @@ func (c *invocation) reportGrepError(name text.Text, err error) {
 	}
 }
 
+func formatGrepName(operand text.Text) text.Text {
+	if operand.Data == "-" {
+		return text.New("(standard input)")
+	}
+	return operand
+}
+
 func (c *invocation) searchInput(name text.Text, input *kernel.Reader, pattern compiledPattern) (matchCount int) {
 	var prefix text.Text
-	if name.Data == "-" {
-		name = text.New("(standard input)")
-	}
+	name = formatGrepName(name)
 	if len(c.operands) > 1 && !c.hasOption("h") {
 		prefix = text.Format("%s:", name)
 	}

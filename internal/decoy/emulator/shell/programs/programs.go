@@ -189,7 +189,7 @@ func (c *invocation) acceptInput(name text.Text, input kernel.File) bool {
 	case !isDiskInput || !isDiskOutput || source.Node != target.Node || !source.Node.HasType(vfs.TypeRegular):
 		return true
 	case c.GetName() == "grep" && !c.hasOption("cq"):
-		c.fail(errorStatus, "%s: input file is also the output", name)
+		c.fail(errorStatus, "%s: input file is also the output", formatGrepName(name))
 	case source.Node.Size == 0 && (len(c.operands) <= 1 || c.GetName() == "cat"):
 		return true
 	case c.GetName() == "cat":

@@ -148,9 +148,10 @@ func (e *Editor) applyKey(key string) Result {
 	case key == "\x04" && oldLine == "":
 		return Result{Outcome: EndOfFile, Trailer: disablePaste + "\r\n"}
 	case key == "\f" && e.IsXterm:
+		wasHighlighted := e.display.highlightSize > 0
 		prompt := strings.TrimPrefix(e.Start(text.New(e.display.rawPrompt)).Data, enablePaste)
 		e.display.redraw(line, cursor)
-		return Result{Echo: clearScreen + prompt + e.display.takeOutput(), IsApproximate: e.display.isMultiRow}
+		return Result{Echo: clearScreen + prompt + e.display.takeOutput(), IsApproximate: wasHighlighted || e.display.isMultiRow}
 	case key == "\t": // there is no completion
 		e.line.Feed('\b')
 		return Result{Echo: "\a", IsApproximate: true}

@@ -149,7 +149,8 @@ func (s *Server) resolvePath(r *request) reply {
 	if err == nil {
 		return newNameReply(node.GetPath().Data)
 	}
-	s.RequireSupport(!strings.HasSuffix(path, "/"))
+	// sftp-server resolves . and .. below a file too.
+	s.RequireSupport(!strings.HasSuffix(path, "/") && !errors.Is(err, syscall.ENOTDIR))
 	prefix, name := vfs.SplitPath(text.New(path))
 	if directory, parentErr := s.Stat(prefix.Data + "."); parentErr == nil && errors.Is(err, syscall.ENOENT) {
 		return newNameReply(vfs.JoinPath(directory.GetPath(), name).Data)
