@@ -105,9 +105,20 @@ func (s *server) broadcastCancel(ctx context.Context, cancel sqlwire.Cancel) (re
 
 // FindCancel leaves out MySQL, where an interrupted statement can keep a part of its writes.
 func (p *policy) FindCancel(output protocol.Message) (cancel protocol.Message, found bool) {
+	return sqlwire.Cancel{Kind: sqlwire.KindCancel}.BuildInput(), p.parsePostgresError(output).Message == "canceling statement due to user request"
+}
+
+func (p *policy) IsInterruption(output protocol.Message) bool {
+	const codeQueryCanceled = "57014"
+	return p.parsePostgresError(output).Code == codeQueryCanceled
+}
+
+// parsePostgresError returns the zero value for any other output.
+func (p *policy) parsePostgresError(output protocol.Message) postgres.Report {
 	if p.binding.Protocol == postgres.Name && output.Kind == postgres.KindFrame {
-		frameType, _ := postgres.OpenFrame(output.Data)
-		found = frameType == postgres.TypeError && postgres.ParseReport(output.Data).Message == "canceling statement due to user request"
+		if frameType, _ := postgres.OpenFrame(output.Data); frameType == postgres.TypeError {
+			return postgres.ParseReport(output.Data)
+		}
 	}
-	return sqlwire.Cancel{Kind: sqlwire.KindCancel}.BuildInput(), found
+	return postgres.Report{}
 }

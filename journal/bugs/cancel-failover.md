@@ -9,6 +9,6 @@ State: fixed
   would let one that came too late hit its statement. The first replay cancels at once. That can hit an earlier statement of the same
   query, so after a divergence the cancel keeps its original delay. `pg_sleep` is known to change nothing.
 - **Cost:** about 25 ms of replay for each canceled statement, and the duration of each `pg_sleep` that ran to its end.
-- **Limit:** a statement that was canceled after some of its rows diverges, and MySQL's `KILL QUERY` is not replayed, since an
+- **Limit:** a canceled write is not replayed ([bounds-1](bounds-1.md)), a statement that was canceled after some of its rows diverges, and MySQL's `KILL QUERY` is not replayed, since an
   interrupted statement can keep a part of its writes. Those sessions close, as P54 requires.
 - **Test:** `TestSessionFailsOverAfterACanceledStatement`, `TestReplayedCancelKeepsItsDelayAfterADivergence`, `TestCancelWithoutEffectIsNotReplayed`.

@@ -2,7 +2,7 @@
 
 State: open
 
-Fixed for a slot's database and for cheap external hosts, and open for full external hosts. The project had recorded it, and an
+Fixed for a slot's database and for reading sessions on cheap external hosts, and open otherwise. The project had recorded it, and an
 independent tester (a model) reproduced it, as journal-8: a session whose server was stopped got no reply and no close.
 
 ## A slot's database
@@ -15,12 +15,12 @@ independent tester (a model) reproduced it, as journal-8: a session whose server
 ## A cheap external host
 
 - **Cause:** the agent sees none of its processes. A timeout or a probing connection would also fail a slow command, a single-threaded server that runs one, and a Modbus request that no device answers.
-- **Fix:** the proxy uses a follower as the evidence. After 3 s without any reply to a command, a voter or one replacement on another decoy replays the session. The primary fails only when that follower is verified, has the whole reply, and 1 s has passed. Otherwise the follower is released after at most a minute, so no session closes.
+- **Fix:** the proxy uses a follower as the evidence. After 3 s without any reply to a command, a voter or one replacement on another decoy replays a session that has only read. The primary fails only when that follower is verified, has the whole reply, and 1 s has passed. Otherwise the follower is released after at most a minute, so no session closes.
 - **Cost:** one more replay for each command that is silent for 3 s. A hang stalls a session for about 4 s.
 - **Test:** `TestSessionLeavesAHungCheapExternalServer`, `TestHungExternalPrimaryIsReplaced`, `TestSlowExternalPrimaryIsKept`.
 
 ## Open
 
 - **A full external host.** The same evidence needs a second whole machine for every `sleep 5`, and taking one resets a departed visit. That would trade a stall for lost files. `TestKnownIssueOfAHungExternalServer` shows it.
-- A cheap external host that hangs within a reply, or while no other decoy can reproduce the session.
+- A cheap external host that hangs after a session's write ([bounds-2](bounds-2.md)), within a reply, or while no other decoy can reproduce the session.
 - A deadlock inside a database that still accepts connections looks like a lock wait.

@@ -34,14 +34,14 @@ func TestSessionLeavesAHungCheapExternalServer(t *testing.T) {
 		reply, _ := replies.ReadString('\n') // It is empty after the timeout.
 		return strings.TrimSpace(reply)
 	}
-	expectEqual(t, run("RPUSH items a"), "1")
+	expectEqual(t, run("PING first"), "first")
 
 	decoyName := g.expectSession("cheap", "none").Decoy
 	status, err := c.Status()
 	testenv.RequireNoError(t, err)
 	host := status.Nodes[slices.IndexFunc(status.Nodes, func(node lab.Node) bool { return slices.Contains(node.Decoys, decoyName) })]
 	testenv.RequireNoError(t, c.InjectFault("pause", host.Name))
-	expectEqual(t, run("RPUSH items b"), "2")
+	expectEqual(t, run("PING second"), "second")
 	testenv.RequireNoError(t, c.InjectFault("resume", host.Name))
-	expectEqual(t, run("RPUSH items c"), "3")
+	expectEqual(t, run("RPUSH items a"), "1")
 }

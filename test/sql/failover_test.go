@@ -95,3 +95,19 @@ func TestSessionFailsOverAfterACanceledStatement(t *testing.T) {
 		t.Errorf("the rows after the failover are %s, expected [[7]]", rows)
 	}
 }
+
+func TestInterruptedWriteForbidsAFailover(t *testing.T) {
+	t.Parallel()
+	g, conn := connectWithTwoFullHosts(t)
+	const setup = "CREATE TABLE s (id serial, n int); INSERT INTO t VALUES (1), (2), (3), (4), (5), (6), (7), (8), (9); SET statement_timeout = 500"
+	_, err := conn.Exec(t.Context(), setup).ReadAll()
+	testenv.RequireNoError(t, err)
+	_, err = conn.Exec(t.Context(), "INSERT INTO s (n) SELECT a.n FROM t a, t b, t c, t d, t e, t f, t g, t h, t i").ReadAll()
+	if report, _ := errors.AsType[*pgconn.PgError](err); report == nil || report.Code != "57014" {
+		t.Fatalf("the statement ended with %v, expected the code 57014", err)
+	}
+	g.killFullHost()
+	if _, err := conn.Exec(t.Context(), "SELECT 1").ReadAll(); err == nil {
+		t.Error("the session continues with another value of its sequence")
+	}
+}

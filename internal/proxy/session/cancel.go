@@ -23,7 +23,7 @@ func (m *Machine) replayCancels() {
 		cancel, isCanceled := m.findCancel(c.expected.getFirstReply())
 		// An early cancel saves the statement's duration, but may hit an earlier statement of the same input.
 		hasDiverged := m.failover.divergenceCount > 0 || len(m.handoff.divergedDecoys) > 0
-		if isCanceled && (!hasDiverged || m.waitUntil(l, l.replay.entryTime+l.replay.primaryLatency)) {
+		if isCanceled && m.isReadOnlyCommand(c.getCommand()) && (!hasDiverged || m.waitUntil(l, l.replay.entryTime+l.replay.primaryLatency)) {
 			l.canceledOffset = l.replay.offset
 			m.sendToLeg(l, cancel)
 		}
@@ -38,4 +38,10 @@ func (m *Machine) findCancel(reply []protocol.Message) (cancel protocol.Message,
 		}
 	}
 	return cancel, found
+}
+
+// isReadOnlyCommand is a condition for the replay of an interrupted statement. What a write
+// leaves, such as the value of a sequence, depends on when it was interrupted.
+func (m *Machine) isReadOnlyCommand(command string) bool {
+	return m.policy.IsReadOnly(protocol.Message{Flags: protocol.Submit, Command: command})
 }

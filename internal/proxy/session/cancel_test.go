@@ -43,3 +43,15 @@ func TestReplayedCancelKeepsItsDelayAfterADivergence(t *testing.T) {
 	h.sendReply(3, "canceled")
 	h.expectEffects("commit decoy3 failover")
 }
+
+func (h *harness) IsInterruption(output protocol.Message) bool {
+	return string(output.Data) == "canceled"
+}
+
+func TestSlotWithACanceledWriteIsNotReplayed(t *testing.T) {
+	h := newFullHarness(t, Options{}, "write")
+	h.sendReply(1, "canceled")
+	h.expectEffects("deliver canceled")
+	h.machine.HandleLegClosed(h.now, 1, errDecoyCrashed)
+	h.expectEffects("close 1", "finish decoy failed: crash; no replay can restore the slot")
+}

@@ -43,6 +43,8 @@ type failoverState struct {
 	isFirst bool
 	// hangOffset is the transcript's size at the last replay for detectHang. Each command gets one.
 	hangOffset int64
+	// readOnlyEnd is a transcript offset that no write precedes.
+	readOnlyEnd int64
 }
 
 func (m *Machine) beginFailover(err error) {
@@ -70,7 +72,7 @@ func (m *Machine) isStateDetermined() bool {
 	if !m.isSlotPrivate() || m.pinCause != "" {
 		return false
 	}
-	order, hasShownTime := writeOrder{}, false
+	order, hasShownTime, command := writeOrder{}, false, ""
 	isDeterministic := m.scanTranscript(0, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
 		order.trackExchanges(direction, message)
 		if direction == protocol.Output {
@@ -78,7 +80,8 @@ func (m *Machine) isStateDetermined() bool {
 			if m.isChannelEnd(message) {
 				delete(order, message.Channel)
 			}
-			return true
+			command = cmp.Or(message.Command, command)
+			return !m.policy.IsInterruption(message) || m.isReadOnlyCommand(command)
 		}
 		// An input that no reply has followed need not have run yet, but a script's line needs no reply.
 		isAnswered := offset < m.repliedOffset

@@ -31,15 +31,30 @@ func (m *Machine) detectHang() {
 	case replacement == nil:
 		if m.scheduleWakeup(x.submitTime + hangTimeout); m.now >= x.submitTime+hangTimeout {
 			m.failover.hangOffset, m.failover.deadline = m.options.Transcript.Size(), m.now+failoverTimeout
-			m.extendHorizon()
-			if !slices.ContainsFunc(m.legs, func(l *leg) bool { return l.isVoter() && l.isOpen() && l.decoy != m.primary.decoy }) {
-				m.openFollower(roleReplacement)
+			if m.verifyReadOnly() {
+				m.openHangFollower()
 			}
 		}
-	case x == nil || x.submitOffset >= m.failover.hangOffset || replacement.decoy == m.primary.decoy || m.now >= m.failover.deadline:
+	case x == nil || x.submitOffset >= m.failover.hangOffset || !m.verifyReadOnly() || replacement.decoy == m.primary.decoy || m.now >= m.failover.deadline:
 		m.releaseFollower(replacement)
 	default:
 		m.scheduleWakeup(m.failover.deadline)
+	}
+}
+
+// verifyReadOnly reports whether a replay would leave nothing on its decoy. A write of a
+// discarded one can stay on a shared server, and make the replay of a real failover diverge.
+func (m *Machine) verifyReadOnly() bool {
+	return m.scanTranscript(m.failover.readOnlyEnd, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, message protocol.Message) bool {
+		m.failover.readOnlyEnd = offset
+		return direction == protocol.Output || m.policy.IsReadOnly(message)
+	})
+}
+
+func (m *Machine) openHangFollower() {
+	m.extendHorizon()
+	if !slices.ContainsFunc(m.legs, func(l *leg) bool { return l.isVoter() && l.isOpen() && l.decoy != m.primary.decoy }) {
+		m.openFollower(roleReplacement)
 	}
 }
 

@@ -67,3 +67,17 @@ func TestLateReplyOfThePrimaryEndsItsReplacement(t *testing.T) {
 	h.sendReply(0, "answer")
 	h.expectEffects("close 1", "deliver answer")
 }
+
+func TestSilentCommandRepeatsNoWrite(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.isExternal = true
+	h.runExchange("write", "reply")
+	h.submitCommand("second")
+	h.advanceClock(time.Hour)
+	h.expectEffects("send 0 second")
+
+	h = startSilentCommand(t)
+	h.replayUpToSilentCommand()
+	h.submitCommand("write")
+	h.expectEffects("send 0 write", "close 1")
+}

@@ -117,6 +117,8 @@ type Policy interface {
 	GetJobDuration(input protocol.Message) time.Duration
 	// FindCancel returns the OutOfBand input that causes output, if one does.
 	FindCancel(output protocol.Message) (cancel protocol.Message, found bool)
+	// IsInterruption reports whether output is the error of a statement that a cancel or a timeout has ended.
+	IsInterruption(output protocol.Message) bool
 	// TrackTransactionTime is given each output of a transcript, with its previous result.
 	// It reports whether a transaction that may have shown its start time is still open.
 	TrackTransactionTime(hasShownTime bool, output protocol.Message) bool
