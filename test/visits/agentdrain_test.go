@@ -16,7 +16,7 @@ func TestAgentDrainWaitsForTheVisitsOfAStoppedHost(t *testing.T) {
 	v := c.newVisitor(t, "ssh")
 	v.expectOnce("echo content > /tmp/f; "+trigger, triggerReply)
 	v.waitForGauge("agent-1", "leases_active", 0)
-	v.terminateNode("full-host-1")
+	testenv.RequireNoError(t, c.Kill("full-host-1"))
 	v.waitForGauge("agent-1", "slots_idle", 0)
 
 	drain := exec.CommandContext(t.Context(), c.Binary, "drain", "agent-1", "--wait", "--dir", c.Directory)

@@ -56,6 +56,8 @@ type Node struct {
 	// NetworkGate, while closed, holds all traffic of the node's listener, as
 	// a paused process or a partition does.
 	NetworkGate Gate
+	// Credentials is issued anew at each start.
+	Credentials *pki.Credentials
 
 	cluster *Cluster
 	server  *node.Node
@@ -142,10 +144,11 @@ func (n *Node) Start() {
 	if c.options.OnDisk {
 		volume = store.OpenVolume(n.Directory)
 	}
+	n.Credentials = c.Authority.Issue(n.Name, pki.RoleCapture)
 	n.server, err = node.Open(node.Options{
 		Self:            n.Capture,
 		Nodes:           c.ListCaptures(),
-		Credentials:     c.Authority.Issue(n.Name, pki.RoleCapture),
+		Credentials:     n.Credentials,
 		Volume:          volume,
 		RepairInterval:  c.options.MaintenanceInterval,
 		SealInterval:    c.options.SealInterval,

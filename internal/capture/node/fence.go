@@ -29,6 +29,9 @@ type fenceTable struct {
 	unconfirmed map[string]record.Fences
 	probes      map[string]chan struct{}
 	sessions    map[*appendSession]bool
+	// hasRevocations is set once a peer has sent its own, and revocationRetry runs waitForRevocations.
+	hasRevocations  atomic.Bool
+	revocationRetry sync.Once
 	// recovered is closed at the end of recoverFences.
 	recovered   chan struct{}
 	diskVersion atomic.Pointer[store.DiskVersion]
@@ -128,6 +131,9 @@ func (n *Node) storeFences(byWriter map[string]record.Fences) error {
 // copyFences stores the fences of peer, which an old or empty disk lacks.
 func (n *Node) copyFences(ctx context.Context, peer config.Node) error {
 	status, err := transport.RequestStatus(ctx, n.clientTLS, peer, transport.Request{Operation: transport.OperationStatus, ListsFences: true})
+	if err == nil {
+		n.adoptRevocations(peer, status.Revocations)
+	}
 	if err != nil || len(status.Fences) == 0 {
 		return err
 	}

@@ -108,6 +108,9 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	case transport.OperationReplicate:
 		return n.serveReplication(ctx, conn, request.Query.Scope)
 	case transport.OperationScan:
+		if err := n.authorizeScan(ctx, conn); err != nil {
+			return err
+		}
 		return n.serveScan(ctx, conn, request)
 	case transport.OperationStatus:
 		if request.AwaitsAudit && !n.auditBatches() {
@@ -136,6 +139,9 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	n.describeBatches(&status, request.Batches)
 	if request.ListsFences {
 		status.Fences = n.fences.listAllFences()
+	}
+	if request.ListsFences && role == pki.RoleCapture {
+		status.Revocations = n.options.Credentials.ListEnforcedRevocations()
 	}
 	return conn.SendStatus(request, status)
 }

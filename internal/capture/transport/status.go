@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/cluster/pki"
 )
 
 // Status describes a capture node.
@@ -54,6 +55,8 @@ type Status struct {
 	RecoveryAge time.Duration `json:"recovery_age,omitempty"`
 	// Fences holds the fences that each writer has not confirmed to the node.
 	Fences map[string]record.Fences `json:"fences,omitempty"`
+	// Revocations accompanies Fences if a capture node asks.
+	Revocations pki.Revocations `json:"revocations,omitempty"`
 	// HasMore is true if another Status follows, with more of each set of batches.
 	HasMore bool `json:"has_more,omitempty"`
 }

@@ -106,11 +106,16 @@ type connectedPeer struct {
 	certificate *x509.Certificate
 }
 
-// ListRevocations returns those that the credentials enforce, and that of their own predecessors.
-func (c *Credentials) ListRevocations() Revocations {
+// ListEnforcedRevocations returns a copy of those that the credentials enforce.
+func (c *Credentials) ListEnforcedRevocations() Revocations {
 	c.revoked.mutex.Lock()
 	defer c.revoked.mutex.Unlock()
-	return c.revoked.revocations.Merge(Revocations{c.Name: c.certificate.Leaf.NotBefore})
+	return maps.Clone(c.revoked.revocations)
+}
+
+// ListRevocations returns those that the credentials enforce, and that of their own predecessors.
+func (c *Credentials) ListRevocations() Revocations {
+	return c.ListEnforcedRevocations().Merge(Revocations{c.Name: c.certificate.Leaf.NotBefore})
 }
 
 // CheckRevocation fails if certificate is revoked.
