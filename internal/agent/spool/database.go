@@ -3,15 +3,11 @@ package spool
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
-	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/agent/boltfile"
 	"decoysplice/internal/capture/record"
 )
 
@@ -32,42 +28,15 @@ type changeSet struct {
 	forwardedKeys [record.LaneCount]uint64
 }
 
-// catchCorruption returns the panic or fault that a damaged file causes in bbolt as an error.
-func catchCorruption(access func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", bolterrors.ErrInvalid, cause)
-		}
-	}()
-	return access()
-}
-
-func isDamage(err error) bool {
-	return errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum)
-}
-
 func getBucketName(lane record.Lane) []byte { return []byte(lane.String()) }
 
 func encodeKey(key uint64) []byte { return binary.BigEndian.AppendUint64(nil, key) }
 
 // openDatabase fails without leaving the file open.
 func openDatabase(path string, isReadOnly bool) (d database, err error) {
-	var file *os.File
-	options := bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType, ReadOnly: isReadOnly}
-	options.OpenFile = func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
-		file, err = os.OpenFile(name, flag, mode)
-		return file, err
-	}
-	err = catchCorruption(func() (err error) {
-		d.file, err = bbolt.Open(path, 0o600, &options)
-		return err
-	})
-	if isDamage(err) && file != nil { // After a panic, the mapping that bbolt leaves would keep its lock.
-		_, _ = unix.Flock(int(file.Fd()), unix.LOCK_UN), file.Close() // Both fail if bbolt has closed it.
-	}
+	d.file, err = boltfile.Open(path, bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType, ReadOnly: isReadOnly})
 	if err == nil && !isReadOnly {
-		err = d.updateFile(func(transaction *bbolt.Tx) error {
+		err = boltfile.Update(d.file, func(transaction *bbolt.Tx) error {
 			_, err := transaction.CreateBucketIfNotExists(valueBucketName)
 			for lane := range record.LaneCount {
 				_, laneErr := transaction.CreateBucketIfNotExists(getBucketName(lane))
@@ -82,22 +51,6 @@ func openDatabase(path string, isReadOnly bool) (d database, err error) {
 	return d, nil
 }
 
-// updateFile replaces bbolt's Update, whose rollback reads the file, and keeps the write
-// lock if that panics too.
-func (d database) updateFile(update func(*bbolt.Tx) error) error {
-	return catchCorruption(func() error {
-		transaction, err := d.file.Begin(true)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = transaction.Rollback() }() // It fails after Commit has returned.
-		if err := update(transaction); err != nil {
-			return err
-		}
-		return transaction.Commit()
-	})
-}
-
 func (d database) closeFile() error {
 	if d.file == nil {
 		return nil
@@ -106,7 +59,7 @@ func (d database) closeFile() error {
 }
 
 func (d database) viewBucket(name []byte, view func(*bbolt.Bucket) error) error {
-	return catchCorruption(func() error {
+	return boltfile.CatchCorruption(func() error {
 		return d.file.View(func(transaction *bbolt.Tx) error { return view(transaction.Bucket(name)) })
 	})
 }
@@ -125,7 +78,7 @@ func (d database) loadContent(values map[string]string) (size int64, err error) 
 }
 
 func (d database) applyChanges(changes changeSet) error {
-	return d.updateFile(changes.writeTo)
+	return boltfile.Update(d.file, changes.writeTo)
 }
 
 func (c changeSet) writeTo(transaction *bbolt.Tx) (err error) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"decoysplice/internal/agent/boltfile"
 	"decoysplice/internal/base/atomicfile"
 	"decoysplice/internal/capture/record"
 )
@@ -15,7 +16,7 @@ import (
 // forward the stored events.
 func (s *Spool) loadFile(path string) error {
 	err := s.openFile(path, false)
-	if isDamage(err) {
+	if boltfile.IsDamage(err) {
 		slog.Error("the spool is damaged, and only its readable events are logged", "path", path, "error", err)
 		if err = s.replaceFile(path); err == nil {
 			err = s.openFile(path, false)

@@ -8,13 +8,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"sync"
 	"time"
 
 	"go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
 
+	"decoysplice/internal/agent/boltfile"
 	"decoysplice/internal/base/sleep"
 )
 
@@ -30,8 +29,6 @@ const (
 
 // storeVersion covers the database and the change log. A database without one has version 1.
 const storeVersion = "1"
-
-var errDamaged = errors.New("the file is damaged")
 
 var bucketName, formatBucketName, versionKey = []byte("visits"), []byte("format"), []byte("version")
 
@@ -60,7 +57,7 @@ func (d *Directory) OpenStore(nodeDirectory string) (closeStore func()) {
 	if err == nil {
 		err = d.loadStore(path)
 	}
-	if errors.Is(err, errDamaged) {
+	if boltfile.IsDamage(err) || errors.As(err, new(*json.SyntaxError)) {
 		slog.Error("replacing a damaged store of visits", "path", path, "error", err)
 		if err = os.Rename(path, path+".damaged"); err == nil {
 			err = d.loadStore(path)
@@ -79,30 +76,12 @@ func (d *Directory) OpenStore(nodeDirectory string) (closeStore func()) {
 	}
 }
 
-// catchDamage runs access. bbolt reports a damaged page with a panic, and a truncated file with a fault.
-func catchDamage(access func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", errDamaged, cause)
-		}
-	}()
-	if err = access(); errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) || errors.As(err, new(*json.SyntaxError)) {
-		return fmt.Errorf("%w: %w", errDamaged, err)
-	}
-	return err
-}
-
 func (s *store) updateDatabase(change func(*bbolt.Tx) error) error {
-	return catchDamage(func() error { return s.database.Update(change) })
+	return boltfile.Update(s.database, change)
 }
 
 func (d *Directory) loadStore(path string) error {
-	var database *bbolt.DB
-	err := catchDamage(func() (err error) {
-		database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second})
-		return err
-	})
+	database, err := boltfile.Open(path, bbolt.Options{Timeout: time.Second})
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package visit
 import (
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -77,4 +78,21 @@ func TestStoreOpensWithoutAVersionAndRefusesALaterOne(t *testing.T) {
 	if NewDirectory(returnTTL).loadStore(filepath.Join(path, storeFileName)) == nil {
 		t.Error("a store of version 2 was loaded")
 	}
+}
+
+func TestStoreClosesAfterDamageToItsOpenFile(t *testing.T) {
+	directory, d := t.TempDir(), NewDirectory(returnTTL)
+	closeStore := d.OpenStore(directory)
+	path := filepath.Join(directory, storeFileName)
+	testenv.RequireNoError(t, os.Truncate(path, int64(2*os.Getpagesize())))
+	testenv.RequireNoError(t, os.Truncate(path, 1<<20))
+	if d.store.updateDatabase(checkStoreVersion) == nil {
+		t.Fatal("a damaged file accepted a commit")
+	}
+	var isClosed atomic.Bool
+	go func() {
+		closeStore()
+		isClosed.Store(true)
+	}()
+	testenv.WaitUntil(t, "the store has closed", isClosed.Load)
 }
