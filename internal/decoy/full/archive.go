@@ -187,6 +187,11 @@ func openSavedLayers(versions []layerVersion) (layers []*sandbox.Layer, err erro
 
 // resumeSlot starts the server before the network, whose sinkhole would take its port.
 func (s *sandboxService) resumeSlot(ctx context.Context, slot *sandboxSlot, binding protocol.Binding, header sandboxHeader) error {
+	if header.IsShutDown && s.daemon != nil && s.daemon.rebootScript != "" {
+		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.rebootScript), nil); err != nil {
+			return fmt.Errorf("reboot %s: %w", s.daemon.program, err)
+		}
+	}
 	if s.daemon != nil && s.daemon.bindScript == "" {
 		if err := runBeforeBinding(ctx, slot.sandbox, s.daemon.buildCommand(s.daemon.resumeScript), nil); err != nil {
 			return fmt.Errorf("start %s: %w", s.daemon.program, err)

@@ -40,6 +40,8 @@ type daemon struct {
 	// stopScript is empty if the slot cannot be saved. It stops the server, or else prints
 	// why a restart would be noticed. resumeScript undoes it.
 	stopScript, resumeScript string
+	// rebootScript is optional. It precedes resumeScript after a shutdown, and fails if that has emptied a table.
+	rebootScript string
 	// clientScript is set for a database. It defines run_sql for the other scripts.
 	clientScript string
 	// loginScript is optional. It creates the login LOGIN_USER, and is not run
@@ -58,13 +60,13 @@ var (
 		debianPackage: "postgresql", programPattern: "/usr/lib/postgresql/*/bin/postgres", user: "postgres", port: 5432,
 		templateScript: "postgres-template.sh", startScript: "postgres-start.sh", clientScript: "postgres-client.sh",
 		accountScript: "postgres-account.sh", loginScript: "postgres-login.sh", defaultLogin: "postgres",
-		stopScript: "postgres-stop.sh", resumeScript: "postgres-resume.sh",
+		stopScript: "postgres-stop.sh", resumeScript: "postgres-resume.sh", rebootScript: "postgres-reboot.sh",
 	}
 	mariaDBDaemon = daemon{
 		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
 		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh", clientScript: "mariadb-client.sh",
 		accountScript: "mariadb-account.sh", loginScript: "mariadb-login.sh", defaultLogin: "root",
-		stopScript: "mariadb-stop.sh", resumeScript: "mariadb-start.sh",
+		stopScript: "mariadb-stop.sh", resumeScript: "mariadb-start.sh", rebootScript: "mariadb-reboot.sh",
 	}
 	openSSHDaemon = daemon{
 		debianPackage: "openssh-server", programPattern: "/usr/sbin/sshd", user: "root", port: 22,

@@ -3,6 +3,7 @@ package full
 import (
 	"bufio"
 	"bytes"
+	"fmt"
 	"io"
 	"testing"
 
@@ -78,13 +79,35 @@ func TestSlotWithAFullDiskIsRebooted(t *testing.T) {
 func TestDatabaseThatWasShutDownHasItsRows(t *testing.T) {
 	for _, c := range []struct{ protocol, user, creation, change, query string }{
 		{"postgres", "postgres", "CREATE UNLOGGED TABLE t AS SELECT 7 AS v", "ALTER SYSTEM SET work_mem = '7MB'", "SELECT v FROM t WHERE now() - pg_postmaster_start_time() < '10 min'"},
-		{"mysql", "root", "CREATE TABLE t AS SELECT 7 AS v", "SET GLOBAL max_connections = 77", "SELECT v FROM t, information_schema.GLOBAL_STATUS WHERE variable_name = 'UPTIME' AND variable_value < 600"},
+		{"mysql", "root", "CREATE TABLE t COMMENT 'MEMORY' AS SELECT 7 AS v", "SET GLOBAL max_connections = 77", "SELECT v FROM t, information_schema.GLOBAL_STATUS WHERE variable_name = 'UPTIME' AND variable_value < 600"},
 	} {
 		t.Run(c.protocol, func(t *testing.T) {
 			machine, binding := startMachine(t, newDatabaseOptions(t, c.protocol)), newBinding(c.protocol, c.user)
 			slot := acquireSlot(t, machine, binding)
 			expectMatch(t, runQueries(t, slot, binding, c.creation, c.change), "^$")
 			expectMatch(t, runQueries(t, rebootSlot(t, machine, slot, binding), binding, c.query), "^7$")
+		})
+	}
+}
+
+func TestDatabaseThatARebootWouldEmptyIsNotRestored(t *testing.T) {
+	for name, c := range map[string]struct{ protocol, user, creation, script string }{
+		"unlogged":    {"postgres", "postgres", "CREATE UNLOGGED TABLE t AS SELECT 7", "pkill -KILL -x postgres"},
+		"memory":      {"mysql", "root", "CREATE TABLE t ENGINE=MEMORY SELECT 7", ":"},
+		"partitioned": {"mysql", "root", "CREATE TABLE t (v int) ENGINE=MEMORY PARTITION BY HASH (v) SELECT 7 AS v", ":"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			machine, binding := startMachine(t, newDatabaseOptions(t, c.protocol)), newBinding(c.protocol, c.user)
+			slot := acquireSlot(t, machine, binding)
+			expectMatch(t, runQueries(t, slot, binding, c.creation), "^$")
+			testenv.RequireNoError(t, slot.(*sandboxSlot).sandbox.Run(t.Context(), sandbox.Command{Script: c.script, User: c.protocol}, nil))
+			var archive bytes.Buffer
+			testenv.RequireNoError(t, slot.(decoy.RebootableSlot).ShutDown(t.Context(), func(write func(io.Writer) error) error { return write(&archive) }))
+			restored, err := machine.Restore(t.Context(), binding, bufio.NewReader(&archive))
+			if err == nil {
+				restored.Close()
+			}
+			expectMatch(t, fmt.Sprint(err), "has lost its rows")
 		})
 	}
 }
