@@ -112,3 +112,20 @@ A reader (a model) that wrote none of these ran each test named below against a 
 | ledger-1 | Fails | The exported `sensor`: `TestSensorIsTheProxyAtTheTimeOfTheEvent` |
 | webhook-retraction | Fails | The index's part: `TestRetractionNamesTheSequenceAndEpochOfTheVoidRecord` |
 | A hang before the greeting | Fails | The dial that enables it: `TestClientDetectsHangsIfItsTimeoutReachesTheHangTimeout` |
+
+## Changes from c37d3c4 to 868fab85
+
+A second reader (a model) compared the diffs of tests that it had not written. It ran the former versions of the first two; the other verdicts come from reading. Added cases and mechanical edits are omitted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestSessionLeavesAHungCheapExternalServer` | Only reads before the hang | **Weaker.** The former version fails: after a write, the session waits without a bound. That is part of the open journal-8 again, since a replay would repeat the write. `TestSilentCommandRepeatsNoWrite` requires the wait |
+| `TestVisitSurvivesAFailedOwnerBesideAnErasedOrRemovedOne` | The owner fails 1 s after the removal, not at once | **Looser on purpose.** The former version fails: the login waits until the owner returns or the visit expires. That is the recorded cost of outdated-owner, and `TestOutdatedFormerOwnerIsNoQuorum` has the immediate failure |
+| `TestIrreproducibleResultEscalatesButIsAnswered` | Two commands that create a name with a time moved to `TestTimeIsNotStoredInAName` | Looser on purpose: they are refused, not answered, while no slot is free. The recorded cost of restore-3 |
+| `TestDigestOfVolatileValueEscalatesButIsAnswered` | Permits a field of the type `fragment` | As strict for a handoff, which compares it exactly. A copy of a visit ignores the whole line that has one |
+| `TestSessionOfALostProxyEndsItsUploadAndClosesOnce` | The late close has the reason `proxy lost` | As strict. `TestFeedReplacesADerivedCloseByOneWithAnotherReason` has the other case, and requires a retraction |
+| `TestEvictedVisitIsRefused` | The visit has a path that no archive holds | As strict: the refusal remains, and more survivors are checked |
+| `TestVisitsSurviveEvictionAndARestartOfTheirHost` | Files are required where a refusal was | Stricter. Its early login races with the restart; `TestDepartedVisitWaitsForTheRestartOfItsHost` has the wait and its end |
+| `TestLineEditor` | A repeated line stays in the history | As strict; follows clientside-5 |
+| Known issues credits-3, restore-3, redis-fields and erased-fences | Regression tests replace them | As strict, except that Redis's `INFO` with another uptime must still diverge. The scripts were not run again |
+| Known issues protocols-4 and journal-8 | Narrower triggers | The former case of protocols-4 is a regression test. For journal-8, see the first row |
