@@ -1,13 +1,14 @@
 # journal-50: valid actions fail or do nothing
 
-State: open
+State: fixed
 
 The project had recorded these limits. An independent tester (a model) reproduced the first two, as journal-50.
 
-**Open: cron.** After `systemctl stop cron`, its process is still listed and jobs still run. No promise names stopping a daemon:
-P112 promises that jobs run, P111 that imitated daemons are shown, and the manual of 151484b says that `systemctl` cannot stop cron.
-A second reader (a model) objected that `is-active` and `pgrep` then contradict each other. No fix has been attempted;
-`test/knownissues/journal/50_stopped_cron_is_listed.py` is expected to fail.
+**Fixed: cron.** After `systemctl stop cron`, its process was still listed and jobs still ran, since only the script knew a unit's state.
+After a change, the script now lists `/proc` under its own name. That intercepted call makes the guest reap the process of each stopped
+daemon, create it again after a start, and keep the real cron stopped. It costs one more process for each such command.
+A listing by bash itself failed as the trigger: paths on the heap are not intercepted. `kill` still has no effect on an imitated daemon,
+which no promise names. Tests: `TestStoppedDaemonHasNoProcess`, `TestCronRunsInstalledJobs`.
 
 **Fixed: SSH key options.** The proxy applied none, so it refused an added key that had any, and ignored those of a persona's key.
 It now parses and applies them, with sshd's debug messages. `TestKeyOptions` compares 12 option lists with a real sshd.

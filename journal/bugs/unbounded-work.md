@@ -1,8 +1,8 @@
 # unbounded-work: rekeys and a deep `cp -r` were not charged to their client
 
-State: open
+State: fixed
 
-Found by an independent tester (a model), as leads of the area channels. Fixed for the proxy, and open for deep directories.
+Found by an independent tester (a model), as leads of the area channels.
 
 ## Host key proofs and rekeys
 
@@ -17,6 +17,11 @@ Found by an independent tester (a model), as leads of the area channels. Fixed f
 
 ## Deep directories
 
-A deep `mkdir -p` and `cp -r` added 273 MiB to two cheap hosts before it escalated.
+- **Symptom:** a deep `mkdir -p` and `cp -r` added 273 MiB to two cheap hosts before it escalated.
+- **Cause:** each new file builds its path twice, so the cost of a tree is quadratic in its depth, but each file had one fixed charge.
+  1,000 levels and their copy allocated 225 MiB and took 1.5 s. Little of that stayed live, so `ReserveMemory` would not have bounded it.
+- **Fix:** the file system refuses to create or move a directory below 64 levels, which also bounds every recursion over it.
+- **Cost:** deeper trees escalate.
+- **Test:** `TestDeepTreeIsRefusedBeforeItCostsMemory`.
 
 The gate's `earlyInput` was suspected too. By its code, it holds two generations of 16 MiB, and charges 2 KiB more for each segment.

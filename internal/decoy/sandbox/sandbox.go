@@ -243,9 +243,11 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 	s.interceptor.NoteHostname(binding.Hostname)
 	s.procFiles.Bind(binding)
 	s.interceptor.Bind(binding)
+	addProcesses := func() { s.addSyntheticProcesses(hostmodel.NewHost(binding)) }
 	s.interceptor.SetHooks(intercept.Hooks{
 		PrepareNetwork:   prepareNetwork,
-		PrepareProcesses: func() { s.addSyntheticProcesses(hostmodel.NewHost(binding)) },
+		PrepareProcesses: addProcesses,
+		UpdateProcesses:  addProcesses,
 		ReadKernelLog:    func() string { return layout.FormatKernelLog(binding) },
 		SetHostname:      func(name string) error { return s.setHostname(s.ctx, name) },
 	})

@@ -2,6 +2,7 @@ package shell_test
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -75,5 +76,25 @@ func TestCommandThatStartsHundredsOfProgramsEscalates(t *testing.T) {
 	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
 	if !client.RunCommand(formatDoubling("a ", 9) + "for i in $x; do id; done > /dev/null").Has(protocol.Approximate) {
 		t.Error("the reply lacks Approximate, so a later hold would wait for the whole replay")
+	}
+}
+
+func TestDeepTreeIsRefusedBeforeItCostsMemory(t *testing.T) {
+	const allocationLimit = 32 << 20
+	formatPath := func(depth int) string { return strings.Repeat("/a", depth)[1:] }
+	for command, expectsRefusal := range map[string]bool{
+		"mkdir -p " + formatPath(60) + "; cp -r a b; mkdir c; mv b c; chmod -R 700 c; rm -r a c": false,
+		"mkdir -p " + formatPath(1000) + "; cp -r a b":                                           true,
+		"mkdir -p " + formatPath(40) + " b/" + formatPath(40) + "; cp -r b " + formatPath(40):    true,
+		"mkdir -p " + formatPath(40) + " b/" + formatPath(40) + "; mv b " + formatPath(40):       true,
+	} {
+		client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		reply := client.RunCommand("cd /tmp; " + command)
+		runtime.ReadMemStats(&after)
+		if size := after.TotalAlloc - before.TotalAlloc; reply[0].IsRefusal() != expectsRefusal || size > allocationLimit {
+			t.Errorf("%.30q allocated %d bytes and replied %.60q, expected a refusal: %t", command, size, reply.GetText(shell.KindStderr), expectsRefusal)
+		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"decoysplice/internal/decoy/sandbox/control"
 )
 
+const cronUnit = "cron.service"
+
 var cronPaths = []string{"var/spool/cron/crontabs", "etc/crontab", "etc/cron.d", "etc/cron.hourly", "etc/cron.daily", "etc/cron.weekly", "etc/cron.monthly"}
 
 // cronState delays the real cron until the sandbox has a job of its own. Before
@@ -29,7 +31,7 @@ func (g *guest) startCronIfNeeded() time.Duration {
 	const startupTime = 2 * time.Second
 	now := time.Now()
 	if !now.Before(g.cron.checkTime) {
-		if g.baseline.paths == nil || g.isShutDown || !g.hasCronJobs() {
+		if g.baseline.paths == nil || g.isShutDown || !g.hasCronJobs() || isUnitStopped(cronUnit) {
 			g.cron.stopDaemon()
 		} else if !g.cron.isStarted {
 			g.cron.isStarted = g.cron.startDaemon(false) == nil

@@ -60,17 +60,17 @@ func (g *guest) coverProcEntries(files []control.File) (err error) {
 	return err
 }
 
-// addProcesses leaves out a process whose PID a program has.
+// addProcesses leaves out a process whose PID a program has, or whose unit is stopped. It can be repeated.
 func (g *guest) addProcesses(files []control.File) error {
 	if err := g.createFiles(files); err != nil {
 		return err
 	}
-	result := make(chan error)
+	stoppedPIDs, result := g.removeStoppedDaemons(files), make(chan error)
 	go func() { // the seccomp filter of the main thread refuses clone3
 		var err error
 		for _, name := range listProcEntries(files) {
 			pid, _ := strconv.Atoi(name)
-			isCreated := forkZombie(int32(pid))
+			isCreated := !stoppedPIDs[pid] && forkZombie(int32(pid))
 			if isCreated {
 				err = errors.Join(err, g.bindSynthetic(name, "/proc/"+name))
 			}

@@ -47,8 +47,10 @@ type Hooks struct {
 	// PrepareNetwork runs once, before the first program that may inspect the network
 	// configuration, and PrepareProcesses before the first that may inspect processes.
 	PrepareNetwork, PrepareProcesses func()
-	SetHostname                      func(name string) error
-	ReadKernelLog                    func() string
+	// UpdateProcesses runs whenever systemctl lists /proc, as it does after it has started or stopped a unit.
+	UpdateProcesses func()
+	SetHostname     func(name string) error
+	ReadKernelLog   func() string
 }
 
 // Handler serves one sandbox. The zero value is ready for use, and is safe for
@@ -121,6 +123,15 @@ func (h *Handler) runOnce(hook *func()) {
 		h.hasLastingState.Store(true)
 		(*hook)()
 		*hook = nil
+	}
+}
+
+func (h *Handler) updateProcesses() {
+	h.hookMutex.Lock()
+	defer h.hookMutex.Unlock()
+	if h.hooks.UpdateProcesses != nil {
+		h.hasLastingState.Store(true)
+		h.hooks.UpdateProcesses()
 	}
 }
 
@@ -242,6 +253,9 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 		// w lists /proc, but shows only the processes of terminals.
 		if path.Clean(caller.readPath(call.arguments[1])) == "/proc" && caller.getName() != "w" {
 			h.runOnce(&h.hooks.PrepareProcesses)
+			if caller.getName() == "systemctl" {
+				h.updateProcesses()
+			}
 		}
 	case caller.getName() != "mktemp":
 	case int32(call.arguments[0]) == unix.AT_FDCWD:

@@ -50,7 +50,7 @@ func (f *FileSystem) Create(start *Node, path text.Text, mode uint32) (*Node, er
 		return nil, syscall.EISDIR
 	case target.node != nil:
 		return nil, syscall.EEXIST
-	case f.createdCount >= findMount(target.directory).nodeCountLimit:
+	case f.createdCount >= findMount(target.directory).nodeCountLimit || exceedsDepthLimit(node, target.directory):
 		f.environment.MarkUnsupported()
 		return nil, syscall.ENOSPC
 	}
@@ -177,6 +177,9 @@ func (f *FileSystem) Rename(start *Node, oldPath, newPath text.Text) error {
 		return nil
 	case source.node.Contains(target.directory):
 		return syscall.EINVAL
+	case exceedsDepthLimit(source.node, target.directory):
+		f.environment.MarkUnsupported()
+		return syscall.ENOSPC
 	}
 	switch err := cmp.Or(f.checkUnlink(source.node), f.CheckAccess(target.directory, Write)); {
 	case err != nil:

@@ -3,6 +3,7 @@ files=/usr/lib/systemd/systemd-unit-files
 state=/run/systemd/units
 declare -A daemons=([cron]=468 [dbus]=469 [getty@tty1]=502 [ssh]=517 [systemd-journald]=214 [systemd-logind]=473 [systemd-timesyncd]=389 [systemd-udevd]=241)
 base=$(pgrep -ox cron)
+[[ -s $state/.base ]] && read -r base <$state/.base
 for name in "${!daemons[@]}"; do daemons[$name]=$((${daemons[$name]} + ${base:-468} - 468)); done
 finished=' ifupdown-pre kmod-static-nodes networking systemd-journal-flush systemd-modules-load systemd-random-seed systemd-remount-fs systemd-sysctl systemd-sysusers systemd-tmpfiles-setup systemd-udev-trigger systemd-update-utmp systemd-user-sessions '
 
@@ -75,6 +76,7 @@ stop_unit() {
 	[[ $sub == running ]] && kill "$pid" 2>/dev/null
 	pid=''
 	echo >"$state/$unit"
+	echo "$base" >$state/.base # cron may be the unit
 }
 
 print_status() {
@@ -159,7 +161,8 @@ start | stop | kill | restart | reload | try-restart | reload-or-restart | force
 		fi
 		[[ $verb == @(stop|kill|restart) ]] && stop_unit
 		[[ $verb == @(start|restart|reload-or-restart) ]] && start_unit
-	done ;;
+	done
+	(exec -a systemctl pgrep -x cron >/dev/null) ;; # Under that name, it first makes the daemons' processes match their units.
 *)
 	for operand; do
 		[[ $verb == @(enable|disable) && $operand != */* ]] && ! load_unit "$operand" || continue
