@@ -53,6 +53,8 @@ type LineEditor struct {
 	InPaste    bool
 	IsQuoted   bool
 
+	// IgnoresBoth is HISTCONTROL=ignoreboth, which omits repeated lines and those with a leading space.
+	IgnoresBoth  bool
 	History      []string
 	HistorySize  int
 	HistoryDepth int    // how many lines back the current line was recalled from
@@ -210,9 +212,8 @@ func (e *LineEditor) findWordEnd() int {
 	return offset
 }
 
-// appendHistory follows bash without HISTCONTROL, as the bundled machines have it.
 func (e *LineEditor) appendHistory(line string) {
-	if line == "" {
+	if line == "" || e.IgnoresBoth && (line[0] == ' ' || len(e.History) > 0 && e.History[len(e.History)-1] == line) {
 		return
 	}
 	e.History = append(e.History, line)

@@ -53,7 +53,7 @@ func (a *adapter) Accept(ctx context.Context, conn net.Conn, host protocol.Host)
 	if err != nil {
 		return nil, protocol.Login{}, err
 	}
-	server.IsRoot = login.User == "root"
+	server.IsRoot, server.IsAddedUser = login.User == "root", isAddedUser(host.Persona(), login.User)
 	return server, login, nil
 }
 

@@ -21,6 +21,7 @@ type connectionState struct {
 	MaxSessions       int
 	HasNoMoreSessions bool
 	IsRoot            bool
+	IsAddedUser       bool
 	// Listeners holds the results of formatListenerName that were acknowledged.
 	Listeners []string
 	// Channels is ordered by LocalID.
