@@ -37,9 +37,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 |---|---|---|
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
-| [credits-3](bugs/credits-3.md) | an aborted output or download prevents every later handoff |  |
-| [erased-fences](bugs/erased-fences.md) | an erased capture node forgot its fences |  |
-| [faultrun-5](bugs/faultrun-5.md) | a late handoff changes a stored time that was read back |  |
+| [bounds-6](bugs/bounds-6.md) | the log names another command than the up arrow ran |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-4](bugs/journal-4.md) | confirmed writes can fail to reach any slot |  |
@@ -52,7 +50,6 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [journal-32](bugs/journal-32.md) | a substring shows the machine's own name |  |
 | [journal-33](bugs/journal-33.md) | a handoff changes an access time |  |
 | [journal-46](bugs/journal-46.md) | undiagnosed timeouts at peak load |  |
-| [journal-50](bugs/journal-50.md) | valid actions fail or do nothing |  |
 | [journal-51](bugs/journal-51.md) | analysts' results can be wrong or incomplete |  |
 | [journal-55](bugs/journal-55.md) | blind spots of the checker |  |
 | [journal-61](bugs/journal-61.md) | some deployments were never tested |  |
@@ -61,10 +58,6 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
 | [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
-| [redis-fields](bugs/redis-fields.md) | INFO, HELLO and SMEMBERS block the handoff of a Redis session |  |
-| [restore-3](bugs/restore-3.md) | a late replay renames a file whose name has a time |  |
-| [unbounded-work](bugs/unbounded-work.md) | rekeys and a deep `cp -r` are not charged to their client |  |
-| [upgrade-1](bugs/upgrade-1.md) | a full host ignores a raised `return_ttl` for existing visits |  |
 
 ## No promise broken, or no fix possible
 
@@ -88,7 +81,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [access-3](bugs/access-3.md) | proxies with different identity secrets go undetected |  |
 | [added-protocol](bugs/added-protocol.md) | an agent rejects the host of a newly added generic protocol |  |
 | [analysis-1](bugs/analysis-1.md) | a webhook's outage stopped every other export |  |
-| [analysis-2](bugs/analysis-2.md) | a former owner's void records were exported and indexed | takeover-13 |
+| [analysis-2](bugs/analysis-2.md) | a former owner's void records were exported and indexed (also takeover-13) | takeover-13 |
 | [analysis-4](bugs/analysis-4.md) | a resumed SFTP upload was saved out of order |  |
 | [analysis-5](bugs/analysis-5.md) | a file sent to `cat > FILE` got other bytes |  |
 | [analysis-6](bugs/analysis-6.md) | an upload that ended with its proxy was missing for 15 minutes |  |
@@ -101,16 +94,24 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [analysis-13](bugs/analysis-13.md) | one mail stops all connectors |  |
 | [analysis-14](bugs/analysis-14.md) | a compressed SSH session makes its transcript allocate gigabytes |  |
 | [analysis-15](bugs/analysis-15.md) | scp's framing was saved as the file |  |
-| [analysis-16](bugs/analysis-16.md) | a machine that lost a handoff still reported its programs | console-5 |
+| [analysis-16](bugs/analysis-16.md) | a machine that lost a handoff still reported its programs (also console-5) | console-5 |
 | [analysis-17](bugs/analysis-17.md) | files of a slot's last second got false paths |  |
-| [analysis-18](bugs/analysis-18.md) | `top file-hash` omitted written files | console-4 |
+| [analysis-18](bugs/analysis-18.md) | `top file-hash` omitted written files (also console-4) | console-4 |
 | [analysis-19](bugs/analysis-19.md) | sessions of a lost proxy never closed in the Cowrie export |  |
 | [analysis-20](bugs/analysis-20.md) | mail inside TLS after a packet splice was in no view |  |
+| [audit-1](bugs/audit-1.md) | a login during a host's stop lost a saved visit |  |
+| [audit-2](bugs/audit-2.md) | a follower kept a close that the returning proxy had corrected |  |
+| [boot-id](bugs/boot-id.md) | every slot showed its real host's `boot_id` |  |
+| [bounds-1](bugs/bounds-1.md) | a failover after a canceled INSERT changed a committed row's id |  |
+| [bounds-2](bugs/bounds-2.md) | one slow Redis command prevented a later failover |  |
+| [bounds-3](bugs/bounds-3.md) | a damaged page without events discarded the whole spool |  |
+| [bounds-4](bugs/bounds-4.md) | damage to the freelist of an open spool stopped all later events |  |
+| [cancel-failover](bugs/cancel-failover.md) | a PostgreSQL session that had canceled a statement could not fail over |  |
 | [capture-1](bugs/capture-1.md) | copies on a failed disk were never repaired |  |
 | [capture-2](bugs/capture-2.md) | an old disk overwrote complete archived segments |  |
 | [capture-3](bugs/capture-3.md) | nodes that had not read the archive counted as having answered |  |
 | [capture-4](bugs/capture-4.md) | adopted segments got no second holder |  |
-| [capture-5](bugs/capture-5.md) | running readers missed added capture nodes | operator-6 |
+| [capture-5](bugs/capture-5.md) | running readers missed added capture nodes (also operator-6) | operator-6 |
 | [capture-6](bugs/capture-6.md) | the read that found both copies damaged exited with 0 |  |
 | [capture-7](bugs/capture-7.md) | a deleted open segment kept acknowledging writes |  |
 | [capture-8](bugs/capture-8.md) | one byte of the seek table lost a whole segment |  |
@@ -120,7 +121,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [capture-12](bugs/capture-12.md) | a full volume prevented eviction |  |
 | [capture-13](bugs/capture-13.md) | batches that expired on removed nodes were reported as lost |  |
 | [capture-14](bugs/capture-14.md) | the lost end of a session was not marked |  |
-| [capture-15](bugs/capture-15.md) | a second `capture retire` stopped all replies | operator-20 |
+| [capture-15](bugs/capture-15.md) | a second `capture retire` stopped all replies (also operator-20) | operator-20 |
 | [capture-16](bugs/capture-16.md) | archived records counted as lost |  |
 | [channels-1](bugs/channels-1.md) | a risky multi-line command on stdin delivers its giveaway |  |
 | [channels-2](bugs/channels-2.md) | PostgreSQL's Flush stalls a vote, and the rows then escape it |  |
@@ -132,32 +133,41 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [channels-9](bugs/channels-9.md) | giveaway rules miss files that SFTP or scp reads |  |
 | [channels-10](bugs/channels-10.md) | one source spent a host's recording budget |  |
 | [channels-11](bugs/channels-11.md) | reconnecting reset a source's low-space rate limit |  |
-| [clients-1](bugs/clients-1.md) | a committed row holds another UUID than the client inserted | clients-14 |
-| [clients-2](bugs/clients-2.md) | KILL returns OK whatever the server does | clients-3, clients-11 |
-| [clients-4](bugs/clients-4.md) | a completed cancel aborts the next statement | journal-34 |
-| [clients-5](bugs/clients-5.md) | the MySQL emulator ignores session state | clients-6, clients-9 |
+| [clients-1](bugs/clients-1.md) | a committed row holds another UUID than the client inserted (also clients-14) | clients-14 |
+| [clients-2](bugs/clients-2.md) | KILL returns OK whatever the server does (also clients-3, clients-11) | clients-3, clients-11 |
+| [clients-4](bugs/clients-4.md) | a completed cancel aborts the next statement (also journal-34) | journal-34 |
+| [clients-5](bugs/clients-5.md) | the MySQL emulator ignores session state (also clients-6, clients-9) | clients-6, clients-9 |
 | [clients-7](bugs/clients-7.md) | after a handoff, returned OIDs do not name the committed objects |  |
 | [clients-8](bugs/clients-8.md) | now() changes inside one PostgreSQL transaction |  |
-| [clients-10](bugs/clients-10.md) | a transaction that the server rolled back runs again and commits | visits-11 |
-| [clients-12](bugs/clients-12.md) | logins ignore what a visit did to its accounts | clients-15, visits-6, visits-10 |
+| [clients-10](bugs/clients-10.md) | a transaction that the server rolled back runs again and commits (also visits-11) | visits-11 |
+| [clients-12](bugs/clients-12.md) | logins ignore what a visit did to its accounts (also clients-15, visits-6, visits-10) | clients-15, visits-6, visits-10 |
 | [clients-13](bugs/clients-13.md) | a failover changes a row of a large statement |  |
 | [clients-16](bugs/clients-16.md) | a failover rolls an S7 clock back |  |
 | [clients-18](bugs/clients-18.md) | a refused Modbus write takes effect |  |
 | [clients-19](bugs/clients-19.md) | the SMTP emulator accepts repeated parameters |  |
+| [clientside-1](bugs/clientside-1.md) | a failover changed now() inside a PostgreSQL transaction |  |
+| [clientside-2](bugs/clientside-2.md) | a slot ignored an account's login shell |  |
+| [clientside-4](bugs/clientside-4.md) | after an SFTP packet of an unknown type, an EOF never ended the channel |  |
+| [clientside-5](bugs/clientside-5.md) | the up arrow lost a confirmed write, and prevented every handoff |  |
+| [clientside-6](bugs/clientside-6.md) | `cd` and then `env` prevented every handoff |  |
+| [clientside-7](bugs/clientside-7.md) | six rare inputs got an inexact reply and prevented the handoff |  |
 | [console-1](bugs/console-1.md) | the overview understated handoff stalls |  |
 | [console-2](bugs/console-2.md) | a dead switch process was shown as a certain outage |  |
 | [console-3](bugs/console-3.md) | an escalation leaves no trace |  |
 | [console-6](bugs/console-6.md) | mistakes in a console address were not named |  |
 | [credits-1](bugs/credits-1.md) | a channel that waited for its reader deadlocks every later replay |  |
 | [credits-2](bugs/credits-2.md) | a replay does not block a program that the primary blocked |  |
-| [credits-4](bugs/credits-4.md) | `ssh HOST COMMAND \| less` never ends after `q` |  |
+| [credits-3](bugs/credits-3.md) | an aborted output or download prevents every later handoff (also credits-5) |  |
+| [credits-4](bugs/credits-4.md) | `ssh HOST COMMAND | less` never ends after `q` |  |
 | [credits-5](bugs/credits-5.md) | a write whose long output is cut off loses the visit |  |
 | [credits-6](bugs/credits-6.md) | a key that forces `internal-sftp` with arguments gets no SFTP |  |
 | [credits-7](bugs/credits-7.md) | psycopg's pipeline hangs over TLS |  |
+| [erased-fences](bugs/erased-fences.md) | an erased capture node forgot its fences |  |
 | [faultrun-1](bugs/faultrun-1.md) | a second move resets a session in another connection's slot |  |
 | [faultrun-2](bugs/faultrun-2.md) | sessions that began in a partial partition stayed open after their reset |  |
 | [faultrun-3](bugs/faultrun-3.md) | a stored `$RANDOM` of a login shell without a terminal changes |  |
 | [faultrun-4](bugs/faultrun-4.md) | a copy rejects an scp upload after a stored volatile value |  |
+| [faultrun-5](bugs/faultrun-5.md) | a late handoff changes a stored time that was read back |  |
 | [faultrun-6](bugs/faultrun-6.md) | a former owner closed the leases of sessions that were just taken over |  |
 | [faultrun-7](bugs/faultrun-7.md) | with a real sshd, a stored `$RANDOM` or `$$` changes |  |
 | [faultrun-8](bugs/faultrun-8.md) | an agent's decoys stay drained after every drain is undone |  |
@@ -183,7 +193,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [handoff-5](bugs/handoff-5.md) | unread stdin on one channel blocks the others |  |
 | [handoff-6](bugs/handoff-6.md) | bulk output starves other channels |  |
 | [handoff-7](bugs/handoff-7.md) | a command that is running at the disconnect never takes effect | protocols-8, protocols-11 |
-| [handoff-8](bugs/handoff-8.md) | the shell emulator invents results | handoff-14 |
+| [handoff-8](bugs/handoff-8.md) | the shell emulator invents results (also handoff-14) | handoff-14 |
 | [handoff-9](bugs/handoff-9.md) | a long script outruns its follower |  |
 | [handoff-10](bugs/handoff-10.md) | Ctrl-C on a command that prints prevents the handoff |  |
 | [handoff-11](bugs/handoff-11.md) | the end of an SFTP channel hangs the connection |  |
@@ -202,6 +212,8 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [history-8](bugs/history-8.md) | clients hang if no proxy answers in the 2.2 s after their proxy's death |  |
 | [history-9](bugs/history-9.md) | drain --wait returns while writes exist only in that proxy |  |
 | [history-10](bugs/history-10.md) | a copy cuts a slow script short |  |
+| [host-restart](bugs/host-restart.md) | logins were closed while their full host restarted |  |
+| [index-version-4](bugs/index-version-4.md) | an upgrade left the index of version 4 behind |  |
 | [journal-3](bugs/journal-3.md) | two acknowledged writes of a split visit raced |  |
 | [journal-5](bugs/journal-5.md) | a lost slot is replayed into other state |  |
 | [journal-6](bugs/journal-6.md) | one partition closes a session |  |
@@ -225,6 +237,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [journal-42](bugs/journal-42.md) | raising a decoy's `session_limit` ended its sessions |  |
 | [journal-45](bugs/journal-45.md) | established sessions that became busy stalled others |  |
 | [journal-48](bugs/journal-48.md) | handshakes time out on a proxy that is computing its RSA keys |  |
+| [journal-50](bugs/journal-50.md) | valid actions fail or do nothing |  |
 | [journal-52](bugs/journal-52.md) | root could not raise `ulimit -n` |  |
 | [journal-53](bugs/journal-53.md) | a hang fails no run of the checker |  |
 | [journal-54](bugs/journal-54.md) | the vote check leaves doubtful votes undecided |  |
@@ -253,6 +266,11 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [machines-10](bugs/machines-10.md) | a visit that replaced sshd's settings could not log in again |  |
 | [machines-11](bugs/machines-11.md) | a slot whose process 1 had died locked its visit out |  |
 | [machines-12](bugs/machines-12.md) | the learner has no timeout while it opens a slot |  |
+| [operate-1](bugs/operate-1.md) | a full host's restored directory rolled visits back |  |
+| [operate-2](bugs/operate-2.md) | controllers on backups lost later changes for good |  |
+| [operate-3](bugs/operate-3.md) | an upload that paused for 15 minutes stayed partial |  |
+| [operate-4](bugs/operate-4.md) | a replaced capture node served the log to a revoked analyst |  |
+| [operate-5](bugs/operate-5.md) | an export during a loss skipped or mislabelled surviving events for good |  |
 | [operator-1](bugs/operator-1.md) | any `drain` destroys the slots of hosts that have `protocols: []` |  |
 | [operator-2](bugs/operator-2.md) | a new `sinkhole_directory` destroys every slot |  |
 | [operator-3](bugs/operator-3.md) | an agent's `metrics_port` resets the sessions on its full machines |  |
@@ -270,6 +288,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [operator-19](bugs/operator-19.md) | `password: !QAZ2wsx` becomes the empty password |  |
 | [operator-21](bugs/operator-21.md) | `tunnel_port` is read from the cache, so a later restart cuts all traffic |  |
 | [operator-22](bugs/operator-22.md) | a rejected rules file keeps nodes from restarting |  |
+| [outdated-owner](bugs/outdated-owner.md) | after an agent's removal, an owner without the record was a quorum |  |
 | [owners-1](bugs/owners-1.md) | two backups resume one session, each on another switch |  |
 | [owners-2](bugs/owners-2.md) | a returning switch drops sessions that have moved back |  |
 | [owners-3](bugs/owners-3.md) | live sessions are closed with `proxy_lost` |  |
@@ -277,8 +296,8 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [owners-5](bugs/owners-5.md) | a read skipped batches that were only briefly unreadable |  |
 | [owners-6](bugs/owners-6.md) | sessions that a switch resets in a partial partition stay open |  |
 | [protocols-1](bugs/protocols-1.md) | confirmed SFTP uploads are empty or swapped at the next login |  |
-| [protocols-2](bugs/protocols-2.md) | the emulator confirms changes that a slot refuses | protocols-3 |
-| [protocols-5](bugs/protocols-5.md) | translation changes a user's data | protocols-6 |
+| [protocols-2](bugs/protocols-2.md) | the emulator confirms changes that a slot refuses (also protocols-3) | protocols-3 |
+| [protocols-5](bugs/protocols-5.md) | translation changes a user's data (also protocols-6, protocols-7) | protocols-6 |
 | [protocols-7](bugs/protocols-7.md) | a `tar` download names a temporary directory from before the handoff |  |
 | [protocols-9](bugs/protocols-9.md) | a channel's close discarded unread stdin |  |
 | [protocols-10](bugs/protocols-10.md) | a failover rewrites a versioned table's history |  |
@@ -288,6 +307,8 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [quorum-3](bugs/quorum-3.md) | with two agents, the loss of one and of the witness stops every visit |  |
 | [quorum-4](bugs/quorum-4.md) | after a filter with a large stdin and stdout, no handoff succeeded |  |
 | [quorum-5](bugs/quorum-5.md) | after an agent was removed, one failure stopped every visit |  |
+| [reboots-1](bugs/reboots-1.md) | an agent's restart destroyed visits that its host could suspend |  |
+| [reboots-2](bugs/reboots-2.md) | a rebooted database was served without committed rows |  |
 | [recheck-1](bugs/recheck-1.md) | a drain soon after a route change reset sessions |  |
 | [record-1](bugs/record-1.md) | the second copy after a drain erases the visit |  |
 | [record-2](bugs/record-2.md) | the sessions of a killed external decoy closed instead of failing over |  |
@@ -305,16 +326,20 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [recovery-4](bugs/recovery-4.md) | a slow `reset_command` reset the machine during a later visit |  |
 | [recovery-6](bugs/recovery-6.md) | sessions cannot move after return_ttl becomes 0s |  |
 | [recovery-7](bugs/recovery-7.md) | a filtered follower omits uploads after a rebuild of the index |  |
+| [redis-fields](bugs/redis-fields.md) | sets and gauges blocked the handoff of a Redis session |  |
 | [restore-1](bugs/restore-1.md) | a slot without a cron job was not suspended |  |
 | [restore-2](bugs/restore-2.md) | a suspension lost or changed a database |  |
+| [restore-3](bugs/restore-3.md) | a late replay renames a file whose name has a time |  |
 | [restore-4](bugs/restore-4.md) | a stop of the host during a slow query lost the database |  |
 | [restore-5](bugs/restore-5.md) | a hung database delayed its host's stop by 120 s |  |
+| [retention-clock](bugs/retention-clock.md) | a retention that was set again deleted nothing |  |
 | [retention-copy](bugs/retention-copy.md) | raising the retention left one copy |  |
 | [reused-tuple](bugs/reused-tuple.md) | `TestGate` intermittently could not bind its port |  |
 | [revisit-1](bugs/revisit-1.md) | a refused terminal line makes the visit lose its writes | revisit-3 |
 | [revisit-2](bugs/revisit-2.md) | a copy changes a value that the attacker has read back |  |
 | [revisit-4](bugs/revisit-4.md) | a full SQL server reported the right password as wrong |  |
 | [revisit-5](bugs/revisit-5.md) | a written visit was evicted while another decoy kept unwritten ones |  |
+| [revoked-release](bugs/revoked-release.md) | the loss of restored batches was not reported |  |
 | [scp-directories](bugs/scp-directories.md) | the names of `scp -r` uploads lacked their directories |  |
 | [spec-1](bugs/spec-1.md) | a checkpoint could refer to index rows that a power loss had undone |  |
 | [spec-2](bugs/spec-2.md) | a reset resumes a libvirt domain from its managed save image |  |
@@ -327,10 +352,13 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [spec-10](bugs/spec-10.md) | a power loss leaves an empty kernel in the image cache |  |
 | [spec-11](bugs/spec-11.md) | the bucket's region was not discovered without `GetBucketLocation` |  |
 | [spec-12](bugs/spec-12.md) | a power loss can remove a new identity secret |  |
+| [spool-drain](bugs/spool-drain.md) | an agent counted as drained while only it had some events |  |
+| [spool-read](bugs/spool-read.md) | one failed read of the spool kept its events from the log |  |
+| [stix-versions](bugs/stix-versions.md) | a STIX indicator's `modified` went backwards |  |
 | [stopped-switch](bugs/stopped-switch.md) | a stopped switch sent a moved flow to its former owner, which reset it |  |
 | [stress-1](bugs/stress-1.md) | one `scp -r -t` crashes every cheap host |  |
 | [stress-2](bugs/stress-2.md) | one SQL query exhausts the memory of every cheap host |  |
-| [stress-3](bugs/stress-3.md) | a shell command exhausts memory or runs on after its session | handoff-22, stress-4 |
+| [stress-3](bugs/stress-3.md) | a shell command exhausts memory or runs on after its session (also stress-4, handoff-22) | handoff-22, stress-4 |
 | [stress-5](bugs/stress-5.md) | one client slows the cheap replies of all others |  |
 | [stress-6](bugs/stress-6.md) | one visit's forwards use up a full host's descriptors |  |
 | [stress-7](bugs/stress-7.md) | yanked lines grow the log's backlog without bound |  |
@@ -345,7 +373,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [takeover-8](bugs/takeover-8.md) | a move closed the sessions of a briefly silent agent | history-7, journal-19 |
 | [takeover-9](bugs/takeover-9.md) | a killed proxy's busy sessions stay open in the log |  |
 | [takeover-10](bugs/takeover-10.md) | a switch that missed a move sends the flow to its former owner |  |
-| [takeover-11](bugs/takeover-11.md) | after a switch's reboot, `drain --wait` returns with sessions left | journal-43, spec-3 |
+| [takeover-11](bugs/takeover-11.md) | after a switch's reboot, `drain --wait` returns with sessions left (also spec-3, journal-43) | journal-43, spec-3 |
 | [takeover-12](bugs/takeover-12.md) | a packet-spliced session never gets the server's FIN |  |
 | [takeover-14](bugs/takeover-14.md) | an upload is truncated if its follower is replaced |  |
 | [takeover-15](bugs/takeover-15.md) | with two switches a flow gets two owners, and answered commands leave the log |  |
@@ -364,6 +392,9 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [tools-14](bugs/tools-14.md) | a new webhook replayed the log after an outage |  |
 | [transfers-1](bugs/transfers-1.md) | pipelined SFTP writes before an EOF or a FIN apply only partly |  |
 | [transfers-2](bugs/transfers-2.md) | `rmdir .` in SFTP succeeds, and the visit is lost |  |
+| [unbounded-work](bugs/unbounded-work.md) | rekeys and a deep `cp -r` were not charged to their client |  |
+| [unknown-retention](bugs/unknown-retention.md) | a retention raised with an upgrade left one copy |  |
+| [upgrade-1](bugs/upgrade-1.md) | a full host ignored a raised `return_ttl` for existing visits |  |
 | [upgrade-2](bugs/upgrade-2.md) | STIX identifiers changed with `--since` |  |
 | [upgrade-3](bugs/upgrade-3.md) | `drain AGENT --wait` ignored the visits of a restarting host |  |
 | [visits-1](bugs/visits-1.md) | writes after a refused input are dropped | clients-17, history-3 |
@@ -382,3 +413,4 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [visits-record](bugs/visits-record.md) | a visit starts over after its record is lost |  |
 | [visits-retain](bugs/visits-retain.md) | a published slot is destroyed because its retention was lost |  |
 | [webhook-retraction](bugs/webhook-retraction.md) | a webhook kept a void escalation |  |
+| [webhook-upgrade](bugs/webhook-upgrade.md) | a retraction named an ID that was never sent |  |
