@@ -53,7 +53,10 @@ type visitState struct {
 	mayHaveWritten bool
 	// hasLapsed is set if the session may have run a command without knowing the visit's state.
 	hasLapsed bool
-	renewer   slotRenewer
+	// hasFailedOver is set until the owners have accepted a replayed slot in place of the lost one.
+	hasFailedOver bool
+	renewer       slotRenewer
+	reunion       reunionState
 	// sharedSlot is the latest slot of which the machine was told. nextLegSlot is
 	// where its last full leg opens.
 	sharedSlot, nextLegSlot visit.Slot
@@ -227,6 +230,7 @@ func (r *relay) takeLegSlotLocked(tier protocol.Tier) (slot visit.Slot) {
 
 func (e *effects) RetainLeg(id session.LegID) {
 	l := e.legs[id]
+	e.visit.hasFailedOver = l.request.Binding.IsReplacement
 	if e.visit.slot = l.request.Slot; l.request.Slot == (visit.Slot{}) {
 		e.visit.slot = (*relay)(e).publishSlotLocked(l.lease, int(id))
 	}

@@ -31,11 +31,13 @@ func (r *relay) admitOutputLocked(isWrite bool) bool {
 	case !status.HasQuorum && (!isFull || status.IsSplit || status.Slot != v.slot):
 		v.hasLapsed = true
 		return false
-	case v.hasLapsed && r.isOutdatedLocked(status.State):
+	case v.hasFailedOver && status.IsPending: // Another connection may have written in the lost slot.
+		return false
+	case v.hasFailedOver && status.Slot != v.slot, v.hasLapsed && r.isOutdatedLocked(status.State):
 		r.scheduleConflictLocked()
 		return false
 	}
-	v.hasLapsed = false
+	v.hasLapsed, v.hasFailedOver = false, false
 	if !isWrite && (!isFull || !v.mayHaveWritten) {
 		return true
 	}

@@ -115,6 +115,8 @@ func (r *relay) advanceVisitLocked() {
 	case r.machine.NeedsVisitToken():
 		v.isAcquiring = true
 		go r.acquireToken()
+	case v.phase == visitReleased:
+		r.scheduleReunionLocked()
 	case v.phase != visitYielding, r.machine.IsHandoffPending() && (isUnsaved && !r.presumesWrites() || time.Since(v.yieldStartTime) < lateYieldTimeout):
 	case !isUnsaved:
 		r.splitVisitLocked()
@@ -147,6 +149,7 @@ func (r *relay) acquireToken() {
 		r.visit.isAcquiring = false
 		r.followSlotLocked(now, r.visit.member.GetStatus())
 		switch {
+		case err != nil && !r.machine.NeedsVisitToken(): // No input waits for a reunion.
 		case err != nil:
 			r.machine.HandleDisconnect(now, "visit: "+err.Error())
 		case !record.HasSlot():

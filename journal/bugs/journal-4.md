@@ -16,7 +16,7 @@ are 40 ms old, and exist only for idle sessions.
 
 **Cost.** One round trip between proxies before a write withdraws the slot, and one call for each reply until the next slot, in parallel
 with the log's sync. Uploads to an emulator cross the network once more, and take disk space on the backup. None of this is measured. A paused backup
-stalls such replies once for 500 ms. A pinned session with a backup now closes at its next write. A login waits 50 s for a holder that is down.
+stalls such replies once for 500 ms. A pinned session with a backup now closes at its next write, which no replay could restore. A login waits 50 s for a holder that is down.
 
 **Refusals without a substitute,** as inside a loop that has written, are no longer delivered after a write. The session repeats its handoff for
 15 s, and then closes; the visit's slot runs the whole command. A session that got such a refusal before any write closes at its first.

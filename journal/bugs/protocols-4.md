@@ -13,13 +13,14 @@ Without that key, every request is a presumed write. Its copy takes only a free 
 If the copy fails, the visit starts over, as it did before. Such a source holds its machine like any visit, and is refused after an eviction.
 
 **Open.** Without `read_only`, the write is still lost if the visit returns while no machine is free, as `test/knownissues/protocols` shows.
-The alternatives are the failed attempt below: evicting another visit, or closing the client.
+The alternatives are the failed attempt below: evicting another visit, or closing the client. Not tried: keeping several
+connections' transcripts until a machine is free. A visit's record names one backup, and the returning connection would still be answered without a full machine.
 
 **Failed attempts.** Replaying them at once gave every scanner's `PING` a whole full host. Deferring them for every generic protocol (cc5d7b3)
 brought back machines-2 and machines-6, in which other visits lost confirmed writes, and closed returning clients that had worked.
 
 **Cost.** A source that connects twice takes a full host, and can evict a departed visit, if `read_only` is set and does not cover its requests.
-Without a host, that connection closes after 50 s. A drain copies the waiting requests too, or waits up to `return_ttl`.
+Without a host, that connection closes after 50 s; with a free one, it was served within 0.2 s after each of ten kinds of Redis session. A drain copies the waiting requests too, or waits up to `return_ttl`.
 
 **Tests.** `TestWritesThatADecoyCannotReportAreSaved`, `TestGenericWritesReachASlotWhenTheVisitReturns`,
 `TestGenericWritesWithoutReadOnlyTakeOnlyAFreeMachine`.

@@ -110,3 +110,18 @@ func checkStoredValueIsNeverReplaced(v visitor) {
 	}
 	shell.expectLine("cat /tmp/f", digest)
 }
+
+func TestReaderOutlastsAShortageOfSlots(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	v.drainFullMachine()
+	reader := v.openClient()
+	expectContains(t, reader.runLine("cat /tmp/f 2>&1"), "No such file")
+	writer := v.openClient()
+	writer.expectLine("pwd", "/root")
+	earlierCount := v.countCommits("handoff")
+	v.RunCLI(t, "drain", "full-1", "--undo")
+	testenv.WaitUntil(t, "both connections are handed off", func() bool { return v.countCommits("handoff") == earlierCount+2 })
+	writer.expectLine("echo content > /tmp/f; echo written", "written")
+	reader.expectLine("cat /tmp/f", "content")
+}

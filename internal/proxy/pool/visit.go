@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"decoysplice/internal/agent/link"
@@ -64,6 +65,16 @@ func (p *Pool) findAgent(decoyName string) *agentLink {
 		return target.host.agent
 	}
 	return nil
+}
+
+// HasFreeSlot reports whether, by the agents' last reports, request would evict nothing.
+func (p *Pool) HasFreeSlot(request Request) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	return slices.ContainsFunc(p.listCandidatesLocked(request), func(option candidate) bool {
+		return option.available && option.computeCost(now, &request, nil) < penaltyIdleEviction
+	})
 }
 
 // HasCandidates reports whether the inventory has a decoy for request, even a drained or unavailable one.

@@ -90,6 +90,11 @@ func (m *Machine) NeedsVisitToken() bool {
 	return m.isSuspended() && (m.visit.needsToken || m.handoff.phase.isHolding())
 }
 
+// CanRejoinVisit reports whether the session lacks the token, and could still move to the visit's slot.
+func (m *Machine) CanRejoinVisit() bool {
+	return m.isSuspended() && !m.visit.hasWritten && !m.visit.isOutdated && m.IsReplayable()
+}
+
 // MarkSaved reports that the caller has copied the session's writes to a slot.
 func (m *Machine) MarkSaved() { m.visit.isUnsaved = false }
 
