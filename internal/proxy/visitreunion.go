@@ -23,7 +23,7 @@ type reunionState struct {
 }
 
 func (r *relay) scheduleReunionLocked() {
-	if state := &r.visit.reunion; !state.hasTimer && r.closeReason == "" && r.machine.CanRejoinVisit() {
+	if state := &r.visit.reunion; !state.hasTimer && r.closeReason == "" && !r.presumesWrites() && r.machine.CanRejoinVisit() {
 		state.hasTimer = true
 		time.AfterFunc(max(reunionInterval, time.Until(state.nextTime)), r.attemptReunion)
 	}

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"errors"
 	"time"
 
 	"decoysplice/internal/agent/visit"
@@ -65,7 +66,10 @@ func (r *relay) unfollowSlotLocked() {
 // yieldTokenLocked starts a handoff, and repeats that while a connection waits.
 func (r *relay) yieldTokenLocked(now time.Duration) {
 	r.visit.phase = visitYielding
-	r.machine.Yield(now, visitTrigger)
+	// Without read_only, no session can follow another into its slot.
+	if !r.presumesWrites() || !r.visit.member.GetStatus().IsSplit {
+		r.machine.Yield(now, visitTrigger)
+	}
 	r.scheduleYieldLocked()
 }
 
@@ -117,14 +121,27 @@ func (r *relay) advanceVisitLocked() {
 		go r.acquireToken()
 	case v.phase == visitReleased:
 		r.scheduleReunionLocked()
-	case v.phase != visitYielding, r.machine.IsHandoffPending() && (isUnsaved && !r.presumesWrites() || time.Since(v.yieldStartTime) < lateYieldTimeout):
+	case v.phase != visitYielding, r.awaitsHandoffLocked():
 	case !isUnsaved:
 		r.splitVisitLocked()
-	case r.machine.IsReplayable() && !r.presumesWrites() && r.server.decoys.HasCandidates(r.buildCopyRequest()):
+	case r.presumesWrites(): // In a copy's slot, each request of another connection would close this one.
+		r.discardPresumedWrites(r.binding.SessionID, errors.New("an open session was not handed off"))
+		r.machine.DiscardWrites()
+		r.splitVisitLocked()
+	case r.machine.IsReplayable() && r.server.decoys.HasCandidates(r.buildCopyRequest()):
 		v.phase = visitHolding
 	default:
 		r.startCopyLocked()
 	}
+}
+
+// awaitsHandoffLocked reports whether a session that yields keeps the token for its handoff.
+func (r *relay) awaitsHandoffLocked() bool {
+	isInTime := time.Since(r.visit.yieldStartTime) < lateYieldTimeout
+	if r.presumesWrites() {
+		return isInTime && r.machine.IsHandoffPending() && !r.machine.IsWaitingForSlot()
+	}
+	return r.machine.IsHandoffPending() && (isInTime || r.machine.HasUnsavedWrites())
 }
 
 // splitVisitLocked passes the token on although the session stays on the cheap tier.

@@ -12,7 +12,7 @@ transcript and its [backup](journal-4.md), and are replayed only when the visit 
 Without that key, every request is a presumed write. Its copy takes only a free machine, and it gives no follower a higher rank.
 If the copy fails, the visit starts over, as it did before. Such a source holds its machine like any visit, and is refused after an eviction.
 
-**Open.** Without `read_only`, the write is still lost if the visit returns while no machine is free, as `test/knownissues/protocols` shows.
+**Open.** Without `read_only`, the write is still lost if the visit returns while no machine is free, or [overlaps](bounds-5.md) a connection that cannot be handed off, as `test/knownissues/protocols` shows.
 The alternatives are the failed attempt below: evicting another visit, or closing the client. Not tried: keeping several
 connections' transcripts until a machine is free. A visit's record names one backup, and the returning connection would still be answered without a full machine.
 

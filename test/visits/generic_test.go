@@ -3,6 +3,7 @@ package visits
 import (
 	"bufio"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 
@@ -19,8 +20,7 @@ func (v visitor) runRedis(command string) string {
 	return strings.TrimSpace(reply)
 }
 
-func TestGenericWritesWithoutReadOnlyTakeOnlyAFreeMachine(t *testing.T) {
-	t.Parallel()
+func startRedisWithoutReadOnly(t *testing.T) visitor {
 	testenv.RequireProgram(t, "redis-server")
 	attachment, err := lab.LoadAttachment("../../examples/attach/redis.yaml")
 	testenv.RequireNoError(t, err)
@@ -28,7 +28,28 @@ func TestGenericWritesWithoutReadOnlyTakeOnlyAFreeMachine(t *testing.T) {
 	framing.ReadOnly = ""
 	attachment.Protocols["redis"] = framing
 	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte("{version: 1}")})
-	v := c.newVisitor(t, "redis")
+	return c.newVisitor(t, "redis")
+}
+
+func TestOverlappingGenericConnectionsWithoutReadOnlyStayOpen(t *testing.T) {
+	t.Parallel()
+	v := startRedisWithoutReadOnly(t)
+	runRequest := func(socket net.Conn, request string) string {
+		fmt.Fprint(socket, request, "\r\n")
+		reply, _ := bufio.NewReader(socket).ReadString('\n') // It is empty after a close.
+		return strings.TrimSpace(reply)
+	}
+	first := v.dial(1)[0]
+	expectContains(t, runRequest(first, `EVAL "return 1" 0`), "-NOPERM") // No full host reproduces that.
+	second := v.dial(1)[0]
+	for _, socket := range []net.Conn{second, first, second, first} {
+		expectEqual(t, runRequest(socket, "PING"), "+PONG")
+	}
+}
+
+func TestGenericWritesWithoutReadOnlyTakeOnlyAFreeMachine(t *testing.T) {
+	t.Parallel()
+	v := startRedisWithoutReadOnly(t)
 	const read = `EVAL "return redis.call('llen', 'list')" 0` // Only the full host permits EVAL.
 	expectEqual(t, v.runRedis("RPUSH list a"), ":1")
 	expectEqual(t, v.runRedis(read), ":1")

@@ -155,6 +155,11 @@ func (m *Machine) IsHandoffPending() bool {
 	return m.handoff.phase.isHolding() || m.handoff.phase == phaseLate && m.findRole(roleTarget) != nil
 }
 
+// IsWaitingForSlot reports whether a hold has ended, and no target has reached a decoy.
+func (m *Machine) IsWaitingForSlot() bool {
+	return m.handoff.phase == phaseLate && m.findOpenTarget() == nil
+}
+
 // HasUnsavedWrites reports whether a cheap primary has changes that no retained slot has.
 func (m *Machine) HasUnsavedWrites() bool { return m.visit.isUnsaved }
 
@@ -165,7 +170,12 @@ func (m *Machine) DeferSaving(presumesWrites bool) {
 }
 
 // DiscardWrites reports that the visit continues without the session's writes.
-func (m *Machine) DiscardWrites() { m.visit.isUnsaved, m.visit.hasWritten = false, false }
+func (m *Machine) DiscardWrites() {
+	m.visit.isUnsaved, m.visit.hasWritten = false, false
+	for _, x := range m.exchanges {
+		x.hasHiddenWrite = false
+	}
+}
 
 func (m *Machine) needsSlot() bool {
 	return m.visit.isUnsaved && (!m.visit.defersSaving || m.IsEscalated() && !m.visit.presumesWrites)
