@@ -129,3 +129,5 @@ A second reader (a model) compared the diffs of tests that it had not written. I
 | `TestLineEditor` | A repeated line stays in the history | As strict; follows clientside-5 |
 | Known issues credits-3, restore-3, redis-fields and erased-fences | Regression tests replace them | As strict, except that Redis's `INFO` with another uptime must still diverge. The scripts were not run again |
 | Known issues protocols-4 and journal-8 | Narrower triggers | The former case of protocols-4 is a regression test. For journal-8, see the first row |
+| `TestFenceAppliesWhileItsOnlyRemainingHolderIsStopped` | Replaces the known issue erased-fences | Stricter: three kinds of lost disk, and other sessions must continue. Its writer was connected before the fault; the former test's was new, and a restarted proxy has no session to fence |
+| Known issue journal-50 | Script deleted | `TestStoppedDaemonHasNoProcess` replaces it; not compared in detail |

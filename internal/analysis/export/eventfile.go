@@ -94,8 +94,12 @@ func (f *EventFile) restoreCheckpoint() error {
 	path, isFound := f.findFile(page.Start)
 	if err == nil && isFound {
 		page.writtenSize, err = countEqualBytes(path, page.Start.Size, page.lines)
-	} else if copiedSize, isCopied := f.measureRotatedCopy(page); isCopied {
-		page.writtenSize = copiedSize
+	}
+	// A file that a rotation has truncated still includes offset 0.
+	if !isFound || page.Start.Size == 0 && page.writtenSize == 0 {
+		if copiedSize, isCopied := f.measureRotatedCopy(page); isCopied {
+			page.writtenSize, isFound = copiedSize, false
+		}
 	}
 	keptSize := bytes.LastIndexByte(page.lines[:page.writtenSize], '\n') + 1
 	if err == nil && isFound {

@@ -14,7 +14,7 @@ import (
 const modificationTimeSlack = time.Minute
 
 // measureRotatedCopy returns how much of page is in a copy that a rotation has made of
-// a file that no longer exists. Only a whole line of page identifies such a copy.
+// a file that it then removed or truncated. Only a whole line of page identifies such a copy.
 func (f *EventFile) measureRotatedCopy(page pendingPage) (writtenSize int, isFound bool) {
 	pending, err := os.Stat(f.getPendingPath())
 	if err != nil || len(page.lines) == 0 {

@@ -55,3 +55,19 @@ func TestRotatedCopyShowsWhichLinesSurvivedAPowerLoss(t *testing.T) {
 		})
 	}
 }
+
+// The truncated file still includes the start of this page, unlike that of a later one.
+func TestFirstPageIsNotRepeatedAfterACopyAndATruncation(t *testing.T) {
+	const path = "events.json"
+	for copied, expected := range map[string]string{"1\n2\n": "", "1\n": "2\n", "": "1\n2\n"} {
+		t.Chdir(t.TempDir())
+		file, err := OpenEventFile(path)
+		testenv.RequireNoError(t, err)
+		testenv.RequireNoError(t, errors.Join(file.writeLines([]byte("1\n2\n"), index.Position{}), file.Close(), os.WriteFile(path+".1", []byte(copied), 0o600), os.Truncate(path, 0)))
+		file, err = OpenEventFile(path)
+		testenv.RequireNoError(t, err)
+		if actual, err := os.ReadFile(path); errors.Join(err, file.Close()) != nil || string(actual) != expected {
+			t.Errorf("after a copy of %q the file has %q, expected %q; error %v", copied, actual, expected, err)
+		}
+	}
+}
