@@ -205,18 +205,25 @@ func (c *connection) openInSlot(state visit.State, request pool.Request, legNumb
 	defer cancel()
 	request.Binding, request.Slot, request.HasWrites = c.binding, state.Slot, state.IsWritten()
 	request.Binding.Leg = legNumber
-	lease, err := c.server.decoys.OpenInSlot(ctx, request)
-	isDestroyed := errors.Is(err, visit.ErrSlotGone)
-	if !isDestroyed && !errors.Is(err, pool.ErrSlotUnreachable) {
-		return lease, err
+	for isRetry := false; ; isRetry = true {
+		lease, err := c.server.decoys.OpenInSlot(ctx, request)
+		isDestroyed := errors.Is(err, visit.ErrSlotGone)
+		if !isDestroyed && !errors.Is(err, pool.ErrSlotUnreachable) {
+			return lease, err
+		}
+		if !isRetry {
+			c.Record(event.Refusal{Request: "visit", Detail: fmt.Sprintf("session %s on decoy %s: %v", state.Slot.SessionID, state.Slot.Decoy, err)})
+		}
+		if c.visit.member.RemoveSlot(state.Slot, isDestroyed) {
+			return nil, errSlotRemoved
+		}
+		// After an agent's restart, a writer that can replace the slot may not have joined it
+		// yet, and a host that has saved the slot may not have connected.
+		if isRetry || !isDestroyed || !sleep.For(ctx, restoreDelay) {
+			c.reportVisitRefusal(visit.ErrLost)
+			return nil, visit.ErrLost
+		}
 	}
-	c.Record(event.Refusal{Request: "visit", Detail: fmt.Sprintf("session %s on decoy %s: %v", state.Slot.SessionID, state.Slot.Decoy, err)})
-	// After an agent's restart, a writer that can replace the slot may not have joined it yet.
-	if member := c.visit.member; member.RemoveSlot(state.Slot, isDestroyed) || isDestroyed && sleep.For(ctx, restoreDelay) && member.RemoveSlot(state.Slot, true) {
-		return nil, errSlotRemoved
-	}
-	c.reportVisitRefusal(visit.ErrLost)
-	return nil, visit.ErrLost
 }
 
 // takeLegSlotLocked returns the zero Slot if a leg of tier needs a new one.
