@@ -38,7 +38,7 @@ func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Mess
 	}
 	keys := slices.Clone(input.Data)
 	for index, key := range keys {
-		line.hasControlKey = line.hasControlKey || key < ' ' && !input.Has(protocol.Submit)
+		line.hasControlKey = line.hasControlKey || (key < ' ' || key == '\x7f') && !input.Has(protocol.Submit)
 		if key == '\t' && !line.editor.InPaste && !line.editor.IsQuoted {
 			keys[index] = '\a' // The emulator only rings the bell, as readline does for this key.
 		}

@@ -127,7 +127,8 @@ func (e *Editor) applyKey(key string) Result {
 			e.submittedSize += len(line)
 			// An operator's machine may have Debian's HISTCONTROL=ignoreboth, which no persona records.
 			mayBeIgnored := strings.HasPrefix(line, " ") || len(oldHistory) > 0 && oldHistory[len(oldHistory)-1] == line
-			e.HasUnknownHistory = e.HasUnknownHistory || mayBeIgnored || e.submittedSize > shell.MaxHistorySize || len(oldHistory) >= defaultHistoryCount
+			isBlock := strings.Contains(line, "\n") // bash makes an entry of each command in a pasted block
+			e.HasUnknownHistory = e.HasUnknownHistory || mayBeIgnored || isBlock || e.submittedSize > shell.MaxHistorySize || len(oldHistory) >= defaultHistoryCount
 			e.display.finishLine()
 			return Result{Outcome: Accepted, Echo: "\r\n", Trailer: disablePaste, Line: line}
 		}
