@@ -88,7 +88,11 @@ func (s *server) dialVisitOwner(ctx context.Context, ownerName string, binding p
 }
 
 func (s *server) setVisitOwners(state control.State) {
-	s.visits.SetOwners(state.Deployment.ListVisitOwners(), state.Deployment.ReturnTTL, state.ListFormerOwners(time.Now())...)
+	var former []visit.FormerOwners
+	for _, listed := range state.ListFormerOwners(time.Now()) {
+		former = append(former, visit.FormerOwners{Owners: listed.VisitOwners, ChangeID: listed.ExpiryTime.UnixNano()})
+	}
+	s.visits.SetOwners(state.Deployment.ListVisitOwners(), state.Deployment.ReturnTTL, former...)
 }
 
 // getVisitTimeout bounds the wait for a silent agent, and for another connection

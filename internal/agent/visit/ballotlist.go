@@ -27,13 +27,30 @@ type ballotPage struct {
 type listedBallot struct {
 	Key    Key    `json:"key"`
 	Ballot ballot `json:"ballot"`
+	// TTL is the time until the owner expires the record. It is zero while a member keeps the visit.
+	TTL time.Duration `json:"ttl,omitempty"`
+}
+
+// listedRecord is a listedBallot on the proxy's clock.
+type listedRecord struct {
+	ballot ballot
+	// expiryTime is zero if listedBallot.TTL was. Otherwise it does not precede the expiry at the owner.
+	expiryTime time.Time
+}
+
+func (r listedRecord) isExpired() bool {
+	return !r.expiryTime.IsZero() && !time.Now().Before(r.expiryTime)
 }
 
 func (d *Directory) listBallotsLocked() (pages []ballotPage) {
 	var listed []listedBallot
 	for key, e := range d.entries {
 		if e.record.hasState() {
-			listed = append(listed, listedBallot{Key: key, Ballot: e.record.Ballot})
+			next := listedBallot{Key: key, Ballot: e.record.Ballot}
+			if e.expiry != nil {
+				next.TTL = max(time.Until(e.expiryTime), time.Nanosecond)
+			}
+			listed = append(listed, next)
 		}
 	}
 	for chunk := range slices.Chunk(listed, ballotPageSize) {
@@ -49,17 +66,36 @@ func (d *Directory) listBallotsLocked() (pages []ballotPage) {
 // visits can do without it.
 type ballotLists struct {
 	start sync.Once
-	// byOwner maps an owner's name to its map[Key]ballot.
+	// byOwner maps an owner's name to its map[Key]listedRecord.
 	byOwner sync.Map
 }
 
-// isOwnerRedundant reports whether the named owner is known to have no record of key above known.
-func (l *ballotLists) isOwnerRedundant(ownerName string, key Key, known ballot) bool {
+// findRecord returns the zero listedRecord if the named owner's list lacks key. It accepts a nil l.
+func (l *ballotLists) findRecord(ownerName string, key Key) (record listedRecord, hasList bool) {
 	if l == nil {
-		return false
+		return listedRecord{}, false
 	}
-	ballots, isListed := l.byOwner.Load(ownerName)
-	return isListed && !ballots.(map[Key]ballot)[key].isAbove(known)
+	records, hasList := l.byOwner.Load(ownerName)
+	if !hasList {
+		return listedRecord{}, false
+	}
+	return records.(map[Key]listedRecord)[key], true
+}
+
+// isOwnerRedundant reports whether the named owner is known to have no unexpired record of key above known.
+func (l *ballotLists) isOwnerRedundant(ownerName string, key Key, known ballot) bool {
+	record, hasList := l.findRecord(ownerName, key)
+	return hasList && (record.isExpired() || !record.ballot.isAbove(known))
+}
+
+// scheduleExpiryUpdatesLocked updates m when a listed record of its visit expires, since a silent owner causes no event.
+func (m *Member) scheduleExpiryUpdatesLocked(group ownerGroup) {
+	for _, owner := range group.candidates {
+		if record, _ := group.inventory.lists.findRecord(owner.name, NewKey(m.binding)); record.expiryTime.After(time.Now()) {
+			timer := time.AfterFunc(time.Until(record.expiryTime), func() { m.update(func() {}) })
+			context.AfterFunc(m.ctx, func() { timer.Stop() })
+		}
+	}
 }
 
 // startBallotLists has no effect unless an owner of former has been removed.
@@ -94,7 +130,7 @@ func (c *Client) refreshBallotList(lists *ballotLists, ownerName string, interva
 }
 
 // fetchBallots joins the visit of the zero Key, which no connection has.
-func (c *Client) fetchBallots(ownerName string) (map[Key]ballot, error) {
+func (c *Client) fetchBallots(ownerName string) (map[Key]listedRecord, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), ballotListTimeout)
 	defer cancel()
 	conn, err := c.dial(ctx, ownerName, protocol.Binding{})
@@ -106,14 +142,18 @@ func (c *Client) fetchBallots(ownerName string) (map[Key]ballot, error) {
 	if err == nil {
 		err = conn.Write(message)
 	}
-	ballots := map[Key]ballot{}
+	ballots := map[Key]listedRecord{}
 	for isComplete := false; err == nil && !isComplete; {
 		var page ballotPage // A view decodes as an empty one.
 		if message, err = conn.Read(); err == nil {
 			err = json.Unmarshal(message.Data, &page)
 		}
 		for _, listed := range page.Ballots {
-			ballots[listed.Key] = listed.Ballot
+			record := listedRecord{ballot: listed.Ballot}
+			if listed.TTL > 0 {
+				record.expiryTime = time.Now().Add(listed.TTL)
+			}
+			ballots[listed.Key] = record
 		}
 		isComplete = page.IsLastPage
 	}

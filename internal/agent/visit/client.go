@@ -28,10 +28,18 @@ type Client struct {
 	// inventories lists the current inventory last.
 	inventories atomic.Pointer[[]*inventory]
 	members     sync.Map // each *Member is a key
+	// appliedChanges has each FormerOwners.ChangeID that SetOwners has received.
+	appliedChanges map[int64]bool
 }
 
 // Owners names the nodes that own the visits of one inventory.
 type Owners = config.VisitOwners
+
+// FormerOwners is an inventory that the change with ChangeID has replaced.
+type FormerOwners struct {
+	Owners   Owners
+	ChangeID int64
+}
 
 type inventory struct {
 	Owners
@@ -53,30 +61,38 @@ func compareCandidates(a, b candidate) int {
 
 // NewClient returns a client with no owners.
 func NewClient(dial DialFunc) *Client {
-	c := &Client{IsInInventory: func(string) bool { return true }, dial: dial, getTime: time.Now}
+	c := &Client{IsInInventory: func(string) bool { return true }, dial: dial, getTime: time.Now, appliedChanges: map[int64]bool{}}
 	c.inventories.Store(&[]*inventory{{}})
 	return c
 }
 
 // SetOwners replaces the inventory. For retention, members also need a majority of the
 // previous one and of each of former, which know the visits that are between
-// connections. Calls must not overlap.
-func (c *Client) SetOwners(next Owners, retention time.Duration, former ...Owners) {
+// connections. A repeated ChangeID does not restart that time. Calls must not overlap.
+func (c *Client) SetOwners(next Owners, retention time.Duration, former ...FormerOwners) {
 	inventories := slices.DeleteFunc(slices.Clone(*c.inventories.Load()), (*inventory).isExpired)
-	former = append(slices.Clip(former), inventories[len(inventories)-1].Owners)
+	previous := inventories[len(inventories)-1].Owners
 	inventories = inventories[:len(inventories)-1]
-	for index, owners := range former {
-		if owners.IsEqual(next) {
-			continue
+	expiryTime := time.Now().Add(retention)
+	for index, listed := range inventories {
+		if listed.expiryTime.After(expiryTime) {
+			inventories[index] = &inventory{Owners: listed.Owners, expiryTime: expiryTime, lists: listed.lists}
 		}
-		added := &inventory{Owners: owners, expiryTime: time.Now().Add(retention), lists: &ballotLists{}}
-		if position := slices.IndexFunc(inventories, func(listed *inventory) bool { return listed.IsEqual(owners) }); position >= 0 {
-			if wasCurrent := index == len(former)-1; !wasCurrent {
-				added.lists = inventories[position].lists
-			}
-			inventories = slices.Delete(inventories, position, position+1)
+	}
+	var replaced []Owners
+	for _, change := range former {
+		if !c.appliedChanges[change.ChangeID] {
+			replaced = append(replaced, change.Owners)
 		}
-		inventories = append(inventories, added)
+	}
+	for _, change := range former {
+		c.appliedChanges[change.ChangeID] = true
+	}
+	for _, owners := range append(replaced, previous) {
+		if !owners.IsEqual(next) {
+			inventories = slices.DeleteFunc(inventories, func(listed *inventory) bool { return listed.IsEqual(owners) })
+			inventories = append(inventories, &inventory{Owners: owners, expiryTime: expiryTime, lists: &ballotLists{}})
+		}
 	}
 	c.inventories.Store(new(append(inventories, &inventory{Owners: next})))
 	for _, listed := range inventories {

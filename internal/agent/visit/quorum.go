@@ -22,7 +22,9 @@ func (m *Member) setInventoriesLocked() {
 		candidates := slices.DeleteFunc(ranked, func(owner candidate) bool {
 			return !agents.expiryTime.IsZero() && !m.client.IsInInventory(owner.name)
 		})
-		m.groups = append(m.groups, ownerGroup{inventory: agents, candidates: candidates, quorumSize: min(len(ranked)/2+1, len(candidates))})
+		group := ownerGroup{inventory: agents, candidates: candidates, quorumSize: min(len(ranked)/2+1, len(candidates))}
+		m.groups = append(m.groups, group)
+		m.scheduleExpiryUpdatesLocked(group)
 	}
 	m.joinOwnersLocked()
 }

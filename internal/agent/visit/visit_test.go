@@ -206,7 +206,7 @@ func TestIdleVisitSurvivesChangesOfItsOwners(t *testing.T) {
 			c.growInventory(500)
 			next := (*c.inventories.Load())[2].Owners
 			c.Client = NewClient(c.dialAgent)
-			c.SetOwners(next, returnTTL, former)
+			c.SetOwners(next, returnTTL, FormerOwners{Owners: former})
 		},
 		"growth": func(c *testCluster) { c.growInventory(500) },
 	} {

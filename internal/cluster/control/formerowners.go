@@ -21,10 +21,10 @@ type FormerOwners struct {
 func (f FormerOwners) isExpired(now time.Time) bool { return now.After(f.ExpiryTime) }
 
 // ListFormerOwners returns the owners that may still have visits at now.
-func (s Settings) ListFormerOwners(now time.Time) (listed []config.VisitOwners) {
+func (s Settings) ListFormerOwners(now time.Time) (listed []FormerOwners) {
 	for _, former := range s.FormerOwners {
 		if !former.isExpired(now) {
-			listed = append(listed, former.VisitOwners)
+			listed = append(listed, former)
 		}
 	}
 	return listed
@@ -40,7 +40,7 @@ func (s Settings) validateOwnerChange(previous, next *config.Deployment, unusedN
 		roles := deployment.ListCertificateRoles()
 		return func(name string) bool { return roles[name] != "" }
 	}
-	for _, owners := range append(s.ListFormerOwners(now.Add(formerOwnersMargin)), previous.ListVisitOwners()) {
+	for _, owners := range append(s.ListFormerOwners(now.Add(formerOwnersMargin)), FormerOwners{VisitOwners: previous.ListVisitOwners()}) {
 		removed := slices.DeleteFunc(slices.Concat(owners.Agents, owners.ListWitnesses()), isListedIn(next))
 		removed = slices.DeleteFunc(removed, func(name string) bool { return slices.Contains(unusedNames, name) })
 		limit := (min(len(owners.Agents), config.VisitAgentCount) + len(owners.ListWitnesses())) / 2
