@@ -131,3 +131,5 @@ A second reader (a model) compared the diffs of tests that it had not written. I
 | Known issues protocols-4 and journal-8 | Narrower triggers | The former case of protocols-4 is a regression test. For journal-8, see the first row |
 | `TestFenceAppliesWhileItsOnlyRemainingHolderIsStopped` | Replaces the known issue erased-fences | Stricter: three kinds of lost disk, and other sessions must continue. Its writer was connected before the fault; the former test's was new, and a restarted proxy has no session to fence |
 | Known issue journal-50 | Script deleted | `TestStoppedDaemonHasNoProcess` replaces it; not compared in detail |
+
+Another reader (a model) read two changes of the first. `TestOutdatedIndexIsRemovedOnlyWhenUnused` is stricter, since it no longer takes the file names from the product. `TestIndexContinuesAndRebuilds` only gains a check.

@@ -55,6 +55,9 @@ func TestFailoverKeepsTheTimeOfATransaction(t *testing.T) {
 	}{
 		"open":        {[]string{"BEGIN", "SELECT now()"}, true},
 		"ended":       {[]string{"BEGIN", "SELECT now()", "COMMIT", "BEGIN"}, false},
+		"all columns": {[]string{"SELECT DISTINCT * FROM pg_stat_activity WHERE pid = pg_backend_pid()"}, true},
+		"whole row":   {[]string{"SELECT a FROM pg_stat_activity a WHERE pid = pg_backend_pid()"}, true},
+		"row count":   {[]string{"SELECT count(*) > 0 FROM pg_stat_activity a WHERE a.pid = 1"}, false},
 		"session age": {[]string{"SELECT backend_start FROM pg_stat_activity WHERE pid = pg_backend_pid()"}, true},
 	} {
 		t.Run(name, func(t *testing.T) {

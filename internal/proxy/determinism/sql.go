@@ -29,7 +29,7 @@ var (
 	sqlVolatile = regexp.MustCompile(`@@|\b(now|today|tomorrow|yesterday|current_\w+|local(time\w*)|utc_\w+|\w*time(stamp)?(tz)?|date|` +
 		`\w*uuid\w*|rand(om)?|connection_id|tablesample|versioning|inet_\w+|pg_\w+|\w+_schema)\b`)
 	// sqlSessionTime matches a query that may show when the session began, which no replay restores.
-	sqlSessionTime = regexp.MustCompile(`\bbackend_start\b|(\bselect|[,.]) ?\*.*\bpg_stat_activity\b`)
+	sqlSessionTime = regexp.MustCompile(`\bbackend_start\b|[^( ] ?\*.*\bpg_stat_activity\b`)
 	// sqlCall matches a name before a parenthesis, and the keyword that makes it a table's.
 	sqlCall = regexp.MustCompile("\\b(into |table |exists )?([\\w.]+)[\"`]?\\s*\\(")
 	// pureCalls change nothing. sqlVolatile matches those whose result varies.
