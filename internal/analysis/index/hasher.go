@@ -46,6 +46,8 @@ type hasher struct {
 	workers sync.WaitGroup
 	// unsavedCount is the number of the shards' changes when the workers last finished.
 	unsavedCount int
+	// hasLoss is true from a read that reports lost records until reopenProvisional.
+	hasLoss bool
 }
 
 func openHasher(ctx context.Context, x *Index) (*hasher, error) {
@@ -69,6 +71,7 @@ func openHasher(ctx context.Context, x *Index) (*hasher, error) {
 			s.hasUpload, s.needsRecovery = true, true
 		})
 		t.scanRows(`SELECT id FROM idle_uploads`, nil, []any{&id}, func() { h.findShard(record.SessionID(id)).idleUploads[record.SessionID(id)] = true })
+		h.hasLoss = t.scanRow(`SELECT 1 FROM provisional_uploads LIMIT 1`, nil, new(int))
 	})
 	if err != nil {
 		lock.Close()
@@ -129,11 +132,18 @@ func (h *hasher) readLog(ctx context.Context) error {
 		}
 		return h.saveChanges(ctx)
 	})
+	isLossReported := h.index.log.CheckLoss() != nil
+	h.hasLoss = h.hasLoss || isLossReported
 	if readErr != nil {
 		// While nodes are missing, a gap does not mean that records are lost.
 		return cmp.Or(h.saveChanges(ctx), readErr)
 	}
 	h.processQueues()
+	if h.hasLoss && !isLossReported {
+		if err := h.reopenProvisional(ctx); err != nil {
+			return err
+		}
+	}
 	for group := range slices.Chunk(h.sweepStreams(startTime), recoveryGroupSize) {
 		if err := h.recoverSessions(ctx, group); err != nil {
 			return err
@@ -205,6 +215,11 @@ func (h *hasher) recoverSessions(ctx context.Context, ids []record.SessionID) er
 	} else if err != nil && !errors.Is(err, reader.ErrIncomplete) {
 		return err
 	}
+	if h.hasLoss = h.hasLoss || h.index.log.CheckLoss() != nil; h.hasLoss {
+		if err := h.markProvisional(ctx, ids); err != nil {
+			return err
+		}
+	}
 	for _, id := range ids {
 		s := h.findShard(id).streams[id]
 		if s == nil {
@@ -219,6 +234,42 @@ func (h *hasher) recoverSessions(ctx context.Context, ids []record.SessionID) er
 		}
 	}
 	return cmp.Or(h.saveChanges(ctx), err)
+}
+
+// markProvisional stores the sessions that were read during a loss, whose gaps a disk's return may fill.
+func (h *hasher) markProvisional(ctx context.Context, ids []record.SessionID) error {
+	return h.index.runWrite(ctx, func(t *transaction) {
+		h.checkGeneration(t)
+		for _, id := range ids {
+			t.executeQuery(`INSERT OR IGNORE INTO provisional_uploads VALUES (?)`, id[:])
+		}
+	})
+}
+
+// reopenProvisional schedules the recovery of the provisional sessions and of the open uploads after a loss has ended.
+func (h *hasher) reopenProvisional(ctx context.Context) error {
+	err := h.index.runWrite(ctx, func(t *transaction) {
+		h.checkGeneration(t)
+		var encoded []byte
+		t.scanRows(`SELECT id FROM provisional_uploads`, nil, []any{&encoded}, func() {
+			id := record.SessionID(encoded)
+			shard := h.findShard(id)
+			if shard.streams[id] == nil {
+				shard.openStream(id)
+			}
+			shard.streams[id].hasUpload, shard.openChanges[id] = true, true
+			delete(shard.idleUploads, id)
+		})
+		t.executeQuery(`INSERT OR IGNORE INTO open_uploads SELECT id FROM provisional_uploads`)
+		t.executeQuery(`DELETE FROM provisional_uploads`)
+	})
+	for _, shard := range h.shards {
+		for _, s := range shard.streams {
+			s.needsRecovery = s.needsRecovery || s.hasUpload
+		}
+	}
+	h.hasLoss = err != nil
+	return err
 }
 
 func (h *hasher) checkGeneration(t *transaction) {

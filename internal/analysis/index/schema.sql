@@ -38,3 +38,6 @@ CREATE INDEX IF NOT EXISTS long_texts_by_block ON long_texts (block);
 
 -- The positions that files had in the index of an earlier release, to which checkpoints may refer.
 CREATE TABLE IF NOT EXISTS outdated_files (id BLOB, file_number INTEGER, generation TEXT, position INTEGER NOT NULL, PRIMARY KEY (id, file_number, generation)) WITHOUT ROWID;
+
+-- The sessions that were hashed while the log reported a loss. They are read again when it ends.
+CREATE TABLE IF NOT EXISTS provisional_uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;
