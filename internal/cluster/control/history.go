@@ -55,7 +55,11 @@ func (h History) GetLastID() string {
 }
 
 func (h History) includesRevision(id string, version int64) bool {
-	return version <= h.StartVersion || slices.ContainsFunc(h.Revisions, func(other Revision) bool { return other.ID == id && other.Version == version })
+	return version <= h.StartVersion || h.listsRevision(id, version)
+}
+
+func (h History) listsRevision(id string, version int64) bool {
+	return slices.ContainsFunc(h.Revisions, func(other Revision) bool { return other.ID == id && other.Version == version })
 }
 
 func (h History) addRevisions(added ...Revision) History {
@@ -69,6 +73,17 @@ func (h History) addRevisions(added ...Revision) History {
 		size += 1 + len(revision.Drain)
 	}
 	return h
+}
+
+// inheritRevisions returns h with the revisions of ancestor, the history of a restored lineage.
+// They keep only their IDs and versions, since they are not changes of the lineage of h.
+func (h History) inheritRevisions(ancestor History) History {
+	inherited := ancestor.listRevisionsOutside(h)
+	for index, revision := range inherited {
+		inherited[index].Lineage = Lineage{ID: revision.ID}
+	}
+	h.StartVersion = max(h.StartVersion, ancestor.StartVersion)
+	return h.addRevisions(inherited...)
 }
 
 // listRevisionsOutside returns those of h that other does not include.

@@ -26,6 +26,8 @@ type Lineage struct {
 	ID string `json:"id,omitempty"`
 	// RestoredVersion is the newest version of another lineage that has been restored.
 	RestoredVersion int64 `json:"restored_version,omitempty"`
+	// AncestorIDs holds the sorted IDs of the lineages that have been restored, and of their ancestors.
+	AncestorIDs []string `json:"ancestor_ids,omitempty"`
 	// The remaining fields accumulate the changes of this lineage.
 	HasInventory bool            `json:"has_inventory,omitempty"`
 	HasRules     bool            `json:"has_rules,omitempty"`
@@ -97,10 +99,18 @@ func (s Settings) Lacks(lineageID, revisionID string, version int64) bool {
 	if s.continuesLineage(lineageID) {
 		return !s.getHistory().includesRevision(revisionID, version)
 	}
-	return version > s.Lineage.RestoredVersion
+	return version > s.Lineage.RestoredVersion && !s.History.listsRevision(revisionID, version)
 }
 
 func (s Settings) continuesLineage(id string) bool { return s.Lineage.ID == "" || s.Lineage.ID == id }
+
+// precedesLineage reports whether s is a backup from before the erasure that started other.
+// An earlier release recorded no ancestors and no revisions. Its last version, unless that
+// is the initial or an inherited one, is compared with the version that other has restored.
+func (s Settings) precedesLineage(other Lineage) bool {
+	startVersion := s.getHistory().StartVersion
+	return slices.Contains(other.AncestorIDs, s.Lineage.ID) || max(1, s.Lineage.RestoredVersion) < startVersion && startVersion <= other.RestoredVersion
+}
 
 // RestoreFrom returns the successor of s, whose parsed inventory is current, with the
 // changes in lost. It keeps the inventory of s if that of lost lacks most of the controllers.
@@ -109,7 +119,7 @@ func (s Settings) RestoreFrom(lost Settings, current *config.Deployment, now tim
 	if err != nil {
 		return Settings{}, err
 	}
-	next, own, isFork := lost, s.Lineage, s.continuesLineage(lost.Lineage.ID)
+	next, own, isFork := lost, s.Lineage, s.continuesLineage(lost.Lineage.ID) || s.precedesLineage(lost.Lineage)
 	ownRevisions := s.getHistory().listRevisionsOutside(lost.getHistory())
 	if isFork {
 		own = Lineage{}.addRevisions(ownRevisions)
@@ -126,8 +136,11 @@ func (s Settings) RestoreFrom(lost Settings, current *config.Deployment, now tim
 	if isFork {
 		next.Lineage, next.History = lost.Lineage.addRevisions(ownRevisions), lost.getHistory().addRevisions(append(ownRevisions, restoration)...)
 	} else {
-		next.Lineage, next.History = own, s.getHistory().addRevisions(restoration)
+		next.Lineage, next.History = own, s.getHistory().inheritRevisions(lost.getHistory()).addRevisions(restoration)
 		next.Lineage.RestoredVersion = lost.Version
+		ancestorIDs := slices.Concat(own.AncestorIDs, lost.Lineage.AncestorIDs, []string{lost.Lineage.ID})
+		slices.Sort(ancestorIDs)
+		next.Lineage.AncestorIDs = slices.Compact(ancestorIDs)
 	}
 	if own.HasInventory || validateControllerChange(current, deployment) != nil {
 		next.Inventory, next.Files, deployment = s.Inventory, s.Files, current

@@ -83,3 +83,40 @@ func TestRestoredControllersDiscardTheChangesOfARevokedOperator(t *testing.T) {
 		t.Errorf("drained = %q, revocations = %v, expected full-1, proxy-2 and the operator", actual.Drained, actual.Revocations)
 	}
 }
+
+func TestBackupFromBeforeAnErasureKeepsTheNewerSettings(t *testing.T) {
+	t.Parallel()
+	for name, erasureCount := range map[string]int{"one erasure": 1, "two erasures": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, string(config.ExampleFile))
+			c.applyRules("backup")
+			c.storeChange(control.Change{Inventory: c.deployment.Source, Drain: map[string]bool{"proxy-2": false}})
+			restore := c.backUpControllers()
+			version := c.storeChange(control.Change{Drain: map[string]bool{"full-1": true}})
+			c.cacheVersion("switch-1", version)
+			for range erasureCount {
+				c.eraseControllers()
+				c.startControllers(0, 1, 2)
+				c.cacheVersion("switch-1", version+1)
+				version = c.storeChange(control.Change{})
+				c.cacheVersion("switch-1", version)
+			}
+			rules := c.applyRules("newer")
+			inventory := slices.Concat(c.deployment.Source, []byte("sinkhole_directory: downloads\n"))
+			c.cacheVersion("switch-1", c.storeChange(control.Change{Inventory: inventory, Drain: map[string]bool{"proxy-2": true}}))
+			expected := c.waitForStatus(0).Settings
+			restore()
+
+			// proxy-1 caches an early change on top of the backup, and returns after switch-1.
+			c.cacheVersion("proxy-1", c.storeChange(control.Change{Drain: map[string]bool{"proxy-3": true}}))
+			for _, node := range []string{"switch-1", "proxy-1"} {
+				actual := c.waitUntilFollowing(node)
+				hasRules, hasInventory := bytes.Equal(actual.Rules, rules), bytes.Equal(actual.Inventory, expected.Inventory)
+				if !slices.Equal(actual.Drained, []string{"full-1", "proxy-2", "proxy-3"}) || !hasRules || !hasInventory {
+					t.Errorf("%s: drained = %q, rules restored: %t, inventory restored: %t", node, actual.Drained, hasRules, hasInventory)
+				}
+			}
+		})
+	}
+}
