@@ -39,7 +39,7 @@ func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Mess
 	keys := slices.Clone(input.Data)
 	for index, key := range keys {
 		line.hasControlKey = line.hasControlKey || (key < ' ' || key == '\x7f') && !input.Has(protocol.Submit)
-		if key == '\t' && !line.editor.InPaste && !line.editor.IsQuoted {
+		if isCompletionKey(&line.editor, key) {
 			keys[index] = '\a' // The emulator only rings the bell, as readline does for this key.
 		}
 		command, isSubmitted := line.editor.Feed(keys[index])
@@ -60,6 +60,31 @@ func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Mess
 		}
 	}
 	return input
+}
+
+func isCompletionKey(editor *shell.LineEditor, key byte) bool {
+	return key == '\t' && !editor.InPaste && !editor.IsQuoted
+}
+
+// completionTracker reconstructs the emulator's lines. Unlike the Command of an input, they have no Tab for a completion key.
+type completionTracker struct {
+	editor           shell.LineEditor
+	hasCompletionKey bool
+}
+
+// feedInput is given each input of a channel, and returns the line that it submits.
+func (t *completionTracker) feedInput(input protocol.Message) string {
+	if input.Kind != shell.KindData || !input.Has(protocol.Interactive) {
+		return input.Command
+	}
+	for _, key := range input.Data {
+		if isCompletionKey(&t.editor, key) {
+			t.hasCompletionKey = true
+		} else if line, isSubmitted := t.editor.Feed(key); isSubmitted && t.hasCompletionKey {
+			return line
+		}
+	}
+	return input.Command
 }
 
 // findEditedLine returns nil unless a prompt is known to read input.

@@ -160,9 +160,10 @@ func (m *Machine) selectRefusedInputs(x *exchange, description string) refusedIn
 		matches = m.findCommand(x.channel, 0, command)
 		matches = matches[max(len(matches)-1, 0):]
 	}
-	// Equal lines of one batch cannot be told apart, so all of them must be refused.
+	// Equal lines of one batch cannot be told apart, so all of them must be refused. On a terminal,
+	// a prompt ends x after one command, and the other lines are type-ahead that has not run.
 	x.ambiguousCommands = slices.DeleteFunc(x.ambiguousCommands, func(other string) bool { return other == command })
-	if len(matches) > 1 {
+	if len(matches) > 1 && !matches[0].inputs[0].Has(protocol.Interactive) {
 		x.ambiguousCommands = append(x.ambiguousCommands, command)
 	}
 	if len(matches) == 0 {
@@ -175,18 +176,27 @@ func (m *Machine) selectRefusedInputs(x *exchange, description string) refusedIn
 // command and has no substitute.
 func (m *Machine) findCommand(channelNumber uint32, startOffset int64, command string) (matches []refusedInputs) {
 	var window refusedInputs
+	var texts []string // The lines of window, as the emulator has read them.
+	var tracker completionTracker
 	lines := strings.Split(command, "\n")
 	isComplete := m.scanTranscript(startOffset, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, input protocol.Message) bool {
-		if _, isReplaced := m.refusals.substitutes[offset]; isReplaced || direction != protocol.Input || input.Channel != channelNumber || !input.Has(protocol.Submit) {
+		if direction != protocol.Input || input.Channel != channelNumber {
 			return true
 		}
+		text := tracker.feedInput(input)
+		if _, isReplaced := m.refusals.substitutes[offset]; isReplaced || !input.Has(protocol.Submit) {
+			return true
+		}
+		if input.Command == command || slices.Contains(lines, input.Command) { // A running command, unlike a prompt, reads a Tab as text.
+			text = input.Command
+		}
 		start := max(len(window.inputs)+1-len(lines), 0)
-		if input.Command == command { // An exec request has all lines in one input.
+		if text == command { // An exec request has all lines in one input.
 			start = len(window.inputs)
 		}
 		window = refusedInputs{append(window.offsets[start:], offset), append(window.inputs[start:], input)}
-		if input.Command == command || slices.EqualFunc(window.inputs, lines, func(line protocol.Message, text string) bool { return line.Command == text }) {
-			matches, window = append(matches, window), refusedInputs{}
+		if texts = append(texts[start:], text); text == command || slices.Equal(texts, lines) {
+			matches, window, texts = append(matches, window), refusedInputs{}, nil
 		}
 		return true
 	})
