@@ -140,3 +140,29 @@ func TestSessionContinuesAfterARestartBesideAStoppedNode(t *testing.T) {
 	}
 	attacker.writeExchanges(t, 1)
 }
+
+// The first node's disk is younger than one session, which stalls, and older than the other.
+func TestAddedNodeDoesNotStallASessionThatIsYoungerThanTwoDisks(t *testing.T) {
+	cluster := startCluster(t, fastRepair, "a", "b", "c")
+	owner := cluster.NewWriter("owner")
+	older := openSession(owner)
+	older.writeExchanges(t, 1)
+	cluster.Nodes[2].Stop()
+	eraseDisks(cluster.Nodes[0])
+	var younger *session
+	testenv.WaitUntil(t, "a new session is served", func() bool {
+		younger = openSession(owner)
+		return younger.WaitDurable(newContext(t, time.Second), younger.appendRecord(keystrokeSize)) == nil
+	})
+	olderSequence := older.appendRecord(keystrokeSize)
+
+	added := cluster.AddNode("d")
+	owner.SetNodes(cluster.ListCaptures())
+	testenv.WaitUntil(t, "the owner is connected to the added node", func() bool {
+		return !cluster.NewWriter("backup").IsWriterLost(t.Context(), []config.Capture{added.Capture}, config.Node{Name: "owner"})
+	})
+	younger.writeExchanges(t, 20)
+	older.requireNotDurable(t, olderSequence)
+	cluster.Nodes[2].Start()
+	older.requireDurable(t, olderSequence)
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,12 +38,16 @@ type fenceRecovery struct {
 	// disks is keyed by the node's name.
 	disks    map[string]transport.Disk
 	deferred []deferredCompletion
+	// cancelAttempt, unless nil, ends the latest attempt to shrink gap.
+	cancelAttempt context.CancelFunc
 }
 
-// fenceGap says that the named nodes may lack the fences of streams that were opened before endTime.
+// fenceGap says which nodes may lack the fences of which streams.
 type fenceGap struct {
-	nodeNames map[string]bool
-	endTime   time.Time
+	// nodeEndTimes is keyed by the name of a node that may lack the fences of streams opened before that time.
+	nodeEndTimes map[string]time.Time
+	// endTime limits nodeEndTimes: the writer has the fences of streams that were not opened before it.
+	endTime time.Time
 }
 
 type deferredCompletion struct {
@@ -78,13 +83,19 @@ func (r *fenceRecovery) extendGapLocked(nodeName string, endTime time.Time) {
 	if endTime.Before(r.startTime) {
 		return
 	}
-	next := &fenceGap{nodeNames: map[string]bool{nodeName: true}, endTime: endTime}
+	nodeEndTimes := map[string]time.Time{}
 	if current := r.gap.Load(); current != nil {
-		if maps.Copy(next.nodeNames, current.nodeNames); current.endTime.After(endTime) {
-			next.endTime = current.endTime
+		for name, nodeEndTime := range current.nodeEndTimes {
+			nodeEndTimes[name] = slices.MinFunc([]time.Time{nodeEndTime, current.endTime}, time.Time.Compare)
 		}
 	}
-	r.gap.Store(next)
+	if endTime.After(nodeEndTimes[nodeName]) {
+		nodeEndTimes[nodeName] = endTime
+	}
+	r.gap.Store(&fenceGap{nodeEndTimes, slices.MaxFunc(slices.Collect(maps.Values(nodeEndTimes)), time.Time.Compare)})
+	if r.cancelAttempt != nil {
+		r.cancelAttempt()
+	}
 	signal(r.requests)
 }
 
@@ -121,41 +132,69 @@ func (s *Stream) detachBatch(durable *batch) *batch {
 	return placeholder
 }
 
-// recoverFences closes each gap, until ctx ends.
+// recoverFences shrinks and closes each gap, until ctx ends.
 func (w *Writer) recoverFences(ctx context.Context) {
 	r := &w.recovery
 	for w.waitClosed(ctx, r.requests) == nil {
-		retry := backoff.Backoff{Minimum: minRedialDelay, Maximum: transport.HeartbeatInterval}
-		for gap := r.gap.Load(); gap != nil && ctx.Err() == nil; gap = r.gap.Load() {
-			if !w.collectFences(ctx, gap) {
-				sleep.For(ctx, retry.RecordFailure())
-				continue
-			}
-			for _, completion := range r.closeGap(gap) {
-				w.completeUnlessFenced(completion.stream, completion.placeholder)
-			}
+		for r.gap.Load() != nil && ctx.Err() == nil {
+			w.attemptRecovery(ctx)
 		}
 	}
 }
 
-// closeGap has no effect if gap has been extended.
-func (r *fenceRecovery) closeGap(gap *fenceGap) (deferred []deferredCompletion) {
+// attemptRecovery returns when the gap has changed or ctx has ended. The gap must not be nil.
+func (w *Writer) attemptRecovery(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &w.recovery
+	r.mutex.Lock()
+	gap := r.gap.Load()
+	r.cancelAttempt = cancel
+	r.mutex.Unlock()
+	retry := backoff.Backoff{Minimum: minRedialDelay, Maximum: transport.HeartbeatInterval}
+	for ctx.Err() == nil {
+		if endTime := w.collectFences(ctx, gap); endTime.Before(gap.endTime) {
+			for _, completion := range r.shrinkGap(gap, endTime) {
+				w.completeUnlessFenced(completion.stream, completion.placeholder)
+			}
+			return
+		}
+		sleep.For(ctx, retry.RecordFailure())
+	}
+}
+
+// shrinkGap makes gap end at endTime, or closes it if that is zero. It has no effect if gap has been extended.
+func (r *fenceRecovery) shrinkGap(gap *fenceGap, endTime time.Time) (deferred []deferredCompletion) {
+	var next *fenceGap
+	if !endTime.IsZero() {
+		next = &fenceGap{gap.nodeEndTimes, endTime}
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.gap.CompareAndSwap(gap, nil) {
+	if r.gap.CompareAndSwap(gap, next) {
 		deferred, r.deferred = r.deferred, nil
 	}
 	return deferred
 }
 
-// collectFences reports whether the writer now has each fence that any node has.
-func (w *Writer) collectFences(ctx context.Context, gap *fenceGap) (isComplete bool) {
+// hasSeenDisk reports whether the gap accounts for a disk of the node nodeName.
+func (r *fenceRecovery) hasSeenDisk(nodeName string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	_, isKnown := r.disks[nodeName]
+	return isKnown
+}
+
+// collectFences returns a time such that the writer now has each fence of the streams that were not opened before it.
+func (w *Writer) collectFences(ctx context.Context, gap *fenceGap) (endTime time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, listFencesTimeout)
 	defer cancel()
 	nodes := *w.recovery.nodes.Load()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	answerCount, intactMachines := 0, map[string]bool{}
+	// machineEndTimes holds the earliest end time among each machine's nodes that have answered.
+	answerCount, machineEndTimes := 0, map[string]time.Time{}
+	endTime = gap.endTime
 	for _, node := range nodes {
 		calls.Go(func() {
 			fences, err := callNode[record.Fences](ctx, w, node, transport.Request{Operation: transport.OperationListFences})
@@ -165,14 +204,22 @@ func (w *Writer) collectFences(ctx context.Context, gap *fenceGap) (isComplete b
 			w.fences.applyFences(fences)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if answerCount++; !gap.nodeNames[node.Name] {
-				intactMachines[node.Machine] = true
+			earliest, hasAnswered := machineEndTimes[node.Machine]
+			// An added node can answer before its link reports a new disk. In a larger ring, it may never get a link.
+			isCounted := w.recovery.hasSeenDisk(node.Name) || len(nodes) > replica.SubsetSize
+			if nodeEndTime := gap.nodeEndTimes[node.Name]; isCounted && (!hasAnswered || nodeEndTime.Before(earliest)) {
+				machineEndTimes[node.Machine] = nodeEndTime
 			}
-			if isComplete = answerCount == len(nodes) || len(intactMachines) >= replica.CopyCount; isComplete {
+			if answerCount++; answerCount == len(nodes) {
+				endTime = time.Time{}
+			} else if len(machineEndTimes) >= replica.CopyCount {
+				endTime = slices.SortedFunc(maps.Values(machineEndTimes), time.Time.Compare)[replica.CopyCount-1]
+			}
+			if endTime.Before(gap.endTime) {
 				cancel()
 			}
 		})
 	}
 	calls.Wait()
-	return isComplete
+	return endTime
 }
