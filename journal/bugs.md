@@ -38,6 +38,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [bounds-6](bugs/bounds-6.md) | the log names another command than the up arrow ran |  |
+| [clientside-3](bugs/clientside-3.md) | a terminal that ends on an emulator leaves no history file |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-4](bugs/journal-4.md) | confirmed writes can fail to reach any slot |  |
@@ -58,6 +59,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
 | [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
+| [unknown-line](bugs/unknown-line.md) | after keys for a running command, a slot can run another line |  |
 
 ## No promise broken, or no fix possible
 
@@ -106,6 +108,8 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [bounds-2](bugs/bounds-2.md) | one slow Redis command prevented a later failover |  |
 | [bounds-3](bugs/bounds-3.md) | a damaged page without events discarded the whole spool |  |
 | [bounds-4](bugs/bounds-4.md) | damage to the freelist of an open spool stopped all later events |  |
+| [bounds-5](bugs/bounds-5.md) | without `read_only`, a source's second connection closes its first |  |
+| [bounds-7](bugs/bounds-7.md) | a copytruncate after a crash repeated a Cowrie file's first page |  |
 | [cancel-failover](bugs/cancel-failover.md) | a PostgreSQL session that had canceled a statement could not fail over |  |
 | [capture-1](bugs/capture-1.md) | copies on a failed disk were never repaired |  |
 | [capture-2](bugs/capture-2.md) | an old disk overwrote complete archived segments |  |
@@ -339,6 +343,11 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [revisit-2](bugs/revisit-2.md) | a copy changes a value that the attacker has read back |  |
 | [revisit-4](bugs/revisit-4.md) | a full SQL server reported the right password as wrong |  |
 | [revisit-5](bugs/revisit-5.md) | a written visit was evicted while another decoy kept unwritten ones |  |
+| [revoke-1](bugs/revoke-1.md) | after an agent's removal, an expired visit waited for a failed minority owner |  |
+| [revoke-2](bugs/revoke-2.md) | adding a capture node stalled every open session, although two other machines answered |  |
+| [revoke-3](bugs/revoke-3.md) | a controller backup from before an erasure overwrote newer settings |  |
+| [revoke-4](bugs/revoke-4.md) | a drain or `rules apply` revived expired former owners, and all logins stalled |  |
+| [revoke-5](bugs/revoke-5.md) | an export during a loss omitted uploads for good |  |
 | [revoked-release](bugs/revoked-release.md) | the loss of restored batches was not reported |  |
 | [scp-directories](bugs/scp-directories.md) | the names of `scp -r` uploads lacked their directories |  |
 | [spec-1](bugs/spec-1.md) | a checkpoint could refer to index rows that a power loss had undone |  |
@@ -377,6 +386,11 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [takeover-12](bugs/takeover-12.md) | a packet-spliced session never gets the server's FIN |  |
 | [takeover-14](bugs/takeover-14.md) | an upload is truncated if its follower is replaced |  |
 | [takeover-15](bugs/takeover-15.md) | with two switches a flow gets two owners, and answered commands leave the log |  |
+| [terminals-1](bugs/terminals-1.md) | the recall of a pasted block lost a confirmed write |  |
+| [terminals-2](bugs/terminals-2.md) | Backspace over a multibyte character changed a stored file |  |
+| [terminals-3](bugs/terminals-3.md) | a refused command that was typed ahead again lost the visit's writes |  |
+| [terminals-4](bugs/terminals-4.md) | a Tab in a refused command made the visit's next login fail |  |
+| [terminals-5](bugs/terminals-5.md) | a failover changed `backend_start` after `select distinct *` |  |
 | [tools-1](bugs/tools-1.md) | after two idle rotations, a page went to a deleted file |  |
 | [tools-2](bugs/tools-2.md) | exports stopped at the first expired session |  |
 | [tools-3](bugs/tools-3.md) | a checkpoint was reused with another filter |  |
@@ -407,10 +421,13 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [visits-13](bugs/visits-13.md) | a visit's slot expired under an open connection | takeover-7 |
 | [visits-14](bugs/visits-14.md) | an earlier connection's account and login record were missing |  |
 | [visits-16](bugs/visits-16.md) | a copy sends Ctrl-C too early |  |
+| [visits-failover](bugs/visits-failover.md) | a session that fails over without a majority misses another connection's write |  |
 | [visits-moved-close](bugs/visits-moved-close.md) | a moved session closed before its visit's owners had answered |  |
 | [visits-partition](bugs/visits-partition.md) | a partition gave one visit two machines |  |
 | [visits-promise](bugs/visits-promise.md) | an owner forgets a promise, and a visit gets two machines |  |
 | [visits-record](bugs/visits-record.md) | a visit starts over after its record is lost |  |
+| [visits-restart](bugs/visits-restart.md) | a login is refused although its slot returns within 2 s |  |
 | [visits-retain](bugs/visits-retain.md) | a published slot is destroyed because its retention was lost |  |
+| [visits-reunion](bugs/visits-reunion.md) | a reader is closed long after a shortage of slots |  |
 | [webhook-retraction](bugs/webhook-retraction.md) | a webhook kept a void escalation |  |
 | [webhook-upgrade](bugs/webhook-upgrade.md) | a retraction named an ID that was never sent |  |
