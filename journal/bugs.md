@@ -5,31 +5,28 @@ The finds are model-labelled. [A second reader](changed-tests.md) checked the te
 
 ## Cost of the fixes together
 
-Three alternating runs each on an otherwise idle 32-core AMD EPYC VM, each with its own commit's `decoybench`. No run had a violation or a flagged session,
-so none was refused or closed. Two runs of 1ffecbc miss the limit of 5 ms at p99. The whole peak was not run.
+Three alternating runs each on an otherwise idle 32-core AMD EPYC VM, each with its own commit's `decoybench` and workloads. All runs exited with 0.
+One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. Handoff rates and closes were recorded only at the earlier commits.
 
-| `decoybench run` | Figure | 151484b | 1ffecbc |
-|---|---|---|---|
-| `workloads/peak.yaml --scale 0.05 --warmup 35s --duration 45s --pacing=false` | Added delay at p50, ms | 1.14, 1.25, 1.15 | 1.91, 2.04, 1.93 |
-| | The same at p99 | 3.95, 3.88, 3.72 | 4.95, 5.09, 5.16 |
-| | A vote at p95, ms | 7.4, 8.6, 7.4 | 9.6, 9.7, 9.4 |
-| | Unnoticed handoffs, of 32 | 31, 31, 32 | 32, 31, 32 |
-| | CPU seconds of proxies | 41.5, 49.8, 43.5 | 54.9, 58.6, 55.6 |
-| | CPU seconds of capture nodes | 40.0, 43.4, 40.6 | 48.4, 51.5, 49.2 |
-| | CPU seconds of full hosts | 48.7, 52.7, 46.5 | 51.6, 53.7, 54.3 |
-| `workloads/votes.yaml --duration 25s` | Added delay of a vote at p95, ms | 6.4, 6.1, 7.2 | 8.7, 9.4, 8.7 |
-| | CPU seconds of full hosts | 36.8, 40.1, 43.0 | 46.5, 49.2, 45.0 |
-
-Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s` has visits and faults, and was measured in the same way:
-
-| Figure | 151484b | f31c8b8 |
-|---|---|---|
-| Unnoticed handoffs, % of about 210 | 99.0, 99.5, 99.1 | 99.1, 99.5, 99.0 |
-| Added delay of a command at p50, ms | 1.10, 0.93, 1.03 | 2.27, 2.33, 2.27 |
-| Its maximum, ms | 8, 26, 53 | 506, 506, 508 |
-| A vote at p95, ms | 57.7, 6.1, 6.5 | 11.7, 16.9, 17.4 |
-| Sessions that the faults reset | 14, 20, 10 | 11, 7, 8 |
-| CPU seconds of proxies, agents and switches | 12.3, 12.9, 9.6 | 16.4, 16.4, 17.2 |
+| `decoybench run` | Figure | 151484b | With the fixes | Commit |
+|---|---|---|---|---|
+| `workloads/peak.yaml --scale 0.05 --warmup 35s --duration 45s --pacing=false` | Added delay at p50, ms | 1.22, 1.13, 1.21 | 1.96, 1.98, 1.99 | 5faf63c |
+| | The same at p99 | 4.12, 3.84, 3.73 | 5.20, 4.86, 4.99 | 5faf63c |
+| | A vote at p95, ms | 7.4, 7.2, 7.3 | 9.1, 9.0, 10.2 | 5faf63c |
+| | CPU seconds of proxies | 49.7, 44.3, 48.3 | 55.7, 56.7, 57.5 | 5faf63c |
+| | CPU seconds of capture nodes | 44.4, 40.3, 42.8 | 49.5, 49.8, 50.7 | 5faf63c |
+| | CPU seconds of full hosts | 51.6, 46.7, 49.3 | 52.6, 53.2, 53.5 | 5faf63c |
+| | Unnoticed handoffs, of 32 | 31, 31, 32 | 32, 31, 32 | 1ffecbc |
+| | Refused or closed sessions | 0, 0, 0 | 0, 0, 0 | 1ffecbc |
+| `workloads/votes.yaml --duration 25s` | Added delay of a vote at p95, ms | 6.4, 6.1, 7.2 | 8.7, 9.4, 8.7 | 1ffecbc |
+| | CPU seconds of full hosts | 36.8, 40.1, 43.0 | 46.5, 49.2, 45.0 | 1ffecbc |
+| `workloads/visits.yaml --scale 2 --duration 50s`, with visits and faults | Added delay of a command at p50, ms | 1.14, 1.04, 1.04 | 2.29, 2.82, 2.31 | 5faf63c |
+| | Its maximum, ms | 36, 7, 17 | 506, 506, 504 | 5faf63c |
+| | A vote at p95, ms | 7.2, 6.2, 5.8 | 7.8, 58.8, 12.5 | 5faf63c |
+| | Added delay of a risky input at p95, ms; only the later workload has one with `sleep 0.2` | 4.9, 4.2, 4.7 | 186, 196, 180 | 5faf63c |
+| | CPU seconds of proxies, agents and switches | 16.2, 14.9, 14.1 | 25.1, 27.1, 23.9 | 5faf63c |
+| | Unnoticed handoffs, % of about 210 | 99.0, 99.5, 99.1 | 99.1, 99.5, 99.0 | f31c8b8 |
+| | Sessions that the faults reset | 14, 20, 10 | 11, 7, 8 | f31c8b8 |
 
 ## Open
 
@@ -292,6 +289,7 @@ Those workloads have no visits. `workloads/visits.yaml --scale 2 --duration 50s`
 | [operator-19](bugs/operator-19.md) | `password: !QAZ2wsx` becomes the empty password |  |
 | [operator-21](bugs/operator-21.md) | `tunnel_port` is read from the cache, so a later restart cuts all traffic |  |
 | [operator-22](bugs/operator-22.md) | a rejected rules file keeps nodes from restarting |  |
+| [outdated-checkpoint-test](bugs/outdated-checkpoint-test.md) | a fault test failed when its kill came late |  |
 | [outdated-owner](bugs/outdated-owner.md) | after an agent's removal, an owner without the record was a quorum |  |
 | [owners-1](bugs/owners-1.md) | two backups resume one session, each on another switch |  |
 | [owners-2](bugs/owners-2.md) | a returning switch drops sessions that have moved back |  |

@@ -10,4 +10,6 @@ Found by an independent tester (a model), as handoff-9. After 2,000 lines, the n
 
 **Cost.** Such a script runs at the speed of the full machine.
 
+**Limit.** The fork error showed once more, at a load average of about 140 on 32 cores. Presumably the target needed over 50 ms a line; that was not traced.
+
 **Test.** `TestLongScriptWaitsForItsTarget`.

@@ -121,6 +121,7 @@ func TestOutdatedCheckpointIsNotResumed(t *testing.T) {
 	t.Parallel()
 	const anchor = "position.LastSequence != replicated.lastSequence"
 	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/replication.go", Old: anchor, New: anchor + " && !hadCheckpoint"},
+		labtest.Replacement{File: "internal/proxy/replication.go", Old: "hasNewEpoch.CompareAndSwap(true, false)", New: "hasNewEpoch.CompareAndSwap(true, false) && !hadCheckpoint"},
 		labtest.Replacement{File: "internal/proxy/replication.go", Old: ">= heartbeatInterval", New: ">= time.Hour"})
 	c := startCluster(t, "smtp", lab.Options{Binary: binary})
 	clients := c.startOnFirstProxy(5)
