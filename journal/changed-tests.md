@@ -133,3 +133,6 @@ A second reader (a model) compared the diffs of tests that it had not written. I
 | Known issue journal-50 | Script deleted | `TestStoppedDaemonHasNoProcess` replaces it; not compared in detail |
 
 Another reader (a model) read two changes of the first. `TestOutdatedIndexIsRemovedOnlyWhenUnused` is stricter, since it no longer takes the file names from the product. `TestIndexContinuesAndRebuilds` only gains a check.
+
+A further reader (a model) read the changes after 9f120e5. `TestOutdatedCheckpointIsNotResumed`, whose broken build has one more replacement, is as strict.
+So are `TestIdleVisitSurvivesChangesOfItsOwners` and `TestGenericWritesWithoutReadOnlyTakeOnlyAFreeMachine`. `TestNextLoginHasTheWriteOfAnEditedLine` is stricter.
