@@ -36,6 +36,7 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [bounds-6](bugs/bounds-6.md) | the log names another command than the up arrow ran |  |
 | [clientside-3](bugs/clientside-3.md) | a terminal that ends on an emulator leaves no history file |  |
+| [final-1](bugs/final-1.md) | a follower keeps the early time of a close that late records have moved |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-4](bugs/journal-4.md) | confirmed writes can fail to reach any slot |  |

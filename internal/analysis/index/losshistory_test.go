@@ -33,3 +33,16 @@ func TestFeedReplacesADerivedCloseByOneWithAnotherReason(t *testing.T) {
 	requireFeed(t, x, "", &position)
 	requireFeed(t, x, "", &Position{}, "connect", "close")
 }
+
+func TestKnownIssueOfADerivedCloseBeforeLateRecords(t *testing.T) {
+	x, appendAndIndex := startRawLog(t)
+	var position Position
+	appendAndIndex(0, 1, event.Connect{Protocol: smtp.Name, Proxy: "proxy-1"})
+	appendAndIndex(0, 0, event.ProxyLoss{Proxy: "proxy-1", Before: time.Now()})
+	requireFeed(t, x, "", &position, "connect", "close")
+	appendAndIndex(0, 2, event.HandoffBegin{})
+	appendAndIndex(0, 3, event.Close{Reason: "proxy lost"})
+	// Once the issue is fixed, the follower also gets a retraction and the later close.
+	requireFeed(t, x, "", &position, "handoff_begin")
+	requireFeed(t, x, "", &Position{}, "connect", "handoff_begin", "close")
+}
