@@ -10,6 +10,6 @@ Found by an independent tester (a model), as handoff-9. After 2,000 lines, the n
 
 **Cost.** Such a script runs at the speed of the full machine.
 
-**Limit.** The fork error showed once more, at a load average of about 140 on 32 cores. Presumably the target needed over 50 ms a line; that was not traced.
+**Limit.** At a load average of about 150 on 32 cores, the fork error showed in 3 of 3 runs of 751d5ec, each after more than 120 s. At about 60, that commit and c37d3c4 both passed in 85 s. The bound that ends the handoff was not traced.
 
 **Test.** `TestLongScriptWaitsForItsTarget`.
