@@ -92,7 +92,8 @@ const (
 	// not wait for that reply.
 	Immediate
 	// Approximate accompanies Unsupported if the input took effect and the reply
-	// is true, although a full machine's would be better.
+	// is true, although a full machine's would be better. On a Translated input, it
+	// means that a prompt reads the line, and may interpret its keys differently.
 	Approximate
 	// Flush marks a Continue input after which the client may wait for the output so far.
 	Flush

@@ -20,6 +20,9 @@ type lineCorrection struct {
 	echoes [][]byte
 }
 
+// IsControlKey reports whether key is an ASCII control character, which readline does not insert.
+func IsControlKey(key rune) bool { return key < ' ' || key == keyBackspace }
+
 // trackKeys returns the keys of the line that input submits, if it does.
 func (c *lineCorrection) trackKeys(input protocol.Message) (typed []byte) {
 	if input.Has(protocol.Submit) {

@@ -80,7 +80,7 @@ func (t *terminal) processInput(input protocol.Message) protocol.Message {
 	typed := t.correction.trackKeys(input)
 	if t.phase != phaseEditing || t.isSubmitted {
 		if input.Has(protocol.Translated) {
-			input.Data = append(t.correction.buildKeys(typed, input.Command), input.Data...)
+			input.Data = append(t.buildTypeAheadKeys(typed, input), input.Data...)
 		}
 		if !input.Has(protocol.Submit) && len(t.typeAhead)+len(input.Data) <= maxTypeAheadSize {
 			t.typeAhead = append(t.typeAhead, input.Data...)
@@ -108,10 +108,28 @@ func (t *terminal) buildRetypeKeys(command string) []byte {
 	if index >= 0 {
 		t.sentinel = sentinelCandidates[index]
 	}
+	return append([]byte{t.sentinel}, t.buildReplacementKeys(command)...)
+}
+
+// buildTypeAheadKeys returns the keys that change typed into the Command of input,
+// or none if that is impossible without a prompt.
+func (t *terminal) buildTypeAheadKeys(typed []byte, input protocol.Message) []byte {
+	if keys := t.correction.buildKeys(typed, input.Command); keys != nil || !input.Has(protocol.Approximate) {
+		return keys
+	}
+	// The line discipline truncates a longer line.
+	if keys := t.buildReplacementKeys(input.Command); len(keys) < maxTypeAheadSize {
+		return keys
+	}
+	return nil
+}
+
+// buildReplacementKeys has the same effect in readline and in the line discipline.
+func (t *terminal) buildReplacementKeys(command string) []byte {
 	if t.isMarked && strings.Contains(command, "\n") {
 		command = "\x1b[200~" + command + "\x1b[201~"
 	}
-	return append([]byte{t.sentinel, keyLineEnd, keyKillLeft}, command...)
+	return append([]byte{keyLineEnd, keyKillLeft}, command...)
 }
 
 // processOutput classifies data, which is all the output that is available.

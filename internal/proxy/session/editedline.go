@@ -19,8 +19,19 @@ type editedLine struct {
 	isRunning  bool
 	scanOffset int64
 	// isUnknown is set once keys have reached a running command, which may have left them to a prompt.
+	// Only the emulator's reports identify the later lines.
 	isUnknown     bool
 	hasControlKey bool
+	reports       reportCursor
+}
+
+// reportCursor reads a terminal's protocol.EditedLine reports ahead of a follower.
+type reportCursor struct {
+	// keyCount is the key offset of the follower.
+	keyCount int64
+	// latest is the last report before the transcript offset scanOffset.
+	latest     protocol.EditedLine
+	scanOffset int64
 }
 
 // editingState is that of a full follower.
@@ -33,12 +44,16 @@ type editingState struct {
 // reproduceEditing returns what the full follower l is sent for input, a terminal's keys.
 func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Message {
 	line := m.findEditedLine(l, input)
-	if line == nil {
+	line.reports.keyCount += int64(len(input.Data))
+	if line.isUnknown {
+		return m.reproduceReportedLine(l, line, input)
+	}
+	if line.isRunning {
 		return input
 	}
 	keys := slices.Clone(input.Data)
 	for index, key := range keys {
-		line.hasControlKey = line.hasControlKey || (key < ' ' || key == '\x7f') && !input.Has(protocol.Submit)
+		line.hasControlKey = line.hasControlKey || shell.IsControlKey(rune(key)) && !input.Has(protocol.Submit)
 		if isCompletionKey(&line.editor, key) {
 			keys[index] = '\a' // The emulator only rings the bell, as readline does for this key.
 		}
@@ -60,6 +75,69 @@ func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Mess
 		}
 	}
 	return input
+}
+
+// reproduceReportedLine is reproduceEditing for a line that isUnknown.
+func (m *Machine) reproduceReportedLine(l *leg, line *editedLine, input protocol.Message) protocol.Message {
+	report, endOffset := m.findNextReport(l, &line.reports, input.Channel), line.reports.keyCount
+	input.Data = slices.Clone(input.Data)
+	for index, key := range input.Data {
+		offset := endOffset - int64(len(input.Data)-index)
+		if isCompletionKey(&line.editor, key) && report.StartOffset <= offset && offset < report.EndOffset {
+			input.Data[index] = '\a'
+		}
+		line.editor.Feed(key)
+	}
+	if input.Has(protocol.Submit) && !input.Has(protocol.Translated) && report.EndOffset == endOffset && canRetype(report.Text) {
+		input.Command, input.Flags = report.Text, input.Flags|protocol.Translated
+	}
+	if input.Has(protocol.Translated) { // A prompt has also read the line of a substitute.
+		input.Flags |= protocol.Approximate
+	}
+	return input
+}
+
+// canRetype reports whether readline inserts all of text. Several lines are retyped as a paste.
+func canRetype(text string) bool {
+	return !strings.ContainsFunc(text, func(key rune) bool { return key != '\n' && shell.IsControlKey(key) })
+}
+
+// findNextReport returns the first report that includes or follows the last key of l, or else an earlier one.
+func (m *Machine) findNextReport(l *leg, cursor *reportCursor, channelNumber uint32) protocol.EditedLine {
+	size := m.options.Transcript.Size()
+	isAtEnd := m.scanTranscript(max(cursor.scanOffset, l.replay.offset), size, func(offset int64, direction protocol.Direction, message protocol.Message) bool {
+		if cursor.scanOffset = offset; cursor.latest.EndOffset >= cursor.keyCount {
+			return false
+		}
+		if report, found := protocol.GetEditedLine(message); found && direction == protocol.Output && message.Channel == channelNumber {
+			cursor.latest = report
+		}
+		return true
+	})
+	if isAtEnd {
+		cursor.scanOffset = size
+	}
+	return cursor.latest
+}
+
+// observeEditedLine is given each delivered output. A follower may have been sent the line that it reports.
+func (m *Machine) observeEditedLine(output protocol.Message) {
+	report, found := protocol.GetEditedLine(output)
+	if !found {
+		return
+	}
+	for _, l := range m.legs {
+		l.editing.hasUncheckedLine = l.editing.hasUncheckedLine || l.editing.hasMissedReport(output.Channel, report)
+	}
+	if l := m.divergedSlot; l != nil && l.editing.hasMissedReport(output.Channel, report) {
+		l.editing.hasUncheckedLine = true
+		m.discardEditedSlot(l)
+	}
+}
+
+func (e *editingState) hasMissedReport(channelNumber uint32, report protocol.EditedLine) bool {
+	line := e.lines[channelNumber]
+	return line != nil && line.isUnknown && line.reports.keyCount >= report.EndOffset
 }
 
 func isCompletionKey(editor *shell.LineEditor, key byte) bool {
@@ -87,7 +165,7 @@ func (t *completionTracker) feedInput(input protocol.Message) string {
 	return input.Command
 }
 
-// findEditedLine returns nil unless a prompt is known to read input.
+// findEditedLine returns the state of the terminal of input. Unless that isRunning, a prompt reads input.
 func (m *Machine) findEditedLine(l *leg, input protocol.Message) *editedLine {
 	if l.editing.lines == nil {
 		l.editing.lines = map[uint32]*editedLine{}
@@ -102,9 +180,6 @@ func (m *Machine) findEditedLine(l *leg, input protocol.Message) *editedLine {
 			return direction != protocol.Output || message.Channel != input.Channel || !message.Has(protocol.End)
 		})
 		line.scanOffset, line.isUnknown = l.replay.offset, line.isRunning && string(input.Data) != "\x03"
-	}
-	if line.isRunning {
-		return nil
 	}
 	return line
 }
@@ -126,7 +201,11 @@ func (m *Machine) inspectEcho(l *leg, channelNumber uint32) (isApproximate, isKn
 
 // discardEditedSlot has the writes saved again if the visit's slot may have run another line.
 func (m *Machine) discardEditedSlot(l *leg) {
-	if l.hasDiverged && l.editing.hasUncheckedLine && l.id == m.visit.retainedLeg && m.tier == protocol.Cheap && !m.visit.isStale {
+	if !l.hasDiverged || l.id != m.visit.retainedLeg {
+		return
+	}
+	m.divergedSlot = &leg{id: l.id, hasDiverged: true, editing: l.editing}
+	if l.editing.hasUncheckedLine && m.tier == protocol.Cheap && !m.visit.isStale {
 		m.visit.isUnsaved = m.visit.hasWritten
 	}
 }

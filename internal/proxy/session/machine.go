@@ -80,6 +80,9 @@ type Machine struct {
 	closeDeadline time.Duration
 	finished      bool
 	isDormant     bool
+
+	// divergedSlot is the last follower that diverged in the visit's slot. It has only the state for discardEditedSlot.
+	divergedSlot *leg
 }
 
 // New returns a machine that has asked for its first primary.

@@ -101,7 +101,7 @@ func (m *Machine) findOpenTarget() *leg {
 
 // buildSubstitutes returns no substitutes if a replay cannot repeat refusal.
 func (m *Machine) buildSubstitutes(x *exchange, refusal protocol.Message) (refusedInputs, []protocol.Message) {
-	refused := m.selectRefusedInputs(x, refusal.Command)
+	refused := m.selectRefusedInputs(x, refusal)
 	if len(refused.inputs) == 0 || m.refusals.size >= substituteSizeLimit {
 		return refused, nil
 	}
@@ -138,8 +138,9 @@ func (m *Machine) markUnrepeatable(x *exchange) {
 }
 
 // selectRefusedInputs returns the first input of x, or else the lines of the shell
-// command that description names.
-func (m *Machine) selectRefusedInputs(x *exchange, description string) refusedInputs {
+// command that refusal names.
+func (m *Machine) selectRefusedInputs(x *exchange, refusal protocol.Message) refusedInputs {
+	description := refusal.Command
 	if description == "" && !x.hasInput {
 		return refusedInputs{}
 	}
@@ -154,10 +155,15 @@ func (m *Machine) selectRefusedInputs(x *exchange, description string) refusedIn
 	command := completed + rest
 	var matches []refusedInputs
 	if x.hasInput {
-		matches = m.findCommand(x.channel, x.inputOffset, command)
+		matches = m.findCommand(x.channel, x.inputOffset, command, 0)
+	}
+	if keyOffset := protocol.GetRefusedKeyOffset(refusal); keyOffset > 0 && (len(matches) == 0 || m.inputs.hasTypeAhead) {
+		if reported := m.findCommand(x.channel, 0, command, keyOffset); len(reported) > 0 {
+			matches = reported
+		}
 	}
 	if len(matches) == 0 { // The command began, or was typed ahead, in an earlier exchange.
-		matches = m.findCommand(x.channel, 0, command)
+		matches = m.findCommand(x.channel, 0, command, 0)
 		matches = matches[max(len(matches)-1, 0):]
 	}
 	// Equal lines of one batch cannot be told apart, so all of them must be refused. On a terminal,
@@ -173,29 +179,37 @@ func (m *Machine) selectRefusedInputs(x *exchange, description string) refusedIn
 }
 
 // findCommand returns each run of a channel's lines, from startOffset on, that forms
-// command and has no substitute.
-func (m *Machine) findCommand(channelNumber uint32, startOffset int64, command string) (matches []refusedInputs) {
+// command and has no substitute. Unless keyOffset is 0, the run must end after that many keys.
+func (m *Machine) findCommand(channelNumber uint32, startOffset int64, command string, keyOffset int64) (matches []refusedInputs) {
 	var window refusedInputs
 	var texts []string // The lines of window, as the emulator has read them.
 	var tracker completionTracker
+	var keyCount int64
 	lines := strings.Split(command, "\n")
 	isComplete := m.scanTranscript(startOffset, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, input protocol.Message) bool {
 		if direction != protocol.Input || input.Channel != channelNumber {
 			return true
 		}
 		text := tracker.feedInput(input)
+		if input.Has(protocol.Interactive) {
+			keyCount += int64(len(input.Data))
+		}
 		if _, isReplaced := m.refusals.substitutes[offset]; isReplaced || !input.Has(protocol.Submit) {
 			return true
 		}
 		if input.Command == command || slices.Contains(lines, input.Command) { // A running command, unlike a prompt, reads a Tab as text.
 			text = input.Command
 		}
+		mayEndRun := keyOffset == 0 || keyCount == keyOffset
+		if keyOffset > 0 && mayEndRun && len(lines) == 1 { // The tracker's history also has the lines that a command has read.
+			text = command
+		}
 		start := max(len(window.inputs)+1-len(lines), 0)
 		if text == command { // An exec request has all lines in one input.
 			start = len(window.inputs)
 		}
 		window = refusedInputs{append(window.offsets[start:], offset), append(window.inputs[start:], input)}
-		if texts = append(texts[start:], text); text == command || slices.Equal(texts, lines) {
+		if texts = append(texts[start:], text); mayEndRun && (text == command || slices.Equal(texts, lines)) {
 			matches, window, texts = append(matches, window), refusedInputs{}, nil
 		}
 		return true

@@ -26,6 +26,7 @@ func (m *Machine) extendRiskyCommand(input protocol.Message, isRisky bool) bool 
 
 // observeTerminalOutput is given each delivered output.
 func (m *Machine) observeTerminalOutput(x *exchange, output protocol.Message) {
+	m.observeEditedLine(output)
 	if len(output.Data) > 0 {
 		x.isContinued = bytes.HasSuffix(output.Data, []byte(continuationPrompt))
 	}

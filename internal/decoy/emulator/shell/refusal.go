@@ -36,6 +36,9 @@ func (c *channel) flagRefusal(description string) {
 	s, reply := c.session, c.listUnreadReply()
 	if index := slices.IndexFunc(reply, func(output protocol.Message) bool { return output.Channel == c.number }); index >= 0 {
 		reply[index].Command, s.outputSize = description, s.outputSize+len(description)
+		if t := c.terminal; t != nil && t.report.EndOffset > 0 && len(reply[index].Fields) < protocol.MaxFieldCount {
+			protocol.SetRefusedKeyOffset(&reply[index], t.report.EndOffset)
+		}
 	}
 	c.replyIndex = s.readCount + len(s.output)
 }

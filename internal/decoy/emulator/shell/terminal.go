@@ -29,11 +29,15 @@ type terminal struct {
 	partialLine []byte
 	// translatedLine, unless it is empty, is run instead of the edited line.
 	translatedLine string
+	// keyCount is the number of received bytes, and chunkOffsets its value at each recent pushKeys.
+	keyCount     int64
+	chunkOffsets []int64
+	report       lineReport
 }
 
 func newTerminal(c *channel) *terminal {
 	request, system := c.setup.Terminal, c.session.system
-	t := &terminal{channel: c}
+	t := &terminal{channel: c, chunkOffsets: []int64{0, 0}}
 	system.HasOpenedTerminal = true
 	t.File, t.ColumnCount = t, getColumnCount(request.Size)
 	for slices.ContainsFunc(system.ListProcesses(), func(p *kernel.Process) bool { return p.Terminal != nil && p.Terminal.Index == t.Index }) {
@@ -91,17 +95,20 @@ func (t *terminal) readLine(prompt text.Text) (string, error) {
 	c.endExchange()
 	t.isEditing = true
 	defer func() { t.isEditing, t.translatedLine = false, "" }()
+	t.keyCount -= int64(len(t.partialLine)) // receiveKeys counts them again
 	t.receiveKeys(string(t.partialLine))
-	t.partialLine = nil
+	t.partialLine, t.report = nil, lineReport{}
 	for p.SpendBudget(t.editor.EstimateRedrawCost()) {
 		if t.unreadKeys == "" {
 			keys, _ := c.stdin.Read(p) // a queue has no errors
 			t.unreadKeys = cmp.Or(keys.Data, "\x04")
 		}
-		var result readline.Result
-		result, t.unreadKeys = t.editor.Feed(t.unreadKeys)
+		result := t.feedEditor()
 		p.EscalateUnless(!result.IsApproximate)
 		c.writeStream(p, shell.KindData, protocol.Opaque, text.New(result.Echo))
+		if result.Outcome == readline.Accepted {
+			t.reportEditedLine()
+		}
 		c.writeStream(p, shell.KindData, 0, text.New(result.Trailer))
 		switch result.Outcome {
 		case readline.Accepted:
@@ -127,11 +134,13 @@ func (t *terminal) replaceLine(line string) {
 
 func (t *terminal) receiveKeys(keys string) {
 	if t.isEditing && keys != "" {
-		t.channel.stdin.Push(text.New(keys))
+		t.keyCount += int64(len(keys))
+		t.pushKeys(keys)
 		return
 	}
 	var echo strings.Builder
 	for _, key := range []byte(keys) {
+		t.keyCount++
 		echo.WriteString(t.applyCanonicalKey(key))
 	}
 	t.channel.queueStream(shell.KindData, protocol.Opaque, text.New(echo.String()))
@@ -146,7 +155,7 @@ func (t *terminal) applyCanonicalKey(key byte) (echo string) {
 		t.partialLine, echo = append(t.partialLine, '\n'), "\r\n"
 		fallthrough
 	case '\x04':
-		t.channel.stdin.Push(text.New(string(t.partialLine)))
+		t.pushKeys(string(t.partialLine))
 		t.partialLine = nil
 	case '\x03':
 		t.partialLine, echo = nil, "^C"

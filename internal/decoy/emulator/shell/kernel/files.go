@@ -114,6 +114,9 @@ func (q *Queue) IsFull() bool { return q.size >= ValueSizeLimit }
 // GetSize returns the memory of the unread data.
 func (q *Queue) GetSize() int { return q.size }
 
+// GetChunkCount returns the number of pushed texts that are unread.
+func (q *Queue) GetChunkCount() int { return len(q.chunks) }
+
 // IsAwaited reports whether a process is blocked on the empty queue.
 func (q *Queue) IsAwaited() bool { return q.readerCount > 0 && len(q.chunks) == 0 }
 
