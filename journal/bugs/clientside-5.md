@@ -11,7 +11,6 @@ State: fixed
   `HISTSIZE`, `HISTCONTROL` or `HISTIGNORE`, since an operator's machine may differ. If the emulator answers nevertheless, a slot gets
   the bell key for a Tab, and retypes the emulator's line. A retained slot that got such a line too early for that, and diverges, is saved again.
 - **Cost:** those recalls escalate.
-- **Limit:** once keys other than Ctrl-C have reached a running command, later lines of that terminal are replayed as typed. That too
-  escalates, so it matters only if both handoffs fail.
+- **Later fix:** the lines after keys for a running command, in [unknown-line](unknown-line.md).
 - **Failed attempt:** retyping only in a copy. The visit's slot is usually a follower that diverges at that line, after running it.
 - **Test:** `TestNextLoginHasTheWriteOfAnEditedLine`. One case of `TestLineEditor` expected the wrong history, and is corrected.
