@@ -23,7 +23,8 @@ type generationSet struct {
 type generationEntry struct {
 	generation uint64
 	// expiry is set while the table lacks the slot.
-	expiry *time.Timer
+	expiry     *time.Timer
+	expiryTime time.Time
 }
 
 func (s *generationSet) loadSaved(saved *spool.Spool, hostName string, returnTTL time.Duration) {
@@ -73,7 +74,8 @@ func (s *generationSet) startExpiry(slotID uint64, returnTTL time.Duration) {
 	if entry == nil {
 		return
 	}
-	entry.expiry = time.AfterFunc(2*returnTTL+reportingPeriod, func() {
+	entry.expiryTime = time.Now().Add(2*returnTTL + reportingPeriod)
+	entry.expiry = time.AfterFunc(time.Until(entry.expiryTime), func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if s.entries[slotID] == entry {
@@ -81,6 +83,18 @@ func (s *generationSet) startExpiry(slotID uint64, returnTTL time.Duration) {
 			s.saveValue(slotID, "")
 		}
 	})
+}
+
+// extendExpiries follows an increase of return_ttl.
+func (s *generationSet) extendExpiries(increase time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range s.entries {
+		if entry.expiry != nil {
+			entry.expiryTime = entry.expiryTime.Add(2 * increase)
+			entry.expiry.Reset(time.Until(entry.expiryTime))
+		}
+	}
 }
 
 // recordGeneration takes the untrusted link.FrameGeneration of host.

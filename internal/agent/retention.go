@@ -93,12 +93,17 @@ func (l *leaseTable) changeSlot(request link.OpenRequest) error {
 // startExpiryLocked makes target idle.
 func (l *leaseTable) startExpiryLocked(target *slot) {
 	target.setStateLocked(slotIdle)
-	target.activityTime.Store(time.Now().UnixNano())
+	startTime := time.Now()
+	target.activityTime.Store(startTime.UnixNano())
 	var timer *time.Timer
 	timer = time.AfterFunc(l.returnTTL, func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		if target.expiry == timer {
+		switch remaining := l.returnTTL - time.Since(startTime); {
+		case target.expiry != timer:
+		case remaining > 0: // returnTTL has been raised
+			timer.Reset(remaining)
+		default:
 			l.removeSlotLocked(target, nil)
 		}
 	})
@@ -154,10 +159,18 @@ func (l *leaseTable) getReturnTTL() time.Duration {
 	return l.returnTTL
 }
 
-// SetReturnTTL applies to the visits whose last connection ends from now on.
+// SetReturnTTL applies to the visits whose last connection ends from now on. A higher
+// value also applies to the unexpired ones whose last connection has ended.
 func (a *Agent) SetReturnTTL(returnTTL time.Duration) {
 	a.visits.SetReturnTTL(returnTTL)
-	a.table.updateHosts(func() { a.table.returnTTL = returnTTL })
+	a.table.updateHosts(func() {
+		increase := max(returnTTL-a.table.returnTTL, 0)
+		a.table.returnTTL = returnTTL
+		for _, host := range a.table.hosts {
+			host.generations.extendExpiries(increase)
+			host.sessions.inherited.endTime = host.sessions.inherited.endTime.Add(increase)
+		}
+	})
 	for _, host := range a.table.listHosts() {
 		if bundled, ok := host.backend.(*bundledBackend); ok {
 			go bundled.sendReturnTTL()

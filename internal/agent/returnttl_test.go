@@ -1,47 +1,43 @@
 package agent
 
 import (
-	"context"
-	"net"
-	"sync"
-	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"decoysplice/internal/agent/link"
-	"decoysplice/internal/base/testenv"
-	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/agent/visit"
 )
 
-// returnTTLHost stores the value of the latest link.FrameReturnTTL.
-type returnTTLHost struct {
-	link.Handler
-	returnTTL atomic.Int64
-}
-
-func (h *returnTTLHost) HandleFrame(frame link.Frame) error {
-	var value int64
-	err := frame.Decode(link.FrameReturnTTL, &value)
-	h.returnTTL.Store(value)
-	return err
-}
-
-func TestHostIsSentEachReturnTTL(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testenv.RequireNoError(t, err)
-	address, host := listener.Addr().(*net.TCPAddr).AddrPort(), new(returnTTLHost)
-	a, err := New(Options{Hosts: []config.DecoyHost{{Address: address.Addr(), Port: address.Port()}}, ReturnTTL: time.Second})
-	testenv.RequireNoError(t, err)
-	var servers sync.WaitGroup
-	t.Cleanup(servers.Wait)
-	servers.Go(func() { a.table.hosts[0].backend.monitorHost(t.Context()) })
-	servers.Go(func() {
-		link.Serve(t.Context(), listener, func(_ context.Context, control *link.Control) link.Handler {
-			go control.Send(link.FrameUtilization, link.Utilization{AcceptsReturnTTL: true})
-			return host
+func TestIdleSlotFollowsOnlyARaisedReturnTTL(t *testing.T) {
+	for _, changedTTL := range []time.Duration{returnTTL / 2, 3 * returnTTL} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newReadyLeaseTable(1, nil)
+			held := grantLease(t, l, newRequest(1))
+			l.retainSlot(held, true)
+			l.releaseLease(held)
+			time.Sleep(time.Minute)
+			(&Agent{table: l, visits: visit.NewDirectory(returnTTL)}).SetReturnTTL(changedTTL)
+			changeTime := time.Now()
+			<-held.slot.ctx.Done()
+			if actual, expected := time.Since(changeTime)+time.Minute, max(returnTTL, changedTTL); actual != expected {
+				t.Errorf("the slot was idle for %s, expected %s", actual, expected)
+			}
 		})
+	}
+}
+
+func TestGenerationOfARemovedSlotFollowsARaisedReturnTTL(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newReadyLeaseTable(1, nil)
+		generations := &l.hosts[0].generations
+		generations.advanceSlot(1, 2)
+		generations.startExpiry(1, returnTTL)
+		(&Agent{table: l, visits: visit.NewDirectory(returnTTL)}).SetReturnTTL(5 * returnTTL)
+		if time.Sleep(5 * returnTTL); generations.advanceSlot(1, 1) {
+			t.Error("an earlier generation was accepted within return_ttl")
+		}
+		if time.Sleep(6 * returnTTL); !generations.advanceSlot(1, 1) {
+			t.Error("the generation has not expired")
+		}
 	})
-	testenv.WaitUntil(t, "the host has the initial value", func() bool { return host.returnTTL.Load() == int64(time.Second) })
-	a.SetReturnTTL(time.Hour)
-	testenv.WaitUntil(t, "the host has the raised value", func() bool { return host.returnTTL.Load() == int64(time.Hour) })
 }

@@ -104,7 +104,7 @@ func (r *relay) copyWrites(ctx context.Context) {
 		if r.visit.member.GetStatus().IsContended {
 			demandTime = time.Now()
 		}
-		hasExpired := ctx.Err() != nil || time.Since(demandTime) > r.settings.deployment.ReturnTTL
+		hasExpired := ctx.Err() != nil || time.Since(demandTime) > max(r.settings.deployment.ReturnTTL, r.server.settings.Load().deployment.ReturnTTL)
 		mustRetry := r.finishCopyAttempt(copier.err, hasExpired || errors.Is(copier.err, session.ErrIrreproducible))
 		if !mustRetry {
 			return

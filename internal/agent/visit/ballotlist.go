@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/protocol"
@@ -48,7 +49,7 @@ func (d *Directory) listBallotsLocked() (pages []ballotPage) {
 		if e.record.hasState() {
 			next := listedBallot{Key: key, Ballot: e.record.Ballot}
 			if e.expiry != nil {
-				next.TTL = max(time.Until(e.expiryTime), time.Nanosecond)
+				next.TTL = max(time.Until(d.getExpiryTimeLocked(e)), time.Nanosecond)
 			}
 			listed = append(listed, next)
 		}
@@ -68,6 +69,8 @@ type ballotLists struct {
 	start sync.Once
 	// byOwner maps an owner's name to its map[Key]listedRecord.
 	byOwner sync.Map
+	// extension is the time.Duration by which return_ttl has been raised. Any list may predate that.
+	extension atomic.Int64
 }
 
 // findRecord returns the zero listedRecord if the named owner's list lacks key. It accepts a nil l.
@@ -79,7 +82,10 @@ func (l *ballotLists) findRecord(ownerName string, key Key) (record listedRecord
 	if !hasList {
 		return listedRecord{}, false
 	}
-	return records.(map[Key]listedRecord)[key], true
+	if record = records.(map[Key]listedRecord)[key]; !record.expiryTime.IsZero() {
+		record.expiryTime = record.expiryTime.Add(time.Duration(l.extension.Load()))
+	}
+	return record, true
 }
 
 // isOwnerRedundant reports whether the named owner is known to have no unexpired record of key above known.

@@ -30,6 +30,8 @@ type Client struct {
 	members     sync.Map // each *Member is a key
 	// appliedChanges has each FormerOwners.ChangeID that SetOwners has received.
 	appliedChanges map[int64]bool
+	// retention is the latest argument of SetOwners.
+	retention time.Duration
 }
 
 // Owners names the nodes that own the visits of one inventory.
@@ -68,15 +70,19 @@ func NewClient(dial DialFunc) *Client {
 
 // SetOwners replaces the inventory. For retention, members also need a majority of the
 // previous one and of each of former, which know the visits that are between
-// connections. A repeated ChangeID does not restart that time. Calls must not overlap.
+// connections. A repeated ChangeID does not restart that time. A higher retention
+// extends it, unless it has ended. Calls must not overlap.
 func (c *Client) SetOwners(next Owners, retention time.Duration, former ...FormerOwners) {
 	inventories := slices.DeleteFunc(slices.Clone(*c.inventories.Load()), (*inventory).isExpired)
 	previous := inventories[len(inventories)-1].Owners
 	inventories = inventories[:len(inventories)-1]
-	expiryTime := time.Now().Add(retention)
+	expiryTime, increase := time.Now().Add(retention), max(retention-c.retention, 0)
+	c.retention = retention
 	for index, listed := range inventories {
-		if listed.expiryTime.After(expiryTime) {
-			inventories[index] = &inventory{Owners: listed.Owners, expiryTime: expiryTime, lists: listed.lists}
+		listed.lists.extension.Add(int64(increase))
+		inventories[index] = &inventory{Owners: listed.Owners, expiryTime: listed.expiryTime.Add(increase), lists: listed.lists}
+		if inventories[index].expiryTime.After(expiryTime) {
+			inventories[index].expiryTime = expiryTime
 		}
 	}
 	var replaced []Owners

@@ -45,8 +45,9 @@ type entry struct {
 	holder      *memberConn
 	waiters     []*memberConn // oldest first
 	// expiry ends the state while no member keeps it, and then the passwords.
-	expiry     *time.Timer
-	expiryTime time.Time
+	expiry *time.Timer
+	// departureTime is the start of expiry, and expiryTime its end unless returnTTL is raised.
+	departureTime, expiryTime time.Time
 }
 
 // memberConn is the owner's end of a membership.
@@ -68,11 +69,28 @@ func NewDirectory(returnTTL time.Duration) *Directory {
 	return &Directory{returnTTL: returnTTL, entries: map[Key]*entry{}}
 }
 
-// SetReturnTTL applies to the visits that are left from now on.
+// SetReturnTTL applies to the visits that are left from now on. A higher value also
+// applies to the unexpired ones that have been left.
 func (d *Directory) SetReturnTTL(returnTTL time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.returnTTL == returnTTL {
+		return
+	}
 	d.returnTTL = returnTTL
+	for key, e := range d.entries {
+		if e.promise != (ballot{}) {
+			d.store.markChanged(key)
+		}
+	}
+}
+
+// getExpiryTimeLocked requires that e.expiry is set.
+func (d *Directory) getExpiryTimeLocked(e *entry) time.Time {
+	if raised := e.departureTime.Add(d.returnTTL); raised.After(e.expiryTime) {
+		return raised
+	}
+	return e.expiryTime
 }
 
 func (d *Directory) ensureEntryLocked(key Key) *entry {
@@ -283,15 +301,20 @@ func (d *Directory) startExpiryLocked(e *entry, timeout time.Duration) {
 	if e.expiry != nil {
 		return
 	}
+	e.departureTime = time.Now()
 	var timer *time.Timer
 	timer = time.AfterFunc(timeout, func() {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		if e.expiry == timer {
+		switch remaining := time.Until(d.getExpiryTimeLocked(e)); {
+		case e.expiry != timer:
+		case remaining > 0:
+			timer.Reset(remaining)
+		default:
 			d.expireEntryLocked(e)
 		}
 	})
-	e.expiry, e.expiryTime = timer, time.Now().Add(timeout)
+	e.expiry, e.expiryTime = timer, e.departureTime.Add(timeout)
 	if e.record.hasState() {
 		d.store.markChanged(e.key)
 	}

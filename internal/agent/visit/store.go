@@ -46,6 +46,8 @@ type storedEntry struct {
 	Record     Record    `json:"record"`
 	Promise    ballot    `json:"promise,omitzero"`
 	ExpiryTime time.Time `json:"expiry_time"`
+	// DepartureTime is the time from which a raised return_ttl counts. Earlier builds omit it.
+	DepartureTime time.Time `json:"departure_time,omitzero"`
 }
 
 // OpenStore loads the visits that are saved in nodeDirectory, and saves all changes
@@ -132,7 +134,16 @@ func (d *Directory) loadEntryLocked(stored storedEntry) {
 	}
 	e.promise = getHigherBallot(e.promise, getHigherBallot(stored.Promise, stored.Record.Ballot))
 	d.store.markChanged(e.key)
-	d.startExpiryLocked(e, min(time.Until(stored.ExpiryTime), d.returnTTL))
+	if e.expiry != nil {
+		return
+	}
+	remaining := time.Until(stored.ExpiryTime)
+	d.startExpiryLocked(e, min(remaining, d.returnTTL))
+	if remaining <= 0 {
+		e.departureTime = time.Time{} // The other owners may have ended the visit.
+	} else if stored.DepartureTime.Before(e.departureTime) {
+		e.departureTime = stored.DepartureTime
+	}
 }
 
 // logRecordLocked precedes the report of e's record and promise to a member. It releases the mutex meanwhile.
@@ -140,7 +151,7 @@ func (d *Directory) logRecordLocked(e *entry) {
 	if d.store == nil || !e.record.Ballot.isAbove(e.loggedBallot) && !e.promise.isAbove(e.loggedPromise) {
 		return
 	}
-	stored := storedEntry{Key: e.key, Record: e.record, Promise: e.promise, ExpiryTime: time.Now().Add(d.returnTTL)}
+	stored := storedEntry{Key: e.key, Record: e.record, Promise: e.promise, ExpiryTime: time.Now().Add(d.returnTTL), DepartureTime: time.Now()}
 	needsSync := e.needsSync
 	d.mutex.Unlock()
 	_ = d.store.log.appendEntry(stored, needsSync) // saveChanges reports a disk that fails.
@@ -208,9 +219,11 @@ func (d *Directory) takeChanges() (changes []storedEntry) {
 		switch e := d.entries[key]; {
 		case e == nil:
 		case e.expiry != nil:
-			stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, e.expiryTime
+			stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, d.getExpiryTimeLocked(e)
+			stored.DepartureTime = e.departureTime
 		default:
 			stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, time.Now().Add(renewalInterval+d.returnTTL)
+			stored.DepartureTime = time.Now().Add(renewalInterval)
 		}
 		changes = append(changes, stored)
 	}

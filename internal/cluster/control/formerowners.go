@@ -15,10 +15,13 @@ const formerOwnersMargin = time.Hour
 // visits from before that change are recorded.
 type FormerOwners struct {
 	config.VisitOwners
+	// ExpiryTime is constant, because it also identifies the change.
 	ExpiryTime time.Time `json:"expiry_time"`
+	// Extension is the sum of the later increases of return_ttl.
+	Extension time.Duration `json:"extension,omitempty"`
 }
 
-func (f FormerOwners) isExpired(now time.Time) bool { return now.After(f.ExpiryTime) }
+func (f FormerOwners) isExpired(now time.Time) bool { return now.After(f.ExpiryTime.Add(f.Extension)) }
 
 // ListFormerOwners returns the owners that may still have visits at now.
 func (s Settings) ListFormerOwners(now time.Time) (listed []FormerOwners) {
@@ -54,6 +57,11 @@ func (s Settings) validateOwnerChange(previous, next *config.Deployment, unusedN
 
 func (s Settings) extendFormerOwners(previous, next *config.Deployment, now time.Time) []FormerOwners {
 	extended := slices.DeleteFunc(slices.Clone(s.FormerOwners), func(former FormerOwners) bool { return former.isExpired(now) })
+	for index, former := range extended {
+		if !former.isExpired(now.Add(formerOwnersMargin)) {
+			extended[index].Extension += max(next.ReturnTTL-previous.ReturnTTL, 0)
+		}
+	}
 	if owners := previous.ListVisitOwners(); previous.ReturnTTL > 0 && !owners.IsEqual(next.ListVisitOwners()) {
 		extended = append(extended, FormerOwners{VisitOwners: owners, ExpiryTime: now.Add(previous.ReturnTTL + formerOwnersMargin).UTC()})
 	}

@@ -54,3 +54,13 @@ func TestAMajorityOfAVisitsOwnersCannotBeRemovedWithinReturnTTL(t *testing.T) {
 	_, err = withoutTwo.BuildSettings(settings, reduced, now.Add(initial.ReturnTTL+time.Second))
 	testenv.RequireNoError(t, err)
 }
+
+func TestRaisedReturnTTLExtendsOnlyUnexpiredFormerOwners(t *testing.T) {
+	previous, raised, now := &config.Deployment{ReturnTTL: time.Minute}, &config.Deployment{ReturnTTL: 24 * time.Hour}, time.Now()
+	unexpired := FormerOwners{ExpiryTime: now.Add(formerOwnersMargin + time.Second)}
+	settings := Settings{FormerOwners: []FormerOwners{{ExpiryTime: now.Add(formerOwnersMargin - time.Second)}, unexpired}}
+	settings.FormerOwners = settings.extendFormerOwners(previous, raised, now)
+	if listed := settings.ListFormerOwners(now.Add(23 * time.Hour)); len(listed) != 1 || !listed[0].ExpiryTime.Equal(unexpired.ExpiryTime) {
+		t.Errorf("the former owners are %v, expected %v", listed, unexpired)
+	}
+}

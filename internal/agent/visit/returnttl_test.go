@@ -1,0 +1,70 @@
+package visit
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const raisedTTL = 3 * returnTTL
+
+func (c *testCluster) raiseReturnTTL() {
+	for _, directory := range c.directories {
+		directory.SetReturnTTL(raisedTTL)
+	}
+	c.SetOwners(c.getCurrentOwners(), raisedTTL)
+}
+
+func TestRaisedReturnTTLAppliesToDepartedVisits(t *testing.T) {
+	for _, name := range []string{"running", "restarted", "stopped"} {
+		t.Run(name, func(t *testing.T) {
+			path := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(1)
+				closeStore := c.directories["agent-0"].OpenStore(path)
+				defer closeStore()
+				c.publishSlot(0)
+				c.publishSlot(1)
+				time.Sleep(returnTTL / 2)
+				if name != "stopped" {
+					c.raiseReturnTTL()
+					time.Sleep(returnTTL)
+				}
+				if name != "running" {
+					closeStore()
+					restarted := NewDirectory(raisedTTL)
+					defer restarted.OpenStore(path)()
+					c.replaceAgent("agent-0", restarted)
+				}
+				if name == "stopped" {
+					time.Sleep(returnTTL)
+				}
+				time.Sleep(3*returnTTL/2 - time.Minute)
+				c.expectSlot(t, 0, testSlot)
+				time.Sleep(2 * time.Minute)
+				c.expectSlot(t, 1, Slot{})
+			})
+		})
+	}
+}
+
+// Of the two owners with the record, one is removed, and the other fails after the change.
+func TestRaisedReturnTTLExtendsFormerOwners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(4)
+		removed, holder, outdated := c.getOwner(0), c.getOwner(1), c.getOwner(2)
+		outdatedDirectory := c.directories[outdated]
+		c.replaceAgent(outdated, nil)
+		c.publishSlot(0)
+		c.replaceAgent(outdated, outdatedDirectory)
+		c.removeAgent(removed)
+		time.Sleep(1500 * time.Millisecond)
+		c.raiseReturnTTL()
+		c.replaceAgent(holder, nil)
+		time.Sleep(2 * returnTTL)
+		c.expectEntry(t, 5*time.Second, ErrNoQuorum)
+		time.Sleep(returnTTL + ballotListTimeout)
+		c.SetOwners(c.getCurrentOwners(), 2*raisedTTL)
+		c.expectEntry(t, 5*time.Second, nil)
+	})
+}
