@@ -192,9 +192,7 @@ func (t *transaction) describeActivities(activities []Activity) (items []FeedIte
 		state := findState(activity.SessionID)
 		if _, isLoss := activity.Event.(event.ProxyLoss); !isLoss && !state.isOmitted(activity) {
 			if activity.isLateClose() {
-				ended := *state
-				ended.EndTime = cmp.Or(state.LastTime, state.StartTime)
-				activity.Time = t.findLastTime(ended)
+				activity.Time = t.findLostCloseTime(*state)
 			}
 			items = append(items, FeedItem{
 				Activity: activity, Session: &state.Summary, Proxy: state.findOwner(activity.Time), sessionNumber: state.number,

@@ -97,7 +97,8 @@ func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filte
 		if !filter.needsSelection() {
 			items = t.selectItems(filter, items)
 		}
-		page.Items = append(page.Items, items...)
+		replacements := t.describeActivities(page.Next.Losses.replaceCloses(t, position.Losses, page.Items))
+		page.Items = append(append(page.Items, items...), replacements...)
 	})
 }
 
@@ -115,7 +116,11 @@ func (h *lossHistory) reopenSessions(t *transaction, causes map[record.SessionID
 			h.Closed = maps.Clone(h.Closed)
 		}
 		delete(h.Closed, id)
-		closes = append(closes, Activity{SessionID: id, Time: t.findEarlierCloseTime(id, activities), Event: event.Close{Reason: ReasonProxyLost}})
+		closeTime := time.Unix(0, h.CloseTimes[id]).UTC()
+		if h.CloseTimes[id] == 0 {
+			closeTime = t.findEarlierCloseTime(id, activities)
+		}
+		closes = append(closes, Activity{SessionID: id, Time: closeTime, Event: event.Close{Reason: ReasonProxyLost}})
 	}
 	return closes
 }
