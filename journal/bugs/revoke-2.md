@@ -14,6 +14,6 @@ A new disk also cancels the running attempt and its backoff. A node whose disk t
 
 **Cost.** None beyond that of erased-fences.
 
-**Limit.** With more nodes than `replica.SubsetSize`, a writer has no link to some, so a node counts even if its disk is unknown. That was so for every size before. By reading only.
+**Larger rings.** [unlinked-fences](unlinked-fences.md) covers the nodes to which a writer has no link.
 
 **Test.** `TestAddedNodeDoesNotStallASessionThatIsYoungerThanTwoDisks`, which also checks that an older session still waits.

@@ -2,6 +2,7 @@ package integration
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"net/netip"
@@ -11,6 +12,7 @@ import (
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/capturetest"
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/capture/replica"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/config"
 )
@@ -75,7 +77,7 @@ func TestFenceSurvivesTheReplacementOfEveryDisk(t *testing.T) {
 // The owner is cut off while its session is fenced on the first two nodes. It returns to the
 // third, which has no fence, and the first, which has lost it.
 func TestFenceAppliesWhileItsOnlyRemainingHolderIsStopped(t *testing.T) {
-	for _, name := range []string{"erased", "restored", "replaced by another node"} {
+	for _, name := range []string{"erased", "restored", "replaced by another node", "replaced by more nodes than a writer uses"} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, fastRepair, "a", "b", "c")
 			first, holder, uninformed := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
@@ -108,6 +110,11 @@ func TestFenceAppliesWhileItsOnlyRemainingHolderIsStopped(t *testing.T) {
 			case "restored":
 				first.Volume = earlierVolume
 				first.Start()
+			case "replaced by more nodes than a writer uses":
+				for index := range replica.SubsetSize + 1 {
+					cluster.AddNode(fmt.Sprint("added-", index))
+				}
+				cluster.Nodes = cluster.Nodes[1:]
 			default:
 				cluster.AddNode("d")
 				cluster.Nodes = cluster.Nodes[1:]

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"maps"
 	"sync"
@@ -166,4 +167,17 @@ func (n *Node) serveFence(ctx context.Context, conn *transport.Conn, request tra
 		return conn.SendJSON(nil)
 	}
 	return n.serveLastPositions(ctx, conn, request.Batches)
+}
+
+func (n *Node) serveFenceList(conn *transport.Conn, writerName string, request transport.Request) error {
+	if request.AcceptsDisk {
+		encoded, err := json.Marshal(describeDisk(n.fences.diskVersion.Load()))
+		if err == nil {
+			err = conn.WriteFrame(transport.KindDisk, encoded)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return conn.SendJSON(n.fences.listFences(writerName))
 }

@@ -102,7 +102,7 @@ func (n *Node) serveRequest(ctx context.Context, conn *transport.Conn, request t
 	case transport.OperationFence:
 		return n.serveFence(ctx, conn, request)
 	case transport.OperationListFences:
-		return conn.SendJSON(n.fences.listFences(caller))
+		return n.serveFenceList(conn, caller, request)
 	case transport.OperationProbeWriter:
 		return conn.SendJSON(n.fences.probeWriter(request.Writer))
 	case transport.OperationReplicate:

@@ -100,7 +100,7 @@ type Request struct {
 	Fences record.Fences `json:"fences,omitempty"`
 	// AcceptsFences lets the node send KindFences frames in an OperationAppend.
 	AcceptsFences bool `json:"accepts_fences,omitempty"`
-	// AcceptsDisk lets it send KindDisk frames.
+	// AcceptsDisk lets it send KindDisk frames, and one before the answer to an OperationListFences.
 	AcceptsDisk bool `json:"accepts_disk,omitempty"`
 	// ListsFences asks for Status.Fences.
 	ListsFences bool `json:"lists_fences,omitempty"`
@@ -204,6 +204,28 @@ func OpenAppend(ctx context.Context, tlsConfig *tls.Config, node config.Node, la
 		return nil, Ack{}, err
 	}
 	return conn, ack, nil
+}
+
+// ListFences returns the caller's fences on node, and the disk that has them. That is nil for a node of an earlier build.
+func ListFences(ctx context.Context, tlsConfig *tls.Config, node config.Node) (fences record.Fences, disk *Disk, err error) {
+	conn, err := Dial(ctx, tlsConfig, node, Request{Operation: OperationListFences, AcceptsDisk: true})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer conn.Close()
+	kind, body, err := conn.ReadFrame()
+	switch {
+	case err != nil:
+	case kind == KindDisk:
+		if err = json.Unmarshal(body, &disk); err == nil {
+			err = conn.ReadJSON(&fences)
+		}
+	case kind == KindJSON:
+		err = json.Unmarshal(body, &fences)
+	default:
+		err = fmt.Errorf("frame kind %d is not valid in a list of fences", kind)
+	}
+	return fences, disk, err
 }
 
 // Scan runs query on node and passes the results to visitor. visitNodes, unless it is nil,

@@ -12,7 +12,6 @@ import (
 
 	"decoysplice/internal/base/backoff"
 	"decoysplice/internal/base/sleep"
-	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/replica"
 	"decoysplice/internal/capture/transport"
 	"decoysplice/internal/cluster/config"
@@ -70,7 +69,7 @@ func (r *fenceRecovery) startConnection(node config.Node) func(encoded []byte) e
 		defer r.mutex.Unlock()
 		if !isKnown {
 			r.extendGapLocked(node.Name, time.Now().Add(-current.Age))
-		} else if current.ID != previous.ID || current.Counter < previous.Counter {
+		} else if hasLostData(previous, current) {
 			slog.Warn("a capture node has lost data, so earlier sessions wait for the fences of the others", "capture_node", node.Name)
 			r.extendGapLocked(node.Name, time.Now())
 		}
@@ -177,12 +176,40 @@ func (r *fenceRecovery) shrinkGap(gap *fenceGap, endTime time.Time) (deferred []
 	return deferred
 }
 
-// hasSeenDisk reports whether the gap accounts for a disk of the node nodeName.
-func (r *fenceRecovery) hasSeenDisk(nodeName string) bool {
+// findDisk returns the disk of the node nodeName that the gap accounts for.
+func (r *fenceRecovery) findDisk(nodeName string) (disk transport.Disk, isKnown bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	_, isKnown := r.disks[nodeName]
-	return isKnown
+	disk, isKnown = r.disks[nodeName]
+	return disk, isKnown
+}
+
+// fetchFences applies the fences of node, which may lack those of the streams opened before endTime.
+// A node can answer before its link reports a new disk. In a larger ring, it may never get a link.
+func (w *Writer) fetchFences(ctx context.Context, node config.Node, gap *fenceGap, nodeCount int) (endTime time.Time, err error) {
+	previous, isKnown := w.recovery.findDisk(node.Name)
+	fences, current, err := transport.ListFences(ctx, w.tls, node)
+	if err != nil {
+		return time.Time{}, err
+	}
+	w.fences.applyFences(fences)
+	switch {
+	case current == nil:
+		if _, isKnown = w.recovery.findDisk(node.Name); !isKnown && nodeCount <= replica.SubsetSize {
+			return gap.endTime, nil
+		}
+	case !isKnown:
+		if creationTime := time.Now().Add(-current.Age); !creationTime.Before(w.recovery.startTime) {
+			return creationTime, nil
+		}
+	case hasLostData(previous, *current):
+		return gap.endTime, nil
+	}
+	return gap.nodeEndTimes[node.Name], nil
+}
+
+func hasLostData(previous, current transport.Disk) bool {
+	return current.ID != previous.ID || current.Counter < previous.Counter
 }
 
 // collectFences returns a time such that the writer now has each fence of the streams that were not opened before it.
@@ -197,17 +224,13 @@ func (w *Writer) collectFences(ctx context.Context, gap *fenceGap) (endTime time
 	endTime = gap.endTime
 	for _, node := range nodes {
 		calls.Go(func() {
-			fences, err := callNode[record.Fences](ctx, w, node, transport.Request{Operation: transport.OperationListFences})
+			nodeEndTime, err := w.fetchFences(ctx, node, gap, len(nodes))
 			if err != nil {
 				return
 			}
-			w.fences.applyFences(fences)
 			mutex.Lock()
 			defer mutex.Unlock()
-			earliest, hasAnswered := machineEndTimes[node.Machine]
-			// An added node can answer before its link reports a new disk. In a larger ring, it may never get a link.
-			isCounted := w.recovery.hasSeenDisk(node.Name) || len(nodes) > replica.SubsetSize
-			if nodeEndTime := gap.nodeEndTimes[node.Name]; isCounted && (!hasAnswered || nodeEndTime.Before(earliest)) {
+			if earliest, hasAnswered := machineEndTimes[node.Machine]; !hasAnswered || nodeEndTime.Before(earliest) {
 				machineEndTimes[node.Machine] = nodeEndTime
 			}
 			if answerCount++; answerCount == len(nodes) {
