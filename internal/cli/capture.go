@@ -54,11 +54,11 @@ func runCapture(command *cobra.Command, process roleProcess) error {
 	}
 	member.Watch(func(state control.State) {
 		server.SetNodes(state.Deployment.Captures)
-		storage := state.Deployment.Storage
+		setStorage := server.SetStorage
 		if state.Version == 0 { // The local file may be outdated, so only the controllers make records expire.
-			storage.Retention = 0
+			setStorage = server.SetUnconfirmedStorage
 		}
-		if err := server.SetStorage(storage); err != nil {
+		if err := setStorage(state.Deployment.Storage); err != nil {
 			member.RejectState(state, err)
 		}
 	})

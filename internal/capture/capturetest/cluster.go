@@ -214,3 +214,8 @@ func (n *Node) RequestStatus(operation transport.Operation) transport.Status {
 func (n *Node) WaitForCatchUp() {
 	testenv.WaitUntil(n.cluster.t, n.Name+" has caught up", func() bool { return n.RequestStatus(transport.OperationStatus).CaughtUp })
 }
+
+// SetUnconfirmedStorage calls node.Node.SetUnconfirmedStorage. A restart does not repeat that.
+func (n *Node) SetUnconfirmedStorage(storage config.Storage) error {
+	return n.server.SetUnconfirmedStorage(storage)
+}

@@ -50,3 +50,23 @@ func TestRetentionAppliesAtOnceAfterATimeWithoutIt(t *testing.T) {
 	setStorage(config.Storage{Retention: time.Nanosecond}, first)
 	waitForNoLocalSegments(t, first)
 }
+
+func TestUnconfirmedSettingsKeepTheRetentionClock(t *testing.T) {
+	cluster := startSealingCluster(t, "a", "b")
+	jumping := cluster.Nodes[0]
+	// To the node, its wall clock is a year ahead.
+	savedClock := segment.EncodeChecksummed(time.Now().AddDate(-1, 0, 0))
+	file, err := jumping.Volume.Create("clock")
+	testenv.RequireNoError(t, err)
+	_, err = file.WriteAt(savedClock, 0)
+	testenv.RequireNoError(t, errors.Join(err, file.Close()))
+	attacker := writeSealedSession(t, cluster)
+	originalSize := jumping.RequestStatus(transport.OperationStatus).StoredBytes
+	testenv.RequireNoError(t, jumping.SetUnconfirmedStorage(config.Storage{Retention: time.Nanosecond, MiBPerSecond: 1000}))
+	testenv.WaitUntil(t, "a pass has run", func() bool { return jumping.RequestStatus(transport.OperationStatus).StoredBytes < originalSize/4 })
+	restartNodes(jumping) // The stop waits for that pass.
+	if current, err := fs.ReadFile(jumping.Volume, "clock"); !bytes.Equal(current, savedClock) {
+		t.Errorf("the clock file has %q, expected %q; error %v", current, savedClock, err)
+	}
+	attacker.requireTwoCopies(t, cluster.NewReader())
+}

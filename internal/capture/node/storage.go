@@ -49,8 +49,18 @@ func (a *assignment) coversSettings(settings *storageSettings) bool {
 
 // SetStorage replaces the storage settings. On an error the previous ones remain.
 func (n *Node) SetStorage(storage config.Storage) error {
+	return n.applyStorage(storage, false)
+}
+
+// SetUnconfirmedStorage is SetStorage for settings that may be outdated. It ignores their retention, so nothing expires.
+func (n *Node) SetUnconfirmedStorage(storage config.Storage) error {
+	storage.Retention = 0
+	return n.applyStorage(storage, true)
+}
+
+func (n *Node) applyStorage(storage config.Storage, isRetentionUnknown bool) error {
 	next := &storageSettings{
-		policy:       store.Policy{Retention: storage.Retention, WarningFreePercent: storage.WarningFreePercent},
+		policy:       store.Policy{Retention: storage.Retention, IsRetentionUnknown: isRetentionUnknown, WarningFreePercent: storage.WarningFreePercent},
 		mibPerSecond: storage.MiBPerSecond,
 	}
 	if storage.Archive != nil {

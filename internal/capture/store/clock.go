@@ -29,6 +29,9 @@ func (s *Store) readRetentionClock(policy Policy) (time.Time, error) {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	wallTime := now.Round(0)
+	if policy.IsRetentionUnknown {
+		return now, nil
+	}
 	if policy.Retention == 0 { // A later retention starts from the wall clock, as the first does.
 		c.readTime, c.saved = time.Time{}, time.Time{}
 		_ = volume.Remove(clockFileName) // The next call tries again.

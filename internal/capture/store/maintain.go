@@ -29,6 +29,8 @@ type Policy struct {
 	Retention, LocalRetention time.Duration
 	WarningFreePercent        int
 	Archive                   Archive
+	// IsRetentionUnknown is true if Retention is zero only because its value is not known yet.
+	IsRetentionUnknown bool
 }
 
 func (p Policy) hasExpired(endTime, now time.Time) bool {
