@@ -211,11 +211,8 @@ func (l *leaseTable) evictSlotLocked(victim *slot) {
 		return
 	}
 	victim.setSuspendedLocked(true)
-	frameType := link.FrameSuspend
-	if victim.hasFailedSuspension && victim.decoy.host.canShutDown {
-		frameType = link.FrameForceSuspend
-	}
-	go victim.decoy.host.requestSuspension(frameType, victim.id)
+	victim.staleCount = victim.unansweredCount
+	victim.requestSuspensionLocked()
 }
 
 // resetSlotLocked ends a claimed lease with io.EOF, so that its session closes

@@ -88,6 +88,9 @@ type slot struct {
 	isSuspended bool
 	// hasFailedSuspension is cleared by each lease.
 	hasFailedSuspension bool
+	// A host answers only the suspensions that fail, without naming the request. unansweredCount counts the
+	// requests without an answer, and staleCount bounds those of them that precede the latest eviction.
+	unansweredCount, staleCount int
 	// activityTime is the Unix time in nanoseconds of the latest use.
 	activityTime atomic.Int64
 	expiry       *time.Timer // set while the slot is idle

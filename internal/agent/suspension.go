@@ -1,5 +1,7 @@
 package agent
 
+import "decoysplice/internal/agent/link"
+
 // A departed visit yields its slot without loss if its host moves that to disk. The
 // host restores it for the next lease.
 
@@ -30,14 +32,31 @@ func (s *slot) setSuspendedLocked(isSuspended bool) {
 	s.addToCountsLocked(1)
 }
 
+func (s *slot) requestSuspensionLocked() {
+	frameType := link.FrameSuspend
+	if s.hasFailedSuspension && s.decoy.host.canShutDown {
+		frameType = link.FrameForceSuspend
+	}
+	s.unansweredCount++
+	go s.decoy.host.requestSuspension(frameType, s.id)
+}
+
 // undoSuspension takes the untrusted report of host that a slot stays in memory. Another
-// slot then yields in its place. If the slot was already the last resort, it is destroyed.
+// slot then yields in its place. If the slot was already the last resort, it is destroyed,
+// unless the report may answer an earlier request. The latest request is then repeated.
 func (l *leaseTable) undoSuspension(host *hostState, id uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch target := host.suspendedSlots[id]; {
-	case target == nil:
-	case target.hasFailedSuspension && len(target.decoy.slots) >= target.decoy.getRetentionLimitLocked():
+	target := host.suspendedSlots[id]
+	if target == nil {
+		return
+	}
+	target.unansweredCount = max(target.unansweredCount-1, 0)
+	switch isLastResort := target.hasFailedSuspension && len(target.decoy.slots) >= target.decoy.getRetentionLimitLocked(); {
+	case isLastResort && target.staleCount > 0:
+		target.staleCount--
+		target.requestSuspensionLocked()
+	case isLastResort:
 		l.resetSlotLocked(target)
 	default:
 		target.hasFailedSuspension = true

@@ -111,3 +111,33 @@ func TestDepartedVisitWaitsForTheRestartOfItsHost(t *testing.T) {
 		expectRefusal(written, visit.ErrSlotGone)
 	})
 }
+
+func TestLateFailureOfAnEarlierSuspensionKeepsTheSlot(t *testing.T) {
+	for _, canSave := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newReadyLeaseTable(1, nil)
+			host, departed := l.hosts[0], leaveIdleSlot(t, l, 0, "raw", true)
+			unanswered := make(chan uint64, 2)
+			host.requestSuspension = func(frameType link.FrameType, id uint64) {
+				if frameType == link.FrameSuspend {
+					unanswered <- id // The host waits for a program to exit.
+				} else if !canSave {
+					l.undoSuspension(host, id)
+				}
+			}
+			l.setUtilization(host, link.Utilization{CanSuspend: true, CanShutDown: true})
+			l.releaseLease(grantLease(t, l, newRequest(1)))
+			request := newRequest(0)
+			request.Returning, request.Slot = true, departed.name
+			l.releaseLease(grantLease(t, l, request))
+			grantLease(t, l, newRequest(2))
+			for range cap(unanswered) {
+				l.undoSuspension(host, <-unanswered)
+				synctest.Wait()
+			}
+			if isKept := departed.ctx.Err() == nil; isKept != canSave || len(host.decoys[0].slots) != 1 {
+				t.Errorf("with canSave %t, isKept is %t and %d slots are in memory, expected 1", canSave, isKept, len(host.decoys[0].slots))
+			}
+		})
+	}
+}

@@ -58,7 +58,10 @@ func (s *suspendableSlot) suspend(isForced bool) error {
 	err := s.saveWhenIdle()
 	if err != nil && isForced {
 		slog.Info("shutting a visit's slot down", "session", s.header.Binding.SessionID, "reason", err)
-		return s.saveResident(true)
+		err = s.saveResident(true)
+	}
+	if err == nil && isForced && s.isLost.Load() {
+		return errors.New("an earlier shutdown could not save the slot")
 	}
 	return err
 }
