@@ -224,8 +224,12 @@ func (c *connection) openInSlot(state visit.State, request pool.Request, legNumb
 		// After an agent's restart, a writer that can replace the slot may not have joined it
 		// yet, and a host that has saved the slot may not have connected.
 		if isRetry || !isDestroyed || !sleep.For(ctx, restoreDelay) {
-			c.reportVisitRefusal(visit.ErrLost)
-			return nil, visit.ErrLost
+			if isDestroyed {
+				err = fmt.Errorf("decoy %s does not list the slot", state.Slot.Decoy)
+			}
+			err = fmt.Errorf("%w: %w", visit.ErrLost, err)
+			c.reportVisitRefusal(err)
+			return nil, err
 		}
 	}
 }

@@ -40,8 +40,9 @@ var ErrSlotGone = errors.New("the visit's slot no longer exists")
 // ErrLocked reports that another connection has writes that are in no slot.
 var ErrLocked = errors.New("the writes of another connection are in no slot")
 
-// ErrLost reports that no machine has the confirmed writes of a visit.
-var ErrLost = errors.New("the machine with the visit's writes is lost")
+// ErrLost reports that no machine can serve the confirmed writes of a visit. They may
+// still exist, as on a stopped host or in a backup.
+var ErrLost = errors.New("no available machine has the visit's writes")
 
 // ErrNoQuorum reports that the visit's state is unknown.
 var ErrNoQuorum = errors.New("no majority of the visit's owners answers")
