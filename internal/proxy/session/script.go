@@ -17,6 +17,8 @@ const (
 	// one exchange. A round trip for each would take far longer than bash does.
 	batchThreshold = 8
 	batchLineLimit = 64
+	// shortBatchLineLimit lets a target that takes slowLineTimeout finish a batch within the hold of an unsupported line.
+	shortBatchLineLimit = 8
 )
 
 type scriptPhase uint8
@@ -43,6 +45,8 @@ type script struct {
 	riskyCount int
 	// batchCount counts the lines that were sent since the last boundary was requested.
 	batchCount int
+	// isBatchShort is set if the lines before the current batch took over batchedLineTimeout each, or were no batch.
+	isBatchShort bool
 	// isInterrupted is set once a close waits for a line.
 	isInterrupted bool
 	// isRisky is set from a risky line until there is output, which the last line
@@ -166,6 +170,9 @@ func (m *Machine) beginScriptLine(head *headInput) {
 		input.Flags &^= protocol.Script
 		return
 	}
+	if s.batchCount == 0 {
+		s.isBatchShort = m.now > m.speculation.batchThrottleTime
+	}
 	isBatched := !head.isRisky && m.continuesBatch(s)
 	s.isRisky = s.isRisky || head.isRisky
 	head.isRisky = s.isRisky && input.Has(protocol.Submit)
@@ -178,6 +185,10 @@ func (m *Machine) beginScriptLine(head *headInput) {
 	}
 	if input.ExpectsBoundary() {
 		m.speculation.batchThrottleTime = max(m.speculation.batchThrottleTime, m.now+time.Duration(s.batchCount)*batchedLineTimeout)
+		m.speculation.slowThrottleTime = max(m.speculation.slowThrottleTime, m.now+time.Duration(s.batchCount)*slowLineTimeout)
+		if len(s.waiting) == 0 { // A client that waits for each reply outruns no target.
+			m.speculation.slowThrottleTime = 0
+		}
 		s.phase, s.submitTime, s.batchCount = scriptRunning, m.now, 0
 	}
 }
@@ -185,7 +196,11 @@ func (m *Machine) beginScriptLine(head *headInput) {
 // continuesBatch reports whether the next line of s joins the exchange of the current one.
 func (m *Machine) continuesBatch(s *script) bool {
 	isLong := len(s.waiting) >= batchThreshold || len(s.waiting) > 0 && s.batchCount > 0
-	return isLong && s.batchCount+1 < batchLineLimit && s.waiting[0].ExpectsBoundary() && !m.isRisky(s.waiting[0])
+	lineLimit := batchLineLimit
+	if s.isBatchShort {
+		lineLimit = shortBatchLineLimit
+	}
+	return isLong && s.batchCount+1 < lineLimit && s.waiting[0].ExpectsBoundary() && !m.isRisky(s.waiting[0])
 }
 
 // observeScriptOutput is given each delivered output.

@@ -1,7 +1,9 @@
 package session
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -101,5 +103,52 @@ func TestLongScriptWaitsForItsTarget(t *testing.T) {
 	}
 	if sent := slices.DeleteFunc(h.effects, func(effect string) bool { return effect != "send 0 line\n" }); len(sent) != batchLineLimit {
 		t.Errorf("the primary is %d lines ahead of its target, expected one batch of %d", len(sent), batchLineLimit)
+	}
+}
+
+// countLines returns the number of lines that leg id has been sent.
+func (h *harness) countLines(id LegID) int {
+	return strings.Count(strings.Join(h.effects, ""), fmt.Sprintf("send %d line\n", id))
+}
+
+// runScriptWithTarget runs lineCount lines, for each of which target 1 takes lineDuration. It returns
+// the work that the target has left at the end, which an unsupported input would wait for.
+func runScriptWithTarget(t *testing.T, lineCount int, lineDuration time.Duration) (backlog, duration time.Duration) {
+	t.Helper()
+	h := startTestScript(t, append([]string{"first"}, slices.Repeat([]string{"line"}, lineCount)...)...)
+	h.machine.options.FollowerDebt, h.greetingFlags = time.Nanosecond, protocol.Script
+	h.advanceClock(0)
+	h.openLeg(1)
+	h.sendBoundary(1)
+	h.sendBoundary(0)
+	var answeredCount, finishedCount int
+	var busyTime time.Duration
+	for h.advanceClock(0); answeredCount < lineCount; {
+		const step = 50 * time.Millisecond
+		if count := h.countLines(0); count > answeredCount {
+			answeredCount = count
+			h.sendBoundary(0)
+		}
+		if h.advanceClock(step); h.countLines(1) > finishedCount {
+			if busyTime += step; busyTime >= time.Duration(h.countLines(1))*lineDuration {
+				finishedCount = h.countLines(1)
+				h.sendBoundary(1)
+			}
+		}
+	}
+	return time.Duration(lineCount)*lineDuration - busyTime, h.now
+}
+
+func TestLongScriptDoesNotOutrunASlowTarget(t *testing.T) {
+	for _, lineCount := range []int{2 * batchLineLimit, 300} {
+		if backlog, _ := runScriptWithTarget(t, lineCount, 300*time.Millisecond); backlog >= 5*time.Second {
+			t.Errorf("the target is %s behind after %d lines, expected less than 5s", backlog, lineCount)
+		}
+	}
+}
+
+func TestLongScriptStopsWaitingForAStalledTarget(t *testing.T) {
+	if _, duration := runScriptWithTarget(t, 300, time.Hour); duration > time.Minute {
+		t.Errorf("the script took %s, expected at most 1m", duration)
 	}
 }

@@ -27,6 +27,8 @@ const (
 	throttleFactor = 3
 	// batchedLineTimeout replaces that bound for each line of a batch, whose latency no probe measures.
 	batchedLineTimeout = 50 * time.Millisecond
+	// slowLineTimeout replaces batchedLineTimeout while the target makes progress.
+	slowLineTimeout = 500 * time.Millisecond
 )
 
 // speculationState decides how far a full follower runs ahead of an escalation.
@@ -35,7 +37,7 @@ type speculationState struct {
 	estimatedReplayTime time.Duration
 	// throttleTime is the latest time until which the next input may wait for
 	// the follower.
-	throttleTime, batchThrottleTime time.Duration
+	throttleTime, batchThrottleTime, slowThrottleTime time.Duration
 	// isBenign is the forecast for the last input, if that was a command.
 	isBenign bool
 	// isTransferring is set if the last input was a file access, or the data of a running command.
@@ -109,14 +111,21 @@ func (m *Machine) getThrottleTime(input protocol.Message) time.Duration {
 	if script := m.findScript(input.Channel); script != nil && script.batchCount > 0 {
 		return 0
 	}
-	if len(input.Data) == 0 || target == nil || m.isCaughtUp(target) || target.replay.transfer.isBatching ||
-		s.estimatedReplayTime-target.replay.replayedTime <= throttleDebt {
+	if len(input.Data) == 0 || target == nil || m.isCaughtUp(target) || target.replay.transfer.isBatching {
 		return 0
 	}
-	if m.isSuspect(target) {
-		return s.throttleTime
+	var slowTime time.Duration
+	if input.Has(protocol.Script) && target.isOpen() && !m.isSuspect(target) {
+		slowTime = min(s.slowThrottleTime, target.getReplayDeadline(batchLineLimit*slowLineTimeout))
 	}
-	return max(s.throttleTime, s.batchThrottleTime)
+	switch {
+	case s.estimatedReplayTime-target.replay.replayedTime <= throttleDebt: // That debt omits the batch which the target is running.
+		return slowTime
+	case m.isSuspect(target):
+		return s.throttleTime
+	default:
+		return max(s.throttleTime, s.batchThrottleTime, slowTime)
+	}
 }
 
 // observeEmulation advances emulatedEnd as soon as a reply has arrived, so that
