@@ -93,6 +93,7 @@ type Profile struct {
 
 // Parse reads the values of Persona.Services["ssh"].
 func Parse(values map[string]string) (*Profile, error) {
+	values = upgradeValues(values)
 	p := &Profile{values: map[string]text.Text{}, unsupported: map[string]bool{}, binaryFiles: map[string]string{}}
 	for key, value := range values {
 		if strings.HasPrefix(key, PrefixBinaryFile) {
