@@ -65,6 +65,9 @@ func openHasher(ctx context.Context, x *Index) (*hasher, error) {
 	err = x.runRead(ctx, func(t *transaction) {
 		t.loadState(generationKey, &h.generation)
 		t.loadState(uploadCursorKey, &h.cursor)
+		var passTime time.Time
+		t.loadState(uploadTimeKey, &passTime)
+		h.setPassTime(passTime)
 		var id []byte
 		t.scanRows(`SELECT id FROM open_uploads`, nil, []any{&id}, func() {
 			s := h.findShard(record.SessionID(id)).openStream(record.SessionID(id))
@@ -139,6 +142,7 @@ func (h *hasher) readLog(ctx context.Context) error {
 		return cmp.Or(h.saveChanges(ctx), readErr)
 	}
 	h.processQueues()
+	h.setPassTime(startTime)
 	if h.hasLoss && !isLossReported {
 		if err := h.reopenProvisional(ctx); err != nil {
 			return err
@@ -150,6 +154,12 @@ func (h *hasher) readLog(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (h *hasher) setPassTime(passTime time.Time) {
+	for _, shard := range h.shards {
+		shard.passTime = passTime
+	}
 }
 
 // getShardIndex uses a byte of the random part of id.
@@ -225,7 +235,7 @@ func (h *hasher) recoverSessions(ctx context.Context, ids []record.SessionID) er
 		if s == nil {
 			continue
 		}
-		s.isOrdered = false
+		s.isOrdered, s.isResumed = false, false
 		switch {
 		case err != nil:
 			s.needsRecovery = true

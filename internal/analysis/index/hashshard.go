@@ -25,6 +25,8 @@ type hashShard struct {
 	streams map[record.SessionID]*stream
 	// idleUploads has the sessions of the table idle_uploads.
 	idleUploads map[record.SessionID]bool
+	// passTime is the start of the previous complete pass over the log.
+	passTime time.Time
 	// inputBuffer holds the payload of the latest restored input.
 	inputBuffer []byte
 
@@ -50,6 +52,10 @@ type stream struct {
 	hasUpload bool
 	// needsRecovery is true if a record that the stream lacks will not arrive again.
 	needsRecovery bool
+	// hasSkippedGap is true if extractor lacks records, which a disk's return may yet deliver.
+	hasSkippedGap bool
+	// isResumed is true if an earlier pass may have consumed records that follow those of the stream.
+	isResumed bool
 	// isOrdered is true while the records come from a recovery.
 	isOrdered bool
 	// checkedLosses is the last value of Index.settledLosses that has not ended the session.
@@ -61,7 +67,7 @@ func (h *hashShard) sweepStreams(now time.Time) (incomplete []record.SessionID) 
 	for id, s := range h.streams {
 		isStalled := s.needsRecovery || s.hasExpiredGap(now)
 		switch {
-		case s.hasUpload && (isStalled || s.lastSequence == 0):
+		case s.hasUpload && (isStalled || s.lastSequence == 0 || s.isResumed):
 			incomplete = append(incomplete, id)
 		case isStalled || now.Sub(s.progressTime) > idleTimeout:
 			h.releaseStream(id, s)
@@ -97,6 +103,7 @@ func (h *hashShard) addRecord(entry record.Record) {
 			return
 		}
 		s = h.openStream(entry.Session)
+		s.isResumed = h.idleUploads[entry.Session] || entry.Time.Before(h.passTime)
 	}
 	if startsUpload {
 		s.hasUpload, h.openChanges[entry.Session] = true, true
@@ -140,6 +147,7 @@ func (h *hashShard) advanceStream(s *stream, entry record.Record) {
 		if s.extractor.AddRecord(resolved); entry.Type == record.InputReference {
 			h.inputBuffer = resolved.Payload
 		}
+		s.hasSkippedGap = s.hasSkippedGap || entry.Sequence > s.lastSequence+1
 		s.lastSequence, s.progressTime = entry.Sequence, entry.Time
 		if entry.Type != record.Event {
 			continue
@@ -173,6 +181,9 @@ func (h *hashShard) finishStream(id record.SessionID, s *stream) {
 	delete(h.streams, id)
 	if s.hasUpload {
 		h.openChanges[id] = false
+		if s.hasSkippedGap {
+			h.idleUploads[id] = true
+		}
 	}
 }
 

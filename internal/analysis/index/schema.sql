@@ -29,7 +29,7 @@ CREATE TABLE IF NOT EXISTS files (position INTEGER PRIMARY KEY AUTOINCREMENT, id
 -- Sessions with upload data before the upload cursor, whose end has not been processed.
 CREATE TABLE IF NOT EXISTS open_uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;
 
--- Sessions with upload data that were released without a close. Another record opens them again.
+-- Sessions with upload data that were released without a close, or with a gap. Another record opens them again.
 CREATE TABLE IF NOT EXISTS idle_uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;
 
 -- The user names and credentials that a term holds as a digest, with their newest block.
