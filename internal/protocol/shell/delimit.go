@@ -14,8 +14,6 @@ import (
 const (
 	// promptTimeout is how long output must pause after an ambiguous prompt.
 	promptTimeout = 200 * time.Millisecond
-	// interruptDelay is the least time from a key to Ctrl-C.
-	interruptDelay = 50 * time.Millisecond
 	// readAheadCount is the number of messages that are read before Read asks.
 	readAheadCount = 4
 	// maxMergeSize is the size from which a message is not extended.
@@ -34,6 +32,8 @@ type delimiter struct {
 	closed    chan struct{}
 	closeOnce sync.Once
 	keyTime   time.Time // owned by Write
+	// outputProcessed wakes a Write that waits for a prompt.
+	outputProcessed chan struct{}
 
 	mutex     sync.Mutex
 	terminals map[uint32]*terminal
@@ -53,6 +53,8 @@ func DelimitTerminals(conn protocol.Conn) protocol.Conn {
 		timer:     time.NewTimer(promptTimeout),
 		closed:    make(chan struct{}),
 		terminals: make(map[uint32]*terminal),
+
+		outputProcessed: make(chan struct{}, 1),
 	}
 	d.timer.Stop()
 	go d.receiveOutput()
@@ -144,6 +146,7 @@ func (d *delimiter) processOutput(message protocol.Message) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	defer d.scheduleTimerLocked()
+	defer d.wakeWriter()
 	terminal := d.terminals[message.Channel]
 	switch {
 	case terminal == nil || message.IsFlowControl():
@@ -174,6 +177,7 @@ func (d *delimiter) resolveExpired() {
 		}
 	}
 	d.scheduleTimerLocked()
+	d.wakeWriter()
 }
 
 func (d *delimiter) scheduleTimerLocked() {
@@ -186,27 +190,6 @@ func (d *delimiter) scheduleTimerLocked() {
 	if !earliest.IsZero() {
 		d.timer.Reset(time.Until(earliest))
 	}
-}
-
-// Write delays Ctrl-C, which discards the keys that the shell has not read and
-// misses a program that has not started. Only a replay sends it that early.
-func (d *delimiter) Write(inputs ...protocol.Message) error {
-	start := 0
-	for index, input := range inputs {
-		if !input.Has(protocol.Interactive) {
-			continue
-		}
-		if bytes.HasPrefix(input.Data, []byte("\x03")) {
-			if err := d.conn.Write(d.processInputs(inputs[start:index])...); err != nil {
-				return err
-			}
-			start = index
-			time.Sleep(interruptDelay - time.Since(d.keyTime))
-		} else {
-			d.keyTime = time.Now()
-		}
-	}
-	return d.conn.Write(d.processInputs(inputs[start:])...)
 }
 
 func (d *delimiter) processInputs(inputs []protocol.Message) []protocol.Message {

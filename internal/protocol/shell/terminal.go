@@ -67,9 +67,15 @@ type terminal struct {
 	// isSubmitted is set once a line was sent since the prompt.
 	isSubmitted bool
 	correction  lineCorrection
+	// isInterrupted is set from a Ctrl-C until the next prompt.
+	isInterrupted bool
+	// hasUnechoedKey is set from printable keys at a prompt until the next output.
+	hasUnechoedKey bool
 
 	// deadline is when an ambiguous state is resolved. The caller maintains it.
 	deadline time.Time
+	// interruptDeadline is when keys stop waiting for the end of isInterrupted. The caller maintains it.
+	interruptDeadline time.Time
 }
 
 // processInput records an input and returns what must be sent in its stead.
@@ -77,6 +83,7 @@ func (t *terminal) processInput(input protocol.Message) protocol.Message {
 	if len(t.partialMark) == 0 {
 		t.resolveAmbiguity()
 	}
+	t.isInterrupted = t.isInterrupted || bytes.IndexByte(input.Data, keyInterrupt) >= 0
 	typed := t.correction.trackKeys(input)
 	if t.phase != phaseEditing || t.isSubmitted {
 		if input.Has(protocol.Translated) {
@@ -88,6 +95,7 @@ func (t *terminal) processInput(input protocol.Message) protocol.Message {
 		return input
 	}
 	t.hasKeys, t.isSubmitted = true, input.Has(protocol.Submit)
+	t.hasUnechoedKey = t.hasUnechoedKey || !bytes.ContainsFunc(input.Data, IsControlKey)
 	for _, key := range input.Data {
 		t.typedKeys[key] = true
 	}
@@ -134,6 +142,7 @@ func (t *terminal) buildReplacementKeys(command string) []byte {
 
 // processOutput classifies data, which is all the output that is available.
 func (t *terminal) processOutput(data []byte) {
+	t.hasUnechoedKey = false
 	if len(t.partialMark) > 0 {
 		data = slices.Concat(t.partialMark, data)
 	}
@@ -280,7 +289,7 @@ func (t *terminal) endExchange() {
 	}
 	t.output[len(t.output)-1].Flags |= protocol.End
 	t.prompt, t.isMarked = string(t.lastLine), t.phase == phasePrompting
-	t.phase, t.lastLine, t.typeAhead = phaseEditing, t.lastLine[:0], nil
+	t.phase, t.lastLine, t.typeAhead, t.isInterrupted = phaseEditing, t.lastLine[:0], nil, false
 	t.hasKeys, t.isSubmitted, t.typedKeys, t.correction.echoes = false, false, [256]bool{}, nil
 }
 
