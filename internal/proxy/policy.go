@@ -81,10 +81,12 @@ func (p *policy) ListPaths(input protocol.Message) []string {
 	return determinism.ListPaths(input)
 }
 
-// HidesWrites is false for presumed writes of a split visit, since they would close its other connections.
+// HidesWrites is false for presumed writes while a split visit has other connections, which they would close.
 func (p *policy) HidesWrites(decoyName string) bool {
-	if p.presumesWrites() && p.visit.member != nil && p.visit.member.GetStatus().IsSplit {
-		return false
+	if p.presumesWrites() && p.visit.member != nil {
+		if status := p.visit.member.GetStatus(); status.IsSplit && !status.IsAlone {
+			return false
+		}
 	}
 	return p.server.settings.Load().externalDecoys[decoyName]
 }

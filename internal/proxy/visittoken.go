@@ -96,6 +96,7 @@ func (r *relay) advanceVisitLocked() {
 		return
 	}
 	v, isClosed := &r.visit, r.closeReason != ""
+	r.endSplitLocked()
 	switch {
 	case !r.machine.HasUnsavedWrites() || r.machine.IsHandoffPending():
 	case !v.member.GetStatus().CanPublish(r.binding.SessionID):
@@ -154,6 +155,16 @@ func (r *relay) splitVisitLocked() {
 	r.visit.member.MarkSplit()
 	r.visit.member.Release()
 	go r.wakeMachine()
+}
+
+// endSplitLocked makes presumed writes count again once the visit's connections no longer overlap.
+func (r *relay) endSplitLocked() {
+	if r.visit.phase != visitHolding || !r.presumesWrites() {
+		return
+	}
+	if status := r.visit.member.GetStatus(); status.IsSplit && status.IsAlone {
+		r.visit.member.EndSplit()
+	}
 }
 
 func (r *relay) acquireToken() {

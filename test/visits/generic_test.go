@@ -47,6 +47,26 @@ func TestOverlappingGenericConnectionsWithoutReadOnlyStayOpen(t *testing.T) {
 	}
 }
 
+func TestGenericWritesAreSavedAfterAnOverlapHasEnded(t *testing.T) {
+	t.Parallel()
+	v := startRedisWithoutReadOnly(t)
+	first := v.dial(1)[0]
+	fmt.Fprint(first, "EVAL \"return 1\" 0\r\n")
+	reply, _ := bufio.NewReader(first).ReadString('\n') // It is empty after a close.
+	expectContains(t, reply, "-NOPERM")                 // No full host reproduces that.
+	expectEqual(t, v.runRedis("PING"), "+PONG")
+	first.Close()
+	waitForCloses := func() {
+		for _, name := range []string{"proxy-1", "proxy-2"} {
+			v.waitForGauge(name, "sessions_active", 0)
+		}
+	}
+	waitForCloses()
+	expectEqual(t, v.runRedis("RPUSH list a"), ":1")
+	waitForCloses()
+	expectEqual(t, v.runRedis(`EVAL "return redis.call('llen', 'list')" 0`), ":1") // Only the full host permits EVAL.
+}
+
 func TestGenericWritesWithoutReadOnlyTakeOnlyAFreeMachine(t *testing.T) {
 	t.Parallel()
 	v := startRedisWithoutReadOnly(t)

@@ -146,6 +146,7 @@ func (c *memberConn) Read() (protocol.Message, error) {
 		current := view{
 			Sequence: c.sequence, Promise: e.promise, Record: e.record, IsWriterConnected: e.isWriterConnected(),
 			HasToken: hasToken, IsContended: hasToken && len(e.waiters) > 0, IsLocked: !hasToken && (e.holder != nil || e.awaitsWriter(c)),
+			IsAlone: hasToken && e.record.IsSplit && len(e.memberCounts) == 1,
 		}
 		if !reflect.DeepEqual(c.sentView, &current) {
 			c.sentView = &current

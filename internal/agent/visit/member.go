@@ -52,6 +52,8 @@ type Status struct {
 	IsContended bool
 	// IsLocked is set while another member holds the token of a split visit.
 	IsLocked bool
+	// IsAlone is set while the member holds the token of a split visit that has no slot and no other session.
+	IsAlone bool
 }
 
 // GetStatus does no I/O.
@@ -191,6 +193,16 @@ func (m *Member) RecordLogin(login protocol.EarlierLogin) {
 // MarkSplit precedes the Release of a member that stays on the cheap tier.
 func (m *Member) MarkSplit() { m.propose(func(state *State) { state.IsSplit = true }) }
 
+// EndSplit undoes MarkSplit. The caller has seen Status.IsAlone.
+func (m *Member) EndSplit() {
+	m.propose(func(state *State) { state.IsSplit = state.IsSplit && state.HasSlot() })
+}
+
+func (m *Member) isAloneLocked() bool {
+	return m.record.IsSplit && !m.record.HasSlot() && m.intent == intentHold &&
+		m.hasQuorumLocked(func(owner *ownerLink) bool { return owner.isPassed() && owner.view.IsAlone })
+}
+
 // MarkWritten makes the session a writer if used is the visit's slot.
 func (m *Member) MarkWritten(used Slot) {
 	m.propose(func(state *State) {
@@ -266,6 +278,7 @@ func (m *Member) synchronizeLocked() {
 		HasQuorum:   m.hasQuorumLocked((*ownerLink).isAvailable),
 		IsContended: m.intent == intentHold && slices.ContainsFunc(m.owners, (*ownerLink).isContended),
 		IsLocked:    m.record.IsSplit && slices.ContainsFunc(m.owners, (*ownerLink).isLocked),
+		IsAlone:     m.isAloneLocked(),
 	}
 	for _, owner := range m.owners {
 		owner.startWriterLocked()

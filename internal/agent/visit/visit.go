@@ -70,7 +70,7 @@ type State struct {
 	Slot Slot `json:"slot,omitzero"`
 	// IsShared is set once a second connection uses Slot.
 	IsShared bool `json:"shared,omitempty"`
-	// IsSplit is set once a connection has stayed on the cheap tier without the token.
+	// IsSplit is set once a connection has stayed on the cheap tier without the token, until Member.EndSplit.
 	IsSplit bool `json:"split,omitempty"`
 	// Writer is the session that may have written, or severalWriters.
 	Writer string                 `json:"writer,omitempty"`
@@ -210,6 +210,8 @@ type view struct {
 	IsLocked bool `json:"locked,omitempty"`
 	// IsWriterConnected is set while the visit's only writer is a member.
 	IsWriterConnected bool `json:"writer_connected,omitempty"`
+	// IsAlone tells the holder of a split visit's token that no other session is a member.
+	IsAlone bool `json:"alone,omitempty"`
 }
 
 func encodeMessage(value any) (protocol.Message, error) {
