@@ -1,6 +1,9 @@
 package protocol
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // EarlierLogin is an SSH connection of a visit that has left no machine behind.
 type EarlierLogin struct {
@@ -9,6 +12,8 @@ type EarlierLogin struct {
 	StartTime   int64 `json:"start_time,omitempty"`
 	EndTime     int64 `json:"end_time,omitempty"`
 	HasTerminal bool  `json:"terminal,omitempty"`
+	// History is what its terminals have appended to .bash_history.
+	History string `json:"history,omitempty"`
 }
 
 // EarlierLogins has its entries first, the oldest first. A nil pointer has none.
@@ -43,13 +48,20 @@ func (l *EarlierLogins) Update(login EarlierLogin) {
 	switch {
 	case index >= 0:
 		entries[index].EndTime, entries[index].HasTerminal = login.EndTime, login.HasTerminal || entries[index].HasTerminal
+		entries[index].History = cmp.Or(entries[index].History, login.History)
 	case login.HasTerminal || !hasAccount(login.User, entries):
 		entries = append(entries, login)
 	}
 	for index := 0; len(entries) > len(l) && index < len(entries); index++ {
 		if hasAccount(entries[index].User, entries[:index]) {
+			moveHistory(entries, index)
 			entries = slices.Delete(entries, index, index+1)
 		}
+	}
+	remainingSize := SavedHistorySizeLimit
+	for index := range slices.Backward(entries) {
+		history := entries[index].History
+		entries[index].History, remainingSize = TrimHistory(history, remainingSize), max(remainingSize-len(history), 0)
 	}
 	copy(l[:], entries)
 }

@@ -74,6 +74,7 @@ func (e *effects) Send(id session.LegID, input protocol.Message) {
 }
 
 func (e *effects) Deliver(output protocol.Message) {
+	e.history.observeOutput(output)
 	e.socket.appendOutput(output)
 	(*relay)(e).enqueueLocked(&e.outbox, output)
 }

@@ -59,6 +59,8 @@ type relay struct {
 	// handoffStartTime is zero unless an escalation awaits its outcome.
 	handoffStartTime time.Time
 	splice           spliceState
+
+	history terminalHistory
 }
 
 type sentInput struct {

@@ -78,6 +78,9 @@ func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Bi
 			return nil, err
 		}
 	}
+	if err := s.sandbox.CreateHistoryFiles(ctx); err != nil {
+		return nil, err
+	}
 	conn, err := s.connectServer(ctx, server)
 	if d.daemon == &openSSHDaemon && err != nil && s.restoreLoginKey(ctx) == nil {
 		conn, err = s.connectServer(ctx, server)

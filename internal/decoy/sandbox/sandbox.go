@@ -91,6 +91,8 @@ type Sandbox struct {
 	isReplacement bool
 	bindTime      time.Time
 	identityFiles []control.File
+	// earlierLogins awaits CreateHistoryFiles.
+	earlierLogins atomic.Pointer[protocol.EarlierLogins]
 }
 
 func newSandbox(running *instance, conn *controlConn) *Sandbox {
@@ -259,6 +261,8 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 	}
 	if request.Files = append(request.Files, hostKeys...); s.isRestored {
 		request.Files = removeArchivedFiles(request.Files)
+	} else {
+		s.earlierLogins.Store(binding.EarlierLogins)
 	}
 	s.bindTime, s.identityFiles, s.isReplacement = audit.GetFileClock(), request.Files, binding.IsReplacement
 	s.lateReplay.endTime.Store(0)

@@ -60,6 +60,9 @@ func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (prot
 		}
 	}
 	account, err := s.ensureAccount(ctx, binding.Login.User)
+	if err == nil {
+		err = s.CreateHistoryFiles(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +81,20 @@ func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (prot
 	s.lastSession.Store(opened)
 	opened.send(shell.NewSandboxGreeting())
 	return opened, nil
+}
+
+// CreateHistoryFiles saves the histories of the EarlierLogins that Bind was given, whose
+// accounts must exist. Only its first call has an effect.
+func (s *Sandbox) CreateHistoryFiles(ctx context.Context) error {
+	logins := s.earlierLogins.Swap(nil)
+	for _, user := range append(logins.ListAccounts(), "root") {
+		if history := logins.GetHistory(user); history.Content != "" {
+			if _, err := s.call(ctx, &control.CreateHistory{User: user, Content: history.Content, ModTime: int(history.ModTime.UnixNano())}, 0); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (s *Sandbox) ensureAccount(ctx context.Context, name string) (control.Account, error) {

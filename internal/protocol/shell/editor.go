@@ -2,6 +2,7 @@ package shell
 
 import (
 	"slices"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -86,6 +87,13 @@ func (e *LineEditor) Feed(key byte) (line string, submitted bool) {
 		e.applyKey(key)
 	}
 	return "", false
+}
+
+// LoadHistory makes the lines of a history file recallable.
+func (e *LineEditor) LoadHistory(content string) {
+	for line := range strings.SplitSeq(content, "\n") {
+		e.appendHistory(line)
+	}
 }
 
 // IsSlowKey reports whether Feed may scan or copy a long text for key. A caller

@@ -130,6 +130,9 @@ func (c *serverConn) submitLine(channel *channel) {
 
 func (c *serverConn) splitKeys(channel *channel, data []byte, flags protocol.Flags) (rest []byte) {
 	channel.Stdin.Editor.IgnoresBoth = c.IsAddedUser
+	if host, ok := c.host.(protocol.HistoryHost); ok && channel.Stdin.Editor.History == nil {
+		channel.Stdin.Editor.LoadHistory(host.GetSavedHistory())
+	}
 	for index, key := range data {
 		if index > 0 && (key == '\r' || key == '\n' || channel.Stdin.Editor.IsSlowKey(key)) {
 			data, rest = data[:index], data[index:]

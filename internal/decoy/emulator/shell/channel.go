@@ -25,6 +25,7 @@ type channel struct {
 	isRefused bool
 	shellName string
 	command   kernel.Command
+	history   shellHistory
 
 	// process is nil until the program starts. terminal and sftp are optional.
 	process        *kernel.Process
@@ -100,7 +101,8 @@ func (c *channel) runLoginShell(p *kernel.Process, isFirst bool) int {
 	if c.terminal == nil {
 		return bash.RunLogin(p, c.setup.Environment)
 	}
-	return bash.RunInteractive(p, c.setup.Environment, mode, c.terminal.readLine)
+	c.terminal.editor.LoadHistory(p.InitialHistory)
+	return bash.RunInteractive(p, c.setup.Environment, mode, c.readHistoryLine)
 }
 
 // HasOpaqueInput implements kernel.Owner.

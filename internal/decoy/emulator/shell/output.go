@@ -113,6 +113,7 @@ func (c *channel) endExchange() {
 	if last := c.findLastOutput(); last != nil && !last.Has(protocol.End) {
 		last.Flags |= protocol.End
 		c.session.system.FileSystem.ReportStoredFiles(last)
+		c.reportHistory(last)
 	} else if !c.hasEnded {
 		c.queueReplyEnd(protocol.EndMarker(c.number))
 	}
@@ -120,5 +121,6 @@ func (c *channel) endExchange() {
 
 func (c *channel) queueReplyEnd(output protocol.Message) {
 	c.session.system.FileSystem.ReportStoredFiles(&output)
+	c.reportHistory(&output)
 	c.session.queueOutput(output)
 }

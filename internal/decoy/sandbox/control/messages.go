@@ -38,6 +38,7 @@ const (
 	codeShutDown
 	codeCompleteReboot
 	codeSetRecovery
+	codeCreateHistory
 )
 
 var requestConstructors = [...]func() Request{
@@ -63,6 +64,7 @@ var requestConstructors = [...]func() Request{
 	codeShutDown:         func() Request { return new(ShutDown) },
 	codeCompleteReboot:   func() Request { return new(CompleteReboot) },
 	codeSetRecovery:      func() Request { return new(SetRecovery) },
+	codeCreateHistory:    func() Request { return new(CreateHistory) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the
@@ -303,6 +305,17 @@ type Reply struct {
 
 func (r *Reply) listFields() []any {
 	return []any{&r.PID, &r.TerminalIndex, &r.SocketCount, &r.Account, &r.Text, &r.Error}
+}
+
+// CreateHistory creates .bash_history if User owns a home directory without one. That keeps its times.
+type CreateHistory struct {
+	User, Content string
+	// ModTime is in Unix nanoseconds.
+	ModTime int
+}
+
+func (r *CreateHistory) listFields() (requestCode, []any) {
+	return codeCreateHistory, []any{&r.User, &r.Content, &r.ModTime}
 }
 
 // RestoreContent replaces the content that a replay has written to a file, and keeps the file's times.

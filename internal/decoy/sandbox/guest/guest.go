@@ -118,6 +118,8 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		g.restoreFileTimes(request)
 	case *control.RestoreContent:
 		restoreContent(request)
+	case *control.CreateHistory:
+		createHistory(request)
 	case *control.Bind:
 		err = g.bindIdentity(request)
 	case *control.EnsureAccount:

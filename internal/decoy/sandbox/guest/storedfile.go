@@ -34,3 +34,22 @@ func restoreContent(request *control.RestoreContent) {
 		_ = unix.UtimesNanoAt(unix.AT_FDCWD, request.Path, []unix.Timespec{status.Atim, status.Mtim}, unix.AT_SYMLINK_NOFOLLOW)
 	}
 }
+
+// createHistory ignores errors, as bash does. It precedes the first program of a visit.
+func createHistory(request *control.CreateHistory) {
+	account, exists := control.FindAccount(readUntrusted("/etc/passwd"), request.User)
+	var home unix.Stat_t
+	if !exists || unix.Stat(account.Home, &home) != nil || int(home.Uid) != account.UID {
+		return
+	}
+	file, err := os.OpenFile(account.Home+"/.bash_history", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	_, _ = file.WriteString(request.Content)
+	_ = file.Chown(account.UID, account.GID)
+	modTime := unix.NsecToTimespec(int64(request.ModTime))
+	_ = unix.UtimesNano(file.Name(), []unix.Timespec{modTime, modTime})
+	_ = unix.UtimesNano(account.Home, []unix.Timespec{home.Atim, home.Mtim})
+}

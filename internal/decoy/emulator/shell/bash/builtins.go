@@ -143,6 +143,7 @@ func (s *interpreter) runUnset(arguments []text.Text) int {
 	for _, name := range arguments {
 		s.RequireSupport(syntax.ValidName(name.Data) && !controlVariable.MatchString(name.Data) && name.Data != "HOME")
 		delete(s.variables, name.Data)
+		s.observeHistoryVariable(name.Data)
 	}
 	return 0
 }

@@ -118,6 +118,7 @@ func (s *interpreter) canAssign(name, value string) bool {
 func (s *interpreter) storeVariable(name string, stored variable) {
 	s.RequireSupport(s.canAssign(name, stored.value.Data))
 	s.HasHistorySettings = s.HasHistorySettings || s.isInteractive && (name == "HISTSIZE" || name == "HISTCONTROL" || name == "HISTIGNORE")
+	s.observeHistoryVariable(name)
 	size := len(name) + stored.value.EstimateMemory()
 	for otherName, other := range s.variables {
 		size += len(otherName) + other.value.EstimateMemory()
@@ -130,6 +131,11 @@ func (s *interpreter) storeVariable(name string, stored variable) {
 	if s.SurvivesRefusal() {
 		s.ReportStoredValue(stored.value)
 	}
+}
+
+// observeHistoryVariable is given each variable that is assigned or unset.
+func (s *interpreter) observeHistoryVariable(name string) {
+	s.HasHistoryVariables = s.HasHistoryVariables || strings.HasPrefix(name, "HIST")
 }
 
 func (s *interpreter) listExportedNames() []string {

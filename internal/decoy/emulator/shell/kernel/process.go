@@ -61,6 +61,9 @@ type Process struct {
 	isReady         func() bool
 	resume          func() (struct{}, bool)
 	yield           func(struct{}) bool
+
+	// HasHistoryVariables is set once a shell has changed a variable that determines what it saves.
+	HasHistoryVariables bool
 }
 
 // RaiseLastPID makes later PIDs exceed pid.

@@ -32,6 +32,8 @@ type System struct {
 	HasSavedHistory   bool
 	// HasHistorySettings is set once an interactive shell has changed which lines it recalls.
 	HasHistorySettings bool
+	// InitialHistory is the content of .bash_history at the login.
+	InitialHistory string
 	// Account is the user of every process.
 	Account profile.Account
 	// Random has the same sequence on all emulators of a session, so that votes
@@ -75,7 +77,24 @@ func NewSystem(recorded *profile.Profile, binding protocol.Binding, wake func())
 		s.createAccount(name)
 	}
 	s.FileSystem.UID, s.FileSystem.GID = s.Account.UID, s.Account.GID
+	if history := binding.EarlierLogins.GetHistory(name); history.Content != "" {
+		s.createHistoryFile(history)
+	}
 	return s
+}
+
+// createHistoryFile does what a sandbox does for control.CreateHistory.
+func (s *System) createHistoryFile(history protocol.SavedHistory) {
+	home, err := s.FileSystem.Stat(s.FileSystem.Root, s.Account.Home)
+	if err != nil || home.UID != s.Account.UID {
+		return
+	}
+	homeTime := home.ModTime
+	file, err := s.FileSystem.Open(home, text.New(".bash_history"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil && file.Write(text.New(history.Content)) == nil {
+		s.InitialHistory, home.ModTime = history.Content, homeTime
+		file.Node.AccessTime, file.Node.ModTime = history.ModTime, history.ModTime
+	}
 }
 
 // createAccount does what useradd does. A file that the persona lacks is skipped.

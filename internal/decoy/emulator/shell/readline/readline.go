@@ -59,6 +59,13 @@ type Editor struct {
 	display       display
 }
 
+// LoadHistory precedes the first line, with the content of .bash_history.
+func (e *Editor) LoadHistory(content string) {
+	e.line.LoadHistory(content)
+	e.submittedSize += len(content)
+	e.HasUnknownHistory = e.HasUnknownHistory || historyTimestamp.MatchString(content)
+}
+
 // Start begins a line and returns the bytes that show prompt.
 func (e *Editor) Start(prompt text.Text) text.Text {
 	e.display = display{editor: e, prompt: invisibleSequence.ReplaceAllString(prompt.Data, ""), rawPrompt: prompt.Data}
@@ -93,6 +100,7 @@ func (e *Editor) Resize(columnCount int) Result {
 var (
 	pasteMarkRemover  = strings.NewReplacer(enablePaste, "", disablePaste, "")
 	invisibleSequence = regexp.MustCompile(`\x1b\[[\d;]*m|\x1b\][^\a]*\a`)
+	historyTimestamp  = regexp.MustCompile(`(?m)^#\d`)
 	escapeKey         = regexp.MustCompile(`^\x1b(?:[\[O][\d;]{0,12})?[@-~\x7f]`)
 	// ringingKey rings the bell if it has no effect, and silentKey does not.
 	ringingKey = regexp.MustCompile(`^(?:[\x02\x04\x06\x08\x0e\x10\x15\x17\x7f]|\x1b[\[O][A-D]|\x1b\[3~)$`)
