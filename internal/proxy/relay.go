@@ -107,6 +107,7 @@ func (r *relay) createMachineLocked() {
 		Policy:             r.policy,
 		Transcript:         r.transcript,
 		Returning:          c.visit.lease != nil,
+		SavedHistory:       c.GetSavedHistory(),
 		Retention:          c.sharesMachine(),
 		Visit:              (*effects)(r),
 		Pacing:             !deployment.Sessions.DisablePacing,

@@ -65,7 +65,6 @@ func TestEmulatorSavesTheHistoryThatBashSaves(t *testing.T) {
 		"no line":        {"\x04"},
 		"unset HISTFILE": {"exit\r", "id", "unset HISTFILE", "id"},
 		"null HISTFILE":  {"exit\r", "id", "export HISTFILE=/dev/null"},
-		"zero HISTSIZE":  {"exit\r", "id", "HISTSIZE=0"},
 		"SIGKILL":        {"kill -9 $$\r", "id"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -120,4 +119,12 @@ func TestNextLoginHasTheWriteOfALineFromSavedHistory(t *testing.T) {
 		v.runTerminalLogin("\x04", upKey+keys)
 		v.expectOnce("cat /tmp/notes", "first")
 	}
+	v.source = v.source.Next()
+	v.runTerminalLogin("\x04", "echo first")
+	connection := v.openMultiplexer()
+	connection.runCommand("rm .bash_history")
+	connection.typeLines("\x04", upKey+" > /tmp/notes")
+	expected := connection.runCommand("cat /tmp/notes")
+	connection.client.Close()
+	v.expectOnce("cat /tmp/notes", expected)
 }

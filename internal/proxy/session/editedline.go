@@ -173,6 +173,7 @@ func (m *Machine) findEditedLine(l *leg, input protocol.Message) *editedLine {
 	line := l.editing.lines[input.Channel]
 	if line == nil {
 		line = &editedLine{}
+		line.editor.LoadHistory(m.options.SavedHistory)
 		l.editing.lines[input.Channel] = line
 	}
 	if line.isRunning && !line.isUnknown {

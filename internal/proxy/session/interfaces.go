@@ -168,6 +168,8 @@ type Options struct {
 	// Returning starts the session in a retained slot on a full machine. That
 	// slot's state has no transcript, so the session never has a follower.
 	Returning bool
+	// SavedHistory holds the lines that each terminal can recall from its start.
+	SavedHistory string
 	// Retention keeps a slot that holds the attacker's changes.
 	Retention bool
 	// Visit, if not nil, applies with Retention.

@@ -184,6 +184,7 @@ func (m *Machine) findCommand(channelNumber uint32, startOffset int64, command s
 	var window refusedInputs
 	var texts []string // The lines of window, as the emulator has read them.
 	var tracker completionTracker
+	tracker.editor.LoadHistory(m.options.SavedHistory)
 	var keyCount int64
 	lines := strings.Split(command, "\n")
 	isComplete := m.scanTranscript(startOffset, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, input protocol.Message) bool {

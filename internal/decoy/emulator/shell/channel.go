@@ -101,7 +101,7 @@ func (c *channel) runLoginShell(p *kernel.Process, isFirst bool) int {
 	if c.terminal == nil {
 		return bash.RunLogin(p, c.setup.Environment)
 	}
-	c.terminal.editor.LoadHistory(p.InitialHistory)
+	c.terminal.editor.LoadHistory(p.GetInitialHistory())
 	return bash.RunInteractive(p, c.setup.Environment, mode, c.readHistoryLine)
 }
 

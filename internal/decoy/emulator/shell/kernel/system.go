@@ -32,8 +32,6 @@ type System struct {
 	HasSavedHistory   bool
 	// HasHistorySettings is set once an interactive shell has changed which lines it recalls.
 	HasHistorySettings bool
-	// InitialHistory is the content of .bash_history at the login.
-	InitialHistory string
 	// Account is the user of every process.
 	Account profile.Account
 	// Random has the same sequence on all emulators of a session, so that votes
@@ -47,6 +45,8 @@ type System struct {
 	// owner is that of the current input, or of the running process. It is nil before the first input.
 	owner      Owner
 	isRefusing bool
+	// historyFile is the result of createHistoryFile, or nil.
+	historyFile *vfs.Node
 
 	// wake makes the owner call Run. It is called from a timer's goroutine.
 	wake              func()
@@ -92,9 +92,16 @@ func (s *System) createHistoryFile(history protocol.SavedHistory) {
 	homeTime := home.ModTime
 	file, err := s.FileSystem.Open(home, text.New(".bash_history"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err == nil && file.Write(text.New(history.Content)) == nil {
-		s.InitialHistory, home.ModTime = history.Content, homeTime
+		s.historyFile, home.ModTime = file.Node, homeTime
 		file.Node.AccessTime, file.Node.ModTime = history.ModTime, history.ModTime
 	}
+}
+
+// GetInitialHistory returns the history of earlier logins, and whether a new shell would read just that.
+func (s *System) GetInitialHistory() (content string, isCurrent bool) {
+	history, file := s.Binding.EarlierLogins.GetHistory(s.Account.Name), s.historyFile
+	return history.Content, history.Content == "" ||
+		file != nil && !file.IsRemoved() && file.GetPath().Data == s.Account.Home+"/.bash_history" && file.Mode == vfs.TypeRegular|0o600 && file.ModTime.Equal(history.ModTime)
 }
 
 // createAccount does what useradd does. A file that the persona lacks is skipped.

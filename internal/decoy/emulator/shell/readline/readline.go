@@ -59,11 +59,11 @@ type Editor struct {
 	display       display
 }
 
-// LoadHistory precedes the first line, with the content of .bash_history.
-func (e *Editor) LoadHistory(content string) {
+// LoadHistory precedes the first line, with the content of .bash_history. Unless isCurrent, the file has changed.
+func (e *Editor) LoadHistory(content string, isCurrent bool) {
 	e.line.LoadHistory(content)
 	e.submittedSize += len(content)
-	e.HasUnknownHistory = e.HasUnknownHistory || historyTimestamp.MatchString(content)
+	e.HasUnknownHistory = e.HasUnknownHistory || !isCurrent || historyTimestamp.MatchString(content)
 }
 
 // Start begins a line and returns the bytes that show prompt.
