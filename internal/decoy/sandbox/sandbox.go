@@ -265,6 +265,11 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 		s.earlierLogins.Store(binding.EarlierLogins)
 	}
 	s.bindTime, s.identityFiles, s.isReplacement = audit.GetFileClock(), request.Files, binding.IsReplacement
+	for _, user := range append(binding.EarlierLogins.ListAccounts(), "root") { // The recording omits these files.
+		if content := binding.EarlierLogins.GetHistory(user).Content; content != "" {
+			s.identityFiles = append(s.identityFiles, control.File{Path: s.resolveAccount(user).Home + "/.bash_history", Content: content})
+		}
+	}
 	s.lateReplay.endTime.Store(0)
 	if !binding.BootTime.IsZero() {
 		request.BootTime = int(binding.BootTime.UnixNano())

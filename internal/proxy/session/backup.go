@@ -15,6 +15,7 @@ type CopyState struct {
 	ConcurrentOffsets           []int64
 	// RunningOffsets has the first input of each channel's running command.
 	RunningOffsets map[uint32]int64
+	SavedHistory   string
 }
 
 // GetCopyState fails as CheckCopy does.
@@ -25,7 +26,7 @@ func (m *Machine) GetCopyState() (*CopyState, error) {
 	state := &CopyState{
 		TranscriptSize: m.options.Transcript.Size(), ExecutedEnd: m.speculation.executedEnd,
 		Substitutes: maps.Clone(m.refusals.substitutes), CompletedParts: maps.Clone(m.refusals.completedParts),
-		ConcurrentOffsets: m.concurrentOffsets, RunningOffsets: map[uint32]int64{},
+		ConcurrentOffsets: m.concurrentOffsets, RunningOffsets: map[uint32]int64{}, SavedHistory: m.options.SavedHistory,
 	}
 	for _, x := range m.exchanges {
 		if x.submitted && x == m.findOldestExchange(x.channel) {
@@ -39,7 +40,7 @@ func (m *Machine) GetCopyState() (*CopyState, error) {
 // with unsaved writes. Only a Copy may follow.
 func NewFromCopyState(state *CopyState, policy Policy, history Transcript) *Machine {
 	m := &Machine{
-		options: Options{Policy: policy, Transcript: history, Retention: true}, policy: policy, tier: protocol.Cheap,
+		options: Options{Policy: policy, Transcript: history, Retention: true, SavedHistory: state.SavedHistory}, policy: policy, tier: protocol.Cheap,
 		speculation:       speculationState{executedEnd: state.ExecutedEnd},
 		refusals:          refusalState{substitutes: state.Substitutes, completedParts: state.CompletedParts},
 		visit:             visitState{isUnsaved: true, hasWritten: true},
