@@ -1,5 +1,5 @@
 #!/usr/bin/python3 -B
-"""A terminal that ends on an emulator leaves no .bash_history for the visit's next login.
+"""A terminal that sets HISTSIZE and ends on an emulator leaves no .bash_history for the visit's next login.
 
 With --control the first connection is handed off before its terminal starts.
 """
@@ -13,13 +13,14 @@ def check_history(is_control: bool) -> tuple[bool, str, str]:
     if is_control:
         lab.force_handoff(transport)
     terminal = lab.Terminal(transport)
+    terminal.run_line("HISTSIZE=100")
     terminal.run_line("uname -a")
     terminal.run_line("exit")
     time.sleep(0.5)
     transport.close()
     time.sleep(1)
     result = lab.run_command(lab.open_connection(transport.source), "cat .bash_history")
-    expected = ("uname -a\nexit\n", "", 0)
+    expected = ("HISTSIZE=100\nuname -a\nexit\n", "", 0)
     return result == expected, repr(expected), repr(result)
 
 
