@@ -69,14 +69,12 @@ func (e *LineEditor) Feed(key byte) (line string, submitted bool) {
 	case e.IsQuoted:
 		e.IsQuoted = false
 		e.insertText(key)
+	case e.InPaste && key != keyInterrupt:
+		e.extendPaste(key)
 	case e.InSequence && key >= ' ':
 		e.extendSequence(key)
 	case key == keyEscape:
 		e.InSequence, e.Sequence = true, e.Sequence[:0]
-	case e.InPaste && key == '\r':
-		e.insertText('\n')
-	case e.InPaste && key != keyInterrupt:
-		e.insertText(key)
 	case key == '\r' || key == '\n':
 		line = string(e.Line)
 		e.appendHistory(line)
@@ -100,6 +98,37 @@ func (e *LineEditor) LoadHistory(content string) {
 // that holds a lock should then feed one such key at a time.
 func (e *LineEditor) IsSlowKey(key byte) bool {
 	return key < ' ' && !e.InPaste && len(e.Line)+len(e.Killed)+len(e.Draft) > MaxHistorySize
+}
+
+// IgnoresKey reports whether key is, or completes, a control or Meta key that has no
+// effect in Feed. readline may bind it to anything, even to running the line.
+func (e *LineEditor) IgnoresKey(key byte) bool {
+	const controlKeys, metaKeys = "\x01\x02\x03\x04\x05\x06\b\t\n\v\f\r\x0e\x10\x15\x16\x17\x19\x1b", "[Obfd\x7f"
+	switch {
+	case e.IsQuoted || e.InPaste:
+		return false
+	case key < ' ':
+		return strings.IndexByte(controlKeys, key) < 0
+	default:
+		return e.InSequence && len(e.Sequence) == 0 && strings.IndexByte(metaKeys, key) < 0
+	}
+}
+
+// extendPaste inserts every key up to pasteEnd, of which Sequence holds the received part.
+func (e *LineEditor) extendPaste(key byte) {
+	if e.InSequence {
+		if sequence := "\x1b" + string(e.Sequence) + string([]byte{key}); strings.HasPrefix(pasteEnd, sequence) {
+			e.Sequence, e.InSequence, e.InPaste = append(e.Sequence, key), sequence != pasteEnd, sequence != pasteEnd
+			return
+		}
+		e.insertText(keyEscape)
+		e.insertText(e.Sequence...)
+	}
+	if e.InSequence, e.Sequence = key == keyEscape, e.Sequence[:0]; key == '\r' {
+		e.insertText('\n')
+	} else if !e.InSequence {
+		e.insertText(key)
+	}
 }
 
 func (e *LineEditor) applyKey(key byte) {

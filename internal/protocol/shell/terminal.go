@@ -27,6 +27,9 @@ const (
 // defaultPrompt matches the end of the prompts of Debian, Red Hat and plain bash.
 var defaultPrompt = regexp.MustCompile(`(\w@[\w.-]+[: ][^\r\n]*|sh-\d\.\d)[#$] $`)
 
+// textRun matches a run of text that the line discipline passes on in a paste, or else one control character.
+var textRun = regexp.MustCompile(`[^\x00-\x08\x0b-\x1f\x7f]+|.`)
+
 // terminalPhase is what a terminal's output currently consists of.
 type terminalPhase uint8
 
@@ -100,44 +103,55 @@ func (t *terminal) processInput(input protocol.Message) protocol.Message {
 		t.typedKeys[key] = true
 	}
 	if input.Has(protocol.Translated) {
-		input.Data = append(t.buildRetypeKeys(input.Command), input.Data...)
+		input.Data = append(t.buildRetypeKeys(input), input.Data...)
 	}
 	return input
 }
 
-// buildRetypeKeys returns keys that replace the edited line with command. The
+// buildRetypeKeys returns keys that replace the edited line with input.Command. The
 // echo of the user's keys may still be in transit, so they start with a
 // character that this echo cannot contain.
-func (t *terminal) buildRetypeKeys(command string) []byte {
+func (t *terminal) buildRetypeKeys(input protocol.Message) []byte {
 	index := strings.IndexFunc(sentinelCandidates, func(candidate rune) bool {
-		return !t.typedKeys[candidate] && !strings.ContainsRune(command+t.prompt, candidate)
+		return !t.typedKeys[candidate] && !strings.ContainsRune(input.Command+t.prompt, candidate)
 	})
 	t.sentinel = '\a' // readline answers Ctrl-G with the bell
 	if index >= 0 {
 		t.sentinel = sentinelCandidates[index]
 	}
-	return append([]byte{t.sentinel}, t.buildReplacementKeys(command)...)
+	return append([]byte{t.sentinel}, clearKeys+t.buildTextKeys(input.Command, input.Has(protocol.Approximate))...)
 }
 
 // buildTypeAheadKeys returns the keys that change typed into the Command of input,
 // or none if that is impossible without a prompt.
 func (t *terminal) buildTypeAheadKeys(typed []byte, input protocol.Message) []byte {
-	if keys := t.correction.buildKeys(typed, input.Command); keys != nil || !input.Has(protocol.Approximate) {
-		return keys
+	if !input.Has(protocol.Approximate) {
+		return t.correction.buildKeys(typed, input.Command)
 	}
-	// The line discipline truncates a longer line.
-	if keys := t.buildReplacementKeys(input.Command); len(keys) < maxTypeAheadSize {
-		return keys
+	if len(input.Command) < maxTypeAheadSize && !strings.ContainsFunc(input.Command, IsControlKey) {
+		if keys := t.correction.buildKeys(typed, input.Command); keys != nil {
+			return keys
+		}
 	}
-	return nil
+	// The line discipline truncates a long line only if it has queued nothing before it.
+	return []byte(clearQueuedKeys + t.buildTextKeys(input.Command, true))
 }
 
-// buildReplacementKeys has the same effect in readline and in the line discipline.
-func (t *terminal) buildReplacementKeys(command string) []byte {
-	if t.isMarked && strings.Contains(command, "\n") {
-		command = "\x1b[200~" + command + "\x1b[201~"
+// buildTextKeys returns the keys that insert text. Unless isLiteral, a Tab of a single line is a completion key.
+func (t *terminal) buildTextKeys(text string, isLiteral bool) string {
+	switch {
+	case t.isMarked && strings.Contains(text, "\n"):
+		return textRun.ReplaceAllStringFunc(text, func(run string) string {
+			if keys := quoteKeys(run, "\t\n"); keys != run {
+				return keys
+			}
+			return pasteStart + run + pasteEnd
+		})
+	case isLiteral:
+		return quoteKeys(text, "")
+	default:
+		return quoteKeys(text, "\t\n")
 	}
-	return append([]byte{keyLineEnd, keyKillLeft}, command...)
 }
 
 // processOutput classifies data, which is all the output that is available.

@@ -2,7 +2,6 @@ package session
 
 import (
 	"slices"
-	"strings"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
@@ -22,7 +21,9 @@ type editedLine struct {
 	// Only the emulator's reports identify the later lines.
 	isUnknown     bool
 	hasControlKey bool
-	reports       reportCursor
+	// hasReplacedKey is set if the follower was sent other keys for the line.
+	hasReplacedKey bool
+	reports        reportCursor
 }
 
 // reportCursor reads a terminal's protocol.EditedLine reports ahead of a follower.
@@ -51,28 +52,30 @@ func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Mess
 	if line.isRunning {
 		return input
 	}
-	keys := slices.Clone(input.Data)
-	for index, key := range keys {
+	var keys []byte
+	var command string
+	for _, key := range input.Data {
 		line.hasControlKey = line.hasControlKey || shell.IsControlKey(rune(key)) && !input.Has(protocol.Submit)
-		if isCompletionKey(&line.editor, key) {
-			keys[index] = '\a' // The emulator only rings the bell, as readline does for this key.
-		}
-		command, isSubmitted := line.editor.Feed(keys[index])
-		if isSubmitted && line.hasControlKey && !input.Has(protocol.Translated) && !strings.Contains(command, "\t") {
-			isApproximate, isKnown := m.inspectEcho(l, input.Channel)
-			l.editing.hasUncheckedLine = l.editing.hasUncheckedLine || !isKnown
-			if isApproximate || slices.ContainsFunc(l.ensureChannel(input.Channel).expected.messages, isApproximateOutput) {
-				input.Command, input.Flags = command, input.Flags|protocol.Translated
-			}
-		}
-		if isSubmitted {
-			line.isRunning, line.scanOffset, line.hasControlKey = true, l.replay.offset, false
-		}
+		keys, command = line.feedKey(keys, key, true)
 	}
-	if !slices.Equal(keys, input.Data) {
-		if isApproximate, _ := m.inspectEcho(l, input.Channel); isApproximate {
-			input.Data = keys
-		}
+	if !slices.Equal(keys, input.Data) && m.hasApproximateEcho(l, input.Channel) {
+		input.Data, line.hasReplacedKey = keys, true
+	}
+	if !input.Has(protocol.Submit) {
+		return input
+	}
+	if line.hasControlKey && !input.Has(protocol.Translated) &&
+		(m.hasApproximateEcho(l, input.Channel) || line.hasReplacedKey || slices.ContainsFunc(l.ensureChannel(input.Channel).expected.messages, isApproximateOutput)) {
+		input.Command, input.Flags = command, input.Flags|protocol.Translated
+	}
+	line.isRunning, line.scanOffset, line.hasControlKey, line.hasReplacedKey = true, l.replay.offset, false, false
+	return markPromptLine(input)
+}
+
+// markPromptLine tells a slot that a prompt has built the Command of input, if that is an edited line or a substitute.
+func markPromptLine(input protocol.Message) protocol.Message {
+	if input.Has(protocol.Translated) {
+		input.Flags |= protocol.Approximate
 	}
 	return input
 }
@@ -80,26 +83,21 @@ func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Mess
 // reproduceReportedLine is reproduceEditing for a line that isUnknown.
 func (m *Machine) reproduceReportedLine(l *leg, line *editedLine, input protocol.Message) protocol.Message {
 	report, endOffset := m.findNextReport(l, &line.reports, input.Channel), line.reports.keyCount
-	input.Data = slices.Clone(input.Data)
+	var keys []byte
+	isReported := false
 	for index, key := range input.Data {
 		offset := endOffset - int64(len(input.Data)-index)
-		if isCompletionKey(&line.editor, key) && report.StartOffset <= offset && offset < report.EndOffset {
-			input.Data[index] = '\a'
-		}
-		line.editor.Feed(key)
+		isAtPrompt := report.StartOffset <= offset && offset < report.EndOffset
+		keys, _ = line.feedKey(keys, key, isAtPrompt)
+		isReported = isReported || isAtPrompt
 	}
-	if input.Has(protocol.Submit) && !input.Has(protocol.Translated) && report.EndOffset == endOffset && canRetype(report.Text) {
+	if !slices.Equal(keys, input.Data) && (isReported || m.hasApproximateEcho(l, input.Channel)) {
+		input.Data = keys
+	}
+	if input.Has(protocol.Submit) && !input.Has(protocol.Translated) && report.EndOffset == endOffset {
 		input.Command, input.Flags = report.Text, input.Flags|protocol.Translated
 	}
-	if input.Has(protocol.Translated) { // A prompt has also read the line of a substitute.
-		input.Flags |= protocol.Approximate
-	}
-	return input
-}
-
-// canRetype reports whether readline inserts all of text. Several lines are retyped as a paste.
-func canRetype(text string) bool {
-	return !strings.ContainsFunc(text, func(key rune) bool { return key != '\n' && shell.IsControlKey(key) })
+	return markPromptLine(input)
 }
 
 // findNextReport returns the first report that includes or follows the last key of l, or else an earlier one.
@@ -187,17 +185,18 @@ func (m *Machine) findEditedLine(l *leg, input protocol.Message) *editedLine {
 
 func isApproximateOutput(output protocol.Message) bool { return output.Has(protocol.Approximate) }
 
-// inspectEcho reports whether the emulator has flagged the delivered output that follows the
-// offset of l on a channel, up to the first that is no echo. isKnown is false if that is outstanding.
-func (m *Machine) inspectEcho(l *leg, channelNumber uint32) (isApproximate, isKnown bool) {
-	isKnown = !m.scanTranscript(l.replay.offset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+// hasApproximateEcho reports whether the emulator has flagged the delivered output that follows the
+// offset of l on a channel, up to the first that is no echo. It sets hasUncheckedLine if that is outstanding.
+func (m *Machine) hasApproximateEcho(l *leg, channelNumber uint32) (isApproximate bool) {
+	isOutstanding := m.scanTranscript(l.replay.offset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
 		if direction != protocol.Output || message.Channel != channelNumber {
 			return true
 		}
 		isApproximate = isApproximateOutput(message)
 		return !isApproximate && message.Has(protocol.Opaque)
 	})
-	return isApproximate, isKnown
+	l.editing.hasUncheckedLine = l.editing.hasUncheckedLine || isOutstanding
+	return isApproximate
 }
 
 // discardEditedSlot has the writes saved again if the visit's slot may have run another line.

@@ -39,7 +39,7 @@ func (t *terminal) feedEditor() readline.Result {
 	return result
 }
 
-// reportEditedLine follows the echo of an accepted line's Enter key.
+// reportEditedLine follows the echo of the Enter key or Ctrl-C that ends a line.
 func (t *terminal) reportEditedLine() {
 	if echo := t.channel.findLastOutput(); echo != nil && echo.Has(protocol.Opaque) && t.report.hasControlKey && t.report.isApproximate {
 		protocol.SetEditedLine(echo, t.report.EditedLine)

@@ -2,7 +2,6 @@ package shell
 
 import (
 	"cmp"
-	"encoding/binary"
 	"io"
 	"slices"
 	"strings"
@@ -27,6 +26,9 @@ type terminal struct {
 	unreadKeys string
 	// partialLine is the line that canonical mode has not delivered yet.
 	partialLine []byte
+	// eraseKey and isUTF8 are the modes VERASE and IUTF8. isQuoted is set after Ctrl-V in canonical mode.
+	eraseKey         byte
+	isUTF8, isQuoted bool
 	// translatedLine, unless it is empty, is run instead of the edited line.
 	translatedLine string
 	// keyCount is the number of received bytes, and chunkOffsets its value at each recent pushKeys.
@@ -38,6 +40,7 @@ type terminal struct {
 func newTerminal(c *channel) *terminal {
 	request, system := c.setup.Terminal, c.session.system
 	t := &terminal{channel: c, chunkOffsets: []int64{0, 0}}
+	t.eraseKey, t.isUTF8 = byte(findMode(request.Modes, modeErase, '\x7f')), findMode(request.Modes, modeUTF8, 0) != 0
 	system.HasOpenedTerminal = true
 	t.File, t.ColumnCount = t, getColumnCount(request.Size)
 	for slices.ContainsFunc(system.ListProcesses(), func(p *kernel.Process) bool { return p.Terminal != nil && p.Terminal.Index == t.Index }) {
@@ -58,13 +61,7 @@ func getColumnCount(size shell.Size) int { return int(cmp.Or(uint16(size.Columns
 // hasDefaultModes reports whether modes (RFC 4254, section 8) leaves ICRNL, ISIG,
 // ICANON, ECHO, OPOST and ONLCR on.
 func hasDefaultModes(modes []byte) bool {
-	const entrySize = 5
-	for ; len(modes) >= entrySize && modes[0] != 0; modes = modes[entrySize:] {
-		if slices.Contains([]byte{36, 50, 51, 53, 70, 72}, modes[0]) && binary.BigEndian.Uint32(modes[1:]) == 0 {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc([]byte{36, 50, 51, 53, 70, 72}, func(opcode byte) bool { return findMode(modes, opcode, 1) == 0 })
 }
 
 // selectMode makes the distinctions that Debian's .bashrc makes.
@@ -106,7 +103,7 @@ func (t *terminal) readLine(prompt text.Text) (string, error) {
 		result := t.feedEditor()
 		p.EscalateUnless(!result.IsApproximate)
 		c.writeStream(p, shell.KindData, protocol.Opaque, text.New(result.Echo))
-		if result.Outcome == readline.Accepted {
+		if result.Outcome == readline.Accepted || result.Outcome == readline.Interrupted {
 			t.reportEditedLine()
 		}
 		c.writeStream(p, shell.KindData, 0, text.New(result.Trailer))
@@ -148,8 +145,12 @@ func (t *terminal) receiveKeys(keys string) {
 }
 
 func (t *terminal) applyCanonicalKey(key byte) (echo string) {
-	const lineSizeLimit = 4095
 	system := t.channel.session.system
+	if t.isQuoted {
+		t.isQuoted = false
+		system.EscalateUnless(false)
+		return t.insertCanonicalKey(key)
+	}
 	switch key {
 	case '\r', '\n':
 		t.partialLine, echo = append(t.partialLine, '\n'), "\r\n"
@@ -158,21 +159,24 @@ func (t *terminal) applyCanonicalKey(key byte) (echo string) {
 		t.pushKeys(string(t.partialLine))
 		t.partialLine = nil
 	case '\x03':
-		t.partialLine, echo = nil, "^C"
+		t.partialLine, t.unreadKeys, echo = nil, "", "^C"
+		for t.channel.stdin.GetChunkCount() > 0 { // A signal discards all unread input.
+			t.channel.stdin.Pop()
+		}
 		if t.ForegroundID == t.channel.process.GroupID {
 			system.MarkUnsupported() // bash handles the signal
 		} else {
 			system.SignalGroup(t.ForegroundID, "INT")
 		}
-	case '\x7f':
+	case t.eraseKey:
 		if len(t.partialLine) > 0 {
-			t.partialLine, echo = t.partialLine[:len(t.partialLine)-1], "\b \b"
+			t.partialLine, echo = t.partialLine[:t.findLastCharacter()], "\b \b"
 		}
 	default:
-		system.EscalateUnless(key >= ' ' || key == '\t')
-		if echo = string([]byte{key}); len(t.partialLine) < lineSizeLimit {
-			t.partialLine = append(t.partialLine, key)
+		if shell.IsControlKey(rune(key)) && key != '\t' {
+			return t.applyControlKey(key)
 		}
+		echo = t.insertCanonicalKey(key)
 	}
 	return echo
 }

@@ -73,6 +73,38 @@ func TestResizeMatchesReadline(t *testing.T) {
 	}
 }
 
+func TestResizeKeepsTheHighlightOfAPaste(t *testing.T) {
+	for _, locale := range []string{"C", "C.UTF-8"} {
+		pair := openPair(t, "root", "LANG="+locale)
+		pair.expectExact(startTerminal("xterm", 80))
+		for index, keys := range []string{"\x1b[200~echo a\x1b[201~", "echo |\x1b[200~a\x1b[201~"} {
+			pair.typeKeys(keys)
+			pair.expectEcho("resize", func(c *probe.Client) {
+				c.Send(protocol.Message{Kind: shell.KindResize, Flags: protocol.Continue, Data: fmt.Appendf(nil, `{"columns":%d,"rows":24}`, 100+index)})
+			})
+			pair.typeKeys("\r")
+		}
+	}
+}
+
+func TestCanonicalModeStoresTheBytesOfTheSandbox(t *testing.T) {
+	pair := openPair(t, "root")
+	pair.expectExact(startTerminal("xterm", 80))
+	for _, key := range "\x00\x01\x02\x04\x05\x06\a\b\t\v\f\x0e\x0f\x10\x11\x12\x14\x15\x16\x17\x18\x19\x1b\x1d\x1e\x1f\x7f" {
+		pair.expectExact(fmt.Sprintf("key %q", key), func(c *probe.Client) probe.Reply {
+			const line = "echo $((6*7)); cat > f"
+			c.SendKeys(line)
+			c.SendEnter(line)
+			c.ReadUntil(func(reply probe.Reply) bool { return strings.Contains(reply.GetText(shell.KindData), "42\r\n") })
+			c.SendKeys(strings.ReplaceAll("a b_c- @d é@e é,f@g\r\x04", "@", string(key)))
+			c.ReadExchange()
+			c.SendKeys("base64 f")
+			c.SendEnter("base64 f")
+			return c.ReadExchange()
+		})
+	}
+}
+
 func TestProgramReadsTerminalInCanonicalMode(t *testing.T) {
 	client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
 	client.StartTerminal("dumb", 80)

@@ -37,9 +37,11 @@ func RunInteractive(p *kernel.Process, environment []string, mode string, readLi
 		s.reportFinishedJobs()
 		switch command, err := s.readCommand(readLine); {
 		case errors.Is(err, ErrInterrupted):
+			s.runCompleteLines(command)
 			s.status = statusInterrupted
 		case err != nil:
 			s.EscalateUnless(command.source.Len() == 0)
+			s.runCompleteLines(command)
 			s.runExit("exit", nil)
 		default:
 			s.runInputCommand(command)

@@ -43,6 +43,20 @@ func (s *interpreter) addLine(c *pendingCommand, line string) (isComplete bool) 
 	return !syntax.IsIncomplete(err) && !isEscaped
 }
 
+// runCompleteLines precedes the discarding of the unfinished c. If that starts
+// with a pasted block, bash has run the complete commands of the block.
+func (s *interpreter) runCompleteLines(c *pendingCommand) {
+	source, part, offset, completeSize := c.source.String(), &pendingCommand{}, 0, 0
+	for line := range strings.Lines(source) {
+		if offset += len(line); s.addLine(part, line) {
+			part, completeSize = &pendingCommand{}, offset
+		}
+	}
+	if completeSize > 0 {
+		s.runInputPrefix(c, source[:completeSize])
+	}
+}
+
 // findOpenHereDocument reads the parser's error, which syntax.IsIncomplete rejects if the delimiter is quoted.
 func findOpenHereDocument(err error) (delimiter string, isOpen bool) {
 	var parseError syntax.ParseError

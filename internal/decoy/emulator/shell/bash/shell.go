@@ -14,6 +14,7 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/kernel"
 	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/decoy/emulator/shell/text"
+	protocolshell "decoysplice/internal/protocol/shell"
 )
 
 const (
@@ -111,9 +112,14 @@ func (s *interpreter) runScript(script kernel.File) int {
 // runInputCommand runs what the shell has read from stdin. The shell exits if
 // command has no known end, since its remaining lines must not run by themselves.
 func (s *interpreter) runInputCommand(command *pendingCommand) {
-	source := command.source.String()
-	isRefused := s.RunCommand(strings.TrimSuffix(source, "\n"), func() {
-		s.RequireSupport(!s.isInteractive || !hasHistoryExpansion(source))
+	s.runInputPrefix(command, command.source.String())
+}
+
+// runInputPrefix runs source, which starts command. A refusal names all of command.
+func (s *interpreter) runInputPrefix(command *pendingCommand, source string) {
+	isRefused := s.RunCommand(strings.TrimSuffix(command.source.String(), "\n"), func() {
+		// No replay could type a key that IsTerminalKey as text.
+		s.RequireSupport(!s.isInteractive || !hasHistoryExpansion(source) && !strings.ContainsFunc(source, protocolshell.IsTerminalKey))
 		s.runSource(source, false)
 	})
 	if isRefused {

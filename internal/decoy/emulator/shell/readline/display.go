@@ -3,6 +3,8 @@ package readline
 import (
 	"fmt"
 	"strings"
+
+	"decoysplice/internal/protocol/shell"
 )
 
 const (
@@ -190,7 +192,7 @@ func (d *display) eraseLast(line string) {
 func (d *display) drawPaste(line string, cursor int) {
 	pasted, isAppend := strings.CutPrefix(d.prompt+line, d.shown)
 	if d.editor.IsDumb || !isAppend || pasted == "" || d.highlightSize > 0 || d.cursor != len(d.shown) ||
-		d.cursor+len(pasted) >= d.editor.ColumnCount || strings.ContainsAny(pasted, "\t\n") {
+		d.cursor+len(pasted) >= d.editor.ColumnCount || strings.ContainsFunc(pasted, shell.IsControlKey) {
 		d.isApproximate = true
 		d.redraw(line, cursor)
 		return

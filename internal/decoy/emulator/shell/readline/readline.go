@@ -13,10 +13,8 @@ import (
 const (
 	enablePaste  = "\x1b[?2004h"
 	disablePaste = "\x1b[?2004l\r"
-	pasteStart   = "\x1b[200~"
 	clearScreen  = "\x1b[H\x1b[2J"
 	deleteKey    = "\x1b[3~"
-	pasteEnd     = "\x1b[201~"
 )
 
 // defaultHistoryCount is bash's HISTSIZE.
@@ -54,7 +52,6 @@ type Editor struct {
 	HasUnknownHistory bool
 
 	line          shell.LineEditor
-	isPasting     bool
 	submittedSize int
 	display       display
 }
@@ -93,8 +90,14 @@ func (e *Editor) Resize(columnCount int) Result {
 		erase = "\r" + strings.Repeat(" ", columnCount-1) + "\r"
 	}
 	prompt := strings.TrimPrefix(e.Start(text.New(old.rawPrompt)).Data, enablePaste)
-	e.display.redraw(string(e.line.Line), e.line.Cursor)
-	return Result{Echo: erase + prompt + e.display.takeOutput(), IsApproximate: old.isMultiRow || e.display.isMultiRow || !e.IsXterm && !e.IsDumb}
+	line := string(e.line.Line)
+	if old.highlightSize > 0 && !e.line.InPaste && old.shown == old.prompt+line {
+		e.display.redraw(line[:len(line)-old.highlightSize], len(line)-old.highlightSize)
+		e.display.drawPaste(line, e.line.Cursor)
+	} else {
+		e.display.redraw(line, e.line.Cursor)
+	}
+	return Result{Echo: erase + prompt + e.display.takeOutput(), IsApproximate: e.line.InPaste || old.isMultiRow || e.display.isMultiRow || !e.IsXterm && !e.IsDumb}
 }
 
 var (
@@ -115,9 +118,10 @@ func (e *Editor) Feed(keys string) (result Result, rest string) {
 	if size == 0 {
 		size = max(len(escapeKey.FindString(keys)), 1)
 	}
+	hasPrefix := e.line.IsQuoted || e.line.InSequence
 	result = e.applyKey(keys[:size])
 	result.Echo = e.display.takeOutput() + result.Echo
-	result.IsApproximate = result.IsApproximate || e.display.isApproximate || e.HasUnknownHistory && historyKey.MatchString(keys[:size]) ||
+	result.IsApproximate = result.IsApproximate || hasPrefix || e.display.isApproximate || e.HasUnknownHistory && historyKey.MatchString(keys[:size]) ||
 		!e.IsXterm && (strings.Contains(result.Echo, "\x1b") || keys[:size] == deleteKey)
 	if e.display.isApproximate = false; e.IsDumb {
 		result.Trailer = pasteMarkRemover.Replace(result.Trailer)
@@ -127,6 +131,7 @@ func (e *Editor) Feed(keys string) (result Result, rest string) {
 
 func (e *Editor) applyKey(key string) Result {
 	oldLine, oldCursor := string(e.line.Line), e.line.Cursor
+	wasQuoted, wasPasting := e.line.IsQuoted, e.line.InPaste
 	oldDepth, oldHistory := e.line.HistoryDepth, e.line.History
 	// readline keeps the edits of a recalled line that is left without being run.
 	isEditedEntry := oldDepth > 0 && oldLine != oldHistory[len(oldHistory)-oldDepth]
@@ -144,14 +149,14 @@ func (e *Editor) applyKey(key string) Result {
 	line, cursor := string(e.line.Line), e.line.Cursor
 	e.HasUnknownHistory = e.HasUnknownHistory || isEditedEntry && e.line.HistoryDepth != oldDepth
 	switch {
+	case wasQuoted:
+		e.display.redraw(line, cursor)
 	case key == "\x03":
-		e.isPasting = false
 		return Result{Outcome: Interrupted, Echo: "^C", Trailer: disablePaste + enablePaste + disablePaste + "\r\n"}
-	case key == pasteEnd && e.isPasting:
-		e.isPasting = false
+	case e.line.InPaste:
+		return Result{IsApproximate: strings.ContainsFunc(key, shell.IsTerminalKey)}
+	case wasPasting:
 		e.display.drawPaste(line, cursor)
-	case key == pasteStart || e.isPasting:
-		e.isPasting = true
 	case key == "\x04" && oldLine == "" && e.IsDumb:
 		return Result{Outcome: EndOfFile}
 	case key == "\x04" && oldLine == "":
