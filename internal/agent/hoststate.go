@@ -56,8 +56,10 @@ type hostState struct {
 	// awaitedSlots has the departed visits that the host has presumably saved. Their logins wait for it until restartDeadline.
 	awaitedSlots    map[visit.Slot]bool
 	restartDeadline time.Time
-	speed           speedEstimate
-	sessions        sessionSet
+	// startDeadline is restartDeadline for all slots, until the first list that the agent gets from the host.
+	startDeadline time.Time
+	speed         speedEstimate
+	sessions      sessionSet
 	// owesReports is set from the open of a whole machine's slot until it has confirmed the release.
 	owesReports bool
 	resetCount  int
@@ -68,7 +70,9 @@ type hostState struct {
 func newHostState(settings config.DecoyHost) *hostState {
 	host := &hostState{DecoyHost: settings, suspendedSlots: map[uint64]*slot{}, speed: speedEstimate{pendingOpens: map[*lease]time.Time{}}}
 	host.sessions.leaseCounts = map[string]int{}
-	host.owesSlotList = host.keepsSlots()
+	if host.keepsSlots() {
+		host.owesSlotList, host.startDeadline = true, time.Now().Add(restartTimeout)
+	}
 	host.vmSettings.Store(new(settings.GetVM()))
 	if host.IsVM() {
 		host.phase = phaseOffline

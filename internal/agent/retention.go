@@ -41,12 +41,20 @@ func (l *leaseTable) awaitSavedSlots(host *hostState) {
 	}
 }
 
+// isSlotAwaitedLocked reports whether request must wait for the host to list request.Slot. An agent that
+// has had no list cannot tell departed visits from connected ones. It delays the logins of all that have
+// writes, but no link.SlotAction, whose refusal makes a connected writer replace the slot.
+func (h *hostState) isSlotAwaitedLocked(request link.OpenRequest) bool {
+	now := time.Now()
+	return h.owesSlotList || h.awaitedSlots[request.Slot] && now.Before(h.restartDeadline) || request.HasWrites && now.Before(h.startDeadline)
+}
+
 // findSlotLocked returns request.Slot.
 func (l *leaseTable) findSlotLocked(request link.OpenRequest) (*slot, error) {
 	switch member, target := l.decoys[request.Decoy], l.fullSlots[request.Slot]; {
 	case target != nil && target.decoy == member && target.key == visit.NewKey(request.Binding):
 		return target, nil
-	case target == nil && member != nil && (member.host.owesSlotList || member.host.awaitedSlots[request.Slot] && time.Now().Before(member.host.restartDeadline)):
+	case target == nil && member != nil && member.host.isSlotAwaitedLocked(request):
 		return nil, fmt.Errorf("%s: %w", member.host.Name, link.ErrHostNotReady)
 	default:
 		return nil, visit.ErrSlotGone
@@ -122,7 +130,7 @@ func (s *slot) stopExpiryLocked() {
 func (l *leaseTable) adoptSlots(host *hostState, reported []link.RetainedSlot) []*slot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	host.owesSlotList, host.awaitedSlots = len(reported) == link.RetainedSlotBatchSize, nil
+	host.owesSlotList, host.awaitedSlots, host.startDeadline = len(reported) == link.RetainedSlotBatchSize, nil, time.Time{}
 	adopted := make([]*slot, len(reported))
 	for index, entry := range reported {
 		member := l.decoys[entry.Name.Decoy]

@@ -112,6 +112,35 @@ func TestDepartedVisitWaitsForTheRestartOfItsHost(t *testing.T) {
 	})
 }
 
+func TestLoginWaitsForAHostThatStartsAfterItsAgent(t *testing.T) {
+	for _, hasListedSlots := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newReadyLeaseTable(1, nil)
+			host := l.hosts[0]
+			(&bundledBackend{table: l, host: host}).HandleDisconnect(syscall.ECONNREFUSED)
+			saved := visit.Slot{Decoy: host.decoys[0].Name, SessionID: "departed"}
+			expectRefusal := func(hasWrites bool, expected error) {
+				t.Helper()
+				if _, err := l.grantLease(t.Context(), link.OpenRequest{Decoy: saved.Decoy, Slot: saved, Returning: true, HasWrites: hasWrites}); !errors.Is(err, expected) {
+					t.Errorf("the error with HasWrites %t is %v, expected %v", hasWrites, err, expected)
+				}
+			}
+			time.Sleep(restartTimeout - time.Second)
+			expectRefusal(true, link.ErrHostNotReady)
+			expectRefusal(false, visit.ErrSlotGone)
+			if err := l.changeSlot(link.OpenRequest{Decoy: saved.Decoy, Slot: saved, SlotAction: link.SlotRenew}); !errors.Is(err, visit.ErrSlotGone) {
+				t.Errorf("the error of a renewal is %v, expected %v", err, visit.ErrSlotGone)
+			}
+			if hasListedSlots {
+				l.adoptSlots(host, nil)
+			} else {
+				time.Sleep(time.Second)
+			}
+			expectRefusal(true, visit.ErrSlotGone)
+		})
+	}
+}
+
 func TestLateFailureOfAnEarlierSuspensionKeepsTheSlot(t *testing.T) {
 	for _, canSave := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {

@@ -209,8 +209,15 @@ func (c *connection) openInSlot(state visit.State, request pool.Request, legNumb
 	defer cancel()
 	request.Binding, request.Slot, request.HasWrites = c.binding, state.Slot, state.IsWritten()
 	request.Binding.Leg = legNumber
+	request.IsSlotObsolete = func() bool {
+		status := c.visit.member.GetStatus()
+		return status.HasQuorum && !status.IsPending && status.Slot != state.Slot
+	}
 	for isRetry := false; ; isRetry = true {
 		lease, err := c.server.decoys.OpenInSlot(ctx, request)
+		if errors.Is(err, pool.ErrSlotObsolete) {
+			return nil, errSlotRemoved
+		}
 		isDestroyed := errors.Is(err, visit.ErrSlotGone)
 		if !isDestroyed && !errors.Is(err, pool.ErrSlotUnreachable) {
 			return lease, err

@@ -48,6 +48,8 @@ type Request struct {
 	Speculative bool
 	// Slot is the visit's slot, for OpenInSlot.
 	Slot visit.Slot
+	// IsSlotObsolete, if not nil, ends the retries of OpenInSlot by returning true.
+	IsSlotObsolete func() bool
 	// AccountQuery is as in link.OpenRequest.
 	AccountQuery *protocol.AccountQuery
 	// HasWrites ranks a speculative lease as a visit's state.

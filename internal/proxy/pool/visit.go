@@ -17,10 +17,13 @@ import (
 // ErrSlotUnreachable reports that a visit's slot may still exist, but does not answer.
 var ErrSlotUnreachable = errors.New("the visit's slot is unreachable")
 
+// ErrSlotObsolete reports that Request.IsSlotObsolete has returned true.
+var ErrSlotObsolete = errors.New("the slot is no longer the visit's")
+
 // OpenInSlot leases a further session in request.Slot, also on a drained decoy. It
 // waits until ctx ends for an agent or a host that is silent, and with
 // request.HasWrites also for an agent that restarts. An error wraps
-// visit.ErrSlotGone or ErrSlotUnreachable unless the slot has refused the session.
+// visit.ErrSlotGone, ErrSlotObsolete or ErrSlotUnreachable unless the slot has refused the session.
 func (p *Pool) OpenInSlot(ctx context.Context, request Request) (*Lease, error) {
 	request.Tier, request.Decoy = protocol.Full, request.Slot.Decoy
 	retry := backoff.Backoff{Minimum: 20 * time.Millisecond, Maximum: time.Second}
@@ -33,6 +36,8 @@ func (p *Pool) OpenInSlot(ctx context.Context, request Request) (*Lease, error) 
 			return nil, visit.ErrSlotGone
 		case errors.Is(ctx.Err(), context.Canceled), !isSilent && errors.Is(err, link.ErrRefused):
 			return nil, err
+		case request.IsSlotObsolete != nil && request.IsSlotObsolete():
+			return nil, ErrSlotObsolete
 		case ctx.Err() == nil && (isSilent || request.HasWrites):
 			sleep.For(ctx, retry.RecordFailure())
 		default:
