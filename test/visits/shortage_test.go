@@ -125,3 +125,24 @@ func TestReaderOutlastsAShortageOfSlots(t *testing.T) {
 	writer.expectLine("echo content > /tmp/f; echo written", "written")
 	reader.expectLine("cat /tmp/f", "content")
 }
+
+func TestRefusedCommandDoesNotPreventAReunion(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
+	v.drainFullMachine()
+	reader := v.openClient()
+	expectContains(t, reader.runLine("cd /tmp; perl -e 'mkdir q(refused)'"), "fork: retry")
+	for range 4 { // the other lines of the refusal
+		_, err := reader.output.ReadString('\n')
+		testenv.RequireNoError(t, err)
+	}
+	directory := reader.runLine("pwd")
+	writer := v.openClient()
+	writer.expectLine("pwd", "/root")
+	earlierCount := v.countCommits("handoff")
+	v.RunCLI(t, "drain", "full-1", "--undo")
+	testenv.WaitUntil(t, "both connections are handed off", func() bool { return v.countCommits("handoff") == earlierCount+2 })
+	writer.expectLine("echo content > /tmp/f; test -e /tmp/refused; echo $?", "1")
+	reader.expectLine("cat /tmp/f", "content")
+	reader.expectLine("pwd", directory)
+}

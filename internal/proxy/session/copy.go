@@ -199,9 +199,7 @@ func (e copyEffects) Send(_ LegID, input protocol.Message) {
 	if input.Kind != protocol.KindNone && input.Kind == m.policy.GetChannelKinds().CloseOutput {
 		c.unreadChannels[input.Channel] = true
 	}
-	if _, isSubstitute := m.refusals.substitutes[c.follower.replay.offset]; isSubstitute {
-		input.Command = m.refusals.completedParts[c.follower.replay.offset] + ":"
-	}
+	input, _ = m.removeRefusedPart(c.follower.replay.offset, input)
 	c.hasVolatileState = c.hasVolatileState || m.policy.StoresVolatileValue(input)
 }
 

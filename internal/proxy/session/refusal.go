@@ -229,6 +229,16 @@ func (m *Machine) getReplayedInput(l *leg, input protocol.Message) protocol.Mess
 	return input
 }
 
+// removeRefusedPart returns input, the entry at offset, with a Command that has only what a full machine runs of it.
+func (m *Machine) removeRefusedPart(offset int64, input protocol.Message) (executed protocol.Message, isWhollyRefused bool) {
+	if _, isSubstitute := m.refusals.substitutes[offset]; !isSubstitute {
+		return input, false
+	}
+	completed := m.refusals.completedParts[offset]
+	input.Command = completed + ":"
+	return input, completed == ""
+}
+
 // convertSubstituteError returns actual with the refusal in place of the error of its substitute.
 func (m *Machine) convertSubstituteError(l *leg, expected, actual []protocol.Message) []protocol.Message {
 	if l.tier == protocol.Full && len(expected) > 0 && len(actual) > 0 && expected[0].IsRefusal() && m.policy.IsSubstituteError(actual[0]) {

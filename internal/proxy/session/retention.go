@@ -139,7 +139,11 @@ func (m *Machine) recordHalfClose(channelNumber uint32) {
 // mayReplay reports whether l may be sent input. An input that changed nothing on the
 // emulator can do so in the slot of other connections, whose state is different.
 func (m *Machine) mayReplay(l *leg, input protocol.Message) bool {
-	return !m.visit.isStale || l.role != roleTarget || l.id == m.visit.retainedLeg || m.policy.IsReadOnly(input)
+	if !m.visit.isStale || l.role != roleTarget || l.id == m.visit.retainedLeg {
+		return true
+	}
+	executed, isWhollyRefused := m.removeRefusedPart(l.replay.offset, input)
+	return isWhollyRefused || m.policy.IsReadOnly(executed)
 }
 
 // isReadOnly reports whether x and the later exchanges of its channel are.
