@@ -30,6 +30,8 @@ func TestNextLoginHasTheWritesOfLinesWithControlKeys(t *testing.T) {
 		"open here-document":     {pasteText("echo a >> f\rcat >> f <<E\rb") + "\r|\x1b[?2004h> |\x03" + prompt, "a"},
 		"line discipline":        {"cat >> f\r" + accepted + "x\x15a b-c \x17\x12\x13\x1a\x1c\x16\x15\x16\x13\x01\r|\r\n|\x04|~# |", "a b-\x15\x13\x01"},
 		"block typed ahead":      {"sleep 1\r" + accepted + pasteText("echo a >> f\recho b >> f") + enter, "a\nb"},
+		"Ctrl-D typed ahead":     {"sleep 1\r" + accepted + "echo zz\t\x04 >> f" + enter, "zz"},
+		"refusal typed ahead":    {"sleep 1\r" + accepted + pasteText("echo b >> f\rhistory -c\recho c >> f") + enter + "echo a >> f" + enter, "a"},
 		"controls typed ahead":   {"HISTSIZE=0" + enter + "echo 'a" + quotedKeys + "' >> f" + enter + "sleep 1\r" + accepted + up + up + enter, "a" + controlText + "\na" + controlText},
 		"long line typed ahead":  {"HISTSIZE=0" + enter + "echo " + longText + " >> f" + enter + "sleep 1\r" + accepted + up + up + enter, longText + "\n" + longText},
 		"interrupted type-ahead": {"echo a >> f" + enter + "sleep 30\r" + accepted + "echo b >> f\r|f\r\n|\x03|~# |", "a"},
@@ -61,5 +63,22 @@ func TestNextLoginHasTheWritesOfLinesWithControlKeys(t *testing.T) {
 				})
 			}
 		})
+	}
+}
+
+func TestKnownIssueOfAHandoffAfterATabThatIsTypedAhead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, lab.Options{AgentCount: 1, ProxyCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
+	v := c.newVisitor(t, "ssh")
+	v.drainFullMachine()
+	connection := v.openMultiplexer()
+	terminal := connection.openChannel("")
+	terminal.exchangeText("sleep 3\r", "\x1b[?2004l")
+	terminal.exchangeText("\techo $((6*7))\r", "42\r\n")
+	terminal.exchangeText("", "~# ")
+	c.RunCLI(t, "drain", "full-1", "--undo")
+	v.withSource(1).expectOnce(trigger, triggerReply)
+	if reply := connection.runCommand(trigger); reply == triggerReply {
+		t.Errorf("the reply is %q, expected retype-3 to prevent the handoff", reply)
 	}
 }

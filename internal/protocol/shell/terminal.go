@@ -30,6 +30,9 @@ var defaultPrompt = regexp.MustCompile(`(\w@[\w.-]+[: ][^\r\n]*|sh-\d\.\d)[#$] $
 // textRun matches a run of text that the line discipline passes on in a paste, or else one control character.
 var textRun = regexp.MustCompile(`[^\x00-\x08\x0b-\x1f\x7f]+|.`)
 
+// insertionPrefix matches what readline emits before a character that it inserts inside a line.
+var insertionPrefix = regexp.MustCompile(`\x1b\[(?:1?@|4h)$`)
+
 // terminalPhase is what a terminal's output currently consists of.
 type terminalPhase uint8
 
@@ -226,7 +229,7 @@ func (t *terminal) scanEcho(data []byte) (rest []byte) {
 	size, isComplete := t.measureEcho(data)
 	if echo := data[:size]; t.phase == phaseEditing {
 		if index := bytes.IndexByte(echo, t.sentinel); t.sentinel != 0 && index >= 0 {
-			echo, t.phase = echo[:index], phaseRetyping
+			echo, t.phase = insertionPrefix.ReplaceAll(echo[:index], nil), phaseRetyping
 		}
 		if t.hasKeys {
 			t.emitData(echo, protocol.Opaque)
