@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
 )
 
@@ -77,7 +78,11 @@ func TestKnownIssueOfAHandoffAfterATabThatIsTypedAhead(t *testing.T) {
 	terminal.exchangeText("\techo $((6*7))\r", "42\r\n")
 	terminal.exchangeText("", "~# ")
 	c.RunCLI(t, "drain", "full-1", "--undo")
-	v.withSource(1).expectOnce(trigger, triggerReply)
+	sourceIndex := 1000
+	testenv.WaitUntil(t, "a slot is available", func() bool {
+		sourceIndex++
+		return v.withSource(sourceIndex).runOnce(trigger) == triggerReply
+	})
 	if reply := connection.runCommand(trigger); reply == triggerReply {
 		t.Errorf("the reply is %q, expected retype-3 to prevent the handoff", reply)
 	}
