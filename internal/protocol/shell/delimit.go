@@ -36,7 +36,7 @@ type delimiter struct {
 	outputProcessed chan struct{}
 
 	mutex     sync.Mutex
-	terminals map[uint32]*terminal
+	terminals map[uint32]*queuingTerminal
 	ready     []protocol.Message
 }
 
@@ -52,7 +52,7 @@ func DelimitTerminals(conn protocol.Conn) protocol.Conn {
 		received:  make(chan protocol.Message, readAheadCount),
 		timer:     time.NewTimer(promptTimeout),
 		closed:    make(chan struct{}),
-		terminals: make(map[uint32]*terminal),
+		terminals: make(map[uint32]*queuingTerminal),
 
 		outputProcessed: make(chan struct{}, 1),
 	}
@@ -202,7 +202,7 @@ func (d *delimiter) processInputs(inputs []protocol.Message) []protocol.Message 
 		case KindSetup:
 			var setup Setup
 			if json.Unmarshal(input.Data, &setup) == nil && setup.Terminal != nil {
-				d.terminals[input.Channel] = &terminal{channel: input.Channel}
+				d.terminals[input.Channel] = &queuingTerminal{terminal: terminal{channel: input.Channel}}
 			}
 		case KindExec, KindSubsystem:
 			delete(d.terminals, input.Channel)

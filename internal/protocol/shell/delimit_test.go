@@ -122,3 +122,39 @@ func TestTranslatedLineIsCorrectedWhileProgramReads(t *testing.T) {
 		t.Errorf("the echo is %+v, expected the typed line alone", output)
 	}
 }
+
+func TestUnmarkedPromptPrecedesTheEchoOfTypeAhead(t *testing.T) {
+	const prompt = "a@b:~# |"
+	for keys, expected := range map[string]string{
+		"sleep 1\recho a":               "sleep 1\r\necho a\r\n" + prompt + "echo a\r\na\r\n" + prompt,
+		"cd /\r\rpwd":                   "cd /\r\na@b:/# |\r\na@b:/# |pwd\r\n/\r\na@b:/# |",
+		"{\r\tid\r}":                    "{\r\n> |\aid\r\n> |}\r\n0\r\n" + prompt,
+		"id\r\x1b[A":                    "id\r\n0\r\n" + prompt + "id\r\n0\r\n" + prompt,
+		"cat f\rid":                     "cat f\r\na@b:~# ls\r\n> text\r\n" + prompt + "id\r\n0\r\n" + prompt,
+		"head -3\r\tid\r> id\ra@b:~# x": "head -3\r\n\tid\r\n> id\r\na@b:~# x\r\n" + prompt,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			queue := make(outputQueue, 2)
+			conn := DelimitTerminals(queue)
+			defer conn.Close()
+			exchangeOutput := func(annotated string) (actual string) {
+				queue <- protocol.Message{Kind: KindData, Flags: protocol.Stream, Data: []byte(strings.ReplaceAll(annotated, "|", ""))}
+				queue <- protocol.Message{Channel: 1, Kind: KindData}
+				for output, _ := conn.Read(); output.Channel == 0; output, _ = conn.Read() {
+					if actual += string(output.Data); output.Has(protocol.End) {
+						actual += "|"
+					}
+				}
+				return actual
+			}
+			_ = conn.Write(protocol.Message{Kind: KindSetup, Data: []byte(`{"terminal":{}}`)}, protocol.Message{Kind: KindShell})
+			exchangeOutput(prompt)
+			for line := range strings.SplitSeq(keys, "\r") {
+				_ = conn.Write(protocol.Message{Kind: KindData, Data: []byte(line)}, protocol.Message{Kind: KindData, Flags: protocol.Submit, Data: []byte("\r")})
+			}
+			if actual := exchangeOutput(expected); actual != expected {
+				t.Errorf("the keys %q gave %q, expected %q", keys, actual, expected)
+			}
+		})
+	}
+}
