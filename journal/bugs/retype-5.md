@@ -1,10 +1,10 @@
-# retype-5: a refused, typed-ahead paste hung the next login
+# retype-5: a typed-ahead paste with a refused command made the next login hang
 
 State: fixed
 
 - **Found by:** an independent tester (a model), as retype-5.
-- **How it showed:** in 5 of 10 runs, the next login's channel did not open.
-- **Cause:** by the code, the line discipline had queued the paste's first lines, and the retyping erased its end mark.
-- **Fix:** that of [retype-2](retype-2.md), which also ends the paste.
+- **How it showed:** without a free slot, a block with `history -c` was pasted during `sleep 1`. The next login opened no channel in 5 of 10 visits.
+- **Cause** (from the code): the Ctrl-U before the substitute erased only the last line in the line discipline, with the end of the paste. Readline read the start of the paste and waited for its end.
+- **Fix:** `clearQueuedKeys` ends a queued paste before the line is replaced. Commit 2c81f94b added it for other pasted lines.
 - **Cost:** none.
-- **Test:** the case `refusal typed ahead` of `TestNextLoginHasTheWritesOfLinesWithControlKeys`. Without the fix, a login hung in a run of this and two other cases; that depends on timing.
+- **Test:** `TestCopyDoesNotDependOnEcho`, case "refused paste after output", which fails on the parent of that commit. The first case passes in 20 of 20 visits.

@@ -45,6 +45,10 @@ type channel struct {
 
 // openChannel runs command, or a shell on a terminal if that is empty.
 func (m *multiplexer) openChannel(command string) *channel {
+	return m.openChannelWithTerminal(command, "xterm")
+}
+
+func (m *multiplexer) openChannelWithTerminal(command, terminalType string) *channel {
 	session, err := m.client.NewSession()
 	testenv.RequireNoError(m.t, err)
 	stdin, err := session.StdinPipe()
@@ -54,7 +58,7 @@ func (m *multiplexer) openChannel(command string) *channel {
 	session.Stdout, session.Stderr = writer, writer
 	opened := &channel{t: m.t, stdin: stdin, output: bufio.NewReader(reader)}
 	if command == "" {
-		testenv.RequireNoError(m.t, session.RequestPty("xterm", 24, 200, nil))
+		testenv.RequireNoError(m.t, session.RequestPty(terminalType, 24, 200, nil))
 		testenv.RequireNoError(m.t, session.Shell())
 	} else {
 		testenv.RequireNoError(m.t, session.Start(command))

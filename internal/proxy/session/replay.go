@@ -301,6 +301,9 @@ func (m *Machine) compareMessages(l *leg, c *channel, expected, actual []protoco
 		compared.Command = string(c.scriptLines)
 		divergence = l.verifier.Compare(compared)
 	}
+	if divergence != nil && l.isCopy && l.editing.lines[c.number] != nil {
+		divergence = compareWithoutEcho(l.verifier, compared)
+	}
 	return divergence
 }
 

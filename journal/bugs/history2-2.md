@@ -1,0 +1,10 @@
+# history2-2: an edited terminal line after a stored date lost all writes of the visit
+
+State: fixed
+
+- **Found by:** an independent tester (a model), as history2-2.
+- **How it showed:** without a free slot, a terminal ran `date > FILE` and edited that line or a later one. Every later login was closed, since the writes reached no slot.
+- **Cause:** after a volatile write, any difference in a reply failed the copy, also one in echo. The emulator approximates some echo, and the retyping of a line added to the slot's (retype-1).
+- **Fix:** a copy compares a terminal's differing reply again without its echo. A command's output is compared as before.
+- **Cost:** none. A handoff still needs an equal echo.
+- **Test:** `TestCopyDoesNotDependOnEcho`, cases "edited date" and "edited line after date". Both triggers of the first case keep the writes in 4 of 4 visits.
