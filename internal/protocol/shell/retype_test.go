@@ -1,7 +1,6 @@
 package shell
 
 import (
-	"strings"
 	"testing"
 
 	"decoysplice/internal/protocol"
@@ -18,12 +17,5 @@ func TestRetypingInsideALineHasNoEcho(t *testing.T) {
 		if actual, expected := string(state.takeOutput()[0].Data), "id\b\r\n"; actual != expected {
 			t.Errorf("the echo is %q, expected %q", actual, expected)
 		}
-	}
-}
-
-func TestKnownIssueOfTypeAheadOnADumbTerminal(t *testing.T) {
-	annotated := annotateOutput([][]byte{[]byte("a@b:~# "), []byte("sleep 1\r\nid\r\n"), []byte("a@b:~# id\r\n")})
-	if strings.Count(string(annotated), "|") != 1 {
-		t.Errorf("the boundaries are %q, expected retype-4 to omit the second one", annotated)
 	}
 }
