@@ -136,3 +136,6 @@ Another reader (a model) read two changes of the first. `TestOutdatedIndexIsRemo
 
 A further reader (a model) read the changes after 9f120e5. `TestOutdatedCheckpointIsNotResumed`, whose broken build has one more replacement, is as strict.
 So are `TestIdleVisitSurvivesChangesOfItsOwners` and `TestGenericWritesWithoutReadOnlyTakeOnlyAFreeMachine`. `TestNextLoginHasTheWriteOfAnEditedLine` is stricter.
+
+Two readers (models) read the changes after 3600eb2. The regression tests that replace the known issues unknown-line and final-1 are as strict as those.
+One noticed, as batches-2, that 39850a08 had overwritten the file of `TestHostIsSentEachReturnTTL`. That test is restored unchanged.
