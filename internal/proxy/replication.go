@@ -37,6 +37,8 @@ const (
 	quietCopySize = 32 << 10
 	// replicatedTranscriptLimit keeps uploads to a full machine from crossing the network once more.
 	replicatedTranscriptLimit = 1 << 20
+	// revocationTimeout bounds the delay of a close while no record becomes durable.
+	revocationTimeout = time.Second
 )
 
 // replicator keeps a checkpoint of each idle session on a backup proxy. No reply
@@ -261,7 +263,7 @@ func (r *relay) copyStateLocked(lastSequence uint64) (state *checkpoint, err err
 	if state, err = r.buildCheckpointLocked(); err != nil {
 		return nil, err
 	}
-	state.socket, err = r.socket.CopyState()
+	state.socket, err = r.socket.CopyState(func() { r.socket.revokeCheckpoint(lastSequence) })
 	state.log = r.socket.log.GetPosition()
 	if err != nil || state.log.LastSequence != lastSequence {
 		return nil, errors.Join(snapshot.ErrBusy, err)
@@ -284,7 +286,22 @@ func (r *relay) copyStateLocked(lastSequence uint64) (state *checkpoint, err err
 // outdateCheckpointLocked makes the next write wait for a record that follows the
 // checkpoint. Its absence from the log then proves that nothing was sent.
 func (c *capturedConn) outdateCheckpointLocked() {
-	if c.checkpointSequence != 0 && c.barrier.Load() <= c.checkpointSequence {
+	if c.checkpointSequence != 0 {
+		c.ensureRecordAfter(c.checkpointSequence)
+	}
+}
+
+func (c *capturedConn) ensureRecordAfter(sequence uint64) {
+	if c.barrier.Load() <= sequence {
 		c.appendOutput(protocol.Message{})
 	}
+}
+
+// revokeCheckpoint waits for a durable record after lastSequence, so that no backup resumes a
+// closed connection. After revocationTimeout, only the sweep has removed the backup's checkpoint.
+func (c *capturedConn) revokeCheckpoint(lastSequence uint64) {
+	ctx, cancel := context.WithTimeout(context.Background(), revocationTimeout)
+	defer cancel()
+	c.ensureRecordAfter(lastSequence)
+	_ = c.log.WaitDurable(ctx, lastSequence+1) // The connection closes in either case.
 }

@@ -64,7 +64,11 @@ type Conn struct {
 	readCount, loggedCount uint64
 	// isComplete is set when the log has all bytes that can ever be acknowledged.
 	isComplete bool
-	isClosed   bool
+	// isClosing is set when Close begins, and isClosed after its wait for revokeCopy.
+	isClosing, isClosed bool
+	// revokeCopy is that of the latest CopyState. acknowledgeFIN is set if the ACK of the
+	// peer's FIN had to wait for it. Each runs once.
+	revokeCopy, acknowledgeFIN func()
 	// isSilenced is set while a close would send nothing and leave no socket.
 	// isAbandoned makes that final.
 	isSilenced, isAbandoned bool
@@ -195,7 +199,7 @@ func (c *Conn) readAvailable(fd int, buffer []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.waitUntilThawedLocked()
-	if c.isDetached.Load() || c.isClosed {
+	if c.isDetached.Load() || c.isClosing {
 		return 0, net.ErrClosed
 	}
 	if len(c.freeze.unread) > 0 {
@@ -230,10 +234,34 @@ func (c *Conn) appendLocked(data []byte, isLast bool) {
 	if c.loggedOffset.Store(uint32(byteCount)); isLast {
 		c.loggedOffset.Add(1)
 	}
-	c.log.AppendWire(data, func() { c.flow.advanceWatermark(byteCount, isLast) })
+	if isLast && c.needsRevocationLocked() {
+		c.log.AppendWire(data, c.deferFINAcknowledgementLocked(byteCount))
+	} else {
+		c.log.AppendWire(data, func() { c.flow.advanceWatermark(byteCount, isLast) })
+	}
 	if c.flow.hasHeld.Load() {
 		c.log.StartFlush()
 	}
+}
+
+// deferFINAcknowledgementLocked returns the handleDurable for a stream of byteCount bytes. The peer
+// does not repeat an acknowledged FIN, so a connection restored from a copy would never receive it.
+func (c *Conn) deferFINAcknowledgementLocked(byteCount uint64) (handleDurable func()) {
+	revokeCopy, acknowledgeFIN := c.revokeCopy, sync.OnceFunc(func() { c.flow.advanceWatermark(byteCount, true) })
+	c.acknowledgeFIN = acknowledgeFIN
+	return func() {
+		c.flow.advanceWatermark(byteCount, false)
+		go func() {
+			revokeCopy()
+			acknowledgeFIN()
+		}()
+	}
+}
+
+func (c *Conn) isOwnerLocked() bool { return c.freeze.saved == nil && !c.isAbandoned }
+
+func (c *Conn) needsRevocationLocked() bool {
+	return c.revokeCopy != nil && c.isOwnerLocked() && !c.isClosed && !c.isDetached.Load()
 }
 
 // WriteAfter writes data if waitDurable succeeds. An ACK that becomes due meanwhile
@@ -266,16 +294,22 @@ func (c *Conn) SetLinger(seconds int) error {
 	return c.socket.SetLinger(seconds)
 }
 
-// Close logs the unread bytes and closes the socket.
+// Close revokes the results of CopyState, logs the unread bytes and closes the socket.
 func (c *Conn) Close() error {
 	c.mutex.Lock()
+	c.isClosing = true
+	if revokeCopy := c.revokeCopy; c.needsRevocationLocked() {
+		c.mutex.Unlock()
+		revokeCopy()
+		c.mutex.Lock()
+	}
 	if c.isClosed { // Only the first call knows when the socket has sent its last segment.
 		c.mutex.Unlock()
 		return net.ErrClosed
 	}
 	c.isClosed = true
 	c.wakeReaderLocked()
-	isOwner := c.freeze.saved == nil && !c.isAbandoned
+	isOwner := c.isOwnerLocked()
 	if isOwner {
 		c.flow.state.dropSegments(0)
 	} else {
@@ -287,6 +321,9 @@ func (c *Conn) Close() error {
 	}
 	if isOwner && !c.isDetached.Load() {
 		_ = rawtcp.Control(c.raw, c.completeLogLocked) // A failed socket acknowledges nothing more.
+	}
+	if c.acknowledgeFIN != nil { // The watermark must be final before retireFlow.
+		c.log.AppendWire(nil, c.acknowledgeFIN)
 	}
 	c.log.AppendWire(nil, func() { c.gate.retireFlow(c.flow) })
 	c.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -37,7 +38,7 @@ type State struct {
 func (c *Conn) Freeze() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed || c.isComplete || c.isDetached.Load() {
+	if c.isClosing || c.isComplete || c.isDetached.Load() {
 		return ErrClosing
 	}
 	c.freeze.thawed = make(chan struct{})
@@ -101,10 +102,12 @@ func (c *Conn) SaveState() (state State, err error) {
 
 // CopyState is SaveState for a connection that continues, and has sent all its
 // output. From then on, the peer does not notice if the process ends before Close.
-func (c *Conn) CopyState() (state State, err error) {
+// The connection sends no FIN or RST, and acknowledges no FIN, until revokeCopy has returned.
+// That must keep this and all earlier copies from being restored, and needs a timeout.
+func (c *Conn) CopyState(revokeCopy func()) (state State, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed || c.loggedCount > c.readCount {
+	if c.isClosing || c.isComplete || c.loggedCount > c.readCount {
 		return state, ErrUnconsumed
 	}
 	state.Unread = c.freeze.unread
@@ -113,6 +116,7 @@ func (c *Conn) CopyState() (state State, err error) {
 		return err
 	})
 	if err == nil {
+		c.revokeCopy = sync.OnceFunc(revokeCopy)
 		c.silenceCloseLocked()
 	}
 	return state, err
