@@ -55,7 +55,7 @@ type awaitedReply struct {
 	deliveryTime time.Duration
 	// isOvertaken is set once a later command has been sent.
 	isImmediate, isOvertaken bool
-	isTruncated              bool
+	isTruncated, hasSleep    bool
 }
 
 func (r *replayState) isAwaiting() bool { return len(r.awaited) > 0 }
@@ -120,6 +120,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		if !m.waitForSleep(l, entry) {
 			return false
 		}
+		hasSleep := l.replay.ensureProgress(message.Channel).maySleep
 		message, isTruncated := m.truncateOutput(l, message)
 		l.trackOutput(entry)
 		if isBlank(message) {
@@ -131,7 +132,9 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		c.expectedTime, l.replay.primaryLatency = entry.Time, max(entry.Time-l.replay.inputTime, 0)
 		c.hasNewText = !message.Has(protocol.End) && (c.hasNewText || len(message.Data) > 0 && !message.Has(protocol.Opaque))
 		if message.Has(protocol.End) || c.expected.size > typedComparisonLimit {
-			l.replay.awaited = append(l.replay.awaited, awaitedReply{channel: c, deliveryTime: entry.Time, isImmediate: message.Has(protocol.Immediate), isTruncated: isTruncated})
+			l.replay.awaited = append(l.replay.awaited, awaitedReply{
+				channel: c, deliveryTime: entry.Time, isImmediate: message.Has(protocol.Immediate), isTruncated: isTruncated, hasSleep: hasSleep,
+			})
 		}
 		return true
 	}

@@ -39,6 +39,8 @@ type script struct {
 	channel    uint32
 	phase      scriptPhase
 	submitTime time.Duration
+	// startOffset is the transcript offset of the first line.
+	startOffset int64
 	// waiting holds the channel's inputs, so that a slow line delays no other channel.
 	waiting []protocol.Message
 	// riskyCount is the length of the part of waiting that ends with its last risky line.
@@ -157,7 +159,7 @@ func (m *Machine) beginScriptLine(head *headInput) {
 	s, isOpen := m.findScript(input.Channel), m.findNewestExchange(input.Channel) != nil
 	// The exchange that started the shell is open, unless the channel has ended.
 	if s == nil && isOpen && m.delimitsScripts(m.primary) {
-		s = &script{channel: input.Channel}
+		s = &script{channel: input.Channel, startOffset: m.options.Transcript.Size()}
 		m.inputs.scripts = append(m.inputs.scripts, s)
 	}
 	if s != nil && s.phase != scriptEnded {

@@ -152,3 +152,47 @@ func TestLongScriptStopsWaitingForAStalledTarget(t *testing.T) {
 		t.Errorf("the script took %s, expected at most 1m", duration)
 	}
 }
+
+// expectScriptWithoutSlowThrottle has primary 0 answer lineCount lines while target 1 answers none.
+func (h *harness) expectScriptWithoutSlowThrottle(lineCount int) {
+	h.t.Helper()
+	deadline := h.now + time.Duration(lineCount)*batchedLineTimeout
+	for answeredCount := 0; answeredCount < lineCount; h.advanceClock(batchedLineTimeout) {
+		if h.now > deadline {
+			h.t.Fatalf("the primary was sent %d lines within batchedLineTimeout each, expected %d", answeredCount, lineCount)
+		}
+		if count := h.countLines(0); count > answeredCount {
+			answeredCount = count
+			h.sendBoundary(0)
+		}
+	}
+}
+
+func TestScriptDoesNotWaitForReplayOfEarlierInputs(t *testing.T) {
+	const lineCount = 40
+	h := newHarness(t, Options{})
+	h.runExchange("earlier", "reply")
+	h.submitCommand("bash")
+	for range lineCount {
+		h.sendInput("line\n", protocol.Continue|protocol.Submit|protocol.Script)
+	}
+	h.machine.options.FollowerDebt = time.Nanosecond
+	h.advanceClock(0)
+	h.openLeg(1)
+	h.expectScriptWithoutSlowThrottle(lineCount)
+}
+
+func TestScriptDoesNotWaitForReplayOfItsSleep(t *testing.T) {
+	const lineCount = 40
+	h := startTestScript(t, append([]string{"sleep 15"}, slices.Repeat([]string{"line"}, lineCount)...)...)
+	h.machine.HandleOutput(h.now, 0, protocol.Message{Flags: protocol.Approximate})
+	h.advanceClock(15 * time.Second)
+	h.sendBoundary(0)
+	h.machine.options.FollowerDebt = time.Nanosecond
+	h.advanceClock(0)
+	h.openLeg(1)
+	h.expectScriptWithoutSlowThrottle(lineCount)
+	if !slices.Contains(h.effects, "send 1 sleep 15\n") {
+		t.Errorf("the effects are %q, expected a replay of the sleep", h.effects)
+	}
+}

@@ -27,7 +27,7 @@ const (
 	throttleFactor = 3
 	// batchedLineTimeout replaces that bound for each line of a batch, whose latency no probe measures.
 	batchedLineTimeout = 50 * time.Millisecond
-	// slowLineTimeout replaces batchedLineTimeout while the target makes progress.
+	// slowLineTimeout replaces batchedLineTimeout while the target makes progress within the script.
 	slowLineTimeout = 500 * time.Millisecond
 )
 
@@ -108,14 +108,15 @@ func (m *Machine) addReplayTime(input protocol.Message, latency time.Duration) {
 func (m *Machine) getThrottleTime(input protocol.Message) time.Duration {
 	s := &m.speculation
 	target, _ := m.rankFollowers(roleTarget)
-	if script := m.findScript(input.Channel); script != nil && script.batchCount > 0 {
+	script := m.findScript(input.Channel)
+	if script != nil && script.batchCount > 0 {
 		return 0
 	}
 	if len(input.Data) == 0 || target == nil || m.isCaughtUp(target) || target.replay.transfer.isBatching {
 		return 0
 	}
 	var slowTime time.Duration
-	if input.Has(protocol.Script) && target.isOpen() && !m.isSuspect(target) {
+	if input.Has(protocol.Script) && script != nil && target.replay.offset > script.startOffset && !m.isSuspect(target) && !m.isReplayingSleep(target) {
 		slowTime = min(s.slowThrottleTime, target.getReplayDeadline(batchLineLimit*slowLineTimeout))
 	}
 	switch {
@@ -126,6 +127,13 @@ func (m *Machine) getThrottleTime(input protocol.Message) time.Duration {
 	default:
 		return max(s.throttleTime, s.batchThrottleTime, slowTime)
 	}
+}
+
+// isReplayingSleep reports whether l has over slowLineTimeout left of a sleep that the primary has run.
+func (m *Machine) isReplayingSleep(l *leg) bool {
+	return l.getReplayDeadline(0) > m.now+slowLineTimeout &&
+		(slices.ContainsFunc(l.replay.awaited, func(reply awaitedReply) bool { return reply.hasSleep }) ||
+			slices.ContainsFunc(l.replay.channels, func(p channelProgress) bool { return p.maySleep }))
 }
 
 // observeEmulation advances emulatedEnd as soon as a reply has arrived, so that
