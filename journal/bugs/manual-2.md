@@ -11,4 +11,6 @@ Found by an independent tester (a model), as manual-2.
 - **Cost:** two optional fields, which earlier builds ignore: `departure_time` in `visits.db`, and `extension` in the settings' former owners. A record that an earlier build has stored keeps its expiry until its visit returns.
   If a second former owner has failed, a visit that only it had can wait longer, by the increase.
 - **Rejected, by reading:** to change the former owners' `expiry_time`, which identifies them since [revoke-4](revoke-4.md). To revive a record that expired while its owner was stopped, since the other owners may have ended that visit.
+- **Follow-up:** a tester's lead showed that lowering and restoring `return_ttl` extended former owners each time. The settings now store `highest_return_ttl` (optional), and proxies count from the change
+  (`TestRestoredReturnTTLDoesNotExtendFormerOwners`, in both packages). Listed records, slot generations and inherited sessions still get each increase, so they are only kept longer.
 - **Tests:** `TestIdleSlotFollowsOnlyARaisedReturnTTL`, `TestGenerationOfARemovedSlotFollowsARaisedReturnTTL`, `TestRaisedReturnTTLAppliesToDepartedVisits`, `TestRaisedReturnTTLExtendsFormerOwners` and `TestRaisedReturnTTLExtendsOnlyUnexpiredFormerOwners`.

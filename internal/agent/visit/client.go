@@ -45,6 +45,8 @@ type FormerOwners struct {
 
 type inventory struct {
 	Owners
+	// startTime is when SetOwners learned that the inventory was replaced.
+	startTime time.Time
 	// expiryTime is zero for the current inventory.
 	expiryTime time.Time
 	// lists is nil for the current inventory.
@@ -80,7 +82,8 @@ func (c *Client) SetOwners(next Owners, retention time.Duration, former ...Forme
 	c.retention = retention
 	for index, listed := range inventories {
 		listed.lists.extension.Add(int64(increase))
-		inventories[index] = &inventory{Owners: listed.Owners, expiryTime: listed.expiryTime.Add(increase), lists: listed.lists}
+		lifetime := max(listed.expiryTime.Sub(listed.startTime), retention)
+		inventories[index] = &inventory{Owners: listed.Owners, startTime: listed.startTime, expiryTime: listed.startTime.Add(lifetime), lists: listed.lists}
 		if inventories[index].expiryTime.After(expiryTime) {
 			inventories[index].expiryTime = expiryTime
 		}
@@ -97,7 +100,7 @@ func (c *Client) SetOwners(next Owners, retention time.Duration, former ...Forme
 	for _, owners := range append(replaced, previous) {
 		if !owners.IsEqual(next) {
 			inventories = slices.DeleteFunc(inventories, func(listed *inventory) bool { return listed.IsEqual(owners) })
-			inventories = append(inventories, &inventory{Owners: owners, expiryTime: expiryTime, lists: &ballotLists{}})
+			inventories = append(inventories, &inventory{Owners: owners, startTime: time.Now(), expiryTime: expiryTime, lists: &ballotLists{}})
 		}
 	}
 	c.inventories.Store(new(append(inventories, &inventory{Owners: next})))

@@ -68,3 +68,19 @@ func TestRaisedReturnTTLExtendsFormerOwners(t *testing.T) {
 		c.expectEntry(t, 5*time.Second, nil)
 	})
 }
+
+func TestRestoredReturnTTLDoesNotExtendFormerOwners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(4)
+		c.removeAgent(c.getOwner(0))
+		expected := time.Now().Add(returnTTL)
+		time.Sleep(returnTTL / 2)
+		c.SetOwners(c.getCurrentOwners(), returnTTL/4)
+		c.SetOwners(c.getCurrentOwners(), returnTTL)
+		inventories := *c.inventories.Load()
+		if actual := inventories[len(inventories)-2].expiryTime; !actual.Equal(expected) {
+			t.Errorf("the former owners expire at %s, expected %s", actual, expected)
+		}
+		time.Sleep(2*returnTTL + ballotListTimeout) // ends the requests for their lists
+	})
+}

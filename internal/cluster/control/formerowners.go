@@ -17,8 +17,10 @@ type FormerOwners struct {
 	config.VisitOwners
 	// ExpiryTime is constant, because it also identifies the change.
 	ExpiryTime time.Time `json:"expiry_time"`
-	// Extension is the sum of the later increases of return_ttl.
+	// Extension is how far return_ttl has since exceeded its value at the change.
 	Extension time.Duration `json:"extension,omitempty"`
+	// HighestReturnTTL is the value that Extension covers. It is zero until return_ttl changes.
+	HighestReturnTTL time.Duration `json:"highest_return_ttl,omitempty"`
 }
 
 func (f FormerOwners) isExpired(now time.Time) bool { return now.After(f.ExpiryTime.Add(f.Extension)) }
@@ -58,8 +60,10 @@ func (s Settings) validateOwnerChange(previous, next *config.Deployment, unusedN
 func (s Settings) extendFormerOwners(previous, next *config.Deployment, now time.Time) []FormerOwners {
 	extended := slices.DeleteFunc(slices.Clone(s.FormerOwners), func(former FormerOwners) bool { return former.isExpired(now) })
 	for index, former := range extended {
-		if !former.isExpired(now.Add(formerOwnersMargin)) {
-			extended[index].Extension += max(next.ReturnTTL-previous.ReturnTTL, 0)
+		if next.ReturnTTL != previous.ReturnTTL && !former.isExpired(now.Add(formerOwnersMargin)) {
+			coveredTTL := max(former.HighestReturnTTL, previous.ReturnTTL)
+			extended[index].Extension += max(next.ReturnTTL-coveredTTL, 0)
+			extended[index].HighestReturnTTL = max(coveredTTL, next.ReturnTTL)
 		}
 	}
 	if owners := previous.ListVisitOwners(); previous.ReturnTTL > 0 && !owners.IsEqual(next.ListVisitOwners()) {

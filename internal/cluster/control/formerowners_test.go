@@ -64,3 +64,15 @@ func TestRaisedReturnTTLExtendsOnlyUnexpiredFormerOwners(t *testing.T) {
 		t.Errorf("the former owners are %v, expected %v", listed, unexpired)
 	}
 }
+
+func TestRestoredReturnTTLDoesNotExtendFormerOwners(t *testing.T) {
+	high, low, now := &config.Deployment{ReturnTTL: 24 * time.Hour}, &config.Deployment{ReturnTTL: time.Hour}, time.Now()
+	settings := Settings{FormerOwners: []FormerOwners{{ExpiryTime: now.Add(formerOwnersMargin + low.ReturnTTL)}}}
+	for range 3 {
+		settings.FormerOwners = settings.extendFormerOwners(low, high, now)
+		settings.FormerOwners = settings.extendFormerOwners(high, low, now)
+	}
+	if actual, expected := settings.FormerOwners[0].Extension, high.ReturnTTL-low.ReturnTTL; actual != expected {
+		t.Errorf("Extension is %s, expected %s", actual, expected)
+	}
+}
