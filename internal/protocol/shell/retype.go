@@ -28,3 +28,12 @@ func quoteKeys(text, unquotedKeys string) string {
 	}
 	return string(keys)
 }
+
+// buildRedisplayKeys returns the keys that make readline display the text at the end of typed. It would
+// otherwise insert that text and the sentinel as one, which has another echo inside a line.
+func buildRedisplayKeys(typed string) []byte {
+	if index := strings.LastIndexFunc(typed, IsControlKey); index < 0 || index == len(typed)-1 || strings.HasSuffix(typed, pasteEnd) {
+		return nil
+	}
+	return []byte{0} // set-mark has no echo
+}

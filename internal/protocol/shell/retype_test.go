@@ -19,3 +19,15 @@ func TestRetypingInsideALineHasNoEcho(t *testing.T) {
 		}
 	}
 }
+
+func TestSentinelIsNotInsertedWithEditedText(t *testing.T) {
+	for typed, expected := range map[string]byte{"d\x01i": 0, "id": '`', "id\x02": '`', pasteStart + "id" + pasteEnd: '`'} {
+		var state terminal
+		state.processOutput([]byte(promptMark + "a@b:~# "))
+		state.processInput(protocol.Message{Data: []byte(typed)})
+		enter := state.processInput(protocol.Message{Flags: protocol.Submit | protocol.Translated | protocol.Approximate, Data: []byte("\r"), Command: "id"})
+		if enter.Data[0] != expected {
+			t.Errorf("the keys after %q are %q, expected them to start with %q", typed, enter.Data, expected)
+		}
+	}
+}

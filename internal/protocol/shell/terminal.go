@@ -107,6 +107,9 @@ func (t *terminal) processInput(input protocol.Message) protocol.Message {
 	}
 	if input.Has(protocol.Translated) {
 		input.Data = append(t.buildRetypeKeys(input), input.Data...)
+		if t.isMarked && input.Has(protocol.Approximate) {
+			input.Data = append(buildRedisplayKeys(string(typed)), input.Data...)
+		}
 	}
 	return input
 }
