@@ -144,6 +144,7 @@ func (s *interpreter) runUnset(arguments []text.Text) int {
 		s.RequireSupport(syntax.ValidName(name.Data) && !controlVariable.MatchString(name.Data) && name.Data != "HOME")
 		delete(s.variables, name.Data)
 		s.observeHistoryVariable(name.Data)
+		s.hasUnsetHistoryFile = s.hasUnsetHistoryFile || name.Data == "HISTFILE"
 	}
 	return 0
 }

@@ -48,6 +48,8 @@ type shellState struct {
 	hasRunProgram bool
 	// mayHaveAppendedVariable is true from the first cd, which can add OLDPWD after _, until an export.
 	mayHaveAppendedVariable bool
+	// hasUnsetHistoryFile is true once HISTFILE has lost the value that an interactive shell starts with.
+	hasUnsetHistoryFile bool
 }
 
 // interpreter is one shell or subshell.

@@ -111,8 +111,26 @@ func (s *interpreter) canAssign(name, value string) bool {
 		return !s.hasJobControl && (value == "C" || value == "POSIX")
 	case "PS1": // the proxy recognizes a new prompt at once only by readline's marks
 		return s.hasJobControl && strings.HasPrefix(s.variables["TERM"].value.Data, "xterm") && plainPrompt.MatchString(value)
+	case "HISTFILESIZE":
+		return !s.mayTruncateHistoryFile(value)
 	}
 	return !controlVariable.MatchString(name)
+}
+
+// mayTruncateHistoryFile reports whether HISTFILE may have more lines than value, which bash removes when HISTFILESIZE is assigned.
+func (s *interpreter) mayTruncateHistoryFile(value string) bool {
+	lineCountLimit, err := strconv.ParseInt(strings.TrimSpace(value), 10, 64)
+	if err != nil || lineCountLimit < 0 || s.isDash {
+		return false
+	}
+	filePath := s.variables["HOME"].value.Data + "/.history" // readline's default
+	if stored, exists := s.variables["HISTFILE"]; exists && !stored.isUnset {
+		filePath = stored.value.Data
+	} else if s.isInteractive && !s.hasUnsetHistoryFile {
+		filePath = s.Account.Home + "/.bash_history"
+	}
+	file, err := s.Stat(filePath)
+	return err == nil && file.Size > lineCountLimit
 }
 
 func (s *interpreter) storeVariable(name string, stored variable) {
