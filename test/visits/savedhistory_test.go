@@ -127,4 +127,13 @@ func TestNextLoginHasTheWriteOfALineFromSavedHistory(t *testing.T) {
 	expected := connection.runCommand("cat /tmp/notes")
 	connection.client.Close()
 	v.expectOnce("cat /tmp/notes", expected)
+
+	v.source = v.source.Next()
+	v.runTerminalLogin("\x04", "\x1b[200~echo 'a\tb'\x1b[201~")
+	connection = v.openMultiplexer()
+	connection.typeLines("\x04", "id")
+	connection.typeLines("\x04", upKey+" > /tmp/notes")
+	expectEqual(t, connection.runCommand("cat /tmp/notes"), "a\tb")
+	connection.client.Close()
+	v.expectOnce("cat /tmp/notes", "a\tb")
 }
