@@ -23,6 +23,8 @@ type SavedHistory struct {
 // HistoryHost is a Host that knows what a terminal can recall before its first line.
 type HistoryHost interface {
 	GetSavedHistory() string
+	// IsOnFullMachine reports whether bash, which reads the current file, recalls the lines. It takes no lock.
+	IsOnFullMachine() bool
 }
 
 // GetHistory joins the histories of user's logins.

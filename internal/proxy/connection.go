@@ -45,6 +45,8 @@ type connection struct {
 	hasMoved atomic.Bool
 	// keepsSlot makes the end of the session suspend its leases of full machines.
 	keepsSlot atomic.Bool
+	// hasFullOutput is set if a full machine was the primary at the last delivered output.
+	hasFullOutput atomic.Bool
 	// relay is set once the handshake is over.
 	relay atomic.Pointer[relay]
 }

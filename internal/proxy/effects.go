@@ -75,6 +75,7 @@ func (e *effects) Send(id session.LegID, input protocol.Message) {
 
 func (e *effects) Deliver(output protocol.Message) {
 	e.history.observeOutput(output)
+	e.hasFullOutput.Store(e.machine != nil && e.machine.GetTier() == protocol.Full)
 	e.socket.appendOutput(output)
 	(*relay)(e).enqueueLocked(&e.outbox, output)
 }

@@ -45,6 +45,9 @@ func (c *connection) GetSavedHistory() string {
 	return c.binding.EarlierLogins.GetHistory(c.binding.Login.User).Content
 }
 
+// IsOnFullMachine implements protocol.HistoryHost.
+func (c *connection) IsOnFullMachine() bool { return c.hasFullOutput.Load() }
+
 // terminalHistory collects what the emulator's shells append to .bash_history.
 type terminalHistory struct {
 	// saved is that of the terminals that have ended, and unsaved that of the others, by channel.

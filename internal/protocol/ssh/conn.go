@@ -22,6 +22,8 @@ type connectionState struct {
 	HasNoMoreSessions bool
 	IsRoot            bool
 	IsAddedUser       bool
+	// HasAppendedHistory is set once a login shell that has received keys has ended.
+	HasAppendedHistory bool
 	// Listeners holds the results of formatListenerName that were acknowledged.
 	Listeners []string
 	// Channels is ordered by LocalID.

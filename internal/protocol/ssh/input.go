@@ -43,6 +43,8 @@ type stdinState struct {
 	Editor      shell.LineEditor
 	Framer      shell.SFTPFramer
 	Tracker     shell.SFTPTracker
+	// HasOutdatedHistory is set while Editor has saved lines that only an emulator still recalls.
+	HasOutdatedHistory bool
 }
 
 // queueInput passes input to Read, unless the decoy has no such channel.
@@ -130,9 +132,7 @@ func (c *serverConn) submitLine(channel *channel) {
 
 func (c *serverConn) splitKeys(channel *channel, data []byte, flags protocol.Flags) (rest []byte) {
 	channel.Stdin.Editor.IgnoresBoth = c.IsAddedUser
-	if host, ok := c.host.(protocol.HistoryHost); ok && channel.Stdin.Editor.History == nil {
-		channel.Stdin.Editor.LoadHistory(host.GetSavedHistory())
-	}
+	c.updateSavedHistory(&channel.Stdin)
 	for index, key := range data {
 		if index > 0 && (key == '\r' || key == '\n' || channel.Stdin.Editor.IsSlowKey(key)) {
 			data, rest = data[:index], data[index:]

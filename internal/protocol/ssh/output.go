@@ -84,6 +84,7 @@ func (c *serverConn) HasBacklog(number uint32) bool {
 // sendOutput sends message, or appends to the backlog what cannot be sent yet.
 func (c *serverConn) sendOutput(channel *channel, message protocol.Message) {
 	if message.Kind == shell.KindClose {
+		c.HasAppendedHistory = c.HasAppendedHistory || channel.Mode == modeInteractive && len(channel.Stdin.Editor.History) > 0
 		// The client may never answer the close, so the large buffers are released now.
 		channel.IsEnded, channel.Stdin, channel.Setup.Environment = true, stdinState{}, nil
 	}
