@@ -98,7 +98,11 @@ type sessionPair struct {
 }
 
 func openPair(t *testing.T, user string, environment ...string) *sessionPair {
-	f, binding := getFixture(t), newBinding(user)
+	return openPairWithBinding(t, newBinding(user), environment...)
+}
+
+func openPairWithBinding(t *testing.T, binding protocol.Binding, environment ...string) *sessionPair {
+	f := getFixture(t)
 	pair := &sessionPair{
 		t: t, cheap: openClient(t, f.emulator.Open, binding), full: openClient(t, learn.NewMachineOpener(t.Context(), f.machine), binding),
 		verifier: f.catalog.NewVerifier("ssh", shell.Codec{}),

@@ -148,7 +148,7 @@ func (d *display) updateRow(visible string, cursor int) {
 	default:
 		d.writeText(visible[start:])
 		if growth < 0 && d.editor.IsDumb {
-			d.writeControl(strings.Repeat(" ", -growth) + strings.Repeat("\b", -growth))
+			d.writeText(strings.Repeat(" ", -growth))
 		} else if growth < 0 {
 			d.writeControl(clearRight)
 		}

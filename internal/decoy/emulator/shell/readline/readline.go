@@ -171,7 +171,7 @@ func (e *Editor) applyKey(key string) Result {
 		return Result{Echo: "\a", IsApproximate: true}
 	case len(oldHistory) == 0 && historyKey.MatchString(key):
 		return Result{IsApproximate: e.display.highlightSize > 0}
-	case line == oldLine && cursor == oldCursor && ringingKey.MatchString(key):
+	case line == oldLine && cursor == oldCursor && e.line.HistoryDepth == oldDepth && ringingKey.MatchString(key):
 		return Result{Echo: "\a", IsApproximate: e.display.highlightSize > 0}
 	case (key == "\x7f" || key == "\b") && cursor == len(line):
 		e.display.eraseLast(line)
