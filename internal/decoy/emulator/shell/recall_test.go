@@ -1,9 +1,11 @@
 package shell_test
 
 import (
+	"strings"
 	"testing"
 
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 )
 
 func TestRecallMatchesReadline(t *testing.T) {
@@ -27,5 +29,19 @@ func TestRecallMatchesReadline(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestKnownIssueOfARecallFromARemovedHistoryFile(t *testing.T) {
+	binding := newBinding("root")
+	endTime := binding.StartTime.UnixMilli() - 1000
+	binding.EarlierLogins = &protocol.EarlierLogins{{User: "root", StartTime: endTime, EndTime: endTime, History: "echo saved\n"}}
+	client := openClient(t, getFixture(t).emulator.Open, binding)
+	if output := client.RunCommand("rm .bash_history && echo removed").GetText(shell.KindData); output != "removed\n" {
+		t.Fatalf("rm printed %q, expected its success", output)
+	}
+	client.StartTerminal("xterm", 80)
+	if output := client.TypeLine("\x1b[A").GetText(shell.KindData); !strings.Contains(output, "saved") {
+		t.Errorf("signals-5 no longer shows: the up arrow printed %q; remove this test and its README entry", output)
 	}
 }
