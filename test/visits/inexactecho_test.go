@@ -20,6 +20,8 @@ func TestCopyDoesNotDependOnEcho(t *testing.T) {
 		"dumb partial type-ahead":    {"dumb", sleep + "echo a >> f|~# echo a >> f|" + enter, "a"},
 		"dumb edit after date":       {"dumb", date + enter + "echo a >> f #é\x7f" + enter, "a"},
 		"dumb loop after date":       {"dumb", date + enter + sleep + "for i in a; do\recho $i >> f\rdone" + enter + "|~# |", "a"},
+		"Ctrl-C in a paste":          {"xterm", "\x1b[200~echo b\x03echo a >> f\x1b[201~|a >> f|" + enter, "a"},
+		"unknown key after Ctrl-C":   {"xterm", "b\x03echo a >> f\x1b[15~|a >> f|" + enter, "a"},
 		"refused paste typed ahead":  {"xterm", sleep + refusedBlock + enter + "|~# |echo a >> f" + enter, "a"},
 		"refused paste after output": {"xterm", "echo $((6*7)); sleep 1\r|42\r\n|" + refusedBlock + "\r|~# ||~# |echo a >> f" + enter, "a"},
 	}

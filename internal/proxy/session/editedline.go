@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"slices"
 
 	"decoysplice/internal/protocol"
@@ -21,7 +22,7 @@ type editedLine struct {
 	// Only the emulator's reports identify the later lines.
 	isUnknown     bool
 	hasControlKey bool
-	// hasReplacedKey is set if the follower was sent other keys for the line.
+	// hasReplacedKey is set if the follower was sent other keys for the line, or approximate ones after Ctrl-C.
 	hasReplacedKey bool
 	reports        reportCursor
 }
@@ -58,7 +59,7 @@ func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Mess
 		line.hasControlKey = line.hasControlKey || shell.IsControlKey(rune(key)) && !input.Has(protocol.Submit)
 		keys, command = line.feedKey(keys, key, true)
 	}
-	if !slices.Equal(keys, input.Data) && m.hasApproximateEcho(l, input.Channel) {
+	if (!slices.Equal(keys, input.Data) || hasEditAfterInterrupt(keys)) && m.hasApproximateEcho(l, input.Channel) {
 		input.Data, line.hasReplacedKey = keys, true
 	}
 	if !input.Has(protocol.Submit) {
@@ -70,6 +71,13 @@ func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Mess
 	}
 	line.isRunning, line.scanOffset, line.hasControlKey, line.hasReplacedKey = true, l.replay.offset, false, false
 	return markPromptLine(input)
+}
+
+// hasEditAfterInterrupt reports whether a control key follows Ctrl-C in keys. Only the first output of a reply
+// is flagged as Approximate. That is then the echo of Ctrl-C, which a follower matches even if its next line differs.
+func hasEditAfterInterrupt(keys []byte) bool {
+	_, laterKeys, _ := bytes.Cut(keys, []byte{'\x03'})
+	return bytes.ContainsFunc(laterKeys, shell.IsControlKey)
 }
 
 // markPromptLine tells a slot that a prompt has built the Command of input, if that is an edited line or a substitute.
