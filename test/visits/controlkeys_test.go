@@ -24,6 +24,7 @@ func TestNextLoginHasTheWritesOfLinesWithControlKeys(t *testing.T) {
 		"search and meta keys":   {"echo a\x12\x1b#\x1b\x1b\x1b\x1b\x05 >> f\x18\x1b" + enter, "a"},
 		"indented block":         {pasteText("echo a >> f\r\techo b >> f") + enter + up + enter, "a\nb\na\nb"},
 		"backspace after a Tab":  {pasteText("echo '\t'") + "café\x7fe >> f" + enter, "\tcafe"},
+		"non-ASCII after a Tab":  {pasteText("echo 'a\téz\tпривет мир' >> f") + enter, "a\téz\tпривет мир"},
 		"quoted keys":            {"echo 'a" + quotedKeys + "b' >> f" + enter, "a" + controlText + "b"},
 		"quoted signal keys":     {"echo a >> f" + enter + "echo '\x16\x03\x16\x13\x16\x1a' >> f\r|fork: Resource||~# |", "a"},
 		"pasted escape":          {pasteText("echo '\x1b[31ma\x1b[20\x7f' >> f") + enter, "\x1b[31ma\x1b[20\x7f"},

@@ -13,8 +13,11 @@ import (
 // the keys and signals that arrive while it handles SIGINT. So a replay must pace them.
 
 const (
-	// signalKeys are Ctrl-C, Ctrl-Z and Ctrl-\.
-	signalKeys = "\x03\x1a\x1c"
+	// ignoredSignalKeys are Ctrl-Z and Ctrl-\, which a shell does not answer with a prompt.
+	ignoredSignalKeys = "\x1a\x1c"
+	signalKeys        = "\x03" + ignoredSignalKeys
+	// maxIgnoredSignalCount is the ignoredSignalCount from which ignoredSignalKeys are treated as binary data.
+	maxIgnoredSignalCount = 4
 	// interruptDelay is the least time from another key to a signal key.
 	interruptDelay = 50 * time.Millisecond
 	// echoTimeout bounds the wait of a signal key for the echo of the keys before it.
@@ -22,6 +25,9 @@ const (
 	// readlineDelay is the least time from readline's output to a signal key, since
 	// readline defers a signal that precedes its read. It is below a key's repeat interval.
 	readlineDelay = 20 * time.Millisecond
+	// heldKeyDelay replaces readlineDelay after heldKeyCount consecutive Ctrl-C, so that their replay fits in a hold.
+	heldKeyDelay = 2 * time.Millisecond
+	heldKeyCount = 64
 	// Keys wait for the prompt that answers Ctrl-C for readlineInterruptTimeout if readline
 	// received it, and otherwise for programInterruptTimeout.
 	readlineInterruptTimeout = time.Second
@@ -52,7 +58,14 @@ func (d *delimiter) Write(inputs ...protocol.Message) error {
 }
 
 func (d *delimiter) needsPacing(input protocol.Message) bool {
-	return input.Kind == KindData && (bytes.ContainsAny(input.Data, signalKeys) || d.getInterruptTimeout(input.Channel) > 0)
+	return input.Kind == KindData && (d.hasPacedKey(input.Channel, input.Data) || d.getInterruptTimeout(input.Channel) > 0)
+}
+
+func (d *delimiter) hasPacedKey(channel uint32, keys []byte) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	terminal := d.terminals[channel]
+	return terminal != nil && terminal.findPacedKey(keys) >= 0
 }
 
 func (d *delimiter) writePacedKeys(input protocol.Message) error {
@@ -81,7 +94,7 @@ func (d *delimiter) writePacedKeys(input protocol.Message) error {
 // waitForEcho starts the interruptDelay of a signal key among keys once readline has read the earlier keys.
 func (d *delimiter) waitForEcho(channel uint32, keys []byte) error {
 	deadline := d.keyTime.Add(echoTimeout)
-	for bytes.ContainsAny(keys, signalKeys) && d.isEchoPending(channel) && time.Now().Before(deadline) {
+	for d.hasPacedKey(channel, keys) && d.isEchoPending(channel) && time.Now().Before(deadline) {
 		if err := d.waitForEvent(d.outputProcessed, time.Until(deadline)); err != nil {
 			return err
 		}
@@ -131,11 +144,14 @@ func (d *delimiter) getSignalDelay(channel uint32, keys []byte) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	terminal, delay := d.terminals[channel], interruptDelay-time.Since(d.keyTime)
-	switch index := bytes.IndexAny(keys, signalKeys); {
+	switch index := terminal.findPacedKey(keys); {
 	case terminal == nil, index < 0, index > 0 && terminal.isAtPrompt():
 		return 0
 	case terminal.isAtPrompt():
 		outputTime := terminal.deadline.Add(-promptTimeout)
+		if terminal.interruptCount >= heldKeyCount {
+			return max(delay, heldKeyDelay-time.Since(outputTime))
+		}
 		return max(delay, readlineDelay-time.Since(outputTime))
 	case terminal.isInterrupted && keys[0] != keyInterrupt: // The program may read binary data.
 		return 0
@@ -153,13 +169,33 @@ func (d *delimiter) takeNextKeys(channel uint32, keys []byte) []byte {
 		return keys
 	}
 	timeout := programInterruptTimeout
-	if index := bytes.IndexAny(keys, signalKeys); index >= 0 && terminal.isAtPrompt() {
+	if index := terminal.findPacedKey(keys); index >= 0 && terminal.isAtPrompt() {
 		if keys = keys[:max(index, 1)]; terminal.usesReadline() {
 			timeout = readlineInterruptTimeout
 		}
 	}
 	terminal.interruptDeadline = time.Now().Add(timeout)
 	return keys
+}
+
+// findPacedKey returns the index of the first signal key in keys that must be paced, or -1.
+func (t *terminal) findPacedKey(keys []byte) int {
+	if t.ignoredSignalCount >= maxIgnoredSignalCount {
+		return bytes.IndexByte(keys, keyInterrupt)
+	}
+	return bytes.IndexAny(keys, signalKeys)
+}
+
+// countSignalKeys is given the keys of each message that is sent.
+func (t *terminal) countSignalKeys(keys []byte) {
+	if t.interruptCount++; string(keys) != "\x03" {
+		t.interruptCount = 0
+	}
+	if bytes.ContainsAny(keys, ignoredSignalKeys) {
+		if t.ignoredSignalCount++; t.hasUnechoedKey { // Each further key would wait for echoTimeout.
+			t.ignoredSignalCount = maxIgnoredSignalCount
+		}
+	}
 }
 
 // isAtPrompt reports whether a prompt reads the next key.

@@ -43,6 +43,15 @@ func (r *keyRecorder) printText(text string) {
 	r.outputQueue <- protocol.Message{Kind: KindData, Flags: protocol.Stream, Data: []byte(text)}
 }
 
+// buildHeldInterruptWrites returns the expected writes of keyCount Ctrl-C whose prompts take 1 ms.
+func buildHeldInterruptWrites(keyCount int) string {
+	var writes []string
+	for index := range keyCount {
+		writes = append(writes, fmt.Sprintf("%d:\x03", 20+21*min(index, 63)+3*max(index-63, 0)))
+	}
+	return strings.Join(writes, "|")
+}
+
 func TestSignalKeysArePaced(t *testing.T) {
 	// "|" separates messages.
 	cases := map[string]struct {
@@ -53,6 +62,9 @@ func TestSignalKeysArePaced(t *testing.T) {
 		"keys around Ctrl-C": {300 * time.Millisecond, "a\x03b|\r", "0:a|150:\x03|450:b|450:\r"},
 		"repeated Ctrl-C":    {time.Millisecond, "\x03\x03", "20:\x03|41:\x03"},
 		"other signal keys":  {0, "a\x1aa\x1c", "0:a|150:\x1a|150:a|300:\x1c"},
+		"many signal keys":   {0, "a\x1aa\x1ca\x1aa\x1ca\x1aa\x1c|a\x1c", "0:a|150:\x1a|150:a|300:\x1c|300:a|450:\x1a|450:a|600:\x1c|600:a\x1aa\x1c|600:a\x1c"},
+		"raw mode":           {0, "b\x1cb\x1cb\x1a|b\x1c", "0:b|1000:\x1c|1000:b\x1cb\x1a|1000:b\x1c"},
+		"held Ctrl-C":        {time.Millisecond, strings.Repeat("\x03", 400), buildHeldInterruptWrites(400)},
 		"killed program":     {100 * time.Millisecond, "\r|\x03|\x03", "0:\r|150:\x03|270:\x03"},
 		"ignored Ctrl-C":     {0, "\x03a\x03b|c\x03", "20:\x03|1020:a\x03b|1020:c\x03"},
 		"binary data":        {0, "\r|a\x03b|c\x03|\x1ad\x03", "0:\r|150:a\x03b|400:c\x03|400:\x1ad\x03"},

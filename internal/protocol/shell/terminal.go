@@ -30,6 +30,10 @@ var defaultPrompt = regexp.MustCompile(`(\w@[\w.-]+[: ][^\r\n]*|sh-\d\.\d)[#$] $
 // textRun matches a run of text that the line discipline passes on in a paste, or else one control character.
 var textRun = regexp.MustCompile(`[^\x00-\x08\x0b-\x1f\x7f]+|.`)
 
+// metaRun matches non-ASCII text after clearKeys or the keyLineEnd of quoteKeys.
+// In the C locale, readline takes such a byte after a command key as a Meta key.
+var metaRun = regexp.MustCompile(`(^|\x05)([^\x00-\x7f]+)`)
+
 // insertionPrefix matches what readline emits before a character that it inserts inside a line.
 var insertionPrefix = regexp.MustCompile(`\x1b\[(?:1?@|4h)$`)
 
@@ -77,6 +81,10 @@ type terminal struct {
 	isInterrupted bool
 	// hasUnechoedKey is set from printable keys at a prompt until the next output.
 	hasUnechoedKey bool
+	// ignoredSignalCount counts the messages with ignoredSignalKeys since a line was last completed or cancelled.
+	ignoredSignalCount int
+	// interruptCount counts the consecutive messages that consist of Ctrl-C.
+	interruptCount int
 
 	// deadline is when an ambiguous state is resolved. The caller maintains it.
 	deadline time.Time
@@ -90,6 +98,7 @@ func (t *terminal) processInput(input protocol.Message) protocol.Message {
 		t.resolveAmbiguity()
 	}
 	t.isInterrupted = t.isInterrupted || bytes.IndexByte(input.Data, keyInterrupt) >= 0
+	t.countSignalKeys(input.Data)
 	typed := t.correction.trackKeys(input)
 	if t.phase != phaseEditing || t.isSubmitted {
 		if input.Has(protocol.Translated) {
@@ -154,10 +163,19 @@ func (t *terminal) buildTextKeys(text string, isLiteral bool) string {
 			return pasteStart + run + pasteEnd
 		})
 	case isLiteral:
-		return quoteKeys(text, "")
+		return t.buildLineKeys(text, "")
 	default:
-		return quoteKeys(text, "\t\n")
+		return t.buildLineKeys(text, "\t\n")
 	}
+}
+
+// buildLineKeys is quoteKeys, except that each metaRun is pasted if the keys are meant for readline.
+func (t *terminal) buildLineKeys(text, unquotedKeys string) string {
+	keys := quoteKeys(text, unquotedKeys)
+	if !t.isMarked && keys == text {
+		return keys
+	}
+	return metaRun.ReplaceAllString(keys, "${1}"+pasteStart+"${2}"+pasteEnd)
 }
 
 // processOutput classifies data, which is all the output that is available.
@@ -308,6 +326,9 @@ func (t *terminal) endExchange() {
 		t.output = append(t.output, protocol.EndMarker(t.channel))
 	}
 	t.output[len(t.output)-1].Flags |= protocol.End
+	if t.isSubmitted || t.isInterrupted {
+		t.ignoredSignalCount = 0
+	}
 	t.prompt, t.isMarked = string(t.lastLine), t.phase == phasePrompting
 	t.phase, t.lastLine, t.typeAhead, t.isInterrupted = phaseEditing, t.lastLine[:0], nil, false
 	t.hasKeys, t.isSubmitted, t.typedKeys, t.correction.echoes = false, false, [256]bool{}, nil
