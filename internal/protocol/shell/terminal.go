@@ -30,9 +30,8 @@ var defaultPrompt = regexp.MustCompile(`(\w@[\w.-]+[: ][^\r\n]*|sh-\d\.\d)[#$] $
 // textRun matches a run of text that the line discipline passes on in a paste, or else one control character.
 var textRun = regexp.MustCompile(`[^\x00-\x08\x0b-\x1f\x7f]+|.`)
 
-// metaRun matches non-ASCII text after clearKeys or the keyLineEnd of quoteKeys.
-// In the C locale, readline takes such a byte after a command key as a Meta key.
-var metaRun = regexp.MustCompile(`(^|\x05)([^\x00-\x7f]+)`)
+// metaRun matches non-ASCII text. In the C locale, readline can take its bytes as Meta keys unless they are pasted.
+var metaRun = regexp.MustCompile(`[^\x00-\x7f]+`)
 
 // insertionPrefix matches what readline emits before a character that it inserts inside a line.
 var insertionPrefix = regexp.MustCompile(`\x1b\[(?:1?@|4h)$`)
@@ -175,7 +174,7 @@ func (t *terminal) buildLineKeys(text, unquotedKeys string) string {
 	if !t.isMarked && keys == text {
 		return keys
 	}
-	return metaRun.ReplaceAllString(keys, "${1}"+pasteStart+"${2}"+pasteEnd)
+	return metaRun.ReplaceAllString(keys, pasteStart+"${0}"+pasteEnd)
 }
 
 // processOutput classifies data, which is all the output that is available.
