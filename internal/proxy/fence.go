@@ -102,10 +102,12 @@ func (t *takeover) publishFences(fences record.Fences) {
 	}
 }
 
+func (s *server) hasSeveralSwitches() bool { return len(s.settings.Load().deployment.Switches) > 1 }
+
 // confirmOwnership silences the session's close unless one more record becomes durable. A stopped
 // switch would pass the FIN of a former owner that has not learned of its fence.
 func (c *connection) confirmOwnership() {
-	if len(c.server.settings.Load().deployment.Switches) < 2 || c.relay.Load() == nil {
+	if !c.server.hasSeveralSwitches() || c.relay.Load() == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), inspectionTimeout)

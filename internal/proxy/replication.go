@@ -100,8 +100,17 @@ func (s *server) listBackups() []config.Proxy {
 	return flowtable.ListBackups(deployment.Proxies, s.node.Name)
 }
 
-// replicateSessions runs until ctx ends. It tries the next backup after an error.
-func (s *server) replicateSessions(ctx context.Context) {
+// replicateSessions tries the next backup after an error. It continues after runContext ends, since
+// revokeCheckpoint relies on the sweep. With several switches it stops: confirmOwnership then
+// silences each close without a durable record, and the backup can continue that session.
+func (s *server) replicateSessions(runContext context.Context) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(runContext))
+	defer cancel()
+	context.AfterFunc(runContext, func() {
+		if s.hasSeveralSwitches() {
+			cancel()
+		}
+	})
 	for failureCount := 0; ctx.Err() == nil; sleep.For(ctx, heartbeatInterval) {
 		backups := s.listBackups()
 		if len(backups) == 0 {

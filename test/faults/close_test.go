@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -56,4 +58,37 @@ func TestCloseWaitsForTheLogUntilItsTimeout(t *testing.T) {
 		t.Errorf("the FINs were acknowledged after %s without a durable record, expected at least %s", delay, revocationTimeout)
 	}
 	requireFINs(t, clients)
+}
+
+// stopFirstProxyWithoutLog returns when switch-1 has handled the exit of proxy-1.
+func (c *cluster) stopFirstProxyWithoutLog() {
+	for _, node := range c.deployment.Captures {
+		c.cutPathFromFirstProxy(node.Name)
+	}
+	owner := c.nodes[slices.IndexFunc(c.nodes, func(node lab.Node) bool { return node.Name == "proxy-1" })]
+	testenv.RequireNoError(c.t, syscall.Kill(owner.PID, syscall.SIGTERM))
+	c.waitForExit(owner.Name)
+	c.waitForLogLine("switch-1", "taken_count=")
+}
+
+func TestStoppingProxyWithoutTheLogRemovesItsCheckpoints(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{})
+	clients := c.startOnFirstProxy(1)
+	c.waitForQuietCheckpoints(len(clients))
+	c.stopFirstProxyWithoutLog()
+	requireFINs(t, clients)
+	if c.countLogLines("proxy-2", "taken_count=") > 0 {
+		t.Fatal("proxy-2 ran a takeover, expected no checkpoint of a closed session")
+	}
+}
+
+func TestStoppingProxyKeepsTheCheckpointsOfSilencedSessions(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "smtp", lab.Options{SwitchCount: 2})
+	c.routeThroughSwitch(1)
+	clients := c.startOnFirstProxy(1)
+	c.waitForQuietCheckpoints(len(clients))
+	c.stopFirstProxyWithoutLog()
+	requireReplies(t, clients)
 }
