@@ -36,8 +36,8 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [bounds-6](bugs/bounds-6.md) | the log names another command than the up arrow ran |  |
 | [clientside-3](bugs/clientside-3.md) | a terminal that ends on an emulator leaves no history file |  |
-| [final-1](bugs/final-1.md) | a follower keeps the early time of a close that late records have moved |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
+| [histfile-5](bugs/histfile-5.md) | a second terminal's Up logs a command that has not run |  |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-4](bugs/journal-4.md) | confirmed writes can fail to reach any slot |  |
 | [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
@@ -57,7 +57,10 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
 | [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
-| [unknown-line](bugs/unknown-line.md) | after keys for a running command, a slot can run another line |  |
+| [retype-3](bugs/retype-3.md) | a typed-ahead Tab prevents the handoff |  |
+| [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
+| [signals-1](bugs/signals-1.md) | the end of a split drops a write that was still readable |  |
+| [signals-5](bugs/signals-5.md) | a line of a removed history file is recalled |  |
 
 ## No promise broken, or no fix possible
 
@@ -101,6 +104,7 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [analysis-20](bugs/analysis-20.md) | mail inside TLS after a packet splice was in no view |  |
 | [audit-1](bugs/audit-1.md) | a login during a host's stop lost a saved visit |  |
 | [audit-2](bugs/audit-2.md) | a follower kept a close that the returning proxy had corrected |  |
+| [batches-1](bugs/batches-1.md) | a script stalled while its target replayed an earlier `sleep` |  |
 | [boot-id](bugs/boot-id.md) | every slot showed its real host's `boot_id` |  |
 | [bounds-1](bugs/bounds-1.md) | a failover after a canceled INSERT changed a committed row's id |  |
 | [bounds-2](bugs/bounds-2.md) | one slow Redis command prevented a later failover |  |
@@ -153,6 +157,8 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [clientside-5](bugs/clientside-5.md) | the up arrow lost a confirmed write, and prevented every handoff |  |
 | [clientside-6](bugs/clientside-6.md) | `cd` and then `env` prevented every handoff |  |
 | [clientside-7](bugs/clientside-7.md) | six rare inputs got an inexact reply and prevented the handoff |  |
+| [close-reason](bugs/close-reason.md) | a close reported lost writes that still existed |  |
+| [closes-1](bugs/closes-1.md) | after a stop without the capture log, the backup resumed closed sessions |  |
 | [console-1](bugs/console-1.md) | the overview understated handoff stalls |  |
 | [console-2](bugs/console-2.md) | a dead switch process was shown as a certain outage |  |
 | [console-3](bugs/console-3.md) | an escalation leaves no trace |  |
@@ -181,6 +187,7 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [fences-5](bugs/fences-5.md) | a follower and a later export disagree on a close |  |
 | [fences-6](bugs/fences-6.md) | pauses of a proxy and an agent closed idle sessions |  |
 | [fences-7](bugs/fences-7.md) | a short pause closed a busy session and voided its command |  |
+| [final-1](bugs/final-1.md) | a follower keeps the early time of a close that late records have moved |  |
 | [follower-retraction](bugs/follower-retraction.md) | a follower kept events that a takeover or handoff voided later |  |
 | [fuzz-1](bugs/fuzz-1.md) | an export of files left a temporary file with keystrokes |  |
 | [guards-1](bugs/guards-1.md) | an upload on stdin vanished if its command mentioned sftp-server or scp |  |
@@ -208,6 +215,13 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [handoff-19](bugs/handoff-19.md) | with `--real`, a counter is translated as a PID |  |
 | [handoff-20](bugs/handoff-20.md) | two plain scp transfers prevent every handoff |  |
 | [handoff-21](bugs/handoff-21.md) | the body of a refused here-document runs as commands |  |
+| [histfile-1](bugs/histfile-1.md) | Up across two equal saved lines prevented every handoff |  |
+| [histfile-3](bugs/histfile-3.md) | Up, Ctrl-U and Down prevented every handoff |  |
+| [histfile-4](bugs/histfile-4.md) | on a dumb terminal, Up from a long line to a short one prevented every handoff |  |
+| [histfile-6](bugs/histfile-6.md) | HISTFILESIZE truncated the history file only in the slot (also histfile-2) |  |
+| [histfile-7](bugs/histfile-7.md) | a saved line with a Tab changed a write while no slot was free |  |
+| [history2-1](bugs/history2-1.md) | a takeover resumes sessions that have already closed |  |
+| [history2-2](bugs/history2-2.md) | an edited terminal line after a stored date lost all writes of the visit |  |
 | [history-1](bugs/history-1.md) | a copy reorders writes |  |
 | [history-4](bugs/history-4.md) | clients hang if their proxy restarts while the switch's process is down |  |
 | [history-6](bugs/history-6.md) | a returning proxy made the agent destroy a moved session's slot |  |
@@ -253,6 +267,7 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [known-2](bugs/known-2.md) | departed visits were reset although slots were free |  |
 | [known-3](bugs/known-3.md) | a file gets the modification time of its replay |  |
 | [known-4](bugs/known-4.md) | a giveaway after a reply's first 10 ms is delivered | journal-14 |
+| [late-suspension](bugs/late-suspension.md) | the failure of an earlier suspension destroyed a slot |  |
 | [ledger-1](bugs/ledger-1.md) | a Cowrie export named a session's last proxy for all its events |  |
 | [machineloss-1](bugs/machineloss-1.md) | a returning proxy closes the slots of sessions that were taken over |  |
 | [machines-0](bugs/machines-0.md) | with its table deleted, a stopped agent's machine reflects a decoy's bytes | journal-23 |
@@ -268,6 +283,9 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [machines-10](bugs/machines-10.md) | a visit that replaced sshd's settings could not log in again |  |
 | [machines-11](bugs/machines-11.md) | a slot whose process 1 had died locked its visit out |  |
 | [machines-12](bugs/machines-12.md) | the learner has no timeout while it opens a slot |  |
+| [manual-1](bugs/manual-1.md) | a disk that returned after `accept-loss` left an upload out of exports |  |
+| [manual-2](bugs/manual-2.md) | a raised `return_ttl` did not apply to departed visits |  |
+| [manual-3](bugs/manual-3.md) | after an upgrade, an earlier SSH persona prevented handoffs |  |
 | [operate-1](bugs/operate-1.md) | a full host's restored directory rolled visits back |  |
 | [operate-2](bugs/operate-2.md) | controllers on backups lost later changes for good |  |
 | [operate-3](bugs/operate-3.md) | an upload that paused for 15 minutes stayed partial |  |
@@ -298,6 +316,8 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [owners-4](bugs/owners-4.md) | while a switch is down, a lost proxy machine's idle sessions are reset |  |
 | [owners-5](bugs/owners-5.md) | a read skipped batches that were only briefly unreadable |  |
 | [owners-6](bugs/owners-6.md) | sessions that a switch resets in a partial partition stay open |  |
+| [pasted-here-document](bugs/pasted-here-document.md) | a slot ran the start of an interrupted block |  |
+| [pasted-interrupt](bugs/pasted-interrupt.md) | Ctrl-C inside a paste lost the next write |  |
 | [protocols-1](bugs/protocols-1.md) | confirmed SFTP uploads are empty or swapped at the next login |  |
 | [protocols-2](bugs/protocols-2.md) | the emulator confirms changes that a slot refuses (also protocols-3) | protocols-3 |
 | [protocols-5](bugs/protocols-5.md) | translation changes a user's data (also protocols-6, protocols-7) | protocols-6 |
@@ -337,6 +357,10 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [restore-5](bugs/restore-5.md) | a hung database delayed its host's stop by 120 s |  |
 | [retention-clock](bugs/retention-clock.md) | a retention that was set again deleted nothing |  |
 | [retention-copy](bugs/retention-copy.md) | raising the retention left one copy |  |
+| [retype-1](bugs/retype-1.md) | Enter inside a retyped line prevented the handoff |  |
+| [retype-2](bugs/retype-2.md) | a typed-ahead line with Ctrl-D stored a wrong write |  |
+| [retype-4](bugs/retype-4.md) | type-ahead on a dumb terminal made the next login hang |  |
+| [retype-5](bugs/retype-5.md) | a typed-ahead paste with a refused command made the next login hang |  |
 | [reused-tuple](bugs/reused-tuple.md) | `TestGate` intermittently could not bind its port |  |
 | [revisit-1](bugs/revisit-1.md) | a refused terminal line makes the visit lose its writes | revisit-3 |
 | [revisit-2](bugs/revisit-2.md) | a copy changes a value that the attacker has read back |  |
@@ -349,6 +373,20 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [revoke-5](bugs/revoke-5.md) | an export during a loss omitted uploads for good |  |
 | [revoked-release](bugs/revoked-release.md) | the loss of restored batches was not reported |  |
 | [scp-directories](bugs/scp-directories.md) | the names of `scp -r` uploads lacked their directories |  |
+| [shells-1](bugs/shells-1.md) | after one overlap, every later write of a generic visit is dropped |  |
+| [shells-2](bugs/shells-2.md) | a command right after Ctrl-C is confirmed, and the next login lacks its write |  |
+| [shells-3](bugs/shells-3.md) | Ctrl-C twice locks the visit out |  |
+| [shells-4](bugs/shells-4.md) | Ctrl-S during a drain locked the visit out |  |
+| [shells-5](bugs/shells-5.md) | an edited line with a Tab was not retyped |  |
+| [shells-6](bugs/shells-6.md) | a retyped line's control characters acted as editing keys |  |
+| [shells-7](bugs/shells-7.md) | Ctrl-U in `cat >> f` gave the next login another file |  |
+| [shells-8](bugs/shells-8.md) | a pasted ESC changed a stored file |  |
+| [shells-9](bugs/shells-9.md) | one refused command keeps a connection out of its visit's slot |  |
+| [shells-10](bugs/shells-10.md) | a window change after a paste prevented every handoff |  |
+| [shells-11](bugs/shells-11.md) | a login is closed if its agent restarts before its full host |  |
+| [signals-2](bugs/signals-2.md) | the pacing of a raw-mode program's input has no bound |  |
+| [signals-3](bugs/signals-3.md) | the replay of a held Ctrl-C exceeds the hold |  |
+| [signals-4](bugs/signals-4.md) | a retyped line loses non-ASCII text after a Tab |  |
 | [spec-1](bugs/spec-1.md) | a checkpoint could refer to index rows that a power loss had undone |  |
 | [spec-2](bugs/spec-2.md) | a reset resumes a libvirt domain from its managed save image |  |
 | [spec-4](bugs/spec-4.md) | the QEMU drop-in is overridden by the hardening drop-in |  |
@@ -406,7 +444,10 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [transfers-1](bugs/transfers-1.md) | pipelined SFTP writes before an EOF or a FIN apply only partly |  |
 | [transfers-2](bugs/transfers-2.md) | `rmdir .` in SFTP succeeds, and the visit is lost |  |
 | [unbounded-work](bugs/unbounded-work.md) | rekeys and a deep `cp -r` were not charged to their client |  |
+| [unconfirmed-clock](bugs/unconfirmed-clock.md) | a capture node without cached settings deleted its retention clock |  |
+| [unknown-line](bugs/unknown-line.md) | after keys for a running command, a slot can run another line |  |
 | [unknown-retention](bugs/unknown-retention.md) | a retention raised with an upgrade left one copy |  |
+| [unlinked-fences](bugs/unlinked-fences.md) | with more than eight capture nodes, an added node hid a fence |  |
 | [upgrade-1](bugs/upgrade-1.md) | a full host ignored a raised `return_ttl` for existing visits |  |
 | [upgrade-2](bugs/upgrade-2.md) | STIX identifiers changed with `--since` |  |
 | [upgrade-3](bugs/upgrade-3.md) | `drain AGENT --wait` ignored the visits of a restarting host |  |

@@ -1,0 +1,10 @@
+# signals-1: the end of a split drops a write that was still readable
+
+State: open
+
+- **Found by:** an independent tester (a model), as signals-1. It is a regression of the fix of [shells-1](shells-1.md).
+- **How it showed:** Redis without `read_only` confirmed a `SET` while another connection of the visit was open. Three later `GET`s returned the value, nil and nil.
+- **Cause:** the first `GET` ends the split and counts as a write. The next connection moves the visit to a full host that replays only that `GET`.
+- **Why the fix stays:** before it, the same write was lost at the visit's first escalation ([protocols-4](protocols-4.md)), and so was every later one.
+- **Not attempted:** keeping the transcripts of both overlapping connections until a full machine has replayed them.
+- **Test:** `test/knownissues/signals/01_end_of_split_drops_readable_write.py` is expected to fail.
