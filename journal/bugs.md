@@ -6,17 +6,18 @@ The finds are model-labelled. [A second reader](changed-tests.md) checked the te
 ## Cost of the fixes together
 
 Three alternating runs each on an otherwise idle 32-core AMD EPYC VM, each with its own commit's `decoybench` and workloads. All runs exited with 0.
-One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. Handoff rates and closes were recorded only at the earlier commits.
+Two runs of 12ed754 miss the limit of 5 ms at p99. The whole peak was not run.
 
 | `decoybench run` | Figure | 151484b | With the fixes | Commit |
 |---|---|---|---|---|
-| `workloads/peak.yaml --scale 0.05 --warmup 35s --duration 45s --pacing=false` | Added delay at p50, ms | 1.22, 1.13, 1.21 | 1.96, 1.98, 1.99 | 5faf63c |
-| | The same at p99 | 4.12, 3.84, 3.73 | 5.20, 4.86, 4.99 | 5faf63c |
-| | A vote at p95, ms | 7.4, 7.2, 7.3 | 9.1, 9.0, 10.2 | 5faf63c |
-| | CPU seconds of proxies | 49.7, 44.3, 48.3 | 55.7, 56.7, 57.5 | 5faf63c |
-| | CPU seconds of capture nodes | 44.4, 40.3, 42.8 | 49.5, 49.8, 50.7 | 5faf63c |
-| | CPU seconds of full hosts | 51.6, 46.7, 49.3 | 52.6, 53.2, 53.5 | 5faf63c |
-| | Unnoticed handoffs, of 32 | 31, 31, 32 | 32, 31, 32 | 1ffecbc |
+| `workloads/peak.yaml --scale 0.05 --warmup 35s --duration 45s --pacing=false` | Added delay at p50, ms | 1.25, 1.14, 1.13 | 1.95, 1.85, 1.95 | 12ed754 |
+| | The same at p99 | 4.15, 3.64, 3.79 | 5.10, 4.95, 5.06 | 12ed754 |
+| | A vote at p95, ms | 7.8, 7.1, 7.6 | 9.0, 9.1, 8.9 | 12ed754 |
+| | CPU seconds of proxies | 52.3, 46.3, 44.2 | 56.9, 51.7, 55.7 | 12ed754 |
+| | CPU seconds of capture nodes | 45.1, 41.4, 41.2 | 50.2, 47.0, 49.5 | 12ed754 |
+| | CPU seconds of full hosts | 54.6, 47.6, 47.7 | 54.4, 50.4, 53.5 | 12ed754 |
+| | Unnoticed handoffs, of 32 | 31, 32, 32 | 32, 32, 32 | 12ed754 |
+| | Flagged sessions, of about 5,155 | 0, 0, 0 | 0, 0, 0 | 12ed754 |
 | | Refused or closed sessions | 0, 0, 0 | 0, 0, 0 | 1ffecbc |
 | `workloads/votes.yaml --duration 25s` | Added delay of a vote at p95, ms | 6.4, 6.1, 7.2 | 8.7, 9.4, 8.7 | 1ffecbc |
 | | CPU seconds of full hosts | 36.8, 40.1, 43.0 | 46.5, 49.2, 45.0 | 1ffecbc |
@@ -55,6 +56,8 @@ One run of 5faf63c misses the limit of 5 ms at p99. The whole peak was not run. 
 | [journal-62](bugs/journal-62.md) | evidence is old or partial |  |
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
+| [last-1](bugs/last-1.md) | a typed non-ASCII key changes a write or blocks later logins |  |
+| [last-2](bugs/last-2.md) | a here-document that is typed ahead on a dumb terminal blocks later logins |  |
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
 | [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
 | [retype-3](bugs/retype-3.md) | a typed-ahead Tab prevents the handoff |  |

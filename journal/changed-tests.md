@@ -140,3 +140,4 @@ So are `TestIdleVisitSurvivesChangesOfItsOwners` and `TestGenericWritesWithoutRe
 Two readers (models) read the changes after 3600eb2. The regression tests that replace the known issues unknown-line and final-1 are as strict as those.
 One noticed, as batches-2, that 39850a08 had overwritten the file of `TestHostIsSentEachReturnTTL`. That test is restored unchanged.
 A third approved the narrower script of the known issue clientside-3.
+A fourth found `TestUnmarkedPromptPrecedesTheEchoOfTypeAhead` as strict as the known issue retype-4, although four mutations of `queuedline.go` survive it.
