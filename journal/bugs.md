@@ -353,6 +353,7 @@ Two runs of 12ed754 miss the limit of 5 ms at p99. The whole peak was not run.
 | [recovery-6](bugs/recovery-6.md) | sessions cannot move after return_ttl becomes 0s |  |
 | [recovery-7](bugs/recovery-7.md) | a filtered follower omits uploads after a rebuild of the index |  |
 | [redis-fields](bugs/redis-fields.md) | sets and gauges blocked the handoff of a Redis session |  |
+| [refresh-after-test](bugs/refresh-after-test.md) | tests of a removed owner panicked now and then |  |
 | [restore-1](bugs/restore-1.md) | a slot without a cron job was not suspended |  |
 | [restore-2](bugs/restore-2.md) | a suspension lost or changed a database |  |
 | [restore-3](bugs/restore-3.md) | a late replay renames a file whose name has a time |  |

@@ -43,7 +43,7 @@ func TestRepeatedFormerOwnersKeepTheirExpiry(t *testing.T) {
 				c := newTestCluster(4)
 				former := FormerOwners{Owners: c.getCurrentOwners(), ChangeID: 1}
 				c.replaceAgent(c.getOwner(1), nil)
-				c.removeAgent(c.getOwner(0))
+				c.removeAgent(t, c.getOwner(0))
 				c.SetOwners(c.getCurrentOwners(), returnTTL, former)
 				time.Sleep(test.delay)
 				former.ChangeID = test.changeID
@@ -66,7 +66,7 @@ func TestFailedFormerOwnerCountsOnceItsRecordExpires(t *testing.T) {
 			c.publishSlot(0)
 			c.replaceAgent(outdated, outdatedDirectory)
 			time.Sleep(returnTTL - time.Minute)
-			c.removeAgent(removed)
+			c.removeAgent(t, removed)
 			time.Sleep(1500 * time.Millisecond)
 			c.replaceAgent(holder, nil)
 			if isSilent {

@@ -337,7 +337,7 @@ func TestVisitSurvivesAFailedOwnerBesideAnErasedOrRemovedOne(t *testing.T) {
 			c.publishSlot(0)
 			c.replaceAgent(first, NewDirectory(returnTTL))
 			if isRemoved {
-				c.removeAgent(first)
+				c.removeAgent(t, first)
 				time.Sleep(time.Second)
 			}
 			c.replaceAgent(second, nil)
@@ -349,8 +349,13 @@ func TestVisitSurvivesAFailedOwnerBesideAnErasedOrRemovedOne(t *testing.T) {
 	}
 }
 
-func (c *testCluster) removeAgent(removed string) {
-	c.IsInInventory = func(name string) bool { return name != removed }
+func (c *testCluster) removeAgent(t *testing.T, removed string) {
+	var hasEnded atomic.Bool
+	c.IsInInventory = func(name string) bool { return name != removed && !hasEnded.Load() }
+	t.Cleanup(func() { // synctest panics if refreshBallotList is still running at the end of the test.
+		hasEnded.Store(true)
+		time.Sleep(ballotListTimeout + time.Second)
+	})
 	c.SetOwners(Owners{Agents: slices.DeleteFunc(slices.Sorted(maps.Keys(c.directories)), func(name string) bool { return name == removed })}, returnTTL)
 }
 
@@ -364,7 +369,7 @@ func TestOutdatedFormerOwnerIsNoQuorum(t *testing.T) {
 			c.replaceAgent(outdated, nil)
 			c.publishSlot(0)
 			c.replaceAgent(outdated, outdatedDirectory)
-			c.removeAgent(removed)
+			c.removeAgent(t, removed)
 			time.Sleep(failureDelay)
 			c.replaceAgent(holder, nil)
 			if failureDelay > 0 {

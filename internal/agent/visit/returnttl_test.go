@@ -57,7 +57,7 @@ func TestRaisedReturnTTLExtendsFormerOwners(t *testing.T) {
 		c.replaceAgent(outdated, nil)
 		c.publishSlot(0)
 		c.replaceAgent(outdated, outdatedDirectory)
-		c.removeAgent(removed)
+		c.removeAgent(t, removed)
 		time.Sleep(1500 * time.Millisecond)
 		c.raiseReturnTTL()
 		c.replaceAgent(holder, nil)
@@ -72,7 +72,7 @@ func TestRaisedReturnTTLExtendsFormerOwners(t *testing.T) {
 func TestRestoredReturnTTLDoesNotExtendFormerOwners(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(4)
-		c.removeAgent(c.getOwner(0))
+		c.removeAgent(t, c.getOwner(0))
 		expected := time.Now().Add(returnTTL)
 		time.Sleep(returnTTL / 2)
 		c.SetOwners(c.getCurrentOwners(), returnTTL/4)
