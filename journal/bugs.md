@@ -475,3 +475,4 @@ Two runs of 12ed754 miss the limit of 5 ms at p99. The whole peak was not run.
 | [visits-reunion](bugs/visits-reunion.md) | a reader is closed long after a shortage of slots |  |
 | [webhook-retraction](bugs/webhook-retraction.md) | a webhook kept a void escalation |  |
 | [webhook-upgrade](bugs/webhook-upgrade.md) | a retraction named an ID that was never sent |  |
+| [write-during-scan](bugs/write-during-scan.md) | a file that was written during a scan kept its replay's time |  |

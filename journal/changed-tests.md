@@ -141,3 +141,5 @@ Two readers (models) read the changes after 3600eb2. The regression tests that r
 One noticed, as batches-2, that 39850a08 had overwritten the file of `TestHostIsSentEachReturnTTL`. That test is restored unchanged.
 A third approved the narrower script of the known issue clientside-3.
 A fourth found `TestUnmarkedPromptPrecedesTheEchoOfTypeAhead` as strict as the known issue retype-4, although four mutations of `queuedline.go` survive it.
+
+`TestWritesWithoutASlotSurviveTheirProxy` failed once when its first line was from stdout. It accepts either order of stdout and stderr, and still requires the fork error.

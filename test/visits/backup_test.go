@@ -2,6 +2,7 @@ package visits
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,7 +33,15 @@ func TestWritesWithoutASlotSurviveTheirProxy(t *testing.T) {
 	v.uploadWithSFTP(strings.Repeat("x", 3<<20), "/tmp/upload")
 	shell := busy.openClient()
 	shell.expectLine("echo first >> /tmp/f; echo written", "written")
-	for reply := shell.runLine(trigger + " >> /tmp/f\necho second >> /tmp/f; echo written"); reply != "written\n"; reply, _ = shell.output.ReadString('\n') {
+	// ssh may print stdout before an earlier stderr.
+	replies := []string{shell.runLine(trigger + " >> /tmp/f\necho second >> /tmp/f; echo written")}
+	for len(replies) < 2 || !slices.Contains(replies, "written") {
+		reply, err := shell.output.ReadString('\n')
+		testenv.RequireNoError(t, err)
+		replies = append(replies, strings.TrimSpace(reply))
+	}
+	writtenIndex := slices.Index(replies, "written")
+	for _, reply := range slices.Delete(replies, writtenIndex, writtenIndex+1) {
 		expectContains(t, reply, "fork")
 	}
 	shell.logOut()

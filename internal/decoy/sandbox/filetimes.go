@@ -52,7 +52,8 @@ func (s *Sandbox) restoreFileTimes(input protocol.Message, sessionStartTime time
 		r.extendInterval()
 		return nil
 	}
-	endTime := r.endTime.Swap(0)
+	// The next interval includes the scan, during which a running program can write.
+	nextStartTime, endTime := time.Now(), r.endTime.Swap(0)
 	if endTime != 0 {
 		request := &control.RestoreFileTimes{
 			StartTime: int(r.startTime.UnixNano()), EndTime: int(endTime) + int(maxUncorrectedLag),
@@ -64,8 +65,8 @@ func (s *Sandbox) restoreFileTimes(input protocol.Message, sessionStartTime time
 		r.restoreTime.Store(time.Now().UnixNano())
 	}
 	if isLate {
-		r.startTime, r.originalTime = time.Now(), originalTime
-		r.endTime.Store(r.startTime.UnixNano())
+		r.startTime, r.originalTime = nextStartTime, originalTime
+		r.endTime.Store(time.Now().UnixNano())
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/decoy/emulator/shell/probe"
 	"decoysplice/internal/persona/learn"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
@@ -75,5 +76,24 @@ func TestAccessTimesOfFilesSurviveAReplay(t *testing.T) {
 	}
 	if results[0] != results[1] {
 		t.Errorf("the access times in minutes are\n%son the emulator, and\n%sin the slot", results[0], results[1])
+	}
+}
+
+func TestFilesWrittenDuringAScanGetTheirOriginalTimes(t *testing.T) {
+	binding, conn := newBinding("root"), &replayingConn{originalTime: time.Minute}
+	binding.StartTime = time.Now().Add(-time.Hour)
+	client := openClient(t, func(binding protocol.Binding) (_ protocol.Conn, err error) {
+		conn.Conn, err = learn.NewMachineOpener(t.Context(), getFixture(t).machine)(binding)
+		return conn, err
+	}, binding)
+	client.RunCommand("touch /run/{1..15000}") // The scan visits these after /tmp.
+	client.Start(shell.KindExec, "echo started; read; for index in {1..500}; do : > /tmp/file$index; done")
+	client.ReadUntil(func(reply probe.Reply) bool { return reply.GetText(shell.KindData) != "" })
+	client.SendStdin("\n")
+	conn.originalTime += time.Minute
+	client.Finish()
+	conn.originalTime = 0
+	if count := client.RunCommand("find /tmp -name 'file*' -mmin +30 | wc -l").GetText(shell.KindData); count != "500\n" {
+		t.Errorf("%q files have an original time, expected 500", count)
 	}
 }
