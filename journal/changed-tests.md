@@ -143,3 +143,4 @@ A third approved the narrower script of the known issue clientside-3.
 A fourth found `TestUnmarkedPromptPrecedesTheEchoOfTypeAhead` as strict as the known issue retype-4, although four mutations of `queuedline.go` survive it.
 
 `TestWritesWithoutASlotSurviveTheirProxy` failed once when its first line was from stdout. It accepts either order of stdout and stderr, and still requires the fork error.
+A second reader (a model) accepted that change. Another accepted e81f61d, which ends the background refreshes of the tests that remove an owner.

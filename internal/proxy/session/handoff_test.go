@@ -25,6 +25,20 @@ func TestHandoffDeliversNothingBeforeCommitIsDurable(t *testing.T) {
 	h.expectEffects("close 0", "deliver real")
 }
 
+// A paused host reads an input long after it was sent.
+func TestFullFollowerGetsTheOriginalTimeOfATimelyInput(t *testing.T) {
+	h := newHarness(t, Options{})
+	h.advanceClock(time.Minute)
+	h.runExchange("id", "root")
+	h.submitCommand("trigger")
+	h.expectEffects("open 1 full")
+	h.openLeg(1)
+	h.expectEffects("send 1 id")
+	if h.sentOriginalTime != time.Minute {
+		t.Errorf("the original time is %v, expected %v", h.sentOriginalTime, time.Minute)
+	}
+}
+
 func TestDivergedFollowerIsNeverPromoted(t *testing.T) {
 	h := newHarness(t, Options{})
 	h.runExchange("nproc", "4")

@@ -32,6 +32,7 @@ type harness struct {
 	lead                       time.Duration
 	hasTranslation, overloaded bool
 	sentFlags                  protocol.Flags
+	sentOriginalTime           time.Duration
 	// isBenign is the forecast. Each command replaces it, with true for "benign".
 	isBenign           bool
 	ignoresUnsupported bool
@@ -129,6 +130,7 @@ func (h *harness) RetainLeg(id LegID) { h.addEffect("retain %d", id) }
 func (h *harness) CloseLeg(id LegID)  { h.addEffect("close %d", id) }
 func (h *harness) Send(id LegID, input protocol.Message) {
 	h.sentFlags = input.Flags
+	h.sentOriginalTime, _ = protocol.GetOriginalTime(input)
 	h.addEffect("send %d %.20s", id, input.Data)
 }
 func (h *harness) Deliver(output protocol.Message) { h.addEffect("deliver %.20s", output.Data) }

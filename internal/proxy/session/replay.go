@@ -17,7 +17,8 @@ import (
 // in pieces, so that it need not be buffered whole.
 const typedComparisonLimit = 1 << 20
 
-// reportedLag is the lag from which a follower is told when an input first ran, for the times of its files.
+// reportedLag is the lag from which a cheap follower is told when an input first ran, for the times of its files.
+// A full follower is always told: its copy outlasts a pause of its host, which then reads a timely input late.
 const reportedLag = 500 * time.Millisecond
 
 var errFollowerEnded = errors.New("the decoy closed the connection during replay")
@@ -174,7 +175,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	l.replay.isFlushed = message.Has(protocol.Flush)
 	message = m.getReplayedInput(l, message)
 	// An emulator also runs its background jobs by that time.
-	if m.now-entry.Time > reportedLag || l.isSynchronous && m.voters.jobEndTime > 0 {
+	if l.tier == protocol.Full || m.now-entry.Time > reportedLag || l.isSynchronous && m.voters.jobEndTime > 0 {
 		protocol.SetOriginalTime(&message, entry.Time)
 	}
 	if l.tier == protocol.Full {
