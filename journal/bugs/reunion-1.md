@@ -7,7 +7,13 @@ and the other was closed at its next command. No write is lost, and no stale rep
 
 **Cause.** Each emulator knows only its own connection, so both print `/dev/pts/0`. In the slot only one terminal can have that name, and the other's replay diverges.
 
-No fix has been attempted. No order of the handoffs matches both replies, and a handoff without a matching replay would break a stronger promise.
-Left to try: the visit's record lists its open terminals, so that a second emulator continues their numbers and the slot assigns the same ones.
+No order of the handoffs matches both replies, and a handoff without a matching replay would break a stronger promise.
+
+**Failed attempt.** A prototype's `tty` continued the numbers of the visit's earlier logins, so the second terminal printed `/dev/pts/1`. The script then passed,
+whichever connection held the token. But if the first connection left during the drain, the second could not be handed off, and its `perl` failed:
+a new slot's first terminal is `/dev/pts/0`. The prototype was dropped.
+
+**Left to try.** The binding gives both tiers the session's first terminal number, and the slot skips the lower ones. That would not cover `who`, `w` or `ps`,
+whose replies on an emulator lack the other connection.
 
 `test/knownissues/reunion/01_terminal_name_prevents_reunion.py` is expected to fail.
