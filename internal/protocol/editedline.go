@@ -11,6 +11,8 @@ import (
 
 const editedLinePrefix, refusedKeyOffsetPrefix = "edited_line=", "refused_key_offset="
 
+const singleByteEchoPrefix = "single_byte_echo="
+
 // EditedLine is a line for whose keys a full machine's readline may build another Text.
 type EditedLine struct {
 	// StartOffset and EndOffset are key offsets. The range includes the Enter key.
@@ -43,4 +45,16 @@ func SetRefusedKeyOffset(refusal *Message, offset int64) {
 func GetRefusedKeyOffset(refusal Message) int64 {
 	offset, _ := strconv.ParseInt(joinFieldText(refusedKeyOffsetPrefix, MaxDataSize, refusal), 10, 64)
 	return offset
+}
+
+// MarkSingleByteEcho reports that a prompt in a single-byte locale has produced echo, for non-ASCII text.
+func MarkSingleByteEcho(echo *Message) {
+	if !IsSingleByteEcho(*echo) {
+		appendFieldText(echo, singleByteEchoPrefix, "1")
+	}
+}
+
+// IsSingleByteEcho reports whether echo was passed to MarkSingleByteEcho.
+func IsSingleByteEcho(echo Message) bool {
+	return joinFieldText(singleByteEchoPrefix, MaxDataSize, echo) != ""
 }

@@ -22,6 +22,8 @@ const (
 	detachedCopyLimit = 4096
 	// attachedCopyTimeout is how long a closed session waits for its copy, beyond the lease grace period.
 	attachedCopyTimeout = 5 * time.Second
+	// copyStallLimit is the number of stalled copies after which each attempt is a final one.
+	copyStallLimit = 2
 )
 
 var errCopyDeferred = errors.New("no connection has needed the session's writes")
@@ -184,7 +186,11 @@ func (r *relay) beginCopy(decoyName string) (*session.Copy, error) {
 	if r.presumesWrites() {
 		stallTimeout = lateYieldTimeout // The connection that waits must not reach its own timeout.
 	}
-	return r.machine.NewCopy(time.Since(r.binding.StartTime), decoyName, stallTimeout)
+	replay, err := r.machine.NewCopy(time.Since(r.binding.StartTime), decoyName, stallTimeout)
+	if err == nil && r.visit.copier.stallCount >= copyStallLimit {
+		replay.MarkFinalAttempt()
+	}
+	return replay, err
 }
 
 // finishCopyAttempt leaves the visit of a closed session without a slot if isFinal is set with an error.

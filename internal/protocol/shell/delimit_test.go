@@ -131,6 +131,7 @@ func TestUnmarkedPromptPrecedesTheEchoOfTypeAhead(t *testing.T) {
 		"{\r\tid\r}":                    "{\r\n> |\aid\r\n> |}\r\n0\r\n" + prompt,
 		"id\r\x1b[A":                    "id\r\n0\r\n" + prompt + "id\r\n0\r\n" + prompt,
 		"cat f\rid":                     "cat f\r\na@b:~# ls\r\n> text\r\n" + prompt + "id\r\n0\r\n" + prompt,
+		"{\rlong\r}\rlong":              "{\r\n> |\r<ng\r\n> |}\r\n" + prompt + "\r<ng\r\n" + prompt,
 		"head -3\r\tid\r> id\ra@b:~# x": "head -3\r\n\tid\r\n> id\r\na@b:~# x\r\n" + prompt,
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -13,6 +13,8 @@ const (
 	maxLineStartSize = 64
 	// maxCandidateCount bounds the prompt suffixes that one search examines.
 	maxCandidateCount = 64
+	// scrolledEchoPrefix starts the echo of a line that is wider than a dumb terminal. Only its end follows.
+	scrolledEchoPrefix = "\r<"
 )
 
 // queuingTerminal is a terminal that also finds the unmarked prompts of queuedLines.
@@ -51,6 +53,8 @@ type queuedLine struct {
 	// echo is the start of the line's echo, unless the line isEdited.
 	echo     []byte
 	isEdited bool
+	// finalStart is the first byte of the echo of the submitted line, if the line discipline has applied the edits.
+	finalStart byte
 }
 
 // addKeys is given each input that a later prompt may read.
@@ -63,8 +67,23 @@ func (q *queuedLines) addKeys(input protocol.Message) {
 		line.isEdited = line.isEdited || bytes.ContainsFunc(echo, func(key rune) bool { return key < ' ' || key > '~' })
 	} else {
 		line.isEdited, echo = line.isEdited || input.Has(protocol.Translated), []byte("\r\n")
+		line.finalStart = getFirstEchoByte(input.Command)
 	}
 	line.echo = append(line.echo, echo[:min(len(echo), maxLineStartSize-len(line.echo))]...)
+}
+
+// getFirstEchoByte returns the byte with which readline starts to display line.
+func getFirstEchoByte(line string) byte {
+	switch {
+	case line == "":
+		return '\r'
+	case line[0] == '\t':
+		return ' '
+	case IsControlKey(rune(line[0])):
+		return '^'
+	default:
+		return line[0]
+	}
 }
 
 // cutAtPrompt splits data, the next output of t, between the first known prompt and the echo of
@@ -80,7 +99,7 @@ func (q *queuedLines) cutAtPrompt(t *terminal, data []byte) (prompted, rest []by
 		}
 		candidateCount++
 		scanner.extendLastLine(data[scannedSize:size])
-		if scannedSize = size; !scanner.hasKnownPrompt() || q.hasLineWithPrefix(scanner.lastLine) {
+		if scannedSize = size; !scanner.hasKnownPrompt() || q.hasLineWithPrefix(scanner.lastLine, data[size:]) {
 			continue
 		}
 		if index := q.findLine(data[size:], string(scanner.lastLine) == "> "); index >= 0 {
@@ -92,18 +111,30 @@ func (q *queuedLines) cutAtPrompt(t *terminal, data []byte) (prompted, rest []by
 	return data, nil
 }
 
-// hasLineWithPrefix identifies typed text that resembles a prompt.
-func (q *queuedLines) hasLineWithPrefix(prefix []byte) bool {
+// hasLineWithPrefix identifies typed text that resembles a prompt. rest is the output after prefix.
+func (q *queuedLines) hasLineWithPrefix(prefix, rest []byte) bool {
 	prefix = prefix[:min(len(prefix), maxLineStartSize)]
-	return slices.ContainsFunc(q.lines, func(line queuedLine) bool { return bytes.HasPrefix(line.echo, prefix) })
+	return slices.ContainsFunc(q.lines, func(line queuedLine) bool {
+		text, found := bytes.CutPrefix(line.echo, prefix)
+		if !found {
+			return false
+		}
+		if index := bytes.IndexFunc(text, IsControlKey); index >= 0 {
+			text = text[:index]
+		}
+		return bytes.HasPrefix(rest, text) || bytes.HasPrefix(text, rest)
+	})
 }
 
 // findLine returns the index of the first line whose echo may start output, or -1. Quoted text
-// resembles a continuation prompt, so there an edited line must start with its text or the bell.
+// resembles a continuation prompt, so there an edited line must start with its typed or final text, or the bell.
 func (q *queuedLines) findLine(output []byte, isContinuation bool) int {
+	if bytes.HasPrefix(output, []byte(scrolledEchoPrefix)) {
+		return 0
+	}
 	return slices.IndexFunc(q.lines, func(line queuedLine) bool {
 		if line.isEdited {
-			return !isContinuation || output[0] == '\a' || bytes.HasPrefix(line.echo, output[:1])
+			return !isContinuation || output[0] == '\a' || output[0] == line.finalStart || bytes.HasPrefix(line.echo, output[:1])
 		}
 		return bytes.HasPrefix(output, line.echo) || bytes.HasPrefix(line.echo, output)
 	})

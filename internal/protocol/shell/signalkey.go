@@ -35,10 +35,16 @@ const (
 )
 
 // Write delays signal keys and the keys that follow Ctrl-C. At a prompt, it sends each
-// signal key as a message of its own.
+// signal key as a message of its own. A barrier waits until readline has accepted the submitted lines.
 func (d *delimiter) Write(inputs ...protocol.Message) error {
 	start := 0
 	for index, input := range inputs {
+		if input.Kind == protocol.KindBarrier {
+			if err := d.writeUntilAccepted(inputs[start:index]); err != nil {
+				return err
+			}
+			start = index
+		}
 		if !input.Has(protocol.Interactive) {
 			continue
 		}
@@ -55,6 +61,29 @@ func (d *delimiter) Write(inputs ...protocol.Message) error {
 		start = index + 1
 	}
 	return d.conn.Write(d.processInputs(inputs[start:])...)
+}
+
+// writeUntilAccepted writes inputs and waits for the echo of each submitted line. A shell
+// whose Enter key is still in the pty's buffer is blocked, so a barrier would not wait for it.
+func (d *delimiter) writeUntilAccepted(inputs []protocol.Message) (err error) {
+	if len(inputs) > 0 {
+		err = d.conn.Write(d.processInputs(inputs)...)
+	}
+	for deadline := d.keyTime.Add(echoTimeout); err == nil && time.Now().Before(deadline) && d.hasUnacceptedLine(); {
+		err = d.waitForEvent(d.outputProcessed, time.Until(deadline))
+	}
+	return err
+}
+
+func (d *delimiter) hasUnacceptedLine() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, t := range d.terminals {
+		if t.phase >= phaseEditing && t.isSubmitted && t.usesReadline() {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *delimiter) needsPacing(input protocol.Message) bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"decoysplice/internal/protocol"
 )
@@ -32,6 +33,11 @@ var textRun = regexp.MustCompile(`[^\x00-\x08\x0b-\x1f\x7f]+|.`)
 
 // metaRun matches non-ASCII text. In the C locale, readline can take its bytes as Meta keys unless they are pasted.
 var metaRun = regexp.MustCompile(`[^\x00-\x7f]+`)
+
+// IsASCII reports whether text has no metaRun.
+func IsASCII(text string) bool {
+	return !strings.ContainsFunc(text, func(character rune) bool { return character > unicode.MaxASCII })
+}
 
 // insertionPrefix matches what readline emits before a character that it inserts inside a line.
 var insertionPrefix = regexp.MustCompile(`\x1b\[(?:1?@|4h)$`)
@@ -142,7 +148,7 @@ func (t *terminal) buildTypeAheadKeys(typed []byte, input protocol.Message) []by
 	if !input.Has(protocol.Approximate) {
 		return t.correction.buildKeys(typed, input.Command)
 	}
-	if len(input.Command) < maxTypeAheadSize && !strings.ContainsFunc(input.Command, IsControlKey) {
+	if len(input.Command) < maxTypeAheadSize && IsASCII(input.Command) && !strings.ContainsFunc(input.Command, IsControlKey) {
 		if keys := t.correction.buildKeys(typed, input.Command); keys != nil {
 			return keys
 		}
@@ -162,7 +168,7 @@ func (t *terminal) buildTextKeys(text string, isLiteral bool) string {
 			return pasteStart + run + pasteEnd
 		})
 	case isLiteral:
-		return t.buildLineKeys(text, "")
+		return pasteMetaRuns(quoteKeys(text, ""))
 	default:
 		return t.buildLineKeys(text, "\t\n")
 	}
@@ -174,6 +180,10 @@ func (t *terminal) buildLineKeys(text, unquotedKeys string) string {
 	if !t.isMarked && keys == text {
 		return keys
 	}
+	return pasteMetaRuns(keys)
+}
+
+func pasteMetaRuns(keys string) string {
 	return metaRun.ReplaceAllString(keys, pasteStart+"${0}"+pasteEnd)
 }
 

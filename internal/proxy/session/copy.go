@@ -16,6 +16,9 @@ import (
 // copiedTextLimit is the size of a reply beyond which a copy ignores text that may differ.
 const copiedTextLimit = typedComparisonLimit / 2
 
+// livenessTimeout is how long a stalled final attempt waits for its slot to answer a barrier.
+const livenessTimeout = 15 * time.Second
+
 var (
 	// ErrIrreproducible means that no copy can have the session's state.
 	ErrIrreproducible = errors.New("no replay restores the session's writes")
@@ -36,7 +39,10 @@ type Copy struct {
 	hasEndedScripts  bool
 	// unreadChannels lists those whose output the attacker has closed.
 	unreadChannels map[uint32]bool
-	err            error
+	isFinalAttempt bool
+	// barrierNumber is the argument of waitForBarrier during a stall.
+	barrierNumber int
+	err           error
 }
 
 // CheckCopy returns an error that wraps ErrIrreproducible if NewCopy would.
@@ -80,6 +86,28 @@ func (m *Machine) MarkCopied(c *Copy) error {
 	return nil
 }
 
+// MarkFinalAttempt makes a stall of a responsive slot ErrIrreproducible if the copy has typed on a
+// terminal, since each further copy would miss the same prompt.
+func (c *Copy) MarkFinalAttempt() { c.isFinalAttempt = true }
+
+// checkStall returns the time at which the copy will have stalled. It sets c.err if that ends a final attempt.
+func (c *Copy) checkStall() (stallTime time.Duration) {
+	m, l := c.machine, c.follower
+	if stallTime = l.getReplayDeadline(c.stallTimeout); !c.isFinalAttempt || len(l.editing.lines) == 0 {
+		return stallTime
+	}
+	// Type-ahead or a background job may have used the idle time that the replay omits.
+	stallTime = max(stallTime, l.replay.inputTime+l.replay.primaryLatency+l.replay.maximumLag+c.stallTimeout)
+	if m.now < stallTime {
+		c.barrierNumber = 0
+		return stallTime
+	}
+	if m.waitForBarrier(l, &c.barrierNumber) {
+		c.err = fmt.Errorf("%w: a responsive slot lacks the reply before offset %d", ErrIrreproducible, l.replay.offset)
+	}
+	return stallTime + livenessTimeout
+}
+
 // HandleOutput reports output that the slot produced at now.
 func (c *Copy) HandleOutput(now time.Duration, output protocol.Message) {
 	if output = c.dropExcessText(output, &c.follower.ensureChannel(output.Channel).actual); !isBlank(output) {
@@ -102,7 +130,10 @@ func (c *Copy) Advance(now time.Duration) (inputs []protocol.Message, deadline t
 	m.replayTranscript(l)
 	isDone := l.isFollower() && m.isCaughtUp(l) && c.finishOpenExchanges() && l.unsentSize == 0
 	m.grantCredits()
-	stallTime := l.getReplayDeadline(c.stallTimeout)
+	stallTime := Never
+	if l.isFollower() && !isDone {
+		stallTime = c.checkStall()
+	}
 	inputs, c.inputs = c.inputs, nil
 	switch {
 	case c.err != nil:

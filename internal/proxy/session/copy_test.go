@@ -128,3 +128,50 @@ func TestCopyIgnoresTheStatusOfACommandWhoseOutputWasClosed(t *testing.T) {
 		t.Errorf("the copy has the deadline %s and the error %v, expected it to finish", deadline, err)
 	}
 }
+
+func TestFinalCopyEndsAtAMissedPrompt(t *testing.T) {
+	const idleTime = time.Hour
+	for name, test := range map[string]struct {
+		isFinalAttempt, isResponsive bool
+		minimumDuration              time.Duration
+		expectedErr                  error
+	}{
+		"earlier attempt": {false, true, testStallTimeout, ErrCopyStalled},
+		"paused host":     {true, false, testStallTimeout, ErrCopyStalled},
+		"missed prompt":   {true, true, idleTime + testStallTimeout, ErrIrreproducible},
+	} {
+		h := newHarness(t, Options{})
+		for range 2 {
+			h.sendOnChannel(1, "write", protocol.Interactive|protocol.Submit)
+			h.printOnChannel(0, 1, "# ", protocol.End)
+			h.advanceClock(time.Second)
+			h.advanceClock(idleTime)
+		}
+		replay, err := h.machine.NewCopy(h.now, "slot", testStallTimeout)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if test.isFinalAttempt {
+			replay.MarkFinalAttempt()
+		}
+		replay.HandleOutput(h.now, protocol.Message{Flags: protocol.End | protocol.Emulated})
+		startTime, hasPrompted := h.now, false
+		for deadline := h.now; err == nil && deadline != Never; {
+			var inputs []protocol.Message
+			h.now = deadline
+			inputs, deadline, err = replay.Advance(h.now)
+			replay.HandleSent(inputs)
+			for _, input := range inputs {
+				if deadline = h.now; input.Kind == protocol.KindBarrier && test.isResponsive {
+					replay.HandleOutput(h.now, input)
+				} else if !hasPrompted {
+					hasPrompted = true
+					replay.HandleOutput(h.now, protocol.EndMarker(1))
+				}
+			}
+		}
+		if duration := h.now - startTime; !errors.Is(err, test.expectedErr) || duration < test.minimumDuration {
+			t.Errorf("%s: the copy ended after %s with %v, expected at least %s and %v", name, duration, err, test.minimumDuration, test.expectedErr)
+		}
+	}
+}

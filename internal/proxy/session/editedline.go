@@ -55,12 +55,20 @@ func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Mess
 	}
 	var keys []byte
 	var command string
+	var metaKeys metaKeyFinder
 	for _, key := range input.Data {
 		line.hasControlKey = line.hasControlKey || shell.IsControlKey(rune(key)) && !input.Has(protocol.Submit)
+		metaKeys.observeKey(&line.editor, key, len(keys))
 		keys, command = line.feedKey(keys, key, true)
 	}
 	if (!slices.Equal(keys, input.Data) || hasEditAfterInterrupt(keys)) && m.hasApproximateEcho(l, input.Channel) {
 		input.Data, line.hasReplacedKey = keys, true
+	}
+	if len(metaKeys.indexes) > 0 {
+		isSingleByte, isOutstanding := m.findSingleByteEcho(l, input.Channel)
+		if l.editing.hasUncheckedLine = l.editing.hasUncheckedLine || isOutstanding; isSingleByte {
+			input.Data, line.hasReplacedKey = metaKeys.quoteKeys(keys), true
+		}
 	}
 	if !input.Has(protocol.Submit) {
 		return input
@@ -92,15 +100,28 @@ func markPromptLine(input protocol.Message) protocol.Message {
 func (m *Machine) reproduceReportedLine(l *leg, line *editedLine, input protocol.Message) protocol.Message {
 	report, endOffset := m.findNextReport(l, &line.reports, input.Channel), line.reports.keyCount
 	var keys []byte
-	isReported := false
+	var metaKeys metaKeyFinder
+	isReported, isLineStart := false, len(line.editor.Line) == 0
 	for index, key := range input.Data {
 		offset := endOffset - int64(len(input.Data)-index)
 		isAtPrompt := report.StartOffset <= offset && offset < report.EndOffset
+		line.hasControlKey = (line.hasControlKey || shell.IsControlKey(rune(key))) && !input.Has(protocol.Submit)
+		if isAtPrompt && !isReported { // A command has read the earlier keys.
+			metaKeys = metaKeyFinder{}
+		}
+		metaKeys.observeKey(&line.editor, key, len(keys))
 		keys, _ = line.feedKey(keys, key, isAtPrompt)
 		isReported = isReported || isAtPrompt
 	}
 	if !slices.Equal(keys, input.Data) && (isReported || m.hasApproximateEcho(l, input.Channel)) {
 		input.Data = keys
+	}
+	if len(metaKeys.indexes) > 0 {
+		if isSingleByte, _ := m.findSingleByteEcho(l, input.Channel); isSingleByte {
+			input.Data = metaKeys.quoteKeys(keys)
+		} else if isReported && (isLineStart || line.hasControlKey) { // The line discipline joins other keys to the text before them.
+			input.Data = metaKeys.replaceKeys(keys)
+		}
 	}
 	if input.Has(protocol.Submit) && !input.Has(protocol.Translated) && report.EndOffset == endOffset {
 		input.Command, input.Flags = report.Text, input.Flags|protocol.Translated

@@ -13,6 +13,8 @@ import (
 type lineReport struct {
 	protocol.EditedLine
 	hasControlKey, isApproximate bool
+	// hasMetaKey is set if the editor has inserted a byte that readline takes as a Meta key.
+	hasMetaKey bool
 }
 
 // pushKeys queues a chunk of stdin that ends with the last received key.
@@ -36,12 +38,23 @@ func (t *terminal) feedEditor() readline.Result {
 	r.EndOffset, r.Text, t.unreadKeys = offsets[1]-int64(len(rest)), result.Line, rest
 	r.hasControlKey = r.hasControlKey || result.Outcome == readline.Editing && strings.ContainsFunc(keys, shell.IsControlKey)
 	r.isApproximate = r.isApproximate || result.IsApproximate
+	r.hasMetaKey = r.hasMetaKey || !t.editor.IsMultibyte && result.Echo != "" && !shell.IsASCII(keys[:1]) // Pasted text has no echo yet.
 	return result
+}
+
+// reportEncoding follows the output of echo, which is the editor's.
+func (t *terminal) reportEncoding(echo string) {
+	if t.editor.IsMultibyte || !t.report.hasMetaKey && shell.IsASCII(echo) {
+		return
+	}
+	if output := t.channel.findLastOutput(); output != nil && output.Has(protocol.Opaque) {
+		protocol.MarkSingleByteEcho(output)
+	}
 }
 
 // reportEditedLine follows the echo of the Enter key or Ctrl-C that ends a line.
 func (t *terminal) reportEditedLine() {
-	if echo := t.channel.findLastOutput(); echo != nil && echo.Has(protocol.Opaque) && t.report.hasControlKey && t.report.isApproximate {
+	if echo := t.channel.findLastOutput(); echo != nil && echo.Has(protocol.Opaque) && (t.report.hasControlKey && t.report.isApproximate || t.report.hasMetaKey) {
 		protocol.SetEditedLine(echo, t.report.EditedLine)
 	}
 }

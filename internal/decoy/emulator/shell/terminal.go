@@ -103,6 +103,7 @@ func (t *terminal) readLine(prompt text.Text) (string, error) {
 		result := t.feedEditor()
 		p.EscalateUnless(!result.IsApproximate)
 		c.writeStream(p, shell.KindData, protocol.Opaque, text.New(result.Echo))
+		t.reportEncoding(result.Echo)
 		if result.Outcome == readline.Accepted || result.Outcome == readline.Interrupted {
 			t.reportEditedLine()
 		}
