@@ -5,5 +5,5 @@ State: open
 - **Found by:** an independent tester (a model), as retype-3.
 - **How it showed:** while drained, a loop that was indented with a Tab followed `sleep 1`. After the drain, `perl` got a fork error. The writes survive. The fix of [unknown-line](unknown-line.md) caused it.
 - **Cause:** the line discipline and readline echo the bell key and the retyping, so each replay diverges.
-- **Attempts:** none was built, for lack of time. A target could get the original keys, but one that is retained before it diverges would keep another line's writes. Holding the keys until their prompt needs a substitute for the line discipline's echo.
+- **Attempts:** a build that gave targets the original keys after type-ahead, and retyped only in copies, passed the first case, and 6 of 6 next logins had the right writes. It was not adopted, for two risks that were not tested: a target that is retained before it diverges would keep another line's writes, and a later Tab that completes a word would prevent a handoff that now works. Holding the keys until their prompt needs a substitute for the line discipline's echo.
 - **Test:** `TestKnownIssueOfAHandoffAfterATabThatIsTypedAhead`.
