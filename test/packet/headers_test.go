@@ -3,6 +3,7 @@ package packet_test
 import (
 	"fmt"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -50,30 +51,68 @@ func dissectConnection(t testing.TB, packets trace, c *client) (dissections []di
 // that relate consecutive segments apply only without loss and to the first
 // lockstepSize bytes, which span the splice: veth links reorder bursts.
 func checkHeaders(t *testing.T, packets trace, c *client, lockstepSize int, isLossy bool) {
-	var first, previous dissection
+	var segments []dissection // of the server, from its first with a payload
 	clientTimestamps, orderedCount := map[string]bool{}, 0
 	for _, packet := range dissectConnection(t, packets, c) {
-		if packet.getNumber("tcp.dstport") != int64(c.getSource().Port()) {
+		switch {
+		case packet.getNumber("tcp.dstport") != int64(c.getSource().Port()):
 			clientTimestamps[packet["tcp.options.timestamp.tsval"]] = true
-			continue
+		case len(segments) > 0:
+			anomalies := findAnomalies(segments[0], packet)
+			anomalies["timestamp echo"] = !clientTimestamps[packet["tcp.options.timestamp.tsecr"]]
+			requireNoAnomaly(t, anomalies, segments[len(segments)-1], packet)
+			segments = insertInSendOrder(segments, packet)
+		case packet.getNumber("tcp.len") > 0:
+			segments = append(segments, packet)
 		}
-		if first == nil && packet.getNumber("tcp.len") > 0 {
-			first, previous = packet, packet
-			continue
-		} else if first == nil {
-			continue
-		}
-		anomalies := findAnomalies(first, packet)
-		anomalies["timestamp echo"] = !clientTimestamps[packet["tcp.options.timestamp.tsecr"]]
-		if !isLossy && packet.getNumber("tcp.ack") <= int64(lockstepSize) {
+	}
+	for index := 1; index < len(segments) && !isLossy; index++ {
+		if previous, packet := segments[index-1], segments[index]; packet.getNumber("tcp.ack") <= int64(lockstepSize) {
+			anomalies := map[string]bool{}
 			addSequenceAnomalies(anomalies, previous, packet)
+			requireNoAnomaly(t, anomalies, previous, packet)
 			orderedCount++
 		}
-		requireNoAnomaly(t, anomalies, previous, packet)
-		previous = packet
 	}
-	if first == nil || !isLossy && orderedCount < 200 {
+	if len(segments) == 0 || !isLossy && orderedCount < 200 {
 		t.Fatalf("tshark shows %d segments in lockstep, expected at least 200", orderedCount)
+	}
+}
+
+// insertInSendOrder appends packet, or inserts it by its IP ID if it has no payload. The timer
+// of a delayed ACK can run on another CPU than the write of the reply, which then overtakes it.
+func insertInSendOrder(segments []dissection, packet dissection) []dissection {
+	index := len(segments)
+	for packet.getNumber("tcp.len") == 0 && index > 1 && int16(packet.getNumber("ip.id")-segments[index-1].getNumber("ip.id")) < 0 {
+		index--
+	}
+	return slices.Insert(segments, index, packet)
+}
+
+func TestOnlyAnOvertakenAckMayHaveAnEarlierIPID(t *testing.T) {
+	// Each segment is "IP ID:payload size".
+	for arrivals, expected := range map[string]bool{
+		"6:14 8:14 7:0":           false,
+		"65534:14 0:14 65535:0":   false,
+		"6:14 8:14 9:14 7:0":      false,
+		"6:14 8:14 7:14":          true,
+		"6:14 7:14 8:14 7:0":      true,
+		"6:14 8:14 5:0":           true,
+		"600:14 602:14 0:0 603:0": true,
+	} {
+		var segments []dissection
+		for arrival := range strings.FieldsSeq(arrivals) {
+			id, size, _ := strings.Cut(arrival, ":")
+			segments = insertInSendOrder(segments, dissection{"ip.id": id, "tcp.len": size})
+		}
+		hasAnomaly, anomalies := false, map[string]bool{}
+		for index, packet := range segments[1:] {
+			addSequenceAnomalies(anomalies, segments[index], packet)
+			hasAnomaly = hasAnomaly || anomalies["IP ID"]
+		}
+		if hasAnomaly != expected {
+			t.Errorf("hasAnomaly is %t for %s, expected %t", hasAnomaly, arrivals, expected)
+		}
 	}
 }
 
