@@ -144,3 +144,6 @@ A fourth found `TestUnmarkedPromptPrecedesTheEchoOfTypeAhead` as strict as the k
 
 `TestWritesWithoutASlotSurviveTheirProxy` failed once when its first line was from stdout. It accepts either order of stdout and stderr, and still requires the fork error.
 A second reader (a model) accepted that change. Another accepted e81f61d, which ends the background refreshes of the tests that remove an owner.
+
+`TestGeneratedTerminalLinesMatchSandbox/3` failed once under load. In `ls -a | wc | grep … >> 'g h'`, real Bash creates the file while `ls` runs, so both counts are right.
+The generator now puts braces around a redirected pipeline that may read the working directory. The seeds and the random sequence are the same, and 478 exchanges match before and after.

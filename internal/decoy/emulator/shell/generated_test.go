@@ -15,7 +15,7 @@ var grammar = map[string][]string{
 	"line": {"<list>", "<list>", "<list>; <list>", "<list>; echo $?", "<list> # comment"},
 	"list": {"<command>", "<command>", "<command> && <command>", "<command> || <command>", "<command> && <command> || <command>"},
 	"command": {
-		"<stable>", "<stable>", "<change>", "<change>", "<change> <errors>", "<volatile>", "<stable> <errors>", "<stable> <output>", "echo <words> <output>",
+		"<stable>", "<stable>", "<change>", "<change>", "<change> <errors>", "<volatile>", "<stable> <errors>", redirectedCommand, "echo <words> <output>",
 		"<name>=<word>", "export <name>=<word>", "export <name>", "<name>=$(<stable>)", "echo $(<stable>)", `echo "$(<stable>)"`,
 		"V=$(<identifier>); echo x $V y", "<identifier> > /tmp/v; cat /tmp/v", `echo "at $(<token>)" | cut -d' ' -f2-`,
 	},
@@ -89,9 +89,22 @@ var grammar = map[string][]string{
 
 var nonterminal = regexp.MustCompile(`<[a-z]\w+>`)
 
+const redirectedCommand = "<stable> <output>"
+
+// readingPipeline matches a pipeline whose first stage may read the working directory.
+var readingPipeline = regexp.MustCompile(`^(ls|test|base64|cat [^|]*( [^/2|]|/tmp/w)|cat [^/]|echo [^|]*[*?]).* \| `)
+
 func generate(random *rand.Rand, symbol string) string {
 	choices := grammar[strings.Trim(symbol, "<>")]
-	return nonterminal.ReplaceAllStringFunc(choices[random.IntN(len(choices))], func(inner string) string { return generate(random, inner) })
+	choice := choices[random.IntN(len(choices))]
+	if choice == redirectedCommand {
+		command, output := generate(random, "stable"), generate(random, "output")
+		if readingPipeline.MatchString(command) { // The last stage would open its file while the first reads.
+			command = "{ " + command + "; }"
+		}
+		return command + " " + output
+	}
+	return nonterminal.ReplaceAllStringFunc(choice, func(inner string) string { return generate(random, inner) })
 }
 
 func chooseOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
