@@ -2,12 +2,15 @@ package export
 
 import (
 	"bytes"
+	"compress/bzip2"
 	"compress/gzip"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 // modificationTimeSlack covers coarse timestamps, and a slow write of the pending file.
@@ -36,13 +39,22 @@ func (f *EventFile) measureRotatedCopy(page pendingPage) (writtenSize int, isFou
 	return writtenSize, bytes.IndexByte(page.lines[:writtenSize], '\n') >= 0
 }
 
-// openContentAt returns the content of file from offset on, which it decompresses if it is in gzip format.
-func openContentAt(file *os.File, offset int64) (io.Reader, error) {
-	decompressed, err := gzip.NewReader(file)
-	if err != nil {
+// openContentAt returns the content of file from offset on, which it decompresses if it is in gzip, bzip2 or Zstandard format.
+func openContentAt(file *os.File, offset int64) (content io.Reader, err error) {
+	var magic [2]byte
+	_, _ = file.ReadAt(magic[:], 0) // A shorter file is not compressed.
+	switch string(magic[:]) {
+	case "\x1f\x8b":
+		content, err = gzip.NewReader(file)
+	case "BZ":
+		content = bzip2.NewReader(file)
+	case "\x28\xb5":
+		content, err = zstd.NewReader(file, zstd.WithDecoderConcurrency(1)) // It starts no goroutine, so it needs no Close.
+	}
+	if content == nil || err != nil {
 		_, err = file.Seek(offset, io.SeekStart)
 		return file, err
 	}
-	_, err = io.CopyN(io.Discard, decompressed, offset)
-	return decompressed, err
+	_, err = io.CopyN(io.Discard, content, offset)
+	return content, err
 }

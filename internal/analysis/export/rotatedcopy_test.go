@@ -21,6 +21,11 @@ func compressText(t *testing.T, text string) []byte {
 
 func TestRotatedCopyShowsWhichLinesSurvivedAPowerLoss(t *testing.T) {
 	const path = "events.json"
+	// Both decompress to "1\n2\n3".
+	const (
+		zstandardCopy = "\x28\xb5\x2f\xfd\x04\x58\x29\x00\x00\x31\x0a\x32\x0a\x33\x70\xbe\x10\x2d"
+		bzip2Copy     = "\x42\x5a\x68\x39\x31\x41\x59\x26\x53\x59\xe2\x40\x0b\x14\x00\x00\x01\x48\x00\x00\x10\x38\x00\x20\x00\x21\x9a\x68\x33\x4d\x0c\xb3\x8b\xb9\x22\x9c\x28\x48\x71\x20\x05\x8a\x00"
+	)
 	for name, c := range map[string]struct {
 		files          map[string][]byte
 		isOffsetStored bool
@@ -29,6 +34,8 @@ func TestRotatedCopyShowsWhichLinesSurvivedAPowerLoss(t *testing.T) {
 		"compressed":     {files: map[string][]byte{path + ".1.gz": compressText(t, "1\n2\n3\n")}},
 		"copied":         {files: map[string][]byte{path + ".1": []byte("1\n2\n3\n")}},
 		"lost line":      {files: map[string][]byte{path + ".1.gz": compressText(t, "1\n2\n3")}, isOffsetStored: true, expected: "3\n"},
+		"zstandard":      {files: map[string][]byte{path + ".1.zst": []byte(zstandardCopy)}, isOffsetStored: true, expected: "3\n"},
+		"bzip2":          {files: map[string][]byte{path + ".1.bz2": []byte(bzip2Copy)}, expected: "3\n"},
 		"other events":   {files: map[string][]byte{path + ".1.gz": compressText(t, "1\n22\n")}, expected: "2\n3\n"},
 		"another export": {files: map[string][]byte{path + "2": []byte("1\n2\n3\n"), path + "2" + CheckpointSuffix: nil}, expected: "2\n3\n"},
 	} {
