@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -23,8 +22,6 @@ type leg struct {
 	cancelOpen context.CancelFunc
 	lease      *pool.Lease // nil until the leg is open
 	outbox     outbox
-	// reader, if not nil, is read in place of lease. It is set before the first read.
-	reader protocol.Conn
 	// scheduleRead starts a reader. It is immutable once the first has started.
 	scheduleRead func()
 	// The counts include the messages of earlier owners, and inputs in the outbox.
@@ -43,7 +40,6 @@ func (r *relay) openLeg(ctx context.Context, l *leg) {
 	case err != nil:
 		r.reportLegClosed(l, err)
 	case r.attachLease(l, lease):
-		l.reader = r.addRequestReplay(ctx, l.request, lease)
 		r.startReader(ctx, l)
 	default:
 		lease.Close()
@@ -106,9 +102,8 @@ func (r *relay) readOutputs(ctx context.Context, l *leg, outputs []protocol.Mess
 	if err != nil {
 		return nil, err
 	}
-	reader := cmp.Or[protocol.Conn](l.reader, l.lease)
 	for len(outputs) == 0 || len(outputs) < cap(outputs) && l.lease.HasBufferedMessage() {
-		output, err := reader.Read()
+		output, err := l.lease.Read()
 		if err != nil {
 			return outputs, err
 		}

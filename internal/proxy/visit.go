@@ -68,8 +68,6 @@ type visitState struct {
 	loginErr error
 	copier   copierState
 	backup   backupState
-	// requestScanner is at the end of the requests that the session has logged.
-	requestScanner requestScanner
 }
 
 func (s *server) startVisits(ctx context.Context, credentials *pki.Credentials) {

@@ -152,9 +152,7 @@ func (r *relay) copyToNewSlot(ctx context.Context) error {
 	if replay == nil {
 		return err
 	}
-	replayContext, cancelReplay := context.WithCancel(ctx)
-	defer cancelReplay()
-	if err := r.runCopy(ctx, replay, r.addRequestReplay(replayContext, request, lease)); err != nil {
+	if err := r.runCopy(ctx, replay, lease); err != nil {
 		if errors.Is(err, session.ErrCopyStalled) {
 			r.visit.copier.stallCount++
 		}
@@ -198,7 +196,6 @@ func (r *relay) finishCopyAttempt(err error, isFinal bool) (mustRetry bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err != nil && !errors.Is(err, errCopyDeferred) && r.presumesWrites() && (r.visit.member.GetStatus().IsContended || errors.Is(err, session.ErrIrreproducible)) {
-		r.logRequestsLocked()
 		r.discardPresumedWrites(r.binding.SessionID, err)
 		r.machine.DiscardWrites()
 		err = nil
@@ -230,11 +227,11 @@ func (r *relay) finishCopyAttempt(err error, isFinal bool) (mustRetry bool) {
 	return false
 }
 
-// discardPresumedWrites lets the visit continue on the cheap tier although no slot has the requests of the session writerID.
+// discardPresumedWrites lets the visit continue on the cheap tier without the requests of the session writerID.
 func (c *connection) discardPresumedWrites(writerID string, cause error) {
 	c.visit.member.DiscardWrites(writerID)
 	c.server.visitWarnings.Do(func() {
-		slog.Warn("a visit continues without a slot for its earlier requests; set read_only to make it wait", "protocol", c.binding.Protocol, "session", writerID, "cause", cause)
+		slog.Warn("a visit continues without its earlier requests; set read_only to make it wait", "protocol", c.binding.Protocol, "session", writerID, "cause", cause)
 	})
 }
 

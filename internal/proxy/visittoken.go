@@ -112,7 +112,6 @@ func (r *relay) advanceVisitLocked() {
 	case isClosed, v.phase != visitReleased && r.machine.GetTier() == protocol.Full:
 		if isClosed && r.machine.GetTier() == protocol.Cheap {
 			r.recordLogin(false)
-			r.logRequestsLocked()
 		}
 		v.phase = visitReleased
 		v.member.Release()
@@ -122,7 +121,6 @@ func (r *relay) advanceVisitLocked() {
 		v.isAcquiring = true
 		go r.acquireToken()
 	case v.phase == visitReleased:
-		r.logRequestsLocked() // A reply can follow the release of the token.
 		r.scheduleReunionLocked()
 	case v.phase != visitYielding, r.awaitsHandoffLocked():
 	case !isUnsaved:
@@ -154,7 +152,6 @@ func (r *relay) splitVisitLocked() {
 	}
 	r.visit.phase = visitReleased
 	r.machine.SetVisitToken(false)
-	r.logRequestsLocked()
 	r.visit.member.MarkSplit()
 	r.visit.member.Release()
 	go r.wakeMachine()

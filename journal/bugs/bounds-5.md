@@ -11,6 +11,6 @@ is older, was for a whole machine to become free.
 **Fix.** Such a session is never copied while it is open. If its hold ends without a target, the visit is split at once, and its connections then pass
 the token without a handoff. My first version still handed off the second connection, which closed the first again.
 
-**Cost.** A later full machine lacked the requests of such a visit, until the fix of [signals-1](signals-1.md).
+**Cost.** A later full machine lacks the requests of such a visit, as in protocols-4.
 
 **Test.** `TestOverlappingGenericConnectionsWithoutReadOnlyStayOpen`.

@@ -20,17 +20,14 @@ func (v visitor) runRedis(command string) string {
 	return strings.TrimSpace(reply)
 }
 
-func startRedisWithoutReadOnly(t *testing.T) visitor { return startRedisWithRules(t, "{version: 1}") }
-
-// startRedisWithRules also omits read_only.
-func startRedisWithRules(t *testing.T, rules string) visitor {
+func startRedisWithoutReadOnly(t *testing.T) visitor {
 	testenv.RequireProgram(t, "redis-server")
 	attachment, err := lab.LoadAttachment("../../examples/attach/redis.yaml")
 	testenv.RequireNoError(t, err)
 	framing := attachment.Protocols["redis"]
 	framing.ReadOnly = ""
 	attachment.Protocols["redis"] = framing
-	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte(rules)})
+	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte("{version: 1}")})
 	return c.newVisitor(t, "redis")
 }
 
@@ -68,62 +65,6 @@ func TestGenericWritesAreSavedAfterAnOverlapHasEnded(t *testing.T) {
 	expectEqual(t, v.runRedis("RPUSH list a"), ":1")
 	waitForCloses()
 	expectEqual(t, v.runRedis(`EVAL "return redis.call('llen', 'list')" 0`), ":1") // Only the full host permits EVAL.
-}
-
-func (v visitor) waitForClosedSessions() {
-	for _, name := range []string{"proxy-1", "proxy-2"} {
-		v.waitForGauge(name, "sessions_active", 0)
-	}
-}
-
-// readDigits returns the elements of list as one number. Only the full host permits EVAL.
-const readDigits = `EVAL "return tonumber(table.concat(redis.call('lrange', 'list', 0, -1)))" 0`
-
-// readDigitsRules escalates only readDigits.
-const readDigitsRules = "{version: 1, hold_timeout_ms: 30000, escalate: {redis: [tonumber]}}"
-
-func TestGenericWritesOfAnOverlapReachALaterSlotInOrder(t *testing.T) {
-	t.Parallel()
-	for name, laterRequests := range map[string][]string{"handoff": nil, "copy": {"LLEN list", "LLEN list", "LLEN list"}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			v := startRedisWithRules(t, readDigitsRules)
-			expectReply := func(socket net.Conn, request, expected string) {
-				fmt.Fprint(socket, request, "\r\n")
-				reply, _ := bufio.NewReader(socket).ReadString('\n') // It is empty after a close.
-				expectContains(t, reply, expected)
-			}
-			first := v.dial(1)[0]
-			expectReply(first, `EVAL "return 1" 0`, "-NOPERM") // No full host reproduces that.
-			expectReply(first, "RPUSH list 1", ":1")
-			second := v.dial(1)[0]
-			expectReply(second, "RPUSH list 2", ":2")
-			expectReply(first, "RPUSH list 3", ":3")
-			expectReply(first, "SELECT 1", "+OK")
-			expectReply(second, "RPUSH list 4", ":4")
-			expectReply(first, "RPUSH list 5", ":1")
-			expectReply(second, "QUIT", "+OK")
-			first.Close()
-			second.Close()
-			v.waitForClosedSessions()
-			for _, request := range laterRequests {
-				expectEqual(t, v.runRedis(request), ":4")
-				v.waitForClosedSessions()
-			}
-			expectEqual(t, v.runRedis(readDigits), ":1234")
-		})
-	}
-}
-
-func TestGenericWritesWithoutAFreeMachineReachALaterSlot(t *testing.T) {
-	t.Parallel()
-	v := startRedisWithRules(t, readDigitsRules)
-	expectEqual(t, v.withSource(1).runRedis(readDigits), "$-1") // That visit keeps the only full host.
-	for digit := 1; digit <= 3; digit++ {
-		expectEqual(t, v.runRedis(fmt.Sprint("RPUSH list ", digit)), fmt.Sprint(":", digit))
-		v.waitForClosedSessions()
-	}
-	expectEqual(t, v.runRedis(readDigits), ":123") // Only an escalation evicts it.
 }
 
 func TestGenericWritesWithoutReadOnlyTakeOnlyAFreeMachine(t *testing.T) {

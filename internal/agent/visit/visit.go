@@ -80,8 +80,6 @@ type State struct {
 	// MissingSlot, which is set only without a Slot, has all confirmed writes. Its
 	// agent has reported it gone, but a host that starts again may list it.
 	MissingSlot Slot `json:"missing_slot,omitzero"`
-	// Requests is empty except for a generic protocol without read_only.
-	Requests RequestLog `json:"requests,omitzero"`
 	// Moves lists the sessions that last changed their proxy, the latest first.
 	Moves [8]sessionEpoch `json:"moves,omitzero"`
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/python3 -B
-"""Without read_only, a write that exceeds the request log vanishes if its visit returns while no full machine is free.
+"""Without read_only, a write on an external cheap decoy vanishes if its visit returns while no full machine is free.
 
-The hosts are those of examples/attach/redis.yaml. redis-cli runs MSET, PING, EVAL and GET, each on its own
+The hosts are those of examples/attach/redis.yaml. redis-cli runs SET, PING, EVAL and GET, each on its own
 connection. The full machine is drained during the first two, except with --control.
 """
 import subprocess
@@ -19,7 +19,7 @@ HOSTS = [
     {"name": "redis-full", "tier": "full", "services": SERVICES, "command": SERVER_COMMAND},
 ]
 RULES = "version: 1\nhold_timeout_ms: 5000\nescalate:\n  redis: ['(?i)^eval ']\n"
-SET_COMMAND, EVAL_COMMAND = f"MSET key value padding {'x' * 16384}\n", 'EVAL "return 7" 0\n'
+SET_COMMAND, EVAL_COMMAND = "SET key value\n", 'EVAL "return 7" 0\n'
 
 
 def run_client(commands: str) -> str:

@@ -1,0 +1,1 @@
+../protocols/attachment.py
