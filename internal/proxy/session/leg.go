@@ -60,6 +60,8 @@ type channel struct {
 	hasNewText bool
 	// scriptLines is channelProgress.scriptLines at the last message in expected.
 	scriptLines []byte
+	// lineCount is channelProgress.lineCount at the last End in expected.
+	lineCount int
 }
 
 func (l *leg) isOpen() bool { return l.decoy != "" }

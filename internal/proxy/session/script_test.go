@@ -115,10 +115,21 @@ func (h *harness) countLines(id LegID) int {
 // the work that the target has left at the end, which an unsupported input would wait for.
 func runScriptWithTarget(t *testing.T, lineCount int, lineDuration time.Duration) (backlog, duration time.Duration) {
 	t.Helper()
+	return startScriptWithTarget(t, lineCount).finishScript(lineCount, lineDuration)
+}
+
+// startScriptWithTarget returns a session whose primary 0 and target 1 run a first line, which lineCount lines follow.
+func startScriptWithTarget(t *testing.T, lineCount int) *harness {
+	t.Helper()
 	h := startTestScript(t, append([]string{"first"}, slices.Repeat([]string{"line"}, lineCount)...)...)
 	h.machine.options.FollowerDebt, h.greetingFlags = time.Nanosecond, protocol.Script
 	h.advanceClock(0)
 	h.openLeg(1)
+	return h
+}
+
+// finishScript is the part of runScriptWithTarget that follows startScriptWithTarget.
+func (h *harness) finishScript(lineCount int, lineDuration time.Duration) (backlog, duration time.Duration) {
 	h.sendBoundary(1)
 	h.sendBoundary(0)
 	var answeredCount, finishedCount int
@@ -194,5 +205,32 @@ func TestScriptDoesNotWaitForReplayOfItsSleep(t *testing.T) {
 	h.expectScriptWithoutSlowThrottle(lineCount)
 	if !slices.Contains(h.effects, "send 1 sleep 15\n") {
 		t.Errorf("the effects are %q, expected a replay of the sleep", h.effects)
+	}
+}
+
+func TestScriptDoesNotWaitForTargetThatStallsInItsFirstLine(t *testing.T) {
+	const lineCount = 40
+	h := startScriptWithTarget(t, lineCount)
+	h.advanceClock(testLatency)
+	h.sendBoundary(0)
+	h.expectScriptWithoutSlowThrottle(lineCount)
+}
+
+func TestScriptWaitsOnlyOnceForAStalledBatch(t *testing.T) {
+	const lineCount = 40
+	const maximumDuration = shortBatchLineLimit*slowLineTimeout + lineCount*batchedLineTimeout
+	h := startScriptWithTarget(t, lineCount)
+	h.advanceClock(testLatency)
+	if _, duration := h.finishScript(lineCount, time.Hour); duration > maximumDuration {
+		t.Errorf("the script took %s, expected at most %s", duration, maximumDuration)
+	}
+}
+
+func TestShortScriptDoesNotOutrunASlowTarget(t *testing.T) {
+	const lineCount = 40
+	h := startScriptWithTarget(t, lineCount)
+	h.advanceClock(testLatency)
+	if backlog, _ := h.finishScript(lineCount, 400*time.Millisecond); backlog >= 5*time.Second {
+		t.Errorf("the target is %s behind, expected less than 5s", backlog)
 	}
 }

@@ -117,7 +117,7 @@ func (m *Machine) getThrottleTime(input protocol.Message) time.Duration {
 	}
 	var slowTime time.Duration
 	if input.Has(protocol.Script) && script != nil && target.replay.offset > script.startOffset && !m.isSuspect(target) && !m.isReplayingSleep(target) {
-		slowTime = min(s.slowThrottleTime, target.getReplayDeadline(batchLineLimit*slowLineTimeout))
+		slowTime = min(s.slowThrottleTime, target.getBatchDeadline())
 	}
 	switch {
 	case s.estimatedReplayTime-target.replay.replayedTime <= throttleDebt: // That debt omits the batch which the target is running.
@@ -127,6 +127,19 @@ func (m *Machine) getThrottleTime(input protocol.Message) time.Duration {
 	default:
 		return max(s.throttleTime, s.batchThrottleTime, slowTime)
 	}
+}
+
+// getBatchDeadline returns when l will have had slowLineTimeout for each line that it is running.
+// From then on it counts as stalled, since the throttle cannot keep so slow a target up to date.
+func (l *leg) getBatchDeadline() time.Duration {
+	lineCount := 0
+	for _, reply := range l.replay.awaited {
+		lineCount += reply.channel.lineCount
+	}
+	for index := range l.replay.channels {
+		lineCount += l.replay.channels[index].lineCount
+	}
+	return l.getReplayDeadline(time.Duration(min(max(lineCount, 1), batchLineLimit)) * slowLineTimeout)
 }
 
 // isReplayingSleep reports whether l has over slowLineTimeout left of a sleep that the primary has run.

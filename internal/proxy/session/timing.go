@@ -37,6 +37,8 @@ type channelProgress struct {
 	// scriptLines holds the latest lines of a script on a full machine. Output may answer any of them.
 	scriptLines []byte
 	unread      unreadState
+	// lineCount counts the lines of stdin that were submitted since the last End.
+	lineCount int
 }
 
 // milestone is an output of the primary at time, which is due on the follower lag later.
@@ -107,6 +109,9 @@ func (m *Machine) trackInput(l *leg, entry transcript.Entry) {
 		p.scriptLines = append(append(p.scriptLines, input.Command...), '\n')
 		p.scriptLines = p.scriptLines[max(len(p.scriptLines)-partialComparisonLimit, 0):]
 	}
+	if input.Has(protocol.Submit) && input.Has(protocol.Continue) {
+		p.lineCount++
+	}
 	if isTimed(input) && (p.openCount == 0 || !input.Has(protocol.Interactive)) {
 		p.commandLag = lag
 	}
@@ -132,6 +137,7 @@ func (l *leg) trackOutput(entry transcript.Entry) {
 	p.maySleep = p.maySleep || output.Has(protocol.Approximate)
 	if output.Has(protocol.End) {
 		p.text, p.write, p.isBuffered, p.maySleep = milestone{}, milestone{}, false, false
+		l.ensureChannel(output.Channel).lineCount, p.lineCount = p.lineCount, 0
 	}
 	p.openCount = countOpenExchanges(p.openCount, protocol.Output, output)
 	l.replay.dropIdleChannels()
