@@ -7,8 +7,8 @@ Found by an independent tester (a model), as handoff-9. After 2,000 lines, the n
 **Cause.** Only the last line of a batch of 64 was charged. After a fix for that, a target that took over 50 ms a line still fell behind,
 and the unsupported line gave it only 5 s for the whole backlog. No timer of two minutes is involved: 2,000 lines at 50 ms, 5 s and the lab's start add up to that.
 
-**Fix.** Each line is charged, and a batch waits up to 50 ms a line for a target that is behind and not suspect. That is 500 ms if the target has
-made progress in the last 32 s, within the script ([batches-1](batches-1.md)). A script's first batch, and each one after a batch that took over 50 ms a line, has 8 lines, so that it fits into the hold.
+**Fix.** Each line is charged, and a batch waits up to 50 ms a line for a target that is behind and not suspect. That is 500 ms if the target
+keeps that rate ([plainuse-1](plainuse-1.md)) within the script ([batches-1](batches-1.md)). A script's first batch, and each one after a batch that took over 50 ms a line, has 8 lines, so that it fits into the hold.
 
 **Failed attempt.** Extending the hold while the target ran earlier batches also worked, but broke the promised bound of 5 s, as the simulator showed.
 
