@@ -93,3 +93,23 @@ So the operator declares D lost by removing it, and the error says so. That expo
 - On two cores, the low-space test blocked a source that had sent nothing. `time.Until` of the zero time saturates, and subtracting the burst wrapped it to a long positive delay.
 - Fuzzing showed that a description frame with a truncated body hid the next batch. The reader now trusts only the length of a body that has a checksum.
 - The first power-loss test did not finish under the race detector: its load ran during recovery, and recovery time grew with the load's data. It now writes a fixed amount per round. It fails when the file sync or the directory sync is removed.
+
+## Network and disk faults together
+
+Two runs on 7c7c789 had two switches, three proxies, four or five capture nodes and a mock archive, on one shared 32-core VM. 80 SMTP and 20 Modbus clients sent commands and mails for two minutes.
+
+- **Network:** every 5 to 12 s, packets between a proxy and a switch, a capture node or another proxy were dropped in one direction for 2 to 6 s. Halfway through, the router moved all flows to the other switch.
+- **Disks, meanwhile:** an ext4 volume failed under its running node and was replaced by an empty one. A node was added, another was restored from a backup older than its archived segment, and a third was retired and erased.
+
+A parser without the product's code then compared each connection's acknowledged bytes (`tcpi_bytes_acked`) with the records that were not void, and were on two machines or in the archive.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Connections; exchanges | 847; 27,236 | 918; 28,551 |
+| Partitions; sessions that changed proxy | 13; 181 | 13; 59 |
+| Acknowledged MB; bytes missing | 49; 0 | 55; 0 |
+| Hung clients; longest wait, s | 0; 4.2 | 0; 2.6 |
+| Resets, all during or within 4 s of a partition between a switch and a proxy | 102 | 154 |
+| Control: incomplete connections if the parser ignores the archive | 193 | 217 |
+
+`health` and `sessions list` exited with 0. The load had no SSH, SQL or client that only reads, and the script is not in the repository.

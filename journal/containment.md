@@ -60,3 +60,11 @@ sources and meet the one that marks. Reordering the chains for deletion was not 
 chain now sets a mark that the second requires.
 
 The `local` rule stays at priority 0 and only moves to its end: `ip rule flush` would delete it at any other priority.
+
+## Each guard removed under a QEMU guest
+
+On 7c7c789, an attached guest sent the 15 IPv4 probes to three lab addresses five times a second, from a raw socket. The nftables ruleset, the interface's routing rules and its ingress filter
+were each removed twice in a row, with the agent running, paused and killed. In all 18 cases every probe reached the agent's machine, nothing reached the switch, internet, attacker or operator, and the agent
+restored the guard once it ran. With all three removed and the agent killed, all 15 reached the switch.
+
+CI does not repeat this run, which took six minutes. It had no IPv6, and no [bridged or renamed](bugs/recovery-5.md) interface.
