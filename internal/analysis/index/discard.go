@@ -1,37 +1,156 @@
 package index
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
 )
 
-// maxReportDelay bounds the time from an event.Discard to the last report of its slot.
-const maxReportDelay = time.Minute
+const (
+	// maxReportDelay bounds the time from an event.Discard to the last report of its slot.
+	maxReportDelay = time.Minute
+	// maxCommitDelay estimates how long before its commit a replacement runs an unanswered input.
+	maxCommitDelay = time.Second
+	// maxFileReportCount bounds decoyHistory.FileReports. A later report never counts as a duplicate.
+	maxFileReportCount = 512
+)
 
-// decoyHistory tells the full machines that have served a session from those that lost its handoff.
+// decoyHistory identifies the events that several full machines have reported.
 type decoyHistory struct {
-	FullPrimaries []string             `json:"full_primaries,omitempty"`
-	DiscardTimes  map[string]time.Time `json:"discard_times,omitempty"`
+	// PromotionTimes holds the times at which each full machine became the primary.
+	PromotionTimes map[string][]time.Time `json:"promotion_times,omitempty"`
+	Discards       []discardInterval      `json:"discards,omitempty"`
+	// FileReports is ordered by compareFileReports.
+	FileReports []fileReport `json:"file_reports,omitempty"`
 }
 
-func (h *decoyHistory) addDiscard(decoy string, discardTime time.Time) {
-	if h.DiscardTimes == nil {
-		h.DiscardTimes = make(map[string]time.Time)
+// discardInterval is an event.Discard at Time. StartTime is zero if that has no Overlap.
+type discardInterval struct {
+	Decoy     string    `json:"decoy"`
+	StartTime time.Time `json:"start_time,omitzero"`
+	Time      time.Time `json:"time"`
+}
+
+// fileReport identifies an event.FileChange.
+type fileReport struct {
+	UnixNanoseconds int64  `json:"time"`
+	Decoy           string `json:"decoy"`
+	PathHash        uint64 `json:"path"`
+	ContentHash     uint64 `json:"content"`
+}
+
+func (h *decoyHistory) addPromotion(decoy string, promotionTime time.Time) {
+	if h.PromotionTimes == nil {
+		h.PromotionTimes = make(map[string][]time.Time)
 	}
-	h.DiscardTimes[decoy] = discardTime
+	times := h.PromotionTimes[decoy]
+	insertTime(&times, promotionTime)
+	h.PromotionTimes[decoy] = times
 }
 
-// IsDiscarded reports whether details comes from a machine that has never served the
-// session, and only repeats what its primary reports.
+func (h *decoyHistory) addDiscard(discard event.Discard, discardTime time.Time) {
+	interval := discardInterval{Decoy: discard.Decoy, Time: discardTime}
+	if discard.Overlap > 0 {
+		interval.StartTime = discardTime.Add(-discard.Overlap)
+	}
+	h.Discards = append(h.Discards, interval)
+}
+
+// IsDiscarded reports whether details comes from a slot that has lost a handoff, and only
+// repeats what the winner reports. Files are excluded, since the winner may never see them.
 func (s Summary) IsDiscarded(details event.Event, eventTime time.Time) bool {
 	var decoy string
+	var commitDelay time.Duration
 	switch details := details.(type) {
-	case event.Activity:
-		decoy = details.GetOrigin().Decoy
-	case event.Egress:
+	case event.Program:
+		if !details.IsReplacement {
+			decoy = details.Decoy
+		}
+	case event.ActivityLoss:
 		decoy = details.Decoy
+	case event.Egress:
+		decoy, commitDelay = details.Decoy, maxCommitDelay
 	}
-	return s.decoys != nil && decoy != "" && eventTime.Sub(s.decoys.DiscardTimes[decoy]) < maxReportDelay && !slices.Contains(s.decoys.FullPrimaries, decoy)
+	return s.decoys != nil && decoy != "" && slices.ContainsFunc(s.decoys.Discards, func(discard discardInterval) bool {
+		isNewSlot := eventTime.After(discard.Time) && slices.ContainsFunc(s.decoys.PromotionTimes[decoy], func(promotionTime time.Time) bool {
+			return promotionTime.After(discard.Time) && promotionTime.Sub(eventTime) <= commitDelay
+		})
+		return discard.Decoy == decoy && eventTime.After(discard.StartTime) && eventTime.Sub(discard.Time) < maxReportDelay && !isNewSlot
+	})
+}
+
+// resolveDiscards returns the value of Summary.decoys, in which no interval starts before its handoff.
+func (s *sessionState) resolveDiscards() *decoyHistory {
+	if len(s.Decoys.Discards) == 0 {
+		return nil
+	}
+	discards := slices.Clone(s.Decoys.Discards)
+	for index := range discards {
+		for _, holdStart := range s.HoldStarts {
+			if discard := &discards[index]; holdStart.After(discard.StartTime) && !holdStart.After(discard.Time) {
+				discard.StartTime = holdStart
+			}
+		}
+	}
+	return &decoyHistory{PromotionTimes: s.Decoys.PromotionTimes, Discards: discards}
+}
+
+func newFileReport(change event.FileChange, reportTime time.Time) fileReport {
+	return fileReport{
+		UnixNanoseconds: reportTime.UnixNano(), Decoy: change.Decoy,
+		PathHash: xxhash.Sum64String(change.Path), ContentHash: xxhash.Sum64String(fmt.Sprint(change.SHA256, change.Size)),
+	}
+}
+
+func compareFileReports(a, b fileReport) int {
+	return cmp.Or(cmp.Compare(a.UnixNanoseconds, b.UnixNanoseconds), cmp.Compare(a.Decoy, b.Decoy),
+		cmp.Compare(a.PathHash, b.PathHash), cmp.Compare(a.ContentHash, b.ContentHash))
+}
+
+func (h *decoyHistory) addFileReport(report fileReport) {
+	if index, found := slices.BinarySearchFunc(h.FileReports, report, compareFileReports); !found {
+		h.FileReports = slices.Insert(h.FileReports, index, report)[:min(len(h.FileReports)+1, maxFileReportCount)]
+	}
+}
+
+// listDuplicateFiles returns the reports that repeat the latest version of their path, which another machine has reported.
+func (h *decoyHistory) listDuplicateFiles() (duplicates []fileReport) {
+	latestByPath := map[uint64]fileReport{}
+	for _, report := range h.FileReports {
+		if latest, found := latestByPath[report.PathHash]; found && latest.ContentHash == report.ContentHash && latest.Decoy != report.Decoy {
+			duplicates = append(duplicates, report)
+		}
+		latestByPath[report.PathHash] = report
+	}
+	return duplicates
+}
+
+// isDuplicate reports whether another full machine's report stands for activity.
+func (s Summary) isDuplicate(activity Activity) bool {
+	if change, isChange := activity.Event.(event.FileChange); isChange {
+		return s.duplicateFiles != nil && slices.Contains(*s.duplicateFiles, newFileReport(change, activity.Time))
+	}
+	return s.IsDiscarded(activity.Event, activity.Time)
+}
+
+// addFileCauses treats a file report as an event.Discard if it can have turned one that was read earlier into a duplicate.
+func addFileCauses(causes map[record.SessionID]Activity, items []FeedItem) {
+	for _, item := range items {
+		change, isChange := item.Event.(event.FileChange)
+		if _, hasCause := causes[item.SessionID]; hasCause || !isChange || item.Session.duplicateFiles == nil {
+			continue
+		}
+		report := newFileReport(change, item.Time)
+		for _, duplicate := range *item.Session.duplicateFiles {
+			if duplicate.PathHash == report.PathHash && compareFileReports(duplicate, report) > 0 {
+				causes[item.SessionID] = Activity{SessionID: item.SessionID, Time: time.Unix(0, duplicate.UnixNanoseconds).UTC(), Event: event.Discard{}}
+			}
+		}
+	}
 }

@@ -102,7 +102,7 @@ func TestFeedOmitsNoFileAfterTheIndexIsRolledBack(t *testing.T) {
 	requireFeed(t, openIndex(t, backup, session.cluster.NewReader()), "", &position, "connect", "BDAT 0 LAST", "file of 2, partial false")
 }
 
-func TestEventsOfADiscardedMachineAreOmittedUnlessItBecomesPrimary(t *testing.T) {
+func TestEventsOfADiscardedMachineAreOmittedUntilItBecomesPrimary(t *testing.T) {
 	session, id := startMailSession(t), record.NewSessionID()
 	x, stream, agent := openIndex(t, t.TempDir(), session.cluster.NewReader()), session.writer.OpenStream(id), session.writer.OpenStream(record.NewSessionID())
 	stream.AppendEvent(event.Connect{Protocol: "Custom"})
@@ -113,7 +113,9 @@ func TestEventsOfADiscardedMachineAreOmittedUnlessItBecomesPrimary(t *testing.T)
 	testenv.RequireNoError(t, session.writer.Flush(t.Context()))
 	requireFeed(t, x, "protocol=Custom", &Position{}, "connect", "discard", "program")
 	testenv.RequireNoError(t, stream.WaitDurable(t.Context(), stream.AppendEvent(event.Commit{Decoy: "full-1", Tier: "full"})))
-	requireFeed(t, x, "protocol=custom", &Position{}, "connect", "discard", "program", "program", "commit")
+	requireFeed(t, x, "protocol=custom", &Position{}, "connect", "discard", "program", "commit")
+	testenv.RequireNoError(t, agent.WaitDurable(t.Context(), agent.AppendEvent(event.Program{Origin: event.Origin{SessionID: id.String(), Decoy: "full-1"}})))
+	requireFeed(t, x, "protocol=custom", &Position{}, "connect", "discard", "program", "commit", "program")
 }
 
 func TestSessionWhoseStartHasExpiredIsFoundWithItsMail(t *testing.T) {

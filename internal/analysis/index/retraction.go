@@ -50,7 +50,7 @@ func (h *voidHistory) findCauses(activities []Activity) map[record.SessionID]Act
 }
 
 func (s *sessionState) isOmitted(activity Activity) bool {
-	return s.isVoid(activity) || s.IsDiscarded(activity.Event, activity.Time)
+	return s.isVoid(activity) || s.isDuplicate(activity)
 }
 
 // addRetractions adds an event.Retraction for each activity before position that one of
@@ -64,6 +64,7 @@ func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filte
 			causes[activity.SessionID] = activity
 		}
 	}
+	addFileCauses(causes, page.Items)
 	earlier, err := x.readProcessed(ctx, position.Cursor, slices.Collect(maps.Keys(causes)))
 	if err != nil {
 		return err

@@ -52,6 +52,8 @@ type Summary struct {
 
 	// decoys is nil unless one has been discarded.
 	decoys *decoyHistory
+	// duplicateFiles is nil unless listDuplicateFiles has a result. The pointer keeps Summary comparable.
+	duplicateFiles *[]fileReport
 }
 
 // sessionState is a row of the sessions table. Applying a session's records in
@@ -114,8 +116,9 @@ func (t *transaction) findSession(id record.SessionID) (state sessionState, foun
 	found = t.scanRow(`SELECT number, state FROM sessions WHERE id = ?`, []any{id[:]}, &state.number, &encoded) &&
 		t.checkError(exactjson.Unmarshal(encoded, &state))
 	state.LastSequence = state.HighestSequence
-	if len(state.Decoys.DiscardTimes) > 0 {
-		state.decoys = new(state.Decoys)
+	state.decoys = state.resolveDiscards()
+	if duplicates := state.Decoys.listDuplicateFiles(); len(duplicates) > 0 {
+		state.duplicateFiles = new(duplicates)
 	}
 	return state, found
 }
@@ -167,11 +170,11 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 			terms = append(terms, newTerm(termLoggedIn, ""))
 		}
 	case event.Attach:
-		terms = s.setPrimary(activity.Sequence, details.Decoy, details.Tier)
+		terms = s.setPrimary(activity, details.Decoy, details.Tier)
 	case event.HandoffBegin:
 		insertTime(&s.HoldStarts, activity.Time)
 	case event.Commit:
-		terms = s.setPrimary(activity.Sequence, details.Decoy, details.Tier)
+		terms = s.setPrimary(activity, details.Decoy, details.Tier)
 		if details.Cause == event.CauseHandoff {
 			s.Handoff = HandoffCommitted
 			insertTime(&s.HoldEnds, activity.Time)
@@ -185,7 +188,7 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 		insertTime(&s.HoldEnds, activity.Time)
 		terms = []term{newTerm(termHandoff, HandoffAborted)}
 	case event.Discard:
-		s.Decoys.addDiscard(details.Decoy, activity.Time)
+		s.Decoys.addDiscard(details, activity.Time)
 	case event.Migration:
 		s.FormerOwners = append(s.FormerOwners, formerOwner{Proxy: details.From, EndTime: activity.Time})
 		slices.SortFunc(s.FormerOwners, func(a, b formerOwner) int { return a.EndTime.Compare(b.EndTime) })
@@ -199,12 +202,12 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 	return terms
 }
 
-func (s *sessionState) setPrimary(sequence uint64, name, tier string) []term {
-	if tier == string(protocol.Full) && !slices.Contains(s.Decoys.FullPrimaries, name) {
-		s.Decoys.FullPrimaries = append(s.Decoys.FullPrimaries, name)
+func (s *sessionState) setPrimary(activity Activity, name, tier string) []term {
+	if tier == string(protocol.Full) {
+		s.Decoys.addPromotion(name, activity.Time)
 	}
-	if sequence > s.DecoySequence {
-		s.Decoy, s.Tier, s.DecoySequence = name, tier, sequence
+	if activity.Sequence > s.DecoySequence {
+		s.Decoy, s.Tier, s.DecoySequence = name, tier, activity.Sequence
 	}
 	return []term{newTerm(termTier, tier)}
 }

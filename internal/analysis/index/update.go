@@ -152,6 +152,9 @@ func (t *transaction) applyToSession(state *sessionState, activities []Activity,
 		if inside, isInside := activity.Event.(event.Activity); isInside {
 			state.MachineTime = max(state.MachineTime, activity.Time.Unix())
 			terms = append(terms, indexMachineActivity(state, inside, commands)...)
+			if change, isChange := inside.(event.FileChange); isChange {
+				state.Decoys.addFileReport(newFileReport(change, activity.Time))
+			}
 			continue
 		}
 		if state.StartTime.IsZero() { // The connect event may follow, or have expired.

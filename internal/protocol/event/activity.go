@@ -1,5 +1,7 @@
 package event
 
+import "time"
+
 // Origin names the session that caused an event inside a full machine. An agent
 // logs such events in its own stream.
 type Origin struct {
@@ -25,6 +27,8 @@ type Program struct {
 	Directory string   `json:"directory"`
 	// IsTruncated is set if Arguments lacks its end.
 	IsTruncated bool `json:"truncated,omitempty"`
+	// IsReplacement is that of the slot's protocol.Binding. No Discard applies to such a slot.
+	IsReplacement bool `json:"replacement,omitempty"`
 }
 
 // FileChange is one version of a regular file that was created or changed.
@@ -63,6 +67,9 @@ const MaxFileSize = 16 << 20
 // received the same inputs. What Decoy reports about them is a duplicate.
 type Discard struct {
 	Decoy string `json:"decoy"`
+	// Overlap is the time since the end of the last input that the winner replays
+	// without reporting it. It is 0 if there is no such input.
+	Overlap time.Duration `json:"overlap_ns,omitempty"`
 }
 
 // EventName implements Event.

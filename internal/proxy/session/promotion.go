@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"time"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -43,11 +44,15 @@ func (m *Machine) promoteFollower(follower *leg, cause string, oldRole legRole) 
 	}
 }
 
-// recordDiscards tells readers to ignore the programs, files and egress of the competitors of winner.
+// recordDiscards tells readers to ignore the programs and egress that both winner and a competitor report.
 func (m *Machine) recordDiscards(winner *leg) {
+	var overlap time.Duration
+	if winner.replay.repeatedTime > 0 {
+		overlap = max(m.now-winner.replay.repeatedTime, time.Nanosecond)
+	}
 	for _, l := range m.legs {
 		if l.role == roleTarget && l.isOpen() && l.decoy != winner.decoy {
-			m.effects.Record(event.Discard{Decoy: l.decoy})
+			m.effects.Record(event.Discard{Decoy: l.decoy, Overlap: overlap})
 		}
 	}
 }

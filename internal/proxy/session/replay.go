@@ -46,6 +46,8 @@ type replayState struct {
 	// so it is a divergence only once the follower has stalled.
 	mismatch      *mismatch
 	verifiedCount int
+	// repeatedTime is handoffState.executedTime at the last input that had protocol.Repeated.
+	repeatedTime time.Duration `snapshot:"-"`
 	// isFlushed is set if the last replayed input has protocol.Flush.
 	isFlushed bool
 	transfer  transferState
@@ -181,6 +183,9 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	if l.tier == protocol.Full {
 		message.Flags |= m.getReplayFlags(l, message)
 	}
+	if message.Has(protocol.Repeated) {
+		l.replay.repeatedTime = m.handoff.executedTime
+	}
 	l.replay.transfer.isActive, l.replay.inputTime, l.replay.primaryLatency = isFileAccess(message), entry.Time, 0
 	for index := range l.replay.awaited {
 		l.replay.awaited[index].isOvertaken = l.replay.awaited[index].isOvertaken || !isFileAccess(message)
@@ -207,8 +212,8 @@ func (m *Machine) verifyReplies(l *leg) *verify.Divergence {
 			return nil
 		}
 		l.replay.awaited = slices.Delete(l.replay.awaited, 0, 1)
-		if l.tier == protocol.Full {
-			m.speculation.executedEnd = max(m.speculation.executedEnd, l.replay.offset)
+		if l.tier == protocol.Full && l.replay.offset > m.speculation.executedEnd {
+			m.speculation.executedEnd, m.handoff.executedTime = l.replay.offset, m.now
 		}
 	}
 	return nil

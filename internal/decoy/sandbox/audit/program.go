@@ -54,7 +54,7 @@ func (r *Recorder) addProgram(executable *os.File, threadID int) {
 	if sessionID, _ := unix.Getsid(threadID); !isNew || sessionID == r.options.PID && r.options.IsRunningScript() {
 		return
 	}
-	program := event.Program{Origin: origin, Path: getPath(executable), IsTruncated: true}
+	program := event.Program{Origin: origin, Path: getPath(executable), IsTruncated: true, IsReplacement: r.options.IsReplacement}
 	program.Directory, _ = os.Readlink(directory + "cwd") // empty if it is too long
 	switch call.number {
 	case unix.SYS_EXECVE:
