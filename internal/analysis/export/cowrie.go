@@ -10,6 +10,7 @@ import (
 
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
+	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/analysis/view"
 	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/capture/record"
@@ -57,6 +58,9 @@ func convertItem(item index.FeedItem) []jsonObject {
 
 func convertRetraction(item index.FeedItem, details event.Retraction) (events []jsonObject) {
 	item.Time, item.Event, item.Command = details.Time, details.Event, details.Command
+	if details.IsUpload {
+		item.File = &upload.File{}
+	}
 	for _, retracted := range convertItem(item) {
 		events = append(events, jsonObject{
 			"eventid": "decoysplice.retraction", "retracted_eventid": retracted["eventid"], "retracted_timestamp": item.Time.UTC().Format(timestampLayout),

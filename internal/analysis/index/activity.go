@@ -112,7 +112,7 @@ func decodeActivity(entry record.Record) (Activity, bool) {
 	case event.Command:
 		activity.Event, activity.Command = nil, details.Text
 	case event.Close:
-		if details.Reason == "proxy lost" {
+		if details.IsLate() {
 			activity.Event = event.Close{Reason: ReasonProxyLost}
 		}
 	case event.Plaintext:

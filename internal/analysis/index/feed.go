@@ -147,7 +147,7 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 		}
 	})
 	if err == nil && len(newIDs) > 0 {
-		err = x.addEarlierItems(ctx, &page, filter, position, newIDs)
+		newIDs, err = x.addEarlierItems(ctx, &page, filter, position, newIDs)
 	}
 	if page.IsLast && filter.needsSelection() {
 		page.Next.Selection.advanceHorizon(slices.MinFunc([]time.Time{logTime, *x.filesTime.Load()}, time.Time.Compare))
@@ -155,6 +155,7 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 	if err == nil {
 		err = x.addRetractions(ctx, &page, filter, position, current.activities)
 	}
+	page.Items = dropRetractions(page.Items, newIDs)
 	slices.SortStableFunc(page.Items, func(a, b FeedItem) int { return a.Time.Compare(b.Time) })
 	return page, err
 }
@@ -171,7 +172,7 @@ func (t *transaction) readNewFiles(position *Position, scope record.Scope) (acti
 		AND NOT EXISTS (SELECT 1 FROM outdated_files AS old WHERE (old.id, old.file_number, generation) = (files.id, files.file_number, ?5) AND old.position <= ?6)
 		ORDER BY position LIMIT ?4`, position.FilePosition, scope.Start[:], scope.End[:], maxFilePageSize, position.Files.PreviousGeneration, position.Files.PreviousPosition)
 	isLast = len(files) < maxFilePageSize
-	files = position.Files.selectUnread(files)
+	activities = position.Files.listActivities(files)
 	if isLast {
 		var hashTime time.Time
 		t.loadState(uploadTimeKey, &hashTime)
@@ -179,9 +180,6 @@ func (t *transaction) readNewFiles(position *Position, scope record.Scope) (acti
 		lastPosition = math.MaxInt64
 	}
 	t.setFilePosition(position, lastPosition)
-	for _, file := range files {
-		activities = append(activities, Activity{SessionID: file.Session, Time: file.Time, File: &file})
-	}
 	return activities, isLast
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"decoysplice/internal/analysis/upload"
+	"decoysplice/internal/protocol/event"
 )
 
 const (
@@ -24,6 +25,9 @@ type fileHistory struct {
 	ReadTime int64 `json:"read_time,omitempty"`
 	// Recent maps a digest of each other file that it has read to its due time.
 	Recent map[uint64]int64 `json:"recent,omitempty"`
+	// Versions describes the files that later records can still change, by the digest of their session
+	// and number. It is replaced, never modified.
+	Versions map[uint64]fileVersion `json:"versions,omitempty"`
 	// IsRereading is set until the consumer has reached the end of a rebuilt index.
 	IsRereading bool `json:"rereading,omitempty"`
 	// PreviousGeneration and PreviousPosition are those of the Position before the last rebuild.
@@ -31,17 +35,55 @@ type fileHistory struct {
 	PreviousPosition   int64  `json:"previous_position,omitempty"`
 }
 
-// selectUnread adds files to the history, without modifying a copy of it.
+// fileVersion is the state in which a consumer has read a file.
+type fileVersion struct {
+	// Time is upload.File.Time in Unix nanoseconds.
+	Time      int64 `json:"time"`
+	IsPartial bool  `json:"partial,omitempty"`
+}
+
+func getVersionKey(file upload.File) uint64 {
+	return xxhash.Sum64(fmt.Appendln(nil, file.Session, file.Number))
+}
+
+// listActivities returns an activity for each of files that is unread, preceded by the
+// retraction of the version that it replaces.
+func (h *fileHistory) listActivities(files []upload.File) (activities []Activity) {
+	versions := make(map[uint64]fileVersion, len(h.Versions))
+	for key, version := range h.Versions {
+		if age := time.Unix(h.ReadTime, 0).Sub(time.Unix(0, version.Time)); age < maxHashDelay || version.IsPartial && age < maxLateCloseDelay {
+			versions[key] = version
+		}
+	}
+	for _, file := range h.selectUnread(files) {
+		key := getVersionKey(file)
+		previous, isKnown := h.Versions[key]
+		// A retraction identifies an event by its time, so with equal times it would also name the replacement.
+		if isKnown && previous.Time != file.Time.UnixNano() {
+			details := event.Retraction{Time: time.Unix(0, previous.Time).UTC(), IsUpload: true}
+			activities = append(activities, Activity{SessionID: file.Session, Time: file.Time, Event: details})
+		}
+		activities = append(activities, Activity{SessionID: file.Session, Time: file.Time, File: &file})
+		if isKnown || len(versions) < maxRecentFileCount {
+			versions[key] = fileVersion{Time: file.Time.UnixNano(), IsPartial: file.Partial}
+		}
+	}
+	h.Versions = versions
+	return activities
+}
+
+// selectUnread adds files to Recent, without modifying a copy of the history.
 func (h *fileHistory) selectUnread(files []upload.File) (unread []upload.File) {
 	recent := make(map[uint64]int64, len(h.Recent))
 	maps.Copy(recent, h.Recent)
 	h.Recent = recent
 	for _, file := range files {
-		if h.IsRereading && h.hasRead(file) {
+		digest, dueTime := identifyFile(file)
+		if (h.IsRereading || recent[digest] != 0) && h.hasRead(file) {
 			continue
 		}
 		unread = append(unread, file)
-		if digest, dueTime := identifyFile(file); len(recent) < maxRecentFileCount {
+		if len(recent) < maxRecentFileCount {
 			recent[digest] = dueTime
 		}
 	}
@@ -49,6 +91,9 @@ func (h *fileHistory) selectUnread(files []upload.File) (unread []upload.File) {
 }
 
 func (h *fileHistory) hasRead(file upload.File) bool {
+	if previous, isKnown := h.Versions[getVersionKey(file)]; isKnown && previous.Time != file.Time.UnixNano() {
+		return false
+	}
 	digest, dueTime := identifyFile(file)
 	return dueTime < h.ReadTime || h.Recent[digest] != 0
 }

@@ -100,7 +100,8 @@ func (t *transaction) saveFiles(files []upload.File) {
 		previous, _ := t.scanFiles(`SELECT position, file FROM files WHERE id = ? AND file_number = ? AND file ->> 'sha256' != ?`, file.Session[:], file.Number, file.SHA256)
 		replaced = append(replaced, previous...)
 		t.executeQuery(`INSERT OR REPLACE INTO files (id, file_number, file) SELECT ?1, ?2, ?3
-			WHERE NOT EXISTS (SELECT 1 FROM files WHERE id = ?1 AND file_number = ?2 AND file ->> 'sha256' = ?3 ->> 'sha256' AND file ->> 'partial' IS ?3 ->> 'partial')`, file.Session[:], file.Number, t.encodeJSON(file))
+			WHERE NOT EXISTS (SELECT 1 FROM files WHERE id = ?1 AND file_number = ?2 AND file ->> 'sha256' = ?3 ->> 'sha256'
+				AND file ->> 'partial' IS ?3 ->> 'partial' AND file ->> 'time' = ?3 ->> 'time')`, file.Session[:], file.Number, t.encodeJSON(file))
 		t.updateSession(file.Session, file.Time, func(state *sessionState) { postings.addTerms(state.number, newFileTerm(file.SHA256)) })
 	}
 	postings.savePostings(t)

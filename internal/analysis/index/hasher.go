@@ -143,6 +143,11 @@ func (h *hasher) readLog(ctx context.Context) error {
 	}
 	h.processQueues()
 	h.setPassTime(startTime)
+	if slices.ContainsFunc(h.shards[:], func(shard *hashShard) bool { return len(shard.migratedIDs) > 0 }) {
+		if err := h.saveChanges(ctx); err != nil {
+			return err
+		}
+	}
 	if h.hasLoss && !isLossReported {
 		if err := h.reopenProvisional(ctx); err != nil {
 			return err
@@ -212,7 +217,7 @@ func (h *hasher) recoverSessions(ctx context.Context, ids []record.SessionID) er
 		shard := h.findShard(id)
 		shard.discardBuffers(shard.streams[id])
 		s := shard.openStream(id)
-		s.hasUpload, s.isOrdered = true, true
+		s.hasUpload, s.isOrdered, shard.isRecovering = true, true, true
 	}
 	err := h.index.log.Read(ctx, record.Filter{Sessions: ids, Projection: record.ProjectUploads}, func(entry reader.Entry) error {
 		h.queueRecord(entry.Record)
@@ -220,6 +225,9 @@ func (h *hasher) recoverSessions(ctx context.Context, ids []record.SessionID) er
 		return nil
 	})
 	h.processQueues()
+	for _, shard := range h.shards {
+		shard.isRecovering = false
+	}
 	if errors.Is(err, reader.ErrUnresolved) {
 		err = nil // The input leaves a gap, which expires.
 	} else if err != nil && !errors.Is(err, reader.ErrIncomplete) {
@@ -263,12 +271,7 @@ func (h *hasher) reopenProvisional(ctx context.Context) error {
 		var encoded []byte
 		t.scanRows(`SELECT id FROM provisional_uploads`, nil, []any{&encoded}, func() {
 			id := record.SessionID(encoded)
-			shard := h.findShard(id)
-			if shard.streams[id] == nil {
-				shard.openStream(id)
-			}
-			shard.streams[id].hasUpload, shard.openChanges[id] = true, true
-			delete(shard.idleUploads, id)
+			h.findShard(id).reopenUploads(id)
 		})
 		t.executeQuery(`INSERT OR IGNORE INTO open_uploads SELECT id FROM provisional_uploads`)
 		t.executeQuery(`DELETE FROM provisional_uploads`)
@@ -295,6 +298,12 @@ func (h *hasher) saveChanges(ctx context.Context) error {
 		h.checkGeneration(t)
 		for _, shard := range h.shards {
 			t.saveFiles(shard.files)
+			for _, id := range shard.migratedIDs {
+				// The former owner's close, which the migration voids, has ended these files.
+				if t.scanRow(`SELECT 1 FROM files WHERE id = ? LIMIT 1`, []any{id[:]}, new(int)) {
+					shard.reopenUploads(id)
+				}
+			}
 			for id, isOpen := range shard.openChanges {
 				if isOpen {
 					t.executeQuery(`INSERT OR IGNORE INTO open_uploads VALUES (?)`, id[:])
@@ -313,7 +322,7 @@ func (h *hasher) saveChanges(ctx context.Context) error {
 	if err == nil {
 		h.unsavedCount = 0
 		for _, shard := range h.shards {
-			shard.files = nil
+			shard.files, shard.migratedIDs = nil, nil
 			clear(shard.openChanges)
 		}
 	}

@@ -28,7 +28,7 @@ func TestIdleUploadIsCompletedByItsNextRecord(t *testing.T) {
 				x.closeHasher()
 			}
 			session.sendCommand("BDAT 0 LAST")
-			requireFeed(t, x, "", &position, "BDAT 0 LAST", "file of 4, partial false")
+			requireFeed(t, x, "", &position, "BDAT 0 LAST", "retraction", "file of 4, partial false")
 			var idleCount int
 			testenv.RequireNoError(t, x.database.QueryRow(`SELECT count(*) FROM idle_uploads`).Scan(&idleCount))
 			if idleCount != 0 {

@@ -29,12 +29,16 @@ type hashShard struct {
 	passTime time.Time
 	// inputBuffer holds the payload of the latest restored input.
 	inputBuffer []byte
+	// isRecovering is true while the records come from hasher.recoverSessions.
+	isRecovering bool
 
 	bufferedBytes, bufferLimit int
 
 	// The changes that the next transaction saves with the cursor.
 	files       []upload.File
 	openChanges map[record.SessionID]bool
+	// migratedIDs has the sessions whose migration has arrived while they had no open upload.
+	migratedIDs []record.SessionID
 }
 
 // stream is the state of one session.
@@ -98,6 +102,9 @@ func (h *hashShard) openStream(id record.SessionID) *stream {
 func (h *hashShard) addRecord(entry record.Record) {
 	s := h.streams[entry.Session]
 	startsUpload := (s == nil || !s.hasUpload) && (h.idleUploads[entry.Session] || upload.IsCandidate(entry))
+	if (s == nil || !s.hasUpload) && !h.isRecovering && isEvent(entry, event.Migration{}) {
+		h.migratedIDs = append(h.migratedIDs, entry.Session)
+	}
 	if s == nil {
 		if len(h.streams) >= maxStreamCount && !startsUpload {
 			return
@@ -149,13 +156,28 @@ func (h *hashShard) advanceStream(s *stream, entry record.Record) {
 		}
 		s.hasSkippedGap = s.hasSkippedGap || entry.Sequence > s.lastSequence+1
 		s.lastSequence, s.progressTime = entry.Sequence, entry.Time
-		if entry.Type != record.Event {
-			continue
-		}
-		if name, _ := entry.SplitEvent(); name == (event.Close{}).EventName() {
+		if isEvent(entry, event.Close{}) {
 			h.finishStream(entry.Session, s)
 		}
 	}
+}
+
+func isEvent(entry record.Record, kind event.Event) bool {
+	if entry.Type != record.Event {
+		return false
+	}
+	name, _ := entry.SplitEvent()
+	return name == kind.EventName()
+}
+
+// reopenUploads schedules the recovery of the session id.
+func (h *hashShard) reopenUploads(id record.SessionID) {
+	s := h.streams[id]
+	if s == nil {
+		s = h.openStream(id)
+	}
+	s.hasUpload, s.needsRecovery, h.openChanges[id] = true, true, true
+	delete(h.idleUploads, id)
 }
 
 func (h *hashShard) takeReordered(s *stream, sequence uint64) (record.Record, bool) {

@@ -9,6 +9,7 @@ import (
 
 	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/protocol/event"
 )
 
 // selectionGracePeriod is the longest delay between the time of a record and its arrival.
@@ -74,7 +75,8 @@ func (s *selection) advanceHorizon(readTime time.Time) {
 }
 
 // addEarlierItems adds the activity of the sessions ids that precedes page, which starts at position.
-func (x *Index) addEarlierItems(ctx context.Context, page *FeedPage, filter Filter, position Position, ids []record.SessionID) error {
+// It returns those of ids of which the consumer has read nothing.
+func (x *Index) addEarlierItems(ctx context.Context, page *FeedPage, filter Filter, position Position, ids []record.SessionID) ([]record.SessionID, error) {
 	activities, err := x.readProcessed(ctx, position.Cursor, ids)
 	pageFiles := make(map[record.SessionID][]int)
 	for _, item := range page.Items {
@@ -94,11 +96,19 @@ func (x *Index) addEarlierItems(ctx context.Context, page *FeedPage, filter Filt
 		items = t.describeActivities(activities)
 	}))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	isRead, err := findSettledMatches(ctx, filter, items, position.Selection.Horizon)
 	page.Items = append(slices.DeleteFunc(items, func(item FeedItem) bool { return isRead[item.SessionID] }), page.Items...)
-	return err
+	return slices.DeleteFunc(ids, func(id record.SessionID) bool { return isRead[id] }), err
+}
+
+// dropRetractions removes those of the sessions unreadIDs from items.
+func dropRetractions(items []FeedItem, unreadIDs []record.SessionID) []FeedItem {
+	return slices.DeleteFunc(items, func(item FeedItem) bool {
+		_, isRetraction := item.Event.(event.Retraction)
+		return isRetraction && slices.Contains(unreadIDs, item.SessionID)
+	})
 }
 
 // listPassedFiles returns the files of the session id that no page after position has.

@@ -88,7 +88,10 @@ func (e *Extractor) AddRecord(entry record.Record) {
 	if entry = entry.UnwrapMessage(); entry.Sequence > e.lastSequence+1 {
 		e.gapCount++
 	}
-	e.session, e.recordTime, e.lastSequence = entry.Session, entry.Time.UTC(), entry.Sequence
+	e.session, e.lastSequence = entry.Session, entry.Sequence
+	if !isLateClose(entry) {
+		e.recordTime = entry.Time.UTC()
+	}
 	if entry.Type == record.Event && e.protocolName == "" {
 		details, _ := entry.DecodeEvent() // Only a valid Connect matters.
 		connect, _ := details.(event.Connect)
@@ -122,6 +125,18 @@ func (e *Extractor) AddRecord(entry record.Record) {
 			sftp.addOutput(message)
 		}
 	}
+}
+
+func isLateClose(entry record.Record) bool {
+	if entry.Type != record.Event {
+		return false
+	}
+	if name, _ := entry.SplitEvent(); name != (event.Close{}).EventName() {
+		return false
+	}
+	details, _ := entry.DecodeEvent() // A malformed close is not late.
+	closed, _ := details.(event.Close)
+	return closed.IsLate()
 }
 
 func (e *Extractor) openChannel(input protocol.Message) {

@@ -58,6 +58,8 @@ func DescribeEvent(details event.Event) string {
 		text := details.Command
 		if details.Event != nil {
 			text = DescribeEvent(details.Event)
+		} else if details.IsUpload {
+			text = "upload"
 		}
 		return addPrefix("retracted: ", text)
 	case event.Splice:

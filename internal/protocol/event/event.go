@@ -28,6 +28,10 @@ type Close struct {
 	Reason string `json:"reason"`
 }
 
+// IsLate reports whether a lost proxy has logged c at its return, and so after the session's end.
+// Earlier releases wrote the reason with a space.
+func (c Close) IsLate() bool { return c.Reason == "proxy_lost" || c.Reason == "proxy lost" }
+
 // Client describes the attacker's software: version line, HASSH, parameters.
 type Client struct {
 	Properties map[string]string `json:"properties"`
