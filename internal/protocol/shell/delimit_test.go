@@ -138,22 +138,12 @@ func TestUnmarkedPromptPrecedesTheEchoOfTypeAhead(t *testing.T) {
 			queue := make(outputQueue, 2)
 			conn := DelimitTerminals(queue)
 			defer conn.Close()
-			exchangeOutput := func(annotated string) (actual string) {
-				queue <- protocol.Message{Kind: KindData, Flags: protocol.Stream, Data: []byte(strings.ReplaceAll(annotated, "|", ""))}
-				queue <- protocol.Message{Channel: 1, Kind: KindData}
-				for output, _ := conn.Read(); output.Channel == 0; output, _ = conn.Read() {
-					if actual += string(output.Data); output.Has(protocol.End) {
-						actual += "|"
-					}
-				}
-				return actual
-			}
 			_ = conn.Write(protocol.Message{Kind: KindSetup, Data: []byte(`{"terminal":{}}`)}, protocol.Message{Kind: KindShell})
-			exchangeOutput(prompt)
+			markReplyEnds(queue, conn, prompt)
 			for line := range strings.SplitSeq(keys, "\r") {
 				_ = conn.Write(protocol.Message{Kind: KindData, Data: []byte(line)}, protocol.Message{Kind: KindData, Flags: protocol.Submit, Data: []byte("\r")})
 			}
-			if actual := exchangeOutput(expected); actual != expected {
+			if actual := markReplyEnds(queue, conn, expected); actual != expected {
 				t.Errorf("the keys %q gave %q, expected %q", keys, actual, expected)
 			}
 		})

@@ -3,6 +3,7 @@ package shell
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 
 	"decoysplice/internal/protocol"
@@ -53,8 +54,8 @@ type queuedLine struct {
 	// echo is the start of the line's echo, unless the line isEdited.
 	echo     []byte
 	isEdited bool
-	// finalStart is the first byte of the echo of the submitted line, if the line discipline has applied the edits.
-	finalStart byte
+	// finalEcho is the start of the echo of the submitted line, if the line discipline has applied the edits.
+	finalEcho []byte
 }
 
 // addKeys is given each input that a later prompt may read.
@@ -64,26 +65,36 @@ func (q *queuedLines) addKeys(input protocol.Message) {
 	}
 	line, echo := &q.lines[len(q.lines)-1], input.Data
 	if q.isOpen = !input.Has(protocol.Submit); q.isOpen {
-		line.isEdited = line.isEdited || bytes.ContainsFunc(echo, func(key rune) bool { return key < ' ' || key > '~' })
+		line.isEdited = line.isEdited || bytes.ContainsFunc(echo, isUnprintable)
 	} else {
 		line.isEdited, echo = line.isEdited || input.Has(protocol.Translated), []byte("\r\n")
-		line.finalStart = getFirstEchoByte(input.Command)
+		line.finalEcho = getEchoStart(input.Command)
 	}
 	line.echo = append(line.echo, echo[:min(len(echo), maxLineStartSize-len(line.echo))]...)
 }
 
-// getFirstEchoByte returns the byte with which readline starts to display line.
-func getFirstEchoByte(line string) byte {
-	switch {
+func isUnprintable(key rune) bool { return key < ' ' || key > '~' }
+
+// getEchoStart returns the bytes, at least one, with which readline starts to display line.
+func getEchoStart(line string) []byte {
+	line = line[:min(len(line), maxLineStartSize)]
+	switch index := strings.IndexFunc(line, isUnprintable); {
 	case line == "":
-		return '\r'
+		return []byte("\r")
+	case index < 0:
+		return []byte(line)
 	case line[0] == '\t':
-		return ' '
+		return []byte(" ")
 	case IsControlKey(rune(line[0])):
-		return '^'
+		return []byte("^")
 	default:
-		return line[0]
+		return []byte(line[:max(index, 1)])
 	}
+}
+
+// mayStartWith reports whether output, which may be incomplete, starts with text.
+func mayStartWith(output, text []byte) bool {
+	return bytes.HasPrefix(output, text) || bytes.HasPrefix(text, output)
 }
 
 // cutAtPrompt splits data, the next output of t, between the first known prompt and the echo of
@@ -114,16 +125,14 @@ func (q *queuedLines) cutAtPrompt(t *terminal, data []byte) (prompted, rest []by
 // hasLineWithPrefix identifies typed text that resembles a prompt. rest is the output after prefix.
 func (q *queuedLines) hasLineWithPrefix(prefix, rest []byte) bool {
 	prefix = prefix[:min(len(prefix), maxLineStartSize)]
-	return slices.ContainsFunc(q.lines, func(line queuedLine) bool {
-		text, found := bytes.CutPrefix(line.echo, prefix)
-		if !found {
-			return false
-		}
+	matchesOutput := func(echo []byte) bool {
+		text, found := bytes.CutPrefix(echo, prefix)
 		if index := bytes.IndexFunc(text, IsControlKey); index >= 0 {
 			text = text[:index]
 		}
-		return bytes.HasPrefix(rest, text) || bytes.HasPrefix(text, rest)
-	})
+		return found && mayStartWith(rest, text)
+	}
+	return slices.ContainsFunc(q.lines, func(line queuedLine) bool { return matchesOutput(line.echo) || matchesOutput(line.finalEcho) })
 }
 
 // findLine returns the index of the first line whose echo may start output, or -1. Quoted text
@@ -132,10 +141,12 @@ func (q *queuedLines) findLine(output []byte, isContinuation bool) int {
 	if bytes.HasPrefix(output, []byte(scrolledEchoPrefix)) {
 		return 0
 	}
+	unscrolled, _, _ := bytes.Cut(output[:min(len(output), maxLineStartSize+len(scrolledEchoPrefix))], []byte(scrolledEchoPrefix))
 	return slices.IndexFunc(q.lines, func(line queuedLine) bool {
 		if line.isEdited {
-			return !isContinuation || output[0] == '\a' || output[0] == line.finalStart || bytes.HasPrefix(line.echo, output[:1])
+			hasFinalEcho := line.finalEcho != nil && mayStartWith(unscrolled, line.finalEcho)
+			return !isContinuation || output[0] == '\a' || hasFinalEcho || bytes.HasPrefix(line.echo, output[:1])
 		}
-		return bytes.HasPrefix(output, line.echo) || bytes.HasPrefix(line.echo, output)
+		return mayStartWith(output, line.echo)
 	})
 }

@@ -86,14 +86,15 @@ func (m *Machine) MarkCopied(c *Copy) error {
 	return nil
 }
 
-// MarkFinalAttempt makes a stall of a responsive slot ErrIrreproducible if the copy has typed on a
-// terminal, since each further copy would miss the same prompt.
+// MarkFinalAttempt makes a stall of a responsive slot ErrIrreproducible if the copy waits for a
+// terminal's prompt, since each further copy would miss the same one.
 func (c *Copy) MarkFinalAttempt() { c.isFinalAttempt = true }
 
 // checkStall returns the time at which the copy will have stalled. It sets c.err if that ends a final attempt.
 func (c *Copy) checkStall() (stallTime time.Duration) {
 	m, l := c.machine, c.follower
-	if stallTime = l.getReplayDeadline(c.stallTimeout); !c.isFinalAttempt || len(l.editing.lines) == 0 {
+	awaitsPrompt := l.replay.isAwaiting() && l.editing.lines[l.replay.awaited[0].channel.number] != nil
+	if stallTime = l.getReplayDeadline(c.stallTimeout); !c.isFinalAttempt || !awaitsPrompt {
 		return stallTime
 	}
 	// Type-ahead or a background job may have used the idle time that the replay omits.
