@@ -1,4 +1,4 @@
-# metakeys-2 = metakeys-3: printed text was taken for a continuation prompt
+# metakeys-2: printed text was taken for a continuation prompt
 
 State: fixed
 

@@ -1,4 +1,4 @@
-# requestlog-1 = requestlog-2 = requestlog-3 = requestlog-4 = requestlog-5 = requestlog-6: a log of generic requests replayed a wrong history
+# requestlog-1: a log of generic requests replayed a wrong history
 
 State: fixed
 
