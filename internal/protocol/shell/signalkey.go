@@ -34,6 +34,9 @@ const (
 	programInterruptTimeout  = 250 * time.Millisecond
 )
 
+// HasSignalKey reports whether keys contains Ctrl-C, Ctrl-Z or Ctrl-\.
+func HasSignalKey(keys []byte) bool { return bytes.ContainsAny(keys, signalKeys) }
+
 // Write delays signal keys and the keys that follow Ctrl-C. At a prompt, it sends each
 // signal key as a message of its own. A barrier waits until readline has accepted the submitted lines.
 func (d *delimiter) Write(inputs ...protocol.Message) error {

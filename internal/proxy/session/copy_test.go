@@ -175,3 +175,31 @@ func TestFinalCopyEndsAtAMissedPrompt(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyKeepsTheDelayOfTypeAheadAfterOutput(t *testing.T) {
+	const originalDelay, slotLatency = 100 * time.Millisecond, 300 * time.Millisecond
+	for keys, expected := range map[string]time.Duration{"id": originalDelay + shortMargin/2, "\x03": longMargin / 2} {
+		h := newHarness(t, Options{})
+		h.machine.appendEntry(protocol.Input, protocol.Message{Channel: 1, Kind: protocol.FirstKind, Flags: protocol.Interactive | protocol.Submit})
+		text := protocol.Message{Channel: 1, Kind: protocol.FirstKind, Flags: protocol.Stream, Data: []byte("42\r\n")}
+		h.machine.appendEntry(protocol.Output, text)
+		h.now += originalDelay
+		h.machine.now = h.now
+		h.machine.appendEntry(protocol.Input, protocol.Message{Channel: 1, Kind: protocol.FirstKind, Flags: protocol.Interactive | protocol.Continue, Data: []byte(keys)})
+		replay, err := h.machine.NewCopy(h.now, "slot", testStallTimeout)
+		if err != nil {
+			t.Fatal(err)
+		}
+		replay.HandleOutput(h.now, protocol.EndMarker(0))
+		inputs, _, _ := replay.Advance(h.now)
+		replay.HandleSent(inputs)
+		textTime := h.now + slotLatency
+		replay.HandleOutput(textTime, text)
+		if inputs, deadline, err := replay.Advance(textTime); err != nil || len(inputs) > 0 || deadline-textTime != expected {
+			t.Errorf("%q is due %s after the output, expected %s (%d inputs, error %v)", keys, deadline-textTime, expected, len(inputs), err)
+		}
+		if inputs, _, _ = replay.Advance(textTime + expected); len(inputs) != 1 {
+			t.Errorf("the slot got %d inputs for %q, expected 1", len(inputs), keys)
+		}
+	}
+}

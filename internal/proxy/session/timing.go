@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/proxy/transcript"
 )
 
@@ -30,6 +31,8 @@ type channelProgress struct {
 	maySleep             bool
 	// keyTime keeps Ctrl-C from reaching a shell between a text and the start of its next program.
 	keyTime time.Duration
+	// textLag is how much later than the primary the follower printed that text.
+	textLag time.Duration
 	// isBuffered is set once text has failed to arrive, as from a program that buffers it.
 	isBuffered bool
 	// hasUndelimitedLines is set by a script's boundary that the follower does not report.
@@ -166,7 +169,7 @@ func (m *Machine) waitForProgress(l *leg, entry transcript.Entry) (isReached boo
 		if p.text.isSet && (isOwn || input.Has(protocol.Submit)) && !m.waitForText(l, p, isTimed(input)) {
 			return false
 		}
-		if isOwn && input.Has(protocol.Interactive) && !m.waitUntil(l, p.keyTime) {
+		if isOwn && input.Has(protocol.Interactive) && !m.waitUntil(l, p.getKeyTime(entry)) {
 			return false
 		}
 		// A channel serves its requests and the lines of its script in order.
@@ -217,10 +220,21 @@ func (m *Machine) waitForText(l *leg, p *channelProgress, isCommand bool) (isRea
 		}
 		p.isBuffered = true
 	}
-	if p.text = (milestone{}); !l.isSynchronous {
-		p.keyTime = l.ensureChannel(p.number).arrivalTime + m.getMargin(milestone{})/2
+	if !l.isSynchronous {
+		arrivalTime := l.ensureChannel(p.number).arrivalTime
+		p.keyTime, p.textLag = arrivalTime+m.getMargin(milestone{})/2, arrivalTime-p.text.time
 	}
+	p.text = milestone{}
 	return true
+}
+
+// getKeyTime returns when the keys of entry are due. Only signal keys get the long margin, which
+// would move type-ahead to the end of its command, where readline changes the terminal's mode.
+func (p *channelProgress) getKeyTime(entry transcript.Entry) time.Duration {
+	if shell.HasSignalKey(entry.Message.Data) {
+		return p.keyTime
+	}
+	return min(p.keyTime, entry.Time+p.textLag+shortMargin/2)
 }
 
 // waitForWrite precedes what happened at eventTime on the primary. No output shows
