@@ -56,8 +56,6 @@ Two runs of 12ed754 miss the limit of 5 ms at p99. The whole peak was not run.
 | [journal-62](bugs/journal-62.md) | evidence is old or partial |  |
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
-| [last-1](bugs/last-1.md) | a typed non-ASCII key changes a write or blocks later logins |  |
-| [last-2](bugs/last-2.md) | a here-document that is typed ahead on a dumb terminal blocks later logins |  |
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
 | [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
 | [retype-3](bugs/retype-3.md) | a typed-ahead Tab prevents the handoff |  |
@@ -270,6 +268,8 @@ Two runs of 12ed754 miss the limit of 5 ms at p99. The whole peak was not run.
 | [known-2](bugs/known-2.md) | departed visits were reset although slots were free |  |
 | [known-3](bugs/known-3.md) | a file gets the modification time of its replay |  |
 | [known-4](bugs/known-4.md) | a giveaway after a reply's first 10 ms is delivered | journal-14 |
+| [last-1](bugs/last-1.md) | a typed non-ASCII key changes a write or blocks later logins |  |
+| [last-2](bugs/last-2.md) | a here-document that is typed ahead on a dumb terminal blocks later logins |  |
 | [late-suspension](bugs/late-suspension.md) | the failure of an earlier suspension destroyed a slot |  |
 | [ledger-1](bugs/ledger-1.md) | a Cowrie export named a session's last proxy for all its events |  |
 | [machineloss-1](bugs/machineloss-1.md) | a returning proxy closes the slots of sessions that were taken over |  |
@@ -289,6 +289,8 @@ Two runs of 12ed754 miss the limit of 5 ms at p99. The whole peak was not run.
 | [manual-1](bugs/manual-1.md) | a disk that returned after `accept-loss` left an upload out of exports |  |
 | [manual-2](bugs/manual-2.md) | a raised `return_ttl` did not apply to departed visits |  |
 | [manual-3](bugs/manual-3.md) | after an upgrade, an earlier SSH persona prevented handoffs |  |
+| [metakeys-1](bugs/metakeys-1.md) | a stalled command beside a terminal ended the copies of a session |  |
+| [metakeys-2](bugs/metakeys-2.md) | printed text was taken for a continuation prompt | metakeys-3 |
 | [operate-1](bugs/operate-1.md) | a full host's restored directory rolled visits back |  |
 | [operate-2](bugs/operate-2.md) | controllers on backups lost later changes for good |  |
 | [operate-3](bugs/operate-3.md) | an upload that paused for 15 minutes stayed partial |  |
@@ -311,8 +313,13 @@ Two runs of 12ed754 miss the limit of 5 ms at p99. The whole peak was not run.
 | [operator-19](bugs/operator-19.md) | `password: !QAZ2wsx` becomes the empty password |  |
 | [operator-21](bugs/operator-21.md) | `tunnel_port` is read from the cache, so a later restart cuts all traffic |  |
 | [operator-22](bugs/operator-22.md) | a rejected rules file keeps nodes from restarting |  |
+| [outages-1](bugs/outages-1.md) | a handoff's `discard` removed the only record of an earlier file |  |
+| [outages-2](bugs/outages-2.md) | a failover to a discarded machine revived its events, but not in a follower's file |  |
+| [outages-3](bugs/outages-3.md) | a second handoff target recorded a file again |  |
+| [outages-4](bugs/outages-4.md) | a follower keeps an upload and a close that late records have changed |  |
 | [outdated-checkpoint-test](bugs/outdated-checkpoint-test.md) | a fault test failed when its kill came late |  |
 | [outdated-owner](bugs/outdated-owner.md) | after an agent's removal, an owner without the record was a quorum |  |
+| [overtaken-ack](bugs/overtaken-ack.md) | the header check failed now and then on a busy machine |  |
 | [owners-1](bugs/owners-1.md) | two backups resume one session, each on another switch |  |
 | [owners-2](bugs/owners-2.md) | a returning switch drops sessions that have moved back |  |
 | [owners-3](bugs/owners-3.md) | live sessions are closed with `proxy_lost` |  |
@@ -321,6 +328,8 @@ Two runs of 12ed754 miss the limit of 5 ms at p99. The whole peak was not run.
 | [owners-6](bugs/owners-6.md) | sessions that a switch resets in a partial partition stay open |  |
 | [pasted-here-document](bugs/pasted-here-document.md) | a slot ran the start of an interrupted block |  |
 | [pasted-interrupt](bugs/pasted-interrupt.md) | Ctrl-C inside a paste lost the next write |  |
+| [paused-input](bugs/paused-input.md) | a write that waited in a paused host had the time of the resumption |  |
+| [plainuse-1](bugs/plainuse-1.md) | a short script waited for a stalled target after every batch |  |
 | [protocols-1](bugs/protocols-1.md) | confirmed SFTP uploads are empty or swapped at the next login |  |
 | [protocols-2](bugs/protocols-2.md) | the emulator confirms changes that a slot refuses (also protocols-3) | protocols-3 |
 | [protocols-5](bugs/protocols-5.md) | translation changes a user's data (also protocols-6, protocols-7) | protocols-6 |
@@ -354,6 +363,7 @@ Two runs of 12ed754 miss the limit of 5 ms at p99. The whole peak was not run.
 | [recovery-7](bugs/recovery-7.md) | a filtered follower omits uploads after a rebuild of the index |  |
 | [redis-fields](bugs/redis-fields.md) | sets and gauges blocked the handoff of a Redis session |  |
 | [refresh-after-test](bugs/refresh-after-test.md) | tests of a removed owner panicked now and then |  |
+| [requestlog-1](bugs/requestlog-1.md) | a log of generic requests replayed a wrong history | requestlog-2, requestlog-3, requestlog-4, requestlog-5, requestlog-6 |
 | [restore-1](bugs/restore-1.md) | a slot without a cron job was not suspended |  |
 | [restore-2](bugs/restore-2.md) | a suspension lost or changed a database |  |
 | [restore-3](bugs/restore-3.md) | a late replay renames a file whose name has a time |  |
