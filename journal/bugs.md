@@ -172,6 +172,8 @@ Two runs of 12ed754 miss the limit of 5 ms at p99. The whole peak was not run.
 | [credits-6](bugs/credits-6.md) | a key that forces `internal-sftp` with arguments gets no SFTP |  |
 | [credits-7](bugs/credits-7.md) | psycopg's pipeline hangs over TLS |  |
 | [erased-fences](bugs/erased-fences.md) | an erased capture node forgot its fences |  |
+| [exports-1](bugs/exports-1.md) | the loser of a handoff repeated a file that had two versions |  |
+| [exports-2](bugs/exports-2.md) | a rotated Cowrie file from `pzstd` was not read |  |
 | [faultrun-1](bugs/faultrun-1.md) | a second move resets a session in another connection's slot |  |
 | [faultrun-2](bugs/faultrun-2.md) | sessions that began in a partial partition stayed open after their reset |  |
 | [faultrun-3](bugs/faultrun-3.md) | a stored `$RANDOM` of a login shell without a terminal changes |  |

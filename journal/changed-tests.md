@@ -148,3 +148,5 @@ A second reader (a model) accepted that change. Another accepted e81f61d, which 
 `TestGeneratedTerminalLinesMatchSandbox/3` failed once under load. In `ls -a | wc | grep … >> 'g h'`, real Bash creates the file while `ls` runs, so both counts are right.
 The generator now puts braces around a redirected pipeline that may read the working directory. The seeds and the random sequence are the same, and 478 exchanges match before and after.
 A second reader (a model) found that as strict. It also accepted the header check of [overtaken-ack](bugs/overtaken-ack.md), which is marginally looser: a segment without a payload may arrive late by any distance.
+
+Another reader (a model) found `TestEventsOfADiscardedMachineAreOmittedUntilItBecomesPrimary`, which had asserted outages-2, as strict as before. So are `runScriptWithTarget` and `TestIdleUploadIsCompletedByItsNextRecord`.

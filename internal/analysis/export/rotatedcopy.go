@@ -48,7 +48,7 @@ func openContentAt(file *os.File, offset int64) (content io.Reader, err error) {
 		content, err = gzip.NewReader(file)
 	case "BZ":
 		content = bzip2.NewReader(file)
-	case "\x28\xb5":
+	case "\x28\xb5", "\x50\x2a": // pzstd starts with a skippable frame.
 		content, err = zstd.NewReader(file, zstd.WithDecoderConcurrency(1)) // It starts no goroutine, so it needs no Close.
 	}
 	if content == nil || err != nil {

@@ -35,6 +35,7 @@ func TestRotatedCopyShowsWhichLinesSurvivedAPowerLoss(t *testing.T) {
 		"copied":         {files: map[string][]byte{path + ".1": []byte("1\n2\n3\n")}},
 		"lost line":      {files: map[string][]byte{path + ".1.gz": compressText(t, "1\n2\n3")}, isOffsetStored: true, expected: "3\n"},
 		"zstandard":      {files: map[string][]byte{path + ".1.zst": []byte(zstandardCopy)}, isOffsetStored: true, expected: "3\n"},
+		"pzstd":          {files: map[string][]byte{path + ".1.zst": []byte("\x50\x2a\x4d\x18\x04\x00\x00\x00\x12\x00\x00\x00" + zstandardCopy)}, expected: "3\n"},
 		"bzip2":          {files: map[string][]byte{path + ".1.bz2": []byte(bzip2Copy)}, expected: "3\n"},
 		"other events":   {files: map[string][]byte{path + ".1.gz": compressText(t, "1\n22\n")}, expected: "2\n3\n"},
 		"another export": {files: map[string][]byte{path + "2": []byte("1\n2\n3\n"), path + "2" + CheckpointSuffix: nil}, expected: "2\n3\n"},

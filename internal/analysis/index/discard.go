@@ -77,8 +77,13 @@ func (s Summary) IsDiscarded(details event.Event, eventTime time.Time) bool {
 	case event.Egress:
 		decoy, commitDelay = details.Decoy, maxCommitDelay
 	}
-	return s.decoys != nil && decoy != "" && slices.ContainsFunc(s.decoys.Discards, func(discard discardInterval) bool {
-		isNewSlot := eventTime.After(discard.Time) && slices.ContainsFunc(s.decoys.PromotionTimes[decoy], func(promotionTime time.Time) bool {
+	return decoy != "" && s.decoys.coversReport(decoy, eventTime, commitDelay)
+}
+
+// coversReport reports whether decoy was losing a handoff at eventTime. h may be nil.
+func (h *decoyHistory) coversReport(decoy string, eventTime time.Time, commitDelay time.Duration) bool {
+	return h != nil && slices.ContainsFunc(h.Discards, func(discard discardInterval) bool {
+		isNewSlot := eventTime.After(discard.Time) && slices.ContainsFunc(h.PromotionTimes[decoy], func(promotionTime time.Time) bool {
 			return promotionTime.After(discard.Time) && promotionTime.Sub(eventTime) <= commitDelay
 		})
 		return discard.Decoy == decoy && eventTime.After(discard.StartTime) && eventTime.Sub(discard.Time) < maxReportDelay && !isNewSlot
@@ -119,14 +124,31 @@ func (h *decoyHistory) addFileReport(report fileReport) {
 	}
 }
 
-// listDuplicateFiles returns the reports that repeat the latest version of their path, which another machine has reported.
-func (h *decoyHistory) listDuplicateFiles() (duplicates []fileReport) {
-	latestByPath := map[uint64]fileReport{}
+// listDuplicateFiles returns the reports that repeat another machine's: the latest version of their path,
+// or any version that both competitors of a handoff have written. discards is the value of Summary.decoys.
+func (h *decoyHistory) listDuplicateFiles(discards *decoyHistory) (duplicates []fileReport) {
+	isDiscarded := func(report fileReport) bool {
+		return discards.coversReport(report.Decoy, time.Unix(0, report.UnixNanoseconds), 0)
+	}
+	latestByPath, unpairedByPath := map[uint64]fileReport{}, map[uint64][]fileReport{}
 	for _, report := range h.FileReports {
-		if latest, found := latestByPath[report.PathHash]; found && latest.ContentHash == report.ContentHash && latest.Decoy != report.Decoy {
-			duplicates = append(duplicates, report)
+		repeats := func(earlier fileReport) bool {
+			return earlier.ContentHash == report.ContentHash && earlier.Decoy != report.Decoy
 		}
-		latestByPath[report.PathHash] = report
+		latest, hasLatest := latestByPath[report.PathHash]
+		unpaired := unpairedByPath[report.PathHash]
+		pairIndex := slices.IndexFunc(unpaired, func(earlier fileReport) bool {
+			return repeats(earlier) && isDiscarded(earlier) != isDiscarded(report)
+		})
+		switch {
+		case pairIndex >= 0:
+			duplicates, unpaired = append(duplicates, report), slices.Delete(unpaired, pairIndex, pairIndex+1)
+		case hasLatest && repeats(latest):
+			duplicates = append(duplicates, report)
+		default:
+			unpaired = append(unpaired, report)
+		}
+		latestByPath[report.PathHash], unpairedByPath[report.PathHash] = report, unpaired
 	}
 	return duplicates
 }

@@ -44,6 +44,21 @@ func TestFileOfTwoMachinesIsInTheFeedOnce(t *testing.T) {
 	requireFeed(t, x, "", &position, "file_change", "file_change", "file_change")
 }
 
+func TestEachVersionThatTwoCompetitorsWriteIsInTheFeedOnce(t *testing.T) {
+	x, loser, winner, appendEvents := startContestedLog(t)
+	newChange := func(origin event.Origin, hash string) event.Event {
+		return event.FileChange{Origin: origin, Path: "/file", SHA256: hash}
+	}
+	var position Position
+	appendEvents(event.HandoffBegin{}, newChange(winner, "a"), newChange(winner, "b"), newChange(loser, "a"))
+	requireFeed(t, x, "", &position, "connect", "handoff_begin", "file_change", "file_change", "file_change")
+	appendEvents(event.Discard{Decoy: loser.Decoy}, newChange(loser, "b"))
+	requireFeed(t, x, "", &position, "discard", "retraction")
+	appendEvents(newChange(winner, "a"))
+	requireFeed(t, x, "", &position, "file_change")
+	requireFeed(t, x, "", &Position{}, "connect", "handoff_begin", "file_change", "file_change", "discard", "file_change")
+}
+
 func TestEarlierFileReportThatArrivesLaterCausesARetraction(t *testing.T) {
 	earlier := Activity{Time: time.Unix(1, 0), Event: event.FileChange{Origin: event.Origin{Decoy: "full-2"}}}
 	later := Activity{Time: time.Unix(2, 0), Event: event.FileChange{Origin: event.Origin{Decoy: "full-1"}}}
@@ -51,7 +66,7 @@ func TestEarlierFileReportThatArrivesLaterCausesARetraction(t *testing.T) {
 	for _, activity := range []Activity{later, earlier} {
 		history.addFileReport(newFileReport(activity.Event.(event.FileChange), activity.Time))
 	}
-	summary, causes := Summary{duplicateFiles: new(history.listDuplicateFiles())}, map[record.SessionID]Activity{}
+	summary, causes := Summary{duplicateFiles: new(history.listDuplicateFiles(nil))}, map[record.SessionID]Activity{}
 	addFileCauses(causes, []FeedItem{{Activity: earlier, Session: &summary}})
 	if summary.isDuplicate(earlier) || !summary.isDuplicate(later) || len(causes) != 1 {
 		t.Errorf("the duplicates are %v with the causes %v, expected the report of full-1 and one cause", *summary.duplicateFiles, causes)

@@ -117,7 +117,7 @@ func (t *transaction) findSession(id record.SessionID) (state sessionState, foun
 		t.checkError(exactjson.Unmarshal(encoded, &state))
 	state.LastSequence = state.HighestSequence
 	state.decoys = state.resolveDiscards()
-	if duplicates := state.Decoys.listDuplicateFiles(); len(duplicates) > 0 {
+	if duplicates := state.Decoys.listDuplicateFiles(state.decoys); len(duplicates) > 0 {
 		state.duplicateFiles = new(duplicates)
 	}
 	return state, found
