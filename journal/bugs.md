@@ -6,18 +6,18 @@ The finds are model-labelled. [A second reader](changed-tests.md) checked the te
 ## Cost of the fixes together
 
 Three alternating runs each on an otherwise idle 32-core AMD EPYC VM, each with its own commit's `decoybench` and workloads. All runs exited with 0.
-Two runs of 12ed754 miss the limit of 5 ms at p99. The whole peak was not run.
+Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 
 | `decoybench run` | Figure | 151484b | With the fixes | Commit |
 |---|---|---|---|---|
-| `workloads/peak.yaml --scale 0.05 --warmup 35s --duration 45s --pacing=false` | Added delay at p50, ms | 1.25, 1.14, 1.13 | 1.95, 1.85, 1.95 | 12ed754 |
-| | The same at p99 | 4.15, 3.64, 3.79 | 5.10, 4.95, 5.06 | 12ed754 |
-| | A vote at p95, ms | 7.8, 7.1, 7.6 | 9.0, 9.1, 8.9 | 12ed754 |
-| | CPU seconds of proxies | 52.3, 46.3, 44.2 | 56.9, 51.7, 55.7 | 12ed754 |
-| | CPU seconds of capture nodes | 45.1, 41.4, 41.2 | 50.2, 47.0, 49.5 | 12ed754 |
-| | CPU seconds of full hosts | 54.6, 47.6, 47.7 | 54.4, 50.4, 53.5 | 12ed754 |
-| | Unnoticed handoffs, of 32 | 31, 32, 32 | 32, 32, 32 | 12ed754 |
-| | Flagged sessions, of about 5,155 | 0, 0, 0 | 0, 0, 0 | 12ed754 |
+| `workloads/peak.yaml --scale 0.05 --warmup 35s --duration 45s --pacing=false` | Added delay of a command at p50, ms | 1.27, 1.15, 1.10 | 2.42, 2.26, 2.19 | b634212 |
+| | Added delay of all exchanges at p99, ms | 4.88, 3.87, 3.72 | 5.52, 5.28, 4.85 | b634212 |
+| | A vote at p95, ms | 7.8, 7.3, 7.3 | 9.8, 9.1, 8.7 | b634212 |
+| | CPU seconds of proxies | 56.9, 51.3, 50.0 | 60.8, 54.7, 54.7 | b634212 |
+| | CPU seconds of capture nodes | 47.1, 43.8, 43.4 | 52.0, 48.9, 48.0 | b634212 |
+| | CPU seconds of full hosts | 56.5, 52.3, 50.9 | 57.2, 53.6, 52.0 | b634212 |
+| | Unnoticed handoffs, of 32 | 32, 32, 32 | 32, 32, 32 | b634212 |
+| | Flagged sessions, of about 5,155 | 0, 0, 0 | 0, 0, 0 | b634212 |
 | | Refused or closed sessions | 0, 0, 0 | 0, 0, 0 | 1ffecbc |
 | `workloads/votes.yaml --duration 25s` | Added delay of a vote at p95, ms | 6.4, 6.1, 7.2 | 8.7, 9.4, 8.7 | 1ffecbc |
 | | CPU seconds of full hosts | 36.8, 40.1, 43.0 | 46.5, 49.2, 45.0 | 1ffecbc |
@@ -76,6 +76,7 @@ Two runs of 12ed754 miss the limit of 5 ms at p99. The whole peak was not run.
 | [journal-44](bugs/journal-44.md) | with fewer than two capture machines, nothing is answered |  |
 | [journal-47](bugs/journal-47.md) | a capture node that restarts beside a dead one waits for an operator |  |
 | [journal-49](bugs/journal-49.md) | a packet-spliced session ends with its decoy, agent or proxy |  |
+| [rollout-1](bugs/rollout-1.md) | the upgrade from 151484b starts every visit again |  |
 
 ## Fixed
 
@@ -365,6 +366,7 @@ Two runs of 12ed754 miss the limit of 5 ms at p99. The whole peak was not run.
 | [recovery-7](bugs/recovery-7.md) | a filtered follower omits uploads after a rebuild of the index |  |
 | [redis-fields](bugs/redis-fields.md) | sets and gauges blocked the handoff of a Redis session |  |
 | [refresh-after-test](bugs/refresh-after-test.md) | tests of a removed owner panicked now and then |  |
+| [release-1](bugs/release-1.md) | a copy sent Ctrl-C one second after a command's output |  |
 | [requestlog-1](bugs/requestlog-1.md) | a log of generic requests replayed a wrong history | requestlog-2, requestlog-3, requestlog-4, requestlog-5, requestlog-6 |
 | [restore-1](bugs/restore-1.md) | a slot without a cron job was not suspended |  |
 | [restore-2](bugs/restore-2.md) | a suspension lost or changed a database |  |

@@ -178,7 +178,7 @@ func TestFinalCopyEndsAtAMissedPrompt(t *testing.T) {
 
 func TestCopyKeepsTheDelayOfTypeAheadAfterOutput(t *testing.T) {
 	const originalDelay, slotLatency = 100 * time.Millisecond, 300 * time.Millisecond
-	for keys, expected := range map[string]time.Duration{"id": originalDelay + shortMargin/2, "\x03": longMargin / 2} {
+	for keys, expected := range map[string]time.Duration{"id": originalDelay + shortMargin/2, "\x03": originalDelay + shortMargin/2} {
 		h := newHarness(t, Options{})
 		h.machine.appendEntry(protocol.Input, protocol.Message{Channel: 1, Kind: protocol.FirstKind, Flags: protocol.Interactive | protocol.Submit})
 		text := protocol.Message{Channel: 1, Kind: protocol.FirstKind, Flags: protocol.Stream, Data: []byte("42\r\n")}

@@ -32,7 +32,8 @@ type channelProgress struct {
 	// keyTime keeps Ctrl-C from reaching a shell between a text and the start of its next program.
 	keyTime time.Duration
 	// textLag is how much later than the primary the follower printed that text.
-	textLag time.Duration
+	textLag          time.Duration
+	keyBarrierNumber int
 	// isBuffered is set once text has failed to arrive, as from a program that buffers it.
 	isBuffered bool
 	// hasUndelimitedLines is set by a script's boundary that the follower does not report.
@@ -169,7 +170,7 @@ func (m *Machine) waitForProgress(l *leg, entry transcript.Entry) (isReached boo
 		if p.text.isSet && (isOwn || input.Has(protocol.Submit)) && !m.waitForText(l, p, isTimed(input)) {
 			return false
 		}
-		if isOwn && input.Has(protocol.Interactive) && !m.waitUntil(l, p.getKeyTime(entry)) {
+		if isOwn && input.Has(protocol.Interactive) && !m.waitForKeyTime(l, p, entry) {
 			return false
 		}
 		// A channel serves its requests and the lines of its script in order.
@@ -222,19 +223,19 @@ func (m *Machine) waitForText(l *leg, p *channelProgress, isCommand bool) (isRea
 	}
 	if !l.isSynchronous {
 		arrivalTime := l.ensureChannel(p.number).arrivalTime
-		p.keyTime, p.textLag = arrivalTime+m.getMargin(milestone{})/2, arrivalTime-p.text.time
+		p.keyTime, p.textLag, p.keyBarrierNumber = arrivalTime+m.getMargin(milestone{})/2, arrivalTime-p.text.time, 0
 	}
 	p.text = milestone{}
 	return true
 }
 
-// getKeyTime returns when the keys of entry are due. Only signal keys get the long margin, which
-// would move type-ahead to the end of its command, where readline changes the terminal's mode.
-func (p *channelProgress) getKeyTime(entry transcript.Entry) time.Duration {
-	if shell.HasSignalKey(entry.Message.Data) {
-		return p.keyTime
+// waitForKeyTime keeps the keys of entry from being later than on the primary, which would move them
+// past a write or the end of their command. If no attacker waits, a signal key also waits until the programs have blocked.
+func (m *Machine) waitForKeyTime(l *leg, p *channelProgress, entry transcript.Entry) (isReached bool) {
+	if m.closeReason != "" && p.keyTime > 0 && shell.HasSignalKey(entry.Message.Data) && !m.waitForBarrier(l, &p.keyBarrierNumber) {
+		return false
 	}
-	return min(p.keyTime, entry.Time+p.textLag+shortMargin/2)
+	return m.waitUntil(l, min(p.keyTime, entry.Time+p.textLag+shortMargin/2))
 }
 
 // waitForWrite precedes what happened at eventTime on the primary. No output shows
