@@ -16,6 +16,8 @@ const (
 	maxCandidateCount = 64
 	// scrolledEchoPrefix starts the echo of a line that is wider than a dumb terminal. Only its end follows.
 	scrolledEchoPrefix = "\r<"
+	// disciplineEraseKeys are applied by the line discipline while a command runs.
+	disciplineEraseKeys = "\x7f\x15\x17"
 )
 
 // queuingTerminal is a terminal that also finds the unmarked prompts of queuedLines.
@@ -56,6 +58,8 @@ type queuedLine struct {
 	isEdited bool
 	// finalEcho is the start of the echo of the submitted line, if the line discipline has applied the edits.
 	finalEcho []byte
+	// With both kinds of edit, readline starts from neither the typed nor the final text.
+	hasDisciplineEdit, hasReadlineEdit bool
 }
 
 // addKeys is given each input that a later prompt may read.
@@ -66,9 +70,14 @@ func (q *queuedLines) addKeys(input protocol.Message) {
 	line, echo := &q.lines[len(q.lines)-1], input.Data
 	if q.isOpen = !input.Has(protocol.Submit); q.isOpen {
 		line.isEdited = line.isEdited || bytes.ContainsFunc(echo, isUnprintable)
+		for _, key := range echo {
+			isErase := strings.IndexByte(disciplineEraseKeys, key) >= 0
+			line.hasDisciplineEdit = line.hasDisciplineEdit || isErase
+			line.hasReadlineEdit = line.hasReadlineEdit || !isErase && IsControlKey(rune(key))
+		}
 	} else {
 		line.isEdited, echo = line.isEdited || input.Has(protocol.Translated), []byte("\r\n")
-		line.finalEcho = getEchoStart(input.Command)
+		line.finalEcho, line.hasReadlineEdit = getEchoStart(input.Command), line.hasReadlineEdit || input.Has(protocol.Translated)
 	}
 	line.echo = append(line.echo, echo[:min(len(echo), maxLineStartSize-len(line.echo))]...)
 }
@@ -145,7 +154,11 @@ func (q *queuedLines) findLine(output []byte, isContinuation bool) int {
 	return slices.IndexFunc(q.lines, func(line queuedLine) bool {
 		if line.isEdited {
 			hasFinalEcho := line.finalEcho != nil && mayStartWith(unscrolled, line.finalEcho)
-			return !isContinuation || output[0] == '\a' || hasFinalEcho || bytes.HasPrefix(line.echo, output[:1])
+			typedEcho := getEchoStart(string(line.echo))
+			if line.hasDisciplineEdit && line.hasReadlineEdit {
+				typedEcho = typedEcho[:1]
+			}
+			return !isContinuation || output[0] == '\a' || hasFinalEcho || mayStartWith(unscrolled, typedEcho)
 		}
 		return mayStartWith(output, line.echo)
 	})

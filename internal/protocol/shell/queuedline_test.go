@@ -23,6 +23,18 @@ func TestOnlyTheEchoOfAQueuedLineFollowsAContinuationPrompt(t *testing.T) {
 			[]line{{"cat g", "cat g"}, {"x\x7fecho", "echo"}},
 			"cat g\r\n> example\r\n" + prompt + "echo\r\n\r\n" + prompt,
 		},
+		"text with the first key of an edited line": {
+			[]line{{"cat g", "cat g"}, {"ecx\x7fho", "echo"}},
+			"cat g\r\n> example\r\n" + prompt + "echo\r\n\r\n" + prompt,
+		},
+		"continuation that readline edits": {
+			[]line{{"{", "{"}, {"ecx\x7fho", "echo"}, {"}", "}"}},
+			"{\r\n> |ecx\b \bho\r\n> |}\r\n\r\n" + prompt,
+		},
+		"continuation that both editors change": {
+			[]line{{"{", "{"}, {"ecx\x7fo\x02h", "echo"}, {"}", "}"}},
+			"{\r\n> |eco\bho\b\r\n> |}\r\n\r\n" + prompt,
+		},
 		"edited continuation": {
 			[]line{{"{", "{"}, {"x\x7fecho", "echo"}, {"x\x7f", ""}, {"x\x7ftrue", "true"}, {"}", "}"}},
 			"{\r\n> |echo\r\n> |\r\n> |tr\r<ue\r\n> |}\r\n\r\n" + prompt,
