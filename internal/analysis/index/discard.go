@@ -142,7 +142,8 @@ func (h *decoyHistory) listDuplicateFiles(discards *decoyHistory) (duplicates []
 		})
 		switch {
 		case pairIndex >= 0:
-			duplicates, unpaired = append(duplicates, report), slices.Delete(unpaired, pairIndex, pairIndex+1)
+			duplicates, unpairedByPath[report.PathHash] = append(duplicates, report), slices.Delete(unpaired, pairIndex, pairIndex+1)
+			continue // It may repeat an old version, so it does not become the latest.
 		case hasLatest && repeats(latest):
 			duplicates = append(duplicates, report)
 		default:

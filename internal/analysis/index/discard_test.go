@@ -59,6 +59,13 @@ func TestEachVersionThatTwoCompetitorsWriteIsInTheFeedOnce(t *testing.T) {
 	requireFeed(t, x, "", &Position{}, "connect", "handoff_begin", "file_change", "file_change", "discard", "file_change")
 }
 
+func TestVersionThatTheWinnerWritesAgainFollowsADuplicate(t *testing.T) {
+	x, loser, winner, appendEvents := startContestedLog(t)
+	first, second := event.FileChange{Origin: winner, SHA256: "a"}, event.FileChange{Origin: winner, SHA256: "b"}
+	appendEvents(event.HandoffBegin{}, first, second, event.FileChange{Origin: loser, SHA256: "a"}, event.Discard{Decoy: loser.Decoy}, first)
+	requireFeed(t, x, "", &Position{}, "connect", "handoff_begin", "file_change", "file_change", "discard", "file_change")
+}
+
 func TestEarlierFileReportThatArrivesLaterCausesARetraction(t *testing.T) {
 	earlier := Activity{Time: time.Unix(1, 0), Event: event.FileChange{Origin: event.Origin{Decoy: "full-2"}}}
 	later := Activity{Time: time.Unix(2, 0), Event: event.FileChange{Origin: event.Origin{Decoy: "full-1"}}}
