@@ -235,7 +235,11 @@ func (m *Machine) waitForKeyTime(l *leg, p *channelProgress, entry transcript.En
 	if m.closeReason != "" && p.keyTime > 0 && shell.HasSignalKey(entry.Message.Data) && !m.waitForBarrier(l, &p.keyBarrierNumber) {
 		return false
 	}
-	return m.waitUntil(l, min(p.keyTime, entry.Time+p.textLag+shortMargin/2))
+	lag := p.textLag
+	if p.maySleep && p.keyTime > 0 { // The command's timers count from its first sleep, which may follow the text.
+		lag = max(lag, p.commandLag)
+	}
+	return m.waitUntil(l, min(p.keyTime-p.textLag, entry.Time+shortMargin/2)+lag)
 }
 
 // waitForWrite precedes what happened at eventTime on the primary. No output shows
