@@ -73,6 +73,14 @@ func (c *labConsole) checkRefusedCommand() {
 	c.runSteps(chromedp.Click("button.primary"))
 	c.waitForText(".timeline", "operator")
 	testenv.RequireNoError(c.t, c.InjectFault("resume", "full-host-1"))
+	// A follower that had replayed the login before the pause got the command, and was closed at its refusal.
+	// The request then finds no slot, and the operator has to repeat it.
+	testenv.WaitUntil(c.t, "the escalation has an outcome", func() bool {
+		return strings.Contains(c.readText(".facts .badge"), "committed") || strings.Contains(c.readText("main"), "is still on")
+	})
+	if strings.Contains(c.readText(".timeline"), "no slot") && !strings.Contains(c.readText(".facts .badge"), "committed") {
+		c.runSteps(chromedp.Click("button.primary"))
+	}
 	c.waitForText(".facts .badge", "committed")
 	expectEqual(c.t, run("factor 91"), "91: 7 13")
 	c.waitForText(".timeline", "ran /usr/bin/factor")
