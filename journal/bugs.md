@@ -39,6 +39,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [clientside-3](bugs/clientside-3.md) | a terminal that ends on an emulator leaves no history file |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [histfile-5](bugs/histfile-5.md) | a second terminal's Up logs a command that has not run |  |
+| [interrupts-2](bugs/interrupts-2.md) | a replay sends Ctrl-C too early, or misses a loop | interrupts-3 |
 | [journal-1](bugs/journal-1.md) | a visit's files were evicted long before `return_ttl` |  |
 | [journal-4](bugs/journal-4.md) | confirmed writes can fail to reach any slot |  |
 | [journal-7](bugs/journal-7.md) | a paused proxy's sessions stall for 30 s |  |
@@ -58,10 +59,12 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
 | [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
+| [refused-program](bugs/refused-program.md) | the log has a program of a refused command |  |
 | [retype-3](bugs/retype-3.md) | a typed-ahead Tab prevents the handoff |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
 | [signals-1](bugs/signals-1.md) | the end of a split drops a write that was still readable |  |
 | [signals-5](bugs/signals-5.md) | a line of a removed history file is recalled |  |
+| [slow-stop](bugs/slow-stop.md) | a stopping proxy stays ready |  |
 
 ## No promise broken, or no fix possible
 
@@ -234,6 +237,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [history-10](bugs/history-10.md) | a copy cuts a slow script short |  |
 | [host-restart](bugs/host-restart.md) | logins were closed while their full host restarted |  |
 | [index-version-4](bugs/index-version-4.md) | an upgrade left the index of version 4 behind |  |
+| [interrupts-1](bugs/interrupts-1.md) | a copy sent Ctrl-C before a slow command's `cd` |  |
 | [journal-3](bugs/journal-3.md) | two acknowledged writes of a split visit raced |  |
 | [journal-5](bugs/journal-5.md) | a lost slot is replayed into other state |  |
 | [journal-6](bugs/journal-6.md) | one partition closes a session |  |
@@ -367,6 +371,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [redis-fields](bugs/redis-fields.md) | sets and gauges blocked the handoff of a Redis session |  |
 | [refresh-after-test](bugs/refresh-after-test.md) | tests of a removed owner panicked now and then |  |
 | [release-1](bugs/release-1.md) | a copy sent Ctrl-C one second after a command's output |  |
+| [release-2](bugs/release-2.md) | one byte of typed text made a false continuation prompt |  |
 | [requestlog-1](bugs/requestlog-1.md) | a log of generic requests replayed a wrong history | requestlog-2, requestlog-3, requestlog-4, requestlog-5, requestlog-6 |
 | [restore-1](bugs/restore-1.md) | a slot without a cron job was not suspended |  |
 | [restore-2](bugs/restore-2.md) | a suspension lost or changed a database |  |

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -60,5 +61,19 @@ func TestDiscardOverlapExcludesRepeatedInputs(t *testing.T) {
 	h.expectEffects("commit decoy2 handoff", "close 1", "send 2 trigger")
 	if recorder.overlap != time.Millisecond {
 		t.Errorf("the overlap is %v, expected %v", recorder.overlap, time.Millisecond)
+	}
+}
+
+func TestKnownIssueOfTheProgramOfARefusedCommand(t *testing.T) {
+	h := newSavedHarness(t)
+	recorder := &discardRecorder{harness: h}
+	h.machine.effects, h.overloaded = recorder, true
+	h.sendOnChannel(0, "substitutable", protocol.Submit)
+	h.printOnChannel(0, 0, "a ", 0)
+	h.printOnChannel(0, 0, "failure", protocol.End|protocol.Unsupported)
+	h.advanceClock(time.Second)
+	h.expectEffects("send 0 substitutable", "send 1 substitutable", "deliver a ", "open 2 full", "deliver failure", "close 1")
+	if len(recorder.decoys) > 0 {
+		t.Errorf("refused-program no longer shows: the reports of %q are discarded", recorder.decoys)
 	}
 }
