@@ -75,13 +75,15 @@ func (c *labConsole) checkRefusedCommand() {
 	testenv.RequireNoError(c.t, c.InjectFault("resume", "full-host-1"))
 	// A follower that had replayed the login before the pause got the command, and was closed at its refusal.
 	// The request then finds no slot, and the operator has to repeat it.
-	testenv.WaitUntil(c.t, "the escalation has an outcome", func() bool {
-		return strings.Contains(c.readText(".facts .badge"), "committed") || strings.Contains(c.readText("main"), "is still on")
+	hasRepeated := false
+	testenv.WaitUntil(c.t, "the page shows the commit", func() bool {
+		_, afterRequest, _ := strings.Cut(c.readText(".timeline"), "operator")
+		if !hasRepeated && strings.Contains(afterRequest, "no slot") && strings.Contains(c.readText("main"), "is still on") {
+			hasRepeated = true
+			c.runSteps(chromedp.Click("button.primary"))
+		}
+		return strings.Contains(c.readText(".facts .badge"), "committed")
 	})
-	if strings.Contains(c.readText(".timeline"), "no slot") && !strings.Contains(c.readText(".facts .badge"), "committed") {
-		c.runSteps(chromedp.Click("button.primary"))
-	}
-	c.waitForText(".facts .badge", "committed")
 	expectEqual(c.t, run("factor 91"), "91: 7 13")
 	c.waitForText(".timeline", "ran /usr/bin/factor")
 	if timeline := c.readText(".timeline"); strings.Contains(timeline, "/usr/bin/wget") || strings.Contains(timeline, ".bash_history") {

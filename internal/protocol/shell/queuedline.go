@@ -155,7 +155,7 @@ func (q *queuedLines) findLine(output []byte, isContinuation bool) int {
 		if line.isEdited {
 			hasFinalEcho := line.finalEcho != nil && mayStartWith(unscrolled, line.finalEcho)
 			typedEcho := getEchoStart(string(line.echo))
-			if line.hasDisciplineEdit && line.hasReadlineEdit {
+			if line.hasDisciplineEdit && (line.hasReadlineEdit || line.finalEcho == nil) {
 				typedEcho = typedEcho[:1]
 			}
 			return !isContinuation || output[0] == '\a' || hasFinalEcho || mayStartWith(unscrolled, typedEcho)
