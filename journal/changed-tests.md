@@ -154,7 +154,7 @@ Another reader (a model) found `TestEventsOfADiscardedMachineAreOmittedUntilItBe
 `TestCopyKeepsTheDelayOfTypeAheadAfterOutput` had asserted release-1. A second reader (a model) found its new assertions as strict.
 
 `TestConsoleAgreesWithWhatAttackersSaw` failed in CI under load, and then in 1 of 42 runs: the operator's request found no slot. The test had assumed that the session's follower survives the refusal.
-It now repeats that request once. Pausing the host before the login instead shortened the stall, and failed every run.
+It now repeats that request once. Pausing the host before the login or the terminal instead changed the stall, and failed every run.
 A second reader (a model) agreed that the test was wrong, and required two changes to call it as strict: "no slot" must follow the request, and the deadline must stay. Both are made.
 
 `TestGuests` failed once at a load average above 100, when a handoff to a whole VM missed the 10 s of `sessions escalate`. Its cause was not traced, and the test is unchanged.
