@@ -37,6 +37,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [bounds-6](bugs/bounds-6.md) | the log names another command than the up arrow ran |  |
 | [clientside-3](bugs/clientside-3.md) | a terminal that ends on an emulator leaves no history file |  |
+| [guest-panic](bugs/guest-panic.md) | a guest whose kernel panics does not return to service |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [histfile-5](bugs/histfile-5.md) | a second terminal's Up logs a command that has not run |  |
 | [interrupts-2](bugs/interrupts-2.md) | a replay sends Ctrl-C too early, or misses a loop | interrupts-3 |
@@ -60,6 +61,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
 | [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
 | [refused-program](bugs/refused-program.md) | the log has a program of a refused command |  |
+| [restore-storm](bugs/restore-storm.md) | a login times out while many suspended slots are restored |  |
 | [retype-3](bugs/retype-3.md) | a typed-ahead Tab prevents the handoff |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
 | [signals-1](bugs/signals-1.md) | the end of a split drops a write that was still readable |  |
