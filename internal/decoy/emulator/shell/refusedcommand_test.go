@@ -27,6 +27,7 @@ func TestRefusalNamesThePartThatTookEffect(t *testing.T) {
 		{"echo a >> /tmp/f; echo ok; sleep 0.01; ", "echo b >> /tmp/f; factor 91"},
 		{"touch /tmp/f && echo ok && sleep 0.01 && ", "factor 91"},
 		{"for i in 1 2; do echo $i | tee /tmp/f; sleep 0.001; done; ", "factor 91"},
+		{"echo a | tee /tmp/f; sleep 0.000000002; ", "factor 91"}, // It has elapsed before the process waits.
 	} {
 		client.Start(shell.KindExec, "bash")
 		client.SendStdin(parts[0] + parts[1] + "\n")

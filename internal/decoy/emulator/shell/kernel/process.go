@@ -112,6 +112,7 @@ func (p *Process) recordExit(status int) {
 
 // Run resumes processes until all of them wait.
 func (s *System) Run() {
+	s.runCount++
 	s.runTime, s.stepTime = 0, time.Now()
 	defer s.HasMemory(0) // returns the shared memory that was freed
 	for hasProgress := true; hasProgress; {
@@ -178,12 +179,14 @@ func (p *Process) Sleep(duration time.Duration) {
 	}
 	endTime, timer := getTime().Add(duration), time.AfterFunc(duration, p.wake)
 	defer timer.Stop()
+	// The end of a Run sends and commits the output, so the host's load must not decide whether a sleep spans one.
+	startRunCount := p.runCount
 	p.WaitUntil(func() bool {
 		remainder := endTime.Sub(getTime())
 		if remainder > 0 {
 			timer.Reset(remainder)
 		}
-		return remainder <= 0
+		return remainder <= 0 && (duration == 0 || p.runCount != startRunCount)
 	})
 }
 

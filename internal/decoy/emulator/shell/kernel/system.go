@@ -56,6 +56,8 @@ type System struct {
 	usage
 	// sleepTime is the used part of sleepTimeLimit.
 	sleepTime time.Duration
+	// runCount is the number of calls of Run.
+	runCount int
 }
 
 // NewSystem returns the host that binding describes. When a timer expires, it
