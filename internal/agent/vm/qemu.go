@@ -105,7 +105,7 @@ func (m *qemuMachine) Reset(ctx context.Context) (_ context.Context, err error) 
 	}
 	command := m.buildCommand()
 	defer command.closeFiles()
-	command.addArguments("-incoming", fmt.Sprint("fd:", command.passPath(getDescriptorPath(m.snapshot.Fd()))))
+	command.addSnapshot(m.snapshot)
 	m.process, err = command.start(m.host.Name)
 	if err != nil {
 		return nil, err

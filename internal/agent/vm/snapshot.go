@@ -23,6 +23,8 @@ func (c *qemuCommand) addMonitor() {
 	listener, err := c.dialMonitor()
 	c.ownedFiles, c.err = append(c.ownedFiles, listener), errors.Join(c.err, err)
 	c.addArguments("-chardev", fmt.Sprint("socket,id=monitor,server=on,wait=off,fd=", c.passFile(listener)), "-mon", "chardev=monitor,mode=control")
+	// Otherwise a snapshot records that its guest is stopped, and only a monitor could resume it.
+	c.addArguments("-global", "migration.store-global-state=off")
 }
 
 func (c *qemuCommand) dialMonitor() (*os.File, error) {
@@ -43,7 +45,12 @@ func (c *qemuCommand) dialMonitor() (*os.File, error) {
 	return listener.File()
 }
 
-// saveSnapshot migrates the running guest into output.
+// addSnapshot makes the process resume the guest that saveSnapshot wrote to snapshot.
+func (c *qemuCommand) addSnapshot(snapshot *os.File) {
+	c.addArguments("-incoming", fmt.Sprint("fd:", c.passPath(getDescriptorPath(snapshot.Fd()))))
+}
+
+// saveSnapshot stops the guest and migrates it into output.
 func (p *qemuProcess) saveSnapshot(ctx context.Context, output *os.File) error {
 	defer context.AfterFunc(ctx, p.kill)()
 	err := p.monitor.Connect()
@@ -61,6 +68,8 @@ func (p *qemuProcess) migrateGuest(ctx context.Context, output *os.File) error {
 		return err
 	}
 	for _, command := range []string{
+		// With software emulation, QEMU before 9.0 misses writes of a guest that runs during a migration.
+		`{"execute": "stop"}`,
 		`{"execute": "migrate-set-parameters", "arguments": {"max-bandwidth": 1099511627776}}`,
 		`{"execute": "migrate", "arguments": {"uri": "fd:snapshot"}}`,
 	} {
