@@ -56,8 +56,8 @@ func GetParameters(fd int) (Parameters, error) {
 	}, nil
 }
 
-// GetFirstSequences returns the sequence numbers of the first payload bytes of
-// an accepted socket that has not been written to. It needs CAP_NET_ADMIN.
+// GetFirstSequences returns the sequence numbers of the first byte that has not been
+// written to fd, and of the first that tcpi_bytes_received counts. It needs CAP_NET_ADMIN.
 func GetFirstSequences(fd int) (send, receive uint32, err error) {
 	s := repairSocket{fd: fd}
 	s.setOption(unix.TCP_REPAIR, unix.TCP_REPAIR_ON)

@@ -30,11 +30,15 @@ type endpoint struct {
 	probes     chan rawtcp.Segment
 	received   chan *receivedSegment
 	queuedSize atomic.Int64
+	// consumedCount is what the socket had received at the last checkQuiescence.
+	consumedCount uint64
 
 	mutex sync.Mutex
 	// Until one of these is set, received segments have no verdict, so that the
 	// socket can still get them.
 	isFrozen, isCanceled bool
+	// The splice starts at these sequence numbers, which are set with isFrozen.
+	sendSequence, receiveSequence uint32
 }
 
 type receivedSegment struct {
@@ -63,10 +67,14 @@ func (e *endpoint) checkQuiescence() error {
 	return rawtcp.Control(e.socket, func(fd int) error {
 		info, infoErr := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
 		unreadCount, err := unix.IoctlGetUint32(fd, unix.SIOCINQ)
-		if err = errors.Join(err, infoErr); err == nil && (info.State != unix.BPF_TCP_ESTABLISHED || info.Unacked > 0 || info.Notsent_bytes > 0 || unreadCount > 0) {
+		if err = errors.Join(err, infoErr); err != nil {
+			return err
+		}
+		if info.State != unix.BPF_TCP_ESTABLISHED || info.Unacked > 0 || info.Notsent_bytes > 0 || unreadCount > 0 {
 			return ErrBusy
 		}
-		return err
+		e.consumedCount = info.Bytes_received
+		return nil
 	})
 }
 
@@ -100,27 +108,45 @@ func (e *endpoint) cancelDiversion(mark int) error {
 // kernel would have continued: sequence numbers, window, timestamps, hop limit,
 // IP ID and flow label. No socket option has all of these, but the window probe
 // that TCP_REPAIR_OFF sends does. In repair mode, a close sends nothing.
+//
+// A segment that passed the input chain before divertPackets can reach the socket
+// at any later time. It counts as lost: its ACK is dropped, so the peer retransmits it.
 func (e *endpoint) freezeSocket() (rawtcp.Segment, error) {
+	var sendSequence, firstReceiveSequence uint32
+	sequenceErr := rawtcp.Control(e.socket, func(fd int) (err error) {
+		sendSequence, firstReceiveSequence, err = rawtcp.GetFirstSequences(fd)
+		return err
+	})
 	e.mutex.Lock()
-	e.isFrozen = true
+	e.isFrozen, e.sendSequence, e.receiveSequence = true, sendSequence, firstReceiveSequence+uint32(e.consumedCount)
 	for range len(e.received) {
 		early := <-e.received
 		early.verdict.Drop()
 		if early.Tuple != e.tuple {
 			e.received <- early
+		} else {
+			e.saveProbeLocked(early.Segment)
 		}
 	}
 	e.mutex.Unlock()
-	if err := errors.Join(e.setOption(unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0),
+	if err := errors.Join(sequenceErr, e.setOption(unix.SOL_SOCKET, unix.SO_KEEPALIVE, 0),
 		e.setOption(unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_OFF), e.setOption(unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON)); err != nil {
 		return rawtcp.Segment{}, fmt.Errorf("enable TCP_REPAIR: %w", err)
 	}
 	select {
 	case probe := <-e.probes:
-		probe.Sequence++ // A probe repeats the last acknowledged sequence number.
-		return probe, e.checkQuiescence()
+		probe.Sequence, probe.Ack = e.sendSequence, e.receiveSequence
+		return probe, nil
 	case <-time.After(probeTimeout):
 		return rawtcp.Segment{}, fmt.Errorf("no window probe to %s within %s", e.tuple.Destination, probeTimeout)
+	}
+}
+
+// saveProbeLocked keeps segment if it is the first window probe. The ACK of late
+// input also serves as one, since a socket that has received a FIN sends no probe.
+func (e *endpoint) saveProbeLocked(segment rawtcp.Segment) {
+	if len(e.probes) == 0 && (segment.Sequence == e.sendSequence-1 || rawtcp.IsAfter(segment.Ack, e.receiveSequence)) {
+		e.probes <- segment
 	}
 }
 
@@ -133,9 +159,7 @@ func (e *endpoint) receiveSegment(segment rawtcp.Segment, verdict rawtcp.Verdict
 		verdict.Accept()
 		return
 	case e.isFrozen && segment.Tuple == e.tuple:
-		if len(e.probes) == 0 {
-			e.probes <- segment
-		}
+		e.saveProbeLocked(segment)
 	case len(e.received) < queuedSegmentLimit && e.queuedSize.Load() < queuedSizeLimit:
 		if segment.TruncatedSize > 0 { // The sender retransmits the rest.
 			segment.TruncatedSize, segment.Flags = 0, segment.Flags&^rawtcp.FIN
