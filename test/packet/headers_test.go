@@ -15,7 +15,7 @@ var (
 	// constantFields are equal in all segments that a Linux server sends after its SYN.
 	constantFields = []string{"tcp.stream", "ip.ttl", "ip.dsfield", "ip.flags", "ipv6.hlim", "ipv6.tclass", "tcp.flags.reset", "tcp.urgent_pointer"}
 	varyingFields  = []string{
-		"frame.time_relative", "ip.id", "ipv6.flow", "tcp.dstport", "tcp.len", "tcp.ack", "tcp.window_size",
+		"frame.time_relative", "ip.id", "ipv6.flow", "tcp.dstport", "tcp.len", "tcp.seq", "tcp.ack", "tcp.window_size",
 		"tcp.options.timestamp.tsval", "tcp.options.timestamp.tsecr", "tcp.analysis.flags", "tcp.analysis.ack_lost_segment", "_ws.malformed",
 	}
 )
@@ -70,6 +70,7 @@ func checkHeaders(t *testing.T, packets trace, c *client, lockstepSize int, isLo
 		if previous, packet := segments[index-1], segments[index]; packet.getNumber("tcp.ack") <= int64(lockstepSize) {
 			anomalies := map[string]bool{}
 			addSequenceAnomalies(anomalies, previous, packet)
+			anomalies["sequence analysis"] = anomalies["sequence analysis"] && !repeatsDelayedSegment(segments[:index], packet)
 			requireNoAnomaly(t, anomalies, previous, packet)
 			orderedCount++
 		}
@@ -79,11 +80,41 @@ func checkHeaders(t *testing.T, packets trace, c *client, lockstepSize int, isLo
 	}
 }
 
+// repeatsDelayedSegment reports whether packet is a copy of one of earlier that took 100 ms longer
+// than the fastest. A spliced reply waits for the log while the agent's retransmission timer runs.
+func repeatsDelayedSegment(earlier []dissection, packet dissection) bool {
+	const minDelayMilliseconds = 100
+	computeDelay := func(segment dissection) float64 {
+		seconds, _ := strconv.ParseFloat(segment["frame.time_relative"], 64)
+		return 1000*seconds - float64(int32(segment.getNumber("tcp.options.timestamp.tsval")-packet.getNumber("tcp.options.timestamp.tsval")))
+	}
+	index := slices.IndexFunc(earlier, func(original dissection) bool {
+		return original["tcp.seq"] == packet["tcp.seq"] && original["tcp.len"] == packet["tcp.len"]
+	})
+	return index >= 0 && slices.ContainsFunc(earlier, func(other dissection) bool {
+		return computeDelay(earlier[index])-computeDelay(other) >= minDelayMilliseconds
+	})
+}
+
+func TestOnlyADelayedSegmentMayBeRetransmitted(t *testing.T) {
+	buildSegment := func(sequence, size, timestamp, seconds string) dissection {
+		return dissection{"tcp.seq": sequence, "tcp.len": size, "tcp.options.timestamp.tsval": timestamp, "frame.time_relative": seconds}
+	}
+	earlier := []dissection{buildSegment("1", "14", "4294967295", "0"), buildSegment("15", "14", "9", "0.25"), buildSegment("29", "14", "259", "0.3")}
+	for repeated, expected := range map[[2]string]bool{{"15", "14"}: true, {"15", "13"}: false, {"1", "14"}: false, {"29", "14"}: false, {"44", "14"}: false} {
+		if actual := repeatsDelayedSegment(earlier, buildSegment(repeated[0], repeated[1], "499", "0.5")); actual != expected {
+			t.Errorf("repeatsDelayedSegment is %t for the sequence number and size %v, expected %t", actual, repeated, expected)
+		}
+	}
+}
+
 // insertInSendOrder appends packet, or inserts it by its IP ID if it has no payload. The timer
 // of a delayed ACK can run on another CPU than the write of the reply, which then overtakes it.
+// A larger ACK number was sent later, whatever its IP ID: that of a socket in TIME_WAIT is 0.
 func insertInSendOrder(segments []dissection, packet dissection) []dissection {
 	index := len(segments)
-	for packet.getNumber("tcp.len") == 0 && index > 1 && int16(packet.getNumber("ip.id")-segments[index-1].getNumber("ip.id")) < 0 {
+	for packet.getNumber("tcp.len") == 0 && index > 1 && packet.getNumber("tcp.ack") <= segments[index-1].getNumber("tcp.ack") &&
+		int16(packet.getNumber("ip.id")-segments[index-1].getNumber("ip.id")) < 0 {
 		index--
 	}
 	return slices.Insert(segments, index, packet)
@@ -113,6 +144,13 @@ func TestOnlyAnOvertakenAckMayHaveAnEarlierIPID(t *testing.T) {
 		if hasAnomaly != expected {
 			t.Errorf("hasAnomaly is %t for %s, expected %t", hasAnomaly, arrivals, expected)
 		}
+	}
+}
+
+func TestAckOfAClosedSocketStaysLast(t *testing.T) {
+	segments := []dissection{{"ip.id": "600", "tcp.ack": "1"}, {"ip.id": "601", "tcp.ack": "7"}}
+	if segments = insertInSendOrder(segments, dissection{"ip.id": "0", "tcp.ack": "8"}); segments[2]["ip.id"] != "0" {
+		t.Errorf("the order is %v, expected the IP ID 0 last", segments)
 	}
 }
 
