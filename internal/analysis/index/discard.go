@@ -24,8 +24,9 @@ const (
 // decoyHistory identifies the events that several full machines have reported.
 type decoyHistory struct {
 	// PromotionTimes holds the times at which each full machine became the primary.
-	PromotionTimes map[string][]time.Time `json:"promotion_times,omitempty"`
-	Discards       []discardInterval      `json:"discards,omitempty"`
+	PromotionTimes  map[string][]time.Time `json:"promotion_times,omitempty"`
+	Discards        []discardInterval      `json:"discards,omitempty"`
+	RefusedCommands []event.CommandID      `json:"refused_commands,omitempty"`
 	// FileReports is ordered by compareFileReports.
 	FileReports []fileReport `json:"file_reports,omitempty"`
 }
@@ -39,10 +40,11 @@ type discardInterval struct {
 
 // fileReport identifies an event.FileChange.
 type fileReport struct {
-	UnixNanoseconds int64  `json:"time"`
-	Decoy           string `json:"decoy"`
-	PathHash        uint64 `json:"path"`
-	ContentHash     uint64 `json:"content"`
+	UnixNanoseconds int64           `json:"time"`
+	Decoy           string          `json:"decoy"`
+	PathHash        uint64          `json:"path"`
+	ContentHash     uint64          `json:"content"`
+	CommandID       event.CommandID `json:"command_id,omitzero"`
 }
 
 func (h *decoyHistory) addPromotion(decoy string, promotionTime time.Time) {
@@ -55,6 +57,10 @@ func (h *decoyHistory) addPromotion(decoy string, promotionTime time.Time) {
 }
 
 func (h *decoyHistory) addDiscard(discard event.Discard, discardTime time.Time) {
+	if discard.RefusedCommand != (event.CommandID{}) {
+		h.addRefusedCommand(discard.RefusedCommand)
+		return
+	}
 	interval := discardInterval{Decoy: discard.Decoy, Time: discardTime}
 	if discard.Overlap > 0 {
 		interval.StartTime = discardTime.Add(-discard.Overlap)
@@ -62,13 +68,29 @@ func (h *decoyHistory) addDiscard(discard event.Discard, discardTime time.Time) 
 	h.Discards = append(h.Discards, interval)
 }
 
-// IsDiscarded reports whether details comes from a slot that has lost a handoff, and only
-// repeats what the winner reports. Files are excluded, since the winner may never see them.
+// addRefusedCommand keeps RefusedCommands ordered by leg. A leg has at most one.
+func (h *decoyHistory) addRefusedCommand(id event.CommandID) {
+	h.RefusedCommands = append(h.RefusedCommands, id)
+	slices.SortFunc(h.RefusedCommands, func(a, b event.CommandID) int { return cmp.Compare(a.Leg, b.Leg) })
+}
+
+// isRefused reports whether an event.Discard names id. h may be nil.
+func (h *decoyHistory) isRefused(id event.CommandID) bool {
+	return h != nil && slices.Contains(h.RefusedCommands, id)
+}
+
+// IsDiscarded reports whether details comes from a refused command, or from a slot that has lost a handoff and
+// only repeats what the winner reports. The loser's files are excluded, since the winner may never see them.
 func (s Summary) IsDiscarded(details event.Event, eventTime time.Time) bool {
 	var decoy string
 	var commitDelay time.Duration
 	switch details := details.(type) {
+	case event.FileChange:
+		return s.decoys.isRefused(details.CommandID)
 	case event.Program:
+		if s.decoys.isRefused(details.CommandID) {
+			return true
+		}
 		if !details.IsReplacement {
 			decoy = details.Decoy
 		}
@@ -92,7 +114,7 @@ func (h *decoyHistory) coversReport(decoy string, eventTime time.Time, commitDel
 
 // resolveDiscards returns the value of Summary.decoys, in which no interval starts before its handoff.
 func (s *sessionState) resolveDiscards() *decoyHistory {
-	if len(s.Decoys.Discards) == 0 {
+	if len(s.Decoys.Discards) == 0 && len(s.Decoys.RefusedCommands) == 0 {
 		return nil
 	}
 	discards := slices.Clone(s.Decoys.Discards)
@@ -103,12 +125,12 @@ func (s *sessionState) resolveDiscards() *decoyHistory {
 			}
 		}
 	}
-	return &decoyHistory{PromotionTimes: s.Decoys.PromotionTimes, Discards: discards}
+	return &decoyHistory{PromotionTimes: s.Decoys.PromotionTimes, Discards: discards, RefusedCommands: s.Decoys.RefusedCommands}
 }
 
 func newFileReport(change event.FileChange, reportTime time.Time) fileReport {
 	return fileReport{
-		UnixNanoseconds: reportTime.UnixNano(), Decoy: change.Decoy,
+		UnixNanoseconds: reportTime.UnixNano(), Decoy: change.Decoy, CommandID: change.CommandID,
 		PathHash: xxhash.Sum64String(change.Path), ContentHash: xxhash.Sum64String(fmt.Sprint(change.SHA256, change.Size)),
 	}
 }
@@ -132,6 +154,9 @@ func (h *decoyHistory) listDuplicateFiles(discards *decoyHistory) (duplicates []
 	}
 	latestByPath, unpairedByPath := map[uint64]fileReport{}, map[uint64][]fileReport{}
 	for _, report := range h.FileReports {
+		if discards.isRefused(report.CommandID) {
+			continue // It is omitted, so it stands for no other report.
+		}
 		repeats := func(earlier fileReport) bool {
 			return earlier.ContentHash == report.ContentHash && earlier.Decoy != report.Decoy
 		}
@@ -156,8 +181,12 @@ func (h *decoyHistory) listDuplicateFiles(discards *decoyHistory) (duplicates []
 
 // isDuplicate reports whether another full machine's report stands for activity.
 func (s Summary) isDuplicate(activity Activity) bool {
-	if change, isChange := activity.Event.(event.FileChange); isChange {
-		return s.duplicateFiles != nil && slices.Contains(*s.duplicateFiles, newFileReport(change, activity.Time))
+	if change, isChange := activity.Event.(event.FileChange); isChange && s.duplicateFiles != nil {
+		// An index of an earlier version has no fileReport.CommandID.
+		report := newFileReport(change, activity.Time)
+		if slices.ContainsFunc(*s.duplicateFiles, func(duplicate fileReport) bool { return compareFileReports(duplicate, report) == 0 }) {
+			return true
+		}
 	}
 	return s.IsDiscarded(activity.Event, activity.Time)
 }

@@ -34,6 +34,19 @@ func TestDiscardKeepsWhatOnlyTheLoserReports(t *testing.T) {
 	}
 }
 
+func TestDiscardOfARefusedCommandKeepsOtherCommands(t *testing.T) {
+	x, origin, other, appendEvents := startContestedLog(t)
+	earlier, refused, nextSlot := event.CommandID{Leg: 1, Number: 1}, event.CommandID{Leg: 1, Number: 2}, event.CommandID{Leg: 2, Number: 2}
+	var position Position
+	appendEvents(event.HandoffBegin{}, event.Program{Origin: origin, CommandID: refused})
+	requireFeed(t, x, "", &position, "connect", "handoff_begin", "program")
+	appendEvents(event.Discard{RefusedCommand: refused}, event.Program{Origin: origin, CommandID: refused}, event.FileChange{Origin: origin, Path: "/file", CommandID: refused})
+	requireFeed(t, x, "", &position, "discard", "retraction")
+	appendEvents(event.Program{Origin: origin, CommandID: earlier}, event.Program{Origin: origin, CommandID: nextSlot},
+		event.FileChange{Origin: origin, Path: "/earlier"}, event.FileChange{Origin: other, Path: "/file", CommandID: nextSlot})
+	requireFeed(t, x, "", &position, "program", "program", "file_change", "file_change")
+}
+
 func TestFileOfTwoMachinesIsInTheFeedOnce(t *testing.T) {
 	x, first, second, appendEvents := startContestedLog(t)
 	var position Position

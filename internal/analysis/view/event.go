@@ -53,6 +53,9 @@ func DescribeEvent(details event.Event) string {
 	case event.ProxyLoss:
 		return fmt.Sprintf("the sessions that %s had before %s have ended", details.Proxy, details.Before.UTC().Format(time.DateTime))
 	case event.Discard:
+		if details.RefusedCommand != (event.CommandID{}) {
+			return "discarded a full decoy's run of the refused command"
+		}
 		return "discarded full decoy " + details.Decoy
 	case event.Retraction:
 		text := details.Command

@@ -17,6 +17,7 @@ var recordingWarnings = rate.Sometimes{Interval: time.Hour}
 type recording struct {
 	// destination is set when the slot is bound, if the machine records.
 	destination *audit.Destination
+	commands    audit.CommandTracker
 	startOnce   sync.Once
 	recorder    *audit.Recorder
 }

@@ -8,7 +8,9 @@ import (
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/decoy/sandbox/audit"
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/shell"
 )
 
 func TestFilesAreRecordedWhenTheyRunAndKeepTheirMountPoint(t *testing.T) {
@@ -53,6 +55,50 @@ func TestFilesAreRecordedWhenTheyRunAndKeepTheirMountPoint(t *testing.T) {
 	slot.Close()
 	if slices.Sort(paths); !slices.Equal(paths, expected) {
 		t.Errorf("the recorded files are %q, expected %q", paths, expected)
+	}
+}
+
+func TestFilesAreRecordedWithTheirCommands(t *testing.T) {
+	testenv.RequireRoot(t)
+	t.Parallel()
+	var commandIDs sync.Map // by path
+	storeCommandID := func(activity event.Activity) bool {
+		switch details := activity.(type) {
+		case event.Program:
+			commandIDs.Store(details.Path, details.CommandID)
+		case event.FileChange:
+			commandIDs.Store(details.Path, details.CommandID)
+		}
+		return true
+	}
+	machine, binding := startMachine(t, Options{NewDestination: func(string) audit.Destination {
+		return audit.Destination{GetOrigin: func() (event.Origin, bool) { return event.Origin{}, false }, Report: storeCommandID}
+	}}), newBinding("ssh", "root")
+	binding.Leg = 3
+	slot, err := machine.Acquire(t.Context(), binding)
+	testenv.RequireNoError(t, err)
+	submitCommand := func(client *shellClient, command string) {
+		client.channel++
+		client.sendJSON(shell.KindSetup, shell.Setup{})
+		client.send(shell.KindExec, protocol.Submit, command)
+		client.readExchange()
+	}
+	client := openShell(t, slot, binding)
+	submitCommand(client, "uname > /tmp/first")
+	submitCommand(client, "sleep 0.1; factor 6 > /tmp/second") // The sleep exceeds a tick of the file clock.
+	testenv.WaitUntil(t, "/tmp/second is reported", func() bool {
+		_, isReported := commandIDs.Load("/tmp/second")
+		return isReported
+	})
+	submitCommand(openShell(t, slot, binding), "nproc")
+	slot.Close()
+	for path, expected := range map[string][]event.CommandID{
+		"/usr/bin/uname": {{Leg: 3, Number: 1}}, "/tmp/first": {{Leg: 3, Number: 1}, {}},
+		"/usr/bin/factor": {{Leg: 3, Number: 2}}, "/tmp/second": {{Leg: 3, Number: 2}}, "/usr/bin/nproc": {{}},
+	} {
+		if actual, isReported := commandIDs.Load(path); !isReported || !slices.Contains(expected, actual.(event.CommandID)) {
+			t.Errorf("%s has the command %v, expected one of %v", path, actual, expected)
+		}
 	}
 }
 

@@ -147,6 +147,7 @@ func (s *sandboxService) acquireSandbox(ctx context.Context, binding protocol.Bi
 func (s *sandboxService) setDestination(slot *sandboxSlot, binding protocol.Binding) {
 	if s.newDestination != nil {
 		slot.recording.destination = new(s.newDestination(binding.SessionID))
+		slot.recording.destination.Commands = &slot.recording.commands
 	}
 }
 
@@ -216,17 +217,20 @@ func (s *sandboxSlot) addInterface() {
 	}
 }
 
-func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (_ protocol.Conn, err error) {
+func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (conn protocol.Conn, err error) {
 	binding = s.applyBootTime(binding)
 	defer func() {
 		if err == nil {
 			s.addLoginUser(binding.Login.User)
 		}
+		if err == nil && s.recording.destination != nil {
+			conn = s.recording.commands.TrackSession(conn, binding)
+		}
 	}()
 	if s.daemon != nil {
 		return s.openServerSession(ctx, binding)
 	}
-	conn, err := s.sandbox.OpenShell(ctx, binding)
+	conn, err = s.sandbox.OpenShell(ctx, binding)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,14 @@ type Activity interface {
 	GetOrigin() Origin
 }
 
+// CommandID identifies a command that a full machine was sent. Its zero value identifies none.
+type CommandID struct {
+	// Leg is that of the connection's protocol.Binding.
+	Leg int `json:"leg"`
+	// Number counts the connection's protocol.Submit inputs, from 1.
+	Number int `json:"number"`
+}
+
 // Program is the start of a program.
 type Program struct {
 	Origin
@@ -29,6 +37,8 @@ type Program struct {
 	IsTruncated bool `json:"truncated,omitempty"`
 	// IsReplacement is that of the slot's protocol.Binding. No Discard applies to such a slot.
 	IsReplacement bool `json:"replacement,omitempty"`
+	// CommandID is the slot's latest command, if that is known.
+	CommandID CommandID `json:"command_id,omitzero"`
 }
 
 // FileChange is one version of a regular file that was created or changed.
@@ -43,6 +53,8 @@ type FileChange struct {
 	Omission string `json:"omission,omitempty"`
 	// IsDeleted is set if the file was already deleted when it was read.
 	IsDeleted bool `json:"deleted,omitempty"`
+	// CommandID is the slot's latest command, if that is known and precedes the change.
+	CommandID CommandID `json:"command_id,omitzero"`
 }
 
 // FileData is a part of the content of a FileChange.
@@ -70,6 +82,9 @@ type Discard struct {
 	// Overlap is the time since the end of the last input that the winner replays
 	// without reporting it. It is 0 if there is no such input.
 	Overlap time.Duration `json:"overlap_ns,omitempty"`
+	// RefusedCommand replaces the other fields if the attacker was told that this command had
+	// no effect. Its programs and files belong to a slot that the session has left.
+	RefusedCommand CommandID `json:"refused_command,omitzero"`
 }
 
 // EventName implements Event.

@@ -11,13 +11,15 @@ import (
 
 type discardRecorder struct {
 	*harness
-	decoys  []string
-	overlap time.Duration
+	decoys   []string
+	overlap  time.Duration
+	commands []event.CommandID
 }
 
 func (r *discardRecorder) Record(details event.Event) {
 	if discard, ok := details.(event.Discard); ok {
 		r.decoys, r.overlap = append(r.decoys, discard.Decoy), discard.Overlap
+		r.commands = append(r.commands, discard.RefusedCommand)
 	}
 }
 
@@ -64,16 +66,42 @@ func TestDiscardOverlapExcludesRepeatedInputs(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOfTheProgramOfARefusedCommand(t *testing.T) {
-	h := newSavedHarness(t)
-	recorder := &discardRecorder{harness: h}
-	h.machine.effects, h.overloaded = recorder, true
-	h.sendOnChannel(0, "substitutable", protocol.Submit)
-	h.printOnChannel(0, 0, "a ", 0)
-	h.printOnChannel(0, 0, "failure", protocol.End|protocol.Unsupported)
-	h.advanceClock(time.Second)
-	h.expectEffects("send 0 substitutable", "send 1 substitutable", "deliver a ", "open 2 full", "deliver failure", "close 1")
-	if len(recorder.decoys) > 0 {
-		t.Errorf("refused-program no longer shows: the reports of %q are discarded", recorder.decoys)
+func TestFollowersRunOfARefusedCommandIsDiscarded(t *testing.T) {
+	for name, test := range map[string]struct {
+		// before precedes the refused command, and during its refusal.
+		before, during func(*harness)
+		expected       []event.CommandID
+	}{
+		"open follower":   {expected: []event.CommandID{{Leg: 1, Number: 2}}},
+		"closed follower": {during: func(h *harness) { h.machine.HandleLegClosed(h.now, 1, errDecoyCrashed) }, expected: []event.CommandID{{Leg: 1, Number: 2}}},
+		"shared slot":     {during: func(h *harness) { h.machine.MarkShared() }},
+		"running command": {before: func(h *harness) { h.sendOnChannel(1, "other", protocol.Submit) }},
+		"later command":   {during: func(h *harness) { h.sendOnChannel(1, "other", protocol.Submit) }},
+		"later data":      {during: func(h *harness) { h.sendOnChannel(1, "data", protocol.Continue) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newSavedHarness(t)
+			recorder := &discardRecorder{harness: h}
+			h.machine.effects, h.overloaded = recorder, true
+			if test.before != nil {
+				test.before(h)
+			}
+			h.sendOnChannel(0, "substitutable", protocol.Submit)
+			h.advanceClock(0)
+			if test.during != nil {
+				test.during(h)
+				h.advanceClock(0)
+			}
+			h.printOnChannel(0, 0, "a ", 0)
+			h.printOnChannel(0, 0, "failure", protocol.End|protocol.Unsupported)
+			h.advanceClock(time.Second)
+			h.advanceClock(time.Second)
+			if len(h.machine.refusals.substitutes) != 1 {
+				t.Fatal("the command was not refused")
+			}
+			if !slices.Equal(recorder.commands, test.expected) {
+				t.Errorf("the discarded commands are %v, expected %v", recorder.commands, test.expected)
+			}
+		})
 	}
 }

@@ -126,6 +126,9 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		hasSleep := l.replay.ensureProgress(message.Channel).maySleep
 		message, isTruncated := m.truncateOutput(l, message)
 		l.trackOutput(entry)
+		if l.latestCommand != nil && entry.Message.Has(protocol.Approximate) {
+			l.latestCommand.followsSleep = true
+		}
 		if isBlank(message) {
 			return true
 		}

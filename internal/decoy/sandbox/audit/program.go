@@ -55,6 +55,7 @@ func (r *Recorder) addProgram(executable *os.File, threadID int) {
 		return
 	}
 	program := event.Program{Origin: origin, Path: getPath(executable), IsTruncated: true, IsReplacement: r.options.IsReplacement}
+	program.CommandID = r.options.Commands.findCommand(time.Now())
 	program.Directory, _ = os.Readlink(directory + "cwd") // empty if it is too long
 	switch call.number {
 	case unix.SYS_EXECVE:

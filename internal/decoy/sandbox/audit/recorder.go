@@ -54,6 +54,8 @@ type Destination struct {
 	GetOrigin func() (origin event.Origin, isReplay bool)
 	// Report may block for a bounded time.
 	Report func(event.Activity) (isAccepted bool)
+	// Commands may be nil.
+	Commands *CommandTracker
 }
 
 type writtenFile struct {
