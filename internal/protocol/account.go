@@ -35,6 +35,9 @@ type StoredAccount struct {
 	IsPasswordValid bool   `json:"is_password_valid,omitempty"`
 	HomeDirectory   string `json:"home_directory,omitempty"`
 	AuthorizedKeys  string `json:"authorized_keys,omitempty"`
+	// ScriptError is the only field that is set if a working SSH slot cannot run the query,
+	// as when its visit has broken the query's programs.
+	ScriptError string `json:"script_error,omitempty"`
 }
 
 // QueryAccount returns the zero value unless host is an Authenticator.

@@ -43,6 +43,8 @@ func (c *connection) refuseLogin(cause error) {
 
 // QueryAccount implements protocol.Authenticator.
 func (c *connection) QueryAccount(query protocol.AccountQuery) (account protocol.StoredAccount) {
+	// The second query waits for a host whose fault has interrupted the first.
+	canRepeat := c.binding.Protocol == "ssh"
 	for mustWait := false; c.sharesMachine() && c.visit.loginErr == nil; mustWait = true {
 		// An emulator can hold a new key, whereas a change of a password escalates.
 		state, err := c.findAccountSlot(mustWait || query.NeedsKeys)
@@ -55,11 +57,13 @@ func (c *connection) QueryAccount(query protocol.AccountQuery) (account protocol
 		switch account, err = c.readAccount(state, query); {
 		case errors.Is(err, errSlotRemoved):
 			continue
-		// A shell may work although its visit has broken the programs of the query.
-		case errors.Is(err, visit.ErrLost), err != nil && c.binding.Protocol != "ssh":
-			c.refuseLogin(err)
+		case canRepeat && (err != nil || account.ScriptError != "") && !errors.Is(err, visit.ErrLost) && c.socket.ctx.Err() == nil:
+			canRepeat = false
+			continue
 		case err != nil:
-			c.Record(event.Refusal{Request: "account query", Detail: err.Error()})
+			c.refuseLogin(err)
+		case account.ScriptError != "": // A shell may still work, so the persona's accounts apply.
+			c.Record(event.Refusal{Request: "account query", Detail: account.ScriptError})
 		}
 		break
 	}

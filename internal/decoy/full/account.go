@@ -26,8 +26,8 @@ var shellAccounts = &installedDaemon{daemon: &openSSHDaemon}
 
 // ReadAccount implements decoy.AccountReader. The attacker controls the script's
 // programs, and so the logins of this one visit.
-func (s *sandboxSlot) ReadAccount(ctx context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.StoredAccount, error) {
-	ctx, cancel := context.WithTimeout(ctx, accountTimeout)
+func (s *sandboxSlot) ReadAccount(openContext context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.StoredAccount, error) {
+	ctx, cancel := context.WithTimeout(openContext, accountTimeout)
 	defer cancel()
 	server := s.daemon
 	if server == nil {
@@ -42,6 +42,9 @@ func (s *sandboxSlot) ReadAccount(ctx context.Context, binding protocol.Binding,
 	if err != nil && ctx.Err() == nil && server.clientScript != "" && !unavailableServer.MatchString(err.Error()) && s.Probe(ctx) == nil {
 		// The visit has removed every account that can read the others, so the persona's are unlikely to remain.
 		return protocol.StoredAccount{PasswordHash: protocol.LockedPasswordHash}, nil
+	}
+	if err != nil && server.clientScript == "" && openContext.Err() == nil && s.Probe(openContext) == nil {
+		return protocol.StoredAccount{ScriptError: err.Error()}, nil
 	}
 	firstLine, rest, _ := strings.Cut(string(output), "\n")
 	if query.NeedsKeys {
