@@ -18,7 +18,6 @@ import (
 	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/analysis/view"
-	"decoysplice/internal/protocol"
 )
 
 func newExportCommand() *cobra.Command {
@@ -53,7 +52,7 @@ func newExportCowrieCommand() *cobra.Command {
 			return err
 		}
 		defer file.Close()
-		if err := file.BindFilter(filters.getValues().Encode()); err != nil {
+		if err := file.BindFilter(filters.encodeCheckpointFilter()); err != nil {
 			return err
 		}
 		return log.readFeed(ctx, filter, file.GetPosition(), feedOptions{follow: *follow, stopsAtLoss: true}, func(page index.FeedPage) error {
@@ -174,7 +173,7 @@ func newExportFilesCommand() *cobra.Command {
 			if err == nil && (len(hashed) > 0 || len(arguments) > 0) {
 				files, err = export.SaveFiles(ctx, *outputDirectory, session, onlyHash)
 			}
-			if summary.Tier == string(protocol.Full) || len(arguments) > 0 || onlyHash != "" {
+			if summary.HasWrittenFiles || len(arguments) > 0 || onlyHash != "" {
 				written, writtenErr := export.SaveWrittenFiles(ctx, *outputDirectory, session, onlyHash, files)
 				files, err = append(files, written...), cmp.Or(err, writtenErr)
 			}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -30,6 +31,16 @@ func (f filterFlags) getValues() url.Values {
 		}
 	}
 	return values
+}
+
+// encodeCheckpointFilter replaces an age in --until by its time. The same age selects
+// further sessions in a later run, which a checkpoint's position has already passed.
+func (f filterFlags) encodeCheckpointFilter() string {
+	values := f.getValues()
+	if bound, isAge := index.ParseAge(strings.TrimSpace(values.Get("until"))); isAge {
+		values.Set("until", bound.UTC().Format(time.RFC3339Nano))
+	}
+	return values.Encode()
 }
 
 func (f filterFlags) parseFilter() (index.Filter, error) {

@@ -128,13 +128,21 @@ func ParseTime(value string) (time.Time, error) {
 			return parsed, nil
 		}
 	}
-	if age, err := time.ParseDuration(value); err == nil && age >= 0 {
-		return time.Now().Add(-age), nil
-	}
-	if dayCount, err := strconv.ParseUint(strings.TrimSuffix(value, "d"), 10, 16); err == nil && strings.HasSuffix(value, "d") {
-		return time.Now().UTC().AddDate(0, 0, -int(dayCount)), nil
+	if parsed, isAge := ParseAge(value); isAge {
+		return parsed, nil
 	}
 	return time.Time{}, errors.New("expected a time such as 2027-01-08 or 2027-01-08T09:30:00Z, or an age such as 90m or 7d")
+}
+
+// ParseAge returns the time that has the age value, such as 90m or 7d.
+func ParseAge(value string) (_ time.Time, isAge bool) {
+	if age, err := time.ParseDuration(value); err == nil && age >= 0 {
+		return time.Now().Add(-age), true
+	}
+	if dayCount, err := strconv.ParseUint(strings.TrimSuffix(value, "d"), 10, 16); err == nil && strings.HasSuffix(value, "d") {
+		return time.Now().UTC().AddDate(0, 0, -int(dayCount)), true
+	}
+	return time.Time{}, false
 }
 
 func matchText(kind termKind) func(*Filter, string) error {

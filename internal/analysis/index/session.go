@@ -49,11 +49,18 @@ type Summary struct {
 	FirstCommand string `json:"first_command,omitempty"`
 	// LastSequence is that of the session's last command or event.
 	LastSequence uint64 `json:"-"`
+	// HasWrittenFiles is true if a full machine has reported a file, which a visit's slot also does for a cheap session.
+	HasWrittenFiles bool `json:"-"`
 
 	// decoys is nil unless one has been discarded.
 	decoys *decoyHistory
 	// duplicateFiles is nil unless listDuplicateFiles has a result. The pointer keeps Summary comparable.
 	duplicateFiles *[]fileReport
+}
+
+// IsDuplicateFile reports whether another full machine's report stands for change.
+func (s Summary) IsDuplicateFile(change event.FileChange, reportTime time.Time) bool {
+	return s.isDuplicate(Activity{Event: change, Time: reportTime})
 }
 
 // sessionState is a row of the sessions table. Applying a session's records in
@@ -115,7 +122,7 @@ func (t *transaction) findSession(id record.SessionID) (state sessionState, foun
 	var encoded []byte
 	found = t.scanRow(`SELECT number, state FROM sessions WHERE id = ?`, []any{id[:]}, &state.number, &encoded) &&
 		t.checkError(exactjson.Unmarshal(encoded, &state))
-	state.LastSequence = state.HighestSequence
+	state.LastSequence, state.HasWrittenFiles = state.HighestSequence, len(state.Decoys.FileReports) > 0
 	state.decoys = state.resolveDiscards()
 	if duplicates := state.Decoys.listDuplicateFiles(state.decoys); len(duplicates) > 0 {
 		state.duplicateFiles = new(duplicates)

@@ -25,6 +25,8 @@ type Session struct {
 	LastSequence uint64
 	// IsDiscarded, unless nil, selects the agents' events that are omitted.
 	IsDiscarded func(event.Event, time.Time) bool
+	// IsDuplicateFile, unless nil, selects the file reports that a transcript omits.
+	IsDuplicateFile func(event.FileChange, time.Time) bool
 }
 
 // ErrNoRecord reports a session whose records have all expired or been lost.

@@ -114,15 +114,9 @@ func (s Session) ReadTimeline(ctx context.Context, visit func(Item) error) error
 }
 
 func (s Session) readEgress(ctx context.Context) (egress []record.Record, omittedCount int, err error) {
-	seenFiles := map[[2]string]bool{}
 	err = s.ReadAgentEvents(ctx, func(entry record.Record, details event.Event) error {
-		// A machine that replaces another one finds the same files.
-		if change, isChange := details.(event.FileChange); isChange {
-			key := [2]string{change.Path, fmt.Sprint(change.SHA256, change.Size)}
-			if seenFiles[key] {
-				return nil
-			}
-			seenFiles[key] = true
+		if change, isChange := details.(event.FileChange); isChange && s.IsDuplicateFile != nil && s.IsDuplicateFile(change, entry.Time) {
+			return nil
 		}
 		_, isContent := details.(event.FileData)
 		switch attempt, _ := details.(event.Egress); {
