@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by repeating `test/packet` at a load average of 130. Each case failed once in nine runs, and was a mistake of `checkHeaders`.
+Found by repeating `test/packet` at a load average of 130. Each case failed once in 12 runs, and was a mistake of `checkHeaders`.
 
 ## The ACK of a closed socket
 
