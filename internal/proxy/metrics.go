@@ -41,6 +41,8 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 	steer.RegisterConntrackMetrics(m, s.node.Role)
 	m.SetReadinessCheck(func() error {
 		switch identityErr := s.member.GetIdentityConflict().Check(); {
+		case s.isStopping.Load():
+			return errors.New("the proxy is stopping")
 		case identityErr != nil:
 			return identityErr
 		case !s.capture.Available():

@@ -26,7 +26,7 @@ const (
 
 // isReady reports whether the proxy accepts new sessions.
 func (s *server) isReady() bool {
-	return s.hasStarted() && !s.identities.IsCold() && s.member.GetIdentityConflict().Check() == nil && s.decoys.IsConnected() && s.capture.Available()
+	return s.hasStarted() && !s.isStopping.Load() && !s.identities.IsCold() && s.member.GetIdentityConflict().Check() == nil && s.decoys.IsConnected() && s.capture.Available()
 }
 
 // checkServices reports a service on which no session can start. Switches ignore

@@ -52,6 +52,8 @@ type server struct {
 	startTime time.Time
 	started   atomic.Bool
 	settings  atomic.Pointer[settings]
+	// isStopping is set once the listener closes. The sessions may take longer to end.
+	isStopping atomic.Bool
 	// detachedCopyCount counts the closed sessions whose writes wait for a slot.
 	detachedCopyCount atomic.Int32
 	// spillBudget counts the spill files of all transcripts.
@@ -66,6 +68,7 @@ type server struct {
 
 // serve accepts connections until ctx ends, and then ends their sessions.
 func (s *server) serve(ctx context.Context, listener net.Listener) {
+	context.AfterFunc(ctx, func() { s.isStopping.Store(true) })
 	go s.monitorStalls(ctx)
 	s.intake.start(ctx, runtime.NumCPU(), s.admission.countConnections)
 	netio.ServeConnections(ctx, listener, func(socket net.Conn) { s.serveConnection(ctx, socket.(*net.TCPConn)) })
