@@ -14,6 +14,8 @@ const interruptKey, endOfFileKey = 0x03, 0x04
 var (
 	// destinationPath finds the file to which a command writes its standard input.
 	destinationPath = regexp.MustCompile(`(?:(?:^|[^2>])>>?\s*|\bof=|\btee (?:-a )?)('[^']+'|"[^"]+"|[^\s"';&|<>]+)`)
+	// stdinReader matches the start of a pipeline that copies or decodes its standard input.
+	stdinReader = regexp.MustCompile(`(?:^|[;&(\n]|\|\|)\s*(?:(?:cat|base64|gunzip|gzip|zcat|xz|head)(?:\s+[-\d]\S*)*\s*[>|]|tee\s|dd\s+(?:bs=\S+\s+)?of=)`)
 	// catOfStdin matches a cat that has only redirections as arguments.
 	catOfStdin       = regexp.MustCompile(`(?:^|[;&]|\|\|)\s*cat(?:\s*(?:>>?|<<-?)\s*[^\s;&|<>]+)+\s*(?:$|[;&])`)
 	heredocDelimiter = regexp.MustCompile(`<<-?\s*["'\\]?([^\s"';&|<>]+)`)
@@ -85,6 +87,7 @@ func (d *stdinDecoder) addProgramInput(data []byte) {
 
 // openNextFile takes all input that follows the command's last destination as one file.
 func (d *stdinDecoder) openNextFile() *content {
+	d.commandOffset += findReaderOffset(d.command[d.commandOffset:])
 	rest := d.command[d.commandOffset:]
 	match := destinationPath.FindStringIndex(rest)
 	if match == nil {
@@ -140,7 +143,15 @@ func (d *stdinDecoder) appendText(text []byte) {
 }
 
 func (d *stdinDecoder) openFile(command string) *content {
-	return d.extractor.newContent(MethodStdin, findWord(destinationPath, command, command))
+	return d.extractor.newContent(MethodStdin, findWord(destinationPath, command[findReaderOffset(command):], command))
+}
+
+// findReaderOffset returns the offset of the first stdinReader in command if a destination follows it, or else 0.
+func findReaderOffset(command string) int {
+	if match := stdinReader.FindStringIndex(command); match != nil && destinationPath.MatchString(command[match[0]:]) {
+		return match[0]
+	}
+	return 0
 }
 
 func (d *stdinDecoder) finishFile(isComplete bool) {
