@@ -2,8 +2,8 @@
 
 State: open
 
-- **Found by:** one run of an independent tester's (a model's) promise check on b3f79f7, beside CI, at a load average above 100 on 32 cores.
-- **How it showed:** about 40 s after a full host's restart, all visits returned together. Three SQL logins were closed with "the decoy host does not answer opens within 35s". The check did not try them again, so whether their writes survived is unknown.
-- **Cause:** presumably the queue of slots to restore. Other logins took up to 39 s.
-- **Not attempted:** extending an open's timeout while the host makes progress.
-- **Test:** none.
+- **Found by:** an independent tester's (a model's) promise check on b3f79f7. Another reproduced it on 68e6b92.
+- **How it showed:** 180 MariaDB visits returned together to a restarted full host, at a load average above 100 on 32 cores. 177 logins were closed, most with "the decoy host does not answer opens within 35s". Each of them read its row at the next login. Of 120 visits, none was closed, and the slowest took 33 s.
+- **Cause:** the agent's timeout of an open includes the restore of its slot. The restore continues after it.
+- **Not attempted:** extending the timeouts of agent and proxy while the host makes progress.
+- **Test:** `test/knownissues/restore/06_slow_restore_closes_login.py`.
