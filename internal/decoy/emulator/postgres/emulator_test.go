@@ -98,6 +98,7 @@ func checkUnsupported(t *testing.T, pair *sqltest.Pair) {
 	for _, query := range []string{
 		"SELECT 1 + 1", "SELECT 1; SELECT md5('a')", "SELECT 'a' 'b'", "SELECT 007", "SELECT 'open", "SELECT count(*) FROM pg_class", "SELECT xmin FROM t",
 		"CREATE TEMPORARY TABLE user (id int)", "CREATE TABLE u (id int)", "INSERT INTO t VALUES ('1', 2)", "INSERT INTO t VALUES (2147483648, 'a')",
+		"CREATE TEMPORARY TABLE Text (id int)", "CREATE TEMPORARY TABLE pg_database (datname text)",
 		"SET search_path = 'a'", "SELECT '" + strings.Repeat("x", 2*protocol.MaxDataSize) + "'",
 	} {
 		pair.ExpectUnsupported(parseInputs(t, postgres.NewQuery(query).Data)...)

@@ -66,12 +66,21 @@ func (s *session) executeStatement(query string, statement *sql.Statement, inImp
 			return result{}, sql.ErrUnsupported
 		}
 		return result{Tag: "SET"}, s.changeSetting(statement.Name.Text, statement.Value.Text)
+	case statement.Kind == sql.CreateTable && s.isShadowingName(statement.Table.Text):
+		return result{}, sql.ErrUnsupported
 	case statement.UsesTable():
 		stored, err := s.store.Execute(statement)
 		return s.convertResult(statement, stored), s.convertError(query, statement, err)
 	default:
 		return result{}, sql.ErrUnsupported
 	}
+}
+
+// isShadowingName reports whether a temporary table called name would shadow a
+// relation that a recorded query may read, or its row type the type text. The
+// other column types are keywords, which the server resolves in pg_catalog.
+func (s *session) isShadowingName(name string) bool {
+	return name == "text" || s.store.PermanentTables.Contains(name)
 }
 
 func (s *session) endBlock(kind sql.Kind, inImplicitBlock bool) result {
