@@ -68,7 +68,11 @@ func (r *Reader) checkCompleteness(ctx context.Context, nodes []config.Capture, 
 	}
 	var causes []error
 	machines, isAllRead, mayHoldUnseen := make(map[string]bool), true, false
+	unseenCount, damagedCount := result.losses.countUnseen(query)
 	for index, err := range result.nodeErrors {
+		if unseenCount == 0 && errors.Is(err, errArchived) {
+			continue // Other directories have each batch that the segment's index lists.
+		}
 		if err != nil && slices.Contains(members, nodes[index]) {
 			causes = append(causes, fmt.Errorf("capture node %q: %w", nodes[index].Name, err))
 			machines[nodes[index].Machine] = true
@@ -77,7 +81,7 @@ func (r *Reader) checkCompleteness(ctx context.Context, nodes []config.Capture, 
 		}
 	}
 	lostCount, isComplete := result.losses.reportedCount, len(machines) < replica.CopyCount
-	switch unseenCount, damagedCount := result.losses.countUnseen(query); {
+	switch {
 	case unseenCount > 0 && mayHoldUnseen:
 		isComplete = false
 	case damagedCount > 0:

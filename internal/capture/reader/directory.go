@@ -29,10 +29,14 @@ func ScanDirectory(ctx context.Context, path string, filter record.Filter, visit
 	}})
 }
 
+var errArchived = errors.New("is in the archive, which only a running node reads")
+
 // scanSegments continues after a file that cannot be read, and returns its error at the end.
+// That wraps errArchived only if no file has another error.
 func scanSegments(ctx context.Context, path string, query segment.Query, visitor segment.Visitor) error {
 	directory := os.DirFS(path)
 	ids, indexOnlyIDs, firstErr := segment.List(directory)
+	var archivedErr error
 	for _, id := range slices.Concat(ids, indexOnlyIDs) {
 		index, _ := segment.LoadIndex(directory, id) // Without it the whole file is read.
 		intact, err := segment.Scan(ctx, segment.NewDirectorySource(directory), id, index, query, visitor)
@@ -41,7 +45,7 @@ func scanSegments(ctx context.Context, path string, query segment.Query, visitor
 		}
 		if index != nil {
 			if errors.Is(err, fs.ErrNotExist) && index.ArchiveDirectory != "" {
-				err = fmt.Errorf("segment %s is in the archive, which only a running node reads", id.FileName())
+				archivedErr, err = fmt.Errorf("segment %s %w", id.FileName(), errArchived), nil
 			}
 			if visitor.ReportDamage(index.Damaged); !intact {
 				visitor.ReportDamage(index.CollectBatches())
@@ -49,8 +53,8 @@ func scanSegments(ctx context.Context, path string, query segment.Query, visitor
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}
-	if firstErr != nil {
-		return fmt.Errorf("directory %s: %w", path, firstErr)
+	if err := cmp.Or(firstErr, archivedErr); err != nil {
+		return fmt.Errorf("directory %s: %w", path, err)
 	}
 	return nil
 }

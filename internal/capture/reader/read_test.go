@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/segment"
 	"decoysplice/internal/cluster/config"
@@ -72,6 +73,31 @@ func TestReadIsIncompleteWithoutTwoMachines(t *testing.T) {
 		err := log.Read(t.Context(), record.Filter{}, func(Entry) error { entryCount++; return nil })
 		if !errors.Is(err, expected) || entryCount != 1 {
 			t.Errorf("machines b and %s absent: %d entries, error %v, expected %v", machine, entryCount, err, expected)
+		}
+	}
+}
+
+// adoptSegment returns a node that has only the index of the segment of owner.
+func adoptSegment(t *testing.T, name string, owner config.Capture) config.Capture {
+	directory := os.DirFS(owner.Directory)
+	ids, _, err := segment.List(directory)
+	testenv.RequireNoError(t, err)
+	index, err := segment.BuildIndex(segment.NewDirectorySource(directory), ids[0], func(int) error { return nil })
+	testenv.RequireNoError(t, err)
+	index.ArchiveDirectory = owner.Name
+	node := config.Node{Name: name, Machine: name, Directory: t.TempDir()}
+	testenv.RequireNoError(t, os.WriteFile(filepath.Join(node.Directory, ids[0].IndexFileName()), index.Encode(), 0o600))
+	return config.Capture{Node: node}
+}
+
+func TestReadIsCompleteIfAnotherDirectoryHasAnArchivedSegment(t *testing.T) {
+	owner := writeNode(t, "a", rand.New(rand.NewPCG(1, 1)), []record.Record{{Sequence: 1, Type: record.Wire}})
+	nodes := []config.Capture{adoptSegment(t, "b", owner), adoptSegment(t, "c", owner), owner}
+	for nodeCount, expected := range map[int]error{2: ErrIncomplete, 3: nil} {
+		entryCount := 0
+		err := NewOffline(nodes[:nodeCount]).Read(t.Context(), record.Filter{}, func(Entry) error { entryCount++; return nil })
+		if !errors.Is(err, expected) || entryCount != nodeCount-2 {
+			t.Errorf("%d nodes: %d entries, error %v, expected %v", nodeCount, entryCount, err, expected)
 		}
 	}
 }
