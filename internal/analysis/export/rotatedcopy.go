@@ -25,7 +25,7 @@ func (f *EventFile) measureRotatedCopy(page pendingPage) (writtenSize int, isFou
 	}
 	for _, path := range f.listNearbyFiles() {
 		status, err := os.Stat(path)
-		if err != nil || !status.Mode().IsRegular() || !strings.HasPrefix(filepath.Base(path), filepath.Base(f.path)) ||
+		if err != nil || !status.Mode().IsRegular() || !isRotatedName(filepath.Base(path), filepath.Base(f.path)) ||
 			pending.ModTime().Sub(status.ModTime()) > modificationTimeSlack {
 			continue
 		}
@@ -37,6 +37,14 @@ func (f *EventFile) measureRotatedCopy(page pendingPage) (writtenSize int, isFou
 		}
 	}
 	return writtenSize, bytes.IndexByte(page.lines[:writtenSize], '\n') >= 0
+}
+
+// isRotatedName reports whether name starts with original, with or without a number or a date before its extension.
+func isRotatedName(name, original string) bool {
+	extension := filepath.Ext(original)
+	rest, hasStem := strings.CutPrefix(name, strings.TrimSuffix(original, extension))
+	infix, _, hasExtension := strings.Cut(rest, extension)
+	return hasStem && hasExtension && strings.Trim(infix, "0123456789.-_") == ""
 }
 
 // openContentAt returns the content of file from offset on, which it decompresses if it is in gzip, bzip2 or Zstandard format.

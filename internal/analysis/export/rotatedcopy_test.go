@@ -33,6 +33,8 @@ func TestRotatedCopyShowsWhichLinesSurvivedAPowerLoss(t *testing.T) {
 	}{
 		"compressed":     {files: map[string][]byte{path + ".1.gz": compressText(t, "1\n2\n3\n")}},
 		"copied":         {files: map[string][]byte{path + ".1": []byte("1\n2\n3\n")}},
+		"extension last": {files: map[string][]byte{"events.1.json.gz": compressText(t, "1\n2\n3\n")}},
+		"similar export": {files: map[string][]byte{"events-ssh.json.1": []byte("1\n2\n3\n")}, expected: "2\n3\n"},
 		"lost line":      {files: map[string][]byte{path + ".1.gz": compressText(t, "1\n2\n3")}, isOffsetStored: true, expected: "3\n"},
 		"zstandard":      {files: map[string][]byte{path + ".1.zst": []byte(zstandardCopy)}, isOffsetStored: true, expected: "3\n"},
 		"pzstd":          {files: map[string][]byte{path + ".1.zst": []byte("\x50\x2a\x4d\x18\x04\x00\x00\x00\x12\x00\x00\x00" + zstandardCopy)}, expected: "3\n"},

@@ -17,6 +17,8 @@ const (
 	maxReportDelay = time.Minute
 	// maxCommitDelay estimates how long before its commit a replacement runs an unanswered input.
 	maxCommitDelay = time.Second
+	// maxWinnerDelay bounds the time from an event.Discard to the winner's report of a write during the competition.
+	maxWinnerDelay = 2 * time.Second
 	// maxFileReportCount bounds decoyHistory.FileReports. A later report never counts as a duplicate.
 	maxFileReportCount = 512
 )
@@ -152,6 +154,11 @@ func (h *decoyHistory) listDuplicateFiles(discards *decoyHistory) (duplicates []
 	isDiscarded := func(report fileReport) bool {
 		return discards.coversReport(report.Decoy, time.Unix(0, report.UnixNanoseconds), 0)
 	}
+	isFromCompetition := func(report fileReport) bool {
+		return isDiscarded(report) || slices.ContainsFunc(discards.Discards, func(discard discardInterval) bool {
+			return time.Unix(0, report.UnixNanoseconds).Sub(discard.Time) <= maxWinnerDelay
+		})
+	}
 	latestByPath, unpairedByPath := map[uint64]fileReport{}, map[uint64][]fileReport{}
 	for _, report := range h.FileReports {
 		if discards.isRefused(report.CommandID) {
@@ -163,7 +170,7 @@ func (h *decoyHistory) listDuplicateFiles(discards *decoyHistory) (duplicates []
 		latest, hasLatest := latestByPath[report.PathHash]
 		unpaired := unpairedByPath[report.PathHash]
 		pairIndex := slices.IndexFunc(unpaired, func(earlier fileReport) bool {
-			return repeats(earlier) && isDiscarded(earlier) != isDiscarded(report)
+			return repeats(earlier) && isDiscarded(earlier) != isDiscarded(report) && isFromCompetition(report)
 		})
 		switch {
 		case pairIndex >= 0:

@@ -116,3 +116,18 @@ func TestDiscardCoversOnlyTheOverlapOfItsSlot(t *testing.T) {
 		}
 	}
 }
+
+func TestLosersReportStandsForNoWriteAfterTheCompetition(t *testing.T) {
+	for seconds, expectedCount := range map[int64]int{11: 1, 14: 0} {
+		history := decoyHistory{Discards: []discardInterval{{Decoy: "loser", Time: time.Unix(10, 0)}}}
+		addReport := func(decoy, hash string, seconds int64) {
+			history.addFileReport(newFileReport(event.FileChange{Origin: event.Origin{Decoy: decoy}, SHA256: hash}, time.Unix(seconds, 0)))
+		}
+		addReport("loser", "a", 9)
+		addReport("winner", "b", 10)
+		addReport("winner", "a", seconds)
+		if duplicates := history.listDuplicateFiles(&history); len(duplicates) != expectedCount {
+			t.Errorf("with the last report at %d s, the duplicates are %v, expected %d", seconds, duplicates, expectedCount)
+		}
+	}
+}
