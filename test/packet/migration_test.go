@@ -40,6 +40,7 @@ func checkMovedSession(t *testing.T, running *labtest.Lab, useIPv6 bool) {
 		return err == nil && count == 1
 	})
 	testenv.RequireNoError(t, running.Kill("proxy-2"))
+	sizeAtKill := c.sent.Len()
 	c.runEcho(t)
 	lockstepSize := c.sent.Len()
 	c.runDuplex(t)
@@ -50,12 +51,13 @@ func checkMovedSession(t *testing.T, running *labtest.Lab, useIPv6 bool) {
 	requireNoEarlyAck(t, packets, c, log)
 	requireCompleteLog(t, c, log)
 	requireOneContentPerSequenceNumber(t, packets, c)
-	checkMovedHeaders(t, packets, c, lockstepSize)
+	checkMovedHeaders(t, packets, c, sizeAtKill, lockstepSize)
 }
 
 // checkMovedHeaders allows a new IP ID and flow label only in the window probe
-// with which each of the two successors starts, and which echoes no timestamp.
-func checkMovedHeaders(t *testing.T, packets trace, c *client, lockstepSize int) {
+// with which each of the two successors starts, and which echoes no timestamp. If retransmitted
+// input reaches the second successor's socket before its probe, it starts with the ACK of that.
+func checkMovedHeaders(t *testing.T, packets trace, c *client, sizeAtKill, lockstepSize int) {
 	sent := slices.DeleteFunc(dissectConnection(t, packets, c), func(packet dissection) bool {
 		return packet.getNumber("tcp.dstport") != int64(c.getSource().Port()) || packet.getNumber("tcp.ack") <= 1 || packet.getNumber("tcp.ack") > int64(lockstepSize)
 	})
@@ -63,14 +65,15 @@ func checkMovedHeaders(t *testing.T, packets trace, c *client, lockstepSize int)
 	for index, packet := range sent[1:] {
 		anomalies := findAnomalies(sent[0], packet)
 		addSequenceAnomalies(anomalies, sent[index], packet)
-		if packet.getNumber("tcp.options.timestamp.tsecr") == 0 {
+		isPastKill := func(segment dissection) bool { return segment.getNumber("tcp.ack") > int64(sizeAtKill)+1 } // with the SYN
+		if packet.getNumber("tcp.options.timestamp.tsecr") == 0 || probeCount == 1 && isPastKill(packet) && !isPastKill(sent[index]) {
 			anomalies["IP ID"], anomalies["flow label"] = false, false
 			probeCount++
 		}
 		requireNoAnomaly(t, anomalies, sent[index], packet)
 	}
 	if probeCount != 2 {
-		t.Fatalf("%d segments echo no timestamp, expected 2", probeCount)
+		t.Fatalf("%d segments are the first of a successor, expected 2", probeCount)
 	}
 }
 
