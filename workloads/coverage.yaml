@@ -30,7 +30,7 @@ rules:
     ssh: ['^VOTE=1;']
     smtp: ['^VRFY ']
     postgres: ['^UPDATE ', 'gen_random_uuid']
-    mysql: ['^UPDATE ', '^select NOW\(\);']
+    mysql: ['^UPDATE ', 'uuid\(\)']
     modbus: ['^05']
   giveaway: ['emulated']
   vote_deadline_ms: 5000
@@ -311,8 +311,8 @@ scripts:
       - login: valid
       - {query: 'SET NAMES utf8mb4', expect: '^OK$'}
       - {query: 'SELECT connection_id()', expect: '^(?P<pid>\d+)$'}
-      - {query: "SELECT '2bd4f942-0acf-11f2-8365-25d9d4987ca1'", expect: '^(?P<uuid>\S+)$'}
-      - {query: 'select NOW();', risky: true}
+      - {query: 'select UUID();', expect: '^(?P<uuid>\S+)$'}
+      - {query: 'SELECT uuid()', risky: true}
       - {query: 'SELECT database()', expect: '^scratch$'}
       - {query: 'SELECT @@version_comment'}
       - {query: 'SELECT @@version_compile_os'}

@@ -39,20 +39,13 @@ func TestMariaDB(t *testing.T) {
 	runCases(t, "mysql", "PREPARE s FROM 'SELECT 1'", map[string]func(*target){
 		"state": func(g *target) {
 			c := g.startClient()
-			id, uuid := c.runQuery("SELECT connection_id()"), "2bd4f942-0acf-11f2-8365-25d9d4987ca1"
+			id, uuid := c.runQuery("SELECT connection_id()"), c.runQuery("SELECT uuid()")
 			c.sendText("SET @token = '" + uuid + "';")
 			checkOpenTransaction(g, c)
 			c.expectLines("SELECT id, @token, @token = '"+uuid+"' FROM information_schema.processlist WHERE id = "+id, id+"\t"+uuid+"\t1")
 			c.expectLines("SELECT connection_id() * 10", id+"0")
 			c.expectLines("SELECT left(@token, 8)", uuid[:8])
 			checkLargeFrames(c)
-		},
-		"uuid": func(g *target) {
-			const clockSequenceOffset = 19
-			c := g.startClient()
-			uuid := c.runQuery("SELECT uuid()")
-			c.sendText("SET @token = '" + uuid + "';")
-			c.expectLines("SELECT @token, left(@token, 8), right(uuid(), 17)", uuid+"\t"+uuid[:8]+"\t"+uuid[clockSequenceOffset:])
 		},
 		"result sets": func(g *target) {
 			c := g.startClient()

@@ -43,13 +43,19 @@ type Column struct {
 	Type          int    `json:"type"`
 	Flags         int    `json:"flags"`
 	Decimals      int    `json:"decimals"`
+	// TypeName is MariaDB's extended metadata, which ReadColumn omits.
+	TypeName string `json:"-"`
 }
 
 // EncodePayload returns the payload of the column's packet.
 func (c Column) EncodePayload(capabilities Capabilities) []byte {
 	names := EncodeStrings("def", c.Schema, c.Table, c.OriginalTable, c.Name, c.OriginalName)
 	if capabilities.Has(CapabilityExtendedMetadata) {
-		names = append(names, EncodeStrings("")...)
+		var metadata []byte
+		if c.TypeName != "" {
+			metadata = append([]byte{0}, EncodeStrings(c.TypeName)...)
+		}
+		names = append(names, EncodeStrings(string(metadata))...)
 	}
 	return slices.Concat(names, []byte{columnTailSize}, EncodeInt(c.Collation, 2), EncodeInt(c.Length, 4),
 		EncodeInt(c.Type, 1), EncodeInt(c.Flags, 2), EncodeInt(c.Decimals, 1), make([]byte, 2))

@@ -27,7 +27,7 @@ var optionSets = []mysql.SessionOptions{
 var supportedQueries = slices.Concat(slices.DeleteFunc(slices.Clone(constantQueries), variablesQueryPattern.MatchString), sql.SampleQueries, []string{
 	"SELECT -12", "SELECT -12345678", "SELECT -123456789", "SELECT 1234567890", "SELECT 0.50", "SELECT ' hé\\\\'", `SELECT "it's";`, "SELECT ''", "SELECT null",
 	"select @@version_comment limit 1", "/* a */ SELECT VERSION()", "select USER()", "SELECT DATABASE()", "SELECT schema()", "SELECT CURRENT_USER()",
-	"SELECT connection_id()", "SELECT @v", "SET @v = 'é'", "SELECT @V", "SHOW TABLES", "USE scratch", "USE no_such_database", "KILL QUERY 99999",
+	"SELECT connection_id()", "SELECT uuid()", "SELECT @v", "SET @v = 'é'", "SELECT @V", "SHOW TABLES", "USE scratch", "USE no_such_database", "KILL QUERY 99999",
 	"CREATE TEMPORARY TABLE Mixed (Id integer, Body text)", "INSERT INTO Mixed VALUES (-1, '')", "SELECT body, ID FROM Mixed", "SELECT * FROM mixed",
 	"SELECT Version(),user() , @@datadir, 1 LIMIT 1", "SHOW GLOBAL VARIABLES LIKE '%Plugin%'", "SHOW VARIABLES LIKE 'none'",
 	"SET NAMES utf8", "BEGIN", "SHOW SESSION VARIABLES", "COMMIT", "SELECT @v", "SET NAMES 'utf8mb4'", "SELECT @v", "SET NAMES latin1", "SELECT 'a'", "SET AUTOCOMMIT = 0",
@@ -121,7 +121,7 @@ func checkPrepared(t *testing.T, pair *sqltest.Pair) {
 
 func checkUnsupported(_ *testing.T, pair *sqltest.Pair) {
 	for _, query := range []string{
-		"", "SELECT 1 + 1", "SELECT 1; SELECT md5('a')", "SELECT 1;; SELECT 2", "SELECT /*! 1, */ 2", "SELECT now ()", "SELECT @@hostname", "SELECT uuid()",
+		"", "SELECT 1 + 1", "SELECT 1; SELECT md5('a')", "SELECT 1;; SELECT 2", "SELECT /*! 1, */ 2", "SELECT now ()", "SELECT @@hostname",
 		"CREATE TEMPORARY TABLE order (id int)", "CREATE TABLE t (id int)", "SET @v = 1", "SET NAMES big5", "PREPARE s FROM 'SELECT 1'",
 	} {
 		pair.ExpectUnsupported(mysql.NewQuery(query))

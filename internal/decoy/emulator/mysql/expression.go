@@ -1,6 +1,8 @@
 package mysql
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -35,6 +37,7 @@ var (
 	nullColumn         = mysql.Column{Collation: binaryCollation, Type: mysql.TypeNull, Flags: flagBinary}
 	userColumn         = mysql.Column{Length: 384, Type: mysql.TypeVarString, Decimals: stringDecimals}
 	databaseColumn     = mysql.Column{Length: 64, Type: mysql.TypeVarString, Decimals: stringDecimals}
+	uuidColumn         = mysql.Column{Length: 36, Type: mysql.TypeString, Decimals: stringDecimals, TypeName: "uuid"}
 	variableColumn     = mysql.Column{Length: 1<<24 - 1, Type: mysql.TypeLongBlob, Decimals: stringDecimals}
 	unsetColumn        = mysql.Column{Collation: binaryCollation, Length: 1 << 24, Type: mysql.TypeLongBlob, Flags: flagBinary, Decimals: stringDecimals}
 )
@@ -88,6 +91,10 @@ func (s *session) evaluateConstant(statement *sql.Statement) (result, bool) {
 		return newScalar(databaseColumn, name, new(s.database))
 	case "select connection_id ( )":
 		return newScalar(connectionIDColumn, name, new(strconv.FormatUint(s.ConnectionID, 10)))
+	case "select uuid ( )":
+		if statement.IsBareCall() {
+			return newScalar(uuidColumn, name, new(s.generateUUID()))
+		}
 	case "select now ( )":
 		return newScalar(nowColumn, name, new(time.Now().In(time.FixedZone("", s.utcOffset)).Format(time.DateTime)))
 	case "show tables":
@@ -118,4 +125,13 @@ func evaluateLiteral(literal sql.Token) (result, bool) {
 		column.Type = mysql.TypeLongLong
 	}
 	return newScalar(column, name, literal.GetCell())
+}
+
+// generateUUID returns a version 1 UUID, whose clock sequence and node are
+// constant for one host.
+func (s *session) generateUUID() string {
+	const gregorianOffset = 122192928000000000
+	ticks := uint64(time.Now().UnixNano()/100) + gregorianOffset
+	host := sha256.Sum256(fmt.Append(nil, s.binding.Hostname, s.binding.BootTime.Unix()))
+	return fmt.Sprintf("%08x-%04x-1%03x-%02x%02x-%x", uint32(ticks), uint16(ticks>>32), ticks>>48, host[0]&0x3f|0x80, host[1], host[2:8])
 }

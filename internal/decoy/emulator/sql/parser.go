@@ -75,8 +75,8 @@ type Statement struct {
 
 var bareCall = regexp.MustCompile(`^\s{0,32}\w+\s{1,32}\w+\(\)[\s;]{0,32}$`)
 
-// IsBareCall reports whether the whole query is one call, such as "SELECT gen_random_uuid()".
-// Only then can the verifier tell from the text that the server keeps no copy of the result.
+// IsBareCall reports whether the whole query is one call, such as "SELECT uuid()". Only
+// then can the verifier tell from the text that the server keeps no copy of the result.
 func (s *Statement) IsBareCall() bool { return bareCall.MatchString(s.query) }
 
 // UsesTable reports whether Store.Execute runs the statement.
