@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by repeating `test/packet` at a load average of 80 to 130. Each case failed once, the first two in 12 runs and the third in 25, and was a mistake of the check.
+Found by repeating `test/packet` at a load average of 80 to 130. Each case failed once, the first two in 12 runs and the third in 26, and was a mistake of the check.
 
 ## The ACK of a closed socket
 
