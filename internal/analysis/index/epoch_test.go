@@ -23,9 +23,14 @@ func startRawLog(t *testing.T) (*Index, func(epoch uint16, sequence uint64, cont
 	cluster, id := capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b"}}), record.NewSessionID()
 	x := openIndex(t, t.TempDir(), cluster.NewReader())
 	tlsConfig := cluster.Authority.Issue("proxy-1", pki.RoleProxy).ClientConfig(pki.RoleCapture)
-	conn, ack, err := transport.OpenAppend(t.Context(), tlsConfig, cluster.Nodes[0].Node, record.Interactive, record.BatchSet{}, nil)
-	testenv.RequireNoError(t, err)
-	t.Cleanup(conn.Close)
+	var conns []*transport.Conn
+	for _, member := range cluster.Nodes { // A reader may skip a slow node, so each record needs both copies.
+		conn, _, err := transport.OpenAppend(t.Context(), tlsConfig, member.Node, record.Interactive, record.BatchSet{}, nil)
+		testenv.RequireNoError(t, err)
+		t.Cleanup(conn.Close)
+		conns = append(conns, conn)
+	}
+	var batchCount uint64
 	return x, func(epoch uint16, sequence uint64, content any) {
 		entry := record.Record{Session: id, Epoch: epoch, Sequence: sequence, Time: time.Now(), Type: record.Event}
 		if command, ok := content.(string); ok {
@@ -36,12 +41,17 @@ func startRawLog(t *testing.T) (*Index, func(epoch uint16, sequence uint64, cont
 		} else {
 			entry.Payload, _ = record.EncodeEvent(content.(event.Event))
 		}
-		batch, number := record.Batch(record.Append(record.NewBatch(nil), entry)), ack.SyncedCount
-		batch.Seal(record.BatchID{Number: number})
-		for err = conn.SendFrame(transport.KindBatch, batch); err == nil && ack.SyncedCount == number; {
-			ack, err = conn.ReadAck()
+		batch := record.Batch(record.Append(record.NewBatch(nil), entry))
+		batch.Seal(record.BatchID{Number: batchCount})
+		batchCount++
+		for _, conn := range conns {
+			err := conn.SendFrame(transport.KindBatch, batch)
+			for ack := (transport.Ack{}); err == nil && ack.SyncedCount < batchCount; {
+				ack, err = conn.ReadAck()
+			}
+			testenv.RequireNoError(t, err)
 		}
-		testenv.RequireNoError(t, errors.Join(err, x.Update(t.Context()), x.UpdateFiles(t.Context())))
+		testenv.RequireNoError(t, errors.Join(x.Update(t.Context()), x.UpdateFiles(t.Context())))
 	}
 }
 
