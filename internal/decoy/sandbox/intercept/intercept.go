@@ -70,7 +70,10 @@ type Handler struct {
 	// hookMutex is held while a hook runs. A hook may wait for the guest, which may
 	// wait for a notification, so the listener's goroutine never takes it.
 	hookMutex sync.Mutex
-	hooks     Hooks
+	// networkMutex replaces hookMutex for PrepareNetwork, which never waits for the
+	// guest: the guest opens sockets too. It is taken after hookMutex.
+	networkMutex sync.Mutex
+	hooks        Hooks
 }
 
 // Bind restarts the temporary names for the session of binding.
@@ -84,6 +87,8 @@ func (h *Handler) Bind(binding protocol.Binding) {
 func (h *Handler) SetHooks(hooks Hooks) {
 	h.hookMutex.Lock()
 	defer h.hookMutex.Unlock()
+	h.networkMutex.Lock()
+	defer h.networkMutex.Unlock()
 	h.hooks = hooks
 }
 
@@ -109,16 +114,16 @@ func (h *Handler) InspectInput(input protocol.Message) {
 
 func (h *Handler) inspectCommand(command string) {
 	if slices.ContainsFunc([]string{"/net", "netstat", "route", "arp"}, func(word string) bool { return strings.Contains(command, word) }) {
-		h.runOnce(&h.hooks.PrepareNetwork)
+		h.runOnce(&h.networkMutex, &h.hooks.PrepareNetwork)
 	}
 	if processReference.MatchString(command) {
-		h.runOnce(&h.hooks.PrepareProcesses)
+		h.runOnce(&h.hookMutex, &h.hooks.PrepareProcesses)
 	}
 }
 
-func (h *Handler) runOnce(hook *func()) {
-	h.hookMutex.Lock()
-	defer h.hookMutex.Unlock()
+func (h *Handler) runOnce(mutex *sync.Mutex, hook *func()) {
+	mutex.Lock()
+	defer mutex.Unlock()
 	if *hook != nil {
 		h.hasLastingState.Store(true)
 		(*hook)()
@@ -215,7 +220,7 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 		h.hasLastingState.Store(true)
 		// ifconfig and route send their ioctl requests through a UDP socket without flags.
 		if family := call.arguments[0]; family == unix.AF_NETLINK || family == unix.AF_INET && call.arguments[1] == unix.SOCK_DGRAM {
-			h.runOnce(&h.hooks.PrepareNetwork)
+			h.runOnce(&h.networkMutex, &h.hooks.PrepareNetwork)
 		}
 		return continueResponse
 	case unix.SYS_MQ_OPEN, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_SHMGET:
@@ -252,7 +257,7 @@ func (h *Handler) decideCall(call notification, isPending func() bool) response 
 	case call.number == unix.SYS_OPENAT && call.arguments[2]&unix.O_DIRECTORY != 0:
 		// w lists /proc, but shows only the processes of terminals.
 		if path.Clean(caller.readPath(call.arguments[1])) == "/proc" && caller.getName() != "w" {
-			h.runOnce(&h.hooks.PrepareProcesses)
+			h.runOnce(&h.hookMutex, &h.hooks.PrepareProcesses)
 			if caller.getName() == "systemctl" {
 				h.updateProcesses()
 			}
