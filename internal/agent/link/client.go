@@ -72,6 +72,10 @@ type Client struct {
 	attemptIndex int
 	shortcuts    sync.Map // name of a decoy host to *connection
 
+	// resumeMutex excludes resumeChannels while Resume replaces a leg, because the server
+	// ends each leg that a new connection does not name. It is taken before that of a leg.
+	resumeMutex sync.RWMutex
+
 	// mutex is taken after that of a leg.
 	mutex sync.Mutex
 	legs  map[uint64]*Leg
@@ -162,6 +166,8 @@ func (c *Client) redialServer() error {
 }
 
 func (c *Client) resumeChannels(replacement *connection) {
+	c.resumeMutex.Lock()
+	defer c.resumeMutex.Unlock()
 	c.connection.Store(replacement)
 	for _, leg := range c.listLegs() {
 		leg.resume()

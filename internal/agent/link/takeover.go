@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"decoysplice/internal/decoy"
@@ -104,6 +105,9 @@ func (c *Client) Resume(ctx context.Context, request OpenRequest, position Posit
 	if err != nil {
 		return nil, err
 	}
+	c.resumeMutex.RLock()
+	allowReconnection := sync.OnceFunc(c.resumeMutex.RUnlock)
+	defer allowReconnection()
 	if err := c.releaseChannelID(found.ChannelID, request.Epoch); err != nil {
 		return nil, err
 	}
@@ -119,6 +123,7 @@ func (c *Client) Resume(ctx context.Context, request OpenRequest, position Posit
 	}
 	_, err = leg.start(ctx, request, func() error {
 		leg.sendSignalLocked(frameTakeOver, nil, false)
+		allowReconnection()
 		for leg.state == legTakingOver {
 			leg.readable.Wait()
 		}
