@@ -11,9 +11,18 @@ import (
 
 func TestOnlyASessionWithoutASlotEvictsAVisit(t *testing.T) {
 	p := startCluster(t, 2).startPool(t)
+	names := []string{"full-0", "full-1"}
+	for _, name := range names {
+		p.mutex.Lock()
+		health := p.members[name].host.health
+		p.mutex.Unlock()
+		// A pause of the test would otherwise mark the host as silent, and a session may replace such a host.
+		testenv.WaitUntil(t, "checkSilence is disabled", func() bool { return health.isChecking.CompareAndSwap(false, true) })
+	}
 	var departed []Request
-	for range 2 * fullSessionLimit {
+	for index := range 2 * fullSessionLimit {
 		request := newRequest(protocol.Full)
+		request.Exclude = []string{names[index%2]} // A hedged open would occupy a second slot.
 		lease := openLease(t, p, request)
 		lease.RetainEscalated()
 		readSlotID(t, lease)
