@@ -163,9 +163,10 @@ func (a *agentHandler) checkFailedSlot(ctx context.Context, request link.OpenReq
 	if slot == nil {
 		return visit.ErrSlotGone
 	}
+	resident := slot.getResident() // It waits for another open's restore, which must not use up the timeout.
 	ctx, cancel := context.WithTimeout(slot.lifetime, openTimeout/2)
 	defer cancel()
-	if err := cmp.Or(slot.Probe(ctx), slot.lifetime.Err()); err != nil {
+	if err := cmp.Or(slot.probeResident(ctx, resident), slot.lifetime.Err()); err != nil {
 		slot.release()
 		return fmt.Errorf("%w: %w", visit.ErrSlotGone, errors.Join(err, openErr))
 	}

@@ -103,3 +103,22 @@ func TestOnlyADeadSlotIsReportedAsGone(t *testing.T) {
 		}
 	}
 }
+
+// answeringSlot answers each probe whose context has not ended.
+type answeringSlot struct{ refusingSlot }
+
+func (answeringSlot) Probe(ctx context.Context) error { return ctx.Err() }
+
+// It needs the real clock, because synctest's does not advance during a wait for a mutex.
+func TestFailedOpenKeepsASlotThatIsBeingRestored(t *testing.T) {
+	t.Parallel()
+	handler := &agentHandler{ctx: t.Context(), host: &Host{}, workers: new(sync.WaitGroup)}
+	request, openErr := link.OpenRequest{SlotID: 1, Returning: true}, errors.New("refused")
+	handler.registerSlot(answeringSlot{}, request)
+	restore := &handler.findSlot(request.SlotID).suspendableSlot.mutex
+	restore.Lock()
+	time.AfterFunc(openTimeout/2+time.Second, restore.Unlock)
+	if err := handler.checkFailedSlot(t.Context(), request, openErr); errors.Is(err, visit.ErrSlotGone) || !errors.Is(err, openErr) {
+		t.Errorf("the error is %v, expected only %v", err, openErr)
+	}
+}

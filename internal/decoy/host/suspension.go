@@ -213,10 +213,15 @@ func (s *suspendableSlot) ReadAccount(ctx context.Context, binding protocol.Bind
 
 // Probe implements decoy.Prober.
 func (s *suspendableSlot) Probe(ctx context.Context) error {
+	return s.probeResident(ctx, s.getResident())
+}
+
+// probeResident takes the result of getResident.
+func (s *suspendableSlot) probeResident(ctx context.Context, resident decoy.Slot) error {
 	if s.isLost.Load() {
 		return net.ErrClosed
 	}
-	if prober, ok := s.getResident().(decoy.Prober); ok {
+	if prober, ok := resident.(decoy.Prober); ok {
 		return prober.Probe(ctx)
 	}
 	return nil
