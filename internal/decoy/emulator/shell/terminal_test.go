@@ -112,11 +112,46 @@ func TestProgramReadsTerminalInCanonicalMode(t *testing.T) {
 		{"cat > f; cat f", "ab\x7fc\r\x04", "ab\b \bc\r\nac\r\n"},
 		{"sleep 600; echo skipped", "\x03", "^C\r\n"},
 		{"echo $?", "", "130\r\n"},
+		{"if cat; then :; else echo continued; fi", "\x03", "^C\r\ncontinued\r\n"},
+		{":; if cat; then :; else echo skipped; fi", "\x03", "^C\r\n"},
 	} {
 		client.SendKeys(step.line)
 		client.SendEnter(step.line)
 		client.SendKeys(step.keys)
 		if actual, expected := client.ReadExchange().GetText(shell.KindData), step.line+"\r\n"+step.expected+"root@web-07:~# "; actual != expected {
+			t.Errorf("output %q, expected %q", actual, expected)
+		}
+	}
+}
+
+func TestNewlineAfterAnInterruptFollowsRedirectionsOutsideLists(t *testing.T) {
+	for line, isRedirected := range map[string]bool{
+		"{ cat; } > f":                 true,
+		"{ cat | cat; } > f":           true,
+		"if :; :; then cat; fi > f":    true,
+		"if : && :; then cat; fi > f":  true,
+		"case a in a) cat;; esac > f":  true,
+		"cat > f":                      false,
+		"(cat) > f":                    false,
+		"{ :; cat; } > f":              false,
+		"{ cat; } > f; :":              false,
+		": && { cat; } > f":            false,
+		"for n in 1; do cat; done > f": false,
+	} {
+		client := openClient(t, getFixture(t).emulator.Open, newBinding("root"))
+		client.StartTerminal("dumb", 80)
+		client.SendKeys(line)
+		client.SendEnter(line)
+		client.SendKeys("\x03")
+		actual := client.ReadExchange().GetText(shell.KindData)
+		client.SendKeys("cat f")
+		client.SendEnter("cat f")
+		actual += client.ReadExchange().GetText(shell.KindData)
+		expected := line + "\r\n^C\r\nroot@web-07:~# cat f\r\nroot@web-07:~# "
+		if isRedirected {
+			expected = line + "\r\n^Croot@web-07:~# cat f\r\n\r\nroot@web-07:~# "
+		}
+		if actual != expected {
 			t.Errorf("output %q, expected %q", actual, expected)
 		}
 	}

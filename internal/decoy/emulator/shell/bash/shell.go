@@ -73,6 +73,8 @@ type interpreter struct {
 	source                 string
 	lineOffset, lineNumber int
 	depth, loopDepth       int
+	// listDepth counts the enclosing lists whose operator is ";", a newline, "&&" or "||".
+	listDepth int
 	// cutPoints belongs to the command that the channel's own shell runs.
 	cutPoints map[*syntax.Stmt]bool
 }

@@ -32,6 +32,10 @@ func isSimple(statement *syntax.Stmt) bool {
 
 // runList runs statements in order. isLast is true if the process then exits.
 func (s *interpreter) runList(statements []*syntax.Stmt, isLast bool) {
+	if len(statements) > 1 && slices.ContainsFunc(statements[:len(statements)-1], func(statement *syntax.Stmt) bool { return !statement.Background }) {
+		s.listDepth++
+		defer func() { s.listDepth-- }()
+	}
 	for index, statement := range statements {
 		switch {
 		case !s.canContinue():
@@ -62,13 +66,27 @@ func (s *interpreter) runStatement(statement *syntax.Stmt, at position) {
 		at = inList
 	}
 	s.lineNumber = s.lineOffset + int(statement.End().Line())
-	if call, ok := statement.Cmd.(*syntax.CallExpr); ok {
-		s.runSimpleCommand(call, statement.Redirs, at)
-	} else {
-		s.runRedirected(statement.Redirs, func() { s.runCompound(statement.Cmd, at) })
+	switch command := statement.Cmd.(type) {
+	case *syntax.CallExpr:
+		s.runSimpleCommand(command, statement.Redirs, at)
+	case *syntax.Subshell:
+		s.runSubshell(command, statement.Redirs)
+	default:
+		s.runRedirected(statement.Redirs, func() { s.runCompound(command, at) })
 	}
 	if statement.Negated && !s.isExiting {
 		s.status = 1 - min(s.status, 1)
+	}
+}
+
+// runSubshell waits with redirections undone, since bash applies them only in the child.
+func (s *interpreter) runSubshell(subshell *syntax.Subshell, redirections []*syntax.Redirect) {
+	var process *kernel.Process
+	s.runRedirected(redirections, func() {
+		process = s.fork(s.Files, func(child *interpreter) { child.runList(subshell.Stmts, true) })
+	})
+	if process != nil {
+		s.waitForeground([]*kernel.Process{process})
 	}
 }
 
@@ -79,11 +97,13 @@ func (s *interpreter) runCompound(command syntax.Command, at position) {
 	case *syntax.BinaryCmd:
 		if command.Op == syntax.Pipe || command.Op == syntax.PipeAll {
 			s.waitForeground(s.startPipeline(s.listStages(&syntax.Stmt{Cmd: command}), s.Files))
-		} else if s.runStatement(command.X, inList); (s.status == 0) == (command.Op == syntax.AndStmt) {
+			return
+		}
+		s.listDepth++
+		defer func() { s.listDepth-- }()
+		if s.runStatement(command.X, inList); (s.status == 0) == (command.Op == syntax.AndStmt) {
 			s.runStatement(command.Y, min(at, atListEnd))
 		}
-	case *syntax.Subshell:
-		s.waitForeground([]*kernel.Process{s.fork(s.Files, func(child *interpreter) { child.runList(command.Stmts, true) })})
 	case *syntax.Block:
 		s.runList(command.Stmts, false)
 	case *syntax.DeclClause:
@@ -180,8 +200,12 @@ func (s *interpreter) waitForeground(processes []*kernel.Process) {
 	s.saveState()
 	s.Terminal.ForegroundID = s.GroupID
 	if slices.ContainsFunc(processes, func(p *kernel.Process) bool { return p.Signal == "INT" }) {
-		s.isInterrupted = true
-		s.printToTerminal(text.New("\n"))
+		// bash abandons the command only within a list or loop. Otherwise it continues, with its redirections in effect.
+		if s.isInterrupted = s.listDepth > 0 || s.loopDepth > 0; s.isInterrupted {
+			s.printToTerminal(text.New("\n"))
+		} else {
+			s.Print(text.New("\n"))
+		}
 	}
 	s.reportFinishedJobs()
 }
