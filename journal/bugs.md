@@ -37,7 +37,10 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [bounds-6](bugs/bounds-6.md) | the log names another command than the up arrow ran |  |
 | [clientside-3](bugs/clientside-3.md) | a terminal that ends on an emulator leaves no history file |  |
-| [guest-panic](bugs/guest-panic.md) | a guest whose kernel panics does not return to service |  |
+| [drivers-2](bugs/drivers-2.md) | a handoff changes the node and clock sequence of MariaDB's `uuid()` |  |
+| [drivers-3](bugs/drivers-3.md) | `backend_start` is the time of the replay, not of the login |  |
+| [drivers-6](bugs/drivers-6.md) | a copy sends Ctrl-C before a `cd` that follows slow programs and a second sleep |  |
+| [drivers-7](bugs/drivers-7.md) | on an overloaded host, a replayed Ctrl-C discards a line that `cat` had written |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [histfile-5](bugs/histfile-5.md) | a second terminal's Up logs a command that has not run |  |
 | [interrupts-2](bugs/interrupts-2.md) | a replay sends Ctrl-C too early, or misses a loop | interrupts-3 |
@@ -58,15 +61,15 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [journal-62](bugs/journal-62.md) | evidence is old or partial |  |
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
+| [migration-1](bugs/migration-1.md) | a migration restarts the timeout of a waiting connection |  |
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
 | [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
-| [refused-program](bugs/refused-program.md) | the log has a program of a refused command |  |
+| [refused-program-2](bugs/refused-program-2.md) | views keep some reports of a refused command |  |
 | [restore-storm](bugs/restore-storm.md) | a login times out while many suspended slots are restored |  |
 | [retype-3](bugs/retype-3.md) | a typed-ahead Tab prevents the handoff |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
 | [signals-1](bugs/signals-1.md) | the end of a split drops a write that was still readable |  |
 | [signals-5](bugs/signals-5.md) | a line of a removed history file is recalled |  |
-| [slow-stop](bugs/slow-stop.md) | a stopping proxy stays ready |  |
 
 ## No promise broken, or no fix possible
 
@@ -111,6 +114,12 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [analysis-20](bugs/analysis-20.md) | mail inside TLS after a packet splice was in no view |  |
 | [audit-1](bugs/audit-1.md) | a login during a host's stop lost a saved visit |  |
 | [audit-2](bugs/audit-2.md) | a follower kept a close that the returning proxy had corrected |  |
+| [backups-1](bugs/backups-1.md) | a report of a handoff's loser hides the winner's later write |  |
+| [backups-2](bugs/backups-2.md) | a transcript omits a write that restores an earlier content |  |
+| [backups-3](bugs/backups-3.md) | `export files` without IDs omits the recorded files of cheap sessions |  |
+| [backups-4](bugs/backups-4.md) | a resumed export with `--until AGE` skips sessions |  |
+| [backups-5](bugs/backups-5.md) | a rotated name such as `cowrie.1.json.gz` repeats events after a power loss |  |
+| [backups-6](bugs/backups-6.md) | `--offline` fails on a complete download of the archive |  |
 | [batches-1](bugs/batches-1.md) | a script stalled while its target replayed an earlier `sleep` |  |
 | [boot-id](bugs/boot-id.md) | every slot showed its real host's `boot_id` |  |
 | [bounds-1](bugs/bounds-1.md) | a failover after a canceled INSERT changed a committed row's id |  |
@@ -177,6 +186,9 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [credits-5](bugs/credits-5.md) | a write whose long output is cut off loses the visit |  |
 | [credits-6](bugs/credits-6.md) | a key that forces `internal-sftp` with arguments gets no SFTP |  |
 | [credits-7](bugs/credits-7.md) | psycopg's pipeline hangs over TLS |  |
+| [drivers-1](bugs/drivers-1.md) | an upload on stdin is named after the command's first redirection |  |
+| [drivers-4](bugs/drivers-4.md) | a temporary table named `text` prevented the handoff |  |
+| [drivers-5](bugs/drivers-5.md) | Ctrl-C in a redirected brace group changed the file in a replay |  |
 | [erased-fences](bugs/erased-fences.md) | an erased capture node forgot its fences |  |
 | [exports-1](bugs/exports-1.md) | the loser of a handoff repeated a file that had two versions |  |
 | [exports-2](bugs/exports-2.md) | a rotated Cowrie file from `pzstd` was not read |  |
@@ -205,6 +217,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [guards-4](bugs/guards-4.md) | a role's default settings locked its visit out |  |
 | [guards-5](bugs/guards-5.md) | erased controllers keep a revoked operator's change |  |
 | [guest-clock](bugs/guest-clock.md) | an external machine's clock can be ahead |  |
+| [guest-panic](bugs/guest-panic.md) | a corrupt snapshot makes a guest panic or hang after every reset |  |
 | [handoff-2](bugs/handoff-2.md) | Ctrl-C undoes the finished part of a command |  |
 | [handoff-3](bugs/handoff-3.md) | after `sleep 8`, unsupported commands fail for good | visits-7 |
 | [handoff-4](bugs/handoff-4.md) | unread stdin closes the connection |  |
@@ -224,6 +237,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [handoff-19](bugs/handoff-19.md) | with `--real`, a counter is translated as a PID |  |
 | [handoff-20](bugs/handoff-20.md) | two plain scp transfers prevent every handoff |  |
 | [handoff-21](bugs/handoff-21.md) | the body of a refused here-document runs as commands |  |
+| [header-check](bugs/header-check.md) | the header check rejected three kinds of correct segment |  |
 | [histfile-1](bugs/histfile-1.md) | Up across two equal saved lines prevented every handoff |  |
 | [histfile-3](bugs/histfile-3.md) | Up, Ctrl-U and Down prevented every handoff |  |
 | [histfile-4](bugs/histfile-4.md) | on a dumb terminal, Up from a long line to a short one prevented every handoff |  |
@@ -237,6 +251,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [history-8](bugs/history-8.md) | clients hang if no proxy answers in the 2.2 s after their proxy's death |  |
 | [history-9](bugs/history-9.md) | drain --wait returns while writes exist only in that proxy |  |
 | [history-10](bugs/history-10.md) | a copy cuts a slow script short |  |
+| [hook-deadlock](bugs/hook-deadlock.md) | a slot's first connection hangs while a program lists processes |  |
 | [host-restart](bugs/host-restart.md) | logins were closed while their full host restarted |  |
 | [index-version-4](bugs/index-version-4.md) | an upgrade left the index of version 4 behind |  |
 | [interrupts-1](bugs/interrupts-1.md) | a copy sent Ctrl-C before a slow command's `cd` |  |
@@ -329,6 +344,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [outdated-checkpoint-test](bugs/outdated-checkpoint-test.md) | a fault test failed when its kill came late |  |
 | [outdated-owner](bugs/outdated-owner.md) | after an agent's removal, an owner without the record was a quorum |  |
 | [overtaken-ack](bugs/overtaken-ack.md) | the header check failed now and then on a busy machine |  |
+| [own-takeover](bugs/own-takeover.md) | a reconnection ends a leg that its own client is taking over |  |
 | [owners-1](bugs/owners-1.md) | two backups resume one session, each on another switch |  |
 | [owners-2](bugs/owners-2.md) | a returning switch drops sessions that have moved back |  |
 | [owners-3](bugs/owners-3.md) | live sessions are closed with `proxy_lost` |  |
@@ -339,6 +355,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [pasted-interrupt](bugs/pasted-interrupt.md) | Ctrl-C inside a paste lost the next write |  |
 | [paused-input](bugs/paused-input.md) | a write that waited in a paused host had the time of the resumption |  |
 | [plainuse-1](bugs/plainuse-1.md) | a short script waited for a stalled target after every batch |  |
+| [promises5-1](bugs/promises5-1.md) | during a full host's fault, SSH accepts a replaced password |  |
 | [protocols-1](bugs/protocols-1.md) | confirmed SFTP uploads are empty or swapped at the next login |  |
 | [protocols-2](bugs/protocols-2.md) | the emulator confirms changes that a slot refuses (also protocols-3) | protocols-3 |
 | [protocols-5](bugs/protocols-5.md) | translation changes a user's data (also protocols-6, protocols-7) | protocols-6 |
@@ -372,6 +389,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [recovery-7](bugs/recovery-7.md) | a filtered follower omits uploads after a rebuild of the index |  |
 | [redis-fields](bugs/redis-fields.md) | sets and gauges blocked the handoff of a Redis session |  |
 | [refresh-after-test](bugs/refresh-after-test.md) | tests of a removed owner panicked now and then |  |
+| [refused-program](bugs/refused-program.md) | the log has a program of a refused command |  |
 | [release-1](bugs/release-1.md) | a copy sent Ctrl-C one second after a command's output |  |
 | [release-2](bugs/release-2.md) | one byte of typed text made a false continuation prompt |  |
 | [requestlog-1](bugs/requestlog-1.md) | a log of generic requests replayed a wrong history | requestlog-2, requestlog-3, requestlog-4, requestlog-5, requestlog-6 |
@@ -380,6 +398,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [restore-3](bugs/restore-3.md) | a late replay renames a file whose name has a time |  |
 | [restore-4](bugs/restore-4.md) | a stop of the host during a slow query lost the database |  |
 | [restore-5](bugs/restore-5.md) | a hung database delayed its host's stop by 120 s |  |
+| [restore-probe](bugs/restore-probe.md) | a failed open destroys a slot that another login is restoring |  |
 | [retention-clock](bugs/retention-clock.md) | a retention that was set again deleted nothing |  |
 | [retention-copy](bugs/retention-copy.md) | raising the retention left one copy |  |
 | [retype-1](bugs/retype-1.md) | Enter inside a retyped line prevented the handoff |  |
@@ -409,9 +428,11 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [shells-9](bugs/shells-9.md) | one refused command keeps a connection out of its visit's slot |  |
 | [shells-10](bugs/shells-10.md) | a window change after a paste prevented every handoff |  |
 | [shells-11](bugs/shells-11.md) | a login is closed if its agent restarts before its full host |  |
+| [short-sleep](bugs/short-sleep.md) | the host's load decides what a refusal reverts after a short `sleep` |  |
 | [signals-2](bugs/signals-2.md) | the pacing of a raw-mode program's input has no bound |  |
 | [signals-3](bugs/signals-3.md) | the replay of a held Ctrl-C exceeds the hold |  |
 | [signals-4](bugs/signals-4.md) | a retyped line loses non-ASCII text after a Tab |  |
+| [slow-stop](bugs/slow-stop.md) | a stopping proxy stays ready |  |
 | [spec-1](bugs/spec-1.md) | a checkpoint could refer to index rows that a power loss had undone |  |
 | [spec-2](bugs/spec-2.md) | a reset resumes a libvirt domain from its managed save image |  |
 | [spec-4](bugs/spec-4.md) | the QEMU drop-in is overridden by the hardening drop-in |  |
@@ -423,6 +444,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [spec-10](bugs/spec-10.md) | a power loss leaves an empty kernel in the image cache |  |
 | [spec-11](bugs/spec-11.md) | the bucket's region was not discovered without `GetBucketLocation` |  |
 | [spec-12](bugs/spec-12.md) | a power loss can remove a new identity secret |  |
+| [splice-late-segment](bugs/splice-late-segment.md) | input at the start of a packet splice ended the session |  |
 | [spool-drain](bugs/spool-drain.md) | an agent counted as drained while only it had some events |  |
 | [spool-read](bugs/spool-read.md) | one failed read of the spool kept its events from the log |  |
 | [stix-versions](bugs/stix-versions.md) | a STIX indicator's `modified` went backwards |  |
@@ -453,6 +475,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [terminals-3](bugs/terminals-3.md) | a refused command that was typed ahead again lost the visit's writes |  |
 | [terminals-4](bugs/terminals-4.md) | a Tab in a refused command made the visit's next login fail |  |
 | [terminals-5](bugs/terminals-5.md) | a failover changed `backend_start` after `select distinct *` |  |
+| [test-pauses](bugs/test-pauses.md) | the setup of two unit tests depends on the machine's load |  |
 | [tools-1](bugs/tools-1.md) | after two idle rotations, a page went to a deleted file |  |
 | [tools-2](bugs/tools-2.md) | exports stopped at the first expired session |  |
 | [tools-3](bugs/tools-3.md) | a checkpoint was reused with another filter |  |
