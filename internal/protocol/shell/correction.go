@@ -54,3 +54,16 @@ func (c *lineCorrection) removeEchoes(output []byte) []byte {
 	}
 	return output
 }
+
+// cutPartialEcho splits output before a suffix that is the start of the next echo, since the kernel
+// writes an echo in parts. Only an echo that erases differs enough from a program's output.
+func (c *lineCorrection) cutPartialEcho(output []byte) (complete, partial []byte) {
+	if len(c.echoes) > 0 {
+		for start := max(len(output)-len(c.echoes[0]), 0); start < len(output); start++ {
+			if output[start] == '\b' && bytes.HasPrefix(c.echoes[0], output[start:]) {
+				return output[:start], output[start:]
+			}
+		}
+	}
+	return output, nil
+}

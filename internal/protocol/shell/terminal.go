@@ -68,7 +68,7 @@ type terminal struct {
 	phase   terminalPhase
 	output  []protocol.Message // taken by takeOutput
 
-	partialMark []byte // withheld output that is a proper prefix of a mark
+	partialMark []byte // withheld output that is a proper prefix of a mark or of a correction's echo
 	lastLine    []byte // the output since the last newline, until a prompt ends
 	prompt      string // the most recent prompt
 	isMarked    bool   // prompt followed promptMark
@@ -194,6 +194,9 @@ func (t *terminal) processOutput(data []byte) {
 		data = slices.Concat(t.partialMark, data)
 	}
 	data, t.partialMark = cutPartialMark(t.correction.removeEchoes(data))
+	if len(t.partialMark) == 0 {
+		data, t.partialMark = t.correction.cutPartialEcho(data)
+	}
 	for len(data) > 0 {
 		switch t.phase {
 		case phaseRunning:
