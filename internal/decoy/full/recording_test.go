@@ -84,8 +84,8 @@ func TestFilesAreRecordedWithTheirCommands(t *testing.T) {
 		client.readExchange()
 	}
 	client := openShell(t, slot, binding)
-	submitCommand(client, "uname > /tmp/first")
-	submitCommand(client, "sleep 0.1; factor 6 > /tmp/second") // The sleep exceeds a tick of the file clock.
+	submitCommand(client, "uname > /tmp/first; echo a > /tmp/changed; echo b > /tmp/appended")
+	submitCommand(client, "sleep 0.1; chmod +x /tmp/changed; echo c >> /tmp/appended; factor 6 > /tmp/second") // The sleep exceeds a tick of the file clock.
 	testenv.WaitUntil(t, "/tmp/second is reported", func() bool {
 		_, isReported := commandIDs.Load("/tmp/second")
 		return isReported
@@ -94,6 +94,7 @@ func TestFilesAreRecordedWithTheirCommands(t *testing.T) {
 	slot.Close()
 	for path, expected := range map[string][]event.CommandID{
 		"/usr/bin/uname": {{Leg: 3, Number: 1}}, "/tmp/first": {{Leg: 3, Number: 1}, {}},
+		"/tmp/changed": {{Leg: 3, Number: 1}, {}}, "/tmp/appended": {{Leg: 3, Number: 1}, {}},
 		"/usr/bin/factor": {{Leg: 3, Number: 2}}, "/tmp/second": {{Leg: 3, Number: 2}}, "/usr/bin/nproc": {{}},
 	} {
 		if actual, isReported := commandIDs.Load(path); !isReported || !slices.Contains(expected, actual.(event.CommandID)) {

@@ -43,7 +43,7 @@ func (t *CommandTracker) beginCommand() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.latest.Number++
-	// The previous command may have changed a file in the same tick of the file clock.
+	// The previous command may have created a file in the same tick of the file clock.
 	if t.startTime = GetFileClock(); t.startTime.Before(t.outputTime) {
 		t.startTime = t.outputTime
 	}

@@ -123,7 +123,8 @@ func (r *Recorder) readVersion(file writtenFile, path string) fileVersion {
 	r.readVersions.addVersion(status)
 	version := fileVersion{changeTime: status.Ctime, change: event.FileChange{
 		Origin: file.origin, Path: path, Size: int64(status.Size), Mode: fmt.Sprintf("%04o", status.Mode&^unix.S_IFMT), IsDeleted: status.Nlink == 0,
-		Omission: r.reserveContent(status), CommandID: r.options.Commands.findCommand(convertTime(status.Ctime)),
+		// A file that is older than a command may have unreported content of an earlier one.
+		Omission: r.reserveContent(status), CommandID: r.options.Commands.findCommand(convertTime(status.Btime)),
 	}}
 	if version.change.Omission == "" {
 		version.content, _ = io.ReadAll(io.NewSectionReader(file, 0, version.change.Size)) // the file may have shrunk

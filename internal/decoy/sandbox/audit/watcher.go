@@ -104,7 +104,7 @@ func (w *watcher) watchMount(directory *os.File, recorder *Recorder) error {
 // getStatus returns zeros after an error, which describe no mount and no regular file.
 func getStatus(file *os.File) *unix.Statx_t {
 	var status unix.Statx_t
-	_ = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID, &status)
+	_ = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME|unix.STATX_MNT_ID, &status)
 	return &status
 }
 
