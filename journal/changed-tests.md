@@ -158,3 +158,7 @@ It now repeats that request once. Pausing the host before the login or the termi
 A second reader (a model) agreed that the test was wrong, and required two changes to call it as strict: "no slot" must follow the request, and the deadline must stay. Both are made.
 
 `TestGuests` failed once at a load average above 100, when a handoff to a whole VM missed the 10 s of `sessions escalate`. Its cause was not traced, and the test is unchanged.
+
+A second reader (a model) read the changes of [header-check](bugs/header-check.md), [test-pauses](bugs/test-pauses.md) and [refused-program](bugs/refused-program.md), and found the earlier tests wrong or obsolete.
+Two are slightly looser: the header check accepts any number of copies of a delayed segment, and the second successor of a takeover need not send a probe.
+The eviction test no longer runs with hedging and silence detection. The test of refused-program is stricter on discards, but no longer checks the other effects.
