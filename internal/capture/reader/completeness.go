@@ -70,7 +70,7 @@ func (r *Reader) checkCompleteness(ctx context.Context, nodes []config.Capture, 
 	machines, isAllRead, mayHoldUnseen := make(map[string]bool), true, false
 	unseenCount, damagedCount := result.losses.countUnseen(query)
 	for index, err := range result.nodeErrors {
-		if unseenCount == 0 && errors.Is(err, errArchived) {
+		if errors.Is(err, errArchived) && unseenCount == 0 && result.losses.hasSeenDamaged(query) {
 			continue // Other directories have each batch that the segment's index lists.
 		}
 		if err != nil && slices.Contains(members, nodes[index]) {

@@ -90,6 +90,11 @@ func (c *lossCheck) addBatches(target *record.BatchSet, batches record.BatchSet)
 	target.AddSet(batches)
 }
 
+// hasSeenDamaged follows the scans. Unlike countUnseen, it does not excuse a released batch.
+func (c *lossCheck) hasSeenDamaged(query segment.Query) bool {
+	return c.damaged.Subtract(query.Exclude).Subtract(c.seen).IsEmpty()
+}
+
 // countUnseen follows the scans. It counts the batches that a manifest or an index lists and
 // no directory has yielded, and those of them that an index lists.
 func (c *lossCheck) countUnseen(query segment.Query) (unseenCount, damagedCount uint64) {
