@@ -5,6 +5,7 @@ State: fixed
 - **Found by:** an independent tester (a model), as drivers-1.
 - **How it showed:** `ssh HOST 'mkdir -p d >/dev/null 2>&1; cat > payload'` was exported with the name `/dev/null`. Its content and hash were right.
 - **Cause:** the name was the first destination in the command, whichever statement had it.
-- **Fix:** the search starts at the first pipeline that copies or decodes its standard input: `cat`, `tee`, `dd`, `head`, `base64` or a decompressor.
-- **Remaining case:** if another program reads the input, the name is still the command's first destination. The text alone does not tell which statement reads it.
-- **Test:** the extractor's three cases "after other redirections" and "after another redirection".
+- **Fix:** the search skips leading pipelines that cannot read the input, such as `mkdir`, `echo` and `rm`.
+- **Failed attempt:** starting at the first known reader. A tester, as views-1, then got a later statement's name for `/bin/cat > payload; sh payload |& tee run.log`.
+- **Remaining case:** the redirection of another program before the reader still names the upload. The text alone does not tell which statement reads it.
+- **Test:** five cases of `TestFilesAreExtractedAtAnySplit`.

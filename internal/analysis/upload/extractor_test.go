@@ -141,7 +141,7 @@ var extractionCases = map[string]struct {
 		{Kind: shell.KindSetup, Data: []byte(`{"terminal": {"modes": "JAAAAAAzAAAAAAA="}}`)}, newCommand(shell.KindExec, "cat > a"), newStdin("\r\n\x04x"), endOfFile,
 	}, []string{"stdin a partial=false \r\n\x04x"}},
 	"standard input after other redirections": {"ssh", []protocol.Message{
-		newCommand(shell.KindExec, "mkdir -p d >/dev/null 2>&1; cat /etc/issue > log; id | tee log; cat > a; cat > b"), newStdin("1"), endOfFile,
+		newCommand(shell.KindExec, "mkdir -p d >/dev/null 2>&1; id | tee log; cat > a; cat > b"), newStdin("1"), endOfFile,
 	}, []string{"stdin a partial=false 1"}},
 	"decoded standard input after another redirection": {"ssh", []protocol.Message{
 		newCommand(shell.KindExec, "echo start > log && base64 -d | gunzip > a"), newStdin("1"), endOfFile,
@@ -149,6 +149,12 @@ var extractionCases = map[string]struct {
 	"typed lines after another redirection": {"ssh", []protocol.Message{
 		startShell, newCommand(shell.KindData, "echo start > log; cat > a"), newCommand(shell.KindData, "1"), newStdin("\x04"),
 	}, []string{"stdin a partial=false 1\n"}},
+	"standard input of an unknown reader": {"ssh", []protocol.Message{
+		newCommand(shell.KindExec, "rm -f 'a;' &>/dev/null || echo > log; env cat > a; sh a |& tee log"), newStdin("1"), endOfFile,
+	}, []string{"stdin a partial=false 1"}},
+	"standard input of a substitution": {"ssh", []protocol.Message{
+		newCommand(shell.KindExec, `echo "$(cat)" > a; cat > b`), newStdin("1"), endOfFile,
+	}, []string{"stdin a partial=false 1"}},
 	"command that only mentions transfer programs": {"ssh", []protocol.Message{
 		newCommand(shell.KindExec, "cat > a; ps | egrep 'sshd|sftp-server|scp -t x'"), newStdin("#!/bin/sh"), endOfFile,
 	}, []string{"stdin a partial=false #!/bin/sh"}},

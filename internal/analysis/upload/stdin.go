@@ -14,8 +14,9 @@ const interruptKey, endOfFileKey = 0x03, 0x04
 var (
 	// destinationPath finds the file to which a command writes its standard input.
 	destinationPath = regexp.MustCompile(`(?:(?:^|[^2>])>>?\s*|\bof=|\btee (?:-a )?)('[^']+'|"[^"]+"|[^\s"';&|<>]+)`)
-	// stdinReader matches the start of a pipeline that copies or decodes its standard input.
-	stdinReader = regexp.MustCompile(`(?:^|[;&(\n]|\|\|)\s*(?:(?:cat|base64|gunzip|gzip|zcat|xz|head)(?:\s+[-\d]\S*)*\s*[>|]|tee\s|dd\s+(?:bs=\S+\s+)?of=)`)
+	// nonReaders matches the leading pipelines of a command that cannot read its standard input.
+	nonReaders = regexp.MustCompile(`^(?:[\s;&]*(?:cd|chmod|chown|cp|date|echo|id|kill|killall|ls|mkdir|mv|pkill|printf|ps|rm|touch|uname|which)` +
+		`(?:[ \t](?:'[^']*'|"[^"(\x60\\]*"|[<>]&|&>|\|[^|]|[^;&|\n'"(\x60\\])*)?(?:;|&&|\|\||\n))*`)
 	// catOfStdin matches a cat that has only redirections as arguments.
 	catOfStdin       = regexp.MustCompile(`(?:^|[;&]|\|\|)\s*cat(?:\s*(?:>>?|<<-?)\s*[^\s;&|<>]+)+\s*(?:$|[;&])`)
 	heredocDelimiter = regexp.MustCompile(`<<-?\s*["'\\]?([^\s"';&|<>]+)`)
@@ -146,10 +147,10 @@ func (d *stdinDecoder) openFile(command string) *content {
 	return d.extractor.newContent(MethodStdin, findWord(destinationPath, command[findReaderOffset(command):], command))
 }
 
-// findReaderOffset returns the offset of the first stdinReader in command if a destination follows it, or else 0.
+// findReaderOffset returns the end of the nonReaders of command if a destination follows them, or else 0.
 func findReaderOffset(command string) int {
-	if match := stdinReader.FindStringIndex(command); match != nil && destinationPath.MatchString(command[match[0]:]) {
-		return match[0]
+	if offset := len(nonReaders.FindString(command)); destinationPath.MatchString(command[offset:]) {
+		return offset
 	}
 	return 0
 }
