@@ -70,6 +70,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
 | [signals-1](bugs/signals-1.md) | the end of a split drops a write that was still readable |  |
 | [signals-5](bugs/signals-5.md) | a line of a removed history file is recalled |  |
+| [views-2](bugs/views-2.md) | a report of a handoff's loser hides a write just after the handoff |  |
 
 ## No promise broken, or no fix possible
 
@@ -445,6 +446,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [spec-11](bugs/spec-11.md) | the bucket's region was not discovered without `GetBucketLocation` |  |
 | [spec-12](bugs/spec-12.md) | a power loss can remove a new identity secret |  |
 | [splice-late-segment](bugs/splice-late-segment.md) | input at the start of a packet splice ended the session |  |
+| [split-echo](bugs/split-echo.md) | the echo of a translated line reaches the attacker |  |
 | [spool-drain](bugs/spool-drain.md) | an agent counted as drained while only it had some events |  |
 | [spool-read](bugs/spool-read.md) | one failed read of the spool kept its events from the log |  |
 | [stix-versions](bugs/stix-versions.md) | a STIX indicator's `modified` went backwards |  |
@@ -499,6 +501,7 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [upgrade-1](bugs/upgrade-1.md) | a full host ignored a raised `return_ttl` for existing visits |  |
 | [upgrade-2](bugs/upgrade-2.md) | STIX identifiers changed with `--since` |  |
 | [upgrade-3](bugs/upgrade-3.md) | `drain AGENT --wait` ignored the visits of a restarting host |  |
+| [verdicts-1](bugs/verdicts-1.md) | a refusal hides a file that an earlier command wrote |  |
 | [visits-1](bugs/visits-1.md) | writes after a refused input are dropped | clients-17, history-3 |
 | [visits-2](bugs/visits-2.md) | a disconnect during stdin locks the visit out |  |
 | [visits-3](bugs/visits-3.md) | an idle connection starved its visit's next login |  |

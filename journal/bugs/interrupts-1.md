@@ -7,4 +7,5 @@ State: fixed
 - **Cause:** the key's delay counted from the text, although the slot reached the first sleep later than the emulator had.
 - **Fix:** the delay and its limit count from that sleep. With only the delay moved, 1 of 15 visits still failed.
 - **Cost:** none seen.
+- **Remaining case:** at load averages near 100 and above, two other testers still saw it fail, in 4 of 12 and 7 of 30 visits.
 - **Test:** a case of `TestCopyInterruptsABlockedCommandAfterTheOriginalDelay` fails without the fix. The script then had 0 wrong visits of 30.
