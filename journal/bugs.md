@@ -6,18 +6,18 @@ The finds are model-labelled. [A second reader](changed-tests.md) checked the te
 ## Cost of the fixes together
 
 Three alternating runs each on an otherwise idle 32-core AMD EPYC VM, each with its own commit's `decoybench` and workloads. All runs exited with 0.
-Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
+All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not run.
 
 | `decoybench run` | Figure | 151484b | With the fixes | Commit |
 |---|---|---|---|---|
-| `workloads/peak.yaml --scale 0.05 --warmup 35s --duration 45s --pacing=false` | Added delay of a command at p50, ms | 1.27, 1.15, 1.10 | 2.42, 2.26, 2.19 | b634212 |
-| | Added delay of all exchanges at p99, ms | 4.88, 3.87, 3.72 | 5.52, 5.28, 4.85 | b634212 |
-| | A vote at p95, ms | 7.8, 7.3, 7.3 | 9.8, 9.1, 8.7 | b634212 |
-| | CPU seconds of proxies | 56.9, 51.3, 50.0 | 60.8, 54.7, 54.7 | b634212 |
-| | CPU seconds of capture nodes | 47.1, 43.8, 43.4 | 52.0, 48.9, 48.0 | b634212 |
-| | CPU seconds of full hosts | 56.5, 52.3, 50.9 | 57.2, 53.6, 52.0 | b634212 |
-| | Unnoticed handoffs, of 32 | 32, 32, 32 | 32, 32, 32 | b634212 |
-| | Flagged sessions, of about 5,155 | 0, 0, 0 | 0, 0, 0 | b634212 |
+| `workloads/peak.yaml --scale 0.05 --warmup 35s --duration 45s --pacing=false` | Added delay of a command at p50, ms | 1.14, 1.12, 1.13 | 2.35, 2.37, 2.36 | 3f4792a |
+| | Added delay of all exchanges at p99, ms | 4.20, 3.98, 4.00 | 5.24, 5.03, 5.02 | 3f4792a |
+| | A vote at p95, ms | 8.7, 7.3, 7.4 | 9.5, 9.8, 11.6 | 3f4792a |
+| | CPU seconds of proxies | 51.2, 47.5, 51.2 | 57.9, 59.9, 59.0 | 3f4792a |
+| | CPU seconds of capture nodes | 45.0, 42.3, 43.9 | 50.6, 51.8, 50.9 | 3f4792a |
+| | CPU seconds of full hosts | 52.2, 49.4, 52.8 | 56.5, 55.9, 55.1 | 3f4792a |
+| | Unnoticed handoffs, of 32 | 32, 32, 32 | 32, 32, 32 | 3f4792a |
+| | Flagged sessions, of about 5,155 | 0, 0, 0 | 0, 0, 0 | 3f4792a |
 | | Refused or closed sessions | 0, 0, 0 | 0, 0, 0 | 1ffecbc |
 | `workloads/votes.yaml --duration 25s` | Added delay of a vote at p95, ms | 6.4, 6.1, 7.2 | 8.7, 9.4, 8.7 | 1ffecbc |
 | | CPU seconds of full hosts | 36.8, 40.1, 43.0 | 46.5, 49.2, 45.0 | 1ffecbc |
@@ -523,3 +523,4 @@ Two runs of b634212 miss the limit of 5 ms at p99. The whole peak was not run.
 | [webhook-retraction](bugs/webhook-retraction.md) | a webhook kept a void escalation |  |
 | [webhook-upgrade](bugs/webhook-upgrade.md) | a retraction named an ID that was never sent |  |
 | [write-during-scan](bugs/write-during-scan.md) | a file that was written during a scan kept its replay's time |  |
+| [wtmp-lines](bugs/wtmp-lines.md) | a test counts lines in a binary file |  |

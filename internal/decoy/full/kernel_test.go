@@ -12,7 +12,7 @@ func TestSlotShowsTheKernelOfItsPersona(t *testing.T) {
 	binding := newBinding("ssh", "root")
 	binding.Kernel = &protocol.Kernel{Release: "6.1.0-99-amd64", Version: "#1 SMP Debian", Banner: "Linux version 6.1.0-99-amd64 (builder) #1 SMP Debian"}
 	client := openShell(t, acquireSlot(t, startMachine(t, Options{}), binding), binding)
-	client.expectOutput("uname -snrv; grep -ac 6.1.0-99 /var/log/wtmp", "Linux web-07 6.1.0-99-amd64 #1 SMP Debian\n1\n")
+	client.expectOutput("uname -snrv; grep -ao 6.1.0-99 /var/log/wtmp | wc -l", "Linux web-07 6.1.0-99-amd64 #1 SMP Debian\n2\n")
 	if sandbox.HasIDRanges() {
 		client.expectOutput("cat /proc/sys/kernel/{osrelease,version} /proc/version; dmesg | grep -c builder", "6.1.0-99-amd64\n#1 SMP Debian\n"+binding.Kernel.Banner+"\n1\n")
 		client.runCommand("hostname changed")
