@@ -41,6 +41,9 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [drivers-3](bugs/drivers-3.md) | `backend_start` is the time of the replay, not of the login |  |
 | [drivers-6](bugs/drivers-6.md) | a copy sends Ctrl-C before a `cd` that follows slow programs and a second sleep |  |
 | [drivers-7](bugs/drivers-7.md) | on an overloaded host, a replayed Ctrl-C discards a line that `cat` had written |  |
+| [echoes-1](bugs/echoes-1.md) | a replay runs a pasted line that the emulator skipped after Ctrl-C |  |
+| [echoes-2](bugs/echoes-2.md) | an interrupted condition can close its session |  |
+| [echoes-3](bugs/echoes-3.md) | a refusal hides the only logged copy of an earlier file |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [histfile-5](bugs/histfile-5.md) | a second terminal's Up logs a command that has not run |  |
 | [interrupts-2](bugs/interrupts-2.md) | a replay sends Ctrl-C too early, or misses a loop | interrupts-3 |

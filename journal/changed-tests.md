@@ -162,3 +162,5 @@ A second reader (a model) agreed that the test was wrong, and required two chang
 A second reader (a model) read the changes of [header-check](bugs/header-check.md), [test-pauses](bugs/test-pauses.md) and [refused-program](bugs/refused-program.md), and found the earlier tests wrong or obsolete.
 Two are slightly looser: the header check accepts any number of copies of a delayed segment, and the second successor of a takeover need not send a probe.
 The eviction test no longer runs with hedging and silence detection. The test of refused-program is stricter on discards, but no longer checks the other effects.
+
+Another reader (a model) found the replacement of [wtmp-lines](bugs/wtmp-lines.md) stricter.

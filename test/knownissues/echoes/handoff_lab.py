@@ -1,0 +1,1 @@
+../protocols/handoff_lab.py
