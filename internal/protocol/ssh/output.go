@@ -38,10 +38,14 @@ func (c *serverConn) Write(messages ...protocol.Message) error {
 	}
 	c.removeClosedChannels()
 	c.rekeyIfDue()
-	if err := c.flushOutput(); err != nil {
-		return err
+	err := c.flushOutput()
+	if err == nil {
+		err = c.waitForBacklog()
 	}
-	return c.waitForBacklog()
+	if errors.Is(err, io.EOF) { // Both release the mutex, so the client's input may have ended meanwhile.
+		return c.discardOutputs(messages)
+	}
+	return err
 }
 
 // discardOutputs returns c.err, which ends the session, unless the client has ended its input
