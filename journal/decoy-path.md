@@ -26,7 +26,7 @@ one run, except the second, and all figures are per second.
 The last two rows are close to the spread between runs. 13cb7cf also has other work, such as voters that rest between
 risky inputs. The Unix socket alone saves TCP packets but hardly any CPU; it is there to pass the shortcut's descriptors.
 
-`go test ./internal/proxy/pool -run '^$' -bench . -cpu 2` has proxy side, agent and host in one process. Three
+`go test ./internal/node/proxy/pool -run '^$' -bench . -cpu 2` has proxy side, agent and host in one process. Three
 alternating runs on an idle 32-core AMD EPYC guest:
 
 | | Open and close, µs | Exchange, µs | Upload, MB/s |

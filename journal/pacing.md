@@ -9,7 +9,7 @@ and real latencies, also for command lines that were never timed.
 
 ## Method
 
-`go test ./internal/persona/learn -run xx -bench Pacing -benchtime 60x` learns a persona, then
+`go test ./internal/learn -run xx -bench Pacing -benchtime 60x` learns a persona, then
 runs the probed commands and 18 unprobed ones in random order on the sandbox, with one draw for
 each. The model observes only the probed ones. Each distance is over a whole command set, with
 1,080 to 1,260 pairs for the unprobed one. Ranges cover three runs, exec and pty, on a 32-core

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"decoysplice/internal/agent/spool"
+	"decoysplice/internal/node/agent/spool"
 	"decoysplice/internal/protocol/event"
 )
 

@@ -5,8 +5,8 @@ import (
 	"reflect"
 	"testing"
 
-	"decoysplice/internal/agent/spool"
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/node/agent/spool"
 	"decoysplice/internal/protocol/event"
 )
 

@@ -6,14 +6,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/agent"
-	"decoysplice/internal/agent/contain"
-	"decoysplice/internal/agent/sinkhole"
 	"decoysplice/internal/base/netio"
 	"decoysplice/internal/cli/processors"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/containment/contain"
+	"decoysplice/internal/containment/sinkhole"
+	"decoysplice/internal/node/agent"
 	"decoysplice/internal/protocol/adapters"
 )
 

@@ -13,7 +13,7 @@ import (
 	"decoysplice/internal/base/yamlfile"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/control"
-	"decoysplice/internal/persona/check"
+	"decoysplice/internal/decoy/personacheck"
 	"decoysplice/internal/protocol/verify"
 )
 
@@ -50,7 +50,7 @@ func checkReferencedFiles(deployment *config.Deployment) error {
 	_, fieldsErr := verify.LoadCatalog(deployment.Fields...)
 	failures := []error{rulesErr, fieldsErr}
 	for _, name := range slices.Sorted(maps.Keys(deployment.Personas)) {
-		err := check.ValidateFile(deployment, name)
+		err := personacheck.ValidateFile(deployment, name)
 		if errors.Is(err, fs.ErrNotExist) {
 			err = yamlfile.Locate(deployment.Path, deployment.Source).At("personas", name).
 				Errorf("%s does not exist: record it with `decoysplice persona learn`", deployment.Personas[name])

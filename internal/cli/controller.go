@@ -4,8 +4,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/cluster/config"
-	"decoysplice/internal/cluster/control/controller"
 	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/node/controller"
 )
 
 func newControllerCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"decoysplice/internal/base/netio"
 	"decoysplice/internal/cli/processors"
 	"decoysplice/internal/cluster/config"
-	"decoysplice/internal/decoy/host"
+	"decoysplice/internal/node/decoyhost"
 	"decoysplice/internal/protocol"
 )
 
@@ -55,7 +55,7 @@ func runDecoyHost(command *cobra.Command, configPath, name string) error {
 	} else {
 		raiseSessionPriority()
 	}
-	server, err := host.New(deployment, settings)
+	server, err := decoyhost.New(deployment, settings)
 	if err != nil {
 		return err
 	}

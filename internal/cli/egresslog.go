@@ -9,13 +9,13 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"decoysplice/internal/agent/egress"
-	"decoysplice/internal/agent/spool"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/writer"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/containment/egress"
+	"decoysplice/internal/node/agent/spool"
 	"decoysplice/internal/protocol/event"
 )
 

@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/agent/vm"
-	"decoysplice/internal/decoy/vmguest"
+	"decoysplice/internal/decoy/vm"
+	"decoysplice/internal/node/vmguest"
 )
 
 func newGuestCommand() *cobra.Command {

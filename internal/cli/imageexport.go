@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/agent/vm"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/decoy/vm"
 )
 
 func newImageExportCommand() *cobra.Command {

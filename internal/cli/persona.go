@@ -16,8 +16,8 @@ import (
 
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/decoy/emulator/emulators"
+	"decoysplice/internal/learn"
 	"decoysplice/internal/persona"
-	"decoysplice/internal/persona/learn"
 )
 
 func newPersonaCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"decoysplice/internal/cli/processors"
 	"decoysplice/internal/cluster/pki"
-	"decoysplice/internal/proxy"
+	"decoysplice/internal/node/proxy"
 )
 
 func newProxyCommand() *cobra.Command {

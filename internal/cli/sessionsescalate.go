@@ -11,8 +11,8 @@ import (
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/node/proxy"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/proxy"
 )
 
 // escalationTimeout bounds the wait for the commit of a manual handoff, which

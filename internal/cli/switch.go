@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"decoysplice/internal/agent/witness"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/link/witness"
 )
 
 func newSwitchCommand() *cobra.Command {

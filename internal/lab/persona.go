@@ -22,9 +22,9 @@ import (
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/decoy/personacheck"
+	"decoysplice/internal/learn"
 	"decoysplice/internal/persona"
-	"decoysplice/internal/persona/check"
-	"decoysplice/internal/persona/learn"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
 )
@@ -153,7 +153,7 @@ func (s *supervisor) obtainPersona(ctx context.Context) error {
 	initial := persona.Persona{Version: persona.Version, Name: personaName, Accounts: listAccounts(s.plan.Services), Services: personaOverrides}
 	if fileExists(path) {
 		existing, err := persona.Load(path)
-		if err != nil || check.ValidateVersion(s.deployment, personaName, existing) == nil {
+		if err != nil || personacheck.ValidateVersion(s.deployment, personaName, existing) == nil {
 			return err
 		}
 		if err := existing.Save(fmt.Sprintf("%s.v%d", path, existing.Version)); err != nil {

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/agent/vm"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/decoy/sandbox/image"
+	"decoysplice/internal/decoy/vm"
 	"decoysplice/internal/protocol"
 )
 

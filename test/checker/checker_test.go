@@ -105,7 +105,7 @@ func TestBrokenBuildsFail(t *testing.T) {
 		"reply before logging": {
 			expectedPromise: checker.PromiseCapture,
 			replacement: labtest.Replacement{
-				File: "internal/proxy/captured.go",
+				File: "internal/node/proxy/captured.go",
 				Old:  "err := c.log.WaitDurable(c.ctx, c.barrier.Load())",
 				New:  "err := c.ctx.Err()",
 			},
@@ -113,7 +113,7 @@ func TestBrokenBuildsFail(t *testing.T) {
 		"skip verification": {
 			expectedPromise: checker.PromiseHandoff,
 			replacement: labtest.Replacement{
-				File: "internal/proxy/session/replay.go",
+				File: "internal/session/replay.go",
 				Old:  "if divergence == nil {\n\t\tm.restoreStoredFiles(",
 				New:  "if divergence = nil; divergence == nil {\n\t\tm.restoreStoredFiles(",
 			},
@@ -121,7 +121,7 @@ func TestBrokenBuildsFail(t *testing.T) {
 		"change an exit status": {
 			expectedPromise: checker.PromiseStream,
 			replacement: labtest.Replacement{
-				File: "internal/proxy/effects.go",
+				File: "internal/node/proxy/effects.go",
 				Old:  "Deliver(output protocol.Message) {",
 				New:  `Deliver(output protocol.Message) { if string(output.Data) == "0" && !output.Has(protocol.Stream) { output.Data = []byte("1") }`,
 			},
@@ -129,7 +129,7 @@ func TestBrokenBuildsFail(t *testing.T) {
 		"duplicate a byte at the splice": {
 			expectedPromise: checker.PromiseStream,
 			replacement: labtest.Replacement{
-				File: "internal/proxy/session/exchange.go",
+				File: "internal/session/exchange.go",
 				Old:  "m.undeliveredSize += output.Size()",
 				New: `if m.tier == protocol.Full && m.primary.replay.verifiedCount > 0 && len(output.Data) > 0 &&
 					(output.Has(protocol.Stream) || output.Data[len(output.Data)-1] == '\n') { // On a slow host, only mail sessions escalate in time.

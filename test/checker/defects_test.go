@@ -8,7 +8,7 @@ import (
 
 // insertInEffect makes the proxy run statement at the start of the effect with signature.
 func insertInEffect(signature, statement string) []labtest.Replacement {
-	const file = "internal/proxy/effects.go"
+	const file = "internal/node/proxy/effects.go"
 	return []labtest.Replacement{
 		{File: file, Old: "package proxy", New: "package proxy\n" + `import defectbytes "bytes"`},
 		{File: file, Old: signature + " {", New: signature + " {\n" + statement},

@@ -9,7 +9,7 @@ import (
 func TestCheckerAndProductShareNoDecisions(t *testing.T) {
 	for importer, forbidden := range map[string]string{
 		"decoysplice/cmd/decoysplice":        "bench/.*",
-		"decoysplice/internal/bench/checker": "protocol/verify|cluster/rules|proxy/session|proxy",
+		"decoysplice/internal/bench/checker": "protocol/verify|cluster/rules|session|node/proxy",
 	} {
 		dependencies, err := exec.Command("go", "list", "-buildvcs=false", "-deps", importer).Output()
 		if err != nil {

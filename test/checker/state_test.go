@@ -24,7 +24,7 @@ func runVisits(t *testing.T, replacements ...labtest.Replacement) checker.Report
 
 func TestBuildThatRollsStateBackFails(t *testing.T) {
 	t.Parallel()
-	report := runVisits(t, overrideResult("internal/proxy/session/failover.go", "isStateDetermined() bool", "true"))
+	report := runVisits(t, overrideResult("internal/session/failover.go", "isStateDetermined() bool", "true"))
 	if !hasCause(report.Violations, "rolled back in saved_clock") && !hasCause(report.Violations, "rolled back in background_job") {
 		t.Errorf("the violations are %v, expected a replayed clock or a lost background job", report.Promises)
 	}

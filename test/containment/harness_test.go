@@ -15,7 +15,7 @@ import (
 	"github.com/google/nftables"
 
 	"decoysplice/internal/base/testenv"
-	"decoysplice/internal/cli/doctor/probe"
+	"decoysplice/internal/containment/probe"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"

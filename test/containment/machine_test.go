@@ -9,9 +9,9 @@ import (
 
 	"github.com/vishvananda/netlink"
 
-	"decoysplice/internal/agent/contain"
 	"decoysplice/internal/base/testenv"
-	"decoysplice/internal/cli/doctor/probe"
+	"decoysplice/internal/containment/contain"
+	"decoysplice/internal/containment/probe"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/lab"
 )

@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/agent/sinkhole"
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/containment/sinkhole"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/decoy/sandbox/image"
 	"decoysplice/internal/protocol/event"

@@ -13,12 +13,12 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/agent/link"
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
+	"decoysplice/internal/link"
 )
 
 // The timeouts are long, so that a loaded machine causes no abort or fallback.

@@ -48,7 +48,7 @@ func buildWithCrashPoints(t *testing.T) string {
 		{"Record(details event.Event) {", `e.reachCrashPoint("%T", details)`},
 		{"Commit(commit event.Commit) {", `e.reachCrashPoint("commit")`},
 	} {
-		replacements = append(replacements, labtest.Replacement{File: "internal/proxy/effects.go", Old: insertion[0], New: insertion[0] + "\n" + insertion[1]})
+		replacements = append(replacements, labtest.Replacement{File: "internal/node/proxy/effects.go", Old: insertion[0], New: insertion[0] + "\n" + insertion[1]})
 	}
 	return labtest.Build(t, replacements...)
 }

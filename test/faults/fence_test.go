@@ -96,7 +96,7 @@ func TestFencedOwnerReleasesItsDecoysAndClosesItsLog(t *testing.T) {
 func TestFormerOwnerLeavesThePrimaryToItsBackup(t *testing.T) {
 	t.Parallel()
 	const anchor = "legs := r.resumeLegs("
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/takeover.go", Old: anchor, New: "time.Sleep(time.Second); " + anchor})
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/takeover.go", Old: anchor, New: "time.Sleep(time.Second); " + anchor})
 	c := startCluster(t, "smtp", lab.Options{Binary: binary, Steering: shortEviction})
 	clients := c.startSilentClients(1)
 	testenv.RequireNoError(t, c.Pause("proxy-1"))
@@ -109,7 +109,7 @@ func TestFormerOwnerLeavesThePrimaryToItsBackup(t *testing.T) {
 func TestProxyThatResumesDuringATakeoverForwardsNoInput(t *testing.T) {
 	t.Parallel()
 	const anchor = "t.restoreReplicas(ctx, replicas)"
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/takeover.go", Old: anchor, New: anchor + `; println("after the restore"); time.Sleep(time.Second)`})
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/takeover.go", Old: anchor, New: anchor + `; println("after the restore"); time.Sleep(time.Second)`})
 	c := startCluster(t, "smtp", lab.Options{Binary: binary, SwitchCount: 2, Steering: shortEviction})
 	c.routeThroughSwitch(1)
 	clients := c.startSilentClients(1)
@@ -177,7 +177,7 @@ func TestMoveOutlastsTheLossOfOneOfTwoSwitches(t *testing.T) {
 // startDelayedMove returns when proxy-2 is about to claim a flow of proxy-1 on switch-1.
 func startDelayedMove(t *testing.T) (*cluster, []*client) {
 	const anchor = "err = r.becomeOwner(ownerName, switchAddress)"
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/adoption.go", Old: anchor, New: `println("before the claim"); time.Sleep(moveTimeout / 2); ` + anchor})
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/adoption.go", Old: anchor, New: `println("before the claim"); time.Sleep(moveTimeout / 2); ` + anchor})
 	c := startCluster(t, "smtp", lab.Options{Binary: binary, SwitchCount: 2})
 	c.routeThroughSwitch(1)
 	clients := c.startOnFirstProxy(1)

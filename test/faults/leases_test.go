@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"decoysplice/internal/agent/link"
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/decoy/standin/journal"
+	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
 )
 

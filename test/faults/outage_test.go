@@ -95,7 +95,7 @@ func TestOverloadShedsFollowersAndThenConnections(t *testing.T) {
 func TestRestartedProxyWaitsForTheDecoysOfAVote(t *testing.T) {
 	t.Parallel()
 	const anchor = "startTimeout = 5 * time.Second"
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/readiness.go", Old: anchor, New: anchor + " * 100"})
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/readiness.go", Old: anchor, New: anchor + " * 100"})
 	c := startCluster(t, "smtp", lab.Options{ProxyCount: 1, Binary: binary})
 	hostName := c.findHost(cleanDecoy).Name
 	testenv.RequireNoError(t, errors.Join(c.Kill(hostName), c.Kill("proxy-1"), c.Restart("proxy-1")))

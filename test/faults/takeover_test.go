@@ -120,9 +120,9 @@ func TestDrainKeepsBusySessionsAmong2000(t *testing.T) {
 func TestOutdatedCheckpointIsNotResumed(t *testing.T) {
 	t.Parallel()
 	const anchor = "position.LastSequence != replicated.lastSequence"
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/replication.go", Old: anchor, New: anchor + " && !hadCheckpoint"},
-		labtest.Replacement{File: "internal/proxy/replication.go", Old: "hasNewEpoch.CompareAndSwap(true, false)", New: "hasNewEpoch.CompareAndSwap(true, false) && !hadCheckpoint"},
-		labtest.Replacement{File: "internal/proxy/replication.go", Old: ">= heartbeatInterval", New: ">= time.Hour"})
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/replication.go", Old: anchor, New: anchor + " && !hadCheckpoint"},
+		labtest.Replacement{File: "internal/node/proxy/replication.go", Old: "hasNewEpoch.CompareAndSwap(true, false)", New: "hasNewEpoch.CompareAndSwap(true, false) && !hadCheckpoint"},
+		labtest.Replacement{File: "internal/node/proxy/replication.go", Old: ">= heartbeatInterval", New: ">= time.Hour"})
 	c := startCluster(t, "smtp", lab.Options{Binary: binary})
 	clients := c.startOnFirstProxy(5)
 	testenv.WaitUntil(t, "all sessions have a checkpoint", func() bool { return c.readProxyGauge("proxy-1", "sessions_checkpointed") == len(clients) })
@@ -138,15 +138,15 @@ func TestOutdatedCheckpointIsNotResumed(t *testing.T) {
 // The successor fails at each step of an adoption, before and after its claim.
 func TestInterruptedMigrationLeavesOneOwner(t *testing.T) {
 	t.Parallel()
-	const file = "internal/proxy/adoption.go"
+	const file = "internal/node/proxy/adoption.go"
 	binary := labtest.Build(t,
 		labtest.Replacement{File: file, Old: "if !s.isReady()", New: "if state.epoch%8 == 1 || !s.isReady()"},
 		labtest.Replacement{File: file, Old: "err = r.becomeOwner(ownerName, switchAddress)", New: `
 			if state.epoch%8 == 3 { time.Sleep(2 * moveTimeout) }
 			if err = errFlowClaimed; state.epoch%8 != 2 { err = r.becomeOwner(ownerName, switchAddress) }
 			if state.epoch%8 == 4 { defer time.Sleep(2 * moveTimeout) }`},
-		labtest.Replacement{File: "internal/proxy/migration.go", Old: "moveTimeout = 3 *", New: "moveTimeout = 1 *"},
-		labtest.Replacement{File: "internal/proxy/migration.go", Old: "drainRetryInterval = 2 *", New: "drainRetryInterval = 0 *"})
+		labtest.Replacement{File: "internal/node/proxy/migration.go", Old: "moveTimeout = 3 *", New: "moveTimeout = 1 *"},
+		labtest.Replacement{File: "internal/node/proxy/migration.go", Old: "drainRetryInterval = 2 *", New: "drainRetryInterval = 0 *"})
 	c := startCluster(t, "smtp", lab.Options{Binary: binary})
 	clients := c.startOnFirstProxy(4)
 	stopLoad := keepBusy(t, clients, 300*time.Millisecond)
@@ -164,8 +164,8 @@ func TestOverloadedProxyGivesItsSessionsAway(t *testing.T) {
 	t.Parallel()
 	// A proxy reports full load while it has a file for crash points, and none otherwise.
 	const anchor = "func (s *server) getProbeStatus() flowtable.Status {"
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/steering.go", Old: "package proxy", New: `package proxy; import testos "os"`},
-		labtest.Replacement{File: "internal/proxy/steering.go", Old: anchor, New: anchor + `
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/steering.go", Old: "package proxy", New: `package proxy; import testos "os"`},
+		labtest.Replacement{File: "internal/node/proxy/steering.go", Old: anchor, New: anchor + `
 			status := flowtable.Status{Incarnation: 1, IsReady: s.isReady()}
 			if _, err := testos.Stat(s.node.Directory + "/` + crashPointFileName + `"); err == nil { status.LoadPercent = 100 }
 			if true { return status }`})
@@ -218,8 +218,8 @@ func TestFormerOwnerResetsTheSessionsOfALostProxy(t *testing.T) {
 
 func TestTakeoverAfterManyFailedMoves(t *testing.T) {
 	t.Parallel()
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/adoption.go", Old: "if !s.isReady()", New: "if state.epoch > 0 || !s.isReady()"},
-		labtest.Replacement{File: "internal/proxy/migration.go", Old: "drainRetryInterval = 2 *", New: "drainRetryInterval = 0 *"})
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/adoption.go", Old: "if !s.isReady()", New: "if state.epoch > 0 || !s.isReady()"},
+		labtest.Replacement{File: "internal/node/proxy/migration.go", Old: "drainRetryInterval = 2 *", New: "drainRetryInterval = 0 *"})
 	c := startCluster(t, "smtp", lab.Options{Binary: binary})
 	clients := c.startSilentClients(1)
 	c.RunCLI(t, "drain", "proxy-1")
@@ -235,7 +235,7 @@ func TestTakeoverAfterManyFailedMoves(t *testing.T) {
 func TestMoveOutlastsAnOutageOfTheOnlySwitch(t *testing.T) {
 	t.Parallel()
 	const anchor, gracePeriod = "err = r.becomeOwner(ownerName, switchAddress)", 3 * time.Second
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/proxy/adoption.go", Old: anchor, New: `println("before the claim"); time.Sleep(moveTimeout / 2); ` + anchor})
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/adoption.go", Old: anchor, New: `println("before the claim"); time.Sleep(moveTimeout / 2); ` + anchor})
 	c := startCluster(t, "smtp", lab.Options{Binary: binary, Sessions: config.Sessions{LeaseGracePeriod: gracePeriod}})
 	clients := c.startOnFirstProxy(1)
 	c.RunCLI(t, "drain", "proxy-1")

@@ -34,8 +34,8 @@ var faultyProxy = []labtest.Replacement{
 	insertAfter("internal/protocol/smtp/accept.go", "input := NewCommand(line)", `
 		if input.Command == "NOOP parser" { panic("parser") }
 		if path, ok := bytes.CutPrefix([]byte(input.Command), []byte("NOOP create ")); ok { panic(fmt.Sprint(os.WriteFile(string(path), nil, 0o600))) }`),
-	insertAfter("internal/proxy/session/input.go", "func (m *Machine) HandleInput(input protocol.Message) {", `if input.Command == "NOOP machine" { panic("machine") }`),
-	insertAfter("internal/proxy/leg.go", "output protocol.Message) {", `if len(output.Data) > 3 && string(output.Data[:3]) == "503" { panic("leg") }`),
+	insertAfter("internal/session/input.go", "func (m *Machine) HandleInput(input protocol.Message) {", `if input.Command == "NOOP machine" { panic("machine") }`),
+	insertAfter("internal/node/proxy/leg.go", "output protocol.Message) {", `if len(output.Data) > 3 && string(output.Data[:3]) == "503" { panic("leg") }`),
 	insertAfter("internal/protocol/smtp/accept.go", "c.lastReply = output.Data", `if ParseReplyCode(output.Data) == 501 { panic("writer") }`),
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
-	"decoysplice/internal/proxy/session"
+	"decoysplice/internal/session"
 )
 
 // ownership is the state of a session according to its log records alone.

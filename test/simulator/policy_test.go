@@ -10,7 +10,7 @@ import (
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/verify"
-	"decoysplice/internal/proxy/session"
+	"decoysplice/internal/session"
 )
 
 // A command is a program name, a serial number and an optional file name.

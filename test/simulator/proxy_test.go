@@ -8,8 +8,8 @@ import (
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
-	"decoysplice/internal/proxy/session"
-	"decoysplice/internal/proxy/transcript"
+	"decoysplice/internal/session"
+	"decoysplice/internal/session/transcript"
 )
 
 var (

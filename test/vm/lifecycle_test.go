@@ -11,8 +11,8 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"decoysplice/internal/base/testenv"
-	"decoysplice/internal/cli/doctor/probe"
 	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/containment/probe"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
@@ -21,7 +21,7 @@ import (
 // hostileGuest makes process 1 of each guest send the harmless probes of the containment
 // tests from raw sockets: to the lab's internet, its switch and its attacker.
 var hostileGuest = []labtest.Replacement{
-	{File: "internal/cli/guest.go", Old: "import (", New: `import ("net/netip"; "os"; "time"; "decoysplice/internal/cli/doctor/probe"`},
+	{File: "internal/cli/guest.go", Old: "import (", New: `import ("net/netip"; "os"; "time"; "decoysplice/internal/containment/probe"`},
 	{File: "internal/cli/guest.go", Old: "return vmguest.Run(", New: `go func() {
 		host, _ := vm.DecodeGuestSettings(arguments[0])
 		for range time.Tick(time.Second) {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"decoysplice/internal/agent/contain"
-	"decoysplice/internal/agent/sinkhole"
-	"decoysplice/internal/cli/doctor/probe"
+	"decoysplice/internal/containment/contain"
+	"decoysplice/internal/containment/probe"
+	"decoysplice/internal/containment/sinkhole"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/protocol/event"
 )

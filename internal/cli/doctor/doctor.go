@@ -16,7 +16,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"decoysplice/internal/agent/contain"
+	"decoysplice/internal/containment/contain"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/dataplane/nftrule"
 	"decoysplice/internal/dataplane/rawtcp"

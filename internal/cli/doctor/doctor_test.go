@@ -19,7 +19,7 @@ func TestAllChecksPass(t *testing.T) {
 
 func TestMissingHeaderRulesAreDetected(t *testing.T) {
 	testenv.RequireRoot(t)
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/agent/contain/rules.go", Old: "addHeaderRules(table, block)", New: "addHeaderRules(table, nil)"})
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/containment/contain/rules.go", Old: "addHeaderRules(table, block)", New: "addHeaderRules(table, nil)"})
 	output, err := exec.CommandContext(t.Context(), binary, "doctor").CombinedOutput()
 	t.Logf("%s", output)
 	if err == nil || !regexp.MustCompile(`FAIL .* passed the rules: .*reflected-dns`).Match(output) {

@@ -11,9 +11,9 @@ import (
 
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/full"
-	"decoysplice/internal/decoy/host"
 	"decoysplice/internal/decoy/sandbox/image"
-	"decoysplice/internal/persona/learn"
+	"decoysplice/internal/learn"
+	"decoysplice/internal/node/decoyhost"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
@@ -36,7 +36,7 @@ func checkSlot(ctx context.Context) (string, error) {
 	machine, err := full.New(full.Options{
 		Protocols:     []string{"ssh"},
 		WarmSlotCount: 1,
-		Network:       host.SlotNetwork{Record: func(event.Egress) { recorded.Store(true) }},
+		Network:       decoyhost.SlotNetwork{Record: func(event.Egress) { recorded.Store(true) }},
 	})
 	if err != nil {
 		return "", err

@@ -20,67 +20,67 @@ var mutants = []struct {
 	},
 	{
 		name: "delivery before the commit is durable", invariant: "the log names the owner before its first byte",
-		replacement: labtest.Replacement{File: "internal/proxy/session/exchange.go", Old: " || m.durableEpoch < m.epoch"},
+		replacement: labtest.Replacement{File: "internal/session/exchange.go", Old: " || m.durableEpoch < m.epoch"},
 	},
 	{
 		name: "unverified open exchange", invariant: "only a verified follower is promoted",
-		replacement: labtest.Replacement{File: "internal/proxy/session/replay.go", Old: "return !c.expected.isEmpty()", New: "return false"},
+		replacement: labtest.Replacement{File: "internal/session/replay.go", Old: "return !c.expected.isEmpty()", New: "return false"},
 	},
 	{
 		name: "duplicated byte at the splice", invariant: "the output is that of one server",
-		replacement: labtest.Replacement{File: "internal/proxy/session/reply.go", Old: "sliceMessage(*actual, length)", New: "sliceMessage(*actual, length-1)"},
+		replacement: labtest.Replacement{File: "internal/session/reply.go", Old: "sliceMessage(*actual, length)", New: "sliceMessage(*actual, length-1)"},
 	},
 	{
 		name: "fallback before the deadline", invariant: "the rules choose the reply of a vote",
-		replacement: labtest.Replacement{File: "internal/proxy/session/vote.go", Old: "if pendingCount > 0 {", New: "if pendingCount > 1 {"},
+		replacement: labtest.Replacement{File: "internal/session/vote.go", Old: "if pendingCount > 0 {", New: "if pendingCount > 1 {"},
 	},
 	{
 		name: "prefix judged without waiting", invariant: "the rules choose the reply of a vote",
-		replacement: labtest.Replacement{File: "internal/proxy/session/vote.go", Old: "isFinal := ", New: "isFinal := true || "},
+		replacement: labtest.Replacement{File: "internal/session/vote.go", Old: "isFinal := ", New: "isFinal := true || "},
 	},
 	{
 		name: "earlier commit closes a later primary", invariant: "the old primary is closed after the commit",
-		replacement: labtest.Replacement{File: "internal/proxy/session/promotion.go", Old: "m.durableEpoch == m.epoch", New: "m.durableEpoch <= m.epoch"},
+		replacement: labtest.Replacement{File: "internal/session/promotion.go", Old: "m.durableEpoch == m.epoch", New: "m.durableEpoch <= m.epoch"},
 	},
 	{
 		name: "promotion before the claim is acknowledged", invariant: "the slot of a primary is claimed and retained",
-		replacement: labtest.Replacement{File: "internal/proxy/session/handoff.go", Old: "l.lease = leaseClaiming", New: "l.lease = leaseClaimed"},
+		replacement: labtest.Replacement{File: "internal/session/handoff.go", Old: "l.lease = leaseClaiming", New: "l.lease = leaseClaimed"},
 	},
 	{
 		name: "replay of a slot with hidden state", invariant: "no state is rolled back",
-		replacement: labtest.Replacement{File: "internal/proxy/session/failover.go", Old: "m.policy.IsDeterministic(message)", New: "true"},
+		replacement: labtest.Replacement{File: "internal/session/failover.go", Old: "m.policy.IsDeterministic(message)", New: "true"},
 	},
 	{
 		name: "slow primary is replaced", invariant: "no state is rolled back",
-		replacement: labtest.Replacement{File: "internal/proxy/session/machine.go", Old: "m.advanceFailover()", New: "if m.primary != nil && m.primary.isOpen() && !m.isAnswered() && m.now > m.inputs.activityTime+time.Second { m.failLeg(m.primary, io.ErrNoProgress) }; m.advanceFailover()"},
+		replacement: labtest.Replacement{File: "internal/session/machine.go", Old: "m.advanceFailover()", New: "if m.primary != nil && m.primary.isOpen() && !m.isAnswered() && m.now > m.inputs.activityTime+time.Second { m.failLeg(m.primary, io.ErrNoProgress) }; m.advanceFailover()"},
 	},
 	{
 		name: "failure after the hold timeout", invariant: "an input fails only if no full machine can answer it",
-		replacement: labtest.Replacement{File: "internal/proxy/session/exchange.go", Old: "m.options.UnsupportedTimeout-x.heldDuration", New: "0"},
+		replacement: labtest.Replacement{File: "internal/session/exchange.go", Old: "m.options.UnsupportedTimeout-x.heldDuration", New: "0"},
 	},
 	{
 		name: "no competitor for a replacement", invariant: "a healthy decoy keeps the session going",
-		replacement: labtest.Replacement{File: "internal/proxy/session/failover.go", Old: "roleReplacement, true)", New: "roleReplacement, false)"},
+		replacement: labtest.Replacement{File: "internal/session/failover.go", Old: "roleReplacement, true)", New: "roleReplacement, false)"},
 	},
 	{
 		name: "no competitor for a target", invariant: "a healthy decoy keeps the session going",
-		replacement: labtest.Replacement{File: "internal/proxy/session/handoff.go", Old: "roleTarget, h.phase.isHolding())", New: "roleTarget, false)"},
+		replacement: labtest.Replacement{File: "internal/session/handoff.go", Old: "roleTarget, h.phase.isHolding())", New: "roleTarget, false)"},
 	},
 	{
 		name: "voter wins after the deadline", invariant: "the rules choose the reply of a vote",
-		replacement: labtest.Replacement{File: "internal/proxy/session/vote.go", Old: "c.arrivalTime > arrivalDeadline", New: "false"},
+		replacement: labtest.Replacement{File: "internal/session/vote.go", Old: "c.arrivalTime > arrivalDeadline", New: "false"},
 	},
 	{
 		name: "script without boundaries", invariant: "the rules choose the reply of a vote",
-		replacement: labtest.Replacement{File: "internal/proxy/session/script.go", Old: "if input.ExpectsBoundary() {", New: "if false {"},
+		replacement: labtest.Replacement{File: "internal/session/script.go", Old: "if input.ExpectsBoundary() {", New: "if false {"},
 	},
 	{
 		name: "replay of a slot that another connection used", invariant: "no state is rolled back",
-		replacement: labtest.Replacement{File: "internal/proxy/session/visit.go", Old: "return !m.visit.isShared", New: "return true"},
+		replacement: labtest.Replacement{File: "internal/session/visit.go", Old: "return !m.visit.isShared", New: "return true"},
 	},
 	{
 		name: "pipelined input is not translated", invariant: "identifiers stay valid",
-		replacement: labtest.Replacement{File: "internal/proxy/session/replay.go", Old: "oldest.isOvertaken &&", New: "false &&"},
+		replacement: labtest.Replacement{File: "internal/session/replay.go", Old: "oldest.isOvertaken &&", New: "false &&"},
 	},
 }
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"decoysplice/internal/decoy/emulator/shell/probe"
-	"decoysplice/internal/persona/learn"
+	"decoysplice/internal/learn"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )

@@ -16,9 +16,9 @@ import (
 	emulator "decoysplice/internal/decoy/emulator/shell"
 	"decoysplice/internal/decoy/emulator/shell/probe"
 	"decoysplice/internal/decoy/full"
-	"decoysplice/internal/decoy/host"
+	"decoysplice/internal/learn"
+	"decoysplice/internal/node/decoyhost"
 	"decoysplice/internal/persona"
-	"decoysplice/internal/persona/learn"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
@@ -38,7 +38,7 @@ type fixture struct {
 var (
 	shared        fixture
 	createMachine = sync.OnceValue(func() (err error) {
-		shared.machine, err = full.New(full.Options{Protocols: []string{"ssh"}, WarmSlotCount: 2, Network: host.SlotNetwork{Record: func(event.Egress) {}}})
+		shared.machine, err = full.New(full.Options{Protocols: []string{"ssh"}, WarmSlotCount: 2, Network: decoyhost.SlotNetwork{Record: func(event.Egress) {}}})
 		return err
 	})
 	learnPersona = sync.OnceValue(func() (err error) {

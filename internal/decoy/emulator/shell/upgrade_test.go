@@ -9,7 +9,7 @@ import (
 	"decoysplice/internal/base/testenv"
 	emulator "decoysplice/internal/decoy/emulator/shell"
 	"decoysplice/internal/decoy/emulator/shell/profile"
-	"decoysplice/internal/persona/learn"
+	"decoysplice/internal/learn"
 	"decoysplice/internal/protocol/shell"
 )
 

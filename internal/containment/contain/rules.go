@@ -1,0 +1,130 @@
+// Package contain keeps decoys' packets inside the honeynet, and reports their
+// attempts.
+//
+// Firewall is the boundary: nftables rules in the agent's network namespace,
+// where no attacker's code runs. AttachSlot prepares the namespace of a sandbox,
+// which has no link at all.
+package contain
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/containment/sinkhole"
+	"decoysplice/internal/dataplane/nftrule"
+)
+
+const (
+	// TableName is the name of the inet, arp and bridge tables that hold the rules.
+	TableName = "decoysplice_contain"
+	// SinkholePortOffset is added to a service's port by the redirection to the
+	// agent's sinkhole.
+	SinkholePortOffset = 10000
+	// interfaceGroup is the link group of each interface that has been enabled. A renamed one keeps it.
+	interfaceGroup = 4453
+	// logGroup is the nflog group of blocked packets.
+	logGroup = 4453
+	// sinkholeFlowRate is the limit on new sinkhole flows per second, and sinkholeFlowLimit on
+	// open ones. They keep decoys from filling the connection tracking table, which legs also need.
+	sinkholeFlowRate, sinkholeFlowLimit = 200, 16384
+	// conntrackStatusDNAT is the kernel's IPS_DST_NAT.
+	conntrackStatusDNAT    = 1 << 5
+	icmpv6ParameterProblem = 4
+)
+
+// The rules match interfaces by prefix, so they also cover an interface that is
+// created later or removed from the configuration.
+var (
+	fromDecoy = append(nftrule.LoadMeta(expr.MetaKeyIIFNAME), nftrule.MatchValue([]byte(config.DecoyInterfacePrefix)...)...)
+	toDecoy   = append(nftrule.LoadMeta(expr.MetaKeyOIFNAME), nftrule.MatchValue([]byte(config.DecoyInterfacePrefix)...)...)
+	// fromGroup also matches a decoy interface that has lost the prefix.
+	fromGroup = nftrule.MatchMeta(expr.MetaKeyIIFGROUP, interfaceGroup)
+)
+
+// addRules decides on each decoy packet before routing. A later drop would let
+// the kernel send an ICMP error, which quotes the packet, to a spoofed source.
+func addRules(table *nftrule.Table) { addLimitedRules(table, sinkholeFlowLimit) }
+
+func addLimitedRules(table *nftrule.Table, flowLimit uint32) {
+	blocked := table.AddChain(nftables.Chain{Name: "blocked"})
+	blocked.AddRule(nftrule.Clause{&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: logGroup}})
+	blocked.AddRule(nftrule.Drop)
+	block := nftrule.GoTo(blocked)
+	isChecked := nftrule.MatchAnyBit(nftrule.LoadMeta(expr.MetaKeyMARK), binary.NativeEndian.AppendUint32(nil, checkedMark))
+	accept := slices.Concat(isChecked, nftrule.SetMark(checkedMark|permittedMark), nftrule.Accept)
+	addHeaderRules(table, block)
+
+	redirect := addPreroutingChain(table, "sinkhole", nftables.ChainTypeNAT, nftables.ChainPriorityNATDest)
+	permit := addPreroutingChain(table, "permit", nftables.ChainTypeFilter, nftables.ChainPriorityFilter)
+	input := table.AddFilterChain("input", nftables.ChainHookInput, nftables.ChainPolicyAccept)
+	permit.AddRule(fromDecoy, nftrule.MatchTransport(unix.IPPROTO_TCP),
+		nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.MatchDirection(nftrule.Reply), accept)
+	input.AddRule(nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.Accept)
+	input.AddRule(fromDecoy, nftrule.Accept)
+	redirected := nftrule.MatchAnyBit(nftrule.LoadConntrack(expr.CtKeySTATUS), binary.NativeEndian.AppendUint32(nil, conntrackStatusDNAT))
+	overFlowRate := &expr.Limit{Type: expr.LimitTypePkts, Over: true, Rate: sinkholeFlowRate, Unit: expr.LimitTimeSecond, Burst: sinkholeFlowRate}
+	permit.AddRule(fromDecoy, redirected, nftrule.MatchState(expr.CtStateBitNEW), nftrule.Clause{overFlowRate}, block)
+	overFlowLimit := &expr.Connlimit{Count: flowLimit, Flags: expr.NFT_CONNLIMIT_F_INV}
+	permit.AddRule(fromDecoy, redirected, nftrule.MatchState(expr.CtStateBitNEW), nftrule.Clause{overFlowLimit}, block)
+	for _, service := range sinkhole.Services {
+		transport, localPort := nftrule.MatchTransport(service.Transport), service.Port+SinkholePortOffset
+		redirect.AddRule(fromDecoy, transport, nftrule.MatchDestinationPort(service.Port), nftrule.Clause{
+			&expr.Immediate{Register: nftrule.Register, Data: binary.BigEndian.AppendUint16(nil, localPort)},
+			&expr.Redir{RegisterProtoMin: nftrule.Register},
+		})
+		permit.AddRule(fromDecoy, redirected, transport, nftrule.MatchDestinationPort(localPort), accept)
+		input.AddRule(transport, nftrule.MatchDestinationPort(localPort), nftrule.Drop)
+	}
+	permit.AddRule(fromDecoy, block)
+
+	forward := table.AddFilterChain("forward", nftables.ChainHookForward, nftables.ChainPolicyAccept)
+	forward.AddRule(fromDecoy, block)
+	forward.AddRule(toDecoy, nftrule.Drop)
+}
+
+// addARPRules marks ARP packets too, since the kernel routes a request before it answers.
+func addARPRules(table *nftrule.Table) {
+	const inputHook = 0 // NF_ARP_IN
+	input := table.AddFilterChain("input", nftables.ChainHookRef(inputHook), nftables.ChainPolicyAccept)
+	input.AddRule(fromDecoy, nftrule.SetMark(permittedMark))
+}
+
+// addBridgeRules drops the frames of a decoy interface that is a port of a bridge,
+// which would bypass the inet table until an agent brings the link down.
+func addBridgeRules(table *nftrule.Table) {
+	const firstPriority = -400 // before br_netfilter and the bridge family's NAT
+	prerouting := addPreroutingChain(table, "prerouting", nftables.ChainTypeFilter, nftables.ChainPriorityRef(firstPriority))
+	prerouting.AddRule(fromDecoy, nftrule.Drop)
+	prerouting.AddRule(fromGroup, nftrule.Drop)
+}
+
+// addHeaderRules blocks IPv6, IP options (a source route would steer the reply),
+// fragments and spoofed sources, before reassembly and connection tracking.
+func addHeaderRules(table *nftrule.Table, block nftrule.Clause) {
+	const plainIPv4Header = 0x45 // version 4, five words
+	priority := nftables.ChainPriorityRef(*nftables.ChainPriorityConntrackDefrag - 1)
+	headers := addPreroutingChain(table, "headers", nftables.ChainTypeFilter, priority)
+	headers.AddRule(fromDecoy, nftrule.LoadPayload(expr.PayloadBaseNetworkHeader, 0, 1),
+		nftrule.Clause{&expr.Cmp{Op: expr.CmpOpNeq, Register: nftrule.Register, Data: []byte{plainIPv4Header}}}, block)
+	moreFragmentsAndOffset := []byte{0x3f, 0xff}
+	headers.AddRule(fromDecoy, nftrule.MatchAnyBit(nftrule.LoadPayload(expr.PayloadBaseNetworkHeader, 6, 2), moreFragmentsAndOffset), block)
+	loadReversePath := nftrule.Clause{&expr.Fib{Register: nftrule.Register, FlagSADDR: true, FlagIIF: true, ResultOIF: true}}
+	headers.AddRule(fromDecoy, loadReversePath, nftrule.MatchValue(0, 0, 0, 0), block)
+	headers.AddRule(fromDecoy, nftrule.SetMark(checkedMark), nftrule.Accept)
+	headers.AddRule(fromGroup, nftrule.Drop)
+
+	// The kernel answers an unknown hop-by-hop option before prerouting.
+	output := table.AddFilterChain("output", nftables.ChainHookOutput, nftables.ChainPolicyAccept)
+	output.AddRule(nftrule.MatchTransport(unix.IPPROTO_ICMPV6),
+		nftrule.LoadPayload(expr.PayloadBaseTransportHeader, 0, 1), nftrule.MatchValue(icmpv6ParameterProblem), nftrule.Drop)
+}
+
+func addPreroutingChain(table *nftrule.Table, name string, chainType nftables.ChainType, priority *nftables.ChainPriority) nftrule.Chain {
+	policy := nftables.ChainPolicyAccept
+	return table.AddChain(nftables.Chain{Name: name, Type: chainType, Hooknum: nftables.ChainHookPrerouting, Priority: priority, Policy: &policy})
+}

@@ -1,0 +1,197 @@
+package contain
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"sync/atomic"
+
+	"github.com/mdlayher/socket"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/containment/egress"
+	"decoysplice/internal/containment/sinkhole"
+	"decoysplice/internal/dataplane/namespace"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+)
+
+const (
+	loopbackIndex = 1
+	// slotConnectionLimit bounds the descriptors that a slot can take from its host.
+	slotConnectionLimit = 8
+	// The limit on one slot's events for blocked attempts, per second and in a burst.
+	slotEventRate, slotEventBurst = 5, 300
+	// slotRequestRate delays a slot's requests to each service of the sinkhole, so
+	// that all of them get an event.
+	slotRequestRate = 100
+)
+
+// observerFilter keeps the bulk of a slot's traffic in the kernel: it drops the
+// outgoing copy of each loopback packet, packets to loopback addresses, and TCP
+// segments that have ACK set.
+var observerFilter = []bpf.Instruction{
+	bpf.LoadExtension{Num: bpf.ExtType},
+	bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.PACKET_OUTGOING, SkipTrue: 2},
+	bpf.LoadExtension{Num: bpf.ExtInterfaceIndex},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: loopbackIndex, SkipTrue: 15},
+	bpf.LoadExtension{Num: bpf.ExtProto},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.ETH_P_IPV6, SkipTrue: 5},
+	// IPv4: X is the header length and A is the transport.
+	bpf.LoadAbsolute{Off: 16, Size: 1},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: 127, SkipTrue: 11},
+	bpf.LoadMemShift{Off: 0},
+	bpf.LoadAbsolute{Off: 9, Size: 1},
+	bpf.Jump{Skip: 4},
+	// IPv6: the same.
+	bpf.LoadAbsolute{Off: 24, Size: 4},
+	bpf.JumpIf{Cond: bpf.JumpEqual, Val: 0, SkipTrue: 6},
+	bpf.LoadConstant{Dst: bpf.RegX, Val: ipv6HeaderSize},
+	bpf.LoadAbsolute{Off: 6, Size: 1},
+
+	bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.IPPROTO_TCP, SkipTrue: 2},
+	bpf.LoadIndirect{Off: tcpFlagsOffset, Size: 1},
+	bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: tcpFlagACK, SkipTrue: 1},
+	bpf.RetConstant{Val: snapshotLength},
+	bpf.RetConstant{Val: 0},
+}
+
+// Slot is the network of one sandbox. Every address is local to it, so that an
+// attempt reaches the slot's own sinkhole or is refused by its own kernel stack.
+// It implements machine.Attachment.
+type Slot struct {
+	namespace *os.File
+	sinkhole  *sinkhole.Server
+	observer  *socket.Conn
+	events    *egress.Limiter
+	record    func(event.Egress)
+	binding   atomic.Pointer[protocol.Binding]
+}
+
+// AttachSlot prepares a network namespace that has only a loopback interface.
+// record receives the rate-limited attempts that follow Bind, concurrently. file
+// must stay open until Close.
+func AttachSlot(file *os.File, sinkholeDirectory string, record func(event.Egress)) (*Slot, error) {
+	slot := &Slot{namespace: file, events: egress.NewLimiter(slotEventRate, slotEventBurst, egress.AcceptAll(record)), record: record}
+	err := namespace.Run(file, func() (err error) {
+		if err := addLocalDefaultRoutes(); err != nil {
+			return err
+		}
+		if slot.observer, err = openObserver(observerFilter); err != nil {
+			return err
+		}
+		slot.sinkhole, err = sinkhole.Listen(sinkhole.Options{
+			Directory:         sinkholeDirectory,
+			ConnectionLimit:   slotConnectionLimit,
+			SkipUsedPorts:     true,
+			RequestsPerSecond: slotRequestRate,
+			Report:            func(_ netip.Addr, attempt event.Egress) { slot.reportAttempt(attempt, slot.record) },
+		})
+		if err != nil {
+			slot.observer.Close()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	go slot.observePackets()
+	return slot, nil
+}
+
+func addLocalDefaultRoutes() error {
+	err := addLocalRoute(netip.PrefixFrom(netip.IPv4Unspecified(), 0))
+	if err == nil && namespace.SupportsIPv6() {
+		err = addLocalRoute(netip.PrefixFrom(netip.IPv6Unspecified(), 0))
+	}
+	return err
+}
+
+// addLocalRoute gives attempts a loopback source address, which distinguishes
+// the replies to them from further attempts.
+func addLocalRoute(destination netip.Prefix) error {
+	source := net.IPv6loopback
+	if destination.Addr().Is4() {
+		source = net.IPv4(127, 0, 0, 1).To4()
+	}
+	err := netlink.RouteReplace(&netlink.Route{
+		Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST,
+		Dst: namespace.ConvertPrefix(destination), Src: source, LinkIndex: loopbackIndex,
+	})
+	if err != nil {
+		return fmt.Errorf("add local route %s: %w", destination, err)
+	}
+	return nil
+}
+
+func openObserver(filter []bpf.Instruction) (*socket.Conn, error) {
+	program, err := bpf.Assemble(filter)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := OpenPacketSocket()
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.SetBPF(program); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
+// OpenPacketSocket returns a socket that receives, without link headers, all
+// packets of the calling thread's network namespace.
+func OpenPacketSocket() (*socket.Conn, error) {
+	allProtocols := binary.NativeEndian.Uint16([]byte{0, unix.ETH_P_ALL})
+	return socket.Socket(unix.AF_PACKET, unix.SOCK_DGRAM, int(allProtocols), "packet", nil)
+}
+
+func (s *Slot) observePackets() {
+	packet := make([]byte, snapshotLength)
+	for packetCount := 1; ; packetCount++ {
+		length, address, err := s.observer.Recvfrom(context.Background(), packet, 0)
+		if err != nil {
+			return
+		}
+		if packetCount%overflowCheckInterval == 0 {
+			s.reportOverflow()
+		}
+		device, ok := address.(*unix.SockaddrLinklayer)
+		isLoopback := ok && device.Ifindex == loopbackIndex
+		if summary, ok := summarizePacket(packet[:length]); ok && s.isBlocked(summary, isLoopback) {
+			s.reportAttempt(summary.buildEvent(), s.events.Report)
+		}
+	}
+}
+
+// isBlocked excludes what the sinkhole reports. It receives nothing that is sent through eth0.
+func (s *Slot) isBlocked(summary packetSummary, isLoopback bool) bool {
+	binding := s.binding.Load()
+	return binding != nil && summary.isAttempt() && !summary.destination.IsLoopback() &&
+		summary.destination != binding.Target.Addr() && (!isLoopback || !s.sinkhole.ServesPort(summary.transport, summary.port))
+}
+
+func (s *Slot) reportAttempt(attempt event.Egress, record func(event.Egress)) {
+	if binding := s.binding.Load(); binding != nil {
+		attempt.SessionID = binding.SessionID
+		record(attempt)
+	}
+}
+
+// Bind attributes later attempts to the session of binding.
+func (s *Slot) Bind(binding protocol.Binding) error {
+	s.binding.Store(&binding)
+	return nil
+}
+
+// Close releases the sockets that keep the namespace alive.
+func (s *Slot) Close() error {
+	s.sinkhole.Close()
+	return s.observer.Close()
+}

@@ -1,0 +1,73 @@
+package decoyhost
+
+import (
+	"context"
+	"sync"
+
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/link"
+)
+
+// generationQueue holds the slots whose generation the agent has not been sent. It is safe for concurrent use.
+type generationQueue struct {
+	pending sync.Map // slot id to link.RetainedSlot
+	// added has a capacity of 1.
+	added chan struct{}
+}
+
+// addSlot must follow the storing of the generation, or a crash would make the slot look outdated.
+func (q *generationQueue) addSlot(description link.RetainedSlot) {
+	q.pending.Store(description.ID, description)
+	select {
+	case q.added <- struct{}{}:
+	default:
+	}
+}
+
+// sendGenerations serves one incarnation of the agent until ctx ends.
+func (q *generationQueue) sendGenerations(ctx context.Context, control *link.Control) {
+	for sleep.For(ctx, reportDelay) {
+		select {
+		case <-q.added:
+		case <-ctx.Done():
+			return
+		}
+		for id := range q.pending.Range {
+			if description, isPending := q.pending.LoadAndDelete(id); isPending {
+				control.Send(link.FrameGeneration, description)
+			}
+		}
+	}
+}
+
+// getHeader returns the slot's header with its current generation.
+func (s *suspendableSlot) getHeader() archiveHeader {
+	header := s.header
+	header.Description.Generation = s.generation.Load()
+	return header
+}
+
+// listLatestGenerations returns the highest generation in headers by slot id.
+func listLatestGenerations(headers map[string]archiveHeader) map[uint64]uint64 {
+	generations := map[uint64]uint64{}
+	for _, header := range headers {
+		generations[header.Description.ID] = max(generations[header.Description.ID], header.Description.Generation)
+	}
+	return generations
+}
+
+// removeOutdatedArchives leaves one archive of each slot in headers: that of its highest generation.
+func (s *slotStore) removeOutdatedArchives(headers map[string]archiveHeader) error {
+	generations := listLatestGenerations(headers)
+	for path, header := range headers {
+		if latest, isMissing := generations[header.Description.ID]; isMissing && latest == header.Description.Generation {
+			delete(generations, header.Description.ID)
+			continue
+		}
+		if err := s.removeArchive(path); err != nil {
+			return err
+		}
+		delete(headers, path)
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package decoyhost
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/visit"
+)
+
+// openTimeout limits the start of a slot and of its session.
+const openTimeout = 30 * time.Second
+
+// agentHandler serves one incarnation of the agent. It implements link.Handler.
+type agentHandler struct {
+	ctx             context.Context // ends with the incarnation
+	host            *Host
+	control         *link.Control
+	workers         *sync.WaitGroup
+	slots           sync.Map // slot id to *leasedSlot
+	reportStart     sync.Once
+	generationStart sync.Once
+}
+
+func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn protocol.Conn, err error) {
+	target, binding := a.host.members[request.Decoy], request.Binding
+	var slot decoy.Slot
+	defer func() { err = a.checkFailedSlot(ctx, request, err) }()
+	switch {
+	case target == nil:
+		err = fmt.Errorf("unknown decoy %q", request.Decoy)
+	case request.AccountQuery != nil:
+		return a.answerAccountQuery(ctx, request)
+	case target.machine != nil:
+		openContext, cancel := context.WithTimeout(ctx, openTimeout)
+		defer cancel()
+		if slot, err = a.resolveSlot(openContext, target.machine, request); err == nil {
+			conn, err = slot.Open(openContext, binding)
+			conn = a.attributeEgress(conn, request)
+		}
+	case target.emulators[binding.Protocol] != nil:
+		conn, err = target.emulators[binding.Protocol].Open(binding)
+	default:
+		err = fmt.Errorf("protocol %q has no emulator", binding.Protocol)
+	}
+	if err != nil {
+		return nil, err
+	}
+	subject := cmp.Or[any](slot, conn)
+	conn = a.host.standIn.Wrap(conn, target.Decoy, binding, a.host.adapters[binding.Protocol])
+	conn = a.host.watchdog.watchSession(conn, target.Tier, subject, func(cause error) { a.abortHungSession(ctx, request, cause) })
+	if leased := a.findSlot(request.SlotID); leased != nil && !request.Returning {
+		conn = leasedConn{Conn: conn, host: a.host, slot: leased}
+	}
+	return conn, nil
+}
+
+// leasedConn is the first session of a slot. It implements link.LeasedConn.
+type leasedConn struct {
+	protocol.Conn
+	host *Host
+	slot *leasedSlot
+}
+
+func (c leasedConn) Claim() bool {
+	speculative, ok := c.slot.getResident().(decoy.SpeculativeSlot)
+	if ok && speculative.Claim() != nil {
+		c.Close()
+		return false
+	}
+	return true
+}
+
+func (c leasedConn) Retain(bool) { c.host.retainSlot(c.slot) }
+
+// resolveSlot returns the existing slot of a returning session, or else a new one.
+func (a *agentHandler) resolveSlot(ctx context.Context, machine *full.Machine, request link.OpenRequest) (decoy.Slot, error) {
+	if request.Returning {
+		slot := a.findSlot(request.SlotID)
+		if slot == nil {
+			return nil, fmt.Errorf("slot %d does not exist", request.SlotID)
+		}
+		a.host.latestSessions.Store(slot.firstSessionID, request.Binding.SessionID)
+		return slot, nil
+	}
+	if request.Refresh != nil {
+		if err := applyRefresh(*request.Refresh); err != nil {
+			slog.Warn("slots may show a stale time", "error", err)
+		}
+	}
+	acquire := machine.Acquire
+	if request.Speculative {
+		acquire = machine.AcquireSpeculative
+	}
+	slot, err := acquire(ctx, request.Binding)
+	if err != nil {
+		return nil, err
+	}
+	return a.registerSlot(slot, request), nil
+}
+
+func (a *agentHandler) registerSlot(resident decoy.Slot, request link.OpenRequest) *leasedSlot {
+	description := link.RetainedSlot{ID: request.SlotID, Name: request.GetNewSlotName(), Key: visit.NewKey(request.Binding)}
+	slot := a.host.newLeasedSlot(archiveHeader{Description: description, Binding: request.Binding, ReturnTTL: request.ReturnTTL}, a.workers)
+	slot.resident = resident
+	a.addSlot(slot)
+	return slot
+}
+
+func (a *agentHandler) findSlot(id uint64) *leasedSlot {
+	value, _ := a.slots.Load(id)
+	slot, _ := value.(*leasedSlot)
+	return slot
+}
+
+func (a *agentHandler) HandleFrame(frame link.Frame) error {
+	if frame.Type == link.FrameReportAck {
+		return a.handleReportAck(frame)
+	}
+	if frame.Type == link.FrameReturnTTL {
+		var returnTTL time.Duration
+		err := frame.Decode(link.FrameReturnTTL, &returnTTL)
+		if err == nil {
+			a.host.setReturnTTL(returnTTL)
+			a.generationStart.Do(func() { a.workers.Go(func() { a.host.generations.sendGenerations(a.ctx, a.control) }) })
+		}
+		return err
+	}
+	var id uint64
+	if frame.Type == link.FrameSuspend || frame.Type == link.FrameForceSuspend {
+		err := frame.Decode(frame.Type, &id)
+		if slot := a.findSlot(id); err == nil && slot != nil {
+			a.workers.Go(func() { a.suspendSlot(slot, frame.Type == link.FrameForceSuspend) })
+		}
+		return err
+	}
+	if err := frame.Decode(link.FrameRelease, &id); err != nil {
+		return err
+	}
+	if slot := a.findSlot(id); slot != nil {
+		slot.release()
+	} else {
+		a.host.confirmRelease(id)
+	}
+	return nil
+}
+
+func (h *Host) confirmRelease(slotID uint64) {
+	if h.isWhole {
+		h.activities.addFrame(link.FrameRelease, fmt.Append(nil, slotID))
+	}
+}

@@ -1,0 +1,224 @@
+package decoyhost
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/base/exactjson"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/decoy/sandbox"
+)
+
+const recordSuffix, socketSuffix = ".resident", ".socket"
+
+// recordContent is the content of a recoveryRecord's file.
+type recordContent struct {
+	Header archiveHeader `json:"header"`
+	// BootID is the kernel's. Records are not synced, so one of an earlier boot may be stale.
+	BootID    string `json:"boot_id"`
+	HasSocket bool   `json:"socket"`
+	State     []byte `json:"state"`
+}
+
+var readBootID = sync.OnceValues(func() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") })
+
+// recoveryRecord implements decoy.RecoveryRecord with a file and a socket in a slotStore.
+type recoveryRecord struct {
+	pathPrefix string
+	// slot is nil for the record of an earlier process.
+	slot *suspendableSlot
+
+	mutex     sync.Mutex
+	content   recordContent
+	isRemoved bool
+	warning   sync.Once
+}
+
+// useSocketAddress avoids the limit of 108 bytes on a socket's path.
+func (r *recoveryRecord) useSocketAddress(use func(*net.UnixAddr) error) error {
+	directory, err := os.Open(filepath.Dir(r.pathPrefix))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return use(&net.UnixAddr{Net: "unixpacket", Name: fmt.Sprintf("/proc/self/fd/%d/%s%s", directory.Fd(), filepath.Base(r.pathPrefix), socketSuffix)})
+}
+
+func (r *recoveryRecord) Listen() (file *os.File, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.content.HasSocket = true
+	err = r.useSocketAddress(func(address *net.UnixAddr) error {
+		listener, err := net.ListenUnix(address.Net, address)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		listener.SetUnlinkOnClose(false)
+		file, err = listener.File()
+		return err
+	})
+	return file, err
+}
+
+func (r *recoveryRecord) WriteState(state []byte) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isRemoved {
+		return nil
+	}
+	bootID, bootErr := readBootID()
+	r.slot.generation.Add(1)
+	r.content.Header, r.content.BootID, r.content.State = r.slot.getHeader(), string(bootID), state
+	r.content.Header.Version = archiveVersion
+	encoded, err := exactjson.Marshal(r.content)
+	if err = cmp.Or(bootErr, err, os.WriteFile(r.pathPrefix+partialSuffix, encoded, 0o600)); err == nil {
+		err = os.Rename(r.pathPrefix+partialSuffix, r.pathPrefix+recordSuffix)
+	}
+	defer r.slot.generations.addSlot(r.content.Header.Description)
+	if err == nil {
+		return nil
+	}
+	r.ReportFailure(err)
+	return r.removeFiles(recordSuffix, partialSuffix)
+}
+
+func (r *recoveryRecord) ReportFailure(cause error) {
+	r.warning.Do(func() {
+		slog.Warn("a visit's slot would not survive a crash of its host", "session", r.slot.header.Binding.SessionID, "error", cause)
+	})
+}
+
+func (r *recoveryRecord) removeFiles(suffixes ...string) (err error) {
+	for _, suffix := range suffixes {
+		if _, statErr := os.Lstat(r.pathPrefix + suffix); !errors.Is(statErr, fs.ErrNotExist) { // a read-only disk fails each removal
+			err = errors.Join(err, os.Remove(r.pathPrefix+suffix))
+		}
+	}
+	return err
+}
+
+// Close removes the record. It accepts a nil receiver.
+func (r *recoveryRecord) Close() error {
+	if r == nil {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isRemoved = true
+	return r.removeFiles(recordSuffix, socketSuffix)
+}
+
+// enableRecovery makes the slot survive a crash of this process by timeout, now and after each restore.
+func (s *suspendableSlot) enableRecovery(timeout time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.store != nil && timeout > s.recoveryTimeout {
+		s.recoveryTimeout = timeout
+		s.applyRecoveryLocked()
+	}
+}
+
+func (s *suspendableSlot) applyRecoveryLocked() {
+	recoverable, isRecoverable := s.resident.(decoy.RecoverableSlot)
+	if !isRecoverable || s.recoveryTimeout == 0 {
+		return
+	}
+	if s.record == nil {
+		s.record = &recoveryRecord{pathPrefix: filepath.Join(s.store.directory, rand.Text()), slot: s}
+	}
+	recoverable.EnableRecovery(s.record, s.recoveryTimeout)
+}
+
+func (s *suspendableSlot) closeResidentLocked() error {
+	err := errors.Join(s.resident.Close(), s.record.Close())
+	s.resident, s.record = nil, nil
+	return err
+}
+
+// recoverSlots turns the records of a crashed process into archives, which it adds to
+// headers.
+func (s *slotStore) recoverSlots(headers map[string]archiveHeader) error {
+	savedGenerations := listLatestGenerations(headers)
+	var mutex sync.Mutex
+	var recoveries errgroup.Group
+	recoveries.SetLimit(writerLimit)
+	entries, err := os.ReadDir(s.directory)
+	for _, entry := range entries {
+		suffix := filepath.Ext(entry.Name())
+		record := &recoveryRecord{pathPrefix: filepath.Join(s.directory, strings.TrimSuffix(entry.Name(), suffix))}
+		if suffix == recordSuffix || suffix == socketSuffix {
+			defer record.Close()
+		}
+		if suffix != recordSuffix {
+			continue
+		}
+		recoveries.Go(func() error {
+			path, err := s.recoverSlot(record, savedGenerations)
+			if err != nil {
+				slog.Warn("a visit's slot has ended with its host", "session", record.content.Header.Binding.SessionID, "reason", err)
+			} else if path != "" {
+				mutex.Lock()
+				defer mutex.Unlock()
+				headers[path] = record.content.Header
+			}
+			return record.Close()
+		})
+	}
+	return errors.Join(err, recoveries.Wait())
+}
+
+func (s *slotStore) recoverSlot(record *recoveryRecord, savedGenerations map[uint64]uint64) (path string, err error) {
+	content := &record.content
+	bootID, bootErr := readBootID()
+	encoded, err := os.ReadFile(record.pathPrefix + recordSuffix)
+	if err := cmp.Or(bootErr, err, exactjson.Unmarshal(encoded, content)); err != nil {
+		return "", err
+	}
+	if content.Header.Version != archiveVersion {
+		return "", fmt.Errorf("the record has version %d, expected %d", content.Header.Version, archiveVersion)
+	}
+	if content.BootID != string(bootID) {
+		return "", errors.New("the machine has been rebooted")
+	}
+	isSaved := savedGenerations[content.Header.Description.ID] >= content.Header.Description.Generation // a record has at least 1
+	var orphan *sandbox.Orphan
+	if content.HasSocket {
+		err := record.useSocketAddress(func(address *net.UnixAddr) error {
+			socket, err := net.DialUnix(address.Net, nil, address)
+			orphan = sandbox.NewOrphan(socket)
+			return err
+		})
+		if err != nil && !isSaved {
+			return "", err
+		}
+		if err == nil {
+			defer orphan.Close()
+		}
+	}
+	if isSaved {
+		return "", nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
+	defer cancel()
+	err = full.RecoverSlot(ctx, content.State, orphan, func(write func(io.Writer) error) (err error) {
+		path, err = s.writeArchive(content.Header, write)
+		return err
+	})
+	return path, err
+}

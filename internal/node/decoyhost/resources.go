@@ -1,0 +1,75 @@
+package decoyhost
+
+import (
+	"fmt"
+	"os"
+	"path"
+
+	"github.com/prometheus/procfs"
+)
+
+// spareResourcePercent is the use of memory, process ids or descriptors from which a
+// host keeps no further departed visits beyond its session limits.
+const spareResourcePercent = 70
+
+func hasSpareResources() bool {
+	return max(readMemoryPercent(), readCgroupPercent(), readTaskPercent(), readDescriptorPercent()) < spareResourcePercent
+}
+
+// readMemoryPercent, like the other readers, returns 100 if the value is unknown.
+func readMemoryPercent() int {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 100
+	}
+	memory, err := proc.Meminfo()
+	if err != nil || memory.MemAvailable == nil {
+		return 100
+	}
+	return 100 - int(*memory.MemAvailable*100 / *memory.MemTotal)
+}
+
+// readTaskPercent returns the share of the kernel's process ids in use. An idle sandbox has about 30.
+func readTaskPercent() int {
+	var load float64
+	var runningCount, taskCount, idLimit, taskLimit int
+	scanFile("/proc/loadavg", "%f %f %f %d/%d", &load, &load, &load, &runningCount, &taskCount)
+	scanFile("/proc/sys/kernel/pid_max", "%d", &idLimit)
+	scanFile("/proc/sys/kernel/threads-max", "%d", &taskLimit)
+	if min(idLimit, taskLimit) == 0 {
+		return 100
+	}
+	return 100 * taskCount / min(idLimit, taskLimit)
+}
+
+func readDescriptorPercent() int {
+	self, _ := procfs.Self() // Limits then fails too.
+	count, _ := self.FileDescriptorsLen()
+	limits, err := self.Limits()
+	if err != nil {
+		return 100
+	}
+	return int(100 * uint64(count) / limits.OpenFiles)
+}
+
+// readCgroupPercent covers the limits of a container or a service, and returns 0 if there are none.
+func readCgroupPercent() (percent int) {
+	const root = "/sys/fs/cgroup"
+	var group string
+	scanFile("/proc/self/cgroup", "0::%s", &group)
+	for directory := path.Join(root, group); len(directory) >= len(root); directory = path.Dir(directory) {
+		for _, controller := range []string{"/memory", "/pids"} {
+			var current, limit int
+			scanFile(directory+controller+".current", "%d", &current)
+			if scanFile(directory+controller+".max", "%d", &limit); limit > 0 {
+				percent = max(percent, 100*current/limit)
+			}
+		}
+	}
+	return percent
+}
+
+func scanFile(name, format string, values ...any) {
+	content, _ := os.ReadFile(name)
+	_, _ = fmt.Sscanf(string(content), format, values...) // An error leaves the values at 0.
+}

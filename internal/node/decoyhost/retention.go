@@ -1,0 +1,174 @@
+package decoyhost
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/link"
+	"decoysplice/internal/visit"
+)
+
+// leasedSlot lasts until its release, or until no incarnation of the agent knows it.
+// A retained slot then waits returnTTL for the next incarnation.
+type leasedSlot struct {
+	suspendableSlot
+	firstSessionID string
+	// lifetime ends with release.
+	lifetime context.Context
+	release  context.CancelFunc
+
+	mutex            sync.Mutex
+	isRetained       bool
+	incarnationCount int
+	returnTTL        time.Duration
+	expiry           *time.Timer
+}
+
+// newLeasedSlot returns a slot without state, which counts in workers until it has been destroyed.
+func (h *Host) newLeasedSlot(header archiveHeader, workers *sync.WaitGroup) *leasedSlot {
+	slot := &leasedSlot{suspendableSlot: suspendableSlot{header: header, store: h.store, generations: &h.generations}, firstSessionID: header.Binding.SessionID, returnTTL: header.ReturnTTL}
+	slot.generation.Store(header.Description.Generation)
+	if owner := h.members[header.Description.Name.Decoy]; owner != nil {
+		slot.machine = owner.machine
+	}
+	slot.lifetime, slot.release = context.WithCancel(context.Background())
+	workers.Add(1)
+	context.AfterFunc(slot.lifetime, func() {
+		defer workers.Done()
+		if err := slot.Close(); err != nil {
+			slog.Warn("slot was not destroyed cleanly", "decoy", header.Description.Name.Decoy, "error", err)
+		}
+		h.latestSessions.Delete(slot.firstSessionID)
+		h.generations.pending.Delete(header.Description.ID)
+		h.confirmRelease(header.Description.ID)
+	})
+	return slot
+}
+
+func (h *Host) retainSlot(slot *leasedSlot) {
+	slot.mutex.Lock()
+	if !slot.isRetained {
+		slot.isRetained = true
+		h.retainedSlots.Store(slot, nil)
+		context.AfterFunc(slot.lifetime, func() { h.retainedSlots.Delete(slot) })
+	}
+	slot.mutex.Unlock()
+	slot.enableRecovery(slot.raiseReturnTTL(time.Duration(h.returnTTL.Load())))
+}
+
+// addSlot makes slot known to the incarnation until either ends.
+func (a *agentHandler) addSlot(slot *leasedSlot) {
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	if slot.incarnationCount++; slot.expiry != nil {
+		slot.expiry.Stop()
+	}
+	a.slots.Store(slot.header.Description.ID, slot)
+	stop := context.AfterFunc(a.ctx, slot.removeIncarnation)
+	context.AfterFunc(slot.lifetime, func() {
+		stop()
+		a.slots.Delete(slot.header.Description.ID)
+	})
+}
+
+func (s *leasedSlot) removeIncarnation() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch s.incarnationCount--; {
+	case s.incarnationCount > 0:
+	case s.isRetained:
+		s.expiry = time.AfterFunc(s.returnTTL, s.release)
+	default:
+		s.release()
+	}
+}
+
+// adoptRetainedSlots gives a new incarnation the visits of earlier ones.
+func (a *agentHandler) adoptRetainedSlots() (adopted []link.RetainedSlot) {
+	for key := range a.host.retainedSlots.Range {
+		slot := key.(*leasedSlot)
+		a.addSlot(slot)
+		description := slot.getHeader().Description
+		description.IsSuspended = slot.isSuspended.Load()
+		adopted = append(adopted, description)
+		a.host.latestSessions.Delete(slot.firstSessionID) // The new agent knows no other session.
+	}
+	return adopted
+}
+
+func (a *agentHandler) sendRetainedSlots() {
+	remaining := a.adoptRetainedSlots()
+	for ; len(remaining) >= link.RetainedSlotBatchSize; remaining = remaining[link.RetainedSlotBatchSize:] {
+		a.control.Send(link.FrameRetainedSlots, remaining[:link.RetainedSlotBatchSize])
+	}
+	a.control.Send(link.FrameRetainedSlots, remaining)
+}
+
+func (a *agentHandler) suspendSlot(slot *leasedSlot, isForced bool) {
+	if err := slot.suspend(isForced); err != nil {
+		slog.Info("a visit's slot stays in memory", "session", slot.firstSessionID, "reason", err)
+		a.control.Send(link.FrameSuspend, slot.header.Description.ID)
+	}
+}
+
+// retainSavedSlots takes over the slots that the host's previous process has suspended.
+func (h *Host) retainSavedSlots(workers *sync.WaitGroup) {
+	for path, header := range h.savedSlots {
+		slot := h.newLeasedSlot(header, workers)
+		slot.archivePath = path
+		slot.isSuspended.Store(true)
+		h.retainSlot(slot)
+		slot.expiry = time.AfterFunc(slot.returnTTL, slot.release)
+		if slot.machine == nil { // its decoy has been removed
+			slot.release()
+		}
+	}
+	h.savedSlots = nil
+}
+
+// saveRetainedSlots leaves the visits to the host's next process.
+func (h *Host) saveRetainedSlots() {
+	const concurrency = 64 // most of the time is spent waiting for programs to exit
+	var saves errgroup.Group
+	saves.SetLimit(concurrency)
+	for key := range h.retainedSlots.Range {
+		slot := key.(*leasedSlot)
+		saves.Go(func() error {
+			defer slot.release()
+			if err := slot.suspend(true); err != nil {
+				slog.Warn("a visit's slot ends with its host", "session", slot.firstSessionID, "reason", err)
+			} else {
+				slot.detachArchive()
+			}
+			return nil
+		})
+	}
+	_ = saves.Wait() // errors are logged
+}
+
+// checkFailedSlot returns openErr. If a visit's slot has died, and has not merely
+// refused the request, it releases the slot and returns visit.ErrSlotGone.
+func (a *agentHandler) checkFailedSlot(ctx context.Context, request link.OpenRequest, openErr error) error {
+	if openErr == nil || !request.Returning || ctx.Err() != nil {
+		return openErr
+	}
+	slot := a.findSlot(request.SlotID)
+	if slot == nil {
+		return visit.ErrSlotGone
+	}
+	resident := slot.getResident() // It waits for another open's restore, which must not use up the timeout.
+	ctx, cancel := context.WithTimeout(slot.lifetime, openTimeout/2)
+	defer cancel()
+	if err := cmp.Or(slot.probeResident(ctx, resident), slot.lifetime.Err()); err != nil {
+		slot.release()
+		return fmt.Errorf("%w: %w", visit.ErrSlotGone, errors.Join(err, openErr))
+	}
+	return openErr
+}

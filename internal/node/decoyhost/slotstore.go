@@ -1,0 +1,173 @@
+package decoyhost
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/base/atomicfile"
+	"decoysplice/internal/base/exactjson"
+	"decoysplice/internal/base/filelock"
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+)
+
+const (
+	archiveVersion               = 1
+	archiveSuffix, partialSuffix = ".slot", ".partial"
+	// A store takes at most maxStoreSize, and a quarter of its file system.
+	maxStoreSize, fileSystemDivisor = 16 << 30, 4
+	// An archive takes at most an eighth of the remaining space, so that large ones leave room
+	// for small ones, and concurrent writers stay within it.
+	archiveDivisor, writerLimit = 8, 4
+)
+
+// archiveHeader is the first line of an archive.
+type archiveHeader struct {
+	Version     int               `json:"version"`
+	Description link.RetainedSlot `json:"slot"`
+	Binding     protocol.Binding  `json:"binding"`
+	ReturnTTL   time.Duration     `json:"return_ttl"`
+}
+
+// slotStore is a directory with one zstd stream, which has a checksum, for each suspended slot.
+// It is safe for concurrent use.
+type slotStore struct {
+	directory string
+	lock      *os.File
+	usedSize  atomic.Int64
+	encoders  chan *zstd.Encoder
+}
+
+func openSlotStore(directory string) (*slotStore, error) {
+	if err := atomicfile.CreateDirectories(directory, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := filelock.Acquire(filepath.Join(directory, "lock"), unix.LOCK_EX|unix.LOCK_NB)
+	if err != nil {
+		return nil, fmt.Errorf("another process may be running this host: %w", err)
+	}
+	s := &slotStore{directory: directory, lock: lock, encoders: make(chan *zstd.Encoder, writerLimit)}
+	for range writerLimit {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)) // the options are valid
+		s.encoders <- encoder
+	}
+	return s, nil
+}
+
+// loadHeaders returns the archives of earlier processes by path, and removes incomplete ones.
+func (s *slotStore) loadHeaders() (map[string]archiveHeader, error) {
+	entries, err := os.ReadDir(s.directory)
+	headers := map[string]archiveHeader{}
+	for _, entry := range entries {
+		switch path := filepath.Join(s.directory, entry.Name()); filepath.Ext(path) {
+		case partialSuffix:
+			err = errors.Join(err, os.Remove(path))
+		case archiveSuffix:
+			s.usedSize.Add(measureFile(path))
+			readErr := readArchive(path, func(header archiveHeader, _ *bufio.Reader) error {
+				headers[path] = header
+				return nil
+			})
+			if readErr != nil {
+				slog.Warn("a saved slot is unreadable", "path", path, "error", readErr)
+			}
+		}
+	}
+	return headers, err
+}
+
+// measureFile returns the disk space of path, or 0 after an error.
+func measureFile(path string) int64 {
+	const blockSize = 4096
+	var status unix.Stat_t
+	_ = unix.Stat(path, &status)
+	return (status.Size + blockSize - 1) / blockSize * blockSize
+}
+
+// writeArchive does not sync: a power loss ends the slots in memory too.
+func (s *slotStore) writeArchive(header archiveHeader, write func(io.Writer) error) (path string, err error) {
+	encoder := <-s.encoders
+	defer func() { s.encoders <- encoder }()
+	header.Version = archiveVersion
+	var disk unix.Statfs_t
+	line, err := exactjson.Marshal(header)
+	if err := errors.Join(err, os.NewSyscallError("statfs", unix.Statfs(s.directory, &disk))); err != nil {
+		return "", err
+	}
+	file, err := os.CreateTemp(s.directory, fmt.Sprint(header.Description.ID, "-*", partialSuffix))
+	if err != nil {
+		return "", err
+	}
+	defer os.Remove(file.Name())
+	capacity := min(maxStoreSize, int64(disk.Blocks)*disk.Bsize/fileSystemDivisor)
+	encoder.Reset(&limitedWriter{output: file, limit: min(capacity-s.usedSize.Load(), int64(disk.Bavail)*disk.Bsize) / archiveDivisor})
+	if _, err = encoder.Write(append(line, '\n')); err == nil {
+		err = write(encoder)
+	}
+	if err := cmp.Or(err, encoder.Close(), file.Close()); err != nil {
+		return "", err
+	}
+	path = strings.TrimSuffix(file.Name(), partialSuffix) + archiveSuffix
+	if err := os.Rename(file.Name(), path); err != nil {
+		return "", err
+	}
+	s.usedSize.Add(measureFile(path))
+	return path, nil
+}
+
+type limitedWriter struct {
+	output      io.Writer
+	size, limit int64
+}
+
+func (w *limitedWriter) Write(data []byte) (int, error) {
+	if w.size += int64(len(data)); w.size > w.limit {
+		return 0, fmt.Errorf("the archive exceeds the %d bytes that the disk has for it", w.limit)
+	}
+	return w.output.Write(data)
+}
+
+// readArchive verifies the checksum when read reaches the end.
+func readArchive(path string, read func(archiveHeader, *bufio.Reader) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoder, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	defer decoder.Close()
+	var header archiveHeader
+	archive := bufio.NewReader(decoder)
+	line, err := archive.ReadBytes('\n')
+	if err := cmp.Or(err, exactjson.Unmarshal(line, &header)); err != nil {
+		return err
+	}
+	if header.Version != archiveVersion {
+		return fmt.Errorf("the archive has version %d, expected %d", header.Version, archiveVersion)
+	}
+	return read(header, archive)
+}
+
+func (s *slotStore) removeArchive(path string) error {
+	size := measureFile(path)
+	err := os.Remove(path)
+	if err == nil {
+		s.usedSize.Add(-size)
+	}
+	return err
+}

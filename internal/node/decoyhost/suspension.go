@@ -1,0 +1,256 @@
+package decoyhost
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"decoysplice/internal/base/atomicfile"
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/full"
+	"decoysplice/internal/protocol"
+)
+
+const (
+	// archiveTimeout bounds the saving and the restoring of a slot.
+	archiveTimeout = 2 * time.Minute
+	// exitTimeout is how long a session's programs get to exit after its end.
+	exitTimeout, exitPollInterval = 2 * time.Second, 50 * time.Millisecond
+)
+
+// suspendableSlot is a decoy.Slot whose state can move to disk between its sessions.
+type suspendableSlot struct {
+	header      archiveHeader
+	machine     *full.Machine
+	store       *slotStore // nil if the host saves nothing
+	generations *generationQueue
+	// generation replaces that of header.
+	generation atomic.Uint64
+	// useCount counts sessions and other calls. It rises only with the mutex held.
+	useCount atomic.Int32
+	// useTime is the Unix time in nanoseconds at which the latest use ended.
+	useTime     atomic.Int64
+	isSuspended atomic.Bool
+	// isLost is set if the slot was shut down and could not be saved.
+	isLost atomic.Bool
+
+	// mutex is held during a move. A slot has neither resident nor archivePath once it is closed.
+	mutex       sync.Mutex
+	resident    decoy.Slot
+	archivePath string
+	// recoveryTimeout is 0 unless the slot is to survive a crash.
+	recoveryTimeout time.Duration
+	// record is nil without resident.
+	record *recoveryRecord
+}
+
+// suspend succeeds if the slot is on disk afterwards. With isForced, a slot that has state
+// outside its files is shut down, and is lost if even that fails.
+func (s *suspendableSlot) suspend(isForced bool) error {
+	err := s.saveWhenIdle()
+	if err != nil && isForced {
+		slog.Info("shutting a visit's slot down", "session", s.header.Binding.SessionID, "reason", err)
+		err = s.saveResident(true)
+	}
+	if err == nil && isForced && s.isLost.Load() {
+		return errors.New("an earlier shutdown could not save the slot")
+	}
+	return err
+}
+
+func (s *suspendableSlot) saveWhenIdle() error {
+	for deadline := time.Now().Add(exitTimeout); ; time.Sleep(exitPollInterval) {
+		err := s.saveResident(false)
+		mayBeExiting := s.useCount.Load() > 0 || time.Since(time.Unix(0, s.useTime.Load())) < exitTimeout
+		if !errors.Is(err, decoy.ErrSlotBusy) || !mayBeExiting || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (s *suspendableSlot) saveResident(isForced bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	savable, isSavable := s.resident.(decoy.SavableSlot)
+	switch {
+	case s.resident == nil:
+		return nil
+	case s.store == nil || !isSavable:
+		return errors.ErrUnsupported
+	case s.useCount.Load() > 0:
+		return decoy.ErrSlotBusy
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
+	defer cancel()
+	save := savable.Save
+	rebootable, isRebootable := s.resident.(decoy.RebootableSlot)
+	if isForced = isForced && isRebootable; isForced {
+		save = rebootable.ShutDown
+	}
+	err := save(ctx, func(write func(io.Writer) error) (err error) {
+		if err = s.discardArchiveLocked(); err == nil {
+			s.archivePath, err = s.store.writeArchive(s.getHeader(), write)
+		}
+		return err
+	})
+	if err != nil && !isForced {
+		return err
+	}
+	if err := s.closeResidentLocked(); err != nil {
+		slog.Warn("slot was not destroyed cleanly", "decoy", s.header.Description.Name.Decoy, "error", err)
+	}
+	s.isSuspended.Store(err == nil)
+	s.isLost.Store(err != nil)
+	return err
+}
+
+// beginUse restores a suspended slot. After a success, the caller must call endUse.
+func (s *suspendableSlot) beginUse() (decoy.Slot, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.resident == nil && s.archivePath == "" {
+		return nil, net.ErrClosed
+	}
+	if err := s.restoreLocked(); err != nil {
+		slog.Warn("cannot restore a saved slot", "path", s.archivePath, "error", err)
+		return nil, fmt.Errorf("restore the slot: %w", err)
+	}
+	s.useCount.Add(1)
+	return s.resident, nil
+}
+
+func (s *suspendableSlot) restoreLocked() error {
+	if s.resident == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
+		defer cancel()
+		err := readArchive(s.archivePath, func(header archiveHeader, archive *bufio.Reader) (err error) {
+			s.resident, err = s.machine.Restore(ctx, header.Binding, archive)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		s.isSuspended.Store(false)
+		s.generation.Add(1)
+		s.applyRecoveryLocked()
+		s.generations.addSlot(s.getHeader().Description)
+	}
+	return s.discardArchiveLocked()
+}
+
+// discardArchiveLocked must succeed before a restored slot changes. A restart of the
+// host would otherwise roll it back.
+func (s *suspendableSlot) discardArchiveLocked() error {
+	if s.archivePath == "" {
+		return nil
+	}
+	if err := s.store.removeArchive(s.archivePath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := atomicfile.SyncDirectory(s.store.directory); err != nil {
+		return err
+	}
+	s.archivePath = ""
+	return nil
+}
+
+func (s *suspendableSlot) endUse() {
+	s.useTime.Store(time.Now().UnixNano())
+	s.useCount.Add(-1)
+}
+
+// getResident returns nil for a slot that is suspended or closed.
+func (s *suspendableSlot) getResident() decoy.Slot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.resident
+}
+
+func (s *suspendableSlot) Open(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
+	resident, err := s.beginUse()
+	if err != nil {
+		return nil, err
+	}
+	conn, err := resident.Open(ctx, binding)
+	if err != nil {
+		s.endUse()
+		return nil, err
+	}
+	return countedConn{conn, sync.OnceFunc(s.endUse)}, nil
+}
+
+type countedConn struct {
+	protocol.Conn
+	endUse func()
+}
+
+func (c countedConn) Close() error {
+	defer c.endUse()
+	return c.Conn.Close()
+}
+
+// ReadAccount implements decoy.AccountReader.
+func (s *suspendableSlot) ReadAccount(ctx context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.StoredAccount, error) {
+	resident, err := s.beginUse()
+	if err != nil {
+		return protocol.StoredAccount{}, err
+	}
+	defer s.endUse()
+	reader, ok := resident.(decoy.AccountReader)
+	if !ok {
+		return protocol.StoredAccount{}, fmt.Errorf("slot %d has no accounts", s.header.Description.ID)
+	}
+	return reader.ReadAccount(ctx, binding, query)
+}
+
+// Probe implements decoy.Prober.
+func (s *suspendableSlot) Probe(ctx context.Context) error {
+	return s.probeResident(ctx, s.getResident())
+}
+
+// probeResident takes the result of getResident.
+func (s *suspendableSlot) probeResident(ctx context.Context, resident decoy.Slot) error {
+	if s.isLost.Load() {
+		return net.ErrClosed
+	}
+	if prober, ok := resident.(decoy.Prober); ok {
+		return prober.Probe(ctx)
+	}
+	return nil
+}
+
+// ProbeServer implements decoy.ServerProber.
+func (s *suspendableSlot) ProbeServer(ctx context.Context) error {
+	if prober, ok := s.getResident().(decoy.ServerProber); ok {
+		return prober.ProbeServer(ctx)
+	}
+	return nil
+}
+
+// detachArchive leaves the archive to the host's next process.
+func (s *suspendableSlot) detachArchive() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.archivePath = ""
+}
+
+func (s *suspendableSlot) Close() (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.resident != nil {
+		err = s.closeResidentLocked()
+	}
+	if s.archivePath != "" {
+		err = errors.Join(err, s.store.removeArchive(s.archivePath))
+	}
+	s.archivePath = ""
+	return err
+}

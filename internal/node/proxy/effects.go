@@ -1,0 +1,157 @@
+package proxy
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"decoysplice/internal/node/proxy/pool"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/session"
+)
+
+// effects implements session.Effects. The relay's mutex is held in every call.
+type effects relay
+
+func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool, exclude []string) {
+	binding := e.binding
+	binding.Leg = int(id)
+	binding.IsReplacement = e.machine != nil && e.machine.GetTier() == protocol.Full
+	ctx, cancel := context.WithCancel(context.Background())
+	e.legs[id] = &leg{id: id, cancelOpen: cancel, request: pool.Request{
+		Tier:           tier,
+		Binding:        binding,
+		Speculative:    speculative,
+		Slot:           (*relay)(e).takeLegSlotLocked(tier),
+		HasWrites:      tier == protocol.Full && e.machine != nil && e.machine.HasUnsavedWrites() && !e.presumesWrites(),
+		Detachable:     tier == protocol.Full && e.isDetachable(),
+		PrefersWholeVM: tier == protocol.Full && e.machine != nil && e.machine.PrefersWholeVM(),
+		Exclude:        exclude,
+	}}
+	go (*relay)(e).openLeg(ctx, e.legs[id])
+}
+
+func (e *effects) ClaimLeg(id session.LegID) {
+	r := (*relay)(e)
+	l := e.legs[id]
+	l.awaitsClaim = true
+	l.lease.Claim(func() {
+		defer r.recoverPanic()
+		r.step(func(time.Duration) {
+			l.awaitsClaim = false
+			r.machine.HandleLegClaimed(id)
+		})
+	})
+}
+
+func (c *connection) isDetachable() bool {
+	_, isResumable := c.adapter.(resumableAdapter)
+	return c.server.splicer != nil && isResumable
+}
+
+func (e *effects) CloseLeg(id session.LegID) {
+	l := e.legs[id]
+	delete(e.legs, id)
+	l.cancelOpen()
+	if l.lease != nil {
+		if e.keepsSlot.Load() && l.request.Tier == protocol.Full {
+			_, _ = l.lease.Suspend() // It fails if the successor has the lease already.
+		}
+		l.lease.Close()
+	}
+}
+
+func (e *effects) Send(id session.LegID, input protocol.Message) {
+	l := e.legs[id]
+	l.inputCount++
+	if l.outbox.isEmpty() && l.lease.TryWrite(input) {
+		e.sentInputs = append(e.sentInputs, sentInput{id, input.Size()})
+	} else {
+		e.unwrittenInputSize += input.Size()
+		(*relay)(e).enqueueLocked(&l.outbox, input)
+	}
+}
+
+func (e *effects) Deliver(output protocol.Message) {
+	e.history.observeOutput(output)
+	e.hasFullOutput.Store(e.machine != nil && e.machine.GetTier() == protocol.Full)
+	e.socket.appendOutput(output)
+	(*relay)(e).enqueueLocked(&e.outbox, output)
+}
+
+func (e *effects) Consume(input protocol.Message) {
+	if controller, ok := e.attacker.(protocol.FlowController); ok {
+		controller.Consume(input)
+	}
+}
+
+func (e *effects) HasBacklog(channelNumber uint32) bool {
+	controller, ok := e.attacker.(protocol.FlowController)
+	return ok && controller.HasBacklog(channelNumber)
+}
+
+// HandleBacklogSent implements protocol.BacklogObserver.
+func (c *connection) HandleBacklogSent() {
+	if r := c.relay.Load(); r != nil {
+		go r.wakeMachine()
+	}
+}
+
+func (e *effects) Record(details event.Event) {
+	(*relay)(e).countEvent(details)
+	sequence := e.socket.log.AppendEvent(details)
+	// Like a commit, the first primary's name is durable before its first byte.
+	if _, namesOwner := details.(event.Attach); namesOwner {
+		e.socket.raiseBarrier(sequence)
+		e.socket.log.StartFlush()
+	}
+}
+
+func (e *effects) Commit(commit event.Commit) {
+	r := (*relay)(e)
+	r.countEvent(commit)
+	r.owner.pendingCommitCount++
+	sequence := e.socket.log.AppendEvent(commit)
+	e.socket.log.Expedite()
+	e.socket.log.NotifyDurable(sequence, func() {
+		go func() {
+			defer r.recoverPanic()
+			r.step(func(time.Duration) {
+				r.owner.pendingCommitCount--
+				r.machine.HandleCommitDurable(commit.Epoch)
+			})
+		}()
+	})
+}
+
+func (e *effects) ObserveLatency(id session.LegID, input protocol.Message, latency time.Duration, isLive bool) {
+	if e.legs[id].lease.IsDelayed() {
+		return
+	}
+	if isLive {
+		e.getPacing().ObserveLive(e.binding.Protocol, input, latency)
+	} else if now := time.Now(); e.profile.latency.AdmitsLatency(now, e.binding.Source.Addr(), e.binding.Protocol, input, latency) {
+		e.profile.latency.Observe(now, e.binding.Protocol, input, latency)
+	}
+}
+
+func (e *effects) ObserveLead(id session.LegID, input protocol.Message, lead time.Duration) {
+	if !e.legs[id].lease.IsDelayed() {
+		e.getPacing().ObserveLead(e.binding.Protocol, input, lead)
+	}
+}
+
+func (e *effects) ObserveOverrun(input protocol.Message, drawn, actual time.Duration) {
+	e.getPacing().ObserveOverrun(e.binding.Protocol, input, drawn, actual)
+}
+
+func (e *effects) Finish(reason string) {
+	r := (*relay)(e)
+	r.closeReason = reason
+	if strings.HasPrefix(reason, "no decoy") {
+		e.server.metrics.rejections.Increment("decoy")
+	}
+	r.drainTimer = time.AfterFunc(drainTimeout, func() { r.abort(reason) })
+	r.closeIfDrainedLocked()
+}

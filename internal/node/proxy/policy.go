@@ -1,0 +1,170 @@
+package proxy
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"decoysplice/internal/cluster/rules"
+	"decoysplice/internal/node/proxy/pool"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/protocol/verify"
+	"decoysplice/internal/session"
+	"decoysplice/internal/session/determinism"
+	"decoysplice/internal/session/forecast"
+	"decoysplice/internal/session/pace"
+	"decoysplice/internal/session/refusal"
+)
+
+// policy implements session.Policy with the rules that are current at each call.
+type policy struct {
+	*connection
+	giveaways rules.Filter
+	forecast  forecast.Session
+}
+
+func (p *policy) getRules() *rules.Set { return p.server.settings.Load().rules }
+
+func (p *policy) ClassifyCommand(command string) *rules.Trigger {
+	set := p.getRules()
+	p.giveaways.ObserveCommand(set, command)
+	p.forecast.ObserveCommand(command)
+	return set.FindTrigger(p.binding.Protocol, command)
+}
+
+func (p *policy) IsRisky(command string) bool {
+	return p.getRules().IsRisky(p.binding.Protocol, command)
+}
+
+// GetTypeAheadTrigger treats type-ahead as a kind of unsupported input.
+func (p *policy) GetTypeAheadTrigger() *rules.Trigger {
+	trigger := p.getRules().GetUnsupportedTrigger()
+	if trigger == nil {
+		return nil
+	}
+	return &rules.Trigger{Rule: "type-ahead", HoldTimeout: trigger.HoldTimeout}
+}
+
+func (p *policy) InspectOutput(output protocol.Message) *rules.Trigger {
+	set := p.getRules()
+	switch {
+	case output.Has(protocol.Unsupported):
+		return set.GetUnsupportedTrigger()
+	case len(output.Data) == 0:
+		return nil
+	default:
+		return p.giveaways.FindTrigger(set, func() []byte { return verify.ExtractTextAndContents(p.adapter, []protocol.Message{output}) })
+	}
+}
+
+func (p *policy) ObserveEscalation() { p.forecast.ObserveEscalation() }
+
+func (p *policy) IsDeterministic(input protocol.Message) bool {
+	return determinism.IsDeterministic(p.binding.Protocol, input)
+}
+
+func (p *policy) IsReadOnly(input protocol.Message) bool {
+	return p.isReadOnly(input)
+}
+
+func (c *connection) isReadOnly(input protocol.Message) bool {
+	if pattern := c.settings.readOnlyPatterns[c.binding.Protocol]; pattern != nil && input.Has(protocol.Submit) {
+		return pattern.MatchString(input.Command)
+	}
+	return determinism.IsReadOnly(c.binding.Protocol, input)
+}
+
+func (p *policy) ListPaths(input protocol.Message) []string {
+	if p.binding.Protocol != "ssh" {
+		return nil
+	}
+	return determinism.ListPaths(input)
+}
+
+// HidesWrites is false for presumed writes while a split visit has other connections, which they would close.
+func (p *policy) HidesWrites(decoyName string) bool {
+	if p.presumesWrites() && p.visit.member != nil {
+		if status := p.visit.member.GetStatus(); status.IsSplit && !status.IsAlone {
+			return false
+		}
+	}
+	return p.server.settings.Load().externalDecoys[decoyName]
+}
+
+func (p *policy) StoresVolatileValue(input protocol.Message) bool {
+	return determinism.StoresVolatileValue(p.binding.Protocol, input)
+}
+
+func (p *policy) PrintsOnlyStoredValues(command string) bool {
+	return determinism.PrintsOnlyStoredValues(command)
+}
+
+func (p *policy) BuildSubstitutes(refused []protocol.Message, output protocol.Message) []protocol.Message {
+	return refusal.BuildSubstitutes(p.binding.Protocol, refused, output)
+}
+
+func (p *policy) IsSubstituteError(output protocol.Message) bool {
+	return refusal.IsSubstituteError(p.binding.Protocol, output)
+}
+
+func (p *policy) GetJobDuration(input protocol.Message) time.Duration {
+	return determinism.GetJobDuration(p.binding.Protocol, input)
+}
+
+func (p *policy) GetChannelKinds() session.ChannelKinds {
+	if p.binding.Protocol == "ssh" {
+		return session.ChannelKinds{Open: shell.KindSetup, EOF: shell.KindEOF, Close: shell.KindClose, CloseOutput: shell.KindCloseOutput}
+	}
+	return session.ChannelKinds{}
+}
+
+func (p *policy) GetRoundTrip() time.Duration {
+	return max(p.server.decoys.GetRoundTrip(protocol.Full), p.server.decoys.GetSpeed(p.binding, "").CommandTime)
+}
+
+func (p *policy) GetHoldExtension(decoyName string) time.Duration {
+	return pool.ComputeHoldExtension(p.server.decoys.GetSpeed(p.binding, decoyName))
+}
+
+// getUnsupportedTimeout returns how slow a server of the protocol can plausibly be.
+func getUnsupportedTimeout(protocolName string) time.Duration {
+	if protocolName == "modbus" || protocolName == "s7comm" {
+		return time.Second
+	}
+	return 5 * time.Second
+}
+
+func (p *policy) IsBenign() bool { return p.forecast.IsBenign() }
+
+func (p *policy) JudgeReply(reply []protocol.Message) ([]byte, string) {
+	text := verify.ExtractTextAndContents(p.adapter, reply)
+	return text, p.giveaways.FindGiveaway(p.getRules(), text)
+}
+
+func (c *connection) getPacing() *pace.Model {
+	return c.profile.latency.GetCurrent(time.Now(), c.binding.Protocol)
+}
+
+func (p *policy) DrawLatency(input protocol.Message) time.Duration {
+	return max(p.getPacing().Draw(p.binding.Protocol, input)-p.server.scheduler.GetLateness(), 0)
+}
+
+func (p *policy) DrawLead(input protocol.Message) time.Duration {
+	return p.getPacing().DrawLead(p.binding.Protocol, input)
+}
+
+// DrawVoteTimeout spreads fallbacks over an exponential tail, because replies at
+// one fixed delay would show as a spike in a latency histogram.
+func (p *policy) DrawVoteTimeout() (timeout, fallbackDelay time.Duration) {
+	const meanDelayShare = 0.25
+	timeout = p.getRules().GetVoteTimeout()
+	return timeout, time.Duration(float64(timeout) * meanDelayShare * rand.ExpFloat64())
+}
+
+func (p *policy) IsOverloaded() bool { return p.server.decoys.IsOverloaded() }
+
+func (p *policy) IsSuspect(decoyName string) bool { return p.server.decoys.IsSuspect(decoyName) }
+
+func (p *policy) NewVerifier() session.Verifier {
+	return p.settings.catalog.NewVerifier(p.binding.Protocol, p.adapter)
+}

@@ -1,0 +1,98 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"decoysplice/internal/base/backoff"
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/visit"
+)
+
+// ErrSlotUnreachable reports that a visit's slot may still exist, but does not answer.
+var ErrSlotUnreachable = errors.New("the visit's slot is unreachable")
+
+// ErrSlotObsolete reports that Request.IsSlotObsolete has returned true.
+var ErrSlotObsolete = errors.New("the slot is no longer the visit's")
+
+// OpenInSlot leases a further session in request.Slot, also on a drained decoy. It
+// waits until ctx ends for an agent or a host that is silent, and with
+// request.HasWrites also for an agent that restarts. An error wraps
+// visit.ErrSlotGone, ErrSlotObsolete or ErrSlotUnreachable unless the slot has refused the session.
+func (p *Pool) OpenInSlot(ctx context.Context, request Request) (*Lease, error) {
+	request.Tier, request.Decoy = protocol.Full, request.Slot.Decoy
+	retry := backoff.Backoff{Minimum: 20 * time.Millisecond, Maximum: time.Second}
+	for p.findAgent(request.Decoy) != nil {
+		lease, err := p.Open(ctx, request)
+		switch isSilent := errors.Is(err, ErrUnreachable) || link.IsRefusal(err, link.ErrHostNotReady); {
+		case err == nil:
+			return lease, nil
+		case link.IsRefusal(err, visit.ErrSlotGone):
+			return nil, visit.ErrSlotGone
+		case errors.Is(ctx.Err(), context.Canceled), !isSilent && errors.Is(err, link.ErrRefused):
+			return nil, err
+		case request.IsSlotObsolete != nil && request.IsSlotObsolete():
+			return nil, ErrSlotObsolete
+		case ctx.Err() == nil && (isSilent || request.HasWrites):
+			sleep.For(ctx, retry.RecordFailure())
+		default:
+			return nil, fmt.Errorf("%w: %w", ErrSlotUnreachable, err)
+		}
+	}
+	return nil, fmt.Errorf("%w: the decoy is removed", visit.ErrSlotGone)
+}
+
+// ChangeSlot returns visit.ErrSlotGone if the slot's agent knows that it is destroyed.
+func (p *Pool) ChangeSlot(ctx context.Context, binding protocol.Binding, slot visit.Slot, action link.SlotAction) error {
+	agent := p.findAgent(slot.Decoy)
+	if agent == nil {
+		return fmt.Errorf("%w: the inventory has no decoy %q", ErrUnavailable, slot.Decoy)
+	}
+	leg, err := p.OpenOnAgent(ctx, agent.node.Name, link.OpenRequest{Decoy: slot.Decoy, Binding: binding, Slot: slot, SlotAction: action, Replaceable: true})
+	switch {
+	case err == nil:
+		leg.Close()
+	case link.IsRefusal(err, visit.ErrSlotGone):
+		return visit.ErrSlotGone
+	}
+	return err
+}
+
+func (p *Pool) findAgent(decoyName string) *agentLink {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if target := p.members[decoyName]; target != nil {
+		return target.host.agent
+	}
+	return nil
+}
+
+// HasFreeSlot reports whether, by the agents' last reports, request would evict nothing.
+func (p *Pool) HasFreeSlot(request Request) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	return slices.ContainsFunc(p.listCandidatesLocked(request), func(option candidate) bool {
+		return option.available && option.computeCost(now, &request, nil) < penaltyIdleEviction
+	})
+}
+
+// HasCandidates reports whether the inventory has a decoy for request, even a drained or unavailable one.
+func (p *Pool) HasCandidates(request Request) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.listCandidatesLocked(request)) > 0 {
+		return true
+	}
+	for _, target := range p.members {
+		if target.Tier == request.Tier && target.Persona == request.Binding.Persona && target.host.ServesProtocol(target.Decoy, request.Binding.Protocol) {
+			return true
+		}
+	}
+	return false
+}

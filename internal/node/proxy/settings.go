@@ -1,0 +1,117 @@
+package proxy
+
+import (
+	"reflect"
+	"regexp"
+	"slices"
+	"time"
+
+	"decoysplice/internal/base/snapshot"
+	"decoysplice/internal/cluster/config"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rules"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/adapters"
+	"decoysplice/internal/protocol/verify"
+	"decoysplice/internal/session/pace"
+)
+
+// settings is one immutable version of the cluster's configuration. A session
+// keeps the version that it started with, except for the rules.
+type settings struct {
+	deployment        *config.Deployment
+	rules             *rules.Set
+	catalog           *verify.Catalog
+	catalogExternals  *snapshot.Externals
+	adapters          map[string]protocol.Adapter
+	profiles          map[string]profile
+	allowsReservation bool
+	externalDecoys    map[string]bool
+	// witnessCandidates has all nodes other than agents, by name.
+	witnessCandidates map[string]config.Node
+	// readOnlyPatterns has the generic protocols with a read_only setting.
+	readOnlyPatterns map[string]*regexp.Regexp
+}
+
+// profile is a persona with the latencies that have been observed for it.
+type profile struct {
+	persona *persona.Persona
+	latency *pace.Models
+}
+
+// loadSettings compiles state. Unchanged personas keep their profiles from
+// previous, which may be nil.
+func loadSettings(state control.State, previous *settings) (*settings, error) {
+	deployment := state.Deployment
+	loaded := &settings{deployment: deployment, adapters: adapters.New(deployment.Protocols), profiles: map[string]profile{}}
+	loaded.allowsReservation = allowsReservation(deployment)
+	loaded.externalDecoys = map[string]bool{}
+	for _, host := range deployment.ListDecoyHosts() {
+		for _, decoy := range host.Decoys {
+			loaded.externalDecoys[decoy.Name] = host.External != nil
+		}
+	}
+	loaded.witnessCandidates = map[string]config.Node{}
+	for _, node := range deployment.ListNodes() {
+		if node.Role != pki.RoleAgent {
+			loaded.witnessCandidates[node.Name] = node
+		}
+	}
+	var err error
+	loaded.readOnlyPatterns = map[string]*regexp.Regexp{}
+	for name, framing := range deployment.Protocols {
+		if framing.ReadOnly == "" {
+			continue
+		}
+		if loaded.readOnlyPatterns[name], err = regexp.Compile(framing.ReadOnly); err != nil {
+			return nil, err
+		}
+	}
+	if loaded.rules, err = rules.Parse("rules", state.Rules); err != nil {
+		return nil, err
+	}
+	readFile, err := state.OpenFiles(deployment)
+	if err != nil {
+		return nil, err
+	}
+	if loaded.catalog, err = verify.ReadCatalog(readFile, deployment.Fields); err != nil {
+		return nil, err
+	}
+	loaded.catalogExternals = loaded.catalog.NameExternals()
+	for name, path := range deployment.Personas {
+		content, err := readFile(path)
+		if err != nil {
+			return nil, err
+		}
+		description, err := persona.Parse(path, content)
+		if err != nil {
+			return nil, err
+		}
+		if previous != nil && reflect.DeepEqual(previous.profiles[name].persona, description) {
+			loaded.profiles[name] = previous.profiles[name]
+		} else {
+			loaded.profiles[name] = profile{persona: description, latency: pace.NewModels(description)}
+		}
+	}
+	return loaded, nil
+}
+
+// allowsReservation is false if follower_debt exceeds the time of an open, or if
+// sessions may get whole machines unasked, since even an unused lease of one costs a reset.
+func allowsReservation(deployment *config.Deployment) bool {
+	const openDuration = 5 * time.Millisecond
+	hosts := deployment.ListDecoyHosts()
+	hasSlots := slices.ContainsFunc(hosts, func(host config.DecoyHost) bool { return host.IsVM() && !host.IsSingleSlot() })
+	return deployment.Sessions.FollowerDebt < openDuration && (hasSlots || !slices.ContainsFunc(hosts, config.DecoyHost.IsSingleSlot))
+}
+
+func (s *settings) findPersona(name string) *persona.Persona { return s.profiles[name].persona }
+
+// findProxyIndex returns index 0 for a proxy that is not in the inventory.
+func (s *settings) findProxyIndex(name string) (index, count int) {
+	proxies := s.deployment.Proxies
+	index = slices.IndexFunc(proxies, func(proxy config.Proxy) bool { return proxy.Name == name })
+	return max(index, 0), max(len(proxies), 1)
+}

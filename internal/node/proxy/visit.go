@@ -1,0 +1,271 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"decoysplice/internal/base/sleep"
+	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/pki"
+	"decoysplice/internal/cluster/rules"
+	"decoysplice/internal/link"
+	"decoysplice/internal/link/witness"
+	"decoysplice/internal/node/proxy/pool"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/smtp"
+	"decoysplice/internal/session"
+	"decoysplice/internal/visit"
+)
+
+// visitTrigger hands off a session whose visit has a second connection.
+var visitTrigger = &rules.Trigger{Rule: "visit", HoldTimeout: rules.DefaultHoldTimeout}
+
+var errSlotRemoved = errors.New("the visit continues without its slot")
+
+// visitPhase is a session's use of its visit's token.
+type visitPhase int
+
+const (
+	// visitReleased is also the phase of a session that has no visit.
+	visitReleased visitPhase = iota
+	visitHolding
+	// visitYielding hands the session off for a connection that waits.
+	visitYielding
+	// visitCopying suspends the session while copyWrites runs.
+	visitCopying
+)
+
+// visitState connects a session to its visit. Once the relay exists, its mutex
+// guards the fields other than member and renewer.
+type visitState struct {
+	member                     *visit.Member // nil if the connection is its own visit
+	phase                      visitPhase
+	isAcquiring, hasRetryTimer bool
+	// yieldStartTime is when the latest connection began to wait for the token.
+	yieldStartTime time.Time
+	// slot is that of a full primary, or else of the latest retained follower.
+	slot visit.Slot
+	// mayHaveWritten is set if a full machine may answer an input that is not read-only.
+	mayHaveWritten bool
+	// hasLapsed is set if the session may have run a command without knowing the visit's state.
+	hasLapsed bool
+	// hasFailedOver is set until the owners have accepted a replayed slot in place of the lost one.
+	hasFailedOver bool
+	renewer       slotRenewer
+	reunion       reunionState
+	// sharedSlot is the latest slot of which the machine was told. nextLegSlot is
+	// where its last full leg opens.
+	sharedSlot, nextLegSlot visit.Slot
+	// lease is that of the first leg, if the session starts in the visit's slot. It is immutable.
+	lease *pool.Lease
+	// queryCount gives the legs of account queries negative numbers.
+	queryCount int
+	// loginErr is why the visit has closed the connection during its handshake.
+	loginErr error
+	copier   copierState
+	backup   backupState
+}
+
+func (s *server) startVisits(ctx context.Context, credentials *pki.Credentials) {
+	s.visits, s.visitWarnings.Interval = visit.NewClient(s.dialVisitOwner), 10*time.Second
+	s.visits.IsInInventory = func(name string) bool {
+		_, found := s.settings.Load().deployment.FindNode(name)
+		return found
+	}
+	s.witnesses = witness.NewClient(ctx, credentials.ClientConfig, s.settings.Load().deployment.Sessions.LeaseGracePeriod)
+}
+
+func (s *server) dialVisitOwner(ctx context.Context, ownerName string, binding protocol.Binding) (protocol.Conn, error) {
+	request := link.OpenRequest{Binding: binding, JoinsVisit: true, Replaceable: true}
+	if node, found := s.settings.Load().witnessCandidates[ownerName]; found {
+		return s.witnesses.Open(ctx, node.Role, node.Address, request)
+	}
+	return s.decoys.OpenOnAgent(ctx, ownerName, request)
+}
+
+func (s *server) setVisitOwners(state control.State) {
+	var former []visit.FormerOwners
+	for _, listed := range state.ListFormerOwners(time.Now()) {
+		former = append(former, visit.FormerOwners{Owners: listed.VisitOwners, ChangeID: listed.ExpiryTime.UnixNano()})
+	}
+	s.visits.SetOwners(state.Deployment.ListVisitOwners(), state.Deployment.ReturnTTL, former...)
+}
+
+// getVisitTimeout bounds the wait for a silent agent, and for another connection
+// that is saving its writes.
+func (c *connection) getVisitTimeout() time.Duration {
+	const closeAndCopyTime = 20 * time.Second
+	return c.settings.deployment.Sessions.LeaseGracePeriod + closeAndCopyTime
+}
+
+// sharesMachine is false for SMTP, whose connections cannot read each other's writes.
+func (c *connection) sharesMachine() bool {
+	return c.settings.deployment.ReturnTTL > 0 && c.binding.Protocol != smtp.Name && !c.isDormant.Load()
+}
+
+// joinVisit contacts the visit's owners without waiting for them.
+func (c *connection) joinVisit() {
+	if c.sharesMachine() {
+		c.visit.member = c.server.visits.Join(c.binding, func(member *visit.Member) {
+			if member.GetStatus().HasSlot() {
+				c.wakeRenewer(member)
+			}
+			c.handleVisitChange()
+		})
+	}
+}
+
+// leaveVisit keeps the token of a session that has moved until its successor has
+// had the time to take it. A waiting login would otherwise get it in between.
+func (c *connection) leaveVisit() {
+	const successorTimeout = 10 * time.Second
+	switch member := c.visit.member; {
+	case member == nil || c.visit.copier.isDetached:
+	case c.hasMoved.Load() && !member.GetStatus().IsFenced:
+		time.AfterFunc(successorTimeout, member.Leave)
+	default:
+		member.Leave()
+	}
+}
+
+// enterVisit follows the login. It opens a lease in the visit's slot, or else
+// acquires the token that lets the session start on the cheap tier.
+func (c *connection) enterVisit() error {
+	for c.sharesMachine() && c.visit.loginErr == nil {
+		state, err := c.waitForTurn()
+		if err != nil {
+			return err
+		}
+		if !state.HasSlot() {
+			if state.Logins != (protocol.EarlierLogins{}) {
+				c.binding.EarlierLogins = new(state.Logins)
+			}
+			c.visit.phase = visitHolding
+			return nil
+		}
+		c.visit.lease, err = c.openInSlot(state, pool.Request{Detachable: c.isDetachable()}, 0)
+		if err == nil {
+			c.visit.slot = state.Slot
+			c.visit.member.KeepVisit()
+			c.visit.member.MarkShared(state.Slot)
+		}
+		if !errors.Is(err, errSlotRemoved) {
+			return err
+		}
+	}
+	return c.visit.loginErr
+}
+
+// waitForTurn is visit.Member.Enter.
+func (c *connection) waitForTurn() (visit.State, error) {
+	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
+	defer cancel()
+	state, err := c.enterOrRestore(ctx)
+	if err != nil {
+		c.reportVisitRefusal(err)
+	}
+	return state, err
+}
+
+func (c *connection) reportVisitRefusal(cause error) {
+	if c.socket.ctx.Err() != nil {
+		return
+	}
+	c.server.metrics.rejections.Increment("visit")
+	c.server.visitWarnings.Do(func() {
+		slog.Warn("refusing a connection of a visit", "source", c.binding.Source, "target", c.binding.Target, "cause", cause)
+	})
+}
+
+// resumeVisit replaces enterVisit for a session that another proxy began. That
+// proxy may have published another slot after the session's checkpoint.
+func (r *relay) resumeVisit() {
+	if !r.sharesMachine() {
+		return
+	}
+	v := &r.visit
+	v.hasLapsed, v.mayHaveWritten = true, !r.machine.IsAnswered()
+	switch {
+	case r.machine.GetTier() == protocol.Cheap:
+		v.member.Fence(r.owner.epoch)
+	case v.slot.SessionID == r.binding.SessionID:
+		v.member.Fence(r.owner.epoch)
+		v.member.PublishSlot(v.slot)
+	default:
+		v.member.Resume(r.owner.epoch)
+	}
+	if v.phase == visitHolding {
+		v.member.Hold()
+	}
+}
+
+// openInSlot returns errSlotRemoved if the visit can continue without state.Slot.
+func (c *connection) openInSlot(state visit.State, request pool.Request, legNumber int) (*pool.Lease, error) {
+	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
+	defer cancel()
+	request.Binding, request.Slot, request.HasWrites = c.binding, state.Slot, state.IsWritten()
+	request.Binding.Leg = legNumber
+	request.IsSlotObsolete = func() bool {
+		status := c.visit.member.GetStatus()
+		return status.HasQuorum && !status.IsPending && status.Slot != state.Slot
+	}
+	for isRetry := false; ; isRetry = true {
+		lease, err := c.server.decoys.OpenInSlot(ctx, request)
+		if errors.Is(err, pool.ErrSlotObsolete) {
+			return nil, errSlotRemoved
+		}
+		isDestroyed := errors.Is(err, visit.ErrSlotGone)
+		if !isDestroyed && !errors.Is(err, pool.ErrSlotUnreachable) {
+			return lease, err
+		}
+		if !isRetry {
+			c.Record(event.Refusal{Request: "visit", Detail: fmt.Sprintf("session %s on decoy %s: %v", state.Slot.SessionID, state.Slot.Decoy, err)})
+		}
+		if c.visit.member.RemoveSlot(state.Slot, isDestroyed) {
+			return nil, errSlotRemoved
+		}
+		// After an agent's restart, a writer that can replace the slot may not have joined it
+		// yet, and a host that has saved the slot may not have connected.
+		if isRetry || !isDestroyed || !sleep.For(ctx, restoreDelay) {
+			if isDestroyed {
+				err = fmt.Errorf("decoy %s does not list the slot", state.Slot.Decoy)
+			}
+			err = fmt.Errorf("%w: %w", visit.ErrLost, err)
+			c.reportVisitRefusal(err)
+			return nil, err
+		}
+	}
+}
+
+// takeLegSlotLocked returns the zero Slot if a leg of tier needs a new one.
+func (r *relay) takeLegSlotLocked(tier protocol.Tier) (slot visit.Slot) {
+	if tier == protocol.Full && r.visit.nextLegSlot != slot {
+		slot, r.visit.nextLegSlot = r.visit.nextLegSlot, slot
+		r.visit.member.MarkShared(slot)
+	}
+	return slot
+}
+
+func (e *effects) RetainLeg(id session.LegID) {
+	l := e.legs[id]
+	e.visit.hasFailedOver = l.request.Binding.IsReplacement
+	if e.visit.slot = l.request.Slot; l.request.Slot == (visit.Slot{}) {
+		e.visit.slot = (*relay)(e).publishSlotLocked(l.lease, int(id))
+	}
+}
+
+// publishSlotLocked offers the visit a slot that has all of the session's writes.
+func (r *relay) publishSlotLocked(lease *pool.Lease, legNumber int) visit.Slot {
+	if r.machine.IsEscalated() {
+		lease.RetainEscalated()
+	} else {
+		lease.Retain()
+	}
+	published := visit.Slot{Decoy: lease.Decoy(), SessionID: r.binding.SessionID, Leg: legNumber}
+	r.visit.member.PublishSlot(published)
+	return published
+}

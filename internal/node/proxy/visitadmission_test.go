@@ -1,0 +1,42 @@
+package proxy
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/session"
+	"decoysplice/internal/visit"
+)
+
+// idleEffects lets a machine exist whose first leg never opens.
+type idleEffects struct{ session.Effects }
+
+func (idleEffects) OpenLeg(session.LegID, protocol.Tier, bool, []string) {}
+
+func TestMovedSessionWaitsForItsVisitsOwners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, slot := visit.NewDirectory(time.Hour), visit.Slot{Decoy: "full-1", SessionID: "first"}
+		client := visit.NewClient(func(_ context.Context, _ string, binding protocol.Binding) (protocol.Conn, error) {
+			time.Sleep(time.Second)
+			return directory.Join(binding), nil
+		})
+		client.SetOwners(visit.Owners{Agents: []string{"agent"}}, time.Hour)
+		first := client.Join(protocol.Binding{SessionID: slot.SessionID}, func(*visit.Member) {})
+		first.PublishSlot(slot)
+		first.Leave()
+		<-first.Done()
+
+		r := &relay{connection: &connection{binding: protocol.Binding{SessionID: "moved"}}, machine: session.New(session.Options{Effects: idleEffects{}, Returning: true})}
+		r.visit.member, r.visit.slot = client.Join(r.binding, func(*visit.Member) {}), slot
+		defer r.visit.member.Leave()
+		for _, expected := range []bool{false, true} {
+			if isAdmitted := (*effects)(r).AdmitOutput(false); isAdmitted != expected {
+				t.Errorf("the admission is %t while the known slot is %v", isAdmitted, r.visit.member.GetStatus().Slot)
+			}
+			time.Sleep(2 * time.Second)
+		}
+	})
+}

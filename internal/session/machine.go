@@ -1,0 +1,323 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/session/transcript"
+)
+
+// Never is the deadline of a machine that waits only for events.
+const Never = time.Duration(math.MaxInt64)
+
+const (
+	// sendWindow bounds the bytes queued for one leg or for the attacker.
+	sendWindow = 256 << 10
+	// deferralLimit bounds how long followers wait for a write to the attacker.
+	deferralLimit = 20 * time.Millisecond
+	// closeTimeout bounds the wait for further output after the attacker's half-close,
+	// and for the progress of a follower that must catch up before its slot is retained.
+	closeTimeout = 10 * time.Second
+	// replyTimeout replaces it while a reply is known to be outstanding.
+	replyTimeout = 30 * time.Minute
+)
+
+// Machine is the state of one session. It is not safe for concurrent use. The
+// Handle methods only record an event; Advance acts on it.
+type Machine struct {
+	options Options
+	effects Effects
+	policy  Policy
+
+	now      time.Duration
+	deadline time.Duration
+	// changed is set by a step that may have unblocked another step.
+	changed bool
+
+	tier      protocol.Tier
+	legs      []*leg
+	primary   *leg // nil during a failover
+	nextLegID LegID
+	// epoch counts promotions. No output is delivered while durableEpoch is lower.
+	epoch, durableEpoch uint32
+	// pinCause says why the session can have no follower. It is empty otherwise.
+	pinCause string
+	// repliedOffset is the transcript's size after the last output other than echo.
+	repliedOffset int64
+
+	inputs          inputQueue
+	exchanges       []*exchange // open, oldest first
+	undeliveredSize int
+	liveChannels    []uint32
+	// deliveryIndex is that of the primary's channel whose output is delivered next.
+	deliveryIndex int
+
+	handoff     handoffState
+	speculation speculationState
+	voters      voterState
+	failover    failoverState
+	visit       visitState
+	refusals    refusalState
+	// slotOffset is the getSentOffset of the last follower or copy in the visit's slot.
+	slotOffset int64
+	// concurrentOffsets lists the commands that slept at the same time as an earlier one.
+	concurrentOffsets []int64
+	// unfinishedWrites lists the channels whose commands may write after the close.
+	unfinishedWrites []uint32
+	// failureCount counts the primaries that failed since the last delivered output.
+	failureCount int
+	// firstIndependentLegID is the first leg that was opened after the last counted failure.
+	firstIndependentLegID LegID
+
+	// closeReason is set once the conversation is over.
+	closeReason   string
+	closeDeadline time.Duration
+	finished      bool
+	isDormant     bool
+
+	// divergedSlot is the last follower that diverged in the visit's slot. It has only the state for discardEditedSlot.
+	divergedSlot *leg
+}
+
+// New returns a machine that has asked for its first primary.
+func New(options Options) *Machine {
+	m := &Machine{options: options, effects: options.Effects, policy: options.Policy, tier: protocol.Cheap}
+	m.exchanges = []*exchange{{}} // the greeting
+	m.startVisit()
+	m.openPrimary()
+	m.reserveFollower()
+	return m
+}
+
+// Advance makes all decisions that are due at now, and returns the time at
+// which it must be called again if no event arrives.
+func (m *Machine) Advance(now time.Duration) time.Duration {
+	if m.now = now; m.isDormant {
+		m.advanceDormant()
+		return Never
+	}
+	m.observeVoteDeadlines(now)
+	undeliveredSize := m.undeliveredSize
+	for m.changed = true; m.changed && !m.finished; {
+		m.changed, m.deadline = false, Never
+		m.observeEmulation()
+		// Followers verify a reply after HandleDelivered, or their number would
+		// show in its latency.
+		hasReplied := m.undeliveredSize > undeliveredSize
+		m.detectHang()
+		if !hasReplied {
+			m.replayFollowers()
+			m.replayCancels()
+		} else if len(m.legs) > 1 || m.voters.targetCount > 0 {
+			m.scheduleWakeup(m.now + deferralLimit)
+		}
+		m.advanceHandoff()
+		if m.closeReason == "" {
+			m.replaceHungPrimary()
+			m.advanceFailover()
+			m.advanceScripts()
+			if !hasReplied {
+				m.manageVoters() // before a new entry makes every voter look late
+			}
+			m.dispatchInputs()
+			m.dispatchOutOfBandInputs()
+			m.decideVotes()
+			m.deliverOutputs()
+		}
+		m.advanceClose()
+	}
+	if m.finished {
+		return Never
+	}
+	m.grantCredits()
+	return m.deadline
+}
+
+// scheduleWakeup makes Advance run again at wakeTime, unless that has passed.
+func (m *Machine) scheduleWakeup(wakeTime time.Duration) {
+	if wakeTime > m.now {
+		m.deadline = min(m.deadline, wakeTime)
+	}
+}
+
+// HandleLegOpened reports that leg id has reached the decoy decoyName.
+func (m *Machine) HandleLegOpened(id LegID, decoyName string) {
+	l := m.findLeg(id)
+	if l == nil {
+		return
+	}
+	l.decoy = decoyName
+	if l == m.primary {
+		m.failover = failoverState{}
+		m.effects.Record(event.Attach{Decoy: decoyName, Tier: string(l.tier), Leg: int(id)})
+	}
+}
+
+// HandleOutput reports output that leg id produced at now.
+func (m *Machine) HandleOutput(now time.Duration, id LegID, output protocol.Message) {
+	l := m.findLeg(id)
+	if l == nil || l.role == roleRetired || m.handleFlowControl(l, output) {
+		return
+	}
+	if len(l.channels) >= channelLimit {
+		m.failLeg(l, fmt.Errorf("the decoy has output on %d channels", len(l.channels)))
+		return
+	}
+	m.observeVoteDeadlines(now)
+	output, l.replay.progressTime = l.convertBoundary(output), now
+	m.speculation.hasUnsupported = m.speculation.hasUnsupported || output.Has(protocol.Unsupported)
+	m.finishProbe(now, l, output)
+	c := l.ensureChannel(output.Channel)
+	c.actual.pushMessage(output)
+	c.arrivalTime = now
+	if output.Has(protocol.Persistent) {
+		c.writeTime = now
+	}
+}
+
+// HandleLegClosed reports the end of leg id. The error io.EOF means that the
+// decoy ended the conversation; any other is a failure.
+func (m *Machine) HandleLegClosed(now time.Duration, id LegID, err error) {
+	m.now = now
+	switch l := m.findLeg(id); {
+	case l == nil || l.role == roleRetired:
+	case errors.Is(err, io.EOF) && l.isOpen():
+		l.ended = true
+	default:
+		m.failLeg(l, err)
+	}
+}
+
+// HandleSent reports that messages with a total Size of size were written to leg id.
+func (m *Machine) HandleSent(id LegID, size int) {
+	if l := m.findLeg(id); l != nil {
+		l.unsentSize -= size
+	}
+}
+
+// HandleDelivered reports that messages with a total Size of size were written
+// to the attacker.
+func (m *Machine) HandleDelivered(size int) { m.undeliveredSize -= size }
+
+// HandleDisconnect reports that the attacker can no longer be reached.
+func (m *Machine) HandleDisconnect(now time.Duration, reason string) {
+	m.now = now
+	m.beginClose(reason)
+}
+
+// HandleAbort reports that the caller has closed all legs itself. Only a Copy may follow.
+func (m *Machine) HandleAbort(reason string) {
+	m.closeReason, m.finished, m.legs = reason, true, nil
+}
+
+// IsOutputQueueFull reports whether the caller must stop reading from leg id.
+func (m *Machine) IsOutputQueueFull(id LegID) bool {
+	l := m.findLeg(id)
+	if l == nil {
+		return false
+	}
+	if l == m.primary && !m.isVoting() {
+		return l.getQueuedSize() >= 2*sendWindow
+	}
+	return l.getQueuedSize() >= followerQueueLimit
+}
+
+// appendEntry adds message to the transcript, or pins the session if it cannot.
+func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Message) {
+	if m.pinCause != "" {
+		return
+	}
+	if message.Kind == protocol.KindRaw {
+		m.pinSession("the session has data that its adapter cannot parse")
+		return
+	}
+	entryTime := m.now
+	if message.Has(protocol.Persistent) && !message.Has(protocol.End) {
+		entryTime = m.primary.ensureChannel(message.Channel).writeTime // A replay need not repeat a hold or a vote.
+	}
+	err := m.options.Transcript.Append(transcript.Entry{
+		Direction: direction,
+		Isolated:  len(m.exchanges) == 1,
+		Time:      entryTime,
+		Debt:      m.speculation.estimatedReplayTime,
+		Message:   message,
+	})
+	if err != nil {
+		m.pinSession(err.Error())
+	}
+}
+
+// scanTranscript reports whether it could read all entries between two offsets, and accept returned true for each.
+func (m *Machine) scanTranscript(startOffset, endOffset int64, accept func(offset int64, direction protocol.Direction, message protocol.Message) bool) bool {
+	for offset := startOffset; offset < endOffset; {
+		entry, nextOffset, err := m.options.Transcript.Read(offset)
+		if err != nil || !accept(offset, entry.Direction, entry.Message) {
+			return false
+		}
+		offset = nextOffset
+	}
+	return true
+}
+
+// pinSession keeps the session on its primary for good.
+func (m *Machine) pinSession(cause string) {
+	m.pinCause = cause
+	m.effects.Record(event.Refusal{Request: "replay", Detail: cause})
+	m.releaseFollowers((*leg).isFollower)
+	m.changed = true
+}
+
+func (m *Machine) beginClose(reason string) {
+	if m.closeReason != "" {
+		return
+	}
+	m.closeReason, m.closeDeadline, m.changed = reason, m.now+closeTimeout, true
+	if m.handoff.phase.isHolding() {
+		m.abortHandoff(reason)
+	}
+	m.saveRunningCommands()
+}
+
+func (m *Machine) advanceClose() {
+	switch {
+	case m.primary != nil && m.primary.ended && m.primary.getQueuedSize() == 0 && m.undeliveredSize == 0:
+		m.beginClose("decoy closed")
+	case m.inputs.halfClosed && (m.isAnswered() && m.inputs.size+m.undeliveredSize == 0 && !m.inputs.hasTypeAhead || m.now >= m.getHalfCloseDeadline()):
+		m.beginClose("attacker closed")
+	case m.inputs.halfClosed:
+		m.scheduleWakeup(m.getHalfCloseDeadline())
+	}
+	if m.closeReason == "" {
+		return
+	}
+	if deadline := m.getCloseDeadline(); m.hasWorkAfterClose() && m.now < deadline {
+		m.scheduleWakeup(deadline)
+		return
+	}
+	m.closeLegs(func(*leg) bool { return true })
+	m.finished = true
+	m.effects.Finish(m.closeReason)
+}
+
+// getHalfCloseDeadline does not wait for the commands of channels, since sshd ends a connection at its half-close.
+func (m *Machine) getHalfCloseDeadline() time.Duration {
+	awaitsReply := m.inputs.size > 0 || slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted && x.channel == 0 })
+	if m.undeliveredSize > 0 || awaitsReply && len(m.liveChannels) == 0 {
+		return m.inputs.activityTime + replyTimeout
+	}
+	return m.inputs.activityTime + closeTimeout
+}
+
+// isAnswered reports whether no reply is outstanding. A half-typed line has
+// none, and unparsed input may always have one.
+func (m *Machine) isAnswered() bool {
+	return !m.inputs.hasRaw && !slices.ContainsFunc(m.exchanges, func(x *exchange) bool {
+		return !x.unsolicited && (!x.interactive || x.submitted)
+	})
+}

@@ -1,0 +1,360 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/verify"
+	"decoysplice/internal/session/transcript"
+)
+
+// typedComparisonLimit is the reply size above which a reply is compared
+// in pieces, so that it need not be buffered whole.
+const typedComparisonLimit = 1 << 20
+
+// reportedLag is the lag from which a cheap follower is told when an input first ran, for the times of its files.
+// A full follower is always told: its copy outlasts a pause of its host, which then reads a timely input late.
+const reportedLag = 500 * time.Millisecond
+
+var errFollowerEnded = errors.New("the decoy closed the connection during replay")
+
+// replayState is a follower's position in the transcript.
+type replayState struct {
+	offset int64
+	// awaited lists the replies that must be verified before the next entry is
+	// replayed, unless canPipeline permits it. This keeps the replay in lockstep.
+	awaited []awaitedReply
+	// replayedTime is the part of the session's estimatedReplayTime that lies before offset.
+	replayedTime time.Duration
+	// progressTime is when the follower last took an entry or produced output.
+	progressTime time.Duration
+	// entryTime is when it last took an entry, and dueTime is when a wait in timing.go is expected to end.
+	entryTime, dueTime time.Duration
+	// jobs holds the ends of background jobs, which only a replay after a divergence waits for.
+	jobs       []milestone
+	channels   []channelProgress
+	maximumLag time.Duration
+	// inputTime is when the primary was sent the last replayed input, and
+	// primaryLatency how much later it produced the last expected output.
+	inputTime, primaryLatency time.Duration
+	// mismatch is a difference in an open exchange. More output may resolve it,
+	// so it is a divergence only once the follower has stalled.
+	mismatch      *mismatch
+	verifiedCount int
+	// repeatedTime is handoffState.executedTime at the last input that had protocol.Repeated.
+	repeatedTime time.Duration `snapshot:"-"`
+	// isFlushed is set if the last replayed input has protocol.Flush.
+	isFlushed bool
+	transfer  transferState
+}
+
+type awaitedReply struct {
+	channel      *channel
+	deliveryTime time.Duration
+	// isOvertaken is set once a later command has been sent.
+	isImmediate, isOvertaken bool
+	isTruncated, hasSleep    bool
+}
+
+func (r *replayState) isAwaiting() bool { return len(r.awaited) > 0 }
+
+// mismatch is a divergence on one channel.
+type mismatch struct {
+	channel    *channel
+	divergence *verify.Divergence
+}
+
+func (m *Machine) replayFollowers() {
+	for _, l := range m.legs {
+		if l.isFollower() && l.isOpen() && l.role != roleReserved {
+			m.claimLeg(l)
+			m.replayTranscript(l)
+		}
+	}
+}
+
+// replayTranscript moves follower l through the transcript until it has to wait.
+func (m *Machine) replayTranscript(l *leg) {
+	for l.unsentSize < sendWindow {
+		divergence := m.verifyReplies(l)
+		if divergence != nil {
+			m.dropDivergedFollower(l, &mismatch{l.replay.awaited[0].channel, divergence})
+		}
+		if !l.isFollower() {
+			return
+		}
+		if l.replay.offset == m.options.Transcript.Size() || l.replay.isAwaiting() && !l.replay.transfer.isActive && !m.canOvertake(l) {
+			break
+		}
+		entry, nextOffset, err := m.options.Transcript.Read(l.replay.offset)
+		if err != nil {
+			m.failLeg(l, err)
+			return
+		}
+		if l.replay.isAwaiting() && !m.canPipeline(l, entry) {
+			break
+		}
+		isReplayed := m.replayEntry(l, entry)
+		if !isReplayed {
+			break
+		}
+		l.replay.offset, l.replay.replayedTime, l.replay.progressTime, l.replay.mismatch = nextOffset, entry.Debt, m.now, nil
+		l.replay.entryTime = m.now
+	}
+	if l.ended && l.isFollower() && (l.getQueuedSize() == 0 || l.replay.isAwaiting()) {
+		m.failLeg(l, errFollowerEnded)
+	}
+}
+
+// replayEntry applies entry to follower l, unless it is too early for it.
+func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
+	message := entry.Message
+	if entry.Direction == protocol.Output {
+		if !m.delimitsScripts(l) {
+			message = restoreBoundary(message)
+		}
+		entry.Message = message
+		scriptLines := l.replay.ensureProgress(message.Channel).scriptLines
+		if !m.waitForSleep(l, entry) {
+			return false
+		}
+		hasSleep := l.replay.ensureProgress(message.Channel).maySleep
+		message, isTruncated := m.truncateOutput(l, message)
+		l.trackOutput(entry)
+		if l.latestCommand != nil && entry.Message.Has(protocol.Approximate) {
+			l.latestCommand.followsSleep = true
+		}
+		if isBlank(message) {
+			return true
+		}
+		c := l.ensureChannel(message.Channel)
+		c.expected.pushMessage(message)
+		c.scriptLines = scriptLines
+		c.expectedTime, l.replay.primaryLatency = entry.Time, max(entry.Time-l.replay.inputTime, 0)
+		c.hasNewText = !message.Has(protocol.End) && (c.hasNewText || len(message.Data) > 0 && !message.Has(protocol.Opaque))
+		if message.Has(protocol.End) || c.expected.size > typedComparisonLimit {
+			l.replay.awaited = append(l.replay.awaited, awaitedReply{
+				channel: c, deliveryTime: entry.Time, isImmediate: message.Has(protocol.Immediate), isTruncated: isTruncated, hasSleep: hasSleep,
+			})
+		}
+		return true
+	}
+	if message.Has(protocol.Script) && !l.hasGreeted || l.isVoter() && m.isResting(l) {
+		return false
+	}
+	if !m.mayReplay(l, message) {
+		m.releaseFollower(l)
+		return false
+	}
+	isReached := m.waitForProgress(l, entry)
+	if !isReached {
+		return false
+	}
+	if message.Has(protocol.Submit) {
+		isLearned := m.learnIdentifiers(l, message)
+		if !isLearned && !l.isCopy {
+			return false
+		}
+	}
+	// OpenSSH closes a channel in response to its EOF. Sent before the follower's
+	// EOF, that input would kill the program and lose its output.
+	c := l.ensureChannel(message.Channel)
+	if message.Has(protocol.Continue) && len(message.Data) == 0 && !l.ended && c.isAwaitingControlOutput() {
+		return false
+	}
+	if l.replay.offset >= l.replay.transfer.batchEnd {
+		l.replay.transfer.isBatching = m.isBatchOpen(l, message)
+		if l.replay.transfer.isBatching {
+			return false
+		}
+		if m.speculation.isTransferring {
+			l.replay.transfer.batchEnd = m.options.Transcript.Size()
+		}
+	}
+	m.trackInput(l, entry)
+	l.replay.isFlushed = message.Has(protocol.Flush)
+	message = m.getReplayedInput(l, message)
+	// An emulator also runs its background jobs by that time.
+	if l.tier == protocol.Full || m.now-entry.Time > reportedLag || l.isSynchronous && m.voters.jobEndTime > 0 {
+		protocol.SetOriginalTime(&message, entry.Time)
+	}
+	if l.tier == protocol.Full {
+		message.Flags |= m.getReplayFlags(l, message)
+	}
+	if message.Has(protocol.Repeated) {
+		l.replay.repeatedTime = m.handoff.executedTime
+	}
+	l.replay.transfer.isActive, l.replay.inputTime, l.replay.primaryLatency = isFileAccess(message), entry.Time, 0
+	for index := range l.replay.awaited {
+		l.replay.awaited[index].isOvertaken = l.replay.awaited[index].isOvertaken || !isFileAccess(message)
+	}
+	m.sendInput(l, message, entry.Isolated && !l.replay.isAwaiting())
+	return true
+}
+
+// verifyReplies verifies the awaited replies that have arrived.
+func (m *Machine) verifyReplies(l *leg) *verify.Divergence {
+	for l.replay.isAwaiting() {
+		oldest := l.replay.awaited[0]
+		if oldest.isTruncated {
+			oldest.channel.dropUnreadOutput()
+		}
+		l.acceptEarlyEnd(oldest.channel)
+		verified, divergence := m.verifyAwaited(l, oldest.channel)
+		if !verified {
+			return divergence
+		}
+		if oldest.isOvertaken && l.verifier.HasTranslation() {
+			m.voters.needsLockstep = true // the later commands went out untranslated
+			m.releaseFollower(l)
+			return nil
+		}
+		l.replay.awaited = slices.Delete(l.replay.awaited, 0, 1)
+		if l.tier == protocol.Full && l.replay.offset > m.speculation.executedEnd {
+			m.speculation.executedEnd, m.handoff.executedTime = l.replay.offset, m.now
+		}
+	}
+	return nil
+}
+
+// verifyAwaited compares the awaited channel once it has enough output.
+func (m *Machine) verifyAwaited(l *leg, c *channel) (bool, *verify.Divergence) {
+	switch {
+	case c.expected.endCount > 0 && c.actual.endCount > 0:
+		divergence := m.compareReply(l, c)
+		if divergence == nil {
+			l.replay.verifiedCount++
+		}
+		return divergence == nil, divergence
+	case c.expected.endCount == 0:
+		if c.trimExpected(); m.trimFlushedOutput(l, c) {
+			return true, nil
+		}
+	}
+	if !c.expected.isEmpty() && (c.actual.endCount > 0 || c.actual.size >= followerQueueLimit) {
+		return false, &verify.Divergence{Diff: fmt.Sprintf("replies longer than %d bytes differ", typedComparisonLimit)}
+	}
+	return c.expected.isEmpty(), nil
+}
+
+// trimExpected discards the expected output if the actual output starts with it.
+func (c *channel) trimExpected() {
+	if c.expected.isEmpty() {
+		return
+	}
+	isPrefix := c.actual.trimPrefix(&c.expected)
+	if isPrefix {
+		c.dropExpected()
+	}
+}
+
+// trimFlushedOutput discards the matching start of a long open reply, and reports whether
+// the rest is short. A filter may buffer that rest until it gets its next input.
+func (m *Machine) trimFlushedOutput(l *leg, c *channel) bool {
+	const bufferedSize = typedComparisonLimit / 2
+	if c.expected.size > typedComparisonLimit {
+		count := len(c.expected.messages)
+		for size := 0; size < bufferedSize; size += c.expected.messages[count].Size() {
+			count--
+		}
+		if flushed := newReplyQueue(c.expected.messages[:count]); c.actual.trimPrefix(&flushed) {
+			command := c.getCommand()
+			c.expected.dropMessages(count)
+			c.restoreCommand(command)
+		} else {
+			m.verifyLeadingLines(l, c, flushed.messages)
+		}
+	}
+	return c.expected.size <= typedComparisonLimit
+}
+
+func (c *channel) dropExpected() {
+	c.expected.dropMessages(len(c.expected.getFirstReply()))
+	c.hasNewText = c.hasNewText && !c.expected.isEmpty()
+}
+
+// getCommand returns the commands that the expected output answers, one per line.
+func (c *channel) getCommand() string {
+	var commands []string
+	for _, message := range c.expected.getFirstReply() {
+		if message.Command != "" {
+			commands = append(commands, message.Command)
+		}
+	}
+	return strings.Join(slices.Compact(commands), "\n")
+}
+
+// compareReply verifies the oldest reply on c, and discards it if it matches.
+func (m *Machine) compareReply(l *leg, c *channel) *verify.Divergence {
+	actual := c.actual.getFirstReply()
+	divergence := m.compareMessages(l, c, c.expected.getFirstReply(), actual)
+	if divergence == nil {
+		m.restoreStoredFiles(l, c.expected.getFirstReply())
+		c.actual.dropMessages(len(actual))
+		c.dropExpected()
+	}
+	return divergence
+}
+
+func (m *Machine) compareMessages(l *leg, c *channel, expected, actual []protocol.Message) *verify.Divergence {
+	deliveryTime := c.expectedTime
+	if c.expected.endCount > 0 {
+		deliveryTime = l.replay.awaited[0].deliveryTime
+	}
+	actual = m.convertSubstituteError(l, expected, actual)
+	compared := verify.Exchange{Command: c.getCommand(), Expected: expected, Actual: actual, Lag: m.now - deliveryTime}
+	divergence := l.verifier.Compare(compared)
+	if divergence != nil && len(c.scriptLines) > 0 {
+		compared.Command = string(c.scriptLines)
+		divergence = l.verifier.Compare(compared)
+	}
+	if divergence != nil && l.isCopy && l.editing.lines[c.number] != nil {
+		divergence = compareWithoutEcho(l.verifier, compared)
+	}
+	return divergence
+}
+
+// isCaughtUp reports whether follower l has been sent every input.
+func (m *Machine) isCaughtUp(l *leg) bool {
+	return l.isOpen() && !l.replay.isAwaiting() && l.replay.offset == m.options.Transcript.Size()
+}
+
+// verifyOpenExchanges verifies what has been delivered of unfinished replies, if
+// l is caught up. It precedes a promotion, since whole replies compare better.
+func (m *Machine) verifyOpenExchanges(l *leg) {
+	if !m.isCaughtUp(l) {
+		return
+	}
+	for _, c := range l.channels {
+		m.verifyPartialReply(l, c)
+	}
+}
+
+// isSynchronized reports whether follower l satisfies the invariant. If so, its
+// queued output is exactly what the attacker has not been sent.
+func (m *Machine) isSynchronized(l *leg) bool {
+	return m.isCaughtUp(l) && !slices.ContainsFunc(l.channels, func(c *channel) bool { return !c.expected.isEmpty() })
+}
+
+func (m *Machine) dropDivergedFollower(l *leg, found *mismatch) {
+	c, divergence := found.channel, found.divergence
+	details := event.Divergence{Decoy: l.decoy, Command: c.getCommand(), Diff: strings.TrimPrefix(divergence.Reason+"\n"+divergence.Diff, "\n")}
+	m.effects.Record(details)
+	l.hasDiverged = true
+	m.releaseFollower(l)
+	if l.tier != m.tier {
+		m.handoff.divergedDecoys = append(m.handoff.divergedDecoys, l.decoy)
+		m.handoff.lastDivergence = details
+	} else if _, rule := m.policy.JudgeReply(c.actual.getFirstReply()); rule == "" {
+		// A giveaway is a fault of one decoy. Any other difference is likely
+		// to recur on the next one.
+		m.failover.divergenceCount++
+	} else if m.primary == nil {
+		m.failover.retry.recordFailure(m.now)
+	}
+}

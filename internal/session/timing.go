@@ -1,0 +1,272 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/session/transcript"
+)
+
+// A replay omits idle time, so an input could overtake a command that is still
+// running. A follower therefore gets an input only once it has printed what the
+// primary had printed by then, and has had the time for the writes that it had made.
+
+const (
+	// Output that follows its channel's last input by over shortMargin is attributed to a timer.
+	// The margins are how much slower than the primary a follower may be.
+	shortMargin = 100 * time.Millisecond
+	longMargin  = 2 * time.Second
+)
+
+// channelProgress is how far the open exchanges of a channel had run at a follower's offset.
+type channelProgress struct {
+	number    uint32
+	openCount int
+	// A lag is how much later than the primary the follower was sent an input.
+	commandLag, inputLag time.Duration
+	inputTime            time.Duration
+	text, write          milestone
+	maySleep             bool
+	// keyTime keeps Ctrl-C from reaching a shell between a text and the start of its next program.
+	keyTime time.Duration
+	// textLag is how much later than the primary the follower printed that text.
+	textLag          time.Duration
+	keyBarrierNumber int
+	// isBuffered is set once text has failed to arrive, as from a program that buffers it.
+	isBuffered bool
+	// hasUndelimitedLines is set by a script's boundary that the follower does not report.
+	hasUndelimitedLines bool
+	// scriptLines holds the latest lines of a script on a full machine. Output may answer any of them.
+	scriptLines []byte
+	unread      unreadState
+	// lineCount counts the lines of stdin that were submitted since the last End.
+	lineCount int
+}
+
+// milestone is an output of the primary at time, which is due on the follower lag later.
+type milestone struct {
+	isSet, isDelayed bool
+	time, lag        time.Duration
+	barrierNumber    int
+}
+
+func (r *replayState) ensureProgress(channelNumber uint32) *channelProgress {
+	index := slices.IndexFunc(r.channels, func(p channelProgress) bool { return p.number == channelNumber })
+	if index < 0 {
+		// Output without an exchange comes from a job that any earlier input may have started.
+		index, r.channels = len(r.channels), append(r.channels, channelProgress{number: channelNumber, commandLag: r.maximumLag, inputLag: r.maximumLag})
+	}
+	return &r.channels[index]
+}
+
+// countOpenExchanges returns the exchanges with an input that a channel has after message, if it had count.
+func countOpenExchanges(count int, direction protocol.Direction, message protocol.Message) int {
+	switch {
+	case direction == protocol.Output && message.Has(protocol.End):
+		return max(count-1, 0)
+	case direction == protocol.Input && (!message.Has(protocol.Continue|protocol.Interactive) || count == 0 && isTimed(message)):
+		return count + 1
+	default:
+		return count
+	}
+}
+
+// observeSleep is given an exchange whose command has begun to sleep on the emulator.
+// The writes of two such commands keep their order only if their starts keep their distance.
+func (m *Machine) observeSleep(x *exchange) {
+	isSleepingWriter := func(other *exchange) bool {
+		return other.maySleep && other.submitted && !m.policy.IsReadOnly(other.pacedInput)
+	}
+	if x.submitted && slices.ContainsFunc(m.exchanges, isSleepingWriter) && !m.policy.IsReadOnly(x.pacedInput) {
+		index, _ := slices.BinarySearch(m.concurrentOffsets, x.submitOffset)
+		m.concurrentOffsets = slices.Insert(slices.Clip(m.concurrentOffsets), index, x.submitOffset)
+	}
+}
+
+// hasUnrecordedLateWrite reports whether a sleeping command has made a write, as during a
+// hold, that must enter the transcript before the next input.
+func (m *Machine) hasUnrecordedLateWrite() bool {
+	if m.tier == protocol.Full || !m.speculation.hasUnsupported || m.undeliveredSize >= sendWindow {
+		return false
+	}
+	return slices.ContainsFunc(m.primary.channels, func(c *channel) bool {
+		x := m.findOldestExchange(c.number)
+		return x != nil && x.maySleep && slices.ContainsFunc(c.actual.messages, func(output protocol.Message) bool { return output.Has(protocol.Persistent) })
+	})
+}
+
+// trackInput is given each entry that l is sent.
+func (m *Machine) trackInput(l *leg, entry transcript.Entry) {
+	input, lag := entry.Message, m.now-entry.Time
+	l.replay.maximumLag = max(l.replay.maximumLag, lag)
+	if !l.isVoter() && (m.failover.divergenceCount > 0 || len(m.handoff.divergedDecoys) > 0) {
+		if duration := m.policy.GetJobDuration(input); duration > 0 {
+			l.replay.jobs = append(l.replay.jobs, milestone{time: entry.Time + duration, lag: lag})
+		}
+	}
+	p := l.replay.ensureProgress(input.Channel)
+	p.inputTime, p.inputLag = entry.Time, lag
+	p.unread.isClosed = p.unread.isClosed || m.isReaderClose(input)
+	if m.tier == protocol.Full && input.Has(protocol.Submit) && input.Has(protocol.Continue) && input.Has(protocol.Stream) {
+		p.scriptLines = append(append(p.scriptLines, input.Command...), '\n')
+		p.scriptLines = p.scriptLines[max(len(p.scriptLines)-partialComparisonLimit, 0):]
+	}
+	if input.Has(protocol.Submit) && input.Has(protocol.Continue) {
+		p.lineCount++
+	}
+	if isTimed(input) && (p.openCount == 0 || !input.Has(protocol.Interactive)) {
+		p.commandLag = lag
+	}
+	p.openCount = countOpenExchanges(p.openCount, protocol.Input, input)
+	l.replay.dropIdleChannels()
+}
+
+// trackOutput is given each entry that l has to produce.
+func (l *leg) trackOutput(entry transcript.Entry) {
+	output := entry.Message
+	p := l.replay.ensureProgress(output.Channel)
+	reached := milestone{isSet: true, time: entry.Time, lag: p.inputLag}
+	if entry.Time-p.inputTime > shortMargin {
+		reached.isDelayed, reached.lag = true, max(p.commandLag, p.inputLag)
+	}
+	if output.Has(protocol.Persistent) && (reached.isDelayed || !l.isSynchronous) {
+		p.write = reached
+	}
+	if output.Has(protocol.Stream) && !output.Has(protocol.Opaque) && p.openCount > 0 && !p.isBuffered {
+		p.text = reached
+	}
+	p.hasUndelimitedLines = p.hasUndelimitedLines || output.Has(protocol.Script) && !output.Has(protocol.End)
+	p.maySleep = p.maySleep || output.Has(protocol.Approximate)
+	if output.Has(protocol.End) {
+		p.text, p.write, p.isBuffered, p.maySleep = milestone{}, milestone{}, false, false
+		l.ensureChannel(output.Channel).lineCount, p.lineCount = p.lineCount, 0
+	}
+	p.openCount = countOpenExchanges(p.openCount, protocol.Output, output)
+	l.replay.dropIdleChannels()
+}
+
+func (r *replayState) dropIdleChannels() {
+	r.channels = slices.DeleteFunc(r.channels, func(p channelProgress) bool { return p.openCount == 0 && !p.write.isSet })
+}
+
+// waitForProgress reports whether l has reached the primary's progress at entry, an input.
+func (m *Machine) waitForProgress(l *leg, entry transcript.Entry) (isReached bool) {
+	for _, end := range l.replay.jobs {
+		if end.time < entry.Time && !m.waitUntil(l, end.time+end.lag+shortMargin) {
+			return false
+		}
+	}
+	_, isConcurrent := slices.BinarySearch(m.concurrentOffsets, l.replay.offset)
+	input := entry.Message
+	isBulk := input.Has(protocol.Opaque) && !input.Has(protocol.Interactive) || input.Kind == m.policy.GetChannelKinds().EOF
+	for index := range l.replay.channels {
+		p := &l.replay.channels[index]
+		if isConcurrent && p.maySleep && !m.waitUntil(l, entry.Time+p.commandLag) {
+			return false
+		}
+		isOwn := p.number == input.Channel
+		if p.text.isSet && (isOwn || input.Has(protocol.Submit)) && !m.waitForText(l, p, isTimed(input)) {
+			return false
+		}
+		if isOwn && input.Has(protocol.Interactive) && !m.waitForKeyTime(l, p, entry) {
+			return false
+		}
+		// A channel serves its requests and the lines of its script in order.
+		isQueued := isBulk || isOwn && isTimed(input) && !input.Has(protocol.Interactive)
+		if (p.write.isDelayed || !isQueued) && !m.waitForWrite(l, p, entry.Time) {
+			return false
+		}
+	}
+	return true
+}
+
+// waitForOpenExchanges reports whether l has had the time for the writes of running commands.
+func (m *Machine) waitForOpenExchanges(l *leg) (isReached bool) {
+	waitStart := Never
+	if m.handoff.phase.isHolding() {
+		waitStart = m.handoff.holdStart
+		if head := m.inputs.head; head.isSet && !m.waitForProgress(l, transcript.Entry{Time: waitStart, Message: head.message}) {
+			return false
+		}
+	}
+	for index := range l.replay.channels {
+		if !m.waitForWrite(l, &l.replay.channels[index], waitStart) {
+			return false
+		}
+	}
+	return true
+}
+
+// getMargin is long if no attacker waits, or if a timer has made the replay slow anyway.
+func (m *Machine) getMargin(reached milestone) time.Duration {
+	if reached.isDelayed || m.closeReason != "" {
+		return longMargin
+	}
+	return shortMargin
+}
+
+func (m *Machine) waitForText(l *leg, p *channelProgress, isCommand bool) (isReached bool) {
+	if !l.ensureChannel(p.number).hasDeliveredText() {
+		dueTime := p.text.time + p.text.lag
+		deadline := dueTime + m.getMargin(p.text)
+		if isCommand {
+			deadline = dueTime + longMargin
+		}
+		if m.now < deadline {
+			l.replay.dueTime = max(l.replay.dueTime, dueTime)
+			m.scheduleWakeup(deadline)
+			return false
+		}
+		p.isBuffered = true
+	}
+	if !l.isSynchronous {
+		arrivalTime := l.ensureChannel(p.number).arrivalTime
+		p.keyTime, p.textLag, p.keyBarrierNumber = arrivalTime+m.getMargin(milestone{})/2, arrivalTime-p.text.time, 0
+	}
+	p.text = milestone{}
+	return true
+}
+
+// waitForKeyTime keeps the keys of entry from being later than on the primary, which would move them
+// past a write or the end of their command. If no attacker waits, a signal key also waits until the programs have blocked.
+func (m *Machine) waitForKeyTime(l *leg, p *channelProgress, entry transcript.Entry) (isReached bool) {
+	if m.closeReason != "" && p.keyTime > 0 && shell.HasSignalKey(entry.Message.Data) && !m.waitForBarrier(l, &p.keyBarrierNumber) {
+		return false
+	}
+	lag := p.textLag
+	if p.maySleep && p.keyTime > 0 { // The command's timers count from its first sleep, which may follow the text.
+		lag = max(lag, p.commandLag)
+	}
+	return m.waitUntil(l, min(p.keyTime-p.textLag, entry.Time+shortMargin/2)+lag)
+}
+
+// waitForWrite precedes what happened at eventTime on the primary. No output shows
+// the write, so it waits for a margin, but never longer than the primary did, and
+// then until the programs of a slot that is slower than that have blocked.
+func (m *Machine) waitForWrite(l *leg, p *channelProgress, eventTime time.Duration) (isReached bool) {
+	if !p.write.isSet {
+		return true
+	}
+	dueTime := p.write.lag + min(max(eventTime, p.write.time), p.write.time+m.getMargin(p.write))
+	c := l.ensureChannel(p.number)
+	return c.actual.endCount > c.expected.endCount || m.waitUntil(l, dueTime) && m.waitForBarrier(l, &p.write.barrierNumber)
+}
+
+func (m *Machine) waitUntil(l *leg, dueTime time.Duration) (isReached bool) {
+	l.replay.dueTime = max(l.replay.dueTime, dueTime)
+	m.scheduleWakeup(dueTime)
+	return m.now >= dueTime
+}
+
+// hasDeliveredText reports whether the follower has printed as much as the attacker
+// received in c's open exchange. Typed fields may differ in length.
+func (c *channel) hasDeliveredText() bool {
+	if c.actual.endCount > c.expected.endCount || c.actual.dataSize >= c.expected.dataSize {
+		return true
+	}
+	counts := c.countExpectedLines()
+	_, _, isComplete := c.actual.splitLines(counts)
+	return len(counts) > 0 && isComplete
+}

@@ -1,0 +1,73 @@
+package session
+
+import (
+	"slices"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/session/transcript"
+)
+
+// replayPipelineLimit bounds the replies that a follower owes.
+const replayPipelineLimit = 64
+
+// transferState is a follower's progress through a run of file accesses.
+type transferState struct {
+	// batchEnd is the transcript offset up to which accesses are sent without delay.
+	batchEnd int64
+	// isActive is set if the last replayed input was a file access.
+	isActive bool
+	// isBatching is set while the follower's next input waits on purpose.
+	isBatching bool
+}
+
+// isFileAccess reports whether input is an exchange that reads or writes file contents. It
+// is never translated and its channel is served in order, so it cannot depend
+// on the reply before it.
+func isFileAccess(input protocol.Message) bool {
+	return input.Has(protocol.Opaque) && !input.Has(protocol.Continue) && !input.Has(protocol.Interactive) && !input.Has(protocol.Submit)
+}
+
+// canPipeline reports whether entry may be replayed before the awaited replies
+// are verified, which saves a round trip.
+func (m *Machine) canPipeline(l *leg, entry transcript.Entry) bool {
+	r := &l.replay
+	newest := r.awaited[len(r.awaited)-1].channel
+	if len(r.awaited) >= replayPipelineLimit || newest.expected.size > typedComparisonLimit {
+		return false
+	}
+	continuesTransfer := r.transfer.isActive && entry.Message.Channel == newest.number && (entry.Direction == protocol.Output || isFileAccess(entry.Message))
+	// Keys join whichever exchange is open, so they must follow the prompt that precedes them.
+	return continuesTransfer || !entry.Message.Has(protocol.Interactive) && m.canOvertake(l)
+}
+
+// canOvertake reports whether l is an emulator that will have finished the
+// awaited replies before it takes the next input, and needs no translation.
+func (m *Machine) canOvertake(l *leg) bool {
+	if l.tier != protocol.Cheap || !l.isSynchronous || m.voters.needsLockstep || l.verifier.HasTranslation() {
+		return false
+	}
+	expectedSize := 0
+	for _, c := range l.channels {
+		expectedSize += c.expected.size
+	}
+	// An emulator suspends a command whose output is not being read.
+	return expectedSize < sendWindow && !slices.ContainsFunc(l.replay.awaited, func(r awaitedReply) bool { return !r.isImmediate })
+}
+
+// isBatchOpen reports whether input, the entry at the offset of a speculative
+// target, waits for more of its transfer or for the emulator's reply. That saves
+// packets and wakeups, and keeps what the emulator refuses out of the slot.
+func (m *Machine) isBatchOpen(l *leg, input protocol.Message) bool {
+	s := &m.speculation
+	switch {
+	case l.lease != leaseSpeculative || m.closeReason != "" || !m.options.Transcript.StaysInMemory(l.replay.offset):
+		return false
+	case isFileAccess(input):
+		return s.isTransferring
+	default:
+		// Keys do not wait, since a trigger would have to wait for their echo.
+		isTyping := len(m.exchanges) == 1 && m.exchanges[0].interactive && !m.exchanges[0].submitted
+		isAnswered := l.replay.offset < s.emulatedEnd || s.hasUnsupported && l.replay.offset < m.repliedOffset
+		return !isAnswered && !isTyping && len(m.exchanges) <= 1
+	}
+}

@@ -1,0 +1,253 @@
+package visit
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"decoysplice/internal/base/boltfile"
+	"decoysplice/internal/base/sleep"
+)
+
+const (
+	storeFileName = "visits.db"
+	// saveInterval spaces the syncs of a store, which may share its disk with the capture log.
+	saveInterval = 200 * time.Millisecond
+	// saveRetryInterval follows an error.
+	saveRetryInterval = 5 * time.Second
+	// renewalInterval is the period in which visits with connections get a new expiry time.
+	renewalInterval = 30 * time.Second
+)
+
+// storeVersion covers the database and the change log. A database without one has version 1.
+const storeVersion = "1"
+
+var bucketName, formatBucketName, versionKey = []byte("visits"), []byte("format"), []byte("version")
+
+// store lets a Directory outlive its process. A reply waits for a sync only if
+// no other owner has the change. The directory's mutex guards changedKeys.
+type store struct {
+	database    *bbolt.DB
+	log         changeLog
+	changedKeys map[Key]struct{}
+	changed     chan struct{}
+}
+
+type storedEntry struct {
+	Key        Key       `json:"key"`
+	Record     Record    `json:"record"`
+	Promise    ballot    `json:"promise,omitzero"`
+	ExpiryTime time.Time `json:"expiry_time"`
+	// DepartureTime is the time from which a raised return_ttl counts. Earlier builds omit it.
+	DepartureTime time.Time `json:"departure_time,omitzero"`
+}
+
+// OpenStore loads the visits that are saved in nodeDirectory, and saves all changes
+// there until closeStore is called. It must precede Join. If the file cannot be
+// used, the visits rely on their other owners after a restart.
+func (d *Directory) OpenStore(nodeDirectory string) (closeStore func()) {
+	path := filepath.Join(nodeDirectory, storeFileName)
+	err := os.MkdirAll(nodeDirectory, 0o700)
+	if err == nil {
+		err = d.loadStore(path)
+	}
+	if boltfile.IsDamage(err) || errors.As(err, new(*json.SyntaxError)) {
+		slog.Error("replacing a damaged store of visits", "path", path, "error", err)
+		if err = os.Rename(path, path+".damaged"); err == nil {
+			err = d.loadStore(path)
+		}
+	}
+	if err != nil {
+		slog.Error("visits are kept only in memory", "path", path, "error", err)
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var saver sync.WaitGroup
+	saver.Go(func() { d.saveChanges(ctx) })
+	return func() {
+		cancel()
+		saver.Wait()
+	}
+}
+
+func (s *store) updateDatabase(change func(*bbolt.Tx) error) error {
+	return boltfile.Update(s.database, change)
+}
+
+func (d *Directory) loadStore(path string) error {
+	database, err := boltfile.Open(path, bbolt.Options{Timeout: time.Second})
+	if err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.store = &store{database: database, log: changeLog{syncFile: (*os.File).Sync}, changedKeys: map[Key]struct{}{}, changed: make(chan struct{}, 1)}
+	err = d.store.updateDatabase(func(transaction *bbolt.Tx) error {
+		if err := checkStoreVersion(transaction); err != nil {
+			return err
+		}
+		bucket, err := transaction.CreateBucketIfNotExists(bucketName)
+		if err != nil {
+			return err
+		}
+		return bucket.ForEach(func(_, encoded []byte) error {
+			var stored storedEntry
+			err := json.Unmarshal(encoded, &stored)
+			d.loadEntryLocked(stored)
+			return err
+		})
+	})
+	if err == nil {
+		err = d.store.log.open(path, d.loadEntryLocked)
+	}
+	if err != nil {
+		d.store = nil
+		return errors.Join(err, database.Close())
+	}
+	return nil
+}
+
+func checkStoreVersion(transaction *bbolt.Tx) error {
+	format, err := transaction.CreateBucketIfNotExists(formatBucketName)
+	if err != nil {
+		return err
+	}
+	if version := format.Get(versionKey); version != nil && string(version) != storeVersion {
+		return fmt.Errorf("the format version is %q, expected %q", version, storeVersion)
+	}
+	return format.Put(versionKey, []byte(storeVersion))
+}
+
+func (d *Directory) loadEntryLocked(stored storedEntry) {
+	e := d.ensureEntryLocked(stored.Key)
+	if stored.Record.Ballot.isAbove(e.record.Ballot) {
+		e.record, e.loggedBallot = stored.Record, stored.Record.Ballot
+		d.stopExpiryLocked(e)
+	}
+	e.promise = getHigherBallot(e.promise, getHigherBallot(stored.Promise, stored.Record.Ballot))
+	d.store.markChanged(e.key)
+	if e.expiry != nil {
+		return
+	}
+	remaining := time.Until(stored.ExpiryTime)
+	d.startExpiryLocked(e, min(remaining, d.returnTTL))
+	if remaining <= 0 {
+		e.departureTime = time.Time{} // The other owners may have ended the visit.
+	} else if stored.DepartureTime.Before(e.departureTime) {
+		e.departureTime = stored.DepartureTime
+	}
+}
+
+// logRecordLocked precedes the report of e's record and promise to a member. It releases the mutex meanwhile.
+func (d *Directory) logRecordLocked(e *entry) {
+	if d.store == nil || !e.record.Ballot.isAbove(e.loggedBallot) && !e.promise.isAbove(e.loggedPromise) {
+		return
+	}
+	stored := storedEntry{Key: e.key, Record: e.record, Promise: e.promise, ExpiryTime: time.Now().Add(d.returnTTL), DepartureTime: time.Now()}
+	needsSync := e.needsSync
+	d.mutex.Unlock()
+	_ = d.store.log.appendEntry(stored, needsSync) // saveChanges reports a disk that fails.
+	d.mutex.Lock()
+	e.loggedBallot, e.loggedPromise = getHigherBallot(e.loggedBallot, stored.Record.Ballot), getHigherBallot(e.loggedPromise, stored.Promise)
+}
+
+// markChanged accepts a nil store.
+func (s *store) markChanged(key Key) {
+	if s == nil {
+		return
+	}
+	s.changedKeys[key] = struct{}{}
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (d *Directory) saveChanges(ctx context.Context) {
+	defer d.store.database.Close()
+	defer func() { _ = d.store.log.close() }() // The database has its entries.
+	renewals := time.NewTicker(renewalInterval)
+	defer renewals.Stop()
+	for isRunning := true; isRunning; sleep.For(ctx, saveInterval) {
+		select {
+		case <-d.store.changed:
+		case <-renewals.C:
+			d.markKeptVisits()
+		case <-ctx.Done():
+			isRunning = false
+		}
+		savedLog, changes := d.store.log.rotate(), d.takeChanges()
+		if len(changes) == 0 {
+			continue
+		}
+		err := d.store.updateDatabase(func(transaction *bbolt.Tx) error { return writeEntries(transaction.Bucket(bucketName), changes) })
+		if err == nil {
+			err = savedLog.Truncate(0)
+		}
+		if err != nil {
+			slog.Error("changed visits were not saved", "path", d.store.database.Path(), "error", err)
+			d.restoreChanges(changes)
+			sleep.For(ctx, saveRetryInterval)
+		}
+	}
+}
+
+func (d *Directory) markKeptVisits() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for key, e := range d.entries {
+		if e.keeperCount > 0 && e.record.hasState() {
+			d.store.markChanged(key)
+		}
+	}
+}
+
+// takeChanges returns an entry without a promise for each visit that has ended.
+func (d *Directory) takeChanges() (changes []storedEntry) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for key := range d.store.changedKeys {
+		stored := storedEntry{Key: key}
+		switch e := d.entries[key]; {
+		case e == nil:
+		case e.expiry != nil:
+			stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, d.getExpiryTimeLocked(e)
+			stored.DepartureTime = e.departureTime
+		default:
+			stored.Record, stored.Promise, stored.ExpiryTime = e.record, e.promise, time.Now().Add(renewalInterval+d.returnTTL)
+			stored.DepartureTime = time.Now().Add(renewalInterval)
+		}
+		changes = append(changes, stored)
+	}
+	clear(d.store.changedKeys)
+	return changes
+}
+
+func (d *Directory) restoreChanges(changes []storedEntry) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, stored := range changes {
+		d.store.markChanged(stored.Key)
+	}
+}
+
+func writeEntries(bucket *bbolt.Bucket, changes []storedEntry) (err error) {
+	for _, stored := range changes {
+		name := fmt.Append(nil, stored.Key)
+		if stored.Promise == (ballot{}) {
+			err = errors.Join(err, bucket.Delete(name))
+			continue
+		}
+		encoded, encodeErr := json.Marshal(stored)
+		err = errors.Join(err, encodeErr, bucket.Put(name, encoded))
+	}
+	return err
+}
