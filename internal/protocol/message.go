@@ -29,6 +29,12 @@ const (
 	KindCredit
 	// KindBarrier is the kind of NewBarrier.
 	KindBarrier
+	// KindDelta is the kind of NewDelta and NewExpectedDelta.
+	KindDelta
+	// KindStateCheck is the kind of NewStateCheck and NewStateVerdict.
+	KindStateCheck
+	// KindQuota is the kind of NewQuota.
+	KindQuota
 	// FirstKind is the lowest protocol-specific kind.
 	FirstKind Kind = 8
 )
