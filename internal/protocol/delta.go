@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"errors"
+	"strconv"
 )
 
 // A bundled emulator describes each change that a later connection could read as a Delta.
@@ -33,6 +34,17 @@ func NewDelta(delta Delta) Message {
 	data = binary.AppendUvarint(data, uint64(len(delta.Operations)))
 	return Message{Kind: KindDelta, Data: append(append(data, delta.Operations...), delta.Payload...)}
 }
+
+// SetFingerprint marks an emulator's delta with a hash of the change, without its times and volatile
+// contents. An emulator can replace another only if their deltas so far have equal fingerprints.
+// It must therefore split its changes into deltas by its inputs alone, and not by their timing.
+func SetFingerprint(output *Message, fingerprint uint64) {
+	output.Command = strconv.FormatUint(fingerprint, 36)
+}
+
+// IsTransientDelta reports whether the output m describes only its own connection, such as a shell's
+// directory. Followers are checked against such a delta, but the visit does not store it.
+func (m Message) IsTransientDelta() bool { return m.Kind == KindDelta && m.Has(Immediate) }
 
 // NewExpectedDelta returns the input that tells a follower the operations which the delivering
 // emulator has reported for earlier inputs. The follower does not apply them, since it runs those
