@@ -212,6 +212,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [fences-5](bugs/fences-5.md) | a follower and a later export disagree on a close |  |
 | [fences-6](bugs/fences-6.md) | pauses of a proxy and an agent closed idle sessions |  |
 | [fences-7](bugs/fences-7.md) | a short pause closed a busy session and voided its command |  |
+| [field-2](bugs/field-2.md) | the checker rejects a handoff that precedes the first primary |  |
 | [fin-during-write](bugs/fin-during-write.md) | a FIN during a reply drops pipelined SFTP writes |  |
 | [final-1](bugs/final-1.md) | a follower keeps the early time of a close that late records have moved |  |
 | [follower-retraction](bugs/follower-retraction.md) | a follower kept events that a takeover or handoff voided later |  |

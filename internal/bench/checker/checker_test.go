@@ -90,6 +90,25 @@ func TestStreamAndHandoffPromises(t *testing.T) {
 	})
 }
 
+func TestHandoffBeforeTheFirstPrimaryHasOpened(t *testing.T) {
+	// startOnFullMachine makes a handoff the only owner record, at sequence.
+	startOnFullMachine := func(sequence uint64, epoch uint32, syncTime time.Duration) func(*fixture) {
+		return func(f *fixture) {
+			f.session.Escalates, f.session.Connections[0].Exchanges = false, f.exchanges[:voteIndex]
+			f.exchanges[pidIndex].Output = f.legs["full"].Commands[pidIndex].Output
+			f.editStreams(func(s *history.LogStream) {
+				s.Owners = []history.OwnerRecord{{Sequence: sequence, Epoch: epoch, Decoy: "full", Tier: "full", Cause: "handoff", SyncTime: syncTime}}
+			})
+		}
+	}
+	runVerdictTests(t, []verdictTest{
+		{name: "no violation, but no second connection explains it", edit: startOnFullMachine(2, 1, time.Millisecond), expectedCause: "an unmarked command"},
+		{name: "skipped epoch", edit: startOnFullMachine(2, 2, time.Millisecond), expectedCause: "not consecutive", expectedViolationCount: 1, expectedFalseHandoffCount: 1},
+		{name: "late commit", edit: startOnFullMachine(2, 1, 2*time.Second), expectedCause: "before its commit", expectedViolationCount: 1},
+		{name: "earlier reply", edit: startOnFullMachine(22, 1, time.Millisecond), expectedCause: "names no decoy", expectedViolationCount: 1},
+	})
+}
+
 func TestVotePromise(t *testing.T) {
 	delayCleanReply := func(f *fixture) { f.legs["b"].Commands[voteIndex].ServiceTime = 200 * time.Millisecond }
 	fallBack := func(deliveryDelay time.Duration) func(*fixture) {

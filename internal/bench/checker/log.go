@@ -167,3 +167,12 @@ func (m *mergedLog) findSequences(exchange *history.Exchange) (input, replyEnd u
 	}
 	return input, m.replyEnds[endIndex]
 }
+
+// getFirstEpoch returns the epoch that the first owner record must have. A session that
+// is handed off before its first primary has opened has no owner with epoch 0.
+func (m *mergedLog) getFirstEpoch() int {
+	if m.owners[0].record.Cause == causeHandoff {
+		return 1
+	}
+	return 0
+}

@@ -11,6 +11,7 @@ import (
 
 // The values of history.OwnerRecord.Cause that the checker tells apart.
 const (
+	causeHandoff  = "handoff"
 	causeVote     = "vote"
 	causeFailover = "failover"
 )
@@ -63,8 +64,9 @@ func (c *checker) checkOwnership(t *trace) {
 func (c *checker) checkPromotion(t *trace, ownerIndex, position int) *leg {
 	record := t.log.owners[ownerIndex].record
 	promoted := t.findLeg(record)
+	expectedEpoch := t.log.getFirstEpoch() + ownerIndex
 	// A reattachment names the same leg again.
-	isHandoff := record.Tier == workload.RoleFull && ownerIndex > 0 && promoted != t.findLeg(t.log.owners[ownerIndex-1].record)
+	isHandoff := record.Tier == workload.RoleFull && expectedEpoch > 0 && promoted != t.findPreviousOwner(ownerIndex)
 	promise := PromiseStream
 	if isHandoff {
 		promise = PromiseHandoff
@@ -78,8 +80,8 @@ func (c *checker) checkPromotion(t *trace, ownerIndex, position int) *leg {
 		return nil
 	}
 	switch {
-	case int(record.Epoch) != ownerIndex:
-		return reject("epochs are not consecutive", fmt.Sprintf("expected epoch %d", ownerIndex))
+	case int(record.Epoch) != expectedEpoch:
+		return reject("epochs are not consecutive", fmt.Sprintf("expected epoch %d", expectedEpoch))
 	case promoted == nil || promoted.Tier != record.Tier:
 		return reject("the log names a decoy that did not serve the session", "no journal entry in tier "+record.Tier)
 	case isHandoff && t.session.script.Handoff == workload.HandoffForbidden:
@@ -88,7 +90,7 @@ func (c *checker) checkPromotion(t *trace, ownerIndex, position int) *leg {
 	if difference := cmp.Or(t.findDivergence(promoted, position), t.findMissingUpload(promoted, ownerIndex)); difference != "" {
 		return reject("a decoy was promoted without a matching replay", difference)
 	}
-	if ownerIndex > 0 && position < len(t.commands) && t.commands[position].IsAnswered() {
+	if expectedEpoch > 0 && position < len(t.commands) && t.commands[position].IsAnswered() {
 		c.checkCommitTime(t, ownerIndex, t.commands[position])
 	}
 	return promoted
@@ -118,12 +120,20 @@ func (c *checker) checkCommitTime(t *trace, ownerIndex int, first *command) {
 // lines of a script allow that.
 func (t *trace) isPromotedInsideReply(ownerIndex int, command *command) bool {
 	record := t.log.owners[ownerIndex].record
-	previous := t.findLeg(t.log.owners[ownerIndex-1].record)
-	if record.Cause != causeFailover && command.step.Script == "" && previous != t.findLeg(record) {
+	previous := t.findPreviousOwner(ownerIndex)
+	if previous == nil || record.Cause != causeFailover && command.step.Script == "" && previous != t.findLeg(record) {
 		return false
 	}
 	return previous.isTruncatedAt(command.index) ||
 		command.index < len(previous.Commands) && countCommonPrefix(previous.Commands[command.index].Output, command.Output) > 0
+}
+
+// findPreviousOwner returns the leg of the record before owner record ownerIndex, or nil.
+func (t *trace) findPreviousOwner(ownerIndex int) *leg {
+	if ownerIndex == 0 {
+		return nil
+	}
+	return t.findLeg(t.log.owners[ownerIndex-1].record)
 }
 
 // findLeg returns the leg that owner names, or nil.
