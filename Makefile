@@ -8,13 +8,15 @@ DEB ?= $(BIN)
 # Process 1 of each sandbox, which decoysplice embeds.
 GUEST := internal/decoy/sandbox/standalone/standalone.bin
 
-# Packages that are tested at once, and parallel tests in each. A lab is about 20
-# processes, so the default of one per core overloads any machine.
-TEST_JOBS ?= $(shell expr 2 + $$(nproc) / 16)
-GO_TEST := go test -timeout 40m -p $(TEST_JOBS) -parallel $(TEST_JOBS)
-# capture/integration is left out: with the race detector, a busy machine misses its timeouts.
-RACE_PACKAGES := $(patsubst %,./internal/%/...,agent analysis base cluster dataplane decoy protocol proxy \
-	$(addprefix capture/,archive node reader record replica segment store writer))
+CORE_COUNT := $(shell nproc)
+# Packages of unit tests that run at once, and parallel tests in each.
+TEST_JOBS ?= $(shell expr 2 + $(CORE_COUNT) / 16)
+# With -trimpath, tests share their compiled packages with `make build` and with other checkouts.
+GO_TEST := go test -trimpath -timeout 3h
+UNIT_TEST := $(GO_TEST) -p $(TEST_JOBS) -parallel $(TEST_JOBS)
+# Tests with labs wait in testenv.ReserveCores, which can admit the longest first only if all are waiting.
+LAB_TEST := $(GO_TEST) $(shell test $(CORE_COUNT) -ge 16 && echo -p 16 -parallel 256 || echo -p 2 -parallel $(CORE_COUNT))
+RACE_PACKAGES := $(patsubst %,./internal/%/...,analysis base capture cluster containment dataplane decoy link node protocol session visit)
 
 .PHONY: guest build install deb demo test test-requirements test-unit test-lab test-race test-known-issues lint fuzz clean
 
@@ -46,24 +48,25 @@ demo: build
 	@scripts/install-packages lab
 	@scripts/demo
 
-test: test-unit test-lab
+test: test-lab test-unit
 
 test-requirements: guest
 	scripts/install-packages test
-	go run ./cmd/decoysplice image
+	go run -trimpath ./cmd/decoysplice image
 	-npm ci --prefix test/e2e/testdata --silent
 
 test-unit: test-requirements
-	$(GO_TEST) ./cmd/... ./internal/...
+	$(UNIT_TEST) ./cmd/... ./internal/...
 
-# GOFLAGS also applies to the executables that these tests build. The slowest packages start first.
-test-lab: test-requirements guest
-	GOFLAGS="$$(go env GOFLAGS) -tags=embedguest" $(GO_TEST) ./test/vm ./test/e2e ./test/...
+# GOFLAGS also applies to the executables that these tests build.
+test-lab: test-requirements
+	rm -rf bin/test/logs bin/test/durations.txt
+	GOFLAGS="$$(go env GOFLAGS) -tags=embedguest" $(LAB_TEST) ./test/...
 
 # A test executable with cgo cannot be the first process of a sandbox, so it embeds one.
 # The race detector empties sync.Pool at random, so only test-unit counts the allocations of an exchange.
 test-race: test-requirements
-	CGO_ENABLED=1 $(GO_TEST) -race -tags embedguest -skip TestExchangeAllocatesOnlyItsData $(RACE_PACKAGES)
+	CGO_ENABLED=1 $(UNIT_TEST) -race -tags embedguest -skip TestExchangeAllocatesOnlyItsData $(RACE_PACKAGES)
 
 # Needs root. Each script is expected to show its bug.
 test-known-issues: build test-requirements
@@ -72,7 +75,7 @@ test-known-issues: build test-requirements
 # The *.sh files run under bash -e, so a failed cd (SC2164) ends them.
 lint: guest
 	scripts/install-packages lint
-	go vet -tags embedguest ./...
+	go vet -trimpath -tags embedguest ./...
 	go tool -modfile tools/go.mod golangci-lint run ./...
 	shellcheck .ci/run scripts/* deploy/debian/postinst
 	shellcheck --shell=bash --severity=warning --exclude=SC2164 $$(git ls-files '*.sh')

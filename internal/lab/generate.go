@@ -27,7 +27,8 @@ const (
 	lockFileName     = "lab.lock"
 	socketFileName   = "lab.sock"
 	rulesFileName    = "lab-rules.yaml"
-	personaFileName  = "lab-persona.yaml"
+	// PersonaFileName holds the persona. Start learns it unless the file exists.
+	PersonaFileName = "lab-persona.yaml"
 	// partialPersonaFileName holds the persona until all hosts are learned.
 	partialPersonaFileName = "lab-persona.partial.yaml"
 	// LogDirectoryName holds NAME.log for each node.
@@ -116,7 +117,7 @@ func removeEarlierState(directory string) error {
 	if !IsGenerated(directory) {
 		return nil
 	}
-	patterns := []string{personaFileName, "data/controller-*", "data/*/" + control.CacheFileName}
+	patterns := []string{PersonaFileName, "data/controller-*", "data/*/" + control.CacheFileName}
 	for _, pattern := range patterns {
 		paths, err := fs.Glob(os.DirFS(directory), pattern)
 		for _, path := range paths {

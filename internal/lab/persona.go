@@ -143,13 +143,13 @@ func waitForListener(ctx context.Context, address string) error {
 var getPersona = rpc.Method[struct{}, []byte]{Path: "/v1/persona", Roles: []pki.Role{pki.RoleOperator}}
 
 func (s *supervisor) getPersona(context.Context, string, struct{}) ([]byte, error) {
-	return os.ReadFile(filepath.Join(s.directory, personaFileName))
+	return os.ReadFile(filepath.Join(s.directory, PersonaFileName))
 }
 
 // obtainPersona learns the persona on the host of the first full machine, and
 // fetches it from there on the others. An outdated one keeps only its accounts and settings.
 func (s *supervisor) obtainPersona(ctx context.Context) error {
-	path := filepath.Join(s.directory, personaFileName)
+	path := filepath.Join(s.directory, PersonaFileName)
 	initial := persona.Persona{Version: persona.Version, Name: personaName, Accounts: listAccounts(s.plan.Services), Services: personaOverrides}
 	if fileExists(path) {
 		existing, err := persona.Load(path)

@@ -104,7 +104,7 @@ func planLab(options Options) (topology, config.Deployment) {
 		},
 		deployment: config.Deployment{
 			Version: config.Version, ReturnTTL: options.ReturnTTL, Sessions: options.Sessions, Steering: options.Steering,
-			Personas: map[string]string{personaName: personaFileName}, Rules: rulesFileName, Protocols: options.Attachment.Protocols,
+			Personas: map[string]string{personaName: PersonaFileName}, Rules: rulesFileName, Protocols: options.Attachment.Protocols,
 		},
 	}
 	p.addTrustedNodes()

@@ -21,11 +21,8 @@ const workloadPath = "testdata/promises.yaml"
 func buildBench(t *testing.T, replacements ...labtest.Replacement) string {
 	t.Helper()
 	testenv.RequireRoot(t)
-	path := filepath.Join(t.TempDir(), "decoybench")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", labtest.WriteOverlay(t, replacements), "-o", path, "decoysplice/cmd/decoybench").CombinedOutput(); err != nil {
-		t.Fatalf("build decoybench: %v\n%s", err, output)
-	}
-	return path
+	testenv.ReserveCores(t, labtest.LabCoreCount+1) // one for the load generator
+	return labtest.BuildBench(t, replacements...)
 }
 
 // runBench runs a subcommand that writes a report, and returns the report and
@@ -97,7 +94,6 @@ func TestProductPassesAndIsScoredAgainOffline(t *testing.T) {
 
 func TestBrokenBuildsFail(t *testing.T) {
 	t.Parallel()
-	bench := buildBench(t)
 	for name, test := range map[string]struct {
 		replacement     labtest.Replacement
 		expectedPromise string
@@ -141,7 +137,7 @@ func TestBrokenBuildsFail(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report, _ := runBench(t, bench, "run", workloadPath, "--hold-timeout=30s", "--binary", labtest.Build(t, test.replacement))
+			report, _ := runBench(t, buildBench(t), "run", workloadPath, "--hold-timeout=30s", "--binary", labtest.Build(t, test.replacement))
 			if report.Promises[test.expectedPromise] == 0 {
 				t.Errorf("the violations are %v, expected some of %s", report.Promises, test.expectedPromise)
 			}

@@ -18,7 +18,6 @@ func insertInEffect(signature, statement string) []labtest.Replacement {
 func TestEachDefectIsReportedByItsCause(t *testing.T) {
 	t.Parallel()
 	const send, deliver = "Send(id session.LegID, input protocol.Message)", "Deliver(output protocol.Message)"
-	bench := buildBench(t)
 	for expectedCause, replacements := range map[string][]labtest.Replacement{
 		"a client hung":             insertInEffect(send, `if defectbytes.HasPrefix([]byte(input.Command), []byte("cat ")) { return }`),
 		"state was lost":            insertInEffect(send, `input.Data = defectbytes.ReplaceAll(input.Data, []byte("> /tmp/note"), []byte("> /dev/null"))`),
@@ -27,7 +26,7 @@ func TestEachDefectIsReportedByItsCause(t *testing.T) {
 	} {
 		t.Run(expectedCause, func(t *testing.T) {
 			t.Parallel()
-			if report, _ := runBench(t, bench, "run", "testdata/writes.yaml", "--binary", labtest.Build(t, replacements...)); !hasCause(report.Violations, expectedCause) {
+			if report, _ := runBench(t, buildBench(t), "run", "testdata/writes.yaml", "--binary", labtest.Build(t, replacements...)); !hasCause(report.Violations, expectedCause) {
 				t.Errorf("the violations are %v, expected one with the cause %q", report.Promises, expectedCause)
 			}
 		})

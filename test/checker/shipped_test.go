@@ -9,10 +9,10 @@ import (
 
 func TestEveryFaultWithShippedSettings(t *testing.T) {
 	t.Parallel()
-	bench, binary := buildBench(t), labtest.Build(t)
 	for name, flags := range map[string][]string{"listed": nil, "random": {"--random-faults=24"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			bench, binary := buildBench(t), labtest.Build(t)
 			report, _ := runBench(t, bench, append([]string{"run", "testdata/shipped.yaml", "--binary", binary}, flags...)...)
 			timeoutCount, checked := report.FailureCounts[history.CauseTimeout], report.Checked
 			if report.PromiseViolationCount+timeoutCount != 0 || report.Capture.UnloggedAcknowledgedBytes != 0 || min(checked.StateReadCount, checked.HandoffCount) == 0 {

@@ -3,7 +3,6 @@ package micro_test
 
 import (
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -13,10 +12,7 @@ import (
 
 func TestMicrobenchmarksComplete(t *testing.T) {
 	testenv.RequireRoot(t)
-	product, tool := labtest.Build(t), filepath.Join(t.TempDir(), "decoybench")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", tool, "decoysplice/cmd/decoybench").CombinedOutput(); err != nil {
-		t.Fatalf("build decoybench: %v\n%s", err, output)
-	}
+	product, tool := labtest.Build(t), labtest.BuildBench(t)
 	for arguments, expected := range map[string]string{
 		"peers --only memory":                          "x/crypto/ssh",
 		"sizes --sizes 1 --only sftp-kb,stream-splice": "stream-splice: 200",

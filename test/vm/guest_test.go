@@ -34,7 +34,7 @@ func TestGuests(t *testing.T) {
 		t.Run("hypervisor privileges", c.testHypervisorPrivileges)
 		t.Run("ten attackers in one guest", c.testIsolation)
 	})
-	persona, err := os.ReadFile(cmp.Or(*personaPath, filepath.Join(directory, "lab-persona.yaml")))
+	persona, err := os.ReadFile(cmp.Or(*personaPath, filepath.Join(directory, lab.PersonaFileName)))
 	testenv.RequireNoError(t, err)
 	t.Run("whole machines", func(t *testing.T) {
 		t.Parallel()
@@ -64,7 +64,7 @@ func runLabUp(t *testing.T, directory string, flags ...string) *cluster {
 func startWithPersona(t *testing.T, persona []byte, options lab.Options) *cluster {
 	options.Directory, options.AgentCount, options.CheapCounts = t.TempDir(), 1, map[string]int{"ssh": 3}
 	testenv.RequireNoError(t, lab.Generate(t.Context(), options))
-	testenv.RequireNoError(t, os.WriteFile(filepath.Join(options.Directory, "lab-persona.yaml"), persona, 0o644))
+	testenv.RequireNoError(t, os.WriteFile(filepath.Join(options.Directory, lab.PersonaFileName), persona, 0o644))
 	running, err := lab.Start(t.Context(), options)
 	testenv.RequireNoError(t, err)
 	return &cluster{Lab: labtest.Adopt(t, running, options.Binary)}

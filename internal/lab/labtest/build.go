@@ -3,6 +3,7 @@ package labtest
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +12,9 @@ import (
 	"sync"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/base/filelock"
 	"decoysplice/internal/base/testenv"
 )
 
@@ -20,54 +24,89 @@ type Replacement struct {
 	File, Old, New string
 }
 
-// builds holds each executable of this process by its replacements. The files
-// are unlinked, so none outlives the process.
-var builds = struct {
-	sync.Mutex
-	files map[string]*os.File
-}{files: map[string]*os.File{}}
+// LabCoreCount is what a lab reserves, unless its test has reserved more.
+const LabCoreCount = 2
 
-// Build returns the path of a decoysplice executable that every user can run,
-// valid until the test ends. Each set of replacements is compiled once.
+// variant is one build of a command.
+type variant struct {
+	command      string
+	replacements []Replacement
+}
+
+// executables holds a func() (*os.File, error) for each variant that this process
+// has used. An open file outlives its path, which a later build may replace.
+var executables sync.Map
+
+// Build waits until the machine has cores for a lab, and returns the path of a
+// decoysplice executable that every user can run, valid until the test ends.
 func Build(t testing.TB, replacements ...Replacement) string {
 	t.Helper()
+	return install(t, variant{command: "decoysplice", replacements: replacements})
+}
+
+// BuildBench is Build for decoybench.
+func BuildBench(t testing.TB, replacements ...Replacement) string {
+	t.Helper()
+	return install(t, variant{command: "decoybench", replacements: replacements})
+}
+
+// install copies the executable of v to a new directory.
+func install(t testing.TB, v variant) string {
+	t.Helper()
+	testenv.ReserveCores(t, LabCoreCount)
+	overlayPath, outputDirectory := WriteOverlay(t, v.replacements), testenv.GetOutputDirectory(t)
+	if len(v.replacements) > 0 {
+		outputDirectory = t.TempDir()
+	}
+	open, _ := executables.LoadOrStore(fmt.Sprint(v), sync.OnceValues(func() (*os.File, error) { return v.compile(overlayPath, outputDirectory) }))
+	executable, err := open.(func() (*os.File, error))()
+	testenv.RequireNoError(t, err)
+
 	directory, err := os.MkdirTemp("", "decoysplice-build-")
 	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(directory) })
-	testenv.RequireNoError(t, os.Chmod(directory, 0o755))
-	path := filepath.Join(directory, "decoysplice")
-
-	builds.Lock()
-	defer builds.Unlock()
-	key := fmt.Sprintf("%q", replacements)
-	if cached, ok := builds.files[key]; ok {
-		// Another process writes the copy: a descriptor that is open for writing
-		// here would leak into concurrent forks and make exec fail with ETXTBSY.
-		runTool(t, "cp", fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), cached.Fd()), path)
-	} else {
-		registerSources(t)
-		runTool(t, "go", "build", "-buildvcs=false", "-overlay", WriteOverlay(t, replacements), "-o", path, "decoysplice/cmd/decoysplice")
-		built, err := os.Open(path)
-		testenv.RequireNoError(t, err)
-		builds.files[key] = built
+	path := filepath.Join(directory, v.command)
+	// Another process writes the copy: a descriptor that is open for writing
+	// here would leak into concurrent forks and make exec fail with ETXTBSY.
+	if output, err := exec.Command("cp", fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), executable.Fd()), path).CombinedOutput(); err != nil {
+		t.Fatalf("copy %s: %v\n%s", v.command, err, output)
 	}
-	testenv.RequireNoError(t, os.Chmod(path, 0o755))
+	testenv.RequireNoError(t, errors.Join(os.Chmod(directory, 0o755), os.Chmod(path, 0o755)))
 	return path
+}
+
+// compile does nothing if another process has left an up-to-date executable in outputDirectory.
+func (v variant) compile(overlayPath, outputDirectory string) (*os.File, error) {
+	path := filepath.Join(outputDirectory, v.command)
+	lock, err := filelock.Acquire(path+".lock", unix.LOCK_EX)
+	if err != nil {
+		return nil, err
+	}
+	defer filelock.Release(lock)
+	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-w", "-overlay", overlayPath, "-o", path, "decoysplice/cmd/"+v.command)
+	command.Dir, command.Env = testenv.FindModuleRoot(), append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := command.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("%s: %w\n%s", command, err, output)
+	}
+	if err := registerSources(); err != nil {
+		return nil, err
+	}
+	return os.Open(path)
 }
 
 // registerSources lists the product's directories. The go command then discards
 // the test's cached result when a file in them changes, imported or not.
-func registerSources(t testing.TB) {
-	root := filepath.Dir(runTool(t, "go", "env", "GOMOD"))
+func registerSources() (err error) {
 	for _, directory := range []string{"cmd", "internal"} {
-		testenv.RequireNoError(t, filepath.WalkDir(filepath.Join(root, directory), func(_ string, _ os.DirEntry, err error) error { return err }))
+		err = errors.Join(err, filepath.WalkDir(filepath.Join(testenv.FindModuleRoot(), directory), func(_ string, _ os.DirEntry, err error) error { return err }))
 	}
+	return err
 }
 
 // WriteOverlay returns the path of a file for the -overlay flag of the go command.
 func WriteOverlay(t testing.TB, replacements []Replacement) string {
 	t.Helper()
-	root, directory := filepath.Dir(runTool(t, "go", "env", "GOMOD")), t.TempDir()
+	root, directory := testenv.FindModuleRoot(), t.TempDir()
 	overlay := map[string]string{}
 	for index, replacement := range replacements {
 		original := filepath.Join(root, replacement.File)
@@ -84,15 +123,4 @@ func WriteOverlay(t testing.TB, replacements []Replacement) string {
 	path := filepath.Join(directory, "overlay.json")
 	testenv.RequireNoError(t, os.WriteFile(path, encoded, 0o600))
 	return path
-}
-
-func runTool(t testing.TB, name string, arguments ...string) string {
-	t.Helper()
-	command := exec.Command(name, arguments...)
-	command.Env = append(os.Environ(), "CGO_ENABLED=0")
-	output, err := command.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s: %v\n%s", command, err, output)
-	}
-	return strings.TrimSpace(string(output))
 }

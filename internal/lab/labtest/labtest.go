@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/lab"
 )
@@ -25,19 +26,20 @@ type Lab struct {
 	dialCount atomic.Uint32
 }
 
-// Start starts a lab. Directory defaults to a temporary one and Binary to
-// Build(t). If the test fails, the end of each node's log is printed.
+// Start starts a lab once the machine has cores for it. Directory defaults to a
+// temporary one and Binary to Build(t). If the test fails, the logs are kept in bin/test/logs.
 func Start(t testing.TB, options lab.Options) *Lab {
 	t.Helper()
+	testenv.ReserveCores(t, LabCoreCount)
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}
 	if options.Binary == "" {
 		options.Binary = Build(t)
 	}
-	running, err := lab.Up(t.Context(), options)
+	running, err := startWithSharedPersona(t, options)
 	if err != nil {
-		printLogs(t, options.Directory)
+		KeepLogs(t, options.Directory)
 		t.Fatal(err)
 	}
 	return Adopt(t, running, options.Binary)
@@ -47,7 +49,7 @@ func Start(t testing.TB, options lab.Options) *Lab {
 func Adopt(t testing.TB, running *lab.Lab, binary string) *Lab {
 	t.Cleanup(func() {
 		if t.Failed() {
-			printLogs(t, running.Directory)
+			KeepLogs(t, running.Directory)
 		}
 		if err := running.Down(); err != nil {
 			t.Error(err)
@@ -56,8 +58,14 @@ func Adopt(t testing.TB, running *lab.Lab, binary string) *Lab {
 	return &Lab{Lab: running, Binary: binary}
 }
 
-func printLogs(t testing.TB, directory string) {
+// KeepLogs copies the logs of the lab in directory to bin/test/logs, and prints the end of each.
+func KeepLogs(t testing.TB, directory string) {
 	logDirectory := filepath.Join(directory, lab.LogDirectoryName)
+	copyDirectory, err := os.MkdirTemp(testenv.GetOutputDirectory(t, "logs", testenv.GetQualifiedName(t)), "")
+	if err == nil {
+		err = os.CopyFS(copyDirectory, os.DirFS(logDirectory))
+	}
+	t.Logf("the logs are kept in %s (error: %v)", copyDirectory, err)
 	entries, _ := os.ReadDir(logDirectory)
 	for _, entry := range entries {
 		if tail := lab.ReadLogTail(filepath.Join(logDirectory, entry.Name())); len(tail) > 0 {

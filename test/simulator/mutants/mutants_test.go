@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab/labtest"
 )
 
@@ -88,6 +89,7 @@ func TestSimulatorFindsMutants(t *testing.T) {
 	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {
 			t.Parallel()
+			testenv.ReserveCores(t, 2)
 			overlay := labtest.WriteOverlay(t, []labtest.Replacement{mutant.replacement})
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off",
 				"decoysplice/test/simulator", "-run=TestSchedules", "-cpu=1", "-schedules=30000", "-until", mutant.invariant).CombinedOutput()
