@@ -38,6 +38,9 @@ func readReplyData(conn protocol.Conn) ([]byte, error) {
 	var data []byte
 	for len(data) <= protocol.MaxDataSize {
 		output, err := conn.Read()
+		if output.IsStateMessage() {
+			continue
+		}
 		if data = append(data, output.Data...); err != nil || output.Has(protocol.End) {
 			return data, err
 		}

@@ -1,6 +1,7 @@
 package decoy
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"sync"
@@ -9,7 +10,7 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-// Responder is an emulated session that computes its output synchronously.
+// Responder is an emulated session that computes its output synchronously. One that has deltas also implements State.
 type Responder interface {
 	// Respond returns the output for input. If done is true, the connection
 	// closes after that output.
@@ -23,8 +24,10 @@ type responderConn struct {
 	replies   chan []protocol.Message // closed by Write when the responder is done
 	unread    []protocol.Message      // owned by Read
 	done      bool                    // owned by Write
-	closed    chan struct{}
-	closeOnce sync.Once
+	// finalError, if not nil, replaces io.EOF. It is set before replies is closed.
+	finalError error
+	closed     chan struct{}
+	closeOnce  sync.Once
 }
 
 // NewConn returns a connection that sends greeting and then passes each input
@@ -52,7 +55,7 @@ func (c *responderConn) Read() (protocol.Message, error) {
 		select {
 		case reply, ok := <-c.replies:
 			if !ok {
-				return protocol.Message{}, io.EOF
+				return protocol.Message{}, cmp.Or(c.finalError, io.EOF)
 			}
 			c.unread = reply
 		case <-c.closed:
@@ -79,7 +82,7 @@ func (c *responderConn) Write(inputs ...protocol.Message) error {
 		}
 		var reply []protocol.Message
 		if c.done = input.Kind == protocol.KindCloseWrite; !c.done {
-			c.RunWork(func() { reply, c.done = c.responder.Respond(input) })
+			c.RunWork(func() { reply, c.done = c.respond(input) })
 		}
 		if len(reply) > 0 {
 			select {
@@ -93,6 +96,21 @@ func (c *responderConn) Write(inputs ...protocol.Message) error {
 		}
 	}
 	return nil
+}
+
+func (c *responderConn) respond(input protocol.Message) (output []protocol.Message, done bool) {
+	if !input.IsStateMessage() {
+		return c.responder.Respond(input)
+	}
+	state, hasState := c.responder.(State)
+	if !hasState {
+		state = NoState{}
+	}
+	output, err := HandleStateMessage(state, input)
+	if err != nil {
+		c.finalError = err
+	}
+	return output, err != nil
 }
 
 func (c *responderConn) Close() error {

@@ -47,7 +47,7 @@ func (l *ReplayLeg) GetSessionID() string { return l.key.sessionID }
 
 // ObserveInputs must precede the write of inputs to the decoy.
 func (l *ReplayLeg) ObserveInputs(inputs []protocol.Message) {
-	for len(inputs) > 0 && inputs[len(inputs)-1].IsFlowControl() {
+	for len(inputs) > 0 && (inputs[len(inputs)-1].IsFlowControl() || inputs[len(inputs)-1].IsStateMessage()) {
 		inputs = inputs[:len(inputs)-1]
 	}
 	if len(inputs) == 0 {

@@ -64,7 +64,11 @@ func (s *builtinSlot) Open(ctx context.Context, binding protocol.Binding) (proto
 	if err != nil {
 		return nil, err
 	}
-	return connectAdapter(ctx, s.adapter, clientConn, protocol.Server{Binding: binding})
+	conn, err := connectAdapter(ctx, s.adapter, clientConn, protocol.Server{Binding: binding})
+	if err != nil {
+		return nil, err
+	}
+	return s.addState(conn), nil
 }
 
 func (s *builtinSlot) serve(conn net.Conn) {

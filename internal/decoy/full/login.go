@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/wire"
@@ -90,6 +91,8 @@ func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Bi
 	}
 	if d.daemon == &openSSHDaemon {
 		conn = s.sandbox.ApplyPIDPlan(conn, binding)
+	} else {
+		conn = decoy.AddState(conn, decoy.NoState{})
 	}
 	return wire.ServerConn{Conn: conn, Probe: func(error) error {
 		ctx, cancel := context.WithTimeout(context.Background(), closeProbeTimeout)

@@ -93,7 +93,7 @@ func (l *leg) sleepFor(delay time.Duration) error {
 
 // recordInput adds input to its exchange and returns the delay drawn for it.
 func (l *leg) recordInput(input protocol.Message) time.Duration {
-	if input.Has(protocol.OutOfBand) || input.Kind == protocol.KindCloseWrite {
+	if input.Has(protocol.OutOfBand) || input.Kind == protocol.KindCloseWrite || input.IsStateMessage() {
 		return 0
 	}
 	l.mutex.Lock()
@@ -156,7 +156,7 @@ func (l *leg) drawInjections(command *exchange) (delay time.Duration) {
 
 func (l *leg) Read() (protocol.Message, error) {
 	output, err := l.conn.Read()
-	if err != nil {
+	if err != nil || output.IsStateMessage() {
 		return output, err
 	}
 	l.mutex.Lock()

@@ -34,6 +34,9 @@ func CompareDecoys(t testing.TB, adapter protocol.Adapter, openEmulator Opener, 
 	go func() { _ = conn.Write(inputs...) }()
 	for {
 		reply, err := conn.Read()
+		if reply.IsStateMessage() {
+			continue
+		}
 		if reply.Has(protocol.Unsupported) || err != nil && socket.written.Len() == 0 {
 			return replyCount
 		}

@@ -86,7 +86,7 @@ func StartRelay(t testing.TB, adapter protocol.Adapter, host protocol.Host, open
 func copyMessages(destination, source protocol.Conn) error {
 	for {
 		message, err := source.Read()
-		if err == nil {
+		if err == nil && !message.IsStateMessage() {
 			err = destination.Write(message)
 		}
 		if err != nil {

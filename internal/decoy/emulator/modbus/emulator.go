@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/memorydelta"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/modbus"
@@ -48,13 +49,8 @@ func (id tableID) getEntryBitCount() int {
 	return 16
 }
 
-type table struct {
-	size   int
-	values []byte
-}
-
 type emulator struct {
-	tables map[tableID]table
+	tables memorydelta.Areas
 	// replies is keyed by the request PDU in hexadecimal.
 	replies map[string][]byte
 }
@@ -65,8 +61,8 @@ func New(profile *persona.Persona) (decoy.Emulator, error) {
 	refuseKey := func(key string) error {
 		return fmt.Errorf("persona %s: Modbus key %q has the invalid value %.40q", profile.Name, key, settings[key])
 	}
-	created := &emulator{tables: map[tableID]table{}, replies: map[string][]byte{}}
-	for id, name := range tableNames {
+	created := &emulator{tables: memorydelta.Areas{}, replies: map[string][]byte{}}
+	for _, name := range tableNames {
 		size, err := strconv.ParseUint(cmp.Or(settings[name+sizeSuffix], "1000"), 10, 32)
 		if err != nil || size > addressSpaceSize {
 			return nil, refuseKey(name + sizeSuffix)
@@ -75,7 +71,8 @@ func New(profile *persona.Persona) (decoy.Emulator, error) {
 		if err != nil {
 			return nil, refuseKey(name + valuesSuffix)
 		}
-		created.tables[id] = table{size: int(size), values: values}
+		created.tables[name] = make([]byte, entrySize*size)
+		copy(created.tables[name], values)
 	}
 	for key, value := range settings {
 		if request, found := strings.CutPrefix(key, replyPrefix); found {
@@ -89,6 +86,6 @@ func New(profile *persona.Persona) (decoy.Emulator, error) {
 	return created, nil
 }
 
-func (e *emulator) Open(protocol.Binding) (protocol.Conn, error) {
-	return decoy.NewConn(&session{emulator: e, written: map[location]uint16{}}, protocol.EndMarker(0)), nil
+func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
+	return decoy.NewConn(&session{e, memorydelta.NewEmulatedMemory(e.tables, binding)}, protocol.EndMarker(0)), nil
 }

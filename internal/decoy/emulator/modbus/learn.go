@@ -16,6 +16,11 @@ import (
 // device is a full machine that is being probed.
 type device func(protocol.Binding) (protocol.Conn, error)
 
+type table struct {
+	size   int
+	values []byte
+}
+
 // Learn records the identification, table sizes and initial values of unit 1 of
 // the device that open connects to. It only reads.
 func Learn(ctx context.Context, open func(protocol.Binding) (protocol.Conn, error)) (map[string]string, error) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 
+	"decoysplice/internal/decoy/memorydelta"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/modbus"
 )
@@ -26,21 +27,17 @@ const (
 
 const (
 	addressSpaceSize = 1 << 16
+	// entrySize is the size of a coil or a register in its memory area.
+	entrySize = 2
 	// requestSize covers a function code, an address, and a quantity or value.
 	requestSize      = 5
 	maxReadBitCount  = 2000
 	maxWriteBitCount = 1968
 )
 
-type location struct {
-	table   tableID
-	address int
-}
-
-// session stores only the entries that it has written.
 type session struct {
 	*emulator
-	written map[location]uint16
+	*memorydelta.EmulatedMemory
 }
 
 // Respond closes the connection at input that is not a frame, as devices do.
@@ -55,8 +52,9 @@ func (s *session) Respond(input protocol.Message) ([]protocol.Message, bool) {
 	case tableNames[tableID(function)] != "":
 		pdu = s.readEntries(request)
 	case function == writeCoil, function == writeRegister, function == writeCoils, function == writeRegisters:
-		if pdu = s.writeEntries(request); pdu[0] == function {
-			flags = protocol.Persistent
+		var change memorydelta.Range
+		if pdu, change = s.parseWrite(request); pdu[0] == function {
+			return s.commitWrite(input, pdu, change), false
 		}
 	default:
 		if pdu = s.replies[hex.EncodeToString(request)]; pdu == nil {
@@ -66,6 +64,18 @@ func (s *session) Respond(input protocol.Message) ([]protocol.Message, bool) {
 	reply := modbus.NewReply(input, pdu)
 	reply.Flags |= flags
 	return []protocol.Message{reply}, false
+}
+
+func (s *session) commitWrite(input protocol.Message, pdu []byte, change memorydelta.Range) []protocol.Message {
+	reply := modbus.NewReply(input, pdu)
+	delta, isWithinQuota := s.CommitWrite(change, protocol.Rendering{Request: input.Data, Reply: reply.Data})
+	if !isWithinQuota {
+		reply = modbus.NewReply(input, encodeException(pdu, deviceBusy))
+		reply.Flags |= protocol.Unsupported
+		return []protocol.Message{reply}
+	}
+	reply.Flags |= protocol.Persistent
+	return []protocol.Message{delta, reply}
 }
 
 func encodeException(request []byte, code byte) []byte {
@@ -84,13 +94,7 @@ func decodeEntry(id tableID, values []byte, index int) uint16 {
 	return binary.BigEndian.Uint16(values[2*index:])
 }
 
-func (s *session) getEntry(id tableID, address int) uint16 {
-	value, isWritten := s.written[location{id, address}]
-	if initial := s.tables[id].values; !isWritten && 2*address+2 <= len(initial) {
-		return binary.BigEndian.Uint16(initial[2*address:])
-	}
-	return value
-}
+func (s *session) getTableSize(id tableID) int { return len(s.GetArea(tableNames[id])) / entrySize }
 
 func (s *session) readEntries(request []byte) []byte {
 	if len(request) != requestSize {
@@ -102,12 +106,13 @@ func (s *session) readEntries(request []byte) []byte {
 	if bitCount == 0 || bitCount > maxReadBitCount {
 		return encodeException(request, illegalValue)
 	}
-	if address+quantity > s.tables[id].size {
+	if address+quantity > s.getTableSize(id) {
 		return encodeException(request, illegalAddress)
 	}
 	values := make([]byte, (bitCount+7)/8)
+	entries := s.GetArea(tableNames[id])[entrySize*address:]
 	for index := range quantity {
-		if entry := s.getEntry(id, address+index); id.getEntryBitCount() > 1 {
+		if entry := binary.BigEndian.Uint16(entries[entrySize*index:]); id.getEntryBitCount() > 1 {
 			binary.BigEndian.PutUint16(values[2*index:], entry)
 		} else if entry != 0 {
 			values[index/8] |= 1 << (index % 8)
@@ -116,9 +121,10 @@ func (s *session) readEntries(request []byte) []byte {
 	return append([]byte{request[0], byte(len(values))}, values...)
 }
 
-func (s *session) writeEntries(request []byte) []byte {
+// parseWrite returns the reply to request and, unless that is an exception, its change.
+func (s *session) parseWrite(request []byte) (reply []byte, change memorydelta.Range) {
 	if len(request) < requestSize {
-		return encodeException(request, illegalValue)
+		return encodeException(request, illegalValue), change
 	}
 	id := holdingRegisters
 	if request[0] == writeCoil || request[0] == writeCoils {
@@ -137,13 +143,14 @@ func (s *session) writeEntries(request []byte) []byte {
 		}
 	}
 	if len(values) == 0 {
-		return encodeException(request, illegalValue)
+		return encodeException(request, illegalValue), change
 	}
-	if address+quantity > s.tables[id].size {
-		return encodeException(request, illegalAddress)
+	if address+quantity > s.getTableSize(id) {
+		return encodeException(request, illegalAddress), change
 	}
+	change = memorydelta.Range{Area: tableNames[id], Offset: entrySize * address}
 	for index := range quantity {
-		s.written[location{id, address + index}] = decodeEntry(id, values, index)
+		change.Data = binary.BigEndian.AppendUint16(change.Data, decodeEntry(id, values, index))
 	}
-	return request[:requestSize]
+	return request[:requestSize], change
 }

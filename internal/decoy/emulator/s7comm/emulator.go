@@ -10,10 +10,12 @@
 package s7comm
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 
 	"decoysplice/internal/decoy"
+	"decoysplice/internal/decoy/memorydelta"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/s7comm"
@@ -28,6 +30,8 @@ const (
 
 type emulator struct {
 	settings map[string][]byte
+	// areas is the initial memory, which is zero.
+	areas memorydelta.Areas
 }
 
 // New returns the emulator of a persona.
@@ -40,9 +44,15 @@ func New(profile *persona.Persona) (decoy.Emulator, error) {
 		}
 		settings[key] = value
 	}
-	return &emulator{settings: settings}, nil
+	areas := memorydelta.Areas{}
+	for _, name := range areaNames {
+		if size := settings[sizePrefix+name]; len(size) == 2 {
+			areas[name] = make([]byte, binary.BigEndian.Uint16(size))
+		}
+	}
+	return &emulator{settings: settings, areas: areas}, nil
 }
 
 func (e *emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
-	return decoy.NewConn(&session{emulator: e, binding: binding, written: map[location]byte{}}, protocol.EndMarker(0)), nil
+	return decoy.NewConn(&session{emulator: e, binding: binding, EmulatedMemory: memorydelta.NewEmulatedMemory(e.areas, binding)}, protocol.EndMarker(0)), nil
 }

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"decoysplice/internal/protocol"
+	"decoysplice/internal/decoy/memorydelta"
 	"decoysplice/internal/protocol/s7comm"
 )
 
@@ -23,34 +23,27 @@ var areaNames = map[areaID]string{{0, 0, 0x81}: "inputs", {0, 0, 0x82}: "outputs
 // byte count, the areaID and the address in bits come next.
 var byteRangeHeader = []byte{1, 0x12, 0x0a, 0x10, 0x02}
 
-type location struct {
-	area    areaID
-	address int
-}
-
 // accessMemory returns nil unless request reads or writes one range of bytes in
-// a learned area. Memory starts at zero.
-func (s *session) accessMemory(request s7comm.PDU) (*s7comm.PDU, protocol.Flags) {
+// a learned area. change is the effect of a write, which the caller commits.
+func (s *session) accessMemory(request s7comm.PDU) (reply *s7comm.PDU, change *memorydelta.Range) {
 	const itemSize = 8
 	function := request.Parameters[0]
 	item, found := bytes.CutPrefix(request.Parameters[1:], byteRangeHeader)
 	if !found || len(item) != itemSize || function != functionRead && function != functionWrite {
-		return nil, 0
+		return nil, nil
 	}
 	count, area, bitAddress := int(binary.BigEndian.Uint16(item)), areaID(item[2:5]), int(binary.BigEndian.Uint32(item[4:])&0xffffff)
-	areaSize := s.settings[sizePrefix+areaNames[area]]
-	if len(areaSize) != 2 || count == 0 || bitAddress%8 != 0 {
-		return nil, 0
+	memory := s.GetArea(areaNames[area])
+	if memory == nil || count == 0 || bitAddress%8 != 0 {
+		return nil, nil
 	}
 	start := bitAddress / 8
-	inRange := start+count <= int(binary.BigEndian.Uint16(areaSize))
-	reply := &s7comm.PDU{Type: s7comm.AckData, Parameters: request.Parameters[:2]}
+	inRange := start+count <= len(memory)
+	reply = &s7comm.PDU{Type: s7comm.AckData, Parameters: request.Parameters[:2]}
 	switch {
 	case function == functionRead && inRange:
 		reply.Data = binary.BigEndian.AppendUint16([]byte{itemOK, transportByte}, uint16(8*count))
-		for offset := range count {
-			reply.Data = append(reply.Data, s.written[location{area, start + offset}])
-		}
+		reply.Data = append(reply.Data, memory[start:][:count]...)
 	case function == functionRead:
 		reply.Data = []byte{itemOutOfRange, 0, 0, 0}
 	case !inRange:
@@ -58,13 +51,10 @@ func (s *session) accessMemory(request s7comm.PDU) (*s7comm.PDU, protocol.Flags)
 	default:
 		contents, found := bytes.CutPrefix(request.Data, binary.BigEndian.AppendUint16([]byte{0, transportByte}, uint16(8*count)))
 		if !found || len(contents) != count {
-			return nil, 0
-		}
-		for offset, value := range contents {
-			s.written[location{area, start + offset}] = value
+			return nil, nil
 		}
 		reply.Data = []byte{itemOK}
-		return reply, protocol.Persistent
+		return reply, &memorydelta.Range{Area: areaNames[area], Offset: start, Data: contents}
 	}
-	return reply, 0
+	return reply, nil
 }

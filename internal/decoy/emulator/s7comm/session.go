@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"slices"
 
+	"decoysplice/internal/decoy/memorydelta"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/s7comm"
 )
@@ -27,12 +28,14 @@ var (
 
 type session struct {
 	*emulator
+	*memorydelta.EmulatedMemory
 	binding   protocol.Binding
 	assembler s7comm.Assembler
 	connected bool
 	// pduSize is zero until the communication setup.
 	pduSize int
-	written map[location]byte
+	// handshake holds the connection request and the latest communication setup.
+	handshake [2][]byte
 }
 
 // Respond closes the connection at a protocol violation, as a controller does.
@@ -42,6 +45,7 @@ func (s *session) Respond(input protocol.Message) ([]protocol.Message, bool) {
 		return nil, true
 	}
 	if !s.connected {
+		s.handshake[0] = input.Data
 		return s.confirmConnection(tpdu)
 	}
 	payload, complete := s.assembler.AddTPDU(tpdu)
@@ -53,7 +57,7 @@ func (s *session) Respond(input protocol.Message) ([]protocol.Message, bool) {
 		return nil, true
 	}
 	var reply *s7comm.PDU
-	var flags protocol.Flags
+	var change *memorydelta.Range
 	switch {
 	case request.Type == s7comm.Job && request.Parameters[0] == functionSetup:
 		reply = s.negotiatePDUSize(request)
@@ -63,16 +67,29 @@ func (s *session) Respond(input protocol.Message) ([]protocol.Message, bool) {
 	case request.Type == s7comm.UserData:
 		reply = s.readStatusList(request)
 	default:
-		reply, flags = s.accessMemory(request)
+		reply, change = s.accessMemory(request)
 	}
 	const dataHeaderSize = 3
 	if reply == nil || len(reply.EncodeTPDU())-dataHeaderSize > s.pduSize {
-		reply, flags = &s7comm.PDU{Type: s7comm.Ack, Error: errorNoResources}, protocol.Unsupported
+		return refuseRequest(request), false
 	}
 	reply.Reference = request.Reference
 	output := s7comm.NewReply(reply.EncodeTPDU())
-	output.Flags |= flags
-	return []protocol.Message{output}, false
+	if change == nil {
+		return []protocol.Message{output}, false
+	}
+	delta, isWithinQuota := s.CommitWrite(*change, protocol.Rendering{Setup: s.handshake[:], Request: s7comm.NewRequest(request.EncodeTPDU()).Data, Reply: output.Data})
+	if !isWithinQuota {
+		return refuseRequest(request), false
+	}
+	output.Flags |= protocol.Persistent
+	return []protocol.Message{delta, output}, false
+}
+
+func refuseRequest(request s7comm.PDU) []protocol.Message {
+	output := s7comm.NewReply(s7comm.PDU{Type: s7comm.Ack, Error: errorNoResources, Reference: request.Reference}.EncodeTPDU())
+	output.Flags |= protocol.Unsupported
+	return []protocol.Message{output}
 }
 
 func (s *session) confirmConnection(request []byte) ([]protocol.Message, bool) {
@@ -94,7 +111,7 @@ func (s *session) negotiatePDUSize(request s7comm.PDU) *s7comm.PDU {
 		return nil
 	}
 	size := min(max(binary.BigEndian.Uint16(request.Parameters[sizeOffset:]), minPDUSize), binary.BigEndian.Uint16(learned[sizeOffset:]))
-	s.pduSize = int(size)
+	s.pduSize, s.handshake[1] = int(size), s7comm.NewRequest(request.EncodeTPDU()).Data
 	return &s7comm.PDU{Type: s7comm.AckData, Parameters: binary.BigEndian.AppendUint16(slices.Clone(learned[:sizeOffset]), size)}
 }
 

@@ -3,6 +3,7 @@ package s7comm
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -34,4 +35,24 @@ func (s *Server) UnmarshalBinary(data []byte) error {
 		copy(contents, state.Memory[area.formatKey()])
 	}
 	return err
+}
+
+var areasByName = map[string]memoryArea{"inputs": {areaInputs, 0}, "outputs": {areaOutputs, 0}, "flags": {areaFlags, 0}, "db1": {areaDataBlock, 1}}
+
+// ReadAreas implements memorydelta.Device.
+func (s *Server) ReadAreas() map[string][]byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	areas := map[string][]byte{}
+	for name, area := range areasByName {
+		areas[name] = slices.Clone(s.memory[area])
+	}
+	return areas
+}
+
+// WriteArea implements memorydelta.Device.
+func (s *Server) WriteArea(name string, offset int, data []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	copy(s.memory[areasByName[name]][offset:], data)
 }
