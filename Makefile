@@ -58,10 +58,10 @@ test-requirements: guest
 test-unit: test-requirements
 	$(UNIT_TEST) ./cmd/... ./internal/...
 
-# GOFLAGS also applies to the executables that these tests build.
+# The tag also applies to the executables that these tests build.
 test-lab: test-requirements
 	rm -rf bin/test/logs bin/test/durations.txt
-	GOFLAGS="$$(go env GOFLAGS) -tags=embedguest" $(LAB_TEST) ./test/...
+	$(LAB_TEST) -tags embedguest ./test/...
 
 # A test executable with cgo cannot be the first process of a sandbox, so it embeds one.
 # The race detector empties sync.Pool at random, so only test-unit counts the allocations of an exchange.
@@ -75,7 +75,7 @@ test-known-issues: build test-requirements
 # The *.sh files run under bash -e, so a failed cd (SC2164) ends them.
 lint: guest
 	scripts/install-packages lint
-	go vet -trimpath -tags embedguest ./...
+	go vet -trimpath -tags embedguest,failpoints ./...
 	go tool -modfile tools/go.mod golangci-lint run ./...
 	shellcheck .ci/run scripts/* deploy/debian/postinst
 	shellcheck --shell=bash --severity=warning --exclude=SC2164 $$(git ls-files '*.sh')

@@ -94,54 +94,19 @@ func TestProductPassesAndIsScoredAgainOffline(t *testing.T) {
 
 func TestBrokenBuildsFail(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		replacement     labtest.Replacement
-		expectedPromise string
-	}{
-		"reply before logging": {
-			expectedPromise: checker.PromiseCapture,
-			replacement: labtest.Replacement{
-				File: "internal/node/proxy/captured.go",
-				Old:  "err := c.log.WaitDurable(c.ctx, c.barrier.Load())",
-				New:  "err := c.ctx.Err()",
-			},
-		},
-		"skip verification": {
-			expectedPromise: checker.PromiseHandoff,
-			replacement: labtest.Replacement{
-				File: "internal/session/replay.go",
-				Old:  "if divergence == nil {\n\t\tm.restoreStoredFiles(",
-				New:  "if divergence = nil; divergence == nil {\n\t\tm.restoreStoredFiles(",
-			},
-		},
-		"change an exit status": {
-			expectedPromise: checker.PromiseStream,
-			replacement: labtest.Replacement{
-				File: "internal/node/proxy/effects.go",
-				Old:  "Deliver(output protocol.Message) {",
-				New:  `Deliver(output protocol.Message) { if string(output.Data) == "0" && !output.Has(protocol.Stream) { output.Data = []byte("1") }`,
-			},
-		},
-		"duplicate a byte at the splice": {
-			expectedPromise: checker.PromiseStream,
-			replacement: labtest.Replacement{
-				File: "internal/session/exchange.go",
-				Old:  "m.undeliveredSize += output.Size()",
-				New: `if m.tier == protocol.Full && m.primary.replay.verifiedCount > 0 && len(output.Data) > 0 &&
-					(output.Has(protocol.Stream) || output.Data[len(output.Data)-1] == '\n') { // On a slow host, only mail sessions escalate in time.
-					output.Data, m.primary.replay.verifiedCount = slices.Concat(output.Data[:1], output.Data), 0
-				}
-				m.undeliveredSize += output.Size()`,
-			},
-		},
+	for name, expectedPromise := range map[string]string{
+		"reply before logging":           checker.PromiseCapture,
+		"skip verification":              checker.PromiseHandoff,
+		"change an exit status":          checker.PromiseStream,
+		"duplicate a byte at the splice": checker.PromiseStream,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report, _ := runBench(t, buildBench(t), "run", workloadPath, "--hold-timeout=30s", "--binary", labtest.Build(t, test.replacement))
-			if report.Promises[test.expectedPromise] == 0 {
-				t.Errorf("the violations are %v, expected some of %s", report.Promises, test.expectedPromise)
+			report, _ := runBench(t, buildBench(t), "run", workloadPath, "--hold-timeout=30s", "--binary", buildWithDefect(t, name))
+			if report.Promises[expectedPromise] == 0 {
+				t.Errorf("the violations are %v, expected some of %s", report.Promises, expectedPromise)
 			}
-			if test.expectedPromise == checker.PromiseHandoff && report.FalseHandoffCount == 0 {
+			if expectedPromise == checker.PromiseHandoff && report.FalseHandoffCount == 0 {
 				t.Error("no false handoff was reported")
 			}
 		})

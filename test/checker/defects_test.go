@@ -6,27 +6,17 @@ import (
 	"decoysplice/internal/lab/labtest"
 )
 
-// insertInEffect makes the proxy run statement at the start of the effect with signature.
-func insertInEffect(signature, statement string) []labtest.Replacement {
-	const file = "internal/node/proxy/effects.go"
-	return []labtest.Replacement{
-		{File: file, Old: "package proxy", New: "package proxy\n" + `import defectbytes "bytes"`},
-		{File: file, Old: signature + " {", New: signature + " {\n" + statement},
-	}
-}
-
 func TestEachDefectIsReportedByItsCause(t *testing.T) {
 	t.Parallel()
-	const send, deliver = "Send(id session.LegID, input protocol.Message)", "Deliver(output protocol.Message)"
-	for expectedCause, replacements := range map[string][]labtest.Replacement{
-		"a client hung":             insertInEffect(send, `if defectbytes.HasPrefix([]byte(input.Command), []byte("cat ")) { return }`),
-		"state was lost":            insertInEffect(send, `input.Data = defectbytes.ReplaceAll(input.Data, []byte("> /tmp/note"), []byte("> /dev/null"))`),
-		"columns differ":            insertInEffect(deliver, `output.Data = defectbytes.ReplaceAll(output.Data, []byte("version\x00"), []byte("variant\x00"))`),
-		"without a matching replay": insertInEffect(send, `if len(input.Data) > 9999 { input.Data = defectbytes.Clone(input.Data); input.Data[9999]++ }`),
+	for expectedCause, defectName := range map[string]string{
+		"a client hung":             "drop a read",
+		"state was lost":            "drop a write",
+		"columns differ":            "rename a column",
+		"without a matching replay": "corrupt an upload",
 	} {
 		t.Run(expectedCause, func(t *testing.T) {
 			t.Parallel()
-			if report, _ := runBench(t, buildBench(t), "run", "testdata/writes.yaml", "--binary", labtest.Build(t, replacements...)); !hasCause(report.Violations, expectedCause) {
+			if report, _ := runBench(t, buildBench(t), "run", "testdata/writes.yaml", "--binary", buildWithDefect(t, defectName)); !hasCause(report.Violations, expectedCause) {
 				t.Errorf("the violations are %v, expected one with the cause %q", report.Promises, expectedCause)
 			}
 		})

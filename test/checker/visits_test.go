@@ -3,13 +3,15 @@ package checker_test
 import (
 	"testing"
 
+	"decoysplice/internal/lab/labtest"
+
 	"decoysplice/internal/bench/history"
 	"decoysplice/internal/bench/workload"
 )
 
 func TestVisitsKeepTheirStateThroughFaults(t *testing.T) {
 	t.Parallel()
-	report := runVisits(t)
+	report := runVisits(t, buildBench(t), labtest.Build(t))
 	requireCleanReport(t, report)
 	if report.Checked.StateReadCount == 0 || report.FailureCounts[history.CauseGenerator] != 0 {
 		t.Errorf("state was read %d times and the failures are %v, expected reads and no generator failure", report.Checked.StateReadCount, report.FailureCounts)

@@ -22,8 +22,9 @@ func TestTakenOverSessionSurvivesItsFullMachine(t *testing.T) {
 
 func TestLargeCheckpointsDoNotStopTheOthers(t *testing.T) {
 	t.Parallel()
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/cluster/rpc/stream.go", Old: "size > maxBodySize", New: "size > maxBodySize/16"})
-	c := startCluster(t, "smtp", lab.Options{Binary: binary})
+	failpoints := labtest.BuildWithFailpoints(t)
+	failpoints.Override("max-stream-message-size", 4<<20)
+	c := startWithFailpoints(t, failpoints, lab.Options{})
 	clients := c.startSilentClients(8)
 	mail := exchange{strings.Repeat(strings.Repeat("a", 78)+"\r\n", 10000) + ".", ""}
 	for _, large := range clients[:8] {

@@ -47,6 +47,7 @@ inject:
 type cluster struct {
 	*labtest.Lab
 	t          *testing.T
+	failpoints labtest.Failpoints // set by startWithFailpoints
 	deployment *config.Deployment
 	nodes      []lab.Node
 	service    lab.Service
@@ -72,6 +73,18 @@ func startCluster(t *testing.T, protocolName string, options lab.Options) *clust
 	c.attacker = c.openNamespace(lab.AttackerNamespace)
 	c.monitorAgents()
 	return c
+}
+
+// startWithFailpoints is startCluster for SMTP with the executable of failpoints.
+func startWithFailpoints(t *testing.T, failpoints labtest.Failpoints, options lab.Options) *cluster {
+	options.Binary = failpoints.Binary
+	c := startCluster(t, "smtp", options)
+	c.failpoints = failpoints
+	return c
+}
+
+func (c *cluster) waitForFailpoint(nodeName, name string) {
+	c.waitForLogLine(nodeName, "reached the failpoint "+name)
 }
 
 func (c *cluster) openNamespace(name string) *os.File {

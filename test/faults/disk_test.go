@@ -8,43 +8,22 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
 	"decoysplice/internal/lab/labtest"
 )
 
-const fullDiskSuffix = ".full"
-
-// buildWithFillableDisks returns a build whose capture node has space only for
-// the interactive lane after setDisksFull. A few uploads reach its backlog limit.
-func buildWithFillableDisks(t *testing.T) string {
-	const anchor = "var status unix.Statfs_t"
-	return labtest.Build(t, labtest.Replacement{
-		File: "internal/capture/store/volume.go", Old: anchor,
-		New: `if unix.Access(v.path+"` + fullDiskSuffix + `", 0) == nil { return 3 << 20, 200 << 20, nil }; ` + anchor,
-	}, labtest.Replacement{File: "internal/capture/writer/stream.go", Old: ">= softBacklogLimit", New: ">= softBacklogLimit>>10"})
-}
-
-func (c *cluster) setDisksFull(isFull bool) {
-	for _, node := range c.deployment.Captures {
-		if path := node.Directory + fullDiskSuffix; isFull {
-			testenv.RequireNoError(c.t, os.WriteFile(path, nil, 0o644))
-		} else {
-			testenv.RequireNoError(c.t, os.Remove(path))
-		}
-	}
-}
-
 func TestUploadersThatLeaveFreeTheirSlotsWhileDisksAreFull(t *testing.T) {
 	t.Parallel()
 	const sessionCount = 12
-	c := startCluster(t, "smtp", lab.Options{ProxyCount: 1, Binary: buildWithFillableDisks(t)})
+	failpoints := labtest.BuildWithFailpoints(t)
+	failpoints.Override("soft-backlog-limit", 32<<10) // A few uploads reach it.
+	c := startWithFailpoints(t, failpoints, lab.Options{ProxyCount: 1})
 	var clients []*client
 	for range sessionCount {
 		clients = append(clients, c.startSession(sender, trigger, recipient, startOfMail))
 	}
 	lines := []byte(strings.Repeat(strings.Repeat("x", 62)+"\r\n", 4096))
-	c.setDisksFull(true)
+	failpoints.Set("nearly-full-disk") // Only the interactive lane has space.
 	remaining, leaving := clients[0], clients[1:]
 	runConcurrently(t, len(leaving), func(index int) (err error) {
 		conn := leaving[index].Conn.(*net.TCPConn)
@@ -62,7 +41,7 @@ func TestUploadersThatLeaveFreeTheirSlotsWhileDisksAreFull(t *testing.T) {
 	go func() { sent <- remaining.sendCommand(body) }()
 	c.waitForLeases(leaseCounts{full: 1})
 
-	c.setDisksFull(false)
+	failpoints.Clear("nearly-full-disk")
 	if reply, err := remaining.readLine(replyTimeout); !strings.HasPrefix(reply, "250 ") || <-sent != nil {
 		t.Fatalf("the reply to the body is %q with the error %v, expected the code 250", reply, err)
 	}

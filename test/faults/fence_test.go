@@ -95,29 +95,33 @@ func TestFencedOwnerReleasesItsDecoysAndClosesItsLog(t *testing.T) {
 // The former owner learns of the takeover before the backup has the leases.
 func TestFormerOwnerLeavesThePrimaryToItsBackup(t *testing.T) {
 	t.Parallel()
-	const anchor = "legs := r.resumeLegs("
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/takeover.go", Old: anchor, New: "time.Sleep(time.Second); " + anchor})
-	c := startCluster(t, "smtp", lab.Options{Binary: binary, Steering: shortEviction})
+	failpoints := labtest.BuildWithFailpoints(t)
+	failpoints.Set("before-lease-takeover")
+	c := startWithFailpoints(t, failpoints, lab.Options{Steering: shortEviction})
 	clients := c.startSilentClients(1)
 	testenv.RequireNoError(t, c.Pause("proxy-1"))
 	c.waitForLogLine("proxy-2", "taken_count=2")
 	testenv.RequireNoError(t, c.Resume("proxy-1"))
+	testenv.WaitUntil(t, "the former owner has no session", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
+	failpoints.Clear("before-lease-takeover")
 	requireReplies(t, clients)
 	c.requireCommits(clients[1], event.CauseHandoff)
 }
 
 func TestProxyThatResumesDuringATakeoverForwardsNoInput(t *testing.T) {
 	t.Parallel()
-	const anchor = "t.restoreReplicas(ctx, replicas)"
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/takeover.go", Old: anchor, New: anchor + `; println("after the restore"); time.Sleep(time.Second)`})
-	c := startCluster(t, "smtp", lab.Options{Binary: binary, SwitchCount: 2, Steering: shortEviction})
+	failpoints := labtest.BuildWithFailpoints(t)
+	failpoints.Set("after-restore")
+	c := startWithFailpoints(t, failpoints, lab.Options{SwitchCount: 2, Steering: shortEviction})
 	c.routeThroughSwitch(1)
 	clients := c.startSilentClients(1)
 	testenv.RequireNoError(t, c.Pause("proxy-1"))
 	c.waitForFirstProxy("silent", 2)
 	testenv.RequireNoError(t, errors.Join(clients[0].sendCommand(recipient), clients[1].sendCommand(recipient)))
-	c.waitForLogLine("proxy-2", "after the restore")
+	c.waitForFailpoint("proxy-2", "after-restore")
 	testenv.RequireNoError(t, c.Resume("proxy-1"))
+	time.Sleep(time.Second) // In this time, a faulty proxy would forward the input.
+	failpoints.Clear("after-restore")
 	c.waitForLogLine("proxy-2", "taken_count=")
 	if c.countLogLines("proxy-2", "taken_count=2") == 0 {
 		t.Fatal("a checkpoint was outdated after the other switch had granted its claim")
@@ -176,13 +180,12 @@ func TestMoveOutlastsTheLossOfOneOfTwoSwitches(t *testing.T) {
 
 // startDelayedMove returns when proxy-2 is about to claim a flow of proxy-1 on switch-1.
 func startDelayedMove(t *testing.T) (*cluster, []*client) {
-	const anchor = "err = r.becomeOwner(ownerName, switchAddress)"
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/adoption.go", Old: anchor, New: `println("before the claim"); time.Sleep(moveTimeout / 2); ` + anchor})
-	c := startCluster(t, "smtp", lab.Options{Binary: binary, SwitchCount: 2})
+	c := startWithFailpoints(t, labtest.BuildWithFailpoints(t), lab.Options{SwitchCount: 2})
+	c.failpoints.SetText("before-claim", "1.5s") // half of the timeout of a move
 	c.routeThroughSwitch(1)
 	clients := c.startOnFirstProxy(1)
 	c.RunCLI(t, "drain", "proxy-1")
-	c.waitForLogLine("proxy-2", "before the claim")
+	c.waitForFailpoint("proxy-2", "before-claim")
 	return c, clients
 }
 

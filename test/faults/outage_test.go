@@ -94,9 +94,9 @@ func TestOverloadShedsFollowersAndThenConnections(t *testing.T) {
 
 func TestRestartedProxyWaitsForTheDecoysOfAVote(t *testing.T) {
 	t.Parallel()
-	const anchor = "startTimeout = 5 * time.Second"
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/readiness.go", Old: anchor, New: anchor + " * 100"})
-	c := startCluster(t, "smtp", lab.Options{ProxyCount: 1, Binary: binary})
+	failpoints := labtest.BuildWithFailpoints(t)
+	failpoints.Override("proxy-start-timeout", int64(500*time.Second))
+	c := startWithFailpoints(t, failpoints, lab.Options{ProxyCount: 1})
 	hostName := c.findHost(cleanDecoy).Name
 	testenv.RequireNoError(t, errors.Join(c.Kill(hostName), c.Kill("proxy-1"), c.Restart("proxy-1")))
 	var waiting *client

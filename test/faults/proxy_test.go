@@ -3,7 +3,6 @@ package faults_test
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +16,7 @@ import (
 	"decoysplice/internal/cluster/flowtable"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/lab"
+	"decoysplice/internal/lab/labtest"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
@@ -67,7 +67,7 @@ func TestProxyDeathInEachVoteState(t *testing.T) {
 func testCrashPoints(t *testing.T, sessions config.Sessions, subject exchange, points []crashPoint) {
 	const proxyName = "proxy-1"
 	sessions.LeaseGracePeriod = time.Millisecond // Each point waits for the leases to expire.
-	c := startCluster(t, "smtp", lab.Options{Binary: buildWithCrashPoints(t), ProxyCount: 1, Sessions: sessions})
+	c := startWithFailpoints(t, labtest.BuildWithFailpoints(t), lab.Options{ProxyCount: 1, Sessions: sessions})
 	for _, point := range points {
 		c.setCrashPoint(proxyName, point.pattern)
 		// A session whose first primary is clean has no promotion by vote.
@@ -89,7 +89,7 @@ func testCrashPoints(t *testing.T, sessions config.Sessions, subject exchange, p
 			t.Logf("%s: %d commands were answered", point.state, len(interrupted.answered))
 			c.checkHistories(interrupted)
 		}
-		testenv.RequireNoError(t, os.Remove(c.getCrashPointPath(proxyName)))
+		c.clearCrashPoint(proxyName)
 		testenv.RequireNoError(t, c.Restart(proxyName))
 		testenv.WaitUntil(t, "the proxy serves", func() bool { return c.probeService(500 * time.Millisecond) })
 	}
@@ -126,7 +126,7 @@ func (c *cluster) startSessions(count int, exchanges ...exchange) map[string][]*
 func TestProxyWith2000SplicedSessionsDiesInMidHandoff(t *testing.T) {
 	t.Parallel()
 	const failing, surviving = "proxy-1", "proxy-2"
-	c := startCluster(t, "smtp", lab.Options{Binary: buildWithCrashPoints(t), FullSessionLimit: 2500, Sessions: config.Sessions{LeaseGracePeriod: shortGracePeriod.LeaseGracePeriod, DisableTakeover: true}})
+	c := startWithFailpoints(t, labtest.BuildWithFailpoints(t), lab.Options{FullSessionLimit: 2500, Sessions: config.Sessions{LeaseGracePeriod: shortGracePeriod.LeaseGracePeriod, DisableTakeover: true}})
 	c.RunCLI(t, "drain", surviving, "--wait")
 	first := c.startSessions(2000, sender, trigger)
 	c.RunCLI(t, "drain", surviving, "--undo")

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -138,19 +137,21 @@ func TestOutdatedCheckpointIsNotResumed(t *testing.T) {
 // The successor fails at each step of an adoption, before and after its claim.
 func TestInterruptedMigrationLeavesOneOwner(t *testing.T) {
 	t.Parallel()
-	const file = "internal/node/proxy/adoption.go"
-	binary := labtest.Build(t,
-		labtest.Replacement{File: file, Old: "if !s.isReady()", New: "if state.epoch%8 == 1 || !s.isReady()"},
-		labtest.Replacement{File: file, Old: "err = r.becomeOwner(ownerName, switchAddress)", New: `
-			if state.epoch%8 == 3 { time.Sleep(2 * moveTimeout) }
-			if err = errFlowClaimed; state.epoch%8 != 2 { err = r.becomeOwner(ownerName, switchAddress) }
-			if state.epoch%8 == 4 { defer time.Sleep(2 * moveTimeout) }`},
-		labtest.Replacement{File: "internal/node/proxy/migration.go", Old: "moveTimeout = 3 *", New: "moveTimeout = 1 *"},
-		labtest.Replacement{File: "internal/node/proxy/migration.go", Old: "drainRetryInterval = 2 *", New: "drainRetryInterval = 0 *"})
-	c := startCluster(t, "smtp", lab.Options{Binary: binary})
+	const moveTimeout, maxEpoch = time.Second, 256
+	failpoints := labtest.BuildWithFailpoints(t)
+	failpoints.Override("move-timeout", int64(moveTimeout))
+	failpoints.Override("drain-retry-interval", 0)
+	for epoch := 0; epoch < maxEpoch; epoch += 8 {
+		failpoints.Set(fmt.Sprint("refuse-adoption=", epoch+1))
+		failpoints.Set(fmt.Sprint("lose-claim=", epoch+2))
+		failpoints.SetText(fmt.Sprint("before-claim=", epoch+3), (2 * moveTimeout).String())
+		failpoints.SetText(fmt.Sprint("after-adoption=", epoch+4), (2 * moveTimeout).String())
+	}
+	c := startWithFailpoints(t, failpoints, lab.Options{})
 	clients := c.startOnFirstProxy(4)
 	stopLoad := keepBusy(t, clients, 300*time.Millisecond)
 	c.RunCLI(t, "drain", "proxy-1", "--wait")
+	c.waitForFailpoint("proxy-2", "after-adoption")
 	testenv.WaitUntil(t, "the old owner has dropped its sessions", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	if count := stopLoad(); count > 0 {
@@ -162,14 +163,10 @@ func TestInterruptedMigrationLeavesOneOwner(t *testing.T) {
 
 func TestOverloadedProxyGivesItsSessionsAway(t *testing.T) {
 	t.Parallel()
-	// A proxy reports full load while it has a file for crash points, and none otherwise.
-	const anchor = "func (s *server) getProbeStatus() flowtable.Status {"
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/steering.go", Old: "package proxy", New: `package proxy; import testos "os"`},
-		labtest.Replacement{File: "internal/node/proxy/steering.go", Old: anchor, New: anchor + `
-			status := flowtable.Status{Incarnation: 1, IsReady: s.isReady()}
-			if _, err := testos.Stat(s.node.Directory + "/` + crashPointFileName + `"); err == nil { status.LoadPercent = 100 }
-			if true { return status }`})
-	c := startCluster(t, "smtp", lab.Options{Binary: binary, ProxyCount: 4})
+	failpoints := labtest.BuildWithFailpoints(t)
+	failpoints.Override("load-percent", 0)
+	failpoints.Override("log-latency", 0)
+	c := startWithFailpoints(t, failpoints, lab.Options{ProxyCount: 4})
 	clients := c.startSessions(60, sender, trigger)["proxy-1"]
 	// Sessions with a CBC suite cannot move, and must not keep the others.
 	unmovable := c.startSessions(60, exchange{"STARTTLS", "220 2.0.0 Ready to start TLS"})["proxy-1"]
@@ -177,7 +174,7 @@ func TestOverloadedProxyGivesItsSessionsAway(t *testing.T) {
 		secured := tls.Client(staying.Conn, &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA}})
 		testenv.RequireNoError(t, secured.Handshake())
 	}
-	testenv.RequireNoError(t, os.WriteFile(c.getCrashPointPath("proxy-1"), nil, 0o600))
+	failpoints.Override("load-percent=proxy-1", 100)
 	stopLoad := keepBusy(t, clients, 100*time.Millisecond)
 	testenv.WaitUntil(t, "the proxy has no movable session", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == len(unmovable) })
 	if count := stopLoad(); count > 0 || len(clients) == 0 {
@@ -218,9 +215,10 @@ func TestFormerOwnerResetsTheSessionsOfALostProxy(t *testing.T) {
 
 func TestTakeoverAfterManyFailedMoves(t *testing.T) {
 	t.Parallel()
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/adoption.go", Old: "if !s.isReady()", New: "if state.epoch > 0 || !s.isReady()"},
-		labtest.Replacement{File: "internal/node/proxy/migration.go", Old: "drainRetryInterval = 2 *", New: "drainRetryInterval = 0 *"})
-	c := startCluster(t, "smtp", lab.Options{Binary: binary})
+	failpoints := labtest.BuildWithFailpoints(t)
+	failpoints.Set("refuse-adoption")
+	failpoints.Override("drain-retry-interval", 0)
+	c := startWithFailpoints(t, failpoints, lab.Options{})
 	clients := c.startSilentClients(1)
 	c.RunCLI(t, "drain", "proxy-1")
 	testenv.WaitUntil(t, "40 moves have failed", func() bool { return c.countLogLines("proxy-1", "a session stays on this proxy") >= 40 })
@@ -234,13 +232,14 @@ func TestTakeoverAfterManyFailedMoves(t *testing.T) {
 
 func TestMoveOutlastsAnOutageOfTheOnlySwitch(t *testing.T) {
 	t.Parallel()
-	const anchor, gracePeriod = "err = r.becomeOwner(ownerName, switchAddress)", 3 * time.Second
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/node/proxy/adoption.go", Old: anchor, New: `println("before the claim"); time.Sleep(moveTimeout / 2); ` + anchor})
-	c := startCluster(t, "smtp", lab.Options{Binary: binary, Sessions: config.Sessions{LeaseGracePeriod: gracePeriod}})
+	const gracePeriod = 3 * time.Second
+	c := startWithFailpoints(t, labtest.BuildWithFailpoints(t), lab.Options{Sessions: config.Sessions{LeaseGracePeriod: gracePeriod}})
 	clients := c.startOnFirstProxy(1)
+	c.failpoints.Set("before-claim")
 	c.RunCLI(t, "drain", "proxy-1")
-	c.waitForLogLine("proxy-2", "before the claim")
+	c.waitForFailpoint("proxy-2", "before-claim")
 	testenv.RequireNoError(t, c.Kill("switch-1"))
+	c.failpoints.Clear("before-claim")
 	time.Sleep(3 * gracePeriod) // This is the outage.
 	testenv.RequireNoError(t, c.Restart("switch-1"))
 	requireReplies(t, clients)

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/base/failpoint"
 )
 
 // Volume is the flat directory of a store. Tests substitute one that can lose
@@ -75,6 +77,9 @@ func (v directoryVolume) GetSpace() (free, total int64, err error) {
 	var status unix.Statfs_t
 	if err := unix.Statfs(v.path, &status); err != nil {
 		return 0, 0, &fs.PathError{Op: "statfs", Path: v.path, Err: err}
+	}
+	if failpoint.IsSet("nearly-full-disk") {
+		return 3 << 20, 200 << 20, nil
 	}
 	return int64(status.Bavail) * status.Frsize, int64(status.Blocks) * status.Frsize, nil
 }

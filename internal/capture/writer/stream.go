@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -286,7 +287,7 @@ func (s *Stream) completeBatch(durable *batch) {
 func (s *Stream) WaitCapacity(ctx context.Context) error {
 	for {
 		limit := streamBacklogLimit
-		if s.writer.backlogBytes.Load() >= softBacklogLimit {
+		if s.writer.backlogBytes.Load() >= failpoint.Override[int64]("soft-backlog-limit", softBacklogLimit) {
 			limit = reducedStreamBacklogLimit
 		}
 		s.mutex.Lock()

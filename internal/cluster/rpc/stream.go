@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/netio"
 	"decoysplice/internal/cluster/pki"
 )
@@ -52,7 +53,7 @@ func (s Stream) Handle(mux *http.ServeMux, handler func(caller string, message [
 
 func readMessage(input io.Reader, buffer []byte) ([]byte, error) {
 	var size uint32
-	if err := binary.Read(input, binary.LittleEndian, &size); err != nil || size > maxBodySize {
+	if err := binary.Read(input, binary.LittleEndian, &size); err != nil || int(size) > failpoint.Override("max-stream-message-size", maxBodySize) {
 		return nil, errors.Join(fmt.Errorf("read a message of %d bytes", size), err)
 	}
 	buffer = slices.Grow(buffer[:0], int(size))[:size]

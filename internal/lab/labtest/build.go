@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"testing"
@@ -29,8 +31,9 @@ const LabCoreCount = 2
 
 // variant is one build of a command.
 type variant struct {
-	command      string
-	replacements []Replacement
+	command       string
+	hasFailpoints bool
+	replacements  []Replacement
 }
 
 // executables holds a func() (*os.File, error) for each variant that this process
@@ -77,13 +80,16 @@ func install(t testing.TB, v variant) string {
 
 // compile does nothing if another process has left an up-to-date executable in outputDirectory.
 func (v variant) compile(overlayPath, outputDirectory string) (*os.File, error) {
-	path := filepath.Join(outputDirectory, v.command)
+	path, tags := filepath.Join(outputDirectory, v.command), getInheritedTags()
+	if v.hasFailpoints {
+		path, tags = path+"-failpoints", tags+",failpoints"
+	}
 	lock, err := filelock.Acquire(path+".lock", unix.LOCK_EX)
 	if err != nil {
 		return nil, err
 	}
 	defer filelock.Release(lock)
-	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-w", "-overlay", overlayPath, "-o", path, "decoysplice/cmd/"+v.command)
+	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-w", "-tags="+tags, "-overlay", overlayPath, "-o", path, "decoysplice/cmd/"+v.command)
 	command.Dir, command.Env = testenv.FindModuleRoot(), append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("%s: %w\n%s", command, err, output)
@@ -94,6 +100,18 @@ func (v variant) compile(overlayPath, outputDirectory string) (*os.File, error) 
 	return os.Open(path)
 }
 
+// getInheritedTags returns the build tags of the running test, separated by commas.
+func getInheritedTags() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "-tags" {
+				return setting.Value
+			}
+		}
+	}
+	return ""
+}
+
 // registerSources lists the product's directories. The go command then discards
 // the test's cached result when a file in them changes, imported or not.
 func registerSources() (err error) {
@@ -102,6 +120,10 @@ func registerSources() (err error) {
 	}
 	return err
 }
+
+const failpointImport = `"decoysplice/internal/base/failpoint"`
+
+var packageClause = regexp.MustCompile(`(?m)^package \w+`)
 
 // WriteOverlay returns the path of a file for the -overlay flag of the go command.
 func WriteOverlay(t testing.TB, replacements []Replacement) string {
@@ -115,8 +137,12 @@ func WriteOverlay(t testing.TB, replacements []Replacement) string {
 		if count := strings.Count(string(content), replacement.Old); count != 1 {
 			t.Fatalf("%s contains %q %d times, expected once", replacement.File, replacement.Old, count)
 		}
+		source := strings.Replace(string(content), replacement.Old, replacement.New, 1)
+		if strings.Contains(replacement.New, "failpoint.") && !strings.Contains(source, failpointImport) {
+			source = packageClause.ReplaceAllString(source, "$0; import "+failpointImport)
+		}
 		overlay[original] = filepath.Join(directory, fmt.Sprint(index, ".go"))
-		testenv.RequireNoError(t, os.WriteFile(overlay[original], []byte(strings.Replace(string(content), replacement.Old, replacement.New, 1)), 0o600))
+		testenv.RequireNoError(t, os.WriteFile(overlay[original], []byte(source), 0o600))
 	}
 	encoded, err := json.Marshal(map[string]any{"Replace": overlay})
 	testenv.RequireNoError(t, err)

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/dataplane/steer"
@@ -25,7 +26,7 @@ var errFlowClaimed = errors.New("another proxy has claimed the flow")
 func (s *server) adoptSession(ownerName string, stored *replica, switchAddress netip.AddrPort) error {
 	var state checkpoint
 	err := errors.Join(stored.transcriptErr, snapshot.Decode(stored.checkpoint, &state))
-	if !s.isReady() || s.moves.isDrained.Load() {
+	if !s.isReady() || s.moves.isDrained.Load() || failpoint.IsSet("refuse-adoption", state.epoch) {
 		err = fmt.Errorf("%s accepts no sessions", s.node.Name)
 	}
 	if err != nil {
@@ -56,6 +57,7 @@ func (s *server) adoptSession(ownerName string, stored *replica, switchAddress n
 			return legs
 		})
 	})
+	defer failpoint.Reach("after-adoption", state.epoch)
 	<-tracking.Done() // locateFlows must find the session here before the old owner drops it.
 	return nil
 }
@@ -154,6 +156,9 @@ func (r *relay) discardSession() {
 
 // becomeOwner is the commit point of a move.
 func (r *relay) becomeOwner(previousName string, switchAddress netip.AddrPort) error {
+	if failpoint.Reach("before-claim", r.owner.epoch); failpoint.IsSet("lose-claim", r.owner.epoch) {
+		return errFlowClaimed
+	}
 	if err := r.server.claimMovingFlow(r.socket.ctx, switchAddress, r.getClaim()); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -15,6 +16,7 @@ import (
 type effects relay
 
 func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool, exclude []string) {
+	failpoint.Trace("effects", e.server.node.Name, e, "open")
 	binding := e.binding
 	binding.Leg = int(id)
 	binding.IsReplacement = e.machine != nil && e.machine.GetTier() == protocol.Full
@@ -51,6 +53,7 @@ func (c *connection) isDetachable() bool {
 }
 
 func (e *effects) CloseLeg(id session.LegID) {
+	failpoint.Trace("effects", e.server.node.Name, e, "close")
 	l := e.legs[id]
 	delete(e.legs, id)
 	l.cancelOpen()
@@ -63,6 +66,7 @@ func (e *effects) CloseLeg(id session.LegID) {
 }
 
 func (e *effects) Send(id session.LegID, input protocol.Message) {
+	failpoint.Trace("effects", e.server.node.Name, e, "send")
 	l := e.legs[id]
 	l.inputCount++
 	if l.outbox.isEmpty() && l.lease.TryWrite(input) {
@@ -74,6 +78,7 @@ func (e *effects) Send(id session.LegID, input protocol.Message) {
 }
 
 func (e *effects) Deliver(output protocol.Message) {
+	failpoint.Trace("effects", e.server.node.Name, e, "deliver")
 	e.history.observeOutput(output)
 	e.hasFullOutput.Store(e.machine != nil && e.machine.GetTier() == protocol.Full)
 	e.socket.appendOutput(output)
@@ -99,6 +104,7 @@ func (c *connection) HandleBacklogSent() {
 }
 
 func (e *effects) Record(details event.Event) {
+	failpoint.Trace("effects", e.server.node.Name, e, details)
 	(*relay)(e).countEvent(details)
 	sequence := e.socket.log.AppendEvent(details)
 	// Like a commit, the first primary's name is durable before its first byte.
@@ -109,6 +115,7 @@ func (e *effects) Record(details event.Event) {
 }
 
 func (e *effects) Commit(commit event.Commit) {
+	failpoint.Trace("effects", e.server.node.Name, e, "commit")
 	r := (*relay)(e)
 	r.countEvent(commit)
 	r.owner.pendingCommitCount++

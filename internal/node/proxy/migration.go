@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/cluster/config"
@@ -33,12 +34,13 @@ const (
 	// restTimeout bounds how long a frozen session waits for its messages to settle.
 	restTimeout      = 25 * time.Millisecond
 	restPollInterval = 200 * time.Microsecond
-	// moveTimeout bounds each call of a migration.
-	moveTimeout = 3 * time.Second
 	// transcriptChunkSize is what one call carries, and so bounds what a frozen
 	// session has left to copy.
 	transcriptChunkSize = 1 << 20
 )
+
+// moveTimeout bounds each call of a migration.
+var moveTimeout = failpoint.Override("move-timeout", 3*time.Second)
 
 var (
 	errUnmovable    = errors.New("the protocol's state cannot move")
@@ -64,7 +66,7 @@ func (s *server) migrateSessions(ctx context.Context) {
 		unmovableErr, err := s.migrateRelays(ctx, s.listMigrationCandidates(isDrained), quota)
 		if err != nil {
 			slog.Warn("a session stays on this proxy for now", "cause", err)
-			sleep.For(ctx, drainRetryInterval)
+			sleep.For(ctx, failpoint.Override("drain-retry-interval", drainRetryInterval))
 		} else if unmovableErr != nil && isDrained {
 			warnings.Do(func() { slog.Warn("a session stays on this proxy", "cause", unmovableErr) })
 		}

@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/sleep"
 )
 
 const (
-	// startTimeout is how long a new proxy delays sessions for the decoys of a
-	// vote. After a power loss, decoy hosts return one by one.
-	startTimeout = 5 * time.Second
 
 	// poolTimeout is how long a new proxy reports that it is not ready, if a
 	// pool has no decoy at all.
@@ -23,6 +21,10 @@ const (
 	waitingLimit          = 2048
 	readinessPollInterval = 20 * time.Millisecond
 )
+
+// startTimeout is how long a new proxy delays sessions for the decoys of a
+// vote. After a power loss, decoy hosts return one by one.
+var startTimeout = failpoint.Override("proxy-start-timeout", 5*time.Second)
 
 // isReady reports whether the proxy accepts new sessions.
 func (s *server) isReady() bool {

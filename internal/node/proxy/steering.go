@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"decoysplice/internal/base/cpuload"
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/capture/writer"
@@ -81,8 +82,8 @@ func (s *server) getProbeStatus() flowtable.Status {
 	return flowtable.Status{
 		Incarnation: uint64(s.startTime.UnixNano()),
 		IsReady:     s.isReady() && s.steering.kernelErr.Get() == nil,
-		LoadPercent: uint8(min(max(int(s.steering.cpuPercent.Load()), connectionPercent), math.MaxUint8)),
-		LogLatency:  time.Duration(s.steering.logLatency.Load()),
+		LoadPercent: uint8(failpoint.Override("load-percent", min(max(int(s.steering.cpuPercent.Load()), connectionPercent), math.MaxUint8), s.node.Name)),
+		LogLatency:  failpoint.Override("log-latency", time.Duration(s.steering.logLatency.Load())),
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"decoysplice/internal/base/failpoint"
 	"decoysplice/internal/base/snapshot"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/cluster/config"
@@ -143,6 +144,7 @@ func (t *takeover) repeatClaims(concurrent map[steer.Flow]*takeover) []steer.Flo
 
 func (t *takeover) resumeReplicas(ctx context.Context, replicas []*replica, unfenced []config.Switch) {
 	t.restoreReplicas(ctx, replicas)
+	failpoint.Reach("after-restore")
 	if len(unfenced) > 0 && len(t.candidates) > 0 {
 		t.fenceOwner(ctx, unfenced)
 	}
@@ -256,6 +258,7 @@ func (t *takeover) startSession(r *relay, state *checkpoint, copiesRestored <-ch
 	t.resumptions.Add(1)
 	t.moves.sessions.Go(func() {
 		r.runAdoptedSession(func() []resumedLeg {
+			failpoint.Reach("before-lease-takeover")
 			legs := r.resumeLegs(state.legs, getLeaseEpoch(state.epoch), timeout)
 			r.socket.log.NotifyDurable(r.socket.barrier.Load(), t.resumptions.Done)
 			r.socket.waitForCopies(copiesRestored)
