@@ -26,4 +26,4 @@ B and C hold the same data in both cases, so a backup that resumes in the first 
 
 The promises allow a reset when a proxy dies, so the reset stays.
 
-`test/knownissues/journal/18_paused_capture_prevents_takeover.py` is expected to fail.
+`TestKnownIssueOfAPausedCaptureNodeThatPreventsATakeover` is expected to fail.

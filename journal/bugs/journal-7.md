@@ -32,4 +32,4 @@ and no independent tester saw it. The first attempt had passed its author's test
 
 **Left to try.** That attempt, with a build that pauses between the two writes, and a measurement at peak load.
 
-**Test.** `test/knownissues/journal/07_paused_proxy_stalls_sessions.py` is expected to fail.
+**Test.** `TestKnownIssueOfAPausedProxyThatStallsAnIdleSession` is expected to fail.

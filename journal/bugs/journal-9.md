@@ -14,4 +14,4 @@ of `lease_grace_period` with each input taking effect once, and P56 that a suspe
   A pause of a few seconds would also ask for a second slot for all of the host's sessions at once, and those requests evict visits.
 
 These follow from the design; none was built. `TestSilentPrimaryIsNeverReplaced` checks P56, and
-`test/knownissues/journal/09_paused_full_host_stalls_sessions.py` is expected to fail.
+`TestKnownIssueOfAPausedFullHostThatStallsAReplayableSession` is expected to fail.

@@ -15,9 +15,8 @@ import subprocess
 import sys
 
 BUG_STATUS = 1
-# Some triggers depend on timing or on the choice of a decoy.
-ATTEMPT_LIMIT = 3
-CORES_PER_LAB = 5
+# These labs run beside those of `make test`, outside its semaphore.
+CORES_PER_LAB = 10
 
 
 def find_scripts() -> dict[str, pathlib.Path]:
@@ -27,13 +26,12 @@ def find_scripts() -> dict[str, pathlib.Path]:
 
 def check_script(issue_id: str, path: pathlib.Path) -> bool:
     """Prints the result, and returns whether the bug has shown."""
-    for _ in range(ATTEMPT_LIMIT):
-        result = subprocess.run([path], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace")
-        last_line = result.stdout.strip().rpartition("\n")[2]
-        # An uncaught exception has the same status, but prints no verdict.
-        if result.returncode == BUG_STATUS and "expected" in last_line.lower():
-            print(f"expected failure: {issue_id}: {last_line[:200]}", flush=True)
-            return True
+    result = subprocess.run([path], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace")
+    last_line = result.stdout.strip().rpartition("\n")[2]
+    # An uncaught exception has the same status, but prints no verdict.
+    if result.returncode == BUG_STATUS and "expected" in last_line.lower():
+        print(f"expected failure: {issue_id}: {last_line[:200]}", flush=True)
+        return True
     problem = "no longer shows its bug; remove it and its README entry" if result.returncode == 0 else "could not judge"
     print(f"FAIL {issue_id} {problem}:\n{result.stdout}", flush=True)
     return False
