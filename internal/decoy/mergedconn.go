@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 
 	"decoysplice/internal/protocol"
 )
@@ -20,14 +21,15 @@ type MergedConn struct {
 	cancel  context.CancelCauseFunc
 	outputs chan protocol.Message
 	// hasGreeted is closed once the greeting is queued.
-	hasGreeted chan struct{}
+	hasGreeted     chan struct{}
+	startReceiving func()
 }
 
 // NewMergedConn owns conn.
 func NewMergedConn(conn protocol.Conn) *MergedConn {
 	c := &MergedConn{Conn: conn, outputs: make(chan protocol.Message, mergedQueueLimit), hasGreeted: make(chan struct{})}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
-	go c.receiveOutputs()
+	c.startReceiving = sync.OnceFunc(func() { go c.receiveOutputs() })
 	return c
 }
 
@@ -58,6 +60,7 @@ func (c *MergedConn) GetContext() context.Context { return c.ctx }
 // AddOutputs makes Read return outputs, after the greeting and before the replies to later inputs.
 func (c *MergedConn) AddOutputs(outputs ...protocol.Message) {
 	for _, output := range outputs {
+		c.startReceiving()
 		select {
 		case <-c.hasGreeted:
 			c.queueOutput(output)
@@ -67,6 +70,7 @@ func (c *MergedConn) AddOutputs(outputs ...protocol.Message) {
 }
 
 func (c *MergedConn) Read() (protocol.Message, error) {
+	c.startReceiving()
 	select {
 	case output := <-c.outputs:
 		return output, nil

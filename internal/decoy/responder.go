@@ -99,6 +99,9 @@ func (c *responderConn) Write(inputs ...protocol.Message) error {
 }
 
 func (c *responderConn) respond(input protocol.Message) (output []protocol.Message, done bool) {
+	if input.Kind == protocol.KindBarrier {
+		return []protocol.Message{input}, false
+	}
 	if !input.IsStateMessage() {
 		return c.responder.Respond(input)
 	}

@@ -65,18 +65,18 @@ func HandleStateMessage(state State, input protocol.Message) (outputs []protocol
 	return nil, nil
 }
 
-// stateConn is the result of AddState.
-type stateConn struct {
+// StateConn is the result of AddState.
+type StateConn struct {
 	*MergedConn
 	state State
 }
 
 // AddState wraps a connection to a server, which must get no state messages, and passes those to state.
 func AddState(conn protocol.Conn, state State) protocol.Conn {
-	return stateConn{NewMergedConn(conn), state}
+	return StateConn{NewMergedConn(conn), state}
 }
 
-func (c stateConn) Write(inputs ...protocol.Message) error {
+func (c StateConn) Write(inputs ...protocol.Message) error {
 	return c.WriteExcept(inputs, protocol.Message.IsStateMessage, func(input protocol.Message) error {
 		outputs, err := HandleStateMessage(c.state, input)
 		c.AddOutputs(outputs...)

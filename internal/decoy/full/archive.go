@@ -160,6 +160,7 @@ func (s *sandboxService) restoreSlot(ctx context.Context, binding protocol.Bindi
 		return nil, err
 	}
 	slot := &sandboxSlot{sandbox: box, daemon: s.daemon, bootTime: header.BootTime}
+	slot.hasSession.Store(true)
 	if header.IsShutDown {
 		slot.bootTime, header.Kernel.LastPID = time.Now().Add(-serverStartDelay).Truncate(time.Second), 0
 	}

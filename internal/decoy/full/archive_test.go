@@ -15,7 +15,6 @@ import (
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/adapters"
-	"decoysplice/internal/protocol/wire"
 )
 
 // saveIdleSlot waits for the end of the slot's programs.
@@ -115,7 +114,7 @@ func runQueries(t *testing.T, slot decoy.Slot, binding protocol.Binding, queries
 	testenv.RequireNoError(t, err)
 	defer conn.Close()
 	for _, query := range queries {
-		results += conn.(wire.ServerConn).Conn.(driverConn).queryText(query)
+		results += getDriverConn(conn).queryText(query)
 	}
 	return results
 }
@@ -171,7 +170,7 @@ func TestDatabaseIsRestoredAfterUnusualUse(t *testing.T) {
 			binding.Source = netip.AddrPortFrom(binding.Source.Addr(), 0)
 			slow, err := slot.Open(t.Context(), binding)
 			testenv.RequireNoError(t, err)
-			go slow.(wire.ServerConn).Conn.(driverConn).queryText(c.slowQuery)
+			go getDriverConn(slow).queryText(c.slowQuery)
 			testenv.WaitUntil(t, "the slow query runs", func() bool { return runQueries(t, slot, binding, c.activityQuery) == "1" })
 			testenv.RequireNoError(t, slot.(*sandboxSlot).sandbox.Run(t.Context(), sandbox.Command{Script: "kill -STOP -1", User: c.protocol}, nil))
 			expectMatch(t, runQueries(t, saveAndRestore(t, machine, slot, binding), binding, c.query), c.expected)

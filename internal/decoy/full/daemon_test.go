@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/stdlib"
 
 	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/wire"
 )
@@ -49,6 +50,10 @@ func (driverAdapter) Connect(ctx context.Context, conn net.Conn, server protocol
 	return driverConn{database: database}, database.PingContext(ctx)
 }
 
+func getDriverConn(conn protocol.Conn) driverConn {
+	return conn.(wire.ServerConn).Conn.(decoy.StateConn).Conn.(driverConn)
+}
+
 func (c driverConn) Close() error { return c.database.Close() }
 
 // queryText returns the only value of the result, or the text of the error.
@@ -70,7 +75,7 @@ func openDatabase(t *testing.T, machine *Machine, binding protocol.Binding) driv
 	conn, err := acquireSlot(t, machine, binding).Open(t.Context(), binding)
 	testenv.RequireNoError(t, err)
 	t.Cleanup(func() { conn.Close() })
-	return conn.(wire.ServerConn).Conn.(driverConn)
+	return getDriverConn(conn)
 }
 
 func TestPostgresSlots(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/decoy"
@@ -24,6 +25,8 @@ type loginState struct {
 	mutex sync.RWMutex
 	// users has the names that have logged in. If one no longer exists, the visit has removed it.
 	users sync.Map
+	// deferredUser is that of a first session which has not logged in yet.
+	deferredUser atomic.Pointer[string]
 }
 
 func (s *sandboxSlot) hasLoggedIn(user string) bool {
@@ -71,16 +74,10 @@ func (s *sandboxSlot) openServerSession(ctx context.Context, binding protocol.Bi
 		defer s.addLoginUser(user)
 		return s.createLogin(ctx, user)
 	}
-	for _, user := range append(binding.EarlierLogins.ListAccounts(), server.User) {
-		if binding.Login.PasswordDigest != nil {
-			break
-		}
-		if err := s.createLogin(ctx, user); err != nil {
+	if binding.Login.PasswordDigest == nil {
+		if err := s.createLogin(ctx, server.User); err != nil {
 			return nil, err
 		}
-	}
-	if err := s.sandbox.CreateHistoryFiles(ctx); err != nil {
-		return nil, err
 	}
 	conn, err := s.connectServer(ctx, server)
 	if d.daemon == &openSSHDaemon && err != nil && s.restoreLoginKey(ctx) == nil {

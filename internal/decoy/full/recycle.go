@@ -15,7 +15,7 @@ const resetTimeout = 2 * time.Second
 
 // isResettableInput reports whether a shell that has run input may be reused.
 func isResettableInput(input protocol.Message) bool {
-	return input.Has(protocol.Emulated) || input.Kind == shell.KindClose || input.Kind == protocol.KindCloseWrite || input.IsFlowControl()
+	return input.Has(protocol.Emulated) || input.Kind == shell.KindClose || input.Kind == protocol.KindCloseWrite || input.IsFlowControl() || input.IsStateMessage()
 }
 
 // recycleSlot resets or destroys a slot whose only session had binding and resettable

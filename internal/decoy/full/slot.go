@@ -16,7 +16,6 @@ import (
 	"decoysplice/internal/decoy/sandbox/image"
 	"decoysplice/internal/decoy/sandbox/layout"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/shell"
 )
 
 // startTimeout bounds the start of a slot and the creation of a template.
@@ -174,10 +173,12 @@ type sandboxSlot struct {
 	namespace    *os.File
 	attachment   Attachment
 	hasInterface atomic.Bool
-	recording    recording
-	logins       loginState
-	recovery     recoveryState
-	closeOnce    sync.Once
+	// hasSession is also set for a restored slot.
+	hasSession atomic.Bool
+	recording  recording
+	logins     loginState
+	recovery   recoveryState
+	closeOnce  sync.Once
 	// bootTime is zero unless the slot has been rebooted.
 	bootTime time.Time
 }
@@ -215,26 +216,6 @@ func (s *sandboxSlot) addInterface() {
 	if err := s.attachment.AddInterface(); err != nil {
 		slog.Warn("slot has no complete eth0", "error", err)
 	}
-}
-
-func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (conn protocol.Conn, err error) {
-	binding = s.applyBootTime(binding)
-	defer func() {
-		if err == nil {
-			s.addLoginUser(binding.Login.User)
-		}
-		if err == nil && s.recording.destination != nil {
-			conn = s.recording.commands.TrackSession(conn, binding)
-		}
-	}()
-	if s.daemon != nil {
-		return s.openServerSession(ctx, binding)
-	}
-	conn, err = s.sandbox.OpenShell(ctx, binding)
-	if err != nil {
-		return nil, err
-	}
-	return shell.DelimitTerminals(conn), nil
 }
 
 func (s *sandboxSlot) Probe(ctx context.Context) error { return s.sandbox.Probe(ctx) }

@@ -2,9 +2,7 @@ package full
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -85,8 +83,9 @@ func (s *speculativeSlot) Open(ctx context.Context, binding protocol.Binding) (p
 			return nil, err
 		}
 	} else if s.service.daemon == nil && s.ctx.Err() == nil {
-		ctx, cancel := context.WithCancel(s.ctx)
-		return &lazyShellConn{slot: s, binding: binding, ctx: ctx, cancel: cancel, opened: make(chan struct{})}, nil
+		conn := &lazyShellConn{slot: s, binding: binding}
+		conn.deferredConn = newDeferredConn(s.ctx, shell.NewSandboxGreeting(), conn.openSession)
+		return conn, nil
 	}
 	slot, err := s.ensureSlot(ctx)
 	if err != nil {
@@ -138,32 +137,14 @@ func (s *speculativeSlot) Close() error {
 	}
 }
 
-// lazyShellConn supplies the empty greeting itself, and defers KindSetup inputs,
-// which have no reply.
+// lazyShellConn defers the inputs that have no reply and need no sandbox.
 type lazyShellConn struct {
+	*deferredConn
 	slot    *speculativeSlot
 	binding protocol.Binding
-	ctx     context.Context
-	cancel  context.CancelFunc
-	opened  chan struct{}
-	conn    protocol.Conn // set before opened is closed
 
 	sandboxSlot *sandboxSlot       // owned by Write
-	hasGreeted  bool               // owned by Read
 	deferred    []protocol.Message // owned by Write
-}
-
-func (c *lazyShellConn) Read() (protocol.Message, error) {
-	if !c.hasGreeted {
-		c.hasGreeted = true
-		return shell.NewSandboxGreeting(), nil
-	}
-	select {
-	case <-c.opened:
-		return c.conn.Read()
-	case <-c.ctx.Done():
-		return protocol.Message{}, net.ErrClosed
-	}
 }
 
 func (c *lazyShellConn) Write(inputs ...protocol.Message) error {
@@ -185,40 +166,24 @@ func (c *lazyShellConn) Write(inputs ...protocol.Message) error {
 
 // PrepareWrite takes the sandbox if inputs need it. It implements standin.Preparer.
 func (c *lazyShellConn) PrepareWrite(inputs []protocol.Message) error {
-	needsSandbox := func(input protocol.Message) bool { return input.Kind != shell.KindSetup }
+	needsSandbox := func(input protocol.Message) bool {
+		return input.Kind != shell.KindSetup && input.Kind != protocol.KindQuota
+	}
 	if c.conn != nil || len(c.deferred)+len(inputs) <= deferredSetupLimit && !slices.ContainsFunc(inputs, needsSandbox) {
 		return nil
 	}
-	err := c.openSession()
-	if err != nil && c.ctx.Err() == nil {
+	if err := c.ensureSession(); err != nil {
+		return err
+	}
+	return c.conn.Write(c.deferred...)
+}
+
+func (c *lazyShellConn) openSession(ctx context.Context) (conn protocol.Conn, err error) {
+	if c.sandboxSlot, err = c.slot.ensureSlot(ctx); err == nil {
+		conn, err = c.sandboxSlot.Open(ctx, c.binding)
+	}
+	if err != nil && ctx.Err() == nil {
 		slog.Warn("cannot open a shell session", "session", c.binding.SessionID, "error", err)
-		c.cancel()
 	}
-	return err
-}
-
-func (c *lazyShellConn) openSession() error {
-	if err := c.ctx.Err(); err != nil {
-		return err
-	}
-	slot, err := c.slot.ensureSlot(c.ctx)
-	if err != nil {
-		return err
-	}
-	conn, err := slot.Open(c.ctx, c.binding)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(c.ctx, func() { conn.Close() })
-	if _, err := conn.Read(); err != nil {
-		return fmt.Errorf("read the greeting: %w", err)
-	}
-	c.conn, c.sandboxSlot = conn, slot
-	close(c.opened)
-	return conn.Write(c.deferred...)
-}
-
-func (c *lazyShellConn) Close() error {
-	c.cancel()
-	return nil
+	return conn, err
 }

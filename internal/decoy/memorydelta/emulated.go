@@ -1,6 +1,7 @@
 package memorydelta
 
 import (
+	"hash/fnv"
 	"maps"
 	"math"
 
@@ -45,12 +46,14 @@ func (m *EmulatedMemory) SetQuota(remainingBytes uint64) { m.remainingBytes = re
 
 // CommitWrite makes change, which is within its area, and returns its delta. It has no effect if that exceeds the quota.
 func (m *EmulatedMemory) CommitWrite(change Range, rendering protocol.Rendering) (delta protocol.Message, isWithinQuota bool) {
-	operations := change.encode()
+	operations, fingerprint := change.encode(), fnv.New64a()
+	fingerprint.Write(operations)
 	if m.addsRendering {
 		operations = rendering.Prepend(operations)
 	}
 	delta = protocol.NewDelta(protocol.Delta{Operations: operations})
 	delta.Flags = protocol.Persistent
+	protocol.SetFingerprint(&delta, fingerprint.Sum64())
 	if uint64(len(delta.Data)) > m.remainingBytes {
 		return protocol.Message{}, false
 	}

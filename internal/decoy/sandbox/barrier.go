@@ -2,8 +2,11 @@ package sandbox
 
 import (
 	"context"
+	"os"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/decoy/sandbox/control"
@@ -13,11 +16,7 @@ import (
 // barrierTimeout bounds the wait for a program that never blocks.
 const barrierTimeout = 5 * time.Second
 
-// handleBarrier writes the files of barrier before any later input runs.
-func (s *session) handleBarrier(barrier protocol.Message) {
-	for _, file := range protocol.ListStoredFiles(barrier) {
-		_, _ = s.sandbox.call(s.sandbox.ctx, &control.RestoreContent{Path: file.Path, Content: file.Content}, 0) // The guest's exit ends the session.
-	}
+func (s *session) answerBarrier() {
 	go func() {
 		s.sandbox.waitUntilBlocked(s.ctx)
 		s.send(protocol.NewBarrier())
@@ -55,4 +54,24 @@ func (p procDirectory) describeBlockedProcesses() string {
 		description.WriteString(pid + function + p.readFile(pid+"/schedstat"))
 	}
 	return description.String()
+}
+
+// listShellDirectories returns the working directory of each session leader but the guest.
+func (p procDirectory) listShellDirectories() (directories []string) {
+	const sessionIndex = 3
+	buffer := make([]byte, unix.PathMax)
+	for _, pid := range p.listNames(".") {
+		if pid[0] < '0' || pid[0] > '9' || pid == "1" {
+			continue
+		}
+		if fields := strings.Fields(trimCommandName(p.readFile(pid + "/stat"))); len(fields) <= sessionIndex || fields[sessionIndex] != pid {
+			continue
+		}
+		p.useEntry(pid, func(process *os.File) {
+			if size, err := unix.Readlinkat(int(process.Fd()), "cwd", buffer); err == nil {
+				directories = append(directories, strings.TrimSuffix(string(buffer[:size]), " (deleted)"))
+			}
+		})
+	}
+	return directories
 }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
@@ -10,7 +11,7 @@ import (
 // shell.PIDPlan and the session's temporary names. The result also answers barriers.
 func (s *Sandbox) ApplyPIDPlan(conn protocol.Conn, binding protocol.Binding) protocol.Conn {
 	s.interceptor.Bind(binding)
-	return s.answerBarriers(plannedConn{Conn: conn, sandbox: s, plan: shell.NewPIDPlan(binding)})
+	return &barrierConn{MergedConn: decoy.NewMergedConn(plannedConn{Conn: conn, sandbox: s, plan: shell.NewPIDPlan(binding)}), sandbox: s}
 }
 
 type plannedConn struct {

@@ -22,7 +22,7 @@ func (s *Sandbox) StartRecording(destination audit.Destination) (*audit.Recorder
 	}
 	return audit.Start(audit.Options{
 		PID: s.process.Pid, Source: s.getSource(), BindTime: s.bindTime, InitialFiles: initialFiles, IsReplacement: s.isReplacement, Destination: destination,
-		GetRestoreTime: s.lateReplay.restoreTime.Load,
+		GetRestoreTime: s.lateReplay.restoreTime.Load, IsDeltaTime: s.appliedDeltas.hasChangeTime,
 		OpenUpperLayer: s.openUpperLayer, IsRunningScript: func() bool { return s.scriptCount.Load() > 0 },
 	})
 }

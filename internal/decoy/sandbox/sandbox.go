@@ -91,8 +91,9 @@ type Sandbox struct {
 	isReplacement bool
 	bindTime      time.Time
 	identityFiles []control.File
-	// earlierLogins awaits CreateHistoryFiles.
-	earlierLogins atomic.Pointer[protocol.EarlierLogins]
+	// sessionCount counts the calls of AddState.
+	sessionCount  atomic.Int64
+	appliedDeltas appliedDeltas
 }
 
 func newSandbox(running *instance, conn *controlConn) *Sandbox {
@@ -227,6 +228,9 @@ func (s *Sandbox) call(ctx context.Context, request control.Request, expectedCou
 	return reply, err
 }
 
+// GetContext returns a context that ends at a reset, or when the guest has exited.
+func (s *Sandbox) GetContext() context.Context { return s.ctx }
+
 // OpenNetworkNamespace returns the sandbox's network namespace.
 func (s *Sandbox) OpenNetworkNamespace() (*os.File, error) {
 	return os.Open(s.getProcPath("ns/net"))
@@ -261,15 +265,8 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 	}
 	if request.Files = append(request.Files, hostKeys...); s.isRestored {
 		request.Files = removeArchivedFiles(request.Files)
-	} else {
-		s.earlierLogins.Store(binding.EarlierLogins)
 	}
 	s.bindTime, s.identityFiles, s.isReplacement = audit.GetFileClock(), request.Files, binding.IsReplacement
-	for _, user := range append(binding.EarlierLogins.ListAccounts(), "root") { // The recording omits these files.
-		if content := binding.EarlierLogins.GetHistory(user).Content; content != "" {
-			s.identityFiles = append(s.identityFiles, control.File{Path: s.resolveAccount(user).Home + "/.bash_history", Content: content})
-		}
-	}
 	s.lateReplay.endTime.Store(0)
 	if !binding.BootTime.IsZero() {
 		request.BootTime = int(binding.BootTime.UnixNano())

@@ -1,70 +1,37 @@
 package sandbox
 
 import (
-	"context"
-	"net"
-
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/protocol"
 )
 
-// answerBarriers wraps a connection to the sandbox's own sshd, so that it answers
-// protocol.NewBarrier, and says so in its greeting. It restores no file.
-func (s *Sandbox) answerBarriers(conn protocol.Conn) protocol.Conn {
-	ctx, cancel := context.WithCancelCause(context.Background())
-	c := &barrierConn{conn: conn, sandbox: s, ctx: ctx, cancel: cancel, outputs: make(chan protocol.Message)}
-	go c.receiveOutputs()
-	return c
+// NewServerGreeting returns the greeting of a result of ApplyPIDPlan.
+func NewServerGreeting() protocol.Message {
+	return protocol.Message{Flags: protocol.End | protocol.Emulated}
 }
 
+// barrierConn is a connection to the sandbox's own sshd that answers protocol.NewBarrier, and says so in its greeting.
 type barrierConn struct {
-	conn    protocol.Conn
-	sandbox *Sandbox
-	// ctx ends with the error of conn.Read, or at Close.
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	outputs chan protocol.Message
-}
-
-func (c *barrierConn) receiveOutputs() {
-	output, err := c.conn.Read()
-	output.Flags |= protocol.Emulated
-	for ; err == nil && c.ctx.Err() == nil; output, err = c.conn.Read() {
-		c.queueOutput(output)
-	}
-	c.cancel(err)
-}
-
-func (c *barrierConn) queueOutput(output protocol.Message) {
-	select {
-	case c.outputs <- output:
-	case <-c.ctx.Done():
-	}
+	*decoy.MergedConn
+	sandbox    *Sandbox
+	hasGreeted bool // owned by Read
 }
 
 func (c *barrierConn) Read() (protocol.Message, error) {
-	select {
-	case output := <-c.outputs:
-		return output, nil
-	case <-c.ctx.Done():
-		return protocol.Message{}, context.Cause(c.ctx)
+	output, err := c.MergedConn.Read()
+	if !c.hasGreeted {
+		c.hasGreeted, output.Flags = true, output.Flags|protocol.Emulated
 	}
+	return output, err
 }
 
 func (c *barrierConn) Write(inputs ...protocol.Message) error {
-	for _, input := range inputs {
-		if input.Kind == protocol.KindBarrier {
-			go func() {
-				c.sandbox.waitUntilBlocked(c.ctx)
-				c.queueOutput(protocol.NewBarrier())
-			}()
-		} else if err := c.conn.Write(input); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *barrierConn) Close() error {
-	c.cancel(net.ErrClosed)
-	return c.conn.Close()
+	isBarrier := func(input protocol.Message) bool { return input.Kind == protocol.KindBarrier }
+	return c.WriteExcept(inputs, isBarrier, func(protocol.Message) error {
+		go func() {
+			c.sandbox.waitUntilBlocked(c.GetContext())
+			c.AddOutputs(protocol.NewBarrier())
+		}()
+		return nil
+	})
 }

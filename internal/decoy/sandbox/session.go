@@ -54,15 +54,7 @@ type session struct {
 // OpenShell logs in as binding.Login.User and returns a connection that speaks
 // the messages of package shell. Prompts are not delimited.
 func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
-	for _, user := range binding.EarlierLogins.ListAccounts() {
-		if _, err := s.ensureAccount(ctx, user); err != nil {
-			return nil, err
-		}
-	}
-	account, err := s.ensureAccount(ctx, binding.Login.User)
-	if err == nil {
-		err = s.CreateHistoryFiles(ctx)
-	}
+	account, err := s.EnsureAccount(ctx, binding.Login.User)
 	if err != nil {
 		return nil, err
 	}
@@ -83,21 +75,8 @@ func (s *Sandbox) OpenShell(ctx context.Context, binding protocol.Binding) (prot
 	return opened, nil
 }
 
-// CreateHistoryFiles saves the histories of the EarlierLogins that Bind was given, whose
-// accounts must exist. Only its first call has an effect.
-func (s *Sandbox) CreateHistoryFiles(ctx context.Context) error {
-	logins := s.earlierLogins.Swap(nil)
-	for _, user := range append(logins.ListAccounts(), "root") {
-		if history := logins.GetHistory(user); history.Content != "" {
-			if _, err := s.call(ctx, &control.CreateHistory{User: user, Content: history.Content, ModTime: int(history.ModTime.UnixNano())}, 0); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (s *Sandbox) ensureAccount(ctx context.Context, name string) (control.Account, error) {
+// EnsureAccount creates the account of a login unless it exists.
+func (s *Sandbox) EnsureAccount(ctx context.Context, name string) (control.Account, error) {
 	reply, err := s.call(ctx, &control.EnsureAccount{Name: name}, 0)
 	account, initial := reply.Account, s.resolveAccount(name)
 	if name == "root" {
@@ -156,7 +135,7 @@ func (s *session) Write(inputs ...protocol.Message) error {
 		case input.Kind == protocol.KindCredit:
 			s.credits.AddCredit(input.Channel)
 		case input.Kind == protocol.KindBarrier:
-			s.handleBarrier(input)
+			s.answerBarrier()
 		case s.isHalfClosed:
 		case input.Kind == protocol.KindCloseWrite:
 			s.isHalfClosed = true

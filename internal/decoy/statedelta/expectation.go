@@ -37,6 +37,9 @@ func (f ExpectedFile) Compare(actual Attributes, computeChecksum func() (checksu
 // Expectation folds expected deltas into what a state check compares. The zero value expects nothing.
 type Expectation struct {
 	files map[string]ExpectedFile
+	// changedPaths is the next result of TakeChangedPaths.
+	changedPaths map[string]bool
+	size         int
 	// Directories holds the working directory of each channel's shell.
 	Directories map[uint32]string
 }
@@ -49,13 +52,13 @@ func (e *Expectation) Add(operations []Operation) {
 	for _, o := range operations {
 		switch file := e.files[o.Path]; o.Kind {
 		case Create, Write, WritePayload, CopyRange, Truncate:
-			e.files[o.Path] = ExpectedFile{}
+			e.setFile(o.Path, ExpectedFile{})
 		case Replace:
-			e.files[o.Path] = ExpectedFile{Content: append([]byte{}, o.Data...)}
+			e.setFile(o.Path, ExpectedFile{Content: append([]byte{}, o.Data...)})
 		case SetAttributes:
-			e.files[o.Path] = ExpectedFile{Attributes: o.Attributes, Content: file.Content}
+			e.setFile(o.Path, ExpectedFile{Attributes: o.Attributes, Content: file.Content})
 		case Remove:
-			e.files[o.Path] = ExpectedFile{IsRemoved: true}
+			e.setFile(o.Path, ExpectedFile{IsRemoved: true})
 		case Rename:
 			e.renameTree(o.Source, o.Path)
 		case ReportDirectory:
@@ -64,30 +67,74 @@ func (e *Expectation) Add(operations []Operation) {
 	}
 }
 
+// getMemorySize returns the part of GetSize that a file accounts for.
+func getMemorySize(path string, file ExpectedFile) int {
+	const entrySize = 256
+	return entrySize + len(path) + len(file.Content)
+}
+
+func (e *Expectation) setFile(path string, file ExpectedFile) {
+	if e.deleteFile(path); e.changedPaths == nil {
+		e.changedPaths = map[string]bool{}
+	}
+	e.files[path], e.changedPaths[path] = file, true
+	e.size += getMemorySize(path, file)
+}
+
+func (e *Expectation) deleteFile(path string) {
+	if file, exists := e.files[path]; exists {
+		e.size -= getMemorySize(path, file)
+		delete(e.files, path)
+		delete(e.changedPaths, path)
+	}
+}
+
+// GetSize estimates the memory of the expected files.
+func (e *Expectation) GetSize() int { return e.size }
+
+// FindFile returns the expected state of path, if a delta has changed it.
+func (e *Expectation) FindFile(path string) (file ExpectedFile, isExpected bool) {
+	file, isExpected = e.files[path]
+	file.Path = path
+	return file, isExpected
+}
+
+// TakeChangedPaths returns the set of paths that Add has changed since the previous call. It is never nil.
+func (e *Expectation) TakeChangedPaths() map[string]bool {
+	paths := e.changedPaths
+	if e.changedPaths = nil; paths == nil {
+		return map[string]bool{}
+	}
+	return paths
+}
+
 func (e *Expectation) renameTree(source, target string) {
 	root := e.files[source]
 	if root.Mode&TypeMask != TypeRegular {
 		moved := map[string]ExpectedFile{}
 		sourcePrefix, targetPrefix := source+"/", target+"/"
-		maps.DeleteFunc(e.files, func(path string, file ExpectedFile) bool {
+		for path, file := range e.files {
 			suffix, isMoved := strings.CutPrefix(path, sourcePrefix)
-			if isMoved {
+			if isMoved && len(targetPrefix)+len(suffix) <= PathSizeLimit {
 				moved[targetPrefix+suffix] = file
 			}
-			return isMoved || strings.HasPrefix(path, targetPrefix)
-		})
-		maps.Copy(e.files, moved)
+			if isMoved || strings.HasPrefix(path, targetPrefix) {
+				e.deleteFile(path)
+			}
+		}
+		for path, file := range moved {
+			e.setFile(path, file)
+		}
 	}
-	e.files[source] = ExpectedFile{IsRemoved: true}
-	e.files[target] = root
+	e.setFile(source, ExpectedFile{IsRemoved: true})
+	e.setFile(target, root)
 }
 
 // ListFiles returns the changed paths in lexical order.
 func (e *Expectation) ListFiles() []ExpectedFile {
 	var files []ExpectedFile
 	for _, path := range slices.Sorted(maps.Keys(e.files)) {
-		file := e.files[path]
-		file.Path = path
+		file, _ := e.FindFile(path)
 		files = append(files, file)
 	}
 	return files

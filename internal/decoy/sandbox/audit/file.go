@@ -101,7 +101,7 @@ func (r *Recorder) preserveExecutableLocked(executable writtenFile) {
 	status := getStatus(executable.File)
 	changeTime := convertTime(status.Ctime)
 	_, isPending := r.written[getFileID(status)]
-	isUnread := !changeTime.Before(r.options.BindTime) && changeTime.UnixNano() > r.getReplayedTime() && !r.readVersions.hasVersion(status)
+	isUnread := !changeTime.Before(r.options.BindTime) && r.isNewChange(changeTime) && !r.readVersions.hasVersion(status)
 	if (isPending || isUnread) && !r.preserveLocked(executable) && !isPending {
 		r.loss.FileCount++
 	}
@@ -186,7 +186,7 @@ func (r *Recorder) scanDirectory(root *os.Root, directoryName, prefix string, is
 			r.scanDirectory(root, name, prefix, isFinal)
 		case entry.Type().IsRegular() && !ignoredPath.MatchString(path.Join(prefix, name)):
 			file, err := root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOATIME|unix.O_NOCTTY, 0)
-			if err == nil && convertTime(getStatus(file).Ctime).UnixNano() > r.getReplayedTime() {
+			if err == nil && r.isNewChange(convertTime(getStatus(file).Ctime)) {
 				r.recordFile(writtenFile{file, origin}, path.Join(prefix, name), isFinal)
 			}
 			file.Close()
@@ -246,6 +246,11 @@ func (r *Recorder) countLostFile() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.loss.FileCount++
+}
+
+// isNewChange is false if another machine or connection has reported the change.
+func (r *Recorder) isNewChange(changeTime time.Time) bool {
+	return changeTime.UnixNano() > r.getReplayedTime() && !r.options.IsDeltaTime(changeTime)
 }
 
 // getReplayedTime includes the restoring of file times, which changes the change time.

@@ -41,6 +41,8 @@ type Options struct {
 	IsReplacement bool
 	// GetRestoreTime returns the Unix time in nanoseconds at which replayed files last got their original times.
 	GetRestoreTime func() int64
+	// IsDeltaTime reports whether process 1 was applying deltas at the change time of a file.
+	IsDeltaTime func(changeTime time.Time) bool
 	// OpenUpperLayer returns the directory that holds the changes to the root.
 	OpenUpperLayer func() (*os.File, error)
 	// IsRunningScript reports whether the programs in the session of process 1 are the machine's own.

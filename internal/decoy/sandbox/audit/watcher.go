@@ -63,9 +63,9 @@ func (w *watcher) handleProgram(executable *os.File, threadID int) {
 	_, _ = unix.Write(w.programGroup, response) // fails only if the thread was killed
 }
 
-func (w *watcher) handleWrite(file *os.File, _ int) {
+func (w *watcher) handleWrite(file *os.File, pid int) {
 	recorder, status := w.findRecorder(file)
-	if recorder == nil {
+	if recorder == nil || pid == recorder.options.PID { // process 1 writes for logins and deltas
 		file.Close()
 		return
 	}

@@ -105,11 +105,14 @@ func (d *decoder) readLength() uint64 {
 	return length
 }
 
-func (d *decoder) readString() (text string) {
+// readBytes shares the memory of the packet.
+func (d *decoder) readBytes() (data []byte) {
 	length := d.readLength()
-	text, d.packet = string(d.packet[:length]), d.packet[length:]
-	return text
+	data, d.packet = d.packet[:length], d.packet[length:]
+	return data
 }
+
+func (d *decoder) readString() string { return string(d.readBytes()) }
 
 func (d *decoder) readFields(fields ...any) {
 	for _, field := range fields {

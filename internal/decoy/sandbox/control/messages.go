@@ -34,11 +34,11 @@ const (
 	codeRestoreFileTimes
 	codeSave
 	codeReadKernelState
-	codeRestoreContent
+	codeTakeDeltas
 	codeShutDown
 	codeCompleteReboot
 	codeSetRecovery
-	codeCreateHistory
+	codeCheckFiles
 )
 
 var requestConstructors = [...]func() Request{
@@ -60,11 +60,11 @@ var requestConstructors = [...]func() Request{
 	codeRestoreFileTimes: func() Request { return new(RestoreFileTimes) },
 	codeSave:             func() Request { return new(Save) },
 	codeReadKernelState:  func() Request { return new(ReadKernelState) },
-	codeRestoreContent:   func() Request { return new(RestoreContent) },
+	codeTakeDeltas:       func() Request { return new(TakeDeltas) },
 	codeShutDown:         func() Request { return new(ShutDown) },
 	codeCompleteReboot:   func() Request { return new(CompleteReboot) },
 	codeSetRecovery:      func() Request { return new(SetRecovery) },
-	codeCreateHistory:    func() Request { return new(CreateHistory) },
+	codeCheckFiles:       func() Request { return new(CheckFiles) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the
@@ -305,24 +305,6 @@ type Reply struct {
 
 func (r *Reply) listFields() []any {
 	return []any{&r.PID, &r.TerminalIndex, &r.SocketCount, &r.Account, &r.Text, &r.Error}
-}
-
-// CreateHistory creates .bash_history if User owns a home directory without one. That keeps its times.
-type CreateHistory struct {
-	User, Content string
-	// ModTime is in Unix nanoseconds.
-	ModTime int
-}
-
-func (r *CreateHistory) listFields() (requestCode, []any) {
-	return codeCreateHistory, []any{&r.User, &r.Content, &r.ModTime}
-}
-
-// RestoreContent replaces the content that a replay has written to a file, and keeps the file's times.
-type RestoreContent struct{ Path, Content string }
-
-func (r *RestoreContent) listFields() (requestCode, []any) {
-	return codeRestoreContent, []any{&r.Path, &r.Content}
 }
 
 // RestoreFileTimes moves the file times from StartTime to EndTime back, so that StartTime

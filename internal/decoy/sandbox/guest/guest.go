@@ -86,6 +86,7 @@ type guest struct {
 	baseline baseline
 	cron     cronState
 	recovery recoveryState
+	deltas   deltaState
 }
 
 func (g *guest) handleRequest(request control.Request, descriptors []int) (reply control.Reply, err error) {
@@ -116,10 +117,10 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		reply.Descriptors[0], err = unix.FcntlInt(uintptr(g.root.upper), unix.F_DUPFD_CLOEXEC, 3)
 	case *control.RestoreFileTimes:
 		g.restoreFileTimes(request)
-	case *control.RestoreContent:
-		restoreContent(request)
-	case *control.CreateHistory:
-		createHistory(request)
+	case *control.TakeDeltas:
+		err = g.takeDeltas(request, descriptors[0])
+	case *control.CheckFiles:
+		reply.Text, err = g.checkFiles(request)
 	case *control.Bind:
 		err = g.bindIdentity(request)
 	case *control.EnsureAccount:

@@ -67,6 +67,7 @@ func (g *guest) recordBaseline() (err error) {
 // in the upper layer, which the second pass finds.
 func (g *guest) reset() error {
 	g.recovery.closeListener()
+	clear(g.deltas.checkers)
 	if err := g.killPrograms(); err != nil {
 		return err
 	}
