@@ -100,6 +100,7 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 // It adds the new protocols of next to initial.
 func applyAgentSettings(server *agent.Agent, name string, initial, next *config.Deployment) error {
 	server.SetReturnTTL(next.ReturnTTL)
+	server.SetVisitStorage(next.VisitStorage)
 	framings := maps.Collect(maps.All(next.Protocols))
 	maps.Copy(framings, initial.Protocols)
 	initial.Protocols = framings

@@ -2,18 +2,16 @@ package visit
 
 import (
 	"context"
-	"encoding/json"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"decoysplice/internal/protocol"
 )
 
 const (
-	ballotPageSize    = 256
+	ballotPageSize    = 128
 	ballotListTimeout = 30 * time.Second
 	// ballotListInterval follows a failure. After each success the interval doubles from it.
 	ballotListInterval = time.Second
@@ -29,7 +27,11 @@ type listedBallot struct {
 	Key    Key    `json:"key"`
 	Ballot ballot `json:"ballot"`
 	// TTL is the time until the owner expires the record. It is zero while a member keeps the visit.
-	TTL time.Duration `json:"ttl,omitempty"`
+	TTL     time.Duration `json:"ttl,omitempty"`
+	Promise ballot        `json:"promise"`
+	// Blobs has those to which the record refers, and CopySizes the owner's copies by id.
+	Blobs     []Blob           `json:"blobs,omitempty"`
+	CopySizes map[uint64]int64 `json:"copy_sizes,omitempty"`
 }
 
 // listedRecord is a listedBallot on the proxy's clock.
@@ -43,21 +45,57 @@ func (r listedRecord) isExpired() bool {
 	return !r.expiryTime.IsZero() && !time.Now().Before(r.expiryTime)
 }
 
-func (d *Directory) listBallotsLocked() (pages []ballotPage) {
-	var listed []listedBallot
-	for key, e := range d.entries {
-		if e.record.hasState() {
-			next := listedBallot{Key: key, Ballot: e.record.Ballot}
-			if e.expiry != nil {
-				next.TTL = max(time.Until(d.getExpiryTimeLocked(e)), time.Nanosecond)
-			}
-			listed = append(listed, next)
+// getTTLLocked returns listedBallot.TTL.
+func (d *Directory) getTTLLocked(e *entry) time.Duration {
+	if e.expiry == nil {
+		return 0
+	}
+	return max(time.Until(d.getExpiryTimeLocked(e)), time.Nanosecond)
+}
+
+// sendBallots holds the mutex for one page at a time.
+func (d *Directory) sendBallots(caller *call) error {
+	d.mutex.Lock()
+	keys := slices.Collect(maps.Keys(d.entries))
+	d.mutex.Unlock()
+	for page := range slices.Chunk(keys, ballotPageSize) {
+		if err := caller.send(d.listBallots(page)); err != nil {
+			return err
 		}
 	}
-	for chunk := range slices.Chunk(listed, ballotPageSize) {
-		pages = append(pages, ballotPage{Ballots: chunk})
+	return caller.send(ballotPage{IsLastPage: true})
+}
+
+func (d *Directory) listBallots(keys []Key) (page ballotPage) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, key := range keys {
+		e := d.entries[key]
+		if e == nil || e.promise == (ballot{}) && len(e.blobs) == 0 {
+			continue
+		}
+		listed := listedBallot{Key: key, Ballot: e.record.Ballot, TTL: d.getTTLLocked(e), Promise: e.promise, Blobs: e.record.listBlobs(), CopySizes: map[uint64]int64{}}
+		for id, stored := range e.blobs {
+			if stored.isConfirmed {
+				listed.CopySizes[id] = stored.size
+			}
+		}
+		page.Ballots = append(page.Ballots, listed)
 	}
-	return append(pages, ballotPage{IsLastPage: true})
+	return page
+}
+
+func receiveBallots(owner *call) (map[Key]listedBallot, error) {
+	ballots := map[Key]listedBallot{}
+	for {
+		var page ballotPage
+		if err := owner.receive(&page); err != nil || page.IsLastPage {
+			return ballots, err
+		}
+		for _, listed := range page.Ballots {
+			ballots[listed.Key] = listed
+		}
+	}
 }
 
 // ballotLists lets a former inventory that has lost an owner tolerate a failure.
@@ -135,33 +173,20 @@ func (c *Client) refreshBallotList(lists *ballotLists, ownerName string, interva
 	time.AfterFunc(delay, func() { c.refreshBallotList(lists, ownerName, interval) })
 }
 
-// fetchBallots joins the visit of the zero Key, which no connection has.
 func (c *Client) fetchBallots(ownerName string) (map[Key]listedRecord, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), ballotListTimeout)
-	defer cancel()
-	conn, err := c.dial(ctx, ownerName, protocol.Binding{})
+	owner, err := c.startCall(context.Background(), ownerName, ballotListTimeout, callRequest{Operation: operationListBallots})
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { conn.Close() })
-	message, err := encodeMessage(request{ListsBallots: true})
-	if err == nil {
-		err = conn.Write(message)
-	}
-	ballots := map[Key]listedRecord{}
-	for isComplete := false; err == nil && !isComplete; {
-		var page ballotPage // A view decodes as an empty one.
-		if message, err = conn.Read(); err == nil {
-			err = json.Unmarshal(message.Data, &page)
+	defer owner.close()
+	ballots, err := receiveBallots(owner)
+	records := map[Key]listedRecord{}
+	for key, listed := range ballots {
+		record := listedRecord{ballot: listed.Ballot}
+		if listed.TTL > 0 {
+			record.expiryTime = time.Now().Add(listed.TTL)
 		}
-		for _, listed := range page.Ballots {
-			record := listedRecord{ballot: listed.Ballot}
-			if listed.TTL > 0 {
-				record.expiryTime = time.Now().Add(listed.TTL)
-			}
-			ballots[listed.Key] = record
-		}
-		isComplete = page.IsLastPage
+		records[key] = record
 	}
-	return ballots, err
+	return records, err
 }

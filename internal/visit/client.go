@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,8 +24,13 @@ type Client struct {
 	// IsInInventory reports false for a node that the operator has removed. It may be replaced before the first Join.
 	IsInInventory func(ownerName string) bool
 
-	dial    DialFunc
-	getTime func() time.Time
+	// GetMachine returns equal values for nodes that fail together. It may be replaced before the first Join.
+	GetMachine func(ownerName string) string
+
+	repairDue  signal
+	isRepairer atomic.Bool
+	dial       DialFunc
+	getTime    func() time.Time
 	// inventories lists the current inventory last.
 	inventories atomic.Pointer[[]*inventory]
 	members     sync.Map // each *Member is a key
@@ -66,6 +72,7 @@ func compareCandidates(a, b candidate) int {
 // NewClient returns a client with no owners.
 func NewClient(dial DialFunc) *Client {
 	c := &Client{IsInInventory: func(string) bool { return true }, dial: dial, getTime: time.Now, appliedChanges: map[int64]bool{}}
+	c.GetMachine, c.repairDue = func(ownerName string) string { return ownerName }, make(signal, 1)
 	c.inventories.Store(&[]*inventory{{}})
 	return c
 }
@@ -108,6 +115,9 @@ func (c *Client) SetOwners(next Owners, retention time.Duration, former ...Forme
 		c.startBallotLists(listed)
 	}
 	c.updateMembers()
+	if !previous.IsEqual(next) || len(replaced) > 0 || !c.isRepairer.Load() {
+		c.repairDue.notify()
+	}
 }
 
 func (c *Client) updateMembers() {
@@ -136,11 +146,20 @@ func (i *inventory) rankOwners(key Key) []candidate {
 	return ranked
 }
 
+// Observe returns a member that is no connection of the visit: it never has the token, and does not keep the visit.
+func (c *Client) Observe(key Key) *Member {
+	binding := protocol.Binding{Source: netip.AddrPortFrom(key.Source, 0), Target: netip.AddrPortFrom(key.Target, 0), Protocol: key.Protocol}
+	return c.Join(binding, func(*Member) {})
+}
+
 // Join makes a connection a member of its visit, without blocking. The caller
 // must call Leave. handleChange is called in a new goroutine after a change of
 // the member's Status.
 func (c *Client) Join(binding protocol.Binding, handleChange func(*Member)) *Member {
 	m := &Member{client: c, binding: binding, session: sessionEpoch{SessionID: binding.SessionID}, handleChange: handleChange}
+	if m.isObserver() {
+		m.intent = intentNone
+	}
 	m.changed.L = &m.mutex
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	c.members.Store(m, nil)

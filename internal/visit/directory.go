@@ -3,11 +3,15 @@ package visit
 import (
 	"encoding/json"
 	"net"
+	"net/netip"
 	"reflect"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/protocol"
 )
 
@@ -26,6 +30,14 @@ type Directory struct {
 	returnTTL time.Duration
 	entries   map[Key]*entry
 	store     *store // nil unless OpenStore has succeeded
+	disk      blobDisk
+	usage     usage
+	recovery  recovery
+	startTime time.Time
+	// damageCount counts the damaged copies. Each one closes and replaces damaged.
+	damageCount int
+	damaged     chan struct{}
+	warnings    rate.Sometimes
 }
 
 // entry is one visit.
@@ -36,8 +48,10 @@ type entry struct {
 	// loggedBallot and loggedPromise would survive a crash.
 	loggedBallot, loggedPromise ballot
 	// needsSync extends that to a loss of power.
-	needsSync bool
-	members   map[*memberConn]struct{}
+	needsSync   bool
+	blobs       map[uint64]*storedBlob // by id
+	storedBytes int64
+	members     map[*memberConn]struct{}
 	// memberCounts has the session id as its key.
 	memberCounts map[string]int
 	// keeperCount counts the members with request.KeepsVisit.
@@ -59,14 +73,17 @@ type memberConn struct {
 	sequence             int
 	intent               intent
 	sentView             *view
-	unsentPages          []ballotPage
 	keepsVisit, isClosed bool
 }
 
 // NewDirectory returns a directory that keeps a visit for returnTTL after the last
 // member that has called KeepVisit has left.
 func NewDirectory(returnTTL time.Duration) *Directory {
-	return &Directory{returnTTL: returnTTL, entries: map[Key]*entry{}}
+	return &Directory{
+		returnTTL: returnTTL, entries: map[Key]*entry{}, disk: &memoryDisk{},
+		usage:    usage{limits: config.DefaultVisitStorage, capacity: memoryCapacity, sourceBytes: map[netip.Addr]int64{}},
+		recovery: recovery{Phase: recoveryBlank}, startTime: time.Now(), damaged: make(chan struct{}), warnings: rate.Sometimes{Interval: 10 * time.Second},
+	}
 }
 
 // SetReturnTTL applies to the visits that are left from now on. A higher value also
@@ -100,18 +117,24 @@ func (d *Directory) ensureEntryLocked(key Key) *entry {
 	return d.entries[key]
 }
 
-// Join adds the session of binding to its visit until the result is closed.
+// Join adds the session of binding to its visit until the result is closed. A binding without a session
+// is an observer, and one without a protocol either starts a call.
 func (d *Directory) Join(binding protocol.Binding) protocol.Conn {
+	if binding.SessionID == "" && binding.Protocol == "" {
+		return d.acceptCall()
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	e := d.ensureEntryLocked(NewKey(binding))
 	c := &memberConn{sessionEpoch: sessionEpoch{SessionID: binding.SessionID}, directory: d, entry: e}
 	c.changed.L = &d.mutex
-	if len(e.members) == 0 && !e.record.HasSlot() {
-		e.holder = c
+	if c.SessionID != "" {
+		if len(e.memberCounts) == 0 && !e.record.HasSlot() {
+			e.holder = c
+		}
+		e.memberCounts[c.SessionID]++
 	}
 	e.members[c] = struct{}{}
-	e.memberCounts[c.SessionID]++
 	d.updateExpiryLocked(e)
 	return c
 }
@@ -137,16 +160,13 @@ func (c *memberConn) Read() (protocol.Message, error) {
 	c.directory.mutex.Lock()
 	defer c.directory.mutex.Unlock()
 	for e := c.entry; !c.isClosed; c.changed.Wait() {
-		if len(c.unsentPages) > 0 {
-			page := c.unsentPages[0]
-			c.unsentPages = c.unsentPages[1:]
-			return encodeMessage(page)
-		}
+		c.directory.endExpiredRecoveryLocked()
 		hasToken := e.holder == c
 		current := view{
 			Sequence: c.sequence, Promise: e.promise, Record: e.record, IsWriterConnected: e.isWriterConnected(),
 			HasToken: hasToken, IsContended: hasToken && len(e.waiters) > 0, IsLocked: !hasToken && (e.holder != nil || e.awaitsWriter(c)),
-			IsAlone: hasToken && e.record.IsSplit && len(e.memberCounts) == 1,
+			IsAlone:        hasToken && e.record.IsSplit && len(e.memberCounts) == 1,
+			RemainingBytes: c.directory.usage.getRemainingBytes(e), Recovery: c.directory.recovery,
 		}
 		if !reflect.DeepEqual(c.sentView, &current) {
 			c.sentView = &current
@@ -168,9 +188,6 @@ func (c *memberConn) Write(messages ...protocol.Message) error {
 		if err := json.Unmarshal(message.Data, &next); err != nil {
 			return err
 		}
-		if next.ListsBallots {
-			c.unsentPages = c.directory.listBallotsLocked()
-		}
 		c.applyRequestLocked(next)
 	}
 	return nil
@@ -186,6 +203,11 @@ func (c *memberConn) applyRequestLocked(next request) {
 	e.promise = getHigherBallot(e.promise, getHigherBallot(e.record.Ballot, next.Promise))
 	if next.Guess != nil {
 		e.record.Attempts, _ = judgeGuess(e.record.Attempts, *next.Guess)
+	}
+	for _, id := range next.FreedBlobs {
+		if e.blobs[id] != nil {
+			d.removeBlobLocked(e, id)
+		}
 	}
 	c.Epoch, e.needsSync = next.Epoch, e.needsSync || next.NeedsSync
 	if next.ReleaseSequence > c.sequence {
@@ -261,7 +283,7 @@ func (c *memberConn) Close() error {
 	}
 	c.isClosed = true
 	delete(e.members, c)
-	if e.memberCounts[c.SessionID]--; e.memberCounts[c.SessionID] == 0 {
+	if e.memberCounts[c.SessionID]--; e.memberCounts[c.SessionID] <= 0 {
 		delete(e.memberCounts, c.SessionID)
 	}
 	c.applyRequestLocked(request{Intent: intentNone})
@@ -271,12 +293,14 @@ func (c *memberConn) Close() error {
 // updateExpiryLocked ignores refused members, or a source that retries would be
 // excluded for good.
 func (d *Directory) updateExpiryLocked(e *entry) {
+	d.usage.updateEntry(e)
 	switch {
-	case e.record.hasState() && e.keeperCount == 0:
+	case (e.record.hasState() || len(e.blobs) > 0) && e.keeperCount == 0:
 		d.startExpiryLocked(e, d.returnTTL)
 	case len(e.members) > 0:
 		d.stopExpiryLocked(e)
 	case len(e.record.Attempts) == 0 && e.promise == ballot{}:
+		d.stopExpiryLocked(e)
 		delete(d.entries, e.key)
 	// A promise binds the owner also after its proposer's connection has failed.
 	case len(e.record.Attempts) == 0, len(d.entries) > passwordEntryLimit:
@@ -327,7 +351,11 @@ func (d *Directory) expireEntryLocked(e *entry) {
 		e.promise, e.loggedPromise, e.loggedBallot = ballot{}, ballot{}, ballot{}
 		d.store.markChanged(e.key)
 	}
-	if !e.record.hasState() {
+	hadBlobs := len(e.blobs) > 0
+	for id := range e.blobs {
+		d.removeBlobLocked(e, id)
+	}
+	if !e.record.hasState() && !hadBlobs && len(e.members) == 0 {
 		delete(d.entries, e.key)
 		return
 	}

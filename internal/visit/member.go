@@ -33,6 +33,12 @@ type Member struct {
 	record   Record
 	proposal proposal
 	status   Status
+	// committed is the latest state that a majority of the owners is known to have accepted.
+	committed State
+	appends   appendQueue
+	// holderFailures counts the failed calls by the owner's name.
+	holderFailures       map[string]int
+	ownersRemainingBytes int64
 	// owesRelease is set while a release of the token waits for the pending changes.
 	owesRelease                         bool
 	keepsVisit, needsAllOwners, hasLeft bool
@@ -40,7 +46,7 @@ type Member struct {
 
 // Status is what a member knows about its visit.
 type Status struct {
-	// State includes the member's pending changes.
+	// State includes the member's pending changes, except that Version is committed.
 	State
 	// IsPending is set until a majority of the owners has decided on those.
 	IsPending bool
@@ -54,6 +60,14 @@ type Status struct {
 	IsLocked bool
 	// IsAlone is set while the member holds the token of a split visit that has no slot and no other session.
 	IsAlone bool
+	// AppendedVersion is that of the member's latest committed delta.
+	AppendedVersion uint64
+	// AppendErr, such as ErrConflict or ErrFull, is why all later deltas are dropped. The first of them may still commit.
+	AppendErr error
+	// QueuedBytes is the size of the member's uncommitted deltas.
+	QueuedBytes int
+	// RemainingBytes is the size of the further deltas that an emulator may report. The owners accept somewhat more.
+	RemainingBytes uint64
 }
 
 // GetStatus does no I/O.
@@ -65,15 +79,25 @@ func (m *Member) GetStatus() Status {
 
 // Enter blocks until no other connection of the visit holds the token, and returns
 // ErrLocked or ErrNoQuorum if ctx ends first. If the result has a slot, the session
-// must attach to it. Otherwise the member keeps the visit, and holds the token
-// until Release.
+// must attach to it. Otherwise the result is committed, and the member holds the token until
+// Release. It keeps the visit unless that has blobs, which may be lost.
 func (m *Member) Enter(ctx context.Context) (State, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.intent = intentAcquire
+	if m.record.hasState() {
+		m.refreshViewsLocked()
+	}
 	m.synchronizeLocked()
-	hasQuorum := func() bool { return !m.proposal.isPending() && m.hasQuorumLocked((*ownerLink).isPassed) }
-	m.waitUntilLocked(ctx, func() bool { return m.findBlockingOwnerLocked() == len(m.owners) && hasQuorum() })
+	isPassed := func() bool { return !m.isPendingLocked() && m.hasQuorumLocked((*ownerLink).isPassed) }
+	hasQuorum := func() bool { return isPassed() && (m.record.HasSlot() || m.isCommittedLocked()) }
+	for isDone := false; !isDone; {
+		m.waitUntilLocked(ctx, func() bool { return m.findBlockingOwnerLocked() == len(m.owners) && isPassed() })
+		if isDone = ctx.Err() != nil || hasQuorum(); !isDone {
+			_, err := m.readCommittedStateLocked(ctx) // It completes or discards the last holder's change.
+			isDone = err != nil
+		}
+	}
 	defer m.synchronizeLocked()
 	m.intent = intentNone
 	switch {
@@ -85,7 +109,7 @@ func (m *Member) Enter(ctx context.Context) (State, error) {
 	case m.record.HasOtherWriter(m.session.SessionID):
 		return State{}, ErrLost
 	default:
-		m.intent, m.keepsVisit = intentHold, true
+		m.intent, m.keepsVisit = intentHold, m.keepsVisit || !m.record.hasBlobs()
 	}
 	return m.record.State, nil
 }
@@ -102,7 +126,12 @@ func (m *Member) waitUntilLocked(ctx context.Context, isDone func() bool) {
 
 // KeepVisit keeps the visit from expiring until Leave. A connection calls it once
 // it knows that the visit's machine exists.
-func (m *Member) KeepVisit() { m.update(func() { m.keepsVisit = true }) }
+func (m *Member) KeepVisit() { m.update(func() { m.keepsVisit = !m.isObserver() }) }
+
+func (m *Member) isObserver() bool { return m.binding.SessionID == "" }
+
+// isPendingLocked reports whether a change or a delta is undecided.
+func (m *Member) isPendingLocked() bool { return m.proposal.isPending() || m.appends.isRunning }
 
 // Resume is KeepVisit for a session that has moved, and whose former owners cannot change the visit's slot.
 func (m *Member) Resume(epoch uint32) {
@@ -206,12 +235,8 @@ func (m *Member) isAloneLocked() bool {
 // MarkWritten makes the session a writer if used is the visit's slot.
 func (m *Member) MarkWritten(used Slot) {
 	m.propose(func(state *State) {
-		switch {
-		case state.Slot != used:
-		case state.HasOtherWriter(m.session.SessionID):
-			state.Writer = severalWriters
-		default:
-			state.Writer = m.session.SessionID
+		if state.Slot == used {
+			state.addWriter(m.session.SessionID)
 		}
 	})
 }
@@ -247,7 +272,7 @@ func (m *Member) Leave() {
 
 // hasUnsavedChangesLocked reports whether an available owner lacks the member's last change.
 func (m *Member) hasUnsavedChangesLocked() bool {
-	return m.proposal.isPending() || m.needsAllOwners && slices.ContainsFunc(m.owners, func(owner *ownerLink) bool {
+	return m.isPendingLocked() || m.needsAllOwners && slices.ContainsFunc(m.owners, func(owner *ownerLink) bool {
 		return owner.isAvailable() && (!owner.isAcknowledged() || owner.hasUnsentChange())
 	})
 }
@@ -268,18 +293,23 @@ func (m *Member) update(change func()) {
 // synchronizeLocked propagates a change to the owners, to Enter and to handleChange.
 func (m *Member) synchronizeLocked() {
 	m.mergeViewsLocked()
+	if m.record.State != m.committed && m.isCommittedLocked() {
+		m.committed = m.record.State
+	}
 	m.advanceProposalLocked()
 	if m.hasLeft && !m.hasUnsavedChangesLocked() {
 		m.cancel()
 	}
 	m.sendIntentsLocked()
 	status := Status{
-		State: m.predictStateLocked(), IsPending: m.proposal.isPending(), IsFenced: m.record.isFenced(m.session),
-		HasQuorum:   m.hasQuorumLocked((*ownerLink).isAvailable),
-		IsContended: m.intent == intentHold && slices.ContainsFunc(m.owners, (*ownerLink).isContended),
-		IsLocked:    m.record.IsSplit && slices.ContainsFunc(m.owners, (*ownerLink).isLocked),
-		IsAlone:     m.isAloneLocked(),
+		State: m.predictStateLocked(), IsPending: m.isPendingLocked(), IsFenced: m.record.isFenced(m.session),
+		HasQuorum:       m.hasQuorumLocked((*ownerLink).isAvailable),
+		IsContended:     m.intent == intentHold && slices.ContainsFunc(m.owners, (*ownerLink).isContended),
+		IsLocked:        m.record.IsSplit && slices.ContainsFunc(m.owners, (*ownerLink).isLocked),
+		IsAlone:         m.isAloneLocked(),
+		AppendedVersion: m.appends.appendedVersion, AppendErr: m.appends.err, QueuedBytes: m.appends.queuedBytes, RemainingBytes: m.getRemainingBytesLocked(),
 	}
+	status.Version = m.committed.Version
 	for _, owner := range m.owners {
 		owner.startWriterLocked()
 	}
@@ -304,7 +334,7 @@ func (m *Member) mergeViewsLocked() {
 
 func (m *Member) sendIntentsLocked() {
 	if m.owesRelease {
-		if m.proposal.isPending() {
+		if m.isPendingLocked() {
 			return
 		}
 		m.owesRelease = false

@@ -22,10 +22,13 @@ type ownerLink struct {
 	view *view
 	// sequence numbers the requests. releaseSequence is that of the latest change to intentNone.
 	sequence, releaseSequence int
-	intent                    intent
-	guess                     *guess // set until the owner has judged it
-	sentRequest               request
-	hasWriter                 bool
+	// refreshSequence is the lowest of a view that counts.
+	refreshSequence int
+	freedBlobs      []uint64 // not sent yet
+	intent          intent
+	guess           *guess // set until the owner has judged it
+	sentRequest     request
+	hasWriter       bool
 	// silenceTimer runs while a view is outstanding.
 	silenceTimer        *time.Timer
 	hasFailed, isSilent bool
@@ -104,11 +107,29 @@ func (o *ownerLink) readViews(conn protocol.Conn) {
 		if err != nil {
 			return
 		}
-		m.update(func() {
-			o.view, o.hasFailed, o.isSilent = &next, false, false
-			o.sentRequest.Record = mergeRecords(o.sentRequest.Record, next.Record)
-		})
+		m.update(func() { o.setView(next) })
 	}
+}
+
+func (o *ownerLink) setView(next view) {
+	m, isNewRound := o.member, o.view == nil || o.view.Recovery.RoundID != next.Recovery.RoundID
+	o.view, o.hasFailed, o.isSilent = &next, false, false
+	o.sentRequest.Record = mergeRecords(o.sentRequest.Record, next.Record)
+	for _, other := range m.owners {
+		if isNewRound && other.view != nil && other.view.Recovery.RoundID != next.Recovery.RoundID {
+			other.refreshView()
+			o.refreshView() // Either view may be the older one.
+		}
+	}
+	if !m.needsAllOwners && (!next.Recovery.isComplete() || next.RemainingBytes == 0 || next.Record.hasBlobs()) {
+		m.needsAllOwners = true
+		m.joinOwnersLocked()
+	}
+}
+
+func (o *ownerLink) refreshView() {
+	o.sequence++
+	o.refreshSequence = o.sequence
 }
 
 // buildRequest lets only a member that keeps the visit carry its state to an owner
@@ -117,7 +138,7 @@ func (o *ownerLink) buildRequest() request {
 	m := o.member
 	next := request{
 		Sequence: o.sequence, ReleaseSequence: o.releaseSequence, Intent: o.intent, Epoch: m.session.Epoch, NeedsSync: len(m.owners) == 1,
-		KeepsVisit: m.keepsVisit && m.record.hasState(), Promise: m.proposal.ballot, Record: m.record, Guess: o.guess,
+		KeepsVisit: m.keepsVisit && (m.record.hasState() || m.appends.isRunning), Promise: m.proposal.ballot, Record: m.record, Guess: o.guess, FreedBlobs: o.freedBlobs,
 	}
 	hasOlderState := o.view != nil && o.view.Record.hasState()
 	if !m.keepsVisit && !hasOlderState && m.proposal.phase != phaseAccepting {
@@ -128,7 +149,7 @@ func (o *ownerLink) buildRequest() request {
 
 func (o *ownerLink) hasUnsentChange() bool {
 	next, sent := o.buildRequest(), &o.sentRequest
-	return next.Sequence != sent.Sequence || next.KeepsVisit != sent.KeepsVisit || next.Promise != sent.Promise ||
+	return next.Sequence != sent.Sequence || next.KeepsVisit != sent.KeepsVisit || next.Promise != sent.Promise || len(o.freedBlobs) > 0 ||
 		next.Record.Ballot.isAbove(sent.Record.Ballot) || !slices.Equal(next.Record.Attempts, sent.Record.Attempts)
 }
 
@@ -146,7 +167,7 @@ func (o *ownerLink) writeRequests() {
 	for o.conn != nil && o.hasUnsentChange() {
 		o.sequence++
 		conn, next := o.conn, o.buildRequest()
-		o.sentRequest = next
+		o.sentRequest, o.freedBlobs = next, nil
 		o.silenceTimer.Reset(answerTimeout)
 		m.mutex.Unlock()
 		message, err := encodeMessage(next)

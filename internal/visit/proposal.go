@@ -1,6 +1,7 @@
 package visit
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
 )
@@ -30,9 +31,38 @@ type proposal struct {
 
 func (p *proposal) isPending() bool { return len(p.changes) > 0 }
 
-// proposeLocked applies change to the latest state, unless the session has moved on.
+// proposeLocked applies change to the latest state, after the member's deltas, unless the session has moved on.
 func (m *Member) proposeLocked(change func(*State)) {
-	m.proposal.changes = append(m.proposal.changes, change)
+	if m.appends.isRunning {
+		m.appends.items = append(m.appends.items, queuedItem{change: change})
+	} else {
+		m.proposal.changes = append(m.proposal.changes, change)
+	}
+}
+
+// isCommittedLocked reports whether a majority has accepted the member's record, and promised nothing since.
+func (m *Member) isCommittedLocked() bool {
+	return m.hasQuorumLocked(func(owner *ownerLink) bool {
+		return owner.view.Record.Ballot == m.record.Ballot && (owner.view.Promise == m.record.Ballot || !m.record.hasState())
+	})
+}
+
+// readCommittedStateLocked decides on a change that only some owners have.
+func (m *Member) readCommittedStateLocked(ctx context.Context) (State, error) {
+	isAnswered := func() bool { return !m.proposal.isPending() && m.hasQuorumLocked((*ownerLink).isAvailable) }
+	if !isAnswered() {
+		m.synchronizeLocked()
+		m.waitUntilLocked(ctx, isAnswered)
+	}
+	if isAnswered() && !m.isCommittedLocked() {
+		m.proposal.changes = append(m.proposal.changes, func(*State) {})
+		m.synchronizeLocked()
+		m.waitUntilLocked(ctx, func() bool { return !m.proposal.isPending() })
+	}
+	if ctx.Err() != nil {
+		return State{}, ErrNoQuorum
+	}
+	return m.committed, nil
 }
 
 func (m *Member) propose(change func(*State)) { m.update(func() { m.proposeLocked(change) }) }
@@ -51,7 +81,7 @@ func (m *Member) predictStateLocked() State {
 func (m *Member) advanceProposalLocked() {
 	p := &m.proposal
 	for p.isPending() {
-		isCommitted := m.hasQuorumLocked(func(owner *ownerLink) bool { return owner.view.Record.Ballot == m.record.Ballot })
+		isCommitted := m.isCommittedLocked()
 		highest := m.findHighestBallotLocked()
 		switch {
 		case isCommitted && p.phase == phaseAccepting && m.record.Ballot == p.ballot:

@@ -61,21 +61,45 @@ func (m *Member) joinOwnersLocked() {
 
 // hasQuorumLocked reports whether a majority of each group has a view and satisfies isCounted.
 // An unavailable former owner counts too if its list of ballots shows that it has nothing newer.
+// An owner that has not caught up counts only if all answer, or in a new deployment.
 func (m *Member) hasQuorumLocked(isCounted func(*ownerLink) bool) bool {
 	for _, group := range m.groups {
-		count, redundantCount := 0, 0
+		var count, recoveringCount, answerCount, blankCount, redundantCount int
 		for _, agent := range group.candidates {
-			switch index, found := m.findOwnerLocked(agent); {
-			case !found:
-			case m.owners[index].view != nil && isCounted(m.owners[index]):
+			index, found := m.findOwnerLocked(agent)
+			if !found {
+				continue
+			}
+			owner := m.owners[index]
+			hasAnswered := owner.view != nil && owner.view.Sequence >= owner.refreshSequence
+			if hasAnswered {
+				answerCount++
+				if owner.view.Recovery.Phase == recoveryBlank {
+					blankCount++
+				}
+			}
+			switch {
+			case hasAnswered && isCounted(owner) && owner.view.Recovery.canVote(group):
 				count++
-			case !m.owners[index].isAvailable() && group.inventory.lists.isOwnerRedundant(agent.name, NewKey(m.binding), m.record.Ballot):
+			case hasAnswered && isCounted(owner):
+				recoveringCount++
+			case !owner.isAvailable() && group.inventory.lists.isOwnerRedundant(agent.name, NewKey(m.binding), m.record.Ballot):
 				redundantCount++
 			}
+		}
+		if answerCount+redundantCount >= len(group.candidates) || blankCount == answerCount {
+			count += recoveringCount
 		}
 		if count+redundantCount < group.quorumSize && !group.inventory.isExpired() {
 			return false
 		}
 	}
 	return true
+}
+
+// refreshViewsLocked stops counting the present views, and asks for new ones.
+func (m *Member) refreshViewsLocked() {
+	for _, owner := range m.owners {
+		owner.refreshView()
+	}
 }

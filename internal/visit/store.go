@@ -27,10 +27,16 @@ const (
 	renewalInterval = 30 * time.Second
 )
 
-// storeVersion covers the database and the change log. A database without one has version 1.
-const storeVersion = "1"
+// storeVersion covers the database, the change log and the blobs. A database without one has
+// version 1, whose records are valid: one with a writer is dirty, and none has a log.
+const storeVersion = "2"
 
-var bucketName, formatBucketName, versionKey = []byte("visits"), []byte("format"), []byte("version")
+var (
+	bucketName, formatBucketName = []byte("visits"), []byte("format")
+	versionKey, identityKey      = []byte("version"), []byte("identity")
+)
+
+var errDamagedEntry = errors.New("a record does not decode")
 
 // store lets a Directory outlive its process. A reply waits for a sync only if
 // no other owner has the change. The directory's mutex guards changedKeys.
@@ -38,7 +44,9 @@ type store struct {
 	database    *bbolt.DB
 	log         changeLog
 	changedKeys map[Key]struct{}
-	changed     chan struct{}
+	changed     signal
+	// identity is saved only while the owner lacks nothing.
+	identity string
 }
 
 type storedEntry struct {
@@ -55,11 +63,14 @@ type storedEntry struct {
 // used, the visits rely on their other owners after a restart.
 func (d *Directory) OpenStore(nodeDirectory string) (closeStore func()) {
 	path := filepath.Join(nodeDirectory, storeFileName)
-	err := os.MkdirAll(nodeDirectory, 0o700)
+	if !isMissing(path) {
+		d.recovery.Phase = recoveryOutdated
+	}
+	err := d.loadBlobs(blobDirectory(filepath.Join(nodeDirectory, blobDirectoryName)))
 	if err == nil {
 		err = d.loadStore(path)
 	}
-	if boltfile.IsDamage(err) || errors.As(err, new(*json.SyntaxError)) {
+	if boltfile.IsDamage(err) || errors.Is(err, errDamagedEntry) {
 		slog.Error("replacing a damaged store of visits", "path", path, "error", err)
 		if err = os.Rename(path, path+".damaged"); err == nil {
 			err = d.loadStore(path)
@@ -78,6 +89,23 @@ func (d *Directory) OpenStore(nodeDirectory string) (closeStore func()) {
 	}
 }
 
+func (d *Directory) loadBlobs(disk blobDirectory) error {
+	sizes, err := disk.listFiles()
+	if err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.disk = disk
+	for name, size := range sizes {
+		e := d.ensureEntryLocked(name.key)
+		e.addBlob(name.id, &storedBlob{size: size, isConfirmed: true})
+		d.updateExpiryLocked(e)
+	}
+	d.usage.capacity = disk.measureCapacity(d.usage.totalBytes)
+	return nil
+}
+
 func (s *store) updateDatabase(change func(*bbolt.Tx) error) error {
 	return boltfile.Update(s.database, change)
 }
@@ -89,9 +117,18 @@ func (d *Directory) loadStore(path string) error {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.store = &store{database: database, log: changeLog{syncFile: (*os.File).Sync}, changedKeys: map[Key]struct{}{}, changed: make(chan struct{}, 1)}
-	err = d.store.updateDatabase(func(transaction *bbolt.Tx) error {
+	d.store = &store{database: database, log: changeLog{syncFile: (*os.File).Sync}, changedKeys: map[Key]struct{}{}, changed: make(signal, 1)}
+	var isIntact, isDamaged bool
+	err = d.store.updateDatabase(func(transaction *bbolt.Tx) (err error) {
 		if err := checkStoreVersion(transaction); err != nil {
+			return err
+		}
+		saved := string(transaction.Bucket(formatBucketName).Get(identityKey))
+		isIntact = saved != "" && saved == readIdentity(path+identitySuffix)
+		if d.store.identity, err = renewIdentity(path + identitySuffix); err != nil {
+			return err
+		}
+		if err := d.store.saveIdentity(transaction, isIntact); err != nil {
 			return err
 		}
 		bucket, err := transaction.CreateBucketIfNotExists(bucketName)
@@ -100,11 +137,17 @@ func (d *Directory) loadStore(path string) error {
 		}
 		return bucket.ForEach(func(_, encoded []byte) error {
 			var stored storedEntry
-			err := json.Unmarshal(encoded, &stored)
-			d.loadEntryLocked(stored)
-			return err
+			if err := json.Unmarshal(encoded, &stored); err != nil {
+				isDamaged = true
+			} else {
+				d.loadEntryLocked(stored)
+			}
+			return nil
 		})
 	})
+	if err == nil && isDamaged {
+		err = errDamagedEntry
+	}
 	if err == nil {
 		err = d.store.log.open(path, d.loadEntryLocked)
 	}
@@ -112,7 +155,17 @@ func (d *Directory) loadStore(path string) error {
 		d.store = nil
 		return errors.Join(err, database.Close())
 	}
+	if isIntact {
+		d.recovery.Phase = recoveryIntact
+	}
 	return nil
+}
+
+func (s *store) saveIdentity(transaction *bbolt.Tx, isComplete bool) error {
+	if !isComplete {
+		return nil
+	}
+	return transaction.Bucket(formatBucketName).Put(identityKey, []byte(s.identity))
 }
 
 func checkStoreVersion(transaction *bbolt.Tx) error {
@@ -120,7 +173,7 @@ func checkStoreVersion(transaction *bbolt.Tx) error {
 	if err != nil {
 		return err
 	}
-	if version := format.Get(versionKey); version != nil && string(version) != storeVersion {
+	if version := format.Get(versionKey); version != nil && string(version) != "1" && string(version) != storeVersion {
 		return fmt.Errorf("the format version is %q, expected %q", version, storeVersion)
 	}
 	return format.Put(versionKey, []byte(storeVersion))
@@ -134,6 +187,7 @@ func (d *Directory) loadEntryLocked(stored storedEntry) {
 	}
 	e.promise = getHigherBallot(e.promise, getHigherBallot(stored.Promise, stored.Record.Ballot))
 	d.store.markChanged(e.key)
+	d.usage.updateEntry(e)
 	if e.expiry != nil {
 		return
 	}
@@ -154,7 +208,9 @@ func (d *Directory) logRecordLocked(e *entry) {
 	stored := storedEntry{Key: e.key, Record: e.record, Promise: e.promise, ExpiryTime: time.Now().Add(d.returnTTL), DepartureTime: time.Now()}
 	needsSync := e.needsSync
 	d.mutex.Unlock()
-	_ = d.store.log.appendEntry(stored, needsSync) // saveChanges reports a disk that fails.
+	if d.store.log.appendEntry(stored, needsSync) != nil { // saveChanges reports a disk that fails.
+		_ = os.Remove(d.store.database.Path() + identitySuffix) // An earlier failure may have removed it.
+	}
 	d.mutex.Lock()
 	e.loggedBallot, e.loggedPromise = getHigherBallot(e.loggedBallot, stored.Record.Ballot), getHigherBallot(e.loggedPromise, stored.Promise)
 }
@@ -165,10 +221,7 @@ func (s *store) markChanged(key Key) {
 		return
 	}
 	s.changedKeys[key] = struct{}{}
-	select {
-	case s.changed <- struct{}{}:
-	default:
-	}
+	s.changed.notify()
 }
 
 func (d *Directory) saveChanges(ctx context.Context) {
@@ -184,11 +237,15 @@ func (d *Directory) saveChanges(ctx context.Context) {
 		case <-ctx.Done():
 			isRunning = false
 		}
+		d.updateCapacity()
+		isComplete := !d.IsRecovering() // The changes then include what a repair has brought.
 		savedLog, changes := d.store.log.rotate(), d.takeChanges()
 		if len(changes) == 0 {
 			continue
 		}
-		err := d.store.updateDatabase(func(transaction *bbolt.Tx) error { return writeEntries(transaction.Bucket(bucketName), changes) })
+		err := d.store.updateDatabase(func(transaction *bbolt.Tx) error {
+			return errors.Join(writeEntries(transaction.Bucket(bucketName), changes), d.store.saveIdentity(transaction, isComplete))
+		})
 		if err == nil {
 			err = savedLog.Truncate(0)
 		}
@@ -198,6 +255,13 @@ func (d *Directory) saveChanges(ctx context.Context) {
 			sleep.For(ctx, saveRetryInterval)
 		}
 	}
+}
+
+func (d *Directory) updateCapacity() {
+	capacity := d.disk.measureCapacity(d.CountStoredBytes())
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.usage.capacity = capacity
 }
 
 func (d *Directory) markKeptVisits() {

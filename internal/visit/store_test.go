@@ -73,10 +73,10 @@ func TestStoreOpensWithoutAVersionAndRefusesALaterOne(t *testing.T) {
 		c.expectSlot(t, 1, testSlot)
 	})
 	updateDatabase(func(transaction *bbolt.Tx) error {
-		return transaction.Bucket(formatBucketName).Put(versionKey, []byte("2"))
+		return transaction.Bucket(formatBucketName).Put(versionKey, []byte("3"))
 	})
 	if NewDirectory(returnTTL).loadStore(filepath.Join(path, storeFileName)) == nil {
-		t.Error("a store of version 2 was loaded")
+		t.Error("a store of version 3 was loaded")
 	}
 }
 

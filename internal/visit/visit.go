@@ -44,6 +44,12 @@ var ErrLocked = errors.New("the writes of another connection are in no slot")
 // still exist, as on a stopped host or in a backup.
 var ErrLost = errors.New("no available machine has the visit's writes")
 
+// ErrConflict reports that another change of the visit has come first.
+var ErrConflict = errors.New("the visit has changed")
+
+// ErrFull reports that the owners refuse to store further bytes of the visit.
+var ErrFull = errors.New("the visit's storage is full")
+
 // ErrNoQuorum reports that the visit's state is unknown.
 var ErrNoQuorum = errors.New("no majority of the visit's owners answers")
 
@@ -67,7 +73,16 @@ type Slot struct {
 
 // State is what the connections of a visit agree on.
 type State struct {
-	Slot Slot `json:"slot,omitzero"`
+	// Version is the number of deltas that have been appended.
+	Version uint64   `json:"version,omitempty"`
+	Log     deltaLog `json:"log,omitzero"`
+	// Authors lists the sessions that have last appended, the latest first.
+	Authors [8]author `json:"authors,omitzero"`
+	// Archive, if it is set, replaces Log.
+	Archive Blob `json:"archive,omitzero"`
+	// Generation counts the calls of Member.MarkDirty.
+	Generation uint64 `json:"generation,omitempty"`
+	Slot       Slot   `json:"slot,omitzero"`
 	// IsShared is set once a second connection uses Slot.
 	IsShared bool `json:"shared,omitempty"`
 	// IsSplit is set once a connection has stayed on the cheap tier without the token, until Member.EndSplit.
@@ -112,12 +127,14 @@ func (s State) isFenced(owner sessionEpoch) bool {
 }
 
 func (s *State) addMove(owner sessionEpoch) {
-	index := slices.IndexFunc(s.Moves[:], func(move sessionEpoch) bool { return move.SessionID == owner.SessionID })
-	if index < 0 {
-		index = len(s.Moves) - 1
+	moveToFront(s.Moves[:], owner, func(move sessionEpoch) bool { return move.SessionID == owner.SessionID })
+}
+
+func (s *State) addWriter(sessionID string) {
+	if s.HasOtherWriter(sessionID) {
+		sessionID = severalWriters
 	}
-	copy(s.Moves[1:], s.Moves[:index])
-	s.Moves[0] = owner
+	s.Writer = sessionID
 }
 
 // ballot orders the proposals of a State.
@@ -194,8 +211,8 @@ type request struct {
 	Promise ballot `json:"promise,omitzero"`
 	Record  Record `json:"record,omitzero"`
 	Guess   *guess `json:"guess,omitempty"`
-	// ListsBallots asks for ballotPages instead of views.
-	ListsBallots bool `json:"lists_ballots,omitempty"`
+	// FreedBlobs has the ids of blobs to which no later state can refer.
+	FreedBlobs []uint64 `json:"freed_blobs,omitempty"`
 }
 
 // view is an owner's state after the member's request with Sequence.
@@ -212,6 +229,9 @@ type view struct {
 	IsWriterConnected bool `json:"writer_connected,omitempty"`
 	// IsAlone tells the holder of a split visit's token that no other session is a member.
 	IsAlone bool `json:"alone,omitempty"`
+	// RemainingBytes is the size of the further deltas that the owner has space for.
+	RemainingBytes int64    `json:"remaining_bytes,omitempty"`
+	Recovery       recovery `json:"recovery,omitzero"`
 }
 
 func encodeMessage(value any) (protocol.Message, error) {

@@ -59,6 +59,7 @@ var keyChanges = []keyChange{
 	{"sessions.packet_splice", "true", needsRestart},
 	{"storage", "{retention: 48h, warning_free_percent: 1, mib_per_second: 9}", applied},
 	{"storage.archive", "{endpoint: 'http://127.0.0.1:9', region: a, bucket: log, prefix: b, credentials_file: credentials, local_retention: 1h}", applied},
+	{"visit_storage", "{visit_mib: 90, source_mib: 900, node_mib: 9000}", applied},
 	{"switches.uplink", "eth9", needsRestart},
 	{"switches.address", "10.99.1.1:7400", refused},
 	{"proxies.weight", "3", applied},

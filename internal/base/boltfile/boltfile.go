@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"strings"
 
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
@@ -26,7 +27,9 @@ func CatchCorruption(access func() error) (err error) {
 
 // IsDamage reports whether err results from the content of the file.
 func IsDamage(err error) bool {
-	return errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum)
+	// bbolt checks the version of a meta page, of which only one has ever existed, before its checksum.
+	return errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) || errors.Is(err, bolterrors.ErrVersionMismatch) ||
+		errors.Is(err, bolterrors.ErrIncompatibleValue)
 }
 
 // Open fails without leaving the file at path locked.
@@ -40,6 +43,9 @@ func Open(path string, options bbolt.Options) (database *bbolt.DB, err error) {
 		database, err = bbolt.Open(path, 0o600, &options)
 		return err
 	})
+	if err != nil && strings.HasPrefix(err.Error(), "file size too small") { // bbolt has no value for that error.
+		err = fmt.Errorf("%w: %w", bolterrors.ErrInvalid, err)
+	}
 	if IsDamage(err) && file != nil { // After a panic, the mapping that bbolt leaves would keep its lock.
 		_, _ = unix.Flock(int(file.Fd()), unix.LOCK_UN), file.Close() // Both fail if bbolt has closed it.
 	}

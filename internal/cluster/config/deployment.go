@@ -42,11 +42,12 @@ type Deployment struct {
 	// Personas maps each persona's name to its file.
 	Personas map[string]string `yaml:"personas"`
 	// Protocols defines the operator's own protocols by name.
-	Protocols map[string]generic.Framing `yaml:"protocols,omitempty"`
-	Services  []Service                  `yaml:"services"`
-	Steering  Steering                   `yaml:"steering,omitempty"`
-	Sessions  Sessions                   `yaml:"sessions,omitempty"`
-	Storage   Storage                    `yaml:"storage,omitempty"`
+	Protocols    map[string]generic.Framing `yaml:"protocols,omitempty"`
+	Services     []Service                  `yaml:"services"`
+	Steering     Steering                   `yaml:"steering,omitempty"`
+	Sessions     Sessions                   `yaml:"sessions,omitempty"`
+	Storage      Storage                    `yaml:"storage,omitempty"`
+	VisitStorage VisitStorage               `yaml:"visit_storage,omitempty"`
 
 	Controllers []Controller `yaml:"controllers"`
 	Switches    []Switch     `yaml:"switches"`
@@ -140,6 +141,7 @@ func (d *Deployment) validate(v validator) {
 	d.Steering.validate(v.selectPath("steering"))
 	d.Sessions.validate(v.selectPath("sessions"))
 	d.Storage.validate(v.selectPath("storage"))
+	d.VisitStorage.validate(v.selectPath("visit_storage"))
 	d.validateNodes(v)
 }
 

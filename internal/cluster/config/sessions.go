@@ -50,7 +50,7 @@ func (s *Sessions) validate(v validator) {
 	s.AckGate.validate(v.selectPath("ack_gate"))
 }
 
-func applyPositiveDefault[T int | time.Duration](v validator, key string, value *T, defaultValue T) {
+func applyPositiveDefault[T int | int64 | time.Duration](v validator, key string, value *T, defaultValue T) {
 	if *value = cmp.Or(*value, defaultValue); *value < 0 {
 		v.selectPath(key).reportf("%s is %v, expected a positive value", key, *value)
 	}

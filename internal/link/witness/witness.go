@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"decoysplice/internal/cluster/control"
+	"decoysplice/internal/cluster/monitor"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
 	"decoysplice/internal/link"
@@ -31,10 +32,14 @@ func Handle(ctx context.Context, mux *http.ServeMux, directory *visit.Directory)
 	linkTunnel.Handle(mux, link.NewConnHandler(ctx, func(context.Context, *link.Control) link.Handler { return proxyHandler{directory} }))
 }
 
-// Start is Handle for a directory that is stored in nodeDirectory, and follows the return_ttl of member.
-func Start(ctx context.Context, mux *http.ServeMux, nodeDirectory string, member *control.Member) (closeStore func()) {
+// Start is Handle for a directory that is stored in nodeDirectory, and follows the settings of member.
+func Start(ctx context.Context, mux *http.ServeMux, nodeDirectory string, member *control.Member, metrics *monitor.Monitor) (closeStore func()) {
 	directory := visit.NewDirectory(member.GetState().Deployment.ReturnTTL)
-	member.Watch(func(state control.State) { directory.SetReturnTTL(state.Deployment.ReturnTTL) })
+	member.Watch(func(state control.State) {
+		directory.SetReturnTTL(state.Deployment.ReturnTTL)
+		directory.SetLimits(state.Deployment.VisitStorage)
+	})
+	directory.RegisterMetrics(metrics)
 	closeStore = directory.OpenStore(nodeDirectory)
 	Handle(ctx, mux, directory)
 	return closeStore

@@ -78,6 +78,9 @@ func New(options Options) (*Agent, error) {
 	return a, a.SetHosts(options.Hosts)
 }
 
+// SetVisitStorage bounds the logs and archives that the agent stores as an owner of visits.
+func (a *Agent) SetVisitStorage(limits config.VisitStorage) { a.visits.SetLimits(limits) }
+
 // Serve answers the proxies that authenticate with settings, until ctx ends.
 func (a *Agent) Serve(ctx context.Context, remote net.Listener, local *net.UnixListener, settings *tls.Config) {
 	if a.options.Directory != "" {

@@ -84,6 +84,7 @@ func Run(ctx context.Context, deployment *config.Deployment, node config.Control
 	mux := http.NewServeMux()
 	c.visits = visit.NewDirectory(deployment.ReturnTTL)
 	defer c.visits.OpenStore(node.Directory)()
+	c.visits.RegisterMetrics(metrics)
 	witness.Handle(ctx, mux, c.visits)
 	requestAdmission.Handle(mux, c.admitPeer)
 	getDiskState.Handle(mux, c.readDiskState)
@@ -117,6 +118,7 @@ func (c *controller) followReturnTTL(ctx context.Context, current *store) {
 	for ctx.Err() == nil {
 		latest := current.getSnapshot()
 		c.visits.SetReturnTTL(latest.deployment.ReturnTTL)
+		c.visits.SetLimits(latest.deployment.VisitStorage)
 		select {
 		case <-latest.updated:
 		case <-ctx.Done():

@@ -87,6 +87,7 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	s.decoys = pool.New(pool.Options{Machine: node.Machine, GracePeriod: state.Deployment.Sessions.LeaseGracePeriod, TLS: credentials.ClientConfig(pki.RoleAgent)})
 	defer s.decoys.Close()
 	s.startVisits(ctx, credentials)
+	s.visits.GetMachine = s.getNodeMachine
 	s.registerMetrics(nodeMonitor)
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -97,10 +98,11 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	})
 	mux := s.newOperatorMux()
 	s.handleSwitchCalls(mux)
-	defer witness.Start(ctx, mux, node.Directory, member)()
+	defer witness.Start(ctx, mux, node.Directory, member, nodeMonitor)()
 	s.startBackups(ctx, credentials, mux, nodeMonitor)
 	s.startMoves(ctx, credentials, mux, nodeMonitor)
 	group.Go(func() error { return rpc.Serve(ctx, callListener, mux) })
+	group.Go(func() error { s.repairVisits(ctx); return nil })
 	group.Go(func() error { s.maintainKernelState(ctx); return nil })
 	go s.measureCPU(ctx)
 	go s.measureLogLatency(ctx)

@@ -1,0 +1,150 @@
+package visit
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"decoysplice/internal/protocol"
+)
+
+// IsDirty reports whether the visit's slot may have run a command that neither the log nor Archive has.
+func (s State) IsDirty() bool { return s.Writer != "" }
+
+// HasArchive reports whether an archive of a slot has replaced the log.
+func (s State) HasArchive() bool { return s.Archive != Blob{} }
+
+// SetSlot makes next, which has the deltas up to version and all of the session's writes, the visit's
+// slot. It follows the member's appends, and has no effect if the log has another version, if the visit
+// has an archive, or unless State.CanPublish. The log stays until SaveArchive.
+func (m *Member) SetSlot(next Slot, version uint64) {
+	m.propose(func(state *State) {
+		if state.Version == version && !state.HasArchive() && state.CanPublish(m.session.SessionID) {
+			state.Slot, state.MissingSlot = next, Slot{}
+		}
+	})
+}
+
+// SetRestoredSlot makes next, which is a restoration of basis.Archive, the visit's slot, if it has
+// still that archive, is not dirty, and has basis.Slot or none.
+func (m *Member) SetRestoredSlot(next Slot, basis State) {
+	m.propose(func(state *State) {
+		if state.HasArchive() && state.Archive == basis.Archive && !state.IsDirty() && (!state.HasSlot() || state.Slot == basis.Slot) {
+			state.Slot, state.IsShared, state.MissingSlot = next, false, Slot{}
+		}
+	})
+}
+
+// MarkDirty makes the session a writer if used is the visit's slot, and outdates any archive that
+// is being saved. A connection calls it once it is open in the slot and before its first command,
+// even if the visit is dirty, and again after an archive has been taken under it.
+func (m *Member) MarkDirty(used Slot) {
+	m.propose(func(state *State) {
+		if state.Slot == used {
+			state.addWriter(m.session.SessionID)
+			state.Generation++
+		}
+	})
+}
+
+// SaveArchive streams content to two owners and makes it the visit's archive, which clears IsDirty and
+// frees the log and the previous archive. basis is a result of WaitForChanges, after which content was taken
+// from basis.Slot while no connection that has called MarkDirty could run a command there.
+//
+// It returns ErrConflict if MarkDirty or a change of the slot has intervened, and ErrFull if content
+// exceeds a limit. After the failure of an owner, the next call prefers the others.
+func (m *Member) SaveArchive(ctx context.Context, basis State, content io.Reader) error {
+	isCurrent := func(state State) bool {
+		isSameSlot := state.Slot == basis.Slot || state.MissingSlot == basis.Slot
+		return basis.HasSlot() && isSameSlot && state.Generation == basis.Generation && state.Archive == basis.Archive
+	}
+	archive, err := m.writeArchive(ctx, content)
+	if err != nil {
+		m.recordHolderFailure(err)
+		m.freeBlobs(archive)
+		return err
+	}
+	m.propose(func(state *State) {
+		if isCurrent(*state) {
+			state.Archive, state.Log, state.Writer, state.MissingSlot = archive, deltaLog{}, "", Slot{}
+		}
+	})
+	m.mutex.Lock()
+	m.waitUntilLocked(ctx, func() bool { return !m.isPendingLocked() })
+	isPending, state := m.isPendingLocked(), m.committed
+	m.mutex.Unlock()
+	if isPending {
+		return ErrNoQuorum
+	}
+	m.freeBlobs(append(basis.listBlobs(), archive)...)
+	if state.Archive != archive {
+		return fmt.Errorf("%w: the slot has changed since the archive was taken", ErrConflict)
+	}
+	return nil
+}
+
+func (m *Member) writeArchive(ctx context.Context, content io.Reader) (Blob, error) {
+	w, err := m.createBlob(ctx, 1, transferTimeout)
+	if err != nil {
+		return Blob{}, err
+	}
+	defer w.close()
+	chunk := make([]byte, chunkSize-frameHeaderSize)
+	for size := len(chunk); size == len(chunk); {
+		if size, err = fillBuffer(content, chunk); err == nil {
+			err = w.addFrame(newEntry(w.blob.LastFrame+1, "", protocol.Delta{Payload: chunk[:size]}))
+		}
+		if err != nil {
+			return w.blob, err
+		}
+	}
+	return w.blob, w.flush()
+}
+
+// fillBuffer is io.ReadFull, except that it tells the end of source from its io.ErrUnexpectedEOF.
+func fillBuffer(source io.Reader, buffer []byte) (size int, err error) {
+	for size < len(buffer) && err == nil {
+		var count int
+		count, err = source.Read(buffer[size:])
+		size += count
+	}
+	if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure of source.
+		return size, nil
+	}
+	return size, err
+}
+
+// OpenArchive streams the content of archive, a value of State.Archive. Its reads fail as ReadDeltas does.
+func (m *Member) OpenArchive(ctx context.Context, archive Blob) io.ReadCloser {
+	ctx, cancel := context.WithCancel(ctx)
+	reader, writer := io.Pipe()
+	frames := m.readFrames(ctx, frameRange{First: archive.FirstFrame, Last: archive.LastFrame}, func(state State) (deltaLog, error) {
+		if state.Archive != archive {
+			return deltaLog{}, fmt.Errorf("%w: the archive has been replaced", ErrConflict)
+		}
+		return deltaLog{}.withSegment(archive), nil
+	})
+	go func() {
+		defer writer.Close()
+		for frame, err := range frames {
+			if err == nil {
+				_, err = writer.Write(frame.Payload)
+			}
+			if err != nil {
+				writer.CloseWithError(err)
+				return
+			}
+		}
+	}()
+	return archiveReader{reader, cancel}
+}
+
+type archiveReader struct {
+	*io.PipeReader
+	cancel context.CancelFunc
+}
+
+func (r archiveReader) Close() error {
+	r.cancel()
+	return r.PipeReader.Close()
+}

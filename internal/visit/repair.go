@@ -1,0 +1,218 @@
+package visit
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// repairPageSize keeps a message with that many records below protocol.MaxDataSize.
+	repairPageSize = 16
+	// repairDialTimeout is how long a round waits for an owner that is silent from its start.
+	repairDialTimeout = time.Second
+)
+
+// repairRound gives each owner that it reaches the latest record and promise of each of its visits.
+type repairRound struct {
+	client      *Client
+	inventories []*inventory
+	owners      map[string]*repairedOwner
+}
+
+// repairedOwner has a nil call once it has failed.
+type repairedOwner struct {
+	call     *call
+	recovery recovery
+	listed   map[Key]listedBallot
+}
+
+// latestEntry combines the lists of all owners.
+type latestEntry struct {
+	listedBallot
+	ownerName string
+}
+
+// listOwnerNames omits the nodes that the operator has removed.
+func (c *Client) listOwnerNames() (names []string) {
+	for _, listed := range c.listInventories() {
+		names = slices.Concat(names, listed.Agents, listed.ListWitnesses())
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return !c.IsInInventory(name) })
+}
+
+func (c *Client) listInventories() []*inventory {
+	return slices.DeleteFunc(slices.Clone(*c.inventories.Load()), (*inventory).isExpired)
+}
+
+// repairRecords returns the blobs that lack a copy. isComplete is false if an owner has failed after its first answer.
+func (c *Client) repairRecords(ctx context.Context) (copies []blobCopy, isComplete bool) {
+	r := &repairRound{client: c, inventories: c.listInventories(), owners: map[string]*repairedOwner{}}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, name := range c.listOwnerNames() {
+		r.owners[name] = &repairedOwner{}
+	}
+	r.startCalls(ctx)
+	startedCount := len(r.owners) - len(r.listFailedOwners())
+	roundID, isNewDeployment := r.chooseRoundID()
+	r.runOnOwners(func(owner *repairedOwner) (err error) {
+		if err = owner.call.send(repairRequest{RoundID: &roundID}); err == nil {
+			owner.listed, err = receiveBallots(owner.call)
+		}
+		return err
+	})
+	latest := r.findLatestEntries()
+	r.pushEntries(latest)
+	result := repairResult{UnheardOwners: r.listFailedOwners()}
+	if isNewDeployment {
+		result.UnheardOwners = nil
+	}
+	r.runOnOwners(func(owner *repairedOwner) error {
+		if err := owner.call.send(repairRequest{Result: &result}); err != nil {
+			return err
+		}
+		return owner.call.receive(new(repairResult))
+	})
+	return r.planCopies(latest), startedCount == len(r.owners)-len(r.listFailedOwners())
+}
+
+func (r *repairRound) startCalls(ctx context.Context) {
+	var calls sync.WaitGroup
+	for name, owner := range r.owners {
+		calls.Go(func() {
+			started, err := r.client.startCall(ctx, name, repairDialTimeout, callRequest{Operation: operationRepair})
+			if err == nil && started.receive(&owner.recovery) == nil {
+				owner.call, started.timeout = started, transferTimeout
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (r *repairRound) runOnOwners(run func(*repairedOwner) error) {
+	var calls sync.WaitGroup
+	for _, owner := range r.owners {
+		calls.Go(func() { owner.runUnlessFailed(run) })
+	}
+	calls.Wait()
+}
+
+func (o *repairedOwner) runUnlessFailed(run func(*repairedOwner) error) {
+	if o.call != nil && run(o) != nil {
+		o.call = nil
+	}
+}
+
+func (r *repairRound) listFailedOwners() (names []string) {
+	for name, owner := range r.owners {
+		if owner.call == nil {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// chooseRoundID keeps the owners' common id unless one recovers. A deployment is new if most
+// owners answer, and none of those has ever had a file.
+func (r *repairRound) chooseRoundID() (roundID uint64, isNewDeployment bool) {
+	roundIDs, blankCount, answerCount := map[uint64]bool{}, 0, 0
+	for _, owner := range r.owners {
+		if owner.call == nil {
+			continue
+		}
+		roundID, answerCount = owner.recovery.RoundID, answerCount+1
+		if roundIDs[roundID] = true; !owner.recovery.isComplete() {
+			roundIDs[0] = true
+		}
+		if owner.recovery.Phase == recoveryBlank {
+			blankCount++
+		}
+	}
+	if len(roundIDs) > 1 || roundID == 0 {
+		roundID = rand.Uint64() | 1
+	}
+	return roundID, blankCount == answerCount && 2*answerCount > len(r.owners)
+}
+
+func (r *repairRound) findLatestEntries() map[Key]latestEntry {
+	entries := map[Key]latestEntry{}
+	for name, owner := range r.owners {
+		if owner.call == nil {
+			continue
+		}
+		for key, listed := range owner.listed {
+			latest, found := entries[key]
+			promise := getHigherBallot(latest.Promise, listed.Promise)
+			if !found || listed.Ballot.isAbove(latest.Ballot) {
+				latest = latestEntry{listedBallot: listed, ownerName: name}
+			}
+			latest.Promise = promise
+			entries[key] = latest
+		}
+	}
+	return entries
+}
+
+// listOutdatedOwners returns the owners of key, in any inventory, whose lists lack latest.
+func (r *repairRound) listOutdatedOwners(key Key, latest latestEntry) (outdated []*repairedOwner) {
+	for _, listed := range r.inventories {
+		for _, ranked := range listed.rankOwners(key) {
+			owner := r.owners[ranked.name]
+			if owner == nil || owner.call == nil || slices.Contains(outdated, owner) {
+				continue
+			}
+			if own := owner.listed[key]; latest.Ballot.isAbove(own.Ballot) || latest.Promise.isAbove(own.Promise) {
+				outdated = append(outdated, owner)
+			}
+		}
+	}
+	return outdated
+}
+
+// pushEntries fails the round for all owners if a source fails, since the next latest record would be missing too.
+func (r *repairRound) pushEntries(latest map[Key]latestEntry) {
+	keysBySource := map[*repairedOwner][]Key{}
+	for key, entry := range latest {
+		if source := r.owners[entry.ownerName]; len(r.listOutdatedOwners(key, entry)) > 0 {
+			keysBySource[source] = append(keysBySource[source], key)
+		}
+	}
+	for source, keys := range keysBySource {
+		for page := range slices.Chunk(keys, repairPageSize) {
+			var fetched []repairedEntry
+			source.runUnlessFailed(func(*repairedOwner) error {
+				if err := source.call.send(repairRequest{FetchedKeys: page}); err != nil {
+					return err
+				}
+				return source.call.receive(&fetched)
+			})
+			if source.call == nil {
+				for owner := range maps.Values(r.owners) {
+					owner.call = nil
+				}
+				return
+			}
+			r.pushPage(fetched, latest)
+		}
+		slog.Info("copied records of visits to their other owners", "source", latest[keys[0]].ownerName, "visit_count", len(keys))
+	}
+}
+
+func (r *repairRound) pushPage(fetched []repairedEntry, latest map[Key]latestEntry) {
+	pages := map[*repairedOwner][]repairedEntry{}
+	for _, entry := range fetched {
+		entry.Promise = getHigherBallot(entry.Promise, latest[entry.Key].Promise)
+		for _, owner := range r.listOutdatedOwners(entry.Key, latest[entry.Key]) {
+			pages[owner] = append(pages[owner], entry)
+		}
+	}
+	for owner, page := range pages {
+		owner.runUnlessFailed(func(*repairedOwner) error { return owner.call.send(repairRequest{Entries: page}) })
+	}
+}

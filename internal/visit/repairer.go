@@ -1,0 +1,149 @@
+package visit
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"decoysplice/internal/base/backoff"
+	"decoysplice/internal/base/sleep"
+)
+
+const (
+	// repairerCount is the number of proxies that repair.
+	repairerCount = 3
+	// repairDelay lets one round serve several events. Each further repairer waits repairStagger longer.
+	repairDelay, repairStagger = 20 * time.Millisecond, 2 * time.Second
+	// absenceTimeout is how long an owner is unreachable before its blobs are copied elsewhere.
+	absenceTimeout = 10 * time.Second
+	// concurrentCopyCount bounds the share of the network that repairs take.
+	concurrentCopyCount = 4
+)
+
+// signal has a capacity of 1.
+type signal chan struct{}
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// repairer runs a round whenever an owner connects, stays away or finds a damaged copy, or the inventory changes.
+type repairer struct {
+	client  *Client
+	workers sync.WaitGroup
+	due     signal
+	// watchers has the function that ends the watch of each owner.
+	watchers map[string]context.CancelFunc
+	// plan has the copies that copyBlobs has not taken yet.
+	plan    atomic.Pointer[[]blobCopy]
+	planned signal
+}
+
+// RunRepairs restores the records and blobs of all owners until ctx ends. An owner that has started
+// counts toward a majority only after that. getRank returns the proxy's index in the inventory.
+func (c *Client) RunRepairs(ctx context.Context, getRank func() int) {
+	r := &repairer{client: c, due: c.repairDue, watchers: map[string]context.CancelFunc{}, planned: make(signal, 1)}
+	defer r.workers.Wait()
+	r.workers.Go(func() { r.copyBlobs(ctx) })
+	retry := backoff.Backoff{Minimum: 100 * time.Millisecond, Maximum: time.Minute}
+	var retryTimer <-chan time.Time
+	for r.due.notify(); ctx.Err() == nil; {
+		select {
+		case <-r.due:
+		case <-retryTimer:
+		case <-ctx.Done():
+		}
+		rank := getRank()
+		if c.isRepairer.Store(rank >= 0 && rank < repairerCount); !c.isRepairer.Load() {
+			r.setWatchers(ctx, nil)
+			continue
+		}
+		r.setWatchers(ctx, c.listOwnerNames())
+		if !sleep.For(ctx, repairDelay+time.Duration(rank)*repairStagger) {
+			return
+		}
+		select {
+		case <-r.due:
+			r.setWatchers(ctx, c.listOwnerNames())
+		default:
+		}
+		copies, isComplete := c.repairRecords(ctx)
+		r.plan.Store(&copies)
+		r.planned.notify()
+		if retryTimer = nil; isComplete {
+			retry.RecordSuccess()
+		} else {
+			retryTimer = time.After(retry.RecordFailure())
+		}
+	}
+}
+
+func (r *repairer) setWatchers(ctx context.Context, ownerNames []string) {
+	for name, cancel := range r.watchers {
+		if !slices.Contains(ownerNames, name) {
+			cancel()
+			delete(r.watchers, name)
+		}
+	}
+	for _, name := range ownerNames {
+		if r.watchers[name] == nil {
+			ctx, cancel := context.WithCancel(ctx)
+			r.watchers[name] = cancel
+			r.workers.Go(func() { r.watchOwner(ctx, name) })
+		}
+	}
+}
+
+func (r *repairer) watchOwner(ctx context.Context, ownerName string) {
+	absence := time.AfterFunc(absenceTimeout, r.due.notify)
+	defer absence.Stop()
+	for retry := (backoff.Backoff{Minimum: 50 * time.Millisecond, Maximum: 250 * time.Millisecond}); ; {
+		if watch, err := r.client.startCall(ctx, ownerName, repairDialTimeout, callRequest{Operation: operationWatch}); err == nil {
+			for watch.timeout = 0; watch.receive(new(int)) == nil; r.due.notify() {
+				absence.Stop()
+				retry.RecordSuccess()
+			}
+			watch.close()
+			absence.Reset(absenceTimeout)
+		}
+		if !sleep.For(ctx, retry.RecordFailure()) {
+			return
+		}
+	}
+}
+
+// copyBlobs drops the rest of a plan once there is a later one.
+func (r *repairer) copyBlobs(ctx context.Context) {
+	retry := backoff.Backoff{Minimum: time.Second, Maximum: 5 * time.Minute}
+	retryTimer := time.AfterFunc(time.Hour, r.due.notify)
+	defer retryTimer.Stop()
+	for retryTimer.Stop(); ; {
+		select {
+		case <-r.planned:
+		case <-ctx.Done():
+			return
+		}
+		var copies errgroup.Group
+		copies.SetLimit(concurrentCopyCount)
+		plan := r.plan.Load()
+		for _, planned := range *plan {
+			if r.plan.Load() == plan {
+				copies.Go(func() error { return r.client.copyBlob(ctx, planned) })
+			}
+		}
+		if err := copies.Wait(); err == nil {
+			retry.RecordSuccess()
+		} else if ctx.Err() == nil {
+			slog.Warn("a blob of a visit was not copied", "error", err)
+			retryTimer.Reset(retry.RecordFailure())
+		}
+	}
+}
