@@ -87,7 +87,7 @@ func (c *codec) codeOwnership(a *Attributes) {
 
 func (c *codec) codeOperation(o *Operation) {
 	codeInteger(c, &o.Kind, math.MaxUint8)
-	if o.Kind != AddAccount && o.Kind != AddLogin {
+	if o.Kind != AddAccount && o.Kind != AddLogin && o.Kind != ReportDirectory {
 		c.codePath(&o.Path)
 	}
 	switch o.Kind {
@@ -129,6 +129,7 @@ func (c *codec) codeOperation(o *Operation) {
 		c.codeTime(&o.StartTime)
 		c.codeTime(&o.EndTime)
 	case ReportDirectory:
+		codeBytes(c, &o.Path, PathSizeLimit)
 		codeInteger(c, &o.Channel, math.MaxUint32)
 	default:
 		c.isInvalid = true

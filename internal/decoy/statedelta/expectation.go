@@ -62,7 +62,9 @@ func (e *Expectation) Add(operations []Operation) {
 		case Rename:
 			e.renameTree(o.Source, o.Path)
 		case ReportDirectory:
-			e.Directories[o.Channel] = o.Path
+			if e.Directories[o.Channel] = o.Path; o.Path == "" {
+				delete(e.Directories, o.Channel)
+			}
 		}
 	}
 }
@@ -138,4 +140,9 @@ func (e *Expectation) ListFiles() []ExpectedFile {
 		files = append(files, file)
 	}
 	return files
+}
+
+// ListVolatileFiles returns those of ListFiles that have Content.
+func (e *Expectation) ListVolatileFiles() []ExpectedFile {
+	return slices.DeleteFunc(e.ListFiles(), func(file ExpectedFile) bool { return file.Content == nil })
 }

@@ -52,8 +52,8 @@ const (
 	AddAccount
 	// AddLogin records a terminal session of User on pts/0, from StartTime to EndTime.
 	AddLogin
-	// ReportDirectory gives Path as the working directory of the shell on Channel. It matters
-	// only in an expected delta, and only while that channel is open.
+	// ReportDirectory gives Path as the working directory of the shell on Channel, or is empty if
+	// that cannot be compared. It matters only in an expected delta, and only while that channel is open.
 	ReportDirectory
 )
 

@@ -23,6 +23,7 @@
 package shell
 
 import (
+	"encoding/json"
 	"net"
 	"slices"
 	"strconv"
@@ -66,7 +67,23 @@ const (
 	// KindForwardResult is the first output for KindForward. It is empty if the
 	// connection succeeded, and otherwise carries sshd's text for the failure.
 	KindForwardResult
+	// KindHangUp is the kind of NewHangUp. It is never stored.
+	KindHangUp
+	// KindAccountQuery is the kind of NewAccountQuery and of its reply. It is never stored.
+	KindAccountQuery
 )
+
+// NewHangUp returns the input that tells a bundled emulator that the attacker has disconnected. The emulator hangs up
+// its terminals, lets its other programs finish without stdin and stdout, reports their deltas, and closes the connection.
+func NewHangUp() protocol.Message {
+	return protocol.Message{Kind: KindHangUp, Flags: protocol.Continue}
+}
+
+// NewAccountQuery returns the input that a bundled emulator answers with a JSON protocol.StoredAccount, after earlier deltas.
+func NewAccountQuery(query protocol.AccountQuery) protocol.Message {
+	data, _ := json.Marshal(query) // It has only strings, bytes and a Boolean.
+	return protocol.Message{Kind: KindAccountQuery, Data: data}
+}
 
 // UnknownHostText is the KindForwardResult for a name that does not resolve.
 const UnknownHostText = "Name or service not known"

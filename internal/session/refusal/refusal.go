@@ -32,7 +32,7 @@ const (
 func BuildSubstitutes(protocolName string, refused []protocol.Message, refusal protocol.Message) []protocol.Message {
 	if protocolName == "ssh" && refusal.Command != "" {
 		completed, rest := protocol.SplitRefusal(refusal.Command)
-		return buildShellSubstitutes(refused, completed, rest)
+		return buildShellSubstitutes(refused, completed, rest, protocol.GetFailureText(refusal))
 	}
 	substitute := refused[0]
 	substitute.Data = buildFailingRequest(protocolName, substitute)
@@ -43,8 +43,11 @@ func BuildSubstitutes(protocolName string, refused []protocol.Message, refusal p
 }
 
 // buildShellSubstitutes runs the part of the command that is completed, and fails in place of rest.
-func buildShellSubstitutes(refused []protocol.Message, completed, rest string) []protocol.Message {
+func buildShellSubstitutes(refused []protocol.Message, completed, rest, failureText string) []protocol.Message {
 	failure := forkFailure
+	if failureText != "" {
+		failure = "(echo " + quoteText(failureText) + " >&2; exit 1)"
+	}
 	if refused[0].Has(protocol.Interactive) {
 		failure = "{ history -s " + quoteText(completed+rest) + "; " + failure + "; }"
 	}

@@ -21,11 +21,12 @@ type channel struct {
 	// replyIndex counts the session's outputs before the channel's latest input.
 	replyIndex int
 	hasEnded   bool
-	// isRefused is set if a refusal ended the program.
-	isRefused bool
-	shellName string
-	command   kernel.Command
-	history   shellHistory
+	// refusalStatus is not 0 if a refusal ended the program.
+	refusalStatus int
+	shellName     string
+	command       kernel.Command
+	// reportedDirectory is the Path of the latest statedelta.ReportDirectory, or the initial directory.
+	reportedDirectory string
 
 	// process is nil until the program starts. terminal and sftp are optional.
 	process        *kernel.Process
@@ -53,6 +54,7 @@ func (c *channel) startProgram(request protocol.Message) {
 		Directory: system.FindHomeDirectory(),
 		Files:     [...]kernel.File{&c.stdin, outputStream{c, shell.KindData}, outputStream{c, shell.KindStderr}},
 	}
+	c.reportedDirectory = c.process.Directory.GetPath().Data
 	if c.setup.Terminal != nil && request.Kind != shell.KindSubsystem {
 		c.terminal = newTerminal(c)
 		c.process.Terminal, c.process.Files = &c.terminal.Terminal, [...]kernel.File{c.terminal, c.terminal, c.terminal}
@@ -101,8 +103,7 @@ func (c *channel) runLoginShell(p *kernel.Process, isFirst bool) int {
 	if c.terminal == nil {
 		return bash.RunLogin(p, c.setup.Environment)
 	}
-	c.terminal.editor.LoadHistory(p.GetInitialHistory())
-	return bash.RunInteractive(p, c.setup.Environment, mode, c.readHistoryLine)
+	return bash.RunInteractive(p, c.setup.Environment, mode, c.terminal.loadHistory, c.terminal.readLine)
 }
 
 // HasOpaqueInput implements kernel.Owner.
@@ -144,7 +145,7 @@ func (c *channel) handleInput(input protocol.Message) {
 func (c *channel) reportBoundary() {
 	if c.owesBoundary && c.stdin.IsAwaited() {
 		c.owesBoundary = false
-		c.queueReplyEnd(protocol.Message{Channel: c.number, Flags: protocol.Script})
+		c.session.queueOutput(protocol.Message{Channel: c.number, Flags: protocol.Script})
 	}
 }
 
@@ -156,8 +157,8 @@ func (c *channel) endIfFinished() {
 		return
 	}
 	exit := protocol.Message{Channel: c.number, Kind: shell.KindExitStatus, Data: strconv.AppendInt(nil, int64(p.Status), 10)}
-	if c.isRefused {
-		exit.Data = []byte(strconv.Itoa(bash.StatusForkFailure))
+	if c.refusalStatus != 0 {
+		exit.Data = []byte(strconv.Itoa(c.refusalStatus))
 	} else if p.Signal != "" {
 		exit.Kind, exit.Data = shell.KindExitSignal, []byte(p.Signal)
 	}
@@ -167,7 +168,7 @@ func (c *channel) endIfFinished() {
 }
 
 func (c *channel) end() {
-	c.queueReplyEnd(protocol.Message{Channel: c.number, Kind: shell.KindClose, Flags: protocol.End})
+	c.session.queueOutput(protocol.Message{Channel: c.number, Kind: shell.KindClose, Flags: protocol.End})
 	c.hasEnded = true
 	delete(c.session.channels, c.number)
 	if c.terminal != nil {

@@ -90,8 +90,6 @@ func TestUnknownTerminalStateEscalates(t *testing.T) {
 		lines []string
 		run   func(*probe.Client) probe.Reply
 	}{
-		"history file":       {"xterm", []string{"exit"}, func(c *probe.Client) probe.Reply { return c.RunCommand("ls -a") }},
-		"loaded history":     {"xterm", []string{"exit"}, func(c *probe.Client) probe.Reply { c.StartTerminal("xterm", 80); return pressUp(c) }},
 		"joined lines":       {"xterm", []string{"true &&", "true"}, pressUp},
 		"quick substitution": {"xterm", []string{"echo abc"}, func(c *probe.Client) probe.Reply { return c.TypeLine("^abc^def") }},
 		"padding": {"vt100", nil, func(c *probe.Client) probe.Reply {

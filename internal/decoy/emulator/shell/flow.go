@@ -102,8 +102,10 @@ func (c *channel) resumePrograms() {
 		input := c.deferred.popMessage()
 		s.advance(&input)
 		// Only a withheld reply counts towards isOutputFull.
-		for range len(s.output) {
-			s.takeOutput()
+		for range len(s.output) + len(s.stateOutputs) {
+			if !s.takeStateOutput() && len(s.output) > 0 {
+				s.takeOutput()
+			}
 		}
 	}
 }
@@ -126,7 +128,7 @@ func (c *channel) reportPause() {
 func (s *session) waitForCapacity(input protocol.Message) {
 	for s.err == nil {
 		switch c := s.channels[input.Channel]; {
-		case c != nil && len(input.Data) > 0 && c.getUnreadInputSize() >= shell.MaxUnreadInputSize:
+		case c != nil && !isStateInput(input) && len(input.Data) > 0 && c.getUnreadInputSize() >= shell.MaxUnreadInputSize:
 			restore := s.credits.WaiveCredits()
 			s.changed.Broadcast()
 			s.changed.Wait()

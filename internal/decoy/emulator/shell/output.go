@@ -92,7 +92,7 @@ func (c *channel) findLastOutput() *protocol.Message {
 // AddReplyFlags sets flags on the first unread message of the current reply.
 // Read cannot run before the processes wait, so that is normally its very first.
 func (c *channel) AddReplyFlags(flags protocol.Flags) {
-	if c.hasEnded {
+	if c.session.deltaFlags |= flags & (protocol.Persistent | protocol.Unsupported); c.hasEnded {
 		return
 	}
 	reply := c.listUnreadReply()
@@ -112,15 +112,7 @@ func (c *channel) AddReplyFlags(flags protocol.Flags) {
 func (c *channel) endExchange() {
 	if last := c.findLastOutput(); last != nil && !last.Has(protocol.End) {
 		last.Flags |= protocol.End
-		c.session.system.FileSystem.ReportStoredFiles(last)
-		c.reportHistory(last)
 	} else if !c.hasEnded {
-		c.queueReplyEnd(protocol.EndMarker(c.number))
+		c.session.queueOutput(protocol.EndMarker(c.number))
 	}
-}
-
-func (c *channel) queueReplyEnd(output protocol.Message) {
-	c.session.system.FileSystem.ReportStoredFiles(&output)
-	c.reportHistory(&output)
-	c.session.queueOutput(output)
 }

@@ -1,12 +1,6 @@
 package shell_test
 
-import (
-	"strings"
-	"testing"
-
-	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/shell"
-)
+import "testing"
 
 func TestRecallMatchesReadline(t *testing.T) {
 	const up, down, killLeft = "\x1b[A", "\x1b[B", "\x15"
@@ -20,10 +14,8 @@ func TestRecallMatchesReadline(t *testing.T) {
 			for _, locale := range []string{"C", "C.UTF-8"} {
 				t.Run(name+" "+term+" "+locale, func(t *testing.T) {
 					t.Parallel()
-					binding := newBinding("root")
-					endTime := binding.StartTime.UnixMilli() - 1000
-					binding.EarlierLogins = &protocol.EarlierLogins{{User: "root", StartTime: endTime, EndTime: endTime, History: test.history}}
-					pair := openPairWithBinding(t, binding, "LANG="+locale)
+					pair := openPair(t, "root", "LANG="+locale)
+					pair.expectExact(runCommand("printf '" + test.history + "' > .bash_history"))
 					pair.expectExact(startTerminal(term, 80))
 					pair.expectExact(typeLine(test.keys))
 				})
@@ -32,16 +24,14 @@ func TestRecallMatchesReadline(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOfARecallFromARemovedHistoryFile(t *testing.T) {
-	binding := newBinding("root")
-	endTime := binding.StartTime.UnixMilli() - 1000
-	binding.EarlierLogins = &protocol.EarlierLogins{{User: "root", StartTime: endTime, EndTime: endTime, History: "echo saved\n"}}
-	client := openClient(t, getFixture(t).emulator.Open, binding)
-	if output := client.RunCommand("rm .bash_history && echo removed").GetText(shell.KindData); output != "removed\n" {
-		t.Fatalf("rm printed %q, expected its success", output)
-	}
-	client.StartTerminal("xterm", 80)
-	if output := client.TypeLine("\x1b[A").GetText(shell.KindData); !strings.Contains(output, "saved") {
-		t.Errorf("signals-5 no longer shows: the up arrow printed %q; remove this test and its README entry", output)
+func TestRecallFollowsTheHistoryFile(t *testing.T) {
+	for _, change := range []string{"true", "rm .bash_history", "echo pwd > .bash_history"} {
+		pair := openPair(t, "root")
+		pair.expectExact(startTerminal("xterm", 80))
+		pair.expectExact(typeLine("echo saved"))
+		pair.expectExact(typeLine("exit"))
+		pair.expectExact(runCommand("ls -a; cat .bash_history; " + change))
+		pair.expectExact(startTerminal("xterm", 80))
+		pair.expectExact(typeLine("\x1b[A\x1b[A"))
 	}
 }

@@ -24,6 +24,16 @@ func (s *session) keepOutput() {
 	}
 }
 
+// findFirstChange returns the index of the first unread output that is new or has changed since checkpoint.
+func (s *session) findFirstChange(checkpoint outputCheckpoint) int {
+	if index := checkpoint.messageCount - 1; index >= 0 {
+		if last := s.output[index]; len(last.Data) != len(checkpoint.lastMessage.Data) || last.Flags != checkpoint.lastMessage.Flags {
+			return index
+		}
+	}
+	return checkpoint.messageCount
+}
+
 // KeepOutput implements kernel.Owner.
 func (c *channel) KeepOutput() { c.session.keepOutput() }
 
@@ -31,11 +41,14 @@ func (c *channel) KeepOutput() { c.session.keepOutput() }
 func (c *channel) GetCommand() *kernel.Command { return &c.command }
 
 // flagRefusal starts a new reply, since one message can describe only one refusal.
-func (c *channel) flagRefusal(description string) {
+func (c *channel) flagRefusal(description, failureText string) {
 	c.AddReplyFlags(protocol.Unsupported)
 	s, reply := c.session, c.listUnreadReply()
 	if index := slices.IndexFunc(reply, func(output protocol.Message) bool { return output.Channel == c.number }); index >= 0 {
 		reply[index].Command, s.outputSize = description, s.outputSize+len(description)
+		if failureText != "" && len(reply[index].Fields) < protocol.MaxFieldCount-1 {
+			protocol.SetFailureText(&reply[index], failureText)
+		}
 		if t := c.terminal; t != nil && t.report.EndOffset > 0 && len(reply[index].Fields) < protocol.MaxFieldCount {
 			protocol.SetRefusedKeyOffset(&reply[index], t.report.EndOffset)
 		}
@@ -43,24 +56,29 @@ func (c *channel) flagRefusal(description string) {
 	c.replyIndex = s.readCount + len(s.output)
 }
 
-// Refuse implements kernel.Owner with the failure of bash at the process limit,
-// or that of sftp-server for a system call that lacks resources.
-func (c *channel) Refuse(description string) {
+// Refuse implements kernel.Owner with failure,
+// or with that of sftp-server for a system call that lacks resources.
+func (c *channel) Refuse(description string, failure kernel.Failure) {
 	s := c.session
 	clear(s.output[s.checkpoint.messageCount:])
 	s.output, s.outputSize = s.output[:s.checkpoint.messageCount], s.checkpoint.size
 	if len(s.output) > 0 {
 		s.output[len(s.output)-1] = s.checkpoint.lastMessage
 	}
-	defer c.flagRefusal(description)
+	defer c.flagRefusal(description, failure.Text)
 	if c.sftp != nil {
 		s.queueOutput(shell.NewSFTPReply(c.number, c.sftp.FormatFailure()))
 		return
 	}
-	c.isRefused = c.process.HasExited
+	if c.process.HasExited {
+		c.refusalStatus = failure.Status
+	}
 	const retryCount, cause = 4, "Resource temporarily unavailable\n"
 	prefix := c.shellName + ": fork: "
 	message := text.New(strings.Repeat(prefix+"retry: "+cause, retryCount) + prefix + cause)
+	if failure.Text != "" {
+		message = text.New(failure.Text + "\n")
+	}
 	if c.terminal != nil {
 		c.queueStream(shell.KindData, 0, message.ReplaceAll("\n", "\r\n"))
 	} else {

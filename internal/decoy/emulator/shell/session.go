@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/emulator/shell/kernel"
 	"decoysplice/internal/decoy/emulator/shell/profile"
+	"decoysplice/internal/decoy/statedelta"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
@@ -57,6 +59,16 @@ type session struct {
 	checkpoint outputCheckpoint
 	// hasVisibleOutput is set if the current call of advance has queued more than flags.
 	hasVisibleOutput bool
+	// deltaFlags has Unsupported if the current call of advance has flagged a reply so, and
+	// Persistent from a write until its report.
+	deltaFlags protocol.Flags
+
+	stateOutputs    []stateOutput
+	stateOutputSize int
+	// remainingBytes is the quota of further deltas.
+	remainingBytes int64
+	// expectation is nil unless an expected delta has arrived since the last state check.
+	expectation *statedelta.Expectation
 
 	credits *shell.OutputCredits
 	// withheld holds the messages that have left output and wait for a credit of their channel.
@@ -66,7 +78,7 @@ type session struct {
 }
 
 func (e emulator) Open(binding protocol.Binding) (protocol.Conn, error) {
-	s := &session{plan: shell.NewPIDPlan(binding), channels: map[uint32]*channel{}}
+	s := &session{plan: shell.NewPIDPlan(binding), channels: map[uint32]*channel{}, remainingBytes: math.MaxInt64}
 	s.credits, s.withheld = shell.NewOutputCredits(binding), map[uint32]*messageQueue{}
 	s.changed = sync.NewCond(&s.mutex)
 	s.system = kernel.NewSystem(e.profile, binding, func() {
@@ -88,8 +100,14 @@ func (s *session) Write(inputs ...protocol.Message) error {
 			s.changed.Broadcast()
 			continue
 		}
-		s.waitForCapacity(input)
-		if c := s.channels[input.Channel]; s.err != nil || s.isHalfClosed || c != nil && c.deferInput(input) {
+		if input.Kind == protocol.KindStateCheck {
+			s.waitForSleeps()
+		}
+		if s.waitForCapacity(input); s.err == nil && isStateInput(input) {
+			s.handleStateInput(input)
+			continue
+		}
+		if c := s.channels[input.Channel]; s.err != nil || s.isHalfClosed && input.Kind != shell.KindHangUp || c != nil && c.deferInput(input) {
 			continue
 		}
 		s.setReplayLag(input)
@@ -129,6 +147,7 @@ func (s *session) Read() (protocol.Message, error) {
 		switch {
 		case len(s.ready.messages) > 0:
 			return s.ready.popMessage(), nil
+		case s.takeStateOutput():
 		case s.releaseWithheldOutput():
 		case len(s.output) > 0:
 			s.takeOutput()
@@ -168,6 +187,7 @@ func (s *session) advance(input *protocol.Message) {
 	defer s.recoverFromPanic()
 	s.keepOutput()
 	s.hasVisibleOutput = false
+	start := s.checkpoint
 	if input != nil {
 		s.handleInput(*input)
 	}
@@ -177,9 +197,10 @@ func (s *session) advance(input *protocol.Message) {
 		c.reportBoundary()
 		c.endIfFinished()
 	}
-	if s.hasVisibleOutput {
-		s.system.Changes.Commit()
+	if s.hasVisibleOutput || s.system.FileSystem.GetPendingSize() >= streamedSize {
+		s.system.Commit()
 	}
+	s.reportChanges(s.readCount + s.findFirstChange(start))
 	s.checkpoint = outputCheckpoint{}
 }
 
@@ -189,14 +210,12 @@ func (s *session) handleInput(input protocol.Message) {
 		s.system.RaiseLastPID(s.plan.Advance())
 	}
 	s.system.ResetBudget()
+	s.system.LogIn()
 	switch c := s.channels[input.Channel]; {
 	case input.Kind == protocol.KindCloseWrite:
-		s.isHalfClosed = true
-		for number, c := range s.channels {
-			if c.hasInputEOF = true; c.process == nil {
-				delete(s.channels, number)
-			}
-		}
+		s.closeInput()
+	case input.Kind == shell.KindHangUp:
+		s.hangUp()
 	case c != nil:
 		c.replyIndex = s.readCount + len(s.output)
 		s.system.SetOwner(c)
@@ -214,7 +233,16 @@ func (s *session) handleInput(input protocol.Message) {
 	}
 }
 
-func (s *session) isOutputFull() bool { return s.outputSize >= outputSizeLimit }
+func (s *session) closeInput() {
+	s.isHalfClosed = true
+	for number, c := range s.channels {
+		if c.hasInputEOF = true; c.process == nil {
+			delete(s.channels, number)
+		}
+	}
+}
+
+func (s *session) isOutputFull() bool { return s.outputSize+s.stateOutputSize >= outputSizeLimit }
 
 func (s *session) queueOutput(message protocol.Message) {
 	s.output, s.outputSize = append(s.output, message), s.outputSize+message.Size()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"decoysplice/internal/decoy/emulator/shell/bash"
 	"decoysplice/internal/decoy/emulator/shell/kernel"
@@ -19,9 +20,12 @@ import (
 // the kernel's canonical mode.
 type terminal struct {
 	kernel.Terminal
-	channel               *channel
-	editor                readline.Editor
-	isEditing, hasHistory bool
+	channel   *channel
+	editor    readline.Editor
+	isEditing bool
+	startTime time.Time
+	// savedHistory is the end of the history file, until the first prompt has reported it.
+	savedHistory string
 	// unreadKeys were taken from stdin at an earlier prompt.
 	unreadKeys string
 	// partialLine is the line that canonical mode has not delivered yet.
@@ -39,7 +43,7 @@ type terminal struct {
 
 func newTerminal(c *channel) *terminal {
 	request, system := c.setup.Terminal, c.session.system
-	t := &terminal{channel: c, chunkOffsets: []int64{0, 0}}
+	t := &terminal{channel: c, chunkOffsets: []int64{0, 0}, startTime: system.FileSystem.GetTime()}
 	t.eraseKey, t.isUTF8 = byte(findMode(request.Modes, modeErase, '\x7f')), findMode(request.Modes, modeUTF8, 0) != 0
 	system.HasOpenedTerminal = true
 	t.File, t.ColumnCount = t, getColumnCount(request.Size)
@@ -50,7 +54,6 @@ func newTerminal(c *channel) *terminal {
 		c.setup.Environment = append(c.setup.Environment, "TERM="+request.Term)
 	}
 	t.editor.IsDumb = request.Term == "dumb" || !slices.Contains(system.Profile.ListLines(profile.KeyTerminalTypes), request.Term)
-	t.editor.HasUnknownHistory = system.HasSavedHistory
 	t.editor.IsXterm = strings.HasPrefix(request.Term, "xterm")
 	system.EscalateUnless(hasDefaultModes(request.Modes))
 	return t
@@ -83,6 +86,12 @@ func (t *terminal) Write(p *kernel.Process, data text.Text) error {
 	return nil
 }
 
+// loadHistory implements bash.HistoryLoader.
+func (t *terminal) loadHistory(content string, isKnown bool) {
+	t.savedHistory = protocol.TrimHistory(content, protocol.SavedHistorySizeLimit)
+	t.editor.LoadHistory(t.savedHistory, isKnown && len(t.savedHistory) == len(content))
+}
+
 // readLine implements bash.LineReader.
 func (t *terminal) readLine(prompt text.Text) (string, error) {
 	c, p := t.channel, t.channel.process
@@ -90,6 +99,10 @@ func (t *terminal) readLine(prompt text.Text) (string, error) {
 	t.editor.HasUnknownHistory = t.editor.HasUnknownHistory || p.HasHistorySettings || prompt.Data == bash.ContinuationPrompt // bash joins the lines
 	c.writeStream(p, shell.KindData, 0, t.editor.Start(prompt))
 	c.endExchange()
+	if prompt := c.findLastOutput(); prompt != nil && t.savedHistory != "" {
+		protocol.AddHistoryChange(prompt, protocol.HistoryChange{IsReset: true, Text: t.savedHistory})
+	}
+	t.savedHistory = ""
 	t.isEditing = true
 	defer func() { t.isEditing, t.translatedLine = false, "" }()
 	t.keyCount -= int64(len(t.partialLine)) // receiveKeys counts them again
@@ -110,7 +123,6 @@ func (t *terminal) readLine(prompt text.Text) (string, error) {
 		c.writeStream(p, shell.KindData, 0, text.New(result.Trailer))
 		switch result.Outcome {
 		case readline.Accepted:
-			t.hasHistory = t.hasHistory || result.Line != ""
 			return cmp.Or(t.translatedLine, result.Line), nil
 		case readline.Interrupted:
 			return "", bash.ErrInterrupted
@@ -197,9 +209,7 @@ func (t *terminal) resize(size shell.Size) {
 // hangUp kills a shell that has not exited, and its jobs with it.
 func (t *terminal) hangUp() {
 	t.IsClosed = true
-	if t.hasHistory {
-		t.channel.session.system.ReportSavedHistory()
-	}
+	t.channel.session.system.RecordLogin(t.startTime)
 	for _, p := range t.channel.session.system.ListProcesses() {
 		if p.Terminal == &t.Terminal && !t.channel.process.HasExited {
 			p.Kill("HUP")

@@ -143,8 +143,9 @@ func (s *interpreter) runUnset(arguments []text.Text) int {
 	for _, name := range arguments {
 		s.RequireSupport(syntax.ValidName(name.Data) && !controlVariable.MatchString(name.Data) && name.Data != "HOME")
 		delete(s.variables, name.Data)
-		s.observeHistoryVariable(name.Data)
-		s.hasUnsetHistoryFile = s.hasUnsetHistoryFile || name.Data == "HISTFILE"
+		if slices.Contains([]string{"HISTFILE", "HISTFILESIZE", "HISTSIZE"}, name.Data) && !slices.Contains(s.unsetHistoryVariables, name.Data) {
+			s.unsetHistoryVariables = append(slices.Clip(s.unsetHistoryVariables), name.Data)
+		}
 	}
 	return 0
 }

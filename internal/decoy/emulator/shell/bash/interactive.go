@@ -21,8 +21,11 @@ var ErrInterrupted = errors.New("interrupted")
 // other than ErrInterrupted is the end of the input.
 type LineReader func(prompt text.Text) (string, error)
 
+// HistoryLoader makes the lines of a history file recallable. Unless isKnown, bash may have read others.
+type HistoryLoader func(content string, isKnown bool)
+
 // RunInteractive is a login shell on p.Terminal. mode selects its start-up state.
-func RunInteractive(p *kernel.Process, environment []string, mode string, readLine LineReader) int {
+func RunInteractive(p *kernel.Process, environment []string, mode string, loadHistory HistoryLoader, readLine LineReader) int {
 	key := profile.FormatShellKey(p.Account.UID == 0, mode)
 	s := newInterpreter(p, buildEnvironment(p, mode, environment))
 	p.Environment = s.listEnvironment(p.Arguments[0]) // it determines readline's locale
@@ -33,9 +36,13 @@ func RunInteractive(p *kernel.Process, environment []string, mode string, readLi
 		s.aliases[name] = strings.Trim(value, "'")
 	}
 	s.ServeCommands()
+	loadHistory(s.loadHistory())
 	for s.isInterrupted = false; s.canContinue(); s.isInterrupted = false {
 		s.reportFinishedJobs()
-		switch command, err := s.readCommand(readLine); {
+		command, err := s.readCommand(readLine)
+		s.addHistory(command.source.String())
+		historyLimit := s.getHistoryLimit("HISTSIZE")
+		switch {
 		case errors.Is(err, ErrInterrupted):
 			s.runCompleteLines(command)
 			s.status = statusInterrupted
@@ -46,7 +53,9 @@ func RunInteractive(p *kernel.Process, environment []string, mode string, readLi
 		default:
 			s.runInputCommand(command)
 		}
+		s.applyHistorySize(historyLimit)
 	}
+	s.saveHistory()
 	return s.status
 }
 

@@ -20,6 +20,8 @@ type pendingCommand struct {
 	delimiter string
 	// isCutShort is set if an unfinished command has exceeded the parser's limits.
 	isCutShort bool
+	// parseError is the parser's result for outline.
+	parseError error
 }
 
 // addLine appends line to c, and reports whether c is complete.
@@ -33,6 +35,7 @@ func (s *interpreter) addLine(c *pendingCommand, line string) (isComplete bool) 
 	isContinued := c.outline != ""
 	c.outline, c.delimiter = c.outline+line, ""
 	_, err := s.parseSource(c.outline)
+	c.parseError = err
 	if delimiter, isOpen := findOpenHereDocument(err); isOpen {
 		c.delimiter = delimiter + "\n"
 		return false

@@ -28,8 +28,6 @@ const (
 	statusNotExecutable = 126
 	statusNotFound      = 127
 	statusInterrupted   = 130
-	// StatusForkFailure is the status of a command for which bash could not create a process.
-	StatusForkFailure = 254
 )
 
 // shellState is what a command can change in the shell that runs it.
@@ -48,8 +46,8 @@ type shellState struct {
 	hasRunProgram bool
 	// mayHaveAppendedVariable is true from the first cd, which can add OLDPWD after _, until an export.
 	mayHaveAppendedVariable bool
-	// hasUnsetHistoryFile is true once HISTFILE has lost the value that an interactive shell starts with.
-	hasUnsetHistoryFile bool
+	// unsetHistoryVariables have lost the values that an interactive shell starts with.
+	unsetHistoryVariables []string
 }
 
 // interpreter is one shell or subshell.
@@ -68,6 +66,8 @@ type interpreter struct {
 	// hasJobControl is true in an interactive shell, but not in its subshells.
 	hasJobControl bool
 	isInterrupted bool
+	// history is nil unless the shell is interactive.
+	history *history
 
 	// source is the text being run. lineOffset lines of input preceded it.
 	source                 string
@@ -121,13 +121,13 @@ func (s *interpreter) runInputCommand(command *pendingCommand) {
 
 // runInputPrefix runs source, which starts command. A refusal names all of command.
 func (s *interpreter) runInputPrefix(command *pendingCommand, source string) {
-	isRefused := s.RunCommand(strings.TrimSuffix(command.source.String(), "\n"), func() {
+	refusal, isRefused := s.RunCommand(strings.TrimSuffix(command.source.String(), "\n"), func() {
 		// No replay could type a key that IsTerminalKey as text.
 		s.RequireSupport(!s.isInteractive || !hasHistoryExpansion(source) && !strings.ContainsFunc(source, protocolshell.IsTerminalKey))
 		s.runSource(source, false)
 	})
 	if isRefused {
-		s.status, s.isExiting = StatusForkFailure, s.isExiting || command.isCutShort
+		s.status, s.isExiting = refusal.Status, s.isExiting || command.isCutShort
 	}
 }
 

@@ -126,7 +126,7 @@ func (s *interpreter) mayTruncateHistoryFile(value string) bool {
 	filePath := s.variables["HOME"].value.Data + "/.history" // readline's default
 	if stored, exists := s.variables["HISTFILE"]; exists && !stored.isUnset {
 		filePath = stored.value.Data
-	} else if s.isInteractive && !s.hasUnsetHistoryFile {
+	} else if s.isInteractive && !slices.Contains(s.unsetHistoryVariables, "HISTFILE") {
 		filePath = s.Account.Home + "/.bash_history"
 	}
 	file, err := s.Stat(filePath)
@@ -136,7 +136,6 @@ func (s *interpreter) mayTruncateHistoryFile(value string) bool {
 func (s *interpreter) storeVariable(name string, stored variable) {
 	s.RequireSupport(s.canAssign(name, stored.value.Data))
 	s.HasHistorySettings = s.HasHistorySettings || s.isInteractive && (name == "HISTSIZE" || name == "HISTCONTROL" || name == "HISTIGNORE")
-	s.observeHistoryVariable(name)
 	size := len(name) + stored.value.EstimateMemory()
 	for otherName, other := range s.variables {
 		size += len(otherName) + other.value.EstimateMemory()
@@ -149,11 +148,6 @@ func (s *interpreter) storeVariable(name string, stored variable) {
 	if s.SurvivesRefusal() {
 		s.ReportStoredValue(stored.value)
 	}
-}
-
-// observeHistoryVariable is given each variable that is assigned or unset.
-func (s *interpreter) observeHistoryVariable(name string) {
-	s.HasHistoryVariables = s.HasHistoryVariables || strings.HasPrefix(name, "HIST")
 }
 
 func (s *interpreter) listExportedNames() []string {

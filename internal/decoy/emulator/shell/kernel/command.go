@@ -21,6 +21,9 @@ type Command struct {
 	changeCommitCount int
 }
 
+// IsRunning reports whether the command has begun and not ended.
+func (c *Command) IsRunning() bool { return c.isRunning }
+
 func (s *System) markStatementChange() {
 	if c := s.owner.GetCommand(); !c.hasChanges {
 		c.hasChanges, c.changeCommitCount = true, s.Changes.CommitCount

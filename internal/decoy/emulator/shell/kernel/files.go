@@ -46,6 +46,9 @@ func (f DiskFile) Write(p *Process, data text.Text) error {
 		p.ReportStoredValue(data)
 		isRestorable := !p.Binding.HasExternalMachines && !p.Binding.HasRealServers // Their barriers restore no file.
 		p.RequireSupport(isRestorable || !data.DependsOnTime())
+		if p.FileSystem.GetPendingSize() > reservedChangeSize && !p.HasMemory(data.Len()) {
+			p.Abort()
+		}
 	}
 	return f.File.Write(data)
 }

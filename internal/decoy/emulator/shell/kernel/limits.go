@@ -23,6 +23,8 @@ const (
 	memoryLimit       = 32 << 20
 	reservedMemory    = 1 << 20
 	sharedMemoryLimit = 256 << 20
+	// reservedChangeSize is the part of the unreported changes that does not count as memory. An upload stays below it.
+	reservedChangeSize = 4 << 20
 )
 
 var sharedMemory atomic.Int64
@@ -71,7 +73,7 @@ func (p *Process) Abort() {
 
 // HasMemory reports whether the session's processes may hold size more bytes.
 func (s *System) HasMemory(size int) bool {
-	size += s.Changes.MemorySize
+	size += s.Changes.MemorySize + int(max(s.FileSystem.GetPendingSize()-reservedChangeSize, 0))
 	for _, p := range s.processes {
 		size += p.MemorySize + p.VariableSize
 		if queue, ok := p.heldFiles[Stdin].(*Queue); ok && queue.isPipe {

@@ -61,9 +61,8 @@ type Process struct {
 	isReady         func() bool
 	resume          func() (struct{}, bool)
 	yield           func(struct{}) bool
-
-	// HasHistoryVariables is set once a shell has changed a variable that determines what it saves.
-	HasHistoryVariables bool
+	// isInShortSleep is true during a sleep that delays a reply within sleepTimeLimit.
+	isInShortSleep bool
 }
 
 // RaiseLastPID makes later PIDs exceed pid.
@@ -120,8 +119,9 @@ func (s *System) Run() {
 		for _, p := range s.ListProcesses() {
 			if p.isRunnable() && (!s.isRefusing || p.owner == s.owner) {
 				s.SetOwner(p.owner)
-				p.isReady, hasProgress = nil, true
+				p.isReady, hasProgress, s.running = nil, true, p
 				p.resume()
+				s.running = nil
 			}
 		}
 		if !hasProgress && s.isRefusing {
@@ -175,6 +175,10 @@ func (p *Process) Sleep(duration time.Duration) {
 	getTime := p.FileSystem.GetTime
 	if p.delaysReply() {
 		p.EscalateUnless(duration <= sleepTimeLimit-p.sleepTime)
+		if duration <= sleepTimeLimit-p.sleepTime {
+			p.isInShortSleep = true
+			defer func() { p.isInShortSleep = false }()
+		}
 		p.sleepTime, getTime = min(p.sleepTime+duration, sleepTimeLimit), time.Now
 	}
 	endTime, timer := getTime().Add(duration), time.AfterFunc(duration, p.wake)
@@ -188,6 +192,11 @@ func (p *Process) Sleep(duration time.Duration) {
 		}
 		return remainder <= 0 && (duration == 0 || p.runCount != startRunCount)
 	})
+}
+
+// HasShortSleep reports whether a reply waits for a sleep that has not escalated.
+func (s *System) HasShortSleep() bool {
+	return slices.ContainsFunc(s.processes, func(p *Process) bool { return p.isInShortSleep })
 }
 
 // delaysReply reports whether a parent waits for p, or a reader for the end of its output.

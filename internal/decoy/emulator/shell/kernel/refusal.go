@@ -30,8 +30,18 @@ type Owner interface {
 	// GetCommand returns the owner's record of its running command.
 	GetCommand() *Command
 	// Refuse replaces the output since KeepOutput with an Unsupported failure, whose Command is description.
-	Refuse(description string)
+	Refuse(description string, failure Failure)
 }
+
+// Failure is what the attacker sees of a refused command.
+type Failure struct {
+	Status int
+	// Text is a line of stderr. If it is empty, bash fails to fork.
+	Text string
+}
+
+// forkFailure has the status of a command for which bash could not create a process.
+var forkFailure = Failure{Status: 254}
 
 // SetOwner attributes the following changes and new processes to owner.
 func (s *System) SetOwner(owner Owner) {
@@ -43,18 +53,40 @@ func (s *System) SetOwner(owner Owner) {
 
 // Commit makes the changes and the output so far permanent, unless they are being refused.
 func (s *System) Commit() {
-	if !s.isRefusing {
-		s.Changes.Commit()
+	if s.isRefusing {
+		return
+	}
+	s.Changes.Commit()
+	if s.FileSystem.CommitOperations(); s.owner != nil {
 		s.owner.KeepOutput()
 	}
 }
 
+func (s *System) rollBack() {
+	s.Changes.Rollback()
+	s.FileSystem.DiscardOperations()
+}
+
 // MarkUnsupported refuses the current command, whose reply may differ from the full machine's.
-func (s *System) MarkUnsupported() {
-	if s.owner == nil || s.isRefusing {
+func (s *System) MarkUnsupported() { s.refuseCommand(forkFailure) }
+
+// MarkDiskFull implements vfs.Environment.
+func (s *System) MarkDiskFull() {
+	name := "bash"
+	if s.running != nil {
+		name = s.running.GetName()
+	}
+	s.refuseCommand(Failure{Status: 1, Text: name + ": write error: No space left on device"})
+}
+
+func (s *System) refuseCommand(failure Failure) {
+	if s.silence != notSilent {
+		s.silence = silentlyRefused
+		return
+	} else if s.owner == nil || s.isRefusing {
 		return
 	}
-	s.isRefusing = true
+	s.isRefusing, s.failure = true, failure
 	for _, p := range s.processes {
 		if p.owner == s.owner && p.isReady == nil && p.belongsToEarlierJob() {
 			s.owner.GetCommand().isRunning = false // The refusal may be the job's.
@@ -78,7 +110,7 @@ func (s *System) CheckSupport(input string) { s.RequireSupport(!s.Profile.IsUnsu
 // EscalateUnless escalates unless isExact is true, but refuses nothing. It
 // is for output that is true although the full machine's may differ, such as echo.
 func (s *System) EscalateUnless(isExact bool) {
-	if !isExact {
+	if !isExact && s.silence == notSilent {
 		s.owner.AddReplyFlags(protocol.Unsupported | protocol.Approximate)
 	}
 }
@@ -117,7 +149,7 @@ func (s *System) EscalateIfInputIsOpaque() { s.EscalateUnless(!s.owner.HasOpaque
 
 // MarkPersistent reports that the current input changed state that outlasts its reply.
 func (s *System) MarkPersistent() {
-	if s.owner != nil {
+	if s.owner != nil && s.silence == notSilent {
 		s.owner.AddReplyFlags(protocol.Persistent)
 		s.markStatementChange()
 	}
@@ -136,9 +168,9 @@ func (s *System) ReportStoredValue(value text.Text) {
 func (s *System) finishRefusal() {
 	const promptBudget = 1 << 20
 	description := s.describeRefusal()
-	s.Changes.Rollback()
+	s.rollBack()
 	s.isRefusing, s.budget = false, max(s.budget, promptBudget)
-	s.owner.Refuse(description)
+	s.owner.Refuse(description, s.failure)
 	s.Commit()
 }
 
@@ -150,10 +182,10 @@ func (p *Process) SurvivesRefusal() bool { return p.readsCommands }
 
 // RunCommand calls run as the command source. If p has not called ServeCommands, a
 // refusal instead applies to the command that started p.
-func (p *Process) RunCommand(source string, run func()) (isRefused bool) {
+func (p *Process) RunCommand(source string, run func()) (refusal Failure, isRefused bool) {
 	if !p.readsCommands || !p.IsAlive() {
 		run()
-		return false
+		return Failure{}, false
 	}
 	p.Commit()
 	p.BeginCommand(source)
@@ -163,12 +195,12 @@ func (p *Process) RunCommand(source string, run func()) (isRefused bool) {
 	for p.IsAlive() && slices.ContainsFunc(p.processes, func(other *Process) bool { return other != p && other.owner == p.owner && other.isRunnable() }) {
 		p.Yield()
 	}
-	p.isInCommand, isRefused = false, p.isRefusing
+	p.isInCommand, refusal, isRefused = false, p.failure, p.isRefusing
 	p.WaitUntil(func() bool { return !p.isRefusing })
 	for _, other := range p.processes {
 		other.outlivesCommand = other.outlivesCommand || other.owner == p.owner
 	}
 	p.Commit()
 	*p.owner.GetCommand() = Command{}
-	return isRefused
+	return refusal, isRefused
 }

@@ -8,8 +8,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +16,7 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/emulator/shell/vfs"
 	"decoysplice/internal/decoy/emulator/undo"
+	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
 )
@@ -29,10 +28,9 @@ type System struct {
 	Identity          profile.Identity
 	FileSystem        *vfs.FileSystem
 	HasOpenedTerminal bool
-	HasSavedHistory   bool
 	// HasHistorySettings is set once an interactive shell has changed which lines it recalls.
 	HasHistorySettings bool
-	// Account is the user of every process.
+	// Account is the user of every process, once LogIn has been called.
 	Account profile.Account
 	// Random has the same sequence on all emulators of a session, so that votes
 	// and failovers succeed even if data was derived from a random value.
@@ -45,8 +43,15 @@ type System struct {
 	// owner is that of the current input, or of the running process. It is nil before the first input.
 	owner      Owner
 	isRefusing bool
-	// historyFile is the result of createHistoryFile, or nil.
-	historyFile *vfs.Node
+	// failure is how the command fails that is being refused.
+	failure Failure
+	silence silence
+	// running is the process that Run has resumed, or nil.
+	running *Process
+
+	// addedAccounts and pastLogins are those of the visit's logins.
+	addedAccounts []profile.Account
+	pastLogins    []hostmodel.PastLogin
 
 	// wake makes the owner call Run. It is called from a timer's goroutine.
 	wake              func()
@@ -72,64 +77,7 @@ func NewSystem(recorded *profile.Profile, binding protocol.Binding, wake func())
 			node.Size = int64(content.Len())
 		}
 	}
-	name := cmp.Or(recorded.GetString(profile.KeyUser), binding.Login.User)
-	if index := slices.IndexFunc(recorded.Accounts, func(account profile.Account) bool { return account.Name == name }); index >= 0 {
-		s.Account = recorded.Accounts[index]
-	} else {
-		s.createAccount(name)
-	}
-	s.FileSystem.UID, s.FileSystem.GID = s.Account.UID, s.Account.GID
-	if history := binding.EarlierLogins.GetHistory(name); history.Content != "" {
-		s.createHistoryFile(history)
-	}
 	return s
-}
-
-// createHistoryFile does what a sandbox does for control.CreateHistory.
-func (s *System) createHistoryFile(history protocol.SavedHistory) {
-	home, err := s.FileSystem.Stat(s.FileSystem.Root, s.Account.Home)
-	if err != nil || home.UID != s.Account.UID {
-		return
-	}
-	homeTime := home.ModTime
-	file, err := s.FileSystem.Open(home, text.New(".bash_history"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err == nil && file.Write(text.New(history.Content)) == nil {
-		s.historyFile, home.ModTime = file.Node, homeTime
-		file.Node.AccessTime, file.Node.ModTime = history.ModTime, history.ModTime
-	}
-}
-
-// GetInitialHistory returns the history of earlier logins, and whether a new shell would read just that.
-func (s *System) GetInitialHistory() (content string, isCurrent bool) {
-	history, file := s.Binding.EarlierLogins.GetHistory(s.Account.Name), s.historyFile
-	return history.Content, history.Content == "" ||
-		file != nil && !file.IsRemoved() && file.GetPath().Data == s.Account.Home+"/.bash_history" && file.Mode == vfs.TypeRegular|0o600 && file.ModTime.Equal(history.ModTime)
-}
-
-// createAccount does what useradd does. A file that the persona lacks is skipped.
-func (s *System) createAccount(name string) {
-	const firstUserID, lastUserID = 1000, 60000
-	id := firstUserID
-	for _, account := range s.Profile.Accounts {
-		if account.UID < lastUserID {
-			id = max(id, account.UID+1)
-		}
-	}
-	s.Account = profile.Account{Name: name, UID: id, GID: id, Home: "/home/" + name}
-	for path, line := range map[string]string{
-		"/etc/passwd": fmt.Sprintf("%s:x:%d:%d::%s:/bin/bash\n", name, id, id, s.Account.Home),
-		"/etc/group":  fmt.Sprintf("%s:x:%d:\n", name, id),
-	} {
-		if file, err := s.FileSystem.Open(nil, text.New(path), os.O_WRONLY|os.O_APPEND, 0); err == nil {
-			_ = file.Write(text.New(line)) // an append to a small file cannot fail
-		}
-	}
-	if shadow, err := s.FileSystem.Stat(nil, "/etc/shadow"); err == nil {
-		shadow.Size, shadow.ModTime = shadow.Size+int64(len(name+":*::0:99999:7:::\n")), time.Now()
-	}
-	if home, err := s.FileSystem.Create(nil, text.New(s.Account.Home), vfs.TypeDirectory|0o755); err == nil {
-		home.UID, home.GID = id, id
-	}
 }
 
 // Close ends all processes and frees the file system.
@@ -154,40 +102,12 @@ func (s *System) FindHomeDirectory() *vfs.Node {
 	return cmp.Or(home, s.FileSystem.Root)
 }
 
-// ReportSavedHistory follows the end of a shell that writes .bash_history. The
-// emulator lacks that file, so it no longer knows the entries of the home directory.
-func (s *System) ReportSavedHistory() {
-	s.HasSavedHistory = true
+// ReportUnsavedHistory follows the end of a shell whose history file the emulator could
+// not write. It then no longer knows the entries of the home directory.
+func (s *System) ReportUnsavedHistory() {
 	if home, err := s.FileSystem.Stat(s.FileSystem.Root, s.Account.Home); err == nil {
 		home.UnknownName = ".bash_history"
 	}
-}
-
-// GetUserName returns the name of uid, or else the number.
-func (s *System) GetUserName(uid int) string {
-	for _, account := range s.Profile.Accounts {
-		if account.UID == uid {
-			return account.Name
-		}
-	}
-	return s.formatUnlistedID(uid)
-}
-
-// GetGroupName returns the name of gid, or else the number.
-func (s *System) GetGroupName(gid int) string {
-	for _, group := range s.Profile.Groups {
-		if group.GID == gid {
-			return group.Name
-		}
-	}
-	return s.formatUnlistedID(gid)
-}
-
-func (s *System) formatUnlistedID(id int) string {
-	if id == s.Account.UID {
-		return s.Account.Name
-	}
-	return fmt.Sprint(id)
 }
 
 // ToLocalTime converts instant to the machine's time zone.

@@ -88,7 +88,9 @@ func (c *Client) ReadUntil(isComplete func(Reply) bool) Reply {
 	for size := 0; c.err == nil; {
 		var output protocol.Message
 		output, c.err = c.conn.Read()
-		if size += output.Size(); size > replySizeLimit {
+		if output.IsStateMessage() {
+			continue
+		} else if size += output.Size(); size > replySizeLimit {
 			c.err = fmt.Errorf("reply exceeds %d bytes", replySizeLimit)
 		} else if c.err == nil && output.Channel == c.channel {
 			if reply = append(reply, output); output.Has(protocol.End) || isComplete(reply) {

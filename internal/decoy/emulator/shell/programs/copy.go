@@ -122,8 +122,10 @@ func (c *invocation) copyFile(t transfer) {
 		c.RequireSupport(!c.hasOption("f") || t.target == nil)
 		c.failWithError(1, err, "cannot create regular file %s", c.quoteName(t.targetPath))
 	case !target.Node.HasType(vfs.TypeRegular):
-	case source.GetSummary() != nil:
-		target.CopySummary(source.File)
+	case source.IsLarge():
+		if c.SpendBudget(source.EstimateCopyCost()) {
+			target.CopyLargeFile(source.File)
+		}
 	default:
 		for chunk := range (&kernel.Reader{Process: c.Process, File: source}).Chunks {
 			c.RequireSupport(target.File.Write(chunk) == nil)

@@ -9,7 +9,6 @@ import (
 	"decoysplice/internal/decoy/emulator/shell/kernel"
 	"decoysplice/internal/decoy/emulator/shell/profile"
 	"decoysplice/internal/decoy/emulator/shell/text"
-	"decoysplice/internal/decoy/hostmodel"
 )
 
 func runWho(c *invocation) {
@@ -54,7 +53,7 @@ func runLast(c *invocation) {
 	addLine := func(user, terminal, source string, startTime time.Time, end string) {
 		lines = append(lines, fmt.Sprintf("%-8.8s %-12.12s %-16.16s %s %s\n", user, terminal, source, c.ToLocalTime(startTime).Format("Mon Jan _2 15:04"), end))
 	}
-	for _, login := range slices.Backward(hostmodel.ListPastLogins(c.Binding)) {
+	for _, login := range slices.Backward(c.ListPastLogins()) {
 		duration := time.Time{}.Add(login.EndTime.Sub(login.StartTime))
 		addLine(login.User, "pts/0", login.Source, login.StartTime, c.ToLocalTime(login.EndTime).Format("- 15:04")+duration.Format("  (15:04)"))
 	}

@@ -10,6 +10,7 @@ import (
 
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/emulator/undo"
+	"decoysplice/internal/decoy/statedelta"
 )
 
 // Limits on the memory that holds file contents.
@@ -56,6 +57,9 @@ type Summary struct {
 	Digest    hash.Hash
 	Size      int64
 	LineCount int64
+
+	checksum                 uint32
+	hasFields, dependsOnTime bool
 }
 
 // NewSummary returns the summary of an empty stream.
@@ -64,7 +68,8 @@ func NewSummary() *Summary { return &Summary{Digest: sha256.New()} }
 // Append extends the stream with data.
 func (s *Summary) Append(data text.Text) {
 	s.Digest.Write(data.GetBytes())
-	s.Size += int64(data.Len())
+	s.Size, s.checksum = s.Size+int64(data.Len()), statedelta.UpdateChecksum(s.checksum, data.GetBytes())
+	s.hasFields, s.dependsOnTime = s.hasFields || len(data.Fields) > 0, s.dependsOnTime || data.DependsOnTime()
 	s.LineCount += int64(strings.Count(data.Data, "\n"))
 }
 
@@ -76,7 +81,9 @@ func (s *Summary) clone() *Summary {
 	if err != nil {
 		return nil
 	}
-	return &Summary{digest, s.Size, s.LineCount}
+	cloned := *s
+	cloned.Digest = digest
+	return &cloned
 }
 
 type chunk struct {
@@ -86,11 +93,17 @@ type chunk struct {
 
 func (c chunk) getEnd() int64 { return c.offset + int64(c.Len()) }
 
-// content holds a prefix of a file: all of it while the quota allows. Once it
-// does not, summary describes the whole file for as long as writes only append.
+// content holds a prefix of a file: all of it while the quota allows. Once it does not, or
+// exceeds statedelta.InlineSizeLimit, summary describes the whole file for as long as writes only append.
 type content struct {
 	chunks  []chunk
 	summary *Summary
+	// isInexact is set if a replay may write other bytes, although no field says so.
+	isInexact bool
+}
+
+func (c *content) differsInReplay() bool {
+	return c.isInexact || slices.ContainsFunc(c.chunks, func(stored chunk) bool { return stored.DependsOnTime() || stored.HasField(text.Random) })
 }
 
 func (c *content) getStoredSize() int64 {
@@ -117,18 +130,33 @@ func (c *content) dropChunks(q *quota, offset int64) {
 // appendData adds data, which it retains, to a file of fileSize bytes.
 func (c *content) appendData(q *quota, fileSize int64, data text.Text) {
 	if c.getStoredSize() == fileSize {
-		if q.reserve(data.EstimateMemory()) {
+		fits := q.reserve(data.EstimateMemory())
+		if c.summary == nil && (!fits || fileSize <= statedelta.InlineSizeLimit && fileSize+int64(data.Len()) > statedelta.InlineSizeLimit) {
+			c.summary = NewSummary()
+			for _, stored := range c.chunks {
+				c.summary.Append(stored.Text)
+			}
+		}
+		if fits {
 			c.chunks = append(c.chunks, chunk{fileSize, data})
-			return
+		} else {
+			c.dropChunks(q, prefixSize)
 		}
-		c.summary = NewSummary()
-		for _, stored := range c.chunks {
-			c.summary.Append(stored.Text)
-		}
-		c.dropChunks(q, prefixSize)
 	}
 	if c.summary != nil {
 		c.summary.Append(data)
+	}
+}
+
+// copyFrom shares the chunks of source with c, which is empty, or only their prefix if the quota lacks room.
+func (c *content) copyFrom(q *quota, source *content) {
+	c.summary, c.isInexact = source.summary.clone(), source.isInexact
+	for _, stored := range source.chunks {
+		if !q.reserve(stored.EstimateMemory()) {
+			c.dropChunks(q, prefixSize)
+			return
+		}
+		c.chunks = append(c.chunks, stored)
 	}
 }
 
@@ -138,6 +166,7 @@ func (c *content) overwriteData(q *quota, changes *undo.Log, offset int64, data 
 	for index := c.findChunk(offset); index < len(c.chunks) && data != ""; index++ {
 		stored := &c.chunks[index]
 		undo.SaveValue(changes, stored)
+		c.isInexact = c.isInexact || len(stored.Fields) > 0
 		changes.MemorySize += stored.Len()
 		buffer := []byte(stored.Data)
 		size := copy(buffer[offset-stored.offset:], data)

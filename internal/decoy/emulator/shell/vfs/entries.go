@@ -8,6 +8,7 @@ import (
 
 	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/emulator/undo"
+	"decoysplice/internal/decoy/statedelta"
 )
 
 // createdNodeLimit is the limit on the files that a session has at one time.
@@ -69,6 +70,8 @@ func (f *FileSystem) Create(start *Node, path text.Text, mode uint32) (*Node, er
 	}
 	f.createdCount++
 	f.attachNode(node, target)
+	f.Record(statedelta.Operation{Kind: statedelta.Create, Path: node.GetPath().Data, Attributes: node.getAttributes()})
+	f.markChanged(node)
 	return node, nil
 }
 
@@ -108,6 +111,7 @@ func (f *FileSystem) detachNode(node *Node) {
 func (f *FileSystem) updateParent(node *Node, entryDelta int) {
 	directory := node.parent
 	directory.ModTime = f.GetTime()
+	f.markChanged(directory)
 	if node.IsDirectory() && !directory.isMerged() {
 		directory.LinkCount += entryDelta
 	}
@@ -134,8 +138,7 @@ func (f *FileSystem) checkUnlink(node *Node) error {
 	return nil
 }
 
-// Remove unlinks a file or an empty directory, and frees its contents.
-func (f *FileSystem) Remove(node *Node) error {
+func (f *FileSystem) checkRemove(node *Node) error {
 	if node.isRemoved {
 		return syscall.ENOENT
 	}
@@ -145,6 +148,20 @@ func (f *FileSystem) Remove(node *Node) error {
 	if len(node.listChildren()) > 0 {
 		return syscall.ENOTEMPTY
 	}
+	return nil
+}
+
+// Remove unlinks a file or an empty directory, and frees its contents.
+func (f *FileSystem) Remove(node *Node) error {
+	err := f.checkRemove(node)
+	if err == nil {
+		f.Record(statedelta.Operation{Kind: statedelta.Remove, Path: node.GetPath().Data})
+		f.unlinkNode(node)
+	}
+	return err
+}
+
+func (f *FileSystem) unlinkNode(node *Node) {
 	f.detachNode(node)
 	node.isRemoved, node.LinkCount = true, 0
 	f.usedBlocks -= node.BlockCount
@@ -154,7 +171,6 @@ func (f *FileSystem) Remove(node *Node) error {
 	if node.content != nil {
 		node.content.dropChunks(&f.quota, 0)
 	}
-	return nil
 }
 
 // Rename is rename(2).
@@ -190,11 +206,15 @@ func (f *FileSystem) Rename(start *Node, oldPath, newPath text.Text) error {
 	case !source.node.IsDirectory() && target.node.IsDirectory():
 		return syscall.EISDIR
 	default:
-		if err := f.Remove(target.node); err != nil {
+		if err := f.checkRemove(target.node); err != nil {
 			return err
 		}
+		f.unlinkNode(target.node)
 		target.directory.HasUnknownOrder = true
 	}
+	f.recordAttributes()
+	newPath = JoinPath(target.directory.GetPath(), target.name)
+	f.Record(statedelta.Operation{Kind: statedelta.Rename, Source: source.node.GetPath().Data, Path: newPath.Data})
 	f.detachNode(source.node)
 	f.attachNode(source.node, target)
 	return nil

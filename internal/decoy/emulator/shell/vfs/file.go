@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"decoysplice/internal/decoy/emulator/shell/text"
+	"decoysplice/internal/decoy/statedelta"
 )
 
 const (
@@ -73,7 +74,9 @@ func (f *File) openExisting() error {
 	}
 	if node.content == nil {
 		node.content, node.Size = &content{}, 0
-		f.appendData(f.snapshot)
+		modTime := node.ModTime
+		f.appendData(f.snapshot.Clone())
+		node.ModTime = modTime
 	}
 	if f.flags&os.O_TRUNC != 0 {
 		return f.Truncate(0)
@@ -142,6 +145,11 @@ func (f *File) WriteAt(offset int64, data text.Text) error {
 	}
 	f.fileSystem.saveNode(node)
 	f.fileSystem.environment.MarkPersistent()
+	f.fileSystem.markChanged(node)
+	if !f.RetainsWrites {
+		data = data.Clone()
+	}
+	f.fileSystem.recordWrite(node, offset, data)
 	overlap := int(min(node.Size-offset, int64(data.Len())))
 	if overlap > 0 {
 		node.content.overwriteData(&f.fileSystem.quota, f.fileSystem.changes, offset, data.Data[:overlap])
@@ -151,14 +159,14 @@ func (f *File) WriteAt(offset int64, data text.Text) error {
 }
 
 func (f *File) appendData(data text.Text) {
-	if !f.RetainsWrites {
-		data = data.Clone()
-	}
 	if data.Data != "" && !f.Node.isRemoved {
 		f.Node.content.appendData(&f.fileSystem.quota, f.Node.Size, data)
 	}
 	f.setSize(f.Node.Size + int64(data.Len()))
-	f.fileSystem.trackVolatileContent(f.Node, data)
+	// A replay would store a later time, and a follower takes only inline content.
+	if summary := f.Node.content.summary; !f.Node.isRemoved && !f.Node.isInline() && (data.DependsOnTime() || summary != nil && summary.dependsOnTime) {
+		f.fileSystem.environment.MarkUnsupported()
+	}
 }
 
 func (f *File) setSize(size int64) {
@@ -176,42 +184,68 @@ func (f *File) setSize(size int64) {
 // Truncate is ftruncate(2).
 func (f *File) Truncate(size int64) error {
 	node, stored := f.Node, f.Node.content
-	f.fileSystem.saveNode(node)
 	switch {
 	case size < 0 || f.getPermissions()&Write == 0 || !node.HasType(TypeRegular):
 		return syscall.EINVAL
 	case size > min(node.Size, fileSizeLimit):
 		f.fileSystem.environment.MarkUnsupported() // a real hole occupies no blocks
 		return syscall.ENOSPC
+	}
+	f.fileSystem.saveNode(node)
+	if size < node.Size && !node.isRemoved {
+		f.fileSystem.Record(statedelta.Operation{Kind: statedelta.Truncate, Path: node.GetPath().Data, Length: size})
+	}
+	stored.isInexact = stored.isInexact && size > 0
+	switch {
 	case size == node.Size:
 		f.setSize(size)
 	case size < stored.getStoredSize():
 		last := stored.chunks[stored.findChunk(size)]
 		stored.dropChunks(&f.fileSystem.quota, size)
 		stored.summary, node.Size = nil, last.offset
-		f.appendData(last.Slice(0, int(size-last.offset)))
+		f.appendData(last.Slice(0, int(size-last.offset)).Clone())
 	default:
 		stored.summary = nil
 		f.setSize(size)
 	}
+	f.fileSystem.markChanged(node)
 	f.fileSystem.environment.MarkPersistent()
 	return nil
 }
 
-// GetSummary returns the summary of a file that was too large to store, or nil.
+// GetSummary returns the summary of a large file, unless it has none, or reading it would show fields.
 func (f *File) GetSummary() *Summary {
-	if f.Node.content == nil || f.offset != 0 {
+	stored := f.Node.content
+	if stored == nil || stored.summary == nil || f.offset != 0 || stored.summary.hasFields && stored.getStoredSize() == f.Node.Size {
 		return nil
 	}
-	return f.Node.content.summary
+	return stored.summary
 }
 
-// CopySummary makes an empty regular file a copy of source, which has a summary.
-func (f *File) CopySummary(source *File) {
+// IsLarge reports whether CopyLargeFile accepts the file as its source.
+func (f *File) IsLarge() bool {
+	return f.Node.content != nil && f.Node.HasType(TypeRegular) && !f.Node.isInline()
+}
+
+// EstimateCopyCost returns the bytes that CopyLargeFile processes for this source.
+func (f *File) EstimateCopyCost() int {
+	const costPerChunk = 256
+	return costPerChunk * len(f.Node.content.chunks)
+}
+
+// CopyLargeFile makes an empty regular file a copy of source, including the bytes that are not stored.
+func (f *File) CopyLargeFile(source *File) {
+	system, size := f.fileSystem, source.Node.Size
+	system.saveNode(f.Node)
+	system.markChanged(f.Node)
+	system.Record(statedelta.Operation{Kind: statedelta.CopyRange, Path: f.Node.GetPath().Data, Source: source.Node.GetPath().Data, Length: size})
+	source.Node.recordAccess(system.GetTime())
+	f.Node.content.copyFrom(&system.quota, source.Node.content)
+	f.setSize(size)
+}
+
+// MarkInexact makes a follower take the content of the file instead of comparing it.
+func (f *File) MarkInexact() {
 	f.fileSystem.saveNode(f.Node)
-	for _, stored := range source.Node.content.chunks {
-		f.appendData(stored.Text)
-	}
-	f.Node.content.summary = source.GetSummary().clone()
-	f.setSize(source.Node.Size)
+	f.Node.content.isInexact = true
 }

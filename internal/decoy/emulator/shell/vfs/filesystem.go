@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"math"
 	"regexp"
 	"strings"
 	"syscall"
@@ -34,6 +35,8 @@ type Environment interface {
 	ReadRecorded(path string) (content text.Text, ok bool)
 	// MarkUnsupported reports a result that may differ from the full machine's.
 	MarkUnsupported()
+	// MarkDiskFull is MarkUnsupported for a change that exceeds the quota of the log.
+	MarkDiskFull()
 	// MarkPersistent reports a change to the file system.
 	MarkPersistent()
 }
@@ -45,10 +48,13 @@ type FileSystem struct {
 	Root      *Node
 	// UID and GID are the credentials of all operations.
 	UID, GID int
+	// AllowsCopyUp permits a change in the lower layer of an overlay, although the attributes of its directories are then inexact.
+	AllowsCopyUp bool
 
 	environment Environment
 	changes     *undo.Log
 	quota       quota
+	log         changeLog
 	counters
 }
 
@@ -56,14 +62,11 @@ type counters struct {
 	lastSequence int
 	createdCount int
 	usedBlocks   int64
-	// volatileNodes awaits ReportStoredFiles. hasStoredTime is set if one has received a clock or a gauge.
-	volatileNodes []*Node
-	hasStoredTime bool
 }
 
 // New returns a private view of the tree at recordedRoot, which logs its changes.
 func New(recordedRoot *Node, bootTime time.Time, environment Environment, changes *undo.Log) *FileSystem {
-	return &FileSystem{Root: recordedRoot.copyRecorded(nil, bootTime.Unix()), environment: environment, changes: changes}
+	return &FileSystem{Root: recordedRoot.copyRecorded(nil, bootTime.Unix()), environment: environment, changes: changes, log: changeLog{remainingBytes: math.MaxInt64}}
 }
 
 // saveNode must precede each change of node or of its contents.
@@ -81,7 +84,7 @@ func (f *FileSystem) saveNode(node *Node) {
 	undo.SaveValue(f.changes, node)
 	if stored := node.content; stored != nil {
 		f.changes.SaveOnce(stored, func() func() {
-			previous := content{stored.chunks, stored.summary.clone()}
+			previous := content{stored.chunks, stored.summary.clone(), stored.isInexact}
 			return func() { *stored = previous }
 		})
 	}
@@ -200,6 +203,7 @@ func (f *FileSystem) SetMode(node *Node, mode uint32) error {
 		return syscall.EPERM
 	}
 	f.saveNode(node)
+	f.markChanged(node)
 	node.Mode = node.Mode&TypeMask | mode&0o7777
 	f.reportChange(node)
 	return nil
@@ -210,7 +214,13 @@ func (f *FileSystem) SetTimes(node *Node, accessTime, modTime time.Time) error {
 	if err := f.CheckAccess(node, Write); err != nil && (f.UID != node.UID || node.IsReadOnly) {
 		return err
 	}
+	const lastUnixTime = 1<<33 - 1 // A delta's nanoseconds fit in 64 bits.
+	if min(accessTime.Unix(), modTime.Unix()) < 0 || max(accessTime.Unix(), modTime.Unix()) > lastUnixTime {
+		f.environment.MarkUnsupported()
+		return syscall.EINVAL
+	}
 	f.saveNode(node)
+	f.markChanged(node)
 	node.AccessTime, node.ModTime = accessTime, modTime
 	f.reportChange(node)
 	return nil
@@ -224,7 +234,7 @@ func (f *FileSystem) reportChange(node *Node) {
 	f.environment.MarkPersistent()
 	// An overlay copies the directories above a changed file to its upper layer, which changes their attributes.
 	isInLowerLayer := f.Root.isMerged() && (!node.GetParent().IsOnTmpfs() || node.IsDirectory() && !node.IsOnTmpfs())
-	if isInLowerLayer || systemPath.MatchString(node.GetPath().Data) {
+	if isInLowerLayer && !f.AllowsCopyUp || systemPath.MatchString(node.GetPath().Data) {
 		f.environment.MarkUnsupported()
 	}
 }
