@@ -18,16 +18,18 @@ var ErrMalformedRendering = errors.New("the rendering of the delta is truncated"
 type Rendering struct {
 	// Setup holds what a new connection needs before Request: the packets of a handshake, or the user of a shell.
 	Setup [][]byte
-	// Request is one packet, or one line for a POSIX shell.
+	// Request is one packet, or input for a POSIX shell, which the Payload of the delta continues.
 	Request []byte
 	// Reply is the answer to a packet that has succeeded.
 	Reply []byte
+	// Check holds lines for a POSIX shell that print how its files differ from the change.
+	Check []byte
 }
 
 // Prepend returns operations with r before them.
 func (r Rendering) Prepend(operations []byte) []byte {
 	encoded := []byte{renderingMarker, byte(len(r.Setup))}
-	for _, part := range append([][]byte{r.Request, r.Reply}, r.Setup...) {
+	for _, part := range append([][]byte{r.Request, r.Reply, r.Check}, r.Setup...) {
 		encoded = append(binary.AppendUvarint(encoded, uint64(len(part))), part...)
 	}
 	return append(encoded, operations...)
@@ -36,7 +38,7 @@ func (r Rendering) Prepend(operations []byte) []byte {
 // CutRendering reverses Rendering.Prepend. rendering is nil if operations has none. The results
 // share the memory of operations.
 func CutRendering(operations []byte) (rendering *Rendering, rest []byte, err error) {
-	const headerSize, fixedPartCount = 2, 2
+	const headerSize, fixedPartCount = 2, 3
 	if len(operations) == 0 || operations[0] != renderingMarker {
 		return nil, operations, nil
 	}
@@ -51,7 +53,7 @@ func CutRendering(operations []byte) (rendering *Rendering, rest []byte, err err
 		}
 		parts[index], rest = rest[prefixSize:][:length:length], rest[prefixSize:][length:]
 	}
-	return &Rendering{Request: parts[0], Reply: parts[1], Setup: parts[fixedPartCount:]}, rest, nil
+	return &Rendering{Request: parts[0], Reply: parts[1], Check: parts[2], Setup: parts[fixedPartCount:]}, rest, nil
 }
 
 // DecodeOperations is DecodeDelta for a bundled decoy, which needs no Rendering.

@@ -8,7 +8,7 @@ import (
 )
 
 func TestRenderingPrecedesTheOperations(t *testing.T) {
-	expected := Rendering{Setup: [][]byte{[]byte("connect"), {}}, Request: bytes.Repeat([]byte("w"), 300), Reply: []byte("ok")}
+	expected := Rendering{Setup: [][]byte{[]byte("connect"), {}}, Request: bytes.Repeat([]byte("w"), 300), Reply: []byte("ok"), Check: []byte("check")}
 	encoded := expected.Prepend([]byte("operations"))
 	if actual, rest, err := CutRendering(encoded); err != nil || string(rest) != "operations" || !reflect.DeepEqual(*actual, expected) {
 		t.Errorf("CutRendering = %+v, %q, %v", actual, rest, err)

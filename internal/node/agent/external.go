@@ -161,7 +161,10 @@ func (b *externalBackend) openSession(held *lease, request link.OpenRequest) (pr
 		default:
 		}
 	}
-	return session, err
+	if err != nil {
+		return nil, err
+	}
+	return b.addState(session, request), nil
 }
 
 func (b *externalBackend) prepareAndConnect(ctx context.Context, request link.OpenRequest) (protocol.Conn, error) {

@@ -58,14 +58,20 @@ func (b *externalBackend) runAsRoot(ctx context.Context, binding protocol.Bindin
 	}
 	client.Start(shell.KindExec, "sh")
 	client.SendStdin(buildScript())
+	_, err = finishScript(client)
+	return err
+}
+
+// finishScript closes client, and returns the output of its program if that has succeeded.
+func finishScript(client *probe.Client) (string, error) {
 	reply := client.Finish()
 	if err := client.Close(); err != nil {
-		return err
+		return "", err
 	}
 	if status := reply.GetText(shell.KindExitStatus); status != "0" {
-		return fmt.Errorf("the script ended with the status %.10q and the output %.500q", status, reply.GetText(shell.KindStderr))
+		return "", fmt.Errorf("the script ended with the status %.10q and the output %.500q", status, reply.GetText(shell.KindStderr))
 	}
-	return nil
+	return reply.GetText(shell.KindData), nil
 }
 
 func buildAccountScript(user string) string {

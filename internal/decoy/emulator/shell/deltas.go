@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"decoysplice/internal/decoy/statedelta"
+	"decoysplice/internal/decoy/statedelta/script"
 	"decoysplice/internal/protocol"
 )
 
@@ -47,15 +48,14 @@ func (s *session) reportChanges(index int) {
 	files := s.system.FileSystem
 	for operations := files.TakeOperations(); len(operations) > 0; {
 		var delta protocol.Message
-		delta, operations = encodeDelta(operations)
+		delta, operations = encodeDelta(operations, s.newRenderer())
 		delta.Flags |= s.deltaFlags
-		s.remainingBytes -= int64(len(delta.Data))
-		files.SetQuota(s.remainingBytes)
+		s.setQuota(s.remainingBytes - int64(len(delta.Data)))
 		s.queueStateOutput(delta, index)
 	}
 	for _, number := range slices.Sorted(maps.Keys(s.channels)) {
 		if operation, hasChanged := s.channels[number].reportDirectory(); hasChanged {
-			delta, _ := encodeDelta([]statedelta.Operation{operation})
+			delta, _ := encodeDelta([]statedelta.Operation{operation}, nil)
 			delta.Flags |= protocol.Immediate | s.deltaFlags&protocol.Unsupported
 			s.queueStateOutput(delta, index)
 		}
@@ -78,9 +78,28 @@ func (c *channel) reportDirectory() (operation statedelta.Operation, hasChanged 
 	return statedelta.Operation{Kind: statedelta.ReportDirectory, Path: path.Data, Channel: c.number}, hasChanged
 }
 
-// encodeDelta returns the message for as many of operations as fit in one, and the others.
-func encodeDelta(operations []statedelta.Operation) (delta protocol.Message, rest []statedelta.Operation) {
-	const sizeLimit = protocol.MaxDataSize - 2*statedelta.InlineSizeLimit // The last operation may exceed it.
+// newRenderer returns nil unless an external machine may need the deltas.
+func (s *session) newRenderer() *script.Builder {
+	if !s.system.Binding.HasExternalMachines {
+		return nil
+	}
+	return &script.Builder{User: s.system.Binding.Login.User, UID: uint32(s.system.Account.UID), GID: uint32(s.system.Account.GID)}
+}
+
+// setQuota leaves space for the renderings of the operations that the file system has yet to report.
+func (s *session) setQuota(remainingBytes int64) {
+	if s.remainingBytes = remainingBytes; s.system.Binding.HasExternalMachines {
+		remainingBytes /= script.SizeFactor
+	}
+	s.system.FileSystem.SetQuota(remainingBytes)
+}
+
+// encodeDelta returns the message for as many of operations as fit in one, and the others. renderer may be nil.
+func encodeDelta(operations []statedelta.Operation, renderer *script.Builder) (delta protocol.Message, rest []statedelta.Operation) {
+	sizeLimit := protocol.MaxDataSize - 2*statedelta.InlineSizeLimit // The last operation may exceed it.
+	if renderer != nil {
+		sizeLimit -= script.SizeFactor * statedelta.InlineSizeLimit
+	}
 	var encoded []byte
 	var included []statedelta.Operation
 	var payloads [][]byte
@@ -99,7 +118,12 @@ func encodeDelta(operations []statedelta.Operation) (delta protocol.Message, res
 		if encoded, err = statedelta.Append(encoded, operation); err != nil {
 			panic(err) // vfs refuses a change that has no encoding.
 		}
-		included = append(included, operation)
+		if included = append(included, operation); renderer != nil {
+			sizeLimit -= renderer.Add(operation)
+		}
+	}
+	if renderer != nil {
+		encoded = renderer.Finish().Prepend(encoded)
 	}
 	delta = protocol.NewDelta(protocol.Delta{Operations: encoded})
 	delta.Data = slices.Concat(append([][]byte{delta.Data}, payloads...)...)

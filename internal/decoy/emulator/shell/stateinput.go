@@ -22,8 +22,7 @@ func (s *session) handleStateInput(input protocol.Message) {
 	defer s.changed.Broadcast()
 	defer s.recoverFromPanic()
 	if input.Kind == protocol.KindQuota {
-		s.remainingBytes = int64(min(protocol.GetQuota(input), math.MaxInt64)) - int64(s.stateOutputSize)
-		s.system.FileSystem.SetQuota(s.remainingBytes)
+		s.setQuota(int64(min(protocol.GetQuota(input), math.MaxInt64)) - int64(s.stateOutputSize))
 		return
 	}
 	index := s.readCount + len(s.output)

@@ -63,10 +63,12 @@ func (l *login) applyDeltas(deltas []protocol.Message) {
 // request returns the Data of the reply to input, which has its Kind.
 func (l *login) request(input protocol.Message) string {
 	l.t.Helper()
-	testenv.RequireNoError(l.t, l.conn.Write(input))
+	written := make(chan error, 1)
+	go func() { written <- l.conn.Write(input) }()
 	for {
 		output, err := l.conn.Read()
 		if testenv.RequireNoError(l.t, err); output.Kind == input.Kind {
+			testenv.RequireNoError(l.t, <-written)
 			return string(output.Data)
 		}
 	}

@@ -1,0 +1,69 @@
+package agent
+
+import (
+	"bytes"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"decoysplice/internal/base/testenv"
+	"decoysplice/internal/cluster/config"
+	emulator "decoysplice/internal/decoy/emulator/modbus"
+	server "decoysplice/internal/decoy/full/server/modbus"
+	"decoysplice/internal/persona"
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/modbus"
+	"decoysplice/internal/protocol/protocoltest"
+)
+
+// writeRegister returns the delta of an emulator with 2,000 registers.
+func writeRegister(t *testing.T, binding protocol.Binding, address uint16) protocol.Message {
+	created, err := emulator.New(&persona.Persona{Services: map[string]map[string]string{modbus.Name: {"holding_registers.size": "2000"}}})
+	testenv.RequireNoError(t, err)
+	conn, err := created.Open(binding)
+	testenv.RequireNoError(t, err)
+	defer conn.Close()
+	testenv.RequireNoError(t, conn.Write(modbus.NewRequest(1, 1, []byte{6, byte(address >> 8), byte(address), 0xab, 0xcd})))
+	return readOutput(t, conn, protocol.KindDelta)
+}
+
+func readOutput(t *testing.T, conn protocol.Conn, kind protocol.Kind) protocol.Message {
+	for {
+		output, err := conn.Read()
+		if testenv.RequireNoError(t, err); output.Kind == kind {
+			return output
+		}
+	}
+}
+
+func openExternalDevice(t *testing.T) protocol.Conn {
+	port := netip.MustParseAddrPort(protocoltest.Listen(t, server.New(protocol.Binding{}).Serve)).Port()
+	request := newRequest(1)
+	request.Binding.Protocol = modbus.Name
+	conn := waitForSession(t, startExternal(t, protocol.Full, modbus.Name, config.ExternalService{Port: port}, "true"), request)
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func TestExternalDeviceGetsDeltasAsRequests(t *testing.T) {
+	conn, binding := openExternalDevice(t), protocol.Binding{HasExternalMachines: true}
+	testenv.RequireNoError(t, conn.Write(protocol.NewQuota(1), writeRegister(t, binding, 7), writeRegister(t, binding, 9), protocol.NewStateCheck()))
+	if verdict := readOutput(t, conn, protocol.KindStateCheck); len(verdict.Data) > 0 {
+		t.Errorf("the verdict is %q", verdict.Data)
+	}
+	testenv.RequireNoError(t, conn.Write(writeRegister(t, binding, 8), modbus.NewRequest(2, 1, []byte{3, 0, 7, 0, 3})))
+	if reply := readOutput(t, conn, modbus.KindFrame); !bytes.HasSuffix(reply.Data, bytes.Repeat([]byte{0xab, 0xcd}, 3)) {
+		t.Errorf("the registers are %x", reply.Data)
+	}
+}
+
+func TestExternalDeviceThatLacksADeltaAnswersNothing(t *testing.T) {
+	for expected, delta := range map[string]protocol.Message{
+		"the reply to":         writeRegister(t, protocol.Binding{HasExternalMachines: true}, 1500),
+		errNoRendering.Error(): writeRegister(t, protocol.Binding{}, 7),
+	} {
+		if err := openExternalDevice(t).Write(delta, modbus.NewRequest(2, 1, []byte{3, 0, 7, 0, 1})); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %v, expected %q", err, expected)
+		}
+	}
+}
