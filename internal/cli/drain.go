@@ -66,7 +66,7 @@ func (c *clusterClient) waitUntilDrained(command *cobra.Command, proxy monitorCl
 		}
 		var sessionCount float64
 		if !isDead {
-			if sessionCount, err = proxy.sumGauges(command.Context(), "sessions_active", "visit_copies_pending"); err != nil {
+			if sessionCount, err = proxy.sumGauges(command.Context(), "sessions_active"); err != nil {
 				// The proxy answers again, or the switches declare it dead.
 				fmt.Fprintf(command.ErrOrStderr(), "Waiting for %s: %v\n", proxy.node.Name, err)
 				continue

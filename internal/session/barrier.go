@@ -11,8 +11,8 @@ type barrierState struct {
 	sentCount, answeredCount int
 	// sleepNumber is the argument of waitForBarrier for the entry at the follower's offset.
 	sleepNumber int
-	// restoreNumber is that of the last barrier with files.
-	restoreNumber int
+	// deltaNumber is that of the barrier after the last delta that an emulator was sent.
+	deltaNumber int
 }
 
 // waitForBarrier reports whether the programs of l have all blocked since the first
@@ -26,10 +26,15 @@ func (m *Machine) waitForBarrier(l *leg, number *int) (isReached bool) {
 		return true
 	}
 	if b.answeredCount >= b.sentCount {
-		b.sentCount++
-		m.sendToLeg(l, protocol.NewBarrier())
+		m.sendBarrier(l)
 	}
 	return false
+}
+
+func (m *Machine) sendBarrier(l *leg) (number int) {
+	l.flow.barriers.sentCount++
+	m.sendToLeg(l, protocol.NewBarrier())
+	return l.flow.barriers.sentCount
 }
 
 // waitForSleep precedes the replay of entry, an output. If that reports a command's first
@@ -47,24 +52,4 @@ func (m *Machine) waitForSleep(l *leg, entry transcript.Entry) (isReached bool) 
 		p.commandLag, b.sleepNumber = max(p.commandLag, m.now-p.inputTime), 0
 	}
 	return isReached
-}
-
-// restoresFiles needs boundaries, since the file of a script's line would otherwise overwrite those of later lines.
-func (l *leg) restoresFiles() bool { return l.flow.barriers.isSupported && l.reportsBoundaries }
-
-// restoreStoredFiles follows the verification of reply, and so precedes the next command.
-func (m *Machine) restoreStoredFiles(l *leg, reply []protocol.Message) {
-	b := &l.flow.barriers
-	if !l.restoresFiles() {
-		return
-	}
-	barrier := protocol.NewBarrier()
-	for _, file := range protocol.ListStoredFiles(reply...) {
-		protocol.AddStoredFile(&barrier, file)
-	}
-	if barrier.Fields != nil {
-		b.sentCount++
-		b.restoreNumber = b.sentCount
-		m.sendToLeg(l, barrier)
-	}
 }

@@ -39,19 +39,3 @@ func TestSlowSlotDelaysTheInputThatFollowsASilentWrite(t *testing.T) {
 	answerBarrier()
 	h.expectEffects("send 1 write new")
 }
-
-func TestKnownIssueOfASlowMachineWithoutBarriers(t *testing.T) {
-	h := newHarness(t, Options{})
-	h.sendOnChannel(1, "write old", protocol.Submit)
-	h.printOnChannel(0, 1, "", protocol.Persistent)
-	h.advanceClock(time.Second)
-	h.sendOnChannel(2, "write clock", protocol.Submit)
-	end := protocol.EndMarker(2)
-	protocol.AddStoredFile(&end, protocol.StoredFile{Path: "/tmp/f", Content: "12:00"})
-	h.machine.HandleOutput(h.now, 0, end)
-	h.beginLateHandoff()
-	h.advanceClock(shortMargin)
-	h.expectEffects("send 1 write old", "send 1 write clock") // Nothing has shown the first write.
-	h.printOnChannel(1, 2, "", protocol.End)
-	h.expectEffects("commit decoy1 handoff") // Nothing has restored the file.
-}

@@ -8,7 +8,8 @@ import (
 
 // ChannelKinds are the input that opens a channel, the one that ends its stdin, and
 // the output that closes it. They are KindNone in a protocol with one channel.
-type ChannelKinds struct{ Open, EOF, Close, CloseOutput protocol.Kind }
+// HangUp is the input that tells an emulator that the attacker has gone.
+type ChannelKinds struct{ Open, EOF, Close, CloseOutput, HangUp protocol.Kind }
 
 // overtakesRequest reports whether input would end a stdin that has an unanswered request.
 // sftp-server exits at the end of its input, and discards the requests that it has buffered.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -66,42 +65,3 @@ func TestDiscardOverlapExcludesRepeatedInputs(t *testing.T) {
 	}
 }
 
-func TestFollowersRunOfARefusedCommandIsDiscarded(t *testing.T) {
-	for name, test := range map[string]struct {
-		// before precedes the refused command, and during its refusal.
-		before, during func(*harness)
-		expected       []event.CommandID
-	}{
-		"open follower":   {expected: []event.CommandID{{Leg: 1, Number: 2}}},
-		"closed follower": {during: func(h *harness) { h.machine.HandleLegClosed(h.now, 1, errDecoyCrashed) }, expected: []event.CommandID{{Leg: 1, Number: 2}}},
-		"shared slot":     {during: func(h *harness) { h.machine.MarkShared() }},
-		"running command": {before: func(h *harness) { h.sendOnChannel(1, "other", protocol.Submit) }},
-		"later command":   {during: func(h *harness) { h.sendOnChannel(1, "other", protocol.Submit) }},
-		"later data":      {during: func(h *harness) { h.sendOnChannel(1, "data", protocol.Continue) }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newSavedHarness(t)
-			recorder := &discardRecorder{harness: h}
-			h.machine.effects, h.overloaded = recorder, true
-			if test.before != nil {
-				test.before(h)
-			}
-			h.sendOnChannel(0, "substitutable", protocol.Submit)
-			h.advanceClock(0)
-			if test.during != nil {
-				test.during(h)
-				h.advanceClock(0)
-			}
-			h.printOnChannel(0, 0, "a ", 0)
-			h.printOnChannel(0, 0, "failure", protocol.End|protocol.Unsupported)
-			h.advanceClock(time.Second)
-			h.advanceClock(time.Second)
-			if len(h.machine.refusals.substitutes) != 1 {
-				t.Fatal("the command was not refused")
-			}
-			if !slices.Equal(recorder.commands, test.expected) {
-				t.Errorf("the discarded commands are %v, expected %v", recorder.commands, test.expected)
-			}
-		})
-	}
-}

@@ -9,8 +9,7 @@ import (
 )
 
 // A slot's readline can complete a word, or recall another line than the emulator did. If the
-// attacker has seen the emulator's result, a slot must run that line: even a follower that
-// diverges may be the visit's machine, and a Copy verifies no echo.
+// attacker has seen the emulator's result, a slot must run that line, or it would diverge.
 
 // editedLine follows the line that the shell emulator edits on one terminal.
 type editedLine struct {
@@ -39,8 +38,6 @@ type reportCursor struct {
 // editingState is that of a full follower.
 type editingState struct {
 	lines map[uint32]*editedLine
-	// hasUncheckedLine is set once an edited line was sent before the emulator's reply to it was known.
-	hasUncheckedLine bool
 }
 
 // reproduceEditing returns what the full follower l is sent for input, a terminal's keys.
@@ -65,8 +62,7 @@ func (m *Machine) reproduceEditing(l *leg, input protocol.Message) protocol.Mess
 		input.Data, line.hasReplacedKey = keys, true
 	}
 	if len(metaKeys.indexes) > 0 {
-		isSingleByte, isOutstanding := m.findSingleByteEcho(l, input.Channel)
-		if l.editing.hasUncheckedLine = l.editing.hasUncheckedLine || isOutstanding; isSingleByte {
+		if m.hasSingleByteEcho(l, input.Channel) {
 			input.Data, line.hasReplacedKey = metaKeys.quoteKeys(keys), true
 		}
 	}
@@ -117,7 +113,7 @@ func (m *Machine) reproduceReportedLine(l *leg, line *editedLine, input protocol
 		input.Data = keys
 	}
 	if len(metaKeys.indexes) > 0 {
-		if isSingleByte, _ := m.findSingleByteEcho(l, input.Channel); isSingleByte {
+		if m.hasSingleByteEcho(l, input.Channel) {
 			input.Data = metaKeys.quoteKeys(keys)
 		} else if isReported && (isLineStart || line.hasControlKey) { // The line discipline joins other keys to the text before them.
 			input.Data = metaKeys.replaceKeys(keys)
@@ -145,26 +141,6 @@ func (m *Machine) findNextReport(l *leg, cursor *reportCursor, channelNumber uin
 		cursor.scanOffset = size
 	}
 	return cursor.latest
-}
-
-// observeEditedLine is given each delivered output. A follower may have been sent the line that it reports.
-func (m *Machine) observeEditedLine(output protocol.Message) {
-	report, found := protocol.GetEditedLine(output)
-	if !found {
-		return
-	}
-	for _, l := range m.legs {
-		l.editing.hasUncheckedLine = l.editing.hasUncheckedLine || l.editing.hasMissedReport(output.Channel, report)
-	}
-	if l := m.divergedSlot; l != nil && l.editing.hasMissedReport(output.Channel, report) {
-		l.editing.hasUncheckedLine = true
-		m.discardEditedSlot(l)
-	}
-}
-
-func (e *editingState) hasMissedReport(channelNumber uint32, report protocol.EditedLine) bool {
-	line := e.lines[channelNumber]
-	return line != nil && line.isUnknown && line.reports.keyCount >= report.EndOffset
 }
 
 func isCompletionKey(editor *shell.LineEditor, key byte) bool {
@@ -200,7 +176,7 @@ func (m *Machine) findEditedLine(l *leg, input protocol.Message) *editedLine {
 	line := l.editing.lines[input.Channel]
 	if line == nil {
 		line = &editedLine{}
-		line.editor.LoadHistory(m.options.SavedHistory)
+		line.editor.LoadHistory(m.savedHistories[input.Channel])
 		l.editing.lines[input.Channel] = line
 	}
 	if line.isRunning && !line.isUnknown {
@@ -215,26 +191,14 @@ func (m *Machine) findEditedLine(l *leg, input protocol.Message) *editedLine {
 func isApproximateOutput(output protocol.Message) bool { return output.Has(protocol.Approximate) }
 
 // hasApproximateEcho reports whether the emulator has flagged the delivered output that follows the
-// offset of l on a channel, up to the first that is no echo. It sets hasUncheckedLine if that is outstanding.
+// offset of l on a channel, up to the first that is no echo.
 func (m *Machine) hasApproximateEcho(l *leg, channelNumber uint32) (isApproximate bool) {
-	isOutstanding := m.scanTranscript(l.replay.offset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+	m.scanTranscript(l.replay.offset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
 		if direction != protocol.Output || message.Channel != channelNumber {
 			return true
 		}
 		isApproximate = isApproximateOutput(message)
 		return !isApproximate && message.Has(protocol.Opaque)
 	})
-	l.editing.hasUncheckedLine = l.editing.hasUncheckedLine || isOutstanding
 	return isApproximate
-}
-
-// discardEditedSlot has the writes saved again if the visit's slot may have run another line.
-func (m *Machine) discardEditedSlot(l *leg) {
-	if !l.hasDiverged || l.id != m.visit.retainedLeg {
-		return
-	}
-	m.divergedSlot = &leg{id: l.id, hasDiverged: true, editing: l.editing}
-	if l.editing.hasUncheckedLine && m.tier == protocol.Cheap && !m.visit.isStale {
-		m.visit.isUnsaved = m.visit.hasWritten
-	}
 }

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -24,8 +23,6 @@ type exchange struct {
 	hasHiddenWrite bool
 	// ambiguousCommands lists the refused commands of which x has another, equal line.
 	ambiguousCommands []string
-	// withholdDeadline and nextHoldTime are set by withholdRefusal.
-	withholdDeadline, nextHoldTime time.Duration
 	// submitted is false for a terminal line that is still being typed.
 	submitted bool
 	// readsTerminal is set once type-ahead has stopped waiting for the prompt.
@@ -142,28 +139,16 @@ func (m *Machine) deliverNextOutput(c *channel) (isDelivered bool) {
 		x = &exchange{channel: c.number, unsolicited: true}
 		m.exchanges = append(m.exchanges, x)
 	}
-	m.flagHiddenWrite(x, c)
 	output := c.actual.messages[0]
-	if output.Has(protocol.Persistent) && m.mustRejectWrite() {
-		m.beginClose("visit: no slot can get a further write: " + cmp.Or(m.pinCause, causeUnrepeatable))
-		return false
-	}
-	if output.Has(protocol.Persistent) && m.isBlockedByVisit() {
-		m.resolveVisitBlock()
-		return false
-	}
 	if m.tier == protocol.Cheap {
 		m.judgeRest(x, output)
 		m.inspectOutput(x, output)
 	}
-	if !m.admitOutput(output) {
+	if !m.admitOutput(x, output) {
 		return false
 	}
 	if releaseTime := m.getReleaseTime(x, output); m.now < releaseTime {
 		m.scheduleWakeup(releaseTime)
-		return false
-	}
-	if output.IsRefusal() && !m.admitRefusal(x, output) {
 		return false
 	}
 	c.actual.dropMessages(1)
@@ -238,14 +223,15 @@ func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
 	m.inputs.activityTime, m.failureCount, m.changed = m.now, 0, true
 	m.effects.Deliver(restoreBoundary(output))
 
-	m.observeChange(output)
+	m.visit.hasWritten = m.visit.hasWritten || output.Has(protocol.Persistent)
+	m.observeOrphan(x, output)
 	m.observeScriptOutput(output)
 	m.observeTerminalOutput(x, output)
 	if output.IsRefusal() {
 		m.observeRefusal(x, output)
 	}
 	if output.Has(protocol.End) && len(x.ambiguousCommands) > 0 {
-		m.markUnrepeatable(x)
+		m.markUnrepeatable()
 	}
 	m.recordHalfClose(output.Channel)
 	// Verification needs the command of a whole reply and of a partial one.

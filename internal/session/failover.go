@@ -52,6 +52,7 @@ func (m *Machine) beginFailover(err error) {
 	f.isFirst, f.firstLegID, f.contest = !failed.isOpen(), m.nextLegID, contest{startTime: m.now}
 	m.primary = nil
 	switch {
+	case m.closeReason != "":
 	case !f.isFirst:
 		f.cause, f.deadline = "decoy failed: "+err.Error(), m.now+failoverTimeout
 		m.changeRoles(roleVoter, roleReplacement)
@@ -69,7 +70,7 @@ func (m *Machine) beginFailover(err error) {
 // attacker can expect of a lost slot. Verification cannot show that: a
 // background job or a stored clock value is in no reply.
 func (m *Machine) isStateDetermined() bool {
-	if !m.isSlotPrivate() || m.pinCause != "" {
+	if m.visit.isShared || m.pinCause != "" {
 		return false
 	}
 	order, hasShownTime, command := writeOrder{}, false, ""
@@ -111,7 +112,7 @@ func (m *Machine) advanceFailover() {
 		return
 	}
 	f := &m.failover
-	if m.tier == protocol.Full && !f.isFirst && !m.isSlotPrivate() {
+	if m.tier == protocol.Full && !f.isFirst && m.visit.isShared {
 		m.beginClose(f.cause + "; no replay can restore the slot")
 		return
 	}
@@ -120,7 +121,10 @@ func (m *Machine) advanceFailover() {
 			continue
 		}
 		m.verifyOpenExchanges(l)
-		if m.isSynchronized(l) && m.waitForOpenExchanges(l) {
+		if !m.isSynchronized(l) || !m.waitForOpenExchanges(l) {
+			continue
+		}
+		if m.checkFinalState(l); m.isStateVerified(l) {
 			m.commitFailover(l)
 			return
 		}

@@ -52,7 +52,7 @@ func (m *Machine) grantCredits() {
 	const unsentSizeLimit = 4 * protocol.MaxDataSize // Other inputs alone cannot reach it.
 	for _, l := range m.legs {
 		l.flow.creditRequests = slices.DeleteFunc(l.flow.creditRequests, func(number uint32) (isGranted bool) {
-			isBlocked := l == m.primary && m.isOutputBlocked(number) || l.isFollower() && m.isAheadOfReplay(l, number)
+			isBlocked := l == m.primary && m.closeReason == "" && m.isOutputBlocked(number) || l.isFollower() && m.isAheadOfReplay(l, number)
 			if isGranted = l.role != roleRetired && l.unsentSize < unsentSizeLimit && !isBlocked; isGranted {
 				m.sendToLeg(l, protocol.NewCredit(number))
 			}
@@ -70,7 +70,7 @@ func (m *Machine) isOutputBlocked(channelNumber uint32) bool {
 func (m *Machine) isAheadOfReplay(l *leg, channelNumber uint32) bool {
 	c, x := l.ensureChannel(channelNumber), m.findOldestExchange(channelNumber)
 	isAwaited := slices.ContainsFunc(l.replay.awaited, func(reply awaitedReply) bool { return reply.channel == c })
-	if isAwaited || m.isCaughtUp(l) && (m.closeReason != "" || l.isVoter() && x != nil && x.vote != nil) {
+	if isAwaited || m.isCaughtUp(l) && l.isVoter() && x != nil && x.vote != nil {
 		return false
 	}
 	leadSize := c.actual.dataSize - c.expected.dataSize

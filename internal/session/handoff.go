@@ -23,8 +23,8 @@ type handoffState struct {
 	divergedDecoys []string
 	lastDivergence event.Divergence
 	prefersWholeVM bool
-	// isTranscriptFull is set once transcriptTrigger has applied.
-	isTranscriptFull bool
+	// isNearLimit is set once escalateBeforeLimit has applied.
+	isNearLimit bool
 	// executedTime is when a follower last raised speculationState.executedEnd.
 	executedTime time.Duration `snapshot:"-"`
 }
@@ -80,10 +80,13 @@ func (m *Machine) isHandoffPossible() bool {
 
 func (m *Machine) advanceHandoff() {
 	h := &m.handoff
-	if m.tier == protocol.Full || m.isSuspended() {
+	if m.tier == protocol.Full || m.closeReason != "" {
 		return
 	}
-	m.escalateBeforePin()
+	if h.phase.isHolding() && !m.visit.isStale {
+		m.acquireToken()
+	}
+	m.escalateBeforeLimit()
 	m.advanceReservation()
 	for _, l := range m.legs {
 		if l.role == roleTarget && l.isOpen() {
@@ -132,7 +135,7 @@ func (m *Machine) getHoldExtension() time.Duration {
 func (m *Machine) manageTargets() {
 	h := &m.handoff
 	switch leader, last := m.rankFollowers(roleTarget); {
-	case m.closeReason != "" || m.visit.isStale:
+	case m.visit.isStale:
 	case last != leader && !h.phase.isHolding() && m.isCaughtUp(leader) && !m.isSuspect(leader):
 		m.closeLeg(last)
 	case leader != nil:
@@ -151,21 +154,19 @@ func (m *Machine) advanceTarget(target *leg) {
 	m.claimLeg(target)
 	// Once the hold is over, the primary answers the trigger, and the target has
 	// to match that reply too.
-	isDue := m.closeReason == "" && (phase.isHolding() || phase == phaseLate && (m.isAnswered() || m.visit.isYielding))
-	if !isDue {
-		if m.needsSlot() && m.isCaughtUp(target) && m.waitUntilSaved(target) {
-			m.saveChanges(target)
-		}
+	if isDue := phase.isHolding() || phase == phaseLate && (m.isAnswered() || m.visit.isYielding); !isDue || !m.mayHandOff() {
 		return
 	}
 	m.verifyOpenExchanges(target)
+	if !m.isSynchronized(target) || m.isSuspect(target) && m.hasAlternative(target) || !m.waitForOpenExchanges(target) {
+		return
+	}
+	m.checkFinalState(target)
 	switch {
-	case !m.isSynchronized(target) || m.isSuspect(target) && m.hasAlternative(target):
-	case !m.waitForOpenExchanges(target):
-	case target.lease == leaseClaimed:
+	case target.lease == leaseClaimed && m.isStateVerified(target):
 		m.commitHandoff(target)
 	case m.inputs.head.isTrigger && !target.hasHeadInput && !m.visit.isStale:
-		// The trigger travels with the claim, so that the acknowledgement and the
+		// The trigger travels with the claim and the state check, so that their results and the
 		// commit overlap the time that the full machine takes to answer it.
 		trigger := m.inputs.head.message
 		trigger.Flags &^= protocol.Script
@@ -176,7 +177,7 @@ func (m *Machine) advanceTarget(target *leg) {
 
 // claimLeg precedes any further input to l, which the claim also gives priority.
 func (m *Machine) claimLeg(l *leg) {
-	if (m.handoff.phase.isPending() || m.needsSlot()) && l.lease == leaseSpeculative {
+	if m.handoff.phase.isPending() && l.lease == leaseSpeculative {
 		l.lease = leaseClaiming
 		m.effects.ClaimLeg(l.id)
 	}
@@ -190,7 +191,7 @@ func (m *Machine) hasAlternative(target *leg) bool {
 
 func (m *Machine) commitHandoff(target *leg) {
 	m.setPhase(phaseCommitted)
-	m.visit.isOutdated = false
+	m.visit.isOutdated, m.visit.isStale = false, false
 	m.speculation.executedEnd = m.options.Transcript.Size()
 	m.promoteFollower(target, event.CauseHandoff, roleRetired)
 	m.releaseFollowers((*leg).isFollower)
@@ -227,4 +228,11 @@ func (m *Machine) handleTargetFailure(target *leg, err error) {
 	case target.isOpen() && h.retry.nextTime == m.now:
 		h.retry.nextTime = 0 // replace the first lost target even in an idle session
 	}
+}
+
+func (m *Machine) findOpenTarget() *leg {
+	if leader, _ := m.rankFollowers(roleTarget); leader != nil && leader.isOpen() {
+		return leader
+	}
+	return nil
 }

@@ -162,18 +162,6 @@ func TestDecoyCloseFollowsItsOutput(t *testing.T) {
 	h.expectEffects("close 0", "finish decoy closed")
 }
 
-func TestChangesAreRetainedAfterAttackerLeaves(t *testing.T) {
-	h := newHarness(t, Options{Retention: true})
-	h.submitCommand("touch")
-	h.sendOutput(0, "ok", protocol.Persistent|protocol.End)
-	h.expectEffects("send 0 touch", "deliver ok", "open 1 full")
-	h.machine.HandleDisconnect(h.now, "reset")
-	h.openLeg(1)
-	h.expectEffects("claim 1", "send 1 touch")
-	h.sendReply(1, "ok")
-	h.expectEffects("retain 1", "close 0", "close 1", "finish reset")
-}
-
 func TestPacedTextPrecedesEndOfReply(t *testing.T) {
 	h := newHarness(t, Options{Pacing: true})
 	h.lead = time.Millisecond

@@ -69,7 +69,7 @@ func (m *Machine) replaceHungPrimary() {
 			continue
 		}
 		m.verifyOpenExchanges(l)
-		if c := l.ensureChannel(x.channel); l.isFollower() && m.isSynchronized(l) && c.actual.endCount > 0 {
+		if c := l.ensureChannel(x.channel); l.isFollower() && m.isPromotable(l) && c.actual.endCount > 0 {
 			if m.scheduleWakeup(c.arrivalTime + hangMargin); m.now >= c.arrivalTime+hangMargin {
 				m.failLeg(m.primary, errPrimaryHung)
 				return

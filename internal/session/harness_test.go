@@ -41,16 +41,18 @@ type harness struct {
 	greetingFlags      protocol.Flags
 	suspects           []string
 	holdExtension      time.Duration
-	hidesWrites        bool
-	channelKinds       ChannelKinds
-	isExternal         bool
+	visitStatus        VisitStatus
+	// isPinPending keeps the visit from admitting hidden writes.
+	isPinPending bool
+	channelKinds ChannelKinds
+	isExternal   bool
 }
 
 // newHarness returns a session whose primary, leg 0, has sent its greeting.
 func newHarness(t *testing.T, options Options) *harness {
 	t.Helper()
 	h := &harness{t: t, isBenign: true, greetingFlags: protocol.Script}
-	options.Effects, options.Policy = h, h
+	options.Effects, options.Policy, options.Visit = h, h, h
 	if options.Transcript == nil {
 		options.Transcript = transcript.New(t.TempDir(), 1<<30)
 	}
@@ -131,6 +133,9 @@ func (h *harness) CloseLeg(id LegID)  { h.addEffect("close %d", id) }
 func (h *harness) Send(id LegID, input protocol.Message) {
 	h.sentFlags = input.Flags
 	h.sentOriginalTime, _ = protocol.GetOriginalTime(input)
+	if input.IsStateMessage() {
+		input.Data = []byte(describeStateInput(input))
+	}
 	h.addEffect("send %d %.20s", id, input.Data)
 }
 func (h *harness) Deliver(output protocol.Message) { h.addEffect("deliver %.20s", output.Data) }
@@ -205,10 +210,6 @@ func (h *harness) IsReadOnly(input protocol.Message) bool {
 	return !strings.HasPrefix(input.Command, "write")
 }
 
-func (h *harness) StoresVolatileValue(input protocol.Message) bool {
-	return input.Command == "write clock" || input.Command == "substitutable"
-}
-
 func (h *harness) BuildSubstitutes(refused []protocol.Message, _ protocol.Message) []protocol.Message {
 	if refused[0].Command != "substitutable" {
 		return nil
@@ -217,13 +218,9 @@ func (h *harness) BuildSubstitutes(refused []protocol.Message, _ protocol.Messag
 	return refused
 }
 
-func (h *harness) HidesWrites(string) bool { return h.hidesWrites }
-
 func (h *harness) ListPaths(input protocol.Message) []string {
 	return strings.Fields(input.Command)[1:]
 }
-
-func (h *harness) PrintsOnlyStoredValues(command string) bool { return command == "read" }
 
 func (h *harness) IsSubstituteError(protocol.Message) bool { return false }
 

@@ -96,8 +96,7 @@ func (m *Machine) dispatchInputs() {
 			m.scheduleWakeup(dispatchTime)
 			return
 		}
-		if m.isBlockedByVisit() && isTimed(head.message) && !isKeystroke(head.message) {
-			m.resolveVisitBlock()
+		if !m.admitInput(head.message) {
 			return
 		}
 		m.changed = true
@@ -208,7 +207,7 @@ func (m *Machine) dispatchInput(head *headInput) {
 		m.speculation.executedEnd = m.options.Transcript.Size()
 		return
 	}
-	if x != nil && m.options.Retention && m.policy.HidesWrites(m.primary.decoy) && !m.policy.IsReadOnly(input) {
+	if x != nil && m.options.Retention && m.policy.IsExternal(m.primary.decoy) && !m.inputs.hasRaw && !m.policy.IsReadOnly(input) {
 		x.hasHiddenWrite = true
 	}
 	var latency time.Duration

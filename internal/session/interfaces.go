@@ -38,7 +38,8 @@ type Effects interface {
 	// ClaimLeg protects a speculative leg from eviction. The caller reports the
 	// agent's acknowledgement with HandleLegClaimed.
 	ClaimLeg(id LegID)
-	// RetainLeg keeps the leg's slot for the attacker's next connection.
+	// RetainLeg makes the leg's slot the visit's, if its log has no entry beyond
+	// Machine.GetLogVersion. Visit.AdmitOutput waits for that. A promotion follows.
 	RetainLeg(id LegID)
 	// CloseLeg is called exactly once for each OpenLeg.
 	CloseLeg(id LegID)
@@ -102,12 +103,6 @@ type Policy interface {
 	IsReadOnly(input protocol.Message) bool
 	// ListPaths returns the files that input names, with "/" for any that it computes.
 	ListPaths(input protocol.Message) []string
-	// HidesWrites reports whether only IsReadOnly tells the writes on the cheap decoy decoyName apart.
-	HidesWrites(decoyName string) bool
-	// StoresVolatileValue reports whether input may store a clock, a gauge or a random value.
-	StoresVolatileValue(input protocol.Message) bool
-	// PrintsOnlyStoredValues reports whether any such value in the reply to command is a stored one.
-	PrintsOnlyStoredValues(command string) bool
 	// BuildSubstitutes returns, for each of refused, an input with which a full machine
 	// fails as the emulator did in refusal. It returns nil if there are none.
 	BuildSubstitutes(refused []protocol.Message, refusal protocol.Message) []protocol.Message
@@ -168,12 +163,13 @@ type Options struct {
 	// Returning starts the session in a retained slot on a full machine. That
 	// slot's state has no transcript, so the session never has a follower.
 	Returning bool
-	// SavedHistory holds the lines that each terminal can recall from its start.
-	SavedHistory string
-	// Retention keeps a slot that holds the attacker's changes.
+	// Retention is set if the session has a Visit, which keeps the attacker's changes.
 	Retention bool
-	// Visit, if not nil, applies with Retention.
-	Visit VisitRecord
+	Visit     Visit
+	// VisitTimeout bounds the wait for the visit's token.
+	VisitTimeout time.Duration
+	// HasDeltas is set if the protocol's bundled emulator emits deltas.
+	HasDeltas bool
 	// Reservation permits a full follower before the first input.
 	Reservation bool
 	// Pacing delays a cheap decoy's replies to the full machine's latency.

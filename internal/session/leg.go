@@ -27,11 +27,8 @@ type leg struct {
 	// hasHeadInput is set if the leg was sent the session's next input ahead of the transcript.
 	hasHeadInput bool
 	// ended is set when the decoy has closed. Its queued output is still valid.
-	ended        bool
-	hasDiverged  bool
-	hasHalfClose bool
-	// isCopy is set for the follower of a Copy.
-	isCopy bool
+	ended                  bool
+	hasInput, hasHalfClose bool
 	// successorEpoch is the epoch of the commit that replaced a former primary.
 	successorEpoch uint32
 	// verifier is nil for a first primary, which has nothing to translate.
@@ -41,6 +38,8 @@ type leg struct {
 	flow       flowState
 	replay     replayState
 	probe      latencyProbe
+	deltas     deltaQueue
+	check      checkState
 	// canceledOffset is the replay offset at which the leg was last sent a cancel.
 	canceledOffset int64
 	editing        editingState
@@ -162,7 +161,6 @@ func (m *Machine) closeLegs(match func(*leg) bool) {
 	var remaining []*leg
 	for _, l := range m.legs {
 		if match(l) {
-			m.observeLegEnd(l)
 			m.keepLatestCommand(l)
 			l.setRole(roleClosed)
 			m.effects.CloseLeg(l.id)
@@ -178,7 +176,6 @@ func (m *Machine) closeLeg(l *leg) { m.closeLegs(func(other *leg) bool { return 
 // releaseFollower closes l. A former primary is retired instead, if the commit
 // that replaced it is not yet durable.
 func (m *Machine) releaseFollower(l *leg) {
-	m.discardEditedSlot(l)
 	if l.successorEpoch > m.durableEpoch {
 		l.setRole(roleRetired)
 		m.changed = true
@@ -218,6 +215,7 @@ func (m *Machine) failLeg(l *leg, err error) {
 // sendInput sends l its next input. isIsolated reports that no other exchange is open.
 func (m *Machine) sendInput(l *leg, input protocol.Message, isIsolated bool) {
 	l.trackCommand(input, isIsolated)
+	l.hasInput = true
 	if l.hasHeadInput {
 		l.hasHeadInput = false
 		return
@@ -233,7 +231,7 @@ func (m *Machine) sendInput(l *leg, input protocol.Message, isIsolated bool) {
 }
 
 func (m *Machine) sendToLeg(l *leg, input protocol.Message) {
-	if l.verifier != nil {
+	if l.verifier != nil && !input.IsStateMessage() {
 		fields := input.Fields
 		input = l.verifier.TranslateInput(input)
 		input.Fields = fields

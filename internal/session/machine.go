@@ -21,11 +21,6 @@ const (
 	sendWindow = 256 << 10
 	// deferralLimit bounds how long followers wait for a write to the attacker.
 	deferralLimit = 20 * time.Millisecond
-	// closeTimeout bounds the wait for further output after the attacker's half-close,
-	// and for the progress of a follower that must catch up before its slot is retained.
-	closeTimeout = 10 * time.Second
-	// replyTimeout replaces it while a reply is known to be outstanding.
-	replyTimeout = 30 * time.Minute
 )
 
 // Machine is the state of one session. It is not safe for concurrent use. The
@@ -44,6 +39,8 @@ type Machine struct {
 	legs      []*leg
 	primary   *leg // nil during a failover
 	nextLegID LegID
+	// hasAttached is set once the first primary has reached a decoy.
+	hasAttached bool
 	// epoch counts promotions. No output is delivered while durableEpoch is lower.
 	epoch, durableEpoch uint32
 	// pinCause says why the session can have no follower. It is empty otherwise.
@@ -64,12 +61,11 @@ type Machine struct {
 	failover    failoverState
 	visit       visitState
 	refusals    refusalState
-	// slotOffset is the getSentOffset of the last follower or copy in the visit's slot.
-	slotOffset int64
+	log         deltaLog
 	// concurrentOffsets lists the commands that slept at the same time as an earlier one.
 	concurrentOffsets []int64
-	// unfinishedWrites lists the channels whose commands may write after the close.
-	unfinishedWrites []uint32
+	// savedHistories holds the lines that each terminal can recall from its start.
+	savedHistories map[uint32]string
 	// failureCount counts the primaries that failed since the last delivered output.
 	failureCount int
 	// firstIndependentLegID is the first leg that was opened after the last counted failure.
@@ -80,14 +76,11 @@ type Machine struct {
 	closeDeadline time.Duration
 	finished      bool
 	isDormant     bool
-
-	// divergedSlot is the last follower that diverged in the visit's slot. It has only the state for discardEditedSlot.
-	divergedSlot *leg
 }
 
 // New returns a machine that has asked for its first primary.
 func New(options Options) *Machine {
-	m := &Machine{options: options, effects: options.Effects, policy: options.Policy, tier: protocol.Cheap}
+	m := &Machine{options: options, effects: options.Effects, policy: options.Policy, tier: protocol.Cheap, savedHistories: map[uint32]string{}}
 	m.exchanges = []*exchange{{}} // the greeting
 	m.startVisit()
 	m.openPrimary()
@@ -102,11 +95,13 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 		m.advanceDormant()
 		return Never
 	}
+	m.observeVisit()
 	m.observeVoteDeadlines(now)
 	undeliveredSize := m.undeliveredSize
 	for m.changed = true; m.changed && !m.finished; {
 		m.changed, m.deadline = false, Never
 		m.observeEmulation()
+		m.advanceLog()
 		// Followers verify a reply after HandleDelivered, or their number would
 		// show in its latency.
 		hasReplied := m.undeliveredSize > undeliveredSize
@@ -130,6 +125,7 @@ func (m *Machine) Advance(now time.Duration) time.Duration {
 			m.decideVotes()
 			m.deliverOutputs()
 		}
+		m.advanceToken()
 		m.advanceClose()
 	}
 	if m.finished {
@@ -154,7 +150,7 @@ func (m *Machine) HandleLegOpened(id LegID, decoyName string) {
 	}
 	l.decoy = decoyName
 	if l == m.primary {
-		m.failover = failoverState{}
+		m.failover, m.hasAttached = failoverState{}, true
 		m.effects.Record(event.Attach{Decoy: decoyName, Tier: string(l.tier), Leg: int(id)})
 	}
 }
@@ -165,7 +161,18 @@ func (m *Machine) HandleOutput(now time.Duration, id LegID, output protocol.Mess
 	if l == nil || l.role == roleRetired || m.handleFlowControl(l, output) {
 		return
 	}
-	if len(l.channels) >= channelLimit {
+	switch {
+	case output.Kind == protocol.KindDelta:
+		l.replay.progressTime = now
+		m.handleDelta(l, output)
+		return
+	case output.Kind == protocol.KindStateCheck:
+		m.now, l.replay.progressTime = now, now
+		m.handleVerdict(l, output)
+		return
+	case m.closeReason != "":
+		return
+	case len(l.channels) >= channelLimit:
 		m.failLeg(l, fmt.Errorf("the decoy has output on %d channels", len(l.channels)))
 		return
 	}
@@ -211,11 +218,6 @@ func (m *Machine) HandleDisconnect(now time.Duration, reason string) {
 	m.beginClose(reason)
 }
 
-// HandleAbort reports that the caller has closed all legs itself. Only a Copy may follow.
-func (m *Machine) HandleAbort(reason string) {
-	m.closeReason, m.finished, m.legs = reason, true, nil
-}
-
 // IsOutputQueueFull reports whether the caller must stop reading from leg id.
 func (m *Machine) IsOutputQueueFull(id LegID) bool {
 	l := m.findLeg(id)
@@ -223,9 +225,10 @@ func (m *Machine) IsOutputQueueFull(id LegID) bool {
 		return false
 	}
 	if l == m.primary && !m.isVoting() {
-		return l.getQueuedSize() >= 2*sendWindow
+		isLogFull := l.deltas.size+m.visit.status.QueuedSize >= 2*appendWindow && m.tier == protocol.Cheap
+		return isLogFull || l.getQueuedSize() >= 2*sendWindow && m.closeReason == ""
 	}
-	return l.getQueuedSize() >= followerQueueLimit
+	return l.getQueuedSize()+l.deltas.size >= followerQueueLimit
 }
 
 // appendEntry adds message to the transcript, or pins the session if it cannot.
@@ -238,7 +241,7 @@ func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Mes
 		return
 	}
 	entryTime := m.now
-	if message.Has(protocol.Persistent) && !message.Has(protocol.End) {
+	if direction == protocol.Output && message.Has(protocol.Persistent) && !message.Has(protocol.End) {
 		entryTime = m.primary.ensureChannel(message.Channel).writeTime // A replay need not repeat a hold or a vote.
 	}
 	err := m.options.Transcript.Append(transcript.Entry{
@@ -254,10 +257,11 @@ func (m *Machine) appendEntry(direction protocol.Direction, message protocol.Mes
 }
 
 // scanTranscript reports whether it could read all entries between two offsets, and accept returned true for each.
+// It omits deltas and quotas.
 func (m *Machine) scanTranscript(startOffset, endOffset int64, accept func(offset int64, direction protocol.Direction, message protocol.Message) bool) bool {
 	for offset := startOffset; offset < endOffset; {
 		entry, nextOffset, err := m.options.Transcript.Read(offset)
-		if err != nil || !accept(offset, entry.Direction, entry.Message) {
+		if err != nil || !entry.Message.IsStateMessage() && !accept(offset, entry.Direction, entry.Message) {
 			return false
 		}
 		offset = nextOffset
@@ -271,47 +275,6 @@ func (m *Machine) pinSession(cause string) {
 	m.effects.Record(event.Refusal{Request: "replay", Detail: cause})
 	m.releaseFollowers((*leg).isFollower)
 	m.changed = true
-}
-
-func (m *Machine) beginClose(reason string) {
-	if m.closeReason != "" {
-		return
-	}
-	m.closeReason, m.closeDeadline, m.changed = reason, m.now+closeTimeout, true
-	if m.handoff.phase.isHolding() {
-		m.abortHandoff(reason)
-	}
-	m.saveRunningCommands()
-}
-
-func (m *Machine) advanceClose() {
-	switch {
-	case m.primary != nil && m.primary.ended && m.primary.getQueuedSize() == 0 && m.undeliveredSize == 0:
-		m.beginClose("decoy closed")
-	case m.inputs.halfClosed && (m.isAnswered() && m.inputs.size+m.undeliveredSize == 0 && !m.inputs.hasTypeAhead || m.now >= m.getHalfCloseDeadline()):
-		m.beginClose("attacker closed")
-	case m.inputs.halfClosed:
-		m.scheduleWakeup(m.getHalfCloseDeadline())
-	}
-	if m.closeReason == "" {
-		return
-	}
-	if deadline := m.getCloseDeadline(); m.hasWorkAfterClose() && m.now < deadline {
-		m.scheduleWakeup(deadline)
-		return
-	}
-	m.closeLegs(func(*leg) bool { return true })
-	m.finished = true
-	m.effects.Finish(m.closeReason)
-}
-
-// getHalfCloseDeadline does not wait for the commands of channels, since sshd ends a connection at its half-close.
-func (m *Machine) getHalfCloseDeadline() time.Duration {
-	awaitsReply := m.inputs.size > 0 || slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted && x.channel == 0 })
-	if m.undeliveredSize > 0 || awaitsReply && len(m.liveChannels) == 0 {
-		return m.inputs.activityTime + replyTimeout
-	}
-	return m.inputs.activityTime + closeTimeout
 }
 
 // isAnswered reports whether no reply is outstanding. A half-typed line has

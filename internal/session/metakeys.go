@@ -53,15 +53,15 @@ func (f *metaKeyFinder) replaceKeys(keys []byte) []byte {
 	return keys
 }
 
-// findSingleByteEcho reports whether the next non-ASCII echo after the offset of l is
-// that of an emulator's prompt in a single-byte locale, or else whether it is undelivered.
-func (m *Machine) findSingleByteEcho(l *leg, channelNumber uint32) (found, isOutstanding bool) {
-	isOutstanding = m.scanTranscript(l.replay.offset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+// hasSingleByteEcho reports whether the next non-ASCII echo after the offset of l is
+// that of an emulator's prompt in a single-byte locale.
+func (m *Machine) hasSingleByteEcho(l *leg, channelNumber uint32) (found bool) {
+	m.scanTranscript(l.replay.offset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
 		if direction != protocol.Output || message.Channel != channelNumber {
 			return true
 		}
 		found = protocol.IsSingleByteEcho(message)
 		return !found && message.Has(protocol.Opaque) && shell.IsASCII(string(message.Data))
 	})
-	return found, isOutstanding
+	return found
 }

@@ -11,8 +11,8 @@ import (
 // promoteFollower makes follower the primary, and gives the old one oldRole.
 func (m *Machine) promoteFollower(follower *leg, cause string, oldRole legRole) {
 	m.assertPromotable(follower, cause)
-	if follower.tier == protocol.Full {
-		m.retainSlot(follower)
+	if follower.tier == protocol.Full && m.options.Retention {
+		m.effects.RetainLeg(follower.id)
 	}
 	if old := m.primary; old != nil {
 		old.setRole(oldRole)
@@ -61,7 +61,7 @@ func (m *Machine) recordDiscards(winner *leg) {
 // of follower keeps the package's invariant.
 func (m *Machine) assertPromotable(follower *leg, cause string) {
 	switch {
-	case !m.isSynchronized(follower) || m.pinCause != "":
+	case !m.isPromotable(follower) || m.pinCause != "":
 		panic(fmt.Sprintf("leg %d is promoted unverified, at offset %d of %d, with pinCause %q",
 			follower.id, follower.replay.offset, m.options.Transcript.Size(), m.pinCause))
 	case follower.lease != leaseClaimed:

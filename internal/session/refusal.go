@@ -3,9 +3,7 @@ package session
 import (
 	"slices"
 	"strings"
-	"time"
 
-	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 )
 
@@ -15,11 +13,6 @@ import (
 // substituteSizeLimit bounds the substitutes of a session.
 const substituteSizeLimit = 1 << 20
 
-// withholdTimeout is the time for which bash retries a fork.
-const withholdTimeout, withholdRetryInterval = 15 * time.Second, time.Second
-
-var refusalTrigger = &rules.Trigger{Rule: "unrepeatable refusal", HoldTimeout: rules.DefaultHoldTimeout}
-
 type refusalState struct {
 	// substitutes holds inputs by the transcript offset of those that they replace.
 	substitutes map[int64]protocol.Message
@@ -28,8 +21,6 @@ type refusalState struct {
 	completedParts map[int64]string
 	// isUnrepeatable is set by a refusal that has no substitute. No full machine can reach the session's state then.
 	isUnrepeatable bool
-	// lackedSlot is set if a free slot would have prevented that refusal.
-	lackedSlot bool
 	// closedCommands holds the latest commands of the last claimed followers that were closed.
 	closedCommands []latestCommand `snapshot:"-"`
 }
@@ -40,65 +31,6 @@ const causeUnrepeatable = "no replay can repeat an earlier refusal"
 type refusedInputs struct {
 	offsets []int64
 	inputs  []protocol.Message
-}
-
-// admitRefusal precedes the delivery of a refusal in x. If the visit's slot has been
-// sent the input, the refusal counts as a write, so that another slot replaces that
-// one. A slot that other connections use cannot be replaced, so the session closes.
-func (m *Machine) admitRefusal(x *exchange, refusal protocol.Message) (isAdmitted bool) {
-	if m.mustWithholdRefusal(x, refusal) {
-		m.withholdRefusal(x)
-		return false
-	}
-	if m.tier == protocol.Full || m.getSlotOffset() <= x.submitOffset {
-		return true
-	}
-	if !m.mayReplaceSlot() {
-		m.beginClose("visit: its machine has run an input that the emulator refuses")
-		return false
-	}
-	m.visit.isUnsaved = true
-	return m.admitOutput(protocol.Message{Flags: protocol.Persistent})
-}
-
-// mustWithholdRefusal reports whether no replay could restore the confirmed writes after
-// the delivery of refusal, and a handoff can still prevent that.
-func (m *Machine) mustWithholdRefusal(x *exchange, refusal protocol.Message) bool {
-	if !m.visit.hasWritten || !m.isHandoffPossible() || !m.mustSaveWrites() {
-		return false
-	}
-	if x.withholdDeadline != 0 {
-		return true
-	}
-	_, substitutes := m.buildSubstitutes(x, refusal)
-	return substitutes == nil
-}
-
-// withholdRefusal repeats the handoff of x, and closes the session after withholdTimeout without
-// a target's progress. The visit's slot runs the command as one that has outlived its connection.
-func (m *Machine) withholdRefusal(x *exchange) {
-	if x.withholdDeadline == 0 {
-		x.withholdDeadline = m.now + withholdTimeout
-	}
-	if target := m.findOpenTarget(); target != nil && x.withholdDeadline <= m.now {
-		x.withholdDeadline = target.getReplayDeadline(withholdTimeout)
-	}
-	if m.now >= x.withholdDeadline {
-		m.beginClose("visit: no slot is free for an input whose refusal no replay could repeat")
-		return
-	}
-	if m.now >= x.nextHoldTime {
-		x.nextHoldTime = m.now + withholdRetryInterval
-		m.beginHold(phaseHoldingFailure, refusalTrigger, x.command, x.withholdDeadline-m.now)
-	}
-	m.scheduleWakeup(min(x.nextHoldTime, x.withholdDeadline))
-}
-
-func (m *Machine) findOpenTarget() *leg {
-	if leader, _ := m.rankFollowers(roleTarget); leader != nil && leader.isOpen() {
-		return leader
-	}
-	return nil
 }
 
 // buildSubstitutes returns no substitutes if a replay cannot repeat refusal.
@@ -118,7 +50,7 @@ func (m *Machine) observeRefusal(x *exchange, refusal protocol.Message) {
 	}
 	refused, substitutes := m.buildSubstitutes(x, refusal)
 	if substitutes == nil {
-		m.markUnrepeatable(x)
+		m.markUnrepeatable()
 		return
 	}
 	if r.substitutes == nil {
@@ -129,15 +61,14 @@ func (m *Machine) observeRefusal(x *exchange, refusal protocol.Message) {
 		r.substitutes[refused.offsets[index]], r.size = substitute, r.size+substitute.Size()
 	}
 	m.releaseFollowers(func(l *leg) bool {
-		return l.tier == protocol.Full && l.isFollower() && l.getSentOffset() > refused.offsets[0]
+		return l.tier == protocol.Full && l.isFollower() && (l.hasHeadInput || l.replay.offset > refused.offsets[0])
 	})
 	if r.completedParts[refused.offsets[0]] == "" {
 		m.discardRefusedCommand(x, refused.offsets[len(refused.offsets)-1])
 	}
 }
 
-func (m *Machine) markUnrepeatable(x *exchange) {
-	m.refusals.lackedSlot = m.refusals.lackedSlot || x.isRefused && m.isHandoffPossible() && m.findOpenTarget() == nil
+func (m *Machine) markUnrepeatable() {
 	m.refusals.isUnrepeatable = true
 	m.releaseFullFollowers()
 }
@@ -189,7 +120,7 @@ func (m *Machine) findCommand(channelNumber uint32, startOffset int64, command s
 	var window refusedInputs
 	var texts []string // The lines of window, as the emulator has read them.
 	var tracker completionTracker
-	tracker.editor.LoadHistory(m.options.SavedHistory)
+	tracker.editor.LoadHistory(m.savedHistories[channelNumber])
 	var keyCount int64
 	lines := strings.Split(command, "\n")
 	isComplete := m.scanTranscript(startOffset, m.options.Transcript.Size(), func(offset int64, direction protocol.Direction, input protocol.Message) bool {

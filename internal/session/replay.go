@@ -73,6 +73,7 @@ func (m *Machine) replayFollowers() {
 	for _, l := range m.legs {
 		if l.isFollower() && l.isOpen() && l.role != roleReserved {
 			m.claimLeg(l)
+			m.verifyDeltas(l)
 			m.replayTranscript(l)
 		}
 	}
@@ -80,7 +81,7 @@ func (m *Machine) replayFollowers() {
 
 // replayTranscript moves follower l through the transcript until it has to wait.
 func (m *Machine) replayTranscript(l *leg) {
-	for l.unsentSize < sendWindow {
+	for l.isFollower() && l.unsentSize < sendWindow {
 		divergence := m.verifyReplies(l)
 		if divergence != nil {
 			m.dropDivergedFollower(l, &mismatch{l.replay.awaited[0].channel, divergence})
@@ -129,7 +130,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		if l.latestCommand != nil && entry.Message.Has(protocol.Approximate) {
 			l.latestCommand.followsSleep = true
 		}
-		if isBlank(message) {
+		if message.Kind == protocol.KindNone && message.Flags == 0 {
 			return true
 		}
 		c := l.ensureChannel(message.Channel)
@@ -144,8 +145,11 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		}
 		return true
 	}
-	if message.Has(protocol.Script) && !l.hasGreeted || l.isVoter() && m.isResting(l) {
+	if message.Has(protocol.Script) && !l.hasGreeted || l.isVoter() && m.isResting(l) && !message.IsExpectedDelta() {
 		return false
+	}
+	if message.IsStateMessage() {
+		return m.replayStateEntry(l, entry)
 	}
 	if !m.mayReplay(l, message) {
 		m.releaseFollower(l)
@@ -157,7 +161,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	}
 	if message.Has(protocol.Submit) {
 		isLearned := m.learnIdentifiers(l, message)
-		if !isLearned && !l.isCopy {
+		if !isLearned {
 			return false
 		}
 	}
@@ -176,6 +180,7 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 			l.replay.transfer.batchEnd = m.options.Transcript.Size()
 		}
 	}
+	m.checkIdleState(l, entry)
 	m.trackInput(l, entry)
 	l.replay.isFlushed = message.Has(protocol.Flush)
 	message = m.getReplayedInput(l, message)
@@ -294,7 +299,6 @@ func (m *Machine) compareReply(l *leg, c *channel) *verify.Divergence {
 	actual := c.actual.getFirstReply()
 	divergence := m.compareMessages(l, c, c.expected.getFirstReply(), actual)
 	if divergence == nil {
-		m.restoreStoredFiles(l, c.expected.getFirstReply())
 		c.actual.dropMessages(len(actual))
 		c.dropExpected()
 	}
@@ -312,9 +316,6 @@ func (m *Machine) compareMessages(l *leg, c *channel, expected, actual []protoco
 	if divergence != nil && len(c.scriptLines) > 0 {
 		compared.Command = string(c.scriptLines)
 		divergence = l.verifier.Compare(compared)
-	}
-	if divergence != nil && l.isCopy && l.editing.lines[c.number] != nil {
-		divergence = compareWithoutEcho(l.verifier, compared)
 	}
 	return divergence
 }
@@ -335,22 +336,28 @@ func (m *Machine) verifyOpenExchanges(l *leg) {
 	}
 }
 
-// isSynchronized reports whether follower l satisfies the invariant. If so, its
-// queued output is exactly what the attacker has not been sent.
+// isSynchronized reports whether the queued output of follower l is exactly what the attacker has not been sent.
 func (m *Machine) isSynchronized(l *leg) bool {
 	return m.isCaughtUp(l) && !slices.ContainsFunc(l.channels, func(c *channel) bool { return !c.expected.isEmpty() })
 }
 
+// isPromotable reports whether follower l satisfies the package's invariant.
+func (m *Machine) isPromotable(l *leg) bool { return m.isSynchronized(l) && m.isStateVerified(l) }
+
 func (m *Machine) dropDivergedFollower(l *leg, found *mismatch) {
 	c, divergence := found.channel, found.divergence
-	details := event.Divergence{Decoy: l.decoy, Command: c.getCommand(), Diff: strings.TrimPrefix(divergence.Reason+"\n"+divergence.Diff, "\n")}
+	m.dropFollower(l, event.Divergence{Command: c.getCommand(), Diff: strings.TrimPrefix(divergence.Reason+"\n"+divergence.Diff, "\n")}, c.actual.getFirstReply())
+}
+
+// dropFollower records a divergence of l. reply is nil unless that is what differs.
+func (m *Machine) dropFollower(l *leg, details event.Divergence, reply []protocol.Message) {
+	details.Decoy = l.decoy
 	m.effects.Record(details)
-	l.hasDiverged = true
 	m.releaseFollower(l)
 	if l.tier != m.tier {
 		m.handoff.divergedDecoys = append(m.handoff.divergedDecoys, l.decoy)
 		m.handoff.lastDivergence = details
-	} else if _, rule := m.policy.JudgeReply(c.actual.getFirstReply()); rule == "" {
+	} else if _, rule := m.policy.JudgeReply(reply); rule == "" {
 		// A giveaway is a fault of one decoy. Any other difference is likely
 		// to recur on the next one.
 		m.failover.divergenceCount++

@@ -24,7 +24,6 @@ func (m *Machine) HandleTranscriptLoss() {
 	if m.pinCause == "" {
 		m.pinSession(causeTranscriptLoss)
 	}
-	m.slotOffset = 0 // It is an offset in the lost transcript.
 }
 
 // takeoverLegIDStep exceeds the legs that a lost proxy opened after its checkpoint.
@@ -32,3 +31,13 @@ const takeoverLegIDStep = 1024
 
 // HandleTakeover keeps leg ids unique, since they name leases and slots on the decoys.
 func (m *Machine) HandleTakeover() { m.nextLegID += takeoverLegIDStep }
+
+// HandleMove reports that the machine has a new caller, which knows of no earlier request to its Visit.
+func (m *Machine) HandleMove() {
+	if m.log.phase == logReading {
+		m.log.phase = logIdle
+	}
+	if t := &m.visit.token; t.phase == tokenRequested {
+		t.phase = tokenReleased
+	}
+}

@@ -76,7 +76,7 @@ func (m *Machine) advanceReservation() {
 // needsReplay reports whether a full machine must follow the session from now on.
 func (m *Machine) needsReplay() bool {
 	switch debt := m.speculation.estimatedReplayTime; {
-	case m.handoff.phase.isPending() || m.needsSlot():
+	case m.handoff.phase.isPending():
 		return true
 	case debt < m.options.FollowerDebt, debt < benignDebt && m.speculation.isBenign:
 		return false

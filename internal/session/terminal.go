@@ -26,7 +26,9 @@ func (m *Machine) extendRiskyCommand(input protocol.Message, isRisky bool) bool 
 
 // observeTerminalOutput is given each delivered output.
 func (m *Machine) observeTerminalOutput(x *exchange, output protocol.Message) {
-	m.observeEditedLine(output)
+	if change := protocol.GetHistoryChange(output); change.IsReset && change.Text != "" && len(m.savedHistories) < channelLimit && m.savedHistories[x.channel] == "" {
+		m.savedHistories[x.channel] = change.Text
+	}
 	if len(output.Data) > 0 {
 		x.isContinued = bytes.HasSuffix(output.Data, []byte(continuationPrompt))
 	}

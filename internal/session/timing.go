@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/session/transcript"
 )
 
@@ -32,12 +31,9 @@ type channelProgress struct {
 	// keyTime keeps Ctrl-C from reaching a shell between a text and the start of its next program.
 	keyTime time.Duration
 	// textLag is how much later than the primary the follower printed that text.
-	textLag          time.Duration
-	keyBarrierNumber int
+	textLag time.Duration
 	// isBuffered is set once text has failed to arrive, as from a program that buffers it.
 	isBuffered bool
-	// hasUndelimitedLines is set by a script's boundary that the follower does not report.
-	hasUndelimitedLines bool
 	// scriptLines holds the latest lines of a script on a full machine. Output may answer any of them.
 	scriptLines []byte
 	unread      unreadState
@@ -137,7 +133,6 @@ func (l *leg) trackOutput(entry transcript.Entry) {
 	if output.Has(protocol.Stream) && !output.Has(protocol.Opaque) && p.openCount > 0 && !p.isBuffered {
 		p.text = reached
 	}
-	p.hasUndelimitedLines = p.hasUndelimitedLines || output.Has(protocol.Script) && !output.Has(protocol.End)
 	p.maySleep = p.maySleep || output.Has(protocol.Approximate)
 	if output.Has(protocol.End) {
 		p.text, p.write, p.isBuffered, p.maySleep = milestone{}, milestone{}, false, false
@@ -199,9 +194,9 @@ func (m *Machine) waitForOpenExchanges(l *leg) (isReached bool) {
 	return true
 }
 
-// getMargin is long if no attacker waits, or if a timer has made the replay slow anyway.
+// getMargin is long if a timer has made the replay slow anyway.
 func (m *Machine) getMargin(reached milestone) time.Duration {
-	if reached.isDelayed || m.closeReason != "" {
+	if reached.isDelayed {
 		return longMargin
 	}
 	return shortMargin
@@ -223,18 +218,15 @@ func (m *Machine) waitForText(l *leg, p *channelProgress, isCommand bool) (isRea
 	}
 	if !l.isSynchronous {
 		arrivalTime := l.ensureChannel(p.number).arrivalTime
-		p.keyTime, p.textLag, p.keyBarrierNumber = arrivalTime+m.getMargin(milestone{})/2, arrivalTime-p.text.time, 0
+		p.keyTime, p.textLag = arrivalTime+shortMargin/2, arrivalTime-p.text.time
 	}
 	p.text = milestone{}
 	return true
 }
 
 // waitForKeyTime keeps the keys of entry from being later than on the primary, which would move them
-// past a write or the end of their command. If no attacker waits, a signal key also waits until the programs have blocked.
+// past a write or the end of their command.
 func (m *Machine) waitForKeyTime(l *leg, p *channelProgress, entry transcript.Entry) (isReached bool) {
-	if m.closeReason != "" && p.keyTime > 0 && shell.HasSignalKey(entry.Message.Data) && !m.waitForBarrier(l, &p.keyBarrierNumber) {
-		return false
-	}
 	lag := p.textLag
 	if p.maySleep && p.keyTime > 0 { // The command's timers count from its first sleep, which may follow the text.
 		lag = max(lag, p.commandLag)

@@ -35,6 +35,9 @@ func (m *Machine) canPipeline(l *leg, entry transcript.Entry) bool {
 	if len(r.awaited) >= replayPipelineLimit || newest.expected.size > typedComparisonLimit {
 		return false
 	}
+	if entry.Message.IsExpectedDelta() {
+		return true
+	}
 	continuesTransfer := r.transfer.isActive && entry.Message.Channel == newest.number && (entry.Direction == protocol.Output || isFileAccess(entry.Message))
 	// Keys join whichever exchange is open, so they must follow the prompt that precedes them.
 	return continuesTransfer || !entry.Message.Has(protocol.Interactive) && m.canOvertake(l)
@@ -60,7 +63,7 @@ func (m *Machine) canOvertake(l *leg) bool {
 func (m *Machine) isBatchOpen(l *leg, input protocol.Message) bool {
 	s := &m.speculation
 	switch {
-	case l.lease != leaseSpeculative || m.closeReason != "" || !m.options.Transcript.StaysInMemory(l.replay.offset):
+	case l.lease != leaseSpeculative || !m.options.Transcript.StaysInMemory(l.replay.offset):
 		return false
 	case isFileAccess(input):
 		return s.isTransferring

@@ -39,11 +39,7 @@ func (m *Machine) truncateOutput(l *leg, output protocol.Message) (_ protocol.Me
 		return output, false
 	}
 	u.dropExcess(&l.ensureChannel(output.Channel).expected, u.excessSize)
-	marker := protocol.Message{Channel: output.Channel, Command: output.Command, Flags: output.Flags & (protocol.End | protocol.Persistent)}
-	for _, file := range protocol.ListStoredFiles(output) {
-		protocol.AddStoredFile(&marker, file)
-	}
-	return marker, true
+	return protocol.Message{Channel: output.Channel, Command: output.Command, Flags: output.Flags & (protocol.End | protocol.Persistent)}, true
 }
 
 // acceptEarlyEnd lets a reply of l end within the excess text of c's unfinished exchange.

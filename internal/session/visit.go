@@ -1,29 +1,69 @@
 package session
 
 import (
-	"slices"
 	"time"
 
 	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/protocol"
 )
 
+// Visit performs the machine's decisions about what its connection shares with others.
+// No method blocks or calls back into the machine.
+type Visit interface {
+	// GetStatus is called by each Advance. The caller calls that after the result has changed.
+	GetStatus() VisitStatus
+	// AdmitOutput reports whether the next output of the primary on decoyName may be delivered.
+	// hasHiddenWrites is set if that decoy has writes of the session which no delta describes.
+	// After false, the caller calls Advance when the result may have changed.
+	AdmitOutput(decoyName string, hasHiddenWrites bool) bool
+	// AppendDelta makes delta the log's entry with version. If isWrite is set, no later
+	// Effects.Deliver reaches the attacker before its commit. A failure ends the session.
+	AppendDelta(version uint64, delta protocol.Delta, isWrite bool)
+	// ReadLog has the caller report, with HandleLogEntries, one or more of the entries
+	// after afterVersion and up to lastVersion.
+	ReadLog(afterVersion, lastVersion uint64)
+	// RequestToken has the caller call HandleToken, HandleTokenRefusal or HandleVisitFailure.
+	RequestToken()
+	// ReleaseToken follows the earlier appends. isSplit is set if the session may need the token again.
+	ReleaseToken(isSplit bool)
+}
+
+// VisitStatus is what the caller knows about the visit.
+type VisitStatus struct {
+	// Version counts the committed entries of the log. It is exact while the session holds the token.
+	Version uint64
+	// QueuedSize is that of the session's uncommitted deltas, and RemainingSize how much more the log takes.
+	QueuedSize    int
+	RemainingSize uint64
+	// IsContended is set while another connection waits for the session's token.
+	IsContended bool
+	// IsSplit is set while several connections run on cheap decoys.
+	IsSplit bool
+	// HasHiddenWrites is set if another connection has writes that only a third-party decoy has.
+	HasHiddenWrites bool
+}
+
+// transcriptTrigger hands off a session before it is pinned.
+var transcriptTrigger = &rules.Trigger{Rule: "transcript limit", HoldTimeout: rules.DefaultHoldTimeout}
+
 // visitState is what a session shares with other connections of its attacker.
 type visitState struct {
-	// isUnsaved is set while the cheap decoy has changes that no retained slot has.
-	isUnsaved                        bool
-	hasWritten, isYielding, isShared bool
-	// defersSaving and presumesWrites are set by DeferSaving.
-	defersSaving, presumesWrites bool
-	// isStale limits the session to the one target that is in the visit's slot.
+	status VisitStatus
+	token  tokenState
+	// hasWritten is set by any write of a cheap primary, and hasHiddenWrites by one without a delta.
+	hasWritten, hasHiddenWrites bool
+	// mayWriteLater is set once a command that may write has outlived its channel or its connection.
+	mayWriteLater bool
+	// isYielding lets a late target be promoted while a command runs.
+	isYielding bool
+	// isShared is set once another connection has used the slot of the full primary.
+	isShared bool
+	// isStale is set while the visit has a slot and the primary is cheap. The one target is in that slot.
 	isStale bool
 	// isOutdated is set once the primary lacks a write of another connection.
 	isOutdated bool
-	// needsToken is set while a message waits because of lacksToken.
-	lacksToken, needsToken bool
-	// lastHold is the trigger of the hold that a stale session has left.
-	lastHold    *rules.Trigger
-	retainedLeg LegID
+	// hasLastHold is set if a stale session may wait once more for its late target.
+	hasLastHold bool
 }
 
 // startVisit runs before the first primary is opened.
@@ -33,115 +73,134 @@ func (m *Machine) startVisit() {
 	}
 }
 
-// Yield starts a handoff for another connection of the visit, which waits for it.
-func (m *Machine) Yield(now time.Duration, trigger *rules.Trigger) {
-	m.now, m.visit.isYielding = now, true
+func (m *Machine) observeVisit() {
+	if !m.options.Retention || m.tier == protocol.Full {
+		return
+	}
+	if m.visit.status = m.options.Visit.GetStatus(); m.visit.status.HasHiddenWrites && m.pinCause == "" {
+		m.pinSession("only its decoy has the writes of the visit's other connections")
+	}
+}
+
+// yieldToSlot starts a handoff that the session's own commands do not need.
+func (m *Machine) yieldToSlot(trigger *rules.Trigger) {
+	m.visit.isYielding = true
 	m.beginHold(phaseHoldingTrigger, trigger, "", 0)
 }
 
-// FollowVisit reports that other connections use the visit's slot, so that a cheap
-// primary's state is stale. isOwnSlot says whether this session has retained it.
-// The session moves there if it can. A full leg that this call opens must be in
-// that slot.
-func (m *Machine) FollowVisit(now time.Duration, trigger *rules.Trigger, isOwnSlot bool) {
+// FollowVisit reports that another connection has given the visit a slot, so that its log is frozen.
+// The session moves there if it can. A full leg that this call opens must be in that slot.
+func (m *Machine) FollowVisit(now time.Duration) {
 	m.now = now
 	m.MarkShared()
-	if m.tier == protocol.Full || m.closeReason != "" {
+	if m.tier == protocol.Full {
 		return
 	}
-	m.releaseFollowers(func(l *leg) bool { return l.tier == protocol.Full && (!isOwnSlot || l.id != m.visit.retainedLeg) })
+	m.releaseFullFollowers()
 	// Only a replay without writes leaves the slot unchanged if it fails.
-	if !isOwnSlot && !m.visit.hasWritten && m.isHandoffPossible() {
+	if m.visit.isStale = false; m.closeReason == "" && !m.visit.hasWritten && m.isHandoffPossible() {
 		m.openFollower(roleTarget)
 	}
-	m.visit.isStale, m.visit.lastHold = true, trigger
-	m.Yield(now, trigger)
+	m.visit.isStale, m.visit.hasLastHold, m.visit.token = true, true, tokenState{phase: tokenReleased}
+	m.yieldToSlot(visitTrigger)
 }
 
 // UnfollowVisit reports that the slot of FollowVisit is no longer the visit's.
 func (m *Machine) UnfollowVisit() {
-	if m.visit.isStale && m.tier == protocol.Cheap {
+	if m.visit.isStale && m.tier == protocol.Cheap && !m.visit.isOutdated {
 		m.releaseFullFollowers()
-		m.visit.isStale, m.visit.isUnsaved = false, m.visit.hasWritten
+		m.visit.isStale = false
 	}
 }
 
-// MarkOutdated reports a write of another connection that the primary lacks. A
+// HandleVisitFailure ends a session whose visit can get no further delta from it.
+func (m *Machine) HandleVisitFailure(now time.Duration, reason string) {
+	m.now = now
+	m.closeWithoutDeltas(reason)
+}
+
+// MarkOutdated reports a write of another connection that the primary cannot get. A
 // session that cannot move to the visit's slot closes at its next command.
 func (m *Machine) MarkOutdated() { m.visit.isOutdated = true }
 
-// SetVisitToken says whether the session holds its visit's token. Without it or
-// FollowVisit, commands, writes and handoffs of the cheap tier wait.
-func (m *Machine) SetVisitToken(isHeld bool) {
-	m.visit.lacksToken, m.visit.needsToken = !isHeld, false
-	if !m.isSuspended() {
-		return
-	}
-	m.releaseFullFollowers()
-	// A hold for another connection would ask for the token that it has just passed on.
-	isOwnHold := m.inputs.head.isTrigger || slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.escalated && !x.unsupported })
-	if m.handoff.phase == phaseHoldingTrigger && !isOwnHold {
-		m.abortHandoff("hold timeout")
-	}
-}
+// MarkShared forbids the replay of a lost slot, which another connection has used.
+func (m *Machine) MarkShared() { m.visit.isShared = true }
 
-// NeedsVisitToken reports whether the attacker waits for SetVisitToken.
-func (m *Machine) NeedsVisitToken() bool {
-	return m.isSuspended() && (m.visit.needsToken || m.handoff.phase.isHolding())
-}
-
-// CanRejoinVisit reports whether the session lacks the token, and could still move to the visit's slot.
-func (m *Machine) CanRejoinVisit() bool {
-	return m.isSuspended() && !m.visit.hasWritten && !m.visit.isOutdated && m.IsReplayable()
-}
-
-// MarkSaved reports that the caller has copied the session's writes to a slot.
-func (m *Machine) MarkSaved() { m.visit.isUnsaved = false }
-
-// MarkUnsaved reports that the slot with the session's writes may be lost.
-func (m *Machine) MarkUnsaved() { m.visit.isUnsaved = true }
-
-// CanCopyWrites reports whether the session has written on a cheap decoy, and a Copy can start.
-func (m *Machine) CanCopyWrites() bool {
-	return m.tier == protocol.Cheap && m.visit.hasWritten && m.CheckCopy() == nil
-}
-
-// IsReplayable reports whether a handoff lacks nothing but a slot.
-func (m *Machine) IsReplayable() bool {
-	return m.isHandoffPossible() && len(m.handoff.divergedDecoys) == 0
-}
+// MayWriteLater reports whether a command that has been answered may still write.
+func (m *Machine) MayWriteLater() bool { return m.visit.mayWriteLater || m.now < m.voters.jobEndTime }
 
 func (m *Machine) releaseFullFollowers() {
 	m.releaseFollowers(func(l *leg) bool { return l.isFollower() && l.tier == protocol.Full })
 }
 
-func (m *Machine) isSuspended() bool {
-	return m.visit.lacksToken && !m.visit.isStale && m.tier == protocol.Cheap
-}
-
-// isBlockedByVisit reports whether the primary must neither be sent a command nor
-// acknowledge a write.
-func (m *Machine) isBlockedByVisit() bool {
-	if m.tier == protocol.Full || m.visit.isStale {
-		return m.visit.isOutdated || m.IsHandoffPending()
+// admitInput reports whether the visit lets the primary get input now.
+func (m *Machine) admitInput(input protocol.Message) bool {
+	v, isCommand := &m.visit, isTimed(input) && !isKeystroke(input)
+	switch {
+	case isCommand && (v.isOutdated || v.isStale && m.IsHandoffPending()):
+		m.resolveVisitBlock()
+		return false
+	case !m.options.Retention || m.tier == protocol.Full:
+		return true
+	case v.isStale || isKeystroke(input) || input.Kind == protocol.KindCloseWrite:
+	case v.token.phase == tokenDraining || !m.acquireToken():
+		return false
 	}
-	return m.visit.lacksToken
+	return m.log.isCurrent(v.status.Version) && v.status.QueuedSize < appendWindow
 }
 
-// resolveVisitBlock asks for the token, or waits once for a late handoff.
+// admitOutput reports whether the visit lets the attacker get the primary's next output now.
+func (m *Machine) admitOutput(x *exchange, output protocol.Message) bool {
+	v := &m.visit
+	switch {
+	case !m.primary.deltas.isEmpty():
+		return false
+	case !m.options.Retention:
+		return true
+	case m.tier == protocol.Full || !x.hasHiddenWrite || x.isEcho(output) || x.vote != nil:
+	case v.isStale:
+		m.resolveStaleWrite()
+		return false
+	default:
+		v.hasWritten, v.hasHiddenWrites = true, true
+	}
+	return m.options.Visit.AdmitOutput(m.primary.decoy, v.hasHiddenWrites && m.tier == protocol.Cheap && !v.isStale)
+}
+
+// resolveStaleWrite is for a write of the primary that the visit's slot lacks.
+func (m *Machine) resolveStaleWrite() {
+	m.visit.isOutdated = true
+	m.resolveVisitBlock()
+}
+
+// resolveVisitBlock waits once for a late handoff.
 func (m *Machine) resolveVisitBlock() {
 	switch {
-	case m.isSuspended():
-		m.visit.needsToken = true
 	case m.handoff.phase.isHolding():
-	case m.visit.lastHold != nil && m.IsHandoffPending():
-		m.beginHold(phaseHoldingTrigger, m.visit.lastHold, "", m.options.UnsupportedTimeout)
-		m.visit.lastHold = nil
+	case m.visit.hasLastHold && m.IsHandoffPending() && m.closeReason == "":
+		m.beginHold(phaseHoldingTrigger, visitTrigger, "", m.options.UnsupportedTimeout)
+		m.visit.hasLastHold = false
 	case m.visit.isOutdated:
-		m.beginClose("visit: another connection has written, and no replay can move the session to its machine")
+		m.closeWithoutDeltas("visit: another connection has its machine, and no replay can move the session there")
 	default:
 		m.releaseFullFollowers()
 	}
+}
+
+// mayHandOff reports whether a slot with the session's state would have all writes of its visit.
+func (m *Machine) mayHandOff() bool {
+	v := &m.visit
+	return v.isStale || v.token.phase.isHeld() && m.log.isCurrent(v.status.Version)
+}
+
+// mayReplay reports whether l may be sent input. An input that changed nothing on the
+// emulator can do so in the slot of other connections, whose state is different.
+func (m *Machine) mayReplay(l *leg, input protocol.Message) bool {
+	if !m.visit.isStale || l.role != roleTarget {
+		return true
+	}
+	executed, isWhollyRefused := m.removeRefusedPart(l.replay.offset, input)
+	return isWhollyRefused || m.policy.IsReadOnly(executed)
 }
 
 // GetTier returns the tier of the primary.
@@ -154,67 +213,3 @@ func (m *Machine) IsEscalated() bool { return m.handoff.phase != phaseNone }
 func (m *Machine) IsHandoffPending() bool {
 	return m.handoff.phase.isHolding() || m.handoff.phase == phaseLate && m.findRole(roleTarget) != nil
 }
-
-// IsWaitingForSlot reports whether a hold has ended, and no target has reached a decoy.
-func (m *Machine) IsWaitingForSlot() bool {
-	return m.handoff.phase == phaseLate && m.findOpenTarget() == nil
-}
-
-// HasUnsavedWrites reports whether a cheap primary has changes that no retained slot has.
-func (m *Machine) HasUnsavedWrites() bool { return m.visit.isUnsaved }
-
-// DeferSaving keeps unsaved writes from taking a slot before the session escalates.
-// With presumesWrites, only a handoff or a Copy saves them.
-func (m *Machine) DeferSaving(presumesWrites bool) {
-	m.visit.defersSaving, m.visit.presumesWrites = true, presumesWrites
-}
-
-// DiscardWrites reports that the visit continues without the session's writes.
-func (m *Machine) DiscardWrites() {
-	m.visit.isUnsaved, m.visit.hasWritten = false, false
-	for _, x := range m.exchanges {
-		x.hasHiddenWrite = false
-	}
-}
-
-func (m *Machine) needsSlot() bool {
-	return m.visit.isUnsaved && (!m.visit.defersSaving || m.IsEscalated() && !m.visit.presumesWrites)
-}
-
-// observeChange is given each delivered output.
-func (m *Machine) observeChange(output protocol.Message) {
-	if output.Has(protocol.Persistent) && m.options.Retention && m.tier == protocol.Cheap {
-		m.visit.isUnsaved, m.visit.hasWritten = true, true
-	}
-}
-
-// saveChanges runs in each step for a target whose promotion is not due.
-func (m *Machine) saveChanges(target *leg) {
-	// A target whose reply is outstanding may not have made the change yet.
-	if !m.visit.isUnsaved || m.closeReason == "" && !m.isAnswered() {
-		return
-	}
-	m.verifyOpenExchanges(target)
-	if m.isSynchronized(target) {
-		m.retainSlot(target)
-	}
-}
-
-// retainSlot also runs before the promotion of any full leg.
-func (m *Machine) retainSlot(l *leg) {
-	if m.options.Retention {
-		m.effects.RetainLeg(l.id)
-	}
-	m.visit.isUnsaved, m.visit.retainedLeg = false, l.id
-}
-
-func (m *Machine) hasWorkAfterClose() bool {
-	return m.needsSlot() && m.findRole(roleTarget) != nil
-}
-
-// isSlotPrivate reports whether no other connection can have changed the slot
-// of the full primary.
-func (m *Machine) isSlotPrivate() bool { return !m.visit.isShared }
-
-// MarkShared forbids the replay of a lost slot, which another connection has used.
-func (m *Machine) MarkShared() { m.visit.isShared = true }

@@ -180,7 +180,7 @@ func (m *Machine) castBallot(x *exchange, l *leg, arrivalDeadline time.Duration)
 	c := l.ensureChannel(x.channel)
 	queue := &c.actual
 	// The timer can be late, so a voter's reply is checked against the deadline itself.
-	if queue.isEmpty() || l.isVoter() && (!m.isSynchronized(l) || c.arrivalTime > arrivalDeadline) {
+	if queue.isEmpty() || l.isVoter() && (!m.isPromotable(l) || c.arrivalTime > arrivalDeadline) {
 		return late
 	}
 	// An unfinished reply is judged on its prefix only at the deadline.

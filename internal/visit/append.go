@@ -62,6 +62,17 @@ func (m *Member) Append(version uint64, delta protocol.Delta) {
 
 func (s State) canAppend(version uint64) bool { return s.isLogOpen() && version == s.Version+1 }
 
+// WaitForVersion returns nil once the member's delta with version is committed.
+func (m *Member) WaitForVersion(ctx context.Context, version uint64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.waitUntilLocked(ctx, func() bool { return m.status.AppendedVersion >= version || m.status.AppendErr != nil })
+	if m.status.AppendedVersion >= version {
+		return nil
+	}
+	return errors.Join(m.status.AppendErr, ctx.Err())
+}
+
 // runAppends commits one batch after another, until the queue is empty.
 func (m *Member) runAppends() {
 	for {

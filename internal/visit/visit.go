@@ -92,6 +92,7 @@ type State struct {
 	Logins protocol.EarlierLogins `json:"logins,omitzero"`
 	// Backup, which is set only without a Slot, has every reply that Writer has sent.
 	Backup Backup `json:"backup,omitzero"`
+	Pin    Pin    `json:"pin,omitzero"`
 	// MissingSlot, which is set only without a Slot, has all confirmed writes. Its
 	// agent has reported it gone, but a host that starts again may list it.
 	MissingSlot Slot `json:"missing_slot,omitzero"`

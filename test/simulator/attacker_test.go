@@ -164,6 +164,8 @@ func (c *client) drawProgram() string {
 		return drawElement(c.scheduler, programTrigger, programTrigger, programUnsupported, programJob)
 	case c.profile >= recoverable && c.drawBool(0.02):
 		return programSleep
+	case c.profile == arbitrary && c.drawBool(0.03):
+		return programLateWrite
 	case c.drawBool(0.001):
 		return programDownload
 	case c.transfersFiles && c.drawBool(0.7):

@@ -23,6 +23,7 @@ const (
 	invariantHandoff     = "a handoff commits or aborts in time"
 	invariantAnswers     = "every input is answered"
 	invariantState       = "no state is rolled back"
+	invariantLog         = "the visit's log has each confirmed write once"
 	invariantResult      = "an input fails only if no full machine can answer it"
 	invariantLiveness    = "a healthy decoy keeps the session going"
 	invariantTermination = "the session ends"
@@ -52,6 +53,9 @@ type checker struct {
 	// fileNames holds the delivered names by serial number.
 	fileNames map[string]string
 
+	// appendedWrites and confirmedWrites hold serial numbers.
+	appendedWrites, confirmedWrites []string
+
 	ownership
 	votes        map[string]*voteHistory // by serial number
 	terminals    map[uint32]*terminalHistory
@@ -66,6 +70,8 @@ type legHistory struct {
 	produced               streams
 	lastOutputs            map[uint32]arrival // by channel
 	inputCount, unsentSize int
+	// logVersion is that of the last delta of the peer that the leg was sent.
+	logVersion int
 	// ownerSequence is the record that made the leg the owner, and
 	// successorSequence the one that replaced it.
 	ownerSequence, successorSequence int
@@ -114,6 +120,10 @@ func (c *checker) checkSend(l *leg, input protocol.Message) {
 	if history.unsentSize += input.Size(); history.unsentSize > queueLimit {
 		c.reportf(invariantBounds, "%d bytes are queued for leg %d", history.unsentSize, l.id)
 	}
+	if input.IsStateMessage() || input.Kind == protocol.KindBarrier {
+		c.checkStateInput(l, input)
+		return
+	}
 	if history.inputCount == c.sentCount && !input.Has(protocol.OutOfBand) {
 		c.orderInput(input)
 	}
@@ -146,6 +156,9 @@ func (c *checker) checkConsume(input protocol.Message) {
 	if c.consumedCount++; c.consumedCount != c.owner.history.inputCount {
 		c.reportf(invariantReplay, "%d inputs are consumed, but the owner was sent %d", c.consumedCount, c.owner.history.inputCount)
 	}
+	if input.Has(protocol.Submit) {
+		c.checkCurrent(c.owner)
+	}
 	c.checkTrigger(input)
 	c.checkTypeAhead(input)
 	c.observeRiskyInput(input)
@@ -171,9 +184,13 @@ func (c *checker) checkDeliver(output protocol.Message) (checkWrite func()) {
 	c.checkFailure(output)
 	c.observePrompt(output)
 	c.observeHiddenState(output)
+	if output.Has(protocol.Persistent) {
+		c.confirmedWrites = append(c.confirmedWrites, output.Command)
+	}
 
 	owner, ownerSequence, inputCount := c.owner, c.owner.history.ownerSequence, len(c.inputSequences)
 	return func() {
+		c.checkConfirmation(output, owner)
 		for ; c.durableCount < inputCount; c.durableCount++ {
 			if !c.log.isOnTwoMachines(c.inputSequences[c.durableCount]) {
 				c.reportf(invariantCapture, "%.40q is written before input %d is durable", output.Data, c.durableCount)

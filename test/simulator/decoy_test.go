@@ -110,6 +110,7 @@ type instance struct {
 	// checksum covers all commands and uploads, and appears in each reply.
 	checksum uint32
 	files    []string
+	fileState
 	channels map[uint32]*decoyChannel
 }
 
@@ -141,6 +142,8 @@ func (i *instance) handleInput(input protocol.Message) {
 	c := i.channels[input.Channel]
 	i.hasSubstitute = input.Has(protocol.Unsupported)
 	switch {
+	case !i.stopped && (input.IsStateMessage() || input.Kind == protocol.KindBarrier):
+		i.handleStateInput(input)
 	case i.stopped || input.Kind == protocol.KindRaw || input.Has(protocol.OutOfBand):
 	case input.Kind == protocol.KindCloseWrite:
 		i.closeAfterOutput()
@@ -200,8 +203,12 @@ func (i *instance) runCommand(c *decoyChannel, command string) {
 		for range 3 + 13*(serialNumber%2) { // 16 pieces exceed the limit of typed comparison
 			i.emitText(c, bulkData, 0)
 		}
-	case program == programWrite && isCheap:
-		i.emitOutput(c, protocol.Message{Flags: protocol.Persistent})
+	case program == programWrite:
+		if i.writeFile(words[1]); isCheap {
+			i.emitOutput(c, protocol.Message{Flags: protocol.Persistent, Command: words[1]})
+		}
+	case program == programLateWrite:
+		i.writeFileLater(words[1])
 	case (program == programUnsupported || program == programJob) && isCheap:
 		i.emitOutput(c, protocol.Message{Flags: protocol.Unsupported, Command: command})
 		fallthrough

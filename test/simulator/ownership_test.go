@@ -94,6 +94,7 @@ func (c *checker) checkCommit(commit event.Commit, sequence int) {
 		c.checkFailover(next)
 	}
 	if commit.Cause == event.CauseHandoff {
+		c.checkSlotState(next)
 		if next.isCompetitor {
 			c.coverage["follower: competitor promoted"]++
 		}

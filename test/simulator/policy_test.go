@@ -17,6 +17,7 @@ import (
 const (
 	programOrdinary    = "id"
 	programWrite       = "touch"  // its output is Persistent
+	programLateWrite   = "nohup"  // writes after its reply
 	programCreate      = "mktemp" // prints a file name that differs between decoys
 	programInspect     = "stat"   // takes such a name
 	programRisky       = "lscpu"
@@ -96,8 +97,6 @@ func (policy) IsReadOnly(input protocol.Message) bool {
 	return !strings.HasPrefix(input.Command, programWrite)
 }
 
-func (policy) StoresVolatileValue(protocol.Message) bool { return false }
-
 // BuildSubstitutes sets the Unsupported flag, at which a full machine refuses too.
 func (policy) BuildSubstitutes(refused []protocol.Message, _ protocol.Message) []protocol.Message {
 	if !strings.HasPrefix(refused[0].Command, programUnsupported) {
@@ -107,11 +106,7 @@ func (policy) BuildSubstitutes(refused []protocol.Message, _ protocol.Message) [
 	return refused
 }
 
-func (policy) HidesWrites(string) bool { return false }
-
 func (policy) ListPaths(protocol.Message) []string { return nil }
-
-func (policy) PrintsOnlyStoredValues(string) bool { return false }
 
 func (policy) IsSubstituteError(protocol.Message) bool { return false }
 

@@ -26,6 +26,7 @@ type proxy struct {
 	machine    *session.Machine
 	transcript *transcript.Transcript
 	timer      timer
+	visit      *modelVisit
 	legs       []*leg // by session.LegID
 	// barrier is the sequence number that must be durable before a write.
 	barrier           int
@@ -86,7 +87,9 @@ func newProxy(w *world) *proxy {
 	p.options = session.Options{
 		Effects: p, Policy: policy{w}, Transcript: p.transcript,
 		Returning:          w.profile == arbitrary && w.drawBool(0.05),
-		Retention:          w.drawBool(0.3),
+		Retention:          w.drawBool(0.6),
+		HasDeltas:          true,
+		VisitTimeout:       50 * time.Second,
 		UnsupportedTimeout: unsupportedTimeout,
 		Pacing:             w.drawBool(0.7),
 		Reservation:        w.drawBool(0.5),
@@ -96,7 +99,11 @@ func newProxy(w *world) *proxy {
 	return p
 }
 
-func (p *proxy) startSession() { p.machine = session.New(p.options) }
+func (p *proxy) startSession() {
+	p.visit = newModelVisit(p.world)
+	p.options.Visit = p.visit
+	p.machine = session.New(p.options)
+}
 
 func (p *proxy) isRunning() bool { return !p.crashed && !p.finished }
 
@@ -139,8 +146,10 @@ func (p *proxy) receiveInput(input protocol.Message) {
 func (p *proxy) receiveOutput(l *leg, output protocol.Message) {
 	p.bufferEvent(l, func() {
 		p.traceMessage("output from", l, output)
-		l.history.produced.appendMessage(output)
-		l.history.lastOutputs[output.Channel] = arrival{p.now, output.Flags == protocol.Script}
+		if !output.IsStateMessage() && !output.IsFlowControl() {
+			l.history.produced.appendMessage(output)
+			l.history.lastOutputs[output.Channel] = arrival{p.now, output.Flags == protocol.Script}
+		}
 		p.machine.HandleOutput(p.now, l.id, output)
 	})
 }
@@ -218,7 +227,10 @@ func (p *proxy) ClaimLeg(id session.LegID) {
 	})
 }
 
-func (p *proxy) RetainLeg(id session.LegID) { p.getOpenLeg(id).retained = true }
+func (p *proxy) RetainLeg(id session.LegID) {
+	p.getOpenLeg(id).retained = true
+	p.visit.setSlot(p.legs[id], p.machine.GetLogVersion())
+}
 
 func (p *proxy) CloseLeg(id session.LegID) {
 	p.tracef("close leg %d", id)
@@ -245,14 +257,14 @@ func (p *proxy) Deliver(output protocol.Message) {
 	p.traceMessage("DELIVER from", p.checker.owner, output)
 	checkWrite := p.checker.checkDeliver(output)
 	p.log.appendRecord()
-	p.log.notifyDurable(p.barrier, func() {
+	p.log.notifyDurable(p.barrier, p.visit.writeAfterCommit(func() {
 		checkWrite()
 		p.attacker.outputs.transmitMessage(func() {
 			p.attacker.handleOutput(output)
 			p.checker.undeliveredSize -= output.Size()
 			p.reportEvent(func() { p.machine.HandleDelivered(output.Size()) })
 		})
-	})
+	}))
 }
 
 func (p *proxy) HasBacklog(uint32) bool { return false }

@@ -37,6 +37,7 @@ var expectedCoverage = []string{
 	"fault: hung primary", "fault: hung follower", "session: closed with its slot", "session: out-of-resources failure",
 	"fault: false suspicion", "follower: competitor", "follower: competitor promoted",
 	"follower: divergence", "session: all inputs answered", "session: type-ahead", "vote: clean", "vote: fallback",
+	"visit: compared slot", "visit: confirmed write", "visit: delta of a peer", "visit: failed append", "visit: token regained",
 }
 
 func newEnvironment(t *testing.T) *environment {

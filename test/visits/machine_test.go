@@ -93,7 +93,7 @@ func checkIrreproducibleSession(v visitor) {
 	shell.runLine(irreproducibleLine)
 	shell.expectLine("echo content >> /tmp/f; echo written", "written")
 	v.expectOnce("cat /tmp/f; echo changed > /tmp/f", "content")
-	expectClosed(v.t, shell.runLine("cat /tmp/f")) // instead of the stale content
+	shell.expectLine("cat /tmp/f", "changed")
 
 	v = v.withSource(1)
 	v.runOnce(irreproducibleLine + "; echo content >> /tmp/f")

@@ -95,12 +95,9 @@ func (s *server) restoreSession(state *checkpoint, history *transcript.Transcrip
 		r.discardSession()
 		return nil, err
 	}
-	r.initializeOutbox(&r.outbox, backedUpConn{r.attacker, r}, r.handleDelivered)
+	r.initializeOutbox(&r.outbox, committedConn{r.attacker, c}, r.handleDelivered)
 	r.machine, r.policy.giveaways, r.plaintext.unmatched = restored.machine, restored.giveaways, restored.plaintext
-	r.visit.slot, r.visit.backup.position = restored.visitSlot, restored.backup
-	if restored.hasToken {
-		r.visit.phase = visitHolding
-	}
+	r.visit.slot = restored.visitSlot
 	return r, nil
 }
 

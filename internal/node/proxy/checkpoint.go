@@ -71,8 +71,6 @@ type conversation struct {
 	giveaways rules.Filter
 	plaintext wire.UnmatchedBuffer
 	visitSlot visit.Slot
-	backup    backupPosition
-	hasToken  bool
 }
 
 // suspendedLeg has a zero token if it cannot be resumed.
@@ -119,7 +117,7 @@ func (r *relay) isAtRestLocked() bool {
 	if r.sharesMachine() && r.visit.member.GetStatus().IsPending {
 		return false
 	}
-	return r.closeReason == "" && r.outbox.isEmpty() && r.owner.pendingCommitCount == 0 && (r.owner.isInputBlocked || r.socket.IsAwaitingInput())
+	return r.closeReason == "" && !r.machine.IsClosed() && r.outbox.isEmpty() && r.owner.pendingCommitCount == 0 && (r.owner.isInputBlocked || r.socket.IsAwaitingInput())
 }
 
 // buildCheckpointLocked fills in all but the socket, the legs and the log.
@@ -132,7 +130,7 @@ func (r *relay) buildCheckpointLocked() (*checkpoint, error) {
 	built.attacker, attackerErr = snapshot.Encode(&r.attacker, externals...)
 	built.conversation, conversationErr = snapshot.Encode(&conversation{
 		machine: r.machine, giveaways: r.policy.giveaways, plaintext: r.plaintext.unmatched,
-		visitSlot: r.visit.slot, backup: r.visit.backup.position, hasToken: r.visit.phase != visitReleased,
+		visitSlot: r.visit.slot,
 	}, externals...)
 	return built, errors.Join(attackerErr, conversationErr)
 }

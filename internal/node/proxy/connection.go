@@ -47,6 +47,8 @@ type connection struct {
 	keepsSlot atomic.Bool
 	// hasFullOutput is set if a full machine was the primary at the last delivered output.
 	hasFullOutput atomic.Bool
+	// savedHistory is what the emulator's latest terminal can recall from its start.
+	savedHistory atomic.Pointer[string]
 	// relay is set once the handshake is over.
 	relay atomic.Pointer[relay]
 }

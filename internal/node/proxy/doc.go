@@ -1,5 +1,5 @@
 // Package proxy terminates attackers' connections and performs the effects of
-// each session's state machine. Its only stored state is the backups of transcripts.
+// each session's state machine. It stores nothing, except as a witness of visits.
 //
 // server.serveConnection admits a connection, and connection.runSession has its
 // adapter finish the handshake. Each exchange then passes these stages:

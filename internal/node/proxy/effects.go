@@ -25,12 +25,11 @@ func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool
 		Tier:           tier,
 		Binding:        binding,
 		Speculative:    speculative,
-		Slot:           (*relay)(e).takeLegSlotLocked(tier),
-		HasWrites:      tier == protocol.Full && e.machine != nil && e.machine.HasUnsavedWrites() && !e.presumesWrites(),
 		Detachable:     tier == protocol.Full && e.isDetachable(),
 		PrefersWholeVM: tier == protocol.Full && e.machine != nil && e.machine.PrefersWholeVM(),
 		Exclude:        exclude,
 	}}
+	(*relay)(e).constrainLegLocked(&e.legs[id].request)
 	go (*relay)(e).openLeg(ctx, e.legs[id])
 }
 
@@ -69,7 +68,7 @@ func (e *effects) Send(id session.LegID, input protocol.Message) {
 	failpoint.Trace("effects", e.server.node.Name, e, "send")
 	l := e.legs[id]
 	l.inputCount++
-	if l.outbox.isEmpty() && l.lease.TryWrite(input) {
+	if l.outbox.isEmpty() && !needsPayload(input) && l.lease.TryWrite(input) {
 		e.sentInputs = append(e.sentInputs, sentInput{id, input.Size()})
 	} else {
 		e.unwrittenInputSize += input.Size()
@@ -79,8 +78,7 @@ func (e *effects) Send(id session.LegID, input protocol.Message) {
 
 func (e *effects) Deliver(output protocol.Message) {
 	failpoint.Trace("effects", e.server.node.Name, e, "deliver")
-	e.history.observeOutput(output)
-	e.hasFullOutput.Store(e.machine != nil && e.machine.GetTier() == protocol.Full)
+	e.observeOutput(output, e.machine.GetTier())
 	e.socket.appendOutput(output)
 	(*relay)(e).enqueueLocked(&e.outbox, output)
 }

@@ -137,7 +137,7 @@ func (r *relay) attachLease(l *leg, lease *pool.Lease) bool {
 func (r *relay) installLeaseLocked(l *leg, lease *pool.Lease) {
 	l.lease = lease
 	// A failed write is reported by Read, after the output that preceded it.
-	r.initializeOutbox(&l.outbox, lease, func(size int, _ error) {
+	r.initializeOutbox(&l.outbox, payloadConn{lease, r.connection}, func(size int, _ error) {
 		r.unwrittenInputSize -= size
 		r.stepLocked(func(time.Duration) { r.machine.HandleSent(l.id, size) })
 	})

@@ -33,7 +33,7 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 		handoffStall: m.NewHistogram("handoff_stall_seconds", "Time from an escalation to its first outcome.", latencyBounds...),
 		captureWait:  m.NewHistogram("capture_wait_seconds", "Time for which a write to an attacker waited for the capture log.", latencyBounds...),
 	}
-	m.AddGauge("visit_copies_pending", "Closed sessions whose writes wait for a slot.", func() float64 { return float64(s.countPendingCopies()) })
+
 	m.AddGauge("sessions_active", "Live attacker connections.", func() float64 { return float64(s.admission.countConnections()) })
 	m.AddGauge("transcript_spill_bytes", "Size of the sessions' spill files.", func() float64 { return float64(s.spillBudget.GetUsedSize()) })
 	m.AddFlag("decoys_available", "1 if every kind of decoy has an available member.", s.decoys.Ready)

@@ -81,24 +81,6 @@ func (p *policy) ListPaths(input protocol.Message) []string {
 	return determinism.ListPaths(input)
 }
 
-// HidesWrites is false for presumed writes while a split visit has other connections, which they would close.
-func (p *policy) HidesWrites(decoyName string) bool {
-	if p.presumesWrites() && p.visit.member != nil {
-		if status := p.visit.member.GetStatus(); status.IsSplit && !status.IsAlone {
-			return false
-		}
-	}
-	return p.server.settings.Load().externalDecoys[decoyName]
-}
-
-func (p *policy) StoresVolatileValue(input protocol.Message) bool {
-	return determinism.StoresVolatileValue(p.binding.Protocol, input)
-}
-
-func (p *policy) PrintsOnlyStoredValues(command string) bool {
-	return determinism.PrintsOnlyStoredValues(command)
-}
-
 func (p *policy) BuildSubstitutes(refused []protocol.Message, output protocol.Message) []protocol.Message {
 	return refusal.BuildSubstitutes(p.binding.Protocol, refused, output)
 }
@@ -113,7 +95,7 @@ func (p *policy) GetJobDuration(input protocol.Message) time.Duration {
 
 func (p *policy) GetChannelKinds() session.ChannelKinds {
 	if p.binding.Protocol == "ssh" {
-		return session.ChannelKinds{Open: shell.KindSetup, EOF: shell.KindEOF, Close: shell.KindClose, CloseOutput: shell.KindCloseOutput}
+		return session.ChannelKinds{Open: shell.KindSetup, EOF: shell.KindEOF, Close: shell.KindClose, CloseOutput: shell.KindCloseOutput, HangUp: shell.KindHangUp}
 	}
 	return session.ChannelKinds{}
 }

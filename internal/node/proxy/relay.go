@@ -56,11 +56,11 @@ type relay struct {
 	// closeReason is set once the machine has finished or has been abandoned.
 	closeReason string
 	drainTimer  *time.Timer
+	// isDrained is set once the last output has been written.
+	isDrained bool
 	// handoffStartTime is zero unless an escalation awaits its outcome.
 	handoffStartTime time.Time
 	splice           spliceState
-
-	history terminalHistory
 }
 
 type sentInput struct {
@@ -93,7 +93,7 @@ func buildRelay(c *connection, history *transcript.Transcript) *relay {
 func newRelay(c *connection, attacker protocol.Conn) *relay {
 	r := buildRelay(c, c.server.newTranscript())
 	r.attacker = attacker
-	r.initializeOutbox(&r.outbox, backedUpConn{attacker, r}, r.handleDelivered)
+	r.initializeOutbox(&r.outbox, committedConn{attacker, c}, r.handleDelivered)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.createMachineLocked()
@@ -107,7 +107,8 @@ func (r *relay) createMachineLocked() {
 		Policy:             r.policy,
 		Transcript:         r.transcript,
 		Returning:          c.visit.lease != nil,
-		SavedHistory:       c.GetSavedHistory(),
+		HasDeltas:          hasDeltas(c.binding.Protocol),
+		VisitTimeout:       c.getVisitTimeout(),
 		Retention:          c.sharesMachine(),
 		Visit:              (*effects)(r),
 		Pacing:             !deployment.Sessions.DisablePacing,
@@ -123,22 +124,29 @@ func (r *relay) createMachineLocked() {
 		return
 	}
 	r.machine = session.New(options)
-	if c.defersCopy() {
-		r.machine.DeferSaving(c.presumesWrites())
-	}
 }
 
 // run relays until the session is over, and returns why it ended.
 func (r *relay) run() string {
 	r.readAttacker()
 	<-r.done
+	r.waitForFinish()
 	r.splice.forwarder.Wait()
 	r.timer.Stop()
 	if r.drainTimer != nil {
 		r.drainTimer.Stop()
 	}
-	r.releaseTranscript()
+	r.transcript.Close()
 	return r.closeReason
+}
+
+// waitForFinish follows the close of the socket, after which an emulator may still report deltas.
+func (r *relay) waitForFinish() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for r.closeReason == "" {
+		r.progress.Wait()
+	}
 }
 
 // step reports one event to the machine and advances it.
@@ -170,6 +178,7 @@ func (r *relay) stepLocked(report func(now time.Duration)) {
 		r.owner.hasNewEpoch.Store(true)
 	}
 	r.advanceVisitLocked()
+	r.closeIfDrainedLocked()
 	r.scheduleSpliceLocked(minSpliceDelay)
 	r.progress.Broadcast()
 }
@@ -281,7 +290,8 @@ func (r *relay) handleDelivered(size int, err error) {
 }
 
 func (r *relay) closeIfDrainedLocked() {
-	if r.closeReason != "" && r.outbox.isEmpty() {
+	if !r.isDrained && (r.closeReason != "" || r.machine.IsClosed()) && r.outbox.isEmpty() {
+		r.isDrained = true
 		go r.closeAttacker()
 	}
 }
@@ -297,10 +307,8 @@ func (r *relay) abort(reason string) {
 	}
 	r.progress.Broadcast()
 	r.mutex.Unlock()
-	if r.closeAttacker != nil { // A session from a backup has no attacker.
-		r.socket.Close()
-		r.closeAttacker()
-	}
+	r.socket.Close()
+	r.closeAttacker()
 }
 
 // recoverPanic is deferred by every goroutine of the session.

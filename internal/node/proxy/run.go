@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -29,7 +28,6 @@ import (
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/node/proxy/privilege"
 	"decoysplice/internal/persona"
-	"decoysplice/internal/session/transcript"
 )
 
 // Run runs the proxy node until ctx ends.
@@ -78,9 +76,6 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	if err := dropPrivileges(state.Deployment, node); err != nil {
 		return err
 	}
-	if s.backups.store, err = transcript.OpenStore(filepath.Join(node.Directory, "backups")); err != nil {
-		return fmt.Errorf("open the backups of transcripts: %w", err)
-	}
 	index, count := initial.findProxyIndex(node.Name)
 	s.capture = writer.New(writer.Options{Machine: node.Machine, Position: float64(index) / float64(count), TLS: credentials.ClientConfig(pki.RoleCapture)})
 	defer s.closeCapture()
@@ -99,7 +94,6 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	mux := s.newOperatorMux()
 	s.handleSwitchCalls(mux)
 	defer witness.Start(ctx, mux, node.Directory, member, nodeMonitor)()
-	s.startBackups(ctx, credentials, mux, nodeMonitor)
 	s.startMoves(ctx, credentials, mux, nodeMonitor)
 	group.Go(func() error { return rpc.Serve(ctx, callListener, mux) })
 	group.Go(func() error { s.repairVisits(ctx); return nil })

@@ -43,7 +43,6 @@ type server struct {
 	// workers has at most one queued task for each leg and each outbox.
 	workers   workers.Pool
 	moves     moves
-	backups   backups
 	admission admission
 	intake    intake
 	work      workLimiter
@@ -54,8 +53,6 @@ type server struct {
 	settings  atomic.Pointer[settings]
 	// isStopping is set once the listener closes. The sessions may take longer to end.
 	isStopping atomic.Bool
-	// detachedCopyCount counts the closed sessions whose writes wait for a slot.
-	detachedCopyCount atomic.Int32
 	// spillBudget counts the spill files of all transcripts.
 	spillBudget transcript.Budget
 	// waitingCount counts the connections in waitUntilServing.

@@ -5,69 +5,54 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/pki"
-	"decoysplice/internal/cluster/rules"
 	"decoysplice/internal/link"
 	"decoysplice/internal/link/witness"
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/smtp"
-	"decoysplice/internal/session"
 	"decoysplice/internal/visit"
 )
 
-// visitTrigger hands off a session whose visit has a second connection.
-var visitTrigger = &rules.Trigger{Rule: "visit", HoldTimeout: rules.DefaultHoldTimeout}
-
 var errSlotRemoved = errors.New("the visit continues without its slot")
 
-// visitPhase is a session's use of its visit's token.
-type visitPhase int
-
-const (
-	// visitReleased is also the phase of a session that has no visit.
-	visitReleased visitPhase = iota
-	visitHolding
-	// visitYielding hands the session off for a connection that waits.
-	visitYielding
-	// visitCopying suspends the session while copyWrites runs.
-	visitCopying
-)
+// slotListDelay lets an agent that has restarted, or a host that has saved a slot, list it.
+const slotListDelay = 2 * time.Second
 
 // visitState connects a session to its visit. Once the relay exists, its mutex
-// guards the fields other than member and renewer.
+// guards the fields that are neither atomic nor immutable.
 type visitState struct {
-	member                     *visit.Member // nil if the connection is its own visit
-	phase                      visitPhase
-	isAcquiring, hasRetryTimer bool
-	// yieldStartTime is when the latest connection began to wait for the token.
-	yieldStartTime time.Time
-	// slot is that of a full primary, or else of the latest retained follower.
-	slot visit.Slot
+	member *visit.Member // nil if the connection is its own visit
+	// ctx ends with the session, which may outlive its socket.
+	ctx                   context.Context
+	cancel                context.CancelFunc
+	hasToken, isAcquiring bool
+	// requiredVersion is that of the latest write, until its commit.
+	requiredVersion atomic.Uint64
+	// slot is that of a full primary. isSlotPending is set until the owners have accepted it.
+	slot          visit.Slot
+	isSlotPending bool
 	// mayHaveWritten is set if a full machine may answer an input that is not read-only.
 	mayHaveWritten bool
+	// isDirty is set once this proxy has called visit.Member.MarkDirty for slot.
+	isDirty bool
 	// hasLapsed is set if the session may have run a command without knowing the visit's state.
 	hasLapsed bool
-	// hasFailedOver is set until the owners have accepted a replayed slot in place of the lost one.
-	hasFailedOver bool
-	renewer       slotRenewer
-	reunion       reunionState
-	// sharedSlot is the latest slot of which the machine was told. nextLegSlot is
-	// where its last full leg opens.
-	sharedSlot, nextLegSlot visit.Slot
+	renewer   slotRenewer
+	// followedSlot is the latest slot of which the machine was told. nextLegSlot is where its next full leg opens.
+	followedSlot, nextLegSlot visit.Slot
 	// lease is that of the first leg, if the session starts in the visit's slot. It is immutable.
 	lease *pool.Lease
 	// queryCount gives the legs of account queries negative numbers.
 	queryCount int
 	// loginErr is why the visit has closed the connection during its handshake.
 	loginErr error
-	copier   copierState
-	backup   backupState
 }
 
 func (s *server) startVisits(ctx context.Context, credentials *pki.Credentials) {
@@ -95,11 +80,10 @@ func (s *server) setVisitOwners(state control.State) {
 	s.visits.SetOwners(state.Deployment.ListVisitOwners(), state.Deployment.ReturnTTL, former...)
 }
 
-// getVisitTimeout bounds the wait for a silent agent, and for another connection
-// that is saving its writes.
+// getVisitTimeout bounds the wait for a silent agent, and for another connection's handoff.
 func (c *connection) getVisitTimeout() time.Duration {
-	const closeAndCopyTime = 20 * time.Second
-	return c.settings.deployment.Sessions.LeaseGracePeriod + closeAndCopyTime
+	const handoffTime = 20 * time.Second
+	return c.settings.deployment.Sessions.LeaseGracePeriod + handoffTime
 }
 
 // sharesMachine is false for SMTP, whose connections cannot read each other's writes.
@@ -109,6 +93,7 @@ func (c *connection) sharesMachine() bool {
 
 // joinVisit contacts the visit's owners without waiting for them.
 func (c *connection) joinVisit() {
+	c.visit.ctx, c.visit.cancel = context.WithCancel(context.Background())
 	if c.sharesMachine() {
 		c.visit.member = c.server.visits.Join(c.binding, func(member *visit.Member) {
 			if member.GetStatus().HasSlot() {
@@ -123,8 +108,9 @@ func (c *connection) joinVisit() {
 // had the time to take it. A waiting login would otherwise get it in between.
 func (c *connection) leaveVisit() {
 	const successorTimeout = 10 * time.Second
+	c.visit.cancel()
 	switch member := c.visit.member; {
-	case member == nil || c.visit.copier.isDetached:
+	case member == nil:
 	case c.hasMoved.Load() && !member.GetStatus().IsFenced:
 		time.AfterFunc(successorTimeout, member.Leave)
 	default:
@@ -141,10 +127,7 @@ func (c *connection) enterVisit() error {
 			return err
 		}
 		if !state.HasSlot() {
-			if state.Logins != (protocol.EarlierLogins{}) {
-				c.binding.EarlierLogins = new(state.Logins)
-			}
-			c.visit.phase = visitHolding
+			c.visit.hasToken = true
 			return nil
 		}
 		c.visit.lease, err = c.openInSlot(state, pool.Request{Detachable: c.isDetachable()}, 0)
@@ -164,11 +147,23 @@ func (c *connection) enterVisit() error {
 func (c *connection) waitForTurn() (visit.State, error) {
 	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 	defer cancel()
-	state, err := c.enterOrRestore(ctx)
+	state, err := c.enterOrReviveSlot(ctx)
 	if err != nil {
 		c.reportVisitRefusal(err)
 	}
 	return state, err
+}
+
+// enterOrReviveSlot is visit.Member.Enter. A missing slot that exists again is the visit's slot.
+func (c *connection) enterOrReviveSlot(ctx context.Context) (visit.State, error) {
+	for {
+		state, err := c.visit.member.Enter(ctx)
+		missingSlot := c.visit.member.GetStatus().MissingSlot
+		if !errors.Is(err, visit.ErrLost) || missingSlot == (visit.Slot{}) || ctx.Err() != nil || c.confirmSlot(missingSlot) != nil {
+			return state, err
+		}
+		c.visit.member.RestoreSlot(missingSlot)
+	}
 }
 
 func (c *connection) reportVisitRefusal(cause error) {
@@ -188,17 +183,18 @@ func (r *relay) resumeVisit() {
 		return
 	}
 	v := &r.visit
+	r.machine.HandleMove()
 	v.hasLapsed, v.mayHaveWritten = true, !r.machine.IsAnswered()
 	switch {
 	case r.machine.GetTier() == protocol.Cheap:
 		v.member.Fence(r.owner.epoch)
 	case v.slot.SessionID == r.binding.SessionID:
 		v.member.Fence(r.owner.epoch)
-		v.member.PublishSlot(v.slot)
+		v.member.SetSlot(v.slot, r.machine.GetLogVersion())
 	default:
 		v.member.Resume(r.owner.epoch)
 	}
-	if v.phase == visitHolding {
+	if v.hasToken = r.machine.HoldsToken(); v.hasToken {
 		v.member.Hold()
 	}
 }
@@ -230,7 +226,7 @@ func (c *connection) openInSlot(state visit.State, request pool.Request, legNumb
 		}
 		// After an agent's restart, a writer that can replace the slot may not have joined it
 		// yet, and a host that has saved the slot may not have connected.
-		if isRetry || !isDestroyed || !sleep.For(ctx, restoreDelay) {
+		if isRetry || !isDestroyed || !sleep.For(ctx, slotListDelay) {
 			if isDestroyed {
 				err = fmt.Errorf("decoy %s does not list the slot", state.Slot.Decoy)
 			}
@@ -241,31 +237,28 @@ func (c *connection) openInSlot(state visit.State, request pool.Request, legNumb
 	}
 }
 
-// takeLegSlotLocked returns the zero Slot if a leg of tier needs a new one.
-func (r *relay) takeLegSlotLocked(tier protocol.Tier) (slot visit.Slot) {
-	if tier == protocol.Full && r.visit.nextLegSlot != slot {
-		slot, r.visit.nextLegSlot = r.visit.nextLegSlot, slot
-		r.visit.member.MarkShared(slot)
+// constrainLegLocked sends the leg of request to a decoy that has, or can get, the visit's state.
+func (r *relay) constrainLegLocked(request *pool.Request) {
+	if !r.sharesMachine() {
+		return
 	}
-	return slot
+	switch v, status := &r.visit, r.visit.member.GetStatus(); {
+	case request.Tier == protocol.Full:
+		if request.Slot, v.nextLegSlot = v.nextLegSlot, (visit.Slot{}); request.Slot != (visit.Slot{}) {
+			v.member.MarkShared(request.Slot)
+		}
+	case status.Pin.HasOtherWriter(r.binding.SessionID), status.Pin.Decoy != "" && status.IsSplit && request.Binding.Leg == 0:
+		request.Decoy = status.Pin.Decoy
+	case status.Version > 0:
+		request.Exclude = r.appendExternalDecoys(request.Exclude)
+	}
 }
 
-func (e *effects) RetainLeg(id session.LegID) {
-	l := e.legs[id]
-	e.visit.hasFailedOver = l.request.Binding.IsReplacement
-	if e.visit.slot = l.request.Slot; l.request.Slot == (visit.Slot{}) {
-		e.visit.slot = (*relay)(e).publishSlotLocked(l.lease, int(id))
+func (c *connection) appendExternalDecoys(names []string) []string {
+	for name, isExternal := range c.server.settings.Load().externalDecoys {
+		if isExternal {
+			names = append(names, name)
+		}
 	}
-}
-
-// publishSlotLocked offers the visit a slot that has all of the session's writes.
-func (r *relay) publishSlotLocked(lease *pool.Lease, legNumber int) visit.Slot {
-	if r.machine.IsEscalated() {
-		lease.RetainEscalated()
-	} else {
-		lease.Retain()
-	}
-	published := visit.Slot{Decoy: lease.Decoy(), SessionID: r.binding.SessionID, Leg: legNumber}
-	r.visit.member.PublishSlot(published)
-	return published
+	return names
 }

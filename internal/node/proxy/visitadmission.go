@@ -3,113 +3,102 @@ package proxy
 import (
 	"time"
 
-	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/session"
 	"decoysplice/internal/visit"
 )
 
-// AdmitOutput implements session.VisitRecord.
-func (e *effects) AdmitOutput(isWrite bool) bool {
-	r := (*relay)(e)
-	isAdmitted := r.admitOutputLocked(isWrite)
-	if isAdmitted {
-		r.markBackupDueLocked()
+// RetainLeg implements session.Effects.
+func (e *effects) RetainLeg(id session.LegID) {
+	l, v := e.legs[id], &e.visit
+	if v.slot, v.isDirty = l.request.Slot, false; v.slot == (visit.Slot{}) {
+		l.lease.RetainEscalated()
+		v.slot, v.isSlotPending = visit.Slot{Decoy: l.lease.Decoy(), SessionID: e.binding.SessionID, Leg: int(id)}, true
+		v.member.SetSlot(v.slot, e.machine.GetLogVersion())
 	}
-	return isAdmitted
+	v.mayHaveWritten = v.mayHaveWritten || e.machine.MayWriteLater()
+	(*relay)(e).markDirtyLocked()
 }
 
-// HasFullMachines implements session.VisitRecord.
-func (e *effects) HasFullMachines() bool {
-	return e.server.decoys.HasCandidates(pool.Request{Tier: protocol.Full, Binding: e.binding})
-}
-
-func (r *relay) admitOutputLocked(isWrite bool) bool {
-	v, status, isFull := &r.visit, r.visit.member.GetStatus(), r.machine.GetTier() == protocol.Full
+// AdmitOutput implements session.Visit.
+func (e *effects) AdmitOutput(decoyName string, hasHiddenWrites bool) bool {
+	r, v := (*relay)(e), &e.visit
+	status, isFull := v.member.GetStatus(), r.machine.GetTier() == protocol.Full
 	switch {
 	case status.IsFenced:
 		return false
 	case !status.HasQuorum && (!isFull || status.IsSplit || status.Slot != v.slot):
 		v.hasLapsed = true
 		return false
-	case v.hasFailedOver && status.IsPending: // Another connection may have written in the lost slot.
+	case v.isSlotPending && status.IsPending:
 		return false
-	case v.hasFailedOver && status.Slot != v.slot, v.hasLapsed && r.isOutdatedLocked(status.State):
+	case v.isSlotPending && status.Slot != v.slot, v.hasLapsed && r.isOutdatedLocked(status.State):
 		r.scheduleConflictLocked()
 		return false
 	}
-	v.hasLapsed, v.hasFailedOver = false, false
-	if !isWrite && (!isFull || !v.mayHaveWritten) {
+	v.hasLapsed, v.isSlotPending = false, false
+	isRecorded := func(state visit.State) bool { return state.Slot == v.slot && state.HasWriter(r.binding.SessionID) }
+	switch {
+	case isFull && r.markDirtyLocked():
+	case hasHiddenWrites:
+		isRecorded = func(state visit.State) bool {
+			return !state.HasSlot() && state.Pin.Decoy == decoyName && state.Pin.HasWriter(r.binding.SessionID)
+		}
+		if !isRecorded(status.State) && !status.IsPending {
+			v.member.PinDecoy(decoyName, true)
+		}
+	default:
 		return true
 	}
-	if !isFull && !(*effects)(r).HasFullMachines() {
-		return true // Without a full machine, no write outlives its connection.
-	}
-	if !isFull && !r.isWriteRecordedLocked(status.State) && !r.prepareBackupLocked() {
-		return false
-	}
-	status = r.recordWriteLocked()
-	if !isFull && r.machine.IsPinned() && status.HasBackup() {
-		go func() {
-			defer r.recoverPanic()
-			r.step(func(now time.Duration) { r.machine.HandleDisconnect(now, "visit: its backup can get no further write") })
-		}()
-		return false
-	}
-	if !status.IsPending && !r.isWriteRecordedLocked(status.State) {
+	if status = v.member.GetStatus(); !isRecorded(status.State) && !status.IsPending {
 		r.scheduleConflictLocked()
 	}
-	return !status.IsPending && r.isWriteRecordedLocked(status.State)
+	return isRecorded(status.State) && !status.IsPending
 }
 
-// announceWriteLocked precedes each input of the machine. An emulator's replies
+// announceWriteLocked precedes each input of the machine. An emulator's deltas
 // report its writes, so its inputs count only if a full machine may answer them.
 func (r *relay) announceWriteLocked(input protocol.Message) {
 	if !r.sharesMachine() {
 		return
 	}
-	r.observeLoginLocked(input)
 	v, isFull := &r.visit, r.machine.GetTier() == protocol.Full
 	if !isFull && r.machine.IsAnswered() {
 		v.mayHaveWritten = false
 	}
 	// The proxy does not see the inputs that follow a packet splice.
-	v.mayHaveWritten = v.mayHaveWritten || r.isDetachable() || !r.isReadOnly(input)
-	if isFull && v.mayHaveWritten && v.member.GetStatus().Slot == v.slot {
-		r.recordWriteLocked()
+	if v.mayHaveWritten = v.mayHaveWritten || r.isDetachable() || !r.isReadOnly(input); isFull {
+		r.markDirtyLocked()
 	}
 }
 
-// recordWriteLocked asks the owners to record a write of the primary, if that is necessary and possible.
-func (r *relay) recordWriteLocked() visit.Status {
-	v, sessionID := &r.visit, r.binding.SessionID
-	switch status := v.member.GetStatus(); {
-	case r.isWriteRecordedLocked(status.State):
-		return status
-	case r.machine.GetTier() == protocol.Cheap:
-		if !status.HasOtherWriter(sessionID) {
-			v.member.WithdrawSlot(v.backup.position.Backup)
-			v.phase, v.backup.phase = max(v.phase, visitHolding), backupIdle
-		}
-	case status.Slot == v.slot:
-		v.member.MarkWritten(v.slot)
-	case v.slot.SessionID == sessionID && status.CanPublish(sessionID):
-		v.member.PublishSlot(v.slot)
-		v.member.MarkWritten(v.slot)
+// markDirtyLocked reports whether the full primary's outputs need a dirty visit, and asks the owners for that.
+// Even a reader does once the slot has been written, since it may see a later write of a background job.
+func (r *relay) markDirtyLocked() (isNeeded bool) {
+	v, status := &r.visit, r.visit.member.GetStatus()
+	if !v.mayHaveWritten && !v.isDirty && !status.IsDirty() && !status.HasArchive() {
+		return false
 	}
-	return v.member.GetStatus()
+	if status.Slot != v.slot && status.MissingSlot == v.slot && !status.IsPending {
+		v.member.RestoreSlot(v.slot)
+		status = v.member.GetStatus()
+	}
+	if (status.Slot == v.slot || v.isSlotPending) && (!v.isDirty || !status.HasWriter(r.binding.SessionID) && !status.IsPending) {
+		v.isDirty = true
+		v.member.MarkDirty(v.slot)
+	}
+	return true
 }
 
-// isWriteRecordedLocked reports whether state keeps later connections from missing the primary's writes.
-func (r *relay) isWriteRecordedLocked(state visit.State) bool {
-	if r.machine.GetTier() == protocol.Full {
-		return state.Slot == r.visit.slot && state.HasWriter(r.binding.SessionID)
-	}
-	return !state.HasSlot() && state.MissingSlot == visit.Slot{} && state.Writer == r.binding.SessionID
-}
-
-// isOutdatedLocked reports whether the primary may lack a write of another connection.
+// isOutdatedLocked reports whether the primary lacks a write of another connection that no delta describes.
 func (r *relay) isOutdatedLocked(state visit.State) bool {
-	return state.HasOtherWriter(r.binding.SessionID) && (r.machine.GetTier() == protocol.Cheap || state.Slot != r.visit.slot)
+	hasOtherWriter := state.HasOtherWriter(r.binding.SessionID) || state.HasArchive()
+	if r.machine.GetTier() == protocol.Full {
+		return hasOtherWriter && state.Slot != r.visit.slot
+	}
+	id, found := r.machine.GetPrimary()
+	isElsewhere := found && r.legs[id].lease != nil && r.legs[id].lease.Decoy() != state.Pin.Decoy
+	return hasOtherWriter || state.IsDirty() || isElsewhere && state.Pin.HasOtherWriter(r.binding.SessionID)
 }
 
 // scheduleConflictLocked closes a session whose primary must not answer, unless it
@@ -121,12 +110,12 @@ func (r *relay) scheduleConflictLocked() {
 	go func() {
 		defer r.recoverPanic()
 		r.step(func(now time.Duration) {
+			r.followVisitLocked(now)
 			status := r.visit.member.GetStatus()
-			r.followSlotLocked(now, status)
 			isInSlot := r.machine.GetTier() == protocol.Full && status.Slot == r.visit.slot
 			if status.HasQuorum && !isInSlot && !r.machine.IsHandoffPending() {
 				r.server.metrics.rejections.Increment("visit")
-				r.machine.HandleDisconnect(now, "visit: the session's decoy is no longer the visit's machine")
+				r.machine.HandleVisitFailure(now, "visit: the session's decoy is no longer the visit's machine")
 			}
 		})
 	}()

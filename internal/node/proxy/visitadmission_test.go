@@ -25,7 +25,7 @@ func TestMovedSessionWaitsForItsVisitsOwners(t *testing.T) {
 		})
 		client.SetOwners(visit.Owners{Agents: []string{"agent"}}, time.Hour)
 		first := client.Join(protocol.Binding{SessionID: slot.SessionID}, func(*visit.Member) {})
-		first.PublishSlot(slot)
+		first.SetSlot(slot, 0)
 		first.Leave()
 		<-first.Done()
 
@@ -33,7 +33,7 @@ func TestMovedSessionWaitsForItsVisitsOwners(t *testing.T) {
 		r.visit.member, r.visit.slot = client.Join(r.binding, func(*visit.Member) {}), slot
 		defer r.visit.member.Leave()
 		for _, expected := range []bool{false, true} {
-			if isAdmitted := (*effects)(r).AdmitOutput(false); isAdmitted != expected {
+			if isAdmitted := (*effects)(r).AdmitOutput(slot.Decoy, false); isAdmitted != expected {
 				t.Errorf("the admission is %t while the known slot is %v", isAdmitted, r.visit.member.GetStatus().Slot)
 			}
 			time.Sleep(2 * time.Second)

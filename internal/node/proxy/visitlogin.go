@@ -9,6 +9,7 @@ import (
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/visit"
 )
 
@@ -46,12 +47,12 @@ func (c *connection) QueryAccount(query protocol.AccountQuery) (account protocol
 	// The second query waits for a host whose fault has interrupted the first.
 	canRepeat := c.binding.Protocol == "ssh"
 	for mustWait := false; c.sharesMachine() && c.visit.loginErr == nil; mustWait = true {
-		// An emulator can hold a new key, whereas a change of a password escalates.
-		state, err := c.findAccountSlot(mustWait || query.NeedsKeys)
+		state, err := c.findAccountSlot(mustWait)
 		if err != nil {
 			c.refuseLogin(err)
 		}
-		if !state.HasSlot() {
+		// An emulator can store a new key, whereas a change of a password escalates.
+		if !state.HasSlot() && (state.Version == 0 || !query.NeedsKeys) {
 			break
 		}
 		switch account, err = c.readAccount(state, query); {
@@ -70,8 +71,8 @@ func (c *connection) QueryAccount(query protocol.AccountQuery) (account protocol
 	return account
 }
 
-// findAccountSlot returns a state without a slot if the persona's accounts apply. With
-// mustWait, it first waits until the writes of other connections are in a slot.
+// findAccountSlot returns a state without a slot if only its log has changed the persona's accounts.
+// With mustWait, it first waits for another connection's handoff.
 func (c *connection) findAccountSlot(mustWait bool) (visit.State, error) {
 	if c.relay.Load() != nil { // A session that changes its user has already entered the visit.
 		return c.visit.member.GetStatus().State, nil
@@ -82,7 +83,7 @@ func (c *connection) findAccountSlot(mustWait bool) (visit.State, error) {
 	if err != nil {
 		c.reportVisitRefusal(err)
 	}
-	if isLost := !isLocked && state.IsWritten() && !state.HasSlot(); isLost || isLocked && mustWait {
+	if isLost := state.IsDirty() && !state.HasSlot(); isLost || isLocked && mustWait {
 		defer c.visit.member.Release()
 		return c.waitForTurn()
 	}
@@ -91,16 +92,49 @@ func (c *connection) findAccountSlot(mustWait bool) (visit.State, error) {
 
 func (c *connection) readAccount(state visit.State, query protocol.AccountQuery) (account protocol.StoredAccount, _ error) {
 	c.visit.queryCount++
-	lease, err := c.openInSlot(state, pool.Request{AccountQuery: &query}, -c.visit.queryCount)
+	lease, err := c.openAccountQuery(state, query)
 	if err != nil {
 		return account, err
 	}
 	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
 	defer cancel()
 	context.AfterFunc(ctx, func() { lease.Close() })
+	if !state.HasSlot() {
+		if err := c.queryEmulator(ctx, lease, state.Version, query); err != nil {
+			return account, err
+		}
+	}
 	answer, err := lease.Read()
+	for err == nil && !state.HasSlot() && answer.Kind != shell.KindAccountQuery {
+		answer, err = lease.Read()
+	}
 	if err == nil {
 		err = json.Unmarshal(answer.Data, &account)
 	}
 	return account, err
+}
+
+// openAccountQuery returns a lease in the visit's slot, or else on an emulator.
+func (c *connection) openAccountQuery(state visit.State, query protocol.AccountQuery) (*pool.Lease, error) {
+	if state.HasSlot() {
+		return c.openInSlot(state, pool.Request{AccountQuery: &query}, -c.visit.queryCount)
+	}
+	request := pool.Request{Tier: protocol.Cheap, Binding: c.binding, Exclude: c.appendExternalDecoys(nil)}
+	request.Binding.Leg, request.Binding.Login = -c.visit.queryCount, protocol.Login{User: query.User}
+	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
+	defer cancel()
+	return c.server.decoys.Open(ctx, request)
+}
+
+// queryEmulator sends the visit's deltas up to version, and then query.
+func (c *connection) queryEmulator(ctx context.Context, emulator protocol.Conn, version uint64, query protocol.AccountQuery) error {
+	for entry, err := range c.visit.member.ReadDeltas(ctx, 0, version, visit.WithoutPayloads) {
+		if err == nil {
+			err = emulator.Write(protocol.NewDelta(entry.Delta))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return emulator.Write(shell.NewAccountQuery(query))
 }

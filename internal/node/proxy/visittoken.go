@@ -9,183 +9,99 @@ import (
 	"decoysplice/internal/visit"
 )
 
-const (
-	// yieldInterval spaces the attempts to get a slot for a connection that waits.
-	yieldInterval = time.Second
-	// lateYieldTimeout is how long that connection waits for a late handoff that saves no write.
-	lateYieldTimeout = 10 * time.Second
-)
-
 func (c *connection) handleVisitChange() {
 	r := c.relay.Load()
 	if r == nil || !c.sharesMachine() {
 		return
 	}
 	defer r.recoverPanic()
-	if r.visit.member.GetStatus().IsFenced {
+	switch status := r.visit.member.GetStatus(); {
+	case status.IsFenced:
 		r.dropSession()
-		return
+	case status.AppendErr != nil:
+		r.reportVisitRefusal(status.AppendErr)
+		r.abort("visit: " + status.AppendErr.Error())
+	default:
+		r.step(r.followVisitLocked)
 	}
-	if r.visit.member.GetStatus().IsContended {
-		r.wakeCopier()
-	}
-	r.step(func(now time.Duration) {
-		status := r.visit.member.GetStatus()
-		r.followSlotLocked(now, status)
-		if status.IsContended && r.visit.phase == visitHolding {
-			r.visit.yieldStartTime = time.Now()
-			r.yieldTokenLocked(now)
-		}
-	})
 }
 
-func (r *relay) followSlotLocked(now time.Duration, status visit.Status) {
-	v, isCheap := &r.visit, r.machine.GetTier() == protocol.Cheap
+// followVisitLocked tells the machine about the visit's slot and its other writers.
+func (r *relay) followVisitLocked(now time.Duration) {
+	v, status, isCheap := &r.visit, r.visit.member.GetStatus(), r.machine.GetTier() == protocol.Cheap
 	if !isCheap && !status.CanPublish(r.binding.SessionID) {
 		r.machine.MarkShared()
-	}
-	switch isOwnSlot := status.Slot.SessionID == r.binding.SessionID; {
-	case status.Slot == v.sharedSlot:
-	case !status.HasSlot():
-		r.unfollowSlotLocked()
-	case isCheap && status.IsLocked: // Sharing the slot would make the holder leave its emulator.
-	case status.IsShared || !isOwnSlot:
-		v.sharedSlot, v.nextLegSlot = status.Slot, status.Slot
-		r.machine.FollowVisit(now, visitTrigger, isOwnSlot)
 	}
 	if r.isOutdatedLocked(status.State) && (isCheap || status.HasQuorum) {
 		r.machine.MarkOutdated()
 	}
-}
-
-func (r *relay) unfollowSlotLocked() {
-	r.visit.sharedSlot, r.visit.nextLegSlot = visit.Slot{}, visit.Slot{}
-	r.machine.UnfollowVisit()
-}
-
-// yieldTokenLocked starts a handoff, and repeats that while a connection waits.
-func (r *relay) yieldTokenLocked(now time.Duration) {
-	r.visit.phase = visitYielding
-	// Without read_only, no session can follow another into its slot.
-	if !r.presumesWrites() || !r.visit.member.GetStatus().IsSplit {
-		r.machine.Yield(now, visitTrigger)
+	switch {
+	case !isCheap, status.Slot == v.followedSlot:
+	case !status.HasSlot():
+		v.followedSlot, v.nextLegSlot = visit.Slot{}, visit.Slot{}
+		r.machine.UnfollowVisit()
+	case status.Slot.SessionID == r.binding.SessionID && !status.IsShared && !status.IsDirty() && !status.HasArchive():
+		v.member.RemoveSlot(status.Slot, false) // A lost proxy has begun a handoff after the session's checkpoint.
+	default:
+		v.followedSlot, v.nextLegSlot = status.Slot, status.Slot
+		r.machine.FollowVisit(now)
+		v.nextLegSlot = visit.Slot{}
 	}
-	r.scheduleYieldLocked()
-}
-
-func (r *relay) scheduleYieldLocked() {
-	v := &r.visit
-	if v.hasRetryTimer {
-		return
-	}
-	v.hasRetryTimer = true
-	time.AfterFunc(yieldInterval, func() {
-		defer r.recoverPanic()
-		r.step(func(now time.Duration) {
-			v.hasRetryTimer = false
-			if (v.phase == visitHolding || v.phase == visitYielding) && v.member.GetStatus().IsContended {
-				r.yieldTokenLocked(now)
-			}
-		})
-	})
 }
 
 // advanceVisitLocked follows each step of the machine.
 func (r *relay) advanceVisitLocked() {
-	if !r.sharesMachine() {
-		return
-	}
-	v, isClosed := &r.visit, r.closeReason != ""
-	r.endSplitLocked()
-	switch {
-	case !r.machine.HasUnsavedWrites() || r.machine.IsHandoffPending():
-	case !v.member.GetStatus().CanPublish(r.binding.SessionID):
-		r.machine.MarkSaved() // The other connections use a slot that has the confirmed writes.
-	case v.phase == visitReleased && !v.isAcquiring:
-		v.phase = visitHolding
-		v.member.Hold()
-	}
-	switch isUnsaved := r.machine.HasUnsavedWrites(); {
-	case v.phase == visitCopying:
-	case isClosed && isUnsaved:
-		r.startCopyLocked()
-	case isClosed, v.phase != visitReleased && r.machine.GetTier() == protocol.Full:
-		if isClosed && r.machine.GetTier() == protocol.Cheap {
-			r.recordLogin(false)
-		}
-		v.phase = visitReleased
-		v.member.Release()
-		r.releaseBackupLocked()
-	case v.isAcquiring:
-	case r.machine.NeedsVisitToken():
-		v.isAcquiring = true
-		go r.acquireToken()
-	case v.phase == visitReleased:
-		r.scheduleReunionLocked()
-	case v.phase != visitYielding, r.awaitsHandoffLocked():
-	case !isUnsaved:
-		r.splitVisitLocked()
-	case r.presumesWrites(): // In a copy's slot, each request of another connection would close this one.
-		r.discardPresumedWrites(r.binding.SessionID, errors.New("an open session was not handed off"))
-		r.machine.DiscardWrites()
-		r.splitVisitLocked()
-	case r.machine.IsReplayable() && r.server.decoys.HasCandidates(r.buildCopyRequest()):
-		v.phase = visitHolding
+	switch v := &r.visit; {
+	case !v.hasToken:
+	case r.closeReason != "" || !r.machine.HoldsToken():
+		(*effects)(r).ReleaseToken(false)
 	default:
-		r.startCopyLocked()
+		if status := v.member.GetStatus(); status.IsSplit && status.IsAlone {
+			v.member.EndSplit()
+		}
 	}
 }
 
-// awaitsHandoffLocked reports whether a session that yields keeps the token for its handoff.
-func (r *relay) awaitsHandoffLocked() bool {
-	isInTime := time.Since(r.visit.yieldStartTime) < lateYieldTimeout
-	if r.presumesWrites() {
-		return isInTime && r.machine.IsHandoffPending() && !r.machine.IsWaitingForSlot()
+// ReleaseToken implements session.Visit.
+func (e *effects) ReleaseToken(isSplit bool) {
+	v := &e.visit
+	if isSplit && !v.member.GetStatus().IsSplit {
+		e.Record(event.Refusal{Request: "visit", Detail: "the session was not handed off for the visit's next connection"})
+		if id, found := e.machine.GetPrimary(); found && e.legs[id].lease != nil && e.policy.IsExternal(e.legs[id].lease.Decoy()) {
+			v.member.PinDecoy(e.legs[id].lease.Decoy(), false)
+		}
+		v.member.MarkSplit()
 	}
-	return r.machine.IsHandoffPending() && (isInTime || r.machine.HasUnsavedWrites())
+	v.hasToken = false
+	v.member.Release()
 }
 
-// splitVisitLocked passes the token on although the session stays on the cheap tier.
-func (r *relay) splitVisitLocked() {
-	if !r.visit.member.GetStatus().IsSplit {
-		r.Record(event.Refusal{Request: "visit", Detail: "the session was not handed off for the visit's next connection"})
-	}
-	r.visit.phase = visitReleased
-	r.machine.SetVisitToken(false)
-	r.visit.member.MarkSplit()
-	r.visit.member.Release()
-	go r.wakeMachine()
-}
-
-// endSplitLocked makes presumed writes count again once the visit's connections no longer overlap.
-func (r *relay) endSplitLocked() {
-	if r.visit.phase != visitHolding || !r.presumesWrites() {
-		return
-	}
-	if status := r.visit.member.GetStatus(); status.IsSplit && status.IsAlone {
-		r.visit.member.EndSplit()
+// RequestToken implements session.Visit.
+func (e *effects) RequestToken() {
+	if !e.visit.isAcquiring {
+		e.visit.isAcquiring = true
+		go (*relay)(e).acquireToken()
 	}
 }
 
+// acquireToken has no timeout, since the machine's lasts across a move.
 func (r *relay) acquireToken() {
 	defer r.recoverPanic()
-	record, err := r.waitForTurn()
-	if record.HasSlot() {
-		r.visit.member.MarkShared(record.Slot)
+	state, err := r.enterOrReviveSlot(r.visit.ctx)
+	if err == nil && !state.HasSlot() && state.HasArchive() {
+		err = errors.New("an archive has replaced the session's state")
 	}
 	r.step(func(now time.Duration) {
-		r.visit.isAcquiring = false
-		r.followSlotLocked(now, r.visit.member.GetStatus())
+		r.visit.isAcquiring, r.visit.hasToken = false, err == nil && !state.HasSlot()
+		r.followVisitLocked(now)
 		switch {
-		case err != nil && !r.machine.NeedsVisitToken(): // No input waits for a reunion.
 		case err != nil:
-			r.machine.HandleDisconnect(now, "visit: "+err.Error())
-		case !record.HasSlot():
-			r.visit.phase = visitHolding
-			r.machine.SetVisitToken(true)
+			r.reportVisitRefusal(err)
+			r.machine.HandleVisitFailure(now, "visit: "+err.Error())
+		case r.visit.hasToken:
+			r.machine.HandleToken()
 		default:
-			r.visit.phase = visitReleased
+			r.machine.HandleTokenRefusal()
 		}
 	})
-	r.handleVisitChange() // after the step that has used the token
 }

@@ -1,0 +1,131 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"decoysplice/internal/protocol"
+)
+
+const (
+	// closeTimeout bounds the wait for further output after the attacker's half-close,
+	// and for the token that the primary's last deltas need.
+	closeTimeout = 10 * time.Second
+	// replyTimeout replaces it while a reply is known to be outstanding.
+	replyTimeout = 30 * time.Minute
+	// hangUpTimeout is how long an emulator may take to save its shells' histories.
+	hangUpTimeout = 2 * time.Second
+	// orphanTimeout replaces it if a command that may write has outlived the connection.
+	orphanTimeout = 10 * time.Minute
+)
+
+// IsClosed reports whether the conversation is over. Effects.Finish follows the primary's last delta.
+func (m *Machine) IsClosed() bool { return m.closeReason != "" }
+
+func (m *Machine) beginClose(reason string) {
+	if m.closeReason != "" {
+		return
+	}
+	m.closeReason, m.closeDeadline, m.changed = reason, m.now, true
+	if m.handoff.phase.isHolding() {
+		m.abortHandoff(reason)
+	}
+	m.releaseFollowers((*leg).isFollower)
+	m.hangUp()
+}
+
+// closeWithoutDeltas also discards the primary's changes that the log lacks. None was confirmed.
+func (m *Machine) closeWithoutDeltas(reason string) {
+	m.primary = nil
+	m.beginClose(reason)
+	m.closeLegs(func(*leg) bool { return true })
+}
+
+// hangUp lets an emulator end its terminals and finish its commands, as a server does.
+func (m *Machine) hangUp() {
+	l, kind := m.primary, m.policy.GetChannelKinds().HangUp
+	if l == nil || !l.hasInput || l.ended || kind == protocol.KindNone || !m.options.Retention || m.visit.isStale || !m.isEmulator(l) {
+		return
+	}
+	m.visit.mayWriteLater = m.MayWriteLater() || slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted && !m.isReadOnly(x) })
+	switch {
+	case m.visit.mayWriteLater:
+		m.closeDeadline = m.now + orphanTimeout
+	case len(m.liveChannels) > 0 || m.visit.hasWritten:
+		m.closeDeadline = m.now + hangUpTimeout
+	default:
+		return
+	}
+	m.sendToLeg(l, protocol.Message{Kind: kind, Flags: protocol.Continue})
+}
+
+// observeOrphan is given each delivered output. A sleeping command outlives its channel.
+func (m *Machine) observeOrphan(x *exchange, output protocol.Message) {
+	if x.maySleep && m.isChannelEnd(output) && !m.visit.mayWriteLater {
+		m.visit.mayWriteLater = !m.isReadOnly(x)
+	}
+}
+
+// isReadOnly reports whether x and the later exchanges of its channel are known to be.
+func (m *Machine) isReadOnly(x *exchange) bool {
+	return m.pinCause == "" && m.scanTranscript(x.inputOffset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+		return direction != protocol.Input || message.Channel != x.channel || m.policy.IsReadOnly(message)
+	})
+}
+
+func (m *Machine) advanceClose() {
+	switch {
+	case m.primary != nil && m.primary.ended && m.primary.getQueuedSize() == 0 && m.undeliveredSize == 0:
+		m.beginClose("decoy closed")
+	case m.inputs.halfClosed && (m.isAnswered() && m.inputs.size+m.undeliveredSize == 0 && !m.inputs.hasTypeAhead || m.now >= m.getHalfCloseDeadline()):
+		m.beginClose("attacker closed")
+	case m.inputs.halfClosed:
+		m.scheduleWakeup(m.getHalfCloseDeadline())
+	}
+	if m.closeReason == "" {
+		return
+	}
+	if deadline := m.getFinishTime(); m.now < deadline {
+		m.scheduleWakeup(deadline)
+		return
+	}
+	m.closeLegs(func(*leg) bool { return true })
+	m.finished = true
+	m.effects.Finish(m.closeReason)
+}
+
+// getFinishTime returns until when a closed session waits for its primary's deltas.
+func (m *Machine) getFinishTime() time.Duration {
+	switch l := m.primary; {
+	case l == nil:
+		return 0
+	case !l.deltas.isEmpty():
+		return m.closeDeadline + closeTimeout
+	case l.ended:
+		return 0
+	default:
+		return m.closeDeadline
+	}
+}
+
+// getHalfCloseDeadline does not wait for the commands of channels, since sshd ends a connection at its half-close.
+func (m *Machine) getHalfCloseDeadline() time.Duration {
+	awaitsReply := m.inputs.size > 0 || slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted && x.channel == 0 })
+	if m.undeliveredSize > 0 || awaitsReply && len(m.liveChannels) == 0 {
+		return m.inputs.activityTime + replyTimeout
+	}
+	return m.inputs.activityTime + closeTimeout
+}
+
+// recordHalfClose gives followers the effect that a half-close has had on a channel.
+// The half-close itself would end their leases.
+func (m *Machine) recordHalfClose(channelNumber uint32) {
+	queue := &m.inputs
+	if !queue.hasSentHalfClose || slices.Contains(queue.closedChannels, channelNumber) {
+		return
+	}
+	if kind := m.policy.GetChannelKinds().EOF; kind != protocol.KindNone {
+		queue.closedChannels = append(queue.closedChannels, channelNumber)
+		m.appendEntry(protocol.Input, protocol.Message{Channel: channelNumber, Kind: kind, Flags: protocol.Continue})
+	}
+}

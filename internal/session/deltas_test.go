@@ -1,0 +1,243 @@
+package session
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"decoysplice/internal/protocol"
+)
+
+const testVisitTimeout = 50 * time.Second
+
+func (h *harness) GetStatus() VisitStatus { return h.visitStatus }
+
+func (h *harness) AdmitOutput(_ string, hasHiddenWrites bool) bool {
+	return !hasHiddenWrites || !h.isPinPending
+}
+
+func (h *harness) AppendDelta(version uint64, delta protocol.Delta, _ bool) {
+	h.addEffect("append %d %s", version, delta.Operations)
+}
+
+func (h *harness) ReadLog(afterVersion, lastVersion uint64) {
+	h.addEffect("read %d to %d", afterVersion+1, lastVersion)
+}
+
+func (h *harness) RequestToken() { h.addEffect("request token") }
+
+func (h *harness) ReleaseToken(isSplit bool) {
+	h.visitStatus.IsContended, h.visitStatus.IsSplit = false, isSplit
+	h.addEffect("release token")
+}
+
+func describeStateInput(input protocol.Message) string {
+	delta, _ := protocol.DecodeDelta(input.Data)
+	switch {
+	case input.IsExpectedDelta():
+		return "expected " + string(delta.Operations)
+	case input.Kind == protocol.KindDelta:
+		return "delta " + string(delta.Operations)
+	default:
+		return map[protocol.Kind]string{protocol.KindQuota: "quota", protocol.KindStateCheck: "check"}[input.Kind]
+	}
+}
+
+// newVisitHarness returns a session whose emulator has been sent a quota of 100 bytes.
+func newVisitHarness(t *testing.T) *harness {
+	t.Helper()
+	h := newHarness(t, Options{Retention: true, VisitTimeout: testVisitTimeout, UnsupportedTimeout: time.Second})
+	h.machine.options.HasDeltas, h.visitStatus.RemainingSize = true, 100
+	h.expectEffects("send 0 quota")
+	return h
+}
+
+func (h *harness) emitWrite(id LegID, operations string) {
+	output := protocol.NewDelta(protocol.Delta{Operations: []byte(operations)})
+	output.Flags, output.Command = protocol.Persistent, operations
+	h.machine.HandleOutput(h.now, id, output)
+}
+
+func (h *harness) runWrite() {
+	h.t.Helper()
+	h.submitCommand("write")
+	h.expectEffects("send 0 write")
+	h.emitWrite(0, "f")
+	h.sendReply(0, "ok")
+	h.expectEffects("append 1 f", "deliver ok")
+}
+
+// passToken has another connection take the token of a split visit.
+func (h *harness) passToken() {
+	h.t.Helper()
+	h.visitStatus.IsContended, h.visitStatus.IsSplit = true, true
+	h.expectEffects("send 0 ")
+	h.machine.HandleOutput(h.now, 0, protocol.NewBarrier())
+	h.expectEffects("release token")
+}
+
+func (h *harness) applyPeerDelta(version uint64) {
+	h.t.Helper()
+	h.visitStatus.Version = version
+	h.advanceClock(0)
+	h.effects = nil
+	h.machine.HandleLogEntries([]LogEntry{{Operations: []byte("peer")}})
+}
+
+func TestWriteIsAppendedBeforeItsReplyAndTakesNoSlot(t *testing.T) {
+	h := newVisitHarness(t)
+	h.runWrite()
+	h.advanceClock(time.Minute)
+	h.machine.HandleDisconnect(h.now, "reset")
+	h.expectEffects("close 0", "finish reset")
+}
+
+func TestTriggerTravelsWithTheStateCheck(t *testing.T) {
+	for verdict, expected := range map[string][]string{"": {"retain 1", "commit decoy1 handoff"}, "/tmp/f differs": {"close 1", "open 2 full"}} {
+		h := newVisitHarness(t)
+		h.runWrite()
+		h.submitCommand("trigger")
+		h.expectEffects("open 1 full")
+		h.openLeg(1)
+		h.expectEffects("send 1 write", "send 1 expected f")
+		h.sendReply(1, "ok")
+		h.expectEffects("send 1 check", "send 1 trigger")
+		h.machine.HandleOutput(h.now, 1, protocol.NewStateVerdict(verdict))
+		h.expectEffects(expected...)
+	}
+}
+
+func TestReplacementMustRepeatTheDeltasAndAppendsOnlyLaterOnes(t *testing.T) {
+	for operations, expected := range map[string][]string{"f": {"commit decoy1 failover", "append 2 g"}, "other": {"close 1", "open 2 cheap"}} {
+		h := newVisitHarness(t)
+		h.sendOnChannel(0, "write", protocol.Submit)
+		h.emitWrite(0, "f")
+		h.advanceClock(0)
+		h.machine.HandleLegClosed(h.now, 0, errDecoyCrashed)
+		h.advanceClock(0)
+		h.openLeg(1)
+		h.advanceClock(0)
+		h.effects = nil
+		h.emitWrite(1, operations)
+		h.emitWrite(1, "g")
+		h.expectEffects(expected...)
+	}
+}
+
+func TestCommandWaitsForTheTokenAndTheMissingDeltas(t *testing.T) {
+	h := newVisitHarness(t)
+	h.runWrite()
+	h.passToken()
+	h.submitCommand("read")
+	h.expectEffects("request token")
+	h.machine.HandleToken()
+	h.applyPeerDelta(2)
+	h.visitStatus.IsContended = true
+	h.expectEffects("send 0 delta peer", "send 0 ", "send 0 quota", "send 0 read", "send 0 ")
+}
+
+func TestTimeoutOfTheTokenLastsAcrossAMove(t *testing.T) {
+	h := newVisitHarness(t)
+	h.runWrite()
+	h.passToken()
+	h.submitCommand("read")
+	h.advanceClock(testVisitTimeout - 1)
+	h.machine.HandleMove()
+	h.expectEffects("request token", "request token")
+	h.advanceClock(1)
+	h.expectEffects("close 0", "finish visit: another connection has not passed on the token")
+}
+
+func TestWriteThatRacesWithAnotherConnectionsIsNotConfirmed(t *testing.T) {
+	for _, isOrdered := range []bool{false, true} {
+		h := newVisitHarness(t)
+		h.submitCommand("write late")
+		h.expectEffects("send 0 write late")
+		h.passToken()
+		h.applyPeerDelta(1)
+		h.advanceClock(0)
+		if isOrdered {
+			h.machine.HandleOutput(h.now, 0, protocol.NewBarrier())
+		}
+		h.emitWrite(0, "f")
+		h.sendReply(0, "ok")
+		h.advanceClock(0)
+		h.machine.HandleToken()
+		h.advanceClock(0)
+		if slices.Contains(h.effects, "append 2 f") != isOrdered || slices.Contains(h.effects, "deliver ok") != isOrdered {
+			t.Errorf("the effects are %q with isOrdered %t", h.effects, isOrdered)
+		}
+	}
+}
+
+func TestDeltaThatALostProxyHasAppendedIsNeitherAppliedNorRepeated(t *testing.T) {
+	h := newVisitHarness(t)
+	h.submitCommand("write late")
+	h.expectEffects("send 0 write late")
+	h.visitStatus.Version = 1
+	h.expectEffects("read 1 to 1")
+	h.machine.HandleLogEntries([]LogEntry{{Operations: []byte("f"), IsOwn: true}})
+	h.emitWrite(0, "f")
+	h.emitWrite(0, "g")
+	h.expectEffects("append 2 g")
+}
+
+func TestCommandThatOutlivesItsConnectionHasItsWritesStored(t *testing.T) {
+	h := newVisitHarness(t)
+	h.channelKinds.HangUp = protocol.FirstKind + 1
+	h.sendOnChannel(1, "write late", protocol.Submit)
+	h.machine.HandleDisconnect(h.now, "reset")
+	h.advanceClock(orphanTimeout - 1)
+	h.emitWrite(0, "f")
+	h.expectEffects("send 0 write late", "send 0 ", "append 1 f")
+	h.advanceClock(1)
+	h.expectEffects("close 0", "finish reset")
+}
+
+func TestSessionWithoutTranscriptStoresItsWrites(t *testing.T) {
+	h := newVisitHarness(t)
+	h.machine.HandleTranscriptLoss()
+	h.runWrite()
+}
+
+func TestWriteIsConfirmedBesideAnUnrepeatableRefusal(t *testing.T) {
+	h := newVisitHarness(t)
+	h.runWrite()
+	h.sendOnChannel(0, "unknown", protocol.Submit)
+	h.printOnChannel(0, 0, "failure", protocol.End|protocol.Unsupported)
+	h.advanceClock(time.Second)
+	h.effects = nil
+	h.sendOnChannel(0, "write", protocol.Submit)
+	h.emitWrite(0, "g")
+	h.sendReply(0, "ok")
+	h.expectEffects("send 0 write", "append 2 g", "deliver ok")
+}
+
+func TestSessionEscalatesAtHalfOfItsQuota(t *testing.T) {
+	h := newVisitHarness(t)
+	h.emitWrite(0, string(make([]byte, 50)))
+	h.advanceClock(0)
+	h.effects = nil
+	h.emitWrite(0, "f")
+	h.expectEffects("append 2 f", "open 1 full")
+}
+
+func TestUncommittedDeltasStopTheInput(t *testing.T) {
+	h := newVisitHarness(t)
+	h.visitStatus.QueuedSize = appendWindow
+	h.submitCommand("write")
+	h.expectEffects()
+	h.visitStatus.QueuedSize--
+	h.expectEffects("send 0 write")
+}
+
+func TestWriteOfAThirdPartyIsConfirmedOnlyAfterItsPin(t *testing.T) {
+	h := newHarness(t, Options{Retention: true})
+	h.isExternal, h.isPinPending = true, true
+	h.runExchange("read", "nothing")
+	h.sendOnChannel(0, "write", protocol.Submit)
+	h.printOnChannel(0, 0, "ok", protocol.End)
+	h.expectEffects("send 0 write")
+	h.isPinPending = false
+	h.expectEffects("deliver ok")
+}

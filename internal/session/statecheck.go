@@ -1,0 +1,98 @@
+package session
+
+import (
+	"errors"
+	"slices"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/shell"
+	"decoysplice/internal/session/transcript"
+)
+
+// Equal replies do not prove equal files. A follower therefore also gets the primary's deltas, and
+// compares its state with them whenever no command runs. Later inputs do not wait for its verdict.
+
+// verdictLimit bounds the logged text of a verdict.
+const verdictLimit = 4 << 10
+
+// checkState tracks the protocol.NewStateCheck inputs of a follower.
+type checkState struct {
+	// isDue is set if the follower's state may have departed from the primary's since the last check.
+	isDue        bool
+	pendingCount int
+}
+
+func (m *Machine) handleVerdict(l *leg, verdict protocol.Message) {
+	switch {
+	case l.check.pendingCount == 0:
+		m.failLeg(l, errors.New("the decoy has sent a verdict without a state check"))
+	case len(verdict.Data) > 0 && l.isFollower():
+		m.dropFollower(l, event.Divergence{Diff: "the state differs\n" + string(verdict.Data[:min(len(verdict.Data), verdictLimit)])}, nil)
+	default:
+		l.check.pendingCount--
+	}
+}
+
+// verifyDeltas drops the deltas of follower l that the session has accepted from a primary.
+func (m *Machine) verifyDeltas(l *leg) {
+	if mayMatch := l.deltas.dropAccepted(m.log.accepted); !mayMatch {
+		m.dropFollower(l, event.Divergence{Diff: "the deltas differ"}, nil)
+	}
+}
+
+// isStateVerified reports whether l is known to have what the session has appended to the visit's log.
+func (m *Machine) isStateVerified(l *leg) bool {
+	return l.check.pendingCount == 0 && (!m.isEmulator(l) || l.deltas.consumed == m.log.accepted)
+}
+
+// replayStateEntry applies entry, a delta or a quota, to follower l, unless it is too early for it.
+func (m *Machine) replayStateEntry(l *leg, entry transcript.Entry) bool {
+	input := entry.Message
+	switch {
+	case m.visit.isStale && l.tier == protocol.Full: // The visit's slot has the log's state, and has moved on.
+	case input.IsExpectedDelta():
+		isBackgroundWrite := input.Has(protocol.Persistent) && len(l.replay.channels) == 0 && entry.Time-l.replay.inputTime > shortMargin
+		if isBackgroundWrite && !m.waitUntil(l, entry.Time+l.replay.maximumLag+shortMargin) {
+			return false
+		}
+		if l.tier == protocol.Full || m.isEmulator(l) {
+			input.Flags &^= protocol.Persistent
+			l.check.isDue = true
+			m.sendToLeg(l, input)
+		}
+	case !m.waitForProgress(l, transcript.Entry{Time: entry.Time, Message: protocol.Message{Flags: protocol.Submit}}):
+		return false
+	default:
+		m.checkIdleState(l, entry)
+		l.replay.dueTime = max(l.replay.dueTime, m.now) + entry.Debt - l.replay.replayedTime
+		m.sendStateInput(l, input)
+	}
+	return l.isFollower()
+}
+
+// checkIdleState precedes the replay of entry, an input.
+func (m *Machine) checkIdleState(l *leg, entry transcript.Entry) {
+	input := entry.Message
+	if len(l.replay.channels) == 0 && entry.Time >= m.voters.jobEndTime && !isFileAccess(input) {
+		m.sendStateCheck(l)
+	}
+	// An interrupted command may have run further than on the primary, which no delta shows.
+	isInterrupt := input.Has(protocol.Interactive) && shell.HasSignalKey(input.Data)
+	l.check.isDue = l.check.isDue || isInterrupt && m.log.accepted.count > 0 && !m.visit.isStale && l.tier == protocol.Full
+}
+
+// checkFinalState precedes the promotion of l, which is synchronized. l is ahead of the
+// primary in a running command, unless that sleeps or has not been submitted.
+func (m *Machine) checkFinalState(l *leg) {
+	if !slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.submitted && !x.maySleep }) {
+		m.sendStateCheck(l)
+	}
+}
+
+func (m *Machine) sendStateCheck(l *leg) {
+	if l.check.isDue && !l.hasHeadInput {
+		l.check = checkState{pendingCount: l.check.pendingCount + 1}
+		m.sendToLeg(l, protocol.NewStateCheck())
+	}
+}

@@ -1,0 +1,115 @@
+package session
+
+import (
+	"time"
+
+	"decoysplice/internal/cluster/rules"
+	"decoysplice/internal/protocol"
+)
+
+// An emulator's state is private, so a cheap session takes input and appends deltas only with its
+// visit's token. For a second connection it hands off. Failing that, the two pass the token back and forth.
+
+// lateYieldTimeout is how long another connection waits for a late handoff.
+const lateYieldTimeout = 10 * time.Second
+
+// visitTrigger hands off a session whose visit has a second connection.
+var visitTrigger = &rules.Trigger{Rule: "visit", HoldTimeout: rules.DefaultHoldTimeout}
+
+type tokenPhase uint8
+
+const (
+	// tokenHeld is also the phase of a session without a visit.
+	tokenHeld tokenPhase = iota
+	// tokenYielding attempts a handoff for a connection that waits.
+	tokenYielding
+	// tokenDraining waits for the deltas of the inputs that the primary has been sent.
+	tokenDraining
+	tokenReleased
+	tokenRequested
+	// tokenGranted keeps the token until the primary is current, so that it is used at least once.
+	tokenGranted
+)
+
+type tokenState struct {
+	phase tokenPhase
+	// deadline ends tokenYielding and tokenRequested. It is 0 unless an input or a delta waits.
+	deadline time.Duration
+	// barrierNumber is that of tokenDraining, on the leg barrierLeg.
+	barrierNumber int
+	barrierLeg    LegID
+}
+
+func (p tokenPhase) isHeld() bool { return p != tokenReleased && p != tokenRequested }
+
+// HandleToken reports the result of Visit.RequestToken.
+func (m *Machine) HandleToken() { m.visit.token = tokenState{phase: tokenGranted} }
+
+// HandleTokenRefusal reports that Visit.RequestToken has found a slot instead.
+func (m *Machine) HandleTokenRefusal() { m.visit.token.phase = tokenReleased }
+
+// HoldsToken reports whether the session has a use for the token that it was given.
+func (m *Machine) HoldsToken() bool {
+	return m.options.Retention && m.tier == protocol.Cheap && !m.visit.isStale && m.visit.token.phase.isHeld()
+}
+
+// acquireToken reports whether the session holds the token. Otherwise it asks for it.
+func (m *Machine) acquireToken() (isHeld bool) {
+	t := &m.visit.token
+	if t.phase == tokenReleased {
+		t.phase, m.changed = tokenRequested, true
+		if t.deadline == 0 {
+			t.deadline = m.now + m.options.VisitTimeout
+		}
+		m.options.Visit.RequestToken()
+	}
+	return t.phase.isHeld()
+}
+
+// advanceToken follows dispatchInputs.
+func (m *Machine) advanceToken() {
+	t, status := &m.visit.token, m.visit.status
+	if !m.options.Retention || m.tier == protocol.Full || m.visit.isStale {
+		return
+	}
+	previous := t.phase
+	switch {
+	case t.phase == tokenRequested && m.now >= t.deadline:
+		m.closeWithoutDeltas("visit: another connection has not passed on the token")
+	case t.phase == tokenGranted && m.log.isCurrent(status.Version):
+		t.phase = tokenHeld
+	case t.phase == tokenHeld && status.IsContended && (m.hasAttached || m.closeReason != ""):
+		t.phase, t.deadline = tokenYielding, m.now+lateYieldTimeout
+		if !status.IsSplit { // Otherwise the handoff would close the other emulators' connections.
+			m.yieldToSlot(visitTrigger)
+		}
+	case t.phase == tokenYielding && !m.awaitsHandoff():
+		*t = tokenState{phase: tokenDraining}
+	case t.phase == tokenDraining && m.drainDeltas():
+		*t = tokenState{phase: tokenReleased}
+		m.options.Visit.ReleaseToken(m.closeReason == "" || m.visit.mayWriteLater)
+	}
+	m.scheduleWakeup(t.deadline)
+	m.changed = m.changed || t.phase != previous
+}
+
+func (m *Machine) awaitsHandoff() bool {
+	isLateTargetOpen := m.handoff.phase == phaseLate && m.findOpenTarget() != nil && !m.visit.status.IsSplit
+	return m.closeReason == "" && (m.handoff.phase.isHolding() || isLateTargetOpen && m.now < m.visit.token.deadline)
+}
+
+// drainDeltas reports whether the log has all that the primary's inputs have caused so far.
+func (m *Machine) drainDeltas() (isDrained bool) {
+	t, l := &m.visit.token, m.primary
+	switch {
+	case l == nil:
+		return m.closeReason != ""
+	case !l.deltas.isEmpty():
+		return false
+	case !l.hasInput || l.ended || !m.isEmulator(l):
+		return true
+	case t.barrierNumber == 0 || t.barrierLeg != l.id:
+		t.barrierNumber, t.barrierLeg = m.sendBarrier(l), l.id
+	}
+	return l.flow.barriers.answeredCount >= t.barrierNumber
+}
