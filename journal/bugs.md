@@ -43,7 +43,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [drivers-7](bugs/drivers-7.md) | on an overloaded host, a replayed Ctrl-C discards a line that `cat` had written |  |
 | [echoes-1](bugs/echoes-1.md) | a replay runs a pasted line that the emulator skipped after Ctrl-C |  |
 | [echoes-2](bugs/echoes-2.md) | an interrupted condition can close its session |  |
-| [echoes-3](bugs/echoes-3.md) | a refusal hides the only logged copy of an earlier file |  |
 | [handoff-1](bugs/handoff-1.md) | a replay repeats an old write after a newer one |  |
 | [histfile-5](bugs/histfile-5.md) | a second terminal's Up logs a command that has not run |  |
 | [interrupts-2](bugs/interrupts-2.md) | a replay sends Ctrl-C too early, or misses a loop | interrupts-3 |
@@ -58,7 +57,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-32](bugs/journal-32.md) | a substring shows the machine's own name |  |
 | [journal-33](bugs/journal-33.md) | a handoff changes an access time |  |
 | [journal-46](bugs/journal-46.md) | undiagnosed timeouts at peak load |  |
-| [journal-51](bugs/journal-51.md) | analysts' results can be wrong or incomplete |  |
 | [journal-55](bugs/journal-55.md) | blind spots of the checker |  |
 | [journal-61](bugs/journal-61.md) | some deployments were never tested |  |
 | [journal-62](bugs/journal-62.md) | evidence is old or partial |  |
@@ -67,13 +65,11 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [migration-1](bugs/migration-1.md) | a migration restarts the timeout of a waiting connection |  |
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
 | [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
-| [refused-program-2](bugs/refused-program-2.md) | views keep some reports of a refused command |  |
 | [restore-storm](bugs/restore-storm.md) | a login times out while many suspended slots are restored |  |
 | [retype-3](bugs/retype-3.md) | a typed-ahead Tab prevents the handoff |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
 | [signals-1](bugs/signals-1.md) | the end of a split drops a write that was still readable |  |
 | [signals-5](bugs/signals-5.md) | a line of a removed history file is recalled |  |
-| [views-2](bugs/views-2.md) | a report of a handoff's loser hides a write just after the handoff |  |
 
 ## No promise broken, or no fix possible
 
@@ -183,6 +179,8 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [console-2](bugs/console-2.md) | a dead switch process was shown as a certain outage |  |
 | [console-3](bugs/console-3.md) | an escalation leaves no trace |  |
 | [console-6](bugs/console-6.md) | mistakes in a console address were not named |  |
+| [console-7](bugs/console-7.md) | a trigger's programs include those of the replayed login |  |
+| [console-9](bugs/console-9.md) | "Uploaded files" lists files that programs wrote |  |
 | [credits-1](bugs/credits-1.md) | a channel that waited for its reader deadlocks every later replay |  |
 | [credits-2](bugs/credits-2.md) | a replay does not block a program that the primary blocked |  |
 | [credits-3](bugs/credits-3.md) | an aborted output or download prevents every later handoff (also credits-5) |  |
@@ -193,6 +191,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [drivers-1](bugs/drivers-1.md) | an upload on stdin is named after the command's first redirection |  |
 | [drivers-4](bugs/drivers-4.md) | a temporary table named `text` prevented the handoff |  |
 | [drivers-5](bugs/drivers-5.md) | Ctrl-C in a redirected brace group changed the file in a replay |  |
+| [echoes-3](bugs/echoes-3.md) | a refusal hides the only logged copy of an earlier file |  |
 | [erased-fences](bugs/erased-fences.md) | an erased capture node forgot its fences |  |
 | [exports-1](bugs/exports-1.md) | the loser of a handoff repeated a file that had two versions |  |
 | [exports-2](bugs/exports-2.md) | a rotated Cowrie file from `pzstd` was not read |  |
@@ -263,6 +262,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [interrupts-1](bugs/interrupts-1.md) | a copy sent Ctrl-C before a slow command's `cd` |  |
 | [journal-3](bugs/journal-3.md) | two acknowledged writes of a split visit raced |  |
 | [journal-5](bugs/journal-5.md) | a lost slot is replayed into other state |  |
+| [journal-51](bugs/journal-51.md) | analysts' results can be wrong or incomplete |  |
 | [journal-6](bugs/journal-6.md) | one partition closes a session |  |
 | [journal-10](bugs/journal-10.md) | clients that had changed proxy hung instead of being reset |  |
 | [journal-11](bugs/journal-11.md) | one refusal prevents every later handoff |  |
@@ -396,6 +396,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [redis-fields](bugs/redis-fields.md) | sets and gauges blocked the handoff of a Redis session |  |
 | [refresh-after-test](bugs/refresh-after-test.md) | tests of a removed owner panicked now and then |  |
 | [refused-program](bugs/refused-program.md) | the log has a program of a refused command |  |
+| [refused-program-2](bugs/refused-program-2.md) | views keep some reports of a refused command |  |
 | [release-1](bugs/release-1.md) | a copy sent Ctrl-C one second after a command's output |  |
 | [release-2](bugs/release-2.md) | one byte of typed text made a false continuation prompt |  |
 | [requestlog-1](bugs/requestlog-1.md) | a log of generic requests replayed a wrong history | requestlog-2, requestlog-3, requestlog-4, requestlog-5, requestlog-6 |
@@ -507,6 +508,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [upgrade-2](bugs/upgrade-2.md) | STIX identifiers changed with `--since` |  |
 | [upgrade-3](bugs/upgrade-3.md) | `drain AGENT --wait` ignored the visits of a restarting host |  |
 | [verdicts-1](bugs/verdicts-1.md) | a refusal hides a file that an earlier command wrote |  |
+| [views-2](bugs/views-2.md) | a report of a handoff's loser hides a write just after the handoff |  |
 | [visits-1](bugs/visits-1.md) | writes after a refused input are dropped | clients-17, history-3 |
 | [visits-2](bugs/visits-2.md) | a disconnect during stdin locks the visit out |  |
 | [visits-3](bugs/visits-3.md) | an idle connection starved its visit's next login |  |

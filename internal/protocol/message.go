@@ -74,7 +74,7 @@ const (
 	// Translated marks a Submit input whose Command was changed by identifier
 	// translation. A terminal must then retype the line.
 	Translated
-	// Repeated marks a replayed input that another full machine has already run.
+	// Repeated marks a replayed input that an earlier primary has run on a full machine.
 	// The egress that it causes is the replay's, and not the attacker's.
 	Repeated
 	// Script marks the lines and the EOF on the stdin of a shell without a
@@ -82,7 +82,7 @@ const (
 	// with a boundary, once a program waits for more: an empty output with Script
 	// and without End. A later input on the channel may cancel the boundary.
 	Script
-	// Emulated marks an input to a speculative follower that the bundled shell
+	// Emulated marks an input to a full follower that the bundled shell
 	// emulator has answered completely, or that runs no program. A slot with any
 	// other input may have run the attacker's code. On a greeting, it means that
 	// the decoy answers NewBarrier.

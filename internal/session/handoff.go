@@ -25,8 +25,6 @@ type handoffState struct {
 	prefersWholeVM bool
 	// isTranscriptFull is set once transcriptTrigger has applied.
 	isTranscriptFull bool
-	// executedTime is when a follower last raised speculationState.executedEnd.
-	executedTime time.Duration `snapshot:"-"`
 }
 
 // Escalate starts a handoff that no input has triggered.

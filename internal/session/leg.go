@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/event"
 )
 
 const (
@@ -44,8 +43,6 @@ type leg struct {
 	// canceledOffset is the replay offset at which the leg was last sent a cancel.
 	canceledOffset int64
 	editing        editingState
-	// latestCommand is nil unless this proxy has opened the leg as a full follower.
-	latestCommand *latestCommand `snapshot:"-"`
 }
 
 // channel holds a leg's unprocessed output on one channel.
@@ -144,7 +141,7 @@ func (m *Machine) openPrimary() {
 func (m *Machine) openFollower(role legRole) {
 	l := &leg{role: role, tier: m.tier, verifier: m.policy.NewVerifier(), replay: replayState{progressTime: m.now, entryTime: m.now}}
 	if role == roleReserved || role == roleTarget {
-		l.tier, l.latestCommand = protocol.Full, &latestCommand{id: event.CommandID{Leg: int(m.nextLegID)}, offset: -1}
+		l.tier = protocol.Full
 		if m.handoff.phase == phaseNone {
 			l.lease = leaseSpeculative
 		}
@@ -163,7 +160,6 @@ func (m *Machine) closeLegs(match func(*leg) bool) {
 	for _, l := range m.legs {
 		if match(l) {
 			m.observeLegEnd(l)
-			m.keepLatestCommand(l)
 			l.setRole(roleClosed)
 			m.effects.CloseLeg(l.id)
 		} else {
@@ -217,7 +213,6 @@ func (m *Machine) failLeg(l *leg, err error) {
 
 // sendInput sends l its next input. isIsolated reports that no other exchange is open.
 func (m *Machine) sendInput(l *leg, input protocol.Message, isIsolated bool) {
-	l.trackCommand(input, isIsolated)
 	if l.hasHeadInput {
 		l.hasHeadInput = false
 		return

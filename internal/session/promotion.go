@@ -2,7 +2,6 @@ package session
 
 import (
 	"fmt"
-	"time"
 
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -22,9 +21,6 @@ func (m *Machine) promoteFollower(follower *leg, cause string, oldRole legRole) 
 			old.verifier = m.policy.NewVerifier()
 		}
 	}
-	if cause == event.CauseHandoff {
-		m.recordDiscards(follower)
-	}
 	follower.setRole(rolePrimary)
 	m.primary, m.tier, m.changed = follower, follower.tier, true
 	if m.inputs.hasSentHalfClose && !follower.hasHalfClose {
@@ -41,19 +37,6 @@ func (m *Machine) promoteFollower(follower *leg, cause string, oldRole legRole) 
 	})
 	if cause != event.CauseVote {
 		m.failover = failoverState{promotionTime: m.now}
-	}
-}
-
-// recordDiscards tells readers to ignore the programs and egress that both winner and a competitor report.
-func (m *Machine) recordDiscards(winner *leg) {
-	var overlap time.Duration
-	if winner.replay.repeatedTime > 0 {
-		overlap = max(m.now-winner.replay.repeatedTime, time.Nanosecond)
-	}
-	for _, l := range m.legs {
-		if l.role == roleTarget && l.isOpen() && l.decoy != winner.decoy {
-			m.effects.Record(event.Discard{Decoy: l.decoy, Overlap: overlap})
-		}
 	}
 }
 

@@ -30,8 +30,6 @@ type refusalState struct {
 	isUnrepeatable bool
 	// lackedSlot is set if a free slot would have prevented that refusal.
 	lackedSlot bool
-	// closedCommands holds the latest commands of the last claimed followers that were closed.
-	closedCommands []latestCommand `snapshot:"-"`
 }
 
 const causeUnrepeatable = "no replay can repeat an earlier refusal"
@@ -131,9 +129,6 @@ func (m *Machine) observeRefusal(x *exchange, refusal protocol.Message) {
 	m.releaseFollowers(func(l *leg) bool {
 		return l.tier == protocol.Full && l.isFollower() && l.getSentOffset() > refused.offsets[0]
 	})
-	if r.completedParts[refused.offsets[0]] == "" {
-		m.discardRefusedCommand(x, refused.offsets[len(refused.offsets)-1])
-	}
 }
 
 func (m *Machine) markUnrepeatable(x *exchange) {

@@ -46,8 +46,6 @@ type replayState struct {
 	// so it is a divergence only once the follower has stalled.
 	mismatch      *mismatch
 	verifiedCount int
-	// repeatedTime is handoffState.executedTime at the last input that had protocol.Repeated.
-	repeatedTime time.Duration `snapshot:"-"`
 	// isFlushed is set if the last replayed input has protocol.Flush.
 	isFlushed bool
 	transfer  transferState
@@ -126,9 +124,6 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 		hasSleep := l.replay.ensureProgress(message.Channel).maySleep
 		message, isTruncated := m.truncateOutput(l, message)
 		l.trackOutput(entry)
-		if l.latestCommand != nil && entry.Message.Has(protocol.Approximate) {
-			l.latestCommand.followsSleep = true
-		}
 		if isBlank(message) {
 			return true
 		}
@@ -186,9 +181,6 @@ func (m *Machine) replayEntry(l *leg, entry transcript.Entry) bool {
 	if l.tier == protocol.Full {
 		message.Flags |= m.getReplayFlags(l, message)
 	}
-	if message.Has(protocol.Repeated) {
-		l.replay.repeatedTime = m.handoff.executedTime
-	}
 	l.replay.transfer.isActive, l.replay.inputTime, l.replay.primaryLatency = isFileAccess(message), entry.Time, 0
 	for index := range l.replay.awaited {
 		l.replay.awaited[index].isOvertaken = l.replay.awaited[index].isOvertaken || !isFileAccess(message)
@@ -216,7 +208,7 @@ func (m *Machine) verifyReplies(l *leg) *verify.Divergence {
 		}
 		l.replay.awaited = slices.Delete(l.replay.awaited, 0, 1)
 		if l.tier == protocol.Full && l.replay.offset > m.speculation.executedEnd {
-			m.speculation.executedEnd, m.handoff.executedTime = l.replay.offset, m.now
+			m.speculation.executedEnd = l.replay.offset
 		}
 	}
 	return nil

@@ -168,10 +168,10 @@ func (m *Machine) GetExecutedEnd() int64 { return m.speculation.executedEnd }
 func (m *Machine) getReplayFlags(l *leg, input protocol.Message) (flags protocol.Flags) {
 	s := &m.speculation
 	// A failed primary may never have received the inputs after its last reply.
-	if l.replay.offset < s.executedEnd && (m.tier == protocol.Cheap || l.replay.offset < m.repliedOffset) {
+	if l.replay.offset < s.executedEnd && m.tier == protocol.Full && l.replay.offset < m.repliedOffset {
 		flags = protocol.Repeated
 	}
-	if l.lease != leaseSpeculative || m.primary == nil || !m.primary.reportsBoundaries {
+	if m.tier == protocol.Full || m.primary == nil || !m.primary.reportsBoundaries {
 		return flags
 	}
 	isText := isKeystroke(input) && !bytes.ContainsFunc(input.Data, unicode.IsControl)

@@ -80,7 +80,7 @@ func TestSpeculativeSlotRunsOnlyEmulatedInput(t *testing.T) {
 	h.expectEffects("close 1", "open 2 full")
 	h.openLeg(2)
 	h.expectEffects("send 2 id")
-	h.expectSentFlags(protocol.Repeated)
+	h.expectSentFlags(protocol.Emulated) // Leg 1 was never promoted, so its reports stand for none.
 }
 
 func TestReservedFollowerIsNotSentBenignCommand(t *testing.T) {

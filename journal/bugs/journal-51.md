@@ -1,6 +1,6 @@
 # journal-51: analysts' results can be wrong or incomplete
 
-State: open
+State: fixed
 
 Found by a reader of the project's records (a model), as journal-51. It lists several limits.
 
@@ -27,3 +27,7 @@ These designs were rejected by reasoning, and not built:
 | Mark no input as repeated, and discard earlier followers at the commit | A session that never commits would count every foreground request twice. |
 
 On an external host no fix is possible: the job and a newer input can send the same packets at the same time. On a bundled one, the first two designs together might be exact.
+
+## Later fix
+
+[Reports name their leg](../attribution.md), and only a promoted leg's are shown. The first follower of the open case is not, whenever its job sends. Test: `TestEgressNamesTheLegOfItsSlot`.

@@ -8,7 +8,9 @@ import (
 
 // isOwn reports whether the activity is a record of the session's stream, and not of an agent's.
 func (a Activity) isOwn() bool {
-	switch a.Event.(type) {
+	switch details := a.Event.(type) {
+	case event.FileChange:
+		return details.IsEmulated
 	case event.Activity, event.Egress:
 		return false
 	}

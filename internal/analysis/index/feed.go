@@ -27,11 +27,12 @@ type Position struct {
 	Generation   string `json:"generation"`
 	FilePosition int64  `json:"file_position"`
 	// FileToken is that of the row at FilePosition.
-	FileToken string      `json:"file_token,omitempty"`
-	Files     fileHistory `json:"files,omitzero"`
-	Losses    lossHistory `json:"losses,omitzero"`
-	Voids     voidHistory `json:"voids,omitzero"`
-	Selection selection   `json:"selection,omitzero"`
+	FileToken string       `json:"file_token,omitempty"`
+	Files     fileHistory  `json:"files,omitzero"`
+	Losses    lossHistory  `json:"losses,omitzero"`
+	Voids     voidHistory  `json:"voids,omitzero"`
+	Withheld  withheldLegs `json:"withheld,omitempty"`
+	Selection selection    `json:"selection,omitzero"`
 }
 
 // FeedItem is an activity with the current state of its session.
@@ -135,11 +136,13 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 	}
 	page.IsLast = page.IsLast && current.isLast
 	var newIDs []record.SessionID
+	var released map[withheldLeg]bool
 	err = x.runRead(ctx, func(t *transaction) {
 		activities := append(position.Losses.dropRepeatedCloses(current.activities), files...)
 		if page.IsLast {
 			activities = append(activities, page.Next.Losses.closeSessions(t, x.settledLosses.Load())...)
 		}
+		released = page.Next.Withheld.addActivities(t, current.activities)
 		items := t.describeActivities(activities)
 		page.Items = t.selectItems(filter, items)
 		if filter.needsSelection() {
@@ -149,13 +152,16 @@ func (x *Index) ReadFeed(ctx context.Context, filter Filter, position Position) 
 	if err == nil && len(newIDs) > 0 {
 		newIDs, err = x.addEarlierItems(ctx, &page, filter, position, newIDs)
 	}
+	if err == nil {
+		err = x.addReleasedReports(ctx, &page, filter, position, released, newIDs)
+	}
 	if page.IsLast && filter.needsSelection() {
 		page.Next.Selection.advanceHorizon(slices.MinFunc([]time.Time{logTime, *x.filesTime.Load()}, time.Time.Compare))
 	}
 	if err == nil {
 		err = x.addRetractions(ctx, &page, filter, position, current.activities)
 	}
-	page.Items = dropRetractions(page.Items, newIDs)
+	page.Items = dropRetractions(page.Next.Withheld.dropWithheld(page.Items), newIDs)
 	slices.SortStableFunc(page.Items, func(a, b FeedItem) int { return a.Time.Compare(b.Time) })
 	return page, err
 }
@@ -188,7 +194,7 @@ func (t *transaction) describeActivities(activities []Activity) (items []FeedIte
 	findState := t.newStateCache()
 	for _, activity := range activities {
 		state := findState(activity.SessionID)
-		if _, isLoss := activity.Event.(event.ProxyLoss); !isLoss && !state.isOmitted(activity) {
+		if _, isLoss := activity.Event.(event.ProxyLoss); !isLoss && !state.isVoid(activity) && !state.IsHidden(activity.Event) {
 			if activity.isLateClose() {
 				activity.Time = t.findLostCloseTime(*state)
 			}

@@ -102,22 +102,6 @@ func TestFeedOmitsNoFileAfterTheIndexIsRolledBack(t *testing.T) {
 	requireFeed(t, openIndex(t, backup, session.cluster.NewReader()), "", &position, "connect", "BDAT 0 LAST", "file of 2, partial false")
 }
 
-func TestEventsOfADiscardedMachineAreOmittedUntilItBecomesPrimary(t *testing.T) {
-	session, id := startMailSession(t), record.NewSessionID()
-	x, stream, agent := openIndex(t, t.TempDir(), session.cluster.NewReader()), session.writer.OpenStream(id), session.writer.OpenStream(record.NewSessionID())
-	stream.AppendEvent(event.Connect{Protocol: "Custom"})
-	stream.AppendEvent(event.Discard{Decoy: "full-1"})
-	for _, decoy := range []string{"full-1", "full-2"} {
-		agent.AppendEvent(event.Program{Origin: event.Origin{SessionID: id.String(), Decoy: decoy}})
-	}
-	testenv.RequireNoError(t, session.writer.Flush(t.Context()))
-	requireFeed(t, x, "protocol=Custom", &Position{}, "connect", "discard", "program")
-	testenv.RequireNoError(t, stream.WaitDurable(t.Context(), stream.AppendEvent(event.Commit{Decoy: "full-1", Tier: "full"})))
-	requireFeed(t, x, "protocol=custom", &Position{}, "connect", "discard", "program", "commit")
-	testenv.RequireNoError(t, agent.WaitDurable(t.Context(), agent.AppendEvent(event.Program{Origin: event.Origin{SessionID: id.String(), Decoy: "full-1"}})))
-	requireFeed(t, x, "protocol=custom", &Position{}, "connect", "discard", "program", "commit", "program")
-}
-
 func TestSessionWhoseStartHasExpiredIsFoundWithItsMail(t *testing.T) {
 	session := startMailSession(t)
 	session.Stream = session.writer.ResumeStream(record.GetFirstSessionID(time.Now().Add(-time.Hour)), netip.Addr{}, writer.Position{LastSequence: 9})

@@ -24,7 +24,7 @@ var fieldScanners = map[string]fieldScanner{
 	"source": scanTerms(termSource, decodeAddress), "target": scanTerms(termTarget, decodeAddress),
 	"port": scanTerms(termPort, decodeText), "protocol": scanTerms(termProtocol, decodeText),
 	"user": scanCredentials(termUser), "password": scanCredentials(termPassword),
-	"command": scanCommands, "file-hash": scanTerms(termFile, decodeFileHash),
+	"command": scanCommands, "file-hash": scanTerms(termFile, decodeFileHash), "upload-hash": scanTerms(termUpload, decodeFileHash),
 }
 
 // ListRankedFields returns the fields that RankValues accepts.

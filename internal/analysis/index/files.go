@@ -102,13 +102,16 @@ func (t *transaction) saveFiles(files []upload.File) {
 		t.executeQuery(`INSERT OR REPLACE INTO files (id, file_number, file) SELECT ?1, ?2, ?3
 			WHERE NOT EXISTS (SELECT 1 FROM files WHERE id = ?1 AND file_number = ?2 AND file ->> 'sha256' = ?3 ->> 'sha256'
 				AND file ->> 'partial' IS ?3 ->> 'partial' AND file ->> 'time' = ?3 ->> 'time')`, file.Session[:], file.Number, t.encodeJSON(file))
-		t.updateSession(file.Session, file.Time, func(state *sessionState) { postings.addTerms(state.number, newFileTerm(file.SHA256)) })
+		t.updateSession(file.Session, file.Time, func(state *sessionState) {
+			postings.addTerms(state.number, newFileTerm(termFile, file.SHA256), newFileTerm(termUpload, file.SHA256))
+		})
 	}
 	postings.savePostings(t)
 	for _, file := range replaced {
 		if !t.scanRow(`SELECT 1 FROM files WHERE id = ? AND file ->> 'sha256' = ? LIMIT 1`, []any{file.Session[:], file.SHA256}, new(int)) {
 			state, _ := t.findSession(file.Session)
-			t.removeTerm(state.number, newFileTerm(file.SHA256))
+			t.removeTerm(state.number, newFileTerm(termFile, file.SHA256))
+			t.removeTerm(state.number, newFileTerm(termUpload, file.SHA256))
 		}
 	}
 }

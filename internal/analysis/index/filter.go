@@ -196,7 +196,7 @@ func matchFileHash(f *Filter, value string) error {
 	if digest, err := hex.DecodeString(value); err != nil || len(digest) != sha256.Size {
 		return errors.New("expected 64 hexadecimal digits")
 	}
-	f.addTerm(newFileTerm(value))
+	f.addTerm(newFileTerm(termFile, value))
 	return nil
 }
 

@@ -38,8 +38,11 @@ func (v RankedValue) FormatCriterion(field string) (name, value string) {
 	if _, resemblesDigest := parseDigest(value); resemblesDigest && !v.IsDigest {
 		value = strings.Replace(value, ":", `‹\x3a›`, 1)
 	}
-	if field == "command" {
+	switch field {
+	case "command":
 		return "whole-command", value
+	case "upload-hash":
+		return "file-hash", value
 	}
 	return field, value
 }

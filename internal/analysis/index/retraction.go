@@ -13,6 +13,9 @@ import (
 	"decoysplice/internal/protocol/event"
 )
 
+// maxMigrationDelay bounds the time from an event.Migration to a read of the log that has it.
+const maxMigrationDelay = time.Minute
+
 // maxOmittedCount bounds the size of a Position. Past it, a retraction may name an
 // activity that the consumer has not read.
 const maxOmittedCount = 2048
@@ -39,18 +42,13 @@ func (h *voidHistory) addActivity(activity Activity) bool {
 func (h *voidHistory) findCauses(activities []Activity) map[record.SessionID]Activity {
 	causes := map[record.SessionID]Activity{}
 	for _, activity := range activities {
-		switch activity.Event.(type) {
-		case event.Migration, event.Discard:
-			if activity.Time.Add(maxReportDelay).Unix() >= h.StartTime && activity.Time.After(causes[activity.SessionID].Time) {
+		if _, isMigration := activity.Event.(event.Migration); isMigration {
+			if activity.Time.Add(maxMigrationDelay).Unix() >= h.StartTime && activity.Time.After(causes[activity.SessionID].Time) {
 				causes[activity.SessionID] = activity
 			}
 		}
 	}
 	return causes
-}
-
-func (s *sessionState) isOmitted(activity Activity) bool {
-	return s.isVoid(activity) || s.isDuplicate(activity)
 }
 
 // addRetractions adds an event.Retraction for each activity before position that one of
@@ -64,7 +62,6 @@ func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filte
 			causes[activity.SessionID] = activity
 		}
 	}
-	addFileCauses(causes, page.Items)
 	earlier, err := x.readProcessed(ctx, position.Cursor, slices.Collect(maps.Keys(causes)))
 	if err != nil {
 		return err
@@ -76,11 +73,11 @@ func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filte
 		var voided []Activity
 		findState := t.newStateCache()
 		for index, activity := range slices.Concat(earlier, current) {
-			if findState(activity.SessionID).isOmitted(activity) && history.addActivity(activity) && index < len(earlier) {
+			if findState(activity.SessionID).isVoid(activity) && history.addActivity(activity) && index < len(earlier) {
 				voided = append(voided, activity)
 			}
 		}
-		voided = append(position.Losses.dropRepeatedCloses(voided), page.Next.Losses.reopenSessions(t, causes, earlier)...)
+		voided = append(position.Losses.dropRepeatedCloses(voided), page.Next.Losses.reopenSessions(t, earlier)...)
 		var retractions []Activity
 		earlierBySession := groupBySession(earlier)
 		for _, activity := range voided {
@@ -104,9 +101,9 @@ func (x *Index) addRetractions(ctx context.Context, page *FeedPage, filter Filte
 }
 
 // reopenSessions returns the closes of closeSessions that a late migration or close has proved wrong.
-func (h *lossHistory) reopenSessions(t *transaction, causes map[record.SessionID]Activity, earlier []Activity) (closes []Activity) {
+func (h *lossHistory) reopenSessions(t *transaction, earlier []Activity) (closes []Activity) {
 	for id, activities := range groupBySession(earlier) {
-		if _, isDiscard := causes[id].Event.(event.Discard); isDiscard || h.Closed[id] == 0 {
+		if h.Closed[id] == 0 {
 			continue
 		}
 		state, _ := t.findSession(id)

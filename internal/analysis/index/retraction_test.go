@@ -21,12 +21,8 @@ func TestFeedRetractsExactlyTheVoidActivityThatItHasReturned(t *testing.T) {
 	requireFeed(t, x, "command=void", &filtered, "retraction")
 
 	appendAndIndex(0, 3, "late")
-	origin := event.Origin{SessionID: searchIndex(t, x, "", Page{Limit: 1})[0].ID.String(), Decoy: "loser"}
-	appendAndIndex(1, 3, event.Program{Origin: origin})
-	requireFeed(t, x, "", &all, "program")
-	appendAndIndex(1, 4, event.Discard{Decoy: origin.Decoy})
-	requireFeed(t, x, "", &all, "discard", "retraction")
-	requireFeed(t, x, "", &Position{}, "connect", "migration", "discard")
+	requireFeed(t, x, "", &all)
+	requireFeed(t, x, "", &Position{}, "connect", "migration")
 }
 
 func TestFeedRetractsTheCloseOfASessionThatWasTakenOverLate(t *testing.T) {

@@ -49,18 +49,11 @@ type Summary struct {
 	FirstCommand string `json:"first_command,omitempty"`
 	// LastSequence is that of the session's last command or event.
 	LastSequence uint64 `json:"-"`
-	// HasWrittenFiles is true if a full machine has reported a file, which a visit's slot also does for a cheap session.
+	// HasWrittenFiles is true if a decoy has reported a file.
 	HasWrittenFiles bool `json:"-"`
 
-	// decoys is nil unless one has been discarded.
-	decoys *decoyHistory
-	// duplicateFiles is nil unless listDuplicateFiles has a result. The pointer keeps Summary comparable.
-	duplicateFiles *[]fileReport
-}
-
-// IsDuplicateFile reports whether another full machine's report stands for change.
-func (s Summary) IsDuplicateFile(change event.FileChange, reportTime time.Time) bool {
-	return s.isDuplicate(Activity{Event: change, Time: reportTime})
+	// legs is nil unless a follower was promoted or an emulator has reported a file. The pointer keeps Summary comparable.
+	legs *legHistory
 }
 
 // sessionState is a row of the sessions table. Applying a session's records in
@@ -84,8 +77,10 @@ type sessionState struct {
 	LastTime      time.Time `json:"last_time,omitzero"`
 	MigrationTime time.Time `json:"migration_time,omitzero"`
 	// LossRecordTime is the value of proxyLosses.RecordTime at which ProxyLost was set.
-	LossRecordTime time.Time    `json:"loss_record_time,omitzero"`
-	Decoys         decoyHistory `json:"decoys,omitzero"`
+	LossRecordTime time.Time  `json:"loss_record_time,omitzero"`
+	Legs           legHistory `json:"legs,omitzero"`
+	// HasFileReports stores Summary.HasWrittenFiles.
+	HasFileReports bool `json:"has_file_reports,omitempty"`
 	// FormerOwners is ordered by time.
 	FormerOwners []formerOwner `json:"former_owners,omitempty"`
 	// EpochStarts holds the lowest sequence of each epoch above 0.
@@ -122,10 +117,9 @@ func (t *transaction) findSession(id record.SessionID) (state sessionState, foun
 	var encoded []byte
 	found = t.scanRow(`SELECT number, state FROM sessions WHERE id = ?`, []any{id[:]}, &state.number, &encoded) &&
 		t.checkError(exactjson.Unmarshal(encoded, &state))
-	state.LastSequence, state.HasWrittenFiles = state.HighestSequence, len(state.Decoys.FileReports) > 0
-	state.decoys = state.resolveDiscards()
-	if duplicates := state.Decoys.listDuplicateFiles(state.decoys); len(duplicates) > 0 {
-		state.duplicateFiles = new(duplicates)
+	state.LastSequence, state.HasWrittenFiles = state.HighestSequence, state.HasFileReports
+	if len(state.Legs.Promoted)+len(state.Legs.EmulatedFiles) > 0 {
+		state.legs = new(state.Legs)
 	}
 	return state, found
 }
@@ -194,8 +188,6 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 		s.AbortSequence = max(s.AbortSequence, activity.Sequence)
 		insertTime(&s.HoldEnds, activity.Time)
 		terms = []term{newTerm(termHandoff, HandoffAborted)}
-	case event.Discard:
-		s.Decoys.addDiscard(details, activity.Time)
 	case event.Migration:
 		s.FormerOwners = append(s.FormerOwners, formerOwner{Proxy: details.From, EndTime: activity.Time})
 		slices.SortFunc(s.FormerOwners, func(a, b formerOwner) int { return a.EndTime.Compare(b.EndTime) })
@@ -210,9 +202,6 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 }
 
 func (s *sessionState) setPrimary(activity Activity, name, tier string) []term {
-	if tier == string(protocol.Full) {
-		s.Decoys.addPromotion(name, activity.Time)
-	}
 	if activity.Sequence > s.DecoySequence {
 		s.Decoy, s.Tier, s.DecoySequence = name, tier, activity.Sequence
 	}

@@ -141,6 +141,9 @@ func TestWrittenFilesAreRanked(t *testing.T) {
 	if expected := []RankedValue{{Value: written.SHA256, SessionCount: 2}}; err != nil || !slices.Equal(ranking.Values, expected) {
 		t.Errorf("the ranking is %v, expected %v; error %v", ranking.Values, expected, err)
 	}
+	if ranking, err = x.RankValues(t.Context(), Filter{}, "upload-hash", 9); err != nil || len(ranking.Values) != 0 {
+		t.Errorf("the uploads are %v, expected none; error %v", ranking.Values, err)
+	}
 }
 
 func TestAwaitFilesWaitsForTheProcessThatHashes(t *testing.T) {

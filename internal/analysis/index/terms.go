@@ -32,6 +32,7 @@ const (
 	termLoggedIn
 	termDigest
 	termLostProxy
+	termUpload
 )
 
 func newTerm(kind termKind, value string) term {
@@ -43,9 +44,9 @@ func newTerm(kind termKind, value string) term {
 }
 
 // newFileTerm takes a SHA-256 in hexadecimal.
-func newFileTerm(hash string) term {
+func newFileTerm(kind termKind, hash string) term {
 	digest, _ := hex.DecodeString(hash) // An invalid claim of a decoy matches no filter.
-	return term(string(rune(termFile)) + string(digest[:min(len(digest), sha256.Size)]))
+	return term(string(rune(kind)) + string(digest[:min(len(digest), sha256.Size)]))
 }
 
 // newPrefixTerm returns the term of the addresses that share byteCount bytes with address.

@@ -93,8 +93,9 @@ func (t *transaction) applyActivities(activities []Activity) {
 				t.resetSession(state, processed, counters)
 			}
 			added, previousStarts := slices.Concat(processed, bySession[id]), maps.Clone(state.EpochStarts)
-			if needsReset = state.addEpochs(added); needsReset {
-				state.EpochStarts = previousStarts
+			previousLegs := slices.Clone(state.Legs.Promoted)
+			if needsReset = state.addEpochs(added) || state.Legs.addPromotions(added); needsReset {
+				state.EpochStarts, state.Legs.Promoted = previousStarts, previousLegs
 				return
 			}
 			added = t.dropVoid(state, added, isReset)
@@ -139,8 +140,8 @@ func indexMachineActivity(state *sessionState, activity event.Activity, commands
 		words := append([]string{details.Path}, details.Arguments[min(1, len(details.Arguments)):]...)
 		commands.addCommand(state.number, normalizeCommand(strings.Join(words, " ")))
 	case event.FileChange:
-		if details.SHA256 != "" {
-			return []term{newFileTerm(details.SHA256)}
+		if state.HasFileReports = true; details.SHA256 != "" {
+			return []term{newFileTerm(termFile, details.SHA256)}
 		}
 	}
 	return nil
@@ -151,9 +152,8 @@ func (t *transaction) applyToSession(state *sessionState, activities []Activity,
 	for _, activity := range activities {
 		if inside, isInside := activity.Event.(event.Activity); isInside {
 			state.MachineTime = max(state.MachineTime, activity.Time.Unix())
-			terms = append(terms, indexMachineActivity(state, inside, commands)...)
-			if change, isChange := inside.(event.FileChange); isChange {
-				state.Decoys.addFileReport(newFileReport(change, activity.Time))
+			if state.Legs.addReport(inside) {
+				terms = append(terms, indexMachineActivity(state, inside, commands)...)
 			}
 			continue
 		}

@@ -11,11 +11,11 @@ import (
 	"decoysplice/internal/protocol/event"
 )
 
-// ReadAgentEvents calls visit for the events that agents have logged about the session.
+// ReadAgentEvents calls visit for the events that decoys have reported about the session.
 func (s Session) ReadAgentEvents(ctx context.Context, visit func(record.Record, event.Event) error) error {
 	return s.Log.Read(ctx, record.Filter{Sessions: []record.SessionID{s.ID}, BySubject: true, Types: []record.Type{record.Event}}, func(entry reader.Entry) error {
 		details, _ := entry.DecodeEvent() // An agent logs only valid events.
-		if s.IsDiscarded != nil && s.IsDiscarded(details, entry.Time) {
+		if s.IsHidden != nil && s.IsHidden(details) {
 			return nil
 		}
 		return visit(entry.Record, details)

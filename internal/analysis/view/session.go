@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
@@ -23,10 +22,8 @@ type Session struct {
 	IsAbridged bool
 	// LastSequence, unless zero, is that of a record which the log is known to have had.
 	LastSequence uint64
-	// IsDiscarded, unless nil, selects the agents' events that are omitted.
-	IsDiscarded func(event.Event, time.Time) bool
-	// IsDuplicateFile, unless nil, selects the file reports that a transcript omits.
-	IsDuplicateFile func(event.FileChange, time.Time) bool
+	// IsHidden, unless nil, selects the decoys' reports that are omitted.
+	IsHidden func(event.Event) bool
 }
 
 // ErrNoRecord reports a session whose records have all expired or been lost.

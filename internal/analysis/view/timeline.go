@@ -92,6 +92,9 @@ func (s Session) ReadTimeline(ctx context.Context, visit func(Item) error) error
 		for ; len(remaining) > 0 && remaining[0].Time.Before(entry.Time); remaining = remaining[1:] {
 			t.addEvent(remaining[0])
 		}
+		if _, isReport := entry.FindSubject(); isReport {
+			entry.Record = record.Record{Session: entry.Session, Sequence: entry.Sequence, Time: entry.Time} // It is in remaining.
+		}
 		t.addEntry(entry)
 		if entry.Sequence > 0 {
 			files.AddRecord(entry.Record)
@@ -115,9 +118,6 @@ func (s Session) ReadTimeline(ctx context.Context, visit func(Item) error) error
 
 func (s Session) readEgress(ctx context.Context) (egress []record.Record, omittedCount int, err error) {
 	err = s.ReadAgentEvents(ctx, func(entry record.Record, details event.Event) error {
-		if change, isChange := details.(event.FileChange); isChange && s.IsDuplicateFile != nil && s.IsDuplicateFile(change, entry.Time) {
-			return nil
-		}
 		_, isContent := details.(event.FileData)
 		switch attempt, _ := details.(event.Egress); {
 		case attempt.Replay || isContent:

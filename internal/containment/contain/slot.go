@@ -179,7 +179,7 @@ func (s *Slot) isBlocked(summary packetSummary, isLoopback bool) bool {
 
 func (s *Slot) reportAttempt(attempt event.Egress, record func(event.Egress)) {
 	if binding := s.binding.Load(); binding != nil {
-		attempt.SessionID = binding.SessionID
+		attempt.SessionID, attempt.Cause.Leg = binding.SessionID, binding.Leg
 		record(attempt)
 	}
 }

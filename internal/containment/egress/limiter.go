@@ -44,6 +44,7 @@ type Limiter struct {
 
 type summaryKey struct {
 	sessionID             string
+	leg                   int
 	isSinkholed, isReplay bool
 }
 
@@ -90,9 +91,9 @@ func (l *Limiter) suppressAttempt(attempt event.Egress) {
 		time.AfterFunc(summaryDelay, l.recordSummaries)
 	}
 	if len(l.summaries) >= summaryLimit {
-		attempt.SessionID = ""
+		attempt.SessionID, attempt.Cause = "", event.Cause{}
 	}
-	key := summaryKey{sessionID: attempt.SessionID, isSinkholed: attempt.Action == Sinkholed, isReplay: attempt.Replay}
+	key := summaryKey{sessionID: attempt.SessionID, leg: attempt.Cause.Leg, isSinkholed: attempt.Action == Sinkholed, isReplay: attempt.Replay}
 	if earlier, ok := l.summaries[key]; ok {
 		attempt.SuppressedCount += 1 + earlier.SuppressedCount
 	}

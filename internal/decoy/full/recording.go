@@ -17,7 +17,7 @@ var recordingWarnings = rate.Sometimes{Interval: time.Hour}
 type recording struct {
 	// destination is set when the slot is bound, if the machine records.
 	destination *audit.Destination
-	commands    audit.CommandTracker
+	causes      audit.CauseTracker
 	startOnce   sync.Once
 	recorder    *audit.Recorder
 }
@@ -27,7 +27,7 @@ func (s *sandboxSlot) startRecording() {
 	r.startOnce.Do(func() {
 		var err error
 		if r.destination != nil {
-			r.recorder, err = s.sandbox.StartRecording(*r.destination)
+			r.recorder, err = s.sandbox.StartRecording(*r.destination, &r.causes)
 		}
 		if err != nil {
 			recordingWarnings.Do(func() { slog.Warn("the programs and files of a slot are not recorded", "error", err) })

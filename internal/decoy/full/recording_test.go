@@ -1,12 +1,14 @@
 package full
 
 import (
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/capture/record"
+	"decoysplice/internal/decoy"
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
@@ -27,7 +29,7 @@ func TestFilesAreRecordedWhenTheyRunAndKeepTheirMountPoint(t *testing.T) {
 		return true
 	}
 	machine, binding := startMachine(t, Options{NewDestination: func(string) audit.Destination {
-		return audit.Destination{GetOrigin: func() (event.Origin, bool) { return event.Origin{}, false }, Report: reportPath}
+		return audit.Destination{Report: reportPath}
 	}}), newBinding("ssh", "root")
 	slot, err := machine.Acquire(t.Context(), binding)
 	testenv.RequireNoError(t, err)
@@ -58,48 +60,103 @@ func TestFilesAreRecordedWhenTheyRunAndKeepTheirMountPoint(t *testing.T) {
 	}
 }
 
-func TestFilesAreRecordedWithTheirCommands(t *testing.T) {
+// startRecordedSlot returns a slot whose first session is on leg 3, and the event.Origin of each report by its path.
+func startRecordedSlot(t *testing.T) (decoy.Slot, protocol.Binding, *sync.Map) {
 	testenv.RequireRoot(t)
 	t.Parallel()
-	var commandIDs sync.Map // by path
-	storeCommandID := func(activity event.Activity) bool {
+	var origins sync.Map
+	storeOrigin := func(activity event.Activity) bool {
 		switch details := activity.(type) {
 		case event.Program:
-			commandIDs.Store(details.Path, details.CommandID)
+			origins.Store(details.Path, details.Origin)
 		case event.FileChange:
-			commandIDs.Store(details.Path, details.CommandID)
+			origins.Store(details.Path, details.Origin)
 		}
 		return true
 	}
-	machine, binding := startMachine(t, Options{NewDestination: func(string) audit.Destination {
-		return audit.Destination{GetOrigin: func() (event.Origin, bool) { return event.Origin{}, false }, Report: storeCommandID}
-	}}), newBinding("ssh", "root")
-	binding.Leg = 3
+	machine := startMachine(t, Options{NewDestination: func(string) audit.Destination { return audit.Destination{Report: storeOrigin} }})
+	binding := newBinding("ssh", "root")
+	binding.SessionID, binding.Leg = "first", 3
 	slot, err := machine.Acquire(t.Context(), binding)
 	testenv.RequireNoError(t, err)
-	submitCommand := func(client *shellClient, command string) {
-		client.channel++
-		client.sendJSON(shell.KindSetup, shell.Setup{})
-		client.send(shell.KindExec, protocol.Submit, command)
-		client.readExchange()
-	}
-	client := openShell(t, slot, binding)
-	submitCommand(client, "uname > /tmp/first; echo a > /tmp/changed; echo b > /tmp/appended")
-	submitCommand(client, "sleep 0.1; chmod +x /tmp/changed; echo c >> /tmp/appended; factor 6 > /tmp/second") // The sleep exceeds a tick of the file clock.
-	testenv.WaitUntil(t, "/tmp/second is reported", func() bool {
-		_, isReported := commandIDs.Load("/tmp/second")
-		return isReported
-	})
-	submitCommand(openShell(t, slot, binding), "nproc")
-	slot.Close()
-	for path, expected := range map[string][]event.CommandID{
-		"/usr/bin/uname": {{Leg: 3, Number: 1}}, "/tmp/first": {{Leg: 3, Number: 1}, {}},
-		"/tmp/changed": {{Leg: 3, Number: 1}, {}}, "/tmp/appended": {{Leg: 3, Number: 1}, {}},
-		"/usr/bin/factor": {{Leg: 3, Number: 2}}, "/tmp/second": {{Leg: 3, Number: 2}}, "/usr/bin/nproc": {{}},
-	} {
-		if actual, isReported := commandIDs.Load(path); !isReported || !slices.Contains(expected, actual.(event.CommandID)) {
-			t.Errorf("%s has the command %v, expected one of %v", path, actual, expected)
+	return slot, binding, &origins
+}
+
+func (c *shellClient) submitCommand(flags protocol.Flags, command string) {
+	c.channel++
+	c.sendJSON(shell.KindSetup, shell.Setup{})
+	c.send(shell.KindExec, protocol.Submit|flags, command)
+	c.readExchange()
+}
+
+// expectOrigins takes the zero value for a path without a report.
+func expectOrigins(t *testing.T, origins *sync.Map, expectedByPath map[string]event.Origin) {
+	t.Helper()
+	for path, expected := range expectedByPath {
+		if actual, _ := origins.LoadOrStore(path, event.Origin{}); actual != expected {
+			t.Errorf("%s has the origin %+v, expected %+v", path, actual, expected)
 		}
+	}
+}
+
+func newOrigin(sessionID string, leg, input int) event.Origin {
+	return event.Origin{SessionID: sessionID, Cause: event.Cause{Leg: leg, Input: input}}
+}
+
+// The job waits until a later command opens /tmp/start, and that command until the job opens /tmp/end.
+const (
+	waitingJob = "mkfifo /tmp/start /tmp/end; (: < /tmp/start; factor 6 > /tmp/job; : > /tmp/end) > /dev/null 2>&1 &"
+	jobRelease = ": > /tmp/start; : < /tmp/end; nproc > /tmp/last"
+)
+
+func TestReportsNameTheInputThatStartedTheirAncestor(t *testing.T) {
+	slot, binding, origins := startRecordedSlot(t)
+	client := openShell(t, slot, binding)
+	client.submitCommand(protocol.Emulated, "uname > /tmp/replayed")
+	client.submitCommand(0, "echo a > /tmp/changed; "+waitingJob)
+	client.submitCommand(0, "tac /etc/hostname >> /tmp/changed")
+	binding.SessionID, binding.Leg = "second", 0
+	testenv.WaitUntil(t, "/tmp/changed is reported", func() bool {
+		origin, _ := origins.Load("/tmp/changed")
+		return origin == newOrigin("first", 3, 3)
+	})
+	openShell(t, slot, binding).submitCommand(0, jobRelease)
+	slot.Close()
+	expectOrigins(t, origins, map[string]event.Origin{
+		"/usr/bin/uname": {}, "/usr/bin/mkfifo": newOrigin("first", 3, 2), "/usr/bin/tac": newOrigin("first", 3, 3),
+		"/usr/bin/factor": newOrigin("first", 3, 2), "/tmp/job": newOrigin("first", 3, 2),
+		"/usr/bin/nproc": newOrigin("second", 0, 1), "/tmp/last": newOrigin("second", 0, 1),
+	})
+}
+
+func TestJobOfAShellKeepsItsLineAndAReplayedLoginHasNoPrograms(t *testing.T) {
+	for name, setup := range map[string]shell.Setup{"script": {}, "terminal": {Terminal: &shell.Terminal{Term: "xterm"}}} {
+		t.Run(name, func(t *testing.T) {
+			slot, binding, origins := startRecordedSlot(t)
+			client := openShell(t, slot, binding)
+			client.channel++
+			client.sendJSON(shell.KindSetup, setup)
+			client.send(shell.KindShell, protocol.Emulated, "")
+			// A line follows the end of the previous one, as in a replay.
+			endOfLine := regexp.MustCompile(`(?m)(^|\r|# )42\r?$`)
+			const marker = "echo $((6*7))"
+			for index, line := range []string{marker, "sh -c '" + marker + "; exec bash'", waitingJob + marker, jobRelease + ";" + marker} {
+				flags := protocol.Submit | protocol.Continue
+				if index == 0 {
+					flags |= protocol.Emulated
+				}
+				client.send(shell.KindData, flags, line+"\n")
+				for text := ""; !endOfLine.MatchString(text); {
+					output, err := client.conn.Read()
+					testenv.RequireNoError(t, err)
+					text += string(output.Data)
+				}
+			}
+			slot.Close()
+			expectOrigins(t, origins, map[string]event.Origin{
+				"/usr/bin/mesg": {}, "/usr/bin/id": {}, "/usr/bin/factor": newOrigin("first", 3, 3), "/usr/bin/nproc": newOrigin("first", 3, 4),
+			})
+		})
 	}
 }
 
@@ -107,7 +164,7 @@ func TestFilesAreRecordedWithTheirCommands(t *testing.T) {
 // commands, which start 32 programs, and one file.
 func BenchmarkRecording(b *testing.B) {
 	encodeEvents := func(string) audit.Destination {
-		return audit.Destination{GetOrigin: func() (event.Origin, bool) { return event.Origin{}, false }, Report: func(activity event.Activity) bool {
+		return audit.Destination{Report: func(activity event.Activity) bool {
 			_, err := record.EncodeEvent(activity)
 			return err == nil
 		}}

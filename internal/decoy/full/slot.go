@@ -147,7 +147,7 @@ func (s *sandboxService) acquireSandbox(ctx context.Context, binding protocol.Bi
 func (s *sandboxService) setDestination(slot *sandboxSlot, binding protocol.Binding) {
 	if s.newDestination != nil {
 		slot.recording.destination = new(s.newDestination(binding.SessionID))
-		slot.recording.destination.Commands = &slot.recording.commands
+		slot.recording.causes.SetSession(binding)
 	}
 }
 
@@ -219,12 +219,13 @@ func (s *sandboxSlot) addInterface() {
 
 func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (conn protocol.Conn, err error) {
 	binding = s.applyBootTime(binding)
+	s.recording.causes.SetSession(binding)
 	defer func() {
 		if err == nil {
 			s.addLoginUser(binding.Login.User)
 		}
 		if err == nil && s.recording.destination != nil {
-			conn = s.recording.commands.TrackSession(conn, binding)
+			conn = s.recording.causes.TrackSession(conn, binding)
 		}
 	}()
 	if s.daemon != nil {

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/decoy/sandbox/control"
@@ -12,7 +15,7 @@ import (
 
 // StartRecording must follow Bind. The caller closes the result after the sandbox,
 // and does not reset that.
-func (s *Sandbox) StartRecording(destination audit.Destination) (*audit.Recorder, error) {
+func (s *Sandbox) StartRecording(destination audit.Destination, causes *audit.CauseTracker) (*audit.Recorder, error) {
 	if !HasIDRanges() {
 		return nil, errors.New("fanotify needs root")
 	}
@@ -22,7 +25,8 @@ func (s *Sandbox) StartRecording(destination audit.Destination) (*audit.Recorder
 	}
 	return audit.Start(audit.Options{
 		PID: s.process.Pid, Source: s.getSource(), BindTime: s.bindTime, InitialFiles: initialFiles, IsReplacement: s.isReplacement, Destination: destination,
-		GetRestoreTime: s.lateReplay.restoreTime.Load,
+		GetRestoreTime: s.lateReplay.restoreTime.Load, Causes: causes,
+		ProcDirectory:  audit.ProcDirectory{ListNames: s.procDirectory.listNames, ReadFile: s.procDirectory.readFile, ReadLink: s.procDirectory.readLink},
 		OpenUpperLayer: s.openUpperLayer, IsRunningScript: func() bool { return s.scriptCount.Load() > 0 },
 	})
 }
@@ -35,4 +39,15 @@ func (s *Sandbox) openUpperLayer() (*os.File, error) {
 		return nil, err
 	}
 	return os.NewFile(uintptr(reply.Descriptors[0]), "upper layer"), nil
+}
+
+// readLink returns the start of the target of the link at name, or "".
+func (p procDirectory) readLink(name string) (target string) {
+	p.useEntry(path.Dir(name), func(directory *os.File) {
+		var buffer [256]byte
+		if size, err := unix.Readlinkat(int(directory.Fd()), path.Base(name), buffer[:]); err == nil {
+			target = string(buffer[:size])
+		}
+	})
+	return target
 }

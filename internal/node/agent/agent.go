@@ -122,7 +122,7 @@ func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (sessi
 		return nil, err
 	}
 	context.AfterFunc(held.ctx, func() { closeSession(conn, context.Cause(held.ctx)) })
-	replay := held.slot.decoy.host.egress.replays.OpenLeg(request.Decoy, request.Binding.SessionID)
+	replay := egress.NewLeg(request.Binding)
 	return &leasedConn{replay: replay, conn: conn, table: table, lease: held, adapter: (*h.agent.adapters.Load())[request.Binding.Protocol]}, nil
 }
 
@@ -151,7 +151,7 @@ type leasedConn struct {
 	table   *leaseTable
 	lease   *lease
 	adapter protocol.Adapter
-	replay  *egress.ReplayLeg
+	replay  *egress.Leg
 }
 
 func (c *leasedConn) Read() (protocol.Message, error) {
@@ -194,7 +194,6 @@ func (c *leasedConn) Retain(isEscalated bool) {
 }
 
 func (c *leasedConn) Close() error {
-	c.replay.Close()
 	c.table.releaseLease(c.lease)
 	return nil
 }

@@ -28,8 +28,8 @@ type egressReporter struct {
 	host  *hostState
 	// hostEvents are observed by the agent; slotEvents are reported by the host.
 	hostEvents, slotEvents *egress.Limiter
-	// replays covers an external host. A bundled one marks its own events.
-	replays egress.ReplayTracker
+	// latestLeg has sent the latest command to a single slot. The table's mutex guards it.
+	latestLeg *egress.Leg
 }
 
 func newEgressReporter(table *leaseTable, host *hostState, record func(event.Egress)) *egressReporter {
@@ -72,9 +72,11 @@ func (r *egressReporter) reportHostAttempt(attempt event.Egress) {
 	if r.host.IsSingleSlot() {
 		r.table.mutex.Lock()
 		attempt.Decoy, attempt.SessionID = r.host.Decoys[0].Name, r.host.lastSessionID
+		if r.latestLeg != nil && r.latestLeg.GetSessionID() == attempt.SessionID {
+			attempt = r.latestLeg.AttributeAttempt(attempt)
+		}
 		r.table.mutex.Unlock()
 	}
-	attempt.Replay = r.replays.IsReplay(attempt)
 	r.hostEvents.Report(attempt)
 }
 
@@ -96,6 +98,6 @@ func (c *leasedConn) attributeEgress(inputs []protocol.Message) {
 	if host := c.lease.slot.decoy.host; host.IsSingleSlot() && egress.HasCommand(inputs) {
 		c.table.mutex.Lock()
 		defer c.table.mutex.Unlock()
-		host.lastSessionID = c.replay.GetSessionID()
+		host.lastSessionID, host.egress.latestLeg = c.replay.GetSessionID(), c.replay
 	}
 }

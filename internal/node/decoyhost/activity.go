@@ -51,13 +51,9 @@ func (q *activityQueue) forwardFrames(ctx context.Context, reports *reportQueue)
 	})
 }
 
-// newDestination attributes the events of a slot as its egress is.
-func (h *Host) newDestination(decoyName, firstSessionID string) audit.Destination {
+func (h *Host) newDestination(decoyName string) audit.Destination {
 	return audit.Destination{
-		GetOrigin: func() (event.Origin, bool) {
-			attributed := h.attributeEvent(decoyName, event.Egress{SessionID: firstSessionID})
-			return event.Origin{SessionID: attributed.SessionID, Decoy: decoyName}, attributed.Replay
-		},
+		Decoy: decoyName,
 		Report: func(activity event.Activity) bool {
 			encoded, err := record.EncodeEvent(activity)
 			return err == nil && len(encoded) <= link.MaxActivitySize && h.activities.addFrame(link.FrameActivity, encoded)

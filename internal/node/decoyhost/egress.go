@@ -30,18 +30,19 @@ func (n SlotNetwork) Attach(namespace *os.File) (full.Attachment, error) {
 	return slot, nil
 }
 
-// queueEvent attributes attempt. While the agent does not read, it is only counted.
-func (h *Host) queueEvent(decoyName string, attempt event.Egress) {
-	h.eventLimiter.Report(h.attributeEvent(decoyName, attempt))
+// slotKey identifies a slot by the connection that acquired it, as its network does.
+type slotKey struct {
+	sessionID string
+	leg       int
 }
 
-func (h *Host) attributeEvent(decoyName string, attempt event.Egress) event.Egress {
+// queueEvent attributes attempt, which names the slotKey of its slot. While the agent does not read, it is only counted.
+func (h *Host) queueEvent(decoyName string, attempt event.Egress) {
 	attempt.Decoy = decoyName
-	if latest, ok := h.latestSessions.Load(attempt.SessionID); ok {
-		attempt.SessionID = latest.(string)
+	if latest, found := h.latestLegs.Load(slotKey{attempt.SessionID, attempt.Cause.Leg}); found {
+		attempt = latest.(*egress.Leg).AttributeAttempt(attempt)
 	}
-	attempt.Replay = h.replays.IsReplay(attempt)
-	return attempt
+	h.eventLimiter.Report(attempt)
 }
 
 func (h *Host) offerEvent(attempt event.Egress) (isQueued bool) {
@@ -58,32 +59,29 @@ func (h *Host) offerEvent(attempt event.Egress) (isQueued bool) {
 // slot, whose egress belongs to the one that sent the latest command.
 type attributedConn struct {
 	protocol.Conn
-	replay     *egress.ReplayLeg
+	leg        *egress.Leg
 	markLatest func()
 }
 
 func (a *agentHandler) attributeEgress(conn protocol.Conn, request link.OpenRequest) protocol.Conn {
-	sessionID := request.Binding.SessionID
-	return attributedConn{Conn: conn, replay: a.host.replays.OpenLeg(request.Decoy, sessionID), markLatest: func() {
-		if slot := a.findSlot(request.SlotID); slot != nil {
-			// Only a slot that has had a second session has an entry.
-			latest, _ := a.host.latestSessions.Load(slot.firstSessionID)
-			a.host.latestSessions.CompareAndSwap(slot.firstSessionID, latest, sessionID)
+	slot, leg, legs := a.findSlot(request.SlotID), egress.NewLeg(request.Binding), &a.host.latestLegs
+	if slot == nil {
+		return conn
+	}
+	legs.Store(slot.egressKey, leg)
+	return attributedConn{Conn: conn, leg: leg, markLatest: func() {
+		if latest, found := legs.Load(slot.egressKey); found { // A released slot has no entry.
+			legs.CompareAndSwap(slot.egressKey, latest, leg)
 		}
 	}}
 }
 
 func (c attributedConn) Write(inputs ...protocol.Message) error {
-	c.replay.ObserveInputs(inputs)
+	c.leg.ObserveInputs(inputs)
 	if egress.HasCommand(inputs) {
 		c.markLatest()
 	}
 	return c.Conn.Write(inputs...)
-}
-
-func (c attributedConn) Close() error {
-	c.replay.Close()
-	return c.Conn.Close()
 }
 
 func encodeEvent(attempt event.Egress) link.Frame {

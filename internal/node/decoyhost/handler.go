@@ -43,6 +43,8 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 		defer cancel()
 		if slot, err = a.resolveSlot(openContext, target.machine, request); err == nil {
 			conn, err = slot.Open(openContext, binding)
+		}
+		if err == nil {
 			conn = a.attributeEgress(conn, request)
 		}
 	case target.emulators[binding.Protocol] != nil:
@@ -87,7 +89,6 @@ func (a *agentHandler) resolveSlot(ctx context.Context, machine *full.Machine, r
 		if slot == nil {
 			return nil, fmt.Errorf("slot %d does not exist", request.SlotID)
 		}
-		a.host.latestSessions.Store(slot.firstSessionID, request.Binding.SessionID)
 		return slot, nil
 	}
 	if request.Refresh != nil {

@@ -43,9 +43,8 @@ type Host struct {
 	// isWhole makes the host confirm each release, for which the reset waits.
 	isWhole bool
 	events  chan event.Egress
-	// latestSessions maps the id of the session that acquired a slot to the id
-	// of the latest session that returned to it.
-	latestSessions sync.Map
+	// latestLegs maps a slotKey to the *egress.Leg that has sent the slot's latest command.
+	latestLegs sync.Map
 	// retainedSlots has each *leasedSlot that can outlive its agent as a key.
 	retainedSlots sync.Map
 	// returnTTL is the time.Duration of the latest link.FrameReturnTTL.
@@ -53,7 +52,6 @@ type Host struct {
 	// store is nil if the host suspends no slot. savedSlots holds its archives from New until Serve.
 	store        *slotStore
 	savedSlots   map[string]archiveHeader
-	replays      egress.ReplayTracker
 	eventLimiter *egress.Limiter
 }
 
@@ -99,7 +97,7 @@ func New(deployment *config.Deployment, settings config.DecoyHost) (*Host, error
 					Limits:         computeSlotLimits(settings),
 					ImagePath:      settings.Image,
 					CacheDirectory: settings.Directory,
-					NewDestination: func(sessionID string) audit.Destination { return h.newDestination(entry.Name, sessionID) },
+					NewDestination: func(string) audit.Destination { return h.newDestination(entry.Name) },
 					Network: SlotNetwork{
 						SinkholeDirectory: settings.SinkholeDirectory,
 						Record:            func(attempt event.Egress) { h.queueEvent(entry.Name, attempt) },

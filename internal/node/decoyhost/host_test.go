@@ -79,6 +79,30 @@ func TestOnlyRepeatedInputsCauseReplayEgress(t *testing.T) {
 	}
 }
 
+// The job of a replayed input can send after any later input, so only its leg tells two followers' attempts apart.
+func TestEgressNamesTheLegOfItsSlot(t *testing.T) {
+	h, err := New(&config.Deployment{}, config.DecoyHost{Decoys: []config.Decoy{{Name: "full", Tier: protocol.Full, Protocols: []string{"modbus"}}}})
+	testenv.RequireNoError(t, err)
+	defer h.Close()
+	handler := &agentHandler{ctx: t.Context(), host: h, workers: new(sync.WaitGroup)}
+	causes := []event.Cause{{Leg: 1, Input: 1}, {Leg: 2, Input: 2}}
+	for _, cause := range causes {
+		binding := protocol.Binding{SessionID: "session", Protocol: "modbus", Leg: cause.Leg}
+		conn, err := handler.Open(t.Context(), link.OpenRequest{Decoy: "full", SlotID: uint64(cause.Leg), Binding: binding})
+		testenv.RequireNoError(t, err)
+		defer conn.Close()
+		for range cause.Input {
+			testenv.RequireNoError(t, conn.Write(modbus.NewRequest(1, 1, []byte{3, 0, 0, 0, 1})))
+		}
+	}
+	for _, expected := range causes {
+		h.queueEvent("full", event.Egress{SessionID: "session", Cause: event.Cause{Leg: expected.Leg}})
+		if attempt := <-h.events; attempt.Cause != expected {
+			t.Errorf("the cause is %+v, expected %+v", attempt.Cause, expected)
+		}
+	}
+}
+
 func TestSpeculativeSlotYieldsUntilItsClaim(t *testing.T) {
 	own, err := unix.SchedGetAttr(0, 0)
 	testenv.RequireNoError(t, err)

@@ -20,6 +20,7 @@ import (
 type leasedSlot struct {
 	suspendableSlot
 	firstSessionID string
+	egressKey      slotKey
 	// lifetime ends with release.
 	lifetime context.Context
 	release  context.CancelFunc
@@ -38,6 +39,7 @@ func (h *Host) newLeasedSlot(header archiveHeader, workers *sync.WaitGroup) *lea
 	if owner := h.members[header.Description.Name.Decoy]; owner != nil {
 		slot.machine = owner.machine
 	}
+	slot.egressKey = slotKey{header.Binding.SessionID, header.Binding.Leg}
 	slot.lifetime, slot.release = context.WithCancel(context.Background())
 	workers.Add(1)
 	context.AfterFunc(slot.lifetime, func() {
@@ -45,7 +47,7 @@ func (h *Host) newLeasedSlot(header archiveHeader, workers *sync.WaitGroup) *lea
 		if err := slot.Close(); err != nil {
 			slog.Warn("slot was not destroyed cleanly", "decoy", header.Description.Name.Decoy, "error", err)
 		}
-		h.latestSessions.Delete(slot.firstSessionID)
+		h.latestLegs.Delete(slot.egressKey)
 		h.generations.pending.Delete(header.Description.ID)
 		h.confirmRelease(header.Description.ID)
 	})
@@ -98,7 +100,7 @@ func (a *agentHandler) adoptRetainedSlots() (adopted []link.RetainedSlot) {
 		description := slot.getHeader().Description
 		description.IsSuspended = slot.isSuspended.Load()
 		adopted = append(adopted, description)
-		a.host.latestSessions.Delete(slot.firstSessionID) // The new agent knows no other session.
+		a.host.latestLegs.Delete(slot.egressKey) // The new agent knows no other session.
 	}
 	return adopted
 }

@@ -79,6 +79,7 @@ func (e *effects) Send(id session.LegID, input protocol.Message) {
 
 func (e *effects) Deliver(output protocol.Message) {
 	failpoint.Trace("effects", e.server.node.Name, e, "deliver")
+	e.recordWrittenFiles(&output)
 	e.history.observeOutput(output)
 	e.hasFullOutput.Store(e.machine != nil && e.machine.GetTier() == protocol.Full)
 	e.socket.appendOutput(output)

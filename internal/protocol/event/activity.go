@@ -1,24 +1,29 @@
 package event
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// Origin names the session that caused an event inside a full machine. An agent
-// logs such events in its own stream.
+// Origin names the session that caused an event inside a decoy. An agent logs
+// those of a full machine in its own stream.
 type Origin struct {
 	SessionID string `json:"session_id"`
-	Decoy     string `json:"decoy"`
+	// Decoy is empty for an emulator.
+	Decoy string `json:"decoy"`
+	Cause Cause  `json:"cause,omitzero"`
 }
 
 // GetOrigin implements Activity.
 func (o Origin) GetOrigin() Origin { return o }
 
-// Activity is an event that a full machine reports. Its content is untrusted.
+// Activity is an event that a decoy reports. Its content is untrusted.
 type Activity interface {
 	Event
 	GetOrigin() Origin
 }
 
-// CommandID identifies a command that a full machine was sent. Its zero value identifies none.
+// CommandID identifies a command that a full machine was sent. Only release 8d213c5 wrote it.
 type CommandID struct {
 	// Leg is that of the connection's protocol.Binding.
 	Leg int `json:"leg"`
@@ -35,10 +40,9 @@ type Program struct {
 	Directory string   `json:"directory"`
 	// IsTruncated is set if Arguments lacks its end.
 	IsTruncated bool `json:"truncated,omitempty"`
-	// IsReplacement is that of the slot's protocol.Binding. No Discard applies to such a slot.
-	IsReplacement bool `json:"replacement,omitempty"`
-	// CommandID is the slot's latest command, if that is known.
-	CommandID CommandID `json:"command_id,omitzero"`
+	// IsReplacement is that of the slot's protocol.Binding.
+	IsReplacement bool      `json:"replacement,omitempty"`
+	CommandID     CommandID `json:"command_id,omitzero"`
 }
 
 // FileChange is one version of a regular file that was created or changed.
@@ -53,8 +57,18 @@ type FileChange struct {
 	Omission string `json:"omission,omitempty"`
 	// IsDeleted is set if the file was already deleted when it was read.
 	IsDeleted bool `json:"deleted,omitempty"`
-	// CommandID is the slot's latest command, if that is known and precedes the change.
-	CommandID CommandID `json:"command_id,omitzero"`
+	// IsEmulated is set if an emulator has written the file. The session's own stream has the event then.
+	IsEmulated bool      `json:"emulated,omitempty"`
+	CommandID  CommandID `json:"command_id,omitzero"`
+}
+
+// SplitContent returns the events that precede c, which has the SHA256 of content.
+func (c FileChange) SplitContent(content []byte) (chunks []FileData) {
+	const chunkSize = 32 << 10
+	for data := range slices.Chunk(content, chunkSize) {
+		chunks = append(chunks, FileData{Origin: c.Origin, SHA256: c.SHA256, Offset: len(chunks) * chunkSize, Data: data})
+	}
+	return chunks
 }
 
 // FileData is a part of the content of a FileChange.
@@ -76,7 +90,7 @@ type ActivityLoss struct {
 const MaxFileSize = 16 << 20
 
 // Discard reports that a handoff has committed to another full machine than Decoy, which has
-// received the same inputs. What Decoy reports about them is a duplicate.
+// received the same inputs. Only release 8d213c5 wrote it.
 type Discard struct {
 	Decoy string `json:"decoy"`
 	// Overlap is the time since the end of the last input that the winner replays

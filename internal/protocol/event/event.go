@@ -169,6 +169,8 @@ type Egress struct {
 	Detail string `json:"detail,omitempty"`
 	// SuppressedCount is the number of earlier attempts that the rate limit omitted.
 	SuppressedCount int `json:"suppressed_count,omitempty"`
+	// Cause names the latest command that the slot was sent.
+	Cause Cause `json:"cause,omitzero"`
 	// Replay is true if a protocol.Repeated input caused the attempt.
 	Replay bool `json:"replay,omitempty"`
 }

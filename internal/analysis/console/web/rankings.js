@@ -3,7 +3,7 @@ import { createElement, createFreshnessNotices, createHeading, createNotice, upd
 import { copyCriteria, createFilterForm } from "./filters.js";
 import { formatNumber } from "./format.js";
 
-const titles = { source: "Sources", user: "User names", password: "Passwords", target: "Targets", command: "Commands", "file-hash": "Uploaded files" };
+const titles = { source: "Sources", user: "User names", password: "Passwords", target: "Targets", command: "Commands", "upload-hash": "Uploaded files" };
 
 /** @param {URLSearchParams} criteria @param {Ranking} ranking */
 function createRankingList(criteria, { session_count: totalCount, values, freshness }) {

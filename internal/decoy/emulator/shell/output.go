@@ -114,6 +114,7 @@ func (c *channel) endExchange() {
 		last.Flags |= protocol.End
 		c.session.system.FileSystem.ReportStoredFiles(last)
 		c.reportHistory(last)
+		c.session.system.FileSystem.ReportWrittenFiles(last)
 	} else if !c.hasEnded {
 		c.queueReplyEnd(protocol.EndMarker(c.number))
 	}
@@ -122,5 +123,6 @@ func (c *channel) endExchange() {
 func (c *channel) queueReplyEnd(output protocol.Message) {
 	c.session.system.FileSystem.ReportStoredFiles(&output)
 	c.reportHistory(&output)
+	c.session.system.FileSystem.ReportWrittenFiles(&output)
 	c.session.queueOutput(output)
 }

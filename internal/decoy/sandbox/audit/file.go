@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -27,7 +28,6 @@ const (
 	emulatedSizeLimit = 256 << 10
 	// Files above smallFileSize also count toward hostContentBudget.
 	smallFileSize = 64 << 10
-	chunkSize     = 32 << 10
 	// maxScannedPathLength bounds the depth of a scan, whose cost grows with its square.
 	maxScannedPathLength = 512
 )
@@ -53,17 +53,23 @@ type pathHistory struct {
 func computeHash(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
 
 // addWrite keeps file open, so that it can be read even if it is deleted. The scans find the others.
-func (r *Recorder) addWrite(file *os.File, status *unix.Statx_t) {
-	origin, isReplay := r.options.GetOrigin()
+func (r *Recorder) addWrite(file *os.File, status *unix.Statx_t, processID int) {
+	isReplay := r.options.Causes.getLatest().flags&protocol.Repeated != 0
 	if isReplay && r.options.IsReplacement {
 		r.replayedTime.Store(convertTime(status.Ctime).UnixNano())
 	}
 	isRelevant := !isReplay && status.Mode&unix.S_IFMT == unix.S_IFREG && !ignoredPath.MatchString(r.getPath(file))
+	var origin event.Origin
+	if isRelevant {
+		origin = r.buildOrigin(r.findWriter(processID))
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	defer r.wakeWorker()
-	switch _, isPending := r.written[getFileID(status)]; {
-	case !isRelevant || isPending || r.written == nil:
+	switch pending, isPending := r.written[getFileID(status)]; {
+	case !isRelevant || r.written == nil:
+	case isPending:
+		r.written[getFileID(status)] = writtenFile{pending.File, origin}
 	case status.Size > event.MaxFileSize: // an open file would keep its space after its deletion
 		r.preserveLocked(writtenFile{file, origin})
 	case len(r.written) == openFileLimit:
@@ -100,7 +106,10 @@ func (c *versionCache) hasVersion(status *unix.Statx_t) bool {
 func (r *Recorder) preserveExecutableLocked(executable writtenFile) {
 	status := getStatus(executable.File)
 	changeTime := convertTime(status.Ctime)
-	_, isPending := r.written[getFileID(status)]
+	pending, isPending := r.written[getFileID(status)]
+	if executable.origin.Cause.Input = 0; isPending {
+		executable.origin = pending.origin
+	}
 	isUnread := !changeTime.Before(r.options.BindTime) && changeTime.UnixNano() > r.getReplayedTime() && !r.readVersions.hasVersion(status)
 	if (isPending || isUnread) && !r.preserveLocked(executable) && !isPending {
 		r.loss.FileCount++
@@ -123,8 +132,7 @@ func (r *Recorder) readVersion(file writtenFile, path string) fileVersion {
 	r.readVersions.addVersion(status)
 	version := fileVersion{changeTime: status.Ctime, change: event.FileChange{
 		Origin: file.origin, Path: path, Size: int64(status.Size), Mode: fmt.Sprintf("%04o", status.Mode&^unix.S_IFMT), IsDeleted: status.Nlink == 0,
-		// A file that is older than a command may have unreported content of an earlier one.
-		Omission: r.reserveContent(status), CommandID: r.options.Commands.findCommand(convertTime(status.Btime)),
+		Omission: r.reserveContent(status),
 	}}
 	if version.change.Omission == "" {
 		version.content, _ = io.ReadAll(io.NewSectionReader(file, 0, version.change.Size)) // the file may have shrunk
@@ -179,7 +187,7 @@ func (r *Recorder) scanDirectory(root *os.Root, directoryName, prefix string, is
 	entries, _ := directory.ReadDir(-1)
 	directory.Close()
 	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
-	origin, _ := r.options.GetOrigin()
+	origin := r.getUnknownOrigin()
 	for _, entry := range entries {
 		switch name := path.Join(directoryName, entry.Name()); {
 		case entry.IsDir() && len(name) <= maxScannedPathLength:
@@ -227,14 +235,12 @@ func (r *Recorder) reportVersion(version fileVersion) {
 }
 
 func (r *Recorder) reportContent(change event.FileChange, content []byte) {
-	offset := 0
-	for chunk := range slices.Chunk(content, chunkSize) {
-		isAccepted := r.options.Report(event.FileData{Origin: change.Origin, SHA256: change.SHA256, Offset: offset, Data: chunk})
+	for _, chunk := range change.SplitContent(content) {
+		isAccepted := r.options.Report(chunk)
 		if !isAccepted {
 			change.SHA256, change.Omission = "", "the agent did not take it"
 			break
 		}
-		offset += len(chunk)
 	}
 	isAccepted := r.options.Report(change)
 	if !isAccepted {

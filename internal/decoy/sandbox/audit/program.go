@@ -44,8 +44,7 @@ func readSystemCall(directory string) (call systemCall) {
 }
 
 func (r *Recorder) addProgram(executable *os.File, threadID int) {
-	origin, isReplay := r.options.GetOrigin()
-	if isReplay {
+	if r.options.Causes.getLatest().flags != 0 { // A replay leaves no job that could start a program after the next input.
 		return
 	}
 	directory := fmt.Sprintf("/proc/%d/", threadID)
@@ -54,8 +53,8 @@ func (r *Recorder) addProgram(executable *os.File, threadID int) {
 	if sessionID, _ := unix.Getsid(threadID); !isNew || sessionID == r.options.PID && r.options.IsRunningScript() {
 		return
 	}
-	program := event.Program{Origin: origin, Path: getPath(executable), IsTruncated: true, IsReplacement: r.options.IsReplacement}
-	program.CommandID = r.options.Commands.findCommand(time.Now())
+	started := r.options.Causes.findCause(threadID, nil)
+	program := event.Program{Origin: r.buildOrigin(started), Path: getPath(executable), IsTruncated: true, IsReplacement: r.options.IsReplacement}
 	program.Directory, _ = os.Readlink(directory + "cwd") // empty if it is too long
 	switch call.number {
 	case unix.SYS_EXECVE:
@@ -63,7 +62,7 @@ func (r *Recorder) addProgram(executable *os.File, threadID int) {
 	case unix.SYS_EXECVEAT:
 		program.Arguments, program.IsTruncated = readArguments(directory, call.third)
 	}
-	r.queueProgram(program, executable)
+	r.queueProgram(program, executable, threadID, started)
 }
 
 // registerCall reports false for the later events of a call, which are its interpreters.
@@ -73,12 +72,13 @@ func (r *Recorder) registerCall(threadID int, call systemCall) (isNew bool) {
 	previous, exists := r.recentCalls[threadID]
 	if !exists && len(r.recentCalls) == recentCallLimit {
 		clear(r.recentCalls)
+		clear(r.recentCauses)
 	}
 	r.recentCalls[threadID] = call
 	return !exists || previous != call
 }
 
-func (r *Recorder) queueProgram(program event.Program, executable *os.File) {
+func (r *Recorder) queueProgram(program event.Program, executable *os.File, threadID int, started *cause) {
 	size := len(program.Path) + len(program.Directory) + pointerSize*len(program.Arguments)
 	for _, argument := range program.Arguments {
 		size += len(argument)
@@ -86,6 +86,7 @@ func (r *Recorder) queueProgram(program event.Program, executable *os.File) {
 	isAllowed := r.programLimiter.AllowN(time.Now(), 1+size/programTokenSize)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.recentCauses[threadID] = started
 	if isAllowed && len(r.programs) < programBurst {
 		r.programs = append(r.programs, program)
 	} else {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
 )
 
@@ -45,17 +46,17 @@ type Options struct {
 	OpenUpperLayer func() (*os.File, error)
 	// IsRunningScript reports whether the programs in the session of process 1 are the machine's own.
 	IsRunningScript func() bool
+	ProcDirectory   ProcDirectory
+	// Causes must have a session.
+	Causes *CauseTracker
 	Destination
 }
 
 // Destination takes the events of one slot.
 type Destination struct {
-	// GetOrigin returns the session that acts now, and whether another machine has run its input.
-	GetOrigin func() (origin event.Origin, isReplay bool)
+	Decoy string
 	// Report may block for a bounded time.
 	Report func(event.Activity) (isAccepted bool)
-	// Commands may be nil.
-	Commands *CommandTracker
 }
 
 type writtenFile struct {
@@ -89,11 +90,13 @@ type Recorder struct {
 
 	mutex       sync.Mutex
 	recentCalls map[int]systemCall // by thread id
-	programs    []event.Program
-	written     map[fileID]writtenFile // nil after Close
-	preserved   []fileVersion
-	needsScan   bool
-	loss        event.ActivityLoss
+	// recentCauses holds the causes of started programs by thread id, for those that exit before their writes are seen.
+	recentCauses map[int]*cause
+	programs     []event.Program
+	written      map[fileID]writtenFile // nil after Close
+	preserved    []fileVersion
+	needsScan    bool
+	loss         event.ActivityLoss
 }
 
 // Start records from now on, but reports nothing before Publish.
@@ -110,8 +113,9 @@ func Start(options Options) (*Recorder, error) {
 	r := &Recorder{
 		options: options, watcher: shared, startTime: GetFileClock(), mounts: map[string]*os.File{}, openUpperLayer: sync.OnceValues(options.OpenUpperLayer),
 		programLimiter: rate.NewLimiter(programRate, programBurst), wakeups: make(chan struct{}, 1), needsScan: true,
-		history: map[string]pathHistory{}, recentCalls: map[int]systemCall{}, written: map[fileID]writtenFile{},
+		history: map[string]pathHistory{}, recentCalls: map[int]systemCall{}, recentCauses: map[int]*cause{}, written: map[fileID]writtenFile{},
 	}
+	options.Causes.startLabeling(newProcessTree(options.ProcDirectory, options.PID))
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	for _, name := range append([]string{"."}, tmpfsPaths...) {
 		if err := r.addMount(root, name); err != nil {
@@ -148,6 +152,29 @@ func (r *Recorder) getPath(file *os.File) string {
 		return reported
 	}
 	return mountPoint + reported
+}
+
+func (r *Recorder) buildOrigin(c *cause) event.Origin {
+	origin := event.Origin{SessionID: c.sessionID, Decoy: r.options.Decoy, Cause: c.Cause}
+	if c.flags&protocol.Emulated != 0 {
+		origin.Cause.Input = 0 // The emulator has reported its files.
+	}
+	return origin
+}
+
+// getUnknownOrigin returns the leg of the latest input, for an event whose process is unknown.
+func (r *Recorder) getUnknownOrigin() event.Origin {
+	origin := r.buildOrigin(r.options.Causes.getLatest())
+	origin.Cause.Input = 0
+	return origin
+}
+
+// findWriter returns the cause of a process that has closed a file, and may have exited since.
+func (r *Recorder) findWriter(processID int) *cause {
+	r.mutex.Lock()
+	started := r.recentCauses[processID]
+	r.mutex.Unlock()
+	return r.options.Causes.findCause(processID, started)
 }
 
 // Publish reports what has been recorded and all that follows.
@@ -236,7 +263,7 @@ func (r *Recorder) reportLoss() {
 	r.loss = event.ActivityLoss{}
 	r.mutex.Unlock()
 	if loss != (event.ActivityLoss{}) {
-		loss.Origin, _ = r.options.GetOrigin()
+		loss.Origin = r.getUnknownOrigin()
 		r.options.Report(loss)
 	}
 }

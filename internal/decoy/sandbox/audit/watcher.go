@@ -63,13 +63,13 @@ func (w *watcher) handleProgram(executable *os.File, threadID int) {
 	_, _ = unix.Write(w.programGroup, response) // fails only if the thread was killed
 }
 
-func (w *watcher) handleWrite(file *os.File, _ int) {
+func (w *watcher) handleWrite(file *os.File, processID int) {
 	recorder, status := w.findRecorder(file)
 	if recorder == nil {
 		file.Close()
 		return
 	}
-	recorder.addWrite(file, status)
+	recorder.addWrite(file, status, processID)
 }
 
 func (w *watcher) findRecorder(file *os.File) (*Recorder, *unix.Statx_t) {

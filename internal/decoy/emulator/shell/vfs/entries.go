@@ -146,6 +146,7 @@ func (f *FileSystem) Remove(node *Node) error {
 		return syscall.ENOTEMPTY
 	}
 	f.detachNode(node)
+	f.trackRemoval(node)
 	node.isRemoved, node.LinkCount = true, 0
 	f.usedBlocks -= node.BlockCount
 	if node.recorded == nil {

@@ -171,6 +171,7 @@ func (f *File) setSize(size int64) {
 		f.fileSystem.environment.MarkUnsupported()
 	}
 	f.Node.Size, f.Node.BlockCount, f.Node.ModTime = size, blockCount, f.fileSystem.GetTime()
+	f.fileSystem.trackWrite(f.Node)
 }
 
 // Truncate is ftruncate(2).

@@ -49,6 +49,7 @@ type FileSystem struct {
 	environment Environment
 	changes     *undo.Log
 	quota       quota
+	reportUsage reportUsage
 	counters
 }
 
@@ -56,6 +57,7 @@ type counters struct {
 	lastSequence int
 	createdCount int
 	usedBlocks   int64
+	writtenFiles []writtenFile
 	// volatileNodes awaits ReportStoredFiles. hasStoredTime is set if one has received a clock or a gauge.
 	volatileNodes []*Node
 	hasStoredTime bool

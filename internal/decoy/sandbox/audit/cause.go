@@ -1,0 +1,150 @@
+package audit
+
+import (
+	"sync"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/protocol/shell"
+)
+
+// cause is an input that can start programs, or the login of a connection. It is immutable.
+type cause struct {
+	sessionID string
+	event.Cause
+	channel uint32
+	// flags holds the input's protocol.Repeated and protocol.Emulated.
+	flags protocol.Flags
+}
+
+// CauseTracker finds the input that has caused a process of a slot. Before each input, it labels
+// the processes that exist, and a later process inherits the label of its nearest ancestor.
+// Its zero value is ready, and it is safe for concurrent use.
+type CauseTracker struct {
+	mutex  sync.Mutex
+	latest *cause
+	// processes is nil until a recording starts.
+	processes *processTree
+	// labels holds a cause by process id. It is nil for a process that is older than the
+	// recording, such as a server, whose children belong to the latest input.
+	labels map[int]*cause
+}
+
+// SetSession attributes what follows to the login of binding.
+func (t *CauseTracker) SetSession(binding protocol.Binding) {
+	t.beginCause(&cause{sessionID: binding.SessionID, Cause: event.Cause{Leg: binding.Leg}}, false)
+}
+
+// TrackSession returns conn, a new session of the slot, with its inputs tracked.
+func (t *CauseTracker) TrackSession(conn protocol.Conn, binding protocol.Binding) protocol.Conn {
+	return &trackedConn{Conn: conn, tracker: t, binding: binding}
+}
+
+func (t *CauseTracker) startLabeling(processes *processTree) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.processes, t.labels = processes, map[int]*cause{}
+	for _, pid := range processes.listProcesses() {
+		t.labels[pid] = nil
+	}
+}
+
+// beginCause makes next the latest cause. If isData is true, the processes that can read it get it as their label.
+func (t *CauseTracker) beginCause(next *cause, isData bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.processes != nil {
+		labels := make(map[int]*cause, len(t.labels))
+		for _, pid := range t.processes.listProcesses() {
+			label, isKnown := t.labels[pid]
+			if !isKnown {
+				label = t.findCauseLocked(pid)
+			}
+			if isData && label != nil && label.isOnChannelOf(next) && t.processes.readsChannel(pid) {
+				label = next
+			}
+			labels[pid] = label
+		}
+		t.labels = labels
+	}
+	t.latest = next
+}
+
+func (c *cause) isOnChannelOf(other *cause) bool {
+	return c.sessionID == other.sessionID && c.Leg == other.Leg && c.channel == other.channel
+}
+
+func (t *CauseTracker) getLatest() *cause {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.latest
+}
+
+// findCause takes the id that the host has for a thread. started, unless it is nil, is
+// the cause at the start of its program, when its ancestors had not yet exited.
+func (t *CauseTracker) findCause(threadID int, started *cause) *cause {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	pid := t.processes.convertThreadID(threadID)
+	if _, isLabeled := t.labels[pid]; !isLabeled && started != nil {
+		return started
+	}
+	return t.findCauseLocked(pid)
+}
+
+func (t *CauseTracker) findCauseLocked(pid int) *cause {
+	const maxDepth = 256
+	for range maxDepth {
+		if label, isKnown := t.labels[pid]; isKnown {
+			if label != nil {
+				return label
+			}
+			break
+		}
+		switch status := t.processes.readStatus(pid); {
+		case status.parent == 0 || status.session == pid: // It has exited, or a server has started it for a new channel.
+			return t.latest
+		case status.parent == 1:
+			return t.findGroupCauseLocked(status.group)
+		default:
+			pid = status.parent
+		}
+	}
+	return t.latest
+}
+
+// findGroupCauseLocked returns the latest label in the process group of an orphan.
+func (t *CauseTracker) findGroupCauseLocked(group int) (found *cause) {
+	for pid, label := range t.labels {
+		if label != nil && (found == nil || label.Input > found.Input) && t.processes.readStatus(pid).group == group {
+			found = label
+		}
+	}
+	if found == nil {
+		return t.latest
+	}
+	return found
+}
+
+type trackedConn struct {
+	protocol.Conn
+	tracker      *CauseTracker
+	binding      protocol.Binding
+	commandCount int
+}
+
+func (c *trackedConn) Write(inputs ...protocol.Message) error {
+	for _, input := range inputs {
+		startsProgram := c.binding.Protocol == "ssh" && shell.StartsProgram(input.Kind)
+		if !startsProgram && !input.Has(protocol.Submit) {
+			continue
+		}
+		next := &cause{sessionID: c.binding.SessionID, channel: input.Channel, flags: input.Flags & (protocol.Repeated | protocol.Emulated)}
+		if next.Leg = c.binding.Leg; input.Has(protocol.Submit) {
+			c.commandCount++
+			next.Input = c.commandCount
+		}
+		c.tracker.beginCause(next, !startsProgram)
+	}
+	return c.Conn.Write(inputs...)
+}
