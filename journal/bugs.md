@@ -441,6 +441,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [signals-4](bugs/signals-4.md) | a retyped line loses non-ASCII text after a Tab |  |
 | [slow-stop](bugs/slow-stop.md) | a stopping proxy stays ready |  |
 | [spec-1](bugs/spec-1.md) | a checkpoint could refer to index rows that a power loss had undone |  |
+| [spec-13](bugs/spec-13.md) | a gateway's 404 was reported as a loss |  |
 | [spec-2](bugs/spec-2.md) | a reset resumes a libvirt domain from its managed save image |  |
 | [spec-4](bugs/spec-4.md) | the QEMU drop-in is overridden by the hardening drop-in |  |
 | [spec-5](bugs/spec-5.md) | objects that a lifecycle rule deleted during downtime failed reads |  |

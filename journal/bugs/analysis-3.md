@@ -9,8 +9,9 @@ Found by an independent tester (a model), as analysis-3. Hundreds of events stay
 - **Rejected:** a hard link would keep the content reachable, but gzip and logrotate refuse a file that has one.
 - **Second fix:** after a power loss that offset can be wrong. If the file is gone, a restart now reads the page from a rotated copy, plain or in gzip, bzip2 or Zstandard format, whose name starts with the file's, in its directory or a subdirectory. That covers logrotate's `compress` and `copytruncate`.
 - **Also rejected:** renaming a complete new file over the old one would be one atomic step. But it copies the file for each page, and a log shipper reads each new inode from its start.
-- **Still open:** power fails during a page, and before the restart the file is moved elsewhere, deleted or compressed in another format. That page can be repeated, or omitted if the kernel wrote the offset back before the lines. No fix is possible for a file that is gone: the append and its record are two writes, power can fail between them in either order, and all that remains is then the same whether the lines reached the disk or not.
-- **Not tried:** xz, which needs a new dependency, and a search of the whole file system for a moved file. Ignoring the offset of an earlier boot would end the omission, but would repeat a page that is exact today, after a kill and a clean reboot.
+- **Third fix:** the kernel can write the offset back before the lines, and the page was then omitted. The pending file now has the boot's id, and an offset of an earlier boot counts as 0. That costs a repeated page after a kill, a clean reboot and such a rotation, which was exact before. Test: `TestPowerLossOmitsNoLineOfAFileThatIsGone`.
+- **Still open:** power fails during a page, and before the restart the file is moved elsewhere, deleted or compressed in another format. That page can be repeated, byte for byte. No fix is possible for a file that is gone: the append and its record are two writes, power can fail between them in either order, and all that remains is then the same whether the lines reached the disk or not.
+- **Not tried:** xz, which needs a new dependency, and a search of the whole file system for a moved file.
 - **Cost:** each page is written twice, with two more syncs. A file that is moved away after a crash can end with part of a line, which the next file has whole.
 - **Tests:** `TestInterruptedPageIsCompletedWithoutARepeatedLine`, `TestRotationAfterACrashKeepsNoUnsavedEvent`, `TestRotatedCopyShowsWhichLinesSurvivedAPowerLoss`.
 - **Expected failure:** `TestKnownIssueOfARotationToAnotherDirectoryAfterAPowerLoss`.

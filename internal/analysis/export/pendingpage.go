@@ -31,6 +31,14 @@ type pendingHeader struct {
 	// Start locates the first of them.
 	Start fileEnd        `json:"start"`
 	Next  index.Position `json:"next"`
+	// BootID is that of the kernel that has kept the offset.
+	BootID string `json:"boot_id,omitempty"`
+}
+
+// readBootID returns "" if /proc is not mounted.
+func readBootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(bytes.TrimSpace(id))
 }
 
 // getPendingPath returns a hidden name, which the patterns of log shippers do not match.
@@ -51,7 +59,7 @@ func (f *EventFile) AppendPage(lines []byte, next index.Position) error {
 
 func (f *EventFile) writeLines(lines []byte, next index.Position) error {
 	location, locationErr := describeFile(int(f.file.Fd()), "")
-	header, err := json.Marshal(pendingHeader{Token: f.last.Token, Start: location, Next: next})
+	header, err := json.Marshal(pendingHeader{Token: f.last.Token, Start: location, Next: next, BootID: readBootID()})
 	if err := errors.Join(locationErr, err); err != nil {
 		return err
 	}
@@ -90,7 +98,7 @@ func (f *EventFile) writeLines(lines []byte, next index.Position) error {
 type pendingPage struct {
 	pendingHeader
 	lines []byte
-	// writtenSize is exact unless the machine has lost power.
+	// writtenSize is 0 after a reboot, since the offset can reach the disk before the lines do.
 	writtenSize int
 }
 
@@ -107,6 +115,9 @@ func (f *EventFile) readPendingPage() (page pendingPage, _ error) {
 	}
 	remainingSize := len(content) - int(binary.NativeEndian.Uint64(content))
 	page.lines, page.writtenSize = lines, min(max(len(lines)-remainingSize, 0), len(lines))
+	if page.BootID != "" && page.BootID != readBootID() {
+		page.writtenSize = 0
+	}
 	return page, nil
 }
 

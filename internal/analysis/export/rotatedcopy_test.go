@@ -81,3 +81,22 @@ func TestFirstPageIsNotRepeatedAfterACopyAndATruncation(t *testing.T) {
 		}
 	}
 }
+
+func TestPowerLossOmitsNoLineOfAFileThatIsGone(t *testing.T) {
+	const path, expected = "events.json", "1\n2\n"
+	t.Chdir(t.TempDir())
+	file, err := OpenEventFile(path)
+	testenv.RequireNoError(t, err)
+	// The offset has reached the disk, and the lines have not.
+	testenv.RequireNoError(t, errors.Join(file.writeLines([]byte(expected), index.Position{}), file.Close(), os.Truncate(path, 0), os.Rename(path, t.TempDir()+"/moved")))
+	pending, err := os.ReadFile(file.getPendingPath())
+	bootID, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	testenv.RequireNoError(t, errors.Join(err, bootErr))
+	bootID = bytes.TrimSpace(bootID)
+	testenv.RequireNoError(t, os.WriteFile(file.getPendingPath(), bytes.Replace(pending, bootID, bytes.Repeat([]byte("0"), len(bootID)), 1), 0o600))
+	file, err = OpenEventFile(path)
+	testenv.RequireNoError(t, err)
+	if actual, err := os.ReadFile(path); errors.Join(err, file.Close()) != nil || string(actual) != expected {
+		t.Errorf("the new file has %q, expected %q; error %v", actual, expected, err)
+	}
+}

@@ -5,6 +5,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,11 @@ func Open(settings config.Archive) (*Bucket, error) {
 
 func (b *Bucket) setRegion(region string) error {
 	scheme, host, _ := strings.Cut(b.settings.Endpoint, "://")
-	client, err := minio.New(host, &minio.Options{Creds: b.keys, Secure: scheme == "https", Region: region, MaxRetries: attemptCount})
+	transport, err := minio.DefaultTransport(scheme == "https")
+	if err != nil {
+		return err
+	}
+	client, err := minio.New(host, &minio.Options{Creds: b.keys, Secure: scheme == "https", Region: region, MaxRetries: attemptCount, Transport: pageRejector{transport}})
 	if err != nil {
 		return fmt.Errorf("archive endpoint %s: %w", b.settings.Endpoint, err)
 	}
@@ -73,13 +78,40 @@ func (b *Bucket) wrapError(operation, name string, err error) error {
 	if response.StatusCode == http.StatusMovedPermanently && response.Region != "" && b.settings.Region == "" {
 		err = errors.Join(err, b.setRegion(response.Region))
 	}
-	switch response.Code {
-	case minio.NoSuchKey:
-		err = fs.ErrNotExist
-	case "InvalidObjectState":
+	if response.Code == "InvalidObjectState" {
 		err = store.ErrNotRestored
 	}
 	return &fs.PathError{Op: operation, Path: "s3://" + path.Join(b.settings.Bucket, b.getKey(name)), Err: err}
+}
+
+// confirmAbsence replaces the NoSuchKey of a read with fs.ErrNotExist if a listing lacks the object.
+// The client reports every 404 as NoSuchKey, even that of a gateway which cannot reach the service.
+func (b *Bucket) confirmAbsence(ctx context.Context, name string, err error) error {
+	if minio.ToErrorResponse(err).Code != minio.NoSuchKey {
+		return err
+	}
+	for object := range b.client.Load().ListObjectsIter(ctx, b.settings.Bucket, minio.ListObjectsOptions{Prefix: b.getKey(name), MaxKeys: 1}) {
+		if object.Err != nil {
+			return fmt.Errorf("the status is 404, but no listing confirms it: %w", object.Err)
+		}
+		if object.Key == b.getKey(name) {
+			return errors.New("the status is 404, but a listing has the object")
+		}
+	}
+	return cmp.Or(ctx.Err(), fs.ErrNotExist)
+}
+
+// pageRejector fails a successful response that is a web page, such as a gateway's notice of
+// maintenance. It would otherwise be a corrupt object, or an empty listing.
+type pageRejector struct{ http.RoundTripper }
+
+func (r pageRejector) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := r.RoundTripper.RoundTrip(request)
+	if err == nil && response.StatusCode < http.StatusMultipleChoices && response.ContentLength != 0 &&
+		request.Method != http.MethodPut && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
+		return nil, errors.Join(errors.New("the response is a web page, expected an object or a listing"), response.Body.Close())
+	}
+	return response, err
 }
 
 // WriteObject uses one request with a digest, which the service verifies.
@@ -96,7 +128,7 @@ func (b *Bucket) GetSize(ctx context.Context, name string) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	info, err := b.client.Load().StatObject(ctx, b.settings.Bucket, b.getKey(name), minio.StatObjectOptions{})
-	return info.Size, b.wrapError("stat", name, err)
+	return info.Size, b.wrapError("stat", name, b.confirmAbsence(ctx, name, err))
 }
 
 // ReadRange fills buffer from offset.
@@ -118,7 +150,7 @@ func (b *Bucket) ReadRange(ctx context.Context, name string, buffer []byte, offs
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF // A closed connection is not the end of the segment.
 	}
-	return b.wrapError("read", name, err)
+	return b.wrapError("read", name, b.confirmAbsence(ctx, name, err))
 }
 
 // ListDirectory returns the base names of the objects and subdirectories in
