@@ -65,8 +65,9 @@ test-lab: test-requirements
 
 # A test executable with cgo cannot be the first process of a sandbox, so it embeds one.
 # The race detector empties sync.Pool at random, so only test-unit counts the allocations of an exchange.
+# By default it also clears the shadow of each large allocation with mmap, whose page faults take most of the time.
 test-race: test-requirements
-	CGO_ENABLED=1 $(UNIT_TEST) -race -tags embedguest -skip TestExchangeAllocatesOnlyItsData $(RACE_PACKAGES)
+	GORACE=clear_shadow_mmap_threshold=1073741824 CGO_ENABLED=1 $(UNIT_TEST) -race -tags embedguest -skip TestExchangeAllocatesOnlyItsData $(RACE_PACKAGES)
 
 # Needs root. Each script is expected to show its bug.
 test-known-issues: build test-requirements

@@ -19,6 +19,9 @@ import (
 	"decoysplice/internal/lab/labtest"
 )
 
+// guestLabCoreCount allows for emulated guests, each of which keeps a core busy.
+const guestLabCoreCount = 4
+
 var personaPath = flag.String("persona", "", "persona `file` of a lab with guests, to run subtests without the first")
 
 // TestGuests shares one persona, because learning it from an emulated guest takes minutes.
@@ -51,6 +54,7 @@ func TestGuests(t *testing.T) {
 }
 
 func runLabUp(t *testing.T, directory string, flags ...string) *cluster {
+	testenv.ReserveCores(t, guestLabCoreCount)
 	binary := labtest.Build(t)
 	output, err := exec.Command(binary, append([]string{"lab", "up", "--detach", "--dir", directory}, flags...)...).CombinedOutput()
 	if err != nil {
