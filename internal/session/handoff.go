@@ -25,8 +25,6 @@ type handoffState struct {
 	prefersWholeVM bool
 	// isNearLimit is set once escalateBeforeLimit has applied.
 	isNearLimit bool
-	// executedTime is when a follower last raised speculationState.executedEnd.
-	executedTime time.Duration `snapshot:"-"`
 }
 
 // Escalate starts a handoff that no input has triggered.

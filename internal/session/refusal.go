@@ -21,8 +21,6 @@ type refusalState struct {
 	completedParts map[int64]string
 	// isUnrepeatable is set by a refusal that has no substitute. No full machine can reach the session's state then.
 	isUnrepeatable bool
-	// closedCommands holds the latest commands of the last claimed followers that were closed.
-	closedCommands []latestCommand `snapshot:"-"`
 }
 
 const causeUnrepeatable = "no replay can repeat an earlier refusal"
@@ -63,9 +61,6 @@ func (m *Machine) observeRefusal(x *exchange, refusal protocol.Message) {
 	m.releaseFollowers(func(l *leg) bool {
 		return l.tier == protocol.Full && l.isFollower() && (l.hasHeadInput || l.replay.offset > refused.offsets[0])
 	})
-	if r.completedParts[refused.offsets[0]] == "" {
-		m.discardRefusedCommand(x, refused.offsets[len(refused.offsets)-1])
-	}
 }
 
 func (m *Machine) markUnrepeatable() {

@@ -11,6 +11,7 @@ import (
 
 func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (conn protocol.Conn, err error) {
 	binding = s.applyBootTime(binding)
+	s.recording.causes.SetSession(binding)
 	isReal := s.daemon != nil && s.daemon.daemon == &openSSHDaemon
 	// A login follows the deltas, which create the visit's earlier accounts. Only a first
 	// session gets any, and sshd takes too long to defer the login of an existing account.
@@ -31,7 +32,7 @@ func (s *sandboxSlot) Open(ctx context.Context, binding protocol.Binding) (conn 
 		conn = s.sandbox.AddState(conn, binding, s.addLoginUser)
 	}
 	if s.recording.destination != nil {
-		conn = s.recording.commands.TrackSession(conn, binding)
+		conn = s.recording.causes.TrackSession(conn, binding)
 	}
 	return conn, nil
 }

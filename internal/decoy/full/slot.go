@@ -146,7 +146,7 @@ func (s *sandboxService) acquireSandbox(ctx context.Context, binding protocol.Bi
 func (s *sandboxService) setDestination(slot *sandboxSlot, binding protocol.Binding) {
 	if s.newDestination != nil {
 		slot.recording.destination = new(s.newDestination(binding.SessionID))
-		slot.recording.destination.Commands = &slot.recording.commands
+		slot.recording.causes.SetSession(binding)
 	}
 }
 

@@ -236,7 +236,7 @@ func TestFilesOfDeltasAreNotRecorded(t *testing.T) {
 	t.Parallel()
 	var paths sync.Map
 	machine, binding := startMachine(t, Options{NewDestination: func(string) audit.Destination {
-		return audit.Destination{GetOrigin: func() (event.Origin, bool) { return event.Origin{}, false }, Report: func(activity event.Activity) bool {
+		return audit.Destination{Report: func(activity event.Activity) bool {
 			if change, ok := activity.(event.FileChange); ok {
 				paths.Store(change.Path, nil)
 			}

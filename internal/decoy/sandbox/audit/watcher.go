@@ -63,13 +63,13 @@ func (w *watcher) handleProgram(executable *os.File, threadID int) {
 	_, _ = unix.Write(w.programGroup, response) // fails only if the thread was killed
 }
 
-func (w *watcher) handleWrite(file *os.File, pid int) {
+func (w *watcher) handleWrite(file *os.File, processID int) {
 	recorder, status := w.findRecorder(file)
-	if recorder == nil || pid == recorder.options.PID { // process 1 writes for logins and deltas
+	if recorder == nil || processID == recorder.options.PID { // process 1 writes for logins and deltas
 		file.Close()
 		return
 	}
-	recorder.addWrite(file, status)
+	recorder.addWrite(file, status, processID)
 }
 
 func (w *watcher) findRecorder(file *os.File) (*Recorder, *unix.Statx_t) {

@@ -163,6 +163,7 @@ func (f *FileSystem) Remove(node *Node) error {
 
 func (f *FileSystem) unlinkNode(node *Node) {
 	f.detachNode(node)
+	f.trackRemoval(node)
 	node.isRemoved, node.LinkCount = true, 0
 	f.usedBlocks -= node.BlockCount
 	if node.recorded == nil {

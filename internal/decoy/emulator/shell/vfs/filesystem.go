@@ -55,6 +55,7 @@ type FileSystem struct {
 	changes     *undo.Log
 	quota       quota
 	log         changeLog
+	reportUsage reportUsage
 	counters
 }
 
@@ -62,6 +63,7 @@ type counters struct {
 	lastSequence int
 	createdCount int
 	usedBlocks   int64
+	writtenFiles []writtenFile
 }
 
 // New returns a private view of the tree at recordedRoot, which logs its changes.
