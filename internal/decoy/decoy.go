@@ -60,6 +60,13 @@ type SavableSlot interface {
 	Save(ctx context.Context, store StoreFunc) error
 }
 
+// SnapshotSlot is a Slot that can be copied to another machine with the same image.
+type SnapshotSlot interface {
+	// WriteSnapshot needs a slot without sessions, and leaves it working. Its programs are frozen during
+	// the call, which an error of snapshot ends. If they ran, the restored copy shows a reboot.
+	WriteSnapshot(ctx context.Context, snapshot io.Writer) error
+}
+
 // RecoveryRecord tells the host's next process about a slot in memory.
 type RecoveryRecord interface {
 	// Listen returns a SOCK_SEQPACKET socket to which that process connects. It precedes WriteState.

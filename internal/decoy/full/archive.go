@@ -21,7 +21,9 @@ import (
 
 // sandboxHeader is the first line of the archive of a sandboxed slot. Its files follow.
 type sandboxHeader struct {
+	// An archive has Layers, which are files of its host. A snapshot has ImageDigest instead.
 	Layers       []layerVersion      `json:"layers"`
+	ImageDigest  string              `json:"image,omitempty"`
 	Users        []string            `json:"users"`
 	HasInterface bool                `json:"interface"`
 	Kernel       sandbox.KernelState `json:"kernel"`
@@ -106,11 +108,15 @@ func (s *sandboxSlot) encodeHeader(ctx context.Context, isShutDown bool) ([]byte
 	return s.completeHeader(sandboxHeader{Kernel: kernel, IsShutDown: isShutDown})
 }
 
-func (s *sandboxSlot) completeHeader(header sandboxHeader) ([]byte, error) {
+func (s *sandboxSlot) addSlotState(header *sandboxHeader) {
 	header.HasInterface, header.BootTime = s.hasInterface.Load(), s.bootTime
 	for user := range s.logins.users.Range {
 		header.Users = append(header.Users, user.(string))
 	}
+}
+
+func (s *sandboxSlot) completeHeader(header sandboxHeader) ([]byte, error) {
+	s.addSlotState(&header)
 	for _, layer := range s.sandbox.ListLayers() {
 		version, err := describeLayer(layer.GetPath())
 		if err != nil {
@@ -143,22 +149,48 @@ func (s *speculativeSlot) ShutDown(ctx context.Context, store decoy.StoreFunc) e
 
 // restoreSlot uses the layers of the saved slot, even if the machine now has another image.
 func (s *sandboxService) restoreSlot(ctx context.Context, binding protocol.Binding, archive *bufio.Reader) (decoy.Slot, error) {
-	var header sandboxHeader
-	line, err := archive.ReadBytes('\n')
-	if err := cmp.Or(err, exactjson.Unmarshal(line, &header)); err != nil {
-		return nil, err
-	}
-	options := s.options
-	if s.daemon == nil {
-		options.User = binding.Login.User
-	}
-	if options.Layers, err = openSavedLayers(header.Layers); err != nil {
-		return nil, err
-	}
-	box, err := sandbox.Restore(ctx, options, archive)
+	header, box, err := s.unpackArchive(ctx, binding, archive)
 	if err != nil {
 		return nil, err
 	}
+	return s.startRestoredSlot(ctx, box, binding, header)
+}
+
+// unpackArchive returns a sandbox that runs no program.
+func (s *sandboxService) unpackArchive(ctx context.Context, binding protocol.Binding, archive *bufio.Reader) (header sandboxHeader, _ *sandbox.Sandbox, _ error) {
+	if err := ReadHeader(archive, &header); err != nil {
+		return header, nil, err
+	}
+	layers, err := openSavedLayers(header.Layers)
+	if err != nil {
+		return header, nil, err
+	}
+	box, err := s.unpackFiles(ctx, binding, layers, archive)
+	return header, box, err
+}
+
+// ReadHeader decodes the line of JSON with which an archive or a snapshot begins.
+func ReadHeader(archive *bufio.Reader, header any) error {
+	const maxHeaderSize = 4 << 20
+	var line []byte
+	for len(line) < maxHeaderSize {
+		part, err := archive.ReadSlice('\n')
+		if line = append(line, part...); !errors.Is(err, bufio.ErrBufferFull) {
+			return cmp.Or(err, exactjson.Unmarshal(line, header))
+		}
+	}
+	return fmt.Errorf("the archive's header exceeds %d bytes", maxHeaderSize)
+}
+
+func (s *sandboxService) unpackFiles(ctx context.Context, binding protocol.Binding, layers []*sandbox.Layer, files io.Reader) (*sandbox.Sandbox, error) {
+	options := s.options
+	if options.Layers = layers; s.daemon == nil {
+		options.User = binding.Login.User
+	}
+	return sandbox.Restore(ctx, options, files)
+}
+
+func (s *sandboxService) startRestoredSlot(ctx context.Context, box *sandbox.Sandbox, binding protocol.Binding, header sandboxHeader) (decoy.Slot, error) {
 	slot := &sandboxSlot{sandbox: box, daemon: s.daemon, bootTime: header.BootTime}
 	slot.hasSession.Store(true)
 	if header.IsShutDown {
@@ -245,8 +277,13 @@ func (s *builtinSlot) Save(_ context.Context, store decoy.StoreFunc) error {
 
 func (s builtinService) restoreSlot(_ context.Context, binding protocol.Binding, archive *bufio.Reader) (decoy.Slot, error) {
 	slot := s.newSlot(binding)
-	state, err := io.ReadAll(archive)
-	if err := cmp.Or(err, slot.server.(encoding.BinaryUnmarshaler).UnmarshalBinary(state)); err != nil {
+	server, ok := slot.server.(encoding.BinaryUnmarshaler)
+	if !ok {
+		return nil, errors.Join(errors.ErrUnsupported, slot.Close())
+	}
+	const maxStateSize = 64 << 20
+	state, err := io.ReadAll(io.LimitReader(archive, maxStateSize))
+	if err := cmp.Or(err, server.UnmarshalBinary(state)); err != nil {
 		return nil, errors.Join(err, slot.Close())
 	}
 	return slot, nil

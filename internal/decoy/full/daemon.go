@@ -32,6 +32,11 @@ type daemon struct {
 	port           uint16
 	// templateScript is optional. It writes a tar archive of initial state.
 	templateScript string
+	// templateDirectory, relative to the root, holds that state.
+	templateDirectory string
+	// flushScript is optional. It moves confirmed writes from the server's memory to its files, or
+	// prints "stop" if only stopScript does that.
+	flushScript string
 	// startScript runs before the slot enters the pool.
 	startScript string
 	// bindScript is optional. It runs once the sandbox has its host name and
@@ -61,12 +66,14 @@ var (
 		templateScript: "postgres-template.sh", startScript: "postgres-start.sh", clientScript: "postgres-client.sh",
 		accountScript: "postgres-account.sh", loginScript: "postgres-login.sh", defaultLogin: "postgres",
 		stopScript: "postgres-stop.sh", resumeScript: "postgres-resume.sh", rebootScript: "postgres-reboot.sh",
+		templateDirectory: "var/lib/postgresql", flushScript: "postgres-flush.sh",
 	}
 	mariaDBDaemon = daemon{
 		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
 		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh", clientScript: "mariadb-client.sh",
 		accountScript: "mariadb-account.sh", loginScript: "mariadb-login.sh", defaultLogin: "root",
 		stopScript: "mariadb-stop.sh", resumeScript: "mariadb-start.sh", rebootScript: "mariadb-reboot.sh",
+		templateDirectory: "var/lib/mysql", flushScript: "mariadb-flush.sh",
 	}
 	openSSHDaemon = daemon{
 		debianPackage: "openssh-server", programPattern: "/usr/sbin/sshd", user: "root", port: 22,

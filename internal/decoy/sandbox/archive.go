@@ -41,7 +41,19 @@ func (s *Sandbox) Save(ctx context.Context, archive io.Writer) error {
 	if s.interceptor.HasMessageQueues() && !s.isShutDown.Load() {
 		return errors.New("the sandbox may have message queues")
 	}
-	return s.control.saveFiles(ctx, archive)
+	return s.control.saveFiles(ctx, &control.Save{}, archive)
+}
+
+// IsIdle reports whether the files hold all state of the sandbox.
+func (s *Sandbox) IsIdle(ctx context.Context) bool {
+	_, err := s.call(ctx, &control.CheckIdle{}, 0)
+	return err == nil && !s.interceptor.HasMessageQueues()
+}
+
+// Snapshot is Save without conditions, for use inside RunFrozen. Unless mergedDirectory is empty,
+// the archive does not depend on what the layers have in that directory.
+func (s *Sandbox) Snapshot(ctx context.Context, mergedDirectory string, archive io.Writer) error {
+	return s.control.saveFiles(ctx, &control.Snapshot{MergedDirectory: mergedDirectory}, archive)
 }
 
 // ShutDown gives all programs exitTimeout to terminate. Save then has no conditions.
@@ -62,7 +74,7 @@ func (s *Sandbox) CompleteReboot(ctx context.Context, binding protocol.Binding) 
 	return err
 }
 
-func (c *controlConn) saveFiles(ctx context.Context, archive io.Writer) error {
+func (c *controlConn) saveFiles(ctx context.Context, request control.Request, archive io.Writer) error {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return err
@@ -73,7 +85,7 @@ func (c *controlConn) saveFiles(ctx context.Context, archive io.Writer) error {
 		_, err := io.Copy(archive, reader)
 		return err
 	})
-	_, err = c.call(ctx, &control.Save{}, int(writer.Fd()))
+	_, err = c.call(ctx, request, int(writer.Fd()))
 	writer.Close()
 	return cmp.Or(copying.Wait(), err)
 }

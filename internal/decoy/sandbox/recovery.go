@@ -30,7 +30,7 @@ func NewOrphan(socket *net.UnixConn) *Orphan { return &Orphan{&controlConn{socke
 
 // Save is Sandbox.Save.
 func (o *Orphan) Save(ctx context.Context, archive io.Writer) error {
-	return o.control.saveFiles(ctx, archive)
+	return o.control.saveFiles(ctx, &control.Save{}, archive)
 }
 
 // Close makes the sandbox exit.

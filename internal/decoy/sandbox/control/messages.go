@@ -39,6 +39,9 @@ const (
 	codeCompleteReboot
 	codeSetRecovery
 	codeCheckFiles
+	codeCreateHistory
+	codeSnapshot
+	codeCheckIdle
 )
 
 var requestConstructors = [...]func() Request{
@@ -65,6 +68,9 @@ var requestConstructors = [...]func() Request{
 	codeCompleteReboot:   func() Request { return new(CompleteReboot) },
 	codeSetRecovery:      func() Request { return new(SetRecovery) },
 	codeCheckFiles:       func() Request { return new(CheckFiles) },
+	codeCreateHistory:    func() Request { return new(CreateHistory) },
+	codeSnapshot:         func() Request { return new(Snapshot) },
+	codeCheckIdle:        func() Request { return new(CheckIdle) },
 }
 
 // Launch is the only request to a launcher. It carries the control socket of the

@@ -100,6 +100,10 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 		err = g.reset()
 	case *control.Save:
 		err = g.save(descriptors[0])
+	case *control.Snapshot:
+		err = g.writeArchive(descriptors[0], archiveWriter{showsReboot: true, mergedDirectory: request.MergedDirectory})
+	case *control.CheckIdle:
+		err = g.checkIdle()
 	case *control.SetRecovery:
 		g.recovery.applyRequest(request, descriptors)
 	case *control.ShutDown:

@@ -13,7 +13,7 @@ import (
 // stalePatterns matches the files that describe running programs.
 var stalePatterns = []string{
 	"/run/sshd.pid", "/run/crond.pid", "/run/crond.reboot", "/run/systemd/units/*",
-	"/run/postgresql/.s.PGSQL.*", "/var/lib/postgresql/*/main/postmaster.pid",
+	"/run/postgresql/.s.PGSQL.*", "/dev/shm/PostgreSQL.*", "/var/lib/postgresql/*/main/postmaster.pid",
 }
 
 func (g *guest) hasPrograms() bool {

@@ -19,17 +19,25 @@ import (
 
 const archiveBufferSize = 64 << 10
 
+// tmpfsInodeFlags are FS_IMMUTABLE_FL, FS_APPEND_FL, FS_NODUMP_FL and FS_NOATIME_FL. The files of a layer have others too.
+const tmpfsInodeFlags = 0xf0
+
 // archivedMounts follow the upper layer in an archive. They are relative to the root.
 var archivedMounts = []string{"dev", "run"}
 
 // extent precedes each run of data of a regular file in an archive. The last one is empty.
 type extent struct{ Offset, Size int64 }
 
-// save answers control.Save. No program runs meanwhile, so paths can be trusted.
-func (g *guest) save(pipe int) (err error) {
+// save answers control.Save.
+func (g *guest) save(pipe int) error {
 	if err := g.checkIdle(); err != nil && !g.isShutDown {
 		return err
 	}
+	return g.writeArchive(pipe, archiveWriter{showsReboot: g.isShutDown})
+}
+
+// writeArchive completes w. No program runs meanwhile, so paths can be trusted.
+func (g *guest) writeArchive(pipe int, w archiveWriter) (err error) {
 	output, err := duplicateFile(pipe)
 	if err != nil {
 		return err
@@ -40,9 +48,11 @@ func (g *guest) save(pipe int) (err error) {
 	if err := unix.Stat(control.TerminalDirectory, &terminals); err != nil {
 		return os.NewSyscallError("stat", err)
 	}
-	w := archiveWriter{terminalDevice: terminals.Dev, output: bufio.NewWriterSize(output, archiveBufferSize), linkedPaths: map[[2]uint64]string{}}
-	w.omitsOtherDevices = g.isShutDown
-	err = w.writeTree(g.root.upper, ".")
+	w.terminalDevice, w.output, w.linkedPaths = terminals.Dev, bufio.NewWriterSize(output, archiveBufferSize), map[[2]uint64]string{}
+	w.upper, w.omitsStaleFiles = g.root.upper, w.showsReboot && g.hasPrograms()
+	if err = w.writeTree(g.root.upper, "."); err == nil && w.mergedDirectory != "" {
+		err = fmt.Errorf("the upper layer lacks the directory %s", w.mergedDirectory)
+	}
 	for _, name := range archivedMounts {
 		err = errors.Join(err, w.writeTree(unix.AT_FDCWD, "/"+name))
 	}
@@ -87,15 +97,40 @@ type archiveWriter struct {
 	linkedPaths map[[2]uint64]string
 	// terminalDevice is the file system of control.TerminalDirectory, which is left out.
 	terminalDevice uint64
-	// omitsOtherDevices drops renamed device nodes, as a reboot does.
-	omitsOtherDevices bool
+	// showsReboot drops renamed device nodes, and omitsStaleFiles the matches of stalePatterns.
+	showsReboot, omitsStaleFiles bool
+	// treePath is the sandbox's path of the current tree.
+	treePath string
+	upper    int
+	// mergedDirectory is that of control.Snapshot until it is written, and mergedRoot meanwhile.
+	mergedDirectory, mergedRoot string
 }
 
 func (w *archiveWriter) writeTree(parent int, name string) error {
 	if err := enterDirectory(parent, name); err != nil {
 		return err
 	}
+	w.treePath = path.Join("/", name)
 	return errors.Join(w.writeFile("."), control.WriteArchiveEntry(w.output, control.ArchiveEntry{}))
+}
+
+// writeMergedDirectory reads through the overlay, and marks the result as opaque.
+func (w *archiveWriter) writeMergedDirectory() error {
+	if err := os.Chdir("/"); err != nil {
+		return err
+	}
+	w.mergedRoot, w.mergedDirectory = w.mergedDirectory, ""
+	err := w.writeFile(w.mergedRoot)
+	w.mergedRoot = ""
+	return errors.Join(err, enterDirectory(w.upper, "."))
+}
+
+func (w *archiveWriter) isStale(name string) bool {
+	absolutePath := path.Join(w.treePath, name)
+	return slices.ContainsFunc(stalePatterns, func(pattern string) bool {
+		isMatch, _ := path.Match(pattern, absolutePath) // the pattern is well-formed
+		return isMatch
+	})
 }
 
 func (w *archiveWriter) writeFile(name string) (err error) {
@@ -104,11 +139,14 @@ func (w *archiveWriter) writeFile(name string) (err error) {
 		return fmt.Errorf("stat %.200q: %w", name, err)
 	}
 	fileType, id := status.Mode&unix.S_IFMT, [2]uint64{status.Dev, status.Ino}
-	if status.Dev == w.terminalDevice {
+	if status.Dev == w.terminalDevice || w.omitsStaleFiles && w.isStale(name) {
 		return nil
 	}
+	if name == w.mergedDirectory && fileType == unix.S_IFDIR {
+		return w.writeMergedDirectory()
+	}
 	if fileType == unix.S_IFCHR && status.Rdev != 0 && !isInitialDevice(name, status.Rdev) { // 0 is a whiteout
-		if w.omitsOtherDevices {
+		if w.showsReboot {
 			return nil
 		}
 		return fmt.Errorf("the device node %.200q cannot be created again", name)
@@ -125,6 +163,9 @@ func (w *archiveWriter) writeFile(name string) (err error) {
 	}
 	if entry.Attributes, err = readAttributes(name); err != nil {
 		return fmt.Errorf("read the attributes of %.200q: %w", name, err)
+	}
+	if name == w.mergedRoot {
+		entry.Attributes = append(entry.Attributes, "user.overlay.opaque", "y")
 	}
 	switch fileType {
 	case unix.S_IFDIR, unix.S_IFREG:
@@ -153,7 +194,7 @@ func (w *archiveWriter) writeContents(entry control.ArchiveEntry) error {
 	defer file.Close()
 	var flags uint32
 	_ = accessInodeFlags(int(file.Fd()), unix.FS_IOC_GETFLAGS, &flags) // tmpfs may lack them
-	entry.Flags, entry.IsPartial = int(flags), entry.Mode&unix.S_IFMT == unix.S_IFDIR
+	entry.Flags, entry.IsPartial = int(flags&tmpfsInodeFlags), entry.Mode&unix.S_IFMT == unix.S_IFDIR
 	if err := control.WriteArchiveEntry(w.output, entry); err != nil {
 		return err
 	}

@@ -1,0 +1,6 @@
+version=${PROGRAM%/bin/postgres}
+data=/var/lib/postgresql/${version##*/}/main
+# A recovery would empty an unlogged table, which has an initialization fork.
+[[ -z $(find -L "$data"/{base,pg_tblspc} -name '*_init' -print -quit) ]] || exec echo stop
+# This covers asynchronous commits, and keeps a recovery from advancing sequences.
+run_sql CHECKPOINT >&2

@@ -1,0 +1,136 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// freezeTimeout bounds the wait for all threads to stop.
+	freezeTimeout = 2 * time.Second
+	// A thread that sleeps uninterruptibly after vforkTimeout waits for a frozen child. It stops before it next runs.
+	vforkTimeout, freezePollInterval = 100 * time.Millisecond, 200 * time.Microsecond
+)
+
+// RunFrozen calls run while no program of the sandbox executes. It uses ptrace, because SIGSTOP
+// would be reported to a shell with job control, and a freezer needs a delegated cgroup.
+func (s *Sandbox) RunFrozen(run func() error) error {
+	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
+		return fmt.Errorf("the kernel lacks CONFIG_PROC_CHILDREN: %w", err)
+	}
+	result := make(chan error, 1)
+	go runOnExitingThread(func() {
+		err := freezeDescendants(s.process.Pid)
+		if err == nil {
+			err = run()
+		}
+		result <- err
+	})
+	return <-result
+}
+
+// runOnExitingThread must be the body of a goroutine. The exit of the thread detaches all of its
+// tracees, whatever their state. The main thread would not exit.
+func runOnExitingThread(run func()) {
+	runtime.LockOSThread()
+	if unix.Gettid() != os.Getpid() {
+		run()
+		return
+	}
+	defer runtime.UnlockOSThread()
+	started := make(chan struct{})
+	go runOnExitingThread(func() {
+		close(started)
+		run()
+	})
+	<-started
+}
+
+// freezeDescendants repeats its walk until that finds no new thread, since a thread can fork before it stops.
+func freezeDescendants(pid int) error {
+	isVisited, startTime := map[int]bool{}, time.Now()
+	for {
+		var tracees []int
+		visitedCount := len(isVisited)
+		for _, threadID := range listDescendantThreads(pid) {
+			if isVisited[threadID] {
+				continue
+			}
+			isVisited[threadID] = true
+			switch err := interruptThread(threadID); {
+			case err == nil:
+				tracees = append(tracees, threadID)
+			case mayRunUntraced(threadID):
+				return fmt.Errorf("trace thread %d: %w", threadID, err)
+			}
+		}
+		if len(isVisited) == visitedCount {
+			return nil
+		}
+		if err := waitForStops(tracees, startTime); err != nil {
+			return err
+		}
+	}
+}
+
+func interruptThread(threadID int) error {
+	if err := unix.PtraceSeize(threadID); err != nil {
+		return err
+	}
+	return unix.PtraceInterrupt(threadID)
+}
+
+// mayRunUntraced is false for a thread that has exited, and for one whose tracer is in the sandbox and is frozen in its place.
+func mayRunUntraced(threadID int) bool {
+	status, _ := os.ReadFile(fmt.Sprint("/proc/", threadID, "/status"))
+	return strings.Contains(string(status), "\nTracerPid:\t0\n") && !strings.ContainsRune("ZX", readThreadState(threadID))
+}
+
+// readThreadState returns the third field of stat, or X for a thread that is gone.
+func readThreadState(threadID int) rune {
+	stat, _ := os.ReadFile(fmt.Sprint("/proc/", threadID, "/task/", threadID, "/stat"))
+	if fields := trimCommandName(string(stat)); len(fields) > 1 {
+		return rune(fields[1])
+	}
+	return 'X'
+}
+
+func waitForStops(threadIDs []int, startTime time.Time) error {
+	for {
+		elapsed := time.Since(startTime)
+		if elapsed > freezeTimeout {
+			return errors.New("the programs of the sandbox do not stop")
+		}
+		if len(threadIDs) == 0 {
+			return nil
+		}
+		if state := readThreadState(threadIDs[0]); strings.ContainsRune("tTZX", state) || state == 'D' && elapsed > vforkTimeout {
+			threadIDs = threadIDs[1:]
+		} else {
+			time.Sleep(freezePollInterval)
+		}
+	}
+}
+
+// listDescendantThreads returns host ids, without the threads of pid itself.
+func listDescendantThreads(pid int) (threadIDs []int) {
+	for pending := []string{strconv.Itoa(pid)}; len(pending) > 0; pending = pending[1:] {
+		directories, _ := filepath.Glob("/proc/" + pending[0] + "/task/*") // the pattern is well-formed
+		for _, directory := range directories {
+			children, _ := os.ReadFile(directory + "/children") // the thread may have exited
+			pending = append(pending, strings.Fields(string(children))...)
+			if threadID, err := strconv.Atoi(filepath.Base(directory)); err == nil && pending[0] != strconv.Itoa(pid) {
+				threadIDs = append(threadIDs, threadID)
+			}
+		}
+	}
+	return threadIDs
+}
