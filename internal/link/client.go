@@ -216,7 +216,7 @@ func (c *Client) Open(ctx context.Context, request OpenRequest) (*Leg, error) {
 		case reply.Type != frameAccept:
 			return newTypeError(reply.Type)
 		}
-		leg.isRouted = len(reply.Payload) > 0
+		leg.isRouted, leg.slotGeneration = decodeAccept(reply.Payload)
 		return nil
 	})
 }

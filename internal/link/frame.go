@@ -26,7 +26,7 @@ import (
 )
 
 // Version is the version of the link protocol and of the message encoding.
-const Version = 4
+const Version = 5
 
 // FrameType identifies the payload of a frame.
 type FrameType uint8
@@ -61,7 +61,7 @@ const (
 // Frames that have a sequence number.
 const (
 	frameOpen    FrameType = iota + 32 // JSON OpenRequest
-	frameAccept                        // one byte if the leg is routed, else empty
+	frameAccept                        // encodeAccept
 	frameMessage                       // protocol.AppendMessage
 	frameEnd
 
@@ -95,6 +95,8 @@ const (
 	FrameForceSuspend
 	// FrameGeneration carries a JSON RetainedSlot whose Generation has risen, to an agent that has sent FrameReturnTTL.
 	FrameGeneration
+	// FrameArchiveJob carries a JSON ArchiveJob from an agent to a proxy, which has sent it a null one to ask for jobs.
+	FrameArchiveJob
 )
 
 // Flags in the type byte of a frame on a lane.

@@ -68,6 +68,8 @@ type Leg struct {
 	claimCallbacks []func()
 	// isRouted is set if the leg ends on a decoy host behind the server.
 	isRouted bool
+	// slotGeneration is immutable once the leg is open.
+	slotGeneration uint64
 	// lastOutputTime is kept only while mayDefer is set.
 	lastOutputTime     time.Time
 	lastActivityReport time.Time

@@ -130,7 +130,7 @@ func (r *relay) copyInput() (err error) {
 
 func (r *relay) copyOutput() (err error) {
 	defer recoverPanic(&err)
-	r.sendFrame(frameAccept) // It shares a packet with a greeting that is ready.
+	r.sendFrame(Frame{Type: frameAccept, Payload: encodeAccept(false, r.session)}) // It shares a packet with a greeting that is ready.
 	for {
 		message, err := r.session.Read()
 		if errors.Is(err, io.EOF) {
@@ -145,11 +145,11 @@ func (r *relay) copyOutput() (err error) {
 	}
 }
 
-func (r *relay) sendFrame(frameType FrameType) {
+func (r *relay) sendFrame(frame Frame) {
 	r.leg.mutex.Lock()
 	defer r.leg.mutex.Unlock()
 	if r.leg.ctx.Err() == nil {
-		r.leg.sendLocked(sentFrame{Frame: Frame{Type: frameType}}, false)
+		r.leg.sendLocked(sentFrame{Frame: frame}, false)
 	}
 }
 
@@ -160,7 +160,7 @@ func (r *relay) endOutput() error {
 	if r.detached != nil {
 		return r.detached.Close()
 	}
-	r.sendFrame(frameEnd)
+	r.sendFrame(Frame{Type: frameEnd})
 	return nil
 }
 

@@ -36,6 +36,12 @@ type OpenRequest struct {
 	Returning bool `json:"returning,omitempty"`
 	// Slot is that slot.
 	Slot visit.Slot `json:"slot,omitzero"`
+	// MinGeneration makes a host report that slot as gone if it has a lower RetainedSlot.Generation.
+	MinGeneration uint64 `json:"min_generation,omitempty"`
+	// Transfer asks for that slot's snapshot, or for a new slot from one.
+	Transfer Transfer `json:"transfer,omitempty"`
+	// Ticket is that of the ArchiveJob which SlotConfirmArchive completes.
+	Ticket uint64 `json:"ticket,omitempty"`
 	// AccountQuery asks that slot for one message, a JSON protocol.StoredAccount.
 	AccountQuery *protocol.AccountQuery `json:"account_query,omitempty"`
 	// HasWrites ranks a speculative leg as a visit's state, which it is to save.
@@ -78,6 +84,8 @@ const (
 	SlotRenewUnwritten SlotAction = "renew_unwritten"
 	// SlotDiscard destroys a slot that its visit has replaced.
 	SlotDiscard SlotAction = "discard"
+	// SlotConfirmArchive reports that the visit needs no snapshot of the slot's present state.
+	SlotConfirmArchive SlotAction = "confirm_archive"
 )
 
 // RetainedSlotBatchSize keeps FrameRetainedSlots within the size of a frame.

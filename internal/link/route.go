@@ -64,7 +64,7 @@ func (l *serverLeg) startRoute(session ForwardedConn, outbound *Leg) {
 }
 
 func (l *serverLeg) acceptRouteLocked(batch *flushBatch) {
-	batch.sendFrame(l.control.connection.Load(), l.buildFrameLocked(Frame{Type: frameAccept, Payload: []byte{1}}, 0))
+	batch.sendFrame(l.control.connection.Load(), l.buildFrameLocked(Frame{Type: frameAccept, Payload: encodeAccept(true, l.outbound)}, 0))
 }
 
 // routeInputLocked does not defer a frame again: its batch is already formed.

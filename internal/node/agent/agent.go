@@ -93,12 +93,15 @@ func (a *Agent) Serve(ctx context.Context, remote net.Listener, local *net.UnixL
 	localOptions := link.LocalOptions{Listener: local, TLS: settings, DialShortcut: a.dialShortcut}
 	link.ServeWithLocal(ctx, tls.NewListener(remote, settings), localOptions, func(ctx context.Context, control *link.Control) link.Handler {
 		go a.table.sendStatus(ctx, control)
-		return proxyHandler{agent: a}
+		return proxyHandler{agent: a, acceptJobs: sync.OnceFunc(func() { a.table.archivers.addProxy(ctx, control) })}
 	})
 }
 
 // proxyHandler implements link.Handler.
-type proxyHandler struct{ agent *Agent }
+type proxyHandler struct {
+	agent      *Agent
+	acceptJobs func()
+}
 
 func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (session protocol.Conn, err error) {
 	if request.JoinsVisit {
@@ -107,6 +110,9 @@ func (h proxyHandler) Open(ctx context.Context, request link.OpenRequest) (sessi
 	table := h.agent.table
 	if request.SlotAction != "" {
 		return decoy.NewClosingConn(protocol.Message{}), table.changeSlot(request)
+	}
+	if request.Transfer == link.TransferSnapshot {
+		return table.openSnapshot(ctx, request)
 	}
 	held, err := table.grantLease(ctx, request)
 	if err != nil {
@@ -143,7 +149,11 @@ func (h proxyHandler) ForwardProbe(ctx context.Context, decoyName string) {
 	}
 }
 
-func (proxyHandler) HandleFrame(frame link.Frame) error {
+func (h proxyHandler) HandleFrame(frame link.Frame) error {
+	if frame.Type == link.FrameArchiveJob {
+		h.acceptJobs()
+		return nil
+	}
 	return fmt.Errorf("unexpected control frame type %d from a proxy", frame.Type)
 }
 
@@ -177,6 +187,14 @@ func (c *leasedConn) Write(messages ...protocol.Message) error {
 func (c *leasedConn) GetLeg() *link.Leg {
 	leg, _ := c.conn.(*link.Leg)
 	return leg
+}
+
+// GetSlotGeneration implements link.GenerationConn.
+func (c *leasedConn) GetSlotGeneration() uint64 {
+	if leg := c.GetLeg(); leg != nil {
+		return leg.GetSlotGeneration()
+	}
+	return 0
 }
 
 func (c *leasedConn) ObserveTraffic() { c.lease.markActive() }

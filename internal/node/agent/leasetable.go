@@ -39,7 +39,8 @@ type leaseTable struct {
 	// lastSlotID starts at a random value, since hosts keep the slots of earlier processes.
 	lastSlotID uint64
 	// changed is closed and replaced when availability changes.
-	changed chan struct{}
+	changed   chan struct{}
+	archivers archiverSet
 }
 
 type decoyState struct {
@@ -50,6 +51,8 @@ type decoyState struct {
 	slots          map[*slot]struct{}
 	stateCounts    [slotIdle + 1]int
 	suspendedCount int
+	// restoreCount counts the leases with link.TransferRestore.
+	restoreCount int
 }
 
 type slotState int
@@ -94,6 +97,8 @@ type slot struct {
 	// activityTime is the Unix time in nanoseconds of the latest use.
 	activityTime atomic.Int64
 	expiry       *time.Timer // set while the slot is idle
+	archive      archiveSchedule
+	archiveTimer *time.Timer
 }
 
 // lease is the right of one leg to use a slot.
@@ -139,6 +144,11 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 	case !member.host.isAvailableLocked():
 		return nil, fmt.Errorf("%s: %w", member.host.Name, link.ErrHostNotReady)
 	}
+	if request.Transfer == link.TransferRestore {
+		if err := member.checkRestoreLocked(); err != nil {
+			return nil, err
+		}
+	}
 	if request.Returning {
 		if target.isSuspended && !l.resumeSlotLocked(target) {
 			return nil, fmt.Errorf("decoy %s has no capacity for a suspended slot: %w", member.Name, link.ErrHostNotReady)
@@ -157,6 +167,9 @@ func (l *leaseTable) grantLease(ctx context.Context, request link.OpenRequest) (
 	granted.ctx, granted.cancel = context.WithCancelCause(ctx)
 	granted.markActive()
 	target.leases[granted] = struct{}{}
+	if request.Transfer == link.TransferRestore {
+		l.countRestoreLocked(granted)
+	}
 	if member.Tier == protocol.Full {
 		member.host.sessions.addLease(target, request.Binding.SessionID)
 	}

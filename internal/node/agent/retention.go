@@ -86,6 +86,10 @@ func (l *leaseTable) changeSlot(request link.OpenRequest) error {
 	if err != nil {
 		return err
 	}
+	if request.SlotAction == link.SlotConfirmArchive {
+		target.archive.confirmJob(request.Ticket)
+		return nil
+	}
 	target.isWritten = target.isWritten || request.SlotAction == link.SlotRenew
 	target.isReplaceable = !target.isWritten && request.SlotAction == link.SlotRenewUnwritten
 	switch {
@@ -116,9 +120,12 @@ func (l *leaseTable) startExpiryLocked(target *slot) {
 		}
 	})
 	target.expiry = timer
+	target.archive.startIdlePeriod(startTime)
+	l.scheduleArchiveLocked(target)
 }
 
 func (s *slot) stopExpiryLocked() {
+	s.archive.endIdlePeriod()
 	if s.expiry != nil {
 		s.expiry.Stop()
 		s.expiry = nil

@@ -2,10 +2,13 @@ package decoyhost
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"sync"
 
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
 )
 
 // generationQueue holds the slots whose generation the agent has not been sent. It is safe for concurrent use.
@@ -44,7 +47,49 @@ func (q *generationQueue) sendGenerations(ctx context.Context, control *link.Con
 func (s *suspendableSlot) getHeader() archiveHeader {
 	header := s.header
 	header.Description.Generation = s.generation.Load()
+	if restored := s.restoredBinding.Load(); restored != nil {
+		header.Binding = *restored
+	}
 	return header
+}
+
+// advanceGeneration outdates all copies of the slot's files. It returns a generation that survives a crash.
+func (s *suspendableSlot) advanceGeneration() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.record != nil {
+		s.record.rewriteState()
+	}
+	return s.getStoredGenerationLocked()
+}
+
+func (s *suspendableSlot) getStoredGenerationLocked() uint64 {
+	if s.record != nil {
+		s.record.mutex.Lock()
+		defer s.record.mutex.Unlock()
+	}
+	return s.generation.Load()
+}
+
+// returningConn is a later session of a slot. It implements link.GenerationConn.
+type returningConn struct {
+	protocol.Conn
+	generation uint64
+}
+
+func (c returningConn) GetSlotGeneration() uint64 { return c.generation }
+
+var errOutdatedSlot = errors.New("the slot is from an old copy of its host's directory")
+
+// isOutdated releases the slot of request if the visit's owners know a later generation.
+func (a *agentHandler) isOutdated(request link.OpenRequest) bool {
+	slot := a.findSlot(request.SlotID)
+	if slot == nil || slot.generation.Load() >= request.MinGeneration {
+		return false
+	}
+	slog.Warn("discarding a visit's slot from an old copy of its host's directory", "session", slot.firstSessionID)
+	slot.release()
+	return true
 }
 
 // listLatestGenerations returns the highest generation in headers by slot id.

@@ -3,6 +3,7 @@ package decoyhost
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -36,6 +37,14 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 	switch {
 	case target == nil:
 		err = fmt.Errorf("unknown decoy %q", request.Decoy)
+	case a.isOutdated(request):
+		err = errOutdatedSlot
+	case request.Transfer == link.TransferSnapshot:
+		return a.openSnapshot(ctx, request)
+	case request.Transfer == link.TransferRestore && target.machine != nil:
+		return a.openRestore(request)
+	case request.Speculative && target.machine != nil && a.host.restores.hasWaiters():
+		err = errors.New("speculation yields to the restores of returning visits")
 	case request.AccountQuery != nil:
 		return a.answerAccountQuery(ctx, request)
 	case target.machine != nil:
@@ -58,6 +67,8 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 	conn = a.host.watchdog.watchSession(conn, target.Tier, subject, func(cause error) { a.abortHungSession(ctx, request, cause) })
 	if leased := a.findSlot(request.SlotID); leased != nil && !request.Returning {
 		conn = leasedConn{Conn: conn, host: a.host, slot: leased}
+	} else if leased != nil {
+		conn = returningConn{Conn: conn, generation: leased.advanceGeneration()}
 	}
 	return conn, nil
 }

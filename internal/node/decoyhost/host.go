@@ -40,6 +40,7 @@ type Host struct {
 	activities  *activityQueue
 	reports     *reportQueue
 	generations generationQueue
+	restores    restoreQueue
 	// isWhole makes the host confirm each release, for which the reset waits.
 	isWhole bool
 	events  chan event.Egress

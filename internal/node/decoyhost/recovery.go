@@ -79,6 +79,19 @@ func (r *recoveryRecord) Listen() (file *os.File, err error) {
 func (r *recoveryRecord) WriteState(state []byte) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	return r.writeStateLocked(state)
+}
+
+// rewriteState only raises the generation.
+func (r *recoveryRecord) rewriteState() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.content.State != nil {
+		_ = r.writeStateLocked(r.content.State) // a record that remains has the same state
+	}
+}
+
+func (r *recoveryRecord) writeStateLocked(state []byte) error {
 	if r.isRemoved {
 		return nil
 	}

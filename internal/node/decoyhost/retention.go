@@ -33,7 +33,7 @@ type leasedSlot struct {
 
 // newLeasedSlot returns a slot without state, which counts in workers until it has been destroyed.
 func (h *Host) newLeasedSlot(header archiveHeader, workers *sync.WaitGroup) *leasedSlot {
-	slot := &leasedSlot{suspendableSlot: suspendableSlot{header: header, store: h.store, generations: &h.generations}, firstSessionID: header.Binding.SessionID, returnTTL: header.ReturnTTL}
+	slot := &leasedSlot{suspendableSlot: suspendableSlot{header: header, store: h.store, generations: &h.generations, restores: &h.restores}, firstSessionID: header.Binding.SessionID, returnTTL: header.ReturnTTL}
 	slot.generation.Store(header.Description.Generation)
 	if owner := h.members[header.Description.Name.Decoy]; owner != nil {
 		slot.machine = owner.machine
@@ -163,10 +163,7 @@ func (a *agentHandler) checkFailedSlot(ctx context.Context, request link.OpenReq
 	if slot == nil {
 		return visit.ErrSlotGone
 	}
-	resident := slot.getResident() // It waits for another open's restore, which must not use up the timeout.
-	ctx, cancel := context.WithTimeout(slot.lifetime, openTimeout/2)
-	defer cancel()
-	if err := cmp.Or(slot.probeResident(ctx, resident), slot.lifetime.Err()); err != nil {
+	if err := cmp.Or(slot.probeBetweenMoves(slot.lifetime), slot.lifetime.Err()); err != nil {
 		slot.release()
 		return fmt.Errorf("%w: %w", visit.ErrSlotGone, errors.Join(err, openErr))
 	}

@@ -19,6 +19,7 @@ import (
 	"decoysplice/internal/base/atomicfile"
 	"decoysplice/internal/base/exactjson"
 	"decoysplice/internal/base/filelock"
+	"decoysplice/internal/decoy/full"
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
 )
@@ -31,6 +32,8 @@ const (
 	// An archive takes at most an eighth of the remaining space, so that large ones leave room
 	// for small ones, and concurrent writers stay within it.
 	archiveDivisor, writerLimit = 8, 4
+	// windowSize bounds the memory of an encoder and of a decoder.
+	windowSize = 1 << 20
 )
 
 // archiveHeader is the first line of an archive.
@@ -47,7 +50,8 @@ type slotStore struct {
 	directory string
 	lock      *os.File
 	usedSize  atomic.Int64
-	encoders  chan *zstd.Encoder
+	// A suspension takes an encoder while it holds its slot, and a snapshot before it does.
+	encoders, snapshotEncoders chan *zstd.Encoder
 }
 
 func openSlotStore(directory string) (*slotStore, error) {
@@ -58,12 +62,16 @@ func openSlotStore(directory string) (*slotStore, error) {
 	if err != nil {
 		return nil, fmt.Errorf("another process may be running this host: %w", err)
 	}
-	s := &slotStore{directory: directory, lock: lock, encoders: make(chan *zstd.Encoder, writerLimit)}
+	return &slotStore{directory: directory, lock: lock, encoders: newEncoderPool(), snapshotEncoders: newEncoderPool()}, nil
+}
+
+func newEncoderPool() chan *zstd.Encoder {
+	encoders := make(chan *zstd.Encoder, writerLimit)
 	for range writerLimit {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20)) // the options are valid
-		s.encoders <- encoder
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowSize)) // the options are valid
+		encoders <- encoder
 	}
-	return s, nil
+	return encoders
 }
 
 // loadHeaders returns the archives of earlier processes by path, and removes incomplete ones.
@@ -100,23 +108,12 @@ func measureFile(path string) int64 {
 func (s *slotStore) writeArchive(header archiveHeader, write func(io.Writer) error) (path string, err error) {
 	encoder := <-s.encoders
 	defer func() { s.encoders <- encoder }()
-	header.Version = archiveVersion
-	var disk unix.Statfs_t
-	line, err := exactjson.Marshal(header)
-	if err := errors.Join(err, os.NewSyscallError("statfs", unix.Statfs(s.directory, &disk))); err != nil {
-		return "", err
-	}
-	file, err := os.CreateTemp(s.directory, fmt.Sprint(header.Description.ID, "-*", partialSuffix))
+	file, err := s.encodeArchive(encoder, header, write)
 	if err != nil {
 		return "", err
 	}
 	defer os.Remove(file.Name())
-	capacity := min(maxStoreSize, int64(disk.Blocks)*disk.Bsize/fileSystemDivisor)
-	encoder.Reset(&limitedWriter{output: file, limit: min(capacity-s.usedSize.Load(), int64(disk.Bavail)*disk.Bsize) / archiveDivisor})
-	if _, err = encoder.Write(append(line, '\n')); err == nil {
-		err = write(encoder)
-	}
-	if err := cmp.Or(err, encoder.Close(), file.Close()); err != nil {
+	if err := file.Close(); err != nil {
 		return "", err
 	}
 	path = strings.TrimSuffix(file.Name(), partialSuffix) + archiveSuffix
@@ -125,6 +122,29 @@ func (s *slotStore) writeArchive(header archiveHeader, write func(io.Writer) err
 	}
 	s.usedSize.Add(measureFile(path))
 	return path, nil
+}
+
+// encodeArchive returns a file with partialSuffix, which the caller closes and removes.
+func (s *slotStore) encodeArchive(encoder *zstd.Encoder, header archiveHeader, write func(io.Writer) error) (*os.File, error) {
+	header.Version = archiveVersion
+	var disk unix.Statfs_t
+	line, err := exactjson.Marshal(header)
+	if err := errors.Join(err, os.NewSyscallError("statfs", unix.Statfs(s.directory, &disk))); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(s.directory, fmt.Sprint(header.Description.ID, "-*", partialSuffix))
+	if err != nil {
+		return nil, err
+	}
+	capacity := min(maxStoreSize, int64(disk.Blocks)*disk.Bsize/fileSystemDivisor)
+	encoder.Reset(&limitedWriter{output: file, limit: min(capacity-s.usedSize.Load(), int64(disk.Bavail)*disk.Bsize) / archiveDivisor})
+	if _, err = encoder.Write(append(line, '\n')); err == nil {
+		err = write(encoder)
+	}
+	if err := cmp.Or(err, encoder.Close()); err != nil {
+		return nil, errors.Join(err, file.Close(), os.Remove(file.Name()))
+	}
+	return file, nil
 }
 
 type limitedWriter struct {
@@ -139,22 +159,25 @@ func (w *limitedWriter) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
-// readArchive verifies the checksum when read reaches the end.
 func readArchive(path string, read func(archiveHeader, *bufio.Reader) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	decoder, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1))
+	return decodeArchive(file, read)
+}
+
+// decodeArchive verifies the checksum when read reaches the end.
+func decodeArchive(input io.Reader, read func(archiveHeader, *bufio.Reader) error) error {
+	decoder, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowSize))
 	if err != nil {
 		return err
 	}
 	defer decoder.Close()
 	var header archiveHeader
 	archive := bufio.NewReader(decoder)
-	line, err := archive.ReadBytes('\n')
-	if err := cmp.Or(err, exactjson.Unmarshal(line, &header)); err != nil {
+	if err := full.ReadHeader(archive, &header); err != nil {
 		return err
 	}
 	if header.Version != archiveVersion {

@@ -32,6 +32,11 @@ type suspendableSlot struct {
 	machine     *full.Machine
 	store       *slotStore // nil if the host saves nothing
 	generations *generationQueue
+	restores    *restoreQueue
+	// restoredBinding replaces that of header, if the slot was made from a snapshot.
+	restoredBinding atomic.Pointer[protocol.Binding]
+	// urgentCount counts the callers that wait in lockUrgently.
+	urgentCount atomic.Int32
 	// generation replaces that of header.
 	generation atomic.Uint64
 	// useCount counts sessions and other calls. It rises only with the mutex held.
@@ -42,7 +47,7 @@ type suspendableSlot struct {
 	// isLost is set if the slot was shut down and could not be saved.
 	isLost atomic.Bool
 
-	// mutex is held during a move. A slot has neither resident nor archivePath once it is closed.
+	// mutex is held during a move and a snapshot. A slot has neither resident nor archivePath once it is closed.
 	mutex       sync.Mutex
 	resident    decoy.Slot
 	archivePath string
@@ -113,8 +118,16 @@ func (s *suspendableSlot) saveResident(isForced bool) error {
 }
 
 // beginUse restores a suspended slot. After a success, the caller must call endUse.
-func (s *suspendableSlot) beginUse() (decoy.Slot, error) {
-	s.mutex.Lock()
+func (s *suspendableSlot) beginUse(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
+	s.lockUrgently()
+	if s.resident == nil && s.archivePath != "" {
+		s.mutex.Unlock()
+		if err := s.restores.waitForTurn(ctx, binding.StartTime); err != nil {
+			return nil, err
+		}
+		defer s.restores.finishRestore()
+		s.lockUrgently()
+	}
 	defer s.mutex.Unlock()
 	if s.resident == nil && s.archivePath == "" {
 		return nil, net.ErrClosed
@@ -175,7 +188,7 @@ func (s *suspendableSlot) getResident() decoy.Slot {
 }
 
 func (s *suspendableSlot) Open(ctx context.Context, binding protocol.Binding) (protocol.Conn, error) {
-	resident, err := s.beginUse()
+	resident, err := s.beginUse(ctx, binding)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +212,7 @@ func (c countedConn) Close() error {
 
 // ReadAccount implements decoy.AccountReader.
 func (s *suspendableSlot) ReadAccount(ctx context.Context, binding protocol.Binding, query protocol.AccountQuery) (protocol.StoredAccount, error) {
-	resident, err := s.beginUse()
+	resident, err := s.beginUse(ctx, binding)
 	if err != nil {
 		return protocol.StoredAccount{}, err
 	}
@@ -216,7 +229,16 @@ func (s *suspendableSlot) Probe(ctx context.Context) error {
 	return s.probeResident(ctx, s.getResident())
 }
 
-// probeResident takes the result of getResident.
+// probeBetweenMoves excludes a suspension, which would close the resident under the probe. The wait
+// for a move does not use up its timeout.
+func (s *suspendableSlot) probeBetweenMoves(ctx context.Context) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, openTimeout/2)
+	defer cancel()
+	return s.probeResident(ctx, s.resident)
+}
+
 func (s *suspendableSlot) probeResident(ctx context.Context, resident decoy.Slot) error {
 	if s.isLost.Load() {
 		return net.ErrClosed
@@ -243,7 +265,7 @@ func (s *suspendableSlot) detachArchive() {
 }
 
 func (s *suspendableSlot) Close() (err error) {
-	s.mutex.Lock()
+	s.lockUrgently()
 	defer s.mutex.Unlock()
 	if s.resident != nil {
 		err = s.closeResidentLocked()

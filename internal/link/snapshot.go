@@ -1,0 +1,100 @@
+package link
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"decoysplice/internal/protocol"
+	"decoysplice/internal/visit"
+)
+
+// A leg with TransferSnapshot has a snapshot as its output. A leg with TransferRestore creates a
+// slot from one. Its host sends an empty message whenever its queue of restores has advanced, an end
+// marker to ask for the snapshot, and another one when the slot works.
+
+// Transfer makes a leg carry a slot's snapshot instead of a session.
+type Transfer string
+
+// The directions of a transfer.
+const (
+	TransferSnapshot Transfer = "snapshot"
+	TransferRestore  Transfer = "restore"
+)
+
+// ErrRestoreQueued is the reason for a refusal while earlier restores make progress. The repeated
+// request keeps its position, which Binding.StartTime determines.
+var ErrRestoreQueued = errors.New("the restore waits for earlier ones")
+
+// ArchiveJob asks a proxy to store the snapshot of an idle slot at its visit's owners.
+type ArchiveJob struct {
+	Slot visit.Slot `json:"slot"`
+	Key  visit.Key  `json:"key"`
+	// Ticket identifies the slot's idle period.
+	Ticket uint64 `json:"ticket"`
+}
+
+// GenerationConn is implemented by a session that knows the RetainedSlot.Generation of its slot.
+type GenerationConn interface {
+	GetSlotGeneration() uint64
+}
+
+// GetSlotGeneration returns what the server's GenerationConn has reported at the open, or 0.
+func (l *Leg) GetSlotGeneration() uint64 { return l.slotGeneration }
+
+// encodeAccept returns the payload of frameAccept.
+func encodeAccept(isRouted bool, session protocol.Conn) []byte {
+	var value uint64
+	if reporter, ok := session.(GenerationConn); ok {
+		value = reporter.GetSlotGeneration() << 1
+	}
+	if isRouted {
+		value |= 1
+	}
+	return binary.AppendUvarint(nil, value)
+}
+
+func decodeAccept(payload []byte) (isRouted bool, slotGeneration uint64) {
+	value, _ := binary.Uvarint(payload)
+	return value&1 != 0, value >> 1
+}
+
+// snapshotChunkSize bounds the data of a message of a snapshot.
+const snapshotChunkSize = 128 << 10
+
+// ReadSnapshotChunk returns the next message of snapshot. The last one has the flag protocol.End.
+func ReadSnapshotChunk(snapshot io.Reader) (chunk protocol.Message, err error) {
+	chunk.Data = make([]byte, snapshotChunkSize)
+	size := 0
+	for err == nil && size < len(chunk.Data) { // io.ReadFull would hide an io.ErrUnexpectedEOF of snapshot.
+		var count int
+		count, err = snapshot.Read(chunk.Data[size:])
+		size += count
+	}
+	if chunk.Data = chunk.Data[:size]; err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure.
+		chunk.Flags, err = protocol.End, nil
+	}
+	return chunk, err
+}
+
+// SnapshotReader reverses ReadSnapshotChunk. It returns io.EOF only after the last chunk.
+type SnapshotReader struct {
+	ReadChunk func() (protocol.Message, error)
+	current   protocol.Message
+}
+
+func (r *SnapshotReader) Read(buffer []byte) (size int, err error) {
+	for len(r.current.Data) == 0 {
+		if r.current.Has(protocol.End) {
+			return 0, io.EOF
+		}
+		if r.current, err = r.ReadChunk(); errors.Is(err, io.EOF) {
+			return 0, io.ErrUnexpectedEOF
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	size = copy(buffer, r.current.Data)
+	r.current.Data = r.current.Data[size:]
+	return size, nil
+}

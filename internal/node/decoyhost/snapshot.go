@@ -1,0 +1,113 @@
+package decoyhost
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+
+	"github.com/klauspost/compress/zstd"
+
+	"decoysplice/internal/decoy"
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+)
+
+var errSnapshotInterrupted = errors.New("the slot is needed for something else")
+
+// openSnapshot serves link.TransferSnapshot. It writes the snapshot to a file first, so that the
+// slot's programs do not stay frozen for as long as the network takes.
+func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenRequest) (protocol.Conn, error) {
+	slot, store := a.findSlot(request.SlotID), a.host.store
+	if slot == nil || store == nil {
+		return nil, fmt.Errorf("slot %d does not exist, or cannot be saved", request.SlotID)
+	}
+	var encoder *zstd.Encoder
+	select {
+	case encoder = <-store.snapshotEncoders:
+		defer func() { store.snapshotEncoders <- encoder }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	conn := new(snapshotConn)
+	file, err := store.encodeArchive(encoder, slot.getHeader(), func(snapshot io.Writer) (err error) {
+		conn.generation, err = slot.writeSnapshot(snapshot)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	conn.file, conn.snapshot = file, io.NewSectionReader(file, 0, math.MaxInt64)
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return conn, nil
+}
+
+// writeSnapshot fails if the slot has a session, or as soon as one waits for it.
+func (s *suspendableSlot) writeSnapshot(output io.Writer) (generation uint64, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
+	defer cancel()
+	output = yieldingWriter{output: output, slot: s}
+	switch source, isSupported := s.resident.(decoy.SnapshotSlot); {
+	case s.useCount.Load() > 0:
+		err = decoy.ErrSlotBusy
+	case isSupported:
+		err = source.WriteSnapshot(ctx, output)
+	case s.resident == nil && s.archivePath != "":
+		err = readArchive(s.archivePath, func(header archiveHeader, archive *bufio.Reader) error {
+			return s.machine.ConvertArchive(ctx, header.Binding, archive, output)
+		})
+	default:
+		err = net.ErrClosed
+	}
+	return s.getStoredGenerationLocked(), err
+}
+
+// lockUrgently takes the mutex, and makes a snapshot that holds it fail.
+func (s *suspendableSlot) lockUrgently() {
+	s.urgentCount.Add(1)
+	defer s.urgentCount.Add(-1)
+	s.mutex.Lock()
+}
+
+type yieldingWriter struct {
+	output io.Writer
+	slot   *suspendableSlot
+}
+
+func (w yieldingWriter) Write(data []byte) (int, error) {
+	if w.slot.urgentCount.Load() > 0 {
+		return 0, errSnapshotInterrupted
+	}
+	return w.output.Write(data)
+}
+
+// snapshotConn implements link.GenerationConn.
+type snapshotConn struct {
+	file *os.File
+	// snapshot is nil after the last chunk.
+	snapshot   io.Reader
+	generation uint64
+}
+
+func (c *snapshotConn) Read() (protocol.Message, error) {
+	if c.snapshot == nil {
+		return protocol.Message{}, io.EOF
+	}
+	chunk, err := link.ReadSnapshotChunk(c.snapshot)
+	if chunk.Has(protocol.End) {
+		c.snapshot = nil
+	}
+	return chunk, err
+}
+
+func (c *snapshotConn) GetSlotGeneration() uint64     { return c.generation }
+func (*snapshotConn) Write(...protocol.Message) error { return errors.ErrUnsupported }
+func (c *snapshotConn) Close() error                  { return c.file.Close() }
