@@ -3,12 +3,14 @@ package full
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy"
@@ -127,7 +129,8 @@ func TestRestoredDatabaseHasItsRows(t *testing.T) {
 	}{
 		{"postgres", "postgres", "CREATE UNLOGGED TABLE t (id serial, v int)", [][2]string{{"ALTER SYSTEM SET port = 1", "SELECT ''"}}},
 		{"mysql", "root", "CREATE TABLE t (id serial, v int)", [][2]string{
-			{"CREATE TABLE m ENGINE=MEMORY SELECT 1", "DROP TABLE m"}, {"SET GLOBAL max_connections = 77", "DO 0"},
+			{"CREATE TABLE m ENGINE=MEMORY SELECT 1", "DROP TABLE m"}, {"CHANGE MASTER TO MASTER_HOST = '127.0.0.1'", "RESET SLAVE ALL"},
+			{"SET GLOBAL max_connections = 77", "DO 0"},
 		}},
 	} {
 		t.Run(c.protocol, func(t *testing.T) {
@@ -176,4 +179,15 @@ func TestDatabaseIsRestoredAfterUnusualUse(t *testing.T) {
 			expectMatch(t, runQueries(t, saveAndRestore(t, machine, slot, binding), binding, c.query), c.expected)
 		})
 	}
+}
+
+// The transaction's lock would make each ALTER TABLE of the stop script wait for innodb_lock_wait_timeout, 50 s.
+func TestPreparedTransactionDelaysNoShutdown(t *testing.T) {
+	machine, binding := startMachine(t, newDatabaseOptions(t, "mysql")), newBinding("mysql", "root")
+	slot := acquireSlot(t, machine, binding)
+	expectMatch(t, runQueries(t, slot, binding, "CREATE TABLE t (id serial)", "XA START 'x'", "INSERT INTO t VALUES ()", "XA END 'x'", "XA PREPARE 'x'"), "^$")
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
+	expectMatch(t, fmt.Sprint(slot.(decoy.SavableSlot).Save(ctx, discardArchive)), "cannot be restarted")
+	expectMatch(t, runQueries(t, rebootSlot(t, machine, slot, binding), binding, "XA COMMIT 'x'", "SELECT id FROM t"), "^1$")
 }
