@@ -26,6 +26,9 @@ const (
 // request keeps its position, which Binding.StartTime determines.
 var ErrRestoreQueued = errors.New("the restore waits for earlier ones")
 
+// ErrSlotInUse is the reason for the refusal of a snapshot of a slot that has, or is about to have, a session.
+var ErrSlotInUse = errors.New("the slot is in use")
+
 // ArchiveJob asks a proxy to store the snapshot of an idle slot at its visit's owners.
 type ArchiveJob struct {
 	Slot visit.Slot `json:"slot"`

@@ -47,6 +47,13 @@ func (m *Member) isCommittedLocked() bool {
 	})
 }
 
+// ReadCommittedState returns a state that a majority of the owners has accepted, or ErrNoQuorum if ctx ends.
+func (m *Member) ReadCommittedState(ctx context.Context) (State, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.readCommittedStateLocked(ctx)
+}
+
 // readCommittedStateLocked decides on a change that only some owners have.
 func (m *Member) readCommittedStateLocked(ctx context.Context) (State, error) {
 	isAnswered := func() bool { return !m.proposal.isPending() && m.hasQuorumLocked((*ownerLink).isAvailable) }

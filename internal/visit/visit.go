@@ -83,6 +83,8 @@ type State struct {
 	// Generation counts the calls of Member.MarkDirty.
 	Generation uint64 `json:"generation,omitempty"`
 	Slot       Slot   `json:"slot,omitzero"`
+	// SlotGeneration applies only while it names Slot.
+	SlotGeneration slotGeneration `json:"slot_generation,omitzero"`
 	// IsShared is set once a second connection uses Slot.
 	IsShared bool `json:"shared,omitempty"`
 	// IsSplit is set once a connection has stayed on the cheap tier without the token, until Member.EndSplit.
@@ -111,8 +113,8 @@ const severalWriters = "*"
 // HasSlot reports whether the visit has a slot.
 func (s State) HasSlot() bool { return s.Slot != Slot{} }
 
-// IsWritten reports whether any session may have written.
-func (s State) IsWritten() bool { return s.Writer != "" }
+// IsWritten reports whether the visit has writes that its log lacks.
+func (s State) IsWritten() bool { return s.IsDirty() || s.HasArchive() }
 
 // HasWriter reports whether the state covers writes of sessionID.
 func (s State) HasWriter(sessionID string) bool {
@@ -120,7 +122,7 @@ func (s State) HasWriter(sessionID string) bool {
 }
 
 // HasOtherWriter reports whether a session other than sessionID may have written.
-func (s State) HasOtherWriter(sessionID string) bool { return s.IsWritten() && s.Writer != sessionID }
+func (s State) HasOtherWriter(sessionID string) bool { return s.IsDirty() && s.Writer != sessionID }
 
 // isFenced reports whether the session has moved to a later owner.
 func (s State) isFenced(owner sessionEpoch) bool {

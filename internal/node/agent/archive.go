@@ -97,8 +97,11 @@ func (l *leaseTable) beginTransfer(ctx context.Context, request link.OpenRequest
 	}
 	host := target.decoy.host
 	bundled, isBundled := host.backend.(*bundledBackend)
-	if !isBundled || target.state != slotIdle {
-		return nil, 0, errors.New("the slot is in use, or has no snapshots")
+	if !isBundled {
+		return nil, 0, errors.ErrUnsupported
+	}
+	if target.state != slotIdle {
+		return nil, 0, link.ErrSlotInUse
 	}
 	client := bundled.client.Load()
 	if client == nil || !host.isServingLocked() {

@@ -17,8 +17,6 @@ import (
 	"decoysplice/internal/protocol"
 )
 
-var errSnapshotInterrupted = errors.New("the slot is needed for something else")
-
 // openSnapshot serves link.TransferSnapshot. It writes the snapshot to a file first, so that the
 // slot's programs do not stay frozen for as long as the network takes.
 func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenRequest) (protocol.Conn, error) {
@@ -57,7 +55,7 @@ func (s *suspendableSlot) writeSnapshot(output io.Writer) (generation uint64, er
 	output = yieldingWriter{output: output, slot: s}
 	switch source, isSupported := s.resident.(decoy.SnapshotSlot); {
 	case s.useCount.Load() > 0:
-		err = decoy.ErrSlotBusy
+		err = link.ErrSlotInUse
 	case isSupported:
 		err = source.WriteSnapshot(ctx, output)
 	case s.resident == nil && s.archivePath != "":
@@ -84,7 +82,7 @@ type yieldingWriter struct {
 
 func (w yieldingWriter) Write(data []byte) (int, error) {
 	if w.slot.urgentCount.Load() > 0 {
-		return 0, errSnapshotInterrupted
+		return 0, link.ErrSlotInUse
 	}
 	return w.output.Write(data)
 }

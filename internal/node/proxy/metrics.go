@@ -15,6 +15,7 @@ import (
 // metrics counts the events of all sessions of a proxy.
 type metrics struct {
 	sessions, rejections, handoffs, aborts, commits, votes monitor.CounterSet
+	archives                                               monitor.CounterSet
 	handoffStall, captureWait                              prometheus.Observer
 	fastHandoffs, departures                               prometheus.Counter
 }
@@ -28,6 +29,7 @@ func (s *server) registerMetrics(m *monitor.Monitor) {
 		aborts:       m.NewCounterSet("handoff_aborts_total", "Aborted handoffs.", "cause", "divergence", "hold timeout", "no slot", "pinned", "attacker"),
 		commits:      m.NewCounterSet("commits_total", "Changes of a session's primary decoy.", "cause", event.CauseHandoff, event.CauseVote, event.CauseFailover),
 		votes:        m.NewCounterSet("votes_total", "Multicast exchanges.", "outcome", "clean", "fallback"),
+		archives:     m.NewCounterSet("slot_archives_total", "Archives of departed visits' slots.", "outcome", "saved", "failed", "restored"),
 		fastHandoffs: m.NewCounter("handoffs_within_20ms_total", "Escalations that committed within 20 ms."),
 		departures:   m.NewCounter("handoff_departures_total", "Sessions that ended within 2 s of the first outcome of their escalation."),
 		handoffStall: m.NewHistogram("handoff_stall_seconds", "Time from an escalation to its first outcome.", latencyBounds...),

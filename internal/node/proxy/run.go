@@ -24,9 +24,11 @@ import (
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/dataplane/splice"
 	"decoysplice/internal/dataplane/steer"
+	"decoysplice/internal/link"
 	"decoysplice/internal/link/witness"
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/node/proxy/privilege"
+	"decoysplice/internal/node/proxy/slotarchive"
 	"decoysplice/internal/persona"
 )
 
@@ -79,11 +81,15 @@ func Run(ctx context.Context, node config.Node, credentials *pki.Credentials, me
 	index, count := initial.findProxyIndex(node.Name)
 	s.capture = writer.New(writer.Options{Machine: node.Machine, Position: float64(index) / float64(count), TLS: credentials.ClientConfig(pki.RoleCapture)})
 	defer s.closeCapture()
-	s.decoys = pool.New(pool.Options{Machine: node.Machine, GracePeriod: state.Deployment.Sessions.LeaseGracePeriod, TLS: credentials.ClientConfig(pki.RoleAgent)})
+	s.decoys = pool.New(pool.Options{
+		Machine: node.Machine, GracePeriod: state.Deployment.Sessions.LeaseGracePeriod, TLS: credentials.ClientConfig(pki.RoleAgent),
+		HandleArchiveJob: func(job link.ArchiveJob) { s.archiver.StartJob(job) },
+	})
 	defer s.decoys.Close()
 	s.startVisits(ctx, credentials)
 	s.visits.GetMachine = s.getNodeMachine
 	s.registerMetrics(nodeMonitor)
+	s.archiver = slotarchive.NewArchiver(ctx, s.visits, s.decoys, s.metrics.archives.Increment)
 
 	group, ctx := errgroup.WithContext(ctx)
 	member.Watch(func(state control.State) {

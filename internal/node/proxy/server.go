@@ -20,6 +20,7 @@ import (
 	"decoysplice/internal/dataplane/splice"
 	"decoysplice/internal/link/witness"
 	"decoysplice/internal/node/proxy/pool"
+	"decoysplice/internal/node/proxy/slotarchive"
 	"decoysplice/internal/persona"
 	"decoysplice/internal/session/forecast"
 	"decoysplice/internal/session/transcript"
@@ -35,6 +36,7 @@ type server struct {
 	steering      steering
 	splicer       *splice.Splicer // nil unless the packet splice is enabled
 	decoys        *pool.Pool
+	archiver      *slotarchive.Archiver
 	visits        *visit.Client
 	witnesses     *witness.Client
 	visitWarnings rate.Sometimes

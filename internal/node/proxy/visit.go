@@ -3,19 +3,16 @@ package proxy
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
-	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/control"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/link"
 	"decoysplice/internal/link/witness"
 	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/protocol"
-	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/smtp"
 	"decoysplice/internal/visit"
 )
@@ -143,15 +140,22 @@ func (c *connection) enterVisit() error {
 	return c.visit.loginErr
 }
 
-// waitForTurn is visit.Member.Enter.
+// waitForTurn is visit.Member.Enter. A result with an archive also has a slot.
 func (c *connection) waitForTurn() (visit.State, error) {
-	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
-	defer cancel()
-	state, err := c.enterOrReviveSlot(ctx)
-	if err != nil {
-		c.reportVisitRefusal(err)
+	for {
+		ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
+		state, err := c.enterOrReviveSlot(ctx)
+		if cancel(); err != nil {
+			c.reportVisitRefusal(err)
+		}
+		if err != nil || state.HasSlot() || !state.HasArchive() {
+			return state, err
+		}
+		err = c.restoreArchive(state)
+		if c.visit.member.Release(); err != nil {
+			return visit.State{}, err
+		}
 	}
-	return state, err
 }
 
 // enterOrReviveSlot is visit.Member.Enter. A missing slot that exists again is the visit's slot.
@@ -196,44 +200,6 @@ func (r *relay) resumeVisit() {
 	}
 	if v.hasToken = r.machine.HoldsToken(); v.hasToken {
 		v.member.Hold()
-	}
-}
-
-// openInSlot returns errSlotRemoved if the visit can continue without state.Slot.
-func (c *connection) openInSlot(state visit.State, request pool.Request, legNumber int) (*pool.Lease, error) {
-	ctx, cancel := context.WithTimeout(c.socket.ctx, c.getVisitTimeout())
-	defer cancel()
-	request.Binding, request.Slot, request.HasWrites = c.binding, state.Slot, state.IsWritten()
-	request.Binding.Leg = legNumber
-	request.IsSlotObsolete = func() bool {
-		status := c.visit.member.GetStatus()
-		return status.HasQuorum && !status.IsPending && status.Slot != state.Slot
-	}
-	for isRetry := false; ; isRetry = true {
-		lease, err := c.server.decoys.OpenInSlot(ctx, request)
-		if errors.Is(err, pool.ErrSlotObsolete) {
-			return nil, errSlotRemoved
-		}
-		isDestroyed := errors.Is(err, visit.ErrSlotGone)
-		if !isDestroyed && !errors.Is(err, pool.ErrSlotUnreachable) {
-			return lease, err
-		}
-		if !isRetry {
-			c.Record(event.Refusal{Request: "visit", Detail: fmt.Sprintf("session %s on decoy %s: %v", state.Slot.SessionID, state.Slot.Decoy, err)})
-		}
-		if c.visit.member.RemoveSlot(state.Slot, isDestroyed) {
-			return nil, errSlotRemoved
-		}
-		// After an agent's restart, a writer that can replace the slot may not have joined it
-		// yet, and a host that has saved the slot may not have connected.
-		if isRetry || !isDestroyed || !sleep.For(ctx, slotListDelay) {
-			if isDestroyed {
-				err = fmt.Errorf("decoy %s does not list the slot", state.Slot.Decoy)
-			}
-			err = fmt.Errorf("%w: %w", visit.ErrLost, err)
-			c.reportVisitRefusal(err)
-			return nil, err
-		}
 	}
 }
 

@@ -83,7 +83,7 @@ func (c *connection) findAccountSlot(mustWait bool) (visit.State, error) {
 	if err != nil {
 		c.reportVisitRefusal(err)
 	}
-	if isLost := state.IsDirty() && !state.HasSlot(); isLost || isLocked && mustWait {
+	if lacksSlot := state.IsWritten() && !state.HasSlot(); lacksSlot || isLocked && mustWait {
 		defer c.visit.member.Release()
 		return c.waitForTurn()
 	}

@@ -39,7 +39,6 @@ const (
 	codeCompleteReboot
 	codeSetRecovery
 	codeCheckFiles
-	codeCreateHistory
 	codeSnapshot
 	codeCheckIdle
 )
@@ -68,7 +67,6 @@ var requestConstructors = [...]func() Request{
 	codeCompleteReboot:   func() Request { return new(CompleteReboot) },
 	codeSetRecovery:      func() Request { return new(SetRecovery) },
 	codeCheckFiles:       func() Request { return new(CheckFiles) },
-	codeCreateHistory:    func() Request { return new(CreateHistory) },
 	codeSnapshot:         func() Request { return new(Snapshot) },
 	codeCheckIdle:        func() Request { return new(CheckIdle) },
 }

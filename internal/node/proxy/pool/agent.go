@@ -118,9 +118,20 @@ func (o *linkObserver) updateAgent(update func(*agentLink)) {
 
 func (o *linkObserver) HandleConnect(client *link.Client) {
 	o.updateAgent(func(a *agentLink) { a.client, o.isFailureLogged = client, false })
+	if o.agent.pool.options.HandleArchiveJob != nil {
+		client.Send(link.FrameArchiveJob, nil)
+	}
 }
 
 func (o *linkObserver) HandleFrame(frame link.Frame) error {
+	if handle := o.agent.pool.options.HandleArchiveJob; frame.Type == link.FrameArchiveJob && handle != nil {
+		var job link.ArchiveJob
+		err := frame.Decode(link.FrameArchiveJob, &job)
+		if err == nil {
+			handle(job)
+		}
+		return err
+	}
 	var status link.Status
 	if err := frame.Decode(link.FrameStatus, &status); err != nil {
 		return err

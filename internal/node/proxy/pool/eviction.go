@@ -14,10 +14,18 @@ func (p *Pool) tryEvictions(ctx context.Context, request Request) (*Lease, error
 	for request.protection = link.ProtectVisits; ; request.protection-- {
 		lease, err := p.tryDecoys(ctx, request)
 		mayRetry := request.needsWholeVM() || p.needsEviction(request, err) && !p.followsDivergence(request)
-		if err == nil || ctx.Err() != nil || request.NeedsFreeSlot || request.protection == link.ProtectNothing || !mayRetry {
+		if err == nil || ctx.Err() != nil || request.NeedsFreeSlot || request.protection == request.getLowestProtection() || !mayRetry {
 			return lease, err
 		}
 	}
+}
+
+// getLowestProtection lets only an escalation close a connected visit.
+func (r Request) getLowestProtection() link.Protection {
+	if r.transfer == link.TransferRestore {
+		return link.ProtectConnections
+	}
+	return link.ProtectNothing
 }
 
 // needsWholeVM applies to the first round, since a free slot is no substitute for a

@@ -34,6 +34,8 @@ type Options struct {
 	GracePeriod time.Duration
 	// TLS authenticates the proxy and the agents.
 	TLS *tls.Config
+	// HandleArchiveJob, if not nil, takes the jobs of agents. It must not block.
+	HandleArchiveJob func(link.ArchiveJob)
 }
 
 // Request describes the decoy that a session needs.
@@ -48,10 +50,9 @@ type Request struct {
 	Speculative bool
 	// Slot is the visit's slot, for OpenInSlot.
 	Slot visit.Slot
-	// IsSlotObsolete, if not nil, ends the retries of OpenInSlot by returning true.
-	IsSlotObsolete func() bool
-	// AccountQuery is as in link.OpenRequest.
-	AccountQuery *protocol.AccountQuery
+	// MinGeneration and AccountQuery are as in link.OpenRequest.
+	MinGeneration uint64
+	AccountQuery  *protocol.AccountQuery
 	// HasWrites ranks a speculative lease as a visit's state.
 	HasWrites bool
 	// NeedsFreeSlot forbids evicting a visit that may have writes, and waiting for a whole machine.
@@ -72,6 +73,7 @@ type Request struct {
 	HandleSuspicion func()
 
 	protection link.Protection
+	transfer   link.Transfer
 }
 
 func (r Request) getClass() class {
@@ -86,18 +88,20 @@ func (r Request) convertFor(target *member) link.OpenRequest {
 		r.Binding.Kernel = nil // its host has the persona
 	}
 	return link.OpenRequest{
-		Decoy:        target.Name,
-		Host:         target.host.Name,
-		Binding:      r.Binding,
-		Epoch:        r.Epoch,
-		Replaceable:  target.Tier == protocol.Cheap,
-		Speculative:  r.Speculative,
-		Protection:   r.protection,
-		Returning:    r.Slot != visit.Slot{},
-		Slot:         r.Slot,
-		AccountQuery: r.AccountQuery,
-		HasWrites:    r.HasWrites,
-		Detachable:   r.Detachable,
+		Decoy:         target.Name,
+		Host:          target.host.Name,
+		Binding:       r.Binding,
+		Epoch:         r.Epoch,
+		Replaceable:   target.Tier == protocol.Cheap,
+		Speculative:   r.Speculative,
+		Protection:    r.protection,
+		Returning:     r.Slot != visit.Slot{},
+		Slot:          r.Slot,
+		AccountQuery:  r.AccountQuery,
+		HasWrites:     r.HasWrites,
+		MinGeneration: r.MinGeneration,
+		Transfer:      r.transfer,
+		Detachable:    r.Detachable,
 	}
 }
 

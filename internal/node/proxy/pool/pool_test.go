@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -143,21 +142,6 @@ func TestRetainedSlotOutlivesItsProxyAndOthersDoNot(t *testing.T) {
 	request.Binding = newRequest(protocol.Full).Binding
 	if _, err := second.OpenInSlot(t.Context(), request); !errors.Is(err, visit.ErrSlotGone) {
 		t.Errorf("another visit got the error %v, expected %v", err, visit.ErrSlotGone)
-	}
-}
-
-func TestOpenInSlotStopsWaitingForAnObsoleteSlot(t *testing.T) {
-	request, attemptCount := newRequest(protocol.Full), 0
-	request.Slot = visit.Slot{Decoy: "full-0", SessionID: "departed"} // A fakeHost never lists its slots.
-	request.IsSlotObsolete = func() bool {
-		attemptCount++
-		return attemptCount == 3
-	}
-	p := startCluster(t, 1).startPool(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	if _, err := p.OpenInSlot(ctx, request); !errors.Is(err, ErrSlotObsolete) || attemptCount != 3 {
-		t.Errorf("OpenInSlot returned %v after %d attempts, expected %v after 3", err, attemptCount, ErrSlotObsolete)
 	}
 }
 

@@ -17,13 +17,10 @@ import (
 // ErrSlotUnreachable reports that a visit's slot may still exist, but does not answer.
 var ErrSlotUnreachable = errors.New("the visit's slot is unreachable")
 
-// ErrSlotObsolete reports that Request.IsSlotObsolete has returned true.
-var ErrSlotObsolete = errors.New("the slot is no longer the visit's")
-
 // OpenInSlot leases a further session in request.Slot, also on a drained decoy. It
 // waits until ctx ends for an agent or a host that is silent, and with
 // request.HasWrites also for an agent that restarts. An error wraps
-// visit.ErrSlotGone, ErrSlotObsolete or ErrSlotUnreachable unless the slot has refused the session.
+// visit.ErrSlotGone or ErrSlotUnreachable unless the slot has refused the session.
 func (p *Pool) OpenInSlot(ctx context.Context, request Request) (*Lease, error) {
 	request.Tier, request.Decoy = protocol.Full, request.Slot.Decoy
 	retry := backoff.Backoff{Minimum: 20 * time.Millisecond, Maximum: time.Second}
@@ -34,10 +31,8 @@ func (p *Pool) OpenInSlot(ctx context.Context, request Request) (*Lease, error) 
 			return lease, nil
 		case link.IsRefusal(err, visit.ErrSlotGone):
 			return nil, visit.ErrSlotGone
-		case errors.Is(ctx.Err(), context.Canceled), !isSilent && errors.Is(err, link.ErrRefused):
+		case errors.Is(context.Cause(ctx), context.Canceled), !isSilent && errors.Is(err, link.ErrRefused):
 			return nil, err
-		case request.IsSlotObsolete != nil && request.IsSlotObsolete():
-			return nil, ErrSlotObsolete
 		case ctx.Err() == nil && (isSilent || request.HasWrites):
 			sleep.For(ctx, retry.RecordFailure())
 		default:
@@ -49,18 +44,25 @@ func (p *Pool) OpenInSlot(ctx context.Context, request Request) (*Lease, error) 
 
 // ChangeSlot returns visit.ErrSlotGone if the slot's agent knows that it is destroyed.
 func (p *Pool) ChangeSlot(ctx context.Context, binding protocol.Binding, slot visit.Slot, action link.SlotAction) error {
-	agent := p.findAgent(slot.Decoy)
-	if agent == nil {
-		return fmt.Errorf("%w: the inventory has no decoy %q", ErrUnavailable, slot.Decoy)
-	}
-	leg, err := p.OpenOnAgent(ctx, agent.node.Name, link.OpenRequest{Decoy: slot.Decoy, Binding: binding, Slot: slot, SlotAction: action, Replaceable: true})
-	switch {
-	case err == nil:
+	leg, err := p.openOnSlotAgent(ctx, link.OpenRequest{Binding: binding, Slot: slot, SlotAction: action})
+	if err == nil {
 		leg.Close()
-	case link.IsRefusal(err, visit.ErrSlotGone):
-		return visit.ErrSlotGone
 	}
 	return err
+}
+
+// openOnSlotAgent returns visit.ErrSlotGone if the agent of request.Slot, or its host, knows that it is destroyed.
+func (p *Pool) openOnSlotAgent(ctx context.Context, request link.OpenRequest) (*link.Leg, error) {
+	request.Decoy, request.Replaceable = request.Slot.Decoy, true
+	agent := p.findAgent(request.Decoy)
+	if agent == nil {
+		return nil, fmt.Errorf("%w: the inventory has no decoy %q", ErrUnavailable, request.Decoy)
+	}
+	leg, err := p.OpenOnAgent(ctx, agent.node.Name, request)
+	if link.IsRefusal(err, visit.ErrSlotGone) {
+		return nil, visit.ErrSlotGone
+	}
+	return leg, err
 }
 
 func (p *Pool) findAgent(decoyName string) *agentLink {

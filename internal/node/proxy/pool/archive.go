@@ -1,0 +1,94 @@
+package pool
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/netip"
+
+	"decoysplice/internal/link"
+	"decoysplice/internal/protocol"
+)
+
+func (p *Pool) openForJob(ctx context.Context, job link.ArchiveJob, request link.OpenRequest) (*link.Leg, error) {
+	request.Binding.Source, request.Binding.Target = netip.AddrPortFrom(job.Key.Source, 0), netip.AddrPortFrom(job.Key.Target, 0)
+	request.Binding.Protocol, request.Slot = job.Key.Protocol, job.Slot
+	return p.openOnSlotAgent(ctx, request)
+}
+
+// OpenSnapshot streams the present state of the idle slot of job until ctx ends. It also returns the slot's generation.
+func (p *Pool) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64) (_ io.Reader, generation uint64, _ error) {
+	leg, err := p.openForJob(ctx, job, link.OpenRequest{Transfer: link.TransferSnapshot, Returning: true, MinGeneration: minGeneration})
+	if err != nil {
+		return nil, 0, err
+	}
+	context.AfterFunc(ctx, func() { leg.Close() })
+	return &link.SnapshotReader{ReadChunk: leg.Read}, leg.GetSlotGeneration(), nil
+}
+
+// ConfirmArchive keeps the slot's agent from repeating job.
+func (p *Pool) ConfirmArchive(ctx context.Context, job link.ArchiveJob) {
+	if leg, err := p.openForJob(ctx, job, link.OpenRequest{SlotAction: link.SlotConfirmArchive, Ticket: job.Ticket}); err == nil {
+		leg.Close()
+	}
+}
+
+// IsSilent reports whether decoyName is unreachable, or has left a probe unanswered. It starts a probe.
+func (p *Pool) IsSilent(decoyName string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target := p.members[decoyName]
+	if target == nil || !target.available {
+		return true
+	}
+	target.host.health.observeRequest()
+	return target.host.health.isSilent.Load()
+}
+
+// RestoreSlot returns the lease of a new slot with the state of a snapshot. It calls openSnapshot once a host
+// is ready for it, and reportProgress whenever the wait for that has advanced. An error wraps ErrUnavailable
+// if no host has tried the snapshot.
+func (p *Pool) RestoreSlot(ctx context.Context, binding protocol.Binding, openSnapshot func() io.ReadCloser, reportProgress func()) (*Lease, error) {
+	lease, err := p.Open(ctx, Request{Tier: protocol.Full, Binding: binding, transfer: link.TransferRestore})
+	if err != nil {
+		if link.IsRefusal(err, link.ErrRestoreQueued) {
+			reportProgress()
+		}
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { lease.Close() })()
+	if err = waitForEndMarker(lease, reportProgress); err == nil {
+		err = writeSnapshot(lease, openSnapshot())
+	}
+	if err == nil {
+		err = waitForEndMarker(lease, reportProgress)
+	}
+	if err != nil {
+		lease.Close()
+		return nil, fmt.Errorf("restore on decoy %s: %w", lease.Decoy(), err)
+	}
+	return lease, nil
+}
+
+func waitForEndMarker(lease *Lease, reportProgress func()) error {
+	for {
+		message, err := lease.Read()
+		if err != nil {
+			return err
+		}
+		if reportProgress(); message.Has(protocol.End) {
+			return nil
+		}
+	}
+}
+
+// writeSnapshot leaves an error of lease to its next Read, which has the host's reason.
+func writeSnapshot(lease *Lease, snapshot io.ReadCloser) error {
+	defer snapshot.Close()
+	for {
+		chunk, err := link.ReadSnapshotChunk(snapshot)
+		if err != nil || lease.Write(chunk) != nil || chunk.Has(protocol.End) {
+			return err
+		}
+	}
+}

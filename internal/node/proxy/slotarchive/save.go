@@ -1,0 +1,106 @@
+// Package slotarchive keeps a copy of each departed visit's slot at the visit's owners, and continues
+// the visit from that copy when the slot's host is lost. It never reads an archive.
+//
+// A visit is dirty or clean. Each connection makes it dirty after its session has opened in the slot,
+// and before its first output. Only an Archiver makes it clean: it reads the visit's state, takes a snapshot
+// while the slot has no session, and commits that if no connection has made the visit dirty since the read.
+// A clean visit has therefore seen nothing that its archive lacks. Only a clean visit gets another slot,
+// after which no connection can make it dirty in the old one, and so none is answered there.
+package slotarchive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"decoysplice/internal/link"
+	"decoysplice/internal/visit"
+)
+
+const (
+	// jobLimit bounds the jobs that run on one proxy. An agent repeats the others.
+	jobLimit = 256
+	// jobTimeout allows for a slot's whole disk.
+	jobTimeout = 5 * time.Minute
+)
+
+// Sources reaches the slots of jobs. Its methods are those of pool.Pool.
+type Sources interface {
+	OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGeneration uint64) (_ io.Reader, generation uint64, _ error)
+	ConfirmArchive(ctx context.Context, job link.ArchiveJob)
+}
+
+// Archiver runs the jobs that agents send to a proxy. It is safe for concurrent use.
+type Archiver struct {
+	ctx         context.Context
+	visits      *visit.Client
+	sources     Sources
+	countResult func(result string)
+	warnings    rate.Sometimes
+
+	mutex   sync.Mutex
+	running map[link.ArchiveJob]bool
+}
+
+// NewArchiver returns an archiver whose jobs end with ctx. It calls countResult with "saved" or "failed" after each attempt.
+func NewArchiver(ctx context.Context, visits *visit.Client, sources Sources, countResult func(result string)) *Archiver {
+	return &Archiver{
+		ctx: ctx, visits: visits, sources: sources, countResult: countResult,
+		warnings: rate.Sometimes{Interval: 10 * time.Second}, running: map[link.ArchiveJob]bool{},
+	}
+}
+
+// StartJob does not block.
+func (a *Archiver) StartJob(job link.ArchiveJob) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.running[job] || len(a.running) >= jobLimit {
+		return
+	}
+	a.running[job] = true
+	go func() {
+		a.runJob(job)
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		delete(a.running, job)
+	}()
+}
+
+func (a *Archiver) runJob(job link.ArchiveJob) {
+	ctx, cancel := context.WithTimeout(a.ctx, jobTimeout)
+	defer cancel()
+	switch err := a.saveSlot(ctx, job); {
+	case err == nil, errors.Is(err, visit.ErrSlotGone):
+		a.sources.ConfirmArchive(ctx, job)
+	case errors.Is(err, visit.ErrConflict), link.IsRefusal(err, link.ErrSlotInUse): // The visit has returned.
+	default:
+		a.countResult("failed")
+		a.warnings.Do(func() {
+			slog.Warn("a departed visit's slot has no archive yet", "decoy", job.Slot.Decoy, "session", job.Slot.SessionID, "error", err)
+		})
+	}
+}
+
+// saveSlot also succeeds if the visit needs no archive of the slot.
+func (a *Archiver) saveSlot(ctx context.Context, job link.ArchiveJob) error {
+	member := a.visits.Observe(job.Key)
+	defer member.Leave()
+	basis, err := member.ReadCommittedState(ctx)
+	if err != nil || basis.Slot != job.Slot || !basis.IsDirty() {
+		return err
+	}
+	snapshot, generation, err := a.sources.OpenSnapshot(ctx, job, basis.GetSlotGeneration())
+	if err != nil {
+		return err
+	}
+	member.RaiseSlotGeneration(job.Slot, generation)
+	if err = member.SaveArchive(ctx, basis, snapshot); err == nil {
+		a.countResult("saved")
+	}
+	return err
+}
