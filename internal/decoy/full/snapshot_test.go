@@ -120,7 +120,7 @@ func TestDatabaseContinuesFromASnapshotOnAnotherHost(t *testing.T) {
 	}{
 		{"postgres", "postgres", []step{
 			{
-				[]string{"CREATE TABLE t (id serial, v int)", "SET synchronous_commit = off; INSERT INTO t (v) VALUES (7)"},
+				[]string{"CREATE TABLE t (id serial, v int)", "SET synchronous_commit = off", "INSERT INTO t (v) VALUES (7)"},
 				"INSERT INTO t (v) SELECT v FROM t RETURNING id * v", "^14$",
 			},
 			{[]string{"CREATE UNLOGGED TABLE u AS SELECT 8"}, "TABLE u", "^8$"},

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +42,20 @@ func (l *leaseTable) sendArchiveJob(job link.ArchiveJob) {
 	if control := l.archivers.selectProxy(); control != nil {
 		control.Send(link.FrameArchiveJob, job)
 	}
+}
+
+func (d *decoyState) countUnarchivedSlotsLocked() (count int) {
+	if d.Tier != protocol.Full {
+		return 0
+	}
+	for _, slots := range []iter.Seq[*slot]{maps.Keys(d.slots), maps.Values(d.host.suspendedSlots)} {
+		for target := range slots {
+			if target.decoy == d && target.isRetained && !target.isReplaceable && (target.state != slotIdle || target.archive.isPending()) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // archiverSet holds the links of the proxies that accept jobs. It is safe for concurrent use.

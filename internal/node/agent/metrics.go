@@ -44,6 +44,7 @@ func (a *Agent) RegisterMetrics(m *monitor.Monitor) {
 	addTierSum("leases_limit", "Sum of the decoys' session limits.", func(member *decoyState) int { return member.getSlotLimit() })
 	addTierSum("slots_idle", "Slots that are kept for a visit with no connection, in memory or on disk.", func(member *decoyState) int { return member.stateCounts[slotIdle] + member.suspendedCount })
 	addTierSum("slots_suspended", "Idle slots that are on their host's disk.", func(member *decoyState) int { return member.suspendedCount })
+	addTierSum("slots_unarchived", "Slots of visits that may have writes, and are connected or wait for their archive.", (*decoyState).countUnarchivedSlotsLocked)
 	addHostFlag("host_slots_unknown", "1 if the full host may have idle slots that it has not listed.", (*hostState).hasUnknownSlotsLocked)
 	addHostFlag("host_draining", "1 if the virtual machine waits for its visits to end before a reset.", func(host *hostState) bool { return host.phase == phaseDraining })
 	addHostFlag("host_clean", "1 if the whole virtual machine is ready for a visit.", func(host *hostState) bool {

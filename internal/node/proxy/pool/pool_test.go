@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"

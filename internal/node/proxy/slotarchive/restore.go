@@ -14,7 +14,7 @@ import (
 const (
 	// A login whose slot is silent begins a restore after restoreDelay, and switches to it after
 	// switchDelay. A host that answers before then keeps the visit, with its running programs.
-	restoreDelay, switchDelay = 200 * time.Millisecond, 1250 * time.Millisecond
+	restoreDelay, switchDelay = 200 * time.Millisecond, time.Second
 	// silencePollInterval spaces the checks of a host and of the visit's state.
 	silencePollInterval = 50 * time.Millisecond
 	// attemptLimit is the number of failed restores at which a login gives the archive up.
