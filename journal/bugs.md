@@ -37,8 +37,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [bounds-6](bugs/bounds-6.md) | the log names another command than the up arrow ran |  |
 | [clientside-3](bugs/clientside-3.md) | a terminal that ends on an emulator leaves no history file |  |
-| [drivers-2](bugs/drivers-2.md) | a handoff changes the node and clock sequence of MariaDB's `uuid()` |  |
-| [drivers-3](bugs/drivers-3.md) | `backend_start` is the time of the replay, not of the login |  |
 | [drivers-6](bugs/drivers-6.md) | a copy sends Ctrl-C before a `cd` that follows slow programs and a second sleep |  |
 | [drivers-7](bugs/drivers-7.md) | on an overloaded host, a replayed Ctrl-C discards a line that `cat` had written |  |
 | [echoes-1](bugs/echoes-1.md) | a replay runs a pasted line that the emulator skipped after Ctrl-C |  |
@@ -189,6 +187,8 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [credits-6](bugs/credits-6.md) | a key that forces `internal-sftp` with arguments gets no SFTP |  |
 | [credits-7](bugs/credits-7.md) | psycopg's pipeline hangs over TLS |  |
 | [drivers-1](bugs/drivers-1.md) | an upload on stdin is named after the command's first redirection |  |
+| [drivers-2](bugs/drivers-2.md) | a handoff changes the node and clock sequence of MariaDB's `uuid()` |  |
+| [drivers-3](bugs/drivers-3.md) | `backend_start` is the time of the replay, not of the login |  |
 | [drivers-4](bugs/drivers-4.md) | a temporary table named `text` prevented the handoff |  |
 | [drivers-5](bugs/drivers-5.md) | Ctrl-C in a redirected brace group changed the file in a replay |  |
 | [echoes-3](bugs/echoes-3.md) | a refusal hides the only logged copy of an earlier file |  |

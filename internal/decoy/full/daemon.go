@@ -3,7 +3,6 @@ package full
 import (
 	"context"
 	"crypto/ed25519"
-	"debug/elf"
 	"embed"
 	"encoding/pem"
 	"errors"
@@ -50,6 +49,8 @@ type daemon struct {
 	defaultLogin string
 	// accountScript is optional. It prints the credentials of LOGIN_USER for ReadAccount.
 	accountScript string
+	// uuidScript is optional. It prints a result of uuid().
+	uuidScript string
 }
 
 //go:embed scripts
@@ -66,7 +67,7 @@ var (
 		debianPackage: "mariadb-server", programPattern: "/usr/sbin/mariadbd", user: "mysql", port: 3306,
 		templateScript: "mariadb-template.sh", startScript: "mariadb-start.sh", clientScript: "mariadb-client.sh",
 		accountScript: "mariadb-account.sh", loginScript: "mariadb-login.sh", defaultLogin: "root",
-		stopScript: "mariadb-stop.sh", resumeScript: "mariadb-start.sh", rebootScript: "mariadb-reboot.sh",
+		stopScript: "mariadb-stop.sh", resumeScript: "mariadb-start.sh", rebootScript: "mariadb-reboot.sh", uuidScript: "mariadb-uuid.sh",
 	}
 	openSSHDaemon = daemon{
 		debianPackage: "openssh-server", programPattern: "/usr/sbin/sshd", user: "root", port: 22,
@@ -87,7 +88,7 @@ type installedDaemon struct {
 	program     string
 	environment []string
 	privateKey  []byte
-	variables   []elf.Symbol
+	symbols     programSymbols
 }
 
 // findProgram returns the path of the newest installed version.
@@ -108,12 +109,12 @@ func (d *daemon) locate(files fs.FS, adapter protocol.Adapter) (*installedDaemon
 	if err != nil {
 		return nil, fmt.Errorf("generate login key: %w", err)
 	}
-	variables, err := findIdentityVariables(files, program)
+	symbols, err := readProgramSymbols(files, program)
 	if err != nil {
 		return nil, fmt.Errorf("read the symbols of %s: %w", program, err)
 	}
 	return &installedDaemon{
-		variables:   variables,
+		symbols:     symbols,
 		daemon:      d,
 		adapter:     adapter,
 		program:     program,

@@ -2,12 +2,15 @@ package full
 
 import (
 	"context"
+	"crypto/sha256"
 	"database/sql"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/jackc/pgx/v5"
@@ -126,4 +129,24 @@ func TestMachineGoesOnWithoutAMissingServer(t *testing.T) {
 		t.Fatalf("Acquire returned %v, expected ErrUnavailable", err)
 	}
 	expectMatch(t, err.Error(), "/usr/sbin/absent-server is missing; install the package absent-package")
+}
+
+// A running server keeps the last 17 characters of uuid().
+func TestMariaDBContinuesTheUUIDsOfTheEmulator(t *testing.T) {
+	t.Parallel()
+	binding := newBinding("mysql", "root")
+	binding.BootTime = time.Unix(1_700_000_000, 0)
+	database := openDatabase(t, startMachine(t, newDatabaseOptions(t, "mysql")), binding)
+	digest := sha256.Sum256([]byte("web-071700000000"))
+	for range 2 {
+		expectMatch(t, database.queryText("SELECT uuid()"), fmt.Sprintf("^.{19}%02x%02x-%x$", digest[0]&0x3f|0x80, digest[1], digest[2:8]))
+	}
+}
+
+func TestBackendStartIsTheTimeOfTheAttackersConnection(t *testing.T) {
+	t.Parallel()
+	binding := newBinding("postgres", "postgres")
+	database := openDatabase(t, startMachine(t, newDatabaseOptions(t, "postgres")), binding)
+	actual := database.queryText("SELECT extract(epoch FROM backend_start)::bigint::text FROM pg_stat_activity WHERE pid = pg_backend_pid()")
+	expectMatch(t, actual, fmt.Sprint("^", binding.StartTime.Unix(), "$"))
 }

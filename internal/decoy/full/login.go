@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"sync"
 	"time"
@@ -123,5 +124,11 @@ func (s *sandboxSlot) connectServer(ctx context.Context, server protocol.Server)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", d.program, err)
 	}
-	return connectAdapter(ctx, d.adapter, conn, server)
+	session, err := connectAdapter(ctx, d.adapter, conn, server)
+	if _, hasBackends := d.symbols.variables[backendEntryName]; hasBackends && err == nil {
+		if err := d.setBackendStart(s.sandbox, server.Binding); err != nil { // the server may have refused the login
+			slog.Debug("backend_start is the time of the replay", "error", err)
+		}
+	}
+	return session, err
 }

@@ -73,6 +73,11 @@ func startSandboxService(options Options, server *daemon, adapter protocol.Adapt
 			sizes = poolSizes{reserve: (count + 7) / 8, spare: count / 4, limit: serverPoolLimit}
 		}
 	}
+	var search sync.WaitGroup
+	defer search.Wait()
+	if server != nil && server.uuidScript != "" {
+		search.Go(func() { s.daemon.addUUIDSuffix(s.options) })
+	}
 	s.pool, err = newWarmPool(sizes, func(ctx context.Context) (*sandboxSlot, error) { return s.startSlot(ctx, s.options) })
 	return s, err
 }

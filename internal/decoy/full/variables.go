@@ -3,6 +3,7 @@ package full
 import (
 	"debug/elf"
 	"encoding/binary"
+	"errors"
 	"io"
 	"io/fs"
 	"time"
@@ -15,13 +16,14 @@ import (
 // serverStartDelay is the time from a host's boot to the start of its database.
 const serverStartDelay = 4217 * time.Millisecond
 
-// identityVariables lists the exported variables in which a server keeps what it read
+// identityVariables lists the variables in which a server keeps what it read
 // from its host at its start, which precedes the binding.
 var identityVariables = map[string]func(protocol.Binding) []byte{
 	"glob_hostname":     func(binding protocol.Binding) []byte { return []byte(binding.Hostname + "\x00") },
 	"global_thread_id":  encodeLastConnectionID,
 	"server_start_time": encodeMariaDBStartTime,
 	"flush_status_time": encodeMariaDBStartTime,
+	uuidSuffixName:      mysql.GetUUIDSuffix,
 	"PgStartTime":       encodePostgresStartTime,
 	"PgReloadTime":      encodePostgresStartTime,
 }
@@ -37,39 +39,59 @@ func encodeLastConnectionID(binding protocol.Binding) []byte {
 }
 
 func encodePostgresStartTime(binding protocol.Binding) []byte {
-	epoch := time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
-	return binary.NativeEndian.AppendUint64(nil, uint64(binding.BootTime.Add(serverStartDelay).Sub(epoch).Microseconds()))
+	return encodePostgresTime(binding.BootTime.Add(serverStartDelay))
 }
 
-// findIdentityVariables returns those of identityVariables that program exports.
-func findIdentityVariables(files fs.FS, program string) (symbols []elf.Symbol, err error) {
+func encodePostgresTime(value time.Time) []byte {
+	epoch := time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+	return binary.NativeEndian.AppendUint64(nil, uint64(value.Sub(epoch).Microseconds()))
+}
+
+// programSymbols is empty for an executable that is not position-independent.
+type programSymbols struct {
+	// variables holds those of identityVariables, and of a PostgreSQL backend, that have been found.
+	variables map[string]elf.Symbol
+	// zeroedSection is .bss.
+	zeroedSection elf.SectionHeader
+}
+
+func readProgramSymbols(files fs.FS, program string) (programSymbols, error) {
+	symbols := programSymbols{variables: map[string]elf.Symbol{}}
 	file, err := files.Open(program[1:])
 	if err != nil {
-		return nil, err
+		return symbols, err
 	}
 	defer file.Close()
 	executable, err := elf.NewFile(file.(io.ReaderAt))
 	if err != nil || executable.Type != elf.ET_DYN {
-		return nil, err
+		return symbols, err
+	}
+	if section := executable.Section(".bss"); section != nil {
+		symbols.zeroedSection = section.SectionHeader
 	}
 	exported, err := executable.DynamicSymbols()
 	for _, symbol := range exported {
-		if identityVariables[symbol.Name] != nil {
-			symbols = append(symbols, symbol)
+		if identityVariables[symbol.Name] != nil || symbol.Name == backendStartName || symbol.Name == backendEntryName {
+			symbols.variables[symbol.Name] = symbol
 		}
 	}
 	return symbols, err
 }
 
 func (d *installedDaemon) setIdentityVariables(box *sandbox.Sandbox, binding protocol.Binding) error {
-	values := map[uint64][]byte{}
-	for _, symbol := range d.variables {
-		if value := identityVariables[symbol.Name](binding); uint64(len(value)) <= symbol.Size {
-			values[symbol.Value] = value
-		}
-	}
-	if len(values) == 0 {
+	if len(d.symbols.variables) == 0 {
 		return nil
 	}
-	return box.WriteVariables(d.program, values)
+	memory, err := box.OpenMemory(d.program, "")
+	if err != nil {
+		return err
+	}
+	defer memory.Close()
+	for name, encodeValue := range identityVariables {
+		if symbol, value := d.symbols.variables[name], encodeValue(binding); uint64(len(value)) <= symbol.Size {
+			_, writeErr := memory.WriteAt(value, memory.BaseAddress+int64(symbol.Value))
+			err = errors.Join(err, writeErr)
+		}
+	}
+	return err
 }

@@ -1,7 +1,6 @@
 package mysql
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"strconv"
 	"strings"
@@ -132,6 +131,6 @@ func evaluateLiteral(literal sql.Token) (result, bool) {
 func (s *session) generateUUID() string {
 	const gregorianOffset = 122192928000000000
 	ticks := uint64(time.Now().UnixNano()/100) + gregorianOffset
-	host := sha256.Sum256(fmt.Append(nil, s.binding.Hostname, s.binding.BootTime.Unix()))
-	return fmt.Sprintf("%08x-%04x-1%03x-%02x%02x-%x", uint32(ticks), uint16(ticks>>32), ticks>>48, host[0]&0x3f|0x80, host[1], host[2:8])
+	suffix := mysql.GetUUIDSuffix(s.binding)
+	return fmt.Sprintf("%08x-%04x-1%03x-%x-%x", uint32(ticks), uint16(ticks>>32), ticks>>48, suffix[:2], suffix[2:])
 }
