@@ -55,9 +55,12 @@ func (c *Client) RunRepairs(ctx context.Context, getRank func() int) {
 	r.workers.Go(func() { r.copyBlobs(ctx) })
 	retry := backoff.Backoff{Minimum: 100 * time.Millisecond, Maximum: time.Minute}
 	var retryTimer <-chan time.Time
+	// Further rounds find a blob that an owner had confirmed before its failure, and that was committed after the first.
+	var followUpDelays []time.Duration
 	for r.due.notify(); ctx.Err() == nil; {
 		select {
 		case <-r.due:
+			followUpDelays = []time.Duration{5 * time.Second, leaveTimeout}
 		case <-retryTimer:
 		case <-ctx.Done():
 		}
@@ -78,10 +81,10 @@ func (c *Client) RunRepairs(ctx context.Context, getRank func() int) {
 		copies, isComplete := c.repairRecords(ctx)
 		r.plan.Store(&copies)
 		r.planned.notify()
-		if retryTimer = nil; isComplete {
-			retry.RecordSuccess()
-		} else {
+		if retryTimer = nil; !isComplete {
 			retryTimer = time.After(retry.RecordFailure())
+		} else if retry.RecordSuccess(); len(followUpDelays) > 0 {
+			retryTimer, followUpDelays = time.After(followUpDelays[0]), followUpDelays[1:]
 		}
 	}
 }
