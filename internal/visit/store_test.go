@@ -36,7 +36,7 @@ func TestConfirmedChangeSurvivesAPowerLossOfTheOnlyOwner(t *testing.T) {
 }
 
 func TestDamagedStoreIsReplaced(t *testing.T) {
-	for _, size := range []int{0, 2 * os.Getpagesize()} {
+	for _, size := range []int{0, 100, os.Getpagesize(), 2*os.Getpagesize() - 1, 2 * os.Getpagesize()} {
 		for _, isZeroFilled := range []bool{false, true} {
 			directory := t.TempDir()
 			path := filepath.Join(directory, storeFileName)
@@ -49,6 +49,21 @@ func TestDamagedStoreIsReplaced(t *testing.T) {
 			if restarted.OpenStore(directory)(); restarted.store == nil {
 				t.Errorf("a store with %d intact bytes was not replaced", size)
 			}
+		}
+	}
+}
+
+func TestStoreWithARecordThatDoesNotDecodeIsReplaced(t *testing.T) {
+	for _, record := range []string{`{"key":`, `{"key":7}`, `{"key":{"Source":"198.18"}}`} {
+		directory, d := t.TempDir(), NewDirectory(returnTTL)
+		closeStore := d.OpenStore(directory)
+		testenv.RequireNoError(t, d.store.updateDatabase(func(transaction *bbolt.Tx) error {
+			return transaction.Bucket(bucketName).Put([]byte("key"), []byte(record))
+		}))
+		closeStore()
+		restarted := NewDirectory(returnTTL)
+		if restarted.OpenStore(directory)(); restarted.store == nil {
+			t.Errorf("a store with the record %s was not replaced", record)
 		}
 	}
 }

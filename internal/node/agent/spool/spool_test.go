@@ -166,6 +166,20 @@ func TestReadableEventsOfADamagedFileAreLogged(t *testing.T) {
 	requireForwarded(t, Open(directory, cluster.NewWriter("agent")), cluster, bulkEventCount-damagedCount)
 }
 
+func TestTruncatedFileIsReplaced(t *testing.T) {
+	for _, size := range []int{100, os.Getpagesize(), 2*os.Getpagesize() - 1} {
+		cluster, directory := capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b"}}), t.TempDir()
+		storeBulkEvents(t, directory)
+		testenv.RequireNoError(t, os.Truncate(filepath.Join(directory, fileName), int64(size)))
+		s := Open(directory, cluster.NewWriter("agent"))
+		appendEvents(t, s)
+		requireForwarded(t, s, cluster, eventCount)
+		if _, err := os.Stat(filepath.Join(directory, fileName+".damaged")); err != nil {
+			t.Errorf("a file of %d bytes was not replaced: %v", size, err)
+		}
+	}
+}
+
 // The shared lock of a reader prevents only an opening for writes.
 func TestEventsOfAReadOnlyFileAreLogged(t *testing.T) {
 	cluster, directory := capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b"}}), t.TempDir()
