@@ -181,8 +181,6 @@ type Binding struct {
 	HasExternalMachines bool `json:"has_external_machines,omitempty"`
 	// HasRealServers is set if the session may be handed off to a bundled slot that runs OpenSSH.
 	HasRealServers bool `json:"has_real_servers,omitempty"`
-	// EarlierLogins is set if a new machine must show earlier connections of the visit.
-	EarlierLogins *EarlierLogins `json:"earlier_logins,omitempty"`
 	// Kernel is set for SSH on a full machine, if the persona has one.
 	Kernel *Kernel `json:"kernel,omitempty"`
 	// HostKeys is set only for a whole machine.

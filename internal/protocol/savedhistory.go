@@ -11,7 +11,7 @@ import (
 
 const historyTextPrefix, historyResetType = "history=", "history_reset"
 
-// SavedHistorySizeLimit bounds the total History of an EarlierLogins.
+// SavedHistorySizeLimit bounds the history that a reply reports.
 const SavedHistorySizeLimit = 4 << 10
 
 // SavedHistory is the .bash_history with which a new machine starts. It has no file for an empty Content.
@@ -25,33 +25,6 @@ type HistoryHost interface {
 	GetSavedHistory() string
 	// IsOnFullMachine reports whether bash, which reads the current file, recalls the lines. It takes no lock.
 	IsOnFullMachine() bool
-}
-
-// GetHistory joins the histories of user's logins.
-func (l *EarlierLogins) GetHistory(user string) (history SavedHistory) {
-	for _, login := range l.List() {
-		if login.User == user && login.History != "" {
-			history = SavedHistory{TrimHistory(history.Content+login.History, SavedHistorySizeLimit), time.UnixMilli(login.EndTime)}
-		}
-	}
-	return history
-}
-
-// moveHistory merges the History of entries[index] into an adjacent login of its user.
-func moveHistory(entries []EarlierLogin, index int) {
-	source := entries[index]
-	for later := index + 1; later < len(entries); later++ {
-		if entries[later].User == source.User && entries[later].History != "" {
-			entries[later].History = source.History + entries[later].History
-			return
-		}
-	}
-	for earlier := index - 1; earlier >= 0; earlier-- {
-		if entries[earlier].User == source.User {
-			entries[earlier].History += source.History
-			return
-		}
-	}
 }
 
 // TrimHistory returns the last lines of history that fit in sizeLimit and in bash's HISTFILESIZE.

@@ -2,6 +2,7 @@ package visit
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -56,8 +57,6 @@ type Status struct {
 	IsFenced bool
 	// IsContended is set while the member holds the token and another asks for it.
 	IsContended bool
-	// IsLocked is set while another member holds the token of a split visit.
-	IsLocked bool
 	// IsAlone is set while the member holds the token of a split visit that has no slot and no other session.
 	IsAlone bool
 	// AppendedVersion is that of the member's latest committed delta.
@@ -141,38 +140,29 @@ func (m *Member) Resume(epoch uint32) {
 // Fence keeps the visit, and ends the effect of the session's owners below epoch on it.
 func (m *Member) Fence(epoch uint32) {
 	m.update(func() {
-		m.keepsVisit = true
-		m.fenceLocked(epoch)
+		m.session.Epoch, m.keepsVisit = epoch, true
+		m.proposeLocked(func(state *State) { state.addMove(m.session) })
 	})
 }
 
-// TakeOverWrites is Fence and Hold for a proxy that may fail to restore the session's
-// writes, and so does not keep the visit yet.
-func (m *Member) TakeOverWrites(epoch uint32) {
-	m.update(func() {
-		m.holdLocked()
-		m.fenceLocked(epoch)
-	})
-}
-
-func (m *Member) fenceLocked(epoch uint32) {
-	m.session.Epoch = epoch
-	m.proposeLocked(func(state *State) { state.addMove(m.session) })
+// WaitForChanges returns the state once a majority of the owners has decided on the
+// member's changes. It fails if the session has a later owner.
+func (m *Member) WaitForChanges(ctx context.Context) (State, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.waitUntilLocked(ctx, func() bool { return !m.status.IsPending })
+	switch {
+	case m.status.IsPending:
+		return State{}, ErrNoQuorum
+	case m.status.IsFenced:
+		return State{}, errors.New("the session has moved to another proxy")
+	}
+	return m.status.State, nil
 }
 
 // CanPublish is false if another session has written, or uses the visit's slot.
 func (s State) CanPublish(sessionID string) bool {
 	return !s.HasOtherWriter(sessionID) && (!s.HasSlot() || s.Slot.SessionID == sessionID && !s.IsShared)
-}
-
-// PublishSlot makes next, which has all of the session's writes, the visit's slot if
-// State.CanPublish permits that.
-func (m *Member) PublishSlot(next Slot) {
-	m.propose(func(state *State) {
-		if state.CanPublish(m.session.SessionID) {
-			state.Slot, state.Backup, state.MissingSlot = next, Backup{}, Slot{}
-		}
-	})
 }
 
 // RemoveSlot reports that previous cannot be used. It reports false, and changes
@@ -195,7 +185,7 @@ func (m *Member) RemoveSlot(previous Slot, isDestroyed bool) (isRecoverable bool
 	return isRecoverable
 }
 
-// RestoreSlot undoes RemoveSlot, unless the writer has published or written since.
+// RestoreSlot undoes RemoveSlot, unless the writer has set another slot since.
 func (m *Member) RestoreSlot(found Slot) {
 	m.propose(func(state *State) {
 		if state.MissingSlot == found {
@@ -205,18 +195,11 @@ func (m *Member) RestoreSlot(found Slot) {
 }
 
 // Hold asks for the token without waiting, for a session that already runs on the cheap tier.
-func (m *Member) Hold() { m.update(m.holdLocked) }
-
-func (m *Member) holdLocked() { m.intent, m.owesRelease = intentHold, false }
+func (m *Member) Hold() { m.update(func() { m.intent, m.owesRelease = intentHold, false }) }
 
 // MarkShared reports that used is no longer private to the session that has published it.
 func (m *Member) MarkShared(used Slot) {
 	m.propose(func(state *State) { state.IsShared = state.IsShared || state.Slot == used })
-}
-
-// RecordLogin lets a later machine of the visit show login.
-func (m *Member) RecordLogin(login protocol.EarlierLogin) {
-	m.propose(func(state *State) { state.Logins.Update(login) })
 }
 
 // MarkSplit precedes the Release of a member that stays on the cheap tier.
@@ -230,30 +213,6 @@ func (m *Member) EndSplit() {
 func (m *Member) isAloneLocked() bool {
 	return m.record.IsSplit && !m.record.HasSlot() && m.intent == intentHold &&
 		m.hasQuorumLocked(func(owner *ownerLink) bool { return owner.isPassed() && owner.view.IsAlone })
-}
-
-// MarkWritten makes the session a writer if used is the visit's slot.
-func (m *Member) MarkWritten(used Slot) {
-	m.propose(func(state *State) {
-		if state.Slot == used {
-			state.addWriter(m.session.SessionID)
-		}
-	})
-}
-
-// WithdrawSlot is Hold for a session with a write that no slot has. Unless another
-// has written, it makes the session the writer of a visit without a slot. backup,
-// unless it is zero, has the session's replies so far.
-func (m *Member) WithdrawSlot(backup Backup) {
-	m.update(func() {
-		m.holdLocked()
-		m.proposeLocked(func(state *State) {
-			if !state.HasOtherWriter(m.session.SessionID) {
-				state.Writer, state.Slot, state.IsShared, state.Backup = m.session.SessionID, Slot{}, false, backup
-				state.MissingSlot = Slot{}
-			}
-		})
-	})
 }
 
 // Release passes the token on, after the pending changes.
@@ -305,7 +264,6 @@ func (m *Member) synchronizeLocked() {
 		State: m.predictStateLocked(), IsPending: m.isPendingLocked(), IsFenced: m.record.isFenced(m.session),
 		HasQuorum:       m.hasQuorumLocked((*ownerLink).isAvailable),
 		IsContended:     m.intent == intentHold && slices.ContainsFunc(m.owners, (*ownerLink).isContended),
-		IsLocked:        m.record.IsSplit && slices.ContainsFunc(m.owners, (*ownerLink).isLocked),
 		IsAlone:         m.isAloneLocked(),
 		AppendedVersion: m.appends.appendedVersion, AppendErr: m.appends.err, QueuedBytes: m.appends.queuedBytes, RemainingBytes: m.getRemainingBytesLocked(),
 	}

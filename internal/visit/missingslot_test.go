@@ -8,15 +8,14 @@ import (
 	"decoysplice/internal/base/testenv"
 )
 
-func TestMissingSlotIsRestoredOnlyWithoutALaterWrite(t *testing.T) {
+func TestMissingSlotIsRestoredOnlyWithoutALaterOne(t *testing.T) {
 	replacement := Slot{Decoy: "full-2", SessionID: testSlot.SessionID, Leg: 1}
 	for name, test := range map[string]struct {
 		changeVisit func(writer *Member)
 		expected    Slot
 	}{
-		"no change":          {changeVisit: func(*Member) {}, expected: testSlot},
-		"write without slot": {changeVisit: func(writer *Member) { writer.WithdrawSlot(Backup{}) }},
-		"another slot":       {changeVisit: func(writer *Member) { writer.PublishSlot(replacement) }, expected: replacement},
+		"no change":    {changeVisit: func(*Member) {}, expected: testSlot},
+		"another slot": {changeVisit: func(writer *Member) { writer.SetSlot(replacement, 0) }, expected: replacement},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -30,8 +29,8 @@ func TestMissingSlotIsRestoredOnlyWithoutALaterWrite(t *testing.T) {
 				}
 				_, err := writer.Enter(t.Context())
 				testenv.RequireNoError(t, err)
-				writer.PublishSlot(testSlot)
-				writer.MarkWritten(testSlot)
+				writer.SetSlot(testSlot, 0)
+				writer.MarkDirty(testSlot)
 				commitChanges()
 				if !writer.RemoveSlot(testSlot, true) || commitChanges().HasSlot() {
 					t.Fatal("RemoveSlot kept the slot of a connected writer")

@@ -292,18 +292,11 @@ func (c *modelConnection) appendDeltas() error {
 		}
 	}
 	for firstIndex < len(c.writes) {
-		status := c.member.GetStatus()
-		if confirmedCount := int(status.AppendedVersion); confirmedCount > firstIndex {
-			c.observe(c.writes[:confirmedCount], 0)
-			firstIndex = confirmedCount
-			continue
-		}
-		if err := errors.Join(status.AppendErr, c.ctx.Err()); err != nil {
+		firstIndex++
+		if err := c.member.WaitForVersion(c.ctx, uint64(firstIndex)); err != nil {
 			return err
 		}
-		c.member.mutex.Lock()
-		c.member.waitUntilLocked(c.ctx, func() bool { return c.member.status != status })
-		c.member.mutex.Unlock()
+		c.observe(c.writes[:firstIndex], 0)
 	}
 	return nil
 }
@@ -323,6 +316,9 @@ func (c *modelConnection) runInSlot(state State) (isEnded bool, err error) {
 			slot.connectionCount++
 		}
 	})
+	if slot == nil && state.HasArchive() && !state.IsDirty() {
+		return false, c.restoreArchive(state)
+	}
 	if slot == nil {
 		if !c.member.RemoveSlot(state.Slot, true) {
 			return true, ErrLost

@@ -102,8 +102,8 @@ func waitForDecision(m *Member) Status {
 func (p *testProxy) startWriter(t *testing.T) *Member {
 	m, _, err := p.enterVisit(testSlot.SessionID)
 	testenv.RequireNoError(t, err)
-	m.WithdrawSlot(Backup{})
-	m.PublishSlot(testSlot)
+	m.SetSlot(testSlot, 0)
+	m.MarkDirty(testSlot)
 	waitForDecision(m)
 	return m
 }
@@ -130,18 +130,16 @@ func (h *writeHistory) runWriter(t *testing.T, p *testProxy, sessionID string) {
 	}
 	m.KeepVisit()
 	time.Sleep(rand.N(300 * time.Millisecond))
-	if state.HasSlot() {
-		m.MarkShared(state.Slot)
-		m.MarkWritten(state.Slot)
-	} else {
-		m.WithdrawSlot(Backup{})
-	}
-	if status := waitForDecision(m); status.IsPending || status.Slot != state.Slot || !status.HasWriter(sessionID) {
-		return
-	}
 	used := state.Slot
-	if !state.HasSlot() {
+	if state.HasSlot() {
+		m.MarkShared(used)
+	} else {
 		used = Slot{Decoy: "full-1", SessionID: sessionID}
+		m.SetSlot(used, 0)
+	}
+	m.MarkDirty(used)
+	if status := waitForDecision(m); status.IsPending || status.Slot != used || !status.HasWriter(sessionID) {
+		return
 	}
 	h.update(func() {
 		if !slices.Equal(h.slots[used], h.confirmed) {
@@ -149,7 +147,6 @@ func (h *writeHistory) runWriter(t *testing.T, p *testProxy, sessionID string) {
 		}
 		h.confirmed, h.slots[used] = append(h.confirmed, sessionID), append(h.slots[used], sessionID)
 	})
-	m.PublishSlot(used)
 }
 
 func TestRandomPartitionsNeverGiveAVisitTwoMachines(t *testing.T) {
@@ -186,8 +183,9 @@ func TestMinorityCannotReplaceConfirmedWrites(t *testing.T) {
 		isolated, _, _ := proxies[0].enterVisit("isolated")
 		proxies[0].cutLinks("agent-1", "witness")
 		proxies[1].cutLinks("agent-0")
-		isolated.WithdrawSlot(Backup{})
-		isolated.PublishSlot(Slot{Decoy: "full-2", SessionID: "isolated"})
+		isolatedSlot := Slot{Decoy: "full-2", SessionID: "isolated"}
+		isolated.SetSlot(isolatedSlot, 0)
+		isolated.MarkDirty(isolatedSlot)
 		writer := proxies[1].startWriter(t)
 		if !waitForDecision(isolated).IsPending || writer.GetStatus().IsPending {
 			t.Error("expected only the write of the majority to be recorded")
@@ -209,8 +207,7 @@ func TestSuccessorFencesTheFormerOwnerAndTakesItsToken(t *testing.T) {
 		successor.Fence(32)
 		successor.Hold()
 		waitForDecision(successor)
-		former.WithdrawSlot(Backup{})
-		former.PublishSlot(Slot{Decoy: "full-2", SessionID: testSlot.SessionID})
+		former.SetSlot(Slot{Decoy: "full-2", SessionID: testSlot.SessionID}, 0)
 		if status := waitForDecision(former); !status.IsFenced || status.Slot != testSlot {
 			t.Errorf("the former owner has the status %+v, expected a fence and %v", status, testSlot)
 		}
@@ -225,7 +222,8 @@ func TestLostVisitIsRefusedUntilItExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := startProxies(1)[0]
 		writer := p.startWriter(t)
-		writer.WithdrawSlot(Backup{})
+		time.Sleep(time.Second)
+		writer.RemoveSlot(testSlot, true)
 		leaveVisit(writer)
 		silent := joinSession(p.Client, 0, "silent")
 		for endTime := time.Now().Add(returnTTL - time.Minute); time.Now().Before(endTime); time.Sleep(30 * time.Second) {
@@ -281,13 +279,14 @@ func TestRacingWritesOfASplitVisitHaveOneWinner(t *testing.T) {
 	for range 200 {
 		synctest.Test(t, func(t *testing.T) {
 			proxies := startProxies(2)
-			cheap := proxies[0].startWriter(t)
+			cheap, _, _ := proxies[0].enterVisit("cheap")
 			cheap.Release()
-			full, _, _ := proxies[1].enterVisit("full")
-			full.MarkWritten(testSlot)
+			full, _, _ := proxies[1].enterVisit(testSlot.SessionID)
+			full.SetSlot(testSlot, 0)
+			full.MarkDirty(testSlot)
 			time.Sleep(rand.N(3 * time.Millisecond))
-			cheap.WithdrawSlot(Backup{})
-			if cheapStatus, fullStatus := waitForDecision(cheap), waitForDecision(full); cheapStatus.HasSlot() != fullStatus.HasWriter("full") {
+			cheap.Append(1, protocol.Delta{})
+			if cheapStatus, fullStatus := waitForDecision(cheap), waitForDecision(full); (cheapStatus.AppendedVersion == 1) == fullStatus.IsDirty() {
 				t.Errorf("the emulator has the status %+v and the slot %+v, expected one recorded write", cheapStatus, fullStatus)
 			}
 			leaveVisit(cheap, full)
@@ -299,10 +298,11 @@ func TestLoginWaitsForAConnectedWriter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := startProxies(1)[0]
 		writer := p.startWriter(t)
-		writer.WithdrawSlot(Backup{})
+		time.Sleep(time.Second)
+		writer.RemoveSlot(testSlot, true)
 		writer.Release()
 		waitForDecision(writer)
-		time.AfterFunc(time.Second, func() { writer.PublishSlot(testSlot) })
+		time.AfterFunc(time.Second, func() { writer.SetSlot(testSlot, 0) })
 		p.expectLogin(t, testSlot, nil)
 		leaveVisit(writer)
 	})
@@ -315,9 +315,9 @@ func TestConfirmedChangeSurvivesACrashOfTheOnlyOwner(t *testing.T) {
 		defer c.directories["agent-0"].OpenStore(path)()
 		m := c.joinVisit(0)
 		_, _ = m.Enter(t.Context()) // It has no timeout.
-		m.WithdrawSlot(Backup{})
+		m.Append(1, protocol.Delta{})
 		waitForDecision(m)
-		m.PublishSlot(testSlot)
+		m.SetSlot(testSlot, 1)
 		waitForDecision(m)
 		synctest.Wait()
 		testenv.RequireNoError(t, os.CopyFS(crashPath, os.DirFS(path)))

@@ -1,27 +1,24 @@
 // Package visit lets the connections of one visit agree on one machine, through
 // any proxies.
 //
-// A visit's State names its slot and its writer, under one invariant: the slot
-// has every write that an attacker has been confirmed. A session therefore
-// changes the State before it confirms a write, and a visit with a writer and no
-// slot serves no other connection. It names a Backup instead, from which a slot can
-// be restored if the writer's proxy is lost.
+// A visit's State has every write that an attacker has been confirmed, in one of three places:
+// a log of the deltas that emulators report, a slot that IsDirty, or the Archive of a slot.
+// A session changes the State before it confirms a write. A visit that has lost that place is
+// refused with ErrLost.
 //
 // The State is a compare-and-swap register (CASPaxos) on the first three agents
 // in the visit's rendezvous order, its owners. Two agents have one or three
 // witnesses beside them. A connection is a Member at a majority, and at all if one is slow or once
-// it changes the State. The third copy covers an owner that loses its disk.
-// Owners never talk to each other: members carry the newest Record to an owner
-// that lacks it.
+// it changes the State. The latest small deltas are part of the State. Other deltas and archives
+// are in Blobs, which two owners have before a State names them, and which nobody here interprets.
 //
-// The token keeps connections from competing for that register. An emulator's
-// state is private to a connection, so only the holder runs on the cheap tier.
-// When another connection asks for the token, the holder hands off to a new slot,
-// publishes it and releases the token. All others then attach to that slot.
+// Owners never talk to each other. Members carry the newest Record to an owner that lacks it,
+// and Client.RunRepairs restores what an owner has lost, before that owner counts again.
 //
-// A holder that cannot be handed off keeps the token until its writes are in a
-// slot. It then stays on the cheap tier, which makes the visit split. There it
-// runs a command only with the token, or while no other connection has written.
+// The token keeps connections from competing for that register. An emulator runs a command
+// only with the token, after it has applied the log. When another connection asks for the
+// token, the holder hands off to a new slot, to which all others then attach. If it cannot,
+// the visit is split: its connections stay on emulators, and pass the token between commands.
 package visit
 
 import (
@@ -37,11 +34,11 @@ import (
 // ErrSlotGone reports that a visit's slot has been destroyed.
 var ErrSlotGone = errors.New("the visit's slot no longer exists")
 
-// ErrLocked reports that another connection has writes that are in no slot.
-var ErrLocked = errors.New("the writes of another connection are in no slot")
+// ErrLocked reports that another connection has kept the token.
+var ErrLocked = errors.New("another connection of the visit keeps its token")
 
 // ErrLost reports that no machine can serve the confirmed writes of a visit. They may
-// still exist, as on a stopped host or in a backup.
+// still exist, as on a stopped host or owner.
 var ErrLost = errors.New("no available machine has the visit's writes")
 
 // ErrConflict reports that another change of the visit has come first.
@@ -89,11 +86,8 @@ type State struct {
 	IsShared bool `json:"shared,omitempty"`
 	// IsSplit is set once a connection has stayed on the cheap tier without the token, until Member.EndSplit.
 	IsSplit bool `json:"split,omitempty"`
-	// Writer is the session that may have written, or severalWriters.
-	Writer string                 `json:"writer,omitempty"`
-	Logins protocol.EarlierLogins `json:"logins,omitzero"`
-	// Backup, which is set only without a Slot, has every reply that Writer has sent.
-	Backup Backup `json:"backup,omitzero"`
+	// Writer is the session that may have written in a slot since Archive, or severalWriters.
+	Writer string `json:"writer,omitempty"`
 	Pin    Pin    `json:"pin,omitzero"`
 	// MissingSlot, which is set only without a Slot, has all confirmed writes. Its
 	// agent has reported it gone, but a host that starts again may list it.

@@ -117,7 +117,7 @@ func joinSession(client *Client, sourceIndex int, sessionID string) *Member {
 func (c *testCluster) publishSlot(sourceIndex int) {
 	m := c.joinVisit(sourceIndex)
 	_, _ = m.Enter(context.Background()) // It has no timeout.
-	m.PublishSlot(testSlot)
+	m.SetSlot(testSlot, 0)
 	m.Leave()
 	time.Sleep(time.Second)
 }
@@ -162,7 +162,7 @@ func (c *testCluster) runConnection(t *testing.T, sessionID string, cheapCount *
 	var created Slot
 	if rand.N(3) == 0 {
 		created = Slot{Decoy: "full-1", SessionID: sessionID}
-		m.PublishSlot(created)
+		m.SetSlot(created, 0)
 	}
 	time.Sleep(rand.N(15 * time.Millisecond))
 	return created

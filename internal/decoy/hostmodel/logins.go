@@ -17,7 +17,7 @@ type PastLogin struct {
 }
 
 // ListPastLogins returns an administrator's sessions from a private network, in
-// the first two days after the boot, and then the earlier terminals of binding's visit.
+// the first two days after the boot.
 func ListPastLogins(binding protocol.Binding) []PastLogin {
 	h := NewHost(binding)
 	const loginCount, maxIntervalSeconds, maxDurationSeconds = 3, 14 * 3600, 3000
@@ -30,12 +30,6 @@ func ListPastLogins(binding protocol.Binding) []PastLogin {
 		pid := 1000*(index+1) + random.IntN(1000)
 		endTime = startTime.Add(time.Duration(60+random.IntN(maxDurationSeconds)) * time.Second)
 		logins = append(logins, PastLogin{"root", source, pid, startTime, endTime})
-	}
-	for _, login := range binding.EarlierLogins.List() {
-		if login.HasTerminal {
-			pid := 1000*(len(logins)+1) + random.IntN(1000)
-			logins = append(logins, PastLogin{login.User, binding.Source.Addr().Unmap().String(), pid, time.UnixMilli(login.StartTime), time.UnixMilli(login.EndTime)})
-		}
 	}
 	return logins
 }
