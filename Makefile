@@ -16,9 +16,12 @@ GO_TEST := go test -trimpath -timeout 3h
 UNIT_TEST := $(GO_TEST) -p $(TEST_JOBS) -parallel $(TEST_JOBS)
 # Tests with labs wait in testenv.ReserveCores, which can admit the longest first only if all are waiting.
 LAB_TEST := $(GO_TEST) $(shell test $(CORE_COUNT) -ge 16 && echo -p 16 -parallel 256 || echo -p 2 -parallel $(CORE_COUNT))
+# The outcomes of these tests depend on the shipped hold timeout and vote deadline.
+TIMING_TESTS := WithShippedSettings|TestFullMachineFaults|TestFileTimesSurviveALateReplay|TestConsoleAgreesWithWhatAttackersSaw|TheirProxyAndSlotAreCutOffTogether
+TIMING_JOBS := $(shell expr 1 + $(CORE_COUNT) / 16)
 RACE_PACKAGES := $(patsubst %,./internal/%/...,analysis base capture cluster containment dataplane decoy link node protocol session visit)
 
-.PHONY: guest build install deb demo test test-requirements test-unit test-lab test-race test-known-issues lint fuzz clean
+.PHONY: guest build install deb demo test test-requirements test-unit test-lab test-timing test-race test-known-issues lint fuzz clean
 
 guest:
 	go build -trimpath -tags '' -buildvcs=false -ldflags '-s -w' -o $(GUEST) ./internal/decoy/sandbox/standalone
@@ -48,7 +51,7 @@ demo: build
 	@scripts/install-packages lab
 	@scripts/demo
 
-test: test-lab test-unit
+test: test-lab test-unit test-timing
 
 test-requirements: guest
 	scripts/install-packages test
@@ -61,7 +64,11 @@ test-unit: test-requirements
 # The tag also applies to the executables that these tests build.
 test-lab: test-requirements
 	rm -rf bin/test/logs bin/test/durations.txt
-	$(LAB_TEST) -tags embedguest ./test/...
+	$(LAB_TEST) -tags embedguest -skip '$(TIMING_TESTS)' ./test/...
+
+# Waits for all other goals, so that the machine is otherwise idle.
+test-timing: test-requirements | $(patsubst test,test-lab test-unit,$(filter-out test-timing,$(MAKECMDGOALS)))
+	$(GO_TEST) -p $(TIMING_JOBS) -parallel $(TIMING_JOBS) -tags embedguest -run '$(TIMING_TESTS)' ./test/checker ./test/e2e
 
 # A test executable with cgo cannot be the first process of a sandbox, so it embeds one.
 # The race detector empties sync.Pool at random, so only test-unit counts the allocations of an exchange.

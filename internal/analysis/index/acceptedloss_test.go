@@ -14,6 +14,7 @@ import (
 
 // Two missing disks have the connect event, and the upload's data if isBodyLost is set.
 func TestUploadIsHashedIfADiskReturnsAfterAcceptLoss(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ restarts, isBodyLost bool }{
 		"running": {}, "restarted": {restarts: true}, "lost body": {restarts: true, isBodyLost: true},
 	} {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestCommandsSurviveMergesAndSplitsOfTheirGroups(t *testing.T) {
+	t.Parallel()
 	const sessionCount = 60
 	x := openIndex(t, t.TempDir(), nil)
 	testenv.RequireNoError(t, x.runWrite(t.Context(), func(tx *transaction) {

@@ -56,6 +56,7 @@ func startRawLog(t *testing.T) (*Index, func(epoch uint16, sequence uint64, cont
 }
 
 func TestVoidRecordsAreInNoViewWhateverTheirOrder(t *testing.T) {
+	t.Parallel()
 	for _, isVoidFirst := range []bool{true, false} {
 		x, appendAndIndex := startRawLog(t)
 		appendAndIndex(0, 1, event.Connect{Protocol: smtp.Name})
@@ -85,6 +86,7 @@ func TestVoidRecordsAreInNoViewWhateverTheirOrder(t *testing.T) {
 }
 
 func TestRecordsOfAFencedOwnerAreVoid(t *testing.T) {
+	t.Parallel()
 	x, appendAndIndex := startRawLog(t)
 	newBody := func(text string, flags protocol.Flags) protocol.Message {
 		return protocol.Message{Kind: smtp.KindBody, Flags: flags | protocol.Opaque, Data: []byte(text)}

@@ -46,6 +46,7 @@ func (s *mailSession) sendMail(body string) {
 }
 
 func TestFilteredFeedHasTheWholeSessionOnce(t *testing.T) {
+	t.Parallel()
 	session := startMailSession(t)
 	x := openIndex(t, t.TempDir(), session.cluster.NewReader())
 	var byCommand, byState Position
@@ -63,6 +64,7 @@ func TestFilteredFeedHasTheWholeSessionOnce(t *testing.T) {
 }
 
 func TestSessionOfALostProxyEndsItsUploadAndClosesOnce(t *testing.T) {
+	t.Parallel()
 	session := startMailSession(t)
 	x := openIndex(t, t.TempDir(), session.cluster.NewReader())
 	var position Position
@@ -84,6 +86,7 @@ func TestSessionOfALostProxyEndsItsUploadAndClosesOnce(t *testing.T) {
 }
 
 func TestFeedOmitsNoFileAfterTheIndexIsRolledBack(t *testing.T) {
+	t.Parallel()
 	session, directory, backup := startMailSession(t), t.TempDir(), t.TempDir()
 	testenv.RequireNoError(t, openIndex(t, directory, nil).Close())
 	testenv.RequireNoError(t, os.CopyFS(backup, os.DirFS(directory)))
@@ -103,6 +106,7 @@ func TestFeedOmitsNoFileAfterTheIndexIsRolledBack(t *testing.T) {
 }
 
 func TestSessionWhoseStartHasExpiredIsFoundWithItsMail(t *testing.T) {
+	t.Parallel()
 	session := startMailSession(t)
 	session.Stream = session.writer.ResumeStream(record.GetFirstSessionID(time.Now().Add(-time.Hour)), netip.Addr{}, writer.Position{LastSequence: 9})
 	session.sendCommand("BDAT 4")

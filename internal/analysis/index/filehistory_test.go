@@ -12,6 +12,7 @@ import (
 )
 
 func TestFeedHasEachFileOnceAcrossRebuilds(t *testing.T) {
+	t.Parallel()
 	session := startMailSession(t)
 	var position Position
 	var sizes []int64
@@ -35,6 +36,7 @@ func TestFeedHasEachFileOnceAcrossRebuilds(t *testing.T) {
 }
 
 func TestOldFilesAreSkippedOnlyInARebuiltIndex(t *testing.T) {
+	t.Parallel()
 	var history fileHistory
 	history.selectUnread([]upload.File{{Time: trafficStart}})
 	history.markEnd(trafficStart.Add(idleTimeout))

@@ -7,6 +7,7 @@ import (
 )
 
 func TestBlockedConsumerKeepsHashingForOthers(t *testing.T) {
+	t.Parallel()
 	session, directory := startMailSession(t), t.TempDir()
 	blocked, waiting := openIndex(t, directory, session.cluster.NewReader()), openIndex(t, directory, session.cluster.NewReader())
 	testenv.RequireNoError(t, blocked.UpdateFiles(t.Context()))

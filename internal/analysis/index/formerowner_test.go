@@ -9,6 +9,7 @@ import (
 )
 
 func TestFeedNamesTheOwnerAtTheTimeOfEachActivity(t *testing.T) {
+	t.Parallel()
 	x, appendAndIndex := startRawLog(t)
 	appendAndIndex(0, 1, event.Connect{Protocol: smtp.Name, Proxy: "a"})
 	appendAndIndex(1, 2, event.Migration{From: "a", To: "b"})

@@ -14,6 +14,7 @@ import (
 
 // The record that completes the file has no upload data, so it identifies no upload by itself.
 func TestIdleUploadIsCompletedByItsNextRecord(t *testing.T) {
+	t.Parallel()
 	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			session := startMailSession(t)
@@ -40,6 +41,7 @@ func TestIdleUploadIsCompletedByItsNextRecord(t *testing.T) {
 
 // The connect event, without which no upload is recognized, is on two missing disks.
 func TestUploadDuringALossIsHashedAfterADiskReturns(t *testing.T) {
+	t.Parallel()
 	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			cluster := capturetest.StartCluster(t, capturetest.Options{Machines: []string{"a", "b"}})

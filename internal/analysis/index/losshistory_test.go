@@ -11,6 +11,7 @@ import (
 )
 
 func TestCloseOfAReturningProxyEqualsTheDerivedOne(t *testing.T) {
+	t.Parallel()
 	session := startMailSession(t)
 	session.sendCommand("NOOP")
 	testenv.RequireNoError(t, session.WaitDurable(t.Context(), session.AppendEvent(event.Close{Reason: "proxy lost"})))
@@ -23,6 +24,7 @@ func TestCloseOfAReturningProxyEqualsTheDerivedOne(t *testing.T) {
 }
 
 func TestFeedReplacesADerivedCloseByOneWithAnotherReason(t *testing.T) {
+	t.Parallel()
 	x, appendAndIndex := startRawLog(t)
 	var position Position
 	appendAndIndex(0, 1, event.Connect{Protocol: smtp.Name, Proxy: "proxy-1"})

@@ -46,6 +46,7 @@ func requireMatchCount(t *testing.T, x *Index, expectedCount int, queries ...str
 }
 
 func TestReportsAppearOnceAndOnlyAfterTheirLegIsPromoted(t *testing.T) {
+	t.Parallel()
 	x, newOrigin, appendEvents := startContestedLog(t)
 	loserQueries := []string{"command=loser", "file-hash=" + strings.Repeat("1", 64)}
 	winnerQueries := []string{"command=winner", "file-hash=" + strings.Repeat("2", 64)}
@@ -73,6 +74,7 @@ func TestReportsAppearOnceAndOnlyAfterTheirLegIsPromoted(t *testing.T) {
 }
 
 func TestLosersReportHidesNoWriteOfTheWinner(t *testing.T) {
+	t.Parallel()
 	x, newOrigin, appendEvents := startContestedLog(t)
 	newChange := func(leg, input int, hash string) event.Event {
 		return event.FileChange{Origin: newOrigin(leg, input), Path: "/file", SHA256: hash}
@@ -82,6 +84,7 @@ func TestLosersReportHidesNoWriteOfTheWinner(t *testing.T) {
 }
 
 func TestFileOfAnEmulatorIsNotShownAgainForItsReplay(t *testing.T) {
+	t.Parallel()
 	x, newOrigin, appendEvents := startContestedLog(t)
 	var position Position
 	appendEvents(event.FileChange{Origin: newOrigin(0, 0), Path: "/file", SHA256: "a", IsEmulated: true})
@@ -93,6 +96,7 @@ func TestFileOfAnEmulatorIsNotShownAgainForItsReplay(t *testing.T) {
 }
 
 func TestReportsOfAnEarlierReleaseAreAllShown(t *testing.T) {
+	t.Parallel()
 	x, newOrigin, appendEvents := startContestedLog(t)
 	program := event.Program{Origin: newOrigin(0, 0), CommandID: event.CommandID{Leg: 1, Number: 1}}
 	appendEvents(program, event.Discard{Decoy: "full-1"}, program)

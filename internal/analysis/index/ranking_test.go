@@ -13,6 +13,7 @@ import (
 )
 
 func TestRankingAgreesWithAScan(t *testing.T) {
+	t.Parallel()
 	references, _, shuffled := generateTraffic(blockSize + 2000)
 	x := indexActivities(t, shuffled)
 	getFileHash := func(r reference) string { return fmt.Sprintf("%x", hashText(r.Protocol)) }
@@ -58,6 +59,7 @@ func TestRankingAgreesWithAScan(t *testing.T) {
 }
 
 func TestRankingShowsADigestOnlyPastTheTextLimit(t *testing.T) {
+	t.Parallel()
 	longest := strings.Repeat("k", maxLongTextSize)
 	for password, isDigest := range map[string]bool{longest[:32]: false, longest: false, longest + "k": true} {
 		x := indexActivities(t, []Activity{{Sequence: 1, Event: event.Connect{}}, {Sequence: 2, Event: event.Login{Credential: password}}})

@@ -13,6 +13,7 @@ import (
 )
 
 func TestRetentionDeletesBlocksWithoutRecentActivity(t *testing.T) {
+	t.Parallel()
 	x, g := openIndex(t, t.TempDir(), nil), newGenerator()
 	x.Retention = time.Hour
 	var activities []Activity
@@ -43,6 +44,7 @@ func TestRetentionDeletesBlocksWithoutRecentActivity(t *testing.T) {
 }
 
 func TestClockJumpDeletesNoLoggedSession(t *testing.T) {
+	t.Parallel()
 	session := startMailSession(t)
 	session.sendCommand("NOOP")
 	x := openIndex(t, t.TempDir(), session.cluster.NewReader())
@@ -58,6 +60,7 @@ func TestClockJumpDeletesNoLoggedSession(t *testing.T) {
 }
 
 func TestExpiredSessionIsNotListedBesideALoggedOne(t *testing.T) {
+	t.Parallel()
 	session := startMailSession(t)
 	session.sendCommand("NOOP")
 	x, startTime := openIndex(t, t.TempDir(), session.cluster.NewReader()), time.Now().Add(-2*time.Hour)
@@ -79,6 +82,7 @@ func TestExpiredSessionIsNotListedBesideALoggedOne(t *testing.T) {
 }
 
 func TestSessionThatReturnsToTheLogIsIndexedAgain(t *testing.T) {
+	t.Parallel()
 	session, directory := startMailSession(t), t.TempDir()
 	session.sendMail("text")
 	hashing := openIndex(t, directory, session.cluster.NewReader())

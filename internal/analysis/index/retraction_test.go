@@ -10,6 +10,7 @@ import (
 )
 
 func TestFeedRetractsExactlyTheVoidActivityThatItHasReturned(t *testing.T) {
+	t.Parallel()
 	x, appendAndIndex := startRawLog(t)
 	var all, filtered Position
 	appendAndIndex(0, 1, event.Connect{Protocol: smtp.Name})
@@ -26,6 +27,7 @@ func TestFeedRetractsExactlyTheVoidActivityThatItHasReturned(t *testing.T) {
 }
 
 func TestFeedRetractsTheCloseOfASessionThatWasTakenOverLate(t *testing.T) {
+	t.Parallel()
 	x, appendAndIndex := startRawLog(t)
 	var position Position
 	appendAndIndex(0, 1, event.Connect{Protocol: smtp.Name, Proxy: "proxy-1"})
@@ -37,6 +39,7 @@ func TestFeedRetractsTheCloseOfASessionThatWasTakenOverLate(t *testing.T) {
 }
 
 func TestRetractionNamesTheSequenceAndEpochOfTheVoidRecord(t *testing.T) {
+	t.Parallel()
 	x, appendAndIndex := startRawLog(t)
 	var position Position
 	appendAndIndex(0, 1, event.Connect{Protocol: smtp.Name})

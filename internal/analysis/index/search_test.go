@@ -97,6 +97,7 @@ func generateTraffic(sessionCount int) (references []reference, ordered, shuffle
 }
 
 func TestSearchAgreesWithAScan(t *testing.T) {
+	t.Parallel()
 	references, _, shuffled := generateTraffic(blockSize + 2000)
 	x := indexActivities(t, shuffled)
 	for query, isSelected := range predicatesByQuery {
@@ -124,6 +125,7 @@ func TestSearchAgreesWithAScan(t *testing.T) {
 }
 
 func TestResultsDoNotDependOnArrivalOrder(t *testing.T) {
+	t.Parallel()
 	references, ordered, shuffled := generateTraffic(3000)
 	abortCount := len(slices.DeleteFunc(references, func(r reference) bool { return !r.hasAbort || r.hasCommit }))
 	collectResults := func(x *Index) []any {
@@ -145,6 +147,7 @@ func TestResultsDoNotDependOnArrivalOrder(t *testing.T) {
 }
 
 func TestFindSessionNeedsAUniquePrefix(t *testing.T) {
+	t.Parallel()
 	references, ordered, _ := generateTraffic(3)
 	x, id := indexActivities(t, ordered), references[1].id
 	if summary, err := x.FindSession(t.Context(), id.String()[:13]); err != nil || summary.ID != id {
@@ -161,6 +164,7 @@ func TestFindSessionNeedsAUniquePrefix(t *testing.T) {
 }
 
 func TestParseFilterNamesTheInvalidCriterion(t *testing.T) {
+	t.Parallel()
 	for _, query := range []string{"since=yesterday", "until=5", "until=2h&since=1h", "source=198.18.0.1:22", "port=65536", "file-hash=abc", "outcome=won"} {
 		name, _, _ := strings.Cut(query, "=")
 		if _, err := parseQuery(query); err == nil || !strings.HasPrefix(err.Error(), name) {

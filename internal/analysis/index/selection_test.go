@@ -12,6 +12,7 @@ import (
 )
 
 func TestSessionThatMatchesLongAfterItsEndIsInTheFeedOnce(t *testing.T) {
+	t.Parallel()
 	session, id := startMailSession(t), record.NewSessionID()
 	x, stream := openIndex(t, t.TempDir(), session.cluster.NewReader()), session.writer.OpenStream(id)
 	stream.AppendEvent(event.Connect{Protocol: "ssh"})
@@ -32,6 +33,7 @@ func TestSessionThatMatchesLongAfterItsEndIsInTheFeedOnce(t *testing.T) {
 }
 
 func TestSelectionWaitsForTheFilesOfARebuiltIndex(t *testing.T) {
+	t.Parallel()
 	session, directory := startMailSession(t), t.TempDir()
 	session.sendMail("text")
 	var position Position

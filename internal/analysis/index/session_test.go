@@ -37,6 +37,7 @@ func newSession(startTime time.Time, steps ...any) (activities []Activity) {
 }
 
 func TestProxyLossEndsItsSessionsInAnyOrder(t *testing.T) {
+	t.Parallel()
 	lossTime := trafficStart.Add(time.Minute)
 	activities := slices.Concat(
 		newSession(trafficStart, "lost"), newSession(trafficStart, "closed", event.Close{}), newSession(lossTime.Add(time.Second), "later"),
@@ -56,6 +57,7 @@ func TestProxyLossEndsItsSessionsInAnyOrder(t *testing.T) {
 }
 
 func TestEachRankedValueSelectsItsCount(t *testing.T) {
+	t.Parallel()
 	x, long := openIndex(t, t.TempDir(), reader.NewOffline(nil)), strings.Repeat("é", 200)
 	login := func(user, password string) event.Login { return event.Login{User: user, Credential: password} }
 	applyInOrder(t, x, slices.Concat(
@@ -80,6 +82,7 @@ func TestEachRankedValueSelectsItsCount(t *testing.T) {
 }
 
 func TestSearchFindsTheEndOfALongCommand(t *testing.T) {
+	t.Parallel()
 	x := openIndex(t, t.TempDir(), reader.NewOffline(nil))
 	applyInOrder(t, x, newSession(trafficStart, strings.Repeat("x", 200_000)+"; wget")...)
 	if found := searchIndex(t, x, "command=wget&protocol=SSH ", Page{Limit: 2}); len(found) != 1 {
@@ -88,6 +91,7 @@ func TestSearchFindsTheEndOfALongCommand(t *testing.T) {
 }
 
 func TestHandoffQualityIsCountedOnce(t *testing.T) {
+	t.Parallel()
 	x, commit := openIndex(t, t.TempDir(), reader.NewOffline(nil)), event.Commit{Cause: event.CauseHandoff}
 	staying := newSession(trafficStart, event.HandoffBegin{}, commit, event.Close{})
 	staying[3].Time = trafficStart.Add(2 * event.DepartureWindow)
@@ -105,6 +109,7 @@ func getTotals(t *testing.T, x *Index, activityTime time.Time) map[string]float6
 }
 
 func TestStallIncludesEveryHold(t *testing.T) {
+	t.Parallel()
 	x := openIndex(t, t.TempDir(), reader.NewOffline(nil))
 	activities := newSession(trafficStart, event.HandoffBegin{}, event.HandoffAbort{}, event.HandoffBegin{}, event.HandoffAbort{}, event.Commit{Cause: event.CauseHandoff})
 	for index, seconds := range []time.Duration{0, 1, 3, 4, 7, 30} {
@@ -118,6 +123,7 @@ func TestStallIncludesEveryHold(t *testing.T) {
 }
 
 func TestDigestsSelectAsTheirTextsDo(t *testing.T) {
+	t.Parallel()
 	x, long := openIndex(t, t.TempDir(), reader.NewOffline(nil)), strings.Repeat("x", 40)
 	applyInOrder(t, x, newSession(trafficStart, event.Login{User: "alice", Credential: long}, event.Login{User: "bob", Credential: "short"})...)
 	listForms := func(text string) []string {
@@ -135,6 +141,7 @@ func TestDigestsSelectAsTheirTextsDo(t *testing.T) {
 }
 
 func TestWrittenFilesAreRanked(t *testing.T) {
+	t.Parallel()
 	x, written := openIndex(t, t.TempDir(), reader.NewOffline(nil)), event.FileChange{SHA256: strings.Repeat("ab", sha256.Size)}
 	applyInOrder(t, x, slices.Concat(newSession(trafficStart, written), newSession(trafficStart, written))...)
 	ranking, err := x.RankValues(t.Context(), Filter{}, "file-hash", 9)
@@ -147,6 +154,7 @@ func TestWrittenFilesAreRanked(t *testing.T) {
 }
 
 func TestAwaitFilesWaitsForTheProcessThatHashes(t *testing.T) {
+	t.Parallel()
 	session, directory := startMailSession(t), t.TempDir()
 	hashing, waiting := openIndex(t, directory, session.cluster.NewReader()), openIndex(t, directory, session.cluster.NewReader())
 	testenv.RequireNoError(t, hashing.UpdateFiles(t.Context()))

@@ -53,6 +53,7 @@ func appendBody(stream *writer.Stream, data []byte) {
 }
 
 func TestUpdateIndexesEachRecordOnce(t *testing.T) {
+	t.Parallel()
 	session, directory := startMailSession(t), t.TempDir()
 	for commandCount := 1; commandCount <= 4; commandCount++ {
 		session.sendCommand("NOOP")
@@ -74,6 +75,7 @@ func TestUpdateIndexesEachRecordOnce(t *testing.T) {
 }
 
 func TestFreshnessWarnsUntilBothUpdatesAreRecent(t *testing.T) {
+	t.Parallel()
 	x := openIndex(t, t.TempDir(), reader.NewOffline(nil))
 	requireWarning := func(expected string) {
 		t.Helper()
@@ -91,6 +93,7 @@ func TestFreshnessWarnsUntilBothUpdatesAreRecent(t *testing.T) {
 }
 
 func TestHashOfAnUploadSurvivesInterruptions(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(*Index){
 		"none":    func(*Index) {},
 		"restart": (*Index).closeHasher,
@@ -136,6 +139,7 @@ func TestHashOfAnUploadSurvivesInterruptions(t *testing.T) {
 }
 
 func TestFeedHasNoGapAfterAnOutageOrARebuild(t *testing.T) {
+	t.Parallel()
 	session := startMailSession(t)
 	var position Position
 	var commands []string
@@ -171,6 +175,7 @@ func TestFeedHasNoGapAfterAnOutageOrARebuild(t *testing.T) {
 }
 
 func TestFilteredFeedReadsOnlyMatchingSessions(t *testing.T) {
+	t.Parallel()
 	unrelated, id := startMailSession(t), record.NewSessionID()
 	matching := unrelated.writer.OpenStream(id)
 	matching.AppendEvent(event.Connect{Protocol: smtp.Name})

@@ -14,6 +14,7 @@ import (
 
 // test/compatibility checks the results after an upgrade from a released index.
 func TestOutdatedIndexIsRemovedOnlyWhenUnused(t *testing.T) {
+	t.Parallel()
 	for number := 2; fmt.Sprint("v", number) != version; number++ {
 		directory := t.TempDir()
 		oldPath := filepath.Join(directory, fmt.Sprintf("index-v%d.sqlite", number))
@@ -31,6 +32,7 @@ func TestOutdatedIndexIsRemovedOnlyWhenUnused(t *testing.T) {
 
 // A consumer that has not run since version 3 has a position in an index that version 4 deleted.
 func TestFilePositionsSurviveTwoUpgrades(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	outdated, err := openDatabase(filepath.Join(directory, "index-v4.sqlite"))
 	testenv.RequireNoError(t, err)
