@@ -31,6 +31,8 @@ type Bucket struct {
 	ErrorCodes sync.Map
 	// FailureCount counts the refused and dropped requests.
 	FailureCount atomic.Int64
+
+	backend *s3mem.Backend
 }
 
 // StartBucket starts a bucket that stops when the test ends. A nil listener
@@ -40,11 +42,11 @@ func StartBucket(t testing.TB, listener net.Listener) *Bucket {
 	if err := os.WriteFile(bucket.Settings.CredentialsFile, []byte("[default]\naws_access_key_id = test-id\naws_secret_access_key = test-key\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	backend := s3mem.New()
-	if err := backend.CreateBucket(bucket.Settings.Bucket); err != nil {
+	bucket.backend = s3mem.New()
+	if err := bucket.backend.CreateBucket(bucket.Settings.Bucket); err != nil {
 		t.Fatal(err)
 	}
-	service := gofakes3.New(backend).Server()
+	service := gofakes3.New(bucket.backend).Server()
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch code, hasCode := bucket.ErrorCodes.Load(path.Base(request.URL.Path)); {
 		case hasCode && request.Method == http.MethodGet:
@@ -68,4 +70,18 @@ func StartBucket(t testing.TB, listener net.Listener) *Bucket {
 	t.Cleanup(server.Close)
 	bucket.Settings.Endpoint = server.URL
 	return bucket
+}
+
+// DeleteObjects empties the bucket, as a lifecycle rule does.
+func (b *Bucket) DeleteObjects() error {
+	listing, err := b.backend.ListBucket(b.Settings.Bucket, nil, gofakes3.ListBucketPage{})
+	if err != nil {
+		return err
+	}
+	for _, object := range listing.Contents {
+		if _, err := b.backend.DeleteObject(b.Settings.Bucket, object.Key); err != nil {
+			return err
+		}
+	}
+	return nil
 }

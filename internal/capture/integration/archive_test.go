@@ -169,7 +169,7 @@ func TestObjectsThatALifecycleRuleDeletedDuringDowntimeHaveExpired(t *testing.T)
 		testenv.RequireNoError(t, err)
 	}
 	setStorage(config.Storage{Archive: &bucket.Settings, Retention: time.Nanosecond}, cluster.Nodes...)
-	failDownloads(bucket, "NoSuchKey", cluster.Nodes...)
+	testenv.RequireNoError(t, bucket.DeleteObjects())
 	if isLossReported(t, cluster) {
 		t.Error("expired batches are reported as lost")
 	}
