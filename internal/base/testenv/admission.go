@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -33,14 +34,18 @@ var admissions = struct {
 // any test process of this user, and reserves them until t ends. The reservation
 // covers later calls of t and of its subtests, so no test waits while it holds one.
 //
-// Tests are admitted in the order of their durations in the file durations.txt
-// of this package, longest first, and otherwise in the order of arrival.
+// Tests that -run selects are admitted first, so that nobody waits for a whole suite.
+// The others follow longest first, according to durations.txt in this package.
 func ReserveCores(t testing.TB, coreCount int) {
 	t.Helper()
 	if !startWaiting(t) {
 		return
 	}
-	release, err := waitForCores(coreCount, getExpectedDuration(t))
+	priority := getExpectedDuration(t)
+	if flag.Lookup("test.run").Value.String() != "" {
+		priority = math.MaxInt64
+	}
+	release, err := waitForCores(coreCount, priority)
 	admissions.Lock()
 	admissions.waitingCount--
 	admissions.admitted[t.Name()] = true
@@ -69,7 +74,7 @@ func startWaiting(t testing.TB) bool {
 	return true
 }
 
-func waitForCores(coreCount int, expectedDuration time.Duration) (release func(), err error) {
+func waitForCores(coreCount int, priority time.Duration) (release func(), err error) {
 	cache, err := os.UserCacheDir()
 	if err != nil {
 		return func() {}, err
@@ -77,7 +82,7 @@ func waitForCores(coreCount int, expectedDuration time.Duration) (release func()
 	// On the smallest machines, two labs still overlap their timeouts.
 	const minCapacity = 4
 	cores := semaphore{directory: filepath.Join(cache, "decoysplice-test-cores"), capacity: max(runtime.NumCPU(), minCapacity)}
-	request, err := cores.enqueue(coreCount, expectedDuration)
+	request, err := cores.enqueue(coreCount, priority)
 	if err != nil {
 		return func() {}, err
 	}
