@@ -90,8 +90,9 @@ func (m *Machine) checkFinalState(l *leg) {
 	}
 }
 
+// sendStateCheck does nothing after a handoff, since no delta describes the writes of a full machine.
 func (m *Machine) sendStateCheck(l *leg) {
-	if l.check.isDue && !l.hasHeadInput {
+	if m.tier == protocol.Cheap && l.check.isDue && !l.hasHeadInput {
 		l.check = checkState{pendingCount: l.check.pendingCount + 1}
 		m.sendToLeg(l, protocol.NewStateCheck())
 	}
