@@ -31,6 +31,7 @@ func (m *Machine) beginClose(reason string) {
 		m.abortHandoff(reason)
 	}
 	m.releaseFollowers((*leg).isFollower)
+	m.abandonHiddenWrites()
 	m.hangUp()
 }
 

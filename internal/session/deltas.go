@@ -57,7 +57,7 @@ func (m *Machine) handleDelta(l *leg, output protocol.Message) {
 }
 
 func (m *Machine) advanceLog() {
-	if m.tier == protocol.Full || m.primary == nil || !m.primary.isOpen() {
+	if m.tier == protocol.Full || !m.hasAttached {
 		return
 	}
 	if m.options.Retention {
@@ -72,7 +72,7 @@ func (m *Machine) advanceLog() {
 // applyLogEntries brings the primary to the latest version of the log.
 func (m *Machine) applyLogEntries() {
 	d, status := &m.log, m.visit.status
-	for d.phase == logApplying && m.primary != nil && m.primary.unsentSize < sendWindow {
+	for d.phase == logApplying && (m.primary == nil || m.primary.unsentSize < sendWindow) {
 		entry, version, found := d.takeEntry()
 		if m.changed = true; !found {
 			continue
@@ -86,21 +86,22 @@ func (m *Machine) applyLogEntries() {
 		m.dispatchStateInput(input)
 	}
 	switch {
-	case d.phase != logIdle || m.primary == nil:
+	case d.phase != logIdle || m.primary == nil && m.closeReason != "":
 	case d.version < status.Version:
 		if status.QueuedSize == 0 { // Otherwise an append has lost its version, which ends the session.
 			d.phase = logReading
 			m.options.Visit.ReadLog(d.version, status.Version)
 		}
-	case !d.quota.isSent && m.isEmulator(m.primary):
+	case !d.quota.isSent && m.primary != nil && m.isEmulator(m.primary):
 		d.quota = quotaState{isSent: true, size: status.RemainingSize}
 		m.dispatchStateInput(protocol.NewQuota(status.RemainingSize))
 	}
 }
 
 func (m *Machine) dispatchStateInput(input protocol.Message) {
-	m.appendStateEntry(input)
-	m.sendStateInput(m.primary, input)
+	if m.appendStateEntry(input); m.primary != nil {
+		m.sendStateInput(m.primary, input)
+	}
 }
 
 func (m *Machine) appendStateEntry(input protocol.Message) {

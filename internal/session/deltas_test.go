@@ -12,8 +12,18 @@ const testVisitTimeout = 50 * time.Second
 
 func (h *harness) GetStatus() VisitStatus { return h.visitStatus }
 
-func (h *harness) AdmitOutput(_ string, hasHiddenWrites bool) bool {
-	return !hasHiddenWrites || !h.isPinPending
+func (h *harness) AdmitOutput() bool { return true }
+
+func (h *harness) HasFreeSlot() bool { return true }
+
+func (h *harness) PinDecoy(_ string, isLogged bool) bool {
+	h.visitStatus.HasUnloggedWrites = h.visitStatus.HasUnloggedWrites || !isLogged
+	return !h.isPinPending
+}
+
+func (h *harness) AppendExcerpt(version uint64, excerpt []byte) {
+	entries, _ := DecodeExcerpt(excerpt) // An error shows as missing entries.
+	h.addEffect("append %d with %d messages", version, len(entries))
 }
 
 func (h *harness) AppendDelta(version uint64, delta protocol.Delta, _ bool) {
@@ -26,8 +36,8 @@ func (h *harness) ReadLog(afterVersion, lastVersion uint64) {
 
 func (h *harness) RequestToken() { h.addEffect("request token") }
 
-func (h *harness) ReleaseToken(isSplit bool) {
-	h.visitStatus.IsContended, h.visitStatus.IsSplit = false, isSplit
+func (h *harness) ReleaseToken(kind ReleaseKind) {
+	h.visitStatus.IsContended, h.visitStatus.IsSplit = false, kind != ReleaseFinal
 	h.addEffect("release token")
 }
 
@@ -233,11 +243,30 @@ func TestUncommittedDeltasStopTheInput(t *testing.T) {
 
 func TestWriteOfAThirdPartyIsConfirmedOnlyAfterItsPin(t *testing.T) {
 	h := newHarness(t, Options{Retention: true})
-	h.isExternal, h.isPinPending = true, true
+	h.isExternal, h.isPinPending, h.visitStatus.RemainingSize = true, true, 1000
 	h.runExchange("read", "nothing")
 	h.sendOnChannel(0, "write", protocol.Submit)
 	h.printOnChannel(0, 0, "ok", protocol.End)
 	h.expectEffects("send 0 write")
 	h.isPinPending = false
-	h.expectEffects("deliver ok")
+	h.expectEffects("deliver ok", "append 1 with 5 messages")
+	h.sendOnChannel(0, "write", protocol.Submit)
+	if h.machine.HandleDisconnect(h.now, "reset"); !h.visitStatus.HasUnloggedWrites {
+		t.Error("a write without a reply counts as logged")
+	}
+}
+
+func TestSessionThatOverlapsAThirdPartysWriteIsNotHandedOff(t *testing.T) {
+	for isOverlapping, expected := range map[bool][]string{
+		false: {"open 1 full"},
+		true:  {"abort pinned: only its decoy has the writes of the visit's other connections", "send 0 trigger"},
+	} {
+		h := newHarness(t, Options{Retention: true})
+		if h.isExternal = true; isOverlapping {
+			h.runExchange("read", "nothing")
+		}
+		h.visitStatus = VisitStatus{Version: 1, HasHiddenWrites: true}
+		h.submitCommand("trigger")
+		h.expectEffects(expected...)
+	}
 }

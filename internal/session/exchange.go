@@ -240,6 +240,7 @@ func (m *Machine) deliverOutput(x *exchange, output protocol.Message) {
 		output.Command, x.commandStored = x.command, true
 	}
 	m.appendEntry(protocol.Output, output)
+	m.logHiddenWrite(x, output)
 	if !x.isEcho(output) {
 		m.repliedOffset = m.options.Transcript.Size()
 	}

@@ -158,5 +158,5 @@ func (m *Machine) commitFailover(replacement *leg) {
 
 // isReproducible reports whether a new follower in the primary's tier may match.
 func (m *Machine) isReproducible() bool {
-	return m.pinCause == "" && m.failover.divergenceCount < peerDivergenceLimit
+	return m.pinCause == "" && (m.tier == protocol.Full || !m.visit.status.HasHiddenWrites) && m.failover.divergenceCount < peerDivergenceLimit
 }

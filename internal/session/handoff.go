@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"time"
 
 	"decoysplice/internal/cluster/rules"
@@ -11,6 +12,9 @@ import (
 // fullDivergenceLimit is the number of full machines on which the replay may
 // diverge. A second machine tells a faulty machine from a faulty transcript.
 const fullDivergenceLimit = 2
+
+// ErrEarlierDivergence is wrapped by the error of a full leg whose slot does not reproduce an earlier connection.
+var ErrEarlierDivergence = errors.New("divergence")
 
 // handoffState tracks the move from the cheap tier to a full machine.
 type handoffState struct {
@@ -221,6 +225,9 @@ func (m *Machine) handleTargetFailure(target *leg, err error) {
 	h := &m.handoff
 	h.retry.recordFailure(m.now)
 	switch {
+	case errors.Is(err, ErrEarlierDivergence):
+		h.lastDivergence = event.Divergence{Diff: err.Error()}
+		h.divergedDecoys = make([]string, fullDivergenceLimit)
 	case !target.isOpen() && h.phase.isHolding() && target.lease == leaseClaimed: // a speculative open cannot evict
 		m.abortHandoff("no slot: " + err.Error())
 	case target.isOpen() && h.retry.nextTime == m.now:

@@ -83,6 +83,7 @@ func New(options Options) *Machine {
 	m := &Machine{options: options, effects: options.Effects, policy: options.Policy, tier: protocol.Cheap, savedHistories: map[uint32]string{}}
 	m.exchanges = []*exchange{{}} // the greeting
 	m.startVisit()
+	m.observeVisit()
 	m.openPrimary()
 	m.reserveFollower()
 	return m

@@ -52,7 +52,7 @@ type speculationState struct {
 // reserveFollower opens a full follower before the first input, so that a
 // trigger on the first command need not wait for one.
 func (m *Machine) reserveFollower() {
-	if m.options.Reservation && m.tier == protocol.Cheap && !m.policy.IsBenign() && !m.policy.IsOverloaded() {
+	if m.options.Reservation && m.tier == protocol.Cheap && !m.visit.status.HasHiddenWrites && !m.policy.IsBenign() && !m.policy.IsOverloaded() {
 		m.openFollower(roleReserved)
 	}
 }
@@ -78,7 +78,7 @@ func (m *Machine) needsReplay() bool {
 	switch debt := m.speculation.estimatedReplayTime; {
 	case m.handoff.phase.isPending():
 		return true
-	case debt < m.options.FollowerDebt, debt < benignDebt && m.speculation.isBenign:
+	case m.visit.status.HasHiddenWrites, debt < m.options.FollowerDebt, debt < benignDebt && m.speculation.isBenign:
 		return false
 	default:
 		return debt >= overloadDebt || !m.policy.IsOverloaded()

@@ -43,7 +43,7 @@ func (m *Machine) verifyDeltas(l *leg) {
 
 // isStateVerified reports whether l is known to have what the session has appended to the visit's log.
 func (m *Machine) isStateVerified(l *leg) bool {
-	return l.check.pendingCount == 0 && (!m.isEmulator(l) || l.deltas.consumed == m.log.accepted)
+	return l.check.pendingCount == 0 && (!m.isEmulator(l) || l.deltas.consumed == m.log.accepted && !m.visit.hidden.isSet)
 }
 
 // replayStateEntry applies entry, a delta or a quota, to follower l, unless it is too early for it.

@@ -16,6 +16,20 @@ const lateYieldTimeout = 10 * time.Second
 // visitTrigger hands off a session whose visit has a second connection.
 var visitTrigger = &rules.Trigger{Rule: "visit", HoldTimeout: rules.DefaultHoldTimeout}
 
+// ReleaseKind says how a session that passes on the token could reach a slot.
+type ReleaseKind uint8
+
+const (
+	// ReleaseFinal needs neither the token again nor a slot.
+	ReleaseFinal ReleaseKind = iota
+	// ReleaseAsReader can replay its transcript in the slot of another connection.
+	ReleaseAsReader
+	// ReleaseAsWriter can be handed off only to a new slot.
+	ReleaseAsWriter
+	// ReleaseAsPinned stays on its decoy.
+	ReleaseAsPinned
+)
+
 type tokenPhase uint8
 
 const (
@@ -72,8 +86,11 @@ func (m *Machine) advanceToken() {
 	if !m.options.Retention || m.tier == protocol.Full || m.visit.isStale {
 		return
 	}
+	m.advanceReunion()
 	previous := t.phase
 	switch {
+	case t.phase == tokenRequested && m.now >= t.deadline && m.IsAnswered() && (m.primary == nil || m.primary.deltas.isEmpty()):
+		t.deadline = m.now + m.options.VisitTimeout // Only a reunion waits.
 	case t.phase == tokenRequested && m.now >= t.deadline:
 		m.closeWithoutDeltas("visit: another connection has not passed on the token")
 	case t.phase == tokenGranted && m.log.isCurrent(status.Version):
@@ -87,10 +104,52 @@ func (m *Machine) advanceToken() {
 		*t = tokenState{phase: tokenDraining}
 	case t.phase == tokenDraining && m.drainDeltas():
 		*t = tokenState{phase: tokenReleased}
-		m.options.Visit.ReleaseToken(m.closeReason == "" || m.visit.mayWriteLater)
+		m.options.Visit.ReleaseToken(m.getReleaseKind())
 	}
 	m.scheduleWakeup(t.deadline)
 	m.changed = m.changed || t.phase != previous
+}
+
+func (m *Machine) getReleaseKind() ReleaseKind {
+	switch {
+	case m.closeReason != "" && !m.visit.mayWriteLater:
+		return ReleaseFinal
+	case !m.isReplayable():
+		return ReleaseAsPinned
+	case m.visit.hasWritten:
+		return ReleaseAsWriter
+	default:
+		return ReleaseAsReader
+	}
+}
+
+// isReplayable reports whether a handoff lacks nothing but a slot.
+func (m *Machine) isReplayable() bool {
+	return m.closeReason == "" && m.isHandoffPossible() && len(m.handoff.divergedDecoys) == 0
+}
+
+// reunionState spaces the attempts to move a split visit to one slot.
+type reunionState struct {
+	nextTime, retryDelay time.Duration
+}
+
+// advanceReunion hands off as soon as a slot is free. After further writes, the other connections' replays might diverge.
+func (m *Machine) advanceReunion() {
+	const pollInterval, retryDelayLimit = 250 * time.Millisecond, time.Minute
+	r := &m.visit.reunion
+	switch {
+	case !m.visit.status.MayReunite || !m.isReplayable() || m.handoff.phase.isHolding():
+		r.nextTime = max(r.nextTime, m.now+pollInterval)
+		return
+	case m.now < r.nextTime:
+	case !m.options.Visit.HasFreeSlot():
+		r.nextTime = m.now + pollInterval
+	case m.acquireToken():
+		r.retryDelay = min(max(2*r.retryDelay, time.Second), retryDelayLimit)
+		r.nextTime = m.now + r.retryDelay
+		m.yieldToSlot(visitTrigger)
+	}
+	m.scheduleWakeup(r.nextTime)
 }
 
 func (m *Machine) awaitsHandoff() bool {

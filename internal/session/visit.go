@@ -12,10 +12,14 @@ import (
 type Visit interface {
 	// GetStatus is called by each Advance. The caller calls that after the result has changed.
 	GetStatus() VisitStatus
-	// AdmitOutput reports whether the next output of the primary on decoyName may be delivered.
-	// hasHiddenWrites is set if that decoy has writes of the session which no delta describes.
-	// After false, the caller calls Advance when the result may have changed.
-	AdmitOutput(decoyName string, hasHiddenWrites bool) bool
+	// AdmitOutput reports whether the primary's next output may be delivered. After false,
+	// the caller calls Advance when the result may have changed.
+	AdmitOutput() bool
+	// PinDecoy reports, in the same way, whether the visit has recorded that decoyName has writes
+	// of the session which no delta describes. isLogged is set if AppendExcerpt gets all of them.
+	PinDecoy(decoyName string, isLogged bool) (isRecorded bool)
+	// AppendExcerpt is AppendDelta for such a write. DecodeExcerpt reads excerpt.
+	AppendExcerpt(version uint64, excerpt []byte)
 	// AppendDelta makes delta the log's entry with version. If isWrite is set, no later
 	// Effects.Deliver reaches the attacker before its commit. A failure ends the session.
 	AppendDelta(version uint64, delta protocol.Delta, isWrite bool)
@@ -24,8 +28,10 @@ type Visit interface {
 	ReadLog(afterVersion, lastVersion uint64)
 	// RequestToken has the caller call HandleToken, HandleTokenRefusal or HandleVisitFailure.
 	RequestToken()
-	// ReleaseToken follows the earlier appends. isSplit is set if the session may need the token again.
-	ReleaseToken(isSplit bool)
+	// ReleaseToken follows the earlier appends.
+	ReleaseToken(kind ReleaseKind)
+	// HasFreeSlot reports whether a handoff would evict nothing.
+	HasFreeSlot() bool
 }
 
 // VisitStatus is what the caller knows about the visit.
@@ -37,10 +43,10 @@ type VisitStatus struct {
 	RemainingSize uint64
 	// IsContended is set while another connection waits for the session's token.
 	IsContended bool
-	// IsSplit is set while several connections run on cheap decoys.
-	IsSplit bool
-	// HasHiddenWrites is set if another connection has writes that only a third-party decoy has.
-	HasHiddenWrites bool
+	// IsSplit is set while several connections run on cheap decoys, and MayReunite if they could follow this one into a slot.
+	IsSplit, MayReunite bool
+	// HasHiddenWrites is set if another connection has written on a third-party decoy, and HasUnloggedWrites if the log lacks that.
+	HasHiddenWrites, HasUnloggedWrites bool
 }
 
 // transcriptTrigger hands off a session before it is pinned.
@@ -48,10 +54,12 @@ var transcriptTrigger = &rules.Trigger{Rule: "transcript limit", HoldTimeout: ru
 
 // visitState is what a session shares with other connections of its attacker.
 type visitState struct {
-	status VisitStatus
-	token  tokenState
-	// hasWritten is set by any write of a cheap primary, and hasHiddenWrites by one without a delta.
-	hasWritten, hasHiddenWrites bool
+	status  VisitStatus
+	token   tokenState
+	hidden  hiddenWriteState
+	reunion reunionState
+	// hasWritten is set by any write of a cheap primary.
+	hasWritten bool
 	// mayWriteLater is set once a command that may write has outlived its channel or its connection.
 	mayWriteLater bool
 	// isYielding lets a late target be promoted while a command runs.
@@ -77,9 +85,8 @@ func (m *Machine) observeVisit() {
 	if !m.options.Retention || m.tier == protocol.Full {
 		return
 	}
-	if m.visit.status = m.options.Visit.GetStatus(); m.visit.status.HasHiddenWrites && m.pinCause == "" {
-		m.pinSession("only its decoy has the writes of the visit's other connections")
-	}
+	m.visit.status = m.options.Visit.GetStatus()
+	m.observeExcerpts()
 }
 
 // yieldToSlot starts a handoff that the session's own commands do not need.
@@ -151,20 +158,8 @@ func (m *Machine) admitInput(input protocol.Message) bool {
 
 // admitOutput reports whether the visit lets the attacker get the primary's next output now.
 func (m *Machine) admitOutput(x *exchange, output protocol.Message) bool {
-	v := &m.visit
-	switch {
-	case !m.primary.deltas.isEmpty():
-		return false
-	case !m.options.Retention:
-		return true
-	case m.tier == protocol.Full || !x.hasHiddenWrite || x.isEcho(output) || x.vote != nil:
-	case v.isStale:
-		m.resolveStaleWrite()
-		return false
-	default:
-		v.hasWritten, v.hasHiddenWrites = true, true
-	}
-	return m.options.Visit.AdmitOutput(m.primary.decoy, v.hasHiddenWrites && m.tier == protocol.Cheap && !v.isStale)
+	return m.primary.deltas.isEmpty() &&
+		(!m.options.Retention || (m.tier == protocol.Full || m.admitHiddenWrite(x, output)) && m.options.Visit.AdmitOutput())
 }
 
 // resolveStaleWrite is for a write of the primary that the visit's slot lacks.

@@ -19,7 +19,7 @@ func (s State) HasArchive() bool { return s.Archive != Blob{} }
 // has an archive, or unless State.CanPublish. The log stays until SaveArchive.
 func (m *Member) SetSlot(next Slot, version uint64) {
 	m.propose(func(state *State) {
-		if state.Version == version && !state.Pin.HasOtherWriter(m.session.SessionID) && !state.HasArchive() && state.CanPublish(m.session.SessionID) {
+		if state.Version == version && !state.Pin.PreventsHandoff(m.session.SessionID) && !state.HasArchive() && state.CanPublish(m.session.SessionID) {
 			state.Slot, state.MissingSlot = next, Slot{}
 		}
 	})

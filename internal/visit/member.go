@@ -202,14 +202,6 @@ func (m *Member) MarkShared(used Slot) {
 	m.propose(func(state *State) { state.IsShared = state.IsShared || state.Slot == used })
 }
 
-// MarkSplit precedes the Release of a member that stays on the cheap tier.
-func (m *Member) MarkSplit() { m.propose(func(state *State) { state.IsSplit = true }) }
-
-// EndSplit undoes MarkSplit. The caller has seen Status.IsAlone.
-func (m *Member) EndSplit() {
-	m.propose(func(state *State) { state.IsSplit = state.IsSplit && state.HasSlot() })
-}
-
 func (m *Member) isAloneLocked() bool {
 	return m.record.IsSplit && !m.record.HasSlot() && m.intent == intentHold &&
 		m.hasQuorumLocked(func(owner *ownerLink) bool { return owner.isPassed() && owner.view.IsAlone })

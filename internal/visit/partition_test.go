@@ -244,7 +244,7 @@ func TestReleaseIsNotCoalescedWithTheNextEnter(t *testing.T) {
 		var waiter sync.WaitGroup
 		waiter.Go(func() { p.expectLogin(t, Slot{}, nil) })
 		time.Sleep(time.Second)
-		holder.MarkSplit()
+		holder.MarkSplit(false)
 		holder.Release()
 		_, err := holder.Enter(t.Context())
 		testenv.RequireNoError(t, err)

@@ -111,7 +111,14 @@ func (v *modelVisit) grantToken() {
 
 func (v *modelVisit) GetStatus() session.VisitStatus { return v.status }
 
-func (v *modelVisit) AdmitOutput(string, bool) bool { return !v.isSlotPending }
+func (v *modelVisit) AdmitOutput() bool { return !v.isSlotPending }
+
+func (v *modelVisit) HasFreeSlot() bool { return false }
+
+// PinDecoy and AppendExcerpt apply only to external decoys.
+func (v *modelVisit) PinDecoy(string, bool) bool { return true }
+
+func (v *modelVisit) AppendExcerpt(uint64, []byte) {}
 
 func (v *modelVisit) RequestToken() {
 	v.requests.transmitMessage(func() {
@@ -120,9 +127,9 @@ func (v *modelVisit) RequestToken() {
 	})
 }
 
-func (v *modelVisit) ReleaseToken(isSplit bool) {
+func (v *modelVisit) ReleaseToken(kind session.ReleaseKind) {
 	v.tracef("release the token")
-	v.status.IsContended, v.status.IsSplit = false, isSplit
+	v.status.IsContended, v.status.IsSplit = false, kind != session.ReleaseFinal
 	v.requests.transmitMessage(func() {
 		v.hasToken = false
 		v.runPeerTurn()

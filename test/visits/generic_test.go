@@ -20,6 +20,15 @@ func (v visitor) runRedis(command string) string {
 	return strings.TrimSpace(reply)
 }
 
+// evalRules escalate on the one command that only the full host permits.
+const evalRules = "{version: 1, escalate: {redis: [{pattern: '^EVAL .*redis', hold_timeout_ms: 60000}]}}"
+
+func (v visitor) waitForCloses() {
+	for _, name := range []string{"proxy-1", "proxy-2"} {
+		v.waitForGauge(name, "sessions_active", 0)
+	}
+}
+
 func startRedisWithoutReadOnly(t *testing.T) visitor {
 	testenv.RequireProgram(t, "redis-server")
 	attachment, err := lab.LoadAttachment("../../examples/attach/redis.yaml")
@@ -27,7 +36,7 @@ func startRedisWithoutReadOnly(t *testing.T) visitor {
 	framing := attachment.Protocols["redis"]
 	framing.ReadOnly = ""
 	attachment.Protocols["redis"] = framing
-	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte("{version: 1}")})
+	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte(evalRules)})
 	return c.newVisitor(t, "redis")
 }
 
@@ -47,54 +56,57 @@ func TestOverlappingGenericConnectionsWithoutReadOnlyStayOpen(t *testing.T) {
 	}
 }
 
-func TestGenericWritesAreSavedAfterAnOverlapHasEnded(t *testing.T) {
+func TestGenericVisitStaysWithItsWritesIfNoSlotReproducesThem(t *testing.T) {
 	t.Parallel()
 	v := startRedisWithoutReadOnly(t)
 	first := v.dial(1)[0]
 	fmt.Fprint(first, "EVAL \"return 1\" 0\r\n")
 	reply, _ := bufio.NewReader(first).ReadString('\n') // It is empty after a close.
 	expectContains(t, reply, "-NOPERM")                 // No full host reproduces that.
-	expectEqual(t, v.runRedis("PING"), "+PONG")
-	first.Close()
-	waitForCloses := func() {
-		for _, name := range []string{"proxy-1", "proxy-2"} {
-			v.waitForGauge(name, "sessions_active", 0)
-		}
-	}
-	waitForCloses()
 	expectEqual(t, v.runRedis("RPUSH list a"), ":1")
-	waitForCloses()
-	expectEqual(t, v.runRedis(`EVAL "return redis.call('llen', 'list')" 0`), ":1") // Only the full host permits EVAL.
+	first.Close()
+	v.waitForCloses()
+	expectEqual(t, v.runRedis("RPUSH list b"), ":2")
+	v.waitForCloses()
+	expectContains(t, v.runRedis(countList), "-NOPERM")
+	for range 3 {
+		expectEqual(t, v.runRedis("LLEN list"), ":2")
+	}
 }
 
-func TestGenericWritesWithoutReadOnlyTakeOnlyAFreeMachine(t *testing.T) {
+// countList needs the full host.
+const countList = `EVAL "return redis.call('llen', 'list')" 0`
+
+func TestGenericVisitKeepsItsWritesWhileNoMachineIsFree(t *testing.T) {
 	t.Parallel()
 	v := startRedisWithoutReadOnly(t)
-	const read = `EVAL "return redis.call('llen', 'list')" 0` // Only the full host permits EVAL.
-	expectEqual(t, v.runRedis("RPUSH list a"), ":1")
-	expectEqual(t, v.runRedis(read), ":1")
-
-	t.Log("without a free machine, a returning scanner is served and evicts no visit")
-	scanner := v.withSource(1)
-	for range 3 {
-		expectContains(t, scanner.runRedis(read), "-NOPERM")
-		for _, name := range []string{"proxy-1", "proxy-2"} {
-			v.waitForGauge(name, "sessions_active", 0)
-		}
+	for _, expected := range []string{":1", ":2"} {
+		expectEqual(t, v.runRedis("RPUSH list a"), expected)
+		v.waitForCloses()
 	}
-	expectEqual(t, v.runRedis(read), ":1")
+	holder := v.dial(1)[0]
+	fmt.Fprint(holder, countList, "\r\n")
+	reply, _ := bufio.NewReader(holder).ReadString('\n') // It is empty after a close.
+	expectEqual(t, reply, ":2\r\n")
+
+	t.Log("while that visit has the only full host, another one stays on the server with its writes")
+	other := v.withSource(1)
+	for index := range 3 {
+		expectEqual(t, other.runRedis("RPUSH other a"), fmt.Sprint(":", index+1))
+	}
+	expectEqual(t, v.runRedis(countList), ":2")
 }
 
-func TestGenericWritesReachASlotWhenTheVisitReturns(t *testing.T) {
+func TestGenericWritesReachASlotWhenTheVisitEscalates(t *testing.T) {
 	t.Parallel()
 	testenv.RequireProgram(t, "redis-server")
 	attachment, err := lab.LoadAttachment("../../examples/attach/redis.yaml")
 	testenv.RequireNoError(t, err)
-	c := startCluster(t, lab.Options{ProxyCount: 1, CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte("{version: 1}")})
+	c := startCluster(t, lab.Options{CheapCounts: map[string]int{"redis": 1}, Attachment: attachment, Rules: []byte(evalRules)})
 	v := c.newVisitor(t, "redis")
 	expectEqual(t, v.runRedis("RPUSH first a"), ":1")
 
-	t.Log("scanners fill the proxy's 4,096 waiting copies, and leave the only full host free")
+	t.Log("scanners leave the only full host free")
 	const groupCount, groupSize = 64, 64
 	expectInParallel(t, groupCount, strings.Repeat("+OK", groupSize), func(groupIndex int) (replies string) {
 		for index := range groupSize {
@@ -102,18 +114,10 @@ func TestGenericWritesReachASlotWhenTheVisitReturns(t *testing.T) {
 		}
 		return replies
 	})
-	v.waitForGauge("proxy-1", "visit_copies_pending", 4096)
 	late := v.withSource(1)
 	expectEqual(t, late.runRedis("RPUSH late a"), ":1")
-	v.waitForGauge("proxy-1", "sessions_active", 0)
-	v.waitForGauge("proxy-1", "visit_copies_pending", 4096)
-
-	for range 3 {
-		expectEqual(t, v.withSource(5000).runRedis("PING"), "+PONG")
-	}
-	expectContains(t, v.withSource(5000).runRedis(`EVAL "return 1" 0`), "-NOPERM")
-
-	// Only the full host permits EVAL.
+	v.waitForCloses()
 	expectEqual(t, late.runRedis(`EVAL "return 10 * redis.call('llen', 'late') + redis.call('llen', 'first')" 0`), ":10")
 	expectEqual(t, late.runRedis("RPUSH late b"), ":2")
+	expectEqual(t, v.runRedis("LLEN first"), ":1")
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
-	"sync"
 	"testing"
 	"time"
 
@@ -49,27 +48,29 @@ func TestWritesSurviveASlotShortage(t *testing.T) {
 		writer.expectLine(fmt.Sprint("echo ", index), fmt.Sprint(index))
 	}
 
-	t.Log("a connection that would miss a write is refused, and the writer continues")
+	t.Log("every connection reads the confirmed writes without a slot")
 	writer.expectLine("echo content > /tmp/f; cat /tmp/f", "content")
 	departed.expectOnce("echo $RANDOM > /tmp/r; echo content > /tmp/f; cat /tmp/f", "content")
 	socket := modbus.dial(1)[0]
 	modbus.exchangeFrame(socket, "000100000006010600000007")
 	socket.Close()
-	var refusals sync.WaitGroup
-	outputs := make([]string, 2)
-	for index, refused := range []visitor{v, departed} {
-		refusals.Go(func() { outputs[index] = refused.runOnce("cat /tmp/f") })
-	}
+	v.expectOnce("cat /tmp/f", "content")
+	departed.expectOnce("cat /tmp/f", "content")
+	expectContains(t, modbus.runMbpoll(), "[1]: \t7")
 	writer.expectLine("echo changed > /tmp/f; cat /tmp/f", "changed")
-	refusals.Wait()
-	for _, output := range outputs {
-		expectClosed(t, output)
-	}
+	reader.expectLine("cat /tmp/f; echo added >> /tmp/f", "changed")
+	reader.expectLine("wc -l < /tmp/f", "2")
+	writer.expectLine("tail -1 /tmp/f", "added")
 
-	t.Log("the writes reach a slot long after the grace period")
+	t.Log("a later handoff has the writes of all connections")
 	c.RunCLI(t, "drain", "full-1", "--undo")
-	reader.expectLine("cat /tmp/f", "changed")
+	testenv.WaitUntil(t, "a slot is available", func() bool {
+		sourceIndex++
+		return v.withSource(sourceIndex).runOnce(trigger) == triggerReply
+	})
 	writer.expectLine(trigger, triggerReply)
+	v.expectOnce("cat /tmp/f", "changed\nadded")
+	departed.expectOnce("cat /tmp/f; "+trigger, "content\n"+triggerReply)
 	departed.expectOnce("cat /tmp/f", "content")
 	expectContains(t, modbus.runMbpoll(), "[1]: \t7")
 }
@@ -99,15 +100,13 @@ func checkReadsCloseNothing(v visitor) {
 	reader.expectLine("cat /tmp/f", "second")
 	shell.expectLine("echo third > /tmp/f; echo written", "written")
 	v.expectOnce("cat /tmp/f", "third")
-	expectClosed(v.t, reader.runLine("cat /tmp/f")) // instead of the stale content
+	reader.expectLine("cat /tmp/f", "third")
 }
 
 func checkStoredValueIsNeverReplaced(v visitor) {
 	shell := v.openClient()
 	digest := shell.runLine("echo $((RANDOM*32768+RANDOM)) | sha256sum > /tmp/f; cat /tmp/f")
-	if output := v.runOnce("cat /tmp/f"); output != digest {
-		expectClosed(v.t, output)
-	}
+	v.expectOnce("cat /tmp/f", digest)
 	shell.expectLine("cat /tmp/f", digest)
 }
 

@@ -29,7 +29,7 @@ func (e *effects) OpenLeg(id session.LegID, tier protocol.Tier, speculative bool
 		PrefersWholeVM: tier == protocol.Full && e.machine != nil && e.machine.PrefersWholeVM(),
 		Exclude:        exclude,
 	}}
-	(*relay)(e).constrainLegLocked(&e.legs[id].request)
+	(*relay)(e).constrainLegLocked(e.legs[id])
 	go (*relay)(e).openLeg(ctx, e.legs[id])
 }
 

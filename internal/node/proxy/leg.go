@@ -20,8 +20,10 @@ type leg struct {
 	id         session.LegID
 	request    pool.Request
 	cancelOpen context.CancelFunc
-	lease      *pool.Lease // nil until the leg is open
-	outbox     outbox
+	// excerptVersion, unless it is 0, ends the part of a pinned visit's log that the leg's slot must replay first.
+	excerptVersion uint64
+	lease          *pool.Lease // nil until the leg is open
+	outbox         outbox
 	// scheduleRead starts a reader. It is immutable once the first has started.
 	scheduleRead func()
 	// The counts include the messages of earlier owners, and inputs in the outbox.
@@ -36,6 +38,11 @@ type leg struct {
 func (r *relay) openLeg(ctx context.Context, l *leg) {
 	defer r.recoverPanic()
 	lease, err := r.openLease(ctx, r.addCallbacks(l.request))
+	if err == nil && l.excerptVersion > 0 {
+		if err = r.replayEarlierConnections(ctx, lease, l.request.Binding, l.excerptVersion); err != nil {
+			lease.Close()
+		}
+	}
 	switch {
 	case err != nil:
 		r.reportLegClosed(l, err)

@@ -30,6 +30,9 @@ type visitState struct {
 	ctx                   context.Context
 	cancel                context.CancelFunc
 	hasToken, isAcquiring bool
+	// isPinPending is set until the owners have accepted pin, the latest request.
+	pin          pinRequest
+	isPinPending bool
 	// requiredVersion is that of the latest write, until its commit.
 	requiredVersion atomic.Uint64
 	// slot is that of a full primary. isSlotPending is set until the owners have accepted it.
@@ -203,19 +206,22 @@ func (r *relay) resumeVisit() {
 	}
 }
 
-// constrainLegLocked sends the leg of request to a decoy that has, or can get, the visit's state.
-func (r *relay) constrainLegLocked(request *pool.Request) {
+// constrainLegLocked sends l to a decoy that has, or can get, the visit's state.
+func (r *relay) constrainLegLocked(l *leg) {
 	if !r.sharesMachine() {
 		return
 	}
+	request := &l.request
 	switch v, status := &r.visit, r.visit.member.GetStatus(); {
 	case request.Tier == protocol.Full:
 		if request.Slot, v.nextLegSlot = v.nextLegSlot, (visit.Slot{}); request.Slot != (visit.Slot{}) {
 			v.member.MarkShared(request.Slot)
+		} else if status.Pin.HasOtherWriter(r.binding.SessionID) && r.machine != nil {
+			l.excerptVersion = r.machine.GetLogVersion()
 		}
 	case status.Pin.HasOtherWriter(r.binding.SessionID), status.Pin.Decoy != "" && status.IsSplit && request.Binding.Leg == 0:
 		request.Decoy = status.Pin.Decoy
-	case status.Version > 0:
+	case status.Version > 0 && status.Pin.Writer == "":
 		request.Exclude = r.appendExternalDecoys(request.Exclude)
 	}
 }

@@ -21,7 +21,7 @@ func (e *effects) RetainLeg(id session.LegID) {
 }
 
 // AdmitOutput implements session.Visit.
-func (e *effects) AdmitOutput(decoyName string, hasHiddenWrites bool) bool {
+func (e *effects) AdmitOutput() bool {
 	r, v := (*relay)(e), &e.visit
 	status, isFull := v.member.GetStatus(), r.machine.GetTier() == protocol.Full
 	switch {
@@ -37,23 +37,15 @@ func (e *effects) AdmitOutput(decoyName string, hasHiddenWrites bool) bool {
 		return false
 	}
 	v.hasLapsed, v.isSlotPending = false, false
-	isRecorded := func(state visit.State) bool { return state.Slot == v.slot && state.HasWriter(r.binding.SessionID) }
-	switch {
-	case isFull && r.markDirtyLocked():
-	case hasHiddenWrites:
-		isRecorded = func(state visit.State) bool {
-			return !state.HasSlot() && state.Pin.Decoy == decoyName && state.Pin.HasWriter(r.binding.SessionID)
-		}
-		if !isRecorded(status.State) && !status.IsPending {
-			v.member.PinDecoy(decoyName, true)
-		}
-	default:
+	if !isFull || !r.markDirtyLocked() {
 		return true
 	}
-	if status = v.member.GetStatus(); !isRecorded(status.State) && !status.IsPending {
+	status = v.member.GetStatus()
+	isRecorded := status.Slot == v.slot && status.HasWriter(r.binding.SessionID)
+	if !isRecorded && !status.IsPending {
 		r.scheduleConflictLocked()
 	}
-	return isRecorded(status.State) && !status.IsPending
+	return isRecorded && !status.IsPending
 }
 
 // announceWriteLocked precedes each input of the machine. An emulator's deltas

@@ -33,7 +33,7 @@ func TestMovedSessionWaitsForItsVisitsOwners(t *testing.T) {
 		r.visit.member, r.visit.slot = client.Join(r.binding, func(*visit.Member) {}), slot
 		defer r.visit.member.Leave()
 		for _, expected := range []bool{false, true} {
-			if isAdmitted := (*effects)(r).AdmitOutput(slot.Decoy, false); isAdmitted != expected {
+			if isAdmitted := (*effects)(r).AdmitOutput(); isAdmitted != expected {
 				t.Errorf("the admission is %t while the known slot is %v", isAdmitted, r.visit.member.GetStatus().Slot)
 			}
 			time.Sleep(2 * time.Second)

@@ -23,17 +23,23 @@ func hasDeltas(protocolName string) bool {
 
 // GetStatus implements session.Visit.
 func (e *effects) GetStatus() session.VisitStatus {
-	status := e.visit.member.GetStatus()
+	status, sessionID := e.visit.member.GetStatus(), e.binding.SessionID
 	return session.VisitStatus{
 		Version: status.Version, QueuedSize: status.QueuedBytes, RemainingSize: status.RemainingBytes,
-		IsContended: status.IsContended, IsSplit: status.IsSplit, HasHiddenWrites: status.Pin.HasOtherWriter(e.binding.SessionID) && !status.HasSlot(),
+		IsContended: status.IsContended, IsSplit: status.IsSplit, MayReunite: status.MayReunite(sessionID),
+		HasHiddenWrites: status.Pin.HasOtherWriter(sessionID), HasUnloggedWrites: status.Pin.PreventsHandoff(sessionID) && !status.HasSlot(),
 	}
 }
 
 // AppendDelta implements session.Visit.
 func (e *effects) AppendDelta(version uint64, delta protocol.Delta, isWrite bool) {
-	if e.visit.member.Append(version, delta); isWrite {
-		e.visit.requiredVersion.Store(version)
+	member := e.visit.member
+	if member.Append(version, delta); !isWrite {
+		return
+	}
+	e.visit.requiredVersion.Store(version)
+	if status := member.GetStatus(); status.IsSplit && !status.IsReunionPrevented() {
+		member.PreventReunion()
 	}
 }
 

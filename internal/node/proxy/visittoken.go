@@ -4,8 +4,10 @@ import (
 	"errors"
 	"time"
 
+	"decoysplice/internal/node/proxy/pool"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/event"
+	"decoysplice/internal/session"
 	"decoysplice/internal/visit"
 )
 
@@ -54,7 +56,7 @@ func (r *relay) advanceVisitLocked() {
 	switch v := &r.visit; {
 	case !v.hasToken:
 	case r.closeReason != "" || !r.machine.HoldsToken():
-		(*effects)(r).ReleaseToken(false)
+		(*effects)(r).ReleaseToken(session.ReleaseFinal)
 	default:
 		if status := v.member.GetStatus(); status.IsSplit && status.IsAlone {
 			v.member.EndSplit()
@@ -63,17 +65,27 @@ func (r *relay) advanceVisitLocked() {
 }
 
 // ReleaseToken implements session.Visit.
-func (e *effects) ReleaseToken(isSplit bool) {
+func (e *effects) ReleaseToken(kind session.ReleaseKind) {
 	v := &e.visit
-	if isSplit && !v.member.GetStatus().IsSplit {
-		e.Record(event.Refusal{Request: "visit", Detail: "the session was not handed off for the visit's next connection"})
-		if id, found := e.machine.GetPrimary(); found && e.legs[id].lease != nil && e.policy.IsExternal(e.legs[id].lease.Decoy()) {
-			v.member.PinDecoy(e.legs[id].lease.Decoy(), false)
+	if kind != session.ReleaseFinal {
+		if !v.member.GetStatus().IsSplit {
+			e.Record(event.Refusal{Request: "visit", Detail: "the session was not handed off for the visit's next connection"})
 		}
-		v.member.MarkSplit()
+		if id, found := e.machine.GetPrimary(); found && e.legs[id].lease != nil && e.policy.IsExternal(e.legs[id].lease.Decoy()) {
+			v.member.PinDecoy(e.legs[id].lease.Decoy())
+		}
+		v.member.MarkSplit(kind == session.ReleaseAsWriter)
+	}
+	if kind == session.ReleaseAsPinned {
+		v.member.PreventReunion()
 	}
 	v.hasToken = false
 	v.member.Release()
+}
+
+// HasFreeSlot implements session.Visit.
+func (e *effects) HasFreeSlot() bool {
+	return e.server.decoys.HasFreeSlot(pool.Request{Tier: protocol.Full, Binding: e.binding})
 }
 
 // RequestToken implements session.Visit.

@@ -1,0 +1,116 @@
+package session
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"decoysplice/internal/protocol"
+)
+
+// A third-party cheap decoy emits no deltas, so a write pins the visit to it. The visit's log then
+// gets the transcripts of its connections instead. They store no data: they only let a later
+// connection be handed off, if the connections did not overlap and every reply matches.
+
+// excerptSizeLimit bounds the part of a transcript that one entry of the log has.
+const excerptSizeLimit = protocol.MaxDataSize / 2
+
+// hiddenWriteState is a session's part in a visit that is pinned.
+type hiddenWriteState struct {
+	// isSet is set by the first write, and isUnlogged once the log lacks one.
+	isSet, isUnlogged bool
+	// loggedOffset is the offset up to which the log has the transcript.
+	loggedOffset int64
+}
+
+// ExcerptEntry is a message of an earlier connection.
+type ExcerptEntry struct {
+	Direction protocol.Direction
+	Message   protocol.Message
+}
+
+// DecodeExcerpt returns the entries in the Payload of a delta that a session has appended for its hidden writes.
+func DecodeExcerpt(payload []byte) (entries []ExcerptEntry, _ error) {
+	for len(payload) > 0 {
+		length, prefixSize := binary.Uvarint(payload[1:])
+		if prefixSize <= 0 || length > uint64(len(payload)-1-prefixSize) {
+			return nil, protocol.ErrMalformed
+		}
+		message, err := protocol.DecodeMessage(payload[1+prefixSize:][:length])
+		if err != nil {
+			return nil, err
+		}
+		entries, payload = append(entries, ExcerptEntry{protocol.Direction(payload[0]), message}), payload[1+prefixSize+int(length):]
+	}
+	return entries, nil
+}
+
+// observeExcerpts replaces applyLogEntries for a visit whose log has transcripts. The caller replays those in each new slot.
+func (m *Machine) observeExcerpts() {
+	status := m.visit.status
+	if !status.HasHiddenWrites {
+		return
+	}
+	if m.pinCause == "" && (status.HasUnloggedWrites || m.log.version < status.Version && m.primary != nil && m.primary.hasInput) {
+		m.pinSession("only its decoy has the writes of the visit's other connections")
+	}
+	if m.log.version < status.Version {
+		m.log.version = status.Version
+		m.releaseFollowers((*leg).isFollower)
+	}
+}
+
+// admitHiddenWrite reports whether the visit is pinned to the primary, and the log can take the next output of x.
+func (m *Machine) admitHiddenWrite(x *exchange, output protocol.Message) bool {
+	v, h := &m.visit, &m.visit.hidden
+	if x.confirmsHiddenWrite(output) {
+		if v.isStale {
+			m.resolveStaleWrite()
+			return false
+		}
+		size := uint64(m.options.Transcript.Size()-h.loggedOffset) + uint64(protocol.ComputeEncodedSize(output)+len(x.command))
+		hasDeltas := m.log.accepted.count > 0 || m.log.hasForeignDeltas
+		h.isUnlogged = h.isUnlogged || m.pinCause != "" || hasDeltas || size > min(excerptSizeLimit, v.status.RemainingSize)
+		v.hasWritten, h.isSet = true, true
+		if !h.isUnlogged && (!m.acquireToken() || !m.log.isCurrent(v.status.Version)) {
+			return false
+		}
+	}
+	return !h.isSet || v.isStale || m.options.Visit.PinDecoy(m.primary.decoy, !h.isUnlogged)
+}
+
+func (x *exchange) confirmsHiddenWrite(output protocol.Message) bool {
+	return x.hasHiddenWrite && !x.isEcho(output) && x.vote == nil
+}
+
+// logHiddenWrite is given each delivered output, once the transcript has it.
+func (m *Machine) logHiddenWrite(x *exchange, output protocol.Message) {
+	h := &m.visit.hidden
+	if m.tier == protocol.Full || !x.confirmsHiddenWrite(output) || h.isUnlogged {
+		return
+	}
+	var excerpt []byte
+	isComplete := m.pinCause == "" && m.scanTranscript(h.loggedOffset, m.options.Transcript.Size(), func(_ int64, direction protocol.Direction, message protocol.Message) bool {
+		excerpt = binary.AppendUvarint(append(excerpt, byte(direction)), uint64(protocol.ComputeEncodedSize(message)))
+		excerpt = protocol.AppendMessage(excerpt, message)
+		return true
+	})
+	if !isComplete {
+		m.markUnlogged()
+		return
+	}
+	h.loggedOffset = m.options.Transcript.Size()
+	m.log.version++
+	m.options.Visit.AppendExcerpt(m.log.version, excerpt)
+}
+
+// abandonHiddenWrites runs at the close. A write without a reply may still have taken effect.
+func (m *Machine) abandonHiddenWrites() {
+	if m.tier == protocol.Cheap && m.primary != nil && !m.visit.isStale && slices.ContainsFunc(m.exchanges, func(x *exchange) bool { return x.hasHiddenWrite && x.submitted }) {
+		m.markUnlogged()
+	}
+}
+
+func (m *Machine) markUnlogged() {
+	m.visit.hidden.isSet, m.visit.hidden.isUnlogged = true, true
+	m.options.Visit.PinDecoy(m.primary.decoy, false)
+}
