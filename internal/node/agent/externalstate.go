@@ -34,8 +34,7 @@ type externalState struct {
 	// checks holds the Check of each expected delta, up to pendingSizeLimit.
 	checks    [][]byte
 	checkSize int
-	// dependsOnTiming is set once a replayed input may have interrupted a program.
-	dependsOnTiming bool
+	timing    replayTiming
 }
 
 type renderedDelta struct {
@@ -50,14 +49,16 @@ func (b *externalBackend) addState(session protocol.Conn, request link.OpenReque
 // Write defers deltas until another input, since each batch costs a connection.
 func (s *externalState) Write(inputs ...protocol.Message) error {
 	for _, input := range inputs {
-		s.dependsOnTiming = s.dependsOnTiming || s.request.Binding.Protocol == "ssh" && !input.IsStateMessage() && canInterruptProgram(input)
+		s.timing.observeInput(input)
 	}
 	needsHandling := func(input protocol.Message) bool { return input.IsStateMessage() || len(s.pending) > 0 }
 	return s.WriteExcept(inputs, needsHandling, s.handleInput)
 }
 
-func canInterruptProgram(input protocol.Message) bool {
-	return input.Kind == shell.KindSignal || input.Has(protocol.Interactive) && shell.HasSignalKey(input.Data)
+func (s *externalState) Read() (protocol.Message, error) {
+	output, err := s.MergedConn.Read()
+	s.timing.observeOutput(output)
+	return output, err
 }
 
 func (s *externalState) handleInput(input protocol.Message) error {
@@ -137,7 +138,7 @@ func (s *externalState) applyPending() (err error) {
 // describeDifference trusts the verified replies of a replay whose timing has no effect, since a
 // check costs a login and several programs for each file.
 func (s *externalState) describeDifference() (string, error) {
-	if !s.dependsOnTiming || !slices.ContainsFunc(s.checks, func(check []byte) bool { return len(check) > 0 }) {
+	if !s.timing.canChangeFiles() || !slices.ContainsFunc(s.checks, func(check []byte) bool { return len(check) > 0 }) {
 		return "", nil
 	}
 	const differenceSizeLimit = 1000

@@ -14,6 +14,7 @@ import (
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/modbus"
 	"decoysplice/internal/protocol/protocoltest"
+	"decoysplice/internal/protocol/shell"
 )
 
 // writeRegister returns the delta of an emulator with 2,000 registers.
@@ -64,6 +65,35 @@ func TestExternalDeviceThatLacksADeltaAnswersNothing(t *testing.T) {
 	} {
 		if err := openExternalDevice(t).Write(delta, modbus.NewRequest(2, 1, []byte{3, 0, 7, 0, 1})); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the error is %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestOnlyInterruptsAndOverlapsNeedACheckOfAnExternalMachine(t *testing.T) {
+	newCommand := func(channel uint32) protocol.Message {
+		return protocol.Message{Channel: channel, Kind: shell.KindExec, Flags: protocol.Submit}
+	}
+	for name, test := range map[string]struct {
+		// messages holds inputs, and outputs with the flag End.
+		messages   []protocol.Message
+		needsCheck bool
+	}{
+		"consecutive commands": {messages: []protocol.Message{newCommand(1), protocol.EndMarker(1), newCommand(2)}},
+		"a script":             {messages: []protocol.Message{newCommand(1), newCommand(1)}},
+		"an overlap":           {[]protocol.Message{newCommand(1), protocol.EndMarker(3), newCommand(2)}, true},
+		"Ctrl-C":               {[]protocol.Message{{Kind: shell.KindData, Flags: protocol.Interactive, Data: []byte("\x03")}}, true},
+		"a signal":             {[]protocol.Message{{Kind: shell.KindSignal}}, true},
+	} {
+		var timing replayTiming
+		for _, message := range test.messages {
+			if message.Has(protocol.End) {
+				timing.observeOutput(message)
+			} else {
+				timing.observeInput(message)
+			}
+		}
+		if timing.canChangeFiles() != test.needsCheck {
+			t.Errorf("%s: a check is expected: %t", name, test.needsCheck)
 		}
 	}
 }
