@@ -17,7 +17,8 @@ blocked, at the first sleep of a command and after each margin. The first versio
 call, in 9 of 60 runs. A slot with a real sshd answers barriers too.
 
 **Open.** On your own machines the margins remain a heuristic: one that is over 100 ms slower on a silent write (2 s after a sleep) can
-still reorder it. This needs a session that found no slot, or a program that blocks on stdin. SSH reports nothing between a silent command's
+still reorder it. This needs a session that found no slot, or a program that blocks on stdin. After such an overlap the
+[state check](../state-check.md) compares the machine's files, so a reordering costs only the handoff, unless the late write follows that check too. SSH reports nothing between a silent command's
 start and its end, and no finite margin suffices. Waiting for that end would never hand off `echo > f; sleep 600`. Not tried: polling `/proc` through a
 second channel, which would put programs that the attacker never ran into that machine's process list, PIDs and logs.
 `TestKnownIssueOfASlowMachineWithoutBarriers` shows it.
