@@ -43,7 +43,11 @@ func testOperatorGuest(t *testing.T, persona []byte) {
 	internet := c.observeNamespace(t, lab.InternetNamespace, c.findNode(t, "own-vm").Address)
 	visitor := c.newAttacker(t)
 	identity := visitor.runLine(identityLine)
+	other := visitor
+	other.User = "admin"
+	other.expectReply("echo kept > earlier", "")
 	visitor.expectReply(trigger+"; "+identityLine+"; echo ${SSH_CLIENT%% *}; cat .ssh/authorized_keys", fmt.Sprint(triggerReply, "\n", identity, "\n", visitor.source))
+	visitor.expectReply("cat ~admin/earlier; stat -c %U ~admin/earlier", "kept\nadmin")
 	expectCurrentTime(t, func() string { return visitor.runLine("date +%s") })
 	visitor.expectPresentedKeys(visitor.runLine)
 	visitor.User = "admin"

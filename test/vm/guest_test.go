@@ -76,12 +76,14 @@ func startWithPersona(t *testing.T, persona []byte, options lab.Options) *cluste
 
 func (c *cluster) testHandoff(t *testing.T) {
 	visitor := c.newAttacker(t)
+	visitor.expectReply("echo kept > /tmp/earlier", "")
 	shell := visitor.openTerminal()
 	kernel, bootTime, directory := shell.typeLine("uname -a"), shell.typeLine("grep btime /proc/stat"), shell.typeLine("mktemp -d")
 	expectCurrentTime(t, func() string { return shell.typeLine("date +%s") })
 	expectEqual(t, shell.typeLine("echo "+trigger+" > "+directory+"/run"), "")
 	expectEqual(t, shell.typeLine("chmod +x "+directory+"/run"), "")
 	expectEqual(t, shell.typeLine(directory+"/run"), triggerReply)
+	expectEqual(t, shell.typeLine("cat /tmp/earlier"), "kept")
 	expectEqual(t, shell.typeLine("uname -a"), kernel)
 	expectEqual(t, shell.typeLine("grep btime /proc/stat"), bootTime)
 	expectEqual(t, shell.typeLine("test -f /boot/vmlinuz-$(uname -r) && echo own kernel"), "own kernel")

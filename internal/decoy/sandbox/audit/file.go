@@ -143,11 +143,12 @@ func (r *Recorder) readVersion(file writtenFile, path string) fileVersion {
 
 // reserveContent returns why the content of a file may not be read, or "".
 func (r *Recorder) reserveContent(status *unix.Statx_t) (omission string) {
-	modTime := convertTime(status.Mtime)
+	// A replayed file has the modification time of the emulator's, which may precede the slot.
+	birthTime, modTime := convertTime(status.Btime), convertTime(status.Mtime)
 	switch {
 	case status.Size > event.MaxFileSize:
 		return "the file is too large"
-	case status.Size > emulatedSizeLimit && modTime.After(r.options.BindTime) && modTime.Before(r.startTime):
+	case status.Size > emulatedSizeLimit && !birthTime.Before(r.options.BindTime) && birthTime.Before(r.startTime) && modTime.Before(r.startTime):
 		return "it was uploaded before the handoff"
 	case status.Size <= smallFileSize:
 		return ""
