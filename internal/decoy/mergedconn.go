@@ -90,10 +90,10 @@ func (c *MergedConn) WriteExcept(inputs []protocol.Message, isHandled func(proto
 	for len(inputs) > 0 {
 		index := slices.IndexFunc(inputs, isHandled)
 		if index < 0 {
-			return c.Conn.Write(inputs...)
+			return c.Write(inputs...)
 		}
 		if index > 0 {
-			if err := c.Conn.Write(inputs[:index]...); err != nil {
+			if err := c.Write(inputs[:index]...); err != nil {
 				return err
 			}
 		}

@@ -97,7 +97,7 @@ func runForEachShell(t *testing.T, test func(t *testing.T, openSession func(user
 }
 
 func TestDeltasPrecedeLaterInputs(t *testing.T) {
-	runForEachShell(t, func(t *testing.T, openSession func(string) *shellClient) {
+	runForEachShell(t, func(_ *testing.T, openSession func(string) *shellClient) {
 		client := openSession("root")
 		client.applyDelta("", statedelta.Operation{Kind: statedelta.Create, Path: "/tmp/d", Attributes: statedelta.Attributes{Mode: statedelta.TypeDirectory | 0o700}})
 		client.applyDelta("", slices.Concat(describeNewFile("/tmp/d/a", "one\n"), describeNewFile("/dev/shm/b", "two\n"))...)
@@ -158,7 +158,7 @@ func TestStateCheckDescribesEachKindOfDifference(t *testing.T) {
 }
 
 func TestFollowerTakesTimesAndVolatileContentsBeforeItsNextCommand(t *testing.T) {
-	runForEachShell(t, func(t *testing.T, openSession func(string) *shellClient) {
+	runForEachShell(t, func(_ *testing.T, openSession func(string) *shellClient) {
 		client := openSession("root")
 		client.runCommand("date +%s > /tmp/time; echo one > /tmp/a")
 		client.expectDelta(append(describeNewFile("/tmp/a", "one\n"),
@@ -170,7 +170,7 @@ func TestFollowerTakesTimesAndVolatileContentsBeforeItsNextCommand(t *testing.T)
 }
 
 func TestStateCheckWaitsForASilentWrite(t *testing.T) {
-	runForEachShell(t, func(t *testing.T, openSession func(string) *shellClient) {
+	runForEachShell(t, func(_ *testing.T, openSession func(string) *shellClient) {
 		client := openSession("root")
 		client.startTerminal()
 		client.send(shell.KindData, protocol.Interactive|protocol.Stream|protocol.Submit, "for ((i = 0; i < 30000; i++)); do :; done; echo $i > /tmp/a; sleep 600\r")
