@@ -178,6 +178,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [console-3](bugs/console-3.md) | an escalation leaves no trace |  |
 | [console-6](bugs/console-6.md) | mistakes in a console address were not named |  |
 | [console-7](bugs/console-7.md) | a trigger's programs include those of the replayed login |  |
+| [console-8](bugs/console-8.md) | `scp -O a.txt HOST:/tmp/b.txt` is shown as `/tmp/b.txt/a.txt` |  |
 | [console-9](bugs/console-9.md) | "Uploaded files" lists files that programs wrote |  |
 | [credits-1](bugs/credits-1.md) | a channel that waited for its reader deadlocks every later replay |  |
 | [credits-2](bugs/credits-2.md) | a replay does not block a program that the primary blocked |  |
@@ -214,6 +215,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [field-2](bugs/field-2.md) | the checker rejects a handoff that precedes the first primary |  |
 | [fin-during-write](bugs/fin-during-write.md) | a FIN during a reply drops pipelined SFTP writes |  |
 | [final-1](bugs/final-1.md) | a follower keeps the early time of a close that late records have moved |  |
+| [fins-1](bugs/fins-1.md) | an upload on stdin is misnamed after `set -e;`, or by `cp /dev/stdin` |  |
 | [follower-retraction](bugs/follower-retraction.md) | a follower kept events that a takeover or handoff voided later |  |
 | [fuzz-1](bugs/fuzz-1.md) | an export of files left a temporary file with keystrokes |  |
 | [guards-1](bugs/guards-1.md) | an upload on stdin vanished if its command mentioned sftp-server or scp |  |
@@ -369,6 +371,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [protocols-9](bugs/protocols-9.md) | a channel's close discarded unread stdin |  |
 | [protocols-10](bugs/protocols-10.md) | a failover rewrites a versioned table's history |  |
 | [protocols-12](bugs/protocols-12.md) | the SMTP emulator judged some messages differently from Postfix |  |
+| [public-3](bugs/public-3.md) | `cowrie.session.file_download` lacks `url` |  |
 | [quorum-1](bugs/quorum-1.md) | a crash of the only agent gave the latest visits a fresh machine |  |
 | [quorum-2](bugs/quorum-2.md) | an erased owner and the empty third outvoted a visit's record |  |
 | [quorum-3](bugs/quorum-3.md) | with two agents, the loss of one and of the witness stops every visit |  |
@@ -443,6 +446,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [spec-1](bugs/spec-1.md) | a checkpoint could refer to index rows that a power loss had undone |  |
 | [spec-13](bugs/spec-13.md) | a gateway's 404 was reported as a loss |  |
 | [spec-2](bugs/spec-2.md) | a reset resumes a libvirt domain from its managed save image |  |
+| [spec-21](bugs/spec-21.md) | Cowrie events lack documented fields |  |
 | [spec-4](bugs/spec-4.md) | the QEMU drop-in is overridden by the hardening drop-in |  |
 | [spec-5](bugs/spec-5.md) | objects that a lifecycle rule deleted during downtime failed reads |  |
 | [spec-6](bugs/spec-6.md) | a decoy can fill the agent's connection tracking table |  |

@@ -3,6 +3,7 @@ package visits
 import (
 	"crypto/sha256"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -17,6 +18,7 @@ func TestViewsOmitNoRecords(t *testing.T) {
 	testenv.RequireRoot(t)
 	runChecks(t, lab.Options{}, map[string]map[string]func(visitor){"ssh": {
 		"restored content": checkTranscriptHasRestoredContent, "cheap session": checkExportHasFilesOfCheapSession, "age": checkCheckpointRefusesMovedBound,
+		"download": checkDownloadHasItsURL, "upload names": checkUploadsAreNamedAfterTheirFiles,
 	}})
 }
 
@@ -44,6 +46,23 @@ func checkExportHasFilesOfCheapSession(v visitor) {
 	v.expectOnce("echo content > /tmp/cheap", "")
 	v.waitForExportedText(fmt.Sprintf(`"shasum":"%x`, sha256.Sum256([]byte("content\n"))), 1)
 	expectContains(v.t, string(v.RunCLI(v.t, "export", "files", "--tier", "cheap", "--target", v.Address.String(), "--output", v.t.TempDir())), `"name":"/tmp/cheap"`)
+}
+
+func checkDownloadHasItsURL(v visitor) {
+	v.expectOnce("wget -q http://192.0.2.8/a", "")
+	v.waitForExportedText(`"url":"http://192.0.2.8/a"`, 1)
+	runCommand(v.newSSHCommand("ssh", "-o", "SetEnv=LANG=C", "-tt", "target", "true"), "")
+	v.waitForExportedText(`"eventid":"cowrie.client.size"`, 1)
+	v.waitForExportedText(`"value":"C"`, 1)
+}
+
+func checkUploadsAreNamedAfterTheirFiles(v visitor) {
+	source := filepath.Join(v.t.TempDir(), "a.txt")
+	testenv.RequireNoError(v.t, os.WriteFile(source, []byte("by scp\n"), 0o600))
+	runCommand(v.newSSHCommand("scp", "-O", source, "target:/tmp/b.txt"), "")
+	v.waitForExportedText(`"filename":"/tmp/b.txt"`, 1)
+	runCommand(v.newSSHCommand("ssh", "target", "hostname > /dev/null; cat > /tmp/payload"), "on stdin\n")
+	v.waitForExportedText(`"filename":"/tmp/payload"`, 1)
 }
 
 func checkCheckpointRefusesMovedBound(v visitor) {

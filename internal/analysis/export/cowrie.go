@@ -1,6 +1,7 @@
 package export
 
 import (
+	"fmt"
 	"io"
 	"maps"
 	"strconv"
@@ -41,6 +42,7 @@ func convertItem(item index.FeedItem) []jsonObject {
 		fields = jsonObject{
 			"eventid": "cowrie.session.file_upload", "message": view.DescribeFile(*item.File), "filename": item.File.Name,
 			"shasum": item.File.SHA256, "outfile": item.File.SHA256, "size": item.File.Size, "method": item.File.Method, "partial": item.File.Partial,
+			"destfile": item.File.Name, "duplicate": item.IsDuplicate,
 		}
 	case item.Event == nil && item.Session.Protocol != "ssh":
 		fields = jsonObject{"eventid": "decoysplice.request", "message": item.Session.Protocol + ": " + item.Command, "input": item.Command}
@@ -49,7 +51,9 @@ func convertItem(item index.FeedItem) []jsonObject {
 	default:
 		events := convertEvent(item)
 		for _, fields := range events {
-			fields["message"] = view.DescribeEvent(item.Event)
+			if fields["message"] == nil {
+				fields["message"] = view.DescribeEvent(item.Event)
+			}
 		}
 		return events
 	}
@@ -74,6 +78,9 @@ func writeCowrieFields(output io.Writer, item index.FeedItem, fields jsonObject)
 	if item.SessionID != (record.SessionID{}) {
 		fields["session"] = item.SessionID
 	}
+	if isLate(item) {
+		fields["late"] = true
+	}
 	if session := item.Session; session.Source.IsValid() {
 		common := jsonObject{
 			"sensor": item.Proxy, "protocol": session.Protocol,
@@ -83,6 +90,15 @@ func writeCowrieFields(output io.Writer, item index.FeedItem, fields jsonObject)
 		fields = common
 	}
 	return sanitize.WriteJSON(output, fields)
+}
+
+// isLate reports whether item is a decoy's report that follows its session's close.
+func isLate(item index.FeedItem) bool {
+	switch item.Event.(type) {
+	case event.Activity, event.Egress:
+		return !item.Session.EndTime.IsZero() && item.Time.After(item.Session.EndTime)
+	}
+	return false
 }
 
 func convertEvent(item index.FeedItem) []jsonObject {
@@ -103,15 +119,19 @@ func convertEvent(item index.FeedItem) []jsonObject {
 			return convertLogin(details)
 		}
 	case event.Refusal:
-		if details.Request == "direct-tcpip" {
-			return []jsonObject{convertForwarding(details.Detail), convertOwnEvent(details)}
-		}
+		return convertRefusal(details)
+	case event.ChannelSetup:
+		return convertSetup(details)
 	case event.FileChange:
-		if details.SHA256 != "" && details.Size > 0 { // as Cowrie reports a redirection into a file
-			return []jsonObject{{
+		if details.SHA256 != "" && (details.Size > 0 || details.URL != "") { // Cowrie also reports a redirection into a file.
+			fields := jsonObject{
 				"eventid": "cowrie.session.file_download", "destfile": details.Path, "shasum": details.SHA256, "outfile": details.SHA256,
-				"size": details.Size, "mode": details.Mode, "deleted": details.IsDeleted,
-			}}
+				"size": details.Size, "mode": details.Mode, "deleted": details.IsDeleted, "duplicate": item.IsDuplicate,
+			}
+			if details.URL != "" {
+				fields["url"] = details.URL
+			}
+			return []jsonObject{fields}
 		}
 	case event.ForwardedData:
 		fields := convertForwarding(details.Destination)
@@ -139,11 +159,48 @@ func convertOwnEvent(details event.Event) (fields jsonObject) {
 	return fields
 }
 
-// convertForwarding takes HOST:PORT, in which an IPv6 address has no brackets.
+func convertRefusal(refusal event.Refusal) []jsonObject {
+	switch refusal.Request {
+	case "direct-tcpip":
+		request := convertForwarding(refusal.Detail)
+		if refusal.Originator != "" {
+			request["orig_ip"], request["orig_port"] = splitEndpoint(refusal.Originator)
+		}
+		return []jsonObject{request, convertOwnEvent(refusal)}
+	case "env":
+		return []jsonObject{convertVariable(refusal.Detail), convertOwnEvent(refusal)}
+	default:
+		return []jsonObject{convertOwnEvent(refusal)}
+	}
+}
+
+func convertSetup(setup event.ChannelSetup) (events []jsonObject) {
+	if size := setup.Terminal; size != nil {
+		events = append(events, jsonObject{
+			"eventid": "cowrie.client.size", "message": fmt.Sprintf("terminal of %d by %d", size.Width, size.Height), "width": size.Width, "height": size.Height,
+		})
+	}
+	for _, variable := range setup.Environment {
+		events = append(events, convertVariable(variable))
+	}
+	return events
+}
+
+func convertVariable(variable string) jsonObject {
+	name, value, _ := strings.Cut(variable, "=")
+	return jsonObject{"eventid": "cowrie.client.var", "message": "variable " + variable, "name": name, "value": value}
+}
+
+// splitEndpoint takes HOST:PORT, in which an IPv6 address has no brackets.
+func splitEndpoint(endpoint string) (host string, port int) {
+	separatorIndex := max(strings.LastIndexByte(endpoint, ':'), 0)
+	port, _ = strconv.Atoi(strings.TrimPrefix(endpoint[separatorIndex:], ":")) // A truncated endpoint has port 0.
+	return endpoint[:separatorIndex], port
+}
+
 func convertForwarding(destination string) jsonObject {
-	separatorIndex := max(strings.LastIndexByte(destination, ':'), 0)
-	port, _ := strconv.Atoi(strings.TrimPrefix(destination[separatorIndex:], ":")) // A truncated destination has port 0.
-	return jsonObject{"eventid": "cowrie.direct-tcpip.request", "dst_ip": destination[:separatorIndex], "dst_port": port}
+	host, port := splitEndpoint(destination)
+	return jsonObject{"eventid": "cowrie.direct-tcpip.request", "dst_ip": host, "dst_port": port}
 }
 
 func convertClient(version string, properties map[string]string) []jsonObject {

@@ -52,7 +52,7 @@ func SaveFiles(ctx context.Context, outputDirectory string, session view.Session
 			saveErr = cmp.Or(saveErr, current.buffer.Flush(), current.file.Chmod(sampleMode), current.file.Close())
 			if saveErr == nil && (onlyHash == "" || onlyHash == described.SHA256) {
 				if saveErr = os.Rename(current.file.Name(), filepath.Join(outputDirectory, described.SHA256)); saveErr == nil {
-					saved = append(saved, described)
+					saved = append(saved, session.NameFile(described))
 				}
 			}
 		},

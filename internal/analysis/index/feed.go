@@ -42,6 +42,8 @@ type FeedItem struct {
 	Session *Summary
 	// Proxy had the session at the time of the activity.
 	Proxy string
+	// IsDuplicate is true for a file whose content the index has had before.
+	IsDuplicate bool
 
 	sessionNumber int64
 	// closeTime is as in sessionState.getCloseTime.
@@ -198,8 +200,12 @@ func (t *transaction) describeActivities(activities []Activity) (items []FeedIte
 			if activity.isLateClose() {
 				activity.Time = t.findLostCloseTime(*state)
 			}
+			if activity.File != nil {
+				activity.File = new(state.CorrectName(*activity.File))
+			}
 			items = append(items, FeedItem{
-				Activity: activity, Session: &state.Summary, Proxy: state.findOwner(activity.Time), sessionNumber: state.number,
+				IsDuplicate: t.hasEarlierFile(activity),
+				Activity:    activity, Session: &state.Summary, Proxy: state.findOwner(activity.Time), sessionNumber: state.number,
 				closeTime: state.getCloseTime(), changeTime: max(state.getCloseTime(), state.LastTime.Unix(), state.MachineTime),
 			})
 		}

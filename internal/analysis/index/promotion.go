@@ -31,7 +31,8 @@ type legHistory struct {
 	Promoted []event.Leg `json:"promoted,omitempty"`
 	Waiting  []event.Leg `json:"waiting,omitempty"`
 	// EmulatedFiles holds the sorted results of hashFileVersion for the files that an emulator has reported.
-	EmulatedFiles []uint64 `json:"emulated_files,omitempty"`
+	EmulatedFiles []uint64     `json:"emulated_files,omitempty"`
+	StoredPaths   []storedPath `json:"stored_paths,omitempty"`
 }
 
 // addPromotions reports whether activities promote a leg whose reports have been skipped.

@@ -111,6 +111,7 @@ func (t *transaction) deleteBlock(block int64) {
 		t.executeQuery(statement, block*blockSize, (block+1)*blockSize)
 	}
 	t.executeQuery(`DELETE FROM command_groups WHERE block = ?`, block)
+	t.executeQuery(`DELETE FROM digests WHERE block = ?`, block)
 	t.executeQuery(`DELETE FROM long_texts WHERE block = ?`, block)
 	t.executeQuery(`DELETE FROM postings WHERE block = ?`, block)
 	t.executeQuery(`DELETE FROM blocks WHERE block = ?`, block)

@@ -41,3 +41,7 @@ CREATE TABLE IF NOT EXISTS outdated_files (id BLOB, file_number INTEGER, generat
 
 -- The sessions that were hashed while the log reported a loss. They are read again when it ends.
 CREATE TABLE IF NOT EXISTS provisional_uploads (id BLOB PRIMARY KEY) WITHOUT ROWID;
+
+-- The SHA-256 of each uploaded or written file, with its newest block, and its first time in Unix nanoseconds.
+CREATE TABLE IF NOT EXISTS digests (hash TEXT PRIMARY KEY, block INTEGER NOT NULL, first_time INTEGER NOT NULL) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS digests_by_block ON digests (block);

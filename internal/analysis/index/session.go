@@ -52,7 +52,7 @@ type Summary struct {
 	// HasWrittenFiles is true if a decoy has reported a file.
 	HasWrittenFiles bool `json:"-"`
 
-	// legs is nil unless a follower was promoted or an emulator has reported a file. The pointer keeps Summary comparable.
+	// legs is nil unless a follower was promoted or a decoy has reported a file. The pointer keeps Summary comparable.
 	legs *legHistory
 }
 
@@ -118,7 +118,7 @@ func (t *transaction) findSession(id record.SessionID) (state sessionState, foun
 	found = t.scanRow(`SELECT number, state FROM sessions WHERE id = ?`, []any{id[:]}, &state.number, &encoded) &&
 		t.checkError(exactjson.Unmarshal(encoded, &state))
 	state.LastSequence, state.HasWrittenFiles = state.HighestSequence, state.HasFileReports
-	if len(state.Legs.Promoted)+len(state.Legs.EmulatedFiles) > 0 {
+	if len(state.Legs.Promoted) > 0 || state.HasFileReports {
 		state.legs = new(state.Legs)
 	}
 	return state, found

@@ -134,13 +134,15 @@ func (t *transaction) applyActivities(activities []Activity) {
 }
 
 // indexMachineActivity makes programs searchable as commands are, and files as uploads are.
-func indexMachineActivity(state *sessionState, activity event.Activity, commands commandBuffer) []term {
-	switch details := activity.(type) {
+func (t *transaction) indexMachineActivity(state *sessionState, activity Activity, commands commandBuffer) []term {
+	switch details := activity.Event.(type) {
 	case event.Program:
 		words := append([]string{details.Path}, details.Arguments[min(1, len(details.Arguments)):]...)
 		commands.addCommand(state.number, normalizeCommand(strings.Join(words, " ")))
 	case event.FileChange:
+		state.Legs.addStoredPath(details, activity.Time.UnixNano())
 		if state.HasFileReports = true; details.SHA256 != "" {
+			t.saveDigest(details.SHA256, state.number/blockSize, activity.Time)
 			return []term{newFileTerm(termFile, details.SHA256)}
 		}
 	}
@@ -153,7 +155,7 @@ func (t *transaction) applyToSession(state *sessionState, activities []Activity,
 		if inside, isInside := activity.Event.(event.Activity); isInside {
 			state.MachineTime = max(state.MachineTime, activity.Time.Unix())
 			if state.Legs.addReport(inside) {
-				terms = append(terms, indexMachineActivity(state, inside, commands)...)
+				terms = append(terms, t.indexMachineActivity(state, activity, commands)...)
 			}
 			continue
 		}

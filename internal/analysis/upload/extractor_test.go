@@ -143,6 +143,12 @@ var extractionCases = map[string]struct {
 	"standard input after other redirections": {"ssh", []protocol.Message{
 		newCommand(shell.KindExec, "mkdir -p d >/dev/null 2>&1; id | tee log; cat > a; cat > b"), newStdin("1"), endOfFile,
 	}, []string{"stdin a partial=false 1"}},
+	"standard input after shell options": {"ssh", []protocol.Message{
+		newCommand(shell.KindExec, "set -e; umask 077; d=/tmp; [ -d x ] || mkdir x >/dev/null; cat > a"), newStdin("1"), endOfFile,
+	}, []string{"stdin a partial=false 1"}},
+	"copy of standard input": {"ssh", []protocol.Message{
+		newCommand(shell.KindExec, "rm a >/dev/null; cp /dev/stdin a; sh a > log"), newStdin("1"), endOfFile,
+	}, []string{"stdin a partial=false 1"}},
 	"decoded standard input after another redirection": {"ssh", []protocol.Message{
 		newCommand(shell.KindExec, "echo start > log && base64 -d | gunzip > a"), newStdin("1"), endOfFile,
 	}, []string{"stdin a partial=false 1"}},

@@ -13,9 +13,10 @@ const interruptKey, endOfFileKey = 0x03, 0x04
 
 var (
 	// destinationPath finds the file to which a command writes its standard input.
-	destinationPath = regexp.MustCompile(`(?:(?:^|[^2>])>>?\s*|\bof=|\btee (?:-a )?)('[^']+'|"[^"]+"|[^\s"';&|<>]+)`)
+	destinationPath = regexp.MustCompile(`(?:(?:^|[^2>])>>?\s*|\bof=|\btee (?:-a )?|\b(?:cp|install)\s[^;&|]*/dev/stdin\s+)('[^']+'|"[^"]+"|[^\s"';&|<>]+)`)
 	// nonReaders matches the leading pipelines of a command that cannot read its standard input.
-	nonReaders = regexp.MustCompile(`^(?:[\s;&]*(?:cd|chmod|chown|cp|date|echo|id|kill|killall|ls|mkdir|mv|pkill|printf|ps|rm|touch|uname|which)` +
+	nonReaders = regexp.MustCompile(`^(?:[\s;&]*(?:cd|chattr|chmod|chown|cp|date|echo|export|id|kill|killall|ls|mkdir|mv|pkill|printf|ps|rm|` +
+		`set|sleep|test|touch|trap|true|ulimit|umask|uname|unset|which|[:\[]|\w+=[^\s;&|'"(\x60\\]*)` +
 		`(?:[ \t](?:'[^']*'|"[^"(\x60\\]*"|[<>]&|&>|\|[^|]|[^;&|\n'"(\x60\\])*)?(?:;|&&|\|\||\n))*`)
 	// catOfStdin matches a cat that has only redirections as arguments.
 	catOfStdin       = regexp.MustCompile(`(?:^|[;&]|\|\|)\s*cat(?:\s*(?:>>?|<<-?)\s*[^\s;&|<>]+)+\s*(?:$|[;&])`)
@@ -149,7 +150,8 @@ func (d *stdinDecoder) openFile(command string) *content {
 
 // findReaderOffset returns the end of the nonReaders of command if a destination follows them, or else 0.
 func findReaderOffset(command string) int {
-	if offset := len(nonReaders.FindString(command)); destinationPath.MatchString(command[offset:]) {
+	beforeReader, _, _ := strings.Cut(command, "/dev/stdin")
+	if offset := len(nonReaders.FindString(beforeReader)); destinationPath.MatchString(command[offset:]) {
 		return offset
 	}
 	return 0

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 
+	"decoysplice/internal/analysis/upload"
 	"decoysplice/internal/capture/reader"
 	"decoysplice/internal/capture/record"
 	"decoysplice/internal/protocol/event"
@@ -24,6 +25,16 @@ type Session struct {
 	LastSequence uint64
 	// IsHidden, unless nil, selects the decoys' reports that are omitted.
 	IsHidden func(event.Event) bool
+	// CorrectName, unless nil, replaces the guessed names of uploads.
+	CorrectName func(upload.File) upload.File
+}
+
+// NameFile returns file with the best name that is known.
+func (s Session) NameFile(file upload.File) upload.File {
+	if s.CorrectName == nil {
+		return file
+	}
+	return s.CorrectName(file)
 }
 
 // ErrNoRecord reports a session whose records have all expired or been lost.

@@ -83,6 +83,7 @@ func (s Session) ReadTimeline(ctx context.Context, visit func(Item) error) error
 		t.visit = abridged.addItem
 	}
 	files := upload.Extractor{ReportFile: func(file upload.File) {
+		file = s.NameFile(file)
 		item := newItem(file.Time, KindUpload, DescribeFile(file))
 		item.File = &file
 		t.addItem(item)

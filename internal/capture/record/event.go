@@ -38,6 +38,7 @@ var eventDecoders = map[string]func([]byte) (event.Event, error){
 	event.FileChange{}.EventName():    decodeEventAs[event.FileChange],
 	event.FileData{}.EventName():      decodeEventAs[event.FileData],
 	event.ForwardedData{}.EventName(): decodeEventAs[event.ForwardedData],
+	event.ChannelSetup{}.EventName():  decodeEventAs[event.ChannelSetup],
 	event.ActivityLoss{}.EventName():  decodeEventAs[event.ActivityLoss],
 }
 

@@ -57,6 +57,8 @@ type FileChange struct {
 	Omission string `json:"omission,omitempty"`
 	// IsDeleted is set if the file was already deleted when it was read.
 	IsDeleted bool `json:"deleted,omitempty"`
+	// URL is the argument of the downloader that has written the file.
+	URL string `json:"url,omitempty"`
 	// IsEmulated is set if an emulator has written the file. The session's own stream has the event then.
 	IsEmulated bool      `json:"emulated,omitempty"`
 	CommandID  CommandID `json:"command_id,omitzero"`

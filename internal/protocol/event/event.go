@@ -58,6 +58,8 @@ type Login struct {
 type Refusal struct {
 	Request string `json:"request"`
 	Detail  string `json:"detail,omitempty"`
+	// Originator is the HOST:PORT from which a client claims to forward a connection.
+	Originator string `json:"originator,omitempty"`
 }
 
 // Attach names the first primary of a session, whose epoch is 0.

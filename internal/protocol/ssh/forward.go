@@ -28,12 +28,15 @@ const (
 // openForward handles the rest of a direct-tcpip open.
 func (c *serverConn) openForward(opened *channel, fields *wire.Reader) error {
 	const maxHostSize = 1024
-	host, port, _, originPort := fields.ReadText(), fields.ReadUint32(), fields.ReadText(), fields.ReadUint32()
+	host, port, originHost, originPort := fields.ReadText(), fields.ReadUint32(), fields.ReadText(), fields.ReadUint32()
 	if err := fields.CheckEnd(); err != nil {
 		return err
 	}
 	opened.Destination = fmt.Sprintf("%s:%d", host, port)
-	c.recordRefusal("direct-tcpip", opened.Destination)
+	c.host.Record(event.Refusal{
+		Request: "direct-tcpip", Detail: opened.Destination[:min(len(opened.Destination), maxDiagnosticSize)],
+		Originator: fmt.Sprintf("%s:%d", originHost[:min(len(originHost), maxHostSize)], originPort),
+	})
 	switch {
 	case max(port, originPort) > math.MaxUint16 || !c.keyOptions.permitsEndpoint(c.keyOptions.permittedDestinations, host, int(port)):
 		c.sendOpenFailure(opened, openProhibited, "open failed")

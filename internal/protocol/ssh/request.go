@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"decoysplice/internal/protocol"
+	"decoysplice/internal/protocol/event"
 	"decoysplice/internal/protocol/shell"
 	"decoysplice/internal/protocol/ssh/wire"
 )
@@ -153,6 +154,7 @@ func (c *serverConn) startProgram(channel *channel, requestName string, fields *
 	if err := fields.CheckEnd(); err != nil {
 		return false, err
 	}
+	c.recordSetup(channel.Setup)
 	var start protocol.Message
 	switch {
 	case requestName == "shell":
@@ -216,5 +218,15 @@ func selectStdinMode(start protocol.Message, hasTerminal bool) stdinMode {
 		return modeKeys
 	default:
 		return modeInteractive
+	}
+}
+
+func (c *serverConn) recordSetup(setup shell.Setup) {
+	details := event.ChannelSetup{Environment: setup.Environment}
+	if setup.Terminal != nil {
+		details.Terminal = &event.TerminalSize{Width: int(setup.Terminal.Size.Columns), Height: int(setup.Terminal.Size.Rows)}
+	}
+	if details.Terminal != nil || len(details.Environment) > 0 {
+		c.host.Record(details)
 	}
 }

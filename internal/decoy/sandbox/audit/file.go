@@ -59,9 +59,9 @@ func (r *Recorder) addWrite(file *os.File, status *unix.Statx_t, processID int) 
 		r.replayedTime.Store(convertTime(status.Ctime).UnixNano())
 	}
 	isRelevant := !isReplay && status.Mode&unix.S_IFMT == unix.S_IFREG && !ignoredPath.MatchString(r.getPath(file))
-	var origin event.Origin
+	var written writtenFile
 	if isRelevant {
-		origin = r.buildOrigin(r.findWriter(processID))
+		written = r.attributeWrite(file, processID)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -69,13 +69,14 @@ func (r *Recorder) addWrite(file *os.File, status *unix.Statx_t, processID int) 
 	switch pending, isPending := r.written[getFileID(status)]; {
 	case !isRelevant || r.written == nil:
 	case isPending:
-		r.written[getFileID(status)] = writtenFile{pending.File, origin}
+		written.File = pending.File
+		r.written[getFileID(status)] = written
 	case status.Size > event.MaxFileSize: // an open file would keep its space after its deletion
-		r.preserveLocked(writtenFile{file, origin})
+		r.preserveLocked(written)
 	case len(r.written) == openFileLimit:
 		r.needsScan = true
 	default:
-		r.written[getFileID(status)] = writtenFile{file, origin}
+		r.written[getFileID(status)] = written
 		return
 	}
 	file.Close()
@@ -108,7 +109,7 @@ func (r *Recorder) preserveExecutableLocked(executable writtenFile) {
 	changeTime := convertTime(status.Ctime)
 	pending, isPending := r.written[getFileID(status)]
 	if executable.origin.Cause.Input = 0; isPending {
-		executable.origin = pending.origin
+		executable.origin, executable.urls = pending.origin, pending.urls
 	}
 	isUnread := !changeTime.Before(r.options.BindTime) && r.isNewChange(changeTime) && !r.readVersions.hasVersion(status)
 	if (isPending || isUnread) && !r.preserveLocked(executable) && !isPending {
@@ -132,7 +133,7 @@ func (r *Recorder) readVersion(file writtenFile, path string) fileVersion {
 	r.readVersions.addVersion(status)
 	version := fileVersion{changeTime: status.Ctime, change: event.FileChange{
 		Origin: file.origin, Path: path, Size: int64(status.Size), Mode: fmt.Sprintf("%04o", status.Mode&^unix.S_IFMT), IsDeleted: status.Nlink == 0,
-		Omission: r.reserveContent(status),
+		Omission: r.reserveContent(status), URL: selectURL(file.urls, path),
 	}}
 	if version.change.Omission == "" {
 		version.content, _ = io.ReadAll(io.NewSectionReader(file, 0, version.change.Size)) // the file may have shrunk
@@ -196,7 +197,7 @@ func (r *Recorder) scanDirectory(root *os.Root, directoryName, prefix string, is
 		case entry.Type().IsRegular() && !ignoredPath.MatchString(path.Join(prefix, name)):
 			file, err := root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOATIME|unix.O_NOCTTY, 0)
 			if err == nil && r.isNewChange(convertTime(getStatus(file).Ctime)) {
-				r.recordFile(writtenFile{file, origin}, path.Join(prefix, name), isFinal)
+				r.recordFile(writtenFile{File: file, origin: origin}, path.Join(prefix, name), isFinal)
 			}
 			file.Close()
 		}

@@ -72,7 +72,7 @@ func (r *Recorder) registerCall(threadID int, call systemCall) (isNew bool) {
 	previous, exists := r.recentCalls[threadID]
 	if !exists && len(r.recentCalls) == recentCallLimit {
 		clear(r.recentCalls)
-		clear(r.recentCauses)
+		clear(r.recentPrograms)
 	}
 	r.recentCalls[threadID] = call
 	return !exists || previous != call
@@ -86,13 +86,13 @@ func (r *Recorder) queueProgram(program event.Program, executable *os.File, thre
 	isAllowed := r.programLimiter.AllowN(time.Now(), 1+size/programTokenSize)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.recentCauses[threadID] = started
+	r.recentPrograms[threadID] = startedProgram{cause: started, urls: listDownloadURLs(program.Path, program.Arguments)}
 	if isAllowed && len(r.programs) < programBurst {
 		r.programs = append(r.programs, program)
 	} else {
 		r.loss.ProgramCount++
 	}
-	r.preserveExecutableLocked(writtenFile{executable, program.Origin})
+	r.preserveExecutableLocked(writtenFile{File: executable, origin: program.Origin})
 	r.wakeWorker()
 }
 

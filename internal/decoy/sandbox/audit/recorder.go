@@ -64,6 +64,14 @@ type Destination struct {
 type writtenFile struct {
 	*os.File
 	origin event.Origin
+	// urls holds those in the arguments of the writer.
+	urls []string
+}
+
+// startedProgram is what the files of a process need after it has exited.
+type startedProgram struct {
+	cause *cause
+	urls  []string
 }
 
 // Recorder records one sandbox. It is safe for concurrent use.
@@ -90,15 +98,14 @@ type Recorder struct {
 	history   map[string]pathHistory
 	fileCount int
 
-	mutex       sync.Mutex
-	recentCalls map[int]systemCall // by thread id
-	// recentCauses holds the causes of started programs by thread id, for those that exit before their writes are seen.
-	recentCauses map[int]*cause
-	programs     []event.Program
-	written      map[fileID]writtenFile // nil after Close
-	preserved    []fileVersion
-	needsScan    bool
-	loss         event.ActivityLoss
+	mutex          sync.Mutex
+	recentCalls    map[int]systemCall     // by thread id
+	recentPrograms map[int]startedProgram // by thread id
+	programs       []event.Program
+	written        map[fileID]writtenFile // nil after Close
+	preserved      []fileVersion
+	needsScan      bool
+	loss           event.ActivityLoss
 }
 
 // Start records from now on, but reports nothing before Publish.
@@ -115,7 +122,7 @@ func Start(options Options) (*Recorder, error) {
 	r := &Recorder{
 		options: options, watcher: shared, startTime: GetFileClock(), mounts: map[string]*os.File{}, openUpperLayer: sync.OnceValues(options.OpenUpperLayer),
 		programLimiter: rate.NewLimiter(programRate, programBurst), wakeups: make(chan struct{}, 1), needsScan: true,
-		history: map[string]pathHistory{}, recentCalls: map[int]systemCall{}, recentCauses: map[int]*cause{}, written: map[fileID]writtenFile{},
+		history: map[string]pathHistory{}, recentCalls: map[int]systemCall{}, recentPrograms: map[int]startedProgram{}, written: map[fileID]writtenFile{},
 	}
 	options.Causes.startLabeling(newProcessTree(options.ProcDirectory, options.PID))
 	r.ctx, r.cancel = context.WithCancel(context.Background())
@@ -171,12 +178,12 @@ func (r *Recorder) getUnknownOrigin() event.Origin {
 	return origin
 }
 
-// findWriter returns the cause of a process that has closed a file, and may have exited since.
-func (r *Recorder) findWriter(processID int) *cause {
+// attributeWrite takes a process that has closed file, and may have exited since.
+func (r *Recorder) attributeWrite(file *os.File, processID int) writtenFile {
 	r.mutex.Lock()
-	started := r.recentCauses[processID]
+	started := r.recentPrograms[processID]
 	r.mutex.Unlock()
-	return r.options.Causes.findCause(processID, started)
+	return writtenFile{File: file, origin: r.buildOrigin(r.options.Causes.findCause(processID, started.cause)), urls: started.urls}
 }
 
 // Publish reports what has been recorded and all that follows.
