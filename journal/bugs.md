@@ -55,7 +55,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-32](bugs/journal-32.md) | a substring shows the machine's own name |  |
 | [journal-33](bugs/journal-33.md) | a handoff changes an access time |  |
 | [journal-46](bugs/journal-46.md) | undiagnosed timeouts at peak load |  |
-| [journal-55](bugs/journal-55.md) | blind spots of the checker |  |
 | [journal-61](bugs/journal-61.md) | some deployments were never tested |  |
 | [journal-62](bugs/journal-62.md) | evidence is old or partial |  |
 | [journal-63](bugs/journal-63.md) | `stat` shows a replay's change and birth times |  |
@@ -265,6 +264,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-3](bugs/journal-3.md) | two acknowledged writes of a split visit raced |  |
 | [journal-5](bugs/journal-5.md) | a lost slot is replayed into other state |  |
 | [journal-51](bugs/journal-51.md) | analysts' results can be wrong or incomplete |  |
+| [journal-55](bugs/journal-55.md) | blind spots of the checker |  |
 | [journal-6](bugs/journal-6.md) | one partition closes a session |  |
 | [journal-10](bugs/journal-10.md) | clients that had changed proxy hung instead of being reset |  |
 | [journal-11](bugs/journal-11.md) | one refusal prevents every later handoff |  |

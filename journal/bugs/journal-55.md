@@ -1,6 +1,6 @@
 # journal-55: blind spots of the checker
 
-State: open
+State: fixed
 
 The project had recorded these limits of `decoybench`.
 
@@ -13,9 +13,12 @@ A client that gave up after 10 s without a greeting counted as a hang, although 
 **Tests.** `TestEachDefectIsReportedByItsCause` and `TestBrokenBuildsFail` run builds that hang, lose a write, or change an upload, a column or an exit status.
 See also `TestRunThatSkipsAScriptIsInvalidWithoutAViolation`, `TestIncompleteRepliesAndColumnsAreCompared` and `TestRefusedCommandMustFailInAReplay`.
 
-**Open, not attempted.** Of a MySQL column, only the name and nullability are compared. Other numbers of a volatile command's replay may differ,
-which `TestKnownIssueOfConstantsInAVolatileReply` shows.
+**Limits.** Of a MySQL column, only the name and nullability are compared.
 Capture nodes report their own sync times. A commit inside a reply is compared with its last byte, since clients record no time for each byte.
 
 **Hangs that no client waited for.** With a timeout of 10 s, a client left before a greeting's 15 s, and just before 10 s after its last write.
 It now fails at its timeout as before, but listens until the checker's limit. Test: `TestTimedOutClientWaitsUntilTheCheckerCanReportAHang`.
+
+## Later fix
+
+The checker has its own list of the constants among gauges: totals, a file system's device, type, size and mount point, a process's user and program, addresses and versions. A bare number that a pipeline has cut out of its row cannot be classified, and may still differ. Test: `TestOnlyTheGaugesOfAVolatileReplyMayChange`.

@@ -45,8 +45,6 @@ var (
 	// command writes. They pass its volatile values to later commands.
 	storageName = regexp.MustCompile(programStart + `(?:export )?(\w+)=|(?:>|\b(?:cp|mv) \S+ )\s*(?:\S*/)?([\w.-]+)`)
 	namePattern = regexp.MustCompile(`\$\w+|[\w.-]+`)
-	// memoryTotal matches the constants among the gauges of free and /proc/meminfo.
-	memoryTotal = regexp.MustCompile(`(?m)^(?:Mem|Swap)(?:Total)?: +\S+`)
 	spaceRun    = regexp.MustCompile(` +`)
 	// valuePatterns caches getValuePattern.
 	valuePatterns sync.Map
@@ -134,12 +132,10 @@ func (c *comparison) matchReplay(commands []*command, replayed string) bool {
 		c.trackStorage(commands[c.scannedCount].Command)
 	}
 	set := c.findSources(last.Command)
-	listTotals := func(text string) []string { return memoryTotal.FindAllString(spaceRun.ReplaceAllString(text, " "), -1) }
-	if set == 0 || !slices.Equal(listTotals(last.Output), listTotals(replayed)) {
+	if replayed = c.restoreNames(replayed); set == 0 || !slices.Equal(listConstants(last.Output), listConstants(replayed)) {
 		return false
 	}
 	pattern := set.getValuePattern()
-	replayed = c.restoreNames(replayed)
 	// Columns are padded to the width of their values.
 	removePadding := func(text string) string { return strings.Trim(spaceRun.ReplaceAllString(text, " "), " ") }
 	if !slices.EqualFunc(pattern.Split(last.Output, -1), pattern.Split(replayed, -1), func(seen, replayed string) bool {
