@@ -173,6 +173,11 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [close-reason](bugs/close-reason.md) | a close reported lost writes that still existed |  |
 | [closes-1](bugs/closes-1.md) | after a stop without the capture log, the backup resumed closed sessions |  |
 | [console-1](bugs/console-1.md) | the overview understated handoff stalls |  |
+| [console-10](bugs/console-10.md) | live pages go stale without saying so |  |
+| [console-11](bugs/console-11.md) | an abort group's example opens an earlier abort |  |
+| [console-12](bugs/console-12.md) | a failed escalation takes 10 s and names no cause |  |
+| [console-13](bugs/console-13.md) | an outdated link signs out the other tabs |  |
+| [console-14](bugs/console-14.md) | a long stall, a rejected user and a result's later pages are unreadable |  |
 | [console-2](bugs/console-2.md) | a dead switch process was shown as a certain outage |  |
 | [console-3](bugs/console-3.md) | an escalation leaves no trace |  |
 | [console-6](bugs/console-6.md) | mistakes in a console address were not named |  |

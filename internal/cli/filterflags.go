@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"strings"
@@ -52,5 +53,5 @@ func (f filterFlags) parseFilter() (index.Filter, error) {
 }
 
 func (f filterFlags) getFileHash() string {
-	return strings.TrimSpace(f.set.Lookup("file-hash").Value.String())
+	return strings.TrimSpace(cmp.Or(f.set.Lookup("file-hash").Value.String(), f.set.Lookup("upload-hash").Value.String()))
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"decoysplice/internal/analysis/index"
+	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
@@ -25,7 +27,10 @@ func newSessionsEscalateCommand() *cobra.Command {
 	setIndexAction(command, func(ctx context.Context, log *indexedLog, arguments []string) error {
 		summary, err := log.resolveSession(ctx, arguments[0])
 		if err == nil {
-			summary, err = log.escalateSession(ctx, summary, *prefersWholeVM)
+			summary, err = log.escalateSession(ctx, summary, *prefersWholeVM, func(cause string) bool {
+				fmt.Fprintf(command.ErrOrStderr(), "The handoff has aborted: %s. Waiting for a late commit.\n", cause)
+				return true
+			})
 		}
 		if err == nil {
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Session %s is on full machine %s.\n", summary.ID, summary.Decoy)
@@ -35,18 +40,26 @@ func newSessionsEscalateCommand() *cobra.Command {
 	return command
 }
 
+// escalateToSlot waits for no late commit, since the console shows that by itself.
 func (l *indexedLog) escalateToSlot(ctx context.Context, summary index.Summary) (index.Summary, error) {
-	return l.escalateSession(ctx, summary, false)
+	return l.escalateSession(ctx, summary, false, func(string) bool { return false })
 }
 
-// escalateSession returns when the capture log shows the session on a full machine.
-func (l *indexedLog) escalateSession(ctx context.Context, summary index.Summary, prefersWholeVM bool) (index.Summary, error) {
+// escalateSession returns when the capture log shows the session on a full machine. It passes
+// the cause of an abort to handleAbort, which reports whether to wait for a late commit.
+func (l *indexedLog) escalateSession(ctx context.Context, summary index.Summary, prefersWholeVM bool, handleAbort func(cause string) bool) (index.Summary, error) {
 	if err := l.flags.requestEscalation(ctx, summary, prefersWholeVM); err != nil {
 		return summary, err
 	}
+	requestSequence, cause := summary.LastSequence, ""
 	for deadline := time.Now().Add(escalationTimeout); summary.Tier != string(protocol.Full); {
-		if time.Now().After(deadline) || !summary.EndTime.IsZero() {
-			return summary, fmt.Errorf("session %s is still on %s; its transcript has the cause", summary.ID, summary.Decoy)
+		isWaiting := time.Now().Before(deadline) && summary.EndTime.IsZero()
+		if latest, _ := l.FindAbortCause(ctx, summary.ID, requestSequence); sanitize.Escape(latest) != cause { // The update below reports a failed index.
+			cause = sanitize.Escape(latest)
+			isWaiting = isWaiting && handleAbort(cause)
+		}
+		if !isWaiting {
+			return summary, fmt.Errorf("session %s is still on %s: %s", summary.ID, summary.Decoy, cmp.Or(cause, "its transcript has the cause"))
 		}
 		sleep.For(ctx, index.PollInterval)
 		err := l.Update(ctx)

@@ -4,5 +4,5 @@ State: fixed
 
 - **Found by:** an independent tester (a model).
 - **Cause:** the card ranked `file-hash`, which has both kinds.
-- **Fix:** it ranks the new field `upload-hash`.
+- **Fix:** it ranks and links to the new filter `upload-hash`.
 - **Test:** `TestWrittenFilesAreRanked`.

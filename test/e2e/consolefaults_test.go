@@ -64,7 +64,7 @@ func (c *labConsole) checkRefusedCommand() {
 	c.openPage("overview?period=1h")
 	c.waitForText(".figure", "0 of 1 escalat")
 	figures := c.readText(".figure")
-	seconds, _ := strconv.ParseFloat(regexp.MustCompile(`^.*Handoff stall, p99|K msmedian.*$`).ReplaceAllString(figures, ""), 64)
+	seconds, _ := strconv.ParseFloat(regexp.MustCompile(`^.*Handoff stall, p99| smedian.*$`).ReplaceAllString(figures, ""), 64)
 	if seconds < minStall.Seconds() || seconds > bucketRatio*delay.Seconds() || !strings.Contains(figures, "1 escalated sessions") {
 		c.t.Errorf("the attacker waited %s, but the overview shows %s", delay, figures)
 	}
@@ -72,6 +72,13 @@ func (c *labConsole) checkRefusedCommand() {
 	c.openPage("sessions/" + id)
 	c.runSteps(chromedp.Click("button.primary"))
 	c.waitForText(".timeline", "operator")
+	c.waitForText(".action-notices", "is still on")
+	_, cause, hasCause := strings.Cut(strings.TrimRight(c.readText(".action-notices"), "\n]"), ": ")
+	if !hasCause {
+		c.t.Errorf("the notice is %s, expected the cause of the abort", c.readText(".action-notices"))
+	}
+	c.waitForText(`.timeline [data-kind="handoff_abort"]`, cause)
+	c.saveScreenshot("escalation-cause")
 	testenv.RequireNoError(c.t, c.InjectFault("resume", "full-host-1"))
 	// A follower that had replayed the login before the pause got the command, and was closed at its refusal.
 	// The request then finds no slot, and the operator has to repeat it.
@@ -91,7 +98,7 @@ func (c *labConsole) checkRefusedCommand() {
 	}
 }
 
-// checkRankedFile covers console-4.
+// checkRankedFile covers console-4 and console-9.
 func (c *labConsole) checkRankedFile() {
 	const content = "77: 7 11\n"
 	uploader, writer := c.takeTarget(c.t, "ssh"), c.takeTarget(c.t, "ssh")
@@ -104,9 +111,10 @@ func (c *labConsole) checkRankedFile() {
 	c.openPage("top")
 	link := `.ranking a[href*="` + digest + `"]`
 	c.waitForText(link, digest)
-	expectEqual(c.t, c.readText(link+" + span"), "[2]")
+	expectEqual(c.t, c.readText(link+" + span"), "[1]")
 	c.runSteps(chromedp.Click(link))
-	c.waitForText(".pager", "of 2 sessions")
+	c.waitForText(".pager", "of 1 session]")
+	c.waitForText(".chip", digest)
 }
 
 // checkAddressMistakes covers console-6.

@@ -52,7 +52,10 @@ func TestConsolePages(t *testing.T) {
 		c.recordSession("smtp", event.Login{User: "bulk", Credential: strings.Repeat("long password ", 3*(number%2))}, event.Close{})
 	}
 	c.startConsole()
-	for _, check := range []func(){c.checkSignIn, c.checkSearchPages, c.checkEvidence, c.checkTimelinePages, c.checkLiveSession, c.checkChartPeriods, c.checkPausedLog} {
+	for _, check := range []func(){
+		c.checkSignIn, c.checkSearchPages, c.checkEvidence, c.checkTimelinePages, c.checkLiveSession,
+		c.checkOutdatedLink, c.checkLivePages, c.checkLastAbort, c.checkResultPages, c.checkChartPeriods, c.checkPausedLog,
+	} {
 		check()
 	}
 }

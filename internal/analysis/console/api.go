@@ -78,6 +78,7 @@ func (s *server) groupAborts(request *http.Request) (any, error) {
 
 func escapeSummary(summary index.Summary) index.Summary {
 	summary.User, summary.FirstCommand = sanitize.Escape(summary.User), sanitize.Escape(summary.FirstCommand)
+	summary.RejectedUser = sanitize.Escape(summary.RejectedUser)
 	return summary
 }
 

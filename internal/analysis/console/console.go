@@ -36,7 +36,7 @@ type Options struct {
 	OpenSession func(index.Summary) view.Session
 	// CheckNodes returns the state of the nodes that it could determine.
 	CheckNodes func(context.Context) ([]Node, error)
-	// EscalateSession returns when the session is on a full machine.
+	// EscalateSession returns when the session is on a full machine, or with the cause of an abort.
 	EscalateSession func(context.Context, index.Summary) (index.Summary, error)
 }
 

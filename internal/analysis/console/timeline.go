@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"decoysplice/internal/analysis/dissect"
 	"decoysplice/internal/analysis/index"
 	"decoysplice/internal/analysis/sanitize"
 	"decoysplice/internal/analysis/upload"
@@ -27,8 +28,8 @@ const (
 	maxLandmarkCount = 100
 )
 
-// landmarkKinds lists the items to which a session's page links.
-var landmarkKinds = []string{event.HandoffBegin{}.EventName(), event.HandoffAbort{}.EventName(), view.KindUpload, view.KindGap}
+// landmarkKinds lists the items to which a session's page links, besides its aborts and its handoff.
+var landmarkKinds = []string{event.HandoffBegin{}.EventName(), view.KindUpload, view.KindGap}
 
 // timelineItem is a view.Item for display.
 type timelineItem struct {
@@ -53,6 +54,8 @@ type timelinePage struct {
 	// anchorTime, unless zero, selects the page of the first item that is not older.
 	anchorTime time.Time
 	itemCount  int
+	// columns names the cells of the current database result.
+	columns *timelineItem
 	// lastItemCount and lastSize measure the last page.
 	lastItemCount, lastSize int
 }
@@ -91,6 +94,13 @@ func (p *timelinePage) addItem(item view.Item) error {
 			p.Items = p.Items[:0]
 		}
 	}
+	if item.Kind == dissect.KindColumns {
+		p.columns = new(p.escapeItem(item))
+	} else if item.Kind == dissect.KindInput {
+		p.columns = nil
+	} else if len(p.Items) == 0 && item.Cells != nil && p.columns != nil {
+		p.Items = append(p.Items, *p.columns)
+	}
 	if !p.anchorTime.IsZero() && !item.Time.Before(p.anchorTime) {
 		p.Page = min(p.Page, p.PageCount)
 	}
@@ -98,7 +108,11 @@ func (p *timelinePage) addItem(item view.Item) error {
 		p.Items = append(p.Items, p.escapeItem(item))
 	}
 	isHandoff := item.Kind == event.Commit{}.EventName() && strings.HasPrefix(item.Text, event.CauseHandoff)
-	if isHandoff || slices.Contains(landmarkKinds, item.Kind) && len(p.Landmarks) < maxLandmarkCount {
+	isAbort := item.Kind == event.HandoffAbort{}.EventName()
+	if last := len(p.Landmarks) - 1; isAbort && last >= maxLandmarkCount && p.Landmarks[last].Kind == item.Kind {
+		p.Landmarks = p.Landmarks[:last] // The page of aborts links to the last one.
+	}
+	if isHandoff || isAbort || slices.Contains(landmarkKinds, item.Kind) && len(p.Landmarks) < maxLandmarkCount {
 		p.Landmarks = append(p.Landmarks, p.escapeItem(item))
 	}
 	p.itemCount, p.lastItemCount, p.lastSize = p.itemCount+1, p.lastItemCount+1, p.lastSize+len(item.Text)+len(item.Diff)

@@ -11,6 +11,7 @@ interface Summary {
   proxy: string;
   decoy?: string;
   user?: string;
+  rejected_user?: string;
   start_time: string;
   end_time?: string;
   proxy_lost?: boolean;

@@ -71,3 +71,13 @@ func (x *Index) GroupAborts(ctx context.Context, since time.Time) ([]AbortGroup,
 	})
 	return groups, err
 }
+
+// FindAbortCause returns the cause of the session's last abort if that follows the record afterSequence, or else "".
+func (x *Index) FindAbortCause(ctx context.Context, id record.SessionID, afterSequence uint64) (cause string, err error) {
+	err = x.runRead(ctx, func(t *transaction) {
+		if state, _ := t.findSession(id); state.AbortSequence > afterSequence {
+			cause = state.AbortCause
+		}
+	})
+	return cause, err
+}

@@ -71,7 +71,8 @@ var Criteria = []Criterion{
 	{"password", "tried this `password` or public key; with --user, in the same attempt", matchCredential(termPassword)},
 	{"command", "sent a command that contains this `text`, in any letter case", matchCommand},
 	{"whole-command", "sent this `command`, as listed by \"sessions top command\"", matchWholeCommand},
-	{"file-hash", "uploaded or wrote a file with this `SHA-256`", matchFileHash},
+	{"file-hash", "uploaded or wrote a file with this `SHA-256`", matchHash(termFile)},
+	{"upload-hash", "uploaded a file with this `SHA-256`", matchHash(termUpload)},
 	{"outcome", "with this handoff `outcome`: none, committed or aborted", matchChoice(map[string][]condition{
 		HandoffNone:      {excludeTerm(termHandoff, HandoffCommitted), excludeTerm(termHandoff, HandoffAborted)},
 		HandoffCommitted: {requireTerm(termHandoff, HandoffCommitted)},
@@ -192,12 +193,14 @@ func matchPort(f *Filter, value string) error {
 	return matchText(termPort)(f, strconv.FormatUint(port, 10))
 }
 
-func matchFileHash(f *Filter, value string) error {
-	if digest, err := hex.DecodeString(value); err != nil || len(digest) != sha256.Size {
-		return errors.New("expected 64 hexadecimal digits")
+func matchHash(kind termKind) func(*Filter, string) error {
+	return func(f *Filter, value string) error {
+		if digest, err := hex.DecodeString(value); err != nil || len(digest) != sha256.Size {
+			return errors.New("expected 64 hexadecimal digits")
+		}
+		f.addTerm(newFileTerm(kind, value))
+		return nil
 	}
-	f.addTerm(newFileTerm(termFile, value))
-	return nil
 }
 
 func matchCommand(f *Filter, value string) error {

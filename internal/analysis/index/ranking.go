@@ -38,11 +38,8 @@ func (v RankedValue) FormatCriterion(field string) (name, value string) {
 	if _, resemblesDigest := parseDigest(value); resemblesDigest && !v.IsDigest {
 		value = strings.Replace(value, ":", `‹\x3a›`, 1)
 	}
-	switch field {
-	case "command":
+	if field == "command" {
 		return "whole-command", value
-	case "upload-hash":
-		return "file-hash", value
 	}
 	return field, value
 }

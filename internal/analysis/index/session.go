@@ -38,8 +38,10 @@ type Summary struct {
 	Proxy   string         `json:"proxy"`
 	Decoy   string         `json:"decoy,omitempty"`
 	// User is the name in the last successful login.
-	User      string    `json:"user,omitempty"`
-	StartTime time.Time `json:"start_time"`
+	User string `json:"user,omitempty"`
+	// RejectedUser is the name in the last failed login, unless one has succeeded.
+	RejectedUser string    `json:"rejected_user,omitempty"`
+	StartTime    time.Time `json:"start_time"`
 	// EndTime is zero if the session is live.
 	EndTime time.Time `json:"end_time,omitzero"`
 	// ProxyLost is true if the session ended with its proxy. EndTime is then that of its last command or event.
@@ -60,12 +62,13 @@ type Summary struct {
 // any order gives the same state.
 type sessionState struct {
 	Summary
-	// The sequence numbers of the records that set Decoy, User, FirstCommand and
+	// The sequence numbers of the records that set Decoy, User, RejectedUser, FirstCommand and
 	// the row in the aborts table.
-	DecoySequence   uint64 `json:"decoy_sequence,omitempty"`
-	UserSequence    uint64 `json:"user_sequence,omitempty"`
-	CommandSequence uint64 `json:"command_sequence,omitempty"`
-	AbortSequence   uint64 `json:"abort_sequence,omitempty"`
+	DecoySequence     uint64 `json:"decoy_sequence,omitempty"`
+	UserSequence      uint64 `json:"user_sequence,omitempty"`
+	RejectionSequence uint64 `json:"rejection_sequence,omitempty"`
+	CommandSequence   uint64 `json:"command_sequence,omitempty"`
+	AbortSequence     uint64 `json:"abort_sequence,omitempty"`
 	// HighestSequence stores Summary.LastSequence.
 	HighestSequence uint64 `json:"last_sequence,omitempty"`
 	// HoldStarts and HoldEnds have the ascending times of the escalations and of their outcomes.
@@ -169,6 +172,11 @@ func (s *sessionState) applyEvent(activity Activity) (terms []term) {
 		if details.Success && activity.Sequence > s.UserSequence {
 			s.User, s.UserSequence = truncateText(details.User, maxSummaryTextSize), activity.Sequence
 			terms = append(terms, newTerm(termLoggedIn, ""))
+		}
+		if s.UserSequence > 0 {
+			s.RejectedUser, s.RejectionSequence = "", 0
+		} else if activity.Sequence > s.RejectionSequence {
+			s.RejectedUser, s.RejectionSequence = truncateText(details.User, maxSummaryTextSize), activity.Sequence
 		}
 	case event.Attach:
 		terms = s.setPrimary(activity, details.Decoy, details.Tier)

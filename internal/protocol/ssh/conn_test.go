@@ -80,7 +80,7 @@ func TestOnlyDirectForwardingReachesTheDecoy(t *testing.T) {
 	setup.Channel++
 	s.expectInputs(setup)
 	expected := []event.Refusal{
-		{Request: "tcpip-forward", Detail: ":80"}, {Request: "direct-tcpip", Detail: "example.test:25"},
+		{Request: "tcpip-forward", Detail: ":80"}, {Request: "direct-tcpip", Detail: "example.test:25", Originator: ":1"},
 		{Request: "auth-agent-req@openssh.com"}, {Request: "x11-req"}, {Request: "unknown"}, {Request: "subsystem", Detail: "netconf"},
 	}
 	if actual := sshtest.ListEvents[event.Refusal](s.host); !slices.Equal(actual, expected) {

@@ -14,14 +14,18 @@ export function hasToken() {
   return localStorage.getItem("token") !== null;
 }
 
-/** @param {string} token */
-export function saveToken(token) {
+/**
+ * Stores token for all tabs, unless the console refuses it and they have another.
+ * @param {string} token
+ */
+export async function signIn(token) {
+  if (hasToken()) await callApi("aborts", undefined, "GET", token);
   localStorage.setItem("token", token);
 }
 
-/** @param {string} path @param {AbortSignal} signal */
-export async function callApi(path, signal, method = "GET") {
-  const response = await fetch(`api/v1/${path}`, { method, signal, headers: { Authorization: `Bearer ${localStorage.getItem("token")}` } });
+/** @param {string} path @param {AbortSignal | undefined} signal */
+export async function callApi(path, signal, method = "GET", token = localStorage.getItem("token")) {
+  const response = await fetch(`api/v1/${path}`, { method, signal: signal ?? null, headers: { Authorization: `Bearer ${token}` } });
   if (response.status === 401) throw new UnauthorizedError(await response.text());
   if (response.status === 400) throw new RequestError(await response.text());
   if (!response.ok) throw new Error(await response.text());

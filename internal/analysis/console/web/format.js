@@ -5,6 +5,16 @@ export function formatNumber(value, unit = "") {
   return value === undefined ? "–" : compactFormat.format(value) + unit;
 }
 
+/** @param {number | undefined} milliseconds */
+export function formatMilliseconds(milliseconds) {
+  return milliseconds === undefined || milliseconds < 999.5 ? formatNumber(milliseconds, " ms") : `${(milliseconds / 1000).toFixed(1)} s`;
+}
+
+/** @param {Summary} summary */
+export function formatUser({ user, rejected_user }) {
+  return user ?? (rejected_user === undefined ? "" : `${rejected_user} (rejected)`);
+}
+
 /** @param {string | number} time An ISO time or Unix milliseconds. */
 export function formatTime(time) {
   return new Date(time).toISOString().slice(0, 19).replace("T", " ");

@@ -1,7 +1,7 @@
 // Routes #/VIEW/ARGUMENT?QUERY to a view.
 
 import { showAborts } from "./aborts.js";
-import { hasToken, saveToken, UnauthorizedError } from "./api.js";
+import { hasToken, signIn, UnauthorizedError } from "./api.js";
 import { createElement, createNotice } from "./dom.js";
 import { showOverview } from "./overview.js";
 import { showRankings } from "./rankings.js";
@@ -20,16 +20,16 @@ function showSignIn(root) {
     createElement("button", { class: "primary" }, "Continue"));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    saveToken(input.value.trim());
-    showRoute();
+    showRoute(input.value.trim());
   });
   root.replaceChildren(form);
   input.focus();
 }
 
-async function showRoute() {
+/** @param {string} [token] A token that the user has entered. */
+async function showRoute(token) {
   if (location.hash.startsWith("#token=")) {
-    saveToken(location.hash.slice("#token=".length));
+    token = location.hash.slice("#token=".length);
     history.replaceState(null, "", "#/overview");
   }
   currentView.abort();
@@ -41,6 +41,7 @@ async function showRoute() {
     link.setAttribute("aria-current", String(link.getAttribute("href")?.split("?")[0] === `#/${view}`));
   }
   try {
+    if (token !== undefined) await signIn(token);
     if (view === "sessions") await (argument ? showSession(route) : showSearch(route));
     else if (view === "top") await showRankings(route);
     else await (view === "aborts" ? showAborts(route) : showOverview(route));
@@ -50,5 +51,5 @@ async function showRoute() {
   }
 }
 
-addEventListener("hashchange", showRoute);
+addEventListener("hashchange", () => showRoute());
 showRoute();

@@ -1,7 +1,7 @@
 import { fetchJson, refreshUntilFinal } from "./api.js";
 import { createChart } from "./chart.js";
 import { createBadge, createElement, createFreshnessNotices, createHeading, createNotice, createPeriodLinks, updateChildren } from "./dom.js";
-import { formatNumber } from "./format.js";
+import { formatMilliseconds, formatNumber } from "./format.js";
 
 /** @type {Chart[]} */
 const charts = [
@@ -50,7 +50,7 @@ function createFigures(totals, nodes) {
     createFigure("Handoffs committed", formatShare(handoffs_committed), `${handoffs_committed} of ${handoffCount} escalated sessions`),
     createFigure("Handoffs within 20 ms", formatShare(handoffs_within_20ms), `${handoffs_within_20ms} of ${handoffCount} escalated sessions`),
     createFigure("Left after a handoff", formatNumber(handoff_departures), `${formatShare(handoff_departures)} within 2 s`),
-    createFigure("Handoff stall, p99", formatNumber(totals.stall_p99_ms, " ms"), `median ${formatNumber(totals.stall_p50_ms, " ms")}`),
+    createFigure("Handoff stall, p99", formatMilliseconds(totals.stall_p99_ms), `median ${formatMilliseconds(totals.stall_p50_ms)}`),
     createFigure("Votes", formatNumber(votes_clean + votes_giveaway + votes_fallback), `${formatNumber(votes_giveaway)} caught a giveaway`),
     createFigure("Egress blocked", formatNumber(egress_blocked), `${formatNumber(egress_sinkholed)} sinkholed`));
 }

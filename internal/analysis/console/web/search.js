@@ -1,7 +1,7 @@
 import { fetchJson, isCurrent, refreshUntilFinal } from "./api.js";
 import { createBadge, createElement, createFreshnessNotices, createHeading, createNotice, updateChildren } from "./dom.js";
 import { copyCriteria, createFilterForm } from "./filters.js";
-import { formatDuration, formatTime, removePort } from "./format.js";
+import { formatDuration, formatTime, formatUser, removePort } from "./format.js";
 
 /** @param {Summary} summary */
 function createRow(summary) {
@@ -11,7 +11,7 @@ function createRow(summary) {
     summary.protocol,
     removePort(summary.source),
     summary.target,
-    summary.user ?? "",
+    formatUser(summary),
     summary.handoff === "none" ? "" : createElement("a", { href: `#/sessions/${summary.id}?show=handoff_begin` }, createBadge(summary.handoff)),
     String(summary.command_count ?? ""),
     createElement("code", {}, summary.first_command ?? ""),
@@ -49,6 +49,6 @@ export async function showSearch({ root, query, signal }) {
     const result = await fetchJson(`sessions?${query}`, signal);
     updateChildren(notices, ...createFreshnessNotices(result.freshness));
     updateChildren(content, ...createResults(criteria, result));
-    return isCurrent(result.freshness);
+    return isCurrent(result.freshness) && query.get("state") !== "open" && result.sessions.every(({ end_time }) => end_time);
   }, (error) => updateChildren(notices, createNotice(error)));
 }

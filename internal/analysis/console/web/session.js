@@ -1,11 +1,13 @@
 import { callApi, downloadFile, fetchJson, refreshUntilFinal } from "./api.js";
 import { createActionButton, createBadge, createElement, createHeading, createNotice, updateChildren } from "./dom.js";
-import { formatDuration, formatTime, removePort } from "./format.js";
+import { formatDuration, formatTime, formatUser, removePort } from "./format.js";
 import { Playback } from "./playback.js";
 import { createTimelineRows } from "./timeline.js";
 
 // Uploads and egress events can reach the log after the close.
 const settleTimeMs = 5000;
+// The server answers a page beyond the end with the last one.
+const lastPageNumber = 2 ** 31 - 1;
 
 /** @param {string} criterion @param {string} value */
 function createSearchLink(criterion, value, label = value) {
@@ -20,7 +22,7 @@ function createFacts(summary) {
     Source: createSearchLink("source", removePort(summary.source), summary.source),
     Target: createSearchLink("target", removePort(summary.target), summary.target),
     Protocol: summary.protocol,
-    User: summary.user ?? "–",
+    User: formatUser(summary) || "–",
     Persona: summary.persona,
     Decoy: summary.decoy ?? "–",
     Handoff: createBadge(summary.handoff),
@@ -35,15 +37,17 @@ function createPageAddress({ argument, query }, changes) {
 }
 
 /** @param {Route} route @param {SessionDetails} details */
-function createPager(route, { page, page_count, items }) {
+function createPager(route, { summary, page, page_count, items }) {
   /** @param {string} label @param {string} rel @param {number} number */
   const createLink = (label, rel, number) =>
-    number >= 1 && number <= page_count && number !== page ? createElement("a", { href: createPageAddress(route, { page: number }), rel }, label) : "";
+    number >= 1 && (rel === "last" || number <= page_count) && Math.min(number, page_count) !== page
+      ? createElement("a", { href: createPageAddress(route, { page: number }), rel }, label) : "";
   const omissionIndex = items.findIndex(({ kind }) => kind === "omission");
   const fullAddress = createPageAddress(route, { full: 1, at: items[Math.max(omissionIndex - 1, 0)]?.time });
   return createElement("div", { class: "pager" },
     page_count > 1 ? createElement("span", {}, `Page ${page} of ${page_count}`) : "",
-    createLink("First", "first", 1), createLink("← Previous", "prev", page - 1), createLink("Next →", "next", page + 1), createLink("Last", "last", page_count),
+    createLink("First", "first", 1), createLink("← Previous", "prev", page - 1), createLink("Next →", "next", page + 1),
+    summary.end_time ? createLink("Last", "last", page_count) : createLink("Follow the live session →", "last", lastPageNumber),
     omissionIndex >= 0 ? createElement("a", { href: fullAddress, rel: "alternate" }, "Show the omitted data") : "");
 }
 
@@ -102,7 +106,8 @@ class SessionActions {
 }
 
 /**
- * Returns the requested page. The parameter "show" selects the page and the item of the first landmark of that kind.
+ * Returns the requested page. The parameter "show" selects the page and the item of the first landmark of that kind,
+ * or of the last abort, which is the one that the page of aborts describes.
  * @param {Route} route
  * @returns {Promise<SessionDetails>}
  */
@@ -110,7 +115,8 @@ async function fetchDetails(route) {
   const { argument, query, signal } = route;
   /** @type {SessionDetails} */
   const details = await fetchJson(`sessions/${argument}?${query}`, signal);
-  const landmark = details.landmarks.find(({ kind }) => kind === query.get("show"));
+  const candidates = details.landmarks.filter(({ kind }) => kind === query.get("show"));
+  const landmark = candidates.at(query.get("show") === "handoff_abort" ? -1 : 0);
   query.delete("show");
   if (!landmark) return details;
   query.set("page", String(landmark.page));
@@ -130,6 +136,10 @@ export async function showSession(route) {
   await refreshUntilFinal(signal, async () => {
     const details = await fetchDetails(route);
     const { summary, items, landmarks } = details;
+    if (!summary.end_time && details.page === details.page_count && !query.has("item")) {
+      query.delete("at");
+      query.set("page", String(lastPageNumber));
+    }
     actions.removeOutdatedNotice(summary);
     updateChildren(heading, createHeading(createElement("span", {}, "Session ", createElement("code", { class: "muted" }, summary.id)), ...actions.createButtons(summary)));
     updateChildren(notices, createNotice(details.warning || details.freshness.failure));
