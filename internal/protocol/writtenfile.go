@@ -12,7 +12,10 @@ import (
 const writtenFilePrefix = "written_file="
 
 // The limits of one reply: of the paths and contents, and of the number of files.
-const WrittenFileSizeLimit, WrittenFileCountLimit = 256 << 10, 128
+const (
+	WrittenFileSizeLimit  = 256 << 10
+	WrittenFileCountLimit = 128
+)
 
 // WrittenFile is a version of a regular file.
 type WrittenFile struct {

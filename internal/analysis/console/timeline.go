@@ -94,11 +94,12 @@ func (p *timelinePage) addItem(item view.Item) error {
 			p.Items = p.Items[:0]
 		}
 	}
-	if item.Kind == dissect.KindColumns {
+	switch {
+	case item.Kind == dissect.KindColumns:
 		p.columns = new(p.escapeItem(item))
-	} else if item.Kind == dissect.KindInput {
+	case item.Kind == dissect.KindInput:
 		p.columns = nil
-	} else if len(p.Items) == 0 && item.Cells != nil && p.columns != nil {
+	case len(p.Items) == 0 && item.Cells != nil && p.columns != nil:
 		p.Items = append(p.Items, *p.columns)
 	}
 	if !p.anchorTime.IsZero() && !item.Time.Before(p.anchorTime) {
