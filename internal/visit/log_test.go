@@ -165,6 +165,58 @@ func TestOwnerWithAnOldDiskDoesNotVote(t *testing.T) {
 	}
 }
 
+// startPartialAppend returns a writer on proxy 1, whose second delta only the first owner has.
+func (c *modelCluster) startPartialAppend(t *testing.T) *Member {
+	m := joinSession(c.proxies[1], 0, "writer")
+	commitDeltas(t, m, 1)
+	time.Sleep(time.Minute + 10*time.Second) // The repairs that follow the start have ended.
+	for _, name := range c.rankOwnerNames()[1:] {
+		c.setLink(linkName{1, name}, linkPaused)
+	}
+	m.Append(2, protocol.Delta{Payload: make([]byte, 2)})
+	time.Sleep(10 * testLatency)
+	return m
+}
+
+func TestUnfinishedAppendThatALoginHasSeenStays(t *testing.T) {
+	runOnCluster(t, threeAgents, func(t *testing.T, c *modelCluster) {
+		writer, owners := c.startPartialAppend(t), c.rankOwnerNames()
+		for _, name := range owners {
+			c.setLink(linkName{1, name}, linkCut)
+		}
+		defer c.healNetwork()
+		defer writer.Leave()
+		time.Sleep(time.Second)
+		reader, state := c.enterVisit(t, newBinding(0))
+		reader.update(reader.cancel)
+		for _, name := range owners {
+			c.setLink(linkName{2, name}, linkCut)
+		}
+		time.Sleep(time.Second)
+		for _, name := range owners[1:] {
+			c.setLink(linkName{2, name}, linkUp)
+		}
+		c.expectPayloadSizes(t, []int{1, 2}[:state.Version]...)
+	})
+}
+
+func TestAnswerFromBeforeTheLossOfADiskDoesNotCount(t *testing.T) {
+	runOnCluster(t, threeAgents, func(t *testing.T, c *modelCluster) {
+		writer, owners := c.startPartialAppend(t), c.rankOwnerNames()
+		defer leaveVisit(writer)
+		c.setLink(linkName{1, owners[0]}, linkPaused)
+		c.startOwner(owners[0], NewDirectory(returnTTL))
+		time.Sleep(time.Second)
+		c.setLink(linkName{1, owners[2]}, linkUp)
+		time.Sleep(time.Second)
+		if writer.GetStatus().AppendedVersion == 2 {
+			t.Error("a delta that one owner has is committed")
+		}
+		c.healNetwork()
+		testenv.RequireNoError(t, writer.WaitForVersion(t.Context(), 2))
+	})
+}
+
 func TestIntactOwnerVotesBesideAFailedOne(t *testing.T) {
 	runOnCluster(t, threeAgents, func(t *testing.T, c *modelCluster) {
 		owners := c.rankOwnerNames()

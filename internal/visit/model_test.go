@@ -151,6 +151,8 @@ func (v *visitModel) injectFaults() {
 			v.changeInventory(name)
 			hasLostDisk = true
 		case len(owners) == 1:
+		case kind == 19:
+			loseDisk(func() { v.changeMajority(name) })
 		case kind < 22 && oldDisks[name] != nil:
 			loseDisk(func() { v.startOwner(name, copyDisk(oldDisks[name], recoveryOutdated)) })
 		default:
@@ -158,6 +160,23 @@ func (v *visitModel) injectFaults() {
 		}
 	}
 	v.healNetwork()
+}
+
+// changeMajority moves the connections to owners that have missed their writes, and one that has forgotten them.
+func (v *visitModel) changeMajority(name string) {
+	others := slices.DeleteFunc(slices.Sorted(maps.Keys(v.listOwners())), func(other string) bool { return other == name })
+	offset, oldDisk := v.drawInt(2), copyDisk(v.listOwners()[name], recoveryOutdated)
+	for step := range 2 {
+		for index, other := range others {
+			for proxyIndex := range v.proxies {
+				v.setLink(linkName{proxyIndex, other}, linkState((index+offset+step)%2*(1+v.drawInt(2))))
+			}
+		}
+		if step == 1 {
+			v.startOwner(name, oldDisk)
+		}
+		v.sleepUpTo(2 * time.Second)
+	}
 }
 
 // changeInventory adds two agents, or replaces one.
