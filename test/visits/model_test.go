@@ -1,10 +1,14 @@
 package visits
 
 import (
+	"crypto/sha256"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -25,7 +29,7 @@ const (
 	modelTimeout = 2 * time.Second
 )
 
-// modelVisit appends numbers to one file through two connections, and compares each read with its model.
+// modelVisit appends numbers to one file, in each way of modelWrites and through two connections, and compares each read with its model.
 type modelVisit struct {
 	visitor
 	random  *rand.Rand
@@ -33,8 +37,10 @@ type modelVisit struct {
 	clients [2]*ssh.Client
 	// The file has all of confirmed in order, each of unanswered at most once, and nothing else.
 	confirmed, unanswered []string
-	history               []string
-	refusalCount          int
+	// seen has those of unanswered that a read has shown, and uploads those of confirmed that have a file.
+	seen, uploads []string
+	history       []string
+	refusalCount  int
 }
 
 func (m *modelVisit) closeConnection(index int) {
@@ -46,12 +52,12 @@ func (m *modelVisit) closeConnection(index int) {
 }
 
 // runOnConnection logs in if necessary.
-func (m *modelVisit) runOnConnection(index int, command string, timeout time.Duration) (output string, isAnswered bool) {
+func (m *modelVisit) runOnConnection(index int, name string, action modelAction, timeout time.Duration) (output string, isAnswered bool) {
 	if m.sockets[index] == nil {
 		m.sockets[index] = m.dial(1)[0]
 	}
 	defer func() {
-		if m.history = append(m.history, fmt.Sprintf("%d: %s: %q, %t", index, command, output, isAnswered)); !isAnswered {
+		if m.history = append(m.history, fmt.Sprintf("%d: %s: %q, %t", index, name, output, isAnswered)); !isAnswered {
 			m.closeConnection(index)
 		}
 	}()
@@ -66,21 +72,18 @@ func (m *modelVisit) runOnConnection(index int, command string, timeout time.Dur
 		}
 		m.clients[index] = ssh.NewClient(conn, channels, requests)
 	}
-	session, err := m.clients[index].NewSession()
-	if err != nil {
-		return "", false
-	}
-	combined, err := session.CombinedOutput(command)
-	_, hasExitStatus := err.(*ssh.ExitError) //nolint:errorlint // It is never wrapped.
-	return string(combined), err == nil || hasExitStatus
+	output, err := action(m.clients[index])
+	return output, err == nil
 }
 
 func (m *modelVisit) checkRead(index int, timeout time.Duration) (isAnswered bool) {
-	output, isAnswered := m.runOnConnection(index, "cat /tmp/f", timeout)
+	output, isAnswered := m.runOnConnection(index, "read", runExec("cat /tmp/f", ""), timeout)
 	lines := strings.Fields(strings.TrimPrefix(output, "cat: /tmp/f: No such file or directory"))
 	for _, line := range m.unanswered {
 		if lineIndex := slices.Index(lines, line); lineIndex >= 0 {
-			lines = slices.Delete(lines, lineIndex, lineIndex+1)
+			lines, m.seen = slices.Delete(lines, lineIndex, lineIndex+1), append(m.seen, line)
+		} else if isAnswered && slices.Contains(m.seen, line) {
+			m.t.Errorf("%s no longer reads %s, after:\n%s", m.source, line, strings.Join(m.history, "\n"))
 		}
 	}
 	if isAnswered && !slices.Equal(lines, m.confirmed) {
@@ -89,9 +92,23 @@ func (m *modelVisit) checkRead(index int, timeout time.Duration) (isAnswered boo
 	return isAnswered
 }
 
+// checkUploads hands the visit off, since only a full machine has their bytes.
+func (m *modelVisit) checkUploads() {
+	command, expected := trigger, triggerReply+"\n"
+	for _, line := range m.uploads {
+		command += "; sha256sum < /tmp/upload" + line
+		expected += fmt.Sprintf("%x  -\n", sha256.Sum256([]byte(buildUpload(line))))
+	}
+	m.closeConnection(0)
+	m.closeConnection(1)
+	if output, _ := m.runOnConnection(0, command, runExec(command, ""), time.Minute); output != expected {
+		m.t.Errorf("%s has no slot with its uploads, after:\n%s", m.source, strings.Join(m.history, "\n"))
+	}
+}
+
 func (m *modelVisit) runOperation() {
 	index, line := m.random.IntN(5)/4, fmt.Sprint(len(m.history))
-	command := "echo " + line + " >> /tmp/f"
+	name := slices.Sorted(maps.Keys(modelWrites))[m.random.IntN(len(modelWrites))]
 	switch m.random.IntN(8) {
 	case 0:
 		m.closeConnection(index)
@@ -99,14 +116,15 @@ func (m *modelVisit) runOperation() {
 	case 1, 2:
 		m.checkRead(index, modelTimeout)
 		return
-	case 3:
-		command += "; " + trigger // A refusal undoes the write.
 	}
-	switch output, isAnswered := m.runOnConnection(index, command, modelTimeout); {
+	switch output, isAnswered := m.runOnConnection(index, name+" "+line, modelWrites[name](line), modelTimeout); {
 	case !isAnswered:
 		m.unanswered = append(m.unanswered, line)
 	case strings.Contains(output, "fork:"):
 		m.refusalCount++
+	case name == "upload":
+		m.uploads = append(m.uploads, line)
+		fallthrough
 	default:
 		m.confirmed = append(m.confirmed, line)
 	}
@@ -130,6 +148,33 @@ func (r *modelRun) runRound(name string) {
 		}
 		return ""
 	})
+}
+
+// expectAnswers lets each visit read on a new connection, beside any that is open.
+func (r *modelRun) expectAnswers() {
+	runInParallel(len(r.visits), func(index int) string {
+		m := r.visits[index]
+		if m.closeConnection(0); !m.checkRead(0, time.Minute) {
+			r.t.Errorf("%s is refused, after:\n%s", m.source, strings.Join(m.history, "\n"))
+		}
+		return ""
+	})
+}
+
+// replaceDisk runs two rounds after a copy of the agent's directory, and then restores that, or none.
+func (r *modelRun) replaceDisk(name string, isErased bool) {
+	directory, earlier := filepath.Join(r.Directory, "data", name), filepath.Join(r.t.TempDir(), name)
+	testenv.RequireNoError(r.t, r.Pause(name))
+	expectEqual(r.t, runCommand(exec.Command("cp", "-a", directory, earlier), ""), "")
+	r.runRound("with a paused " + name)
+	testenv.RequireNoError(r.t, r.Resume(name))
+	r.runRound("before the loss of the disk of " + name)
+	testenv.RequireNoError(r.t, r.EraseDisk(name))
+	if !isErased {
+		expectEqual(r.t, runCommand(exec.Command("cp", "-a", earlier, directory), ""), "")
+	}
+	testenv.RequireNoError(r.t, r.Restart(name))
+	r.runRound("after that loss")
 }
 
 func (r *modelRun) restartProxy(name string) {
@@ -161,10 +206,12 @@ func TestVisitsMatchTheirModel(t *testing.T) {
 	r := &modelRun{visitor: c.newVisitor(t, "ssh")}
 	faults := []func(){
 		func() { r.restartProxy("proxy-1") },
+		func() { r.replaceDisk("agent-1", *modelSeed%2 == 0) },
 		func() {
 			r.setFullMachinesDrained()
 			r.runRound("without slots")
 			r.runRound("still without slots")
+			r.expectAnswers()
 			r.restartProxy("proxy-2")
 			r.setFullMachinesDrained("--undo")
 		},
@@ -180,13 +227,12 @@ func TestVisitsMatchTheirModel(t *testing.T) {
 		faults[index]()
 		c.RunCLI(t, "health", "--wait", "1m")
 	}
+	r.expectAnswers()
 	runInParallel(len(r.visits), func(index int) string {
-		m := r.visits[index]
-		if m.closeConnection(0); !m.checkRead(0, time.Minute) {
-			t.Errorf("%s is refused, after:\n%s", m.source, strings.Join(m.history, "\n"))
-		}
+		r.visits[index].checkUploads()
 		return ""
 	})
+	r.expectAnswers()
 	var confirmedCount, unansweredCount, refusalCount int
 	for _, m := range r.visits {
 		confirmedCount, unansweredCount, refusalCount = confirmedCount+len(m.confirmed), unansweredCount+len(m.unanswered), refusalCount+m.refusalCount

@@ -25,8 +25,6 @@ func TestWritesWithoutASlotSurviveTheirProxy(t *testing.T) {
 	v, modbus := c.newVisitor(t, "ssh"), c.newVisitor(t, "modbus")
 	busy, alone := v.withSource(1), v.withSource(2)
 	c.RunCLI(t, "drain", "proxy-2", "--wait")
-	v.withSource(3).expectOnce("echo content > /tmp/f", "")
-	v.waitForGauge("proxy-2", "transcript_backup_bytes", 0)
 	v.drainFullMachine()
 
 	t.Log("a proxy is lost for good")
@@ -60,14 +58,24 @@ func TestWritesWithoutASlotSurviveTheirProxy(t *testing.T) {
 	alone.expectOnce("echo content > /tmp/f", "")
 	testenv.RequireNoError(t, c.Kill("proxy-2"))
 	testenv.RequireNoError(t, c.Restart("proxy-2"))
-	c.RunCLI(t, "drain", "full-1", "--undo")
 	testenv.WaitUntil(t, "proxy-2 serves again", func() bool { return v.withSource(30).runOnce("echo up") == "up" })
 
-	v.expectOnce("wc -c < /tmp/upload", fmt.Sprint(3<<20+1))
-	busy.expectOnce("cat /tmp/f", "first\nsecond")
-	alone.expectOnce("cat /tmp/f", "content")
-	expectContains(t, modbus.runMbpoll(), "[1]: \t7")
-	v.waitForGauge("proxy-2", "transcript_backup_bytes", 0)
+	expectWrites := func() {
+		v.expectOnce("wc -c < /tmp/upload", fmt.Sprint(3<<20+1))
+		busy.expectOnce("cat /tmp/f", "first\nsecond")
+		alone.expectOnce("cat /tmp/f", "content")
+		expectContains(t, modbus.runMbpoll(), "[1]: \t7")
+	}
+	expectWrites()
+
+	t.Log("slots have the same files")
+	c.RunCLI(t, "drain", "full-1", "--undo")
+	testenv.WaitUntil(t, "a slot is available", func() bool { return v.withSource(31).runOnce(trigger) == triggerReply })
+	for _, source := range []visitor{v, busy, alone} {
+		source.expectOnce(trigger, triggerReply)
+	}
+	expectWrites()
+	v.expectOnce("tr -d x < /tmp/upload | wc -c", "1")
 }
 
 func TestLongTranscriptIsHandedOffAfterATakeover(t *testing.T) {

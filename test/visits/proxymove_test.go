@@ -1,21 +1,18 @@
 package visits
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/lab"
 )
 
-func TestCopiesOfTwoOwnersUseDifferentSlots(t *testing.T) {
+func TestIrreproducibleSessionKeepsItsWritesAcrossAMove(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
 	v := c.newVisitor(t, "ssh")
@@ -30,10 +27,10 @@ func TestCopiesOfTwoOwnersUseDifferentSlots(t *testing.T) {
 	shell.logOut()
 	v.expectOnce("cat /tmp/f", "first\nsecond")
 	v.waitForGauge("agent-1", "leases_active", 0)
-	v.waitForGauge("agent-1", "slots_idle", 1) // Only a slot with a name of its own can be discarded.
+	v.waitForGauge("agent-1", "slots_idle", 0)
 }
 
-func TestClosedSessionReplacesASlotThatItsAgentNeverConfirms(t *testing.T) {
+func TestWriteSurvivesAnAgentThatFailsDuringItsSessionsClose(t *testing.T) {
 	t.Parallel()
 	v := startCluster(t, lab.Options{AgentCount: 1, ProxyCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}}).newVisitor(t, "ssh")
 	connection := v.openMultiplexer()
@@ -50,29 +47,16 @@ func TestClosedSessionReplacesASlotThatItsAgentNeverConfirms(t *testing.T) {
 	v.expectOnce("cat /tmp/f", "content")
 }
 
-func TestDrainWaitsForWritesThatHaveNoSlot(t *testing.T) {
+func TestDrainedProxyIsNotNeededForWritesThatHaveNoSlot(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}, Sessions: config.Sessions{LeaseGracePeriod: 5 * time.Second}})
+	c := startCluster(t, lab.Options{AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
 	v := c.newVisitor(t, "ssh")
 	c.RunCLI(t, "drain", "proxy-2", "--wait")
 	v.drainFullMachine()
 	v.expectOnce("echo content > /tmp/f", "")
-	testenv.WaitUntil(t, "the copy has outlived its session", func() bool {
-		return len(c.RunCLI(t, "sessions", "list", "--json", "--state=closed", "--source", v.source.String())) > 0
-	})
 	c.RunCLI(t, "drain", "proxy-2", "--undo")
-	drain := exec.CommandContext(t.Context(), c.Binary, "drain", "proxy-1", "--wait", "--dir", c.Directory)
-	output, err := drain.StdoutPipe()
-	testenv.RequireNoError(t, err)
-	testenv.RequireNoError(t, drain.Start())
-	lines := bufio.NewScanner(output)
-	for lines.Text() != "Connections on proxy-1: 1" {
-		if !lines.Scan() {
-			t.Fatal("the drain ended while a write had no slot")
-		}
-	}
-	c.RunCLI(t, "drain", "full-1", "--undo")
-	testenv.RequireNoError(t, drain.Wait())
+	c.RunCLI(t, "drain", "proxy-1", "--wait")
+	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	v.expectOnce("cat /tmp/f", "content")
 }
 
