@@ -450,6 +450,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [slow-stop](bugs/slow-stop.md) | a stopping proxy stays ready |  |
 | [spec-1](bugs/spec-1.md) | a checkpoint could refer to index rows that a power loss had undone |  |
 | [spec-13](bugs/spec-13.md) | a gateway's 404 was reported as a loss |  |
+| [spec-18](bugs/spec-18.md) | a truncated bbolt file turned saving off |  |
 | [spec-2](bugs/spec-2.md) | a reset resumes a libvirt domain from its managed save image |  |
 | [spec-21](bugs/spec-21.md) | Cowrie events lack documented fields |  |
 | [spec-4](bugs/spec-4.md) | the QEMU drop-in is overridden by the hardening drop-in |  |
