@@ -19,7 +19,9 @@ LAB_TEST := $(GO_TEST) $(shell test $(CORE_COUNT) -ge 16 && echo -p 16 -parallel
 # The outcomes of these tests depend on the shipped hold timeout and vote deadline.
 TIMING_TESTS := WithShippedSettings|TestFullMachineFaults|TestFileTimesSurviveALateReplay|TestConsoleAgreesWithWhatAttackersSaw|TheirProxyAndSlotAreCutOffTogether
 TIMING_JOBS := $(shell expr 1 + $(CORE_COUNT) / 16)
-RACE_PACKAGES := $(patsubst %,./internal/%/...,analysis base capture cluster containment dataplane decoy link node protocol session visit)
+# These start first.
+SLOW_PACKAGES := $(addprefix ./internal/,decoy/full protocol/ssh/conformance node/controller decoy/emulator/shell)
+RACE_PACKAGES := $(SLOW_PACKAGES) $(patsubst %,./internal/%/...,analysis base capture cluster containment dataplane decoy link node protocol session visit)
 
 .PHONY: guest build install deb demo test test-requirements test-unit test-lab test-timing test-race test-known-issues lint fuzz clean
 
@@ -59,7 +61,7 @@ test-requirements: guest
 	-npm ci --prefix test/e2e/testdata --silent
 
 test-unit: test-requirements
-	$(UNIT_TEST) ./cmd/... ./internal/...
+	$(UNIT_TEST) $(SLOW_PACKAGES) ./cmd/... ./internal/...
 
 # The tag also applies to the executables that these tests build.
 test-lab: test-requirements

@@ -83,8 +83,9 @@ func startWithFailpoints(t *testing.T, failpoints labtest.Failpoints, options la
 	return c
 }
 
-func (c *cluster) waitForFailpoint(nodeName, name string) {
-	c.waitForLogLine(nodeName, "reached the failpoint "+name)
+// waitForSuccessorAt returns when proxy-2 has reached the failpoint name.
+func (c *cluster) waitForSuccessorAt(name string) {
+	c.waitForLogLine("proxy-2", "reached the failpoint "+name)
 }
 
 func (c *cluster) openNamespace(name string) *os.File {

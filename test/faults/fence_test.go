@@ -118,7 +118,7 @@ func TestProxyThatResumesDuringATakeoverForwardsNoInput(t *testing.T) {
 	testenv.RequireNoError(t, c.Pause("proxy-1"))
 	c.waitForFirstProxy("silent", 2)
 	testenv.RequireNoError(t, errors.Join(clients[0].sendCommand(recipient), clients[1].sendCommand(recipient)))
-	c.waitForFailpoint("proxy-2", "after-restore")
+	c.waitForSuccessorAt("after-restore")
 	testenv.RequireNoError(t, c.Resume("proxy-1"))
 	time.Sleep(time.Second) // In this time, a faulty proxy would forward the input.
 	failpoints.Clear("after-restore")
@@ -185,7 +185,7 @@ func startDelayedMove(t *testing.T) (*cluster, []*client) {
 	c.routeThroughSwitch(1)
 	clients := c.startOnFirstProxy(1)
 	c.RunCLI(t, "drain", "proxy-1")
-	c.waitForFailpoint("proxy-2", "before-claim")
+	c.waitForSuccessorAt("before-claim")
 	return c, clients
 }
 

@@ -151,7 +151,7 @@ func TestInterruptedMigrationLeavesOneOwner(t *testing.T) {
 	clients := c.startOnFirstProxy(4)
 	stopLoad := keepBusy(t, clients, 300*time.Millisecond)
 	c.RunCLI(t, "drain", "proxy-1", "--wait")
-	c.waitForFailpoint("proxy-2", "after-adoption")
+	c.waitForSuccessorAt("after-adoption")
 	testenv.WaitUntil(t, "the old owner has dropped its sessions", func() bool { return c.readProxyGauge("proxy-1", "sessions_active") == 0 })
 	testenv.RequireNoError(t, c.Kill("proxy-1"))
 	if count := stopLoad(); count > 0 {
@@ -237,7 +237,7 @@ func TestMoveOutlastsAnOutageOfTheOnlySwitch(t *testing.T) {
 	clients := c.startOnFirstProxy(1)
 	c.failpoints.Set("before-claim")
 	c.RunCLI(t, "drain", "proxy-1")
-	c.waitForFailpoint("proxy-2", "before-claim")
+	c.waitForSuccessorAt("before-claim")
 	testenv.RequireNoError(t, c.Kill("switch-1"))
 	c.failpoints.Clear("before-claim")
 	time.Sleep(3 * gracePeriod) // This is the outage.

@@ -3,6 +3,7 @@ package labtest
 
 import (
 	"bytes"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
@@ -16,6 +17,9 @@ import (
 	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/lab"
 )
+
+// Each generated lab would otherwise log its new keys.
+func init() { slog.SetLogLoggerLevel(slog.LevelWarn) }
 
 // Lab is a running lab that ends with its test.
 type Lab struct {

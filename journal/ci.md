@@ -1,0 +1,65 @@
+# CI in ten minutes
+
+All figures are from one virtual machine with 32 cores and 125 GiB, which other work loaded with 10 to 20 busy cores.
+
+## The problem
+
+At 8d213c5, CI took 920 to 1,479 s and had refused two of five submissions. A run with `go test -json` showed why it was slow.
+
+| Finding | Evidence |
+|---|---|
+| A lab needs about one core | `test/visits`: 1,345 s of CPU time in 251 s with five labs |
+| `-p 4 -parallel 4` gave 16 labs only at the start | Each package's tail ran four labs, and the stages ran in series |
+| A lab that subtests share sat idle | `TestEvidence` took 285 s for under 60 s of work: its parallel subtests queued behind every other test for `-parallel` |
+| The race detector spent its time in the kernel | `capture/integration`: 305 s of user time and 448 s of system time |
+| Learning and compiling mattered less than expected | A persona takes 6 s with SSH and 1 s with SMTP; a patched build takes about 10 s |
+
+## Changes, and what each gains
+
+| Change | Before | After |
+|---|---|---|
+| One semaphore of file locks, two cores for a lab, with `-parallel` out of the way | `TestEvidence` 285 s | 59 s |
+| The longest tests first, and the stages at once | In series | The emulated guests are the critical path |
+| `GORACE=clear_shadow_mmap_threshold` | `capture/integration` 156 s, 753 s of CPU time | 38 s, 153 s |
+| The index's tests in parallel, with the race detector | 172 s | 49 s |
+| Failpoints, and all defects in one executable | 22 patched builds in `test/faults` and `test/checker` | 4 |
+| Failpoints and a shared persona | `TestMoveOutlastsAnOutageOfTheOnlySwitch` 27 s, `TestInterruptedMigrationLeavesOneOwner` 17 s | 17 s, 8 s |
+| `-trimpath` everywhere | Tests and `make build` compiled each package separately, in each checkout | One cache |
+
+The race detector clears the shadow of an allocation over 64 KiB by mapping it again, and then takes a fault for each page.
+The capture packages allocate such buffers constantly, since the detector also empties `sync.Pool`. With `memset` instead,
+`capture/integration` fits in the race run, so the planned virtual time and in-memory network were not built.
+
+## Options that lost
+
+- **Larger `-p` and `-parallel` alone.** They multiply, know nothing of other stages or checkouts, and keep the idle labs.
+- **A runner with one process for each test.** It could order everything, but would replace `go test` and its output.
+- **All permits for a test with shipped timeouts.** It would drain the machine for as long as the longest running test. A last stage costs less.
+- **`go.etcd.io/gofail`.** It rewrites the source tree, and is controlled over HTTP, which the nodes' namespaces hide. Files beside the executable also work through `decoybench`.
+- **Defects as failpoints in the product.** They would put wrong code in its source.
+- **Shorter timeouts in the slowest tests.** Most are fault tests, whose timing must stay, and none but the guests is on the critical path.
+
+A semaphore inside `go test` can deadlock: waiting tests fill `-parallel`, and an admitted test cannot run its subtests.
+Exactly then the admitted test is idle, so a waiter borrows its cores (`borrowIdleReservation`).
+
+## Failures on the way
+
+| Failure | Cause | Remedy |
+|---|---|---|
+| The race run named missing packages | The package move | The list |
+| Every sandbox test, in one manual run | `go test` had cgo on, and no `embedguest` tag | `docs/testing.md` has the command |
+| 12 tests of `capture/integration` with the race detector | 32 at once, and the page faults above | The threshold, and the Makefile's `-parallel` |
+| `TestObjectsThatALifecycleRuleDeletedDuringDowntimeHaveExpired` | It looked flaky, but failed 60 of 60 runs: its bucket answered 404 for listed objects, which had just become an outage | It deletes the objects, and fails 30 of 30 runs without the code that it tests |
+| `TestRootlessMachinePassesTheSameTests` | It repeated two new tests that need root | Its list of exclusions |
+
+## Changed tests
+
+| Test | Change |
+|---|---|
+| `TestFormerOwnerLeavesThePrimaryToItsBackup` | The backup stops until the former owner has dropped its sessions, instead of sleeping for 1 s |
+| `TestProxyThatResumesDuringATakeoverForwardsNoInput` | The 1 s in which the former owner may misbehave starts when it has resumed, not before |
+| `TestMoveOutlastsAnOutageOfTheOnlySwitch` | The successor stops before its claim until the switch is dead, instead of sleeping for 1.5 s |
+| `TestInterruptedMigrationLeavesOneOwner` | The same faults for the first 256 epochs. It also requires that the last fault is reached |
+| Other patches in `test/faults`, and the checker's defects | The same values and code, behind failpoints |
+| The scripts of journal-7, journal-9 and journal-18 | `test/faults/knownissues_test.go`, with one attempt instead of three. journal-9 uses SMTP instead of SSH. Both stalls also require the reply after the pause, and without its pause the test of journal-18 fails |
+| `TIMING_TESTS` in the Makefile | Unchanged, but they run last |
