@@ -7,9 +7,9 @@ type slotGeneration struct {
 	Generation uint64 `json:"generation"`
 }
 
-// GetSlotGeneration returns the lowest generation with which the visit's slot is current.
-func (s State) GetSlotGeneration() uint64 {
-	if s.SlotGeneration.Slot != s.Slot {
+// GetSlotGeneration returns the lowest generation with which slot is current.
+func (s State) GetSlotGeneration(slot Slot) uint64 {
+	if s.SlotGeneration.Slot != slot {
 		return 0
 	}
 	return s.SlotGeneration.Generation
@@ -18,7 +18,7 @@ func (s State) GetSlotGeneration() uint64 {
 // RaiseSlotGeneration records what the host of used has reported, no later than the member's next change.
 func (m *Member) RaiseSlotGeneration(used Slot, generation uint64) {
 	m.propose(func(state *State) {
-		if state.Slot == used && generation > state.GetSlotGeneration() {
+		if state.Slot == used && generation > state.GetSlotGeneration(used) {
 			state.SlotGeneration = slotGeneration{used, generation}
 		}
 	})

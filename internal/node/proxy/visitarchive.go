@@ -41,7 +41,10 @@ func (c *connection) openInSlot(state visit.State, request pool.Request, legNumb
 	wait, stop := c.startLoginWait()
 	defer stop()
 	member := c.visit.member
-	request.Binding, request.Slot, request.MinGeneration = c.binding, state.Slot, state.GetSlotGeneration()
+	request.Binding, request.Slot = c.binding, state.Slot
+	request.GetMinGeneration = func() uint64 {
+		return max(state.GetSlotGeneration(state.Slot), member.GetStatus().GetSlotGeneration(state.Slot))
+	}
 	request.Binding.Leg, request.HasWrites = legNumber, state.IsWritten()
 	for isRetry := false; ; isRetry = true {
 		lease, err := wait.openUnlessReplaced(request)

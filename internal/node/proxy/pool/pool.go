@@ -50,9 +50,10 @@ type Request struct {
 	Speculative bool
 	// Slot is the visit's slot, for OpenInSlot.
 	Slot visit.Slot
-	// MinGeneration and AccountQuery are as in link.OpenRequest.
-	MinGeneration uint64
-	AccountQuery  *protocol.AccountQuery
+	// GetMinGeneration, if not nil, supplies link.OpenRequest.MinGeneration for each attempt.
+	GetMinGeneration func() uint64
+	// AccountQuery is as in link.OpenRequest.
+	AccountQuery *protocol.AccountQuery
 	// HasWrites ranks a speculative lease as a visit's state.
 	HasWrites bool
 	// NeedsFreeSlot forbids evicting a visit that may have writes, and waiting for a whole machine.
@@ -87,6 +88,10 @@ func (r Request) convertFor(target *member) link.OpenRequest {
 	if target.Tier == protocol.Cheap {
 		r.Binding.Kernel = nil // its host has the persona
 	}
+	var minGeneration uint64
+	if r.GetMinGeneration != nil {
+		minGeneration = r.GetMinGeneration()
+	}
 	return link.OpenRequest{
 		Decoy:         target.Name,
 		Host:          target.host.Name,
@@ -99,7 +104,7 @@ func (r Request) convertFor(target *member) link.OpenRequest {
 		Slot:          r.Slot,
 		AccountQuery:  r.AccountQuery,
 		HasWrites:     r.HasWrites,
-		MinGeneration: r.MinGeneration,
+		MinGeneration: minGeneration,
 		Transfer:      r.transfer,
 		Detachable:    r.Detachable,
 	}

@@ -26,7 +26,8 @@ const (
 	// jobLimit bounds the jobs that run on one proxy. An agent repeats the others.
 	jobLimit = 256
 	// jobTimeout allows for a slot's whole disk.
-	jobTimeout = 5 * time.Minute
+	jobTimeout         = 5 * time.Minute
+	uploadAttemptLimit = 2
 )
 
 // Sources reaches the slots of jobs. Its methods are those of pool.Pool.
@@ -94,13 +95,24 @@ func (a *Archiver) saveSlot(ctx context.Context, job link.ArchiveJob) error {
 	if err != nil || basis.Slot != job.Slot || !basis.IsDirty() {
 		return err
 	}
-	snapshot, generation, err := a.sources.OpenSnapshot(ctx, job, basis.GetSlotGeneration())
+	for attemptCount := 1; ; attemptCount++ { // The member avoids an owner that has failed it.
+		isRepeatable, err := a.uploadSnapshot(ctx, member, job, basis)
+		if !isRepeatable || attemptCount == uploadAttemptLimit {
+			return err
+		}
+	}
+}
+
+func (a *Archiver) uploadSnapshot(ctx context.Context, member *visit.Member, job link.ArchiveJob, basis visit.State) (isRepeatable bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	snapshot, generation, err := a.sources.OpenSnapshot(ctx, job, basis.GetSlotGeneration(job.Slot))
 	if err != nil {
-		return err
+		return false, err
 	}
 	member.RaiseSlotGeneration(job.Slot, generation)
 	if err = member.SaveArchive(ctx, basis, snapshot); err == nil {
 		a.countResult("saved")
 	}
-	return err
+	return err != nil && !errors.Is(err, visit.ErrConflict), err
 }
