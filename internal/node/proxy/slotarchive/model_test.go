@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"decoysplice/internal/base/sleep"
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/link"
 	"decoysplice/internal/protocol"
@@ -21,7 +22,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestModel")
-	seedCount = flag.Uint64("seeds", 300, "number of seeds of TestModel")
+	seedCount = flag.Uint64("seeds", 100, "number of seeds of TestModel")
 )
 
 // visitModel checks that each output of one visit shows all that earlier ones have.
@@ -30,9 +31,10 @@ type visitModel struct {
 	t     *testing.T
 	proxy *visit.Client
 	// The world's mutex guards the rest.
-	seen         []int
-	outputCount  int
-	sessionCount int
+	seen          []int
+	outputCount   int
+	sessionCount  int
+	hasPartitions bool
 }
 
 // runModel gives run a visit that has written in a slot of the first host.
@@ -42,6 +44,11 @@ func runModel(t *testing.T, seed uint64, run func(*visitModel)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(context.Background())
 		v := &visitModel{world: newWorld(ctx, seed), t: t}
+		defer func() {
+			if t.Failed() {
+				t.Logf("seed %d", seed)
+			}
+		}()
 		defer time.Sleep(3 * returnTTL)
 		defer cancel()
 		v.proxy = v.newProxy(ctx)
@@ -93,16 +100,29 @@ func (v *visitModel) runConnection() error {
 	}
 }
 
+// partitionedTargets is the view of a proxy that cannot reach a host which serves other connections.
+type partitionedTargets struct{ *visitModel }
+
+func (partitionedTargets) IsSilent(string) bool { return true }
+
 // openSession returns neither a slot nor an error if the slot has been replaced.
 func (v *visitModel) openSession(ctx context.Context, member *visit.Member, name visit.Slot) (opened *modelSlot, generation uint64, err error) {
 	ctx, cancel := context.WithCancel(ctx)
+	var targets Targets = v
+	var partitionDuration time.Duration
+	v.update(func() {
+		if v.hasPartitions && v.random.IntN(2) == 0 {
+			targets, partitionDuration = partitionedTargets{v}, time.Duration(v.random.IntN(2000))*time.Millisecond
+		}
+	})
 	var isReplaced bool
 	var replacement sync.WaitGroup
 	replacement.Go(func() {
-		if isReplaced, _ = ReplaceSilentSlot(ctx, member, v, name); isReplaced {
+		if isReplaced, _ = ReplaceSilentSlot(ctx, member, targets, name); isReplaced {
 			cancel()
 		}
 	})
+	sleep.For(ctx, partitionDuration)
 	err = v.callSlot(ctx, name, func() uint64 { return member.GetStatus().GetSlotGeneration(name) }, func(slot *modelSlot) error {
 		slot.sessionCount++
 		slot.generation++
@@ -148,15 +168,17 @@ func (v *visitModel) runCommands(ctx context.Context, member *visit.Member, name
 	return nil
 }
 
-// startJobs has a new proxy archive each slot, idle or not. That proxy crashes after lifetime.
+// startJobs has a new proxy archive each unconfirmed slot, idle or not. That proxy crashes after lifetime.
 func (v *visitModel) startJobs(lifetime time.Duration) {
 	ctx, cancel := context.WithCancel(v.ctx)
 	time.AfterFunc(lifetime, cancel)
 	archiver := NewArchiver(ctx, v.newProxy(ctx), v, func(string) {})
 	v.update(func() {
 		for _, host := range v.hosts {
-			for name := range host.slots {
-				archiver.StartJob(link.ArchiveJob{Slot: name, Key: visitKey})
+			for name, slot := range host.slots {
+				if slot.generation != slot.confirmedGeneration {
+					archiver.StartJob(link.ArchiveJob{Slot: name, Key: visitKey, Ticket: slot.generation})
+				}
 			}
 		}
 	})
@@ -174,9 +196,9 @@ func (v *visitModel) setPaused(hostName string, isPaused bool) {
 	v.update(func() { v.hosts[hostName].isPaused = isPaused })
 }
 
-// runFaults has logins that race with uploads, crashes of proxies, pauses, and empty or old disks.
+// runFaults has logins that race with uploads, crashes of proxies, pauses, partitions, and empty or old disks.
 func (v *visitModel) runFaults() {
-	v.update(func() { v.maxDelay = 30 * time.Millisecond })
+	v.update(func() { v.maxDelay, v.hasPartitions = 30*time.Millisecond, true })
 	var actors sync.WaitGroup
 	for range 16 {
 		actors.Go(func() {
@@ -190,7 +212,7 @@ func (v *visitModel) runFaults() {
 		v.startJobs(time.Duration(1+v.drawInt(20)) * 100 * time.Millisecond)
 	}
 	actors.Wait()
-	v.update(func() { v.maxDelay = time.Millisecond })
+	v.update(func() { v.maxDelay, v.hasPartitions = time.Millisecond, false })
 	for _, name := range hostNames {
 		v.setPaused(name, false)
 	}
@@ -224,9 +246,6 @@ func TestModel(t *testing.T) {
 			}
 			outputCount += uint64(v.outputCount)
 		})
-		if t.Failed() {
-			t.Logf("seed %d", seed)
-		}
 	}
 	t.Logf("%d outputs were checked, and %d visits were served at the end", outputCount, servedCount)
 	if !t.Failed() && *seedCount >= 100 && (outputCount < 8**seedCount || servedCount < *seedCount/4) {

@@ -32,6 +32,8 @@ type modelSlot struct {
 	writes       []int
 	generation   uint64
 	sessionCount int
+	// confirmedGeneration stands for the ticket of an agent.
+	confirmedGeneration uint64
 	// hasJob is set while a background job can write. A restore ends it.
 	hasJob bool
 }
@@ -154,7 +156,13 @@ func (w *world) OpenSnapshot(ctx context.Context, job link.ArchiveJob, minGenera
 	return snapshot, generation, err
 }
 
-func (*world) ConfirmArchive(context.Context, link.ArchiveJob) {}
+func (w *world) ConfirmArchive(_ context.Context, job link.ArchiveJob) {
+	w.update(func() {
+		if slot := w.hosts[job.Slot.Decoy].slots[job.Slot]; slot != nil && slot.sessionCount == 0 {
+			slot.confirmedGeneration = job.Ticket
+		}
+	})
+}
 
 func (w *world) IsSilent(name string) (isSilent bool) {
 	w.update(func() { isSilent = w.hosts[name].isPaused })
