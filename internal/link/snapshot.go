@@ -22,9 +22,9 @@ const (
 	TransferRestore  Transfer = "restore"
 )
 
-// ErrRestoreQueued is the reason for a refusal while earlier restores make progress. The repeated
-// request keeps its position, which Binding.StartTime determines.
-var ErrRestoreQueued = errors.New("the restore waits for earlier ones")
+// ErrRestoreQueued is the reason for a refusal while the slot is being restored, or earlier restores make progress.
+// The repeated request keeps its position, which Binding.StartTime determines.
+var ErrRestoreQueued = errors.New("the restore is queued or in progress")
 
 // ErrSlotInUse is the reason for the refusal of a snapshot of a slot that has, or is about to have, a session.
 var ErrSlotInUse = errors.New("the slot is in use")

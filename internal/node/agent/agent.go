@@ -46,9 +46,10 @@ type Options struct {
 
 // Agent serves the decoy hosts of one config.Agent.
 type Agent struct {
-	options Options
-	table   *leaseTable
-	visits  *visit.Directory
+	options   Options
+	table     *leaseTable
+	visits    *visit.Directory
+	archivers archiverSet
 	// adapters starts as options.Adapters.
 	adapters atomic.Pointer[map[string]protocol.Adapter]
 	// inventoryMutex serializes SetHosts, which signals inventoryChanges.
@@ -74,6 +75,7 @@ func New(options Options) (*Agent, error) {
 		visits:           visit.NewDirectory(options.ReturnTTL),
 		inventoryChanges: make(chan struct{}, 1),
 	}
+	a.table.sendArchiveJob = a.archivers.sendJob
 	a.SetAdapters(options.Adapters)
 	return a, a.SetHosts(options.Hosts)
 }
@@ -93,7 +95,7 @@ func (a *Agent) Serve(ctx context.Context, remote net.Listener, local *net.UnixL
 	localOptions := link.LocalOptions{Listener: local, TLS: settings, DialShortcut: a.dialShortcut}
 	link.ServeWithLocal(ctx, tls.NewListener(remote, settings), localOptions, func(ctx context.Context, control *link.Control) link.Handler {
 		go a.table.sendStatus(ctx, control)
-		return proxyHandler{agent: a, acceptJobs: sync.OnceFunc(func() { a.table.archivers.addProxy(ctx, control) })}
+		return proxyHandler{agent: a, acceptJobs: sync.OnceFunc(func() { a.archivers.addProxy(ctx, control) })}
 	})
 }
 

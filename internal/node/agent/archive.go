@@ -38,12 +38,6 @@ func (l *leaseTable) scheduleArchiveLocked(target *slot) {
 	})
 }
 
-func (l *leaseTable) sendArchiveJob(job link.ArchiveJob) {
-	if control := l.archivers.selectProxy(); control != nil {
-		control.Send(link.FrameArchiveJob, job)
-	}
-}
-
 func (d *decoyState) countUnarchivedSlotsLocked() (count int) {
 	if d.Tier != protocol.Full {
 		return 0
@@ -74,6 +68,13 @@ func (s *archiverSet) addProxy(ctx context.Context, control *link.Control) {
 		defer s.mutex.Unlock()
 		s.controls = slices.DeleteFunc(s.controls, func(other *link.Control) bool { return other == control })
 	})
+}
+
+// sendJob drops job if no proxy is connected.
+func (s *archiverSet) sendJob(job link.ArchiveJob) {
+	if control := s.selectProxy(); control != nil {
+		control.Send(link.FrameArchiveJob, job)
+	}
 }
 
 // selectProxy takes turns among those that are connected. It returns nil if none is.

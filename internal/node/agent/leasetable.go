@@ -39,8 +39,9 @@ type leaseTable struct {
 	// lastSlotID starts at a random value, since hosts keep the slots of earlier processes.
 	lastSlotID uint64
 	// changed is closed and replaced when availability changes.
-	changed   chan struct{}
-	archivers archiverSet
+	changed chan struct{}
+	// sendArchiveJob may block.
+	sendArchiveJob func(link.ArchiveJob)
 }
 
 type decoyState struct {
@@ -113,11 +114,12 @@ func (held *lease) markActive() { held.slot.activityTime.Store(time.Now().UnixNa
 
 func newLeaseTable(returnTTL time.Duration) *leaseTable {
 	return &leaseTable{
-		returnTTL:  returnTTL,
-		usages:     map[string]*poolUsage{},
-		fullSlots:  map[visit.Slot]*slot{},
-		lastSlotID: rand.Uint64N(1 << 62),
-		changed:    make(chan struct{}),
+		returnTTL:      returnTTL,
+		usages:         map[string]*poolUsage{},
+		fullSlots:      map[visit.Slot]*slot{},
+		lastSlotID:     rand.Uint64N(1 << 62),
+		changed:        make(chan struct{}),
+		sendArchiveJob: func(link.ArchiveJob) {},
 	}
 }
 

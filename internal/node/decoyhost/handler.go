@@ -3,7 +3,6 @@ package decoyhost
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -44,7 +43,7 @@ func (a *agentHandler) Open(ctx context.Context, request link.OpenRequest) (conn
 	case request.Transfer == link.TransferRestore && target.machine != nil:
 		return a.openRestore(request)
 	case request.Speculative && target.machine != nil && a.host.restores.hasWaiters():
-		err = errors.New("speculation yields to the restores of returning visits")
+		err = errRestoresWaiting
 	case request.AccountQuery != nil:
 		return a.answerAccountQuery(ctx, request)
 	case target.machine != nil:

@@ -2,6 +2,7 @@ package decoyhost
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -18,6 +19,8 @@ const (
 	// progressInterval is how long a restore waits before its requester is told of the queue's progress.
 	progressInterval = 2 * time.Second
 )
+
+var errRestoresWaiting = errors.New("speculation yields to the restores of returning visits")
 
 // restoreQueue runs a few restores at a time, for the oldest connections first. It so leaves processors
 // to escalations, which take ready slots and do not queue. The zero value is safe for concurrent use.

@@ -158,7 +158,8 @@ func (h *Host) saveRetainedSlots() {
 // checkFailedSlot returns openErr. If a visit's slot has died, and has not merely
 // refused the request, it releases the slot and returns visit.ErrSlotGone.
 func (a *agentHandler) checkFailedSlot(ctx context.Context, request link.OpenRequest, openErr error) error {
-	if openErr == nil || !request.Returning || ctx.Err() != nil {
+	isWaiting := errors.Is(openErr, link.ErrRestoreQueued) || errors.Is(openErr, link.ErrHostNotReady)
+	if openErr == nil || isWaiting || !request.Returning || ctx.Err() != nil {
 		return openErr
 	}
 	slot := a.findSlot(request.SlotID)

@@ -48,24 +48,25 @@ func (a *agentHandler) openSnapshot(ctx context.Context, request link.OpenReques
 
 // writeSnapshot fails if the slot has a session, or as soon as one waits for it.
 func (s *suspendableSlot) writeSnapshot(output io.Writer) (generation uint64, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
 	defer cancel()
-	output = yieldingWriter{output: output, slot: s}
-	switch source, isSupported := s.resident.(decoy.SnapshotSlot); {
-	case s.useCount.Load() > 0:
-		err = link.ErrSlotInUse
-	case isSupported:
-		err = source.WriteSnapshot(ctx, output)
-	case s.resident == nil && s.archivePath != "":
-		err = readArchive(s.archivePath, func(header archiveHeader, archive *bufio.Reader) error {
+	s.mutex.Lock()
+	generation = s.getStoredGenerationLocked()
+	if path := s.archivePath; s.resident == nil && path != "" {
+		s.mutex.Unlock() // An archive never changes.
+		return generation, readArchive(path, func(header archiveHeader, archive *bufio.Reader) error {
 			return s.machine.ConvertArchive(ctx, header.Binding, archive, output)
 		})
-	default:
-		err = net.ErrClosed
 	}
-	return s.getStoredGenerationLocked(), err
+	defer s.mutex.Unlock()
+	switch source, isSupported := s.resident.(decoy.SnapshotSlot); {
+	case s.useCount.Load() > 0:
+		return 0, link.ErrSlotInUse
+	case !isSupported:
+		return 0, net.ErrClosed
+	default:
+		return generation, source.WriteSnapshot(ctx, yieldingWriter{output: output, slot: s})
+	}
 }
 
 // lockUrgently takes the mutex, and makes a snapshot that holds it fail.

@@ -1,7 +1,6 @@
 package decoyhost
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +34,8 @@ type suspendableSlot struct {
 	restores    *restoreQueue
 	// restoredBinding replaces that of header, if the slot was made from a snapshot.
 	restoredBinding atomic.Pointer[protocol.Binding]
+	// resumption is set from the start of a restore until a session has taken its result.
+	resumption atomic.Pointer[resumption]
 	// urgentCount counts the callers that wait in lockUrgently.
 	urgentCount atomic.Int32
 	// generation replaces that of header.
@@ -115,48 +116,6 @@ func (s *suspendableSlot) saveResident(isForced bool) error {
 	s.isSuspended.Store(err == nil)
 	s.isLost.Store(err != nil)
 	return err
-}
-
-// beginUse restores a suspended slot. After a success, the caller must call endUse.
-func (s *suspendableSlot) beginUse(ctx context.Context, binding protocol.Binding) (decoy.Slot, error) {
-	s.lockUrgently()
-	if s.resident == nil && s.archivePath != "" {
-		s.mutex.Unlock()
-		if err := s.restores.waitForTurn(ctx, binding.StartTime); err != nil {
-			return nil, err
-		}
-		defer s.restores.finishRestore()
-		s.lockUrgently()
-	}
-	defer s.mutex.Unlock()
-	if s.resident == nil && s.archivePath == "" {
-		return nil, net.ErrClosed
-	}
-	if err := s.restoreLocked(); err != nil {
-		slog.Warn("cannot restore a saved slot", "path", s.archivePath, "error", err)
-		return nil, fmt.Errorf("restore the slot: %w", err)
-	}
-	s.useCount.Add(1)
-	return s.resident, nil
-}
-
-func (s *suspendableSlot) restoreLocked() error {
-	if s.resident == nil {
-		ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
-		defer cancel()
-		err := readArchive(s.archivePath, func(header archiveHeader, archive *bufio.Reader) (err error) {
-			s.resident, err = s.machine.Restore(ctx, header.Binding, archive)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		s.isSuspended.Store(false)
-		s.generation.Add(1)
-		s.applyRecoveryLocked()
-		s.generations.addSlot(s.getHeader().Description)
-	}
-	return s.discardArchiveLocked()
 }
 
 // discardArchiveLocked must succeed before a restored slot changes. A restart of the
