@@ -297,6 +297,20 @@ func TestVisitWithoutItsBlobsIsRefusedUntilItExpires(t *testing.T) {
 	})
 }
 
+func TestSilentConnectionKeepsTheLog(t *testing.T) {
+	for _, size := range []int{1, 9000} {
+		runOnCluster(t, threeAgents, func(t *testing.T, c *modelCluster) {
+			m, _ := c.enterVisit(t, newBinding(0))
+			commitDeltas(t, m, size)
+			leaveVisit(m)
+			silent := joinSession(c.proxies[0], 0, "silent")
+			defer leaveVisit(silent)
+			time.Sleep(2 * returnTTL)
+			c.expectPayloadSizes(t, size)
+		})
+	}
+}
+
 // fillVisit appends as much as an emulator would confirm.
 func (c *modelCluster) fillVisit(t *testing.T, source string, targetIndex byte) (size int) {
 	t.Helper()

@@ -40,6 +40,7 @@ type Member struct {
 	// holderFailures counts the failed calls by the owner's name.
 	holderFailures       map[string]int
 	ownersRemainingBytes int64
+	logCheck             sync.Once
 	// owesRelease is set while a release of the token waits for the pending changes.
 	owesRelease                         bool
 	keepsVisit, needsAllOwners, hasLeft bool
@@ -247,6 +248,7 @@ func (m *Member) synchronizeLocked() {
 	if m.record.State != m.committed && m.isCommittedLocked() {
 		m.committed = m.record.State
 	}
+	m.keepLogLocked()
 	m.advanceProposalLocked()
 	if m.hasLeft && !m.hasUnsavedChangesLocked() {
 		m.cancel()

@@ -38,6 +38,32 @@ func (m *Member) ReadDeltas(ctx context.Context, after, last uint64, payloads Pa
 	})
 }
 
+// keepLogLocked lets a connection that has not logged in keep a visit, unless blobs of its log are lost.
+func (m *Member) keepLogLocked() {
+	state := &m.committed
+	switch {
+	case m.keepsVisit || m.isObserver() || state.Version == 0 || !state.isLogOpen():
+	case !state.hasBlobs():
+		m.keepsVisit = true
+	default:
+		m.logCheck.Do(func() { go m.checkLog(state.Version) })
+	}
+}
+
+// checkLog reads the log unless a login does so first.
+func (m *Member) checkLog(version uint64) {
+	if !sleep.For(m.ctx, time.Second) {
+		return
+	}
+	m.mutex.Lock()
+	keepsVisit := m.keepsVisit
+	m.mutex.Unlock()
+	if !keepsVisit {
+		for range m.ReadDeltas(m.ctx, 0, version, WithoutPayloads) { //nolint:revive // Its end keeps the visit.
+		}
+	}
+}
+
 // readFrames calls getLog before each attempt, since another member may merge segments.
 func (m *Member) readFrames(ctx context.Context, unread frameRange, getLog func(State) (deltaLog, error)) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {

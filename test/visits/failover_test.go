@@ -38,7 +38,10 @@ func TestFailoverWithoutAMajorityMissesNoWrite(t *testing.T) {
 	v := c.newVisitor(t, "ssh")
 	deployment, err := c.LoadDeployment()
 	testenv.RequireNoError(t, err)
-	proxy, _ := deployment.FindNode("proxy-1")
+	cutOff := func(agentName, proxyName string) {
+		proxy, _ := deployment.FindNode(proxyName)
+		v.runNFT(agentName, fmt.Sprintf("table inet partition { chain filter { type filter hook input priority 0; ip saddr %s drop; }; chain outgoing { type filter hook output priority 0; ip daddr %[1]s drop; }; }", proxy.Address.Addr()))
+	}
 	c.RunCLI(t, "drain", "proxy-2", "--wait")
 	testenv.RequireNoError(t, c.Kill("agent-1")) // The link of proxy-1 to this agent uses no network.
 	reader := v.openClient()
@@ -48,7 +51,7 @@ func TestFailoverWithoutAMajorityMissesNoWrite(t *testing.T) {
 	t.Log("the reader's proxy misses a write in the reader's slot")
 	majority := []string{"agent-2", "agent-3"}
 	for _, name := range majority {
-		v.runNFT(name, fmt.Sprintf("table inet partition { chain filter { type filter hook input priority 0; ip saddr %s drop; }; chain outgoing { type filter hook output priority 0; ip daddr %[1]s drop; }; }", proxy.Address.Addr()))
+		cutOff(name, "proxy-1")
 	}
 	replies := make(chan string, 16)
 	for range cap(replies) { // The switch sends some of them to each proxy.
@@ -61,11 +64,12 @@ func TestFailoverWithoutAMajorityMissesNoWrite(t *testing.T) {
 	})
 	expectEqual(t, <-replies, "written")
 	v.waitForGauge("proxy-2", "sessions_active", 0)
+	cutOff("agent-1", "proxy-2") // Its repair would tell the reader of the write.
 	testenv.RequireNoError(t, c.Restart("agent-1"))
 	testenv.WaitUntil(t, "the reader has failed over", func() bool { return v.countCommits("failover") > 0 })
 	reply := make(chan string, 1)
 	go func() { reply <- reader.runLine("cat /tmp/f") }()
-	for _, name := range majority {
+	for _, name := range append(majority, "agent-1") {
 		v.runNFT(name, "delete table inet partition")
 	}
 	expectClosed(t, <-reply)
