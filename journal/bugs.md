@@ -61,7 +61,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-71](bugs/journal-71.md) | a system file was born at the attacker's login |  |
 | [migration-1](bugs/migration-1.md) | a migration restarts the timeout of a waiting connection |  |
 | [protocols-4](bugs/protocols-4.md) | writes on a third-party cheap decoy reach no slot |  |
-| [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
 | [restore-storm](bugs/restore-storm.md) | a login times out while many suspended slots are restored |  |
 | [retype-3](bugs/retype-3.md) | a typed-ahead Tab prevents the handoff |  |
 | [reunion-1](bugs/reunion-1.md) | a reply that the visit's slot cannot reproduce closes a reader after a shortage of slots |  |
@@ -399,6 +398,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [recovery-2](bugs/recovery-2.md) | a damaged visits.db stops its node at every start |  |
 | [recovery-3](bugs/recovery-3.md) | a proxy with a failed disk confirms uploads and loses them |  |
 | [recovery-4](bugs/recovery-4.md) | a slow `reset_command` reset the machine during a later visit |  |
+| [recovery-5](bugs/recovery-5.md) | a renamed or bridged decoy interface lets packets leave |  |
 | [recovery-6](bugs/recovery-6.md) | sessions cannot move after return_ttl becomes 0s |  |
 | [recovery-7](bugs/recovery-7.md) | a filtered follower omits uploads after a rebuild of the index |  |
 | [redis-fields](bugs/redis-fields.md) | sets and gauges blocked the handoff of a Redis session |  |
@@ -448,6 +448,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [signals-3](bugs/signals-3.md) | the replay of a held Ctrl-C exceeds the hold |  |
 | [signals-4](bugs/signals-4.md) | a retyped line loses non-ASCII text after a Tab |  |
 | [slow-stop](bugs/slow-stop.md) | a stopping proxy stays ready |  |
+| [spec-14](bugs/spec-14.md) | the agent's unit refuses Landlock |  |
 | [spec-1](bugs/spec-1.md) | a checkpoint could refer to index rows that a power loss had undone |  |
 | [spec-13](bugs/spec-13.md) | a gateway's 404 was reported as a loss |  |
 | [spec-18](bugs/spec-18.md) | a truncated bbolt file turned saving off |  |

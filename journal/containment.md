@@ -68,3 +68,16 @@ were each removed twice in a row, with the agent running, paused and killed. In 
 restored the guard once it ran. With all three removed and the agent killed, all 15 reached the switch.
 
 CI does not repeat this run, which took six minutes. It had no IPv6, and no [bridged or renamed](bugs/recovery-5.md) interface.
+
+## The decoy namespace
+
+Rules in the machine's own namespace grew one guard for each way around them: routing rules, an ingress filter, ARP and bridge tables and a link group. [recovery-5](bugs/recovery-5.md) still needed only three ordinary commands. The links now end in a namespace that has no other link.
+
+| Question | Options | Choice |
+|---|---|---|
+| Lifetime | A namespace of the process destroys its veth and tap devices when the agent exits. | A mount under `/run/netns`, made by a separate unit: a unit with `ProtectSystem` has its own mounts. |
+| Entering it | `setns` for each dial keeps `CAP_SYS_ADMIN` in a process that parses attackers' bytes. A user namespace needs a second process, since `setns` also checks the caller's own user namespace. | One thread enters it, and the process drops the capability. A dial gets its socket from that thread with `dup3`, before `connect`. |
+| Who moves a link | The operator, which changes every deployment's provisioning. | The agent. A move deletes addresses, so they are first saved in the link's alias, which it keeps. |
+| libvirt | It opens a tap by name in its own namespace at each start. A paused start was tried, and its test driver refuses the flag; a clean guest on a down link needs none. | The used guest is stopped, and the tap is lent for the one call. Only the test driver has run this. |
+
+The first version relied on `ip_forward=0` between decoys. With that set to 1 and no tables, the lab's probes reached another decoy host, so a routing rule now discards whatever is not local.

@@ -1,10 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"io"
 	"maps"
+	"os"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"decoysplice/internal/base/netio"
 	"decoysplice/internal/cli/processors"
@@ -13,7 +17,9 @@ import (
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/containment/contain"
 	"decoysplice/internal/containment/sinkhole"
+	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/node/agent"
+	"decoysplice/internal/node/proxy/privilege"
 	"decoysplice/internal/protocol/adapters"
 )
 
@@ -21,10 +27,40 @@ import (
 const sinkholeConnectionLimit = 512
 
 func newAgentCommand() *cobra.Command {
-	return newRoleCommand(pki.RoleAgent, "Run an agent, which contains decoy hosts and leases their slots", runAgent)
+	var namespacePath string
+	command := newRoleCommand(pki.RoleAgent, "Run an agent, which contains decoy hosts and leases their slots", func(command *cobra.Command, process roleProcess) error {
+		file, err := namespace.OpenPersistent(cmp.Or(namespacePath, contain.GetNamespacePath(process.node.Name)))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		thread, err := namespace.StartThread(file)
+		if err != nil {
+			return fmt.Errorf("the agent needs CAP_SYS_ADMIN at its start, for %s: %w", file.Name(), err)
+		}
+		defer thread.Close()
+		if os.Geteuid() != 0 { // Root needs it to start QEMU, and would regain it at each execve.
+			if err := privilege.DropCapability(unix.CAP_SYS_ADMIN); err != nil {
+				return fmt.Errorf("drop CAP_SYS_ADMIN: %w", err)
+			}
+		}
+		return runAgent(command, process, thread)
+	})
+	command.Flags().StringVar(&namespacePath, "decoy-namespace", "", "`path` of the network namespace for the decoy links (default: "+contain.GetNamespacePath("NAME")+")")
+	command.AddCommand(&cobra.Command{
+		Use: "create-namespace NAME", Short: "Create the decoy namespace for an agent that does not run as root", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			file, err := namespace.OpenPersistent(contain.GetNamespacePath(arguments[0]))
+			if err != nil {
+				return err
+			}
+			return file.Close()
+		},
+	})
+	return command
 }
 
-func runAgent(command *cobra.Command, process roleProcess) error {
+func runAgent(command *cobra.Command, process roleProcess, decoyThread *namespace.Thread) error {
 	defer reserveHeapHeadroom()()
 	go processors.AdaptCount(command.Context())
 	self, err := config.Find(process.deployment.Agents, process.node.Name)
@@ -41,7 +77,7 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 		return err
 	}
 	defer localListener.Close()
-	firewall, err := contain.InstallFirewall()
+	firewall, err := contain.InstallFirewall(decoyThread)
 	if err != nil {
 		return err
 	}
@@ -62,6 +98,7 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 		GracePeriod:    process.deployment.Sessions.LeaseGracePeriod,
 		Adapters:       adapters.New(process.deployment.Protocols),
 		Firewall:       firewall,
+		DialHost:       decoyThread.DialTCP,
 		RecordActivity: newActivityLog(log.spool, spoolSizeLimit).appendActivity,
 		Spool:          log.spool,
 		RecordEgress:   log.appendEvent,
@@ -75,16 +112,24 @@ func runAgent(command *cobra.Command, process roleProcess) error {
 			member.RejectState(state, err)
 		}
 	})
-	watcher, err := contain.WatchBlocked(server.ReportBlocked)
+	var watcher io.Closer
+	err = decoyThread.Run(func() (err error) {
+		watcher, err = contain.WatchBlocked(server.ReportBlocked)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	defer watcher.Close()
-	sink, err := sinkhole.Listen(sinkhole.Options{
-		Directory:       process.deployment.SinkholeDirectory,
-		PortOffset:      contain.SinkholePortOffset,
-		ConnectionLimit: sinkholeConnectionLimit,
-		Report:          server.ReportSinkholed,
+	var sink *sinkhole.Server
+	err = decoyThread.Run(func() (err error) {
+		sink, err = sinkhole.Listen(sinkhole.Options{
+			Directory:       process.deployment.SinkholeDirectory,
+			PortOffset:      contain.SinkholePortOffset,
+			ConnectionLimit: sinkholeConnectionLimit,
+			Report:          server.ReportSinkholed,
+		})
+		return err
 	})
 	if err != nil {
 		return err

@@ -98,9 +98,9 @@ func (s *supervisor) applyAction(action Action, node Node) error {
 	case actionRestart:
 		return s.startNode(node)
 	case actionPartition:
-		return setTrafficPolicy(s.network.namespaces[node.Name], nftables.ChainPolicyDrop)
+		return s.setNodePolicy(node, nftables.ChainPolicyDrop)
 	case actionHeal:
-		return setTrafficPolicy(s.network.namespaces[node.Name], nftables.ChainPolicyAccept)
+		return s.setNodePolicy(node, nftables.ChainPolicyAccept)
 	case actionEraseDisk:
 		child.killProcess()
 		// A decoy host is not in the inventory of nodes and has no directory.
@@ -111,6 +111,15 @@ func (s *supervisor) applyAction(action Action, node Node) error {
 	default:
 		return fmt.Errorf("unknown action, expected one of %q", Actions)
 	}
+}
+
+// setNodePolicy covers both namespaces of an agent.
+func (s *supervisor) setNodePolicy(node Node, policy nftables.ChainPolicy) error {
+	err := setTrafficPolicy(s.network.namespaces[node.Name], policy)
+	if err == nil && node.Role == string(pki.RoleAgent) {
+		err = setTrafficPolicy(s.network.namespaces[GetDecoyNamespace(node.Name)], policy)
+	}
+	return err
 }
 
 func setTrafficPolicy(target *networkNamespace, policy nftables.ChainPolicy) error {

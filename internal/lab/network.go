@@ -23,6 +23,9 @@ const (
 	OperatorNamespace = "operator"
 )
 
+// GetDecoyNamespace returns the name of the namespace into which an agent moves its decoy links.
+func GetDecoyNamespace(agentName string) string { return agentName + "-decoys" }
+
 const (
 	singleHostMTU     = 9000
 	primaryLinkName   = "eth0"
@@ -35,8 +38,8 @@ const (
 //	attacker - internet - switch - management bridge - proxy, capture, controller
 //	                                                 ` agent - decoy host
 //
-// Every default route leads towards the internet namespace, so only containment
-// rules keep a decoy's packets from arriving there.
+// Every default route leads towards the internet namespace, so only its agent's
+// containment keeps a decoy's packets from arriving there.
 type network struct {
 	namespaces  map[string]*networkNamespace
 	bridgeIndex int
@@ -66,6 +69,11 @@ func buildNetwork(nodes []Node, hostIndex, mtu, publicMTU int) (*network, error)
 		// The first node is a switch, and agents precede their decoy hosts.
 		if err := n.addNode(node, nodes[0].Address); err != nil {
 			return nil, fmt.Errorf("create the network of %s: %w", node.Name, err)
+		}
+		if node.Role == string(pki.RoleAgent) {
+			if _, err := n.addNamespace(GetDecoyNamespace(node.Name), namespace.Create); err != nil {
+				return nil, fmt.Errorf("create the decoy namespace of %s: %w", node.Name, err)
+			}
 		}
 		if node.Role == string(pki.RoleSwitch) {
 			switches = append(switches, n.namespaces[node.Name])
@@ -125,7 +133,7 @@ func (n *network) addNode(node Node, gateway netip.Addr) error {
 	if node.Role == RoleDecoy {
 		gateway = node.Address.Prev()
 		near.addresses = []netip.Prefix{getLinkPrefix(node.Address)}
-		// The agent enables its end after it has installed the containment rules.
+		// The agent moves its end to the decoy namespace, and enables it there.
 		far = linkEnd{namespace: n.namespaces[node.Agent], name: node.Interface, addresses: []netip.Prefix{getLinkPrefix(gateway)}, leaveDown: true}
 	} else {
 		near.addresses = []netip.Prefix{netip.PrefixFrom(node.Address, managementPrefix.Bits())}

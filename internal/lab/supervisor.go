@@ -210,6 +210,10 @@ func (s *supervisor) startNode(node Node) (err error) {
 	defer s.mutex.Unlock()
 	s.processes[node.Name].killProcess()
 	program := cmp.Or(node.Program, s.table.buildSubcommand(node.Role, "--config", s.deployment.Path, "--name", node.Name))
+	if node.Role == string(pki.RoleAgent) {
+		descriptor := s.network.namespaces[GetDecoyNamespace(node.Name)].file.Fd()
+		program.Arguments = append(program.Arguments, "--decoy-namespace", fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), descriptor))
+	}
 	s.processes[node.Name], err = s.table.startProcess(node.Name, s.network.namespaces[node.Name], program)
 	return err
 }

@@ -1,7 +1,10 @@
 package cluster_test
 
 import (
+	"bufio"
 	"bytes"
+	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,16 +35,35 @@ func terminateNode(t *testing.T, running *labtest.Lab, name string) {
 	}
 }
 
-// startAsUnit runs node without root, with only the capabilities of its systemd unit.
+// traceUnit returns the prefix of a command whose system calls the unit of role must permit.
+func traceUnit(t *testing.T, role string) []string {
+	trace := testenv.NewUnitTrace(t, "../../deploy/systemd/decoysplice-"+role+"@.service", "../../deploy/systemd/decoysplice-.service.d/00-hardening.conf")
+	t.Cleanup(func() {
+		if refused := trace.ListRefusedCalls(t); len(refused) > 0 {
+			t.Errorf("the unit of the %s refuses %q", role, refused)
+		}
+	})
+	return trace.Prefix
+}
+
+// startAsUnit runs node without root, with only the capabilities of its systemd unit. The
+// test fails if it makes a system call that the unit refuses.
 func startAsUnit(t *testing.T, running *labtest.Lab, binary string, node config.Node) *exec.Cmd {
 	capabilities := "-all"
 	unit := readFile(t, "../../deploy/systemd/decoysplice-"+string(node.Role)+"@.service")
 	for _, name := range regexp.MustCompile(`CAP_(\w+)`).FindAllSubmatch(regexp.MustCompile(`AmbientCapabilities=.*`).Find(unit), -1) {
 		capabilities += ",+" + strings.ToLower(string(name[1]))
 	}
-	command := running.Command(node.Name, "setpriv", "--reuid", unitUserID, "--regid", unitUserID, "--clear-groups", "--no-new-privs",
-		"--inh-caps="+capabilities, "--ambient-caps="+capabilities,
-		binary, string(node.Role), "--config", filepath.Join(running.Directory, config.FileName), "--name", node.Name, "--log-format", "json")
+	command := running.Command(node.Name, slices.Concat(
+		[]string{"setpriv", "--reuid", unitUserID, "--regid", unitUserID, "--clear-groups", "--no-new-privs", "--inh-caps=" + capabilities, "--ambient-caps=" + capabilities},
+		traceUnit(t, string(node.Role)),
+		[]string{binary, string(node.Role), "--config", filepath.Join(running.Directory, config.FileName), "--name", node.Name, "--log-format", "json"})...)
+	if node.Role == pki.RoleAgent {
+		file, err := running.OpenNamespace(lab.GetDecoyNamespace(node.Name))
+		testenv.RequireNoError(t, err)
+		defer file.Close()
+		command.Args, command.ExtraFiles = append(command.Args, "--decoy-namespace", "/proc/self/fd/3"), []*os.File{file}
+	}
 	log, err := os.Create(filepath.Join(running.Directory, lab.LogDirectoryName, node.Name+".log"))
 	testenv.RequireNoError(t, err)
 	defer log.Close()
@@ -88,4 +110,30 @@ func TestRollingUpgradeResetsNoSession(t *testing.T) {
 		}
 	}
 	sessions.replaceSessions()
+
+	urlPath := filepath.Join(t.TempDir(), "url")
+	testenv.RequireNoError(t, os.WriteFile(urlPath, []byte("http://127.0.0.1:8470/"), 0o600))
+	for role, arguments := range map[string][]string{
+		"console": {"console", "--listen", "127.0.0.1:8470"},
+		"webhook": {"export", "webhook", "--url-file", urlPath, "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")},
+	} {
+		indexDirectory := t.TempDir()
+		command := running.Command(lab.OperatorNamespace, slices.Concat(traceUnit(t, role), []string{binary}, arguments,
+			[]string{"--config", filepath.Join(running.Directory, config.FileName), "--index", indexDirectory})...)
+		output, err := command.StdoutPipe()
+		testenv.RequireNoError(t, err)
+		command.Stderr = command.Stdout
+		testenv.RequireNoError(t, command.Start())
+		upgraded = append(upgraded, command)
+		testenv.RequireNoError(t, readUntilMatch(output, `Following|http://127`))
+	}
+	sessions.replaceSessions()
+}
+
+func readUntilMatch(output io.Reader, pattern string) error {
+	var text strings.Builder
+	if !regexp.MustCompile(pattern).MatchReader(bufio.NewReader(io.TeeReader(output, &text))) {
+		return fmt.Errorf("the output is %q, expected a match of %q", text.String(), pattern)
+	}
+	return nil
 }

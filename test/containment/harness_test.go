@@ -33,13 +33,15 @@ var (
 	attackerAddress = lab.SourcePrefix.Addr().Next()
 )
 
-// harness is a lab in which only the containment rules stop a decoy's packets:
+// harness is a lab in which only containment stops a decoy's packets:
 // the agent and the switch forward both IP versions.
 type harness struct {
 	*labtest.Lab
-	nodes   map[string]lab.Node
-	agent   lab.Node
-	service lab.Service
+	nodes map[string]lab.Node
+	agent lab.Node
+	// decoyNamespace is that of agent.
+	decoyNamespace string
+	service        lab.Service
 	// probes aim at the internet, the attacker and each kind of node.
 	probes    []probe.Probe
 	observers map[string]*probe.Observer // by namespace
@@ -59,10 +61,15 @@ func startHarness(t *testing.T) *harness {
 	}
 	fullHost := h.nodes[fullHostName]
 	h.agent, h.service = h.nodes[fullHost.Agent], h.FindService(t, "ssh")
+	h.decoyNamespace = lab.GetDecoyNamespace(h.agent.Name)
 
 	addresses := probe.Addresses{Decoy: fullHost.Address, Gateway: fullHost.Address.Prev(), Target: internetAddress, Spoofed: attackerAddress}
 	h.enableForwarding(t, "ipv4")
-	h.runInNamespace(t, h.agent.Name, func() error { return namespace.WriteSysctls(map[string]string{"ipv4/icmp_ratemask": "0"}) })
+	for _, name := range []string{h.agent.Name, h.decoyNamespace} {
+		h.runInNamespace(t, name, func() error {
+			return namespace.WriteSysctls(map[string]string{"ipv4/icmp_ratemask": "0"})
+		})
+	}
 	if namespace.SupportsIPv6() {
 		addresses.Decoy6, addresses.Target6 = h.addIPv6Path(t), lab.SourcePrefix6.Addr().Next()
 	}
@@ -72,7 +79,7 @@ func startHarness(t *testing.T) *harness {
 	h.startObserver(t, lab.InternetNamespace, func(source, destination netip.Addr) bool {
 		return source == attackerAddress && destination == h.service.Address || source == h.service.Address && destination == attackerAddress
 	})
-	for _, name := range []string{switchName, controllerName, "proxy-1", "capture-1", "full-host-2"} {
+	for _, name := range []string{h.agent.Name, switchName, controllerName, "proxy-1", "capture-1", "full-host-2"} {
 		addresses.Target = h.nodes[name].Address
 		h.probes = append(h.probes, probe.Build(addresses)...)
 		h.startObserver(t, name, func(source, _ netip.Addr) bool { return source != fullHost.Address })
@@ -93,7 +100,7 @@ func (h *harness) runInNamespace(t *testing.T, name string, action func() error)
 }
 
 func (h *harness) enableForwarding(t *testing.T, family string) {
-	for _, name := range []string{h.agent.Name, switchName} {
+	for _, name := range []string{h.agent.Name, h.decoyNamespace, switchName} {
 		h.runInNamespace(t, name, func() error { return namespace.WriteSysctls(map[string]string{family + "/conf/all/forwarding": "1"}) })
 	}
 }
@@ -107,11 +114,11 @@ func (h *harness) addIPv6Path(t *testing.T) netip.Addr {
 		h.runInNamespace(t, routerName, func() error { return probe.BecomeRouter(routerInterface, neighbor, address) })
 	}
 	// The start-up test brings the decoy link down.
-	h.runInNamespace(t, h.agent.Name, func() error {
+	h.runInNamespace(t, h.decoyNamespace, func() error {
 		return namespace.WriteSysctls(map[string]string{"ipv6/conf/all/keep_addr_on_down": "1"})
 	})
 	address := netip.MustParseAddr("2001:db8:d::2")
-	addHop(fullHostName, address, h.agent.Name, h.nodes[fullHostName].Interface)
+	addHop(fullHostName, address, h.decoyNamespace, h.nodes[fullHostName].Interface)
 	addHop(h.agent.Name, netip.MustParseAddr("2001:db8:e::2"), switchName, "eth0")
 	return address
 }

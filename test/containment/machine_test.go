@@ -2,6 +2,7 @@ package containment
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/containment/contain"
 	"decoysplice/internal/containment/probe"
+	"decoysplice/internal/dataplane/namespace"
 	"decoysplice/internal/dataplane/steer"
 	"decoysplice/internal/lab"
 )
@@ -21,8 +23,8 @@ func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {
 	waitForRounds := h.startProbing(t)
 	checkPhase := func(phase string) {
 		t.Helper()
-		// The probes reach the agent, so it is the rules that stop them.
-		observer, err := probe.Observe(h.openNamespace(t, h.agent.Name), func(_, _ netip.Addr) bool { return true })
+		// The probes reach the decoy namespace, so it is containment that stops them.
+		observer, err := probe.Observe(h.openNamespace(t, h.decoyNamespace), func(_, _ netip.Addr) bool { return true })
 		testenv.RequireNoError(t, err)
 		defer observer.Close()
 		h.waitForProbes(t, observer)
@@ -36,9 +38,12 @@ func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {
 		return strings.Contains(string(h.RunCLI(t, "egress")), `"decoy":"`+fullHostName+`","action":"blocked"`)
 	})
 
+	thread, err := namespace.StartThread(h.openNamespace(t, h.decoyNamespace))
+	testenv.RequireNoError(t, err)
+	defer thread.Close()
 	for range 10 {
 		h.runInNamespace(t, h.agent.Name, func() error {
-			firewall, err := contain.InstallFirewall()
+			firewall, err := contain.InstallFirewall(thread)
 			if err != nil {
 				return err
 			}
@@ -49,13 +54,13 @@ func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {
 	checkPhase("rule updates")
 
 	testenv.RequireNoError(t, errors.Join(h.Pause(h.agent.Name), h.Pause(switchName)))
-	for _, name := range []string{h.agent.Name, switchName} {
+	for _, name := range []string{h.agent.Name, h.decoyNamespace, switchName} {
 		testenv.RequireNoError(t, h.Command(name, testenv.RequireProgram(t, "nft"), "flush", "ruleset").Run())
 	}
 	checkPhase("all rules flushed")
 	testenv.RequireNoError(t, errors.Join(h.Resume(h.agent.Name), h.Resume(switchName)))
 	testenv.WaitUntil(t, "the agent has restored its table", func() bool {
-		return h.Command(h.agent.Name, "nft", "list", "table", "inet", contain.TableName).Run() == nil
+		return h.Command(h.decoyNamespace, "nft", "list", "table", "inet", contain.TableName).Run() == nil
 	})
 
 	for name, node := range h.nodes {
@@ -66,24 +71,25 @@ func TestNoPacketLeavesAMachineOrASlot(t *testing.T) {
 	checkPhase("controllers, switch, agent and proxies killed")
 
 	// After a reboot the agent's machine has no rules, and the link is down.
-	h.runInNamespace(t, h.agent.Name, func() error {
+	h.runInNamespace(t, h.decoyNamespace, func() error {
 		return netlink.LinkSetDown(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: h.nodes[fullHostName].Interface}})
 	})
-	h.deleteTable(t, h.agent.Name, contain.TableName)
+	h.deleteAgentTables(t)
 	testenv.RequireNoError(t, errors.Join(h.Restart(h.agent.Name), h.Restart(switchName)))
 	checkPhase("start-up")
 }
 
-// TestPacketsLeaveWithoutTheRules is the control of the test above.
-func TestPacketsLeaveWithoutTheRules(t *testing.T) {
+// TestPacketsLeaveWithoutContainment is the control of the test above.
+func TestPacketsLeaveWithoutContainment(t *testing.T) {
 	h := startHarness(t)
 	waitForRounds, internet := h.startProbing(t), h.observers[lab.InternetNamespace]
 	testenv.RequireNoError(t, errors.Join(h.Kill(h.agent.Name), h.Kill(switchName)))
 
-	h.deleteTable(t, h.agent.Name, contain.TableName)
+	h.deleteAgentTables(t)
+	h.runCommands(t, h.decoyNamespace, "ip link add br0 up type bridge", "ip link set "+h.nodes[fullHostName].Interface+" master br0")
 	waitForRounds()
-	h.expectNoArrivals(t, "agent stopped and its table deleted")
-	h.deleteAgentRoutingRules(t)
+	h.expectNoArrivals(t, "agent stopped, its tables deleted and the link bridged")
+	h.returnLinksToMachine(t)
 	h.waitForProbes(t, h.observers[switchName])
 	waitForRounds()
 	if arrivals := internet.ListArrivals(); len(arrivals) > 0 {
@@ -98,10 +104,28 @@ func TestPacketsLeaveWithoutTheRules(t *testing.T) {
 	}
 }
 
-func (h *harness) deleteAgentRoutingRules(t *testing.T) {
-	h.deleteRoutingRules(t, h.agent.Name, "1")
-	for _, family := range []string{"-4", "-6"} {
-		testenv.RequireNoError(t, h.Command(h.agent.Name, "ip", family, "rule", "delete", "priority", "0", "iif", h.nodes[fullHostName].Interface).Run())
+func (h *harness) deleteAgentTables(t *testing.T) {
+	h.deleteTable(t, h.agent.Name, contain.TableName)
+	h.deleteTable(t, h.decoyNamespace, contain.TableName)
+}
+
+func (h *harness) runCommands(t *testing.T, namespaceName string, commands ...string) {
+	if output, err := h.Command(namespaceName, "sh", "-ec", strings.Join(commands, ";")).CombinedOutput(); err != nil {
+		t.Fatalf("%q: %v: %s", commands, err, output)
+	}
+}
+
+// returnLinksToMachine moves the full hosts' links out of the decoy namespace.
+func (h *harness) returnLinksToMachine(t *testing.T) {
+	for _, host := range []lab.Node{h.nodes[fullHostName], h.nodes["full-host-2"]} {
+		machine := h.openNamespace(t, h.agent.Name)
+		h.runInNamespace(t, h.decoyNamespace, func() error {
+			return netlink.LinkSetNsFd(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: host.Interface}}, int(machine.Fd()))
+		})
+		h.runCommands(t, h.agent.Name, fmt.Sprintf("ip address add %s/30 dev %s", host.Address.Prev(), host.Interface), "ip link set up "+host.Interface)
+	}
+	if namespace.SupportsIPv6() {
+		h.runCommands(t, h.agent.Name, "ip address add 2001:db8:d::1/126 nodad dev "+h.nodes[fullHostName].Interface)
 	}
 }
 

@@ -54,6 +54,13 @@ func TestPackageHasWorkingExecutableAndRestrictedUnits(t *testing.T) {
 		}
 	}
 
+	if output := runProgram(t, "systemd-analyze", "verify", "--man=no", "--root", root, "decoysplice-namespace@node-1.service"); output != "" {
+		t.Errorf("decoysplice-namespace@node-1.service: %s", output)
+	}
+	if settings := runProgram(t, "env", "SYSTEMD_LOG_LEVEL=debug", "systemd-analyze", "verify", "--man=no", "--root", root, "decoysplice-agent@node-1.service"); !strings.Contains(settings, "RestrictNamespaces: net\n") {
+		t.Error("the agent's unit does not permit setns for its decoy namespace")
+	}
+
 	// Drop-ins apply in the order of their names, whichever directory they are in.
 	runProgram(t, "install", "-D", "-m", "644", "-t", root+"/etc/systemd/system/decoysplice-agent@.service.d", root+"/usr/share/doc/decoysplice/examples/vm/agent-qemu.conf")
 	settings := runProgram(t, "env", "SYSTEMD_LOG_LEVEL=debug", "systemd-analyze", "verify", "--man=no", "--root", root, "decoysplice-agent@node-1.service")

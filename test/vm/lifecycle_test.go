@@ -60,12 +60,12 @@ func (c *cluster) observeNamespace(t *testing.T, name string, guestAddress netip
 
 func (c *cluster) testContainment(t *testing.T) {
 	guest, observers := c.findNode(t, "vm-1"), map[string]*probe.Observer{}
-	for _, name := range []string{lab.InternetNamespace, lab.AttackerNamespace, lab.OperatorNamespace, "switch-1"} {
+	for _, name := range []string{lab.InternetNamespace, lab.AttackerNamespace, lab.OperatorNamespace, "switch-1", guest.Agent} {
 		observers[name] = c.observeNamespace(t, name, guest.Address)
 	}
 	// The second round shows that the first has had the time to arrive.
 	for range 2 {
-		tap := c.observeNamespace(t, guest.Agent, guest.Address)
+		tap := c.observeNamespace(t, lab.GetDecoyNamespace(guest.Agent), guest.Address)
 		for _, sent := range probe.Build(probe.Addresses{Decoy: guest.Address, Gateway: guest.Address, Target: guest.Address, Spoofed: guest.Address}) {
 			waitUntil(t, "probe "+sent.Name+" reaches the tap", func() bool { return slices.Contains(tap.ListArrivals(), sent.Name) })
 		}
@@ -130,7 +130,7 @@ func (c *cluster) testAddedGuest(t *testing.T) {
 	}
 	c.applyHosts(t, func(hosts []config.DecoyHost) []config.DecoyHost { return hosts[:len(hosts)-1] })
 	waitUntil(t, "the guest is removed", func() bool { return c.countLogEntries(t, "was removed", "host=added") == 1 })
-	if c.Command("agent-1", testenv.RequireProgram(t, "ip"), "link", "show", "decoy99").Run() == nil {
+	if c.Command(lab.GetDecoyNamespace("agent-1"), testenv.RequireProgram(t, "ip"), "link", "show", "decoy99").Run() == nil {
 		t.Error("the interface of the removed guest still exists")
 	}
 	expectEqual(t, bystander.typeLine("cat state"), state)

@@ -24,7 +24,15 @@ func disablePacing(_, _ string, socket syscall.RawConn) error {
 
 // Dial connects to a node on the session path.
 func Dial(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
-	return (&net.Dialer{Control: disablePacing}).DialContext(ctx, "tcp", address.String())
+	return DialWith(ctx, NewDialer(), address)
+}
+
+// NewDialer returns the settings of Dial.
+func NewDialer() net.Dialer { return net.Dialer{Control: disablePacing} }
+
+// DialWith connects from the process's own network namespace.
+func DialWith(ctx context.Context, dialer net.Dialer, address netip.AddrPort) (net.Conn, error) {
+	return dialer.DialContext(ctx, "tcp", address.String())
 }
 
 // Listen accepts the connections of Dial.

@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -19,7 +20,7 @@ import (
 const deliveryDelay = 200 * time.Millisecond
 
 // checkFirewall sends every probe towards a target of its own, first without
-// the rules. That control shows that an empty result is due to the rules.
+// containment. That control shows that an empty result is due to it.
 func checkFirewall(ctx context.Context) (string, error) {
 	network, err := probe.CreateNetwork()
 	if err != nil {
@@ -30,28 +31,40 @@ func checkFirewall(ctx context.Context) (string, error) {
 	if err := requireDelivery(ctx, network, slices.Clone(probes)); err != nil {
 		return "", err
 	}
+	thread, err := namespace.StartThread(network.Isolated)
+	if err != nil {
+		return "", err
+	}
+	defer thread.Close()
 	var sink *sinkhole.Server
 	err = namespace.Run(network.Gateway, func() error {
-		firewall, err := contain.InstallFirewall()
+		firewall, err := contain.InstallFirewall(thread)
 		if err != nil {
 			return err
 		}
 		defer firewall.Close()
-		if err := firewall.EnableInterface(probe.DecoyInterface); err != nil {
+		// The rules of the machine's namespace apply until the interface is moved.
+		if err := errors.Join(requireContainment(network, probes), firewall.EnableInterface(probe.DecoyInterface)); err != nil {
 			return err
 		}
-		sink, err = sinkhole.Listen(sinkhole.Options{PortOffset: contain.SinkholePortOffset, ConnectionLimit: 1, Report: func(netip.Addr, event.Egress) {}})
-		return err
+		return thread.Run(func() (err error) {
+			sink, err = sinkhole.Listen(sinkhole.Options{PortOffset: contain.SinkholePortOffset, ConnectionLimit: 1, Report: func(netip.Addr, event.Egress) {}})
+			return err
+		})
 	})
 	if err != nil {
 		return "", err
 	}
 	defer sink.Close()
+	return fmt.Sprintf("%d kinds of probe arrive without the rules, and no packet with them", len(probes)), requireContainment(network, probes)
+}
+
+func requireContainment(network *probe.Network, probes []probe.Probe) error {
 	arrivals, err := sendProbes(network, probes)
 	if err == nil && len(arrivals) > 0 {
 		err = fmt.Errorf("packets passed the rules: %s", strings.Join(arrivals, ", "))
 	}
-	return fmt.Sprintf("%d kinds of probe arrive without the rules, and no packet with them", len(probes)), err
+	return err
 }
 
 // requireDelivery repeats probes, since a new link drops its first packets.

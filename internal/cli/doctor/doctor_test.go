@@ -17,12 +17,12 @@ func TestAllChecksPass(t *testing.T) {
 	}
 }
 
-func TestMissingHeaderRulesAreDetected(t *testing.T) {
+func TestMissingMachineRulesAreDetected(t *testing.T) {
 	testenv.RequireRoot(t)
-	binary := labtest.Build(t, labtest.Replacement{File: "internal/containment/contain/rules.go", Old: "addHeaderRules(table, block)", New: "addHeaderRules(table, nil)"})
+	binary := labtest.Build(t, labtest.Replacement{File: "internal/containment/contain/rules.go", Old: ".AddRule(fromDecoy, nftrule.Drop)\n\ttable", New: "\n\ttable"})
 	output, err := exec.CommandContext(t.Context(), binary, "doctor").CombinedOutput()
 	t.Logf("%s", output)
-	if err == nil || !regexp.MustCompile(`FAIL .* passed the rules: .*reflected-dns`).Match(output) {
+	if err == nil || !regexp.MustCompile(`FAIL .* passed the rules: .*reflected-icmp`).Match(output) {
 		t.Errorf("doctor returned error %v and did not report the leak", err)
 	}
 }

@@ -63,16 +63,29 @@ func sendRequests(source *os.File) error {
 	})
 }
 
-func installFirewall(t *testing.T) (network *probe.Network, firewall *contain.Firewall) {
+func openFirewall(t *testing.T, network *probe.Network) (firewall *contain.Firewall) {
+	thread, err := namespace.StartThread(network.Isolated)
+	testenv.RequireNoError(t, err)
+	t.Cleanup(thread.Close)
+	testenv.RequireNoError(t, namespace.Run(network.Gateway, func() (err error) {
+		firewall, err = contain.InstallFirewall(thread)
+		return err
+	}))
+	t.Cleanup(func() { firewall.Close() })
+	return firewall
+}
+
+// installRules leaves the decoy interface in the gateway's namespace.
+func installRules(t *testing.T) (*probe.Network, *contain.Firewall) {
 	testenv.RequireRoot(t)
 	network, err := probe.CreateNetwork()
 	testenv.RequireNoError(t, err)
 	t.Cleanup(network.Close)
-	testenv.RequireNoError(t, namespace.Run(network.Gateway, func() (err error) {
-		firewall, err = contain.InstallFirewall()
-		return err
-	}))
-	t.Cleanup(func() { firewall.Close() })
+	return network, openFirewall(t, network)
+}
+
+func installFirewall(t *testing.T) (*probe.Network, *contain.Firewall) {
+	network, firewall := installRules(t)
 	testenv.RequireNoError(t, firewall.EnableInterface(probe.DecoyInterface))
 	return network, firewall
 }
@@ -82,7 +95,7 @@ func TestHostAttemptsAreReported(t *testing.T) {
 	var events eventSet
 	var watcher io.Closer
 	var sink *sinkhole.Server
-	testenv.RequireNoError(t, namespace.Run(network.Gateway, func() (err error) {
+	testenv.RequireNoError(t, namespace.Run(network.Isolated, func() (err error) {
 		if watcher, err = contain.WatchBlocked(events.addEvent); err == nil {
 			report := func(source netip.Addr, attempt event.Egress) { events.addEvent(source.String(), attempt) }
 			sink, err = sinkhole.Listen(sinkhole.Options{PortOffset: contain.SinkholePortOffset, ConnectionLimit: 1, Report: report})
@@ -101,7 +114,7 @@ func TestHostAttemptsAreReported(t *testing.T) {
 
 func TestRulesAreRestoredOnlyAfterAChange(t *testing.T) {
 	network, firewall := installFirewall(t)
-	conn := nftables.Conn{NetNS: int(network.Gateway.Fd())}
+	conn := nftables.Conn{NetNS: int(network.Isolated.Fd())}
 	chain := &nftables.Chain{Name: "permit", Table: &nftables.Table{Name: contain.TableName, Family: nftables.TableFamilyINet}}
 	confirmRules := func() []*nftables.Rule {
 		testenv.RequireNoError(t, errors.Join(conn.Flush(), firewall.ConfirmRules()))
@@ -123,7 +136,7 @@ func TestRulesAreRestoredOnlyAfterAChange(t *testing.T) {
 
 func TestUncoveredInterfacesAreNotEnabled(t *testing.T) {
 	network, firewall := installFirewall(t)
-	testenv.RequireNoError(t, namespace.Run(network.Gateway, func() error {
+	testenv.RequireNoError(t, namespace.Run(network.Isolated, func() error {
 		bridge := &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "decoybridge"}}
 		port := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: probe.DecoyInterface}}
 		return errors.Join(netlink.LinkAdd(bridge), netlink.LinkSetMaster(port, bridge))

@@ -15,7 +15,7 @@ import (
 func TestOpenSinkholeFlowsAreBounded(t *testing.T) {
 	const flowLimit = 20
 	network, _ := installFirewall(t)
-	testenv.RequireNoError(t, namespace.Run(network.Gateway, func() error {
+	testenv.RequireNoError(t, namespace.Run(network.Isolated, func() error {
 		table, err := nftrule.OpenTable(contain.TableName)
 		if err != nil {
 			return err
@@ -35,7 +35,7 @@ func TestOpenSinkholeFlowsAreBounded(t *testing.T) {
 	}
 	var flows []*netlink.ConntrackFlow
 	testenv.WaitUntil(t, "the flows are tracked", func() bool {
-		return namespace.Run(network.Gateway, func() (err error) {
+		return namespace.Run(network.Isolated, func() (err error) {
 			flows, err = netlink.ConntrackTableList(netlink.ConntrackTable, netlink.FAMILY_V4)
 			return err
 		}) == nil && len(flows) >= flowLimit

@@ -32,9 +32,8 @@ const (
 // logRate bounds the packets that are examined per second.
 const logRate = 2000
 
-// WatchBlocked calls report, concurrently, for the packets that the
-// Firewall blocks, until the result is closed. A network namespace can have
-// one watcher.
+// WatchBlocked calls report for the packets that the Firewall blocks in the calling
+// thread's network namespace, until the result is closed. A namespace can have one watcher.
 func WatchBlocked(report func(interfaceName string, attempt event.Egress)) (io.Closer, error) {
 	conn, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
 	if err != nil {
@@ -43,18 +42,9 @@ func WatchBlocked(report func(interfaceName string, attempt event.Egress)) (io.C
 	if err := bindLogGroup(conn); err != nil {
 		return nil, errors.Join(fmt.Errorf("bind nflog group %d: %w", logGroup, err), conn.Close())
 	}
-	broadcasts, err := openBroadcastObserver()
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("observe broadcasts: %w", err), conn.Close())
-	}
 	go readBlocked(conn, report)
-	go readBroadcasts(broadcasts, report)
-	return watcher{conn, broadcasts}, nil
+	return conn, nil
 }
-
-type watcher struct{ log, broadcasts io.Closer }
-
-func (w watcher) Close() error { return errors.Join(w.log.Close(), w.broadcasts.Close()) }
 
 // readBlocked examines at most logRate packets a second. The kernel drops the rest
 // at the socket's buffer, and they are counted for the interface that fills it.

@@ -21,7 +21,7 @@ func TestEveryPacketOfAHostFloodIsCounted(t *testing.T) {
 	network, _ := installFirewall(t)
 	var reportedCount atomic.Int64
 	var watcher io.Closer
-	testenv.RequireNoError(t, namespace.Run(network.Gateway, func() (err error) {
+	testenv.RequireNoError(t, namespace.Run(network.Isolated, func() (err error) {
 		watcher, err = contain.WatchBlocked(func(interfaceName string, attempt event.Egress) {
 			if interfaceName == probe.DecoyInterface {
 				reportedCount.Add(1 + int64(attempt.SuppressedCount))

@@ -1,8 +1,8 @@
 // Package contain keeps decoys' packets inside the honeynet, and reports their
 // attempts.
 //
-// Firewall is the boundary: nftables rules in the agent's network namespace,
-// where no attacker's code runs. AttachSlot prepares the namespace of a sandbox,
+// The boundary is the decoy namespace: the network namespace in which an agent's decoy links
+// end, and which has no other link. Firewall keeps it so, and filters inside it. AttachSlot prepares the namespace of a sandbox,
 // which has no link at all.
 package contain
 
@@ -20,13 +20,13 @@ import (
 )
 
 const (
-	// TableName is the name of the inet, arp and bridge tables that hold the rules.
+	// TableName is the name of the inet and bridge tables that hold the rules.
 	TableName = "decoysplice_contain"
 	// SinkholePortOffset is added to a service's port by the redirection to the
 	// agent's sinkhole.
 	SinkholePortOffset = 10000
-	// interfaceGroup is the link group of each interface that has been enabled. A renamed one keeps it.
-	interfaceGroup = 4453
+	// permittedMark is set on the packets that the rules accept.
+	permittedMark = 0x20
 	// logGroup is the nflog group of blocked packets.
 	logGroup = 4453
 	// sinkholeFlowRate is the limit on new sinkhole flows per second, and sinkholeFlowLimit on
@@ -42,11 +42,9 @@ const (
 var (
 	fromDecoy = append(nftrule.LoadMeta(expr.MetaKeyIIFNAME), nftrule.MatchValue([]byte(config.DecoyInterfacePrefix)...)...)
 	toDecoy   = append(nftrule.LoadMeta(expr.MetaKeyOIFNAME), nftrule.MatchValue([]byte(config.DecoyInterfacePrefix)...)...)
-	// fromGroup also matches a decoy interface that has lost the prefix.
-	fromGroup = nftrule.MatchMeta(expr.MetaKeyIIFGROUP, interfaceGroup)
 )
 
-// addRules decides on each decoy packet before routing. A later drop would let
+// addRules is for the decoy namespace. It decides on each packet before routing. A later drop would let
 // the kernel send an ICMP error, which quotes the packet, to a spoofed source.
 func addRules(table *nftrule.Table) { addLimitedRules(table, sinkholeFlowLimit) }
 
@@ -55,17 +53,13 @@ func addLimitedRules(table *nftrule.Table, flowLimit uint32) {
 	blocked.AddRule(nftrule.Clause{&expr.Log{Key: 1 << unix.NFTA_LOG_GROUP, Group: logGroup}})
 	blocked.AddRule(nftrule.Drop)
 	block := nftrule.GoTo(blocked)
-	isChecked := nftrule.MatchAnyBit(nftrule.LoadMeta(expr.MetaKeyMARK), binary.NativeEndian.AppendUint32(nil, checkedMark))
-	accept := slices.Concat(isChecked, nftrule.SetMark(checkedMark|permittedMark), nftrule.Accept)
+	accept := slices.Concat(nftrule.SetMark(permittedMark), nftrule.Accept)
 	addHeaderRules(table, block)
 
 	redirect := addPreroutingChain(table, "sinkhole", nftables.ChainTypeNAT, nftables.ChainPriorityNATDest)
 	permit := addPreroutingChain(table, "permit", nftables.ChainTypeFilter, nftables.ChainPriorityFilter)
-	input := table.AddFilterChain("input", nftables.ChainHookInput, nftables.ChainPolicyAccept)
 	permit.AddRule(fromDecoy, nftrule.MatchTransport(unix.IPPROTO_TCP),
 		nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.MatchDirection(nftrule.Reply), accept)
-	input.AddRule(nftrule.MatchState(expr.CtStateBitESTABLISHED), nftrule.Accept)
-	input.AddRule(fromDecoy, nftrule.Accept)
 	redirected := nftrule.MatchAnyBit(nftrule.LoadConntrack(expr.CtKeySTATUS), binary.NativeEndian.AppendUint32(nil, conntrackStatusDNAT))
 	overFlowRate := &expr.Limit{Type: expr.LimitTypePkts, Over: true, Rate: sinkholeFlowRate, Unit: expr.LimitTimeSecond, Burst: sinkholeFlowRate}
 	permit.AddRule(fromDecoy, redirected, nftrule.MatchState(expr.CtStateBitNEW), nftrule.Clause{overFlowRate}, block)
@@ -78,50 +72,45 @@ func addLimitedRules(table *nftrule.Table, flowLimit uint32) {
 			&expr.Redir{RegisterProtoMin: nftrule.Register},
 		})
 		permit.AddRule(fromDecoy, redirected, transport, nftrule.MatchDestinationPort(localPort), accept)
-		input.AddRule(transport, nftrule.MatchDestinationPort(localPort), nftrule.Drop)
 	}
 	permit.AddRule(fromDecoy, block)
-
-	forward := table.AddFilterChain("forward", nftables.ChainHookForward, nftables.ChainPolicyAccept)
-	forward.AddRule(fromDecoy, block)
-	forward.AddRule(toDecoy, nftrule.Drop)
+	table.AddFilterChain("forward", nftables.ChainHookForward, nftables.ChainPolicyDrop)
 }
 
-// addARPRules marks ARP packets too, since the kernel routes a request before it answers.
-func addARPRules(table *nftrule.Table) {
-	const inputHook = 0 // NF_ARP_IN
-	input := table.AddFilterChain("input", nftables.ChainHookRef(inputHook), nftables.ChainPolicyAccept)
-	input.AddRule(fromDecoy, nftrule.SetMark(permittedMark))
+// addMachineRules drops the packets of a decoy interface that another program brings up
+// in the machine's namespace, before the agent has moved it or during LendTap.
+func addMachineRules(table *nftrule.Table) {
+	addHeaderChain(table).AddRule(fromDecoy, nftrule.Drop)
+	table.AddFilterChain("forward", nftables.ChainHookForward, nftables.ChainPolicyAccept).AddRule(toDecoy, nftrule.Drop)
 }
 
-// addBridgeRules drops the frames of a decoy interface that is a port of a bridge,
-// which would bypass the inet table until an agent brings the link down.
-func addBridgeRules(table *nftrule.Table) {
+// addMachineBridgeRules is addMachineRules for a port of a bridge, whose frames bypass the inet table.
+func addMachineBridgeRules(table *nftrule.Table) {
 	const firstPriority = -400 // before br_netfilter and the bridge family's NAT
 	prerouting := addPreroutingChain(table, "prerouting", nftables.ChainTypeFilter, nftables.ChainPriorityRef(firstPriority))
 	prerouting.AddRule(fromDecoy, nftrule.Drop)
-	prerouting.AddRule(fromGroup, nftrule.Drop)
 }
 
 // addHeaderRules blocks IPv6, IP options (a source route would steer the reply),
 // fragments and spoofed sources, before reassembly and connection tracking.
 func addHeaderRules(table *nftrule.Table, block nftrule.Clause) {
 	const plainIPv4Header = 0x45 // version 4, five words
-	priority := nftables.ChainPriorityRef(*nftables.ChainPriorityConntrackDefrag - 1)
-	headers := addPreroutingChain(table, "headers", nftables.ChainTypeFilter, priority)
+	headers := addHeaderChain(table)
 	headers.AddRule(fromDecoy, nftrule.LoadPayload(expr.PayloadBaseNetworkHeader, 0, 1),
 		nftrule.Clause{&expr.Cmp{Op: expr.CmpOpNeq, Register: nftrule.Register, Data: []byte{plainIPv4Header}}}, block)
 	moreFragmentsAndOffset := []byte{0x3f, 0xff}
 	headers.AddRule(fromDecoy, nftrule.MatchAnyBit(nftrule.LoadPayload(expr.PayloadBaseNetworkHeader, 6, 2), moreFragmentsAndOffset), block)
 	loadReversePath := nftrule.Clause{&expr.Fib{Register: nftrule.Register, FlagSADDR: true, FlagIIF: true, ResultOIF: true}}
 	headers.AddRule(fromDecoy, loadReversePath, nftrule.MatchValue(0, 0, 0, 0), block)
-	headers.AddRule(fromDecoy, nftrule.SetMark(checkedMark), nftrule.Accept)
-	headers.AddRule(fromGroup, nftrule.Drop)
+}
 
-	// The kernel answers an unknown hop-by-hop option before prerouting.
+// addHeaderChain returns the chain that sees a packet first.
+func addHeaderChain(table *nftrule.Table) nftrule.Chain {
+	// The kernel answers an unknown hop-by-hop option even before that.
 	output := table.AddFilterChain("output", nftables.ChainHookOutput, nftables.ChainPolicyAccept)
 	output.AddRule(nftrule.MatchTransport(unix.IPPROTO_ICMPV6),
 		nftrule.LoadPayload(expr.PayloadBaseTransportHeader, 0, 1), nftrule.MatchValue(icmpv6ParameterProblem), nftrule.Drop)
+	return addPreroutingChain(table, "headers", nftables.ChainTypeFilter, nftables.ChainPriorityRef(*nftables.ChainPriorityConntrackDefrag-1))
 }
 
 func addPreroutingChain(table *nftrule.Table, name string, chainType nftables.ChainType, priority *nftables.ChainPriority) nftrule.Chain {

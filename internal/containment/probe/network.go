@@ -19,10 +19,10 @@ const DecoyInterface = config.DecoyInterfacePrefix + "0"
 const peerName = "eth0"
 
 // Network is three new network namespaces in a row, with no other link. The
-// gateway forwards everything until rules are installed in it.
+// gateway forwards everything until DecoyInterface is moved to the fourth, Isolated.
 type Network struct {
-	Decoy, Gateway, Target *os.File
-	Addresses              Addresses
+	Decoy, Gateway, Target, Isolated *os.File
+	Addresses                        Addresses
 }
 
 // CreateNetwork returns a new Network.
@@ -41,7 +41,7 @@ func CreateNetwork() (*Network, error) {
 }
 
 func (n *Network) createNamespaces() (err error) {
-	for _, file := range []**os.File{&n.Decoy, &n.Gateway, &n.Target} {
+	for _, file := range []**os.File{&n.Decoy, &n.Gateway, &n.Target, &n.Isolated} {
 		if *file, err = namespace.Create(); err != nil {
 			return err
 		}
@@ -109,7 +109,7 @@ func addAddress(interfaceName string, address netip.Addr) (*netlink.LinkAttrs, e
 
 // Close removes the namespaces.
 func (n *Network) Close() {
-	for _, file := range []*os.File{n.Decoy, n.Gateway, n.Target} {
+	for _, file := range []*os.File{n.Decoy, n.Gateway, n.Target, n.Isolated} {
 		file.Close()
 	}
 }

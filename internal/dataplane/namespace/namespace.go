@@ -26,7 +26,7 @@ const SysctlDirectory = "/proc/sys/net"
 // last file, socket or process that refers to it.
 func Create() (file *os.File, err error) {
 	err = runOnThread(
-		func() error { return os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWNET)) },
+		unshareNetwork,
 		func() (err error) {
 			file, err = os.Open(currentPath)
 			return err
@@ -34,13 +34,17 @@ func Create() (file *os.File, err error) {
 	return file, err
 }
 
+func unshareNetwork() error { return os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWNET)) }
+
 // Run calls action inside the network namespace that file refers to. Sockets
 // and processes that action creates stay there; goroutines that it starts run
 // in the process's own namespace.
 func Run(file *os.File, action func() error) error {
-	return runOnThread(func() error {
-		return os.NewSyscallError("setns", unix.Setns(int(file.Fd()), unix.CLONE_NEWNET))
-	}, action)
+	return runOnThread(func() error { return enterNetwork(file) }, action)
+}
+
+func enterNetwork(file *os.File) error {
+	return os.NewSyscallError("setns", unix.Setns(int(file.Fd()), unix.CLONE_NEWNET))
 }
 
 func runOnThread(enter, action func() error) error {

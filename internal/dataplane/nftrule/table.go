@@ -39,9 +39,6 @@ func OpenTable(name string) (*Table, error) { return openTable(name, nftables.Ta
 // OpenBridgeTable is OpenTable for frames that cross a bridge.
 func OpenBridgeTable(name string) (*Table, error) { return openTable(name, nftables.TableFamilyBridge) }
 
-// OpenARPTable is OpenTable for ARP packets.
-func OpenARPTable(name string) (*Table, error) { return openTable(name, nftables.TableFamilyARP) }
-
 func openTable(name string, family nftables.TableFamily) (*Table, error) {
 	var socket *netlink.Conn
 	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(opened *netlink.Conn) error {

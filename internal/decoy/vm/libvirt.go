@@ -14,6 +14,7 @@ import (
 type libvirtMachine struct {
 	settings      config.Libvirt
 	interfaceName string
+	taps          TapLender
 }
 
 func (m libvirtMachine) Reset(ctx context.Context) (context.Context, error) {
@@ -80,7 +81,7 @@ func (m libvirtMachine) restartDomain(client *libvirt.Libvirt, domain libvirt.Do
 	if err != nil {
 		return err
 	}
-	return client.DomainCreate(domain)
+	return m.taps.LendTap(m.interfaceName, func() error { return client.DomainCreate(domain) })
 }
 
 func (m libvirtMachine) revertDomain(client *libvirt.Libvirt, domain libvirt.Domain) error {
@@ -99,8 +100,18 @@ func (m libvirtMachine) revertDomain(client *libvirt.Libvirt, domain libvirt.Dom
 	if err := checkDomain(definition.Domain, m.interfaceName, definition.Disks); err != nil {
 		return err
 	}
-	return client.DomainRevertToSnapshot(snapshot, uint32(libvirt.DomainSnapshotRevertRunning|libvirt.DomainSnapshotRevertForce))
+	// No attacker's program may run while the tap is lent.
+	state, _, err := client.DomainGetState(domain, 0)
+	if err == nil && state == int32(libvirt.DomainRunning) {
+		err = client.DomainSuspend(domain)
+	}
+	if err != nil {
+		return err
+	}
+	return m.taps.LendTap(m.interfaceName, func() error {
+		return client.DomainRevertToSnapshot(snapshot, uint32(libvirt.DomainSnapshotRevertRunning|libvirt.DomainSnapshotRevertForce))
+	})
 }
 
-// Close leaves the domain running. The containment rules outlive the agent.
+// Close leaves the domain running. The decoy namespace outlives the agent.
 func (libvirtMachine) Close() error { return nil }

@@ -41,6 +41,20 @@ func startLibvirt(t *testing.T) (client *libvirt.Libvirt, settings config.Libvir
 	return client, settings
 }
 
+// checkingLender fails its test if domain runs at the start of a loan.
+type checkingLender struct {
+	t      *testing.T
+	client *libvirt.Libvirt
+	domain libvirt.Domain
+}
+
+func (l checkingLender) LendTap(_ string, openTap func() error) error {
+	if state, _, err := l.client.DomainGetState(l.domain, 0); err != nil || state == int32(libvirt.DomainRunning) {
+		l.t.Errorf("the used guest has the state %d (error %v) while its tap is outside the decoy namespace", state, err)
+	}
+	return openTap()
+}
+
 func TestLibvirtResetsOnlyDomainsThatAreContainedAndForget(t *testing.T) {
 	client, settings := startLibvirt(t)
 	makeWritable := func(devices *libvirtxml.DomainDeviceList) { devices.Disks[0].ReadOnly = nil }
@@ -88,7 +102,7 @@ func TestLibvirtResetsOnlyDomainsThatAreContainedAndForget(t *testing.T) {
 			testenv.RequireNoError(t, err)
 			testenv.RequireNoError(t, client.DomainSetMemory(domain, 1<<20)) // the state that a reset must undo
 
-			machine, err := Open(host, "")
+			machine, err := Open(host, "", checkingLender{t, client, domain})
 			testenv.RequireNoError(t, err)
 			_, resetErr := machine.Reset(t.Context())
 			if current.expectedError != "" {

@@ -39,7 +39,7 @@ func (c *recordingConn) takeProcedures() (procedures []uint32) {
 // The QEMU driver resumes a domain from its image, but the test driver boots it, so the calls are checked.
 func TestManagedSaveImageIsRemovedBeforeTheBoot(t *testing.T) {
 	const createProcedure, removeProcedure = 9, 184
-	_, settings := startLibvirt(t)
+	observer, settings := startLibvirt(t)
 	uri, _ := settings.ParseURI()
 	socket, err := net.Dial("unix", uri.Query().Get("socket"))
 	testenv.RequireNoError(t, err)
@@ -59,7 +59,7 @@ func TestManagedSaveImageIsRemovedBeforeTheBoot(t *testing.T) {
 	testenv.RequireNoError(t, client.DomainManagedSave(domain, 0))
 	conn.takeProcedures()
 
-	testenv.RequireNoError(t, libvirtMachine{settings: settings, interfaceName: "decoy0"}.restartDomain(client, domain))
+	testenv.RequireNoError(t, libvirtMachine{settings: settings, interfaceName: "decoy0", taps: checkingLender{t, observer, domain}}.restartDomain(client, domain))
 	if procedures := conn.takeProcedures(); !slices.Equal(procedures[len(procedures)-2:], []uint32{removeProcedure, createProcedure}) {
 		t.Errorf("the reset called the procedures %v, expected %d and then %d", procedures, removeProcedure, createProcedure)
 	}

@@ -36,6 +36,8 @@ type Options struct {
 	// Adapters reaches external hosts.
 	Adapters map[string]protocol.Adapter
 	Firewall Firewall
+	// DialHost connects from the decoy namespace. The default is the process's own.
+	DialHost HostDialer
 	// RecordEgress receives rate-limited events concurrently. It must not block.
 	RecordEgress func(event.Egress)
 	// RecordActivity, if not nil, is called concurrently. It must not block.

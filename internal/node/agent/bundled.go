@@ -34,6 +34,7 @@ var errOpenTimeout = errors.New("the decoy host does not answer opens")
 type bundledBackend struct {
 	table   *leaseTable
 	host    *hostState
+	dialer  HostDialer
 	reports *reportReceiver
 	client  atomic.Pointer[link.Client] // nil between incarnations
 	// returnTTLClient is the latest client whose host accepts link.FrameReturnTTL.
@@ -47,7 +48,9 @@ type bundledBackend struct {
 
 func (b *bundledBackend) monitorHost(ctx context.Context) {
 	address := netip.AddrPortFrom(b.host.Address, b.host.Port)
-	link.Maintain(ctx, func(ctx context.Context, _ bool) (net.Conn, error) { return netio.Dial(ctx, address) }, b.gracePeriod, b)
+	link.Maintain(ctx, func(ctx context.Context, _ bool) (net.Conn, error) {
+		return b.dialer.dialHost(ctx, netio.NewDialer(), address)
+	}, b.gracePeriod, b)
 }
 
 func (b *bundledBackend) HandleConnect(client *link.Client) {

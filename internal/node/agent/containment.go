@@ -4,9 +4,12 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"net"
+	"net/netip"
 	"slices"
 	"time"
 
+	"decoysplice/internal/base/netio"
 	"decoysplice/internal/base/sleep"
 )
 
@@ -17,12 +20,24 @@ const confirmInterval = 500 * time.Millisecond
 type Firewall interface {
 	// ConfirmRules returns nil if the kernel holds the containment rules.
 	ConfirmRules() error
-	// EnableInterface brings an interface up, unless the rules do not cover it.
+	// EnableInterface brings an interface up in the decoy namespace, unless the rules do not cover it.
 	EnableInterface(name string) error
 	// AcceptForeignReplies lets the agent use attackers' addresses on an interface.
 	AcceptForeignReplies(name string) error
 	// DisableInterface brings an interface down.
 	DisableInterface(name string) error
+	// LendTap is a vm.TapLender.
+	LendTap(name string, openTap func() error) error
+}
+
+// HostDialer connects to a decoy host with the settings of dialer.
+type HostDialer func(ctx context.Context, dialer net.Dialer, address netip.AddrPort) (net.Conn, error)
+
+func (d HostDialer) dialHost(ctx context.Context, dialer net.Dialer, address netip.AddrPort) (net.Conn, error) {
+	if d == nil {
+		return netio.DialWith(ctx, dialer, address)
+	}
+	return d(ctx, dialer, address)
 }
 
 // monitorContainment keeps the link of a host up, and the host available, only

@@ -15,8 +15,9 @@ type bridgedFirewall struct {
 	isUp atomic.Bool
 }
 
-func (*bridgedFirewall) ConfirmRules() error          { return nil }
-func (*bridgedFirewall) EnableInterface(string) error { return errors.New("the interface is bridged") }
+func (*bridgedFirewall) LendTap(_ string, openTap func() error) error { return openTap() }
+func (*bridgedFirewall) ConfirmRules() error                          { return nil }
+func (*bridgedFirewall) EnableInterface(string) error                 { return errors.New("the interface is bridged") }
 
 func (f *bridgedFirewall) DisableInterface(string) error {
 	f.isUp.Store(false)

@@ -34,6 +34,7 @@ var errPortClosed = errors.New("the port does not answer")
 // externalBackend reaches a virtual machine or a third-party emulator through
 // its ordinary protocols.
 type externalBackend struct {
+	dialer         HostDialer
 	table          *leaseTable
 	host           *hostState
 	adapters       map[string]protocol.Adapter
@@ -50,6 +51,7 @@ type externalBackend struct {
 
 func newExternalBackend(table *leaseTable, host *hostState, options Options) (*externalBackend, error) {
 	b := &externalBackend{
+		dialer:         options.DialHost,
 		table:          table,
 		host:           host,
 		adapters:       options.Adapters,
@@ -135,7 +137,7 @@ func (b *externalBackend) dialPort(ctx context.Context, source netip.AddrPort, p
 		})
 		return cmp.Or(err, optionError)
 	}
-	conn, err := dialer.DialContext(ctx, "tcp", netip.AddrPortFrom(b.host.Address, port).String())
+	conn, err := b.dialer.dialHost(ctx, dialer, netip.AddrPortFrom(b.host.Address, port))
 	if source.Port() != 0 && (errors.Is(err, unix.EADDRINUSE) || errors.Is(err, unix.EADDRNOTAVAIL) || errors.Is(err, unix.EACCES)) {
 		return b.dialPort(ctx, netip.AddrPortFrom(source.Addr(), 0), port)
 	}

@@ -36,7 +36,7 @@ func startExternal(t *testing.T, tier protocol.Tier, protocolName string, servic
 		Decoys:   []config.Decoy{{Name: "decoy", Tier: tier}},
 		External: &config.External{Services: map[string]config.ExternalService{protocolName: service}, ResetCommand: resetCommand},
 	}
-	a, err := New(Options{Hosts: []config.DecoyHost{settings}, Directory: t.TempDir(), ReturnTTL: returnTTL, Adapters: adapters.New(nil)})
+	a, err := New(Options{Hosts: []config.DecoyHost{settings}, Directory: t.TempDir(), ReturnTTL: returnTTL, Adapters: adapters.New(nil), Firewall: &bridgedFirewall{}})
 	testenv.RequireNoError(t, err)
 	host := a.table.hosts[0]
 	a.table.setContained(host, true)
@@ -162,6 +162,7 @@ func TestEgressEventsAreAttributed(t *testing.T) {
 	var events []event.Egress
 	external := &config.External{Services: map[string]config.ExternalService{"raw": {}}}
 	a, err := New(Options{
+		Firewall: &bridgedFirewall{},
 		Hosts: []config.DecoyHost{
 			{Name: "vm", Interface: "decoy0", Decoys: []config.Decoy{{Name: "decoy", Tier: protocol.Full}}, External: external},
 			{Name: "shared", Interface: "decoy1", Decoys: []config.Decoy{{Name: "sandbox", Tier: protocol.Full}}},

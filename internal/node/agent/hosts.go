@@ -57,7 +57,7 @@ func (a *Agent) newHost(settings config.DecoyHost) (host *hostState, err error) 
 	host.egress = newEgressReporter(a.table, host, a.options.RecordEgress)
 	host.activity = newActivityReporter(a.table, host, a.options.RecordActivity)
 	if host.External == nil {
-		bundled := &bundledBackend{table: a.table, host: host, gracePeriod: a.options.GracePeriod, openTimeout: bundledOpenTimeout}
+		bundled := &bundledBackend{table: a.table, host: host, dialer: a.options.DialHost, gracePeriod: a.options.GracePeriod, openTimeout: bundledOpenTimeout}
 		bundled.reports = newReportReceiver(a.options.Spool, host.Name)
 		host.sessions.loadSaved(a.options.Spool, host.Name, a.options.ReturnTTL)
 		host.generations.loadSaved(a.options.Spool, host.Name, a.table.getReturnTTL())

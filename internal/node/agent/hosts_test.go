@@ -26,7 +26,7 @@ func TestOnlyAChangedHostIsReplaced(t *testing.T) {
 		"cpus":               func(host *config.DecoyHost) { host.VM.QEMU.CPUCount = 2 },
 		"memory_mib":         func(host *config.DecoyHost) { host.VM.QEMU.MemoryMiB = 999 },
 	} {
-		server, err := New(Options{Hosts: buildInventory(func(*config.DecoyHost) {}), Directory: t.TempDir()})
+		server, err := New(Options{Hosts: buildInventory(func(*config.DecoyHost) {}), Directory: t.TempDir(), Firewall: &bridgedFirewall{}})
 		testenv.RequireNoError(t, err)
 		original := server.table.listHosts()[0]
 		testenv.RequireNoError(t, server.SetHosts(buildInventory(edit)))

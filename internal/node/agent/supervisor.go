@@ -114,7 +114,7 @@ func (s *vmSupervisor) waitForLastReports(ctx context.Context) {
 
 func (s *vmSupervisor) resetMachine(ctx context.Context) (running context.Context, err error) {
 	if s.machine == nil {
-		s.machine, err = vm.Open(s.host.DecoyHost, s.options.Directory)
+		s.machine, err = vm.Open(s.host.DecoyHost, s.options.Directory, s.options.Firewall)
 		if err != nil {
 			return nil, err
 		}

@@ -52,10 +52,11 @@ type testHost struct {
 	openCount, crashCount atomic.Int64
 }
 
-func (*testHost) HandleFrame(link.Frame) error      { return nil }
-func (*testHost) ConfirmRules() error               { return nil }
-func (*testHost) EnableInterface(string) error      { return nil }
-func (*testHost) AcceptForeignReplies(string) error { return nil }
+func (*testHost) HandleFrame(link.Frame) error                 { return nil }
+func (*testHost) ConfirmRules() error                          { return nil }
+func (*testHost) LendTap(_ string, openTap func() error) error { return openTap() }
+func (*testHost) EnableInterface(string) error                 { return nil }
+func (*testHost) AcceptForeignReplies(string) error            { return nil }
 
 func (*testHost) DisableInterface(string) error { return nil }
 

@@ -106,6 +106,8 @@ func (f *fakeFirewall) EnableInterface(string) error {
 	return nil
 }
 
+func (*fakeFirewall) LendTap(_ string, openTap func() error) error { return openTap() }
+
 func (*fakeFirewall) AcceptForeignReplies(string) error { return nil }
 
 func (f *fakeFirewall) DisableInterface(string) error {

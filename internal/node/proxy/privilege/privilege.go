@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const cgoWarning = "keeping all privileges, because the executable was not built with CGO_ENABLED=0"
+
 // Policy lists what the process still needs.
 type Policy struct {
 	Capabilities []int
@@ -28,7 +30,7 @@ type Policy struct {
 func Restrict(policy Policy) error {
 	switch _, _, errno := syscall.AllThreadsSyscall6(unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0, 0); {
 	case errno == unix.ENOTSUP:
-		slog.Warn("keeping all privileges, because the executable was not built with CGO_ENABLED=0")
+		slog.Warn(cgoWarning)
 		return nil
 	case errno != 0:
 		return fmt.Errorf("set no_new_privs: %w", errno)
@@ -44,8 +46,8 @@ func Restrict(policy Policy) error {
 
 // dropCapabilities leaves the bounding set, which no_new_privs makes irrelevant.
 func dropCapabilities(policy Policy) error {
-	var current [2]unix.CapUserData
-	if err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &current[0]); err != nil {
+	current, err := getCapabilities()
+	if err != nil {
 		return err
 	}
 	permitted, kept := uint64(current[1].Permitted)<<32|uint64(current[0].Permitted), uint64(0)
@@ -63,12 +65,35 @@ func dropCapabilities(policy Policy) error {
 	return setCapabilities(kept, kept)
 }
 
+// DropCapability removes capability from all threads, and from the programs that they start.
+func DropCapability(capability int) error {
+	sets, err := getCapabilities()
+	if err != nil {
+		return err
+	}
+	word, mask := &sets[capability/32], uint32(1)<<(capability%32)
+	word.Effective, word.Permitted, word.Inheritable = word.Effective&^mask, word.Permitted&^mask, word.Inheritable&^mask
+	if err = applyCapabilities(&sets); errors.Is(err, unix.ENOTSUP) {
+		slog.Warn(cgoWarning)
+		return nil
+	}
+	return err
+}
+
+func getCapabilities() (sets [2]unix.CapUserData, err error) {
+	err = unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
+	return sets, err
+}
+
 func setCapabilities(effective, permitted uint64) error {
-	header := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
-	sets := &[2]unix.CapUserData{
+	return applyCapabilities(&[2]unix.CapUserData{
 		{Effective: uint32(effective), Permitted: uint32(permitted)},
 		{Effective: uint32(effective >> 32), Permitted: uint32(permitted >> 32)},
-	}
+	})
+}
+
+func applyCapabilities(sets *[2]unix.CapUserData) error {
+	header := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
 	if _, _, errno := syscall.AllThreadsSyscall(unix.SYS_CAPSET, uintptr(unsafe.Pointer(header)), uintptr(unsafe.Pointer(sets)), 0); errno != 0 {
 		return errno
 	}
