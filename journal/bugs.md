@@ -50,7 +50,6 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [journal-8](bugs/journal-8.md) | a hung server is not detected |  |
 | [journal-9](bugs/journal-9.md) | sessions stall for 30 s when a full host is paused or loses power |  |
 | [journal-18](bugs/journal-18.md) | a second silent capture machine prevents a takeover |  |
-| [journal-26](bugs/journal-26.md) | kernel buffers exceed a slot's memory limit |  |
 | [journal-28](bugs/journal-28.md) | some state passes between visits |  |
 | [journal-32](bugs/journal-32.md) | a substring shows the machine's own name |  |
 | [journal-33](bugs/journal-33.md) | a handoff changes an access time |  |
@@ -265,6 +264,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [host-restart](bugs/host-restart.md) | logins were closed while their full host restarted |  |
 | [index-version-4](bugs/index-version-4.md) | an upgrade left the index of version 4 behind |  |
 | [interrupts-1](bugs/interrupts-1.md) | a copy sent Ctrl-C before a slow command's `cd` |  |
+| [journal-26](bugs/journal-26.md) | kernel buffers exceed a slot's memory limit |  |
 | [journal-3](bugs/journal-3.md) | two acknowledged writes of a split visit raced |  |
 | [journal-5](bugs/journal-5.md) | a lost slot is replayed into other state |  |
 | [journal-51](bugs/journal-51.md) | analysts' results can be wrong or incomplete |  |

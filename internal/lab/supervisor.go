@@ -23,6 +23,7 @@ import (
 	"decoysplice/internal/cluster/config"
 	"decoysplice/internal/cluster/pki"
 	"decoysplice/internal/cluster/rpc"
+	"decoysplice/internal/decoy/sandbox/cgroup"
 )
 
 // The descriptors that a supervisor inherits, besides its standard input. That
@@ -86,6 +87,7 @@ func Supervise(ctx context.Context, directory string) error {
 	}()
 
 	s := &supervisor{directory: directory, hostIndex: request.HostIndex, processes: map[string]*process{}}
+	defer s.removeCgroups()
 	defer s.stopNodes()
 	err := s.startLab(ctx, request)
 	result, message := os.NewFile(resultFD, "result"), readyMessage
@@ -230,6 +232,21 @@ func (s *supervisor) stopNodes() {
 	s.terminateNodes(func(node Node) bool { return node.Role == string(pki.RoleProxy) })
 	s.terminateNodes(func(node Node) bool { return node.Role != string(pki.RoleCapture) })
 	s.terminateNodes(func(Node) bool { return true })
+}
+
+// removeCgroups first kills the sandboxes that have outlived their hosts.
+func (s *supervisor) removeCgroups() {
+	const pollInterval = 5 * time.Millisecond
+	if s.table == nil {
+		return
+	}
+	// For process 1, the target -1 is the rest of its PID namespace, including zombies.
+	for deadline := time.Now().Add(terminationTimeout); unix.Kill(-1, unix.SIGKILL) == nil && time.Now().Before(deadline); {
+		time.Sleep(pollInterval)
+	}
+	if err := cgroup.RemoveUnused(); err != nil {
+		slog.Warn("cannot remove the cgroups of slots", "error", err)
+	}
 }
 
 func (s *supervisor) terminateNodes(isSelected func(Node) bool) {

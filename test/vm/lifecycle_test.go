@@ -41,6 +41,7 @@ func testHostileGuest(t *testing.T, persona []byte) {
 		Binary: labtest.Build(t, hostileGuest...), VMCount: 1, Sessions: config.Sessions{LeaseGracePeriod: 10 * time.Second},
 	})
 	t.Run("containment", c.testContainment)
+	t.Run("cgroups of version 2", c.testCgroups)
 	t.Run("crashed guest", c.testCrashedGuest)
 	t.Run("hung guest", c.testHungGuest)
 	t.Run("added guest with a short lifetime", c.testAddedGuest)
@@ -78,6 +79,11 @@ func (c *cluster) testContainment(t *testing.T) {
 	waitUntil(t, "the guest's attempts are logged", func() bool {
 		return strings.Contains(string(c.RunCLI(t, "egress")), `"decoy":"vm-1","action":"blocked"`)
 	})
+}
+
+// A slot does not start unless its cgroup has taken the limits.
+func (c *cluster) testCgroups(t *testing.T) {
+	c.newAttacker(t).expectReply(trigger+` > /dev/null && awk '$1 ~ /^(cpu|memory|pids)$/ && $2 == 0 && $3 > 2' /proc/cgroups | wc -l`, "3")
 }
 
 func (c *cluster) testCrashedGuest(t *testing.T) {

@@ -63,22 +63,6 @@ func TestBuffersOfEmptyUnixSocketsAreNotCharged(t *testing.T) {
 		unless ($pid = fork) { @all = (); $y = "y"; $y x= 100e6; sleep 600 } waitpid $pid, 0; print $?'`, "9")
 }
 
-func TestKnownIssueOfPipesInMessagesThatExceedTheMemoryLimit(t *testing.T) {
-	client := logIn(t, startMachine(t, Options{Limits: Limits{MemoryBytes: 32 << 20}}), "root")
-	// The child exceeds the limit by itself, so its death shows that a scan has run.
-	client.expectOutput(`python3 -c 'import os, socket, time
-sender, receiver = socket.socketpair()
-for _ in range(7):
-    pipes = [os.pipe() for _ in range(100)]
-    socket.send_fds(sender, [b"x"], [reader for reader, _ in pipes])
-    for reader, writer in pipes:
-        os.write(writer, bytes(65536)), os.close(writer), os.close(reader)
-if not os.fork():
-    block = b"x" * 99_000_000
-    time.sleep(600)
-print(os.wait()[1])'`, "9\n")
-}
-
 func TestRootCanRaiseTheDescriptorLimit(t *testing.T) {
 	var inherited unix.Rlimit
 	testenv.RequireNoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &inherited))

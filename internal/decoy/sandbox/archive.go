@@ -41,6 +41,7 @@ func (s *Sandbox) Save(ctx context.Context, archive io.Writer) error {
 	if s.interceptor.HasMessageQueues() && !s.isShutDown.Load() {
 		return errors.New("the sandbox may have message queues")
 	}
+	defer s.group.BoostWeight()()
 	return s.control.saveFiles(ctx, &control.Save{}, archive)
 }
 
@@ -53,6 +54,7 @@ func (s *Sandbox) IsIdle(ctx context.Context) bool {
 // Snapshot is Save without conditions, for use inside RunFrozen. Unless mergedDirectory is empty,
 // the archive does not depend on what the layers have in that directory.
 func (s *Sandbox) Snapshot(ctx context.Context, mergedDirectory string, archive io.Writer) error {
+	defer s.group.BoostWeight()()
 	return s.control.saveFiles(ctx, &control.Snapshot{MergedDirectory: mergedDirectory}, archive)
 }
 

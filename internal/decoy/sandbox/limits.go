@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A cgroup needs a delegation that an unprivileged machine lacks, so the machine
-// limits memory and CPU time by polling. A sandbox's processes are scanned when the
-// host has lost memory, or else at an interval.
+// A cgroup, where the host delegates one, bounds all that a sandbox holds. The limit on
+// its processes alone and its CPU budget are polled: they are scanned when the host has
+// lost memory, or else at an interval.
 const (
 	pollInterval = 250 * time.Millisecond
 	// scanInterval applies to a sandbox that yields, and so runs only replays.

@@ -36,6 +36,7 @@ func (s *Sandbox) startMonitoring() {
 // startProcess sets request.ProcessID, and does not wait for the guest.
 func (s *Sandbox) startProcess(request *control.Start, stdio [3]int) (*process, error) {
 	s.startMonitoring()
+	s.group.SetNice(0) // until the next scan
 	child := &process{id: s.processes.lastID.Add(1), exit: make(chan control.Exit, 1)}
 	request.ProcessID = child.id
 	s.processes.running.Store(child.id, child)

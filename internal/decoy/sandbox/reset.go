@@ -34,6 +34,7 @@ func (s *Sandbox) Reset(ctx context.Context) (*Sandbox, error) {
 		return nil, errLastingState
 	}
 	s.processes.running.Clear()
+	s.group.SetNice(0)
 	return next, nil
 }
 

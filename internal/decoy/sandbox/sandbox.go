@@ -21,6 +21,7 @@ import (
 	"decoysplice/internal/base/fairshare"
 	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/decoy/sandbox/audit"
+	"decoysplice/internal/decoy/sandbox/cgroup"
 	"decoysplice/internal/decoy/sandbox/control"
 	"decoysplice/internal/decoy/sandbox/intercept"
 	"decoysplice/internal/decoy/sandbox/layout"
@@ -57,6 +58,7 @@ type instance struct {
 	hostID        int
 	procDirectory procDirectory
 	processes     processTable
+	group         cgroup.Group
 	interceptor   intercept.Handler
 	procFiles     procfiles.Registration
 	// sshdSockets holds the inodes of the listeners on port 22.
@@ -116,6 +118,7 @@ func startGuest(ctx context.Context, options Options, archive *os.File) (*Sandbo
 	if options.OwnsKernel {
 		launch = control.Launch{}
 	}
+	cgroup.Prepare()
 	conn, remote, err := newControlPair()
 	if err != nil {
 		return nil, err
@@ -140,8 +143,7 @@ func startGuest(ctx context.Context, options Options, archive *os.File) (*Sandbo
 }
 
 func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc, archive *os.File) error {
-	// A host that runs out of memory must kill sandbox processes first.
-	if err := os.WriteFile(s.getProcPath("oom_score_adj"), []byte("1000"), 0); err != nil {
+	if err := s.applyKernelLimits(); err != nil {
 		return err
 	}
 	exitPipe, remote, err := openPipe(readEnd)
@@ -220,6 +222,7 @@ func (s *Sandbox) getProcPath(name string) string {
 
 // call returns a reply that carries expectedCount descriptors.
 func (s *Sandbox) call(ctx context.Context, request control.Request, expectedCount int) (control.Reply, error) {
+	defer s.group.BoostWeight()() // The guest shares the weight of its busy programs.
 	reply, err := s.control.call(ctx, request)
 	if err == nil && len(reply.Descriptors) != expectedCount {
 		control.CloseDescriptors(reply.Descriptors...)
@@ -327,6 +330,7 @@ func (s *Sandbox) Close() error {
 		s.control.close()
 		s.interceptor.SetHooks(intercept.Hooks{})
 		_, err = s.process.Wait()
+		err = errors.Join(err, s.group.Remove())
 	})
 	return err
 }

@@ -40,6 +40,7 @@ func (s *Sandbox) SetYielding(isYielding bool) {
 // other tasks leave, shared by nice, unless nice is 0. Without root it cannot be
 // undone, and has no effect across autogroups.
 func (s *Sandbox) setNice(nice int) {
+	s.group.SetNice(nice)
 	s.updateScheduling(func(threadID int, attributes *unix.SchedAttr) {
 		if threadID != s.process.Pid {
 			attributes.Policy, attributes.Runtime = unix.SCHED_NORMAL, 0

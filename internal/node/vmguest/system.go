@@ -56,7 +56,7 @@ func switchRoot() error {
 	for target, kind := range map[string]string{"dev": "devtmpfs", "proc": "proc", "sys": "sysfs"} {
 		err = errors.Join(err, mountFileSystem(kind, target, kind, 0))
 	}
-	return errors.Join(err, mountFileSystem(".", "/", "", unix.MS_MOVE), unix.Chroot("."), os.Chdir("/"))
+	return errors.Join(err, mountFileSystem("cgroup2", "sys/fs/cgroup", "cgroup2", 0), mountFileSystem(".", "/", "", unix.MS_MOVE), unix.Chroot("."), os.Chdir("/"))
 }
 
 // enableModuleLoading gives the kernel the image's modprobe, as iptables needs it.

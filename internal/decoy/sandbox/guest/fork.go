@@ -15,6 +15,8 @@ const startFailureStatus = 126
 // forkExec is syscall.ForkExec for a thread whose children have a time namespace.
 // Before Linux 6.2 the kernel refuses CLONE_VM to such a thread.
 func forkExec(path string, arguments []string, attributes *syscall.ProcAttr) (int, error) {
+	setOOMScore(programOOMScore)
+	defer setOOMScore(OOMScore)
 	pid, err := syscall.ForkExec(path, arguments, attributes)
 	if errors.Is(err, unix.EINVAL) {
 		return forkExecWithCopy(path, arguments, attributes)

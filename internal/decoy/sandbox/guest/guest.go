@@ -160,6 +160,10 @@ func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 	if g.exitPipe, err = unix.FcntlInt(uintptr(descriptors[0]), unix.F_DUPFD_CLOEXEC, 3); err != nil {
 		return os.NewSyscallError("fcntl", err)
 	}
+	// The machine has moved the guest to its cgroup, whose name programs must not see.
+	if err := errors.Join(os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWCGROUP)), openOOMScore()); err != nil {
+		return err
+	}
 	g.singleID, g.isRestored = boot.SingleID, boot.IsRestored
 	g.skeleton = slices.DeleteFunc(slices.Clone(boot.Skeleton), func(file control.File) bool { return strings.IndexByte(file.Path, '/') > 0 })
 	mounts := map[string]int{}

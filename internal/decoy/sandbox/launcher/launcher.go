@@ -71,7 +71,7 @@ func buildProcessAttributes(launch *control.Launch) *syscall.SysProcAttr {
 	attributes := &syscall.SysProcAttr{
 		Setsid: true,
 		Cloneflags: unix.CLONE_PARENT | unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWUTS |
-			unix.CLONE_NEWIPC | unix.CLONE_NEWNET | unix.CLONE_NEWCGROUP,
+			unix.CLONE_NEWIPC | unix.CLONE_NEWNET,
 	}
 	if launch.IDCount == 0 {
 		attributes.Cloneflags &^= unix.CLONE_NEWUSER
