@@ -449,6 +449,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [signals-4](bugs/signals-4.md) | a retyped line loses non-ASCII text after a Tab |  |
 | [slow-stop](bugs/slow-stop.md) | a stopping proxy stays ready |  |
 | [spec-14](bugs/spec-14.md) | the agent's unit refuses Landlock |  |
+| [spec-15](bugs/spec-15.md) | a script guessed sshd's rules for a login | spec-16 |
 | [spec-1](bugs/spec-1.md) | a checkpoint could refer to index rows that a power loss had undone |  |
 | [spec-13](bugs/spec-13.md) | a gateway's 404 was reported as a loss |  |
 | [spec-18](bugs/spec-18.md) | a truncated bbolt file turned saving off |  |

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +16,10 @@ import (
 
 const sshRefusal = "Permission denied"
 
-var sshLoginChecks = map[string]func(visitor){"earlier login": checkEarlierLoginRemains, "settings": checkLoginSurvivesNewSettings, "key": checkAddedKey, "password": checkChangedPassword}
+var sshLoginChecks = map[string]func(visitor){
+	"earlier login": checkEarlierLoginRemains, "settings": checkLoginSurvivesNewSettings, "key": checkAddedKey, "password": checkChangedPassword,
+	"rules of sshd": checkRulesOfServer,
+}
 
 func TestVisitLogsInWithItsOwnCredentials(t *testing.T) {
 	t.Parallel()
@@ -50,6 +54,40 @@ func checkAddedKey(v visitor) {
 
 	v.withSource(1).openClient().expectLine(addKey, "added")
 	expectEqual(v.t, runWithKey(v.withSource(1), "id -un"), "root")
+}
+
+// The expected replies are those of Debian 12's sshd.
+func checkRulesOfServer(v visitor) {
+	testenv.RequireRoot(v.t) // for a second user id
+	keyPath := filepath.Join(v.t.TempDir(), "key")
+	expectEqual(v.t, runCommand(v.newCommand("ssh-keygen", "-q", "-trsa", "-N", "", "-f", keyPath), ""), "")
+	publicKey, err := os.ReadFile(keyPath + ".pub")
+	testenv.RequireNoError(v.t, err)
+	eve := v.withLogin("eve", "created")
+	runWithKey := func() string {
+		return runCommand(eve.newCommand("ssh", slices.Concat([]string{"-oLogLevel=INFO"}, eve.listSSHOptions(), []string{"-oBatchMode=yes", "-oIdentitiesOnly=yes", "-i", keyPath, "target", "id -un"})...), "")
+	}
+	v.expectOnce("useradd -m eve; echo eve:created | chpasswd; mkdir ~eve/.ssh; echo 'from=\""+v.source.String()+"\" "+strings.TrimSpace(string(publicKey))+"' >~eve/.ssh/authorized_keys2", "")
+	expectContains(v.t, runWithKey()+"$", "eve$")
+
+	v.expectOnce("chmod 777 ~eve/.ssh", "")
+	expectContains(v.t, runWithKey(), sshRefusal)
+	eve.expectOnce("id -un", "eve")
+
+	v.expectOnce("chmod 755 ~eve/.ssh; chage -E 1 eve", "")
+	reply := runWithKey()
+	expectContains(v.t, reply, "Your account has expired; please contact your system administrator.")
+	expectContains(v.t, reply, "Connection closed by")
+	if reply := eve.runOnce("echo entered"); strings.Contains(reply, "entered") {
+		v.t.Errorf("the password of an expired account gives %q", reply)
+	}
+
+	v.expectOnce("chage -E -1 eve; echo DenyUsers eve >>/etc/ssh/sshd_config", "")
+	eve.expectOnce("id -un", "eve")
+	v.expectOnce("systemctl restart ssh", "")
+	expectContains(v.t, eve.runOnce("id -un"), sshRefusal)
+	expectContains(v.t, runWithKey(), sshRefusal)
+	v.expectOnce("id -un", "root")
 }
 
 func checkEarlierLoginRemains(v visitor) {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"log/slog"
 	"regexp"
 	"strings"
 	"time"
 
+	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/decoy/sandbox/layout"
 	"decoysplice/internal/protocol"
 )
@@ -36,8 +38,16 @@ func (s *sandboxSlot) ReadAccount(openContext context.Context, binding protocol.
 	if server.accountScript == "" {
 		return protocol.StoredAccount{}, nil
 	}
+	if query.Login != nil {
+		verdict, err := s.checkLogin(ctx, binding, query)
+		if err != nil && openContext.Err() == nil && s.Probe(openContext) == nil {
+			slog.Debug("the credential alone decides a login, because sshd cannot run", "error", err)
+			err = nil
+		}
+		return protocol.StoredAccount{Verdict: verdict}, err
+	}
 	output, err := s.runLoginScript(ctx, server, server.accountScript, "LOGIN_USER="+query.User, "INITIAL_HASH="+layout.DerivePasswordHash(binding),
-		"SOURCE="+binding.Source.Addr().String(), "PASSWORD_HEX="+hex.EncodeToString(query.Password), fmt.Sprint("NEEDS_KEYS=", query.NeedsKeys),
+		"SOURCE="+binding.Source.Addr().Unmap().String(), "PASSWORD_HEX="+hex.EncodeToString(query.Password), fmt.Sprint("NEEDS_KEYS=", query.NeedsKeys),
 		fmt.Sprint("HAS_EXISTED=", query.User == server.defaultLogin || s.hasLoggedIn(query.User)))
 	if err != nil && ctx.Err() == nil && server.clientScript != "" && !unavailableServer.MatchString(err.Error()) && s.Probe(ctx) == nil {
 		// The visit has removed every account that can read the others, so the persona's are unlikely to remain.
@@ -46,11 +56,17 @@ func (s *sandboxSlot) ReadAccount(openContext context.Context, binding protocol.
 	if err != nil && server.clientScript == "" && openContext.Err() == nil && s.Probe(openContext) == nil {
 		return protocol.StoredAccount{ScriptError: err.Error()}, nil
 	}
-	firstLine, rest, _ := strings.Cut(string(output), "\n")
+	// With a single user id, sshd cannot separate its privileges.
+	account := protocol.StoredAccount{HasServer: server.daemon == &openSSHDaemon && sandbox.HasIDRanges()}
 	if query.NeedsKeys {
-		return protocol.StoredAccount{HomeDirectory: firstLine, AuthorizedKeys: rest}, err
+		for fields := strings.Split(string(output), "\x00"); len(fields) >= 2; fields = fields[2:] {
+			account.KeyFiles = append(account.KeyFiles, protocol.KeyFile{Path: fields[0], Content: fields[1]})
+		}
+		return account, err
 	}
-	return protocol.StoredAccount{PasswordHash: firstLine, IsPasswordValid: rest == "valid"}, err
+	hash, result, _ := strings.Cut(string(output), "\n")
+	account.PasswordHash, account.IsPasswordValid = hash, result == "valid"
+	return account, err
 }
 
 // ReadAccount implements decoy.AccountReader.

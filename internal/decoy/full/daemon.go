@@ -48,6 +48,8 @@ type daemon struct {
 	rebootScript string
 	// clientScript is set for a database. It defines run_sql for the other scripts.
 	clientScript string
+	// settingsScript defines functions for accountScript.
+	settingsScript string
 	// loginScript is optional. It creates the login LOGIN_USER, and is not run
 	// for defaultLogin.
 	loginScript  string
@@ -78,7 +80,8 @@ var (
 	}
 	openSSHDaemon = daemon{
 		debianPackage: "openssh-server", programPattern: "/usr/sbin/sshd", user: "root", port: 22,
-		startScript: "sshd-start.sh", bindScript: "sshd-bind.sh", accountScript: "sshd-account.sh", loginScript: "sshd-login.sh", defaultLogin: "root",
+		startScript: "sshd-start.sh", bindScript: "sshd-bind.sh", settingsScript: "sshd-settings.sh",
+		accountScript: "sshd-account.sh", loginScript: "sshd-login.sh", defaultLogin: "root",
 		stopScript: "sshd-stop.sh", resumeScript: "sshd-bind.sh",
 	}
 	// The sinkhole listens on port 25 of every sandbox.
@@ -148,7 +151,7 @@ func generateLoginKey() (authorizedKey, privateKey []byte, err error) {
 
 // buildCommand returns the command that runs the embedded script scriptName.
 func (d *installedDaemon) buildCommand(scriptName string, variables ...string) sandbox.Command {
-	return sandbox.Command{Script: readScript(d.clientScript) + readScript(scriptName), Environment: slices.Concat(d.environment, variables), User: d.user}
+	return sandbox.Command{Script: readScript(d.clientScript) + readScript(d.settingsScript) + readScript(scriptName), Environment: slices.Concat(d.environment, variables), User: d.user}
 }
 
 func readScript(name string) string {

@@ -43,6 +43,9 @@ type authenticator struct {
 	handleResponse func(*wire.Reader) error
 	// storedKeys is read at the first key.
 	storedKeys *protocol.StoredAccount
+	// verdict is that on the latest valid credential. verdictKey is set if that was a public key.
+	verdict    protocol.LoginVerdict
+	verdictKey []byte
 	// debugTexts are sent after a successful login.
 	debugTexts []string
 }
@@ -177,8 +180,11 @@ func (a *authenticator) checkPassword(method, password string) bool {
 		isValid = protocol.TryPersonaPassword(a.host, protocolName, a.user, password)
 	}
 	isValid = isValid && a.service == connectionService
-	a.host.Record(event.Login{Method: method, User: a.sentUser, Credential: password, Success: isValid})
-	return isValid
+	if isValid {
+		a.verdict, a.verdictKey = a.askServer(stored, protocol.LoginQuery{Method: protocol.LoginByPassword}), nil
+	}
+	a.host.Record(event.Login{Method: method, User: a.sentUser, Credential: password, Success: isValid && a.verdict.Account == protocol.AccountAccepted})
+	return isValid && a.verdict.Account != protocol.AccountRefused
 }
 
 // handleInteractive follows sshd with PAM, which asks for the password and, if
@@ -233,6 +239,9 @@ func (a *authenticator) sendFailure(method string, phase persona.Phase) error {
 }
 
 func (a *authenticator) sendSuccess() error {
+	if a.verdict.Account == protocol.AccountDenied {
+		return a.sendDenial()
+	}
 	if err := a.recordSecret(loggedSecret{LoginPacketCount: a.input.PacketCount}); err != nil {
 		return err
 	}

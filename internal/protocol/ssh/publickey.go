@@ -2,7 +2,6 @@ package ssh
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/base64"
 	"fmt"
 	"net/netip"
@@ -50,7 +49,7 @@ func (a *authenticator) handlePublicKey(method string, request []byte, fields *w
 	}
 	signedData := slices.Concat(wire.Buffer{}.AppendBytes(a.SessionID), wire.Buffer{wire.UserAuthRequest}, signedFields)
 	isValid := isAuthorized && verifySignature(key, algorithm, signedData, signature)
-	a.host.Record(event.Login{Method: methodPublicKey, User: a.sentUser, Credential: formatPublicKey(blob), Success: isValid})
+	a.host.Record(event.Login{Method: methodPublicKey, User: a.sentUser, Credential: formatPublicKey(blob), Success: isValid && a.verdict.Account == protocol.AccountAccepted})
 	if isValid {
 		a.keyOptions = options
 		return a.sendSuccess()
@@ -79,27 +78,48 @@ func (a *authenticator) authorizeKey(blob []byte) (options keyOptions, isAuthori
 	if a.storedKeys == nil {
 		a.storedKeys = new(protocol.QueryAccount(a.host, protocol.AccountQuery{User: a.user, NeedsKeys: true}))
 	}
-	if options, isAuthorized = a.findAuthorizedKey(a.storedKeys.AuthorizedKeys, blob); !isAuthorized {
-		options, isAuthorized = a.findAuthorizedKey(a.host.Persona().Services[protocolName]["authorized_keys."+a.user], blob)
+	textCount := len(a.debugTexts)
+	for _, file := range a.storedKeys.KeyFiles {
+		if options, isAuthorized = a.findAuthorizedKey(file, blob); isAuthorized {
+			break
+		}
 	}
-	return options, isAuthorized && a.service == connectionService
+	if isAuthorized && a.getKeyVerdict(blob, blob).IsKeyRefused {
+		isAuthorized, a.debugTexts = false, a.debugTexts[:textCount]
+	}
+	if !isAuthorized {
+		options, isAuthorized = a.findAuthorizedKey(a.getPersonaKeyFile(), blob)
+	}
+	return options, isAuthorized && a.service == connectionService && a.getKeyVerdict(blob, nil).Account != protocol.AccountRefused
 }
 
-// findAuthorizedKey returns the options of the first line that admits the key.
-// Like sshd, it reports each line with that key or with bad options to the client after the login.
-func (a *authenticator) findAuthorizedKey(authorizedKeys string, blob []byte) (_ keyOptions, found bool) {
+// getKeyVerdict asks once for a key's query and its signed request.
+func (a *authenticator) getKeyVerdict(blob, visitKey []byte) protocol.LoginVerdict {
+	if !bytes.Equal(a.verdictKey, blob) {
+		a.verdict, a.verdictKey = a.askServer(*a.storedKeys, protocol.LoginQuery{Method: protocol.LoginByKey, VisitKey: visitKey}), bytes.Clone(blob)
+	}
+	return a.verdict
+}
+
+func (a *authenticator) getPersonaKeyFile() protocol.KeyFile {
 	homeDirectory := "/home/" + a.user
 	if a.user == "root" {
 		homeDirectory = "/root"
 	}
-	for index, line := range strings.Split(authorizedKeys, "\n") {
+	return protocol.KeyFile{Path: homeDirectory + "/.ssh/authorized_keys", Content: a.host.Persona().Services[protocolName]["authorized_keys."+a.user]}
+}
+
+// findAuthorizedKey returns the options of the first line that admits the key.
+// Like sshd, it reports each line with that key or with bad options to the client after the login.
+func (a *authenticator) findAuthorizedKey(file protocol.KeyFile, blob []byte) (_ keyOptions, found bool) {
+	for index, line := range strings.Split(file.Content, "\n") {
 		key, _, texts, _, err := xssh.ParseAuthorizedKey([]byte(line))
 		options, optionErr := parseKeyOptions(texts)
 		if err != nil || optionErr == nil && !bytes.Equal(key.Marshal(), blob) {
 			continue
 		}
 		source, _ := netip.ParseAddrPort(a.conn.RemoteAddr().String())
-		location := fmt.Sprintf("%.256s/.ssh/authorized_keys:%d: ", cmp.Or(a.storedKeys.HomeDirectory, homeDirectory), index+1)
+		location := fmt.Sprintf("%.256s:%d: ", file.Path, index+1)
 		switch refusal := options.describeRefusal(source.Addr().Unmap(), a.requestTime); {
 		case optionErr != nil:
 			a.addDebugText(location + "bad key options: " + optionErr.Error())

@@ -205,11 +205,11 @@ func TestFollowerTakesVolatileContentAndFindsDifferences(t *testing.T) {
 func TestLaterLoginHasAccountsLoginRecordsAndKeys(t *testing.T) {
 	first := openEmulatorLogin(t, "alice")
 	first.StartTerminal("xterm", 80)
-	first.TypeLine("mkdir .ssh; echo ssh-ed25519 AAAA > .ssh/authorized_keys")
+	first.TypeLine("mkdir .ssh; echo ssh-ed25519 AAAA > .ssh/authorized_keys2; echo ssh-ed25519 BBBB > .ssh/authorized_keys; chmod 666 .ssh/authorized_keys")
 	second := openEmulatorLogin(t, "bob", first.hangUp()...)
 	var stored protocol.StoredAccount
 	testenv.RequireNoError(t, json.Unmarshal([]byte(second.request(shell.NewAccountQuery(protocol.AccountQuery{User: "alice", NeedsKeys: true}))), &stored))
-	if expected := (protocol.StoredAccount{HomeDirectory: "/home/alice", AuthorizedKeys: "ssh-ed25519 AAAA\n"}); stored != expected || len(second.conn.deltas) > 0 {
+	if expected := []protocol.KeyFile{{Path: "/home/alice/.ssh/authorized_keys2", Content: "ssh-ed25519 AAAA\n"}}; !slices.Equal(stored.KeyFiles, expected) || len(second.conn.deltas) > 0 {
 		t.Errorf("the account is %+v after %d deltas, expected %+v and none", stored, len(second.conn.deltas), expected)
 	}
 	second.expectOutput("id -u; ls -l /home | awk '{print $3, $9}' | tail -n 2", "1001\nalice alice\nbob bob\n")

@@ -4,9 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"os"
 
-	"decoysplice/internal/decoy/emulator/shell/text"
 	"decoysplice/internal/decoy/statedelta"
 	"decoysplice/internal/protocol"
 	"decoysplice/internal/protocol/shell"
@@ -89,21 +87,15 @@ func (s *session) waitForSleeps() {
 
 // answerAccountQuery needs to know only keys, since no supported command changes a password.
 func (s *session) answerAccountQuery(input protocol.Message) protocol.Message {
-	const keysSizeLimit = 128 << 10 // It keeps the answer within one message, also after its escaping.
 	var query protocol.AccountQuery
 	var stored protocol.StoredAccount
 	_ = json.Unmarshal(input.Data, &query) // A malformed query names no account.
-	if account, exists := s.system.FindAccount(query.User); exists && query.NeedsKeys {
+	if query.NeedsKeys {
 		s.system.RunSilently(func() {
-			s.system.FileSystem.RunUnrecorded(func() {
-				if file, err := s.system.FileSystem.Open(nil, text.New(account.Home+"/.ssh/authorized_keys"), os.O_RDONLY, 0); err == nil {
-					keys, _ := file.ReadAt(0, keysSizeLimit) // A directory has no keys.
-					stored = protocol.StoredAccount{HomeDirectory: account.Home, AuthorizedKeys: keys.Data}
-				}
-			})
+			s.system.FileSystem.RunUnrecorded(func() { stored.KeyFiles = s.listKeyFiles(query.User) })
 		})
 	}
-	answer, _ := json.Marshal(stored) // It has only strings and a Boolean.
+	answer, _ := json.Marshal(stored) // It has only strings and Booleans.
 	return protocol.Message{Kind: shell.KindAccountQuery, Data: answer}
 }
 

@@ -1,9 +1,14 @@
 if $NEEDS_KEYS; then
-	while IFS=: read -r name _ _ _ _ home _; do
-		if [[ $name == "$LOGIN_USER" && -f $home/.ssh/authorized_keys ]]; then
-			printf '%s\n' "$home" "$(<"$home/.ssh/authorized_keys")"
-			break
-		fi
+	read_settings || settings='authorizedkeysfile .ssh/authorized_keys .ssh/authorized_keys2'
+	read -ra patterns < <(read_setting authorizedkeysfile)
+	while IFS=: read -r name _ id _ _ home _; do
+		[[ $name == "$LOGIN_USER" ]] || continue
+		for path in "${patterns[@]}"; do
+			path=${path//'%h'/"$home"} path=${path//'%u'/"$name"} path=${path//'%U'/"$id"} path=${path/#'~/'/"$home/"}
+			[[ $path == /* ]] || path=$home/$path
+			[[ ! -f $path ]] || printf '%s\0' "$path" "$(<"$path")"
+		done
+		break
 	done </etc/passwd
 else
 	while IFS=: read -r name hash _; do

@@ -6,6 +6,6 @@ settings=$("$PROGRAM" -T)
 if [[ $settings != *'authorizedkeysfile /etc/ssh/authorized_keys'* || $settings != *'pubkeyauthentication yes'* ]]; then
 	kill "$(</run/sshd.pid)"
 	while [[ -e /run/sshd.pid ]]; do sleep 0.002; done
-	env --ignore-environment PATH="$PATH" "$PROGRAM" -o 'AuthorizedKeysFile /etc/ssh/authorized_keys .ssh/authorized_keys' -o 'PubkeyAuthentication yes'
+	env --ignore-environment PATH="$PATH" "$PROGRAM" -o 'AuthorizedKeysFile /etc/ssh/authorized_keys .ssh/authorized_keys .ssh/authorized_keys2' -o 'PubkeyAuthentication yes'
 	until [[ -s /run/sshd.pid ]]; do sleep 0.002; done
 fi

@@ -1,5 +1,5 @@
 printf %s "$AUTHORIZED_KEY" >/etc/ssh/authorized_keys
-printf '%s\n' 'AuthorizedKeysFile /etc/ssh/authorized_keys .ssh/authorized_keys' 'PrintLastLog no' >/etc/ssh/sshd_config.d/keys.conf
+printf '%s\n' 'AuthorizedKeysFile /etc/ssh/authorized_keys .ssh/authorized_keys .ssh/authorized_keys2' 'PrintLastLog no' >/etc/ssh/sshd_config.d/keys.conf
 # These modules need the host's audit system, keyrings, resource limits and logind.
 sed -i -E '/pam_(loginuid|keyinit|limits|systemd)\.so/d' /etc/pam.d/{sshd,common-session}
 # pam_systemd would set these.

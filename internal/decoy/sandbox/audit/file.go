@@ -33,7 +33,7 @@ const (
 )
 
 // ignoredPath matches what logins and the slots' own servers write.
-var ignoredPath = regexp.MustCompile(`^/(run/utmp|var/log/(wtmp|lastlog|postgresql/.*\.log)|var/spool/postfix/.*|` +
+var ignoredPath = regexp.MustCompile(`^/(run/(utmp|motd\.dynamic(\.new)?)|var/log/(wtmp|lastlog|postgresql/.*\.log)|var/spool/postfix/.*|` +
 	`var/lib/postgresql/\d+/main/((base|global|pg_\w+)/.*|postmaster.pid)|var/lib/mysql/((ib|aria_log|ddl_recovery)[^/]*|.*\.(ibd|frm|opt|M[AY][DI])))$`)
 
 // fileVersion is a file whose content has been read, unless change has an Omission.

@@ -22,6 +22,7 @@ const (
 	UserAuthRequest      = 50
 	UserAuthFailure      = 51
 	UserAuthSuccess      = 52
+	UserAuthBanner       = 53
 	UserAuthKeyOK        = 60
 	UserAuthInfoRequest  = 60
 	UserAuthInfoResponse = 61

@@ -1,0 +1,29 @@
+# sshd reads its settings when it starts. Until a restart follows a change, it has those of the package.
+select_settings() {
+	local marker=/run/systemd/session file
+	for file in /run/sshd.pid /run/systemd/units/ssh.service; do
+		[[ ! $file -nt $marker ]] || marker=$file
+	done
+	settings_path=/etc/ssh/sshd_config
+	for file in /etc/ssh/sshd_config /etc/ssh/sshd_config.d/*.conf; do
+		[[ ! $file -nt $marker ]] || settings_path=
+	done
+	if [[ -z $settings_path ]]; then
+		# sshd closes its own copy of the descriptor.
+		exec 9< <(grep -v ^Include /usr/share/openssh/sshd_config)
+		settings_path=/proc/$$/fd/9
+	fi
+}
+
+# read_setting NAME prints the value that applies to this login.
+read_setting() {
+	local name value
+	while read -r name value; do
+		[[ $name != "$1" ]] || echo "$value"
+	done <<<"$settings"
+}
+
+read_settings() {
+	select_settings
+	settings=$(/usr/sbin/sshd -T -f "$settings_path" -C "user=${LOGIN_USER//,/?},addr=$SOURCE,host=$SOURCE")
+}
