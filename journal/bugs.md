@@ -33,6 +33,7 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 
 | Bug | Title | Also |
 |---|---|---|
+| [spec-19](bugs/spec-19.md) | the overlay cannot rename a directory of the image |  |
 | [access-1](bugs/access-1.md) | erased controllers accept a revoked operator until a node polls |  |
 | [analysis-3](bugs/analysis-3.md) | a crash and a rotation duplicated Cowrie events |  |
 | [bounds-6](bugs/bounds-6.md) | the log names another command than the up arrow ran |  |
@@ -376,6 +377,10 @@ All three runs of 3f4792a miss the limit of 5 ms at p99. The whole peak was not 
 | [protocols-10](bugs/protocols-10.md) | a failover rewrites a versioned table's history |  |
 | [protocols-12](bugs/protocols-12.md) | the SMTP emulator judged some messages differently from Postfix |  |
 | [public-3](bugs/public-3.md) | `cowrie.session.file_download` lacks `url` |  |
+| [public-1](bugs/public-1.md) | a write to /sys shows a read-only mount |  |
+| [public-2](bugs/public-2.md) | a default lab shows its host's kernel |  |
+| [public-5](bugs/public-5.md) | a generic reply has the decoy's link address |  |
+| [public-6](bugs/public-6.md) | eth0 has carried no packet |  |
 | [quorum-1](bugs/quorum-1.md) | a crash of the only agent gave the latest visits a fresh machine |  |
 | [quorum-2](bugs/quorum-2.md) | an erased owner and the empty third outvoted a visit's record |  |
 | [quorum-3](bugs/quorum-3.md) | with two agents, the loss of one and of the witness stops every visit |  |

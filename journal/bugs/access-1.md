@@ -9,5 +9,7 @@ For about a second, the revoked key could read the settings, and make a change t
 - **Fix:** a controller that starts without data holds each call of an operator or analyst until all nodes have registered, or for 2.5 s, in which every running node polls. It then checks the certificate again. A node also refuses settings of new controllers if it knows one of their authors as revoked, and `status` shows that.
 - **Still open:** while every node that has the revocation is down or cut off, the controllers accept the key. No such node applies its changes.
 - **Why no fix is possible there:** the controllers' files, disks and messages then equal those of a first start, at which that key is valid. Refusing all calls until a node answers would not help, since a new node knows no revocation either.
+- **Short-lived certificates, rejected:** they bound the age of a usable key, and do not close the case: a key that was revoked within its lifetime is still accepted. Renewal needs `ca.key`, which is kept offline. If controllers renewed certificates instead, erased ones would renew the revoked key too, for the same reason that they accept it. A lifetime of days would also lock out an honest operator during the very recovery in which this occurs. Certificates already end after two years.
+- **What an operator can do:** `config apply` resends `pki/revoked.json`, so it should be the first call after an erasure or a restore.
 - **Cost:** the first calls after a first start or an erasure take up to 2.5 s longer if a node is down.
 - **Tests:** `TestErasedControllersRefuseARevokedOperatorBeforeTheFirstPoll`, `TestNodeRefusesSettingsOfAnAuthorThatItKnowsAsRevoked`. `TestRestoreDiscardsTheChangesOfARevokedOperator` expects the open case.

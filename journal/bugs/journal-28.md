@@ -9,5 +9,7 @@ Fixed for reused slots, and open for the counters of a shared kernel.
 - **Cause:** a reset kept the server process, and tmpfs never reuses an inode number.
 - **Fix:** no server is reused, which also covers its freed heap. A shell's reset advances each inode counter by a fixed stride, and a slot that has passed it is destroyed.
 - **Cost:** each speculative MySQL follower starts a server, about 100 ms of CPU. A follower that creates over 50 files is not reused. Nothing is refused or closed.
-- **Open:** `ss -s` reads `/proc/net/sockstat`, whose `alloc`, `orphan` and `mem` Linux keeps for the whole machine. `/proc/net` is a directory of each process, so no mount covers it. `/proc/vmstat` and the like are shared too. A whole machine has its own kernel.
-- **Test:** `TestNothingPassesToTheNextSessionOfMariaDB`, `TestInodeNumbersDoNotCountTheFilesOfAnEarlierSession`, `TestKnownIssueOfSocketCountersThatIncludeOtherSlots`.
+- **Second fix:** `/proc/net/sockstat`, which `ss -s` reads, has only the slot's sockets. [public-6](public-6.md) explains how it is covered.
+- **Open:** `/proc/self/net/sockstat`, `/proc/vmstat`, `/proc/interrupts` and the like.
+- **Why no complete fix is possible:** each process has its own `net` directory, which appears with it, so no mount can cover them all. The global files could be imitated one by one, but the kernel also shows its other users without a file: by the numbers of new pipes and sockets, and by timing. Only a kernel for each visit removes that, and a whole machine has one.
+- **Test:** `TestNothingPassesToTheNextSessionOfMariaDB`, `TestInodeNumbersDoNotCountTheFilesOfAnEarlierSession`, `TestRootOnlySocketCountersExcludeOtherSlots`, `TestKnownIssueOfKernelCountersThatIncludeOtherSlots`.

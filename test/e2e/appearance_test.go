@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"regexp"
+	"strconv"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/lab"
 )
 
@@ -25,5 +27,29 @@ func TestSlotLooksLikeAServer(t *testing.T) {
 				t.Errorf("%s printed %q, expected a match of %s", command, output, pattern)
 			}
 		}
+	})
+}
+
+func TestEmulatorAndSlotAgreeOnTheKernelAndTheTraffic(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	runWithEachServer(t, lab.Options{CheapCounts: map[string]int{"ssh": 3}}, func(t *testing.T, c *cluster) {
+		run := c.takeTarget(t, "ssh").openExecSession()
+		readSentCount := func() (count int) {
+			output := run("ifconfig eth0")
+			if match := regexp.MustCompile(`TX packets (\d{4,})  bytes \d{6,} \(\d+\.\d [KMG]iB\)`).FindStringSubmatch(output); match != nil {
+				count, _ = strconv.Atoi(match[1])
+			} else {
+				t.Errorf("ifconfig printed %q, expected the traffic of a long uptime", output)
+			}
+			return count
+		}
+		release, emulatedCount := run("uname -r"), readSentCount()
+		expectEqual(t, run("factor 91"), "91: 7 13")
+		expectEqual(t, run("uname -r; ls /boot/vmlinuz-*"), release+"\n/boot/vmlinuz-"+release)
+		if count := readSentCount(); count < emulatedCount || count > emulatedCount+1000 {
+			t.Errorf("the slot has sent %d packets, and the emulator %d", count, emulatedCount)
+		}
+		expectEqual(t, c.takeTarget(t, "ssh").openExecSession()("{ echo x > /sys/probe; } 2>&1 | cut -d: -f3-"), "/sys/probe: Permission denied")
 	})
 }

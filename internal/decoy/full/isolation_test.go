@@ -206,7 +206,7 @@ func TestRootlessMachinePassesTheSameTests(t *testing.T) {
 	for name, innerID := range map[string]int{"mapped to root": 0, "mapped to itself": hostID} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if output, err := runTestsAsUser(t, hostID, innerID, cacheDirectory, "-test.skip=^TestRootless|^TestReal|^TestBusySlot|^TestFilesAreRecorded|^TestBuffers|^TestCgroup|^TestRootOnly|^TestKnownIssue"); err != nil {
+			if output, err := runTestsAsUser(t, hostID, innerID, cacheDirectory, "-test.skip=^TestRootless|^TestReal|^TestBusySlot|^TestFilesAreRecorded|^TestBuffers|^TestCgroup|^TestRootOnly|^TestReportsNameTheInput|^TestJobOfAShellKeeps|^TestKnownIssue"); err != nil {
 				t.Errorf("%v:\n%s", err, output)
 			}
 		})

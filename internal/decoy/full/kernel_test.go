@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"decoysplice/internal/base/testenv"
 	"decoysplice/internal/decoy/sandbox"
 	"decoysplice/internal/protocol"
 )
@@ -21,10 +22,25 @@ func TestSlotShowsTheKernelOfItsPersona(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOfSocketCountersThatIncludeOtherSlots(t *testing.T) {
+// The banner's form is that of Debian 12's kernel.
+func TestSlotWithoutAPersonaShowsTheKernelOfItsImage(t *testing.T) {
+	client := logIn(t, startMachine(t, Options{}), "root")
+	client.expectOutput(`cd /boot; [[ $(file -b vmlinuz-$(uname -r)) == *"$(uname -v), "* && $(</proc/version) == *" $(uname -r) "*") $(uname -v)" ]]; echo $?`, "0\n")
+	expectMatch(t, client.runCommand("cat /proc/version"),
+		`^Linux version 6\.1\.\S+ \(debian-kernel@lists.debian.org\) \(gcc-12 \(Debian \S+\) 12\.2\.0, GNU ld \(GNU Binutils for Debian\) 2\.40\) #1 SMP `)
+}
+
+func TestRootOnlySocketCountersExcludeOtherSlots(t *testing.T) {
+	testenv.RequireRoot(t)
 	machine := startMachine(t, Options{})
 	logIn(t, machine, "root").runCommand(`perl -e 'socket $s[$_], 2, 1, 0 for 1 .. 1000; fork and exit; sleep 600' &>/dev/null`)
-	output := logIn(t, machine, "root").runCommand(`ss -s | awk '/^TCP:/ { print ($2 >= 1000 ? "shared" : "private") }'`)
+	expectMatch(t, logIn(t, machine, "root").runCommand("ss -s"), `(?m)^TCP: +\d \(estab 0, closed 0, orphaned 0, timewait 0\)$`)
+}
+
+func TestKnownIssueOfKernelCountersThatIncludeOtherSlots(t *testing.T) {
+	machine := startMachine(t, Options{})
+	logIn(t, machine, "root").runCommand(`perl -e 'socket $s[$_], 2, 1, 0 for 1 .. 1000; fork and exit; sleep 600' &>/dev/null`)
+	output := logIn(t, machine, "root").runCommand(`awk '/^TCP:/ { print ($9 >= 1000 ? "shared" : "private") }' /proc/self/net/sockstat`)
 	if strings.TrimSpace(output) != "shared" {
 		t.Errorf("the counter is %q; delete the known issue", output)
 	}

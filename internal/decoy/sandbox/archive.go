@@ -68,6 +68,7 @@ func (s *Sandbox) ShutDown(ctx context.Context, exitTimeout time.Duration) error
 // CompleteReboot follows the Bind of a sandbox that was restored from a Save after ShutDown.
 func (s *Sandbox) CompleteReboot(ctx context.Context, binding protocol.Binding) error {
 	s.startMonitoring()
+	binding.Kernel = s.selectKernel(binding)
 	if _, err := s.call(ctx, &control.CompleteReboot{BootRecords: layout.EncodeBootRecords(binding)}, 0); err != nil {
 		return err
 	}

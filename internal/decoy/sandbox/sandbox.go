@@ -4,6 +4,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 	"decoysplice/internal/decoy/sandbox/audit"
 	"decoysplice/internal/decoy/sandbox/cgroup"
 	"decoysplice/internal/decoy/sandbox/control"
+	"decoysplice/internal/decoy/sandbox/guest"
 	"decoysplice/internal/decoy/sandbox/intercept"
 	"decoysplice/internal/decoy/sandbox/layout"
 	"decoysplice/internal/decoy/sandbox/procfiles"
@@ -157,6 +159,9 @@ func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc, 
 	}()
 	boot := &control.Boot{Skeleton: s.options.Layout.ListSkeleton(), ListensForSSH: s.options.SSHBanner != "", Limits: s.options.Limits, SingleID: !HasIDRanges()}
 	boot.OwnsKernel = s.options.OwnsKernel
+	if boot.SingleID {
+		boot.Skeleton = append(boot.Skeleton, s.options.Layout.ListKernelFiles()...)
+	}
 	boot.Limits.ProcessCount += syntheticProcessLimit
 	for _, layer := range s.options.Layers {
 		boot.Layers = append(boot.Layers, layer.path)
@@ -169,6 +174,9 @@ func (s *Sandbox) boot(ctx context.Context, reportExit context.CancelCauseFunc, 
 	}
 	if err != nil {
 		return err
+	}
+	if mounts[guest.ProcFilesMount] != nil {
+		boot.Skeleton = append(boot.Skeleton, layout.ListNetworkFiles()...)
 	}
 	if archive != nil {
 		boot.IsRestored, boot.Skeleton, descriptors = true, removeArchivedFiles(boot.Skeleton), append(descriptors, int(archive.Fd()))
@@ -245,12 +253,10 @@ func (s *Sandbox) OpenNetworkNamespace() (*os.File, error) {
 // Close or Reset. Bind does not wait for the guest: a failure there ends the sandbox.
 func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 	s.source.Store(new(fairshare.GetSourceKey(binding.Source.Addr())))
-	if s.options.OwnsKernel {
-		binding.Kernel = nil // modprobe needs the real release
-	}
+	binding.Kernel = s.selectKernel(binding)
 	s.interceptor.SetKernel(hostmodel.GetKernel(binding))
 	s.interceptor.NoteHostname(binding.Hostname)
-	s.procFiles.Bind(binding)
+	s.procFiles.Bind(binding, s.hostID, s.options.Layout.GetFileTime(binding))
 	s.interceptor.Bind(binding)
 	addProcesses := func() { s.addSyntheticProcesses(hostmodel.NewHost(binding)) }
 	s.interceptor.SetHooks(intercept.Hooks{
@@ -280,6 +286,14 @@ func (s *Sandbox) Bind(binding protocol.Binding, prepareNetwork func()) error {
 		_ = unix.UtimesNanoAt(directory, ".", []unix.Timespec{fileTime, fileTime}, 0) // fails without root
 	})
 	return s.control.post(request)
+}
+
+// selectKernel prefers the persona's kernel to the image's. The result is nil for the real one.
+func (s *Sandbox) selectKernel(binding protocol.Binding) *protocol.Kernel {
+	if s.options.OwnsKernel {
+		return nil // modprobe needs the real release
+	}
+	return cmp.Or(binding.Kernel, s.options.Layout.GetKernel())
 }
 
 func (s *Sandbox) setHostname(ctx context.Context, name string) error {

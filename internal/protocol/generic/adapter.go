@@ -83,13 +83,16 @@ func (p *requestParser) ParseMessage(reader *bufio.Reader) (protocol.Message, er
 	return input, err
 }
 
-func (a *adapter) Connect(_ context.Context, socket net.Conn, _ protocol.Server) (protocol.Conn, error) {
-	current := a.newReplyScanner()
+func (a *adapter) Connect(_ context.Context, socket net.Conn, server protocol.Server) (protocol.Conn, error) {
+	current, addresses := a.newReplyScanner(), newLinkAddresses(socket, server.Binding)
 	conn := wire.NewConn(socket, protocol.Output, bufferSize, wire.ParserFunc(func(reader *bufio.Reader) (protocol.Message, error) {
 		output, ended, err := readPiece(reader, current, 1, new([]byte))
 		if ended {
 			output.Flags |= protocol.End
 			current = a.newReplyScanner()
+		}
+		if a.framing.Reply.Type != FrameLengthPrefix {
+			output = a.Rewrite(protocol.Output, output, addresses.replaceAddresses)
 		}
 		return output, err
 	}))

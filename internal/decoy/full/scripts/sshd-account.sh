@@ -1,6 +1,6 @@
 if $NEEDS_KEYS; then
-	read_settings || settings='authorizedkeysfile .ssh/authorized_keys .ssh/authorized_keys2'
-	read -ra patterns < <(read_setting authorizedkeysfile)
+	patterns=(.ssh/authorized_keys .ssh/authorized_keys2)
+	! read_settings || read -ra patterns < <(read_setting authorizedkeysfile)
 	while IFS=: read -r name _ id _ _ home _; do
 		[[ $name == "$LOGIN_USER" ]] || continue
 		for path in "${patterns[@]}"; do

@@ -7,5 +7,5 @@ select_settings
 exec perl -e 'alarm 5; socket(LISTENER, $ENV{SOURCE} =~ /:/ ? 10 : 2, 1, 0) && listen(LISTENER, 1) or die $!;
 	$| = 1; print unpack("x2n", getsockname LISTENER), "\n"; accept(CLIENT, LISTENER) or die $!;
 	$pid = fork and waitpid($pid, 0), exit !!$?; alarm 5; open STDIN, "<&CLIENT"; open STDOUT, ">&CLIENT"; exec @ARGV' \
-	/usr/sbin/sshd -i -e -f "$settings_path" -o PubkeyAuthentication=yes -o AuthenticationMethods=any -o MaxAuthTries=6 \
+	/usr/sbin/sshd -i -e -f "${settings_path:?}" -o PubkeyAuthentication=yes -o AuthenticationMethods=any -o MaxAuthTries=6 \
 	-o AuthorizedKeysCommandUser=root -o "AuthorizedKeysCommand=/usr/bin/echo $PROBE_KEY"

@@ -126,7 +126,7 @@ func (g *Group) addToHierarchy(p parent, pid int, limits Limits) error {
 	for _, controller := range p.controllers {
 		for _, limit := range listSettings(controller, p.version, limits) {
 			err := writeValue(directory, limit.name, limit.value)
-			if err != nil && !(limit.isOptional && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.EINVAL))) {
+			if isIgnored := limit.isOptional && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.EINVAL)); err != nil && !isIgnored {
 				return err
 			}
 		}

@@ -100,9 +100,10 @@ type File struct {
 
 // The synthetic files that have no namesake in /proc.
 const (
-	BootIDPath = ".boot_id"
-	SysPath    = ".sys"
-	EmptyPath  = ".empty"
+	BootIDPath      = ".boot_id"
+	SysPath         = ".sys"
+	EmptyPath       = ".empty"
+	NetworkLinkPath = ".net"
 )
 
 // DeviceMount names the mount for /dev in Boot.MountPoints.

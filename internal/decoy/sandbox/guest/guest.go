@@ -185,7 +185,7 @@ func (g *guest) boot(boot control.Boot, descriptors []int) (err error) {
 	if err := g.mountProc(boot); err != nil {
 		return err
 	}
-	if err := coverProcFiles(mounts); err != nil {
+	if err := g.coverProcFiles(mounts); err != nil {
 		return err
 	}
 	if err := enterRoot(boot); err != nil {

@@ -96,7 +96,7 @@ func (g *guest) buildRoot(boot control.Boot, mounts map[string]int, archive io.R
 			}
 		}
 	}
-	return g.mountSys()
+	return g.mountSys(mounts)
 }
 
 // mountOverlay makes a writable overlay of boot.Layers the working directory.
@@ -137,33 +137,6 @@ func (g *guest) mountOverlay(boot control.Boot, mounts map[string]int, archive i
 	return errors.Join(err, setQuota(2*boot.Limits.DiskBytes), g.restoreTree(archive, "upper"), overlay.mount(), setQuota(boot.Limits.DiskBytes), os.Chdir("root"))
 }
 
-// mountSys binds each entry of sysfs into a synthetic directory, because the owner
-// and the times of sysfs's own root are those of the host.
-func (g *guest) mountSys() error {
-	const source = "../sysfs/"
-	if err := (fileSystem{"sysfs", source, "sysfs", kernelMountFlags | unix.MS_RDONLY, ""}).mount(); err != nil {
-		return err
-	}
-	system, err := cloneTree(unix.AT_FDCWD, "sys/system") // the files of package hardware
-	if err != nil {
-		return err
-	}
-	defer unix.Close(system)
-	entries, err := os.ReadDir(source)
-	err = errors.Join(err, g.bindSynthetic(control.SysPath, "sys"))
-	for _, entry := range entries {
-		name := entry.Name()
-		mkdirErr := unix.Mkdirat(g.root.synthetic, control.SysPath+"/"+name, 0o755)
-		if !errors.Is(mkdirErr, unix.EEXIST) { // EEXIST means that the entry is synthetic too
-			err = errors.Join(err, mkdirErr, unix.Mount(source+name, "sys/"+name, "", unix.MS_BIND, ""))
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("mount /sys: %w", err)
-	}
-	return attachReadOnly(system, "sys/devices/system")
-}
-
 func (g *guest) bindSynthetic(source, target string) error {
 	tree, err := cloneTree(g.root.readOnlySynthetic, source)
 	if err != nil {
@@ -191,11 +164,19 @@ func mountDevices(mounts map[string]int) error {
 }
 
 func cloneTree(directory int, source string) (int, error) {
-	tree, err := unix.OpenTree(directory, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
+	tree, err := unix.OpenTree(directory, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE|getFollowFlag(directory))
 	if err != nil {
 		return -1, fmt.Errorf("clone mount of %s: %w", source, err)
 	}
 	return tree, nil
+}
+
+// getFollowFlag lets a synthetic symbolic link be cloned itself.
+func getFollowFlag(directory int) uint {
+	if directory == unix.AT_FDCWD {
+		return 0
+	}
+	return unix.AT_SYMLINK_NOFOLLOW
 }
 
 // attachTree covers target itself, even if that is a symbolic link.
@@ -233,7 +214,7 @@ func EnterEmptyRoot() error {
 	for _, system := range []fileSystem{
 		{"tmpfs", "/tmp", "tmpfs", kernelMountFlags, "mode=755"},
 		{"proc", "/tmp/proc", "proc", kernelMountFlags, "hidepid=invisible,gid=65534"},
-		{"sysfs", "/tmp/sys", "sysfs", kernelMountFlags | unix.MS_RDONLY, ""},
+		{"sysfs", "/tmp/sys", "sysfs", kernelMountFlags, ""},
 	} {
 		if err := system.mount(); err != nil {
 			return err

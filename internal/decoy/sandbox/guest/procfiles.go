@@ -3,34 +3,48 @@ package guest
 import (
 	"fmt"
 	"math/rand/v2"
-	"path"
 
 	"golang.org/x/sys/unix"
+
+	"decoysplice/internal/decoy/sandbox/control"
 )
 
 // ProcFilesMount names the mount of package procfiles in control.Boot.MountPoints.
 const ProcFilesMount = "procfiles"
 
-// coverProcFiles binds the files of package procfiles, if mounts has them, over
-// those in the new root's /proc. It must precede enterRoot.
-func coverProcFiles(mounts map[string]int) error {
-	const stagingDirectory = "/sys" // in the old root, which enterRoot hides
+// procFilesDirectory is in the old root, which enterRoot hides.
+const procFilesDirectory = "/sys"
+
+func stageProcFiles(mounts map[string]int) error {
 	tree, ok := mounts[ProcFilesMount]
 	if !ok {
 		return nil
 	}
-	if err := attachTree(tree, stagingDirectory); err != nil {
-		return err
+	return attachTree(tree, procFilesDirectory)
+}
+
+// bindProcFile covers target with an inode that no other sandbox has.
+func bindProcFile(name, target string) error {
+	if err := unix.Mount(fmt.Sprintf("%s/%s.%x", procFilesDirectory, name, rand.Uint64()), target, "", unix.MS_BIND, ""); err != nil {
+		return fmt.Errorf("cover %s: %w", target, err)
 	}
-	suffix := fmt.Sprintf(".%x", rand.Uint64())
+	return nil
+}
+
+// coverProcFiles binds the files of package procfiles, if mounts has them, over
+// those in the new root's /proc. It must precede enterRoot.
+func (g *guest) coverProcFiles(mounts map[string]int) error {
+	if _, ok := mounts[ProcFilesMount]; !ok {
+		return nil
+	}
 	for _, file := range [][2]string{
 		{"loadavg", "proc/loadavg"}, {"meminfo", "proc/meminfo"}, {"stat", "proc/stat"}, {"uptime", "proc/uptime"}, {"uuid", "proc/sys/kernel/random/uuid"},
 		{"banner", "proc/version"}, {"osrelease", "proc/sys/kernel/osrelease"}, {"version", "proc/sys/kernel/version"},
+		{"dev", "proc/1/net/dev"}, {"sockstat", "proc/1/net/sockstat"},
 	} {
-		name, target := file[0], file[1]
-		if err := unix.Mount(path.Join(stagingDirectory, name+suffix), target, "", unix.MS_BIND, ""); err != nil {
-			return fmt.Errorf("cover %s: %w", target, err)
+		if err := bindProcFile(file[0], file[1]); err != nil {
+			return err
 		}
 	}
-	return nil
+	return g.bindSynthetic(control.NetworkLinkPath, "proc/net")
 }

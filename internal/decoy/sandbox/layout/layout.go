@@ -61,6 +61,7 @@ var symlinks = [][2]string{
 type Layout struct {
 	passwd, group, shadow, groupShadow, bashrc, profile string
 	hostKeyComment                                      string
+	kernel                                              *protocol.Kernel
 	installTime                                         time.Time
 }
 
@@ -70,7 +71,7 @@ func New(image fs.FS) (*Layout, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the slot image: %w", err)
 	}
-	l := &Layout{installTime: status.ModTime(), hostKeyComment: readHostKeyComment(image)}
+	l := &Layout{installTime: status.ModTime(), hostKeyComment: readHostKeyComment(image), kernel: readKernel(image)}
 	for path, field := range map[string]*string{
 		"etc/passwd-": &l.passwd, "etc/group-": &l.group, "etc/shadow-": &l.shadow, "etc/gshadow-": &l.groupShadow,
 		"usr/share/base-files/dot.bashrc": &l.bashrc, "usr/share/base-files/dot.profile": &l.profile,

@@ -20,7 +20,7 @@ import (
 const (
 	// firstFileNode is the lowest node id of fileNames[0]. The ids of one file differ by multiples of len(fileNames).
 	firstFileNode = fuse.FUSE_ROOT_ID + 1
-	// cacheTimeout keeps path lookups in the kernel. Names and attributes never change.
+	// cacheTimeout keeps path lookups in the kernel. Names, and the attributes of files, never change.
 	cacheTimeout = 365 * 24 * time.Hour
 	// snapshotCountLimit bounds the memory that sandboxes can hold with open files.
 	snapshotCountLimit = 4096
@@ -50,11 +50,11 @@ func Mount(directory string) error {
 		return fmt.Errorf("open /dev/fuse: %w", err)
 	}
 	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other,max_read=16384", device)
-	if err := unix.Mount("proc", directory, "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, options); err != nil {
+	if err := unix.Mount("proc", directory, "fuse", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, options); err != nil {
 		unix.Close(device)
 		return fmt.Errorf("mount a FUSE file system on %s: %w", directory, err)
 	}
-	server, err := fuse.NewServer(files, fmt.Sprint("/dev/fd/", device), &fuse.MountOptions{DisableXAttrs: true, MaxWrite: 16384})
+	server, err := fuse.NewServer(files, fmt.Sprint("/dev/fd/", device), &fuse.MountOptions{DisableXAttrs: true, DisableReadDirPlus: true, MaxWrite: 16384})
 	if err != nil {
 		return fmt.Errorf("start the FUSE server: %w", err)
 	}
@@ -84,8 +84,13 @@ func describeNode(node uint64) fuse.Attr {
 
 // Lookup ignores a suffix after a dot. Each sandbox uses its own, and so gets inodes
 // whose locks and inotify events reach no other.
-func (f *fileSystem) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	name, _, _ = strings.Cut(name, ".")
+func (f *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if isDirectory(in.NodeId) {
+		return f.lookUpMountPoint(in, name, out)
+	}
+	if name, _, _ = strings.Cut(name, "."); name == sysName {
+		return f.addDirectory(sysRootBit, in.Pid, out)
+	}
 	index := slices.Index(fileNames, name)
 	if index < 0 {
 		return fuse.ENOENT
@@ -98,6 +103,10 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, ou
 }
 
 func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if isDirectory(in.NodeId) { // Its times change with each binding.
+		out.Attr = f.describeDirectory(in.Pid)
+		return fuse.OK
+	}
 	out.Attr = describeNode(in.NodeId)
 	out.SetTimeout(cacheTimeout)
 	return fuse.OK
@@ -109,7 +118,10 @@ func (f *fileSystem) StatFs(<-chan struct{}, *fuse.InHeader, *fuse.StatfsOut) fu
 }
 
 // Open bypasses the page cache, which all sandboxes share.
-func (f *fileSystem) Open(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if in.Flags&unix.O_ACCMODE != unix.O_RDONLY {
+		return fuse.EACCES
+	}
 	out.Fh, out.OpenFlags = f.lastHandle.Add(1), fuse.FOPEN_DIRECT_IO|fuse.FOPEN_NOFLUSH
 	return fuse.OK
 }

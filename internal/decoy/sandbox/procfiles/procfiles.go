@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"decoysplice/internal/decoy/hostmodel"
 	"decoysplice/internal/protocol"
 )
@@ -22,6 +24,9 @@ type view struct {
 	kernel    protocol.Kernel
 	seed      uint64
 	uuidCount atomic.Uint64
+	// root and fileTime are the owner and the time of /sys.
+	root     fuse.Owner
+	fileTime time.Time
 }
 
 // views maps the target of /proc/PID/ns/user to a *view.
@@ -37,10 +42,11 @@ func Register(pid int) (Registration, error) {
 }
 
 // Bind makes the sandbox's files show the host and the UUIDs of binding.
-func (r Registration) Bind(binding protocol.Binding) {
+func (r Registration) Bind(binding protocol.Binding, rootHostID int, fileTime time.Time) {
 	host := hostmodel.NewHost(binding)
 	host.BootTime = cmp.Or(host.BootTime, time.Now())
-	views.Store(r.userNamespace, &view{host: host, kernel: hostmodel.GetKernel(binding), seed: binding.Seed})
+	root := fuse.Owner{Uid: uint32(rootHostID), Gid: uint32(rootHostID)}
+	views.Store(r.userNamespace, &view{host: host, kernel: hostmodel.GetKernel(binding), seed: binding.Seed, root: root, fileTime: time.Unix(fileTime.Unix(), 0)})
 }
 
 // Close must precede the exit of the sandbox, after which the kernel reuses the name of its namespace.
@@ -56,7 +62,7 @@ func (f *fileSystem) findView(pid int) *view {
 }
 
 // fileNames lists the files of the mount. Package guest has their paths below /proc.
-var fileNames = []string{"loadavg", "meminfo", "stat", "uptime", "uuid", "banner", "osrelease", "version"}
+var fileNames = []string{"loadavg", "meminfo", "stat", "uptime", "uuid", "banner", "osrelease", "version", "dev", "sockstat"}
 
 // formatFile returns the contents of the file called name for the process pid.
 func (f *fileSystem) formatFile(name string, pid int) string {
@@ -72,6 +78,10 @@ func (f *fileSystem) formatFile(name string, pid int) string {
 	case "uptime":
 		uptime := now.Sub(v.host.BootTime).Seconds()
 		return fmt.Sprintf("%.2f %.2f\n", uptime, uptime*v.host.DeriveIdleRatio(f.cpuCount))
+	case "dev":
+		return v.formatDevices(readNetworkFile(name, pid), now)
+	case "sockstat":
+		return formatSocketCounters(readNetworkFile(name, pid), readNetworkFile("sockstat6", pid))
 	case "banner":
 		return v.kernel.Banner + "\n"
 	case "osrelease":

@@ -122,6 +122,9 @@ func PrintRecordedReply(p *kernel.Process, arguments []text.Text) (status int, i
 	if reply.IsStderr {
 		descriptor = kernel.Stderr
 	}
+	if name == "ifconfig" && p.Profile.ModelCPUCount > 0 {
+		reply.Output = updateTraffic(reply.Output, p.Identity.Host)
+	}
 	p.WriteStream(descriptor, reply.Output)
 	return reply.Status, true
 }

@@ -1,0 +1,49 @@
+package generic
+
+import (
+	"net"
+	"net/netip"
+	"regexp"
+	"strings"
+
+	"decoysplice/internal/protocol"
+)
+
+// numberList matches an IPv4 address, and the address and port of FTP's PASV (RFC 959, 4.1.2).
+var numberList = regexp.MustCompile(`\d+(\.\d+)+|\d+(,\d+)+`)
+
+// linkAddresses maps the two addresses of a decoy's link to those of the attacker's
+// connection, with dots and with commas.
+type linkAddresses map[string]string
+
+func newLinkAddresses(socket net.Conn, binding protocol.Binding) linkAddresses {
+	addresses := linkAddresses{}
+	for end, public := range map[net.Addr]netip.AddrPort{socket.RemoteAddr(): binding.Target, socket.LocalAddr(): binding.Source} {
+		internal, isTCP := end.(*net.TCPAddr)
+		if !isTCP || !public.IsValid() || internal.IP.IsLoopback() {
+			continue
+		}
+		replacement := public.Addr().Unmap().String()
+		addresses[internal.IP.String()] = replacement
+		if !public.Addr().Unmap().Is4() {
+			replacement = "0.0.0.0" // as vsftpd answers PASV over IPv6
+		}
+		addresses[strings.ReplaceAll(internal.IP.String(), ".", ",")] = strings.ReplaceAll(replacement, ".", ",")
+	}
+	return addresses
+}
+
+// replaceAddresses is a function for Rewrite.
+func (a linkAddresses) replaceAddresses(value protocol.Value) []byte {
+	const partCount = 4
+	return numberList.ReplaceAllFunc(value.Data, func(numbers []byte) []byte {
+		address, port := string(numbers), ""
+		if parts := strings.Split(address, ","); len(parts) == partCount+2 {
+			address, port = strings.Join(parts[:partCount], ","), ","+strings.Join(parts[partCount:], ",")
+		}
+		if replacement, isInternal := a[address]; isInternal {
+			return []byte(replacement + port)
+		}
+		return numbers
+	})
+}

@@ -1,0 +1,17 @@
+# spec-19: the overlay cannot rename a directory of the image
+
+State: open
+
+- **Found by:** a model that compared the mount with the kernel's `overlayfs.rst`.
+- **How it shows:** `rename("/var/log", ...)` fails with `EXDEV`, and `touch /usr/bin/perl` lowers its link count. `mv` copies instead, and succeeds.
+- **Cause:** the overlay has neither `redirect_dir` nor `index`.
+- **Why the kernel permits neither:** a slot mounts its overlay in its own user namespace. Linux 7.3 answered there:
+
+| Options | Result |
+|---|---|
+| `userxattr,redirect_dir=on` | Refused: "conflicting options" |
+| `redirect_dir=on` | Refused: "requires permission to access trusted xattrs" |
+| `userxattr,index=on` | Mounted, "falling back to index=off", and the link is split |
+
+- **Not tried:** a mount by the host's root. Every copy-up of an attacker would then run with that root's credentials, and process 1 could no longer read the `trusted.*` attributes that an archive needs, which it writes by itself after its host's crash. A whole machine's process 1 is the real root, so it could have both options, with another archive format.
+- **Test:** `TestKnownIssueOfARenameOfADirectoryOfTheImage`.
