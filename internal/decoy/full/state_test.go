@@ -309,3 +309,32 @@ func BenchmarkStateCheck(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkApplyDeltas times what a returning visit's slot does before its first input.
+func BenchmarkApplyDeltas(b *testing.B) {
+	const deltaSize = 500_000
+	var small, large []protocol.Message
+	for index := range 2000 {
+		small = append(small, protocol.NewDelta(protocol.Delta{Operations: encodeOperations(b, describeNewFile(fmt.Sprint("/tmp/f", index), "text\n")...)}))
+	}
+	for offset := int64(0); offset < 50_000_000; offset += deltaSize {
+		operations := encodeOperations(b, statedelta.Operation{Kind: statedelta.WritePayload, Path: "/tmp/f0", Offset: offset, Length: deltaSize})
+		large = append(large, protocol.NewDelta(protocol.Delta{Operations: operations, Payload: make([]byte, deltaSize)}))
+	}
+	machine := startMachine(b, Options{})
+	for name, deltas := range map[string][]protocol.Message{"2000 files": small, "50 MB": append(small[:1:1], large...)} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				binding := newBinding("ssh", "root")
+				slot := acquireSlot(b, machine, binding)
+				client := openShell(b, slot, binding)
+				for batch := range slices.Chunk(deltas, 16) {
+					testenv.RequireNoError(b, client.conn.Write(batch...))
+				}
+				b.StopTimer()
+				slot.Close()
+				b.StartTimer()
+			}
+		})
+	}
+}
