@@ -29,7 +29,7 @@ volatile value gets the emulator's content at the same moment, which replaces th
 The change time is not in the fingerprint: the restoring of a late replay's access times changes it, and before Linux 6.13 it has only the timer's resolution.
 
 A large file is read while it grows, and a prefix is read again only if the whole does not match, or if the file changed without an expected delta.
-So the check misses a wrong write into the part that has been read, if an expected write to that file follows it. No emulated command overwrites a large file at a place that depends on timing.
+So the check misses a wrong write into the part that has been read, if an expected write to that file follows it.
 
 Unexpected changes are found against a baseline from just before the first program, which thus includes the identity files, the applied deltas and sshd's login.
 A threshold on change times would have needed no baseline, but the binding and the first command share a timer tick.
@@ -54,7 +54,7 @@ For Modbus and S7comm the rendering is the request, with its handshake and the e
 repeated: they follow the line on standard input. The script runs as the delta's user on a connection of its own, as the copy of 8d213c5 did.
 The first 64 KiB of a file are stored twice.
 
-A check there costs a login and up to six programs for each file, so it runs only after a signal key, a signal, or commands that overlapped. It compares existence, size and,
+A check there costs a login and up to five programs for each file, so it runs only after a signal key, a signal, or commands that overlapped. It compares existence, size and,
 up to 1 MiB, the CRC-32 from gzip's trailer. It cannot find unexpected files. Other replays are trusted after their replies, as on 8d213c5.
 
 ## Modbus and S7comm

@@ -179,8 +179,6 @@ type Binding struct {
 	GrantsCredits bool `json:"grants_credits,omitempty"`
 	// HasExternalMachines is set if the session may be handed off to a machine that ignores Seed.
 	HasExternalMachines bool `json:"has_external_machines,omitempty"`
-	// HasRealServers is set if the session may be handed off to a bundled slot that runs OpenSSH.
-	HasRealServers bool `json:"has_real_servers,omitempty"`
 	// Kernel is set for SSH on a full machine, if the persona has one.
 	Kernel *Kernel `json:"kernel,omitempty"`
 	// HostKeys is set only for a whole machine.

@@ -69,7 +69,7 @@ func TestDerivedValuesThatWereShownWithoutASlotKeepTheVisit(t *testing.T) {
 	}
 }
 
-func TestNoTimeIsStoredWithoutASlotForARealServer(t *testing.T) {
+func TestStoredTimeSurvivesAHandoffToARealServer(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, lab.Options{Real: true, AgentCount: 1, FullCount: 1, CheapCounts: map[string]int{"ssh": 3}})
 	v := c.newVisitor(t, "ssh")
@@ -79,8 +79,15 @@ func TestNoTimeIsStoredWithoutASlotForARealServer(t *testing.T) {
 	connection.runCommand("echo content > /tmp/f")
 	connection.runCommand("date >> /tmp/f")
 	expected := connection.runCommand("cat /tmp/f")
+	expectContains(t, expected, "UTC")
 	endTime := time.Now().Unix()
 	testenv.WaitUntil(t, "the clock has advanced", func() bool { return time.Now().Unix() > endTime })
 	c.RunCLI(t, "drain", "full-1", "--undo")
+	sourceIndex := 200
+	testenv.WaitUntil(t, "a slot is available", func() bool {
+		sourceIndex++
+		return v.withSource(sourceIndex).runOnce(trigger) == triggerReply
+	})
+	expectEqual(t, connection.runCommand(trigger+"; cat /tmp/f"), triggerReply+"\n"+expected)
 	v.expectOnce("cat /tmp/f", expected)
 }

@@ -71,7 +71,6 @@ func (s *server) serveConnection(ctx context.Context, socket *net.TCPConn) {
 		SessionID: sessionID.String(), Protocol: protocolName, Persona: personaName,
 		Source: source, Target: target, StartTime: time.Now(), Seed: rand.Uint64(), GrantsCredits: true,
 		HasExternalMachines: hasExternalMachines(current.deployment, personaName, protocolName),
-		HasRealServers:      hasRealServers(current.deployment, personaName, protocolName),
 	}, s.capture.OpenStream(sessionID))
 	defer c.releaseLog()
 	s.metrics.sessions.Increment(protocolName)

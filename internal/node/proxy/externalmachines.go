@@ -1,10 +1,6 @@
 package proxy
 
-import (
-	"slices"
-
-	"decoysplice/internal/cluster/config"
-)
+import "decoysplice/internal/cluster/config"
 
 // hasExternalMachines returns protocol.Binding.HasExternalMachines.
 func hasExternalMachines(deployment *config.Deployment, personaName, protocolName string) bool {
@@ -14,13 +10,4 @@ func hasExternalMachines(deployment *config.Deployment, personaName, protocolNam
 		}
 	}
 	return false
-}
-
-// hasRealServers returns protocol.Binding.HasRealServers.
-func hasRealServers(deployment *config.Deployment, personaName, protocolName string) bool {
-	return protocolName == "ssh" && slices.ContainsFunc(deployment.ListDecoyHosts(), func(host config.DecoyHost) bool {
-		return host.Real && slices.ContainsFunc(host.Decoys, func(member config.Decoy) bool {
-			return member.Persona == personaName && host.ServesProtocol(member, protocolName)
-		})
-	})
 }

@@ -44,7 +44,7 @@ func (f DiskFile) Read(p *Process) (text.Text, error) {
 func (f DiskFile) Write(p *Process, data text.Text) error {
 	if f.Node.HasType(vfs.TypeRegular) {
 		p.ReportStoredValue(data)
-		isRestorable := !p.Binding.HasExternalMachines && !p.Binding.HasRealServers // Their barriers restore no file.
+		isRestorable := !p.Binding.HasExternalMachines // Such a machine keeps the content that its replay writes.
 		p.RequireSupport(isRestorable || !data.DependsOnTime())
 		if p.FileSystem.GetPendingSize() > reservedChangeSize && !p.HasMemory(data.Len()) {
 			p.Abort()
