@@ -111,7 +111,8 @@ func (g *guest) handleRequest(request control.Request, descriptors []int) (reply
 	case *control.CompleteReboot:
 		err = g.completeReboot(request.BootRecords)
 	case *control.ReadKernelState:
-		reply.PID, reply.Text = g.kernel.readLastPID(), unix.ByteSliceToString(getSystemName().Nodename[:])
+		// uname is intercepted, and would return the name that the machine already has.
+		reply.PID, reply.Text = g.kernel.readLastPID(), strings.TrimSuffix(readUntrusted("/proc/sys/kernel/hostname"), "\n")
 	case *control.AddProcesses:
 		err = g.addProcesses(request.Files)
 	case *control.SetHostname:
